@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -43,6 +44,20 @@ struct FlowRecord {
   Direction direction = Direction::kOutbound;
   StartKind kind = StartKind::kConnection;
   Coin coin;  // the trial on its start, if there was one
+};
+
+// Flows without trials that differ only in their starts, for a source that has them grouped already.
+struct FlowChannel {
+  struct Start {
+    Micros time = 0;
+    uint32_t duration_us = 0;
+    uint16_t client_port = 0;
+  };
+  Address client;
+  Address server;
+  uint16_t server_port = 0;
+  Direction direction = Direction::kOutbound;
+  std::span<const Start> starts;  // in order of time, and at least one
 };
 
 // A trial on the first reply to an inbound connection. It belongs to the span of the connection's start.

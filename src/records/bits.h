@@ -7,6 +7,7 @@
 #include <cstring>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/error.h"
 
@@ -16,16 +17,41 @@ static_assert(std::endian::native == std::endian::little);
 
 class BitWriter {
  public:
-  // `value` must fit in `width` bits, of which there may be 0 to 64.
-  void Put(uint64_t value, unsigned width) {
-    word_ |= value << used_;
-    if (used_ + width < 64) {
-      used_ += width;
-      return;
+  // Writes into room that is already there, with no branch, and is small enough to live in registers.
+  class Pen {
+   public:
+    // `value` must fit in `width` bits, of which there may be 0 to 64.
+    void Put(uint64_t value, unsigned width) {
+      word_ |= value << used_;
+      *at_ = word_;
+      const uint64_t overflow = value >> 1 >> (63 - used_);
+      const uint64_t full = (used_ + width) / 64;
+      word_ = overflow | (word_ & (full - 1));
+      at_ += full;
+      used_ = (used_ + width) % 64;
     }
-    bytes_.append(reinterpret_cast<const char*>(&word_), sizeof word_);
-    word_ = used_ == 0 ? 0 : value >> (64 - used_);
-    used_ = used_ + width - 64;
+
+   private:
+    friend BitWriter;
+    Pen(uint64_t* at, unsigned used) : at_(at), word_(*at & ((uint64_t{1} << used) - 1)), used_(used) {}
+
+    uint64_t* at_;
+    uint64_t word_;
+    unsigned used_;
+  };
+
+  // Calls `write` with a Pen, which may put at most `most_bits`.
+  template <typename Write>
+  void PutMany(size_t most_bits, Write write) {
+    words_.resize(std::max(words_.size(), (size_ + most_bits) / 64 + 1));
+    Pen pen(&words_[size_ / 64], size_ % 64);
+    write(pen);
+    *pen.at_ = pen.word_;
+    size_ = 64 * (pen.at_ - words_.data()) + pen.used_;
+  }
+
+  void Put(uint64_t value, unsigned width) {
+    PutMany(width, [&](Pen& pen) { pen.Put(value, width); });
   }
 
   // Any number, as its width in 7 bits and then its bits.
@@ -34,16 +60,17 @@ class BitWriter {
     Put(value, std::bit_width(value));
   }
 
+  // In bits.
+  size_t size() const { return size_; }
+  // Takes back all but the first `size` bits. Something must be put before Finish.
+  void Rewind(size_t size) { size_ = size; }
+
   // Pads to a whole byte.
-  std::string Finish() && {
-    bytes_.append(reinterpret_cast<const char*>(&word_), (used_ + 7) / 8);
-    return std::move(bytes_);
-  }
+  std::string Finish() && { return {reinterpret_cast<const char*>(words_.data()), (size_ + 7) / 8}; }
 
  private:
-  std::string bytes_;
-  uint64_t word_ = 0;
-  unsigned used_ = 0;
+  std::vector<uint64_t> words_;
+  size_t size_ = 0;
 };
 
 // Throws Error on reading past the end.

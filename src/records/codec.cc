@@ -49,8 +49,10 @@ std::pair<Direction, uint8_t> SplitTag(uint8_t tag, uint8_t last_kind) {
 }
 
 // Durations are stored plus one, which makes "still open" zero.
+uint32_t StoredDuration(uint32_t duration_us) { return duration_us + 1; }
+
 Row ToRow(const FlowRecord& flow, uint64_t origin) {
-  return {flow.ends, flow.start - origin, flow.duration_us + 1,
+  return {flow.ends, flow.start - origin, StoredDuration(flow.duration_us),
           MakeTag(flow.direction, static_cast<uint8_t>(flow.kind)), flow.coin};
 }
 
@@ -81,11 +83,27 @@ CensusRecord ToCensus(const Row& row, uint64_t) {
 }
 
 template <typename Record>
-std::string Encode(const std::vector<Record>& records, SpanId span) {
+Table ToTable(const std::vector<Record>& records, SpanId span) {
   std::vector<Row> rows;
   rows.reserve(records.size());
   for (const Record& record : records) rows.push_back(ToRow(record, TimeOrigin(span)));
-  return EncodeTable(rows);
+  return GroupByChannel(rows);
+}
+
+void AddChannels(std::span<const FlowChannel> channels, SpanId span, Table& table) {
+  uint32_t next = table.entries.size();
+  size_t count = next;
+  for (const FlowChannel& channel : channels) count += channel.starts.size();
+  table.entries.resize(count);
+  for (const FlowChannel& channel : channels) {
+    table.channels.push_back({channel.client, channel.server, channel.server_port,
+                              MakeTag(channel.direction, static_cast<uint8_t>(StartKind::kConnection)), next,
+                              static_cast<uint32_t>(channel.starts.size())});
+    for (const FlowChannel::Start& start : channel.starts) {
+      table.entries[next++] = {start.time - TimeOrigin(span), StoredDuration(start.duration_us),
+                               start.client_port};
+    }
+  }
 }
 
 template <auto convert>
@@ -179,15 +197,19 @@ Head ReadWhole(std::string_view bytes) {
 
 }  // namespace
 
-EncodedRecords EncodeRecords(const Batch& batch) {
-  CheckLimits(batch.header, batch.flows.size() + batch.replies.size() + batch.census.size());
+EncodedRecords EncodeRecords(const Batch& batch, std::span<const FlowChannel> channels) {
   const SpanId span = batch.header.piece.span;
-  return {.flows = static_cast<uint32_t>(batch.flows.size()),
+  size_t records = batch.flows.size() + batch.replies.size() + batch.census.size();
+  for (const FlowChannel& channel : channels) records += channel.starts.size();
+  CheckLimits(batch.header, records);
+  Table flows = ToTable(batch.flows, span);
+  AddChannels(channels, span, flows);
+  return {.flows = static_cast<uint32_t>(flows.entries.size()),
           .replies = static_cast<uint32_t>(batch.replies.size()),
           .census = static_cast<uint32_t>(batch.census.size()),
-          .flow_table = Encode(batch.flows, span),
-          .reply_table = Encode(batch.replies, span),
-          .census_table = Encode(batch.census, span)};
+          .flow_table = EncodeTable(flows),
+          .reply_table = EncodeTable(ToTable(batch.replies, span)),
+          .census_table = EncodeTable(ToTable(batch.census, span))};
 }
 
 std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& records) {
@@ -211,7 +233,9 @@ std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& recor
   return bytes;
 }
 
-std::string EncodeBatch(const Batch& batch) { return AssembleBatch(batch.header, EncodeRecords(batch)); }
+std::string EncodeBatch(const Batch& batch, std::span<const FlowChannel> channels) {
+  return AssembleBatch(batch.header, EncodeRecords(batch, channels));
+}
 
 Batch DecodeBatch(std::string_view bytes) {
   const Head head = ReadWhole(bytes);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,8 +12,8 @@
 
 namespace ripplemap {
 
-// Throws Error if the batch is over a limit in batch.h.
-std::string EncodeBatch(const Batch& batch);
+// Throws Error if the batch is over a limit in batch.h. `channels` are more of its flows.
+std::string EncodeBatch(const Batch& batch, std::span<const FlowChannel> channels = {});
 Batch DecodeBatch(std::string_view bytes);
 
 // The two halves of EncodeBatch. Times are stored relative to the span's start, so records that are given a
@@ -25,7 +26,7 @@ struct EncodedRecords {
   std::string reply_table;
   std::string census_table;
 };
-EncodedRecords EncodeRecords(const Batch& batch);
+EncodedRecords EncodeRecords(const Batch& batch, std::span<const FlowChannel> channels = {});
 std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& records);
 
 // What can be known about a batch without decoding its records.

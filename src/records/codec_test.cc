@@ -173,6 +173,27 @@ TEST(PieceWriter, NumbersItsBatchesAndSealsTheLast) {
   EXPECT_FALSE(sent[2].header.seal.value().lossy());
 }
 
+TEST(PieceWriter, CutsAChannelAcrossBatchesBesideOtherFlows) {
+  const Endpoints ends = {Address::FromV4(1), Address::FromV4(2), 0, 443};
+  Batch expected{.header = kHeader, .flows = {{.ends = ends, .start = 5}}};
+  std::vector<FlowChannel::Start> starts;
+  for (uint16_t i = 0; i < kMaxBatchRecords + 9; ++i) {
+    starts.push_back({SpanStart(kHeader.piece.span) + i, i % 2 == 0 ? i : Connection::kStillOpen, i});
+    expected.flows.push_back({{ends.client, ends.server, i, ends.server_port},
+                              starts.back().time,
+                              starts.back().duration_us,
+                              Direction::kInbound});
+  }
+  Batch read{.header = kHeader};
+  PieceWriter writer(kHeader.piece, Source::kExporter, [&](const std::string& bytes) {
+    std::ranges::copy(DecodeBatch(bytes).flows, std::back_inserter(read.flows));
+  });
+  writer.Add(expected.flows[0]);
+  writer.Add(FlowChannel{ends.client, ends.server, ends.server_port, Direction::kInbound, starts});
+  writer.Close({});
+  EXPECT_TRUE(SameBatch(expected, read));
+}
+
 TEST(PieceWriter, CountsWhatDoesNotFitAsDropped) {
   BatchSummary last;
   PieceWriter writer(kHeader.piece, Source::kAgent, [&](const std::string& b) { last = CheckBatch(b); });

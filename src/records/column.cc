@@ -14,30 +14,24 @@ constexpr unsigned kWidthBits = 7;
 // A moving average of recent widths, in sixteenths.
 class ExpectedWidth {
  public:
-  int get() const { return (sixteenths_ + 8) / 16; }
-  void Update(unsigned width) { sixteenths_ = (sixteenths_ + 16 * static_cast<int>(width)) / 2; }
+  int get() const { return static_cast<int>((sixteenths_ + 8) / 16); }
+  void Update(unsigned width) { sixteenths_ = (sixteenths_ + 16 * width) / 2; }
 
  private:
-  int sixteenths_ = 0;
+  unsigned sixteenths_ = 0;
 };
 
 unsigned Zigzag(int distance) { return (2 * distance) ^ -static_cast<int>(distance < 0); }
 int Unzigzag(unsigned code) { return code % 2 == 0 ? code / 2 : -static_cast<int>(code / 2) - 1; }
 
-struct BitCounter {
-  void Put(uint64_t, unsigned width) { bits += width; }
-  size_t bits = 0;
-};
-
-template <typename Output>
-void PutAdaptive(const Column& column, Output& out) {
+void PutAdaptive(const Column& column, BitWriter::Pen& out) {
   ExpectedWidth expected;
   for (const uint64_t value : column) {
-    const unsigned width = std::bit_width(value);
-    const unsigned code = std::min(Zigzag(static_cast<int>(width) - expected.get()), kEscape);
-    out.Put(uint64_t{1} << code, code + 1);
-    if (code == kEscape) out.Put(width, kWidthBits);
     const unsigned low_bits = std::bit_width(value | 1) - 1;
+    const unsigned width = low_bits + (value != 0);
+    const unsigned code = std::min(Zigzag(static_cast<int>(width) - expected.get()), kEscape);
+    const unsigned escape = -static_cast<unsigned>(code == kEscape);  // a branch here would often be missed
+    out.Put(1U << code | (width << (kEscape + 1) & escape), code + 1 + (kWidthBits & escape));
     out.Put(value & ((uint64_t{1} << low_bits) - 1), low_bits);
     expected.Update(width);
   }
@@ -65,14 +59,22 @@ void ColumnWriter::Put(const Column& column) {
     most = std::max(most, value);
   }
   const unsigned width = std::bit_width(most - least);
-  BitCounter adaptive;
-  PutAdaptive(column, adaptive);
-  const bool fixed = width * column.size() + std::bit_width(least) + 2 * kWidthBits <= adaptive.bits;
-  bits_.Put(fixed, 1);
-  if (!fixed) return PutAdaptive(column, bits_);
+  const size_t fixed_bits = width * column.size() + std::bit_width(least) + 2 * kWidthBits;
+  if (fixed_bits > column.size()) {  // the adaptive code takes at least a bit for each value
+    const size_t before = bits_.size();
+    bits_.Put(0, 1);
+    bits_.PutMany(column.size() * (kEscape + kWidthBits + 1 + std::bit_width(most)),
+                  [&](BitWriter::Pen& pen) { PutAdaptive(column, pen); });
+    if (bits_.size() - before - 1 < fixed_bits) return;
+    bits_.Rewind(before);
+  }
+  bits_.Put(1, 1);
   bits_.PutNumber(least);
   bits_.Put(width, kWidthBits);
-  for (const uint64_t value : column) bits_.Put(value - least, width);
+  if (width == 0) return;
+  bits_.PutMany(width * column.size(), [&](BitWriter::Pen& pen) {
+    for (const uint64_t value : column) pen.Put(value - least, width);
+  });
 }
 
 Column ColumnReader::Get(size_t length) {

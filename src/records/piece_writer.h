@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "records/batch.h"
 
@@ -18,6 +19,8 @@ class PieceWriter {
   void Add(const FlowRecord& record);
   void Add(const ReplyRecord& record);
   void Add(const CensusRecord& record);
+  // The channel's starts must stay where they are until the next Flush or Close.
+  void Add(FlowChannel channel);
 
   // Sends what has been added, if anything has. Batches of under a thousand records or so cost more a record.
   void Flush();
@@ -26,10 +29,14 @@ class PieceWriter {
   void Close(Seal seal);
 
  private:
-  size_t pending() const { return batch_.flows.size() + batch_.replies.size() + batch_.census.size(); }
+  size_t pending() const {
+    return channel_starts_ + batch_.flows.size() + batch_.replies.size() + batch_.census.size();
+  }
   bool MakeRoom();
 
   Batch batch_;
+  std::vector<FlowChannel> channels_;
+  size_t channel_starts_ = 0;
   Sink sink_;
   uint32_t dropped_ = 0;
 };

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstring>
 #include <numeric>
+#include <span>
 #include <tuple>
 
 #include "records/column.h"
@@ -51,27 +52,22 @@ const T& Lookup(const std::vector<T>& dictionary, uint64_t index) {
 
 struct Channel {
   absl::uint128 server;
-  uint16_t server_port = 0;
-  uint8_t tag = 0;
   absl::uint128 client;
-  std::vector<const Row*> rows;
+  uint32_t port_and_tag = 0;
+  std::span<const Table::Entry> rows;
 };
 
-std::vector<Channel> GroupByChannel(const std::vector<Row>& rows) {
+// By port first, so that the instances of one service, whose durations are alike, are neighbours.
+std::vector<Channel> InStoredOrder(const Table& table) {
   std::vector<Channel> channels;
-  absl::flat_hash_map<std::tuple<absl::uint128, absl::uint128, uint32_t>, size_t> positions;
-  for (const Row& row : rows) {
-    const absl::uint128 server = ToNumber(row.ends.server);
-    const absl::uint128 client = ToNumber(row.ends.client);
-    const uint32_t rest = row.ends.server_port << 8 | row.tag;
-    const auto [entry, added] = positions.try_emplace({server, client, rest}, channels.size());
-    if (added) channels.push_back({server, row.ends.server_port, row.tag, client});
-    channels[entry->second].rows.push_back(&row);
+  channels.reserve(table.channels.size());
+  for (const Table::Channel& channel : table.channels) {
+    channels.push_back({ToNumber(channel.server), ToNumber(channel.client),
+                        uint32_t{channel.server_port} << 8 | channel.tag,
+                        std::span(table.entries).subspan(channel.first, channel.size)});
   }
-  // By port first, so that the instances of one service, whose durations are alike, are neighbours.
-  std::ranges::sort(channels, {},
-                    [](const Channel& c) { return std::tie(c.server_port, c.tag, c.server, c.client); });
-  for (Channel& channel : channels) std::ranges::sort(channel.rows, {}, &Row::time);
+  const auto key = [](const Channel& c) { return std::tie(c.port_and_tag, c.server, c.client); };
+  if (!std::ranges::is_sorted(channels, {}, key)) std::ranges::sort(channels, {}, key);
   return channels;
 }
 
@@ -115,7 +111,7 @@ void PutChannels(const std::vector<Channel>& channels, ColumnWriter& out) {
   };
   Column ports, servers, clients, sizes;
   for (const Channel& channel : channels) {
-    ports.push_back(channel.server_port << 8 | channel.tag);
+    ports.push_back(channel.port_and_tag);
     servers.push_back(position(channel.server));
     clients.push_back(position(channel.client));
     sizes.push_back(channel.rows.size() - 1);
@@ -150,16 +146,17 @@ Column GetChannels(ColumnReader& in, size_t row_count, std::vector<Row>& rows) {
 
 // A channel's first row is written whole, and the others as steps: the kernel hands out the client ports of
 // one channel in small steps too.
-void PutStarts(const std::vector<Channel>& channels, ColumnWriter& out) {
-  Column first_times, first_ports, time_steps, port_steps;
+void PutStarts(const std::vector<Channel>& channels, size_t row_count, ColumnWriter& out) {
+  Column first_times, first_ports;
+  Column time_steps(row_count - channels.size()), port_steps(time_steps.size());
+  size_t step = 0;
   for (const Channel& channel : channels) {
-    first_times.push_back(channel.rows[0]->time);
-    first_ports.push_back(channel.rows[0]->ends.client_port);
-    for (size_t i = 1; i < channel.rows.size(); ++i) {
-      const Row& row = *channel.rows[i];
-      const Row& before = *channel.rows[i - 1];
-      time_steps.push_back(row.time - before.time);
-      port_steps.push_back(static_cast<uint16_t>(row.ends.client_port - before.ends.client_port));
+    const std::span<const Table::Entry> rows = channel.rows;
+    first_times.push_back(rows[0].time);
+    first_ports.push_back(rows[0].client_port);
+    for (size_t i = 1; i < rows.size(); ++i, ++step) {
+      time_steps[step] = rows[i].time - rows[i - 1].time;
+      port_steps[step] = static_cast<uint16_t>(rows[i].client_port - rows[i - 1].client_port);
     }
   }
   for (const Column* column : {&first_times, &first_ports, &time_steps, &port_steps}) out.Put(*column);
@@ -185,8 +182,8 @@ void GetStarts(ColumnReader& in, const Column& sizes, std::vector<Row>& rows) {
 
 // A coin is 0 for no trial, or else a position in a dictionary of (odds, hold) with the outcome as its last
 // bit. So a sham costs a bit or two.
-void PutValuesAndCoins(const std::vector<Channel>& channels, ColumnWriter& out) {
-  Column values, rules, coins;
+void PutValuesAndCoins(const std::vector<Channel>& channels, size_t row_count, ColumnWriter& out) {
+  Column values(row_count), rules, coins(row_count);
   absl::flat_hash_map<uint32_t, uint64_t> positions;
   const auto code = [&](const Coin& coin) -> uint64_t {
     if (!coin.flipped()) return 0;
@@ -195,10 +192,11 @@ void PutValuesAndCoins(const std::vector<Channel>& channels, ColumnWriter& out) 
     if (added) rules.push_back(rule);
     return 1 + 2 * entry->second + coin.marked;
   };
+  size_t position = 0;
   for (const Channel& channel : channels) {
-    for (const Row* row : channel.rows) {
-      values.push_back(row->value);
-      coins.push_back(code(row->coin));
+    for (const Table::Entry& row : channel.rows) {
+      values[position] = row.value;
+      coins[position++] = code(row.coin);
     }
   }
   out.Put(values);
@@ -224,13 +222,42 @@ void GetValuesAndCoins(ColumnReader& in, std::vector<Row>& rows) {
 
 }  // namespace
 
-std::string EncodeTable(const std::vector<Row>& rows) {
-  if (rows.empty()) return {};
-  const std::vector<Channel> channels = GroupByChannel(rows);
+Table GroupByChannel(const std::vector<Row>& rows) {
+  Table table{.entries = std::vector<Table::Entry>(rows.size())};
+  absl::flat_hash_map<std::tuple<absl::uint128, absl::uint128, uint32_t>, uint32_t> positions;
+  std::vector<uint32_t> channel_of;
+  channel_of.reserve(rows.size());
+  for (const Row& row : rows) {
+    const Endpoints& ends = row.ends;
+    const auto [entry, added] =
+        positions.try_emplace({ToNumber(ends.server), ToNumber(ends.client), ends.server_port << 8 | row.tag},
+                              table.channels.size());
+    if (added) table.channels.push_back({ends.client, ends.server, ends.server_port, row.tag});
+    ++table.channels[channel_of.emplace_back(entry->second)].size;
+  }
+  uint32_t next = 0;
+  for (Table::Channel& channel : table.channels) {
+    channel.first = next;
+    next += std::exchange(channel.size, 0);
+  }
+  for (size_t i = 0; i < rows.size(); ++i) {
+    Table::Channel& channel = table.channels[channel_of[i]];
+    const Row& row = rows[i];
+    table.entries[channel.first + channel.size++] = {row.time, row.value, row.ends.client_port, row.coin};
+  }
+  for (const Table::Channel& channel : table.channels) {
+    std::ranges::sort(std::span(table.entries).subspan(channel.first, channel.size), {}, &Table::Entry::time);
+  }
+  return table;
+}
+
+std::string EncodeTable(const Table& table) {
+  if (table.entries.empty()) return {};
+  const std::vector<Channel> channels = InStoredOrder(table);
   ColumnWriter out;
   PutChannels(channels, out);
-  PutStarts(channels, out);
-  PutValuesAndCoins(channels, out);
+  PutStarts(channels, table.entries.size(), out);
+  PutValuesAndCoins(channels, table.entries.size(), out);
   return std::move(out).Finish();
 }
 
