@@ -96,7 +96,10 @@ std::vector<NamedScript> ScriptsFor(const Deployment& deployment, double seconds
   ScriptWriter writer(deployment);
   for (size_t i = 0; i < mesh.services.size(); ++i) writer.AddService(mesh.services[i], calls_per_s[i]);
   for (const Client& client : mesh.clients) writer.AddClient(client, seconds);
-  return writer.Take();
+  std::vector<NamedScript> scripts = writer.Take();
+  const double requests_per_s = traffic.TotalRequests();
+  for (NamedScript& named : scripts) named.script.mesh_requests_per_s = requests_per_s;
+  return scripts;
 }
 
 }  // namespace ripplemesh

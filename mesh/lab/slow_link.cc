@@ -45,8 +45,8 @@ SlowLink::SlowLink(const std::string& device, std::chrono::nanoseconds delay)
 
 void SlowLink::Relay(const std::stop_token& stop) const {
   // A wire does not wait for a core.
-  const sched_param lowest_real_time{.sched_priority = 1};
-  sched_setscheduler(0, SCHED_FIFO, &lowest_real_time);
+  const sched_param above_the_services{.sched_priority = 2};
+  sched_setscheduler(0, SCHED_FIFO, &above_the_services);
 
   std::deque<Packet> in_flight;
   std::array<char, kLargestPacket> buffer{};

@@ -1,5 +1,7 @@
 #include "mesh/process/server.h"
 
+#include <netinet/tcp.h>
+
 namespace ripplemesh {
 namespace {
 
@@ -45,6 +47,9 @@ Server::Server(Loop& loop, StepRunner& runner, const ScriptInstance& instance, W
       acceptor_(loop.executor(), asio::ip::tcp::v4()) {
   const int on = 1;
   setsockopt(acceptor_.native_handle(), SOL_SOCKET, SO_REUSEPORT, &on, sizeof on);
+  // The process is woken once, by the request, and not by the caller's connect as well.
+  const int patience_s = 1;
+  setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &patience_s, sizeof patience_s);
   acceptor_.bind({asio::ip::tcp::v4(), instance.port});
   acceptor_.listen();
   loop_.Spawn(Accept());

@@ -2,6 +2,7 @@
 // starts, and plays its script until SIGTERM. Then it prints a line for each callee: its position in the
 // mesh, connections opened, calls answered, calls failed, seconds waited.
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -19,6 +20,17 @@ void AllowAllFiles() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// The process stands for a machine of its own, whose timing other work would not disturb. But a mesh that
+// needs most of the cores would starve the cluster at real-time priority.
+void RunAheadOfOtherWork(double mesh_requests_per_s) {
+  constexpr double kRequestsPerHalfCorePerS = 2500;
+  constexpr sched_param kLowestRealTime = {.sched_priority = 1};
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  if (mesh_requests_per_s > kRequestsPerHalfCorePerS * CPU_COUNT(&cores)) return;
+  sched_setscheduler(0, SCHED_FIFO, &kLowestRealTime);
+}
+
 // The run keeps the file locked until it holds that Unix time, in microseconds.
 int64_t AwaitStart(const char* start_file) {
   const int file = open(start_file, O_RDONLY);
@@ -31,7 +43,9 @@ int64_t AwaitStart(const char* start_file) {
 }
 
 void Play(const char* script_file, const char* start_file) {
-  ripplemesh::Player player(ripplemesh::ReadScript(script_file));
+  const ripplemesh::Script script = ripplemesh::ReadScript(script_file);
+  RunAheadOfOtherWork(script.mesh_requests_per_s);
+  ripplemesh::Player player(script);
   std::cout << "ready" << std::endl;
 
   for (const auto& [service, counts] : player.Run(AwaitStart(start_file))) {
