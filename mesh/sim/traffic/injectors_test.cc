@@ -106,7 +106,7 @@ TEST(Injectors, HoldsEndLateButWithinThePromise) {
     if (request.coin.marked) holds.push_back(request.duration_us - 400);
   }
   std::ranges::sort(holds);
-  EXPECT_NEAR(holds[holds.size() / 2], 4075, 5);
+  EXPECT_NEAR(holds[holds.size() / 2], 4065, 5);
   EXPECT_GT(holds.back(), 4300);
   EXPECT_LT(holds.back(), 5000);
 }

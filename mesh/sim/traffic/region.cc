@@ -150,10 +150,11 @@ void Region::RunSteps(Task* task, Nanos now) {
       case Op::Kind::kWork: {
         const float factor = std::exp(op.sigma * static_cast<float>(task->random.Normal()));
         now = std::min(now + ToNanos(static_cast<double>(op.time) * factor), kNever);
+        now += physics_.timer.Draw(task->random);
         break;
       }
       case Op::Kind::kBatch:
-        now = NextTick(task->process, op.time, now);
+        now = NextTick(task->process, op.time, now) + physics_.timer.Draw(task->random);
         break;
       case Op::Kind::kCalls:
         now = task->time = StartCalls(task, op.calls, now);
@@ -175,6 +176,7 @@ void Region::RunSteps(Task* task, Nanos now) {
 
 // One exponential draw finds the next call that is made, however many rare ones come before it.
 Nanos Region::StartCalls(Task* task, Range calls, Nanos now) {
+  started_.clear();
   double threshold = task->random.Exponential();
   for (uint32_t index = calls.first; index < calls.first + calls.count; ++index) {
     if (program_.hazards()[index] <= threshold) continue;
@@ -189,8 +191,10 @@ Nanos Region::StartCalls(Task* task, Range calls, Nanos now) {
     call->origin = index;
     call->repeats_left = site.count;
     Dial(call, now);
+    started_.push_back(call);
     now += physics_.connect.Draw(task->random);
   }
+  for (Task* call : started_) call->caller_free = now;
   return now;
 }
 

@@ -124,6 +124,7 @@ class alignas(64) Region {
   uint64_t window_ = 0;
   uint64_t stretch_ = 0;
   std::vector<Task*> received_;
+  std::vector<Task*> started_;  // by the step in hand
   std::vector<Source> sources_;
   std::vector<Workers> workers_;                                                     // by process
   std::vector<uint32_t> ports_taken_;                                                // by host

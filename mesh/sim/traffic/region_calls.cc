@@ -62,7 +62,7 @@ void Region::Accept(Task* call) {
   call->reply_is_watched = !coin.marked && injectors_.WatchesReplies(call->process, peer);
   call->server_start = now;
   const Nanos accepted = now + injectors_.Delay(call->process, coin) + Hop(call);
-  const Nanos asked = accepted + Hop(call);
+  const Nanos asked = std::max(accepted + physics_.wake_up.Draw(call->random), call->caller_free) + Hop(call);
   const Nanos read = asked + physics_.wake_up.Draw(call->random);
   if (server.workers == 0) return RunSteps(call, read);
   Schedule(call, Task::Event::kRequest, read);
@@ -109,7 +109,7 @@ void Region::Return(Task* call, Nanos now) {
   } else {
     FlowLog::Close(call->client_entry, call->client_start, now);
   }
-  now += physics_.connect.Draw(call->random);
+  now += physics_.close.Draw(call->random);
   if (--call->repeats_left > 0) return Dial(call, now);
   Task* parent = call->parent;
   const uint32_t holds = call->holds;

@@ -44,6 +44,7 @@ struct alignas(64) Task {
 
   Nanos client_start = 0;
   Nanos server_start = 0;
+  Nanos caller_free = 0;  // when its caller has started all of the step's calls, and can send requests
   FlowEntry* client_entry = nullptr;  // valid until its span is sealed
   FlowEntry* server_entry = nullptr;
   uint16_t client_port = 0;
