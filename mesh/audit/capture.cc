@@ -51,12 +51,19 @@ Capture::Capture(const std::string& filter, Sink sink)
 void Capture::Read() {
   pcap_pkthdr* header = nullptr;
   const uint8_t* bytes = nullptr;
+  std::vector<Segment> segments;
   while (pcap_next_ex(handle_.get(), &header, &bytes) == 1) {
     auto segment = ParseSegment(std::span(bytes, header->caplen).subspan(SLL2_HDR_LEN));
     if (!segment) continue;
     segment->time = header->ts.tv_sec * ripplemap::kSecond + header->ts.tv_usec;
     segment->ifindex = static_cast<int>(ntohl(reinterpret_cast<const sll2_header*>(bytes)->sll2_if_index));
-    sink_(*segment);
+    segments.push_back(*segment);
+  }
+  steps_.Look(UnsteppedNow(), ClockStep());
+  for (Segment& segment : segments) {
+    segment.clock_step = steps_.StepAt(segment.time);
+    segment.time -= segment.clock_step;
+    sink_(segment);
   }
 }
 

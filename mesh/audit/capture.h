@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "mesh/audit/segment.h"
+#include "mesh/audit/unstepped_clock.h"
 
 struct pcap;
 
@@ -22,12 +23,15 @@ class Capture {
 
   // Passes on the last packets. Returns how many the kernel dropped; an audit with any is void.
   uint64_t Finish();
+  // What the time of day did during the capture. Call it after Finish.
+  const std::vector<Stay>& stays() const { return steps_.stays(); }
 
  private:
   void Read();
 
   std::unique_ptr<pcap, void (*)(pcap*)> handle_;
   Sink sink_;
+  StepLog steps_{UnsteppedNow(), ClockStep()};
   std::jthread thread_;
 };
 

@@ -21,7 +21,8 @@ struct SocketName {
 
 // One captured TCP packet.
 struct Segment {
-  Micros time = 0;  // the kernel's time of day
+  Micros time = 0;        // by the clock of UnsteppedNow
+  Micros clock_step = 0;  // how far the kernel's time of day was ahead of that
   int ifindex = 0;
   SocketName from;
   SocketName to;
@@ -31,6 +32,8 @@ struct Segment {
   bool ack = false;
   bool fin = false;
   bool rst = false;
+
+  Micros TimeOfDay() const { return time + clock_step; }
 };
 
 // Reads an IPv4 or IPv6 packet's headers. Returns nothing unless a TCP header follows, up to its flags.

@@ -5,13 +5,11 @@
 
 #include <chrono>
 
-#include "base/clock.h"
 #include "base/error.h"
+#include "mesh/audit/unstepped_clock.h"
 
 namespace ripplemesh {
 namespace {
-
-using ripplemap::Micros;
 
 // A stall is measured short by up to this much.
 constexpr Micros kSleep = 200;
@@ -38,11 +36,11 @@ TimerProbe::TimerProbe() {
 }
 
 void TimerProbe::Watch(const std::stop_token& stop) {
-  Micros woke = ripplemap::SystemClock().Now();
+  Micros woke = UnsteppedNow();
   while (!stop.stop_requested()) {
     const Micros due = woke + kSleep;
     std::this_thread::sleep_for(std::chrono::microseconds(kSleep));
-    woke = ripplemap::SystemClock().Now();
+    woke = UnsteppedNow();
     if (woke - due < kShortestStall) continue;
     const std::scoped_lock lock(mutex_);
     stalls_.push_back({due, woke});

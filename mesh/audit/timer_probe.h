@@ -8,7 +8,7 @@
 
 namespace ripplemesh {
 
-// A stretch of the time of day in which a CPU ran nothing that was due.
+// A stretch of time, by the clock of UnsteppedNow, in which a CPU ran nothing that was due.
 struct Stall {
   ripplemap::Micros from = 0;
   ripplemap::Micros until = 0;

@@ -120,6 +120,7 @@ void WireAudit::FindHolds(WireReport& report) const {
     const auto add = [&](const Wait& wait, const Segment& held) {
       const Micros from = holds_begin_ == HoldsBegin::kAtTheDetour ? *Detoured(held) : wait.from;
       report.holds.push_back({exchange.syn.to, !held.syn, from, wait.answer->time, wait.from});
+      report.holds.back().clock_step = held.clock_step;
     };
     if (start_held) add(handshake, exchange.syn);
     if (reply_held) add(reply, *reply.answer);
@@ -131,18 +132,28 @@ void WireAudit::FindHolds(WireReport& report) const {
 }
 
 // A hold's moment is known only to lie within its wait, so the requests seen by then are counted to the
-// wait's end, and the holds to its start.
+// wait's end, and the holds to its start. The last 60 s are real ones, whatever the time of day does.
 void WireAudit::CheckBudgets(WireReport& report) const {
-  std::map<SocketName, std::vector<Micros>> seen;
-  for (const Exchange& exchange : exchanges_) seen[exchange.syn.to].push_back(exchange.syn.time);
-  for (auto& [server, times] : seen) std::ranges::sort(times);
-  std::map<SocketName, std::vector<Micros>> held;
+  struct Times {
+    std::vector<Micros> seen;
+    std::vector<Micros> held;
+  };
+  constexpr int64_t kAnyMinute = -1;
+  std::map<std::pair<SocketName, int64_t>, Times> by_minute;
+  for (const Exchange& exchange : exchanges_) {
+    for (const int64_t minute : {kAnyMinute, exchange.syn.TimeOfDay() / kMinute}) {
+      by_minute[{exchange.syn.to, minute}].seen.push_back(exchange.syn.time);
+    }
+  }
+  for (auto& [key, times] : by_minute) std::ranges::sort(times.seen);
   for (const WireHold& hold : report.holds) {
-    held[hold.server].push_back(hold.from);
     bool over = false;
-    for (const Micros since : {hold.from - kMinute, hold.from - hold.from % kMinute}) {
-      const int64_t holds = CountBetween(held[hold.server], since, hold.from);
-      const int64_t requests = CountBetween(seen[hold.server], since, hold.until);
+    for (const int64_t minute : {kAnyMinute, (hold.from + hold.clock_step) / kMinute}) {
+      Times& times = by_minute[{hold.server, minute}];
+      times.held.push_back(hold.from);
+      const Micros since = minute == kAnyMinute ? hold.from - kMinute : 0;
+      const int64_t holds = CountBetween(times.held, since, hold.from);
+      const int64_t requests = CountBetween(times.seen, since, hold.until);
       over |= holds * kRequestsForEachHold > requests;
       report.highest_share =
           std::max(report.highest_share, static_cast<double>(holds) / static_cast<double>(requests));

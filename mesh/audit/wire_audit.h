@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -20,8 +21,9 @@ struct WireHold {
   // the hold, and a close one if the client is near and the server answers at once.
   Micros from = 0;
   Micros until = 0;
-  Micros requested = 0;  // differs from `from` only for HoldsBegin::kAtTheDetour
-  Micros stalled = 0;    // how much of that time the probe found the machine stalled
+  Micros requested = 0;   // differs from `from` only for HoldsBegin::kAtTheDetour
+  Micros stalled = 0;     // how much of that time the probe found the machine stalled
+  Micros clock_step = 0;  // of the held packet
 
   Micros length() const { return until - from; }
 };
@@ -85,7 +87,7 @@ class WireAudit {
   void CheckBudgets(WireReport& report) const;
 
   HoldsBegin holds_begin_;
-  std::vector<Exchange> exchanges_;
+  std::deque<Exchange> exchanges_;
   std::map<std::pair<SocketName, SocketName>, size_t> latest_;  // by client and server
   std::map<SegmentId, Micros> detours_;                         // when each was first seen
   uint64_t retransmitted_ = 0;

@@ -30,7 +30,8 @@ class WireAuditTest : public testing::Test {
   void Unheld(Micros at, int requests) {
     for (int i = 0; i < requests; ++i) Converse(at, {});
   }
-  void Send(const Segment& segment, bool detour = false) {
+  void Send(Segment segment, bool detour = false) {
+    segment.clock_step = clock_step_;
     audit_.AddFromClientSide(segment);
     if (detour) audit_.AddDetour(segment);
   }
@@ -38,6 +39,7 @@ class WireAuditTest : public testing::Test {
   SocketName client_{Address::FromV4(1), 1000};
   SocketName server_{Address::FromV4(2), 80};
   WireAudit audit_;
+  Micros clock_step_ = 0;
 };
 
 TEST_F(WireAuditTest, PassesAWireAtBothLimits) {
@@ -54,6 +56,20 @@ TEST_F(WireAuditTest, CatchesCreditFromTheLastClockMinute) {
   Unheld(59 * kSecond, 1000);
   Unheld(61 * kSecond, 48);
   Converse(62 * kSecond, {.start = 4000});
+  EXPECT_EQ(audit_.Report({}).over_budget, 1U);
+}
+
+TEST_F(WireAuditTest, CountsSixtyRealSecondsButTheClocksOwnMinute) {
+  Unheld(5 * kSecond, 50);
+  Unheld(50 * kSecond, 50);
+  Converse(51 * kSecond, {.start = 4000});
+  Converse(51 * kSecond + 1, {.start = 4000});
+  clock_step_ = 9 * kSecond;
+  Unheld(58 * kSecond, 49);
+  Converse(59 * kSecond, {.start = 4000});
+  EXPECT_EQ(audit_.Report({}).over_budget, 0U);
+  Unheld(59 * kSecond + 5000, 48);
+  Converse(59 * kSecond + 6000, {.start = 4000});
   EXPECT_EQ(audit_.Report({}).over_budget, 1U);
 }
 

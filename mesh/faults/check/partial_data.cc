@@ -36,17 +36,30 @@ void CheckLabels(const History& events, Finding& finding) {
   }
 }
 
-void CompareWithWire(const Event& event, const history::WireSpan& wire, Finding& finding) {
-  const history::CompleteSpan& span = event.complete_span();
+// Empty if they agree.
+std::string Difference(const history::CompleteSpan& span, const history::WireSpan& wire) {
+  if (wire.cut_short()) return "a step of the clock cut it short";
   std::multiset<uint32_t> recorded(span.connections().begin(), span.connections().end());
   const auto missing =
       std::ranges::count_if(wire.sure(), [&](uint32_t key) { return !recorded.extract(key); });
   for (const uint32_t key : wire.maybe()) recorded.extract(key);
+  if (missing == 0 && recorded.empty()) return "";
+  return fmt::format("lacks {} connections and has {} too many", missing, recorded.size());
+}
+
+// A clock that is set back passes through a span again. Each piece must be all of a pass of its own.
+void CompareWithWire(const Event& event, std::vector<const history::WireSpan*>& passes, Finding& finding) {
+  const history::CompleteSpan& span = event.complete_span();
   ++finding.counts["complete spans"];
-  finding.counts["connections matched to the wire"] += span.connections_size();
-  if (missing == 0 && recorded.empty()) return;
-  finding.Breach(event.at(), "{}: span {} is sealed whole, but lacks {} connections and has {} too many",
-                 span.host(), span.span(), missing, recorded.size());
+  finding.counts["connections matched to the wire"] += span.connections_size() + span.matched();
+  const auto same =
+      std::ranges::find_if(passes, [&](const auto* pass) { return Difference(span, *pass).empty(); });
+  if (same != passes.end()) {
+    passes.erase(same);
+    return;
+  }
+  finding.Breach(event.at(), "{}: span {} is sealed whole, but {}", span.host(), span.span(),
+                 passes.empty() ? "another piece has its connections" : Difference(span, *passes.back()));
 }
 
 }  // namespace
@@ -54,13 +67,13 @@ void CompareWithWire(const Event& event, const history::WireSpan& wire, Finding&
 void CheckPartialData(const History& events, Finding& finding) {
   CheckCanary(events, finding);
   CheckLabels(events, finding);
-  std::map<HostSpan, const history::WireSpan*> wire;
+  std::map<HostSpan, std::vector<const history::WireSpan*>> wire;
   for (const Event& event : EventsOf(events, Event::kWireSpan)) {
-    wire[{event.wire_span().host(), event.wire_span().span()}] = &event.wire_span();
+    wire[{event.wire_span().host(), event.wire_span().span()}].push_back(&event.wire_span());
   }
   for (const Event& event : EventsOf(events, Event::kCompleteSpan)) {
     const auto found = wire.find({event.complete_span().host(), event.complete_span().span()});
-    if (found != wire.end()) CompareWithWire(event, *found->second, finding);
+    if (found != wire.end()) CompareWithWire(event, found->second, finding);
   }
 }
 

@@ -136,6 +136,18 @@ TEST_F(VerdictTest, FindsPartialData) {
   ExpectBreach(kNoPartialData, "only incomplete spans");
 }
 
+TEST_F(VerdictTest, GivesEachPassOfTheClockOneCompleteSpan) {
+  Add(50, "wire_span { host: 'app1' span: 1 sure: 4 }");
+  Add(60, "complete_span { host: 'app1' span: 1 connections: [1, 2] }");
+  Add(60, "complete_span { host: 'app1' span: 1 connections: 4 }");
+  EXPECT_TRUE(Judge().Kept());
+  Add(61, "complete_span { host: 'app1' span: 1 connections: 4 }");
+  ExpectBreach(kNoPartialData, "another piece");
+  Add(50, "wire_span { host: 'app1' span: 2 cut_short: true }");
+  Add(60, "complete_span { host: 'app1' span: 2 }");
+  ExpectBreach(kNoPartialData, "cut it short");
+}
+
 TEST_F(VerdictTest, FindsAStatusThatHidesAFault) {
   Add(9000000, "status { leader: 'a' }");
   Add(9500000, "status { leader: 'a' }");

@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <array>
+#include <set>
 
 #include "mesh/faults/check/verdict.h"
 
@@ -31,6 +33,8 @@ void CheckReads(const History& events, Finding& finding) {
 
 // CheckEvidence sees to it that a removal's test is stored and sound.
 void CheckSuccessor(const pb::Map& before, const Event& after, Finding& finding) {
+  std::set<std::array<std::string_view, 3>> kept;
+  for (const pb::Edge& edge : after.map().edges()) kept.insert({edge.from(), edge.to(), edge.kind()});
   for (const pb::Edge& edge : before.edges()) {
     const auto is_same = [&](const auto& other) {
       return other.from() == edge.from() && other.to() == edge.to() && other.kind() == edge.kind();
@@ -38,7 +42,7 @@ void CheckSuccessor(const pb::Map& before, const Event& after, Finding& finding)
     const auto removes_it = [&](const pb::Removal& removal) {
       return is_same(removal) && removal.at().seconds() >= edge.last_confirmed().seconds();
     };
-    if (std::ranges::any_of(after.map().edges(), is_same)) continue;
+    if (kept.contains({edge.from(), edge.to(), edge.kind()})) continue;
     if (std::ranges::any_of(after.map().removed(), removes_it)) continue;
     finding.Breach(after.at(), "{} {} {} is gone from version {} without a newer test", edge.from(),
                    edge.kind(), edge.to(), after.map().version());

@@ -8,6 +8,7 @@
 #include "base/endpoint.h"
 #include "cluster/setup.h"
 #include "config/config.h"
+#include "mesh/faults/watch/recovery.h"
 #include "mesh/lab/sandbox.h"
 
 namespace ripplemesh {
@@ -90,7 +91,8 @@ bool Nemesis::Play(const Round& round) {
     clients_.AskToPublish();
     AwaitPublication(faults[i].began());
   }
-  return clients_.AwaitRecovery([this] { RequireWell(); }, kTimesWell);
+  return AwaitRecovery(
+      history_, [this] { RequireWell(); }, kTimesWell);
 }
 
 Fault Nemesis::Begin(const PlannedFault& planned) {

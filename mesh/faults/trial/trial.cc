@@ -20,6 +20,8 @@ using ripplemap::kSecond;
 constexpr const char* kMeshFile = "mesh.json";
 // Seldom enough to leave evidence unsaved for a while, as a quiet cluster does.
 constexpr Micros kLabPublishPeriod = 20 * kSecond;
+// Between changes of the catalog on real machines. Each makes the cluster store a whole map.
+constexpr Micros kPauseForEachService = 5 * ripplemap::kMillisecond;
 // Without faults, for the first experiments to start.
 constexpr Micros kWarmUp = 10 * kSecond;
 // The traffic outlasts the last round and any recovery.
@@ -64,15 +66,16 @@ void RunUnderFaults(const Mesh& mesh, uint32_t seconds, uint64_t seed, const fs:
   clients.Finish();
   live.crew().StopTraffic();
   const std::vector<Stall> stalls = probe.Finish();
-  for (WireTap& tap : taps) tap.Finish(stalls, history);
+  for (WireTap& tap : taps) tap.Finish(stalls, Access(live.cluster()), history);
 }
 
 void WatchCluster(const fs::path& plan, const fs::path& out, const std::stop_token& stop) {
   const Deployment deployment = ReadPlan(plan);
   fs::create_directories(out);
   HistoryWriter history(out / "clients.history");
-  // It isn't told when a fault begins, so it always has a change under way.
-  Clients clients(deployment, PlanCluster(plan), 0, history);
+  // It isn't told when a fault begins, so in a small mesh it always has a change under way.
+  Clients clients(deployment, PlanCluster(plan), std::ssize(deployment.mesh.services) * kPauseForEachService,
+                  history);
   AwaitStop(stop);
   clients.Finish();
 }
@@ -89,7 +92,7 @@ void TapHost(const fs::path& plan, const std::string& address, const std::string
   TimerProbe probe;
   WireTap tap(deployment, host - hosts.begin(), interface);
   AwaitStop(stop);
-  tap.Finish(probe.Finish(), history);
+  tap.Finish(probe.Finish(), Access(PlanCluster(plan)), history);
 }
 
 Verdict CheckFolder(const fs::path& folder) {

@@ -1,1 +1,1 @@
-ripple_library(faults_watch DEPS faults_history mesh_audit mesh_deploy control_client tasks absl::hash)
+ripple_library(faults_watch DEPS faults_history mesh_audit mesh_deploy control_client tasks absl::hash absl::flat_hash_map)

@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "control_client/control_client.h"
 #include "mesh/faults/watch/read_back.h"
+#include "mesh/faults/watch/recovery.h"
 
 namespace ripplemesh {
 namespace {
@@ -16,9 +17,13 @@ using ripplemap::SleepFor;
 
 constexpr Micros kStatusPeriod = ripplemap::kSecond;
 constexpr Micros kPublishPoll = 50 * kMillisecond;
-constexpr Micros kRecoveryPoll = 300 * kMillisecond;
-constexpr Micros kRecoveryLimit = ripplemap::kMinute;
 constexpr const char* kLabel = "changed";
+
+// Each read carries the whole map, so a larger one is read less often.
+Micros PaceFor(const Mesh& mesh) {
+  constexpr Micros kForEachService = 500;
+  return std::ssize(mesh.services) * kForEachService;
+}
 
 bool HasLabel(const pb::Catalog& catalog, const std::string& value) {
   return std::ranges::any_of(catalog.services(), [&](const pb::Catalog::Service& service) {
@@ -42,7 +47,7 @@ void RecordNodes(const Deployment& deployment, HistoryWriter& history) {
 
 Clients::Clients(const Deployment& deployment, const std::filesystem::path& cluster, Micros publish_period,
                  HistoryWriter& history)
-    : deployment_(deployment),
+    : pace_(PaceFor(deployment.mesh)),
       history_(history),
       access_(cluster),
       first_span_(ripplemap::SpanOf(Now())),
@@ -53,7 +58,7 @@ Clients::Clients(const Deployment& deployment, const std::filesystem::path& clus
       publisher_(publish_period, [this](const std::stop_token& stop) { Publish(stop); }) {
   RecordNodes(deployment, history);
   for (const pb::Peer& peer : access_.config.controllers())
-    readers_.emplace_back(access_, peer, seen_, history);
+    readers_.emplace_back(access_, peer, pace_, seen_, history);
   for (const auto& [site, unused] : collectors_)
     witnesses_.emplace_back(access_, site, witnesses_.size(), history);
 }
@@ -77,7 +82,7 @@ void Clients::Publish(const std::stop_token& stop) {
   const Micros began = Now();
   const std::string value = std::to_string(began);
   (*catalog_.mutable_services()->rbegin()->mutable_labels())[kLabel] = value;
-  for (bool applied = false; !stop.stop_requested(); SleepFor(kPublishPoll)) {
+  for (bool applied = false; !stop.stop_requested(); SleepFor(kPublishPoll + pace_)) {
     try {
       if (!applied) control_->ApplyCatalog(catalog_);
       applied = true;
@@ -111,21 +116,6 @@ bool Clients::SetPaused(bool paused) {
   }
 }
 
-bool Clients::AwaitRecovery(const std::function<void()>& attempt, int times) {
-  const Micros limit = Now() + kRecoveryLimit;
-  for (int passed = 0;; SleepFor(kRecoveryPoll)) {
-    try {
-      attempt();
-      if (++passed == times) return true;
-    } catch (const Error& error) {
-      passed = 0;
-      if (Now() < limit) continue;
-      history_.Add([&](Event& event) { event.set_no_recovery(error.what()); });
-      return false;
-    }
-  }
-}
-
 void Clients::RequireWell() {
   RequireCollectorsWell(collectors_);
   if (control_->GetStatus().leader().empty()) throw Error("no controller leads");
@@ -135,13 +125,13 @@ void Clients::Finish() {
   for (Witness& witness : witnesses_) witness.StopSending();
   const Micros asked = Now();
   AskToPublish();
-  AwaitRecovery([&] {
+  AwaitRecovery(history_, [&] {
     RequireWell();
     if (published_until_ < asked) throw Error("a change of the catalog is not published");
   });
-  for (Witness& witness : witnesses_) AwaitRecovery([&] { witness.QueryAll(); });
-  AwaitRecovery([&] { ReadBack(access_, deployment_.mesh, first_span_, history_); });
-  for (MapReader& reader : readers_) AwaitRecovery([&] { reader.ReadAll(); });
+  for (Witness& witness : witnesses_) AwaitRecovery(history_, [&] { witness.QueryAll(); });
+  AwaitRecovery(history_, [&] { ReadHoldings(access_, first_span_, history_); });
+  for (MapReader& reader : readers_) AwaitRecovery(history_, [&] { reader.ReadAll(); });
 }
 
 }  // namespace ripplemesh

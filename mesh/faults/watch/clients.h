@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <functional>
 #include <list>
 #include <memory>
 
@@ -16,7 +15,7 @@ namespace ripplemesh {
 // reader for each controller, and an operator who reads the status and has new versions published.
 class Clients {
  public:
-  // The first and last arguments must outlive it. Throws Error if the cluster doesn't take the witnesses.
+  // `history` must outlive it. Throws Error if the cluster doesn't take the witnesses.
   Clients(const Deployment& deployment, const std::filesystem::path& cluster, Micros publish_period,
           HistoryWriter& history);
 
@@ -27,9 +26,6 @@ class Clients {
   // Returns whether the cluster confirmed it.
   bool SetPaused(bool paused);
 
-  // Calls `attempt`, which throws Error while something is wrong, until it has passed `times` times in a row.
-  // If that takes over a minute, it records why and returns false.
-  bool AwaitRecovery(const std::function<void()>& attempt, int times = 1);
   // Throws Error unless a controller leads, and every collector takes records and has caught up.
   void RequireWell();
   // Once the faults are over, reads back all that the cluster has ever confirmed.
@@ -41,7 +37,7 @@ class Clients {
   void Publish(const std::stop_token& stop);
   void ReadStatus();
 
-  const Deployment& deployment_;
+  const Micros pace_;  // added to the pause between reads of the map
   HistoryWriter& history_;
   const Access access_;
   const ripplemap::SpanId first_span_;

@@ -14,6 +14,21 @@ using ripplemap::Within;
 constexpr Micros kReadPeriod = 150 * ripplemap::kMillisecond;
 constexpr Micros kReadTimeout = 5 * ripplemap::kSecond;
 constexpr int kReadsForEachOldOne = 4;
+constexpr size_t kTestsAtOnce = 500;
+
+// Without what no check reads, which is most of a large map.
+pb::Map Abridge(pb::Map map) {
+  map.clear_unresolved();
+  map.clear_unexplained();
+  map.clear_untested();
+  map.clear_catalog();
+  auto& rates = *map.mutable_requests_per_s();
+  for (auto rate = rates.begin(); rate != rates.end();) {
+    rate =
+        rate->first == kWitnessService || rate->first == kCanaryService ? std::next(rate) : rates.erase(rate);
+  }
+  return map;
+}
 
 }  // namespace
 
@@ -35,13 +50,14 @@ std::vector<std::string> MapReader::Seen::experiments() const {
   return {experiments_.begin(), experiments_.end()};
 }
 
-MapReader::MapReader(const Access& access, const pb::Peer& controller, Seen& seen, HistoryWriter& history)
+MapReader::MapReader(const Access& access, const pb::Peer& controller, Micros extra_pause, Seen& seen,
+                     HistoryWriter& history)
     : controller_(controller.name()),
       seen_(seen),
       history_(history),
       stub_(pb::Controller::NewStub(Dial(controller, ripplemap::Role::kController, access.credentials))),
       random_(DigestOf(controller)),
-      repeater_(kReadPeriod, [this](const auto&) { Step(); }) {}
+      repeater_(kReadPeriod + extra_pause, [this](const auto&) { Step(); }) {}
 
 void MapReader::Step() {
   try {
@@ -83,12 +99,17 @@ void MapReader::ReadMap(uint32_t version) {
   }
   history_.Add([&](Event& event) { *event.mutable_read() = read; });
   if (status.ok() && seen_.Add(map, read.digest())) {
-    history_.Add([&](Event& event) { *event.mutable_map() = map; });
+    history_.Add([&](Event& event) { *event.mutable_map() = Abridge(map); });
   }
 }
 
 void MapReader::ReadTests(const std::vector<std::string>& experiments) {
-  if (experiments.empty()) return;
+  for (size_t first = 0; first < experiments.size(); first += kTestsAtOnce) {
+    ReadSomeTests(std::span(experiments).subspan(first, std::min(kTestsAtOnce, experiments.size() - first)));
+  }
+}
+
+void MapReader::ReadSomeTests(std::span<const std::string> experiments) {
   pb::TestsRequest request;
   request.mutable_experiments()->Add(experiments.begin(), experiments.end());
   pb::Packed packed;

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <random>
 #include <set>
+#include <span>
 #include <string>
 
 #include "mesh/faults/history/history.h"
@@ -33,15 +34,17 @@ class MapReader {
   };
 
   // `seen` and `history` must outlive it.
-  MapReader(const Access& access, const ripplemap::pb::Peer& controller, Seen& seen, HistoryWriter& history);
+  MapReader(const Access& access, const ripplemap::pb::Peer& controller, Micros extra_pause, Seen& seen,
+            HistoryWriter& history);
 
   // Reads every version and test that any reader has seen. Throws Error if the controller doesn't answer.
   void ReadAll();
 
  private:
-  // These two throw Error if the controller doesn't answer.
+  // These three throw Error if the controller doesn't answer.
   void ReadMap(uint32_t version);
   void ReadTests(const std::vector<std::string>& experiments);
+  void ReadSomeTests(std::span<const std::string> experiments);
   void Step();
 
   const std::string controller_;

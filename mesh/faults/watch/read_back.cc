@@ -1,7 +1,5 @@
 #include "mesh/faults/watch/read_back.h"
 
-#include <algorithm>
-
 #include "base/error.h"
 #include "mesh/faults/watch/digests.h"
 #include "mesh/faults/watch/witness.h"
@@ -22,12 +20,14 @@ using Piece = std::map<uint32_t, Batch>;  // by index
 
 constexpr Micros kStateTimeout = 2 * ripplemap::kSecond;
 constexpr Micros kReadTimeout = 20 * ripplemap::kSecond;
+constexpr SpanId kSpansAtOnce = 12;
 
-std::vector<Batch> ReadSpan(const CollectorLink& collector, SpanId span) {
+std::vector<Batch> ReadSpans(const CollectorLink& collector, const std::string& host, SpanId first) {
   pb::Collector::Stub stub(collector.channel);
   pb::ListRequest list;
-  list.set_first_span(span);
-  list.set_end_span(span + 1);
+  list.set_host(host);
+  list.set_first_span(first);
+  list.set_end_span(first + kSpansAtOnce);
   pb::Inventory inventory;
   CheckRpc(stub.List(Within(kReadTimeout).get(), list, &inventory), collector.name);
   pb::ReadRequest request;
@@ -47,14 +47,14 @@ bool IsSealedWhole(const Piece& piece) {
   return last.seal && last.seal->dropped == 0 && !last.seal->gap && last.index + 1 == piece.size();
 }
 
-history::CompleteSpan Summarize(const ripplemap::PieceId& id, const Piece& piece, const Mesh& mesh) {
+history::CompleteSpan Summarize(const ripplemap::PieceId& id, const Piece& piece,
+                                const std::set<uint16_t>& ports) {
   history::CompleteSpan span;
   span.set_host(id.host);
   span.set_span(id.span);
   for (const auto& [index, batch] : piece) {
     for (const ripplemap::FlowRecord& flow : batch.flows) {
-      if (std::ranges::count(mesh.services, flow.ends.server_port, &Service::port) == 0) continue;
-      span.add_connections(ConnectionKey(flow.ends));
+      if (ports.contains(flow.ends.server_port)) span.add_connections(ConnectionKey(flow.ends));
     }
   }
   return span;
@@ -62,30 +62,38 @@ history::CompleteSpan Summarize(const ripplemap::PieceId& id, const Piece& piece
 
 }  // namespace
 
-void ReadBack(const Access& access, const Mesh& mesh, SpanId first, HistoryWriter& history) {
+void ReadHoldings(const Access& access, SpanId first, HistoryWriter& history) {
   std::vector<history::Holding> holdings;
-  std::map<ripplemap::PieceId, Piece> pieces;
   for (const auto& [site, collectors] : access.Collectors()) {
     for (const CollectorLink& collector : collectors) {
       history::Holding& holding = holdings.emplace_back();
       holding.set_collector(collector.name);
-      for (SpanId span = first; span <= ripplemap::SpanOf(Now()); ++span) {
-        for (const Batch& batch : ReadSpan(collector, span)) {
-          if (batch.header.piece.host == Witness::HostIn(site)) {
-            *holding.add_batches() = Describe(batch, false);
-          } else {
-            pieces[batch.header.piece].emplace(batch.header.index, batch);
-          }
+      for (SpanId span = first; span <= ripplemap::SpanOf(Now()); span += kSpansAtOnce) {
+        for (const Batch& batch : ReadSpans(collector, Witness::HostIn(site), span)) {
+          *holding.add_batches() = Describe(batch, false);
         }
       }
     }
   }
   for (const auto& holding : holdings) history.Add([&](Event& event) { *event.mutable_holding() = holding; });
-  for (const auto& piece : pieces) {
-    if (!IsSealedWhole(piece.second)) continue;
-    history.Add(
-        [&](Event& event) { *event.mutable_complete_span() = Summarize(piece.first, piece.second, mesh); });
+}
+
+std::vector<history::CompleteSpan> ReadCompleteSpans(const ripplemap::CollectorSet& site,
+                                                     const std::string& host, const std::set<SpanId>& spans,
+                                                     const std::set<uint16_t>& ports) {
+  std::vector<history::CompleteSpan> complete;
+  for (auto first = spans.begin(); first != spans.end(); first = spans.lower_bound(*first + kSpansAtOnce)) {
+    std::map<ripplemap::PieceId, Piece> pieces;
+    for (const CollectorLink& collector : site) {
+      for (const Batch& batch : ReadSpans(collector, host, *first)) {
+        pieces[batch.header.piece].emplace(batch.header.index, batch);
+      }
+    }
+    for (const auto& [id, piece] : pieces) {
+      if (spans.contains(id.span) && IsSealedWhole(piece)) complete.push_back(Summarize(id, piece, ports));
+    }
   }
+  return complete;
 }
 
 void RequireCollectorsWell(const std::map<std::string, ripplemap::CollectorSet>& sites) {

@@ -1,67 +1,61 @@
 #include "mesh/faults/watch/wire_tap.h"
 
-#include <fmt/ranges.h>
 #include <net/if.h>
 
 #include <algorithm>
-#include <set>
 
 #include "base/error.h"
-#include "mesh/faults/watch/digests.h"
+#include "mesh/faults/watch/read_back.h"
+#include "mesh/faults/watch/recovery.h"
 
 namespace ripplemesh {
 namespace {
 
-using ripplemap::SpanId;
-using ripplemap::SpanOf;
-
 constexpr int kLoopback = 1;
-// The capture and the agent read the clock at different moments.
-constexpr Micros kSpanEdge = 100 * ripplemap::kMillisecond;
 
 }  // namespace
 
 WireTap::WireTap(const Deployment& deployment, size_t host, const std::string& interface)
     : host_(deployment.mesh.hosts[host].name),
+      site_(deployment.mesh.sites[deployment.mesh.hosts[host].site]),
       address_(ripplemap::Address::Parse(deployment.host_addresses[host]).value()),
       interface_(static_cast<int>(if_nametoindex(interface.c_str()))) {
   if (interface_ == 0) throw ripplemap::Error("there is no interface {}", interface);
-  std::set<uint16_t> ports;
   for (const Service& service : deployment.mesh.services) {
-    ports.insert(service.port);
-    if (std::ranges::count(service.hosts, host) > 0) own_ports_.push_back(service.port);
+    ports_.insert(service.port);
+    if (std::ranges::count(service.hosts, host) > 0) own_ports_.insert(service.port);
   }
-  capture_.emplace(fmt::format("tcp port ({})", fmt::join(ports, " or ")),
+  if (ports_.empty()) throw ripplemap::Error("the mesh has no service to watch");
+  // A filter that named thousands of ports would not fit in the kernel.
+  capture_.emplace(fmt::format("tcp portrange {}-{}", *ports_.begin(), *ports_.rbegin()),
                    [this](const Segment& segment) { Add(segment); });
-  began_ = Now();
 }
 
 void WireTap::Add(const Segment& segment) {
+  if (!ports_.contains(segment.from.port) && !ports_.contains(segment.to.port)) return;
   if (segment.ifindex != interface_ && segment.ifindex != kLoopback) return audit_.AddDetour(segment);
-  if (segment.syn && !segment.ack) AddStart(segment);
+  if (segment.syn && !segment.ack) spans_.Add(segment);
   const auto is_own = [this](const SocketName& end) {
-    return end.address == address_ && std::ranges::count(own_ports_, end.port) > 0;
+    return end.address == address_ && own_ports_.contains(end.port);
   };
   if (is_own(segment.from) || is_own(segment.to)) audit_.AddFromClientSide(segment);
 }
 
-void WireTap::AddStart(const Segment& syn) {
-  const uint32_t key = ConnectionKey({syn.from.address, syn.to.address, syn.from.port, syn.to.port});
-  const bool repeated = std::exchange(last_sequence_[key], syn.sequence) == syn.sequence;
-  const SpanId first = SpanOf(syn.time - kSpanEdge);
-  const SpanId last = SpanOf(syn.time + kSpanEdge);
-  if (first == last && !repeated) return spans_[first].add_sure(key);
-  for (SpanId span = first; span <= last; ++span) spans_[span].add_maybe(key);
+void WireTap::RecordSpans(const Access& access, HistoryWriter& history) {
+  std::vector<history::WireSpan> wire = spans_.Take(host_, capture_->stays());
+  std::set<ripplemap::SpanId> numbers;
+  for (const history::WireSpan& span : wire) numbers.insert(span.span());
+  std::vector<history::CompleteSpan> recorded;
+  AwaitRecovery(history,
+                [&] { recorded = ReadCompleteSpans(access.Collectors().at(site_), host_, numbers, ports_); });
+  CancelMatches(wire, recorded);
+  for (const auto& span : wire) history.Add([&](Event& event) { *event.mutable_wire_span() = span; });
+  for (const auto& span : recorded) history.Add([&](Event& event) { *event.mutable_complete_span() = span; });
 }
 
-void WireTap::Finish(const std::vector<Stall>& stalls, HistoryWriter& history) {
-  const SpanId end = SpanOf(Now() - kSpanEdge);
+void WireTap::Finish(const std::vector<Stall>& stalls, const Access& access, HistoryWriter& history) {
   const uint64_t dropped = capture_->Finish();
-  for (SpanId span = SpanOf(began_ + kSpanEdge) + 1; span < end; ++span) {
-    spans_[span].set_host(host_);
-    spans_[span].set_span(span);
-    history.Add([&](Event& event) { *event.mutable_wire_span() = spans_[span]; });
-  }
+  RecordSpans(access, history);
   const WireReport report = audit_.Report(stalls);
   for (const WireHold& hold : report.holds) {
     history.Add([&](Event& event) {

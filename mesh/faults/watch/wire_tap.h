@@ -1,7 +1,7 @@
 #pragma once
 
-#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -9,6 +9,8 @@
 #include "mesh/audit/wire_audit.h"
 #include "mesh/deploy/deployment.h"
 #include "mesh/faults/history/history.h"
+#include "mesh/faults/watch/access.h"
+#include "mesh/faults/watch/wire_spans.h"
 
 namespace ripplemesh {
 
@@ -19,22 +21,23 @@ class WireTap {
   // `interface` leads to the other hosts. Throws Error.
   WireTap(const Deployment& deployment, size_t host, const std::string& interface);
 
-  // Stops, and records each hold, each span that it saw all of, and the totals.
-  void Finish(const std::vector<Stall>& stalls, HistoryWriter& history);
+  // Stops, and records each hold, the totals, and each span that it saw beside what the collectors have of
+  // it.
+  void Finish(const std::vector<Stall>& stalls, const Access& access, HistoryWriter& history);
 
  private:
   void Add(const Segment& segment);
-  void AddStart(const Segment& syn);
+  void RecordSpans(const Access& access, HistoryWriter& history);
 
   const std::string host_;
+  const std::string site_;
   const ripplemap::Address address_;
   const int interface_;
   WireAudit audit_{WireAudit::HoldsBegin::kAtTheDetour};
-  std::vector<uint16_t> own_ports_;
-  std::map<uint32_t, uint32_t> last_sequence_;  // of each connection's SYN
-  std::map<ripplemap::SpanId, history::WireSpan> spans_;
+  std::set<uint16_t> ports_;  // of all services
+  std::set<uint16_t> own_ports_;
+  WireSpans spans_;
   std::optional<Capture> capture_;
-  Micros began_ = 0;
 };
 
 }  // namespace ripplemesh
