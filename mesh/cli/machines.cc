@@ -5,6 +5,7 @@
 #include "base/file.h"
 #include "base/stop_signal.h"
 #include "mapfile/map_json.h"
+#include "mesh/faults/check/verdict.h"
 #include "mesh/machines/plan.h"
 #include "mesh/machines/share.h"
 #include "mesh/model/mesh_file.h"
@@ -21,6 +22,8 @@ void AddPrepare(CLI::App& machines) {
     std::vector<std::string> hosts;
     std::vector<std::string> servers;
     std::vector<std::string> ignored_interfaces;
+    std::string watcher;
+    std::string interface;
     uint64_t seed = 1;
     std::string out;
   };
@@ -36,12 +39,19 @@ void AddPrepare(CLI::App& machines) {
       ->add_option("--ignore-interfaces", options->ignored_interfaces,
                    "Interfaces that agents must leave alone")
       ->delimiter(',');
+  CLI::Option* watcher = command->add_option("--watcher", options->watcher,
+                                             "Run the promise checker, with its clients at this address");
+  CLI::Option* interface = command->add_option("--interface", options->interface,
+                                               "The one between the hosts, which the checker taps");
+  watcher->needs(interface);
+  interface->needs(watcher);
   command->add_option("--seed", options->seed, "Seeds the traffic");
   command->add_option("--out", options->out, "The plan's folder")->required();
   command->callback([options] {
     Deployment deployment =
         PlaceOnMachines(LoadMesh(options->mesh), options->hosts, options->servers, options->seed);
     deployment.ignored_interfaces = options->ignored_interfaces;
+    if (!options->watcher.empty()) AddWatcher(options->watcher, options->interface, deployment);
     WritePlan(deployment, options->out);
     for (const ClusterNode& node : deployment.nodes) {
       std::cout << fmt::format("{:<18}{:<18}{}\n", node.name, node.address, deployment.mesh.sites[node.site]);
@@ -86,6 +96,11 @@ void AddGather(CLI::App& machines) {
     const Scorer scorer(deployment.mesh, report["seconds"]);
     std::cout << FormatSummary(report) << '\n'
               << FormatScore(scorer.Score(ripplemap::ReadMapFile(options->out / "map.json")));
+    if (deployment.watcher.empty()) return;
+    const Verdict verdict = Check(ReadHistory(options->shares), deployment.mesh);
+    ripplemap::WriteFile(options->out / "verdict.txt", verdict.ToString());
+    std::cout << '\n' << verdict.ToString() << std::flush;
+    if (!verdict.Kept()) throw CLI::RuntimeError(1);
   });
 }
 

@@ -111,6 +111,15 @@ void Crew::Wipe(const std::string& name) {
   fs::remove_all(member.folder / "data");
 }
 
+void Crew::RestartEnded() {
+  for (Member& member : members_) {
+    const std::optional<int> code = member.program.Crashed();
+    if (!code || member.folder.empty()) continue;
+    member.restarts.push_back(*code);
+    member.program.Start();
+  }
+}
+
 void Crew::RequireNoCrash() {
   for (Member& member : members_) {
     const std::optional<int> code = member.program.Crashed();

@@ -37,6 +37,7 @@ class Crew {
     // Its config.yaml and data/ are here. Empty for services and clients.
     std::filesystem::path folder;
     Program program;
+    std::vector<int> restarts;  // the exit code before each one by RestartEnded
   };
 
   // `deployment` must outlive it.
@@ -58,6 +59,8 @@ class Crew {
   Member& Find(const std::string& name);
   // Kills a node or an agent and empties its disk.
   void Wipe(const std::string& name);
+  // Starts each node or agent again that has ended by itself, as its systemd unit would.
+  void RestartEnded();
   // Throws, quoting the log, if a program has ended by itself.
   void RequireNoCrash();
 

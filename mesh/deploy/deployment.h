@@ -27,6 +27,9 @@ struct Deployment {
   std::vector<ClusterNode> nodes;
   uint64_t seed = 0;
   std::vector<std::string> ignored_interfaces;  // by every agent
+  // On real machines with the promise checker: the address of its clients, and what its taps listen to.
+  std::string watcher;
+  std::string tapped_interface;
 };
 
 // Has `ripplemap init` write the configs and certificates of the cluster into `folder`, as in

@@ -75,6 +75,7 @@ Json SurveyAndStopTraffic(Crew& crew, const Mesh& mesh, const Visit& visit) {
                   {"cpu_s", usage.cpu_s},
                   {"peak_mib", usage.peak_mib}};
     if (const std::optional<int> code = member.program.Crashed()) entry["exit_code"] = *code;
+    if (!member.restarts.empty()) entry["restarts"] = member.restarts;
     if (member.folder.empty()) {
       entry["calls"] = ReadCalls(member, mesh);
     } else {
@@ -97,6 +98,8 @@ Json Summarize(const Json& survey, double seconds) {
     }
     if (program.contains("audit_error"))
       summary["unaudited"][program["name"].get<std::string>()] = program["audit_error"];
+    if (program.contains("restarts"))
+      summary["restarted"][program["name"].get<std::string>()] = program["restarts"];
     if (program.contains("exit_code")) summary["crashed"].push_back(program["name"]);
     for (const Json& call : program.value("calls", Json::array())) {
       Json& pair = pairs[{program["name"], call["to"]}];
@@ -138,7 +141,7 @@ std::string FormatSummary(const Json& summary) {
       "The map's version went back {:.0f} times in {:.0f} reads, of which {:.0f} went unanswered\n",
       summary["map"]["went_back"].get<double>(), summary["map"]["reads"].get<double>(),
       summary["map"]["unanswered"].get<double>());
-  for (const char* trouble : {"crashed", "unaudited", "silent_machines"}) {
+  for (const char* trouble : {"crashed", "restarted", "unaudited", "silent_machines"}) {
     if (!summary.value(trouble, Json()).empty())
       text += fmt::format("{}: {}\n", trouble, summary[trouble].dump());
   }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "base/address.h"
 #include "base/file.h"
@@ -74,13 +73,31 @@ Deployment PlaceOnMachines(Mesh mesh, std::vector<std::string> hosts, const std:
   return {std::move(mesh), std::move(hosts), std::move(nodes), seed};
 }
 
+std::set<std::string> MachinesOf(const Deployment& deployment) {
+  std::set<std::string> machines(deployment.host_addresses.begin(), deployment.host_addresses.end());
+  for (const ClusterNode& node : deployment.nodes) machines.insert(node.address);
+  if (!deployment.watcher.empty()) machines.insert(deployment.watcher);
+  return machines;
+}
+
+void AddWatcher(const std::string& address, const std::string& interface, Deployment& deployment) {
+  CheckAddresses({address});
+  if (MachinesOf(deployment).contains(address)) {
+    throw Error("--watcher: {} has another job, but the watcher must outlast every fault", address);
+  }
+  deployment.watcher = address;
+  deployment.tapped_interface = interface;
+}
+
 void WritePlan(const Deployment& deployment, const fs::path& folder) {
   fs::create_directories(folder);
   InitCluster(deployment, PlanCluster(folder));
   const nlohmann::json places = {{"format", kPlanFormat},
                                  {"seed", deployment.seed},
                                  {"hosts", deployment.host_addresses},
-                                 {"nodes", deployment.nodes}};
+                                 {"nodes", deployment.nodes},
+                                 {"watcher", deployment.watcher},
+                                 {"tapped_interface", deployment.tapped_interface}};
   ripplemap::WriteFile(folder / "places.json", places.dump(1) + "\n");
   ripplemap::WriteFile(folder / "mesh.json", FormatMesh(deployment.mesh));
 }
@@ -92,6 +109,8 @@ Deployment ReadPlan(const fs::path& folder) {
     if (places.at("format") != kPlanFormat) throw Error("{}: format must be {}", file.string(), kPlanFormat);
     Deployment deployment{LoadMesh(folder / "mesh.json"), places.at("hosts"), places.at("nodes"),
                           places.at("seed")};
+    deployment.watcher = places.value("watcher", "");
+    deployment.tapped_interface = places.value("tapped_interface", "");
     if (deployment.host_addresses.size() != deployment.mesh.hosts.size()) {
       throw Error("{}: hosts must have an address for each host in mesh.json", file.string());
     }

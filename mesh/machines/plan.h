@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,13 @@ namespace ripplemesh {
 // unless the addresses are different IP addresses and the counts fit.
 Deployment PlaceOnMachines(Mesh mesh, std::vector<std::string> hosts, const std::vector<std::string>& servers,
                            uint64_t seed);
+
+// Turns the promise checker on. Its clients run at `address`, and it taps `interface` on every host. Throws
+// Error unless the address is one of its own.
+void AddWatcher(const std::string& address, const std::string& interface, Deployment& deployment);
+
+// The address of every machine that has a share.
+std::set<std::string> MachinesOf(const Deployment& deployment);
 
 // Both throw Error.
 void WritePlan(const Deployment& deployment, const std::filesystem::path& folder);

@@ -44,6 +44,14 @@ TEST(PlanTest, ReplicasAreSpreadOverTheSites) {
   EXPECT_EQ(AddressesOf(deployment, "etcd", 1).size(), 1);
 }
 
+TEST(PlanTest, TheWatcherNeedsAMachineOfItsOwn) {
+  Deployment deployment = Place(kHosts, kWestServers);
+  EXPECT_THAT([&] { AddWatcher("10.1.0.2", "eth0", deployment); },
+              ThrowsMessage<ripplemap::Error>(HasSubstr("has another job")));
+  AddWatcher("10.2.0.1", "eth0", deployment);
+  EXPECT_EQ(MachinesOf(deployment).size(), 8);
+}
+
 TEST(PlanTest, RefusesWhatDoesNotFit) {
   ExpectRefused({"10.0.0.1"}, kWestServers, "the mesh has 4 hosts");
   ExpectRefused(kHosts, {}, "site west needs 3 machines");

@@ -1,10 +1,14 @@
 #include "mesh/machines/share.h"
 
+#include <unistd.h>
+
 #include <algorithm>
-#include <set>
+#include <future>
+#include <optional>
 
 #include "base/clock.h"
 #include "base/file.h"
+#include "base/process.h"
 #include "cluster/setup.h"
 #include "config/config.h"
 #include "control_client/control_client.h"
@@ -23,9 +27,14 @@ using ripplemap::Micros;
 constexpr const char* kShareFile = "share.json";
 // After the traffic, for the other machines to read their records back from this one's nodes.
 constexpr Micros kLinger = 60 * kSecond;
+constexpr Micros kLingerForChecker = 10 * ripplemap::kMinute;
+constexpr Micros kRestartDelay = kSecond;  // as in the systemd units
 
-void SleepUntil(Micros time, const std::stop_token& stop) {
-  ripplemap::SleepFor(time - ripplemap::SystemClock().Now(), stop);
+// Keeps the nodes and the agent running until the steady time `until`, which no step of the clock moves.
+void Supervise(Crew& crew, Micros until, const std::stop_token& stop) {
+  while (ripplemap::SystemClock().Steady() < until && ripplemap::SleepFor(kRestartDelay, stop)) {
+    crew.RestartEnded();
+  }
 }
 
 void CopyConfigs(const Deployment& deployment, const ShareOptions& options) {
@@ -38,16 +47,35 @@ void CopyConfigs(const Deployment& deployment, const ShareOptions& options) {
     if (deployment.host_addresses[host] != options.address) continue;
     configs.push_back(ripplemap::AgentConfigFile(cluster, deployment.mesh.hosts[host].name));
   }
-  if (configs.empty())
-    throw Error("{} has nothing for the address {}", options.plan.string(), options.address);
   for (const fs::path& config : configs) {
     const fs::path copy = options.data / config.parent_path().lexically_relative(cluster);
     fs::create_directories(copy);
     fs::copy(config.parent_path(), copy, fs::copy_options::recursive | fs::copy_options::skip_existing);
   }
+  sync();  // or a power loss would leave empty files
 }
 
-// Reads the map through `controller` whenever that answers, so that every controller has a reader.
+// This machine's part of the promise checker, if it has one.
+std::optional<ripplemap::Process> StartRecorder(const Deployment& deployment, const ShareOptions& options) {
+  const bool is_host = std::ranges::count(deployment.host_addresses, options.address) > 0;
+  if (deployment.watcher.empty() || (!is_host && options.address != deployment.watcher)) return std::nullopt;
+  Crew::Command command = {
+      ripplemap::OwnProgram(), "faults", is_host ? "tap" : "watch", options.plan, "--out", options.out};
+  if (is_host) {
+    command.insert(command.end(), {"--address", options.address, "--interface", deployment.tapped_interface});
+  }
+  return ripplemap::Process({.arguments = command});
+}
+
+// The controller that this machine should read the map through first, if it should read it at all.
+std::optional<std::string> ControllerToWatch(const Deployment& deployment, const std::string& address) {
+  for (const ClusterNode& node : deployment.nodes) {
+    const std::string& reader = deployment.watcher.empty() ? node.address : deployment.watcher;
+    if (node.role == "controller" && reader == address) return node.name;
+  }
+  return std::nullopt;
+}
+
 Json WatchMap(const Mesh& mesh, const std::string& controller, const ShareOptions& options,
               const std::stop_token& stop) {
   auto config = ripplemap::LoadConfig(ripplemap::ClientConfigFile(PlanCluster(options.plan), "reader"));
@@ -77,8 +105,12 @@ void CopyMaps(const fs::path& from, const fs::path& to) {
 
 void RunShare(const ShareOptions& options, const std::stop_token& stop) {
   const Deployment deployment = ReadPlan(options.plan);
+  if (!MachinesOf(deployment).contains(options.address)) {
+    throw Error("{} has nothing for the address {}", options.plan.string(), options.address);
+  }
   const Micros start = options.start_unix_s * kSecond;
-  const Micros end = start + options.seconds * kSecond;
+  const Micros end = start + options.seconds * kSecond + kSettleTime;
+  const Micros steady_end = end - ripplemap::SystemClock().Now() + ripplemap::SystemClock().Steady();
   CopyConfigs(deployment, options);
   const ripplemap::TemporaryFolder scratch;
   Crew crew(deployment, {.cluster = options.data,
@@ -88,30 +120,34 @@ void RunShare(const ShareOptions& options, const std::stop_token& stop) {
                          .on_machine = [](const std::string&, Crew::Command command) { return command; }});
   crew.StartSystem();
   crew.PrepareTraffic(options.seconds, [&] { return stop.stop_requested(); });
+  // A tap must see the first request, and the watcher needs a cluster that is up.
+  if (options.address == deployment.watcher)
+    ripplemap::SleepFor(start - ripplemap::SystemClock().Now(), stop);
+  std::optional<ripplemap::Process> recorder = StartRecorder(deployment, options);
   crew.StartTraffic(start, stop);
 
-  Json share = {{"address", options.address}, {"seconds", options.seconds}};
-  bool serves_others = false;
-  for (const ClusterNode& node : deployment.nodes) {
-    if (node.address != options.address) continue;
-    serves_others = true;
-    if (node.role == "controller" && !share.contains("map")) {
-      share["map"] = WatchMap(deployment.mesh, node.name, options, stop);
-    }
+  std::future<Json> map;
+  if (const auto controller = ControllerToWatch(deployment, options.address)) {
+    map = std::async(std::launch::async, WatchMap, std::cref(deployment.mesh), *controller, options, stop);
   }
-  SleepUntil(end + kSettleTime, stop);
+  Supervise(crew, steady_end, stop);
   if (stop.stop_requested()) throw Error("stopped before the traffic had ended");
+  Json share = {{"address", options.address}, {"seconds", options.seconds}};
+  if (map.valid()) share["map"] = map.get();
   share["programs"] =
       SurveyAndStopTraffic(crew, deployment.mesh, [](const auto&, const auto& act) { act(); });
-  AuditRecords(deployment, ripplemap::ClientConfigFile(PlanCluster(options.plan), "operator"), start,
-               end + kSettleTime, share["programs"]);
+  AuditRecords(deployment, ripplemap::ClientConfigFile(PlanCluster(options.plan), "operator"), start, end,
+               share["programs"]);
+  if (recorder && recorder->Stop(kLingerForChecker) != 0)
+    throw Error("the promise checker's recorder failed");
   ripplemap::WriteFileDurably(options.out / kShareFile, share.dump());
-  if (serves_others) SleepUntil(end + kLinger, stop);
+  if (std::ranges::count(deployment.nodes, options.address, &ClusterNode::address) > 0) {
+    Supervise(crew, steady_end + (deployment.watcher.empty() ? kLinger : kLingerForChecker), stop);
+  }
 }
 
 Json GatherShares(const Deployment& deployment, const fs::path& shares, const fs::path& out) {
-  std::set<std::string> silent(deployment.host_addresses.begin(), deployment.host_addresses.end());
-  for (const ClusterNode& node : deployment.nodes) silent.insert(node.address);
+  std::set<std::string> silent = MachinesOf(deployment);
   Json survey = Json::array();
   Json newest;
   Json counts;
@@ -130,7 +166,7 @@ Json GatherShares(const Deployment& deployment, const fs::path& shares, const fs
     newest = share["map"];
     CopyMaps(entry.path().parent_path(), out);
   }
-  if (newest.is_null()) throw Error("{} has no share from a machine with a controller", shares.string());
+  if (newest.is_null()) throw Error("{} has no share from a machine that read the map", shares.string());
   newest.update(counts);
   Json report = Summarize(survey, seconds);
   report["silent_machines"] = silent;

@@ -21,8 +21,9 @@ struct ShareOptions {
   std::filesystem::path out;
 };
 
-// Runs whatever the plan puts at the address, and writes share.json and logs/ into `out`. A machine with a
-// controller also follows the map. Machines agree on nothing but the plan and the start. Throws Error.
+// Runs whatever the plan puts at the address, and writes share.json and logs/ into `out`. The watcher
+// follows the map, or else each machine with a controller. Machines agree on nothing but the plan and the
+// start. Throws Error.
 void RunShare(const ShareOptions& options, const std::stop_token& stop);
 
 // Sums every share.json under `shares` as Summarize does, and adds `silent_machines`, which left none, and

@@ -1,0 +1,86 @@
+// The three steps of a run on real machines, with a network namespace for each machine.
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+#include <list>
+
+#include "base/clock.h"
+#include "base/file.h"
+#include "base/process.h"
+#include "mesh/deploy/report.h"
+#include "mesh/lab/network.h"
+#include "mesh/lab/sandbox.h"
+
+namespace ripplemesh {
+namespace {
+
+namespace fs = std::filesystem;
+using ripplemap::kSecond;
+using ripplemap::ReadFile;
+using ripplemap::RunProgram;
+using ripplemap::SystemClock;
+using testing::ContainsRegex;
+
+constexpr const char* kProgram = BIN_DIR "/ripplemesh";
+constexpr const char* kMesh = SOURCE_DIR "/tests/run/mesh.json";
+constexpr int kLeadSeconds = 10;
+constexpr int kTrafficSeconds = 20;
+constexpr ripplemap::Micros kPatience = 2 * ripplemap::kMinute;
+
+void KillChild(pid_t parent, const std::string& name) {
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", parent));
+  for (pid_t child = 0; children >> child;) {
+    if (ReadFile(fmt::format("/proc/{}/cmdline", child)).find(name) != std::string::npos)
+      kill(child, SIGKILL);
+  }
+}
+
+TEST(Machines, RunUnattendedWithTheCheckerAndRestartANodeThatDies) {
+  EnterSandbox(testing::TempDir() + "machines-" + std::to_string(getpid()));
+  const ripplemap::TemporaryFolder scratch;
+  const fs::path plan = scratch.path() / "plan";
+  const fs::path shares = scratch.path() / "shares";
+  const fs::path out = scratch.path() / "out";
+  const std::vector<Network::Node> machines = {{"edge"}, {"app"}, {"db"}, {"watcher"}};
+  const Network network(machines, {});
+  RunProgram(
+      {kProgram, "machines", "prepare", kMesh, "--out", plan, "--hosts",
+       fmt::format("{},{},{}", network.AddressOf("edge"), network.AddressOf("app"), network.AddressOf("db")),
+       "--watcher", network.AddressOf("watcher"), "--interface", "eth0"});
+
+  const int64_t start = SystemClock().Now() / kSecond + kLeadSeconds;
+  std::list<ripplemap::Process> running;
+  for (const Network::Node& machine : machines) {
+    const std::vector<std::string> command = {kProgram,    "machines",
+                                              "start",     plan,
+                                              "--address", network.AddressOf(machine.name),
+                                              "--at",      std::to_string(start),
+                                              "--seconds", std::to_string(kTrafficSeconds),
+                                              "--data",    scratch.path() / machine.name,
+                                              "--out",     shares / machine.name};
+    running.emplace_back(ripplemap::Process::Options{.arguments = CommandInNode(machine.name, command)});
+  }
+  ripplemap::SleepFor((start + kTrafficSeconds / 2) * kSecond - SystemClock().Now());
+  KillChild(running.front().pid(), "rm-collector-1");
+
+  const ripplemap::Micros limit = SystemClock().Steady() + kPatience;
+  for (const Network::Node& machine : machines) {
+    while (!fs::exists(shares / machine.name / "share.json") && SystemClock().Steady() < limit) {
+      ripplemap::SleepFor(kSecond);
+    }
+  }
+  // It throws, quoting the verdict, unless every promise held.
+  const std::string printed = RunProgram({kProgram, "machines", "gather", plan, shares, "--out", out});
+  std::cout << printed;
+  EXPECT_THAT(printed, ContainsRegex("acknowledged records: [1-9]"));
+  EXPECT_THAT(printed, ContainsRegex("connections matched to the wire: [1-9]"));
+  const Json report = Json::parse(ReadFile(out / "report.json"));
+  EXPECT_EQ(report["silent_machines"].size(), 0);
+  EXPECT_EQ(report["restarted"].dump(), R"({"rm-collector-1":[137]})");
+  EXPECT_GT(report["traffic"]["connections"], 0);
+  EXPECT_EQ(report["records"]["stored_connections"], report["traffic"]["connections"]);
+}
+
+}  // namespace
+}  // namespace ripplemesh
