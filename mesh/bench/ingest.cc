@@ -16,6 +16,7 @@ using Json = nlohmann::ordered_json;
 
 // Flat out, spans go by faster than time does, so they start this far back.
 constexpr Micros kHeadStart = 6 * kHour;
+constexpr int kCopies = 2;
 constexpr int kNfcapdSeconds = 8;
 
 class IngestRun {
@@ -70,6 +71,7 @@ class IngestRun {
     const double copies = after.stored_records - before.stored_records;
     const Json figures = {{"seconds", seconds},
                           {"records_per_s", tally.flows / seconds},
+                          {"all_senders_records_per_s", copies / kCopies / seconds},
                           {"collector_cores", cpu_seconds / seconds},
                           {"records_per_collector_cpu_s", tally.flows / cpu_seconds},
                           {"bytes_per_record", (after.stored_bytes - before.stored_bytes) / copies},
@@ -103,6 +105,11 @@ Json BenchIngest(const IngestOptions& options) {
 
   fmt::print(stderr, "Connecting the agents\n");
   IngestRun run(options, traffic.catalog());
+  if (options.start_unix_s != 0) {
+    const Micros wait = options.start_unix_s * kSecond - SystemClock().Now();
+    if (wait < 0) throw Error("--at: the agents were ready {} s too late", -wait / kSecond + 1);
+    SleepFor(wait, StopOnSignal());
+  }
   fmt::print(stderr, "Sending at the traffic's own pace\n");
   const Json paced = run.Paced(feed);
   Json fastest = paced;

@@ -11,6 +11,7 @@ namespace ripplemesh::bench {
 struct IngestOptions {
   Traffic::Options traffic;
   Testbed::Options testbed;
+  int64_t start_unix_s = 0;  // 0 for as soon as it is ready
   std::string host_prefix;
   int paced_seconds = 20;
   int saturated_seconds = 5;

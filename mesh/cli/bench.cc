@@ -44,6 +44,8 @@ void AddIngest(CLI::App& parent) {
           .add_option("--cluster", options->testbed.folder, "Load the running cluster of this `init` folder")
           ->check(CLI::ExistingDirectory);
   command.add_option("--host-prefix", options->host_prefix, "Tells apart the hosts of several senders");
+  command.add_option("--at", options->start_unix_s,
+                     "When to begin, in Unix seconds, so that senders overlap");
   command.add_option("--sites", options->testbed.sites, "Sites to start")
       ->check(CLI::IsMember({1, 3}))
       ->excludes(cluster);
