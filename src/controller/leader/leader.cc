@@ -50,9 +50,10 @@ void Leader::Work() {
   }
   try {
     if (!ready_) {
-      rounds_ = std::make_unique<Rounds>(Rounds::Parts{parts_.registry, parts_.archive, board_, parts_.clock,
-                                                       parts_.metrics, [this] { PushPlansNow(); }},
-                                         claim_, parts_.found);
+      rounds_ = std::make_unique<Rounds>(
+          Rounds::Parts{parts_.registry, parts_.archive, board_, parts_.clock, parts_.metrics,
+                        [this] { PushPlansNow(); }, parts_.own_traffic},
+          claim_, parts_.found);
       ready_ = true;
     }
     rounds_->Step(settings());

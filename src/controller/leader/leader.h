@@ -23,6 +23,7 @@ struct LeaderParts {
   Metrics& metrics;
   std::vector<std::string> detectors;  // those that the config lists
   std::function<Founding()> found;
+  OwnTraffic own_traffic;
 };
 
 // One term as leader, from the takeover on, on threads of its own. Thread-safe.

@@ -108,6 +108,7 @@ void Rounds::RunRound(SpanId span) {
 void Rounds::Save(RoundResult result) {
   const Micros start = parts_.clock.Steady();
   const bool has_map = result.map.has_value();
+  if (has_map) parts_.own_traffic.RemoveFrom(*result.map);
   const std::string state = mapper_->Save();
   publisher_.Publish(std::move(result.map), std::move(result.tests), state, settings_);
   dispatcher_->SetSaved(AbsorbedSpans());

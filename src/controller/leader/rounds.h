@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "controller/leader/dispatcher.h"
+#include "controller/leader/own_traffic.h"
 #include "controller/leader/plan_board.h"
 #include "controller/leader/publisher.h"
 #include "engine/mapper/mapper.h"
@@ -25,6 +26,7 @@ class Rounds {
     const Clock& clock;
     Metrics& metrics;
     std::function<void()> on_new_plans;
+    OwnTraffic own_traffic;
   };
   struct Progress {
     pb::Head head;

@@ -62,7 +62,8 @@ void Run(const Node& node) {
                                      .sites = sites,
                                      .clock = SystemClock(),
                                      .metrics = node.metrics,
-                                     .found = [&] { return Found(config.controller()); }}};
+                                     .found = [&] { return Found(config.controller()); },
+                                     .own_traffic = OwnTraffic(config)}};
   for (const pb::Peer& detector : config.detectors()) parts.leader.detectors.push_back(detector.name());
   for (const pb::Peer& peer : config.controllers()) {
     parts.peers[peer.name()] = Dial(peer, Role::kController, node.credentials);
