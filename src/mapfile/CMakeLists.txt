@@ -1,1 +1,2 @@
-ripple_library(mapfile DEPS base controller_proto map_proto)
+find_package(nlohmann_json REQUIRED)
+ripple_library(mapfile DEPS base controller_proto map_proto absl::strings TEST_DEPS answers_proto nlohmann_json::nlohmann_json)

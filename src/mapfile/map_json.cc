@@ -45,16 +45,6 @@ void CheckEdges(const pb::Map& map, std::string_view source) {
 
 }  // namespace
 
-std::string ToJson(const google::protobuf::Message& message) {
-  google::protobuf::util::JsonPrintOptions options;
-  options.preserve_proto_field_names = true;
-  options.always_print_primitive_fields = true;
-  std::string json;
-  const auto status = google::protobuf::util::MessageToJsonString(message, &json, options);
-  if (!status.ok()) throw Error("cannot write {} as JSON: {}", message.GetTypeName(), status.ToString());
-  return json;
-}
-
 pb::Map MapFromJson(std::string_view json, std::string_view source) {
   auto map = FromJson<pb::Map>(json, source);
   if (map.format() > kNewestMapFormat) {

@@ -1,20 +1,16 @@
-// The JSON form of maps and other messages.
+// The JSON form of maps and their tests.
 #pragma once
-
-#include <google/protobuf/message.h>
 
 #include <filesystem>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "mapfile/json_writer.h"
 #include "proto/evidence.pb.h"
 #include "proto/map.pb.h"
 
 namespace ripplemap {
-
-// One line, with the field names of the .proto file. Empty lists and zeros are written out.
-std::string ToJson(const google::protobuf::Message& message);
 
 // Only "edges" is required, and unknown fields are skipped. Throws Error, naming `source`, if
 // `json` is no map or is in a newer format.
