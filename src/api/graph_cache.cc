@@ -2,12 +2,28 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+
 namespace ripplemap::api {
 namespace {
 
 constexpr size_t kVersionsKept = 4;
+constexpr uint32_t kVersionsIndexedAhead = 2;  // for the changes from one to the next
+constexpr Micros kIndexingPause = 500 * kMillisecond;
 
 }  // namespace
+
+GraphCache::GraphCache(Control& control)
+    : control_(control), indexer_(kIndexingPause, [this](const std::stop_token&) { IndexNewest(); }) {}
+
+void GraphCache::IndexNewest() {
+  try {
+    const pb::VersionList newest = control_.ListVersions(kNewestVersion, kVersionsIndexedAhead);
+    for (const pb::VersionSummary& summary : newest.versions()) Get(summary.version());
+  } catch (const Error& error) {
+    LogDebug("can't index the newest versions", {{"cause", error.what()}});
+  }
+}
 
 std::shared_ptr<const query::Graph> GraphCache::Get(uint32_t version) {
   if (version != kNewestVersion) {
@@ -15,10 +31,14 @@ std::shared_ptr<const query::Graph> GraphCache::Get(uint32_t version) {
     if (auto graph = Use(version)) return graph;
   }
   std::shared_ptr<const pb::Map> map = control_.GetMap(version);
+  std::shared_ptr<const query::Graph> evicted;  // freeing a map is slow, so it waits until the lock is gone
   const std::scoped_lock lock(mutex_);
   if (auto graph = Use(map->version())) return graph;
   graphs_.push_front(std::make_shared<const query::Graph>(std::move(map)));
-  if (graphs_.size() > kVersionsKept) graphs_.pop_back();
+  if (graphs_.size() > kVersionsKept) {
+    evicted = std::move(graphs_.back());
+    graphs_.pop_back();
+  }
   return graphs_.front();
 }
 

@@ -6,24 +6,28 @@
 
 #include "control/control.h"
 #include "query/graph.h"
+#include "tasks/repeater.h"
 
 namespace ripplemap::api {
 
-// Keeps the indexes of the versions last asked about. Thread-safe. `control` must outlive it.
+// Keeps the indexes of the versions last asked about, and indexes new versions before anyone asks.
+// Thread-safe. `control` must outlive it.
 class GraphCache {
  public:
-  explicit GraphCache(Control& control) : control_(control) {}
+  explicit GraphCache(Control& control);
 
   // Always asks `control` which version is the newest. Throws what Control::GetMap throws.
   std::shared_ptr<const query::Graph> Get(uint32_t version);
 
  private:
+  void IndexNewest();
   // Returns null if it isn't kept. Needs the mutex.
   std::shared_ptr<const query::Graph> Use(uint32_t version);
 
   Control& control_;
   std::mutex mutex_;
   std::list<std::shared_ptr<const query::Graph>> graphs_;  // last used first
+  Repeater indexer_;
 };
 
 }  // namespace ripplemap::api
