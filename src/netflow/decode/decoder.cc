@@ -109,7 +109,7 @@ void Decoder::ReadSets(Cursor sets, Message& message, std::vector<Flow>& flows) 
     } else if (id >= kFirstDataSet) {
       ++message.sets_without_template;
       if (waiting_.size() == kMaxWaitingSets) waiting_.pop_front();
-      waiting_.push_back({message.header, id, std::string(set.rest())});
+      waiting_.push_back({message.header, id, std::string(Record::kLead, '\0').append(set.rest())});
     }
   }
 }
@@ -148,12 +148,12 @@ bool Decoder::Define(Domain& domain, Template definition) {
 
 void Decoder::ReadRecords(Cursor set, Layout& layout, Domain& domain, Message& message,
                           std::vector<Flow>& flows) {
-  const bool options = layout.definition().options();
-  while (const std::optional<Record> record = layout.Next(set)) {
-    if (!options && IsFlow(*record)) {
-      ++message.flows;
-      ReadFlow(*record, message.header, domain.options, flows.emplace_back());
-    } else {
+  if (layout.holds_flows()) {
+    const size_t before = flows.size();
+    ReadFlows(set, layout, message.header, domain.options, flows);
+    message.flows += flows.size() - before;
+  } else {
+    while (const std::optional<Record> record = layout.Next(set)) {
       ++message.other_records;
       changed_ |= ReadOptions(*record, domain.options);
       if (record->Has(Slot::kBootMillis)) domain.boot_learnt_in = messages_;
@@ -169,7 +169,8 @@ void Decoder::ReadWaiting(const Header& header, uint16_t id, Domain& domain, std
       continue;
     }
     Message earlier{.header = set->header};
-    ReadRecords(Cursor(set->records), domain.layouts.at(id), domain, earlier, flows);
+    ReadRecords(Cursor(std::string_view(set->records).substr(Record::kLead)), domain.layouts.at(id), domain,
+                earlier, flows);
     set = waiting_.erase(set);
   }
 }

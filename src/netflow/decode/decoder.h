@@ -58,7 +58,7 @@ class Decoder {
   struct WaitingSet {
     Header header;
     uint16_t id;
-    std::string records;
+    std::string records;  // after Record::kLead bytes of padding
   };
 
   void ReadSets(Cursor sets, Message& message, std::vector<Flow>& flows);

@@ -60,8 +60,9 @@ Slot SlotOf(const pb::ExporterMemory::Field& field) {
 Layout::Layout(pb::ExporterMemory::Template definition) : definition_(std::move(definition)) {
   for (const pb::ExporterMemory::Field& field : definition_.fields()) {
     slots_.push_back(SlotOf(field));
-    places_[static_cast<size_t>(slots_.back())] = {static_cast<uint16_t>(least_length_),
-                                                   static_cast<uint16_t>(field.length())};
+    places_.Set(slots_.back(), least_length_, field.length());
+    holds_flows_ |=
+        !definition_.options() && (slots_.back() == Slot::kSource4 || slots_.back() == Slot::kSource6);
     varies_ |= field.length() == kVariableLength;
     least_length_ += field.length() == kVariableLength ? 1 : field.length();
   }
@@ -75,7 +76,7 @@ std::optional<Record> Layout::Walk(Cursor& set) {
       length = set.Read<uint8_t>();
       if (length == kLongLengthFollows) length = set.Read<uint16_t>();
     }
-    places_[static_cast<size_t>(slots_[i])].offset = static_cast<uint16_t>(set.Take(length).data() - start);
+    places_.Set(slots_[i], set.Take(length).data() - start, length);
   }
   if (set.overrun()) return std::nullopt;
   return Record(start, places_);

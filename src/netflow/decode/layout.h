@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <concepts>
 #include <optional>
 #include <string_view>
 
@@ -24,28 +25,53 @@ enum class Slot : uint8_t {
 };
 // clang-format on
 
-// One data record. It borrows from the message and from its Layout, until the Layout's next record.
-class Record {
+// Which slots a record has, and where.
+class Places {
  public:
+  constexpr void Set(Slot slot, uint16_t offset, uint16_t length) {
+    present_ |= Bit(slot);
+    places_[static_cast<size_t>(slot)] = {offset, length};
+  }
+
+ private:
+  friend class Record;
   struct Place {
     uint16_t offset = 0;
     uint16_t length = 0;
   };
-  using Places = std::array<Place, static_cast<size_t>(Slot::kIgnored) + 1>;
+  static constexpr uint32_t Bit(Slot slot) { return 1U << static_cast<unsigned>(slot); }
+  static_assert(static_cast<unsigned>(Slot::kIgnored) < 32);
 
-  Record(const char* data, const Places& places) : data_(data), places_(places) {}
+  uint32_t present_ = 0;
+  std::array<Place, static_cast<size_t>(Slot::kIgnored) + 1> places_{};
+};
 
-  bool Has(Slot slot) const { return At(slot).length != 0; }
+// One data record. It borrows from the message and from its Layout, until the Layout's next record.
+class Record {
+ public:
+  // A number of any length is read as the 8 bytes that end with it, so this many before `data` must be
+  // readable. A message's header sees to that.
+  static constexpr size_t kLead = sizeof(uint64_t);
+
+  Record(const char* data, const Places& places) : data_(data), places_(places), present_(places.present_) {}
+
+  // Whether it has any of them.
+  bool Has(std::same_as<Slot> auto... slots) const { return (present_ & (Places::Bit(slots) | ...)) != 0; }
   // 0 if absent.
-  uint64_t Number(Slot slot) const { return ReadNumber(data_ + At(slot).offset, At(slot).length); }
+  uint64_t Number(Slot slot) const {
+    if (!Has(slot)) return 0;
+    const unsigned length = At(slot).length;
+    return ReadNumber(Bytes(slot) + length - kLead, kLead) & ~uint64_t{0} >> (64 - 8 * length);
+  }
   // Only if it has the slot.
   const char* Bytes(Slot slot) const { return data_ + At(slot).offset; }
 
  private:
-  const Place& At(Slot slot) const { return places_[static_cast<size_t>(slot)]; }
+  const Places::Place& At(Slot slot) const { return places_.places_[static_cast<size_t>(slot)]; }
 
   const char* data_;
   const Places& places_;
+  uint32_t present_;
 };
 
 // A template, compiled so that a record's fields are found without walking it, unless some vary in length.
@@ -54,6 +80,9 @@ class Layout {
   explicit Layout(pb::ExporterMemory::Template definition);
 
   const pb::ExporterMemory::Template& definition() const { return definition_; }
+
+  // Whether its records are flows, and not options.
+  bool holds_flows() const { return holds_flows_; }
 
   // Takes the set's next record. Nothing at its padding, or if the record overruns the set.
   std::optional<Record> Next(Cursor& set) {
@@ -67,9 +96,10 @@ class Layout {
 
   pb::ExporterMemory::Template definition_;
   std::vector<Slot> slots_;
-  Record::Places places_{};
+  Places places_;
   size_t least_length_ = 0;
   bool varies_ = false;
+  bool holds_flows_ = false;
 };
 
 }  // namespace ripplemap::netflow

@@ -89,6 +89,7 @@ uint32_t OneIn(double packets, double taken) {
 }
 
 std::optional<uint32_t> DeclaredSampling(const Record& record) {
+  if (!record.Has(kSamplingInterval, kPacketsTaken, kPopulation, kProbability)) return std::nullopt;
   const auto number = [&](Slot slot) { return static_cast<double>(record.Number(slot)); };
   if (record.Has(kSamplingInterval)) return OneIn(number(kSamplingInterval), 1);
   if (record.Has(kPacketsTaken)) {
@@ -96,26 +97,24 @@ std::optional<uint32_t> DeclaredSampling(const Record& record) {
     return OneIn(number(kPacketsTaken) + number(kPacketsSkipped), number(kPacketsTaken));
   }
   if (record.Has(kPopulation)) return OneIn(number(kPopulation), number(kSampleSize));
-  if (record.Has(kProbability)) return OneIn(1, std::bit_cast<double>(record.Number(kProbability)));
-  return std::nullopt;
+  return OneIn(1, std::bit_cast<double>(record.Number(kProbability)));
 }
 
 uint32_t SamplingOf(const Record& record, const Options& options) {
   if (const std::optional<uint32_t> own = DeclaredSampling(record)) return *own;
   const uint64_t sampler = record.Number(kSampler);
+  if (options.sampling.empty()) return sampler == 0 ? 1 : 0;
   if (const auto found = options.sampling.find(sampler); found != options.sampling.end())
     return found->second;
-  uint32_t sparsest = options.sampling.empty() && sampler == 0 ? 1 : 0;
+  uint32_t sparsest = 0;
   for (const auto& [id, one_in] : options.sampling) sparsest = std::max(sparsest, one_in);
   return sparsest;
 }
 
 }  // namespace
 
-bool IsFlow(const Record& record) { return record.Has(kSource4) || record.Has(kSource6); }
-
-[[gnu::flatten]] void ReadFlow(const Record& record, const Header& header, const Options& options,
-                               Flow& flow) {
+Flow ReadFlow(const Record& record, const Header& header, const Options& options) {
+  Flow flow;
   const bool has_source = ReadAddress(record, kSource4, kSource6, flow.source);
   const bool has_destination = ReadAddress(record, kDestination4, kDestination6, flow.destination);
   if (!has_source || !has_destination) {  // an unspecified address takes the other's family
@@ -142,6 +141,13 @@ bool IsFlow(const Record& record) { return record.Has(kSource4) || record.Has(kS
   if (start.unit != 0) flow.start = start.time;
   flow.unit = start.unit;
   if (const Stamp end = FinestTime(record, kEnd, header, options); end.unit != 0) flow.end = end.time;
+  return flow;
+}
+
+[[gnu::flatten]] void ReadFlows(Cursor& set, Layout& layout, const Header& header, const Options& options,
+                                std::vector<Flow>& flows) {
+  while (const std::optional<Record> record = layout.Next(set))
+    flows.push_back(ReadFlow(*record, header, options));
 }
 
 bool ReadOptions(const Record& record, Options& options) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <vector>
 
 #include "netflow/decode/flow.h"
 #include "netflow/decode/layout.h"
@@ -15,9 +16,10 @@ struct Options {
   std::map<uint64_t, uint32_t> sampling;  // by sampler; sampler 0 stands for all
 };
 
-bool IsFlow(const Record& record);
-// `flow` must be newly made.
-void ReadFlow(const Record& record, const Header& header, const Options& options, Flow& flow);
+Flow ReadFlow(const Record& record, const Header& header, const Options& options);
+// Appends a flow for each record in the set.
+void ReadFlows(Cursor& set, Layout& layout, const Header& header, const Options& options,
+               std::vector<Flow>& flows);
 
 // Returns whether the sampling changed.
 bool ReadOptions(const Record& record, Options& options);

@@ -7,20 +7,19 @@ constexpr uint16_t kSamplingIntervalMask = 0x3fff;
 constexpr uint32_t kNanosPerMicro = 1000;
 
 // Version 5 is one fixed template.
-constexpr Record::Places V5Places() {
-  Record::Places places{};
-  const auto set = [&](Slot slot, Record::Place place) { places[static_cast<size_t>(slot)] = place; };
-  set(Slot::kSource4, {0, 4});
-  set(Slot::kDestination4, {4, 4});
-  set(Slot::kStartUptime, {24, 4});
-  set(Slot::kEndUptime, {28, 4});
-  set(Slot::kSourcePort, {32, 2});
-  set(Slot::kDestinationPort, {34, 2});
-  set(Slot::kTcpFlags, {37, 1});
-  set(Slot::kProtocol, {38, 1});
+constexpr Places V5Places() {
+  Places places;
+  places.Set(Slot::kSource4, 0, 4);
+  places.Set(Slot::kDestination4, 4, 4);
+  places.Set(Slot::kStartUptime, 24, 4);
+  places.Set(Slot::kEndUptime, 28, 4);
+  places.Set(Slot::kSourcePort, 32, 2);
+  places.Set(Slot::kDestinationPort, 34, 2);
+  places.Set(Slot::kTcpFlags, 37, 1);
+  places.Set(Slot::kProtocol, 38, 1);
   return places;
 }
-constexpr Record::Places kPlaces = V5Places();
+constexpr Places kPlaces = V5Places();
 
 }  // namespace
 
@@ -35,7 +34,7 @@ void ReadV5(Cursor bytes, Message& message, std::vector<Flow>& flows) {
   const uint32_t sampling = std::max(1, bytes.Read<uint16_t>() & kSamplingIntervalMask);
   const Options none;
   for (; message.flows < count && bytes.rest().size() >= kV5RecordLength; ++message.flows) {
-    ReadFlow(Record(bytes.Take(kV5RecordLength).data(), kPlaces), header, none, flows.emplace_back());
+    flows.push_back(ReadFlow(Record(bytes.Take(kV5RecordLength).data(), kPlaces), header, none));
     flows.back().sampling = sampling;
   }
   if (bytes.overrun() || message.flows < count) message.fault = "it is cut short";

@@ -14,7 +14,7 @@ namespace {
 constexpr uint8_t kClosingFlags = TH_FIN | TH_RST;
 constexpr SpanId kMaxOpenSpans = 2 * (Exporter::kLongestDelay + Exporter::kLongestSilence) / kSpanLength;
 constexpr size_t kMaxUnfinished = 16 << 20;
-constexpr size_t kRecordsSealedAtATime = 500'000;
+constexpr size_t kRecordsSealedAtATime = 2'000'000;
 constexpr SpanId kSpansBetweenPrunes = 6;
 
 uint64_t RandomBoot() {
@@ -56,18 +56,20 @@ Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path&
 void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
   hosts_.resize(std::max(hosts_.size(), catalog->host_count()), Host{.first_open = SpanOf(now) + 1});
   eras_.push_back({now, Placement(std::move(catalog), config_)});
-  while (eras_.size() > 1 && SpanOf(now - eras_[1].since) > kMaxOpenSpans) eras_.pop_front();
+  while (eras_.size() > 1 && SpanOf(now - eras_[1].since) > kMaxOpenSpans) eras_.erase(eras_.begin());
   const std::vector<std::string>& unknown = eras_.back().placement.unknown_hosts();
   metrics_.SetProblem("exporters", unknown.empty()
                                        ? ""
                                        : fmt::format("the catalog has no host {}", fmt::join(unknown, ", ")));
 }
 
-void Assembler::Receive(size_t exporter, uint16_t port, std::string_view message, Micros now) {
-  exporters_[exporter].Receive(port, message, now, flows_);
+[[gnu::flatten]] void Assembler::Receive(size_t exporter, uint16_t port, std::string_view message,
+                                         Micros now) {
+  Exporter& source = exporters_[exporter];
+  source.Receive(port, message, now, flows_);
   if (eras_.empty()) return;
   for (const Flow& flow : flows_) {
-    if (flow.protocol == IPPROTO_TCP || flow.protocol == IPPROTO_UDP) Add(exporter, flow, now);
+    if (flow.protocol == IPPROTO_TCP || flow.protocol == IPPROTO_UDP) Add(exporter, source, flow, now);
   }
 }
 
@@ -76,10 +78,7 @@ OpenPiece* Assembler::PieceOf(HostId id, SpanId span) {
   Host& host = hosts_[id];
   const SpanId position = span - host.first_open;
   if (position < 0 || position >= kMaxOpenSpans) return nullptr;
-  while (position >= std::ssize(host.open)) {
-    const size_t before = host.open.empty() ? 0 : host.open.back().size();
-    host.open.emplace_back(before + before / 4);
-  }
+  if (position >= std::ssize(host.open)) host.open.resize(position + 1);
   OpenPiece& piece = host.open[position];
   if (++waiting_records_ <= kMaxWaitingRecords) return &piece;
   piece.MarkIncomplete();
@@ -138,8 +137,7 @@ void Assembler::AddActive(const Flow& flow, const Placed& placed, bool timed, Sp
   }
 }
 
-void Assembler::Add(size_t exporter, const Flow& flow, Micros now) {
-  Exporter& source = exporters_[exporter];
+void Assembler::Add(size_t exporter, Exporter& source, const Flow& flow, Micros now) {
   const Micros start = flow.start.value_or(now);
   const Micros latest = now + Exporter::kClockTolerance;
   if (start > latest) return;
@@ -167,6 +165,26 @@ void Assembler::Add(size_t exporter, const Flow& flow, Micros now) {
   if (last > first + 1) AddActive(flow, placed, timed, first + 1, last - 1);
 }
 
+void Assembler::SealFirstSpan(HostId id, bool whole) {
+  const Placement& placement = eras_.back().placement;
+  Host& host = hosts_[id];
+  host.open.resize(std::max<size_t>(host.open.size(), 2));
+  OpenPiece& piece = host.open.front();
+  if (!whole) piece.MarkIncomplete();
+  if (!placement.SeesEveryDoor(id)) piece.MarkUntimed();
+  for (const size_t exporter : placement.WatchersOf(id)) {
+    if (!exporters_[exporter].HasFineClock()) piece.MarkUntimed();
+  }
+  PieceWriter writer({host.first_open, placement.catalog().host(id).name(), boot_}, Source::kExporter, sink_);
+  piece.Seal(host.first_open++, sorter_, writer, host.open[1]);
+  metrics_
+      .Counter("export_spans_total", "Hosts' spans sealed from exports.",
+               {{"complete", piece.incomplete() ? "no" : "yes"}})
+      .Increment();
+  piece.Clear();
+  std::ranges::rotate(host.open, host.open.begin() + 1);
+}
+
 // Returns how many records they held.
 size_t Assembler::SealDueSpans(HostId id, Micros now) {
   const Placement& placement = eras_.back().placement;
@@ -177,29 +195,15 @@ size_t Assembler::SealDueSpans(HostId id, Micros now) {
   }
   if (SpanOf(now) - host.first_open > kMaxOpenSpans)
     host = {.first_open = SpanOf(now) + 1};  // the clock jumped
-  for (size_t records = 0;; ++host.first_open) {
+  for (size_t records = 0;;) {
     bool whole = true;
     for (const size_t exporter : placement.WatchersOf(id)) {
       const Progress progress = exporters_[exporter].ProgressOf(host.first_open, now);
       if (progress == Progress::kWaiting) return records;
       whole &= progress == Progress::kWhole;
     }
-    if (host.open.empty()) host.open.emplace_back();
-    whole &= !host.open.front().incomplete();
-    if (!placement.SeesEveryDoor(id)) host.open.front().MarkUntimed();
-    for (const size_t exporter : placement.WatchersOf(id)) {
-      if (!exporters_[exporter].HasFineClock()) host.open.front().MarkUntimed();
-    }
-    records += host.open.front().size();
-    PieceWriter writer({host.first_open, placement.catalog().host(id).name(), boot_}, Source::kExporter,
-                       sink_);
-    std::move(host.open.front()).Write(host.first_open, host.edge, writer);
-    writer.Close({.gap = !whole});
-    host.open.erase(host.open.begin());
-    metrics_
-        .Counter("export_spans_total", "Hosts' spans sealed from exports.",
-                 {{"complete", whole ? "yes" : "no"}})
-        .Increment();
+    if (!host.open.empty()) records += host.open.front().size();
+    SealFirstSpan(id, whole);
   }
 }
 

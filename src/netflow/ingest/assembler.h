@@ -39,8 +39,7 @@ class Assembler {
  private:
   struct Host {
     SpanId first_open = 0;
-    std::vector<OpenPiece> open;
-    std::vector<FlowRecord> edge;
+    std::vector<OpenPiece> open;  // from `first_open` on
   };
   struct Era {
     Micros since;
@@ -52,13 +51,14 @@ class Assembler {
   };
   enum class Part { kFirst, kFirstAgain, kLater };
 
-  void Add(size_t exporter, const Flow& flow, Micros now);
+  void Add(size_t exporter, Exporter& source, const Flow& flow, Micros now);
   Part PartOf(const Flow& flow, const Endpoints& ends, Interval time, Micros delay);
   bool AddStart(const Flow& flow, const Placed& placed, Interval time);
   void AddActive(const Flow& flow, const Placed& placed, bool timed, SpanId first, SpanId last);
   template <typename Change>
   bool ChangePieces(const Placed& placed, SpanId span, Change change);
   OpenPiece* PieceOf(HostId id, SpanId span);
+  void SealFirstSpan(HostId id, bool whole);
   size_t SealDueSpans(HostId id, Micros now);
   void Maintain(Micros now);
 
@@ -68,7 +68,8 @@ class Assembler {
   PieceWriter::Sink sink_;
   std::deque<Exporter> exporters_;
   std::vector<Flow> flows_;  // of the message at hand
-  std::deque<Era> eras_;
+  std::vector<Era> eras_;
+  StartSorter sorter_;
   std::vector<Host> hosts_;
   // Connections that no record has shown to be closed, so that their later records are not taken for starts.
   absl::flat_hash_map<Endpoints, Interval> unfinished_;

@@ -3,7 +3,7 @@
 namespace ripplemap::netflow {
 namespace {
 
-constexpr Micros kRoundPeriod = 10 * kMillisecond;
+constexpr Micros kRoundPeriod = 100 * kMillisecond;
 
 std::vector<Address> AddressesIn(const pb::FlowExports& config) {
   std::vector<Address> addresses;
@@ -11,12 +11,22 @@ std::vector<Address> AddressesIn(const pb::FlowExports& config) {
   return addresses;
 }
 
+// Another core wrote the message, so reading it unannounced costs more than decoding it.
+// Unless it is inlined, the compiler drops the call as one without effect.
+[[gnu::always_inline]] inline void Prefetch(std::string_view message) {
+  constexpr size_t kCacheLine = 64;
+  constexpr size_t kMostBytes = 2048;
+  for (size_t at = 0; at < std::min(message.size(), kMostBytes); at += kCacheLine)
+    __builtin_prefetch(&message[at]);
+}
+
 }  // namespace
 
 Ingest::Ingest(const pb::FlowExports& config, const std::filesystem::path& folder, const Clock& clock,
                Metrics& metrics, PieceWriter::Sink sink)
     : clock_(clock),
-      assembler_(config, folder, metrics, std::move(sink)),
+      sink_(std::move(sink)),
+      assembler_(config, folder, metrics, [this](std::string batch) { sealed_.push_back(std::move(batch)); }),
       receiver_(config.listen(), AddressesIn(config), clock, metrics),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
@@ -32,11 +42,14 @@ void Ingest::Run(const std::stop_token& stop) {
     if (const std::scoped_lock lock(mutex_); new_catalog_)
       assembler_.SetCatalog(std::exchange(new_catalog_, {}), now);
     receiver_.Take(arrivals);
-    Cursor bytes(arrivals.bytes);
-    for (const Arrivals::Entry& entry : arrivals.entries) {
-      assembler_.Receive(entry.exporter, entry.port, bytes.Take(entry.length), entry.time);
+    for (size_t i = 0; i < arrivals.entries.size(); ++i) {
+      if (i + 1 < arrivals.entries.size()) Prefetch(arrivals.MessageOf(arrivals.entries[i + 1]));
+      const Arrivals::Entry& entry = arrivals.entries[i];
+      assembler_.Receive(entry.exporter, entry.port, arrivals.MessageOf(entry), entry.time);
     }
     assembler_.Advance(now);
+    for (std::string& batch : sealed_) sink_(std::move(batch));
+    sealed_.clear();
   }
 }
 

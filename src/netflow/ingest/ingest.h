@@ -2,7 +2,9 @@
 
 #include <memory>
 #include <mutex>
+#include <string>
 #include <thread>
+#include <vector>
 
 #include "netflow/ingest/assembler.h"
 #include "netflow/ingest/receiver.h"
@@ -24,6 +26,8 @@ class Ingest {
   void Run(const std::stop_token& stop);
 
   const Clock& clock_;
+  PieceWriter::Sink sink_;
+  std::vector<std::string> sealed_;  // handed on together, so that they share calls and syncs
   std::mutex mutex_;
   std::shared_ptr<const Catalog> new_catalog_;  // guarded by mutex_
   Assembler assembler_;

@@ -37,17 +37,41 @@ class Placement {
   const std::vector<std::string>& unknown_hosts() const { return unknown_hosts_; }
 
   // The server is the end that is a catalogued service. If both or neither are, it has the lower port.
-  bool IsFromClient(size_t exporter, const Flow& flow) const;
-  Placed Place(size_t exporter, const Flow& flow, bool from_client) const;
+  bool IsFromClient(size_t exporter, const Flow& flow) const {
+    const bool to_lower_port = flow.real_destination_port <= flow.source_port;
+    if (!service_ports_[std::max(flow.real_destination_port, flow.source_port)]) return to_lower_port;
+    const bool to_service = Serves(exporter, flow.real_destination, flow.real_destination_port);
+    return to_service == Serves(exporter, flow.source, flow.source_port) ? to_lower_port : to_service;
+  }
+
+  Placed Place(size_t exporter, const Flow& flow, bool from_client) const {
+    const Endpoints ends =
+        from_client
+            ? Endpoints{flow.source, flow.real_destination, flow.source_port, flow.real_destination_port}
+            : Endpoints{flow.real_destination, flow.source, flow.real_destination_port, flow.source_port};
+    return {ends, WatchedHostAt(exporter, ends.client), WatchedHostAt(exporter, ends.server)};
+  }
 
  private:
-  HostId HostAt(size_t exporter, const Address& address) const;
-  HostId WatchedHostAt(size_t exporter, const Address& address) const;
+  struct View {
+    absl::flat_hash_map<Address, HostId> watched;
+    HostId own_host = kNoHost;  // whose loopback it may see
+    bool watches_own_host = false;
+  };
+
+  bool IsOwnLoopback(const Address& address) const {
+    return address.IsLoopback() && catalog_->FindHost(address) == kNoHost;
+  }
+  bool Serves(size_t exporter, const Address& address, uint16_t port) const;
+  HostId WatchedHostAt(size_t exporter, const Address& address) const {
+    const View& view = views_[exporter];
+    if (const auto found = view.watched.find(address); found != view.watched.end()) return found->second;
+    return view.watches_own_host && IsOwnLoopback(address) ? view.own_host : kNoHost;
+  }
 
   std::shared_ptr<const Catalog> catalog_;
   std::vector<std::vector<size_t>> watchers_;  // by host
-  std::vector<HostId> own_host_;               // by exporter: the host whose loopback it may see
-  std::vector<std::vector<bool>> watches_;     // by exporter, then host
+  std::vector<View> views_;                    // by exporter
   std::vector<bool> seen_within_;              // by host
   std::bitset<1 << 16> service_ports_;
   std::vector<std::string> unknown_hosts_;

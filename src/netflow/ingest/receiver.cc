@@ -67,8 +67,11 @@ Receiver::Receiver(const std::string& listen, const std::vector<Address>& allowe
 void Receiver::Take(Arrivals& arrivals) {
   arrivals.entries.clear();
   arrivals.bytes.clear();
-  const std::scoped_lock lock(mutex_);
-  std::swap(arrivals, queued_);
+  {
+    const std::scoped_lock lock(mutex_);
+    std::swap(arrivals, queued_);
+  }
+  std::ranges::stable_sort(arrivals.entries, {}, &Arrivals::Entry::exporter);
 }
 
 bool Receiver::Full() {
@@ -78,7 +81,7 @@ bool Receiver::Full() {
 
 void Receiver::Queue(Sender sender, std::string_view message, Micros now) {
   const std::scoped_lock lock(mutex_);
-  queued_.entries.push_back({sender.exporter, sender.port, message.size(), now});
+  queued_.entries.push_back({sender.exporter, sender.port, queued_.bytes.size(), message.size(), now});
   queued_.bytes.append(message);
 }
 

@@ -17,16 +17,22 @@
 
 namespace ripplemap::netflow {
 
-// Messages in the order of their arrival.
+// Messages by exporter, so that the state of each is fetched into the cache once, and then in the order of
+// their arrival.
 struct Arrivals {
   struct Entry {
     size_t exporter;  // its position among the allowed addresses
     uint16_t port;
+    size_t offset;  // in `bytes`
     size_t length;
     Micros time;
   };
   std::vector<Entry> entries;
-  std::string bytes;  // all of the messages, one after another
+  std::string bytes;
+
+  std::string_view MessageOf(const Entry& entry) const {
+    return std::string_view(bytes).substr(entry.offset, entry.length);
+  }
 };
 
 // Takes UDP datagrams, and IPFIX over TCP, from allowed addresses only. It reads on a thread of its own, so

@@ -31,9 +31,8 @@ class Receiving : public testing::Test {
     for (int round = 0; messages.size() < count && round < 60'000; ++round, SleepFor(kMillisecond)) {
       Arrivals arrivals;
       receiver_.Take(arrivals);
-      size_t offset = 0;
       for (const Arrivals::Entry& entry : arrivals.entries) {
-        messages.push_back(arrivals.bytes.substr(std::exchange(offset, offset + entry.length), entry.length));
+        messages.emplace_back(arrivals.MessageOf(entry));
       }
     }
     return messages;
