@@ -127,7 +127,6 @@ class Agent {
       if (missed) recorder_.AddLoss(0, clocks_);
     }
     while (recorder_.SealIsDue(clocks_)) recorder_.SealNext();
-    recorder_.Flush();
   }
 
   void OnEvent(const Event& event) {

@@ -7,13 +7,13 @@
 #include <utility>
 
 #include "agent/kernel/wire_address.h"
+#include "records/seal_time.h"
 
 namespace ripplemap {
 namespace {
 
 // Linux gives up repeating a SYN after a little over two minutes.
 constexpr SpanId kSynMemorySpans = 135 * kSecond / kSpanLength;
-constexpr size_t kFlushRecords = 2048;
 
 static_assert(static_cast<int>(Direction::kOutbound) == kSideOutbound &&
               static_cast<int>(Direction::kInbound) == kSideInbound &&
@@ -143,9 +143,7 @@ template <typename Record>
 void Recorder::Write(SpanId span, const Record& record) {
   if (span < next_seal_.span) return;  // it was written as still open, or is older than this boot
   if (spool_full_) return Drop(span, 1);
-  OpenSpan& open = SpanFor(span);
-  open.writer.Add(record);
-  ++open.unflushed;
+  SpanFor(span).writer.Add(record);
   ++totals_.records;
 }
 
@@ -163,7 +161,7 @@ Recorder::OpenSpan& Recorder::SpanFor(SpanId span) {
 }
 
 bool Recorder::SealIsDue(const ClockReading& clocks) const {
-  return clocks.Wall() >= SpanStart(next_seal_.span + 1) + kSealGrace;
+  return clocks.Wall() >= SpanStart(next_seal_.span + 1) + SealDelay(next_seal_.host);
 }
 
 void Recorder::SealNext() {
@@ -185,14 +183,6 @@ void Recorder::SealNext() {
   totals_.incomplete_spans += open.seal.lossy() ? 1 : 0;
   spans_.erase(span);
   ++next_seal_.span;
-}
-
-void Recorder::Flush() {
-  for (auto& [span, open] : spans_) {
-    if (open.unflushed < kFlushRecords) continue;
-    open.writer.Flush();
-    open.unflushed = 0;
-  }
 }
 
 void Recorder::Restart(uint64_t boot, SpanId span) {

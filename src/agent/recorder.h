@@ -43,8 +43,6 @@ class Recorder {
   // Whether SealNext is due. Every event up to the reading must have been added before it is called.
   bool SealIsDue(const ClockReading& clocks) const;
   void SealNext();
-  // Sends full-sized batches early, so that a seal doesn't send a whole span at once.
-  void Flush();
   // Seals what is open as incomplete, and goes on as another boot: for a stop, or a jump of the span clock.
   void Restart(uint64_t boot, SpanId span);
 
@@ -55,7 +53,6 @@ class Recorder {
   struct OpenSpan {
     PieceWriter writer;
     Seal seal;
-    size_t unflushed = 0;
     std::map<CensusRecord, uint32_t> census;  // keys have a count of 0
   };
   // Kept past its span's seal for a while, so that a late repeat of its SYN is known.

@@ -4,6 +4,7 @@
 
 #include "agent/kernel/wire_address.h"
 #include "records/codec.h"
+#include "records/seal_time.h"
 
 namespace ripplemap {
 namespace {
@@ -40,7 +41,7 @@ class RecorderTest : public testing::Test {
   }
   // Moves on to the seal of `span`, and returns its last batch.
   Batch Sealed(SpanId span = kSpan) {
-    At(SpanStart(span + 1) + kSealGrace - kStart);
+    At(SpanStart(span + 1) + kSealGrace + kSealSpread - kStart);
     while (recorder_.SealIsDue(clocks_)) recorder_.SealNext();
     EXPECT_EQ(batches_.back().header.piece.span, span);
     return batches_.back();
@@ -53,7 +54,8 @@ class RecorderTest : public testing::Test {
 
 TEST_F(RecorderTest, OnlyTheSpanInWhichItStartedIsIncomplete) {
   EXPECT_TRUE(Sealed(kSpan - 1).header.seal->lossy());
-  EXPECT_FALSE(recorder_.SealIsDue(At(kSpanLength + kSealGrace - 1)));
+  EXPECT_FALSE(recorder_.SealIsDue(At(kSpanLength + SealDelay("host") - 1)));
+  EXPECT_TRUE(recorder_.SealIsDue(At(kSpanLength + SealDelay("host"))));
   EXPECT_FALSE(Sealed().header.seal->lossy());
 }
 

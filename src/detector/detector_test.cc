@@ -8,6 +8,7 @@
 #include "controller/leader/dispatcher.h"
 #include "controller/testing/fakes.h"
 #include "detector/scanner.h"
+#include "records/seal_time.h"
 
 namespace ripplemap::detector {
 namespace {
@@ -131,7 +132,7 @@ class Detecting : public testing::Test {
 };
 
 TEST_F(Detecting, ReportsASpanAsSoonAsItIsSealedEverywhere) {
-  RunThrough(2, kSealGrace);
+  RunThrough(2, kSealGrace + kSealSpread);
   EXPECT_EQ(counted_[0], AllThrough(2));
   EXPECT_EQ(counted_[1], AllThrough(2));
 }
@@ -180,7 +181,7 @@ TEST_F(Detecting, AnUnreadableSpanIsTriedAgainAndInTheEndSkipped) {
 TEST_F(Detecting, ALostSiteStallsNoOtherAndCatchesUp) {
   RunThrough(1);
   site("west").down = true;
-  RunThrough(60, kSealGrace);
+  RunThrough(60, kSealGrace + kSealSpread);
   EXPECT_EQ(counted_[0], AllThrough(60));
   site("west").down = false;
   RunThrough(62);

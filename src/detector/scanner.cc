@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "records/seal_time.h"
+
 namespace ripplemap::detector {
 
 Scanner::Scanner(const Sites& sites, Workload& workload, const Clock& clock, Metrics& metrics,
@@ -31,7 +33,7 @@ bool Scanner::IsSealedEverywhere(SpanId span) const {
 
 void Scanner::Step(const std::stop_token& stop) {
   const Micros now = clock_.Now();
-  SpanId newest = SpanOf(now - kSealGrace) - 1;
+  SpanId newest = SpanOf(now - kSealGrace - kSealSpread) - 1;
   if (newest != scanned_ && now - SpanStart(newest + 1) < kLongestWait && !IsSealedEverywhere(newest))
     --newest;
   if (newest == scanned_ && !behind_) return;
