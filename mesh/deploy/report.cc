@@ -1,29 +1,17 @@
 #include "mesh/deploy/report.h"
 
-#include <httplib.h>
-
 #include <fstream>
 #include <map>
 #include <sstream>
 
 #include "config/config.h"
+#include "metrics/scrape.h"
 
 namespace ripplemesh {
 namespace {
 
-// A node's metrics by name, summed over their labels. Empty if it does not answer.
 Json ReadMetrics(const Crew::Member& member) {
-  const std::string address = ripplemap::LoadConfig(member.folder / "config.yaml").metrics_listen();
-  Json metrics = Json::object();
-  const httplib::Result answer = httplib::Client("http://" + address).Get("/metrics");
-  if (!answer) return metrics;
-  std::istringstream lines(answer->body);
-  for (std::string line; std::getline(lines, line);) {
-    if (!line.starts_with("ripplemap_")) continue;
-    const std::string name = line.substr(0, line.find_first_of("{ "));
-    metrics[name] = metrics.value(name, 0.0) + std::stod(line.substr(line.rfind(' ')));
-  }
-  return metrics;
+  return ripplemap::ScrapeMetrics(ripplemap::LoadConfig(member.folder / "config.yaml").metrics_listen());
 }
 
 Json ReadCalls(const Crew::Member& member, const Mesh& mesh) {
