@@ -1,6 +1,7 @@
 #include "mesh/bench/agents.h"
 
 #include <absl/random/random.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <chrono>
@@ -18,8 +19,37 @@ constexpr size_t kLoops = 4;
 constexpr std::chrono::seconds kPatience(60);
 // One process makes the handshakes of many machines, so it starts only so many at a time.
 constexpr size_t kConnectingAtOnce = 64;
+constexpr size_t kConnectionsPerAgent = 2;
+constexpr size_t kOtherFiles = 200;
 // Uplinks take this long to connect to their second collectors too.
 constexpr Micros kSettling = 9 * kSecond;
+
+// Counts as large as a busy agent's, so that the message is as long.
+pb::AgentHealth HealthOf(const Catalog& catalog, HostId host, uint64_t boot) {
+  constexpr uint64_t kCount = 1'000'000;
+  pb::AgentHealth health;
+  health.set_boot(boot);
+  health.set_marking(true);
+  for (const ServiceId service : catalog.ServicesOn(host)) {
+    pb::AgentHealth::Instance& instance = *health.add_instances();
+    instance.set_service(service);
+    instance.set_port(catalog.service(service).port());
+    instance.set_requests(kCount);
+    instance.set_trials(kCount);
+    instance.set_holds(kCount);
+  }
+  return health;
+}
+
+// Without this check, connections past the limit would fail and be tried again without end.
+void ReserveFiles(size_t agents) {
+  AllowManyOpenFiles();
+  const size_t needed = agents * kConnectionsPerAgent + kOtherFiles;
+  const auto allowed = static_cast<size_t>(sysconf(_SC_OPEN_MAX));
+  if (needed > allowed) {
+    throw Error("{} agents need {} open files, and `ulimit -Hn` allows {}", agents, needed, allowed);
+  }
+}
 
 }  // namespace
 
@@ -31,7 +61,7 @@ double Agents::Tally::Milliseconds(double quantile) const {
 
 Agents::Agents(const Testbed& testbed, const Catalog& catalog, const std::string& prefix)
     : boot_(absl::Uniform<uint64_t>(absl::BitGen())), agents_(catalog.host_count()), loops_(kLoops) {
-  AllowManyOpenFiles();
+  ReserveFiles(agents_.size());
   pb::Config config = testbed.client_config();
   config.mutable_agent();
   for (HostId host = 0; host < agents_.size(); ++host) {
@@ -39,15 +69,17 @@ Agents::Agents(const Testbed& testbed, const Catalog& catalog, const std::string
     auto sites = DialCollectors(config, testbed.Issue({Role::kAgent, name}));
     uplinks_.push_back(
         std::make_unique<Uplink>(loops_[host % kLoops], name, sites.at(testbed.SiteOf(host)), Listen(host)));
-    pb::AgentHealth health;
-    health.set_boot(boot_);
-    health.set_marking(true);
-    uplinks_.back()->SetHealth(health);
+    agents_[host].health = HealthOf(catalog, host, boot_);
     if (host >= kConnectingAtOnce) WaitForConnections(host - kConnectingAtOnce);
   }
   WaitForConnections(agents_.size());
+  health_reports_.emplace(kSecond, [this](const std::stop_token&) { ReportHealth(); });
   SleepFor(kSettling);
   TakeTally();
+}
+
+void Agents::ReportHealth() {
+  for (HostId host = 0; host < agents_.size(); ++host) uplinks_[host]->SetHealth(agents_[host].health);
 }
 
 void Agents::WaitForConnections(size_t count) {
@@ -86,41 +118,33 @@ void Agents::OnAcknowledged(Agent& agent, uint64_t batches) {
   changed_.notify_one();
 }
 
-void Agents::Send(const SpanFeed& feed, SpanId span, const std::function<Micros(int, HostId)>& wait) {
-  SentSpan& sent = sent_.emplace_back(SentSpan{span});
-  for (const HostFeed& host : feed.hosts) sent.digests.push_back(host.digest);
-  for (int slice = 0; slice < feed.slices; ++slice) {
-    for (HostId host = 0; host < agents_.size(); ++host) {
-      const Micros due = wait(slice, host);
-      const std::vector<HostFeed::Part>& parts = feed.hosts[host].parts;
-      for (uint32_t index = 0; index < parts.size(); ++index) {
-        if (parts[index].slice != slice) continue;
-        BatchHeader header{.piece = {span, name(host), boot_}, .index = index};
-        if (index + 1 == parts.size()) header.seal.emplace();
-        {
-          const std::scoped_lock lock(mutex_);
-          agents_[host].in_flight.push_back({due, parts[index].records.flows});
-          load_in_flight_ += parts[index].records.flows + 1;
-        }
-        uplinks_[host]->Send(AssembleBatch(header, parts[index].records));
-      }
+void Agents::Send(const SpanFeed& feed, SpanId span, const std::function<Micros(Micros)>& wait) {
+  sent_.push_back({span, feed.digests});
+  for (const SpanFeed::Part& part : feed.parts) {
+    const Micros due = wait(part.due);
+    BatchHeader header{.piece = {span, name(part.host), boot_}, .index = part.index};
+    if (part.sealed) header.seal.emplace();
+    {
+      const std::scoped_lock lock(mutex_);
+      agents_[part.host].in_flight.push_back({due, part.records.flows});
+      load_in_flight_ += part.records.flows + 1;
     }
+    uplinks_[part.host]->Send(AssembleBatch(header, part.records));
   }
 }
 
 // Latency counts from when a batch was due, so a sender that falls behind can't hide a wait.
 void Agents::SendPaced(const SpanFeed& feed, SpanId span, Micros start, Micros length) {
-  const int64_t hosts = std::ssize(agents_);
-  Send(feed, span, [&](int slice, HostId host) {
-    const Micros due = start + (slice * hosts + host) * length / (feed.slices * hosts);
+  Send(feed, span, [&](Micros into_span) {
+    const Micros due = start + into_span * length / kSpanLength;
     std::this_thread::sleep_for(std::chrono::microseconds(due - SystemClock().Steady()));
     return due;
   });
 }
 
-void Agents::SendFlatOut(const SpanFeed& feed, SpanId span, uint64_t window) {
-  Send(feed, span, [&](int, HostId) {
-    WaitForRoom(window);
+void Agents::SendFlatOut(const SpanFeed& feed, SpanId span) {
+  Send(feed, span, [&](Micros) {
+    WaitForRoom(feed.flows);
     return SystemClock().Steady();
   });
 }

@@ -5,12 +5,14 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "collector/client/uplink.h"
 #include "mesh/bench/feed.h"
 #include "mesh/bench/testbed.h"
+#include "tasks/repeater.h"
 
 namespace ripplemesh::bench {
 
@@ -37,12 +39,11 @@ class Agents {
   // `prefix` goes before each host's name. Returns when all are connected.
   Agents(const Testbed& testbed, const ripplemap::Catalog& catalog, const std::string& prefix);
 
-  // Sends the feed as that span, over `length` from the steady time `start`, with the hosts spread evenly
-  // over each second.
+  // Sends the feed as that span, which begins at the steady time `start` and is stretched to `length`.
   void SendPaced(const SpanFeed& feed, ripplemap::SpanId span, ripplemap::Micros start,
                  ripplemap::Micros length);
-  // Sends it as fast as it is acknowledged, with about `window` flows in flight.
-  void SendFlatOut(const SpanFeed& feed, ripplemap::SpanId span, uint64_t window);
+  // Sends it as fast as it is acknowledged, with up to a span of flows in flight.
+  void SendFlatOut(const SpanFeed& feed, ripplemap::SpanId span);
   // Throws Error if acknowledgements stop coming.
   void Drain() { WaitForRoom(0); }
 
@@ -60,6 +61,7 @@ class Agents {
   };
   struct Agent {
     std::string name;
+    ripplemap::pb::AgentHealth health;
     std::deque<InFlight> in_flight;
     uint64_t acknowledged = 0;
     bool connected = false;
@@ -67,9 +69,10 @@ class Agents {
 
   ripplemap::Uplink::Listener Listen(ripplemap::HostId host);
   void OnAcknowledged(Agent& agent, uint64_t batches);
-  // Calls `wait` before each host's slice, which returns when that slice was due.
+  // Calls `wait` with each part's time in the span. It returns the steady time at which that part was due.
   void Send(const SpanFeed& feed, ripplemap::SpanId span,
-            const std::function<ripplemap::Micros(int slice, ripplemap::HostId host)>& wait);
+            const std::function<ripplemap::Micros(ripplemap::Micros into_span)>& wait);
+  void ReportHealth();
   void WaitForConnections(size_t count);
   void WaitForRoom(uint64_t window);
 
@@ -85,6 +88,7 @@ class Agents {
   std::map<ripplemap::HostId, ripplemap::pb::HostPlan> new_plans_;
   std::vector<ripplemap::EventLoop> loops_;
   std::vector<std::unique_ptr<ripplemap::Uplink>> uplinks_;
+  std::optional<ripplemap::Repeater> health_reports_;
 };
 
 }  // namespace ripplemesh::bench

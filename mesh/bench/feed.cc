@@ -8,6 +8,8 @@
 #include "control/control.h"
 #include "mesh/generate/generate.h"
 #include "mesh/model/mesh_catalog.h"
+#include "mesh/sim/traffic/partition.h"
+#include "records/seal_time.h"
 #include "tasks/in_parallel.h"
 
 namespace ripplemesh::bench {
@@ -16,6 +18,7 @@ namespace {
 using namespace ripplemap;
 
 constexpr unsigned kThreads = 6;
+constexpr Micros kTick = 100 * kMillisecond;
 constexpr uint32_t kEveryRequest = 65536;
 constexpr uint32_t kLowOdds = 600;
 constexpr uint32_t kOutsideClient = 0xc0000201;  // 192.0.2.1
@@ -99,24 +102,48 @@ pb::HostPlan PlanOfTrials(const Catalog& catalog, const HostSpan& span) {
 
 size_t SizeOf(const Batch& batch) { return batch.flows.size() + batch.replies.size() + batch.census.size(); }
 
-std::vector<std::pair<int, Batch>> CutIntoSlices(const Batch& whole, int count) {
-  std::vector<std::vector<Batch>> slices(count);
-  const auto batch_for = [&](Micros time) -> Batch& {
-    const Micros position = (time - SpanStart(whole.header.piece.span)) * count / kSpanLength;
-    std::vector<Batch>& slice = slices[std::clamp<Micros>(position, 0, count - 1)];
-    if (slice.empty() || SizeOf(slice.back()) == kMaxBatchRecords) slice.push_back({.header = whole.header});
-    return slice.back();
+// The records in the order of their starts, to within a tick. The census comes last.
+std::vector<Batch> SortIntoTicks(const Batch& whole) {
+  std::vector<Batch> ticks(kSpanLength / kTick);
+  const auto tick_of = [&](Micros time) -> Batch& {
+    return ticks[std::clamp<Micros>((time - SpanStart(whole.header.piece.span)) / kTick, 0,
+                                    std::ssize(ticks) - 1)];
   };
-  const Micros end = SpanStart(whole.header.piece.span + 1);
-  batch_for(end);
-  for (const FlowRecord& flow : whole.flows) batch_for(flow.start).flows.push_back(flow);
-  for (const ReplyRecord& reply : whole.replies) batch_for(reply.start).replies.push_back(reply);
-  for (const CensusRecord& entry : whole.census) batch_for(end).census.push_back(entry);
-  std::vector<std::pair<int, Batch>> batches;
-  for (int slice = 0; slice < count; ++slice) {
-    for (Batch& batch : slices[slice]) batches.emplace_back(slice, std::move(batch));
+  for (const FlowRecord& flow : whole.flows) tick_of(flow.start).flows.push_back(flow);
+  for (const ReplyRecord& reply : whole.replies) tick_of(reply.start).replies.push_back(reply);
+  ticks.back().census = whole.census;
+  return ticks;
+}
+
+// As an agent does, it sends a batch when one is full, and the rest with the seal. Full batches are put off
+// by as long as the seal is, so that one span's sending is over when the next one's begins.
+std::vector<SpanFeed::Part> CutIntoBatches(HostId host, const Batch& whole) {
+  const Micros delay = SealDelay(whole.header.piece.host);
+  std::vector<SpanFeed::Part> parts;
+  const auto send = [&](const Batch& batch, Micros at, bool sealed) {
+    parts.push_back({std::max(at + delay, kSealGrace + kSealSpread), host,
+                     static_cast<uint32_t>(parts.size()), sealed, EncodeRecords(batch)});
+  };
+  if (SizeOf(whole) <= kMaxBatchRecords) {
+    send(whole, kSpanLength, true);
+    return parts;
   }
-  return batches;
+  Batch batch{.header = whole.header};
+  Micros now = 0;
+  const auto add = [&](const Batch& tick, auto list) {
+    for (const auto& record : tick.*list) {
+      if (SizeOf(batch) == kMaxBatchRecords) send(std::exchange(batch, {.header = whole.header}), now, false);
+      (batch.*list).push_back(record);
+    }
+  };
+  for (const Batch& tick : SortIntoTicks(whole)) {
+    add(tick, &Batch::flows);
+    add(tick, &Batch::replies);
+    add(tick, &Batch::census);
+    now += kTick;
+  }
+  send(batch, kSpanLength, true);
+  return parts;
 }
 
 }  // namespace
@@ -140,13 +167,14 @@ uint64_t Digest(const Batch& batch) {
   return sum;
 }
 
+Mesh Traffic::Options::Generate() const {
+  return GenerateMesh({.services = services, .hosts = hosts, .rate = records_per_s / 2, .seed = seed});
+}
+
 Traffic::Traffic(const Options& options)
-    : mesh_(GenerateMesh({.services = options.services,
-                          .hosts = options.hosts,
-                          .rate = options.records_per_s / 2,
-                          .seed = options.seed})),
+    : mesh_(options.Generate()),
       catalog_(MeshCatalog(mesh_)),
-      network_(mesh_, {.seed = options.seed, .threads = kThreads}) {}
+      network_(mesh_, {.seed = options.seed, .threads = kThreads, .regions = sim::ChooseRegions(mesh_)}) {}
 
 void Traffic::StartTrialsEverywhere() {
   std::vector<pb::HostPlan> plans(catalog_.host_count());
@@ -171,15 +199,15 @@ std::vector<Batch> Traffic::NextRecords() {
   return hosts;
 }
 
-SpanFeed EncodeFeed(const std::vector<Batch>& hosts, int slices) {
-  SpanFeed feed{.slices = slices, .hosts = std::vector<HostFeed>(hosts.size())};
-  InParallel(hosts.size(), kThreads, [&](size_t host) {
-    HostFeed& out = feed.hosts[host];
-    out.flows = hosts[host].flows.size();
-    out.digest = Digest(hosts[host]);
-    for (const auto& [slice, batch] : CutIntoSlices(hosts[host], slices))
-      out.parts.push_back({slice, EncodeRecords(batch)});
+SpanFeed EncodeFeed(const std::vector<Batch>& hosts) {
+  SpanFeed feed{.digests = std::vector<uint64_t>(hosts.size())};
+  std::vector<std::vector<SpanFeed::Part>> parts(hosts.size());
+  InParallel(hosts.size(), kThreads, [&](HostId host) {
+    feed.digests[host] = Digest(hosts[host]);
+    parts[host] = CutIntoBatches(host, hosts[host]);
   });
+  for (std::vector<SpanFeed::Part>& own : parts) std::ranges::move(own, std::back_inserter(feed.parts));
+  std::ranges::stable_sort(feed.parts, {}, &SpanFeed::Part::due);
   for (const Batch& host : hosts) {
     feed.flows += host.flows.size();
     feed.trials += host.replies.size() + std::ranges::count_if(host.flows, &Coin::flipped, &FlowRecord::coin);

@@ -11,23 +11,18 @@
 
 namespace ripplemesh::bench {
 
-// An agent sends its records once a second.
-inline constexpr int kSlicesPerSpan = ripplemap::kSpanLength / ripplemap::kSecond;
-
-// One host's records of one span, encoded but for their headers, so they can be sent as any span.
-struct HostFeed {
+// One span of every host's records, in the batches that agents make and at the times when they send them. The
+// batches lack only their headers, so they can be sent as any span.
+struct SpanFeed {
   struct Part {
-    int slice = 0;
+    ripplemap::Micros due = 0;  // from the span's start; all are within a span's length of each other
+    ripplemap::HostId host = 0;
+    uint32_t index = 0;
+    bool sealed = false;
     ripplemap::EncodedRecords records;
   };
-  std::vector<Part> parts;  // in order; the last is in the last slice
-  uint64_t flows = 0;
-  uint64_t digest = 0;
-};
-
-struct SpanFeed {
-  int slices = 0;
-  std::vector<HostFeed> hosts;
+  std::vector<Part> parts;        // in the order in which they are due
+  std::vector<uint64_t> digests;  // by host
   uint64_t flows = 0;
   uint64_t trials = 0;
 };
@@ -43,6 +38,8 @@ class Traffic {
     uint32_t hosts = 1500;
     double records_per_s = 2e6;  // both ends of a connection record it
     uint64_t seed = 1;
+
+    Mesh Generate() const;
   };
 
   explicit Traffic(const Options& options);
@@ -64,7 +61,6 @@ class Traffic {
   sim::Network network_;
 };
 
-// Cuts each host's span into that many slices of time, and those into batches.
-SpanFeed EncodeFeed(const std::vector<ripplemap::Batch>& hosts, int slices);
+SpanFeed EncodeFeed(const std::vector<ripplemap::Batch>& hosts);
 
 }  // namespace ripplemesh::bench

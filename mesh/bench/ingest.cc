@@ -7,6 +7,7 @@
 #include "mesh/bench/agents.h"
 #include "mesh/bench/nfcapd.h"
 #include "mesh/bench/observer.h"
+#include "records/seal_time.h"
 
 namespace ripplemesh::bench {
 namespace {
@@ -21,9 +22,9 @@ constexpr int kNfcapdSeconds = 8;
 
 class IngestRun {
  public:
-  IngestRun(const IngestOptions& options, const Catalog& catalog)
+  IngestRun(const IngestOptions& options, const Catalog& catalog, const Cores& cores)
       : options_(options),
-        testbed_(options.testbed, catalog),
+        testbed_(options.testbed, catalog, cores),
         observer_(testbed_),
         agents_(testbed_, catalog, options.host_prefix) {}
 
@@ -32,12 +33,13 @@ class IngestRun {
       // Traffic is bursty, so the span is stretched or squeezed a little to give the rate that was asked for.
       const auto length = static_cast<Micros>(feed.flows * kSecond / options_.traffic.records_per_s) + 1;
       const SpanId spans = (options_.paced_seconds * kSecond + length - 1) / length;
+      const Micros first_start = start - (kSealGrace + kSealSpread) * length / kSpanLength;
       for (SpanId i = 0; i < spans; ++i) {
         if (options_.signal != 0 && i == spans / 3) {
           observer_.Measure();
           testbed_.Signal("collector", options_.signal);
         }
-        agents_.SendPaced(feed, NextSpan(), start + i * length, length);
+        agents_.SendPaced(feed, NextSpan(), first_start + i * length, length);
       }
     });
   }
@@ -45,7 +47,7 @@ class IngestRun {
   Json Saturated(const SpanFeed& feed) {
     return Measure([&](Micros start) {
       do {
-        agents_.SendFlatOut(feed, NextSpan(), feed.flows / feed.slices);
+        agents_.SendFlatOut(feed, NextSpan());
       } while (SystemClock().Steady() < start + options_.saturated_seconds * kSecond);
     });
   }
@@ -94,17 +96,16 @@ class IngestRun {
 }  // namespace
 
 Json BenchIngest(const IngestOptions& options) {
+  const Cores cores(options.cores);
   fmt::print(stderr, "Simulating the traffic of {} hosts, with seed {}\n", options.traffic.hosts,
              options.traffic.seed);
   Traffic traffic(options.traffic);
   traffic.StartTrialsEverywhere();
   const std::vector<Batch> records = traffic.NextRecords();
-  const SpanFeed feed = EncodeFeed(records, kSlicesPerSpan);
-  // Flat out, a second carries many spans, so an agent that sent once a second would fill its batches.
-  const SpanFeed flat_out = options.small_batches ? feed : EncodeFeed(records, 1);
+  const SpanFeed feed = EncodeFeed(records);
 
   fmt::print(stderr, "Connecting the agents\n");
-  IngestRun run(options, traffic.catalog());
+  IngestRun run(options, traffic.catalog(), cores);
   if (options.start_unix_s != 0) {
     const Micros wait = options.start_unix_s * kSecond - SystemClock().Now();
     if (wait < 0) throw Error("--at: the agents were ready {} s too late", -wait / kSecond + 1);
@@ -115,7 +116,7 @@ Json BenchIngest(const IngestOptions& options) {
   Json fastest = paced;
   if (options.saturated_seconds > 0) {
     fmt::print(stderr, "Sending flat out\n");
-    fastest = run.Saturated(flat_out);
+    fastest = run.Saturated(feed);
   }
   Json result = {{"records_per_s", fastest["records_per_s"]},
                  {"records_per_collector_cpu_s", fastest["records_per_collector_cpu_s"]},
@@ -123,6 +124,7 @@ Json BenchIngest(const IngestOptions& options) {
                  {"ack_p99_ms", paced["ack_p99_ms"]},
                  {"seed", options.traffic.seed},
                  {"trials_per_record", static_cast<double>(feed.trials) / feed.flows},
+                 {"records_per_batch", static_cast<double>(feed.flows) / feed.parts.size()},
                  {"collectors_peak_mib", run.PeakMib()},
                  {"paced", paced}};
   if (options.saturated_seconds > 0) result["saturated"] = fastest;

@@ -15,8 +15,8 @@ struct IngestOptions {
   std::string host_prefix;
   int paced_seconds = 20;
   int saturated_seconds = 5;
-  bool small_batches = false;  // flat out too, a batch holds one second of the traffic and not a span
-  int signal = 0;              // for one collector, a third of the way through the paced part
+  int signal = 0;  // for one collector, a third of the way through the paced part
+  int cores = 0;   // see Cores
   bool nfcapd = false;
 };
 

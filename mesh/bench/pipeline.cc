@@ -6,10 +6,11 @@
 
 #include "base/clock.h"
 #include "base/stop_signal.h"
-#include "control_client/control_client.h"
 #include "mesh/bench/agents.h"
+#include "mesh/bench/cluster_watch.h"
 #include "mesh/bench/observer.h"
 #include "mesh/score/score.h"
+#include "records/seal_time.h"
 
 namespace ripplemesh::bench {
 namespace {
@@ -34,18 +35,15 @@ class PipelineRun {
  public:
   explicit PipelineRun(const PipelineOptions& options)
       : options_(options),
+        cores_(options.cores),
         traffic_(options.traffic),
-        testbed_({.only_collectors = false}, traffic_.catalog()),
+        testbed_({.roles = {"etcd", "collector", "detector", "controller"}}, traffic_.catalog(), cores_),
         observer_(testbed_),
-        control_(ConnectToControllers(testbed_.client_config(), testbed_.Issue({Role::kOperator, "bench"}),
-                                      {.patience = kMinute})),
+        control_(testbed_.Connect()),
         agents_(testbed_, traffic_.catalog(), "") {}
 
   Json Run() {
-    const auto before = testbed_.UsageByRole();
-    const Micros start = SystemClock().Steady();
     Feed();
-    const double seconds = Seconds(SystemClock().Steady() - start);
     const Agents::Tally tally = agents_.TakeTally();
     Json result = {{"seed", options_.traffic.seed},
                    {"records_per_s", tally.flows / (Seconds(SpanStart(Spans()) + late_))},
@@ -56,12 +54,7 @@ class PipelineRun {
                    {"detector_lag_max_s", worst_lag_s_},
                    {"detector_lag_end_s", status_.detector_lag_s()},
                    {"detector_imbalance", Imbalance(status_)}};
-    for (const auto& [role, usage] : testbed_.UsageByRole()) {
-      const double cores = (usage.cpu_seconds - before.at(role).cpu_seconds) / seconds;
-      result[role] = {{"cores", cores}, {"peak_mib", usage.peak_mib}};
-      result["cores"] = result.value("cores", 0.0) + cores;
-      result["peak_mib"] = result.value("peak_mib", 0.0) + usage.peak_mib;
-    }
+    result.update(watch_->Figures());
     const MapScore score = Scorer(traffic_.mesh()).Score(*control_->GetMap(kNewestVersion));
     result["due_recall"] = score.due_recall.value();
     result["false_claims"] = score.FalseClaims();
@@ -75,14 +68,15 @@ class PipelineRun {
 
   SpanFeed Simulate() {
     for (const pb::HostPlan& plan : agents_.TakeNewPlans()) traffic_.Apply(plan);
-    return EncodeFeed(traffic_.NextRecords(), kSlicesPerSpan);
+    return EncodeFeed(traffic_.NextRecords());
   }
 
-  // The simulation runs a span ahead of the sending, and each second's records go out in the second after it.
+  // The simulation runs a span ahead of the sending.
   void Feed() {
     SpanFeed feed = Simulate();
     const SpanId first = SpanOf(SystemClock().Now()) + 1;
-    const Micros start = SystemClock().Steady() + SpanStart(first) + kSecond - SystemClock().Now();
+    const Micros start = SystemClock().Steady() + SpanStart(first) - SystemClock().Now();
+    watch_.emplace(testbed_);
     for (SpanId i = 0; i < Spans(); ++i) {
       if (stop_.stop_requested()) throw Error("interrupted");
       if (options_.kill && i == Spans() / 3) {
@@ -92,7 +86,7 @@ class PipelineRun {
       std::future<SpanFeed> next = std::async(std::launch::async, [this] { return Simulate(); });
       std::future<void> look = std::async(std::launch::async, [this, i] { Look(i); });
       const Micros due = start + SpanStart(i);
-      late_ = std::max(late_, SystemClock().Steady() - due);
+      late_ = std::max(late_, SystemClock().Steady() - due - kSealGrace - kSealSpread);
       agents_.SendPaced(feed, first + i, due + late_, kSpanLength);
       trials_ += feed.trials;
       feed = next.get();
@@ -102,6 +96,7 @@ class PipelineRun {
   }
 
   void Look(SpanId spans_sent) {
+    watch_->Look();
     status_ = control_->GetStatus();
     worst_lag_s_ = std::max(worst_lag_s_, status_.detector_lag_s());
     fmt::print(stderr, "{:4} s: detectors {:.1f} s behind, {} calls mapped, {} problems\n",
@@ -111,11 +106,13 @@ class PipelineRun {
 
   const PipelineOptions& options_;
   const std::stop_token stop_ = StopOnSignal();
+  const Cores cores_;
   Traffic traffic_;
   Testbed testbed_;
   Observer observer_;
   std::unique_ptr<Control> control_;
   Agents agents_;
+  std::optional<ClusterWatch> watch_;
   pb::ClusterStatus status_;
   double worst_lag_s_ = 0;
   uint64_t trials_ = 0;

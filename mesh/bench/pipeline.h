@@ -9,6 +9,7 @@ namespace ripplemesh::bench {
 struct PipelineOptions {
   Traffic::Options traffic;
   int seconds = 60;
+  int cores = 0;      // see Cores
   bool kill = false;  // a collector and a detector, a third of the way through
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 #include <ctime>
+#include <fstream>
 #include <set>
 
 #include "base/endpoint.h"
@@ -12,6 +13,8 @@
 #include "cluster/layout.h"
 #include "cluster/setup.h"
 #include "config/config.h"
+#include "control_client/control_client.h"
+#include "metrics/scrape.h"
 
 namespace ripplemesh::bench {
 namespace {
@@ -44,6 +47,15 @@ pb::Catalog OneHostEachSite(const pb::Catalog& catalog) {
   return few;
 }
 
+Testbed::Usage UsageWithChildren(pid_t process) {
+  Testbed::Usage usage = UsageOf(process);
+  for (const auto& thread : std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process))) {
+    std::ifstream children(thread.path() / "children");
+    for (pid_t child = 0; children >> child;) usage += UsageOf(child);
+  }
+  return usage;
+}
+
 }  // namespace
 
 Testbed::Usage UsageOf(pid_t process) {
@@ -59,10 +71,10 @@ Testbed::Usage UsageOf(pid_t process) {
           std::stod(status.substr(status.find(':', peak) + 1)) / kKibPerMib};
 }
 
-Testbed::Testbed(const Options& options, const Catalog& catalog)
+Testbed::Testbed(const Options& options, const Catalog& catalog, const Cores& cores)
     : folder_(options.folder.empty() ? scratch_.path() : std::filesystem::path(options.folder)),
       nodes_(OwnProgram().parent_path() / "ripplemap") {
-  if (options.folder.empty()) Start(options, catalog);
+  if (options.folder.empty()) cores.ForCluster([&] { Start(options, catalog); });
   client_ = LoadConfig(ClientConfigFile(folder_, "operator"));
   authority_.emplace(ReadFile(folder_ / "authority/ripplemap.pem"),
                      ReadFile(folder_ / "authority/ripplemap.key"));
@@ -78,7 +90,7 @@ void Testbed::Start(const Options& options, const Catalog& catalog) {
   WriteCluster(Layout(few, options.collectors), few, folder_);
   const pb::Cluster cluster = LoadCluster(ClusterFile(folder_));
   for (const pb::Cluster::Node& node : cluster.nodes()) {
-    if (options.only_collectors && node.role() != "collector") continue;
+    if (!options.roles.contains(node.role())) continue;
     const std::filesystem::path file = NodeConfigFile(folder_, node.name());
     if (node.role() == "controller") {
       WriteFile(LoadConfig(file).controller().catalog(), FormatCatalog(data, CatalogFormat::kJson));
@@ -112,11 +124,24 @@ std::map<std::string, Testbed::Usage> Testbed::UsageByRole() {
   std::map<std::string, Usage> roles;
   for (const pb::Cluster::Node& node : started_) {
     Process& process = nodes_.process(NodeConfigFile(folder_, node.name()));
-    if (!process.Wait()) usage_by_node_[node.name()] = UsageOf(process.pid());
-    roles[node.role()].cpu_seconds += usage_by_node_[node.name()].cpu_seconds;
-    roles[node.role()].peak_mib += usage_by_node_[node.name()].peak_mib;
+    if (!process.Wait()) usage_by_node_[node.name()] = UsageWithChildren(process.pid());
+    roles[node.role()] += usage_by_node_[node.name()];
   }
   return roles;
+}
+
+std::map<std::string, double> Testbed::MetricsOf(const std::string& role) const {
+  std::map<std::string, double> sums;
+  for (const pb::Cluster::Node& node : started_) {
+    if (node.role() != role) continue;
+    const pb::Config config = LoadConfig(NodeConfigFile(folder_, node.name()));
+    for (const auto& [name, value] : ScrapeMetrics(config.metrics_listen())) sums[name] += value;
+  }
+  return sums;
+}
+
+std::unique_ptr<Control> Testbed::Connect() const {
+  return ConnectToControllers(client_, Issue({Role::kOperator, "bench"}), {.patience = kMinute});
 }
 
 }  // namespace ripplemesh::bench

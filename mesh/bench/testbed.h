@@ -2,7 +2,9 @@
 
 #include <filesystem>
 #include <map>
+#include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,6 +12,8 @@
 #include "catalog/catalog.h"
 #include "cluster/local.h"
 #include "collector/client/collector_set.h"
+#include "control/control.h"
+#include "mesh/bench/cores.h"
 #include "pki/authority.h"
 #include "proto/cluster.pb.h"
 
@@ -23,29 +27,38 @@ class Testbed {
     std::string folder;  // of a running cluster, from `ripplemap init`; empty to start one
     int sites = 3;       // 1 puts all the collectors in one site
     int collectors = 3;  // in each site
-    bool only_collectors = true;
+    std::set<std::string> roles = {"collector"};  // to start
   };
 
   // What one role's processes have used. Only for a cluster that it started.
   struct Usage {
     double cpu_seconds = 0;
     double peak_mib = 0;
+
+    void operator+=(const Usage& other) {
+      cpu_seconds += other.cpu_seconds;
+      peak_mib += other.peak_mib;
+    }
   };
 
-  Testbed(const Options& options, const ripplemap::Catalog& catalog);
+  Testbed(const Options& options, const ripplemap::Catalog& catalog, const Cores& cores);
 
-  const std::filesystem::path& folder() const { return folder_; }
   const ripplemap::pb::Config& client_config() const { return client_; }
   ripplemap::Credentials Issue(const ripplemap::Identity& identity) const {
     return authority_->Issue(identity);
   }
+  // To the controllers, as an operator.
+  std::unique_ptr<ripplemap::Control> Connect() const;
   // The site whose collectors a host of the catalog reports to.
   const std::string& SiteOf(ripplemap::HostId host) const { return site_of_[host]; }
 
   // Signals the first node with that role.
   void Signal(const std::string& role, int signal);
-  // By role. A process that has been killed counts as it was when last seen.
+  // By role, with the processes that the nodes started. A process that has been killed counts as it was when
+  // last seen.
   std::map<std::string, Usage> UsageByRole();
+  // Summed over the nodes with that role.
+  std::map<std::string, double> MetricsOf(const std::string& role) const;
 
  private:
   void Start(const Options& options, const ripplemap::Catalog& catalog);

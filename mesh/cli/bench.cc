@@ -9,6 +9,7 @@
 #include "mesh/bench/exports.h"
 #include "mesh/bench/ingest.h"
 #include "mesh/bench/pipeline.h"
+#include "mesh/bench/rounds.h"
 #include "mesh/cli/number_range.h"
 #include "mesh/failover/failover.h"
 #include "mesh/generate/generate.h"
@@ -28,6 +29,12 @@ void AddTrafficOptions(CLI::App& command, bench::Traffic::Options& traffic) {
       ->check(CLI::Range(2U, kMostServices));
   command.add_option("--rate", traffic.records_per_s, "Flow records a second, two for each connection")
       ->check(NumberRange(2, 1e8));
+}
+
+void AddCoresOption(CLI::App& command, int& cores) {
+  command
+      .add_option("--cores", cores, "Confine the cluster to this many cores, and the sender to the others")
+      ->check(CLI::Range(0, CPU_SETSIZE));
 }
 
 void AddIngest(CLI::App& parent) {
@@ -56,7 +63,7 @@ void AddIngest(CLI::App& parent) {
       ->transform(CLI::CheckedTransformer(
           std::map<std::string, int>{{"none", 0}, {"kill", SIGKILL}, {"freeze", SIGSTOP}}))
       ->excludes(cluster);
-  command.add_flag("--small-batches", options->small_batches, "Flat out, keep the batches of the paced part");
+  AddCoresOption(command, options->cores);
   command.add_flag("--nfcapd", options->nfcapd, "Also measure nfcapd on the same flows");
   command.callback([options] { fmt::print("{}\n", bench::BenchIngest(*options).dump()); });
 }
@@ -66,8 +73,21 @@ void AddPipeline(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand("pipeline", "Measure a whole cluster on live simulated traffic");
   AddTrafficOptions(command, options->traffic);
   command.add_option("--seconds", options->seconds, "How long to send")->check(CLI::Range(30, kMostSeconds));
+  AddCoresOption(command, options->cores);
   command.add_flag("--kill", options->kill, "Kill a collector and a detector a third of the way through");
   command.callback([options] { fmt::print("{}\n", bench::BenchPipeline(*options).dump()); });
+}
+
+void AddRounds(CLI::App& parent) {
+  auto options = std::make_shared<bench::RoundsOptions>();
+  CLI::App& command = *parent.add_subcommand("rounds", "Measure the controllers on many copies of one mesh");
+  AddTrafficOptions(command, options->traffic);
+  command.add_option("--seconds", options->seconds, "How long to map")->check(CLI::Range(30, kMostSeconds));
+  command.add_option("--copies", options->copies, "The sizes to measure, in copies of the mesh")
+      ->delimiter(',')
+      ->check(CLI::Range(1, 100));
+  AddCoresOption(command, options->cores);
+  command.callback([options] { fmt::print("{}\n", bench::BenchRounds(*options).dump()); });
 }
 
 void AddExports(CLI::App& parent) {
@@ -99,6 +119,7 @@ void AddBenchCommand(CLI::App& app) {
   command->require_subcommand(1);
   AddIngest(*command);
   AddPipeline(*command);
+  AddRounds(*command);
   AddExports(*command);
   AddFailover(*command);
 }

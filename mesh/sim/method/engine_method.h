@@ -30,6 +30,13 @@ class EngineMethod final : public Method {
     return result;
   }
 
+  // Each host's, from its last span.
+  std::vector<ripplemap::pb::HostReport> Reports() const {
+    std::vector<ripplemap::pb::HostReport> reports;
+    for (const HostState& host : hosts_) reports.push_back(host.report);
+    return reports;
+  }
+
  private:
   struct HostState {
     ripplemap::HostAnalyzer analyzer;

@@ -1,0 +1,52 @@
+#include "mesh/bench/cluster_watch.h"
+
+#include <algorithm>
+
+#include "base/clock.h"
+
+namespace ripplemesh::bench {
+
+using namespace ripplemap;
+using Json = nlohmann::ordered_json;
+
+void ClusterWatch::Durations::Follow(std::map<std::string, double>& metrics) {
+  const double added = metrics[metric + "_count"] - count;
+  if (added <= 0) return;
+  count += added;
+  seconds.push_back((metrics[metric + "_sum"] - sum) / added);
+  sum = metrics[metric + "_sum"];
+}
+
+Json ClusterWatch::Durations::Figures() const {
+  if (seconds.empty()) return {{"count", 0}};
+  return {{"count", count}, {"mean_s", sum / count}, {"max_s", std::ranges::max(seconds)}};
+}
+
+ClusterWatch::ClusterWatch(Testbed& testbed)
+    : testbed_(testbed), start_(SystemClock().Steady()), before_(testbed.UsageByRole()) {}
+
+void ClusterWatch::Look() {
+  std::map<std::string, double> metrics = testbed_.MetricsOf("controller");
+  rounds_.Follow(metrics);
+  publishing_.Follow(metrics);
+  state_bytes_ = std::max(state_bytes_, metrics["ripplemap_state_bytes"]);
+}
+
+Json ClusterWatch::Figures() {
+  Look();
+  const double seconds = static_cast<double>(SystemClock().Steady() - start_) / kSecond;
+  Json figures = {{"rounds", rounds_.Figures()},
+                  {"publishing", publishing_.Figures()},
+                  {"state_mib", state_bytes_ / kMebibyte}};
+  Testbed::Usage all;
+  for (const auto& [role, usage] : testbed_.UsageByRole()) {
+    const double cpu_seconds = usage.cpu_seconds - before_.at(role).cpu_seconds;
+    figures[role] = {{"cores", cpu_seconds / seconds}, {"peak_mib", usage.peak_mib}};
+    all += {cpu_seconds, usage.peak_mib};
+  }
+  figures["cores"] = all.cpu_seconds / seconds;
+  figures["peak_mib"] = all.peak_mib;
+  return figures;
+}
+
+}  // namespace ripplemesh::bench

@@ -1,0 +1,159 @@
+#include "mesh/bench/rounds.h"
+
+#include "base/clock.h"
+#include "base/stop_signal.h"
+#include "control_client/failover.h"
+#include "mesh/bench/cluster_watch.h"
+#include "mesh/bench/copies.h"
+#include "mesh/model/mesh_catalog.h"
+#include "mesh/sim/loop/simulation.h"
+#include "mesh/sim/method/engine_method.h"
+#include "proto/leader.grpc.pb.h"
+#include "records/seal_time.h"
+#include "tasks/in_parallel.h"
+
+namespace ripplemesh::bench {
+namespace {
+
+using namespace ripplemap;
+using Json = nlohmann::ordered_json;
+using SpanReports = std::vector<pb::HostReport>;
+
+constexpr unsigned kThreads = 8;
+constexpr Micros kSyncPause = 250 * kMillisecond;
+// For the leader to publish what the last reports showed.
+constexpr SpanId kLastSpans = 4;
+
+// The engine, with every span's reports kept.
+class ReportKeeper final : public Method {
+ public:
+  explicit ReportKeeper(const pb::Catalog& catalog) : engine_(std::make_shared<const Catalog>(catalog), {}) {}
+
+  void Analyze(HostSpan span) override { engine_.Analyze(std::move(span)); }
+  RoundResult Round(Micros now) override {
+    spans.push_back(engine_.Reports());
+    return engine_.Round(now);
+  }
+
+  std::vector<SpanReports> spans;
+
+ private:
+  EngineMethod engine_;
+};
+
+std::vector<SpanReports> SimulateReports(const Mesh& mesh, const RoundsOptions& options) {
+  ReportKeeper keeper(MeshCatalog(mesh));
+  sim::Simulate(mesh, keeper,
+                {.seconds = static_cast<double>(options.seconds),
+                 .traffic = {.seed = options.traffic.seed, .threads = kThreads}},
+                [](const sim::Publication& round) {
+                  if (round.map)
+                    fmt::print(stderr, "{:4} s simulated: {} edges\n", round.seconds,
+                               round.map->edges_size());
+                });
+  return std::move(keeper.spans);
+}
+
+class RoundsRun {
+ public:
+  RoundsRun(const Copies& copies, const Cores& cores)
+      : copies_(copies),
+        catalog_(copies.Catalog()),
+        testbed_({.roles = {"etcd", "collector", "controller"}}, catalog_, cores),
+        control_(testbed_.Connect()),
+        leader_(testbed_.client_config().controllers(), testbed_.Issue({Role::kDetector, "bench"}), kMinute) {
+  }
+
+  Json Run(const std::vector<SpanReports>& spans) {
+    while (Sync({}).assignments().empty()) Pause();
+    ClusterWatch watch(testbed_);
+    const SpanId first = SpanOf(SystemClock().Now());
+    for (SpanId i = 0; i < std::ssize(spans) + kLastSpans; ++i) {
+      std::vector<pb::SyncRequest> requests;
+      if (i < std::ssize(spans)) requests = RequestsFor(spans[i], first + i);
+      while (SystemClock().Now() < SpanStart(first + i + 1) + kSealGrace + kSealSpread) {
+        Sync({});
+        watch.Look();
+        Pause();
+      }
+      for (pb::SyncRequest& request : requests) HandIn(request);
+      watch.Look();
+    }
+    return Figures(watch);
+  }
+
+ private:
+  void Pause() const {
+    if (!SleepFor(kSyncPause, stop_)) throw Error("interrupted");
+  }
+
+  std::vector<pb::SyncRequest> RequestsFor(const SpanReports& reports, SpanId span) const {
+    std::vector<pb::SyncRequest> requests(copies_.count());
+    InParallel(requests.size(), kThreads, [&](uint32_t copy) {
+      for (const pb::HostReport& report : reports)
+        (*requests[copy].add_reports() = copies_.ReportIn(copy, report)).set_span(span);
+    });
+    return requests;
+  }
+
+  // A leader that is far behind takes no reports until it has caught up.
+  void HandIn(const pb::SyncRequest& request) {
+    const pb::HostReport& first = request.reports(0);
+    while (Sync(request).assignments().at(static_cast<int>(first.host())).received() < first.span()) Pause();
+  }
+
+  pb::SyncReply Sync(pb::SyncRequest request) {
+    request.set_term(term_);
+    request.set_catalog_version(catalog_.data().version());
+    request.set_briefing_serial(briefing_serial_);
+    request.set_clock_us(SystemClock().Now());
+    pb::SyncReply reply;
+    leader_.Call([&](const auto& channel, auto* context) {
+      return pb::Leader::Stub(channel).Sync(context, request, &reply);
+    });
+    if (term_ != 0 && reply.term() != term_) throw Error("the leader has changed");
+    term_ = reply.term();
+    briefing_serial_ = reply.briefing_serial();
+    return reply;
+  }
+
+  Json Figures(ClusterWatch& watch) {
+    if (testbed_.MetricsOf("controller")["ripplemap_reports_refused_total"] > 0)
+      throw Error("the leader refused some reports");
+    Json figures = {{"services", catalog_.service_count()}, {"hosts", catalog_.host_count()}};
+    figures.update(watch.Figures());
+    const Micros start = SystemClock().Steady();
+    figures["edges"] = control_->GetMap(kNewestVersion)->edges_size();
+    figures["read_map_s"] = static_cast<double>(SystemClock().Steady() - start) / kSecond;
+    fmt::print(stderr, "{}\n", figures.dump());
+    return figures;
+  }
+
+  const Copies& copies_;
+  const std::stop_token stop_ = StopOnSignal();
+  const Catalog catalog_;
+  Testbed testbed_;
+  std::unique_ptr<Control> control_;
+  Failover leader_;
+  uint64_t term_ = 0;
+  uint64_t briefing_serial_ = 0;
+};
+
+}  // namespace
+
+Json BenchRounds(const RoundsOptions& options) {
+  const Cores cores(options.cores);
+  fmt::print(stderr, "Mapping {} services in simulated time, with seed {}\n", options.traffic.services,
+             options.traffic.seed);
+  const Mesh mesh = options.traffic.Generate();
+  const std::vector<SpanReports> spans = SimulateReports(mesh, options);
+  Json result = {{"seed", options.traffic.seed}};
+  for (const uint32_t count : options.copies) {
+    fmt::print(stderr, "Handing in the reports of {} copies\n", count);
+    const Copies copies(MeshCatalog(mesh), count);
+    result["estates"].push_back(RoundsRun(copies, cores).Run(spans));
+  }
+  return result;
+}
+
+}  // namespace ripplemesh::bench
