@@ -1,5 +1,6 @@
 #include "collector/client/site_client.h"
 
+#include <algorithm>
 #include <iterator>
 #include <map>
 #include <utility>
@@ -109,6 +110,13 @@ int SiteClient::PushPlans(const pb::PlanPush& push) {
     accepted += answer.reply.accepted();
   }
   return accepted;
+}
+
+bool SiteClient::RenewPlans(const pb::PlanRenewal& renewal) {
+  auto answers = fleet_->AskAll(&Stub::AsyncRenewPlans, renewal);
+  std::erase_if(answers, [](const auto& answer) { return !answer.status.ok(); });
+  return !answers.empty() &&
+         std::ranges::all_of(answers, [](const auto& answer) { return answer.reply.accepted(); });
 }
 
 std::vector<pb::AgentState> SiteClient::Agents() {

@@ -52,6 +52,9 @@ class SiteClient {
   // Sends the site's plans to every collector, each of which passes changes on to its agents at once.
   // Returns how many took them. Throws Error if one has seen a higher fencing number.
   int PushPlans(const pb::PlanPush& push);
+  // Keeps pushed plans fresh without sending them again. Returns false if they must be pushed after all,
+  // because some collector that answers lacks them, or none answers.
+  bool RenewPlans(const pb::PlanRenewal& renewal);
 
   // The latest word from each agent that some collector has heard from, by host name.
   std::vector<pb::AgentState> Agents();

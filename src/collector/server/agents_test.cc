@@ -17,6 +17,15 @@ pb::PlanPush Push(uint64_t fence, uint64_t serial, uint32_t label, Micros fresh_
   return push;
 }
 
+pb::PlanRenewal Renewal(uint64_t fence, uint64_t serial, uint64_t renewed_serial) {
+  pb::PlanRenewal renewal;
+  renewal.set_fence(fence);
+  renewal.set_serial(serial);
+  renewal.set_fresh_for_us(kMinute);
+  renewal.set_renewed_serial(renewed_serial);
+  return renewal;
+}
+
 class Agents : public SiteFixture {
  protected:
   void SetUp() override { ASSERT_TRUE(AllCaughtUp()); }
@@ -54,6 +63,30 @@ TEST_F(Agents, NeverThinkAPlanFresherThanItsPushMadeIt) {
   EXPECT_LE(agent_.heard().fresh_until, limit);
   controller_.PushPlans(Push(1, 2, 10));
   EXPECT_TRUE(Eventually([&] { return agent_.heard().fresh_until > limit; }));
+}
+
+TEST_F(Agents, HaveTheirPlanRenewedOnlyIfItIsTheOneMeant) {
+  controller_.PushPlans(Push(2, 5, 10, /*fresh_for=*/0));
+  ASSERT_TRUE(Hears(10));
+  EXPECT_FALSE(controller_.RenewPlans(Renewal(2, 7, 6))) << "they missed that push";
+  EXPECT_FALSE(controller_.RenewPlans(Renewal(3, 7, 5))) << "another leader's";
+  EXPECT_FALSE(controller_.RenewPlans(Renewal(1, 7, 5))) << "a deposed leader's";
+  EXPECT_FALSE(client_.RenewPlans(Renewal(2, 7, 5))) << "not from a controller";
+  agent_.SendSpan(span_);
+  ASSERT_TRUE(Acknowledged());
+  EXPECT_LE(agent_.heard().fresh_until, SystemClock().Steady());
+
+  EXPECT_TRUE(controller_.RenewPlans(Renewal(2, 7, 5)));
+  EXPECT_TRUE(Eventually([&] { return agent_.heard().fresh_until > SystemClock().Steady(); }));
+  EXPECT_FALSE(controller_.RenewPlans(Renewal(2, 6, 5))) << "overtaken";
+}
+
+TEST_F(Agents, ACollectorThatRestartsGetsThePlansAgain) {
+  controller_.PushPlans(Push(1, 1, 10));
+  site_.Crash(0);
+  EXPECT_TRUE(controller_.RenewPlans(Renewal(1, 2, 1)));
+  site_.Start(0);
+  EXPECT_TRUE(Eventually([&] { return !controller_.RenewPlans(Renewal(1, 3, 1)); }));
 }
 
 TEST_F(Agents, LoseTheirPlanWhenAPushLeavesThemOut) {

@@ -16,12 +16,21 @@ constexpr const char* kFenceFile = "fence";
 PlanBoard::PlanBoard(Disk& disk, const Clock& clock)
     : disk_(disk), clock_(clock), fence_(LoadNumber(disk, kFenceFile).value_or(0)) {}
 
-pb::PlanPushReply PlanBoard::Push(const pb::PlanPush& push) {
-  const Micros fresh_until = clock_.Steady() + std::clamp<Micros>(push.fresh_for_us(), 0, kMaxFreshness);
-  const std::scoped_lock pushing(pushing_);
+Micros PlanBoard::FreshUntil(Micros fresh_for) const {
+  return clock_.Steady() + std::clamp<Micros>(fresh_for, 0, kMaxFreshness);
+}
+
+pb::PlanPushReply PlanBoard::Admit(uint64_t fence, uint64_t serial) const {
   pb::PlanPushReply reply;
-  reply.set_fence(std::max(fence_, push.fence()));
-  reply.set_accepted(std::pair(push.fence(), push.serial()) >= std::pair(fence_, serial_));
+  reply.set_fence(std::max(fence_, fence));
+  reply.set_accepted(std::pair(fence, serial) >= std::pair(fence_, serial_));
+  return reply;
+}
+
+pb::PlanPushReply PlanBoard::Push(const pb::PlanPush& push) {
+  const Micros fresh_until = FreshUntil(push.fresh_for_us());
+  const std::scoped_lock pushing(pushing_);
+  pb::PlanPushReply reply = Admit(push.fence(), push.serial());
   if (!reply.accepted()) return reply;
 
   Plans plans;
@@ -36,6 +45,19 @@ pb::PlanPushReply PlanBoard::Push(const pb::PlanPush& push) {
   plans_.swap(plans);
   fence_ = push.fence();
   serial_ = push.serial();
+  plans_serial_ = push.serial();
+  fresh_until_ = fresh_until;
+  return reply;
+}
+
+pb::PlanPushReply PlanBoard::Renew(const pb::PlanRenewal& renewal) {
+  const Micros fresh_until = FreshUntil(renewal.fresh_for_us());
+  const std::scoped_lock pushing(pushing_);
+  pb::PlanPushReply reply = Admit(renewal.fence(), renewal.serial());
+  if (renewal.fence() != fence_ || renewal.renewed_serial() != plans_serial_) reply.set_accepted(false);
+  if (!reply.accepted()) return reply;
+  const std::scoped_lock lock(mutex_);
+  serial_ = renewal.serial();
   fresh_until_ = fresh_until;
   return reply;
 }

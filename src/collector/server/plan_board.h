@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "base/clock.h"
@@ -31,11 +32,14 @@ class PlanBoard {
   PlanBoard(Disk& disk, const Clock& clock);
 
   pb::PlanPushReply Push(const pb::PlanPush& push);
+  pb::PlanPushReply Renew(const pb::PlanRenewal& renewal);
   Posting For(const std::string& host) const;
 
  private:
   using Plans = absl::flat_hash_map<std::string, std::shared_ptr<const pb::HostPlan>>;
 
+  Micros FreshUntil(Micros fresh_for) const;
+  pb::PlanPushReply Admit(uint64_t fence, uint64_t serial) const;
   void SaveFence(uint64_t fence);
 
   Disk& disk_;
@@ -45,6 +49,7 @@ class PlanBoard {
   Plans plans_;
   uint64_t fence_ = 0;
   uint64_t serial_ = 0;
+  std::optional<uint64_t> plans_serial_;  // of the push that brought them
   Micros fresh_until_ = 0;
 };
 

@@ -82,4 +82,11 @@ grpc::Status CollectorService::PushPlans(grpc::ServerContext* context, const pb:
   return status;
 }
 
+grpc::Status CollectorService::RenewPlans(grpc::ServerContext* context, const pb::PlanRenewal* renewal,
+                                          pb::PlanPushReply* reply) {
+  grpc::Status status = Authorize(*context, {Role::kController});
+  if (status.ok()) *reply = plans_.Renew(*renewal);
+  return status;
+}
+
 }  // namespace ripplemap

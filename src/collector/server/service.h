@@ -32,6 +32,8 @@ class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
                          pb::AgentsReply* reply) override;
   grpc::Status PushPlans(grpc::ServerContext* context, const pb::PlanPush* push,
                          pb::PlanPushReply* reply) override;
+  grpc::Status RenewPlans(grpc::ServerContext* context, const pb::PlanRenewal* renewal,
+                          pb::PlanPushReply* reply) override;
 
  private:
   BatchStore& store_;

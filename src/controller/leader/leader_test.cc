@@ -93,6 +93,7 @@ TEST_F(Term, SaysThatNoDetectorIsRunning) {
 
 TEST_F(Term, EndsWhenTheEvidenceCannotBeSaved) {
   ASSERT_TRUE(ComesToSay("detector d1"));
+  ASSERT_TRUE(Eventually([&] { return metrics_.Text().find("publish_seconds") != std::string::npos; }));
   machines_[1].down = machines_[2].down = true;
   clock_.ahead = 40 * kSecond;
   EXPECT_THAT(WhyItEnds(), testing::HasSubstr("second copy"));

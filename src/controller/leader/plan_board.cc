@@ -1,5 +1,7 @@
 #include "controller/leader/plan_board.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
 
 #include "controller/registry/settings.h"
@@ -9,6 +11,7 @@ namespace ripplemap::controller {
 void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog,
                      std::vector<pb::HostPlan> changed) {
   const std::scoped_lock lock(mutex_);
+  if (!changed.empty() || catalog != catalog_) pushed_.clear();
   term_ = term;
   catalog_ = std::move(catalog);
   plans_.resize(catalog_->host_count());
@@ -20,6 +23,7 @@ void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog,
 
 void PlanBoard::Vouch(const pb::Policy& policy, Micros asked_at) {
   const std::scoped_lock lock(mutex_);
+  if (!google::protobuf::util::MessageDifferencer::Equals(policy, policy_)) pushed_.clear();
   policy_ = policy;
   fresh_until_ = asked_at + kFreshness;
 }
@@ -48,7 +52,21 @@ std::optional<pb::PlanPush> PlanBoard::MakePush(const std::string& site, bool pa
   push.set_serial(++serial_);
   push.set_fresh_for_us(fresh_until_ - clock_.Steady());
   if (push.fresh_for_us() <= 0) return std::nullopt;
+  pushed_[site] = {serial_, paused};
   return push;
+}
+
+std::optional<pb::PlanRenewal> PlanBoard::MakeRenewal(const std::string& site, bool paused) {
+  const std::scoped_lock lock(mutex_);
+  const auto pushed = pushed_.find(site);
+  const Micros fresh_for = fresh_until_ - clock_.Steady();
+  if (pushed == pushed_.end() || pushed->second.paused != paused || fresh_for <= 0) return std::nullopt;
+  pb::PlanRenewal renewal;
+  renewal.set_fence(term_);
+  renewal.set_serial(++serial_);
+  renewal.set_fresh_for_us(fresh_for);
+  renewal.set_renewed_serial(pushed->second.serial);
+  return renewal;
 }
 
 std::shared_ptr<const Catalog> PlanBoard::catalog() const {

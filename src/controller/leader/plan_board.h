@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -30,11 +31,18 @@ class PlanBoard {
   // The site's plans, cut down to the policy at once, without waiting for the mapper. With `paused` they have
   // no trials, and only let the injectors earn budget. Nothing if there are no fresh plans.
   std::optional<pb::PlanPush> MakePush(const std::string& site, bool paused);
+  // What stands for that push, if it would have the same plans as the site's last one.
+  std::optional<pb::PlanRenewal> MakeRenewal(const std::string& site, bool paused);
 
   // Null before the first Post.
   std::shared_ptr<const Catalog> catalog() const;
 
  private:
+  struct Pushed {
+    uint64_t serial = 0;
+    bool paused = false;
+  };
+
   void Restrict(bool paused, pb::InstancePlan& instance) const;
 
   const Clock& clock_;
@@ -43,6 +51,7 @@ class PlanBoard {
   uint64_t serial_ = 0;
   std::shared_ptr<const Catalog> catalog_;
   std::vector<pb::HostPlan> plans_;
+  std::map<std::string, Pushed> pushed_;  // by site, since the plans or the policy last changed
   pb::Policy policy_;
   Micros fresh_until_ = 0;
 };

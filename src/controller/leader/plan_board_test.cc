@@ -53,6 +53,30 @@ TEST_F(Plans, APauseRemovesEveryTrialAndResumingBringsThemBack) {
   EXPECT_FALSE(Marks(Push(/*paused=*/true), "h0"));
 }
 
+TEST_F(Plans, AreRenewedOnlyWhileFreshAndUnchanged) {
+  board_.Vouch(policy_, clock_.Steady());
+  EXPECT_FALSE(board_.MakeRenewal("east", false));
+  const uint64_t serial = Push().serial();
+  const pb::PlanRenewal renewal = board_.MakeRenewal("east", false).value_or(pb::PlanRenewal());
+  EXPECT_EQ(renewal.renewed_serial(), serial);
+  EXPECT_GT(renewal.serial(), serial);
+  EXPECT_FALSE(board_.MakeRenewal("east", /*paused=*/true));
+  EXPECT_FALSE(board_.MakeRenewal("west", false));
+
+  clock_.Advance(PlanBoard::kFreshness);
+  EXPECT_FALSE(board_.MakeRenewal("east", false));
+  board_.Vouch(policy_, clock_.Steady());
+  board_.Post(7, board_.catalog(), {});
+  EXPECT_TRUE(board_.MakeRenewal("east", false));
+  board_.Post(7, board_.catalog(), {pb::HostPlan()});
+  EXPECT_FALSE(board_.MakeRenewal("east", false));
+
+  Push();
+  policy_.set_paused(true);
+  board_.Vouch(policy_, clock_.Steady());
+  EXPECT_FALSE(board_.MakeRenewal("east", false));
+}
+
 TEST_F(Plans, BudgetsApplyAtOnce) {
   (*policy_.mutable_budget_ppm())["s0"] = 0;
   (*policy_.mutable_budget_ppm())["s1"] = 500;

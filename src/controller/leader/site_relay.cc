@@ -30,6 +30,14 @@ std::string SiteRelay::WhyPaused() const {
   return reason.empty() ? push_failure_ : reason;
 }
 
+void SiteRelay::Refresh(bool paused) {
+  const std::optional<pb::PlanRenewal> renewal = board_.MakeRenewal(site_, paused);
+  if (renewal && collectors_.RenewPlans(*renewal)) return;
+  const std::optional<pb::PlanPush> push = board_.MakePush(site_, paused);
+  if (!push) throw Error("the leader has no plans that etcd has just vouched for");
+  if (collectors_.PushPlans(*push) == 0) throw Error("no collector takes its plans");
+}
+
 void SiteRelay::Push() {
   bool paused = !why_all_paused_().empty();
   {
@@ -38,9 +46,7 @@ void SiteRelay::Push() {
   }
   std::string failure;
   try {
-    const std::optional<pb::PlanPush> push = board_.MakePush(site_, paused);
-    if (!push) throw Error("the leader has no plans that etcd has just vouched for");
-    if (collectors_.PushPlans(*push) == 0) throw Error("no collector takes its plans");
+    Refresh(paused);
   } catch (const Error& error) {
     failure = error.what();
   }

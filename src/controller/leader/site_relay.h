@@ -25,6 +25,7 @@ class SiteRelay {
   std::string WhyPaused() const;
 
  private:
+  void Refresh(bool paused);
   void Push();
   void Watch();
 
