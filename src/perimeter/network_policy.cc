@@ -114,7 +114,9 @@ class PolicyWriter {
   Json Ingress(ServiceId id) const {
     const Clients& clients = perimeter_.ingress().at(id);
     std::set<ServiceId> services = WithMembers(clients.services);
-    services.insert(clients.suspects.begin(), clients.suspects.end());
+    for (const HostId host : clients.hosts) {
+      std::ranges::copy(graph_.catalog().ServicesOn(host), std::inserter(services, services.end()));
+    }
     Json from = Peers(services);
     for (const Address& address : clients.addresses) from.push_back(AddressPeer(address));
     const uint32_t port = graph_.entry(id).port();

@@ -1,7 +1,7 @@
 #include "perimeter/perimeter.h"
 
 #include <algorithm>
-#include <tuple>
+#include <utility>
 
 #include "query/communities.h"
 #include "query/export.h"
@@ -36,13 +36,6 @@ query::ServiceSet Select(const Graph& graph, const Request& request) {
   return inside;
 }
 
-std::set<Address> ClientAddresses(const Catalog& catalog, const pb::Unexplained& traffic) {
-  if (const HostId host = catalog.FindHost(traffic.host()); host != kNoHost)
-    return AddressesOf(catalog, {&host, 1});
-  const auto address = Address::Parse(traffic.client_address());
-  return address ? std::set{*address} : std::set<Address>();
-}
-
 }  // namespace
 
 std::set<Address> AddressesOf(const Catalog& catalog, std::span<const HostId> hosts) {
@@ -54,18 +47,20 @@ std::set<Address> AddressesOf(const Catalog& catalog, std::span<const HostId> ho
 }
 
 Perimeter::Perimeter(const Graph& graph, Request request)
-    : graph_(graph), request_(std::move(request)), inside_(Select(graph, request_)) {
+    : graph_(graph),
+      request_(std::move(request)),
+      inside_(Select(graph, request_)),
+      hosts_a_member_(graph.catalog().host_count()) {
   summary_.set_version(graph.map().version());
   for (const ServiceId id : graph.services()) {
     if (inside_[id]) AddEdges(id);
   }
+  for (const query::Channel& channel : graph.unexplained()) AddUnexplained(channel);
   for (const pb::Unresolved& ripple : graph.map().unresolved()) AddUnresolved(ripple);
-  for (const pb::Unexplained& traffic : graph.map().unexplained()) AddUnexplained(traffic);
   AddNeighbours();
   // So that a list that is cut short loses first what the rules don't touch.
-  std::ranges::stable_sort(unproven_, {}, [](const auto& doubt) {
-    return std::tuple(!doubt.blocked(), doubt.direction() != "in", -doubt.connections_per_s());
-  });
+  std::ranges::stable_sort(unproven_, {},
+                           [](const Doubt& doubt) { return std::pair(!doubt.blocked, !doubt.inward); });
 
   query::Relevance relevance = query::Touching(graph, inside_);
   relevance.untested = query::Relevance().untested;
@@ -77,6 +72,7 @@ Perimeter::Perimeter(const Graph& graph, Request request)
 
 void Perimeter::AddEdges(ServiceId id) {
   summary_.add_services(graph_.name(id));
+  for (const HostId host : graph_.HostsOf(id)) hosts_a_member_[host] = true;
   Clients& clients = ingress_[id];
   for (const Arc& arc : graph_.Incoming(id)) {
     if (arc.kind != Kind::kCalls || inside_[arc.other]) continue;
@@ -96,23 +92,35 @@ void Perimeter::AddEdges(ServiceId id) {
   }
 }
 
-bool Perimeter::AddDoubt(bool inward, const std::string& client, const std::string& server,
-                         const std::string& cause, double rate) {
-  pb::Perimeter::Doubt* doubt = &unproven_.emplace_back();
-  doubt->set_direction(inward ? "in" : "out");
-  doubt->set_client(client);
-  doubt->set_server(server);
-  doubt->set_cause(cause);
-  doubt->set_connections_per_s(rate);
-  doubt->set_blocked(request_.strict && cause != "udp" && (inward || request_.egress));
-  return !request_.strict && cause != "udp";
+bool Perimeter::AddDoubt(Doubt doubt) {
+  doubt.blocked = request_.strict && !doubt.udp && (doubt.inward || request_.egress);
+  unproven_.push_back(doubt);
+  return !request_.strict && !doubt.udp;
+}
+
+pb::Perimeter::Doubt Perimeter::Describe(const Doubt& doubt) {
+  pb::Perimeter::Doubt out;
+  out.set_direction(doubt.inward ? "in" : "out");
+  out.set_blocked(doubt.blocked);
+  if (doubt.ripple != nullptr) {
+    out.set_client(doubt.ripple->from());
+    out.set_server(doubt.ripple->to());
+    out.set_cause("unresolved");
+    return out;
+  }
+  const pb::Unexplained& traffic = *doubt.traffic;
+  out.set_client(query::ClientOf(traffic));
+  out.set_server(query::ServerOf(traffic));
+  out.set_cause(doubt.udp || traffic.transport() == "pooled" ? traffic.transport() : "unexplained");
+  out.set_connections_per_s(traffic.connections_per_s());
+  return out;
 }
 
 void Perimeter::AddUnresolved(const pb::Unresolved& ripple) {
   const ServiceId from = graph_.Find(ripple.from());
   const ServiceId to = graph_.Find(ripple.to());
   if (from == kNoService || to == kNoService || inside_[from] == inside_[to]) return;
-  if (!AddDoubt(inside_[to], ripple.from(), ripple.to(), "unresolved", 0)) return;
+  if (!AddDoubt({.ripple = &ripple, .inward = inside_[to]})) return;
   if (inside_[to]) {
     ingress_[to].services.insert(from);
   } else {
@@ -120,29 +128,24 @@ void Perimeter::AddUnresolved(const pb::Unresolved& ripple) {
   }
 }
 
-void Perimeter::AddUnexplained(const pb::Unexplained& traffic) {
+void Perimeter::AddUnexplained(const query::Channel& channel) {
+  const auto hosts_a_member = [&](HostId host) { return host != kNoHost && hosts_a_member_[host]; };
+  const ServiceId to = channel.to;
+  if (to != kNoService && !inside_[to] && !hosts_a_member(channel.host)) return;
   const Catalog& catalog = graph_.catalog();
-  const ServiceId to = graph_.Find(traffic.to());
+  const pb::Unexplained& traffic = *channel.traffic;
   const auto server = to == kNoService ? Address::Parse(traffic.server_address()) : std::nullopt;
-  const auto hosts_a_member = [&](HostId host) {
-    return host != kNoHost &&
-           std::ranges::any_of(catalog.ServicesOn(host), [&](ServiceId id) { return inside_[id]; });
-  };
   const bool udp = traffic.transport() == "udp";
   const bool inward =
       to != kNoService ? inside_[to] : udp && server && hosts_a_member(catalog.FindHost(*server));
-  const HostId host = catalog.FindHost(traffic.host());
-  if (!inward && !hosts_a_member(host)) return;
+  if (!inward && !hosts_a_member(channel.host)) return;
 
-  const std::string cause = udp || traffic.transport() == "pooled" ? traffic.transport() : "unexplained";
-  if (!AddDoubt(inward, query::ClientOf(traffic), query::ServerOf(traffic), cause,
-                traffic.connections_per_s())) {
-    return;
-  }
-  if (inward) {
-    ingress_[to].addresses.merge(ClientAddresses(catalog, traffic));
-    if (host != kNoHost)
-      ingress_[to].suspects.insert(catalog.ServicesOn(host).begin(), catalog.ServicesOn(host).end());
+  if (!AddDoubt({.traffic = &traffic, .inward = inward, .udp = udp})) return;
+  if (inward && channel.host != kNoHost) {
+    ingress_[to].hosts.insert(channel.host);
+    ingress_[to].addresses.merge(AddressesOf(catalog, {&channel.host, 1}));
+  } else if (inward) {
+    if (const auto client = Address::Parse(traffic.client_address())) ingress_[to].addresses.insert(*client);
   } else if (to != kNoService) {
     callees_.insert(to);
   } else if (server) {
@@ -170,7 +173,8 @@ pb::Perimeter Perimeter::Answer(size_t limit) const {
     *crossing->mutable_edge() = *crossing_[i].second;
   }
   answer.set_unproven_count(unproven_.size());
-  answer.mutable_unproven()->Add(unproven_.begin(), unproven_.begin() + std::min(limit, unproven_.size()));
+  for (size_t i = 0; i < std::min(limit, unproven_.size()); ++i)
+    *answer.add_unproven() = Describe(unproven_[i]);
   return answer;
 }
 
@@ -193,8 +197,9 @@ std::vector<std::string> Perimeter::Preamble() const {
                                                 query::Count(ingress_.size(), "service"), summary_.version()),
                                     "It limits new TCP connections only."};
   lines.insert(lines.end(), summary_.unknowns().notes().begin(), summary_.unknowns().notes().end());
-  for (const pb::Perimeter::Doubt& doubt : unproven_) {
-    if (doubt.direction() == "out" && !request_.egress) continue;
+  for (const Doubt& unproven : unproven_) {
+    if (!unproven.inward && !request_.egress) continue;
+    const pb::Perimeter::Doubt doubt = Describe(unproven);
     lines.push_back(query::Printable(fmt::format("{} without proof ({}): {} -> {}",
                                                  doubt.blocked() ? "BLOCKED" : "Allowed", doubt.cause(),
                                                  doubt.client(), doubt.server())));

@@ -26,7 +26,7 @@ struct Request {
 struct Clients {
   std::set<ServiceId> services;
   std::set<Address> addresses;
-  std::set<ServiceId> suspects;  // those that run at `addresses`, for rules that name services
+  std::set<HostId> hosts;  // those that have some of `addresses`, for rules that name services
 };
 
 // Immutable. The graph must outlive it. Rules limit only new TCP connections.
@@ -54,22 +54,32 @@ class Perimeter {
   std::vector<std::string> Preamble() const;
 
  private:
+  // Traffic that crosses without proof. It has one of the two entries.
+  struct Doubt {
+    const pb::Unresolved* ripple = nullptr;
+    const pb::Unexplained* traffic = nullptr;
+    bool inward = false;
+    bool udp = false;
+    bool blocked = false;
+  };
+
+  static pb::Perimeter::Doubt Describe(const Doubt& doubt);
   void AddEdges(ServiceId id);
   void AddUnresolved(const pb::Unresolved& ripple);
-  void AddUnexplained(const pb::Unexplained& traffic);
+  void AddUnexplained(const query::Channel& channel);
   void AddNeighbours();
   // Returns whether the rules should allow it.
-  bool AddDoubt(bool inward, const std::string& client, const std::string& server, const std::string& cause,
-                double rate);
+  bool AddDoubt(Doubt doubt);
 
   const query::Graph& graph_;
   const Request request_;
   query::ServiceSet inside_;
+  std::vector<bool> hosts_a_member_;  // by host
   std::map<ServiceId, Clients> ingress_;
   std::set<ServiceId> callees_;
   std::set<std::pair<Address, uint16_t>> other_servers_;
   std::vector<std::pair<const char*, const pb::Edge*>> crossing_;  // each with its direction
-  std::vector<pb::Perimeter::Doubt> unproven_;
+  std::vector<Doubt> unproven_;
   pb::Perimeter summary_;  // the answer, less those two lists
 };
 

@@ -54,8 +54,8 @@ Suggestion Measure(const Graph& graph, const std::vector<ServiceId>& services,
 pb::PerimeterSuggestions SuggestPerimeters(const Graph& graph, size_t limit) {
   const std::vector<ServiceId> leaders = query::FindCommunities(graph);
   std::vector<uint32_t> unexplained(graph.size());
-  for (const pb::Unexplained& traffic : graph.map().unexplained()) {
-    if (const ServiceId to = graph.Find(traffic.to()); to != kNoService) ++unexplained[to];
+  for (const query::Channel& channel : graph.unexplained()) {
+    if (channel.to != kNoService) ++unexplained[channel.to];
   }
   std::vector<Suggestion> suggestions;
   for (const auto& [services, label] : Candidates(graph, leaders)) {

@@ -154,9 +154,11 @@ void DescribeFailure(const Graph& graph, ServiceId id, double share, pb::BlastRa
 
 pb::Unknowns UnknownCallers(const Graph& graph, const ServiceSet& hit) {
   const auto in = [&](const std::string& name) { return graph.Contains(hit, name); };
-  return FindUnknowns(graph, {.untested = [&](const auto& entry) { return !in(entry.service()); },
-                              .unresolved = [&](const auto& entry) { return in(entry.to()); },
-                              .unexplained = [&](const auto& entry) { return in(entry.to()); }});
+  return FindUnknowns(
+      graph,
+      {.untested = [&](const auto& entry) { return !in(entry.service()); },
+       .unresolved = [&](const auto& entry) { return in(entry.to()); },
+       .unexplained = [&](const Channel& channel) { return channel.to != kNoService && hit[channel.to]; }});
 }
 
 }  // namespace

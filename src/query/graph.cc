@@ -1,6 +1,8 @@
 #include "query/graph.h"
 
 #include <algorithm>
+#include <cmath>
+#include <iterator>
 
 #include "query/names.h"
 
@@ -34,12 +36,34 @@ Graph::Graph(std::shared_ptr<const pb::Map> map) : map_(std::move(map)), catalog
   intern_ends(map_->unresolved());
   intern_ends(map_->removed());
   for (const pb::Untested& untested : map_->untested()) Intern(untested.service());
-  for (const pb::Unexplained& traffic : map_->unexplained()) Intern(traffic.to());
+  IndexUnexplained();
   for (const auto& [name, rate] : map_->requests_per_s()) {
     if (const ServiceId id = Find(name); id != kNoService) nodes_[id].requests_per_s = rate;
   }
   for (const auto& [name, id] : by_name_) services_.push_back(id);
   std::ranges::sort(services_, {}, [this](ServiceId id) -> const std::string& { return name(id); });
+}
+
+void Graph::IndexUnexplained() {
+  std::vector<std::pair<double, int>> ranked;
+  for (const pb::Unexplained& traffic : map_->unexplained()) {
+    Intern(traffic.to());
+    const double rate = traffic.connections_per_s();
+    ranked.emplace_back(std::isnan(rate) ? 0 : -rate, ranked.size());
+  }
+  std::ranges::sort(ranked);
+  for (const auto& [rank, position] : ranked) {
+    const pb::Unexplained& traffic = map_->unexplained(position);
+    Channel channel{&traffic, catalog_.FindHost(traffic.host()), Find(traffic.to())};
+    channel.clients.reserve(traffic.candidates_size());
+    for (const std::string& name : traffic.candidates()) {
+      if (const ServiceId id = Find(name); id != kNoService) channel.clients.push_back(id);
+    }
+    if (channel.clients.empty() && channel.host != kNoHost) {
+      std::ranges::copy(catalog_.ServicesOn(channel.host), std::back_inserter(channel.clients));
+    }
+    unexplained_.push_back(std::move(channel));
+  }
 }
 
 ServiceId Graph::Intern(const std::string& name) {

@@ -22,6 +22,15 @@ struct Arc {
   const pb::Edge* edge;
 };
 
+// An entry of the map's unexplained list, with its names looked up.
+struct Channel {
+  const pb::Unexplained* traffic;
+  HostId host;   // the client's, or kNoHost
+  ServiceId to;  // or kNoService
+  // The services that may have opened it: its candidates, or else all on its host.
+  std::vector<ServiceId> clients;
+};
+
 // A flag for each service.
 using ServiceSet = std::vector<bool>;
 
@@ -43,6 +52,8 @@ class Graph {
   std::span<const Arc> Incoming(ServiceId id) const { return nodes_[id].incoming; }
   std::span<const Arc> Outgoing(ServiceId id) const { return nodes_[id].outgoing; }
   std::span<const HostId> HostsOf(ServiceId id) const;
+  // The busiest first.
+  std::span<const Channel> unexplained() const { return unexplained_; }
 
   // Returns kNoService if there is none.
   ServiceId Find(const std::string& name) const;
@@ -59,12 +70,14 @@ class Graph {
   };
 
   ServiceId Intern(const std::string& name);
+  void IndexUnexplained();
 
   std::shared_ptr<const pb::Map> map_;
   Catalog catalog_;
   pb::Catalog unlisted_;
   std::vector<Node> nodes_;
   std::vector<ServiceId> services_;
+  std::vector<Channel> unexplained_;
   absl::flat_hash_map<std::string, ServiceId> by_name_;
 };
 

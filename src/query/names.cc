@@ -94,7 +94,7 @@ std::vector<std::string> NamesOf(const Graph& graph, NameType type) {
     if (type == NameType::kHost) names.push_back(host.name());
     if (type == NameType::kSite && !host.site().empty()) names.push_back(host.site());
   }
-  std::ranges::sort(names);
+  if (!std::ranges::is_sorted(names)) std::ranges::sort(names);
   names.erase(std::unique(names.begin(), names.end()), names.end());
   return names;
 }

@@ -1,6 +1,5 @@
 #include "query/unknowns.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -24,6 +23,12 @@ std::string Remedy(const pb::Unexplained& traffic) {
   return "let testing go on; if it stays, look for a client that is no service, such as a cron job";
 }
 
+template <typename Entry>
+void List(const Entry& entry, google::protobuf::RepeatedPtrField<Entry>& out) {
+  Entry& copy = *out.Add() = entry;
+  if (copy.remedy().empty()) copy.set_remedy(Remedy(entry));
+}
+
 // Copies the weightiest relevant entries to `out`, and returns how many are relevant.
 template <typename Entry>
 uint32_t Select(const google::protobuf::RepeatedPtrField<Entry>& entries, const auto& relevant,
@@ -34,10 +39,7 @@ uint32_t Select(const google::protobuf::RepeatedPtrField<Entry>& entries, const 
   }
   limit = std::min(limit, ranked.size());
   std::ranges::partial_sort(ranked, ranked.begin() + limit);
-  for (size_t i = 0; i < limit; ++i) {
-    Entry& entry = *out.Add() = entries[ranked[i].second];
-    if (entry.remedy().empty()) entry.set_remedy(Remedy(entry));
-  }
+  for (size_t i = 0; i < limit; ++i) List(entries[ranked[i].second], out);
   return ranked.size();
 }
 
@@ -70,18 +72,13 @@ void SetExplainedShare(const Graph& graph, pb::Coverage& coverage) {
 
 Relevance Touching(const Graph& graph, const ServiceSet& services) {
   const auto in = [&](const std::string& name) { return graph.Contains(services, name); };
-  // Ruling out by host first saves looking up the candidates of most entries.
-  absl::flat_hash_set<std::string> hosts;
-  for (const ServiceId id : graph.services()) {
-    if (services[id]) hosts.insert(graph.entry(id).hosts().begin(), graph.entry(id).hosts().end());
-  }
-  const auto may_send = [&, hosts](const pb::Unexplained& entry) {
-    return (hosts.empty() || hosts.contains(entry.host())) &&
-           std::ranges::any_of(PossibleClients(graph, entry), [&](ServiceId id) { return services[id]; });
+  const auto touches = [&](const Channel& channel) {
+    return (channel.to != kNoService && services[channel.to]) ||
+           std::ranges::any_of(channel.clients, [&](ServiceId id) { return services[id]; });
   };
   return {.untested = [in](const auto& entry) { return in(entry.service()); },
           .unresolved = [in](const auto& entry) { return in(entry.from()) || in(entry.to()); },
-          .unexplained = [in, may_send](const auto& entry) { return in(entry.to()) || may_send(entry); }};
+          .unexplained = touches};
 }
 
 pb::Unknowns FindUnknowns(const Graph& graph, const Relevance& relevance, size_t limit) {
@@ -96,9 +93,11 @@ pb::Unknowns FindUnknowns(const Graph& graph, const Relevance& relevance, size_t
   unknowns.set_unresolved_count(Select(map.unresolved(), relevance.unresolved,
                                        std::mem_fn(&pb::Unresolved::statistic), limit,
                                        *unknowns.mutable_unresolved()));
-  unknowns.set_unexplained_count(Select(map.unexplained(), relevance.unexplained,
-                                        std::mem_fn(&pb::Unexplained::connections_per_s), limit,
-                                        *unknowns.mutable_unexplained()));
+  for (const Channel& channel : graph.unexplained()) {
+    if (!relevance.unexplained(channel)) continue;
+    if (unknowns.unexplained_count() < limit) List(*channel.traffic, *unknowns.mutable_unexplained());
+    unknowns.set_unexplained_count(unknowns.unexplained_count() + 1);
+  }
   AddNotes(graph, unknowns);
   return unknowns;
 }
@@ -124,17 +123,6 @@ pb::Coverage FindCoverage(const Graph& graph, size_t limit) {
   coverage.mutable_unexplained()->Swap(unknowns.mutable_unexplained());
   coverage.mutable_notes()->Swap(unknowns.mutable_notes());
   return coverage;
-}
-
-std::vector<ServiceId> PossibleClients(const Graph& graph, const pb::Unexplained& traffic) {
-  std::vector<ServiceId> clients;
-  for (const std::string& name : traffic.candidates()) {
-    if (const ServiceId id = graph.Find(name); id != kNoService) clients.push_back(id);
-  }
-  if (!clients.empty()) return clients;
-  const HostId host = graph.catalog().FindHost(traffic.host());
-  if (host == kNoHost) return {};
-  return {graph.catalog().ServicesOn(host).begin(), graph.catalog().ServicesOn(host).end()};
 }
 
 std::string ClientOf(const pb::Unexplained& traffic) {

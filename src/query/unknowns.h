@@ -17,7 +17,7 @@ inline constexpr size_t kNoLimit = std::numeric_limits<size_t>::max();
 struct Relevance {
   std::function<bool(const pb::Untested&)> untested = [](const auto&) { return true; };
   std::function<bool(const pb::Unresolved&)> unresolved = [](const auto&) { return true; };
-  std::function<bool(const pb::Unexplained&)> unexplained = [](const auto&) { return true; };
+  std::function<bool(const Channel&)> unexplained = [](const auto&) { return true; };
 };
 
 // Entries with either end in `services`. Both arguments must outlive the result.
@@ -29,9 +29,6 @@ inline constexpr size_t kUnknownsListed = 20;
 pb::Unknowns FindUnknowns(const Graph& graph, const Relevance& relevance, size_t limit = kUnknownsListed);
 
 pb::Coverage FindCoverage(const Graph& graph, size_t limit = kNoLimit);
-
-// The services that may have opened this traffic: its candidates, or else all on its host.
-std::vector<ServiceId> PossibleClients(const Graph& graph, const pb::Unexplained& traffic);
 
 // Names, or addresses for what the catalog lacks.
 std::string ClientOf(const pb::Unexplained& traffic);

@@ -104,8 +104,8 @@ pb::Why ExplainPair(const Graph& graph, const std::string& from, const std::stri
       graph, {.untested = [&](const auto& entry) { return entry.service() == from; },
               .unresolved = [&](const auto& entry) { return entry.from() == from && entry.to() == to; },
               .unexplained =
-                  [&](const auto& entry) {
-                    return entry.to() == to && std::ranges::count(PossibleClients(graph, entry), a) > 0;
+                  [&](const Channel& channel) {
+                    return channel.to == b && std::ranges::count(channel.clients, a) > 0;
                   }});
   if (why.tests().empty() && !why.history().empty()) {
     unknowns.add_notes("The stored tests aren't at hand, so the history is only what this version records.");
