@@ -5,9 +5,11 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.." || exit
 
 # Installs whichever Debian packages in the given lists are missing.
 install_packages() {
-  local package missing=()
+  local package present missing=()
+  # A package also counts as present if another one provides it, as some builds of nodejs do with npm.
+  present=$(dpkg-query -Wf '${db:Status-Status} ${Package} ${Provides}\n' | sed -n 's/^installed //p' | tr -s ', ' '\n')
   while read -r package; do
-    [[ $(dpkg-query -Wf '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] || missing+=("$package")
+    grep -qxF "$package" <<<"$present" || missing+=("$package")
   done < <(grep -hEv '^(#|$)' "$@")
   ((${#missing[@]} > 0)) || return 0
   if ((EUID != 0)); then

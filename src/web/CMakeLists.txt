@@ -1,6 +1,5 @@
 # Bundles page/ with Debian's D3 and Dagre, and embeds the result in the library.
 find_program(ESBUILD esbuild REQUIRED)
-find_program(TSC tsc REQUIRED)
 set(RIPPLEMAP_NODE_PATH /usr/share/nodejs CACHE PATH "The folder that holds the d3-* and dagre modules")
 
 file(GLOB_RECURSE page CONFIGURE_DEPENDS page/*)
@@ -16,6 +15,3 @@ target_compile_definitions(web_page PRIVATE PAGE_DIR="${CMAKE_CURRENT_SOURCE_DIR
 set_source_files_properties(page.cc PROPERTIES OBJECT_DEPENDS ${bundle})
 # A compiler cache doesn't see the files that the assembler includes.
 set_target_properties(web_page PROPERTIES CXX_COMPILER_LAUNCHER "")
-
-add_test(NAME web_page_types COMMAND ${TSC} --project ${CMAKE_CURRENT_SOURCE_DIR}/page)
-set_tests_properties(web_page_types PROPERTIES LABELS unit)

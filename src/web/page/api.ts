@@ -24,8 +24,8 @@ async function send(path: string, params: Params, method = "GET"): Promise<Respo
   const headers = { Authorization: `Bearer ${encodeURI(localStorage.getItem(TOKEN) ?? "")}` };
   const response = await fetch(`api/v1/${path}?${toQuery(params)}`, { method, headers });
   if (response.ok) return response;
-  const failure = await response.json().catch(() => ({ error: response.statusText, suggestions: [] }));
-  throw new Failure(response.status, failure.error, failure.suggestions);
+  const failure = (await response.json().catch(() => ({}))) as { error?: string; suggestions?: string[] };
+  throw new Failure(response.status, failure.error ?? response.statusText, failure.suggestions ?? []);
 }
 
 function withVersion(params: Params): Params {
@@ -34,8 +34,9 @@ function withVersion(params: Params): Params {
 
 /** Asks about the version in the address, or else the newest, which may not be older than any seen before. */
 export async function get<Path extends keyof Answers>(path: Path, params: Params = {}): Promise<Answers[Path]> {
-  const answer = await (await send(path, UNVERSIONED.has(path) ? params : withVersion(params))).json();
-  if (answer.version > Number(localStorage.getItem(HIGHEST))) localStorage.setItem(HIGHEST, answer.version);
+  const response = await send(path, UNVERSIONED.has(path) ? params : withVersion(params));
+  const answer = (await response.json()) as Answers[Path] & { version?: number };
+  if ((answer.version ?? 0) > Number(localStorage.getItem(HIGHEST))) localStorage.setItem(HIGHEST, String(answer.version));
   return answer;
 }
 

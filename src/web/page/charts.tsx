@@ -1,26 +1,30 @@
 // The pictures of one test's evidence.
-import { axisBottom, axisLeft } from "d3-axis";
-import { scaleLinear, scaleTime } from "d3-scale";
+import { AxisDomain, AxisScale, axisBottom, axisLeft } from "d3-axis";
+import { ScaleLinear, scaleLinear, scaleTime } from "d3-scale";
 import { select } from "d3-selection";
 import { curveStepBefore, line } from "d3-shape";
-import { Child, h } from "./dom";
+import { Child, h, Point } from "./dom";
 import { Test } from "./types";
 
 const BOX = { width: 560, height: 250, left: 48, right: 16, top: 12, bottom: 40 };
 const X_RANGE = [BOX.left, BOX.width - BOX.right];
 
-type Scale = (value: number | Date) => number;
-type Series = [name: string, path: string];
+type Scale = ScaleLinear<number, number>;
+type Series = [name: string, path: string | null];
+
+const group = (node: Element) => select(node as SVGGElement);
 
 function verticalScale(values: number[]): Scale {
   return scaleLinear([Math.min(0, ...values), Math.max(...values) || 1], [BOX.height - BOX.bottom, BOX.top]).nice();
 }
 
-function chart(title: string, unit: string, x: Scale, y: Scale, series: Series[], ...extra: Child[]): HTMLElement {
+function chart<X extends AxisDomain>(
+  title: string, unit: string, x: AxisScale<X>, y: Scale, series: Series[], ...extra: Child[]
+): HTMLElement {
   const bottom = <g class="axis" transform={`translate(0,${BOX.height - BOX.bottom})`} />;
   const left = <g class="axis" transform={`translate(${BOX.left},0)`} />;
-  select(bottom).call(axisBottom(x).ticks(6).tickSizeOuter(0));
-  select(left).call(axisLeft(y).ticks(5).tickSize(X_RANGE[0] - X_RANGE[1]));
+  group(bottom).call(axisBottom(x).ticks(6).tickSizeOuter(0));
+  group(left).call(axisLeft(y).ticks(5).tickSize(X_RANGE[0] - X_RANGE[1]));
   return (
     <figure>
       <figcaption>{title}{series.map(([name]) => <span class={`key ${name}`}>{name}</span>)}</figcaption>
@@ -43,8 +47,8 @@ export function timingChart({ timing }: Test): Child {
   const [sham, marked] = [density(timing.sham), density(timing.marked)];
   const x = scaleLinear([edges[0], edges[edges.length - 1]], X_RANGE);
   const y = verticalScale([...sham, ...marked]);
-  const steps = (heights: number[]) => 
-    line().curve(curveStepBefore)([0, ...heights, 0].map((v, i) => [x(edges[i] ?? edges[i - 1]), y(v)]));
+  const steps = (heights: number[]) =>
+    line().curve(curveStepBefore)([0, ...heights, 0].map((v, i): Point => [x(edges[i] ?? edges[i - 1]), y(v)]));
   return chart("When calls start (per request and ms)", "ms after the request arrived", x, y, [
     ["sham", steps(sham)],
     ["marked", steps(marked)],
@@ -56,10 +60,10 @@ export function progressChart({ progress, threshold }: Test): Child {
   const times = progress.map((point) => new Date(point.at));
   const x = scaleTime([times[0], times[times.length - 1]], X_RANGE);
   const y = verticalScale([threshold, ...progress.map((point) => point.statistic)]);
-  const points = progress.map((point, i) => [x(times[i]), y(point.statistic)]);
+  const points = progress.map((point, i): Point => [x(times[i]), y(point.statistic)]);
   const [lastX, lastY] = points[points.length - 1];
   return chart("Evidence so far (log e-value)", "time", x, y, [
-    ["threshold", line()(X_RANGE.map((end) => [end, y(threshold)]))],
+    ["threshold", line()(X_RANGE.map((end): Point => [end, y(threshold)]))],
     ["evidence", line()(points)],
   ], <circle class="last" cx={lastX} cy={lastY} r="4" />);
 }

@@ -1,12 +1,14 @@
 // JSX that makes DOM nodes. Strings only ever become text nodes or attribute values, never markup.
 
 export type Child = Node | string | number | false | null | undefined | Child[];
+export type Point = [x: number, y: number];
 
 declare global {
+  // eslint-disable-next-line @typescript-eslint/no-namespace -- the compiler looks for JSX's types here
   namespace JSX {
     type Element = HTMLElement;
     interface IntrinsicElements {
-      [tag: string]: Record<string, unknown>;
+      [tag: string]: object;
     }
   }
 }
@@ -26,10 +28,12 @@ function append(parent: ParentNode, child: Child): void {
   else if (child || child === 0) parent.append(child instanceof Node ? child : String(child));
 }
 
-export function h(tag: string, props: Record<string, unknown> | null, ...children: Child[]): HTMLElement {
+export type Props = Record<string, string | number | boolean | undefined | EventListener>;
+
+export function h(tag: string, props: Props | null, ...children: Child[]): HTMLElement {
   const node = create(tag) as HTMLElement;
   for (const [name, value] of Object.entries(props ?? {})) {
-    if (typeof value === "function") node.addEventListener(name.replace(/^on/, ""), value as EventListener);
+    if (typeof value === "function") node.addEventListener(name.replace(/^on/, ""), value);
     else if (value !== false && value !== undefined) node.setAttribute(name, value === true ? "" : String(value));
   }
   append(node, children);

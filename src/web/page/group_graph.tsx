@@ -1,7 +1,7 @@
 // Groups of services as a force-directed graph.
 import { forceCollide, forceLink, forceManyBody, forceSimulation, forceX, forceY } from "d3-force";
 import { event, select } from "d3-selection";
-import { zoom } from "d3-zoom";
+import { zoom, zoomTransform } from "d3-zoom";
 import { h } from "./dom";
 import { clip, count, number } from "./format";
 import { relink } from "./links";
@@ -90,8 +90,9 @@ export function groupGraph(groups: Group[], links: Link[], chosen?: Group): HTML
     </g>
   );
   const svg = <svg class="graph" viewBox={`0 0 ${VIEW.width} ${VIEW.height}`} aria-label="Groups">{arrowhead()}{scene}</svg>;
-  const pan = zoom().scaleExtent([1, 6]).filter(() => event.type !== "wheel" || event.ctrlKey);
-  select(svg).call(pan.on("zoom", () => scene.setAttribute("transform", event.transform)));
+  const unlessScrolling = () => !(event instanceof WheelEvent) || event.ctrlKey;
+  const pan = zoom<HTMLElement, unknown>().scaleExtent([1, 6]).filter(unlessScrolling);
+  select(svg).call(pan.on("zoom", () => scene.setAttribute("transform", zoomTransform(svg).toString())));
   const legend = groups.length > bubbles.size || links.length > drawn.length
     ? `The ${bubbles.size} largest of ${count(groups.length, "group")}, and ${chosen ? "all of this one's" : "each one's strongest"} links.`
     : "";

@@ -24,6 +24,6 @@ export function link(view: string, params: Params = {}): string {
 /** A link to this view, with some parameters changed. */
 export function relink(changes: Params): string {
   const { view, params } = here();
-  const kept = [...params.keys()].map((name) => [name, params.getAll(name)]);
+  const kept = [...params.keys()].map((name) => [name, params.getAll(name)] as const);
   return link(view, { ...Object.fromEntries(kept), ...changes });
 }

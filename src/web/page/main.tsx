@@ -32,7 +32,7 @@ let renders = 0;
 
 function useToken(token: string | null): void {
   setToken(token);
-  render();
+  void render();
 }
 
 function signIn(refused: boolean): View {
@@ -95,5 +95,5 @@ async function render(): Promise<void> {
 }
 
 document.querySelector("header")!.append(<a class="brand" href="#/"><img src="icon.svg" alt="" />Ripplemap</a>, searchBox(), nav);
-addEventListener("hashchange", render);
-render();
+addEventListener("hashchange", () => void render());
+void render();

@@ -1,7 +1,7 @@
 // One service between its callers and its callees.
 import { hierarchy, tree } from "d3-hierarchy";
 import { linkHorizontal } from "d3-shape";
-import { h } from "./dom";
+import { h, Point } from "./dom";
 import { clip, known, number } from "./format";
 import { link } from "./links";
 import { Answers, Edge } from "./types";
@@ -10,12 +10,6 @@ const MOST_ON_A_SIDE = 9;
 const ROW = 38;
 const BOX = { width: 210, height: 28, letters: 26 };
 const COLUMN = 440;
-
-interface Placed {
-  x: number;
-  y: number;
-  data: Edge;
-}
 
 export function serviceBox(name: string, x: number, y: number, style: string, box = BOX): HTMLElement {
   return (
@@ -29,10 +23,12 @@ export function serviceBox(name: string, x: number, y: number, style: string, bo
 
 /** `side` is -1 for callers and 1 for callees. */
 function fan(edges: Edge[], side: number): HTMLElement[] {
-  const root = tree().nodeSize([ROW, COLUMN])(hierarchy({ children: edges.slice(0, MOST_ON_A_SIDE) }));
-  return (root.children ?? []).map(({ x: y, y: depth, data: edge }: Placed) => {
-    const near = [(side * (BOX.width + 4)) / 2, (y / ROW) * 2.5];
-    const far = [side * (depth - (BOX.width + 4) / 2), y];
+  const shown = edges.slice(0, MOST_ON_A_SIDE);
+  const root = tree().nodeSize([ROW, COLUMN])(hierarchy({ children: shown }));
+  return (root.children ?? []).map(({ x: y, y: depth }, i) => {
+    const edge = shown[i];
+    const near: Point = [(side * (BOX.width + 4)) / 2, (y / ROW) * 2.5];
+    const far: Point = [side * (depth - (BOX.width + 4) / 2), y];
     const d = linkHorizontal()(side < 0 ? { source: far, target: near } : { source: near, target: far });
     return (
       <g>

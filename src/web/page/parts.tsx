@@ -52,7 +52,7 @@ export function picker(label: string, options: [text: string, href: string][], c
 /** A button whose failure is shown beside it. */
 export function action(label: string, run: () => Promise<unknown>, props: Record<string, unknown> = {}): HTMLElement {
   const error = <span class="error" role="alert" />;
-  const click = () => run().then(() => (error.textContent = ""), (failure) => (error.textContent = failure.message));
+  const click = () => run().then(() => (error.textContent = ""), (failure: Error) => (error.textContent = failure.message));
   return <span>{error}<button onclick={click} {...props}>{label}</button></span>;
 }
 

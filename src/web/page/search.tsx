@@ -27,17 +27,19 @@ export function searchBox(): HTMLElement {
     const typed = input.value;
     const found = await get("search", { q: typed.trim() }).then(
       ({ matches }) => matches.map((m) => <a role="option" href={destination(m)}>{m.name}<small>{m.type}</small></a>),
-      (failure) => [<p>{failure.message}</p>],
+      (failure: Error) => [<p>{failure.message}</p>],
     );
     if (typed !== input.value) return;
     list.replaceChildren(...(!typed ? [] : found.length ? found : [<p>Nothing has a name like that.</p>]));
     choose(0);
   }
 
-  input.addEventListener("input", () => (searching = search()));
+  input.addEventListener("input", () => {
+    searching = search();
+  });
   input.addEventListener("keydown", (event) => {
     if (event.key === "ArrowDown" || event.key === "ArrowUp") choose(chosen + (event.key === "ArrowUp" ? -1 : 1));
-    else if (event.key === "Enter") searching.then(() => list.querySelectorAll("a")[chosen]?.click());
+    else if (event.key === "Enter") void searching.then(() => list.querySelectorAll("a")[chosen]?.click());
     else if (event.key === "Escape") input.blur();
     else return;
     event.preventDefault();

@@ -56,13 +56,14 @@ export const experimentsView: Viewer = async () => {
     if (!body.isConnected) return;
     // A redraw would take the keyboard's place away, and fold a table that has been opened.
     const inUse = body.querySelector(":focus-visible, :active") || body.querySelectorAll("tbody tr").length > 2 * ROWS;
-    if (!inUse) await refresh().catch((failure) => {
+    if (!inUse) await refresh().catch((failure: Error) => {
       warning.textContent = `These figures are out of date: ${failure.message}`;
       body.prepend(warning);
     });
-    setTimeout(poll, REFRESH_MS);
+    pollLater();
   };
+  const pollLater = () => setTimeout(() => void poll(), REFRESH_MS);
   await refresh();
-  setTimeout(poll, REFRESH_MS);
+  pollLater();
   return { title: "Experiments", body };
 };
