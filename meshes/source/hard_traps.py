@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from builder import Scene, call, to, together, work
+from builder import REPLY, Scene, call, to, together, work
 
 HARD_TRAPS: list[Callable[[Scene], None]] = []
 
@@ -33,6 +33,74 @@ def pooled_four_hops(s: Scene) -> None:
     s.service("z", "4", call("n", reuse=1))
     s.service("n", "1", call("b"))
     s.service("b", "5")
+
+
+def _crowd(s: Scene, on: str) -> None:
+    """Busy bystanders, any of which could own a pool."""
+    for i in range(5):
+        s.client(call(f"idler{i}"), rate=20)
+        s.service(f"idler{i}", on, work(60))
+
+
+@trap
+def pooled_stand_in(s: Scene) -> None:
+    """a calls b: it shows the same link on both of its hosts, through a different neighbour on each."""
+    s.client(call("a"))
+    s.service("a", "12", together(to("n", reuse=1), to("m", reuse=1)))
+    s.service("n", "1", call("b"))
+    s.service("m", "2", call("b"))
+    s.service("b", "3")
+
+
+@trap
+def pooled_after_answer(s: Scene) -> None:
+    """a calls b: it opens its pool to the neighbour with no request in flight, as it has answered."""
+    s.client(call("a"), rate=10)
+    s.service("a", "1", REPLY, work(3, 0), call("n", reuse=1))
+    s.service("n", "1", call("b"))
+    s.service("b", "2")
+    _crowd(s, "1")
+
+
+@trap
+def pooled_both_ways(s: Scene) -> None:
+    """a calls b: the requests that made it open its pool to the neighbour came over a pool themselves."""
+    s.client(call("a", reuse=0.95), rate=200)
+    s.service("a", "1", call("n", reuse=1))
+    s.service("n", "1", call("b"))
+    s.service("b", "2")
+    _crowd(s, "1")
+
+
+@trap
+def pooled_with_rival(s: Scene) -> None:
+    """a calls b: a busier service opened most of the host's connections to the neighbour."""
+    s.client(call("a"), rate=10)
+    s.client(call("r"), rate=300)
+    s.service("a", "1", call("n/inner", reuse=1))
+    s.service("r", "1", call("n/plain", reuse=1))
+    s.service("n", "1", endpoints={"plain": [work(3)], "inner": [call("b")]})
+    s.service("b", "2")
+    _crowd(s, "1")
+
+
+@trap
+def pooled_repeats(s: Scene) -> None:
+    """a calls b: two requests in three go to the neighbour's other hosts, but it makes three of them."""
+    s.client(call("a"))
+    s.service("a", "1", call("n", reuse=1, count=3))
+    s.service("n", "123", call("b"), instant=True)
+    s.service("b", "4", instant=True)
+    _crowd(s, "1")
+
+
+@trap
+def pooled_everywhere(s: Scene) -> None:
+    """a calls b: the neighbour is on all of its hosts, and its visible requests from them lead nowhere."""
+    s.client(call("a"))
+    s.service("a", "12", call("n/plain"), call("n/inner", reuse=1))
+    s.service("n", "12", endpoints={"plain": [], "inner": [call("b")]})
+    s.service("b", "3")
 
 
 @trap

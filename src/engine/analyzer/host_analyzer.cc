@@ -2,6 +2,7 @@
 
 #include "engine/analyzer/absence.h"
 #include "engine/analyzer/hops.h"
+#include "engine/analyzer/pool_openings.h"
 #include "engine/analyzer/short_pools.h"
 #include "engine/analyzer/study.h"
 #include "engine/analyzer/summary.h"
@@ -46,6 +47,7 @@ struct HostAnalyzer::State {
   std::vector<ServiceModel> services;  // by slot
   ServiceModel clients{kNoService};
   TrafficCounter traffic;
+  OpeningWatch openings;
   uint32_t spans = 0;
   bool changed = true;
 
@@ -88,6 +90,7 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
   report.set_host(span.host);
   report.set_span(span.span);
   AddShortLivedPools(span);
+  state.openings.Read(span, report);
   const bool news = state.traffic.Add(span);
   // Slots for watched services must exist before the timeline is laid out.
   std::vector<std::pair<Slot, Slot>> watched;

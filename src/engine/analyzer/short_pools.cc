@@ -5,11 +5,11 @@
 #include <bitset>
 
 #include "engine/span/pair.h"
+#include "engine/span/pool_memory.h"
 
 namespace ripplemap {
 namespace {
 
-constexpr uint32_t kLongerThanARequestUs = kSecond;
 constexpr uint32_t kLeastLongConnections = 2;
 
 void AddPools(const std::vector<Connection>& connections, bool inbound, std::vector<OtherTraffic>& other) {

@@ -130,6 +130,7 @@ void SummarizeLinks(const ServiceModel& model, const HostFacts& facts, pb::HostS
       out.set_after(model.steps()[step].after());
       out.set_callee(callee);
       out.set_calls_per_request(visits[step] * link.calls_per_anchor());
+      out.set_calls_per_step(link.calls_per_anchor());
       out.set_lag_us(link.law().mean());
       out.set_information(visits[step] * link.law().information());
       out.set_clear(link.clear());

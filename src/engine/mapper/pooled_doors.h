@@ -12,7 +12,7 @@ namespace ripplemap {
 // pooled connection. No timing can tell such a neighbour's call from the marked service's own, so a host's
 // evidence for a pair counts only if there are none that may call the callee.
 //
-// The search is costly, so answers are kept until the host's own pools or lags change, or for a little while.
+// The search is costly, so answers are kept until the host's own pools change, or for a little while.
 class PooledDoors {
  public:
   // The result lasts until the next call.
@@ -20,14 +20,10 @@ class PooledDoors {
                                          PairKey pair);
 
  private:
-  struct Answer {
-    int hops = 0;
-    std::vector<ServiceId> suspects;
-  };
   struct Answers {
     Micros expires = 0;
     size_t pools = 0;
-    absl::flat_hash_map<PairKey, Answer> by_pair;
+    absl::flat_hash_map<PairKey, std::vector<ServiceId>> by_pair;
   };
 
   std::vector<Answers> hosts_;

@@ -34,6 +34,11 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
   }
   for (const ServiceId id : hops.services()) service(id);
   for (const ServiceId id : hops.callees()) service(id);
+  for (const pb::Openings& openings : report.openings()) {
+    service(openings.service());
+    host(openings.server());
+    for (const auto& in_flight : openings.in_flight()) service(in_flight.service());
+  }
   const pb::HostSummary& summary = report.summary();
   for (const auto& instance : summary.instances()) service(instance.service());
   for (const auto& flow : summary.flows()) {
@@ -49,7 +54,7 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
     if (link.after() != kNoService) service(link.after());
     service(link.callee());
     for (const ServiceId door : link.doors()) service(door);
-    if (!std::isfinite(link.calls_per_request() + link.information()))
+    if (!std::isfinite(link.calls_per_request() + link.calls_per_step() + link.information()))
       throw Error("a report has a link whose figures are not numbers");
   }
 }

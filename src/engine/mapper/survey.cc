@@ -150,6 +150,7 @@ void StoreHost(const HostView& view, pb::MapperState::Host& out) {
     StoreRate(rate, *other.mutable_rate());
   }
   out.mutable_links()->Add(view.links.begin(), view.links.end());
+  view.pool_history.Store(out);
 }
 
 HostView LoadHost(const pb::MapperState::Host& stored) {
@@ -158,6 +159,7 @@ HostView LoadHost(const pb::MapperState::Host& stored) {
   for (const auto& entry : stored.flows()) view.flows[entry.key()] = LoadRate(entry.rate());
   for (const auto& other : stored.other()) view.other[KeyOf(other.what())] = LoadRate(other.rate());
   view.links.assign(stored.links().begin(), stored.links().end());
+  view.pool_history.Load(stored);
   Index(view);
   return view;
 }
@@ -174,9 +176,21 @@ Rate HostView::CallsTo(ServiceId service) const {
   return found == channels.end() ? Rate() : found->second;
 }
 
+Rate HostView::CallsTo(ServiceId service, HostId server) const {
+  const auto found = flows.find(PairOf(service, server));
+  return found == flows.end() ? Rate() : found->second;
+}
+
+std::vector<HostId> HostView::PooledInstances(ServiceId service) const {
+  std::vector<HostId> servers;
+  for (auto pool = pooled_out.lower_bound(PairOf(service, 0));
+       pool != pooled_out.end() && *pool < PairOf(service, kNoHost); ++pool)
+    servers.push_back(SecondOf(*pool));
+  return servers;
+}
+
 bool HostView::OpensShortConnections(ServiceId service, HostId server) const {
-  const auto flow = flows.find(PairOf(service, server));
-  return flow != flows.end() && flow->second.short_connections >= kShortConnectionsNeeded;
+  return CallsTo(service, server).short_connections >= kShortConnectionsNeeded;
 }
 
 std::span<const LinkSummary> HostView::LinksOf(ServiceId caller, ServiceId callee) const {
@@ -190,10 +204,13 @@ bool HostView::Fresh(Micros now) const { return summarized != 0 && summarized >=
 
 void Survey::Absorb(const pb::HostReport& report, const Catalog& catalog) {
   HostView& view = hosts_[report.host()];
+  if (report.span() != view.last_span + 1) view.pool_history.NoteGap();
   view.last_span = report.span();
-  if (!report.has_summary()) return;
-  Update(view, report.summary(), SpanStart(report.span() + 1));
-  LearnRoundTrips(report.host(), report.summary(), catalog);
+  if (report.has_summary()) {
+    Update(view, report.summary(), SpanStart(report.span() + 1));
+    LearnRoundTrips(report.host(), report.summary(), catalog);
+  }
+  view.pool_history.Absorb(report, view.pooled_out);
 }
 
 void Survey::LearnRoundTrips(HostId host, const pb::HostSummary& summary, const Catalog& catalog) {

@@ -11,6 +11,7 @@
 #include <tuple>
 #include <vector>
 
+#include "engine/mapper/pool_history.h"
 #include "engine/span/host_span.h"
 #include "engine/span/pair.h"
 #include "proto/mapper_state.pb.h"
@@ -53,6 +54,7 @@ struct HostView {
   // Connections that stay open, by service and the host at the other end.
   absl::btree_set<PairKey> pooled_in;
   absl::btree_set<PairKey> pooled_out;
+  PoolHistory pool_history;
 
   // Derived from the above, by service.
   absl::flat_hash_map<ServiceId, Rate> channels;
@@ -61,7 +63,11 @@ struct HostView {
   Rate RequestsTo(ServiceId service) const;
   // New connections to all of a service's instances.
   Rate CallsTo(ServiceId service) const;
+  // ...and to the one on `server`.
+  Rate CallsTo(ServiceId service, HostId server) const;
   bool PoolsTo(ServiceId service) const { return pooled_services.contains(service); }
+  // The hosts of the service's instances to which this host keeps connections open.
+  std::vector<HostId> PooledInstances(ServiceId service) const;
   // Whether short connections go to a service's instance, beyond those that open a pool.
   bool OpensShortConnections(ServiceId service, HostId server) const;
   std::span<const LinkSummary> LinksOf(ServiceId caller, ServiceId callee) const;

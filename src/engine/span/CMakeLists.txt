@@ -1,1 +1,1 @@
-ripple_library(engine_span DEPS catalog)
+ripple_library(engine_span DEPS catalog analysis_proto absl::btree)

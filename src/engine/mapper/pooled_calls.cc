@@ -1,0 +1,47 @@
+#include "engine/mapper/pooled_calls.h"
+
+namespace ripplemap {
+namespace {
+
+// An instance that is much quieter than another, or much younger, is not treated like it.
+constexpr float kLeastShareOfTwin = 0.5F;
+
+}  // namespace
+
+// Callers choose among all of a service's instances, or among those in their own site.
+std::vector<HostId> PooledCalls::Twins(ServiceId service, HostId id) const {
+  const auto alike = [&](HostId other) {
+    return catalog_.host(other).site() == catalog_.host(id).site() && Reports(other) &&
+           host(other).RequestsTo(service).per_s > kLeastShareOfTwin * host(id).RequestsTo(service).per_s;
+  };
+  std::vector<HostId> twins = {id};
+  for (const HostId other : catalog_.HostsOf(service)) {
+    if (other != id && alike(other)) twins.push_back(other);
+  }
+  return twins;
+}
+
+bool PooledCalls::MayPool(ServiceId client, HostId from, ServiceId service, bool in_flight) const {
+  if (client == service || !host(from).PoolsTo(service)) return false;
+  return !in_flight || std::ranges::all_of(host(from).PooledInstances(service), [&](HostId server) {
+    const PoolOpenings* openings = host(from).pool_history.Complete(PairOf(service, server));
+    if (openings == nullptr || openings->in_flight.contains(client)) return true;
+    // If no service can have opened them on demand, any may have opened them ahead of need.
+    return openings->in_flight.size() == openings->in_flight.count(service);
+  });
+}
+
+bool PooledCalls::Connects(HostId from, ServiceId service) const {
+  return host(from).CallsTo(service).last_seen != 0 || host(from).PoolsTo(service);
+}
+
+bool PooledCalls::Linked(ServiceId from, ServiceId to) const {
+  return std::ranges::any_of(catalog_.HostsOf(from),
+                             [&](HostId id) { return !host(id).LinksOf(from, to).empty(); });
+}
+
+bool PooledCalls::Sampled(HostId client, ServiceId service, HostId server) const {
+  return survey_.pools_are_sampled() && host(client).OpensShortConnections(service, server);
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,148 @@
+#include "engine/mapper/pooled_signs.h"
+
+#include <cmath>
+#include <tuple>
+
+namespace ripplemap {
+namespace {
+
+// What each sign multiplies a path's chance by.
+constexpr float kWeakSign = 1.0F / 8;
+constexpr float kStrongSign = 1.0F / 50;
+
+// Two links are alike if these figures are within these ratios.
+constexpr float kSharpLagsAlike = 0.85F;
+constexpr float kWideLagsAlike = 0.75F;
+constexpr float kCallsAlike = 0.67F;
+
+// A rate is clearly below another if it is under this share of it, less three standard errors.
+constexpr float kRateMargin = 0.6F;
+constexpr float kRateSeconds = 120;  // what a moving average is worth
+constexpr float kShareMargin = 1.3F;
+
+// Requests a second that are enough to show what a service calls.
+constexpr float kEnoughRequests = 1;
+constexpr float kEnoughFromOneHost = 0.5F;
+constexpr float kEnoughToConnect = 0.3F;
+constexpr float kComparableLoad = 0.2F;
+constexpr float kMostDilution = 20;
+
+bool Within(float ratio, float a, float b) { return std::min(a, b) >= ratio * std::max(a, b); }
+
+// A repeated call follows its own reply in the same way whoever makes it.
+bool IsRepeat(const LinkSummary& link) { return link.after() == link.callee(); }
+
+bool Alike(const LinkSummary& a, const LinkSummary& b) {
+  return a.after() == b.after() && a.sharp() == b.sharp() && !IsRepeat(a) && !a.refuted() && !b.refuted() &&
+         Within(a.sharp() ? kSharpLagsAlike : kWideLagsAlike, static_cast<float>(a.lag_us()),
+                static_cast<float>(b.lag_us())) &&
+         Within(kCallsAlike, a.calls_per_step(), b.calls_per_step());
+}
+
+bool ClearlyBelow(float rate, float other) {
+  return rate < kRateMargin * other - 3 * std::sqrt(other / kRateSeconds);
+}
+
+}  // namespace
+
+PooledSigns::PooledSigns(const PooledCalls& calls, HostId host, PairKey pair)
+    : calls_(calls),
+      host_(host),
+      here_(calls.host(host)),
+      caller_(FirstOf(pair)),
+      callee_(SecondOf(pair)),
+      links_(here_.LinksOf(caller_, callee_)),
+      witnesses_(calls.Twins(caller_, host)) {
+  if (links_.empty()) return;
+  const LinkSummary& strongest = *std::ranges::max_element(links_, {}, [](const LinkSummary& link) {
+    return std::tuple(link.clear() && !link.refuted(), !IsRepeat(link), link.information());
+  });
+  in_flight_ = strongest.awaited();
+  showing_ = HostsShowing(strongest);
+  witnesses_.insert(witnesses_.end(), showing_.begin(), showing_.end());
+  shown_everywhere_ = !showing_.empty() && showing_.size() + 1 == calls.catalog().HostsOf(caller_).size();
+  // A later link's calls for each request are a product of estimates, which cycles can swell.
+  for (const LinkSummary& link : links_) {
+    if (link.clear())
+      share_ = std::max(share_, std::min({link.calls_per_request(), link.calls_per_step(), 1.0F}));
+  }
+}
+
+std::vector<HostId> PooledSigns::HostsShowing(const LinkSummary& link) const {
+  std::vector<HostId> hosts;
+  for (const HostId other : calls_.catalog().HostsOf(caller_)) {
+    const auto alike = [&](const LinkSummary& there) { return Alike(link, there); };
+    if (other != host_ && std::ranges::any_of(calls_.host(other).LinksOf(caller_, callee_), alike))
+      hosts.push_back(other);
+  }
+  return hosts;
+}
+
+bool PooledSigns::Possible(ServiceId neighbour, HostId source) const {
+  const float requests_per_s = here_.RequestsTo(caller_).per_s;
+  const float its_requests_per_s = here_.RequestsTo(neighbour).per_s;
+  if (calls_.Sampled(source, neighbour, host_) && its_requests_per_s > 0 &&
+      its_requests_per_s <= kMostDilution * requests_per_s && !calls_.Linked(neighbour, callee_))
+    return false;
+
+  // Each of its other instances gets as many of the caller's requests as this one.
+  const float calls_per_s = std::min(share_ * requests_per_s, here_.CallsTo(callee_).per_s);
+  return calls_.AllInstancesUsed(source, neighbour, [&](HostId instance) {
+    return calls_.Connects(instance, callee_) &&
+           !ClearlyBelow(calls_.host(instance).CallsTo(callee_).per_s, calls_per_s);
+  });
+}
+
+float PooledSigns::Chance(ServiceId neighbour, HostId source) const {
+  float chance = 1;
+  // Where it doesn't run, another neighbour would have to stand in for it, with the same lag and as often.
+  const std::span<const HostId> its_hosts = calls_.catalog().HostsOf(neighbour);
+  if (std::ranges::any_of(showing_, [&](HostId id) { return std::ranges::count(its_hosts, id) == 0; }))
+    chance *= kStrongSign * kWeakSign;
+  else if (shown_everywhere_)  // a neighbour seldom runs on all of the caller's hosts
+    chance *= kWeakSign;
+  if (TooManyCalls(neighbour, source)) chance *= kStrongSign;
+
+  // It would have to keep the call to an endpoint that only pools lead to, and only in some sites.
+  if (!calls_.Linked(neighbour, callee_) && here_.RequestsTo(neighbour).per_s > kEnoughRequests)
+    chance *= kWeakSign;
+  if (!calls_.Linked(neighbour, callee_) &&
+      calls_.host(source).CallsTo(neighbour, host_).per_s > kEnoughFromOneHost)
+    chance *= kWeakSign;
+  const auto never_connects = [&](HostId id) {
+    return calls_.Reports(id) && calls_.host(id).RequestsTo(neighbour).per_s > kEnoughToConnect &&
+           !calls_.Connects(id, callee_);
+  };
+  if (std::ranges::any_of(its_hosts, never_connects)) chance *= kWeakSign;
+  return chance;
+}
+
+// Of the requests that go to one of several instances, few come back to this host, unless they go again.
+bool PooledSigns::TooManyCalls(ServiceId neighbour, HostId source) const {
+  const auto instances = static_cast<float>(calls_.host(source).PooledInstances(neighbour).size());
+  return share_ * instances > kShareMargin && std::ranges::none_of(links_, IsRepeat);
+}
+
+float PooledSigns::ChanceOfOwning(ServiceId service) const {
+  const float comparable_per_s = kComparableLoad * here_.RequestsTo(caller_).per_s;
+  const auto does_without = [&](HostId id) {
+    return calls_.Reports(id) && calls_.host(id).RequestsTo(caller_).per_s > comparable_per_s &&
+           !calls_.host(id).PoolsTo(service);
+  };
+  return (std::ranges::any_of(calls_.catalog().HostsOf(caller_), does_without) ? kWeakSign : 1) *
+         (RivalOpened(service) ? kWeakSign : 1);
+}
+
+// Whether another service had a request in flight at every opening, and the caller had not.
+bool PooledSigns::RivalOpened(ServiceId service) const {
+  PoolOpenings all;
+  for (const HostId server : here_.PooledInstances(service)) {
+    const PoolOpenings* openings = here_.pool_history.Complete(PairOf(service, server));
+    if (openings == nullptr) return false;
+    all.Add(*openings);
+  }
+  const auto opened_all = [&](ServiceId id) { return id != service && all.in_flight[id] == all.count; };
+  return !opened_all(caller_) && std::ranges::any_of(calls_.catalog().ServicesOn(host_), opened_all);
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "engine/mapper/pooled_calls.h"
+
+namespace ripplemap {
+
+// A pair's links on one host, and what they say of a neighbour that is entered over a pool from `source`:
+// could it be the one that makes their calls?
+class PooledSigns {
+ public:
+  // Keeps a reference to `calls`.
+  PooledSigns(const PooledCalls& calls, HostId host, PairKey pair);
+
+  // The caller's hosts, this one among them, on which its requests must take the same path as here.
+  const std::vector<HostId>& witnesses() const { return witnesses_; }
+  // Whether the caller is still working on its request when the calls begin.
+  bool in_flight() const { return in_flight_; }
+
+  // False if the neighbour cannot be making the calls.
+  bool Possible(ServiceId neighbour, HostId source) const;
+  // How likely the signs against the neighbour would be if it did make them; 1 if there are none. No sign
+  // is proof, and each has been seen to mislead.
+  float Chance(ServiceId neighbour, HostId source) const;
+  // The same for the signs that the caller doesn't own this host's pool to `service`.
+  float ChanceOfOwning(ServiceId service) const;
+
+ private:
+  std::vector<HostId> HostsShowing(const LinkSummary& link) const;
+  bool TooManyCalls(ServiceId neighbour, HostId source) const;
+  bool RivalOpened(ServiceId service) const;
+
+  const PooledCalls& calls_;
+  HostId host_;
+  const HostView& here_;
+  ServiceId caller_;
+  ServiceId callee_;
+  std::span<const LinkSummary> links_;
+  float share_ = 0;  // calls for each request, at least
+  bool in_flight_ = false;
+  std::vector<HostId> showing_;  // the caller's other hosts that show the strongest link
+  std::vector<HostId> witnesses_;
+  bool shown_everywhere_ = false;
+};
+
+}  // namespace ripplemap
