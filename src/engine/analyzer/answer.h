@@ -27,12 +27,6 @@ class Answer {
   bool held() const { return held_; }
   Offset end() const { return end_; }
 
-  // Its lag after `time`, whichever side closed first.
-  Offset LagAfter(Offset time, const Timeline& timeline) const {
-    const Offset lag = timeline.WithinTick(end_) - time;
-    return lag >= handshake_ ? lag - handshake_ : lag;
-  }
-
   // Whether whoever got the answer may have made a call with these times. A quick one may be over before a
   // local client has closed, or within the same tick.
   bool MayHaveCaused(Offset start, Offset end, const Timeline& timeline) const {

@@ -10,26 +10,50 @@
 
 namespace ripplemap {
 
-using Door = int;
-using DoorSet = uint64_t;
-inline constexpr Door kSiblingDoor = 0;
-inline constexpr int kMostDoors = 64;
-inline constexpr DoorSet kAllDoors = ~DoorSet{0};
+// No neighbour can accept a connection and call out in less time than this.
+inline constexpr Offset kHandshake = 25;
+// A process makes a step's calls one after another, at most this far apart.
+inline constexpr Offset kBurstGap = 130;
 
-// On a host with more services than there are doors, the last ones share a door.
-inline Door DoorInto(Slot service) { return static_cast<Door>(std::min<Slot>(service + 1, kMostDoors - 1)); }
-inline DoorSet SetOf(Door door) { return DoorSet{1} << door; }
-inline bool Contains(DoorSet doors, Door door) { return (doors >> door & 1) != 0; }
+// When the last began of the calls that were made together with one at `start`. `member(call)` says which
+// calls may belong.
+template <typename Member>
+Offset BurstEnd(const Timeline& timeline, Offset start, Member member) {
+  constexpr Offset kLongestBurst = 1200;
+  Offset end = start;
+  for (const Call& call : timeline.calls().From(start + 1)) {
+    if (call.start > std::min(end + kBurstGap, start + kLongestBurst)) break;
+    if (member(call)) end = call.start;
+  }
+  return end;
+}
+
+// The soonest that a neighbour's `request` could lead to a call on `channel`. A client on this host is still
+// busy with the rest of its burst, and the neighbour has yet to read. A proxy needn't wait for either, but is
+// seen to wait for the channel's replies.
+template <typename Member>
+Offset DoorOpens(const Timeline& timeline, const HostFacts& facts, const Request& request, Slot channel,
+                 Member member) {
+  if (!request.local || facts.rivals.Waits(request.service, channel)) return request.start + kHandshake;
+  return BurstEnd(timeline, request.start, member) + kBurstGap;
+}
 
 // Finds the doors that open between one step of a caller's requests and its calls on one channel.
 class Doorway {
+  // Whether a call is on another channel that the step leads to.
+  struct IsSiblingCall {
+    const Doorway& doorway;
+    bool operator()(const Call& call) const { return doorway.IsSibling(call); }
+  };
+  IsSiblingCall Siblings() const { return {*this}; }
+
  public:
   // `siblings` says which channels the same step leads to. Clients that are no service have no `caller`,
   // and any call of theirs may come back to delay another. Keeps references to the arguments.
   Doorway(const Timeline& timeline, const HostFacts& facts, ServiceId caller, Slot channel,
           const std::vector<bool>& siblings)
       : timeline_(timeline),
-        services_(facts.services),
+        facts_(facts),
         siblings_(siblings),
         caller_(caller),
         callee_(facts.channels.service(channel)),
@@ -44,17 +68,18 @@ class Doorway {
     if ((doors & ~SetOf(kSiblingDoor)) != 0) {
       for (const Request& request : timeline_.requests().From(anchor)) {
         if (request.start >= until) break;
-        const ServiceId service = services_.service(request.service);
+        const ServiceId service = facts_.services.service(request.service);
         const Door door = DoorInto(request.service);
         if (service == caller_ || service == callee_ || !Contains(doors, door)) continue;
-        visit(door, request.start + (coarse_ ? 0 : kHandshake), &request);
+        visit(door, coarse_ ? request.start : DoorOpens(timeline_, facts_, request, channel_, Siblings()),
+              &request);
       }
     }
     if (!Contains(doors, kSiblingDoor) || (caller_ != kNoService && !timeline_.calls_can_return())) return;
     for (const Call& call : timeline_.calls().From(anchor)) {
       if (call.start >= until + timeline_.tick()) break;
       if (!IsSibling(call)) continue;
-      visit(kSiblingDoor, caller_ == kNoService ? call.start + kHandshake : call.returns_unseen, nullptr);
+      visit(kSiblingDoor, caller_ == kNoService ? call.start + kHandshake : Returns(call), nullptr);
     }
   }
 
@@ -68,12 +93,14 @@ class Doorway {
   // Whether one of `doors`, or a call of the same step to a neighbour, opened too long before `call` for
   // the two to be calls made together.
   bool OpenedWellBefore(Offset anchor, const Call& call, DoorSet doors) const {
-    const Offset latest = timeline_.TickOf(call.start) - kGroupLength;
+    const Offset latest = timeline_.TickOf(call.start) - kLeeway;
     if (latest < anchor) return false;
     if (doors != 0 && FirstOpening(anchor, latest, doors & ~SetOf(kSiblingDoor)) < latest) return true;
     for (const Call& earlier : timeline_.calls().From(anchor)) {
       if (timeline_.TickOf(earlier.start) >= latest) break;
-      if (earlier.local && IsSibling(earlier)) return true;
+      if (earlier.local && IsSibling(earlier) &&
+          (coarse_ || BurstEnd(timeline_, earlier.start, Siblings()) + kBurstGap < latest))
+        return true;
     }
     return false;
   }
@@ -83,13 +110,15 @@ class Doorway {
     return call.channel != channel_ && call.channel < siblings_.size() && siblings_[call.channel];
   }
 
-  // Calls that are made together start within this long.
-  static constexpr Offset kGroupLength = 200;
-  // No neighbour can accept a connection, read a request and call out in less time than this.
-  static constexpr Offset kHandshake = 25;
+  Offset Returns(const Call& call) const {
+    return coarse_ ? call.returns_unseen
+                   : std::max(call.returns_unseen, BurstEnd(timeline_, call.start, Siblings()) + kBurstGap);
+  }
+
+  static constexpr Offset kLeeway = 70;
 
   const Timeline& timeline_;
-  const Slots& services_;
+  const HostFacts& facts_;
   const std::vector<bool>& siblings_;
   ServiceId caller_;
   ServiceId callee_;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
+#include <cmath>
 #include <compare>
 
 #include "engine/span/pair.h"
@@ -10,6 +11,13 @@
 #include "proto/analysis.pb.h"
 
 namespace ripplemap {
+
+// The score for two things having both happened, from the score for each. It is below 0 if only one seems
+// to have, so that chance in either cancels.
+inline float BothScore(float one, float other) {
+  if (one <= 0 && other <= 0) return 0;
+  return std::copysign(std::min(std::abs(one), std::abs(other)), std::min(one, other));
+}
 
 // Collects one span's tallies, leaving out the pairs that the briefing says are settled.
 class EvidenceBook {

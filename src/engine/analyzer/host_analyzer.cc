@@ -54,14 +54,17 @@ struct HostAnalyzer::State {
   void StudySpan(const Timeline& timeline, EvidenceBook& book) {
     while (services.size() < facts.services.size())
       services.emplace_back(facts.services.service(services.size()));
+
     for (Slot slot = 0; slot < services.size(); ++slot) {
       if (timeline.RequestsTo(slot).empty()) continue;
       Study study(timeline, facts, services[slot], book);
       const size_t sampled = services[slot].sampled();
-      study.ReadRequests(timeline.RequestsTo(slot), services);
+      study.ReadRequests(timeline.RequestsTo(slot));
       traffic.AddTraced(services[slot].service(), services[slot].sampled() - sampled);
       changed |= study.Learn();
     }
+    facts.rivals = Rivals(timeline.channel_count());
+    for (Slot slot = 0; slot < services.size(); ++slot) services[slot].AddTo(facts.rivals, slot);
     // With requests arriving unseen, the host is never known to be idle.
     if (!facts.pooled_from.empty()) return;
     Study study(timeline, facts, clients, book);

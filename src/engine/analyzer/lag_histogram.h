@@ -22,6 +22,8 @@ inline constexpr int kNearBins = 21;
 inline constexpr Offset kNearLag = kLagEdges[kNearBins];
 inline constexpr Offset kFarLag = kLagEdges[kLagBins];
 
+inline float LagBinWidth(int bin) { return static_cast<float>(kLagEdges[bin + 1] - kLagEdges[bin]); }
+
 // `lag` must be from 0 up to kFarLag.
 inline int LagBin(Offset lag) {
   constexpr Offset kNearStep = 10;

@@ -14,6 +14,7 @@ constexpr Offset kWidestSharpPeak = 3000;
 constexpr Offset kLateRelease = 100;  // a law's tail is stretched by this much, for holds that run late
 // A call adds a connection, whereas contention only moves some: a dip comes before its peak.
 constexpr float kLeastNetGain = 0.6F;
+constexpr float kNearlyTheTop = 0.7F;
 // A wide law is not worth scoring if every anchor has this many background events within it.
 constexpr float kMostBackgroundEvents = 60;
 
@@ -100,7 +101,9 @@ class Fitter {
                        (excess(bin - 1) + 2 * excess(bin) + excess(bin + 1)) / 4});
     }
     knots.push_back({static_cast<float>(kLagEdges[until] + kLateRelease), 0});
-    return {knots, peak.background, sharp};
+    float top = 0;
+    for (int bin = from; bin < until; ++bin) top = std::max(top, excess(bin));
+    return {knots, peak.background, sharp, from == 0 && excess(0) > kNearlyTheTop * top};
   }
 
  private:
@@ -122,7 +125,7 @@ class Fitter {
     const auto gain = [&](int from, int until) {
       float sum = 0;
       for (int bin = from; bin < until; ++bin) {
-        sum += (Density(bin, bin + 1) - background) * static_cast<float>(kLagEdges[bin + 1] - kLagEdges[bin]);
+        sum += (Density(bin, bin + 1) - background) * LagBinWidth(bin);
       }
       return sum;
     };
@@ -144,10 +147,11 @@ float DensityAt(const std::vector<LagLaw::Knot>& knots, float lag) {
 
 }  // namespace
 
-LagLaw::LagLaw(const std::vector<Knot>& knots, float background, bool sharp)
+LagLaw::LagLaw(const std::vector<Knot>& knots, float background, bool sharp, bool at_once)
     : first_(static_cast<Offset>(knots.front().lag)),
       last_(static_cast<Offset>(knots.back().lag)),
       sharp_(sharp),
+      at_once_(at_once),
       cells_per_us_(static_cast<float>(kCells) / static_cast<float>(last_ - first_)) {
   const float cell_us = 1 / cells_per_us_;
   const auto lag_of = [&](int cell) {

@@ -16,16 +16,23 @@ class LagLaw {
   };
 
   // `knots` are in order of lag, and `background` is above 0.
-  LagLaw(const std::vector<Knot>& knots, float background, bool sharp);
+  LagLaw(const std::vector<Knot>& knots, float background, bool sharp, bool at_once = false);
 
   Offset first() const { return first_; }
   Offset last() const { return last_; }  // exclusive
   Offset mean() const { return mean_; }
   // A sharp law is about as narrow as a hold or narrower, so a mark moves an event right out of it.
   bool sharp() const { return sharp_; }
+  // The peak is at no lag at all, so it is the tail of one that comes before the anchor.
+  bool at_once() const { return at_once_; }
   // The evidence that one mark is expected to give about whether it moves these events.
   float information() const { return information_; }
   float top_weight() const { return top_weight_; }
+  // Whether `other` is another estimate of this peak.
+  bool SamePeak(const LagLaw& other) const {
+    return other.sharp_ == sharp_ && other.mean_ >= first_ && other.mean_ < last_ && mean_ >= other.first_ &&
+           mean_ < other.last_;
+  }
 
   // The log likelihood ratio of an event at `lag`, from first() up to last(), against background alone.
   float Weight(Offset lag) const {
@@ -42,6 +49,7 @@ class LagLaw {
   Offset last_ = 0;
   Offset mean_ = 0;
   bool sharp_ = false;
+  bool at_once_ = false;
   float cells_per_us_ = 0;
   float information_ = 0;
   float top_weight_ = 0;

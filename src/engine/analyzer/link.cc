@@ -3,17 +3,15 @@
 #include <array>
 #include <bit>
 
-#include "engine/stats/bets.h"
+
 
 namespace ripplemap {
 namespace {
 
-// In standard errors. Each verdict is harder to gain than to keep.
-constexpr float kSignificant = 4;
-constexpr float kStillSignificant = 3;
+// In standard errors.
 constexpr float kPromising = 2;
 constexpr float kBound = 2;
-constexpr float kCertain = 16;  // beyond this, older evidence is forgotten and fewer anchors are audited
+
 constexpr size_t kAnchorsWhenCertain = 24;
 constexpr size_t kAnchorsOfWideLink = 32;
 constexpr size_t kMostDoorAudits = 32;  // anchors with calls, in a span
@@ -32,16 +30,7 @@ constexpr float kCheapToRace = 0.05F;
 constexpr float kNearlyAlwaysOpen = 0.7F;
 constexpr float kLeastSpread = 0.2F;  // assumed of the mass at one anchor, relative to its mean
 
-constexpr double kTrusted = 4.5;
-constexpr double kRefuted = 5;
-constexpr uint32_t kSpansToVanish = 6;
-
 }  // namespace
-
-bool Link::Matches(const LagLaw& law) const {
-  return law.sharp() == law_.sharp() && law.mean() < law_.last() && law_.mean() < law.last() &&
-         law.mean() >= law_.first() && law_.mean() >= law.first();
-}
 
 void Link::Refit(const LagLaw& law) {
   // What was found about doors says nothing of lags that the law did not cover then.
@@ -53,29 +42,17 @@ void Link::Refit(const LagLaw& law) {
   }
 }
 
-void Link::AddReplyMark(const Coin& coin, int level) {
-  reply_marks_.Add(coin, level);
-  trusted_ = MovedStatistic(reply_marks_) >= Raised(kTrusted, refutations_);
-  if (trusted_) {
-    refuted_ = false;
-  } else if (StayedStatistic(reply_marks_) >= kRefuted) {
-    refuted_ = true;
-    ++refutations_;
-    reply_marks_ = {};
-  }
-}
-
 void Link::Audit(std::span<const Anchor> anchors, const Timeline& timeline, const Doorway& doorway) {
   if (idle_) return;
   // Holds on neighbours are rare, so a link that waits for them looks at every anchor.
   const bool awaits_holds = law_.sharp() && !holds_tell_all_;
   size_t most = law_.sharp() ? anchors.size() : kAnchorsOfWideLink;
-  if (door_mass_.sum > kCertain * door_mass_.error() && !awaits_holds &&
+  if (door_mass_.Above(kCertain) && !awaits_holds &&
       !(after_answer_ && held_answers_ < kEnoughHolds))
     most = std::min(most, kAnchorsWhenCertain);
-  const bool doors_unsure = genuine_ && law_.sharp() && door_mass_.sum < kCertain / 2 * door_mass_.error();
+  const bool doors_unsure = genuine() && law_.sharp() && !door_mass_.Above(kCertain / 2);
   size_t door_audits_left = doors_unsure ? anchors.size() : kMostDoorAudits;
-  const bool promising = genuine_ || (law_.sharp() && mass_.sum > kPromising * mass_.error());
+  const bool promising = genuine() || (law_.sharp() && presence_.mass().Above(kPromising));
   const size_t stride = (anchors.size() + most - 1) / std::max<size_t>(most, 1);
   std::vector<Hit> hits;
   for (size_t i = stride > 1 ? spans_ % stride : 0; i < anchors.size(); i += stride) {
@@ -96,7 +73,7 @@ void Link::Audit(std::span<const Anchor> anchors, const Timeline& timeline, cons
     if (awaits_holds && anchor.weight > 0) AuditHolds(anchor, mass, doorway);
   }
   ++spans_;
-  CheckStillThere();
+  if (presence_.Review()) {calls_ /= 2; outlasting_ /= 2;}
   Judge();
   Forget();
 }
@@ -127,10 +104,8 @@ float Link::FindHits(const Anchor& anchor, const Timeline& timeline, std::vector
   const float real = collect(anchor.time, 1, 1);
   const float decoy =
       law_.sharp() ? collect(anchor.time + kNominalHold, 1, -1) : collect(anchor.time, -1, -1);
-  anchors_ += anchor.weight;
-  mass_.Add(anchor.weight * (real - decoy));
-  recent_.anchors += anchor.weight;
-  recent_.mass += anchor.weight * (real - decoy);
+  presence_.AddAnchors(anchor.weight);
+presence_.AddMass(anchor.weight * (real - decoy));
   return real - decoy;
 }
 
@@ -246,22 +221,21 @@ Link::Estimate Link::Carried(const DoorAudit& door) const {
 bool Link::KeepsTimeWhenAnswerHeld() const {
   if (after_answer_mass_.sum <= kAfterAnswerAllowed / 2 * raced_mass_.sum) return false;
   const NoisySum& ahead = ahead_of_held_answer_;
-  return ahead.sum > kStillSignificant * ahead.error() &&
-         ahead.sum / held_answers_ > mass_.sum / anchors_ / 2;
+  return ahead.Above(kStillSignificant) &&
+         ahead.sum / held_answers_ > presence_.mass_per_anchor() / 2;
 }
 
 void Link::Judge() {
-  genuine_ = anchors_ > 0 && mass_.sum > (genuine_ ? kStillSignificant : kSignificant) * mass_.error();
-  if (!genuine_ || door_anchors_ <= 0 || door_mass_.sum <= kStillSignificant * door_mass_.error()) {
+  if (!genuine() || door_anchors_ <= 0 || !door_mass_.Above(kStillSignificant)) {
     clear_ = false;
     return;
   }
   JudgeDoors();
-  const bool enough = raced_mass_.sum > (clear_ ? kStillSignificant : kSignificant) * raced_mass_.error();
+  const bool enough = raced_mass_.Significant(clear_);
   keeps_time_ = enough && KeepsTimeWhenAnswerHeld();
   after_answer_ = enough && !keeps_time_ && after_answer_mass_.sum > kAfterAnswerAllowed * raced_mass_.sum;
   const bool before_answer =
-      before_answer_mass_.sum > (clear_ ? kStillSignificant : kSignificant) * before_answer_mass_.error();
+      before_answer_mass_.Significant(clear_);
   // A hold moves a wide link's doors along with its calls, so they cannot be raced.
   clear_ = enough && !after_answer_ && (keeps_time_ || before_answer) && (law_.sharp() || suspects_ == 0);
 }
@@ -317,29 +291,8 @@ void Link::JudgeDoors() {
   raced_doors_ = raced;
 }
 
-void Link::CheckStillThere() {
-  constexpr float kDecisive = 8;
-  constexpr float kMostLeft = 0.2F;
-  if (!genuine_) {
-    recent_ = {};
-    return;
-  }
-  const float part = recent_.anchors / anchors_;
-  const float expected = mass_.sum * part;
-  if (++recent_.spans < kSpansToVanish || expected <= kDecisive * mass_.error() * std::sqrt(std::abs(part)))
-    return;
-  vanished_ = recent_.mass < kMostLeft * expected;
-  recent_ = {};
-}
-
 void Link::Forget() {
-  if (mass_.sum > 2 * kCertain * mass_.error()) {
-    anchors_ /= 2;
-    calls_ /= 2;
-    outlasting_ /= 2;
-    mass_.Halve();
-  }
-  if (door_mass_.sum > 4 * kCertain * door_mass_.error()) {
+  if (door_mass_.Above(4 * kCertain)) {
     door_anchors_ /= 2;
     raced_anchors_ /= 2;
     door_calls_ /= 2;

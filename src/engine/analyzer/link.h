@@ -8,7 +8,8 @@
 #include "engine/analyzer/answer.h"
 #include "engine/analyzer/doors.h"
 #include "engine/analyzer/lag_law.h"
-#include "engine/stats/tally.h"
+#include "engine/analyzer/presence.h"
+#include "engine/analyzer/trust.h"
 
 namespace ripplemap {
 
@@ -24,22 +25,6 @@ struct Anchor {
   Answer answer;
 };
 
-// A sum of noisy terms.
-struct NoisySum {
-  float sum = 0;
-  float squares = 0;
-
-  void Add(float term) {
-    sum += term;
-    squares += term * term;
-  }
-  void Halve() {
-    sum /= 2;
-    squares /= 2;
-  }
-  float error() const { return std::sqrt(squares); }
-};
-
 // Calls on one channel that tend to follow one step of a service's requests. Ordinary traffic, with no
 // marks, tells whether the tendency is real and which doors could account for it. That decides what is
 // worth testing and which doors the test must race. It proves nothing: only coins do.
@@ -49,27 +34,26 @@ class Link {
 
   Slot channel() const { return channel_; }
   const LagLaw& law() const { return law_; }
-  // Whether `law` is a new estimate of this link's peak.
-  bool Matches(const LagLaw& law) const;
+  
   void Refit(const LagLaw& law);
 
   // Takes in one span's anchors, and judges the link again.
   void Audit(std::span<const Anchor> anchors, const Timeline& timeline, const Doorway& doorway);
   // Counts a marked trial on the reply that this link follows.
-  void AddReplyMark(const Coin& coin, int level);
+  void AddReplyMark(const Coin& coin, float score) { trust_.Add(coin, score); }
 
   // An idle link is neither audited nor followed, because another tells the same story better.
   void set_idle(bool idle) { idle_ = idle; }
   bool idle() const { return idle_; }
   // The calls do follow this service's step, and not just any connection to the same callee.
-  bool genuine() const { return genuine_ && !idle_; }
+  bool genuine() const { return presence_.genuine() && !idle_; }
   // Enough of them come before any door in raced() opens, and the other doors can account for few.
   bool clear() const { return clear_ && !idle_; }
   DoorSet raced() const { return raced_doors_; }
   // Doors that the step itself opens ahead of the calls, or that are too busy to race.
   DoorSet suspects() const { return suspects_; }
-  // A wide link can seldom be cleared, but its calls may be proved from their replies onwards.
-  bool leads_on() const { return law_.sharp() ? clear() && !refuted_ : genuine() && !after_answer_; }
+  // Whether requests are traced on through its calls.
+  bool leads_on() const { return law_.sharp() && clear() && !refuted(); }
   // Doors that the step is known to open, whether or not the link's calls come through them.
   DoorSet opened() const { return opened_; }
   // The calls come after the request's answer, and may be its caller's.
@@ -78,11 +62,15 @@ class Link {
   bool keeps_time() const { return keeps_time_; }
   // The calls end before the request does. If not, they may be those of the next request to get its worker.
   bool awaited() const { return outlasting_ < calls_ / 4; }
-  bool trusted() const { return trusted_; }
-  bool refuted() const { return refuted_; }
+  // A neighbour makes the same call after the same reply, far more often. These may be a few of its calls,
+  // after replies that were taken for this service's.
+  void set_contested(bool contested) { contested_ = contested; }
+  bool contested() const { return contested_; }
+  bool trusted() const { return trust_.trusted() && !contested_; }
+  bool refuted() const { return trust_.refuted(); }
   // The calls have stopped.
-  bool vanished() const { return vanished_; }
-  float calls_per_anchor() const { return anchors_ > 0 ? std::max(calls_ / anchors_, 0.0F) : 0; }
+  bool vanished() const { return presence_.vanished(); }
+  float calls_per_anchor() const { return presence_.anchors() > 0 ? std::max(calls_ / presence_.anchors(), 0.0F) : 0; }
 
  private:
   struct Estimate {
@@ -130,7 +118,7 @@ class Link {
   void Judge();
   void JudgeDoors();
   bool KeepsTimeWhenAnswerHeld() const;
-  void CheckStillThere();
+  
   void Forget();
 
   Slot channel_;
@@ -138,15 +126,10 @@ class Link {
   LagLaw audited_;  // as it was when the audit began
 
   uint32_t spans_ = 0;
-  float anchors_ = 0;
+  Presence presence_;
   float calls_ = 0;
   float outlasting_ = 0;  // calls that end too late for the answer to have waited for them
-  NoisySum mass_;
-  struct {
-    uint32_t spans = 0;
-    float anchors = 0;
-    float mass = 0;
-  } recent_;
+  
 
   // Doors are audited only once the link looks genuine.
   float door_anchors_ = 0;
@@ -160,20 +143,17 @@ class Link {
   float held_answers_ = 0;
   NoisySum ahead_of_held_answer_;
 
-  Tally reply_marks_;
+  Trust trust_;
   DoorSet raced_doors_ = kAllDoors;
   DoorSet suspects_ = 0;
   DoorSet opened_ = 0;
   bool keeps_time_ = false;
   bool idle_;
-  bool genuine_ = false;
+  
   bool clear_ = false;
   bool holds_tell_all_ = true;  // more holds on neighbours would change nothing
   bool after_answer_ = false;
-  bool trusted_ = false;
-  bool refuted_ = false;
-  uint32_t refutations_ = 0;
-  bool vanished_ = false;
+  bool contested_ = false;
 };
 
 }  // namespace ripplemap

@@ -1,6 +1,5 @@
 #include "engine/analyzer/scorer.h"
 
-#include "engine/analyzer/answer_trace.h"
 #include "engine/stats/timing.h"
 
 namespace ripplemap {
@@ -48,6 +47,7 @@ void Scorer::ScoreStart(const Request& request) {
   tracer_.Follow({.time = request.start + request.coin.hold_us, .answer = Answer(request)}, late_);
   AddStartScores(early_, -1);
   AddStartScores(late_, 1);
+  if (request.coin.marked) CancelChance(request.coin.hold_us);
   for (const Slot channel : touched_) {
     Scores& scores = scores_[channel];
     const ServiceId callee = facts_.channels.service(channel);
@@ -67,6 +67,30 @@ void Scorer::ScoreStart(const Request& request) {
   DrawTiming(0, request.start, request.coin);
 }
 
+// From each reply that it gets to, the held trace finds other calls by chance. The unheld trace has no such
+// replies to cancel them with.
+void Scorer::CancelChance(Offset hold) {
+  for (const Trace::Stop& stop : std::span(late_.stops).subspan(1)) {
+    if (!stop.clear || !stop.trusted) continue;
+    Trace::Stop unmoved = At(stop, stop.time - hold);
+    unmoved.answer = stop.answer.Shifted(-hold);
+    tracer_.Follow(unmoved, early_);
+    for (const Trace::Find& find : early_.finds) AddLaterScore(early_, find, -1);
+  }
+}
+
+void Scorer::AddLaterScore(const Trace& trace, const Trace::Find& find, float sign) {
+  const Trace::Stop& stop = trace.stops[find.stop];
+  if (!scores_[find.link->channel()].wanted || !stop.trusted || find.link->refuted() ||
+      find.link->contested())
+    return;
+  auto& later_calls = Touch(find.link->channel()).later_calls;
+  const ServiceId after = model_.steps()[stop.step].after();
+  auto* entry = std::ranges::find(later_calls, after, &std::pair<ServiceId, float>::first);
+  if (entry == later_calls.end()) entry = &later_calls.emplace_back(after, 0);
+  entry->second += sign * find.clear_score;
+}
+
 void Scorer::AddStartScores(const Trace& trace, float sign) {
   for (const Trace::Find& find : trace.finds) {
     if (!scores_[find.link->channel()].wanted) continue;
@@ -74,65 +98,77 @@ void Scorer::AddStartScores(const Trace& trace, float sign) {
     scores.ripple += sign * find.score;
     if (find.stop == 0) {
       scores.first_call += sign * find.clear_score;
-    } else if (trace.stops[find.stop].trusted && trace.stops[find.stop].anchored && !find.link->refuted()) {
-      const ServiceId after = model_.steps()[trace.stops[find.stop].step].after();
-      auto* entry = std::ranges::find(scores.later_calls, after, &std::pair<ServiceId, float>::first);
-      if (entry == scores.later_calls.end()) entry = &scores.later_calls.emplace_back(after, 0);
-      entry->second += sign * find.clear_score;
+    } else {
+      AddLaterScore(trace, find, sign);
     }
   }
 }
 
-void Scorer::ScoreSequence(const Trace::Stop& stop, float answer_moved) {
-  const Coin& coin = stop.call->reply_coin;
+std::vector<Scorer::Shift> Scorer::ShiftsAfter(const Trace::Stop& stop) {
   const Offset reply = stop.call->reply;
-  if (!timeline_.Covers(reply, 0, kLongestTrace)) return;
+  if (!timeline_.Covers(reply, 0, kLongestTrace)) return {};
   Trace::Stop unheld = At(stop, reply);
   unheld.answer = {};
   tracer_.FollowOneHop(unheld, early_);
-  tracer_.FollowOneHop(At(stop, reply + coin.hold_us), late_);
-  Step& step = model_.steps()[stop.step];
+  tracer_.FollowOneHop(At(stop, reply + stop.call->reply_coin.hold_us), late_);
   auto early = early_.finds.begin();
   auto late = late_.finds.begin();
-  for (Link& link : step.links()) {  // both lists of finds are in this order
+  std::vector<Shift> shifts;
+  for (Link& link : model_.steps()[stop.step].links()) {  // both lists of finds are in this order
     const Trace::Find stayed = early != early_.finds.end() && early->link == &link ? *early++ : Trace::Find();
     const Trace::Find moved = late != late_.finds.end() && late->link == &link ? *late++ : Trace::Find();
-    const float clear_score = moved.clear_score - stayed.clear_score;
-    if (coin.marked && clear_score != 0) link.AddReplyMark(coin, LevelOf(clear_score));
-    if (!scores_[link.channel()].wanted || !link.clear() || link.refuted()) continue;
-    const ServiceId callee = facts_.channels.service(link.channel());
+    if (stayed.link != nullptr || moved.link != nullptr)
+      shifts.push_back({&link, moved.score - stayed.score, moved.clear_score - stayed.clear_score});
+  }
+  return shifts;
+}
+
+bool Scorer::Testable(const Link& link) const {
+  return scores_[link.channel()].wanted && link.clear() && !link.refuted() && !link.contested();
+}
+
+void Scorer::AddSequenceMark(const Trace::Stop& stop, const Shift& shift) {
+  const Coin& coin = stop.call->reply_coin;
+  shift.link->AddReplyMark(coin, shift.clear_score);
+  if (!Testable(*shift.link)) return;
+  book_.AddScore({model_.service(), facts_.channels.service(shift.link->channel()), pb::Evidence::SEQUENCE,
+                  model_.steps()[stop.step].after()},
+                 coin, shift.clear_score);
+}
+
+void Scorer::ScoreSequence(const Trace::Stop& stop) {
+  if (!scored_.insert(stop.call->tag).second) return;
+  const Coin& coin = stop.call->reply_coin;
+  const Offset reply = stop.call->reply;
+  for (const Shift& shift : ShiftsAfter(stop)) {
+    const Link& link = *shift.link;
+    if (coin.marked) AddSequenceMark(stop, shift);
     // If a request ends just after the reply, the calls may be those of the next one to get its worker.
     // Both times count, or the choice of trials would see the coin.
     const auto frees_worker = [&](Offset time) {
       return timeline_.AnyAnswer(time, time + link.law().mean() + kEndAfterAnswer);
     };
-    if (link.awaited() && !frees_worker(reply) && !frees_worker(reply + coin.hold_us)) {
-      book_.AddScore({model_.service(), callee, pb::Evidence::SEQUENCE_RIPPLE, step.after()}, coin,
-                     moved.score - stayed.score);
-    }
-    if (!coin.marked) continue;
-    book_.AddScore({model_.service(), callee, pb::Evidence::SEQUENCE, step.after()}, coin, clear_score);
-    const float owned = std::min(std::abs(answer_moved), std::max(clear_score, 0.0F));
-    book_.AddScore({model_.service(), callee, pb::Evidence::CALL_AFTER_AWAITED, step.after()}, coin,
-                   std::copysign(owned, answer_moved));
+    if (!Testable(link) || !stop.awaited || !link.awaited() || frees_worker(reply) ||
+        frees_worker(reply + coin.hold_us))
+      continue;
+    book_.AddScore({model_.service(), facts_.channels.service(link.channel()), pb::Evidence::SEQUENCE_RIPPLE,
+                    model_.steps()[stop.step].after()},
+                   coin, shift.score);
   }
   DrawTiming(stop.step, reply, coin);
 }
 
-float Scorer::ScoreAnswer(const Trace::Stop& stop, const Request& request) {
-  if (!any_wanted_ || request.end == kNever) return 0;
-  const Coin& coin = stop.call->reply_coin;
-  const AnswerTrace stayed(timeline_, facts_, model_, At(stop, stop.call->reply), request, early_);
-  const AnswerTrace moved(timeline_, facts_, model_, At(stop, stop.call->reply + coin.hold_us), request,
-                          late_);
-  const float clear_score = coin.marked ? moved.ClearScore(coin.hold_us) : 0;
-  const ServiceId callee = facts_.channels.service(stop.call->channel);
-  if (scores_[stop.call->channel].wanted) {
-    book_.AddScore({model_.service(), callee, pb::Evidence::ANSWER_RIPPLE}, coin,
-                   moved.Score() - stayed.Score());
-    book_.AddScore({model_.service(), callee, pb::Evidence::AWAITED_CALL}, coin, clear_score);
+void Scorer::ScoreAfterAwaited(const Call& call, const Answer& answer, float answer_moved) {
+  const Trace::Stop stop{.step = model_.FindStepAfter(call.channel), .call = &call, .answer = answer};
+  if (stop.step == 0) return;
+  const bool unscored = answer_moved > 0 && scored_.insert(call.tag).second;
+  for (const Shift& shift : ShiftsAfter(stop)) {
+    if (unscored) AddSequenceMark(stop, shift);
+    if (!Testable(*shift.link)) continue;
+    book_.AddScore({model_.service(), facts_.channels.service(shift.link->channel()),
+                    pb::Evidence::CALL_AFTER_AWAITED, model_.steps()[stop.step].after()},
+                   call.reply_coin, BothScore(answer_moved, shift.clear_score));
   }
-  return clear_score;
 }
 
 void Scorer::DrawTiming(size_t step, Offset time, const Coin& coin) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <vector>
@@ -18,13 +19,11 @@ class Scorer {
 
   // A trial on the request's own start: does the mark move its calls?
   void ScoreStart(const Request& request);
-  // A trial on the reply that `stop` is: does the mark move the request's own answer? This proves the call
-  // from the callee's budget, however quiet the caller is and whatever came before the call. Returns the
-  // score of a marked trial, and otherwise 0.
-  float ScoreAnswer(const Trace::Stop& stop, const Request& request);
-  // The same trial: does the mark move the calls that come next? If it moved the answer too, they are
-  // this request's.
-  void ScoreSequence(const Trace::Stop& stop, float answer_moved);
+  // A trial on the reply that `stop` is: does the mark move the calls that come next? A coin counts once, for
+  // the first request that finds it.
+  void ScoreSequence(const Trace::Stop& stop);
+  // A mark on the reply to `call`. If it moved `answer` too, the calls that come next are that request's.
+  void ScoreAfterAwaited(const Call& call, const Answer& answer, float answer_moved);
 
  private:
   struct Scores {
@@ -35,8 +34,20 @@ class Scorer {
     absl::InlinedVector<std::pair<ServiceId, float>, 4> later_calls;  // by the callee that they follow
   };
 
+  // How much better one link's calls fit a reply that was held than one that was not.
+  struct Shift {
+    Link* link = nullptr;
+    float score = 0;
+    float clear_score = 0;
+  };
+
   Scores& Touch(Slot channel);
+  std::vector<Shift> ShiftsAfter(const Trace::Stop& stop);
+  bool Testable(const Link& link) const;
+  void AddSequenceMark(const Trace::Stop& stop, const Shift& shift);
   void AddStartScores(const Trace& trace, float sign);
+  void AddLaterScore(const Trace& trace, const Trace::Find& find, float sign);
+  void CancelChance(Offset hold);
   void DrawTiming(size_t step, Offset time, const Coin& coin);
 
   const Timeline& timeline_;
@@ -48,6 +59,7 @@ class Scorer {
   Trace late_;
   std::vector<Scores> scores_;  // by channel
   std::vector<Slot> touched_;
+  absl::flat_hash_set<uint32_t> scored_;  // the tags of calls whose reply trials have counted
   bool any_wanted_ = false;
   std::vector<int> drawn_;  // by step and coin
 };

@@ -29,12 +29,38 @@ void ServiceModel::IdleRedundantLinks(size_t channels) {
   }
 }
 
+void ServiceModel::AddTo(Rivals& rivals, Slot slot) const {
+  for (const Step& step : steps_) {
+    for (const Link& link : step.links()) {
+      rivals.AddCaller(slot, link.channel());
+      if (!step.is_arrival() && link.genuine() && link.law().sharp())
+        rivals.AddCallsAfter(step.after(), link.channel(), link.calls_per_anchor());
+    }
+  }
+  waits_.ForEach([&](Slot channel, const WaitLink& link) {
+    rivals.AddCaller(slot, channel);
+    if (link.presence.mass().Above(1)) rivals.AddWaiter(slot, channel);
+  });
+  companions_.ForEach([&](Slot, Slot channel, const CompanionLink& link) {
+    if (link.presence.genuine()) rivals.AddCaller(slot, channel);
+  });
+}
+
+void ServiceModel::FindContestedLinks(const Rivals& rivals) {
+  for (Step& step : steps_) {
+    for (Link& link : step.links())
+      link.set_contested(link.calls_per_anchor() <
+                         kMostStrays * rivals.MostCallsAfter(step.after(), link.channel()));
+  }
+}
+
 size_t ServiceModel::TakeSample(size_t requests) {
   // Every request of a quiet service, and a share of a busy one's, so that its rare calls show too.
   constexpr size_t kMature = 10000;
   constexpr size_t kSparsest = 64;
   size_t links = 0;
   for (const Step& step : steps_) links += std::ranges::count_if(step.links(), &Link::genuine);
+  waits_.ForEach([&](Slot, const WaitLink& link) { links += link.presence.genuine() ? 1 : 0; });
   // Each link makes a request costlier to trace. A service with none probably makes no calls.
   const size_t one_in = links == 0 ? kSparsest : std::min(6 + links, kSparsest);
   const size_t sample = (sampled_ < kMature ? 200 : 50) + requests / one_in;

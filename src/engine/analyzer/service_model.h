@@ -3,7 +3,9 @@
 #include <deque>
 #include <vector>
 
+#include "engine/analyzer/companions.h"
 #include "engine/analyzer/step.h"
+#include "engine/analyzer/waits.h"
 
 namespace ripplemap {
 
@@ -12,11 +14,16 @@ namespace ripplemap {
 class ServiceModel {
  public:
   explicit ServiceModel(ServiceId service) : service_(service) { steps_.emplace_back(service, kNoService); }
+  ServiceModel(ServiceModel&&) = default;
 
   ServiceId service() const { return service_; }
   // Step 0 is the arrival. References to steps stay valid.
   std::deque<Step>& steps() { return steps_; }
   const std::deque<Step>& steps() const { return steps_; }
+  Waits& waits() { return waits_; }
+  const Waits& waits() const { return waits_; }
+  Companions& companions() { return companions_; }
+  const Companions& companions() const { return companions_; }
 
   // The number of the step that a reply on `channel` is, which is made if need be.
   size_t StepAfter(Slot channel, const Slots& channels) {
@@ -34,6 +41,11 @@ class ServiceModel {
   // will do.
   void IdleRedundantLinks(size_t channels);
 
+  // Tells the host what this service, in `slot`, seems to call.
+  void AddTo(Rivals& rivals, Slot slot) const;
+  // Marks the links that a neighbour's could account for.
+  void FindContestedLinks(const Rivals& rivals);
+
   // Of `requests` in a span, how many to learn from.
   size_t TakeSample(size_t requests);
   // How many have been taken so far.
@@ -43,6 +55,8 @@ class ServiceModel {
   ServiceId service_;
   std::deque<Step> steps_;
   std::vector<size_t> step_after_;
+  Waits waits_;
+  Companions companions_;
   size_t sampled_ = 0;
 };
 

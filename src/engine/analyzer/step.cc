@@ -13,30 +13,24 @@ constexpr float kFarEventsPerAnchor = 30;
 constexpr float kLeastFarEvents = 2000;
 constexpr float kFarReach = 2.5F;  // times the usual time until the request's answer
 
-constexpr float kGrowthToRefit = 1.3F;
-constexpr uint32_t kSpansToRefit = 2 * kMinute / kSpanLength;
-constexpr uint32_t kSpansToHalve = 15 * kMinute / kSpanLength;
-constexpr float kAnchorsToHalve = 20000;
-constexpr float kAnchorsToRefitAfresh = 200;
-
 }  // namespace
 
 bool Step::Learn(std::span<const Anchor> anchors, const Timeline& timeline, const HostFacts& facts) {
   if (anchors.empty()) return false;
   const uint64_t standing = Standing();
   seen_.resize(timeline.channel_count());
-  const float anchors_before = anchors_;
+  float added = 0;
   for (const Anchor& anchor : anchors) {
-    if (anchor.weight > 0 && timeline.Covers(anchor.time, kFlankGap + kNearFlank, kNearLag))
-      CountNear(anchor, timeline);
+    if (anchor.weight <= 0 || !timeline.Covers(anchor.time, kFlankGap + kNearFlank, kNearLag)) continue;
+    CountNear(anchor, timeline);
+    added += anchor.weight;
   }
-  const float added = anchors_ - anchors_before;
-  for (int bin = 0; bin < kNearBins; ++bin)
-    watched_.bins[bin] += added * static_cast<float>(kLagEdges[bin + 1] - kLagEdges[bin]);
+  const bool refit = clock_.RefitDue(added);
+  for (int bin = 0; bin < kNearBins; ++bin) watched_.bins[bin] += added * LagBinWidth(bin);
   watched_.near_flank += added * kNearFlank;
   CountFar(anchors, timeline);
 
-  if (anchors_ > kGrowthToRefit * anchors_at_fit_ || ++spans_since_fit_ >= kSpansToRefit) Refit(facts);
+  if (refit) Refit(facts);
   for (Link& link : links_) link.Audit(anchors, timeline, DoorwayOf(link, timeline, facts));
   DropVanished();
   linked_.assign(seen_.size(), false);
@@ -44,18 +38,16 @@ bool Step::Learn(std::span<const Anchor> anchors, const Timeline& timeline, cons
     if (link.genuine()) linked_[link.channel()] = true;
   }
 
-  if (++spans_since_halving_ >= kSpansToHalve && anchors_ > kAnchorsToHalve) {
+  if (clock_.HalvingDue()) {
     for (LagHistogram& histogram : seen_) histogram.Scale(0.5F);
-    answers_.Scale(0.5F);
+
     watched_.Scale(0.5F);
-    for (float* sum : {&anchors_, &anchors_at_fit_, &time_to_answer_}) *sum /= 2;
-    spans_since_halving_ = 0;
+    time_to_answer_ /= 2;
   }
   return Standing() != standing;
 }
 
 void Step::CountNear(const Anchor& anchor, const Timeline& timeline) {
-  anchors_ += anchor.weight;
   for (const Call& call : timeline.calls().From(anchor.time - kFlankGap - kNearFlank)) {
     const Offset lag = call.start - anchor.time;
     if (lag >= kNearLag) break;
@@ -66,13 +58,12 @@ void Step::CountNear(const Anchor& anchor, const Timeline& timeline) {
     }
   }
   if (!anchor.answer.known()) return;
-  const Offset lag = anchor.answer.LagAfter(anchor.time, timeline);
-  if (lag >= 0 && lag < kNearLag) answers_.bins[LagBin(lag)] += anchor.weight;
+  const Offset lag = anchor.answer.end() - anchor.time;
   time_to_answer_ += anchor.weight * static_cast<float>(std::clamp(lag, 0, kFarLag));
 }
 
 void Step::CountFar(std::span<const Anchor> anchors, const Timeline& timeline) {
-  const float wanted = anchors_ > 0 ? kFarReach * time_to_answer_ / anchors_ : 0;
+  const float wanted = clock_.anchors() > 0 ? kFarReach * time_to_answer_ / clock_.anchors() : 0;
   if (wanted < kNearLag) return;
   const int bins = LagBin(std::min(static_cast<Offset>(wanted), kFarLag - 1)) + 1;
   const Offset reach = kLagEdges[bins];
@@ -96,37 +87,31 @@ void Step::CountFar(std::span<const Anchor> anchors, const Timeline& timeline) {
       }
     }
   }
-  for (int bin = kNearBins; bin < bins; ++bin)
-    watched_.bins[bin] += followed * static_cast<float>(kLagEdges[bin + 1] - kLagEdges[bin]);
+  for (int bin = kNearBins; bin < bins; ++bin) watched_.bins[bin] += followed * LagBinWidth(bin);
   watched_.far_flank += followed * static_cast<float>(reach);
 }
 
 void Step::Refit(const HostFacts& facts) {
-  anchors_at_fit_ = anchors_;
-  spans_since_fit_ = 0;
   std::vector<Link> refitted;
   auto next = links_.begin();
   for (Slot channel = 0; channel < seen_.size(); ++channel) {
     const auto first = next;
     while (next != links_.end() && next->channel() == channel) ++next;
     // A local request is itself one of the host's calls.
-    if (facts.channels.service(channel) != caller_) RefitChannel(channel, {first, next}, refitted);
+    if (facts.channels.service(channel) != caller_)
+      RefitChannel(channel, facts.tick <= kTogether, {first, next}, refitted);
   }
   links_ = std::move(refitted);
-
-  LagHistogram near_only = watched_;
-  std::fill(near_only.bins.begin() + kNearBins, near_only.bins.end(), 0);
-  near_only.far_flank = 0;
-  const std::vector<LagLaw> answers = FitLagLaws(answers_, near_only);
-  answer_ = answers.empty() ? std::nullopt : std::optional(answers.front());
 }
 
-void Step::RefitChannel(Slot channel, std::span<Link> old, std::vector<Link>& refitted) {
-  const std::vector<LagLaw> laws = FitLagLaws(seen_[channel], watched_);
+void Step::RefitChannel(Slot channel, bool fine_clock, std::span<Link> old, std::vector<Link>& refitted) {
+  std::vector<LagLaw> laws = FitLagLaws(seen_[channel], watched_);
+  // No request is read, and acted on, the moment that its connection starts.
+  if (is_arrival() && fine_clock) std::erase_if(laws, [](const LagLaw& law) { return law.at_once(); });
   std::vector<bool> taken(old.size());
   for (const LagLaw& law : laws) {
     size_t same = 0;
-    while (same < old.size() && (taken[same] || !old[same].Matches(law))) ++same;
+    while (same < old.size() && (taken[same] || !old[same].law().SamePeak(law))) ++same;
     if (same == old.size()) {
       refitted.emplace_back(channel, law);
       continue;
@@ -145,14 +130,13 @@ void Step::RefitChannel(Slot channel, std::span<Link> old, std::vector<Link>& re
 void Step::DropVanished() {
   if (std::erase_if(links_, [](const Link& link) { return link.vanished(); }) == 0) return;
   seen_.assign(seen_.size(), {});
-  answers_ = watched_ = {};
-  anchors_ = time_to_answer_ = 0;
-  anchors_at_fit_ = std::min(anchors_at_fit_, kAnchorsToRefitAfresh);
-  spans_since_fit_ = 0;
+  watched_ = {};
+  time_to_answer_ = 0;
+  clock_.Restart();
 }
 
 uint64_t Step::Standing() const {
-  uint64_t standing = answer_ ? 1 : 0;
+  uint64_t standing = 0;
   for (const Link& link : links_) {
     if (!link.genuine()) continue;
     standing = Scatter(standing + 2 * link.channel() + (link.clear() ? 1 : 0));

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "engine/analyzer/link.h"
+#include "engine/analyzer/refit_clock.h"
 
 namespace ripplemap {
 
@@ -18,11 +18,9 @@ class Step {
   // The callee whose reply this step is, or kNoService for the request's arrival.
   ServiceId after() const { return after_; }
   bool is_arrival() const { return after_ == kNoService; }
-  float anchors() const { return anchors_; }
+  float anchors() const { return clock_.anchors(); }
   std::span<Link> links() { return links_; }
   std::span<const Link> links() const { return links_; }
-  // When the request's own answer comes, if that is often soon after this step.
-  const std::optional<LagLaw>& answer() const { return answer_; }
 
   Doorway DoorwayOf(const Link& link, const Timeline& timeline, const HostFacts& facts) const {
     return {timeline, facts, caller_, link.channel(), linked_};
@@ -36,7 +34,7 @@ class Step {
   void CountNear(const Anchor& anchor, const Timeline& timeline);
   void CountFar(std::span<const Anchor> anchors, const Timeline& timeline);
   void Refit(const HostFacts& facts);
-  void RefitChannel(Slot channel, std::span<Link> old, std::vector<Link>& refitted);
+  void RefitChannel(Slot channel, bool fine_clock, std::span<Link> old, std::vector<Link>& refitted);
   void DropVanished();
   uint64_t Standing() const;
 
@@ -44,15 +42,11 @@ class Step {
   ServiceId after_;
   std::vector<Link> links_;   // by channel
   std::vector<bool> linked_;  // the channels that have a genuine link
-  std::optional<LagLaw> answer_;
 
   std::vector<LagHistogram> seen_;  // by channel
-  LagHistogram answers_;
+
   LagHistogram watched_;
-  float anchors_ = 0;
-  float anchors_at_fit_ = 0;
-  uint32_t spans_since_fit_ = 0;
-  uint32_t spans_since_halving_ = 0;
+  RefitClock clock_;
   float time_to_answer_ = 0;  // summed over anchors
 };
 

@@ -15,30 +15,46 @@ Study::Study(const Timeline& timeline, const HostFacts& facts, ServiceModel& mod
       facts_(facts),
       model_(model),
       tracer_(timeline, facts, model),
-      scorer_(timeline, facts, model, book) {}
+      scorer_(timeline, facts, model, book),
+      answers_(timeline, facts, model, book) {
+  model.FindContestedLinks(facts.rivals);
+}
 
-void Study::ReadRequests(std::span<const Request> requests, std::span<const ServiceModel> rivals) {
+void Study::ReadRequests(std::span<const Request> requests) {
   const size_t sample = model_.TakeSample(requests.size());
   for (size_t i = 0; i < requests.size(); ++i) {
     if (requests[i].coin.flipped()) scorer_.ScoreStart(requests[i]);
-    if (InSample(i, sample, requests.size())) ReadRequest(requests[i], rivals);
+    if (InSample(i, sample, requests.size())) ReadRequest(requests[i]);
   }
+  answers_.Score(scorer_);
 }
 
-void Study::ReadRequest(const Request& request, std::span<const ServiceModel> rivals) {
+void Study::ReadRequest(const Request& request) {
   tracer_.Follow({.time = request.released(), .answer = Answer(request)}, trace_);
   for (const Trace::Stop& stop : trace_.stops) {
     if (!stop.clear) continue;
-    if (stop.call != nullptr && stop.call->reply_coin.flipped() && scored_.insert(stop.call).second) {
-      // A lingering client's own calls put off the close too.
-      const bool doubtful = request.lingers > 0 || RivalClaims(*stop.call, rivals);
-      const float answer_moved = doubtful ? 0 : scorer_.ScoreAnswer(stop, request);
-      scorer_.ScoreSequence(stop, answer_moved);
-    }
+    if (stop.call != nullptr && stop.call->reply_coin.flipped()) scorer_.ScoreSequence(stop);
     if (stop.time > request.end) continue;  // the request didn't wait for this reply
     AddAnchor(stop.step, {stop.time, stop.weight, stop.answer});
     AddDecoys(stop);
   }
+  if (answers_.Read(request)) AddAwaitedAnchors(request);
+}
+
+// The replies that the request was not traced to from its arrival, as after slow work.
+void Study::AddAwaitedAnchors(const Request& request) {
+  const auto add = [&](const Retrace& trace, float sign, const Answer& answer) {
+    for (const Retrace::Find& hop : trace.path) {
+      const auto same = [&](const Trace::Stop& stop) {
+        return stop.clear && stop.call && stop.call->tag == hop.call->tag;
+      };
+      if (std::ranges::any_of(trace_.stops, same)) continue;
+      AddAnchor(model_.StepAfter(hop.call->channel, facts_.channels),
+                {hop.call->end, sign * hop.weight, answer});
+    }
+  };
+  add(answers_.path(), 1, Answer(request));
+  add(answers_.decoys(), -1, Answer(request).Shifted(answers_.decoy_shift()));
 }
 
 void Study::AddDecoys(const Trace::Stop& stop) {
@@ -57,21 +73,6 @@ void Study::AddDecoys(const Trace::Stop& stop) {
   }
 }
 
-// A neighbour in lockstep may own the call, while this request merely queues behind it somewhere.
-bool Study::RivalClaims(const Call& call, std::span<const ServiceModel> rivals) const {
-  for (const Request& request : timeline_.requests().From(call.start - kNearLag)) {
-    if (request.start > call.start) break;
-    const ServiceModel& rival = rivals[request.service];
-    if (&rival == &model_) continue;
-    for (const Link& link : rival.steps().front().links()) {
-      if (link.channel() == call.channel && link.genuine() &&
-          link.law().WeightOrZero(call.start - request.released()) > 1)
-        return true;
-    }
-  }
-  return false;
-}
-
 void Study::ReadIdleReplies() {
   for (Slot channel = 0; channel < timeline_.channel_count(); ++channel) {
     const std::span<const Call> calls = timeline_.CallsTo(channel).all();
@@ -80,11 +81,14 @@ void Study::ReadIdleReplies() {
       const Call& call = calls[i];
       const bool trial = call.reply_coin.flipped();
       const bool sampled = InSample(i, std::min(kSample, calls.size()), calls.size());
-      if (call.end == kNever || !(trial || sampled) ||
-          timeline_.AnyRequestInFlight(trial ? call.reply : call.end))
+      if (call.end == kNever || !(trial || sampled)) continue;
+      // A request that arrives during the hold may wait for the worker that waits for the reply.
+      if (trial ? timeline_.AnyRequestInFlight(call.reply) ||
+                      timeline_.AnyRequestInFlight(call.reply + call.reply_coin.hold_us)
+                : timeline_.AnyRequestInFlight(call.end))
         continue;
       const size_t step = model_.StepAfter(channel, facts_.channels);
-      if (trial) scorer_.ScoreSequence({.step = step, .call = &call}, 0);
+      if (trial) scorer_.ScoreSequence({.step = step, .call = &call});
       if (sampled) AddAnchor(step, {call.end});
     }
   }
@@ -100,6 +104,7 @@ bool Study::Learn() {
   for (size_t step = 0; step < anchors_.size(); ++step) {
     changed |= model_.steps()[step].Learn(anchors_[step], timeline_, facts_);
   }
+  answers_.Learn();
   model_.IdleRedundantLinks(timeline_.channel_count());
   return changed;
 }

@@ -7,6 +7,7 @@ namespace {
 constexpr size_t kMostOtherEntries = 2000;
 constexpr int kLongestSequence = 8;
 constexpr float kMostVisits = 20;
+constexpr float kEvidenceFromAnswer = 0.5F;  // for each held reply that was waited for
 
 template <typename Map>
 auto InKeyOrder(const Map& map) {
@@ -35,19 +36,32 @@ std::vector<float> VisitsPerRequest(const ServiceModel& model) {
   return visits;
 }
 
-// For each step, whether the request's answer can be traced from it.
-std::vector<bool> LeadsToAnswer(const ServiceModel& model) {
-  std::vector<bool> leads(model.steps().size());
-  for (int round = 0; round < kLongestSequence; ++round) {
-    for (size_t step = 1; step < leads.size(); ++step) {
-      const Step& from = model.steps()[step];
-      leads[step] =
-          from.answer() || std::ranges::any_of(from.links(), [&](const Link& link) {
-            return link.law().sharp() && link.leads_on() && leads[model.FindStepAfter(link.channel())];
-          });
-    }
-  }
-  return leads;
+void SummarizeWaits(const ServiceModel& model, const HostFacts& facts, pb::HostSummary& summary) {
+  std::vector<Offset> gaps(facts.channels.size());
+  const auto add = [&](pb::HostSummary::Link::Tie tie, Slot replier, Slot channel,
+                       const Presence& presence) -> auto& {
+    pb::HostSummary::Link& out = *summary.add_links();
+    out.set_tie(tie);
+    out.set_caller(model.service());
+    out.set_after(facts.channels.service(replier));
+    out.set_callee(facts.channels.service(channel));
+    out.set_calls_per_request(presence.mass_per_anchor());
+    out.set_information(kEvidenceFromAnswer * presence.mass_per_anchor());
+    out.set_lag_us(gaps[replier]);
+    out.set_sharp(true);
+    return out;
+  };
+  model.waits().ForEach([&](Slot channel, const WaitLink& link) {
+    gaps[channel] = std::max(gaps[channel], link.law.mean() - Waits::kLead);
+    if (!link.presence.genuine() || !link.peaked) return;
+    auto& out = add(pb::HostSummary::Link::AWAITED, channel, channel, link.presence);
+    out.set_clear(true);
+    out.set_trusted(link.trust.trusted());
+    out.set_refuted(link.trust.refuted());
+  });
+  model.companions().ForEach([&](Slot lead, Slot channel, const CompanionLink& link) {
+    if (link.clear) add(pb::HostSummary::Link::BESIDE, lead, channel, link.presence).set_clear(true);
+  });
 }
 
 }  // namespace
@@ -120,7 +134,7 @@ void TrafficCounter::Flush(const HostFacts& facts, pb::HostSummary& summary) {
 
 void SummarizeLinks(const ServiceModel& model, const HostFacts& facts, pb::HostSummary& summary) {
   const std::vector<float> visits = VisitsPerRequest(model);
-  const std::vector<bool> leads_to_answer = LeadsToAnswer(model);
+
   for (size_t step = 0; step < visits.size(); ++step) {
     for (const Link& link : model.steps()[step].links()) {
       const ServiceId callee = facts.channels.service(link.channel());
@@ -140,13 +154,13 @@ void SummarizeLinks(const ServiceModel& model, const HostFacts& facts, pb::HostS
       out.set_refuted(link.refuted());
       out.set_after_answer(link.after_answer());
       out.set_behind_sibling(Contains(link.suspects(), kSiblingDoor));
-      out.set_step_leads_to_answer(leads_to_answer[step]);
-      out.set_leads_to_answer(link.leads_on() && leads_to_answer[model.FindStepAfter(link.channel())]);
+      out.set_contested(link.contested());
       for (Slot neighbour = 0; neighbour < facts.services.size(); ++neighbour) {
         if (Contains(link.suspects(), DoorInto(neighbour))) out.add_doors(facts.services.service(neighbour));
       }
     }
   }
+  SummarizeWaits(model, facts, summary);
 }
 
 }  // namespace ripplemap

@@ -18,8 +18,8 @@ constexpr size_t kRecordsToFindEdges = 500;
 constexpr size_t kRecordsToFindTick = 50;
 // The least time for a call to come back unseen: from a host with a pooled connection to this one, and
 // from any other host, which takes one more hop.
-constexpr Offset kReturnDirectly = 100;
-constexpr Offset kReturnThroughAnother = 400;
+constexpr Offset kReturnDirectly = 200;
+constexpr Offset kReturnThroughAnother = 500;
 // A local client that closes this soon after the first reply has had no time to make another call.
 constexpr Offset kPromptClose = 250;
 
@@ -51,6 +51,15 @@ void LearnTick(const std::vector<Connection>& connections, Micros& tick) {
     if (tick == 1) return;
     tick = std::gcd(tick, connection.start);
   }
+}
+
+Offset MedianHold(const std::vector<ReplyTrial>& trials) {
+  std::vector<Offset> holds;
+  holds.reserve(trials.size());
+  for (const ReplyTrial& trial : trials) holds.push_back(trial.coin.hold_us);
+  const auto middle = holds.begin() + static_cast<ptrdiff_t>(holds.size() / 2);
+  std::ranges::nth_element(holds, middle);
+  return *middle;
 }
 
 void LearnPooled(const HostSpan& span, HostFacts& facts) {
@@ -88,6 +97,9 @@ Timeline::Timeline(HostSpan& span, Handshakes handshakes, HostFacts& facts) {
   }
   LayOutRequests(span, handshakes, facts);
   LayOutCalls(span, facts);
+  replies_.Build(calls_.all(), [](const Call& call) { return call.end; });
+  answers_.Build(requests_.all(), [](const Request& request) { return request.answered(); });
+  if (!span.reply_trials.empty()) reply_hold_ = MedianHold(span.reply_trials);
 }
 
 Offset Timeline::EndOf(const Connection& connection) const {
@@ -176,7 +188,7 @@ bool Timeline::AnyAnswer(Offset from, Offset until) const {
 bool Timeline::EndsWithAnother(const Call& call, Offset since) const {
   for (const Call& other : CallsTo(call.channel).From(since)) {
     if (other.start > call.end) break;
-    if (&other != &call && std::abs(other.end - call.end) < kTogether) return true;
+    if (other.tag != call.tag && std::abs(other.end - call.end) < kTogether) return true;
   }
   return false;
 }

@@ -6,22 +6,22 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <limits>
+
 #include <span>
 #include <vector>
 
-#include "engine/analyzer/slots.h"
+#include "engine/analyzer/end_index.h"
+#include "engine/analyzer/rivals.h"
 #include "engine/span/host_span.h"
 #include "engine/span/pair.h"
 #include "engine/span/scatter.h"
 
 namespace ripplemap {
 
-// Microseconds: a lag, or an instant counted from just before the span's first record.
-using Offset = int32_t;
-inline constexpr Offset kNever = std::numeric_limits<Offset>::max() / 2;
 // Calls that start, or end, closer together than this did so for one reason.
 inline constexpr Offset kTogether = 40;
+// A request ends when its client closes, which may be this long after that client's next call.
+inline constexpr Offset kCloseAfterAnswer = 150;
 
 // A connection into one of the host's services.
 struct Request {
@@ -40,6 +40,8 @@ struct Request {
   uint32_t tag = 0;  // the same as the call's, at the other end
 
   Offset released() const { return start + (coin.marked ? coin.hold_us : 0); }
+  // When it would have ended had it come from this site.
+  Offset answered() const { return end != kNever && end - start >= handshake ? end - handshake : end; }
 };
 
 // A connection out of the host.
@@ -55,6 +57,9 @@ struct Call {
   Coin reply_coin;
   bool local = false;  // to a service on this host
   uint32_t tag = 0;
+
+  // Whether its reply was held, by the records and not by the coin, which a score must not see.
+  bool late() const { return reply_coin.flipped() && end - reply > reply_coin.hold_us / 2; }
 };
 
 // How much longer a connection lasts here than it takes its server to reply.
@@ -71,6 +76,7 @@ struct HostFacts {
   // Hosts with a pooled connection into this one, and when each was first and last seen.
   absl::flat_hash_map<HostId, std::pair<Micros, Micros>> pooled_from;
   absl::flat_hash_map<PairKey, Path> paths;  // by service and server
+  Rivals rivals;                             // as earlier spans taught
 };
 
 // Events in order of start, with their starts kept apart for quick search.
@@ -112,6 +118,8 @@ class Timeline {
 
   // Brings `facts` up to date with the span.
   Timeline(HostSpan& span, Handshakes handshakes, HostFacts& facts);
+  Timeline(const Timeline&) = delete;
+  Timeline& operator=(const Timeline&) = delete;
 
   const Stream<Request>& requests() const { return requests_; }
   const Stream<Call>& calls() const { return calls_; }
@@ -119,6 +127,12 @@ class Timeline {
   std::span<const Request> RequestsTo(Slot service) const { return by_service_[service]; }
   const Stream<Call>& CallsTo(Slot channel) const { return by_channel_[channel]; }
   size_t channel_count() const { return by_channel_.size(); }
+  // Calls by their end, and requests by answered().
+  const EndIndex<Call>& replies() const { return replies_; }
+  const EndIndex<Request>& answers() const { return answers_; }
+
+  // The usual hold of the span's reply trials.
+  Offset reply_hold() const { return reply_hold_; }
 
   Offset tick() const { return tick_; }
   // The recorded time of a call's start.
@@ -155,6 +169,10 @@ class Timeline {
   Stream<Call> calls_;
   std::vector<std::vector<Request>> by_service_;
   std::vector<Stream<Call>> by_channel_;
+  EndIndex<Call> replies_;
+  EndIndex<Request> answers_;
+
+  Offset reply_hold_ = 3 * kMillisecond;
 };
 
 }  // namespace ripplemap

@@ -16,9 +16,7 @@ void AddStop(const Trace::Stop& stop, size_t after, Trace& trace) {
     Trace::Stop& known = trace.stops[i];
     if (known.call != stop.call) continue;
 
-    const auto standing = [](const Trace::Stop& one) {
-      return std::tuple(one.clear, one.anchored, one.trusted);
-    };
+    const auto standing = [](const Trace::Stop& one) { return std::tuple(one.clear, one.trusted); };
     const float weight = std::max(known.weight, stop.weight);
     if (standing(stop) > standing(known)) known = stop;
     known.weight = weight;
@@ -90,10 +88,9 @@ void Tracer::FollowLink(size_t stop, Link& link, Trace& trace) const {
     const float weight = from.weight * (1 - std::exp(-score));
     if (weight < kLeastWeight || call->end == kNever) continue;
     // A few of a neighbour's calls do a link no harm. But all that follows them would be traced too.
-    const bool own =
-        law.sharp() ? clear(*call) && !doorway.OpenedWellBefore(from.time, *call, link.opened()) : from.clear;
+    const bool own = clear(*call) && !doorway.OpenedWellBefore(from.time, *call, link.opened());
     AddStop({model_.StepAfter(call->channel, facts_.channels), call->end, weight, call, own,
-             from.trusted && (step.is_arrival() || link.trusted()), from.anchored && law.sharp(), stop,
+             from.trusted && (step.is_arrival() || link.trusted()), from.awaited && link.awaited(), stop,
              from.answer},
             stop, trace);
   }

@@ -18,7 +18,7 @@ struct Trace {
     const Call* call = nullptr;  // whose reply it is
     bool clear = true;           // no door opened on the way here
     bool trusted = true;         // every link on the way was an arrival's, or moved by a reply coin
-    bool anchored = true;        // every link on the way was sharp; if not, `clear` leaves those links out
+    bool awaited = true;         // the calls of every link on the way mostly end before the request does
     size_t parent = 0;
     Answer answer;  // if known, calls that it may have caused are not clear
   };

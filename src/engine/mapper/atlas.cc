@@ -48,7 +48,7 @@ void Diagnose(const Knowledge& known, PairKey pair, const Question& question, pb
     for (const ServiceId suspect : pooled) suspects.insert(known.catalog.service(suspect).name());
     for (const LinkSummary& link : links) {
       if (link.refuted() ||
-          question.Resting(link.after() == kNoService ? Route::kFirstCall : Route::kLaterCall, known.now))
+          question.Resting(RouteOf(link), known.now))
         continue;
       for (const ServiceId suspect : link.doors()) suspects.insert(known.catalog.service(suspect).name());
       size_t here = kTesting;

@@ -21,8 +21,6 @@ constexpr float kLinksTracedPerSecond = 8000;
 // A caller whose own marks give less evidence than this borrows its callee's budget.
 constexpr float kSlowEvidencePerSecond = 0.2F;
 
-constexpr float kEvidenceFromAnswer = 0.15F;  // for each held reply, as few are the last of their group
-
 constexpr float kProofPriority = 4;
 constexpr float kHelpPriority = 2;
 constexpr float kSidePriority = 0.25F;
@@ -42,9 +40,12 @@ class Finder {
     }
     // A link that leads on to open questions must be trusted before their evidence counts.
     for (const LinkSummary& link : host_.links) {
-      if (link.clear() && !link.trusted() && !link.refuted() && tracing_.contains(link.caller())) {
-        AskReplies(link.after(), link, kHelpPriority, tracing_.at(link.caller()));
-      }
+      if (!link.clear() || link.trusted() || link.refuted() || link.contested() ||
+          link.tie() == LinkSummary::BESIDE)
+        continue;
+      const auto& callers = link.tie() == LinkSummary::FOLLOWS ? tracing_ : retracing_;
+      if (const auto caller = callers.find(link.caller()); caller != callers.end())
+        AskReplies(link.after(), link, kHelpPriority, caller->second);
     }
     return std::move(demands_);
   }
@@ -59,7 +60,7 @@ class Finder {
     const bool proved = caller == kNoService || known_.claims.Settled(Kind::kCalls, pair, known_.now);
     const auto open_sequence = [&](const LinkSummary& link) {
       return link.after() != kNoService && link.after() != callee && link.clear() && link.awaited() &&
-             !link.refuted() &&
+             !link.contested() && !link.refuted() &&
              !known_.claims.Settled(Kind::kPrecedes, PairOf(link.after(), callee), known_.now);
     };
     if (proved &&
@@ -85,16 +86,20 @@ class Finder {
     const auto resting = [&](Route route) {
       return question != nullptr && question->Resting(route, known_.now);
     };
-    if (resting(first_call ? Route::kFirstCall : Route::kLaterCall)) return;
-    const bool awaited = link.leads_to_answer() && !resting(Route::kAwaitedCall);
+    if (resting(RouteOf(link))) return;
+    if (link.tie() != LinkSummary::FOLLOWS) {
+      if (!attributable) return;
+      AskReplies(link.after(), link, kHelpPriority, patient);
+      retracing_[link.caller()] |= patient;
+      return;
+    }
     if (attributable && patient) {
       for (const ServiceId door : link.doors())
         Ask(demands_.starts[door], kDoorHoldsPerSecond, link.clear() ? kSidePriority : kHelpPriority);
     }
     if (attributable && patient && link.after_answer() && link.sharp())
       Ask(demands_.answers[link.caller()], kDoorHoldsPerSecond, kHelpPriority);
-    if (attributable && !link.clear() && awaited) AskForAnswer(link.callee(), link, kProofPriority, patient);
-    if (!attributable || !link.clear()) {
+    if (!attributable || !link.clear() || link.contested()) {
       const double threshold =
           known_.ledger.ThresholdsFor(known_.false_rate, known_.claims, Kind::kCalls).ripple;
       if (patient && (question == nullptr || question->ripple() < threshold))
@@ -106,14 +111,19 @@ class Finder {
         std::min(Wanted(link.information(), budget, patient),
                  kLinksTracedPerSecond / static_cast<float>(links_of_.at(link.caller()))),
         kProofPriority);
-    const bool slow = budget * link.information() < kSlowEvidencePerSecond;
-    if (awaited && (slow || !first_call)) AskForAnswer(link.callee(), link, kHelpPriority, patient);
     if (first_call) return;
-    if (link.step_leads_to_answer() && !resting(Route::kCallAfterAwaited))
-      AskForAnswer(link.after(), link, slow ? kHelpPriority : kSidePriority, patient);
+    const bool slow = budget * link.information() < kSlowEvidencePerSecond;
+    if (slow && IsAwaited(link.caller(), link.after()) && !resting(Route::kCallAfterAwaited)) {
+      AskReplies(link.after(), link, kHelpPriority, patient);
+      retracing_[link.caller()] |= patient;
+    }
     tracing_[link.caller()] |= patient;
     if (question == nullptr || !question->sequence_shown() || !link.trusted())
       AskReplies(link.after(), link, kProofPriority, patient);
+  }
+
+  bool IsAwaited(ServiceId caller, ServiceId callee) const {
+    return std::ranges::count(host_.LinksOf(caller, callee), LinkSummary::AWAITED, &LinkSummary::tie) > 0;
   }
 
   static float Budget(float requests_per_s) { return requests_per_s * Knowledge::kWholeBudgetPpm / 1e6F; }
@@ -126,21 +136,13 @@ class Finder {
   }
 
   // Only the replies that belong to this link's traced requests are of use.
-  void AskReplies(ServiceId replier, const LinkSummary& link, float priority, bool patient,
-                  float information) {
+  void AskReplies(ServiceId replier, const LinkSummary& link, float priority, bool patient) {
     const float replies_per_s = host_.CallsTo(replier).per_s;
     if (replies_per_s <= 0) return;
     const float traced_per_s =
         link.caller() == kNoService ? replies_per_s : host_.RequestsTo(link.caller()).traced_per_s;
-    const float evidence_per_hold = information * traced_per_s / replies_per_s;
+    const float evidence_per_hold = link.information() * traced_per_s / replies_per_s;
     Ask(demands_.replies[replier], Wanted(evidence_per_hold, Budget(replies_per_s), patient), priority);
-  }
-
-  void AskReplies(ServiceId replier, const LinkSummary& link, float priority, bool patient) {
-    AskReplies(replier, link, priority, patient, link.information());
-  }
-  void AskForAnswer(ServiceId replier, const LinkSummary& link, float priority, bool patient) {
-    AskReplies(replier, link, priority, patient, kEvidenceFromAnswer * link.calls_per_request());
   }
 
   static void Ask(Demand& demand, float holds_per_s, float priority) {
@@ -153,6 +155,7 @@ class Finder {
   HostDemands demands_;
   absl::flat_hash_map<ServiceId, int> links_of_;
   absl::flat_hash_map<ServiceId, bool> tracing_;  // callers with open later calls, and whether any is recent
+  absl::flat_hash_map<ServiceId, bool> retracing_;  // the same for calls that are traced from the answer
 };
 
 }  // namespace

@@ -14,6 +14,22 @@ pb::TestRecord MakeRecord(const Question& question, Question::Parts parts, Kind 
   return record;
 }
 
+std::optional<pb::TestRecord> ProveCall(const Question& question, PairKey pair, const Thresholds& thresholds,
+                                        const Claims& claims, const Catalog& catalog, Micros now) {
+  if (Question::Parts parts = question.ProofOfCall(thresholds); !parts.empty())
+    return MakeRecord(question, std::move(parts), Kind::kCalls, pair, catalog, now);
+  std::vector<ServiceId> leads;
+  for (const auto& [lead, tally] : question.companions()) {
+    if (claims.Settled(Kind::kCalls, PairOf(FirstOf(pair), lead), now)) leads.push_back(lead);
+  }
+  Question::Parts parts = question.ProofOfCompanion(leads, thresholds);
+  if (parts.empty()) return std::nullopt;
+  pb::TestRecord record = MakeRecord(question, std::move(parts), Kind::kCalls, pair, catalog, now);
+  for (const ServiceId lead : leads)
+    record.add_rests_on(claims.Published(Kind::kCalls, PairOf(FirstOf(pair), lead))->edge().experiment());
+  return record;
+}
+
 }  // namespace
 
 const Question* Ledger::Find(PairKey pair) const {
@@ -55,9 +71,9 @@ void Ledger::Conclude(const Survey& survey, const Catalog& catalog, double false
     opened_ += question.Review(thresholds, now);
     const bool by_clients = FirstOf(pair) == kNoService;
     if (!by_clients && !claims.Settled(Kind::kCalls, pair, now)) {
-      Question::Parts parts = question.ProofOfCall(thresholds);
-      if (parts.empty()) continue;
-      records.push_back(MakeRecord(question, std::move(parts), Kind::kCalls, pair, catalog, now));
+      std::optional<pb::TestRecord> record = ProveCall(question, pair, thresholds, claims, catalog, now);
+      if (!record) continue;
+      records.push_back(*std::move(record));
       const ShownCalls shown = FindShownCalls(survey, catalog, pair);
       for (const Kind kind : {Kind::kCalls, Kind::kReaches})
         Show(claims.Confirm(kind, pair, records.back()), shown, now);

@@ -12,11 +12,25 @@ namespace {
 
 constexpr double kRefuted = 7;
 constexpr double kDoubted = 3;
+constexpr double kForOtherRoutes = 2.3;  // ten tries
 // A ripple test that has lost this much would hide a call that begins later, so it starts afresh.
 constexpr double kRippleLost = -8;
 constexpr Micros kFirstRest = 4 * kMinute;
 constexpr uint32_t kMostDoublings = 6;
 constexpr size_t kMostProgressPoints = 24;
+
+struct RouteFacts {
+  const char* name;
+  bool by_start;     // its marks are on the caller's requests, and not on replies
+  bool after_reply;  // the calls follow an earlier callee's reply
+};
+constexpr std::array<RouteFacts, kRoutes.size()> kRouteFacts = {{
+    {"Holding a request moves most of its first calls, with no door open", true, false},
+    {"Holding the callee's reply mostly moves the caller's answer, with no door open", false, false},
+    {"Holding a request moves most of its later calls, with no door open", true, true},
+    {"Holding the reply before these calls mostly moves the caller's answer too", false, true},
+    {"Holding the reply to a call made together with these mostly moves the caller's answer", false, false},
+}};
 
 void StoreProgress(const std::vector<std::pair<Micros, double>>& progress,
                    google::protobuf::RepeatedPtrField<pb::TestRecord::Progress>& out) {
@@ -67,6 +81,7 @@ Question::Question(const pb::MapperState::Question& stored)
   for (const auto& sequence : stored.sequences())
     sequences_[sequence.after()] = {Tally(sequence.ripple()), Tally(sequence.marks()),
                                     Tally(sequence.by_start()), Tally(sequence.by_answer())};
+  for (const auto& entry : stored.companions()) companions_[entry.lead()] = Tally(entry.tally());
   for (const auto& point : stored.progress())
     progress_.emplace_back(InstantOf(point.at()), point.statistic());
 }
@@ -90,6 +105,11 @@ void Question::Store(pb::MapperState::Question& out) const {
     sequence.by_start.Store(*stored.mutable_by_start());
     sequence.by_answer.Store(*stored.mutable_by_answer());
   }
+  for (const auto& [lead, tally] : companions_) {
+    pb::MapperState::Question::Companion& stored = *out.add_companions();
+    stored.set_lead(lead);
+    tally.Store(*stored.mutable_tally());
+  }
   out.mutable_hosts()->Add(hosts_.begin(), hosts_.end());
   StoreProgress(progress_, *out.mutable_progress());
   out.set_sequence_shown(sequence_shown_);
@@ -109,6 +129,8 @@ void Question::Add(const pb::Evidence& evidence, HostId host, bool attributable)
       return trail(Route::kFirstCall).marks.Add(evidence.tally());
     case pb::Evidence::AWAITED_CALL:
       return trail(Route::kAwaitedCall).marks.Add(evidence.tally());
+    case pb::Evidence::CALL_BESIDE_AWAITED:
+      return trail(Route::kCallBesideAwaited).marks.Add(evidence.tally());
     case pb::Evidence::LATER_CALL:
       sequences_[evidence.after()].by_start.Add(evidence.tally());
       return trail(Route::kLaterCall).marks.Add(evidence.tally());
@@ -119,6 +141,8 @@ void Question::Add(const pb::Evidence& evidence, HostId host, bool attributable)
       return sequences_[evidence.after()].ripple.Add(evidence.tally());
     case pb::Evidence::SEQUENCE:
       return sequences_[evidence.after()].marks.Add(evidence.tally());
+    case pb::Evidence::COMPANION:
+      return companions_[evidence.after()].Add(evidence.tally());
     case pb::Evidence::TIMING:
       return timing_.Add(evidence.tally());
     default:
@@ -157,35 +181,50 @@ Tally Question::AllSequences(Tally Sequence::*tally) const {
   return all;
 }
 
-// The marks of either route, or of both together, that show that most of the calls move.
-std::optional<pb::TestRecord::Part> Question::MovedMarks(const Trail& start, const Trail& answer,
-                                                         const Thresholds& thresholds) const {
-  const auto passing = [](const Tally& marks, double threshold) -> std::optional<pb::TestRecord::Part> {
-    if (MovedStatistic(marks) < threshold) return std::nullopt;
-    return MakePart("Most of the calls move, with no door open", pb::TestRecord::MOVED, marks, threshold);
-  };
-  if (start_.statistic >= thresholds.ripple) {
-    if (auto part = passing(start.marks, Raised(thresholds.attribution, start.refutations))) return part;
+// Calls may move with the request after one reply, and with the reply after another, and be a neighbour's
+// both times. So of later calls only those count that follow a reply which is itself seen to move them.
+std::array<Question::Trail, kRoutes.size()> Question::UsableTrails(const Thresholds& thresholds) const {
+  std::array<Trail, kRoutes.size()> usable = trails_;
+  Tally& by_start = usable[static_cast<size_t>(Route::kLaterCall)].marks = {};
+  Tally& by_answer = usable[static_cast<size_t>(Route::kCallAfterAwaited)].marks = {};
+  for (const auto& [after, sequence] : sequences_) {
+    if (!sequence_shown_ || MovedStatistic(sequence.marks) < thresholds.attribution / 2) continue;
+    by_start.Add(sequence.by_start);
+    by_answer.Add(sequence.by_answer);
   }
-  // An answer can also wait for someone else's call, in a queue. The caller's own marks overrule it.
-  if (answer.marks.empty() || StayedStatistic(start.marks) >= kDoubted) return std::nullopt;
-  // A reply coin makes a real ripple whoever owns the call, so this part alone must rule out chance.
-  const double threshold = Raised(thresholds.ripple, start.refutations + answer.refutations);
-  if (auto part = passing(answer.marks, threshold)) return part;
-  return passing(Sum(start.marks, answer.marks), threshold);
+  return usable;
 }
 
-// Calls may move with the request after one reply, and with the reply after another, and be a neighbour's
-// both times. So only those count that follow a reply which is itself seen to move them.
-std::optional<pb::TestRecord::Part> Question::MovedAfterReplies(const Thresholds& thresholds) const {
-  Trail start{.refutations = trail(Route::kLaterCall).refutations};
-  Trail answer{.refutations = trail(Route::kCallAfterAwaited).refutations};
-  for (const auto& [after, sequence] : sequences_) {
-    if (MovedStatistic(sequence.marks) < thresholds.attribution / 2) continue;
-    start.marks.Add(sequence.by_start);
-    answer.marks.Add(sequence.by_answer);
+// The marks of one route, or of all that agree, that show that most of the calls move.
+std::optional<Question::Moved> Question::MovedMarks(const Thresholds& thresholds) const {
+  const std::array<Trail, kRoutes.size()> usable = UsableTrails(thresholds);
+  const auto passing = [](const char* name, const Tally& marks, double threshold, bool after_reply) {
+    if (MovedStatistic(marks) < threshold) return std::optional<Moved>();
+    return std::optional(Moved{MakePart(name, pb::TestRecord::MOVED, marks, threshold), after_reply});
+  };
+  // A reply coin makes a real ripple whoever owns the call. Without the caller's own ripple, this part alone
+  // must rule out chance.
+  const bool has_ripple = start_.statistic >= thresholds.ripple;
+  const double by_replies = has_ripple ? thresholds.attribution + kForOtherRoutes : thresholds.ripple;
+  Trail all;
+  bool any_after_reply = false;
+  for (const Route route : kRoutes) {
+    const Trail& one = usable[static_cast<size_t>(route)];
+    const RouteFacts& facts = kRouteFacts[static_cast<size_t>(route)];
+    if (one.marks.empty()) continue;
+
+    const double threshold =
+        Raised(facts.by_start && has_ripple ? thresholds.attribution : by_replies, one.refutations);
+    // An answer can also wait for someone else's call, in a queue. The caller's own marks overrule it.
+    if (!facts.by_start && StayedStatistic(trail(Route::kFirstCall).marks) >= kDoubted) continue;
+    if (auto moved = passing(facts.name, one.marks, threshold, facts.after_reply)) return moved;
+    if (StayedStatistic(one.marks) > 0) continue;
+    all.marks.Add(one.marks);
+    all.refutations += one.refutations;
+    any_after_reply |= facts.after_reply;
   }
-  return MovedMarks(start, answer, thresholds);
+  return passing("Marks of several kinds move most of the calls, with no door open", all.marks,
+                 Raised(by_replies, all.refutations), any_after_reply);
 }
 
 std::optional<Tally> Question::ConfirmedRipple(bool after_reply, double threshold) const {
@@ -198,20 +237,34 @@ std::optional<Tally> Question::ConfirmedRipple(bool after_reply, double threshol
 }
 
 Question::Parts Question::ProofOfCall(const Thresholds& thresholds) const {
-  auto moved = MovedMarks(trail(Route::kFirstCall), trail(Route::kAwaitedCall), thresholds);
-  const bool after_reply = !moved && sequence_shown_;
-  if (after_reply) moved = MovedAfterReplies(thresholds);
+  std::optional<Moved> moved = MovedMarks(thresholds);
   if (!moved) return {};
+  const bool after_reply = moved->after_reply;
   const std::optional<Tally> ripple = ConfirmedRipple(after_reply, thresholds.ripple);
   if (!ripple) return {};
   Parts parts = {MakePart("Marks move the caller's requests and these calls together", pb::TestRecord::RIPPLE,
                           *ripple, thresholds.ripple),
-                 *std::move(moved)};
+                 std::move(moved->part)};
   if (after_reply) {
     parts.push_back(MakePart("Most of the calls move when the reply before them is held",
                              pb::TestRecord::MOVED, AllSequences(&Sequence::marks), thresholds.attribution));
   }
   return parts;
+}
+
+Question::Parts Question::ProofOfCompanion(std::span<const ServiceId> leads,
+                                           const Thresholds& thresholds) const {
+  Tally together;
+  for (const ServiceId lead : leads) together.Add(companions_.at(lead));
+  // Coins that speak against the calls overrule what ordinary traffic shows.
+  const auto doubted = [&](Route route) {
+    return trail(route).refutations > 0 || StayedStatistic(trail(route).marks) >= kDoubted;
+  };
+  if (MovedStatistic(together) < thresholds.ripple || doubted(Route::kFirstCall) ||
+      doubted(Route::kCallBesideAwaited))
+    return {};
+  return {MakePart("The calls start together with a proved call of the same request, with no door open",
+                   pb::TestRecord::TOGETHER, together, thresholds.ripple)};
 }
 
 Question::Parts Question::ProofOfSequence(ServiceId after, const Thresholds& thresholds) const {
@@ -239,6 +292,7 @@ void Question::Describe(Parts parts, Micros now, pb::TestRecord& record) const {
 void Question::KeepOnlySequences() {
   start_ = answer_ = {};
   trails_ = {};
+  companions_.clear();
   for (auto& [after, sequence] : sequences_) sequence.by_start = sequence.by_answer = {};
   progress_.clear();
 }

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/time.h"
@@ -25,11 +26,18 @@ struct Thresholds {
   static Thresholds For(double false_rate, uint64_t opened, uint64_t published);
 };
 
-// The ways to show that calls are the caller's own. The last two also need the calls to be shown to
-// follow the reply before them.
-enum class Route : uint8_t { kFirstCall, kAwaitedCall, kLaterCall, kCallAfterAwaited };
+// The ways to show that calls are the caller's own. kLaterCall and kCallAfterAwaited also need the calls to
+// be shown to follow the reply before them.
+enum class Route : uint8_t { kFirstCall, kAwaitedCall, kLaterCall, kCallAfterAwaited, kCallBesideAwaited };
 inline constexpr std::array kRoutes = {Route::kFirstCall, Route::kAwaitedCall, Route::kLaterCall,
-                                       Route::kCallAfterAwaited};
+                                       Route::kCallAfterAwaited, Route::kCallBesideAwaited};
+
+// The route that a link's own calls are proved by.
+inline Route RouteOf(const pb::HostSummary::Link& link) {
+  if (link.tie() == pb::HostSummary::Link::AWAITED) return Route::kAwaitedCall;
+  if (link.tie() == pb::HostSummary::Link::BESIDE) return Route::kCallBesideAwaited;
+  return link.after() == kNoService ? Route::kFirstCall : Route::kLaterCall;
+}
 
 // The open test of whether one service calls another.
 class Question {
@@ -56,6 +64,8 @@ class Question {
   int Review(const Thresholds& thresholds, Micros now);
   // The parts that prove the call, or none.
   Parts ProofOfCall(const Thresholds& thresholds) const;
+  // The part that shows that the calls are made together with the caller's own to `leads`, or none.
+  Parts ProofOfCompanion(std::span<const ServiceId> leads, const Thresholds& thresholds) const;
   // The parts that prove that calls wait for the reply of `after`, or none.
   Parts ProofOfSequence(ServiceId after, const Thresholds& thresholds) const;
   // Fills in all of a record but its names and ID.
@@ -70,6 +80,7 @@ class Question {
   bool Resting(Route route, Micros now) const { return trail(route).resting_until > now; }
   bool sequence_shown() const { return sequence_shown_; }
   const absl::btree_map<ServiceId, Sequence>& sequences() const { return sequences_; }
+  const absl::btree_map<ServiceId, Tally>& companions() const { return companions_; }
   const std::vector<HostId>& hosts() const { return hosts_; }
 
  private:
@@ -84,12 +95,16 @@ class Question {
     Micros resting_until = 0;
   };
 
+  struct Moved {
+    pb::TestRecord::Part part;
+    bool after_reply = false;
+  };
+
   const Trail& trail(Route route) const { return trails_[static_cast<size_t>(route)]; }
   Trail& trail(Route route) { return trails_[static_cast<size_t>(route)]; }
   Tally AllSequences(Tally Sequence::*tally) const;
-  std::optional<pb::TestRecord::Part> MovedMarks(const Trail& start, const Trail& answer,
-                                                 const Thresholds& thresholds) const;
-  std::optional<pb::TestRecord::Part> MovedAfterReplies(const Thresholds& thresholds) const;
+  std::array<Trail, kRoutes.size()> UsableTrails(const Thresholds& thresholds) const;
+  std::optional<Moved> MovedMarks(const Thresholds& thresholds) const;
   std::optional<Tally> ConfirmedRipple(bool after_reply, double threshold) const;
 
   Micros opened_ = 0;
@@ -98,6 +113,7 @@ class Question {
   Tally timing_;
   std::array<Trail, kRoutes.size()> trails_;
   absl::btree_map<ServiceId, Sequence> sequences_;
+  absl::btree_map<ServiceId, Tally> companions_;  // by the callee of the lead call
   std::vector<HostId> hosts_;
   std::vector<std::pair<Micros, double>> progress_;
   bool sequence_shown_ = false;

@@ -8,21 +8,31 @@ namespace {
 
 constexpr Micros kBreak = 3 * kMinute;
 
-}  // namespace
-
-ShownCalls FindShownCalls(const HostView& host, PairKey pair) {
+ShownCalls SumLinks(std::span<const LinkSummary> links, LinkSummary::Tie tie) {
   ShownCalls shown;
-  const auto links = host.LinksOf(FirstOf(pair), SecondOf(pair));
-  const bool any_clear = std::ranges::any_of(links, &LinkSummary::clear);
+  const bool any_clear = std::ranges::any_of(links, [&](const LinkSummary& link) { return link.tie() == tie && link.clear(); });
   for (const LinkSummary& link : links) {
-    if (link.refuted() || link.clear() != any_clear) continue;
+    if (link.tie() != tie || link.refuted() || link.clear() != any_clear) continue;
     // A sharp link that is all behind a door is what is left when a neighbour takes the call over.
     shown.linked |= link.clear() || !link.sharp() || link.doors().empty();
     shown.per_request += link.calls_per_request();
     shown.lag_us += link.calls_per_request() * static_cast<float>(link.lag_us());
   }
+  if (shown.per_request > 0) shown.lag_us /= shown.per_request;
+return shown;
+}
+
+}  // namespace
+
+ShownCalls FindShownCalls(const HostView& host, PairKey pair) {
+  const auto links = host.LinksOf(FirstOf(pair), SecondOf(pair));
+  ShownCalls shown = SumLinks(links, LinkSummary::FOLLOWS);
+  // A call is either the last of its group to be answered or beside that one, and both are seen forwards too.
+  const ShownCalls awaited = SumLinks(links, LinkSummary::AWAITED);
+  const ShownCalls beside = SumLinks(links, LinkSummary::BESIDE);
+  shown.linked |= awaited.linked || beside.linked;
+  shown.per_request = std::max(shown.per_request, awaited.per_request + beside.per_request);
   if (shown.per_request == 0) return shown;
-  shown.lag_us /= shown.per_request;
   // Links overlap when calls made together reply together, and the channel's own rate bounds their sum.
   const float requests_per_s = host.RequestsTo(FirstOf(pair)).per_s;
   shown.per_s = std::min(shown.per_request * requests_per_s, host.CallsTo(SecondOf(pair)).per_s);

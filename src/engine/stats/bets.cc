@@ -76,6 +76,7 @@ double StatisticOf(const pb::TestRecord::Part& part) {
     case pb::TestRecord::RIPPLE:
       return RippleStatistic(tally);
     case pb::TestRecord::MOVED:
+    case pb::TestRecord::TOGETHER:
       return MovedStatistic(tally);
     case pb::TestRecord::ABSENT:
       return AbsentStatistic(tally, part.margin());

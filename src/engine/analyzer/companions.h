@@ -1,0 +1,97 @@
+// Calls that a request makes together. Only the last of them to be answered can be seen to be waited for. It
+// then leads the others in: they start when it does, however long the service's own work took before.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+
+#include "engine/analyzer/lag_table.h"
+
+namespace ripplemap {
+
+// Whether companions keep in step with the lead call when the time since an earlier moment varies.
+struct Pace {
+  NoisySum mass;      // where there is such a moment
+  float gap_us = 0;   // weighed by that mass
+  NoisySum tracking;  // the mass beyond what would have been found had the gap been its usual length
+};
+
+// Calls on one channel tend to start just before, or just after, a lead call on another.
+struct CompanionLink {
+  explicit CompanionLink(const LagLaw& fitted) : law(fitted) {}
+
+  float calls_per_lead() const { return leads > 0 ? presence.mass().sum / leads : 0; }
+
+  LagLaw law;
+  float leads = 0;
+  Presence presence;  // for each request, counting calls with no door ahead of them
+  float found = 0;    // the part of that mass before chance was taken off
+  NoisySum doored;    // the mass behind doors
+  Pace after_arrival;
+  Pace after_reply;
+  // The calls are made by whoever makes the lead call.
+  bool clear = false;
+};
+
+class Companions {
+ public:
+  // A call that a request waited for, or with a weight below 0, a decoy that was found in the same way.
+  struct Lead {
+    const Request* request = nullptr;
+    const Call* call = nullptr;
+    float weight = 0;
+    Offset after_reply = kNever;  // the reply that the call followed, if one was found
+  };
+  // What companions are looked for in. Keeps references.
+  struct Scene {
+    const Timeline& timeline;
+    const HostFacts& facts;
+  };
+
+  struct Sighting {
+    float score = 0;         // how much better a companion fits beside the lead than a little later
+    bool contested = false;  // the link could be made of a neighbour's calls, beside leads that were its own
+  };
+
+  // Learns from one lead.
+  void Count(const Lead& lead, const Scene& scene);
+  // Ends a span in which this many requests were traced. `follows` says which channels get more calls while
+  // a request is served.
+  void Learn(float requests, const std::vector<bool>& follows, const Timeline& timeline);
+
+  // Calls `visit` for each channel with a clear link from `lead`.
+  void Score(const Request& request, const Call& lead, const Scene& scene,
+             absl::FunctionRef<void(Slot, const Sighting&)> visit) const;
+
+  // Calls `visit(lead's channel, channel, link)`.
+  template <typename Visit>
+  void ForEach(Visit visit) const {
+    for (const auto& entry : by_lead_) {
+      for (const LagTable<CompanionLink>& side : entry.second.sides)
+        side.ForEach([&](Slot channel, const CompanionLink& link) { visit(entry.first, channel, link); });
+    }
+  }
+
+ private:
+  static constexpr int kBins = 13;
+  static constexpr float kLeastBeat = 0.1F;
+  struct Group {
+    bool Links(Slot channel) const { return sides[0].Has(channel) || sides[1].Has(channel); }
+
+    std::array<LagTable<CompanionLink>, 2> sides{LagTable<CompanionLink>(kBins),   // before the lead
+                                                 LagTable<CompanionLink>(kBins)};  // after it
+    // Whether the leads start on a timer's ticks, which a neighbour might share.
+    void AddToBeat(const Lead& lead);
+    bool on_beat() const { return beat.Above(kStillSignificant) && beat.sum > kLeastBeat * beats; }
+
+    Offset last_arrival = kNever;
+    Offset last_start = kNever;
+    NoisySum beat;
+    float beats = 0;
+  };
+
+  absl::btree_map<Slot, Group> by_lead_;
+};
+
+}  // namespace ripplemap

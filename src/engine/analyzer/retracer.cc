@@ -1,0 +1,104 @@
+#include "engine/analyzer/retracer.h"
+
+#include <cmath>
+
+namespace ripplemap {
+namespace {
+
+constexpr size_t kLongestPath = 16;
+constexpr float kLeastWeight = 0.1F;
+// A reply that scores this much is more likely the request's own than not.
+constexpr float kLikelyOwn = 0.7F;
+// A neighbour may answer this long before it closes its own call, as a proxy does.
+constexpr Offset kRelayBeforeClose = 200;
+
+}  // namespace
+
+void Retracer::Follow(const Request& request, Retrace& trace) {
+  trace.Clear();
+  FollowFrom(request, nullptr, 0, {}, trace);
+}
+
+void Retracer::FollowDecoys(const Request& request, const Retrace& real, Offset shift, Retrace& decoys) {
+  decoys.Clear();
+  FollowFrom(request, nullptr, shift, real, decoys);
+  for (const Retrace::Find& hop : real.path) {
+    if (LeadsOn(request, hop)) FollowFrom(request, &hop, shift, real, decoys);
+  }
+}
+
+// A callee that answers in batches would let the trace cross over to another's call.
+bool Retracer::LeadsOn(const Request& request, const Retrace::Find& hop) const {
+  return !timeline_.EndsWithAnother(*hop.call, request.start);
+}
+
+void Retracer::FollowFrom(const Request& request, const Retrace::Find* next, Offset shift,
+                          const Retrace& real, Retrace& trace) {
+  for (size_t hops = 0; hops < kLongestPath; ++hops) {
+    const Offset moment = (next == nullptr ? timeline_.WithinTick(request.answered()) : next->call->start) +
+                          (hops == 0 ? shift : 0);
+    const float weight = next == nullptr ? 1 : next->weight;
+    const bool trusted = next == nullptr || (next->trusted && next->link->passable());
+    FindReplies(request, next == nullptr ? nullptr : next->call, moment, real);
+    Retrace::Find best;
+    for (Retrace::Find find : found_) {
+      find.clear = !LaterCallEnds(*find.call) && !NeighbourAnswers(request, *find.call, moment);
+      find.trusted = trusted;
+      find.sole = std::ranges::count(found_, find.link, &Retrace::Find::link) == 1;
+      find.weight = -weight * std::expm1(-find.score);
+      find.score *= weight;
+      trace.finds.push_back(find);
+      if (find.clear && find.weight > best.weight) best = find;
+    }
+    if (best.weight < kLeastWeight) return;
+    if (hops > 0) trace.path.back().after_reply = best.call->end;
+    next = &trace.path.emplace_back(best);
+    if (!LeadsOn(request, best)) return;
+  }
+}
+
+void Retracer::FindReplies(const Request& request, const Call* next, Offset moment, const Retrace& real) {
+  LagTable<WaitLink>& links = waits_.Before(next);
+  const Offset anchor = moment + Waits::kLead;
+  const ServiceId own = facts_.services.service(request.service);
+  found_.clear();
+  timeline_.replies().ForEach(anchor - links.reach(), anchor, [&](const Call& call, Offset end) {
+    WaitLink* link = links.Find(call.channel);
+    // The request's caller may have made calls up to the moment that it was read.
+    if (link == nullptr || timeline_.TickOf(call.start) <= request.released() + kTogether ||
+        call.start >= moment - kTogether || facts_.channels.service(call.channel) == own)
+      return;
+    const float score = link->law.WeightOrZero(anchor - end);
+    if (score > 0 && std::ranges::count(real.finds, &call, &Retrace::Find::call) == 0)
+      found_.push_back({&call, link, score});
+  });
+}
+
+// Only a reply to its own call can wake a request. If `call` was someone else's, that one ends later.
+bool Retracer::LaterCallEnds(const Call& call) const {
+  return std::ranges::any_of(found_, [&](const Retrace::Find& later) {
+    const Call& other = *later.call;
+    return other.channel != call.channel && other.end >= call.end &&
+           (later.score >= kLikelyOwn || other.local || timeline_.TickOf(other.start) <= call.start);
+  });
+}
+
+// If the call was a neighbour's, the neighbour has to answer before the request can go on.
+bool Retracer::NeighbourAnswers(const Request& request, const Call& call, Offset moment) const {
+  const ServiceId callee = facts_.channels.service(call.channel);
+  const Offset slack = timeline_.tick() - 1;
+  bool answers = false;
+  timeline_.answers().ForEach(
+      call.end - kRelayBeforeClose - slack, moment + kCloseAfterAnswer + slack,
+      [&](const Request& other, Offset end) {
+        if (other.service == request.service || other.start > call.start ||
+            facts_.services.service(other.service) == callee)
+          return;
+        const bool nested = other.start >= request.start;
+        answers |= (nested && other.local) ||
+                   ((nested || end <= moment) && facts_.rivals.MayCall(other.service, call.channel));
+      });
+  return answers;
+}
+
+}  // namespace ripplemap

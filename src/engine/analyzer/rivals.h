@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "engine/analyzer/slots.h"
+#include "engine/span/pair.h"
+
+namespace ripplemap {
+
+// doors.h says what these are.
+using Door = int;
+using DoorSet = uint64_t;
+inline constexpr Door kSiblingDoor = 0;
+inline constexpr int kMostDoors = 64;
+inline constexpr DoorSet kAllDoors = ~DoorSet{0};
+
+// On a host with more services than there are doors, the last ones share a door.
+inline Door DoorInto(Slot service) { return static_cast<Door>(std::min<Slot>(service + 1, kMostDoors - 1)); }
+inline DoorSet SetOf(Door door) { return DoorSet{1} << door; }
+inline bool Contains(DoorSet doors, Door door) { return (doors >> door & 1) != 0; }
+
+// What the links of all the services on a host say about who else could have made a call.
+class Rivals {
+ public:
+  explicit Rivals(size_t channels = 0) : callers_(channels), waiters_(channels) {}
+
+  void AddCaller(Slot service, Slot channel) { callers_[channel] |= SetOf(DoorInto(service)); }
+  void AddWaiter(Slot service, Slot channel) { waiters_[channel] |= SetOf(DoorInto(service)); }
+  void AddCallsAfter(ServiceId after, Slot channel, float calls) {
+    float& most = most_after_[PairOf(after, channel)];
+    most = std::max(most, calls);
+  }
+
+  // Whether any link of `service` leads to `channel`, and whether it is seen to wait for the replies.
+  bool MayCall(Slot service, Slot channel) const { return Has(callers_, service, channel); }
+  bool Waits(Slot service, Slot channel) const { return Has(waiters_, service, channel); }
+
+  // Whether a service other than `service` may call on both channels.
+  bool AnotherMayCallBoth(Slot service, Slot one, Slot other) const {
+    return std::max(one, other) < callers_.size() &&
+           (callers_[one] & callers_[other] & ~SetOf(DoorInto(service))) != 0;
+  }
+  // The most calls on `channel` that any service makes for each reply of `after`.
+  float MostCallsAfter(ServiceId after, Slot channel) const {
+    const auto found = most_after_.find(PairOf(after, channel));
+    return found == most_after_.end() ? 0 : found->second;
+  }
+
+ private:
+  static bool Has(const std::vector<DoorSet>& sets, Slot service, Slot channel) {
+    return channel < sets.size() && Contains(sets[channel], DoorInto(service));
+  }
+
+  std::vector<DoorSet> callers_;  // by channel
+  std::vector<DoorSet> waiters_;
+  absl::flat_hash_map<PairKey, float> most_after_;
+};
+
+// Of the calls that a request is traced through, at most this share are another's. What follows those, or
+// goes with them, can look like a rare call of its own.
+inline constexpr float kMostStrays = 0.5F;
+
+}  // namespace ripplemap
