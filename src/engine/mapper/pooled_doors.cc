@@ -15,6 +15,7 @@ constexpr float kCallsOnwards = 0.5F;  // the chance that the endpoint in questi
 
 constexpr Micros kShortestMemory = 15 * kSecond;
 constexpr Micros kLongestMemory = 3 * kMinute;
+constexpr Micros kLongestDoubt = kHour;
 
 // Looks for paths that leave the caller over one pool and enter a neighbour over the same or another.
 class Search {
@@ -141,16 +142,27 @@ const std::vector<ServiceId>& PooledDoors::Suspects(const Survey& survey, const 
   if (FirstOf(pair) == kNoService || view.pooled_in.empty()) return none_;
   hosts_.resize(survey.host_count());
   Answers& answers = hosts_[host];
+  const Micros now = view.summarized;
   const size_t pools = view.pooled_in.size() + view.pooled_out.size();
-  if (view.summarized >= answers.expires || pools != answers.pools) {
-    answers.by_pair.clear();
+  if (now >= answers.expires || pools != answers.pools) {
+    absl::erase_if(answers.by_pair, [&](const auto& entry) {
+      return entry.second.suspects.empty() || entry.second.last_found < now - 2 * kLongestDoubt;
+    });
+    for (auto& [key, answer] : answers.by_pair) answer.current = false;
     answers.pools = pools;
-    answers.expires =
-        view.summarized + std::clamp(view.spans_learned * kSpanLength / 3, kShortestMemory, kLongestMemory);
+    answers.expires = now + std::clamp(view.spans_learned * kSpanLength / 3, kShortestMemory, kLongestMemory);
   }
-  const auto [answer, added] = answers.by_pair.try_emplace(pair);
-  if (added) answer->second = Search(PooledCalls(survey, catalog, view.summarized), host, pair).Suspects();
-  return answer->second;
+  Answer& answer = answers.by_pair[pair];
+  if (std::exchange(answer.current, true)) return answer.suspects;
+  if (auto found = Search(PooledCalls(survey, catalog, now), host, pair).Suspects(); !found.empty()) {
+    if (answer.suspects.empty()) answer.first_found = now;
+    answer.last_found = now;
+    answer.suspects = std::move(found);
+  } else if (now - answer.last_found >=
+             std::min((answer.last_found - answer.first_found) / 2, kLongestDoubt)) {
+    answer.suspects.clear();
+  }
+  return answer.suspects;
 }
 
 }  // namespace ripplemap

@@ -13,6 +13,8 @@ namespace ripplemap {
 // evidence for a pair counts only if there are none that may call the callee.
 //
 // The search is costly, so answers are kept until the host's own pools change, or for a little while.
+// Rates and links waver, and a moment's lapse would let a proof through. So suspects stay after they were
+// last found, for half as long as they had stood, up to an hour.
 class PooledDoors {
  public:
   // The result lasts until the next call.
@@ -20,10 +22,16 @@ class PooledDoors {
                                          PairKey pair);
 
  private:
+  struct Answer {
+    std::vector<ServiceId> suspects;
+    Micros first_found = 0;
+    Micros last_found = 0;
+    bool current = false;
+  };
   struct Answers {
     Micros expires = 0;
     size_t pools = 0;
-    absl::flat_hash_map<PairKey, std::vector<ServiceId>> by_pair;
+    absl::flat_hash_map<PairKey, Answer> by_pair;
   };
 
   std::vector<Answers> hosts_;

@@ -89,6 +89,10 @@ class PooledDoorsTest : public testing::Test {
 
   // After one more span's reports.
   std::vector<ServiceId> Suspects() {
+    PooledDoors doors;
+    return Suspects(doors);
+  }
+  std::vector<ServiceId> Suspects(PooledDoors& doors) {
     const Catalog catalog(catalog_);
     survey_.Resize(catalog);
     for (HostId host = 0; host < kHostCount; ++host) {
@@ -99,7 +103,7 @@ class PooledDoorsTest : public testing::Test {
       survey_.Absorb(report, catalog);
     }
     ++span_;
-    return PooledDoors().Suspects(survey_, catalog, kApp, PairOf(kFront, kStore));
+    return doors.Suspects(survey_, catalog, kApp, PairOf(kFront, kStore));
   }
 
   pb::Catalog catalog_ = TestCatalog();
@@ -185,6 +189,29 @@ TEST_F(PooledDoorsTest, TheSameLinkAwayFromTheNeighbourClearsItOnlyInACrowd) {
   EXPECT_THAT(Suspects(), IsEmpty());
 }
 
+TEST_F(PooledDoorsTest, ASuspectStaysForHalfAsLongAsItStood) {
+  PooledDoors doors;
+  const auto suspects_after = [&](Micros time) {
+    for (; time > kSpanLength; time -= kSpanLength) Suspects(doors);
+    return Suspects(doors);
+  };
+  Place(kFront, kSpare);
+  EXPECT_THAT(suspects_after(10 * kMinute), ElementsAre(kSide));
+  ShowLink(kSpare);
+  EXPECT_THAT(suspects_after(4 * kMinute), ElementsAre(kSide));
+  EXPECT_THAT(suspects_after(2 * kMinute), IsEmpty());
+}
+
+TEST_F(PooledDoorsTest, NoSignCountsIfAnotherOfTheCallersHostsLacksTheCalls) {
+  AddBystanders(kApp);
+  AddFlow(kApp, kSide, kApp);
+  Place(kFront, kSpare);
+  AddFlow(kEdge, kFront, kSpare);
+  EXPECT_THAT(Suspects(), ElementsAre(kSide));
+  AddFlow(kSpare, kStore, kData);
+  EXPECT_THAT(Suspects(), IsEmpty());
+}
+
 class SecondInstanceTest : public PooledDoorsTest {
  protected:
   SecondInstanceTest() {
@@ -209,6 +236,15 @@ TEST_F(SecondInstanceTest, TooManyCallsAndAnotherSignClearTheNeighbour) {
   EXPECT_THAT(Suspects(), IsEmpty());
   ShowLink(kApp, kSide);
   EXPECT_THAT(Suspects(), ElementsAre(kSide)) << "the neighbour does call the callee";
+}
+
+TEST_F(SecondInstanceTest, ALaterLinkIsOnlyAsFrequentAsItsStep) {
+  AddFlow(kSpare, kStore, kData, kBusy / 10);
+  LinkSummary& first = *traffic_[kApp].add_links() = traffic_[kApp].links(0);
+  first.set_callee(kNames);
+  first.set_calls_per_step(0.1F);
+  traffic_[kApp].mutable_links(0)->set_after(kNames);
+  EXPECT_THAT(Suspects(), ElementsAre(kSide));
 }
 
 class DetourTest : public PooledDoorsTest {

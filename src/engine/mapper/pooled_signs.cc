@@ -1,5 +1,7 @@
 #include "engine/mapper/pooled_signs.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cmath>
 #include <tuple>
 
@@ -43,6 +45,22 @@ bool ClearlyBelow(float rate, float other) {
   return rate < kRateMargin * other - 3 * std::sqrt(other / kRateSeconds);
 }
 
+// Calls for each request, by the one chain of clear links that gives most. A sum over all chains would count
+// some calls many times.
+float LeastShare(const HostView& host, PairKey pair) {
+  absl::flat_hash_map<ServiceId, float> shares = {{kNoService, 1}};
+  for (bool changed = true; std::exchange(changed, false);) {
+    for (const LinkSummary& link : host.LinksOf(FirstOf(pair))) {
+      if (!link.clear() || link.refuted()) continue;
+      const float share = shares[link.after()] * std::clamp(link.calls_per_step(), 0.0F, 1.0F);
+      if (share <= shares[link.callee()]) continue;
+      shares[link.callee()] = share;
+      changed = true;
+    }
+  }
+  return shares[SecondOf(pair)];
+}
+
 }  // namespace
 
 PooledSigns::PooledSigns(const PooledCalls& calls, HostId host, PairKey pair)
@@ -61,11 +79,19 @@ PooledSigns::PooledSigns(const PooledCalls& calls, HostId host, PairKey pair)
   showing_ = HostsShowing(strongest);
   witnesses_.insert(witnesses_.end(), showing_.begin(), showing_.end());
   shown_everywhere_ = !showing_.empty() && showing_.size() + 1 == calls.catalog().HostsOf(caller_).size();
-  // A later link's calls for each request are a product of estimates, which cycles can swell.
-  for (const LinkSummary& link : links_) {
-    if (link.clear())
-      share_ = std::max(share_, std::min({link.calls_per_request(), link.calls_per_step(), 1.0F}));
-  }
+  const float share = LeastShare(here_, pair);
+  const auto lacks_calls = [&](HostId id) {
+    const float expected = share * calls.host(id).RequestsTo(caller_).per_s;
+    return Comparable(id) &&
+           (!calls.Connects(id, callee_) || ClearlyBelow(calls.host(id).CallsTo(callee_).per_s, expected));
+  };
+  uneven_ = std::ranges::any_of(calls.catalog().HostsOf(caller_), lacks_calls);
+  share_ = uneven_ ? 0 : share;
+}
+
+bool PooledSigns::Comparable(HostId id) const {
+  return calls_.Reports(id) &&
+         calls_.host(id).RequestsTo(caller_).per_s > kComparableLoad * here_.RequestsTo(caller_).per_s;
 }
 
 std::vector<HostId> PooledSigns::HostsShowing(const LinkSummary& link) const {
@@ -94,6 +120,7 @@ bool PooledSigns::Possible(ServiceId neighbour, HostId source) const {
 }
 
 float PooledSigns::Chance(ServiceId neighbour, HostId source) const {
+  if (uneven_) return 1;
   float chance = 1;
   // Where it doesn't run, another neighbour would have to stand in for it, with the same lag and as often.
   const std::span<const HostId> its_hosts = calls_.catalog().HostsOf(neighbour);
@@ -124,11 +151,8 @@ bool PooledSigns::TooManyCalls(ServiceId neighbour, HostId source) const {
 }
 
 float PooledSigns::ChanceOfOwning(ServiceId service) const {
-  const float comparable_per_s = kComparableLoad * here_.RequestsTo(caller_).per_s;
-  const auto does_without = [&](HostId id) {
-    return calls_.Reports(id) && calls_.host(id).RequestsTo(caller_).per_s > comparable_per_s &&
-           !calls_.host(id).PoolsTo(service);
-  };
+  if (uneven_) return 1;
+  const auto does_without = [&](HostId id) { return Comparable(id) && !calls_.host(id).PoolsTo(service); };
   return (std::ranges::any_of(calls_.catalog().HostsOf(caller_), does_without) ? kWeakSign : 1) *
          (RivalOpened(service) ? kWeakSign : 1);
 }

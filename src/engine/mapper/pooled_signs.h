@@ -29,6 +29,7 @@ class PooledSigns {
 
  private:
   std::vector<HostId> HostsShowing(const LinkSummary& link) const;
+  bool Comparable(HostId id) const;
   bool TooManyCalls(ServiceId neighbour, HostId source) const;
   bool RivalOpened(ServiceId service) const;
 
@@ -39,6 +40,8 @@ class PooledSigns {
   ServiceId callee_;
   std::span<const LinkSummary> links_;
   float share_ = 0;  // calls for each request, at least
+  // Another of the caller's hosts lacks the calls. That is how a neighbour's calls look, so no sign counts.
+  bool uneven_ = false;
   bool in_flight_ = false;
   std::vector<HostId> showing_;  // the caller's other hosts that show the strongest link
   std::vector<HostId> witnesses_;

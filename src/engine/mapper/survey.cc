@@ -193,6 +193,10 @@ bool HostView::OpensShortConnections(ServiceId service, HostId server) const {
   return CallsTo(service, server).short_connections >= kShortConnectionsNeeded;
 }
 
+std::span<const LinkSummary> HostView::LinksOf(ServiceId caller) const {
+  return std::ranges::equal_range(links, caller, {}, &LinkSummary::caller);
+}
+
 std::span<const LinkSummary> HostView::LinksOf(ServiceId caller, ServiceId callee) const {
   const PairKey pair = PairOf(caller, callee);
   const auto first = std::ranges::lower_bound(links, pair, {}, PairOfLink);

@@ -70,6 +70,7 @@ struct HostView {
   std::vector<HostId> PooledInstances(ServiceId service) const;
   // Whether short connections go to a service's instance, beyond those that open a pool.
   bool OpensShortConnections(ServiceId service, HostId server) const;
+  std::span<const LinkSummary> LinksOf(ServiceId caller) const;
   std::span<const LinkSummary> LinksOf(ServiceId caller, ServiceId callee) const;
   // Whether the summary is recent enough to act on.
   bool Fresh(Micros now) const;
