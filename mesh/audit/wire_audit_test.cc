@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
+#include "budget/budget.h"
+
 namespace ripplemesh {
 namespace {
 
@@ -71,6 +75,31 @@ TEST_F(WireAuditTest, CountsSixtyRealSecondsButTheClocksOwnMinute) {
   Unheld(59 * kSecond + 5000, 48);
   Converse(59 * kSecond + 6000, {.start = 4000});
   EXPECT_EQ(audit_.Report({}).over_budget, 1U);
+}
+
+// Over a shorter window than 60 s, a budget that is spent in full is often over 2%.
+TEST_F(WireAuditTest, TheInjectorsOwnBudgetPassesAcrossAStepUnlessTheStepIsCountedAsTime) {
+  const auto over_budget = [this](Micros step, bool counted_as_time) {
+    audit_ = WireAudit();
+    Budget budget{};
+    std::mt19937_64 random(1);
+    for (Micros now = 0; now < 200 * kSecond; now += 1 + static_cast<Micros>(random() % 8000)) {
+      const Micros ahead = now < 100 * kSecond ? 0 : step;
+      const BudgetTime time{static_cast<uint64_t>(now), static_cast<uint64_t>(now + ahead)};
+      BudgetAdvance(&budget, time);
+      BudgetEarn(&budget, time, 1);
+      const bool marking = now / (10 * kSecond) % 3 != 0;
+      const bool held = marking && BudgetAllows(&budget, time, kBudgetMaxPpm);
+      if (held) BudgetSpend(&budget);
+      clock_step_ = counted_as_time ? 0 : ahead;
+      Converse(now + ahead - clock_step_, {.start = held ? 1 : 0});
+    }
+    return audit_.Report({}).over_budget;
+  };
+  EXPECT_EQ(over_budget(7 * kSecond, false), 0U);
+  EXPECT_EQ(over_budget(-7 * kSecond, false), 0U);
+  EXPECT_EQ(over_budget(-50 * kSecond, false), 0U);
+  EXPECT_GT(over_budget(7 * kSecond, true), 0U);
 }
 
 TEST_F(WireAuditTest, CatchesAForgottenHoldInTheLastSixtySeconds) {
