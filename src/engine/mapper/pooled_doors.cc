@@ -28,7 +28,7 @@ class Search {
         callee_(SecondOf(pair)) {
     for (const PairKey pool : calls.host(host).pooled_out) {
       const ServiceId service = FirstOf(pool);
-      if (SecondOf(pool) != kNoHost && CallerMayPoolTo(service, SecondOf(pool)))
+      if (SecondOf(pool) != kNoHost && signs_.MayOwn(service, SecondOf(pool)))
         ways_out_.push_back({service, SecondOf(pool), OwnersChance(host) * signs_.ChanceOfOwning(service)});
     }
   }
@@ -61,13 +61,6 @@ class Search {
     return 1.0F / static_cast<float>(std::clamp<size_t>(calls_.catalog().ServicesOn(host).size(), 1, kCrowd));
   }
   float HopChance(HostId host) const { return kCallsOnwards * OwnersChance(host); }
-
-  bool CallerMayPoolTo(ServiceId service, HostId server) const {
-    if (calls_.Sampled(host_, service, server) && !calls_.Linked(caller_, service)) return false;
-    return std::ranges::all_of(signs_.witnesses(), [&](HostId witness) {
-      return calls_.MayPool(caller_, witness, service, signs_.in_flight());
-    });
-  }
 
   // Whether `holds` for every instance that the caller's pools to the service lead to.
   template <typename Predicate>

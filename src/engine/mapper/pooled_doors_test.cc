@@ -87,11 +87,13 @@ class PooledDoorsTest : public testing::Test {
     survey_.Absorb(report, catalog);
   }
 
-  // After one more span's reports.
+  // Judged afresh, once the survey's rates have settled.
   std::vector<ServiceId> Suspects() {
     PooledDoors doors;
-    return Suspects(doors);
+    for (int span = 0; span < 60; ++span) Suspects(doors);
+    return Suspects(doors = {});
   }
+  // After one more span's reports.
   std::vector<ServiceId> Suspects(PooledDoors& doors) {
     const Catalog catalog(catalog_);
     survey_.Resize(catalog);
@@ -100,6 +102,7 @@ class PooledDoorsTest : public testing::Test {
       report.set_host(host);
       report.set_span(span_);
       *report.mutable_summary() = traffic_[host];
+      report.mutable_summary()->set_spans_learned(spans_learned_);
       survey_.Absorb(report, catalog);
     }
     ++span_;
@@ -110,6 +113,7 @@ class PooledDoorsTest : public testing::Test {
   std::array<pb::HostSummary, kHostCount> traffic_;
   Survey survey_;
   SpanId span_ = kFirstSpan;
+  uint32_t spans_learned_ = 100;
 };
 
 TEST_F(PooledDoorsTest, APoolWhoseOpeningWasNotSeenMayBeAnyones) {
@@ -247,6 +251,15 @@ TEST_F(SecondInstanceTest, ALaterLinkIsOnlyAsFrequentAsItsStep) {
   EXPECT_THAT(Suspects(), ElementsAre(kSide));
 }
 
+TEST_F(SecondInstanceTest, ALinkToTheAnswerCountsItsCallsForEachRequest) {
+  AddFlow(kSpare, kStore, kData, kBusy / 10);
+  LinkSummary& link = *traffic_[kApp].mutable_links(0);
+  link.set_tie(LinkSummary::AWAITED);
+  link.set_after(kStore);
+  link.set_calls_per_step(0);
+  EXPECT_THAT(Suspects(), IsEmpty());
+}
+
 class DetourTest : public PooledDoorsTest {
  protected:
   DetourTest() {
@@ -263,6 +276,8 @@ TEST_F(DetourTest, ASecondHopTakesFewerSignsToRuleOut) {
   EXPECT_THAT(Suspects(), ElementsAre(kSide));
   AddFlow(kData, kSide, kApp);
   EXPECT_THAT(Suspects(), IsEmpty());
+  spans_learned_ = 0;
+  EXPECT_THAT(Suspects(), ElementsAre(kSide)) << "a new analyzer has yet to learn the neighbour's links";
 }
 
 TEST_F(DetourTest, AHopBetweenOtherHostsNeedNotBePooled) {

@@ -29,16 +29,37 @@ constexpr float kEnoughToConnect = 0.3F;
 constexpr float kComparableLoad = 0.2F;
 constexpr float kMostDilution = 20;
 
+// A link takes time to show. The lack of one counts after this many requests...
+constexpr float kRequestsToShowLink = 100;
+// ...or, where nothing else is asked for, after this many, or so many of the calls that the sample must be as
+// large.
+constexpr float kSampleToRelyOn = 200;
+constexpr float kCallsToRelyOnSample = 3000;
+
 bool Within(float ratio, float a, float b) { return std::min(a, b) >= ratio * std::max(a, b); }
 
+bool Follows(const LinkSummary& link) { return link.tie() == LinkSummary::FOLLOWS; }
+
+// Only a link that follows a step counts its calls from there.
+ServiceId BaseOf(const LinkSummary& link) { return Follows(link) ? link.after() : kNoService; }
+float CallsFromBase(const LinkSummary& link) {
+  return Follows(link) ? link.calls_per_step() : link.calls_per_request();
+}
+
 // A repeated call follows its own reply in the same way whoever makes it.
-bool IsRepeat(const LinkSummary& link) { return link.after() == link.callee(); }
+bool IsRepeat(const LinkSummary& link) { return Follows(link) && link.after() == link.callee(); }
 
 bool Alike(const LinkSummary& a, const LinkSummary& b) {
-  return a.after() == b.after() && a.sharp() == b.sharp() && !IsRepeat(a) && !a.refuted() && !b.refuted() &&
+  return a.tie() == b.tie() && a.after() == b.after() && a.sharp() == b.sharp() && !IsRepeat(a) &&
+         !a.refuted() && !b.refuted() &&
          Within(a.sharp() ? kSharpLagsAlike : kWideLagsAlike, static_cast<float>(a.lag_us()),
                 static_cast<float>(b.lag_us())) &&
-         Within(kCallsAlike, a.calls_per_step(), b.calls_per_step());
+         Within(kCallsAlike, CallsFromBase(a), CallsFromBase(b));
+}
+
+// How many events at this rate the host's analyzer has learned from.
+float Learned(const HostView& host, float per_s) {
+  return per_s * static_cast<float>(host.spans_learned * kSpanLength) / kSecond;
 }
 
 bool ClearlyBelow(float rate, float other) {
@@ -52,7 +73,7 @@ float LeastShare(const HostView& host, PairKey pair) {
   for (bool changed = true; std::exchange(changed, false);) {
     for (const LinkSummary& link : host.LinksOf(FirstOf(pair))) {
       if (!link.clear() || link.refuted()) continue;
-      const float share = shares[link.after()] * std::clamp(link.calls_per_step(), 0.0F, 1.0F);
+      const float share = shares[BaseOf(link)] * std::clamp(CallsFromBase(link), 0.0F, 1.0F);
       if (share <= shares[link.callee()]) continue;
       shares[link.callee()] = share;
       changed = true;
@@ -75,7 +96,7 @@ PooledSigns::PooledSigns(const PooledCalls& calls, HostId host, PairKey pair)
   const LinkSummary& strongest = *std::ranges::max_element(links_, {}, [](const LinkSummary& link) {
     return std::tuple(link.clear() && !link.refuted(), !IsRepeat(link), link.information());
   });
-  in_flight_ = strongest.awaited();
+  in_flight_ = strongest.awaited() || !Follows(strongest);
   showing_ = HostsShowing(strongest);
   witnesses_.insert(witnesses_.end(), showing_.begin(), showing_.end());
   shown_everywhere_ = !showing_.empty() && showing_.size() + 1 == calls.catalog().HostsOf(caller_).size();
@@ -104,18 +125,31 @@ std::vector<HostId> PooledSigns::HostsShowing(const LinkSummary& link) const {
   return hosts;
 }
 
+float PooledSigns::CallsPerSecond() const {
+  return std::min(share_ * here_.RequestsTo(caller_).per_s, here_.CallsTo(callee_).per_s);
+}
+
+bool PooledSigns::SampleSuffices(HostId client, ServiceId service, HostId server) const {
+  return calls_.Sampled(client, service, server) &&
+         (Learned(here_, calls_.host(client).CallsTo(service, server).per_s) >= kSampleToRelyOn ||
+          Learned(here_, CallsPerSecond()) >= kCallsToRelyOnSample);
+}
+
+bool PooledSigns::MayOwn(ServiceId service, HostId server) const {
+  if (SampleSuffices(host_, service, server) && !calls_.Linked(caller_, service)) return false;
+  return std::ranges::all_of(
+      witnesses_, [&](HostId witness) { return calls_.MayPool(caller_, witness, service, in_flight_); });
+}
+
 bool PooledSigns::Possible(ServiceId neighbour, HostId source) const {
-  const float requests_per_s = here_.RequestsTo(caller_).per_s;
-  const float its_requests_per_s = here_.RequestsTo(neighbour).per_s;
-  if (calls_.Sampled(source, neighbour, host_) && its_requests_per_s > 0 &&
-      its_requests_per_s <= kMostDilution * requests_per_s && !calls_.Linked(neighbour, callee_))
+  const bool swamped = here_.RequestsTo(neighbour).per_s > kMostDilution * here_.RequestsTo(caller_).per_s;
+  if (!swamped && SampleSuffices(source, neighbour, host_) && !calls_.Linked(neighbour, callee_))
     return false;
 
   // Each of its other instances gets as many of the caller's requests as this one.
-  const float calls_per_s = std::min(share_ * requests_per_s, here_.CallsTo(callee_).per_s);
   return calls_.AllInstancesUsed(source, neighbour, [&](HostId instance) {
     return calls_.Connects(instance, callee_) &&
-           !ClearlyBelow(calls_.host(instance).CallsTo(callee_).per_s, calls_per_s);
+           !ClearlyBelow(calls_.host(instance).CallsTo(callee_).per_s, CallsPerSecond());
   });
 }
 
@@ -131,11 +165,11 @@ float PooledSigns::Chance(ServiceId neighbour, HostId source) const {
   if (TooManyCalls(neighbour, source)) chance *= kStrongSign;
 
   // It would have to keep the call to an endpoint that only pools lead to, and only in some sites.
-  if (!calls_.Linked(neighbour, callee_) && here_.RequestsTo(neighbour).per_s > kEnoughRequests)
-    chance *= kWeakSign;
-  if (!calls_.Linked(neighbour, callee_) &&
-      calls_.host(source).CallsTo(neighbour, host_).per_s > kEnoughFromOneHost)
-    chance *= kWeakSign;
+  const float requests_per_s = here_.RequestsTo(neighbour).per_s;
+  if (Learned(here_, requests_per_s) >= kRequestsToShowLink && !calls_.Linked(neighbour, callee_)) {
+    if (requests_per_s > kEnoughRequests) chance *= kWeakSign;
+    if (calls_.host(source).CallsTo(neighbour, host_).per_s > kEnoughFromOneHost) chance *= kWeakSign;
+  }
   const auto never_connects = [&](HostId id) {
     return calls_.Reports(id) && calls_.host(id).RequestsTo(neighbour).per_s > kEnoughToConnect &&
            !calls_.Connects(id, callee_);

@@ -19,6 +19,8 @@ class PooledSigns {
   // Whether the caller is still working on its request when the calls begin.
   bool in_flight() const { return in_flight_; }
 
+  // False if the calls cannot have left the caller over this host's pool to an instance.
+  bool MayOwn(ServiceId service, HostId server) const;
   // False if the neighbour cannot be making the calls.
   bool Possible(ServiceId neighbour, HostId source) const;
   // How likely the signs against the neighbour would be if it did make them; 1 if there are none. No sign
@@ -30,6 +32,8 @@ class PooledSigns {
  private:
   std::vector<HostId> HostsShowing(const LinkSummary& link) const;
   bool Comparable(HostId id) const;
+  float CallsPerSecond() const;
+  bool SampleSuffices(HostId client, ServiceId service, HostId server) const;
   bool TooManyCalls(ServiceId neighbour, HostId source) const;
   bool RivalOpened(ServiceId service) const;
 
