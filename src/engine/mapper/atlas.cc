@@ -8,12 +8,14 @@
 
 #include "engine/mapper/rounding.h"
 #include "engine/mapper/timestamps.h"
+#include "engine/span/pool_memory.h"
 #include "engine/span/scatter.h"
 
 namespace ripplemap {
 namespace {
 
 constexpr float kLeastMarkableRequestsPerSecond = 50 / 60.0F;
+constexpr Micros kLongestStall = kMinute;
 constexpr float kLeastShareListed = 0.3F;  // of a channel that some edge does account for
 
 constexpr double kMostOfAnExplainedChannel = 0.99;  // 1 means that no edge accounts for any of it
@@ -116,11 +118,24 @@ void ListUnexplainedCalls(const Knowledge& known, HostId id, pb::Map& map) {
   }
 }
 
+// Whether connections were only briefly seen to stay open, as in a stall, on a channel that is accounted for
+// through its new connections anyway.
+bool WasOnlyAStall(const HostView& host, OtherKey key, const Rate& rate) {
+  if (key.kind != OtherTraffic::Kind::kOpen || rate.last_seen - rate.open_since >= kLongestStall ||
+      PoolRemembered(rate.open_since, rate.last_seen, host.summarized)) {
+    return false;
+  }
+  if (!key.inbound && key.service != kNoService) return host.channels.contains(key.service);
+  key.kind = OtherTraffic::Kind::kOutside;
+  return host.other.contains(key);
+}
+
 void ListOtherTraffic(const Knowledge& known, HostId id, pb::Map& map) {
   // A client in the catalog reports its own traffic, and one entry covers all of a service's instances.
   std::map<std::tuple<OtherTraffic::Kind, bool, ServiceId, std::string, uint32_t>, float> amounts;
   for (const auto& [key, rate] : known.survey.host(id).other) {
     if (key.inbound && (key.peer != kNoHost || key.service == kNoService)) continue;
+    if (WasOnlyAStall(known.survey.host(id), key, rate)) continue;
     const bool by_address = key.inbound || key.service == kNoService;
     amounts[{key.kind, key.inbound, key.service, by_address ? key.peer_address : "",
              key.service == kNoService ? key.server_port : 0}] += rate.per_s;
@@ -148,6 +163,7 @@ std::optional<Diagnosis> WhyUntested(const Knowledge& known, ServiceId service) 
   if (known.BudgetPpm(service) == 0) return Diagnosis{"an operator has exempted it", "Give it a budget."};
   bool reporting = false;
   bool timed = false;
+  bool pooled = false;
   float busiest = 0;
   for (const HostId id : known.catalog.HostsOf(service)) {
     const HostView& host = known.survey.host(id);
@@ -155,6 +171,8 @@ std::optional<Diagnosis> WhyUntested(const Knowledge& known, ServiceId service) 
     reporting = true;
     if (host.tick_us > kCoarsestTickUs && !host.instances.empty()) continue;
     timed = true;
+    const auto pool = host.pooled_in.lower_bound(PairOf(service, 0));
+    pooled |= pool != host.pooled_in.end() && FirstOf(*pool) == service;
     busiest = std::max(busiest, host.RequestsTo(service).per_s);
   }
   if (!reporting)
@@ -163,14 +181,17 @@ std::optional<Diagnosis> WhyUntested(const Knowledge& known, ServiceId service) 
   if (!timed)
     return Diagnosis{"its hosts' timestamps are too coarse to show a hold",
                      "Record flows with the agent, or to the millisecond."};
-  if (busiest == 0)
-    return Diagnosis{"it gets no new connections", "Send it traffic, or turn pooling off for a while."};
-  if (busiest * static_cast<float>(known.BudgetPpm(service)) <
+  if (busiest * static_cast<float>(known.BudgetPpm(service)) >=
       kLeastMarkableRequestsPerSecond * Knowledge::kWholeBudgetPpm) {
-    return Diagnosis{"it gets too few connections for one to be held within its budget",
-                     "More traffic. Calls that it waits for can still be found from its callees' budgets."};
+    return std::nullopt;
   }
-  return std::nullopt;
+  if (pooled) {
+    return Diagnosis{"its requests come over connections that stay open",
+                     "Have one of its clients turn pooling off for a while."};
+  }
+  if (busiest == 0) return Diagnosis{"it gets no new connections", "Send it TCP traffic."};
+  return Diagnosis{"it gets too few connections for one to be held within its budget",
+                   "More traffic. Calls that it waits for can still be found from its callees' budgets."};
 }
 
 void ListServices(const Knowledge& known, pb::Map& map) {

@@ -239,6 +239,17 @@ TEST_F(CoverageTest, ListsPoolsAndClientsOutsideTheCatalog) {
   EXPECT_THAT(Unexplained(), testing::IsSupersetOf({"app pooled names", "192.0.2.7 udp names"}));
 }
 
+TEST_F(CoverageTest, AStallIsSoonNoLongerCalledAPool) {
+  AddPool(kApp, kStore, kData);
+  AddPool(kApp, kNames, kData);
+  Pass(2 * kSpanLength);
+  EXPECT_THAT(WhyUntested("names"), testing::HasSubstr("stay open"));
+  traffic(kApp).clear_other();
+  Pass(10 * kMinute);
+  EXPECT_THAT(Unexplained(), Not(Contains("app pooled store")));
+  EXPECT_THAT(Unexplained(), Contains("app pooled names")) << "nothing else shows this channel";
+}
+
 TEST_F(CoverageTest, OneConnectionStaysListedForHoursButNotForEver) {
   AddFlow(kEdge, kNames, kData, 1);
   Pass(kSpanLength);
