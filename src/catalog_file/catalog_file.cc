@@ -21,7 +21,8 @@ CatalogFormat FormatOf(const std::filesystem::path& file) {
   if (extension == ".yaml" || extension == ".yml") return CatalogFormat::kYaml;
   if (extension == ".json") return CatalogFormat::kJson;
   if (extension == ".csv" || extension == ".tsv" || extension == ".txt") return CatalogFormat::kCsv;
-  throw Error("a catalog's name must end in .yaml, .yml, .json, .csv, .tsv or .txt");
+  throw Error(
+      "a catalog's name must end in .yaml, .yml, .json, .csv, .tsv or .txt; save a spreadsheet as CSV");
 }
 
 // "West" beside "west" would silently make two sites.

@@ -38,6 +38,20 @@ TEST(CatalogFile, ReadsEveryField) {
   EXPECT_EQ(catalog.services(0).labels().at("team"), "zürich");
 }
 
+TEST(CatalogFile, ReadsAnInventoryInExcelsWesternCodePage) {
+  const pb::Catalog catalog = ParseCatalog(
+      "#;Service;Port;Host;IP;Site;Notes;# Rack\r\n"
+      "1;gr\xF6\xDF"
+      "e;80;a;10.0.0.1/32;Z\xFCrich\xA0;primary;4\r\n"
+      "2;gr\xF6\xDF"
+      "e;80;b;fd00::1/128;Z\xFCrich;standby;5\r\n",
+      kCsv);
+  EXPECT_EQ(FormatCatalog(catalog, kCsv),
+            "service,port,host,address,site,label:notes\n"
+            "größe,80,a,10.0.0.1,Zürich,primary\n"
+            "größe,80,b,fd00::1,Zürich,primary\n");
+}
+
 TEST(CatalogFile, EveryFormatRoundTripsAwkwardText) {
   pb::Catalog catalog = ParseCatalog(kClean, kYaml);
   catalog.mutable_services(0)->set_name("=cmd|\"a\", b: #c");
@@ -84,7 +98,13 @@ TEST(CatalogFile, ErrorsNameThePlaceAndTheCause) {
   ExpectRefused(kHeader + "a,80,h,10.0.0.1,x\nb,81,i,10.0.0.2,X\n", kCsv, "is spelt \"x\" above");
   ExpectRefused(kHeader, kCsv, "no rows");
   ExpectRefused(kHeader + "a,80,h\n", kCsv, "host \"h\": address: no row gives one");
-  ExpectRefused(kHeader + "caf\xE9,80,h,10.0.0.1\n", kCsv, "line 2: this is not UTF-8");
+  ExpectRefused(kHeader + "\xE7\xE0\xEA\xE0\xE7,80,h,10.0.0.1\n", kCsv,
+                "line 2: this is not UTF-8");  // Cyrillic
+  ExpectRefused(kHeader + "café,80,h,10.0.0.1\ncaf\xE9,80,h\n", kCsv, "line 3: this is not UTF-8");
+  ExpectRefused(kHeader + "#N/A,80,h,10.0.0.1\n", kCsv, "row 2: service: its formula failed");
+  ExpectRefused(kHeader + "a,80,h,0.0.0.0\n", kCsv, "stands for any address");
+  ExpectRefused("service,port,host,ip,rack\na,80,h,10.0.0.1,1\na,80,i,10.0.0.2,2\n", kCsv,
+                "start its title with #");
   ExpectRefused("service,port,host\n", kCsv, "no \"address\" column");
   ExpectRefused("hosts: []\nservices: [{name: a, prot: 1}]", kYaml,
                 "entry 1 (\"a\"): unknown field \"prot\"");

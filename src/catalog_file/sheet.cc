@@ -27,12 +27,21 @@ const std::array<std::vector<std::string>, kColumnCount> kTitles = {{
     {"site", "datacenter", "datacentre"},
     {"labels", "label", "tags"},
 }};
+// These may differ from one instance to the next, and the first is kept.
+const std::set<std::string> kRemarkTitles = {"note",     "notes",       "comment",
+                                             "comments", "description", "remarks"};
 constexpr std::string_view kLabelPrefix = "label:";
 
 CsvRow Tidy(CsvRow row) {
   for (std::string& cell : row) cell = std::string(Trim(cell));
   while (!row.empty() && row.back().empty()) row.pop_back();
   return row;
+}
+
+// What a spreadsheet saves in place of a formula that failed.
+bool IsFormulaError(const std::string& cell) {
+  static const std::set<std::string> kErrors = {"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!"};
+  return kErrors.contains(cell);
 }
 
 std::optional<Column> ColumnOf(const std::string& title) {
@@ -72,13 +81,17 @@ class SheetReader {
 
   void Read(CsvRow row) {
     if (row.empty() || row == header_) return;
-    if (row[0].starts_with('#')) return;
+    if (row[0].starts_with('#') && !IsFormulaError(row[0])) return;
     if (row.size() > header_.size()) {
       throw Error("has {} cells but the header has {}; quote cells that hold a list", row.size(),
                   header_.size());
     }
     row_ = std::move(row);
     row_.resize(header_.size());
+    for (const Column column : {kService, kHost, kSite}) {
+      if (IsFormulaError(Cell(column)))
+        throw Error("{}: its formula failed with {}", kTitles[column][0], Cell(column));
+    }
     const std::vector<std::string> hosts = SplitList(Cell(kHost));
     if (hosts.empty()) throw Error("host: is empty");
     if (hosts.size() > 1 && !Cell(kAddress).empty()) {
@@ -125,8 +138,19 @@ class SheetReader {
     }
     AddLabels(Cell(kLabels), *service);
     for (size_t i = 0; i < header_.size(); ++i) {
-      if (header_[i].empty() || row_[i].empty() || std::ranges::count(place_, i) > 0) continue;
-      AddLabel(LabelKey(header_[i]), row_[i], *service);
+      if (!header_[i].empty() && !row_[i].empty() && std::ranges::count(place_, i) == 0)
+        ReadLabel(i, *service);
+    }
+  }
+
+  void ReadLabel(size_t column, pb::Catalog::Service& service) const {
+    const std::string& title = header_[column];
+    if (title.starts_with('#')) return;
+    if (kRemarkTitles.contains(FoldKey(title)) && service.labels().contains(LabelKey(title))) return;
+    try {
+      AddLabel(LabelKey(title), row_[column], service);
+    } catch (const Error& error) {
+      throw Error("{}; to skip a column that isn't about services, start its title with #", error.what());
     }
   }
 

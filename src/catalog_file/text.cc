@@ -1,13 +1,14 @@
 #include "catalog_file/text.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <iconv.h>
 #include <utf8proc.h>
 
 #include <algorithm>
-
 #include <memory>
 #include <regex>
 
@@ -19,6 +20,8 @@ namespace {
 constexpr size_t kMaxNameBytes = 253;
 constexpr size_t kMaxPortBytes = 16;
 constexpr uint32_t kMaxPort = 65535;
+constexpr size_t kMostUtf8BytesAByte = 3;
+constexpr int kRunOfAnotherScript = 3;
 
 // One spelling for what looks the same: composed accents, plain spaces and plain line ends.
 std::string Normalize(const std::string& text) {
@@ -30,20 +33,37 @@ std::string Normalize(const std::string& text) {
       {{"\r\n", "\n"}, {"\r", "\n"}, {"\u00A0", " "}, {"\u202F", " "}, {"\u200B", ""}, {"\uFEFF", ""}});
 }
 
-}  // namespace
-
-std::string DecodeText(std::string_view bytes) {
-  const bool wide = bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF");
-  std::string text(bytes.size() * 2, '\0');
+// Stops at the first byte that is not of the encoding, and leaves the rest in `bytes`.
+std::string ToUtf8(const char* encoding, std::string_view& bytes) {
+  std::string text(bytes.size() * kMostUtf8BytesAByte, '\0');
   char* in = const_cast<char*>(bytes.data());
   char* out = text.data();
   size_t in_left = bytes.size();
   size_t out_left = text.size();
-  iconv_t converter = iconv_open("UTF-8", wide ? "UTF-16" : "UTF-8");
+  iconv_t converter = iconv_open("UTF-8", encoding);
   iconv(converter, &in, &in_left, &out, &out_left);
   iconv_close(converter);
+  bytes.remove_prefix(bytes.size() - in_left);
   text.resize(text.size() - out_left);
-  if (in_left > 0 || text.find('\0') != std::string::npos) {
+  return text;
+}
+
+// Excel's plain "CSV" is in the system's code page. In a Western one, letters outside ASCII come singly or in
+// pairs, while other scripts, which would be misread, make longer runs.
+const char* EncodingOf(std::string_view bytes) {
+  if (bytes.starts_with("\xFF\xFE") || bytes.starts_with("\xFE\xFF")) return "UTF-16";
+  const auto high = [](char byte) { return !absl::ascii_isascii(byte); };
+  std::string_view rest = bytes;
+  const std::string valid = ToUtf8("UTF-8", rest);
+  const bool long_run = !std::ranges::search_n(bytes, kRunOfAnotherScript, true, {}, high).empty();
+  return rest.empty() || std::ranges::any_of(valid, high) || long_run ? "UTF-8" : "WINDOWS-1252";
+}
+
+}  // namespace
+
+std::string DecodeText(std::string_view bytes) {
+  const std::string text = ToUtf8(EncodingOf(bytes), bytes);
+  if (!bytes.empty() || text.find('\0') != std::string::npos) {
     throw Error("line {}: this is not UTF-8 text; save the file as UTF-8 (in a spreadsheet, \"CSV UTF-8\")",
                 std::count(text.begin(), std::ranges::find(text, '\0'), '\n') + 1);
   }
@@ -97,8 +117,12 @@ uint32_t ParsePort(std::string_view text) {
 void AddAddresses(std::string_view text, pb::Catalog::Host& host) {
   for (const std::string& item : SplitList(text)) {
     for (const auto word : absl::StrSplit(item, ' ', absl::SkipEmpty())) {
-      const auto address = Address::Parse(std::string(word));
+      const absl::string_view whole_mask = absl::StrContains(word, ':') ? "/128" : "/32";
+      const auto address = Address::Parse(std::string(absl::StripSuffix(word, whole_mask)));
       if (!address) throw Error("\"{:.60}\" is not an IP address", std::string(word));
+      if (*address == Address() || *address == Address::FromV4(0)) {
+        throw Error("{} stands for any address; give the one that clients connect to", std::string(word));
+      }
       const std::string canonical = address->ToString();
       if (std::ranges::count(host.addresses(), canonical) == 0) host.add_addresses(canonical);
     }

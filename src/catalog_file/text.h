@@ -21,8 +21,8 @@ auto Within(std::string_view place, Step step) {
   }
 }
 
-// UTF-8 from a file in UTF-8, or in UTF-16 with a byte order mark. Accents, spaces and line ends get one
-// form.
+// UTF-8 from a file in UTF-8, Windows-1252, or UTF-16 with a byte order mark. Accents, spaces and line ends
+// get one form.
 std::string DecodeText(std::string_view bytes);
 
 std::string_view Trim(std::string_view text);
