@@ -28,7 +28,16 @@ std::string Size(const pb::Catalog& catalog) {
                      query::Count(catalog.hosts_size(), "host"));
 }
 
-void Check(const Options& options) { std::cout << Size(LoadCatalogFile(options.file)) << '\n'; }
+void Check(const Options& options) {
+  const Catalog catalog(LoadCatalogFile(options.file));
+  std::cout << Size(catalog.data()) << '\n';
+  std::vector<std::string> idle;
+  for (HostId host = 0; host < catalog.host_count(); ++host) {
+    if (catalog.ServicesOn(host).empty()) idle.push_back(catalog.host(host).name());
+  }
+  // Merged cells are saved as empty ones, which leaves all but a service's first host without it.
+  if (!idle.empty()) std::cerr << fmt::format("No service runs on {}.\n", report::Names(idle).text);
+}
 
 void Show(const Options& options) {
   Print(options.file.empty() ? ConnectToCluster(options.config)->GetCatalog() : LoadCatalogFile(options.file),

@@ -36,7 +36,11 @@ void RunVerify(const VerifyOptions& options) {
                 options.filter.to.empty() ? "any service" : options.filter.to);
   }
   options.question.Print(result, Describe(result, filtered || options.question.format == "csv"));
-  if (result.failed() > 0) throw CLI::RuntimeError(1);
+  if (result.failed() == 0) return;
+  if (std::cmp_equal(result.failed(), result.claims_size()) && !options.question.source.maps.empty()) {
+    fmt::print(stderr, "A saved map holds its tests only if `ripplemap map --with-evidence` wrote it.\n");
+  }
+  throw CLI::RuntimeError(1);
 }
 
 }  // namespace

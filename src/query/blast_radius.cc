@@ -9,6 +9,14 @@ namespace {
 
 constexpr NameType kScopes[] = {NameType::kService, NameType::kHost, NameType::kSite};
 
+// The name of the host with this address, or else the text as it is.
+std::string NameOfAddress(const Graph& graph, const std::string& text) {
+  const std::optional<Address> address = Address::Parse(text);
+  const HostId host =
+      address && graph.Find(text) == kNoService ? graph.catalog().FindHost(*address) : kNoHost;
+  return host == kNoHost ? text : graph.catalog().host(host).name();
+}
+
 NameType FindScope(const Graph& graph, const std::string& name, std::optional<NameType> wanted) {
   std::vector<std::string> known;
   for (const NameType scope : kScopes) {
@@ -152,6 +160,25 @@ void DescribeFailure(const Graph& graph, ServiceId id, double share, pb::BlastRa
   failed->set_share(share);
 }
 
+void AddSuspects(const Graph& graph, const std::vector<double>& lost, size_t limit, pb::BlastRadius& answer) {
+  ServiceSet suspected(graph.size());
+  const auto suspect = [&](ServiceId from, ServiceId to) {
+    if (from == kNoService || to == kNoService || lost[to] == 0 || lost[from] == 1 || suspected[from]) return;
+    suspected[from] = std::ranges::none_of(
+        graph.Outgoing(from), [&](const Arc& arc) { return arc.other == to && arc.kind == Kind::kCalls; });
+  };
+  for (const Channel& channel : graph.unexplained()) {
+    for (const ServiceId client : channel.clients) suspect(client, channel.to);
+  }
+  for (const pb::Unresolved& ripple : graph.map().unresolved())
+    suspect(graph.Find(ripple.from()), graph.Find(ripple.to()));
+  for (const ServiceId id : graph.services()) {
+    if (!suspected[id]) continue;
+    if (answer.suspect_count() < limit) answer.add_suspects(graph.name(id));
+    answer.set_suspect_count(answer.suspect_count() + 1);
+  }
+}
+
 pb::Unknowns UnknownCallers(const Graph& graph, const ServiceSet& hit) {
   const auto in = [&](const std::string& name) { return graph.Contains(hit, name); };
   return FindUnknowns(
@@ -163,8 +190,10 @@ pb::Unknowns UnknownCallers(const Graph& graph, const ServiceSet& hit) {
 
 }  // namespace
 
-pb::BlastRadius FindBlastRadius(const Graph& graph, const std::string& name, std::optional<NameType> wanted,
+pb::BlastRadius FindBlastRadius(const Graph& graph, const std::string& asked, std::optional<NameType> wanted,
                                 size_t limit) {
+  const std::string name =
+      wanted.value_or(NameType::kHost) == NameType::kHost ? NameOfAddress(graph, asked) : asked;
   const NameType scope = FindScope(graph, name, wanted);
   const std::vector<double> lost = LostShares(graph, name, scope);
   const Spread spread(graph, lost);
@@ -193,6 +222,7 @@ pb::BlastRadius FindBlastRadius(const Graph& graph, const std::string& name, std
   affected.resize(std::min(limit, affected.size()));
   for (const ServiceId id : affected) DescribeHit(graph, spread, id, *answer.add_affected());
 
+  AddSuspects(graph, lost, limit, answer);
   *answer.mutable_unknowns() = UnknownCallers(graph, touched);
   if (scope != NameType::kService) {
     answer.mutable_unknowns()->add_notes(

@@ -67,6 +67,21 @@ TEST(BlastRadius, SuggestsNames) {
               ThrowsMessage<UnknownName>(HasSubstr("no host")));
 }
 
+TEST(BlastRadius, NamesWhoMayBeBehindPooledOrUnresolvedTraffic) {
+  pb::Map map = ShopMap();
+  pb::Unexplained& pool = *map.add_unexplained();
+  pool.set_host("app2");
+  pool.set_to("ledger");
+  pool.set_transport("pooled");
+  // `orders` runs there too, but its call is proved.
+  EXPECT_THAT(FindBlastRadius(GraphOf(map), "ledger").suspects(), testing::ElementsAre("auth", "reports"));
+  EXPECT_EQ(FindBlastRadius(GraphOf(map), "ledger", std::nullopt, 1).suspect_count(), 2);
+}
+
+TEST(BlastRadius, AnAddressStandsForItsHost) {
+  EXPECT_EQ(FindBlastRadius(GraphOf(ShopMap()), "fd00:0::1").name(), "db1");
+}
+
 TEST(BlastRadius, MatchesTheTransitiveClosureOfRandomCyclicGraphs) {
   std::mt19937 random(1);
   for (int round = 0; round < 200; ++round) {

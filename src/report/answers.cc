@@ -11,7 +11,6 @@ namespace {
 using query::Count;
 
 constexpr int kExamplesShown = 3;
-constexpr int kNamesShown = 8;
 
 std::optional<double> If(bool known, double value) { return known ? std::optional(value) : std::nullopt; }
 Cell Positive(double value) { return Number(If(value > 0, value)); }
@@ -25,12 +24,8 @@ Cell Time(google::protobuf::Timestamp at) {
   return at.seconds() == 0 ? "" : google::protobuf::util::TimeUtil::ToString(at);
 }
 
-Cell Names(const auto& names) {
-  const int count = static_cast<int>(names.size());
-  if (count <= kNamesShown) return Join(names, ", ");
-  return {fmt::format("{} and {} more", fmt::join(names.begin(), names.begin() + kNamesShown, ", "),
-                      count - kNamesShown),
-          Join(names, ", ")};
+Cell Names(const google::protobuf::RepeatedPtrField<std::string>& names) {
+  return report::Names({names.begin(), names.end()});
 }
 
 std::vector<std::string> Lines(const pb::Unknowns& unknowns) {
@@ -44,7 +39,7 @@ std::vector<std::string> Lines(const pb::Unknowns& unknowns) {
   examples(unknowns.unresolved(),
            [](const auto& e) { return fmt::format("{} -> {} is unresolved", e.from(), e.to()); });
   examples(unknowns.unexplained(), [](const auto& e) {
-    return fmt::format("{} -> {} is unexplained", query::ClientOf(e), query::ServerOf(e));
+    return fmt::format("{} -> {} is unexplained ({})", query::ClientOf(e), query::ServerOf(e), e.transport());
   });
   return lines;
 }
@@ -71,7 +66,8 @@ std::string DescribeFailure(const pb::BlastRadius& answer) {
   std::vector<std::string> failed;
   for (const auto& entry : answer.failed())
     failed.push_back(fmt::format("{} ({})", entry.service(), Percent(entry.share()).text));
-  return failed.empty() ? "No service runs there." : fmt::format("Instances lost: {}.", Names(failed).text);
+  return failed.empty() ? "No service runs there."
+                        : fmt::format("Instances lost: {}.", report::Names(failed).text);
 }
 
 void AddDryRun(const pb::Perimeter::DryRun& run, Report& report) {
@@ -94,12 +90,17 @@ Report Describe(const pb::BlastRadius& answer) {
   report.summary = {fmt::format(
       "If {} {} fails (map version {}): {} measured to depend on it, and {} more may.", answer.scope(),
       answer.name(), answer.version(), Count(answer.measured_count(), "service"), answer.possible_count())};
+  if (!answer.suspects().empty()) {
+    report.summary.push_back(
+        fmt::format("Traffic that no edge explains goes there too. It may come from {}: {}.",
+                    Count(answer.suspect_count(), "service"), Names(answer.suspects()).text));
+  }
   if (answer.scope() != "service") report.summary.push_back(DescribeFailure(answer));
   std::vector<std::string> waiting;
   for (const pb::Edge& edge : answer.waiting()) waiting.push_back(edge.to());
   if (!waiting.empty())
     report.summary.push_back(
-        fmt::format("Some calls to these wait for its answer: {}.", Names(waiting).text));
+        fmt::format("Some calls to these wait for its answer: {}.", report::Names(waiting).text));
   Table table = {"Affected", {"service", "basis", "share", "requests_per_s", "stale", "experiment", "path"}};
   for (const auto& hit : answer.affected()) {
     table.rows.push_back({hit.service(), hit.basis(), Percent(If(hit.has_share(), hit.share())),

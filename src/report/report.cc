@@ -16,6 +16,7 @@ using query::Printable;
 
 // Longer cells push their row's other cells aside rather than widen the column.
 constexpr size_t kWidestColumn = 60;
+constexpr size_t kNamesShown = 8;
 
 std::string Rounded(double value) {
   return std::abs(value) >= 100 ? fmt::format("{:.0f}", value) : fmt::format("{:.3g}", value);
@@ -49,6 +50,14 @@ Cell Number(std::optional<double> value) {
 
 Cell Percent(std::optional<double> share) {
   return share ? Cell(Rounded(*share * 100) + "%", Number(share).value) : Number(share);
+}
+
+Cell Names(const std::vector<std::string>& names) {
+  const std::string all = fmt::format("{}", fmt::join(names, ", "));
+  if (names.size() <= kNamesShown) return all;
+  return {fmt::format("{} and {} more", fmt::join(names.begin(), names.begin() + kNamesShown, ", "),
+                      names.size() - kNamesShown),
+          all};
 }
 
 std::string ToText(const Report& report) {

@@ -20,6 +20,8 @@ struct Cell {
 
 Cell Number(std::optional<double> value);
 Cell Percent(std::optional<double> share);
+// People get the first few.
+Cell Names(const std::vector<std::string>& names);
 
 struct Table {
   std::string title;

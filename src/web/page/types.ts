@@ -38,7 +38,7 @@ export interface Answers {
   };
   "blast-radius": Answer & {
     scope: string; name: string; failed: { service: string; share: number }[]; measured_count: number;
-    possible_count: number; affected: Hit[]; waiting: Edge[];
+    possible_count: number; affected: Hit[]; waiting: Edge[]; suspects: string[]; suspect_count: number;
   };
   why: Answer & {
     from: string; to: string; verdict: string; edges: Edge[]; path: string[]; tests: Test[];

@@ -2,7 +2,7 @@ import { get } from "../api";
 import { Child, Fragment, h } from "../dom";
 import { known, number } from "../format";
 import { link } from "../links";
-import { badge, card, csvButton, heading, meter, MOST_ROWS, serviceLink, table, unknowns } from "../parts";
+import { badge, card, csvButton, heading, meter, MOST_ROWS, names, serviceLink, table, unknowns } from "../parts";
 import { Answers } from "../types";
 import { Viewer } from "./view";
 
@@ -20,7 +20,12 @@ export function affectedCard(blast: Answers["blast-radius"]): HTMLElement {
       {badge("possible")} {number(possible_count)}: edges chain here, but their requests may not.
     </p>
   );
-  return card("Blast radius", csvButton("blast-radius", { name, scope, version }), legend, table(blast.affected, [
+  const suspects = blast.suspect_count > 0 && (
+    <p class="more">
+      {badge("suspected")} {number(blast.suspect_count)}: traffic that no edge explains may be theirs. {names(blast.suspects)}
+    </p>
+  );
+  return card("Blast radius", csvButton("blast-radius", { name, scope, version }), legend, suspects, table(blast.affected, [
     ["Service", (hit) => serviceLink(hit.service)],
     ["Basis", (hit) => [badge(hit.basis), hit.stale && badge("stale")]],
     ["Share of its requests", (hit) => meter(hit.share)],
