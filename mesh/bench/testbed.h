@@ -43,6 +43,7 @@ class Testbed {
 
   Testbed(const Options& options, const ripplemap::Catalog& catalog, const Cores& cores);
 
+  const std::filesystem::path& folder() const { return folder_; }
   const ripplemap::pb::Config& client_config() const { return client_; }
   ripplemap::Credentials Issue(const ripplemap::Identity& identity) const {
     return authority_->Issue(identity);

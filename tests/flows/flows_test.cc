@@ -31,14 +31,14 @@ class Flows : public testing::Test {
   }
 
   void Send(SpanId span) {
-    agents_.SendFlatOut(feed_, span, feed_.flows);
+    agents_.SendFlatOut(feed_, span);
     agents_.Drain();
   }
 
   Traffic traffic_{{.services = 30, .hosts = 12, .records_per_s = 2000, .seed = 1}};
   const std::vector<Batch> records_ = traffic_.NextRecords();
-  const SpanFeed feed_ = EncodeFeed(records_, kSlicesPerSpan);
-  Testbed testbed_{{.sites = 1}, traffic_.catalog()};
+  const SpanFeed feed_ = EncodeFeed(records_);
+  Testbed testbed_{{.sites = 1}, traffic_.catalog(), Cores(0)};
   Agents agents_{testbed_, traffic_.catalog(), ""};
   const SpanId span_ = SpanOf(SystemClock().Now() - kHour);
 };
@@ -54,8 +54,9 @@ TEST_F(Flows, EveryAcknowledgedRecordIsReadBackOnceThroughAFreezeAndAKill) {
   EXPECT_EQ(CountLines({}), 3 * feed_.flows);
 
   const Catalog& catalog = traffic_.catalog();
-  const HostId host = std::ranges::max_element(feed_.hosts, {}, &HostFeed::flows) - feed_.hosts.begin();
-  EXPECT_EQ(CountLines({"--host", catalog.host(host).name()}), 3 * feed_.hosts[host].flows);
+  const auto flows_of = [](const Batch& batch) { return batch.flows.size(); };
+  const HostId host = std::ranges::max_element(records_, {}, flows_of) - records_.begin();
+  EXPECT_EQ(CountLines({"--host", catalog.host(host).name()}), 3 * flows_of(records_[host]));
 
   const std::string file = testbed_.folder() / "whole.json";
   WriteFile(file, FormatCatalog(catalog.data(), CatalogFormat::kJson));
