@@ -25,11 +25,22 @@ void GraphCache::IndexNewest() {
   }
 }
 
-std::shared_ptr<const query::Graph> GraphCache::Get(uint32_t version) {
-  if (version != kNewestVersion) {
-    const std::scoped_lock lock(mutex_);
-    if (auto graph = Use(version)) return graph;
+// Asking only for the newest's number saves fetching the whole map from a cluster for every query.
+std::shared_ptr<const query::Graph> GraphCache::Kept(uint32_t version) {
+  const bool newest = version == kNewestVersion;
+  if (newest) {
+    const pb::VersionList list = control_.ListVersions(kNewestVersion, 1);
+    if (list.versions().empty()) return nullptr;
+    version = list.versions(0).version();
   }
+  const std::scoped_lock lock(mutex_);
+  const auto later = [&](const auto& graph) { return graph->map().version() > version; };
+  // Whether the cluster may have gone back is for GetMap to say.
+  return newest && std::ranges::any_of(graphs_, later) ? nullptr : Use(version);
+}
+
+std::shared_ptr<const query::Graph> GraphCache::Get(uint32_t version) {
+  if (auto graph = Kept(version)) return graph;
   std::shared_ptr<const pb::Map> map = control_.GetMap(version);
   std::shared_ptr<const query::Graph> evicted;  // freeing a map is slow, so it waits until the lock is gone
   const std::scoped_lock lock(mutex_);

@@ -21,6 +21,8 @@ class GraphCache {
 
  private:
   void IndexNewest();
+  // Returns null if it must be fetched.
+  std::shared_ptr<const query::Graph> Kept(uint32_t version);
   // Returns null if it isn't kept. Needs the mutex.
   std::shared_ptr<const query::Graph> Use(uint32_t version);
 
