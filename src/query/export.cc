@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <utf8proc.h>
 
 #include <algorithm>
 #include <map>
@@ -83,12 +84,31 @@ class GraphMlWriter {
   std::map<std::pair<std::string, std::string>, std::string> keys_;
 };
 
+// A control character, or one that turns the direction of the text after it.
+bool ActsOnOtherText(utf8proc_int32_t code) {
+  const utf8proc_property_t& property = *utf8proc_get_property(code);
+  const std::array turns = {UTF8PROC_BIDI_CLASS_LRE, UTF8PROC_BIDI_CLASS_LRO, UTF8PROC_BIDI_CLASS_RLE,
+                            UTF8PROC_BIDI_CLASS_RLO, UTF8PROC_BIDI_CLASS_LRI, UTF8PROC_BIDI_CLASS_RLI,
+                            UTF8PROC_BIDI_CLASS_FSI};
+  return property.category == UTF8PROC_CATEGORY_CC || std::ranges::count(turns, property.bidi_class) > 0;
+}
+
 }  // namespace
 
 std::string Printable(std::string_view text) {
   std::string shown;
-  for (const char c : text) {
-    absl::ascii_iscntrl(c) ? shown += fmt::format("\\x{:02x}", static_cast<int>(c)) : shown += c;
+  while (!text.empty()) {
+    utf8proc_int32_t code = 0;
+    const auto length =
+        utf8proc_iterate(reinterpret_cast<const uint8_t*>(text.data()), std::ssize(text), &code);
+    if (length < 0 || absl::ascii_iscntrl(text[0])) {
+      shown += fmt::format("\\x{:02x}", static_cast<uint8_t>(text[0]));
+    } else if (length > 1 && ActsOnOtherText(code)) {
+      shown += fmt::format("\\u{:04x}", code);
+    } else {
+      shown += text.substr(0, length);
+    }
+    text.remove_prefix(length < 0 ? 1 : length);
   }
   return shown;
 }

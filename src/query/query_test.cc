@@ -100,6 +100,12 @@ TEST(Overview, ALargeMapWithoutLabelsIsGroupedByItsCalls) {
   EXPECT_EQ(overview.groups(0).internal_edges(), 50u);
 }
 
+TEST(Printable, EscapesWhatWouldActOnTheTerminalAndNothingElse) {
+  EXPECT_EQ(Printable("a\n\x1b\xff\u009b\xe2\x80\xae"
+                      "é服"),
+            R"(a\x0a\x1b\xff\u009b\u202eé服)");  // NOLINT(misc-misleading-bidirectional)
+}
+
 TEST(Export, NamesStayText) {
   const std::string name = "a\" -> <b>&amp;\\";
   pb::Map map;

@@ -9,7 +9,7 @@ import { Viewer } from "./view";
 /** Each arrow opens its edge's evidence. */
 export function pathLinks(path: string[]): Child {
   const arrow = (from: string, to: string) => <a class="arrow" href={link("why", { from, to })} title="Open the evidence">→</a>;
-  return path.map((name, i) => [i > 0 && arrow(path[i - 1], name), name]);
+  return path.map((name, i) => [i > 0 && arrow(path[i - 1], name), <bdi>{name}</bdi>]);
 }
 
 export function affectedCard(blast: Answers["blast-radius"]): HTMLElement {
@@ -43,8 +43,8 @@ export const blastRadiusView: Viewer = async (params) => {
   const body = (
     <>
       {heading(`If this ${blast.scope} fails`, blast.name)}
-      {card("Instances lost", null, lost)}
       {affectedCard(blast)}
+      {card("Instances lost", null, lost)}
       {unknowns(blast.unknowns)}
     </>
   );
