@@ -4,9 +4,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "mesh/arrivals/random.h"
 #include "mesh/baselines/baseline.h"
 #include "mesh/model/semantics.h"
-#include "mesh/sim/traffic/random.h"
 
 namespace ripplemesh::baselines {
 namespace {
@@ -88,7 +88,7 @@ class Windows final : public Baseline, public HoldSchedule {
 
   // Never a frame's last, so that the following window is in the frame too.
   static int64_t HeldWindow(ServiceId service, HostId host, int64_t frame) {
-    sim::Random random(uint64_t{service} << 32 | host, sim::Random::Purpose::kInjector, frame);
+    Random random(uint64_t{service} << 32 | host, Random::Purpose::kInjector, frame);
     return frame * kWindowsPerFrame + random.Below(kWindowsPerFrame - 1);
   }
 

@@ -3,7 +3,7 @@
 #include <csignal>
 #include <thread>
 
-#include "mesh/process/arrivals.h"
+#include "mesh/arrivals/arrivals.h"
 
 namespace ripplemesh {
 namespace {
@@ -61,14 +61,14 @@ void Player::StartSource(const ScriptSource& source, Lane& lane, uint32_t thread
   const auto hosts = static_cast<uint32_t>(client.hosts.size());
   const uint32_t share = thread * hosts + source.position;
   const uint32_t shares = script_.threads * hosts;
-  if (client.arrivals == Client::Arrivals::kClosed) {
-    for (uint32_t user = share; user < client.users; user += shares) {
+  for (uint32_t left = LoopsOf(client, share, shares); left > 0; --left) {
+    if (client.arrivals == Client::Arrivals::kClosed) {
       lane.loop.Spawn(RunUser(lane.loop, lane.runner, source));
+    } else {
+      const Arrivals arrivals(client, share, shares, {source.signal, source.signal_seed},
+                              lane.loop.random()());
+      lane.loop.Spawn(RunOpenLoop(lane.loop, lane.runner, source, arrivals));
     }
-  } else if (client.rate > 0) {
-    const SignalTrack signal(source.signal, source.signal_seed);
-    const Arrivals arrivals(client, share, shares, signal, lane.loop.random()());
-    lane.loop.Spawn(RunOpenLoop(lane.loop, lane.runner, source, arrivals));
   }
 }
 

@@ -51,7 +51,7 @@ class Loop {
         analyzers_(static_cast<int>(std::max(1U, options.traffic.threads - (network_.threads_used() - 1)))) {}
 
   SimulationResult Run() {
-    while (EffectOfNextSpan() <= end_) {
+    while (AfterNextRound(delays_.version) <= end_) {
       while (!rounds_.empty() && rounds_.front().effect <= network_.next_seal()) FinishRound();
       StartRound();
     }
@@ -63,12 +63,13 @@ class Loop {
 
  private:
   struct PendingRound {
+    Nanos published = 0;
     Nanos effect = 0;
     std::future<RoundResult> result;
   };
 
-  Nanos EffectOfNextSpan() const {
-    return network_.next_seal() + (delays_.round + delays_.effect - ripplemap::kSealGrace) * kNanosPerMicro;
+  Nanos AfterNextRound(ripplemap::Micros delay) const {
+    return network_.next_seal() + (delays_.round + delay - ripplemap::kSealGrace) * kNanosPerMicro;
   }
 
   void Advance(Nanos time) {
@@ -77,10 +78,10 @@ class Loop {
   }
 
   void StartRound() {
-    const Nanos effect = EffectOfNextSpan();
     Advance(network_.next_seal());
-    rounds_.push_back(
-        {effect, analysis_.Submit([this, span = network_.NextSpan()]() mutable { return Round(span); })});
+    PendingRound round{AfterNextRound(delays_.version), std::min(AfterNextRound(delays_.plans), end_)};
+    round.result = analysis_.Submit([this, span = network_.NextSpan()]() mutable { return Round(span); });
+    rounds_.push_back(std::move(round));
   }
 
   RoundResult Round(SealedSpan& span) {
@@ -94,14 +95,15 @@ class Loop {
   }
 
   void FinishRound() {
-    const Nanos effect = rounds_.front().effect;
-    Advance(effect);
+    const Nanos published = rounds_.front().published;
+    Advance(published);
+    const TrafficCounters counters = network_.Counters();
+    Advance(rounds_.front().effect);
     RoundResult result = rounds_.front().result.get();
     rounds_.pop_front();
     for (const ripplemap::pb::HostPlan& plan : result.plans) network_.Apply(plan);
     if (result.map) result.map->set_version(++version_);
-    Publish({static_cast<double>(effect) / 1e9, std::move(result.map), std::move(result.tests),
-             network_.Counters()});
+    Publish({static_cast<double>(published) / 1e9, std::move(result.map), std::move(result.tests), counters});
   }
 
   void Publish(Publication publication) {

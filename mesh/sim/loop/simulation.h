@@ -15,7 +15,10 @@ namespace ripplemesh::sim {
 // How long a real cluster takes.
 struct ClusterDelays {
   ripplemap::Micros round = 4 * ripplemap::kSecond;  // from a span's end until the round that counts it
-  ripplemap::Micros effect = ripplemap::kSecond;     // from a round until its plans and its version are live
+  ripplemap::Micros version = ripplemap::kSecond;    // from a round until its version can be read
+  // From a round until its plans are in force; no less than `version`. By then the next span is sealed, so
+  // all of that span's traffic can be simulated while this one is analysed.
+  ripplemap::Micros plans = 2 * ripplemap::kSecond;
 };
 
 struct SimulationOptions {
@@ -25,12 +28,12 @@ struct SimulationOptions {
   ClusterDelays delays;
 };
 
-// A round, at the moment when it takes effect.
+// A round, at the moment when its version can be read.
 struct Publication {
   double seconds = 0;                     // of traffic so far
   std::optional<ripplemap::pb::Map> map;  // numbered
   std::vector<ripplemap::pb::TestRecord> tests;
-  TrafficCounters counters;
+  TrafficCounters counters;  // by then
 };
 
 // The parts overlap, so they add up to more than the total.
@@ -48,7 +51,7 @@ struct SimulationResult {
   WallSeconds wall;
 };
 
-// Calls `observe` for every round that takes effect in time, in order, from one other thread.
+// Calls `observe` for every round that is published in time, in order, from one other thread.
 // Throws what the traffic, the method or the observer threw.
 SimulationResult Simulate(const Mesh& mesh, Method& method, const SimulationOptions& options,
                           const std::function<void(Publication)>& observe);

@@ -62,7 +62,7 @@ TEST(Simulation, RoundsAndVersionsComeAfterTheClustersDelays) {
 TEST(Simulation, PlansTakeEffectAfterTheirDelayEvenIfSeveralRoundsAreInFlight) {
   for (const Micros effect : {kSecond, 12 * kSecond}) {
     ScriptedMethod method;
-    Simulate(OneService(), method, {.seconds = 60, .delays = {.effect = effect}}, [](const Publication&) {});
+    Simulate(OneService(), method, {.seconds = 60, .delays = {.plans = effect}}, [](const Publication&) {});
     ASSERT_GT(method.trials.size(), 9000);
     EXPECT_NEAR(std::ranges::min(method.trials), 9 * kSecond + effect, 20'000);
     EXPECT_NEAR(std::ranges::max(method.trials), 19 * kSecond + effect, 20'000);

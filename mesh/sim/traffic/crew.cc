@@ -9,9 +9,13 @@ namespace {
 
 // A few times what it costs to sleep and be woken.
 constexpr std::chrono::microseconds kLongestSpin(200);
+// A few microseconds, in which most waits end. Yielding takes a system call.
+constexpr int kLooksBeforeYielding = 20'000;
 
 void Await(const std::atomic<uint32_t>& counter, uint32_t wanted) {
-  if (counter == wanted) return;
+  for (int look = 0; look < kLooksBeforeYielding; ++look) {
+    if (counter == wanted) return;
+  }
   const auto spin_until = std::chrono::steady_clock::now() + kLongestSpin;
   for (uint32_t seen = counter; seen != wanted; seen = counter) {
     if (std::chrono::steady_clock::now() > spin_until) counter.wait(seen);

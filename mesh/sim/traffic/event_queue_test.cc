@@ -5,12 +5,15 @@
 #include <memory>
 #include <set>
 
+#include "mesh/sim/traffic/task_pool.h"
+
 namespace ripplemesh::sim {
 namespace {
 
 TEST(EventQueue, AgreesWithASortedSetAtEveryScaleOfDelay) {
   Random random(1);
-  TaskPool pool;
+  SpareTasks spares;
+  TaskPool pool(spares);
   const auto queue = std::make_unique<EventQueue>();
   std::set<std::pair<Nanos, uint64_t>> expected;
   const auto push = [&](Nanos now) {

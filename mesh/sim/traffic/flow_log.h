@@ -58,6 +58,7 @@ class FlowList {
     }
   }
 
+  size_t chunks() const { return chunks_.size(); }
   void Clear(SpareChunks& spares);
 
  private:

@@ -1,10 +1,12 @@
 #include "mesh/sim/traffic/injectors.h"
 
+#include <algorithm>
 #include <limits>
 
 namespace ripplemesh::sim {
 namespace {
 
+using ripplemap::Coin;
 using ripplemap::HostId;
 
 TrialRule ToRule(const ripplemap::pb::TrialRule& rule, uint32_t budget_ppm) {
@@ -18,6 +20,7 @@ Injectors::Injectors(const Program& program, size_t host_count, const TrafficOpt
       physics_(options.physics),
       placebo_(options.placebo),
       schedule_(options.hold_schedule),
+      shares_(program.processes().size()),
       instances_(program.processes().size()),
       hosts_(host_count) {
   for (HostState& host : hosts_) host.injector.lease_until = std::numeric_limits<uint64_t>::max();
@@ -34,7 +37,7 @@ void Injectors::Apply(const ripplemap::pb::HostPlan& plan) {
   host.reply_keys.clear();
   for (const ProcessId id : host.instances) {
     instances_[id].start = {};
-    instances_[id].reply_filter = 0;
+    shares_[id] = {};
     for (const auto& instance_plan : plan.instances()) {
       if (instance_plan.service() == program_.processes()[id].service) ApplyTo(id, instance_plan);
     }
@@ -44,29 +47,50 @@ void Injectors::Apply(const ripplemap::pb::HostPlan& plan) {
 void Injectors::ApplyTo(ProcessId server, const ripplemap::pb::InstancePlan& plan) {
   Instance& instance = instances_[server];
   instance.start = ToRule(plan.start(), plan.budget_ppm());
+  Shares& shares = shares_[server];
+  shares.start = plan.start().share();
   for (const auto& reply : plan.replies()) {
-    instance.reply_filter |= FilterBit(reply.client_host());
+    shares.largest_reply = std::max(shares.largest_reply, reply.rule().share());
+    shares.reply_clients |= FilterBit(reply.client_host());
     reply_rules_[{server, reply.client_host()}] = ToRule(reply.rule(), plan.budget_ppm());
     hosts_[instance.host].reply_keys.emplace_back(server, reply.client_host());
   }
 }
 
-void Injectors::OnReply(ProcessId server, HostId client, Nanos now, ripplemap::Coin& coin) {
-  const auto rule = reply_rules_.find({server, client});
-  if (rule == reply_rules_.end()) return;
+Coin Injectors::OnStart(ProcessId server, Nanos now, uint32_t bits) {
   Instance& instance = instances_[server];
-  Decide(instance, Advance(instance, now), rule->second, kReplyHoldMaxUs,
-         static_cast<uint32_t>(instance.random()), coin);
-}
-
-void Injectors::FollowSchedule(ProcessId server, BudgetTime time, ripplemap::Coin& coin) {
+  const BudgetTime time = Advance(instance, now);
+  BudgetEarn(&instance.budget, time, 1);
+  if (schedule_ == nullptr) return Decide(instance, time, instance.start, kHoldMaxUs, bits);
   constexpr uint32_t kBitsThatMark = 0;
   const Process& process = program_.processes()[server];
-  if (!schedule_->WantsHold(process.service, process.host, static_cast<ripplemap::Micros>(time.steady))) {
-    return;
-  }
-  Decide(instances_[server], time, {kTrialChanceScale, kTrialMaxOdds, kBudgetMaxPpm}, kHoldMaxUs,
-         kBitsThatMark, coin);
+  if (!schedule_->WantsHold(process.service, process.host, InjectorTime(now))) return {};
+  return Decide(instance, time, {kTrialChanceScale, kTrialMaxOdds, kBudgetMaxPpm}, kHoldMaxUs, kBitsThatMark);
+}
+
+Coin Injectors::OnReply(ProcessId server, HostId client, Nanos now, uint32_t bits) {
+  const auto rule = reply_rules_.find({server, client});
+  if (rule == reply_rules_.end()) return {};
+  Instance& instance = instances_[server];
+  return Decide(instance, Advance(instance, now), rule->second, kReplyHoldMaxUs, bits);
+}
+
+void Injectors::Earn(ProcessId server, Nanos end, uint32_t starts) {
+  Instance& instance = instances_[server];
+  BudgetEarn(&instance.budget, Advance(instance, end - 1), starts);
+}
+
+BudgetTime Injectors::Advance(Instance& instance, Nanos now) {
+  const auto micros = static_cast<uint64_t>(InjectorTime(now));
+  const BudgetTime time{micros, micros};
+  BudgetAdvance(&instance.budget, time);
+  return time;
+}
+
+Coin Injectors::Decide(Instance& instance, BudgetTime time, TrialRule rule, uint16_t hold_us, uint32_t bits) {
+  const TrialResult result = TrialDecide(&hosts_[instance.host].injector, &instance.budget, time, rule, bits);
+  if (result.odds == 0) return {};
+  return {result.odds, hold_us, result.outcome == kTrialMarked};
 }
 
 Nanos Injectors::DrawLateness(Random& random) const {

@@ -16,7 +16,9 @@
 namespace ripplemesh::sim {
 
 // The hosts' injectors. They decide with the code that the agent runs in the kernel.
-// Calls for one host must come in the order of their times.
+//
+// Most starts and replies fall outside their rule's share, and never meet the injector's state. Any thread
+// may ask which do. The other calls for one host must come in the order of their times.
 class Injectors {
  public:
   Injectors(const Program& program, size_t host_count, const TrafficOptions& options);
@@ -24,26 +26,30 @@ class Injectors {
   // Replaces all of the host's rules.
   void Apply(const ripplemap::pb::HostPlan& plan);
 
-  // Each sets `coin` if there is a trial, and leaves it alone otherwise.
-  void OnStart(ProcessId server, Nanos now, ripplemap::Coin& coin) {
-    Instance& instance = instances_[server];
-    const BudgetTime time = Advance(instance, now);
-    BudgetEarn(&instance.budget, time, 1);
-    if (schedule_ != nullptr) return FollowSchedule(server, time, coin);
-    Decide(instance, time, instance.start, kHoldMaxUs, static_cast<uint32_t>(instance.random()), coin);
+  // Whether a start, or a reply, with these random bits may be a trial under the present rules.
+  bool ConsidersStart(ProcessId server, uint32_t bits) const {
+    return schedule_ != nullptr || bits % kTrialChanceScale < shares_[server].start;
+  }
+  bool ConsidersReply(ProcessId server, ripplemap::HostId client, uint32_t bits) const {
+    const Shares& shares = shares_[server];
+    const uint32_t draw = bits % kTrialChanceScale;
+    if ((draw >= shares.largest_reply) | ((shares.reply_clients & FilterBit(client)) == 0)) return false;
+    const auto rule = reply_rules_.find({server, client});
+    return rule != reply_rules_.end() && draw < rule->second.share;
   }
 
-  void Warm(ProcessId server, Nanos now) const {
+  // Each returns the coin, which is not flipped if there is no trial.
+  ripplemap::Coin OnStart(ProcessId server, Nanos now, uint32_t bits);
+  ripplemap::Coin OnReply(ProcessId server, ripplemap::HostId client, Nanos now, uint32_t bits);
+  // Adds to the budget the starts that were not considered, in the tick of the budget that ends at `end`.
+  void Earn(ProcessId server, Nanos end, uint32_t starts);
+
+  void WarmShares(ProcessId server) const { Prefetch(&shares_[server]); }
+  void WarmState(ProcessId server, Nanos now) const {
     const Instance& instance = instances_[server];
     Prefetch(&instance);
     Prefetch(&instance.budget.ring[InjectorTime(now) / kBudgetTickUs % kBudgetRingSize]);
   }
-
-  bool WatchesReplies(ProcessId server, ripplemap::HostId client) const {
-    return (instances_[server].reply_filter & FilterBit(client)) != 0 &&
-           reply_rules_.contains({server, client});
-  }
-  void OnReply(ProcessId server, ripplemap::HostId client, Nanos now, ripplemap::Coin& coin);
 
   // How long the packet on which `server` has just flipped `coin` is held.
   Nanos Delay(ProcessId server, const ripplemap::Coin& coin) {
@@ -52,14 +58,18 @@ class Injectors {
   }
 
  private:
+  struct Shares {
+    uint32_t start = 0;
+    uint32_t largest_reply = 0;
+    uint64_t reply_clients = 0;  // FilterBit of each client with a rule, to spare most replies the look-up
+  };
   struct alignas(64) Instance {
     Random random;
-    uint64_t reply_filter = 0;  // FilterBit of each client with a rule, to spare most requests the look-up
     TrialRule start{};
     ripplemap::HostId host = 0;
     Budget budget{};
   };
-  struct HostState {
+  struct alignas(64) HostState {
     Injector injector{};
     std::vector<ProcessId> instances;
     std::vector<std::pair<ProcessId, ripplemap::HostId>> reply_keys;
@@ -67,21 +77,9 @@ class Injectors {
 
   static uint64_t FilterBit(ripplemap::HostId client) { return uint64_t{1} << (client % 64); }
 
-  static BudgetTime Advance(Instance& instance, Nanos now) {
-    const auto micros = static_cast<uint64_t>(InjectorTime(now));
-    const BudgetTime time{micros, micros};
-    BudgetAdvance(&instance.budget, time);
-    return time;
-  }
-
-  void Decide(Instance& instance, BudgetTime time, TrialRule rule, uint16_t hold_us, uint32_t random_bits,
-              ripplemap::Coin& coin) {
-    const TrialResult result =
-        TrialDecide(&hosts_[instance.host].injector, &instance.budget, time, rule, random_bits);
-    if (result.odds != 0) coin = {result.odds, hold_us, result.outcome == kTrialMarked};
-  }
-
-  void FollowSchedule(ProcessId server, BudgetTime time, ripplemap::Coin& coin);
+  static BudgetTime Advance(Instance& instance, Nanos now);
+  ripplemap::Coin Decide(Instance& instance, BudgetTime time, TrialRule rule, uint16_t hold_us,
+                         uint32_t bits);
   Nanos DrawLateness(Random& random) const;
   void ApplyTo(ProcessId server, const ripplemap::pb::InstancePlan& plan);
 
@@ -89,6 +87,7 @@ class Injectors {
   const Physics physics_;
   const bool placebo_;
   const HoldSchedule* const schedule_;
+  std::vector<Shares> shares_;       // by process
   std::vector<Instance> instances_;  // by process
   std::vector<HostState> hosts_;
   absl::flat_hash_map<std::pair<ProcessId, ripplemap::HostId>, TrialRule> reply_rules_;

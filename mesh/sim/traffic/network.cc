@@ -4,6 +4,7 @@
 #include <deque>
 #include <utility>
 
+#include "base/error.h"
 #include "mesh/sim/traffic/paced_crew.h"
 #include "mesh/sim/traffic/partition.h"
 #include "mesh/sim/traffic/program.h"
@@ -43,15 +44,14 @@ class alignas(64) Zone {
 struct Network::State {
   State(const Mesh& mesh, const TrafficOptions& options)
       : mesh(mesh),
-        program(mesh),
-        partition(mesh, options.regions),
+        most_in_flight(options.most_in_flight),
+        commons(mesh, options),
         threads(std::clamp(options.threads, 1U, partition.regions())),
-        mail(partition.regions()),
         census(mesh),
         crew(static_cast<uint32_t>(partition.zones().size()), threads,
              [this](uint32_t zone) { zones[zone].RunStretch(now); }) {
     for (uint32_t id = 0; id < partition.regions(); ++id) {
-      regions.push_back(std::make_unique<Region>(mesh, program, partition, id, options, mail, spares));
+      regions.push_back(std::make_unique<Region>(mesh, commons, id, options));
     }
     for (const Partition::Zone& zone : partition.zones()) {
       std::vector<Region*> members;
@@ -60,12 +60,14 @@ struct Network::State {
     }
   }
 
+  void EndTick();
+
   const Mesh& mesh;
-  const Program program;
-  const Partition partition;
+  const int64_t most_in_flight;
+  Commons commons;
+  const Program& program = commons.program;
+  const Partition& partition = commons.partition;
   const unsigned threads;
-  SpareChunks spares;
-  Mail mail;
   std::vector<std::unique_ptr<Region>> regions;
   std::deque<Zone> zones;
   Census census;
@@ -74,17 +76,36 @@ struct Network::State {
   PacedCrew crew;
 };
 
+void Network::State::EndTick() {
+  int64_t in_flight = 0;
+  for (const auto& region : regions) in_flight += region->task_balance();
+  if (in_flight > most_in_flight) {
+    throw ripplemap::Error(
+        "over {} requests are in flight at once: the mesh's workers are too few for its load, or deadlocked",
+        most_in_flight);
+  }
+  for (ProcessId id = 0; id < program.processes().size(); ++id) {
+    uint32_t starts = 0;
+    for (const auto& region : regions) starts += std::exchange(region->unearned()[id], 0);
+    if (starts > 0) commons.injectors.Earn(id, now, starts);
+  }
+}
+
 Network::Network(const Mesh& mesh, const TrafficOptions& options)
     : state_(std::make_unique<State>(mesh, options)) {}
 
 Network::~Network() = default;
 
 void Network::AdvanceTo(Nanos time) {
-  // Short enough that a runaway backlog is noticed before it fills the memory.
-  constexpr Nanos kLongestStretch = FromSeconds(1);
-  while (state_->now < time) {
-    state_->now = std::min(time, state_->now + std::min(state_->partition.lookahead(), kLongestStretch));
-    state_->crew.Run();
+  constexpr Nanos kTick = kBudgetTickUs * kNanosPerMicro;
+  State& state = *state_;
+  while (state.now < time) {
+    state.commons.horizon = std::min(time, (state.now / kTick + 1) * kTick);
+    while (state.now < state.commons.horizon) {
+      state.now = std::min(state.commons.horizon, state.now + state.partition.lookahead());
+      state.crew.Run();
+    }
+    if (state.now % kTick == 0) state.EndTick();
   }
 }
 
@@ -103,12 +124,10 @@ SealedSpan Network::NextSpan() {
     }
   }
   return {state_->mesh, ripplemap::SpanOf(kSimulationEpoch) + span, std::move(flows),
-          state_->census.Snapshot(), state_->spares};
+          state_->census.Snapshot(), state_->commons.spare_chunks};
 }
 
-void Network::Apply(const ripplemap::pb::HostPlan& plan) {
-  state_->regions[state_->partition.RegionOf(plan.host())]->injectors().Apply(plan);
-}
+void Network::Apply(const ripplemap::pb::HostPlan& plan) { state_->commons.injectors.Apply(plan); }
 
 unsigned Network::threads_used() const { return state_->threads; }
 

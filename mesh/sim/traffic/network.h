@@ -1,4 +1,4 @@
-// A mesh's traffic and injectors in simulated time, with no approximation.
+// A mesh's traffic and injectors in simulated time.
 //
 //   Network network(mesh, options);
 //   network.NextSpan().ForEachHost([](ripplemap::HostSpan span) { ... });

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <vector>
 
@@ -21,8 +20,8 @@ struct TrafficOptions {
   // A region for each host, or empty for one in all: see partition.h. It changes only the speed, the
   // clients' ports and the order of records.
   std::vector<uint32_t> regions;
-  // More requests than this in one region are an error. Each takes 128 bytes.
-  size_t most_in_flight = 20'000'000;
+  // More requests than this in flight are an error. Each takes 128 bytes.
+  int64_t most_in_flight = 20'000'000;
 };
 
 }  // namespace ripplemesh::sim

@@ -2,8 +2,8 @@
 
 #include <cstdint>
 
+#include "mesh/arrivals/random.h"
 #include "mesh/sim/traffic/nanos.h"
-#include "mesh/sim/traffic/random.h"
 
 namespace ripplemesh::sim {
 

@@ -8,8 +8,8 @@
 #include <set>
 
 #include "budget/trial.h"
+#include "mesh/arrivals/arrivals.h"
 #include "mesh/model/semantics.h"
-#include "mesh/process/arrivals.h"
 #include "mesh/sim/traffic/test_support.h"
 
 namespace ripplemesh::sim {
@@ -202,7 +202,9 @@ TEST(Regions, ChangeNoTimeAndNoCoin) {
         for (const auto& c : list) all.emplace(c.start, c.duration_us, c.service, c.peer, c.coin.marked);
       }
     }
-    return std::pair(all, network.Counters());
+    TrafficCounters counters = network.Counters();
+    counters.runs_unheld = counters.runs_held_once = counters.runs_held_more = 0;  // counted ahead of time
+    return std::pair(all, counters);
   };
   const auto whole = record(7, {}, 1);
   EXPECT_GT(whole.second.reply_holds, 10);

@@ -4,8 +4,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/error.h"
-
 namespace ripplemesh::sim {
 namespace {
 
@@ -19,21 +17,23 @@ SignalTrack TrackOf(const Mesh& mesh, const Client& client, uint64_t seed) {
 
 }  // namespace
 
-Region::Region(const Mesh& mesh, const Program& program, const Partition& partition, uint32_t id,
-               const TrafficOptions& options, Mail& mail, SpareChunks& spares)
-    : program_(program),
-      partition_(partition),
+Region::Region(const Mesh& mesh, Commons& commons, uint32_t id, const TrafficOptions& options)
+    : program_(commons.program),
+      partition_(commons.partition),
       id_(id),
       seed_(options.seed),
-      most_in_flight_(options.most_in_flight),
+      horizon_(commons.horizon),
       physics_(options.physics),
-      mail_(mail),
-      workers_(program.processes().size()),
-      ports_taken_(mesh.hosts.size()),
-      injectors_(program, mesh.hosts.size(), options),
-      log_(spares),
-      call_counters_(program.calls().size()) {
-  for (uint32_t peer = 0; peer < partition.regions(); ++peer) {
+      tasks_(commons.spare_tasks),
+      mail_(commons.mail),
+      turn_(id),
+      workers_(program_.processes().size()),
+      ports_(id, partition_.regions()),
+      injectors_(commons.injectors),
+      unearned_(program_.processes().size()),
+      log_(commons.spare_chunks),
+      call_counters_(program_.calls().size()) {
+  for (uint32_t peer = 0; peer < partition_.regions(); ++peer) {
     if (peer != id) (InZone(peer) ? near_peers_ : far_peers_).push_back(peer);
   }
   for (uint32_t client = 0; client < mesh.clients.size(); ++client) AddClient(mesh, client);
@@ -45,27 +45,30 @@ void Region::RunWindow(Nanos limit, bool begins_stretch) {
   mail_.Collect(++window_, id_, near_peers_, received_);
   for (const Task* task : received_) task->Warm();
   for (Task* task : received_) queue_.Push(task);
-  while (Task* task = queue_.PopBefore(limit, [this](const auto& due) { Warm(due); })) Dispatch(task);
-  CheckBacklog();
+  while (Task* task = queue_.PopBefore(limit, [this](const auto& due) { Warm(due); })) {
+    turn_ += partition_.regions();
+    Dispatch(task);
+    while (!undialed_.empty()) {
+      Task* call = undialed_.back();
+      undialed_.pop_back();
+      Dial(call, call->time);
+    }
+  }
 }
 
 // On a large mesh nearly every event misses the cache several times. Each pass here asks for what the
 // previous one has made known, for many tasks at once, so that their misses overlap.
-void Region::Warm(const std::vector<Task*>& due) const {
+void Region::Warm(std::span<Task* const> due) const {
   for (const Task* task : due) task->Warm();
   for (const Task* task : due) {
-    if (task->event == Task::Event::kStart) injectors_.Warm(task->process, task->time);
     if (task->parent != nullptr && RegionOf(task->caller) == id_) task->parent->Warm();
+    if (task->event == Task::Event::kStart || task->event == Task::Event::kReply)
+      injectors_.WarmState(task->process, task->time);
     Prefetch(&program_.op(task->op));
     Prefetch(&process(task->process));
     Prefetch(&workers_[task->process]);
   }
-  for (const Task* task : due) {
-    const uint32_t calls = program_.op(task->op).calls.first;
-    Prefetch(program_.hazards().data() + calls);
-    Prefetch(program_.calls().data() + calls);
-    Prefetch(call_counters_.data() + calls);
-  }
+  for (const Task* task : due) WarmCalls(program_.op(task->op));
 }
 
 void Region::Dispatch(Task* task) {
@@ -77,7 +80,7 @@ void Region::Dispatch(Task* task) {
     case Task::Event::kBorrow:
       return Borrow(task);
     case Task::Event::kStart:
-      return Accept(task);
+      return Accept(task, task->time);
     case Task::Event::kRequest:
       return TakeWorker(task);
     case Task::Event::kRelease:
@@ -89,32 +92,25 @@ void Region::Dispatch(Task* task) {
   }
 }
 
-void Region::CheckBacklog() const {
-  if (tasks_.in_use() <= most_in_flight_) return;
-  throw ripplemap::Error(
-      "over {} requests are in flight at once: the mesh's workers are too few for its load, or deadlocked",
-      most_in_flight_);
-}
-
 void Region::AddClient(const Mesh& mesh, uint32_t index) {
   const Client& client = mesh.clients[index];
-  const ClientProgram& compiled = program_.clients()[index];
+  const Range processes = program_.clients()[index].processes;
   const bool closed = client.arrivals == Client::Arrivals::kClosed;
-  if (!closed && client.rate == 0) return;
   Random streams(seed_, Random::Purpose::kClient, index);
-  for (uint32_t position = 0; position < (closed ? client.users : compiled.processes.count); ++position) {
-    const Random random = streams.Fork();
-    const ProcessId process = compiled.processes.first + position % compiled.processes.count;
+  for (uint32_t share = 0; share < processes.count; ++share) {
+    Random loops = streams.Fork();
+    const ProcessId process = processes.first + share;
     if (RegionOf(process) != id_) continue;
-    Task* task = tasks_.New(closed ? Task::Role::kClosedRun : Task::Role::kTimer, random, process);
-    task->origin = closed ? index : static_cast<uint32_t>(sources_.size());
-    if (closed) {
-      Schedule(task, Task::Event::kRun, physics_.wake_up.Draw(task->random));
-    } else {
-      sources_.push_back(
-          {Arrivals(client, position, compiled.processes.count, TrackOf(mesh, client, seed_), task->random()),
-           index});
-      Schedule(task, Task::Event::kArrival, FromSeconds(sources_.back().arrivals.Next()));
+    for (uint32_t left = LoopsOf(client, share, processes.count); left > 0; --left) {
+      Task* task = tasks_.New(closed ? Task::Role::kClosedRun : Task::Role::kTimer, loops.Fork(), process);
+      task->origin = closed ? index : static_cast<uint32_t>(sources_.size());
+      if (closed) {
+        Schedule(task, Task::Event::kRun, physics_.wake_up.Draw(task->random));
+      } else {
+        sources_.push_back(
+            {Arrivals(client, share, processes.count, TrackOf(mesh, client, seed_), task->random()), index});
+        Schedule(task, Task::Event::kArrival, FromSeconds(sources_.back().arrivals.Next()));
+      }
     }
   }
 }
@@ -148,6 +144,7 @@ void Region::RunSteps(Task* task, Nanos now) {
     const Op& op = program_.op(task->op++);
     switch (op.kind) {
       case Op::Kind::kWork: {
+        WarmCalls(op);
         const float factor = std::exp(op.sigma * static_cast<float>(task->random.Normal()));
         now = std::min(now + ToNanos(static_cast<double>(op.time) * factor), kNever);
         now += physics_.timer.Draw(task->random);
@@ -176,7 +173,7 @@ void Region::RunSteps(Task* task, Nanos now) {
 
 // One exponential draw finds the next call that is made, however many rare ones come before it.
 Nanos Region::StartCalls(Task* task, Range calls, Nanos now) {
-  started_.clear();
+  const size_t first = undialed_.size();
   double threshold = task->random.Exponential();
   for (uint32_t index = calls.first; index < calls.first + calls.count; ++index) {
     if (program_.hazards()[index] <= threshold) continue;
@@ -190,11 +187,11 @@ Nanos Region::StartCalls(Task* task, Range calls, Nanos now) {
     call->caller = task->process;
     call->origin = index;
     call->repeats_left = site.count;
-    Dial(call, now);
-    started_.push_back(call);
+    call->born_in = turn_;
+    Aim(call, now);
     now += physics_.connect.Draw(task->random);
   }
-  for (Task* call : started_) call->caller_free = now;
+  for (Task* call : std::span(undialed_).subspan(first)) call->caller_free = now;
   return now;
 }
 
@@ -204,9 +201,7 @@ Nanos Region::NextTick(ProcessId process, Nanos period, Nanos now) const {
 }
 
 void Region::EndSteps(Task* task, Nanos now) {
-  if (process(task->process).workers != 0) {
-    Schedule(tasks_.New(Task::Role::kTimer, task->random.Fork(), task->process), Task::Event::kRelease, now);
-  }
+  if (process(task->process).workers != 0) EndWork(task->process, now);
   if (task->role == Task::Role::kCall) return Reply(task, now);
   if (task->role == Task::Role::kAfterReply) return tasks_.Free(task);
   EndRun(task, now);
@@ -215,13 +210,22 @@ void Region::EndSteps(Task* task, Nanos now) {
 void Region::TakeWorker(Task* task) {
   Workers& workers = workers_[task->process];
   const uint32_t limit = process(task->process).workers;
-  if (limit == 0 || workers.busy < limit) {
+  if (workers.busy == limit)
+    workers.busy -= std::erase_if(workers.ends, [&](Nanos end) { return end <= task->time; });
+  if (workers.busy < limit) {
     ++workers.busy;
     return RunSteps(task, task->time);
   }
   task->next = nullptr;
   (workers.first_waiting == nullptr ? workers.first_waiting : workers.last_waiting->next) = task;
   workers.last_waiting = task;
+  for (const Nanos end : workers.ends) EndWork(task->process, end);
+  workers.ends.clear();
+}
+
+void Region::EndWork(ProcessId id, Nanos end) {
+  if (workers_[id].first_waiting == nullptr) return workers_[id].ends.push_back(end);
+  Schedule(tasks_.New(Task::Role::kTimer, Random(), id), Task::Event::kRelease, end);
 }
 
 void Region::ReleaseWorker(Task* release) {

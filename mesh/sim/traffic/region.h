@@ -4,10 +4,12 @@
 
 #include <cstdint>
 #include <deque>
+#include <span>
 #include <utility>
 #include <vector>
 
-#include "mesh/process/arrivals.h"
+#include "mesh/arrivals/arrivals.h"
+#include "mesh/sim/traffic/client_ports.h"
 #include "mesh/sim/traffic/counters.h"
 #include "mesh/sim/traffic/event_queue.h"
 #include "mesh/sim/traffic/flow_log.h"
@@ -16,7 +18,7 @@
 #include "mesh/sim/traffic/options.h"
 #include "mesh/sim/traffic/partition.h"
 #include "mesh/sim/traffic/program.h"
-#include "mesh/sim/traffic/task.h"
+#include "mesh/sim/traffic/task_pool.h"
 
 namespace ripplemesh::sim {
 
@@ -27,21 +29,41 @@ struct PooledConnection {
   Nanos opened = 0;
 };
 
-// Simulates the processes of some hosts, on one thread.
+// What the regions of one network have in common.
+struct Commons {
+  Commons(const Mesh& mesh, const TrafficOptions& options)
+      : program(mesh),
+        partition(mesh, options.regions),
+        injectors(program, mesh.hosts.size(), options),
+        mail(partition.regions()) {}
+
+  const Program program;
+  const Partition partition;
+  Injectors injectors;
+  Mail mail;
+  Nanos horizon = 0;  // until then no rule changes, and no tick of the budget ends
+  SpareChunks spare_chunks;
+  SpareTasks spare_tasks;
+};
+
+// Handles the events of some hosts, on one thread.
 //
-// A task needs an event only where it meets others: at an injector, a worker pool or a connection pool.
-// Between those it runs ahead of the queue's clock, since nothing can change what it does there.
+// A task needs an event only where it meets others: at a trial, a worker pool or a connection pool. Between
+// those it runs ahead of the queue's clock, and so do its calls, on any host, since nothing can change what
+// they do. An event and all that runs ahead from it are one turn.
 class alignas(64) Region {
  public:
-  // Keeps references to all but `mesh`.
-  Region(const Mesh& mesh, const Program& program, const Partition& partition, uint32_t id,
-         const TrafficOptions& options, Mail& mail, SpareChunks& spares);
+  // Keeps a reference to `commons`.
+  Region(const Mesh& mesh, Commons& commons, uint32_t id, const TrafficOptions& options);
 
   // Handles every event before `limit`. The zone's other regions must have run the window before; if it
-  // `begins_stretch`, all regions must have. Throws Error if requests pile up without bound.
+  // `begins_stretch`, all regions must have.
   void RunWindow(Nanos limit, bool begins_stretch);
 
-  Injectors& injectors() { return injectors_; }
+  // By process: the starts that its injector has not been told of. The caller resets them.
+  std::vector<uint32_t>& unearned() { return unearned_; }
+  // Over all regions, these add up to the requests in flight.
+  int64_t task_balance() const { return tasks_.balance(); }
   FlowLog& log() { return log_; }
   // Oldest first. The caller removes those that it has counted.
   std::deque<PooledConnection>& newly_pooled() { return newly_pooled_; }
@@ -50,7 +72,9 @@ class alignas(64) Region {
 
  private:
   struct Workers {
-    uint32_t busy = 0;
+    uint32_t busy = 0;  // with those in `ends`
+    // When workers become, or became, free. These need no event while nothing waits.
+    std::vector<Nanos> ends;
     Task* first_waiting = nullptr;
     Task* last_waiting = nullptr;
   };
@@ -71,21 +95,28 @@ class alignas(64) Region {
   Nanos NextTick(ProcessId process, Nanos period, Nanos now) const;
   void EndSteps(Task* task, Nanos now);
   void TakeWorker(Task* task);
+  void EndWork(ProcessId id, Nanos end);
   void ReleaseWorker(Task* release);
 
   // The life of a call, in order.
+  void Aim(Task* call, Nanos now);
   void Dial(Task* call, Nanos now);
   void Borrow(Task* call);
   void Connect(Task* call, Nanos now);
-  void Accept(Task* call);
+  void Accept(Task* call, Nanos now);
+  void Ask(Task* call, Nanos now);
   void Reply(Task* call, Nanos now);
   void TryReply(Task* call);
   void Deliver(Task* call, Nanos now);
   void Return(Task* call, Nanos now);
 
-  void Warm(const std::vector<Task*>& due) const;
+  void WarmCalls(const Op& op) const {
+    Prefetch(program_.hazards().data() + op.calls.first);
+    Prefetch(program_.calls().data() + op.calls.first);
+    Prefetch(call_counters_.data() + op.calls.first);
+  }
+  void Warm(std::span<Task* const> due) const;
   void Dispatch(Task* task);
-  void CheckBacklog() const;
   const Process& process(ProcessId id) const { return program_.processes()[id]; }
   uint32_t RegionOf(ProcessId id) const { return partition_.RegionOf(process(id).host); }
   bool InZone(uint32_t region) const { return partition_.ZoneOf(region) == partition_.ZoneOf(id_); }
@@ -114,23 +145,25 @@ class alignas(64) Region {
   const Partition& partition_;
   const uint32_t id_;
   const uint64_t seed_;
-  const size_t most_in_flight_;
+  const Nanos& horizon_;
   const Physics physics_;
   TaskPool tasks_;
   EventQueue queue_;
   Mail& mail_;
   std::vector<uint32_t> near_peers_;  // the zone's other regions
   std::vector<uint32_t> far_peers_;
+  uint64_t turn_;  // no two regions have the same
   uint64_t window_ = 0;
   uint64_t stretch_ = 0;
   std::vector<Task*> received_;
-  std::vector<Task*> started_;  // by the step in hand
+  std::vector<Task*> undialed_;  // calls that this turn has started, each at its `time`
   std::vector<Source> sources_;
-  std::vector<Workers> workers_;                                                     // by process
-  std::vector<uint32_t> ports_taken_;                                                // by host
+  std::vector<Workers> workers_;  // by process
+  ClientPorts ports_;
   absl::flat_hash_map<std::pair<ProcessId, ProcessId>, uint32_t> idle_connections_;  // by client and server
   std::deque<PooledConnection> newly_pooled_;
-  Injectors injectors_;
+  Injectors& injectors_;
+  std::vector<uint32_t> unearned_;
   FlowLog log_;
   TrafficCounters counters_;
   std::vector<CallCounters> call_counters_;

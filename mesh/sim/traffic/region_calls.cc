@@ -4,23 +4,26 @@
 #include "mesh/sim/traffic/region.h"
 
 namespace ripplemesh::sim {
-namespace {
 
-// Linux's ephemeral ports. A host's processes all draw from one sequence.
-constexpr uint32_t kFirstPort = 32768;
-constexpr uint32_t kPortCount = 28232;
-
-}  // namespace
-
-void Region::Dial(Task* call, Nanos now) {
+// Picks the server. The call is dialed later in this turn, when what it needs is in the cache.
+void Region::Aim(Task* call, Nanos now) {
   const CallSite& site = program_.calls()[call->origin];
   const Range targets = program_.Targets(site.service, process(call->caller).site);
   call->process = targets.first + call->random.Below(targets.count);
   call->op = site.entry;
-  call->reply_is_watched = false;
+  call->reply_is_considered = false;
   call->stays_open = site.reuse > 0 && call->random.Uniform() < site.reuse;
+  call->time = now;
+  undialed_.push_back(call);
+  Prefetch(&program_.op(call->op));
+  Prefetch(&process(call->process));
+  injectors_.WarmShares(call->process);
+  ports_.Warm(process(call->caller).host, call->process);
+}
+
+void Region::Dial(Task* call, Nanos now) {
   if (!call->stays_open) return Connect(call, now);
-  Schedule(call, Task::Event::kBorrow, now);
+  Send(call, Task::Event::kBorrow, now, RegionOf(call->caller));
 }
 
 void Region::Borrow(Task* call) {
@@ -32,45 +35,61 @@ void Region::Borrow(Task* call) {
   --idle;
   ++counters_.pooled_calls;
   call->server_start = call->time + Hop(call);
-  Send(call, Task::Event::kRequest, call->server_start + physics_.wake_up.Draw(call->random),
-       RegionOf(call->process));
+  Ask(call, call->server_start);
 }
 
 void Region::Connect(Task* call, Nanos now) {
   const ripplemap::HostId host = process(call->caller).host;
   const Process& server = process(call->process);
   ++call_counters_[call->origin].connections;
-  call->client_port = static_cast<uint16_t>(kFirstPort + ports_taken_[host]++ % kPortCount);
+  call->client_port = ports_.Next(host, call->process);
   call->client_start = now;
   call->client_entry =
       log_.Open(FlowEntry::Kind::kOutbound, now, host, server.host, server.service, call->client_port);
-  Send(call, Task::Event::kStart, now + Hop(call), RegionOf(call->process));
+  const uint64_t bits = call->random();
+  call->start_bits = static_cast<uint32_t>(bits);
+  call->reply_bits = static_cast<uint32_t>(bits >> 32);
+  const Nanos arrived = now + Hop(call);
+  if (arrived < horizon_ && !injectors_.ConsidersStart(call->process, call->start_bits)) {
+    return Accept(call, arrived);
+  }
+  Send(call, Task::Event::kStart, arrived, RegionOf(call->process));
 }
 
-void Region::Accept(Task* call) {
-  const Nanos now = call->time;
+void Region::Accept(Task* call, Nanos now) {
   const Process& server = process(call->process);
   const ripplemap::HostId peer = process(call->caller).host;
+  call->server_start = now;
   call->server_entry =
       log_.Open(FlowEntry::Kind::kInbound, now, server.host, peer, server.service, call->client_port);
-  ripplemap::Coin& coin = call->server_entry->coin;
-  injectors_.OnStart(call->process, now, coin);
   ++counters_.connections;
-  counters_.start_trials += coin.flipped() ? 1 : 0;
-  counters_.start_holds += coin.marked ? 1 : 0;
-  call->holds += coin.marked ? 1 : 0;
-  call->reply_is_watched = !coin.marked && injectors_.WatchesReplies(call->process, peer);
-  call->server_start = now;
-  const Nanos accepted = now + injectors_.Delay(call->process, coin) + Hop(call);
-  const Nanos asked = std::max(accepted + physics_.wake_up.Draw(call->random), call->caller_free) + Hop(call);
-  const Nanos read = asked + physics_.wake_up.Draw(call->random);
-  if (server.workers == 0) return RunSteps(call, read);
-  Schedule(call, Task::Event::kRequest, read);
+  call->reply_is_considered = injectors_.ConsidersReply(call->process, peer, call->reply_bits);
+  if (injectors_.ConsidersStart(call->process, call->start_bits)) {
+    const ripplemap::Coin coin = injectors_.OnStart(call->process, now, call->start_bits);
+    call->server_entry->coin = coin;
+    counters_.start_trials += coin.flipped() ? 1 : 0;
+    counters_.start_holds += coin.marked ? 1 : 0;
+    call->holds += coin.marked ? 1 : 0;
+    call->reply_is_considered &= !coin.marked;
+    now += injectors_.Delay(call->process, coin);
+  } else {
+    ++unearned_[call->process];
+  }
+  const Nanos accepted = now + Hop(call);
+  const Nanos sent = std::max(accepted + physics_.wake_up.Draw(call->random), call->caller_free);
+  Ask(call, sent + Hop(call));
+}
+
+// The request has reached its server's host.
+void Region::Ask(Task* call, Nanos now) {
+  const Nanos read = now + physics_.wake_up.Draw(call->random);
+  if (process(call->process).workers == 0) return RunSteps(call, read);
+  Send(call, Task::Event::kRequest, read, RegionOf(call->process));
 }
 
 void Region::Reply(Task* call, Nanos now) {
-  if (call->reply_is_watched && now < SealTime(call->server_start)) {
-    return Schedule(call, Task::Event::kReply, now);
+  if (call->reply_is_considered && now < SealTime(call->server_start)) {
+    return Send(call, Task::Event::kReply, now, RegionOf(call->process));
   }
   Deliver(call, now);
 }
@@ -78,8 +97,7 @@ void Region::Reply(Task* call, Nanos now) {
 void Region::TryReply(Task* call) {
   const Process& server = process(call->process);
   const ripplemap::HostId client = process(call->caller).host;
-  ripplemap::Coin coin;
-  injectors_.OnReply(call->process, client, call->time, coin);
+  const ripplemap::Coin coin = injectors_.OnReply(call->process, client, call->time, call->reply_bits);
   if (coin.flipped()) {
     ++counters_.reply_trials;
     counters_.reply_holds += coin.marked ? 1 : 0;
@@ -99,7 +117,9 @@ void Region::Deliver(Task* call, Nanos now) {
   const Nanos read = arrived + physics_.wake_up.Draw(call->random);
   if (!call->stays_open) FlowLog::Close(call->server_entry, call->server_start, read + Hop(call));
   const uint32_t region = RegionOf(call->caller);
-  if (region == id_ && !call->stays_open) return Return(call, read);
+  // Only the caller's region may touch a parent that has waited since an earlier turn.
+  const bool may_join = call->born_in == turn_ || region == id_;
+  if (may_join && !call->stays_open) return Return(call, read);
   Send(call, Task::Event::kReturn, read, region);
 }
 
@@ -110,7 +130,7 @@ void Region::Return(Task* call, Nanos now) {
     FlowLog::Close(call->client_entry, call->client_start, now);
   }
   now += physics_.close.Draw(call->random);
-  if (--call->repeats_left > 0) return Dial(call, now);
+  if (--call->repeats_left > 0) return Aim(call, now);
   Task* parent = call->parent;
   const uint32_t holds = call->holds;
   tasks_.Free(call);

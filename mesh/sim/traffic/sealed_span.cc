@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <utility>
 
 #include "mesh/model/semantics.h"
@@ -15,15 +16,34 @@ using ripplemap::HostId;
 using ripplemap::HostSpan;
 using ripplemap::Micros;
 
+namespace {
+
+// Begins the jobs in the order of their numbers.
+void InParallelInOrder(size_t count, const auto& job) {
+  std::atomic<size_t> next = 0;
+  tbb::parallel_for(
+      size_t{0}, count, [&](size_t) { job(next++); }, tbb::simple_partitioner());
+}
+
+}  // namespace
+
 SealedSpan::SealedSpan(const Mesh& mesh, ripplemap::SpanId span, std::vector<SpanFlows> flows,
                        Census::Lists census, SpareChunks& spares)
     : mesh_(&mesh), span_(span), flows_(std::move(flows)), census_(std::move(census)), spares_(&spares) {}
 
+// The largest go first, so that no thread is left with a busy host at the end.
 void SealedSpan::ForEachHost(const std::function<void(HostSpan)>& consume) {
-  const auto shards = static_cast<uint32_t>(std::min<size_t>(kFlowShards, mesh_->hosts.size()));
-  tbb::parallel_for(uint32_t{0}, shards, [&](uint32_t shard) {
-    std::vector<HostSpan> hosts = ReadShard(shard);
-    tbb::parallel_for(size_t{0}, hosts.size(), [&](size_t index) { consume(std::move(hosts[index])); });
+  std::vector<std::pair<size_t, uint32_t>> shards;  // size and number
+  for (uint32_t shard = 0; shard < std::min<size_t>(kFlowShards, mesh_->hosts.size()); ++shard) {
+    shards.emplace_back(0, shard);
+    for (const SpanFlows& flows : flows_) shards.back().first += flows[shard].chunks();
+  }
+  std::ranges::sort(shards, std::greater());
+  InParallelInOrder(shards.size(), [&](size_t rank) {
+    std::vector<HostSpan> hosts = ReadShard(shards[rank].second);
+    std::ranges::sort(hosts, std::greater(),
+                      [](const HostSpan& host) { return host.inbound.size() + host.outbound.size(); });
+    InParallelInOrder(hosts.size(), [&](size_t index) { consume(std::move(hosts[index])); });
   });
 }
 

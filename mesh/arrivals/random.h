@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <limits>
 
-namespace ripplemesh::sim {
+namespace ripplemesh {
 
 // A SplitMix64 stream. Its state is one word, so that every request can carry a stream of its own, and
 // what a request draws does not depend on the order in which requests are simulated.
@@ -43,4 +43,4 @@ class Random {
   uint64_t state_ = 0;
 };
 
-}  // namespace ripplemesh::sim
+}  // namespace ripplemesh

@@ -1,4 +1,4 @@
-#include "mesh/process/arrivals.h"
+#include "mesh/arrivals/arrivals.h"
 
 #include <cmath>
 #include <limits>
@@ -31,7 +31,12 @@ SignalTrack::Stair SignalTrack::Next() {
   const auto& bursts = std::get<Signal::Bursts>(signal_->shape);
   on_ = !on_;
   const double mean_s = on_ ? bursts.mean_on_s : bursts.mean_off_s;
-  return {on_ ? bursts.gain : 1, from_s + mean_s * std::exponential_distribution<>()(random_)};
+  return {on_ ? bursts.gain : 1, from_s + mean_s * random_.Exponential()};
+}
+
+uint32_t LoopsOf(const Client& client, uint32_t share, uint32_t shares) {
+  if (client.arrivals != Client::Arrivals::kClosed) return client.rate > 0 ? 1 : 0;
+  return client.users / shares + (share < client.users % shares ? 1 : 0);
 }
 
 Arrivals::Arrivals(const Client& client, uint32_t share, uint32_t shares, SignalTrack signal, uint64_t seed)
@@ -44,7 +49,7 @@ Arrivals::Arrivals(const Client& client, uint32_t share, uint32_t shares, Signal
 
 double Arrivals::Next() {
   // Waits until the rate, summed over time, has reached the gap.
-  double gap = periodic_ ? std::exchange(periods_to_wait_, 1) : std::exponential_distribution<>()(random_);
+  double gap = periodic_ ? std::exchange(periods_to_wait_, 1) : random_.Exponential();
   while (true) {
     const SignalTrack::Stair stair = signal_.At(time_s_);
     const double rate = rate_ * stair.gain;

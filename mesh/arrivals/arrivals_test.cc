@@ -1,4 +1,4 @@
-#include "mesh/process/arrivals.h"
+#include "mesh/arrivals/arrivals.h"
 
 #include <gtest/gtest.h>
 
@@ -20,6 +20,15 @@ TEST(ArrivalsTest, PartsOfAPeriodicClientTakeTurnsFromItsPhase) {
   EXPECT_NEAR(first.Next(), 0.03, 1e-9);
   EXPECT_NEAR(second.Next(), 0.13, 1e-9);
   EXPECT_NEAR(first.Next(), 0.23, 1e-9);
+}
+
+TEST(ArrivalsTest, UsersAreDealtInTurnAndAnOpenClientHasOneLoopUnlessSilent) {
+  const Client closed{.arrivals = Client::Arrivals::kClosed, .users = 5};
+  EXPECT_EQ(LoopsOf(closed, 1, 3), 2);
+  EXPECT_EQ(LoopsOf(closed, 2, 3), 1);
+  EXPECT_EQ(LoopsOf(closed, 5, 6), 0);
+  EXPECT_EQ(LoopsOf(Client{.rate = 0.1}, 2, 3), 1);
+  EXPECT_EQ(LoopsOf(Client{.rate = 0}, 0, 1), 0);
 }
 
 TEST(ArrivalsTest, APoissonPartHasItsShareOfTheRate) {

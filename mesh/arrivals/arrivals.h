@@ -2,8 +2,8 @@
 
 #include <cstdint>
 #include <optional>
-#include <random>
 
+#include "mesh/arrivals/random.h"
 #include "mesh/model/mesh.h"
 
 namespace ripplemesh {
@@ -25,10 +25,14 @@ class SignalTrack {
   Stair Next();
 
   std::optional<Signal> signal_;
-  std::mt19937_64 random_;
+  Random random_;
   Stair stair_;
   bool on_ = true;
 };
+
+// How many loops one of `shares` equal parts of a client runs: the users that are dealt to it in turn, or
+// one that follows its Arrivals, or none if it has no traffic.
+uint32_t LoopsOf(const Client& client, uint32_t share, uint32_t shares);
 
 // When one of `shares` equal parts of a Poisson or periodic client runs its steps. The parts of a
 // periodic client take turns.
@@ -41,7 +45,7 @@ class Arrivals {
 
  private:
   SignalTrack signal_;
-  std::mt19937_64 random_;
+  Random random_;
   bool periodic_;
   double rate_;
   double time_s_;
