@@ -49,7 +49,7 @@ class Reference {
     return flows_;
   }
 
-  // The first instant at which two requests came together and one had to wait. Either may go first.
+  // The first instant at which two requests came together and one had to wait, or was held. It may be either.
   Nanos first_tie() const { return first_tie_; }
 
  private:
@@ -81,6 +81,8 @@ class Reference {
     const Nanos start = now_;
     const Nanos hop = FromMilliseconds(RoundTripMs(mesh_, host, mesh_.services[call.service].hosts[0]) / 2);
     const std::pair key(call.service, (start + hop) / 1000);
+    const bool held = held_starts_.contains(key) || held_replies_.contains(key);
+    if (held && !holds_made_.insert(key).second) first_tie_ = std::min(first_tie_, now_);
     const Then answered = [=, this, &call] {
       flows_.emplace(call.service, start / 1000, now_ / 1000 - start / 1000);
       Make(call, repeats - 1, host, done);
@@ -111,6 +113,7 @@ class Reference {
   const Mesh& mesh_;
   const Held held_starts_;
   const Held held_replies_;
+  Held holds_made_;
   Nanos now_ = 0;
   Nanos first_tie_ = kNever;
   std::map<uint32_t, Nanos> last_request_;
