@@ -32,6 +32,7 @@ bool AnswerStudy::Read(const Request& request) {
       !timeline.Covers(request.end, 0, 2 * hold_))
     return false;
   ++requests_;
+  slot_ = request.service;
   const Offset answer = timeline.WithinTick(request.answered());
   retracer_.Follow(request, real_);
   retracer_.FollowDecoys(request, real_, hold_, late_);
@@ -60,7 +61,8 @@ void AnswerStudy::AddTrials(const Request& request, const Retrace& trace, bool l
     verdict.request = &request;
     verdict.link = find.link;
     verdict.ripple += sign * find.score;
-    const float moved = find.score * (find.clear ? sign : -kDoorPenalty * std::max(sign, 0.0F));
+    // Doors may be open more often at the decoys' times, so those count with or without.
+    const float moved = sign * find.score * (find.clear || sign < 0 ? 1 : -kDoorPenalty);
     verdict.moved += moved;
     if (find.trusted && find.link->peaked) verdict.moved_trusted += moved;
   }
@@ -75,13 +77,12 @@ void AnswerStudy::Teach(const Request& request, const Retrace& trace, float sign
     model_.companions().Count({&request, hop.call, sign * hop.weight, hop.after_reply}, scene_);
     if (!hop.trusted || !hop.link->peaked || !hop.link->trust.trusted()) continue;
     const ServiceId lead = scene_.facts.channels.service(hop.call->channel);
-    model_.companions().Score(request, *hop.call, scene_,
-                              [&](Slot channel, const Companions::Sighting& beside) {
-                                const ServiceId callee = scene_.facts.channels.service(channel);
-                                if (!beside.contested && book_.Wants(model_.service(), callee))
-                                  book_.AddScore({model_.service(), callee, pb::Evidence::COMPANION, lead},
-                                                 {.marked = true}, BothScore(sign * hop.score, beside.score));
-                              });
+    model_.companions().Score(request, *hop.call, scene_, [&](Slot channel, float beside) {
+      const ServiceId callee = scene_.facts.channels.service(channel);
+      if (book_.Wants(model_.service(), callee))
+        book_.AddScore({model_.service(), callee, pb::Evidence::COMPANION, lead}, {.marked = true},
+                       BothScore(sign * hop.score, beside));
+    });
   }
 }
 
@@ -93,18 +94,10 @@ void AnswerStudy::Score(Scorer& scorer) {
     const Coin& coin = call.reply_coin;
     const float moved = coin.marked ? verdict.moved_trusted : 0;
     if (coin.marked) verdict.link->trust.Add(coin, verdict.moved);
-    const auto add = [&](Slot channel, pb::Evidence::Kind kind, float ripple, float owned) {
-      const ServiceId callee = scene_.facts.channels.service(channel);
-      if (!book_.Wants(caller, callee)) return;
-      book_.AddScore({caller, callee, pb::Evidence::ANSWER_RIPPLE}, coin, ripple);
-      book_.AddScore({caller, callee, kind}, coin, owned);
-    };
-    add(call.channel, pb::Evidence::AWAITED_CALL, verdict.ripple, moved);
-    model_.companions().Score(*verdict.request, call, scene_,
-                              [&](Slot channel, const Companions::Sighting& beside) {
-                                add(channel, pb::Evidence::CALL_BESIDE_AWAITED,
-                                    beside.score > 0 ? verdict.ripple : 0, BothScore(moved, beside.score));
-                              });
+    if (const ServiceId callee = scene_.facts.channels.service(call.channel); book_.Wants(caller, callee)) {
+      book_.AddScore({caller, callee, pb::Evidence::ANSWER_RIPPLE}, coin, verdict.ripple);
+      book_.AddScore({caller, callee, pb::Evidence::AWAITED_CALL}, coin, moved);
+    }
     if (moved != 0)
       scorer.ScoreAfterAwaited(call, Answer(*verdict.request).Shifted(moved > 0 ? 0 : hold_), moved);
   }
@@ -112,12 +105,8 @@ void AnswerStudy::Score(Scorer& scorer) {
 
 void AnswerStudy::Learn() {
   if (requests_ == 0) return;
-  std::vector<bool> follows(scene_.timeline.channel_count());
-  for (const Step& step : model_.steps()) {
-    for (const Link& link : step.links()) follows[link.channel()] = follows[link.channel()] || link.genuine();
-  }
   model_.waits().Learn(requests_, scene_.timeline);
-  model_.companions().Learn(requests_, follows, scene_.timeline);
+  model_.companions().Learn(slot_, requests_, scene_);
 }
 
 }  // namespace ripplemap

@@ -53,6 +53,7 @@ class AnswerStudy {
   Retrace early_;
   absl::btree_map<const Call*, Verdict> verdicts_;
   float requests_ = 0;
+  Slot slot_ = 0;  // of the service
 };
 
 }  // namespace ripplemap

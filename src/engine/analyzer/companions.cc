@@ -1,7 +1,6 @@
 #include "engine/analyzer/companions.h"
 
 #include <cmath>
-#include <numbers>
 
 #include "engine/analyzer/doors.h"
 
@@ -19,8 +18,8 @@ constexpr Offset kRemoteHandshake = 150;
 
 // Shares of a link's mass.
 constexpr float kLeastBeyondChance = 0.5F;
-constexpr float kLeastAheadOfDoors = 0.2F;
-constexpr float kLeastTracking = 0.35F;
+constexpr float kLeastAheadOfDoors = 0.45F;
+
 constexpr float kMostToIgnore = 0.25F;
 
 // Where one link's calls are looked for.
@@ -33,11 +32,12 @@ class Lookout {
   struct Find {
     float score = 0;
     float chance = 0;  // that it is more than background
+    Offset start = 0;
     bool clear = false;
   };
 
   // The call that fits best beside a lead call at `lead`.
-  Find Beside(Offset lead) const {
+  Find Fit(Offset lead) const {
     const Offset from = after_ ? lead + law_.first() : lead - law_.last() + 1;
     float best = 0;
     Offset start = 0;
@@ -47,7 +47,13 @@ class Lookout {
       if (score > best) std::tie(best, start) = std::pair(score, call.start);
     }
     if (best == 0) return {};
-    return {best, -std::expm1(-best), !BehindDoor(std::min(lead, start), start)};
+    return {best, -std::expm1(-best), start};
+  }
+  // The same, with its doors looked at.
+  Find Beside(Offset lead) const {
+    Find find = Fit(lead);
+    find.clear = find.score > 0 && !BehindDoor(std::min(lead, find.start), find.start);
+    return find;
   }
   float ClearScore(Offset lead) const {
     const Find sighting = Beside(lead);
@@ -62,12 +68,17 @@ class Lookout {
       return other.service != request_.service && other.start >= request_.start &&
              scene_.facts.services.service(other.service) != callee;
     };
+    const auto member = [&](const Call& call) { return call.channel != channel_ && in_group_(call.channel); };
+    for (const Call& other : scene_.timeline.calls().From(std::max(first - kGroupLength, request_.start))) {
+      if (other.start >= start) break;
+      if (other.returns_unseen <= start && member(other) &&
+          BurstEnd(scene_.timeline, other.start, member) + kBurstGap <= start)
+        return true;
+    }
     for (const Request& other : scene_.timeline.requests().From(first - kLongestDetour)) {
       if (other.start + kHandshake > start) break;
       if (!neighbours(other)) continue;
-      const auto member = [&](const Call& call) {
-        return call.channel != channel_ && in_group_(call.channel);
-      };
+
       if (DoorOpens(scene_.timeline, scene_.facts, other, channel_, member) > start) continue;
       const bool in_group = other.start >= first - kGroupLength;
       if (other.local && in_group) return true;
@@ -99,70 +110,42 @@ void Audit(const Companions::Lead& lead, const Lookout& lookout, CompanionLink& 
     return lead.weight *
            ((real.clear == clear ? real.chance : 0) - (decoy.clear == clear ? decoy.chance : 0));
   };
-  link.leads += lead.weight;
+  link.leads += std::max(lead.weight, 0.0F);
   link.presence.AddMass(mass(true));
   link.doored.Add(mass(false));
-  if (real.clear && lead.weight > 0) link.found += lead.weight * real.chance;
+  if (lead.weight < 0) return;
+  if (real.clear) link.found += lead.weight * real.chance;
   const auto add_pace = [&](Pace& pace, Offset since) {
-    if (pace.mass.sum >= 1) {
-      const auto usual = static_cast<Offset>(std::clamp(pace.gap_us / pace.mass.sum, 0.0F, float{kNearLag}));
-      pace.tracking.Add(lead.weight * (real.chance - lookout.Beside(since + usual).chance));
-    }
-    const float all = lead.weight * (real.chance - decoy.chance);
-    pace.mass.Add(all);
-    pace.gap_us += all * static_cast<float>(lead.call->start - since);
+    const float other = pace.other_gap() == kNever ? 0 : lookout.Fit(since + pace.other_gap()).chance;
+    pace.Add(lead.call->start - since, lead.weight * real.chance, lead.weight * other);
   };
-  if (lead.call->start - lead.request->released() < kNearLag)
-    add_pace(link.after_arrival, lead.request->released());
+  add_pace(link.after_arrival, lead.request->released());
   if (lead.after_reply != kNever) add_pace(link.after_reply, lead.after_reply);
 }
 
-// A neighbour that is set off by the same arrival or reply, and works as long, also calls at about the same
-// time. But its calls don't keep in step with the service's own work. Where no such moment shows, the two
-// might share a timer, unless the service's requests add to the calls.
-void Judge(bool follows, bool on_beat, CompanionLink& link) {
+// A neighbour's calls can pass for a rare companion, above all if some of the leads were its calls too.
+bool Contested(const Rivals& rivals, Slot service, Slot lead, Slot channel, const CompanionLink& link) {
+  constexpr float kMostInLockstep = 0.15F;
+  return (link.calls_per_lead() < kMostStrays && rivals.AnotherMayCallBoth(service, lead, channel)) ||
+         (link.calls_per_lead() < kMostInLockstep && rivals.AnotherMayCallBoth(service, channel, channel));
+}
+
+void Judge(bool doubtful, CompanionLink& link) {
   if (link.presence.Review()) {
     link.leads /= 2;
     link.found /= 2;
     link.doored.Halve();
-    for (Pace* pace : {&link.after_arrival, &link.after_reply}) {
-      pace->mass.Halve();
-      pace->gap_us /= 2;
-      pace->tracking.Halve();
-    }
+    link.after_arrival.Halve();
+    link.after_reply.Halve();
   }
   const float mass = link.presence.mass().sum;
-  const float all = mass + link.doored.sum;
-  const auto tracks = [&](const Pace& pace) {
-    return pace.tracking.Above(kStillSignificant) && pace.tracking.sum > kLeastTracking * pace.mass.sum;
-  };
-  const auto seldom = [&](const Pace& pace) {
-    return pace.mass.sum + pace.mass.error() < kMostToIgnore * all;
-  };
-  const bool by_arrival = tracks(link.after_arrival);
-  const bool by_reply = tracks(link.after_reply);
-  link.clear = link.presence.genuine() && !on_beat && mass > kLeastBeyondChance * link.found &&
-               mass > kLeastAheadOfDoors * all && (by_arrival || seldom(link.after_arrival)) &&
-               (by_reply || seldom(link.after_reply)) && (by_arrival || by_reply || follows);
+  const bool in_step = link.after_arrival.kept() &&
+                       (link.after_reply.kept() || link.after_reply.sightings() < kMostToIgnore * link.found);
+  link.clear = link.presence.genuine() && in_step && !doubtful && mass > kLeastBeyondChance * link.found &&
+               mass > kLeastAheadOfDoors * (mass + link.doored.sum);
 }
 
 }  // namespace
-
-// Timers tick in whole milliseconds. The beat counts only beyond what the requests' own arrivals explain.
-void Companions::Group::AddToBeat(const Lead& lead) {
-  const auto phase = [](Offset time) {
-    return std::cos(2 * std::numbers::pi_v<float> * static_cast<float>(time % kMillisecond) / kMillisecond);
-  };
-  const Offset start = lead.call->start;
-  const Offset arrival = lead.request->released();
-  if (last_start != kNever && arrival != last_arrival) {
-    const float as_arrived = phase(start - last_start - (arrival - last_arrival));
-    beat.Add(lead.weight * (phase(start - last_start) - as_arrived * phase(arrival - last_arrival)));
-    beats += lead.weight;
-  }
-  last_start = start;
-  last_arrival = arrival;
-}
 
 void Companions::Count(const Lead& lead, const Scene& scene) {
   if (scene.timeline.tick() > kTogether) return;
@@ -176,7 +159,7 @@ void Companions::Count(const Lead& lead, const Scene& scene) {
     });
   }
   if (lead.weight < 0) return;
-  group.AddToBeat(lead);
+  group.beat.Add(lead.request->released(), lead.call->start, lead.weight);
   for (LagTable<CompanionLink>& side : sides) side.counts().AddAnchor(lead.weight);
   const Offset reach = sides[0].counts().reach();
   const ServiceId own = scene.facts.services.service(lead.request->service);
@@ -188,37 +171,36 @@ void Companions::Count(const Lead& lead, const Scene& scene) {
   }
 }
 
-void Companions::Learn(float requests, const std::vector<bool>& follows, const Timeline& timeline) {
-  for (auto& [lead, group] : by_lead_) {
-    const bool on_beat = group.on_beat();
-    group.last_start = kNever;
+void Companions::Learn(Slot service, float requests, const Scene& scene) {
+  for (auto& entry : by_lead_) {
+    const Slot lead = entry.first;
+    Group& group = entry.second;
+    const bool on_beat = group.beat.found();
+    group.beat.EndSpan();
     for (LagTable<CompanionLink>& side : group.sides) {
       side.ForEach([&](Slot channel, CompanionLink& link) {
         link.presence.AddAnchors(requests);
-        Judge(follows[channel], on_beat, link);
+        Judge(on_beat || Contested(scene.facts.rivals, service, lead, channel, link), link);
       });
-      side.Refit(timeline);
+      side.Refit(scene.timeline);
     }
   }
 }
 
 void Companions::Score(const Request& request, const Call& lead, const Scene& scene,
-                       absl::FunctionRef<void(Slot, const Sighting&)> visit) const {
+                       absl::FunctionRef<void(Slot, float)> visit) const {
   const auto found = by_lead_.find(lead.channel);
   if (found == by_lead_.end()) return;
   const auto in_group = [&](Slot channel) { return channel == lead.channel || found->second.Links(channel); };
-  absl::btree_map<Slot, Sighting> sightings;
+  absl::btree_map<Slot, float> scores;
   for (const bool after : {false, true}) {
     found->second.sides[after].ForEach([&](Slot channel, const CompanionLink& link) {
       if (!link.clear) return;
       const Lookout lookout(scene, request, channel, link.law, after, in_group);
-      Sighting& sighting = sightings[channel];
-      sighting.contested |= link.calls_per_lead() < kMostStrays &&
-                            scene.facts.rivals.AnotherMayCallBoth(request.service, lead.channel, channel);
-      sighting.score += lookout.ClearScore(lead.start) - lookout.ClearScore(lead.start + kDecoyShift);
+      scores[channel] += lookout.ClearScore(lead.start) - lookout.ClearScore(lead.start + kDecoyShift);
     });
   }
-  for (const auto& [channel, sighting] : sightings) visit(channel, sighting);
+  for (const auto& [channel, score] : scores) visit(channel, score);
 }
 
 }  // namespace ripplemap

@@ -7,15 +7,9 @@
 #include <array>
 
 #include "engine/analyzer/lag_table.h"
+#include "engine/analyzer/pace.h"
 
 namespace ripplemap {
-
-// Whether companions keep in step with the lead call when the time since an earlier moment varies.
-struct Pace {
-  NoisySum mass;      // where there is such a moment
-  float gap_us = 0;   // weighed by that mass
-  NoisySum tracking;  // the mass beyond what would have been found had the gap been its usual length
-};
 
 // Calls on one channel tend to start just before, or just after, a lead call on another.
 struct CompanionLink {
@@ -49,20 +43,15 @@ class Companions {
     const HostFacts& facts;
   };
 
-  struct Sighting {
-    float score = 0;         // how much better a companion fits beside the lead than a little later
-    bool contested = false;  // the link could be made of a neighbour's calls, beside leads that were its own
-  };
-
   // Learns from one lead.
   void Count(const Lead& lead, const Scene& scene);
-  // Ends a span in which this many requests were traced. `follows` says which channels get more calls while
-  // a request is served.
-  void Learn(float requests, const std::vector<bool>& follows, const Timeline& timeline);
+  // Ends a span in which this many of the service's requests were traced.
+  void Learn(Slot service, float requests, const Scene& scene);
 
-  // Calls `visit` for each channel with a clear link from `lead`.
+  // Calls `visit(channel, score)` for each channel with a clear link from `lead`, with how much better a
+  // companion fits there than a little later.
   void Score(const Request& request, const Call& lead, const Scene& scene,
-             absl::FunctionRef<void(Slot, const Sighting&)> visit) const;
+             absl::FunctionRef<void(Slot, float)> visit) const;
 
   // Calls `visit(lead's channel, channel, link)`.
   template <typename Visit>
@@ -75,20 +64,13 @@ class Companions {
 
  private:
   static constexpr int kBins = 13;
-  static constexpr float kLeastBeat = 0.1F;
+
   struct Group {
     bool Links(Slot channel) const { return sides[0].Has(channel) || sides[1].Has(channel); }
 
     std::array<LagTable<CompanionLink>, 2> sides{LagTable<CompanionLink>(kBins),   // before the lead
                                                  LagTable<CompanionLink>(kBins)};  // after it
-    // Whether the leads start on a timer's ticks, which a neighbour might share.
-    void AddToBeat(const Lead& lead);
-    bool on_beat() const { return beat.Above(kStillSignificant) && beat.sum > kLeastBeat * beats; }
-
-    Offset last_arrival = kNever;
-    Offset last_start = kNever;
-    NoisySum beat;
-    float beats = 0;
+    Beat beat;
   };
 
   absl::btree_map<Slot, Group> by_lead_;

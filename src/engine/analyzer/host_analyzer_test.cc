@@ -107,7 +107,7 @@ TEST_F(AnalyzerTest, TracesACallThatFollowsASlowReply) {
   const auto* link = FindLink(kFront, kStore, kNames);
   ASSERT_NE(link, nullptr);
   EXPECT_TRUE(link->trusted());
-  EXPECT_TRUE(link->leads_to_answer());
+
   EXPECT_GT(Moved(pb::Evidence::LATER_CALL), kConvincing);
   EXPECT_GT(Moved(pb::Evidence::SEQUENCE), kConvincing);
   EXPECT_GT(Moved(pb::Evidence::AWAITED_CALL), kConvincing);

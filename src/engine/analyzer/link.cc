@@ -3,8 +3,6 @@
 #include <array>
 #include <bit>
 
-
-
 namespace ripplemap {
 namespace {
 
@@ -24,6 +22,8 @@ constexpr float kSpreadOfACoin = 0.5F;
 // somewhat under half of that mass.
 constexpr float kLeakAllowed = 0.35F;
 constexpr float kLeakStillAllowed = 0.45F;
+// When a door carries more of a link than this, the rest may be its earliest calls.
+constexpr float kMostCarried = 0.75F;
 constexpr float kAfterAnswerAllowed = 0.25F;
 // Racing a door that shuts out less than this share of calls costs too little to be worth any leak.
 constexpr float kCheapToRace = 0.05F;
@@ -47,8 +47,7 @@ void Link::Audit(std::span<const Anchor> anchors, const Timeline& timeline, cons
   // Holds on neighbours are rare, so a link that waits for them looks at every anchor.
   const bool awaits_holds = law_.sharp() && !holds_tell_all_;
   size_t most = law_.sharp() ? anchors.size() : kAnchorsOfWideLink;
-  if (door_mass_.Above(kCertain) && !awaits_holds &&
-      !(after_answer_ && held_answers_ < kEnoughHolds))
+  if (door_mass_.Above(kCertain) && !awaits_holds && !(after_answer_ && held_answers_ < kEnoughHolds))
     most = std::min(most, kAnchorsWhenCertain);
   const bool doors_unsure = genuine() && law_.sharp() && !door_mass_.Above(kCertain / 2);
   size_t door_audits_left = doors_unsure ? anchors.size() : kMostDoorAudits;
@@ -73,7 +72,10 @@ void Link::Audit(std::span<const Anchor> anchors, const Timeline& timeline, cons
     if (awaits_holds && anchor.weight > 0) AuditHolds(anchor, mass, doorway);
   }
   ++spans_;
-  if (presence_.Review()) {calls_ /= 2; outlasting_ /= 2;}
+  if (presence_.Review()) {
+    calls_ /= 2;
+    outlasting_ /= 2;
+  }
   Judge();
   Forget();
 }
@@ -96,7 +98,7 @@ float Link::FindHits(const Anchor& anchor, const Timeline& timeline, std::vector
       const float weight = law_.Weight(lag) / law_.top_weight();
       hits.push_back({lag, sign * anchor.weight * weight, after_answer});
       calls_ += sign * anchor.weight;
-      if (!anchor.answer.Follows(end)) outlasting_ += sign * anchor.weight;
+      if (!call.late() && !anchor.answer.Follows(end)) outlasting_ += sign * anchor.weight;
       mass += weight;
     }
     return mass;
@@ -105,7 +107,7 @@ float Link::FindHits(const Anchor& anchor, const Timeline& timeline, std::vector
   const float decoy =
       law_.sharp() ? collect(anchor.time + kNominalHold, 1, -1) : collect(anchor.time, -1, -1);
   presence_.AddAnchors(anchor.weight);
-presence_.AddMass(anchor.weight * (real - decoy));
+  presence_.AddMass(anchor.weight * (real - decoy));
   return real - decoy;
 }
 
@@ -221,8 +223,10 @@ Link::Estimate Link::Carried(const DoorAudit& door) const {
 bool Link::KeepsTimeWhenAnswerHeld() const {
   if (after_answer_mass_.sum <= kAfterAnswerAllowed / 2 * raced_mass_.sum) return false;
   const NoisySum& ahead = ahead_of_held_answer_;
-  return ahead.Above(kStillSignificant) &&
-         ahead.sum / held_answers_ > presence_.mass_per_anchor() / 2;
+  // This is asked again in every span, and once it passes nothing else stands in the way of the caller's
+  // calls.
+  constexpr float kBeyondChance = 5.5F;
+  return ahead.Above(kBeyondChance) && ahead.sum / held_answers_ > presence_.mass_per_anchor() / 2;
 }
 
 void Link::Judge() {
@@ -234,10 +238,10 @@ void Link::Judge() {
   const bool enough = raced_mass_.Significant(clear_);
   keeps_time_ = enough && KeepsTimeWhenAnswerHeld();
   after_answer_ = enough && !keeps_time_ && after_answer_mass_.sum > kAfterAnswerAllowed * raced_mass_.sum;
-  const bool before_answer =
-      before_answer_mass_.Significant(clear_);
+  const bool before_answer = before_answer_mass_.Significant(clear_);
   // A hold moves a wide link's doors along with its calls, so they cannot be raced.
-  clear_ = enough && !after_answer_ && (keeps_time_ || before_answer) && (law_.sharp() || suspects_ == 0);
+  clear_ = enough && !mostly_carried_ && !after_answer_ && (keeps_time_ || before_answer) &&
+           (law_.sharp() || suspects_ == 0);
 }
 
 void Link::JudgeDoors() {
@@ -247,11 +251,15 @@ void Link::JudgeDoors() {
   };
   std::vector<Candidate> candidates;
   opened_ = 0;
+  mostly_carried_ = false;
   float own = 1;  // the share that no door accounts for
   for (Door door = 0; door < static_cast<Door>(doors_.size()); ++door) {
     const DoorAudit& audit = doors_[door];
     const Estimate carried = Carried(audit);
-    if (carried.Significant()) own -= carried.value;
+    if (carried.Significant()) {
+      own -= carried.value;
+      mostly_carried_ |= carried.value > kMostCarried;
+    }
     if (Behind(audit).Significant()) opened_ |= SetOf(door);
     const float shut_out = audit.by_chance / door_calls_ + audit.behind.sum / door_mass_.sum;
     if (!law_.sharp() || shut_out >= kCheapToRace) candidates.push_back({door, carried});

@@ -34,7 +34,7 @@ class Link {
 
   Slot channel() const { return channel_; }
   const LagLaw& law() const { return law_; }
-  
+
   void Refit(const LagLaw& law);
 
   // Takes in one span's anchors, and judges the link again.
@@ -70,7 +70,9 @@ class Link {
   bool refuted() const { return trust_.refuted(); }
   // The calls have stopped.
   bool vanished() const { return presence_.vanished(); }
-  float calls_per_anchor() const { return presence_.anchors() > 0 ? std::max(calls_ / presence_.anchors(), 0.0F) : 0; }
+  float calls_per_anchor() const {
+    return presence_.anchors() > 0 ? std::max(calls_ / presence_.anchors(), 0.0F) : 0;
+  }
 
  private:
   struct Estimate {
@@ -118,7 +120,7 @@ class Link {
   void Judge();
   void JudgeDoors();
   bool KeepsTimeWhenAnswerHeld() const;
-  
+
   void Forget();
 
   Slot channel_;
@@ -129,7 +131,6 @@ class Link {
   Presence presence_;
   float calls_ = 0;
   float outlasting_ = 0;  // calls that end too late for the answer to have waited for them
-  
 
   // Doors are audited only once the link looks genuine.
   float door_anchors_ = 0;
@@ -149,9 +150,10 @@ class Link {
   DoorSet opened_ = 0;
   bool keeps_time_ = false;
   bool idle_;
-  
+
   bool clear_ = false;
   bool holds_tell_all_ = true;  // more holds on neighbours would change nothing
+  bool mostly_carried_ = false;
   bool after_answer_ = false;
   bool contested_ = false;
 };

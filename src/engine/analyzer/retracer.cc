@@ -16,14 +16,19 @@ constexpr Offset kRelayBeforeClose = 200;
 
 void Retracer::Follow(const Request& request, Retrace& trace) {
   trace.Clear();
-  FollowFrom(request, nullptr, 0, {}, trace);
+  FollowFrom(request, nullptr, 0, trace);
 }
 
 void Retracer::FollowDecoys(const Request& request, const Retrace& real, Offset shift, Retrace& decoys) {
   decoys.Clear();
-  FollowFrom(request, nullptr, shift, real, decoys);
-  for (const Retrace::Find& hop : real.path) {
-    if (LeadsOn(request, hop)) FollowFrom(request, &hop, shift, real, decoys);
+  for (size_t hop = 0; hop <= real.path.size(); ++hop) {
+    const Retrace::Find* next = hop == 0 ? nullptr : &real.path[hop - 1];
+    if (next != nullptr && !LeadsOn(request, *next)) return;
+    // The request's other steps may be just one shift away.
+    for (size_t other = 0; other < real.path.size(); ++other) {
+      if (other != hop) taken_.push_back(real.path[other].call);
+    }
+    FollowFrom(request, next, shift, decoys);
   }
 }
 
@@ -32,14 +37,14 @@ bool Retracer::LeadsOn(const Request& request, const Retrace::Find& hop) const {
   return !timeline_.EndsWithAnother(*hop.call, request.start);
 }
 
-void Retracer::FollowFrom(const Request& request, const Retrace::Find* next, Offset shift,
-                          const Retrace& real, Retrace& trace) {
+void Retracer::FollowFrom(const Request& request, const Retrace::Find* next, Offset shift, Retrace& trace) {
   for (size_t hops = 0; hops < kLongestPath; ++hops) {
     const Offset moment = (next == nullptr ? timeline_.WithinTick(request.answered()) : next->call->start) +
                           (hops == 0 ? shift : 0);
     const float weight = next == nullptr ? 1 : next->weight;
     const bool trusted = next == nullptr || (next->trusted && next->link->passable());
-    FindReplies(request, next == nullptr ? nullptr : next->call, moment, real);
+    FindReplies(request, next == nullptr ? nullptr : next->call, moment);
+    taken_.clear();
     Retrace::Find best;
     for (Retrace::Find find : found_) {
       find.clear = !LaterCallEnds(*find.call) && !NeighbourAnswers(request, *find.call, moment);
@@ -57,7 +62,7 @@ void Retracer::FollowFrom(const Request& request, const Retrace::Find* next, Off
   }
 }
 
-void Retracer::FindReplies(const Request& request, const Call* next, Offset moment, const Retrace& real) {
+void Retracer::FindReplies(const Request& request, const Call* next, Offset moment) {
   LagTable<WaitLink>& links = waits_.Before(next);
   const Offset anchor = moment + Waits::kLead;
   const ServiceId own = facts_.services.service(request.service);
@@ -69,8 +74,7 @@ void Retracer::FindReplies(const Request& request, const Call* next, Offset mome
         call.start >= moment - kTogether || facts_.channels.service(call.channel) == own)
       return;
     const float score = link->law.WeightOrZero(anchor - end);
-    if (score > 0 && std::ranges::count(real.finds, &call, &Retrace::Find::call) == 0)
-      found_.push_back({&call, link, score});
+    if (score > 0 && std::ranges::count(taken_, &call) == 0) found_.push_back({&call, link, score});
   });
 }
 

@@ -41,10 +41,9 @@ class Retracer {
   void FollowDecoys(const Request& request, const Retrace& real, Offset shift, Retrace& decoys);
 
  private:
-  // `next` is the hop whose call starts at the moment, or null for the answer. Calls of `real` are left out.
-  void FollowFrom(const Request& request, const Retrace::Find* next, Offset shift, const Retrace& real,
-                  Retrace& trace);
-  void FindReplies(const Request& request, const Call* next, Offset moment, const Retrace& real);
+  // `next` is the hop whose call starts at the moment, or null for the answer.
+  void FollowFrom(const Request& request, const Retrace::Find* next, Offset shift, Retrace& trace);
+  void FindReplies(const Request& request, const Call* next, Offset moment);
   bool LeadsOn(const Request& request, const Retrace::Find& hop) const;
   bool LaterCallEnds(const Call& call) const;
   bool NeighbourAnswers(const Request& request, const Call& call, Offset moment) const;
@@ -52,6 +51,7 @@ class Retracer {
   const Timeline& timeline_;
   const HostFacts& facts_;
   Waits& waits_;
+  std::vector<const Call*> taken_;    // not to be found on the next hop
   std::vector<Retrace::Find> found_;  // before one moment, with scores not yet weighed by the way there
 };
 

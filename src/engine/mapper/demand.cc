@@ -9,10 +9,14 @@ namespace {
 constexpr float kEvidenceNeeded = 12;
 constexpr float kSecondsToAnswer = 20;
 constexpr float kLeastHoldsPerSecond = 1;
+// That time grows in step with the question's age once it is this old. So a slow question is still answered
+// in the end, and one that never is takes ever less.
+constexpr Micros kYoungQuestion = 5 * kMinute;
+// The haste for a link that has given no evidence yet, on a host that isn't new.
+constexpr float kHasteToBegin = 0.1F;
+// No question is worth more holds than this, or than the budget gives in this long.
+constexpr float kMostHolds = 100000;
 constexpr float kHopelessSeconds = 2 * 24 * 3600;
-// What a question gets once it has been open for kPatience.
-constexpr float kImpatientBudget = 0.03F;
-constexpr float kImpatientHoldsPerSecond = 0.04F;
 // Ripples that can't be attributed as things stand are confirmed once, for the unresolved list.
 constexpr float kRippleHoldsPerSecond = 0.3F;
 constexpr float kDoorHoldsPerSecond = 3;
@@ -24,6 +28,12 @@ constexpr float kSlowEvidencePerSecond = 0.2F;
 constexpr float kProofPriority = 4;
 constexpr float kHelpPriority = 2;
 constexpr float kSidePriority = 0.25F;
+
+float HasteAt(Micros age) {
+  return static_cast<float>(kYoungQuestion) / static_cast<float>(std::max(age, kYoungQuestion));
+}
+
+void Raise(float& most, float value) { most = std::max(most, value); }
 
 class Finder {
  public:
@@ -68,20 +78,22 @@ class Finder {
       return false;
 
     const Question* question = known_.ledger.Find(pair);
-    const bool patient = question == nullptr || known_.now - question->opened() < kPatience;
+    const float haste = question != nullptr
+                            ? HasteAt(known_.now - question->opened())
+                            : std::max(HasteAt(host_.spans_learned * kSpanLength), kHasteToBegin);
     const bool attributable = known_.PooledSuspects(id_, pair).empty();
     if (proved && !attributable) return false;
     for (const LinkSummary& link : links) {
       if (proved) {
-        if (open_sequence(link)) AskReplies(link.after(), link, kSidePriority, patient);
+        if (open_sequence(link)) AskReplies(link.after(), link, kSidePriority, haste);
       } else if (!link.refuted()) {
-        ConsiderLink(link, question, attributable, patient);
+        ConsiderLink(link, question, attributable, haste);
       }
     }
     return true;
   }
 
-  void ConsiderLink(const LinkSummary& link, const Question* question, bool attributable, bool patient) {
+  void ConsiderLink(const LinkSummary& link, const Question* question, bool attributable, float haste) {
     const bool first_call = link.after() == kNoService;
     const auto resting = [&](Route route) {
       return question != nullptr && question->Resting(route, known_.now);
@@ -89,37 +101,38 @@ class Finder {
     if (resting(RouteOf(link))) return;
     if (link.tie() != LinkSummary::FOLLOWS) {
       if (!attributable) return;
-      AskReplies(link.after(), link, kHelpPriority, patient);
-      retracing_[link.caller()] |= patient;
+      // A companion needs no marks but those that make its lead trusted.
+      if (link.tie() == LinkSummary::AWAITED) AskReplies(link.after(), link, kHelpPriority, haste);
+      Raise(retracing_[link.caller()], haste);
       return;
     }
-    if (attributable && patient) {
+    if (attributable) {
       for (const ServiceId door : link.doors())
-        Ask(demands_.starts[door], kDoorHoldsPerSecond, link.clear() ? kSidePriority : kHelpPriority);
+        Ask(demands_.starts[door], haste * kDoorHoldsPerSecond, link.clear() ? kSidePriority : kHelpPriority);
     }
-    if (attributable && patient && link.after_answer() && link.sharp())
-      Ask(demands_.answers[link.caller()], kDoorHoldsPerSecond, kHelpPriority);
+    if (attributable && link.after_answer() && link.sharp())
+      Ask(demands_.answers[link.caller()], haste * kDoorHoldsPerSecond, kHelpPriority);
     if (!attributable || !link.clear() || link.contested()) {
       const double threshold =
           known_.ledger.ThresholdsFor(known_.false_rate, known_.claims, Kind::kCalls).ripple;
-      if (patient && (question == nullptr || question->ripple() < threshold))
-        Ask(demands_.starts[link.caller()], kRippleHoldsPerSecond, kSidePriority);
+      if (question == nullptr || question->ripple() < threshold)
+        Ask(demands_.starts[link.caller()], haste * kRippleHoldsPerSecond, kSidePriority);
       return;
     }
     const float budget = Budget(host_.RequestsTo(link.caller()).per_s);
     Ask(demands_.starts[link.caller()],
-        std::min(Wanted(link.information(), budget, patient),
+        std::min(Wanted(link.information(), budget, haste),
                  kLinksTracedPerSecond / static_cast<float>(links_of_.at(link.caller()))),
         kProofPriority);
     if (first_call) return;
     const bool slow = budget * link.information() < kSlowEvidencePerSecond;
     if (slow && IsAwaited(link.caller(), link.after()) && !resting(Route::kCallAfterAwaited)) {
-      AskReplies(link.after(), link, kHelpPriority, patient);
-      retracing_[link.caller()] |= patient;
+      AskReplies(link.after(), link, kHelpPriority, haste);
+      Raise(retracing_[link.caller()], haste);
     }
-    tracing_[link.caller()] |= patient;
+    Raise(tracing_[link.caller()], haste);
     if (question == nullptr || !question->sequence_shown() || !link.trusted())
-      AskReplies(link.after(), link, kProofPriority, patient);
+      AskReplies(link.after(), link, kProofPriority, haste);
   }
 
   bool IsAwaited(ServiceId caller, ServiceId callee) const {
@@ -128,21 +141,19 @@ class Finder {
 
   static float Budget(float requests_per_s) { return requests_per_s * Knowledge::kWholeBudgetPpm / 1e6F; }
 
-  static float Wanted(float evidence_per_hold, float budget, bool patient) {
-    if (evidence_per_hold * budget * kHopelessSeconds < kEvidenceNeeded) return 0;
-    const float wanted =
-        std::max(kEvidenceNeeded / kSecondsToAnswer / evidence_per_hold, kLeastHoldsPerSecond);
-    return patient ? wanted : std::min(wanted, std::max(kImpatientBudget * budget, kImpatientHoldsPerSecond));
+  static float Wanted(float evidence_per_hold, float budget, float haste) {
+    if (evidence_per_hold * std::min(budget * kHopelessSeconds, kMostHolds) < kEvidenceNeeded) return 0;
+    return haste * std::max(kEvidenceNeeded / kSecondsToAnswer / evidence_per_hold, kLeastHoldsPerSecond);
   }
 
   // Only the replies that belong to this link's traced requests are of use.
-  void AskReplies(ServiceId replier, const LinkSummary& link, float priority, bool patient) {
+  void AskReplies(ServiceId replier, const LinkSummary& link, float priority, float haste) {
     const float replies_per_s = host_.CallsTo(replier).per_s;
     if (replies_per_s <= 0) return;
     const float traced_per_s =
         link.caller() == kNoService ? replies_per_s : host_.RequestsTo(link.caller()).traced_per_s;
     const float evidence_per_hold = link.information() * traced_per_s / replies_per_s;
-    Ask(demands_.replies[replier], Wanted(evidence_per_hold, Budget(replies_per_s), patient), priority);
+    Ask(demands_.replies[replier], Wanted(evidence_per_hold, Budget(replies_per_s), haste), priority);
   }
 
   static void Ask(Demand& demand, float holds_per_s, float priority) {
@@ -154,8 +165,8 @@ class Finder {
   const HostView& host_;
   HostDemands demands_;
   absl::flat_hash_map<ServiceId, int> links_of_;
-  absl::flat_hash_map<ServiceId, bool> tracing_;  // callers with open later calls, and whether any is recent
-  absl::flat_hash_map<ServiceId, bool> retracing_;  // the same for calls that are traced from the answer
+  absl::flat_hash_map<ServiceId, float> tracing_;    // callers with open later calls, and the greatest haste
+  absl::flat_hash_map<ServiceId, float> retracing_;  // the same for calls that are traced from the answer
 };
 
 }  // namespace

@@ -29,7 +29,7 @@ constexpr std::array<RouteFacts, kRoutes.size()> kRouteFacts = {{
     {"Holding the callee's reply mostly moves the caller's answer, with no door open", false, false},
     {"Holding a request moves most of its later calls, with no door open", true, true},
     {"Holding the reply before these calls mostly moves the caller's answer too", false, true},
-    {"Holding the reply to a call made together with these mostly moves the caller's answer", false, false},
+
 }};
 
 void StoreProgress(const std::vector<std::pair<Micros, double>>& progress,
@@ -129,8 +129,7 @@ void Question::Add(const pb::Evidence& evidence, HostId host, bool attributable)
       return trail(Route::kFirstCall).marks.Add(evidence.tally());
     case pb::Evidence::AWAITED_CALL:
       return trail(Route::kAwaitedCall).marks.Add(evidence.tally());
-    case pb::Evidence::CALL_BESIDE_AWAITED:
-      return trail(Route::kCallBesideAwaited).marks.Add(evidence.tally());
+
     case pb::Evidence::LATER_CALL:
       sequences_[evidence.after()].by_start.Add(evidence.tally());
       return trail(Route::kLaterCall).marks.Add(evidence.tally());
@@ -257,11 +256,9 @@ Question::Parts Question::ProofOfCompanion(std::span<const ServiceId> leads,
   Tally together;
   for (const ServiceId lead : leads) together.Add(companions_.at(lead));
   // Coins that speak against the calls overrule what ordinary traffic shows.
-  const auto doubted = [&](Route route) {
-    return trail(route).refutations > 0 || StayedStatistic(trail(route).marks) >= kDoubted;
-  };
-  if (MovedStatistic(together) < thresholds.ripple || doubted(Route::kFirstCall) ||
-      doubted(Route::kCallBesideAwaited))
+  const Trail& first = trail(Route::kFirstCall);
+  if (MovedStatistic(together) < thresholds.ripple || first.refutations > 0 ||
+      StayedStatistic(first.marks) >= kDoubted)
     return {};
   return {MakePart("The calls start together with a proved call of the same request, with no door open",
                    pb::TestRecord::TOGETHER, together, thresholds.ripple)};

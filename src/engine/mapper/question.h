@@ -28,14 +28,14 @@ struct Thresholds {
 
 // The ways to show that calls are the caller's own. kLaterCall and kCallAfterAwaited also need the calls to
 // be shown to follow the reply before them.
-enum class Route : uint8_t { kFirstCall, kAwaitedCall, kLaterCall, kCallAfterAwaited, kCallBesideAwaited };
+enum class Route : uint8_t { kFirstCall, kAwaitedCall, kLaterCall, kCallAfterAwaited };
 inline constexpr std::array kRoutes = {Route::kFirstCall, Route::kAwaitedCall, Route::kLaterCall,
-                                       Route::kCallAfterAwaited, Route::kCallBesideAwaited};
+                                       Route::kCallAfterAwaited};
 
-// The route that a link's own calls are proved by.
+// The route whose refutation speaks against a link.
 inline Route RouteOf(const pb::HostSummary::Link& link) {
   if (link.tie() == pb::HostSummary::Link::AWAITED) return Route::kAwaitedCall;
-  if (link.tie() == pb::HostSummary::Link::BESIDE) return Route::kCallBesideAwaited;
+  if (link.tie() == pb::HostSummary::Link::BESIDE) return Route::kFirstCall;
   return link.after() == kNoService ? Route::kFirstCall : Route::kLaterCall;
 }
 
