@@ -1,11 +1,13 @@
 #include "engine/mapper/atlas.h"
 
 #include <cmath>
+#include <future>
 #include <map>
 #include <optional>
 
 #include <set>
 
+#include "engine/mapper/for_each_host.h"
 #include "engine/mapper/rounding.h"
 #include "engine/mapper/timestamps.h"
 #include "engine/span/pool_memory.h"
@@ -49,9 +51,7 @@ void Diagnose(const Knowledge& known, PairKey pair, const Question& question, pb
     const auto& pooled = known.PooledSuspects(host, pair);
     for (const ServiceId suspect : pooled) suspects.insert(known.catalog.service(suspect).name());
     for (const LinkSummary& link : links) {
-      if (link.refuted() ||
-          question.Resting(RouteOf(link), known.now))
-        continue;
+      if (link.refuted() || question.Resting(RouteOf(link), known.now)) continue;
       for (const ServiceId suspect : link.doors()) suspects.insert(known.catalog.service(suspect).name());
       size_t here = kTesting;
       if (!link.clear() && link.behind_sibling()) here = kSibling;
@@ -159,6 +159,20 @@ void ListOtherTraffic(const Knowledge& known, HostId id, pb::Map& map) {
   }
 }
 
+google::protobuf::RepeatedPtrField<pb::Unexplained> ListUnexplained(const Knowledge& known) {
+  std::vector<pb::Map> by_host(known.catalog.host_count());
+  ForEachHost(by_host.size(), [&](HostId host) {
+    if (known.survey.host(host).summarized < known.now - kDay || known.catalog.host(host).retired()) return;
+    ListUnexplainedCalls(known, host, by_host[host]);
+    ListOtherTraffic(known, host, by_host[host]);
+  });
+  google::protobuf::RepeatedPtrField<pb::Unexplained> all;
+  for (pb::Map& part : by_host) {
+    for (pb::Unexplained& entry : *part.mutable_unexplained()) all.Add(std::move(entry));
+  }
+  return all;
+}
+
 std::optional<Diagnosis> WhyUntested(const Knowledge& known, ServiceId service) {
   if (known.BudgetPpm(service) == 0) return Diagnosis{"an operator has exempted it", "Give it a budget."};
   bool reporting = false;
@@ -214,6 +228,7 @@ void ListServices(const Knowledge& known, pb::Map& map) {
 }  // namespace
 
 pb::Map DrawMap(const Knowledge& knowledge) {
+  auto unexplained = std::async(std::launch::async, [&] { return ListUnexplained(knowledge); });
   pb::Map map;
   map.set_format(kMapFormat);
   *map.mutable_published() = StampOf(knowledge.now);
@@ -229,13 +244,7 @@ pb::Map DrawMap(const Knowledge& knowledge) {
     }
   }
   ListUnresolved(knowledge, map);
-  for (HostId host = 0; host < knowledge.catalog.host_count(); ++host) {
-    if (knowledge.survey.host(host).summarized < knowledge.now - kDay ||
-        knowledge.catalog.host(host).retired())
-      continue;
-    ListUnexplainedCalls(knowledge, host, map);
-    ListOtherTraffic(knowledge, host, map);
-  }
+  *map.mutable_unexplained() = unexplained.get();
   ListServices(knowledge, map);
   return map;
 }

@@ -3,9 +3,13 @@
 #include <google/protobuf/arena.h>
 #include <xxhash.h>
 
+#include <functional>
+#include <future>
+
 #include "base/error.h"
 #include "engine/mapper/atlas.h"
 #include "engine/mapper/follower.h"
+#include "engine/mapper/for_each_host.h"
 #include "engine/mapper/removal.h"
 #include "engine/mapper/report_check.h"
 #include "engine/mapper/scheduler.h"
@@ -43,17 +47,25 @@ class Chore {
   std::optional<Micros> done_;
 };
 
-// Moves to `out` the messages that differ from those sent before.
+// Moves to `out` the hosts' messages that differ from those sent before.
 template <typename Message>
 void KeepChanged(std::vector<Message>& messages, std::vector<std::string>& sent, std::vector<Message>& out) {
-  const size_t sent_before = sent.size();
-  sent.resize(messages.size());
-  for (size_t i = 0; i < messages.size(); ++i) {
-    std::string bytes = messages[i].SerializeAsString();
-    if (i < sent_before && bytes == sent[i]) continue;
-    sent[i] = std::move(bytes);
-    out.push_back(std::move(messages[i]));
+  std::vector<std::string> bytes(messages.size());
+  ForEachHost(messages.size(), [&](HostId host) { bytes[host] = messages[host].SerializeAsString(); });
+  for (HostId host = 0; host < messages.size(); ++host) {
+    if (host >= sent.size() || bytes[host] != sent[host]) out.push_back(std::move(messages[host]));
   }
+  sent = std::move(bytes);
+}
+
+// Begins to serialize what `store` puts into a state. Serialized parts parse as one when they are joined.
+std::future<std::string> SerializePart(const std::function<void(pb::MapperState&)>& store) {
+  return std::async(std::launch::async, [store] {
+    google::protobuf::Arena arena;
+    auto& part = *google::protobuf::Arena::CreateMessage<pb::MapperState>(&arena);
+    store(part);
+    return part.SerializeAsString();
+  });
 }
 
 }  // namespace
@@ -73,7 +85,7 @@ struct Mapper::State {
   Remover remover;
   Follower follower;
 
-  PooledDoors pooled_doors;
+  PooledDoors pooled_doors{catalog->host_count()};
   std::optional<Micros> first_round;
   std::optional<Micros> last_round;
   Chore scheduling{kSpanLength, 15 * kSecond};
@@ -104,12 +116,10 @@ struct Mapper::State {
 };
 
 Mapper::Mapper(std::shared_ptr<const Catalog> catalog, const MapperOptions& options)
-    : state_(std::make_unique<State>()) {
+    : state_(std::make_unique<State>(State{std::move(catalog), options})) {
   if (!(options.false_rate > 0 && options.false_rate < 1))
     throw Error("the false rate must be between 0 and 1, not {}", options.false_rate);
-  state_->options = options;
-  state_->survey.Resize(*catalog);
-  state_->catalog = std::move(catalog);
+  state_->survey.Resize(*state_->catalog);
 }
 
 Mapper::~Mapper() = default;
@@ -123,7 +133,7 @@ void Mapper::SetCatalog(std::shared_ptr<const Catalog> catalog) {
   }
   state.survey.Resize(*catalog);
   state.catalog = std::move(catalog);
-  state.pooled_doors = {};
+  state.pooled_doors = PooledDoors(state.catalog->host_count());
   state.scheduling.MakeDue();
   state.published.reset();
 }
@@ -204,16 +214,17 @@ std::vector<ExperimentStatus> Mapper::Experiments() const {
 }
 
 std::string Mapper::Save() const {
-  google::protobuf::Arena arena;
-  auto& saved = *google::protobuf::Arena::CreateMessage<pb::MapperState>(&arena);
-  saved.set_format(kStateFormat);
-  saved.set_services(static_cast<uint32_t>(state_->catalog->service_count()));
-  state_->survey.Store(saved);
-  state_->ledger.Store(saved);
-  state_->claims.Store(saved);
-  state_->remover.Store(saved);
-  state_->follower.Store(saved);
-  std::string bytes = saved.SerializeAsString();
+  const State& state = *state_;
+  std::future<std::string> survey = SerializePart([&](pb::MapperState& part) { state.survey.Store(part); });
+  std::future<std::string> ledger = SerializePart([&](pb::MapperState& part) { state.ledger.Store(part); });
+  std::future<std::string> rest = SerializePart([&](pb::MapperState& part) {
+    part.set_format(kStateFormat);
+    part.set_services(static_cast<uint32_t>(state.catalog->service_count()));
+    state.claims.Store(part);
+    state.remover.Store(part);
+    state.follower.Store(part);
+  });
+  std::string bytes = survey.get() + ledger.get() + rest.get();
   return bytes += ChecksumOf(bytes);
 }
 

@@ -133,7 +133,6 @@ const std::vector<ServiceId>& PooledDoors::Suspects(const Survey& survey, const 
                                                     PairKey pair) {
   const HostView& view = survey.host(host);
   if (FirstOf(pair) == kNoService || view.pooled_in.empty()) return none_;
-  hosts_.resize(survey.host_count());
   Answers& answers = hosts_[host];
   const Micros now = view.summarized;
   const size_t pools = view.pooled_in.size() + view.pooled_out.size();

@@ -17,7 +17,9 @@ namespace ripplemap {
 // last found, for half as long as they had stood, up to an hour.
 class PooledDoors {
  public:
-  // The result lasts until the next call.
+  explicit PooledDoors(size_t hosts) : hosts_(hosts) {}
+
+  // The result lasts until the next call for that host. Calls for different hosts may run at once.
   const std::vector<ServiceId>& Suspects(const Survey& survey, const Catalog& catalog, HostId host,
                                          PairKey pair);
 

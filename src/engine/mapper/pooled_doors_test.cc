@@ -89,9 +89,9 @@ class PooledDoorsTest : public testing::Test {
 
   // Judged afresh, once the survey's rates have settled.
   std::vector<ServiceId> Suspects() {
-    PooledDoors doors;
+    PooledDoors doors(kHostCount);
     for (int span = 0; span < 60; ++span) Suspects(doors);
-    return Suspects(doors = {});
+    return Suspects(doors = PooledDoors(kHostCount));
   }
   // After one more span's reports.
   std::vector<ServiceId> Suspects(PooledDoors& doors) {
@@ -194,7 +194,7 @@ TEST_F(PooledDoorsTest, TheSameLinkAwayFromTheNeighbourClearsItOnlyInACrowd) {
 }
 
 TEST_F(PooledDoorsTest, ASuspectStaysForHalfAsLongAsItStood) {
-  PooledDoors doors;
+  PooledDoors doors(kHostCount);
   const auto suspects_after = [&](Micros time) {
     for (; time > kSpanLength; time -= kSpanLength) Suspects(doors);
     return Suspects(doors);

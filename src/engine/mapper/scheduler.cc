@@ -5,6 +5,7 @@
 
 #include "engine/mapper/demand.h"
 #include "engine/mapper/follower.h"
+#include "engine/mapper/for_each_host.h"
 
 namespace ripplemap {
 namespace {
@@ -167,8 +168,8 @@ Schedule MakeSchedule(const Knowledge& knowledge) {
   const size_t hosts = knowledge.catalog.host_count();
   Schedule schedule{std::vector<pb::HostPlan>(hosts), std::vector<pb::Briefing>(hosts),
                     std::vector<uint32_t>(knowledge.catalog.service_count())};
-  std::vector<HostDemands> all_demands;
-  for (HostId id = 0; id < hosts; ++id) all_demands.push_back(FindDemands(knowledge, id));
+  std::vector<HostDemands> all_demands(hosts);
+  ForEachHost(hosts, [&](HostId id) { all_demands[id] = FindDemands(knowledge, id); });
   const bool following = AskToFollow(knowledge, all_demands);
   Bids bids;
   for (HostId id = 0; id < hosts; ++id) {
@@ -188,7 +189,7 @@ Schedule MakeSchedule(const Knowledge& knowledge) {
       schedule.open_questions[service] += demand.questions;
     AddReplyBids(knowledge, id, all_demands, bids);
   }
-  for (HostId id = 0; id < hosts; ++id) {
+  ForEachHost(hosts, [&](HostId id) {
     schedule.plans[id].set_host(id);
     for (const ServiceId service : knowledge.catalog.ServicesOn(id)) {
       pb::InstancePlan& plan = *schedule.plans[id].add_instances();
@@ -200,7 +201,7 @@ Schedule MakeSchedule(const Knowledge& knowledge) {
         continue;
       PlanInstance(knowledge, id, found->second, plan);
     }
-  }
+  });
   BriefOnRemovals(knowledge, schedule.briefings);
   BriefOnRoundTrips(knowledge, schedule.briefings);
   return schedule;

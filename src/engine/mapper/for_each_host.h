@@ -1,0 +1,16 @@
+#pragma once
+
+#include "catalog/catalog.h"
+#include "tasks/in_parallel.h"
+
+namespace ripplemap {
+
+// Calls job(host) for every host, on several threads. A job may change only what belongs to its own host, so
+// that the result doesn't depend on their order.
+template <typename Job>
+void ForEachHost(size_t hosts, const Job& job) {
+  constexpr size_t kThreads = 4;
+  InParallel(hosts, kThreads, [&](size_t host) { job(static_cast<HostId>(host)); });
+}
+
+}  // namespace ripplemap
