@@ -185,8 +185,7 @@ std::optional<Diagnosis> WhyUntested(const Knowledge& known, ServiceId service) 
     reporting = true;
     if (host.tick_us > kCoarsestTickUs && !host.instances.empty()) continue;
     timed = true;
-    const auto pool = host.pooled_in.lower_bound(PairOf(service, 0));
-    pooled |= pool != host.pooled_in.end() && FirstOf(*pool) == service;
+    pooled |= host.TakesPooledRequests(service);
     busiest = std::max(busiest, host.RequestsTo(service).per_s);
   }
   if (!reporting)

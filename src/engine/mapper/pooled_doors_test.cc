@@ -206,14 +206,30 @@ TEST_F(PooledDoorsTest, ASuspectStaysForHalfAsLongAsItStood) {
   EXPECT_THAT(suspects_after(2 * kMinute), IsEmpty());
 }
 
-TEST_F(PooledDoorsTest, NoSignCountsIfAnotherOfTheCallersHostsLacksTheCalls) {
-  AddBystanders(kApp);
-  AddFlow(kApp, kSide, kApp);
-  Place(kFront, kSpare);
-  AddFlow(kEdge, kFront, kSpare);
+// Two weak signs: the neighbour's visible requests lead nowhere, and the pool seems to be their caller's.
+class VisibleOwnerTest : public PooledDoorsTest {
+ protected:
+  VisibleOwnerTest() {
+    AddBystanders(kApp);
+    AddFlow(kApp, kSide, kApp);
+    ShowLink(kApp, kRival).set_callee(kSide);
+    ReportOpenings({1, {{kFront, 1}, {kRival, 1}}});
+    Place(kFront, kSpare);
+  }
+};
+
+TEST_F(VisibleOwnerTest, AThirdSignClearsTheNeighbour) {
   EXPECT_THAT(Suspects(), ElementsAre(kSide));
+  AddFlow(kEdge, kFront, kSpare);  // it has no pool there
   AddFlow(kSpare, kStore, kData);
   EXPECT_THAT(Suspects(), IsEmpty());
+  traffic_[kApp].mutable_links()->RemoveLast();
+  EXPECT_THAT(Suspects(), ElementsAre(kSide)) << "the pool has no visible owner";
+}
+
+TEST_F(VisibleOwnerTest, NoSignCountsIfAnotherOfTheCallersHostsLacksTheCalls) {
+  AddFlow(kEdge, kFront, kSpare);
+  EXPECT_THAT(Suspects(), ElementsAre(kSide));
 }
 
 class SecondInstanceTest : public PooledDoorsTest {

@@ -118,7 +118,7 @@ bool PooledSigns::Comparable(HostId id) const {
 std::vector<HostId> PooledSigns::HostsShowing(const LinkSummary& link) const {
   std::vector<HostId> hosts;
   for (const HostId other : calls_.catalog().HostsOf(caller_)) {
-    const auto alike = [&](const LinkSummary& there) { return Alike(link, there); };
+    const auto alike = [&](const LinkSummary& there) { return there.clear() && Alike(link, there); };
     if (other != host_ && std::ranges::any_of(calls_.host(other).LinksOf(caller_, callee_), alike))
       hosts.push_back(other);
   }
@@ -166,16 +166,22 @@ float PooledSigns::Chance(ServiceId neighbour, HostId source) const {
 
   // It would have to keep the call to an endpoint that only pools lead to, and only in some sites.
   const float requests_per_s = here_.RequestsTo(neighbour).per_s;
-  if (Learned(here_, requests_per_s) >= kRequestsToShowLink && !calls_.Linked(neighbour, callee_)) {
-    if (requests_per_s > kEnoughRequests) chance *= kWeakSign;
-    if (calls_.host(source).CallsTo(neighbour, host_).per_s > kEnoughFromOneHost) chance *= kWeakSign;
-  }
+  if (requests_per_s > kEnoughRequests && Learned(here_, requests_per_s) >= kRequestsToShowLink &&
+      !calls_.Linked(neighbour, callee_))
+    chance *= SeemsSampled(neighbour, source) ? kWeakSign * kWeakSign : kWeakSign;
   const auto never_connects = [&](HostId id) {
     return calls_.Reports(id) && calls_.host(id).RequestsTo(neighbour).per_s > kEnoughToConnect &&
            !calls_.Connects(id, callee_);
   };
   if (std::ranges::any_of(its_hosts, never_connects)) chance *= kWeakSign;
   return chance;
+}
+
+// Whether the neighbour's visible requests from `source` seem to be the same calls as the pooled ones. On
+// its own host it has too many other callers for their mere presence to show that.
+bool PooledSigns::SeemsSampled(ServiceId neighbour, HostId source) const {
+  return source == host_ ? calls_.HasVisibleOwner(source, neighbour)
+                         : calls_.host(source).CallsTo(neighbour, host_).per_s > kEnoughFromOneHost;
 }
 
 // Of the requests that go to one of several instances, few come back to this host, unless they go again.
@@ -193,13 +199,10 @@ float PooledSigns::ChanceOfOwning(ServiceId service) const {
 
 // Whether another service had a request in flight at every opening, and the caller had not.
 bool PooledSigns::RivalOpened(ServiceId service) const {
-  PoolOpenings all;
-  for (const HostId server : here_.PooledInstances(service)) {
-    const PoolOpenings* openings = here_.pool_history.Complete(PairOf(service, server));
-    if (openings == nullptr) return false;
-    all.Add(*openings);
-  }
-  const auto opened_all = [&](ServiceId id) { return id != service && all.in_flight[id] == all.count; };
+  const std::optional<PoolOpenings> openings = calls_.AllOpenings(host_, service);
+  const auto opened_all = [&](ServiceId id) {
+    return openings && id != service && openings->AlwaysInFlight(id);
+  };
   return !opened_all(caller_) && std::ranges::any_of(calls_.catalog().ServicesOn(host_), opened_all);
 }
 

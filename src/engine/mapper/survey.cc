@@ -181,6 +181,11 @@ Rate HostView::CallsTo(ServiceId service, HostId server) const {
   return found == flows.end() ? Rate() : found->second;
 }
 
+bool HostView::TakesPooledRequests(ServiceId service) const {
+  const auto pool = pooled_in.lower_bound(PairOf(service, 0));
+  return pool != pooled_in.end() && FirstOf(*pool) == service;
+}
+
 std::vector<HostId> HostView::PooledInstances(ServiceId service) const {
   std::vector<HostId> servers;
   for (auto pool = pooled_out.lower_bound(PairOf(service, 0));

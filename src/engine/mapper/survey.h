@@ -66,6 +66,7 @@ struct HostView {
   // ...and to the one on `server`.
   Rate CallsTo(ServiceId service, HostId server) const;
   bool PoolsTo(ServiceId service) const { return pooled_services.contains(service); }
+  bool TakesPooledRequests(ServiceId service) const;
   // The hosts of the service's instances to which this host keeps connections open.
   std::vector<HostId> PooledInstances(ServiceId service) const;
   // Whether short connections go to a service's instance, beyond those that open a pool.
