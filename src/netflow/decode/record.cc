@@ -113,8 +113,11 @@ uint32_t SamplingOf(const Record& record, const Options& options) {
 
 }  // namespace
 
-Flow ReadFlow(const Record& record, const Header& header, const Options& options) {
-  Flow flow;
+void AppendFlow(const Record& record, const Header& header, const Options& options,
+                std::vector<Flow>& flows) {
+  // Clearing a flow, or copying one that was just filled in, would take as long as all the rest.
+  static constexpr Flow kBlank;
+  Flow& flow = flows.emplace_back(kBlank);
   const bool has_source = ReadAddress(record, kSource4, kSource6, flow.source);
   const bool has_destination = ReadAddress(record, kDestination4, kDestination6, flow.destination);
   if (!has_source || !has_destination) {  // an unspecified address takes the other's family
@@ -141,13 +144,11 @@ Flow ReadFlow(const Record& record, const Header& header, const Options& options
   if (start.unit != 0) flow.start = start.time;
   flow.unit = start.unit;
   if (const Stamp end = FinestTime(record, kEnd, header, options); end.unit != 0) flow.end = end.time;
-  return flow;
 }
 
 [[gnu::flatten]] void ReadFlows(Cursor& set, Layout& layout, const Header& header, const Options& options,
                                 std::vector<Flow>& flows) {
-  while (const std::optional<Record> record = layout.Next(set))
-    flows.push_back(ReadFlow(*record, header, options));
+  while (const std::optional<Record> record = layout.Next(set)) AppendFlow(*record, header, options, flows);
 }
 
 bool ReadOptions(const Record& record, Options& options) {

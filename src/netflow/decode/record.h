@@ -16,7 +16,7 @@ struct Options {
   std::map<uint64_t, uint32_t> sampling;  // by sampler; sampler 0 stands for all
 };
 
-Flow ReadFlow(const Record& record, const Header& header, const Options& options);
+void AppendFlow(const Record& record, const Header& header, const Options& options, std::vector<Flow>& flows);
 // Appends a flow for each record in the set.
 void ReadFlows(Cursor& set, Layout& layout, const Header& header, const Options& options,
                std::vector<Flow>& flows);

@@ -34,7 +34,7 @@ void ReadV5(Cursor bytes, Message& message, std::vector<Flow>& flows) {
   const uint32_t sampling = std::max(1, bytes.Read<uint16_t>() & kSamplingIntervalMask);
   const Options none;
   for (; message.flows < count && bytes.rest().size() >= kV5RecordLength; ++message.flows) {
-    flows.push_back(ReadFlow(Record(bytes.Take(kV5RecordLength).data(), kPlaces), header, none));
+    AppendFlow(Record(bytes.Take(kV5RecordLength).data(), kPlaces), header, none, flows);
     flows.back().sampling = sampling;
   }
   if (bytes.overrun() || message.flows < count) message.fault = "it is cut short";

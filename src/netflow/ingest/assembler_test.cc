@@ -126,6 +126,12 @@ TEST_F(Assembly, OneStartForBothDirectionsAndAllExportersOrientedByTheCatalog) {
   EXPECT_EQ(Sealed("a", kSpan).flows.at(0).direction, Direction::kOutbound);
 }
 
+TEST_F(Assembly, APortUsedAgainAfterHalfASecondIsANewConnection) {
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{.start = kT + 2 * kSecond}, {.start = kT + kSecond}, {.start = kT + kSecond + kSameStart}});
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(2));
+}
+
 TEST_F(Assembly, AConnectionInPartsStartsOnceAndThenCountsAsOpen) {
   for (const bool flags : {true, false}) {
     const SpanId span = SpanOf(now_) + 6;

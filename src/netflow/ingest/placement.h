@@ -45,11 +45,12 @@ class Placement {
   }
 
   Placed Place(size_t exporter, const Flow& flow, bool from_client) const {
-    const Endpoints ends =
-        from_client
-            ? Endpoints{flow.source, flow.real_destination, flow.source_port, flow.real_destination_port}
-            : Endpoints{flow.real_destination, flow.source, flow.real_destination_port, flow.source_port};
-    return {ends, WatchedHostAt(exporter, ends.client), WatchedHostAt(exporter, ends.server)};
+    const Address& client = from_client ? flow.source : flow.real_destination;
+    const Address& server = from_client ? flow.real_destination : flow.source;
+    return {{client, server, from_client ? flow.source_port : flow.real_destination_port,
+             from_client ? flow.real_destination_port : flow.source_port},
+            WatchedHostAt(exporter, client),
+            WatchedHostAt(exporter, server)};
   }
 
  private:

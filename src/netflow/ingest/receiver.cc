@@ -80,7 +80,6 @@ bool Receiver::Full() {
 }
 
 void Receiver::Queue(Sender sender, std::string_view message, Micros now) {
-  const std::scoped_lock lock(mutex_);
   queued_.entries.push_back({sender.exporter, sender.port, queued_.bytes.size(), message.size(), now});
   queued_.bytes.append(message);
 }
@@ -123,11 +122,13 @@ void Receiver::ReadDatagrams() {
   }
   const int count = recvmmsg(udp_.get(), headers.data(), kBurst, 0, nullptr);
   const Micros now = clock_.Now();
+  std::unique_lock lock(mutex_);
   for (int i = 0; i < count; ++i) {
     if (const std::optional<Sender> sender = Allowed(senders[i])) {
       Queue(*sender, {static_cast<const char*>(places[i].iov_base), headers[i].msg_len}, now);
     }
   }
+  lock.unlock();
   if (count < static_cast<int>(kBurst)) SleepFor(gather_time_);
 }
 
@@ -152,6 +153,7 @@ bool Receiver::ReadStream(Connection& connection) {
   if (count < 0 && (errno == EAGAIN || errno == EINTR)) return true;
   connection.partial.append(buffer_.data(), std::max<ssize_t>(count, 0));
   const Micros now = clock_.Now();
+  const std::scoped_lock lock(mutex_);
   Cursor stream(connection.partial);
   bool open = count > 0;
   while (stream.rest().size() >= kLengthPrefix) {

@@ -65,7 +65,7 @@ class Receiver {
   void ReadDatagrams();
   void Accept();
   bool ReadStream(Connection& connection);
-  void Queue(Sender sender, std::string_view message, Micros now);
+  void Queue(Sender sender, std::string_view message, Micros now);  // needs the mutex
   bool Full();
 
   absl::flat_hash_map<Address, size_t> allowed_;
