@@ -161,18 +161,24 @@ nlohmann::ordered_json MeasureCollectors(const Catalog& catalog, const Stream& s
 
   SiteClient client = site.Client();
   uint64_t stored = 0;
+  uint64_t only_counted = 0;  // a host with a connection or two a span never shows how fine its clock is
   double complete = 0;
   for (SpanId span = first; span < first + spans; ++span) {
     for (const auto& [key, copies] : client.List(span, span + 1).host_spans) {
       for (const PieceCopies& piece : copies.pieces) {
-        for (const Batch& batch : client.ReadPiece(piece)) stored += batch.flows.size();
+        for (const Batch& batch : client.ReadPiece(piece)) {
+          stored += batch.flows.size();
+          for (const CensusRecord& entry : batch.census) only_counted += entry.count;
+        }
         complete += piece.complete() ? 1 : 0;
       }
     }
   }
   complete /= static_cast<double>(catalog.host_count()) * spans;
   const uint64_t expected = stream.starts * spans;
-  if (complete == 1 && stored != expected) throw Error("{} starts were stored, not {}", stored, expected);
+  if (complete == 1 && stored + only_counted != expected) {
+    throw Error("{} connections were stored, not {}", stored + only_counted, expected);
+  }
   const double share = static_cast<double>(stored) / static_cast<double>(expected);
   return {{"offered_per_s", stream.records * kSecond / kSpanLength},
           {"records_per_cpu_s", share * static_cast<double>(stream.records * spans) / cpu_seconds},
