@@ -29,6 +29,7 @@ void ClusterWatch::Look() {
   std::map<std::string, double> metrics = testbed_.MetricsOf("controller");
   rounds_.Follow(metrics);
   publishing_.Follow(metrics);
+  report_delays_.Follow(metrics);
   state_bytes_ = std::max(state_bytes_, metrics["ripplemap_state_bytes"]);
 }
 
@@ -37,6 +38,7 @@ Json ClusterWatch::Figures() {
   const double seconds = static_cast<double>(SystemClock().Steady() - start_) / kSecond;
   Json figures = {{"rounds", rounds_.Figures()},
                   {"publishing", publishing_.Figures()},
+                  {"report_delays", report_delays_.Figures()},
                   {"state_mib", state_bytes_ / kMebibyte}};
   Testbed::Usage all;
   for (const auto& [role, usage] : testbed_.UsageByRole()) {

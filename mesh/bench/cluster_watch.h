@@ -36,6 +36,7 @@ class ClusterWatch {
   const std::map<std::string, Testbed::Usage> before_;
   Durations rounds_{"ripplemap_round_seconds"};
   Durations publishing_{"ripplemap_publish_seconds"};
+  Durations report_delays_{"ripplemap_report_delay_seconds"};
   double state_bytes_ = 0;
 };
 

@@ -18,6 +18,8 @@ namespace {
 using namespace ripplemap;
 using Json = nlohmann::ordered_json;
 
+constexpr SpanId kSpansBetweenLists = 12;
+
 double Seconds(Micros duration) { return static_cast<double>(duration) / kSecond; }
 
 // The busiest detector's load over the mean.
@@ -53,7 +55,9 @@ class PipelineRun {
                    {"sender_late_s", Seconds(late_)},
                    {"detector_lag_max_s", worst_lag_s_},
                    {"detector_lag_end_s", status_.detector_lag_s()},
-                   {"detector_imbalance", Imbalance(status_)}};
+                   {"detector_imbalance_max", worst_imbalance_},
+                   {"detector_imbalance_end", Imbalance(status_)},
+                   {"services_with_experiments", most_experiments_}};
     result.update(watch_->Figures());
     const MapScore score = Scorer(traffic_.mesh()).Score(*control_->GetMap(kNewestVersion));
     result["due_recall"] = score.due_recall.value();
@@ -98,6 +102,9 @@ class PipelineRun {
   void Look(SpanId spans_sent) {
     watch_->Look();
     status_ = control_->GetStatus();
+    worst_imbalance_ = std::max(worst_imbalance_, Imbalance(status_));
+    if (spans_sent % kSpansBetweenLists == 0)
+      most_experiments_ = std::max(most_experiments_, control_->GetExperiments().experiments_size());
     worst_lag_s_ = std::max(worst_lag_s_, status_.detector_lag_s());
     fmt::print(stderr, "{:4} s: detectors {:.1f} s behind, {} calls mapped, {} problems\n",
                Seconds(SpanStart(spans_sent)), status_.detector_lag_s(), status_.map().calls(),
@@ -115,6 +122,8 @@ class PipelineRun {
   std::optional<ClusterWatch> watch_;
   pb::ClusterStatus status_;
   double worst_lag_s_ = 0;
+  double worst_imbalance_ = 0;
+  int most_experiments_ = 0;
   uint64_t trials_ = 0;
   Micros late_ = 0;  // how far a slow simulation has put off the sending
 };

@@ -3,6 +3,7 @@
 #include <google/protobuf/util/time_util.h>
 
 #include <algorithm>
+#include <future>
 #include <random>
 
 #include "base/log.h"
@@ -110,13 +111,14 @@ std::string Publisher::Load(const pb::Head& head, bool known_safe, Draft& draft)
   return ReadState(archive_, head);
 }
 
-void Publisher::Publish(std::optional<pb::Map> map, std::vector<pb::TestRecord> tests, std::string_view state,
-                        const pb::StoredSettings& settings) {
+void Publisher::Publish(std::optional<pb::Map> map, std::vector<pb::TestRecord> tests,
+                        const std::function<std::string()>& save_state, const pb::StoredSettings& settings) {
+  std::future<std::string> state = std::async(std::launch::async, save_state);
   Draft draft{.head = head_.value};
   Stamp(clock_, draft.head);
   *draft.head.mutable_settings() = settings;
   if (map || !tests.empty()) writer_.Append(std::move(map), std::move(tests), draft);
-  AddState(state, draft);
+  AddState(state.get(), draft);
   draft.head.set_state_catalog(settings.catalog());
 
   pb::ReplicaRecord proposal;

@@ -34,8 +34,9 @@ class Publisher {
   std::string TakeOver(const std::function<Founding()>& found);
 
   // Makes the map, the tests and the state that produced them safe, and then puts them in force together.
-  void Publish(std::optional<pb::Map> map, std::vector<pb::TestRecord> tests, std::string_view state,
-               const pb::StoredSettings& settings);
+  // `save_state` runs on another thread, while the map is being packed.
+  void Publish(std::optional<pb::Map> map, std::vector<pb::TestRecord> tests,
+               const std::function<std::string()>& save_state, const pb::StoredSettings& settings);
 
   const pb::Head& head() const { return head_.value; }
 

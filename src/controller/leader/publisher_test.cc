@@ -18,8 +18,9 @@ class Succession : public testing::Test {
     std::string state;
 
     void Publish() const {
-      publisher->Publish(MapOfCalls({"b"}), {}, fmt::format("v{}", publisher->head().version() + 1),
-                         publisher->head().settings());
+      publisher->Publish(
+          MapOfCalls({"b"}), {}, [this] { return fmt::format("v{}", publisher->head().version() + 1); },
+          publisher->head().settings());
     }
   };
 

@@ -109,15 +109,18 @@ void Rounds::Save(RoundResult result) {
   const Micros start = parts_.clock.Steady();
   const bool has_map = result.map.has_value();
   if (has_map) parts_.own_traffic.RemoveFrom(*result.map);
-  const std::string state = mapper_->Save();
-  publisher_.Publish(std::move(result.map), std::move(result.tests), state, settings_);
+  const auto save_state = [this] {
+    std::string state = mapper_->Save();
+    parts_.metrics.Gauge("state_bytes", "The mapper's saved state, before compression")
+        .Set(static_cast<double>(state.size()));
+    return state;
+  };
+  publisher_.Publish(std::move(result.map), std::move(result.tests), save_state, settings_);
   dispatcher_->SetSaved(AbsorbedSpans());
   NoteHead();
   const Micros took = parts_.clock.Steady() - start;
   parts_.metrics.Durations("publish_seconds", "Time to store a version or the evidence, and to move the head")
       .Observe(Seconds(took));
-  parts_.metrics.Gauge("state_bytes", "The mapper's saved state, before compression")
-      .Set(static_cast<double>(state.size()));
   if (has_map) LogInfo("published", {{"version", publisher_.head().version()}, {"ms", took / kMillisecond}});
 }
 
