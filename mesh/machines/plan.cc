@@ -58,16 +58,18 @@ Deployment PlaceOnMachines(Mesh mesh, std::vector<std::string> hosts, const std:
 
   AddressesBySite machines = dedicated;
   for (size_t i = 0; i < hosts.size(); ++i) {
-    if (dedicated[mesh.hosts[i].site].empty()) machines[mesh.hosts[i].site].push_back(hosts[i]);
+    const uint32_t site = mesh.hosts[i].site;
+    if (dedicated[site].size() < kLeastMachinesPerSite) machines[site].push_back(hosts[i]);
   }
   std::vector<ClusterNode> nodes = ClusterFor(mesh);
   std::vector<size_t> dealt(mesh.sites.size());
   for (ClusterNode& node : nodes) {
-    const std::vector<std::string>& choices = machines[node.site];
-    if (choices.size() < kLeastMachinesPerSite) {
+    if (machines[node.site].size() < kLeastMachinesPerSite) {
       throw Error("site {} needs {} machines for its collectors, and has {}", mesh.sites[node.site],
-                  kLeastMachinesPerSite, choices.size());
+                  kLeastMachinesPerSite, machines[node.site].size());
     }
+    const bool anywhere = node.role == "collector" || dedicated[node.site].empty();
+    const std::vector<std::string>& choices = (anywhere ? machines : dedicated)[node.site];
     node.address = choices[dealt[node.site]++ % choices.size()];
   }
   return {std::move(mesh), std::move(hosts), std::move(nodes), seed};

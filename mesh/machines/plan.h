@@ -11,8 +11,9 @@
 namespace ripplemesh {
 
 // Puts the mesh's hosts, in order, at `hosts`, and deals each site's cluster nodes out among that site's
-// `servers`, each given as SITE=ADDRESS. A site with no servers has its nodes on its hosts. Throws Error
-// unless the addresses are different IP addresses and the counts fit.
+// `servers`, each given as SITE=ADDRESS. A site with no servers has its nodes on its hosts, and one with
+// under three has its other collectors there. Throws Error unless the addresses are different IP addresses
+// and the counts fit.
 Deployment PlaceOnMachines(Mesh mesh, std::vector<std::string> hosts, const std::vector<std::string>& servers,
                            uint64_t seed);
 

@@ -38,6 +38,12 @@ TEST(PlanTest, CollectorsGetMachinesOfTheirOwnAmongServersOrElseHosts) {
   EXPECT_THAT(AddressesOf(deployment, "collector", 1), ElementsAre("10.1.0.1", "10.1.0.2", "10.1.0.3"));
 }
 
+TEST(PlanTest, HostsTakeOnlyTheCollectorsThatTooFewServersLeaveOver) {
+  const Deployment deployment = Place(kHosts, {"west=10.1.0.1", "west=10.1.0.2"});
+  EXPECT_THAT(AddressesOf(deployment, "collector", 1), ElementsAre("10.1.0.1", "10.1.0.2", "10.0.0.4"));
+  EXPECT_THAT(AddressesOf(deployment, "detector", 1), ElementsAre("10.1.0.2", "10.1.0.1"));
+}
+
 TEST(PlanTest, ReplicasAreSpreadOverTheSites) {
   const Deployment deployment = Place(kHosts, kWestServers);
   EXPECT_THAT(AddressesOf(deployment, "etcd", 0), ElementsAre("10.0.0.2", "10.0.0.3"));
