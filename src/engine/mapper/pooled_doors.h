@@ -8,9 +8,9 @@
 
 namespace ripplemap {
 
-// Finds the neighbours that a mark may get into with no record to show it, because every hop is over a
-// pooled connection. No timing can tell such a neighbour's call from the marked service's own, so a host's
-// evidence for a pair counts only if there are none that may call the callee.
+// Finds the neighbours that a mark may get into with no record to show it, because it leaves and enters
+// the host over pooled connections. No timing can tell such a neighbour's call from the marked service's own,
+// so a host's evidence for a pair counts only if there are none that may call the callee.
 //
 // The search is costly, so answers are kept until the host's own pools change, or for a little while.
 // Rates and links waver, and a moment's lapse would let a proof through. So suspects stay after they were
@@ -28,7 +28,7 @@ class PooledDoors {
     std::vector<ServiceId> suspects;
     Micros first_found = 0;
     Micros last_found = 0;
-    bool current = false;
+    bool current = false;  // searched for since the host's answers last expired
   };
   struct Answers {
     Micros expires = 0;

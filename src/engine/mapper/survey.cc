@@ -199,7 +199,8 @@ bool HostView::OpensShortConnections(ServiceId service, HostId server) const {
 }
 
 std::span<const LinkSummary> HostView::LinksOf(ServiceId caller) const {
-  return std::ranges::equal_range(links, caller, {}, &LinkSummary::caller);
+  return {std::ranges::lower_bound(links, caller, {}, &LinkSummary::caller),
+          std::ranges::upper_bound(links, caller, {}, &LinkSummary::caller)};
 }
 
 std::span<const LinkSummary> HostView::LinksOf(ServiceId caller, ServiceId callee) const {
