@@ -13,7 +13,7 @@ MACHINES = ["ripple1", "ripple2", "ripple3"]
 NODE_COUNTS = {"etcd": 3, "controller": 3, "collector": 3, "detector": 2}
 AGENT_HOSTS = sorted({host for service in SERVICES.values() for host in service["hosts"]})
 SITE = "main"
-AGENT_METRICS = "http://127.0.0.1:7400/metrics"
+AGENT_METRICS_PORT = 7400
 AGENT_CAPABILITIES = "+bpf,+net_admin,+perfmon"
 
 
@@ -37,7 +37,8 @@ class Deployment:
         self._write_catalog(catalog)
         places = [f"{SITE}={network.addresses[machine]}" for machine in MACHINES]
         roles = [f"--{role}={','.join(places[:count])}" for role, count in NODE_COUNTS.items()]
-        run("ripplemap", "init", "--catalog", catalog, "--out", self._folder, *roles)
+        init = ["init", "--catalog", catalog, "--out", self._folder, "--metrics-address=0.0.0.0"]
+        run("ripplemap", *init, *roles)
         for role, count in NODE_COUNTS.items():
             for number, machine in enumerate(MACHINES[:count], start=1):
                 name = f"{role}-{number}"
@@ -57,7 +58,8 @@ class Deployment:
     def agent_totals(self) -> dict[str, int]:
         totals = dict.fromkeys(["requests", "holds", "overruns"], 0)
         for host in AGENT_HOSTS:
-            metrics = self._network.run(host, "curl", "--silent", "--noproxy", "*", AGENT_METRICS)
+            url = f"http://{self._network.addresses[host]}:{AGENT_METRICS_PORT}/metrics"
+            metrics = self._network.run(MACHINES[0], "curl", "--silent", "--noproxy", "*", url)
             values = dict(line.rsplit(" ", 1) for line in metrics.splitlines())
             for name in totals:
                 totals[name] += int(float(values[f"ripplemap_agent_{name}_total"]))

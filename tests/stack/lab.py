@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from deployment import MACHINES, Deployment, install
-from measures import latency, read_visits, score_map, unlisted_calls
+from measures import false_alarms, latency, read_visits, score_map, unlisted_calls
 from network import Network, enter_sandbox, make_system_private
 from perimeter import enforce_perimeter
 from software import SERVICES, SOURCE, STACK, USERS_HOST, start_stack
@@ -69,7 +69,7 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     time.sleep(WARM_UP_S)
 
     timeline, periods = watch(deployment, options)
-    unlisted = unlisted_calls(deployment.ask("coverage"))
+    coverage = deployment.ask("coverage")
     perimeter = enforce_perimeter(network, deployment)
     users.terminate()
     users.wait()
@@ -77,7 +77,8 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     return {
         "map": timeline[-1],
         "ever_false": sorted({claim for score in timeline for claim in score["false"]}),
-        "unlisted": unlisted,
+        "unlisted": unlisted_calls(coverage),
+        "false_alarms": false_alarms(coverage),
         "perimeter": perimeter,
         "requests": len(visits),
         "errors": sum(not visit.answered for visit in visits),

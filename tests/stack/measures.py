@@ -62,6 +62,12 @@ def unlisted_calls(coverage: Any) -> list[str]:
     ]
 
 
+def false_alarms(coverage: Any) -> list[str]:
+    """Returns the rows of `coverage` whose server is no service. The shop has no such traffic."""
+    rows = [row for row in coverage["unexplained"] if not row["to"]]
+    return [f"{row['host']} -> {row['server_address']} port {row['port']}" for row in rows]
+
+
 def read_visits(file: Path) -> list[Visit]:
     with file.open() as rows:
         return [Visit(float(row[0]), row[1], float(row[2]), row[3] == "1") for row in csv.reader(rows)]

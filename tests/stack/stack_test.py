@@ -11,7 +11,7 @@ from pathlib import Path
 from lab import BIN_DIR
 from software import SOURCE
 
-CALLS_WANTED = 2
+CALLS_WANTED = 3
 LONGEST_RUN_S = 600
 # Few enough requests for two cores.
 LOAD = 0.5
@@ -29,6 +29,7 @@ class StackTest(unittest.TestCase):
         self.assertGreaterEqual(report["map"]["found"], CALLS_WANTED)
         self.assertEqual(report["ever_false"], [])
         self.assertEqual(report["unlisted"], [])
+        self.assertEqual(report["false_alarms"], [])
         self.assertEqual(report["perimeter"], {"cut": [], "blocks_a_new_call": True})
         self.assertGreater(report["requests"], 0)
         self.assertEqual(report["errors"], 0)
