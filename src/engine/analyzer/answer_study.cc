@@ -25,7 +25,7 @@ AnswerStudy::AnswerStudy(const Timeline& timeline, const HostFacts& facts, Servi
       retracer_(timeline, facts, model.waits()),
       hold_(timeline.reply_hold()) {}
 
-bool AnswerStudy::Read(const Request& request) {
+bool AnswerStudy::Read(const Request& request, const Trace& forwards) {
   const Timeline& timeline = scene_.timeline;
   // A lingering client's own calls put off the close too.
   if (request.end == kNever || request.reply_held || request.lingers > 0 ||
@@ -47,8 +47,8 @@ bool AnswerStudy::Read(const Request& request) {
   model_.waits().Count(nullptr, answer, 1, timeline);
   for (const Retrace::Find& hop : real_.path)
     model_.waits().Count(hop.call, hop.call->start, hop.weight, timeline);
-  Teach(request, real_, 1);
-  Teach(request, late_, -1);
+  Teach(request, forwards, real_, 1);
+  Teach(request, forwards, late_, -1);
   return true;
 }
 
@@ -68,14 +68,16 @@ void AnswerStudy::AddTrials(const Request& request, const Retrace& trace, bool l
   }
 }
 
-void AnswerStudy::Teach(const Request& request, const Retrace& trace, float sign) {
+void AnswerStudy::Teach(const Request& request, const Trace& forwards, const Retrace& trace, float sign) {
   for (const Retrace::Find& find : trace.finds) {
     if (find.clear && !find.call->late()) find.link->presence.AddMass(sign * find.weight);
   }
   for (const Retrace::Find& hop : trace.path) {
     if (!hop.sole) continue;
     model_.companions().Count({&request, hop.call, sign * hop.weight, hop.after_reply}, scene_);
-    if (!hop.trusted || !hop.link->peaked || !hop.link->trust.trusted()) continue;
+    // The lead's edge may have been proved of other calls than this link's.
+    const bool own = hop.link->trust.promising() || (hop.link->passable() && forwards.Reaches(*hop.call));
+    if (!hop.trusted || !hop.link->peaked || !own) continue;
     const ServiceId lead = scene_.facts.channels.service(hop.call->channel);
     model_.companions().Score(request, *hop.call, scene_, [&](Slot channel, float beside) {
       const ServiceId callee = scene_.facts.channels.service(channel);

@@ -19,8 +19,9 @@ class AnswerStudy {
   // Keeps references to the arguments.
   AnswerStudy(const Timeline& timeline, const HostFacts& facts, ServiceModel& model, EvidenceBook& book);
 
-  // Returns whether the request has an answer to go by. If so, path() and decoys() are its own.
-  bool Read(const Request& request);
+  // `forwards` is its trace from its arrival. Returns whether the request has an answer to go by. If so,
+  // path() and decoys() are its own.
+  bool Read(const Request& request, const Trace& forwards);
   const Retrace& path() const { return real_; }
   // What was found from decoy_shift() after the answer.
   const Retrace& decoys() const { return late_; }
@@ -41,7 +42,7 @@ class AnswerStudy {
 
   // Takes in the trials on `trace` whose replies came late, or those that came on time.
   void AddTrials(const Request& request, const Retrace& trace, bool late, float sign);
-  void Teach(const Request& request, const Retrace& trace, float sign);
+  void Teach(const Request& request, const Trace& forwards, const Retrace& trace, float sign);
 
   const Companions::Scene scene_;
   ServiceModel& model_;

@@ -76,7 +76,7 @@ void Link::Audit(std::span<const Anchor> anchors, const Timeline& timeline, cons
     calls_ /= 2;
     outlasting_ /= 2;
   }
-  Judge();
+  Judge(timeline.tick() > kTogether);
   Forget();
 }
 
@@ -229,7 +229,7 @@ bool Link::KeepsTimeWhenAnswerHeld() const {
   return ahead.Above(kBeyondChance) && ahead.sum / held_answers_ > presence_.mass_per_anchor() / 2;
 }
 
-void Link::Judge() {
+void Link::Judge(bool coarse_clock) {
   if (!genuine() || door_anchors_ <= 0 || !door_mass_.Above(kStillSignificant)) {
     clear_ = false;
     return;
@@ -240,7 +240,8 @@ void Link::Judge() {
   after_answer_ = enough && !keeps_time_ && after_answer_mass_.sum > kAfterAnswerAllowed * raced_mass_.sum;
   const bool before_answer = before_answer_mass_.Significant(clear_);
   // A hold moves a wide link's doors along with its calls, so they cannot be raced.
-  clear_ = enough && !mostly_carried_ && !after_answer_ && (keeps_time_ || before_answer) &&
+  // On a coarse clock no call gets ahead of its own door, and many fall behind others.
+  clear_ = enough && (coarse_clock || !mostly_carried_) && !after_answer_ && (keeps_time_ || before_answer) &&
            (law_.sharp() || suspects_ == 0);
 }
 

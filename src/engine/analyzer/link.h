@@ -117,7 +117,7 @@ class Link {
   DoorAudit& AuditOf(Door door);
   Estimate Behind(const DoorAudit& door) const;
   Estimate Carried(const DoorAudit& door) const;
-  void Judge();
+  void Judge(bool coarse_clock);
   void JudgeDoors();
   bool KeepsTimeWhenAnswerHeld() const;
 

@@ -38,17 +38,14 @@ void Study::ReadRequest(const Request& request) {
     AddAnchor(stop.step, {stop.time, stop.weight, stop.answer});
     AddDecoys(stop);
   }
-  if (answers_.Read(request)) AddAwaitedAnchors(request);
+  if (answers_.Read(request, trace_)) AddAwaitedAnchors(request);
 }
 
 // The replies that the request was not traced to from its arrival, as after slow work.
 void Study::AddAwaitedAnchors(const Request& request) {
   const auto add = [&](const Retrace& trace, float sign, const Answer& answer) {
     for (const Retrace::Find& hop : trace.path) {
-      const auto same = [&](const Trace::Stop& stop) {
-        return stop.clear && stop.call && stop.call->tag == hop.call->tag;
-      };
-      if (std::ranges::any_of(trace_.stops, same)) continue;
+      if (trace_.Reaches(*hop.call)) continue;
       AddAnchor(model_.StepAfter(hop.call->channel, facts_.channels),
                 {hop.call->end, sign * hop.weight, answer});
     }

@@ -29,6 +29,13 @@ struct Trace {
     float score = 0;        // their log likelihood ratio, times the stop's weight
     float clear_score = 0;  // the same for those that came before any door, along the whole way
   };
+  // Whether it gets to the reply of `call` with no door open.
+  bool Reaches(const Call& call) const {
+    return std::ranges::any_of(stops, [&](const Stop& stop) {
+      return stop.clear && stop.call != nullptr && stop.call->tag == call.tag;
+    });
+  }
+
   std::vector<Stop> stops;
   std::vector<Find> finds;
 };
