@@ -46,7 +46,7 @@ class FlowList {
  public:
   FlowEntry* Append(SpareChunks& spares) {
     if (next_ == end_) Grow(spares);
-    Prefetch(reinterpret_cast<const char*>(next_) + kPrefetchBytes);
+    PrefetchToWrite(reinterpret_cast<const char*>(next_) + kPrefetchBytes);
     return next_++;
   }
 

@@ -7,11 +7,13 @@ namespace {
 
 // Several of the kernel's time slices, so that a probe feels the competition for cores.
 constexpr std::chrono::milliseconds kProbePeriod(25);
-constexpr std::chrono::milliseconds kSettledPeriod(250);
+// The time between probes doubles while they lose, since each costs time and cools the caches.
+constexpr std::chrono::milliseconds kShortestSettledPeriod(250);
+constexpr std::chrono::milliseconds kLongestSettledPeriod(2000);
 
 }  // namespace
 
-Pacer::Pacer(uint32_t parts, uint32_t most_threads) {
+Pacer::Pacer(uint32_t parts, uint32_t most_threads) : settled_period_(kShortestSettledPeriod) {
   // One more thread is of use only if it lowers the most parts that any thread has.
   const auto parts_each = [&](uint32_t threads) { return (parts + threads - 1) / threads; };
   choices_.push_back(1);
@@ -24,7 +26,7 @@ Pacer::Pacer(uint32_t parts, uint32_t most_threads) {
 void Pacer::Count(std::chrono::nanoseconds run) {
   elapsed_ += run;
   ++runs_;
-  if (choices_.size() == 1 || elapsed_ < (probing_ ? kProbePeriod : kSettledPeriod)) return;
+  if (choices_.size() == 1 || elapsed_ < (probing_ ? kProbePeriod : settled_period_)) return;
   EndPeriod(std::chrono::duration<double>(elapsed_).count() / static_cast<double>(runs_));
   elapsed_ = {};
   runs_ = 0;
@@ -39,7 +41,9 @@ void Pacer::EndPeriod(double seconds_per_run) {
     probing_ = true;
     return;
   }
-  if (seconds_per_run < settled_seconds_per_run_) settled_ = probe_;
+  const bool won = seconds_per_run < settled_seconds_per_run_;
+  if (won) settled_ = probe_;
+  settled_period_ = won ? kShortestSettledPeriod : std::min(2 * settled_period_, kLongestSettledPeriod);
   probing_ = false;
 }
 

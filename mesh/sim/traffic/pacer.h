@@ -25,6 +25,7 @@ class Pacer {
   size_t probe_ = 0;
   bool probing_ = false;
   double settled_seconds_per_run_ = 0;
+  std::chrono::milliseconds settled_period_;
   std::chrono::nanoseconds elapsed_{0};
   uint64_t runs_ = 0;
 };

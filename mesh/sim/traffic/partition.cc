@@ -16,21 +16,27 @@ namespace ripplemesh::sim {
 namespace {
 
 // A region earns its thread if it has this many connections in a window.
-constexpr double kConnectionsPerWindow = 16;
+constexpr double kConnectionsPerWindow = 12;
 // More would spend their time waiting for each other, on cores that the analyzers need.
-constexpr double kMostRegions = 12;
+constexpr double kMostRegions = 15;
 
 Nanos OneWay(const Mesh& mesh, uint32_t site_a, uint32_t site_b) {
   return FromMilliseconds(SiteRoundTripMs(mesh, site_a, site_b) / 2);
 }
 
-// Connections a second into each host.
+// Connections a second into each host. A client's run counts as several, since its first calls run ahead
+// there.
 std::vector<double> HostLoads(const Mesh& mesh) {
+  constexpr double kPerRun = 2.5;
   const Mesh snapshot = Snapshot(mesh, 0);
   const Traffic traffic(snapshot, Timing(snapshot));
   std::vector<double> loads(mesh.hosts.size());
   for (uint32_t id = 0; id < mesh.services.size(); ++id) {
     for (const uint32_t host : mesh.services[id].hosts) loads[host] += traffic.InstanceConnections(id, host);
+  }
+  for (const Client& client : mesh.clients) {
+    for (const uint32_t host : client.hosts)
+      loads[host] += kPerRun * client.rate / static_cast<double>(client.hosts.size());
   }
   return loads;
 }

@@ -9,4 +9,10 @@ inline void Prefetch(const void* address) {
   asm volatile("");
 }
 
+// Also takes the line away from other cores.
+inline void PrefetchToWrite(const void* address) {
+  __builtin_prefetch(address, 1);
+  asm volatile("");
+}
+
 }  // namespace ripplemesh::sim

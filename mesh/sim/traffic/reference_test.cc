@@ -199,10 +199,11 @@ TEST(Regions, ChangeNoTimeAndNoCoin) {
     Network network(mesh, {.seed = seed, .threads = threads, .regions = regions});
     EXPECT_EQ(network.threads_used(), threads);
     PlanTrials(mesh, network, 0.01, 0.1);
-    std::multiset<std::tuple<Micros, uint32_t, uint32_t, uint32_t, bool>> all;
+    std::multiset<std::tuple<Micros, uint32_t, uint32_t, uint32_t, uint16_t, bool>> all;
     for (const ripplemap::HostSpan& host : Record(mesh, network, 3)) {
       for (const auto& list : {host.inbound, host.outbound}) {
-        for (const auto& c : list) all.emplace(c.start, c.duration_us, c.service, c.peer, c.coin.marked);
+        for (const auto& c : list)
+          all.emplace(c.start, c.duration_us, c.service, c.peer, c.client_port, c.coin.marked);
       }
     }
     TrafficCounters counters = network.Counters();

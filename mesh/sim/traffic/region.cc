@@ -28,7 +28,6 @@ Region::Region(const Mesh& mesh, Commons& commons, uint32_t id, const TrafficOpt
       mail_(commons.mail),
       turn_(id),
       workers_(program_.processes().size()),
-      ports_(id, partition_.regions()),
       injectors_(commons.injectors),
       unearned_(program_.processes().size()),
       log_(commons.spare_chunks),
@@ -45,14 +44,25 @@ void Region::RunWindow(Nanos limit, bool begins_stretch) {
   mail_.Collect(++window_, id_, near_peers_, received_);
   for (const Task* task : received_) task->Warm();
   for (Task* task : received_) queue_.Push(task);
+  // A call may lead to an event on its own host at once, and mail for that takes a window.
+  backlog_.BeginWindow(limit + partition_.zones()[partition_.ZoneOf(id_)].lookahead);
   while (Task* task = queue_.PopBefore(limit, [this](const auto& due) { Warm(due); })) {
     turn_ += partition_.regions();
     Dispatch(task);
-    while (!undialed_.empty()) {
-      Task* call = undialed_.back();
-      undialed_.pop_back();
-      Dial(call, call->time);
-    }
+    FinishTurn();
+  }
+  while (Task* call = backlog_.Next()) {
+    turn_ += partition_.regions();
+    Dial(call, call->time);
+    FinishTurn();
+  }
+}
+
+void Region::FinishTurn() {
+  while (!undialed_.empty()) {
+    Task* call = undialed_.back();
+    undialed_.pop_back();
+    if (!InZone(RegionOf(call->caller)) || !backlog_.PutOff(call)) Dial(call, call->time);
   }
 }
 
@@ -65,6 +75,7 @@ void Region::Warm(std::span<Task* const> due) const {
     if (task->event == Task::Event::kStart || task->event == Task::Event::kReply)
       injectors_.WarmState(task->process, task->time);
     Prefetch(&program_.op(task->op));
+    if (task->event == Task::Event::kReturn) PrefetchToWrite(task->client_entry);
     Prefetch(&process(task->process));
     Prefetch(&workers_[task->process]);
   }

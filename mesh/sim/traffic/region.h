@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "mesh/arrivals/arrivals.h"
-#include "mesh/sim/traffic/client_ports.h"
+#include "mesh/sim/traffic/backlog.h"
 #include "mesh/sim/traffic/counters.h"
 #include "mesh/sim/traffic/event_queue.h"
 #include "mesh/sim/traffic/flow_log.h"
@@ -117,6 +117,7 @@ class alignas(64) Region {
   }
   void Warm(std::span<Task* const> due) const;
   void Dispatch(Task* task);
+  void FinishTurn();
   const Process& process(ProcessId id) const { return program_.processes()[id]; }
   uint32_t RegionOf(ProcessId id) const { return partition_.RegionOf(process(id).host); }
   bool InZone(uint32_t region) const { return partition_.ZoneOf(region) == partition_.ZoneOf(id_); }
@@ -149,6 +150,7 @@ class alignas(64) Region {
   const Physics physics_;
   TaskPool tasks_;
   EventQueue queue_;
+  Backlog backlog_;
   Mail& mail_;
   std::vector<uint32_t> near_peers_;  // the zone's other regions
   std::vector<uint32_t> far_peers_;
@@ -158,8 +160,7 @@ class alignas(64) Region {
   std::vector<Task*> received_;
   std::vector<Task*> undialed_;  // calls that this turn has started, each at its `time`
   std::vector<Source> sources_;
-  std::vector<Workers> workers_;  // by process
-  ClientPorts ports_;
+  std::vector<Workers> workers_;                                                     // by process
   absl::flat_hash_map<std::pair<ProcessId, ProcessId>, uint32_t> idle_connections_;  // by client and server
   std::deque<PooledConnection> newly_pooled_;
   Injectors& injectors_;

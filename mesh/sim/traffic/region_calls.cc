@@ -4,6 +4,13 @@
 #include "mesh/sim/traffic/region.h"
 
 namespace ripplemesh::sim {
+namespace {
+
+// Linux's ephemeral ports. Each call draws its own, so that no record depends on the order of simulation.
+constexpr uint32_t kFirstPort = 32768;
+constexpr uint32_t kPortCount = 28232;
+
+}  // namespace
 
 // Picks the server. The call is dialed later in this turn, when what it needs is in the cache.
 void Region::Aim(Task* call, Nanos now) {
@@ -18,10 +25,10 @@ void Region::Aim(Task* call, Nanos now) {
   Prefetch(&program_.op(call->op));
   Prefetch(&process(call->process));
   injectors_.WarmShares(call->process);
-  ports_.Warm(process(call->caller).host, call->process);
 }
 
 void Region::Dial(Task* call, Nanos now) {
+  backlog_.CountDial();
   if (!call->stays_open) return Connect(call, now);
   Send(call, Task::Event::kBorrow, now, RegionOf(call->caller));
 }
@@ -42,7 +49,7 @@ void Region::Connect(Task* call, Nanos now) {
   const ripplemap::HostId host = process(call->caller).host;
   const Process& server = process(call->process);
   ++call_counters_[call->origin].connections;
-  call->client_port = ports_.Next(host, call->process);
+  call->client_port = static_cast<uint16_t>(kFirstPort + call->random.Below(kPortCount));
   call->client_start = now;
   call->client_entry =
       log_.Open(FlowEntry::Kind::kOutbound, now, host, server.host, server.service, call->client_port);

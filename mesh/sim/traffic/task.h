@@ -51,8 +51,8 @@ struct alignas(64) Task {
   uint16_t client_port = 0;
 
   void Warm() const {
-    Prefetch(&time);
-    Prefetch(&client_port);
+    PrefetchToWrite(&time);
+    PrefetchToWrite(&client_port);
   }
 };
 
