@@ -91,8 +91,7 @@ class Loop {
           [&] { span.ForEachHost([&](ripplemap::HostSpan host) { method_.Analyze(std::move(host)); }); });
     }
     const Stopwatch stopwatch(wall_.mapper);
-    return analyzers_.execute(
-        [&] { return method_.Round(ripplemap::SpanStart(span.span() + 1) + delays_.round); });
+    return method_.Round(ripplemap::SpanStart(span.span() + 1) + delays_.round);
   }
 
   void FinishRound() {

@@ -7,7 +7,7 @@ namespace {
 
 // Several of the kernel's time slices, so that a probe feels the competition for cores.
 constexpr std::chrono::milliseconds kProbePeriod(25);
-// The time between probes doubles while they lose, since each costs time and cools the caches.
+// Probes cost time and cool the caches, so they grow rarer while all threads pay.
 constexpr std::chrono::milliseconds kShortestSettledPeriod(250);
 constexpr std::chrono::milliseconds kLongestSettledPeriod(2000);
 
@@ -43,7 +43,8 @@ void Pacer::EndPeriod(double seconds_per_run) {
   }
   const bool won = seconds_per_run < settled_seconds_per_run_;
   if (won) settled_ = probe_;
-  settled_period_ = won ? kShortestSettledPeriod : std::min(2 * settled_period_, kLongestSettledPeriod);
+  const bool calm = !won && settled_ == choices_.size() - 1;
+  settled_period_ = calm ? std::min(2 * settled_period_, kLongestSettledPeriod) : kShortestSettledPeriod;
   probing_ = false;
 }
 
