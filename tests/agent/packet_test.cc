@@ -144,6 +144,26 @@ TEST_F(PacketTest, OnlyTheFirstPayloadOrFinIsATrial) {
   }
 }
 
+TEST_F(PacketTest, RepliesThatOpenLikeALongOneGetNoTrial) {
+  path_.Plan(0, 1);
+  const auto is_trial = [&](size_t first_bytes, uint32_t all_bytes) {
+    const uint64_t before = path_.instance().trials;
+    const Frame syn = NewSyn();
+    path_.Receive(syn);
+    path_.Send(syn.Answer(TH_ACK, first_bytes));
+    Frame fin = syn.Answer(TH_ACK | TH_FIN);
+    fin.sequence += all_bytes;
+    path_.Send(fin);
+    return path_.instance().trials > before;
+  };
+  // While nothing is earned nothing is held, so this one teaches for certain.
+  EXPECT_FALSE(is_trial(200, 60000));
+  path_.Earn(1000000);
+  EXPECT_FALSE(is_trial(205, 205));
+  EXPECT_TRUE(is_trial(400, 6000));
+  EXPECT_TRUE(is_trial(400, 400));
+}
+
 TEST_F(PacketTest, PacketsFollowAHeldReplyEvenAfterTheLeaseEnds) {
   AllowHolds(0, kEven);
   const Frame syn =

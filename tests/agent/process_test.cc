@@ -160,11 +160,8 @@ TEST(AgentProcessTest, KeepsItsPromisesOnTheWireThroughFaults) {
   EXPECT_GT(std::ranges::count(result.wire.holds, true, &ripplemesh::WireHold::reply), 10);
 }
 
-// kHeadersThenLong is left out because it fails: see the limits in docs/agent.md.
 TEST(AgentProcessTest, HoldsDrawNoRetransmissionFromClientsThatWaitForACpu) {
-  FaultAuditOptions options{.faults = 10, .cpus = 1, .prompt_clients = false};
-  std::erase(options.answers, Answer::kHeadersThenLong);
-  const FaultAuditResult result = RunFaultAudit(options);
+  const FaultAuditResult result = RunFaultAudit({.faults = 10, .cpus = 1, .prompt_clients = false});
   EXPECT_EQ(result.wire.disturbed_holds, 0U) << result.ToString();
   EXPECT_EQ(result.load.failed, 0U);
   EXPECT_GT(std::ranges::count(result.wire.holds, true, &ripplemesh::WireHold::reply), 10);

@@ -91,8 +91,8 @@ FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
     });
   });
   ripplemesh::TimerProbe probe;
-  LoadProcess load(TestNetwork::kClient, {TestNetwork::kServerV4, Rig::kPort, options.rate, options.answers,
-                                          options.prompt_clients});
+  LoadProcess load(TestNetwork::kClient,
+                   {TestNetwork::kServerV4, Rig::kPort, options.rate, kAllAnswers, options.prompt_clients});
   rig.StartAgent();
 
   std::mt19937_64 random(options.seed);

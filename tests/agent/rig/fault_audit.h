@@ -14,7 +14,6 @@ struct FaultAuditOptions {
   double rate = 2000;
   int cpus = 4;                // that everything runs on, and that the timer probe watches
   bool prompt_clients = true;  // see LoadClient
-  std::vector<Answer> answers = kAllAnswers;
   uint64_t seed = 1;
 };
 

@@ -27,7 +27,7 @@ std::vector<std::string> PiecesOf(Answer answer) {
     case Answer::kLongAndClose:
       return {std::string(60000, 'd')};
     case Answer::kHeadersThenLong:
-      return {std::string(200, 'e'), std::string(60000, 'f')};
+      return {std::string(400, 'e'), std::string(60000, 'f')};
     case Answer::kOnlyClose:
       return {};
     default:

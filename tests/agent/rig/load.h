@@ -45,7 +45,7 @@ class LoadClient {
     double rate = 0;  // a second
     std::vector<Answer> answers = kAllAnswers;
     // At real-time priority. A client that waits milliseconds for a CPU acknowledges a long answer late,
-    // and its server then resends the last packet: rarely by itself, but often after a hold.
+    // and its server then resends the last packet now and then, with no hold.
     bool prompt = true;
   };
   struct Totals {

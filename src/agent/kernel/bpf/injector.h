@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/kernel/bpf/line.h"
+#include "agent/kernel/bpf/long_replies.h"
 #include "agent/kernel/bpf/siphash.h"
 
 // One eligible moment, and what was decided at it.
@@ -85,13 +86,6 @@ RIPPLE_INLINE bool SpanIsOpen(uint64_t start_ns, uint64_t now_ns) {
   return TimeAt(now_ns).wall < (TimeAt(start_ns).wall / span_us + 1) * span_us + reply_grace_us;
 }
 
-// A reply that may not fit in TCP's initial window begins with a packet of half that window or more. If it is
-// held, the server's FIN joins the waiting tail. Clients acknowledge such a packet late, and it is resent.
-RIPPLE_INLINE bool BeginsLongReply(const struct Packet* packet) {
-  enum { kLongFirstPacketBytes = 6 * 1024 };
-  return packet->ip_bytes == 0 || packet->ip_bytes > kLongFirstPacketBytes;
-}
-
 // For any packet that leaves a socket, other than a SYN.
 RIPPLE_INLINE int OnPossibleReply(struct __sk_buff* skb, const struct Packet* packet) {
   struct Event event = {0};
@@ -99,13 +93,18 @@ RIPPLE_INLINE int OnPossibleReply(struct __sk_buff* skb, const struct Packet* pa
   struct Request* request = bpf_map_lookup_elem(&requests, &event.tuple);
   if (!request || request->state == kRequestSettled) return kPass;
   if (request->state == kRequestReplyHeld) return Follow(skb, request);
-  if (packet->tcp.rst || (!packet->tcp.fin && !HasPayload(packet))) return kPass;
+  if (packet->tcp.rst || (!packet->tcp.fin && PayloadBytes(packet) == 0)) return kPass;
+  if (request->state == kRequestReplying) {
+    if (packet->tcp.fin) NoteClosing(request, packet);
+    return kPass;
+  }
 
-  request->state = kRequestSettled;
+  const uint64_t now_ns = bpf_ktime_get_ns();
+  NoteOpening(request, packet, now_ns);
   const struct ReplyRuleKey key = {event.tuple.client, event.tuple.server_port};
   const struct TrialRule* rule = bpf_map_lookup_elem(&reply_rules, &key);
-  if (!rule || BeginsLongReply(packet)) return kPass;
-  struct Moment moment = {.time_ns = bpf_ktime_get_ns(), .port = key.server_port, .rule = *rule};
+  if (!rule || MayBeLong(packet, now_ns)) return kPass;
+  struct Moment moment = {.time_ns = now_ns, .port = key.server_port, .rule = *rule};
   if (!SpanIsOpen(request->start_ns, moment.time_ns) || !packet->plain) return kPass;
   Decide(&moment);
   if (moment.result.odds == 0) return kPass;

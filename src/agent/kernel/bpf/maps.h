@@ -45,6 +45,8 @@ DEFINE_HASH(start_rules, kMaxPorts, uint32_t, struct TrialRule);
 DEFINE_HASH(reply_rules, kMaxReplyRules, struct ReplyRuleKey, struct TrialRule);
 DEFINE_HASH(local_addresses, kMaxLocalAddresses, struct WireAddress, bool);
 DEFINE_HASH(bare_interfaces, kMaxInterfaces, uint32_t, bool);  // those without an Ethernet header
+// When a reply that opened so last turned out to be long.
+DEFINE_MAP(long_openings, BPF_MAP_TYPE_LRU_HASH, 0, kMaxLongOpenings, struct OpeningKey, uint64_t);
 // The span in which each flow was last reported.
 DEFINE_MAP(udp_flows, BPF_MAP_TYPE_LRU_HASH, 0, kMaxUdpFlows, struct Tuple, uint64_t);
 

@@ -101,8 +101,11 @@ __noinline int Parse(struct __sk_buff* skb, struct Packet* packet) {
   return true;
 }
 
-RIPPLE_INLINE bool HasPayload(const struct Packet* packet) {
-  return packet->ip_bytes == 0 || packet->ip_bytes > packet->transport_offset + packet->tcp.doff * 4;
+RIPPLE_INLINE uint32_t PayloadBytes(const struct Packet* packet) {
+  enum { kLeastAggregateBytes = 65536 };
+  const uint32_t headers = packet->transport_offset + packet->tcp.doff * 4;
+  if (packet->ip_bytes == 0) return kLeastAggregateBytes;
+  return packet->ip_bytes > headers ? packet->ip_bytes - headers : 0;
 }
 
 RIPPLE_INLINE struct Tuple Reversed(const struct Tuple* tuple) {

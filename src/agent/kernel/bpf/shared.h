@@ -15,6 +15,7 @@ enum {
   kMaxInterfaces = 1024,
   kMaxPendingRequests = 32768,
   kMaxUdpFlows = 8192,
+  kMaxLongOpenings = 4096,
   kEventRingBytes = 4 << 20,
 
   kLoopbackIndex = 1,  // in every network namespace
@@ -95,17 +96,34 @@ struct ReplyRuleKey {
   uint32_t server_port;
 };
 
+// Replies of one instance whose first packets are about as long.
+struct OpeningKey {
+  uint16_t server_port;
+  uint16_t size_class;
+};
+
 enum RequestState {
   kRequestAwaitingReply,
   kRequestSettled,  // its start was held, or its reply has gone by
   kRequestReplyHeld,
+  kRequestReplying,  // its reply has begun, and was not held
+};
+
+// The first packet of a reply.
+struct ReplyOpening {
+  uint32_t sequence;
+  uint16_t ip_bytes;
+  uint16_t after_ms;  // since the connection's start
 };
 
 // A connection to an instance, from its first SYN until it ends.
 struct Request {
   uint64_t start_ns;
-  uint64_t held_at_us;  // of its reply
-  uint32_t sequence;    // of its SYN
+  union {
+    uint64_t held_at_us;          // for kRequestReplyHeld
+    struct ReplyOpening opening;  // for kRequestReplying
+  };
+  uint32_t sequence;  // of its SYN
   uint16_t state;
   uint16_t lane;
 };
