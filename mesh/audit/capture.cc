@@ -18,7 +18,7 @@ using ripplemap::kMillisecond;
 constexpr int kHeaderBytes = 128;
 constexpr int kBufferBytes = 64 << 20;
 constexpr Micros kPoll = 20 * kMillisecond;  // the kernel hands over a part-filled block this often
-constexpr sched_param kPriority = {.sched_priority = 1};
+constexpr sched_param kPriority = {.sched_priority = 3};  // above the stand-in processes
 
 pcap* Open(const std::string& filter) {
   std::array<char, PCAP_ERRBUF_SIZE> problem{};

@@ -77,14 +77,18 @@ void WireAudit::AddFromClientSide(const Segment& segment) {
 
   Exchange& exchange = exchanges_[found->second];
   exchange.ended |= segment.fin || segment.rst;
+  // A server that still has an old connection from that port answers a SYN with a bare ACK. The hold is over
+  // then, though the client waits some kernel ticks before it tries again.
+  const bool bare_ack = !segment.rst && SequenceLength(segment) == 0;
+  if (!from_client && bare_ack && !exchange.handshake.answer) exchange.handshake.answer = segment;
   if (segment.rst || SequenceLength(segment) == 0) return;
   exchange.disturbed |=
       !IsInOrder(segment, from_client ? exchange.next_from_client : exchange.next_from_server);
   Wait& wait = segment.syn ? exchange.handshake : exchange.reply;
+  if (segment.syn && !from_client && !exchange.reply.answer) exchange.reply.from = segment.time;
   if (wait.answer) return;
   if (!from_client) {
     wait.answer = segment;
-    if (segment.syn) exchange.reply.from = segment.time;
   } else if (!segment.syn) {
     wait.from = segment.time;
   }

@@ -1,18 +1,23 @@
 // Real TCP connections through the real delay line, on every kind of interface.
 #include <gtest/gtest.h>
+#include <net/if.h>
 
 #include <algorithm>
 #include <map>
 
 #include "base/clock.h"
+#include "mesh/audit/capture.h"
+#include "mesh/audit/wire_audit.h"
 #include "mesh/lab/sandbox.h"
 #include "tests/agent/rig/bare_datapath.h"
 #include "tests/agent/rig/cpu_limit.h"
 #include "tests/agent/rig/rig.h"
+#include "tests/agent/rig/sockets.h"
 
 namespace ripplemap {
 namespace {
 
+using ripplemesh::VisitNode;
 using Wire = TestNetwork::Wire;
 
 struct Path {
@@ -26,7 +31,7 @@ struct Path {
 class TrafficTest : public testing::TestWithParam<Path> {
  protected:
   TrafficTest() : network_(GetParam().wire) {
-    ripplemesh::VisitNode(TestNetwork::kServer, [&] { service_.emplace(Rig::kPort); });
+    VisitNode(TestNetwork::kServer, [&] { service_.emplace(Rig::kPort); });
     // A firewall that lets in only what belongs to a connection, or opens one.
     ShellIn(
         TestNetwork::kServer,
@@ -91,7 +96,7 @@ TEST(DelayLineTest, AProbeWaitsAsLongAsTheHoldIsSet) {
     path.datapath().SetHold(hold, 0);
     Micros shortest = kSecond;
     for (int probe = 0; probe < 10; ++probe) {
-      ripplemesh::VisitNode(kServer, [&] { path.programs().SendProbe(); });
+      VisitNode(kServer, [&] { path.programs().SendProbe(); });
       std::vector<Event> events;
       while ((events = path.Events()).empty()) SleepFor(kMillisecond);
       shortest = std::min(shortest, static_cast<Micros>(events[0].detail / 1000));
@@ -104,7 +109,7 @@ TEST(DelayLineTest, AProbeWaitsAsLongAsTheHoldIsSet) {
 TEST(TranslatedLoopbackTest, HoldsDoNotBreakTheTranslation) {
   const TestNetwork network;
   std::optional<LoadServer> service;
-  ripplemesh::VisitNode(kServer, [&] { service.emplace(Rig::kPort); });
+  VisitNode(kServer, [&] { service.emplace(Rig::kPort); });
   ShellIn(
       kServer,
       "nft 'table ip n { chain c { type nat hook output priority 0; tcp dport 81 redirect to :8000; }; }'");
@@ -115,6 +120,41 @@ TEST(TranslatedLoopbackTest, HoldsDoNotBreakTheTranslation) {
   while (path.instance().requests < 100) SleepFor(10 * kMillisecond);
   EXPECT_EQ(load->Finish().failed, 0U);
   EXPECT_GT(path.instance().holds, 0U);
+}
+
+// The server answers such a SYN with an ACK, and the client tries again two kernel ticks later.
+TEST(AuditedHoldTest, EndsAtTheServersAnswerWhenItStillHasAnOldConnection) {
+  constexpr uint16_t kFirstClientPort = 20000;
+  constexpr int kConnections = 40;
+  const TestNetwork network;
+  Descriptor listener;
+  VisitNode(kServer, [&] { listener = Listen(Rig::kPort); });
+  const auto connect_and_vanish = [] {
+    for (int i = 0; i < kConnections; ++i) {
+      const Descriptor connection =
+          Connect(TestNetwork::kServerV4, Rig::kPort, SOCK_STREAM, kFirstClientPort + i);
+      const int on = 1;  // a socket under repair closes without a word
+      CheckSystem(setsockopt(connection.get(), IPPROTO_TCP, TCP_REPAIR, &on, sizeof on), "TCP_REPAIR");
+    }
+  };
+  VisitNode(kClient, connect_and_vanish);
+
+  BareDatapath path;
+  path.Plan(32768, 0);
+  path.Earn(1000000);
+  ripplemesh::WireAudit audit(ripplemesh::WireAudit::HoldsBegin::kAtTheDetour);
+  std::optional<ripplemesh::Capture> capture;
+  VisitNode(kServer, [&] {
+    capture.emplace("tcp", [&audit, wire = static_cast<int>(if_nametoindex("wire"))](const auto& seen) {
+      seen.ifindex == wire ? audit.AddFromClientSide(seen) : audit.AddDetour(seen);
+    });
+  });
+  VisitNode(kClient, connect_and_vanish);
+  ASSERT_EQ(capture->Finish(), 0U);
+
+  const ripplemesh::WireReport report = audit.Report({});
+  ASSERT_EQ(report.holds.size(), path.instance().holds);
+  EXPECT_LT(report.overruns.size(), report.holds.size()) << report.ToString();
 }
 
 }  // namespace

@@ -11,22 +11,24 @@ namespace {
 
 constexpr timeval kPatience = {.tv_sec = 5};
 
-Descriptor NewSocket(int type) {
-  return Descriptor(CheckSystem(socket(AF_INET6, type | SOCK_CLOEXEC, 0), "socket"));
+// With port 0, the kernel picks one when the socket connects.
+Descriptor NewSocket(int type, uint16_t port) {
+  Descriptor made(CheckSystem(socket(AF_INET6, type | SOCK_CLOEXEC, 0), "socket"));
+  const sockaddr_in6 name{.sin6_family = AF_INET6, .sin6_port = htons(port)};
+  if (port != 0) CheckSystem(bind(made.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "bind");
+  return made;
 }
 
 }  // namespace
 
 Descriptor Listen(uint16_t port, int type) {
-  Descriptor socket = NewSocket(type);
-  const sockaddr_in6 name{.sin6_family = AF_INET6, .sin6_port = htons(port)};
-  CheckSystem(bind(socket.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "bind");
+  Descriptor socket = NewSocket(type, port);
   if (type == SOCK_STREAM) CheckSystem(listen(socket.get(), SOMAXCONN), "listen");
   return socket;
 }
 
-Descriptor Connect(const std::string& address, uint16_t port, int type) {
-  Descriptor socket = NewSocket(type);
+Descriptor Connect(const std::string& address, uint16_t port, int type, uint16_t from_port) {
+  Descriptor socket = NewSocket(type, from_port);
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
     setsockopt(socket.get(), SOL_SOCKET, option, &kPatience, sizeof kPatience);
   }

@@ -12,6 +12,6 @@ namespace ripplemap {
 
 // On all addresses of both families.
 Descriptor Listen(uint16_t port, int type = SOCK_STREAM);
-Descriptor Connect(const std::string& address, uint16_t port, int type = SOCK_STREAM);
+Descriptor Connect(const std::string& address, uint16_t port, int type = SOCK_STREAM, uint16_t from_port = 0);
 
 }  // namespace ripplemap
