@@ -15,9 +15,10 @@ std::string Pack(std::string_view plain, std::string_view base = {});
 std::string Unpack(std::string_view packed, std::string_view base = {});
 
 template <typename Message>
-Message ParseMessage(const std::string& plain) {
+Message ParseMessage(std::string_view plain) {
   Message message;
-  if (!message.ParseFromString(plain)) throw Error("a stored {} is malformed", message.GetTypeName());
+  if (!message.ParseFromArray(plain.data(), static_cast<int>(plain.size())))
+    throw Error("a stored {} is malformed", message.GetTypeName());
   return message;
 }
 

@@ -57,7 +57,7 @@ TEST_F(Chain, EveryVersionStaysReadable) {
   int whole_maps = 0;
   for (uint32_t version = 1; version <= 40; ++version) {
     const pb::StoredMap stored = history_.FindVersion(head_, version).value_or(pb::StoredMap());
-    const auto map = ParseMessage<pb::Map>(ReadSerializedMap(archive_, stored));
+    const pb::Map map = ReadMap(archive_, stored);
     EXPECT_EQ(map.version(), version);
     EXPECT_EQ(map.edges_size(), version);
     whole_maps += stored.base().empty() ? 1 : 0;
@@ -77,6 +77,19 @@ TEST_F(Chain, ListsVersionsWithTheirChanges) {
   EXPECT_EQ(list.versions(0).removed(), 1);
   EXPECT_EQ(history_.ListVersions(head_, 2, 10).versions(0).version(), 1);
   EXPECT_EQ(history_.ListVersions(head_, kNewestVersion, 1).versions_size(), 1);
+}
+
+TEST_F(Chain, MapsInFormatOneStayReadable) {
+  const std::string first = MapOfCalls({"b"}).SerializeAsString();
+  const std::string second = MapOfCalls({"b", "c"}).SerializeAsString();
+  const std::vector blobs = {MakeBlob(kMapBlob, first), MakeBlob(kMapBlob, second, first)};
+  archive_.Write(blobs);
+  pb::StoredMap stored;
+  stored.set_blob(blobs[0].id());
+  EXPECT_EQ(ReadMap(archive_, stored).SerializeAsString(), first);
+  stored.set_base(blobs[0].id());
+  stored.set_blob(blobs[1].id());
+  EXPECT_EQ(ReadMap(archive_, stored).SerializeAsString(), second);
 }
 
 TEST_F(Chain, FindsTestsByIdAndByPair) {

@@ -1,14 +1,12 @@
 #include "controller/archive/release.h"
 
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
-
 #include <algorithm>
 
 #include "base/file.h"
 #include "control/map_summary.h"
 #include "control/packing.h"
 #include "controller/archive/blob.h"
+#include "controller/archive/map_codec.h"
 #include "tasks/in_parallel.h"
 
 namespace ripplemap::controller {
@@ -19,17 +17,6 @@ constexpr size_t kStatePieceBytes = 4 * kMebibyte;
 constexpr size_t kPackingThreads = 4;
 // A new whole map is stored once the differences from the last add up to this many times its size.
 constexpr size_t kDifferencesPerBase = 4;
-
-// Map fields keep their order, so that equal parts of two maps are equal bytes.
-std::string SerializeInOrder(const pb::Map& map) {
-  std::string bytes;
-  google::protobuf::io::StringOutputStream sink(&bytes);
-  google::protobuf::io::CodedOutputStream stream(&sink);
-  stream.SetSerializationDeterministic(true);
-  map.SerializeToCodedStream(&stream);
-  stream.Trim();
-  return bytes;
-}
 
 absl::flat_hash_set<std::string> EdgesOf(const pb::Map& map) {
   absl::flat_hash_set<std::string> edges;
@@ -66,9 +53,9 @@ void ReleaseWriter::Append(std::optional<pb::Map> map, std::vector<pb::TestRecor
     map->set_version(draft.head.version() + 1);
     if (!map->has_published()) *map->mutable_published() = draft.head.written();
     *release.mutable_summary() = Summarize(*map);
-    *release.mutable_map() = AddMap(*map, draft);
     draft.head.set_version(map->version());
     *draft.head.mutable_summary() = SummarizeMap(*map);
+    *release.mutable_map() = AddMap(*std::move(map), draft);
     *draft.head.mutable_map() = release.map();
   }
   AddTests(std::move(tests), release, draft);
@@ -90,8 +77,8 @@ pb::VersionSummary ReleaseWriter::Summarize(const pb::Map& map) {
   return summary;
 }
 
-pb::StoredMap ReleaseWriter::AddMap(const pb::Map& map, Draft& draft) {
-  std::string plain = SerializeInOrder(map);
+pb::StoredMap ReleaseWriter::AddMap(pb::Map map, Draft& draft) {
+  std::string plain = EncodeMap(std::move(map));
   pb::StoredMap stored;
   if (bytes_since_base_ < kDifferencesPerBase * base_bytes_) {
     stored.set_base(base_id_);
@@ -122,13 +109,13 @@ std::string ReadState(Archive& archive, const pb::Head& head) {
   return state;
 }
 
-std::string ReadSerializedMap(Archive& archive, const pb::StoredMap& stored) {
+pb::Map ReadMap(Archive& archive, const pb::StoredMap& stored) {
   const std::string base = stored.base().empty() ? "" : Unpack(archive.Read(stored.base()).data());
-  return Unpack(archive.Read(stored.blob()).data(), base);
+  return DecodeMap(Unpack(archive.Read(stored.blob()).data(), base));
 }
 
 pb::Map ReadNewestMap(Archive& archive, const pb::Head& head) {
-  return head.has_map() ? ParseMessage<pb::Map>(ReadSerializedMap(archive, head.map())) : pb::Map();
+  return head.has_map() ? ReadMap(archive, head.map()) : pb::Map();
 }
 
 pb::Release ReadRelease(Archive& archive, const std::string& id) {

@@ -31,7 +31,7 @@ class ReleaseWriter {
 
  private:
   pb::VersionSummary Summarize(const pb::Map& map);
-  pb::StoredMap AddMap(const pb::Map& map, Draft& draft);
+  pb::StoredMap AddMap(pb::Map map, Draft& draft);
 
   absl::flat_hash_set<std::string> edges_;  // of the newest map
   std::string base_plain_;
@@ -45,7 +45,7 @@ void AddState(std::string_view state, Draft& draft);
 
 // Each throws as Archive::Read does.
 std::string ReadState(Archive& archive, const pb::Head& head);
-std::string ReadSerializedMap(Archive& archive, const pb::StoredMap& stored);
+pb::Map ReadMap(Archive& archive, const pb::StoredMap& stored);
 // An empty map if the head has no version yet.
 pb::Map ReadNewestMap(Archive& archive, const pb::Head& head);
 pb::Release ReadRelease(Archive& archive, const std::string& id);

@@ -12,7 +12,7 @@
 
 namespace ripplemap::controller {
 
-inline constexpr uint32_t kHeadFormat = 1;
+inline constexpr uint32_t kHeadFormat = 2;
 
 // Whether `a` comes before `b`.
 bool IsOlder(const pb::Head& a, const pb::Head& b);

@@ -14,14 +14,14 @@ constexpr size_t kCachedVersions = 4;
 
 std::shared_ptr<const pb::Map> ServedMap::Parsed() {
   const std::scoped_lock lock(mutex_);
-  if (!parsed_)
-    parsed_ = std::make_shared<const pb::Map>(ParseMessage<pb::Map>(ReadSerializedMap(archive_, stored_)));
+  if (!parsed_) parsed_ = std::make_shared<const pb::Map>(ReadMap(archive_, stored_));
   return parsed_;
 }
 
 const std::string& ServedMap::Packed() {
+  const std::shared_ptr<const pb::Map> map = Parsed();
   const std::scoped_lock lock(mutex_);
-  if (packed_.empty()) packed_ = Pack(ReadSerializedMap(archive_, stored_));
+  if (packed_.empty()) packed_ = Pack(map->SerializeAsString());
   return packed_;
 }
 

@@ -72,6 +72,7 @@ Draft DraftRestored(const pb::Head& backup, const pb::Head& current, Archive& ar
   const int64_t age = std::max<int64_t>(0, clock.Now() / kSecond - backup.written().seconds());
   draft.head.set_version(std::max<int64_t>(current.version(), backup.version() + age * kVersionsPerSecond) +
                          kVersionMargin);
+  draft.head.set_format(kHeadFormat);
   draft.head.set_lineage(DrawLineage());
   draft.head.set_term(NextTerm(std::max(backup.term(), current.term()), clock));
   *draft.head.mutable_written() = TimeUtil::MicrosecondsToTimestamp(clock.Now());
