@@ -108,7 +108,10 @@ class Detecting : public testing::Test {
       clock_.Advance(250 * kMillisecond);
       for (auto& [name, detector] : detectors_) {
         detector.scanner.Step();
-        if (leader_up_) detector.workload.TakeReply(leader_->Sync(name, detector.workload.MakeRequest()));
+        if (!leader_up_) continue;
+        pb::SyncRequest request = detector.workload.MakeRequest();
+        request.set_clock_us(clock_.Now());
+        detector.workload.TakeReply(leader_->Sync(name, std::move(request)));
       }
       leader_->Rebalance();
       for (const pb::HostReport& report : leader_->TakeReports())

@@ -169,20 +169,27 @@ std::vector<std::optional<pb::ReplicaRecord>> Archive::Survey() {
   return records;
 }
 
+bool Archive::AreEnough(const std::vector<std::optional<pb::ReplicaRecord>>& answers) const {
+  std::vector<size_t> silent;
+  for (size_t member = 0; member < members_.size(); ++member) {
+    if (!answers[member]) silent.push_back(member);
+  }
+  return !IsSafe(silent);
+}
+
 std::vector<pb::ReplicaRecord> Archive::SurveyEnough() {
   const auto answers = Survey();
   std::vector<pb::ReplicaRecord> records;
-  std::vector<size_t> silent;
   std::vector<std::string> names;
   for (size_t member = 0; member < members_.size(); ++member) {
     if (const auto& answer = answers[member]) {
       records.push_back(*answer);
     } else {
-      silent.push_back(member);
       names.push_back(members_[member].name);
     }
   }
-  if (IsSafe(silent)) throw Unavailable("too many controllers are out of reach: {}", fmt::join(names, ", "));
+  if (!AreEnough(answers))
+    throw Unavailable("too many controllers are out of reach: {}", fmt::join(names, ", "));
   return records;
 }
 

@@ -46,6 +46,8 @@ class Archive {
 
   // Each member's record, in order, or nothing where it did not answer.
   std::vector<std::optional<pb::ReplicaRecord>> Survey();
+  // Whether those that answered a survey include a copy of every safe write.
+  bool AreEnough(const std::vector<std::optional<pb::ReplicaRecord>>& answers) const;
   // The records of enough members to include a copy of every safe write. Throws Unavailable otherwise.
   std::vector<pb::ReplicaRecord> SurveyEnough();
   // Whether the members whose records pass the test include a copy of every safe write. Returns as soon as

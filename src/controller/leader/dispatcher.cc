@@ -13,6 +13,8 @@ namespace {
 // What a host costs a detector apart from its records, in records a second.
 constexpr double kIdleHostLoad = 100;
 constexpr Micros kClockTolerance = 10 * kSecond;
+// A report from further ahead comes from a wrong clock, and would shut out all of its host's later ones.
+constexpr Micros kFurthestAhead = 10 * kMinute;
 constexpr size_t kBriefingBytesPerReply = 16 * kMebibyte;
 // While the mapper is this far behind, detectors keep their reports and send them again.
 constexpr size_t kWaitingReportsPerHost = 24;
@@ -62,9 +64,11 @@ Micros Dispatcher::CorrectionFor(Micros clock_ahead) const {
   return std::abs(median - clock_ahead) > kClockTolerance ? median - clock_ahead : 0;
 }
 
+Micros Dispatcher::AgreedTime() const { return clock_.Now() + CorrectionFor(clock_.Now() - clock_.Steady()); }
+
 Micros Dispatcher::Now() const {
   const std::scoped_lock lock(mutex_);
-  return clock_.Now() + CorrectionFor(clock_.Now() - clock_.Steady());
+  return AgreedTime();
 }
 
 void Dispatcher::NoteHeld(const std::string& detector, const pb::SyncRequest& request) {
@@ -80,8 +84,9 @@ void Dispatcher::NoteHeld(const std::string& detector, const pb::SyncRequest& re
 
 void Dispatcher::Receive(const std::string& detector, pb::SyncRequest& request) {
   if (reports_.size() >= kWaitingReportsPerHost * hosts_.size()) return;
+  const SpanId last_believed = SpanOf(AgreedTime() + kFurthestAhead);
   for (pb::HostReport& report : *request.mutable_reports()) {
-    if (report.host() >= hosts_.size()) continue;
+    if (report.host() >= hosts_.size() || report.span() > last_believed) continue;
     Host& host = hosts_[report.host()];
     if (host.detector != detector || report.span() <= host.received) continue;
     host.received = report.span();

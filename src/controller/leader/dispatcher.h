@@ -60,6 +60,7 @@ class Dispatcher {
   };
 
   Micros CorrectionFor(Micros clock_ahead) const;
+  Micros AgreedTime() const;
   void NoteHeld(const std::string& detector, const pb::SyncRequest& request);
   void Receive(const std::string& detector, pb::SyncRequest& request);
   void Brief(const std::string& detector, pb::SyncReply& reply) const;

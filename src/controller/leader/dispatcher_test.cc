@@ -43,6 +43,14 @@ TEST_F(Dispatching, ASpanIsTakenOnceAndOnlyFromItsHostsDetector) {
   EXPECT_EQ(dispatcher_.TakeReports().size(), 1);
 }
 
+TEST_F(Dispatching, AReportFromTheFarFutureShutsOutNoOthers) {
+  const SpanId now = SpanOf(clock_.Now());
+  pb::SyncRequest request = Holding({0}, {now + SpanOf(kHour), now + 11});
+  request.set_clock_us(clock_.Now());
+  EXPECT_EQ(dispatcher_.Sync("d1", request).assignments(0).received(), now + 11);
+  EXPECT_EQ(dispatcher_.TakeReports().size(), 1);
+}
+
 TEST_F(Dispatching, ReportsMeantForAnotherLeaderWait) {
   pb::SyncRequest request = Holding({0}, {15});
   request.set_term(kTerm - 1);

@@ -139,7 +139,8 @@ void Leader::DescribeDetectors(pb::ClusterStatus& status) const {
 
 pb::ClusterStatus Leader::GetStatus() const {
   const std::shared_ptr<const Catalog> catalog = board_.catalog();
-  if (!catalog) throw Unavailable("the leader is taking over");
+  if (!catalog || !std::ranges::all_of(relays_, [](const auto& site) { return site.second->has_looked(); }))
+    throw Unavailable("the leader is taking over");
   pb::ClusterStatus status;
   const std::string all_paused = WhyAllPaused();
   if (!all_paused.empty()) AddProblem("all sites", "experiments paused: " + all_paused, status);

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
+#include <future>
 #include <span>
+
+#include "base/error.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -50,6 +52,16 @@ void AddProblem(const std::string& subject, const std::string& reason, pb::Clust
   problem.set_reason(reason);
 }
 
+SiteHealth SiteHealth::Ask(SiteClient& collectors) {
+  SiteHealth health{.collectors = collectors.Collectors()};
+  try {
+    health.agents = collectors.Agents();
+  } catch (const Error&) {
+    health.agents.clear();  // the collectors' own entries say why
+  }
+  return health;
+}
+
 std::string SiteHealth::WhyPaused() const {
   if (collectors.empty()) return "no collector is known there";
   const size_t working = std::ranges::count_if(collectors, [](const CollectorStatus& collector) {
@@ -90,6 +102,19 @@ void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::C
   }
   summary.set_hosts_reporting(std::ranges::count(reporting, true));
   for (const auto& [problem, hosts] : hosts_by_problem) AddProblem(NameHosts(hosts), problem, status);
+}
+
+void DescribeSitesDirectly(std::map<std::string, SiteClient>& sites, const Catalog& catalog,
+                           pb::ClusterStatus& status) {
+  std::map<std::string, std::future<SiteHealth>> answers;
+  for (auto& [site, collectors] : sites)
+    answers[site] = std::async(std::launch::async, SiteHealth::Ask, std::ref(collectors));
+  for (auto& [site, answer] : answers) {
+    const SiteHealth health = answer.get();
+    const std::string paused = health.WhyPaused();
+    if (!paused.empty()) AddProblem("site " + site, "experiments paused: " + paused, status);
+    health.Describe(site, catalog, status);
+  }
 }
 
 }  // namespace ripplemap::controller

@@ -55,14 +55,10 @@ void SiteRelay::Push() {
 }
 
 void SiteRelay::Watch() {
-  SiteHealth health{.collectors = collectors_.Collectors()};
-  try {
-    health.agents = collectors_.Agents();
-  } catch (const Error&) {
-    health.agents.clear();  // the collectors' own entries say why
-  }
+  SiteHealth health = SiteHealth::Ask(collectors_);
   const std::scoped_lock lock(mutex_);
   health_ = std::move(health);
+  has_looked_ = true;
 }
 
 }  // namespace ripplemap::controller

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <string>
@@ -20,6 +21,8 @@ class SiteRelay {
             std::function<std::string()> why_all_paused);
 
   void PushNow() { pusher_.Wake(); }
+  // Until then, health() is empty.
+  bool has_looked() const { return has_looked_; }
   SiteHealth health() const;
   // Why this site's experiments are paused, or "".
   std::string WhyPaused() const;
@@ -36,6 +39,7 @@ class SiteRelay {
   mutable std::mutex mutex_;
   SiteHealth health_;
   std::string push_failure_;
+  std::atomic<bool> has_looked_ = false;
   Repeater watcher_;
   Repeater pusher_;
 };

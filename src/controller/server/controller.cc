@@ -97,6 +97,22 @@ void Controller::DescribeControllers(std::span<const std::optional<pb::ReplicaRe
   }
 }
 
+pb::ClusterStatus Controller::StatusWithoutLeader(const Snapshot& snapshot, const std::string& why) {
+  pb::ClusterStatus status;
+  AddProblem("all sites", "experiments paused: " + why, status);
+  const std::string failure = elector_.RecentFailure();
+  if (!failure.empty()) AddProblem("controller " + parts_.name, "could not lead: " + failure, status);
+  pb::Catalog catalog;
+  try {
+    catalog = ReadCatalog(archive_, snapshot.settings.value.catalog());
+  } catch (const Unavailable& error) {
+    AddProblem("all hosts", fmt::format("unknown, for want of the catalog: {}", error.what()), status);
+    return status;
+  }
+  DescribeSitesDirectly(parts_.leader.sites, Catalog(std::move(catalog)), status);
+  return status;
+}
+
 // It must answer while controllers are missing, so it heeds those in reach and needs no quorum.
 pb::ClusterStatus Controller::GetStatus() {
   const auto records = archive_.Survey();  // first, so that nothing in them is newer than the read
@@ -109,9 +125,14 @@ pb::ClusterStatus Controller::GetStatus() {
   try {
     status = AskLeader(snapshot, &Leader::GetStatus, &pb::Leader::Stub::GetStatus);
   } catch (const Unavailable& error) {
-    AddProblem("all sites", fmt::format("experiments paused: {}", error.what()), status);
-    const std::string failure = elector_.RecentFailure();
-    if (!failure.empty()) AddProblem("controller " + parts_.name, "could not lead: " + failure, status);
+    status = StatusWithoutLeader(snapshot, error.what());
+  }
+  if (!archive_.AreEnough(records)) {
+    AddProblem(
+        "this status",
+        fmt::format("unconfirmed: too few controllers are in reach to tell that version {} is the newest",
+                    head.version()),
+        status);
   }
   status.set_leader(snapshot.leader());
   status.set_term(head.term());

@@ -55,6 +55,7 @@ class Controller final : public Control {
   pb::Head ConfirmedHead();
   template <typename Reply>
   Reply AskLeader(const Snapshot& snapshot, Reply (Leader::*here)() const, LeaderCall<Reply> there);
+  pb::ClusterStatus StatusWithoutLeader(const Snapshot& snapshot, const std::string& why);
   void DescribeControllers(std::span<const std::optional<pb::ReplicaRecord>> records,
                            pb::ClusterStatus& status);
   // Runs `edit` on the settings in force until no other change has come in between.

@@ -122,8 +122,11 @@ TEST_F(Controllers, WithoutEtcdTheyRefuse) {
 }
 
 TEST_F(Controllers, AloneOneGivesItsStatusButNotTheNewestVersion) {
-  machines_[1].down = machines_[2].down = true;
   Controller& alone = running_[0]->controller;
+  machines_[1].down = true;
+  EXPECT_THAT(alone.GetStatus().DebugString(), testing::Not(testing::HasSubstr("unconfirmed")));
+  machines_[2].down = true;
+  EXPECT_THAT(alone.GetStatus().DebugString(), testing::HasSubstr("unconfirmed"));
   EXPECT_THAT(alone.GetStatus().DebugString(), testing::HasSubstr("out of reach"));
   EXPECT_THAT([&] { alone.GetMap(kNewestVersion); }, FailsWith("too few"));
   EXPECT_THAT([&] { alone.GetMap(1'000'000); }, FailsWith("too few"));
