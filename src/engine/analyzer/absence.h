@@ -1,16 +1,14 @@
+// Evidence that a service no longer makes some call.
 #pragma once
 
-#include <span>
-
+#include "engine/analyzer/evidence_book.h"
 #include "engine/analyzer/timeline.h"
-#include "engine/stats/tally.h"
 
 namespace ripplemap {
 
-// Scores requests for the test that a service no longer makes some call: the calls during each request
-// and just after it, less those in as long a time before it. Takes only requests whose times don't
-// overlap, so that no call counts twice.
-void ScoreAbsence(std::span<const Request> requests, const Stream<Call>& calls, const Timeline& timeline,
-                  Tally& tally);
+// Adds the ABSENCE kinds of evidence for one watch. Its services must have had slots when the timeline was
+// made.
+void StudyWatch(const pb::Briefing::Watch& watch, const Timeline& timeline, HostFacts& facts,
+                EvidenceBook& book);
 
 }  // namespace ripplemap

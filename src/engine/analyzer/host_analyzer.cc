@@ -96,9 +96,10 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
   state.openings.Read(span, report);
   const bool news = state.traffic.Add(span);
   // Slots for watched services must exist before the timeline is laid out.
-  std::vector<std::pair<Slot, Slot>> watched;
   for (const pb::Briefing::Watch& watch : briefing.watches()) {
-    watched.emplace_back(state.facts.services.Of(watch.caller()), state.facts.channels.Of(watch.callee()));
+    state.facts.services.Of(watch.caller());
+    state.facts.channels.Of(watch.callee());
+    for (const ServiceId neighbour : watch.neighbours()) state.facts.services.Of(neighbour);
   }
 
   const Timeline timeline(span, Handshakes(catalog, briefing), state.facts);
@@ -108,11 +109,7 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
       RecordHops(timeline, state.facts, state.services, briefing.hops(), *report.mutable_hops());
     state.StudySpan(timeline, book);
   }
-  for (const auto& [caller, channel] : watched) {
-    const EvidenceBook::Topic topic{state.facts.services.service(caller),
-                                    state.facts.channels.service(channel), pb::Evidence::ABSENCE};
-    ScoreAbsence(timeline.RequestsTo(caller), timeline.CallsTo(channel), timeline, book.TallyOf(topic));
-  }
+  for (const pb::Briefing::Watch& watch : briefing.watches()) StudyWatch(watch, timeline, state.facts, book);
   book.Store(report);
 
   const uint32_t after_change = ++state.spans < kYoungSpans ? 1 : kSpansAfterChange;

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "engine/analyzer/absence.h"
 #include "engine/analyzer/doors.h"
 #include "engine/analyzer/test_traffic.h"
 
@@ -163,18 +162,6 @@ TEST(DoorTest, EveryNeighbourHasADoorOnACrowdedHost) {
     EXPECT_NE(DoorInto(slot), kSiblingDoor);
     EXPECT_LT(DoorInto(slot), kMostDoors);
   }
-}
-
-TEST_F(TimelineTest, AbsenceScoresCallsDuringARequestAgainstThoseBefore) {
-  script_.Request(kFront, kSecond + 1, kSecond + 3000);
-  script_.Request(kFront, kSecond + 2, kSecond + 3000);  // overlaps, so it is left out
-  for (const Micros lag : {-1000, 500, 1000, 1500}) script_.Call(kStore, kSecond + lag);
-  const Timeline timeline = LayOut();
-  Tally tally;
-  ScoreAbsence(timeline.RequestsTo(0), timeline.CallsTo(0), timeline, tally);
-  ASSERT_EQ(tally.entries().size(), 1);
-  EXPECT_EQ(tally.entries().front().count, 1);
-  EXPECT_EQ(ScoreOf(tally.entries().front().level()), 2);
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ const Claim* Claims::Published(Kind kind, PairKey pair) const {
 
 bool Claims::Settled(Kind kind, PairKey pair, Micros now) const {
   const Claim* claim = Published(kind, pair);
-  if (claim == nullptr) return false;
+  if (claim == nullptr || claim->has_watch()) return false;
   // One caller's edges fall due together, so that the same marks serve them all.
   const auto spread = static_cast<Micros>(Scatter(FirstOf(pair)) % kRetestSpread);
   return now < InstantOf(claim->edge().last_confirmed()) + kSoonestRetest + spread;
@@ -45,6 +45,7 @@ Claim& Claims::Confirm(Kind kind, PairKey pair, const pb::TestRecord& record) {
     *edge.mutable_first_confirmed() = record.concluded();
   claim.set_pair(pair);
   claim.clear_removal();
+  claim.clear_absence();
   *claim.mutable_rests_on() = record.rests_on();
   claim.clear_watch();
   edge.set_from(record.from());

@@ -28,7 +28,7 @@ class Claims {
   // Null unless the edge is in the map.
   const Claim* Published(Kind kind, PairKey pair) const;
   uint64_t published(Kind kind) const { return published_[static_cast<size_t>(kind)]; }
-  // Whether the edge is in the map and not yet due to be tested again.
+  // Whether the edge is in the map and neither in doubt nor due to be tested again.
   bool Settled(Kind kind, PairKey pair, Micros now) const;
 
   // Whether the call is settled, and was confirmed longer ago than `age`.

@@ -1,5 +1,6 @@
 #include "engine/mapper/ledger.h"
 
+#include "engine/mapper/removal_proof.h"
 #include "engine/mapper/shown_calls.h"
 
 namespace ripplemap {
@@ -43,7 +44,7 @@ void Ledger::Absorb(const pb::HostReport& report, const Survey& survey, const Ca
   PairKey pair = 0;
   bool attributable = false;
   for (const pb::Evidence& evidence : report.evidence()) {
-    if (evidence.kind() == pb::Evidence::ABSENCE) continue;
+    if (BearsOnAbsence(evidence.kind())) continue;
     if (question == nullptr || pair != PairOf(evidence.caller(), evidence.callee())) {
       pair = PairOf(evidence.caller(), evidence.callee());
       const auto [entry, added] = questions_.try_emplace(pair, SpanStart(report.span()));

@@ -24,6 +24,17 @@ class RemovalTest : public EstateTest {
     AddLink(kFront, kStore);
     AddFlow(kApp, kStore, kData);
   }
+  void AddAbsence(std::initializer_list<pb::Evidence::Kind> kinds) {
+    for (const pb::Evidence::Kind kind : kinds) AddEvidence(kind, 1'000'000, 0);
+  }
+  // The channel stays as busy, and `front` keeps a wide link to it.
+  void LetOthersTakeOver() {
+    traffic(kApp).mutable_flows(0)->set_connections(4 * kConnectionsInSpan);
+    Pass(19 * kHour);
+    Prove();
+    traffic(kApp).mutable_links(0)->set_sharp(false);
+    Pass(kHour);
+  }
   void ExpectKeptAsStale() {
     EXPECT_THAT(Edges(), Contains("front calls store (stale)"));
     EXPECT_THAT(map().removed(), IsEmpty());
@@ -39,7 +50,8 @@ TEST_F(RemovalTest, AVanishedCallTurnsStaleAndIsThenRemovedByATest) {
   EXPECT_THAT(Edges(), IsEmpty());
   EXPECT_EQ(tests().back().outcome(), "removed");
   ASSERT_EQ(map().removed_size(), 2);
-  EXPECT_EQ(map().removed(0).experiment(), tests().back().experiment());
+  EXPECT_EQ(map().removed(0).experiment(), tests().back().rests_on(0));
+  EXPECT_EQ(map().removed(1).experiment(), tests().back().experiment());
   EXPECT_THAT(briefing(kApp).watches(), IsEmpty());
 }
 
@@ -81,7 +93,7 @@ TEST_F(RemovalTest, ACallThatMayHaveMovedToAPoolStays) {
   StopCalling();
   AddPool(kApp, kStore, kData);
   Pass(kHour);
-  AddEvidence(pb::Evidence::ABSENCE, 1'000'000, 0);
+  AddAbsence({pb::Evidence::ABSENCE, pb::Evidence::ABSENCE_BY_EARLIER});
   Pass(kDay);
   ExpectKeptAsStale();
 }
@@ -89,9 +101,51 @@ TEST_F(RemovalTest, ACallThatMayHaveMovedToAPoolStays) {
 TEST_F(RemovalTest, ACallStaysWhileNobodyElseAccountsForItsChannel) {
   traffic(kApp).clear_links();
   Pass(kHour);
-  AddEvidence(pb::Evidence::ABSENCE, 1'000'000, 0);
+  AddAbsence({pb::Evidence::ABSENCE, pb::Evidence::ABSENCE_BY_EARLIER});
   Pass(kDay);
   ExpectKeptAsStale();
+}
+
+TEST_F(RemovalTest, OnASharedChannelBothCountsMustShowAbsence) {
+  LetOthersTakeOver();
+  AddAbsence({pb::Evidence::ABSENCE});
+  Pass();
+  ExpectKeptAsStale();
+  AddAbsence({pb::Evidence::ABSENCE_BY_EARLIER});
+  Pass();
+  EXPECT_THAT(Edges(), IsEmpty());
+}
+
+TEST_F(RemovalTest, ACallBehindANeighbourGoesOnlyOnceHoldsAgree) {
+  LetOthersTakeOver();
+  AddFlow(kApp, kSide, kApp);
+  AddAbsence({pb::Evidence::ABSENCE_BUT_FOR_NEIGHBOURS, pb::Evidence::ABSENCE_BUT_FOR_NEIGHBOURS_BY_EARLIER});
+  Pass();
+  ExpectKeptAsStale();
+  AddAbsence({pb::Evidence::ABSENCE_IN_HOLDS});
+  Pass();
+  EXPECT_THAT(Edges(), ElementsAre("front reaches store (stale)"));
+}
+
+TEST_F(RemovalTest, ADoubtedCallIsRetestedAtOnce) {
+  traffic(kApp).mutable_links(0)->set_calls_per_request(0.1F);
+  Pass();
+  ExpectKeptAsStale();
+  EXPECT_TRUE(plan(kApp).instances(0).has_start());
+  Prove();
+  Pass(kHour);
+  EXPECT_EQ(Edges(), kProved);
+}
+
+TEST_F(RemovalTest, AnOrderGoesOnlyWhenNobodyCallsItsService) {
+  AddProofOfSequence();
+  Pass();
+  StopCalling();
+  Pass(kDay);
+  EXPECT_THAT(Edges(), ElementsAre("names precedes store (stale)"));
+  traffic(kData).clear_instances();
+  Pass(13 * kHour);
+  EXPECT_THAT(Edges(), IsEmpty());
 }
 
 TEST_F(RemovalTest, AnEdgeIsRetestedWithinADayAndTurnsStaleIfThatFails) {

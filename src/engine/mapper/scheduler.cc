@@ -6,6 +6,7 @@
 #include "engine/mapper/demand.h"
 #include "engine/mapper/follower.h"
 #include "engine/mapper/for_each_host.h"
+#include "engine/mapper/removal_proof.h"
 
 namespace ripplemap {
 namespace {
@@ -139,6 +140,8 @@ void BriefOnRemovals(const Knowledge& known, std::vector<pb::Briefing>& briefing
       pb::Briefing::Watch& watch = *briefings[host].add_watches();
       watch.set_caller(FirstOf(pair));
       watch.set_callee(SecondOf(pair));
+      for (const ServiceId neighbour : OtherCallers(known.catalog, known.claims, host, pair))
+        watch.add_neighbours(neighbour);
     }
   }
 }

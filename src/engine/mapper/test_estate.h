@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "engine/mapper/mapper.h"
+#include "engine/mapper/removal_proof.h"
 #include "engine/span/test_catalog.h"
 #include "engine/stats/recompute.h"
 #include "engine/stats/tally.h"
@@ -84,7 +85,7 @@ class Estate {
     evidence.set_kind(kind);
     Tally tally;
     tally.Add({.odds = 32768, .marked = true}, LevelOf(score), marks);
-    if (kind != pb::Evidence::ABSENCE) tally.Add({.odds = 32768}, LevelOf(-score), marks);
+    if (!BearsOnAbsence(kind)) tally.Add({.odds = 32768}, LevelOf(-score), marks);
     tally.Store(*evidence.mutable_tally());
   }
   void AddProofOfCall(int marks = kEnoughMarks) {
