@@ -45,7 +45,8 @@ class PipelineRun {
         agents_(testbed_, traffic_.catalog(), "") {}
 
   Json Run() {
-    Feed();
+    watch_.emplace(testbed_);
+    Feed([this](SpanId sent) { return sent < Spans(); });
     const Agents::Tally tally = agents_.TakeTally();
     Json result = {{"seed", options_.traffic.seed},
                    {"records_per_s", tally.flows / (Seconds(SpanStart(Spans()) + late_))},
@@ -67,6 +68,26 @@ class PipelineRun {
     return result;
   }
 
+  // `meanwhile` has this thread, since a node that it restarts ends with the thread that started it.
+  Json RunBeside(const Meanwhile& meanwhile) {
+    std::future<void> feeding;
+    Json result = {{"seed", options_.traffic.seed}};
+    {
+      const auto wanted = std::make_shared<bool>();
+      feeding = std::async(std::launch::async, [this, still = std::weak_ptr(wanted)] {
+        Feed([&](SpanId) { return !still.expired(); });
+      });
+      result.update(meanwhile(testbed_, agents_));
+    }
+    feeding.get();
+    result["sender_late_s"] = Seconds(late_);
+    result["seconds"] = Seconds(SpanStart(std::ssize(agents_.sent())));
+    result["false_claims"] = Scorer(traffic_.mesh()).Score(*control_->GetMap(kNewestVersion)).FalseClaims();
+    fmt::print(stderr, "{}\nReading it all back\n", result.dump());
+    result["records_verified"] = observer_.Verify(agents_);
+    return result;
+  }
+
  private:
   SpanId Spans() const { return SpanOf(options_.seconds * kSecond); }
 
@@ -76,19 +97,20 @@ class PipelineRun {
   }
 
   // The simulation runs a span ahead of the sending.
-  void Feed() {
+  void Feed(const std::function<bool(SpanId sent)>& goes_on) {
     SpanFeed feed = Simulate();
     const SpanId first = SpanOf(SystemClock().Now()) + 1;
     const Micros start = SystemClock().Steady() + SpanStart(first) - SystemClock().Now();
-    watch_.emplace(testbed_);
-    for (SpanId i = 0; i < Spans(); ++i) {
+    for (SpanId i = 0; goes_on(i); ++i) {
       if (stop_.stop_requested()) throw Error("interrupted");
       if (options_.kill && i == Spans() / 3) {
         testbed_.Signal("collector", SIGKILL);
         testbed_.Signal("detector", SIGKILL);
       }
       std::future<SpanFeed> next = std::async(std::launch::async, [this] { return Simulate(); });
-      std::future<void> look = std::async(std::launch::async, [this, i] { Look(i); });
+      std::future<void> look = std::async(std::launch::async, [this, i] {
+        if (watch_) Look(i);
+      });
       const Micros due = start + SpanStart(i);
       late_ = std::max(late_, SystemClock().Steady() - due - kSealGrace - kSealSpread);
       agents_.SendPaced(feed, first + i, due + late_, kSpanLength);
@@ -134,6 +156,10 @@ Json BenchPipeline(const PipelineOptions& options) {
   fmt::print(stderr, "Starting a cluster for {} hosts, with seed {}\n", options.traffic.hosts,
              options.traffic.seed);
   return PipelineRun(options).Run();
+}
+
+Json RunBesidePipeline(const PipelineOptions& options, const Meanwhile& meanwhile) {
+  return PipelineRun(options).RunBeside(meanwhile);
 }
 
 }  // namespace ripplemesh::bench

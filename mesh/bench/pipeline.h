@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <nlohmann/json.hpp>
 
+#include "mesh/bench/agents.h"
 #include "mesh/bench/feed.h"
 
 namespace ripplemesh::bench {
@@ -17,5 +19,9 @@ struct PipelineOptions {
 // scores the map and reads all the records back. Progress goes to stderr. Throws Error if a record is lost or
 // changed.
 nlohmann::ordered_json BenchPipeline(const PipelineOptions& options);
+
+// The same, but the traffic lasts until `meanwhile` returns, and the figures are its own.
+using Meanwhile = std::function<nlohmann::ordered_json(Testbed&, Agents&)>;
+nlohmann::ordered_json RunBesidePipeline(const PipelineOptions& options, const Meanwhile& meanwhile);
 
 }  // namespace ripplemesh::bench

@@ -47,12 +47,19 @@ pb::Catalog OneHostEachSite(const pb::Catalog& catalog) {
   return few;
 }
 
-Testbed::Usage UsageWithChildren(pid_t process) {
-  Testbed::Usage usage = UsageOf(process);
+// An etcd member is a child of its supervisor.
+std::vector<pid_t> WithChildren(pid_t process) {
+  std::vector<pid_t> all = {process};
   for (const auto& thread : std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process))) {
     std::ifstream children(thread.path() / "children");
-    for (pid_t child = 0; children >> child;) usage += UsageOf(child);
+    for (pid_t child = 0; children >> child;) all.push_back(child);
   }
+  return all;
+}
+
+Testbed::Usage UsageWithChildren(pid_t process) {
+  Testbed::Usage usage;
+  for (const pid_t one : WithChildren(process)) usage += UsageOf(one);
   return usage;
 }
 
@@ -118,6 +125,23 @@ void Testbed::Signal(const std::string& role, int signal) {
   Process& process = nodes_.process(NodeConfigFile(folder_, node->name()));
   process.Signal(signal);
   if (signal == SIGKILL) process.Wait(kMinute);
+}
+
+void Testbed::SignalMachine(const std::string& node, int signal) {
+  for (const pid_t process : WithChildren(nodes_.process(NodeConfigFile(folder_, node)).pid()))
+    kill(process, signal);
+}
+
+void Testbed::Revive(const std::vector<std::string>& nodes) {
+  for (const std::string& node : nodes) {
+    const std::filesystem::path file = NodeConfigFile(folder_, node);
+    if (nodes_.process(file).Wait()) {
+      nodes_.Start(file);
+    } else {
+      SignalMachine(node, SIGCONT);
+    }
+  }
+  nodes_.WaitUntilHealthy(kMinute);
 }
 
 std::map<std::string, Testbed::Usage> Testbed::UsageByRole() {

@@ -55,6 +55,11 @@ class Testbed {
 
   // Signals the first node with that role.
   void Signal(const std::string& role, int signal);
+  const std::vector<ripplemap::pb::Cluster::Node>& started() const { return started_; }
+  // Signals a node and the processes that it started.
+  void SignalMachine(const std::string& node, int signal);
+  // Wakes or restarts the nodes, and returns once all are healthy.
+  void Revive(const std::vector<std::string>& nodes);
   // By role, with the processes that the nodes started. A process that has been killed counts as it was when
   // last seen.
   std::map<std::string, Usage> UsageByRole();

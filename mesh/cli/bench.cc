@@ -102,13 +102,12 @@ void AddExports(CLI::App& parent) {
 
 void AddFailover(CLI::App& parent) {
   auto options = std::make_shared<bench::FailoverOptions>();
-  options->seed = absl::Uniform<uint32_t>(absl::BitGen());
   CLI::App& command =
-      *parent.add_subcommand("failover", "Time how soon publishing resumes after a machine fails");
+      *parent.add_subcommand("failover", "Time how soon work resumes after a machine fails under load");
+  AddTrafficOptions(command, options->pipeline.traffic);
   command.add_option("--faults", options->faults, "How many")
       ->check(CLI::Range(1, 10'000))
       ->capture_default_str();
-  command.add_option("--seed", options->seed, "Seed of the faults (default: a fresh one)");
   command.callback([options] { fmt::print("{}\n", bench::BenchFailover(*options).dump()); });
 }
 

@@ -1,1 +1,1 @@
-ripple_library(mesh_failover DEPS cluster control_client)
+ripple_library(mesh_failover DEPS mesh_bench)

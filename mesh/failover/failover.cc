@@ -1,19 +1,12 @@
 #include "mesh/failover/failover.h"
 
 #include <algorithm>
+#include <array>
 #include <csignal>
-#include <fstream>
 #include <map>
 #include <random>
 
 #include "base/clock.h"
-#include "base/file.h"
-#include "base/stop_signal.h"
-#include "cluster/layout.h"
-#include "cluster/local.h"
-#include "cluster/setup.h"
-#include "config/config.h"
-#include "control_client/control_client.h"
 
 namespace ripplemesh::bench {
 namespace {
@@ -21,87 +14,17 @@ namespace {
 using namespace ripplemap;
 using Json = nlohmann::ordered_json;
 
-constexpr int kMachines = 3;
-constexpr Micros kPollPause = 20 * kMillisecond;
+constexpr Micros kWarmUp = 40 * kSecond;  // for the mapper's state to grow
+constexpr Micros kPollPause = 50 * kMillisecond;
+// Every agent sends some batch in this time.
+constexpr Micros kShortestFault = kSpanLength + kSecond;
 constexpr Micros kLongestRest = 2 * kSecond;
+constexpr const char* kLabel = "fault";
+// Taken in turn, each killed and then frozen.
+constexpr std::array<std::string_view, 6> kVictims = {"leader", "collector", "follower",
+                                                      "leader", "collector", "detector"};
 
-// A catalog that can be told from the others by its size.
-pb::Catalog CatalogOfSize(int hosts) {
-  pb::Catalog catalog;
-  for (int i = 0; i < hosts; ++i) catalog.add_hosts()->set_name(fmt::format("h{}", i));
-  return catalog;
-}
-
-// An etcd member is a child of its supervisor.
-void SignalWithChildren(const Process& process, int signal) {
-  for (const auto& thread :
-       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process.pid()))) {
-    std::ifstream children(thread.path() / "children");
-    for (pid_t child = 0; children >> child;) kill(child, signal);
-  }
-  process.Signal(signal);
-}
-
-class Machines {
- public:
-  Machines() {
-    WriteCluster(LocalCluster({}), {}, folder_.path());
-    for (int machine = 0; machine < kMachines; ++machine) Start(machine);
-    config_ = LoadConfig(ClientConfigFile(folder_.path(), "operator"));
-    nodes_.WaitUntilHealthy(kMinute);
-  }
-
-  std::unique_ptr<Control> Connect() const {
-    return ConnectToControllers(config_, LoadCredentials(config_.tls()), {.patience = kMinute});
-  }
-
-  int Leader() const {
-    const std::string leader = Connect()->GetStatus().leader();
-    return static_cast<int>(std::ranges::find(config_.controllers(), leader, &pb::Peer::name) -
-                            config_.controllers().begin()) %
-           kMachines;
-  }
-
-  void Signal(int machine, int signal) {
-    for (const auto& file : Files(machine)) SignalWithChildren(nodes_.process(file), signal);
-  }
-
-  void Revive(int machine, int signal) {
-    if (signal == SIGSTOP) {
-      Signal(machine, SIGCONT);
-    } else {
-      Start(machine);
-    }
-    nodes_.WaitUntilHealthy(kMinute);
-  }
-
- private:
-  std::array<std::filesystem::path, 2> Files(int machine) const {
-    return {NodeConfigFile(folder_.path(), fmt::format("etcd-{}", machine + 1)),
-            NodeConfigFile(folder_.path(), fmt::format("controller-{}", machine + 1))};
-  }
-  void Start(int machine) {
-    for (const auto& file : Files(machine)) nodes_.Start(file);
-  }
-
-  TemporaryFolder folder_;
-  LocalNodes nodes_{OwnProgram().parent_path() / "ripplemap"};
-  pb::Config config_;
-};
-
-// Returns the version. A new client knows nothing of earlier versions, or of which controller is down.
-uint32_t PublishCatalogOfSize(int hosts, const Machines& machines, uint32_t highest) {
-  const std::unique_ptr<Control> client = machines.Connect();
-  client->ApplyCatalog(CatalogOfSize(hosts));
-  for (const Micros deadline = SystemClock().Steady() + kMinute; SystemClock().Steady() < deadline;
-       SleepFor(kPollPause)) {
-    const auto map = client->GetMap(kNewestVersion);
-    if (map->version() < highest)
-      throw Error("version {} was read after version {}", map->version(), highest);
-    if (map->catalog().hosts_size() == hosts) return map->version();
-  }
-  throw Error("nothing was published for a minute");
-}
+double Seconds(Micros duration) { return static_cast<double>(duration) / kSecond; }
 
 Json Summarize(std::vector<double> seconds) {
   std::ranges::sort(seconds);
@@ -114,33 +37,93 @@ Json Summarize(std::vector<double> seconds) {
           {"max_s", seconds.back()}};
 }
 
+class Failovers {
+ public:
+  Failovers(Testbed& testbed, Agents& agents, uint64_t seed)
+      : testbed_(testbed), agents_(agents), random_(seed), catalog_(testbed.Connect()->GetCatalog()) {}
+
+  Json Run(int faults) {
+    SleepFor(kWarmUp);
+    for (int fault = 0; fault < faults; ++fault) {
+      SleepFor(static_cast<Micros>(random_() % kLongestRest));
+      Inflict(kVictims[fault / 2 % kVictims.size()], fault % 2 == 0 ? SIGKILL : SIGSTOP);
+    }
+    Json result;
+    for (const auto& [kind, seconds] : publishing_)
+      result[kind] = {{"acknowledgements", Summarize(acknowledgements_[kind])},
+                      {"publishing", Summarize(seconds)}};
+    return result;
+  }
+
+ private:
+  std::vector<std::string> PickMachine(std::string_view victim) {
+    const std::string leader = testbed_.Connect()->GetStatus().leader();
+    std::vector<std::string> names;
+    for (const pb::Cluster::Node& node : testbed_.started()) {
+      const bool controls = node.role() == "controller";
+      if ((controls ? node.name() == leader ? "leader" : "follower" : node.role()) == victim)
+        names.push_back(node.name());
+    }
+    if (names.empty()) throw Error("the cluster has no {}", victim);
+    const std::string name = names[random_() % names.size()];
+    if (victim != "leader" && victim != "follower") return {name};
+    return {name, "etcd" + name.substr(name.rfind('-'))};
+  }
+
+  // A new client knows nothing of earlier versions, or of which controller is down.
+  void Publish() {
+    const std::string value = std::to_string(random_());
+    (*catalog_.mutable_services(0)->mutable_labels())[kLabel] = value;
+    const std::unique_ptr<Control> client = testbed_.Connect();
+    client->ApplyCatalog(catalog_);
+    for (const Micros deadline = SystemClock().Steady() + kMinute; SystemClock().Steady() < deadline;
+         SleepFor(kPollPause)) {
+      const auto map = client->GetMap(kNewestVersion);
+      if (map->version() < highest_)
+        throw Error("version {} was read after version {}", map->version(), highest_);
+      highest_ = map->version();
+      const auto& labels = map->catalog().services(0).labels();
+      if (labels.contains(kLabel) && labels.at(kLabel) == value) return;
+    }
+    throw Error("nothing was published for a minute");
+  }
+
+  void Inflict(std::string_view victim, int signal) {
+    const std::vector<std::string> machine = PickMachine(victim);
+    agents_.TakeTally();
+    const Micros start = SystemClock().Steady();
+    for (const std::string& node : machine) testbed_.SignalMachine(node, signal);
+    Publish();
+    const double publishing = Seconds(SystemClock().Steady() - start);
+    SleepFor(start + kShortestFault - SystemClock().Steady());
+    // A batch that is still waiting now is acknowledged after the revival, so that is timed too.
+    testbed_.Revive(machine);
+    const double acknowledgements = agents_.TakeTally().Milliseconds(1) * kMillisecond / kSecond;
+
+    const std::string kind = fmt::format("{}_{}", victim, signal == SIGKILL ? "killed" : "frozen");
+    fmt::print(stderr, "{}: longest wait of a batch {:.2f} s, published after {:.2f} s\n", kind,
+               acknowledgements, publishing);
+    for (const std::string& key : {kind, std::string("all")}) {
+      acknowledgements_[key].push_back(acknowledgements);
+      publishing_[key].push_back(publishing);
+    }
+  }
+
+  Testbed& testbed_;
+  Agents& agents_;
+  std::mt19937_64 random_;
+  pb::Catalog catalog_;
+  uint32_t highest_ = 0;
+  std::map<std::string, std::vector<double>> acknowledgements_;
+  std::map<std::string, std::vector<double>> publishing_;
+};
+
 }  // namespace
 
 Json BenchFailover(const FailoverOptions& options) {
-  const std::stop_token stop = StopOnSignal();
-  std::mt19937_64 random(options.seed);
-  Machines machines;
-  std::map<std::string, std::vector<double>> times;
-  uint32_t highest = PublishCatalogOfSize(1, machines, 0);
-  for (int fault = 0; fault < options.faults; ++fault) {
-    if (!SleepFor(static_cast<Micros>(random() % kLongestRest), stop)) throw Error("interrupted");
-    const bool leader = random() % kMachines != 0;
-    const int victim = (machines.Leader() + (leader ? 0 : 1 + static_cast<int>(random() % 2))) % kMachines;
-    const int signal = random() % 2 == 0 ? SIGKILL : SIGSTOP;
-    const Micros start = SystemClock().Steady();
-    machines.Signal(victim, signal);
-    highest = PublishCatalogOfSize(fault + 2, machines, highest);
-    const double seconds = static_cast<double>(SystemClock().Steady() - start) / kSecond;
-    const std::string kind =
-        fmt::format("{}_{}", leader ? "leader" : "follower", signal == SIGKILL ? "killed" : "frozen");
-    fmt::print(stderr, "{}: {:.2f} s\n", kind, seconds);
-    times[kind].push_back(seconds);
-    times["all"].push_back(seconds);
-    machines.Revive(victim, signal);
-  }
-  Json result = {{"seed", options.seed}};
-  for (const auto& [kind, seconds] : times) result[kind] = Summarize(seconds);
-  return result;
+  return RunBesidePipeline(options.pipeline, [&](Testbed& testbed, Agents& agents) {
+    return Failovers(testbed, agents, options.pipeline.traffic.seed).Run(options.faults);
+  });
 }
 
 }  // namespace ripplemesh::bench

@@ -1,18 +1,20 @@
 #pragma once
 
-#include <cstdint>
 #include <nlohmann/json.hpp>
+
+#include "mesh/bench/pipeline.h"
 
 namespace ripplemesh::bench {
 
 struct FailoverOptions {
+  PipelineOptions pipeline;
   int faults = 30;
-  uint64_t seed = 1;
 };
 
-// Runs three machines on loopback, each with a controller and an etcd member, and kills or freezes one at a
-// time. After each fault it changes the catalog, and times how long it takes from the fault until a client
-// reads a version with that change. Throws Error if a version goes back.
+// Runs a whole cluster on live simulated traffic, and kills or freezes one machine at a time: a collector, a
+// detector, or a controller with an etcd member. After each fault it changes the catalog, and times how long
+// it takes until a client reads a version with that change, and the longest wait of any batch. Throws Error
+// if a version goes back, or a record is lost.
 nlohmann::ordered_json BenchFailover(const FailoverOptions& options);
 
 }  // namespace ripplemesh::bench
