@@ -58,10 +58,7 @@ void AddRecorders(CLI::App& faults) {
 }  // namespace
 
 void AddFaultsCommand(CLI::App& app) {
-  struct Options {
-    uint32_t seconds = 0;
-    uint64_t seed = 1;
-    fs::path out;
+  struct Options : TrialOptions {
     fs::path mesh;
   };
   const auto options = std::make_shared<Options>();
@@ -72,6 +69,9 @@ void AddFaultsCommand(CLI::App& app) {
   faults->add_option("--seed", options->seed, "Seeds the faults and the traffic");
   faults->add_option("--out", options->out, "The folder for the history, the logs and verdict.txt");
   faults->add_option("--mesh", options->mesh, "A mesh file to run instead of the built-in one");
+  faults
+      ->add_option("--retention-minutes", options->retention_minutes, "How long the collectors keep records")
+      ->check(CLI::PositiveNumber);
   AddCheck(*faults);
   AddRecorders(*faults);
   faults->callback([faults, options] {
@@ -79,7 +79,7 @@ void AddFaultsCommand(CLI::App& app) {
     if (options->seconds == 0 || options->out.empty())
       throw ripplemap::Error("--seconds and --out are required");
     const Mesh mesh = options->mesh.empty() ? FaultWorkload(options->seconds) : LoadMesh(options->mesh);
-    RunUnderFaults(mesh, options->seconds, options->seed, options->out);
+    RunUnderFaults(mesh, *options);
     const Verdict verdict = CheckFolder(options->out);
     ripplemap::WriteFile(options->out / "verdict.txt", verdict.ToString());
     Conclude(verdict);

@@ -6,12 +6,21 @@
 namespace ripplemesh {
 namespace {
 
+using ripplemap::SpanStart;
+
 constexpr size_t kCopies = 2;
+// Records go by whole minutes, and reading a collector takes a while.
+constexpr Micros kTimeToExpire = 2 * ripplemap::kMinute;
+
+Micros RetentionOf(const History& events) {
+  const auto stated = EventsOf(events, Event::kRetention);
+  return stated.empty() ? ripplemap::kDay : stated.front().get().retention();
+}
 
 using Place = std::pair<int64_t, uint32_t>;  // span and index
 Place PlaceOf(const history::Batch& batch) { return {batch.span(), batch.index()}; }
 
-void CheckQuery(const Event& event, const std::vector<SentBatch>& sent, Finding& finding) {
+void CheckQuery(const Event& event, const std::vector<SentBatch>& sent, Micros retention, Finding& finding) {
   const history::Query& query = event.query();
   std::map<Place, uint64_t> given;
   for (const history::Batch& batch : query.batches()) {
@@ -22,7 +31,8 @@ void CheckQuery(const Event& event, const std::vector<SentBatch>& sent, Finding&
   for (const auto& [batch, sent_at, acknowledged] : sent) {
     if (batch.span() < query.first_span() || batch.span() >= query.end_span()) continue;
     const auto found = given.extract(PlaceOf(batch));
-    if (found ? found.mapped() == batch.digest() : acknowledged > query.began()) continue;
+    const bool owed = acknowledged <= query.began() && SpanStart(batch.span()) + retention >= event.at();
+    if (found ? found.mapped() == batch.digest() : !owed) continue;
     finding.Breach(event.at(), "{}: batch {} of span {}, acknowledged at {}, is {}", batch.host(),
                    batch.index(), batch.span(), acknowledged, found ? "changed" : "missing");
   }
@@ -30,7 +40,8 @@ void CheckQuery(const Event& event, const std::vector<SentBatch>& sent, Finding&
     finding.Breach(event.at(), "{}: {} batches were never sent", query.host(), given.size());
 }
 
-void CheckCopies(const History& events, const std::vector<SentBatch>& sent, Finding& finding) {
+void CheckCopies(const History& events, const std::vector<SentBatch>& sent, Micros retention,
+                 Finding& finding) {
   std::map<uint64_t, std::set<std::string>> holders;  // by digest
   Micros read_at = 0;
   for (const Event& event : EventsOf(events, Event::kHolding)) {
@@ -41,6 +52,10 @@ void CheckCopies(const History& events, const std::vector<SentBatch>& sent, Find
   }
   for (const auto& [batch, sent_at, acknowledged] : sent) {
     if (acknowledged == kNever) continue;
+    if (SpanStart(batch.span()) + retention < read_at) {
+      finding.counts["records past their retention"] += batch.records();
+      continue;
+    }
     finding.counts["acknowledged records"] += batch.records();
     if (holders[batch.digest()].size() >= kCopies) continue;
     finding.Breach(read_at, "{}: batch {} of span {}, acknowledged at {}, has {} copies in the end",
@@ -48,15 +63,25 @@ void CheckCopies(const History& events, const std::vector<SentBatch>& sent, Find
   }
 }
 
+void CheckExpired(const Event& event, Micros retention, Finding& finding) {
+  for (const history::Batch& batch : event.holding().batches()) {
+    if (SpanStart(batch.span()) + retention + kTimeToExpire >= event.at()) continue;
+    return finding.Breach(event.at(), "{} still holds span {}, long after the retention",
+                          event.holding().collector(), batch.span());
+  }
+}
+
 }  // namespace
 
 void CheckDurability(const History& events, Finding& finding) {
+  const Micros retention = RetentionOf(events);
+  for (const Event& event : EventsOf(events, Event::kHolding)) CheckExpired(event, retention, finding);
   auto sent = SentBatches(events);
   for (const Event& event : EventsOf(events, Event::kQuery)) {
     ++finding.counts["queries"];
-    CheckQuery(event, sent[event.query().host()], finding);
+    CheckQuery(event, sent[event.query().host()], retention, finding);
   }
-  for (const auto& [host, batches] : sent) CheckCopies(events, batches, finding);
+  for (const auto& [host, batches] : sent) CheckCopies(events, batches, retention, finding);
 }
 
 }  // namespace ripplemesh

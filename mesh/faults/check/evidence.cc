@@ -56,6 +56,16 @@ std::string Objection(const Claim& claim, const std::string& outcome, const Test
   return "";
 }
 
+// By the truth after all of the mesh's changes, so no call may return in it.
+bool IsTrue(const pb::Removal& removal, const Scorer& scorer) {
+  pb::Map map;
+  pb::Edge& edge = *map.add_edges();
+  edge.set_from(removal.from());
+  edge.set_to(removal.to());
+  edge.set_kind(removal.kind());
+  return scorer.Score(map).wrong.empty();
+}
+
 }  // namespace
 
 void CheckEvidence(const History& events, const Mesh& mesh, Finding& finding) {
@@ -75,7 +85,12 @@ void CheckEvidence(const History& events, const Mesh& mesh, Finding& finding) {
       if (!objection.empty()) report(claim, objection);
     };
     for (const pb::Edge& edge : map.edges()) check(edge, "confirmed");
-    for (const pb::Removal& removal : map.removed()) check(removal, "removed");
+    for (const pb::Removal& removal : map.removed()) {
+      check(removal, "removed");
+      if (!checked.insert("removed " + removal.experiment() + removal.kind()).second) continue;
+      ++finding.counts["removals"];
+      if (IsTrue(removal, scorer)) report(removal, "it was removed, and is true");
+    }
     for (const WrongClaim& wrong : scorer.Score(map).wrong) {
       const pb::Edge& edge = wrong.edge;
       if (!wrong.stale && checked.insert(edge.from() + edge.kind() + edge.to()).second)

@@ -18,8 +18,6 @@ bool Names(const Status& status, const std::string& subject) {
 }
 
 bool Shows(const Status& status, const Fault& fault, const Nodes& nodes) {
-  // With no leader to report on the sites, that is the reason to give.
-  if (status.sites().empty()) return Names(status, "all sites");
   if (fault.kind() == Fault::PAUSE) return status.policy().paused();
   const std::optional<std::string> site = SiteLeftWithoutCollectors(fault, nodes);
   if (site && !Names(status, "site " + *site)) return false;

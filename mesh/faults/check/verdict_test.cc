@@ -107,6 +107,16 @@ TEST_F(VerdictTest, FindsLostAndDoubledBatches) {
   ExpectBreach(kDurability, "has 0 copies");
 }
 
+TEST_F(VerdictTest, ABatchMustStayForTheRetentionAndThenGo) {
+  Add(0, "retention: 60000000");
+  Add(65000001, "query { host: 'w' first_span: 1 end_span: 2 began: 65000000 }");
+  EXPECT_TRUE(Judge().Kept());
+  Add(64999999, "query { host: 'w' first_span: 1 end_span: 2 began: 64000000 }");
+  ExpectBreach(kDurability, "is missing");
+  Add(190000000, "holding { collector: 'c3' batches { span: 1 digest: 7 } }");
+  ExpectBreach(kDurability, "c3 still holds span 1");
+}
+
 TEST_F(VerdictTest, FindsAVersionThatWentBackChangedOrIsLost) {
   Add(60, "read { controller: 'b' began: 31 version: 1 digest: 1 }");
   ExpectBreach(kVersions, "b gave version 1 after 2");
@@ -150,7 +160,7 @@ TEST_F(VerdictTest, GivesEachPassOfTheClockOneCompleteSpan) {
 
 TEST_F(VerdictTest, FindsAStatusThatHidesAFault) {
   Add(9000000, "status { leader: 'a' }");
-  Add(9500000, "status { leader: 'a' }");
+  Add(9500000, "status { problems { subject: 'all sites' reason: 'no controller leads' } }");
   Add(10000000, "fault { nodes: 'app1' began: 90 in_force: 100 until: 10000000 }");
   ExpectBreach(kNoPartialData, "did not show a KILL");
 }

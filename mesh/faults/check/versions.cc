@@ -56,6 +56,7 @@ void CheckVersions(const History& events, Finding& finding) {
   std::map<uint32_t, const Event*> versions;
   for (const Event& event : EventsOf(events, Event::kMap)) versions.emplace(event.map().version(), &event);
   finding.counts["versions"] = versions.size();
+  for (const Event& event : EventsOf(events, Event::kCommand)) ++finding.counts[event.command() + "s"];
   const pb::Map* before = &pb::Map::default_instance();
   for (const auto& [version, event] : versions) {
     CheckSuccessor(*before, *event, finding);

@@ -95,6 +95,17 @@ bool Nemesis::Play(const Round& round) {
       history_, [this] { RequireWell(); }, kTimesWell);
 }
 
+bool Nemesis::EraseControllersAndEtcd() {
+  std::vector<std::string> nodes;
+  for (const ClusterNode& node : live_.deployment().nodes) {
+    if (node.role == "controller" || node.role == "etcd") nodes.push_back(node.name);
+  }
+  for (const std::string& node : nodes) ProgramOf(node).Kill();
+  for (const std::string& node : nodes) Strike(disks_.at(node), {.kind = Fault::EMPTY_DISK});
+  for (const std::string& node : nodes) ProgramOf(node).Start();
+  return AwaitRecovery(history_, [this] { RequireWell(); }, kTimesWell);
+}
+
 Fault Nemesis::Begin(const PlannedFault& planned) {
   Fault fault;
   fault.set_kind(planned.kind);

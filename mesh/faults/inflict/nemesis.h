@@ -25,6 +25,8 @@ class Nemesis {
   // Returns once every fault has been undone and the cluster says that it is well, or false if it doesn't
   // come to that.
   bool Play(const Round& round);
+  // Stops every controller and etcd member, and starts them with empty disks. Returns as Play does.
+  bool EraseControllersAndEtcd();
 
  private:
   Fault Begin(const PlannedFault& planned);

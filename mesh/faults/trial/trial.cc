@@ -5,7 +5,12 @@
 
 #include "base/clock.h"
 #include "base/file.h"
+#include "cluster/setup.h"
+#include "config/config.h"
+#include "config/yaml.h"
 #include "mesh/faults/inflict/nemesis.h"
+#include "mesh/faults/watch/backups.h"
+#include "mesh/faults/watch/recovery.h"
 #include "mesh/faults/watch/wire_tap.h"
 #include "mesh/lab/sandbox.h"
 #include "mesh/machines/plan.h"
@@ -39,34 +44,57 @@ void PlayRounds(Nemesis& nemesis, Schedule schedule, Micros end) {
   } while (Now() < end);
 }
 
+void SetRetention(const Deployment& deployment, const fs::path& cluster, uint32_t minutes) {
+  for (const ClusterNode& node : deployment.nodes) {
+    if (node.role != "collector") continue;
+    const fs::path file = ripplemap::NodeConfigFile(cluster, node.name);
+    ripplemap::pb::Config config = ripplemap::LoadConfig(file);
+    config.mutable_collector()->set_retention_minutes(minutes);
+    ripplemap::WriteFile(file, ripplemap::ToYaml(config));
+  }
+}
+
+// The backup that was kept up through the faults must bring back every version and test that was ever read.
+void RestoreAfterLosingAll(Nemesis& nemesis, Clients& clients, Backups& backups, HistoryWriter& history) {
+  clients.StopReading();
+  if (!AwaitRecovery(history, [&] { backups.Update(); }) || !nemesis.EraseControllersAndEtcd()) return;
+  if (AwaitRecovery(history, [&] { backups.Replace(); })) clients.ReadAllVersions();
+}
+
 void AwaitStop(const std::stop_token& stop) {
   while (ripplemap::SleepFor(ripplemap::kHour, stop)) continue;
 }
 
 }  // namespace
 
-void RunUnderFaults(const Mesh& mesh, uint32_t seconds, uint64_t seed, const fs::path& out) {
+void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
+  const fs::path& out = options.out;
   EnterLab(out);
   ripplemap::WriteFile(out / kMeshFile, FormatMesh(mesh));
   HistoryWriter history(out / "lab.history");
   Disks disks;
-  LiveMesh live(mesh, seed, out, [&](const Deployment& deployment, const fs::path& cluster) {
+  LiveMesh live(mesh, options.seed, out, [&](const Deployment& deployment, const fs::path& cluster) {
     disks = MakeDisks(deployment, cluster);
+    SetRetention(deployment, cluster, options.retention_minutes);
   });
+  history.Add([&](Event& event) { event.set_retention(options.retention_minutes * ripplemap::kMinute); });
   TimerProbe probe;
   std::list<WireTap> taps;
   for (size_t host = 0; host < mesh.hosts.size(); ++host) {
     VisitNode(mesh.hosts[host].name, [&] { taps.emplace_back(live.deployment(), host, "eth0"); });
   }
   Clients clients(live.deployment(), live.cluster(), kLabPublishPeriod, history);
-  const Micros start = live.StartTraffic(seconds + kSpareTrafficS);
+  const Micros start = live.StartTraffic(options.seconds + kSpareTrafficS);
   ripplemap::SleepFor(kWarmUp);
   Nemesis nemesis(live, disks, clients, history);
-  PlayRounds(nemesis, Schedule(live.deployment(), seed), start + seconds * kSecond);
+  Backups backups(live.OperatorConfig(), live.cluster() / "backup", history);
+  PlayRounds(nemesis, Schedule(live.deployment(), options.seed), start + options.seconds * kSecond);
+  backups.Stop();
   clients.Finish();
   live.crew().StopTraffic();
   const std::vector<Stall> stalls = probe.Finish();
   for (WireTap& tap : taps) tap.Finish(stalls, Access(live.cluster()), history);
+  RestoreAfterLosingAll(nemesis, clients, backups, history);
 }
 
 void WatchCluster(const fs::path& plan, const fs::path& out, const std::stop_token& stop) {

@@ -10,9 +10,16 @@
 
 namespace ripplemesh {
 
+struct TrialOptions {
+  uint32_t seconds = 0;
+  uint64_t seed = 1;
+  uint32_t retention_minutes = ripplemap::kDay / ripplemap::kMinute;
+  std::filesystem::path out;
+};
+
 // Enters a lab, runs the mesh under random faults for about `seconds`, and leaves mesh.json, lab.history and
 // logs/ in `out`. Throws Error.
-void RunUnderFaults(const Mesh& mesh, uint32_t seconds, uint64_t seed, const std::filesystem::path& out);
+void RunUnderFaults(const Mesh& mesh, const TrialOptions& options);
 
 // Uses the cluster of a plan for real machines until the stop, then reads everything back. Throws Error.
 void WatchCluster(const std::filesystem::path& plan, const std::filesystem::path& out,

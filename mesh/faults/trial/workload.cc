@@ -7,8 +7,11 @@
 namespace ripplemesh {
 namespace {
 
-// {0} to {3} are the times at which the later calls appear. A mark on orders comes back to its host in
-// reports, and moves the calls to mail: a ripple that is no call.
+// By then the call has been steady for long enough to be removed some 40 minutes later.
+constexpr int kVanishesAtS = 600;
+
+// {0} to {3} are the times at which the later calls appear, and at {4} one vanishes. A mark on orders comes
+// back to its host in reports, and moves the calls to mail: a ripple that is no call.
 constexpr std::string_view kMesh = R"({{
   "format": 1, "name": "faults", "sites": ["east", "west", "north"],
   "hosts": [
@@ -22,7 +25,8 @@ constexpr std::string_view kMesh = R"({{
       {{"calls": [{{"to": "ledger/get", "probability": 0.5}}]}}]}}}},
     {{"name": "banner", "port": 8002, "hosts": ["app-east"], "endpoints": {{"get": [
       {{"calls": [{{"to": "mail/get", "probability": 0.4, "from_s": {0}}}]}},
-      {{"work": {{"median_ms": 0.3, "sigma": 0.5}}}}]}}}},
+      {{"work": {{"median_ms": 0.3, "sigma": 0.5}}}},
+      {{"calls": [{{"to": "legacy/get", "until_s": {4}}}]}}]}}}},
     {{"name": "auth", "port": 8003, "hosts": ["app-west"], "endpoints": {{"get": [
       {{"calls": [{{"to": "reports/get", "probability": 0.5}},
                  {{"to": "mail/get", "probability": 0.3, "from_s": {3}}}]}}]}}}},
@@ -35,6 +39,7 @@ constexpr std::string_view kMesh = R"({{
     {{"name": "mail", "port": 8006, "hosts": ["app-north"], "endpoints": {{"get": []}}}},
     {{"name": "reports", "port": 8007, "hosts": ["app-east"], "endpoints": {{"get": [
       {{"calls": [{{"to": "mail/get"}}]}}]}}}},
+    {{"name": "legacy", "port": 8009, "hosts": ["app-west"], "endpoints": {{"get": []}}}},
     {{"name": "audit", "port": 8008, "hosts": ["app-west"], "endpoints": {{"get": []}}}}],
   "clients": [
     {{"name": "shop", "hosts": ["edge"], "rate": 150, "steps": [{{"calls": [{{"to": "orders/get"}}]}}]}},
@@ -48,7 +53,7 @@ constexpr std::string_view kMesh = R"({{
 
 Mesh FaultWorkload(uint32_t seconds) {
   const double fifth = seconds / 5.0;
-  return ParseMesh(fmt::format(kMesh, fifth, 2 * fifth, 3 * fifth, 4 * fifth));
+  return ParseMesh(fmt::format(kMesh, fifth, 2 * fifth, 3 * fifth, 4 * fifth, kVanishesAtS));
 }
 
 }  // namespace ripplemesh

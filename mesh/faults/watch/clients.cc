@@ -131,6 +131,14 @@ void Clients::Finish() {
   });
   for (Witness& witness : witnesses_) AwaitRecovery(history_, [&] { witness.QueryAll(); });
   AwaitRecovery(history_, [&] { ReadHoldings(access_, first_span_, history_); });
+  ReadAllVersions();
+}
+
+void Clients::StopReading() {
+  for (MapReader& reader : readers_) reader.Stop();
+}
+
+void Clients::ReadAllVersions() {
   for (MapReader& reader : readers_) AwaitRecovery(history_, [&] { reader.ReadAll(); });
 }
 

@@ -30,6 +30,10 @@ class Clients {
   void RequireWell();
   // Once the faults are over, reads back all that the cluster has ever confirmed.
   void Finish();
+  // Ends the readers' own requests.
+  void StopReading();
+  // Asks each controller for every version and test that any has given.
+  void ReadAllVersions();
 
  private:
   std::unique_ptr<ripplemap::Control> Connect() const;

@@ -57,7 +57,7 @@ MapReader::MapReader(const Access& access, const pb::Peer& controller, Micros ex
       history_(history),
       stub_(pb::Controller::NewStub(Dial(controller, ripplemap::Role::kController, access.credentials))),
       random_(DigestOf(controller)),
-      repeater_(kReadPeriod + extra_pause, [this](const auto&) { Step(); }) {}
+      repeater_(std::in_place, kReadPeriod + extra_pause, [this](const auto&) { Step(); }) {}
 
 void MapReader::Step() {
   try {

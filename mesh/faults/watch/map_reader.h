@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <random>
 #include <set>
 #include <span>
@@ -39,6 +40,8 @@ class MapReader {
 
   // Reads every version and test that any reader has seen. Throws Error if the controller doesn't answer.
   void ReadAll();
+  // Ends the requests that it makes by itself.
+  void Stop() { repeater_.reset(); }
 
  private:
   // These three throw Error if the controller doesn't answer.
@@ -53,7 +56,7 @@ class MapReader {
   std::unique_ptr<ripplemap::pb::Controller::Stub> stub_;
   std::mt19937_64 random_;
   std::set<std::string> tests_read_;
-  ripplemap::Repeater repeater_;
+  std::optional<ripplemap::Repeater> repeater_;
 };
 
 }  // namespace ripplemesh
