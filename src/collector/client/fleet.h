@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "collector/client/collector_clocks.h"
 #include "collector/client/collector_set.h"
 #include "collector/client/listing.h"
 #include "proto/collector.grpc.pb.h"
@@ -34,6 +35,7 @@ class Fleet {
   ~Fleet();
 
   const std::string& name(size_t position) const { return members_[position].name; }
+  CollectorClocks& clocks() { return clocks_; }
 
   // Returns an answer for each collector. Silent ones are asked too, but not waited for unless all are
   // silent.
@@ -74,6 +76,7 @@ class Fleet {
   std::vector<std::string> ReadFrom(size_t position, const pb::ReadRequest& request);
 
   std::deque<Member> members_;
+  CollectorClocks clocks_;
   // For the calls that nobody waits for. No thread of its own polls it: in a collector, one that did would
   // take turns with the event loop at reading the agents' sockets, and hand every message across.
   grpc::CompletionQueue stragglers_;

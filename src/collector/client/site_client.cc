@@ -29,6 +29,23 @@ std::vector<ReplyRecord> RepliesOf(const PieceCopies& piece, const std::map<uint
   return replies;
 }
 
+// A collector whose clock was unknown has taken the plans as stale, so they are sent once more.
+template <typename Request>
+auto AskWithDeadlines(Fleet& fleet, Fleet::Method<Request, pb::PlanPushReply> method, Request request,
+                      Micros made_at) {
+  for (bool first = true;; first = false) {
+    const auto deadlines = fleet.clocks().Translate(made_at + request.fresh_for_us());
+    request.mutable_deadlines()->Assign(deadlines.begin(), deadlines.end());
+    auto answers = fleet.AskAll(method, request);
+    bool news = false;
+    for (size_t i = 0; i < answers.size(); ++i) {
+      if (answers[i].status.ok())
+        news |= fleet.clocks().Note(i, answers[i].reply.now(), SystemClock().Steady());
+    }
+    if (!first || !news) return answers;
+  }
+}
+
 }  // namespace
 
 SiteClient::SiteClient(CollectorSet collectors) : fleet_(std::make_unique<Fleet>(std::move(collectors))) {}
@@ -99,9 +116,9 @@ ReplyTrialsByClient SiteClient::ReadReplyTrials(const Listing& listing, const Ca
   return trials;
 }
 
-int SiteClient::PushPlans(const pb::PlanPush& push) {
+int SiteClient::PushPlans(const pb::PlanPush& push, Micros made_at) {
   int accepted = 0;
-  for (const auto& answer : fleet_->AskAll(&Stub::AsyncPushPlans, push)) {
+  for (const auto& answer : AskWithDeadlines(*fleet_, &Stub::AsyncPushPlans, push, made_at)) {
     if (!answer.status.ok()) continue;
     if (answer.reply.fence() > push.fence()) {
       throw Error("plans refused: fencing number {} has been replaced by {}", push.fence(),
@@ -112,8 +129,8 @@ int SiteClient::PushPlans(const pb::PlanPush& push) {
   return accepted;
 }
 
-bool SiteClient::RenewPlans(const pb::PlanRenewal& renewal) {
-  auto answers = fleet_->AskAll(&Stub::AsyncRenewPlans, renewal);
+bool SiteClient::RenewPlans(const pb::PlanRenewal& renewal, Micros made_at) {
+  auto answers = AskWithDeadlines(*fleet_, &Stub::AsyncRenewPlans, renewal, made_at);
   std::erase_if(answers, [](const auto& answer) { return !answer.status.ok(); });
   return !answers.empty() &&
          std::ranges::all_of(answers, [](const auto& answer) { return answer.reply.accepted(); });

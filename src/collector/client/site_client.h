@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "catalog/catalog.h"
 #include "collector/client/collector_set.h"
 #include "collector/client/listing.h"
@@ -51,10 +52,11 @@ class SiteClient {
 
   // Sends the site's plans to every collector, each of which passes changes on to its agents at once.
   // Returns how many took them. Throws Error if one has seen a higher fencing number.
-  int PushPlans(const pb::PlanPush& push);
+  // Their freshness counts from `made_at`, by the steady clock.
+  int PushPlans(const pb::PlanPush& push, Micros made_at = SystemClock().Steady());
   // Keeps pushed plans fresh without sending them again. Returns false if they must be pushed after all,
   // because some collector that answers lacks them, or none answers.
-  bool RenewPlans(const pb::PlanRenewal& renewal);
+  bool RenewPlans(const pb::PlanRenewal& renewal, Micros made_at = SystemClock().Steady());
 
   // The latest word from each agent that some collector has heard from, by host name.
   std::vector<pb::AgentState> Agents();

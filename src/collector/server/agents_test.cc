@@ -65,6 +65,14 @@ TEST_F(Agents, NeverThinkAPlanFresherThanItsPushMadeIt) {
   EXPECT_TRUE(Eventually([&] { return agent_.heard().fresh_until > limit; }));
 }
 
+TEST_F(Agents, GainNoFreshnessFromAPushThatWasHeldUp) {
+  controller_.PushPlans(Push(1, 1, 10), /*made_at=*/SystemClock().Steady() - kMinute);
+  ASSERT_TRUE(Hears(10));
+  agent_.SendSpan(span_);
+  ASSERT_TRUE(Acknowledged());
+  EXPECT_LE(agent_.heard().fresh_until, SystemClock().Steady());
+}
+
 TEST_F(Agents, HaveTheirPlanRenewedOnlyIfItIsTheOneMeant) {
   controller_.PushPlans(Push(2, 5, 10, /*fresh_for=*/0));
   ASSERT_TRUE(Hears(10));

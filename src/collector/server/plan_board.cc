@@ -1,5 +1,7 @@
 #include "collector/server/plan_board.h"
 
+#include <absl/random/random.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -14,21 +16,30 @@ constexpr const char* kFenceFile = "fence";
 }  // namespace
 
 PlanBoard::PlanBoard(Disk& disk, const Clock& clock)
-    : disk_(disk), clock_(clock), fence_(LoadNumber(disk, kFenceFile).value_or(0)) {}
+    : disk_(disk),
+      clock_(clock),
+      run_(absl::Uniform<uint64_t>(absl::BitGen())),
+      fence_(LoadNumber(disk, kFenceFile).value_or(0)) {}
 
-Micros PlanBoard::FreshUntil(Micros fresh_for) const {
-  return clock_.Steady() + std::clamp<Micros>(fresh_for, 0, kMaxFreshness);
+Micros PlanBoard::FreshUntil(Micros fresh_for, const Deadlines& deadlines) const {
+  const auto own = std::ranges::find(deadlines, run_, &pb::CollectorTime::run);
+  const Micros now = clock_.Steady();
+  return own == deadlines.end()
+             ? now
+             : std::min(own->steady_us(), now + std::clamp<Micros>(fresh_for, 0, kMaxFreshness));
 }
 
 pb::PlanPushReply PlanBoard::Admit(uint64_t fence, uint64_t serial) const {
   pb::PlanPushReply reply;
   reply.set_fence(std::max(fence_, fence));
+  reply.mutable_now()->set_run(run_);
+  reply.mutable_now()->set_steady_us(clock_.Steady());
   reply.set_accepted(std::pair(fence, serial) >= std::pair(fence_, serial_));
   return reply;
 }
 
 pb::PlanPushReply PlanBoard::Push(const pb::PlanPush& push) {
-  const Micros fresh_until = FreshUntil(push.fresh_for_us());
+  const Micros fresh_until = FreshUntil(push.fresh_for_us(), push.deadlines());
   const std::scoped_lock pushing(pushing_);
   pb::PlanPushReply reply = Admit(push.fence(), push.serial());
   if (!reply.accepted()) return reply;
@@ -51,7 +62,7 @@ pb::PlanPushReply PlanBoard::Push(const pb::PlanPush& push) {
 }
 
 pb::PlanPushReply PlanBoard::Renew(const pb::PlanRenewal& renewal) {
-  const Micros fresh_until = FreshUntil(renewal.fresh_for_us());
+  const Micros fresh_until = FreshUntil(renewal.fresh_for_us(), renewal.deadlines());
   const std::scoped_lock pushing(pushing_);
   pb::PlanPushReply reply = Admit(renewal.fence(), renewal.serial());
   if (renewal.fence() != fence_ || renewal.renewed_serial() != plans_serial_) reply.set_accepted(false);

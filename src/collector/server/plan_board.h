@@ -38,12 +38,15 @@ class PlanBoard {
  private:
   using Plans = absl::flat_hash_map<std::string, std::shared_ptr<const pb::HostPlan>>;
 
-  Micros FreshUntil(Micros fresh_for) const;
+  using Deadlines = google::protobuf::RepeatedPtrField<pb::CollectorTime>;
+
+  Micros FreshUntil(Micros fresh_for, const Deadlines& deadlines) const;
   pb::PlanPushReply Admit(uint64_t fence, uint64_t serial) const;
   void SaveFence(uint64_t fence);
 
   Disk& disk_;
   const Clock& clock_;
+  const uint64_t run_;
   std::mutex pushing_;  // to change the fields below takes both locks
   mutable std::mutex mutex_;
   Plans plans_;

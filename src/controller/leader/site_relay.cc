@@ -31,11 +31,13 @@ std::string SiteRelay::WhyPaused() const {
 }
 
 void SiteRelay::Refresh(bool paused) {
+  Micros made_at = SystemClock().Steady();
   const std::optional<pb::PlanRenewal> renewal = board_.MakeRenewal(site_, paused);
-  if (renewal && collectors_.RenewPlans(*renewal)) return;
+  if (renewal && collectors_.RenewPlans(*renewal, made_at)) return;
+  made_at = SystemClock().Steady();
   const std::optional<pb::PlanPush> push = board_.MakePush(site_, paused);
   if (!push) throw Error("the leader has no plans that etcd has just vouched for");
-  if (collectors_.PushPlans(*push) == 0) throw Error("no collector takes its plans");
+  if (collectors_.PushPlans(*push, made_at) == 0) throw Error("no collector takes its plans");
 }
 
 void SiteRelay::Push() {
