@@ -37,8 +37,8 @@ class AbsenceTest : public testing::Test {
                  facts, *book_);
     }
   }
-  bool Absent(pb::Evidence::Kind kind) {
-    return AbsentStatistic(book_->TallyOf({kFront, kStore, kind}), 0.2) > 12;
+  bool Absent(pb::Evidence::Kind kind, double margin = 0.2) {
+    return AbsentStatistic(book_->TallyOf({kFront, kStore, kind}), margin) > 12;
   }
 
   // Returns when `side` begins its work.
@@ -79,8 +79,8 @@ TEST_F(AbsenceTest, TheClientsCallJustBeforeCancelsOnlyTheNearCount) {
     const Micros arrives = script.Call(kStore, start) + 100;
     script.Request(kFront, arrives, script.Call(kStore, arrives + 500));
   });
-  EXPECT_TRUE(Absent(pb::Evidence::ABSENCE));
-  EXPECT_FALSE(Absent(pb::Evidence::ABSENCE_BY_EARLIER));
+  EXPECT_TRUE(Absent(pb::Evidence::ABSENCE, 0.5));
+  EXPECT_FALSE(Absent(pb::Evidence::ABSENCE_BY_EARLIER, 0.5));
 }
 
 TEST_F(AbsenceTest, ACallThatMovedBehindANeighbourIsAbsentButForIt) {

@@ -1,5 +1,7 @@
 #include "engine/mapper/removal_proof.h"
 
+#include <cmath>
+
 #include "engine/mapper/question.h"
 #include "engine/mapper/removal_sightings.h"
 #include "engine/mapper/shown_calls.h"
@@ -30,6 +32,24 @@ double Margin(const Claim& claim, double rarer) {
 }
 
 bool Passed(const Part& part) { return part.statistic() >= part.threshold(); }
+
+// Calls that are below the margin but plainly there may be the same call, made more seldom.
+bool ShowsSomeCalls(const Part& part) {
+  constexpr double kStandardErrors = 4;
+  double sum = 0;
+  double squares = 0;
+  const Tally tally(part.tally());
+  for (const Tally::Entry& entry : tally.entries()) {
+    const double score = ScoreOf(entry.level());
+    sum += static_cast<double>(entry.count) * score;
+    squares += static_cast<double>(entry.count) * score * score;
+  }
+  return sum > kStandardErrors * std::sqrt(squares);
+}
+
+bool Prove(const std::vector<Part>& parts) {
+  return std::ranges::all_of(parts, Passed) && !ShowsSomeCalls(parts.front());
+}
 
 ProofOfAbsence ProveBySilence(const Claim& claim, double threshold, Micros now) {
   const auto is_silent = [&](const Claim::Watch::Host& host) {
@@ -76,7 +96,7 @@ std::vector<Part> ProveByCounting(const Claim& claim, const Claim::Watch::Host& 
   std::vector<Part> parts = {
       part("No more calls start during requests than just before them", pb::Evidence::ABSENCE, rarer),
       part("Few more start than at an earlier time", pb::Evidence::ABSENCE_BY_EARLIER, kRarerThanEarlier)};
-  if (std::ranges::all_of(parts, Passed)) return parts;
+  if (Prove(parts)) return parts;
   parts = {
       part("But for one in each call to a neighbour, no more calls start during requests than just before "
            "them",
@@ -84,7 +104,7 @@ std::vector<Part> ProveByCounting(const Claim& claim, const Claim::Watch::Host& 
       part("Few more start than at an earlier time", pb::Evidence::ABSENCE_BUT_FOR_NEIGHBOURS_BY_EARLIER,
            kRarerThanEarlier),
       part("Few more start while that neighbour is held", pb::Evidence::ABSENCE_IN_HOLDS, kRarerThanEarlier)};
-  return std::ranges::all_of(parts, Passed) ? parts : std::vector<Part>();
+  return Prove(parts) ? parts : std::vector<Part>();
 }
 
 }  // namespace

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Micros kTimeToRelearn = 10 * kMinute;  // a new analyzer's lack of links means nothing until then
 constexpr float kLeastShareLeft = 1.0F / 3;
+constexpr float kMostUnderestimate = 1.25F;  // of a call's rate, by its links
 // A weak link outlasts its calls. It is disbelieved once this many of them have failed to come.
 constexpr float kCallsMissed = 30;
 // ...or, where they should come this often, once only strays are left.
@@ -51,7 +52,8 @@ void NoteSightings(const Survey& survey, const Catalog& catalog, Claim& claim) {
       Claim::Sighting& sighting = sightings.emplace_back();
       sighting.set_host(id);
       sighting.set_per_request(per_request);
-      sighting.set_others_per_s(host.CallsTo(SecondOf(pair)).per_s - FindShownCalls(host, pair).per_s);
+      sighting.set_others_per_s(host.CallsTo(SecondOf(pair)).per_s -
+                                kMostUnderestimate * FindShownCalls(host, pair).per_s);
     }
     if (sightings.empty()) continue;
     claim.mutable_sightings()->Assign(sightings.begin(), sightings.end());

@@ -55,6 +55,19 @@ TEST_F(RemovalTest, AVanishedCallTurnsStaleAndIsThenRemovedByATest) {
   EXPECT_THAT(briefing(kApp).watches(), IsEmpty());
 }
 
+TEST_F(RemovalTest, AWatchSurvivesChangesOfLeader) {
+  StopCalling();
+  for (int leader = 0; leader < 60; ++leader) {
+    const std::string saved = mapper().Save();
+    NewMapper(TestCatalog());
+    mapper().Restore(saved);
+    Pass(kMinute);
+    if (leader == 30) ExpectKeptAsStale();
+  }
+  EXPECT_THAT(Edges(), IsEmpty());
+  EXPECT_EQ(map().removed_size(), 2);
+}
+
 TEST_F(RemovalTest, ACallThatPausesIsFreshAgainWhenItResumes) {
   StopCalling();
   Pass(15 * kMinute);
@@ -114,6 +127,14 @@ TEST_F(RemovalTest, OnASharedChannelBothCountsMustShowAbsence) {
   AddAbsence({pb::Evidence::ABSENCE_BY_EARLIER});
   Pass();
   EXPECT_THAT(Edges(), IsEmpty());
+}
+
+TEST_F(RemovalTest, ACallThatGotRarerThanTheMarginStaysIfItCanStillBeCounted) {
+  LetOthersTakeOver();
+  AddAbsence({pb::Evidence::ABSENCE, pb::Evidence::ABSENCE_BY_EARLIER});
+  AddEvidence(pb::Evidence::ABSENCE, 1000, 1);
+  Pass(kDay);
+  ExpectKeptAsStale();
 }
 
 TEST_F(RemovalTest, ACallBehindANeighbourGoesOnlyOnceHoldsAgree) {
