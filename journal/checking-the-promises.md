@@ -36,6 +36,20 @@ forward an hour and back never reached a collector that was replaced later, thou
 The likely cause is that gRPC's timer thread sleeps until a time of day. A node now exits when its clock goes back by over
 2 s, to be restarted. That has not been tried on real machines.
 
+**A pause that didn't hold** (seed 106: a hold 4.2 s into a pause). A collector was frozen with a push in its socket. The
+operator paused, and the leader was frozen too. The collector woke 3.6 s later, read "fresh for 1.9 s", and passed the old plan on.
+Agents had always counted freshness from their own last message; collectors counted from receipt.
+
+| option | verdict |
+| --- | --- |
+| A deadline by the time of day | Not built. It makes the promise depend on clocks that the system otherwise distrusts |
+| Rely on gRPC's deadline | It travels as a duration, so it starts again at receipt too |
+| Notice the freeze in the collector | Not built. It misses a push that waits in the network |
+| A deadline in the collector's own steady clock, from its last reply | Chosen. It errs early by one trip, and needs one more call when a collector is new |
+
+**A report from the far future shut out its host.** Found by reading. The mapper refused it, but the dispatcher had already taken
+its span as the host's newest. The dispatcher now refuses it, which also covers a new leader before its first round.
+
 ## Where the checker was wrong
 
 - **Reply holds measured 6 us.** The hold's start was taken from the copy that goes ahead through the line, but that
@@ -43,8 +57,11 @@ The likely cause is that gRPC's timer thread sleeps until a time of day. A node 
 - **A start "held" for 17 ms,** one in about 5,500 holds, on a machine with a load near 100. The agent had counted no overrun.
   We guessed that the SYN had queued for a CPU before the injector saw it, and began to time holds from their entry into
   the line. That guess is in doubt: a later one took 12.9 ms from its entry to the SYN-ACK, again with no overrun counted.
-  Both came within 2 s of marking resuming. The SYN-ACK may have waited after the release, for ARP perhaps. Unexplained, and
-  it still counts as a breach.
+  Both came within 2 s of marking resuming, and we suspected ARP. The length gave it away: a hold and two or three kernel
+  ticks. After a cut the server still has old connections, and answers a SYN from the same port with a bare ACK. The client
+  resets it and sends the SYN again two ticks later, with or without an agent. The audit waited for the SYN-ACK. A test that
+  leaves 40 such connections got 23 "holds" of 15 to 20 ms from 23 real ones of 4 ms. A hold now ends at the server's first
+  answer. The old histories keep no packets, so that this was their cause too is inferred.
 - **Holds "during" a cut,** three times. Undoing one cut healed all and made the others again, and a plan got through the gap.
 - **A status that "hid" a dead agent** had said, rightly, that no controller was leading and all sites were paused.
 - **Captures lost up to 38,000 packets** in all labs at once, with the load between 200 and 900, and the spans then had "too
@@ -62,4 +79,6 @@ stricter rules.
 - **Timing a start from its arrival at the host,** and not from the line, put no more of the 7,680 held starts over 5 ms.
 - **Refusing "all sites paused" as an answer** would have failed 4 of 52 long faults. In two, no controller led at any look.
   In the other two, a leader in its first two seconds named the paused site but not yet its collectors. All four answers were
-  true. The rule is still looser than it need be: one answer without a leader excuses the whole fault.
+  true, but one answer without a leader excused the whole fault, and an operator with no leader learned nothing else. So the
+  excuse is gone, and the system changed instead: a controller without a leader asks the collectors itself, and a new leader
+  doesn't answer before it has heard from each site.

@@ -18,8 +18,56 @@ No statistic can tell a vanished call from a job that runs twice a day, so there
 call that was steady and busy, 12 hours otherwise, and twice any pause seen before. A call that runs only in office
 hours is removed on its first night, found again in the morning, and kept from then on.
 
+## Generated meshes: most vanished calls were never even doubted
+
+All of the above was tuned on `meshes/churn.json`, where each case has a host to itself. On a generated mesh (80 services,
+30 hosts, 4,000 connections a second, `--churn 0.3 --churn-seconds 7200`, seed 901) only 6 of 31 vanished edges were gone after
+4 hours, and over half of the rest weren't stale. Bursts, and neighbours that the same users set off, leave a wide link where
+the call was, and any link counted as the call. A weak link on a silent channel never expired at all.
+
+| change | why |
+| --- | --- |
+| Doubt a call when it stops looking as it did, host by host | A sharp, clear link that becomes a wide one is a change |
+| Retest a doubted call at once | Doubt is now cheap to raise, so coins must be able to lift it |
+| Test each host apart, and let one decide | Summed, the busiest and most biased channel drowned the others. Any host that still shows the call has a veto |
+| Don't restart the wait for a young analyzer | The counts need no links, and every detector restart had cost 12 hours |
+
+That gave 16 of 32, and 20 of 31 on seed 902, with no true edge removed. Most of the rest were still in their 12 hours' wait. The price
+was 4 and 5 true edges in doubt at the end, of some 170 and 120: their clear link had gone, and the retest had not finished.
+
+## Three ways to cancel a call
+
+With the links no longer vetoing so much, the count had to be sound by itself. It wasn't. Printing every watch's tallies showed:
+
+- **A true call after slow work scored 0.15 a request, not 1.** Taking the first request that overlapped no other put a lull
+  before each, and the calls that the lull lacked fell into the request. Requests are now taken by number.
+- **A client that calls B and then A** puts a call into the time before each request, which cancels A's own. So does a closed
+  loop. A second count, against a time 137 ms earlier, must agree at a looser margin, and clockwork arrivals give no evidence.
+- **Excusing a call for each nested request to a neighbour scored −0.12,** against a margin of 0.02. Others' calls were excused
+  during requests and not before them. Now every local request excuses one, and one that made no call adds one.
+
+The first run on `churn.json` then removed the call that gets 200 times rarer, once more. What was known to be "others'" on its channel
+was only the error in its own rate, and 0.005 is below the margin. That error is now allowed for, and a count that is plainly
+above 0 removes nothing, however small.
+
+## A call that moves behind a neighbour
+
+| option | verdict |
+| --- | --- |
+| Ignore all calls while the neighbour is at work | Not built. It would hide a call that A makes in parallel |
+| Subtract the neighbour's calls for each request | Not built. That rate differs by endpoint, and would have to be right to 2% |
+| One call for each local request, and a `MOVED` bet on the neighbour's holds | Failed on `churn.json`: at 200 calls a second, most 4 ms holds contain someone else's |
+| The same, but count calls during the holds against an earlier time | Chosen |
+
+It works only for a neighbour that makes one call for each request. One that calls sometimes, or several times, leaves the edge stale.
+
+## `reaches` and `precedes`
+
+We found no coin test for their absence. Either is true if any path makes it so, on any host, and a popular callee has many
+paths that the map doesn't know. A test that the old path is gone would remove true edges. So they go only when the records
+leave no chain of connections at all, and on shared hosts that is seldom.
+
 ## Not solved
 
-When A stops calling B and calls a neighbour that does, B's connections still start during A's requests. The edge turns
-stale and stays. `reaches` and `precedes` edges mostly stay too: another path may keep them true, and removing a true
-edge is the worse error.
+A vanished call stays stale if all of its hosts have a pool to the callee, since it may have moved there, or if its requests
+set off others' calls on every host.

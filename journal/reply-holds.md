@@ -52,9 +52,12 @@ been right. With ordinary clients on one CPU, an audit of 48,646 connections had
 | option | verdict |
 | --- | --- |
 | No trial for a reply whose first packet is over 6 KiB, which is under half an initial window | Chosen. The same audit then had none, twice, in 88,477 connections. Such replies give no evidence; we haven't measured what that costs on real software |
-| Also spare a long reply that follows short headers | Not possible, as the coin is flipped before the body is written. With that shape added, four audits of about 34,000 connections had 0, 7, 5 and 8, all on held requests. It remains a limit |
+| Also spare a long reply that follows short headers | Not possible, as the coin is flipped before the body is written. With that shape added, four audits of about 34,000 connections had 0, 7, 5 and 8, all on held requests. So it has to be guessed |
+| No reply trials on a port that has sent any long reply | Not built. One large file would cost a server all of its reply evidence |
+| Split the FIN from the data, or drop the probe | Not built. The agent would be rewriting TCP, and a dropped probe delays real recovery |
+| Learn, from unheld replies, which lengths of first packet lead to a long reply that is closed at once | Chosen. At least 98% of replies teach, and the choice sees only the past, so no coin is biased |
 
-One system test has ordinary clients again, and allows no retransmission on a held request, for every shape but that one.
+One system test has ordinary clients again, and allows no retransmission on a held request, for every shape.
 
 Real-time clients had not removed the fault either. On a loaded machine the traffic test over Ethernet saw a retransmission in
 11 of 216 runs before this change, and in none of 216 after it. It did fail once in a whole run of the suite, with one
