@@ -129,16 +129,15 @@ void Timeline::LayOutRequests(const HostSpan& span, Handshakes handshakes, HostF
   if (!std::ranges::is_sorted(requests, {}, &Request::start)) {
     std::ranges::stable_sort(requests, {}, &Request::start);
   }
-  requests_.Reserve(requests.size());
   busy_until_.reserve(requests.size());
   by_service_.resize(facts.services.size());
   Offset busy_until = 0;
   for (const Request& request : requests) {
-    requests_.Add(request);
     busy_until = std::max(busy_until, request.end);
     busy_until_.push_back(busy_until);
     if (request.lingers != kNever) by_service_[request.service].push_back(request);
   }
+  requests_ = Stream(std::move(requests));
 }
 
 void Timeline::LayOutCalls(HostSpan& span, HostFacts& facts) {
@@ -165,13 +164,12 @@ void Timeline::LayOutCalls(HostSpan& span, HostFacts& facts) {
   }
   std::vector<size_t> sizes(facts.channels.size());
   for (const Call& call : calls) ++sizes[call.channel];
-  by_channel_.resize(sizes.size());
-  for (Slot channel = 0; channel < sizes.size(); ++channel) by_channel_[channel].Reserve(sizes[channel]);
-  calls_.Reserve(calls.size());
-  for (const Call& call : calls) {
-    calls_.Add(call);
-    by_channel_[call.channel].Add(call);
-  }
+  std::vector<std::vector<Call>> by_channel(sizes.size());
+  for (Slot channel = 0; channel < sizes.size(); ++channel) by_channel[channel].reserve(sizes[channel]);
+  for (const Call& call : calls) by_channel[call.channel].push_back(call);
+  by_channel_.reserve(sizes.size());
+  for (std::vector<Call>& channel : by_channel) by_channel_.emplace_back(std::move(channel));
+  calls_ = Stream(std::move(calls));
 }
 
 bool Timeline::AnyAnswer(Offset from, Offset until) const {

@@ -12,6 +12,7 @@
 
 #include "engine/analyzer/end_index.h"
 #include "engine/analyzer/rivals.h"
+#include "engine/analyzer/stream.h"
 #include "engine/span/host_span.h"
 #include "engine/span/pair.h"
 #include "engine/span/scatter.h"
@@ -77,38 +78,6 @@ struct HostFacts {
   absl::flat_hash_map<HostId, std::pair<Micros, Micros>> pooled_from;
   absl::flat_hash_map<PairKey, Path> paths;  // by service and server
   Rivals rivals;                             // as earlier spans taught
-};
-
-// Events in order of start, with their starts kept apart for quick search.
-template <typename Event>
-class Stream {
- public:
-  void Add(const Event& event) {
-    events_.push_back(event);
-    starts_.push_back(event.start);
-  }
-  void Reserve(size_t size) {
-    events_.reserve(size);
-    starts_.reserve(size);
-  }
-  std::span<const Event> all() const { return events_; }
-
-  // The events that start at or after `time`.
-  std::span<const Event> From(Offset time) const {
-    if (starts_.empty()) return {};
-    const Offset* first = starts_.data();
-    for (size_t size = starts_.size(); size > 1;) {  // without branches, which would be mispredicted
-      const size_t half = size / 2;
-      first += first[half - 1] < time ? half : 0;
-      size -= half;
-    }
-    return all().subspan(static_cast<size_t>(first - starts_.data()) + (*first < time ? 1 : 0));
-  }
-  size_t Count(Offset from, Offset until) const { return From(from).size() - From(until).size(); }
-
- private:
-  std::vector<Event> events_;
-  std::vector<Offset> starts_;
 };
 
 class Timeline {

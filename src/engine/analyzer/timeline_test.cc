@@ -19,15 +19,16 @@ class TimelineTest : public testing::Test {
 };
 
 TEST(StreamTest, FindsWhatASearchFromTheStartFinds) {
-  Stream<Call> stream;
-  for (const Offset start : {3, 5, 5, 5, 8, 13, 13, 21, 34}) {
-    for (Offset time = 0; time < 40; ++time) {
-      EXPECT_EQ(stream.From(time).size(),
-                std::ranges::count_if(stream.all(), [&](const Call& call) { return call.start >= time; }));
+  std::vector<Call> calls;
+  for (const Offset start : {3, 5, 5, 5, 8, 13, 13, 13, 13, 13, 13, 13, 13, 13, 14, 21, 34, 900, 901}) {
+    const Stream stream(calls);
+    for (Offset time = -2; time < 1000; ++time) {
+      ASSERT_EQ(stream.From(time).size(),
+                std::ranges::count_if(calls, [&](const Call& call) { return call.start >= time; }));
     }
-    stream.Add({.start = start});
+    calls.push_back({.start = start});
   }
-  EXPECT_EQ(stream.Count(5, 13), 4);
+  EXPECT_EQ(Stream(calls).Count(5, 13), 4);
 }
 
 TEST_F(TimelineTest, SortsRecordsAndKeepsTheirLags) {
