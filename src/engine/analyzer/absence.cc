@@ -72,23 +72,23 @@ std::vector<Request> LocalRequests(std::span<const Slot> services, const Timelin
 // A request without a call counts as a call, since others like it must have answered for calls that weren't
 // theirs.
 Stream<Call> LeftOver(const Stream<Call>& calls, std::span<const Request> neighbours) {
-  Stream<Call> left;
+  std::vector<Call> left;
   std::priority_queue<Offset, std::vector<Offset>, std::greater<>> ends;
   auto next = neighbours.begin();
   const auto advance = [&](Offset time) {
     for (; next != neighbours.end() && next->released() <= time; ++next) ends.push(next->end);
-    for (; !ends.empty() && ends.top() < time; ends.pop()) left.Add({.start = ends.top()});
+    for (; !ends.empty() && ends.top() < time; ends.pop()) left.push_back({.start = ends.top()});
   };
   for (const Call& call : calls.all()) {
     advance(call.start);
     if (ends.empty()) {
-      left.Add(call);
+      left.push_back(call);
     } else {
       ends.pop();
     }
   }
   advance(kNever);
-  return left;
+  return Stream(std::move(left));
 }
 
 // Whether most of these requests would meet some call by chance.
