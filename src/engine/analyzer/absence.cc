@@ -88,6 +88,7 @@ Stream<Call> LeftOver(const Stream<Call>& calls, std::span<const Request> neighb
     }
   }
   advance(kNever);
+  std::ranges::sort(left, {}, &Call::start);  // a far client's request may seem to end before it starts
   return Stream(std::move(left));
 }
 
