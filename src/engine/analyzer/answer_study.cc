@@ -22,7 +22,7 @@ AnswerStudy::AnswerStudy(const Timeline& timeline, const HostFacts& facts, Servi
     : scene_{timeline, facts},
       model_(model),
       book_(book),
-      retracer_(timeline, facts, model.waits()),
+      retracer_(timeline, facts, model.waits(), model.companions()),
       hold_(timeline.reply_hold()) {}
 
 bool AnswerStudy::Read(const Request& request, const Trace& forwards) {
@@ -46,7 +46,7 @@ bool AnswerStudy::Read(const Request& request, const Trace& forwards) {
 
   model_.waits().Count(nullptr, answer, 1, timeline);
   for (const Retrace::Find& hop : real_.path)
-    model_.waits().Count(hop.call, hop.call->start, hop.weight, timeline);
+    model_.waits().Count(hop.call, hop.group_start, hop.weight, timeline);
   Teach(request, forwards, real_, 1);
   Teach(request, forwards, late_, -1);
   return true;

@@ -187,6 +187,20 @@ void Companions::Learn(Slot service, float requests, const Scene& scene) {
   }
 }
 
+Offset Companions::GroupStart(const Call& lead, const Timeline& timeline) const {
+  const auto found = by_lead_.find(lead.channel);
+  if (found == by_lead_.end()) return lead.start;
+  const LagTable<CompanionLink>& before = found->second.sides[0];
+  const std::span<const Call> all = timeline.calls().all();
+  Offset start = lead.start;
+  for (size_t i = all.size() - timeline.calls().From(lead.start).size(); i > 0 && all[i - 1].start >= start - kBurstGap; --i) {
+    const Call& call = all[i - 1];
+    const CompanionLink* link = before.Find(call.channel);
+    if (link != nullptr && link->presence.genuine() && link->law.WeightOrZero(lead.start - call.start) > 0) start = call.start;
+  }
+  return start;
+}
+
 void Companions::Score(const Request& request, const Call& lead, const Scene& scene,
                        absl::FunctionRef<void(Slot, float)> visit) const {
   const auto found = by_lead_.find(lead.channel);

@@ -53,7 +53,10 @@ class Companions {
   void Score(const Request& request, const Call& lead, const Scene& scene,
              absl::FunctionRef<void(Slot, float)> visit) const;
 
-  // Calls `visit(lead's channel, channel, link)`.
+  // When the first began of the calls that were made together with `lead`.
+Offset GroupStart(const Call& lead, const Timeline& timeline) const;
+
+// Calls `visit(lead's channel, channel, link)`.
   template <typename Visit>
   void ForEach(Visit visit) const {
     for (const auto& entry : by_lead_) {

@@ -52,7 +52,7 @@ class LagTable {
   // No link has a longer lag.
   Offset reach() const { return reach_; }
   bool Has(Slot channel) const { return channel < links_.size() && links_[channel]; }
-  Link* Find(Slot channel) { return Has(channel) ? links_[channel].get() : nullptr; }
+  Link* Find(Slot channel) const { return Has(channel) ? links_[channel].get() : nullptr; }
 
   // Calls `visit(channel, link)`.
   template <typename Visit>

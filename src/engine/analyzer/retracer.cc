@@ -39,7 +39,7 @@ bool Retracer::LeadsOn(const Request& request, const Retrace::Find& hop) const {
 
 void Retracer::FollowFrom(const Request& request, const Retrace::Find* next, Offset shift, Retrace& trace) {
   for (size_t hops = 0; hops < kLongestPath; ++hops) {
-    const Offset moment = (next == nullptr ? timeline_.WithinTick(request.answered()) : next->call->start) +
+    const Offset moment = (next == nullptr ? timeline_.WithinTick(request.answered()) : next->group_start) +
                           (hops == 0 ? shift : 0);
     const float weight = next == nullptr ? 1 : next->weight;
     const bool trusted = next == nullptr || (next->trusted && next->link->passable());
@@ -56,7 +56,8 @@ void Retracer::FollowFrom(const Request& request, const Retrace::Find* next, Off
       if (find.clear && find.weight > best.weight) best = find;
     }
     if (best.weight < kLeastWeight) return;
-    if (hops > 0) trace.path.back().after_reply = best.call->end;
+    best.group_start = companions_.GroupStart(*best.call, timeline_);
+if (hops > 0) trace.path.back().after_reply = best.call->end;
     next = &trace.path.emplace_back(best);
     if (!LeadsOn(request, best)) return;
   }

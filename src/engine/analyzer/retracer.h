@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "engine/analyzer/companions.h"
 #include "engine/analyzer/waits.h"
 
 namespace ripplemap {
@@ -18,7 +19,8 @@ struct Retrace {
     bool clear = true;    // nothing ended after it that could have passed it on to the request
     bool trusted = true;  // every link on the way here is passable
     bool sole = true;     // no other reply on its channel fits
-    Offset after_reply = kNever;  // on a path: when the reply before the call came
+    Offset group_start = 0;  // on a path: of the calls made together with it
+Offset after_reply = kNever;  // on a path: when the reply before the call came
   };
   void Clear() {
     finds.clear();
@@ -32,8 +34,7 @@ struct Retrace {
 class Retracer {
  public:
   // Keeps references to the arguments.
-  Retracer(const Timeline& timeline, const HostFacts& facts, Waits& waits)
-      : timeline_(timeline), facts_(facts), waits_(waits) {}
+  Retracer(const Timeline& timeline, const HostFacts& facts, Waits& waits, const Companions& companions) : timeline_(timeline), facts_(facts), waits_(waits), companions_(companions) {}
 
   // Overwrites `trace` with what `request` waited for. Its path goes from the latest call to the earliest.
   void Follow(const Request& request, Retrace& trace);
@@ -51,6 +52,7 @@ class Retracer {
   const Timeline& timeline_;
   const HostFacts& facts_;
   Waits& waits_;
+const Companions& companions_;
   std::vector<const Call*> taken_;    // not to be found on the next hop
   std::vector<Retrace::Find> found_;  // before one moment, with scores not yet weighed by the way there
 };
