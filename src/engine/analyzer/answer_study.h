@@ -19,9 +19,12 @@ class AnswerStudy {
   // Keeps references to the arguments.
   AnswerStudy(const Timeline& timeline, const HostFacts& facts, ServiceModel& model, EvidenceBook& book);
 
-  // `forwards` is its trace from its arrival. Returns whether the request has an answer to go by. If so,
+  //  Returns whether the request has an answer to go by. If so,
   // path() and decoys() are its own.
-  bool Read(const Request& request, const Trace& forwards);
+  bool Follow(const Request& request);
+  // Both are about the request that was followed last.
+  void AddTrials(const Request& request);
+  void TakeLesson(const Request& request);
   const Retrace& path() const { return real_; }
   // What was found from decoy_shift() after the answer.
   const Retrace& decoys() const { return late_; }
@@ -42,9 +45,9 @@ class AnswerStudy {
 
   // Takes in the trials on `trace` whose replies came late, or those that came on time.
   void AddTrials(const Request& request, const Retrace& trace, bool late, float sign);
-  void Teach(const Request& request, const Trace& forwards, const Retrace& trace, float sign);
 
-  const Companions::Scene scene_;
+  const Timeline& timeline_;
+  const HostFacts& facts_;
   ServiceModel& model_;
   EvidenceBook& book_;
   Retracer retracer_;
@@ -54,7 +57,6 @@ class AnswerStudy {
   Retrace early_;
   absl::btree_map<const Call*, Verdict> verdicts_;
   float requests_ = 0;
-  Slot slot_ = 0;  // of the service
 };
 
 }  // namespace ripplemap

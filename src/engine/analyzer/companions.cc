@@ -20,6 +20,7 @@ constexpr Offset kRemoteHandshake = 150;
 constexpr float kLeastBeyondChance = 0.5F;
 constexpr float kLeastAheadOfDoors = 0.45F;
 
+constexpr float kLeastAhead = 0.7F;
 constexpr float kMostToIgnore = 0.25F;
 
 // Where one link's calls are looked for.
@@ -54,6 +55,10 @@ class Lookout {
     Find find = Fit(lead);
     find.clear = find.score > 0 && !BehindDoor(std::min(lead, find.start), find.start);
     return find;
+  }
+  bool InBurstUpTo(Offset start, Offset lead) const {
+    return start < lead && BurstEnd(scene_.timeline, start,
+                                    [&](const Call& call) { return in_group_(call.channel); }) >= lead;
   }
   float ClearScore(Offset lead) const {
     const Find sighting = Beside(lead);
@@ -115,6 +120,8 @@ void Audit(const Companions::Lead& lead, const Lookout& lookout, CompanionLink& 
   link.doored.Add(mass(false));
   if (lead.weight < 0) return;
   if (real.clear) link.found += lead.weight * real.chance;
+  if (real.clear && lookout.InBurstUpTo(real.start, lead.call->start))
+    link.ahead += lead.weight * real.chance;
   const auto add_pace = [&](Pace& pace, Offset since) {
     const float other = pace.other_gap() == kNever ? 0 : lookout.Fit(since + pace.other_gap()).chance;
     pace.Add(lead.call->start - since, lead.weight * real.chance, lead.weight * other);
@@ -134,6 +141,7 @@ void Judge(bool doubtful, CompanionLink& link) {
   if (link.presence.Review()) {
     link.leads /= 2;
     link.found /= 2;
+    link.ahead /= 2;
     link.doored.Halve();
     link.after_arrival.Halve();
     link.after_reply.Halve();
@@ -193,28 +201,32 @@ Offset Companions::GroupStart(const Call& lead, const Timeline& timeline) const 
   const LagTable<CompanionLink>& before = found->second.sides[0];
   const std::span<const Call> all = timeline.calls().all();
   Offset start = lead.start;
-  for (size_t i = all.size() - timeline.calls().From(lead.start).size(); i > 0 && all[i - 1].start >= start - kBurstGap; --i) {
+  for (size_t i = all.size() - timeline.calls().From(lead.start).size();
+       i > 0 && all[i - 1].start >= start - kBurstGap; --i) {
     const Call& call = all[i - 1];
     const CompanionLink* link = before.Find(call.channel);
-    if (link != nullptr && link->presence.genuine() && link->law.WeightOrZero(lead.start - call.start) > 0) start = call.start;
+    if (link != nullptr && link->presence.genuine() && link->law.WeightOrZero(lead.start - call.start) > 0)
+      start = call.start;
   }
   return start;
 }
 
 void Companions::Score(const Request& request, const Call& lead, const Scene& scene,
-                       absl::FunctionRef<void(Slot, float)> visit) const {
+                       absl::FunctionRef<void(Slot, float, bool)> visit) const {
   const auto found = by_lead_.find(lead.channel);
   if (found == by_lead_.end()) return;
   const auto in_group = [&](Slot channel) { return channel == lead.channel || found->second.Links(channel); };
-  absl::btree_map<Slot, float> scores;
+  absl::btree_map<Slot, std::pair<float, bool>> scores;  // the sides are one trial
   for (const bool after : {false, true}) {
     found->second.sides[after].ForEach([&](Slot channel, const CompanionLink& link) {
       if (!link.clear) return;
       const Lookout lookout(scene, request, channel, link.law, after, in_group);
-      scores[channel] += lookout.ClearScore(lead.start) - lookout.ClearScore(lead.start + kDecoyShift);
+      const float score = lookout.ClearScore(lead.start) - lookout.ClearScore(lead.start + kDecoyShift);
+      const auto [entry, first] = scores.try_emplace(channel, 0, link.ahead > kLeastAhead * link.found);
+      entry->second = {entry->second.first + score, first && entry->second.second};
     });
   }
-  for (const auto& [channel, score] : scores) visit(channel, score);
+  for (const auto& [channel, score] : scores) visit(channel, score.first, score.second);
 }
 
 }  // namespace ripplemap

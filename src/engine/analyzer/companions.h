@@ -21,6 +21,7 @@ struct CompanionLink {
   float leads = 0;
   Presence presence;  // for each request, counting calls with no door ahead of them
   float found = 0;    // the part of that mass before chance was taken off
+  float ahead = 0;    // the part of that which is in one burst up to the lead
   NoisySum doored;    // the mass behind doors
   Pace after_arrival;
   Pace after_reply;
@@ -48,15 +49,16 @@ class Companions {
   // Ends a span in which this many of the service's requests were traced.
   void Learn(Slot service, float requests, const Scene& scene);
 
-  // Calls `visit(channel, score)` for each channel with a clear link from `lead`, with how much better a
-  // companion fits there than a little later.
+  // Calls `visit(channel, score, ahead)` for each channel with a clear link from `lead`, with how much better
+  // a companion fits there than a little later. `ahead` says that the link's calls start before the lead, in
+  // one burst with it.
   void Score(const Request& request, const Call& lead, const Scene& scene,
-             absl::FunctionRef<void(Slot, float)> visit) const;
+             absl::FunctionRef<void(Slot, float, bool)> visit) const;
 
   // When the first began of the calls that were made together with `lead`.
-Offset GroupStart(const Call& lead, const Timeline& timeline) const;
+  Offset GroupStart(const Call& lead, const Timeline& timeline) const;
 
-// Calls `visit(lead's channel, channel, link)`.
+  // Calls `visit(lead's channel, channel, link)`.
   template <typename Visit>
   void ForEach(Visit visit) const {
     for (const auto& entry : by_lead_) {

@@ -39,8 +39,8 @@ class Link {
 
   // Takes in one span's anchors, and judges the link again.
   void Audit(std::span<const Anchor> anchors, const Timeline& timeline, const Doorway& doorway);
-  // Counts a marked trial on the reply that this link follows.
-  void AddReplyMark(const Coin& coin, float score) { trust_.Add(coin, score); }
+  // Counts a marked trial on the moment that this link follows.
+  void AddMark(const Coin& coin, float score) { trust_.Add(coin, score); }
 
   // An idle link is neither audited nor followed, because another tells the same story better.
   void set_idle(bool idle) { idle_ = idle; }
@@ -66,6 +66,7 @@ class Link {
   // after replies that were taken for this service's.
   void set_contested(bool contested) { contested_ = contested; }
   bool contested() const { return contested_; }
+  bool promising() const { return trust_.promising() && !contested_; }
   bool trusted() const { return trust_.trusted() && !contested_; }
   bool refuted() const { return trust_.refuted(); }
   // The calls have stopped.

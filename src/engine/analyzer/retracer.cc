@@ -57,7 +57,7 @@ void Retracer::FollowFrom(const Request& request, const Retrace::Find* next, Off
     }
     if (best.weight < kLeastWeight) return;
     best.group_start = companions_.GroupStart(*best.call, timeline_);
-if (hops > 0) trace.path.back().after_reply = best.call->end;
+    if (hops > 0) trace.path.back().before = best.call;
     next = &trace.path.emplace_back(best);
     if (!LeadsOn(request, best)) return;
   }

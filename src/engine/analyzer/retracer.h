@@ -14,13 +14,13 @@ struct Retrace {
   struct Find {
     const Call* call = nullptr;
     WaitLink* link = nullptr;
-    float score = 0;      // its log likelihood ratio, times the chance that the way here was the request's
-    float weight = 0;     // the chance that it was waited for
-    bool clear = true;    // nothing ended after it that could have passed it on to the request
-    bool trusted = true;  // every link on the way here is passable
-    bool sole = true;     // no other reply on its channel fits
+    float score = 0;         // its log likelihood ratio, times the chance that the way here was the request's
+    float weight = 0;        // the chance that it was waited for
+    bool clear = true;       // nothing ended after it that could have passed it on to the request
+    bool trusted = true;     // every link on the way here is passable
+    bool sole = true;        // no other reply on its channel fits
     Offset group_start = 0;  // on a path: of the calls made together with it
-Offset after_reply = kNever;  // on a path: when the reply before the call came
+    const Call* before = nullptr;  // on a path: the call whose reply it followed
   };
   void Clear() {
     finds.clear();
@@ -34,7 +34,8 @@ Offset after_reply = kNever;  // on a path: when the reply before the call came
 class Retracer {
  public:
   // Keeps references to the arguments.
-  Retracer(const Timeline& timeline, const HostFacts& facts, Waits& waits, const Companions& companions) : timeline_(timeline), facts_(facts), waits_(waits), companions_(companions) {}
+  Retracer(const Timeline& timeline, const HostFacts& facts, Waits& waits, const Companions& companions)
+      : timeline_(timeline), facts_(facts), waits_(waits), companions_(companions) {}
 
   // Overwrites `trace` with what `request` waited for. Its path goes from the latest call to the earliest.
   void Follow(const Request& request, Retrace& trace);
@@ -52,7 +53,7 @@ class Retracer {
   const Timeline& timeline_;
   const HostFacts& facts_;
   Waits& waits_;
-const Companions& companions_;
+  const Companions& companions_;
   std::vector<const Call*> taken_;    // not to be found on the next hop
   std::vector<Retrace::Find> found_;  // before one moment, with scores not yet weighed by the way there
 };

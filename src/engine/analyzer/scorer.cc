@@ -23,13 +23,26 @@ Scorer::Scorer(const Timeline& timeline, const HostFacts& facts, ServiceModel& m
       model_(model),
       book_(book),
       tracer_(timeline, facts, model),
-      scores_(timeline.channel_count()) {
+      scores_(timeline.channel_count()),
+      useful_(timeline.channel_count()) {
   for (const Step& step : model.steps()) {
     for (const Link& link : step.links()) {
       if (!link.genuine() || !book.Wants(model.service(), facts.channels.service(link.channel()))) continue;
       scores_[link.channel()].wanted = any_wanted_ = true;
     }
   }
+  for (Slot channel = 0; channel < useful_.size(); ++channel) {
+    const size_t step = model.FindStepAfter(channel);
+    useful_[channel] = step != 0 && std::ranges::any_of(model.steps()[step].links(), [&](const Link& link) {
+                         return link.clear() && !link.refuted() &&
+                                (scores_[link.channel()].wanted || (any_wanted_ && !link.trusted()));
+                       });
+  }
+  model.waits().ForEach([&](Slot channel, const WaitLink& link) {
+    if (link.peaked &&
+        (!link.trust.trusted() || book.Wants(model.service(), facts.channels.service(channel))))
+      useful_[channel] = true;
+  });
 }
 
 Scorer::Scores& Scorer::Touch(Slot channel) {
@@ -47,7 +60,10 @@ void Scorer::ScoreStart(const Request& request) {
   tracer_.Follow({.time = request.start + request.coin.hold_us, .answer = Answer(request)}, late_);
   AddStartScores(early_, -1);
   AddStartScores(late_, 1);
-  if (request.coin.marked) CancelChance(request.coin.hold_us);
+  if (request.coin.marked) {
+    MarkFirstLinks(request.coin);
+    CancelChance(request.coin.hold_us);
+  }
   for (const Slot channel : touched_) {
     Scores& scores = scores_[channel];
     const ServiceId callee = facts_.channels.service(channel);
@@ -65,6 +81,16 @@ void Scorer::ScoreStart(const Request& request) {
   }
   touched_.clear();
   DrawTiming(0, request.start, request.coin);
+}
+
+void Scorer::MarkFirstLinks(const Coin& coin) {
+  for (Link& link : model_.steps().front().links()) {
+    const auto score = [&](const Trace& trace) {
+      const auto find = std::ranges::find(trace.finds, &link, &Trace::Find::link);
+      return find == trace.finds.end() ? 0 : find->clear_score;
+    };
+    if (link.clear() && !link.trusted()) link.AddMark(coin, score(late_) - score(early_));
+  }
 }
 
 // From each reply that it gets to, the held trace finds other calls by chance. The unheld trace has no such
@@ -129,7 +155,7 @@ bool Scorer::Testable(const Link& link) const {
 
 void Scorer::AddSequenceMark(const Trace::Stop& stop, const Shift& shift) {
   const Coin& coin = stop.call->reply_coin;
-  shift.link->AddReplyMark(coin, shift.clear_score);
+  shift.link->AddMark(coin, shift.clear_score);
   if (!Testable(*shift.link)) return;
   book_.AddScore({model_.service(), facts_.channels.service(shift.link->channel()), pb::Evidence::SEQUENCE,
                   model_.steps()[stop.step].after()},

@@ -17,6 +17,9 @@ class Scorer {
   // Keeps references to the arguments.
   Scorer(const Timeline& timeline, const HostFacts& facts, ServiceModel& model, EvidenceBook& book);
 
+  // Whether a trial on a reply of `channel` could add to an open question, or to the trust in a link.
+  bool CouldUse(Slot channel) const { return useful_[channel]; }
+
   // A trial on the request's own start: does the mark move its calls?
   void ScoreStart(const Request& request);
   // A trial on the reply that `stop` is: does the mark move the calls that come next? A coin counts once, for
@@ -47,6 +50,7 @@ class Scorer {
   void AddSequenceMark(const Trace::Stop& stop, const Shift& shift);
   void AddStartScores(const Trace& trace, float sign);
   void AddLaterScore(const Trace& trace, const Trace::Find& find, float sign);
+  void MarkFirstLinks(const Coin& coin);
   void CancelChance(Offset hold);
   void DrawTiming(size_t step, Offset time, const Coin& coin);
 
@@ -58,6 +62,7 @@ class Scorer {
   Trace early_;
   Trace late_;
   std::vector<Scores> scores_;  // by channel
+  std::vector<bool> useful_;    // by channel
   std::vector<Slot> touched_;
   absl::flat_hash_set<uint32_t> scored_;  // the tags of calls whose reply trials have counted
   bool any_wanted_ = false;

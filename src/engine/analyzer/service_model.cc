@@ -68,4 +68,15 @@ size_t ServiceModel::TakeSample(size_t requests) {
   return std::min(sample, requests);
 }
 
+size_t ServiceModel::TakeLessons(size_t sample) {
+  constexpr float kLessonsAtFullPace = 4000;
+  constexpr float kLeastPace = 0.125F;
+  const float pace = std::clamp(kLessonsAtFullPace / (lessons_ + 1), kLeastPace, 1.0F);
+  const float before = std::floor(lessons_);
+  lessons_ += pace * static_cast<float>(sample);
+  const auto lessons = static_cast<size_t>(lessons_ - before);
+  lessons_ = std::min(lessons_, kLessonsAtFullPace / kLeastPace + lessons_ - std::floor(lessons_));
+  return std::min(lessons, sample);
+}
+
 }  // namespace ripplemap

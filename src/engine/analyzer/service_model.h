@@ -46,9 +46,11 @@ class ServiceModel {
   // Marks the links that a neighbour's could account for.
   void FindContestedLinks(const Rivals& rivals);
 
-  // Of `requests` in a span, how many to learn from.
+  // Of `requests` in a span, how many to trace.
   size_t TakeSample(size_t requests);
-  // How many have been taken so far.
+  // Of a sample, how many to learn from. The others are traced only for their trials.
+  size_t TakeLessons(size_t sample);
+  // How many have been sampled so far.
   size_t sampled() const { return sampled_; }
 
  private:
@@ -58,6 +60,7 @@ class ServiceModel {
   Waits waits_;
   Companions companions_;
   size_t sampled_ = 0;
+  float lessons_ = 0;
 };
 
 }  // namespace ripplemap

@@ -16,29 +16,56 @@ Study::Study(const Timeline& timeline, const HostFacts& facts, ServiceModel& mod
       model_(model),
       tracer_(timeline, facts, model),
       scorer_(timeline, facts, model, book),
-      answers_(timeline, facts, model, book) {
+      answers_(timeline, facts, model, book),
+      companions_(timeline, facts, model, book) {
   model.FindContestedLinks(facts.rivals);
 }
 
 void Study::ReadRequests(std::span<const Request> requests) {
   const size_t sample = model_.TakeSample(requests.size());
+  const size_t lessons = model_.TakeLessons(sample);
+  std::vector<Offset> trials;  // when the calls began whose reply trials could tell something
+  for (const Call* call : timeline_.reply_trials()) {
+    if (scorer_.CouldUse(call->channel)) trials.push_back(call->start);
+  }
+  size_t sampled = 0;
   for (size_t i = 0; i < requests.size(); ++i) {
-    if (requests[i].coin.flipped()) scorer_.ScoreStart(requests[i]);
-    if (InSample(i, sample, requests.size())) ReadRequest(requests[i]);
+    const Request& request = requests[i];
+    if (request.coin.flipped()) scorer_.ScoreStart(request);
+    if (!InSample(i, sample, requests.size())) continue;
+    const auto trial = std::ranges::lower_bound(trials, request.start);
+    const bool has_trial = trial != trials.end() && *trial - kNominalHold <= request.end;
+    const bool lesson = InSample(sampled++, lessons, sample);
+    if (!has_trial && !lesson) continue;
+    tracer_.Follow({.time = request.released(), .answer = Answer(request)}, trace_);
+    const bool answered = answers_.Follow(request);
+    if (has_trial) ScoreReplies(request, answered);
+    if (lesson) TakeLesson(request, answered);
   }
   answers_.Score(scorer_);
 }
 
-void Study::ReadRequest(const Request& request) {
-  tracer_.Follow({.time = request.released(), .answer = Answer(request)}, trace_);
+void Study::ScoreReplies(const Request& request, bool answered) {
+  for (const Trace::Stop& stop : trace_.stops) {
+    if (stop.clear && stop.call != nullptr && stop.call->reply_coin.flipped()) scorer_.ScoreSequence(stop);
+  }
+  if (answered) answers_.AddTrials(request);
+}
+
+void Study::TakeLesson(const Request& request, bool answered) {
+  companions_.CountRequest(request);
   for (const Trace::Stop& stop : trace_.stops) {
     if (!stop.clear) continue;
-    if (stop.call != nullptr && stop.call->reply_coin.flipped()) scorer_.ScoreSequence(stop);
+    if (stop.call != nullptr) companions_.ReadStop(request, trace_.stops[stop.parent], stop, 1);
     if (stop.time > request.end) continue;  // the request didn't wait for this reply
     AddAnchor(stop.step, {stop.time, stop.weight, stop.answer});
-    AddDecoys(stop);
+    AddDecoys(request, stop);
   }
-  if (answers_.Read(request, trace_)) AddAwaitedAnchors(request);
+  if (!answered) return;
+  answers_.TakeLesson(request);
+  AddAwaitedAnchors(request);
+  companions_.ReadAwaited(request, answers_.path(), trace_, 1);
+  companions_.ReadAwaited(request, answers_.decoys(), trace_, -1);
 }
 
 // The replies that the request was not traced to from its arrival, as after slow work.
@@ -54,7 +81,7 @@ void Study::AddAwaitedAnchors(const Request& request) {
   add(answers_.decoys(), -1, Answer(request).Shifted(answers_.decoy_shift()));
 }
 
-void Study::AddDecoys(const Trace::Stop& stop) {
+void Study::AddDecoys(const Request& request, const Trace::Stop& stop) {
   for (Link& link : model_.steps()[stop.step].links()) {
     if (!link.leads_on()) continue;
     const Offset shift = std::max(link.law().last(), kNearLag) + kDecoyGap;
@@ -64,6 +91,7 @@ void Study::AddDecoys(const Trace::Stop& stop) {
     tracer_.FollowOneLink(unrelated, link, decoys_);
 
     for (const Trace::Stop& decoy : std::span(decoys_.stops).subspan(1)) {
+      companions_.ReadStop(request, unrelated, decoy, -1);
       if (decoy.clear && decoy.time <= decoy.answer.end())
         AddAnchor(decoy.step, {decoy.time, -decoy.weight, decoy.answer});
     }
@@ -102,6 +130,7 @@ bool Study::Learn() {
     changed |= model_.steps()[step].Learn(anchors_[step], timeline_, facts_);
   }
   answers_.Learn();
+  companions_.Learn();
   model_.IdleRedundantLinks(timeline_.channel_count());
   return changed;
 }

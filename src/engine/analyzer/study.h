@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "engine/analyzer/answer_study.h"
+#include "engine/analyzer/companion_study.h"
 
 namespace ripplemap {
 
@@ -21,9 +22,11 @@ class Study {
   bool Learn();
 
  private:
-  void ReadRequest(const Request& request);
+  // Both read the traces of the request. `answered` says whether there is one from its answer.
+  void ScoreReplies(const Request& request, bool answered);
+  void TakeLesson(const Request& request, bool answered);
   void AddAwaitedAnchors(const Request& request);
-  void AddDecoys(const Trace::Stop& stop);
+  void AddDecoys(const Request& request, const Trace::Stop& stop);
   void AddAnchor(size_t step, const Anchor& anchor);
 
   const Timeline& timeline_;
@@ -32,6 +35,7 @@ class Study {
   Tracer tracer_;
   Scorer scorer_;
   AnswerStudy answers_;
+  CompanionStudy companions_;
   Trace trace_;
   Trace decoys_;
   std::vector<std::vector<Anchor>> anchors_;  // by step

@@ -97,6 +97,9 @@ Timeline::Timeline(HostSpan& span, Handshakes handshakes, HostFacts& facts) {
   }
   LayOutRequests(span, handshakes, facts);
   LayOutCalls(span, facts);
+  for (const Call& call : calls_.all()) {
+    if (call.reply_coin.flipped()) reply_trials_.push_back(&call);
+  }
   replies_.Build(calls_.all(), [](const Call& call) { return call.end; });
   answers_.Build(requests_.all(), [](const Request& request) { return request.answered(); });
   if (!span.reply_trials.empty()) reply_hold_ = MedianHold(span.reply_trials);

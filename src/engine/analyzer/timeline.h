@@ -95,6 +95,8 @@ class Timeline {
   // Leaves out those whose clients may linger for any time.
   std::span<const Request> RequestsTo(Slot service) const { return by_service_[service]; }
   const Stream<Call>& CallsTo(Slot channel) const { return by_channel_[channel]; }
+  // The calls with a trial on their reply.
+  std::span<const Call* const> reply_trials() const { return reply_trials_; }
   size_t channel_count() const { return by_channel_.size(); }
   // Calls by their end, and requests by answered().
   const EndIndex<Call>& replies() const { return replies_; }
@@ -138,6 +140,7 @@ class Timeline {
   Stream<Call> calls_;
   std::vector<std::vector<Request>> by_service_;
   std::vector<Stream<Call>> by_channel_;
+  std::vector<const Call*> reply_trials_;
   EndIndex<Call> replies_;
   EndIndex<Request> answers_;
 

@@ -91,7 +91,7 @@ void Tracer::FollowLink(size_t stop, Link& link, Trace& trace) const {
     const bool own = clear(*call) && !doorway.OpenedWellBefore(from.time, *call, link.opened());
     AddStop({model_.StepAfter(call->channel, facts_.channels), call->end, weight, call, own,
              from.trusted && (step.is_arrival() || link.trusted()), from.awaited && link.awaited(), stop,
-             from.answer},
+             from.answer, &link, likeliest[1].second == nullptr},
             stop, trace);
   }
 }

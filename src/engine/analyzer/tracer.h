@@ -20,7 +20,9 @@ struct Trace {
     bool trusted = true;         // every link on the way was an arrival's, or moved by a reply coin
     bool awaited = true;         // the calls of every link on the way mostly end before the request does
     size_t parent = 0;
-    Answer answer;  // if known, calls that it may have caused are not clear
+    Answer answer;               // if known, calls that it may have caused are not clear
+    const Link* link = nullptr;  // that found the call
+    bool sole = false;           // it found no other
   };
   // The calls found on one link from one stop.
   struct Find {

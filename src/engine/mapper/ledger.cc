@@ -54,7 +54,12 @@ void Ledger::Absorb(const pb::HostReport& report, const Survey& survey, const Ca
       attributable = pooled_doors.Suspects(survey, catalog, report.host(), pair).empty();
     }
     const size_t sequences = question->sequences().size();
-    question->Add(evidence, report.host(), attributable);
+    // No neighbour has been sent anything until the caller's burst of calls is over.
+    const bool vouched =
+        evidence.kind() == pb::Evidence::COMPANION_AHEAD &&
+        pooled_doors.Suspects(survey, catalog, report.host(), PairOf(evidence.caller(), evidence.after()))
+            .empty();
+    question->Add(evidence, report.host(), attributable || vouched);
     opened_ += question->sequences().size() - sequences;
   }
 }

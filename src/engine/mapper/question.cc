@@ -141,6 +141,7 @@ void Question::Add(const pb::Evidence& evidence, HostId host, bool attributable)
     case pb::Evidence::SEQUENCE:
       return sequences_[evidence.after()].marks.Add(evidence.tally());
     case pb::Evidence::COMPANION:
+    case pb::Evidence::COMPANION_AHEAD:
       return companions_[evidence.after()].Add(evidence.tally());
     case pb::Evidence::TIMING:
       return timing_.Add(evidence.tally());
