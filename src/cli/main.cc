@@ -1,3 +1,6 @@
+#include <cstdio>
+#include <cstdlib>
+
 #include "base/command_line.h"
 
 namespace ripplemap {
@@ -43,5 +46,8 @@ int main(int argc, char** argv) {
   CLI::App& flows = *app.add_subcommand("flows", "Read flow records")->require_subcommand(1);
   ripplemap::AddFlowsDecodeCommand(flows);
   ripplemap::AddFlowsQueryCommand(flows);
-  return ripplemap::RunCommandLine(app, argc, argv);
+  const int exit_code = ripplemap::RunCommandLine(app, argc, argv);
+  // gRPC's threads outlive its last channel, and exit handlers would free OpenSSL's state under them.
+  std::fflush(nullptr);
+  std::quick_exit(exit_code);
 }
