@@ -18,9 +18,10 @@ class GraphCache {
 
   // Always asks `control` which version is the newest. Throws what Control::GetMap throws.
   std::shared_ptr<const query::Graph> Get(uint32_t version);
+  // Does at once what it would soon do anyway.
+  void IndexNewest();
 
  private:
-  void IndexNewest();
   // Returns null if it must be fetched.
   std::shared_ptr<const query::Graph> Kept(uint32_t version);
   // Returns null if it isn't kept. Needs the mutex.

@@ -74,7 +74,10 @@ Reply Export(const Arguments& in, const Graph& graph) {
 
 class RouteTable {
  public:
-  explicit RouteTable(Control& control) : control_(control), graphs_(std::make_shared<GraphCache>(control)) {}
+  RouteTable(Control& control, bool live)
+      : control_(control), graphs_(std::make_shared<GraphCache>(control)) {
+    if (!live) graphs_->IndexNewest();  // a cluster may not answer yet
+  }
 
   void AddQuestions() {
     Ask("blast-radius", "Who is hit if a service, a host or a site fails.",
@@ -211,7 +214,7 @@ class RouteTable {
 }  // namespace
 
 std::vector<Route> MakeRoutes(Control& control, bool live) {
-  RouteTable table(control);
+  RouteTable table(control, live);
   table.AddQuestions();
   table.AddPerimeters();
   table.AddViews();
