@@ -8,8 +8,7 @@ The commands, the API, its OpenAPI file and the page all show the same answers. 
 ## The decision
 
 Each answer is a protocol buffer. Its JSON is the library's, its tables come from one layout, and the OpenAPI schemas are generated from the
-descriptors and the route table. A test fails if the committed file differs from the served one. A version is indexed once, in 20 to 45 ms
-as a rule, and answers aren't cached.
+descriptors and the route table. A test fails if the committed file differs from the served one. A version is indexed once, and answers aren't cached.
 
 ## What was slow
 
@@ -25,11 +24,23 @@ The second column is on a harder map, too. The first made-up map had 20,000 unex
 4,000-service map turned out to have 43,000, with candidates. With those, one service's view went from 2.4 to 12.5 ms, all spent looking up
 names. Ruling entries out by host first brought it to 5 ms.
 
-A printer of our own would also have been faster. We didn't build one: nobody reads 3,000 rows at once, the counts stay whole, `limit`
-lifts the cut, and rules are never cut.
+Cutting lists met 50 ms at the median, but not in the tail, nor for whole lists, nor for the first query of each version. Three more changes did:
+
+| query | before, median and worst ms | change | after |
+| --- | --- | --- | --- |
+| a blast radius with all 4,000 rows | 38 to 50, 81 | A JSON writer that walks the message by reflection. The library's serializes it and parses it again. A test compares the two | 11, 14 |
+| a perimeter of 100 services | 25 to 41, 56 | The 44,000 unexplained channels' names are looked up once for each version, and only the rows that are shown become messages | 14, 19 |
+| the first query of a version | 90 | A thread indexes the two newest versions as they appear | as any other |
+
+The first and last rows' earlier figures are from an overloaded machine, and the later ones from reserved cores. `ripplemap web` also used to fetch a cluster's
+whole map for every query, which the benchmark's saved maps never showed.
 
 ## Blast radius: measured or possible
 
 A transitive closure is the usual answer, and it overstates: A calls X and X calls B, yet A may use an endpoint of X that never calls B.
 So a service is `measured` only with an edge straight to what failed, and `possible` otherwise. Its share follows one best path, because
 a sum over paths doesn't converge where services form cycles, and one path is something an operator can check edge by edge.
+
+On the real stack's map, the blast radius of the DNS server began "0 services measured to depend on it, and 0 more may", though 11 do. Its traffic was
+in the list of unknowns, below the fold, and that list puts pools last because they have no rate. The answer now names, at its head, every service that may be behind
+traffic with no edge. They are not rows of the table: most are only neighbours of the real client, and they have no share or path.

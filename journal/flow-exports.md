@@ -46,4 +46,30 @@ What the profile showed, against what we guessed:
   an exporter's tick had been measured its records counted as coarse, which cost the starts of a whole span. The tick is now judged when a span is sealed.
 
 A router's record costs twice a host's, since it is sorted, encoded and stored for both ends. nfcapd appends it once,
-in arrival order. docs/flow-exporters.md has the current figures.
+in arrival order.
+
+### From 0.9 to 1.7 times nfcapd
+
+With 1,500 exporters, a profile of 60 million records gave 11.9 s to the ingest thread, 1.8 s to the socket's, and the rest to storing.
+The ingest thread's time was about a third each for decoding, placing and sealing. These runs had 4 or 8 cores of a machine whose other cores were
+busy, and nfcapd's own figure moved between 3.0 and 3.9 million, so only the ratios compare.
+
+| step | spans | ours over nfcapd |
+| --- | --- | --- |
+| One counting sort groups a span's starts by channel, for merging repeats and for the encoder alike. Repeats are found by client port, in a table that is never cleared. Messages are decoded exporter by exporter, every 100 ms. The bit writer has no branches | 3 | 1.29 |
+| A round's batches are handed on together | 4 | 1.41 |
+| The next message is prefetched (5a10848) | 4 | 1.49, 1.50 |
+| Flows are filled in place, the socket's thread takes its lock once a burst, and the run is longer, so idle seconds count less | 12 | 1.72, 1.75, 1.92 |
+
+Before, a start was unpacked to 56 bytes, hashed to find repeats, copied into a batch, copied into a row, and hashed again into its channel.
+
+Wrong turns:
+
+- The prefetch at first did nothing. GCC saw a function with no effect, and removed the call; the object file had no prefetch instruction.
+- Value-initializing a 104-byte flow compiled to `rep stos`. Building it on the stack kept that and added a stalled copy: 38% of the decoder.
+- Measuring exporters' ticks took under 2% of the time, and we tried doing it only once a second. A test showed that a clock which turned coarse within that second went unseen, so it was dropped.
+
+Twice nfcapd was not reached, and a router's exports stay at 1.1. In a router's run of 4 spans, the ingest thread took 5.2 s, the socket's 1.4 s, and
+the threads that copy, checksum and sync on three collectors 3.1 s. nfcapd keeps one copy and doesn't sync. What is left is flat: no function has over 13% of the whole.
+Storing the raw messages and decoding them in the detectors would make the collectors faster than nfcapd, but every host's reader would then decode all of a
+router's records, and the work would only leave the benchmark. We didn't build it. docs/flow-exporters.md has the current figures.

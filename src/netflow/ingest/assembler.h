@@ -18,7 +18,7 @@ namespace ripplemap::netflow {
 class Assembler {
  public:
   static constexpr Micros kDefaultDelay = 90 * kSecond;
-  // Records that wait for their span's seal take 20 bytes each (56 for IPv6). Past this many, spans become
+  // Records that wait for their span's seal take 20 bytes each. Past this many, spans become
   // incomplete.
   static constexpr size_t kMaxWaitingRecords = 64 << 20;
 
