@@ -31,29 +31,6 @@ bool PooledCalls::MayPool(ServiceId client, HostId from, ServiceId service, bool
   });
 }
 
-std::optional<PoolOpenings> PooledCalls::AllOpenings(HostId from, ServiceId service) const {
-  PoolOpenings all;
-  for (const HostId server : host(from).PooledInstances(service)) {
-    const PoolOpenings* openings = host(from).pool_history.Complete(PairOf(service, server));
-    if (openings == nullptr) return std::nullopt;
-    all.Add(*openings);
-  }
-  return all;
-}
-
-bool PooledCalls::HasVisibleOwner(HostId from, ServiceId service) const {
-  const std::optional<PoolOpenings> openings = AllOpenings(from, service);
-  return openings && std::ranges::any_of(catalog_.ServicesOn(from), [&](ServiceId client) {
-           const auto linked = [&](HostId id) { return !host(id).LinksOf(client, service).empty(); };
-           const auto pools_if_linked = [&](HostId id) { return !linked(id) || host(id).PoolsTo(service); };
-           const bool may_have_opened_all =
-               openings->AlwaysInFlight(client) ||
-               (openings->in_flight.contains(client) && host(from).TakesPooledRequests(client));
-           return linked(from) && may_have_opened_all &&
-                  std::ranges::all_of(catalog_.HostsOf(client), pools_if_linked);
-         });
-}
-
 bool PooledCalls::Connects(HostId from, ServiceId service) const {
   return host(from).CallsTo(service).last_seen != 0 || host(from).PoolsTo(service);
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 #include <vector>
 
 #include "engine/mapper/survey.h"
@@ -32,10 +31,6 @@ class PooledCalls {
   // Whether `client` on `from` may own some of that host's pooled connections to `service`. With `in_flight`,
   // it would use them before it answers its own request.
   bool MayPool(ServiceId client, HostId from, ServiceId service, bool in_flight) const;
-  // The openings of a host's pools to all instances of a service, unless any may be missing.
-  std::optional<PoolOpenings> AllOpenings(HostId from, ServiceId service) const;
-  // Whether those pools need no other owner than a service whose short connections there form a link.
-  bool HasVisibleOwner(HostId from, ServiceId service) const;
   // Whether anything on `from` connects to the service.
   bool Connects(HostId from, ServiceId service) const;
   // Whether `from` shows a link to `to` on any of its hosts.

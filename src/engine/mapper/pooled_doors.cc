@@ -8,8 +8,9 @@ namespace ripplemap {
 namespace {
 
 // A path's chance is that of each pool having the right owner, and of all signs against it misleading.
-// Below this one it is ignored: on a crowded host, that takes three weak signs, or a strong and a weak one.
-constexpr float kLeastChance = 1.0F / 1900;
+// Below this one it is ignored: on a crowded host, that takes a strong sign and a weak one, or four weak
+// ones.
+constexpr float kLeastChance = 1.0F / 1700;
 constexpr size_t kCrowd = 6;           // services on a host; more add as many pools as owners
 constexpr float kCallsOnwards = 0.5F;  // the chance that the endpoint in question makes a service's call
 

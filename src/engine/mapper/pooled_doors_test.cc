@@ -206,30 +206,18 @@ TEST_F(PooledDoorsTest, ASuspectStaysForHalfAsLongAsItStood) {
   EXPECT_THAT(suspects_after(2 * kMinute), IsEmpty());
 }
 
-// Two weak signs: the neighbour's visible requests lead nowhere, and the pool seems to be their caller's.
-class VisibleOwnerTest : public PooledDoorsTest {
- protected:
-  VisibleOwnerTest() {
-    AddBystanders(kApp);
-    AddFlow(kApp, kSide, kApp);
-    ShowLink(kApp, kRival).set_callee(kSide);
-    ReportOpenings({1, {{kFront, 1}, {kRival, 1}}});
-    Place(kFront, kSpare);
-  }
-};
-
-TEST_F(VisibleOwnerTest, AThirdSignClearsTheNeighbour) {
+TEST_F(PooledDoorsTest, ThreeWeakSignsDoNotClearANeighbour) {
+  AddBystanders(kApp);
+  ReportOpenings({1, {{kFront, 0}, {kRival, 1}}});  // a rival opened the pool
+  AddFlow(kApp, kSide, kApp);                       // the neighbour's visible requests lead nowhere
+  Place(kSide, kEdge);
+  AddFlow(kSpare, kSide, kEdge);  // ...and another instance never connects to the callee
   EXPECT_THAT(Suspects(), ElementsAre(kSide));
-  AddFlow(kEdge, kFront, kSpare);  // it has no pool there
+  Place(kFront, kSpare);
+  AddFlow(kEdge, kFront, kSpare);  // the caller has no such pool there
+  EXPECT_THAT(Suspects(), ElementsAre(kSide)) << "that host lacks the calls too, so no sign counts";
   AddFlow(kSpare, kStore, kData);
   EXPECT_THAT(Suspects(), IsEmpty());
-  traffic_[kApp].mutable_links()->RemoveLast();
-  EXPECT_THAT(Suspects(), ElementsAre(kSide)) << "the pool has no visible owner";
-}
-
-TEST_F(VisibleOwnerTest, NoSignCountsIfAnotherOfTheCallersHostsLacksTheCalls) {
-  AddFlow(kEdge, kFront, kSpare);
-  EXPECT_THAT(Suspects(), ElementsAre(kSide));
 }
 
 class SecondInstanceTest : public PooledDoorsTest {

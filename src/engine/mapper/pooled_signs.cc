@@ -9,11 +9,11 @@ namespace ripplemap {
 namespace {
 
 // What each sign multiplies a path's chance by.
-constexpr float kWeakSign = 1.0F / 8;
-constexpr float kStrongSign = 1.0F / 50;
+constexpr float kWeakSign = 1.0F / 6;
+constexpr float kStrongSign = 1.0F / 60;
 
 // Two links are alike if these figures are within these ratios.
-constexpr float kSharpLagsAlike = 0.85F;
+constexpr float kSharpLagsAlike = 0.9F;
 constexpr float kWideLagsAlike = 0.75F;
 constexpr float kCallsAlike = 0.67F;
 
@@ -21,6 +21,7 @@ constexpr float kCallsAlike = 0.67F;
 constexpr float kRateMargin = 0.6F;
 constexpr float kRateSeconds = 120;  // what a moving average is worth
 constexpr float kShareMargin = 1.3F;
+constexpr Micros kTimeToShowRepeats = 2 * kMinute;
 
 // Requests a second that are enough to show what a service calls.
 constexpr float kEnoughRequests = 1;
@@ -160,15 +161,17 @@ float PooledSigns::Chance(ServiceId neighbour, HostId source) const {
   const std::span<const HostId> its_hosts = calls_.catalog().HostsOf(neighbour);
   if (std::ranges::any_of(showing_, [&](HostId id) { return std::ranges::count(its_hosts, id) == 0; }))
     chance *= kStrongSign * kWeakSign;
-  else if (shown_everywhere_)  // a neighbour seldom runs on all of the caller's hosts
-    chance *= kWeakSign;
-  if (TooManyCalls(neighbour, source)) chance *= kStrongSign;
+  if (TooManyCalls(neighbour, source)) chance *= shown_everywhere_ ? kStrongSign * kWeakSign : kStrongSign;
 
   // It would have to keep the call to an endpoint that only pools lead to, and only in some sites.
   const float requests_per_s = here_.RequestsTo(neighbour).per_s;
   if (requests_per_s > kEnoughRequests && Learned(here_, requests_per_s) >= kRequestsToShowLink &&
-      !calls_.Linked(neighbour, callee_))
-    chance *= SeemsSampled(neighbour, source) ? kWeakSign * kWeakSign : kWeakSign;
+      !calls_.Linked(neighbour, callee_)) {
+    // Its own host has too many callers for their requests to be taken for a sample of the pool's.
+    const bool sampled =
+        source != host_ && calls_.host(source).CallsTo(neighbour, host_).per_s > kEnoughFromOneHost;
+    chance *= sampled ? kWeakSign * kWeakSign : kWeakSign;
+  }
   const auto never_connects = [&](HostId id) {
     return calls_.Reports(id) && calls_.host(id).RequestsTo(neighbour).per_s > kEnoughToConnect &&
            !calls_.Connects(id, callee_);
@@ -177,17 +180,11 @@ float PooledSigns::Chance(ServiceId neighbour, HostId source) const {
   return chance;
 }
 
-// Whether the neighbour's visible requests from `source` seem to be the same calls as the pooled ones. On
-// its own host it has too many other callers for their mere presence to show that.
-bool PooledSigns::SeemsSampled(ServiceId neighbour, HostId source) const {
-  return source == host_ ? calls_.HasVisibleOwner(source, neighbour)
-                         : calls_.host(source).CallsTo(neighbour, host_).per_s > kEnoughFromOneHost;
-}
-
 // Of the requests that go to one of several instances, few come back to this host, unless they go again.
 bool PooledSigns::TooManyCalls(ServiceId neighbour, HostId source) const {
   const auto instances = static_cast<float>(calls_.host(source).PooledInstances(neighbour).size());
-  return share_ * instances > kShareMargin && std::ranges::none_of(links_, IsRepeat);
+  return share_ * instances > kShareMargin && here_.spans_learned * kSpanLength >= kTimeToShowRepeats &&
+         std::ranges::none_of(links_, IsRepeat);
 }
 
 float PooledSigns::ChanceOfOwning(ServiceId service) const {
@@ -199,10 +196,13 @@ float PooledSigns::ChanceOfOwning(ServiceId service) const {
 
 // Whether another service had a request in flight at every opening, and the caller had not.
 bool PooledSigns::RivalOpened(ServiceId service) const {
-  const std::optional<PoolOpenings> openings = calls_.AllOpenings(host_, service);
-  const auto opened_all = [&](ServiceId id) {
-    return openings && id != service && openings->AlwaysInFlight(id);
-  };
+  PoolOpenings all;
+  for (const HostId server : here_.PooledInstances(service)) {
+    const PoolOpenings* openings = here_.pool_history.Complete(PairOf(service, server));
+    if (openings == nullptr) return false;
+    all.Add(*openings);
+  }
+  const auto opened_all = [&](ServiceId id) { return id != service && all.in_flight[id] == all.count; };
   return !opened_all(caller_) && std::ranges::any_of(calls_.catalog().ServicesOn(host_), opened_all);
 }
 

@@ -34,7 +34,6 @@ class PooledSigns {
   bool Comparable(HostId id) const;
   float CallsPerSecond() const;
   bool SampleSuffices(HostId client, ServiceId service, HostId server) const;
-  bool SeemsSampled(ServiceId neighbour, HostId source) const;
   bool TooManyCalls(ServiceId neighbour, HostId source) const;
   bool RivalOpened(ServiceId service) const;
 

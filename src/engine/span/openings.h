@@ -15,10 +15,6 @@ struct PoolOpenings {
   // requests may have left no record is listed too, if need be with 0.
   absl::btree_map<ServiceId, uint32_t> in_flight;
 
-  bool AlwaysInFlight(ServiceId service) const {
-    const auto found = in_flight.find(service);
-    return found != in_flight.end() && found->second == count;
-  }
   void Add(const PoolOpenings& more) {
     count += more.count;
     for (const auto& [service, times] : more.in_flight) in_flight[service] += times;
