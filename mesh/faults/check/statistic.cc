@@ -26,6 +26,7 @@ std::vector<long double> StakesOf(Test::Bet bet) {
     case Test::RIPPLE:
       return {0.25, 0.5, 1, 2};
     case Test::MOVED:
+    case Test::TOGETHER:
       return {0.15, 0.4, 0.8, 1};
     case Test::ABSENT:
       return {0.12, 0.04, 0.012, 0.004, 0.0012};
@@ -42,6 +43,7 @@ long double Payoff(const Test::Part& part, long double stake, const Trial& trial
       return (trial.marked ? gain : 1) / (1 - trial.odds + trial.odds * gain);
     }
     case Test::MOVED:
+    case Test::TOGETHER:
       return trial.marked ? 1 + stake * std::tanh(trial.score / 2) : 1;
     case Test::ABSENT:
       return 1 + stake * (part.margin() - trial.score);
