@@ -15,6 +15,20 @@ pb::TestRecord MakeRecord(const Question& question, Question::Parts parts, Kind 
   return record;
 }
 
+// No neighbour is sent anything until the caller's burst of calls is over. So a call ahead of the lead is the
+// caller's if no pooled neighbour makes the lead. That the caller makes it too, as another host may show, is
+// not enough: the two must show on the same hosts.
+bool LeadVouches(const Survey& survey, const Catalog& catalog, PooledDoors& pooled_doors, HostId host,
+                 PairKey pair, ServiceId lead) {
+  const ServiceId caller = FirstOf(pair);
+  return pooled_doors.Suspects(survey, catalog, host, PairOf(caller, lead)).empty() &&
+         std::ranges::all_of(catalog.HostsOf(caller), [&](HostId other) {
+           const HostView& view = survey.host(other);
+           return view.LinksOf(caller, lead).empty() ||
+                  std::ranges::any_of(view.LinksOf(caller, SecondOf(pair)), &LinkSummary::clear);
+         });
+}
+
 std::optional<pb::TestRecord> ProveCall(const Question& question, PairKey pair, const Thresholds& thresholds,
                                         const Claims& claims, const Catalog& catalog, Micros now) {
   if (Question::Parts parts = question.ProofOfCall(thresholds); !parts.empty())
@@ -54,11 +68,8 @@ void Ledger::Absorb(const pb::HostReport& report, const Survey& survey, const Ca
       attributable = pooled_doors.Suspects(survey, catalog, report.host(), pair).empty();
     }
     const size_t sequences = question->sequences().size();
-    // No neighbour has been sent anything until the caller's burst of calls is over.
-    const bool vouched =
-        evidence.kind() == pb::Evidence::COMPANION_AHEAD &&
-        pooled_doors.Suspects(survey, catalog, report.host(), PairOf(evidence.caller(), evidence.after()))
-            .empty();
+    const bool vouched = !attributable && evidence.kind() == pb::Evidence::COMPANION_AHEAD &&
+                         LeadVouches(survey, catalog, pooled_doors, report.host(), pair, evidence.after());
     question->Add(evidence, report.host(), attributable || vouched);
     opened_ += question->sequences().size() - sequences;
   }
