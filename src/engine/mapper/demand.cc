@@ -14,8 +14,10 @@ constexpr float kLeastHoldsPerSecond = 1;
 constexpr Micros kYoungQuestion = 5 * kMinute;
 // The haste for a link that has given no evidence yet, on a host that isn't new.
 constexpr float kHasteToBegin = 0.1F;
-// No question is worth more holds than this, or than the budget gives in this long.
+// No question is worth more holds than this, unless a busy instance's budget gives them quickly; nor more
+// than the budget gives in the longer time.
 constexpr float kMostHolds = 100000;
+constexpr float kQuickSeconds = 3600;
 constexpr float kHopelessSeconds = 2 * 24 * 3600;
 // Ripples that can't be attributed as things stand are confirmed once, for the unresolved list.
 constexpr float kRippleHoldsPerSecond = 0.3F;
@@ -142,7 +144,8 @@ class Finder {
   static float Budget(float requests_per_s) { return requests_per_s * Knowledge::kWholeBudgetPpm / 1e6F; }
 
   static float Wanted(float evidence_per_hold, float budget, float haste) {
-    if (evidence_per_hold * std::min(budget * kHopelessSeconds, kMostHolds) < kEvidenceNeeded) return 0;
+    const float holds = std::clamp(kMostHolds, budget * kQuickSeconds, budget * kHopelessSeconds);
+    if (evidence_per_hold * holds < kEvidenceNeeded) return 0;
     return haste * std::max(kEvidenceNeeded / kSecondsToAnswer / evidence_per_hold, kLeastHoldsPerSecond);
   }
 
