@@ -226,7 +226,10 @@ bool Link::KeepsTimeWhenAnswerHeld() const {
   // This is asked again in every span, and once it passes nothing else stands in the way of the caller's
   // calls.
   constexpr float kBeyondChance = 5.5F;
-  return ahead.Above(kBeyondChance) && ahead.sum / held_answers_ > presence_.mass_per_anchor() / 2;
+  constexpr float kOnQuietChannel = 2.8F;
+  const bool quiet = presence_.mass().squares < presence_.mass().sum;  // hardly any decoys
+  return ahead.Above(quiet ? kOnQuietChannel : kBeyondChance) &&
+         ahead.sum / held_answers_ > presence_.mass_per_anchor() / 2;
 }
 
 void Link::Judge(bool coarse_clock) {

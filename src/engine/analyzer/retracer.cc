@@ -53,7 +53,11 @@ void Retracer::FollowFrom(const Request& request, const Retrace::Find* next, Off
       find.weight = -weight * std::expm1(-find.score);
       find.score *= weight;
       trace.finds.push_back(find);
-      if (find.clear && find.weight > best.weight) best = find;
+      // The close of a connection that was kept open says little about what came before.
+      const auto worth = [&](const Retrace::Find& one) {
+        return std::pair(one.weight >= kLeastWeight && !timeline_.KeptOpen(one.call->channel), one.weight);
+      };
+      if (find.clear && worth(find) > worth(best)) best = find;
     }
     if (best.weight < kLeastWeight) return;
     best.group_start = companions_.GroupStart(*best.call, timeline_);
@@ -84,6 +88,7 @@ bool Retracer::LaterCallEnds(const Call& call) const {
   return std::ranges::any_of(found_, [&](const Retrace::Find& later) {
     const Call& other = *later.call;
     return other.channel != call.channel && other.end >= call.end &&
+           (other.local || !timeline_.KeptOpen(other.channel)) &&
            (later.score >= kLikelyOwn || other.local || timeline_.TickOf(other.start) <= call.start);
   });
 }

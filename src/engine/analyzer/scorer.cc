@@ -132,7 +132,7 @@ void Scorer::AddStartScores(const Trace& trace, float sign) {
 
 std::vector<Scorer::Shift> Scorer::ShiftsAfter(const Trace::Stop& stop) {
   const Offset reply = stop.call->reply;
-  if (!timeline_.Covers(reply, 0, kLongestTrace)) return {};
+  if (!timeline_.Covers(reply, 0, kLongestTrace) || timeline_.KeptOpen(stop.call->channel)) return {};
   Trace::Stop unheld = At(stop, reply);
   unheld.answer = {};
   tracer_.FollowOneHop(unheld, early_);

@@ -72,7 +72,7 @@ void Study::TakeLesson(const Request& request, bool answered) {
 void Study::AddAwaitedAnchors(const Request& request) {
   const auto add = [&](const Retrace& trace, float sign, const Answer& answer) {
     for (const Retrace::Find& hop : trace.path) {
-      if (trace_.Reaches(*hop.call)) continue;
+      if (trace_.Reaches(*hop.call) || timeline_.KeptOpen(hop.call->channel)) continue;
       AddAnchor(model_.StepAfter(hop.call->channel, facts_.channels),
                 {hop.call->end, sign * hop.weight, answer});
     }

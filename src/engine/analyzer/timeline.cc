@@ -22,6 +22,7 @@ constexpr Offset kReturnDirectly = 200;
 constexpr Offset kReturnThroughAnother = 500;
 // A local client that closes this soon after the first reply has had no time to make another call.
 constexpr Offset kPromptClose = 250;
+constexpr Offset kLongAfterReply = 5000;
 
 void SortByStart(std::vector<Connection>& connections) {
   boost::sort::spreadsort::integer_sort(
@@ -99,6 +100,12 @@ Timeline::Timeline(HostSpan& span, Handshakes handshakes, HostFacts& facts) {
   LayOutCalls(span, facts);
   for (const Call& call : calls_.all()) {
     if (call.reply_coin.flipped()) reply_trials_.push_back(&call);
+  }
+  kept_open_.resize(channel_count());
+  for (const auto& [flow, path] : facts.paths) {
+    if (SecondOf(flow) != kNoHost &&
+        path.usual_us > static_cast<float>(handshakes(SecondOf(flow)) + kLongAfterReply))
+      kept_open_[facts.channels.Of(FirstOf(flow))] = true;
   }
   replies_.Build(calls_.all(), [](const Call& call) { return call.end; });
   answers_.Build(requests_.all(), [](const Request& request) { return request.answered(); });

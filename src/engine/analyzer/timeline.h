@@ -95,6 +95,10 @@ class Timeline {
   // Leaves out those whose clients may linger for any time.
   std::span<const Request> RequestsTo(Slot service) const { return by_service_[service]; }
   const Stream<Call>& CallsTo(Slot channel) const { return by_channel_[channel]; }
+  // Whether a channel's connections stay open long after their first reply, as one to a database may until
+  // the
+  // request is over.
+  bool KeptOpen(Slot channel) const { return kept_open_[channel]; }
   // The calls with a trial on their reply.
   std::span<const Call* const> reply_trials() const { return reply_trials_; }
   size_t channel_count() const { return by_channel_.size(); }
@@ -141,6 +145,7 @@ class Timeline {
   std::vector<std::vector<Request>> by_service_;
   std::vector<Stream<Call>> by_channel_;
   std::vector<const Call*> reply_trials_;
+  std::vector<bool> kept_open_;
   EndIndex<Call> replies_;
   EndIndex<Request> answers_;
 

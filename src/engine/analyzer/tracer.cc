@@ -83,7 +83,8 @@ void Tracer::FollowLink(size_t stop, Link& link, Trace& trace) const {
     }
   }
   trace.finds.push_back(find);
-  if (!link.leads_on()) return;
+  // A hold on the first reply of a connection that is kept open moves far more than what follows its close.
+  if (!link.leads_on() || timeline_.KeptOpen(link.channel())) return;
   for (const auto& [score, call] : likeliest) {
     const float weight = from.weight * (1 - std::exp(-score));
     if (weight < kLeastWeight || call->end == kNever) continue;
