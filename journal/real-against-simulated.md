@@ -1,4 +1,4 @@
-# Why real processes map more slowly than the simulator
+# Why real processes mapped more slowly than the simulator
 
 The simulator is where recall is tuned, so it has to agree with real processes. On `meshes/traps.json` it did: 81 due
 edges real and 82 simulated. On `meshes/agreement.json`, a small Kestrel-shaped mesh, it did not. The real runs of it here
@@ -37,6 +37,36 @@ and `Physics::wake_up` at 30 to 110 µs:
 That is the real curve. The two delays were changed together, so their shares are unknown, and the values were a first
 guess from a loaded machine. Recall simulated with the shorter delays is optimistic for machines like this one.
 
+## Measuring the delays
+
+We added a probe to that mesh: a service on a host of its own, at 40 evenly spaced requests a second, with fixed work, three calls made together
+(the first to a neighbour) and two in sequence. Its flow records give each delay directly. One run each, of 25 to 40 s, on 8 cores. "Shared" cores also
+ran compilers, at a load average of about 60. Median and 99th percentile, in µs:
+
+| | shared, niceness -10 | with `TCP_DEFER_ACCEPT` | and `SCHED_FIFO` | the same on idle cores | simulated since 907c414 |
+| --- | --- | --- | --- | --- | --- |
+| from one connect to the next | 79, 688 | 55, 364 | 55, 154 | 70, 189 | 55, 97 |
+| the same after a local one | 62, 837 | 39, 342 | 39, 97 | 47, 119 | 56, 97 |
+| from a reply to the next call | 56, 562 | 56, 409 | 58, 149 | 62, 130 | 57, 132 |
+| the same across work, less its stated time | 122, 1,320 | 120, 1,634 | 94, 287 | 111, 248 | 118, 220 |
+| from a neighbour's request to its own call | 351, 2,024 | 272, 1,998 | 241, 409 | 285, 497 | 218, 304 |
+
+- **The tails were the scheduler's.** Niceness did not remove them, and real-time priority did. Idle cores were slower than shared ones: a halted
+  virtual core takes longer to wake.
+- **The gap between connects is the kernel's.** On a veth pair, `connect` runs the whole handshake before it returns, at 14 µs a packet. Sockets made ahead
+  of time could have saved little of the 55 µs, so we did not build that. Real servers have such gaps too, and the engine has to bear them.
+
+The measured delays took the engine of 38c9705 from 26 to 29 due edges of 66 at 900 s to 16 to 19. One real run found 13, with 85,648 holds against 85,590.
+Taking the delays away again, one at a time, on three seeds:
+
+| delay made short again | none | connect | timer | close | wake-up |
+| --- | --- | --- | --- | --- | --- |
+| due edges | 16, 19, 17 | 24, 23, 22 | 20, 19, 19 | 18, 18, 16 | 17, 18, 18 |
+
+The lost edges were nearly all later members of parallel steps. Merely opening the engine's doors later (150 µs for a neighbour, 250 µs for a pooled
+return) gave 21, 19 and 20. What helps is a fact that the probe showed: a process sends its requests only after its last connect, so a door opens
+after the whole burst.
+
 ## A busy service
 
 Simulation found the two common calls of the 40,000-a-second service in `meshes/hot.json`, and real runs found none. We blamed
@@ -65,3 +95,6 @@ shows, and a saturated machine probably flattens it. A second fault is not ruled
 a budget of 200 a second.
 
 A later run, at c16c155 on a machine with a load average of 11, found both common calls, after 26 and 31 s. That is one run.
+
+The call that 1 request in 1,000 makes was never found, even in simulation, and the budget lay idle. Its link was learned within 400 s, but a mark on it
+gives about 0.00004 nats, and the scheduler gave up on any question that needs over 100,000 holds. Since 7dce25b an instance may spend an hour's budget on one.

@@ -57,10 +57,35 @@ Wall time of the traffic for each connection:
 | transparent huge pages | 3.1 to 7.6 s against 3.3 to 6.5 s over five pairs; slower in four |
 | `-O3` with a unity build; AVX2; no prefetching in small batches | all within the noise on the twentieth |
 
+## Running ahead on any host
+
+On idle cores, traffic was the limit on both meshes: 160 ns a connection on Kestrel and 172 ns on the twentieth, against 860 and 440 ns on one thread.
+Twelve threads gave a factor of five. The profile was flat, with a third in the event queue.
+
+Only about 2 in 100 starts are trials, yet each start had an event, to earn budget. Now a start outside its rule's share is tallied, and earns when the budget's
+quarter-second tick ends. That is the only approximation, and it can only delay a hold. Such a call needs nothing that belongs to a region, so it runs on whichever
+thread has it. Releases of workers need no event while nothing waits.
+
+We expected a factor of two, and got nothing: 150 ns on Kestrel and 180 ns on the twentieth (b01a1c8). Timings on our shared machine varied by a factor of two, so we counted instead:
+the connections on the critical path, taking the busiest region in each window, as a share of all. One event could now set off hundreds of calls while the other regions waited.
+
+| Kestrel, first 6 s | regions | critical path | if even |
+| --- | --- | --- | --- |
+| running ahead | 12 | 17.8% | 8.3% |
+| clients' runs counted in a host's load | 12 | 16.8% | 8.3% |
+| calls put off beyond a region's usual work for a window | 12 | 12.2% | 8.3% |
+| the same, beyond 1.15 times the usual | 12 | 12.8% | 8.3% |
+| beyond the usual (003599b) | 14 | 11.3% | 7.1% |
+
+Ports had come from a counter for each host, which several threads would now share. A counter for each region and server (b01a1c8) cost a cache miss a call, and made records depend
+on the cut. Each call now draws its port, so of n connections between one pair in a span, n in 28,232 share theirs.
+
+jemalloc, tcmalloc, mimalloc and huge pages changed the whole run by -12% to +18%, in single runs, so we kept the C library's allocator.
+
 ## The cluster's delays
 
 A small real cluster has its plans in force about 1.5 s after a span's end, and a controller waits 4 s at most for reports. We simulate
-5 s. With 1.5 s, due recall on the twentieth was 23.9% against 21.3% at 60 s, and 49.7% against 49.5% at 300 s; but the run took 34 s against 28 s,
+6 s for plans, which lets all of the next span's traffic overlap a round. It was 5 s at first. With 1.5 s, due recall on the twentieth was 23.9% against 21.3% at 60 s, and 49.7% against 49.5% at 300 s; but the run took 34 s against 28 s,
 since traffic and analysis then hardly overlap. The longer delay errs on the hard side, and a large cluster will be nearer to it.
 
 ## How we know that it is exact
@@ -69,6 +94,4 @@ A reference simulator in the tests has one event for everything and shares no co
 meshes with few workers and both kinds of hold, they agree on every connection to the microsecond. They once differed, where two requests reached a
 full worker pool in the same nanosecond. The format gives those no order, so the comparison now stops at such a tie.
 
-The first comparison with real processes found half the simulated recall after 300 s, at equal rates and nearly equal holds
-(docs/simulator.md). The machine was heavily overloaded. Spreading simulated wake-ups over 300 µs in place of 8 µs moved recall only from
-21-27% to 20-24% (five seeds each), so even jitter doesn't explain the gap. We suspect stalls of milliseconds, and have not tested that.
+[Agreement with real processes](real-against-simulated.md) has a file of its own.
