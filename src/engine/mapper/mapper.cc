@@ -72,6 +72,8 @@ std::future<std::string> SerializePart(const std::function<void(pb::MapperState&
 
 struct Mapper::State {
   static constexpr Micros kYouth = 4 * kMinute;
+  // A large map's retests never stop, and every version is kept. So they come less often after this long.
+  static constexpr Micros kFirstMapping = kHour;
   static constexpr Micros kLongestWithoutVersion = 6 * kHour;
 
   std::shared_ptr<const Catalog> catalog;
@@ -92,6 +94,7 @@ struct Mapper::State {
   Chore reviewing{30 * kSecond, kMinute};
   Chore tidying{10 * kMinute, 10 * kMinute};
   Chore publishing_edges{kSpanLength, 15 * kSecond};
+  Chore publishing_later_edges{kMinute, kMinute};
   Chore publishing_coverage{15 * kSecond, 5 * kMinute};
   bool edges_changed = false;
   std::optional<Micros> published;
@@ -103,7 +106,9 @@ struct Mapper::State {
   std::optional<pb::Map> MapIfDue(const Knowledge& known, bool young) {
     edges_changed |= claims.TakeChanged();
     const bool overdue = !published || known.now - *published >= kLongestWithoutVersion;
-    const bool for_edges = edges_changed && publishing_edges.Due(known.now, young);
+    Chore& pace = known.now - first_round.value_or(known.now) < kFirstMapping ? publishing_edges
+                                                                              : publishing_later_edges;
+    const bool for_edges = edges_changed && pace.Due(known.now, young);
     if (!overdue && !for_edges && !publishing_coverage.Due(known.now, young)) return std::nullopt;
     pb::Map map = DrawMap(known);
     const uint64_t coverage = CoverageFingerprint(map);
