@@ -39,13 +39,25 @@ read. So the supervisor first runs etcd on a loopback port that no client knows,
 members', and replaces the member if they differ. With no quorum there is nobody to compare with, and such damage
 goes unseen.
 
+## The two-voter window
+
+Random faults hit it (seed 109). A member's disk filled, etcd failed, and it was voted out to join again. Within 50 ms a second
+member came back with an old disk. One voter of two was left, and nothing ever served again.
+
+| option | verdict |
+| --- | --- |
+| Don't replace a member whose disk is only full | Not built. It closes one way into the window, and a reboot is another |
+| Let any last good disk force a new cluster | Not built. That disk may have lagged behind two that are only full |
+| Force it only while a third member is joining | Chosen. With two voters every committed entry is on both, so nothing can be lost |
+
 ## The price
 
 - A member that reboots while another is down waits for that one. That costs time, where the alternative can lose a
   version.
 - etcd refuses to add a member until the others have been connected for 5 s, so restarts in quick succession are
   slow: three replacements in a row, with the cluster's start, took 19.6 s on a shared machine.
-- The two-voter window remains after a reboot. A second disk lost during it needs a restore from backup.
+- A second disk lost during the two-voter window still needs a restore if the last voter reboots too, or the joining
+  member's supervisor restarts.
 - The supervisor reads etcd's write-ahead log, a format that etcd could change.
 
 `tests/etcd` runs the sequence above against the supervisors, and the key survives.

@@ -1,10 +1,13 @@
 // Three real etcd members under their supervisors, on loopback.
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 
 #include <csignal>
 
 #include "base/clock.h"
+#include "base/descriptor.h"
+#include "base/endpoint.h"
 #include "base/file.h"
 #include "cluster/layout.h"
 #include "cluster/local.h"
@@ -17,6 +20,21 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Micros kPatience = 2 * kMinute;
+
+Descriptor Occupy(const std::string& address) {
+  Descriptor holder(CheckSystem(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+  const int on = 1;
+  setsockopt(holder.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  const sockaddr_in name{AF_INET, htons(Endpoint::Parse(address).value().port), {htonl(INADDR_LOOPBACK)}};
+  // The killed member's etcd may take a moment to end.
+  for (int tries = 0; bind(holder.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) != 0;
+       ++tries) {
+    if (tries == 100) CheckSystem(-1, "bind");
+    SleepFor(100 * kMillisecond);
+  }
+  CheckSystem(listen(holder.get(), 1), "listen");
+  return holder;
+}
 
 class EtcdMembers : public testing::Test {
  protected:
@@ -162,6 +180,29 @@ TEST_F(EtcdMembers, AMemberThatHasJustJoinedCountsTowardsAQuorumAfterACrashOfAll
   Kill({1, 2, 3});
   Start({1, 2});
   EXPECT_NO_THROW(Put("head", "after"));
+}
+
+TEST_F(EtcdMembers, SurviveALostDiskWhileAnotherMemberIsJoining) {
+  Put("head", "before");
+  Kill({3});
+  fs::remove_all(Data(3));
+  Descriptor raft_port = Occupy(LoadConfig(File(3)).etcd().raft_listen());  // so that it can't finish
+  Start({3});
+  const auto is_joining = [&] {
+    try {
+      return std::ranges::any_of(client_->Members(), &EtcdMember::is_learner);
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  for (const Micros deadline = SystemClock().Steady() + kPatience; !is_joining(); SleepFor(10 * kMillisecond))
+    ASSERT_LT(SystemClock().Steady(), deadline);
+  Put("head", "after");
+  Kill({2});
+  raft_port = {};
+  fs::remove_all(Data(2));
+  Start({2});
+  ExpectOnEveryMember("head", "after");
 }
 
 TEST_F(EtcdMembers, RecoverWhenNoDiskCanBeTrusted) {

@@ -6,9 +6,20 @@
 namespace ripplemap {
 namespace {
 constexpr uint64_t kFoundingTerm = 1;
+
+bool IsLastOfTwoVoters(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
+  const auto count = [&](auto test) {
+    return std::ranges::count_if(disks, [&](const auto& disk) { return disk && test(*disk); });
+  };
+  return disks.size() == 3 && disks[self]->continuous() &&
+         count([](const pb::EtcdDisk& disk) { return !disk.voter(); }) == 2 &&
+         count([](const pb::EtcdDisk& disk) { return disk.joining(); }) > 0;
+}
+
 }  // namespace
 
 Restart DecideRestart(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
+  if (disks[self] && IsLastOfTwoVoters(disks, self)) return Restart::kGoAlone;
   if (disks[self] && disks[self]->continuous()) return Restart::kResume;
   if (std::ranges::any_of(disks, [](const auto& disk) { return !disk; })) return Restart::kWait;
   if (std::ranges::all_of(disks, [](const auto& disk) { return disk->term() <= kFoundingTerm; })) {

@@ -61,6 +61,16 @@ TEST(Restart, ALearnersLogNeverVotes) {
   EXPECT_THAT(Decisions({learner, Doubtful(2, 9), Doubtful(2, 9)}), ElementsAre(kWait, kResume, kResume));
 }
 
+TEST(Restart, OnlyTheLastOfTwoVotersGoesOnAlone) {
+  Disk joining = Empty();
+  joining->set_joining(true);
+  EXPECT_THAT(Decisions({Continuous(2, 9), Empty(), joining}), ElementsAre(kGoAlone, kWait, kWait));
+  EXPECT_EQ(Decisions({Continuous(2, 9), Empty(), Empty()})[0], kResume) << "it may have lagged behind both";
+  EXPECT_EQ(Decisions({Doubtful(2, 9), Empty(), joining})[0], kResume) << "its disk may be old";
+  EXPECT_EQ(Decisions({Continuous(2, 9), std::nullopt, joining})[0], kResume);
+  EXPECT_EQ(Decisions({Continuous(2, 9), Doubtful(2, 9), joining})[0], kResume);
+}
+
 TEST(Restart, ASingleMemberNeedsNobody) { EXPECT_THAT(Decisions({Doubtful(2, 9)}), ElementsAre(kResume)); }
 
 }  // namespace

@@ -58,6 +58,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
                        pb::EtcdDisk* disk) override {
     if (grpc::Status status = Authorize(*context, {Role::kEtcd}); !status.ok()) return status;
     *disk = disk_.Inspect();
+    disk->set_joining(joining_);
     if (disk_refused_) {
       disk->clear_voter();
       disk->clear_continuous();
@@ -84,7 +85,9 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       if (node_.stop.stop_requested()) return;
       return sound ? Resume() : Rejoin(*members);
     }
-    if (Decide() == Restart::kResume) return Resume();
+    const Restart restart = Decide();
+    if (restart == Restart::kGoAlone) return GoAlone();
+    if (restart == Restart::kResume) return Resume();
     Report("there is no quorum, and this disk may be old or empty: waiting for the other members");
   }
 
@@ -119,6 +122,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     EtcdStart start{.folder = disk_.folder(), .self = self_, .founding = true};
     for (const pb::Peer& member : node_.config.etcd_members()) start.members[member.name()] = RaftUrl(member);
     disk_.MarkAsVoter();
+    joining_ = false;
     Serve(start);
   }
 
@@ -163,11 +167,19 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     if (disk_refused_) SleepFor(kSecond, node_.stop);
   }
 
+  void GoAlone() {
+    LogWarning("the only other voter has lost its disk; going on alone until the others have joined again");
+    EtcdStart start = InPlace();
+    start.alone = true;
+    Serve(start);
+  }
+
   void Rejoin(const std::vector<EtcdMember>& members) {
     Report("joining again with an empty disk");
     disk_.Retire();
     if (const std::optional<EtcdMember> old = FindMember(members, RaftUrl(self_)))
       others_->RemoveMember(old->id());
+    joining_ = true;
     disk_.Erase();
     disk_refused_ = false;
     const uint64_t id = others_->AddLearner(RaftUrl(self_)).id();
@@ -195,7 +207,10 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
         last_in_step = SystemClock().Steady();
       } catch (const Error& error) {
         Report(error.what());
-        if (!MembersByQuorum()) last_in_step = SystemClock().Steady();
+        if (!MembersByQuorum()) {
+          last_in_step = SystemClock().Steady();
+          if (!start.alone && Decide() == Restart::kGoAlone) break;
+        }
         if (SystemClock().Steady() - last_in_step > kStuck) break;
       }
     }
@@ -208,6 +223,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   void Promote(uint64_t id, EtcdClient& local) {
     const std::optional<EtcdMember> member = FindMember(others_->Members(), RaftUrl(self_));
     if (!member || member->is_learner()) others_->PromoteMember(id);
+    joining_ = false;
     // Raft saves what is committed only along with its next entry. Without one, a majority that restarts
     // could forget this member's vote, and wait for ever for a member that waits for them.
     local.Commit(Transaction().Put(kPromotedKey, self_.name()));
@@ -227,6 +243,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   std::map<std::string, std::shared_ptr<grpc::Channel>> supervisors_;
   std::optional<EtcdClient> others_;
   std::atomic<bool> disk_refused_ = false;
+  std::atomic<bool> joining_ = false;
   bool etcd_failed_ = false;
   std::string problem_;
   prometheus::Counter& replacements_ = node_.metrics.Counter(
