@@ -68,3 +68,15 @@ Consecutive maps of the same 4,000-service run, 12.7 MB each before compression,
 The guess was that differences would be tens of times smaller. They are when little changes (4 kB for one version), but
 50,000 unexplained flows carry rates that change all the time. Level 3 replaced level 1. Differences are taken against a
 whole map and never chained, so a version needs at most two files.
+
+That still came to 4 GB a day, and old versions must stay readable, so none can be pruned. Of 3,430 unexplained entries in a map of 400
+services, half had a new rate 15 s later. We moved the rates into a column of their own, and expected a gain of several times.
+
+| 20 maps, 15 s apart | whole | first difference | mean |
+| --- | --- | --- | --- |
+| plain | 114 kB | 31 kB | 50 kB |
+| rates apart | 107 kB | 14 kB | 37 kB |
+
+Most of the rest is new edges, which every difference repeats until the next whole map. Chained differences would avoid that, but a new
+leader would have to unpack the whole chain, and at peak it already takes up to 9.6 of its 10 s. So the larger gain comes from publishing
+less often: once a minute after a leader's first hour.

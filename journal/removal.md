@@ -67,6 +67,18 @@ We found no coin test for their absence. Either is true if any path makes it so,
 paths that the map doesn't know. A test that the old path is gone would remove true edges. So they go only when the records
 leave no chain of connections at all, and on shared hosts that is seldom.
 
+## Fresh meshes
+
+With all of the above, and `--churn-seconds 14400`:
+
+| mesh | run | vanished edges | removed | busy ones removed within an hour | left, stale / not yet | true edges removed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `churn.json` | a day | 6 | 6, within 71 minutes | | 0 / 0 | 0 |
+| 30 services, 12 hosts, 400 a second, `--churn 0.4`, seeds 913 and 914 | 26 hours | 15 | 5 | 4 of 10 | 10 / 0 | 0 |
+| 80 services, 30 hosts, 2,000 a second, `--churn 0.3`, seed 915 | 5.5 hours | 32 | 12 | 12 of 22 | 17 / 3 | 0 |
+
+The guards against cancelling cost removals, and no `reaches` or `precedes` edge went on a generated mesh. A week was not run.
+
 ## Not solved
 
 A vanished call stays stale if all of its hosts have a pool to the callee, since it may have moved there, or if its requests

@@ -57,6 +57,9 @@ been right. With ordinary clients on one CPU, an audit of 48,646 connections had
 | Split the FIN from the data, or drop the probe | Not built. The agent would be rewriting TCP, and a dropped probe delays real recovery |
 | Learn, from unheld replies, which lengths of first packet lead to a long reply that is closed at once | Chosen. At least 98% of replies teach, and the choice sees only the past, so no coin is biased |
 
+Beside two busy loops on one CPU, three audits of the old agent then had 1 retransmission in 147,107 connections, on a held request.
+Three of the new one had none in 150,168. That is too few to tell them apart, so the case rests on the packet test and the traces above.
+
 One system test has ordinary clients again, and allows no retransmission on a held request, for every shape.
 
 Real-time clients had not removed the fault either. On a loaded machine the traffic test over Ethernet saw a retransmission in
