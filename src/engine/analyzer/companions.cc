@@ -15,12 +15,13 @@ constexpr Offset kGroupLength = 600;
 constexpr Offset kLongestDetour = 4000;
 // The least time from another host's connection into a neighbour until the neighbour's own call.
 constexpr Offset kRemoteHandshake = 150;
+constexpr Offset kLeastConnect = 35;
 
 // Shares of a link's mass.
 constexpr float kLeastBeyondChance = 0.5F;
 constexpr float kLeastAheadOfDoors = 0.45F;
 
-constexpr float kLeastAhead = 0.7F;
+constexpr float kLeastAhead = 0.8F;
 constexpr float kMostToIgnore = 0.25F;
 
 // Where one link's calls are looked for.
@@ -56,9 +57,14 @@ class Lookout {
     find.clear = find.score > 0 && !BehindDoor(std::min(lead, find.start), find.start);
     return find;
   }
-  bool InBurstUpTo(Offset start, Offset lead) const {
-    return start < lead && BurstEnd(scene_.timeline, start,
-                                    [&](const Call& call) { return in_group_(call.channel); }) >= lead;
+  // One process makes its calls in turn. A neighbour's call, set off over a pool, falls in among them anyhow.
+bool InBurstUpTo(Offset start, Offset lead) const {
+    const auto member = [&](const Call& call) { return in_group_(call.channel); };
+for (const Call& other : scene_.timeline.calls().From(start - kLeastConnect)) {
+  if (other.start >= start + kLeastConnect) break;
+  if (other.channel != channel_ && member(other)) return false;
+}
+return start < lead && BurstEnd(scene_.timeline, start, member) >= lead;
   }
   float ClearScore(Offset lead) const {
     const Find sighting = Beside(lead);

@@ -15,8 +15,7 @@ pb::TestRecord MakeRecord(const Question& question, Question::Parts parts, Kind 
   return record;
 }
 
-// No neighbour is sent anything until the caller's burst of calls is over. So a call ahead of the lead is the
-// caller's if no pooled neighbour makes the lead. That the caller makes it too, as another host may show, is
+// A call that has a place of its own in the lead's burst is the caller's if no pooled neighbour makes the lead. That the caller makes it too, as another host may show, is
 // not enough: the two must show on the same hosts.
 bool LeadVouches(const Survey& survey, const Catalog& catalog, PooledDoors& pooled_doors, HostId host,
                  PairKey pair, ServiceId lead) {
