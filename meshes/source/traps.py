@@ -373,6 +373,37 @@ def batch_release(s: Scene) -> None:
 
 
 @trap
+def callers_group(s: Scene) -> None:
+    """a calls b: its caller on the same host calls the two together, just before a's own first call."""
+    s.client(call("n"))
+    s.service("n", "1", together(to("a"), to("b")))
+    s.service("a", "1", call("c", count=3))
+    s.service("b", "2")
+    s.service("c", "2")
+
+
+@trap
+def lockstep_groups(s: Scene) -> None:
+    """a calls b: a neighbour that is called with it over a pool calls b together with their common callee."""
+    s.client(together(to("a"), to("n", reuse=1)))
+    s.service("a", "1", call("c"))
+    s.service("n", "1", together(to("b"), to("c")))
+    s.service("b", "2")
+    s.service("c", "2")
+
+
+@trap
+def pooled_in_burst(s: Scene) -> None:
+    """a calls b: a pooled neighbour's call falls in the middle of a's burst of calls."""
+    s.client(call("a"))
+    s.service("a", "1", together(to("n", reuse=1), *(to(name) for name in "cdefgh")))
+    s.service("n", "1", endpoints={"main": [call("b")]})
+    for name in "bcdefg":
+        s.service(name, "2")
+    s.service("h", "2", work(5))
+
+
+@trap
 def batch_lockstep(s: Scene) -> None:
     """a calls b: as in batch_release, and the two requests always arrive together."""
     s.client(together(to("a"), to("n")))

@@ -54,6 +54,32 @@ TEST_F(MapperTest, ALinkAloneClaimsNothing) {
   EXPECT_THAT(Edges(), IsEmpty());
 }
 
+TEST_F(MapperTest, ACompanionIsPublishedOnlyOnceItsLeadIsAndRestsOnIt) {
+  AddEvidence(pb::Evidence::COMPANION, kEnoughMarks, 2, kNames);
+  Pass(kMinute);
+  EXPECT_THAT(Edges(), IsEmpty());
+  AddEvidence(pb::Evidence::START_RIPPLE, kEnoughMarks, 2, 0, kNames);
+  AddEvidence(pb::Evidence::FIRST_CALL, kEnoughMarks, 2, 0, kNames);
+  Pass(kMinute);
+  AddEvidence(pb::Evidence::COMPANION, 1, 2, kNames);
+  Pass(kMinute);
+  ASSERT_EQ(tests().size(), 2);
+  EXPECT_EQ(tests()[1].to(), "store");
+  EXPECT_EQ(tests()[1].parts(0).bet(), pb::TestRecord::TOGETHER);
+  EXPECT_THAT(tests()[1].rests_on(), ElementsAre(tests()[0].experiment()));
+}
+
+TEST_F(MapperTest, MarksThatMoveNothingOverruleACompanion) {
+  AddEvidence(pb::Evidence::START_RIPPLE, kEnoughMarks, 2, 0, kNames);
+  AddEvidence(pb::Evidence::FIRST_CALL, kEnoughMarks, 2, 0, kNames);
+  AddEvidence(pb::Evidence::FIRST_CALL, kEnoughMarks, -2);
+  Pass(kMinute);
+  AddEvidence(pb::Evidence::COMPANION, kEnoughMarks, 2, kNames);
+  Pass(kMinute);
+  ASSERT_EQ(tests().size(), 1);
+  EXPECT_EQ(tests()[0].to(), "names");
+}
+
 TEST_F(MapperTest, PublishesAProvedCallWithItsRecord) {
   Prove();
   ASSERT_EQ(Edges(), kProved);

@@ -77,10 +77,11 @@ class Estate {
   void set_reporting(HostId host, bool reporting) { silent_[host] = !reporting; }
 
   // Adds to kApp's next report some marks with this score, and as many shams with its opposite.
-  void AddEvidence(pb::Evidence::Kind kind, int marks, double score = 2, ServiceId after = 0) {
+  void AddEvidence(pb::Evidence::Kind kind, int marks, double score = 2, ServiceId after = 0,
+                   ServiceId callee = kStore) {
     pb::Evidence& evidence = *next_.add_evidence();
     evidence.set_caller(kFront);
-    evidence.set_callee(kStore);
+    evidence.set_callee(callee);
     evidence.set_after(after);
     evidence.set_kind(kind);
     Tally tally;
