@@ -24,17 +24,23 @@ cause. Only one was chance, and no higher ripple threshold would have helped: th
 | a neighbour called twice in a row | 1 or more of 41,250 | its first request ended just after the second call began, outside the gap | gaps reach 150 µs further |
 | a pooled neighbour, cleared by another host | 9 from one service, on a full-size mesh | to win half a point I had let any link elsewhere vouch that a pool wasn't needed. That host got other requests, whose link ran through a door | only a clear link vouches |
 | nginx → HAProxy → application | real software | a proxy answers about 34 µs before it closes its own call, so its answer missed the gap where I looked for it | the gap begins when the reply was ready |
+| a neighbour's chain, picked up by chance deep in a trace | 2 of 1,374, after 2.5 and 3.4 hours | the held trace is long and the unheld one short, so chance finds were not cancelled, and what follows a stranger's call does move with its reply | decoys from every moment of a trace; a link doesn't count if a neighbour has it at twice the rate |
+| the caller's next call, taken to keep its time | 1 of 1,200, after 38 minutes | probably chance: a bar of 3 standard errors, tried in every span, with nothing behind it | 5.5, unless the channel is quiet |
+| `precedes` through a worker that is held after the reply | traps, with calibrated delays | the queued request contains both calls | every call on the way must end before its request does |
+| a pooled neighbour's group, with a callee in common | 1 of 2,811 | the lead was cleared because the caller makes it too, on another host | a lead vouches only for calls that show on the same hosts |
+| a database connection that closes after the request's last call | real software, before any claim | a hold on its first reply moves everything | nothing is traced on from such a close |
+
+[tracing-backwards.md](tracing-backwards.md) has five more, from building that.
 
 Many of them are about when something *ended*. Starts are facts; ends are somebody's habit.
 
 The traps alone were not enough. Ten of these came only from generated meshes, at first about one in a thousand edges, where
 two or three ordinary things coincide.
 
-## Still open
+## Short runs hide the rate
 
-Three false claims from the last runs are not explained: `generate --services 400 --hosts 150 --rate 100000` with seeds 101
-(t23-s381 → t21-s342), 1104 (t12-s274 → t12-s284) and 1107 (t6-s117 → t6-s124), simulated with the same seeds at commit
-2fbe424. In the first, the test on the earlier reply only just passed, with many marks against it. Asking three to one
-there, as `reaches` does, is the next thing to try.
-
-The last fixes cost recall: 69.9% of due edges at 15 minutes on 48 meshes at a95c445, and about 67% on fresh ones after them.
+At 15 minutes, 40 meshes had 2 false calls in 32,030, and I took the promise as nearly met. The first mesh that I then ran for
+four hours had 2 in 1,374. A leak of a few percent needs hours to reach a threshold, and then always does. A second generator
+with other habits (no work between steps, steady lags, periodic clients) found in one run what ours had not in ten.
+Three false claims from commit 2fbe424 were never traced one by one: the simulator's delays have changed, so their seeds
+no longer give the same traffic.

@@ -60,9 +60,8 @@ time-reversed span to find those. Following the wide link forwards, merely to gu
 - **A coin counts once.** Requests that arrive together all found the same held reply. Eight twins gave 160 tallied
   trials for 20 coins, and a null test at α = 10% passed 15.5% of the time. The seeded null test found it.
 
-## Not solved
+## What came next
 
 At 15 minutes on that mesh, the misses other than pooled neighbours were mostly slow evidence (rare calls, quiet
-callers), calls after the answer, and calls made only in requests that arrive pooled. The best next idea for recall is
-a step for the *start* of a call: members of a group start within microseconds, so a proved member could carry the
-others. It needs a coin that can tell them apart, and I have none.
+callers), calls after the answer, and calls made only in requests that arrive pooled. Following wide links forwards was later
+replaced by [tracing backwards](tracing-backwards.md), which also lets one proved member of a group carry the others.
