@@ -1,20 +1,15 @@
 #pragma once
 
 #include <cmath>
-#include <optional>
+
 #include <span>
 #include <vector>
 
 #include "engine/analyzer/answer.h"
-#include "engine/analyzer/doors.h"
-#include "engine/analyzer/lag_law.h"
-#include "engine/analyzer/presence.h"
+#include "engine/analyzer/door_audit.h"
 #include "engine/analyzer/trust.h"
 
 namespace ripplemap {
-
-// Decoys are taken from at least this long before the moment that they stand in for.
-inline constexpr Offset kDecoyGap = 2000;
 
 // A moment at which a request may go on to make calls: its arrival, or a callee's reply.
 struct Anchor {
@@ -47,15 +42,12 @@ class Link {
   bool idle() const { return idle_; }
   // The calls do follow this service's step, and not just any connection to the same callee.
   bool genuine() const { return presence_.genuine() && !idle_; }
-  // Enough of them come before any door in raced() opens, and the other doors can account for few.
+  // Enough of them come before any raced door opens, and the other doors can account for few.
   bool clear() const { return clear_ && !idle_; }
-  DoorSet raced() const { return raced_doors_; }
-  // Doors that the step itself opens ahead of the calls, or that are too busy to race.
-  DoorSet suspects() const { return suspects_; }
+  const DoorAudit& doors() const { return doors_; }
   // Whether requests are traced on through its calls.
   bool leads_on() const { return law_.sharp() && clear() && !refuted(); }
-  // Doors that the step is known to open, whether or not the link's calls come through them.
-  DoorSet opened() const { return opened_; }
+
   // The calls come after the request's answer, and may be its caller's.
   bool after_answer() const { return after_answer_; }
   // They come after the answer, but keep their time when it is held.
@@ -76,53 +68,10 @@ class Link {
   }
 
  private:
-  struct Estimate {
-    float value = 0;
-    float bound = 0;  // an upper one
-
-    bool Significant() const { return value > bound - value; }
-  };
-  // The link's mass at anchors where something on the way was, or was not, held by its injector. If the
-  // calls come by that way, a hold moves them out of the link's law.
-  struct HoldAudit {
-    float anchors = 0;
-    float held = 0;
-    float held_mass = 0;
-    float unheld = 0;
-    NoisySum unheld_mass;
-
-    void Add(bool was_held, float mass);
-    // The mass, for each anchor, that comes this way. `strays` is the chance of meeting something held
-    // that has nothing to do with the anchor.
-    std::optional<Estimate> Moved(float strays) const;
-  };
-  // Everything is in units of the link's mass: calls, weighed by their lag, less as many decoy calls.
-  struct DoorAudit {
-    NoisySum behind;      // calls behind the door, less those that would be by chance
-    NoisySum openings;    // the same, counting each opening, for a door that is nearly always open
-    float by_chance = 0;  // calls, decoys too, behind it by chance
-    HoldAudit holds;
-
-    void HalveTiming();
-  };
-  struct Hit {
-    Offset lag = 0;
-    float mass = 0;
-    bool after_answer = false;
-  };
-
   float FindHits(const Anchor& anchor, const Timeline& timeline, std::vector<Hit>& hits);
-  void AuditDoors(const Anchor& anchor, std::span<const Hit> hits, const Timeline& timeline,
-                  const Doorway& doorway);
-  void AuditHolds(const Anchor& anchor, float mass, const Doorway& doorway);
-  DoorAudit& AuditOf(Door door);
-  Estimate Behind(const DoorAudit& door) const;
-  Estimate Carried(const DoorAudit& door) const;
   void Judge(bool coarse_clock);
-  void JudgeDoors();
-  bool KeepsTimeWhenAnswerHeld() const;
 
-  void Forget();
+  bool KeepsTimeWhenAnswerHeld() const;
 
   Slot channel_;
   LagLaw law_;
@@ -134,11 +83,7 @@ class Link {
   float outlasting_ = 0;  // calls that end too late for the answer to have waited for them
 
   // Doors are audited only once the link looks genuine.
-  float door_anchors_ = 0;
-  NoisySum door_mass_;
-  float door_calls_ = 0;
-  std::vector<DoorAudit> doors_;
-  float raced_anchors_ = 0;
+  DoorAudit doors_;
   NoisySum raced_mass_;
   NoisySum after_answer_mass_;  // with the next, the two parts of raced_mass_
   NoisySum before_answer_mass_;
@@ -146,15 +91,11 @@ class Link {
   NoisySum ahead_of_held_answer_;
 
   Trust trust_;
-  DoorSet raced_doors_ = kAllDoors;
-  DoorSet suspects_ = 0;
-  DoorSet opened_ = 0;
+
   bool keeps_time_ = false;
   bool idle_;
 
   bool clear_ = false;
-  bool holds_tell_all_ = true;  // more holds on neighbours would change nothing
-  bool mostly_carried_ = false;
   bool after_answer_ = false;
   bool contested_ = false;
 };

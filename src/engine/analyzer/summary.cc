@@ -153,10 +153,11 @@ void SummarizeLinks(const ServiceModel& model, const HostFacts& facts, pb::HostS
       out.set_trusted(step == 0 || link.trusted());
       out.set_refuted(link.refuted());
       out.set_after_answer(link.after_answer());
-      out.set_behind_sibling(Contains(link.suspects(), kSiblingDoor));
+      out.set_behind_sibling(Contains(link.doors().suspects(), kSiblingDoor));
       out.set_contested(link.contested());
       for (Slot neighbour = 0; neighbour < facts.services.size(); ++neighbour) {
-        if (Contains(link.suspects(), DoorInto(neighbour))) out.add_doors(facts.services.service(neighbour));
+        if (Contains(link.doors().suspects(), DoorInto(neighbour)))
+          out.add_doors(facts.services.service(neighbour));
       }
     }
   }

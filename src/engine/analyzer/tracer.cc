@@ -65,7 +65,7 @@ void Tracer::FollowLink(size_t stop, Link& link, Trace& trace) const {
   const Step& step = model_.steps()[from.step];
   const Doorway doorway = step.DoorwayOf(link, timeline_, facts_);
   const Offset door =
-      from.clear && link.clear() ? doorway.FirstOpening(from.time, until, link.raced()) : -kNever;
+      from.clear && link.clear() ? doorway.FirstOpening(from.time, until, link.doors().raced()) : -kNever;
   const auto clear = [&](const Call& call) {
     return call.start < door &&
            (link.keeps_time() || !from.answer.MayHaveCaused(call.start, call.end, timeline_));
@@ -89,7 +89,7 @@ void Tracer::FollowLink(size_t stop, Link& link, Trace& trace) const {
     const float weight = from.weight * (1 - std::exp(-score));
     if (weight < kLeastWeight || call->end == kNever) continue;
     // A few of a neighbour's calls do a link no harm. But all that follows them would be traced too.
-    const bool own = clear(*call) && !doorway.OpenedWellBefore(from.time, *call, link.opened());
+    const bool own = clear(*call) && !doorway.OpenedWellBefore(from.time, *call, link.doors().opened());
     AddStop({model_.StepAfter(call->channel, facts_.channels), call->end, weight, call, own,
              from.trusted && (step.is_arrival() || link.trusted()), from.awaited && link.awaited(), stop,
              from.answer, &link, likeliest[1].second == nullptr},
