@@ -95,6 +95,25 @@ TEST(Injectors, LanesLimitAHostToThirtyTwoHoldsInTwelveMilliseconds) {
   for (size_t i = 32; i < holds.size(); ++i) ASSERT_GE(holds[i] - holds[i - 32], 12'000);
 }
 
+TEST(Injectors, StartsOutsideTheShareEarnBudgetToo) {
+  const Mesh mesh = TestMesh(OneEndpoint('a', "h1", ""), CallsA(2000));
+  Network network(mesh, IdealMachines());
+  ripplemap::pb::HostPlan plan;
+  plan.set_host(1);
+  ripplemap::pb::InstancePlan& instance = *plan.add_instances();
+  instance.set_budget_ppm(kBudgetMaxPpm);
+  instance.mutable_start()->set_share(kTrialChanceScale / 8);
+  instance.mutable_start()->set_odds(kTrialMaxOdds);
+  network.Apply(plan);
+  const std::vector<Connection> requests = Record(mesh, network, 4)[1].inbound;
+  size_t holds = 0;
+  for (size_t seen = 1; seen <= requests.size(); ++seen) {
+    holds += requests[seen - 1].coin.marked ? 1 : 0;
+    ASSERT_LE(holds * 50, seen);
+  }
+  EXPECT_GT(holds * 50, requests.size() * 95 / 100);
+}
+
 TEST(Injectors, HoldsEndLateButWithinThePromise) {
   TrafficOptions options = IdealMachines();
   options.physics.release = Physics().release;

@@ -48,6 +48,15 @@ TEST_F(SchedulerTest, MarksOnlyWhileAQuestionIsOpen) {
   EXPECT_THAT(mapper().Experiments(), IsEmpty());
 }
 
+TEST_F(SchedulerTest, TestsAVeryRareCallOnlyIfItsInstanceIsBusy) {
+  traffic(kApp).mutable_links(0)->set_information(4e-5F);
+  Pass();
+  EXPECT_FALSE(Front().has_start());
+  traffic(kApp).mutable_instances(0)->set_requests(50'000);
+  Pass(5 * kMinute);
+  EXPECT_GT(ChanceOfHold(Front().start()), 0.01);
+}
+
 TEST_F(SchedulerTest, HoldsTheRepliesThatACallFollowsForThatClientAlone) {
   AddLookup();
   AddFlow(kEdge, kNames, kData);
