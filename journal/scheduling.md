@@ -29,3 +29,7 @@ the bids in proportion to their priority. On the tuning mesh two thirds of all h
 
 A quiet instance earns one or two holds a minute and loses any that it doesn't use, so its rules ask for up to ten times
 its budget and let the kernel refuse the rest.
+
+Weighing each bid by the evidence that it expects for each hold, so that quick questions go first, gained nothing: 82.4% and
+82.0% of due edges at 15 minutes on seeds 1 and 2 (400 services), against 82.9% and 82.7% with fixed priorities. A quiet
+instance's budget is too small for the order to matter, and a busy one's is seldom short.
