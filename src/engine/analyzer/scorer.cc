@@ -184,6 +184,25 @@ void Scorer::ScoreSequence(const Trace::Stop& stop) {
   DrawTiming(stop.step, reply, coin);
 }
 
+void Scorer::ScoreAwaitedChannels() {
+  constexpr int kTrialsInSpan = 16;
+  std::vector<int> left(useful_.size());
+  model_.waits().ForEach([&](Slot channel, const WaitLink& link) {
+    if (link.peaked && useful_[channel] && model_.FindStepAfter(channel) != 0) left[channel] = kTrialsInSpan;
+  });
+  for (const Call* call : timeline_.reply_trials()) {
+    if (left[call->channel]-- <= 0) continue;
+    absl::btree_map<Slot, float> by_channel;  // a coin counts once for each
+    for (const Shift& shift : ShiftsAfter({.step = model_.FindStepAfter(call->channel), .call = call})) {
+      if (Testable(*shift.link) && shift.link->channel() != call->channel)
+        by_channel[shift.link->channel()] += shift.score;
+    }
+    for (const auto& [channel, score] : by_channel)
+      book_.AddScore({model_.service(), facts_.channels.service(channel), pb::Evidence::ANSWER_RIPPLE},
+                     call->reply_coin, score);
+  }
+}
+
 void Scorer::ScoreAfterAwaited(const Call& call, const Answer& answer, float answer_moved) {
   const Trace::Stop stop{.step = model_.FindStepAfter(call.channel), .call = &call, .answer = answer};
   if (stop.step == 0) return;

@@ -25,6 +25,10 @@ class Scorer {
   // A trial on the reply that `stop` is: does the mark move the calls that come next? A coin counts once, for
   // the first request that finds it.
   void ScoreSequence(const Trace::Stop& stop);
+  // Trials on replies that requests may wait for, whoever's they are: does the mark move what comes next?
+  // Those
+  // that a trace from the answer finds can't tell, as a hold helps them to be found.
+  void ScoreAwaitedChannels();
   // A mark on the reply to `call`. If it moved `answer` too, the calls that come next are that request's.
   void ScoreAfterAwaited(const Call& call, const Answer& answer, float answer_moved);
 

@@ -43,6 +43,7 @@ void Study::ReadRequests(std::span<const Request> requests) {
     if (lesson) TakeLesson(request, answered);
   }
   answers_.Score(scorer_);
+  scorer_.ScoreAwaitedChannels();
 }
 
 void Study::ScoreReplies(const Request& request, bool answered) {

@@ -20,6 +20,11 @@ auto InKeyOrder(const Map& map) {
 std::vector<float> VisitsPerRequest(const ServiceModel& model) {
   std::vector<float> visits(model.steps().size(), model.service() == kNoService ? 1 : 0);
   if (model.service() == kNoService) return visits;
+  std::vector<float> awaited(visits.size());  // as traced from the answer
+  model.waits().ForEach([&](Slot channel, const WaitLink& link) {
+    if (const size_t step = model.FindStepAfter(channel); step != 0)
+      awaited[step] += link.presence.mass_per_anchor();
+  });
   for (int round = 0; round < kLongestSequence; ++round) {
     std::vector<float> next(visits.size());
     next[0] = 1;
@@ -30,7 +35,8 @@ std::vector<float> VisitsPerRequest(const ServiceModel& model) {
       }
     }
     // Repeats make cycles, and links that overlap would swell them without end.
-    for (float& count : next) count = std::min(count, kMostVisits);
+    for (size_t step = 0; step < next.size(); ++step)
+      next[step] = std::min(std::max(next[step], awaited[step]), kMostVisits);
     visits = std::move(next);
   }
   return visits;
