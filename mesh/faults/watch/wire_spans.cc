@@ -17,9 +17,10 @@ void Cancel(history::WireSpan& wire, history::CompleteSpan& recorded) {
   absl::flat_hash_map<uint32_t, int> unmatched;
   for (const uint32_t key : recorded.connections()) ++unmatched[key];
   for (auto* seen : {wire.mutable_sure(), wire.mutable_maybe()}) {
-    const auto matched = std::ranges::remove_if(*seen, [&](uint32_t key) { return unmatched[key]-- > 0; });
-    recorded.set_matched(recorded.matched() + matched.size());
-    seen->erase(matched.begin(), matched.end());
+    const auto matched =
+        std::remove_if(seen->begin(), seen->end(), [&](uint32_t key) { return unmatched[key]-- > 0; });
+    recorded.set_matched(recorded.matched() + (seen->end() - matched));
+    seen->erase(matched, seen->end());
   }
   recorded.clear_connections();
   for (const auto& [key, count] : unmatched) {
