@@ -103,7 +103,8 @@ bool Nemesis::EraseControllersAndEtcd() {
   for (const std::string& node : nodes) ProgramOf(node).Kill();
   for (const std::string& node : nodes) Strike(disks_.at(node), {.kind = Fault::EMPTY_DISK});
   for (const std::string& node : nodes) ProgramOf(node).Start();
-  return AwaitRecovery(history_, [this] { RequireWell(); }, kTimesWell);
+  return AwaitRecovery(
+      history_, [this] { RequireWell(); }, kTimesWell);
 }
 
 Fault Nemesis::Begin(const PlannedFault& planned) {
