@@ -82,3 +82,18 @@ stricter rules.
   true, but one answer without a leader excused the whole fault, and an operator with no leader learned nothing else. So the
   excuse is gone, and the system changed instead: a controller without a leader asks the collectors itself, and a new leader
   doesn't answer before it has heard from each site.
+
+## Runs with the strict status rule, retention and backups
+
+| seeds | cores | faults | verdict |
+| --- | --- | --- | --- |
+| 101 | starved | 54 | Failed: the checker itself stood still for up to 7 s, and its captures lost packets |
+| 102 | starved after 35 minutes | 1,154 | Failed: no recovery in a minute, and then the checker crashed, so the wire and the final copies were never judged. Queries, versions, evidence and the status held. It ended before its vanished call was due to go |
+| 103 to 105 | quiet | 648 | Every promise held |
+| 106 | quiet | 340 | **A hold during a pause**: see above |
+| 107, 108, after that fix | quiet | 724 | Every promise held |
+| 109 | quiet | 76 | **etcd never recovered**: see [etcd-members.md](etcd-members.md) |
+| 110 to 112, after that fix | starved, at a load of up to 250 | 230 in the first two | Failed: lost packets, no recovery in a minute, and acknowledgements up to 5 s late. The checker crashed in the third |
+
+Both crashes were jumps to a bad address in gRPC's timer thread. The nodes use the same library, and none has been seen to do it.
+So 1,000 faults have not passed on one build.
