@@ -228,7 +228,7 @@ void Companions::Score(const Request& request, const Call& lead, const Scene& sc
       if (!link.clear) return;
       const Lookout lookout(scene, request, channel, link.law, after, in_group);
       const float score = lookout.ClearScore(lead.start) - lookout.ClearScore(lead.start + kDecoyShift);
-      const auto [entry, first] = scores.try_emplace(channel, 0, link.ahead > kLeastAhead * link.found);
+      const auto [entry, first] = scores.try_emplace(channel, 0, link.ahead > kLeastAhead * link.found && link.calls_per_lead() >= kMostStrays);
       entry->second = {entry->second.first + score, first && entry->second.second};
     });
   }
