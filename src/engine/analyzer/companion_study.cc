@@ -24,7 +24,7 @@ CompanionStudy::CompanionStudy(const Timeline& timeline, const HostFacts& facts,
       most_calls = std::max(most_calls, link.calls_per_anchor());
       if (book.Wants(model.service(), facts.channels.service(link.channel()))) {
         open = true;
-      } else if (link.promising()) {
+      } else if (link.trusted()) {
         proved.push_back(&link);
       }
     }
@@ -48,7 +48,7 @@ void CompanionStudy::ReadAwaited(const Request& request, const Retrace& trace, c
   for (const Retrace::Find& hop : trace.path) {
     // A repeat is made alone.
     if (!hop.sole || (hop.before != nullptr && hop.before->channel == hop.call->channel)) continue;
-    const bool own = hop.link->trust.promising() || (hop.link->passable() && forwards.Reaches(*hop.call));
+    const bool own = hop.link->trust.trusted() || (hop.link->passable() && forwards.Reaches(*hop.call));
     AddLead({&request, hop.call, sign * hop.weight, hop.before == nullptr ? kNever : hop.before->end},
             hop.trusted && hop.link->peaked && own);
   }

@@ -58,13 +58,13 @@ class Lookout {
     return find;
   }
   // One process makes its calls in turn. A neighbour's call, set off over a pool, falls in among them anyhow.
-bool InBurstUpTo(Offset start, Offset lead) const {
+  bool InBurstUpTo(Offset start, Offset lead) const {
     const auto member = [&](const Call& call) { return in_group_(call.channel); };
-for (const Call& other : scene_.timeline.calls().From(start - kLeastConnect)) {
-  if (other.start >= start + kLeastConnect) break;
-  if (other.channel != channel_ && member(other)) return false;
-}
-return start < lead && BurstEnd(scene_.timeline, start, member) >= lead;
+    for (const Call& other : scene_.timeline.calls().From(start - kLeastConnect)) {
+      if (other.start >= start + kLeastConnect) break;
+      if (other.channel != channel_ && member(other)) return false;
+    }
+    return start < lead && BurstEnd(scene_.timeline, start, member) >= lead;
   }
   float ClearScore(Offset lead) const {
     const Find sighting = Beside(lead);
@@ -139,7 +139,8 @@ void Audit(const Companions::Lead& lead, const Lookout& lookout, CompanionLink& 
 // A neighbour's calls can pass for a rare companion, above all if some of the leads were its calls too.
 bool Contested(const Rivals& rivals, Slot service, Slot lead, Slot channel, const CompanionLink& link) {
   constexpr float kMostInLockstep = 0.15F;
-  return (link.calls_per_lead() < kMostStrays && rivals.AnotherMayCallBoth(service, lead, channel)) ||
+  return rivals.AnotherCallsTogether(service, lead, channel) ||
+         (link.calls_per_lead() < kMostStrays && rivals.AnotherMayCallBoth(service, lead, channel)) ||
          (link.calls_per_lead() < kMostInLockstep && rivals.AnotherMayCallBoth(service, channel, channel));
 }
 
@@ -228,7 +229,8 @@ void Companions::Score(const Request& request, const Call& lead, const Scene& sc
       if (!link.clear) return;
       const Lookout lookout(scene, request, channel, link.law, after, in_group);
       const float score = lookout.ClearScore(lead.start) - lookout.ClearScore(lead.start + kDecoyShift);
-      const auto [entry, first] = scores.try_emplace(channel, 0, link.ahead > kLeastAhead * link.found && link.calls_per_lead() >= kMostStrays);
+      const auto [entry, first] = scores.try_emplace(
+          channel, 0, link.ahead > kLeastAhead * link.found && link.calls_per_lead() >= kMostStrays);
       entry->second = {entry->second.first + score, first && entry->second.second};
     });
   }

@@ -51,7 +51,7 @@ class Companions {
 
   // Calls `visit(channel, score, ahead)` for each channel with a clear link from `lead`, with how much better
   // a companion fits there than a little later. `ahead` says that the link's calls start before the lead, in
-  // one burst with it.
+  // one burst with it, and beside most leads.
   void Score(const Request& request, const Call& lead, const Scene& scene,
              absl::FunctionRef<void(Slot, float, bool)> visit) const;
 

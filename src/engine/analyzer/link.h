@@ -58,7 +58,7 @@ class Link {
   // after replies that were taken for this service's.
   void set_contested(bool contested) { contested_ = contested; }
   bool contested() const { return contested_; }
-  bool promising() const { return trust_.promising() && !contested_; }
+
   bool trusted() const { return trust_.trusted() && !contested_; }
   bool refuted() const { return trust_.refuted(); }
   // The calls have stopped.

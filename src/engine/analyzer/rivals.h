@@ -26,10 +26,14 @@ inline bool Contains(DoorSet doors, Door door) { return (doors >> door & 1) != 0
 // What the links of all the services on a host say about who else could have made a call.
 class Rivals {
  public:
-  explicit Rivals(size_t channels = 0) : callers_(channels), waiters_(channels) {}
+  explicit Rivals(size_t channels = 0) : callers_(channels), waiters_(channels), steps_(channels) {}
 
   void AddCaller(Slot service, Slot channel) { callers_[channel] |= SetOf(DoorInto(service)); }
   void AddWaiter(Slot service, Slot channel) { waiters_[channel] |= SetOf(DoorInto(service)); }
+  // Steps must be added in order, by service and number.
+  void AddOwnCall(Slot service, uint32_t step, Slot channel) {
+    steps_[channel].push_back(PairOf(service, step));
+  }
   void AddCallsAfter(ServiceId after, Slot channel, float calls) {
     float& most = most_after_[PairOf(after, channel)];
     most = std::max(most, calls);
@@ -44,6 +48,12 @@ class Rivals {
     return std::max(one, other) < callers_.size() &&
            (callers_[one] & callers_[other] & ~SetOf(DoorInto(service))) != 0;
   }
+  // Whether one step of a service other than `service` makes its own calls on both channels.
+  bool AnotherCallsTogether(Slot service, Slot one, Slot other) const {
+    return std::max(one, other) < steps_.size() && std::ranges::any_of(steps_[one], [&](PairKey step) {
+             return FirstOf(step) != service && std::ranges::binary_search(steps_[other], step);
+           });
+  }
   // The most calls on `channel` that any service makes for each reply of `after`.
   float MostCallsAfter(ServiceId after, Slot channel) const {
     const auto found = most_after_.find(PairOf(after, channel));
@@ -57,6 +67,7 @@ class Rivals {
 
   std::vector<DoorSet> callers_;  // by channel
   std::vector<DoorSet> waiters_;
+  std::vector<std::vector<PairKey>> steps_;
   absl::flat_hash_map<PairKey, float> most_after_;
 };
 

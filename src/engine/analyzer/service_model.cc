@@ -30,9 +30,11 @@ void ServiceModel::IdleRedundantLinks(size_t channels) {
 }
 
 void ServiceModel::AddTo(Rivals& rivals, Slot slot) const {
-  for (const Step& step : steps_) {
+  for (uint32_t number = 0; number < steps_.size(); ++number) {
+    const Step& step = steps_[number];
     for (const Link& link : step.links()) {
       rivals.AddCaller(slot, link.channel());
+      if (link.leads_on()) rivals.AddOwnCall(slot, number, link.channel());
       if (!step.is_arrival() && link.genuine() && link.law().sharp())
         rivals.AddCallsAfter(step.after(), link.channel(), link.calls_per_anchor());
     }
