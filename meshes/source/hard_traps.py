@@ -104,6 +104,41 @@ def pooled_everywhere(s: Scene) -> None:
 
 
 @trap
+def door_then_pool(s: Scene) -> None:
+    """a calls b: the neighbour that it enters never does, but enters another over an open connection."""
+    s.client(call("a"))
+    s.service("a", "1", call("n"))
+    s.service("n", "12", call("m", reuse=1))
+    s.service("m", "1", call("b"))
+    s.service("b", "3")
+    _crowd(s, "1")
+
+
+@trap
+def sibling_returns_late(s: Scene) -> None:
+    """a calls b: its visible call goes on to a third host, and comes back over an open connection."""
+    s.client(call("a"))
+    s.service("a", "1", call("x"))
+    s.service("x", "2", call("y"), instant=True)
+    s.service("y", "3", call("n", reuse=1), instant=True)
+    s.service("n", "1", call("b"), instant=True)
+    s.service("b", "4")
+    _crowd(s, "123")
+
+
+@trap
+def sibling_returns_later(s: Scene) -> None:
+    """a calls b: as in sibling_returns_late, by way of one more host."""
+    s.client(call("a"))
+    s.service("a", "1", call("x"))
+    s.service("x", "2", call("y"), instant=True)
+    s.service("y", "3", call("z"), instant=True)
+    s.service("z", "4", call("n", reuse=1), instant=True)
+    s.service("n", "1", call("b"), instant=True)
+    s.service("b", "5")
+
+
+@trap
 def coarse_quick_callee(s: Scene) -> None:
     """a calls b: its caller's next call starts and ends in the tick in which a's request ends."""
     s.host("1", timestamp_resolution_us=1000)

@@ -142,6 +142,7 @@ bool DoorAudit::Judge(bool sharp) {
   mostly_carried_ = false;
   float own = 1;  // the share that no door accounts for
   for (Door door = 0; door < static_cast<Door>(doors_.size()); ++door) {
+    if (Contains(shut_, door)) continue;
     const Record& audit = doors_[door];
     const Estimate carried = Carried(audit);
     if (carried.Significant()) {
@@ -155,7 +156,7 @@ bool DoorAudit::Judge(bool sharp) {
   std::ranges::sort(candidates, {},
                     [](const Candidate& one) { return std::pair(one.carried.bound, one.door); });
 
-  DoorSet raced = sharp ? kAllDoors : 0;
+  DoorSet raced = sharp ? ~shut_ : 0;
   suspects_ = 0;
   holds_tell_all_ = true;
   // The doors' errors are independent, so they add in squares.

@@ -42,6 +42,8 @@ class DoorAudit {
   DoorSet raced() const { return raced_; }
   // Doors that the step itself opens ahead of the calls, or that are too busy to race.
   DoorSet suspects() const { return suspects_; }
+  // Doors with nothing behind them that could make the calls. They are still audited, in case that changes.
+  void set_shut(DoorSet doors) { shut_ = doors; }
   // Doors that the step is known to open, whether or not the link's calls come through them.
   DoorSet opened() const { return opened_; }
   // More holds on neighbours would change nothing.
@@ -89,6 +91,7 @@ class DoorAudit {
   float calls_ = 0;
   std::vector<Record> doors_;
   DoorSet raced_ = kAllDoors;
+  DoorSet shut_ = 0;
   DoorSet suspects_ = 0;
   DoorSet opened_ = 0;
   bool holds_tell_all_ = true;

@@ -40,6 +40,26 @@ class Handshakes {
   mutable absl::flat_hash_map<HostId, Micros> known_;
 };
 
+void ApplyShutDoors(const pb::Briefing& briefing, const HostFacts& facts, std::span<ServiceModel> models) {
+  absl::flat_hash_map<std::tuple<ServiceId, ServiceId, ServiceId>, DoorSet> shut;
+  for (const pb::Briefing::ShutDoor& door : briefing.shut_doors()) {
+    DoorSet& doors = shut[{door.caller(), door.after(), door.callee()}];
+    if (door.neighbour() == kNoService) doors |= SetOf(kSiblingDoor);
+    // The last door is shared, so it stays open.
+    for (Slot slot = 0; slot < facts.services.size() && DoorInto(slot) < kMostDoors - 1; ++slot) {
+      if (facts.services.service(slot) == door.neighbour()) doors |= SetOf(DoorInto(slot));
+    }
+  }
+  for (ServiceModel& model : models) {
+    for (Step& step : model.steps()) {
+      for (Link& link : step.links()) {
+        const auto found = shut.find({step.caller(), step.after(), facts.channels.service(link.channel())});
+        link.set_shut(found != shut.end() && link.law().sharp() ? found->second : 0);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 struct HostAnalyzer::State {
@@ -107,6 +127,7 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
   if (timeline.tick() <= static_cast<Offset>(kCoarsestTickUs)) {
     if (briefing.hops() > 0)
       RecordHops(timeline, state.facts, state.services, briefing.hops(), *report.mutable_hops());
+    ApplyShutDoors(briefing, state.facts, state.services);
     state.StudySpan(timeline, book);
   }
   for (const pb::Briefing::Watch& watch : briefing.watches()) StudyWatch(watch, timeline, state.facts, book);

@@ -83,6 +83,28 @@ TEST_F(AnalyzerTest, BlamesTheDoorWhenANeighbourMakesTheCall) {
   EXPECT_LT(Moved(pb::Evidence::FIRST_CALL), kUnconvincing);
 }
 
+TEST_F(AnalyzerTest, IgnoresADoorOnlyWhileTheBriefingShutsIt) {
+  const auto neighbour_then_call = [](Script& script, Micros time) {
+    const Micros entered = time + script.Work();
+    script.CallSide(entered, entered + 3000);
+    script.Request(kFront, time, script.Call(kStore, entered + script.Work(), 3000) + script.Work());
+  };
+  const auto clear_after_learning = [&] {
+    RunRequests(kSpansToLearn, neighbour_then_call);
+    const auto* link = FindLink(kFront, kStore);
+    return link != nullptr && link->clear();
+  };
+  EXPECT_FALSE(clear_after_learning());
+  pb::Briefing::ShutDoor& door = *briefing().add_shut_doors();
+  door.set_caller(kFront);
+  door.set_after(kNoService);
+  door.set_callee(kStore);
+  door.set_neighbour(kSide);
+  EXPECT_TRUE(clear_after_learning());
+  briefing().clear_shut_doors();
+  EXPECT_FALSE(clear_after_learning());
+}
+
 TEST_F(AnalyzerTest, ProvesACallBesideABusyNeighbour) {
   RunRequests(kSpansToLearn, [](Script& script, Micros time) {
     DirectCall(script, time);

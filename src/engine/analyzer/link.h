@@ -45,6 +45,7 @@ class Link {
   // Enough of them come before any raced door opens, and the other doors can account for few.
   bool clear() const { return clear_ && !idle_; }
   const DoorAudit& doors() const { return doors_; }
+  void set_shut(DoorSet doors) { doors_.set_shut(doors); }
   // Whether requests are traced on through its calls.
   bool leads_on() const { return law_.sharp() && clear() && !refuted(); }
 

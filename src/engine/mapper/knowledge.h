@@ -2,6 +2,7 @@
 
 #include "engine/mapper/claims.h"
 #include "engine/mapper/ledger.h"
+#include "engine/mapper/shut_doors.h"
 #include "engine/mapper/survey.h"
 #include "proto/plan.pb.h"
 
@@ -17,6 +18,7 @@ struct Knowledge {
   const Ledger& ledger;
   const Claims& claims;
   PooledDoors& pooled_doors;
+  ShutDoors& shut_doors;
   double false_rate = 0;
   Micros now = 0;
 

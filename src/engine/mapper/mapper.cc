@@ -88,6 +88,7 @@ struct Mapper::State {
   Follower follower;
 
   PooledDoors pooled_doors{catalog->host_count()};
+  ShutDoors shut_doors{catalog->host_count()};
   std::optional<Micros> first_round;
   std::optional<Micros> last_round;
   Chore scheduling{kSpanLength, 15 * kSecond};
@@ -139,6 +140,7 @@ void Mapper::SetCatalog(std::shared_ptr<const Catalog> catalog) {
   state.survey.Resize(*catalog);
   state.catalog = std::move(catalog);
   state.pooled_doors = PooledDoors(state.catalog->host_count());
+  state.shut_doors = ShutDoors(state.catalog->host_count());
   state.scheduling.MakeDue();
   state.published.reset();
 }
@@ -183,8 +185,9 @@ RoundResult Mapper::Round(Micros now) {
     state.follower.DropOld(now);
   }
 
-  const Knowledge known{catalog,      state.policy,       state.survey, state.ledger,
-                        state.claims, state.pooled_doors, false_rate,   now};
+  const Knowledge known{catalog,          state.policy, state.survey,
+                        state.ledger,     state.claims, state.pooled_doors,
+                        state.shut_doors, false_rate,   now};
   if (state.scheduling.Due(now, young)) {
     state.survey.JudgePools();
     Schedule schedule = MakeSchedule(known);

@@ -20,6 +20,7 @@ constexpr float kCallsAlike = 0.67F;
 // A rate is clearly below another if it is under this share of it, less three standard errors.
 constexpr float kRateMargin = 0.6F;
 constexpr float kRateSeconds = 120;  // what a moving average is worth
+constexpr float kSmallPart = 0.3F;
 constexpr float kShareMargin = 1.3F;
 constexpr Micros kTimeToShowRepeats = 2 * kMinute;
 
@@ -69,11 +70,11 @@ bool ClearlyBelow(float rate, float other) {
 
 // Calls for each request, by the one chain of clear links that gives most. A sum over all chains would count
 // some calls many times.
-float LeastShare(const HostView& host, PairKey pair) {
+float LeastShare(const HostView& host, PairKey pair, const LinkSummary* in_question) {
   absl::flat_hash_map<ServiceId, float> shares = {{kNoService, 1}};
   for (bool changed = true; std::exchange(changed, false);) {
     for (const LinkSummary& link : host.LinksOf(FirstOf(pair))) {
-      if (!link.clear() || link.refuted()) continue;
+      if (!(link.clear() || &link == in_question) || link.refuted()) continue;
       const float share = shares[BaseOf(link)] * std::clamp(CallsFromBase(link), 0.0F, 1.0F);
       if (share <= shares[link.callee()]) continue;
       shares[link.callee()] = share;
@@ -85,7 +86,7 @@ float LeastShare(const HostView& host, PairKey pair) {
 
 }  // namespace
 
-PooledSigns::PooledSigns(const PooledCalls& calls, HostId host, PairKey pair)
+PooledSigns::PooledSigns(const PooledCalls& calls, HostId host, PairKey pair, const LinkSummary* in_question)
     : calls_(calls),
       host_(host),
       here_(calls.host(host)),
@@ -101,7 +102,7 @@ PooledSigns::PooledSigns(const PooledCalls& calls, HostId host, PairKey pair)
   showing_ = HostsShowing(strongest);
   witnesses_.insert(witnesses_.end(), showing_.begin(), showing_.end());
   shown_everywhere_ = !showing_.empty() && showing_.size() + 1 == calls.catalog().HostsOf(caller_).size();
-  const float share = LeastShare(here_, pair);
+  const float share = LeastShare(here_, pair, in_question);
   const auto lacks_calls = [&](HostId id) {
     const float expected = share * calls.host(id).RequestsTo(caller_).per_s;
     return Comparable(id) &&
@@ -143,6 +144,7 @@ bool PooledSigns::MayOwn(ServiceId service, HostId server) const {
 }
 
 bool PooledSigns::Possible(ServiceId neighbour, HostId source) const {
+  if (neighbour == caller_ || neighbour == callee_ || source == kNoHost) return false;
   const bool swamped = here_.RequestsTo(neighbour).per_s > kMostDilution * here_.RequestsTo(caller_).per_s;
   if (!swamped && SampleSuffices(source, neighbour, host_) && !calls_.Linked(neighbour, callee_))
     return false;
@@ -151,6 +153,16 @@ bool PooledSigns::Possible(ServiceId neighbour, HostId source) const {
   return calls_.AllInstancesUsed(source, neighbour, [&](HostId instance) {
     return calls_.Connects(instance, callee_) &&
            !ClearlyBelow(calls_.host(instance).CallsTo(callee_).per_s, CallsPerSecond());
+  });
+}
+
+bool PooledSigns::TwinLacksCalls(ServiceId neighbour) const {
+  if (here_.RequestsTo(neighbour).per_s <= 0) return false;
+  return std::ranges::any_of(calls_.Twins(neighbour, host_), [&](HostId twin) {
+    const HostView& there = calls_.host(twin);
+    return twin != host_ && 2 * there.spans_learned >= here_.spans_learned &&
+           (!calls_.Connects(twin, callee_) ||
+            ClearlyBelow(there.CallsTo(callee_).per_s, kSmallPart * CallsPerSecond()));
   });
 }
 
@@ -183,8 +195,11 @@ float PooledSigns::Chance(ServiceId neighbour, HostId source) const {
 // Of the requests that go to one of several instances, few come back to this host, unless they go again.
 bool PooledSigns::TooManyCalls(ServiceId neighbour, HostId source) const {
   const auto instances = static_cast<float>(calls_.host(source).PooledInstances(neighbour).size());
+  const auto repeats = [&](HostId id) {
+    return std::ranges::any_of(calls_.host(id).LinksOf(caller_, callee_), IsRepeat);
+  };
   return share_ * instances > kShareMargin && here_.spans_learned * kSpanLength >= kTimeToShowRepeats &&
-         std::ranges::none_of(links_, IsRepeat);
+         std::ranges::none_of(calls_.catalog().HostsOf(caller_), repeats);
 }
 
 float PooledSigns::ChanceOfOwning(ServiceId service) const {

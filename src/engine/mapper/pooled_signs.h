@@ -11,18 +11,26 @@ namespace ripplemap {
 // could it be the one that makes their calls?
 class PooledSigns {
  public:
-  // Keeps a reference to `calls`.
-  PooledSigns(const PooledCalls& calls, HostId host, PairKey pair);
+  // Keeps a reference to `calls`. Calls are counted on clear links, and on `in_question` if it isn't null.
+  PooledSigns(const PooledCalls& calls, HostId host, PairKey pair, const LinkSummary* in_question = nullptr);
+
+  HostId host() const { return host_; }
+  ServiceId callee() const { return callee_; }
 
   // The caller's hosts, this one among them, on which its requests must take the same path as here.
   const std::vector<HostId>& witnesses() const { return witnesses_; }
   // Whether the caller is still working on its request when the calls begin.
   bool in_flight() const { return in_flight_; }
 
+  // Another of the caller's hosts lacks the calls. That is how a neighbour's calls look, so no sign counts.
+  bool uneven() const { return uneven_; }
+
   // False if the calls cannot have left the caller over this host's pool to an instance.
   bool MayOwn(ServiceId service, HostId server) const;
   // False if the neighbour cannot be making the calls.
   bool Possible(ServiceId neighbour, HostId source) const;
+  // Whether a twin of the neighbour's shows that it makes at most a small part of the calls.
+  bool TwinLacksCalls(ServiceId neighbour) const;
   // How likely the signs against the neighbour would be if it did make them; 1 if there are none. No sign
   // is proof, and each has been seen to mislead.
   float Chance(ServiceId neighbour, HostId source) const;
@@ -44,7 +52,6 @@ class PooledSigns {
   ServiceId callee_;
   std::span<const LinkSummary> links_;
   float share_ = 0;  // calls for each request, at least
-  // Another of the caller's hosts lacks the calls. That is how a neighbour's calls look, so no sign counts.
   bool uneven_ = false;
   bool in_flight_ = false;
   std::vector<HostId> showing_;  // the caller's other hosts that show the strongest link

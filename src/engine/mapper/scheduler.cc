@@ -172,7 +172,10 @@ Schedule MakeSchedule(const Knowledge& knowledge) {
   Schedule schedule{std::vector<pb::HostPlan>(hosts), std::vector<pb::Briefing>(hosts),
                     std::vector<uint32_t>(knowledge.catalog.service_count())};
   std::vector<HostDemands> all_demands(hosts);
-  ForEachHost(hosts, [&](HostId id) { all_demands[id] = FindDemands(knowledge, id); });
+  ForEachHost(hosts, [&](HostId id) {
+    all_demands[id] = FindDemands(knowledge, id);
+    knowledge.shut_doors.Brief(knowledge.survey, knowledge.catalog, id, schedule.briefings[id]);
+  });
   const bool following = AskToFollow(knowledge, all_demands);
   Bids bids;
   for (HostId id = 0; id < hosts; ++id) {

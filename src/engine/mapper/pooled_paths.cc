@@ -1,0 +1,161 @@
+#include "engine/mapper/pooled_paths.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+namespace ripplemap {
+namespace {
+
+// A path's chance is that of each pool having the right owner, and of all signs against it misleading.
+// Below this one it is ignored: on a crowded host, that takes a strong sign and a weak one, or four weak
+// ones.
+constexpr float kLeastChance = 1.0F / 1700;
+constexpr size_t kCrowd = 6;  // services on a host; more add as many pools as owners
+constexpr size_t kFewServices = 3;
+constexpr size_t kMostWaysOut = 200;
+constexpr float kCallsOnwards = 0.5F;  // the chance that the endpoint in question makes a service's call
+
+// An instance that the mark may get to from its host, and the chance that it does.
+struct WayOut {
+  ServiceId service;
+  HostId server;
+  float chance;
+};
+
+float OwnersChance(const PooledCalls& calls, HostId host) {
+  return 1.0F / static_cast<float>(std::clamp<size_t>(calls.catalog().ServicesOn(host).size(), 1, kCrowd));
+}
+
+// Looks backwards from each pool into the host for a path from one of the ways out.
+class Search {
+ public:
+  Search(const PooledCalls& calls, const PooledSigns& signs, std::vector<WayOut> ways_out)
+      : calls_(calls), signs_(signs), host_(signs.host()), ways_out_(std::move(ways_out)) {
+    for (const WayOut& way : ways_out_) best_chance_ = std::max(best_chance_, way.chance);
+    ExtendWaysOut();
+  }
+
+  // Whether the way out is itself the pool into the neighbour.
+  bool EntersDirectly(ServiceId neighbour, HostId source) const {
+    const auto calls_callee = [&](HostId instance) { return calls_.Connects(instance, signs_.callee()); };
+    return source == host_ && IsWayOut(neighbour, host_, signs_.Chance(neighbour, source)) &&
+           AllInstancesUsed(neighbour, calls_callee);
+  }
+  bool EntersByDetour(ServiceId neighbour, HostId source) const {
+    Visited visited;
+    return MarkMayUsePool(source, neighbour, signs_.Chance(neighbour, source), visited);
+  }
+
+ private:
+  // By service and host, the best chance with which an instance has been looked for.
+  using Visited = absl::flat_hash_map<PairKey, float>;
+
+  float HopChance(HostId host) const { return kCallsOnwards * OwnersChance(calls_, host); }
+
+  // Whatever leaves a host with few services may well be the mark, however many such hosts it passes.
+  void ExtendWaysOut() {
+    for (size_t i = 0; i < ways_out_.size() && ways_out_.size() < kMostWaysOut; ++i) {
+      const WayOut way = ways_out_[i];
+      if (way.server == host_ || calls_.catalog().ServicesOn(way.server).size() > kFewServices) continue;
+      const float chance = way.chance * HopChance(way.server);
+      for (const auto& [flow, rate] : calls_.host(way.server).flows) {
+        if (chance >= kLeastChance && SecondOf(flow) != host_ && SecondOf(flow) != kNoHost &&
+            !IsWayOut(FirstOf(flow), SecondOf(flow), 1))
+          ways_out_.push_back({FirstOf(flow), SecondOf(flow), chance});
+      }
+    }
+  }
+
+  // Whether `holds` for every instance that the caller's pools to the service lead to.
+  template <typename Predicate>
+  bool AllInstancesUsed(ServiceId service, Predicate holds) const {
+    return std::ranges::all_of(
+        signs_.witnesses(), [&](HostId witness) { return calls_.AllInstancesUsed(witness, service, holds); });
+  }
+
+  // Whether the mark may get to some service on `from`, and on over that host's pool to `service`.
+  bool MarkMayUsePool(HostId from, ServiceId service, float chance, Visited& visited) const {
+    chance *= HopChance(from);
+    if (chance * best_chance_ < kLeastChance) return false;
+    return std::ranges::any_of(calls_.catalog().ServicesOn(from), [&](ServiceId client) {
+      const auto may_pool = [&](HostId id) {
+        return calls_.MayPool(client, id, service, signs_.in_flight());
+      };
+      return may_pool(from) && std::ranges::all_of(calls_.Twins(client, from), may_pool) &&
+             MarkMayReach(client, from, chance, visited);
+    });
+  }
+
+  // Whether the mark may get to an instance with no connection to show it on this host.
+  bool MarkMayReach(ServiceId service, HostId server, float chance, Visited& visited) const {
+    float& best = visited[PairOf(service, server)];
+    if (best >= chance) return false;
+    best = chance;
+    if (IsWayOut(service, server, chance) || FollowsWayOut(service, server, chance)) return true;
+    const auto& pools = calls_.host(server).pooled_in;
+    return std::any_of(
+        pools.lower_bound(PairOf(service, 0)), pools.lower_bound(PairOf(service, kNoHost)),
+        [&](PairKey pool) { return MarkMayUsePool(SecondOf(pool), service, chance, visited); });
+  }
+
+  bool IsWayOut(ServiceId service, HostId server, float chance) const {
+    return std::ranges::any_of(ways_out_, [&](const WayOut& way) {
+      return way.service == service && way.server == server && way.chance * chance >= kLeastChance;
+    });
+  }
+
+  // Between other hosts the mark may as well take an ordinary connection.
+  bool FollowsWayOut(ServiceId service, HostId server, float chance) const {
+    const auto connects = [&](HostId instance) { return calls_.Connects(instance, service); };
+    return server != host_ && std::ranges::any_of(ways_out_, [&](const WayOut& way) {
+             return way.service != service && way.chance * HopChance(way.server) * chance >= kLeastChance &&
+                    calls_.host(way.server).CallsTo(service, server).last_seen != 0 &&
+                    AllInstancesUsed(way.service, connects);
+           });
+  }
+
+  const PooledCalls& calls_;
+  const PooledSigns& signs_;
+  HostId host_;
+  std::vector<WayOut> ways_out_;
+  float best_chance_ = 0;
+};
+
+}  // namespace
+
+std::vector<ServiceId> NeighboursBehindPools(const PooledCalls& calls, HostId host, PairKey pair) {
+  const PooledSigns signs(calls, host, pair);
+  std::vector<WayOut> ways_out;
+  for (const PairKey pool : calls.host(host).pooled_out) {
+    const ServiceId service = FirstOf(pool);
+    if (SecondOf(pool) != kNoHost && signs.MayOwn(service, SecondOf(pool)))
+      ways_out.push_back(
+          {service, SecondOf(pool), OwnersChance(calls, host) * signs.ChanceOfOwning(service)});
+  }
+  std::vector<ServiceId> suspects;
+  if (ways_out.empty()) return suspects;
+  const Search search(calls, signs, std::move(ways_out));
+  for (const PairKey entry : calls.host(host).pooled_in) {
+    const ServiceId neighbour = FirstOf(entry);
+    const HostId source = SecondOf(entry);
+    if ((suspects.empty() || suspects.back() != neighbour) && signs.Possible(neighbour, source) &&
+        (search.EntersDirectly(neighbour, source) || search.EntersByDetour(neighbour, source)))
+      suspects.push_back(neighbour);
+  }
+  return suspects;
+}
+
+bool LeadBackOverPool(const PooledCalls& calls, const PooledSigns& signs,
+                      std::span<const PairKey> instances) {
+  std::vector<WayOut> ways_out;
+  for (const PairKey instance : instances) ways_out.push_back({FirstOf(instance), SecondOf(instance), 1});
+  const Search search(calls, signs, std::move(ways_out));
+  return std::ranges::any_of(calls.host(signs.host()).pooled_in, [&](PairKey entry) {
+    // A client outside the catalog may be anyone's proxy.
+    return SecondOf(entry) == kNoHost || (signs.Possible(FirstOf(entry), SecondOf(entry)) &&
+                                          search.EntersByDetour(FirstOf(entry), SecondOf(entry)));
+  });
+}
+
+}  // namespace ripplemap
