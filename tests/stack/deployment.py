@@ -43,14 +43,15 @@ class Deployment:
             for number, machine in enumerate(MACHINES[:count], start=1):
                 name = f"{role}-{number}"
                 self._serve(machine, name, self._folder / "nodes" / name, "ripplemap")
-        retry(lambda: self.command("pause"))
+        self.command("pause")
         for host in AGENT_HOSTS:
             capabilities = [f"--inh-caps={AGENT_CAPABILITIES}", f"--ambient-caps={AGENT_CAPABILITIES}"]
             self._serve(host, "agent", self._folder / "agents" / host, "ripplemap-agent", *capabilities)
 
     def command(self, *arguments: str) -> str:
-        config = self._folder / "clients/operator/config.yaml"
-        return self._network.run(MACHINES[0], "env", f"RIPPLEMAP_CONFIG={config}", "ripplemap", *arguments)
+        """Asks again while the controllers refuse, as they do at the start and when etcd is stalled."""
+        config = f"RIPPLEMAP_CONFIG={self._folder}/clients/operator/config.yaml"
+        return retry(lambda: self._network.run(MACHINES[0], "env", config, "ripplemap", *arguments))
 
     def ask(self, *arguments: str) -> Any:
         return json.loads(self.command(*arguments, "--format=json"))

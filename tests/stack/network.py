@@ -6,10 +6,12 @@ import sys
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import TypeVar
 
 SANDBOX = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 START_TIMEOUT_S = 90
 POLL_S = 0.2
+Result = TypeVar("Result")
 
 
 def enter_sandbox() -> None:
@@ -25,13 +27,12 @@ def run(*command: object, stdin: str = "") -> str:
     return result.stdout
 
 
-def retry(action: Callable[[], object]) -> None:
+def retry(action: Callable[[], Result]) -> Result:
     """Repeats an action until it stops raising RuntimeError."""
     deadline = time.monotonic() + START_TIMEOUT_S
     while True:
         try:
-            action()
-            return
+            return action()
         except RuntimeError:
             if time.monotonic() > deadline:
                 raise
