@@ -55,7 +55,8 @@ const char* EncodingOf(std::string_view bytes) {
   const auto high = [](char byte) { return !absl::ascii_isascii(byte); };
   std::string_view rest = bytes;
   const std::string valid = ToUtf8("UTF-8", rest);
-  const bool long_run = !std::ranges::search_n(bytes, kRunOfAnotherScript, true, {}, high).empty();
+  const bool long_run = std::search_n(bytes.begin(), bytes.end(), kRunOfAnotherScript, 0,
+                                      [&](char byte, int) { return high(byte); }) != bytes.end();
   return rest.empty() || std::ranges::any_of(valid, high) || long_run ? "UTF-8" : "WINDOWS-1252";
 }
 

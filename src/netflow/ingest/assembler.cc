@@ -182,7 +182,7 @@ void Assembler::SealFirstSpan(HostId id, bool whole) {
                {{"complete", piece.incomplete() ? "no" : "yes"}})
       .Increment();
   piece.Clear();
-  std::ranges::rotate(host.open, host.open.begin() + 1);
+  std::rotate(host.open.begin(), host.open.begin() + 1, host.open.end());
 }
 
 // Returns how many records they held.
