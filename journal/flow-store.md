@@ -58,8 +58,8 @@ The load moved these more than some steps did, so we trusted counts over times. 
 deadlock detector on, and its graph took 3% by itself. Spacing the syncs took the median acknowledgement from 6 ms to 23.
 
 The last row is a change to the benchmark, not to the collector. Replaying one-second batches 15 times too fast models
-22,000 agents, not busier ones. Both ways are kept, and the manual gives both. With small batches the collectors only match
-`nfcapd`. The next gain would be to leave gRPC for a bare TLS stream, as its library takes a fifth of the time. At under two cores for
+22,000 agents, not busier ones. With small batches the collectors only matched `nfcapd`, so
+[agents now send large ones](scale.md#batches). The next gain would be to leave gRPC for a bare TLS stream, as its library takes a fifth of the time. At under two cores for
 the whole fleet we didn't think that worth a second transport.
 
 ## What went wrong
@@ -87,4 +87,4 @@ their own account, but at a load of 185 the sender fell far behind, and we stopp
 `bench ingest` at 3 million a second with a collector killed **failed its read back**, as the load rose from 120 to 350: a batch
 was listed on two collectors, and neither returned it. The likely cause is the 2 s limit on a read, which the benchmark doesn't retry as
 a detector does. The data was deleted with the run, so that is not proved. The same command passed at a load of 16 to 20,
-and so did the pipeline with its kills at 13 to 31: see [the figures](../docs/collector.md#figures).
+and so did the pipeline with its kills at 13 to 31: see [the figures](../docs/scale.md#the-whole-cluster).
