@@ -95,8 +95,7 @@ void AnswerStudy::Score(Scorer& scorer) {
 }
 
 void AnswerStudy::Learn() {
-  if (requests_ == 0) return;
-  model_.waits().Learn(requests_, timeline_);
+  if (requests_ > 0) model_.waits().Learn(requests_, timeline_);
 }
 
 }  // namespace ripplemap

@@ -15,12 +15,12 @@ constexpr Offset kGroupLength = 600;
 constexpr Offset kLongestDetour = 4000;
 // The least time from another host's connection into a neighbour until the neighbour's own call.
 constexpr Offset kRemoteHandshake = 150;
+// One process can't start two calls closer together than this.
 constexpr Offset kLeastConnect = 35;
 
 // Shares of a link's mass.
 constexpr float kLeastBeyondChance = 0.5F;
 constexpr float kLeastAheadOfDoors = 0.45F;
-
 constexpr float kLeastAhead = 0.8F;
 constexpr float kMostToIgnore = 0.25F;
 
@@ -89,7 +89,6 @@ class Lookout {
     for (const Request& other : scene_.timeline.requests().From(first - kLongestDetour)) {
       if (other.start + kHandshake > start) break;
       if (!neighbours(other)) continue;
-
       if (DoorOpens(scene_.timeline, scene_.facts, other, channel_, member) > start) continue;
       const bool in_group = other.start >= first - kGroupLength;
       if (other.local && in_group) return true;

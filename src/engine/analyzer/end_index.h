@@ -35,7 +35,8 @@ class EndIndex {
     std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
     entries_.resize(starts_.back());
     for (uint32_t i = 0; i < events.size(); ++i) {
-      if (const Offset end = end_of(events[i]); end != kNever) entries_[starts_[BucketOf(end) + 1]++] = {end, i};
+      if (const Offset end = end_of(events[i]); end != kNever)
+        entries_[starts_[BucketOf(end) + 1]++] = {end, i};
     }
   }
 

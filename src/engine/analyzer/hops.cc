@@ -76,7 +76,7 @@ class Recorder {
       const Call* before = trace_.stops[stop.parent].call;
       // A callee that answers in batches sets off other requests' calls at the same moment.
       sure_[i] =
-          sure_[stop.parent] && stop.clear &&  stop.trusted && stop.weight >= kLeastWeight &&
+          sure_[stop.parent] && stop.clear && stop.trusted && stop.weight >= kLeastWeight &&
           OwnTiming(*stop.call, from.answer) &&
 
           (before == nullptr || !timeline_.EndsWithAnother(*before, before->start - kLongestBatchWait));

@@ -92,10 +92,8 @@ class Link {
   NoisySum ahead_of_held_answer_;
 
   Trust trust_;
-
   bool keeps_time_ = false;
   bool idle_;
-
   bool clear_ = false;
   bool after_answer_ = false;
   bool contested_ = false;

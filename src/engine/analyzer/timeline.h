@@ -148,7 +148,6 @@ class Timeline {
   std::vector<bool> kept_open_;
   EndIndex<Call> replies_;
   EndIndex<Request> answers_;
-
   Offset reply_hold_ = 3 * kMillisecond;
 };
 

@@ -15,8 +15,9 @@ pb::TestRecord MakeRecord(const Question& question, Question::Parts parts, Kind 
   return record;
 }
 
-// A call that has a place of its own in the lead's burst is the caller's if no pooled neighbour makes the lead. That the caller makes it too, as another host may show, is
-// not enough: the two must show on the same hosts.
+// A call that has a place of its own in the lead's burst is the caller's if no pooled neighbour makes the
+// lead. That the caller makes it too, as another host may show, is not enough: the two must show on the same
+// hosts.
 bool LeadVouches(const Survey& survey, const Catalog& catalog, PooledDoors& pooled_doors, HostId host,
                  PairKey pair, ServiceId lead) {
   const ServiceId caller = FirstOf(pair);

@@ -10,7 +10,8 @@ constexpr Micros kBreak = 3 * kMinute;
 
 ShownCalls SumLinks(std::span<const LinkSummary> links, LinkSummary::Tie tie) {
   ShownCalls shown;
-  const bool any_clear = std::ranges::any_of(links, [&](const LinkSummary& link) { return link.tie() == tie && link.clear(); });
+  const bool any_clear =
+      std::ranges::any_of(links, [&](const LinkSummary& link) { return link.tie() == tie && link.clear(); });
   for (const LinkSummary& link : links) {
     if (link.tie() != tie || link.refuted() || link.clear() != any_clear) continue;
     // A sharp link that is all behind a door is what is left when a neighbour takes the call over.
@@ -19,7 +20,7 @@ ShownCalls SumLinks(std::span<const LinkSummary> links, LinkSummary::Tie tie) {
     shown.lag_us += link.calls_per_request() * static_cast<float>(link.lag_us());
   }
   if (shown.per_request > 0) shown.lag_us /= shown.per_request;
-return shown;
+  return shown;
 }
 
 }  // namespace
