@@ -95,6 +95,18 @@ def pooled_repeats(s: Scene) -> None:
 
 
 @trap
+def pooled_double_call(s: Scene) -> None:
+    """a calls b: half of its requests go to the neighbour's other host, but each makes two calls."""
+    s.client(call("a"), rate=90)
+    s.client(call("n/plain"), rate=10)
+    s.service("a", "123", call("n/inner", reuse=1))
+    s.service("n", "12", endpoints={"plain": [], "inner": [REPLY, call("b", count=2)]})
+    s.service("b", "4", instant=True)
+    s.client(call("b"), on="3")
+    _crowd(s, "12")
+
+
+@trap
 def pooled_everywhere(s: Scene) -> None:
     """a calls b: the neighbour is on all of its hosts, and its visible requests from them lead nowhere."""
     s.client(call("a"))

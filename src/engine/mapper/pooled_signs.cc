@@ -195,11 +195,13 @@ float PooledSigns::Chance(ServiceId neighbour, HostId source) const {
 // Of the requests that go to one of several instances, few come back to this host, unless they go again.
 bool PooledSigns::TooManyCalls(ServiceId neighbour, HostId source) const {
   const auto instances = static_cast<float>(calls_.host(source).PooledInstances(neighbour).size());
-  const auto repeats = [&](HostId id) {
-    return std::ranges::any_of(calls_.host(id).LinksOf(caller_, callee_), IsRepeat);
-  };
-  return share_ * instances > kShareMargin && here_.spans_learned * kSpanLength >= kTimeToShowRepeats &&
-         std::ranges::none_of(calls_.catalog().HostsOf(caller_), repeats);
+  if (share_ * instances <= kShareMargin || here_.spans_learned * kSpanLength < kTimeToShowRepeats)
+    return false;
+  const auto links_on = [&](HostId id) { return calls_.host(id).LinksOf(caller_, callee_); };
+  // So many calls of the caller's own would show on all of its twins.
+  return std::ranges::none_of(witnesses_, [&](HostId id) { return links_on(id).empty(); }) &&
+         std::ranges::none_of(calls_.catalog().HostsOf(caller_),
+                              [&](HostId id) { return std::ranges::any_of(links_on(id), IsRepeat); });
 }
 
 float PooledSigns::ChanceOfOwning(ServiceId service) const {
