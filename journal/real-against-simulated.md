@@ -98,3 +98,5 @@ A later run, at c16c155 on a machine with a load average of 11, found both commo
 
 The call that 1 request in 1,000 makes was never found, even in simulation, and the budget lay idle. Its link was learned within 400 s, but a mark on it
 gives about 0.00004 nats, and the scheduler gave up on any question that needs over 100,000 holds. Since 7dce25b an instance may spend an hour's budget on one.
+Two simulations then found it between 30 and 35 minutes. On real processes at 3d67ed8, with 32 idle cores, the common calls took 22 and 37 s. On 12 cores of a loaded
+machine, the median request took 5 ms, the peak of lags was flat, and nothing was found in 75 s.

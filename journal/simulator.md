@@ -77,6 +77,10 @@ the connections on the critical path, taking the busiest region in each window, 
 | the same, beyond 1.15 times the usual | 12 | 12.8% | 8.3% |
 | beyond the usual (003599b) | 14 | 11.3% | 7.1% |
 
+On idle cores at 3d67ed8, traffic beside the engine then took 126 ns a connection on Kestrel and 147 ns on the twentieth. These are single runs on other seeds than the
+figures above, not alternated with them. The engine had grown meanwhile, and analyzers and mapper, which take turns, now need 141 and 140 ns. An hour in 15 minutes allows 125 ns, and the day 104 ns.
+The next gain is there: the mapper runs on at most four threads, and a busy host is one serial job. Searching streams by buckets (42af20f) took 14% off the analyzers' profile.
+
 Ports had come from a counter for each host, which several threads would now share. A counter for each region and server (b01a1c8) cost a cache miss a call, and made records depend
 on the cut. Each call now draws its port, so of n connections between one pair in a span, n in 28,232 share theirs.
 
