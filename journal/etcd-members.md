@@ -48,7 +48,17 @@ member came back with an old disk. One voter of two was left, and nothing ever s
 | --- | --- |
 | Don't replace a member whose disk is only full | Not built. It closes one way into the window, and a reboot is another |
 | Let any last good disk force a new cluster | Not built. That disk may have lagged behind two that are only full |
-| Force it only while a third member is joining | Chosen. With two voters every committed entry is on both, so nothing can be lost |
+| Force it only while a third member is joining | Chosen. With two voters every committed entry is on both |
+
+We concluded that nothing could be lost, and a test agreed. A review of the code then found that it was unsafe:
+
+| hole | shown by | now |
+| --- | --- | --- |
+| **A confirmed write was lost.** A forced etcd drops the entries that its log doesn't mark as committed, and that mark is saved only with the next entry | Write, kill both voters, erase one: the old value came back in 2 runs of 2 | The supervisor first appends a record that commits the whole log. A write that was never confirmed may take effect, which etcd allows |
+| **The cluster split.** A member whose etcd fails to start tells the others that its disk is lost, but didn't count itself so. Two such voters each went on alone | Keep both from their ports for 5 s: a later write was missing from a member in 2 runs of 2 | A member that was refused never goes on alone, nor one that is behind another log |
+| A promotion could succeed unheard, so a member that said it was joining could be a third voter | Reading only | It stops saying so before it first asks |
+
+Removing the feature would have been simpler than writing to etcd's log, but brings back the outage of seed 109.
 
 ## The price
 
@@ -57,7 +67,7 @@ member came back with an old disk. One voter of two was left, and nothing ever s
 - etcd refuses to add a member until the others have been connected for 5 s, so restarts in quick succession are
   slow: three replacements in a row, with the cluster's start, took 19.6 s on a shared machine.
 - A second disk lost during the two-voter window still needs a restore if the last voter reboots too, or the joining
-  member's supervisor restarts.
-- The supervisor reads etcd's write-ahead log, a format that etcd could change.
+  member's supervisor restarts or has just asked for its vote.
+- The supervisor reads and writes etcd's write-ahead log, a format that etcd could change.
 
 `tests/etcd` runs the sequence above against the supervisors, and the key survives.

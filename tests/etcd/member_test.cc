@@ -82,6 +82,25 @@ class EtcdMembers : public testing::Test {
     throw Error("member {} has no vote", member);
   }
 
+  // Empties its disk and starts it. It can't finish joining while the result is open.
+  Descriptor KeepJoining(int member) {
+    Kill({member});
+    fs::remove_all(Data(member));
+    Descriptor raft_port = Occupy(LoadConfig(File(member)).etcd().raft_listen());
+    Start({member});
+    const auto is_joining = [&] {
+      try {
+        return std::ranges::any_of(client_->Members(), &EtcdMember::is_learner);
+      } catch (const Error&) {
+        return false;
+      }
+    };
+    for (const Micros deadline = SystemClock().Steady() + kPatience; !is_joining();
+         SleepFor(10 * kMillisecond))
+      if (SystemClock().Steady() > deadline) throw Error("member {} does not join", member);
+    return raft_port;
+  }
+
   void ExpectOnEveryMember(const std::string& key, const std::string& value) {
     nodes_.WaitUntilHealthy(kPatience);
     for (const pb::Peer& member : config_.etcd_members()) {
@@ -184,24 +203,40 @@ TEST_F(EtcdMembers, AMemberThatHasJustJoinedCountsTowardsAQuorumAfterACrashOfAll
 
 TEST_F(EtcdMembers, SurviveALostDiskWhileAnotherMemberIsJoining) {
   Put("head", "before");
-  Kill({3});
-  fs::remove_all(Data(3));
-  Descriptor raft_port = Occupy(LoadConfig(File(3)).etcd().raft_listen());  // so that it can't finish
-  Start({3});
-  const auto is_joining = [&] {
-    try {
-      return std::ranges::any_of(client_->Members(), &EtcdMember::is_learner);
-    } catch (const Error&) {
-      return false;
-    }
-  };
-  for (const Micros deadline = SystemClock().Steady() + kPatience; !is_joining(); SleepFor(10 * kMillisecond))
-    ASSERT_LT(SystemClock().Steady(), deadline);
+  Descriptor raft_port = KeepJoining(3);
   Put("head", "after");
   Kill({2});
   raft_port = {};
   fs::remove_all(Data(2));
   Start({2});
+  ExpectOnEveryMember("head", "after");
+}
+
+// etcd notes on disk that an entry is committed only along with the next one.
+TEST_F(EtcdMembers, TheLastVoterKeepsAWriteThatItsDiskDoesNotShowAsCommitted) {
+  Put("head", "before");
+  Descriptor raft_port = KeepJoining(3);
+  Put("head", "after");
+  Kill({1, 2});
+  raft_port = {};
+  fs::remove_all(Data(2));
+  Start({1, 2});
+  ExpectOnEveryMember("head", "after");
+}
+
+// Each takes the other's disk for lost while both fail to start.
+TEST_F(EtcdMembers, TwoVotersThatFailTogetherStayOneCluster) {
+  Descriptor raft_port = KeepJoining(3);
+  Kill({1, 2});
+  {
+    const Descriptor first = Occupy(LoadConfig(File(1)).etcd().raft_listen());
+    const Descriptor second = Occupy(LoadConfig(File(2)).etcd().raft_listen());
+    Start({1, 2});
+    SleepFor(5 * kSecond);
+  }
+  raft_port = {};
+  nodes_.WaitUntilHealthy(kPatience);
+  Put("head", "after");
   ExpectOnEveryMember("head", "after");
 }
 

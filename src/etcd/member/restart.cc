@@ -11,7 +11,10 @@ bool IsLastOfTwoVoters(std::span<const std::optional<pb::EtcdDisk>> disks, size_
   const auto count = [&](auto test) {
     return std::ranges::count_if(disks, [&](const auto& disk) { return disk && test(*disk); });
   };
-  return disks.size() == 3 && disks[self]->continuous() &&
+  const auto is_ahead = [&own = *disks[self]](const pb::EtcdDisk& disk) {
+    return std::pair(disk.term(), disk.index()) > std::pair(own.term(), own.index());
+  };
+  return disks.size() == 3 && disks[self]->continuous() && count(is_ahead) == 0 &&
          count([](const pb::EtcdDisk& disk) { return !disk.voter(); }) == 2 &&
          count([](const pb::EtcdDisk& disk) { return disk.joining(); }) > 0;
 }

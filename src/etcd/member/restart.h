@@ -17,8 +17,8 @@ enum class Restart { kWait, kFound, kResume, kGoAlone };
 // them.
 //  - A new cluster is founded only if all answer and none has ever seen a leader.
 //  - While one of three is joining, nothing is committed without both of the others. So if one of those loses
-//  its
-//    disk, the last has every entry, and goes on alone for them to join.
+//    its disk, the last has every entry, and goes on alone for them to join, unless another log is ahead of
+//    its own.
 //  - Otherwise a continuous disk resumes at once.
 //  - Other disks wait until all answer. Then just enough resume to make a majority, with the longest log
 //    among them. No election can do without its vote, so the leader has every committed entry.

@@ -71,6 +71,15 @@ TEST(Restart, OnlyTheLastOfTwoVotersGoesOnAlone) {
   EXPECT_EQ(Decisions({Continuous(2, 9), Doubtful(2, 9), joining})[0], kResume);
 }
 
+TEST(Restart, NobodyGoesOnAloneBehindAnotherLog) {
+  Disk joining = Empty();
+  joining->set_joining(true);
+  Disk refused = Doubtful(3, 12);  // it may have gone on alone itself, and failed since
+  refused->clear_voter();
+  EXPECT_EQ(Decisions({Continuous(2, 9), refused, joining})[0], kResume);
+  EXPECT_EQ(Decisions({Continuous(3, 12), refused, joining})[0], kGoAlone);
+}
+
 TEST(Restart, ASingleMemberNeedsNobody) { EXPECT_THAT(Decisions({Doubtful(2, 9)}), ElementsAre(kResume)); }
 
 }  // namespace

@@ -105,7 +105,9 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
         disks.emplace_back();
       }
     }
-    return DecideRestart(disks, self);
+    const Restart restart = DecideRestart(disks, self);
+    // The other voter takes a refused disk for a lost one, and may be going on alone itself.
+    return restart == Restart::kGoAlone && disk_refused_ ? Restart::kResume : restart;
   }
 
   std::optional<std::vector<EtcdMember>> MembersByQuorum() {
@@ -162,13 +164,16 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     LogInfo("resuming etcd from its own disk");
     if (!disk_.Inspect().continuous()) disk_.MarkAsVoter();
     const Micros started = SystemClock().Steady();
-    Serve(InPlace());
-    disk_refused_ = SystemClock().Steady() - started < kFailedStart;
+    const bool ended_by_itself = Serve(InPlace());
+    disk_refused_ = ended_by_itself && SystemClock().Steady() - started < kFailedStart;
     if (disk_refused_) SleepFor(kSecond, node_.stop);
   }
 
   void GoAlone() {
     LogWarning("the only other voter has lost its disk; going on alone until the others have joined again");
+    // etcd would drop the entries that it doesn't know to be committed, though the other may have confirmed
+    // them.
+    disk_.CommitAll();
     EtcdStart start = InPlace();
     start.alone = true;
     Serve(start);
@@ -191,8 +196,8 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     Serve(start, id);
   }
 
-  // Runs etcd until it ends, or is stuck while the others serve, or the node stops.
-  void Serve(const EtcdStart& start, std::optional<uint64_t> learner = std::nullopt) {
+  // Runs etcd until it ends, or is stuck while the others serve, or the node stops. True if it ended.
+  bool Serve(const EtcdStart& start, std::optional<uint64_t> learner = std::nullopt) {
     Process etcd({.arguments = EtcdCommand(node_.config, start), .own_group = false});
     EtcdClient local = ClientOf(self_.address());
     Report(learner ? "catching up" : "starting");
@@ -215,15 +220,18 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       }
     }
     etcd_failed_ = true;
+    const bool ended_by_itself = etcd.Wait().has_value();
     const int code = etcd.Stop(kStopGrace);
     if (!node_.stop.stop_requested()) Report(fmt::format("etcd ended with code {}", code));
+    return ended_by_itself;
   }
 
-  // An earlier attempt may have succeeded unheard.
+  // An attempt may succeed unheard, so from the first one on nobody may count on there being two voters.
   void Promote(uint64_t id, EtcdClient& local) {
     const std::optional<EtcdMember> member = FindMember(others_->Members(), RaftUrl(self_));
-    if (!member || member->is_learner()) others_->PromoteMember(id);
+    if (disk_.Inspect().index() == 0) throw Error("catching up");
     joining_ = false;
+    if (!member || member->is_learner()) others_->PromoteMember(id);
     // Raft saves what is committed only along with its next entry. Without one, a majority that restarts
     // could forget this member's vote, and wait for ever for a member that waits for them.
     local.Commit(Transaction().Put(kPromotedKey, self_.name()));
