@@ -106,11 +106,12 @@ bool WireAudit::IsInOrder(const Segment& segment, std::optional<uint32_t>& next)
 }
 
 void WireAudit::AddDetour(const Segment& segment) {
-  if (SequenceLength(segment) > 0)
-    detours_.emplace(SegmentId(segment.from, segment.to, segment.sequence), segment.time);
+  if (SequenceLength(segment) == 0) return;
+  const SegmentId id(segment.from, segment.to, segment.sequence);
+  detours_.try_emplace(id, Detour{.first = segment.time}).first->second.last = segment.time;
 }
 
-std::optional<Micros> WireAudit::Detoured(const Segment& segment) const {
+std::optional<WireAudit::Detour> WireAudit::Detoured(const Segment& segment) const {
   const auto found = detours_.find({segment.from, segment.to, segment.sequence});
   return found == detours_.end() ? std::nullopt : std::optional(found->second);
 }
@@ -122,13 +123,14 @@ void WireAudit::FindHolds(WireReport& report) const {
     const bool start_held = handshake.answer && Detoured(exchange.syn);
     const bool reply_held = reply.answer && Detoured(*reply.answer);
     const auto add = [&](const Wait& wait, const Segment& held) {
-      const Micros from = holds_begin_ == HoldsBegin::kAtTheDetour ? *Detoured(held) : wait.from;
+      const Micros from = holds_begin_ == HoldsBegin::kAtTheDetour ? Detoured(held)->first : wait.from;
       report.holds.push_back({exchange.syn.to, !held.syn, from, wait.answer->time, wait.from});
       report.holds.back().clock_step = held.clock_step;
     };
     if (start_held) add(handshake, exchange.syn);
     if (reply_held) add(reply, *reply.answer);
-    report.held_twice += start_held && reply_held ? 1 : 0;
+    const bool repeat_held = start_held && Detoured(exchange.syn)->last > handshake.answer->time;
+    report.held_twice += repeat_held || (start_held && reply_held) ? 1 : 0;
     report.disturbed_holds += (start_held || reply_held) && exchange.disturbed ? 1 : 0;
     report.unfinished += reply.answer && exchange.ended ? 0 : 1;
   }

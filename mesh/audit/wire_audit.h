@@ -33,7 +33,7 @@ struct WireReport {
   std::vector<WireHold> holds;        // in order of time
   std::vector<WireHold> overruns;     // those over 5 ms
   uint64_t unexplained_overruns = 0;  // over 5 ms even without their stalls
-  uint64_t held_twice = 0;
+  uint64_t held_twice = 0;            // at its start and its reply, or at a repeat of an answered SYN
   uint64_t over_budget = 0;    // holds that took an instance over 2%, of the clock minute or of the last 60 s
   double highest_share = 0;    // of an instance's requests, by either count, at any hold
   uint64_t retransmitted = 0;  // segments
@@ -79,17 +79,21 @@ class WireAudit {
     bool ended = false;
     bool disturbed = false;
   };
+  struct Detour {
+    Micros first = 0;
+    Micros last = 0;
+  };
   using SegmentId = std::tuple<SocketName, SocketName, uint32_t>;
 
   bool IsInOrder(const Segment& segment, std::optional<uint32_t>& next);
-  std::optional<Micros> Detoured(const Segment& segment) const;
+  std::optional<Detour> Detoured(const Segment& segment) const;
   void FindHolds(WireReport& report) const;
   void CheckBudgets(WireReport& report) const;
 
   HoldsBegin holds_begin_;
   std::deque<Exchange> exchanges_;
   std::map<std::pair<SocketName, SocketName>, size_t> latest_;  // by client and server
-  std::map<SegmentId, Micros> detours_;                         // when each was first seen
+  std::map<SegmentId, Detour> detours_;
   uint64_t retransmitted_ = 0;
   uint64_t out_of_order_ = 0;
 };

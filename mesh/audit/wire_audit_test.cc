@@ -122,6 +122,17 @@ TEST_F(WireAuditTest, CatchesTwoHoldsOnOneRequest) {
   EXPECT_EQ(audit_.Report({}).held_twice, 1U);
 }
 
+TEST_F(WireAuditTest, CatchesAHoldOnASynThatIsRepeatedAfterABareAck) {
+  Segment syn{.time = kSecond, .from = client_, .to = server_, .sequence = 100, .syn = true};
+  Send(syn, true);
+  Send({.time = kSecond + 4000, .from = server_, .to = client_, .sequence = 9, .ack = true});
+  syn.time += 12000;
+  Send(syn);
+  EXPECT_EQ(audit_.Report({}).held_twice, 0U);
+  audit_.AddDetour(syn);
+  EXPECT_EQ(audit_.Report({}).held_twice, 1U);
+}
+
 TEST_F(WireAuditTest, CatchesRetransmissionAndReordering) {
   Converse(0, {});
   Send(Reply(1, 501));

@@ -154,6 +154,7 @@ TEST(AuditedHoldTest, EndsAtTheServersAnswerWhenItStillHasAnOldConnection) {
 
   const ripplemesh::WireReport report = audit.Report({});
   ASSERT_EQ(report.holds.size(), path.instance().holds);
+  EXPECT_EQ(report.held_twice, 0U);
   EXPECT_LT(report.overruns.size(), report.holds.size()) << report.ToString();
 }
 

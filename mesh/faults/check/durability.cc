@@ -17,6 +17,11 @@ Micros RetentionOf(const History& events) {
   return stated.empty() ? ripplemap::kDay : stated.front().get().retention();
 }
 
+// The retention counts from the span's last record.
+Micros OwedUntil(const history::Batch& batch, Micros retention) {
+  return SpanStart(batch.span() + 1) + retention;
+}
+
 using Place = std::pair<int64_t, uint32_t>;  // span and index
 Place PlaceOf(const history::Batch& batch) { return {batch.span(), batch.index()}; }
 
@@ -31,7 +36,7 @@ void CheckQuery(const Event& event, const std::vector<SentBatch>& sent, Micros r
   for (const auto& [batch, sent_at, acknowledged] : sent) {
     if (batch.span() < query.first_span() || batch.span() >= query.end_span()) continue;
     const auto found = given.extract(PlaceOf(batch));
-    const bool owed = acknowledged <= query.began() && SpanStart(batch.span()) + retention >= event.at();
+    const bool owed = acknowledged <= query.began() && OwedUntil(batch, retention) > event.at();
     if (found ? found.mapped() == batch.digest() : !owed) continue;
     finding.Breach(event.at(), "{}: batch {} of span {}, acknowledged at {}, is {}", batch.host(),
                    batch.index(), batch.span(), acknowledged, found ? "changed" : "missing");
@@ -52,7 +57,7 @@ void CheckCopies(const History& events, const std::vector<SentBatch>& sent, Micr
   }
   for (const auto& [batch, sent_at, acknowledged] : sent) {
     if (acknowledged == kNever) continue;
-    if (SpanStart(batch.span()) + retention < read_at) {
+    if (OwedUntil(batch, retention) <= read_at) {
       finding.counts["records past their retention"] += batch.records();
       continue;
     }

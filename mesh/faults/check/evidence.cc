@@ -56,7 +56,6 @@ std::string Objection(const Claim& claim, const std::string& outcome, const Test
   return "";
 }
 
-// By the truth after all of the mesh's changes, so no call may return in it.
 bool IsTrue(const pb::Removal& removal, const Scorer& scorer) {
   pb::Map map;
   pb::Edge& edge = *map.add_edges();
@@ -70,10 +69,15 @@ bool IsTrue(const pb::Removal& removal, const Scorer& scorer) {
 
 void CheckEvidence(const History& events, const Mesh& mesh, Finding& finding) {
   const Tests tests = CollectTests(events, finding);
-  const Scorer scorer(mesh);
+  // A version is judged by the truth when it was first read, or after all changes if their times are unknown.
+  const auto start = EventsOf(events, Event::kTrafficStart);
+  std::optional<Scorer> scorer(std::in_place, mesh);
   std::set<std::string> checked;
   for (const Event& event : EventsOf(events, Event::kMap)) {
     const pb::Map& map = event.map();
+    if (!start.empty())
+      scorer.emplace(
+          mesh, static_cast<double>(event.at() - start.front().get().traffic_start()) / ripplemap::kSecond);
     const auto report = [&](const auto& claim, const std::string& objection) {
       finding.Breach(event.at(), "version {}: {} {} {} ({}): {}", map.version(), claim.from(), claim.kind(),
                      claim.to(), claim.experiment(), objection);
@@ -89,9 +93,9 @@ void CheckEvidence(const History& events, const Mesh& mesh, Finding& finding) {
       check(removal, "removed");
       if (!checked.insert("removed " + removal.experiment() + removal.kind()).second) continue;
       ++finding.counts["removals"];
-      if (IsTrue(removal, scorer)) report(removal, "it was removed, and is true");
+      if (IsTrue(removal, *scorer)) report(removal, "it was removed, and is true");
     }
-    for (const WrongClaim& wrong : scorer.Score(map).wrong) {
+    for (const WrongClaim& wrong : scorer->Score(map).wrong) {
       const pb::Edge& edge = wrong.edge;
       if (!wrong.stale && checked.insert(edge.from() + edge.kind() + edge.to()).second)
         report(edge, "it is false");

@@ -54,7 +54,7 @@ class VerdictTest : public testing::Test {
 
   Verdict Judge() {
     std::ranges::stable_sort(events_, {}, &Event::at);
-    return Check(events_, LoadMesh(SOURCE_DIR "/meshes/tiny.json"));
+    return Check(events_, mesh_);
   }
 
   void ExpectBreach(Promise promise, const std::string& words) {
@@ -62,6 +62,8 @@ class VerdictTest : public testing::Test {
     EXPECT_FALSE(verdict.Kept());
     EXPECT_THAT(verdict.findings[promise].breaches, Contains(HasSubstr(words)));
   }
+
+  Mesh mesh_ = LoadMesh(SOURCE_DIR "/meshes/tiny.json");
 
  private:
   History events_;
@@ -109,9 +111,9 @@ TEST_F(VerdictTest, FindsLostAndDoubledBatches) {
 
 TEST_F(VerdictTest, ABatchMustStayForTheRetentionAndThenGo) {
   Add(0, "retention: 60000000");
-  Add(65000001, "query { host: 'w' first_span: 1 end_span: 2 began: 65000000 }");
+  Add(70000000, "query { host: 'w' first_span: 1 end_span: 2 began: 69000000 }");
   EXPECT_TRUE(Judge().Kept());
-  Add(64999999, "query { host: 'w' first_span: 1 end_span: 2 began: 64000000 }");
+  Add(69999999, "query { host: 'w' first_span: 1 end_span: 2 began: 64000000 }");
   ExpectBreach(kDurability, "is missing");
   Add(190000000, "holding { collector: 'c3' batches { span: 1 digest: 7 } }");
   ExpectBreach(kDurability, "c3 still holds span 1");
@@ -137,6 +139,22 @@ TEST_F(VerdictTest, FindsFalseAndUnfoundedClaims) {
   Add(70, MapWithEdge(4, "nobody"));
   ExpectBreach(kEvidence, "it is false");
   ExpectBreach(kEvidence, "can't be read");
+}
+
+TEST_F(VerdictTest, JudgesEachVersionByTheTruthOfItsTime) {
+  mesh_ = ParseMesh(R"({"format": 1, "name": "m", "sites": ["east"], "hosts": [{"name": "h", "site": "east"}],
+    "services": [
+      {"name": "orders", "port": 1, "hosts": ["h"], "endpoints": {"get": [
+        {"calls": [{"to": "auth/get", "until_s": 600}, {"to": "mail/get", "from_s": 600}]}]}},
+      {"name": "auth", "port": 2, "hosts": ["h"], "endpoints": {"get": []}},
+      {"name": "mail", "port": 3, "hosts": ["h"], "endpoints": {"get": []}}],
+    "clients": [{"name": "c", "hosts": ["h"], "rate": 1, "steps": [{"calls": [{"to": "orders/get"}]}]}]})");
+  Add(1, "traffic_start: 1");
+  EXPECT_TRUE(Judge().Kept());
+  Add(60, "map { version: 3 removed { from: 'orders' to: 'auth' kind: 'calls' experiment: 'gone' } }");
+  ExpectBreach(kEvidence, "it was removed, and is true");
+  Add(70, MapWithEdge(4, "mail"));
+  ExpectBreach(kEvidence, "it is false");
 }
 
 TEST_F(VerdictTest, FindsPartialData) {

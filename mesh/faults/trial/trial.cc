@@ -85,6 +85,7 @@ void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
   }
   Clients clients(live.deployment(), live.cluster(), kLabPublishPeriod, history);
   const Micros start = live.StartTraffic(options.seconds + kSpareTrafficS);
+  history.Add([&](Event& event) { event.set_traffic_start(start); });
   ripplemap::SleepFor(kWarmUp);
   Nemesis nemesis(live, disks, clients, history);
   Backups backups(live.OperatorConfig(), live.cluster() / "backup", history);
