@@ -8,7 +8,7 @@ that already had most of Debian's development packages.
 ## How it was tried
 
 - A minimal Debian 12 from `debootstrap`, with only git added, cloned the repository from a local URL and ran `scripts/package`. It passed
-  at once, in 24 CPU minutes. The test and lint lists were then installed there.
+  at once, in 24 CPU minutes. The test and lint lists were then installed there, and the tests and the web page's linters run.
 - A second one, with systemd, was booted under qemu's software emulation, once with Debian's Linux 6.1 and once with the 6.12 from
   backports. It followed [the deployment guide](../docs/deployment.md), with all ten nodes and an agent on the one machine.
   qemu 7.2 crashed the 6.12 kernel twice in its slab allocator, just after a `cmpxchg16b`, until that instruction was turned off (`-cpu Nehalem,-cx16`).
@@ -16,11 +16,16 @@ that already had most of Debian's development packages.
 Emulated timers run too late for holds, so the agent there loaded its programs, recorded, and rightly refused to mark. Marking with only the
 agent's user and three capabilities is what the [real stack](../docs/real-stack.md) runs.
 
+The tests ran there on two cores, in 13 minutes: 67 of 69 passed. The cores were shared with other real-time work, and in `run_system` and `stack_system` the
+controllers could not answer for many seconds; in the second, etcd missed its deadline. We did not establish why. Both passed on two reserved cores, and 24 more starts of the first one's
+cluster, three at a time on two cores, all marked. The lab now asks again when a read is refused.
+
 ## What it showed
 
 | seen | cause | change |
 | --- | --- | --- |
 | In a rolling restart, all three controllers aborted at once, and two again later | gRPC 1.51's retry filter reads the status of a stream that ended without one, which a stopping etcd can cause | The filter is off. No retry policy was set, and every caller has its own |
+| In 12 more restarts of etcd members, no controller aborted, but one supervisor died of a double free after it had stopped | Not established. Exit handlers that free OpenSSL's state under gRPC's threads would fit | The program skips its exit handlers. That was not tried again under systemd |
 | `coverage` had 18 unexplained channels on a host with no traffic | They were Ripplemap's own | The leader leaves out connections to the cluster's nodes |
 | `systemd-analyze security` gave the nodes 2.4 and the agent 2.9 | Cheap restrictions were missing | 1.5 and 1.8 |
 | The guide never installed the operator's config, and didn't say how to get the newer kernel | | Both are steps now |
