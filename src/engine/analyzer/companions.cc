@@ -208,7 +208,7 @@ Offset Companions::GroupStart(const Call& lead, const Timeline& timeline) const 
   const std::span<const Call> all = timeline.calls().all();
   Offset start = lead.start;
   for (size_t i = all.size() - timeline.calls().From(lead.start).size();
-       i > 0 && all[i - 1].start >= start - kBurstGap; --i) {
+       i > 0 && all[i - 1].start >= start - 2 * kBurstGap; --i) {
     const Call& call = all[i - 1];
     const CompanionLink* link = before.Find(call.channel);
     if (link != nullptr && link->presence.genuine() && link->law.WeightOrZero(lead.start - call.start) > 0)

@@ -16,7 +16,7 @@ constexpr float kSpreadOfACoin = 0.5F;
 // somewhat under half of that mass.
 constexpr float kLeakAllowed = 0.35F;
 constexpr float kLeakStillAllowed = 0.45F;
-constexpr float kMostCarried = 0.75F;
+constexpr float kMostCarried = 0.65F;
 // Racing a door that shuts out less than this share of calls costs too little to be worth any leak.
 constexpr float kCheapToRace = 0.05F;
 constexpr float kNearlyAlwaysOpen = 0.7F;

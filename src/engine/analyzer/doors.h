@@ -12,8 +12,9 @@ namespace ripplemap {
 
 // No neighbour can accept a connection and call out in less time than this.
 inline constexpr Offset kHandshake = 25;
-// A process makes a step's calls one after another, at most this far apart.
-inline constexpr Offset kBurstGap = 130;
+// A process makes a step's calls one after another, nearly always closer together than this. A neighbour
+// that does no work at all seldom makes its own call as soon after the last of them.
+inline constexpr Offset kBurstGap = 85;
 
 // When the last began of the calls that were made together with one at `start`. `member(call)` says which
 // calls may belong.
