@@ -97,3 +97,26 @@ stricter rules.
 
 Both crashes were jumps to a bad address in gRPC's timer thread. The nodes use the same library, and none has been seen to do it.
 So 1,000 faults have not passed on one build.
+
+## A second reading of the checks
+
+The checks had been changed along with the system, so each change was read again against its promise.
+
+| change | as strict as the promise? |
+| --- | --- |
+| A start hold ends at a bare ACK | **No.** The client then repeats its SYN, and a hold on the repeat had become invisible, though that was the very bug of seed 13. It now counts as a request held twice |
+| A batch past its retention isn't owed | **No,** by 5 s: the retention ran from the span's start. It now runs from its end |
+| Removing a true edge is a breach; a call vanishes | **No.** Both were judged by the truth at the end, so that call could be removed while it was still made, and a late one claimed before it began. Each version is now judged by the truth of its time |
+| No excuse for a status without a leader | Stricter. But one good answer from 8 s on is enough, where the docs implied all |
+| Backups and restores during faults | Stricter. "Changes nothing" is checked only as "loses nothing" |
+| The capture's priority rose to 3 | Yes. The stall probe runs at 90, so a capture can't make up an excuse for a long hold |
+| The agent test's long reply got 400-byte headers | Yes. With the 200 bytes put back, both wire tests passed 3 times of 3. 400 keeps the short reply in pieces eligible for holds |
+| The tap's clock is never stepped | Yes. The 60 s are real ones, and the clock minute still follows the time of day |
+| `TOGETHER` has `MOVED`'s formula | Yes: that is its definition. It shows that the number follows from the tally, not that a bet with no coin is sound |
+
+The same reading found that the fix for seed 109 could lose a write and split etcd: see [etcd-members.md](etcd-members.md).
+No run had shown either.
+
+**The crash in gRPC's timer thread** was not reproduced, and no core was kept. We found no context, tag or alarm that is freed
+early in the clients that the checker uses. [grpc/grpc#32085](https://github.com/grpc/grpc/issues/32085) reports a jump to a bad address in
+that thread, in the same version, which longer keepalive times made go away. Ours are 1 s, to notice a dead peer, and we left them.
