@@ -82,7 +82,7 @@ Outcome MapTruthfully(const Mesh& mesh, double seconds, const sim::TrafficOption
 }
 
 TEST(EngineTest, FallsIntoNoTrap) {
-  EXPECT_GT(MapTruthfully(Load("meshes/traps.json"), 20 * kMinute).score.due_recall.value(), 0.5);
+  EXPECT_GT(MapTruthfully(Load("meshes/traps.json"), 20 * kMinute).score.due_recall.value(), 0.7);
 }
 
 TEST(EngineTest, FallsIntoNoHardTrap) {
@@ -131,7 +131,7 @@ TEST(EngineTest, FollowsCallsThatAppearAndVanish) {
 Mesh SmallGeneratedMesh() { return GenerateMesh({.services = 60, .hosts = 24, .rate = 10000}); }
 
 TEST(EngineTest, ClaimsNothingFalseOfAGeneratedMesh) {
-  EXPECT_GT(MapTruthfully(SmallGeneratedMesh(), 10 * kMinute).score.due_recall.value(), 0.25);
+  EXPECT_GT(MapTruthfully(SmallGeneratedMesh(), 10 * kMinute).score.due_recall.value(), 0.6);
 }
 
 TEST(EngineTest, DrawsTheSameMapOnAnyNumberOfThreads) {
