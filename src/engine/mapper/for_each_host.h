@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "catalog/catalog.h"
 #include "tasks/in_parallel.h"
 
@@ -9,8 +11,10 @@ namespace ripplemap {
 // that the result doesn't depend on their order.
 template <typename Job>
 void ForEachHost(size_t hosts, const Job& job) {
-  constexpr size_t kThreads = 4;
-  InParallel(hosts, kThreads, [&](size_t host) { job(static_cast<HostId>(host)); });
+  constexpr size_t kMostThreads = 8;
+  constexpr size_t kHostsWorthAThread = 40;
+  InParallel(hosts, std::clamp<size_t>(hosts / kHostsWorthAThread, 1, kMostThreads),
+             [&](size_t host) { job(static_cast<HostId>(host)); });
 }
 
 }  // namespace ripplemap
