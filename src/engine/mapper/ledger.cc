@@ -40,8 +40,11 @@ std::optional<pb::TestRecord> ProveCall(const Question& question, PairKey pair, 
   Question::Parts parts = question.ProofOfCompanion(leads, thresholds);
   if (parts.empty()) return std::nullopt;
   pb::TestRecord record = MakeRecord(question, std::move(parts), Kind::kCalls, pair, catalog, now);
-  for (const ServiceId lead : leads)
-    record.add_rests_on(claims.Published(Kind::kCalls, PairOf(FirstOf(pair), lead))->edge().experiment());
+  for (const ServiceId lead : leads) {
+    const pb::Edge& edge = claims.Published(Kind::kCalls, PairOf(FirstOf(pair), lead))->edge();
+    record.add_rests_on(edge.experiment());
+    record.mutable_parts(0)->mutable_name()->append((lead == leads.front() ? " " : ", ") + edge.to());
+  }
   return record;
 }
 

@@ -66,6 +66,7 @@ TEST_F(MapperTest, ACompanionIsPublishedOnlyOnceItsLeadIsAndRestsOnIt) {
   ASSERT_EQ(tests().size(), 2);
   EXPECT_EQ(tests()[1].to(), "store");
   EXPECT_EQ(tests()[1].parts(0).bet(), pb::TestRecord::TOGETHER);
+  EXPECT_THAT(tests()[1].parts(0).name(), testing::EndsWith("calls to names"));
   EXPECT_THAT(tests()[1].rests_on(), ElementsAre(tests()[0].experiment()));
 }
 

@@ -261,7 +261,7 @@ Question::Parts Question::ProofOfCompanion(std::span<const ServiceId> leads,
   if (MovedStatistic(together) < thresholds.ripple || first.refutations > 0 ||
       StayedStatistic(first.marks) >= kDoubted)
     return {};
-  return {MakePart("The calls start together with a proved call of the same request, with no door open",
+  return {MakePart("With no door open, the calls start together with the caller's proved calls to",
                    pb::TestRecord::TOGETHER, together, thresholds.ripple)};
 }
 

@@ -64,7 +64,8 @@ class Question {
   int Review(const Thresholds& thresholds, Micros now);
   // The parts that prove the call, or none.
   Parts ProofOfCall(const Thresholds& thresholds) const;
-  // The part that shows that the calls are made together with the caller's own to `leads`, or none.
+  // The part that shows that the calls are made together with the caller's own to `leads`, or none. Its name
+  // lacks theirs.
   Parts ProofOfCompanion(std::span<const ServiceId> leads, const Thresholds& thresholds) const;
   // The parts that prove that calls wait for the reply of `after`, or none.
   Parts ProofOfSequence(ServiceId after, const Thresholds& thresholds) const;
