@@ -34,7 +34,7 @@ test showed both effects. The history keeps no packets, so that this was the cau
 **A clock that is stepped back stops reconnections.** On real machines, a controller and a collector whose clock had gone
 forward an hour and back never reached a collector that was replaced later, though plain TCP did. Restarting them cured it.
 The likely cause is that gRPC's timer thread sleeps until a time of day. A node now exits when its clock goes back by over
-2 s, to be restarted. That has not been tried on real machines.
+2 s, to be restarted. [real-machines.md](real-machines.md) has the trial of that.
 
 **A pause that didn't hold** (seed 106: a hold 4.2 s into a pause). A collector was frozen with a push in its socket. The
 operator paused, and the leader was frozen too. The collector woke 3.6 s later, read "fresh for 1.9 s", and passed the old plan on.
