@@ -96,7 +96,6 @@ stricter rules.
 | 110 to 112, after that fix | starved, at a load of up to 250 | 230 in the first two | Failed: lost packets, no recovery in a minute, and acknowledgements up to 5 s late. The checker crashed in the third |
 
 Both crashes were jumps to a bad address in gRPC's timer thread. The nodes use the same library, and none has been seen to do it.
-So 1,000 faults have not passed on one build.
 
 ## A second reading of the checks
 
@@ -120,3 +119,14 @@ No run had shown either.
 **The crash in gRPC's timer thread** was not reproduced, and no core was kept. We found no context, tag or alarm that is freed
 early in the clients that the checker uses. [grpc/grpc#32085](https://github.com/grpc/grpc/issues/32085) reports a jump to a bad address in
 that thread, in the same version, which longer keepalive times made go away. Ours are 1 s, to notice a dead peer, and we left them.
+
+## A thousand faults on one build
+
+With the stricter checks and the etcd fix, three labs ran at once on 12 quiet cores. No seed was run twice.
+
+| commit | seeds | faults | verdict |
+| --- | --- | --- | --- |
+| 59a07cd | 201 to 203 | 1,064 | Every promise held. 4 of 19,354 holds lasted 5.1 to 7.3 ms, each during a stall |
+
+The status check needs only one good answer, so we counted them apart: all 133 from 8 s into a fault showed it.
+No etcd member went on alone in these runs, so only `tests/etcd` covers that.
