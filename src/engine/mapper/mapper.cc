@@ -139,7 +139,7 @@ void Mapper::SetCatalog(std::shared_ptr<const Catalog> catalog) {
   }
   state.survey.Resize(*catalog);
   state.catalog = std::move(catalog);
-  state.pooled_doors = PooledDoors(state.catalog->host_count());
+  state.pooled_doors.Expire(state.catalog->host_count());
   state.shut_doors = ShutDoors(state.catalog->host_count());
   state.scheduling.MakeDue();
   state.published.reset();

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "engine/mapper/survey.h"
@@ -18,6 +19,12 @@ namespace ripplemap {
 class PooledDoors {
  public:
   explicit PooledDoors(size_t hosts) : hosts_(hosts) {}
+
+  // The catalog has changed, and has this many hosts. Suspects linger as they would have.
+  void Expire(size_t hosts) {
+    hosts_.resize(std::max(hosts, hosts_.size()));
+    for (Answers& answers : hosts_) answers.expires = 0;
+  }
 
   // The result lasts until the next call for that host. Calls for different hosts may run at once.
   const std::vector<ServiceId>& Suspects(const Survey& survey, const Catalog& catalog, HostId host,
