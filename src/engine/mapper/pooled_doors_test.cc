@@ -193,6 +193,12 @@ TEST_F(DetourTest, ASecondHopTakesFewerSignsToRuleOut) {
   EXPECT_THAT(Suspects(), ElementsAre(kSide)) << "a new analyzer has yet to learn the neighbour's links";
 }
 
+TEST_F(DetourTest, AHostThatHasNotReportedItsPoolRulesNothingOut) {
+  AddPool(kData, kSide, kApp);
+  traffic_[kData].Clear();
+  EXPECT_THAT(Suspects(), ElementsAre(kSide));
+}
+
 TEST_F(DetourTest, AHopBetweenOtherHostsNeedNotBePooled) {
   const auto relay = static_cast<ServiceId>(catalog_.services_size());
   AddBystanders(kSpare, 1);

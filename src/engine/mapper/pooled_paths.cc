@@ -78,6 +78,8 @@ class Search {
   bool MarkMayUsePool(HostId from, ServiceId service, float chance, Visited& visited) const {
     chance *= HopChance(from);
     if (chance * best_chance_ < kLeastChance) return false;
+    // The far end has reported the pool, so this host's reports are late or missing, and rule nothing out.
+    if (from != kNoHost && !calls_.host(from).PoolsTo(service)) return true;
     return std::ranges::any_of(calls_.catalog().ServicesOn(from), [&](ServiceId client) {
       const auto may_pool = [&](HostId id) {
         return calls_.MayPool(client, id, service, signs_.in_flight());

@@ -16,7 +16,7 @@ bool LeadBackOverPool(const PooledCalls& calls, const PooledSigns& signs, std::s
 
 // Searches are costly, so their results are kept: for longer once the host's links have settled.
 inline Micros TimeToKeepAnswers(const HostView& host) {
-  return std::clamp(host.spans_learned * kSpanLength / 3, 15 * kSecond, 3 * kMinute);
+  return std::clamp(host.spans_learned * kSpanLength / 3, kSpanLength, 3 * kMinute);
 }
 
 }  // namespace ripplemap
