@@ -31,6 +31,7 @@ cause. Only one was chance, and no higher ripple threshold would have helped: th
 | a neighbour that calls at once, with no work | 3 of 8,452 on the second generator, within 22 minutes | I had opened its door 130 µs after the caller's burst, from real processes that never took under 165. Simulated ones take about 107, and their own bursts then carried the door further | 85 µs, and no link counts if one door carries 65% of it. Recall didn't fall |
 | a lead that was a neighbour's call | 1 of 3,030 on crowded hosts | its link had passed a bar of 1.5 nats, and its edge was true of another link | a bar of 4.5, and no companion that a neighbour makes with the same lead |
 | a mark that leaves and returns over pools | the traps on real processes, after 22 s | probably the other host's report came later, which the simulator never does. Its pool was not yet known, so the path was ruled out, and that answer was kept for 15 s. A unit test shows the same | a pool that only its far end has reported rules nothing out |
+| a partly pooled neighbour on all of the caller's hosts | 1 of 36,105, and 1 on the second generator | one of the rules that narrow the veto let it go; I did not find out which | a path that new connections show end to end is never ruled out. Both went, at no cost in recall on the tuning mesh |
 | a database connection that closes after the request's last call | real software, before any claim | a hold on its first reply moves everything | nothing is traced on from such a close |
 
 [tracing-backwards.md](tracing-backwards.md) has five more, from building that.

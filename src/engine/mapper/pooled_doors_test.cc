@@ -173,6 +173,14 @@ TEST_F(SecondInstanceTest, ALinkToTheAnswerCountsItsCallsForEachRequest) {
   EXPECT_THAT(Suspects(), IsEmpty());
 }
 
+TEST_F(PooledDoorsTest, APathThatNewConnectionsShowOutweighsTheOpenings) {
+  ReportOpenings({.count = 1, .in_flight = {{kRival, 1}}});
+  ShowLink(kApp, kSide);
+  EXPECT_THAT(Suspects(), IsEmpty());
+  ShowLink(kApp).set_callee(kSide);
+  EXPECT_THAT(Suspects(), ElementsAre(kSide));
+}
+
 class DetourTest : public PooledDoorsTest {
  protected:
   DetourTest() {

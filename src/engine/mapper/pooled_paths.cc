@@ -124,6 +124,21 @@ class Search {
   float best_chance_ = 0;
 };
 
+// Whether new connections show the path through a neighbour that runs wherever the caller does. Its pooled
+// requests are then likely to take that path too, whatever else speaks against it.
+bool PathShows(const PooledCalls& calls, HostId host, PairKey pair, ServiceId neighbour) {
+  const ServiceId caller = FirstOf(pair);
+  const auto clear = [&](ServiceId from, ServiceId to) {
+    return std::ranges::any_of(calls.host(host).LinksOf(from, to), &LinkSummary::clear);
+  };
+  const auto pools = [&](HostId id) {
+    return calls.host(id).RequestsTo(caller).per_s == 0 ||
+           calls.host(id).pooled_out.contains(PairOf(neighbour, id));
+  };
+  return neighbour != caller && neighbour != SecondOf(pair) && clear(caller, neighbour) &&
+         clear(neighbour, SecondOf(pair)) && std::ranges::all_of(calls.catalog().HostsOf(caller), pools);
+}
+
 }  // namespace
 
 std::vector<ServiceId> NeighboursBehindPools(const PooledCalls& calls, HostId host, PairKey pair) {
@@ -136,13 +151,15 @@ std::vector<ServiceId> NeighboursBehindPools(const PooledCalls& calls, HostId ho
           {service, SecondOf(pool), OwnersChance(calls, host) * signs.ChanceOfOwning(service)});
   }
   std::vector<ServiceId> suspects;
-  if (ways_out.empty()) return suspects;
+  const bool any_way_out = !ways_out.empty();
   const Search search(calls, signs, std::move(ways_out));
   for (const PairKey entry : calls.host(host).pooled_in) {
     const ServiceId neighbour = FirstOf(entry);
     const HostId source = SecondOf(entry);
-    if ((suspects.empty() || suspects.back() != neighbour) && signs.Possible(neighbour, source) &&
-        (search.EntersDirectly(neighbour, source) || search.EntersByDetour(neighbour, source)))
+    if ((suspects.empty() || suspects.back() != neighbour) &&
+        ((source == host && PathShows(calls, host, pair, neighbour)) ||
+         (any_way_out && signs.Possible(neighbour, source) &&
+          (search.EntersDirectly(neighbour, source) || search.EntersByDetour(neighbour, source)))))
       suspects.push_back(neighbour);
   }
   return suspects;
