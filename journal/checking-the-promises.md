@@ -127,6 +127,7 @@ With the stricter checks and the etcd fix, three labs ran at once on 12 quiet co
 | commit | seeds | faults | verdict |
 | --- | --- | --- | --- |
 | 59a07cd | 201 to 203 | 1,064 | Every promise held. 4 of 19,354 holds lasted 5.1 to 7.3 ms, each during a stall |
+| 689f5e1 | 301 to 303 | 1,064 | Every promise held. None of 18,835 holds lasted over 5 ms |
 
-The status check needs only one good answer, so we counted them apart: all 133 from 8 s into a fault showed it.
+The status check needs only one good answer, so we counted them apart: in the first run, all 133 from 8 s into a fault showed it.
 No etcd member went on alone in these runs, so only `tests/etcd` covers that.
