@@ -67,3 +67,9 @@ mimalloc helps the leader, but not enough, and the roles are one program: linked
 The search could run for all hosts at once, if a span's summaries were taken in first and its evidence afterwards. That changes which
 summaries a search sees, so it needs the false-claim runs again. Publishing on its own thread would free the rest, but the leader's checks
 against etcd assume that the head moves only between rounds.
+
+## The slow acknowledgements did not come back
+
+The two runs with slow acknowledgements had shared a disk, but a regression was not ruled out. So `bench pipeline --cores 8 --seconds 60` ran
+alone on an idle machine, three times for each commit in turn. The slowest 1% took 32.8 to 33.0 ms at d6068f2, and 32.5 to 32.8 ms at 689f5e1.
+That fits the shared disk without proving it, and says nothing of what happens after the first minute.

@@ -50,6 +50,13 @@ which put parallel calls 55 µs apart instead of 8.
 | + every fix below | 81.7% | 51.3% | 0 by 40 minutes |
 | + any proved call may lead | 83.3% | 53.2% | 0 |
 
+With the narrower pooled veto as well, on 36 fresh meshes for each commit, run in turn on an idle machine (three runs of twelve):
+
+| commit | due | all | false calls | wall time of a run |
+| --- | --- | --- | --- | --- |
+| 907c414 | 55.6% | 34.1% | 0 of 24,105 | 106 to 107 s |
+| 53c01c3 | 79.5% | 50.9% | 1 of 36,105 | 88 to 95 s |
+
 Going back from the start of a group rather than from its lead changed nothing (81.9% against 81.8%). I kept it because a
 group's own fast members no longer pass for its predecessors.
 
