@@ -73,3 +73,9 @@ closer. The next step is the same mesh under `ripplemesh run` on idle cores, whi
 On 30 machines of 2 cores at 09fb9cd, 120 services on 21 hosts at 3,500 connections a second gave 23 of 154 due calls in 420 s (14.9%),
 against 20.1% to 21.4% in the simulator of that commit, and none false. A collector's machine was destroyed and a site cut off for 45 s, and all 1,442,614
 connections were read back. 4 of 19,667 holds lasted over 5 ms. With one core for each host it was 44 of 18,337, up to 31 ms.
+
+## The same mesh on one machine
+
+To tell the machines from the engine, the nine-host mesh ran under `ripplemesh run` for 420 s on 28 idle cores, at commit cfd1e13. It found 10
+of 195 due calls, and the simulator 9, with no false claim. So the gap comes from those machines, their busy cores or their network, and not from real
+processes as such. Which of the two is still unknown. With 52 instances a host, the mesh is a poor one in any case.

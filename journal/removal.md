@@ -77,7 +77,7 @@ With all of the above, and `--churn-seconds 14400`:
 | 30 services, 12 hosts, 400 a second, `--churn 0.4`, seeds 913 and 914 | 26 hours | 15 | 5 | 4 of 10 | 10 / 0 | 0 |
 | 80 services, 30 hosts, 2,000 a second, `--churn 0.3`, seed 915 | 5.5 hours | 32 | 12 | 12 of 22 | 17 / 3 | 0 |
 
-The guards against cancelling cost removals, and no `reaches` or `precedes` edge went on a generated mesh. A week was not run.
+The guards against cancelling cost removals, and no `reaches` or `precedes` edge went on a generated mesh. `churn.json` also ran for a week (689f5e1), with all 6 removed and no true edge.
 
 ## Not solved
 
