@@ -39,7 +39,6 @@ class Link {
 
   // An idle link is neither audited nor followed, because another tells the same story better.
   void set_idle(bool idle) { idle_ = idle; }
-  bool idle() const { return idle_; }
   // The calls do follow this service's step, and not just any connection to the same callee.
   bool genuine() const { return presence_.genuine() && !idle_; }
   // Enough of them come before any raced door opens, and the other doors can account for few.

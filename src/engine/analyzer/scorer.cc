@@ -153,13 +153,16 @@ bool Scorer::Testable(const Link& link) const {
   return scores_[link.channel()].wanted && link.clear() && !link.refuted() && !link.contested();
 }
 
+void Scorer::AddAfterReply(const Trace::Stop& stop, const Link& link, pb::Evidence::Kind kind, float score) {
+  book_.AddScore(
+      {model_.service(), facts_.channels.service(link.channel()), kind, model_.steps()[stop.step].after()},
+      stop.call->reply_coin, score);
+}
+
 void Scorer::AddSequenceMark(const Trace::Stop& stop, const Shift& shift) {
-  const Coin& coin = stop.call->reply_coin;
-  shift.link->AddMark(coin, shift.clear_score);
+  shift.link->AddMark(stop.call->reply_coin, shift.clear_score);
   if (!Testable(*shift.link)) return;
-  book_.AddScore({model_.service(), facts_.channels.service(shift.link->channel()), pb::Evidence::SEQUENCE,
-                  model_.steps()[stop.step].after()},
-                 coin, shift.clear_score);
+  AddAfterReply(stop, *shift.link, pb::Evidence::SEQUENCE, shift.clear_score);
 }
 
 void Scorer::ScoreSequence(const Trace::Stop& stop) {
@@ -177,9 +180,7 @@ void Scorer::ScoreSequence(const Trace::Stop& stop) {
     if (!Testable(link) || !stop.awaited || !link.awaited() || frees_worker(reply) ||
         frees_worker(reply + coin.hold_us))
       continue;
-    book_.AddScore({model_.service(), facts_.channels.service(link.channel()), pb::Evidence::SEQUENCE_RIPPLE,
-                    model_.steps()[stop.step].after()},
-                   coin, shift.score);
+    AddAfterReply(stop, link, pb::Evidence::SEQUENCE_RIPPLE, shift.score);
   }
   DrawTiming(stop.step, reply, coin);
 }
@@ -210,9 +211,8 @@ void Scorer::ScoreAfterAwaited(const Call& call, const Answer& answer, float ans
   for (const Shift& shift : ShiftsAfter(stop)) {
     if (unscored) AddSequenceMark(stop, shift);
     if (!Testable(*shift.link)) continue;
-    book_.AddScore({model_.service(), facts_.channels.service(shift.link->channel()),
-                    pb::Evidence::CALL_AFTER_AWAITED, model_.steps()[stop.step].after()},
-                   call.reply_coin, BothScore(answer_moved, shift.clear_score));
+    AddAfterReply(stop, *shift.link, pb::Evidence::CALL_AFTER_AWAITED,
+                  BothScore(answer_moved, shift.clear_score));
   }
 }
 

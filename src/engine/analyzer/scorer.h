@@ -51,6 +51,7 @@ class Scorer {
   Scores& Touch(Slot channel);
   std::vector<Shift> ShiftsAfter(const Trace::Stop& stop);
   bool Testable(const Link& link) const;
+  void AddAfterReply(const Trace::Stop& stop, const Link& link, pb::Evidence::Kind kind, float score);
   void AddSequenceMark(const Trace::Stop& stop, const Shift& shift);
   void AddStartScores(const Trace& trace, float sign);
   void AddLaterScore(const Trace& trace, const Trace::Find& find, float sign);
