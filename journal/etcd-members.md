@@ -71,3 +71,10 @@ Removing the feature would have been simpler than writing to etcd's log, but bri
 - The supervisor reads and writes etcd's write-ahead log, a format that etcd could change.
 
 `tests/etcd` runs the sequence above against the supervisors, and the key survives.
+
+## A healthy answer before the start
+
+The test of three replacements in a row failed in 2 runs of about 5, with "connection refused" from a member that had just been found
+healthy. I first suspected the recovery above. The cause was in every role: `/healthz` was served before the role had set its first
+problem, so a node said "ok" for its first milliseconds, and a collector for as long as it read its disk. Asking as soon as the port opened gave "ok" in 40
+starts of 40, and now in none. A node now begins unhealthy, and its role says when it has started. The test is unchanged.

@@ -212,9 +212,11 @@ void RunAgent(const Node& node) {
   setpriority(PRIO_PROCESS, 0, kNiceness);  // allowed to fail
   Agent agent(node);
   LogInfo("agent started", {{"inject_only", node.config.agent().inject_only()}});
+  agent.Tick();
+  node.Started();
   while (!node.stop.stop_requested()) {
-    agent.Tick();
     std::this_thread::sleep_for(std::chrono::microseconds(kTick));
+    agent.Tick();
   }
   agent.Stop();
 }

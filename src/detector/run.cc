@@ -11,6 +11,7 @@
 namespace ripplemap {
 namespace {
 
+constexpr const char* kLeaderPart = "leader";
 constexpr Micros kSyncPause = 250 * kMillisecond;
 constexpr Micros kScanPause = 100 * kMillisecond;
 
@@ -66,7 +67,7 @@ class Detector {
     }
     if (!problem.empty() && has_leader_) LogWarning("lost the leader", {{"error", problem}});
     has_leader_ = problem.empty();
-    node_.metrics.SetProblem("leader", problem);
+    node_.metrics.SetProblem(kLeaderPart, problem);
   }
 
   const Node& node_;
@@ -83,7 +84,9 @@ class Detector {
 }  // namespace
 
 void RunDetector(const Node& node) {
+  node.metrics.SetProblem(kLeaderPart, "not found yet");
   const Detector detector(node);
+  node.Started();
   WaitForStop(node.stop);
 }
 

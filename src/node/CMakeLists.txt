@@ -1,1 +1,1 @@
-ripple_library(node DEPS base config metrics tasks)
+ripple_library(node DEPS base config metrics tasks TEST_DEPS cluster)

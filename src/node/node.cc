@@ -17,6 +17,8 @@
 namespace ripplemap {
 namespace {
 
+constexpr const char* kNodePart = "node";
+
 std::string RoleSection(const pb::Config& config) {
   return pb::Config::descriptor()->FindFieldByNumber(config.role_case())->name();
 }
@@ -41,6 +43,8 @@ void ExitIfSetBack(StepBack& watch) {
 
 }  // namespace
 
+void Node::Started() const { metrics.SetProblem(kNodePart, ""); }
+
 void RunNode(const std::filesystem::path& config_file, const std::function<void(const Node&)>& role) {
   const std::stop_token stop = StopOnSignal();
   const pb::Config config = LoadConfig(config_file);
@@ -55,6 +59,7 @@ void RunNode(const std::filesystem::path& config_file, const std::function<void(
       .Gauge("node_info", "Always 1.",
              {{"role", RoleSection(config)}, {"name", config.name()}, {"site", config.site()}})
       .Set(1);
+  metrics.SetProblem(kNodePart, "starting");
   std::optional<MetricsServer> metrics_server;
   if (!config.metrics_listen().empty()) metrics_server.emplace(config.metrics_listen(), metrics);
   StepBack step_back;

@@ -17,6 +17,9 @@ struct Node {
   const Credentials& credentials;  // from `tls`; an etcd member's are from `etcd_tls`
   Metrics& metrics;
   std::stop_token stop;
+
+  // The node is unhealthy until the role calls this, once it has set whatever problems it begins with.
+  void Started() const;
 };
 
 // Loads the config and the credentials, creates and locks the data folder, sets up the log, the metrics

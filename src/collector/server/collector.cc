@@ -51,6 +51,7 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
         writes_.emplace(builder, parts, options.peers);
       }) {
   writes_->Start();
+  PublishMetrics();
   const Upkeep::Parts parts{clock, store_, peers_, view_, restorer_};
   upkeep_.emplace(parts, options.retention, [this] { PublishMetrics(); });
 }
@@ -114,6 +115,7 @@ void RunCollector(const Node& node) {
   const Collector::Options options = OptionsFrom(node);
   const std::unique_ptr<Disk> disk = OpenDisk(std::filesystem::path(node.config.data_dir()) / "flows");
   Collector collector(options, node.credentials, *disk, SystemClock(), node.metrics);
+  node.Started();
   if (!node.config.collector().has_flow_exports()) return WaitForStop(node.stop);
   ServeFlowExports(node,
                    [&](std::string batch, const Done& done) { collector.Append(std::move(batch), done); });

@@ -72,6 +72,7 @@ void Run(const Node& node) {
   const ControllerServices services(controller, *replica);
   const RpcServer server(config.listen(), node.credentials, services.All());
   const auto http = ServeHttp(controller, node);
+  node.Started();
   WaitForStop(node.stop);
 }
 

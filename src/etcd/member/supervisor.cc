@@ -265,6 +265,7 @@ void RunEtcdMember(const Node& node) {
   RunProgram({"etcd", "--version"});
   Supervisor supervisor(node);
   const RpcServer server(node.config.etcd().supervisor_listen(), node.credentials, {&supervisor});
+  node.Started();
   supervisor.Run();
 }
 
