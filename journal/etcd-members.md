@@ -60,21 +60,38 @@ We concluded that nothing could be lost, and a test agreed. A review of the code
 
 Removing the feature would have been simpler than writing to etcd's log, but brings back the outage of seed 109.
 
+## A second review, and no more forcing
+
+We read that design again beside the source of etcd 3.4.23. Forcing a new cluster takes raft's own protection away, so each of
+the three fixes above was a guard of our own, and one of them wrote a private format.
+
+| option | verdict |
+| --- | --- |
+| Keep forcing, with the guards | We found no way left to split it. But a single voter confirms writes on one disk, and only our guards stop a second from doing the same |
+| `etcdctl snapshot restore` of the last voter's database | Not built. The database lags the log, and a follower may not have heard of the last commit |
+| **The loser keeps its seat, and starts empty** | Chosen. etcd finds its old ID by its address. With no log it has no configuration, so it can't stand, but it can vote. The last voter wins an ordinary election and commits its own log |
+
+An empty member in its old seat is what etcd's manual warns against, since it has forgotten what it acknowledged. Here the only other
+voter has all of that. Nothing is forced, every write is still on two disks, and about 90 lines that checksummed and wrote the log are gone.
+The three tests of the window passed unchanged. etcd wants the exact member list, which can't be asked for without a quorum, so attempts take
+turns with and without the joining member.
+
+The review found three more things:
+
+| hole | shown by | now |
+| --- | --- | --- |
+| **A confirmed write was lost.** Any etcd that ended within 5 s counted as a lost disk, also for a busy port or a full disk. If it had the only good copy, an old disk and a lagging member went on without it | Keep that member from its port for 6 s: the old value came back in 3 runs of 3 | A failure counts against the data only if the ports were free and the disk had room, before and after. Such a member isn't replaced either, which closes seed 109's way into the window |
+| A rebooted member gave up its log before it had been voted out. If the quorum was lost just then, a sound log was gone | Reading only | Only a log that is known to be bad is given up first |
+| The rule that a doubtful last voter never goes on alone did nothing: it resumed, which made it continuous | Reading only | Allowed on purpose, and tested. The other voter's disk is the one that was lost |
+
 ## The price
 
 - A member that reboots while another is down waits for that one. That costs time, where the alternative can lose a
   version.
 - etcd refuses to add a member until the others have been connected for 5 s, so restarts in quick succession are
   slow: three replacements in a row, with the cluster's start, took 19.6 s on a shared machine.
-- A second disk lost during the two-voter window still needs a restore if the last voter reboots too, or the joining
-  member's supervisor restarts or has just asked for its vote.
-- The supervisor reads and writes etcd's write-ahead log, a format that etcd could change.
+- A second disk lost during the two-voter window still needs a restore if the joining member's supervisor restarts or has
+  just asked for its vote. If both voters' disks go back, etcd goes back, and the controllers notice.
+- The supervisor reads the last position in etcd's write-ahead log, a format that etcd could change.
 
-`tests/etcd` runs the sequence above against the supervisors, and the key survives.
-
-## A healthy answer before the start
-
-The test of three replacements in a row failed in 2 runs of about 5, with "connection refused" from a member that had just been found
-healthy. I first suspected the recovery above. The cause was in every role: `/healthz` was served before the role had set its first
-problem, so a node said "ok" for its first milliseconds, and a collector for as long as it read its disk. Asking as soon as the port opened gave "ok" in 40
-starts of 40, and now in none. A node now begins unhealthy, and its role says when it has started. The test is unchanged.
+`tests/etcd` runs these sequences against the supervisors, and the key survives.

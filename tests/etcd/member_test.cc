@@ -189,6 +189,22 @@ TEST_F(EtcdMembers, AnOldDiskAndALaggingMemberCannotLoseAnEntry) {
   ExpectOnEveryMember("head", "after");
 }
 
+// The only log with the entry is sound, though its etcd can't start for now.
+TEST_F(EtcdMembers, AMemberThatIsKeptFromStartingIsNotTakenForALostDisk) {
+  Put("head", "before");
+  Save(2);
+  Kill({3});
+  Put("head", "after");
+  Kill({1, 2});
+  Restore(2);
+  {
+    const Descriptor raft_port = Occupy(LoadConfig(File(1)).etcd().raft_listen());
+    Start({1, 2, 3});
+    SleepFor(6 * kSecond);
+  }
+  ExpectOnEveryMember("head", "after");
+}
+
 // Raft saves what is committed only along with its next entry, so a promotion could be forgotten.
 TEST_F(EtcdMembers, AMemberThatHasJustJoinedCountsTowardsAQuorumAfterACrashOfAll) {
   Put("head", "before");
@@ -224,7 +240,18 @@ TEST_F(EtcdMembers, TheLastVoterKeepsAWriteThatItsDiskDoesNotShowAsCommitted) {
   ExpectOnEveryMember("head", "after");
 }
 
-// Each takes the other's disk for lost while both fail to start.
+TEST_F(EtcdMembers, SurviveADamagedDiskAndARebootWhileAnotherMemberIsJoining) {
+  Descriptor raft_port = KeepJoining(3);
+  Put("head", "after");
+  Kill({1, 2});
+  raft_port = {};
+  Save(1);
+  Restore(1);
+  WriteFile(Data(2) / "etcd/member/snap/db", std::string(kMebibyte, 'x'));
+  Start({1, 2});
+  ExpectOnEveryMember("head", "after");
+}
+
 TEST_F(EtcdMembers, TwoVotersThatFailTogetherStayOneCluster) {
   Descriptor raft_port = KeepJoining(3);
   Kill({1, 2});

@@ -17,7 +17,6 @@ struct EtcdStart {
   pb::Peer self;
   std::map<std::string, std::string> members;  // raft URLs by name; etcd ignores them if the folder has a log
   bool founding = false;
-  bool alone = false;  // drops every other member
 };
 
 std::string RaftUrl(const pb::Peer& member);

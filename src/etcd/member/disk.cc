@@ -41,8 +41,6 @@ void MemberDisk::MarkAsVoter() const {
   WriteFileDurably(folder_ / kVoterFile, Stamp(folder_ / kAnchorFile));
 }
 
-void MemberDisk::CommitAll() const { CommitWholeLog(folder_ / kWalFolder); }
-
 void MemberDisk::Retire() const {
   if (fs::remove(folder_ / kVoterFile)) SyncFolder(folder_);
 }

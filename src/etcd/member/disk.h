@@ -18,8 +18,6 @@ class MemberDisk {
 
   // Records that the log is a voter's, and that these very files are up to date in this boot of the machine.
   void MarkAsVoter() const;
-  // Records that every entry of the log is committed. etcd must not be running.
-  void CommitAll() const;
   // Records that the log must never vote again.
   void Retire() const;
   void Erase() const;

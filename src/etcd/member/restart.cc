@@ -7,27 +7,23 @@ namespace ripplemap {
 namespace {
 constexpr uint64_t kFoundingTerm = 1;
 
-bool IsLastOfTwoVoters(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
-  const auto count = [&](auto test) {
-    return std::ranges::count_if(disks, [&](const auto& disk) { return disk && test(*disk); });
+bool IsLostOneOfTwoVoters(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
+  const auto any = [&](bool (pb::EtcdDisk::*is)() const) {
+    return std::ranges::any_of(disks, [&](const auto& disk) { return ((*disk).*is)(); });
   };
-  const auto is_ahead = [&own = *disks[self]](const pb::EtcdDisk& disk) {
-    return std::pair(disk.term(), disk.index()) > std::pair(own.term(), own.index());
-  };
-  return disks.size() == 3 && disks[self]->continuous() && count(is_ahead) == 0 &&
-         count([](const pb::EtcdDisk& disk) { return !disk.voter(); }) == 2 &&
-         count([](const pb::EtcdDisk& disk) { return disk.joining(); }) > 0;
+  return disks.size() == 3 && !disks[self]->voter() && !disks[self]->joining() &&
+         any(&pb::EtcdDisk::joining) && any(&pb::EtcdDisk::continuous);
 }
 
 }  // namespace
 
 Restart DecideRestart(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
-  if (disks[self] && IsLastOfTwoVoters(disks, self)) return Restart::kGoAlone;
   if (disks[self] && disks[self]->continuous()) return Restart::kResume;
   if (std::ranges::any_of(disks, [](const auto& disk) { return !disk; })) return Restart::kWait;
   if (std::ranges::all_of(disks, [](const auto& disk) { return disk->term() <= kFoundingTerm; })) {
     return Restart::kFound;
   }
+  if (IsLostOneOfTwoVoters(disks, self)) return Restart::kRefill;
   std::vector<size_t> voters;
   for (size_t i = 0; i < disks.size(); ++i) {
     if (disks[i]->voter()) voters.push_back(i);

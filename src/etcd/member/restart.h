@@ -11,15 +11,15 @@
 
 namespace ripplemap {
 
-enum class Restart { kWait, kFound, kResume, kGoAlone };
+enum class Restart { kWait, kFound, kResume, kRefill };
 
 // `disks` has every member's disk, or nothing where its supervisor didn't answer, in one order on all of
 // them.
 //  - A new cluster is founded only if all answer and none has ever seen a leader.
 //  - While one of three is joining, nothing is committed without both of the others. So if one of those loses
-//    its disk, the last has every entry, and goes on alone for them to join, unless another log is ahead of
-//    its own.
-//  - Otherwise a continuous disk resumes at once.
+//    its disk, the last has every entry. The loser then keeps its seat, and is refilled: with an empty log it
+//    can vote, but never be elected.
+//  - A continuous disk resumes at once.
 //  - Other disks wait until all answer. Then just enough resume to make a majority, with the longest log
 //    among them. No election can do without its vote, so the leader has every committed entry.
 Restart DecideRestart(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self);

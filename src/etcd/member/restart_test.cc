@@ -61,23 +61,24 @@ TEST(Restart, ALearnersLogNeverVotes) {
   EXPECT_THAT(Decisions({learner, Doubtful(2, 9), Doubtful(2, 9)}), ElementsAre(kWait, kResume, kResume));
 }
 
-TEST(Restart, OnlyTheLastOfTwoVotersGoesOnAlone) {
+TEST(Restart, OnlyOneOfTwoVotersIsRefilledInItsSeat) {
   Disk joining = Empty();
   joining->set_joining(true);
-  EXPECT_THAT(Decisions({Continuous(2, 9), Empty(), joining}), ElementsAre(kGoAlone, kWait, kWait));
-  EXPECT_EQ(Decisions({Continuous(2, 9), Empty(), Empty()})[0], kResume) << "it may have lagged behind both";
-  EXPECT_EQ(Decisions({Doubtful(2, 9), Empty(), joining})[0], kResume) << "its disk may be old";
-  EXPECT_EQ(Decisions({Continuous(2, 9), std::nullopt, joining})[0], kResume);
-  EXPECT_EQ(Decisions({Continuous(2, 9), Doubtful(2, 9), joining})[0], kResume);
+  EXPECT_THAT(Decisions({Continuous(2, 9), Empty(), joining}), ElementsAre(kResume, kRefill, kWait));
+  EXPECT_THAT(Decisions({Continuous(2, 9), Empty(), Empty()}), ElementsAre(kResume, kWait, kWait))
+      << "the first may have lagged behind both";
+  EXPECT_THAT(Decisions({Doubtful(2, 9), Empty(), joining}), ElementsAre(kResume, kWait, kWait));
+  EXPECT_THAT(Decisions({std::nullopt, Empty(), joining}), ElementsAre(kWait, kWait, kWait));
+  EXPECT_THAT(Decisions({Continuous(2, 9), Doubtful(2, 5), joining}), ElementsAre(kResume, kResume, kWait));
 }
 
-TEST(Restart, NobodyGoesOnAloneBehindAnotherLog) {
+TEST(Restart, ARefusedDiskIsErasedOnlyIfASoundOneIsLeft) {
   Disk joining = Empty();
   joining->set_joining(true);
-  Disk refused = Doubtful(3, 12);  // it may have gone on alone itself, and failed since
+  Disk refused = Doubtful(3, 12);
   refused->clear_voter();
-  EXPECT_EQ(Decisions({Continuous(2, 9), refused, joining})[0], kResume);
-  EXPECT_EQ(Decisions({Continuous(3, 12), refused, joining})[0], kGoAlone);
+  EXPECT_THAT(Decisions({Continuous(2, 9), refused, joining}), ElementsAre(kResume, kRefill, kWait));
+  EXPECT_THAT(Decisions({refused, refused, joining}), ElementsAre(kWait, kWait, kWait));
 }
 
 TEST(Restart, ASingleMemberNeedsNobody) { EXPECT_THAT(Decisions({Doubtful(2, 9)}), ElementsAre(kResume)); }

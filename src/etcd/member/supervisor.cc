@@ -10,6 +10,7 @@
 #include "etcd/client.h"
 #include "etcd/member/command.h"
 #include "etcd/member/disk.h"
+#include "etcd/member/obstacle.h"
 #include "etcd/member/restart.h"
 #include "proto/etcd_member.grpc.pb.h"
 #include "rpc/rpc.h"
@@ -17,6 +18,7 @@
 namespace ripplemap {
 namespace {
 using Peers = google::protobuf::RepeatedPtrField<pb::Peer>;
+using Disks = std::vector<std::optional<pb::EtcdDisk>>;  // in the order of the members' names
 
 constexpr Micros kPollPeriod = 100 * kMillisecond;
 constexpr Micros kCallTimeout = 2 * kSecond;
@@ -57,12 +59,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   grpc::Status GetDisk(grpc::ServerContext* context, const pb::EtcdDiskRequest* /*request*/,
                        pb::EtcdDisk* disk) override {
     if (grpc::Status status = Authorize(*context, {Role::kEtcd}); !status.ok()) return status;
-    *disk = disk_.Inspect();
-    disk->set_joining(joining_);
-    if (disk_refused_) {
-      disk->clear_voter();
-      disk->clear_continuous();
-    }
+    *disk = OwnDisk();
     return grpc::Status::OK;
   }
 
@@ -79,35 +76,61 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
  private:
   void StartOnce() {
     // Founding comes first, so that all founders start before any of them can answer as a cluster.
-    if (Decide() == Restart::kFound) return Found();
+    if (Decide(Survey()) == Restart::kFound) return Found();
     if (const std::optional<std::vector<EtcdMember>> members = MembersByQuorum()) {
       const bool sound = !etcd_failed_ && disk_.Inspect().continuous() && AgreesWithOthers();
       if (node_.stop.stop_requested()) return;
-      return sound ? Resume() : Rejoin(*members);
+      if (sound) return Resume();
+      if (disk_.Inspect().voter()) RequireNoObstacle();
+      return Rejoin(*members);
     }
-    const Restart restart = Decide();
-    if (restart == Restart::kGoAlone) return GoAlone();
-    if (restart == Restart::kResume) return Resume();
+    const Disks disks = Survey();
+    const Restart restart = Decide(disks);
+    if (restart == Restart::kRefill) return Refill(disks);
+    if (restart == Restart::kResume || disk_refused_) return Resume();
     Report("there is no quorum, and this disk may be old or empty: waiting for the other members");
   }
 
-  Restart Decide() const {
-    std::vector<std::optional<pb::EtcdDisk>> disks;
-    size_t self = 0;
+  pb::EtcdDisk OwnDisk() const {
+    pb::EtcdDisk disk = disk_.Inspect();
+    disk.set_joining(joining_);
+    if (disk_refused_) {
+      disk.clear_voter();
+      disk.clear_continuous();
+    }
+    return disk;
+  }
+
+  Disks Survey() const {
+    Disks disks;
     for (const auto& [name, channel] : supervisors_) {
       pb::EtcdDisk disk;
       if (name == self_.name()) {
-        self = disks.size();
-        disks.emplace_back(disk_.Inspect());
+        disks.emplace_back(OwnDisk());
       } else if (pb::EtcdSupervisor::Stub(channel).GetDisk(Within(kCallTimeout).get(), {}, &disk).ok()) {
         disks.emplace_back(disk);
       } else {
         disks.emplace_back();
       }
     }
-    const Restart restart = DecideRestart(disks, self);
-    // The other voter takes a refused disk for a lost one, and may be going on alone itself.
-    return restart == Restart::kGoAlone && disk_refused_ ? Restart::kResume : restart;
+    return disks;
+  }
+
+  size_t PlaceOf(const pb::Peer& member) const {
+    return std::distance(supervisors_.begin(), supervisors_.find(member.name()));
+  }
+
+  Restart Decide(const Disks& disks) const { return DecideRestart(disks, PlaceOf(self_)); }
+
+  // While the machine keeps etcd from running, its failures say nothing about its data.
+  void RequireNoObstacle() {
+    const std::string obstacle = FindObstacle(node_.config);
+    if (obstacle.empty()) return;
+    etcd_failed_ = false;
+    disk_refused_ = false;
+    Report(obstacle);
+    SleepFor(kSecond, node_.stop);
+    throw Error("{}", obstacle);
   }
 
   std::optional<std::vector<EtcdMember>> MembersByQuorum() {
@@ -163,27 +186,39 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   void Resume() {
     LogInfo("resuming etcd from its own disk");
     if (!disk_.Inspect().continuous()) disk_.MarkAsVoter();
+    const bool was_free_to_run = FindObstacle(node_.config).empty();
     const Micros started = SystemClock().Steady();
     const bool ended_by_itself = Serve(InPlace());
-    disk_refused_ = ended_by_itself && SystemClock().Steady() - started < kFailedStart;
+    const bool failed_at_once = ended_by_itself && SystemClock().Steady() - started < kFailedStart;
+    RequireNoObstacle();
+    disk_refused_ = failed_at_once && was_free_to_run;
     if (disk_refused_) SleepFor(kSecond, node_.stop);
   }
 
-  void GoAlone() {
-    LogWarning("the only other voter has lost its disk; going on alone until the others have joined again");
-    // etcd would drop the entries that it doesn't know to be committed, though the other may have confirmed
-    // them.
-    disk_.CommitAll();
+  // etcd ends at once unless it is given the very members that the other voter knows. Whether the joining one
+  // is among them yet can't be asked without a quorum, so attempts take turns.
+  void Refill(const Disks& disks) {
+    Report("taking the only other voter's log, in its own old seat");
+    disk_.Erase();
+    disk_refused_ = false;
+    lists_joiner_ = !lists_joiner_;
     EtcdStart start = InPlace();
-    start.alone = true;
-    Serve(start);
+    for (const pb::Peer& member : node_.config.etcd_members()) {
+      if (lists_joiner_ || !disks[PlaceOf(member)]->joining()) start.members[member.name()] = RaftUrl(member);
+    }
+    Serve(start, [&](EtcdClient& local) {
+      local.Get("/");
+      disk_.MarkAsVoter();
+    });
   }
 
   void Rejoin(const std::vector<EtcdMember>& members) {
     Report("joining again with an empty disk");
-    disk_.Retire();
+    // Such a disk is known to be bad. A doubtful one may yet be needed, if the removal fails.
+    if (disk_.Inspect().continuous()) disk_.Retire();
     if (const std::optional<EtcdMember> old = FindMember(members, RaftUrl(self_)))
       others_->RemoveMember(old->id());
+    disk_.Retire();
     joining_ = true;
     disk_.Erase();
     disk_refused_ = false;
@@ -193,29 +228,27 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       start.members[member.id() == id ? self_.name() : std::to_string(member.id())] = member.peer_urls(0);
     }
     replacements_.Increment();
-    Serve(start, id);
+    Serve(start, [&](EtcdClient& local) { Promote(id, local); });
   }
 
   // Runs etcd until it ends, or is stuck while the others serve, or the node stops. True if it ended.
-  bool Serve(const EtcdStart& start, std::optional<uint64_t> learner = std::nullopt) {
+  // `catch_up` is called until it no longer throws.
+  bool Serve(const EtcdStart& start, std::function<void(EtcdClient&)> catch_up = nullptr) {
     Process etcd({.arguments = EtcdCommand(node_.config, start), .own_group = false});
     EtcdClient local = ClientOf(self_.address());
-    Report(learner ? "catching up" : "starting");
+    Report(catch_up ? "catching up" : "starting");
     Micros last_in_step = SystemClock().Steady();
     while (!etcd.Wait() && SleepFor(problem_.empty() ? kSecond : kPollPeriod, node_.stop)) {
       try {
-        if (learner) Promote(*learner, local);
-        learner.reset();
+        if (catch_up) catch_up(local);
+        catch_up = nullptr;
         local.Get("/");
         Report("");
         disk_refused_ = false;
         last_in_step = SystemClock().Steady();
       } catch (const Error& error) {
         Report(error.what());
-        if (!MembersByQuorum()) {
-          last_in_step = SystemClock().Steady();
-          if (!start.alone && Decide() == Restart::kGoAlone) break;
-        }
+        if (!MembersByQuorum()) last_in_step = SystemClock().Steady();
         if (SystemClock().Steady() - last_in_step > kStuck) break;
       }
     }
@@ -253,6 +286,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   std::atomic<bool> disk_refused_ = false;
   std::atomic<bool> joining_ = false;
   bool etcd_failed_ = false;
+  bool lists_joiner_ = false;
   std::string problem_;
   prometheus::Counter& replacements_ = node_.metrics.Counter(
       "etcd_replacements_total", "Times that this member joined again with an empty disk.");

@@ -1,4 +1,4 @@
-// etcd's write-ahead log, which is a folder of segments.
+// etcd's write-ahead log, which is a folder of segments. Only etcd writes it.
 #pragma once
 
 #include <cstdint>
@@ -11,9 +11,5 @@ using LogPosition = std::pair<uint64_t, uint64_t>;  // term and index
 
 // Zeros if there is no log. May be called while etcd runs.
 LogPosition LastPosition(const std::filesystem::path& wal);
-
-// Records that every entry is committed, and drops a torn last record. etcd must not be running. Throws
-// Error.
-void CommitWholeLog(const std::filesystem::path& wal);
 
 }  // namespace ripplemap
