@@ -2,21 +2,37 @@
 """Writes the meshes that are described in this folder into the one above it."""
 
 import argparse
+import inspect
 import sys
 from collections.abc import Callable, Iterable
 from pathlib import Path
+from types import ModuleType
 
 import scenarios
 from builder import Mesh, Scene
-from hard_traps import HARD_TRAPS
-from traps import TRAPS
+from traps import clocks, correlation, doors, early_answers, hard, haste, hops, placement
+
+Trap = Callable[[Scene], None]
+
+
+def traps_in(*modules: ModuleType) -> list[Trap]:
+    return [
+        function
+        for module in modules
+        for name, function in vars(module).items()
+        if inspect.isfunction(function) and function.__module__ == module.__name__ and name[0] != "_"
+    ]
+
+
+TRAPS = traps_in(doors, placement, correlation, early_answers, hops, haste, clocks)
+HARD_TRAPS = traps_in(hard)
 
 
 def name_of(function: Callable[..., None]) -> str:
     return function.__name__.replace("_", "-")
 
 
-def trap_mesh(traps: Iterable[Callable[[Scene], None]], name: str = "traps") -> Mesh:
+def trap_mesh(traps: Iterable[Trap], name: str = "traps") -> Mesh:
     mesh = Mesh(name)
     for trap in traps:
         trap(mesh.scene(name_of(trap)))

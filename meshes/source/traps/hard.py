@@ -1,18 +1,8 @@
 """Traps aimed at the engine's own reasoning: long pooled paths, coarse clocks and lone workers."""
 
-from collections.abc import Callable
-
 from builder import REPLY, Scene, call, to, together, work
 
-HARD_TRAPS: list[Callable[[Scene], None]] = []
 
-
-def trap(build: Callable[[Scene], None]) -> Callable[[Scene], None]:
-    HARD_TRAPS.append(build)
-    return build
-
-
-@trap
 def pooled_three_hops(s: Scene) -> None:
     """a calls b: the mark returns over three open connections, as quickly as two usually take."""
     s.client(call("a"))
@@ -23,7 +13,6 @@ def pooled_three_hops(s: Scene) -> None:
     s.service("b", "4")
 
 
-@trap
 def pooled_four_hops(s: Scene) -> None:
     """a calls b: the mark returns over four open connections, within one hold."""
     s.client(call("a"))
@@ -42,7 +31,6 @@ def _crowd(s: Scene, on: str) -> None:
         s.service(f"idler{i}", on, work(60))
 
 
-@trap
 def pooled_stand_in(s: Scene) -> None:
     """a calls b: it shows the same link on both of its hosts, through a different neighbour on each."""
     s.client(call("a"))
@@ -52,7 +40,6 @@ def pooled_stand_in(s: Scene) -> None:
     s.service("b", "3")
 
 
-@trap
 def pooled_after_answer(s: Scene) -> None:
     """a calls b: it opens its pool to the neighbour with no request in flight, as it has answered."""
     s.client(call("a"), rate=10)
@@ -62,7 +49,6 @@ def pooled_after_answer(s: Scene) -> None:
     _crowd(s, "1")
 
 
-@trap
 def pooled_both_ways(s: Scene) -> None:
     """a calls b: the requests that made it open its pool to the neighbour came over a pool themselves."""
     s.client(call("a", reuse=0.95), rate=200)
@@ -72,7 +58,6 @@ def pooled_both_ways(s: Scene) -> None:
     _crowd(s, "1")
 
 
-@trap
 def pooled_with_rival(s: Scene) -> None:
     """a calls b: a busier service opened most of the host's connections to the neighbour."""
     s.client(call("a"), rate=10)
@@ -84,7 +69,6 @@ def pooled_with_rival(s: Scene) -> None:
     _crowd(s, "1")
 
 
-@trap
 def pooled_repeats(s: Scene) -> None:
     """a calls b: two requests in three go to the neighbour's other hosts, but it makes three of them."""
     s.client(call("a"))
@@ -94,7 +78,6 @@ def pooled_repeats(s: Scene) -> None:
     _crowd(s, "1")
 
 
-@trap
 def pooled_double_call(s: Scene) -> None:
     """a calls b: half of its requests go to the neighbour's other host, but each makes two calls."""
     s.client(call("a"), rate=90)
@@ -106,7 +89,6 @@ def pooled_double_call(s: Scene) -> None:
     _crowd(s, "12")
 
 
-@trap
 def pooled_everywhere(s: Scene) -> None:
     """a calls b: the neighbour is on all of its hosts, and its visible requests from them lead nowhere."""
     s.client(call("a"))
@@ -115,7 +97,6 @@ def pooled_everywhere(s: Scene) -> None:
     s.service("b", "3")
 
 
-@trap
 def door_then_pool(s: Scene) -> None:
     """a calls b: the neighbour that it enters never does, but enters another over an open connection."""
     s.client(call("a"))
@@ -126,7 +107,6 @@ def door_then_pool(s: Scene) -> None:
     _crowd(s, "1")
 
 
-@trap
 def sibling_returns_late(s: Scene) -> None:
     """a calls b: its visible call goes on to a third host, and comes back over an open connection."""
     s.client(call("a"))
@@ -138,7 +118,6 @@ def sibling_returns_late(s: Scene) -> None:
     _crowd(s, "123")
 
 
-@trap
 def sibling_returns_later(s: Scene) -> None:
     """a calls b: as in sibling_returns_late, by way of one more host."""
     s.client(call("a"))
@@ -150,7 +129,6 @@ def sibling_returns_later(s: Scene) -> None:
     s.service("b", "5")
 
 
-@trap
 def coarse_quick_callee(s: Scene) -> None:
     """a calls b: its caller's next call starts and ends in the tick in which a's request ends."""
     s.host("1", timestamp_resolution_us=1000)
@@ -159,7 +137,6 @@ def coarse_quick_callee(s: Scene) -> None:
     s.service("b", "1", instant=True)
 
 
-@trap
 def coarse_busy_door(s: Scene) -> None:
     """a calls b: the neighbour that does gets several other requests in every tick."""
     s.host("1", timestamp_resolution_us=1000)
@@ -176,14 +153,12 @@ def _one_worker_for_two_endpoints(s: Scene) -> None:
     s.service("b", "2", work(3))
 
 
-@trap
 def worker_lockstep(s: Scene) -> None:
     """a precedes b: as in busy_worker, and the next request is always waiting."""
     s.client(together(to("g/first"), to("g/second")))
     _one_worker_for_two_endpoints(s)
 
 
-@trap
 def worker_saturated(s: Scene) -> None:
     """a precedes b, or b precedes a: two sets of users keep the only worker's queue full."""
     s.client(call("g/first"), users=3)
@@ -191,7 +166,6 @@ def worker_saturated(s: Scene) -> None:
     _one_worker_for_two_endpoints(s)
 
 
-@trap
 def worker_behind_door(s: Scene) -> None:
     """n calls a or b: its request waits at a neighbour, whose only worker is busy calling a."""
     s.client(together(to("g/first"), to("n")))
@@ -199,7 +173,6 @@ def worker_behind_door(s: Scene) -> None:
     _one_worker_for_two_endpoints(s)
 
 
-@trap
 def worker_at_gateway(s: Scene) -> None:
     """b precedes c: requests from two services meet at a gateway with one worker."""
     s.client(together(to("a"), to("p")))
