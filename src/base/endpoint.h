@@ -18,7 +18,8 @@ struct Endpoint {
 };
 
 // Consecutive TCP ports that are free on loopback now. They lie below the kernel's range for outgoing
-// connections, so a server that restarts finds its port still free.
+// connections, so a server that restarts finds its port still free. No process is given them again
+// while this one lives.
 std::vector<uint16_t> FreePorts(size_t count);
 
 }  // namespace ripplemap

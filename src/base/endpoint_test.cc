@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace ripplemap {
 namespace {
 
@@ -15,6 +17,13 @@ TEST(Endpoint, RefusesTheRest) {
   for (const char* text : {"", "host", ":80", "host:", "host:65536", "fd00::1:80", "[host]:80", "a,b:80"}) {
     EXPECT_FALSE(Endpoint::Parse(text)) << text;
   }
+}
+
+TEST(FreePorts, GivesNoPortTwiceThoughNothingListens) {
+  constexpr size_t kCalls = 600;  // by chance alone, about 8 would repeat
+  std::set<uint16_t> ports;
+  for (size_t i = 0; i < kCalls; ++i) ports.insert(FreePorts(1).front());
+  EXPECT_EQ(ports.size(), kCalls);
 }
 
 }  // namespace
