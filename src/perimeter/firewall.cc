@@ -46,9 +46,9 @@ std::string ServiceChain(ServiceId id, const std::string& name, const std::set<A
   return chain + "    goto blocked\n  }\n";
 }
 
-std::string HookChain(std::string_view hook, std::string_view rule) {
+std::string HookChain(std::string_view hook, std::string_view priority, std::string_view rule) {
   std::string chain =
-      fmt::format("  chain {0} {{\n    type filter hook {0} priority filter; policy accept;\n", hook);
+      fmt::format("  chain {0} {{\n    type filter hook {0} priority {1}; policy accept;\n", hook, priority);
   for (const Family& family : kFamilies) {
     chain += fmt::format("    {} {}\n", kNewConnection, fmt::format(fmt::runtime(rule), family.match));
   }
@@ -125,9 +125,12 @@ std::string Firewall::ToNftables(const std::string& name) const {
     out += Set(fmt::format("set forbidden_{}", family.match), fmt::format("{} . inet_service", family.type),
                forbidden);
   }
-  out += HookChain("input", "iif != lo {0} daddr . tcp dport vmap @guarded_{0}");
+  // Ahead of NAT, or a port that is forwarded to a container would get past.
+  out += HookChain("prerouting", "dstnat - 10",
+                   "iif != lo fib daddr type local {0} daddr . tcp dport vmap @guarded_{0}");
   if (!sealed_.empty()) {
-    out += HookChain("output", "{0} saddr @sealed_{0} {0} daddr . tcp dport @forbidden_{0} goto blocked");
+    out += HookChain("output", "filter",
+                     "{0} saddr @sealed_{0} {0} daddr . tcp dport @forbidden_{0} goto blocked");
   }
   return out + "}\n";
 }

@@ -19,6 +19,14 @@ ENFORCED_S = 8
 CONNECT = "import socket, sys; print(socket.socket().connect_ex((sys.argv[1], int(sys.argv[2]))) == 0)"
 # From a host, to a host and port: calls that the mesh never makes.
 NEW_CALLS = [("edge", "pay2", 8003), ("batch", "pay1", 8002), ("pay1", "app", 8001)]
+# Sends one of those on to another port, as a container's published port does.
+FORWARDING = """table ip forwarding {{
+  chain published {{
+    type nat hook prerouting priority dstnat
+    ip saddr {edge} tcp dport 8003 redirect to :9003
+  }}
+}}"""
+LISTEN = "import signal, socket; s = socket.create_server(('', 9003)); print(flush=True); signal.pause()"
 
 
 class PerimeterTest(unittest.TestCase):
@@ -49,6 +57,14 @@ class PerimeterTest(unittest.TestCase):
             time.sleep(0.5)
         self.fail("the run ended before the calls were mapped")
 
+    def forward_a_port(self, addresses: dict[str, str]) -> None:
+        command = [RIPPLEMESH, "exec", str(self.out), "pay2", "--", sys.executable, "-c", LISTEN]
+        server = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE))
+        self.addCleanup(self.mesh.terminate)  # which ends the server
+        assert server.stdout is not None
+        server.stdout.readline()
+        self.run_in("pay2", "nft", "-f", "-", stdin=FORWARDING.format_map(addresses))
+
     def dry_run(self, *options: str, exit_code: int) -> set[tuple[str, str]]:
         answer = json.loads(self.ask(*PERIMETER, "--dry-run", "--format=json", *options, exit_code=exit_code))
         self.assertGreater(int(answer["dry_run"]["guarded_connections"]), 0)
@@ -66,6 +82,7 @@ class PerimeterTest(unittest.TestCase):
         self.assertEqual(self.dry_run(exit_code=0), set())
         self.assertEqual(self.dry_run("--strict", exit_code=3), {("batch", "ledger"), ("pooler", "ledger")})
         rules = self.ask(*PERIMETER, "--format=nftables")
+        self.forward_a_port(addresses)
         self.assertEqual(new_calls_connect(), ["True"] * len(NEW_CALLS))
         for host in addresses:
             self.run_in(host, "nft", "-f", "-", stdin=rules)
