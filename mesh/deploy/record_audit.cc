@@ -16,7 +16,8 @@ using ripplemap::SiteClient;
 using ripplemap::SpanId;
 using Listeners = absl::flat_hash_set<std::pair<ripplemap::Address, uint16_t>>;
 
-constexpr Micros kDeliveryTime = ripplemap::kSecond;
+constexpr Micros kLongestDelivery = 15 * ripplemap::kSecond;
+constexpr Micros kPollPeriod = 250 * ripplemap::kMillisecond;
 
 Listeners ListenersOf(const Deployment& deployment) {
   Listeners listeners;
@@ -37,6 +38,15 @@ int64_t CountOpened(const std::vector<ripplemap::Batch>& batches, const Listener
     });
   }
   return opened;
+}
+
+void AwaitComplete(SiteClient& site, const std::string& host, SpanId span, Micros deadline) {
+  const auto complete = [](const auto& entry) {
+    return entry.second.state() == ripplemap::SpanState::kComplete;
+  };
+  while (ripplemap::SystemClock().Steady() < deadline &&
+         std::ranges::none_of(site.List(span, span + 1, host).host_spans, complete))
+    ripplemap::SleepFor(kPollPeriod);
 }
 
 void AuditHost(SiteClient& site, const Listeners& listeners, SpanId first, SpanId last, Json& agent) {
@@ -61,8 +71,9 @@ void AuditHost(SiteClient& site, const Listeners& listeners, SpanId first, SpanI
 void AuditRecords(const Deployment& deployment, const std::filesystem::path& client_config, Micros from,
                   Micros until, Json& survey) {
   const SpanId last = ripplemap::SpanOf(until);
-  const Micros stored_by = ripplemap::SpanStart(last + 1) + ripplemap::kSealGrace + kDeliveryTime;
-  ripplemap::SleepFor(stored_by - ripplemap::SystemClock().Now());
+  const Micros sealed = ripplemap::SpanStart(last + 1) + ripplemap::kSealGrace;
+  ripplemap::SleepFor(sealed - ripplemap::SystemClock().Now());
+  const Micros deadline = ripplemap::SystemClock().Steady() + kLongestDelivery;
 
   const ripplemap::pb::Config config = ripplemap::LoadConfig(client_config);
   auto collectors = ripplemap::DialCollectors(config, ripplemap::LoadCredentials(config.tls()));
@@ -73,6 +84,7 @@ void AuditRecords(const Deployment& deployment, const std::filesystem::path& cli
     const Host& host = *std::ranges::find(mesh.hosts, entry["name"].get<std::string>(), &Host::name);
     SiteClient site(collectors.at(mesh.sites[host.site]));
     try {
+      AwaitComplete(site, host.name, last, deadline);
       AuditHost(site, listeners, ripplemap::SpanOf(from), last, entry);
     } catch (const ripplemap::Error& error) {
       entry["audit_error"] = error.what();
