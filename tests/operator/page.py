@@ -17,7 +17,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.remote.webelement import WebElement
 from selenium.webdriver.support.wait import WebDriverWait
 
-PATIENCE_S = 30
+PATIENCE_S = 90
 CHROMIUM_FLAGS = [
     "--headless",
     "--disable-gpu",

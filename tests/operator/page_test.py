@@ -4,6 +4,7 @@ import contextlib
 import json
 import subprocess
 import tempfile
+import time
 import unittest
 from pathlib import Path
 from typing import Any
@@ -12,6 +13,7 @@ from page import Page, serve_maps
 from programs import RIPPLEMAP, ROOT
 from selenium.webdriver.common.keys import Keys
 
+CLICK_PERIOD_S = 0.5
 MARKUP = "<img src=x onerror=alert(1)> & #?/"
 STORED_TEST = {
     "experiment": "e-2",
@@ -123,10 +125,15 @@ class ClusterTest(unittest.TestCase):
                 page.open(f"token={token}")
                 page.open("/experiments")
 
+            def pause() -> bool:
+                """Clicks again if need be, since a cluster that is between leaders refuses."""
+                page.driver.execute_script("document.querySelector('button.danger')?.click()")
+                time.sleep(CLICK_PERIOD_S)
+                return "Paused" in page.text()
+
             open_as("operator")
             page.wait_for("Running")
-            page.driver.execute_script("document.querySelector('button.danger').click()")
-            page.wait_for("Paused")
+            page.wait(pause, "the page never showed the pause")
             open_as("reader")
             page.wait_for("Paused")
             self.assertIsNotNone(page.find("button.primary:disabled"))

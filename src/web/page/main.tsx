@@ -26,6 +26,8 @@ const VIEWS = new Map<string, Viewer>([
 ]);
 const TABS = { "": "Overview", changes: "Changes", coverage: "Coverage", perimeter: "Perimeters", experiments: "Experiments" };
 
+const RETRY_MS = 3000;
+
 const main = document.querySelector("main")!;
 const nav = <nav />;
 let renders = 0;
@@ -55,6 +57,11 @@ function signIn(refused: boolean): View {
 
 function failureView(error: Error): View {
   if (error instanceof Failure && error.status === 401) return signIn(true);
+  // A cluster that is choosing a leader, or a server that is restarting, will answer soon.
+  if (!(error instanceof Failure) || error.status === 503) {
+    const ticket = renders;
+    setTimeout(() => ticket === renders && void render(), RETRY_MS);
+  }
   const { view, params } = here();
   const suggestions = error instanceof Failure && params.has("name") ? error.suggestions : [];
   const offer = suggestions.length > 0 && <>Open {joined(suggestions.map((name) => <a href={link(view, { name })}>{name}</a>), " or ")}.</>;
