@@ -64,6 +64,16 @@ TEST_F(Decoding, TemplatesAndSamplingSurviveInMemory) {
   EXPECT_FALSE(decoder_.TakeChangedMemory());
 }
 
+TEST_F(Decoding, SamplingMayBeOfPacketsOfFlowsOrOfTime) {
+  for (const uint16_t taken : {305, 307, 396, 398}) {
+    const auto skipped = static_cast<uint16_t>(taken + 1);
+    EXPECT_EQ(One({{taken, 4}, {skipped, 4}}, Bytes(2, 4) + Bytes(18, 4)).sampling, 10) << taken;
+    EXPECT_EQ(One({{taken, 4}, {skipped, 4}}, Bytes(2, 4) + Bytes(0, 4)).sampling, 1) << taken;
+  }
+  EXPECT_EQ(One({{311, 4}}, Bytes(std::bit_cast<uint32_t>(0.25F), 4)).sampling, 4);
+  EXPECT_EQ(One({{311, 8}}, Bytes(std::bit_cast<uint64_t>(0.25), 8)).sampling, 4);
+}
+
 TEST_F(Decoding, UptimeWraps) {
   header_ = {.protocol = kNetflow9, .export_time = kNow, .uptime_ms = 5};
   const Flow flow = One({{22, 4}}, Bytes(0xfffffffb, 4));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <concepts>
 #include <optional>
 #include <string_view>
@@ -20,7 +21,7 @@ enum class Slot : uint8_t {
   kNatDestination4, kNatDestination6, kNatDestinationPort,
   kStartNanos, kStartMicros, kStartDelta, kStartMillis, kStartUptime, kStartSeconds,
   kEndNanos, kEndMicros, kEndDelta, kEndMillis, kEndUptime, kEndSeconds,
-  kBootMillis, kSampler, kSamplingInterval, kPacketsTaken, kPacketsSkipped, kSampleSize, kPopulation, kProbability,
+  kBootMillis, kSampler, kSamplingInterval, kTaken, kSkipped, kSampleSize, kPopulation, kProbability,
   kIgnored,
 };
 // clang-format on
@@ -62,6 +63,11 @@ class Record {
     if (!Has(slot)) return 0;
     const unsigned length = At(slot).length;
     return ReadNumber(Bytes(slot) + length - kLead, kLead) & ~uint64_t{0} >> (64 - 8 * length);
+  }
+  // IPFIX lets a float64 be sent as a float32.
+  double Real(Slot slot) const {
+    if (At(slot).length != sizeof(float)) return std::bit_cast<double>(Number(slot));
+    return std::bit_cast<float>(static_cast<uint32_t>(Number(slot)));
   }
   // Only if it has the slot.
   const char* Bytes(Slot slot) const { return data_ + At(slot).offset; }

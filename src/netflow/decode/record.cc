@@ -1,7 +1,6 @@
 #include "netflow/decode/record.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <limits>
 #include <utility>
@@ -89,15 +88,15 @@ uint32_t OneIn(double packets, double taken) {
 }
 
 std::optional<uint32_t> DeclaredSampling(const Record& record) {
-  if (!record.Has(kSamplingInterval, kPacketsTaken, kPopulation, kProbability)) return std::nullopt;
+  if (!record.Has(kSamplingInterval, kTaken, kPopulation, kProbability)) return std::nullopt;
   const auto number = [&](Slot slot) { return static_cast<double>(record.Number(slot)); };
   if (record.Has(kSamplingInterval)) return OneIn(number(kSamplingInterval), 1);
-  if (record.Has(kPacketsTaken)) {
-    if (!record.Has(kPacketsSkipped)) return OneIn(number(kPacketsTaken), 1);
-    return OneIn(number(kPacketsTaken) + number(kPacketsSkipped), number(kPacketsTaken));
+  if (record.Has(kTaken)) {
+    if (!record.Has(kSkipped)) return OneIn(number(kTaken), 1);
+    return OneIn(number(kTaken) + number(kSkipped), number(kTaken));
   }
   if (record.Has(kPopulation)) return OneIn(number(kPopulation), number(kSampleSize));
-  return OneIn(1, std::bit_cast<double>(record.Number(kProbability)));
+  return OneIn(1, record.Real(kProbability));
 }
 
 uint32_t SamplingOf(const Record& record, const Options& options) {
