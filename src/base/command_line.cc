@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cstdio>
+
 namespace ripplemap {
 namespace {
 
@@ -17,9 +19,7 @@ bool ExplainMissingCommand(const CLI::App& app) {
   return true;
 }
 
-}  // namespace
-
-int RunCommandLine(CLI::App& app, int argc, char** argv) {
+int Parse(CLI::App& app, int argc, char** argv) {
   app.require_subcommand(1);
   try {
     app.parse(argc, argv);
@@ -32,6 +32,15 @@ int RunCommandLine(CLI::App& app, int argc, char** argv) {
     fmt::print(stderr, "{}: {}\n", app.get_name(), error.what());
     return 1;
   }
+}
+
+}  // namespace
+
+int RunCommandLine(CLI::App& app, int argc, char** argv) {
+  const int exit_code = Parse(app, argc, argv);
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return exit_code;
+  fmt::print(stderr, "{}: not all of the output could be written\n", app.get_name());
+  return 1;
 }
 
 }  // namespace ripplemap

@@ -32,11 +32,15 @@ void Check(const Options& options) {
   const Catalog catalog(LoadCatalogFile(options.file));
   std::cout << Size(catalog.data()) << '\n';
   std::vector<std::string> idle;
+  std::vector<std::string> siteless;
   for (HostId host = 0; host < catalog.host_count(); ++host) {
     if (catalog.ServicesOn(host).empty()) idle.push_back(catalog.host(host).name());
+    if (catalog.host(host).site().empty()) siteless.push_back(catalog.host(host).name());
   }
   // Merged cells are saved as empty ones, which leaves all but a service's first host without it.
   if (!idle.empty()) std::cerr << fmt::format("No service runs on {}.\n", report::Names(idle).text);
+  if (!siteless.empty())
+    std::cerr << fmt::format("No site is given for {}. A cluster needs one.\n", report::Names(siteless).text);
 }
 
 void Show(const Options& options) {

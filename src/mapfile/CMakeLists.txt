@@ -1,2 +1,2 @@
 find_package(nlohmann_json REQUIRED)
-ripple_library(mapfile DEPS base controller_proto map_proto absl::strings TEST_DEPS answers_proto nlohmann_json::nlohmann_json)
+ripple_library(mapfile DEPS base catalog controller_proto map_proto absl::strings TEST_DEPS answers_proto nlohmann_json::nlohmann_json)

@@ -1,5 +1,6 @@
 #include "mapfile/map_json.h"
 
+#include <absl/strings/str_split.h>
 #include <google/protobuf/struct.pb.h>
 #include <google/protobuf/util/json_util.h>
 
@@ -9,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/file.h"
+#include "catalog/catalog.h"
 #include "proto/controller.pb.h"
 
 namespace ripplemap {
@@ -25,10 +27,13 @@ Message FromJson(std::string_view json, std::string_view source) {
   Message message;
   const auto status =
       google::protobuf::util::JsonStringToMessage({json.data(), json.size()}, &message, options);
-  if (!status.ok())
-    throw Error("{}: not a {}: {}", source, std::is_same_v<Message, pb::TestRecord> ? "test" : "map",
-                status.message().ToString());
-  return message;
+  if (status.ok()) return message;
+  const std::string cause = status.message().ToString();
+  // Its second line quotes the input, which may be binary.
+  const std::vector<std::string> lines = absl::StrSplit(cause, '\n');
+  const std::string near = lines.size() > 1 && !lines[1].empty() ? fmt::format(" Near {:?}", lines[1]) : "";
+  throw Error("{}: not a {}: {}{}", source, std::is_same_v<Message, pb::TestRecord> ? "test" : "map",
+              lines[0], near);
 }
 
 void CheckEdges(const pb::Map& map, std::string_view source) {
@@ -40,6 +45,14 @@ void CheckEdges(const pb::Map& map, std::string_view source) {
     if (edge.kind() != "calls" && edge.kind() != "reaches" && edge.kind() != "precedes") {
       throw Error("{}: edges[{}].kind: \"{}\" is not calls, reaches or precedes", source, i, edge.kind());
     }
+  }
+}
+
+void CheckCatalog(const pb::Map& map, std::string_view source) {
+  try {
+    const Catalog checked(map.catalog());
+  } catch (const Error& error) {
+    throw Error("{}: catalog: {}", source, error.what());
   }
 }
 
@@ -55,6 +68,7 @@ pb::Map MapFromJson(std::string_view json, std::string_view source) {
     throw Error("{}: not a map: it has no \"edges\" list", source);
   }
   CheckEdges(map, source);
+  CheckCatalog(map, source);
   return map;
 }
 
@@ -80,9 +94,10 @@ SavedMap ReadSavedMap(const std::filesystem::path& path) {
 std::vector<pb::TestRecord> ReadTestLines(const std::filesystem::path& path) {
   std::istringstream lines(ReadFile(path));
   std::vector<pb::TestRecord> tests;
-  for (std::string line; std::getline(lines, line);) {
-    tests.push_back(
-        FromJson<pb::TestRecord>(line, fmt::format("{}: line {}", path.string(), tests.size() + 1)));
+  size_t number = 1;
+  for (std::string line; std::getline(lines, line); ++number) {
+    if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
+    tests.push_back(FromJson<pb::TestRecord>(line, fmt::format("{}: line {}", path.string(), number)));
   }
   return tests;
 }

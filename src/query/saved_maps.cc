@@ -1,5 +1,7 @@
 #include "query/saved_maps.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
 
 namespace ripplemap::query {
@@ -8,7 +10,7 @@ SavedMaps::SavedMaps(std::vector<pb::Map> maps, std::vector<pb::TestRecord> test
     : tests_(std::move(tests)) {
   for (pb::Map& map : maps) {
     std::shared_ptr<const pb::Map>& slot = maps_[map.version()];
-    if (slot && slot->edges_size() != map.edges_size())
+    if (slot && !google::protobuf::util::MessageDifferencer::Equals(*slot, map))
       throw Error("two different maps are both version {}", map.version());
     slot = std::make_shared<const pb::Map>(std::move(map));
   }

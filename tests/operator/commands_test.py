@@ -40,6 +40,17 @@ class CommandsTest(unittest.TestCase):
         self.assertEqual(self.ask("diff", old, new)["changes"][0]["change"], "added")
         self.assertEqual(self.ask("diff", old, new), self.ask("diff", "11", "12", "--map", old, "--map", new))
 
+    def test_two_maps_cannot_share_a_version(self) -> None:
+        maps = [f"--map={self.save(f'{to}.json', {'edges': [{**EDGE, 'to': to}]})}" for to in ("auth", "db")]
+        self.assertIn("both version 0", self.run_command("coverage", *maps, exit_code=1).stderr)
+
+    def test_a_full_disk_is_a_failure(self) -> None:
+        with open("/dev/full", "w") as full:
+            command = [RIPPLEMAP, "perimeter", "ledger", SHOP, "--format=nftables"]
+            result = subprocess.run(command, stdout=full, stderr=subprocess.PIPE, text=True, check=False)
+        self.assertEqual(result.returncode, 1)
+        self.assertIn("output", result.stderr)
+
     def test_why_reads_tests_from_a_file(self) -> None:
         tests = self.save("tests.jsonl", {**EDGE, "experiment": "e-0", "outcome": "removed"})
         history = self.ask("why", "orders", "auth", SHOP, "--tests", tests)["history"]
