@@ -1,6 +1,7 @@
 // Runs the real BPF programs on hand-built frames.
 #include <gtest/gtest.h>
 #include <linux/pkt_cls.h>
+#include <netinet/in.h>
 
 #include "agent/kernel/plan_loader.h"
 #include "agent/kernel/wire_address.h"
@@ -198,8 +199,27 @@ TEST_F(PacketTest, ALineThatIsDownLosesNoPacket) {
   EXPECT_EQ(path_.programs().counters().failed_holds, 1U);
 }
 
+TEST_F(PacketTest, TheRingKeepsASecondAndAHalfOfABusyHostWhereverItWraps) {
+  constexpr int kConnections = 60000;
+  const Frame syn = Frame().Answer(TH_SYN);
+  for (int lap = 0; lap < 4; ++lap) {
+    path_.Receive(kV6);
+    path_.Send(syn, kConnections);
+    path_.Send(Frame().Answer(TH_ACK | TH_FIN), 2 * kConnections);
+    const std::vector<Event> events = path_.Events();
+    ASSERT_EQ(events.size(), 1U + 3 * kConnections);
+    ASSERT_EQ(FromWire(events[0].tuple.client).ToString(), TestNetwork::kClientV6);
+    const Address sender = Address::Parse(syn.from).value();
+    for (int i = 1; i <= 3 * kConnections; ++i) {
+      ASSERT_EQ(events[i].kind, i <= kConnections ? kEventStart : kEventEnd);
+      ASSERT_EQ(events[i].detail, i <= kConnections ? htonl(syn.sequence) : 0);
+      ASSERT_EQ(FromWire(events[i].tuple.client), sender);
+    }
+  }
+}
+
 TEST_F(PacketTest, AFullRingCountsWhatItDrops) {
-  constexpr int kEvents = 100000;
+  constexpr int kEvents = 300000;
   path_.Receive(Frame{.flags = TH_RST}, kEvents);
   const size_t kept = path_.Events().size();
   EXPECT_LT(kept, kEvents);

@@ -71,8 +71,7 @@ View ViewOf(const bpf_map* map) {
 
 void SendLibbpfToLog() { libbpf_set_print(LogLibbpf); }
 
-Programs::Programs(const Options& options)
-    : skeleton_(OpenSkeleton(), AgentSkeleton__destroy), ring_(nullptr, ring_buffer__free) {
+Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkeleton__destroy) {
   auto& constants = *skeleton_->rodata;
   constants.line_ifindex = options.line_ifindex;
   constants.record_flows = options.record_flows ? 1 : 0;
@@ -87,13 +86,7 @@ Programs::Programs(const Options& options)
   entries_ = {HandleOf(programs.on_ingress), HandleOf(programs.on_egress), HandleOf(programs.on_line_entry),
               HandleOf(programs.on_line_exit)};
   if (!adopted_) line_state().Set(0, {.lanes = {.layout = kStateLayout}});
-
-  const auto forward = [](void* self, void* event, size_t) {
-    (*static_cast<Programs*>(self)->visit_)(*static_cast<const Event*>(event));
-    return 0;
-  };
-  ring_.reset(ring_buffer__new(bpf_map__fd(skeleton_->maps.events), forward, this, nullptr));
-  if (!ring_) CheckSystem(-1, "mapping the event ring");
+  ring_.emplace(bpf_map__fd(skeleton_->maps.events));
 }
 
 bool Programs::Adopt(uint32_t predecessor) {
@@ -142,12 +135,6 @@ BpfMap<WireAddress, bool> Programs::local_addresses() const {
 }
 BpfMap<uint32_t, bool> Programs::bare_interfaces() const {
   return ViewOf<decltype(bare_interfaces())>(skeleton_->maps.bare_interfaces);
-}
-
-void Programs::ReadEvents(const std::function<void(const Event&)>& visit) {
-  visit_ = &visit;
-  CheckSystem(ring_buffer__consume(ring_.get()), "reading the event ring");
-  visit_ = nullptr;
 }
 
 void Programs::SendProbe() {

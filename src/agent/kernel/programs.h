@@ -3,14 +3,15 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "agent/kernel/bpf/shared.h"
 #include "agent/kernel/bpf_map.h"
+#include "agent/kernel/event_ring.h"
 #include "agent/kernel/hooks.h"
 #include "base/time.h"
 
 struct AgentSkeleton;
-struct ring_buffer;
 
 namespace ripplemap {
 
@@ -57,8 +58,8 @@ class Programs {
   BpfMap<WireAddress, bool> local_addresses() const;
   BpfMap<uint32_t, bool> bare_interfaces() const;
 
-  // Passes on every waiting event, oldest first. `visit` must not throw.
-  void ReadEvents(const std::function<void(const Event&)>& visit);
+  // Passes on every waiting event, oldest first.
+  void ReadEvents(const std::function<void(const Event&)>& visit) { ring_->Read(visit); }
   // A kEventProbe follows when the line lets it out.
   void SendProbe();
 
@@ -66,8 +67,7 @@ class Programs {
   bool Adopt(uint32_t predecessor);
 
   std::unique_ptr<AgentSkeleton, void (*)(AgentSkeleton*)> skeleton_;
-  std::unique_ptr<ring_buffer, void (*)(ring_buffer*)> ring_;
-  const std::function<void(const Event&)>* visit_ = nullptr;
+  std::optional<EventRing> ring_;
   Entries entries_;
   bool adopted_ = false;
 };

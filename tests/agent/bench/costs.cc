@@ -45,16 +45,21 @@ void MeasurePackets() {
   report("FIN out", path.Send(syn.Answer(TH_ACK | TH_FIN), kRepeats).nanos);
 
   // A repeat would be no new request, so these are timed one by one, clock readings included.
+  const auto singly = [&](const std::function<std::string(uint16_t)>& frame_from) {
+    uint64_t total = 0;
+    ripplemesh::VisitNode(TestNetwork::kServer, [&] {
+      const int wire = static_cast<int>(if_nametoindex("wire"));
+      for (uint16_t port = 1; port <= kRepeats; ++port)
+        total += RunOnFrame(path.programs().entries().ingress.fd, frame_from(port), wire).nanos;
+    });
+    return total / kRepeats;
+  };
   path.Plan(1, 0);
   path.Earn(kRepeats);
-  uint64_t total = 0;
-  ripplemesh::VisitNode(TestNetwork::kServer, [&] {
-    const int wire = static_cast<int>(if_nametoindex("wire"));
-    for (uint16_t port = 1; port <= kRepeats; ++port) {
-      total += RunOnFrame(path.programs().entries().ingress.fd, Frame{.from_port = port}.Bytes(), wire).nanos;
-    }
-  });
-  report("SYN in, with a trial", total / kRepeats);
+  report("SYN in, with a trial, singly",
+         singly([](uint16_t port) { return Frame{.from_port = port}.Bytes(); }));
+  report("a frame that is not IP, singly",
+         singly([](uint16_t) { return std::string(kShortestPacketBytes, 0); }));
 }
 
 bool MeasureProcess(double rate, Micros duration) {

@@ -3,6 +3,7 @@
 
 #include <linux/pkt_cls.h>
 
+#include "agent/kernel/bpf/events.h"
 #include "agent/kernel/bpf/packet.h"
 
 // Lets the packet go on, through any other filters on the interface. TC_ACT_OK would also wipe its tag.

@@ -50,18 +50,6 @@ DEFINE_MAP(long_openings, BPF_MAP_TYPE_LRU_HASH, 0, kMaxLongOpenings, struct Ope
 // The span in which each flow was last reported.
 DEFINE_MAP(udp_flows, BPF_MAP_TYPE_LRU_HASH, 0, kMaxUdpFlows, struct Tuple, uint64_t);
 
-struct {
-  __uint(type, BPF_MAP_TYPE_RINGBUF);
-  __uint(max_entries, kEventRingBytes);
-} events SEC(".maps");
-
-RIPPLE_INLINE void Emit(struct Event* event) {
-  // The process polls, so that a packet never pays for a wake-up.
-  if (bpf_ringbuf_output(&events, event, sizeof *event, BPF_RB_NO_WAKEUP) != 0) {
-    __sync_fetch_and_add(&counters.dropped_events, 1);
-  }
-}
-
 RIPPLE_INLINE struct LineState* GetLineState(void) {
   const uint32_t only = 0;
   return bpf_map_lookup_elem(&line_state, &only);

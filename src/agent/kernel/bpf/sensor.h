@@ -1,6 +1,7 @@
 // Reports the ends of TCP connections, and UDP flows. Starts are reported with their trials, in injector.h.
 #pragma once
 
+#include "agent/kernel/bpf/events.h"
 #include "agent/kernel/bpf/packet.h"
 
 enum { kFirstEphemeralPort = 32768 };

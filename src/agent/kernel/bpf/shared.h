@@ -16,7 +16,9 @@ enum {
   kMaxPendingRequests = 32768,
   kMaxUdpFlows = 8192,
   kMaxLongOpenings = 4096,
-  kEventRingBytes = 4 << 20,
+  // Real-time tasks can keep the process off its CPU for a second. This lasts about two, at 40,000 IPv4
+  // connections a second.
+  kEventRingBytes = 8 << 20,
 
   kLoopbackIndex = 1,  // in every network namespace
 
@@ -62,6 +64,24 @@ struct Event {
   uint8_t kind;
   uint8_t side;
   uint8_t marked;
+};
+
+// An Event as the ring carries it: cut off before `detail` if it is an IPv4 connection's end, and before
+// the prefixes if it is any other IPv4 event.
+struct RingEvent {
+  uint64_t time_ns;
+  uint32_t client_suffix;
+  uint32_t server_suffix;
+  uint16_t client_port;
+  uint16_t server_port;
+  uint8_t kind;
+  uint8_t side;
+  uint8_t marked;
+  uint64_t detail;
+  uint16_t odds;
+  uint16_t hold_us;
+  uint32_t client_prefix[3];
+  uint32_t server_prefix[3];
 };
 
 struct HoldLength {
