@@ -34,6 +34,7 @@ class Stopwatch {
 TrafficOptions ChooseTrafficOptions(const Mesh& mesh, const Method& method, TrafficOptions options) {
   options.hold_schedule = method.hold_schedule();
   options.regions = ChooseRegions(mesh);
+  options.threads = (options.threads + 1) / 2;  // the method has more to do than the traffic
   return options;
 }
 
