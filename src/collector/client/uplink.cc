@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "collector/client/patience.h"
 #include "collector/client/report_stream.h"
 #include "records/codec.h"
 
@@ -17,8 +18,6 @@ namespace ripplemap {
 namespace {
 
 constexpr Micros kHeartbeat = 500 * kMillisecond;
-constexpr Micros kLeastPatience = kSecond;
-constexpr Micros kMostPatience = 8 * kSecond;
 constexpr Micros kPauseAfterRound = 200 * kMillisecond;
 constexpr Micros kLookAheadInterval = 8 * kSecond;
 // A message takes batches until it is this long.
@@ -49,12 +48,15 @@ class Uplink::Sender {
     if (stopped_) return false;
     const Micros now = Now();
     if (!stream_ && now >= connect_at_) Connect();
-    if (stream_ && stream_->Silence(now) > patience_) {
-      // When every collector is slow, moving on at once would only add resent batches to their load.
-      if (failures_ > 0) patience_ = std::min(2 * patience_, kMostPatience);
-      MoveOn("it stopped answering");
+    if (!stream_) return true;
+    if (const Micros silence = stream_->Silence(now); silence > patience::kLeast) {
+      if (now >= scout_at_) LookForQuicker(silence);
+    } else if (may_return_ && sent_ == acknowledged_) {
+      rank_ = 0;
+      Connect();
+    } else if (failures_ == 0 && now >= look_ahead_at_) {
+      LookAhead();
     }
-    if (stream_ && failures_ == 0 && now >= look_ahead_at_) LookAhead();
     Pump();
     return true;
   }
@@ -62,7 +64,7 @@ class Uplink::Sender {
   void Stop() {
     stopped_ = true;
     Close(stream_);
-    Close(probe_);
+    Close(scout_);
   }
 
   void Add(std::string batch, Micros given_at) {
@@ -87,6 +89,11 @@ class Uplink::Sender {
 
   void Connect() {
     Close(stream_);
+    Close(scout_);
+    scout_at_ = 0;
+    scouted_ = 0;
+    may_return_ = false;
+    welcome_ = failures_ == 0;
     sent_ = acknowledged_;
     health_sent_ = false;
     offered_plan_.reset();
@@ -101,6 +108,7 @@ class Uplink::Sender {
   void MoveOn(const std::string& why) {
     listener_.on_failure(ranked_[rank_].name, why);
     Close(stream_);
+    Close(scout_);
     rank_ = (rank_ + 1) % ranked_.size();
     if (++failures_ % ranked_.size() != 0) return Connect();
     connect_at_ = Now() + kPauseAfterRound;
@@ -111,33 +119,50 @@ class Uplink::Sender {
   void LookAhead() {
     look_ahead_at_ = Now() + kLookAheadInterval;
     ranked_[(rank_ + 1) % ranked_.size()].channel->GetState(/*try_to_connect=*/true);
-    if (rank_ != 0) Probe();
+    if (rank_ == 0) return;
+    Scout(0, [this](std::optional<Micros> delay) { may_return_ = delay && patience::ShouldReturn(*delay); });
   }
 
-  // Returns to the preferred collector, once it has answered a heartbeat.
-  void Probe() {
-    Close(probe_);
+  // Asks the other collectors in turn. A lone one is asked on a new stream.
+  void LookForQuicker(Micros silence) {
+    const size_t rank = (rank_ + 1 + scouted_++ % std::max<size_t>(ranked_.size() - 1, 1)) % ranked_.size();
+    scout_at_ = Now() + patience::TimeToAnswer(silence);
+    Scout(rank, [this, rank](std::optional<Micros> delay) {
+      const Micros now = Now();
+      scout_at_ = now + patience::Pause(stream_->Silence(now));
+      if (!delay || !patience::ShouldLeave(stream_->Silence(now), *delay)) return;
+      listener_.on_failure(ranked_[rank_].name, "it stopped answering");
+      rank_ = rank;
+      Connect();
+    });
+  }
+
+  // Sends one heartbeat on a stream of its own, and tells how long batches would wait there, or that they
+  // would be refused.
+  void Scout(size_t rank, const std::function<void(std::optional<Micros> delay)>& tell) {
+    Close(scout_);
     const auto on_writable = [this] {
       pb::AgentMessage heartbeat;
-      if (probe_->last_sent_at() == 0) probe_->Write(heartbeat, {});
+      if (health_) *heartbeat.mutable_health() = *health_;
+      if (scout_->last_sent_at() == 0) scout_->Write(heartbeat, {});
     };
-    const auto on_message = [this](pb::CollectorMessage&, std::optional<ReportStream::Receipt> receipt) {
+    const auto on_message = [this, tell, began = Now()](pb::CollectorMessage& message, auto receipt) {
       if (!receipt) return;
-      Close(probe_);
-      rank_ = 0;
-      Connect();
+      Close(scout_);
+      tell(Now() - began + std::clamp<Micros>(message.backlog_us(), 0, kHour));
     };
-    probe_ =
-        ReportStream::Open(loop, ranked_[0].channel, {on_writable, on_message, [](const std::string&) {}});
+    const auto on_end = [tell](const std::string&) { tell(std::nullopt); };
+    scout_ = ReportStream::Open(loop, ranked_[rank].channel, {on_writable, on_message, on_end});
   }
 
   void Pump() {
     if (!stream_ || !stream_->writable()) return;
     const Micros now = Now();
     const uint64_t end = acknowledged_ + queue_.size();
-    if (sent_ == end && (!stream_->idle() || now - stream_->last_sent_at() < kHeartbeat)) return;
+    const uint64_t limit = welcome_ ? end : sent_;
+    if (sent_ == limit && (!stream_->idle() || now - stream_->last_sent_at() < kHeartbeat)) return;
     pb::AgentMessage message;
-    for (size_t size = 0; sent_ < end && size < kMessageBytes && message.batches_size() < kMessageBatches;
+    for (size_t size = 0; sent_ < limit && size < kMessageBytes && message.batches_size() < kMessageBatches;
          ++sent_) {
       message.add_batches(queue_[sent_ - acknowledged_].batch);
       size += message.batches().rbegin()->size();
@@ -149,8 +174,10 @@ class Uplink::Sender {
   void OnMessage(pb::CollectorMessage& message, std::optional<ReportStream::Receipt> receipt) {
     TakePlan(message);
     if (!receipt) return;
-    failures_ = 0;
-    if (Now() - stream_->answered_sent_at() < kLeastPatience / 2) patience_ = kLeastPatience;
+    welcome_ = true;
+    scout_at_ = 0;
+    scouted_ = 0;
+    if (receipt->batches > acknowledged_ || queue_.empty()) failures_ = 0;
     for (; acknowledged_ < receipt->batches; ++acknowledged_) {
       bytes -= queue_.front().batch.size();
       queue_.pop_front();
@@ -178,11 +205,15 @@ class Uplink::Sender {
   CollectorSet ranked_;
   size_t rank_ = 0;
   std::shared_ptr<ReportStream> stream_;
-  std::shared_ptr<ReportStream> probe_;
+  // After a failure, batches wait until a heartbeat is answered: a collector that refuses is spared them.
+  bool welcome_ = true;
   Micros connect_at_ = 0;
+  size_t failures_ = 0;                  // since the last progress
+  std::shared_ptr<ReportStream> scout_;  // only while there is a `stream_`
+  Micros scout_at_ = 0;
+  size_t scouted_ = 0;
   Micros look_ahead_at_ = 0;
-  Micros patience_ = kLeastPatience;
-  size_t failures_ = 0;  // since the last acknowledgement
+  bool may_return_ = false;  // to the preferred collector, once no batch is in flight
   bool stopped_ = false;
 
   std::deque<Queued> queue_;

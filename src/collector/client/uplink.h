@@ -13,8 +13,8 @@
 namespace ripplemap {
 
 // An agent's connection to its site's collectors. It streams batches in order to the host's preferred
-// collector, moves to the next when that one fails, refuses or is silent for a second, and sends again
-// what was not acknowledged. When there is nothing to send, it sends two heartbeats a second.
+// collector. When that one fails or refuses, or is silent for a second while another is quicker, it moves on
+// and sends again what was not acknowledged. When there is nothing to send, it sends two heartbeats a second.
 // Thread-safe. It keeps unacknowledged batches in memory, so the caller bounds them by
 // unacknowledged_bytes().
 class Uplink {

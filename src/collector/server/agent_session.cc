@@ -84,6 +84,7 @@ void AgentSession::Update() {
   message.set_fence(posting.fence);
   message.set_push_serial(posting.serial);
   message.set_fresh_for_us(posting.fresh_for);
+  message.set_backlog_us(ingest_.Backlog());
   told_acknowledged_ = acknowledged_;
   told_plan_ = posting.plan;
   writing_ = true;

@@ -1,5 +1,6 @@
 #include "collector/server/committer.h"
 
+#include <algorithm>
 #include <chrono>
 #include <limits>
 #include <utility>
@@ -26,10 +27,11 @@ size_t BytesOf(const Batches& batches) {
   return bytes;
 }
 
-Committer::Committer(BatchStore& store, const Clock& clock)
+Committer::Committer(BatchStore& store, const Clock& clock, Metrics& metrics)
     : store_(store),
       clock_(clock),
-      stalled_from_(kNever),
+      durations_(metrics.Durations("collector_sync_seconds", "Time to write and sync on this disk")),
+      committing_since_(kNever),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
 void Committer::Submit(Batches batches, Done done) {
@@ -39,8 +41,10 @@ void Committer::Submit(Batches batches, Done done) {
 }
 
 std::string Committer::Refusal() const {
-  return clock_.Steady() > stalled_from_ ? "the disk is stalled" : store_.refusal();
+  return Busy() > kStalledAfter ? "the disk is stalled" : store_.refusal();
 }
+
+Micros Committer::Busy() const { return std::max<Micros>(clock_.Steady() - committing_since_, 0); }
 
 void Committer::Run(const std::stop_token& stop) {
   while (true) {
@@ -49,9 +53,10 @@ void Committer::Run(const std::stop_token& stop) {
     const std::vector<Job> jobs = std::exchange(jobs_, {});
     lock.unlock();
     const auto next = std::chrono::steady_clock::now() + kCommitInterval;
-    stalled_from_ = clock_.Steady() + kStalledAfter;
+    committing_since_ = clock_.Steady();
     Commit(jobs);
-    stalled_from_ = kNever;
+    durations_.Observe(static_cast<double>(Busy()) / kSecond);
+    committing_since_ = kNever;
     std::this_thread::sleep_until(next);
   }
 }

@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "collector/store/batch_store.h"
+#include "metrics/metrics.h"
 
 namespace ripplemap {
 
@@ -25,13 +26,15 @@ size_t BytesOf(const Batches& batches);
 // Group commit: one thread stores all that has been submitted since its last sync. Thread-safe.
 class Committer {
  public:
-  Committer(BatchStore& store, const Clock& clock);
+  Committer(BatchStore& store, const Clock& clock, Metrics& metrics);
 
   // `done` runs on the committer's thread. The destructor finishes all that was submitted.
   void Submit(Batches batches, Done done);
 
   // Why it would be no use to submit now; empty if it would be.
   std::string Refusal() const;
+  // How long the present commit has taken so far; 0 between commits.
+  Micros Busy() const;
 
  private:
   struct Job {
@@ -44,7 +47,8 @@ class Committer {
 
   BatchStore& store_;
   const Clock& clock_;
-  std::atomic<Micros> stalled_from_;
+  prometheus::Histogram& durations_;
+  std::atomic<Micros> committing_since_;
   std::mutex mutex_;
   std::condition_variable_any submitted_;
   std::vector<Job> jobs_;

@@ -24,7 +24,10 @@ TEST_F(Durability, OneSyncedCopyIsNeverAcknowledged) {
   site_.disk(Choice(1)).StallSyncs(true);
   site_.disk(Choice(2)).StallSyncs(true);
   agent_.SendSpan(span_);
-  EXPECT_TRUE(Fails(agent_, "stopped answering"));
+  const auto stalled = [&](size_t rank) {
+    return site_.collector(Choice(rank)).State().refusal() == "the disk is stalled";
+  };
+  EXPECT_TRUE(Eventually([&] { return stalled(1) || stalled(2); }));
   EXPECT_EQ(agent_.heard().acknowledged, 0);
   site_.disk(Choice(1)).StallSyncs(false);
   site_.disk(Choice(2)).StallSyncs(false);

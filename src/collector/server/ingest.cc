@@ -1,5 +1,6 @@
 #include "collector/server/ingest.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/clock.h"
@@ -35,6 +36,11 @@ std::string Ingest::Refusal() const {
   return committer_.Refusal();
 }
 
+Micros Ingest::Backlog() const {
+  const Micros oldest = waiting_since_.empty() ? 0 : SystemClock().Steady() - *waiting_since_.begin();
+  return std::max(oldest, committer_.Busy());
+}
+
 void Ingest::Write(const Batches& batches, Done done) {
   const std::string refusal = Refusal();
   if (!refusal.empty()) refusals_.Increment();
@@ -43,9 +49,11 @@ void Ingest::Write(const Batches& batches, Done done) {
   const auto write = std::make_shared<PendingWrite>(
       PendingWrite{.done = std::move(done), .bytes = BytesOf(batches), .started_at = SystemClock().Steady()});
   backlog_bytes_ += write->bytes;
+  waiting_since_.insert(write->started_at);
   const Done on_copy = [this, write](const std::string& error) {
     if (--write->copies_left == 0) backlog_bytes_ -= write->bytes;
     if (!write->done || (error.empty() && write->copies_left > 0)) return;
+    waiting_since_.erase(waiting_since_.find(write->started_at));
     if (error.empty()) {
       durations_.Observe(static_cast<double>(SystemClock().Steady() - write->started_at) / kSecond);
     } else {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <atomic>
+#include <set>
 #include <string>
 
 #include "collector/server/committer.h"
@@ -19,6 +19,9 @@ class Ingest {
   // batches, it tells whether some could be stored now.
   void Write(const Batches& batches, Done done);
 
+  // How long the oldest records have waited here, a peer's copies among them.
+  Micros Backlog() const;
+
   // Refuses all later writes.
   void Stop() { stopped_ = true; }
 
@@ -32,6 +35,7 @@ class Ingest {
   prometheus::Histogram& durations_;
   prometheus::Counter& refusals_;
   size_t backlog_bytes_ = 0;
+  std::multiset<Micros> waiting_since_;  // of each write that has no answer yet
   bool stopped_ = false;
 };
 

@@ -24,7 +24,7 @@ struct WriteService::StoreCall {
 WriteService::WriteService(grpc::ServerBuilder& builder, const Parts& parts, CollectorSet peers)
     : parts_(parts),
       loop_(MakeLoop(builder, queue_)),
-      committer_(std::make_unique<Committer>(parts.store, parts.clock)),
+      committer_(std::make_unique<Committer>(parts.store, parts.clock, parts.metrics)),
       forwarder_(*loop_, std::move(peers), parts.view, parts.store.disk_id()),
       ingest_(*loop_, *committer_, forwarder_, parts.view, parts.metrics) {}
 
