@@ -66,14 +66,14 @@ void Rounds::AbsorbReports() {
   auto& delay =
       parts_.metrics.Durations("report_delay_seconds", "From a span's end until its report is absorbed");
   const Micros now = dispatcher_->Now();
-  for (const pb::HostReport& report : reports) {
-    try {
-      if (mapper_->Absorb(report)) delay.Observe(Seconds(now - SpanStart(report.span() + 1)));
-    } catch (const Error& error) {
-      parts_.metrics.Counter("reports_refused_total", "Reports that the mapper found malformed").Increment();
-      LogWarning("report refused",
-                 {{"host", report.host()}, {"span", report.span()}, {"error", error.what()}});
-    }
+  const std::vector<Absorption> outcomes = mapper_->AbsorbAll(reports);
+  for (size_t i = 0; i < reports.size(); ++i) {
+    const pb::HostReport& report = reports[i];
+    if (outcomes[i].counted) delay.Observe(Seconds(now - SpanStart(report.span() + 1)));
+    if (outcomes[i].flaw.empty()) continue;
+    parts_.metrics.Counter("reports_refused_total", "Reports that the mapper found malformed").Increment();
+    LogWarning("report refused",
+               {{"host", report.host()}, {"span", report.span()}, {"error", outcomes[i].flaw}});
   }
 }
 

@@ -1,5 +1,6 @@
 #include "engine/mapper/ledger.h"
 
+#include "engine/mapper/for_each_host.h"
 #include "engine/mapper/removal_proof.h"
 #include "engine/mapper/shown_calls.h"
 
@@ -29,6 +30,21 @@ bool LeadVouches(const Survey& survey, const Catalog& catalog, PooledDoors& pool
          });
 }
 
+// For each piece of a report's evidence, whether no pooled neighbour could be the real caller.
+std::vector<bool> FindAttributable(const pb::HostReport& report, const Survey& survey, const Catalog& catalog,
+                                   PooledDoors& pooled_doors) {
+  std::vector<bool> attributable;
+  for (const pb::Evidence& evidence : report.evidence()) {
+    const PairKey pair = PairOf(evidence.caller(), evidence.callee());
+    attributable.push_back(
+        !BearsOnAbsence(evidence.kind()) &&
+        (pooled_doors.Suspects(survey, catalog, report.host(), pair).empty() ||
+         (evidence.kind() == pb::Evidence::COMPANION_AHEAD &&
+          LeadVouches(survey, catalog, pooled_doors, report.host(), pair, evidence.after()))));
+  }
+  return attributable;
+}
+
 std::optional<pb::TestRecord> ProveCall(const Question& question, PairKey pair, const Thresholds& thresholds,
                                         const Claims& claims, const Catalog& catalog, Micros now) {
   if (Question::Parts parts = question.ProofOfCall(thresholds); !parts.empty())
@@ -55,12 +71,20 @@ const Question* Ledger::Find(PairKey pair) const {
   return found == questions_.end() ? nullptr : &found->second;
 }
 
-void Ledger::Absorb(const pb::HostReport& report, const Survey& survey, const Catalog& catalog,
+void Ledger::Absorb(HostReports reports, const Survey& survey, const Catalog& catalog,
                     PooledDoors& pooled_doors) {
+  std::vector<std::vector<bool>> attributable(reports.size());
+  ForEachHost(reports.size(), [&](size_t i) {
+    attributable[i] = FindAttributable(*reports[i], survey, catalog, pooled_doors);
+  });
+  for (size_t i = 0; i < reports.size(); ++i) Add(*reports[i], attributable[i]);
+}
+
+void Ledger::Add(const pb::HostReport& report, const std::vector<bool>& attributable) {
   Question* question = nullptr;
   PairKey pair = 0;
-  bool attributable = false;
-  for (const pb::Evidence& evidence : report.evidence()) {
+  for (int i = 0; i < report.evidence_size(); ++i) {
+    const pb::Evidence& evidence = report.evidence(i);
     if (BearsOnAbsence(evidence.kind())) continue;
     if (question == nullptr || pair != PairOf(evidence.caller(), evidence.callee())) {
       pair = PairOf(evidence.caller(), evidence.callee());
@@ -68,12 +92,9 @@ void Ledger::Absorb(const pb::HostReport& report, const Survey& survey, const Ca
       question = &entry->second;
       opened_ += added ? Question::kRippleTests : 0;
       changed_.insert(pair);
-      attributable = pooled_doors.Suspects(survey, catalog, report.host(), pair).empty();
     }
     const size_t sequences = question->sequences().size();
-    const bool vouched = !attributable && evidence.kind() == pb::Evidence::COMPANION_AHEAD &&
-                         LeadVouches(survey, catalog, pooled_doors, report.host(), pair, evidence.after());
-    question->Add(evidence, report.host(), attributable || vouched);
+    question->Add(evidence, report.host(), attributable[i]);
     opened_ += question->sequences().size() - sequences;
   }
 }

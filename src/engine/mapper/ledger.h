@@ -23,8 +23,7 @@ class Ledger {
     return Thresholds::For(false_rate, opened_, claims.published(kind));
   }
 
-  void Absorb(const pb::HostReport& report, const Survey& survey, const Catalog& catalog,
-              PooledDoors& pooled_doors);
+  void Absorb(HostReports reports, const Survey& survey, const Catalog& catalog, PooledDoors& pooled_doors);
   // Looks at the questions that have new evidence.
   void Conclude(const Survey& survey, const Catalog& catalog, double false_rate, Micros now, Claims& claims,
                 std::vector<pb::TestRecord>& records);
@@ -37,6 +36,8 @@ class Ledger {
   void Load(const pb::MapperState& state);
 
  private:
+  void Add(const pb::HostReport& report, const std::vector<bool>& attributable);
+
   Questions questions_;
   absl::flat_hash_set<PairKey> changed_;
   uint64_t opened_ = 0;

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <future>
+#include <map>
 
 #include "base/error.h"
 #include "engine/mapper/atlas.h"
@@ -104,6 +105,15 @@ struct Mapper::State {
   std::vector<std::string> sent_briefings;
   std::vector<uint32_t> open_questions;
 
+  void Absorb(HostReports reports) {
+    survey.Absorb(reports, *catalog);
+    ledger.Absorb(reports, survey, *catalog, pooled_doors);
+    for (const pb::HostReport* report : reports) {
+      remover.Absorb(*report, survey, *catalog, claims);
+      follower.Absorb(*report);
+    }
+  }
+
   std::optional<pb::Map> MapIfDue(const Knowledge& known, bool young) {
     edges_changed |= claims.TakeChanged();
     const bool overdue = !published || known.now - *published >= kLongestWithoutVersion;
@@ -152,15 +162,35 @@ void Mapper::SetPolicy(const pb::Policy& policy) {
 }
 
 bool Mapper::Absorb(const pb::HostReport& report) {
+  const Absorption outcome = AbsorbAll({&report, 1}).front();
+  if (!outcome.flaw.empty()) throw Error("{}", outcome.flaw);
+  return outcome.counted;
+}
+
+std::vector<Absorption> Mapper::AbsorbAll(std::span<const pb::HostReport> reports) {
   State& state = *state_;
-  CheckReport(report, *state.catalog);
-  if (report.span() <= LastAbsorbed(report.host())) return false;
-  if (state.last_round && report.span() > SpanOf(*state.last_round + kFurthestAhead)) return false;
-  state.survey.Absorb(report, *state.catalog);
-  state.ledger.Absorb(report, state.survey, *state.catalog, state.pooled_doors);
-  state.remover.Absorb(report, state.survey, *state.catalog, state.claims);
-  state.follower.Absorb(report);
-  return true;
+  std::vector<Absorption> outcomes(reports.size());
+  ForEachHost(reports.size(), [&](size_t i) {
+    try {
+      CheckReport(reports[i], *state.catalog);
+    } catch (const Error& error) {
+      outcomes[i].flaw = error.what();
+    }
+  });
+  std::map<SpanId, std::vector<const pb::HostReport*>> by_span;
+  absl::flat_hash_map<HostId, SpanId> newest;
+  for (size_t i = 0; i < reports.size(); ++i) {
+    const pb::HostReport& report = reports[i];
+    if (!outcomes[i].flaw.empty()) continue;
+    SpanId& last = newest.try_emplace(report.host(), LastAbsorbed(report.host())).first->second;
+    if (report.span() <= last) continue;
+    if (state.last_round && report.span() > SpanOf(*state.last_round + kFurthestAhead)) continue;
+    last = report.span();
+    outcomes[i].counted = true;
+    by_span[report.span()].push_back(&report);
+  }
+  for (const auto& [span, of_span] : by_span) state.Absorb(of_span);
+  return outcomes;
 }
 
 SpanId Mapper::LastAbsorbed(HostId host) const {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,6 +31,12 @@ struct RoundResult {
   std::vector<pb::Briefing> briefings;
 };
 
+// What became of one report.
+struct Absorption {
+  bool counted = false;
+  std::string flaw;  // empty unless it was malformed
+};
+
 // One service's experiment as it stands, for operators.
 struct ExperimentStatus {
   ServiceId service = kNoService;
@@ -39,7 +46,7 @@ struct ExperimentStatus {
 };
 
 // Adds up the evidence, draws conclusions and schedules the next experiments. The controller and the
-// simulator both drive it: Absorb() each report, and call Round() once a span.
+// simulator both drive it: absorb each report, and call Round() once a span.
 // Deterministic; not thread-safe; no clock, socket or disk.
 class Mapper {
  public:
@@ -54,6 +61,9 @@ class Mapper {
   // Nor does it count if it is minutes ahead of the last Round(). Returns whether it counted.
   // Throws Error if it is malformed.
   bool Absorb(const pb::HostReport& report);
+  // The same for many, span by span and on several threads. A span's evidence is judged by all of that span's
+  // summaries. Returns an entry for each report.
+  std::vector<Absorption> AbsorbAll(std::span<const pb::HostReport> reports);
   // -1 if nothing of this host has been counted.
   SpanId LastAbsorbed(HostId host) const;
 

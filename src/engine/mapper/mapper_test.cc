@@ -117,6 +117,21 @@ TEST_F(MapperTest, AReportCountsOnceAndAnOlderOneNotAtAll) {
   EXPECT_EQ(mapper().LastAbsorbed(kApp), kFirstSpan);
 }
 
+TEST_F(MapperTest, ManyReportsAtOnceCountAsTheyWouldOneByOne) {
+  AddProofOfCall(1);
+  std::vector<pb::HostReport> reports(4, NextReport(kApp));  // the second is a repeat
+  reports[2].set_span(kFirstSpan + 1);
+  reports[3].set_host(3);
+  reports.push_back(NextReport(kData));
+  const std::vector<Absorption> outcomes = mapper().AbsorbAll(reports);
+  Estate other;
+  for (size_t i = 0; i < reports.size(); ++i) {
+    EXPECT_EQ(outcomes[i].flaw.empty(), i != 3);
+    EXPECT_EQ(outcomes[i].counted, i != 3 && other.mapper().Absorb(reports[i]));
+  }
+  EXPECT_EQ(mapper().Save(), other.mapper().Save());
+}
+
 TEST_F(MapperTest, AReportFromTheFarFutureDoesNotShutOutItsHost) {
   Pass();
   pb::HostReport report = NextReport(kApp);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/mapper/for_each_host.h"
 #include "engine/span/pool_memory.h"
 
 namespace ripplemap {
@@ -212,15 +213,16 @@ std::span<const LinkSummary> HostView::LinksOf(ServiceId caller, ServiceId calle
 
 bool HostView::Fresh(Micros now) const { return summarized != 0 && summarized >= now - kFresh; }
 
-void Survey::Absorb(const pb::HostReport& report, const Catalog& catalog) {
-  HostView& view = hosts_[report.host()];
-  if (report.span() != view.last_span + 1) view.pool_history.NoteGap();
-  view.last_span = report.span();
-  if (report.has_summary()) {
-    Update(view, report.summary(), SpanStart(report.span() + 1));
-    LearnRoundTrips(report.host(), report.summary(), catalog);
-  }
-  view.pool_history.Absorb(report, view.pooled_out);
+void Survey::Absorb(HostReports reports, const Catalog& catalog) {
+  ForEachHost(reports.size(), [&](size_t i) {
+    const pb::HostReport& report = *reports[i];
+    HostView& view = hosts_[report.host()];
+    if (report.span() != view.last_span + 1) view.pool_history.NoteGap();
+    view.last_span = report.span();
+    if (report.has_summary()) Update(view, report.summary(), SpanStart(report.span() + 1));
+    view.pool_history.Absorb(report, view.pooled_out);
+  });
+  for (const pb::HostReport* report : reports) LearnRoundTrips(report->host(), report->summary(), catalog);
 }
 
 void Survey::LearnRoundTrips(HostId host, const pb::HostSummary& summary, const Catalog& catalog) {

@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <map>
 #include <span>
 #include <string>
@@ -19,6 +20,9 @@
 namespace ripplemap {
 
 using LinkSummary = pb::HostSummary::Link;
+
+// Each of another host.
+using HostReports = std::span<const pb::HostReport* const>;
 
 struct Rate {
   float per_s = 0;
@@ -83,8 +87,9 @@ class Survey {
   const HostView& host(HostId id) const { return hosts_[id]; }
   size_t host_count() const { return hosts_.size(); }
 
-  // The report's IDs must be in the catalog.
-  void Absorb(const pb::HostReport& report, const Catalog& catalog);
+  // The reports' IDs must be in the catalog.
+  void Absorb(HostReports reports, const Catalog& catalog);
+  void Absorb(const pb::HostReport& report, const Catalog& catalog) { Absorb(std::array{&report}, catalog); }
   // Whether clients here seem always to open new connections beside their pools. If so, the new
   // connections on a channel are a fair sample of its pooled requests.
   bool pools_are_sampled() const { return pools_are_sampled_; }
