@@ -105,6 +105,7 @@ void AddFailover(CLI::App& parent) {
   CLI::App& command =
       *parent.add_subcommand("failover", "Time how soon work resumes after a machine fails under load");
   AddTrafficOptions(command, options->pipeline.traffic);
+  AddCoresOption(command, options->pipeline.cores);
   command.add_option("--faults", options->faults, "How many")
       ->check(CLI::Range(1, 10'000))
       ->capture_default_str();

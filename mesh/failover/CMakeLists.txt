@@ -1,1 +1,1 @@
-ripple_library(mesh_failover DEPS mesh_bench)
+ripple_library(mesh_failover DEPS etcd mesh_bench)

@@ -7,6 +7,9 @@
 #include <random>
 
 #include "base/clock.h"
+#include "cluster/setup.h"
+#include "config/config.h"
+#include "etcd/client.h"
 
 namespace ripplemesh::bench {
 namespace {
@@ -67,7 +70,12 @@ class Failovers {
     if (names.empty()) throw Error("the cluster has no {}", victim);
     const std::string name = names[random_() % names.size()];
     if (victim != "leader" && victim != "follower") return {name};
-    return {name, "etcd" + name.substr(name.rfind('-'))};
+    // The worst case is a machine on which etcd leads too.
+    const pb::Config config = LoadConfig(NodeConfigFile(testbed_.folder(), name));
+    const std::string member =
+        EtcdClient(config.etcd_members(), LoadCredentials(config.etcd_tls()), kMinute).LeadingMember();
+    if (member.empty()) throw Error("etcd has no leader before the fault");
+    return {name, member};
   }
 
   // A new client knows nothing of earlier versions, or of which controller is down.

@@ -12,7 +12,7 @@ struct FailoverOptions {
 };
 
 // Runs a whole cluster on live simulated traffic, and kills or freezes one machine at a time: a collector, a
-// detector, or a controller with an etcd member. After each fault it changes the catalog, and times how long
+// detector, or a controller with etcd's leader. After each fault it changes the catalog, and times how long
 // it takes until a client reads a version with that change, and the longest wait of any batch. Throws Error
 // if a version goes back, or a record is lost.
 nlohmann::ordered_json BenchFailover(const FailoverOptions& options);

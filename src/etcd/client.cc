@@ -156,6 +156,17 @@ std::vector<EtcdMember> EtcdClient::Members() {
   return {response.members().begin(), response.members().end()};
 }
 
+std::string EtcdClient::LeadingMember() {
+  wire::StatusResponse response;
+  Call(Repeat::kSafe, [&](const auto& channel, auto* context) {
+    return wire::Maintenance::Stub(channel).Status(context, {}, &response);
+  });
+  for (const EtcdMember& member : Members()) {
+    if (member.id() == response.leader()) return member.name();
+  }
+  return {};
+}
+
 EtcdMember EtcdClient::AddLearner(const std::string& peer_url) {
   wire::MemberAddRequest request;
   request.add_peer_urls(peer_url);

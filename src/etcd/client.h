@@ -67,6 +67,8 @@ class EtcdClient {
   void RevokeLease(LeaseId lease);
 
   std::vector<EtcdMember> Members();
+  // The name of the member that leads, or "".
+  std::string LeadingMember();
   // A learner follows the log, but has no vote until it is promoted, which fails until it has caught up.
   EtcdMember AddLearner(const std::string& peer_url);
   void PromoteMember(uint64_t id);

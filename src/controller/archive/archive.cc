@@ -163,9 +163,11 @@ std::optional<pb::ReplicaRecord> Archive::Describe(size_t member) {
   }
 }
 
-std::vector<std::optional<pb::ReplicaRecord>> Archive::Survey() {
+std::vector<std::optional<pb::ReplicaRecord>> Archive::Survey(bool even_the_failing) {
   std::vector<std::optional<pb::ReplicaRecord>> records(members_.size());
-  InParallel(members_.size(), members_.size(), [&](size_t member) { records[member] = Describe(member); });
+  InParallel(members_.size(), members_.size(), [&](size_t member) {
+    if (even_the_failing || !health_[member].failing) records[member] = Describe(member);
+  });
   return records;
 }
 
@@ -178,7 +180,8 @@ bool Archive::AreEnough(const std::vector<std::optional<pb::ReplicaRecord>>& ans
 }
 
 std::vector<pb::ReplicaRecord> Archive::SurveyEnough() {
-  const auto answers = Survey();
+  auto answers = Survey(/*even_the_failing=*/false);
+  if (!AreEnough(answers)) answers = Survey();
   std::vector<pb::ReplicaRecord> records;
   std::vector<std::string> names;
   for (size_t member = 0; member < members_.size(); ++member) {

@@ -45,10 +45,11 @@ class Archive {
   bool Keep(const std::string& id);
 
   // Each member's record, in order, or nothing where it did not answer.
-  std::vector<std::optional<pb::ReplicaRecord>> Survey();
+  std::vector<std::optional<pb::ReplicaRecord>> Survey() { return Survey(/*even_the_failing=*/true); }
   // Whether those that answered a survey include a copy of every safe write.
   bool AreEnough(const std::vector<std::optional<pb::ReplicaRecord>>& answers) const;
   // The records of enough members to include a copy of every safe write. Throws Unavailable otherwise.
+  // Members whose last call failed are asked only if the rest are too few.
   std::vector<pb::ReplicaRecord> SurveyEnough();
   // Whether the members whose records pass the test include a copy of every safe write. Returns as soon as
   // they do, so that a silent member costs no time.
@@ -67,6 +68,7 @@ class Archive {
   bool IsSafe(const std::vector<size_t>& holders) const;
   void StartForEachMember(const std::function<void(size_t)>& call);
   std::optional<pb::ReplicaRecord> Describe(size_t member);
+  std::vector<std::optional<pb::ReplicaRecord>> Survey(bool even_the_failing);
   void Send(size_t member, Tally& tally);
   pb::Blob FetchFromOthers(const std::string& id);
   void StoreLocally(const pb::Blob& blob);

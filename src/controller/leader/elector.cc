@@ -19,9 +19,11 @@ prometheus::Gauge& LeadingGauge(Metrics& metrics) {
 Elector::Elector(std::string name, LeaderParts parts) : name_(std::move(name)), parts_(std::move(parts)) {
   LeadingGauge(parts_.metrics).Set(0);
   thread_.emplace(kPollPause, [this](const std::stop_token&) { Step(); });
+  watcher_.emplace(kPollPause, [this](const std::stop_token&) { WatchLeader(); });
 }
 
 Elector::~Elector() {
+  watcher_.reset();
   thread_.reset();
   StepDown();
 }
@@ -49,6 +51,10 @@ void Elector::Step() {
   try {
     const Micros asked_at = parts_.clock.Steady();
     const Snapshot snapshot = parts_.registry.Read();
+    {
+      const std::scoped_lock lock(mutex_);
+      seen_token_ = snapshot.leader_token;
+    }
     if (claim_) {
       Lead(*claim_, snapshot, asked_at);
     } else {
@@ -57,6 +63,15 @@ void Elector::Step() {
   } catch (const std::exception& error) {
     NoteFailure(error.what());
   }
+}
+
+void Elector::WatchLeader() {
+  std::unique_lock lock(mutex_);
+  const std::string token = seen_token_;
+  lock.unlock();
+  if (!challenger_.Step(token)) return;
+  LogWarning("deposed a silent leader", {{"leader", HolderOf(token)}});
+  thread_->Wake();
 }
 
 void Elector::Follow(const Snapshot& snapshot) {
@@ -79,6 +94,7 @@ void Elector::Lead(const Claim& claim, const Snapshot& snapshot, Micros asked_at
     StepDown();
     return;
   }
+  if (snapshot.challenged_token == claim.token) parts_.registry.AnswerChallenge(claim);
   if (asked_at - renewed_at_ >= kRenewalPeriod && parts_.registry.Renew(claim)) renewed_at_ = asked_at;
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "controller/leader/challenger.h"
 #include "controller/leader/leader.h"
 
 namespace ripplemap::controller {
@@ -23,6 +24,7 @@ class Elector {
 
  private:
   void Step();
+  void WatchLeader();
   void Follow(const Snapshot& snapshot);
   void Lead(const Claim& claim, const Snapshot& snapshot, Micros asked_at);
   void StepDown();
@@ -35,9 +37,12 @@ class Elector {
   Micros next_campaign_ = 0;
   mutable std::mutex mutex_;
   std::shared_ptr<Leader> leader_;
+  std::string seen_token_;
   std::string failure_;
   Micros failed_at_ = 0;
+  Challenger challenger_{parts_.registry, parts_.archive, parts_.clock};
   std::optional<Repeater> thread_;
+  std::optional<Repeater> watcher_;
 };
 
 }  // namespace ripplemap::controller

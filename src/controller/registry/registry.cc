@@ -9,6 +9,7 @@ namespace {
 
 constexpr const char* kPrefix = "/ripplemap/control/";
 constexpr const char* kLeaderKey = "/ripplemap/control/leader";
+constexpr const char* kChallengeKey = "/ripplemap/control/challenge";
 constexpr const char* kHeadKey = "/ripplemap/control/head";
 constexpr const char* kSettingsKey = "/ripplemap/control/settings";
 constexpr int64_t kLeaseSeconds = 3;
@@ -39,13 +40,12 @@ Transaction Installation(const Snapshot& seen, const Registered<pb::Head>& head)
 
 }  // namespace
 
-std::string Snapshot::leader() const { return leader_token.substr(0, leader_token.rfind(' ')); }
-
 Snapshot Registry::Read() {
   Snapshot snapshot;
   for (const EtcdEntry& entry : OrUnavailable([&] { return store_.List(kPrefix); })) {
     const std::string& bytes = entry.value();
     if (entry.key() == kLeaderKey) snapshot.leader_token = bytes;
+    if (entry.key() == kChallengeKey) snapshot.challenged_token = bytes;
     if (entry.key() == kHeadKey) snapshot.head = {ParseMessage<pb::Head>(bytes), bytes};
     if (entry.key() == kSettingsKey) snapshot.settings = {ParseMessage<pb::StoredSettings>(bytes), bytes};
   }
@@ -66,6 +66,22 @@ bool Registry::Renew(const Claim& claim) {
 
 void Registry::Resign(const Claim& claim) {
   OrUnavailable([&] { store_.RevokeLease(claim.lease); });
+}
+
+bool Registry::Challenge(const std::string& token) {
+  return Commit(Transaction().IfValue(kLeaderKey, token).Put(kChallengeKey, token));
+}
+
+void Registry::AnswerChallenge(const Claim& claim) {
+  Commit(Transaction().IfValue(kChallengeKey, claim.token).Delete(kChallengeKey));
+}
+
+bool Registry::Depose(const std::string& token) {
+  return Commit(Transaction()
+                    .IfValue(kLeaderKey, token)
+                    .IfValue(kChallengeKey, token)
+                    .Delete(kLeaderKey)
+                    .Delete(kChallengeKey));
 }
 
 bool Registry::MoveHead(const Claim& claim, const Registered<pb::Head>& from,

@@ -25,14 +25,18 @@ struct Claim {
   LeaseId lease = 0;
 };
 
+// The name of the controller that made a claim.
+inline std::string HolderOf(const std::string& token) { return token.substr(0, token.rfind(' ')); }
+
 // All that the controllers keep in etcd, at one instant.
 struct Snapshot {
   std::string leader_token;
   Registered<pb::Head> head;
   Registered<pb::StoredSettings> settings;
+  std::string challenged_token;
 
   // The leading controller's name, or "".
-  std::string leader() const;
+  std::string leader() const { return HolderOf(leader_token); }
 };
 
 // The controllers' keys in etcd. Thread-safe. Each method throws Unavailable if etcd doesn't answer; a
@@ -48,6 +52,12 @@ class Registry {
   std::optional<Claim> Campaign(const std::string& name);
   bool Renew(const Claim& claim);
   void Resign(const Claim& claim);
+
+  // A quicker end for the claim of a leader that has gone silent. Depose ends the claim if it has been
+  // challenged, and has not answered since. Challenge and Depose say whether they did anything.
+  bool Challenge(const std::string& token);
+  void AnswerChallenge(const Claim& claim);
+  bool Depose(const std::string& token);
 
   // If `claim` still leads and the head is still `from`.
   bool MoveHead(const Claim& claim, const Registered<pb::Head>& from, const Registered<pb::Head>& to);
