@@ -152,7 +152,7 @@ void WireAudit::CheckBudgets(WireReport& report) const {
     }
   }
   for (auto& [key, times] : by_minute) std::ranges::sort(times.seen);
-  for (const WireHold& hold : report.holds) {
+  for (WireHold& hold : report.holds) {
     bool over = false;
     for (const int64_t minute : {kAnyMinute, (hold.from + hold.clock_step) / kMinute}) {
       Times& times = by_minute[{hold.server, minute}];
@@ -161,9 +161,9 @@ void WireAudit::CheckBudgets(WireReport& report) const {
       const int64_t holds = CountBetween(times.held, since, hold.from);
       const int64_t requests = CountBetween(times.seen, since, hold.until);
       over |= holds * kRequestsForEachHold > requests;
-      report.highest_share =
-          std::max(report.highest_share, static_cast<double>(holds) / static_cast<double>(requests));
+      hold.share = std::max(hold.share, static_cast<double>(holds) / static_cast<double>(requests));
     }
+    report.highest_share = std::max(report.highest_share, hold.share);
     report.over_budget += over ? 1 : 0;
   }
 }

@@ -24,6 +24,7 @@ struct WireHold {
   Micros requested = 0;   // differs from `from` only for HoldsBegin::kAtTheDetour
   Micros stalled = 0;     // how much of that time the probe found the machine stalled
   Micros clock_step = 0;  // of the held packet
+  double share = 0;       // of the instance's requests that are held with this one, by the higher count
 
   Micros length() const { return until - from; }
 };

@@ -12,12 +12,26 @@
 namespace ripplemesh {
 
 inline constexpr Micros kNever = std::numeric_limits<Micros>::max();
+inline constexpr Micros kTimeToPause = 2 * ripplemap::kSecond;
 
 using Nodes = std::map<std::string, history::Node>;  // by name
 Nodes NodesOf(const History& events);
 
 // The site, if the fault stops all of its collectors.
 std::optional<std::string> SiteLeftWithoutCollectors(const Fault& fault, const Nodes& nodes);
+
+// The highest number that reads had given by each time.
+class HighestRead {
+ public:
+  // In the order in which the reads ended.
+  void Add(Micros ended, uint64_t number) {
+    if (number > since_.rbegin()->second) since_[ended] = number;
+  }
+  uint64_t Before(Micros time) const { return std::prev(since_.lower_bound(time))->second; }
+
+ private:
+  std::map<Micros, uint64_t> since_ = {{0, 0}};
+};
 
 struct SentBatch {
   history::Batch batch;

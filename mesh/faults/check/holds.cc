@@ -11,11 +11,38 @@ using ripplemap::kMillisecond;
 
 constexpr Micros kLongestHold = 5 * kMillisecond;
 constexpr Micros kLease = 50 * kMillisecond;
-constexpr Micros kTimeToPause = 2 * ripplemap::kSecond;
+
+bool StopsEvery(const std::string& role, const Fault& fault, const Nodes& nodes) {
+  const auto has_role = [&](const auto& node) { return node.second.role() == role; };
+  const auto is_spared = [&](const auto& node) {
+    return has_role(node) && std::ranges::count(fault.nodes(), node.first) == 0;
+  };
+  return Stops(fault.kind()) && std::ranges::any_of(nodes, has_role) &&
+         std::ranges::none_of(nodes, is_spared);
+}
+
+// An agent that can't know of earlier holds must wait until they count no longer.
+void CheckForgottenBudgets(const History& events, Finding& finding) {
+  const auto holds = EventsOf(events, Event::kHold);
+  for (const Event& event : EventsOf(events, Event::kFault)) {
+    const Fault& fault = event.fault();
+    if (fault.kind() != Fault::FORGET) continue;
+    ++finding.counts["budgets forgotten"];
+    const auto early = std::ranges::find_if(holds, [&](const Event& held) {
+      return held.hold().host() == fault.nodes(0) && held.hold().from() > fault.in_force() &&
+             held.hold().from() < fault.began() + ripplemap::kMinute;
+    });
+    if (early == holds.end()) continue;
+    finding.Breach(early->get().at(), "{} held a request {} ms after it forgot its budgets", fault.nodes(0),
+                   (early->get().hold().from() - fault.in_force()) / kMillisecond);
+  }
+}
 
 // How soon after the fault the host's injector must start no more holds, if it must.
 std::optional<Micros> TimeToStop(const Fault& fault, const history::Node& host, const Nodes& nodes) {
-  if (fault.kind() == Fault::PAUSE) return kTimeToPause;
+  if (fault.kind() == Fault::PAUSE || StopsEvery("controller", fault, nodes) ||
+      StopsEvery("etcd", fault, nodes))
+    return kTimeToPause;
   if (std::ranges::count(fault.nodes(), host.name()) > 0) {
     if (Stops(fault.kind()) || fault.kind() == Fault::FREEZE) return kLease;
     if (fault.kind() == Fault::CUT) return kTimeToPause;
@@ -27,6 +54,7 @@ std::optional<Micros> TimeToStop(const Fault& fault, const history::Node& host, 
 }  // namespace
 
 void CheckBudget(const History& events, Finding& finding) {
+  CheckForgottenBudgets(events, finding);
   for (const Event& event : EventsOf(events, Event::kHold)) {
     const history::Hold& hold = event.hold();
     const Micros length = hold.until() - hold.from();

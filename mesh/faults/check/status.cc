@@ -23,7 +23,10 @@ bool Shows(const Status& status, const Fault& fault, const Nodes& nodes) {
   if (site && !Names(status, "site " + *site)) return false;
   return std::ranges::all_of(fault.nodes(), [&](const std::string& name) {
     const std::string& role = nodes.at(name).role();
-    return (role != "agent" && role != "collector") || Names(status, name);
+    const bool must_show = role == "agent" || role == "collector" ||
+                           (role == "controller" && fault.kind() != Fault::FULL_DISK) ||
+                           (role == "detector" && !status.detectors().empty());  // only a leader knows
+    return !must_show || Names(status, name);
   });
 }
 

@@ -81,10 +81,12 @@ std::string Verdict::ToString() const {
 Verdict Check(const History& events, const Mesh& mesh) {
   Verdict verdict;
   CheckBudget(events, verdict.findings[kBudget]);
+  CheckLimits(events, verdict.findings[kBudget]);
   CheckFailedInjectors(events, verdict.findings[kFailedInjector]);
   CheckDurability(events, verdict.findings[kDurability]);
   CheckEvidence(events, mesh, verdict.findings[kEvidence]);
   CheckVersions(events, verdict.findings[kVersions]);
+  CheckSettings(events, verdict.findings[kVersions]);
   CheckPartialData(events, verdict.findings[kNoPartialData]);
   CheckStatus(events, verdict.findings[kNoPartialData]);
   CheckRecovery(events, verdict.findings[kRecovery]);

@@ -49,10 +49,12 @@ Verdict Check(const History& events, const Mesh& mesh);
 
 // Its parts.
 void CheckBudget(const History& events, Finding& finding);
+void CheckLimits(const History& events, Finding& finding);
 void CheckFailedInjectors(const History& events, Finding& finding);
 void CheckDurability(const History& events, Finding& finding);
 void CheckEvidence(const History& events, const Mesh& mesh, Finding& finding);
 void CheckVersions(const History& events, Finding& finding);
+void CheckSettings(const History& events, Finding& finding);
 void CheckPartialData(const History& events, Finding& finding);
 void CheckStatus(const History& events, Finding& finding);
 std::vector<Outage> FindOutages(const History& events);

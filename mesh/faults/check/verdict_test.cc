@@ -97,6 +97,51 @@ TEST_F(VerdictTest, FindsAHoldDuringAPause) {
   ExpectBreach(kFailedInjector, "after a PAUSE");
 }
 
+TEST_F(VerdictTest, FindsAHoldWithoutAnyController) {
+  Add(1, "node { name: 'boss' role: 'controller' }");
+  Add(2000101, "hold { host: 'app1' from: 2000101 until: 2000200 }");
+  Add(3000000, "fault { kind: POWER_LOSS nodes: 'boss' began: 90 in_force: 100 until: 3000000 }");
+  ExpectBreach(kFailedInjector, "after a POWER_LOSS");
+}
+
+TEST_F(VerdictTest, AnAgentThatForgotItsBudgetsMustWaitAMinute) {
+  Add(200, "fault { kind: FORGET nodes: 'app1' began: 90 in_force: 100 until: 200 }");
+  Add(60000090, "hold { host: 'app1' from: 60000090 until: 60000200 }");
+  EXPECT_TRUE(Judge().Kept());
+  Add(60000089, "hold { host: 'app1' from: 60000089 until: 60000200 }");
+  ExpectBreach(kBudget, "after it forgot");
+}
+
+TEST_F(VerdictTest, ALowerBudgetBindsFromTwoSecondsOnUntilTheNextChangeBegins) {
+  Add(100, "budget_change { service: 'auth' ppm: 2000 began: 90 in_force: 100 }");
+  Add(9000000, "budget_change { service: 'auth' ppm: 20000 began: 5000000 }");
+  Add(2000099, "hold { host: 'app1' service: 'auth' share: 0.02 from: 2000099 until: 2000100 }");
+  Add(3000000, "hold { host: 'app1' service: 'auth' share: 0.002 from: 3000000 until: 3000100 }");
+  Add(3000000, "hold { host: 'app1' service: 'orders' share: 0.02 from: 3000000 until: 3000100 }");
+  Add(5000001, "hold { host: 'app1' service: 'auth' share: 0.02 from: 5000001 until: 5000100 }");
+  EXPECT_TRUE(Judge().Kept());
+  Add(2000100, "hold { host: 'app1' service: 'auth' share: 0.0021 from: 2000100 until: 2000200 }");
+  ExpectBreach(kBudget, "after its budget became 2000 ppm");
+}
+
+TEST_F(VerdictTest, FindsSettingsThatWereLostOrWentBack) {
+  Add(100, "budget_change { service: 'auth' ppm: 0 began: 90 in_force: 100 }");
+  Add(110, "settings { began: 99 settings { revision: 1 } }");
+  Add(120, "settings { began: 101 settings { revision: 2 policy { budget_ppm { key: 'auth' value: 0 } } } }");
+  EXPECT_TRUE(Judge().Kept());
+  Add(130, "settings { began: 121 settings { revision: 1 } }");
+  ExpectBreach(kVersions, "revision 1 of the settings after 2");
+  ExpectBreach(kVersions, "but the last change was to 0");
+}
+
+TEST_F(VerdictTest, OnlyARestoreAfterLosingAllMaySkipVersions) {
+  Add(60, "command: 'restore'");
+  Add(70, MapWithEdge(1002, "auth"));
+  ExpectBreach(kVersions, "was not lost");
+  Add(65, "command: 'restore --replace'");
+  EXPECT_TRUE(Judge().Kept());
+}
+
 TEST_F(VerdictTest, FindsLostAndDoubledBatches) {
   Add(60, "query { host: 'w' first_span: 1 end_span: 2 began: 21 }");
   ExpectBreach(kDurability, "is missing");
@@ -181,6 +226,16 @@ TEST_F(VerdictTest, FindsAStatusThatHidesAFault) {
   Add(9500000, "status { problems { subject: 'all sites' reason: 'no controller leads' } }");
   Add(10000000, "fault { nodes: 'app1' began: 90 in_force: 100 until: 10000000 }");
   ExpectBreach(kNoPartialData, "did not show a KILL");
+}
+
+TEST_F(VerdictTest, FindsAStatusThatHidesALostDetectorOrController) {
+  Add(1, "node { name: 'd1' role: 'detector' }");
+  Add(1, "node { name: 'boss' role: 'controller' }");
+  for (const Micros at : {9000000, 9500000}) Add(at, "status { detectors { name: 'd2' } }");
+  Add(10000000, "fault { nodes: 'd1' began: 90 in_force: 100 until: 10000000 }");
+  Add(10000000, "fault { kind: CUT nodes: 'boss' began: 90 in_force: 100 until: 10000000 }");
+  ExpectBreach(kNoPartialData, "KILL of [d1]");
+  ExpectBreach(kNoPartialData, "CUT of [boss]");
 }
 
 TEST_F(VerdictTest, TimesTheRecoveryFromTheStartOfTheFault) {

@@ -2,6 +2,7 @@
 #include <array>
 #include <set>
 
+#include "mesh/faults/check/facts.h"
 #include "mesh/faults/check/verdict.h"
 
 namespace ripplemesh {
@@ -9,14 +10,16 @@ namespace {
 
 namespace pb = ripplemap::pb;
 
+constexpr uint32_t kSkippedByARestore = 1000;  // at least
+
 // No read of the newest version may give less than one that had ended before it began, whoever made it.
 void CheckReads(const History& events, Finding& finding) {
-  std::map<Micros, uint32_t> highest_since = {{0, 0}};
+  HighestRead highest;
   std::map<uint32_t, uint64_t> digests;
   for (const Event& event : EventsOf(events, Event::kRead)) {
     const history::Read& read = event.read();
     ++finding.counts["reads"];
-    const uint32_t known = std::prev(highest_since.lower_bound(read.began()))->second;
+    const uint64_t known = highest.Before(read.began());
     if (read.asked() == 0 && read.version() < known) {
       finding.Breach(event.at(), "{} gave version {} after {} had been read", read.controller(),
                      read.version(), known);
@@ -27,7 +30,7 @@ void CheckReads(const History& events, Finding& finding) {
     if (digests.try_emplace(read.version(), read.digest()).first->second != read.digest()) {
       finding.Breach(event.at(), "{} gave another content for version {}", read.controller(), read.version());
     }
-    if (read.version() > highest_since.rbegin()->second) highest_since[event.at()] = read.version();
+    highest.Add(event.at(), read.version());
   }
 }
 
@@ -56,10 +59,23 @@ void CheckVersions(const History& events, Finding& finding) {
   std::map<uint32_t, const Event*> versions;
   for (const Event& event : EventsOf(events, Event::kMap)) versions.emplace(event.map().version(), &event);
   finding.counts["versions"] = versions.size();
-  for (const Event& event : EventsOf(events, Event::kCommand)) ++finding.counts[event.command() + "s"];
+  size_t jumps_allowed = 0;
+  for (const Event& event : EventsOf(events, Event::kCommand)) {
+    const bool replaces = event.command() == "restore --replace";
+    jumps_allowed += replaces ? 1 : 0;
+    ++finding.counts[replaces ? "restores after losing all" : event.command() + "s"];
+  }
   const pb::Map* before = &pb::Map::default_instance();
   for (const auto& [version, event] : versions) {
     CheckSuccessor(*before, *event, finding);
+    if (before->version() > 0 && version >= before->version() + kSkippedByARestore) {
+      if (jumps_allowed == 0) {
+        finding.Breach(event->at(), "version {} follows {}: a restore has replaced a map that was not lost",
+                       version, before->version());
+      } else {
+        --jumps_allowed;
+      }
+    }
     before = &event->map();
   }
 }

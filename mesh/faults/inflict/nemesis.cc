@@ -37,6 +37,12 @@ void Strike(Disk& disk, const PlannedFault& fault) {
   if (fault.kind == Fault::FULL_DISK) disk.Fill();
 }
 
+// The lab has a /run of its own. The files of running agents are empty already.
+void EmptySavedBudgets() {
+  for (const auto& file : std::filesystem::directory_iterator("/run/ripplemap"))
+    std::filesystem::resize_file(file, 0);
+}
+
 void RequireHealthy(const Crew::Member& node) {
   const auto listen =
       ripplemap::Endpoint::Parse(ripplemap::LoadConfig(node.folder / "config.yaml").metrics_listen());
@@ -119,8 +125,13 @@ Fault Nemesis::Begin(const PlannedFault& planned) {
   }
   for (const std::string& node : planned.nodes) {
     if (planned.kind == Fault::FREEZE) ProgramOf(node).Freeze();
-    if (Stops(planned.kind)) ProgramOf(node).Kill();
+    if (StopsCleanly(planned.kind)) {
+      ProgramOf(node).Stop();
+    } else if (Stops(planned.kind)) {
+      ProgramOf(node).Kill();
+    }
   }
+  if (planned.kind == Fault::FORGET) EmptySavedBudgets();
   fault.set_in_force(Now());
   for (const std::string& node : planned.nodes) {
     if (disks_.contains(node)) Strike(disks_.at(node), planned);

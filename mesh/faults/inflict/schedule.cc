@@ -20,6 +20,7 @@ constexpr int kFaultsForEachWideOne = 6;
 constexpr std::array kRoles = {"agent",      "agent",      "collector", "collector", "collector",
                                "controller", "controller", "detector",  "etcd",      "etcd"};
 constexpr std::array kFaultsWithoutDisk = {Fault::KILL, Fault::FREEZE, Fault::CUT};
+constexpr std::array kEndsOfAnAgent = {Fault::KILL, Fault::KILL, Fault::STOP, Fault::FORGET};
 constexpr std::array kFaultsWithDisk = {Fault::KILL,       Fault::FREEZE,      Fault::CUT,
                                         Fault::POWER_LOSS, Fault::OLD_DISK,    Fault::EMPTY_DISK,
                                         Fault::FULL_DISK,  Fault::DAMAGED_DISK};
@@ -60,7 +61,9 @@ PlannedFault Schedule::DrawForOneMachine() {
   ClusterNode node;
   while (node.role != role) node = Pick(nodes_, random_);
   const Fault::Kind kind = HasDisk(role) ? Pick(kFaultsWithDisk, random_) : Pick(kFaultsWithoutDisk, random_);
-  return {.kind = kind, .nodes = {node.name}, .seed = random_()};
+  PlannedFault fault{.kind = kind, .nodes = {node.name}, .seed = random_()};
+  if (role == "agent" && kind == Fault::KILL) fault.kind = kEndsOfAnAgent[fault.seed % kEndsOfAnAgent.size()];
+  return fault;
 }
 
 // A pause, a site cut off, or a power loss on all the nodes that keep copies of the same data.

@@ -10,6 +10,7 @@
 #include "config/yaml.h"
 #include "mesh/faults/inflict/nemesis.h"
 #include "mesh/faults/watch/backups.h"
+#include "mesh/faults/watch/budget_changer.h"
 #include "mesh/faults/watch/recovery.h"
 #include "mesh/faults/watch/wire_tap.h"
 #include "mesh/lab/sandbox.h"
@@ -89,7 +90,10 @@ void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
   ripplemap::SleepFor(kWarmUp);
   Nemesis nemesis(live, disks, clients, history);
   Backups backups(live.OperatorConfig(), live.cluster() / "backup", history);
-  PlayRounds(nemesis, Schedule(live.deployment(), options.seed), start + options.seconds * kSecond);
+  {
+    const BudgetChanger budgets(Access(live.cluster()), history);
+    PlayRounds(nemesis, Schedule(live.deployment(), options.seed), start + options.seconds * kSecond);
+  }
   backups.Stop();
   clients.Finish();
   live.crew().StopTraffic();

@@ -31,7 +31,7 @@ void Backups::Run(const std::string& command, const std::vector<std::string>& op
   std::vector<std::string> words = {SiblingFile("ripplemap"), command, folder_, "--config", config_};
   words.insert(words.end(), options.begin(), options.end());
   ripplemap::RunProgram(words);
-  history_.Add([&](Event& event) { event.set_command(command); });
+  history_.Add([&](Event& event) { event.set_command(command + (options.empty() ? "" : " " + options[0])); });
 }
 
 }  // namespace ripplemesh

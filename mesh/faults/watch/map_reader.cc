@@ -62,6 +62,7 @@ MapReader::MapReader(const Access& access, const pb::Peer& controller, Micros ex
 void MapReader::Step() {
   try {
     ReadMap(0);
+    ReadSettings();
     std::vector<std::string> unread = seen_.experiments();
     std::erase_if(unread, [this](const std::string& id) { return tests_read_.contains(id); });
     ReadTests(unread);
@@ -101,6 +102,14 @@ void MapReader::ReadMap(uint32_t version) {
   if (status.ok() && seen_.Add(map, read.digest())) {
     history_.Add([&](Event& event) { *event.mutable_map() = Abridge(map); });
   }
+}
+
+void MapReader::ReadSettings() {
+  history::SettingsRead read;
+  read.set_controller(controller_);
+  read.set_began(Now());
+  CheckRpc(stub_->GetSettings(Within(kReadTimeout).get(), {}, read.mutable_settings()), controller_);
+  history_.Add([&](Event& event) { *event.mutable_settings() = read; });
 }
 
 void MapReader::ReadTests(const std::vector<std::string>& experiments) {

@@ -15,8 +15,8 @@
 
 namespace ripplemesh {
 
-// Reads the newest map, old maps, and their tests from one controller, all the time. Unlike the product's
-// client it has no memory that would hide a version going back.
+// Reads the newest map, old maps, their tests and the settings from one controller, all the time. Unlike the
+// product's client it has no memory that would hide a version going back.
 class MapReader {
  public:
   // What all the readers have seen. Thread-safe.
@@ -44,8 +44,9 @@ class MapReader {
   void Stop() { repeater_.reset(); }
 
  private:
-  // These three throw Error if the controller doesn't answer.
+  // These throw Error if the controller doesn't answer.
   void ReadMap(uint32_t version);
+  void ReadSettings();
   void ReadTests(const std::vector<std::string>& experiments);
   void ReadSomeTests(std::span<const std::string> experiments);
   void Step();

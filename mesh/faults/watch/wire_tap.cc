@@ -23,7 +23,7 @@ WireTap::WireTap(const Deployment& deployment, size_t host, const std::string& i
   if (interface_ == 0) throw ripplemap::Error("there is no interface {}", interface);
   for (const Service& service : deployment.mesh.services) {
     ports_.insert(service.port);
-    if (std::ranges::count(service.hosts, host) > 0) own_ports_.insert(service.port);
+    if (std::ranges::count(service.hosts, host) > 0) own_services_[service.port] = service.name;
   }
   if (ports_.empty()) throw ripplemap::Error("the mesh has no service to watch");
   // A filter that named thousands of ports would not fit in the kernel.
@@ -36,7 +36,7 @@ void WireTap::Add(const Segment& segment) {
   if (segment.ifindex != interface_ && segment.ifindex != kLoopback) return audit_.AddDetour(segment);
   if (segment.syn && !segment.ack) spans_.Add(segment);
   const auto is_own = [this](const SocketName& end) {
-    return end.address == address_ && own_ports_.contains(end.port);
+    return end.address == address_ && own_services_.contains(end.port);
   };
   if (is_own(segment.from) || is_own(segment.to)) audit_.AddFromClientSide(segment);
 }
@@ -67,6 +67,8 @@ void WireTap::Finish(const std::vector<Stall>& stalls, const Access& access, His
       entry.set_from(hold.from);
       entry.set_until(hold.until);
       entry.set_stalled(hold.stalled);
+      entry.set_service(own_services_.at(hold.server.port));
+      entry.set_share(hold.share);
     });
   }
   history.Add([&](Event& event) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -34,8 +35,8 @@ class WireTap {
   const ripplemap::Address address_;
   const int interface_;
   WireAudit audit_{WireAudit::HoldsBegin::kAtTheDetour};
-  std::set<uint16_t> ports_;  // of all services
-  std::set<uint16_t> own_ports_;
+  std::set<uint16_t> ports_;                      // of all services
+  std::map<uint16_t, std::string> own_services_;  // by port
   WireSpans spans_;
   std::optional<Capture> capture_;
 };

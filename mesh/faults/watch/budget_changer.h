@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <stop_token>
+#include <string>
+
+#include "control/control.h"
+#include "mesh/faults/history/history.h"
+#include "mesh/faults/watch/access.h"
+#include "tasks/repeater.h"
+
+namespace ripplemesh {
+
+// An operator who keeps exempting or limiting whichever service is held most, for a few seconds at a time.
+class BudgetChanger {
+ public:
+  // `history` must outlive it.
+  BudgetChanger(const Access& access, HistoryWriter& history);
+
+ private:
+  void Step(const std::stop_token& stop);
+  // Tries until it is confirmed, or the stop.
+  void Change(const std::string& service, uint32_t ppm, const std::stop_token& stop);
+
+  const std::unique_ptr<ripplemap::Control> control_;
+  HistoryWriter& history_;
+  uint64_t limits_ = 0;
+  ripplemap::Repeater repeater_;
+};
+
+}  // namespace ripplemesh
