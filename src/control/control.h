@@ -25,6 +25,10 @@ class Unavailable : public Error {
   using Error::Error;
 };
 
+// The gRPC header with the revision of the settings that a change is meant for. Without it, a request that
+// has waited in a frozen controller could undo later changes.
+inline constexpr const char* kRevisionHeader = "ripplemap-revision";
+
 inline constexpr uint32_t kNewestVersion = 0;
 inline constexpr uint32_t kFullBudgetPpm = 20'000;
 inline constexpr double kPpmPerPercent = 10'000;

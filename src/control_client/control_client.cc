@@ -79,9 +79,9 @@ class ControlClient final : public Control {
   pb::Settings GetSettings() override { return Ask(&Stub::GetSettings, Empty()); }
   pb::Catalog GetCatalog() override { return Ask(&Stub::GetCatalog, Empty()); }
   pb::Settings ChangeSettings(const pb::SettingsChange& change) override {
-    return Ask(&Stub::ChangeSettings, change);
+    return Change(&Stub::ChangeSettings, change);
   }
-  pb::Catalog ApplyCatalog(const pb::Catalog& wanted) override { return Ask(&Stub::ApplyCatalog, wanted); }
+  pb::Catalog ApplyCatalog(const pb::Catalog& wanted) override { return Change(&Stub::ApplyCatalog, wanted); }
 
  private:
   template <typename Request, typename Reply>
@@ -89,6 +89,23 @@ class ControlClient final : public Control {
             const Request& request) {
     Reply reply;
     failover_.Call([&](const auto& channel, auto* context) {
+      return (Stub(channel).*method)(context, request, &reply);
+    });
+    return reply;
+  }
+
+  // Each attempt names the revision that it found, so it can't take effect after any other change.
+  template <typename Request, typename Reply>
+  Reply Change(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
+               const Request& request) {
+    Reply reply;
+    failover_.Call([&](const auto& channel, auto* context) {
+      grpc::ClientContext reading;
+      reading.set_deadline(context->deadline());
+      pb::Settings settings;
+      grpc::Status status = Stub(channel).GetSettings(&reading, {}, &settings);
+      if (!status.ok()) return status;
+      context->AddMetadata(kRevisionHeader, std::to_string(settings.revision()));
       return (Stub(channel).*method)(context, request, &reply);
     });
     return reply;

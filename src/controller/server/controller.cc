@@ -151,29 +151,34 @@ pb::Settings Controller::GetSettings() { return Current().settings.value.setting
 
 pb::Catalog Controller::GetCatalog() { return ReadCatalog(archive_, Current().settings.value.catalog()); }
 
-pb::StoredSettings Controller::EditSettings(const std::function<void(pb::StoredSettings&)>& edit) {
+pb::StoredSettings Controller::EditSettings(std::optional<uint64_t> revision,
+                                            const std::function<void(pb::StoredSettings&)>& edit) {
   for (int attempt = 0; attempt < kEditAttempts; ++attempt) {
     const Snapshot snapshot = Current();
     pb::StoredSettings edited = snapshot.settings.value;
+    if (revision && *revision != edited.settings().revision())
+      throw Unavailable("the settings have changed since this request was sent");
     edit(edited);
     if (registry_.ChangeSettings(snapshot.settings, edited)) return edited;
   }
   throw Unavailable("others kept changing the settings");
 }
 
-pb::Settings Controller::ChangeSettings(const pb::SettingsChange& change) {
-  return EditSettings([&](pb::StoredSettings& stored) {
-           // A pause must work even when no catalog is in reach.
-           const Catalog catalog(change.budget_ppm().empty() ? pb::Catalog()
-                                                             : ReadCatalog(archive_, stored.catalog()));
-           ApplyChange(change, catalog, *stored.mutable_settings());
-         })
+pb::Settings Controller::ChangeSettings(const pb::SettingsChange& change, std::optional<uint64_t> revision) {
+  return EditSettings(revision,
+                      [&](pb::StoredSettings& stored) {
+                        // A pause must work even when no catalog is in reach.
+                        const Catalog catalog(change.budget_ppm().empty()
+                                                  ? pb::Catalog()
+                                                  : ReadCatalog(archive_, stored.catalog()));
+                        ApplyChange(change, catalog, *stored.mutable_settings());
+                      })
       .settings();
 }
 
-pb::Catalog Controller::ApplyCatalog(const pb::Catalog& wanted) {
+pb::Catalog Controller::ApplyCatalog(const pb::Catalog& wanted, std::optional<uint64_t> revision) {
   pb::Catalog merged;
-  EditSettings([&](pb::StoredSettings& stored) {
+  EditSettings(revision, [&](pb::StoredSettings& stored) {
     merged = MergeCatalog(ReadCatalog(archive_, stored.catalog()), wanted);
     if (merged.version() != stored.settings().catalog_version()) archive_.Write({SetCatalog(merged, stored)});
   });

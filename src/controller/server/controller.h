@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "control/control.h"
@@ -37,9 +38,14 @@ class Controller final : public Control {
   pb::ExperimentList GetExperiments() override;
   pb::Settings GetSettings() override;
   pb::Catalog GetCatalog() override;
-  pb::Settings ChangeSettings(const pb::SettingsChange& change) override;
-  pb::Catalog ApplyCatalog(const pb::Catalog& wanted) override;
+  pb::Settings ChangeSettings(const pb::SettingsChange& change) override {
+    return ChangeSettings(change, {});
+  }
+  pb::Catalog ApplyCatalog(const pb::Catalog& wanted) override { return ApplyCatalog(wanted, {}); }
 
+  // The same, but they throw Unavailable if the settings are at another revision than a given one.
+  pb::Settings ChangeSettings(const pb::SettingsChange& change, std::optional<uint64_t> revision);
+  pb::Catalog ApplyCatalog(const pb::Catalog& wanted, std::optional<uint64_t> revision);
   std::shared_ptr<ServedMap> FindMap(uint32_t version);
   pb::Head GetHead();
   pb::RestoreReply Restore(const pb::RestoreRequest& request);
@@ -59,7 +65,8 @@ class Controller final : public Control {
   void DescribeControllers(std::span<const std::optional<pb::ReplicaRecord>> records,
                            pb::ClusterStatus& status);
   // Runs `edit` on the settings in force until no other change has come in between.
-  pb::StoredSettings EditSettings(const std::function<void(pb::StoredSettings&)>& edit);
+  pb::StoredSettings EditSettings(std::optional<uint64_t> revision,
+                                  const std::function<void(pb::StoredSettings&)>& edit);
   void KeepReplica();
 
   const Parts parts_;

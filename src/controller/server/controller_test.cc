@@ -10,6 +10,7 @@
 #include "controller/testing/fakes.h"
 #include "pki/authority.h"
 #include "proto/archive.grpc.pb.h"
+#include "proto/controller.grpc.pb.h"
 #include "rpc/rpc.h"
 
 namespace ripplemap::controller {
@@ -114,6 +115,20 @@ TEST_F(Controllers, EachRoleCanDoOnlyItsOwnWork) {
   EXPECT_EQ(
       pb::Backup::Stub(Channel(Role::kReader)).Restore(Within(kMinute).get(), {}, &restored).error_code(),
       grpc::PERMISSION_DENIED);
+}
+
+TEST_F(Controllers, ARequestThatArrivesLateUndoesNoLaterChange) {
+  const uint64_t revision = Client(Role::kOperator)->GetSettings().revision();
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  pb::SettingsChange resume;
+  resume.set_paused(false);
+  const auto late = Within(kMinute);
+  late->AddMetadata(kRevisionHeader, std::to_string(revision));
+  pb::Settings reply;
+  EXPECT_EQ(
+      pb::Controller::Stub(Channel(Role::kOperator)).ChangeSettings(late.get(), resume, &reply).error_code(),
+      grpc::UNAVAILABLE);
+  EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
 }
 
 TEST_F(Controllers, WithoutEtcdTheyRefuse) {

@@ -1,5 +1,7 @@
 #include "controller/server/services.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 #include "control/packing.h"
@@ -39,6 +41,15 @@ Status Serve(const ServerContext* context, Roles roles, Reply* reply, const Answ
   } catch (const std::exception& error) {
     return {grpc::INTERNAL, error.what()};
   }
+}
+
+std::optional<uint64_t> RevisionIn(const ServerContext& context) {
+  const auto found = context.client_metadata().find(kRevisionHeader);
+  if (found == context.client_metadata().end()) return std::nullopt;
+  uint64_t revision = 0;
+  if (!absl::SimpleAtoi({found->second.data(), found->second.size()}, &revision))
+    throw Error("{}: expected a number", kRevisionHeader);
+  return revision;
 }
 
 pb::Packed AsPacked(std::string data) {
@@ -94,10 +105,12 @@ class ControlService final : public pb::Controller::Service {
   }
   Status ChangeSettings(ServerContext* context, const pb::SettingsChange* change,
                         pb::Settings* reply) override {
-    return Serve(context, kOperators, reply, [&] { return controller_.ChangeSettings(*change); });
+    return Serve(context, kOperators, reply,
+                 [&] { return controller_.ChangeSettings(*change, RevisionIn(*context)); });
   }
   Status ApplyCatalog(ServerContext* context, const pb::Catalog* wanted, pb::Catalog* reply) override {
-    return Serve(context, kOperators, reply, [&] { return controller_.ApplyCatalog(*wanted); });
+    return Serve(context, kOperators, reply,
+                 [&] { return controller_.ApplyCatalog(*wanted, RevisionIn(*context)); });
   }
 
  private:
