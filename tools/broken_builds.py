@@ -50,6 +50,17 @@ FLAWS = {
         ("src/budget/trial.h", "kHoldMaxUs = 4000", "kHoldMaxUs = 6000"),
         ("src/budget/trial.h", "kHoldLimitUs = 5000", "kHoldLimitUs = 9000"),
     ),
+    "forgotten-holds": flaw(
+        "budget",
+        "after it forgot its budgets",
+        ("src/agent/kernel/datapath.cc", "MonotonicNow() + kBudgetMemoryUs;", "MonotonicNow();"),
+    ),
+    "no-limits": flaw(
+        "budget",
+        "after its budget became",
+        ("src/controller/leader/plan_board.cc", "BudgetOf(policy_, ", "BudgetOf({}, "),
+        ("src/controller/leader/rounds.cc", "mapper_->SetPolicy(settings.settings().policy());", ""),
+    ),
     "long-lease": flaw(
         "failed injector",
         "after a (KILL|FREEZE)",
@@ -60,6 +71,11 @@ FLAWS = {
         "after a PAUSE",
         ("src/controller/leader/plan_board.cc", "paused || policy_.paused() || allowed == 0", "allowed == 0"),
         ("src/engine/mapper/scheduler.cc", " || knowledge.policy.paused()", ""),
+    ),
+    "long-plans": flaw(
+        "failed injector",
+        "after a POWER_LOSS",
+        ("src/controller/leader/plan_board.cc", "asked_at + kFreshness", "asked_at + 10 * kFreshness"),
     ),
     "no-sync": flaw(
         "durability",
@@ -95,6 +111,20 @@ FLAWS = {
         "versions",
         "without a newer test",
         ("src/controller/leader/rounds.cc", "if (!state.empty()) mapper_->Restore(state);", ""),
+    ),
+    "unsaved-settings": flaw(
+        "versions",
+        "but the last change was|of the settings after",
+        (
+            "src/controller/leader/publisher.cc",
+            "if (now.settings.value.settings().revision() > draft.head.settings().settings().revision())",
+            "draft.head.mutable_settings()->mutable_settings()->clear_policy(); if (false)",
+        ),
+    ),
+    "eager-restore": flaw(
+        "versions",
+        "was not lost",
+        ("src/controller/server/restore.cc", "!NeedsRestoring(request, current, archive)", "false"),
     ),
     "lossy-spans-tested": flaw(
         "no partial data",
