@@ -1,5 +1,9 @@
 #include "controller/leader/rounds.h"
 
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
 #include "base/log.h"
 
 namespace ripplemap::controller {
@@ -99,23 +103,24 @@ void Rounds::RunRound(SpanId span) {
   }
   parts_.metrics.Durations("round_seconds", "Time to draw conclusions and to schedule")
       .Observe(Seconds(parts_.clock.Steady() - last_round_at_));
-  if (result.map || !result.tests.empty() || last_round_at_ - progress_.head_moved_at >= kSavePeriod ||
+  std::ranges::move(result.tests, std::back_inserter(unsaved_tests_));
+  if (result.map || last_round_at_ - progress_.head_moved_at >= kSavePeriod ||
       RevisionOf(settings_) != RevisionOf(publisher_.head().settings())) {
-    Save(std::move(result));
+    Save(std::move(result.map));
   }
 }
 
-void Rounds::Save(RoundResult result) {
+void Rounds::Save(std::optional<pb::Map> map) {
   const Micros start = parts_.clock.Steady();
-  const bool has_map = result.map.has_value();
-  if (has_map) parts_.own_traffic.RemoveFrom(*result.map);
+  const bool has_map = map.has_value();
+  if (has_map) parts_.own_traffic.RemoveFrom(*map);
   const auto save_state = [this] {
     std::string state = mapper_->Save();
     parts_.metrics.Gauge("state_bytes", "The mapper's saved state, before compression")
         .Set(static_cast<double>(state.size()));
     return state;
   };
-  publisher_.Publish(std::move(result.map), std::move(result.tests), save_state, settings_);
+  publisher_.Publish(std::move(map), std::exchange(unsaved_tests_, {}), save_state, settings_);
   dispatcher_->SetSaved(AbsorbedSpans());
   NoteHead();
   const Micros took = parts_.clock.Steady() - start;

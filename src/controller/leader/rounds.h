@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "controller/leader/dispatcher.h"
@@ -50,7 +51,7 @@ class Rounds {
   void AbsorbReports();
   bool RoundIsDue(SpanId span) const;
   void RunRound(SpanId span);
-  void Save(RoundResult result);
+  void Save(std::optional<pb::Map> map);
   std::vector<SpanId> AbsorbedSpans() const;
   void NoteHead();
 
@@ -60,7 +61,8 @@ class Rounds {
   std::shared_ptr<const Catalog> catalog_;
   std::unique_ptr<Mapper> mapper_;
   std::unique_ptr<Dispatcher> dispatcher_;
-  SpanId last_span_ = -1;  // the last one that a round has covered
+  std::vector<pb::TestRecord> unsaved_tests_;  // stored with the first state or map that rests on them
+  SpanId last_span_ = -1;                      // the last one that a round has covered
   Micros last_round_at_ = 0;
   mutable std::mutex mutex_;
   Progress progress_;

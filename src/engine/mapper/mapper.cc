@@ -3,6 +3,7 @@
 #include <google/protobuf/arena.h>
 #include <xxhash.h>
 
+#include <cstdlib>
 #include <functional>
 #include <future>
 #include <map>
@@ -76,6 +77,9 @@ struct Mapper::State {
   // A large map's retests never stop, and every version is kept. So they come less often after this long.
   static constexpr Micros kFirstMapping = kHour;
   static constexpr Micros kLongestWithoutVersion = 6 * kHour;
+  // A version costs in proportion to the estate. So does the least time between two, or they would leave a
+  // large estate's leader no time for its reports.
+  static constexpr Micros kVersionGapPerService = 350;
 
   std::shared_ptr<const Catalog> catalog;
   MapperOptions options;
@@ -117,6 +121,8 @@ struct Mapper::State {
   std::optional<pb::Map> MapIfDue(const Knowledge& known, bool young) {
     edges_changed |= claims.TakeChanged();
     const bool overdue = !published || known.now - *published >= kLongestWithoutVersion;
+    const Micros gap = kVersionGapPerService * static_cast<Micros>(catalog->service_count());
+    if (!overdue && std::abs(known.now - *published) < gap) return std::nullopt;
     Chore& pace = known.now - first_round.value_or(known.now) < kFirstMapping ? publishing_edges
                                                                               : publishing_later_edges;
     const bool for_edges = edges_changed && pace.Due(known.now, young);

@@ -132,6 +132,24 @@ TEST_F(MapperTest, ManyReportsAtOnceCountAsTheyWouldOneByOne) {
   EXPECT_EQ(mapper().Save(), other.mapper().Save());
 }
 
+TEST_F(MapperTest, ALargeEstateGetsFewerVersions) {
+  pb::Catalog catalog = TestCatalog();
+  for (int i = 0; i < 40000; ++i) {
+    pb::Catalog::Service& service = *catalog.add_services();
+    service.set_name(fmt::format("gone-{}", i));
+    service.set_port(1);
+    service.set_retired(true);
+  }
+  ChangeCatalog(catalog);
+  Pass(kSpanLength);
+  AddProofOfCall();
+  Pass(2 * kSpanLength);
+  EXPECT_EQ(tests().size(), 1);
+  EXPECT_TRUE(Edges().empty());
+  Pass(kSpanLength);
+  EXPECT_EQ(Edges(), kProved);
+}
+
 TEST_F(MapperTest, AReportFromTheFarFutureDoesNotShutOutItsHost) {
   Pass();
   pb::HostReport report = NextReport(kApp);

@@ -9,12 +9,12 @@ constexpr float kLeastShareOfTwin = 0.5F;
 }  // namespace
 
 // Callers choose among all of a service's instances, or among those in their own site.
-std::vector<HostId> PooledCalls::Twins(ServiceId service, HostId id) const {
+FewHosts PooledCalls::Twins(ServiceId service, HostId id) const {
   const auto alike = [&](HostId other) {
     return catalog_.host(other).site() == catalog_.host(id).site() && Reports(other) &&
            host(other).RequestsTo(service).per_s > kLeastShareOfTwin * host(id).RequestsTo(service).per_s;
   };
-  std::vector<HostId> twins = {id};
+  FewHosts twins = {id};
   for (const HostId other : catalog_.HostsOf(service)) {
     if (other != id && alike(other)) twins.push_back(other);
   }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <vector>
 
 #include "engine/mapper/survey.h"
 
@@ -26,7 +25,7 @@ class PooledCalls {
                                [&](HostId instance) { return !Reports(instance) || holds(instance); });
   }
   // The hosts, `id` among them, whose instances of the service get the same requests as the one on `id`.
-  std::vector<HostId> Twins(ServiceId service, HostId id) const;
+  FewHosts Twins(ServiceId service, HostId id) const;
 
   // Whether `client` on `from` may own some of that host's pooled connections to `service`. With `in_flight`,
   // it would use them before it answers its own request.

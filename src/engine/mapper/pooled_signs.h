@@ -18,7 +18,7 @@ class PooledSigns {
   ServiceId callee() const { return callee_; }
 
   // The caller's hosts, this one among them, on which its requests must take the same path as here.
-  const std::vector<HostId>& witnesses() const { return witnesses_; }
+  const FewHosts& witnesses() const { return witnesses_; }
   // Whether the caller is still working on its request when the calls begin.
   bool in_flight() const { return in_flight_; }
 
@@ -55,7 +55,7 @@ class PooledSigns {
   bool uneven_ = false;
   bool in_flight_ = false;
   std::vector<HostId> showing_;  // the caller's other hosts that show the strongest link
-  std::vector<HostId> witnesses_;
+  FewHosts witnesses_;
   bool shown_everywhere_ = false;
 };
 

@@ -187,8 +187,8 @@ bool HostView::TakesPooledRequests(ServiceId service) const {
   return pool != pooled_in.end() && FirstOf(*pool) == service;
 }
 
-std::vector<HostId> HostView::PooledInstances(ServiceId service) const {
-  std::vector<HostId> servers;
+FewHosts HostView::PooledInstances(ServiceId service) const {
+  FewHosts servers;
   for (auto pool = pooled_out.lower_bound(PairOf(service, 0));
        pool != pooled_out.end() && *pool < PairOf(service, kNoHost); ++pool)
     servers.push_back(SecondOf(*pool));

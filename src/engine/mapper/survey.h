@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <array>
 #include <map>
@@ -21,6 +22,8 @@ namespace ripplemap {
 
 using LinkSummary = pb::HostSummary::Link;
 
+// Made in the innermost loops of searches, so not on the heap.
+using FewHosts = absl::InlinedVector<HostId, 24>;
 // Each of another host.
 using HostReports = std::span<const pb::HostReport* const>;
 
@@ -72,7 +75,7 @@ struct HostView {
   bool PoolsTo(ServiceId service) const { return pooled_services.contains(service); }
   bool TakesPooledRequests(ServiceId service) const;
   // The hosts of the service's instances to which this host keeps connections open.
-  std::vector<HostId> PooledInstances(ServiceId service) const;
+  FewHosts PooledInstances(ServiceId service) const;
   // Whether short connections go to a service's instance, beyond those that open a pool.
   bool OpensShortConnections(ServiceId service, HostId server) const;
   std::span<const LinkSummary> LinksOf(ServiceId caller) const;
