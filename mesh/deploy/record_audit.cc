@@ -16,7 +16,7 @@ using ripplemap::SiteClient;
 using ripplemap::SpanId;
 using Listeners = absl::flat_hash_set<std::pair<ripplemap::Address, uint16_t>>;
 
-constexpr Micros kLongestDelivery = 15 * ripplemap::kSecond;
+constexpr Micros kPatience = 30 * ripplemap::kSecond;
 constexpr Micros kPollPeriod = 250 * ripplemap::kMillisecond;
 
 Listeners ListenersOf(const Deployment& deployment) {
@@ -73,7 +73,7 @@ void AuditRecords(const Deployment& deployment, const std::filesystem::path& cli
   const SpanId last = ripplemap::SpanOf(until);
   const Micros sealed = ripplemap::SpanStart(last + 1) + ripplemap::kSealGrace;
   ripplemap::SleepFor(sealed - ripplemap::SystemClock().Now());
-  const Micros deadline = ripplemap::SystemClock().Steady() + kLongestDelivery;
+  const Micros deadline = ripplemap::SystemClock().Steady() + kPatience;
 
   const ripplemap::pb::Config config = ripplemap::LoadConfig(client_config);
   auto collectors = ripplemap::DialCollectors(config, ripplemap::LoadCredentials(config.tls()));
@@ -83,12 +83,16 @@ void AuditRecords(const Deployment& deployment, const std::filesystem::path& cli
     if (entry["role"] != "agent") continue;
     const Host& host = *std::ranges::find(mesh.hosts, entry["name"].get<std::string>(), &Host::name);
     SiteClient site(collectors.at(mesh.sites[host.site]));
-    try {
-      AwaitComplete(site, host.name, last, deadline);
-      AuditHost(site, listeners, ripplemap::SpanOf(from), last, entry);
-    } catch (const ripplemap::Error& error) {
-      entry["audit_error"] = error.what();
-    }
+    do {
+      try {
+        AwaitComplete(site, host.name, last, deadline);
+        AuditHost(site, listeners, ripplemap::SpanOf(from), last, entry);
+        entry.erase("audit_error");
+      } catch (const ripplemap::Error& error) {
+        entry["audit_error"] = error.what();
+        ripplemap::SleepFor(kPollPeriod);
+      }
+    } while (entry.contains("audit_error") && ripplemap::SystemClock().Steady() < deadline);
   }
 }
 

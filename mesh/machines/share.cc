@@ -1,7 +1,5 @@
 #include "mesh/machines/share.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <future>
 #include <optional>
@@ -49,10 +47,13 @@ void CopyConfigs(const Deployment& deployment, const ShareOptions& options) {
   }
   for (const fs::path& config : configs) {
     const fs::path copy = options.data / config.parent_path().lexically_relative(cluster);
-    fs::create_directories(copy);
-    fs::copy(config.parent_path(), copy, fs::copy_options::recursive | fs::copy_options::skip_existing);
+    ripplemap::CreateFolderDurably(copy);  // a power loss must leave no empty files
+    for (const auto& file : fs::directory_iterator(config.parent_path())) {
+      const fs::path target = copy / file.path().filename();
+      if (!fs::exists(target))
+        ripplemap::WriteFileDurably(target, ripplemap::ReadFile(file), ripplemap::kSecretFile);
+    }
   }
-  sync();  // or a power loss would leave empty files
 }
 
 // This machine's part of the promise checker, if it has one.

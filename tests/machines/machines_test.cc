@@ -24,7 +24,7 @@ using testing::ContainsRegex;
 
 constexpr const char* kProgram = BIN_DIR "/ripplemesh";
 constexpr const char* kMesh = SOURCE_DIR "/tests/run/mesh.json";
-constexpr int kLeadSeconds = 10;
+constexpr int kLeadSeconds = 20;
 constexpr int kTrafficSeconds = 20;
 constexpr ripplemap::Micros kPatience = 2 * ripplemap::kMinute;
 
