@@ -1,4 +1,5 @@
 // Maps a mesh of real processes from softflowd's IPFIX records, with agents that only inject.
+#include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
 
 #include <iostream>
@@ -46,36 +47,20 @@ std::string TakeExports(LiveMesh& live) {
 
 ripplemap::Process StartSoftflowd(const std::string& host, const std::string& collector,
                                   const fs::path& out) {
-  return ripplemap::Process({.arguments = CommandInNode(host, {"softflowd",
-                                                               "-d",
-                                                               "-N",
-                                                               "-i",
-                                                               "any",
-                                                               "-n",
-                                                               collector,
-                                                               "-v",
-                                                               "10",
-                                                               "-A",
-                                                               "micro",
-                                                               "-m",
-                                                               "200000",
-                                                               "-t",
-                                                               "tcp.fin=1",
-                                                               "-t",
-                                                               "tcp.rst=1",
-                                                               "-t",
-                                                               "maxlife=5",
-                                                               "-t",
-                                                               "expint=1",
-                                                               "-c",
-                                                               "/run/" + host + ".ctl"}),
-                             .log = out / "logs" / ("softflowd-" + host + ".log")});
+  const std::vector<std::string> command = absl::StrSplit(
+      fmt::format(
+          "softflowd -d -N -i any -n {} -v 10 -A micro -m 200000 -t tcp.fin=1 -t tcp.rst=1 -t maxlife=5 "
+          "-t expint=1 -c /run/{}.ctl",
+          collector, host),
+      ' ');
+  return ripplemap::Process(
+      {.arguments = CommandInNode(host, command), .log = out / "logs" / ("softflowd-" + host + ".log")});
 }
 
 TEST(Softflowd, ItsRecordsAreEnoughForATrueMap) {
-  const Mesh mesh = LoadMesh(SOURCE_DIR "/tests/exports/map/mesh.json");
-  const fs::path out = fs::absolute("softflowd-run");
-  fs::remove_all(out);
+  const Mesh mesh = LoadMesh(SOURCE_DIR "/tests/exports/mesh.json");
+  const ripplemap::TemporaryFolder folder;
+  const fs::path& out = folder.path();
   EnterLab(out);
   LiveMesh live(mesh, 1, out);
   const std::string collector = TakeExports(live);
