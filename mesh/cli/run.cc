@@ -48,6 +48,7 @@ void Run(const RunOptions& options) {
   progress.reset();
 
   Json report = live.Finish(ran_s);
+  watcher.SaveEvidence();
   report["map"] = watcher.history();
   ripplemap::WriteFile(out / "report.json", report.dump(1) + "\n");
   std::cout << FormatSummary(report) << '\n' << FormatScore(watcher.score());

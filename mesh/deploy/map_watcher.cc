@@ -2,6 +2,7 @@
 
 #include "base/clock.h"
 #include "base/file.h"
+#include "control/tests_behind.h"
 #include "mapfile/map_json.h"
 
 namespace ripplemesh {
@@ -57,6 +58,15 @@ double MapWatcher::Follow(ripplemap::Micros start, double seconds, const OnPoll&
   }
   SaveSnapshotsUpTo(seconds);
   return seconds;
+}
+
+void MapWatcher::SaveEvidence() {
+  try {
+    const ripplemap::SavedMap saved{*map_, ripplemap::TestsBehind(*map_, control_)};
+    ripplemap::WriteFileDurably(out_ / "map.json", ripplemap::ToJson(saved) + "\n");
+  } catch (const ripplemap::Unavailable&) {
+    Count("unanswered");
+  }
 }
 
 void MapWatcher::SaveSnapshotsUpTo(double now_s) {

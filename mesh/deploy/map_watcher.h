@@ -28,6 +28,9 @@ class MapWatcher {
   using OnPoll = std::function<bool(double now_s, const std::vector<ripplemap::pb::Edge>& added)>;
   double Follow(ripplemap::Micros start, double seconds, const OnPoll& on_poll);
 
+  // Adds the tests behind it to map.json, unless the cluster does not answer.
+  void SaveEvidence();
+
   const ripplemap::pb::Map& map() const { return *map_; }
   const MapScore& score() const { return score_; }
   // The score of each version, when it was first read, and how often a read failed or went back.

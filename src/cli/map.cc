@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "cli/question.h"
+#include "control/tests_behind.h"
 #include "mapfile/map_json.h"
 
 namespace ripplemap {
@@ -18,10 +19,7 @@ void PrintMap(const MapOptions& options) {
     std::cout << ToJson(*map) << '\n';
     return;
   }
-  std::vector<std::string> experiments;
-  for (const pb::Edge& edge : map->edges()) experiments.push_back(edge.experiment());
-  for (const pb::Removal& removal : map->removed()) experiments.push_back(removal.experiment());
-  std::cout << ToJson(SavedMap{*map, source->GetTests(experiments)}) << '\n';
+  std::cout << ToJson(SavedMap{*map, TestsBehind(*map, *source)}) << '\n';
 }
 
 }  // namespace

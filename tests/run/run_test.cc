@@ -96,6 +96,10 @@ TEST(RunTest, FindsTheCallAndNothingFalseWhileAPlaceboBesideItFindsNothing) {
 
   EXPECT_THAT(real.Claims("map-1.json"), IsEmpty());
   Json report = real.Report();
+  if (report["map"]["unanswered"] == 0) {
+    EXPECT_NO_THROW(
+        ripplemap::RunProgram({BIN_DIR "/ripplemap", "verify", "--map", real.out() / "map.json"}));
+  }
   for (const Json& version : report["map"]["versions"]) EXPECT_EQ(version["false_claims"], 0);
   EXPECT_EQ(report["traffic"]["failed"], 0);
 
