@@ -181,7 +181,7 @@ def is_caught(name: str, folder: Path, seconds: int, seed: int) -> bool:
     if done.returncode != 0 and breach:
         print(f"caught {name:<19}{breach[0].strip()}", flush=True)
         return True
-    print(f"MISSED {name}\n{done.stdout}{done.stderr}", flush=True)
+    print(f"MISSED {name}, with exit code {done.returncode}\n{done.stdout}{done.stderr}", flush=True)
     return False
 
 

@@ -1,0 +1,49 @@
+# Replacing a lost leader without waiting for its lease
+
+## The problem
+
+Publishing must resume within 10 s of losing any machine at peak. It had taken 9.55 s, at only 2.6 million records a second, and the
+benchmark hit the worst machine only by chance: the one where both the controller and etcd lead. It now always takes etcd's leader down.
+
+Reading the path showed that most of the time was waiting, not work:
+
+| step | time, by the settings |
+| --- | --- |
+| etcd elects a leader | 1 to 2 s |
+| That leader renews every lease, and adds an election timeout to it | 3 + 1 s |
+| The new controller asks every replica for its newest head, and waits for the frozen one | 1 s |
+| It loads the state, runs a round and publishes | the rest |
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| A 2 s lease, and quicker etcd elections | Not built. A leader whose etcd member freezes needs 1 s to turn to another, so healthy leaders would lose their lease |
+| Depose a leader that doesn't answer a follower | Not built. Two controllers that are cut off only from each other would depose each other for ever |
+| A heartbeat key instead of the lease | Not built. Steady writes would make a restarted etcd member's comparison of keys fail |
+| Keep a mapper warm on each follower | Not built. Loading turned out to take under 0.8 s |
+| **A challenge in etcd** | Chosen. A follower that can't reach the leader writes a key, and ends the claim if the key still stands 1 s later. A healthy cluster writes nothing, and a leader that is only out of one follower's reach answers |
+
+Nothing that must be right rests on the lease: the head moves by a transaction on the claim, and plans are fresh only from the leader's
+last look at etcd. So deposing a living leader costs only time. The lease stays, for a leader that answers its peers but has lost etcd.
+The followers' probes also tell a takeover whom not to wait for.
+
+## Results
+
+On 4 shared cores at 400,000 records a second, with one seed, the four losses of the leader took 6.0, 5.1, 7.7 and 10.3 s before, when etcd's
+leader was hit only by chance. They took 5.0, 4.0, 5.9 and 7.8 s after, always with it. In the slowest, the first round waited 3 s for a CPU.
+
+On a quiet machine at 3.1 million, 24 such losses took 3.3 to 6.3 s ([docs/controller.md](../docs/controller.md#figures)). The old code
+was not run there, so part of that gain over 9.55 s is the machine's. A freeze is slower than a kill, as a new client may spend 3 s
+on the frozen controller first, and its change then needs a second round.
+
+One of those runs had an election more than its faults explain, which no figure showed. We did not find its cause.
+
+## A request that outlives its sender
+
+Following a client through a freeze showed a hole. It gives up on the frozen controller, and another confirms its change. The first wakes
+with the request in hand, loses its compare-and-swap, reads the settings again and applies the change once more. An old resume could so end a
+later pause. This was found by reading: one run of 142 faults with the new checks of settings didn't hit it.
+
+Checking that the caller is still there leaves a gap before the commit. Instead each attempt names the revision that it found, so at most one
+attempt succeeds, and none after any other change. It costs one more read. The HTTPS API has no such header.
