@@ -101,6 +101,7 @@ Uplink::Listener Agents::Listen(HostId host) {
           [this](const std::string& collector, const std::string& why) {
             const std::scoped_lock lock(mutex_);
             ++tally_.failovers;
+            ++tally_.failovers_by_cause[why.substr(0, why.find_first_of(":;"))];
             last_failure_ = fmt::format("the last failure was at {}: {}", collector, why);
           }};
 }

@@ -32,6 +32,7 @@ class Agents {
     std::vector<ripplemap::Micros>
         latencies;  // of each batch, from being handed over until acknowledged; sorted
     uint64_t failovers = 0;
+    std::map<std::string, uint64_t> failovers_by_cause;
 
     double Milliseconds(double quantile) const;
   };

@@ -80,7 +80,8 @@ class IngestRun {
                           {"ack_p50_ms", tally.Milliseconds(0.5)},
                           {"ack_p99_ms", tally.Milliseconds(0.99)},
                           {"ack_max_ms", tally.Milliseconds(1)},
-                          {"failovers", tally.failovers}};
+                          {"failovers", tally.failovers},
+                          {"failovers_by_cause", tally.failovers_by_cause}};
     fmt::print(stderr, "{}\n", figures.dump());
     return figures;
   }

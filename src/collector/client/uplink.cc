@@ -10,14 +10,17 @@
 
 #include "base/clock.h"
 #include "base/error.h"
-#include "collector/client/patience.h"
 #include "collector/client/report_stream.h"
+#include "collector/client/scout.h"
 #include "records/codec.h"
 
 namespace ripplemap {
 namespace {
 
 constexpr Micros kHeartbeat = 500 * kMillisecond;
+constexpr Micros kPatience = kSecond;
+constexpr Micros kScoutPatience = 3 * kSecond;
+constexpr Micros kLeastScoutPause = kPatience / 4;
 constexpr Micros kPauseAfterRound = 200 * kMillisecond;
 constexpr Micros kLookAheadInterval = 8 * kSecond;
 // A message takes batches until it is this long.
@@ -49,8 +52,8 @@ class Uplink::Sender {
     const Micros now = Now();
     if (!stream_ && now >= connect_at_) Connect();
     if (!stream_) return true;
-    if (const Micros silence = stream_->Silence(now); silence > patience::kLeast) {
-      if (now >= scout_at_) LookForQuicker(silence);
+    if (stream_->Silence(now) > kPatience) {
+      if (now >= scout_at_) LookForQuicker();
     } else if (may_return_ && sent_ == acknowledged_) {
       rank_ = 0;
       Connect();
@@ -64,7 +67,7 @@ class Uplink::Sender {
   void Stop() {
     stopped_ = true;
     Close(stream_);
-    Close(scout_);
+    scout_.Close();
   }
 
   void Add(std::string batch, Micros given_at) {
@@ -89,9 +92,7 @@ class Uplink::Sender {
 
   void Connect() {
     Close(stream_);
-    Close(scout_);
-    scout_at_ = 0;
-    scouted_ = 0;
+    StopScouting();
     may_return_ = false;
     welcome_ = failures_ == 0;
     sent_ = acknowledged_;
@@ -108,7 +109,7 @@ class Uplink::Sender {
   void MoveOn(const std::string& why) {
     listener_.on_failure(ranked_[rank_].name, why);
     Close(stream_);
-    Close(scout_);
+    scout_.Close();
     rank_ = (rank_ + 1) % ranked_.size();
     if (++failures_ % ranked_.size() != 0) return Connect();
     connect_at_ = Now() + kPauseAfterRound;
@@ -120,39 +121,42 @@ class Uplink::Sender {
     look_ahead_at_ = Now() + kLookAheadInterval;
     ranked_[(rank_ + 1) % ranked_.size()].channel->GetState(/*try_to_connect=*/true);
     if (rank_ == 0) return;
-    Scout(0, [this](std::optional<Micros> delay) { may_return_ = delay && patience::ShouldReturn(*delay); });
-  }
-
-  // Asks the other collectors in turn. A lone one is asked on a new stream.
-  void LookForQuicker(Micros silence) {
-    const size_t rank = (rank_ + 1 + scouted_++ % std::max<size_t>(ranked_.size() - 1, 1)) % ranked_.size();
-    scout_at_ = Now() + patience::TimeToAnswer(silence);
-    Scout(rank, [this, rank](std::optional<Micros> delay) {
-      const Micros now = Now();
-      scout_at_ = now + patience::Pause(stream_->Silence(now));
-      if (!delay || !patience::ShouldLeave(stream_->Silence(now), *delay)) return;
-      listener_.on_failure(ranked_[rank_].name, "it stopped answering");
-      rank_ = rank;
-      Connect();
+    scout_.Ask(ranked_[0].channel, Heartbeat(), [this](std::optional<Micros> delay) {
+      may_return_ = delay && *delay < kPatience / 4;
+      scout_.Close();
     });
   }
 
-  // Sends one heartbeat on a stream of its own, and tells how long batches would wait there, or that they
-  // would be refused.
-  void Scout(size_t rank, const std::function<void(std::optional<Micros> delay)>& tell) {
-    Close(scout_);
-    const auto on_writable = [this] {
-      pb::AgentMessage heartbeat;
-      if (health_) *heartbeat.mutable_health() = *health_;
-      if (scout_->last_sent_at() == 0) scout_->Write(heartbeat, {});
-    };
-    const auto on_message = [this, tell, began = Now()](pb::CollectorMessage& message, auto receipt) {
-      if (!receipt) return;
-      Close(scout_);
-      tell(Now() - began + std::clamp<Micros>(message.backlog_us(), 0, kHour));
-    };
-    const auto on_end = [tell](const std::string&) { tell(std::nullopt); };
-    scout_ = ReportStream::Open(loop, ranked_[rank].channel, {on_writable, on_message, on_end});
+  // Leaving means sending the batches again, which would add to an overload. So it is only for a collector
+  // that is twice as quick. The next one is asked for as long as it answers, since any other needs a
+  // handshake. A lone collector is asked on a second stream.
+  void LookForQuicker() {
+    if (scout_at_ != 0 && scout_.waiting()) ++passed_over_;
+    const size_t rank = (rank_ + 1 + passed_over_ % std::max<size_t>(ranked_.size() - 1, 1)) % ranked_.size();
+    scout_at_ = Now() + kScoutPatience;
+    scout_.Ask(ranked_[rank].channel, Heartbeat(), [this, rank](std::optional<Micros> delay) {
+      const Micros silence = stream_->Silence(Now());
+      const Micros too_soon_by = delay ? 2 * *delay - silence : 0;
+      if (delay && too_soon_by < 0) {
+        listener_.on_failure(ranked_[rank_].name, "it stopped answering");
+        rank_ = rank;
+        return Connect();
+      }
+      passed_over_ += delay ? 0 : 1;
+      scout_at_ = Now() + std::clamp(std::min(too_soon_by, silence / 2), kLeastScoutPause, kScoutPatience);
+    });
+  }
+
+  void StopScouting() {
+    scout_.Close();
+    scout_at_ = 0;
+    passed_over_ = 0;
+  }
+
+  pb::AgentMessage Heartbeat() const {
+    pb::AgentMessage heartbeat;
+    if (health_) *heartbeat.mutable_health() = *health_;
+    return heartbeat;
   }
 
   void Pump() {
@@ -175,8 +179,7 @@ class Uplink::Sender {
     TakePlan(message);
     if (!receipt) return;
     welcome_ = true;
-    scout_at_ = 0;
-    scouted_ = 0;
+    if (scout_at_ != 0) StopScouting();
     if (receipt->batches > acknowledged_ || queue_.empty()) failures_ = 0;
     for (; acknowledged_ < receipt->batches; ++acknowledged_) {
       bytes -= queue_.front().batch.size();
@@ -208,10 +211,10 @@ class Uplink::Sender {
   // After a failure, batches wait until a heartbeat is answered: a collector that refuses is spared them.
   bool welcome_ = true;
   Micros connect_at_ = 0;
-  size_t failures_ = 0;                  // since the last progress
-  std::shared_ptr<ReportStream> scout_;  // only while there is a `stream_`
-  Micros scout_at_ = 0;
-  size_t scouted_ = 0;
+  size_t failures_ = 0;  // since the last progress
+  Scout scout_{loop};    // asks only while there is a `stream_`
+  Micros scout_at_ = 0;  // when to ask again for a quicker collector; 0 until the first time
+  size_t passed_over_ = 0;
   Micros look_ahead_at_ = 0;
   bool may_return_ = false;  // to the preferred collector, once no batch is in flight
   bool stopped_ = false;

@@ -26,10 +26,10 @@ class ScriptedCollector final : public pb::Collector::Service {
 
   grpc::Status Report(grpc::ServerContext*,
                       grpc::ServerReaderWriter<pb::CollectorMessage, pb::AgentMessage>* stream) override {
-    ++streams;
     bool stuck = false;
     for (pb::AgentMessage message; stream->Read(&message);) {
       batches += message.batches_size();
+      heartbeats += message.batches().empty() ? 1 : 0;
       const State now = state;
       if (now == State::kRefusing) return {grpc::UNAVAILABLE, "refused"};
       stuck |= now == State::kOverloaded && message.batches_size() > 0;
@@ -43,7 +43,7 @@ class ScriptedCollector final : public pb::Collector::Service {
   }
 
   std::atomic<State> state = State::kWell;
-  std::atomic<int> streams = 0;
+  std::atomic<int> heartbeats = 0;
   std::atomic<int> batches = 0;
 };
 
@@ -83,8 +83,15 @@ class UplinkTest : public testing::Test {
 TEST_F(UplinkTest, SendsNothingAgainUntilAnotherCollectorIsQuicker) {
   SendOneBatch(State::kOverloaded);
   ASSERT_TRUE(
-      Eventually([&] { return choice(0).batches == 1 && choice(1).streams + choice(2).streams >= 4; }));
+      Eventually([&] { return choice(0).batches == 1 && choice(1).heartbeats + choice(2).heartbeats >= 3; }));
   EXPECT_EQ(CopiesSent(), 1);
+  choice(1).state = choice(2).state = State::kWell;
+  EXPECT_TRUE(Acknowledged());
+}
+
+TEST_F(UplinkTest, PassesOverACollectorThatRefusesForAQuickerOne) {
+  SendOneBatch(State::kOverloaded);
+  choice(1).state = State::kRefusing;
   choice(2).state = State::kWell;
   ASSERT_TRUE(Acknowledged());
   EXPECT_EQ(choice(1).batches, 0);
@@ -92,7 +99,7 @@ TEST_F(UplinkTest, SendsNothingAgainUntilAnotherCollectorIsQuicker) {
 
 TEST_F(UplinkTest, SparesCollectorsThatRefuse) {
   SendOneBatch(State::kRefusing);
-  ASSERT_TRUE(Eventually([&] { return choice(2).streams >= 3; }));
+  ASSERT_TRUE(Eventually([&] { return choice(2).heartbeats >= 3; }));
   EXPECT_LE(CopiesSent(), 1);
   choice(1).state = State::kWell;
   EXPECT_TRUE(Acknowledged());

@@ -10,6 +10,7 @@ namespace ripplemap {
 namespace {
 
 constexpr Micros kSlowAfter = 400 * kMillisecond;
+constexpr Micros kPaceMemory = kSecond;
 constexpr Micros kCallTimeout = 10 * kSecond;
 constexpr size_t kCallBytes = 8 << 20;
 
@@ -36,11 +37,23 @@ void Forwarder::Route(const std::shared_ptr<Job>& job) {
   Pump(peer);
 }
 
+// How long a call takes at the quickest peer that can store.
+Micros Forwarder::QuickestPace(Micros now) const {
+  Micros quickest = kCallTimeout;
+  for (size_t peer = 0; peer < lanes_.size(); ++peer) {
+    if (!view_.CanStore(peer)) continue;
+    const Lane& lane = lanes_[peer];
+    const Micros recent = now - lane.last_ended < kPaceMemory ? lane.last_took : 0;
+    quickest = std::min(quickest, std::max(recent, lane.call ? now - lane.call->started_at : 0));
+  }
+  return quickest;
+}
+
+// When all peers are slow, third copies would only add to their load.
 void Forwarder::Tick() {
   const Micros now = SystemClock().Steady();
-  for (Lane& lane : lanes_) {
-    lane.slow = lane.call && now - lane.call->started_at > kSlowAfter;
-  }
+  const Micros slow_after = std::max(kSlowAfter, 2 * QuickestPace(now));
+  for (Lane& lane : lanes_) lane.slow = lane.call && now - lane.call->started_at > slow_after;
   for (Lane& lane : lanes_) {
     if (!lane.slow) continue;
     std::erase_if(lane.waiting, [](const auto& job) { return !job->done; });
@@ -78,7 +91,10 @@ void Forwarder::Pump(size_t peer) {
 
 void Forwarder::OnReply(size_t peer) {
   const std::unique_ptr<Call> call = std::move(lanes_[peer].call);
-  lanes_[peer].slow = false;
+  Lane& lane = lanes_[peer];
+  lane.slow = false;
+  lane.last_ended = SystemClock().Steady();
+  lane.last_took = lane.last_ended - call->started_at;
   if (stopped_) return;
   if (call->status.ok() && call->reply.disk() == own_disk_) {
     call->status = {grpc::FAILED_PRECONDITION, "its data folder is a copy of this collector's"};

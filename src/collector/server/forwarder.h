@@ -14,8 +14,8 @@
 namespace ripplemap {
 
 // Gets the second copy of batches onto a peer's disk. Each peer has one call in flight, and what arrives
-// meanwhile forms the next. When a peer is slow its batches go to another as well, and the first sync counts.
-// Use it only on the loop's thread, and Stop it before the loop ends.
+// meanwhile forms the next. When a peer is slow, and another is twice as quick, its batches go there as well,
+// and the first sync counts. Use it only on the loop's thread, and Stop it before the loop ends.
 class Forwarder {
  public:
   Forwarder(EventLoop& loop, CollectorSet peers, const PeerView& view, uint64_t own_disk);
@@ -47,10 +47,13 @@ class Forwarder {
     std::unique_ptr<pb::Collector::Stub> stub;
     Jobs waiting;
     std::unique_ptr<Call> call;
+    Micros last_took = 0;
+    Micros last_ended = 0;
     bool slow = false;
   };
 
   bool Promising(size_t peer) const { return !lanes_[peer].slow && view_.CanStore(peer); }
+  Micros QuickestPace(Micros now) const;
   void Route(const std::shared_ptr<Job>& job);
   void Hedge(const Jobs& jobs);
   void Pump(size_t peer);
