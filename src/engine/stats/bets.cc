@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <utility>
+#include <vector>
 
 #include "base/error.h"
 
@@ -43,14 +45,28 @@ double SideStatistic(const Tally& tally, int side) {
   });
 }
 
+// The log of what one trial does to each bettor on a ripple. Plans use few odds, so the same cells recur.
+const std::array<double, kRippleScales.size()>& RippleFactors(const Tally::Entry& entry) {
+  constexpr size_t kRemembered = 1021;
+  struct Known {
+    uint32_t cell = 0;  // one with no coin, which moves no wealth
+    std::array<double, kRippleScales.size()> factors{};
+  };
+  thread_local std::vector<Known> memory(kRemembered);
+  Known& known = memory[entry.cell % kRemembered];
+  if (std::exchange(known.cell, entry.cell) == entry.cell) return known.factors;
+  for (size_t i = 0; i < kRippleScales.size(); ++i) {
+    const double score = entry.odds() == 0 ? 0 : kRippleScales[i] * ScoreOf(entry.level());
+    known.factors[i] = (entry.marked() ? score : 0.0) - std::log1p(entry.odds() * std::expm1(score));
+  }
+  return known.factors;
+}
+
 }  // namespace
 
 double RippleStatistic(const Tally& tally) {
-  return Mixture<kRippleScales.size()>(tally, [](size_t i, const Tally::Entry& entry) {
-    if (entry.odds() == 0) return 0.0;  // no coin was flipped
-    const double score = kRippleScales[i] * ScoreOf(entry.level());
-    return (entry.marked() ? score : 0.0) - std::log1p(entry.odds() * std::expm1(score));
-  });
+  return Mixture<kRippleScales.size()>(
+      tally, [](size_t i, const Tally::Entry& entry) { return RippleFactors(entry)[i]; });
 }
 
 double MovedStatistic(const Tally& tally) { return SideStatistic(tally, 1); }
