@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/error.h"
 #include "engine/analyzer/host_analyzer.h"
 #include "engine/mapper/mapper.h"
 #include "mesh/sim/method/method.h"
@@ -14,15 +15,21 @@ namespace ripplemesh {
 class EngineMethod final : public Method {
  public:
   EngineMethod(std::shared_ptr<const ripplemap::Catalog> catalog, const ripplemap::MapperOptions& options)
-      : catalog_(catalog), hosts_(catalog->host_count()), mapper_(std::move(catalog), options) {}
+      : catalog_(catalog),
+        hosts_(catalog->host_count()),
+        reports_(hosts_.size()),
+        mapper_(std::move(catalog), options) {}
 
   void Analyze(ripplemap::HostSpan span) override {
-    HostState& host = hosts_[span.host];
-    host.report = host.analyzer.Analyze(*catalog_, host.briefing, std::move(span));
+    const ripplemap::HostId id = span.host;
+    HostState& host = hosts_[id];
+    reports_[id] = host.analyzer.Analyze(*catalog_, host.briefing, std::move(span));
   }
 
   ripplemap::RoundResult Round(ripplemap::Micros now) override {
-    for (const HostState& host : hosts_) mapper_.Absorb(host.report);
+    for (const ripplemap::Absorption& outcome : mapper_.AbsorbAll(reports_)) {
+      if (!outcome.flaw.empty()) throw ripplemap::Error("{}", outcome.flaw);
+    }
     ripplemap::RoundResult result = mapper_.Round(now);
     for (ripplemap::pb::Briefing& briefing : result.briefings)
       hosts_.at(briefing.host()).briefing.Swap(&briefing);
@@ -31,21 +38,17 @@ class EngineMethod final : public Method {
   }
 
   // Each host's, from its last span.
-  std::vector<ripplemap::pb::HostReport> Reports() const {
-    std::vector<ripplemap::pb::HostReport> reports;
-    for (const HostState& host : hosts_) reports.push_back(host.report);
-    return reports;
-  }
+  const std::vector<ripplemap::pb::HostReport>& Reports() const { return reports_; }
 
  private:
   struct HostState {
     ripplemap::HostAnalyzer analyzer;
     ripplemap::pb::Briefing briefing;
-    ripplemap::pb::HostReport report;
   };
 
   std::shared_ptr<const ripplemap::Catalog> catalog_;
   std::vector<HostState> hosts_;
+  std::vector<ripplemap::pb::HostReport> reports_;
   ripplemap::Mapper mapper_;
 };
 
