@@ -32,10 +32,11 @@ class Flaw:
     promise: str
     breach: str  # a pattern for the verdict's words
     edits: tuple[Edit, ...]
+    seed: int  # one that draws the faults which this flaw needs
 
 
-def flaw(promise: str, breach: str, *edits: tuple[str, str, str]) -> Flaw:
-    return Flaw(promise, breach, tuple(Edit(*edit) for edit in edits))
+def flaw(promise: str, breach: str, *edits: tuple[str, str, str], seed: int = 128) -> Flaw:
+    return Flaw(promise, breach, tuple(Edit(*edit) for edit in edits), seed)
 
 
 FLAWS = {
@@ -76,6 +77,7 @@ FLAWS = {
         "failed injector",
         "after a POWER_LOSS",
         ("src/controller/leader/plan_board.cc", "asked_at + kFreshness", "asked_at + 10 * kFreshness"),
+        seed=85,
     ),
     "no-sync": flaw(
         "durability",
@@ -189,7 +191,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("flaws", nargs="*", metavar="FLAW", help=f"by default all: {', '.join(FLAWS)}")
     parser.add_argument("--seconds", type=int, default=90)
-    parser.add_argument("--seed", type=int, default=128, help="the default draws what each flaw needs")
+    parser.add_argument("--seed", type=int, help="by default, one that draws what each flaw needs")
     parser.add_argument("--jobs", type=int, default=4, help="labs at once")
     options = parser.parse_args()
     if unknown := set(options.flaws) - set(FLAWS):
@@ -201,7 +203,8 @@ def main() -> int:
         for name in options.flaws or FLAWS:
             folder = Path(scratch) / name
             build(sources, FLAWS[name], folder / "bin")
-            results.append(labs.submit(is_caught, name, folder, options.seconds, options.seed))
+            seed = FLAWS[name].seed if options.seed is None else options.seed
+            results.append(labs.submit(is_caught, name, folder, options.seconds, seed))
         caught = sum(result.result() for result in results)
     print(f"{caught} of {len(results)} broken builds were caught")
     return 0 if caught == len(results) else 1

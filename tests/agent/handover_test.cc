@@ -1,5 +1,8 @@
 // A restart must not forget earlier holds.
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include "base/file.h"
 #include "base/kernel_clocks.h"
@@ -48,6 +51,21 @@ TEST_F(HandoverTest, ADamagedFileCostsAMinuteThatARestartDoesNotShorten) {
 TEST_F(HandoverTest, ACrashWhoseTracesWereRemovedCostsAMinute) {
   WriteFile(File(), "");
   ExpectAMinutesWait();
+}
+
+// A reboot empties the folder and starts the monotonic clock again, as a time namespace does for new
+// children.
+TEST_F(HandoverTest, ARebootCostsAMinute) {
+  std::filesystem::remove(File());
+  const auto start_after_reboot = [this] {
+    CheckSystem(unshare(CLONE_NEWTIME), "making a time namespace");
+    WriteFile("/proc/self/timens_offsets", fmt::format("monotonic {} 0", -MonotonicNow() / kSecond));
+    if (fork() == 0) std::_Exit(BareDatapath(options_).datapath().not_before() >= kMinute ? 0 : 1);
+    int status = -1;
+    wait(&status);
+    std::_Exit(status == 0 ? 0 : 1);
+  };
+  EXPECT_EXIT(start_after_reboot(), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace

@@ -21,6 +21,7 @@ TEST(Faults, EveryPromiseHoldsInAShortSeededRun) {
   EXPECT_GT(verdict.findings[kVersions].counts["versions"], 1);
   EXPECT_GT(verdict.findings[kVersions].counts["restores after losing all"], 0);
   EXPECT_GT(verdict.findings[kVersions].counts["reads of the settings"], 0);
+  EXPECT_GT(verdict.findings[kVersions].counts["reads by HTTPS"], 0);
   EXPECT_GT(verdict.findings[kNoPartialData].counts["complete spans"], 0);
 }
 

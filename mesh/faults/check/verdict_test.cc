@@ -173,6 +173,13 @@ TEST_F(VerdictTest, FindsAVersionThatWentBackChangedOrIsLost) {
   ExpectBreach(kVersions, "has lost version 2");
 }
 
+TEST_F(VerdictTest, AReadByHttpsMustNotGoBackEither) {
+  Add(60, "read { controller: 'b' began: 31 version: 2 by_https: true }");
+  EXPECT_TRUE(Judge().Kept());
+  Add(70, "read { controller: 'b' began: 61 version: 1 by_https: true }");
+  ExpectBreach(kVersions, "b gave version 1 after 2");
+}
+
 TEST_F(VerdictTest, FindsAnEdgeGoneWithoutATest) {
   Add(60, "map { version: 3 }");
   ExpectBreach(kVersions, "orders calls auth is gone");

@@ -18,7 +18,7 @@ void CheckReads(const History& events, Finding& finding) {
   std::map<uint32_t, uint64_t> digests;
   for (const Event& event : EventsOf(events, Event::kRead)) {
     const history::Read& read = event.read();
-    ++finding.counts["reads"];
+    ++finding.counts[read.by_https() ? "reads by HTTPS" : "reads"];
     const uint64_t known = highest.Before(read.began());
     if (read.asked() == 0 && read.version() < known) {
       finding.Breach(event.at(), "{} gave version {} after {} had been read", read.controller(),
@@ -27,7 +27,8 @@ void CheckReads(const History& events, Finding& finding) {
     if (read.asked() != 0 && read.version() != read.asked()) {
       finding.Breach(event.at(), "{} has lost version {}", read.controller(), read.asked());
     }
-    if (digests.try_emplace(read.version(), read.digest()).first->second != read.digest()) {
+    if (!read.by_https() &&
+        digests.try_emplace(read.version(), read.digest()).first->second != read.digest()) {
       finding.Breach(event.at(), "{} gave another content for version {}", read.controller(), read.version());
     }
     highest.Add(event.at(), read.version());

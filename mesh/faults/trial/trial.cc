@@ -9,6 +9,7 @@
 #include "config/config.h"
 #include "config/yaml.h"
 #include "mesh/faults/inflict/nemesis.h"
+#include "mesh/faults/watch/api_reader.h"
 #include "mesh/faults/watch/backups.h"
 #include "mesh/faults/watch/budget_changer.h"
 #include "mesh/faults/watch/recovery.h"
@@ -91,7 +92,11 @@ void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
   Nemesis nemesis(live, disks, clients, history);
   Backups backups(live.OperatorConfig(), live.cluster() / "backup", history);
   {
-    const BudgetChanger budgets(Access(live.cluster()), history);
+    const Access access(live.cluster());
+    const BudgetChanger budgets(access, history);
+    std::list<ApiReader> api_readers;
+    for (const auto& controller : access.config.controllers())
+      api_readers.emplace_back(access, controller, history);
     PlayRounds(nemesis, Schedule(live.deployment(), options.seed), start + options.seconds * kSecond);
   }
   backups.Stop();
