@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/clock.h"
 #include "control_client/control_client.h"
@@ -14,7 +15,6 @@ using ripplemap::SleepFor;
 
 constexpr std::array<uint32_t, 2> kLimitsPpm = {0, 2000};
 constexpr Micros kLimitLasts = 5 * ripplemap::kSecond;
-constexpr Micros kRest = 3 * ripplemap::kSecond;
 constexpr Micros kRetryPause = 100 * ripplemap::kMillisecond;
 
 }  // namespace
@@ -22,7 +22,7 @@ constexpr Micros kRetryPause = 100 * ripplemap::kMillisecond;
 BudgetChanger::BudgetChanger(const Access& access, HistoryWriter& history)
     : control_(ripplemap::ConnectToControllers(access.config, access.credentials)),
       history_(history),
-      repeater_(kRest, [this](const std::stop_token& stop) { Step(stop); }) {}
+      repeater_(kLimitLasts, [this](const std::stop_token& stop) { Step(stop); }) {}
 
 void BudgetChanger::Step(const std::stop_token& stop) {
   pb::ExperimentList list;
@@ -31,12 +31,13 @@ void BudgetChanger::Step(const std::stop_token& stop) {
   } catch (const ripplemap::Error&) {
     return;  // a refusal promises nothing
   }
-  if (list.experiments().empty()) return;
-  const std::string service =
-      std::ranges::max_element(list.experiments(), {}, &pb::ExperimentList::Experiment::holds_per_s)
-          ->service();
-  Change(service, kLimitsPpm[limits_++ % kLimitsPpm.size()], stop);
-  if (SleepFor(kLimitLasts, stop)) Change(service, ripplemap::kFullBudgetPpm, stop);
+  const auto busiest = std::ranges::max_element(list.experiments(), {}, [&](const auto& experiment) {
+    return std::pair(experiment.service() != limited_, experiment.holds_per_s());
+  });
+  if (busiest == list.experiments().end() || busiest->service() == limited_) return;
+  const std::string earlier = std::exchange(limited_, busiest->service());
+  Change(limited_, kLimitsPpm[limits_++ % kLimitsPpm.size()], stop);
+  if (!earlier.empty() && !stop.stop_requested()) Change(earlier, ripplemap::kFullBudgetPpm, stop);
 }
 
 void BudgetChanger::Change(const std::string& service, uint32_t ppm, const std::stop_token& stop) {

@@ -11,7 +11,8 @@
 
 namespace ripplemesh {
 
-// An operator who keeps exempting or limiting whichever service is held most, for a few seconds at a time.
+// An operator who exempts or limits whichever service is held most, and every few seconds moves on to the
+// next. One limit always stands, so that its loss would show.
 class BudgetChanger {
  public:
   // `history` must outlive it.
@@ -24,6 +25,7 @@ class BudgetChanger {
 
   const std::unique_ptr<ripplemap::Control> control_;
   HistoryWriter& history_;
+  std::string limited_;
   uint64_t limits_ = 0;
   ripplemap::Repeater repeater_;
 };
