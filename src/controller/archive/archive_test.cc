@@ -95,10 +95,10 @@ TEST(LocalReplica, DropsAStateOnlyAfterItHasBeenUnusedForTheGrace) {
   machine.Store(write);
   pb::Head head;
   head.add_state(write.blobs(1).id());
-  machine.replica()->DropOldStates(head, 100, 10);
-  machine.replica()->DropOldStates(head, 109, 10);
+  machine.replica()->DropUnused(kStateBlob, WorkingBlobsOf(head), 100, 10);
+  machine.replica()->DropUnused(kStateBlob, WorkingBlobsOf(head), 109, 10);
   EXPECT_EQ(machine.disk.List(kStateBlob).size(), 3);
-  machine.replica()->DropOldStates(head, 110, 10);
+  machine.replica()->DropUnused(kStateBlob, WorkingBlobsOf(head), 110, 10);
   EXPECT_THAT(machine.disk.List(kStateBlob),
               testing::UnorderedElementsAre(write.blobs(1).id(), write.blobs(2).id()));
 }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <span>
 
+#include "controller/archive/blob.h"
 #include "controller/archive/history.h"
 #include "controller/archive/release.h"
 #include "tasks/in_parallel.h"
@@ -42,7 +43,8 @@ size_t WriteBackup(const pb::Head& head, std::vector<ArchiveMember> controllers,
   size_t copied = KeepAll(archive, WorkingBlobsOf(head));  // first, since controllers soon drop an old state
   copied += KeepAll(archive, History(archive).Blobs(head));
   replica.NoteInForce(head);
-  replica.DropOldStates(head, /*now=*/0, /*grace=*/0);
+  for (const std::string_view kind : {kStateBlob, kCatalogBlob})
+    replica.DropUnused(kind, WorkingBlobsOf(head), /*now=*/0, /*grace=*/0);
   return copied;
 }
 

@@ -35,7 +35,7 @@ class Chain : public testing::Test {
     const auto replica = machines_[machine].replica();
     Archive archive(machines_.members, replica.get());
     History history(archive);
-    return Keeper(*replica, archive, history, ManualClock()).Step(head_);
+    return Keeper(*replica, archive, history, ManualClock()).Step(head_, {});
   }
 
   // Whether the machine could serve everything alone.
@@ -147,6 +147,29 @@ TEST_F(Chain, ALostBlobIsReportedAndHoldsUpNoOther) {
   EXPECT_EQ(progress.missing, 1);
   EXPECT_EQ(progress.unchecked, 0);
   EXPECT_THAT(progress.why_missing, testing::HasSubstr(head_.map().blob()));
+}
+
+TEST_F(Chain, ACatalogGoesAnHourAfterNothingUsesIt) {
+  ReleaseVersions(1);
+  const std::vector blobs = {MakeBlob(kCatalogBlob, "replaced"), MakeBlob(kCatalogBlob, "of the state"),
+                             MakeBlob(kCatalogBlob, "applied, but not yet taken up by a leader")};
+  machines_[1].down = true;  // so that the write waits for machine 0
+  archive_.Write(blobs);
+  head_.set_state_catalog(blobs[1].id());
+  pb::StoredSettings settings;
+  settings.set_catalog(blobs[2].id());
+  ManualClock clock;
+  Keeper keeper(*machines_[0].replica(), archive_, history_, clock);
+  for (const Micros wait : {Micros{0}, kHour - 1}) {
+    clock.Advance(wait);
+    keeper.Step(head_, settings);
+  }
+  EXPECT_EQ(machines_[0].disk.List(kCatalogBlob).size(), 3);
+  clock.Advance(1);
+  keeper.Step(head_, settings);
+  EXPECT_THAT(machines_[0].disk.List(kCatalogBlob),
+              testing::UnorderedElementsAre(blobs[1].id(), blobs[2].id()));
+  ExpectWhole(0);
 }
 
 TEST_F(Chain, ABackupCopiesOnlyWhatIsNewAndRefillsEmptyDisks) {

@@ -1,5 +1,6 @@
 #include "controller/archive/keeper.h"
 
+#include "controller/archive/blob.h"
 #include "controller/archive/release.h"
 
 namespace ripplemap::controller {
@@ -8,10 +9,11 @@ namespace {
 constexpr Micros kFullCheckPeriod = 6 * kHour;
 constexpr Micros kStepLength = kSecond;
 constexpr Micros kStateGrace = kMinute;
+constexpr Micros kCatalogGrace = kHour;  // each map has a copy of its own
 
 }  // namespace
 
-Keeper::Progress Keeper::Step(const pb::Head& head) {
+Keeper::Progress Keeper::Step(const pb::Head& head, const pb::StoredSettings& settings) {
   if (head.lineage() != lineage_ || clock_.Steady() >= next_full_check_) {
     lineage_ = head.lineage();
     next_full_check_ = clock_.Steady() + kFullCheckPeriod;
@@ -21,7 +23,10 @@ Keeper::Progress Keeper::Step(const pb::Head& head) {
   }
   Progress progress;
   // First, because it makes room on a full disk. The replica's own newest state stays.
-  replica_.DropOldStates(head, clock_.Steady(), kStateGrace);
+  std::vector<std::string> in_use = WorkingBlobsOf(head);
+  in_use.push_back(settings.catalog());
+  replica_.DropUnused(kStateBlob, in_use, clock_.Steady(), kStateGrace);
+  replica_.DropUnused(kCatalogBlob, in_use, clock_.Steady(), kCatalogGrace);
   KeepWorkingBlobs(head, progress);
   replica_.NoteInForce(head);
   for (std::string& id : history_.Blobs(head, listed_)) {

@@ -10,7 +10,8 @@
 namespace ripplemap::controller {
 
 // Keeps the local replica whole. It fetches what the replica missed while it was away, and reads every blob
-// at the start and every few hours, replacing the damaged ones. Not thread-safe.
+// at the start and every few hours, replacing the damaged ones. It deletes states and catalogs that nothing
+// uses any more. Not thread-safe.
 class Keeper {
  public:
   struct Progress {
@@ -24,9 +25,9 @@ class Keeper {
   Keeper(LocalReplica& replica, Archive& archive, History& history, const Clock& clock)
       : replica_(replica), archive_(archive), history_(history), clock_(clock) {}
 
-  // Works for about a second at most, newest blobs first. `head` is the one in force. Throws Error if the
-  // disk fails, or if the head's state or the chain of releases is out of reach.
-  Progress Step(const pb::Head& head);
+  // Works for about a second at most, newest blobs first. `head` and `settings` are those in force. Throws
+  // Error if the disk fails, or if the head's state or the chain of releases is out of reach.
+  Progress Step(const pb::Head& head, const pb::StoredSettings& settings);
 
  private:
   void KeepWorkingBlobs(const pb::Head& head, Progress& progress);

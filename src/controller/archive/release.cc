@@ -133,11 +133,4 @@ std::vector<std::string> BlobsOf(const pb::Release& release) {
   return ids;
 }
 
-std::vector<std::string> WorkingBlobsOf(const pb::Head& head) {
-  std::vector<std::string> ids(head.state().begin(), head.state().end());
-  if (!head.state_catalog().empty()) ids.push_back(head.state_catalog());
-  if (head.has_settings()) ids.push_back(head.settings().catalog());
-  return ids;
-}
-
 }  // namespace ripplemap::controller

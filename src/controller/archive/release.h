@@ -53,7 +53,5 @@ pb::Catalog ReadCatalog(Archive& archive, const std::string& id);
 
 // The blobs that a release adds, apart from itself.
 std::vector<std::string> BlobsOf(const pb::Release& release);
-// The blobs that a leader needs to start from a head: its state and its catalogs.
-std::vector<std::string> WorkingBlobsOf(const pb::Head& head);
 
 }  // namespace ripplemap::controller

@@ -25,6 +25,13 @@ void CheckFormat(const pb::Head& head) {
   }
 }
 
+std::vector<std::string> WorkingBlobsOf(const pb::Head& head) {
+  std::vector<std::string> ids(head.state().begin(), head.state().end());
+  if (!head.state_catalog().empty()) ids.push_back(head.state_catalog());
+  if (head.has_settings()) ids.push_back(head.settings().catalog());
+  return ids;
+}
+
 LocalReplica::LocalReplica(Disk& disk) : disk_(disk) {
   try {
     if (const auto packed = disk_.Read(kRecordFile)) record_ = UnpackMessage<pb::ReplicaRecord>(*packed);
@@ -82,21 +89,19 @@ void LocalReplica::Merge(const pb::ReplicaRecord& news) {
   record_ = std::move(merged);
 }
 
-void LocalReplica::DropOldStates(const pb::Head& in_force, Micros now, Micros grace) {
-  const std::vector<std::string> stored = disk_.List(kStateBlob);
+void LocalReplica::DropUnused(std::string_view kind, const std::vector<std::string>& in_use, Micros now,
+                              Micros grace) {
+  const std::vector<std::string> stored = disk_.List(kind);
   const std::scoped_lock lock(mutex_);
-  std::map<std::string, Micros> unused;
+  const std::vector<std::string> newest = WorkingBlobsOf(record_.newest());
   for (const std::string& id : stored) {
-    if (std::ranges::count(in_force.state(), id) + std::ranges::count(record_.newest().state(), id) > 0)
-      continue;
-    const Micros since = unused_since_.try_emplace(id, now).first->second;
-    if (now - since >= grace) {
+    if (std::ranges::count(in_use, id) + std::ranges::count(newest, id) > 0) {
+      unused_since_.erase(id);
+    } else if (now - unused_since_.try_emplace(id, now).first->second >= grace) {
       disk_.Remove(id);
-    } else {
-      unused.emplace(id, since);
+      unused_since_.erase(id);
     }
   }
-  unused_since_ = std::move(unused);
 }
 
 }  // namespace ripplemap::controller

@@ -18,6 +18,8 @@ inline constexpr uint32_t kHeadFormat = 2;
 bool IsOlder(const pb::Head& a, const pb::Head& b);
 // Throws Error if this program is too old for it.
 void CheckFormat(const pb::Head& head);
+// The blobs that a leader needs to start from a head: its state and its catalogs.
+std::vector<std::string> WorkingBlobsOf(const pb::Head& head);
 
 // One controller's store, here or across the network. Thread-safe. Each method throws Error if it fails.
 class ReplicaLink {
@@ -41,9 +43,10 @@ class LocalReplica final : public ReplicaLink {
 
   // Remembers that `head` has been in force.
   void NoteInForce(const pb::Head& head);
-  // Deletes saved states that neither `in_force` nor the newest head uses, and that were found unused
-  // `grace` or longer before `now`. The grace covers states whose head is still on its way.
-  void DropOldStates(const pb::Head& in_force, Micros now, Micros grace);
+  // Deletes the states or the catalogs that are not `in_use`, nor the newest head's, and that were found
+  // unused `grace` or longer before `now`. The grace covers those whose head or settings are still on their
+  // way.
+  void DropUnused(std::string_view kind, const std::vector<std::string>& in_use, Micros now, Micros grace);
 
  private:
   void Merge(const pb::ReplicaRecord& news);

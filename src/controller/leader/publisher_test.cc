@@ -40,7 +40,7 @@ class Succession : public testing::Test {
       const auto replica = machines_[i].replica();
       Archive archive(machines_.members, replica.get());
       History history(archive);
-      Keeper(*replica, archive, history, clock_).Step(registry_.Read().head.value);
+      Keeper(*replica, archive, history, clock_).Step(registry_.Read().head.value, {});
     }
   }
 

@@ -192,11 +192,12 @@ pb::RestoreReply Controller::Restore(const pb::RestoreRequest& request) {
 void Controller::KeepReplica() {
   Metrics& metrics = parts_.leader.metrics;
   try {
-    const pb::Head head = Current().head.value;
+    const Snapshot snapshot = Current();
+    const pb::Head& head = snapshot.head.value;
     metrics.Gauge("map_version", "The newest version in force").Set(head.version());
     metrics.Gauge("head_written_timestamp_seconds", "When the evidence was last saved")
         .Set(static_cast<double>(head.written().seconds()));
-    const Keeper::Progress progress = keeper_.Step(head);
+    const Keeper::Progress progress = keeper_.Step(head, snapshot.settings.value);
     metrics.Counter("archive_fetched_total", "Blobs that were missing or damaged here, and were fetched")
         .Increment(static_cast<double>(progress.fetched));
     metrics.Gauge("archive_unchecked", "Blobs yet to be checked")
