@@ -131,3 +131,40 @@ With the stricter checks and the etcd fix, three labs ran at once on 12 quiet co
 
 The status check needs only one good answer, so we counted them apart: in the first run, all 133 from 8 s into a fault showed it.
 No etcd member went on alone in these runs, so only `tests/etcd` covers that.
+
+## The crash in gRPC's timer thread, explained
+
+It came a third time, again in a checker that ran under `SCHED_IDLE`. So we wrote a small program with gRPC alone: 24 channels, slow calls, and
+keepalive times cut from seconds to milliseconds, starved in the same way.
+
+| keepalive time, timeout | runs of up to 2 minutes | crashes |
+| --- | --- | --- |
+| 1 ms, 3 ms | 4 | 2 |
+| 1 and 1, 2 and 10, 5 and 30 ms | 12 | 0 |
+
+The core had the same jump from the timer thread's list of closures, and the "closure" was the dummy node of a transport's queue. So one closure
+had been on both lists at once. In the source of 1.51.1, each keepalive round initialises the watchdog's closure again without waiting for the last
+round's to have run. That takes one thread standing still for a whole keepalive time, 1 s for us, while others go on. A frozen process is safe, as
+all its threads stop.
+
+| option | verdict |
+| --- | --- |
+| No keepalives | Not built. They are how a client leaves a frozen peer in 3 s, without a short limit on long calls |
+| 2 s and a timeout of 1 s, for the same 3 s | Not built. It only doubles the stall that is needed, and drops connections to any peer that is 1 s late |
+| A gRPC of our own build | Not built. We would lose Debian's security updates |
+| Leave it | Chosen. A crash costs a restart, and none has been seen at normal priority |
+
+## More of the promises
+
+Fourteen promises had no check. We added those that a history can show: exemptions and lower budgets, settings that stay changed, agents that stop
+or lose their counts, marking without controllers or etcd, lost detectors and controllers in the status, the HTTPS API's versions, and restores that
+must change nothing. Agents' new faults come from a number that each fault already had, so every seed draws what it did before.
+
+A reboot can't be staged in a lab. A time namespace would move the agent's monotonic clock, but not the one that its BPF program reads.
+
+The broken builds found two weaknesses:
+
+- **A build that dropped every budget at each takeover passed.** Limits lasted 5 s with gaps between, and the next change usually began during the
+  outage, so no read had a certain answer. One limit now always stands.
+- **A build whose plans stayed fresh for 19 s passed** with the usual seed, whose only loss of all controllers comes 3 s into the first round. A flaw can now
+  name its seed.

@@ -125,7 +125,7 @@ FLAWS = {
     ),
     "eager-restore": flaw(
         "versions",
-        "was not lost",
+        "has lost version|was not lost",
         ("src/controller/server/restore.cc", "!NeedsRestoring(request, current, archive)", "false"),
     ),
     "lossy-spans-tested": flaw(
