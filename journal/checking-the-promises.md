@@ -166,5 +166,5 @@ The broken builds found two weaknesses:
 
 - **A build that dropped every budget at each takeover passed.** Limits lasted 5 s with gaps between, and the next change usually began during the
   outage, so no read had a certain answer. One limit now always stands.
-- **A build whose plans stayed fresh for 19 s passed** with the usual seed, whose only loss of all controllers comes 3 s into the first round. A flaw can now
+- **A build whose plans stayed fresh for 19 s passed** with the usual seed, whose only long loss of all controllers comes 3 s into the first round. A flaw can now
   name its seed.

@@ -131,7 +131,10 @@ Fault Nemesis::Begin(const PlannedFault& planned) {
       ProgramOf(node).Kill();
     }
   }
-  if (planned.kind == Fault::FORGET) EmptySavedBudgets();
+  // An agent that was too slow to stop has been killed, and has left its counts in the kernel.
+  if (StopsCleanly(planned.kind) && Now() - fault.began() >= ripplemap::Process::kDefaultGrace)
+    fault.set_kind(Fault::KILL);
+  if (fault.kind() == Fault::FORGET) EmptySavedBudgets();
   fault.set_in_force(Now());
   for (const std::string& node : planned.nodes) {
     if (disks_.contains(node)) Strike(disks_.at(node), planned);
