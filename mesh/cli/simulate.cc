@@ -67,6 +67,7 @@ void AddSimulateCommand(CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false);
   command->add_flag("--placebo", arguments->traffic.placebo, "Log marks, but secretly hold nothing");
+  command->add_flag("--cloud", arguments->traffic.physics.cloud, "Add the uneven round trips of a cloud");
   command->add_option("--method", arguments->method, "What makes the map")
       ->check(CLI::IsMember({"ripplemap"}) | CLI::IsMember(baselines::BaselineNames()))
       ->capture_default_str();

@@ -51,6 +51,8 @@ void Recorder::Add(const Event& event, const ClockReading& clocks) {
   switch (event.kind) {
     case kEventStart:
       return AddStart(event, clocks);
+    case kEventHandshake:
+      return AddHandshake(event);
     case kEventEnd:
       return AddEnd(event, clocks);
     case kEventReply:
@@ -86,6 +88,14 @@ void Recorder::AddStart(const Event& event, const ClockReading& clocks) {
     Write(known->second.span, known->second.record);  // it ended in silence
     known->second = flow;
   }
+}
+
+void Recorder::AddHandshake(const Event& event) {
+  const auto found = flows_.find(EndsOf(event));
+  if (found == flows_.end() || found->second.record.round_trip.timed()) return;
+  OpenFlow& flow = found->second;
+  flow.record.round_trip =
+      RoundTrip::Of(static_cast<Micros>((event.time_ns - flow.start_ns) / kNanosPerMicro));
 }
 
 void Recorder::AddEnd(const Event& event, const ClockReading& clocks) {

@@ -67,6 +67,7 @@ class Recorder {
   };
 
   void AddStart(const Event& event, const ClockReading& clocks);
+  void AddHandshake(const Event& event);
   void AddEnd(const Event& event, const ClockReading& clocks);
   void AddReply(const Event& event, const ClockReading& clocks);
   void Count(SpanId span, CensusRecord record);

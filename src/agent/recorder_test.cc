@@ -52,6 +52,14 @@ class RecorderTest : public testing::Test {
   Recorder recorder_;
 };
 
+TEST_F(RecorderTest, TimesAHandshakeByItsFirstAck) {
+  Start(100);
+  for (const Micros at : {1300, 1900})
+    recorder_.Add({.time_ns = Stamp(at), .tuple = kTuple, .kind = kEventHandshake}, clocks_);
+  End(5000);
+  EXPECT_EQ(Sealed().flows.at(0).round_trip.us(), 1200);
+}
+
 TEST_F(RecorderTest, OnlyTheSpanInWhichItStartedIsIncomplete) {
   EXPECT_TRUE(Sealed(kSpan - 1).header.seal->lossy());
   EXPECT_FALSE(recorder_.SealIsDue(At(kSpanLength + SealDelay("host") - 1)));

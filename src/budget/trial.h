@@ -23,6 +23,9 @@ enum {
   kLaneReuseUs = 12000,
   // A lane whose packets are still unaccounted for after this long has lost them.
   kLaneAbandonUs = 1000000,
+
+  // Of the connections from other hosts that are not held, one in this many has its handshake timed.
+  kTimedHandshakes = 4,
 };
 
 struct Lane {

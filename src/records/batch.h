@@ -44,6 +44,7 @@ struct FlowRecord {
   Direction direction = Direction::kOutbound;
   StartKind kind = StartKind::kConnection;
   Coin coin;  // the trial on its start, if there was one
+  RoundTrip round_trip;
 };
 
 // Flows without trials that differ only in their starts, for a source that has them grouped already.

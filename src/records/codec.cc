@@ -52,14 +52,20 @@ std::pair<Direction, uint8_t> SplitTag(uint8_t tag, uint8_t last_kind) {
 uint32_t StoredDuration(uint32_t duration_us) { return duration_us + 1; }
 
 Row ToRow(const FlowRecord& flow, uint64_t origin) {
-  return {flow.ends, flow.start - origin, StoredDuration(flow.duration_us),
-          MakeTag(flow.direction, static_cast<uint8_t>(flow.kind)), flow.coin};
+  return {flow.ends,
+          flow.start - origin,
+          StoredDuration(flow.duration_us),
+          MakeTag(flow.direction, static_cast<uint8_t>(flow.kind)),
+          flow.coin,
+          flow.round_trip};
 }
 
 FlowRecord ToFlow(const Row& row, uint64_t origin) {
   const auto [direction, kind] = SplitTag(row.tag, static_cast<uint8_t>(StartKind::kPooledRequest));
-  return {row.ends, static_cast<Micros>(row.time + origin), row.value - 1, direction, StartKind{kind},
-          row.coin};
+  return {row.ends,        static_cast<Micros>(row.time + origin),
+          row.value - 1,   direction,
+          StartKind{kind}, row.coin,
+          row.round_trip};
 }
 
 Row ToRow(const ReplyRecord& reply, uint64_t origin) {

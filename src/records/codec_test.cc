@@ -25,8 +25,13 @@ class WildRecords {
       const auto direction = static_cast<Direction>(random_() % 3);
       const Endpoints ends = {AnyAddress(), AnyAddress(), Any<uint16_t>(), Any<uint16_t>()};
       if (i % 3 == 0) {
-        batch.flows.push_back({ends, Any<Micros>(), Any<uint32_t>(), direction,
-                               static_cast<StartKind>(random_() % 3), AnyCoin()});
+        batch.flows.push_back({ends,
+                               Any<Micros>(),
+                               Any<uint32_t>(),
+                               direction,
+                               static_cast<StartKind>(random_() % 3),
+                               AnyCoin(),
+                               {Any<uint16_t>()}});
       } else if (i % 3 == 1) {
         batch.replies.push_back({ends, Any<Micros>(), Any<uint32_t>(), AnyCoin()});
       } else {

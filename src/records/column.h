@@ -27,6 +27,8 @@ class ColumnReader {
  public:
   explicit ColumnReader(std::string_view bytes) : bits_(bytes) {}
   Column Get(size_t length);
+  // What follows the columns that have been read, and their padding.
+  std::string_view Rest() const { return bits_.Rest(); }
 
  private:
   BitReader bits_;

@@ -122,6 +122,7 @@ class SpanBuilder {
                   .client_port = flow.ends.client_port};
     if (!inbound) return;
     connection.coin = flow.coin;
+    connection.round_trip = flow.round_trip;
     connection.reply_held = held_replies_.contains({flow.start, flow.ends.client_port});
     if (const auto lone = lone_trials_.find(&flow); lone != lone_trials_.end())
       Join(*lone->second, connection);

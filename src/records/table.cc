@@ -220,6 +220,39 @@ void GetValuesAndCoins(ColumnReader& in, std::vector<Row>& rows) {
   }
 }
 
+// Few rows have one. With none, this takes no bytes.
+std::string EncodeRoundTrips(const std::vector<Channel>& channels) {
+  Column positions, units;
+  size_t position = 0;
+  for (const Channel& channel : channels) {
+    for (const Table::Entry& row : channel.rows) {
+      if (row.round_trip.timed()) {
+        positions.push_back(position);
+        units.push_back(row.round_trip.units);
+      }
+      ++position;
+    }
+  }
+  if (units.empty()) return {};
+  ColumnWriter out;
+  out.Put({units.size()});
+  out.Put(Differences(positions));
+  out.Put(units);
+  return std::move(out).Finish();
+}
+
+void DecodeRoundTrips(std::string_view bytes, std::vector<Row>& rows) {
+  if (bytes.empty()) return;
+  ColumnReader in(bytes);
+  const Column positions = Sums(in.Get(GetCount(in, rows.size())));
+  const Column units = in.Get(positions.size());
+  for (size_t i = 0; i < positions.size(); ++i) {
+    if (positions[i] >= rows.size())
+      throw Error("a batch has a round trip for a record that it doesn't have");
+    rows[positions[i]].round_trip.units = static_cast<uint16_t>(units[i]);
+  }
+}
+
 }  // namespace
 
 Table GroupByChannel(const std::vector<Row>& rows) {
@@ -243,7 +276,8 @@ Table GroupByChannel(const std::vector<Row>& rows) {
   for (size_t i = 0; i < rows.size(); ++i) {
     Table::Channel& channel = table.channels[channel_of[i]];
     const Row& row = rows[i];
-    table.entries[channel.first + channel.size++] = {row.time, row.value, row.ends.client_port, row.coin};
+    table.entries[channel.first + channel.size++] = {row.time, row.value, row.ends.client_port, row.coin,
+                                                     row.round_trip};
   }
   for (const Table::Channel& channel : table.channels) {
     std::ranges::sort(std::span(table.entries).subspan(channel.first, channel.size), {}, &Table::Entry::time);
@@ -258,7 +292,7 @@ std::string EncodeTable(const Table& table) {
   PutChannels(channels, out);
   PutStarts(channels, table.entries.size(), out);
   PutValuesAndCoins(channels, table.entries.size(), out);
-  return std::move(out).Finish();
+  return std::move(out).Finish() + EncodeRoundTrips(channels);
 }
 
 std::vector<Row> DecodeTable(std::string_view bytes, size_t count) {
@@ -268,6 +302,7 @@ std::vector<Row> DecodeTable(std::string_view bytes, size_t count) {
   const Column sizes = GetChannels(in, count, rows);
   GetStarts(in, sizes, rows);
   GetValuesAndCoins(in, rows);
+  DecodeRoundTrips(in.Rest(), rows);
   return rows;
 }
 

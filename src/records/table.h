@@ -16,6 +16,7 @@ struct Row {
   uint32_t value = 0;
   uint8_t tag = 0;
   Coin coin;
+  RoundTrip round_trip;
 };
 
 // Rows as they are stored: grouped into channels by addresses, server port and tag, and sorted by time within
@@ -34,6 +35,7 @@ struct Table {
     uint32_t value = 0;
     uint16_t client_port = 0;
     Coin coin;
+    RoundTrip round_trip;
   };
   std::vector<Channel> channels;
   std::vector<Entry> entries;

@@ -78,6 +78,26 @@ TEST_F(PacketTest, EachKindOfPacketGivesItsEvent) {
   }
 }
 
+TEST_F(PacketTest, TheHandshakesOfOneConnectionInFourAreTimed) {
+  path_.Plan(0, 0);
+  for (uint32_t sequence = 0; sequence < 2 * kTimedHandshakes; ++sequence) {
+    path_.Receive(Frame{.from_port = ++port_, .sequence = sequence});
+    path_.Receive(Frame{.from_port = port_, .flags = TH_ACK, .sequence = sequence + 1});
+    path_.Receive(Frame{.from_port = port_, .flags = TH_ACK, .sequence = sequence + 1, .payload_bytes = 8});
+    path_.Receive(Frame{.from_port = port_, .flags = TH_ACK, .sequence = sequence + 9});
+  }
+  EXPECT_EQ(std::ranges::count(path_.Events(), kEventHandshake, &Event::kind), 2);
+}
+
+TEST_F(PacketTest, TheHandshakeOfAHeldStartIsNotTimed) {
+  AllowHolds(kEven, 0);
+  for (int i = 0; i < kManyFlips; ++i) {
+    const bool held = path_.Receive(Frame{.from_port = ++port_, .sequence = 0}).verdict == kHeld;
+    path_.Receive(Frame{.from_port = port_, .flags = TH_ACK, .sequence = 1});
+    EXPECT_EQ(std::ranges::count(path_.Events(), kEventHandshake, &Event::kind), held ? 0 : 1);
+  }
+}
+
 TEST_F(PacketTest, ACutOffHeaderPassesUnseen) {
   const std::string frame = Frame{}.Bytes();
   EXPECT_EQ(path_.Receive(frame.substr(0, frame.size() - 1)).verdict, kPassed);
@@ -118,7 +138,7 @@ TEST_F(PacketTest, ASynRepeatedAfterClearingAnOldConnectionEarnsNothing) {
   const Frame syn = HeldSyn();
   const Instance before = path_.instance();
   path_.Send(syn.Answer(TH_ACK));
-  path_.Receive({.from_port = syn.from_port, .flags = TH_RST, .sequence = 7777});
+  path_.Receive(Frame{.from_port = syn.from_port, .flags = TH_RST, .sequence = 7777});
   EXPECT_EQ(path_.Receive(syn).verdict, kPassed);
   EXPECT_EQ(path_.instance().requests, before.requests);
 }

@@ -29,6 +29,7 @@ struct FlowEntry {
   ripplemap::Coin coin;
   Kind kind;
   bool reply_held = false;
+  ripplemap::RoundTrip round_trip;
 };
 
 // Hosts are dealt into shards, which can be read in parallel.

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "engine/span/scatter.h"
 #include "mesh/arrivals/random.h"
 #include "mesh/sim/traffic/nanos.h"
 
@@ -20,6 +21,18 @@ struct Jittered {
   }
 };
 
+// What a cloud's network adds to each packet between two hosts, as measured on virtual machines that were
+// joined by tunnels. A site's hosts are in three zones, which neither the mesh nor the catalog names.
+inline Nanos CloudDelay(uint32_t host_a, uint32_t host_b, Random& random) {
+  constexpr Jittered kUsual{250'000, 600'000};
+  constexpr Nanos kBetweenZones = 450'000;
+  constexpr Jittered kQueued{0, 5'000'000};
+  constexpr double kQueuedChance = 0.03;
+  const auto zone = [](uint32_t host) { return ripplemap::Scatter(host) % 3; };
+  const Nanos usual = kUsual.Draw(random) + (zone(host_a) != zone(host_b) ? kBetweenZones : 0);
+  return usual + (random.Uniform() < kQueuedChance ? kQueued.Draw(random) : 0);
+}
+
 // The small delays of real machines, which a mesh file leaves out. They were measured on `ripplemesh run`.
 struct Physics {
   // Added to half the round trip, for each packet.
@@ -36,6 +49,8 @@ struct Physics {
   Jittered release{40'000, 130'000};
   Jittered stall{100'000, 700'000};
   double stall_chance = 0.01;
+  // Whether packets between hosts take a CloudDelay as well.
+  bool cloud = false;
 
   // Machines that take no time.
   static Physics Ideal() { return {{}, {}, {}, {}, {}, {}, {}, 0}; }

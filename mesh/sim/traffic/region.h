@@ -128,7 +128,9 @@ class alignas(64) Region {
     const Process& server = process(call->process);
     const Nanos wire =
         client.host == server.host ? program_.loopback() : program_.OneWay(client.site, server.site);
-    return wire + physics_.hop.Draw(call->random);
+    const Nanos usual = wire + physics_.hop.Draw(call->random);
+    if (!physics_.cloud || client.host == server.host) return usual;
+    return usual + CloudDelay(client.host, server.host, call->random);
   }
 
   void Schedule(Task* task, Task::Event event, Nanos time) { Send(task, event, time, id_); }

@@ -84,7 +84,10 @@ void Region::Accept(Task* call, Nanos now) {
   }
   const Nanos accepted = now + Hop(call);
   const Nanos sent = std::max(accepted + physics_.wake_up.Draw(call->random), call->caller_free);
-  Ask(call, sent + Hop(call));
+  const Nanos way_back = Hop(call);
+  if (peer != server.host && call->client_port % kTimedHandshakes == 0 && !call->server_entry->coin.marked)
+    call->server_entry->round_trip = ripplemap::RoundTrip::Of((accepted + way_back - now) / kNanosPerMicro);
+  Ask(call, sent + way_back);
 }
 
 // The request has reached its server's host.

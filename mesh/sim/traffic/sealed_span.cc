@@ -84,8 +84,8 @@ void SealedSpan::Add(const FlowEntry& entry, HostSpan& out) const {
     out.reply_trials.push_back({start, duration, entry.service, entry.peer, entry.client_port, entry.coin});
   } else {
     (entry.kind == FlowEntry::Kind::kInbound ? out.inbound : out.outbound)
-        .push_back(
-            {start, duration, entry.service, entry.peer, entry.client_port, entry.coin, entry.reply_held});
+        .push_back({start, duration, entry.service, entry.peer, entry.client_port, entry.coin,
+                    entry.reply_held, entry.round_trip});
   }
 }
 

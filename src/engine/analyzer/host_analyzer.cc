@@ -1,6 +1,7 @@
 #include "engine/analyzer/host_analyzer.h"
 
 #include "engine/analyzer/absence.h"
+#include "engine/analyzer/handshakes.h"
 #include "engine/analyzer/hops.h"
 #include "engine/analyzer/pool_openings.h"
 #include "engine/analyzer/short_pools.h"
@@ -15,30 +16,6 @@ namespace {
 constexpr uint32_t kYoungSpans = 3 * kMinute / kSpanLength;
 constexpr uint32_t kSpansAfterChange = 3;
 constexpr uint32_t kSpansBetweenSummaries = 30 * kSecond / kSpanLength;
-
-// Remembers, for the hosts seen in one span, how much longer than a local one their handshakes take.
-class Handshakes {
- public:
-  Handshakes(const Catalog& catalog, const pb::Briefing& briefing) : catalog_(catalog), briefing_(briefing) {}
-
-  Micros operator()(HostId peer) const {
-    constexpr Micros kLocalRoundTrip = 250;
-    const auto& round_trips = briefing_.round_trips();
-    if (round_trips.empty() || peer >= catalog_.host_count()) return 0;
-    const auto [extra, added] = known_.try_emplace(peer, 0);
-    if (added) {
-      const auto found =
-          std::ranges::find(round_trips, catalog_.host(peer).site(), &pb::Briefing::RoundTrip::site);
-      if (found != round_trips.end()) extra->second = std::max<Micros>(found->us() - kLocalRoundTrip, 0);
-    }
-    return extra->second;
-  }
-
- private:
-  const Catalog& catalog_;
-  const pb::Briefing& briefing_;
-  mutable absl::flat_hash_map<HostId, Micros> known_;
-};
 
 void ApplyShutDoors(const pb::Briefing& briefing, const HostFacts& facts, std::span<ServiceModel> models) {
   absl::flat_hash_map<std::tuple<ServiceId, ServiceId, ServiceId>, DoorSet> shut;
@@ -64,6 +41,7 @@ void ApplyShutDoors(const pb::Briefing& briefing, const HostFacts& facts, std::s
 
 struct HostAnalyzer::State {
   HostFacts facts;
+  Handshakes handshakes;
   std::vector<ServiceModel> services;  // by slot
   ServiceModel clients{kNoService};
   TrafficCounter traffic;
@@ -122,7 +100,9 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
     for (const ServiceId neighbour : watch.neighbours()) state.facts.services.Of(neighbour);
   }
 
-  const Timeline timeline(span, Handshakes(catalog, briefing), state.facts);
+  const Timeline timeline(
+      span, [&](HostId peer) { return state.handshakes.From(peer, catalog, briefing); }, state.facts);
+  state.handshakes.Learn(span);
   EvidenceBook book(briefing);
   if (timeline.tick() <= static_cast<Offset>(kCoarsestTickUs)) {
     if (briefing.hops() > 0)

@@ -53,6 +53,20 @@ TEST_F(AnalyzerTest, LinksAndProvesADirectCall) {
   EXPECT_GT(Moved(pb::Evidence::FIRST_CALL), kConvincing);
 }
 
+TEST_F(AnalyzerTest, RequestsFromNearAndFarHostsShareOneLag) {
+  RunRequests(kSpansToLearn, [](Script& script, Micros time) {
+    const bool far = time % 2 == 0;
+    const Micros round_trip = far ? 2250 : 250;
+    const Micros reply = script.Call(kStore, time + round_trip + script.Work());
+    script.Request(kFront, time, reply + script.Work() + round_trip, {}, far ? kData : kEdge);
+    script.span().inbound.back().round_trip = RoundTrip::Of(round_trip);
+  });
+  const auto* link = FindLink(kFront, kStore);
+  ASSERT_NE(link, nullptr);
+  EXPECT_NEAR(link->calls_per_request(), 1, 0.1);
+  EXPECT_NEAR(link->lag_us(), 750, 100);
+}
+
 TEST_F(AnalyzerTest, NeverScoresASpanWithWhatThatSpanTaught) {
   Run(1, [](Script& script) {
     for (const Micros time : script.RandomTimes(5000)) DirectCall(script, time);

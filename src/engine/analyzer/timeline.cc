@@ -76,7 +76,7 @@ void LearnPooled(const HostSpan& span, HostFacts& facts) {
 
 }  // namespace
 
-Timeline::Timeline(HostSpan& span, Handshakes handshakes, HostFacts& facts) {
+Timeline::Timeline(HostSpan& span, HandshakeOf handshakes, HostFacts& facts) {
   LearnPooled(span, facts);
   SortByStart(span.inbound);
   SortByStart(span.outbound);
@@ -117,9 +117,9 @@ Offset Timeline::EndOf(const Connection& connection) const {
   return OffsetOf(connection.start + connection.duration_us);
 }
 
-// A request arrives one round trip after its connection starts. Starts from other sites are moved to where
-// they would be had they come from this one, so that all share one lag law.
-void Timeline::LayOutRequests(const HostSpan& span, Handshakes handshakes, HostFacts& facts) {
+// A request arrives one round trip after its connection starts. Starts from far hosts are moved to where
+// they would be had they come from a near one, so that all share one lag law.
+void Timeline::LayOutRequests(const HostSpan& span, HandshakeOf handshakes, HostFacts& facts) {
   std::vector<Request> requests;
   requests.reserve(span.inbound.size());
   for (const Connection& connection : span.inbound) {

@@ -32,7 +32,7 @@ struct Request {
   Coin coin;
   bool reply_held = false;
   bool local = false;  // its client is on this host
-  // From another site, `start` has been moved on by this much. So has the end, if the client closed first.
+  // From a far host, `start` has been moved on by this much. So has the end, if the client closed first.
   Offset handshake = 0;
   // How long a client on this host may carry on, and call elsewhere, between getting the answer and closing.
   // 0 if it closes promptly, and kNever until that is known.
@@ -41,7 +41,7 @@ struct Request {
   uint32_t tag = 0;  // the same as the call's, at the other end
 
   Offset released() const { return start + (coin.marked ? coin.hold_us : 0); }
-  // When it would have ended had it come from this site.
+  // When it would have ended had it come from a near host.
   Offset answered() const { return end != kNever && end - start >= handshake ? end - handshake : end; }
 };
 
@@ -82,11 +82,11 @@ struct HostFacts {
 
 class Timeline {
  public:
-  // How much longer than from this site a handshake takes from a host.
-  using Handshakes = absl::FunctionRef<Micros(HostId)>;
+  // How much longer than from a near host a handshake takes from this one.
+  using HandshakeOf = absl::FunctionRef<Micros(HostId)>;
 
   // Brings `facts` up to date with the span.
-  Timeline(HostSpan& span, Handshakes handshakes, HostFacts& facts);
+  Timeline(HostSpan& span, HandshakeOf handshakes, HostFacts& facts);
   Timeline(const Timeline&) = delete;
   Timeline& operator=(const Timeline&) = delete;
 
@@ -131,7 +131,7 @@ class Timeline {
  private:
   Offset OffsetOf(Micros time) const { return static_cast<Offset>(time - base_); }
   Offset EndOf(const Connection& connection) const;
-  void LayOutRequests(const HostSpan& span, Handshakes handshakes, HostFacts& facts);
+  void LayOutRequests(const HostSpan& span, HandshakeOf handshakes, HostFacts& facts);
   void LayOutCalls(HostSpan& span, HostFacts& facts);
 
   Micros base_ = 0;

@@ -1,6 +1,7 @@
 // The analyzer's input: one host's complete records for one span, resolved against the catalog.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <vector>
@@ -20,6 +21,22 @@ struct Coin {
   bool flipped() const { return odds != 0; }
 };
 
+// How long a handshake took at the accepting end, from the client's first packet to its second. Agents time
+// some of the connections from other hosts, and never one that was held.
+struct RoundTrip {
+  static constexpr Micros kUnit = 4;
+
+  uint16_t units = 0;  // 0 if it was not timed
+
+  // One of over a quarter of a second counts as not timed.
+  static RoundTrip Of(Micros us) {
+    const Micros units = std::max<Micros>(us / kUnit, 1);
+    return {static_cast<uint16_t>(units <= UINT16_MAX ? units : 0)};
+  }
+  bool timed() const { return units != 0; }
+  Micros us() const { return units * kUnit; }
+};
+
 // One TCP connection to a catalogued service, as one of its ends recorded it.
 struct Connection {
   static constexpr uint32_t kStillOpen = std::numeric_limits<uint32_t>::max();
@@ -29,9 +46,10 @@ struct Connection {
   ServiceId service = kNoService;
   HostId peer = kNoHost;  // the other end; this host for a local connection; kNoHost if not catalogued
   uint16_t client_port = 0;
-  // Only the accepting end knows these two.
+  // Only the accepting end knows these three.
   Coin coin;  // the trial on its start
   bool reply_held = false;
+  RoundTrip round_trip;
 };
 
 // A trial on a reply. The server's injector makes it, and the client host's analyzer needs it.

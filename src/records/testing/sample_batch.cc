@@ -11,7 +11,8 @@ auto Fields(const Coin& coin) { return std::tuple(coin.odds, coin.hold_us, coin.
 auto Fields(const CensusRecord& entry) { return entry; }
 
 auto Fields(const FlowRecord& flow) {
-  return std::tuple(flow.ends, flow.start, flow.duration_us, flow.direction, flow.kind, Fields(flow.coin));
+  return std::tuple(flow.ends, flow.start, flow.duration_us, flow.direction, flow.kind, Fields(flow.coin),
+                    flow.round_trip.units);
 }
 
 auto Fields(const ReplyRecord& reply) {

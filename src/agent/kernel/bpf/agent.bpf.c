@@ -15,7 +15,10 @@ RIPPLE_INLINE int OnPacket(struct __sk_buff* skb, enum Side side) {
 
   const bool udp = packet.protocol == IPPROTO_UDP;
   if (side == kSideInbound) {
-    if (!udp && !packet.tcp.syn && !packet.tcp.fin && !packet.tcp.rst) return kPass;
+    if (!udp && !packet.tcp.syn && !packet.tcp.fin && !packet.tcp.rst) {
+      SenseHandshake(&packet);
+      return kPass;
+    }
     if (!bpf_map_lookup_elem(&local_addresses, &packet.tuple.server)) return kPass;
   }
   if (udp) {

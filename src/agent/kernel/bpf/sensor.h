@@ -1,4 +1,5 @@
-// Reports the ends of TCP connections, and UDP flows. Starts are reported with their trials, in injector.h.
+// Reports the handshakes and ends of TCP connections, and UDP flows. Starts are reported with their trials,
+// in injector.h.
 #pragma once
 
 #include "agent/kernel/bpf/events.h"
@@ -9,6 +10,19 @@ enum { kFirstEphemeralPort = 32768 };
 RIPPLE_INLINE void ForgetRequest(const struct Tuple* tuple) {
   const struct Request* request = bpf_map_lookup_elem(&requests, tuple);
   if (request && request->state != kRequestReplyHeld) bpf_map_delete_elem(&requests, tuple);
+}
+
+// For a packet from another host that neither starts nor ends a connection.
+RIPPLE_INLINE void SenseHandshake(const struct Packet* packet) {
+  const uint32_t sequence = bpf_ntohl(packet->tcp.seq) - 1;
+  if (!record_flows || sequence % kTimedHandshakes != 0 || PayloadBytes(packet) != 0) return;
+  const struct Request* request = bpf_map_lookup_elem(&requests, &packet->tuple);
+  if (!request || request->state != kRequestAwaitingReply || request->sequence != bpf_htonl(sequence)) return;
+  struct Event event = {0};
+  event.kind = kEventHandshake;
+  event.time_ns = bpf_ktime_get_ns();
+  event.tuple = packet->tuple;
+  Emit(&event);
 }
 
 // Reports every FIN and RST. The process knows which is a connection's first.

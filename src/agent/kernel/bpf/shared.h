@@ -45,12 +45,13 @@ struct Tuple {
 };
 
 enum EventKind {
-  kEventStart,    // a SYN. detail: its sequence number
-  kEventEnd,      // a FIN or an RST. The tuple's "client" is its sender, whichever end that is
-  kEventReply,    // a trial on a first reply. detail: time_ns of the connection's start
-  kEventUdp,      // a flow's first datagram in a span
-  kEventRelease,  // a held request has left the line. detail: how long it was held, in ns
-  kEventProbe,    // the same for a probe
+  kEventStart,      // a SYN. detail: its sequence number
+  kEventEnd,        // a FIN or an RST. The tuple's "client" is its sender, whichever end that is
+  kEventReply,      // a trial on a first reply. detail: time_ns of the connection's start
+  kEventUdp,        // a flow's first datagram in a span
+  kEventRelease,    // a held request has left the line. detail: how long it was held, in ns
+  kEventProbe,      // the same for a probe
+  kEventHandshake,  // the ACK that ends an inbound connection's handshake
 };
 
 enum Side { kSideOutbound, kSideInbound, kSideLocal };
