@@ -56,7 +56,8 @@ void Crew::StartSystem() {
 }
 
 void Crew::PrepareTraffic(double seconds, const std::function<bool()>& give_up) {
-  for (const auto& [name, host, script] : ScriptsFor(deployment_, seconds)) {
+  const size_t hosts_here = std::ranges::count_if(deployment_.host_addresses, options_.is_here);
+  for (const auto& [name, host, script] : ScriptsFor(deployment_, seconds, hosts_here)) {
     if (give_up()) return;
     if (!options_.is_here(deployment_.host_addresses[host])) continue;
     const fs::path file = options_.scratch / fmt::format("{}.script", members_.size());

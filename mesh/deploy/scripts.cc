@@ -84,7 +84,7 @@ class ScriptWriter {
 
 }  // namespace
 
-std::vector<NamedScript> ScriptsFor(const Deployment& deployment, double seconds) {
+std::vector<NamedScript> ScriptsFor(const Deployment& deployment, double seconds, size_t hosts_here) {
   const Mesh& mesh = deployment.mesh;
   const Mesh snapshot = Snapshot(mesh, 0);
   const Traffic traffic(snapshot, Timing(snapshot));
@@ -97,8 +97,9 @@ std::vector<NamedScript> ScriptsFor(const Deployment& deployment, double seconds
   for (size_t i = 0; i < mesh.services.size(); ++i) writer.AddService(mesh.services[i], calls_per_s[i]);
   for (const Client& client : mesh.clients) writer.AddClient(client, seconds);
   std::vector<NamedScript> scripts = writer.Take();
-  const double requests_per_s = traffic.TotalRequests();
-  for (NamedScript& named : scripts) named.script.mesh_requests_per_s = requests_per_s;
+  const double requests_per_s =
+      traffic.TotalRequests() * static_cast<double>(hosts_here) / static_cast<double>(mesh.hosts.size());
+  for (NamedScript& named : scripts) named.script.machine_requests_per_s = requests_per_s;
   return scripts;
 }
 

@@ -15,7 +15,8 @@ struct NamedScript {
 };
 
 // A script for each service instance and each part of a client, with enough threads for its long-run rate.
-// Every machine that works them out from one deployment gets the same.
-std::vector<NamedScript> ScriptsFor(const Deployment& deployment, double seconds);
+// Every machine that works them out from one deployment gets the same, but for its share of the load, which
+// is that of `hosts_here` average hosts.
+std::vector<NamedScript> ScriptsFor(const Deployment& deployment, double seconds, size_t hosts_here);
 
 }  // namespace ripplemesh

@@ -32,7 +32,7 @@ void serialize(auto& io, ScriptSource& role) {
   io(role.client, role.position, role.signal, role.signal_seed, role.until_s);
 }
 void serialize(auto& io, Script& script) {
-  io(script.role, script.targets, script.seed, script.threads, script.mesh_requests_per_s);
+  io(script.role, script.targets, script.seed, script.threads, script.machine_requests_per_s);
 }
 
 void WriteScript(const Script& script, const std::filesystem::path& file) {

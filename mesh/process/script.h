@@ -41,7 +41,7 @@ struct Script {
 
   uint64_t seed = 0;
   uint32_t threads = 1;
-  double mesh_requests_per_s = 0;  // of all processes together
+  double machine_requests_per_s = 0;  // of all the processes that share its cores
 };
 
 // The file lives for one run, and is read by the build that wrote it. Both throw on failure.

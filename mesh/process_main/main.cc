@@ -22,12 +22,12 @@ void AllowAllFiles() {
 
 // The process stands for a machine of its own, whose timing other work would not disturb. But a mesh that
 // needs most of the cores would starve the cluster at real-time priority.
-void RunAheadOfOtherWork(double mesh_requests_per_s) {
+void RunAheadOfOtherWork(double machine_requests_per_s) {
   constexpr double kRequestsPerHalfCorePerS = 2500;
   constexpr sched_param kLowestRealTime = {.sched_priority = 1};
   cpu_set_t cores{};
   sched_getaffinity(0, sizeof cores, &cores);
-  if (mesh_requests_per_s > kRequestsPerHalfCorePerS * CPU_COUNT(&cores)) return;
+  if (machine_requests_per_s > kRequestsPerHalfCorePerS * CPU_COUNT(&cores)) return;
   sched_setscheduler(0, SCHED_FIFO, &kLowestRealTime);
 }
 
@@ -44,7 +44,7 @@ int64_t AwaitStart(const char* start_file) {
 
 void Play(const char* script_file, const char* start_file) {
   const ripplemesh::Script script = ripplemesh::ReadScript(script_file);
-  RunAheadOfOtherWork(script.mesh_requests_per_s);
+  RunAheadOfOtherWork(script.machine_requests_per_s);
   ripplemesh::Player player(script);
   std::cout << "ready" << std::endl;
 
