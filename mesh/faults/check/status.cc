@@ -13,7 +13,9 @@ constexpr Micros kTimeToNotice = 8 * ripplemap::kSecond;
 
 bool Names(const Status& status, const std::string& subject) {
   return std::ranges::any_of(status.problems(), [&](const Status::Problem& problem) {
-    return problem.subject().find(subject) != std::string::npos && !problem.reason().empty();
+    const bool named = problem.subject().find(subject) != std::string::npos ||
+                       std::ranges::count(problem.hosts(), subject) > 0;
+    return named && !problem.reason().empty();
   });
 }
 

@@ -101,7 +101,10 @@ void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::C
     if (!reporting[id]) hosts_by_problem["no word from the agent"].push_back(host.name());
   }
   summary.set_hosts_reporting(std::ranges::count(reporting, true));
-  for (const auto& [problem, hosts] : hosts_by_problem) AddProblem(NameHosts(hosts), problem, status);
+  for (const auto& [problem, hosts] : hosts_by_problem) {
+    AddProblem(NameHosts(hosts), problem, status);
+    status.mutable_problems()->rbegin()->mutable_hosts()->Assign(hosts.begin(), hosts.end());
+  }
 }
 
 void DescribeSitesDirectly(std::map<std::string, SiteClient>& sites, const Catalog& catalog,
