@@ -40,6 +40,16 @@ uint64_t RunLoad(const char* node, Micros duration) {
   return totals.answered;
 }
 
+// A stall of the machine makes the agent refuse to mark for a while, so no fixed time is sure to have a hold.
+uint64_t RunLoadUntilHeld(Rig& rig) {
+  uint64_t answered = 0;
+  rig.Await("a hold", [&] {
+    answered += RunLoad(kClient, kSecond);
+    return rig.collector().health().holds() > 0;
+  });
+  return answered;
+}
+
 std::string FailureOf(std::vector<std::string> prefix, const Rig& rig) {
   for (const std::string& word : rig.AgentCommand()) prefix.push_back(word);
   try {
@@ -62,7 +72,7 @@ TEST(AgentProcessTest, ReportsEveryConnectionTrialAndLongLivedFlow) {
   SleepFor(kSpanLength - SystemClock().Now() % kSpanLength);
   const Micros began = SystemClock().Now();
   send(datagrams.get(), "?", 1, 0);
-  const uint64_t remote = RunLoad(kClient, kSecond);
+  const uint64_t remote = RunLoadUntilHeld(rig);
   const uint64_t local = RunLoad(kServer, kSecond);
   rig.AwaitSeal();
 
@@ -77,8 +87,8 @@ TEST(AgentProcessTest, ReportsEveryConnectionTrialAndLongLivedFlow) {
     marks += flow.coin.marked ? 1 : 0;
   }
   for (const ReplyRecord& reply : all.replies) marks += reply.coin.marked ? 1 : 0;
+  rig.Await("the last holds to be counted", [&] { return rig.collector().health().holds() >= marks; });
   EXPECT_EQ(marks, rig.collector().health().holds());
-  EXPECT_GT(marks, 0U);
 
   std::set<std::string> census;
   for (const CensusRecord& record : all.census) {
@@ -95,7 +105,7 @@ TEST(AgentProcessTest, InjectOnlyReportsNothingButTrials) {
   Rig rig(TestNetwork::Wire::kEthernet, config);
   rig.collector().SetPlan(Rig::Plan(3000, 0));
   rig.StartAgent();
-  RunLoad(kClient, kSecond);
+  RunLoadUntilHeld(rig);
   EXPECT_EQ(rig.agent().Stop(), 0);
   const Batch all = Reported(rig);
   EXPECT_EQ(all.header.source, Source::kInjector);

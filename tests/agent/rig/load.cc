@@ -15,9 +15,10 @@ namespace {
 constexpr int kClientThreads = 24;
 constexpr int kServerThreads = 2 * kClientThreads;
 
+// Above the stand-in services of other tests. A server's wait for their turn to end would count as held.
 void RunPromptly() {
-  const sched_param lowest{.sched_priority = 1};
-  pthread_setschedparam(pthread_self(), SCHED_FIFO, &lowest);
+  const sched_param prompt{.sched_priority = 2};
+  pthread_setschedparam(pthread_self(), SCHED_FIFO, &prompt);
 }
 
 std::vector<std::string> PiecesOf(Answer answer) {

@@ -30,7 +30,7 @@ Descriptor OpenTun(const std::string& node) {
 
 void Relay(const std::stop_token& stop, const Descriptor& one, const Descriptor& other) {
   constexpr int kPollMs = 20;
-  const sched_param prompt{.sched_priority = 2};
+  const sched_param prompt{.sched_priority = 3};
   pthread_setschedparam(pthread_self(), SCHED_FIFO, &prompt);
   std::array<pollfd, 2> ends = {{{one.get(), POLLIN, 0}, {other.get(), POLLIN, 0}}};
   std::array<char, 2048> packet;
