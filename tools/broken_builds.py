@@ -97,7 +97,7 @@ FLAWS = {
     "no-attribution": flaw(
         "evidence",
         "it is false",
-        ("src/engine/mapper/question.cc", "if (!moved) return {};", "if (!moved) moved = Tally();"),
+        ("src/engine/mapper/question.cc", "if (!moved) return {};", "if (!moved) moved = Moved();"),
         ("src/engine/stats/bets.cc", "return SideStatistic(tally, 1);", "return 100 + tally.empty();"),
     ),
     "stale-reads": flaw(
