@@ -81,7 +81,7 @@ The review found three more things:
 | hole | shown by | now |
 | --- | --- | --- |
 | **A confirmed write was lost.** Any etcd that ended within 5 s counted as a lost disk, also for a busy port or a full disk. If it had the only good copy, an old disk and a lagging member went on without it | Keep that member from its port for 6 s: the old value came back in 3 runs of 3 | A failure counts against the data only if the ports were free and the disk had room, before and after. Such a member isn't replaced either, which closes seed 109's way into the window |
-| A rebooted member gave up its log before it had been voted out. If the quorum was lost just then, a sound log was gone | Reading only | Only a log that is known to be bad is given up first |
+| A rebooted member gave up its log before it had been voted out. If the quorum was lost just then, a sound log was gone | Reading only | Only a log that is known to be bad is given up first. A comparison that failed for want of a quorum no longer makes it so |
 | The rule that a doubtful last voter never goes on alone did nothing: it resumed, which made it continuous | Reading only | Allowed on purpose, and tested. The other voter's disk is the one that was lost |
 
 ## The price

@@ -77,12 +77,12 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   void StartOnce() {
     // Founding comes first, so that all founders start before any of them can answer as a cluster.
     if (Decide(Survey()) == Restart::kFound) return Found();
-    if (const std::optional<std::vector<EtcdMember>> members = MembersByQuorum()) {
+    if (OthersHaveQuorum()) {
       const bool sound = !etcd_failed_ && disk_.Inspect().continuous() && AgreesWithOthers();
       if (node_.stop.stop_requested()) return;
       if (sound) return Resume();
       if (disk_.Inspect().voter()) RequireNoObstacle();
-      return Rejoin(*members);
+      return Rejoin();
     }
     const Disks disks = Survey();
     const Restart restart = Decide(disks);
@@ -133,13 +133,13 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     throw Error("{}", obstacle);
   }
 
-  std::optional<std::vector<EtcdMember>> MembersByQuorum() {
+  bool OthersHaveQuorum() {
     try {
-      if (others_) return others_->Members();
+      return others_ && !others_->Members().empty();
     } catch (const Error& error) {
       LogDebug("no quorum", {{"cause", error.what()}});
+      return false;
     }
-    return std::nullopt;
   }
 
   void Found() {
@@ -212,7 +212,9 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     });
   }
 
-  void Rejoin(const std::vector<EtcdMember>& members) {
+  void Rejoin() {
+    // Asked again, as a comparison also fails when the quorum goes, and the log is then needed.
+    const std::vector<EtcdMember> members = others_->Members();
     Report("joining again with an empty disk");
     // Such a disk is known to be bad. A doubtful one may yet be needed, if the removal fails.
     if (disk_.Inspect().continuous()) disk_.Retire();
@@ -248,7 +250,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
         last_in_step = SystemClock().Steady();
       } catch (const Error& error) {
         Report(error.what());
-        if (!MembersByQuorum()) last_in_step = SystemClock().Steady();
+        if (!OthersHaveQuorum()) last_in_step = SystemClock().Steady();
         if (SystemClock().Steady() - last_in_step > kStuck) break;
       }
     }
