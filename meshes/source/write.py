@@ -9,7 +9,7 @@ from pathlib import Path
 from types import ModuleType
 
 import scenarios
-from builder import Mesh, Scene
+from builder import Mesh, Scene, work
 from traps import clocks, correlation, doors, early_answers, hard, haste, hops, placement
 
 Trap = Callable[[Scene], None]
@@ -39,9 +39,20 @@ def trap_mesh(traps: Iterable[Trap], name: str = "traps") -> Mesh:
     return mesh
 
 
+def starved(mesh: Mesh) -> Mesh:
+    """Makes every service wait some milliseconds for a core before each of its calls."""
+    for service in mesh.services:
+        for steps in service["endpoints"].values():
+            for index in reversed(range(len(steps))):
+                if "calls" in steps[index]:
+                    steps.insert(index, work(4, sigma=0.6))
+    return mesh
+
+
 def all_meshes() -> Iterable[Mesh]:
     yield trap_mesh(TRAPS)
     yield trap_mesh(HARD_TRAPS, "hard-traps")
+    yield starved(trap_mesh(TRAPS + HARD_TRAPS, "slow-traps"))
     for scenario in (scenarios.no_dependencies, scenarios.hot, scenarios.churn):
         mesh = Mesh(name_of(scenario))
         scenario(mesh)

@@ -20,7 +20,7 @@ CompanionStudy::CompanionStudy(const Timeline& timeline, const HostFacts& facts,
     float most_calls = 0;
     bool open = false;
     for (const Link& link : step.links()) {
-      if (!link.leads_on()) continue;
+      if (!link.leads_on() || link.law().broad()) continue;
       most_calls = std::max(most_calls, link.calls_per_anchor());
       if (book.Wants(model.service(), facts.channels.service(link.channel()))) {
         open = true;
@@ -48,7 +48,8 @@ void CompanionStudy::ReadAwaited(const Request& request, const Retrace& trace, c
   for (const Retrace::Find& hop : trace.path) {
     // A repeat is made alone.
     if (!hop.sole || (hop.before != nullptr && hop.before->channel == hop.call->channel)) continue;
-    const bool own = hop.link->trust.trusted() || (hop.link->passable() && forwards.Reaches(*hop.call));
+    const bool own =
+        hop.link->trust.trusted() || (hop.link->passable() && forwards.Reaches(*hop.call, /*narrowly=*/true));
     AddLead({&request, hop.call, sign * hop.weight, hop.before == nullptr ? kNever : hop.before->end},
             hop.trusted && hop.link->peaked && own);
   }
@@ -56,7 +57,7 @@ void CompanionStudy::ReadAwaited(const Request& request, const Retrace& trace, c
 
 void CompanionStudy::ReadStop(const Request& request, const Trace::Stop& from, const Trace::Stop& stop,
                               float sign) {
-  if (!stop.clear || !stop.sole || std::ranges::count(leading_, stop.link) == 0) return;
+  if (!stop.clear || !stop.sole || !stop.narrow || std::ranges::count(leading_, stop.link) == 0) return;
   if (from.call != nullptr && from.call->channel == stop.call->channel) return;
   AddLead({&request, stop.call, sign * stop.weight, from.call == nullptr ? kNever : from.time}, stop.trusted);
 }

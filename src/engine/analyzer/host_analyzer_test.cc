@@ -35,6 +35,11 @@ void LookupThenCall(Script& script, Micros time) {
   script.Request(kFront, time, reply + script.Work(), coin);
 }
 
+// As on a host that is short of CPU: a floor, and a tail of several holds.
+Micros WaitForCore(Script& script) {
+  return 1000 + std::min(script.Between(0, 14000), script.Between(0, 14000));
+}
+
 class AnalyzerTest : public testing::Test, protected Observer {
  protected:
   double Ripple(pb::Evidence::Kind kind) { return RippleStatistic(Evidence(kFront, kStore, kind)); }
@@ -65,6 +70,29 @@ TEST_F(AnalyzerTest, RequestsFromNearAndFarHostsShareOneLag) {
   ASSERT_NE(link, nullptr);
   EXPECT_NEAR(link->calls_per_request(), 1, 0.1);
   EXPECT_NEAR(link->lag_us(), 750, 100);
+}
+
+TEST_F(AnalyzerTest, ProvesAndCountsCallsThatWaitForACore) {
+  RunRequests(2 * kSpansToLearn, [](Script& script, Micros time) {
+    const Coin coin = script.Flip();
+    const Micros found =
+        script.Call(kNames, time + Script::Held(coin) + WaitForCore(script), script.Between(1000, 40000));
+    script.Request(kFront, time, script.Call(kStore, found + WaitForCore(script)) + script.Work(), coin);
+  });
+  ASSERT_NE(FindLink(kFront, kNames), nullptr);
+  EXPECT_NEAR(FindLink(kFront, kNames)->calls_per_request(), 1, 0.1);
+  EXPECT_GT(MovedStatistic(Evidence(kFront, kNames, pb::Evidence::FIRST_CALL)), kConvincing);
+  EXPECT_GT(Moved(pb::Evidence::LATER_CALL), kConvincing);
+}
+
+TEST_F(AnalyzerTest, CreditsNoSlowCallToARequestThatOnlyCameWithIt) {
+  RunRequests(2 * kSpansToLearn, [](Script& script, Micros time) {
+    const Coin coin = script.Flip();
+    script.Call(kStore, time + WaitForCore(script));
+    script.Request(kFront, time, time + Script::Held(coin) + 30000, coin);
+  });
+  EXPECT_LT(Ripple(pb::Evidence::START_RIPPLE), kUnconvincing);
+  EXPECT_LT(Moved(pb::Evidence::FIRST_CALL), kUnconvincing);
 }
 
 TEST_F(AnalyzerTest, NeverScoresASpanWithWhatThatSpanTaught) {

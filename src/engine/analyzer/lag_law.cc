@@ -18,12 +18,26 @@ constexpr float kNearlyTheTop = 0.7F;
 // A wide law is not worth scoring if every anchor has this many background events within it.
 constexpr float kMostBackgroundEvents = 60;
 
+constexpr Offset kWidestBroadPeak = 30 * kMillisecond;
+constexpr float kMostEventsBesideBroad = 1.5F;  // of the background, within it
+// It takes the place of a narrow law with this many times less information.
+constexpr Offset kNarrowestHump = 1000;
+constexpr float kBroadGain = 2;
+constexpr float kLeastBroadInformation = 0.015F;
+// A law that ended where its peak doesn't would take each late event for a marked one. These are how far
+// above the background a broad law, and any peak's tail, are followed.
+constexpr float kBroadEdge = 0.3F;
+constexpr float kTailEdge = 0.1F;
+constexpr float kLeastShare = 0.5F;
+
 // A run of bins, and the events in it beyond the background.
 struct Peak {
   int from = 0;
   int until = 0;
   float background = 0;
   float evidence = 0;
+
+  Offset width() const { return kLagEdges[until] - kLagEdges[from]; }
 };
 
 float NearBackground(const LagHistogram& seen, const LagHistogram& watched) {
@@ -76,9 +90,22 @@ class Fitter {
     for (int end = kNearBins - 1; end <= kLagBins && watched_.bins[end - 1] > 0; ++end) {
       for (int begin = 0; begin < end; ++begin) KeepBetter(best, begin, end, background);
     }
-    const float events = background * static_cast<float>(kLagEdges[best.until] - kLagEdges[best.from]);
+    const float events = background * static_cast<float>(best.width());
     if (best.evidence < kLeastWideEvidence || events > kMostBackgroundEvents) return std::nullopt;
     return AddsEvents(best, background) ? std::optional(best) : std::nullopt;
+  }
+
+  // The whole of a wide peak, if it could be traced.
+  std::optional<Peak> AsBroad(Peak peak) const {
+    if (peak.width() > kWidestBroadPeak ||
+        peak.background * static_cast<float>(peak.width()) > kMostEventsBesideBroad)
+      return std::nullopt;
+    const auto stands_out = [&](int bin) {
+      return Density(bin, bin + 1) > (1 + kBroadEdge) * peak.background;
+    };
+    while (peak.from > 0 && stands_out(peak.from - 1)) --peak.from;
+    while (peak.until < kLagBins && peak.width() < kWidestBroadPeak && stands_out(peak.until)) ++peak.until;
+    return peak;
   }
 
   // Whether the bins between two peaks dip well below the lower of them.
@@ -103,10 +130,33 @@ class Fitter {
     knots.push_back({static_cast<float>(kLagEdges[until] + kLateRelease), 0});
     float top = 0;
     for (int bin = from; bin < until; ++bin) top = std::max(top, excess(bin));
-    return {knots, peak.background, sharp, from == 0 && excess(0) > kNearlyTheTop * top};
+    LagLaw law(knots, peak.background, sharp, from == 0 && excess(0) > kNearlyTheTop * top);
+    law.set_share(Share(law, from, until));
+    return law;
   }
 
  private:
+  // A tail goes on for as long as it falls. Beyond that is another peak.
+  float Share(const LagLaw& law, int from, int until) const {
+    const float floor = watched_.far_flank > 0 ? std::min(Floor(), FarBackground(seen_, watched_)) : Floor();
+    const auto excess = [&](int bin) { return Density(bin, bin + 1) - floor; };
+    const auto falls = [&](int bin, int inner) {
+      return excess(bin) > kTailEdge * floor && excess(bin) < excess(inner);
+    };
+    float counted = 0;
+    for (int bin = from; bin < until; ++bin) counted += excess(bin) * LagBinWidth(bin);
+    float all = counted;
+    for (int bin = from - 1; bin >= 0 && falls(bin, bin + 1); --bin) all += excess(bin) * LagBinWidth(bin);
+    for (int bin = until; bin < kLagBins && falls(bin, bin - 1); ++bin) {
+      all += excess(bin) * LagBinWidth(bin);
+      // A narrow link takes the events one hold later for background.
+      const Offset among_decoys = std::min(kLagEdges[bin + 1], law.last() + kNominalHold) -
+                                  std::max(kLagEdges[bin], law.first() + kNominalHold);
+      if (law.narrow() && among_decoys > 0) counted -= excess(bin) * static_cast<float>(among_decoys);
+    }
+    return counted > 0 ? std::max(counted / all, kLeastShare) : 1;
+  }
+
   float Density(int from, int until) const {
     const double watched = watched_sum_[until] - watched_sum_[from];
     return watched > 0 ? static_cast<float>((seen_sum_[until] - seen_sum_[from]) / watched) : 0;
@@ -163,11 +213,10 @@ LagLaw::LagLaw(const std::vector<Knot>& knots, float background, bool sharp, boo
   for (int cell = 0; cell <= kCells; ++cell) weights_[cell] = std::log1p(densities[cell] / background);
   top_weight_ = *std::ranges::max_element(weights_);
 
-  float events = 0;
   float lag_sum = 0;
   for (int cell = 0; cell < kCells; ++cell) {
     const float here = densities[cell] * cell_us;
-    events += here;
+    events_ += here;
     lag_sum += here * lag_of(cell);
     const auto lag = static_cast<Offset>(lag_of(cell));
     const float contrast =
@@ -175,7 +224,7 @@ LagLaw::LagLaw(const std::vector<Knot>& knots, float background, bool sharp, boo
     information_ += here * std::min(contrast / 4, std::numbers::ln2_v<float>);
   }
   information_ = std::max(information_, 0.0F);
-  mean_ = events > 0 ? static_cast<Offset>(lag_sum / events) : first_;
+  mean_ = events_ > 0 ? static_cast<Offset>(lag_sum / events_) : first_;
 }
 
 std::vector<LagLaw> FitLagLaws(const LagHistogram& seen, const LagHistogram& watched) {
@@ -188,13 +237,18 @@ std::vector<LagLaw> FitLagLaws(const LagHistogram& seen, const LagHistogram& wat
   if (!maybe_sharp && !maybe_wide) return {};
   const Fitter fitter(seen, watched);
   const std::optional<Peak> best = maybe_sharp ? fitter.FindSharp(0, kNearBins) : std::nullopt;
-  if (!best) {
-    const std::optional<Peak> wide = maybe_wide ? fitter.FindWide() : std::nullopt;
-    if (!wide) return {};
-    return {fitter.Law(*wide, false)};
+  const std::optional<Peak> wide = maybe_wide ? fitter.FindWide() : std::nullopt;
+  std::vector<LagLaw> laws;
+  if (best) laws.push_back(fitter.Law(*best, true));
+  // A spike's tail is of another kind: those calls waited for something else.
+  const bool spike = best && best->width() < kNarrowestHump;
+  if (const std::optional<Peak> broad = wide && !spike ? fitter.AsBroad(*wide) : std::nullopt) {
+    const LagLaw law = fitter.Law(*broad, true);
+    const float to_beat = best ? kBroadGain * laws.front().information() : 0;
+    if (law.information() > std::max(to_beat, kLeastBroadInformation)) return {law};
   }
+  if (!best) return wide ? std::vector{fitter.Law(*wide, false)} : laws;
   // The tallest peak may be a neighbour's, and hide the service's own on either side.
-  std::vector<LagLaw> laws = {fitter.Law(*best, true)};
   if (const auto early = fitter.FindSharp(0, best->from - 2); early && fitter.Apart(*early, *best)) {
     laws.push_back(fitter.Law(*early, true));
   }

@@ -21,8 +21,18 @@ class LagLaw {
   Offset first() const { return first_; }
   Offset last() const { return last_; }  // exclusive
   Offset mean() const { return mean_; }
-  // A sharp law is about as narrow as a hold or narrower, so a mark moves an event right out of it.
+  // A sharp law picks out single events. It is about as narrow as a hold or narrower, so that a mark moves an
+  // event right out of it, or else it is broad.
   bool sharp() const { return sharp_; }
+  // A broad law is several holds wide, as on a host that is short of CPU, but on a channel so quiet that
+  // little else falls within it.
+  bool broad() const { return sharp_ && last_ - first_ > kNominalHold * 3 / 2; }
+  bool narrow() const { return sharp_ && !broad(); }
+  // For each anchor, beyond the background.
+  float events() const { return events_; }
+  // The share of the peak's events that a link counts. The rest are in tails too thin to be worth scoring.
+  float share() const { return share_; }
+  void set_share(float share) { share_ = share; }
   // The peak is at no lag at all, so it is the tail of one that comes before the anchor.
   bool at_once() const { return at_once_; }
   // The evidence that one mark is expected to give about whether it moves these events.
@@ -30,8 +40,8 @@ class LagLaw {
   float top_weight() const { return top_weight_; }
   // Whether `other` is another estimate of this peak.
   bool SamePeak(const LagLaw& other) const {
-    return other.sharp_ == sharp_ && other.mean_ >= first_ && other.mean_ < last_ && mean_ >= other.first_ &&
-           mean_ < other.last_;
+    return other.sharp_ == sharp_ && other.broad() == broad() && other.mean_ >= first_ &&
+           other.mean_ < last_ && mean_ >= other.first_ && mean_ < other.last_;
   }
 
   // The log likelihood ratio of an event at `lag`, from first() up to last(), against background alone.
@@ -52,12 +62,15 @@ class LagLaw {
   bool at_once_ = false;
   float cells_per_us_ = 0;
   float information_ = 0;
+  float events_ = 0;
+  float share_ = 1;
   float top_weight_ = 0;
   std::array<float, kCells + 2> weights_{};
 };
 
-// Finds the peaks in a histogram: the sharp ones if there are any, or else a wide one. `watched` gives
-// the microseconds watched in each bin, summed over anchors.
+// Finds the peaks in a histogram: a broad one if that tells far more of a mark, or else the narrow ones if
+// there are any, or else a wide one. `watched` gives the microseconds watched in each bin, summed over
+// anchors.
 std::vector<LagLaw> FitLagLaws(const LagHistogram& seen, const LagHistogram& watched);
 
 }  // namespace ripplemap

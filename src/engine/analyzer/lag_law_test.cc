@@ -79,6 +79,16 @@ TEST_F(LagLawTest, AWidePeakTellsLessThanASharpOne) {
   EXPECT_GT(Fit().front().information(), 10 * wide.front().information());
 }
 
+TEST_F(LagLawTest, APeakWithALongTailIsOneBroadLaw) {
+  Add(1000, 3000, 0.3F);
+  Add(3000, 12000, 0.7F);
+  const std::vector<LagLaw> laws = Fit();
+  ASSERT_THAT(laws, SizeIs(1));
+  EXPECT_TRUE(laws.front().broad());
+  EXPECT_GT(laws.front().WeightOrZero(10000), 0);
+  EXPECT_NEAR(laws.front().events(), 1, 0.1);
+}
+
 TEST_F(LagLawTest, EventsThatContentionOnlyDelaysMakeNoPeak) {
   Add(0, 2000, -2000 * kBackgroundPerUs);
   Add(2000, 2400, 2000 * kBackgroundPerUs);

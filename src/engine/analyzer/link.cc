@@ -26,7 +26,8 @@ void Link::Refit(const LagLaw& law) {
 void Link::Audit(std::span<const Anchor> anchors, const Timeline& timeline, const Doorway& doorway) {
   if (idle_) return;
   // Holds on neighbours are rare, so a link that waits for them looks at every anchor.
-  const bool awaits_holds = law_.sharp() && !doors_.holds_tell_all();
+  // They say nothing of a broad law's doors, since held calls stay within it.
+  const bool awaits_holds = law_.narrow() && !doors_.holds_tell_all();
   size_t most = law_.sharp() ? anchors.size() : kAnchorsOfWideLink;
   if (doors_.mass().Above(kCertain) && !awaits_holds && !(after_answer_ && held_answers_ < kEnoughHolds))
     most = std::min(most, kAnchorsWhenCertain);
@@ -64,8 +65,8 @@ void Link::Audit(std::span<const Anchor> anchors, const Timeline& timeline, cons
   for (NoisySum* sum : {&raced_mass_, &after_answer_mass_, &before_answer_mass_}) sum->Halve();
 }
 
-// A sharp link's decoy calls are those one hold later, so its mass is just what a coin can tell apart.
-// A wide link's are those as long before the anchor, which cancels bursts. Returns the mass.
+// A narrow link's decoy calls are those one hold later, so its mass is just what a coin can tell apart.
+// A broad or wide link's are those as long before the anchor, which cancels bursts. Returns the mass.
 float Link::FindHits(const Anchor& anchor, const Timeline& timeline, std::vector<Hit>& hits) {
   hits.clear();
   const Stream<Call>& calls = timeline.CallsTo(channel_);
@@ -89,7 +90,7 @@ float Link::FindHits(const Anchor& anchor, const Timeline& timeline, std::vector
   };
   const float real = collect(anchor.time, 1, 1);
   const float decoy =
-      law_.sharp() ? collect(anchor.time + kNominalHold, 1, -1) : collect(anchor.time, -1, -1);
+      law_.narrow() ? collect(anchor.time + kNominalHold, 1, -1) : collect(anchor.time, -1, -1);
   presence_.AddAnchors(anchor.weight);
   presence_.AddMass(anchor.weight * (real - decoy));
   return real - decoy;

@@ -94,14 +94,21 @@ void Scorer::MarkFirstLinks(const Coin& coin) {
 }
 
 // From each reply that it gets to, the held trace finds other calls by chance. The unheld trace has no such
-// replies to cancel them with.
+// replies to cancel them with, except where a broad law leads both traces to the same one.
 void Scorer::CancelChance(Offset hold) {
   for (const Trace::Stop& stop : std::span(late_.stops).subspan(1)) {
     if (!stop.clear || !stop.trusted) continue;
-    Trace::Stop unmoved = At(stop, stop.time - hold);
-    unmoved.answer = stop.answer.Shifted(-hold);
-    tracer_.Follow(unmoved, early_);
-    for (const Trace::Find& find : early_.finds) AddLaterScore(early_, find, -1);
+    Offset shift = hold;  // far enough to leave the request's own next calls behind
+    for (const Link& link : model_.steps()[stop.step].links()) {
+      if (link.genuine() && link.law().broad()) shift = std::max(shift, link.law().last());
+    }
+    Trace::Stop unmoved = At(stop, stop.time - shift);
+    unmoved.answer = stop.answer.Shifted(-shift);
+    const auto both = std::ranges::find(early_.stops, stop.call, &Trace::Stop::call);
+    if (both != early_.stops.end() && both->clear && both->trusted) unmoved.weight -= both->weight;
+    if (unmoved.weight <= 0) continue;
+    tracer_.Follow(unmoved, chance_);
+    for (const Trace::Find& find : chance_.finds) AddLaterScore(chance_, find, -1);
   }
 }
 

@@ -66,6 +66,7 @@ class Scorer {
   Tracer tracer_;
   Trace early_;
   Trace late_;
+  Trace chance_;
   std::vector<Scores> scores_;  // by channel
   std::vector<bool> useful_;    // by channel
   std::vector<Slot> touched_;

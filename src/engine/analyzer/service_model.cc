@@ -6,6 +6,7 @@ void ServiceModel::IdleRedundantLinks(size_t channels) {
   constexpr float kLoyalty = 1.5F;  // a change of link throws its audit away
   struct Best {
     bool sharp = false;
+    float narrow_worth = 0;
     float worth = -1;
     const Link* link = nullptr;
   };
@@ -14,17 +15,21 @@ void ServiceModel::IdleRedundantLinks(size_t channels) {
     for (const Link& link : step.links()) {
       Best& known = best[link.channel()];
       if (link.law().sharp()) {
-        known.sharp |= link.clear() && !link.refuted();
+        const bool usable = link.clear() && !link.refuted();
+        known.sharp |= usable;
+        if (usable && link.law().narrow()) known.narrow_worth += step.anchors() * link.law().information();
         continue;
       }
       const float worth = step.anchors() * link.law().information() * (link.genuine() ? kLoyalty : 1);
-      if (worth > known.worth) known = {known.sharp, worth, &link};
+      if (worth > known.worth) known = {known.sharp, known.narrow_worth, worth, &link};
     }
   }
   for (Step& step : steps_) {
     for (Link& link : step.links()) {
       const Best& known = best[link.channel()];
-      link.set_idle(!link.law().sharp() && (known.sharp || known.link != &link));
+      const LagLaw& law = link.law();
+      link.set_idle(law.sharp() ? law.broad() && known.narrow_worth > step.anchors() * law.information()
+                                : known.sharp || known.link != &link);
     }
   }
 }

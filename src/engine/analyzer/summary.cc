@@ -31,7 +31,8 @@ std::vector<float> VisitsPerRequest(const ServiceModel& model) {
     for (size_t step = 0; step < visits.size(); ++step) {
       for (const Link& link : model.steps()[step].links()) {
         const size_t to = model.FindStepAfter(link.channel());
-        if (to != 0 && link.leads_on()) next[to] += visits[step] * link.calls_per_anchor();
+        if (to != 0 && link.leads_on())
+          next[to] += visits[step] * link.calls_per_anchor() / link.law().share();
       }
     }
     // Repeats make cycles, and links that overlap would swell them without end.
@@ -149,13 +150,13 @@ void SummarizeLinks(const ServiceModel& model, const HostFacts& facts, pb::HostS
       out.set_caller(model.service());
       out.set_after(model.steps()[step].after());
       out.set_callee(callee);
-      out.set_calls_per_request(visits[step] * link.calls_per_anchor());
+      out.set_calls_per_request(visits[step] * link.calls_per_anchor() / link.law().share());
       out.set_calls_per_step(link.calls_per_anchor());
       out.set_lag_us(link.law().mean());
       out.set_information(visits[step] * link.law().information());
       out.set_clear(link.clear());
       out.set_awaited(link.awaited());
-      out.set_sharp(link.law().sharp());
+      out.set_sharp(link.law().narrow());
       out.set_trusted(step == 0 || link.trusted());
       out.set_refuted(link.refuted());
       out.set_after_answer(link.after_answer());

@@ -1,6 +1,7 @@
 #include "engine/analyzer/tracer.h"
 
 #include <array>
+#include <cmath>
 #include <tuple>
 
 namespace ripplemap {
@@ -10,13 +11,22 @@ constexpr size_t kMostStops = 96;
 constexpr float kLeastWeight = 0.04F;
 constexpr size_t kCallsFollowed = 2;  // on each link, the likeliest
 
+// A broad law often holds several calls, of which one at most is the request's. So their odds against the
+// background add up, where a narrow law's would multiply.
+float ScoreOfOneCall(const LagLaw& law, float odds) {
+  constexpr float kSurestCall = 0.8F;
+  return std::log1p(odds / (1 - std::min(law.events(), kSurestCall)));
+}
+
 // Two links may lead to one call, as when calls made together reply together.
 void AddStop(const Trace::Stop& stop, size_t after, Trace& trace) {
   for (size_t i = after + 1; i < trace.stops.size(); ++i) {
     Trace::Stop& known = trace.stops[i];
     if (known.call != stop.call) continue;
 
-    const auto standing = [](const Trace::Stop& one) { return std::tuple(one.clear, one.trusted); };
+    const auto standing = [](const Trace::Stop& one) {
+      return std::tuple(one.clear, one.trusted, one.narrow);
+    };
     const float weight = std::max(known.weight, stop.weight);
     if (standing(stop) > standing(known)) known = stop;
     known.weight = weight;
@@ -76,12 +86,15 @@ void Tracer::FollowLink(size_t stop, Link& link, Trace& trace) const {
   for (const Call& call : calls) {
     if (call.start >= until) break;
     std::pair candidate(law.Weight(call.start - from.time), &call);
-    find.score += from.weight * candidate.first;
-    if (clear(call)) find.clear_score += from.weight * candidate.first;
+    const float term = law.broad() ? std::expm1(candidate.first) : candidate.first;
+    find.score += term;
+    if (clear(call)) find.clear_score += term;
     for (auto& best : likeliest) {
       if (candidate.first > best.first) std::swap(candidate, best);
     }
   }
+  for (float* score : {&find.score, &find.clear_score})
+    *score = from.weight * (law.broad() ? ScoreOfOneCall(law, *score) : *score);
   trace.finds.push_back(find);
   // A hold on the first reply of a connection that is kept open moves far more than what follows its close.
   if (!link.leads_on() || timeline_.KeptOpen(link.channel())) return;
@@ -92,7 +105,7 @@ void Tracer::FollowLink(size_t stop, Link& link, Trace& trace) const {
     const bool own = clear(*call) && !doorway.OpenedWellBefore(from.time, *call, link.doors().opened());
     AddStop({model_.StepAfter(call->channel, facts_.channels), call->end, weight, call, own,
              from.trusted && (step.is_arrival() || link.trusted()), from.awaited && link.awaited(), stop,
-             from.answer, &link, likeliest[1].second == nullptr},
+             from.answer, &link, likeliest[1].second == nullptr, from.narrow && law.narrow()},
             stop, trace);
   }
 }

@@ -23,6 +23,7 @@ struct Trace {
     Answer answer;               // if known, calls that it may have caused are not clear
     const Link* link = nullptr;  // that found the call
     bool sole = false;           // it found no other
+    bool narrow = true;          // no link on the way was broad, and so apt to find a neighbour's calls
   };
   // The calls found on one link from one stop.
   struct Find {
@@ -32,9 +33,9 @@ struct Trace {
     float clear_score = 0;  // the same for those that came before any door, along the whole way
   };
   // Whether it gets to the reply of `call` with no door open.
-  bool Reaches(const Call& call) const {
+  bool Reaches(const Call& call, bool narrowly = false) const {
     return std::ranges::any_of(stops, [&](const Stop& stop) {
-      return stop.clear && stop.call != nullptr && stop.call->tag == call.tag;
+      return stop.clear && (stop.narrow || !narrowly) && stop.call != nullptr && stop.call->tag == call.tag;
     });
   }
 

@@ -63,6 +63,7 @@ void Diagnose(const Knowledge& known, PairKey pair, const Question& question, pb
   }
   out.set_reason(kDiagnoses[best].reason);
   out.set_remedy(kDiagnoses[best].remedy);
+  suspects.erase(known.catalog.service(FirstOf(pair)).name());
   for (const std::string& name : suspects) out.add_suspects(name);
 }
 
