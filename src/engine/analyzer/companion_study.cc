@@ -58,7 +58,8 @@ void CompanionStudy::ReadAwaited(const Request& request, const Retrace& trace, c
 void CompanionStudy::ReadStop(const Request& request, const Trace::Stop& from, const Trace::Stop& stop,
                               float sign) {
   if (!stop.clear || !stop.sole || !stop.narrow || std::ranges::count(leading_, stop.link) == 0) return;
-  if (from.call != nullptr && from.call->channel == stop.call->channel) return;
+  // A client on this host may have made the earlier call, together with the request.
+  if (from.call != nullptr && (request.local || from.call->channel == stop.call->channel)) return;
   AddLead({&request, stop.call, sign * stop.weight, from.call == nullptr ? kNever : from.time}, stop.trusted);
 }
 
