@@ -168,3 +168,7 @@ The broken builds found two weaknesses:
   outage, so no read had a certain answer. One limit now always stands.
 - **A build whose plans stayed fresh for 19 s passed** with the usual seed, whose only long loss of all controllers comes 3 s into the first round. A flaw can now
   name its seed.
+
+Of the 13 older flaws, one no longer compiled, and one run was lost to the crash above. Both were caught when run again. A restore that always
+replaces the map was caught at once, but by lost versions and not by the breach that we had expected. In the end all 18 were caught, 12 of them by the
+checker as it was before it read the HTTPS API and kept a limit standing.

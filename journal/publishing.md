@@ -80,3 +80,7 @@ services, half had a new rate 15 s later. We moved the rates into a column of th
 Most of the rest is new edges, which every difference repeats until the next whole map. Chained differences would avoid that, but a new
 leader would have to unpack the whole chain, and at peak it already takes up to 9.6 of its 10 s. So the larger gain comes from publishing
 less often: once a minute after a leader's first hour.
+
+Two simulated days of 100 services then showed what is left. The second day's first 22 hours stored 3.1 MB of maps in 624 versions, 0.28 MB of
+tests and 0.18 MB of releases. Chained differences would have made the maps 1.8 MB. A factor under two is not worth a third format, nor a
+version that needs a thousand files. Replaced catalogs were the one thing kept for ever that no version refers to, and now go after an hour.
