@@ -40,30 +40,25 @@ int64_t CountOpened(const std::vector<ripplemap::Batch>& batches, const Listener
   return opened;
 }
 
-void AwaitComplete(SiteClient& site, const std::string& host, SpanId span, Micros deadline) {
-  const auto complete = [](const auto& entry) {
-    return entry.second.state() == ripplemap::SpanState::kComplete;
-  };
-  while (ripplemap::SystemClock().Steady() < deadline &&
-         std::ranges::none_of(site.List(span, span + 1, host).host_spans, complete))
-    ripplemap::SleepFor(kPollPeriod);
-}
-
-void AuditHost(SiteClient& site, const Listeners& listeners, SpanId first, SpanId last, Json& agent) {
-  const std::string host = agent["name"];
-  int64_t stored = 0;
-  int64_t incomplete = 0;
+// Returns false, having read nothing, if some spans are incomplete and `all_or_nothing` is set.
+bool AuditHost(SiteClient& site, const Listeners& listeners, SpanId first, SpanId last, bool all_or_nothing,
+               Json& agent) {
+  std::vector<ripplemap::PieceCopies> pieces;
+  int64_t incomplete = last + 1 - first;
   for (SpanId from = first; from <= last; from += SiteClient::kMaxListedSpans) {
     const SpanId end = std::min(from + SiteClient::kMaxListedSpans, last + 1);
-    const ripplemap::Listing listing = site.List(from, end, host);
-    incomplete += end - from;
+    const ripplemap::Listing listing = site.List(from, end, agent["name"]);
     for (const auto& [key, copies] : listing.host_spans) {
       if (copies.state() == ripplemap::SpanState::kComplete) --incomplete;
-      for (const auto& piece : copies.pieces) stored += CountOpened(site.ReadPiece(piece), listeners);
+      pieces.insert(pieces.end(), copies.pieces.begin(), copies.pieces.end());
     }
   }
+  if (incomplete > 0 && all_or_nothing) return false;
+  int64_t stored = 0;
+  for (const auto& piece : pieces) stored += CountOpened(site.ReadPiece(piece), listeners);
   agent["stored_connections"] = stored;
   agent["incomplete_spans"] = incomplete;
+  return true;
 }
 
 }  // namespace
@@ -83,16 +78,15 @@ void AuditRecords(const Deployment& deployment, const std::filesystem::path& cli
     if (entry["role"] != "agent") continue;
     const Host& host = *std::ranges::find(mesh.hosts, entry["name"].get<std::string>(), &Host::name);
     SiteClient site(collectors.at(mesh.sites[host.site]));
-    do {
+    // Records may still be on their way, and a collector may be slow to answer.
+    for (bool patient = true; patient; ripplemap::SleepFor(kPollPeriod)) {
+      patient = ripplemap::SystemClock().Steady() < deadline;
       try {
-        AwaitComplete(site, host.name, last, deadline);
-        AuditHost(site, listeners, ripplemap::SpanOf(from), last, entry);
-        entry.erase("audit_error");
+        if (AuditHost(site, listeners, ripplemap::SpanOf(from), last, patient, entry)) break;
       } catch (const ripplemap::Error& error) {
-        entry["audit_error"] = error.what();
-        ripplemap::SleepFor(kPollPeriod);
+        if (!patient) entry["audit_error"] = error.what();
       }
-    } while (entry.contains("audit_error") && ripplemap::SystemClock().Steady() < deadline);
+    }
   }
 }
 

@@ -38,6 +38,7 @@ void KillChild(pid_t parent, const std::string& name) {
 
 TEST(Machines, RunUnattendedWithTheCheckerAndRestartANodeThatDies) {
   EnterSandbox(testing::TempDir() + "machines-" + std::to_string(getpid()));
+  setenv("TMPDIR", "/run", 1);  // in memory: the run keeps a timetable, and would not wait for a busy disk
   const ripplemap::TemporaryFolder scratch;
   const fs::path plan = scratch.path() / "plan";
   const fs::path shares = scratch.path() / "shares";
