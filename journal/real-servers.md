@@ -45,9 +45,7 @@ No run had a false claim. The lags, in ms at the 10th, 50th and 90th percentiles
 
 ## What is left
 
-- **Saturated cores.** A lag keeps its floor and grows a flat tail, from waiting for a core. A sharp link then covers only about 0.3 of a call that every request
-  makes, and a mark gives 0.01 to 0.07 of evidence instead of 0.6. A service with 8 requests a second earns only 0.16 holds a second. A lag law with
-  a hard floor and a long tail should do better, since a hold empties the first 4 ms after the floor. It was not tried.
+- **Saturated cores** have [a page of their own](saturated-cores.md).
 - **Calls after an open database connection.** `orders` queries, then calls `inventory`, and no record shows when the query was answered. That call, the one after it and
   `payments → mailer`, which comes after the answer, are the last three to be proved. [Records of kept-alive requests](kept-alive-and-udp-calls.md) would show that moment.
 - **A caller with only kept-alive requests.** `search` got 33 new connections in 12 minutes, and can't be marked.
