@@ -10,7 +10,7 @@ from types import ModuleType
 
 import scenarios
 from builder import Mesh, Scene, work
-from traps import clocks, correlation, doors, early_answers, hard, haste, hops, placement
+from traps import bursts, clocks, correlation, doors, early_answers, hard, haste, hops, placement, twins
 
 Trap = Callable[[Scene], None]
 
@@ -25,7 +25,7 @@ def traps_in(*modules: ModuleType) -> list[Trap]:
 
 
 TRAPS = traps_in(doors, placement, correlation, early_answers, hops, haste, clocks)
-HARD_TRAPS = traps_in(hard)
+HARD_TRAPS = traps_in(hard, bursts, twins)
 
 
 def name_of(function: Callable[..., None]) -> str:

@@ -181,3 +181,11 @@ def worker_at_gateway(s: Scene) -> None:
     s.service("g", "2", endpoints={"left": [work(2, 0), call("b")], "right": [call("c")]}, workers=1)
     s.service("b", "4")
     s.service("c", "4")
+
+
+def repeated_neighbour(s: Scene) -> None:
+    """a calls b: its neighbour does, which a calls twice, each time for as long as chance is looked back."""
+    s.client(call("a"), rate=20)
+    s.service("a", "1", call("n", count=2))
+    s.service("n", "1", work(0.3, 0), call("b"), work(1, 0), instant=True)
+    s.service("b", "2", work(0.5, 0), instant=True)
