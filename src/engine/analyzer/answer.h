@@ -27,12 +27,14 @@ class Answer {
   bool held() const { return held_; }
   Offset end() const { return end_; }
 
+  // The soonest that whoever got it may have made a call.
+  Offset first_effect() const { return end_ - lingers_ - (local_ ? kLocalClosing : kClosing); }
+
   // Whether whoever got the answer may have made a call with these times. A quick one may be over before a
   // local client has closed, or within the same tick.
   bool MayHaveCaused(Offset start, Offset end, const Timeline& timeline) const {
     const Offset slack = std::max(local_ ? kLocalClosing / 2 : 0, timeline.tick() - 1);
-    const Offset answered = end_ - lingers_;
-    return known() && end + slack > answered && start + (local_ ? kLocalClosing : kClosing) >= answered;
+    return known() && end + slack > end_ - lingers_ && start >= first_effect();
   }
 
   // Whether it came after a call that ended at `end`.

@@ -47,7 +47,10 @@ void AnswerStudy::TakeLesson(const Request& request) {
   ++requests_;
   Waits& waits = model_.waits();
   waits.Count(nullptr, timeline_.WithinTick(request.answered()), 1, timeline_);
-  for (const Retrace::Find& hop : real_.path) waits.Count(hop.call, hop.group_start, hop.weight, timeline_);
+  for (const Retrace::Find& hop : real_.path) {
+    waits.Count(hop.call, hop.group_start, hop.weight, timeline_);
+    if (!hop.call->late()) hop.link->steadiness.Add(hop.call->end - hop.call->start, hop.lag);
+  }
   AddToPresence(real_, 1);
   AddToPresence(late_, -1);
   AddToPeaks(real_, 1);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "engine/analyzer/test_traffic.h"
+#include "engine/span/pair.h"
 #include "engine/stats/bets.h"
 
 namespace ripplemap {
@@ -27,7 +28,7 @@ class AnswerStudyTest : public testing::Test, protected Observer {
   }
   double Together() {
     Tally both = Evidence(kFront, kStore, pb::Evidence::COMPANION);
-    both.Add(Evidence(kFront, kStore, pb::Evidence::COMPANION_AHEAD));
+    both.Add(Evidence(kFront, kStore, pb::Evidence::SURE_COMPANION));
     return MovedStatistic(both);
   }
 };
@@ -73,7 +74,7 @@ TEST_F(AnswerStudyTest, ACallMadeTogetherWithAnAwaitedOneIsItsCompanion) {
     script.Call(kStore, start, 300);
     script.Request(kFront, time, Lookup(script, start + kConnect) + script.Work());
   });
-  EXPECT_GT(Moved(kStore, pb::Evidence::COMPANION_AHEAD), kConvincing);
+  EXPECT_GT(Moved(kStore, pb::Evidence::SURE_COMPANION), kConvincing);
   EXPECT_LT(Moved(kStore, pb::Evidence::AWAITED_CALL), kUnconvincing);
 }
 
@@ -104,6 +105,33 @@ TEST_F(AnswerStudyTest, ACallOfANeighbourInTheGroupIsNoCompanion) {
     script.Request(kFront, time, Lookup(script, start + kConnect) + script.Work());
   });
   EXPECT_GT(Moved(kNames, pb::Evidence::AWAITED_CALL), kConvincing);
+  EXPECT_LT(Together(), kUnconvincing);
+}
+
+// `store` is too quiet to hold, and the call to `names` is proved.
+class CallBetweenTest : public AnswerStudyTest {
+ protected:
+  // `goes_on(start, reply)` is when the request makes its second call.
+  void Play(const std::function<Micros(Script&, Micros, Micros)>& goes_on) {
+    constexpr size_t kQuiet = 20;
+    briefing().add_vouching(PairOf(kFront, kNames));
+    Observer::Run(3 * kSpans, [&](Script& script) {
+      for (const Micros time : script.RandomTimes(kQuiet)) {
+        const Micros start = time + script.Work();
+        const Micros reply = script.Call(kStore, start, script.Between(1000, 3000));
+        script.Request(kFront, time, Lookup(script, goes_on(script, start, reply)) + script.Work());
+      }
+    });
+  }
+};
+
+TEST_F(CallBetweenTest, RestsOnALaterCallThatWaitsForIt) {
+  Play([](Script& script, Micros, Micros reply) { return reply + script.Work(); });
+  EXPECT_GT(Together(), kConvincing);
+}
+
+TEST_F(CallBetweenTest, IsNotTheRequestsIfThatOnlyTakesAsLong) {
+  Play([](Script& script, Micros start, Micros) { return start + script.Between(3000, 3600); });
   EXPECT_LT(Together(), kUnconvincing);
 }
 

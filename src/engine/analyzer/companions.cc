@@ -2,39 +2,40 @@
 
 #include <cmath>
 
+#include "engine/analyzer/answer.h"
 #include "engine/analyzer/doors.h"
 
 namespace ripplemap {
 namespace {
 
-// Chance is measured this long after the lead call.
-constexpr Offset kDecoyShift = 2500;
 // The first of the calls made together starts at most this long before either of any two.
 constexpr Offset kGroupLength = 600;
-// A neighbour that was called earlier than this doesn't keep in step with the group.
-constexpr Offset kLongestDetour = 4000;
 // The least time from another host's connection into a neighbour until the neighbour's own call.
 constexpr Offset kRemoteHandshake = 150;
-// One process can't start two calls closer together than this.
-constexpr Offset kLeastConnect = 35;
 
 // Shares of a link's mass.
 constexpr float kLeastBeyondChance = 0.5F;
 constexpr float kLeastAheadOfDoors = 0.45F;
-constexpr float kLeastAhead = 0.8F;
 constexpr float kMostToIgnore = 0.25F;
 
 // Where one link's calls are looked for.
 class Lookout {
  public:
-  Lookout(const Companions::Scene& scene, const Request& request, Slot channel, const LagLaw& law, bool after,
-          absl::FunctionRef<bool(Slot)> in_group)
-      : scene_(scene), request_(request), channel_(channel), law_(law), after_(after), in_group_(in_group) {}
+  Lookout(const Companions::Scene& scene, const Companions::Lead& lead, Slot channel, const LagLaw& law,
+          bool after, absl::FunctionRef<bool(Slot)> in_group)
+      : scene_(scene),
+        lead_(lead),
+        request_(*lead.request),
+
+        channel_(channel),
+        law_(law),
+        after_(after),
+        in_group_(in_group) {}
 
   struct Find {
     float score = 0;
     float chance = 0;  // that it is more than background
-    Offset start = 0;
+    const Call* call = nullptr;
     bool clear = false;
   };
 
@@ -42,29 +43,22 @@ class Lookout {
   Find Fit(Offset lead) const {
     const Offset from = after_ ? lead + law_.first() : lead - law_.last() + 1;
     float best = 0;
-    Offset start = 0;
+    const Call* found = nullptr;
     for (const Call& call : scene_.timeline.CallsTo(channel_).From(from)) {
       if (call.start >= from + law_.last() - law_.first()) break;
+      if (call.start <= lead_.own_after) continue;
       const float score = law_.Weight(std::abs(call.start - lead));
-      if (score > best) std::tie(best, start) = std::pair(score, call.start);
+      if (score > best) std::tie(best, found) = std::pair(score, &call);
     }
     if (best == 0) return {};
-    return {best, -std::expm1(-best), start};
+    return {best, -std::expm1(-best), found};
   }
   // The same, with its doors looked at.
   Find Beside(Offset lead) const {
     Find find = Fit(lead);
-    find.clear = find.score > 0 && !BehindDoor(std::min(lead, find.start), find.start);
+    find.clear = find.call != nullptr && !BehindDoor(std::min(lead, find.call->start), find.call->start) &&
+                 !(lead == lead_.call->start && lead_.weight > 0 && AfterAnswer(*find.call));
     return find;
-  }
-  // One process makes its calls in turn. A neighbour's call, set off over a pool, falls in among them anyhow.
-  bool InBurstUpTo(Offset start, Offset lead) const {
-    const auto member = [&](const Call& call) { return in_group_(call.channel); };
-    for (const Call& other : scene_.timeline.calls().From(start - kLeastConnect)) {
-      if (other.start >= start + kLeastConnect) break;
-      if (other.channel != channel_ && member(other)) return false;
-    }
-    return start < lead && BurstEnd(scene_.timeline, start, member) >= lead;
   }
   float ClearScore(Offset lead) const {
     const Find sighting = Beside(lead);
@@ -72,6 +66,12 @@ class Lookout {
   }
 
  private:
+  // A quick lead call, or one that isn't waited for, is soon followed by the answer and its client's next
+  // call.
+  bool AfterAnswer(const Call& call) const {
+    return Answer(request_).MayHaveCaused(call.start, call.end, scene_.timeline);
+  }
+
   // This or an earlier step may have called a neighbour, which made the call at once or after answering.
   bool BehindDoor(Offset first, Offset start) const {
     const ServiceId callee = scene_.facts.channels.service(channel_);
@@ -106,6 +106,7 @@ class Lookout {
   }
 
   const Companions::Scene& scene_;
+  const Companions::Lead& lead_;
   const Request& request_;
   Slot channel_;
   const LagLaw& law_;
@@ -115,7 +116,7 @@ class Lookout {
 
 void Audit(const Companions::Lead& lead, const Lookout& lookout, CompanionLink& link) {
   const Lookout::Find real = lookout.Beside(lead.call->start);
-  const Lookout::Find decoy = lookout.Beside(lead.call->start + kDecoyShift);
+  const Lookout::Find decoy = lookout.Beside(lead.call->start + kCompanionDecoyShift);
   const auto mass = [&](bool clear) {
     return lead.weight *
            ((real.clear == clear ? real.chance : 0) - (decoy.clear == clear ? decoy.chance : 0));
@@ -125,8 +126,6 @@ void Audit(const Companions::Lead& lead, const Lookout& lookout, CompanionLink& 
   link.doored.Add(mass(false));
   if (lead.weight < 0) return;
   if (real.clear) link.found += lead.weight * real.chance;
-  if (real.clear && lookout.InBurstUpTo(real.start, lead.call->start))
-    link.ahead += lead.weight * real.chance;
   const auto add_pace = [&](Pace& pace, Offset since) {
     const float other = pace.other_gap() == kNever ? 0 : lookout.Fit(since + pace.other_gap()).chance;
     pace.Add(lead.call->start - since, lead.weight * real.chance, lead.weight * other);
@@ -140,14 +139,13 @@ bool Contested(const Rivals& rivals, Slot service, Slot lead, Slot channel, cons
   constexpr float kMostInLockstep = 0.15F;
   return rivals.AnotherCallsTogether(service, lead, channel) ||
          (link.calls_per_lead() < kMostStrays && rivals.AnotherMayCallBoth(service, lead, channel)) ||
-         (link.calls_per_lead() < kMostInLockstep && rivals.AnotherMayCallBoth(service, channel, channel));
+         (link.calls_per_lead() < kMostInLockstep && rivals.AnotherMayCall(service, channel));
 }
 
 void Judge(bool doubtful, CompanionLink& link) {
   if (link.presence.Review()) {
     link.leads /= 2;
     link.found /= 2;
-    link.ahead /= 2;
     link.doored.Halve();
     link.after_arrival.Halve();
     link.after_reply.Halve();
@@ -169,7 +167,7 @@ void Companions::Count(const Lead& lead, const Scene& scene) {
   const auto in_group = [&](Slot channel) { return channel == lead.call->channel || group.Links(channel); };
   for (const bool after : {false, true}) {
     sides[after].ForEach([&](Slot channel, CompanionLink& link) {
-      Audit(lead, Lookout(scene, *lead.request, channel, link.law, after, in_group), link);
+      Audit(lead, Lookout(scene, lead, channel, link.law, after, in_group), link);
     });
   }
   if (lead.weight < 0) return;
@@ -217,23 +215,19 @@ Offset Companions::GroupStart(const Call& lead, const Timeline& timeline) const 
   return start;
 }
 
-void Companions::Score(const Request& request, const Call& lead, const Scene& scene,
-                       absl::FunctionRef<void(Slot, float, bool)> visit) const {
-  const auto found = by_lead_.find(lead.channel);
+void Companions::Score(const Lead& lead, const Scene& scene,
+                       absl::FunctionRef<void(Slot, float)> visit) const {
+  const Call& call = *lead.call;
+  const auto found = by_lead_.find(call.channel);
   if (found == by_lead_.end()) return;
-  const auto in_group = [&](Slot channel) { return channel == lead.channel || found->second.Links(channel); };
-  absl::btree_map<Slot, std::pair<float, bool>> scores;  // the sides are one trial
+  const auto in_group = [&](Slot channel) { return channel == call.channel || found->second.Links(channel); };
   for (const bool after : {false, true}) {
     found->second.sides[after].ForEach([&](Slot channel, const CompanionLink& link) {
       if (!link.clear) return;
-      const Lookout lookout(scene, request, channel, link.law, after, in_group);
-      const float score = lookout.ClearScore(lead.start) - lookout.ClearScore(lead.start + kDecoyShift);
-      const auto [entry, first] = scores.try_emplace(
-          channel, 0, link.ahead > kLeastAhead * link.found && link.calls_per_lead() >= kMostStrays);
-      entry->second = {entry->second.first + score, first && entry->second.second};
+      const Lookout lookout(scene, lead, channel, link.law, after, in_group);
+      visit(channel, lookout.ClearScore(call.start) - lookout.ClearScore(call.start + kCompanionDecoyShift));
     });
   }
-  for (const auto& [channel, score] : scores) visit(channel, score.first, score.second);
 }
 
 }  // namespace ripplemap

@@ -21,8 +21,8 @@ struct CompanionLink {
   float leads = 0;
   Presence presence;  // for each request, counting calls with no door ahead of them
   float found = 0;    // the part of that mass before chance was taken off
-  float ahead = 0;    // the part of that which is in one burst up to the lead
-  NoisySum doored;    // the mass behind doors
+
+  NoisySum doored;  // the mass behind doors
   Pace after_arrival;
   Pace after_reply;
   // The calls are made by whoever makes the lead call.
@@ -37,6 +37,9 @@ class Companions {
     const Call* call = nullptr;
     float weight = 0;
     Offset after_reply = kNever;  // the reply that the call followed, if one was found
+    // Calls up to this time may be its client's. A decoy that lies earlier still has no such bound.
+    Offset own_after = -kNever;
+    bool may_be_in_lockstep = false;  // it was found from an arrival that was not held
   };
   // What companions are looked for in. Keeps references.
   struct Scene {
@@ -49,11 +52,9 @@ class Companions {
   // Ends a span in which this many of the service's requests were traced.
   void Learn(Slot service, float requests, const Scene& scene);
 
-  // Calls `visit(channel, score, ahead)` for each channel with a clear link from `lead`, with how much better
-  // a companion fits there than a little later. `ahead` says that the link's calls start before the lead, in
-  // one burst with it, and beside most leads.
-  void Score(const Request& request, const Call& lead, const Scene& scene,
-             absl::FunctionRef<void(Slot, float, bool)> visit) const;
+  // Calls `visit(channel, score)` for each channel with a clear link from `lead`, with how much better a
+  // companion fits there than a little later.
+  void Score(const Lead& lead, const Scene& scene, absl::FunctionRef<void(Slot, float)> visit) const;
 
   // When the first began of the calls that were made together with `lead`.
   Offset GroupStart(const Call& lead, const Timeline& timeline) const;

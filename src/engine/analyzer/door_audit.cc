@@ -8,6 +8,7 @@ namespace ripplemap {
 namespace {
 
 constexpr float kBound = 2;  // in standard errors
+constexpr Offset kDecoyScatter = 8000;
 constexpr float kLeastHolds = 4;
 constexpr float kHoldsToStayCleared = 40;
 constexpr float kSpreadOfACoin = 0.5F;
@@ -39,7 +40,9 @@ void DoorAudit::Add(Offset anchor, float weight, std::span<const Hit> hits, cons
   by_lag.assign(hits.begin(), hits.end());
   std::ranges::sort(by_lag, {}, &Hit::lag);
   openings.clear();
-  for (const Offset from : {anchor, anchor - timeline.TickOf(law.last() + kDecoyGap)}) {
+  // At a fixed distance, the door of a call that is repeated at just that interval would pass for chance.
+  const auto scatter = static_cast<Offset>(Scatter(anchor) % kDecoyScatter);
+  for (const Offset from : {anchor, anchor - timeline.TickOf(law.last() + kDecoyGap + scatter)}) {
     doorway.ForEach(from, from + by_lag.back().lag + 1, kAllDoors,
                     [&](Door door, Offset time, const Request*) {
                       openings.push_back({time - from, door, from == anchor});

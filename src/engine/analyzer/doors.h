@@ -15,18 +15,30 @@ inline constexpr Offset kHandshake = 25;
 // A process makes a step's calls one after another, nearly always closer together than this. A neighbour
 // that does no work at all seldom makes its own call as soon after the last of them.
 inline constexpr Offset kBurstGap = 85;
+// A neighbour that was called earlier than this doesn't keep in step with a burst.
+inline constexpr Offset kLongestDetour = 4000;
+// What chance puts beside a call is measured this long after it.
+inline constexpr Offset kCompanionDecoyShift = 2500;
 
 // When the last began of the calls that were made together with one at `start`. `member(call)` says which
 // calls may belong.
 template <typename Member>
-Offset BurstEnd(const Timeline& timeline, Offset start, Member member) {
+Offset BurstEnd(const Timeline& timeline, Offset start, Member member, Offset gap = kBurstGap) {
   constexpr Offset kLongestBurst = 1200;
   Offset end = start;
   for (const Call& call : timeline.calls().From(start + 1)) {
-    if (call.start > std::min(end + kBurstGap, start + kLongestBurst)) break;
+    if (call.start > std::min(end + gap, start + kLongestBurst)) break;
     if (member(call)) end = call.start;
   }
   return end;
+}
+
+// Calls that start up to this time may be its client's, who sends the request only after its last connect.
+inline Offset ClientsCallsEnd(const Timeline& timeline, const Request& request) {
+  constexpr Offset kSlowConnect = 120;
+  const auto any = [](const Call&) { return true; };
+  return std::max(request.released() + kTogether,
+                  request.local ? BurstEnd(timeline, request.start, any, kSlowConnect) : 0);
 }
 
 // The soonest that a neighbour's `request` could lead to a call on `channel`. A client on this host is still

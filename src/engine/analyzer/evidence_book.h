@@ -38,6 +38,14 @@ class EvidenceBook {
     return caller != callee && !std::binary_search(briefing_.settled().begin(), briefing_.settled().end(),
                                                    PairOf(caller, callee));
   }
+  // Whether the call is proved, and no pooled neighbour here could be making it.
+  bool Vouches(ServiceId caller, ServiceId callee) const {
+    return std::binary_search(briefing_.vouching().begin(), briefing_.vouching().end(),
+                              PairOf(caller, callee));
+  }
+  bool Proved(ServiceId caller, ServiceId callee) const {
+    return !Wants(caller, callee) || Vouches(caller, callee);
+  }
   Tally& TallyOf(const Topic& topic) { return tallies_[topic]; }
   // A score of 0 moves no bet, so it is left out.
   void AddScore(const Topic& topic, const Coin& coin, float score) {

@@ -1,6 +1,7 @@
 #include "engine/analyzer/host_analyzer.h"
 
 #include "engine/analyzer/absence.h"
+#include "engine/analyzer/channel_loads.h"
 #include "engine/analyzer/handshakes.h"
 #include "engine/analyzer/hops.h"
 #include "engine/analyzer/pool_openings.h"
@@ -45,6 +46,7 @@ struct HostAnalyzer::State {
   std::vector<ServiceModel> services;  // by slot
   ServiceModel clients{kNoService};
   TrafficCounter traffic;
+  ChannelLoads loads;
   OpeningWatch openings;
   uint32_t spans = 0;
   bool changed = true;
@@ -61,6 +63,7 @@ struct HostAnalyzer::State {
       traffic.AddTraced(services[slot].service(), services[slot].sampled() - sampled);
       changed |= study.Learn();
     }
+    loads.Add(timeline, services.size());
     facts.rivals = Rivals(timeline.channel_count());
     for (Slot slot = 0; slot < services.size(); ++slot) services[slot].AddTo(facts.rivals, slot);
     // With requests arriving unseen, the host is never known to be idle.
@@ -74,8 +77,16 @@ struct HostAnalyzer::State {
     traffic.Flush(facts, summary);
     summary.set_tick_us(static_cast<uint32_t>(std::min(facts.tick, kSecond)));
     summary.set_spans_learned(spans);
-    for (const ServiceModel& model : services) SummarizeLinks(model, facts, summary);
-    if (facts.pooled_from.empty()) SummarizeLinks(clients, facts, summary);
+    for (Slot slot = 0; slot < services.size(); ++slot) {
+      const auto describe = [&](Slot channel, pb::HostSummary::Link& link) {
+        link.set_channel_load(loads.CallsPerRequest(slot, channel));
+        link.set_clustering(loads.Clustering(slot));
+      };
+      SummarizeLinks(services[slot], facts, describe, summary);
+    }
+    if (facts.pooled_from.empty())
+      SummarizeLinks(
+          clients, facts, [](Slot, pb::HostSummary::Link&) {}, summary);
     changed = false;
   }
 };

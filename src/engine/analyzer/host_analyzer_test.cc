@@ -309,5 +309,16 @@ TEST_F(AnalyzerTest, KeepsWorkingThroughEmptySpansAndOddRecords) {
   EXPECT_GT(Moved(pb::Evidence::FIRST_CALL), kConvincing);
 }
 
+TEST(ChannelLoadTest, CountsEveryonesCallsForEachRequestSinceTheyBegan) {
+  Observer observer;
+  observer.RunRequests(20, [](Script& script, Micros time) { script.Request(kFront, time, time + 3000); });
+  observer.RunRequests(12, [](Script& script, Micros time) {
+    script.Request(kFront, time, script.Call(kStore, time + script.Work()) + script.Work());
+    script.Call(kStore, script.Between(0, kSpanLength - 1));
+  });
+  ASSERT_NE(observer.FindLink(kFront, kStore), nullptr);
+  EXPECT_FLOAT_EQ(observer.FindLink(kFront, kStore)->channel_load(), 2);
+}
+
 }  // namespace
 }  // namespace ripplemap

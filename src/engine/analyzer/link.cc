@@ -40,10 +40,7 @@ void Link::Audit(std::span<const Anchor> anchors, const Timeline& timeline, cons
     const Anchor& anchor = anchors[i];
     if (!timeline.Covers(anchor.time, law_.last() + kDecoyGap, law_.last() + kNominalHold)) continue;
     const float mass = FindHits(anchor, timeline, hits);
-    if (law_.sharp() && anchor.answer.held()) {
-      held_answers_ += anchor.weight;
-      for (const Hit& hit : hits) ahead_of_held_answer_.Add(hit.after_answer ? 0 : hit.mass);
-    }
+    if (law_.sharp() && anchor.answer.held()) AddHeldAnswer(anchor, hits, timeline);
     if (!promising) continue;
     if (door_audits_left > 0) {
       doors_.Add(anchor.time, anchor.weight, hits, law_, timeline, doorway, [&](const Hit& hit) {
@@ -96,7 +93,19 @@ float Link::FindHits(const Anchor& anchor, const Timeline& timeline, std::vector
   return real - decoy;
 }
 
-// Calls after the answer are the service's own if they come ahead of an answer that is held.
+void Link::AddHeldAnswer(const Anchor& anchor, std::span<const Hit> hits, const Timeline& timeline) {
+  held_answers_ += anchor.weight;
+  for (const Hit& hit : hits) ahead_of_held_answer_.Add(hit.after_answer ? 0 : hit.mass);
+  const Offset until = anchor.time + law_.last() + timeline.reply_hold();
+  const Offset from = std::clamp(anchor.answer.first_effect(), anchor.time + law_.first(), until);
+  const Offset earlier = until - anchor.time + kDecoyGap;
+  const Stream<Call>& calls = timeline.CallsTo(channel_);
+  behind_held_answer_.Add(anchor.weight * (static_cast<float>(calls.Count(from, until)) -
+                                           static_cast<float>(calls.Count(from - earlier, until - earlier))));
+}
+
+// Calls after the answer are the service's own if they come ahead of an answer that is held, and few wait
+// for it.
 bool Link::KeepsTimeWhenAnswerHeld() const {
   if (after_answer_mass_.sum <= kAfterAnswerAllowed / 2 * raced_mass_.sum) return false;
   const NoisySum& ahead = ahead_of_held_answer_;
@@ -104,9 +113,11 @@ bool Link::KeepsTimeWhenAnswerHeld() const {
   // calls.
   constexpr float kBeyondChance = 5.5F;
   constexpr float kOnQuietChannel = 2.8F;
+  constexpr float kLeastAhead = 0.2F;  // holds go to chosen clients, whose requests may seldom make the calls
   const bool quiet = presence_.mass().squares < presence_.mass().sum;  // hardly any decoys
   return ahead.Above(quiet ? kOnQuietChannel : kBeyondChance) &&
-         ahead.sum / held_answers_ > presence_.mass_per_anchor() / 2;
+         behind_held_answer_.sum + behind_held_answer_.error() < ahead.sum / 2 &&
+         ahead.sum / held_answers_ > kLeastAhead * presence_.mass_per_anchor();
 }
 
 void Link::Judge(bool coarse_clock) {

@@ -63,12 +63,14 @@ class Link {
   bool refuted() const { return trust_.refuted(); }
   // The calls have stopped.
   bool vanished() const { return presence_.vanished(); }
+  const Presence& presence() const { return presence_; }
   float calls_per_anchor() const {
     return presence_.anchors() > 0 ? std::max(calls_ / presence_.anchors(), 0.0F) : 0;
   }
 
  private:
   float FindHits(const Anchor& anchor, const Timeline& timeline, std::vector<Hit>& hits);
+  void AddHeldAnswer(const Anchor& anchor, std::span<const Hit> hits, const Timeline& timeline);
   void Judge(bool coarse_clock);
 
   bool KeepsTimeWhenAnswerHeld() const;
@@ -89,6 +91,7 @@ class Link {
   NoisySum before_answer_mass_;
   float held_answers_ = 0;
   NoisySum ahead_of_held_answer_;
+  NoisySum behind_held_answer_;
 
   Trust trust_;
   bool keeps_time_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numbers>
+#include <utility>
 
 #include "base/time.h"
 
@@ -18,6 +19,22 @@ void Pace::Add(Offset gap, float beside, float beside_other) {
 bool Pace::kept() const {
   constexpr float kLeastInStep = 0.3F;
   return in_step_.Above(kSignificant) && in_step_.sum > kLeastInStep * sightings_;
+}
+
+void Steadiness::Add(Offset duration, Offset after_end) {
+  if (duration_ == kNever) {
+    duration_ = duration;
+    after_end_ = after_end;
+    return;
+  }
+  const Offset change = after_end - after_end_;
+  steadier_.Add(std::abs(change) < std::abs(change + duration - std::exchange(duration_, kNever)) ? 1 : -1);
+}
+
+bool Steadiness::after_end() const {
+  // Only replies that fit are seen, which alone makes their lags seem a little steadier.
+  constexpr float kLeastLead = 0.4F;
+  return steadier_.Above(kSignificant) && steadier_.sum > kLeastLead * steadier_.squares;
 }
 
 // Timers tick in whole milliseconds. The beat counts only beyond what the requests' own arrivals explain.

@@ -1,4 +1,4 @@
-// Two signs, from ordinary traffic, of whether calls that start together are made by one process.
+// Signs, from ordinary traffic, of whether events that keep close in time have to do with each other.
 #pragma once
 
 #include "engine/analyzer/offset.h"
@@ -27,6 +27,21 @@ class Pace {
   Offset other_gap_ = kNever;
   float sightings_ = 0;
   NoisySum in_step_;
+};
+
+// Whether a request goes on at a steadier time after a call's end than after its start. If it doesn't wait
+// for the call, and only takes about as long, it is the other way round.
+class Steadiness {
+ public:
+  void Add(Offset duration, Offset after_end);
+  void Halve() { steadier_.Halve(); }
+
+  bool after_end() const;
+
+ private:
+  Offset duration_ = kNever;  // of the call before
+  Offset after_end_ = 0;
+  NoisySum steadier_;
 };
 
 // Whether calls start on the ticks of a timer, which a neighbour might share.

@@ -49,6 +49,7 @@ class Presence {
   bool vanished() const { return vanished_; }
   float anchors() const { return anchors_; }
   const NoisySum& mass() const { return mass_; }
+  float relative_error() const { return mass_.sum > mass_.error() ? mass_.error() / mass_.sum : 1; }
   float mass_per_anchor() const { return anchors_ > 0 ? std::fmax(mass_.sum / anchors_, 0.0F) : 0; }
 
  private:

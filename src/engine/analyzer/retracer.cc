@@ -49,6 +49,8 @@ void Retracer::FollowFrom(const Request& request, const Retrace::Find* next, Off
     for (Retrace::Find find : found_) {
       find.clear = !LaterCallEnds(*find.call) && !NeighbourAnswers(request, *find.call, moment);
       find.trusted = trusted;
+      find.firm =
+          (next == nullptr || next->firm) && (find.link->trust.trusted() || find.link->follows_replies());
       find.sole = std::ranges::count(found_, find.link, &Retrace::Find::link) == 1;
       find.weight = -weight * std::expm1(-find.score);
       find.score *= weight;
@@ -79,7 +81,8 @@ void Retracer::FindReplies(const Request& request, const Call* next, Offset mome
         call.start >= moment - kTogether || facts_.channels.service(call.channel) == own)
       return;
     const float score = link->law.WeightOrZero(anchor - end);
-    if (score > 0 && std::ranges::count(taken_, &call) == 0) found_.push_back({&call, link, score});
+    if (score > 0 && std::ranges::count(taken_, &call) == 0)
+      found_.push_back({&call, link, score, anchor - end});
   });
 }
 

@@ -15,9 +15,11 @@ struct Retrace {
     const Call* call = nullptr;
     WaitLink* link = nullptr;
     float score = 0;         // its log likelihood ratio, times the chance that the way here was the request's
+    Offset lag = 0;          // as the link's law has it
     float weight = 0;        // the chance that it was waited for
     bool clear = true;       // nothing ended after it that could have passed it on to the request
     bool trusted = true;     // every link on the way here is passable
+    bool firm = true;        // ...and each of those, and its own, is trusted or follows its replies
     bool sole = true;        // no other reply on its channel fits
     Offset group_start = 0;  // on a path: of the calls made together with it
     const Call* before = nullptr;  // on a path: the call whose reply it followed

@@ -48,6 +48,9 @@ class Rivals {
     return std::max(one, other) < callers_.size() &&
            (callers_[one] & callers_[other] & ~SetOf(DoorInto(service))) != 0;
   }
+  bool AnotherMayCall(Slot service, Slot channel) const {
+    return AnotherMayCallBoth(service, channel, channel);
+  }
   // Whether one step of a service other than `service` makes its own calls on both channels.
   bool AnotherCallsTogether(Slot service, Slot one, Slot other) const {
     return std::max(one, other) < steps_.size() && std::ranges::any_of(steps_[one], [&](PairKey step) {

@@ -15,6 +15,13 @@ Trace::Stop At(Trace::Stop stop, Offset time) {
   return stop;
 }
 
+// What a find of the held trace, or with a `sign` of -1 of the unheld one, says of whether calls moved.
+// Another's calls in lockstep keep their time when the answer is held, too. So where that has shut the
+// answer's door, calls that stay count against the link even from behind a door.
+float MovedScore(const Trace::Find& find, float sign) {
+  return sign * (sign < 0 && find.link->keeps_time() ? find.score : find.clear_score);
+}
+
 }  // namespace
 
 Scorer::Scorer(const Timeline& timeline, const HostFacts& facts, ServiceModel& model, EvidenceBook& book)
@@ -121,7 +128,7 @@ void Scorer::AddLaterScore(const Trace& trace, const Trace::Find& find, float si
   const ServiceId after = model_.steps()[stop.step].after();
   auto* entry = std::ranges::find(later_calls, after, &std::pair<ServiceId, float>::first);
   if (entry == later_calls.end()) entry = &later_calls.emplace_back(after, 0);
-  entry->second += sign * find.clear_score;
+  entry->second += MovedScore(find, sign);
 }
 
 void Scorer::AddStartScores(const Trace& trace, float sign) {
@@ -130,7 +137,7 @@ void Scorer::AddStartScores(const Trace& trace, float sign) {
     Scores& scores = Touch(find.link->channel());
     scores.ripple += sign * find.score;
     if (find.stop == 0) {
-      scores.first_call += sign * find.clear_score;
+      scores.first_call += MovedScore(find, sign);
     } else {
       AddLaterScore(trace, find, sign);
     }

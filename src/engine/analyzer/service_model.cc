@@ -51,6 +51,7 @@ void ServiceModel::AddTo(Rivals& rivals, Slot slot) const {
   companions_.ForEach([&](Slot, Slot channel, const CompanionLink& link) {
     if (link.presence.genuine()) rivals.AddCaller(slot, channel);
   });
+  bursts_.ForEach([&](Slot channel, Slot, const Presence&) { rivals.AddCaller(slot, channel); });
 }
 
 void ServiceModel::FindContestedLinks(const Rivals& rivals) {
@@ -74,6 +75,8 @@ size_t ServiceModel::TakeSample(size_t requests) {
   sampled_ += std::min(sample, requests);
   return std::min(sample, requests);
 }
+
+size_t ServiceModel::TakeExtras(size_t lessons) const { return lessons + 4; }
 
 size_t ServiceModel::TakeLessons(size_t sample) {
   constexpr float kLessonsAtFullPace = 4000;

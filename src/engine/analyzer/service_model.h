@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "engine/analyzer/bursts.h"
 #include "engine/analyzer/companions.h"
 #include "engine/analyzer/step.h"
 #include "engine/analyzer/waits.h"
@@ -24,6 +25,8 @@ class ServiceModel {
   const Waits& waits() const { return waits_; }
   Companions& companions() { return companions_; }
   const Companions& companions() const { return companions_; }
+  Bursts& bursts() { return bursts_; }
+  const Bursts& bursts() const { return bursts_; }
 
   // The number of the step that a reply on `channel` is, which is made if need be.
   size_t StepAfter(Slot channel, const Slots& channels) {
@@ -50,6 +53,8 @@ class ServiceModel {
   size_t TakeSample(size_t requests);
   // Of a sample, how many to learn from. The others are traced only for their trials.
   size_t TakeLessons(size_t sample);
+  // How many more to read for their rare calls alone.
+  size_t TakeExtras(size_t lessons) const;
   // How many have been sampled so far.
   size_t sampled() const { return sampled_; }
 
@@ -59,6 +64,7 @@ class ServiceModel {
   std::vector<size_t> step_after_;
   Waits waits_;
   Companions companions_;
+  Bursts bursts_;
   size_t sampled_ = 0;
   float lessons_ = 0;
 };

@@ -1,14 +1,8 @@
 #include "engine/analyzer/study.h"
 
+#include "engine/analyzer/sample.h"
+
 namespace ripplemap {
-namespace {
-
-// Whether item `index` is among `sample` that are spread evenly over `size`.
-bool InSample(size_t index, size_t sample, size_t size) {
-  return (index + 1) * sample / size != index * sample / size;
-}
-
-}  // namespace
 
 Study::Study(const Timeline& timeline, const HostFacts& facts, ServiceModel& model, EvidenceBook& book)
     : timeline_(timeline),
@@ -17,30 +11,35 @@ Study::Study(const Timeline& timeline, const HostFacts& facts, ServiceModel& mod
       tracer_(timeline, facts, model),
       scorer_(timeline, facts, model, book),
       answers_(timeline, facts, model, book),
-      companions_(timeline, facts, model, book) {
+      companions_(timeline, facts, model, book),
+      rare_(timeline, facts, model.service(), book) {
   model.FindContestedLinks(facts.rivals);
 }
 
 void Study::ReadRequests(std::span<const Request> requests) {
   const size_t sample = model_.TakeSample(requests.size());
   const size_t lessons = model_.TakeLessons(sample);
+  rare_.Choose(requests, lessons, model_.TakeExtras(lessons));
   std::vector<Offset> trials;  // when the calls began whose reply trials could tell something
   for (const Call* call : timeline_.reply_trials()) {
     if (scorer_.CouldUse(call->channel)) trials.push_back(call->start);
   }
+  const auto has_trial = [&](const Request& request) {
+    const auto trial = std::ranges::lower_bound(trials, request.start);
+    return trial != trials.end() && *trial - kNominalHold <= request.end;
+  };
   size_t sampled = 0;
   for (size_t i = 0; i < requests.size(); ++i) {
     const Request& request = requests[i];
     if (request.coin.flipped()) scorer_.ScoreStart(request);
-    if (!InSample(i, sample, requests.size())) continue;
-    const auto trial = std::ranges::lower_bound(trials, request.start);
-    const bool has_trial = trial != trials.end() && *trial - kNominalHold <= request.end;
-    const bool lesson = InSample(sampled++, lessons, sample);
-    if (!has_trial && !lesson) continue;
+    const bool in_sample = InSample(i, sample, requests.size());
+    const bool scored = in_sample && has_trial(request);
+    const bool lesson = in_sample && InSample(sampled++, lessons, sample);
+    if (!scored && !lesson && !rare_.Chosen(i)) continue;
     tracer_.Follow({.time = request.released(), .answer = Answer(request)}, trace_);
     const bool answered = answers_.Follow(request);
-    if (has_trial) ScoreReplies(request, answered);
-    if (lesson) TakeLesson(request, answered);
+    if (scored) ScoreReplies(request, answered);
+    if (lesson || rare_.Chosen(i)) TakeLesson(request, answered, lesson ? nullptr : &rare_.channels());
   }
   answers_.Score(scorer_);
   scorer_.ScoreAwaitedChannels();
@@ -53,27 +52,32 @@ void Study::ScoreReplies(const Request& request, bool answered) {
   if (answered) answers_.AddTrials(request);
 }
 
-void Study::TakeLesson(const Request& request, bool answered) {
-  companions_.CountRequest(request);
+void Study::TakeLesson(const Request& request, bool answered, const std::vector<bool>* only) {
+  const bool in_sample = only == nullptr;
+  companions_.BeginRequest(request, only);
   for (const Trace::Stop& stop : trace_.stops) {
     if (!stop.clear) continue;
-    if (stop.call != nullptr) companions_.ReadStop(request, trace_.stops[stop.parent], stop, 1);
+    if (stop.call != nullptr) companions_.ReadStop(trace_.stops[stop.parent], stop, 1);
     if (stop.time > request.end) continue;  // the request didn't wait for this reply
-    AddAnchor(stop.step, {stop.time, stop.weight, stop.answer});
-    AddDecoys(request, stop);
+    if (in_sample) AddAnchor(stop.step, {stop.time, stop.weight, stop.answer});
+    AddDecoys(stop, in_sample);
   }
-  if (!answered) return;
-  answers_.TakeLesson(request);
-  AddAwaitedAnchors(request);
-  companions_.ReadAwaited(request, answers_.path(), trace_, 1);
-  companions_.ReadAwaited(request, answers_.decoys(), trace_, -1);
+  if (answered && in_sample) {
+    answers_.TakeLesson(request);
+    AddAwaitedAnchors(request);
+  }
+  if (answered) {
+    companions_.ReadAwaited(answers_.path(), trace_, 1);
+    companions_.ReadAwaited(answers_.decoys(), trace_, -1);
+  }
+  companions_.EndRequest();
 }
 
 // The replies that the request was not traced to from its arrival, as after slow work.
 void Study::AddAwaitedAnchors(const Request& request) {
   const auto add = [&](const Retrace& trace, float sign, const Answer& answer) {
     for (const Retrace::Find& hop : trace.path) {
-      if (trace_.Reaches(*hop.call) || timeline_.KeptOpen(hop.call->channel)) continue;
+      if (trace_.Reaching(*hop.call) != nullptr || timeline_.KeptOpen(hop.call->channel)) continue;
       AddAnchor(model_.StepAfter(hop.call->channel, facts_.channels),
                 {hop.call->end, sign * hop.weight, answer});
     }
@@ -82,7 +86,7 @@ void Study::AddAwaitedAnchors(const Request& request) {
   add(answers_.decoys(), -1, Answer(request).Shifted(answers_.decoy_shift()));
 }
 
-void Study::AddDecoys(const Request& request, const Trace::Stop& stop) {
+void Study::AddDecoys(const Trace::Stop& stop, bool as_anchors) {
   for (Link& link : model_.steps()[stop.step].links()) {
     if (!link.leads_on()) continue;
     const Offset shift = std::max(link.law().last(), kNearLag) + kDecoyGap;
@@ -92,8 +96,8 @@ void Study::AddDecoys(const Request& request, const Trace::Stop& stop) {
     tracer_.FollowOneLink(unrelated, link, decoys_);
 
     for (const Trace::Stop& decoy : std::span(decoys_.stops).subspan(1)) {
-      companions_.ReadStop(request, unrelated, decoy, -1);
-      if (decoy.clear && decoy.time <= decoy.answer.end())
+      companions_.ReadStop(unrelated, decoy, -1);
+      if (as_anchors && decoy.clear && decoy.time <= decoy.answer.end())
         AddAnchor(decoy.step, {decoy.time, -decoy.weight, decoy.answer});
     }
   }
@@ -131,7 +135,7 @@ bool Study::Learn() {
     changed |= model_.steps()[step].Learn(anchors_[step], timeline_, facts_);
   }
   answers_.Learn();
-  companions_.Learn();
+  companions_.Learn([&](Slot channel) { return rare_.RequestsReadFor(channel); });
   model_.IdleRedundantLinks(timeline_.channel_count());
   return changed;
 }

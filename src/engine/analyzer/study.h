@@ -5,6 +5,7 @@
 
 #include "engine/analyzer/answer_study.h"
 #include "engine/analyzer/companion_study.h"
+#include "engine/analyzer/rare_calls.h"
 
 namespace ripplemap {
 
@@ -24,9 +25,10 @@ class Study {
  private:
   // Both read the traces of the request. `answered` says whether there is one from its answer.
   void ScoreReplies(const Request& request, bool answered);
-  void TakeLesson(const Request& request, bool answered);
+  // A request that is outside the sample teaches `only` the bursts of some channels.
+  void TakeLesson(const Request& request, bool answered, const std::vector<bool>* only);
   void AddAwaitedAnchors(const Request& request);
-  void AddDecoys(const Request& request, const Trace::Stop& stop);
+  void AddDecoys(const Trace::Stop& stop, bool as_anchors);
   void AddAnchor(size_t step, const Anchor& anchor);
 
   const Timeline& timeline_;
@@ -36,6 +38,7 @@ class Study {
   Scorer scorer_;
   AnswerStudy answers_;
   CompanionStudy companions_;
+  RareCalls rare_;
   Trace trace_;
   Trace decoys_;
   std::vector<std::vector<Anchor>> anchors_;  // by step

@@ -43,7 +43,8 @@ std::vector<float> VisitsPerRequest(const ServiceModel& model) {
   return visits;
 }
 
-void SummarizeWaits(const ServiceModel& model, const HostFacts& facts, pb::HostSummary& summary) {
+void SummarizeWaits(const ServiceModel& model, const HostFacts& facts, Describe describe,
+                    pb::HostSummary& summary) {
   std::vector<Offset> gaps(facts.channels.size());
   const auto add = [&](pb::HostSummary::Link::Tie tie, Slot replier, Slot channel,
                        const Presence& presence) -> auto& {
@@ -53,6 +54,8 @@ void SummarizeWaits(const ServiceModel& model, const HostFacts& facts, pb::HostS
     out.set_after(facts.channels.service(replier));
     out.set_callee(facts.channels.service(channel));
     out.set_calls_per_request(presence.mass_per_anchor());
+    out.set_error(presence.relative_error());
+    describe(channel, out);
     out.set_information(kEvidenceFromAnswer * presence.mass_per_anchor());
     out.set_lag_us(gaps[replier]);
     out.set_sharp(true);
@@ -68,6 +71,9 @@ void SummarizeWaits(const ServiceModel& model, const HostFacts& facts, pb::HostS
   });
   model.companions().ForEach([&](Slot lead, Slot channel, const CompanionLink& link) {
     if (link.clear) add(pb::HostSummary::Link::BESIDE, lead, channel, link.presence).set_clear(true);
+  });
+  model.bursts().ForEach([&](Slot channel, Slot next_to, const Presence& presence) {
+    add(pb::HostSummary::Link::IN_LINE, next_to, channel, presence).set_clear(true);
   });
 }
 
@@ -139,7 +145,8 @@ void TrafficCounter::Flush(const HostFacts& facts, pb::HostSummary& summary) {
   }
 }
 
-void SummarizeLinks(const ServiceModel& model, const HostFacts& facts, pb::HostSummary& summary) {
+void SummarizeLinks(const ServiceModel& model, const HostFacts& facts, Describe describe,
+                    pb::HostSummary& summary) {
   const std::vector<float> visits = VisitsPerRequest(model);
 
   for (size_t step = 0; step < visits.size(); ++step) {
@@ -152,6 +159,8 @@ void SummarizeLinks(const ServiceModel& model, const HostFacts& facts, pb::HostS
       out.set_callee(callee);
       out.set_calls_per_request(visits[step] * link.calls_per_anchor() / link.law().share());
       out.set_calls_per_step(link.calls_per_anchor());
+      out.set_error(link.presence().relative_error());
+      describe(link.channel(), out);
       out.set_lag_us(link.law().mean());
       out.set_information(visits[step] * link.law().information());
       out.set_clear(link.clear());
@@ -168,7 +177,7 @@ void SummarizeLinks(const ServiceModel& model, const HostFacts& facts, pb::HostS
       }
     }
   }
-  SummarizeWaits(model, facts, summary);
+  SummarizeWaits(model, facts, describe, summary);
 }
 
 }  // namespace ripplemap

@@ -40,7 +40,11 @@ class TrafficCounter {
   absl::btree_map<OtherKey, uint32_t> other_;
 };
 
+// Fills in what a link's own model doesn't know of its channel.
+using Describe = absl::FunctionRef<void(Slot, pb::HostSummary::Link&)>;
+
 // Adds a model's genuine links to the summary.
-void SummarizeLinks(const ServiceModel& model, const HostFacts& facts, pb::HostSummary& summary);
+void SummarizeLinks(const ServiceModel& model, const HostFacts& facts, Describe describe,
+                    pb::HostSummary& summary);
 
 }  // namespace ripplemap

@@ -28,7 +28,9 @@ void AddStop(const Trace::Stop& stop, size_t after, Trace& trace) {
       return std::tuple(one.clear, one.trusted, one.narrow);
     };
     const float weight = std::max(known.weight, stop.weight);
+    const bool proved = known.proved || stop.proved;
     if (standing(stop) > standing(known)) known = stop;
+    known.proved = proved;
     known.weight = weight;
     return;
   }
@@ -103,9 +105,11 @@ void Tracer::FollowLink(size_t stop, Link& link, Trace& trace) const {
     if (weight < kLeastWeight || call->end == kNever) continue;
     // A few of a neighbour's calls do a link no harm. But all that follows them would be traced too.
     const bool own = clear(*call) && !doorway.OpenedWellBefore(from.time, *call, link.doors().opened());
+    const bool sole = likeliest[1].second == nullptr;
     AddStop({model_.StepAfter(call->channel, facts_.channels), call->end, weight, call, own,
              from.trusted && (step.is_arrival() || link.trusted()), from.awaited && link.awaited(), stop,
-             from.answer, &link, likeliest[1].second == nullptr, from.narrow && law.narrow()},
+             from.answer, &link, sole, from.narrow && law.narrow(),
+             from.proved && own && sole && law.narrow() && link.trusted()},
             stop, trace);
   }
 }

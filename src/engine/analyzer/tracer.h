@@ -24,6 +24,8 @@ struct Trace {
     const Link* link = nullptr;  // that found the call
     bool sole = false;           // it found no other
     bool narrow = true;          // no link on the way was broad, and so apt to find a neighbour's calls
+    bool proved =
+        true;  // by some way here, every hop is clear, narrow and sole, and coins were seen to move it
   };
   // The calls found on one link from one stop.
   struct Find {
@@ -32,11 +34,12 @@ struct Trace {
     float score = 0;        // their log likelihood ratio, times the stop's weight
     float clear_score = 0;  // the same for those that came before any door, along the whole way
   };
-  // Whether it gets to the reply of `call` with no door open.
-  bool Reaches(const Call& call, bool narrowly = false) const {
-    return std::ranges::any_of(stops, [&](const Stop& stop) {
-      return stop.clear && (stop.narrow || !narrowly) && stop.call != nullptr && stop.call->tag == call.tag;
+  // The stop at the reply of `call`, if it gets there with no door open. Otherwise null.
+  const Stop* Reaching(const Call& call) const {
+    const auto found = std::ranges::find_if(stops, [&](const Stop& stop) {
+      return stop.clear && stop.call != nullptr && stop.call->tag == call.tag;
     });
+    return found == stops.end() ? nullptr : &*found;
   }
 
   std::vector<Stop> stops;

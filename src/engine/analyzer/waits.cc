@@ -2,6 +2,14 @@
 
 namespace ripplemap {
 
+bool WaitLink::follows_replies() const {
+  constexpr float kLeastPeak = 0.7F;
+  // A longer law may be cut off where counting ends, and seem narrow.
+  constexpr Offset kLongestLag = 2000;
+  return law.mean() < kLongestLag && presence.genuine() && peak.sum > kLeastPeak * presence.mass().sum &&
+         steadiness.after_end() && !trust.refuted();
+}
+
 void Waits::Count(const Call* next, Offset moment, float weight, const Timeline& timeline) {
   LagCounts& counts = Before(next).counts();
   const Offset anchor = moment + kLead;
@@ -17,7 +25,10 @@ void Waits::Learn(float requests, const Timeline& timeline) {
   for (LagTable<WaitLink>* table : {&before_answer_, &before_call_}) {
     table->ForEach([&](Slot channel, WaitLink& link) {
       link.presence.AddAnchors(requests);
-      if (link.presence.Review()) link.peak.Halve();
+      if (link.presence.Review()) {
+        link.peak.Halve();
+        link.steadiness.Halve();
+      }
       link.peaked =
           link.peak.Above(kStillSignificant) && link.peak.sum > kLeastPeak * link.presence.mass().sum;
       link.quiet = timeline.CallsTo(channel).all().size() <= kCallsOnQuietChannel;

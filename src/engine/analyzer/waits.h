@@ -4,6 +4,7 @@
 #pragma once
 
 #include "engine/analyzer/lag_table.h"
+#include "engine/analyzer/pace.h"
 #include "engine/analyzer/trust.h"
 
 namespace ripplemap {
@@ -17,12 +18,16 @@ struct WaitLink {
   // channel, whose service may have no holds to spare.
   bool passable() const { return peaked && (trust.promising() || (quiet && !trust.refuted())); }
 
+  // Whether ordinary traffic shows that the request goes on when these calls end, however long they take.
+  bool follows_replies() const;
+
   LagLaw law;
   Presence presence;  // for each request, counting replies with no door behind them
   // The same, less the replies one hold earlier. Where those are as many, a hold brings them in line with a
   // request that it doesn't move.
   NoisySum peak;
   bool peaked = false;
+  Steadiness steadiness;
   Trust trust;
   bool quiet = false;
 };

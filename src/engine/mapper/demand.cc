@@ -52,17 +52,27 @@ class Finder {
     }
     // A link that leads on to open questions must be trusted before their evidence counts.
     for (const LinkSummary& link : host_.links) {
-      if (!link.clear() || link.trusted() || link.refuted() || link.contested() ||
-          link.tie() == LinkSummary::BESIDE)
+      if (!link.clear() || link.trusted() || link.refuted() || link.contested() || IsCompanion(link))
         continue;
       const auto& callers = link.tie() == LinkSummary::FOLLOWS ? tracing_ : retracing_;
       if (const auto caller = callers.find(link.caller()); caller != callers.end())
         AskReplies(link.after(), link, kHelpPriority, caller->second);
     }
+    ListVouching();
     return std::move(demands_);
   }
 
  private:
+  void ListVouching() {
+    for (const ServiceId caller : doubted_) {
+      for (const LinkSummary& link : host_.LinksOf(caller)) {
+        const PairKey pair = PairOf(caller, link.callee());
+        if (known_.claims.Settled(Kind::kCalls, pair, known_.now) && known_.PooledSuspects(id_, pair).empty())
+          demands_.vouching.insert(pair);
+      }
+    }
+  }
+
   // Returns whether the pair wants any evidence.
   bool ConsiderPair(std::span<const LinkSummary> links) {
     const ServiceId caller = links.front().caller();
@@ -85,6 +95,8 @@ class Finder {
                             : std::max(HasteAt(host_.spans_learned * kSpanLength), kHasteToBegin);
     const bool attributable = known_.PooledSuspects(id_, pair).empty();
     if (proved && !attributable) return false;
+    if (!attributable) doubted_.insert(caller);
+    if (proved) demands_.vouching.insert(pair);
     for (const LinkSummary& link : links) {
       if (proved) {
         if (open_sequence(link)) AskReplies(link.after(), link, kSidePriority, haste);
@@ -168,6 +180,7 @@ class Finder {
   const HostView& host_;
   HostDemands demands_;
   absl::flat_hash_map<ServiceId, int> links_of_;
+  absl::btree_set<ServiceId> doubted_;  // callers with open calls that a pooled neighbour could be making
   absl::flat_hash_map<ServiceId, float> tracing_;    // callers with open later calls, and the greatest haste
   absl::flat_hash_map<ServiceId, float> retracing_;  // the same for calls that are traced from the answer
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <algorithm>
 #include <vector>
@@ -28,7 +29,8 @@ struct HostDemands {
   absl::btree_map<ServiceId, Demand> starts;   // on requests to this host's services
   absl::btree_map<ServiceId, Demand> replies;  // on replies to this host, by the service that sends them
   absl::btree_map<ServiceId, Demand> answers;  // on this host's services' replies to any client
-  std::vector<PairKey> settled;                // in rising order
+  std::vector<PairKey> settled;                // these two as in a Briefing
+  absl::btree_set<PairKey> vouching;
 };
 
 HostDemands FindDemands(const Knowledge& knowledge, HostId host);

@@ -87,7 +87,9 @@ bool MostlyMoved(const Tally& tally) {
     const double side = static_cast<double>(entry.count) * std::tanh(ScoreOf(entry.level()) / 2);
     if (entry.marked()) (side > 0 ? moved : stayed) += std::abs(side);
   }
-  return moved >= 3 * stayed;
+  constexpr double kTimesAsMany = 4;
+  constexpr double kLead = 6;  // or a test that lasts for hours would pass at some lucky moment
+  return moved >= kTimesAsMany * stayed + kLead;
 }
 
 }  // namespace

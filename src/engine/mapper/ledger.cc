@@ -1,6 +1,7 @@
 #include "engine/mapper/ledger.h"
 
 #include "engine/mapper/for_each_host.h"
+#include "engine/mapper/pooled_paths.h"
 #include "engine/mapper/removal_proof.h"
 #include "engine/mapper/shown_calls.h"
 
@@ -39,10 +40,18 @@ std::vector<bool> FindAttributable(const pb::HostReport& report, const Survey& s
     attributable.push_back(
         !BearsOnAbsence(evidence.kind()) &&
         (pooled_doors.Suspects(survey, catalog, report.host(), pair).empty() ||
-         (evidence.kind() == pb::Evidence::COMPANION_AHEAD &&
+         (evidence.kind() == pb::Evidence::SURE_COMPANION &&
           LeadVouches(survey, catalog, pooled_doors, report.host(), pair, evidence.after()))));
   }
   return attributable;
+}
+
+// A path is ruled out by what its hosts have shown so far, which for a rare call may take long to be all.
+bool SuspectTurnedUp(const Survey& survey, const Catalog& catalog, const Question& question, PairKey pair) {
+  return std::ranges::any_of(question.trusted_hosts(), [&](HostId host) {
+    return !NeighboursBehindPools(PooledCalls(survey, catalog, survey.host(host).summarized), host, pair)
+                .empty();
+  });
 }
 
 std::optional<pb::TestRecord> ProveCall(const Question& question, PairKey pair, const Thresholds& thresholds,
@@ -114,6 +123,10 @@ void Ledger::Conclude(const Survey& survey, const Catalog& catalog, double false
     if (!by_clients && !claims.Settled(Kind::kCalls, pair, now)) {
       std::optional<pb::TestRecord> record = ProveCall(question, pair, thresholds, claims, catalog, now);
       if (!record) continue;
+      if (SuspectTurnedUp(survey, catalog, question, pair)) {
+        question.ForgetAttribution();
+        continue;
+      }
       records.push_back(*std::move(record));
       const ShownCalls shown = FindShownCalls(survey, catalog, pair);
       for (const Kind kind : {Kind::kCalls, Kind::kReaches})

@@ -246,6 +246,16 @@ TEST_F(MapperTest, SoDoesAPooledWayOutAndBackIn) {
   EXPECT_THAT(Edges(), IsEmpty());
 }
 
+TEST_F(MapperTest, EvidenceFromBeforeANeighbourWasSuspectedProvesNothing) {
+  AddEvidence(pb::Evidence::FIRST_CALL, kEnoughMarks, 2);
+  Pass(kMinute);
+  AddPool(kApp, kSide, kApp);
+  Pass(kMinute);
+  AddEvidence(pb::Evidence::START_RIPPLE, kEnoughMarks, 2);
+  Pass(kMinute);
+  EXPECT_THAT(Edges(), IsEmpty());
+}
+
 TEST_F(MapperTest, APoolThatNoMarkCanGetToDoesNot) {
   AddPool(kEdge, kSide, kApp);
   Prove();

@@ -30,6 +30,39 @@ TEST_F(PooledDoorsTest, APoolWhoseOpeningWasNotSeenMayBeAnyones) {
   EXPECT_THAT(Suspects(), ElementsAre(kSide));
 }
 
+// `front` and `side` both run on kSpare too, where all is the same.
+class TwinCallerTest : public PooledDoorsTest {
+ protected:
+  TwinCallerTest() {
+    catalog_.mutable_hosts(kSpare)->set_site("east");
+    for (const ServiceId service : {kFront, kSide}) Place(service, kSpare);
+    ShowLink(kSpare);
+    AddPool(kSpare, kSide, kSpare);
+    link().set_channel_load(1);
+  }
+  LinkSummary& link() { return *traffic_[kApp].mutable_links(0); }
+};
+
+TEST_F(TwinCallerTest, ANeighbourThatTheTwinUsesTooWouldMakeMoreCalls) {
+  AddPool(kSpare, kSide, kApp);
+  EXPECT_THAT(Suspects(), IsEmpty());
+  link().set_channel_load(2);
+  EXPECT_THAT(Suspects(), ElementsAre(kSide));
+}
+
+TEST_F(TwinCallerTest, ASidecarThatOnlyItsOwnHostUsesStaysASuspect) {
+  EXPECT_THAT(Suspects(), ElementsAre(kSide));
+}
+
+TEST_F(TwinCallerTest, RoughFiguresRuleNothingOut) {
+  AddPool(kSpare, kSide, kApp);
+  link().set_error(0.25F);
+  EXPECT_THAT(Suspects(), ElementsAre(kSide));
+  link().set_error(0);
+  link().set_channel_load(0);
+  EXPECT_THAT(Suspects(), ElementsAre(kSide));
+}
+
 TEST_F(PooledDoorsTest, APoolThatOpenedWhileOnlyOthersWereBusyIsNotTheCallers) {
   ReportOpenings({1, {{kRival, 1}}});
   EXPECT_THAT(Suspects(), IsEmpty());

@@ -22,6 +22,7 @@ constexpr float kRateMargin = 0.6F;
 constexpr float kRateSeconds = 120;  // what a moving average is worth
 constexpr float kSmallPart = 0.3F;
 constexpr float kShareMargin = 1.3F;
+constexpr float kErrorsOfShare = 2;
 constexpr Micros kTimeToShowRepeats = 2 * kMinute;
 
 // Requests a second that are enough to show what a service calls.
@@ -84,6 +85,19 @@ float LeastShare(const HostView& host, PairKey pair, const LinkSummary* in_quest
   return shares[SecondOf(pair)];
 }
 
+// Only links that count their calls for each request will do. A chain of links may count a call twice.
+float LeastShareOfChannel(std::span<const LinkSummary> links, const LinkSummary* in_question) {
+  float most = 0;
+  for (const LinkSummary& link : links) {
+    if (!(link.clear() || &link == in_question) || link.refuted() || !link.sharp() ||
+        BaseOf(link) != kNoService || link.channel_load() <= 0)
+      continue;
+    const float calls = std::min(CallsFromBase(link) * (1 - kErrorsOfShare * link.error()), 1.0F);
+    most = std::max(most, std::min(calls / link.channel_load(), 1.0F));
+  }
+  return most;
+}
+
 }  // namespace
 
 PooledSigns::PooledSigns(const PooledCalls& calls, HostId host, PairKey pair, const LinkSummary* in_question)
@@ -96,9 +110,10 @@ PooledSigns::PooledSigns(const PooledCalls& calls, HostId host, PairKey pair, co
       witnesses_(calls.Twins(caller_, host)) {
   if (links_.empty()) return;
   const LinkSummary& strongest = *std::ranges::max_element(links_, {}, [](const LinkSummary& link) {
-    return std::tuple(link.clear() && !link.refuted(), !IsRepeat(link), link.information());
+    return std::tuple(link.clear() && !link.refuted(), !IsRepeat(link), link.tie() != LinkSummary::IN_LINE,
+                      link.information());
   });
-  in_flight_ = strongest.awaited() || !Follows(strongest);
+  in_flight_ = strongest.awaited() || (!Follows(strongest) && strongest.tie() != LinkSummary::IN_LINE);
   showing_ = HostsShowing(strongest);
   witnesses_.insert(witnesses_.end(), showing_.begin(), showing_.end());
   shown_everywhere_ = !showing_.empty() && showing_.size() + 1 == calls.catalog().HostsOf(caller_).size();
@@ -110,6 +125,8 @@ PooledSigns::PooledSigns(const PooledCalls& calls, HostId host, PairKey pair, co
   };
   uneven_ = std::ranges::any_of(calls.catalog().HostsOf(caller_), lacks_calls);
   share_ = uneven_ ? 0 : share;
+  if (!uneven_) share_of_channel_ = LeastShareOfChannel(links_, in_question);
+  clustering_ = strongest.clustering();
 }
 
 bool PooledSigns::Comparable(HostId id) const {
@@ -137,7 +154,27 @@ bool PooledSigns::SampleSuffices(HostId client, ServiceId service, HostId server
           Learned(here_, CallsPerSecond()) >= kCallsToRelyOnSample);
 }
 
+template <typename Shares>
+bool PooledSigns::TooFewForTwins(Shares shares) const {
+  const float own_per_s = here_.RequestsTo(caller_).per_s;
+  float requests_per_s = 0;
+  for (const HostId twin : calls_.Twins(caller_, host_)) {
+    const HostView& there = calls_.host(twin);
+    if (shares(there)) requests_per_s += std::min(there.RequestsTo(caller_).per_s, own_per_s);
+  }
+  // The requests that come with one of its own go to all of those instances, and their calls come here too.
+  return share_of_channel_ * requests_per_s > kShareMargin * (own_per_s + clustering_ * requests_per_s);
+}
+
+bool PooledSigns::TooFewBehind(ServiceId service, HostId server) const {
+  const float least_per_s = kRateMargin * std::min(here_.CallsTo(service, server).per_s, CallsPerSecond());
+  return TooFewForTwins(
+      [&](const HostView& twin) { return twin.CallsTo(service, server).per_s >= least_per_s; });
+}
+
 bool PooledSigns::MayOwn(ServiceId service, HostId server) const {
+  if (TooFewForTwins([&](const HostView& twin) { return twin.pooled_out.contains(PairOf(service, server)); }))
+    return false;
   if (SampleSuffices(host_, service, server) && !calls_.Linked(caller_, service)) return false;
   return std::ranges::all_of(
       witnesses_, [&](HostId witness) { return calls_.MayPool(caller_, witness, service, in_flight_); });

@@ -29,6 +29,8 @@ class PooledSigns {
   bool MayOwn(ServiceId service, HostId server) const;
   // False if the neighbour cannot be making the calls.
   bool Possible(ServiceId neighbour, HostId source) const;
+  // Whether this host makes too few such calls for them to lie behind new connections to an instance.
+  bool TooFewBehind(ServiceId service, HostId server) const;
   // Whether a twin of the neighbour's shows that it makes at most a small part of the calls.
   bool TwinLacksCalls(ServiceId neighbour) const;
   // How likely the signs against the neighbour would be if it did make them; 1 if there are none. No sign
@@ -41,6 +43,10 @@ class PooledSigns {
   std::vector<HostId> HostsShowing(const LinkSummary& link) const;
   bool Comparable(HostId id) const;
   float CallsPerSecond() const;
+  // If the calls lay behind an instance that the caller's twins use too, which `shares(twin)` says, their
+  // requests would bring as many calls out of this host as its own do.
+  template <typename Shares>
+  bool TooFewForTwins(Shares shares) const;
   bool SampleSuffices(HostId client, ServiceId service, HostId server) const;
   bool TooManyCalls(ServiceId neighbour, HostId source) const;
   bool RivalOpened(ServiceId service) const;
@@ -51,7 +57,9 @@ class PooledSigns {
   ServiceId caller_;
   ServiceId callee_;
   std::span<const LinkSummary> links_;
-  float share_ = 0;  // calls for each request, at least
+  float share_ = 0;             // calls for each request, at least
+  float share_of_channel_ = 0;  // of all this host's calls to the callee, at least
+  float clustering_ = 0;
   bool uneven_ = false;
   bool in_flight_ = false;
   std::vector<HostId> showing_;  // the caller's other hosts that show the strongest link

@@ -72,6 +72,7 @@ Question::Question(const pb::MapperState::Question& stored)
       answer_{Tally(stored.answer_ripple())},
       timing_(stored.timing()),
       hosts_(stored.hosts().begin(), stored.hosts().end()),
+      trusted_hosts_(stored.trusted_hosts().begin(), stored.trusted_hosts().end()),
       sequence_shown_(stored.sequence_shown()),
       sequence_refutations_(stored.sequence_refutations()) {
   for (int i = 0; i < std::min<int>(stored.routes_size(), trails_.size()); ++i) {
@@ -111,6 +112,7 @@ void Question::Store(pb::MapperState::Question& out) const {
     tally.Store(*stored.mutable_tally());
   }
   out.mutable_hosts()->Add(hosts_.begin(), hosts_.end());
+  out.mutable_trusted_hosts()->Add(trusted_hosts_.begin(), trusted_hosts_.end());
   StoreProgress(progress_, *out.mutable_progress());
   out.set_sequence_shown(sequence_shown_);
   out.set_sequence_refutations(sequence_refutations_);
@@ -124,6 +126,8 @@ void Question::Add(const pb::Evidence& evidence, HostId host, bool attributable)
     ripple.changed = true;
   }
   if (!attributable) return;
+  if (evidence.kind() != pb::Evidence::SURE_COMPANION && std::ranges::count(trusted_hosts_, host) == 0)
+    trusted_hosts_.push_back(host);
   switch (evidence.kind()) {
     case pb::Evidence::FIRST_CALL:
       return trail(Route::kFirstCall).marks.Add(evidence.tally());
@@ -141,7 +145,7 @@ void Question::Add(const pb::Evidence& evidence, HostId host, bool attributable)
     case pb::Evidence::SEQUENCE:
       return sequences_[evidence.after()].marks.Add(evidence.tally());
     case pb::Evidence::COMPANION:
-    case pb::Evidence::COMPANION_AHEAD:
+    case pb::Evidence::SURE_COMPANION:
       return companions_[evidence.after()].Add(evidence.tally());
     case pb::Evidence::TIMING:
       return timing_.Add(evidence.tally());
@@ -285,6 +289,14 @@ void Question::Describe(Parts parts, Micros now, pb::TestRecord& record) const {
   if (progress.back().first != now) progress.emplace_back(now, parts.front().statistic());
   StoreProgress(progress, *record.mutable_progress());
   for (pb::TestRecord::Part& part : parts) *record.add_parts() = std::move(part);
+}
+
+void Question::ForgetAttribution() {
+  for (Trail& one : trails_) one.marks = {};
+  sequences_.clear();
+  companions_.clear();
+  trusted_hosts_.clear();
+  sequence_shown_ = false;
 }
 
 void Question::KeepOnlySequences() {

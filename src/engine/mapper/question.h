@@ -35,7 +35,7 @@ inline constexpr std::array kRoutes = {Route::kFirstCall, Route::kAwaitedCall, R
 // The route whose refutation speaks against a link.
 inline Route RouteOf(const pb::HostSummary::Link& link) {
   if (link.tie() == pb::HostSummary::Link::AWAITED) return Route::kAwaitedCall;
-  if (link.tie() == pb::HostSummary::Link::BESIDE) return Route::kFirstCall;
+  if (link.tie() != pb::HostSummary::Link::FOLLOWS) return Route::kFirstCall;
   return link.after() == kNoService ? Route::kFirstCall : Route::kLaterCall;
 }
 
@@ -60,6 +60,8 @@ class Question {
 
   // `attributable` is false if a pooled neighbour could be the real caller on that host.
   void Add(const pb::Evidence& evidence, HostId host, bool attributable);
+  // Drops all evidence of whose the calls are, because a pooled neighbour has turned up where some came from.
+  void ForgetAttribution();
   // Starts afresh whatever has been refuted, and returns the number of tests that this opens.
   int Review(const Thresholds& thresholds, Micros now);
   // The parts that prove the call, or none.
@@ -83,6 +85,8 @@ class Question {
   const absl::btree_map<ServiceId, Sequence>& sequences() const { return sequences_; }
   const absl::btree_map<ServiceId, Tally>& companions() const { return companions_; }
   const std::vector<HostId>& hosts() const { return hosts_; }
+  // Those whose evidence counted because no pooled neighbour was suspected there.
+  const std::vector<HostId>& trusted_hosts() const { return trusted_hosts_; }
 
  private:
   struct Ripple {
@@ -116,6 +120,7 @@ class Question {
   absl::btree_map<ServiceId, Sequence> sequences_;
   absl::btree_map<ServiceId, Tally> companions_;  // by the callee of the lead call
   std::vector<HostId> hosts_;
+  std::vector<HostId> trusted_hosts_;
   std::vector<std::pair<Micros, double>> progress_;
   bool sequence_shown_ = false;
   uint32_t sequence_refutations_ = 0;

@@ -54,7 +54,8 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
     if (link.after() != kNoService) service(link.after());
     service(link.callee());
     for (const ServiceId door : link.doors()) service(door);
-    if (!std::isfinite(link.calls_per_request() + link.calls_per_step() + link.information()))
+    if (!std::isfinite(link.calls_per_request() + link.calls_per_step() + link.information() + link.error() +
+                       link.channel_load() + link.clustering()))
       throw Error("a report has a link whose figures are not numbers");
   }
 }

@@ -185,6 +185,7 @@ Schedule MakeSchedule(const Knowledge& knowledge) {
     if (following)
       schedule.briefings[id].set_hops(std::clamp<size_t>(kHopsInAll / hosts, kLeastHops, kMostHops));
     schedule.briefings[id].mutable_settled()->Add(demands.settled.begin(), demands.settled.end());
+    schedule.briefings[id].mutable_vouching()->Add(demands.vouching.begin(), demands.vouching.end());
     if (!host.Fresh(knowledge.now) || host.tick_us > kCoarsestTickUs) continue;
     for (const auto& [service, demand] : demands.starts) {
       schedule.open_questions[service] += demand.questions;

@@ -31,8 +31,10 @@ ShownCalls FindShownCalls(const HostView& host, PairKey pair) {
   // A call is either the last of its group to be answered or beside that one, and both are seen forwards too.
   const ShownCalls awaited = SumLinks(links, LinkSummary::AWAITED);
   const ShownCalls beside = SumLinks(links, LinkSummary::BESIDE);
-  shown.linked |= awaited.linked || beside.linked;
-  shown.per_request = std::max(shown.per_request, awaited.per_request + beside.per_request);
+  const ShownCalls in_line = SumLinks(links, LinkSummary::IN_LINE);
+  shown.linked |= awaited.linked || beside.linked || in_line.linked;
+  shown.per_request =
+      std::max({shown.per_request, awaited.per_request + beside.per_request, in_line.per_request});
   if (shown.per_request == 0) return shown;
   // Links overlap when calls made together reply together, and the channel's own rate bounds their sum.
   const float requests_per_s = host.RequestsTo(FirstOf(pair)).per_s;

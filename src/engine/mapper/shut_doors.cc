@@ -28,10 +28,14 @@ std::vector<PairKey> Siblings(const HostView& host, const LinkSummary& link) {
 bool NothingBehind(const PooledCalls& calls, const PooledSigns& signs, const LinkSummary& link,
                    ServiceId neighbour) {
   if (signs.uneven()) return false;
-  if (neighbour == kNoService)
-    return !LeadBackOverPool(calls, signs, Siblings(calls.host(signs.host()), link));
+  if (neighbour == kNoService) {
+    std::vector<PairKey> siblings = Siblings(calls.host(signs.host()), link);
+    std::erase_if(siblings, [&](PairKey one) { return signs.TooFewBehind(FirstOf(one), SecondOf(one)); });
+    return !LeadBackOverPool(calls, signs, siblings);
+  }
   const PairKey instance = PairOf(neighbour, signs.host());
-  return signs.TwinLacksCalls(neighbour) && !LeadBackOverPool(calls, signs, {&instance, 1});
+  return signs.TooFewBehind(neighbour, signs.host()) ||
+         (signs.TwinLacksCalls(neighbour) && !LeadBackOverPool(calls, signs, {&instance, 1}));
 }
 
 }  // namespace

@@ -59,6 +59,15 @@ TEST_F(NeighbourDoorTest, OpensWhenTheTwinMakesEnoughCalls) {
   EXPECT_THAT(Shut(), IsEmpty());
 }
 
+TEST_F(NeighbourDoorTest, IsShutIfTheCallersTwinUsesItAndAddsNoCalls) {
+  Place(kFront, kSpare);
+  ShowLink(kSpare);
+  link().set_channel_load(1);
+  EXPECT_THAT(Shut(), IsEmpty());
+  AddFlow(kSpare, kSide, kApp);
+  EXPECT_THAT(Shut(), ElementsAre(kSide));
+}
+
 TEST_F(NeighbourDoorTest, AnInstanceInAnotherSiteIsNoTwin) {
   catalog_.mutable_hosts(kSpare)->set_site("west");
   EXPECT_THAT(Shut(), IsEmpty());

@@ -27,6 +27,11 @@ using FewHosts = absl::InlinedVector<HostId, 24>;
 // Each of another host.
 using HostReports = std::span<const pb::HostReport* const>;
 
+// Whether the link's calls are known only by those that they start together with.
+inline bool IsCompanion(const LinkSummary& link) {
+  return link.tie() == LinkSummary::BESIDE || link.tie() == LinkSummary::IN_LINE;
+}
+
 struct Rate {
   float per_s = 0;
   float holds_per_s = 0;
