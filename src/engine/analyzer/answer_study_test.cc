@@ -113,7 +113,7 @@ class CallBetweenTest : public AnswerStudyTest {
  protected:
   // `goes_on(start, reply)` is when the request makes its second call.
   void Play(const std::function<Micros(Script&, Micros, Micros)>& goes_on) {
-    constexpr size_t kQuiet = 20;
+    constexpr size_t kQuiet = 5;
     briefing().add_vouching(PairOf(kFront, kNames));
     Observer::Run(3 * kSpans, [&](Script& script) {
       for (const Micros time : script.RandomTimes(kQuiet)) {

@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kLeadsOfAStep = 2;
 constexpr float kLeastCallsToLead = 0.25F;  // of those of the step's busiest link
 constexpr float kMostLeadWeight = 0.99F;
-constexpr size_t kRequestsToHoldFew = 20;  // in a span
+constexpr Offset kLongestLockstep = 3000;
 constexpr float kLeastSeedWeight = 0.5F;
 constexpr Offset kLongestLagBetween = 3000;
 
@@ -60,7 +60,6 @@ void CompanionStudy::BeginRequest(const Request& request, const std::vector<bool
   requests_ += only == nullptr ? 1 : 0;
   request_ = &request;
   reading_.service = request.service;
-  too_quiet_ = scene_.timeline.RequestsTo(request.service).size() <= kRequestsToHoldFew;
   own_after_ = ClientsCallsEnd(scene_.timeline, request);
   reading_.only = only;
   reading_.lined_up.clear();
@@ -86,7 +85,7 @@ void CompanionStudy::ReadAwaited(const Retrace& trace, const Trace& forwards, fl
     if (proved && hop.firm) AddSeed(lead);
     // It started in step with the request, which then waited for it. That needs no coin, so it is
     // left to callers that have few.
-    if (too_quiet_ && hop.firm && hop.link->follows_replies() && from_both_ends &&
+    if (model_.too_quiet() && hop.firm && hop.link->follows_replies() && from_both_ends &&
         stop->link->law().mean() <= kLongestLagBetween)
       AddVerdict(hop.call->channel, {kBetween, ScoreOf(lead), CalleeOf(*hop.call)});
   }
@@ -117,7 +116,10 @@ void CompanionStudy::AddLead(const Companions::Lead& lead, bool proved) {
     led_.push_back(lead.call->tag);
   }
   model_.companions().Count(lead, scene_);
-  if (!proved) return;
+  // A neighbour that was called together with the request is delayed as much by the rest of their client's
+  // burst, and so seems to keep in step. A hold parts the two.
+  const bool first = lead.after_reply == kNever && lead.call->start - request_->released() < kLongestLockstep;
+  if (!proved || (first && !request_->coin.marked && !model_.too_quiet())) return;
   model_.companions().Score(lead, scene_, [&](Slot channel, float beside) {
     AddVerdict(channel, {kBeside, BothScore(ScoreOf(lead), beside), CalleeOf(*lead.call)});
   });

@@ -52,7 +52,7 @@ class CompanionStudy {
   // Of the present request.
   const Request* request_ = nullptr;
   Offset own_after_ = 0;
-  bool too_quiet_ = false;
+
   Bursts::Reading reading_;
   std::vector<uint32_t> led_;  // the tags of its leads so far
   std::vector<Companions::Lead> seeds_;

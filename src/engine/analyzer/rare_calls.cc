@@ -7,6 +7,7 @@ namespace ripplemap {
 namespace {
 
 constexpr size_t kMostCallsOnQuietChannel = 10;  // in a span
+constexpr size_t kFewMore = 4;
 // A call may be made after the answer, and its decoys are looked for later still.
 constexpr Offset kAfterAnswer = 2 * kNominalHold;
 
@@ -27,7 +28,7 @@ std::vector<Offset> RareCalls::FindCalls(Slot service) {
   return starts;
 }
 
-void RareCalls::Choose(std::span<const Request> requests, size_t lessons, size_t most) {
+void RareCalls::Choose(std::span<const Request> requests, size_t lessons) {
   lessons_ = static_cast<float>(lessons);
   if (lessons == requests.size()) return;
   const std::vector<Offset> starts = FindCalls(requests.front().service);
@@ -38,7 +39,7 @@ void RareCalls::Choose(std::span<const Request> requests, size_t lessons, size_t
     if (start == starts.end()) break;
     if (*start - kAfterAnswer <= requests[i].end) candidates.push_back(i);
   }
-  const size_t taken = std::min(most, candidates.size());
+  const size_t taken = std::min(lessons + kFewMore, candidates.size());
   chosen_.resize(candidates.empty() ? 0 : requests.size());
   for (size_t i = 0; i < candidates.size(); ++i)
     chosen_[candidates[i]] = InSample(i, taken, candidates.size());

@@ -16,8 +16,8 @@ class RareCalls {
   RareCalls(const Timeline& timeline, const HostFacts& facts, ServiceId service, const EvidenceBook& book)
       : timeline_(timeline), facts_(facts), service_(service), book_(book) {}
 
-  // Picks at most `most` of one service's `requests`, of which `lessons` are read in any case.
-  void Choose(std::span<const Request> requests, size_t lessons, size_t most);
+  // Of one service's `requests`, `lessons` are read in any case. Picks about as many again at most.
+  void Choose(std::span<const Request> requests, size_t lessons);
 
   bool Chosen(size_t request) const { return request < chosen_.size() && chosen_[request]; }
   // The channels that they were chosen for.

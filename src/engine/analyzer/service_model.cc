@@ -66,6 +66,9 @@ size_t ServiceModel::TakeSample(size_t requests) {
   // Every request of a quiet service, and a share of a busy one's, so that its rare calls show too.
   constexpr size_t kMature = 10000;
   constexpr size_t kSparsest = 64;
+  constexpr float kNewestSpan = 0.1F;
+  requests_in_span_ =
+      std::lerp(requests_in_span_, static_cast<float>(requests), sampled_ == 0 ? 1 : kNewestSpan);
   size_t links = 0;
   for (const Step& step : steps_) links += std::ranges::count_if(step.links(), &Link::genuine);
   waits_.ForEach([&](Slot, const WaitLink& link) { links += link.presence.genuine() ? 1 : 0; });
@@ -76,7 +79,10 @@ size_t ServiceModel::TakeSample(size_t requests) {
   return std::min(sample, requests);
 }
 
-size_t ServiceModel::TakeExtras(size_t lessons) const { return lessons + 4; }
+bool ServiceModel::too_quiet() const {
+  constexpr float kRequestsInSpan = 6;
+  return requests_in_span_ <= kRequestsInSpan;
+}
 
 size_t ServiceModel::TakeLessons(size_t sample) {
   constexpr float kLessonsAtFullPace = 4000;

@@ -53,8 +53,8 @@ class ServiceModel {
   size_t TakeSample(size_t requests);
   // Of a sample, how many to learn from. The others are traced only for their trials.
   size_t TakeLessons(size_t sample);
-  // How many more to read for their rare calls alone.
-  size_t TakeExtras(size_t lessons) const;
+  // Whether it gets too few requests for nearly any to be held.
+  bool too_quiet() const;
   // How many have been sampled so far.
   size_t sampled() const { return sampled_; }
 
@@ -67,6 +67,7 @@ class ServiceModel {
   Bursts bursts_;
   size_t sampled_ = 0;
   float lessons_ = 0;
+  float requests_in_span_ = 0;  // a moving average
 };
 
 }  // namespace ripplemap

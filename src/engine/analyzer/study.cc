@@ -19,7 +19,7 @@ Study::Study(const Timeline& timeline, const HostFacts& facts, ServiceModel& mod
 void Study::ReadRequests(std::span<const Request> requests) {
   const size_t sample = model_.TakeSample(requests.size());
   const size_t lessons = model_.TakeLessons(sample);
-  rare_.Choose(requests, lessons, model_.TakeExtras(lessons));
+  rare_.Choose(requests, lessons);
   std::vector<Offset> trials;  // when the calls began whose reply trials could tell something
   for (const Call* call : timeline_.reply_trials()) {
     if (scorer_.CouldUse(call->channel)) trials.push_back(call->start);

@@ -5,7 +5,7 @@ namespace ripplemap {
 bool WaitLink::follows_replies() const {
   constexpr float kLeastPeak = 0.7F;
   // A longer law may be cut off where counting ends, and seem narrow.
-  constexpr Offset kLongestLag = 2000;
+  constexpr Offset kLongestLag = 1300;
   return law.mean() < kLongestLag && presence.genuine() && peak.sum > kLeastPeak * presence.mass().sum &&
          steadiness.after_end() && !trust.refuted();
 }
