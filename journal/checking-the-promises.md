@@ -172,3 +172,10 @@ The broken builds found two weaknesses:
 Of the 13 older flaws, one no longer compiled, and one run was lost to the crash above. Both were caught when run again. A restore that always
 replaces the map was caught at once, but by lost versions and not by the breach that we had expected. In the end all 18 were caught, 12 of them by the
 checker as it was before it read the HTTPS API and kept a limit standing.
+
+| commit | seed | faults | verdict |
+| --- | --- | --- | --- |
+| the new checks, before the fix for late requests | 401 | 142 | Every promise held |
+| eea8bc4 | 402 | 1,572 | Every promise held. It is the first run to last until a removal: the vanished call went after 37 minutes of storms. 16 of 12,163 holds lasted 5.0 to 13.2 ms, each during a stall |
+
+No etcd member had to be refilled in its seat in that run, so only `tests/etcd` covers that.
