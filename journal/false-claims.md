@@ -33,8 +33,13 @@ cause. Only one was chance, and no higher ripple threshold would have helped: th
 | a mark that leaves and returns over pools | the traps on real processes, after 22 s | probably the other host's report came later, which the simulator never does. Its pool was not yet known, so the path was ruled out, and that answer was kept for 15 s. A unit test shows the same | a pool that only its far end has reported rules nothing out |
 | a partly pooled neighbour on all of the caller's hosts | 1 of 36,105, and 1 on the second generator | one of the rules that narrow the veto let it go; I did not find out which | a path that new connections show end to end is never ruled out. Both went, at no cost in recall on the tuning mesh |
 | a database connection that closes after the request's last call | real software, before any claim | a hold on its first reply moves everything | nothing is traced on from such a close |
+| the caller's next call, as a companion | random traps | companions had no caller's door at all. After a quick last call, the caller's own is only 0.6 ms behind | a call that the answer may have caused is no companion. Trap `caller-after-quick-call` |
+| a neighbour that is called twice | random traps | chance was measured a fixed time earlier, just where the first repeat had opened the same door | that time is scattered over 8 ms. Trap `repeated-neighbour` |
+| the caller's next call, beside another's in lockstep | random traps | the other's calls kept their time under a held answer, and vouched for the whole link | few calls may wait for a held answer, and calls that stay count even from behind a door |
+| a pooled neighbour's rare call | the second generator | reply coins gathered the proof before the path could be seen, and the suspect came too late | the search is made again before publishing |
+| `reaches`, by a slight excess | 1 in 6 hours on a generated mesh | 32 moved and 9 stayed, which passed three to one at some moment | four to one, and 6 more |
 
-[tracing-backwards.md](tracing-backwards.md) has five more, from building that.
+[tracing-backwards.md](tracing-backwards.md) and [bursts-and-twins.md](bursts-and-twins.md) have more, from building those.
 
 Many of them are about when something *ended*. Starts are facts; ends are somebody's habit.
 
@@ -48,3 +53,13 @@ four hours had 2 in 1,374. A leak of a few percent needs hours to reach a thresh
 with other habits (no work between steps, steady lags, periodic clients) found in one run what ours had not in ten.
 Three false claims from commit 2fbe424 were never traced one by one: the simulator's delays have changed, so their seeds
 no longer give the same traffic.
+
+## Still open
+
+Random traps are far harsher than any estate, and three of their scenes still fool the engine on most seeds or some:
+
+| seed, scene | claim | what I know |
+| --- | --- | --- |
+| 226, r19 | a calls d | a neighbour answers early and calls on, and is called twice in a row. Half of the replies then do move its calls |
+| 216, r18 | c calls w | the answer's coin, through a local neighbour whose answer is missed as a door; not traced further |
+| second generator 301 | s173 calls s178 | it calls a pooled neighbour 2.5 times a request, which fools the count of calls |

@@ -80,6 +80,8 @@ group's own fast members no longer pass for its predecessors.
 
 ## Not solved
 
+[bursts-and-twins.md](bursts-and-twins.md) has what came next.
+
 - A caller with several groups that each end on a mostly pooled call is seldom traced whole from either end. Its bursts are
   easy to recognise, so a proved burst could serve as a starting point by its make-up alone.
 - With millisecond timestamps there are no companions, and most of a group falls behind its own doors.
