@@ -22,8 +22,8 @@ class RandomTrap:
         dice = self._dice
         if dice.random() < 0.3:
             self._scene.host("2", site="west")
-        for depth, name in enumerate(MIDDLE):
-            callees = self._endpoints(MIDDLE[depth + 1 :]) + [f"{leaf}/main" for leaf in LEAVES]
+        for deeper, name in enumerate(MIDDLE, start=1):
+            callees = self._endpoints(MIDDLE[deeper:]) + [f"{leaf}/main" for leaf in LEAVES]
             endpoints = {endpoint: self._steps(callees) for endpoint in "01"}
             limit = {"workers": 8} if dice.random() < 0.2 else {}
             hosts = dice.choice(["1", "1", "12", "12", "2", "123"])
@@ -48,7 +48,8 @@ class RandomTrap:
         dice = self._dice
         calls = []
         for callee in dice.sample(callees, dice.choice([1, 1, 2, 3, 4])):
-            fields: Json = {"probability": dice.choice([1, 1, 1, 0.6, 0.2, 0.02]), "wait": dice.random() > 0.1}
+            fields: Json = {"probability": dice.choice([1, 1, 1, 0.6, 0.2, 0.02])}
+            fields["wait"] = dice.random() > 0.1
             if dice.random() < self._pooling:
                 fields["reuse"] = dice.choice([0.5, 1])
             if dice.random() < 0.1:
