@@ -9,6 +9,7 @@ constexpr float kPromising = 2;
 constexpr size_t kAnchorsWhenCertain = 24;
 constexpr size_t kAnchorsOfWideLink = 32;
 constexpr size_t kMostDoorAudits = 32;  // anchors with calls, in a span
+constexpr float kLikelyOwn = 0.5F;
 constexpr float kAfterAnswerAllowed = 0.25F;
 
 }  // namespace
@@ -94,6 +95,7 @@ float Link::FindHits(const Anchor& anchor, const Timeline& timeline, std::vector
 }
 
 void Link::AddHeldAnswer(const Anchor& anchor, std::span<const Hit> hits, const Timeline& timeline) {
+  if (std::abs(anchor.weight) < kLikelyOwn) return;  // a few strays would add up to a verdict
   held_answers_ += anchor.weight;
   for (const Hit& hit : hits) ahead_of_held_answer_.Add(hit.after_answer ? 0 : hit.mass);
   const Offset until = anchor.time + law_.last() + timeline.reply_hold();
@@ -115,7 +117,8 @@ bool Link::KeepsTimeWhenAnswerHeld() const {
   constexpr float kOnQuietChannel = 2.8F;
   constexpr float kLeastAhead = 0.2F;  // holds go to chosen clients, whose requests may seldom make the calls
   const bool quiet = presence_.mass().squares < presence_.mass().sum;  // hardly any decoys
-  return ahead.Above(quiet ? kOnQuietChannel : kBeyondChance) &&
+  constexpr float kFewestAnswers = 8;
+  return held_answers_ >= kFewestAnswers && ahead.Above(quiet ? kOnQuietChannel : kBeyondChance) &&
          behind_held_answer_.sum + behind_held_answer_.error() < ahead.sum / 2 &&
          ahead.sum / held_answers_ > kLeastAhead * presence_.mass_per_anchor();
 }
