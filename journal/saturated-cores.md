@@ -54,12 +54,25 @@ So we put a wait of 4 ms before every call of every trap (`meshes/slow-traps.jso
 | 3 false calls in 133 on the slow traps, where the old engine had none | A door is cleared when holds on the neighbour fail to take calls out of the law. No hold takes a call out of a broad law | Such holds don't count for it. Then 0 false in 1,421, over 11 seeds of an hour |
 | One generated mesh lost 36 of 947 calls at 400 s, 27 of them one service's | Broad links took the place of narrow ones. After parallel calls, the lag from one reply is a spike and a tail, and the tail waits for other replies | A spike under 1 ms wide is never widened, and a broad link rests while narrow ones to its callee tell more. Either alone gave 923 or 933, and both 945 |
 | In a live run, over half of `catalog`'s holds went to replies, and its own two calls stayed unproved | Probably its answers were being held to test a broad link that comes after them, which a 2.75 ms hold can't settle | The mapper is told that a broad link is not sharp |
-| 2 false companions on one seed of a generated mesh | A local client made a call together with the request, and what it called next was traced as the request's. The narrow links at fault are there without broad laws too, but in that run proved nothing | No later call leads in a local client's request. A lead still needs only that its pair is proved, and not that very link |
+| 2 false companions on one seed of a generated mesh | A local client made a call together with the request, and what it called next was traced as the request's. The narrow links at fault are there without broad laws too, but in that run proved nothing | No later call leads in a local client's request. A lead still needs only that its pair is proved, and not that very link. A small trap made after it did not show the fault |
 
 On three fresh meshes of 400 services the final design found 52.0% of the calls in 15 minutes, against 51.8%, and 80.1% of the due ones either way, with none false.
 With the same 4 ms wait before every call of a generated mesh, an earlier form of it found 372 calls in an hour against 323, and 270 against 260 on one of the second generator's.
 
-Two busy loops were hardly milder than four: the lags were nearly the same, and a run found 16.
+## Live runs
+
+All on reserved cores of a machine whose other cores were overloaded. None had a false claim or a failed request.
+
+| engine | cores, busy loops, users' requests a second | calls at 5, 10 and 15 minutes |
+| --- | --- | --- |
+| before | 4, 4, 50 | 8, 9, 10 |
+| broad laws, without the limits | 4, 4, 50 | 12, 14, 15 |
+| with the first limit | 4, 2, 50 | 10, 14, 16 |
+| with all limits (74e2602) | 4, 4, 50 | 8, 14, 14 |
+| the same | 8, 8, 100 | 9, 12, 12 |
+
+Two busy loops were hardly milder than four: the lags were nearly the same. We expected twice the traffic on twice the cores to do better, as it earns twice the marks.
+It did worse. A Node.js server has one thread, so `catalog` queued, and a mark on it was worth 0.01 where it had been worth 0.06.
 
 ## calls_per_request
 
@@ -71,6 +84,8 @@ the count is now divided by the share that they leave. Mean error over the prove
 | not at all | 8.5% | 6.0% | 9.2% |
 | **while it falls** | 4.0% | 2.8% | 4.4% |
 | while it rises by under 30% a bin | 4.0% | 2.4% | 3.1%, but one call read 20% high |
+
+On saturated cores it still reads low for nginx, whose lag is a spike and a long, uneven tail: by 17 to 38% in a later run, and by up to 58% at twice the traffic.
 
 ## What is left
 
