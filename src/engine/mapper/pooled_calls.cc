@@ -35,9 +35,21 @@ bool PooledCalls::Connects(HostId from, ServiceId service) const {
   return host(from).CallsTo(service).last_seen != 0 || host(from).PoolsTo(service);
 }
 
+// A service that is called together with another seems to call it, until its coin says otherwise.
+bool PooledCalls::Refuted(const LinkSummary& link) const {
+  return std::ranges::any_of(catalog_.HostsOf(link.caller()), [&](HostId id) {
+    return std::ranges::any_of(host(id).LinksOf(link.caller(), link.callee()), [&](const LinkSummary& other) {
+      return other.refuted() && other.tie() == link.tie() && other.after() == link.after() &&
+             std::max(other.lag_us(), link.lag_us()) <= 2 * std::min(other.lag_us(), link.lag_us());
+    });
+  });
+}
+
 bool PooledCalls::Linked(ServiceId from, ServiceId to) const {
-  return std::ranges::any_of(catalog_.HostsOf(from),
-                             [&](HostId id) { return !host(id).LinksOf(from, to).empty(); });
+  return std::ranges::any_of(catalog_.HostsOf(from), [&](HostId id) {
+    return !std::ranges::all_of(host(id).LinksOf(from, to),
+                                [&](const LinkSummary& link) { return Refuted(link); });
+  });
 }
 
 bool PooledCalls::Sampled(HostId client, ServiceId service, HostId server) const {

@@ -32,7 +32,9 @@ class PooledCalls {
   bool MayPool(ServiceId client, HostId from, ServiceId service, bool in_flight) const;
   // Whether anything on `from` connects to the service.
   bool Connects(HostId from, ServiceId service) const;
-  // Whether `from` shows a link to `to` on any of its hosts.
+  // Whether coins have spoken against the link, or its like on another host.
+  bool Refuted(const LinkSummary& link) const;
+  // Whether `from` shows a link to `to`, that isn't refuted, on any of its hosts.
   bool Linked(ServiceId from, ServiceId to) const;
   // Whether the short connections from `client` to an instance are a fair sample of its pooled requests.
   bool Sampled(HostId client, ServiceId service, HostId server) const;

@@ -63,6 +63,15 @@ TEST_F(TwinCallerTest, RoughFiguresRuleNothingOut) {
   EXPECT_THAT(Suspects(), ElementsAre(kSide));
 }
 
+TEST_F(PooledDoorsTest, ANeighboursLinkThatItsCoinRefutesShowsNoPath) {
+  ReportOpenings({1, {{kRival, 1}}});
+  ShowLink(kApp).set_callee(kSide);
+  LinkSummary& onwards = ShowLink(kApp, kSide);
+  EXPECT_THAT(Suspects(), ElementsAre(kSide));
+  onwards.set_refuted(true);
+  EXPECT_THAT(Suspects(), IsEmpty());
+}
+
 TEST_F(PooledDoorsTest, APoolThatOpenedWhileOnlyOthersWereBusyIsNotTheCallers) {
   ReportOpenings({1, {{kRival, 1}}});
   EXPECT_THAT(Suspects(), IsEmpty());

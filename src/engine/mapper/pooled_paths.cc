@@ -129,7 +129,8 @@ class Search {
 bool PathShows(const PooledCalls& calls, HostId host, PairKey pair, ServiceId neighbour) {
   const ServiceId caller = FirstOf(pair);
   const auto clear = [&](ServiceId from, ServiceId to) {
-    return std::ranges::any_of(calls.host(host).LinksOf(from, to), &LinkSummary::clear);
+    return std::ranges::any_of(calls.host(host).LinksOf(from, to),
+                               [&](const LinkSummary& link) { return link.clear() && !calls.Refuted(link); });
   };
   const auto pools = [&](HostId id) {
     return calls.host(id).RequestsTo(caller).per_s == 0 ||
