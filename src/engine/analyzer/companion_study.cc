@@ -101,7 +101,7 @@ void CompanionStudy::ReadStop(const Trace::Stop& from, const Trace::Stop& stop, 
                               .weight = sign * stop.weight,
                               .after_reply = first ? kNever : from.time,
                               .own_after = sign > 0 ? own_after_ : -kNever,
-                              .may_be_in_lockstep = first && !request_->coin.marked};
+                              .may_be_in_lockstep = first && !request_->coin.marked && !stop.link->pure()};
   // A client on this host may have made the earlier call, together with the request.
   if (std::ranges::count(leading_, stop.link) != 0 && (first || !request_->local))
     AddLead(lead, stop.trusted);

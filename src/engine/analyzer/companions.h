@@ -39,7 +39,7 @@ class Companions {
     Offset after_reply = kNever;  // the reply that the call followed, if one was found
     // Calls up to this time may be its client's. A decoy that lies earlier still has no such bound.
     Offset own_after = -kNever;
-    bool may_be_in_lockstep = false;  // it was found from an arrival that was not held
+    bool may_be_in_lockstep = false;  // it follows an arrival, and no hold has shown it to be no other's
   };
   // What companions are looked for in. Keeps references.
   struct Scene {

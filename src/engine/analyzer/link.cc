@@ -94,6 +94,11 @@ float Link::FindHits(const Anchor& anchor, const Timeline& timeline, std::vector
   return real - decoy;
 }
 
+bool Link::pure() const {
+  constexpr uint32_t kMovesForEachStay = 9;
+  return moved_ >= kMovesForEachStay * (stayed_ + 1);
+}
+
 void Link::AddHeldAnswer(const Anchor& anchor, std::span<const Hit> hits, const Timeline& timeline) {
   if (std::abs(anchor.weight) < kLikelyOwn) return;  // a few strays would add up to a verdict
   held_answers_ += anchor.weight;

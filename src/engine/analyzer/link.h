@@ -37,6 +37,14 @@ class Link {
   // Counts a marked trial on the moment that this link follows.
   void AddMark(const Coin& coin, float score) { trust_.Add(coin, score); }
 
+  // Counts whether a held request had such a call at its usual lag, and one hold later.
+  void AddHeldRequest(bool stayed, bool moved) {
+    stayed_ += stayed ? 1 : 0;
+    moved_ += moved ? 1 : 0;
+  }
+  // Hardly any of its calls are made in lockstep with the request, since hardly any stay when that is held.
+  bool pure() const;
+
   // An idle link is neither audited nor followed, because another tells the same story better.
   void set_idle(bool idle) { idle_ = idle; }
   // The calls do follow this service's step, and not just any connection to the same callee.
@@ -94,6 +102,8 @@ class Link {
   NoisySum behind_held_answer_;
 
   Trust trust_;
+  uint32_t stayed_ = 0;
+  uint32_t moved_ = 0;
   bool keeps_time_ = false;
   bool idle_;
   bool clear_ = false;

@@ -6,6 +6,7 @@ namespace ripplemap {
 namespace {
 
 constexpr Offset kEndAfterAnswer = 300;
+constexpr float kLikelyCall = 0.7F;                  // a score
 constexpr int kMostTrialsDrawn = 4;                  // in a span, for each step and each side of the coin
 constexpr Offset kLongestTrace = 10 * kMillisecond;  // trials closer than this to the span's end are skipped
 
@@ -92,11 +93,15 @@ void Scorer::ScoreStart(const Request& request) {
 
 void Scorer::MarkFirstLinks(const Coin& coin) {
   for (Link& link : model_.steps().front().links()) {
-    const auto score = [&](const Trace& trace) {
+    if (!link.clear() || (link.trusted() && link.pure())) continue;
+    const auto find_in = [&](const Trace& trace) {
       const auto find = std::ranges::find(trace.finds, &link, &Trace::Find::link);
-      return find == trace.finds.end() ? 0 : find->clear_score;
+      return find == trace.finds.end() ? Trace::Find() : *find;
     };
-    if (link.clear() && !link.trusted()) link.AddMark(coin, score(late_) - score(early_));
+    const Trace::Find early = find_in(early_);
+    const Trace::Find late = find_in(late_);
+    link.AddHeldRequest(early.score > kLikelyCall, late.clear_score > kLikelyCall);
+    if (!link.trusted()) link.AddMark(coin, late.clear_score - early.clear_score);
   }
 }
 
