@@ -177,5 +177,6 @@ checker as it was before it read the HTTPS API and kept a limit standing.
 | --- | --- | --- | --- |
 | the new checks, before the fix for late requests | 401 | 142 | Every promise held |
 | eea8bc4 | 402 | 1,572 | Every promise held. It is the first run to last until a removal: the vanished call went after 37 minutes of storms. 16 of 12,163 holds lasted 5.0 to 13.2 ms, each during a stall |
+| 2145c08 | 403 | 231 | Every promise held, with the HTTPS readers and a standing limit. 2 of 3,660 holds went over 5 ms, each during a stall |
 
-No etcd member had to be refilled in its seat in that run, so only `tests/etcd` covers that.
+No etcd member had to be refilled in its seat in seed 402, so only `tests/etcd` covers that.
