@@ -52,6 +52,17 @@ void RunSimulation(const Arguments& arguments) {
                                 [&](sim::Publication round) { reporter.Observe(std::move(round)); }));
 }
 
+void AddCloudOptions(CLI::App& command, sim::Physics& physics) {
+  CLI::Option* cloud = command.add_flag("--cloud", physics.cloud, "Add the uneven round trips of a cloud");
+  const auto set_jitter = [&physics](double ms) {
+    physics.cloud_jitter = static_cast<uint32_t>(sim::FromMilliseconds(ms));
+  };
+  command
+      .add_option_function<double>("--jitter-ms", set_jitter, "The most that it adds to a packet, if not 0.6")
+      ->check(NumberRange(0, 1000))
+      ->needs(cloud);
+}
+
 }  // namespace
 
 void AddSimulateCommand(CLI::App& app) {
@@ -67,7 +78,7 @@ void AddSimulateCommand(CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false);
   command->add_flag("--placebo", arguments->traffic.placebo, "Log marks, but secretly hold nothing");
-  command->add_flag("--cloud", arguments->traffic.physics.cloud, "Add the uneven round trips of a cloud");
+  AddCloudOptions(*command, arguments->traffic.physics);
   command->add_option("--method", arguments->method, "What makes the map")
       ->check(CLI::IsMember({"ripplemap"}) | CLI::IsMember(baselines::BaselineNames()))
       ->capture_default_str();

@@ -23,13 +23,14 @@ struct Jittered {
 
 // What a cloud's network adds to each packet between two hosts, as measured on virtual machines that were
 // joined by tunnels. A site's hosts are in three zones, which neither the mesh nor the catalog names.
-inline Nanos CloudDelay(uint32_t host_a, uint32_t host_b, Random& random) {
-  constexpr Jittered kUsual{250'000, 600'000};
+inline Nanos CloudDelay(uint32_t host_a, uint32_t host_b, uint32_t jitter, Random& random) {
+  constexpr Nanos kLeast = 250'000;
   constexpr Nanos kBetweenZones = 450'000;
   constexpr Jittered kQueued{0, 5'000'000};
   constexpr double kQueuedChance = 0.03;
   const auto zone = [](uint32_t host) { return ripplemap::Scatter(host) % 3; };
-  const Nanos usual = kUsual.Draw(random) + (zone(host_a) != zone(host_b) ? kBetweenZones : 0);
+  const Nanos usual =
+      Jittered{kLeast, jitter}.Draw(random) + (zone(host_a) != zone(host_b) ? kBetweenZones : 0);
   return usual + (random.Uniform() < kQueuedChance ? kQueued.Draw(random) : 0);
 }
 
@@ -51,6 +52,7 @@ struct Physics {
   double stall_chance = 0.01;
   // Whether packets between hosts take a CloudDelay as well.
   bool cloud = false;
+  uint32_t cloud_jitter = 600'000;
 
   // Machines that take no time.
   static Physics Ideal() { return {{}, {}, {}, {}, {}, {}, {}, 0}; }

@@ -130,7 +130,7 @@ class alignas(64) Region {
         client.host == server.host ? program_.loopback() : program_.OneWay(client.site, server.site);
     const Nanos usual = wire + physics_.hop.Draw(call->random);
     if (!physics_.cloud || client.host == server.host) return usual;
-    return usual + CloudDelay(client.host, server.host, call->random);
+    return usual + CloudDelay(client.host, server.host, physics_.cloud_jitter, call->random);
   }
 
   void Schedule(Task* task, Task::Event event, Nanos time) { Send(task, event, time, id_); }

@@ -144,5 +144,27 @@ TEST(RecordClocks, ASpanGoesByTheInjectorsClock) {
   EXPECT_THAT(Times(Record(mesh)[1].inbound), ElementsAre(Pair(60'000'100, 1400)));
 }
 
+TEST(CloudTest, HandshakesAreTimedAndTakeLongerAndVaryThere) {
+  const Mesh mesh = TestMesh(OneEndpoint('a', "h1", ""), CallsA(400));
+  const auto round_trips = [&](bool cloud) {
+    TrafficOptions options = IdealMachines();
+    options.physics.cloud = cloud;
+    const std::vector<ripplemap::HostSpan> hosts = Record(mesh, 1, options);
+    std::vector<ripplemap::Micros> timed;
+    for (const ripplemap::Connection& connection : hosts[1].inbound) {
+      if (connection.round_trip.timed()) timed.push_back(connection.round_trip.us());
+    }
+    std::ranges::sort(timed);
+    return timed;
+  };
+  const auto plain = round_trips(false);
+  ASSERT_NEAR(plain.size(), 500, 100);
+  EXPECT_EQ(plain.front(), 200);
+  EXPECT_EQ(plain.back(), 200);
+  const auto cloud = round_trips(true);
+  EXPECT_GE(cloud.at(0), 700);
+  EXPECT_GT(cloud.back(), cloud.front() + 1000);
+}
+
 }  // namespace
 }  // namespace ripplemesh::sim
