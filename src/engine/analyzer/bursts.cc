@@ -1,5 +1,6 @@
 #include "engine/analyzer/bursts.h"
 
+#include "engine/analyzer/answer.h"
 #include "engine/analyzer/doors.h"
 
 namespace ripplemap {
@@ -68,6 +69,7 @@ class Bursts::Walk {
         rivals_(reading.facts.rivals),
         own_(reading.facts.services.service(reading.service)),
         own_after_(seed.own_after),
+        local_answer_(seed.request->local && seed.weight > 0 ? Answer(*seed.request) : Answer()),
         seed_channel_(seed.call->channel),
         seed_(bursts.seeds_[seed_channel_]),
         side_(side) {}
@@ -183,10 +185,13 @@ class Bursts::Walk {
   void Sight(const Gap& gap, const Call& call, float sign) {
     const bool flanked =
         &call != gap.taken && gap.to != nullptr && Usual(gap.from.channel) && Usual(gap.to->channel);
-    if ((!flanked && Contested(gap.from.channel, call.channel)) ||
+    const bool sure = flanked || Usual(call.channel);
+    // The client's next calls may fall in behind those that the service makes after its answer.
+    const bool may_be_clients = sign > 0 && local_answer_.MayHaveCaused(call.start, call.end, timeline_);
+    if ((!flanked && Contested(gap.from.channel, call.channel)) || (!sure && may_be_clients) ||
         NeighbourAtWork(gap.from.channel, call, gap.shift()) || !AddOnce(reading_.sighted, call))
       return;
-    reading_.sightings.push_back({call.channel, gap.from.channel, sign, flanked || Usual(call.channel)});
+    reading_.sightings.push_back({call.channel, gap.from.channel, sign, sure});
   }
 
   Bursts& bursts_;
@@ -195,6 +200,7 @@ class Bursts::Walk {
   const Rivals& rivals_;
   ServiceId own_;
   Offset own_after_;
+  Answer local_answer_;  // if the client is on this host
   Slot seed_channel_;
   Seed& seed_;
   int side_;  // 1 after the seed, -1 before it
