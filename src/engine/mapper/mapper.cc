@@ -149,14 +149,18 @@ Mapper::~Mapper() = default;
 void Mapper::SetCatalog(std::shared_ptr<const Catalog> catalog) {
   State& state = *state_;
   if (catalog->data().version() == state.catalog->data().version()) return;
+  bool moved = catalog->host_count() != state.catalog->host_count();
   for (HostId host = 0; host < state.catalog->host_count(); ++host) {
-    if (!std::ranges::equal(catalog->ServicesOn(host), state.catalog->ServicesOn(host)))
-      state.ledger.ForgetHost(host);
+    const bool same_services = std::ranges::equal(catalog->ServicesOn(host), state.catalog->ServicesOn(host));
+    if (!same_services) state.ledger.ForgetHost(host);
+    moved |= !same_services || catalog->host(host).site() != state.catalog->host(host).site();
   }
   state.survey.Resize(*catalog);
   state.catalog = std::move(catalog);
-  state.pooled_doors.Expire(state.catalog->host_count());
-  state.shut_doors = ShutDoors(state.catalog->host_count());
+  if (moved) {  // searching all doors again takes seconds on a large estate
+    state.pooled_doors.Expire(state.catalog->host_count());
+    state.shut_doors = ShutDoors(state.catalog->host_count());
+  }
   state.scheduling.MakeDue();
   state.published.reset();
 }
