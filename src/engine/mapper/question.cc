@@ -265,7 +265,7 @@ Question::Parts Question::ProofOfCompanion(std::span<const ServiceId> leads,
   if (MovedStatistic(together) < thresholds.ripple || first.refutations > 0 ||
       StayedStatistic(first.marks) >= kDoubted)
     return {};
-  return {MakePart("With no door open, the calls start together with the caller's proved calls to",
+  return {MakePart("With no door open, the calls keep in step with the caller's proved calls to",
                    pb::TestRecord::TOGETHER, together, thresholds.ripple)};
 }
 
