@@ -84,6 +84,11 @@ The review found three more things:
 | A rebooted member gave up its log before it had been voted out. If the quorum was lost just then, a sound log was gone | Reading only | Only a log that is known to be bad is given up first. A comparison that failed for want of a quorum no longer makes it so |
 | The rule that a doubtful last voter never goes on alone did nothing: it resumed, which made it continuous | Reading only | Allowed on purpose, and tested. The other voter's disk is the one that was lost |
 
+A third review found that the first of those holes was only half shut. An etcd that was killed within 5 s of its start, as for want of memory,
+still counted as a lost disk, and the old value came back in 3 runs of 3. Only an exit of etcd's own counts now, and the value stayed in 13 runs of 13.
+An exit for a cause that we don't look for, such as too few threads, is still misread. Starting etcd on an empty folder first would tell the
+two apart, and was not built.
+
 ## The price
 
 - A member that reboots while another is down waits for that one. That costs time, where the alternative can lose a

@@ -57,6 +57,22 @@ class EtcdMembers : public testing::Test {
     for (const int member : members) nodes_.process(File(member)).Signal(SIGKILL);
     for (const int member : members) nodes_.process(File(member)).Wait(kPatience);
   }
+  // Its etcd is killed at each start, as for want of memory, until the returned file is removed.
+  fs::path StartDoomed(int member) {
+    const fs::path doom = folder_.path() / "doom";
+    const fs::path wrapper = folder_.path() / "etcd";
+    WriteFile(doom, "");
+    WriteFile(wrapper, fmt::format(R"(#!/bin/sh
+[ "$1" != --version ] && [ -e '{}' ] && kill -KILL $$
+PATH=${{PATH#*:}} exec etcd "$@")",
+                                   doom.string()));
+    fs::permissions(wrapper, fs::perms::owner_all);
+    const std::string path = getenv("PATH");
+    setenv("PATH", (folder_.path().string() + ":" + path).c_str(), 1);
+    Start({member});
+    setenv("PATH", path.c_str(), 1);
+    return doom;
+  }
   void Save(int member) const { fs::copy(Data(member), Backup(member), fs::copy_options::recursive); }
   void Restore(int member) const {
     fs::remove_all(Data(member));
@@ -202,6 +218,20 @@ TEST_F(EtcdMembers, AMemberThatIsKeptFromStartingIsNotTakenForALostDisk) {
     Start({1, 2, 3});
     SleepFor(6 * kSecond);
   }
+  ExpectOnEveryMember("head", "after");
+}
+
+TEST_F(EtcdMembers, AMemberWhoseEtcdIsKilledAsItStartsIsNotTakenForALostDisk) {
+  Put("head", "before");
+  Save(2);
+  Kill({3});
+  Put("head", "after");
+  Kill({1, 2});
+  Restore(2);
+  const fs::path doom = StartDoomed(1);
+  Start({2, 3});
+  SleepFor(6 * kSecond);
+  fs::remove(doom);
   ExpectOnEveryMember("head", "after");
 }
 

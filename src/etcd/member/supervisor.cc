@@ -23,6 +23,7 @@ using Disks = std::vector<std::optional<pb::EtcdDisk>>;  // in the order of the 
 constexpr Micros kPollPeriod = 100 * kMillisecond;
 constexpr Micros kCallTimeout = 2 * kSecond;
 constexpr Micros kFailedStart = 5 * kSecond;  // etcd that ends sooner has refused its disk
+constexpr int kLastOwnExitCode = 128;         // higher ones mean that it was killed, as for want of memory
 constexpr Micros kStuck = kMinute;
 constexpr int kComparisons = 3;  // a write can come between the two reads
 constexpr const char* kPromotedKey = "/ripplemap/etcd/promoted";
@@ -233,8 +234,8 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     Serve(start, [&](EtcdClient& local) { Promote(id, local); });
   }
 
-  // Runs etcd until it ends, or is stuck while the others serve, or the node stops. True if it ended.
-  // `catch_up` is called until it no longer throws.
+  // Runs etcd until it ends, or is stuck while the others serve, or the node stops. True if it ended by
+  // itself. `catch_up` is called until it no longer throws.
   bool Serve(const EtcdStart& start, std::function<void(EtcdClient&)> catch_up = nullptr) {
     Process etcd({.arguments = EtcdCommand(node_.config, start), .own_group = false});
     EtcdClient local = ClientOf(self_.address());
@@ -255,10 +256,10 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       }
     }
     etcd_failed_ = true;
-    const bool ended_by_itself = etcd.Wait().has_value();
+    const bool ended = etcd.Wait().has_value();
     const int code = etcd.Stop(kStopGrace);
     if (!node_.stop.stop_requested()) Report(fmt::format("etcd ended with code {}", code));
-    return ended_by_itself;
+    return ended && code <= kLastOwnExitCode;
   }
 
   // An attempt may succeed unheard, so from the first one on nobody may count on there being two voters.
