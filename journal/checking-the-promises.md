@@ -180,3 +180,23 @@ checker as it was before it read the HTTPS API and kept a limit standing.
 | 2145c08 | 403 | 231 | Every promise held, with the HTTPS readers and a standing limit. 2 of 3,660 holds went over 5 ms, each during a stall |
 
 No etcd member had to be refilled in its seat in seed 402, so only `tests/etcd` covers that.
+
+## A third reading
+
+Every change to a test or a check since 96937f1 was read again.
+
+| change | as strict as before? |
+| --- | --- |
+| Half of an agent's kills became clean stops | **No.** Those were all three kills in the first rounds of CI's seed, so CI's run killed no agent any more. The other half now become stops, and that seed draws what it did at 96937f1 |
+| The run test waits for its call, where it had allowed 45 s | **No,** but that limit was wrong for real time. In 100 simulated seeds the call is found by 20 s in none, by 30 s in 66 and by 35 s in all, and one stall makes an agent refuse for 30 s. The 45 s are back, in simulated time |
+| That test audits the placebo's records, not the real run's | Nearly. A placebo's packets take the same path, and `tests/machines` makes the same count with real holds |
+| The page test clicked until it saw a pause | **No.** A click that did nothing would have passed. It now clicks again only after a refusal |
+| An audit waits up to 30 s for the last spans, where it had allowed 1 s | The counts are compared as before. 1 s was no promise, and is less than a failover may take |
+| The machines test has 20 s to start, and its disks in memory | Yes. It kills a process and cuts no power, and no assertion changed |
+| The agent rig's threads outrank other tests' services, and two tests wait for a hold | Yes. No limit changed, and alone they run as before |
+| An agent that is slow to stop counts as killed | Yes for holds: it kept its counts, so it owes no minute. But nothing fails a slow stop |
+| The test of one synced copy waits for the stalled disk, not for the agent to give up | Yes. It now sees no acknowledgement for 3 s, where it had for 1 s |
+| etcd's tests | The system tests only grew. One unit test was reversed with the design: a refused log that is ahead of the only other voter's is now erased. So it matters more what counts as refused: see [etcd-members.md](etcd-members.md) |
+
+The challenge gave no way to lose a write: every move of the head still compares the leader's key. It can end a claim before that
+leader's plans expire.

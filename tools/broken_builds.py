@@ -55,6 +55,7 @@ FLAWS = {
         "budget",
         "after it forgot its budgets",
         ("src/agent/kernel/datapath.cc", "MonotonicNow() + kBudgetMemoryUs;", "MonotonicNow();"),
+        seed=4,
     ),
     "no-limits": flaw(
         "budget",

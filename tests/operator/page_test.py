@@ -4,7 +4,6 @@ import contextlib
 import json
 import subprocess
 import tempfile
-import time
 import unittest
 from pathlib import Path
 from typing import Any
@@ -13,7 +12,16 @@ from page import Page, serve_maps
 from programs import RIPPLEMAP, ROOT
 from selenium.webdriver.common.keys import Keys
 
-CLICK_PERIOD_S = 0.5
+# Clicks the button if it is shown, and says whether the cluster agreed. Throws if the click sends nothing.
+CLICK_PAUSE = """
+const button = document.querySelector("button.danger"), send = window.fetch;
+if (!button) return false;
+let answer;
+window.fetch = (...request) => (answer = send(...request));
+button.click();
+window.fetch = send;
+return answer.then((response) => response.ok);
+"""
 MARKUP = "<img src=x onerror=alert(1)> & #?/"
 STORED_TEST = {
     "experiment": "e-2",
@@ -126,14 +134,13 @@ class ClusterTest(unittest.TestCase):
                 page.open("/experiments")
 
             def pause() -> bool:
-                """Clicks again if need be, since a cluster that is between leaders refuses."""
-                page.driver.execute_script("document.querySelector('button.danger')?.click()")
-                time.sleep(CLICK_PERIOD_S)
-                return "Paused" in page.text()
+                """False after a refusal, as by a cluster that is between leaders."""
+                return bool(page.driver.execute_script(CLICK_PAUSE)) or "Paused" in page.text()
 
             open_as("operator")
             page.wait_for("Running")
-            page.wait(pause, "the page never showed the pause")
+            page.wait(pause, "the cluster never agreed to pause")
+            page.wait_for("Paused")
             open_as("reader")
             page.wait_for("Paused")
             self.assertIsNotNone(page.find("button.primary:disabled"))

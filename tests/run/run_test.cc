@@ -34,6 +34,14 @@ bool Eventually(const std::function<bool()>& condition) {
   return false;
 }
 
+std::vector<std::string> ClaimsIn(const fs::path& map) {
+  std::vector<std::string> claims;
+  const ripplemap::pb::Map content = ripplemap::ReadMapFile(map);
+  for (const auto& edge : content.edges())
+    claims.push_back(edge.from() + " " + edge.kind() + " " + edge.to());
+  return claims;
+}
+
 class MeshRun {
  public:
   explicit MeshRun(std::vector<std::string> options) {
@@ -45,13 +53,7 @@ class MeshRun {
   fs::path out() const { return folder_.path(); }
   Json Report() const { return Json::parse(ripplemap::ReadFile(out() / "report.json")); }
 
-  std::vector<std::string> Claims(const std::string& map) const {
-    std::vector<std::string> claims;
-    const ripplemap::pb::Map content = ripplemap::ReadMapFile(out() / map);
-    for (const auto& edge : content.edges())
-      claims.push_back(edge.from() + " " + edge.kind() + " " + edge.to());
-    return claims;
-  }
+  std::vector<std::string> Claims(const std::string& map) const { return ClaimsIn(out() / map); }
 
   bool AwaitServices() const {
     return Eventually([&] {
@@ -108,6 +110,13 @@ TEST(RunTest, FindsTheCallAndNothingFalseWhileAPlaceboBesideItFindsNothing) {
   EXPECT_GT(report["roles"]["agent"]["counters"]["ripplemap_agent_holds_total"], 0);
   EXPECT_EQ(report["records"]["stored_connections"], report["traffic"]["connections"]);
   EXPECT_EQ(report["records"]["incomplete_spans"], 0);
+}
+
+// How soon a real run finds it depends on the machine, so the limit is set in simulated time.
+TEST(RunTest, TheCallIsFoundWithin45SimulatedSeconds) {
+  const ripplemap::TemporaryFolder out;
+  ripplemap::RunProgram({kProgram, "simulate", kMesh, "--seconds", "45", "--out", out.path()});
+  EXPECT_THAT(ClaimsIn(out.path() / "map.json"), Contains("orders calls ledger"));
 }
 
 // Returns the names in the run's folder, once Ctrl-C has ended the run and all of its processes.

@@ -20,7 +20,7 @@ constexpr int kFaultsForEachWideOne = 6;
 constexpr std::array kRoles = {"agent",      "agent",      "collector", "collector", "collector",
                                "controller", "controller", "detector",  "etcd",      "etcd"};
 constexpr std::array kFaultsWithoutDisk = {Fault::KILL, Fault::FREEZE, Fault::CUT};
-constexpr std::array kEndsOfAnAgent = {Fault::KILL, Fault::KILL, Fault::STOP, Fault::FORGET};
+constexpr std::array kEndsOfAnAgent = {Fault::STOP, Fault::FORGET, Fault::KILL, Fault::KILL};
 constexpr std::array kFaultsWithDisk = {Fault::KILL,       Fault::FREEZE,      Fault::CUT,
                                         Fault::POWER_LOSS, Fault::OLD_DISK,    Fault::EMPTY_DISK,
                                         Fault::FULL_DISK,  Fault::DAMAGED_DISK};
