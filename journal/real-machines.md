@@ -38,8 +38,6 @@ and showed in no status. That gRPC's timers are the cause is still inferred: the
 | Maps in the history | Whole | Without the parts that no check reads |
 | Edges that must survive a version | Each edge sought in a list | A set |
 
-None of this has run on more than ten machines.
-
 ## What failed on the way
 
 - **Getting machines.** Two requests for three machines were refused for lack of capacity, and a later one for eleven more gave
@@ -58,24 +56,44 @@ None of this has run on more than ten machines.
 - **Adding up senders' rates** gave 32 million a second when the collectors had stored 27 million: the senders' periods did not
   overlap in full. `bench ingest` now takes a start time, and reports the collectors' own count.
 
-## Recall far below the simulator's, unexplained
-
-180 services on 9 hosts gave 1 of 195 due calls in 900 s, against 28 to 35 in the simulator. We suspected the checker, whose probes take CPU
-and whose watcher changes the catalog every 2 s, and the busiest agent's refusal to mark for 814 s. That guess was wrong, or not enough. Without
-the checker that agent refused for 143 of 420 s, 19,485 requests were held against the simulator's 25,941 to 33,010, and no call was found against 15 or 16.
-
-What is left is untested. Each host ran about 60 processes, some of the cluster's nodes and its end of the tunnels on two cores, which were up to 83% busy, so
-calls may start far less punctually than the simulator assumes. The run below, with 6 services a host, a third of the traffic on each and servers of their own, came much
-closer. The next step is the same mesh under `ripplemesh run` on idle cores, which would tell the machines from the engine.
-
 ## Earlier runs
 
 On 30 machines of 2 cores at 09fb9cd, 120 services on 21 hosts at 3,500 connections a second gave 23 of 154 due calls in 420 s (14.9%),
 against 20.1% to 21.4% in the simulator of that commit, and none false. A collector's machine was destroyed and a site cut off for 45 s, and all 1,442,614
 connections were read back. 4 of 19,667 holds lasted over 5 ms. With one core for each host it was 44 of 18,337, up to 31 ms.
 
-## The same mesh on one machine
+## From 10 machines to 210
 
-To tell the machines from the engine, the nine-host mesh ran under `ripplemesh run` for 420 s on 28 idle cores, at commit cfd1e13. It found 10
-of 195 due calls, and the simulator 9, with no false claim. So the gap comes from those machines, their busy cores or their network, and not from real
-processes as such. Which of the two is still unknown. With 52 instances a host, the mesh is a poor one in any case.
+The low recall of the ten-machine runs has [its own page](uneven-round-trips.md). Later we got 210 machines, by adding to a cluster that we held, in steps of 6, 39, 11 and 152.
+
+**The status named only five hosts.** The first run on 30 machines failed one check: a site of eight hosts was cut off, and the status said "h5, h6, h7, h11, h13 and 4 more". No lab run has sites that
+large. We could have let the checker accept the count, but an operator could not learn the other names either, so the status now lists them all (a56c31d). Every other check of that run passed.
+
+**Recall on 30 machines was 28 of 139, against 60 simulated,** with hosts of 2 cores.
+
+| guess | test | result |
+| --- | --- | --- |
+| The checker changes the catalog every second, and each change reopens every shut door | the simulator, doing so in every round | Wrong: 59 and 58, against 61 and 59 |
+| Processes wake late, or connect faster on a TUN device (25 µs apart, against 55) | the simulator with each, and both | Wrong: 58 to 60 |
+| The checker's tap and stall probe load the hosts | two runs side by side, on different machines | Partly: 13 calls at 180 s with it, 20 without. Jitter's 90th percentile was 1.3 ms against 0.9 |
+| Jitter | the simulator at `--jitter-ms` 1.5, 2.2 and 3.5 | Partly: 54, 46 and 29. The measured jitter was like 2.2 |
+| Refusals | the agents' logs | Partly: the busiest refused for 699 of 900 s, and two more for 3 minutes |
+
+So we ran it again, with 4 cores for the busy hosts: no agent refused, every check passed, and it found 39. The jitter was still like 2.2, for which the simulator gives 46 without the eight faults.
+
+**On 210 machines** we set the simulator's jitter from the measured 90th percentile, before looking at the real curve. Due recall:
+
+| | 60 s | 120 s | 180 s | 300 s | 600 s | 900 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| real | 1.0% | 3.5% | 6.5% | 9.5% | 17.0% | 21.7% |
+| simulated, `--cloud --jitter-ms 3.5` | 1.3% | 3.7% | 5.9% | 10.9% | 24.0% | 31.5% |
+| simulated, `--cloud` | 4.9% | 14.7% | 24.6% | 36.2% | 54.3% | 63.2% |
+
+The curves part after 300 s. The real run had its faults then, and refusals, and a leader that was short of cores; their shares are unknown. The real jitter is also heavier in the tail, and comes in spells on the busy hosts, so this is a fit of one number and no more. Recording each request's own arrival and answer would take the network out of
+every lag, and is the next step for networks like this one.
+
+That run failed the checker's recovery rule, which gives the final reading of all versions through one controller a minute to succeed. At 2 s a version the pass takes three, so a single read that ran past its 5 s ended it.
+We left the rule alone: old versions should be quicker to read. The leader was also the bottleneck that it had not been in any benchmark, because those have 7 instances on a host and this mesh 55.
+
+**Scale-out on machines of their own** brought the slowest 1% of acknowledgements at 24 collectors from 0.7 to 1 s down to 43 ms. That build also had bcaf8ad, on when an agent leaves a slow collector, and we did not separate the two. The first try still gave 0.5 to 1 s at every size, and that was the
+benchmark's doing. Each sender rounds its paced phase up to whole spans of its own traffic, so it lasted 20 to 27 s, and the first to finish went flat out while the others were still being timed. One seed for all cured it.
