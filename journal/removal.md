@@ -79,7 +79,14 @@ With all of the above, and `--churn-seconds 14400`:
 
 The guards against cancelling cost removals, and no `reaches` or `precedes` edge went on a generated mesh. `churn.json` also ran for a week (689f5e1), with all 6 removed and no true edge.
 
+## One host can't speak for another site
+
+A 20-hour run on a fresh mesh (80 services, `--churn 0.3`, seed 921) **removed a true edge**. The call had not changed. The service that sent most of
+its requests had stopped, so one site's channel fell silent, and that was proof enough. In another site a different service still used the endpoint, at
+under a third of the former share, which had counted as not showing. Instances in one site share their requests, so one of them may still decide for
+its site. Now every site that made the call, or shows it, must be decided.
+
 ## Not solved
 
-A vanished call stays stale if all of its hosts have a pool to the callee, since it may have moved there, or if its requests
+A vanished call stays stale if all of its hosts in some site have a pool to the callee, since it may have moved there, or if its requests
 set off others' calls on every host.

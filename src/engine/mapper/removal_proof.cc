@@ -1,6 +1,7 @@
 #include "engine/mapper/removal_proof.h"
 
 #include <cmath>
+#include <map>
 
 #include "engine/mapper/question.h"
 #include "engine/mapper/removal_sightings.h"
@@ -51,17 +52,25 @@ bool Prove(const std::vector<Part>& parts) {
   return std::ranges::all_of(parts, Passed) && !ShowsSomeCalls(parts.front());
 }
 
-ProofOfAbsence ProveBySilence(const Claim& claim, double threshold, Micros now) {
-  const auto is_silent = [&](const Claim::Watch::Host& host) {
-    return now - host.silent_since() >= AbsenceNeeded(claim);
-  };
-  const bool all_silent = std::ranges::all_of(claim.watch().hosts(), is_silent);
+using WatchedHosts = std::vector<const Claim::Watch::Host*>;
+
+bool IsSilent(const Claim& claim, const Claim::Watch::Host& host, Micros now) {
+  return now - host.silent_since() >= AbsenceNeeded(claim);
+}
+
+bool AllSilent(const Claim& claim, const WatchedHosts& hosts, Micros now) {
+  return std::ranges::all_of(hosts, [&](const auto* host) { return IsSilent(claim, *host, now); });
+}
+
+ProofOfAbsence ProveBySilence(const Claim& claim, const WatchedHosts& hosts, double threshold, Micros now) {
+  const bool all_silent = AllSilent(claim, hosts, now);
   ProofOfAbsence proof;
   Tally requests;
-  for (const Claim::Watch::Host& host : claim.watch().hosts()) {
-    if (!is_silent(host) || (!all_silent && FindSighting(claim, host.host()) == nullptr)) continue;
-    requests.Add(Coin{}, 0, host.silent_requests());
-    proof.hosts.push_back(host.host());
+  for (const Claim::Watch::Host* host : hosts) {
+    if (!IsSilent(claim, *host, now) || (!all_silent && FindSighting(claim, host->host()) == nullptr))
+      continue;
+    requests.Add(Coin{}, 0, host->silent_requests());
+    proof.hosts.push_back(host->host());
   }
   Part part = MakePart("Requests were served with no connection to the callee", pb::TestRecord::SILENT,
                        requests, threshold, Margin(claim, kRarer));
@@ -83,6 +92,13 @@ bool CanCountOn(HostId id, const Claim& claim, const Survey& survey, const Catal
   for (const ServiceId neighbour : OtherCallers(catalog, claims, id, claim.pair()))
     explained += FindShownCalls(host, PairOf(neighbour, callee)).per_s;
   return std::max(explained, sighting->others_per_s()) > host.CallsTo(callee).per_s / 2;
+}
+
+// Whether the host has been seen to make the call, then or now.
+bool MayStillCall(const Claim& claim, HostId host, const Survey& survey) {
+  return FindSighting(claim, host) != nullptr ||
+         std::ranges::any_of(survey.host(host).LinksOf(FirstOf(claim.pair()), SecondOf(claim.pair())),
+                             [](const LinkSummary& link) { return link.clear() && !link.refuted(); });
 }
 
 std::vector<Part> ProveByCounting(const Claim& claim, const Claim::Watch::Host& host, double threshold,
@@ -123,14 +139,39 @@ ProofOfAbsence ProveAbsence(const Claim& claim, const Survey& survey, const Cata
                             const Claims& claims, double threshold, Micros now) {
   const Micros watched = now - claim.watch().since();
   if (watched < AbsenceNeeded(claim)) return {};
-  if (ProofOfAbsence proof = ProveBySilence(claim, threshold, now); !proof.parts.empty()) return proof;
   const double rarer = watched >= kQuietAbsence ? kRarerAfterLong : kRarer;
+  const auto prove_on = [&](const WatchedHosts& hosts) -> ProofOfAbsence {
+    if (ProofOfAbsence proof = ProveBySilence(claim, hosts, threshold, now); !proof.parts.empty())
+      return proof;
+    for (const Claim::Watch::Host* host : hosts) {
+      if (!CanCountOn(host->host(), claim, survey, catalog, claims)) continue;
+      if (auto parts = ProveByCounting(claim, *host, threshold, rarer); !parts.empty())
+        return {std::move(parts), {host->host()}};
+    }
+    return {};
+  };
+  WatchedHosts all;
+  std::map<std::string_view, WatchedHosts> sites;
   for (const Claim::Watch::Host& host : claim.watch().hosts()) {
-    if (!CanCountOn(host.host(), claim, survey, catalog, claims)) continue;
-    if (auto parts = ProveByCounting(claim, host, threshold, rarer); !parts.empty())
-      return {std::move(parts), {host.host()}};
+    all.push_back(&host);
+    sites[catalog.host(host.host()).site()].push_back(&host);
   }
-  return {};
+  if (AllSilent(claim, all, now)) return prove_on(all);
+
+  // A site's instances share its requests, so one can speak for all. Another site's may get other requests.
+  ProofOfAbsence whole;
+  for (const auto& [site, hosts] : sites) {
+    const ProofOfAbsence proof = prove_on(hosts);
+    const auto may_call = [&](const Claim::Watch::Host* host) {
+      return MayStillCall(claim, host->host(), survey);
+    };
+    if (proof.parts.empty() && !AllSilent(claim, hosts, now) && std::ranges::any_of(hosts, may_call))
+      return {};
+    if (proof.parts.empty() || !std::ranges::any_of(hosts, may_call)) continue;
+    whole.parts.insert(whole.parts.end(), proof.parts.begin(), proof.parts.end());
+    whole.hosts.insert(whole.hosts.end(), proof.hosts.begin(), proof.hosts.end());
+  }
+  return whole;
 }
 
 }  // namespace ripplemap

@@ -55,6 +55,23 @@ TEST_F(RemovalTest, AVanishedCallTurnsStaleAndIsThenRemovedByATest) {
   EXPECT_THAT(briefing(kApp).watches(), IsEmpty());
 }
 
+TEST_F(RemovalTest, ACallThatGoesOnMoreSeldomInAnotherSiteStays) {
+  pb::Catalog catalog = TestCatalog();
+  catalog.mutable_services(kFront)->add_hosts("edge");
+  ChangeCatalog(catalog);
+  AddFlow(kData, kFront, kEdge);
+  AddFlow(kEdge, kStore, kData, kConnectionsInSpan / 10);
+  pb::HostSummary::Link& elsewhere = *traffic(kEdge).add_links() = traffic(kApp).links(0);
+  elsewhere.set_calls_per_request(0.1F);
+  StopCalling();
+  Pass(2 * kHour);
+  ExpectKeptAsStale();
+  traffic(kEdge).clear_links();
+  traffic(kEdge).mutable_flows()->RemoveLast();
+  Pass(2 * kHour);
+  EXPECT_THAT(Edges(), IsEmpty());
+}
+
 TEST_F(RemovalTest, AWatchSurvivesChangesOfLeader) {
   StopCalling();
   for (int leader = 0; leader < 60; ++leader) {
