@@ -49,7 +49,7 @@ def watch(deployment: Deployment, options: argparse.Namespace) -> tuple[list[Any
         score = score_map(options.ripplemesh, file)
         timeline.append({"seconds": seconds, **score, "agents": deployment.agent_totals()})
         print(f"{seconds} s: {score['found']} of {score['of']} calls, false: {score['false']}", flush=True)
-        if score["found"] >= options.enough:
+        if score["found"] >= options.enough and not unlisted_calls(deployment.ask("coverage")):
             break
     return timeline, periods
 
@@ -82,6 +82,11 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
         "perimeter": perimeter,
         "requests": len(visits),
         "errors": sum(not visit.answered for visit in visits),
+        "failures": [
+            f"{visit.page} at {visit.start - periods['resume'][0][0]:.1f} s, after {visit.seconds:.3f} s"
+            for visit in visits
+            if not visit.answered
+        ],
         "with_experiments": latency(visits, periods["resume"]),
         "paused": latency(visits, periods["pause"]),
         "periods": periods,

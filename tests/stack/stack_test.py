@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -9,12 +10,19 @@ import unittest
 from pathlib import Path
 
 from lab import BIN_DIR
-from software import SOURCE
+from software import SERVICES, SOURCE
 
 CALLS_WANTED = 3
 LONGEST_RUN_S = 600
 # Few enough requests for two cores.
 LOAD = 0.5
+
+
+def complaints(logs: Path) -> str:
+    """The last errors of the shop's servers."""
+    files = [file for name in SERVICES for file in logs.glob(f"{name}@*.log")]
+    lines = [f"{file.stem}: {line}" for file in files for line in file.read_text().splitlines()]
+    return "\n".join([line for line in lines if re.search("error|alert|down", line, re.IGNORECASE)][-40:])
 
 
 class StackTest(unittest.TestCase):
@@ -32,7 +40,7 @@ class StackTest(unittest.TestCase):
         self.assertEqual(report["false_alarms"], [])
         self.assertEqual(report["perimeter"], {"cut": [], "blocks_a_new_call": True})
         self.assertGreater(report["requests"], 0)
-        self.assertEqual(report["errors"], 0)
+        self.assertEqual(report["failures"], [], complaints(out / "logs"))
 
 
 if __name__ == "__main__":
