@@ -90,4 +90,9 @@ def start_stack(network: Network) -> None:
             network.start(host, name, *command_of(name))
         for name, host in instances:
             retry(partial(network.connect, host, host, SERVICES[name]["port"]))
+    # An open port isn't enough: workers and databases are still starting behind it.
+    gateway = network.addresses[SERVICES["gateway"]["hosts"][0]]
+    for page in SERVICES["gateway"]["endpoints"]:
+        url = f"http://{gateway}/{page}/1"
+        retry(partial(network.run, USERS_HOST, "curl", "--fail", "--silent", "--noproxy", "*", url))
     start_cron(network)
