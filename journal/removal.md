@@ -82,9 +82,12 @@ The guards against cancelling cost removals, and no `reaches` or `precedes` edge
 ## One host can't speak for another site
 
 A 20-hour run on a fresh mesh (80 services, `--churn 0.3`, seed 921) **removed a true edge**. The call had not changed. The service that sent most of
-its requests had stopped, so one site's channel fell silent, and that was proof enough. In another site a different service still used the endpoint, at
-under a third of the former share, which had counted as not showing. Instances in one site share their requests, so one of them may still decide for
-its site. Now every site that made the call, or shows it, must be decided.
+its requests had stopped, so one site's channel fell silent, and that was proof enough. In another site a different service still used the endpoint, about once
+a second. Instances in one site share their requests, so one of them may still decide for its site. Now every site that made the call, or hints at
+it, must be decided.
+
+The first fix asked only sites with a sighting or a clear link, on the guess that the call had shown there too seldom. It passed its unit test, and the
+mesh still removed the edge: that site's links had never been clear. Any link that is not refuted now counts, and the edge stays.
 
 ## Not solved
 

@@ -94,11 +94,11 @@ bool CanCountOn(HostId id, const Claim& claim, const Survey& survey, const Catal
   return std::max(explained, sighting->others_per_s()) > host.CallsTo(callee).per_s / 2;
 }
 
-// Whether the host has been seen to make the call, then or now.
+// Whether the host was seen to make the call, or has so much as a hint of it now.
 bool MayStillCall(const Claim& claim, HostId host, const Survey& survey) {
   return FindSighting(claim, host) != nullptr ||
          std::ranges::any_of(survey.host(host).LinksOf(FirstOf(claim.pair()), SecondOf(claim.pair())),
-                             [](const LinkSummary& link) { return link.clear() && !link.refuted(); });
+                             [](const LinkSummary& link) { return !link.refuted(); });
 }
 
 std::vector<Part> ProveByCounting(const Claim& claim, const Claim::Watch::Host& host, double threshold,

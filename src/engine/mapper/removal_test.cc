@@ -63,6 +63,7 @@ TEST_F(RemovalTest, ACallThatGoesOnMoreSeldomInAnotherSiteStays) {
   AddFlow(kEdge, kStore, kData, kConnectionsInSpan / 10);
   pb::HostSummary::Link& elsewhere = *traffic(kEdge).add_links() = traffic(kApp).links(0);
   elsewhere.set_calls_per_request(0.1F);
+  elsewhere.set_clear(false);
   StopCalling();
   Pass(2 * kHour);
   ExpectKeptAsStale();
