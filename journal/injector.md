@@ -45,6 +45,11 @@ at a load average near 200, and a fourth, near 500, lost 110,673 of 526,192 reco
 incomplete. A larger ring counts twice in resident memory, which is already near 40 MiB. So the agent now asks for a niceness
 of -15. Three more runs lost nothing at a load average near 300; we haven't seen 500 again.
 
+Niceness is no help against real-time tasks, behind which ordinary ones can wait 950 ms. With such clients on three or four cores, three runs lost 3.1, 5.5 and 5.8% of the records.
+The agent needs only 2% of a core, so the fault was the buffer, not the work. Real-time priority for the agent would have put it ahead of the services that it watches, and the unit forbids it.
+An overflow table in the kernel would have needed merging by time. Instead IPv4 events are cut to 32 or 48 bytes from 72, and the ring is twice as large (6bd8520). It counted twice only because
+libbpf maps it twice, so the agent reads it itself. None of twelve runs since, at 36,000 to 44,000 a second, lost a record.
+
 ## Wrong guesses, all in the test rig
 
 Each looked like the agent's fault until a run without the agent showed it too, or the cause was removed.

@@ -61,15 +61,41 @@ mimalloc helps the leader, but not enough, and the roles are one program: linked
 2. **Publishing** took up to 8.1 s with 123,000 edges, on a busy machine. The state is now serialized in three parts at once, while the map is
    packed (7688cb9, d6068f2). Quiet, it takes up to 5.7 s with 208,000. Threads in Zstandard showed no gain, and were dropped.
 3. **Scheduling and drawing the map** work host by host, and now use four threads.
-4. **Counting reports** is next, and is not fixed. With three copies it took 0.35 s a span, and 0.9 s once the search for pooled neighbours had
-   become finer. That search was most of it. Ten copies then need most of a span on one thread, so reports pile up and rounds become rare and long.
+4. **Counting reports** took most of a span on one thread, nearly all in the search for pooled neighbours, so reports piled up. The leader now takes in a
+   span's summaries first, and searches for all hosts at once (c6ba6ac). A search then sees this span's summaries of every host, not only of those that
+   reported earlier. Keeping the old view would have meant two copies of the survey, to preserve an order that is arbitrary in a cluster.
+5. **Versions** were next: a round, the map and the state took 5 to 7 s together, for every span of the first minutes. Publishing on another thread would
+   have hidden that, at the price of a second writer of the head. Instead the least time between versions grows with the estate, and finished tests wait for the next save (01b80a6).
 
-The search could run for all hosts at once, if a span's summaries were taken in first and its evidence afterwards. That changes which
-summaries a search sees, so it needs the false-claim runs again. Publishing on its own thread would free the rest, but the leader's checks
-against etcd assume that the head moves only between rounds.
+| `bench rounds --copies 10 --seed 11` | Longest round | Longest publishing | Worst delay of reports | Rounds a minute |
+| --- | --- | --- | --- | --- |
+| before (d6068f2), 9 quiet cores | 13.5 s | 5.7 s | 43 s | 2 |
+| after 4 and 5, 8 cores of a busy machine, shared with the sender | 8.0 s | 5.6 s | 9.2 s | 5 |
+| 9726f7a, 32 quiet cores | 7.1 s | 3.6 s | 6.8 s | 10 |
 
-## The slow acknowledgements did not come back
+The longest round is 15 times that at 4,000 services, and the mean 12 times, so time grows a little faster than the estate. Still serial, as shares of the rounds' time with five copies: drawing
+conclusions (19%), gathering bids (17%), drawing the map (9%) and following marks (8%).
 
-The two runs with slow acknowledgements had shared a disk, but a regression was not ruled out. So `bench pipeline --cores 8 --seconds 60` ran
-alone on an idle machine, three times for each commit in turn. The slowest 1% took 32.8 to 33.0 ms at d6068f2, and 32.5 to 32.8 ms at 689f5e1.
-That fits the shared disk without proving it, and says nothing of what happens after the first minute.
+## The slow acknowledgements were not the other cluster's
+
+Two clusters that ran at once had acknowledged their slowest 1% in 758 and 921 ms, and we blamed the shared disk. But a second benchmark on the disk changes nothing.
+The agent's benchmark had been running too, with real-time clients, and Linux can leave ordinary tasks waiting 950 ms behind those. This disk has one queue, whose interrupts
+go to one core. With that benchmark on four cores including that one, a bare `fdatasync` took up to 909 ms and acknowledgements 973 ms. On four others, nothing changed
+([the table](../docs/scale.md#what-slows-acknowledgements)). We didn't record which cores the original runs used, so this reproduces them without proving their cause. It
+doesn't explain the slow acknowledgements at 24 collectors on separate machines.
+
+## Overload fed on itself
+
+An agent that had waited a second sent its batches to the next collector, and a collector copied to a third after 0.4 s. Neither could tell a frozen peer from a busy site.
+A longer patience would break the promise to resume within 2 s. "Still working" messages don't come from a collector that hasn't yet read the batch. So both now compare, and leave only for one that is twice as quick.
+
+Our first version (bcaf8ad) asked every other collector in turn, on a new stream, four times a second. On one core at 6 million records a second it was far worse than the old code: 4,909 moves
+and a slowest 1% of 16 s, against 60 and 0.9 s, in single runs on a busy machine. We took the handshakes and new streams for the cause. Asking only the next collector, on one stream, gave 55 and 1.9 s. At 8 million,
+31% of the copies were then still surplus, which led to the same rule for third copies (d7b00e9). On a quiet machine, in turn, with `bench ingest --cores 1 --rate 1e7`:
+
+| | Million records a second | Slowest 1%, ms | Agents' moves | Surplus copies |
+| --- | --- | --- | --- | --- |
+| before (96937f1) | 6.6, 9.8, 9.8 | 10,972, 972, 1,071 | 10,801, 72, 140 | 2.3 to 2.5% |
+| after (eaf5417) | 9.8, 9.8, 9.8 | 816, 794, 801 | 0, 0, 0 | 0 to 0.2% |
+
+No wait reached a second in the later runs, so they show that the spiral doesn't start, not how the final code behaves far beyond capacity.

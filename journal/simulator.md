@@ -86,6 +86,15 @@ on the cut. Each call now draws its port, so of n connections between one pair i
 
 jemalloc, tcmalloc, mimalloc and huge pages changed the whole run by -12% to +18%, in single runs, so we kept the C library's allocator.
 
+## The traffic is the limit again
+
+Absorbing a span's reports on several threads and remembering the bets' factors took the mapper from 6.1 to 6.8 s down to 4.9 to 6.0 s, for 900 s of the twentieth on idle cores. The whole run gained nothing:
+15.9, 18.4 and 18.6 s (eaf5417) against 16.0 to 16.2 s (96937f1), in turn. The traffic took 14.7 to 17.6 s against 13.5 to 14.3 s, and on Kestrel 118 s against the earlier 86 s. It has since begun to time
+handshakes, and the slower runs also waited more for their host's cores. We haven't told the two apart.
+
+We didn't overlap analyzers and mapper. A round's plans bind the traffic two spans later, so a span takes at least half the sum of all three, and never less than the traffic. Putting calls off
+between a whole site's windows, where its thread waits 30% of the time, gave 9.3 and 8.4 s against 7.4 and 8.8 s on a busy machine, and was dropped.
+
 ## The cluster's delays
 
 A small real cluster has its plans in force about 1.5 s after a span's end, and a controller waits 4 s at most for reports. We simulate
