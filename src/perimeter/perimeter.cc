@@ -57,6 +57,7 @@ Perimeter::Perimeter(const Graph& graph, Request request)
   }
   for (const query::Channel& channel : graph.unexplained()) AddUnexplained(channel);
   for (const pb::Unresolved& ripple : graph.map().unresolved()) AddUnresolved(ripple);
+  for (const std::string& host : graph.map().unheard_hosts()) AddUnheard(host);
   AddNeighbours();
   // So that a list that is cut short loses first what the rules don't touch.
   std::ranges::stable_sort(unproven_, {},
@@ -92,6 +93,11 @@ void Perimeter::AddEdges(ServiceId id) {
   }
 }
 
+void Perimeter::Admit(HostId host, Clients& clients) const {
+  clients.hosts.insert(host);
+  clients.addresses.merge(AddressesOf(graph_.catalog(), {&host, 1}));
+}
+
 bool Perimeter::AddDoubt(Doubt doubt) {
   doubt.blocked = request_.strict && !doubt.udp && (doubt.inward || request_.egress);
   unproven_.push_back(doubt);
@@ -106,6 +112,12 @@ pb::Perimeter::Doubt Perimeter::Describe(const Doubt& doubt) {
     out.set_client(doubt.ripple->from());
     out.set_server(doubt.ripple->to());
     out.set_cause("unresolved");
+    return out;
+  }
+  if (doubt.unheard_host != nullptr) {
+    out.set_client(*doubt.unheard_host);
+    out.set_server(doubt.inward ? "any service inside" : "any other server");
+    out.set_cause("unheard");
     return out;
   }
   const pb::Unexplained& traffic = *doubt.traffic;
@@ -142,8 +154,7 @@ void Perimeter::AddUnexplained(const query::Channel& channel) {
 
   if (!AddDoubt({.traffic = &traffic, .inward = inward, .udp = udp})) return;
   if (inward && channel.host != kNoHost) {
-    ingress_[to].hosts.insert(channel.host);
-    ingress_[to].addresses.merge(AddressesOf(catalog, {&channel.host, 1}));
+    Admit(channel.host, ingress_[to]);
   } else if (inward) {
     if (const auto client = Address::Parse(traffic.client_address())) ingress_[to].addresses.insert(*client);
   } else if (to != kNoService) {
@@ -151,6 +162,16 @@ void Perimeter::AddUnexplained(const query::Channel& channel) {
   } else if (server) {
     other_servers_.emplace(*server, traffic.port());
   }
+}
+
+void Perimeter::AddUnheard(const std::string& host_name) {
+  const HostId host = graph_.catalog().FindHost(host_name);
+  if (host == kNoHost) return;
+  // Egress rules are the same for all hosts, so they can't be opened for this one alone.
+  if (request_.egress && hosts_a_member_[host])
+    unproven_.push_back({.unheard_host = &host_name, .blocked = true});
+  if (!AddDoubt({.unheard_host = &host_name, .inward = true})) return;
+  for (auto& [id, clients] : ingress_) Admit(host, clients);
 }
 
 void Perimeter::AddNeighbours() {

@@ -54,10 +54,11 @@ class Perimeter {
   std::vector<std::string> Preamble() const;
 
  private:
-  // Traffic that crosses without proof. It has one of the two entries.
+  // Traffic that crosses without proof. It has one of the three entries.
   struct Doubt {
     const pb::Unresolved* ripple = nullptr;
     const pb::Unexplained* traffic = nullptr;
+    const std::string* unheard_host = nullptr;  // which may call anything
     bool inward = false;
     bool udp = false;
     bool blocked = false;
@@ -65,8 +66,10 @@ class Perimeter {
 
   static pb::Perimeter::Doubt Describe(const Doubt& doubt);
   void AddEdges(ServiceId id);
+  void Admit(HostId host, Clients& clients) const;
   void AddUnresolved(const pb::Unresolved& ripple);
   void AddUnexplained(const query::Channel& channel);
+  void AddUnheard(const std::string& host_name);
   void AddNeighbours();
   // Returns whether the rules should allow it.
   bool AddDoubt(Doubt doubt);

@@ -84,6 +84,22 @@ TEST_F(PerimeterTest, PoliciesLeaveOtherPortsOpen) {
   EXPECT_EQ(ingress[1]["ports"][3]["port"].Scalar(), "5433");
 }
 
+TEST(Rules, AHostThatSentNoRecordsIsAdmittedOrNamed) {
+  pb::Map map = ShopMap();
+  map.add_unheard_hosts("edge1");
+  const query::Graph graph = GraphOf(map);
+  const traffic::Traffic call = {{{{*Address::Parse("10.0.0.1"), *Address::Parse("10.0.1.1"), 5432}, 1}}};
+  for (const bool strict : {false, true}) {
+    const Perimeter perimeter(graph, {.services = {"ledger"}, .strict = strict});
+    const Firewall firewall(perimeter);
+    EXPECT_EQ(firewall.DryRun(call).blocked_connections() == 1, strict);
+    EXPECT_THAT(firewall.ToNftables("p"),
+                HasSubstr(fmt::format("{} without proof (unheard): edge1", strict ? "BLOCKED" : "Allowed")));
+  }
+  EXPECT_THAT(Perimeter(graph, {.services = {"web"}, .egress = true}).Preamble(),
+              testing::Contains("BLOCKED without proof (unheard): edge1 -> any other server"));
+}
+
 TEST(Rules, NamesStayText) {
   pb::Map map = ShopMap();
   const std::string name = "x\nflush ruleset";

@@ -50,6 +50,7 @@ void AddNotes(const Graph& graph, pb::Unknowns& unknowns) {
   note(unknowns.untested_count(), "untested service", "calls from there may be missing");
   note(unknowns.unresolved_count(), "unresolved ripple", "a real effect whose cause isn't yet proved");
   note(unknowns.unexplained_count(), "unexplained channel", "traffic that no edge accounts for");
+  note(graph.map().unheard_hosts_size(), "unheard host", "no records for a day, so any call may be missing");
   if (graph.catalog().service_count() == 0) {
     unknowns.add_notes("This map has no catalog, so hosts, sites and labels are unknown.");
   }

@@ -160,10 +160,22 @@ void ListOtherTraffic(const Knowledge& known, HostId id, pb::Map& map) {
   }
 }
 
+bool IsUnheard(const Knowledge& known, HostId host) {
+  const Micros summarized = known.survey.host(host).summarized;
+  return summarized == 0 || summarized < known.now - kDay;
+}
+
+void ListUnheardHosts(const Knowledge& known, pb::Map& map) {
+  for (HostId host = 0; host < known.catalog.host_count(); ++host) {
+    const pb::Catalog::Host& entry = known.catalog.host(host);
+    if (!entry.retired() && IsUnheard(known, host)) map.add_unheard_hosts(entry.name());
+  }
+}
+
 google::protobuf::RepeatedPtrField<pb::Unexplained> ListUnexplained(const Knowledge& known) {
   std::vector<pb::Map> by_host(known.catalog.host_count());
   ForEachHost(by_host.size(), [&](HostId host) {
-    if (known.survey.host(host).summarized < known.now - kDay || known.catalog.host(host).retired()) return;
+    if (IsUnheard(known, host) || known.catalog.host(host).retired()) return;
     ListUnexplainedCalls(known, host, by_host[host]);
     ListOtherTraffic(known, host, by_host[host]);
   });
@@ -246,6 +258,7 @@ pb::Map DrawMap(const Knowledge& knowledge) {
   ListUnresolved(knowledge, map);
   *map.mutable_unexplained() = unexplained.get();
   ListServices(knowledge, map);
+  ListUnheardHosts(knowledge, map);
   return map;
 }
 
@@ -260,6 +273,7 @@ uint64_t CoverageFingerprint(const pb::Map& map) {
       add(entry.host(), entry.client_address(), entry.to(), entry.server_address(), entry.transport());
   }
   for (const pb::Untested& entry : map.untested()) add(entry.service());
+  for (const std::string& host : map.unheard_hosts()) add(host);
   return fingerprint;
 }
 

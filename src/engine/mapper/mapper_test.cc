@@ -296,6 +296,17 @@ TEST_F(CoverageTest, AChannelIsUnexplainedUntilAnEdgeAccountsForIt) {
   EXPECT_THAT(Unexplained(), ElementsAre("edge tcp front"));
 }
 
+TEST_F(CoverageTest, ListsAHostThatHasSentNoRecords) {
+  pb::Catalog catalog = TestCatalog();
+  pb::Catalog::Host& host = *catalog.add_hosts() = catalog.hosts(0);
+  host.set_name("new");
+  host.clear_addresses();
+  host.add_addresses("192.0.2.77");
+  ChangeCatalog(catalog);
+  Pass();
+  EXPECT_THAT(map().unheard_hosts(), ElementsAre("new"));
+}
+
 TEST_F(CoverageTest, ListsPoolsAndClientsOutsideTheCatalog) {
   AddPool(kApp, kNames, kData);
   pb::HostSummary::Other& outsider = *traffic(kData).add_other();
