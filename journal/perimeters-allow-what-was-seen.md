@@ -38,3 +38,14 @@ The remainder in the table is why the dry run exists, and why every answer warns
 Suggestions were first ranked by calls across over calls inside. On a young 4,000-service map the top four were islands of two or three
 services with no crossing edge. They only looked closed: one that is still listed has 3 calls inside and 15 unexplained channels coming in.
 Unexplained channels now count as crossings.
+
+## A host that never reported
+
+Only a client's host reports who calls whom. So a host of the catalog with no records had no unexplained traffic, and the rules blocked it without a word.
+It showed on a map of the real stack that was ten seconds old.
+
+- Listing its calls from the servers' side would be exact, but needs a count for each service and client host in every summary.
+- Refusing to draw rules while a host is unheard would always refuse: among 1,500 hosts, one is always away.
+- **Chosen:** the map names such hosts, and a perimeter treats each as unproven traffic to every service inside. That errs towards open, and says so.
+
+Egress rules are one set for all hosts, so an unheard host's own calls are listed as blocked, not allowed.

@@ -103,3 +103,8 @@ no door is shut by placement. With 1 ms clocks, 18 runs of such meshes had none 
 
 Record requests on pooled connections as starts. The record format has room for them. That turns every pooled door into an
 ordinary one, and finds the calls that only pooled requests make.
+
+## When every call is partly pooled
+
+With `reuse` at 0.1 on every call, each neighbour is a suspect, and due recall was 65.5% at 15 minutes and 79% at an hour. Two rules that tried to use the
+new connections as a sample of the pooled ones, one for doors and one for each hop, each gained under a point. Neither was kept.

@@ -88,6 +88,7 @@ it, must be decided.
 
 The first fix asked only sites with a sighting or a clear link, on the guess that the call had shown there too seldom. It passed its unit test, and the
 mesh still removed the edge: that site's links had never been clear. Any link that is not refuted now counts, and the edge stays.
+The price, over 20 hours on seeds 921 and 922: 44 of 72 vanished calls were removed, where 54 had been.
 
 ## Not solved
 
