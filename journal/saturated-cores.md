@@ -70,6 +70,11 @@ All on reserved cores of a machine whose other cores were overloaded. None had a
 | with the first limit | 4, 2, 50 | 10, 14, 16 |
 | with all limits (74e2602) | 4, 4, 50 | 8, 14, 14 |
 | the same | 8, 8, 100 | 9, 12, 12 |
+| 1c99b88 | 4, 4, 50 | 10, 11, 13 |
+| 74e2602, and 1c99b88 | 4, none, 50 | 19, 19, 19, and 17, 19, 19 |
+
+Both quiet runs missed `payments → mailer`, which the engine before had found. Its link is narrow, and the verdict that it keeps its time when the answer
+is held came and went, on 36 held answers. We did not establish whether broad laws are to blame. The last contended run's slowest 1% took over 15 s, against 0.3 s in the one before.
 
 Two busy loops were hardly milder than four: the lags were nearly the same. We expected twice the traffic on twice the cores to do better, as it earns twice the marks.
 It did worse. A Node.js server has one thread, so `catalog` queued, and a mark on it was worth 0.01 where it had been worth 0.06.
