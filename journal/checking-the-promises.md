@@ -200,3 +200,8 @@ Every change to a test or a check since 96937f1 was read again.
 
 The challenge gave no way to lose a write: every move of the head still compares the leader's key. It can end a claim before that
 leader's plans expire.
+
+| commit | seeds | faults | verdict |
+| --- | --- | --- | --- |
+| a495c6b | 7501 | 407 | Every promise held. 1 of 4,731 holds went over 5 ms, during a stall |
+| 1c99b88 | 7511 to 7515 | 1,031 | Every promise held. 3 of 20,360 holds lasted 5.0 to 5.6 ms, each during a stall. No agent was too slow to stop, no edge was removed, and no etcd member was refilled in its seat |
