@@ -205,3 +205,4 @@ leader's plans expire.
 | --- | --- | --- | --- |
 | a495c6b | 7501 | 407 | Every promise held. 1 of 4,731 holds went over 5 ms, during a stall |
 | 1c99b88 | 7511 to 7515 | 1,031 | Every promise held. 3 of 20,360 holds lasted 5.0 to 5.6 ms, each during a stall. No agent was too slow to stop, no edge was removed, and no etcd member was refilled in its seat |
+| a858eb3 | 7601 to 7603 | 944 | Every promise held. 39 of 12,718 holds lasted over 5 ms, each during a stall. Acknowledgements resumed within 1.48 s and publishing within 3.38 s |

@@ -58,7 +58,8 @@ no longer give the same traffic.
 
 At commit 992cb97, 32 fresh meshes had no false call in 33,912 at 15 minutes. The first whole hour at full size (seed 5102) had 1 in 15,805, at 2,255 s:
 t39-s690 was said to call t39-s698, which it reaches, and which two neighbours call. Fresh random traps had 2 in 5,491: scene r1 of seed 6417 and r3 of 6420,
-both with a proof that a request moves most of the link. None of the three is traced.
+both with a proof that a request moves most of the link. A day on 400 services (seed 5101, db0c663) had one false `reaches`, t9-s203 to t5-s109, at 85,275 s.
+None of the four is traced.
 
 A companion's lead needs only its pair proved, not the very link that it leads. That gave 2 false calls on slow traps, and only the case of a local client is guarded.
 
