@@ -159,15 +159,12 @@ ProofOfAbsence ProveAbsence(const Claim& claim, const Survey& survey, const Cata
   if (AllSilent(claim, all, now)) return prove_on(all);
 
   // A site's instances share its requests, so one can speak for all. Another site's may get other requests.
+  const auto may_call = [&](const auto* host) { return MayStillCall(claim, host->host(), survey); };
   ProofOfAbsence whole;
   for (const auto& [site, hosts] : sites) {
+    if (std::ranges::none_of(hosts, may_call)) continue;
     const ProofOfAbsence proof = prove_on(hosts);
-    const auto may_call = [&](const Claim::Watch::Host* host) {
-      return MayStillCall(claim, host->host(), survey);
-    };
-    if (proof.parts.empty() && !AllSilent(claim, hosts, now) && std::ranges::any_of(hosts, may_call))
-      return {};
-    if (proof.parts.empty() || !std::ranges::any_of(hosts, may_call)) continue;
+    if (proof.parts.empty() && !AllSilent(claim, hosts, now)) return {};
     whole.parts.insert(whole.parts.end(), proof.parts.begin(), proof.parts.end());
     whole.hosts.insert(whole.hosts.end(), proof.hosts.begin(), proof.hosts.end());
   }
