@@ -79,6 +79,16 @@ PATH=${{PATH#*:}} exec etcd "$@")",
     fs::rename(Backup(member), Data(member));
   }
 
+  // Ends with all three down, and "head" set to "after" only in the log of member 1.
+  void LeaveAnEntryOnTheFirstMemberAlone() {
+    Put("head", "before");
+    Save(2);
+    Kill({3});
+    Put("head", "after");
+    Kill({1, 2});
+    Restore(2);
+  }
+
   // Tries until there is a leader.
   void Put(const std::string& key, const std::string& value) {
     for (const Micros deadline = SystemClock().Steady() + kPatience; SleepFor(100 * kMillisecond);) {
@@ -192,12 +202,7 @@ TEST_F(EtcdMembers, AMemberThatOnlyCrashedKeepsItsPlace) {
 
 // Only members 1 and 2 have the entry, and 2 forgets it. Left to itself, etcd would let 2 and 3 lose it.
 TEST_F(EtcdMembers, AnOldDiskAndALaggingMemberCannotLoseAnEntry) {
-  Put("head", "before");
-  Save(2);
-  Kill({3});
-  Put("head", "after");
-  Kill({1, 2});
-  Restore(2);
+  LeaveAnEntryOnTheFirstMemberAlone();
   Start({2, 3});
   SleepFor(6 * kSecond);
   EXPECT_THROW(EtcdClient(config_.etcd_members(), LoadCredentials(config_.etcd_tls())).Get("head"), Error);
@@ -207,12 +212,7 @@ TEST_F(EtcdMembers, AnOldDiskAndALaggingMemberCannotLoseAnEntry) {
 
 // The only log with the entry is sound, though its etcd can't start for now.
 TEST_F(EtcdMembers, AMemberThatIsKeptFromStartingIsNotTakenForALostDisk) {
-  Put("head", "before");
-  Save(2);
-  Kill({3});
-  Put("head", "after");
-  Kill({1, 2});
-  Restore(2);
+  LeaveAnEntryOnTheFirstMemberAlone();
   {
     const Descriptor raft_port = Occupy(LoadConfig(File(1)).etcd().raft_listen());
     Start({1, 2, 3});
@@ -222,12 +222,7 @@ TEST_F(EtcdMembers, AMemberThatIsKeptFromStartingIsNotTakenForALostDisk) {
 }
 
 TEST_F(EtcdMembers, AMemberWhoseEtcdIsKilledAsItStartsIsNotTakenForALostDisk) {
-  Put("head", "before");
-  Save(2);
-  Kill({3});
-  Put("head", "after");
-  Kill({1, 2});
-  Restore(2);
+  LeaveAnEntryOnTheFirstMemberAlone();
   const fs::path doom = StartDoomed(1);
   Start({2, 3});
   SleepFor(6 * kSecond);
