@@ -55,9 +55,8 @@ def watch(deployment: Deployment, options: argparse.Namespace) -> tuple[list[Any
 
 
 def measure(options: argparse.Namespace) -> dict[str, Any]:
-    logs = options.out / "logs"
     make_system_private()
-    network = Network([host["name"] for host in STACK["hosts"]] + MACHINES, logs)
+    network = Network([host["name"] for host in STACK["hosts"]] + MACHINES, options.out / "logs")
     start_stack(network)
     gateway = network.addresses[SERVICES["gateway"]["hosts"][0]]
     browse = [sys.executable, "-B", SOURCE / "users.py", gateway, options.load]
@@ -73,7 +72,7 @@ def measure(options: argparse.Namespace) -> dict[str, Any]:
     perimeter = enforce_perimeter(network, deployment)
     users.terminate()
     users.wait()
-    visits = read_visits(logs / f"users@{USERS_HOST}.log")
+    visits = read_visits(network.log_of(USERS_HOST, "users"))
     return {
         "map": timeline[-1],
         "ever_false": sorted({claim for score in timeline for claim in score["false"]}),

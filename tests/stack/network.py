@@ -8,14 +8,15 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import TypeVar
 
-SANDBOX = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+# Without --ipc, a killed PostgreSQL leaves shared memory on the machine, under keys that the next run uses.
+SANDBOX = ["unshare", "--net", "--mount", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc"]
 START_TIMEOUT_S = 90
 POLL_S = 0.2
 Result = TypeVar("Result")
 
 
 def enter_sandbox() -> None:
-    """Restarts this program as the first process of new network, mount and process namespaces."""
+    """Restarts this program as the first process of new network, mount, IPC and process namespaces."""
     if os.getpid() != 1:
         os.execvp(SANDBOX[0], [*SANDBOX, sys.executable, "-B", *sys.argv])
 
@@ -72,8 +73,11 @@ class Network:
     def run(self, host: str, *command: object, stdin: str = "") -> str:
         return run("ip", "netns", "exec", host, *command, stdin=stdin)
 
+    def log_of(self, host: str, name: str) -> Path:
+        return self._logs / f"{name}@{host}.log"
+
     def start(self, host: str, name: str, *command: object) -> subprocess.Popen[bytes]:
-        with (self._logs / f"{name}@{host}.log").open("w") as log:
+        with self.log_of(host, name).open("w") as log:
             full = ["ip", "netns", "exec", host, *map(str, command)]
             return subprocess.Popen(
                 full, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd="/", start_new_session=True

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -77,6 +78,14 @@ def start_cron(network: Network) -> None:
     network.start(CRON_HOST, "cron", "cron", "-f")
 
 
+def wait_for_port(network: Network, host: str, name: str, server: subprocess.Popen[bytes]) -> None:
+    try:
+        retry(partial(network.connect, host, host, SERVICES[name]["port"]))
+    except RuntimeError as error:
+        error.add_note(f"{name}'s exit status: {server.poll()}\n{network.log_of(host, name).read_text()}")
+        raise
+
+
 def start_stack(network: Network) -> None:
     for folder in ("apps", "etc"):
         shutil.copytree(SOURCE / folder, INSTALLED / folder)
@@ -86,10 +95,9 @@ def start_stack(network: Network) -> None:
         create_database(name)
     for tier in TIERS.values():
         instances = [(name, host) for name in tier for host in SERVICES[name]["hosts"]]
-        for name, host in instances:
-            network.start(host, name, *command_of(name))
-        for name, host in instances:
-            retry(partial(network.connect, host, host, SERVICES[name]["port"]))
+        servers = [network.start(host, name, *command_of(name)) for name, host in instances]
+        for (name, host), server in zip(instances, servers):
+            wait_for_port(network, host, name, server)
     # An open port isn't enough: workers and databases are still starting behind it.
     gateway = network.addresses[SERVICES["gateway"]["hosts"][0]]
     for page in SERVICES["gateway"]["endpoints"]:
