@@ -86,8 +86,21 @@ The review found three more things:
 
 A third review found that the first of those holes was only half shut. An etcd that was killed within 5 s of its start, as for want of memory,
 still counted as a lost disk, and the old value came back in 3 runs of 3. Only an exit of etcd's own counts now, and the value stayed in 13 runs of 13.
-An exit for a cause that we don't look for, such as too few threads, is still misread. Starting etcd on an empty folder first would tell the
-two apart, and was not built.
+An exit for a cause that we don't look for, such as too few threads, was still misread.
+
+## Evidence of damage
+
+| option | verdict |
+| --- | --- |
+| Match etcd's messages of damage | Not built. A flipped byte ends in any of many panics, and one that we missed would need an operator |
+| Check the log's checksums ourselves | Not built. The database has none |
+| Start etcd on an empty folder | Chosen. But an empty etcd needs less, and a shortage may have passed, so etcd must then fail once more on its own data, and its output must name no fault of the machine |
+
+A doubt costs only waiting, and only while there is no quorum. The same review found that:
+
+- With a quorum, a member whose etcd could not run at all was voted out and erased, though it could not join either. It now keeps its seat until the empty folder works.
+- It also gave up its log before the vote. Now only keys that differ do that.
+- A log that could not be opened was read as an empty one.
 
 ## The price
 

@@ -1,4 +1,5 @@
 // Three real etcd members under their supervisors, on loopback.
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 #include <netinet/in.h>
@@ -20,6 +21,19 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Micros kPatience = 2 * kMinute;
+
+// Error counts as false.
+void Await(const std::string& what, const std::function<bool()>& holds) {
+  for (const Micros deadline = SystemClock().Steady() + kPatience; SystemClock().Steady() < deadline;
+       SleepFor(10 * kMillisecond)) {
+    try {
+      if (holds()) return;
+    } catch (const Error&) {
+      continue;
+    }
+  }
+  throw Error("waited in vain for {}", what);
+}
 
 Descriptor Occupy(const std::string& address) {
   Descriptor holder(CheckSystem(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
@@ -57,21 +71,22 @@ class EtcdMembers : public testing::Test {
     for (const int member : members) nodes_.process(File(member)).Signal(SIGKILL);
     for (const int member : members) nodes_.process(File(member)).Wait(kPatience);
   }
-  // Its etcd is killed at each start, as for want of memory, until the returned file is removed.
-  fs::path StartDoomed(int member) {
-    const fs::path doom = folder_.path() / "doom";
+  // The shell command comes before each start of that member's etcd, until another is set.
+  void SetDoom(const std::string& command) const { WriteFileDurably(folder_.path() / "doom", command); }
+  void StartDoomed(int member, const std::string& command) {
     const fs::path wrapper = folder_.path() / "etcd";
-    WriteFile(doom, "");
-    WriteFile(wrapper, fmt::format(R"(#!/bin/sh
-[ "$1" != --version ] && [ -e '{}' ] && kill -KILL $$
-PATH=${{PATH#*:}} exec etcd "$@")",
-                                   doom.string()));
+    SetDoom(command);
+    WriteFile(wrapper, R"(#!/bin/sh
+[ "$1" = --version ] || . "${0%/*}/doom"
+PATH=${PATH#*:} exec etcd "$@")");
     fs::permissions(wrapper, fs::perms::owner_all);
     const std::string path = getenv("PATH");
     setenv("PATH", (folder_.path().string() + ":" + path).c_str(), 1);
     Start({member});
     setenv("PATH", path.c_str(), 1);
-    return doom;
+  }
+  void AwaitProblem(int member, const std::string& words) const {
+    Await(words, [&] { return absl::StrContains(nodes_.Problem(File(member)), words); });
   }
   void Save(int member) const { fs::copy(Data(member), Backup(member), fs::copy_options::recursive); }
   void Restore(int member) const {
@@ -114,16 +129,7 @@ PATH=${{PATH#*:}} exec etcd "$@")",
     fs::remove_all(Data(member));
     Descriptor raft_port = Occupy(LoadConfig(File(member)).etcd().raft_listen());
     Start({member});
-    const auto is_joining = [&] {
-      try {
-        return std::ranges::any_of(client_->Members(), &EtcdMember::is_learner);
-      } catch (const Error&) {
-        return false;
-      }
-    };
-    for (const Micros deadline = SystemClock().Steady() + kPatience; !is_joining();
-         SleepFor(10 * kMillisecond))
-      if (SystemClock().Steady() > deadline) throw Error("member {} does not join", member);
+    Await("a learner", [&] { return std::ranges::any_of(client_->Members(), &EtcdMember::is_learner); });
     return raft_port;
   }
 
@@ -221,13 +227,30 @@ TEST_F(EtcdMembers, AMemberThatIsKeptFromStartingIsNotTakenForALostDisk) {
   ExpectOnEveryMember("head", "after");
 }
 
-TEST_F(EtcdMembers, AMemberWhoseEtcdIsKilledAsItStartsIsNotTakenForALostDisk) {
+// The last cause spares an empty folder, as a shortage may.
+TEST_F(EtcdMembers, AMemberWhoseEtcdFailsForAnotherCauseIsNotTakenForALostDisk) {
   LeaveAnEntryOnTheFirstMemberAlone();
-  const fs::path doom = StartDoomed(1);
+  StartDoomed(1, "kill -KILL $$");
   Start({2, 3});
   SleepFor(6 * kSecond);
-  fs::remove(doom);
+  SetDoom("exit 1");
+  SleepFor(6 * kSecond);
+  SetDoom(R"([ -d "${2#*=}/member" ] && echo 'runtime: failed to create new OS thread' && exit 2)");
+  AwaitProblem(1, "may be sound: failed to create new os thread");
+  SetDoom("");
   ExpectOnEveryMember("head", "after");
+}
+
+TEST_F(EtcdMembers, AMemberWhoseEtcdCannotRunKeepsItsPlaceAndItsData) {
+  const uint64_t id = IdOf(1);
+  Kill({1});
+  Put("head", "missed");
+  StartDoomed(1, "exit 1");
+  AwaitProblem(1, "even on an empty folder");
+  EXPECT_EQ(IdOf(1), id);
+  EXPECT_TRUE(fs::exists(Data(1) / "etcd/voter"));
+  SetDoom("");
+  ExpectOnEveryMember("head", "missed");
 }
 
 // Raft saves what is committed only along with its next entry, so a promotion could be forgotten.

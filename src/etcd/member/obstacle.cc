@@ -1,9 +1,13 @@
 #include "etcd/member/obstacle.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <netdb.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <memory>
+#include <vector>
 
 #include "base/descriptor.h"
 #include "base/endpoint.h"
@@ -13,6 +17,8 @@ namespace ripplemap {
 namespace {
 
 constexpr uintmax_t kLogSegmentBytes = 64 * kMebibyte;  // etcd sets a whole one aside
+
+}  // namespace
 
 bool CanListen(const std::string& address) {
   const std::optional<Endpoint> endpoint = Endpoint::Parse(address);
@@ -29,8 +35,6 @@ bool CanListen(const std::string& address) {
   return bind(probe.get(), name->ai_addr, name->ai_addrlen) == 0;
 }
 
-}  // namespace
-
 std::string FindObstacle(const pb::Config& config) {
   for (const std::string& address : {config.listen(), config.etcd().raft_listen()}) {
     if (!CanListen(address)) return fmt::format("{} is in use, or not this machine's", address);
@@ -38,6 +42,19 @@ std::string FindObstacle(const pb::Config& config) {
   if (std::filesystem::space(config.data_dir()).available < kLogSegmentBytes)
     return fmt::format("the disk of {} is full", config.data_dir());
   return {};
+}
+
+std::string FindObstacleInLog(const std::string& output) {
+  std::vector<std::string> faults = {"out of memory", "failed to create new os thread",
+                                     "file already locked"};
+  for (const int error : {EPERM, EIO, EAGAIN, ENOMEM, EACCES, EMFILE, EFBIG, ENOSPC, EROFS, EADDRINUSE,
+                          EADDRNOTAVAIL, EDQUOT}) {
+    faults.push_back(absl::AsciiStrToLower(std::generic_category().message(error)));
+  }
+  const std::string text = absl::AsciiStrToLower(output);
+  const auto found =
+      std::ranges::find_if(faults, [&](const auto& fault) { return absl::StrContains(text, fault); });
+  return found == faults.end() ? "" : *found;
 }
 
 }  // namespace ripplemap

@@ -4,28 +4,25 @@
 #include <atomic>
 
 #include "base/clock.h"
-#include "base/endpoint.h"
 #include "base/log.h"
 #include "base/process.h"
 #include "etcd/client.h"
 #include "etcd/member/command.h"
 #include "etcd/member/disk.h"
+#include "etcd/member/hidden.h"
 #include "etcd/member/obstacle.h"
 #include "etcd/member/restart.h"
+#include "etcd/member/timing.h"
 #include "proto/etcd_member.grpc.pb.h"
 #include "rpc/rpc.h"
 
 namespace ripplemap {
 namespace {
 using Peers = google::protobuf::RepeatedPtrField<pb::Peer>;
+using Keys = HiddenEtcd::Keys;
 using Disks = std::vector<std::optional<pb::EtcdDisk>>;  // in the order of the members' names
 
-constexpr Micros kPollPeriod = 100 * kMillisecond;
 constexpr Micros kCallTimeout = 2 * kSecond;
-constexpr Micros kFailedStart = 5 * kSecond;  // etcd that ends sooner has refused its disk
-constexpr int kLastOwnExitCode = 128;         // higher ones mean that it was killed, as for want of memory
-constexpr Micros kStuck = kMinute;
-constexpr int kComparisons = 3;  // a write can come between the two reads
 constexpr const char* kPromotedKey = "/ripplemap/etcd/promoted";
 constexpr Micros kStopGrace = 2 * kSecond;
 
@@ -33,10 +30,6 @@ std::optional<EtcdMember> FindMember(const std::vector<EtcdMember>& members, con
   const auto found =
       std::ranges::find_if(members, [&](const EtcdMember& one) { return one.peer_urls(0) == url; });
   return found == members.end() ? std::nullopt : std::optional(*found);
-}
-
-bool SameEntry(const EtcdEntry& a, const EtcdEntry& b) {
-  return a.SerializeAsString() == b.SerializeAsString();
 }
 
 class Supervisor final : public pb::EtcdSupervisor::Service {
@@ -55,12 +48,17 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     }
     if (self_.name().empty()) throw Error("etcd_members: {} itself is not listed", node.config.name());
     if (!others.empty()) others_.emplace(others, node.credentials, kCallTimeout);
+    hidden_.emplace(node, InPlace());
   }
 
   grpc::Status GetDisk(grpc::ServerContext* context, const pb::EtcdDiskRequest* /*request*/,
                        pb::EtcdDisk* disk) override {
     if (grpc::Status status = Authorize(*context, {Role::kEtcd}); !status.ok()) return status;
-    *disk = OwnDisk();
+    try {
+      *disk = OwnDisk();
+    } catch (const Error& error) {
+      return {grpc::UNAVAILABLE, error.what()};
+    }
     return grpc::Status::OK;
   }
 
@@ -78,18 +76,27 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   void StartOnce() {
     // Founding comes first, so that all founders start before any of them can answer as a cluster.
     if (Decide(Survey()) == Restart::kFound) return Found();
-    if (OthersHaveQuorum()) {
-      const bool sound = !etcd_failed_ && disk_.Inspect().continuous() && AgreesWithOthers();
-      if (node_.stop.stop_requested()) return;
-      if (sound) return Resume();
-      if (disk_.Inspect().voter()) RequireNoObstacle();
-      return Rejoin();
-    }
+    if (OthersHaveQuorum()) return StartBesideQuorum();
     const Disks disks = Survey();
     const Restart restart = Decide(disks);
     if (restart == Restart::kRefill) return Refill(disks);
     if (restart == Restart::kResume || disk_refused_) return Resume();
     Report("there is no quorum, and this disk may be old or empty: waiting for the other members");
+  }
+
+  void StartBesideQuorum() {
+    const pb::EtcdDisk disk = disk_.Inspect();
+    Keys keys = Keys::kUnknown;
+    if (disk.continuous() && !etcd_failed_) {
+      Report("comparing its keys with the others'");
+      keys = hidden_->CompareWith(*others_);
+    }
+    if (node_.stop.stop_requested()) return;
+    if (keys == Keys::kSame) return Resume();
+    if (disk.voter()) RequireNoObstacle();
+    if (disk.continuous() && keys == Keys::kUnknown && !hidden_->ServesFromEmptyFolder())
+      GiveWayTo("etcd can't run here, even on an empty folder");
+    Rejoin(keys);
   }
 
   pb::EtcdDisk OwnDisk() const {
@@ -123,10 +130,12 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
 
   Restart Decide(const Disks& disks) const { return DecideRestart(disks, PlaceOf(self_)); }
 
-  // While the machine keeps etcd from running, its failures say nothing about its data.
   void RequireNoObstacle() {
-    const std::string obstacle = FindObstacle(node_.config);
-    if (obstacle.empty()) return;
+    if (const std::string obstacle = FindObstacle(node_.config); !obstacle.empty()) GiveWayTo(obstacle);
+  }
+
+  // While the machine keeps etcd from running, its failures say nothing about its data.
+  [[noreturn]] void GiveWayTo(const std::string& obstacle) {
     etcd_failed_ = false;
     disk_refused_ = false;
     Report(obstacle);
@@ -156,44 +165,23 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     return {.folder = disk_.folder(), .self = self_, .members = {{self_.name(), RaftUrl(self_)}}};
   }
 
-  EtcdClient ClientOf(const std::string& address) const {
-    Peers own;
-    *own.Add() = self_;
-    own[0].set_address(address);
-    return {own, node_.credentials};
-  }
-
-  // etcd's database has no checksums, so it first runs where no client looks, and its keys are compared.
-  bool AgreesWithOthers() {
-    Report("comparing its keys with the others'");
-    pb::Config hidden = node_.config;
-    hidden.set_listen(fmt::format("127.0.0.1:{}", FreePorts(1).front()));
-    Process etcd({.arguments = EtcdCommand(hidden, InPlace()), .own_group = false});
-    EtcdClient local = ClientOf(hidden.listen());
-    const Micros deadline = SystemClock().Steady() + kStuck;
-    for (int differences = 0; differences < kComparisons && SystemClock().Steady() < deadline;) {
-      if (etcd.Wait() || !SleepFor(kPollPeriod, node_.stop)) break;
-      try {
-        const std::vector<EtcdEntry> own = local.List("");
-        if (std::ranges::equal(own, others_->List(""), SameEntry)) return true;
-        ++differences;
-      } catch (const Error& error) {
-        LogDebug("can't compare yet", {{"cause", error.what()}});
-      }
-    }
-    return false;
-  }
-
   void Resume() {
     LogInfo("resuming etcd from its own disk");
     if (!disk_.Inspect().continuous()) disk_.MarkAsVoter();
-    const bool was_free_to_run = FindObstacle(node_.config).empty();
     const Micros started = SystemClock().Steady();
-    const bool ended_by_itself = Serve(InPlace());
-    const bool failed_at_once = ended_by_itself && SystemClock().Steady() - started < kFailedStart;
+    Serve(InPlace());
+    if (node_.stop.stop_requested()) return;
+    const bool failed_at_once = SystemClock().Steady() - started < kFailedStart;
     RequireNoObstacle();
-    disk_refused_ = failed_at_once && was_free_to_run;
-    if (disk_refused_) SleepFor(kSecond, node_.stop);
+    disk_refused_ = failed_at_once && (disk_refused_ || DataIsBad());
+    if (failed_at_once) SleepFor(kSecond, node_.stop);
+  }
+
+  // The others go on without a refused log, though it may be the only one with a confirmed write.
+  bool DataIsBad() {
+    const std::string doubt = hidden_->WhyDataMayBeSound();
+    Report(doubt.empty() ? "etcd refuses its data" : "etcd can't start, but its data may be sound: " + doubt);
+    return doubt.empty();
   }
 
   // etcd ends at once unless it is given the very members that the other voter knows. Whether the joining one
@@ -213,12 +201,12 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     });
   }
 
-  void Rejoin() {
+  void Rejoin(Keys keys) {
     // Asked again, as a comparison also fails when the quorum goes, and the log is then needed.
     const std::vector<EtcdMember> members = others_->Members();
     Report("joining again with an empty disk");
-    // Such a disk is known to be bad. A doubtful one may yet be needed, if the removal fails.
-    if (disk_.Inspect().continuous()) disk_.Retire();
+    // Any other log may be sound, and is needed if the removal fails.
+    if (keys == Keys::kDifferent) disk_.Retire();
     if (const std::optional<EtcdMember> old = FindMember(members, RaftUrl(self_)))
       others_->RemoveMember(old->id());
     disk_.Retire();
@@ -234,11 +222,11 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     Serve(start, [&](EtcdClient& local) { Promote(id, local); });
   }
 
-  // Runs etcd until it ends, or is stuck while the others serve, or the node stops. True if it ended by
-  // itself. `catch_up` is called until it no longer throws.
-  bool Serve(const EtcdStart& start, std::function<void(EtcdClient&)> catch_up = nullptr) {
+  // Runs etcd until it ends, or is stuck while the others serve, or the node stops. `catch_up` is called
+  // until it no longer throws.
+  void Serve(const EtcdStart& start, std::function<void(EtcdClient&)> catch_up = nullptr) {
     Process etcd({.arguments = EtcdCommand(node_.config, start), .own_group = false});
-    EtcdClient local = ClientOf(self_.address());
+    EtcdClient local({&self_, &self_ + 1}, node_.credentials);
     Report(catch_up ? "catching up" : "starting");
     Micros last_in_step = SystemClock().Steady();
     while (!etcd.Wait() && SleepFor(problem_.empty() ? kSecond : kPollPeriod, node_.stop)) {
@@ -256,10 +244,8 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       }
     }
     etcd_failed_ = true;
-    const bool ended = etcd.Wait().has_value();
     const int code = etcd.Stop(kStopGrace);
     if (!node_.stop.stop_requested()) Report(fmt::format("etcd ended with code {}", code));
-    return ended && code <= kLastOwnExitCode;
   }
 
   // An attempt may succeed unheard, so from the first one on nobody may count on there being two voters.
@@ -286,6 +272,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   pb::Peer self_;
   std::map<std::string, std::shared_ptr<grpc::Channel>> supervisors_;
   std::optional<EtcdClient> others_;
+  std::optional<HiddenEtcd> hidden_;
   std::atomic<bool> disk_refused_ = false;
   std::atomic<bool> joining_ = false;
   bool etcd_failed_ = false;

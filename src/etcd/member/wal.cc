@@ -21,12 +21,19 @@ constexpr uint64_t kRecordAlignment = 8;
 
 uint64_t PaddingAfter(uint64_t length) { return -length % kRecordAlignment; }
 
+// A log that can't be opened, as for want of permission, must not pass for an empty one.
+void RequireMissing(const fs::path& path, int error) {
+  if (error != ENOENT)
+    throw Error("can't open {}: {}", path.native(), std::generic_category().message(error));
+}
+
 std::set<fs::path> SegmentsIn(const fs::path& wal) {
   std::set<fs::path> segments;
-  std::error_code missing;
-  for (const fs::path& file : fs::directory_iterator(wal, missing)) {
+  std::error_code failure;
+  for (const fs::path& file : fs::directory_iterator(wal, failure)) {
     if (file.extension() == ".wal") segments.insert(file);
   }
+  if (failure) RequireMissing(wal, failure.value());
   return segments;
 }
 
@@ -50,6 +57,7 @@ LogPosition LastPosition(const fs::path& wal) {
   LogPosition last_snapshot;
   for (const fs::path& file : SegmentsIn(wal)) {
     std::ifstream segment(file, std::ios::binary);
+    if (!segment) RequireMissing(file, errno);
     while (const std::optional<pb::EtcdWalRecord> record = ReadRecord(segment)) {
       pb::EtcdWalRecord::Entry entry;
       pb::EtcdWalRecord::Snapshot snapshot;

@@ -9,7 +9,7 @@ namespace ripplemap {
 
 using LogPosition = std::pair<uint64_t, uint64_t>;  // term and index
 
-// Zeros if there is no log. May be called while etcd runs.
+// Zeros if there is no log. Throws Error if there is one that can't be opened. May be called while etcd runs.
 LogPosition LastPosition(const std::filesystem::path& wal);
 
 }  // namespace ripplemap
