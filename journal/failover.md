@@ -46,4 +46,9 @@ with the request in hand, loses its compare-and-swap, reads the settings again a
 later pause. This was found by reading: one run of 142 faults with the new checks of settings didn't hit it.
 
 Checking that the caller is still there leaves a gap before the commit. Instead each attempt names the revision that it found, so at most one
-attempt succeeds, and none after any other change. It costs one more read. The HTTPS API has no such header.
+attempt succeeds, and none after any other change. It costs one more read.
+
+The HTTPS API could have demanded a revision too, which would break every script that follows its page. A deadline in the request would need one as well, and clocks
+that agree. So `revision` is optional, and without it the server reads the revision first, then checks that the caller has not hung up, and commits only at that
+revision. In that order there is no gap: a change that the caller made after giving up either precedes the read, and then so does the hang-up, or fails the commit. A hang-up that
+never arrives defeats it. The page sends the revision that it shows, and not one fetched on the click, since that fetch could be the request that waits.

@@ -107,7 +107,8 @@ std::string DescribeAsOpenApi(const std::vector<Route>& routes) {
   Json& failure = components["responses"]["Failure"];
   failure["description"] =
       "400: a bad request. 401: no valid token. 403: needs the operator's token. "
-      "404: no such name or version. 503: ask again, or ask another controller.";
+      "404: no such name or version. 409: the settings have changed. "
+      "503: ask again, or ask another controller.";
   failure["content"][kJson]["schema"] = schemas.Refer(*pb::Failure::descriptor());
   components["schemas"] = schemas.all();
   return api.dump(1) + "\n";

@@ -29,23 +29,29 @@ struct Parameter {
 
 using Query = std::multimap<std::string, std::string>;
 
+struct Caller {
+  Access access;
+  std::function<bool()> has_hung_up;
+};
+
 // One request's arguments, checked against its route's parameters.
 class Arguments {
  public:
   // Throws Error for a parameter that is unknown, missing, repeated or malformed.
-  Arguments(const std::vector<Parameter>& parameters, Query query, Access access);
+  Arguments(const std::vector<Parameter>& parameters, Query query, Caller caller);
 
+  bool Has(const std::string& name) const { return query_.contains(name); }
   std::string Text(const std::string& name) const;
   uint32_t Number(const std::string& name, uint32_t otherwise) const;
   bool Flag(const std::string& name) const { return Text(name) == "true"; }
   std::vector<std::string> List(const std::string& name) const;
-  Access access() const { return access_; }
+  const Caller& caller() const { return caller_; }
 
  private:
   void Check(const Parameter& parameter);
 
   Query query_;
-  Access access_;
+  Caller caller_;
 };
 
 struct Reply {

@@ -30,6 +30,9 @@ const Parameter kRows = {
 const Parameter kMatches = {"limit", fmt::format("The most results; {} by default.", kDefaultMatches),
                             kNumber};
 const Parameter kFormat = {"format", "CSV holds only the answer's tables.", kText, false, {"json", "csv"}};
+const Parameter kRevision = {
+    "revision", "The status's settings_revision. If the settings have changed since, the answer is 409.",
+    kNumber};
 
 Parameter Required(std::string name, std::string description, Parameter::Type type = kText) {
   return {std::move(name), std::move(description), type, true};
@@ -70,6 +73,21 @@ Reply Export(const Arguments& in, const Graph& graph) {
       in.List("kind").empty() ? std::vector<std::string>{"calls"} : in.List("kind");
   if (in.Text("format") == "dot") return {query::ToDot(graph, kinds), "text/vnd.graphviz"};
   return {query::ToGraphMl(graph, kinds), "application/graphml+xml"};
+}
+
+// A request may have waited in a frozen server. If it names no revision, it is for one that was in force
+// while its caller still waited, so it can't undo what that caller did after giving up.
+pb::Settings ChangeUnlessLate(Control& control, const Arguments& in, const pb::SettingsChange& change) {
+  if (in.Has("revision")) return control.ChangeSettingsAt(in.Number("revision", 0), change);
+  while (true) {
+    const uint64_t revision = control.GetSettings().revision();
+    if (in.caller().has_hung_up()) throw Unavailable("the caller has closed its connection");
+    try {
+      return control.ChangeSettingsAt(revision, change);
+    } catch (const Outdated&) {
+      // Another change came in between.
+    }
+  }
 }
 
 class RouteTable {
@@ -160,7 +178,7 @@ class RouteTable {
     Control& control = control_;
     Read("session", "What your token may do here.", {}, [live](const Arguments& in) {
       pb::Session session;
-      session.set_role(in.access() == Access::kOperator ? "operator" : "reader");
+      session.set_role(in.caller().access == Access::kOperator ? "operator" : "reader");
       session.set_live(live);
       return session;
     });
@@ -168,11 +186,11 @@ class RouteTable {
     Read("experiments", "Each service's experiment and its use of the budget.", {},
          [&control](const Arguments&) { return control.GetExperiments(); });
     for (const bool paused : {true, false}) {
-      Read(paused ? "pause" : "resume", paused ? "Stops all holds." : "Lets experiments run again.", {},
-           [&control, paused](const Arguments&) {
+      Read(paused ? "pause" : "resume", paused ? "Stops all holds." : "Lets experiments run again.",
+           {kRevision}, [&control, paused](const Arguments& in) {
              pb::SettingsChange change;
              change.set_paused(paused);
-             return control.ChangeSettings(change);
+             return ChangeUnlessLate(control, in, change);
            });
       routes_.back().access = Access::kOperator;
     }

@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <httplib.h>
 #include <openssl/pem.h>
+#include <poll.h>
 
 #include <future>
 #include <nlohmann/json.hpp>
@@ -78,6 +79,13 @@ std::unique_ptr<httplib::Server> MakeHttpServer(const std::optional<Credentials>
     setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   });
   return server;
+}
+
+// The library reveals a request's socket only through its TLS session.
+bool HasHungUp(const httplib::Request& request) {
+  if (request.ssl == nullptr) return false;
+  pollfd socket{.fd = SSL_get_fd(request.ssl), .events = POLLRDHUP};
+  return poll(&socket, 1, 0) > 0;
 }
 
 void Send(Reply reply, httplib::Response& response) {
@@ -155,16 +163,18 @@ class Server::Impl {
     if (operates ? request.method != "POST" : !reads) return Fail(405, operates ? "use POST" : "use GET");
     if (*access < route->access) return Fail(403, "this needs the operator's token");
     if (operates) LogInfo("operator request", {{"path", request.path}, {"from", request.remote_addr}});
-    return Run(*route, request.params, *access);
+    return Run(*route, request.params, {*access, [&] { return HasHungUp(request); }});
   }
 
-  static Reply Run(const Route& route, const Query& query, Access access) {
+  static Reply Run(const Route& route, const Query& query, const Caller& caller) {
     try {
-      return route.handle(Arguments(route.parameters, query, access));
+      return route.handle(Arguments(route.parameters, query, caller));
     } catch (const query::UnknownName& error) {
       return Fail(404, error.what(), error.suggestions());
     } catch (const NotFound& error) {
       return Fail(404, error.what());
+    } catch (const Outdated& error) {
+      return Fail(409, error.what());
     } catch (const Unavailable& error) {
       return Fail(503, error.what());
     } catch (const Error& error) {

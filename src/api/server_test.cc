@@ -22,13 +22,46 @@ const std::string kOperator = "a-token-for-operators";
 class PausableMaps : public query::SavedMaps {
  public:
   PausableMaps() : SavedMaps({query::ShopMap()}, {}) {}
-  pb::Settings ChangeSettings(const pb::SettingsChange& change) override {
-    paused = change.paused();
-    return {};
+  pb::Settings GetSettings() override {
+    if (const auto hook = std::exchange(before_read, nullptr)) hook();
+    return Settings();
+  }
+  pb::Settings ChangeSettingsAt(std::optional<uint64_t> expected, const pb::SettingsChange& change) override {
+    if (const auto hook = std::exchange(before_change, nullptr)) hook();
+    RequireRevision(Settings(), expected);
+    Set(change.paused());
+    return Settings();
+  }
+  void Set(bool pause) {
+    paused = pause;
+    ++revision_;
   }
 
   std::atomic<bool> paused = false;
+  // Each is run once, as the server's thread gets that far.
+  std::function<void()> before_read;
+  std::function<void()> before_change;
+
+ private:
+  pb::Settings Settings() const {
+    pb::Settings settings;
+    settings.set_revision(revision_);
+    return settings;
+  }
+
+  std::atomic<uint64_t> revision_ = 0;
 };
+
+// Returns once the other end's kernel has confirmed it.
+void HangUp(int connection) {
+  const Descriptor own(dup(connection));
+  shutdown(own.get(), SHUT_WR);
+  tcp_info info{};
+  for (socklen_t size = sizeof info; getsockopt(own.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0;) {
+    if (info.tcpi_state != TCP_FIN_WAIT1) break;
+    std::this_thread::yield();
+  }
+}
 
 class ServerTest : public testing::Test {
  protected:
@@ -51,11 +84,11 @@ class ServerTest : public testing::Test {
   TemporaryFolder folder_;
   Authority authority_;
   PausableMaps control_;
-  Server server_{control_,
-                 {{"127.0.0.1", 0},
-                  authority_.Issue({Role::kController, "c1"}, {"127.0.0.1"}),
-                  kReader + "\n",
-                  kOperator}};
+  const ServerOptions options_{{"127.0.0.1", 0},
+                               authority_.Issue({Role::kController, "c1"}, {"127.0.0.1"}),
+                               kReader + "\n",
+                               kOperator};
+  Server server_{control_, options_};
   httplib::Client client_{server_.url()};
 };
 
@@ -72,6 +105,37 @@ TEST_F(ServerTest, EveryRouteNeedsATokenAndOnlyOperatorsOperate) {
   EXPECT_FALSE(control_.paused);
   EXPECT_EQ(Ask("/api/v1/pause", kOperator, "POST").status, 200);
   EXPECT_TRUE(control_.paused);
+}
+
+TEST_F(ServerTest, AChangeForAnOlderRevisionIsRefused) {
+  EXPECT_EQ(json::parse(Ask("/api/v1/pause?revision=0", kOperator, "POST").body)["revision"], "1");
+  EXPECT_EQ(Ask("/api/v1/resume?revision=0", kOperator, "POST").status, 409);
+  EXPECT_TRUE(control_.paused);
+}
+
+TEST_F(ServerTest, ACallerThatStillWaitsIsServedDespiteAnotherChange) {
+  control_.before_change = [&] { control_.Set(false); };
+  EXPECT_EQ(Ask("/api/v1/pause", kOperator, "POST").status, 200);
+  EXPECT_TRUE(control_.paused);
+}
+
+TEST_F(ServerTest, AResumeWhoseCallerHasGivenUpEndsNoLaterPause) {
+  for (std::function<void()>* frozen_at : {&control_.before_read, &control_.before_change}) {
+    std::optional<Server> server(std::in_place, control_, options_);
+    httplib::Client client(server->url());
+    client.set_ca_cert_path(folder_.path() / "ca.pem");
+    client.set_read_timeout(std::chrono::hours(1));
+    std::atomic<int> connection = -1;
+    client.set_socket_options([&](int socket) { connection = socket; });
+    *frozen_at = [&] {
+      HangUp(connection);
+      control_.Set(true);
+    };
+    client.Post("/api/v1/resume", {{"Authorization", "Bearer " + kOperator}}, "", "text/plain");
+    server.reset();  // waits for the request
+    EXPECT_EQ(*frozen_at, nullptr);
+    EXPECT_TRUE(control_.paused);
+  }
 }
 
 TEST_F(ServerTest, AnswersInEachFormat) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -24,6 +25,18 @@ class Unavailable : public Error {
  public:
   using Error::Error;
 };
+
+// A change was meant for settings that have been changed since.
+class Outdated : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
+// Throws Outdated if a revision is given, and the settings are at another.
+inline void RequireRevision(const pb::Settings& settings, std::optional<uint64_t> revision) {
+  if (revision && *revision != settings.revision())
+    throw Outdated("the settings have changed since revision {}, which this request was for", *revision);
+}
 
 // The gRPC header with the revision of the settings that a change is meant for. Without it, a request that
 // has waited in a frozen controller could undo later changes.
@@ -55,8 +68,10 @@ class Control {
   virtual pb::Settings GetSettings() = 0;
   virtual pb::Catalog GetCatalog() = 0;
 
-  // Durable once it returns.
-  virtual pb::Settings ChangeSettings(const pb::SettingsChange& change) = 0;
+  // Durable once it returns. Throws Outdated if a revision is given, and the settings are at another.
+  virtual pb::Settings ChangeSettingsAt(std::optional<uint64_t> revision,
+                                        const pb::SettingsChange& change) = 0;
+  pb::Settings ChangeSettings(const pb::SettingsChange& change) { return ChangeSettingsAt({}, change); }
   // Makes `wanted` the catalog. Its order does not matter: entries keep their IDs by name, and those
   // that it lacks are retired. Returns the catalog now in force.
   virtual pb::Catalog ApplyCatalog(const pb::Catalog& wanted) = 0;

@@ -78,8 +78,8 @@ class ControlClient final : public Control {
   pb::ExperimentList GetExperiments() override { return Ask(&Stub::GetExperiments, Empty()); }
   pb::Settings GetSettings() override { return Ask(&Stub::GetSettings, Empty()); }
   pb::Catalog GetCatalog() override { return Ask(&Stub::GetCatalog, Empty()); }
-  pb::Settings ChangeSettings(const pb::SettingsChange& change) override {
-    return Change(&Stub::ChangeSettings, change);
+  pb::Settings ChangeSettingsAt(std::optional<uint64_t> revision, const pb::SettingsChange& change) override {
+    return Change(&Stub::ChangeSettings, change, revision);
   }
   pb::Catalog ApplyCatalog(const pb::Catalog& wanted) override { return Change(&Stub::ApplyCatalog, wanted); }
 
@@ -97,7 +97,7 @@ class ControlClient final : public Control {
   // Each attempt names the revision that it found, so it can't take effect after any other change.
   template <typename Request, typename Reply>
   Reply Change(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
-               const Request& request) {
+               const Request& request, std::optional<uint64_t> revision = {}) {
     Reply reply;
     failover_.Call([&](const auto& channel, auto* context) {
       grpc::ClientContext reading;
@@ -105,6 +105,7 @@ class ControlClient final : public Control {
       pb::Settings settings;
       grpc::Status status = Stub(channel).GetSettings(&reading, {}, &settings);
       if (!status.ok()) return status;
+      RequireRevision(settings, revision);
       context->AddMetadata(kRevisionHeader, std::to_string(settings.revision()));
       return (Stub(channel).*method)(context, request, &reply);
     });

@@ -23,7 +23,9 @@ class SavedMaps : public Control {
   pb::ClusterStatus GetStatus() override { throw NoCluster(); }
   pb::ExperimentList GetExperiments() override { throw NoCluster(); }
   pb::Settings GetSettings() override { throw NoCluster(); }
-  pb::Settings ChangeSettings(const pb::SettingsChange&) override { throw NoCluster(); }
+  pb::Settings ChangeSettingsAt(std::optional<uint64_t>, const pb::SettingsChange&) override {
+    throw NoCluster();
+  }
   pb::Catalog ApplyCatalog(const pb::Catalog&) override { throw NoCluster(); }
 
  private:

@@ -17,11 +17,12 @@ CLICK_PAUSE = """
 const button = document.querySelector("button.danger"), send = window.fetch;
 if (!button) return false;
 let answer;
-window.fetch = (...request) => (answer = send(...request));
+window.fetch = (...request) => (answer = send(...(window.clicked = request)));
 button.click();
 window.fetch = send;
 return answer.then((response) => response.ok);
 """
+REPEAT_CLICK = "return fetch(...window.clicked).then((response) => response.status)"
 MARKUP = "<img src=x onerror=alert(1)> & #?/"
 STORED_TEST = {
     "experiment": "e-2",
@@ -141,6 +142,7 @@ class ClusterTest(unittest.TestCase):
             page.wait_for("Running")
             page.wait(pause, "the cluster never agreed to pause")
             page.wait_for("Paused")
+            page.wait(lambda: page.driver.execute_script(REPEAT_CLICK) == 409, "a late click was not refused")
             open_as("reader")
             page.wait_for("Paused")
             self.assertIsNotNone(page.find("button.primary:disabled"))

@@ -138,6 +138,7 @@ pb::ClusterStatus Controller::GetStatus() {
   status.set_term(head.term());
   *status.mutable_evidence_saved() = head.written();
   *status.mutable_policy() = snapshot.settings.value.settings().policy();
+  status.set_settings_revision(snapshot.settings.value.settings().revision());
   DescribeControllers(records, status);
   *status.mutable_map() = head.summary();
   return status;
@@ -156,15 +157,15 @@ pb::StoredSettings Controller::EditSettings(std::optional<uint64_t> revision,
   for (int attempt = 0; attempt < kEditAttempts; ++attempt) {
     const Snapshot snapshot = Current();
     pb::StoredSettings edited = snapshot.settings.value;
-    if (revision && *revision != edited.settings().revision())
-      throw Unavailable("the settings have changed since this request was sent");
+    RequireRevision(edited.settings(), revision);
     edit(edited);
     if (registry_.ChangeSettings(snapshot.settings, edited)) return edited;
   }
   throw Unavailable("others kept changing the settings");
 }
 
-pb::Settings Controller::ChangeSettings(const pb::SettingsChange& change, std::optional<uint64_t> revision) {
+pb::Settings Controller::ChangeSettingsAt(std::optional<uint64_t> revision,
+                                          const pb::SettingsChange& change) {
   return EditSettings(revision,
                       [&](pb::StoredSettings& stored) {
                         // A pause must work even when no catalog is in reach.
@@ -176,7 +177,7 @@ pb::Settings Controller::ChangeSettings(const pb::SettingsChange& change, std::o
       .settings();
 }
 
-pb::Catalog Controller::ApplyCatalog(const pb::Catalog& wanted, std::optional<uint64_t> revision) {
+pb::Catalog Controller::ApplyCatalogAt(std::optional<uint64_t> revision, const pb::Catalog& wanted) {
   pb::Catalog merged;
   EditSettings(revision, [&](pb::StoredSettings& stored) {
     merged = MergeCatalog(ReadCatalog(archive_, stored.catalog()), wanted);

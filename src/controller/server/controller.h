@@ -38,14 +38,11 @@ class Controller final : public Control {
   pb::ExperimentList GetExperiments() override;
   pb::Settings GetSettings() override;
   pb::Catalog GetCatalog() override;
-  pb::Settings ChangeSettings(const pb::SettingsChange& change) override {
-    return ChangeSettings(change, {});
-  }
-  pb::Catalog ApplyCatalog(const pb::Catalog& wanted) override { return ApplyCatalog(wanted, {}); }
+  pb::Settings ChangeSettingsAt(std::optional<uint64_t> revision, const pb::SettingsChange& change) override;
+  pb::Catalog ApplyCatalog(const pb::Catalog& wanted) override { return ApplyCatalogAt({}, wanted); }
 
-  // The same, but they throw Unavailable if the settings are at another revision than a given one.
-  pb::Settings ChangeSettings(const pb::SettingsChange& change, std::optional<uint64_t> revision);
-  pb::Catalog ApplyCatalog(const pb::Catalog& wanted, std::optional<uint64_t> revision);
+  // Throws Outdated as ChangeSettingsAt does.
+  pb::Catalog ApplyCatalogAt(std::optional<uint64_t> revision, const pb::Catalog& wanted);
   std::shared_ptr<ServedMap> FindMap(uint32_t version);
   pb::Head GetHead();
   pb::RestoreReply Restore(const pb::RestoreRequest& request);

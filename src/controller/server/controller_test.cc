@@ -128,7 +128,11 @@ TEST_F(Controllers, ARequestThatArrivesLateUndoesNoLaterChange) {
   EXPECT_EQ(
       pb::Controller::Stub(Channel(Role::kOperator)).ChangeSettings(late.get(), resume, &reply).error_code(),
       grpc::UNAVAILABLE);
-  EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
+  EXPECT_THROW(Client(Role::kOperator)->ChangeSettingsAt(revision, resume), Outdated);
+  const pb::ClusterStatus status = Client(Role::kReader)->GetStatus();
+  EXPECT_TRUE(status.policy().paused());
+  EXPECT_FALSE(
+      Client(Role::kOperator)->ChangeSettingsAt(status.settings_revision(), resume).policy().paused());
 }
 
 TEST_F(Controllers, WithoutEtcdTheyRefuse) {

@@ -106,11 +106,11 @@ class ControlService final : public pb::Controller::Service {
   Status ChangeSettings(ServerContext* context, const pb::SettingsChange* change,
                         pb::Settings* reply) override {
     return Serve(context, kOperators, reply,
-                 [&] { return controller_.ChangeSettings(*change, RevisionIn(*context)); });
+                 [&] { return controller_.ChangeSettingsAt(RevisionIn(*context), *change); });
   }
   Status ApplyCatalog(ServerContext* context, const pb::Catalog* wanted, pb::Catalog* reply) override {
     return Serve(context, kOperators, reply,
-                 [&] { return controller_.ApplyCatalog(*wanted, RevisionIn(*context)); });
+                 [&] { return controller_.ApplyCatalogAt(RevisionIn(*context), *wanted); });
   }
 
  private:

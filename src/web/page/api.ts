@@ -40,7 +40,7 @@ export async function get<Path extends keyof Answers>(path: Path, params: Params
   return answer;
 }
 
-export const post = (path: "pause" | "resume") => send(path, {}, "POST");
+export const post = (path: "pause" | "resume", params: Params) => send(path, params, "POST");
 
 export async function download(path: string, params: Params, file: string): Promise<void> {
   const href = URL.createObjectURL(await (await send(path, withVersion(params))).blob());

@@ -65,7 +65,9 @@ export interface Answers {
       unexplained: number;
     }[];
   };
-  status: { policy?: { paused: boolean }; overruns: number; problems: { subject: string; reason: string }[] };
+  status: {
+    policy?: { paused: boolean }; settings_revision?: string; overruns: number; problems: { subject: string; reason: string }[];
+  };
   experiments: {
     experiments: {
       service: string; open_questions: number; requests_per_s: number; holds_per_s: number; budget_ppm: number;

@@ -1,4 +1,4 @@
-import { get, post } from "../api";
+import { Failure, get, post } from "../api";
 import { Fragment, h } from "../dom";
 import { known, number, time } from "../format";
 import { action, badge, card, figures, heading, meter, serviceLink, table } from "../parts";
@@ -7,6 +7,8 @@ import { Viewer } from "./view";
 
 const REFRESH_MS = 2000;
 const ROWS = 100;
+const CONFLICT = 409;
+const OUTDATED = "Your click was not applied, as the settings had changed. Click again if you still want it.";
 
 type Experiment = Answers["experiments"]["experiments"][0];
 
@@ -25,11 +27,14 @@ function experimentTable(experiments: Experiment[]): HTMLElement {
   ], { first: ROWS });
 }
 
-async function snapshot(mayOperate: boolean, refresh: () => Promise<void>): Promise<HTMLElement> {
+async function snapshot(mayOperate: boolean, refresh: (notice?: string) => Promise<void>): Promise<HTMLElement> {
   const [status, { experiments }] = await Promise.all([get("status"), get("experiments")]);
   const paused = status.policy?.paused ?? false;
   const sum = (of: (row: Experiment) => number) => number(experiments.reduce((total, row) => total + of(row), 0));
-  const toggle = action(paused ? "Resume experiments" : "Pause all experiments", () => post(paused ? "resume" : "pause").then(refresh),
+  // A click is for the settings that are shown, so however late it arrives, it undoes no other change.
+  const change = () => post(paused ? "resume" : "pause", { revision: status.settings_revision })
+    .then(() => refresh(), (failure: Failure) => (failure.status === CONFLICT ? refresh(OUTDATED) : Promise.reject(failure)));
+  const toggle = action(paused ? "Resume experiments" : "Pause all experiments", change,
     { class: paused ? "primary" : "danger", disabled: !mayOperate });
   return (
     <>
@@ -51,12 +56,16 @@ export const experimentsView: Viewer = async () => {
   if (!session.live) return { title: "Experiments", body: heading("Experiments", "This is a saved map", "Only a cluster runs experiments.") };
   const warning = <p class="error" role="alert" />;
   const body = <div class="stack" />;
-  const refresh = async () => body.replaceChildren(await snapshot(session.role === "operator", refresh));
+  const notice = <p class="error" role="alert" />;
+  const refresh = async (text = "") => {
+    notice.textContent = text;
+    body.replaceChildren(...(text ? [notice] : []), await snapshot(session.role === "operator", refresh));
+  };
   const poll = async () => {
     if (!body.isConnected) return;
     // A redraw would take the keyboard's place away, and fold a table that has been opened.
     const inUse = body.querySelector(":focus-visible, :active") || body.querySelectorAll("tbody tr").length > 2 * ROWS;
-    if (!inUse) await refresh().catch((failure: Error) => {
+    if (!inUse) await refresh(notice.textContent ?? "").catch((failure: Error) => {
       warning.textContent = `These figures are out of date: ${failure.message}`;
       body.prepend(warning);
     });
