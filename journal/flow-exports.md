@@ -18,6 +18,11 @@ stored as counts of connections, with no starts, so no test can read them. The s
 services that only a router watches: the router can't see one service call another there, and that door is what
 tells a neighbour's call from the marked service's own.
 
+Selection by a hash was at first taken for no sampling, since it has no interval. It could have been allowed, as it keeps whole flows, but
+a dropped connection may be the very door that explains a ripple. So any hash short of its whole range, and any algorithm newer than those we know, counts as sampling. A filter by
+property doesn't: `protocol = TCP` loses nothing, and `hosts` is already the operator's word for what the exporter sees.
+Options with no selector ID once shared one entry, so an interval of 1 erased a hash, or another interface's sampling. They are now kept apart.
+
 Only the client's direction of a connection gives a start. Merging both would cost a lookup for each record, and the
 server's direction is always later.
 

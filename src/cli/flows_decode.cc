@@ -22,7 +22,7 @@ void Print(const netflow::Flow& flow) {
       "\n",
       flow.source.ToString(), flow.destination.ToString(), flow.source_port, flow.destination_port,
       flow.protocol, JsonTime(flow.start), JsonTime(flow.end),
-      flow.sampling == 0 ? "null" : std::to_string(flow.sampling));
+      flow.sampling == netflow::kUnknownSampling ? "null" : std::to_string(flow.sampling));
 }
 
 void Decode(const std::vector<std::string>& files) {

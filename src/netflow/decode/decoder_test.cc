@@ -25,6 +25,12 @@ class Decoding : public testing::Test {
     fields.insert(fields.begin(), kSource);
     return Decode(TemplateSet(256, fields, header_.protocol) + Set(256, Bytes(kHost, 4) + values)).at(0);
   }
+  // One options record. Each pair is an element and its value.
+  void Describe(std::pair<uint16_t, uint16_t> scope, std::pair<uint16_t, uint16_t> option) {
+    Decode(Set(3, Bytes(257, 2) + Bytes(2, 2) + Bytes(1, 2) + Bytes(scope.first, 2) + Bytes(2, 2) +
+                      Bytes(option.first, 2) + Bytes(2, 2)) +
+           Set(257, Bytes(scope.second, 2) + Bytes(option.second, 2)));
+  }
 
   Decoder decoder_;
   Header header_{.protocol = kIpfix, .export_time = kNow};
@@ -72,6 +78,50 @@ TEST_F(Decoding, SamplingMayBeOfPacketsOfFlowsOrOfTime) {
   }
   EXPECT_EQ(One({{311, 4}}, Bytes(std::bit_cast<uint32_t>(0.25F), 4)).sampling, 4);
   EXPECT_EQ(One({{311, 8}}, Bytes(std::bit_cast<uint64_t>(0.25), 8)).sampling, 4);
+}
+
+TEST_F(Decoding, SelectionByHashIsSampling) {
+  const auto selecting = [&](uint64_t first, uint64_t last) {
+    return One({{329, 8}, {330, 8}, {331, 8}, {332, 8}},
+               Bytes(0, 8) + Bytes(0xffffffff, 8) + Bytes(first, 8) + Bytes(last, 8))
+        .sampling;
+  };
+  EXPECT_EQ(selecting(0x10000000, 0x1fffffff), 16);
+  EXPECT_EQ(selecting(1, 0xffffffff), 2);
+  EXPECT_EQ(selecting(0, 0xffffffff), 1);
+  EXPECT_EQ(selecting(9, 8), kUnknownSampling);
+  EXPECT_EQ(One({{331, 4}, {332, 4}}, Bytes(0, 4) + Bytes(99, 4)).sampling, kUnknownSampling);
+  for (const uint16_t element : {304, 390}) {
+    for (const int algorithm : {6, 7, 8, 9}) {
+      EXPECT_EQ(One({{element, 2}, {34, 4}}, Bytes(algorithm, 2) + Bytes(1, 4)).sampling, kUnknownSampling);
+    }
+    EXPECT_EQ(One({{element, 2}, {34, 4}, {332, 8}}, Bytes(1, 2) + Bytes(1, 4) + Bytes(0, 8)).sampling, 1);
+  }
+}
+
+TEST_F(Decoding, ASelectorWithNoIdIsReplacedOnlyByItsLike) {
+  constexpr uint16_t kInterface = 10;
+  Describe({kInterface, 1}, {304, 6});
+  Describe({kInterface, 1}, {34, 1});
+  EXPECT_EQ(One({}, "").sampling, kUnknownSampling);
+  header_.domain = 1;
+  Describe({kInterface, 1}, {34, 100});
+  Describe({kInterface, 2}, {34, 1});
+  EXPECT_EQ(One({}, "").sampling, 100);
+  Describe({kInterface, 1}, {34, 1});
+  EXPECT_EQ(One({}, "").sampling, 1);
+}
+
+TEST_F(Decoding, AHashSelectorInOptionsAppliesToEveryFlowThatNamesNoOther) {
+  constexpr uint16_t kSelector = 302;
+  Describe({kSelector, 0}, {34, 1});
+  Describe({kSelector, 1}, {34, 1});
+  Describe({kSelector, 2}, {390, 6});
+  decoder_ = Decoder(decoder_.TakeChangedMemory().value());
+  EXPECT_EQ(One({}, "").sampling, kUnknownSampling);
+  EXPECT_EQ(One({{34, 4}}, Bytes(1, 4)).sampling, kUnknownSampling);
+  EXPECT_EQ(One({{302, 1}}, Bytes(2, 1)).sampling, kUnknownSampling);
+  EXPECT_EQ(One({{302, 1}}, Bytes(1, 1)).sampling, 1);
 }
 
 TEST_F(Decoding, UptimeWraps) {

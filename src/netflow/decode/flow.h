@@ -12,6 +12,8 @@ inline constexpr uint16_t kNetflow5 = 5;
 inline constexpr uint16_t kNetflow9 = 9;
 inline constexpr uint16_t kIpfix = 10;
 
+inline constexpr uint32_t kUnknownSampling = 0;
+
 // One exported record: some or all of one direction of one connection.
 struct Flow {
   Address source;
@@ -22,7 +24,7 @@ struct Flow {
   uint16_t real_destination_port = 0;
   uint8_t protocol = 0;
   uint8_t tcp_flags = 0;  // of all its packets together; 0 if not exported
-  uint32_t sampling = 1;  // 1 packet in this many was seen; 0 if it names a sampler that was never described
+  uint32_t sampling = 1;  // 1 packet or flow in this many was seen, or kUnknownSampling
   std::optional<Micros> start;
   std::optional<Micros> end;
   Micros unit = 0;  // the finest step that the start's format allows

@@ -22,6 +22,7 @@ enum class Slot : uint8_t {
   kStartNanos, kStartMicros, kStartDelta, kStartMillis, kStartUptime, kStartSeconds,
   kEndNanos, kEndMicros, kEndDelta, kEndMillis, kEndUptime, kEndSeconds,
   kBootMillis, kSampler, kSamplingInterval, kTaken, kSkipped, kSampleSize, kPopulation, kProbability,
+  kPacketAlgorithm, kFlowAlgorithm, kHashMin, kHashMax, kSelectedMin, kSelectedMax, kInterface,
   kIgnored,
 };
 // clang-format on
@@ -40,10 +41,10 @@ class Places {
     uint16_t offset = 0;
     uint16_t length = 0;
   };
-  static constexpr uint32_t Bit(Slot slot) { return 1U << static_cast<unsigned>(slot); }
-  static_assert(static_cast<unsigned>(Slot::kIgnored) < 32);
+  static constexpr uint64_t Bit(Slot slot) { return uint64_t{1} << static_cast<unsigned>(slot); }
+  static_assert(static_cast<unsigned>(Slot::kIgnored) < 64);
 
-  uint32_t present_ = 0;
+  uint64_t present_ = 0;
   std::array<Place, static_cast<size_t>(Slot::kIgnored) + 1> places_{};
 };
 
@@ -77,7 +78,7 @@ class Record {
 
   const char* data_;
   const Places& places_;
-  uint32_t present_;
+  uint64_t present_;
 };
 
 // A template, compiled so that a record's fields are found without walking it, unless some vary in length.

@@ -1,8 +1,5 @@
 #include "netflow/decode/record.h"
 
-#include <algorithm>
-#include <cmath>
-#include <limits>
 #include <utility>
 
 namespace ripplemap::netflow {
@@ -81,35 +78,6 @@ bool ReadAddress(const Record& record, Slot v4, Slot v6, Address& address) {
   return true;
 }
 
-uint32_t OneIn(double packets, double taken) {
-  if (!(taken > 0)) return 1;
-  return static_cast<uint32_t>(
-      std::clamp<double>(std::ceil(packets / taken - 1e-6), 1, std::numeric_limits<int32_t>::max()));
-}
-
-std::optional<uint32_t> DeclaredSampling(const Record& record) {
-  if (!record.Has(kSamplingInterval, kTaken, kPopulation, kProbability)) return std::nullopt;
-  const auto number = [&](Slot slot) { return static_cast<double>(record.Number(slot)); };
-  if (record.Has(kSamplingInterval)) return OneIn(number(kSamplingInterval), 1);
-  if (record.Has(kTaken)) {
-    if (!record.Has(kSkipped)) return OneIn(number(kTaken), 1);
-    return OneIn(number(kTaken) + number(kSkipped), number(kTaken));
-  }
-  if (record.Has(kPopulation)) return OneIn(number(kPopulation), number(kSampleSize));
-  return OneIn(1, record.Real(kProbability));
-}
-
-uint32_t SamplingOf(const Record& record, const Options& options) {
-  if (const std::optional<uint32_t> own = DeclaredSampling(record)) return *own;
-  const uint64_t sampler = record.Number(kSampler);
-  if (options.sampling.empty()) return sampler == 0 ? 1 : 0;
-  if (const auto found = options.sampling.find(sampler); found != options.sampling.end())
-    return found->second;
-  uint32_t sparsest = 0;
-  for (const auto& [id, one_in] : options.sampling) sparsest = std::max(sparsest, one_in);
-  return sparsest;
-}
-
 }  // namespace
 
 void AppendFlow(const Record& record, const Header& header, const Options& options,
@@ -131,7 +99,7 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
   flow.destination_port = record.Number(kDestinationPort);
   flow.protocol = record.Number(kProtocol);
   flow.tcp_flags = record.Number(kTcpFlags);
-  flow.sampling = SamplingOf(record, options);
+  flow.sampling = SamplingOf(record, options.sampling);
 
   if (!ReadAddress(record, kNatDestination4, kNatDestination6, flow.real_destination)) {
     flow.real_destination = flow.destination;
@@ -154,9 +122,10 @@ bool ReadOptions(const Record& record, Options& options) {
   if (record.Has(kBootMillis)) options.boot = FromMillis(record.Number(kBootMillis));
   const std::optional<uint32_t> sampling = DeclaredSampling(record);
   if (!sampling) return false;
-  const uint64_t sampler = record.Number(kSampler);
+  const uint64_t sampler = SamplerOf(record);
   if (options.sampling.size() >= kMaxSamplers && !options.sampling.contains(sampler)) return false;
-  return std::exchange(options.sampling[sampler], *sampling) != *sampling;
+  const auto [entry, is_new] = options.sampling.emplace(sampler, *sampling);
+  return std::exchange(entry->second, *sampling) != *sampling || is_new;
 }
 
 }  // namespace ripplemap::netflow

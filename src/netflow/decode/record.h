@@ -2,18 +2,18 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <vector>
 
 #include "netflow/decode/flow.h"
 #include "netflow/decode/layout.h"
+#include "netflow/decode/sampling.h"
 
 namespace ripplemap::netflow {
 
 // What options records have said about an observation domain.
 struct Options {
-  Micros boot = 0;                        // 0 until known
-  std::map<uint64_t, uint32_t> sampling;  // by sampler; sampler 0 stands for all
+  Micros boot = 0;  // 0 until known
+  Samplers sampling;
 };
 
 void AppendFlow(const Record& record, const Header& header, const Options& options, std::vector<Flow>& flows);

@@ -1,0 +1,24 @@
+// What share of the traffic an exporter selects. Each result is 1 in that many, or kUnknownSampling.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "netflow/decode/layout.h"
+
+namespace ripplemap::netflow {
+
+using Samplers = std::map<uint64_t, uint32_t>;  // by SamplerOf
+
+// What the record's own fields say, if anything.
+std::optional<uint32_t> DeclaredSampling(const Record& record);
+
+// Which selector an options record describes. Those without an ID are told apart by interface and by kind,
+// so that one which takes everything can't hide another.
+uint64_t SamplerOf(const Record& record);
+
+// For a flow. Unless it names a known sampler, any of them may have applied.
+uint32_t SamplingOf(const Record& record, const Samplers& samplers);
+
+}  // namespace ripplemap::netflow
