@@ -34,3 +34,18 @@ The agent refuses to start without any one of its three capabilities, and names 
 
 The filter for Ripplemap's own connections could have been in the agent. It is in the leader because a flow exporter reports those
 connections too, and because only the controllers' config lists every node.
+
+## Nodes that share a machine
+
+All nodes ran as one user, so a collector could read a controller's keys and the operator's token.
+
+| option | verdict |
+| --- | --- |
+| `DynamicUser`, with the keys as credentials | It moves the state to `/var/lib/private`, under operators who have mounted a disk on it |
+| A fixed user for each node | It must exist before the unit starts, which is one more step for each node |
+| Hide the other nodes' folders | Not enough: `/proc/PID/root` of another node leads back to them |
+| That, and a user namespace for each | Chosen. Owners and paths stay, so an upgrade is a restart |
+
+Ten nodes ran under Debian 12's systemd 252 in qemu, one with a file system mounted on its data folder. A shell entered a collector's namespaces as its user. Under the
+old unit it read a controller's key, token and memory, and under the new one none of them, whether started fresh or on the old unit's data. The tests have no systemd,
+so they only check that the unit keeps these settings.
