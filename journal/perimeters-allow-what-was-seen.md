@@ -49,3 +49,10 @@ It showed on a map of the real stack that was ten seconds old.
 - **Chosen:** the map names such hosts, and a perimeter treats each as unproven traffic to every service inside. That errs towards open, and says so.
 
 Egress rules are one set for all hosts, so an unheard host's own calls are listed as blocked, not allowed.
+
+A check with real rules, and a machine with no agent added to a running cluster's catalog, passed. Reading found two more silent cases. Clients from outside the
+catalog are known only from the server's records, so an unheard server lost them all. Opening its port to everyone would be no perimeter, so they are listed as blocked.
+And a newer catalog given with a saved map brought hosts that the map could not have named.
+
+The dry run shared the blind spot from the other side. To count each connection once it read only servers' records, so it passed rules that would cut calls to an
+unheard host or a container. It now takes the client's count of a channel that the server lacks.

@@ -43,7 +43,7 @@ std::unique_ptr<Control> MapSource::Open() const {
   if (!tests.empty()) records = ReadTestLines(tests);
   for (const std::string& file : maps) {
     SavedMap saved = ReadSavedMap(file);
-    if (!catalog.empty()) *saved.map.mutable_catalog() = LoadCatalogFile(catalog);
+    if (!catalog.empty()) query::ReplaceCatalog(saved.map, LoadCatalogFile(catalog));
     versions.push_back(std::move(saved.map));
     std::ranges::move(saved.tests, std::back_inserter(records));
   }

@@ -149,7 +149,10 @@ Firewall::Verdict Firewall::Judge(const traffic::Channel& channel) const {
 pb::Perimeter::DryRun Firewall::DryRun(const traffic::Traffic& traffic) const {
   const Catalog& catalog = perimeter_.graph().catalog();
   pb::Perimeter::DryRun run;
-  for (const auto& [channel, count] : traffic.connections) {
+  // A server that is unheard, or in a container, leaves only its clients' records.
+  std::map<traffic::Channel, uint64_t> connections = traffic.connections;
+  connections.insert(traffic.outbound.begin(), traffic.outbound.end());
+  for (const auto& [channel, count] : connections) {
     const Verdict verdict = Judge(channel);
     run.set_connections(run.connections() + count);
     if (verdict != Verdict::kUntouched) run.set_guarded_connections(run.guarded_connections() + count);

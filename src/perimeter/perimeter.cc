@@ -67,8 +67,8 @@ Perimeter::Perimeter(const Graph& graph, Request request)
   relevance.untested = query::Relevance().untested;
   *summary_.mutable_unknowns() = FindUnknowns(graph, relevance);
   summary_.mutable_unknowns()->add_notes(
-      "A client with no edge and no connection in the day before this version, such as a weekly job, is "
-      "blocked.");
+      "A client with no edge and no recorded connection in the day before this version, such as a weekly "
+      "job, is blocked.");
 }
 
 void Perimeter::AddEdges(ServiceId id) {
@@ -115,8 +115,10 @@ pb::Perimeter::Doubt Perimeter::Describe(const Doubt& doubt) {
     return out;
   }
   if (doubt.unheard_host != nullptr) {
-    out.set_client(*doubt.unheard_host);
-    out.set_server(doubt.inward ? "any service inside" : "any other server");
+    out.set_client(doubt.from_strangers ? "any client outside the catalog" : *doubt.unheard_host);
+    out.set_server(doubt.from_strangers ? *doubt.unheard_host
+                   : doubt.inward       ? "any service inside"
+                                        : "any other server");
     out.set_cause("unheard");
     return out;
   }
@@ -167,6 +169,10 @@ void Perimeter::AddUnexplained(const query::Channel& channel) {
 void Perimeter::AddUnheard(const std::string& host_name) {
   const HostId host = graph_.catalog().FindHost(host_name);
   if (host == kNoHost) return;
+  // Only the server's host records a client that the catalog lacks, so there is no address to admit.
+  if (hosts_a_member_[host])
+    unproven_.push_back(
+        {.unheard_host = &host_name, .from_strangers = true, .inward = true, .blocked = true});
   // Egress rules are the same for all hosts, so they can't be opened for this one alone.
   if (request_.egress && hosts_a_member_[host])
     unproven_.push_back({.unheard_host = &host_name, .blocked = true});

@@ -59,6 +59,7 @@ class Perimeter {
     const pb::Unresolved* ripple = nullptr;
     const pb::Unexplained* traffic = nullptr;
     const std::string* unheard_host = nullptr;  // which may call anything
+    bool from_strangers = false;                // or, instead, be called from outside the catalog
     bool inward = false;
     bool udp = false;
     bool blocked = false;

@@ -100,6 +100,26 @@ TEST(Rules, AHostThatSentNoRecordsIsAdmittedOrNamed) {
               testing::Contains("BLOCKED without proof (unheard): edge1 -> any other server"));
 }
 
+TEST(Rules, TheUnknownClientsOfAnUnheardHostInsideAreNamedAsBlocked) {
+  pb::Map map = ShopMap();
+  map.add_unheard_hosts("edge1");
+  const query::Graph graph = GraphOf(map);
+  const auto warns =
+      testing::Contains("BLOCKED without proof (unheard): any client outside the catalog -> edge1");
+  EXPECT_THAT(Perimeter(graph, {.services = {"web"}}).Preamble(), warns);
+  EXPECT_THAT(Perimeter(graph, {.services = {"ledger"}}).Preamble(), testing::Not(warns));
+}
+
+TEST(Rules, ADryRunCountsACallOnceWhicheverEndsRecordedIt) {
+  const query::Graph graph = GraphOf(ShopMap());
+  const Perimeter perimeter(graph, {.services = {"ledger"}});
+  const Firewall firewall(perimeter);
+  const std::map<traffic::Channel, uint64_t> call = {
+      {{*Address::Parse("10.0.0.1"), *Address::Parse("10.0.1.1"), 5432}, 1}};
+  EXPECT_EQ(firewall.DryRun({.outbound = call}).blocked_connections(), 1);
+  EXPECT_EQ(firewall.DryRun({.connections = call, .outbound = call}).blocked_connections(), 1);
+}
+
 TEST(Rules, NamesStayText) {
   pb::Map map = ShopMap();
   const std::string name = "x\nflush ruleset";

@@ -4,7 +4,17 @@
 
 #include <algorithm>
 
+#include "catalog/catalog.h"
+
 namespace ripplemap::query {
+
+void ReplaceCatalog(pb::Map& map, pb::Catalog catalog) {
+  const Catalog own(map.catalog());
+  for (const pb::Catalog::Host& host : catalog.hosts()) {
+    if (own.host_count() > 0 && own.FindHost(host.name()) == kNoHost) map.add_unheard_hosts(host.name());
+  }
+  *map.mutable_catalog() = std::move(catalog);
+}
 
 SavedMaps::SavedMaps(std::vector<pb::Map> maps, std::vector<pb::TestRecord> tests)
     : tests_(std::move(tests)) {

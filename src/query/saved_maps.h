@@ -8,6 +8,9 @@
 
 namespace ripplemap::query {
 
+// If the map had a catalog, the hosts that it lacked become unheard.
+void ReplaceCatalog(pb::Map& map, pb::Catalog catalog);
+
 // Answers from saved versions what a cluster would. What needs a running cluster throws NotFound.
 class SavedMaps : public Control {
  public:

@@ -12,20 +12,22 @@ void AddReporter(const auto& ends, Direction direction, const std::string& host,
   if (!own.IsLoopback()) traffic.reporters.try_emplace(own, host);
 }
 
+std::map<Channel, uint64_t>& CountsOf(Direction direction, Traffic& traffic) {
+  return direction == Direction::kOutbound ? traffic.outbound : traffic.connections;
+}
+
 void AddBatch(const Batch& batch, Traffic& traffic) {
   const std::string& host = batch.header.piece.host;
   for (const FlowRecord& flow : batch.flows) {
     if (flow.kind != StartKind::kConnection) continue;
     AddReporter(flow.ends, flow.direction, host, traffic);
-    // A connection between two hosts is counted once, by its server.
-    if (flow.direction != Direction::kOutbound)
-      ++traffic.connections[{flow.ends.client, flow.ends.server, flow.ends.server_port}];
+    ++CountsOf(flow.direction, traffic)[{flow.ends.client, flow.ends.server, flow.ends.server_port}];
   }
   for (const CensusRecord& census : batch.census) {
     if (census.udp) continue;
     AddReporter(census, census.direction, host, traffic);
-    if (census.direction == Direction::kOutbound) continue;
-    uint64_t& most = traffic.connections[{census.client, census.server, census.server_port, /*pooled=*/true}];
+    const Channel channel = {census.client, census.server, census.server_port, /*pooled=*/true};
+    uint64_t& most = CountsOf(census.direction, traffic)[channel];
     most = std::max<uint64_t>(most, census.count);
   }
 }

@@ -22,7 +22,8 @@ struct Channel {
 
 // TCP only.
 struct Traffic {
-  std::map<Channel, uint64_t> connections;
+  std::map<Channel, uint64_t> connections;   // as their servers recorded them, if the source tells
+  std::map<Channel, uint64_t> outbound;      // as clients on other hosts did; mostly the same connections
   std::map<Address, std::string> reporters;  // the host that reported each address as its own
   std::vector<std::string> gaps;             // what the records lack, for people
 };

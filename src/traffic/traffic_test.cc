@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "collector/testing/site_fixture.h"
 #include "traffic/discover.h"
 #include "traffic/sources.h"
 
@@ -30,6 +31,22 @@ TEST(FlowLines, AreOrientedAndCountedOnce) {
 TEST(FlowLines, ErrorsNameTheLineAndField) {
   EXPECT_THAT([] { Read("\n{\"src\": \"x\", \"protocol\": 6}"); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("flows: line 2: src")));
+}
+
+using Collected = SiteFixture;
+
+TEST_F(Collected, CallsToAServerThatSendsNoRecordsAreKept) {
+  agent_.SendSpan(span_);
+  ASSERT_TRUE(Acknowledged());
+  ASSERT_TRUE(AllCaughtUp());
+  const Traffic traffic = ReadCollectors({{"site", links_}}, SpanStart(span_), SpanStart(span_ + 1));
+  const Batch& batch = agent_.sent().back();
+  for (const FlowRecord& flow : batch.flows) {
+    const Channel channel = {flow.ends.client, flow.ends.server, flow.ends.server_port};
+    EXPECT_EQ(traffic.outbound.contains(channel), flow.direction == Direction::kOutbound);
+  }
+  const CensusRecord& pool = batch.census.at(0);
+  EXPECT_EQ(traffic.outbound.at({pool.client, pool.server, pool.server_port, /*pooled=*/true}), pool.count);
 }
 
 TEST(Discover, AddsOnlyWhatTheCatalogLacks) {

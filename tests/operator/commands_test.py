@@ -65,6 +65,15 @@ class CommandsTest(unittest.TestCase):
     def test_a_misspelt_name_fails_with_a_suggestion(self) -> None:
         self.assertIn("did you mean auth?", self.run_command("why", "web", "auht", SHOP, exit_code=1).stderr)
 
+    def test_a_host_that_the_saved_map_never_knew_is_admitted(self) -> None:
+        hosts = [{"name": "db1", "addresses": ["10.0.1.1"]}, {"name": "new1", "addresses": ["10.9.9.9"]}]
+        ports = {"web": 80, "admin": 81, "orders": 82, "auth": 83, "ledger": 5432}
+        services = [{"name": name, "port": port, "hosts": ["db1"]} for name, port in ports.items()]
+        newer = self.save("catalog.json", {"hosts": hosts, "services": services})
+        rules = self.run_command("perimeter", "ledger", SHOP, "--catalog", newer, "--format=nftables").stdout
+        self.assertIn("Allowed without proof (unheard): new1", rules)
+        self.assertIn("10.9.9.9", rules)
+
     def test_a_file_of_flows_serves_a_dry_run_and_a_draft(self) -> None:
         flow = {"src": "10.0.0.1", "src_port": 40000, "dst": "10.0.1.1", "dst_port": 5432, "protocol": 6}
         flows = f"--flows={self.save('flows.jsonl', flow)}"

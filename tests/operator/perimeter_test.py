@@ -19,6 +19,8 @@ ENFORCED_S = 8
 CONNECT = "import socket, sys; print(socket.socket().connect_ex((sys.argv[1], int(sys.argv[2]))) == 0)"
 # From a host, to a host and port: calls that the mesh never makes.
 NEW_CALLS = [("edge", "pay2", 8003), ("batch", "pay1", 8002), ("pay1", "app", 8001)]
+# A machine with no agent, which joins the catalog during the run.
+UNHEARD = "rm-detector-1"
 # Sends one of those on to another port, as a container's published port does.
 FORWARDING = """table ip forwarding {{
   chain published {{
@@ -57,6 +59,18 @@ class PerimeterTest(unittest.TestCase):
             time.sleep(0.5)
         self.fail("the run ended before the calls were mapped")
 
+    def add_unheard_host(self) -> None:
+        """Returns once the map has it."""
+        device = json.loads(self.run_in(UNHEARD, "ip", "-4", "-json", "address", "show", "eth0"))[0]
+        address = device["addr_info"][0]["local"]
+        catalog = json.loads(self.ask("catalog", "show", "--format=json"))
+        catalog["hosts"].append({"name": UNHEARD, "site": "east", "addresses": [address]})
+        file = self.out / "catalog.json"
+        file.write_text(json.dumps(catalog))
+        self.ask("catalog", "apply", str(file))
+        while UNHEARD not in json.loads(self.ask("map"))["unheard_hosts"]:
+            time.sleep(0.5)
+
     def forward_a_port(self, addresses: dict[str, str]) -> None:
         command = [RIPPLEMESH, "exec", str(self.out), "pay2", "--", sys.executable, "-c", LISTEN]
         server = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE))
@@ -73,20 +87,23 @@ class PerimeterTest(unittest.TestCase):
     def test_rules_break_no_real_call_and_block_new_ones(self) -> None:
         addresses = {host["name"]: host["addresses"][0] for host in self.await_map()["catalog"]["hosts"]}
 
+        def connects(host: str, to: str, port: int) -> str:
+            return self.run_in(host, sys.executable, "-c", CONNECT, addresses[to], str(port)).strip()
+
         def new_calls_connect() -> list[str]:
-            return [
-                self.run_in(host, sys.executable, "-c", CONNECT, addresses[to], str(port)).strip()
-                for host, to, port in NEW_CALLS
-            ]
+            return [connects(*call) for call in NEW_CALLS]
 
         self.assertEqual(self.dry_run(exit_code=0), set())
         self.assertEqual(self.dry_run("--strict", exit_code=3), {("batch", "ledger"), ("pooler", "ledger")})
+        self.add_unheard_host()
         rules = self.ask(*PERIMETER, "--format=nftables")
+        self.assertIn(f"Allowed without proof (unheard): {UNHEARD}", rules)
         self.forward_a_port(addresses)
         self.assertEqual(new_calls_connect(), ["True"] * len(NEW_CALLS))
         for host in addresses:
             self.run_in(host, "nft", "-f", "-", stdin=rules)
         self.assertEqual(new_calls_connect(), ["False"] * len(NEW_CALLS))
+        self.assertEqual(connects(UNHEARD, "pay1", 8002), "True")
 
         time.sleep(ENFORCED_S)
         self.mesh.send_signal(signal.SIGINT)
