@@ -100,6 +100,7 @@ A doubt costs only waiting, and only while there is no quorum. The same review f
 
 - With a quorum, a member whose etcd could not run at all was voted out and erased, though it could not join either. It now keeps its seat until the empty folder works.
 - It also gave up its log before the vote. Now only keys that differ do that.
+- An etcd that was killed while it served was replaced too. Its keys are now compared, as after any crash.
 - A log that could not be opened was read as an empty one.
 
 ## The price

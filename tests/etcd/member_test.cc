@@ -201,8 +201,16 @@ TEST_F(EtcdMembers, AMemberThatOnlyCrashedKeepsItsPlace) {
   const uint64_t id = IdOf(1);
   Kill({1});
   Put("head", "missed");
-  Start({1});
+  const fs::path pid_file = folder_.path() / "pid";
+  StartDoomed(1, fmt::format("echo $$ > '{}'", pid_file.native()));
   ExpectOnEveryMember("head", "missed");
+  EXPECT_EQ(IdOf(1), id);
+
+  const std::string etcd = ReadFile(pid_file);
+  kill(std::stoi(etcd), SIGKILL);
+  Await("another etcd", [&] { return ReadFile(pid_file) != etcd; });
+  nodes_.WaitUntilHealthy(kPatience);
+  Put("head", "after");
   EXPECT_EQ(IdOf(1), id);
 }
 

@@ -21,6 +21,9 @@ struct EtcdStart {
 
 std::string RaftUrl(const pb::Peer& member);
 
+// Whether this is the exit code of an etcd that was killed, as for want of memory.
+inline bool WasKilled(int code) { return code > 128; }
+
 // The command line that runs etcd with mutual TLS.
 std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& start);
 

@@ -13,8 +13,7 @@ namespace ripplemap {
 namespace {
 namespace fs = std::filesystem;
 
-constexpr int kComparisons = 3;        // a write can come between the two reads
-constexpr int kLastOwnExitCode = 128;  // higher ones mean that it was killed, as for want of memory
+constexpr int kComparisons = 3;  // a write can come between the two reads
 
 std::string Loopback(uint16_t port) { return fmt::format("127.0.0.1:{}", port); }
 
@@ -51,7 +50,7 @@ std::string HiddenEtcd::WhyDataMayBeSound() {
   const fs::path log = folder.path() / "output";
   Process etcd({.arguments = EtcdCommand(config_, own_), .log = log, .own_group = false});
   const std::optional<int> code = etcd.Wait(kFailedStart);
-  if (!code || *code > kLastOwnExitCode) return "it did not exit by itself again";
+  if (!code || WasKilled(*code)) return "it did not exit by itself again";
   return FindObstacleInLog(ReadFile(log));
 }
 

@@ -243,7 +243,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
         if (SystemClock().Steady() - last_in_step > kStuck) break;
       }
     }
-    etcd_failed_ = true;
+    etcd_failed_ = !WasKilled(etcd.Wait().value_or(0));
     const int code = etcd.Stop(kStopGrace);
     if (!node_.stop.stop_requested()) Report(fmt::format("etcd ended with code {}", code));
   }
