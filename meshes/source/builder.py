@@ -135,3 +135,10 @@ class Scene:
             else step
             for step in steps
         ]
+
+
+def crowd(s: Scene, on: str) -> None:
+    """Busy bystanders, any of which could own a pool."""
+    for i in range(5):
+        s.client(call(f"idler{i}"), rate=20)
+        s.service(f"idler{i}", on, work(60))

@@ -89,6 +89,12 @@ TEST(EngineTest, FallsIntoNoHardTrap) {
   EXPECT_GT(MapTruthfully(Load("meshes/hard-traps.json"), 20 * kMinute).map.edges_size(), 0);
 }
 
+TEST(EngineTest, NoSmallLeakAddsUpToAProof) {
+  const Mesh mesh = Load("meshes/long-traps.json");
+  for (const uint64_t seed : {1, 3})
+    EXPECT_GT(MapTruthfully(mesh, 100 * kMinute, {.seed = seed, .threads = 2}).map.edges_size(), 0);
+}
+
 TEST(EngineTest, ClaimsNothingWithoutDependencies) {
   const Outcome outcome = MapTruthfully(Load("meshes/no-dependencies.json"), 4 * kMinute);
   EXPECT_THAT(outcome.map.edges(), IsEmpty());

@@ -1,6 +1,6 @@
 """Traps aimed at the engine's own reasoning: long pooled paths, coarse clocks and lone workers."""
 
-from builder import REPLY, Scene, call, to, together, work
+from builder import REPLY, Scene, call, crowd, to, together, work
 
 
 def pooled_three_hops(s: Scene) -> None:
@@ -24,13 +24,6 @@ def pooled_four_hops(s: Scene) -> None:
     s.service("b", "5")
 
 
-def _crowd(s: Scene, on: str) -> None:
-    """Busy bystanders, any of which could own a pool."""
-    for i in range(5):
-        s.client(call(f"idler{i}"), rate=20)
-        s.service(f"idler{i}", on, work(60))
-
-
 def pooled_stand_in(s: Scene) -> None:
     """a calls b: it shows the same link on both of its hosts, through a different neighbour on each."""
     s.client(call("a"))
@@ -46,7 +39,7 @@ def pooled_after_answer(s: Scene) -> None:
     s.service("a", "1", REPLY, work(3, 0), call("n", reuse=1))
     s.service("n", "1", call("b"))
     s.service("b", "2")
-    _crowd(s, "1")
+    crowd(s, "1")
 
 
 def pooled_both_ways(s: Scene) -> None:
@@ -55,7 +48,7 @@ def pooled_both_ways(s: Scene) -> None:
     s.service("a", "1", call("n", reuse=1))
     s.service("n", "1", call("b"))
     s.service("b", "2")
-    _crowd(s, "1")
+    crowd(s, "1")
 
 
 def pooled_with_rival(s: Scene) -> None:
@@ -66,7 +59,7 @@ def pooled_with_rival(s: Scene) -> None:
     s.service("r", "1", call("n/plain", reuse=1))
     s.service("n", "1", endpoints={"plain": [work(3)], "inner": [call("b")]})
     s.service("b", "2")
-    _crowd(s, "1")
+    crowd(s, "1")
 
 
 def pooled_repeats(s: Scene) -> None:
@@ -75,7 +68,7 @@ def pooled_repeats(s: Scene) -> None:
     s.service("a", "1", call("n", reuse=1, count=3))
     s.service("n", "123", call("b"), instant=True)
     s.service("b", "4", instant=True)
-    _crowd(s, "1")
+    crowd(s, "1")
 
 
 def pooled_double_call(s: Scene) -> None:
@@ -86,7 +79,7 @@ def pooled_double_call(s: Scene) -> None:
     s.service("n", "12", endpoints={"plain": [], "inner": [REPLY, call("b", count=2)]})
     s.service("b", "4", instant=True)
     s.client(call("b"), on="3")
-    _crowd(s, "12")
+    crowd(s, "12")
 
 
 def pooled_everywhere(s: Scene) -> None:
@@ -104,7 +97,7 @@ def door_then_pool(s: Scene) -> None:
     s.service("n", "12", call("m", reuse=1))
     s.service("m", "1", call("b"))
     s.service("b", "3")
-    _crowd(s, "1")
+    crowd(s, "1")
 
 
 def sibling_returns_late(s: Scene) -> None:
@@ -115,7 +108,7 @@ def sibling_returns_late(s: Scene) -> None:
     s.service("y", "3", call("n", reuse=1), instant=True)
     s.service("n", "1", call("b"), instant=True)
     s.service("b", "4")
-    _crowd(s, "123")
+    crowd(s, "123")
 
 
 def sibling_returns_later(s: Scene) -> None:

@@ -25,7 +25,10 @@ class Answer {
 
   bool known() const { return end_ != kNever; }
   bool held() const { return held_; }
+  bool local() const { return local_; }
   Offset end() const { return end_; }
+  // The soonest that it may have left this host.
+  Offset sent() const { return known() ? end_ - handshake_ : kNever; }
 
   // The soonest that whoever got it may have made a call.
   Offset first_effect() const { return end_ - lingers_ - (local_ ? kLocalClosing : kClosing); }

@@ -102,9 +102,9 @@ void CompanionStudy::ReadStop(const Trace::Stop& from, const Trace::Stop& stop, 
                               .after_reply = first ? kNever : from.time,
                               .own_after = sign > 0 ? own_after_ : -kNever,
                               .may_be_in_lockstep = first && !request_->coin.marked && !stop.link->pure()};
-  // A client on this host may have made the earlier call, together with the request.
-  if (std::ranges::count(leading_, stop.link) != 0 && (first || !request_->local))
-    AddLead(lead, stop.trusted);
+  // A client on this host may have made the earlier call, together with the request. So may a neighbour that
+  // was called together with it, unless coins have moved every call on the way.
+  if (std::ranges::count(leading_, stop.link) != 0 && (first || !request_->local)) AddLead(lead, stop.proved);
   if (stop.proved) AddSeed(lead);
   if (stop.proved && sign > 0) NoteOwnCall(CalleeOf(*stop.call));
 }

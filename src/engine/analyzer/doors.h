@@ -51,6 +51,22 @@ Offset DoorOpens(const Timeline& timeline, const HostFacts& facts, const Request
   return BurstEnd(timeline, request.start, member) + kBurstGap;
 }
 
+// Whether `call` may have been left behind by a neighbour that `caller` called at or after `since`: made
+// after that one's answer, or not waited for. It then comes just when the caller goes on, and a trace that
+// took it for the caller's would follow the neighbour's request from there.
+inline bool LeftByNeighbour(const Timeline& timeline, const HostFacts& facts, ServiceId caller, Offset since,
+                            const Call& call) {
+  if (!facts.rivals.AnyLeaves(call.channel)) return false;
+  bool left = false;
+  timeline.local_answers().ForEach(
+      call.start - kLongestDetour, call.end + kCloseAfterAnswer, [&](const Request& other, Offset) {
+        left |= other.start >= since && facts.rivals.Leaves(other.service, call.channel) &&
+                facts.services.service(other.service) != caller &&
+                BurstEnd(timeline, other.start, [](const Call&) { return true; }) < call.start;
+      });
+  return left;
+}
+
 // Finds the doors that open between one step of a caller's requests and its calls on one channel.
 class Doorway {
   // Whether a call is on another channel that the step leads to.

@@ -17,9 +17,10 @@ bool MakesCalls(const ServiceModel& model) {
   return std::ranges::any_of(model.steps().front().links(), &Link::clear);
 }
 
-// A call sent off just before the answer arrives together with whatever the answer sets off.
+// A call sent off just before the answer arrives together with whatever the answer sets off, such as the
+// next request to get its worker.
 bool OwnTiming(const Call& call, const Answer& answer) {
-  return answer.Follows(call.end) || call.start + kAheadOfAnswer < answer.end();
+  return answer.Follows(call.end) || call.start + kAheadOfAnswer < answer.sent();
 }
 
 // The most that any one of `sizes` may keep, for all together to keep `quota`.
@@ -49,10 +50,11 @@ class Recorder {
   }
 
   // A request that queues behind another lasts just long enough to cover that one's calls. Cutting the
-  // decoys off at the same length would make those look like its own.
+  // decoys off at the same length would make those look like its own. So would later decoys, which
+  // find no other request's calls while this one has the worker.
   void AddOnTheWay(ServiceModel& model, const Request& request) {
     AddRequest(model, request, 0, {.time = request.released(), .answer = Answer(request)},
-               {.time = request.released() + kNominalHold});
+               {.time = request.released() - kNominalHold});
   }
 
  private:

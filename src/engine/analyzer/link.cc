@@ -12,6 +12,12 @@ constexpr size_t kMostDoorAudits = 32;  // anchors with calls, in a span
 constexpr float kLikelyOwn = 0.5F;
 constexpr float kAfterAnswerAllowed = 0.25F;
 
+// On average, the pairs among the calls that are not background. `decoys` is another draw of the background.
+float PairsBeyondChance(size_t calls, size_t decoys) {
+  const float excess = static_cast<float>(calls) - static_cast<float>(decoys);
+  return (excess * excess - static_cast<float>(calls + decoys)) / 2;
+}
+
 }  // namespace
 
 void Link::Refit(const LagLaw& law) {
@@ -56,6 +62,8 @@ void Link::Audit(std::span<const Anchor> anchors, const Timeline& timeline, cons
   if (presence_.Review()) {
     calls_ /= 2;
     outlasting_ /= 2;
+    outlasting_remote_.Halve();
+    pairs_.Halve();
   }
   Judge(timeline.tick() > kTogether);
   if (!doors_.mass().Above(4 * kCertain)) return;
@@ -81,17 +89,32 @@ float Link::FindHits(const Anchor& anchor, const Timeline& timeline, std::vector
       const float weight = law_.Weight(lag) / law_.top_weight();
       hits.push_back({lag, sign * anchor.weight * weight, after_answer});
       calls_ += sign * anchor.weight;
-      if (!call.late() && !anchor.answer.Follows(end)) outlasting_ += sign * anchor.weight;
+      if (!call.late() && !anchor.answer.Follows(end)) {
+        outlasting_ += sign * anchor.weight;
+        if (!anchor.answer.local()) outlasting_remote_.Add(sign * anchor.weight);
+      }
       mass += weight;
     }
     return mass;
   };
   const float real = collect(anchor.time, 1, 1);
+  const size_t found = hits.size();
   const float decoy =
       law_.narrow() ? collect(anchor.time + kNominalHold, 1, -1) : collect(anchor.time, -1, -1);
+  pairs_.Add(anchor.weight * PairsBeyondChance(found, hits.size() - found));
   presence_.AddAnchors(anchor.weight);
   presence_.AddMass(anchor.weight * (real - decoy));
   return real - decoy;
+}
+
+bool Link::multiple() const {
+  constexpr float kPairsForEachCall = 0.05F;
+  return pairs_.Above(kPromising) && pairs_.sum > kPairsForEachCall * calls_;
+}
+
+void Link::AddSham(float score) {
+  shams_.Add(std::tanh(score / 2));
+  if (std::abs(shams_.sum) > kCertain * shams_.error()) shams_.Halve();
 }
 
 bool Link::pure() const {

@@ -36,6 +36,11 @@ class Link {
   void Audit(std::span<const Anchor> anchors, const Timeline& timeline, const Doorway& doorway);
   // Counts a marked trial on the moment that this link follows.
   void AddMark(const Coin& coin, float score) { trust_.Add(coin, score); }
+  // Counts a sham on the reply that this link follows, scored as a mark would be.
+  void AddSham(float score);
+  // The calls seem to move even when nothing is held, as when others come one hold later, or a door shuts
+  // out only those that stay. Marks then show nothing.
+  bool moves_unheld() const { return shams_.Above(1); }
 
   // Counts whether a held request had such a call at its usual lag, and one hold later.
   void AddHeldRequest(bool stayed, bool moved) {
@@ -62,12 +67,18 @@ class Link {
   bool keeps_time() const { return keeps_time_; }
   // The calls end before the request does. If not, they may be those of the next request to get its worker.
   bool awaited() const { return outlasting_ < calls_ / 4; }
+  // The service itself seems to make calls that outlast its requests. A client on another host can't have.
+  bool left_running() const {
+    return genuine() && !refuted() && !awaited() && (clear_ || outlasting_remote_.Above(kSignificant));
+  }
+  // One anchor often has more than one of the calls.
+  bool multiple() const;
   // A neighbour makes the same call after the same reply, far more often. These may be a few of its calls,
   // after replies that were taken for this service's.
   void set_contested(bool contested) { contested_ = contested; }
   bool contested() const { return contested_; }
 
-  bool trusted() const { return trust_.trusted() && !contested_; }
+  bool trusted() const { return trust_.trusted() && !contested_ && !moves_unheld(); }
   bool refuted() const { return trust_.refuted(); }
   // The calls have stopped.
   bool vanished() const { return presence_.vanished(); }
@@ -90,7 +101,9 @@ class Link {
   uint32_t spans_ = 0;
   Presence presence_;
   float calls_ = 0;
-  float outlasting_ = 0;  // calls that end too late for the answer to have waited for them
+  float outlasting_ = 0;        // calls that end too late for the answer to have waited for them
+  NoisySum outlasting_remote_;  // the part of those whose request came from another host
+  NoisySum pairs_;              // of calls from one anchor, beyond chance
 
   // Doors are audited only once the link looks genuine.
   DoorAudit doors_;
@@ -102,6 +115,7 @@ class Link {
   NoisySum behind_held_answer_;
 
   Trust trust_;
+  NoisySum shams_;
   uint32_t stayed_ = 0;
   uint32_t moved_ = 0;
   bool keeps_time_ = false;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "engine/analyzer/doors.h"
+
 namespace ripplemap {
 namespace {
 
@@ -47,7 +49,9 @@ void Retracer::FollowFrom(const Request& request, const Retrace::Find* next, Off
     taken_.clear();
     Retrace::Find best;
     for (Retrace::Find find : found_) {
-      find.clear = !LaterCallEnds(*find.call) && !NeighbourAnswers(request, *find.call, moment);
+      find.clear = !LaterCallEnds(*find.call) && !NeighbourAnswers(request, *find.call, moment) &&
+                   !LeftByNeighbour(timeline_, facts_, facts_.services.service(request.service),
+                                    request.start, *find.call);
       find.trusted = trusted;
       find.firm =
           (next == nullptr || next->firm) && (find.link->trust.trusted() || find.link->follows_replies());

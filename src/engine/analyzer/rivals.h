@@ -26,10 +26,12 @@ inline bool Contains(DoorSet doors, Door door) { return (doors >> door & 1) != 0
 // What the links of all the services on a host say about who else could have made a call.
 class Rivals {
  public:
-  explicit Rivals(size_t channels = 0) : callers_(channels), waiters_(channels), steps_(channels) {}
+  explicit Rivals(size_t channels = 0)
+      : callers_(channels), waiters_(channels), leavers_(channels), steps_(channels) {}
 
   void AddCaller(Slot service, Slot channel) { callers_[channel] |= SetOf(DoorInto(service)); }
   void AddWaiter(Slot service, Slot channel) { waiters_[channel] |= SetOf(DoorInto(service)); }
+  void AddLeaver(Slot service, Slot channel) { leavers_[channel] |= SetOf(DoorInto(service)); }
   // Steps must be added in order, by service and number.
   void AddOwnCall(Slot service, uint32_t step, Slot channel) {
     steps_[channel].push_back(PairOf(service, step));
@@ -42,6 +44,9 @@ class Rivals {
   // Whether any link of `service` leads to `channel`, and whether it is seen to wait for the replies.
   bool MayCall(Slot service, Slot channel) const { return Has(callers_, service, channel); }
   bool Waits(Slot service, Slot channel) const { return Has(waiters_, service, channel); }
+  // Whether its calls on `channel` tend to outlast its requests, and whether any service's do.
+  bool Leaves(Slot service, Slot channel) const { return Has(leavers_, service, channel); }
+  bool AnyLeaves(Slot channel) const { return channel < leavers_.size() && leavers_[channel] != 0; }
 
   // Whether a service other than `service` may call on both channels.
   bool AnotherMayCallBoth(Slot service, Slot one, Slot other) const {
@@ -70,6 +75,7 @@ class Rivals {
 
   std::vector<DoorSet> callers_;  // by channel
   std::vector<DoorSet> waiters_;
+  std::vector<DoorSet> leavers_;
   std::vector<std::vector<PairKey>> steps_;
   absl::flat_hash_map<PairKey, float> most_after_;
 };

@@ -169,7 +169,8 @@ std::vector<Scorer::Shift> Scorer::ShiftsAfter(const Trace::Stop& stop) {
 }
 
 bool Scorer::Testable(const Link& link) const {
-  return scores_[link.channel()].wanted && link.clear() && !link.refuted() && !link.contested();
+  return scores_[link.channel()].wanted && link.clear() && !link.refuted() && !link.contested() &&
+         !link.moves_unheld();
 }
 
 void Scorer::AddAfterReply(const Trace::Stop& stop, const Link& link, pb::Evidence::Kind kind, float score) {
@@ -190,7 +191,11 @@ void Scorer::ScoreSequence(const Trace::Stop& stop) {
   const Offset reply = stop.call->reply;
   for (const Shift& shift : ShiftsAfter(stop)) {
     const Link& link = *shift.link;
-    if (coin.marked) AddSequenceMark(stop, shift);
+    if (coin.marked) {
+      AddSequenceMark(stop, shift);
+    } else {
+      shift.link->AddSham(shift.clear_score);
+    }
     // If a request ends just after the reply, the calls may be those of the next one to get its worker.
     // Both times count, or the choice of trials would see the coin.
     const auto frees_worker = [&](Offset time) {

@@ -39,6 +39,7 @@ void ServiceModel::AddTo(Rivals& rivals, Slot slot) const {
     const Step& step = steps_[number];
     for (const Link& link : step.links()) {
       rivals.AddCaller(slot, link.channel());
+      if (link.left_running()) rivals.AddLeaver(slot, link.channel());
       if (link.leads_on()) rivals.AddOwnCall(slot, number, link.channel());
       if (!step.is_arrival() && link.genuine() && link.law().sharp())
         rivals.AddCallsAfter(step.after(), link.channel(), link.calls_per_anchor());

@@ -171,6 +171,7 @@ void SummarizeLinks(const ServiceModel& model, const HostFacts& facts, Describe 
       out.set_after_answer(link.after_answer());
       out.set_behind_sibling(Contains(link.doors().suspects(), kSiblingDoor));
       out.set_contested(link.contested());
+      out.set_multiple(link.multiple());
       for (Slot neighbour = 0; neighbour < facts.services.size(); ++neighbour) {
         if (Contains(link.doors().suspects(), DoorInto(neighbour)))
           out.add_doors(facts.services.service(neighbour));

@@ -109,6 +109,7 @@ Timeline::Timeline(HostSpan& span, HandshakeOf handshakes, HostFacts& facts) {
   }
   replies_.Build(calls_.all(), [](const Call& call) { return call.end; });
   answers_.Build(requests_.all(), [](const Request& request) { return request.answered(); });
+  local_answers_.Build(requests_.all(), [](const Request& one) { return one.local ? one.end : kNever; });
   if (!span.reply_trials.empty()) reply_hold_ = MedianHold(span.reply_trials);
 }
 

@@ -105,6 +105,7 @@ class Timeline {
   // Calls by their end, and requests by answered().
   const EndIndex<Call>& replies() const { return replies_; }
   const EndIndex<Request>& answers() const { return answers_; }
+  const EndIndex<Request>& local_answers() const { return local_answers_; }
 
   // The usual hold of the span's reply trials.
   Offset reply_hold() const { return reply_hold_; }
@@ -148,6 +149,7 @@ class Timeline {
   std::vector<bool> kept_open_;
   EndIndex<Call> replies_;
   EndIndex<Request> answers_;
+  EndIndex<Request> local_answers_;
   Offset reply_hold_ = 3 * kMillisecond;
 };
 

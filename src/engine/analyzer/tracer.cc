@@ -104,7 +104,8 @@ void Tracer::FollowLink(size_t stop, Link& link, Trace& trace) const {
     const float weight = from.weight * (1 - std::exp(-score));
     if (weight < kLeastWeight || call->end == kNever) continue;
     // A few of a neighbour's calls do a link no harm. But all that follows them would be traced too.
-    const bool own = clear(*call) && !doorway.OpenedWellBefore(from.time, *call, link.doors().opened());
+    const bool own = clear(*call) && !doorway.OpenedWellBefore(from.time, *call, link.doors().opened()) &&
+                     !LeftByNeighbour(timeline_, facts_, model_.service(), trace.stops.front().time, *call);
     const bool sole = likeliest[1].second == nullptr;
     AddStop({model_.StepAfter(call->channel, facts_.channels), call->end, weight, call, own,
              from.trusted && (step.is_arrival() || link.trusted()), from.awaited && link.awaited(), stop,

@@ -230,6 +230,20 @@ TEST_F(MapperTest, ALaterCallAlsoNeedsItsSequenceAndThenIsPreceded) {
   EXPECT_THAT(tests().back().rests_on(), ElementsAre(tests().front().experiment()));
 }
 
+TEST_F(MapperTest, AReplysMarksCountOnlyOnceRequestsMoveTheCallsAfterIt) {
+  constexpr int kHalfOfAProof = 9;
+  AddLink(kFront, kStore, kNames);
+  AddEvidence(pb::Evidence::START_RIPPLE, kEnoughMarks);
+  AddEvidence(pb::Evidence::LATER_CALL, kEnoughMarks, 2, kNames);
+  AddEvidence(pb::Evidence::SEQUENCE, kHalfOfAProof, 2, kNames);
+  AddEvidence(pb::Evidence::SEQUENCE, kEnoughMarks, 2, kSide);
+  Pass();
+  EXPECT_THAT(Edges(), IsEmpty());
+  AddEvidence(pb::Evidence::LATER_CALL, kHalfOfAProof, 2, kSide);
+  Pass();
+  EXPECT_EQ(Edges(), kProved);
+}
+
 TEST_F(MapperTest, ANeighbourBehindAPoolBlocksTheClaim) {
   AddPool(kApp, kSide, kApp);
   Prove();

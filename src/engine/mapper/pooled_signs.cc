@@ -235,10 +235,11 @@ bool PooledSigns::TooManyCalls(ServiceId neighbour, HostId source) const {
   if (share_ * instances <= kShareMargin || here_.spans_learned * kSpanLength < kTimeToShowRepeats)
     return false;
   const auto links_on = [&](HostId id) { return calls_.host(id).LinksOf(caller_, callee_); };
+  const auto goes_again = [](const LinkSummary& link) { return IsRepeat(link) || link.multiple(); };
   // So many calls of the caller's own would show on all of its twins.
   return std::ranges::none_of(witnesses_, [&](HostId id) { return links_on(id).empty(); }) &&
          std::ranges::none_of(calls_.catalog().HostsOf(caller_),
-                              [&](HostId id) { return std::ranges::any_of(links_on(id), IsRepeat); });
+                              [&](HostId id) { return std::ranges::any_of(links_on(id), goes_again); });
 }
 
 float PooledSigns::ChanceOfOwning(ServiceId service) const {

@@ -163,7 +163,7 @@ int Question::Review(const Thresholds& thresholds, Micros now) {
   auto reopened = static_cast<int>(absl::erase_if(
       sequences_, [](const auto& entry) { return StayedStatistic(entry.second.marks) >= kRefuted; }));
   sequence_refutations_ += reopened;
-  sequence_shown_ = !sequences_.empty() && MovedStatistic(AllSequences(&Sequence::marks)) >=
+  sequence_shown_ = !sequences_.empty() && MovedStatistic(MarksBeforeCalls()) >=
                                                Raised(thresholds.attribution, sequence_refutations_);
   for (Ripple* ripple : {&start_, &answer_}) {
     if (std::exchange(ripple->changed, false)) ripple->statistic = RippleStatistic(ripple->tally);
@@ -179,9 +179,19 @@ int Question::Review(const Thresholds& thresholds, Micros now) {
   return reopened;
 }
 
-Tally Question::AllSequences(Tally Sequence::*tally) const {
+Tally Question::SequenceRipples() const {
   Tally all;
-  for (const auto& [after, sequence] : sequences_) all.Add(sequence.*tally);
+  for (const auto& [after, sequence] : sequences_) all.Add(sequence.ripple);
+  return all;
+}
+
+// A neighbour's replies move its calls too. So a reply's marks count only once the caller's request has been
+// seen to move with the calls after that reply.
+Tally Question::MarksBeforeCalls() const {
+  Tally all;
+  for (const auto& [after, sequence] : sequences_) {
+    if (MovedStatistic(Sum(sequence.by_start, sequence.by_answer)) > 0) all.Add(sequence.marks);
+  }
   return all;
 }
 
@@ -236,7 +246,7 @@ std::optional<Tally> Question::ConfirmedRipple(bool after_reply, double threshol
   if (Tally both = Sum(start_.tally, answer_.tally); RippleStatistic(both) >= threshold) return both;
   if (!after_reply) return std::nullopt;
   // A caller that is too quiet to mark may have only the marks on the replies before its calls.
-  Tally sequences = AllSequences(&Sequence::ripple);
+  Tally sequences = SequenceRipples();
   return RippleStatistic(sequences) >= threshold ? std::optional(std::move(sequences)) : std::nullopt;
 }
 
@@ -251,7 +261,7 @@ Question::Parts Question::ProofOfCall(const Thresholds& thresholds) const {
                  std::move(moved->part)};
   if (after_reply) {
     parts.push_back(MakePart("Most of the calls move when the reply before them is held",
-                             pb::TestRecord::MOVED, AllSequences(&Sequence::marks), thresholds.attribution));
+                             pb::TestRecord::MOVED, MarksBeforeCalls(), thresholds.attribution));
   }
   return parts;
 }

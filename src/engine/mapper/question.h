@@ -107,7 +107,8 @@ class Question {
 
   const Trail& trail(Route route) const { return trails_[static_cast<size_t>(route)]; }
   Trail& trail(Route route) { return trails_[static_cast<size_t>(route)]; }
-  Tally AllSequences(Tally Sequence::*tally) const;
+  Tally SequenceRipples() const;
+  Tally MarksBeforeCalls() const;
   std::array<Trail, kRoutes.size()> UsableTrails(const Thresholds& thresholds) const;
   std::optional<Moved> MovedMarks(const Thresholds& thresholds) const;
   std::optional<Tally> ConfirmedRipple(bool after_reply, double threshold) const;
