@@ -31,6 +31,16 @@ bool PooledCalls::MayPool(ServiceId client, HostId from, ServiceId service, bool
   });
 }
 
+std::span<const ServiceId> PooledCalls::PossibleOwners(HostId from, ServiceId service, bool in_flight) const {
+  const auto [entry, added] = owners_[in_flight].try_emplace(PairOf(service, from));
+  if (!added) return entry->second;
+  for (const ServiceId client : catalog_.ServicesOn(from)) {
+    const auto may_pool = [&](HostId id) { return MayPool(client, id, service, in_flight); };
+    if (may_pool(from) && std::ranges::all_of(Twins(client, from), may_pool)) entry->second.push_back(client);
+  }
+  return entry->second;
+}
+
 bool PooledCalls::Connects(HostId from, ServiceId service) const {
   return host(from).CallsTo(service).last_seen != 0 || host(from).PoolsTo(service);
 }

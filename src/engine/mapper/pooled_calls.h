@@ -1,6 +1,11 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+#include <array>
+#include <span>
+#include <vector>
 
 #include "engine/mapper/survey.h"
 
@@ -10,7 +15,8 @@ namespace ripplemap {
 // calls evenly over the instances that it uses, so those get the same kinds of request at the same rates.
 class PooledCalls {
  public:
-  // Keeps references to the arguments. Hosts that last reported long before `now` say nothing.
+  // Keeps references to the arguments, which must not change while it is used. Not thread-safe.
+  // Hosts that last reported long before `now` say nothing.
   PooledCalls(const Survey& survey, const Catalog& catalog, Micros now)
       : survey_(survey), catalog_(catalog), now_(now) {}
 
@@ -30,6 +36,8 @@ class PooledCalls {
   // Whether `client` on `from` may own some of that host's pooled connections to `service`. With `in_flight`,
   // it would use them before it answers its own request.
   bool MayPool(ServiceId client, HostId from, ServiceId service, bool in_flight) const;
+  // The services on `from` for which that holds on all of their twins too. The result lasts as long as this.
+  std::span<const ServiceId> PossibleOwners(HostId from, ServiceId service, bool in_flight) const;
   // Whether anything on `from` connects to the service.
   bool Connects(HostId from, ServiceId service) const;
   // Whether coins have spoken against the link, or its like on another host.
@@ -43,6 +51,8 @@ class PooledCalls {
   const Survey& survey_;
   const Catalog& catalog_;
   Micros now_;
+  // By `in_flight`, and by service and host. All of a host's searches pass the same pools.
+  mutable std::array<absl::flat_hash_map<PairKey, std::vector<ServiceId>>, 2> owners_;
 };
 
 }  // namespace ripplemap

@@ -28,7 +28,11 @@ const std::vector<ServiceId>& PooledDoors::Suspects(const Survey& survey, const 
   }
   Answer& answer = answers.by_pair[pair];
   if (std::exchange(answer.current, true)) return answer.suspects;
-  if (auto found = NeighboursBehindPools(PooledCalls(survey, catalog, now), host, pair); !found.empty()) {
+  if (!answers.calls || answers.revision != survey.revision() || &answers.calls->catalog() != &catalog) {
+    answers.calls.emplace(survey, catalog, now);
+    answers.revision = survey.revision();
+  }
+  if (auto found = NeighboursBehindPools(*answers.calls, host, pair); !found.empty()) {
     if (answer.suspects.empty()) answer.first_found = now;
     answer.last_found = now;
     answer.suspects = std::move(found);

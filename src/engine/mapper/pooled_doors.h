@@ -3,9 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
-#include "engine/mapper/survey.h"
+#include "engine/mapper/pooled_calls.h"
 
 namespace ripplemap {
 
@@ -41,6 +42,8 @@ class PooledDoors {
     Micros expires = 0;
     size_t pools = 0;
     absl::flat_hash_map<PairKey, Answer> by_pair;
+    std::optional<PooledCalls> calls;  // of the survey at `revision`
+    uint64_t revision = 0;
   };
 
   std::vector<Answers> hosts_;

@@ -80,13 +80,8 @@ class Search {
     if (chance * best_chance_ < kLeastChance) return false;
     // The far end has reported the pool, so this host's reports are late or missing, and rule nothing out.
     if (from != kNoHost && !calls_.host(from).PoolsTo(service)) return true;
-    return std::ranges::any_of(calls_.catalog().ServicesOn(from), [&](ServiceId client) {
-      const auto may_pool = [&](HostId id) {
-        return calls_.MayPool(client, id, service, signs_.in_flight());
-      };
-      return may_pool(from) && std::ranges::all_of(calls_.Twins(client, from), may_pool) &&
-             MarkMayReach(client, from, chance, visited);
-    });
+    return std::ranges::any_of(calls_.PossibleOwners(from, service, signs_.in_flight()),
+                               [&](ServiceId client) { return MarkMayReach(client, from, chance, visited); });
   }
 
   // Whether the mark may get to an instance with no connection to show it on this host.

@@ -214,6 +214,7 @@ std::span<const LinkSummary> HostView::LinksOf(ServiceId caller, ServiceId calle
 bool HostView::Fresh(Micros now) const { return summarized != 0 && summarized >= now - kFresh; }
 
 void Survey::Absorb(HostReports reports, const Catalog& catalog) {
+  ++revision_;
   ForEachHost(reports.size(), [&](size_t i) {
     const pb::HostReport& report = *reports[i];
     HostView& view = hosts_[report.host()];
@@ -283,6 +284,7 @@ void Survey::Store(pb::MapperState& state) const {
 }
 
 void Survey::Load(const pb::MapperState& state) {
+  ++revision_;
   hosts_.clear();
   for (const pb::MapperState::Host& stored : state.hosts()) hosts_.push_back(LoadHost(stored));
   JudgePools();

@@ -94,6 +94,8 @@ class Survey {
   void Resize(const Catalog& catalog) { hosts_.resize(std::max(hosts_.size(), catalog.host_count())); }
   const HostView& host(HostId id) const { return hosts_[id]; }
   size_t host_count() const { return hosts_.size(); }
+  // Rises whenever a host's view may have changed.
+  uint64_t revision() const { return revision_; }
 
   // The reports' IDs must be in the catalog.
   void Absorb(HostReports reports, const Catalog& catalog);
@@ -113,6 +115,7 @@ class Survey {
   void LearnRoundTrips(HostId host, const pb::HostSummary& summary, const Catalog& catalog);
 
   std::vector<HostView> hosts_;
+  uint64_t revision_ = 0;
   bool pools_are_sampled_ = false;
   std::map<std::pair<std::string, std::string>, std::vector<uint32_t>> round_trips_;  // the latest few
 };
