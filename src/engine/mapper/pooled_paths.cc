@@ -30,9 +30,9 @@ float OwnersChance(const PooledCalls& calls, HostId host) {
 // Looks backwards from each pool into the host for a path from one of the ways out.
 class Search {
  public:
-  Search(const PooledCalls& calls, const PooledSigns& signs, std::vector<WayOut> ways_out)
-      : calls_(calls), signs_(signs), host_(signs.host()), ways_out_(std::move(ways_out)) {
-    for (const WayOut& way : ways_out_) best_chance_ = std::max(best_chance_, way.chance);
+  Search(const PooledCalls& calls, const PooledSigns& signs, std::span<const WayOut> ways_out)
+      : calls_(calls), signs_(signs), host_(signs.host()) {
+    for (const WayOut& way : ways_out) Add(way);
     ExtendWaysOut();
   }
 
@@ -53,6 +53,14 @@ class Search {
 
   float HopChance(HostId host) const { return kCallsOnwards * OwnersChance(calls_, host); }
 
+  void Add(const WayOut& way) {
+    ways_out_.push_back(way);
+    float& chance = chances_[PairOf(way.service, way.server)];
+    chance = std::max(chance, way.chance);
+    best_chance_ = std::max(best_chance_, way.chance);
+    best_onwards_ = std::max(best_onwards_, way.chance * HopChance(way.server));
+  }
+
   // Whatever leaves a host with few services may well be the mark, however many such hosts it passes.
   void ExtendWaysOut() {
     for (size_t i = 0; i < ways_out_.size() && ways_out_.size() < kMostWaysOut; ++i) {
@@ -62,7 +70,7 @@ class Search {
       for (const auto& [flow, rate] : calls_.host(way.server).flows) {
         if (chance >= kLeastChance && SecondOf(flow) != host_ && SecondOf(flow) != kNoHost &&
             !IsWayOut(FirstOf(flow), SecondOf(flow), 1))
-          ways_out_.push_back({FirstOf(flow), SecondOf(flow), chance});
+          Add({FirstOf(flow), SecondOf(flow), chance});
       }
     }
   }
@@ -97,26 +105,28 @@ class Search {
   }
 
   bool IsWayOut(ServiceId service, HostId server, float chance) const {
-    return std::ranges::any_of(ways_out_, [&](const WayOut& way) {
-      return way.service == service && way.server == server && way.chance * chance >= kLeastChance;
-    });
+    const auto way = chances_.find(PairOf(service, server));
+    return way != chances_.end() && way->second * chance >= kLeastChance;
   }
 
   // Between other hosts the mark may as well take an ordinary connection.
   bool FollowsWayOut(ServiceId service, HostId server, float chance) const {
+    if (server == host_ || best_onwards_ * chance < kLeastChance) return false;
     const auto connects = [&](HostId instance) { return calls_.Connects(instance, service); };
-    return server != host_ && std::ranges::any_of(ways_out_, [&](const WayOut& way) {
-             return way.service != service && way.chance * HopChance(way.server) * chance >= kLeastChance &&
-                    calls_.host(way.server).CallsTo(service, server).last_seen != 0 &&
-                    AllInstancesUsed(way.service, connects);
-           });
+    return std::ranges::any_of(ways_out_, [&](const WayOut& way) {
+      return way.service != service && way.chance * HopChance(way.server) * chance >= kLeastChance &&
+             calls_.host(way.server).CallsTo(service, server).last_seen != 0 &&
+             AllInstancesUsed(way.service, connects);
+    });
   }
 
   const PooledCalls& calls_;
   const PooledSigns& signs_;
   HostId host_;
   std::vector<WayOut> ways_out_;
+  absl::flat_hash_map<PairKey, float> chances_;  // the best of `ways_out_`, by service and host
   float best_chance_ = 0;
+  float best_onwards_ = 0;  // one hop further
 };
 
 // Whether new connections show the path through a neighbour that runs wherever the caller does. Its pooled
@@ -147,14 +157,13 @@ std::vector<ServiceId> NeighboursBehindPools(const PooledCalls& calls, HostId ho
           {service, SecondOf(pool), OwnersChance(calls, host) * signs.ChanceOfOwning(service)});
   }
   std::vector<ServiceId> suspects;
-  const bool any_way_out = !ways_out.empty();
-  const Search search(calls, signs, std::move(ways_out));
+  const Search search(calls, signs, ways_out);
   for (const PairKey entry : calls.host(host).pooled_in) {
     const ServiceId neighbour = FirstOf(entry);
     const HostId source = SecondOf(entry);
     if ((suspects.empty() || suspects.back() != neighbour) &&
         ((source == host && PathShows(calls, host, pair, neighbour)) ||
-         (any_way_out && signs.Possible(neighbour, source) &&
+         (!ways_out.empty() && signs.Possible(neighbour, source) &&
           (search.EntersDirectly(neighbour, source) || search.EntersByDetour(neighbour, source)))))
       suspects.push_back(neighbour);
   }
@@ -165,7 +174,7 @@ bool LeadBackOverPool(const PooledCalls& calls, const PooledSigns& signs,
                       std::span<const PairKey> instances) {
   std::vector<WayOut> ways_out;
   for (const PairKey instance : instances) ways_out.push_back({FirstOf(instance), SecondOf(instance), 1});
-  const Search search(calls, signs, std::move(ways_out));
+  const Search search(calls, signs, ways_out);
   return std::ranges::any_of(calls.host(signs.host()).pooled_in, [&](PairKey entry) {
     // A client outside the catalog may be anyone's proxy.
     return SecondOf(entry) == kNoHost || (signs.Possible(FirstOf(entry), SecondOf(entry)) &&
