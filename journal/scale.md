@@ -76,6 +76,23 @@ mimalloc helps the leader, but not enough, and the roles are one program: linked
 The longest round is 15 times that at 4,000 services, and the mean 12 times, so time grows a little faster than the estate. Still serial, as shares of the rounds' time with five copies: drawing
 conclusions (19%), gathering bids (17%), drawing the map (9%) and following marks (8%).
 
+## Crowded hosts
+
+On 210 real machines, with 55 instances on a host, the leader used 3 cores and published late. We had blamed the checker's changes of the catalog. But the same
+mesh in the simulator, with no such change, spent 206 of its 246 s in the mapper. Three quarters of that asked one question, which services on a host may own a pool, again for
+every link whose search passed that pool. It is now answered once for each searching host and span, and a search looks its ways out up by instance. The finished tests are the same, byte for byte.
+
+| `bench rounds --services 4000 --hosts 200 --rate 140000 --copies 1 --seconds 120 --seed 7901`, quiet, in turn | before (c311ed0) | after |
+| --- | --- | --- |
+| Mean round, s | 2.60, 1.97, 2.25 | 0.75, 0.77, 0.73 |
+| Longest round, s | 5.5, 3.6, 4.9 | 1.5, 1.4, 1.4 |
+| Worst delay of reports, s | 5.9, 3.0, 5.1 | 1.7, 1.7, 1.7 |
+| Controllers' cores | 3.6, 3.0, 3.4 | 1.5, 1.5, 1.5 |
+| Their peak, GiB | 3.4 | 3.4 to 3.5 |
+
+One table for all hosts would save up to another quarter, but needs a lock, and each host's search has its own idea of whose reports are recent.
+The memory is probably the maps: each unexplained channel lists every service on its host, which was 93% of this map's text, and a controller keeps up to eight versions parsed.
+
 ## The slow acknowledgements were not the other cluster's
 
 Two clusters that ran at once had acknowledged their slowest 1% in 758 and 921 ms, and we blamed the shared disk. But a second benchmark on the disk changes nothing.

@@ -249,6 +249,17 @@ TEST_F(DetourTest, AHostThatHasNotReportedItsPoolRulesNothingOut) {
   EXPECT_THAT(Suspects(), ElementsAre(kSide));
 }
 
+TEST_F(DetourTest, APoolsOwnersAreJudgedAgainAfterNewReports) {
+  catalog_.mutable_hosts(kSpare)->set_site("east");
+  Place(kNames, kSpare);
+  AddFlow(kEdge, kNames, kSpare);
+  AddPool(kData, kSide, kApp);
+  PooledDoors doors(kHostCount);
+  EXPECT_THAT(Suspects(doors), IsEmpty()) << "the twin has no such pool";
+  AddPool(kSpare, kSide, kApp);
+  EXPECT_THAT(Suspects(doors), ElementsAre(kSide));
+}
+
 TEST_F(DetourTest, AHopBetweenOtherHostsNeedNotBePooled) {
   const auto relay = static_cast<ServiceId>(catalog_.services_size());
   AddBystanders(kSpare, 1);
