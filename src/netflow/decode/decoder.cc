@@ -27,17 +27,29 @@ void ReadHeader(Cursor& bytes, Message& message) {
   if (bytes.overrun() || (header.protocol == kIpfix && length > whole)) message.fault = "it is cut short";
 }
 
+// NetFlow v9 numbers its scopes apart from its fields. Returns IPFIX's element for one, or 0 to skip it.
+uint16_t ElementOfV9Scope(uint16_t scope) {
+  constexpr uint16_t kInterfaceScope = 2;
+  constexpr uint16_t kLineCardScope = 3;
+  constexpr uint16_t kIngressInterface = 10;
+  constexpr uint16_t kLineCardId = 141;
+  if (scope == kInterfaceScope) return kIngressInterface;
+  return scope == kLineCardScope ? kLineCardId : 0;
+}
+
 Template ReadTemplate(Cursor& set, uint16_t protocol, bool options) {
   Template definition;
   definition.set_id(set.Read<uint16_t>());
   definition.set_options(options);
   size_t count = set.Read<uint16_t>();
+  const size_t v9_scopes = options && protocol == kNetflow9 ? count / kFieldLength : 0;
   if (options && protocol == kNetflow9) count = (count + set.Read<uint16_t>()) / kFieldLength;
   if (options && protocol == kIpfix && count != 0) set.Read<uint16_t>();  // how many of them are the scope
   for (size_t i = 0; i < count && !set.overrun(); ++i) {
     pb::ExporterMemory::Field& field = *definition.add_fields();
     field.set_element(set.Read<uint16_t>());
     field.set_length(set.Read<uint16_t>());
+    if (i < v9_scopes) field.set_element(ElementOfV9Scope(field.element()));
     if (protocol == kIpfix && (field.element() & kEnterpriseBit) != 0) {
       set.Read<uint32_t>();
       field.set_element(0);
@@ -65,7 +77,7 @@ Decoder::Decoder(const pb::ExporterMemory& memory) {
   for (const pb::ExporterMemory::Domain& saved : memory.domains()) {
     Domain& domain = domains_[{saved.protocol(), saved.id()}];
     for (const Template& definition : saved.templates()) Define(domain, definition);
-    for (const auto& entry : saved.sampling()) domain.options.sampling[entry.first] = entry.second;
+    for (const auto& entry : saved.sampling()) domain.options.sampling.Set(entry.first, entry.second);
   }
   changed_ = false;
 }
@@ -189,7 +201,8 @@ std::optional<pb::ExporterMemory> Decoder::TakeChangedMemory() {
     saved.set_protocol(key.first);
     saved.set_id(key.second);
     for (const auto& [id, layout] : domain.layouts) *saved.add_templates() = layout.definition();
-    saved.mutable_sampling()->insert(domain.options.sampling.begin(), domain.options.sampling.end());
+    for (const auto& [sampler, one_in] : domain.options.sampling.all())
+      (*saved.mutable_sampling())[sampler] = one_in;
   }
   return memory;
 }

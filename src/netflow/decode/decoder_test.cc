@@ -27,8 +27,10 @@ class Decoding : public testing::Test {
   }
   // One options record. Each pair is an element and its value.
   void Describe(std::pair<uint16_t, uint16_t> scope, std::pair<uint16_t, uint16_t> option) {
-    Decode(Set(3, Bytes(257, 2) + Bytes(2, 2) + Bytes(1, 2) + Bytes(scope.first, 2) + Bytes(2, 2) +
-                      Bytes(option.first, 2) + Bytes(2, 2)) +
+    const bool ipfix = header_.protocol == kIpfix;
+    const std::string sizes = ipfix ? Bytes(2, 2) + Bytes(1, 2) : Bytes(4, 2) + Bytes(4, 2);
+    Decode(Set(ipfix ? 3 : 1, Bytes(257, 2) + sizes + Bytes(scope.first, 2) + Bytes(2, 2) +
+                                  Bytes(option.first, 2) + Bytes(2, 2)) +
            Set(257, Bytes(scope.second, 2) + Bytes(option.second, 2)));
   }
 
@@ -110,6 +112,39 @@ TEST_F(Decoding, ASelectorWithNoIdIsReplacedOnlyByItsLike) {
   EXPECT_EQ(One({}, "").sampling, 100);
   Describe({kInterface, 1}, {34, 1});
   EXPECT_EQ(One({}, "").sampling, 1);
+}
+
+TEST_F(Decoding, AnUnsampledPlaceHidesNoSampledOne) {
+  const std::vector<std::pair<uint16_t, uint16_t>> scopes = {
+      {kIpfix, 14}, {kIpfix, 138}, {kIpfix, 141}, {kNetflow9, 2}, {kNetflow9, 3}};
+  for (const auto& [protocol, scope] : scopes) {
+    header_.protocol = protocol;
+    ++header_.domain;
+    Describe({scope, 1}, {34, 100});
+    Describe({scope, 2}, {34, 1});
+    EXPECT_EQ(One({}, "").sampling, 100) << scope;
+    Describe({scope, 1}, {34, 1});
+    EXPECT_EQ(One({}, "").sampling, 1) << scope;
+  }
+}
+
+TEST_F(Decoding, ARestartedExporterReplacesItsRate) {
+  constexpr uint16_t kMeteringProcess = 143;
+  Describe({kMeteringProcess, 1}, {34, 100});
+  Describe({kMeteringProcess, 2}, {34, 1});
+  EXPECT_EQ(One({}, "").sampling, 1);
+}
+
+TEST_F(Decoding, ASamplerBeyondTheLimitStillCounts) {
+  constexpr uint16_t kInterface = 10;
+  constexpr uint16_t kSampled = Samplers::kMost + 2;
+  for (uint16_t interface = 1; interface <= kSampled + 1; ++interface)
+    Describe({kInterface, interface}, {34, interface == kSampled ? 100 : 1});
+  EXPECT_EQ(One({}, "").sampling, 100);
+  const pb::ExporterMemory memory = decoder_.TakeChangedMemory().value();
+  EXPECT_EQ(memory.domains(0).sampling_size(), Samplers::kMost + 1);
+  decoder_ = Decoder(memory);
+  EXPECT_EQ(One({}, "").sampling, 100);
 }
 
 TEST_F(Decoding, AHashSelectorInOptionsAppliesToEveryFlowThatNamesNoOther) {

@@ -22,7 +22,8 @@ enum class Slot : uint8_t {
   kStartNanos, kStartMicros, kStartDelta, kStartMillis, kStartUptime, kStartSeconds,
   kEndNanos, kEndMicros, kEndDelta, kEndMillis, kEndUptime, kEndSeconds,
   kBootMillis, kSampler, kSamplingInterval, kTaken, kSkipped, kSampleSize, kPopulation, kProbability,
-  kPacketAlgorithm, kFlowAlgorithm, kHashMin, kHashMax, kSelectedMin, kSelectedMax, kInterface,
+  kPacketAlgorithm, kFlowAlgorithm, kHashMin, kHashMax, kSelectedMin, kSelectedMax,
+  kIngress, kEgress, kObservationPoint, kLineCard,
   kIgnored,
 };
 // clang-format on

@@ -8,7 +8,6 @@ using enum Slot;
 
 constexpr int64_t kNtpToUnixSeconds = 2'208'988'800;
 constexpr uint64_t kLatestMillis = uint64_t{1} << 44;  // five centuries ahead
-constexpr size_t kMaxSamplers = 256;
 
 // Two plain words stay in registers, where an optional would go through memory for every record.
 struct Stamp {
@@ -121,11 +120,7 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
 bool ReadOptions(const Record& record, Options& options) {
   if (record.Has(kBootMillis)) options.boot = FromMillis(record.Number(kBootMillis));
   const std::optional<uint32_t> sampling = DeclaredSampling(record);
-  if (!sampling) return false;
-  const uint64_t sampler = SamplerOf(record);
-  if (options.sampling.size() >= kMaxSamplers && !options.sampling.contains(sampler)) return false;
-  const auto [entry, is_new] = options.sampling.emplace(sampler, *sampling);
-  return std::exchange(entry->second, *sampling) != *sampling || is_new;
+  return sampling && options.sampling.Set(SamplerOf(record), *sampling);
 }
 
 }  // namespace ripplemap::netflow

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <utility>
 
 namespace ripplemap::netflow {
 namespace {
@@ -11,6 +12,8 @@ using enum Slot;
 // IANA's selector algorithms from this one on select by a hash (6 to 8) or by a flow's state (9).
 constexpr uint64_t kFirstHashAlgorithm = 6;
 constexpr int kIdBits = 31;  // left to the IDs that exporters give
+constexpr uint64_t kExcessSamplers = std::numeric_limits<uint64_t>::max();
+constexpr uint32_t kPlaceMixer = 0x9e3779b1;
 
 uint32_t OneIn(double packets, double taken) {
   if (!(taken > 0)) return 1;
@@ -53,6 +56,17 @@ uint32_t ByHashRange(const Record& record) {
 
 }  // namespace
 
+bool Samplers::Set(uint64_t sampler, uint32_t one_in) {
+  if (all_.size() - all_.count(kExcessSamplers) >= kMost && !all_.contains(sampler))
+    sampler = kExcessSamplers;
+  const auto [entry, is_new] = all_.emplace(sampler, one_in);
+  if (sampler == kExcessSamplers) one_in = Sparser(entry->second, one_in);
+  if (std::exchange(entry->second, one_in) == one_in && !is_new) return false;
+  sparsest_ = 1;
+  for (const auto& known : all_) sparsest_ = Sparser(sparsest_, known.second);
+  return true;
+}
+
 std::optional<uint32_t> DeclaredSampling(const Record& record) {
   const std::optional<uint32_t> counted = ByCountOrChance(record);
   if (!record.Has(kPacketAlgorithm, kFlowAlgorithm, kHashMax, kSelectedMax) || !SelectsByContent(record))
@@ -62,21 +76,23 @@ std::optional<uint32_t> DeclaredSampling(const Record& record) {
 
 uint64_t SamplerOf(const Record& record) {
   if (record.Has(kSampler)) return record.Number(kSampler);
-  const uint64_t kind = (record.Number(kInterface) << 1) + (SelectsByContent(record) ? 1 : 0);
+  // Not by the whole scope: a process's ID is new at each start, so its old rate would never be replaced.
+  uint32_t place = 0;
+  for (const Slot slot : {kLineCard, kObservationPoint, kEgress, kIngress})
+    place = place * kPlaceMixer + record.Number(slot);
+  const uint64_t kind = (uint64_t{place} << 1) + (SelectsByContent(record) ? 1 : 0);
   return kind << kIdBits;
 }
 
 uint32_t SamplingOf(const Record& record, const Samplers& samplers) {
   const std::optional<uint32_t> own = DeclaredSampling(record);
+  const auto& known = samplers.all();
   // A record that was made from every packet may still have passed a selection of flows.
-  if (own && (*own != 1 || samplers.empty())) return *own;
+  if (own && (*own != 1 || known.empty())) return *own;
   const uint64_t id = record.Number(kSampler);
-  if (samplers.empty()) return id == 0 ? 1 : kUnknownSampling;
-  if (const auto named = samplers.find(id); record.Has(kSampler) && named != samplers.end())
-    return named->second;
-  uint32_t sparsest = 1;
-  for (const auto& sampler : samplers) sparsest = Sparser(sparsest, sampler.second);
-  return sparsest;
+  if (known.empty()) return id == 0 ? 1 : kUnknownSampling;
+  const auto named = record.Has(kSampler) ? known.find(id) : known.end();
+  return named == known.end() ? samplers.sparsest() : named->second;
 }
 
 }  // namespace ripplemap::netflow
