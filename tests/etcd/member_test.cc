@@ -235,7 +235,7 @@ TEST_F(EtcdMembers, AMemberThatIsKeptFromStartingIsNotTakenForALostDisk) {
   ExpectOnEveryMember("head", "after");
 }
 
-// The last cause spares an empty folder, as a shortage may.
+// The last two causes spare an empty folder, as a shortage may.
 TEST_F(EtcdMembers, AMemberWhoseEtcdFailsForAnotherCauseIsNotTakenForALostDisk) {
   LeaveAnEntryOnTheFirstMemberAlone();
   StartDoomed(1, "kill -KILL $$");
@@ -243,6 +243,8 @@ TEST_F(EtcdMembers, AMemberWhoseEtcdFailsForAnotherCauseIsNotTakenForALostDisk) 
   SleepFor(6 * kSecond);
   SetDoom("exit 1");
   SleepFor(6 * kSecond);
+  SetDoom(R"([ -d "${2#*=}/member" ] && kill -KILL $$)");
+  AwaitProblem(1, "may be sound: it did not exit by itself again");
   SetDoom(R"([ -d "${2#*=}/member" ] && echo 'runtime: failed to create new OS thread' && exit 2)");
   AwaitProblem(1, "may be sound: failed to create new os thread");
   SetDoom("");
