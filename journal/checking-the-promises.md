@@ -206,3 +206,34 @@ leader's plans expire.
 | a495c6b | 7501 | 407 | Every promise held. 1 of 4,731 holds went over 5 ms, during a stall |
 | 1c99b88 | 7511 to 7515 | 1,031 | Every promise held. 3 of 20,360 holds lasted 5.0 to 5.6 ms, each during a stall. No agent was too slow to stop, no edge was removed, and no etcd member was refilled in its seat |
 | a858eb3 | 7601 to 7603 | 944 | Every promise held. 39 of 12,718 holds lasted over 5 ms, each during a stall. Acknowledgements resumed within 1.48 s and publishing within 3.38 s |
+
+## A fourth reading
+
+Commits c311ed0 to 7004e6e were read again, and their changes tried as a user would.
+
+| change to a test | as strict as before? |
+| --- | --- |
+| Three etcd tests share their set-up | Yes. The steps are the same |
+| The test of an etcd that is killed as it starts got two more causes | **No.** Its kill also hit the new trial on an empty folder, so a build that read a kill as damage passed. A kill that spares the empty folder is now a fourth cause, and that build fails |
+| `Await` replaces the wait for a learner; a member that only crashed also has its etcd killed | Yes: the same 2 minutes, and more assertions |
+| The real stack has its own IPC namespace, and prints a failed server's log | Yes. The 90 s and every assertion stay, and the error is raised again. A run left no shared memory behind |
+| A late request, in the controller's, the API's and the page's tests | Stricter. The pause is now read from the status, which takes it from the same settings |
+| The decoder's, the perimeter's and the commands' tests | They only grew |
+| The unit's test is new | It repeats the unit's lines, so it shows that they stay and not that they work |
+
+| change to the product | found |
+| --- | --- |
+| Sampling | **Sampled flows still passed for complete.** An unsampled NetFlow v9 interface, egress interface, observation point or line card erased a sampled one's rate, and a selector after the 256th was ignored. Both are fixed. Telling selectors apart by their whole scope would keep a restarted process's old rate for ever |
+| The node's unit | **A config that worked under 0.1.0 can stop its node,** if it names a shared file such as `../ca.pem`, or a `data_dir` elsewhere in `/var/lib/ripplemap`. The error names the path. [deployment.md](../docs/deployment.md#what-the-units-may-do) now has remedies. We imitated the unit's mounts by hand, and have not tried the remedies under systemd |
+| Late pauses | A resume that was sent to a frozen controller and given up was dropped. Plain requests, HTTP/1.0 and 20 at once all worked. A `revision` in the body is ignored, which the docs now say: refusing bodies would break scripts that send one |
+| Perimeters | No wrong answer. A dry run that finds only clients' records still says that nothing was recorded, and exits with 1 |
+| etcd's supervisor | No way to lose a write. In seed 8102 an etcd exited on a full disk that was freed a moment later, and the new trial rightly found that its data might be sound. The others had a quorum, so it was replaced all the same |
+
+| commit | seeds | faults | verdict |
+| --- | --- | --- | --- |
+| 08b80f9 | 8101 to 8103 | 0 | Never began: the programs had been copied without the clock library |
+| 08b80f9 | 8101 | 450 | Every promise held. 3 of 5,857 holds lasted 5.6 to 7.1 ms, each during a stall |
+| 08b80f9 | 8102 | 451 | Every promise held. None of 5,893 holds lasted over 5 ms |
+| 08b80f9 | 8103 | 450 | Every promise held. None of 5,842 holds lasted over 5 ms |
+
+No edge was removed in these runs, and no etcd member was refilled in its seat.
