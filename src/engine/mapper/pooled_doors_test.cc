@@ -144,6 +144,17 @@ TEST_F(PooledDoorsTest, TheSameLinkAwayFromTheNeighbourClearsItOnlyInACrowd) {
   EXPECT_THAT(Suspects(), IsEmpty());
 }
 
+TEST_F(PooledDoorsTest, ALesserLinkThatIsAlikeClearsNobody) {
+  Place(kFront, kSpare);
+  ShowLink(kSpare);
+  LinkSummary& strongest = ShowLink(kSpare);
+  strongest.set_lag_us(2000);
+  strongest.set_information(1);
+  AddPool(kSpare, kSide, kApp);
+  AddBystanders(kApp);
+  EXPECT_THAT(Suspects(), ElementsAre(kSide));
+}
+
 TEST_F(PooledDoorsTest, ASuspectStaysForHalfAsLongAsItStood) {
   PooledDoors doors(kHostCount);
   const auto suspects_after = [&](Micros time) {

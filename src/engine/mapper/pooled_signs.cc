@@ -52,9 +52,20 @@ float CallsFromBase(const LinkSummary& link) {
 // A repeated call follows its own reply in the same way whoever makes it.
 bool IsRepeat(const LinkSummary& link) { return Follows(link) && link.after() == link.callee(); }
 
+// The strongest clear link of the same kind among another host's. With a choice of several, one would too
+// often be alike by chance.
+const LinkSummary* Counterpart(const LinkSummary& link, std::span<const LinkSummary> others) {
+  const LinkSummary* best = nullptr;
+  for (const LinkSummary& other : others) {
+    if (other.clear() && !other.refuted() && other.tie() == link.tie() && other.after() == link.after() &&
+        other.sharp() == link.sharp() && (best == nullptr || other.information() > best->information()))
+      best = &other;
+  }
+  return best;
+}
+
 bool Alike(const LinkSummary& a, const LinkSummary& b) {
-  return a.tie() == b.tie() && a.after() == b.after() && a.sharp() == b.sharp() && !IsRepeat(a) &&
-         !a.refuted() && !b.refuted() &&
+  return !IsRepeat(a) && !a.refuted() &&
          Within(a.sharp() ? kSharpLagsAlike : kWideLagsAlike, static_cast<float>(a.lag_us()),
                 static_cast<float>(b.lag_us())) &&
          Within(kCallsAlike, CallsFromBase(a), CallsFromBase(b));
@@ -137,9 +148,9 @@ bool PooledSigns::Comparable(HostId id) const {
 std::vector<HostId> PooledSigns::HostsShowing(const LinkSummary& link) const {
   std::vector<HostId> hosts;
   for (const HostId other : calls_.catalog().HostsOf(caller_)) {
-    const auto alike = [&](const LinkSummary& there) { return there.clear() && Alike(link, there); };
-    if (other != host_ && std::ranges::any_of(calls_.host(other).LinksOf(caller_, callee_), alike))
-      hosts.push_back(other);
+    if (other == host_) continue;
+    const LinkSummary* there = Counterpart(link, calls_.host(other).LinksOf(caller_, callee_));
+    if (there != nullptr && Alike(link, *there)) hosts.push_back(other);
   }
   return hosts;
 }
