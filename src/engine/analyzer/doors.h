@@ -124,7 +124,7 @@ class Doorway {
   bool OpenedWellBefore(Offset anchor, const Call& call, DoorSet doors) const {
     const Offset latest = timeline_.TickOf(call.start) - kLeeway;
     if (latest < anchor) return false;
-    if (doors != 0 && FirstOpening(anchor, latest, doors & ~SetOf(kSiblingDoor)) < latest) return true;
+    if (FirstOpening(anchor, latest, doors | SetOf(kSiblingDoor)) < latest) return true;
     for (const Call& earlier : timeline_.calls().From(anchor)) {
       if (timeline_.TickOf(earlier.start) >= latest) break;
       if (earlier.local && IsSibling(earlier) &&
