@@ -77,11 +77,11 @@ def pooled_and_in_lockstep(s: Scene) -> None:
 
 def returns_beside_own_call(s: Scene) -> None:
     """a calls b: a few requests come back over a pool, and the neighbour calls w as a does, and then b."""
-    s.client(call("a/out"), rate=37)
-    s.client(call("a/own"), rate=22)
-    endpoints = {"out": [work(0.25, 0.1), call("p", wait=False), work(3)], "own": [work(0.6, 0.6), call("w")]}
+    s.client(call("a/out"), rate=100)
+    s.client(call("a/own"), rate=60)
+    endpoints = {"out": [work(0.25, 0.1), call("p", wait=False), work(4)], "own": [work(0.9, 0.6), call("w")]}
     s.service("a", "12", endpoints=endpoints, instant=True)
-    s.service("p", "3", work(0.3, 0.1), call("n", probability=0.1, reuse=1))
+    s.service("p", "3", work(0.3, 0.1), call("n", probability=0.2, reuse=1))
     s.service("n", "145", work(0.15), call("w"), work(0.1), call("b"), instant=True)
     s.service("w", "6")
     s.service("b", "6", work(1))

@@ -92,7 +92,7 @@ void CompanionStudy::ReadAwaited(const Retrace& trace, const Trace& forwards, fl
 }
 
 void CompanionStudy::ReadStop(const Trace::Stop& from, const Trace::Stop& stop, float sign) {
-  if (!stop.clear || !stop.sole || !stop.narrow ||
+  if (!stop.clear || stop.exposed || !stop.sole || !stop.narrow ||
       (from.call != nullptr && from.call->channel == stop.call->channel))
     return;
   const bool first = from.call == nullptr;

@@ -119,12 +119,18 @@ class Doorway {
     return first;
   }
 
+  // Whether an earlier call of the step could have come back over a pool in time to cause `call`.
+  bool SiblingMayHaveReturned(Offset anchor, const Call& call) const {
+    const Offset latest = timeline_.TickOf(call.start) - kLeeway;
+    return latest >= anchor && FirstOpening(anchor, latest, SetOf(kSiblingDoor)) < latest;
+  }
+
   // Whether one of `doors`, or a call of the same step to a neighbour, opened too long before `call` for
   // the two to be calls made together.
   bool OpenedWellBefore(Offset anchor, const Call& call, DoorSet doors) const {
     const Offset latest = timeline_.TickOf(call.start) - kLeeway;
     if (latest < anchor) return false;
-    if (FirstOpening(anchor, latest, doors | SetOf(kSiblingDoor)) < latest) return true;
+    if (doors != 0 && FirstOpening(anchor, latest, doors & ~SetOf(kSiblingDoor)) < latest) return true;
     for (const Call& earlier : timeline_.calls().From(anchor)) {
       if (timeline_.TickOf(earlier.start) >= latest) break;
       if (earlier.local && IsSibling(earlier) &&

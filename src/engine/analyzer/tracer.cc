@@ -25,7 +25,7 @@ void AddStop(const Trace::Stop& stop, size_t after, Trace& trace) {
     if (known.call != stop.call) continue;
 
     const auto standing = [](const Trace::Stop& one) {
-      return std::tuple(one.clear, one.trusted, one.narrow);
+      return std::tuple(one.clear, one.trusted, one.narrow, !one.exposed);
     };
     const float weight = std::max(known.weight, stop.weight);
     const bool proved = known.proved || stop.proved;
@@ -76,8 +76,10 @@ void Tracer::FollowLink(size_t stop, Link& link, Trace& trace) const {
 
   const Step& step = model_.steps()[from.step];
   const Doorway doorway = step.DoorwayOf(link, timeline_, facts_);
-  const Offset door =
-      from.clear && link.clear() ? doorway.FirstOpening(from.time, until, link.doors().raced()) : -kNever;
+  const bool may_be_strays = from.exposed && link.calls_per_anchor() < kMostStrays;
+  const Offset door = from.clear && link.clear() && !may_be_strays
+                          ? doorway.FirstOpening(from.time, until, link.doors().raced())
+                          : -kNever;
   const auto clear = [&](const Call& call) {
     return call.start < door &&
            (link.keeps_time() || !from.answer.MayHaveCaused(call.start, call.end, timeline_));
@@ -110,7 +112,8 @@ void Tracer::FollowLink(size_t stop, Link& link, Trace& trace) const {
     AddStop({model_.StepAfter(call->channel, facts_.channels), call->end, weight, call, own,
              from.trusted && (step.is_arrival() || link.trusted()), from.awaited && link.awaited(), stop,
              from.answer, &link, sole, from.narrow && law.narrow(),
-             from.proved && own && sole && law.narrow() && link.trusted()},
+             from.proved && own && sole && law.narrow() && link.trusted(),
+             own && (from.exposed || doorway.SiblingMayHaveReturned(from.time, *call))},
             stop, trace);
   }
 }

@@ -26,6 +26,9 @@ struct Trace {
     bool narrow = true;          // no link on the way was broad, and so apt to find a neighbour's calls
     bool proved =
         true;  // by some way here, every hop is clear, narrow and sole, and coins were seen to move it
+    // A call on the way may be a pooled neighbour's, reached through an earlier call. No link shows what that
+    // neighbour does next, so it would pass for a rare call of this service.
+    bool exposed = false;
   };
   // The calls found on one link from one stop.
   struct Find {
