@@ -144,14 +144,19 @@ TEST_F(PooledDoorsTest, TheSameLinkAwayFromTheNeighbourClearsItOnlyInACrowd) {
   EXPECT_THAT(Suspects(), IsEmpty());
 }
 
-TEST_F(PooledDoorsTest, ALesserLinkThatIsAlikeClearsNobody) {
+TEST_F(PooledDoorsTest, NotIfAnotherLinkThereIsStrongerOrAddsManyCalls) {
   Place(kFront, kSpare);
   ShowLink(kSpare);
-  LinkSummary& strongest = ShowLink(kSpare);
-  strongest.set_lag_us(2000);
-  strongest.set_information(1);
+  LinkSummary& another = ShowLink(kSpare);
+  another.set_lag_us(2000);
+  another.set_information(1);
+  another.set_calls_per_step(0.1F);
   AddPool(kSpare, kSide, kApp);
   AddBystanders(kApp);
+  EXPECT_THAT(Suspects(), ElementsAre(kSide));
+  another.set_clear(false);
+  EXPECT_THAT(Suspects(), IsEmpty());
+  another.set_calls_per_step(1);
   EXPECT_THAT(Suspects(), ElementsAre(kSide));
 }
 

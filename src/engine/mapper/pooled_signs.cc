@@ -52,20 +52,32 @@ float CallsFromBase(const LinkSummary& link) {
 // A repeated call follows its own reply in the same way whoever makes it.
 bool IsRepeat(const LinkSummary& link) { return Follows(link) && link.after() == link.callee(); }
 
+bool SameKind(const LinkSummary& a, const LinkSummary& b) {
+  return a.tie() == b.tie() && a.after() == b.after() && a.sharp() == b.sharp() && !a.refuted() &&
+         !b.refuted();
+}
+
+// Those of `link` and of all others of its kind, clear or not.
+float CallsOfKind(const LinkSummary& link, std::span<const LinkSummary> links) {
+  float calls = 0;
+  for (const LinkSummary& other : links) calls += SameKind(link, other) ? CallsFromBase(other) : 0;
+  return calls;
+}
+
 // The strongest clear link of the same kind among another host's. With a choice of several, one would too
 // often be alike by chance.
 const LinkSummary* Counterpart(const LinkSummary& link, std::span<const LinkSummary> others) {
   const LinkSummary* best = nullptr;
   for (const LinkSummary& other : others) {
-    if (other.clear() && !other.refuted() && other.tie() == link.tie() && other.after() == link.after() &&
-        other.sharp() == link.sharp() && (best == nullptr || other.information() > best->information()))
+    if (other.clear() && SameKind(link, other) &&
+        (best == nullptr || other.information() > best->information()))
       best = &other;
   }
   return best;
 }
 
 bool Alike(const LinkSummary& a, const LinkSummary& b) {
-  return !IsRepeat(a) && !a.refuted() &&
+  return !IsRepeat(a) &&
          Within(a.sharp() ? kSharpLagsAlike : kWideLagsAlike, static_cast<float>(a.lag_us()),
                 static_cast<float>(b.lag_us())) &&
          Within(kCallsAlike, CallsFromBase(a), CallsFromBase(b));
@@ -149,8 +161,11 @@ std::vector<HostId> PooledSigns::HostsShowing(const LinkSummary& link) const {
   std::vector<HostId> hosts;
   for (const HostId other : calls_.catalog().HostsOf(caller_)) {
     if (other == host_) continue;
-    const LinkSummary* there = Counterpart(link, calls_.host(other).LinksOf(caller_, callee_));
-    if (there != nullptr && Alike(link, *there)) hosts.push_back(other);
+    const std::span<const LinkSummary> links = calls_.host(other).LinksOf(caller_, callee_);
+    const LinkSummary* there = Counterpart(link, links);
+    if (there != nullptr && Alike(link, *there) &&
+        Within(kCallsAlike, CallsOfKind(link, links_), CallsOfKind(link, links)))
+      hosts.push_back(other);
   }
   return hosts;
 }
