@@ -85,3 +85,52 @@ def returns_beside_own_call(s: Scene) -> None:
     s.service("n", "145", work(0.15), call("w"), work(0.1), call("b"), instant=True)
     s.service("w", "6")
     s.service("b", "6", work(1))
+
+
+def doors_before_the_request(s: Scene) -> None:
+    """a calls b: its neighbour does, whose door the same client opened twice just before."""
+    s.client(call("p/twice"), call("a", probability=0.6), on="1", rate=10)
+    s.service("a", "123", work(8, 0.1), call("w"), call("p/slow"), work(1, 0.1), instant=True)
+    endpoints = {"twice": [call("n", count=2), work(0.3, 0.1)], "slow": [work(8, 0.1), call("n"), work(8)]}
+    s.service("p", "2", endpoints=endpoints, instant=True)
+    s.service("n", "1", work(0.3, 0.1), call("b"), work(1, 0.1), instant=True)
+    s.service("w", "34", work(3, 0.1), instant=True)
+    s.service("b", "4", work(0.1, 0.1), instant=True)
+
+
+def first_call_moves_unheld(s: Scene) -> None:
+    """a calls b: its neighbour does, behind a door, and again one hold later for a request in lockstep."""
+    s.client(together(to("a/inner"), to("a/idle")), on="2", rate=10)
+    endpoints = {"inner": [work(0.3, 0.1), call("n", probability=0.6), work(8)], "idle": [call("e"), work(8)]}
+    s.service("a", "12", endpoints=endpoints, instant=True)
+    again = together(to("b", count=2), to("w"))
+    s.service("n", "1", call("b"), work(0.03, 0.1), again, call("b"), work(8), instant=True)
+    s.service("e", "1")
+    s.service("w", "4", work(3, 0.1), instant=True)
+    s.service("b", "34", work(0.1, 0.1), instant=True)
+
+
+def meets_at_gateway(s: Scene) -> None:
+    """a reaches b: a held request gets to the gateway together with another that the same client set off."""
+    s.client(together(to("a"), to("c", probability=0.6)), on="1", rate=10)
+    s.service("a", "2", work(0.3, 0.1), call("g/idle"), instant=True)
+    s.service("c", "1", work(1, 0.1), call("w"), work(0.3, 0.1), call("g/on", count=2), instant=True)
+    s.service("g", "1", endpoints={"idle": [work(8)], "on": [work(0.03, 0.1), call("b")]}, instant=True)
+    s.service("w", "4", work(3, 0.1), instant=True)
+    s.service("b", "34", work(3, 0.1), instant=True)
+
+
+def callers_calls_before_and_after(s: Scene) -> None:
+    """a calls b: its callers do after its answer, and as often shortly before, which hides that they wait."""
+    short, long = work(0.1, 0.1), work(0.3, 0.1)
+    s.client(call("p"), together(to("q"), to("c/0", probability=0.6), to("c/1")), on="1", rate=10)
+    s.service("p", "12", work(0.5, 0.1), call("q"), instant=True)
+    s.service("q", "1", work(1.15, 0.1), call("a"), long, call("b"), instant=True)
+    first = [together(to("e", count=2, probability=0.6), to("z")), long, call("a", probability=0.2)]
+    second = [together(to("x"), to("a")), short, together(to("b", probability=0.6), to("x")), work(8, 0.1)]
+    s.service("c", "12", endpoints={"0": first, "1": second}, instant=True)
+    s.service("e", "1", work(8, 0.1), call("z", probability=0.2), call("a"), long, instant=True)
+    s.service("a", "1", work(0.5, 0.1), instant=True)
+    s.service("b", "12", long, instant=True)
+    s.service("x", "4", short, instant=True)
+    s.service("z", "4", work(0.5, 0.1), instant=True)

@@ -8,7 +8,6 @@ namespace ripplemap {
 namespace {
 
 constexpr float kBound = 2;  // in standard errors
-constexpr Offset kDecoyScatter = 8000;
 constexpr float kLeastHolds = 4;
 constexpr float kHoldsToStayCleared = 40;
 constexpr float kSpreadOfACoin = 0.5F;
@@ -25,6 +24,13 @@ constexpr float kLeastSpread = 0.2F;  // assumed of the mass at one anchor, rela
 
 }  // namespace
 
+Offset ScatteredGap(Offset anchor, const LagLaw& law) {
+  constexpr Offset kLeastScatter = 8000;
+  constexpr Offset kLawsScattered = 4;
+  return kDecoyGap +
+         static_cast<Offset>(Scatter(anchor) % std::max(kLeastScatter, kLawsScattered * law.last()));
+}
+
 void DoorAudit::Add(Offset anchor, float weight, std::span<const Hit> hits, const LagLaw& law,
                     const Timeline& timeline, const Doorway& doorway,
                     absl::FunctionRef<void(const Hit&)> raced) {
@@ -40,9 +46,7 @@ void DoorAudit::Add(Offset anchor, float weight, std::span<const Hit> hits, cons
   by_lag.assign(hits.begin(), hits.end());
   std::ranges::sort(by_lag, {}, &Hit::lag);
   openings.clear();
-  // At a fixed distance, the door of a call that is repeated at just that interval would pass for chance.
-  const auto scatter = static_cast<Offset>(Scatter(anchor) % kDecoyScatter);
-  for (const Offset from : {anchor, anchor - timeline.TickOf(law.last() + kDecoyGap + scatter)}) {
+  for (const Offset from : {anchor, anchor - timeline.TickOf(law.last() + ScatteredGap(anchor, law))}) {
     doorway.ForEach(from, from + by_lag.back().lag + 1, kAllDoors,
                     [&](Door door, Offset time, const Request*) {
                       openings.push_back({time - from, door, from == anchor});

@@ -14,6 +14,9 @@ namespace ripplemap {
 
 // Decoys are taken from at least this long before the moment that they stand in for.
 inline constexpr Offset kDecoyGap = 2000;
+// Such a gap that varies from anchor to anchor. At a fixed one, whatever the same client did just that long
+// before would pass for chance.
+Offset ScatteredGap(Offset anchor, const LagLaw& law);
 
 // Holds beyond this many tell nothing more.
 inline constexpr float kEnoughHolds = 2000;

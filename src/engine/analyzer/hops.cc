@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kTrialsFollowed = 24;  // for each service and span
 constexpr float kHundredths = 100;
 constexpr float kLeastWeight = 0.2F;
+constexpr float kSeldom = 0.2F;
+constexpr Offset kLongestHold = 5 * kMillisecond;
 constexpr Offset kAheadOfAnswer = 3 * kMillisecond;
 constexpr Offset kLongestBatchWait = 50 * kMillisecond;
 
@@ -42,11 +44,8 @@ class Recorder {
   void AddTrial(ServiceModel& model, const Request& request) {
     const Coin& coin = request.coin;
     // The request lasts as long from either time, so that its coin doesn't show.
-    const auto from = [&](Offset time) {
-      return Trace::Stop{.time = time, .answer = Answer(request).Shifted(time - request.released())};
-    };
     AddRequest(model, request, uint32_t{coin.odds} << 1 | (coin.marked ? 1 : 0),
-               from(request.start + coin.hold_us), from(request.start));
+               StartAt(request, request.start + coin.hold_us), StartAt(request, request.start));
   }
 
   // A request that queues behind another lasts just long enough to cover that one's calls. Cutting the
@@ -61,8 +60,8 @@ class Recorder {
   void AddRequest(ServiceModel& model, const Request& request, uint32_t coin, const Trace::Stop& from,
                   const Trace::Stop& decoy) {
     const int before = hops_.callees_size();
-    AddCalls(model, from, 1);
-    AddCalls(model, decoy, -1);
+    AddCalls(model, request, from, 1);
+    AddCalls(model, request, decoy, -1);
     if (hops_.callees_size() == before) return;
     hops_.add_tags(request.tag);
     hops_.add_services(model.service());
@@ -70,18 +69,33 @@ class Recorder {
     hops_.add_call_counts(hops_.callees_size() - before);
   }
 
-  void AddCalls(ServiceModel& model, const Trace::Stop& from, float sign) {
+  // Whether another request to the same service fits a first call too. Where that is seldom chance, the two
+  // may come in lockstep, and a hold may have brought them together.
+  bool Shared(const Request& request, const Trace::Stop& stop) const {
+    const std::span<const Request> all = timeline_.RequestsTo(request.service);
+    const LagLaw& law = stop.link->law();
+    if (static_cast<float>(all.size()) * static_cast<float>(law.last() - law.first()) > kSeldom * kSpanLength)
+      return false;
+    const Offset earliest = stop.call->start - law.last();
+    const Offset latest = stop.call->start - law.first();
+    return std::any_of(std::ranges::lower_bound(all, earliest - kLongestHold, {}, &Request::start),
+                       std::ranges::upper_bound(all, latest, {}, &Request::start), [&](const Request& other) {
+                         return other.tag != request.tag && other.released() >= earliest &&
+                                other.released() <= latest;
+                       });
+  }
+
+  void AddCalls(ServiceModel& model, const Request& request, const Trace::Stop& from, float sign) {
     Tracer(timeline_, facts_, model).Follow(from, trace_);
     sure_.assign(trace_.stops.size(), true);
     for (size_t i = 1; i < trace_.stops.size(); ++i) {
       const Trace::Stop& stop = trace_.stops[i];
       const Call* before = trace_.stops[stop.parent].call;
       // A callee that answers in batches sets off other requests' calls at the same moment.
-      sure_[i] =
-          sure_[stop.parent] && stop.clear && stop.trusted && stop.weight >= kLeastWeight &&
-          OwnTiming(*stop.call, from.answer) &&
-
-          (before == nullptr || !timeline_.EndsWithAnother(*before, before->start - kLongestBatchWait));
+      sure_[i] = sure_[stop.parent] && stop.clear && stop.trusted && stop.weight >= kLeastWeight &&
+                 OwnTiming(*stop.call, from.answer) &&
+                 !(before == nullptr ? Shared(request, stop)
+                                     : timeline_.EndsWithAnother(*before, before->start - kLongestBatchWait));
       if (!sure_[i]) continue;
       hops_.add_call_tags(stop.call->tag);
       hops_.add_callees(facts_.channels.service(stop.call->channel));

@@ -128,7 +128,9 @@ void Link::AddHeldAnswer(const Anchor& anchor, std::span<const Hit> hits, const 
   for (const Hit& hit : hits) ahead_of_held_answer_.Add(hit.after_answer ? 0 : hit.mass);
   const Offset until = anchor.time + law_.last() + timeline.reply_hold();
   const Offset from = std::clamp(anchor.answer.first_effect(), anchor.time + law_.first(), until);
-  const Offset earlier = until - anchor.time + kDecoyGap;
+  // Far enough back to miss the client's own earlier calls, which would hide those that wait.
+  constexpr Offset kBeforeClient = 60 * kMillisecond;
+  const Offset earlier = until - anchor.time + kBeforeClient + ScatteredGap(anchor.time, law_);
   const Stream<Call>& calls = timeline.CallsTo(channel_);
   behind_held_answer_.Add(anchor.weight * (static_cast<float>(calls.Count(from, until)) -
                                            static_cast<float>(calls.Count(from - earlier, until - earlier))));

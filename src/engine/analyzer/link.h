@@ -36,7 +36,7 @@ class Link {
   void Audit(std::span<const Anchor> anchors, const Timeline& timeline, const Doorway& doorway);
   // Counts a marked trial on the moment that this link follows.
   void AddMark(const Coin& coin, float score) { trust_.Add(coin, score); }
-  // Counts a sham on the reply that this link follows, scored as a mark would be.
+  // Counts a sham on the moment that this link follows, scored as a mark would be.
   void AddSham(float score);
   // The calls seem to move even when nothing is held, as when others come one hold later, or a door shuts
   // out only those that stay. Marks then show nothing.

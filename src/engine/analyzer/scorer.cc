@@ -62,16 +62,14 @@ Scorer::Scores& Scorer::Touch(Slot channel) {
 
 void Scorer::ScoreStart(const Request& request) {
   if (!any_wanted_ || !timeline_.Covers(request.start, 0, kLongestTrace)) return;
-  // Only a mark's clear scores see the answer. Both traces stop as long after their start, or a busy
-  // channel's background would weigh against every mark.
-  tracer_.Follow({.time = request.start, .answer = Answer(request).Shifted(-request.coin.hold_us)}, early_);
-  tracer_.Follow({.time = request.start + request.coin.hold_us, .answer = Answer(request)}, late_);
+  // Only the clear scores see the answer. Both traces stop as long after their start, or a busy channel's
+  // background would weigh against every mark.
+  tracer_.Follow(StartAt(request, request.start), early_);
+  tracer_.Follow(StartAt(request, request.start + request.coin.hold_us), late_);
   AddStartScores(early_, -1);
   AddStartScores(late_, 1);
-  if (request.coin.marked) {
-    MarkFirstLinks(request.coin);
-    CancelChance(request.coin.hold_us);
-  }
+  TryFirstLinks(request.coin);
+  if (request.coin.marked) CancelChance(request.coin.hold_us);
   for (const Slot channel : touched_) {
     Scores& scores = scores_[channel];
     const ServiceId callee = facts_.channels.service(channel);
@@ -91,7 +89,7 @@ void Scorer::ScoreStart(const Request& request) {
   DrawTiming(0, request.start, request.coin);
 }
 
-void Scorer::MarkFirstLinks(const Coin& coin) {
+void Scorer::TryFirstLinks(const Coin& coin) {
   for (Link& link : model_.steps().front().links()) {
     if (!link.clear() || (link.trusted() && link.pure())) continue;
     const auto find_in = [&](const Trace& trace) {
@@ -100,6 +98,10 @@ void Scorer::MarkFirstLinks(const Coin& coin) {
     };
     const Trace::Find early = find_in(early_);
     const Trace::Find late = find_in(late_);
+    if (!coin.marked) {
+      link.AddSham(late.clear_score - early.clear_score);
+      continue;
+    }
     link.AddHeldRequest(early.score > kLikelyCall, late.clear_score > kLikelyCall);
     if (!link.trusted()) link.AddMark(coin, late.clear_score - early.clear_score);
   }
@@ -142,7 +144,7 @@ void Scorer::AddStartScores(const Trace& trace, float sign) {
     Scores& scores = Touch(find.link->channel());
     scores.ripple += sign * find.score;
     if (find.stop == 0) {
-      scores.first_call += MovedScore(find, sign);
+      if (!find.link->moves_unheld()) scores.first_call += MovedScore(find, sign);
     } else {
       AddLaterScore(trace, find, sign);
     }

@@ -55,7 +55,7 @@ class Scorer {
   void AddSequenceMark(const Trace::Stop& stop, const Shift& shift);
   void AddStartScores(const Trace& trace, float sign);
   void AddLaterScore(const Trace& trace, const Trace::Find& find, float sign);
-  void MarkFirstLinks(const Coin& coin);
+  void TryFirstLinks(const Coin& coin);
   void CancelChance(Offset hold);
   void DrawTiming(size_t step, Offset time, const Coin& coin);
 

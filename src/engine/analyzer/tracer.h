@@ -49,6 +49,11 @@ struct Trace {
   std::vector<Find> finds;
 };
 
+// The first stop of a request, had it begun at `time` and lasted as long.
+inline Trace::Stop StartAt(const Request& request, Offset time) {
+  return {.time = time, .answer = Answer(request).Shifted(time - request.released())};
+}
+
 class Tracer {
  public:
   Tracer(const Timeline& timeline, const HostFacts& facts, ServiceModel& model)
