@@ -11,7 +11,6 @@ constexpr size_t kTrialsFollowed = 24;  // for each service and span
 constexpr float kHundredths = 100;
 constexpr float kLeastWeight = 0.2F;
 constexpr float kSeldom = 0.2F;
-constexpr Offset kLongestHold = 5 * kMillisecond;
 constexpr Offset kAheadOfAnswer = 3 * kMillisecond;
 constexpr Offset kLongestBatchWait = 50 * kMillisecond;
 
@@ -78,7 +77,7 @@ class Recorder {
       return false;
     const Offset earliest = stop.call->start - law.last();
     const Offset latest = stop.call->start - law.first();
-    return std::any_of(std::ranges::lower_bound(all, earliest - kLongestHold, {}, &Request::start),
+    return std::any_of(std::ranges::lower_bound(all, earliest - 2 * kNominalHold, {}, &Request::start),
                        std::ranges::upper_bound(all, latest, {}, &Request::start), [&](const Request& other) {
                          return other.tag != request.tag && other.released() >= earliest &&
                                 other.released() <= latest;
