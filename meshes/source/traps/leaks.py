@@ -134,3 +134,14 @@ def callers_calls_before_and_after(s: Scene) -> None:
     s.service("b", "12", long, instant=True)
     s.service("x", "4", short, instant=True)
     s.service("z", "4", work(0.5, 0.1), instant=True)
+
+
+def stray_deep_in_a_trace(s: Scene) -> None:
+    """a reaches c: its neighbour's call to the gateway falls by chance where a's own second call is due."""
+    s.client(call("a"), rate=30)
+    s.client(call("n"), rate=100)
+    s.service("a", "1", call("w"), work(0.8, 0.6), call("g/left"), work(8))
+    s.service("n", "1", work(0.6), call("g/right"))
+    s.service("g", "2", endpoints={"left": [call("b")], "right": [call("c")]})
+    for name in "wbc":
+        s.service(name, "3", work(2, 0.1))

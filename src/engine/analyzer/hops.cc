@@ -12,6 +12,7 @@ constexpr float kHundredths = 100;
 constexpr float kLeastWeight = 0.2F;
 constexpr float kSeldom = 0.2F;
 constexpr Offset kAheadOfAnswer = 3 * kMillisecond;
+constexpr Offset kDecoyShift = 37 * kMillisecond;  // clear of the request's own earlier calls
 constexpr Offset kLongestBatchWait = 50 * kMillisecond;
 
 bool MakesCalls(const ServiceModel& model) {
@@ -59,8 +60,8 @@ class Recorder {
   void AddRequest(ServiceModel& model, const Request& request, uint32_t coin, const Trace::Stop& from,
                   const Trace::Stop& decoy) {
     const int before = hops_.callees_size();
-    AddCalls(model, request, from, 1);
-    AddCalls(model, request, decoy, -1);
+    AddTrace(model, request, from, 1);
+    AddTrace(model, request, decoy, -1);
     if (hops_.callees_size() == before) return;
     hops_.add_tags(request.tag);
     hops_.add_services(model.service());
@@ -82,6 +83,20 @@ class Recorder {
                          return other.tag != request.tag && other.released() >= earliest &&
                                 other.released() <= latest;
                        });
+  }
+
+  // From each reply that it gets to, a trace finds others' calls by chance. The opposite trace has no such
+  // replies to cancel them with, so each gets a decoy of its own.
+  void AddTrace(ServiceModel& model, const Request& request, const Trace::Stop& from, float sign) {
+    AddCalls(model, request, from, sign);
+    decoys_.clear();
+    for (size_t i = 1; i < trace_.stops.size(); ++i) {
+      if (!sure_[i]) continue;
+      Trace::Stop& decoy = decoys_.emplace_back(trace_.stops[i]);
+      decoy.time -= kDecoyShift;
+      decoy.answer = decoy.answer.Shifted(-kDecoyShift);
+    }
+    for (const Trace::Stop& decoy : decoys_) AddCalls(model, request, decoy, -sign);
   }
 
   void AddCalls(ServiceModel& model, const Request& request, const Trace::Stop& from, float sign) {
@@ -107,6 +122,7 @@ class Recorder {
   pb::Hops& hops_;
   Trace trace_;
   std::vector<bool> sure_;
+  std::vector<Trace::Stop> decoys_;
 };
 
 }  // namespace
@@ -126,11 +142,19 @@ void RecordHops(const Timeline& timeline, const HostFacts& facts, std::span<Serv
   for (Slot slot = 0; slot < services.size(); ++slot) {
     if (!MakesCalls(services[slot])) continue;
     size_t trials = 0;
+    std::vector<const Request*> chosen;
+    absl::flat_hash_map<uint32_t, int> uses;  // of their tags
     for (const Request& request : timeline.RequestsTo(slot)) {
       if (request.coin.flipped() && ++trials <= kTrialsFollowed) recorder.AddTrial(services[slot], request);
       // Chosen by tag and not by time, so that a call and its decoys are as likely to be followed.
-      if (request.client != kNoHost && request.tag % flows[PairOf(slot, request.client)] < share)
-        recorder.AddOnTheWay(services[slot], request);
+      if (request.client == kNoHost || request.tag % flows[PairOf(slot, request.client)] >= share) continue;
+      chosen.push_back(&request);
+      ++uses[request.tag];
+    }
+    // A client's port may be used again within the span, and a mark would then be followed into the wrong
+    // request.
+    for (const Request* request : chosen) {
+      if (uses[request->tag] == 1) recorder.AddOnTheWay(services[slot], *request);
     }
   }
 }

@@ -224,6 +224,18 @@ TEST_F(AnalyzerTest, ReportsHopsOnlyWhenAskedAndSignsThemByWhereTheCallWas) {
   EXPECT_THAT(hops.callees(), testing::Each(kStore));
 }
 
+TEST_F(AnalyzerTest, ReportsNoHopThroughRequestsThatShareAPort) {
+  RunRequests(kSpansToLearn, DirectCall);
+  briefing().set_hops(1000);
+  RunRequests(1, DirectCall);
+  EXPECT_THAT(report().hops().coins(), testing::Contains(0));
+  RunRequests(1, [](Script& script, Micros time) {
+    DirectCall(script, time);
+    script.span().inbound.back().client_port = 1;
+  });
+  EXPECT_THAT(report().hops().coins(), testing::Not(testing::Contains(0)));
+}
+
 TEST_F(AnalyzerTest, ShowsAWatchedCallAbsentOnlyOnceItIs) {
   pb::Briefing::Watch& watch = *briefing().add_watches();
   watch.set_caller(kFront);
