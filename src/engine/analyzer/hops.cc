@@ -60,8 +60,9 @@ class Recorder {
   void AddRequest(ServiceModel& model, const Request& request, uint32_t coin, const Trace::Stop& from,
                   const Trace::Stop& decoy) {
     const int before = hops_.callees_size();
-    AddTrace(model, request, from, 1);
-    AddTrace(model, request, decoy, -1);
+    AddCalls(model, request, from, 1);
+    CancelChance(model, request);
+    AddCalls(model, request, decoy, -1);
     if (hops_.callees_size() == before) return;
     hops_.add_tags(request.tag);
     hops_.add_services(model.service());
@@ -70,7 +71,8 @@ class Recorder {
   }
 
   // Whether another request to the same service fits a first call too. Where that is seldom chance, the two
-  // may come in lockstep, and a hold may have brought them together.
+  // may come in lockstep, and a hold may have brought them together. Decoys are kept all the same, since they
+  // also cancel the calls of a queued request, which fit no lag.
   bool Shared(const Request& request, const Trace::Stop& stop) const {
     const std::span<const Request> all = timeline_.RequestsTo(request.service);
     const LagLaw& law = stop.link->law();
@@ -85,10 +87,9 @@ class Recorder {
                        });
   }
 
-  // From each reply that it gets to, a trace finds others' calls by chance. The opposite trace has no such
-  // replies to cancel them with, so each gets a decoy of its own.
-  void AddTrace(ServiceModel& model, const Request& request, const Trace::Stop& from, float sign) {
-    AddCalls(model, request, from, sign);
+  // From each reply that it got to, the last trace found others' calls by chance. The request's decoy has no
+  // such replies to cancel them with, so each gets a decoy of its own.
+  void CancelChance(ServiceModel& model, const Request& request) {
     decoys_.clear();
     for (size_t i = 1; i < trace_.stops.size(); ++i) {
       if (!sure_[i]) continue;
@@ -96,7 +97,7 @@ class Recorder {
       decoy.time -= kDecoyShift;
       decoy.answer = decoy.answer.Shifted(-kDecoyShift);
     }
-    for (const Trace::Stop& decoy : decoys_) AddCalls(model, request, decoy, -sign);
+    for (const Trace::Stop& decoy : decoys_) AddCalls(model, request, decoy, -1);
   }
 
   void AddCalls(ServiceModel& model, const Request& request, const Trace::Stop& from, float sign) {
@@ -108,7 +109,7 @@ class Recorder {
       // A callee that answers in batches sets off other requests' calls at the same moment.
       sure_[i] = sure_[stop.parent] && stop.clear && stop.trusted && stop.weight >= kLeastWeight &&
                  OwnTiming(*stop.call, from.answer) &&
-                 !(before == nullptr ? Shared(request, stop)
+                 !(before == nullptr ? sign > 0 && Shared(request, stop)
                                      : timeline_.EndsWithAnother(*before, before->start - kLongestBatchWait));
       if (!sure_[i]) continue;
       hops_.add_call_tags(stop.call->tag);
