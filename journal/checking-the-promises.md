@@ -235,5 +235,8 @@ Commits c311ed0 to 7004e6e were read again, and their changes tried as a user wo
 | 08b80f9 | 8101 | 450 | Every promise held. 3 of 5,857 holds lasted 5.6 to 7.1 ms, each during a stall |
 | 08b80f9 | 8102 | 451 | Every promise held. None of 5,893 holds lasted over 5 ms |
 | 08b80f9 | 8103 | 450 | Every promise held. None of 5,842 holds lasted over 5 ms |
+| fcd0f80 | 8201 | 351 | Every promise held. 1 of 5,285 holds lasted 5.2 ms, during a stall |
+| fcd0f80 | 8202 | 340 | Every promise held. 9 of 5,086 holds lasted 5.2 to 7.8 ms, each during a stall |
+| fcd0f80 | 8203 | 351 | Every promise held. 6 of 5,470 holds lasted 5.1 to 6.0 ms, each during a stall |
 
 No edge was removed in these runs, and no etcd member was refilled in its seat.
