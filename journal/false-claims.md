@@ -38,6 +38,17 @@ cause. Only one was chance, and no higher ripple threshold would have helped: th
 | the caller's next call, beside another's in lockstep | random traps | the other's calls kept their time under a held answer, and vouched for the whole link | few calls may wait for a held answer, and calls that stay count even from behind a door |
 | a pooled neighbour's rare call | the second generator | reply coins gathered the proof before the path could be seen, and the suspect came too late | the search is made again before publishing |
 | `reaches`, by a slight excess | 1 in 6 hours on a generated mesh | 32 moved and 9 stayed, which passed three to one at some moment | four to one, and 6 more |
+| a call that a neighbour leaves running | long runs | it starts or ends just as the caller goes on, so the trace followed the neighbour from there | nothing is traced past it. Traps `left-behind-call`, `calls-on-beside-caller` |
+| calls that move when nothing is held | random traps | a door shut out the calls at the usual lag, and others came one hold later | shams are scored as marks would be, after replies and arrivals. Traps `moves-unheld`, `first-call-moves-unheld` |
+| two halves of a proof, after different replies | long runs | reply marks were added up over all replies | a reply's marks count only once requests move the calls after it |
+| a pooled neighbour called twice at once | the second generator | it makes more calls than its share of one | the count is no sign if one step often has several. Trap `pooled-in-parallel` |
+| a lead behind a call in lockstep | long runs | the lead's pair was proved, but not the way to it | coins must have moved every call on the way. Trap `lead-after-lockstep` |
+| `reaches` through a freed worker, from a far client | long runs | the connection ends a round trip after the worker has gone on | the answer is dated by when it left. Trap `worker-at-far-gateway` |
+| a few requests that come back over a pool | 1 of 14,950 on the second generator | the neighbour's call fell in the tail of the caller's own link, and its next call looked like a rare one. A pooled neighbour has no links to contest that | see below. Trap `returns-beside-own-call` |
+| two pooled neighbours with a like link, one on each host | 2, on the second generator | each cleared the other. Any of several links could be the match, and the hosts' other links were ignored | only the strongest of its kind is compared, and the totals must agree. It cost 0.1 points |
+| doors that the same client opened just before | random traps, 2 hours | a long link's decoys fell on them, so the door seemed always open, and was cleared | decoys spread over four times the lag. Trap `doors-before-the-request` |
+| the caller's next call, taken to keep its time | the same | the decoy for calls that wait for a held answer fell on the client's earlier calls | it is taken 60 ms further back. The trap `callers-calls-before-and-after` went from 46 of 100 seeds to none |
+| `reaches`, by requests that a hold brings together, or by a stray after a reply | the same, and the second generator | [reaches.md](reaches.md) | Traps `meets-at-gateway`, `stray-deep-in-a-trace` |
 
 [tracing-backwards.md](tracing-backwards.md) and [bursts-and-twins.md](bursts-and-twins.md) have more, from building those.
 
@@ -53,6 +64,23 @@ four hours had 2 in 1,374. A leak of a few percent needs hours to reach a thresh
 with other habits (no work between steps, steady lags, periodic clients) found in one run what ours had not in ten.
 Three false claims from commit 2fbe424 were never traced one by one: the simulator's delays have changed, so their seeds
 no longer give the same traffic.
+
+## Cut the scene out
+
+Five of the six scenes that fooled the engine in 112 hours of random traps did so on every seed once cut out, in about a second each. So did two of the three
+from the second generator, with only the endpoints that the caller reaches. Dropping calls one at a time, while the claim stayed, then left five or six
+services. Reading the mesh alone I blamed the wrong neighbour. What looks like a rate of 1 in 10,000 is a rare scene that fails every time.
+
+For calls that come back over a pool I built two cures. Both shut the trap. Ten meshes of 400 services, at 15 minutes:
+
+| option | due `calls` | `reaches` |
+| --- | --- | --- |
+| none | 83.0% | 26.6% |
+| trace nothing past a call that an earlier one may have caused (3325394) | 82.0% | 25.1% |
+| the same, only where that door is open under 30% of the time | 82.3% | 25.4% |
+| **trace on, but not to rare calls** | 82.4% | 26.3% |
+
+Sparing doors that placement has shut brought the leak back: placement shows that a door can't carry *all* of a link, and a few calls are enough.
 
 ## Still open
 

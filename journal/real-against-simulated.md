@@ -100,3 +100,7 @@ The call that 1 request in 1,000 makes was never found, even in simulation, and 
 gives about 0.00004 nats, and the scheduler gave up on any question that needs over 100,000 holds. Since 7dce25b an instance may spend an hour's budget on one.
 Two simulations then found it between 30 and 35 minutes. On real processes at 3d67ed8, with 32 idle cores, the common calls took 22 and 37 s. On 12 cores of a loaded
 machine, the median request took 5 ms, the peak of lags was flat, and nothing was found in 75 s.
+
+A whole hour on real processes (c9cee87, 18 cores beside 14 busy ones) stored all 187,337,422 connections. It found the common calls after 22 and 62 s, and not the rare one.
+I didn't look at its tallies. The likely cause is the wider real lag: evidence from one mark falls in step with the strangers' calls under the lag, and the simulator's narrow
+lag already needs 40 minutes. The run made only 16,619 holds, of a budget of 3.7 million, so the first thing to check is whether the link was learned and asked for marks at all.

@@ -12,7 +12,7 @@ constexpr float kHundredths = 100;
 constexpr float kLeastWeight = 0.2F;
 constexpr float kSeldom = 0.2F;
 constexpr Offset kAheadOfAnswer = 3 * kMillisecond;
-constexpr Offset kDecoyShift = 37 * kMillisecond;  // clear of the request's own earlier calls
+constexpr Offset kDecoyShift = 37 * kMillisecond;  // longer than most requests
 constexpr Offset kLongestBatchWait = 50 * kMillisecond;
 
 bool MakesCalls(const ServiceModel& model) {

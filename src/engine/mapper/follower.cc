@@ -51,7 +51,7 @@ class Walk {
   const std::vector<Request>& trials() const { return trials_; }
 
   // Adds up the weight of every path of two hops or more. Decoys weigh less than 0 at every hop, so a
-  // path through a call that was taken for the request's by mistake comes to 0 on average.
+  // path through a call that was taken for the request's by mistake comes to about 0 on average.
   void Follow(const Request& request, float weight, int hop, ServiceId via, int& steps_left,
               Arrivals& arrivals) const {
     if (--steps_left < 0) return;
