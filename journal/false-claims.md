@@ -68,7 +68,7 @@ no longer give the same traffic.
 ## Cut the scene out
 
 Five of the six scenes that fooled the engine in 112 hours of random traps did so on every seed once cut out, in about a second each. So did two of the three
-from the second generator, with only the endpoints that the caller reaches. Dropping calls one at a time, while the claim stayed, then left five or six
+from the second generator, with only the endpoints that the caller reaches. Dropping calls one at a time, while the claim stayed, left three of them with five
 services. Reading the mesh alone I blamed the wrong neighbour. What looks like a rate of 1 in 10,000 is a rare scene that fails every time.
 
 For calls that come back over a pool I built two cures. Both shut the trap. Ten meshes of 400 services, at 15 minutes:
@@ -84,17 +84,15 @@ Sparing doors that placement has shut brought the leak back: placement shows tha
 
 ## Still open
 
-At commit 992cb97, 32 fresh meshes had no false call in 33,912 at 15 minutes. The first whole hour at full size (seed 5102) had 1 in 15,805, at 2,255 s:
-t39-s690 was said to call t39-s698, which it reaches, and which two neighbours call. Fresh random traps had 2 in 5,491: scene r1 of seed 6417 and r3 of 6420,
-both with a proof that a request moves most of the link. A day on 400 services (seed 5101, db0c663) had one false `reaches`, t9-s203 to t5-s109, at 85,275 s.
-None of the four is traced.
+At commit 1cabc80, 32 fresh meshes had no false call in 34,883 at 15 minutes, and a full-size hour none in 15,508. Random traps are far harsher than any
+estate. At 2 hours they had 6 false calls in 17,500 before the last four rows above, and 2 in 9,143 on fresh seeds after them.
 
-A companion's lead needs only its pair proved, not the very link that it leads. That gave 2 false calls on slow traps, and only the case of a local client is guarded.
-
-Random traps are far harsher than any estate, and three of their scenes still fool the engine on most seeds or some:
-
-| seed, scene | claim | what I know |
+| mesh, scene | claim | what I know |
 | --- | --- | --- |
-| 226, r19 | a calls d | a neighbour answers early and calls on, and is called twice in a row. Half of the replies then do move its calls |
-| 216, r18 | c calls w | the answer's coin, through a local neighbour whose answer is missed as a door; not traced further |
-| second generator 301 | s173 calls s178 | it calls a pooled neighbour 2.5 times a request, which fools the count of calls |
+| random traps 8461, r25 | a reaches x | a held request gets to a gateway just as a neighbour in lockstep calls x. It happens because every hold is 4 ms. Holds of varied length would cure this whole kind, at some cost in evidence |
+| random traps 9001, r32 | a calls d | on every seed; not traced |
+| random traps 8422, r11, and 9012, r9 | b calls z, and d calls e | on few seeds; not traced |
+| `callers-calls-before-and-after`, seed 9110 | a calls b | 1 run in 115, after 4 minutes. Probably chance, as the calls that wait are allowed only one standard error |
+
+Other paths that I know to be unguarded: a first link that moves with shams is still traced through, and a call that an earlier one may have caused can still lead
+others if the request waits for it. Taking any service with a call left running as a possible owner of a pool changed no false claim in five hard meshes, and was dropped.
