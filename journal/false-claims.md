@@ -84,7 +84,7 @@ Sparing doors that placement has shut brought the leak back: placement shows tha
 
 ## Still open
 
-At commit 1cabc80, 32 fresh meshes had no false call in 34,883 at 15 minutes, and a full-size hour none in 15,508. Random traps are far harsher than any
+At commit 1cabc80, 32 fresh meshes had no false call in 34,883 at 15 minutes, and a full-size hour none in 15,508. A day on 400 services had none either, where 47e8df6 had one false `reaches`. Random traps are far harsher than any
 estate. At 2 hours they had 6 false calls in 17,500 before the last four rows above, and 2 in 9,143 on fresh seeds after them.
 
 | mesh, scene | claim | what I know |
