@@ -92,10 +92,7 @@ class Recorder {
   void CancelChance(ServiceModel& model, const Request& request) {
     decoys_.clear();
     for (size_t i = 1; i < trace_.stops.size(); ++i) {
-      if (!sure_[i]) continue;
-      Trace::Stop& decoy = decoys_.emplace_back(trace_.stops[i]);
-      decoy.time -= kDecoyShift;
-      decoy.answer = decoy.answer.Shifted(-kDecoyShift);
+      if (sure_[i]) decoys_.push_back(trace_.stops[i].Earlier(kDecoyShift));
     }
     for (const Trace::Stop& decoy : decoys_) AddCalls(model, request, decoy, -1);
   }

@@ -116,8 +116,7 @@ void Scorer::CancelChance(Offset hold) {
     for (const Link& link : model_.steps()[stop.step].links()) {
       if (link.genuine() && link.law().broad()) shift = std::max(shift, link.law().last());
     }
-    Trace::Stop unmoved = At(stop, stop.time - shift);
-    unmoved.answer = stop.answer.Shifted(-shift);
+    Trace::Stop unmoved = stop.Earlier(shift);
     const auto both = std::ranges::find(early_.stops, stop.call, &Trace::Stop::call);
     if (both != early_.stops.end() && both->clear && both->trusted) unmoved.weight -= both->weight;
     if (unmoved.weight <= 0) continue;

@@ -90,9 +90,7 @@ void Study::AddDecoys(const Trace::Stop& stop, bool as_anchors) {
   for (Link& link : model_.steps()[stop.step].links()) {
     if (!link.leads_on()) continue;
     const Offset shift = std::max(link.law().last(), kNearLag) + kDecoyGap;
-    Trace::Stop unrelated = stop;
-    unrelated.time -= shift;
-    unrelated.answer = stop.answer.Shifted(-shift);
+    const Trace::Stop unrelated = stop.Earlier(shift);
     tracer_.FollowOneLink(unrelated, link, decoys_);
 
     for (const Trace::Stop& decoy : std::span(decoys_.stops).subspan(1)) {

@@ -29,6 +29,14 @@ struct Trace {
     // A call on the way may be a pooled neighbour's, reached through an earlier call. No link shows what that
     // neighbour does next, so it would pass for a rare call of this service.
     bool exposed = false;
+
+    // A decoy for this stop, with as long to go until the answer.
+    Stop Earlier(Offset shift) const {
+      Stop decoy = *this;
+      decoy.time -= shift;
+      decoy.answer = answer.Shifted(-shift);
+      return decoy;
+    }
   };
   // The calls found on one link from one stop.
   struct Find {
