@@ -6,7 +6,7 @@ export default typescript.config(
   js.configs.recommended,
   {files: ['tests/**/*.js'], languageOptions: {sourceType: 'commonjs', globals: globals.node}},
   {
-    files: ['src/web/page/**/*.{ts,tsx}'],
+    files: ['src/questions/web/page/**/*.{ts,tsx}'],
     extends: [typescript.configs.recommendedTypeChecked],
     languageOptions: {parserOptions: {projectService: true}},
   },

@@ -43,52 +43,52 @@ FLAWS = {
     "no-budget": flaw(
         "budget",
         r"[1-9]\d* holds over 2%",
-        ("src/budget/trial.h", " || !BudgetAllows(budget, now, rule.budget_ppm)", ""),
+        ("src/engine/budget/trial.h", " || !BudgetAllows(budget, now, rule.budget_ppm)", ""),
     ),
     "long-holds": flaw(
         "budget",
         "held a start for",
-        ("src/budget/trial.h", "kHoldMaxUs = 4000", "kHoldMaxUs = 6000"),
-        ("src/budget/trial.h", "kHoldLimitUs = 5000", "kHoldLimitUs = 9000"),
+        ("src/engine/budget/trial.h", "kHoldMaxUs = 4000", "kHoldMaxUs = 6000"),
+        ("src/engine/budget/trial.h", "kHoldLimitUs = 5000", "kHoldLimitUs = 9000"),
     ),
     "forgotten-holds": flaw(
         "budget",
         "after it forgot its budgets",
-        ("src/agent/kernel/datapath.cc", "MonotonicNow() + kBudgetMemoryUs;", "MonotonicNow();"),
+        ("src/roles/agent/kernel/datapath.cc", "MonotonicNow() + kBudgetMemoryUs;", "MonotonicNow();"),
         seed=4,
     ),
     "no-limits": flaw(
         "budget",
         "after its budget became",
-        ("src/controller/leader/plan_board.cc", "BudgetOf(policy_, ", "BudgetOf({}, "),
-        ("src/controller/leader/rounds.cc", "mapper_->SetPolicy(settings.settings().policy());", ""),
+        ("src/roles/controller/leader/plan_board.cc", "BudgetOf(policy_, ", "BudgetOf({}, "),
+        ("src/roles/controller/leader/rounds.cc", "mapper_->SetPolicy(settings.settings().policy());", ""),
     ),
     "long-lease": flaw(
         "failed injector",
         "after a (KILL|FREEZE)",
-        ("src/agent/kernel/datapath.cc", "MonotonicNow() + kLease)", "MonotonicNow() + 20 * kLease)"),
+        ("src/roles/agent/kernel/datapath.cc", "MonotonicNow() + kLease)", "MonotonicNow() + 20 * kLease)"),
     ),
     "no-pause": flaw(
         "failed injector",
         "after a PAUSE",
-        ("src/controller/leader/plan_board.cc", "paused || policy_.paused() || allowed == 0", "allowed == 0"),
+        ("src/roles/controller/leader/plan_board.cc", "paused || policy_.paused() || allowed == 0", "allowed == 0"),
         ("src/engine/mapper/scheduler.cc", " || knowledge.policy.paused()", ""),
     ),
     "long-plans": flaw(
         "failed injector",
         "after a POWER_LOSS",
-        ("src/controller/leader/plan_board.cc", "asked_at + kFreshness", "asked_at + 10 * kFreshness"),
+        ("src/roles/controller/leader/plan_board.cc", "asked_at + kFreshness", "asked_at + 10 * kFreshness"),
         seed=85,
     ),
     "no-sync": flaw(
         "durability",
         "is missing",
-        ("src/collector/store/disk.cc", "fdatasync(file_.get())", "0"),
+        ("src/roles/collector/store/disk.cc", "fdatasync(file_.get())", "0"),
     ),
     "no-restoring": flaw(
         "durability",
         "is missing|copies in the end",
-        ("src/collector/server/restorer.cc", "if (HeldIn(elsewhere, id, index)) continue;", "continue;"),
+        ("src/roles/collector/server/restorer.cc", "if (HeldIn(elsewhere, id, index)) continue;", "continue;"),
     ),
     "wrong-statistic": flaw(
         "evidence",
@@ -105,7 +105,7 @@ FLAWS = {
         "versions",
         "gave version",
         (
-            "src/controller/server/controller.cc",
+            "src/roles/controller/server/controller.cc",
             "pb::Head head = version == kNewestVersion ? ConfirmedHead() : Current().head.value;",
             "thread_local pb::Head head; try { head = ConfirmedHead(); } catch (const Unavailable&) {}",
         ),
@@ -113,13 +113,13 @@ FLAWS = {
     "forgetful-leader": flaw(
         "versions",
         "without a newer test",
-        ("src/controller/leader/rounds.cc", "if (!state.empty()) mapper_->Restore(state);", ""),
+        ("src/roles/controller/leader/rounds.cc", "if (!state.empty()) mapper_->Restore(state);", ""),
     ),
     "unsaved-settings": flaw(
         "versions",
         "but the last change was|of the settings after",
         (
-            "src/controller/leader/publisher.cc",
+            "src/roles/controller/leader/publisher.cc",
             "if (now.settings.value.settings().revision() > draft.head.settings().settings().revision())",
             "draft.head.mutable_settings()->mutable_settings()->clear_policy(); if (false)",
         ),
@@ -127,22 +127,22 @@ FLAWS = {
     "eager-restore": flaw(
         "versions",
         "has lost version|was not lost",
-        ("src/controller/server/restore.cc", "!NeedsRestoring(request, current, archive)", "false"),
+        ("src/roles/controller/server/restore.cc", "!NeedsRestoring(request, current, archive)", "false"),
     ),
     "lossy-spans-tested": flaw(
         "no partial data",
         "only incomplete spans hold",
-        ("src/collector/client/listing.cc", "sealed_batches > 0 && !lossy && ", "sealed_batches > 0 && "),
+        ("src/roles/collector/client/listing.cc", "sealed_batches > 0 && !lossy && ", "sealed_batches > 0 && "),
     ),
     "gaps-hidden": flaw(
         "no partial data",
         "is sealed whole, but lacks [1-9]",
-        ("src/agent/recorder.cc", ".seal.gap = true;", ".seal.gap = false;"),
+        ("src/roles/agent/recorder.cc", ".seal.gap = true;", ".seal.gap = false;"),
     ),
     "silent-status": flaw(
         "no partial data",
         "the status did not show",
-        ("src/controller/leader/site_health.cc", "problem.set_reason(reason);", ""),
+        ("src/roles/controller/leader/site_health.cc", "problem.set_reason(reason);", ""),
     ),
 }
 

@@ -6,8 +6,8 @@
 
 #include <array>
 
-#include "base/clock.h"
-#include "base/error.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh {
 namespace {

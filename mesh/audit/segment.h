@@ -5,8 +5,8 @@
 #include <optional>
 #include <span>
 
-#include "base/address.h"
-#include "base/time.h"
+#include "plumbing/base/address.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemesh {
 

@@ -5,8 +5,8 @@
 
 #include <chrono>
 
-#include "base/error.h"
 #include "mesh/audit/unstepped_clock.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh {
 namespace {

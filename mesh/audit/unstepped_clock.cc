@@ -2,7 +2,7 @@
 
 #include <cstdlib>
 
-#include "base/kernel_clocks.h"
+#include "plumbing/base/kernel_clocks.h"
 
 namespace ripplemesh {
 namespace {

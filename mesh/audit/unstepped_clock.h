@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "base/time.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemesh {
 

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "budget/budget.h"
+#include "engine/budget/budget.h"
 
 namespace ripplemesh {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/catalog.h"
+#include "engine/catalog/catalog.h"
 #include "engine/span/host_span.h"
 #include "mesh/model/mesh.h"
 #include "mesh/sim/method/method.h"

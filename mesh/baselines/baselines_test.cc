@@ -3,7 +3,6 @@
 #include <cmath>
 #include <sstream>
 
-#include "base/error.h"
 #include "mesh/baselines/curve.h"
 #include "mesh/baselines/methods.h"
 #include "mesh/baselines/sweep.h"
@@ -12,6 +11,7 @@
 #include "mesh/model/mesh_file.h"
 #include "mesh/score/score.h"
 #include "mesh/sim/loop/simulation.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh::baselines {
 namespace {

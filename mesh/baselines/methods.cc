@@ -2,9 +2,9 @@
 
 #include <array>
 
-#include "base/error.h"
 #include "mesh/baselines/driver.h"
 #include "mesh/model/mesh_catalog.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh::baselines {
 namespace {

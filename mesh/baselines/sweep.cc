@@ -1,6 +1,5 @@
 #include "mesh/baselines/sweep.h"
 
-#include "base/error.h"
 #include "mesh/baselines/curve.h"
 #include "mesh/baselines/driver.h"
 #include "mesh/baselines/methods.h"
@@ -8,6 +7,7 @@
 #include "mesh/model/mesh_catalog.h"
 #include "mesh/score/score.h"
 #include "mesh/sim/loop/simulation.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh::baselines {
 namespace {

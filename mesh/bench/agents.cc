@@ -7,8 +7,8 @@
 #include <chrono>
 #include <utility>
 
-#include "base/clock.h"
-#include "base/process.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/process.h"
 
 namespace ripplemesh::bench {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
+#include "plumbing/base/clock.h"
 
 namespace ripplemesh::bench {
 

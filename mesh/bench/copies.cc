@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/catalog.h"
+#include "engine/catalog/catalog.h"
 #include "mesh/model/mesh_catalog.h"
 
 namespace ripplemesh::bench {

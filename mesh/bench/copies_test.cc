@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "catalog/catalog.h"
+#include "engine/catalog/catalog.h"
 #include "mesh/bench/feed.h"
 #include "mesh/model/mesh_catalog.h"
 

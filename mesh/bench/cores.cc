@@ -1,7 +1,7 @@
 #include "mesh/bench/cores.h"
 
-#include "base/descriptor.h"
-#include "base/error.h"
+#include "plumbing/base/descriptor.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh::bench {
 namespace {

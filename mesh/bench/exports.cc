@@ -2,17 +2,17 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "base/clock.h"
-#include "base/endpoint.h"
-#include "cluster/layout.h"
-#include "cluster/setup.h"
-#include "collector/client/site_client.h"
-#include "config/config.h"
-#include "config/yaml.h"
+#include "formats/netflow/ingest/piece.h"
 #include "mesh/bench/ipfix.h"
 #include "mesh/bench/nfcapd.h"
 #include "mesh/bench/testbed.h"
-#include "netflow/ingest/piece.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/endpoint.h"
+#include "plumbing/config/config.h"
+#include "plumbing/config/yaml.h"
+#include "roles/cluster/layout.h"
+#include "roles/cluster/setup.h"
+#include "roles/collector/client/site_client.h"
 
 namespace ripplemesh::bench {
 namespace {

@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <map>
 
-#include "control/control.h"
+#include "formats/records/seal_time.h"
 #include "mesh/generate/generate.h"
 #include "mesh/model/mesh_catalog.h"
 #include "mesh/sim/traffic/partition.h"
-#include "records/seal_time.h"
-#include "tasks/in_parallel.h"
+#include "plumbing/tasks/in_parallel.h"
+#include "questions/source/control.h"
 
 namespace ripplemesh::bench {
 namespace {

@@ -4,10 +4,10 @@
 #include <cstdint>
 #include <vector>
 
-#include "catalog/catalog.h"
+#include "engine/catalog/catalog.h"
+#include "formats/records/codec.h"
 #include "mesh/model/mesh.h"
 #include "mesh/sim/traffic/network.h"
-#include "records/codec.h"
 
 namespace ripplemesh::bench {
 

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "records/piece_writer.h"
-#include "records/seal_time.h"
+#include "formats/records/piece_writer.h"
+#include "formats/records/seal_time.h"
 
 namespace ripplemesh::bench {
 namespace {

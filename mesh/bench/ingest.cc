@@ -2,12 +2,12 @@
 
 #include <csignal>
 
-#include "base/clock.h"
-#include "base/stop_signal.h"
+#include "formats/records/seal_time.h"
 #include "mesh/bench/agents.h"
 #include "mesh/bench/nfcapd.h"
 #include "mesh/bench/observer.h"
-#include "records/seal_time.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/stop_signal.h"
 
 namespace ripplemesh::bench {
 namespace {

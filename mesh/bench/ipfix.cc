@@ -3,9 +3,9 @@
 #include <arpa/inet.h>
 #include <sys/socket.h>
 
-#include "base/clock.h"
-#include "netflow/decode/builder.h"
-#include "netflow/decode/bytes.h"
+#include "formats/netflow/decode/builder.h"
+#include "formats/netflow/decode/bytes.h"
+#include "plumbing/base/clock.h"
 
 namespace ripplemesh::bench {
 namespace {

@@ -3,9 +3,9 @@
 #include <cstdint>
 #include <string>
 
-#include "base/address.h"
-#include "base/descriptor.h"
-#include "records/batch.h"
+#include "formats/records/batch.h"
+#include "plumbing/base/address.h"
+#include "plumbing/base/descriptor.h"
 
 namespace ripplemesh::bench {
 

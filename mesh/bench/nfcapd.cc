@@ -2,11 +2,11 @@
 
 #include <atomic>
 
-#include "base/clock.h"
-#include "base/endpoint.h"
 #include "mesh/bench/ipfix.h"
 #include "mesh/bench/testbed.h"
-#include "tasks/in_parallel.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/endpoint.h"
+#include "plumbing/tasks/in_parallel.h"
 
 namespace ripplemesh::bench {
 namespace {

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
-#include "records/batch.h"
+#include "formats/records/batch.h"
 
 namespace ripplemesh::bench {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <atomic>
 
-#include "base/clock.h"
-#include "tasks/in_parallel.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/tasks/in_parallel.h"
 
 namespace ripplemesh::bench {
 namespace {

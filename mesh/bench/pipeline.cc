@@ -4,13 +4,13 @@
 #include <csignal>
 #include <future>
 
-#include "base/clock.h"
-#include "base/stop_signal.h"
+#include "formats/records/seal_time.h"
 #include "mesh/bench/agents.h"
 #include "mesh/bench/cluster_watch.h"
 #include "mesh/bench/observer.h"
 #include "mesh/score/score.h"
-#include "records/seal_time.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/stop_signal.h"
 
 namespace ripplemesh::bench {
 namespace {

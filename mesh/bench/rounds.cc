@@ -1,16 +1,16 @@
 #include "mesh/bench/rounds.h"
 
-#include "base/clock.h"
-#include "base/stop_signal.h"
-#include "control_client/failover.h"
+#include "formats/records/seal_time.h"
 #include "mesh/bench/cluster_watch.h"
 #include "mesh/bench/copies.h"
 #include "mesh/model/mesh_catalog.h"
 #include "mesh/sim/loop/simulation.h"
 #include "mesh/sim/method/engine_method.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/stop_signal.h"
+#include "plumbing/tasks/in_parallel.h"
 #include "proto/leader.grpc.pb.h"
-#include "records/seal_time.h"
-#include "tasks/in_parallel.h"
+#include "questions/client/failover.h"
 
 namespace ripplemesh::bench {
 namespace {

@@ -8,13 +8,13 @@
 #include <fstream>
 #include <set>
 
-#include "base/endpoint.h"
-#include "catalog_file/catalog_file.h"
-#include "cluster/layout.h"
-#include "cluster/setup.h"
-#include "config/config.h"
-#include "control_client/control_client.h"
-#include "metrics/scrape.h"
+#include "formats/catalog_file/catalog_file.h"
+#include "plumbing/base/endpoint.h"
+#include "plumbing/config/config.h"
+#include "plumbing/metrics/scrape.h"
+#include "questions/client/control_client.h"
+#include "roles/cluster/layout.h"
+#include "roles/cluster/setup.h"
 
 namespace ripplemesh::bench {
 namespace {

@@ -8,14 +8,14 @@
 #include <string>
 #include <vector>
 
-#include "base/file.h"
-#include "catalog/catalog.h"
-#include "cluster/local.h"
-#include "collector/client/collector_set.h"
-#include "control/control.h"
+#include "engine/catalog/catalog.h"
 #include "mesh/bench/cores.h"
-#include "pki/authority.h"
+#include "plumbing/base/file.h"
+#include "plumbing/pki/authority.h"
 #include "proto/cluster.pb.h"
+#include "questions/source/control.h"
+#include "roles/cluster/local.h"
+#include "roles/collector/client/collector_set.h"
 
 namespace ripplemesh::bench {
 

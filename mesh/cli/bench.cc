@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 
-#include "base/command_line.h"
 #include "mesh/bench/exports.h"
 #include "mesh/bench/ingest.h"
 #include "mesh/bench/pipeline.h"
@@ -13,6 +12,7 @@
 #include "mesh/cli/number_range.h"
 #include "mesh/failover/failover.h"
 #include "mesh/generate/generate.h"
+#include "plumbing/base/command_line.h"
 
 namespace ripplemesh {
 namespace {

@@ -1,7 +1,7 @@
 #include <unistd.h>
 
-#include "base/command_line.h"
 #include "mesh/run/live_mesh.h"
+#include "plumbing/base/command_line.h"
 
 namespace ripplemesh {
 namespace {

@@ -1,12 +1,12 @@
 #include <iostream>
 
-#include "base/command_line.h"
-#include "base/error.h"
-#include "base/file.h"
-#include "base/stop_signal.h"
 #include "mesh/faults/trial/trial.h"
 #include "mesh/faults/trial/workload.h"
 #include "mesh/model/mesh_file.h"
+#include "plumbing/base/command_line.h"
+#include "plumbing/base/error.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/stop_signal.h"
 
 namespace ripplemesh {
 namespace {

@@ -5,11 +5,11 @@
 #include <iostream>
 #include <memory>
 
-#include "base/command_line.h"
-#include "base/error.h"
 #include "mesh/cli/number_range.h"
 #include "mesh/generate/shape.h"
 #include "mesh/model/mesh_file.h"
+#include "plumbing/base/command_line.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh {
 namespace {

@@ -1,15 +1,15 @@
 // The three steps of a run on real machines.
 #include <iostream>
 
-#include "base/command_line.h"
-#include "base/file.h"
-#include "base/stop_signal.h"
-#include "mapfile/map_json.h"
+#include "formats/mapfile/map_json.h"
 #include "mesh/faults/check/verdict.h"
 #include "mesh/machines/plan.h"
 #include "mesh/machines/share.h"
 #include "mesh/model/mesh_file.h"
 #include "mesh/score/report.h"
+#include "plumbing/base/command_line.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/stop_signal.h"
 
 namespace ripplemesh {
 namespace {

@@ -1,4 +1,4 @@
-#include "base/command_line.h"
+#include "plumbing/base/command_line.h"
 
 namespace ripplemesh {
 void AddBenchCommand(CLI::App& app);

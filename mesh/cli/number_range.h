@@ -4,7 +4,7 @@
 #include <cstdlib>
 #include <string>
 
-#include "base/command_line.h"
+#include "plumbing/base/command_line.h"
 
 namespace ripplemesh {
 

@@ -2,15 +2,15 @@
 
 #include <iostream>
 
-#include "base/clock.h"
-#include "base/command_line.h"
-#include "base/file.h"
 #include "mesh/deploy/map_watcher.h"
 #include "mesh/lab/sandbox.h"
 #include "mesh/model/mesh_file.h"
 #include "mesh/run/live_mesh.h"
 #include "mesh/run/progress.h"
 #include "mesh/score/report.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/command_line.h"
+#include "plumbing/base/file.h"
 
 namespace ripplemesh {
 namespace {

@@ -4,11 +4,11 @@
 
 #include <memory>
 
-#include "base/command_line.h"
-#include "mapfile/map_json.h"
+#include "formats/mapfile/map_json.h"
 #include "mesh/cli/number_range.h"
 #include "mesh/model/mesh_file.h"
 #include "mesh/score/report.h"
+#include "plumbing/base/command_line.h"
 
 namespace ripplemesh {
 namespace {

@@ -7,7 +7,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/command_line.h"
 #include "mesh/baselines/methods.h"
 #include "mesh/cli/number_range.h"
 #include "mesh/model/mesh_catalog.h"
@@ -15,6 +14,7 @@
 #include "mesh/sim/loop/simulation.h"
 #include "mesh/sim/method/engine_method.h"
 #include "mesh/sim/report/reporter.h"
+#include "plumbing/base/command_line.h"
 
 namespace ripplemesh {
 namespace {

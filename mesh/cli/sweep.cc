@@ -5,10 +5,10 @@
 #include <iostream>
 #include <memory>
 
-#include "base/command_line.h"
 #include "mesh/baselines/methods.h"
 #include "mesh/cli/number_range.h"
 #include "mesh/model/mesh_file.h"
+#include "plumbing/base/command_line.h"
 
 namespace ripplemesh {
 

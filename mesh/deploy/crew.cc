@@ -5,11 +5,11 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
-#include "base/file.h"
-#include "cluster/setup.h"
 #include "mesh/deploy/scripts.h"
 #include "mesh/record_clock/settings.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
+#include "roles/cluster/setup.h"
 
 namespace ripplemesh {
 namespace {

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "base/time.h"
 #include "mesh/deploy/deployment.h"
 #include "mesh/lab/program.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemesh {
 

@@ -3,10 +3,10 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "base/file.h"
-#include "base/process.h"
-#include "catalog_file/catalog_file.h"
+#include "formats/catalog_file/catalog_file.h"
 #include "mesh/model/mesh_catalog.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/process.h"
 
 namespace ripplemesh {
 namespace {

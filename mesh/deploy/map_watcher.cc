@@ -1,9 +1,9 @@
 #include "mesh/deploy/map_watcher.h"
 
-#include "base/clock.h"
-#include "base/file.h"
-#include "control/tests_behind.h"
-#include "mapfile/map_json.h"
+#include "formats/mapfile/map_json.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
+#include "questions/source/tests_behind.h"
 
 namespace ripplemesh {
 namespace {

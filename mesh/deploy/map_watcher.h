@@ -5,9 +5,9 @@
 #include <set>
 #include <vector>
 
-#include "control/control.h"
 #include "mesh/deploy/report.h"
 #include "mesh/score/score.h"
+#include "questions/source/control.h"
 
 namespace ripplemesh {
 

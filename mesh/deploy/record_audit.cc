@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
-#include "collector/client/site_client.h"
-#include "config/config.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/config/config.h"
+#include "roles/collector/client/site_client.h"
 
 namespace ripplemesh {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <filesystem>
 
-#include "base/time.h"
 #include "mesh/deploy/deployment.h"
 #include "mesh/deploy/report.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemesh {
 

@@ -4,8 +4,8 @@
 #include <map>
 #include <sstream>
 
-#include "config/config.h"
-#include "metrics/scrape.h"
+#include "plumbing/config/config.h"
+#include "plumbing/metrics/scrape.h"
 
 namespace ripplemesh {
 namespace {

@@ -6,10 +6,10 @@
 #include <map>
 #include <random>
 
-#include "base/clock.h"
-#include "cluster/setup.h"
-#include "config/config.h"
-#include "etcd/client.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/config/config.h"
+#include "roles/cluster/setup.h"
+#include "roles/etcd/client.h"
 
 namespace ripplemesh::bench {
 namespace {

@@ -5,11 +5,11 @@
 #include <regex>
 #include <sstream>
 
-#include "base/address.h"
-#include "base/error.h"
-#include "base/file.h"
-#include "base/process.h"
 #include "mesh/lab/sandbox.h"
+#include "plumbing/base/address.h"
+#include "plumbing/base/error.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/process.h"
 
 namespace ripplemesh {
 namespace {

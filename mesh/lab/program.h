@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "base/process.h"
+#include "plumbing/base/process.h"
 
 namespace ripplemesh {
 

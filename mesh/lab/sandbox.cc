@@ -14,7 +14,7 @@
 #include <fstream>
 #include <set>
 
-#include "base/file.h"
+#include "plumbing/base/file.h"
 
 namespace ripplemesh {
 namespace {

@@ -4,7 +4,7 @@
 #include <string>
 #include <thread>
 
-#include "base/descriptor.h"
+#include "plumbing/base/descriptor.h"
 
 namespace ripplemesh {
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "base/address.h"
-#include "base/file.h"
 #include "mesh/model/mesh_file.h"
+#include "plumbing/base/address.h"
+#include "plumbing/base/file.h"
 
 namespace ripplemesh {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/error.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh {
 namespace {

@@ -4,15 +4,15 @@
 #include <future>
 #include <optional>
 
-#include "base/clock.h"
-#include "base/file.h"
-#include "base/process.h"
-#include "cluster/setup.h"
-#include "config/config.h"
-#include "control_client/control_client.h"
 #include "mesh/deploy/map_watcher.h"
 #include "mesh/deploy/record_audit.h"
 #include "mesh/machines/plan.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/process.h"
+#include "plumbing/config/config.h"
+#include "questions/client/control_client.h"
+#include "roles/cluster/setup.h"
 
 namespace ripplemesh {
 namespace {

@@ -6,7 +6,7 @@
 #include <cmath>
 #include <set>
 
-#include "base/error.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh {
 namespace {

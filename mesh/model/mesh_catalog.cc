@@ -1,6 +1,6 @@
 #include "mesh/model/mesh_catalog.h"
 
-#include "base/address.h"
+#include "plumbing/base/address.h"
 
 namespace ripplemesh {
 

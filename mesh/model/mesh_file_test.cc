@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "base/testing.h"
 #include "mesh/model/field.h"
+#include "plumbing/base/testing.h"
 
 namespace ripplemesh {
 namespace {

@@ -3,11 +3,11 @@
 
 #include <algorithm>
 
-#include "base/error.h"
-#include "base/file.h"
 #include "mesh/model/endpoint_graph.h"
 #include "mesh/model/field.h"
 #include "mesh/model/mesh_file.h"
+#include "plumbing/base/error.h"
+#include "plumbing/base/file.h"
 
 namespace ripplemesh {
 namespace {

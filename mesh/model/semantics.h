@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/time.h"
 #include "mesh/model/mesh.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemesh {
 

@@ -1,12 +1,12 @@
 #include "mesh/run/live_mesh.h"
 
-#include "base/clock.h"
-#include "base/file.h"
-#include "cluster/setup.h"
-#include "config/config.h"
-#include "control_client/control_client.h"
 #include "mesh/deploy/record_audit.h"
 #include "mesh/lab/sandbox.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
+#include "plumbing/config/config.h"
+#include "questions/client/control_client.h"
+#include "roles/cluster/setup.h"
 
 namespace ripplemesh {
 namespace {

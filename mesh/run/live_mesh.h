@@ -3,10 +3,10 @@
 #include <filesystem>
 #include <memory>
 
-#include "control/control.h"
 #include "mesh/deploy/crew.h"
 #include "mesh/deploy/report.h"
 #include "mesh/lab/network.h"
+#include "questions/source/control.h"
 
 namespace ripplemesh {
 

@@ -8,7 +8,7 @@
 #include <set>
 #include <tuple>
 
-#include "base/error.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <gmock/gmock.h>
 
-#include "base/error.h"
-#include "mapfile/map_json.h"
+#include "formats/mapfile/map_json.h"
 #include "mesh/model/field.h"
 #include "mesh/model/mesh_file.h"
 #include "mesh/score/report.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh {
 namespace {

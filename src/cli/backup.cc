@@ -1,14 +1,14 @@
 // The commands backup and restore.
-#include "controller/archive/backup.h"
+#include "roles/controller/archive/backup.h"
 
 #include <CLI/App.hpp>
 #include <CLI/Validators.hpp>
 
 #include "cli/cluster_option.h"
-#include "config/config.h"
-#include "control_client/failover.h"
-#include "controller/archive/remote_replica.h"
+#include "plumbing/config/config.h"
 #include "proto/archive.grpc.pb.h"
+#include "questions/client/failover.h"
+#include "roles/controller/archive/remote_replica.h"
 
 namespace ripplemap {
 namespace {

@@ -1,4 +1,4 @@
-#include "query/blast_radius.h"
+#include "questions/query/blast_radius.h"
 
 #include "cli/question.h"
 

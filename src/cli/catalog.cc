@@ -1,11 +1,11 @@
 #include <iostream>
 
-#include "catalog_file/catalog_file.h"
 #include "cli/cluster_option.h"
 #include "cli/question.h"
-#include "control_client/control_client.h"
-#include "query/unknowns.h"
-#include "traffic/discover.h"
+#include "formats/catalog_file/catalog_file.h"
+#include "questions/client/control_client.h"
+#include "questions/query/unknowns.h"
+#include "questions/traffic/discover.h"
 
 namespace ripplemap {
 namespace {

@@ -1,5 +1,5 @@
 #include "cli/question.h"
-#include "query/unknowns.h"
+#include "questions/query/unknowns.h"
 
 namespace ripplemap {
 

@@ -1,9 +1,9 @@
-#include "query/diff.h"
+#include "questions/query/diff.h"
 
 #include <absl/strings/numbers.h>
 
 #include "cli/question.h"
-#include "mapfile/map_json.h"
+#include "formats/mapfile/map_json.h"
 
 namespace ripplemap {
 namespace {

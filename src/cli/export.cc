@@ -1,4 +1,4 @@
-#include "query/export.h"
+#include "questions/query/export.h"
 
 #include <iostream>
 

@@ -4,9 +4,9 @@
 #include <map>
 #include <memory>
 
-#include "base/error.h"
-#include "netflow/decode/capture.h"
-#include "netflow/decode/decoder.h"
+#include "formats/netflow/decode/capture.h"
+#include "formats/netflow/decode/decoder.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemap {
 namespace {

@@ -5,14 +5,14 @@
 #include <memory>
 #include <optional>
 
-#include "base/clock.h"
-#include "base/error.h"
-#include "catalog_file/catalog_file.h"
 #include "cli/cluster_option.h"
-#include "collector/client/flow_lines.h"
-#include "collector/client/flow_query.h"
-#include "config/config.h"
-#include "control_client/control_client.h"
+#include "formats/catalog_file/catalog_file.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/error.h"
+#include "plumbing/config/config.h"
+#include "questions/client/control_client.h"
+#include "roles/collector/client/flow_lines.h"
+#include "roles/collector/client/flow_query.h"
 
 namespace ripplemap {
 namespace {

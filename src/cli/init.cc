@@ -2,11 +2,11 @@
 #include <algorithm>
 #include <memory>
 
-#include "base/error.h"
-#include "catalog_file/catalog_file.h"
-#include "cluster/layout.h"
-#include "cluster/setup.h"
-#include "config/config.h"
+#include "formats/catalog_file/catalog_file.h"
+#include "plumbing/base/error.h"
+#include "plumbing/config/config.h"
+#include "roles/cluster/layout.h"
+#include "roles/cluster/setup.h"
 
 namespace ripplemap {
 namespace {

@@ -1,7 +1,7 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "base/command_line.h"
+#include "plumbing/base/command_line.h"
 
 namespace ripplemap {
 void AddBlastRadiusCommand(CLI::App& app);

@@ -1,8 +1,8 @@
 #include <iostream>
 
 #include "cli/question.h"
-#include "control/tests_behind.h"
-#include "mapfile/map_json.h"
+#include "formats/mapfile/map_json.h"
+#include "questions/source/tests_behind.h"
 
 namespace ripplemap {
 namespace {

@@ -1,10 +1,10 @@
 #include <iostream>
 
 #include "cli/question.h"
-#include "perimeter/firewall.h"
-#include "perimeter/network_policy.h"
-#include "perimeter/suggest.h"
-#include "query/unknowns.h"
+#include "questions/perimeter/firewall.h"
+#include "questions/perimeter/network_policy.h"
+#include "questions/perimeter/suggest.h"
+#include "questions/query/unknowns.h"
 
 namespace ripplemap {
 namespace {

@@ -3,15 +3,15 @@
 #include <fstream>
 #include <iostream>
 
-#include "base/clock.h"
-#include "catalog_file/catalog_file.h"
 #include "cli/cluster_option.h"
-#include "config/config.h"
-#include "control_client/control_client.h"
-#include "mapfile/map_json.h"
-#include "query/export.h"
-#include "query/saved_maps.h"
-#include "traffic/sources.h"
+#include "formats/catalog_file/catalog_file.h"
+#include "formats/mapfile/map_json.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/config/config.h"
+#include "questions/client/control_client.h"
+#include "questions/query/export.h"
+#include "questions/query/saved_maps.h"
+#include "questions/traffic/sources.h"
 
 namespace ripplemap {
 namespace {

@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "control/control.h"
-#include "query/graph.h"
-#include "report/answers.h"
-#include "traffic/traffic.h"
+#include "questions/query/graph.h"
+#include "questions/report/answers.h"
+#include "questions/source/control.h"
+#include "questions/traffic/traffic.h"
 
 namespace ripplemap {
 

@@ -2,13 +2,13 @@
 #include <memory>
 #include <string>
 
-#include "agent/agent.h"
-#include "base/error.h"
-#include "collector/server/collector.h"
-#include "controller/server/run.h"
-#include "detector/run.h"
-#include "etcd/member/supervisor.h"
-#include "node/node.h"
+#include "plumbing/base/error.h"
+#include "plumbing/node/node.h"
+#include "roles/agent/agent.h"
+#include "roles/collector/server/collector.h"
+#include "roles/controller/server/run.h"
+#include "roles/detector/run.h"
+#include "roles/etcd/member/supervisor.h"
 
 namespace ripplemap {
 namespace {

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "cli/cluster_option.h"
-#include "control_client/control_client.h"
+#include "questions/client/control_client.h"
 
 namespace ripplemap {
 namespace {

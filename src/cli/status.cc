@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cli/question.h"
-#include "control/map_summary.h"
+#include "questions/source/map_summary.h"
 
 namespace ripplemap {
 namespace {

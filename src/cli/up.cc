@@ -1,14 +1,14 @@
 #include <CLI/App.hpp>
 #include <memory>
 
-#include "base/clock.h"
-#include "base/file.h"
-#include "base/stop_signal.h"
-#include "catalog_file/catalog_file.h"
-#include "cluster/layout.h"
-#include "cluster/local.h"
-#include "cluster/setup.h"
-#include "config/config.h"
+#include "formats/catalog_file/catalog_file.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/stop_signal.h"
+#include "plumbing/config/config.h"
+#include "roles/cluster/layout.h"
+#include "roles/cluster/local.h"
+#include "roles/cluster/setup.h"
 
 namespace ripplemap {
 namespace {

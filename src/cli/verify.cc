@@ -1,4 +1,4 @@
-#include "verify/verify.h"
+#include "questions/verify/verify.h"
 
 #include "cli/question.h"
 

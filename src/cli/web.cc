@@ -1,10 +1,10 @@
 #include <iostream>
 
-#include "api/server.h"
-#include "base/file.h"
-#include "base/stop_signal.h"
 #include "cli/question.h"
-#include "pki/token.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/stop_signal.h"
+#include "plumbing/pki/token.h"
+#include "questions/api/server.h"
 
 namespace ripplemap {
 namespace {

@@ -1,4 +1,4 @@
-#include "query/why.h"
+#include "questions/query/why.h"
 
 #include "cli/question.h"
 

@@ -4,8 +4,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include "base/file.h"
-#include "base/kernel_clocks.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/kernel_clocks.h"
 #include "tests/agent/rig/bare_datapath.h"
 
 namespace ripplemap {

@@ -3,10 +3,10 @@
 #include <linux/pkt_cls.h>
 #include <netinet/in.h>
 
-#include "agent/kernel/plan_loader.h"
-#include "agent/kernel/wire_address.h"
-#include "base/kernel_clocks.h"
 #include "mesh/lab/sandbox.h"
+#include "plumbing/base/kernel_clocks.h"
+#include "roles/agent/kernel/plan_loader.h"
+#include "roles/agent/kernel/wire_address.h"
 #include "tests/agent/rig/bare_datapath.h"
 #include "tests/agent/rig/rig.h"
 

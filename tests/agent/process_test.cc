@@ -4,8 +4,8 @@
 
 #include <csignal>
 
-#include "base/clock.h"
 #include "mesh/lab/sandbox.h"
+#include "plumbing/base/clock.h"
 #include "tests/agent/rig/fault_audit.h"
 #include "tests/agent/rig/rig.h"
 #include "tests/agent/rig/sockets.h"

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <map>
 
-#include "base/clock.h"
 #include "mesh/audit/capture.h"
 #include "mesh/audit/wire_audit.h"
 #include "mesh/lab/sandbox.h"
+#include "plumbing/base/clock.h"
 #include "tests/agent/rig/bare_datapath.h"
 #include "tests/agent/rig/cpu_limit.h"
 #include "tests/agent/rig/rig.h"

@@ -5,15 +5,15 @@
 #include <iostream>
 #include <list>
 
-#include "base/clock.h"
-#include "base/file.h"
-#include "cluster/layout.h"
-#include "cluster/local.h"
-#include "cluster/setup.h"
-#include "config/config.h"
-#include "control_client/control_client.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
+#include "plumbing/config/config.h"
+#include "questions/client/control_client.h"
+#include "questions/verify/verify.h"
+#include "roles/cluster/layout.h"
+#include "roles/cluster/local.h"
+#include "roles/cluster/setup.h"
 #include "tests/control/scripted_agent.h"
-#include "verify/verify.h"
 
 namespace ripplemap {
 namespace {

@@ -1,8 +1,8 @@
 #include "tests/control/scripted_agent.h"
 
-#include "base/clock.h"
-#include "config/config.h"
-#include "records/piece_writer.h"
+#include "formats/records/piece_writer.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/config/config.h"
 
 namespace ripplemap {
 namespace {

@@ -3,9 +3,9 @@
 #include <mutex>
 #include <random>
 
-#include "collector/client/uplink.h"
+#include "plumbing/tasks/repeater.h"
 #include "proto/config.pb.h"
-#include "tasks/repeater.h"
+#include "roles/collector/client/uplink.h"
 
 namespace ripplemap {
 

@@ -6,15 +6,15 @@
 
 #include <csignal>
 
-#include "base/clock.h"
-#include "base/descriptor.h"
-#include "base/endpoint.h"
-#include "base/file.h"
-#include "cluster/layout.h"
-#include "cluster/local.h"
-#include "cluster/setup.h"
-#include "config/config.h"
-#include "etcd/client.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/descriptor.h"
+#include "plumbing/base/endpoint.h"
+#include "plumbing/base/file.h"
+#include "plumbing/config/config.h"
+#include "roles/cluster/layout.h"
+#include "roles/cluster/local.h"
+#include "roles/cluster/setup.h"
+#include "roles/etcd/client.h"
 
 namespace ripplemap {
 namespace {

@@ -4,14 +4,14 @@
 
 #include <iostream>
 
-#include "base/file.h"
-#include "config/config.h"
-#include "config/yaml.h"
 #include "mesh/deploy/map_watcher.h"
 #include "mesh/lab/sandbox.h"
 #include "mesh/model/mesh_file.h"
 #include "mesh/run/live_mesh.h"
 #include "mesh/score/report.h"
+#include "plumbing/base/file.h"
+#include "plumbing/config/config.h"
+#include "plumbing/config/yaml.h"
 
 namespace ripplemesh {
 namespace {

@@ -4,8 +4,8 @@
 #include <sched.h>
 #include <sys/mount.h>
 
-#include "base/error.h"
-#include "base/file.h"
+#include "plumbing/base/error.h"
+#include "plumbing/base/file.h"
 
 namespace ripplemesh {
 namespace {

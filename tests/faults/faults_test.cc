@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "base/file.h"
-#include "base/process.h"
 #include "mesh/faults/trial/trial.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/process.h"
 
 namespace ripplemesh {
 namespace {

@@ -5,12 +5,12 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "base/clock.h"
-#include "base/testing.h"
-#include "catalog_file/catalog_file.h"
-#include "cluster/setup.h"
+#include "formats/catalog_file/catalog_file.h"
 #include "mesh/bench/agents.h"
 #include "mesh/bench/observer.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/testing.h"
+#include "roles/cluster/setup.h"
 
 namespace ripplemesh::bench {
 namespace {

@@ -4,11 +4,11 @@
 
 #include <thread>
 
-#include "base/clock.h"
-#include "base/file.h"
 #include "mesh/lab/network.h"
 #include "mesh/lab/program.h"
 #include "mesh/lab/sandbox.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
 
 namespace ripplemesh {
 namespace {

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
-#include "base/clock.h"
-#include "base/file.h"
-#include "base/process.h"
 #include "mesh/record_clock/settings.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/process.h"
 
 namespace ripplemesh {
 namespace {

@@ -5,12 +5,12 @@
 #include <fstream>
 #include <list>
 
-#include "base/clock.h"
-#include "base/file.h"
-#include "base/process.h"
 #include "mesh/deploy/report.h"
 #include "mesh/lab/network.h"
 #include "mesh/lab/sandbox.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/process.h"
 
 namespace ripplemesh {
 namespace {

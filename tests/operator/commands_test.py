@@ -10,7 +10,7 @@ from typing import Any
 
 from programs import RIPPLEMAP, ROOT
 
-SHOP = f"--map={ROOT}/src/query/testdata/shop.json"
+SHOP = f"--map={ROOT}/src/questions/query/testdata/shop.json"
 EDGE: dict[str, Any] = {"from": "orders", "to": "auth", "kind": "calls", "statistic": 23.4}
 
 

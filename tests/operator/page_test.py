@@ -41,7 +41,7 @@ STORED_TEST = {
 
 
 def shop_versions() -> list[dict[str, Any]]:
-    text = (ROOT / "src/query/testdata/shop.json").read_text()
+    text = (ROOT / "src/questions/query/testdata/shop.json").read_text()
     newer = json.loads(text.replace('"admin"', json.dumps(MARKUP)))
     removed = {"from": "web", "to": "auth", "kind": "calls"}
     older = {**newer, "version": 6, "edges": [*newer["edges"][1:], removed]}

@@ -3,11 +3,11 @@
 
 #include <csignal>
 
-#include "base/clock.h"
-#include "base/file.h"
-#include "base/process.h"
-#include "mapfile/map_json.h"
+#include "formats/mapfile/map_json.h"
 #include "mesh/deploy/report.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/process.h"
 
 namespace ripplemesh {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
-#include "base/error.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh {
 

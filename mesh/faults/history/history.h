@@ -6,7 +6,7 @@
 #include <mutex>
 #include <vector>
 
-#include "base/time.h"
+#include "plumbing/base/time.h"
 #include "proto/fault_history.pb.h"
 
 namespace ripplemesh {

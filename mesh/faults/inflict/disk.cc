@@ -9,9 +9,9 @@
 #include <random>
 #include <set>
 
-#include "base/clock.h"
-#include "base/file.h"
-#include "base/process.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/process.h"
 
 namespace ripplemesh {
 namespace {

@@ -4,12 +4,12 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
-#include "base/endpoint.h"
-#include "cluster/setup.h"
-#include "config/config.h"
 #include "mesh/faults/watch/recovery.h"
 #include "mesh/lab/sandbox.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/endpoint.h"
+#include "plumbing/config/config.h"
+#include "roles/cluster/setup.h"
 
 namespace ripplemesh {
 namespace {

@@ -3,11 +3,6 @@
 #include <algorithm>
 #include <iostream>
 
-#include "base/clock.h"
-#include "base/file.h"
-#include "cluster/setup.h"
-#include "config/config.h"
-#include "config/yaml.h"
 #include "mesh/faults/inflict/nemesis.h"
 #include "mesh/faults/watch/api_reader.h"
 #include "mesh/faults/watch/backups.h"
@@ -17,6 +12,11 @@
 #include "mesh/lab/sandbox.h"
 #include "mesh/machines/plan.h"
 #include "mesh/model/mesh_file.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
+#include "plumbing/config/config.h"
+#include "plumbing/config/yaml.h"
+#include "roles/cluster/setup.h"
 
 namespace ripplemesh {
 namespace {

@@ -1,9 +1,9 @@
 #include "mesh/faults/watch/access.h"
 
-#include "base/file.h"
-#include "cluster/setup.h"
-#include "config/config.h"
-#include "pki/authority.h"
+#include "plumbing/base/file.h"
+#include "plumbing/config/config.h"
+#include "plumbing/pki/authority.h"
+#include "roles/cluster/setup.h"
 
 namespace ripplemesh {
 

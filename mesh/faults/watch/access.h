@@ -4,9 +4,9 @@
 #include <map>
 #include <string>
 
-#include "collector/client/collector_set.h"
-#include "pki/identity.h"
+#include "plumbing/pki/identity.h"
 #include "proto/config.pb.h"
+#include "roles/collector/client/collector_set.h"
 
 namespace ripplemesh {
 

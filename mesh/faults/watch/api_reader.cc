@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/file.h"
+#include "plumbing/base/file.h"
 
 namespace ripplemesh {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "mesh/faults/history/history.h"
 #include "mesh/faults/watch/access.h"
-#include "tasks/repeater.h"
+#include "plumbing/tasks/repeater.h"
 
 namespace ripplemesh {
 

@@ -1,8 +1,8 @@
 #include "mesh/faults/watch/backups.h"
 
-#include "base/error.h"
-#include "base/process.h"
 #include "mesh/deploy/deployment.h"
+#include "plumbing/base/error.h"
+#include "plumbing/base/process.h"
 
 namespace ripplemesh {
 namespace {

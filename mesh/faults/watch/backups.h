@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "mesh/faults/history/history.h"
-#include "tasks/repeater.h"
+#include "plumbing/tasks/repeater.h"
 
 namespace ripplemesh {
 

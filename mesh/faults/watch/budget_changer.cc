@@ -4,8 +4,8 @@
 #include <array>
 #include <utility>
 
-#include "base/clock.h"
-#include "control_client/control_client.h"
+#include "plumbing/base/clock.h"
+#include "questions/client/control_client.h"
 
 namespace ripplemesh {
 namespace {

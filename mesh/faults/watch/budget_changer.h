@@ -4,10 +4,10 @@
 #include <stop_token>
 #include <string>
 
-#include "control/control.h"
 #include "mesh/faults/history/history.h"
 #include "mesh/faults/watch/access.h"
-#include "tasks/repeater.h"
+#include "plumbing/tasks/repeater.h"
+#include "questions/source/control.h"
 
 namespace ripplemesh {
 

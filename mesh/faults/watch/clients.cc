@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
-#include "control_client/control_client.h"
 #include "mesh/faults/watch/read_back.h"
 #include "mesh/faults/watch/recovery.h"
+#include "plumbing/base/clock.h"
+#include "questions/client/control_client.h"
 
 namespace ripplemesh {
 namespace {

@@ -4,10 +4,10 @@
 #include <list>
 #include <memory>
 
-#include "control/control.h"
 #include "mesh/deploy/deployment.h"
 #include "mesh/faults/watch/map_reader.h"
 #include "mesh/faults/watch/witness.h"
+#include "questions/source/control.h"
 
 namespace ripplemesh {
 

@@ -3,8 +3,8 @@
 
 #include <cstdint>
 
+#include "formats/records/batch.h"
 #include "mesh/faults/history/history.h"
-#include "records/batch.h"
 
 namespace ripplemesh {
 

@@ -1,8 +1,8 @@
 #include "mesh/faults/watch/map_reader.h"
 
-#include "control/packing.h"
 #include "mesh/faults/watch/digests.h"
-#include "rpc/rpc.h"
+#include "plumbing/rpc/rpc.h"
+#include "questions/source/packing.h"
 
 namespace ripplemesh {
 namespace {

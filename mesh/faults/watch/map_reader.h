@@ -10,8 +10,8 @@
 
 #include "mesh/faults/history/history.h"
 #include "mesh/faults/watch/access.h"
+#include "plumbing/tasks/repeater.h"
 #include "proto/controller.grpc.pb.h"
-#include "tasks/repeater.h"
 
 namespace ripplemesh {
 

@@ -1,11 +1,11 @@
 #include "mesh/faults/watch/read_back.h"
 
-#include "base/error.h"
+#include "formats/records/codec.h"
 #include "mesh/faults/watch/digests.h"
 #include "mesh/faults/watch/witness.h"
+#include "plumbing/base/error.h"
+#include "plumbing/rpc/rpc.h"
 #include "proto/collector.grpc.pb.h"
-#include "records/codec.h"
-#include "rpc/rpc.h"
 
 namespace ripplemesh {
 namespace {

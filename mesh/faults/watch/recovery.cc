@@ -1,7 +1,7 @@
 #include "mesh/faults/watch/recovery.h"
 
-#include "base/clock.h"
-#include "base/error.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh {
 

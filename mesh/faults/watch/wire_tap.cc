@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "base/error.h"
 #include "mesh/faults/watch/read_back.h"
 #include "mesh/faults/watch/recovery.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "base/error.h"
-#include "collector/client/flow_query.h"
+#include "formats/records/codec.h"
 #include "mesh/faults/watch/digests.h"
-#include "records/codec.h"
+#include "plumbing/base/error.h"
+#include "roles/collector/client/flow_query.h"
 
 namespace ripplemesh {
 namespace {

@@ -5,10 +5,10 @@
 #include <optional>
 #include <vector>
 
-#include "base/time.h"
 #include "mesh/model/mesh.h"
 #include "mesh/sim/method/method.h"
 #include "mesh/sim/traffic/network.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemesh::sim {
 

@@ -4,10 +4,10 @@
 #include <utility>
 #include <vector>
 
-#include "base/error.h"
 #include "engine/analyzer/host_analyzer.h"
 #include "engine/mapper/mapper.h"
 #include "mesh/sim/method/method.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh {
 

@@ -1,10 +1,10 @@
 // What the simulator tests: a way of finding dependencies from flow records.
 #pragma once
 
-#include "base/time.h"
-#include "catalog/catalog.h"
+#include "engine/catalog/catalog.h"
 #include "engine/mapper/mapper.h"
 #include "engine/span/host_span.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemesh {
 

@@ -5,9 +5,9 @@
 #include <system_error>
 #include <utility>
 
-#include "base/error.h"
-#include "base/file.h"
-#include "mapfile/map_json.h"
+#include "formats/mapfile/map_json.h"
+#include "plumbing/base/error.h"
+#include "plumbing/base/file.h"
 
 namespace ripplemesh::sim {
 namespace {

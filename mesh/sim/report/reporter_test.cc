@@ -4,11 +4,11 @@
 
 #include <sstream>
 
-#include "base/file.h"
-#include "base/testing.h"
-#include "mapfile/map_json.h"
+#include "formats/mapfile/map_json.h"
 #include "mesh/model/field.h"
 #include "mesh/sim/traffic/test_support.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/testing.h"
 
 namespace ripplemesh::sim {
 namespace {

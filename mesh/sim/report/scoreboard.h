@@ -10,7 +10,7 @@
 #include <tuple>
 #include <vector>
 
-#include "catalog/catalog.h"
+#include "engine/catalog/catalog.h"
 #include "mesh/score/score.h"
 
 namespace ripplemesh::sim {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "budget/budget.h"
+#include "engine/budget/budget.h"
 #include "mesh/score/report.h"
 #include "mesh/sim/report/summary.h"
 

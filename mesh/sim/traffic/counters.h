@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "catalog/catalog.h"
+#include "engine/catalog/catalog.h"
 #include "mesh/sim/traffic/nanos.h"
 
 namespace ripplemesh::sim {

@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "budget/trial.h"
+#include "engine/budget/trial.h"
 #include "engine/span/host_span.h"
 #include "mesh/sim/traffic/options.h"
 #include "mesh/sim/traffic/prefetch.h"

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "budget/trial.h"
+#include "engine/budget/trial.h"
 #include "mesh/sim/traffic/test_support.h"
 
 namespace ripplemesh::sim {

@@ -2,8 +2,8 @@
 
 #include <cstdint>
 
-#include "base/time.h"
 #include "mesh/sim/method/method.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemesh::sim {
 

@@ -4,11 +4,11 @@
 #include <deque>
 #include <utility>
 
-#include "base/error.h"
 #include "mesh/sim/traffic/paced_crew.h"
 #include "mesh/sim/traffic/partition.h"
 #include "mesh/sim/traffic/program.h"
 #include "mesh/sim/traffic/region.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh::sim {
 

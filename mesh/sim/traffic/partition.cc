@@ -7,10 +7,10 @@
 #include <set>
 #include <utility>
 
-#include "base/error.h"
 #include "mesh/model/semantics.h"
 #include "mesh/truth/snapshot.h"
 #include "mesh/truth/traffic.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh::sim {
 namespace {

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "catalog/catalog.h"
+#include "engine/catalog/catalog.h"
 #include "mesh/model/mesh.h"
 #include "mesh/sim/traffic/nanos.h"
 

@@ -7,7 +7,7 @@
 #include <memory>
 #include <set>
 
-#include "budget/trial.h"
+#include "engine/budget/trial.h"
 #include "mesh/arrivals/arrivals.h"
 #include "mesh/model/semantics.h"
 #include "mesh/sim/traffic/test_support.h"

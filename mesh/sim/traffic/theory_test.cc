@@ -3,8 +3,8 @@
 
 #include <cmath>
 
-#include "base/error.h"
 #include "mesh/sim/traffic/test_support.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemesh::sim {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "catalog/catalog.h"
+#include "engine/catalog/catalog.h"
 #include "engine/span/host_span.h"
 #include "proto/analysis.pb.h"
 

@@ -4,7 +4,7 @@
 #include <numbers>
 #include <utility>
 
-#include "base/time.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemap {
 

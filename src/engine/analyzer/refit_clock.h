@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "base/time.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemap {
 

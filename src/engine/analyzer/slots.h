@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "catalog/catalog.h"
+#include "engine/catalog/catalog.h"
 
 namespace ripplemap {
 

@@ -1,9 +1,9 @@
 #include "engine/mapper/claims.h"
 
-#include "base/error.h"
 #include "engine/mapper/timestamps.h"
 #include "engine/span/scatter.h"
 #include "engine/stats/recompute.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemap {
 namespace {

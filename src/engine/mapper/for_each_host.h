@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "catalog/catalog.h"
-#include "tasks/in_parallel.h"
+#include "engine/catalog/catalog.h"
+#include "plumbing/tasks/in_parallel.h"
 
 namespace ripplemap {
 

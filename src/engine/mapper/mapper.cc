@@ -8,13 +8,13 @@
 #include <future>
 #include <map>
 
-#include "base/error.h"
 #include "engine/mapper/atlas.h"
 #include "engine/mapper/follower.h"
 #include "engine/mapper/for_each_host.h"
 #include "engine/mapper/removal.h"
 #include "engine/mapper/report_check.h"
 #include "engine/mapper/scheduler.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemap {
 namespace {

@@ -7,8 +7,8 @@
 #include <string_view>
 #include <vector>
 
-#include "base/time.h"
-#include "catalog/catalog.h"
+#include "engine/catalog/catalog.h"
+#include "plumbing/base/time.h"
 #include "proto/analysis.pb.h"
 #include "proto/evidence.pb.h"
 #include "proto/map.pb.h"

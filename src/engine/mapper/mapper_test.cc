@@ -3,9 +3,9 @@
 
 #include <cmath>
 
-#include "base/testing.h"
 #include "engine/mapper/question.h"
 #include "engine/mapper/test_estate.h"
+#include "plumbing/base/testing.h"
 
 namespace ripplemap {
 namespace {

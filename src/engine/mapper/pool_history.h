@@ -3,8 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include "base/time.h"
 #include "engine/span/openings.h"
+#include "plumbing/base/time.h"
 #include "proto/mapper_state.pb.h"
 
 namespace ripplemap {

@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
-#include "base/time.h"
 #include "engine/stats/tally.h"
+#include "plumbing/base/time.h"
 #include "proto/mapper_state.pb.h"
 
 namespace ripplemap {

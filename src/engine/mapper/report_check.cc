@@ -3,8 +3,8 @@
 #include <cmath>
 #include <numeric>
 
-#include "base/error.h"
 #include "engine/stats/tally.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemap {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "catalog/catalog.h"
+#include "engine/catalog/catalog.h"
 #include "proto/analysis.pb.h"
 
 namespace ripplemap {

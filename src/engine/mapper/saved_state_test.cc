@@ -1,8 +1,8 @@
 #include <xxhash.h>
 
-#include "base/file.h"
-#include "base/testing.h"
 #include "engine/mapper/test_estate.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/testing.h"
 #include "proto/mapper_state.pb.h"
 
 namespace ripplemap {

@@ -2,7 +2,7 @@
 
 #include <google/protobuf/util/time_util.h>
 
-#include "base/time.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemap {
 

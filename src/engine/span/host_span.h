@@ -6,9 +6,9 @@
 #include <limits>
 #include <vector>
 
-#include "base/address.h"
-#include "base/time.h"
-#include "catalog/catalog.h"
+#include "engine/catalog/catalog.h"
+#include "plumbing/base/address.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemap {
 

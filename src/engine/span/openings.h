@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "catalog/catalog.h"
+#include "engine/catalog/catalog.h"
 #include "engine/span/pair.h"
 #include "proto/analysis.pb.h"
 

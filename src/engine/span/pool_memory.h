@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/time.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemap {
 

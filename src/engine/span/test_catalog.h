@@ -3,8 +3,8 @@
 
 #include <google/protobuf/text_format.h>
 
-#include "base/time.h"
-#include "catalog/catalog.h"
+#include "engine/catalog/catalog.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemap {
 

@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/error.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemap {
 namespace {

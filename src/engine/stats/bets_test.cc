@@ -4,8 +4,8 @@
 #include <functional>
 #include <random>
 
-#include "base/testing.h"
 #include "engine/stats/recompute.h"
+#include "plumbing/base/testing.h"
 
 namespace ripplemap {
 namespace {

@@ -1,7 +1,7 @@
 #include "engine/stats/recompute.h"
 
-#include "base/error.h"
 #include "engine/stats/bets.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemap {
 

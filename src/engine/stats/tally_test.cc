@@ -4,8 +4,8 @@
 #include <cmath>
 #include <random>
 
-#include "base/testing.h"
 #include "engine/stats/timing.h"
+#include "plumbing/base/testing.h"
 
 namespace ripplemap {
 namespace {

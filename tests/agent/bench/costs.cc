@@ -4,8 +4,8 @@
 
 #include <ctime>
 
-#include "base/clock.h"
 #include "mesh/lab/sandbox.h"
+#include "plumbing/base/clock.h"
 #include "tests/agent/rig/bare_datapath.h"
 #include "tests/agent/rig/rig.h"
 

@@ -1,7 +1,7 @@
 // What the agent costs. Each prints its figures.
 #pragma once
 
-#include "base/time.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemap {
 

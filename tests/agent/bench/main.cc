@@ -1,7 +1,7 @@
 // Measures the agent on this machine, for the figures in docs/agent.md. Needs root.
 #include <fmt/format.h>
 
-#include "base/command_line.h"
+#include "plumbing/base/command_line.h"
 #include "tests/agent/bench/costs.h"
 #include "tests/agent/rig/fault_audit.h"
 #include "tests/agent/rig/network.h"

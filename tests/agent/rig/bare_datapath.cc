@@ -2,9 +2,9 @@
 
 #include <net/if.h>
 
-#include "agent/kernel/plan_loader.h"
-#include "base/kernel_clocks.h"
 #include "mesh/lab/sandbox.h"
+#include "plumbing/base/kernel_clocks.h"
+#include "roles/agent/kernel/plan_loader.h"
 #include "tests/agent/rig/rig.h"
 
 namespace ripplemap {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "agent/kernel/datapath.h"
+#include "roles/agent/kernel/datapath.h"
 #include "tests/agent/rig/frames.h"
 
 namespace ripplemap {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
-#include "records/codec.h"
+#include "formats/records/codec.h"
+#include "plumbing/base/clock.h"
 
 namespace ripplemap {
 

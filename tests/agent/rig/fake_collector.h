@@ -4,8 +4,8 @@
 #include <mutex>
 #include <vector>
 
+#include "formats/records/batch.h"
 #include "proto/collector.grpc.pb.h"
-#include "records/batch.h"
 
 namespace ripplemap {
 

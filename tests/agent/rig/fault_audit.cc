@@ -5,9 +5,9 @@
 #include <csignal>
 #include <random>
 
-#include "base/clock.h"
 #include "mesh/audit/capture.h"
 #include "mesh/lab/sandbox.h"
+#include "plumbing/base/clock.h"
 #include "tests/agent/rig/cpu_limit.h"
 #include "tests/agent/rig/load_process.h"
 #include "tests/agent/rig/rig.h"

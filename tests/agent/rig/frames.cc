@@ -7,8 +7,8 @@
 
 #include <bit>
 
-#include "base/address.h"
-#include "base/descriptor.h"
+#include "plumbing/base/address.h"
+#include "plumbing/base/descriptor.h"
 
 namespace ripplemap {
 namespace {

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <string>
 
-#include "base/time.h"
+#include "plumbing/base/time.h"
 #include "tests/agent/rig/network.h"
 
 namespace ripplemap {

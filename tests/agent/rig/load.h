@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/descriptor.h"
+#include "plumbing/base/descriptor.h"
 
 namespace ripplemap {
 

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "base/descriptor.h"
+#include "plumbing/base/descriptor.h"
 #include "tests/agent/rig/load.h"
 
 namespace ripplemap {

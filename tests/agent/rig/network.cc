@@ -9,9 +9,9 @@
 #include <array>
 #include <cstring>
 
-#include "base/file.h"
-#include "base/process.h"
 #include "mesh/lab/sandbox.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/process.h"
 
 namespace ripplemap {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
-#include "config/yaml.h"
 #include "mesh/lab/sandbox.h"
-#include "pki/authority.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/config/yaml.h"
+#include "plumbing/pki/authority.h"
 
 namespace ripplemap {
 namespace {

@@ -4,9 +4,9 @@
 #include <optional>
 #include <string>
 
-#include "base/file.h"
-#include "base/process.h"
-#include "rpc/rpc.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/process.h"
+#include "plumbing/rpc/rpc.h"
 #include "tests/agent/rig/fake_collector.h"
 #include "tests/agent/rig/load.h"
 #include "tests/agent/rig/network.h"

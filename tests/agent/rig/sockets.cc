@@ -4,7 +4,7 @@
 
 #include <bit>
 
-#include "base/address.h"
+#include "plumbing/base/address.h"
 
 namespace ripplemap {
 namespace {

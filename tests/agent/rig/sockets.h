@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <string>
 
-#include "base/descriptor.h"
+#include "plumbing/base/descriptor.h"
 
 namespace ripplemap {
 

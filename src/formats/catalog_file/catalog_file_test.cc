@@ -1,0 +1,123 @@
+#include "formats/catalog_file/catalog_file.h"
+
+#include <gmock/gmock.h>
+
+#include "plumbing/base/error.h"
+
+namespace ripplemap {
+namespace {
+
+using enum CatalogFormat;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr char kClean[] = R"(
+hosts:
+  - {name: app1, site: east, addresses: [10.0.0.1]}
+  - {name: db1, site: west, addresses: [10.0.1.1, "fd00::1"]}
+services:
+  - {name: orders, port: 8001, hosts: [app1, db1], labels: {team: zürich}}
+  - {name: ledger, port: 5432, hosts: [db1]}
+)";
+const std::string kHeader = "service,port,host,address,site\n";
+
+std::string Read(std::string_view text, CatalogFormat format) {
+  return FormatCatalog(ParseCatalog(text, format), kJson);
+}
+
+void ExpectRefused(const std::string& text, CatalogFormat format, const std::string& message) {
+  EXPECT_THAT([&] { ParseCatalog(text, format); }, ThrowsMessage<Error>(HasSubstr(message)));
+}
+
+TEST(CatalogFile, ReadsEveryField) {
+  const pb::Catalog catalog = ParseCatalog(kClean, kYaml);
+  EXPECT_EQ(catalog.hosts(1).site(), "west");
+  EXPECT_THAT(catalog.hosts(1).addresses(), testing::ElementsAre("10.0.1.1", "fd00::1"));
+  EXPECT_EQ(catalog.services(0).port(), 8001u);
+  EXPECT_THAT(catalog.services(0).hosts(), testing::ElementsAre("app1", "db1"));
+  EXPECT_EQ(catalog.services(0).labels().at("team"), "zürich");
+}
+
+TEST(CatalogFile, ReadsAnInventoryInExcelsWesternCodePage) {
+  const pb::Catalog catalog = ParseCatalog(
+      "#;Service;Port;Host;IP;Site;Notes;# Rack\r\n"
+      "1;gr\xF6\xDF"
+      "e;80;a;10.0.0.1/32;Z\xFCrich\xA0;primary;4\r\n"
+      "2;gr\xF6\xDF"
+      "e;80;b;fd00::1/128;Z\xFCrich;standby;5\r\n",
+      kCsv);
+  EXPECT_EQ(FormatCatalog(catalog, kCsv),
+            "service,port,host,address,site,label:notes\n"
+            "größe,80,a,10.0.0.1,Zürich,primary\n"
+            "größe,80,b,fd00::1,Zürich,primary\n");
+}
+
+TEST(CatalogFile, EveryFormatRoundTripsAwkwardText) {
+  pb::Catalog catalog = ParseCatalog(kClean, kYaml);
+  catalog.mutable_services(0)->set_name("=cmd|\"a\", b: #c");
+  (*catalog.mutable_services(1)->mutable_labels())["Port"] = "null";
+  for (const CatalogFormat format : {kYaml, kJson, kCsv}) {
+    EXPECT_EQ(Read(FormatCatalog(catalog, format), format), FormatCatalog(catalog, kJson));
+  }
+  EXPECT_THAT(FormatCatalog(catalog, kCsv), HasSubstr("\"'=cmd"));
+}
+
+TEST(CatalogFile, SpreadsheetReadsLikeACleanFile) {
+  EXPECT_EQ(Read("\uFEFFsep=;\r\nOur services;;;\r\n\r\nService Name;Port;Host name;IP Address;Site;Team;\r\n"
+                 "orders\u00A0;8.001;app1;10.0.0.1;east;zu\u0308rich;\r\n;;;;;;\r\n"
+                 "orders;;db1;\"10.0.1.1\nFD00:0::1\";west\r\nledger;5432,00;db1",
+                 kCsv),
+            Read(kClean, kYaml));
+}
+
+TEST(CatalogFile, ReadsUtf16WithTabs) {
+  const std::u16string text = u"\uFEFFservice\tport\thost\tip\r\ncafé\t80\th\t10.0.0.1\r\n";
+  const std::string bytes(reinterpret_cast<const char*>(text.data()), text.size() * 2);
+  EXPECT_EQ(ParseCatalog(bytes, kCsv).services(0).name(), "café");
+}
+
+TEST(CatalogFile, YamlAnchorsMappingsAndShortForms) {
+  EXPECT_EQ(Read(R"(
+x-db: &db {hosts: db1, port: 1}
+hosts:
+  app1: {site: east, address: 10.0.0.1}
+  db1: {site: west, addresses: "10.0.1.1, fd00::1"}
+services:
+  orders: {port: "8001", hosts: "app1, db1", labels: [team=zürich]}
+  ledger: {<<: *db, port: 5432}
+)",
+                 kYaml),
+            Read(kClean, kYaml));
+}
+
+TEST(CatalogFile, ErrorsNameThePlaceAndTheCause) {
+  ExpectRefused(kHeader + "a,99999,h,10.0.0.1\n", kCsv, "row 2: port: \"99999\" is not one TCP port");
+  ExpectRefused(kHeader + "a,80,h,10.0.0\n", kCsv, "row 2: address: \"10.0.0\" is not an IP address");
+  ExpectRefused(kHeader + "a,80,h,10.0.0.1\n\na,81,h\n", kCsv, "row 4: port: an earlier row");
+  ExpectRefused(kHeader + "a,80,h,10.0.0.1,x\nb,81,h,,y\n", kCsv, "row 3: site: an earlier row");
+  ExpectRefused(kHeader + "a,80,h,10.0.0.1,x\nb,81,i,10.0.0.2,X\n", kCsv, "is spelt \"x\" above");
+  ExpectRefused(kHeader, kCsv, "no rows");
+  ExpectRefused(kHeader + "a,80,h\n", kCsv, "host \"h\": address: no row gives one");
+  ExpectRefused(kHeader + "\xE7\xE0\xEA\xE0\xE7,80,h,10.0.0.1\n", kCsv,
+                "line 2: this is not UTF-8");  // Cyrillic
+  ExpectRefused(kHeader + "café,80,h,10.0.0.1\ncaf\xE9,80,h\n", kCsv, "line 3: this is not UTF-8");
+  ExpectRefused(kHeader + "#N/A,80,h,10.0.0.1\n", kCsv, "row 2: service: its formula failed");
+  ExpectRefused(kHeader + "a,80,h,0.0.0.0\n", kCsv, "stands for any address");
+  ExpectRefused("service,port,host,ip,rack\na,80,h,10.0.0.1,1\na,80,i,10.0.0.2,2\n", kCsv,
+                "start its title with #");
+  ExpectRefused("service,port,host\n", kCsv, "no \"address\" column");
+  ExpectRefused("hosts: []\nservices: [{name: a, prot: 1}]", kYaml,
+                "entry 1 (\"a\"): unknown field \"prot\"");
+  ExpectRefused("hosts: []\nservices: [{name: a, port: 1, hosts: h}]", kYaml, "there is no host \"h\"");
+  ExpectRefused("hosts: []\nhosts: []", kYaml, "line 2: \"hosts\" is given twice");
+  ExpectRefused("{hosts: [], services: []},", kYaml, "line 1, column 26: unexpected character");
+  ExpectRefused("hosts: &a [*a]", kYaml, "nested over");
+  ExpectRefused("{\"hosts\": [],\n\"services\": [}", kJson, "line 2");
+  ExpectRefused(R"({"hosts": [], "hosts": []})", kJson, "given twice");
+  ExpectRefused(" \n", kJson, "empty");
+  EXPECT_THAT([] { LoadCatalogFile("/missing/c.yaml"); },
+              ThrowsMessage<Error>(HasSubstr("/missing/c.yaml: ")));
+}
+
+}  // namespace
+}  // namespace ripplemap

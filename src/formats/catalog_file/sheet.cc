@@ -1,0 +1,206 @@
+#include "formats/catalog_file/sheet.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "engine/catalog/catalog.h"
+#include "formats/catalog_file/csv.h"
+#include "formats/catalog_file/text.h"
+
+namespace ripplemap::catalog_file {
+namespace {
+
+enum Column { kService, kPort, kHost, kAddress, kSite, kLabels, kColumnCount };
+
+// The first title of each column is its own name.
+const std::array<std::vector<std::string>, kColumnCount> kTitles = {{
+    {"service", "services", "servicename", "name"},
+    {"port", "ports", "tcpport", "serviceport", "portnumber"},
+    {"host", "hosts", "hostname", "hostnames", "server"},
+    {"address", "addresses", "ip", "ips", "ipaddress", "ipaddresses"},
+    {"site", "datacenter", "datacentre"},
+    {"labels", "label", "tags"},
+}};
+// These may differ from one instance to the next, and the first is kept.
+const std::set<std::string> kRemarkTitles = {"note",     "notes",       "comment",
+                                             "comments", "description", "remarks"};
+constexpr std::string_view kLabelPrefix = "label:";
+
+CsvRow Tidy(CsvRow row) {
+  for (std::string& cell : row) cell = std::string(Trim(cell));
+  while (!row.empty() && row.back().empty()) row.pop_back();
+  return row;
+}
+
+// What a spreadsheet saves in place of a formula that failed.
+bool IsFormulaError(const std::string& cell) {
+  static const std::set<std::string> kErrors = {"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!"};
+  return kErrors.contains(cell);
+}
+
+std::optional<Column> ColumnOf(const std::string& title) {
+  for (int column = 0; column < kColumnCount; ++column) {
+    if (std::ranges::count(kTitles[column], FoldKey(title)) > 0) return static_cast<Column>(column);
+  }
+  return std::nullopt;
+}
+
+bool IsHeader(const CsvRow& row) {
+  std::set<std::optional<Column>> columns;
+  for (const std::string& cell : row) columns.insert(ColumnOf(cell));
+  columns.erase(std::nullopt);
+  return columns.size() >= 3;
+}
+
+std::string LabelKey(const std::string& title) {
+  return title.starts_with(kLabelPrefix) ? title.substr(kLabelPrefix.size()) : absl::AsciiStrToLower(title);
+}
+
+class SheetReader {
+ public:
+  explicit SheetReader(CsvRow header) : header_(std::move(header)) {
+    for (size_t i = 0; i < header_.size(); ++i) {
+      const auto column = ColumnOf(header_[i]);
+      if (!column) continue;
+      if (place_[*column]) {
+        throw Error("columns \"{}\" and \"{}\" mean the same; rename one", header_[*place_[*column]],
+                    header_[i]);
+      }
+      place_[*column] = i;
+    }
+    for (const Column column : {kService, kPort, kHost, kAddress}) {
+      if (!place_[column]) throw Error("the header has no \"{}\" column", kTitles[column][0]);
+    }
+  }
+
+  void Read(CsvRow row) {
+    if (row.empty() || row == header_) return;
+    if (row[0].starts_with('#') && !IsFormulaError(row[0])) return;
+    if (row.size() > header_.size()) {
+      throw Error("has {} cells but the header has {}; quote cells that hold a list", row.size(),
+                  header_.size());
+    }
+    row_ = std::move(row);
+    row_.resize(header_.size());
+    for (const Column column : {kService, kHost, kSite}) {
+      if (IsFormulaError(Cell(column)))
+        throw Error("{}: its formula failed with {}", kTitles[column][0], Cell(column));
+    }
+    const std::vector<std::string> hosts = SplitList(Cell(kHost));
+    if (hosts.empty()) throw Error("host: is empty");
+    if (hosts.size() > 1 && !Cell(kAddress).empty()) {
+      throw Error("address: the row has several hosts, so give each host's address in a row of its own");
+    }
+    for (const std::string& host : hosts) ReadHost(Within("host", [&] { return ParseName(host); }));
+    if (!Cell(kService).empty() || !Cell(kPort).empty()) ReadService(hosts);
+  }
+
+  pb::Catalog Finish() {
+    if (catalog_.hosts().empty()) throw Error("there are no rows below the header");
+    for (const auto& host : catalog_.hosts()) {
+      if (host.addresses().empty()) throw Error("host \"{}\": address: no row gives one", host.name());
+    }
+    return std::move(catalog_);
+  }
+
+ private:
+  std::string Cell(Column column) const { return place_[column] ? row_[*place_[column]] : ""; }
+
+  void ReadHost(const std::string& name) {
+    pb::Catalog::Host*& host = hosts_[name];
+    if (host == nullptr) (host = catalog_.add_hosts())->set_name(name);
+    Within("address", [&] { AddAddresses(Cell(kAddress), *host); });
+    if (host->site().empty()) host->set_site(Cell(kSite));
+    if (!Cell(kSite).empty() && Cell(kSite) != host->site()) {
+      throw Error("site: an earlier row puts \"{}\" in \"{}\", not \"{}\"", name, host->site(), Cell(kSite));
+    }
+  }
+
+  void ReadService(const std::vector<std::string>& hosts) {
+    const std::string name = Within("service", [&] { return ParseName(Cell(kService)); });
+    pb::Catalog::Service*& service = services_[name];
+    if (service == nullptr) (service = catalog_.add_services())->set_name(name);
+    if (service->port() == 0 || !Cell(kPort).empty()) {
+      const uint32_t port = Within("port", [&] { return ParsePort(Cell(kPort)); });
+      if (service->port() != 0 && service->port() != port) {
+        throw Error("port: an earlier row gives \"{}\" port {}, not {}", name, service->port(), port);
+      }
+      service->set_port(port);
+    }
+    for (const std::string& host : hosts) {
+      if (std::ranges::count(service->hosts(), host) == 0) service->add_hosts(host);
+    }
+    AddLabels(Cell(kLabels), *service);
+    for (size_t i = 0; i < header_.size(); ++i) {
+      if (!header_[i].empty() && !row_[i].empty() && std::ranges::count(place_, i) == 0)
+        ReadLabel(i, *service);
+    }
+  }
+
+  void ReadLabel(size_t column, pb::Catalog::Service& service) const {
+    const std::string& title = header_[column];
+    if (title.starts_with('#')) return;
+    if (kRemarkTitles.contains(FoldKey(title)) && service.labels().contains(LabelKey(title))) return;
+    try {
+      AddLabel(LabelKey(title), row_[column], service);
+    } catch (const Error& error) {
+      throw Error("{}; to skip a column that isn't about services, start its title with #", error.what());
+    }
+  }
+
+  const CsvRow header_;
+  std::array<std::optional<size_t>, kColumnCount> place_;
+  CsvRow row_;
+  pb::Catalog catalog_;
+  std::map<std::string, pb::Catalog::Host*> hosts_;
+  std::map<std::string, pb::Catalog::Service*> services_;
+};
+
+}  // namespace
+
+pb::Catalog ReadSheet(const std::string& text) {
+  for (const char delimiter : {',', ';', '\t', '|'}) {
+    const std::vector<CsvRow> rows = ParseCsv(text, delimiter);
+    const auto header = std::ranges::find_if(rows, IsHeader);
+    if (header == rows.end()) continue;
+    const auto place = [&](auto row) { return fmt::format("row {}", row - rows.begin() + 1); };
+    SheetReader reader = Within(place(header), [&] { return SheetReader(Tidy(*header)); });
+    for (auto row = header + 1; row != rows.end(); ++row)
+      Within(place(row), [&] { reader.Read(Tidy(*row)); });
+    return reader.Finish();
+  }
+  throw Error("found no header row with the columns service, port, host and address");
+}
+
+std::string WriteSheet(const pb::Catalog& data) {
+  const Catalog catalog(data);
+  std::set<std::string> keys;
+  for (const auto& service : data.services()) {
+    for (const auto& label : service.labels()) keys.insert(label.first);
+  }
+  CsvRow header = {"service", "port", "host", "address", "site"};
+  for (const std::string& key : keys) header.push_back(std::string(kLabelPrefix) + key);
+  std::string text = FormatCsvRow(header);
+  const auto add_row = [&](const pb::Catalog::Service& service, const pb::Catalog::Host& host) {
+    CsvRow row = {service.name(), service.port() == 0 ? "" : std::to_string(service.port()), host.name(),
+                  absl::StrJoin(host.addresses(), " "), host.site()};
+    for (const std::string& key : keys)
+      row.push_back(service.labels().contains(key) ? service.labels().at(key) : "");
+    text += FormatCsvRow(row);
+  };
+  for (ServiceId id = 0; id < catalog.service_count(); ++id) {
+    for (const HostId host : catalog.HostsOf(id)) add_row(catalog.service(id), catalog.host(host));
+  }
+  for (HostId id = 0; id < catalog.host_count(); ++id) {
+    if (!catalog.host(id).retired() && catalog.ServicesOn(id).empty()) add_row({}, catalog.host(id));
+  }
+  return text;
+}
+
+}  // namespace ripplemap::catalog_file

@@ -1,0 +1,136 @@
+#include "formats/catalog_file/tree.h"
+
+#include <functional>
+#include <map>
+
+#include "formats/catalog_file/text.h"
+
+namespace ripplemap::catalog_file {
+namespace {
+
+constexpr int kFormat = 1;
+
+struct Field {
+  std::string name;
+  std::string alias;
+  bool required;
+  std::function<void(const Tree&)> read;
+};
+
+std::string Text(const Tree& value) {
+  if (value.is_structured()) throw Error("must be one value, not a list or a mapping");
+  if (value.is_null()) return "";
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+// A list's items; a single value is a list of one.
+Tree Items(const Tree& value) {
+  if (value.is_null()) return Tree::array();
+  return value.is_array() ? value : Tree::array({value});
+}
+
+void ReadFields(const Tree& object, const std::vector<Field>& fields) {
+  if (!object.is_object()) throw Error("must be a mapping with \"{}\"", fields[0].name);
+  std::vector<bool> seen(fields.size());
+  for (const auto& entry : object.items()) {
+    if (entry.key().starts_with("x-") || entry.key() == "$schema") continue;
+    const std::string key = FoldKey(entry.key());
+    const auto field = std::ranges::find_if(fields, [&](auto& f) { return key == f.name || key == f.alias; });
+    if (field == fields.end()) {
+      std::string known;
+      for (const Field& f : fields) known += (known.empty() ? "" : ", ") + f.name;
+      throw Error("unknown field \"{}\"; the fields are {}", entry.key(), known);
+    }
+    if (seen[field - fields.begin()]) throw Error("{}: is given twice", field->name);
+    seen[field - fields.begin()] = true;
+    Within(field->name, [&] { field->read(entry.value()); });
+  }
+  for (size_t i = 0; i < fields.size(); ++i) {
+    if (fields[i].required && !seen[i]) throw Error("{}: is missing", fields[i].name);
+  }
+}
+
+// Reads a list of entries, or a mapping from name to entry.
+void ReadEntries(const Tree& entries, const std::function<void(const Tree&)>& read) {
+  if (!entries.is_structured() && !entries.is_null()) throw Error("must be a list");
+  size_t position = 0;
+  for (const auto& item : entries.items()) {
+    Tree entry = item.value();
+    if (entries.is_object() && entry.is_object()) entry.emplace("name", item.key());
+    std::string place = fmt::format("entry {}", ++position);
+    if (entry.contains("name") && entry["name"].is_string())
+      place += fmt::format(" ({:.60})", entry["name"].dump());
+    Within(place, [&] { read(entry); });
+  }
+}
+
+void ReadHost(const Tree& entry, pb::Catalog::Host& host) {
+  const auto addresses = [&](const Tree& value) {
+    for (const Tree& item : Items(value)) AddAddresses(Text(item), host);
+    if (host.addresses().empty()) throw Error("is empty");
+  };
+  ReadFields(entry, {{"name", "hostname", true, [&](auto& v) { host.set_name(ParseName(Text(v))); }},
+                     {"site", "site", false, [&](auto& v) { host.set_site(std::string(Trim(Text(v)))); }},
+                     {"addresses", "address", true, addresses}});
+}
+
+void ReadLabels(const Tree& labels, pb::Catalog::Service& service) {
+  for (const Tree& item : Items(labels)) {
+    if (!item.is_object()) {
+      AddLabels(Text(item), service);
+      continue;
+    }
+    for (const auto& label : item.items()) {
+      AddLabel(label.key(), Within(label.key(), [&] { return Text(label.value()); }), service);
+    }
+  }
+}
+
+void ReadService(const Tree& entry, pb::Catalog::Service& service) {
+  const auto hosts = [&](const Tree& value) {
+    for (const Tree& item : Items(value)) {
+      for (const std::string& name : value.is_array() ? std::vector{Text(item)} : SplitList(Text(item))) {
+        const std::string host = ParseName(name);
+        if (std::ranges::count(service.hosts(), host) == 0) service.add_hosts(host);
+      }
+    }
+  };
+  ReadFields(entry, {{"name", "service", true, [&](auto& v) { service.set_name(ParseName(Text(v))); }},
+                     {"port", "port", true, [&](auto& v) { service.set_port(ParsePort(Text(v))); }},
+                     {"hosts", "host", true, hosts},
+                     {"labels", "tags", false, [&](auto& v) { ReadLabels(v, service); }}});
+}
+
+}  // namespace
+
+pb::Catalog ReadTree(const Tree& tree) {
+  pb::Catalog catalog;
+  const auto host = [&](const Tree& entry) { ReadHost(entry, *catalog.add_hosts()); };
+  const auto service = [&](const Tree& entry) { ReadService(entry, *catalog.add_services()); };
+  const auto format = [](const Tree& value) {
+    if (value != kFormat && value != std::to_string(kFormat))
+      throw Error("this release reads format {} only", kFormat);
+  };
+  ReadFields(tree, {{"hosts", "hosts", true, [&](auto& v) { ReadEntries(v, host); }},
+                    {"services", "services", true, [&](auto& v) { ReadEntries(v, service); }},
+                    {"format", "format", false, format}});
+  return catalog;
+}
+
+Tree WriteTree(const pb::Catalog& catalog) {
+  Tree tree = {{"format", kFormat}, {"hosts", Tree::array()}, {"services", Tree::array()}};
+  for (const auto& host : catalog.hosts()) {
+    if (host.retired()) continue;
+    tree["hosts"].push_back({{"name", host.name()}, {"site", host.site()}, {"addresses", host.addresses()}});
+  }
+  for (const auto& service : catalog.services()) {
+    if (service.retired()) continue;
+    Tree entry = {{"name", service.name()}, {"port", service.port()}, {"hosts", service.hosts()}};
+    const std::map<std::string, std::string> labels(service.labels().begin(), service.labels().end());
+    if (!labels.empty()) entry["labels"] = labels;
+    tree["services"].push_back(std::move(entry));
+  }
+  return tree;
+}
+
+}  // namespace ripplemap::catalog_file

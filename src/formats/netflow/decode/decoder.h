@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "formats/netflow/decode/flow.h"
+#include "formats/netflow/decode/layout.h"
+#include "formats/netflow/decode/record.h"
+#include "proto/netflow.pb.h"
+
+namespace ripplemap::netflow {
+
+inline constexpr size_t kMaxMessageLength = 65535;
+
+// What one message held, apart from its flows.
+struct Message {
+  Header header;
+  uint32_t flows = 0;  // not counting earlier messages' flows that waited for its templates
+  uint32_t other_records = 0;
+  uint32_t sets_without_template = 0;
+  const char* fault = nullptr;  // what was wrong with it, if anything; the flows before that point stand
+};
+
+// The length of the message at the front of a stream of them. Nothing if too little of it is there to tell,
+// or if it is not IPFIX or NetFlow v5, the two that state their length.
+std::optional<size_t> MessageLength(std::string_view bytes);
+
+// Decodes one exporter's NetFlow v5, v9 and IPFIX messages. Any bytes are safe. Not thread safe.
+class Decoder {
+ public:
+  static constexpr size_t kMaxDomains = 256;
+  static constexpr size_t kMaxFields = 1 << 18;  // in all templates together
+  static constexpr size_t kMaxWaitingSets = 256;
+
+  Decoder() = default;
+  explicit Decoder(const pb::ExporterMemory& memory);
+
+  // Appends the message's flows. A set whose template is unknown waits for it, and the oldest gives way.
+  Message Decode(std::string_view bytes, std::vector<Flow>& flows);
+
+  // After the exporter restarts, its uptimes count from a new moment.
+  void ForgetBootTime(const Header& header);
+
+  // The templates and sampling rates, if they have changed since the last call.
+  std::optional<pb::ExporterMemory> TakeChangedMemory();
+  size_t waiting_sets() const { return waiting_.size(); }
+
+ private:
+  struct Domain {
+    std::map<uint16_t, Layout> layouts;
+    Options options;
+    uint64_t boot_learnt_in = 0;  // which message
+  };
+  struct WaitingSet {
+    Header header;
+    uint16_t id;
+    std::string records;  // after Record::kLead bytes of padding
+  };
+
+  void ReadSets(Cursor sets, Message& message, std::vector<Flow>& flows);
+  void ReadTemplates(Cursor set, bool options, Domain& domain, Message& message, std::vector<Flow>& flows);
+  bool Define(Domain& domain, pb::ExporterMemory::Template definition);
+  void ReadRecords(Cursor set, Layout& layout, Domain& domain, Message& message, std::vector<Flow>& flows);
+  void ReadWaiting(const Header& header, uint16_t id, Domain& domain, std::vector<Flow>& flows);
+
+  std::map<std::pair<uint16_t, uint32_t>, Domain> domains_;  // by protocol and ID
+  std::deque<WaitingSet> waiting_;
+  size_t field_count_ = 0;
+  uint64_t messages_ = 0;
+  bool changed_ = false;
+};
+
+}  // namespace ripplemap::netflow

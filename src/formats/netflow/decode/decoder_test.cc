@@ -1,0 +1,231 @@
+#include "formats/netflow/decode/decoder.h"
+
+#include <gmock/gmock.h>
+
+#include "formats/netflow/decode/builder.h"
+#include "formats/netflow/decode/sequence.h"
+
+namespace ripplemap::netflow {
+namespace {
+
+constexpr Micros kNow = 1'700'000'000 * kSecond;
+constexpr uint32_t kHost = 0x0a000001;
+constexpr FieldSpec kSource = {8, 4};
+constexpr FieldSpec kPort = {7, 2};
+
+class Decoding : public testing::Test {
+ protected:
+  std::vector<Flow> Decode(const std::string& sets) {
+    std::vector<Flow> flows;
+    message_ = decoder_.Decode(BuildMessage(header_, sets), flows);
+    return flows;
+  }
+  // One record with a source address and then these fields.
+  Flow One(std::vector<FieldSpec> fields, const std::string& values) {
+    fields.insert(fields.begin(), kSource);
+    return Decode(TemplateSet(256, fields, header_.protocol) + Set(256, Bytes(kHost, 4) + values)).at(0);
+  }
+  // One options record. Each pair is an element and its value.
+  void Describe(std::pair<uint16_t, uint16_t> scope, std::pair<uint16_t, uint16_t> option) {
+    const bool ipfix = header_.protocol == kIpfix;
+    const std::string sizes = ipfix ? Bytes(2, 2) + Bytes(1, 2) : Bytes(4, 2) + Bytes(4, 2);
+    Decode(Set(ipfix ? 3 : 1, Bytes(257, 2) + sizes + Bytes(scope.first, 2) + Bytes(2, 2) +
+                                  Bytes(option.first, 2) + Bytes(2, 2)) +
+           Set(257, Bytes(scope.second, 2) + Bytes(option.second, 2)));
+  }
+
+  Decoder decoder_;
+  Header header_{.protocol = kIpfix, .export_time = kNow};
+  Message message_;
+};
+
+TEST_F(Decoding, DataWaitsForItsTemplateWhileOtherSetsGoOn) {
+  EXPECT_EQ(Decode(Set(300, Bytes(kHost, 4) + Bytes(7, 2)) + TemplateSet(256, {kSource}) +
+                   Set(256, Bytes(kHost, 4)))
+                .size(),
+            1);
+  EXPECT_EQ(message_.sets_without_template, 1);
+  EXPECT_EQ(Decode(TemplateSet(300, {kSource, kPort})).at(0).source_port, 7);
+  for (int i = 0; i < 1000; ++i) Decode(Set(301, Bytes(kHost, 4)));
+  EXPECT_EQ(Decode(TemplateSet(301, {kSource})).size(), Decoder::kMaxWaitingSets);
+}
+
+TEST_F(Decoding, TemplatesBelongToADomainAndANewDefinitionWins) {
+  const std::string record = Set(256, Bytes(kHost, 4) + Bytes(7, 2));
+  Decode(TemplateSet(256, {kSource, kPort}));
+  header_.domain = 1;
+  EXPECT_EQ(Decode(TemplateSet(256, {kSource, {11, 2}}) + record).at(0).destination_port, 7);
+  header_.domain = 0;
+  EXPECT_EQ(Decode(record).at(0).source_port, 7);
+  EXPECT_EQ(Decode(TemplateSet(256, {kSource, {11, 2}}) + record).at(0).source_port, 0);
+  EXPECT_THAT(Decode(TemplateSet(256, {}) + record), testing::IsEmpty());
+}
+
+TEST_F(Decoding, TemplatesAndSamplingSurviveInMemory) {
+  const std::string options = Set(
+      3, Bytes(257, 2) + Bytes(2, 2) + Bytes(1, 2) + Bytes(48, 2) + Bytes(1, 2) + Bytes(50, 2) + Bytes(4, 2));
+  EXPECT_EQ(One({{48, 1}}, Bytes(2, 1)).sampling, 0);
+  Decode(options + Set(257, Bytes(2, 1) + Bytes(4000, 4)));
+  decoder_ = Decoder(decoder_.TakeChangedMemory().value());
+  EXPECT_EQ(Decode(Set(256, Bytes(kHost, 4) + Bytes(2, 1))).at(0).sampling, 4000);
+  Decode(options);
+  EXPECT_FALSE(decoder_.TakeChangedMemory());
+}
+
+TEST_F(Decoding, SamplingMayBeOfPacketsOfFlowsOrOfTime) {
+  for (const uint16_t taken : {305, 307, 396, 398}) {
+    const auto skipped = static_cast<uint16_t>(taken + 1);
+    EXPECT_EQ(One({{taken, 4}, {skipped, 4}}, Bytes(2, 4) + Bytes(18, 4)).sampling, 10) << taken;
+    EXPECT_EQ(One({{taken, 4}, {skipped, 4}}, Bytes(2, 4) + Bytes(0, 4)).sampling, 1) << taken;
+  }
+  EXPECT_EQ(One({{311, 4}}, Bytes(std::bit_cast<uint32_t>(0.25F), 4)).sampling, 4);
+  EXPECT_EQ(One({{311, 8}}, Bytes(std::bit_cast<uint64_t>(0.25), 8)).sampling, 4);
+}
+
+TEST_F(Decoding, SelectionByHashIsSampling) {
+  const auto selecting = [&](uint64_t first, uint64_t last) {
+    return One({{329, 8}, {330, 8}, {331, 8}, {332, 8}},
+               Bytes(0, 8) + Bytes(0xffffffff, 8) + Bytes(first, 8) + Bytes(last, 8))
+        .sampling;
+  };
+  EXPECT_EQ(selecting(0x10000000, 0x1fffffff), 16);
+  EXPECT_EQ(selecting(1, 0xffffffff), 2);
+  EXPECT_EQ(selecting(0, 0xffffffff), 1);
+  EXPECT_EQ(selecting(9, 8), kUnknownSampling);
+  EXPECT_EQ(One({{331, 4}, {332, 4}}, Bytes(0, 4) + Bytes(99, 4)).sampling, kUnknownSampling);
+  for (const uint16_t element : {304, 390}) {
+    for (const int algorithm : {6, 7, 8, 9}) {
+      EXPECT_EQ(One({{element, 2}, {34, 4}}, Bytes(algorithm, 2) + Bytes(1, 4)).sampling, kUnknownSampling);
+    }
+    EXPECT_EQ(One({{element, 2}, {34, 4}, {332, 8}}, Bytes(1, 2) + Bytes(1, 4) + Bytes(0, 8)).sampling, 1);
+  }
+}
+
+TEST_F(Decoding, ASelectorWithNoIdIsReplacedOnlyByItsLike) {
+  constexpr uint16_t kInterface = 10;
+  Describe({kInterface, 1}, {304, 6});
+  Describe({kInterface, 1}, {34, 1});
+  EXPECT_EQ(One({}, "").sampling, kUnknownSampling);
+  header_.domain = 1;
+  Describe({kInterface, 1}, {34, 100});
+  Describe({kInterface, 2}, {34, 1});
+  EXPECT_EQ(One({}, "").sampling, 100);
+  Describe({kInterface, 1}, {34, 1});
+  EXPECT_EQ(One({}, "").sampling, 1);
+}
+
+TEST_F(Decoding, AnUnsampledPlaceHidesNoSampledOne) {
+  const std::vector<std::pair<uint16_t, uint16_t>> scopes = {
+      {kIpfix, 14}, {kIpfix, 138}, {kIpfix, 141}, {kNetflow9, 2}, {kNetflow9, 3}};
+  for (const auto& [protocol, scope] : scopes) {
+    header_.protocol = protocol;
+    ++header_.domain;
+    Describe({scope, 1}, {34, 100});
+    Describe({scope, 2}, {34, 1});
+    EXPECT_EQ(One({}, "").sampling, 100) << scope;
+    Describe({scope, 1}, {34, 1});
+    EXPECT_EQ(One({}, "").sampling, 1) << scope;
+  }
+}
+
+TEST_F(Decoding, ARestartedExporterReplacesItsRate) {
+  constexpr uint16_t kMeteringProcess = 143;
+  Describe({kMeteringProcess, 1}, {34, 100});
+  Describe({kMeteringProcess, 2}, {34, 1});
+  EXPECT_EQ(One({}, "").sampling, 1);
+}
+
+TEST_F(Decoding, ASamplerBeyondTheLimitStillCounts) {
+  constexpr uint16_t kInterface = 10;
+  constexpr uint16_t kSampled = Samplers::kMost + 2;
+  for (uint16_t interface = 1; interface <= kSampled + 1; ++interface)
+    Describe({kInterface, interface}, {34, interface == kSampled ? 100 : 1});
+  EXPECT_EQ(One({}, "").sampling, 100);
+  const pb::ExporterMemory memory = decoder_.TakeChangedMemory().value();
+  EXPECT_EQ(memory.domains(0).sampling_size(), Samplers::kMost + 1);
+  decoder_ = Decoder(memory);
+  EXPECT_EQ(One({}, "").sampling, 100);
+}
+
+TEST_F(Decoding, AHashSelectorInOptionsAppliesToEveryFlowThatNamesNoOther) {
+  constexpr uint16_t kSelector = 302;
+  Describe({kSelector, 0}, {34, 1});
+  Describe({kSelector, 1}, {34, 1});
+  Describe({kSelector, 2}, {390, 6});
+  decoder_ = Decoder(decoder_.TakeChangedMemory().value());
+  EXPECT_EQ(One({}, "").sampling, kUnknownSampling);
+  EXPECT_EQ(One({{34, 4}}, Bytes(1, 4)).sampling, kUnknownSampling);
+  EXPECT_EQ(One({{302, 1}}, Bytes(2, 1)).sampling, kUnknownSampling);
+  EXPECT_EQ(One({{302, 1}}, Bytes(1, 1)).sampling, 1);
+}
+
+TEST_F(Decoding, UptimeWraps) {
+  header_ = {.protocol = kNetflow9, .export_time = kNow, .uptime_ms = 5};
+  const Flow flow = One({{22, 4}}, Bytes(0xfffffffb, 4));
+  EXPECT_EQ(flow.start, kNow - 10 * kMillisecond);
+  EXPECT_EQ(flow.unit, kSecond);
+  header_.protocol = kIpfix;
+  EXPECT_EQ(One({{22, 4}}, Bytes(1, 4)).start, std::nullopt);
+  EXPECT_EQ(One({{160, 8}, {22, 4}}, Bytes(kNow / 1000 - (int64_t{1} << 32) - 9, 8) + Bytes(2, 4)).start,
+            kNow - 7000);
+}
+
+TEST_F(Decoding, TheFinestTimeWins) {
+  const std::string seconds = Bytes(kNow / kSecond, 4);
+  const std::string millis = Bytes(kNow / kMillisecond + 250, 8);
+  const std::string ntp = Bytes(kNow / kSecond + 2'208'988'800, 4) + Bytes(0x40001000, 4);
+  EXPECT_EQ(One({}, "").start, std::nullopt);
+  EXPECT_EQ(One({{150, 4}, {152, 8}}, seconds + Bytes(0, 8)).start, kNow);
+  EXPECT_EQ(One({{150, 4}, {152, 8}}, seconds + millis).start, kNow + 250'000);
+  EXPECT_EQ(One({{152, 8}, {156, 8}}, millis + ntp).start, kNow + 250'001);
+  EXPECT_EQ(One({{158, 4}}, Bytes(17, 4)).start, kNow - 17);
+}
+
+TEST_F(Decoding, SkipsEnterpriseVariableAndEmptyFields) {
+  const Flow flow =
+      One({{0x8007, 2}, {82, 65535}, {11, 0}, {83, 65535}, kPort},
+          Bytes(9, 2) + "\2ab" + "\xff" + Bytes(300, 2) + std::string(300, 'x') + Bytes(7, 2) + Bytes(0, 3));
+  EXPECT_EQ(flow.source_port, 7);
+  EXPECT_EQ(message_.flows, 1);
+  EXPECT_EQ(message_.fault, nullptr);
+}
+
+TEST_F(Decoding, KeepsBothTheExportedAndTheRealDestination) {
+  const Flow flow =
+      One({{12, 4}, {11, 2}, {226, 4}, {228, 2}}, Bytes(1, 4) + Bytes(443, 2) + Bytes(2, 4) + Bytes(8443, 2));
+  EXPECT_EQ(flow.destination, Address::FromV4(1));
+  EXPECT_EQ(flow.real_destination, Address::FromV4(2));
+  EXPECT_EQ(flow.real_destination_port, 8443);
+}
+
+TEST_F(Decoding, EveryTruncationIsAFault) {
+  const std::string whole = BuildMessage(header_, TemplateSet(256, {kSource}) + Set(256, Bytes(kHost, 4)));
+  for (size_t length = 0; length < whole.size(); ++length) {
+    std::vector<Flow> flows;
+    EXPECT_NE(decoder_.Decode(whole.substr(0, length), flows).fault, nullptr) << length;
+    EXPECT_TRUE(flows.empty());
+  }
+}
+
+TEST(Sequences, TellLossFromRestartByEachProtocolsCount) {
+  using enum Continuity;
+  const auto follow = [](uint16_t protocol,
+                         const std::vector<std::pair<uint32_t, uint32_t>>& numbers_and_flows) {
+    Sequence sequence;
+    std::vector<Continuity> results;
+    for (const auto& [number, flows] : numbers_and_flows) {
+      results.push_back(
+          sequence.Follow({.header = {.protocol = protocol, .sequence = number}, .flows = flows}));
+    }
+    return results;
+  };
+  const auto expected = testing::ElementsAre(kFirst, kUnbroken, kLoss, kUnbroken, kRestart);
+  EXPECT_THAT(follow(kNetflow9, {{~0U, 5}, {0, 5}, {2, 5}, {3, 5}, {0, 5}}), expected);
+  EXPECT_THAT(follow(kNetflow5, {{10, 5}, {15, 3}, {20, 4}, {24, 1}, {0, 1}}), expected);
+  // The lost message has 2 records, and the step of 5 would fit an exporter that counts ahead.
+  EXPECT_THAT(follow(kIpfix, {{10, 5}, {15, 3}, {20, 5}, {25, 1}, {0, 1}}), expected);
+  EXPECT_THAT(follow(kIpfix, {{5, 5}, {8, 3}, {14, 4}, {15, 1}, {1, 1}}), expected);
+}
+
+}  // namespace
+}  // namespace ripplemap::netflow

@@ -1,0 +1,126 @@
+#include "formats/netflow/decode/record.h"
+
+#include <utility>
+
+namespace ripplemap::netflow {
+namespace {
+using enum Slot;
+
+constexpr int64_t kNtpToUnixSeconds = 2'208'988'800;
+constexpr uint64_t kLatestMillis = uint64_t{1} << 44;  // five centuries ahead
+
+// Two plain words stay in registers, where an optional would go through memory for every record.
+struct Stamp {
+  Micros time = 0;
+  Micros unit = 0;  // 0 if the time is unknown
+};
+
+struct TimeSlots {
+  Slot nanos, micros, delta, millis, uptime, seconds;
+};
+constexpr TimeSlots kStart = {kStartNanos,  kStartMicros, kStartDelta,
+                              kStartMillis, kStartUptime, kStartSeconds};
+constexpr TimeSlots kEnd = {kEndNanos, kEndMicros, kEndDelta, kEndMillis, kEndUptime, kEndSeconds};
+
+// NTP's seconds wrap in 2036, but counted from 1970 in 32 bits they last until 2106.
+Micros FromNtp(uint64_t stamp) {
+  const auto seconds = static_cast<uint32_t>((stamp >> 32) - kNtpToUnixSeconds);
+  const auto fraction = static_cast<Micros>(static_cast<uint32_t>(stamp));
+  return seconds * kSecond + ((fraction * kSecond + (Micros{1} << 31)) >> 32);
+}
+
+// 0 if it is no time.
+Micros FromMillis(uint64_t millis) {
+  return millis > kLatestMillis ? 0 : static_cast<Micros>(millis) * kMillisecond;
+}
+
+// Uptime wraps every 49.7 days, so only its difference from the uptime at export means anything.
+Stamp FromUptime(uint32_t uptime, const Record& record, const Header& header, const Options& options) {
+  const Micros now = header.export_time;
+  uint32_t uptime_now = header.uptime_ms;
+  if (header.protocol == kIpfix) {
+    const Micros boot = record.Has(kBootMillis) ? FromMillis(record.Number(kBootMillis)) : options.boot;
+    if (boot == 0) return {};
+    uptime_now = static_cast<uint32_t>((now - boot) / kMillisecond);
+  }
+  // A v9 header's time has whole seconds, so each datagram's times are off by a different part of one.
+  return {now - static_cast<int32_t>(uptime_now - uptime) * kMillisecond,
+          header.protocol == kNetflow9 ? kSecond : kMillisecond};
+}
+
+Stamp FinestTime(const Record& record, const TimeSlots& slots, const Header& header, const Options& options) {
+  if (const uint64_t ntp = record.Number(slots.nanos)) return {FromNtp(ntp), 1};
+  if (const uint64_t ntp = record.Number(slots.micros)) return {FromNtp(ntp), 1};
+  if (record.Has(slots.delta))
+    return {header.export_time - static_cast<uint32_t>(record.Number(slots.delta)), 1};
+  if (const Micros time = FromMillis(record.Number(slots.millis))) return {time, kMillisecond};
+  if (record.Has(slots.uptime)) {
+    const Stamp stamp = FromUptime(record.Number(slots.uptime), record, header, options);
+    if (stamp.unit != 0) return stamp;
+  }
+  if (const auto seconds = static_cast<uint32_t>(record.Number(slots.seconds)))
+    return {seconds * kSecond, kSecond};
+  return {};
+}
+
+// Whichever of the two forms is present and not zero.
+bool ReadAddress(const Record& record, Slot v4, Slot v6, Address& address) {
+  if (const auto number = static_cast<uint32_t>(record.Number(v4)); number != 0) {
+    address = Address::FromV4(number);
+    return true;
+  }
+  if (!record.Has(v6)) return false;
+  Address read;
+  std::memcpy(read.bytes.data(), record.Bytes(v6), read.bytes.size());
+  if (read == Address()) return false;
+  address = read;
+  return true;
+}
+
+}  // namespace
+
+void AppendFlow(const Record& record, const Header& header, const Options& options,
+                std::vector<Flow>& flows) {
+  // Clearing a flow, or copying one that was just filled in, would take as long as all the rest.
+  static constexpr Flow kBlank;
+  Flow& flow = flows.emplace_back(kBlank);
+  const bool has_source = ReadAddress(record, kSource4, kSource6, flow.source);
+  const bool has_destination = ReadAddress(record, kDestination4, kDestination6, flow.destination);
+  if (!has_source || !has_destination) {  // an unspecified address takes the other's family
+    const bool v4 = has_source        ? flow.source.IsV4()
+                    : has_destination ? flow.destination.IsV4()
+                                      : record.Has(kSource4);
+    const Address unspecified = v4 ? Address::FromV4(0) : Address();
+    if (!has_source) flow.source = unspecified;
+    if (!has_destination) flow.destination = unspecified;
+  }
+  flow.source_port = record.Number(kSourcePort);
+  flow.destination_port = record.Number(kDestinationPort);
+  flow.protocol = record.Number(kProtocol);
+  flow.tcp_flags = record.Number(kTcpFlags);
+  flow.sampling = SamplingOf(record, options.sampling);
+
+  if (!ReadAddress(record, kNatDestination4, kNatDestination6, flow.real_destination)) {
+    flow.real_destination = flow.destination;
+  }
+  flow.real_destination_port = record.Number(kNatDestinationPort);
+  if (flow.real_destination_port == 0) flow.real_destination_port = flow.destination_port;
+
+  const Stamp start = FinestTime(record, kStart, header, options);
+  if (start.unit != 0) flow.start = start.time;
+  flow.unit = start.unit;
+  if (const Stamp end = FinestTime(record, kEnd, header, options); end.unit != 0) flow.end = end.time;
+}
+
+[[gnu::flatten]] void ReadFlows(Cursor& set, Layout& layout, const Header& header, const Options& options,
+                                std::vector<Flow>& flows) {
+  while (const std::optional<Record> record = layout.Next(set)) AppendFlow(*record, header, options, flows);
+}
+
+bool ReadOptions(const Record& record, Options& options) {
+  if (record.Has(kBootMillis)) options.boot = FromMillis(record.Number(kBootMillis));
+  const std::optional<uint32_t> sampling = DeclaredSampling(record);
+  return sampling && options.sampling.Set(SamplerOf(record), *sampling);
+}
+
+}  // namespace ripplemap::netflow

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <filesystem>
+#include <memory>
+#include <vector>
+
+#include "formats/netflow/ingest/exporter.h"
+#include "formats/netflow/ingest/piece.h"
+#include "formats/netflow/ingest/placement.h"
+
+namespace ripplemap::netflow {
+
+// Turns exporters' messages into one sealed piece for each watched host and span, with one start for each
+// connection. A piece is sealed as complete only if all of its host's exporters prove it. Not thread safe.
+class Assembler {
+ public:
+  static constexpr Micros kDefaultDelay = 90 * kSecond;
+  // Records that wait for their span's seal take 20 bytes each. Past this many, spans become
+  // incomplete.
+  static constexpr size_t kMaxWaitingRecords = 64 << 20;
+
+  // Templates are kept in `folder`. Throws Error, naming the field, if the config is wrong.
+  Assembler(const pb::FlowExports& config, const std::filesystem::path& folder, Metrics& metrics,
+            PieceWriter::Sink sink);
+
+  // Flows that start from `now` on are resolved by this catalog, and earlier ones by the one before.
+  // Until the first call, flows are decoded and dropped.
+  void SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now);
+
+  // `exporter` is its position in the config.
+  void Receive(size_t exporter, uint16_t port, std::string_view message, Micros now);
+
+  // Call many times a second. Seals spans that are due, but few enough at a time that messages don't pile up.
+  void Advance(Micros now);
+
+ private:
+  struct Host {
+    SpanId first_open = 0;
+    std::vector<OpenPiece> open;  // from `first_open` on
+  };
+  struct Era {
+    Micros since;
+    Placement placement;
+  };
+  struct Interval {
+    Micros start;
+    Micros end;
+  };
+  enum class Part { kFirst, kFirstAgain, kLater };
+
+  void Add(size_t exporter, Exporter& source, const Flow& flow, Micros now);
+  Part PartOf(const Flow& flow, const Endpoints& ends, Interval time, Micros delay);
+  bool AddStart(const Flow& flow, const Placed& placed, Interval time);
+  void AddActive(const Flow& flow, const Placed& placed, bool timed, SpanId first, SpanId last);
+  template <typename Change>
+  bool ChangePieces(const Placed& placed, SpanId span, Change change);
+  OpenPiece* PieceOf(HostId id, SpanId span);
+  void SealFirstSpan(HostId id, bool whole);
+  size_t SealDueSpans(HostId id, Micros now);
+  void Maintain(Micros now);
+
+  const pb::FlowExports config_;
+  const uint64_t boot_;
+  Metrics& metrics_;
+  PieceWriter::Sink sink_;
+  std::deque<Exporter> exporters_;
+  std::vector<Flow> flows_;  // of the message at hand
+  std::vector<Era> eras_;
+  StartSorter sorter_;
+  std::vector<Host> hosts_;
+  // Connections that no record has shown to be closed, so that their later records are not taken for starts.
+  absl::flat_hash_map<Endpoints, Interval> unfinished_;
+  HostId next_to_seal_ = 0;
+  Micros maintained_at_ = 0;
+  SpanId pruned_at_ = 0;
+  size_t waiting_records_ = 0;
+};
+
+}  // namespace ripplemap::netflow

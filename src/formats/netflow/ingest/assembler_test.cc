@@ -1,0 +1,236 @@
+#include "formats/netflow/ingest/assembler.h"
+
+#include <gmock/gmock.h>
+#include <netinet/tcp.h>
+
+#include "formats/netflow/decode/builder.h"
+#include "formats/records/codec.h"
+#include "plumbing/base/file.h"
+#include "plumbing/config/yaml.h"
+
+namespace ripplemap::netflow {
+namespace {
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr SpanId kSpan = 340'000'000;
+constexpr Micros kT = SpanStart(kSpan);
+constexpr uint32_t kA = 0x0a000001;
+constexpr uint32_t kB = 0x0a000002;
+constexpr uint16_t kService = 50000;  // above the client's port
+
+struct Export {
+  Micros start = kT + kSecond;
+  Micros length = 2 * kMillisecond;
+  uint8_t flags = TH_SYN | TH_PUSH | TH_FIN;
+  uint16_t client_port = 40000;
+  bool reverse = false;
+  uint8_t protocol = 6;
+  uint32_t sampling = 1;
+};
+
+// Host a calls a service on host b. Exporters 0 and 1 watch b, and exporter 2 watches a.
+class Assembly : public testing::Test {
+ protected:
+  Assembly() { Start(true); }
+
+  void Start(bool send_templates) {
+    pb::FlowExports config;
+    ParseYaml(
+        "exporters: [{address: 10.0.0.2, delay_seconds: 20}, {address: 10.9.9.9, hosts: [b], delay_seconds: "
+        "20},"
+        " {address: 10.0.0.1, delay_seconds: 20}]",
+        "", config);
+    assembler_.emplace(config, folder_.path(), metrics_, [&](const std::string& bytes) {
+      const Batch batch = DecodeBatch(bytes);
+      batches_[{batch.header.piece.host, batch.header.piece.span}] = batch;
+    });
+    SetCatalog("10.0.0.2");
+    const std::string fields =
+        TemplateSet(256, {{8, 4}, {12, 4}, {7, 2}, {11, 2}, {4, 1}, {6, 1}, {152, 8}, {153, 8}, {34, 4}});
+    for (size_t exporter = 0; exporter < 3; ++exporter) {
+      SendSets(exporter, send_templates ? fields : "");
+      Send(exporter, {{.start = now_ - 1000}, {.start = now_}});  // shows that its clock is fine
+    }
+  }
+
+  void SetCatalog(const std::string& address_of_b, const std::string& neighbour = "") {
+    pb::Catalog catalog;
+    ParseYaml("{hosts: [{name: a, addresses: [10.0.0.1]}, {name: b, addresses: [" + address_of_b +
+                  "]}], services: [{name: s, port: 50000, hosts: [b]}" + neighbour + "]}",
+              "", catalog);
+    assembler_->SetCatalog(std::make_shared<const Catalog>(catalog), now_);
+  }
+
+  void SendSets(size_t exporter, const std::string& sets) {
+    const Header header{
+        .protocol = kIpfix, .sequence = sequences_[exporter], .export_time = now_ + clock_error_};
+    assembler_->Receive(exporter, port_, BuildMessage(header, sets), now_);
+  }
+
+  void Send(size_t exporter, const std::vector<Export>& exports) {
+    std::string records;
+    for (const Export& one : exports) {
+      records += one.reverse ? Bytes(kB, 4) + Bytes(kA, 4) + Bytes(kService, 2) + Bytes(one.client_port, 2)
+                             : Bytes(kA, 4) + Bytes(kB, 4) + Bytes(one.client_port, 2) + Bytes(kService, 2);
+      records += Bytes(one.protocol, 1) + Bytes(one.flags, 1) + Bytes(one.start / kMillisecond, 8) +
+                 Bytes((one.start + one.length) / kMillisecond, 8) + Bytes(one.sampling, 4);
+    }
+    SendSets(exporter, Set(256, records));
+    sequences_[exporter] += exports.size();
+  }
+
+  // Lets time pass, with an empty message each second from all but the silent exporter.
+  void RunUntil(Micros until, std::optional<size_t> silent = std::nullopt) {
+    while (now_ < until) {
+      now_ += kSecond;
+      for (size_t exporter = 0; exporter < 3; ++exporter) {
+        if (exporter != silent) SendSets(exporter, "");
+      }
+      assembler_->Advance(now_);
+    }
+  }
+
+  const Batch& Sealed(const std::string& host, SpanId span) {
+    RunUntil(SpanStart(span) + kMinute);
+    return batches_.at({host, span});
+  }
+  bool Complete(const std::string& host, SpanId span) {
+    return !Sealed(host, span).header.seal.value().lossy();
+  }
+
+  TemporaryFolder folder_;
+  Metrics metrics_;
+  Micros now_ = kT - 30 * kSecond;
+  Micros clock_error_ = 0;
+  uint16_t port_ = 1;
+  std::array<uint32_t, 3> sequences_{};
+  std::map<std::pair<std::string, SpanId>, Batch> batches_;
+  std::optional<Assembler> assembler_;
+};
+
+TEST_F(Assembly, OneStartForBothDirectionsAndAllExportersOrientedByTheCatalog) {
+  RunUntil(kT + 10 * kSecond);
+  const Micros start = kT + kSpanLength - kMillisecond;
+  Send(0, {{.start = start + 1000, .reverse = true}, {.start = start}, {.start = start}});
+  Send(1, {{.start = start + 2000}});
+  Send(2, {{.start = start}});
+  ASSERT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
+  const FlowRecord record = Sealed("b", kSpan).flows[0];
+  EXPECT_EQ(record.ends, (Endpoints{Address::FromV4(kA), Address::FromV4(kB), 40000, kService}));
+  EXPECT_EQ(record.start, start);
+  EXPECT_EQ(record.duration_us, 2000);
+  EXPECT_EQ(record.direction, Direction::kInbound);
+  EXPECT_TRUE(Complete("b", kSpan));
+  EXPECT_THAT(Sealed("b", kSpan + 1).flows, IsEmpty());
+  EXPECT_EQ(Sealed("a", kSpan).flows.at(0).direction, Direction::kOutbound);
+}
+
+TEST_F(Assembly, APortUsedAgainAfterHalfASecondIsANewConnection) {
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{.start = kT + 2 * kSecond}, {.start = kT + kSecond}, {.start = kT + kSecond + kSameStart}});
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(2));
+}
+
+TEST_F(Assembly, AConnectionInPartsStartsOnceAndThenCountsAsOpen) {
+  for (const bool flags : {true, false}) {
+    const SpanId span = SpanOf(now_) + 6;
+    const Micros start = SpanStart(span) + kSecond;
+    RunUntil(start + 12 * kSecond);
+    Send(0, {{.start = start, .length = 11 * kSecond, .flags = static_cast<uint8_t>(flags ? TH_SYN : 0)}});
+    RunUntil(start + 20 * kSecond);
+    Send(0, {{.start = start + 15 * kSecond, .flags = static_cast<uint8_t>(flags ? TH_PUSH : 0)}});
+    EXPECT_EQ(Sealed("b", span).flows.at(0).duration_us, Connection::kStillOpen);
+    EXPECT_THAT(Sealed("b", span + 1).census, SizeIs(1));
+    EXPECT_THAT(Sealed("b", span + 3).flows, IsEmpty());
+    EXPECT_THAT(Sealed("b", span + 3).census, SizeIs(1));
+  }
+}
+
+TEST_F(Assembly, LossSpoilsEverySpanThatWasOpenOnItsHostsOnly) {
+  RunUntil(kT + 12 * kSecond);
+  sequences_[1] += 7;
+  EXPECT_FALSE(Complete("b", kSpan - 2));
+  EXPECT_FALSE(Complete("b", kSpan + 2));
+  EXPECT_TRUE(Complete("b", kSpan - 3));
+  EXPECT_TRUE(Complete("b", kSpan + 4));
+  EXPECT_TRUE(Complete("a", kSpan));
+}
+
+TEST_F(Assembly, SoDoAMissingTemplateAndAWrongClock) {
+  RunUntil(kT + kSecond);
+  SendSets(2, Set(999, "data"));
+  EXPECT_FALSE(Complete("a", kSpan));
+  clock_error_ = kMinute;
+  EXPECT_FALSE(Complete("b", SpanOf(now_)));
+}
+
+TEST_F(Assembly, SilenceProvesNothing) {
+  RunUntil(kT + 10 * kSecond);
+  RunUntil(kT + 2 * kMinute, 1);
+  EXPECT_FALSE(batches_.contains({"b", kSpan}));
+  RunUntil(kT + 6 * kMinute, 1);
+  EXPECT_FALSE(Complete("b", kSpan));
+}
+
+TEST_F(Assembly, TemplatesOutliveARestartButTheOpenSpansDoNot) {
+  RunUntil(kT - kSecond);
+  Start(false);
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{.start = kT + 6 * kSecond}});
+  EXPECT_FALSE(Complete("b", kSpan));
+  EXPECT_TRUE(Complete("b", kSpan + 1));
+  EXPECT_THAT(Sealed("b", kSpan + 1).flows, SizeIs(1));
+}
+
+TEST_F(Assembly, SampledCoarseAndUdpFlowsAreCountedButNeverTimed) {
+  RunUntil(kT + 15 * kSecond);
+  Send(0, {{.client_port = 1}, {.sampling = 100}});
+  Send(0, {{.start = kT + 6 * kSecond, .protocol = 17}});
+  for (uint16_t i = 0; i < 70; ++i) Send(2, {{.start = kT + 10 * kMillisecond * i, .client_port = i}});
+  EXPECT_THAT(Sealed("b", kSpan).flows, IsEmpty());
+  EXPECT_EQ(Sealed("b", kSpan).census.at(0).count, 2);
+  EXPECT_TRUE(Sealed("b", kSpan + 1).census.at(0).udp);
+  EXPECT_THAT(Sealed("a", kSpan).flows, IsEmpty());
+  EXPECT_EQ(Sealed("a", kSpan).census.at(0).count, 70);
+}
+
+TEST_F(Assembly, ARouterAloneCannotTimeAHostWithNeighbours) {
+  SetCatalog("10.0.0.2", ", {name: t, port: 81, hosts: [b]}");
+  RunUntil(kT + 10 * kSecond);
+  Send(1, {{}});
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
+  Send(1, {{.start = now_}});
+  const SpanId span = SpanOf(now_);
+  now_ += kSecond;
+  SetCatalog("10.0.0.3", ", {name: t, port: 81, hosts: [b]}");  // b's own exporter is no longer b's
+  EXPECT_THAT(Sealed("b", span).flows, IsEmpty());
+  EXPECT_THAT(Sealed("b", span).census, SizeIs(1));
+}
+
+TEST_F(Assembly, AnExporterThatComesBackFromAnotherPortIsSoonWholeAgain) {
+  RunUntil(kT);
+  port_ = 2;
+  EXPECT_FALSE(Complete("b", kSpan));
+  EXPECT_TRUE(Complete("b", kSpan + 6));
+}
+
+TEST_F(Assembly, ALateStartMakesLaterSpansWaitLonger) {
+  RunUntil(kT + 40 * kSecond);
+  Send(0, {{}});
+  RunUntil(kT + 80 * kSecond);
+  Send(0, {{.start = kT + 41 * kSecond}});
+  EXPECT_THAT(Sealed("b", kSpan + 8).flows, SizeIs(1));
+}
+
+TEST_F(Assembly, AnAddressMeansTheHostThatHadItWhenTheFlowStarted) {
+  RunUntil(kT + 2 * kSecond);
+  SetCatalog("10.0.0.3");
+  RunUntil(kT + 10 * kSecond);
+  Send(1, {{.start = kT + kSecond}, {.start = kT + 3 * kSecond}});
+  ASSERT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
+  EXPECT_EQ(Sealed("b", kSpan).flows[0].start, kT + kSecond);
+}
+
+}  // namespace
+}  // namespace ripplemap::netflow

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "formats/netflow/ingest/assembler.h"
+#include "formats/netflow/ingest/receiver.h"
+
+namespace ripplemap::netflow {
+
+// Takes flow exports until it is destroyed. Records of spans that are not sealed by then are lost, and those
+// spans are never complete.
+class Ingest {
+ public:
+  // `sink` gets encoded batches on this object's thread. Throws Error, naming the field, if it can't start.
+  Ingest(const pb::FlowExports& config, const std::filesystem::path& folder, const Clock& clock,
+         Metrics& metrics, PieceWriter::Sink sink);
+
+  // Any thread may call it.
+  void SetCatalog(std::shared_ptr<const Catalog> catalog);
+
+ private:
+  void Run(const std::stop_token& stop);
+
+  const Clock& clock_;
+  PieceWriter::Sink sink_;
+  std::vector<std::string> sealed_;  // handed on together, so that they share calls and syncs
+  std::mutex mutex_;
+  std::shared_ptr<const Catalog> new_catalog_;  // guarded by mutex_
+  Assembler assembler_;
+  Receiver receiver_;
+  std::jthread thread_;
+};
+
+}  // namespace ripplemap::netflow

@@ -1,0 +1,45 @@
+#include "formats/netflow/ingest/piece.h"
+
+#include <map>
+
+namespace ripplemap::netflow {
+
+void OpenPiece::Seal(SpanId span, StartSorter& sorter, PieceWriter& writer, OpenPiece& next) {
+  const Micros end = SpanStart(span + 1);
+  for (const FlowChannel& channel : sorter.Sort(starts_, span)) {
+    const auto ends = [&](const FlowChannel::Start& start) {
+      return Endpoints{channel.client, channel.server, start.client_port, channel.server_port};
+    };
+    const auto edge =
+        std::ranges::lower_bound(channel.starts, end - kSameStart, {}, &FlowChannel::Start::time);
+    for (const FlowChannel::Start& start : std::span(edge, channel.starts.end())) {
+      next.AddStart(ends(start), channel.direction, start.time - end, start.duration_us);
+    }
+    if (untimed_) {
+      for (const FlowChannel::Start& start : channel.starts) AddActive(ends(start), channel.direction, false);
+    } else {
+      writer.Add(channel);
+    }
+  }
+  WriteCensus(writer);
+  writer.Close({.gap = incomplete_});
+}
+
+void OpenPiece::Clear() {
+  starts_.Clear();
+  active_ = {};
+  untimed_ = incomplete_ = false;
+}
+
+void OpenPiece::WriteCensus(PieceWriter& writer) const {
+  std::map<CensusRecord, uint32_t> counts;
+  for (const auto& [ends, direction, udp] : active_)
+    ++counts[{ends.client, ends.server, ends.server_port, direction, udp}];
+  for (const auto& [channel, count] : counts) {
+    CensusRecord record = channel;
+    record.count = count;
+    writer.Add(record);
+  }
+}
+
+}  // namespace ripplemap::netflow

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/hash/hash.h>
+
+#include <tuple>
+
+#include "formats/netflow/ingest/starts.h"
+#include "formats/records/piece_writer.h"
+
+namespace ripplemap {
+
+template <typename H>
+H AbslHashValue(H state, const Endpoints& ends) {
+  return H::combine_contiguous(std::move(state), reinterpret_cast<const char*>(&ends), sizeof ends);
+}
+static_assert(std::has_unique_object_representations_v<Endpoints>);
+
+namespace netflow {
+
+// Gathers one host's exported records for one span, which may repeat each other.
+class OpenPiece {
+ public:
+  // `offset` counts from the span's start.
+  void AddStart(const Endpoints& ends, Direction direction, Micros offset, uint32_t duration_us) {
+    starts_.Add(ends, direction, offset, duration_us);
+  }
+  // A TCP connection that was already open, or a UDP flow.
+  void AddActive(const Endpoints& ends, Direction direction, bool udp) {
+    active_.emplace(ends, direction, udp);
+  }
+  // Since the channels' starts are then not all known, the piece keeps none and only counts connections.
+  void MarkUntimed() { untimed_ = true; }
+  void MarkIncomplete() { incomplete_ = true; }
+
+  bool incomplete() const { return incomplete_; }
+  size_t size() const { return starts_.size() + active_.size(); }
+
+  // Writes each connection once, with its earliest start, and closes the writer. `next` learns of the starts
+  // at the end of the span, and leaves out their repeats.
+  void Seal(SpanId span, StartSorter& sorter, PieceWriter& writer, OpenPiece& next);
+  // Readies it for another span, and keeps the memory that its starts took.
+  void Clear();
+
+ private:
+  void WriteCensus(PieceWriter& writer) const;
+
+  StartList starts_;
+  absl::flat_hash_set<std::tuple<Endpoints, Direction, bool>> active_;
+  bool untimed_ = false;
+  bool incomplete_ = false;
+};
+
+}  // namespace netflow
+}  // namespace ripplemap

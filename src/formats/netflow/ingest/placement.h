@@ -1,0 +1,81 @@
+#pragma once
+
+#include <bitset>
+#include <memory>
+#include <vector>
+
+#include "engine/catalog/catalog.h"
+#include "formats/netflow/decode/flow.h"
+#include "formats/records/batch.h"
+#include "proto/config.pb.h"
+
+namespace ripplemap::netflow {
+
+// A flow, turned so that the client comes first.
+struct Placed {
+  Endpoints ends;
+  // Each is kNoHost unless the exporter watches that host.
+  HostId client = kNoHost;
+  HostId server = kNoHost;
+};
+
+// Says whose traffic an exporter's flow is, by one version of the catalog.
+class Placement {
+ public:
+  // The exporters' addresses must be valid.
+  Placement(std::shared_ptr<const Catalog> catalog, const pb::FlowExports& config);
+
+  const Catalog& catalog() const { return *catalog_; }
+  // Exporters go by their position in the config.
+  const std::vector<size_t>& WatchersOf(HostId host) const { return watchers_[host]; }
+  // Whether some exporter sees one of the host's services call another, or it has only one. If not, a
+  // neighbour's call could pass for the marked service's own.
+  bool SeesEveryDoor(HostId host) const {
+    return seen_within_[host] || catalog_->ServicesOn(host).size() <= 1;
+  }
+  // What the config names and the catalog lacks.
+  const std::vector<std::string>& unknown_hosts() const { return unknown_hosts_; }
+
+  // The server is the end that is a catalogued service. If both or neither are, it has the lower port.
+  bool IsFromClient(size_t exporter, const Flow& flow) const {
+    const bool to_lower_port = flow.real_destination_port <= flow.source_port;
+    if (!service_ports_[std::max(flow.real_destination_port, flow.source_port)]) return to_lower_port;
+    const bool to_service = Serves(exporter, flow.real_destination, flow.real_destination_port);
+    return to_service == Serves(exporter, flow.source, flow.source_port) ? to_lower_port : to_service;
+  }
+
+  Placed Place(size_t exporter, const Flow& flow, bool from_client) const {
+    const Address& client = from_client ? flow.source : flow.real_destination;
+    const Address& server = from_client ? flow.real_destination : flow.source;
+    return {{client, server, from_client ? flow.source_port : flow.real_destination_port,
+             from_client ? flow.real_destination_port : flow.source_port},
+            WatchedHostAt(exporter, client),
+            WatchedHostAt(exporter, server)};
+  }
+
+ private:
+  struct View {
+    absl::flat_hash_map<Address, HostId> watched;
+    HostId own_host = kNoHost;  // whose loopback it may see
+    bool watches_own_host = false;
+  };
+
+  bool IsOwnLoopback(const Address& address) const {
+    return address.IsLoopback() && catalog_->FindHost(address) == kNoHost;
+  }
+  bool Serves(size_t exporter, const Address& address, uint16_t port) const;
+  HostId WatchedHostAt(size_t exporter, const Address& address) const {
+    const View& view = views_[exporter];
+    if (const auto found = view.watched.find(address); found != view.watched.end()) return found->second;
+    return view.watches_own_host && IsOwnLoopback(address) ? view.own_host : kNoHost;
+  }
+
+  std::shared_ptr<const Catalog> catalog_;
+  std::vector<std::vector<size_t>> watchers_;  // by host
+  std::vector<View> views_;                    // by exporter
+  std::vector<bool> seen_within_;              // by host
+  std::bitset<1 << 16> service_ports_;
+  std::vector<std::string> unknown_hosts_;
+};
+
+}  // namespace ripplemap::netflow

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <netinet/in.h>
+
+#include <list>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "plumbing/base/address.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/descriptor.h"
+#include "plumbing/metrics/metrics.h"
+
+namespace ripplemap::netflow {
+
+// Messages by exporter, so that the state of each is fetched into the cache once, and then in the order of
+// their arrival.
+struct Arrivals {
+  struct Entry {
+    size_t exporter;  // its position among the allowed addresses
+    uint16_t port;
+    size_t offset;  // in `bytes`
+    size_t length;
+    Micros time;
+  };
+  std::vector<Entry> entries;
+  std::string bytes;
+
+  std::string_view MessageOf(const Entry& entry) const {
+    return std::string_view(bytes).substr(entry.offset, entry.length);
+  }
+};
+
+// Takes UDP datagrams, and IPFIX over TCP, from allowed addresses only. It reads on a thread of its own, so
+// that the kernel's small buffer is emptied while the caller is busy.
+class Receiver {
+ public:
+  // Once this much waits to be taken, it stops reading.
+  static constexpr size_t kMaxQueuedBytes = 256 << 20;
+
+  // Listens for both on ADDRESS:PORT. Throws Error if it can't.
+  Receiver(const std::string& listen, const std::vector<Address>& allowed, const Clock& clock,
+           Metrics& metrics);
+
+  // Replaces `arrivals` with all that has come since the last call.
+  void Take(Arrivals& arrivals);
+
+ private:
+  struct Sender {
+    size_t exporter;
+    uint16_t port;
+  };
+  struct Connection {
+    Descriptor socket;
+    Sender sender;
+    std::string partial;
+  };
+
+  void Run(const std::stop_token& stop);
+  std::optional<Sender> Allowed(const sockaddr_in6& from);
+  void ReadDatagrams();
+  void Accept();
+  bool ReadStream(Connection& connection);
+  void Queue(Sender sender, std::string_view message, Micros now);  // needs the mutex
+  bool Full();
+
+  absl::flat_hash_map<Address, size_t> allowed_;
+  const Clock& clock_;
+  prometheus::Counter& refused_;
+  Descriptor udp_;
+  Descriptor tcp_;
+  const Micros gather_time_;
+  std::list<Connection> connections_;
+  std::vector<char> buffer_;
+  std::mutex mutex_;
+  Arrivals queued_;  // guarded by mutex_
+  std::jthread thread_;
+};
+
+}  // namespace ripplemap::netflow

@@ -1,0 +1,68 @@
+#include "formats/netflow/ingest/receiver.h"
+
+#include <gmock/gmock.h>
+
+#include "formats/netflow/decode/builder.h"
+#include "plumbing/base/endpoint.h"
+
+namespace ripplemap::netflow {
+namespace {
+
+constexpr uint32_t kAllowed = INADDR_LOOPBACK + 1;
+
+class Receiving : public testing::Test {
+ protected:
+  Descriptor Connect(int type, uint32_t from) const {
+    Descriptor result(socket(AF_INET, type, 0));
+    const sockaddr_in local{.sin_family = AF_INET, .sin_addr = {htonl(from)}};
+    const sockaddr_in remote{
+        .sin_family = AF_INET, .sin_port = htons(port_), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    CheckSystem(bind(result.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local), "bind");
+    CheckSystem(connect(result.get(), reinterpret_cast<const sockaddr*>(&remote), sizeof remote), "connect");
+    return result;
+  }
+
+  static void Send(const Descriptor& socket, std::string_view bytes) {
+    CheckSystem(send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), "send");
+  }
+
+  std::vector<std::string> Await(size_t count) {
+    std::vector<std::string> messages;
+    for (int round = 0; messages.size() < count && round < 60'000; ++round, SleepFor(kMillisecond)) {
+      Arrivals arrivals;
+      receiver_.Take(arrivals);
+      for (const Arrivals::Entry& entry : arrivals.entries) {
+        messages.emplace_back(arrivals.MessageOf(entry));
+      }
+    }
+    return messages;
+  }
+
+  const uint16_t port_ = FreePorts(1).front();
+  Metrics metrics_;
+  Receiver receiver_{
+      fmt::format("127.0.0.1:{}", port_), {Address::FromV4(kAllowed)}, SystemClock(), metrics_};
+};
+
+TEST_F(Receiving, TakesDatagramsFromAllowedAddressesOnly) {
+  Send(Connect(SOCK_DGRAM, kAllowed + 1), "refused");
+  Send(Connect(SOCK_DGRAM, kAllowed), "taken");
+  EXPECT_THAT(Await(1), testing::ElementsAre("taken"));
+}
+
+TEST_F(Receiving, CutsAStreamIntoMessagesAndClosesOthersConnections) {
+  char byte = 0;
+  EXPECT_EQ(read(Connect(SOCK_STREAM, kAllowed + 1).get(), &byte, 1), 0);
+
+  const std::string first = BuildMessage({.protocol = kIpfix}, Set(256, "first"));
+  const std::string second = BuildMessage({.protocol = kIpfix}, Set(256, "second"));
+  const Descriptor stream = Connect(SOCK_STREAM, kAllowed);
+  Send(stream, first + second.substr(0, 3));
+  EXPECT_THAT(Await(1), testing::ElementsAre(first));
+  Send(stream, second.substr(3) + "junk");
+  EXPECT_THAT(Await(2), testing::ElementsAre(second, "junk"));
+  EXPECT_EQ(read(stream.get(), &byte, 1), 0);
+}
+
+}  // namespace
+}  // namespace ripplemap::netflow

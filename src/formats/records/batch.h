@@ -1,0 +1,129 @@
+// What agents and flow exporters report, before it is resolved against the catalog.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "engine/span/host_span.h"
+#include "plumbing/base/address.h"
+#include "plumbing/base/time.h"
+
+namespace ripplemap {
+
+// Which end of the connection the reporting host is. kLocal stands for both ends in one record.
+enum class Direction : uint8_t { kOutbound, kInbound, kLocal };
+
+enum class StartKind : uint8_t {
+  kConnection,
+  // A start trial alone, from an agent that only injects. It is joined to an exporter's record of the same
+  // connection by addresses, ports and start.
+  kTrialOnly,
+  // A request on a connection that was already open. Stored and read back, but not analysed.
+  kPooledRequest,
+};
+
+// The two ends of a connection, oriented: the client opened it.
+struct Endpoints {
+  Address client;
+  Address server;
+  uint16_t client_port = 0;
+  uint16_t server_port = 0;
+
+  friend auto operator<=>(const Endpoints&, const Endpoints&) = default;
+};
+
+// One TCP connection, as one end saw it.
+struct FlowRecord {
+  Endpoints ends;
+  Micros start = 0;          // first packet, before any hold, by the host's record clock
+  uint32_t duration_us = 0;  // Connection::kStillOpen if it had not ended when the span was sealed
+  Direction direction = Direction::kOutbound;
+  StartKind kind = StartKind::kConnection;
+  Coin coin;  // the trial on its start, if there was one
+  RoundTrip round_trip;
+};
+
+// Flows without trials that differ only in their starts, for a source that has them grouped already.
+struct FlowChannel {
+  struct Start {
+    Micros time = 0;
+    uint32_t duration_us = 0;
+    uint16_t client_port = 0;
+  };
+  Address client;
+  Address server;
+  uint16_t server_port = 0;
+  Direction direction = Direction::kOutbound;
+  std::span<const Start> starts;  // in order of time, and at least one
+};
+
+// A trial on the first reply to an inbound connection. It belongs to the span of the connection's start.
+struct ReplyRecord {
+  Endpoints ends;
+  Micros start = 0;             // of the connection
+  uint32_t reply_after_us = 0;  // from `start` until the reply was ready to leave, before any hold
+  Coin coin;
+};
+
+// TCP connections that were open through all of the span, or UDP flows that were active in it.
+struct CensusRecord {
+  Address client;
+  Address server;
+  uint16_t server_port = 0;
+  Direction direction = Direction::kOutbound;
+  bool udp = false;
+  uint32_t count = 0;
+
+  friend auto operator<=>(const CensusRecord&, const CensusRecord&) = default;
+};
+
+enum class Source : uint8_t {
+  kAgent,     // flows and trials
+  kInjector,  // trials only
+  kExporter,  // flows only
+};
+
+// Ends a piece. It rides on the piece's last batch, so it lists batches 0 to that batch's index.
+struct Seal {
+  uint32_t dropped = 0;  // records of the span that were lost before they got into a batch
+  bool gap = false;      // the source did not watch the whole span, or can't count what it lost
+
+  bool lossy() const { return dropped != 0 || gap; }
+};
+
+// A piece is all that one boot of one source reports about one host in one span.
+struct PieceId {
+  SpanId span = 0;
+  std::string host;   // its name in the catalog and in the agent's certificate
+  uint64_t boot = 0;  // random, drawn each time the source starts
+
+  friend auto operator<=>(const PieceId&, const PieceId&) = default;
+};
+
+// A source never uses one (piece, index) for two different batches.
+struct BatchHeader {
+  PieceId piece;
+  uint32_t index = 0;  // counts from 0 within the piece
+  Source source = Source::kAgent;
+  std::optional<Seal> seal;
+};
+
+// The lists may be in any order, and the codec doesn't keep it.
+struct Batch {
+  BatchHeader header;
+  std::vector<FlowRecord> flows;
+  std::vector<ReplyRecord> replies;
+  std::vector<CensusRecord> census;
+};
+
+inline constexpr SpanId kMaxSpan = SpanId{1} << 40;
+inline constexpr size_t kMaxHostNameBytes = 253;
+inline constexpr size_t kMaxBatchRecords = 16384;  // flows, replies and census together
+inline constexpr uint32_t kMaxPieceBatches = 4096;
+inline constexpr size_t kMaxBatchBytes = 2 << 20;  // no batch within the limits above encodes to more
+
+}  // namespace ripplemap

@@ -1,0 +1,215 @@
+#include "formats/records/codec.h"
+
+#include <absl/strings/escaping.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "formats/records/piece_writer.h"
+#include "formats/records/testing/sample_batch.h"
+#include "plumbing/base/testing.h"
+
+namespace ripplemap {
+namespace {
+
+const BatchHeader kHeader = {.piece = {.span = 360'000'000, .host = "web-1", .boot = 7}, .index = 3};
+
+// Draws each field from all its values, with every width equally likely.
+class WildRecords {
+ public:
+  explicit WildRecords(uint64_t seed) : random_(seed) {}
+
+  Batch Make(size_t count) {
+    Batch batch{.header = kHeader};
+    for (size_t i = 0; i < count; ++i) {
+      const auto direction = static_cast<Direction>(random_() % 3);
+      const Endpoints ends = {AnyAddress(), AnyAddress(), Any<uint16_t>(), Any<uint16_t>()};
+      if (i % 3 == 0) {
+        batch.flows.push_back({ends,
+                               Any<Micros>(),
+                               Any<uint32_t>(),
+                               direction,
+                               static_cast<StartKind>(random_() % 3),
+                               AnyCoin(),
+                               {Any<uint16_t>()}});
+      } else if (i % 3 == 1) {
+        batch.replies.push_back({ends, Any<Micros>(), Any<uint32_t>(), AnyCoin()});
+      } else {
+        batch.census.push_back(
+            {ends.client, ends.server, ends.server_port, direction, random_() % 2 == 0, Any<uint32_t>()});
+      }
+    }
+    return batch;
+  }
+
+ private:
+  template <typename T>
+  T Any() {
+    const uint64_t value = random_() >> random_() % 64;
+    return static_cast<T>(random_() % 4 == 0 ? ~value : value);
+  }
+
+  Address AnyAddress() {
+    Address address = Address::FromV4(random_() % 3);
+    if (random_() % 2 == 0) std::ranges::generate(address.bytes, [this] { return random_(); });
+    return address;
+  }
+
+  Coin AnyCoin() {
+    const Coin coin = {Any<uint16_t>(), Any<uint16_t>(), random_() % 2 == 0};
+    return coin.flipped() ? coin : Coin{};
+  }
+
+  std::mt19937_64 random_;
+};
+
+TEST(Codec, RoundTripsOrdinaryTraffic) {
+  for (const size_t flows : {0, 1, 2, 100, 10'000}) {
+    const Batch batch = SampleBatch(kHeader, flows);
+    EXPECT_TRUE(SameBatch(batch, DecodeBatch(EncodeBatch(batch)))) << flows;
+  }
+}
+
+TEST(Codec, RoundTripsAnyValues) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    const Batch batch = WildRecords(seed).Make(seed);
+    ASSERT_TRUE(SameBatch(batch, DecodeBatch(EncodeBatch(batch)))) << seed;
+  }
+}
+
+TEST(Codec, RoundTripsTheSeal) {
+  Batch batch = SampleBatch(kHeader);
+  batch.header.source = Source::kExporter;
+  batch.header.seal = Seal{.dropped = 4'000'000'000, .gap = true};
+  EXPECT_TRUE(SameBatch(batch, DecodeBatch(EncodeBatch(batch))));
+}
+
+TEST(Codec, ReadsBytesWrittenByTheFirstVersion) {
+  const Endpoints ends = {*Address::Parse("10.0.0.2"), *Address::Parse("fd00::1"), 40000, 443};
+  const Micros start = SpanStart(kHeader.piece.span) + 5;
+  const Batch batch = {
+      .header = kHeader,
+      .flows = {{ends, start, 900, Direction::kInbound, StartKind::kConnection, {2048, 3500, true}},
+                {ends, start + 70, Connection::kStillOpen, Direction::kInbound}},
+      .replies = {{ends, start + 70, 300, {32768, 3500, false}}},
+      .census = {{ends.client, ends.server, 53, Direction::kOutbound, true, 9}}};
+  const std::string stored =
+      "524d4231b15f1ef5c05218dc70000000d1000000a649f8c0bd40b60f057765622d310700000000000000002a75150003000001"
+      "8000800000c30e20010201000000000000fa00c204000014feff0081fffffff50000ff7f1c01d80d400d5a229db40684007102"
+      "2658023088b50100108020010201000000000000fa00c204000014feff0081fffffff50000ff7f1c09d80d4031a88074d21a10"
+      "02c4097830020c50140e00e6b0360020002420010201000000000000fa00c204000014feff0081fffffff50000ff7fec20a801"
+      "a89a900005";
+  EXPECT_EQ(absl::BytesToHexString(EncodeBatch(batch)), stored);
+  EXPECT_TRUE(SameBatch(batch, DecodeBatch(absl::HexStringToBytes(stored))));
+}
+
+TEST(Codec, TheLargestBatchFitsTheByteLimit) {
+  EXPECT_LT(EncodeBatch(WildRecords(1).Make(kMaxBatchRecords)).size(), kMaxBatchBytes);
+}
+
+TEST(Codec, ShamsOnEveryRequestCostUnderAByteEach) {
+  Batch batch = SampleBatch(kHeader, 2000);
+  const size_t with_trials = EncodeBatch(batch).size();
+  size_t trials = 0;
+  for (FlowRecord& flow : batch.flows) trials += std::exchange(flow.coin, Coin{}).flipped();
+  EXPECT_LT(with_trials - EncodeBatch(batch).size(), trials);
+  EXPECT_LT(with_trials, 12 * batch.flows.size());
+}
+
+TEST(Codec, RefusesBatchesPastTheLimits) {
+  Batch batch{.header = kHeader};
+  batch.flows.resize(kMaxBatchRecords + 1);
+  EXPECT_THAT([&] { EncodeBatch(batch); }, FailsWith("limit is 16384"));
+  EXPECT_THAT([] { EncodeBatch({.header = {.piece = {.host = ""}}}); }, FailsWith("host name"));
+  EXPECT_THAT([] { EncodeBatch({.header = {.piece = {.span = -1, .host = "h"}}}); },
+              FailsWith("out of range"));
+}
+
+TEST(Codec, NoticesEveryFlippedBitAndEveryCut) {
+  const std::string bytes = EncodeBatch(SampleBatch(kHeader));
+  for (size_t bit = 0; bit < 8 * bytes.size(); ++bit) {
+    std::string damaged = bytes;
+    damaged[bit / 8] ^= 1 << bit % 8;
+    ASSERT_THROW(CheckBatch(damaged), Error) << bit;
+    ASSERT_THROW(CheckBatch(bytes.substr(0, bit / 8)), Error) << bit;
+  }
+  EXPECT_THROW(CheckBatch(bytes + "x"), Error);
+}
+
+TEST(Codec, MalformedTablesUnderGoodChecksumsThrowOrDecodeInFull) {
+  std::mt19937_64 random(1);
+  const EncodedRecords good = EncodeRecords(SampleBatch(kHeader, 50));
+  int refused = 0;
+  for (int round = 0; round < 20'000; ++round) {
+    EncodedRecords records = good;
+    records.flow_table[random() % records.flow_table.size()] = static_cast<char>(random());
+    if (round % 8 == 0) records.flows = random() % 1000;
+    try {
+      ASSERT_EQ(DecodeBatch(AssembleBatch(kHeader, records)).flows.size(), records.flows);
+    } catch (const Error&) {
+      ++refused;
+    }
+  }
+  EXPECT_GT(refused, 0);
+}
+
+TEST(Codec, TheHeadAloneGivesTheReplyTrials) {
+  Batch batch = SampleBatch(kHeader, 200);
+  const std::string bytes = EncodeBatch(batch);
+  const std::string head = bytes.substr(0, CheckBatch(bytes).head_bytes);
+  EXPECT_LT(head.size(), bytes.size() / 2);
+  batch.flows.clear();
+  EXPECT_TRUE(SameBatch(batch, {.header = CheckHead(head).header, .replies = DecodeReplies(head)}));
+}
+
+TEST(PieceWriter, NumbersItsBatchesAndSealsTheLast) {
+  std::vector<BatchSummary> sent;
+  PieceWriter writer(kHeader.piece, Source::kAgent,
+                     [&](const std::string& b) { sent.push_back(CheckBatch(b)); });
+  writer.Flush();
+  for (size_t i = 0; i <= kMaxBatchRecords; ++i) writer.Add(FlowRecord{});
+  writer.Flush();
+  writer.Close({});
+  ASSERT_EQ(sent.size(), 3);
+  EXPECT_EQ(sent[0].flows, kMaxBatchRecords);
+  EXPECT_EQ(sent[1].flows, 1);
+  EXPECT_FALSE(sent[1].header.seal);
+  EXPECT_EQ(sent[2].header.index, 2);
+  EXPECT_FALSE(sent[2].header.seal.value().lossy());
+}
+
+TEST(PieceWriter, CutsAChannelAcrossBatchesBesideOtherFlows) {
+  const Endpoints ends = {Address::FromV4(1), Address::FromV4(2), 0, 443};
+  Batch expected{.header = kHeader, .flows = {{.ends = ends, .start = 5}}};
+  std::vector<FlowChannel::Start> starts;
+  for (uint16_t i = 0; i < kMaxBatchRecords + 9; ++i) {
+    starts.push_back({SpanStart(kHeader.piece.span) + i, i % 2 == 0 ? i : Connection::kStillOpen, i});
+    expected.flows.push_back({{ends.client, ends.server, i, ends.server_port},
+                              starts.back().time,
+                              starts.back().duration_us,
+                              Direction::kInbound});
+  }
+  Batch read{.header = kHeader};
+  PieceWriter writer(kHeader.piece, Source::kExporter, [&](const std::string& bytes) {
+    std::ranges::copy(DecodeBatch(bytes).flows, std::back_inserter(read.flows));
+  });
+  writer.Add(expected.flows[0]);
+  writer.Add(FlowChannel{ends.client, ends.server, ends.server_port, Direction::kInbound, starts});
+  writer.Close({});
+  EXPECT_TRUE(SameBatch(expected, read));
+}
+
+TEST(PieceWriter, CountsWhatDoesNotFitAsDropped) {
+  BatchSummary last;
+  PieceWriter writer(kHeader.piece, Source::kAgent, [&](const std::string& b) { last = CheckBatch(b); });
+  for (size_t i = 0; i < kMaxPieceBatches - 1 + kMaxBatchRecords + 5; ++i) {
+    writer.Add(FlowRecord{});
+    writer.Flush();
+  }
+  writer.Close({.dropped = 1});
+  EXPECT_EQ(last.header.index, kMaxPieceBatches - 1);
+  EXPECT_EQ(last.header.seal.value().dropped, 6);
+}
+
+}  // namespace
+}  // namespace ripplemap

@@ -1,0 +1,93 @@
+#include "formats/records/column.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace ripplemap {
+namespace {
+
+// A value's width is coded as its distance from the expected width, and its other bits are written as they
+// are. Distances under kEscape are in unary, and the rest are replaced by the width itself.
+constexpr unsigned kEscape = 8;
+constexpr unsigned kWidthBits = 7;
+
+// A moving average of recent widths, in sixteenths.
+class ExpectedWidth {
+ public:
+  int get() const { return static_cast<int>((sixteenths_ + 8) / 16); }
+  void Update(unsigned width) { sixteenths_ = (sixteenths_ + 16 * width) / 2; }
+
+ private:
+  unsigned sixteenths_ = 0;
+};
+
+unsigned Zigzag(int distance) { return (2 * distance) ^ -static_cast<int>(distance < 0); }
+int Unzigzag(unsigned code) { return code % 2 == 0 ? code / 2 : -static_cast<int>(code / 2) - 1; }
+
+void PutAdaptive(const Column& column, BitWriter::Pen& out) {
+  ExpectedWidth expected;
+  for (const uint64_t value : column) {
+    const unsigned low_bits = std::bit_width(value | 1) - 1;
+    const unsigned width = low_bits + (value != 0);
+    const unsigned code = std::min(Zigzag(static_cast<int>(width) - expected.get()), kEscape);
+    const unsigned escape = -static_cast<unsigned>(code == kEscape);  // a branch here would often be missed
+    out.Put(1U << code | (width << (kEscape + 1) & escape), code + 1 + (kWidthBits & escape));
+    out.Put(value & ((uint64_t{1} << low_bits) - 1), low_bits);
+    expected.Update(width);
+  }
+}
+
+void GetAdaptive(BitReader& in, Column& column) {
+  ExpectedWidth expected;
+  for (uint64_t& value : column) {
+    const unsigned code = in.GetUnary();
+    const unsigned width = code < kEscape ? expected.get() + Unzigzag(code) : in.Get(kWidthBits);
+    if (width > 64) throw Error("a batch has a value of impossible width");
+    value = width == 0 ? 0 : uint64_t{1} << (width - 1) | in.Get(width - 1);
+    expected.Update(width);
+  }
+}
+
+}  // namespace
+
+void ColumnWriter::Put(const Column& column) {
+  if (column.empty()) return;
+  uint64_t least = column[0];
+  uint64_t most = least;
+  for (const uint64_t value : column) {  // std::minmax would branch on each pair
+    least = std::min(least, value);
+    most = std::max(most, value);
+  }
+  const unsigned width = std::bit_width(most - least);
+  const size_t fixed_bits = width * column.size() + std::bit_width(least) + 2 * kWidthBits;
+  if (fixed_bits > column.size()) {  // the adaptive code takes at least a bit for each value
+    const size_t before = bits_.size();
+    bits_.Put(0, 1);
+    bits_.PutMany(column.size() * (kEscape + kWidthBits + 1 + std::bit_width(most)),
+                  [&](BitWriter::Pen& pen) { PutAdaptive(column, pen); });
+    if (bits_.size() - before - 1 < fixed_bits) return;
+    bits_.Rewind(before);
+  }
+  bits_.Put(1, 1);
+  bits_.PutNumber(least);
+  bits_.Put(width, kWidthBits);
+  if (width == 0) return;
+  bits_.PutMany(width * column.size(), [&](BitWriter::Pen& pen) {
+    for (const uint64_t value : column) pen.Put(value - least, width);
+  });
+}
+
+Column ColumnReader::Get(size_t length) {
+  Column column(length);
+  if (length == 0) return column;
+  if (bits_.Get(1) == 0) {
+    GetAdaptive(bits_, column);
+    return column;
+  }
+  const uint64_t least = bits_.GetNumber();
+  const unsigned width = bits_.Get(kWidthBits);
+  for (uint64_t& value : column) value = least + bits_.Get(width);
+  return column;
+}
+
+}  // namespace ripplemap

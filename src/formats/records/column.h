@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "formats/records/bits.h"
+
+namespace ripplemap {
+
+using Column = std::vector<uint64_t>;
+
+// Writes columns of numbers, each in the shorter of two codes: a fixed width above the column's minimum, or
+// an adaptive code that follows the size of the values before. A column's length is not written.
+class ColumnWriter {
+ public:
+  void Put(const Column& column);
+  std::string Finish() && { return std::move(bits_).Finish(); }
+
+ private:
+  BitWriter bits_;
+};
+
+// Throws Error if the bytes aren't columns. They must outlive the reader.
+class ColumnReader {
+ public:
+  explicit ColumnReader(std::string_view bytes) : bits_(bytes) {}
+  Column Get(size_t length);
+  // What follows the columns that have been read, and their padding.
+  std::string_view Rest() const { return bits_.Rest(); }
+
+ private:
+  BitReader bits_;
+};
+
+}  // namespace ripplemap

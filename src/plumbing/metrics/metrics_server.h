@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <thread>
+
+#include "plumbing/metrics/metrics.h"
+
+namespace httplib {
+class Server;
+}
+
+namespace ripplemap {
+
+// Serves /metrics, and /healthz (200, or 503 with a line for each problem), in plain HTTP until destroyed.
+class MetricsServer {
+ public:
+  // `metrics` must outlive the server. Throws Error if it can't listen.
+  MetricsServer(const std::string& listen, const Metrics& metrics);
+  ~MetricsServer();
+
+ private:
+  std::unique_ptr<httplib::Server> server_;
+  std::jthread thread_;
+};
+
+}  // namespace ripplemap

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "plumbing/pki/identity.h"
+
+namespace ripplemap {
+
+// A certificate authority with a P-256 key. Any thread may use it. Failures throw Error.
+class Authority {
+ public:
+  // Makes a new one.
+  explicit Authority(const std::string& name = "ripplemap");
+  // Takes an existing one, in PEM.
+  Authority(const std::string& certificate, const std::string& key);
+
+  // Makes a key and a certificate. Only collectors, detectors, controllers and etcd members can serve with
+  // theirs, under Identity::ServerName() and each of `hosts` (IP addresses or DNS names).
+  Credentials Issue(const Identity& identity, const std::vector<std::string>& hosts = {}) const;
+
+  const std::string& certificate() const { return certificate_pem_; }
+  std::string key() const;
+
+ private:
+  std::shared_ptr<EVP_PKEY> key_;
+  std::shared_ptr<X509> certificate_;
+  std::string certificate_pem_;
+};
+
+// Whom a certificate names, or nothing if it is not one of ours. Neither checks the signature.
+std::optional<Identity> IdentityIn(const X509& certificate);
+std::optional<Identity> IdentityIn(std::string_view certificate_pem);
+
+// Throws Error unless the key fits the certificate, which the authority signed and which is valid now.
+void CheckCredentials(const Credentials& credentials);
+
+}  // namespace ripplemap

@@ -1,0 +1,158 @@
+#include "plumbing/rpc/rpc.h"
+
+#include <absl/synchronization/mutex.h>
+#include <grpc/support/log.h>
+#include <grpcpp/create_channel.h>
+#include <grpcpp/security/credentials.h>
+#include <grpcpp/security/server_credentials.h>
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+#include <shared_mutex>
+
+#include "plumbing/base/endpoint.h"
+#include "plumbing/base/error.h"
+#include "plumbing/base/log.h"
+#include "plumbing/pki/authority.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr int kClientPingMs = 1000;
+constexpr int kServerPingMs = 10000;
+constexpr int kServerPingTimeoutMs = 10000;
+constexpr int kFirstReconnectMs = 100;
+constexpr int kSlowestReconnectMs = 250;
+// Fixed, because gRPC's own tuning of the window answers most messages with a ping.
+constexpr int kStreamWindowBytes = 4 << 20;
+
+// While every call fails at once, a process that only makes calls has no thread that moves a reconnection on,
+// but for gRPC's backup poller. At its default of 5 s each handshake would time out. gRPC reads this at its
+// start.
+[[maybe_unused]] const int kBackupPollSet = setenv("GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS", "100", 1);
+
+void PrepareGrpc() {
+  // Debian builds Abseil with its deadlock detector on, which makes every lock in gRPC take a global one.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  // gRPC logs each refused handshake and broken connection as an error. Callers learn both from a status.
+  gpr_set_log_function([](gpr_log_func_args* entry) { LogDebug("grpc", {{"detail", entry->message}}); });
+}
+
+// Parsing a certificate costs more than most calls do. Only verified certificates get here, which bounds
+// the cache.
+std::optional<Identity> CachedIdentityIn(std::string_view certificate) {
+  static std::shared_mutex mutex;
+  static auto& known = *new std::map<std::string, std::optional<Identity>, std::less<>>;
+  {
+    const std::shared_lock lock(mutex);
+    if (const auto found = known.find(certificate); found != known.end()) return found->second;
+  }
+  std::optional<Identity> identity = IdentityIn(certificate);
+  const std::scoped_lock lock(mutex);
+  known.emplace(certificate, identity);
+  return identity;
+}
+
+std::optional<Identity> CallerOf(const grpc::ServerContextBase& context) {
+  const std::shared_ptr<const grpc::AuthContext> auth = context.auth_context();
+  if (!auth) return std::nullopt;
+  const std::vector<grpc::string_ref> certificates =
+      auth->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
+  if (certificates.empty()) return std::nullopt;
+  return CachedIdentityIn({certificates.front().data(), certificates.front().size()});
+}
+
+std::chrono::system_clock::time_point After(Micros duration) {
+  return std::chrono::system_clock::now() + std::chrono::microseconds(duration);
+}
+
+}  // namespace
+
+RpcServer::RpcServer(const std::string& listen, const Credentials& credentials,
+                     const std::vector<grpc::Service*>& services,
+                     const std::function<void(grpc::ServerBuilder&)>& customize) {
+  PrepareGrpc();
+  std::optional<Endpoint> endpoint = Endpoint::Parse(listen);
+  if (!endpoint) throw Error("can't listen on \"{}\": expected ADDRESS:PORT", listen);
+  grpc::SslServerCredentialsOptions tls(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  tls.pem_root_certs = credentials.authority;
+  tls.pem_key_cert_pairs.push_back({credentials.key, credentials.certificate});
+
+  grpc::ServerBuilder builder;
+  int port = 0;
+  builder.AddListeningPort(listen, grpc::SslServerCredentials(tls), &port);
+  builder.SetMaxReceiveMessageSize(kMaxMessageBytes).SetMaxSendMessageSize(kMaxMessageBytes);
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kServerPingMs);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kServerPingTimeoutMs);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kStreamWindowBytes);
+  for (grpc::Service* service : services) builder.RegisterService(service);
+  if (customize) customize(builder);
+  server_ = builder.BuildAndStart();
+  if (!server_ || port == 0) throw Error("can't listen on {}: it is in use, or not this machine's", listen);
+  endpoint->port = static_cast<uint16_t>(port);
+  address_ = endpoint->ToString();
+}
+
+RpcServer::~RpcServer() { Shutdown(); }
+
+void RpcServer::Shutdown() { server_->Shutdown(After(0)); }
+
+grpc::Status Authorize(const grpc::ServerContextBase& context, std::initializer_list<Role> roles,
+                       Identity* caller) {
+  std::optional<Identity> identity = CallerOf(context);
+  if (!identity) return {grpc::PERMISSION_DENIED, "the certificate names no role"};
+  if (std::ranges::find(roles, identity->role) == roles.end()) {
+    return {grpc::PERMISSION_DENIED,
+            fmt::format("the {} role may not make this call", RoleName(identity->role))};
+  }
+  if (caller != nullptr) *caller = std::move(*identity);
+  return grpc::Status::OK;
+}
+
+std::shared_ptr<grpc::Channel> Dial(const std::string& address, const Identity& server,
+                                    const Credentials& credentials, Micros patience) {
+  PrepareGrpc();
+  const int patience_ms = static_cast<int>(patience / kMillisecond);
+  grpc::ChannelArguments arguments;
+  arguments.SetSslTargetNameOverride(server.ServerName());
+  arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  arguments.SetMaxSendMessageSize(kMaxMessageBytes);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  // The retry filter aborts the process if a stream ends with no status, as when etcd stops. Callers retry.
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kClientPingMs);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, patience_ms - kClientPingMs);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, kFirstReconnectMs);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kSlowestReconnectMs);
+  // Despite its name, this is the time limit of one attempt.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, patience_ms);
+  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kStreamWindowBytes);
+  const grpc::SslCredentialsOptions tls{.pem_root_certs = credentials.authority,
+                                        .pem_private_key = credentials.key,
+                                        .pem_cert_chain = credentials.certificate};
+  return grpc::CreateCustomChannel("dns:///" + address, grpc::SslCredentials(tls), arguments);
+}
+
+std::shared_ptr<grpc::Channel> Dial(const pb::Peer& peer, Role role, const Credentials& credentials) {
+  return Dial(peer.address(), {role, peer.name()}, credentials);
+}
+
+std::unique_ptr<grpc::ClientContext> Within(Micros timeout) {
+  auto context = std::make_unique<grpc::ClientContext>();
+  context->set_deadline(After(timeout));
+  return context;
+}
+
+void CheckRpc(const grpc::Status& status, std::string_view what) {
+  if (!status.ok()) throw Error("{}: {}", what, status.error_message());
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,69 @@
+// gRPC with mutual TLS, which is the only kind there is. In tests, credentials come from pki/authority.h:
+//   Authority authority;
+//   RpcServer server("127.0.0.1:0", authority.Issue({Role::kCollector, "c1"}), {&service});
+//   auto channel = Dial(server.address(), {Role::kCollector, "c1"}, authority.Issue({Role::kAgent, "h1"}));
+#pragma once
+
+#include <grpcpp/channel.h>
+#include <grpcpp/client_context.h>
+#include <grpcpp/server.h>
+#include <grpcpp/server_builder.h>
+#include <grpcpp/server_context.h>
+
+#include <functional>
+#include <initializer_list>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "plumbing/base/time.h"
+#include "plumbing/pki/identity.h"
+#include "proto/config.pb.h"
+
+namespace ripplemap {
+
+// Neither end sends or takes a longer message.
+inline constexpr int kMaxMessageBytes = 64 << 20;
+
+// A connection is begun afresh if its handshake takes this long, or its server is silent for this long.
+inline constexpr Micros kDialPatience = 3 * kSecond;
+
+// Serves until it is destroyed, which cancels the calls in flight and waits for their handlers.
+class RpcServer {
+ public:
+  // Only holders of a certificate from the same authority can connect. Each handler must still check its
+  // caller with Authorize. The services must outlive the server. Throws Error if it can't listen.
+  RpcServer(const std::string& listen, const Credentials& credentials,
+            const std::vector<grpc::Service*>& services,
+            const std::function<void(grpc::ServerBuilder&)>& customize = {});
+  ~RpcServer();
+
+  // Cancels the calls in flight. Asynchronous ones must then be finished before the server is destroyed.
+  void Shutdown();
+
+  // As `listen`, but with port 0 replaced by the one chosen.
+  const std::string& address() const { return address_; }
+
+ private:
+  std::string address_;
+  std::unique_ptr<grpc::Server> server_;
+};
+
+// OK if the caller's certificate has one of the roles, or else PERMISSION_DENIED. Fills `caller` if given.
+grpc::Status Authorize(const grpc::ServerContextBase& context, std::initializer_list<Role> roles,
+                       Identity* caller = nullptr);
+
+// A channel with a connection of its own, made on first use, which only `server` can answer. While a call
+// is open, a silent server is noticed within `patience`. A broken connection is tried again every 250 ms.
+std::shared_ptr<grpc::Channel> Dial(const std::string& address, const Identity& server,
+                                    const Credentials& credentials, Micros patience = kDialPatience);
+std::shared_ptr<grpc::Channel> Dial(const pb::Peer& peer, Role role, const Credentials& credentials);
+
+// A context for one call, which fails after `timeout`:  stub->Get(Within(kSecond).get(), request, &reply)
+std::unique_ptr<grpc::ClientContext> Within(Micros timeout);
+
+// Throws Error("<what>: <the status's message>") unless the status is OK.
+void CheckRpc(const grpc::Status& status, std::string_view what);
+
+}  // namespace ripplemap

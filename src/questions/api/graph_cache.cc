@@ -1,0 +1,64 @@
+#include "questions/api/graph_cache.h"
+
+#include <algorithm>
+
+#include "plumbing/base/log.h"
+
+namespace ripplemap::api {
+namespace {
+
+constexpr size_t kVersionsKept = 4;
+constexpr uint32_t kVersionsIndexedAhead = 2;  // for the changes from one to the next
+constexpr Micros kIndexingPause = 500 * kMillisecond;
+
+}  // namespace
+
+GraphCache::GraphCache(Control& control)
+    : control_(control), indexer_(kIndexingPause, [this](const std::stop_token&) { IndexNewest(); }) {}
+
+void GraphCache::IndexNewest() {
+  try {
+    const pb::VersionList newest = control_.ListVersions(kNewestVersion, kVersionsIndexedAhead);
+    for (const pb::VersionSummary& summary : newest.versions()) Get(summary.version());
+  } catch (const Error& error) {
+    LogDebug("can't index the newest versions", {{"cause", error.what()}});
+  }
+}
+
+// Asking only for the newest's number saves fetching the whole map from a cluster for every query.
+std::shared_ptr<const query::Graph> GraphCache::Kept(uint32_t version) {
+  const bool newest = version == kNewestVersion;
+  if (newest) {
+    const pb::VersionList list = control_.ListVersions(kNewestVersion, 1);
+    if (list.versions().empty()) return nullptr;
+    version = list.versions(0).version();
+  }
+  const std::scoped_lock lock(mutex_);
+  const auto later = [&](const auto& graph) { return graph->map().version() > version; };
+  // Whether the cluster may have gone back is for GetMap to say.
+  return newest && std::ranges::any_of(graphs_, later) ? nullptr : Use(version);
+}
+
+std::shared_ptr<const query::Graph> GraphCache::Get(uint32_t version) {
+  if (auto graph = Kept(version)) return graph;
+  std::shared_ptr<const pb::Map> map = control_.GetMap(version);
+  std::shared_ptr<const query::Graph> evicted;  // freeing a map is slow, so it waits until the lock is gone
+  const std::scoped_lock lock(mutex_);
+  if (auto graph = Use(map->version())) return graph;
+  graphs_.push_front(std::make_shared<const query::Graph>(std::move(map)));
+  if (graphs_.size() > kVersionsKept) {
+    evicted = std::move(graphs_.back());
+    graphs_.pop_back();
+  }
+  return graphs_.front();
+}
+
+std::shared_ptr<const query::Graph> GraphCache::Use(uint32_t version) {
+  const auto found =
+      std::ranges::find(graphs_, version, [](const auto& graph) { return graph->map().version(); });
+  if (found == graphs_.end()) return nullptr;
+  graphs_.splice(graphs_.begin(), graphs_, found);
+  return graphs_.front();
+}
+
+}  // namespace ripplemap::api

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <mutex>
+
+#include "plumbing/tasks/repeater.h"
+#include "questions/query/graph.h"
+#include "questions/source/control.h"
+
+namespace ripplemap::api {
+
+// Keeps the indexes of the versions last asked about, and indexes new versions before anyone asks.
+// Thread-safe. `control` must outlive it.
+class GraphCache {
+ public:
+  explicit GraphCache(Control& control);
+
+  // Always asks `control` which version is the newest. Throws what Control::GetMap throws.
+  std::shared_ptr<const query::Graph> Get(uint32_t version);
+  // Does at once what it would soon do anyway.
+  void IndexNewest();
+
+ private:
+  // Returns null if it must be fetched.
+  std::shared_ptr<const query::Graph> Kept(uint32_t version);
+  // Returns null if it isn't kept. Needs the mutex.
+  std::shared_ptr<const query::Graph> Use(uint32_t version);
+
+  Control& control_;
+  std::mutex mutex_;
+  std::list<std::shared_ptr<const query::Graph>> graphs_;  // last used first
+  Repeater indexer_;
+};
+
+}  // namespace ripplemap::api

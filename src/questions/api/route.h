@@ -1,0 +1,78 @@
+// The HTTP API as a table, from which come both its handling and its OpenAPI description.
+#pragma once
+
+#include <google/protobuf/descriptor.h>
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "questions/query/graph.h"
+#include "questions/source/control.h"
+
+namespace ripplemap::api {
+
+inline constexpr char kJson[] = "application/json";
+
+enum class Access { kReader, kOperator };
+
+struct Parameter {
+  enum Type { kText, kNumber, kFlag, kList };
+
+  std::string name;
+  std::string description;
+  Type type = kText;
+  bool required = false;
+  std::vector<std::string> choices;  // if any, the first is the default
+};
+
+using Query = std::multimap<std::string, std::string>;
+
+struct Caller {
+  Access access;
+  std::function<bool()> has_hung_up;
+};
+
+// One request's arguments, checked against its route's parameters.
+class Arguments {
+ public:
+  // Throws Error for a parameter that is unknown, missing, repeated or malformed.
+  Arguments(const std::vector<Parameter>& parameters, Query query, Caller caller);
+
+  bool Has(const std::string& name) const { return query_.contains(name); }
+  std::string Text(const std::string& name) const;
+  uint32_t Number(const std::string& name, uint32_t otherwise) const;
+  bool Flag(const std::string& name) const { return Text(name) == "true"; }
+  std::vector<std::string> List(const std::string& name) const;
+  const Caller& caller() const { return caller_; }
+
+ private:
+  void Check(const Parameter& parameter);
+
+  Query query_;
+  Caller caller_;
+};
+
+struct Reply {
+  std::string body;
+  std::string type = kJson;
+  int status = 200;
+};
+
+// A route that changes something is a POST, and needs the operator's token.
+struct Route {
+  std::string path;
+  std::string summary;
+  std::vector<Parameter> parameters;
+  const google::protobuf::Descriptor* answer;  // null if the answer is never JSON
+  std::function<Reply(const Arguments&)> handle;
+  Access access = Access::kReader;
+};
+
+// `control` must outlive them. `live` tells the page whether there is a cluster to operate.
+std::vector<Route> MakeRoutes(Control& control, bool live);
+
+std::string DescribeAsOpenApi(const std::vector<Route>& routes);
+
+}  // namespace ripplemap::api

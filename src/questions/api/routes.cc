@@ -1,0 +1,244 @@
+#include "formats/mapfile/map_json.h"
+#include "questions/api/graph_cache.h"
+#include "questions/api/route.h"
+#include "questions/perimeter/firewall.h"
+#include "questions/perimeter/network_policy.h"
+#include "questions/perimeter/suggest.h"
+#include "questions/query/blast_radius.h"
+#include "questions/query/browse.h"
+#include "questions/query/diff.h"
+#include "questions/query/export.h"
+#include "questions/query/why.h"
+#include "questions/report/answers.h"
+
+namespace ripplemap::api {
+namespace {
+
+using query::Graph;
+using enum Parameter::Type;
+
+constexpr uint32_t kDefaultRows = 500;
+constexpr uint32_t kDefaultMatches = 10;
+
+const Parameter kVersion = {"version", "The map's version. The default is the newest.", kNumber};
+const Parameter kMinVersion = {
+    "min_version", "The highest version that you have seen. A server whose newest is older answers 503.",
+    kNumber};
+const Parameter kRows = {
+    "limit", fmt::format("The most entries in a list; {} by default. Counts are always whole.", kDefaultRows),
+    kNumber};
+const Parameter kMatches = {"limit", fmt::format("The most results; {} by default.", kDefaultMatches),
+                            kNumber};
+const Parameter kFormat = {"format", "CSV holds only the answer's tables.", kText, false, {"json", "csv"}};
+const Parameter kRevision = {
+    "revision", "The status's settings_revision. If the settings have changed since, the answer is 409.",
+    kNumber};
+
+Parameter Required(std::string name, std::string description, Parameter::Type type = kText) {
+  return {std::move(name), std::move(description), type, true};
+}
+
+Reply Json(const google::protobuf::Message& message) { return {ToJson(message)}; }
+
+Reply JsonOrCsv(const Arguments& in, const auto& answer) {
+  return in.Text("format") == "csv" ? Reply{report::ToCsv(report::Describe(answer)), "text/csv"}
+                                    : Json(answer);
+}
+
+Reply BlastRadius(const Arguments& in, const Graph& graph) {
+  std::optional<query::NameType> scope;
+  for (const query::NameType type : query::kNameTypes) {
+    if (query::TypeName(type) == in.Text("scope")) scope = type;
+  }
+  return JsonOrCsv(in,
+                   query::FindBlastRadius(graph, in.Text("name"), scope, in.Number("limit", kDefaultRows)));
+}
+
+Reply Perimeter(const Arguments& in, const Graph& graph) {
+  const perimeter::Perimeter boundary(
+      graph, {in.List("service"), in.List("label"), in.List("around"), in.Flag("strict"), in.Flag("egress")});
+  const auto text_or = [&](const char* name, const char* otherwise) {
+    return in.Text(name).empty() ? otherwise : in.Text(name);
+  };
+  const std::string name = text_or("name", perimeter::kDefaultRuleName);
+  if (in.Text("format") == "nftables") return {perimeter::Firewall(boundary).ToNftables(name), "text/plain"};
+  if (in.Text("format") != "kubernetes")
+    return JsonOrCsv(in, boundary.Answer(in.Number("limit", kDefaultRows)));
+  return {ToNetworkPolicies(boundary, name, text_or("pod_label", perimeter::kDefaultPodLabel)),
+          "application/yaml"};
+}
+
+Reply Export(const Arguments& in, const Graph& graph) {
+  const std::vector<std::string> kinds =
+      in.List("kind").empty() ? std::vector<std::string>{"calls"} : in.List("kind");
+  if (in.Text("format") == "dot") return {query::ToDot(graph, kinds), "text/vnd.graphviz"};
+  return {query::ToGraphMl(graph, kinds), "application/graphml+xml"};
+}
+
+// A request may have waited in a frozen server. If it names no revision, it is for one that was in force
+// while its caller still waited, so it can't undo what that caller did after giving up.
+pb::Settings ChangeUnlessLate(Control& control, const Arguments& in, const pb::SettingsChange& change) {
+  if (in.Has("revision")) return control.ChangeSettingsAt(in.Number("revision", 0), change);
+  while (true) {
+    const uint64_t revision = control.GetSettings().revision();
+    if (in.caller().has_hung_up()) throw Unavailable("the caller has closed its connection");
+    try {
+      return control.ChangeSettingsAt(revision, change);
+    } catch (const Outdated&) {
+      // Another change came in between.
+    }
+  }
+}
+
+class RouteTable {
+ public:
+  RouteTable(Control& control, bool live)
+      : control_(control), graphs_(std::make_shared<GraphCache>(control)) {
+    if (!live) graphs_->IndexNewest();  // a cluster may not answer yet
+  }
+
+  void AddQuestions() {
+    Ask("blast-radius", "Who is hit if a service, a host or a site fails.",
+        {Required("name", "What fails."),
+         {"scope", "What the name is of.", kText, false, {"any", "service", "host", "site"}},
+         kRows,
+         kFormat},
+        pb::BlastRadius::descriptor(), BlastRadius);
+    Ask("why", "The edges from one service to another, with their history and evidence.",
+        {Required("from", "The caller."), Required("to", "The callee."), kFormat}, pb::Why::descriptor(),
+        [&control = control_](const Arguments& in, const Graph& graph) {
+          return JsonOrCsv(in, query::ExplainPair(graph, in.Text("from"), in.Text("to"),
+                                                  control.GetHistory(in.Text("from"), in.Text("to"))));
+        });
+    Ask("diff", "What changed from another version to this one.",
+        {Required("since", "The other version.", kNumber), kRows, kFormat}, pb::Diff::descriptor(),
+        [graphs = graphs_](const Arguments& in, const Graph& graph) {
+          return JsonOrCsv(in, query::FindDiff(*graphs->Get(in.Number("since", 0)), graph,
+                                               in.Number("limit", kDefaultRows)));
+        });
+    Ask("coverage", "Untested services, unresolved ripples and unexplained traffic.", {kRows, kFormat},
+        pb::Coverage::descriptor(), [](const Arguments& in, const Graph& graph) {
+          return JsonOrCsv(in, query::FindCoverage(graph, in.Number("limit", kDefaultRows)));
+        });
+  }
+
+  void AddPerimeters() {
+    Ask("perimeter", "The calls that cross a set of services, or its allow-lists.",
+        {{"service", "A service inside.", kList},
+         {"label", "KEY=VALUE: the services with this label are inside.", kList},
+         {"around", "A service whose whole community is inside.", kList},
+         {"strict", "Cut TCP traffic that no edge proves.", kFlag},
+         {"egress", "Also limit what the services inside may call.", kFlag},
+         {"name", "Names the nftables table or the policies."},
+         {"pod_label", "The pod label that holds a service's name."},
+         kRows,
+         {"format", "The answer, or rules.", kText, false, {"json", "csv", "nftables", "kubernetes"}}},
+        pb::Perimeter::descriptor(), Perimeter);
+    Ask("suggested-perimeters", "Sets of services that few calls cross.", {kMatches, kFormat},
+        pb::PerimeterSuggestions::descriptor(), [](const Arguments& in, const Graph& graph) {
+          return JsonOrCsv(in, perimeter::SuggestPerimeters(graph, in.Number("limit", kDefaultMatches)));
+        });
+  }
+
+  void AddViews() {
+    Ask("search", "Services, hosts, sites and labels by name, misspelt or not.",
+        {Required("q", "Part of a name."), kMatches}, pb::SearchResults::descriptor(),
+        [](const Arguments& in, const Graph& graph) {
+          return Json(query::Search(graph, in.Text("q"), in.Number("limit", kDefaultMatches)));
+        });
+    Ask("service", "One service's callers and callees.", {Required("name", "The service."), kRows},
+        pb::ServiceView::descriptor(), [](const Arguments& in, const Graph& graph) {
+          return Json(query::ViewService(graph, in.Text("name"), in.Number("limit", kDefaultRows)));
+        });
+    Ask("overview", "Services in groups, with the calls between groups.",
+        {{"by", "community, site, label:KEY, or in a small map service."}}, pb::Overview::descriptor(),
+        [](const Arguments& in, const Graph& graph) {
+          return Json(query::ViewOverview(graph, in.Text("by")));
+        });
+    Ask("map", "The whole map.", {}, pb::Map::descriptor(),
+        [](const Arguments&, const Graph& graph) { return Json(graph.map()); });
+    Ask("export", "The map for other graph tools.",
+        {{"format", "The file format.", kText, false, {"dot", "graphml"}},
+         {"kind", "calls (the default), reaches or precedes.", kList}},
+        nullptr, Export);
+  }
+
+  void AddRecords() {
+    Control& control = control_;
+    Read("versions", "Published versions, newest first.",
+         {{"before", "List only lower versions.", kNumber}, kRows}, [&control](const Arguments& in) {
+           return control.ListVersions(in.Number("before", kNewestVersion),
+                                       std::min(in.Number("limit", kDefaultRows), kMaxVersionsListed));
+         });
+    Read("test", "One stored test.", {Required("experiment", "Its ID.")},
+         [&control](const Arguments& in) { return control.GetTest(in.Text("experiment")); });
+  }
+
+  void AddCluster(bool live) {
+    Control& control = control_;
+    Read("session", "What your token may do here.", {}, [live](const Arguments& in) {
+      pb::Session session;
+      session.set_role(in.caller().access == Access::kOperator ? "operator" : "reader");
+      session.set_live(live);
+      return session;
+    });
+    Read("status", "The cluster's health.", {}, [&control](const Arguments&) { return control.GetStatus(); });
+    Read("experiments", "Each service's experiment and its use of the budget.", {},
+         [&control](const Arguments&) { return control.GetExperiments(); });
+    for (const bool paused : {true, false}) {
+      Read(paused ? "pause" : "resume", paused ? "Stops all holds." : "Lets experiments run again.",
+           {kRevision}, [&control, paused](const Arguments& in) {
+             pb::SettingsChange change;
+             change.set_paused(paused);
+             return ChangeUnlessLate(control, in, change);
+           });
+      routes_.back().access = Access::kOperator;
+    }
+  }
+
+  std::vector<Route> Finish() { return std::move(routes_); }
+
+ private:
+  // Adds a route whose answer is the message that `get` returns.
+  template <typename Get>
+  void Read(const std::string& name, std::string summary, std::vector<Parameter> parameters, Get get) {
+    routes_.push_back({"/api/v1/" + name, std::move(summary), std::move(parameters),
+                       std::invoke_result_t<Get, const Arguments&>::descriptor(),
+                       [get](const Arguments& in) { return Json(get(in)); }});
+  }
+
+  // Adds a route that is answered from one version of the map.
+  void Ask(const std::string& name, std::string summary, std::vector<Parameter> parameters,
+           const google::protobuf::Descriptor* answer,
+           const std::function<Reply(const Arguments&, const Graph&)>& reply) {
+    parameters.insert(parameters.end(), {kVersion, kMinVersion});
+    const auto handle = [graphs = graphs_, reply](const Arguments& in) {
+      const uint32_t wanted = in.Number("version", kNewestVersion);
+      const auto graph = graphs->Get(wanted);
+      if (wanted == kNewestVersion && graph->map().version() < in.Number("min_version", 0)) {
+        throw Unavailable("this server's newest version is {}, older than one that you have seen",
+                          graph->map().version());
+      }
+      return reply(in, *graph);
+    };
+    routes_.push_back({"/api/v1/" + name, std::move(summary), std::move(parameters), answer, handle});
+  }
+
+  Control& control_;
+  std::shared_ptr<GraphCache> graphs_;
+  std::vector<Route> routes_;
+};
+
+}  // namespace
+
+std::vector<Route> MakeRoutes(Control& control, bool live) {
+  RouteTable table(control, live);
+  table.AddQuestions();
+  table.AddPerimeters();
+  table.AddViews();
+  table.AddRecords();
+  table.AddCluster(live);
+  return table.Finish();
+}
+
+}  // namespace ripplemap::api

@@ -1,0 +1,180 @@
+#include "questions/api/server.h"
+
+#include <gmock/gmock.h>
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+
+#include "plumbing/base/file.h"
+#include "plumbing/pki/authority.h"
+#include "questions/query/saved_maps.h"
+#include "questions/query/test_maps.h"
+
+namespace ripplemap::api {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+const std::string kReader = "a-token-for-readers";
+const std::string kOperator = "a-token-for-operators";
+
+class PausableMaps : public query::SavedMaps {
+ public:
+  PausableMaps() : SavedMaps({query::ShopMap()}, {}) {}
+  pb::Settings GetSettings() override {
+    if (const auto hook = std::exchange(before_read, nullptr)) hook();
+    return Settings();
+  }
+  pb::Settings ChangeSettingsAt(std::optional<uint64_t> expected, const pb::SettingsChange& change) override {
+    if (const auto hook = std::exchange(before_change, nullptr)) hook();
+    RequireRevision(Settings(), expected);
+    Set(change.paused());
+    return Settings();
+  }
+  void Set(bool pause) {
+    paused = pause;
+    ++revision_;
+  }
+
+  std::atomic<bool> paused = false;
+  // Each is run once, as the server's thread gets that far.
+  std::function<void()> before_read;
+  std::function<void()> before_change;
+
+ private:
+  pb::Settings Settings() const {
+    pb::Settings settings;
+    settings.set_revision(revision_);
+    return settings;
+  }
+
+  std::atomic<uint64_t> revision_ = 0;
+};
+
+// Returns once the other end's kernel has confirmed it.
+void HangUp(int connection) {
+  const Descriptor own(dup(connection));
+  shutdown(own.get(), SHUT_WR);
+  tcp_info info{};
+  for (socklen_t size = sizeof info; getsockopt(own.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0;) {
+    if (info.tcpi_state != TCP_FIN_WAIT1) break;
+    std::this_thread::yield();
+  }
+}
+
+class ServerTest : public testing::Test {
+ protected:
+  ServerTest() {
+    WriteFile(folder_.path() / "ca.pem", authority_.certificate());
+    client_.set_ca_cert_path(folder_.path() / "ca.pem");
+  }
+
+  httplib::Response Ask(const std::string& path, const std::string& token = kReader,
+                        const char* method = "GET") {
+    httplib::Request request;
+    request.method = method;
+    request.path = path;
+    if (!token.empty()) request.set_header("Authorization", "Bearer " + token);
+    const httplib::Result result = client_.send(request);
+    if (!result) throw Error("{}: {}", path, to_string(result.error()));
+    return *result;
+  }
+
+  TemporaryFolder folder_;
+  Authority authority_;
+  PausableMaps control_;
+  const ServerOptions options_{{"127.0.0.1", 0},
+                               authority_.Issue({Role::kController, "c1"}, {"127.0.0.1"}),
+                               kReader + "\n",
+                               kOperator};
+  Server server_{control_, options_};
+  httplib::Client client_{server_.url()};
+};
+
+TEST_F(ServerTest, EveryRouteNeedsATokenAndOnlyOperatorsOperate) {
+  const json paths = json::parse(Ask("/api/v1/openapi.json", "").body)["paths"];
+  ASSERT_TRUE(paths.contains("/api/v1/pause"));
+  for (const auto& path : paths.items()) {
+    const char* method = path.value().contains("post") ? "POST" : "GET";
+    EXPECT_EQ(Ask(path.key(), "", method).status, 401);
+    EXPECT_EQ(Ask(path.key(), kReader + "x", method).status, 401);
+    EXPECT_EQ(Ask(path.key(), kReader, method).status == 403, path.value().contains("post"));
+  }
+  EXPECT_EQ(Ask("/api/v1/pause", kOperator).status, 405);
+  EXPECT_FALSE(control_.paused);
+  EXPECT_EQ(Ask("/api/v1/pause", kOperator, "POST").status, 200);
+  EXPECT_TRUE(control_.paused);
+}
+
+TEST_F(ServerTest, AChangeForAnOlderRevisionIsRefused) {
+  EXPECT_EQ(json::parse(Ask("/api/v1/pause?revision=0", kOperator, "POST").body)["revision"], "1");
+  EXPECT_EQ(Ask("/api/v1/resume?revision=0", kOperator, "POST").status, 409);
+  EXPECT_TRUE(control_.paused);
+}
+
+TEST_F(ServerTest, ACallerThatStillWaitsIsServedDespiteAnotherChange) {
+  control_.before_change = [&] { control_.Set(false); };
+  EXPECT_EQ(Ask("/api/v1/pause", kOperator, "POST").status, 200);
+  EXPECT_TRUE(control_.paused);
+}
+
+TEST_F(ServerTest, AResumeWhoseCallerHasGivenUpEndsNoLaterPause) {
+  for (std::function<void()>* frozen_at : {&control_.before_read, &control_.before_change}) {
+    std::optional<Server> server(std::in_place, control_, options_);
+    httplib::Client client(server->url());
+    client.set_ca_cert_path(folder_.path() / "ca.pem");
+    client.set_read_timeout(std::chrono::hours(1));
+    std::atomic<int> connection = -1;
+    client.set_socket_options([&](int socket) { connection = socket; });
+    *frozen_at = [&] {
+      HangUp(connection);
+      control_.Set(true);
+    };
+    client.Post("/api/v1/resume", {{"Authorization", "Bearer " + kOperator}}, "", "text/plain");
+    server.reset();  // waits for the request
+    EXPECT_EQ(*frozen_at, nullptr);
+    EXPECT_TRUE(control_.paused);
+  }
+}
+
+TEST_F(ServerTest, AnswersInEachFormat) {
+  EXPECT_EQ(json::parse(Ask("/api/v1/blast-radius?name=ledger&limit=1").body)["measured_count"], 2);
+  EXPECT_THAT(Ask("/api/v1/blast-radius?name=ledger&format=csv").body, HasSubstr("orders,measured,0.4,20,"));
+  EXPECT_THAT(Ask("/api/v1/perimeter?service=ledger&service=auth&format=nftables").body,
+              HasSubstr("2 services"));
+}
+
+TEST_F(ServerTest, FailuresNameTheirCause) {
+  const httplib::Response unknown = Ask("/api/v1/service?name=ordrs");
+  EXPECT_EQ(unknown.status, 404);
+  EXPECT_EQ(json::parse(unknown.body)["suggestions"], json::array({"orders"}));
+  EXPECT_EQ(Ask("/api/v1/service?name=%FF").status, 404);
+  EXPECT_EQ(Ask("/api/v1/coverage?version=8").status, 404);
+  for (const char* query : {"limit=-1", "limt=1", "format=xml", "limit=1&limit=2"}) {
+    EXPECT_EQ(Ask(std::string("/api/v1/coverage?") + query).status, 400) << query;
+  }
+}
+
+TEST_F(ServerTest, RefusesToGoBack) {
+  EXPECT_EQ(Ask("/api/v1/map?min_version=7").status, 200);
+  EXPECT_EQ(Ask("/api/v1/map?min_version=8").status, 503);
+}
+
+TEST_F(ServerTest, ThePublishedDescriptionIsCurrent) {
+  EXPECT_EQ(Ask("/api/v1/openapi.json").body, ReadFile(SOURCE_DIR "/docs/openapi.json"))
+      << "save /api/v1/openapi.json from `ripplemap web` as docs/openapi.json";
+}
+
+TEST_F(ServerTest, RefusesOptionsThatWouldExposeTheMap) {
+  const auto refused = [&](const ServerOptions& options, const char* cause) {
+    EXPECT_THAT([&] { Server(control_, options); }, testing::ThrowsMessage<Error>(HasSubstr(cause)));
+  };
+  refused({.listen = {"192.0.2.1", 0}, .reader_token = kReader}, "needs a certificate");
+  refused({.listen = {"127.0.0.1", 0}}, "must differ");
+  refused({.listen = {"127.0.0.1", 0}, .reader_token = "short"}, "at least");
+  refused({.listen = *Endpoint::Parse(server_.url().substr(8)), .reader_token = kReader}, "cannot listen");
+}
+
+}  // namespace
+}  // namespace ripplemap::api

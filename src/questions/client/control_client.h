@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "plumbing/base/time.h"
+#include "plumbing/pki/identity.h"
+#include "proto/config.pb.h"
+#include "questions/source/control.h"
+
+namespace ripplemap {
+
+struct ClientOptions {
+  // How long to keep trying while no controller can answer. With 0, each is tried once.
+  Micros patience = 0;
+  // Keeps the highest version seen from one process to the next. Empty to keep it only in memory.
+  std::filesystem::path highest_version_file;
+};
+
+// A client of the config's controllers, which moves on from any that fails or offers a version older than
+// one it has seen. It connects on first use.
+std::unique_ptr<Control> ConnectToControllers(const pb::Config& config, const Credentials& credentials,
+                                              const ClientOptions& options = {});
+
+// The same for a command, from its --config option (see LoadClientConfig). It waits out a short outage, and
+// keeps the highest version under $XDG_STATE_HOME/ripplemap.
+std::unique_ptr<Control> ConnectToCluster(const std::string& config_file);
+
+}  // namespace ripplemap

@@ -1,0 +1,42 @@
+#include "questions/client/highest_version.h"
+
+#include <fstream>
+#include <string>
+#include <utility>
+
+#include "plumbing/base/file.h"
+#include "plumbing/base/log.h"
+
+namespace ripplemap {
+namespace {
+
+uint32_t ReadVersion(const std::filesystem::path& file) {
+  uint32_t version = 0;
+  std::ifstream(file) >> version;
+  return version;
+}
+
+}  // namespace
+
+HighestVersion::HighestVersion(std::filesystem::path file)
+    : file_(std::move(file)), version_(ReadVersion(file_)) {}
+
+uint32_t HighestVersion::Get() const {
+  const std::scoped_lock lock(mutex_);
+  return version_;
+}
+
+void HighestVersion::Raise(uint32_t version) {
+  const std::scoped_lock lock(mutex_);
+  if (version <= version_) return;
+  version_ = version;
+  if (file_.empty() || ReadVersion(file_) >= version) return;
+  try {
+    CreateFolderDurably(file_.parent_path());
+    WriteFileDurably(file_, std::to_string(version) + "\n");
+  } catch (const std::exception& error) {
+    LogDebug("highest version not saved", {{"error", error.what()}});
+  }
+}
+
+}  // namespace ripplemap

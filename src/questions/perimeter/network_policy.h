@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+
+#include "questions/perimeter/perimeter.h"
+
+namespace ripplemap::perimeter {
+
+inline constexpr char kDefaultPodLabel[] = "app.kubernetes.io/name";
+inline constexpr char kNamespaceLabel[] = "namespace";
+
+// A Kubernetes NetworkPolicy for each service inside, as YAML documents. A service's pods are those whose
+// `pod_label` is its catalog label of that key, or else its name. Throws Error if that is no label value.
+std::string ToNetworkPolicies(const Perimeter& perimeter, const std::string& name,
+                              const std::string& pod_label);
+
+}  // namespace ripplemap::perimeter

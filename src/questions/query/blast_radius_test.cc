@@ -1,0 +1,112 @@
+#include "questions/query/blast_radius.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+#include <set>
+
+#include "questions/query/test_maps.h"
+
+namespace ripplemap::query {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+std::vector<std::string> Summary(const pb::BlastRadius& answer) {
+  std::vector<std::string> lines;
+  for (const auto& hit : answer.affected())
+    lines.push_back(fmt::format("{} {:.2f} {}", hit.basis(), hit.share(), fmt::join(hit.path(), ">")));
+  return lines;
+}
+
+TEST(BlastRadius, TellsMeasuredDependenceFromMerePaths) {
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "ledger");
+  EXPECT_THAT(Summary(answer), ElementsAre("measured 0.40 orders>ledger", "measured 0.25 web>orders>ledger",
+                                           "possible 0.40 admin>orders>ledger"));
+  EXPECT_EQ(answer.affected(1).experiment(), "e-5");
+  EXPECT_EQ(answer.affected(1).requests_per_s(), 25);
+  EXPECT_TRUE(answer.affected(2).stale());
+  EXPECT_EQ(answer.unknowns().untested_count(), 1u);
+  EXPECT_EQ(answer.unknowns().unresolved_count(), 1u);
+  EXPECT_EQ(answer.unknowns().unexplained_count(), 2u);
+}
+
+TEST(BlastRadius, RepeatedCallsHitAtMostEveryRequest) {
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "auth");
+  EXPECT_EQ(answer.affected(0).share(), 1);
+  EXPECT_EQ(answer.waiting(0).to(), "ledger");
+}
+
+TEST(BlastRadius, AHostTakesItsShareOfInstances) {
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "app1");
+  EXPECT_EQ(answer.scope(), "host");
+  EXPECT_THAT(Summary(answer), ElementsAre("measured 0.50 admin>orders", "measured 0.25 web>orders"));
+}
+
+TEST(BlastRadius, SurvivingInstancesAreHitThroughTheirCallees) {
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "west");
+  EXPECT_EQ(answer.failed_size(), 3);
+  EXPECT_THAT(Summary(answer), testing::Contains("measured 0.40 orders>ledger"));
+}
+
+TEST(BlastRadius, WithoutCatalogOrRatesSharesAreAbsent) {
+  pb::Map map;
+  AddEdge(map, "a", "b", "reaches");
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(map), "b");
+  EXPECT_FALSE(answer.affected(0).has_share());
+  EXPECT_TRUE(answer.affected(0).path_has_gaps());
+}
+
+TEST(BlastRadius, SuggestsNames) {
+  const Graph graph = GraphOf(ShopMap());
+  EXPECT_THAT([&] { FindBlastRadius(graph, "Ordres"); },
+              ThrowsMessage<UnknownName>(HasSubstr("did you mean orders?")));
+  EXPECT_THAT([&] { FindBlastRadius(graph, "web", NameType::kHost); },
+              ThrowsMessage<UnknownName>(HasSubstr("no host")));
+}
+
+TEST(BlastRadius, NamesWhoMayBeBehindPooledOrUnresolvedTraffic) {
+  pb::Map map = ShopMap();
+  pb::Unexplained& pool = *map.add_unexplained();
+  pool.set_host("app2");
+  pool.set_to("ledger");
+  pool.set_transport("pooled");
+  // `orders` runs there too, but its call is proved.
+  EXPECT_THAT(FindBlastRadius(GraphOf(map), "ledger").suspects(), testing::ElementsAre("auth", "reports"));
+  EXPECT_EQ(FindBlastRadius(GraphOf(map), "ledger", std::nullopt, 1).suspect_count(), 2);
+}
+
+TEST(BlastRadius, AnAddressStandsForItsHost) {
+  EXPECT_EQ(FindBlastRadius(GraphOf(ShopMap()), "fd00:0::1").name(), "db1");
+}
+
+TEST(BlastRadius, MatchesTheTransitiveClosureOfRandomCyclicGraphs) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 200; ++round) {
+    pb::Map map;
+    std::set<std::pair<std::string, std::string>> edges = {{"1", "0"}};
+    while (edges.size() < 25) edges.emplace(std::to_string(random() % 15), std::to_string(random() % 15));
+    for (const auto& [from, to] : edges)
+      AddEdge(map, from, to, random() % 4 ? "calls" : "reaches").set_calls_per_request(0.5);
+    std::set<std::string> expected = {"0"};
+    for (size_t pass = 0; pass < edges.size(); ++pass) {
+      for (const auto& [from, to] : edges) {
+        if (expected.contains(to)) expected.insert(from);
+      }
+    }
+    std::set<std::string> found = {"0"};
+    const pb::BlastRadius answer = FindBlastRadius(GraphOf(map), "0");
+    for (const auto& hit : answer.affected()) {
+      EXPECT_TRUE(found.insert(hit.service()).second);
+      EXPECT_EQ(hit.basis() == "measured", edges.contains({hit.service(), "0"}));
+      EXPECT_EQ(*hit.path().rbegin(), "0");
+      for (int i = 1; i < hit.path_size(); ++i) EXPECT_TRUE(edges.contains({hit.path(i - 1), hit.path(i)}));
+    }
+    EXPECT_EQ(found, expected);
+  }
+}
+
+}  // namespace
+}  // namespace ripplemap::query

@@ -1,0 +1,131 @@
+#include "questions/query/diff.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace ripplemap::query {
+namespace {
+
+constexpr double kNotableRateFactor = 2;
+
+// In the order in which they are listed.
+enum Type { kRemoved, kMissing, kAdded, kStale, kFresh, kRate };
+constexpr const char* kTypeNames[] = {"removed", "missing", "added", "stale", "fresh", "rate"};
+
+struct Change {
+  Type type;
+  const pb::Edge* edge;
+  const pb::Edge* earlier = nullptr;
+  const pb::Removal* removal = nullptr;
+};
+
+class Differ {
+ public:
+  Differ(const Graph& before, const Graph& after)
+      : before_(before), after_(after), renamed_(before.size(), kNoService) {
+    for (const pb::Removal& removal : after.map().removed()) {
+      removals_[{removal.from(), removal.to(), removal.kind()}] = &removal;
+    }
+    for (const ServiceId id : before.services()) renamed_[id] = after.Find(before.name(id));
+  }
+
+  // Either ID may be kNoService.
+  void CompareEdgesOf(ServiceId old_id, ServiceId new_id) {
+    absl::flat_hash_map<std::pair<ServiceId, Kind>, const pb::Edge*> unmatched;
+    const auto arcs = new_id == kNoService ? std::span<const Arc>() : after_.Outgoing(new_id);
+    unmatched.reserve(arcs.size());
+    for (const Arc& arc : arcs) unmatched[{arc.other, arc.kind}] = arc.edge;
+    for (const Arc& arc : old_id == kNoService ? std::span<const Arc>() : before_.Outgoing(old_id)) {
+      const auto match = unmatched.extract(std::pair(renamed_[arc.other], arc.kind));
+      match ? Compare(*arc.edge, *match.mapped()) : AddGone(*arc.edge);
+    }
+    for (const Arc& arc : arcs) {
+      if (unmatched.contains({arc.other, arc.kind})) changes_.push_back({kAdded, arc.edge});
+    }
+  }
+
+  std::vector<Change> Finish() {
+    std::ranges::stable_sort(changes_, {}, &Change::type);
+    return std::move(changes_);
+  }
+
+ private:
+  void Compare(const pb::Edge& earlier, const pb::Edge& edge) {
+    if (earlier.stale() != edge.stale()) changes_.push_back({edge.stale() ? kStale : kFresh, &edge});
+    const auto [low, high] = std::minmax({earlier.calls_per_request(), edge.calls_per_request()});
+    if (low > 0 && high >= low * kNotableRateFactor) changes_.push_back({kRate, &edge, &earlier});
+  }
+
+  void AddGone(const pb::Edge& edge) {
+    const auto found = removals_.find({edge.from(), edge.to(), edge.kind()});
+    changes_.push_back(found == removals_.end() ? Change{kMissing, &edge}
+                                                : Change{kRemoved, &edge, nullptr, found->second});
+  }
+
+  const Graph& before_;
+  const Graph& after_;
+  std::vector<ServiceId> renamed_;  // each earlier service's ID in the later graph
+  absl::flat_hash_map<std::tuple<std::string, std::string, std::string>, const pb::Removal*> removals_;
+  std::vector<Change> changes_;
+};
+
+std::string Detail(const Change& change) {
+  switch (change.type) {
+    case kRemoved:
+      return "a test showed its absence";
+    case kMissing:
+      return "this version records no test that removed it";
+    case kStale:
+      return "not confirmed lately";
+    case kFresh:
+      return "confirmed again";
+    case kRate:
+      return fmt::format("{:.3g} to {:.3g} calls a request", change.earlier->calls_per_request(),
+                         change.edge->calls_per_request());
+    case kAdded:
+      break;
+  }
+  return "";
+}
+
+void Describe(const Change& change, pb::Diff::Change& out) {
+  out.set_change(kTypeNames[change.type]);
+  out.set_from(change.edge->from());
+  out.set_to(change.edge->to());
+  out.set_kind(change.edge->kind());
+  out.set_experiment(change.removal ? change.removal->experiment() : change.edge->experiment());
+  out.set_statistic(change.removal ? change.removal->statistic() : change.edge->statistic());
+  out.set_detail(Detail(change));
+}
+
+}  // namespace
+
+pb::Diff FindDiff(const Graph& before, const Graph& after, size_t limit) {
+  pb::Diff diff;
+  diff.set_from_version(before.map().version());
+  diff.set_to_version(after.map().version());
+  Differ differ(before, after);
+  // Without a catalog, a map names only the services that have edges.
+  const bool listed = before.catalog().service_count() > 0 && after.catalog().service_count() > 0;
+  for (const ServiceId id : after.services()) {
+    const ServiceId earlier = before.Find(after.name(id));
+    if (listed && earlier == kNoService) diff.add_services_added(after.name(id));
+    differ.CompareEdgesOf(earlier, id);
+  }
+  for (const ServiceId id : before.services()) {
+    if (after.Find(before.name(id)) != kNoService) continue;
+    if (listed) diff.add_services_removed(before.name(id));
+    differ.CompareEdgesOf(id, kNoService);
+  }
+  std::vector<Change> changes = differ.Finish();
+  diff.set_change_count(changes.size());
+  changes.resize(std::min(limit, changes.size()));
+  for (const Change& change : changes) Describe(change, *diff.add_changes());
+  *diff.mutable_unknowns() = FindUnknowns(after, {});
+  diff.mutable_unknowns()->add_notes("An added edge is newly proved; the call itself may be older.");
+  return diff;
+}
+
+}  // namespace ripplemap::query

@@ -1,0 +1,158 @@
+#include "questions/query/export.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <utf8proc.h>
+
+#include <algorithm>
+#include <map>
+#include <pugixml.hpp>
+#include <sstream>
+
+#include "plumbing/base/error.h"
+#include "questions/query/unknowns.h"
+
+namespace ripplemap::query {
+namespace {
+
+std::vector<const pb::Edge*> EdgesOf(const Graph& graph, std::span<const std::string> kinds) {
+  for (const std::string& kind : kinds) {
+    if (kind != "calls" && kind != "reaches" && kind != "precedes") {
+      throw Error("kind: \"{}\" is not calls, reaches or precedes", kind);
+    }
+  }
+  std::vector<const pb::Edge*> edges;
+  for (const pb::Edge& edge : graph.map().edges()) {
+    if (std::ranges::count(kinds, edge.kind()) > 0) edges.push_back(&edge);
+  }
+  return edges;
+}
+
+std::string Caveats(const Graph& graph) {
+  return fmt::format("Map version {}. {}", graph.map().version(),
+                     fmt::join(FindUnknowns(graph, {}, 0).notes(), " "));
+}
+
+std::string DotString(std::string_view text) {
+  return '"' + absl::StrReplaceAll(Printable(text), {{"\\", "\\\\"}, {"\"", "\\\""}}) + '"';
+}
+
+std::string_view DotStyle(const pb::Edge& edge) {
+  if (edge.kind() == "calls") return "solid";
+  return edge.kind() == "reaches" ? "dashed" : "dotted";
+}
+
+// Declares each attribute when it is first used.
+class GraphMlWriter {
+ public:
+  GraphMlWriter() : root_(document_.append_child("graphml")), graph_(root_.append_child("graph")) {
+    root_.append_attribute("xmlns") = "http://graphml.graphdrawing.org/xmlns";
+    graph_.append_attribute("edgedefault") = "directed";
+  }
+
+  pugi::xml_node graph() const { return graph_; }
+
+  void Set(pugi::xml_node element, const std::string& name, const char* type, std::string_view value) {
+    const auto [entry, added] =
+        keys_.try_emplace(std::pair(element.name(), name), fmt::format("d{}", keys_.size()));
+    if (added) {
+      pugi::xml_node key = root_.insert_child_before("key", graph_);
+      key.append_attribute("id") = entry->second.c_str();
+      key.append_attribute("for") = element.name();
+      key.append_attribute("attr.name") = Printable(name).c_str();
+      key.append_attribute("attr.type") = type;
+    }
+    pugi::xml_node data = element.append_child("data");
+    data.append_attribute("key") = entry->second.c_str();
+    data.text() = Printable(value).c_str();
+  }
+
+  void Set(pugi::xml_node element, const std::string& name, double value) {
+    Set(element, name, "double", fmt::to_string(value));
+  }
+
+  std::string Finish() const {
+    std::ostringstream text;
+    document_.save(text, "  ");
+    return std::move(text).str();
+  }
+
+ private:
+  pugi::xml_document document_;
+  pugi::xml_node root_;
+  pugi::xml_node graph_;
+  std::map<std::pair<std::string, std::string>, std::string> keys_;
+};
+
+// A control character, or one that turns the direction of the text after it.
+bool ActsOnOtherText(utf8proc_int32_t code) {
+  const utf8proc_property_t& property = *utf8proc_get_property(code);
+  const std::array turns = {UTF8PROC_BIDI_CLASS_LRE, UTF8PROC_BIDI_CLASS_LRO, UTF8PROC_BIDI_CLASS_RLE,
+                            UTF8PROC_BIDI_CLASS_RLO, UTF8PROC_BIDI_CLASS_LRI, UTF8PROC_BIDI_CLASS_RLI,
+                            UTF8PROC_BIDI_CLASS_FSI};
+  return property.category == UTF8PROC_CATEGORY_CC || std::ranges::count(turns, property.bidi_class) > 0;
+}
+
+}  // namespace
+
+std::string Printable(std::string_view text) {
+  std::string shown;
+  while (!text.empty()) {
+    utf8proc_int32_t code = 0;
+    const auto length =
+        utf8proc_iterate(reinterpret_cast<const uint8_t*>(text.data()), std::ssize(text), &code);
+    if (length < 0 || absl::ascii_iscntrl(text[0])) {
+      shown += fmt::format("\\x{:02x}", static_cast<uint8_t>(text[0]));
+    } else if (length > 1 && ActsOnOtherText(code)) {
+      shown += fmt::format("\\u{:04x}", code);
+    } else {
+      shown += text.substr(0, length);
+    }
+    text.remove_prefix(length < 0 ? 1 : length);
+  }
+  return shown;
+}
+
+std::string ToDot(const Graph& graph, std::span<const std::string> kinds) {
+  std::string dot = fmt::format("digraph ripplemap {{\n  comment={};\n  rankdir=LR;\n  node [shape=box];\n",
+                                DotString(Caveats(graph)));
+  for (const ServiceId id : graph.services()) {
+    // Graphviz expands entities in labels.
+    const std::string label = absl::StrReplaceAll(graph.name(id), {{"&", "&amp;"}});
+    dot += fmt::format("  {} [label={}];\n", DotString(graph.name(id)), DotString(label));
+  }
+  for (const pb::Edge* edge : EdgesOf(graph, kinds)) {
+    dot += fmt::format("  {} -> {} [kind={}, experiment={}, statistic=\"{:.4g}\", style={}, color={}];\n",
+                       DotString(edge->from()), DotString(edge->to()), edge->kind(),
+                       DotString(edge->experiment()), edge->statistic(), DotStyle(*edge),
+                       edge->stale() ? "gray" : "black");
+  }
+  return dot + "}\n";
+}
+
+std::string ToGraphMl(const Graph& graph, std::span<const std::string> kinds) {
+  GraphMlWriter writer;
+  writer.Set(writer.graph(), "unknowns", "string", Caveats(graph));
+  for (const ServiceId id : graph.services()) {
+    pugi::xml_node node = writer.graph().append_child("node");
+    node.append_attribute("id") = Printable(graph.name(id)).c_str();
+    writer.Set(node, "requests_per_s", graph.requests_per_s(id));
+    const auto& labels = graph.entry(id).labels();
+    for (const auto& [key, value] : std::map<std::string, std::string>(labels.begin(), labels.end())) {
+      writer.Set(node, "label:" + key, "string", value);
+    }
+  }
+  for (const pb::Edge* edge : EdgesOf(graph, kinds)) {
+    pugi::xml_node element = writer.graph().append_child("edge");
+    element.append_attribute("source") = Printable(edge->from()).c_str();
+    element.append_attribute("target") = Printable(edge->to()).c_str();
+    writer.Set(element, "kind", "string", edge->kind());
+    writer.Set(element, "experiment", "string", edge->experiment());
+    writer.Set(element, "statistic", edge->statistic());
+    writer.Set(element, "calls_per_request", edge->calls_per_request());
+    writer.Set(element, "stale", "boolean", edge->stale() ? "true" : "false");
+  }
+  return writer.Finish();
+}
+
+}  // namespace ripplemap::query

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "engine/catalog/catalog.h"
+#include "proto/map.pb.h"
+
+namespace ripplemap::query {
+
+enum class Kind : uint8_t { kCalls, kReaches, kPrecedes };
+
+// One end's view of an edge.
+struct Arc {
+  ServiceId other;
+  Kind kind;
+  const pb::Edge* edge;
+};
+
+// An entry of the map's unexplained list, with its names looked up.
+struct Channel {
+  const pb::Unexplained* traffic;
+  HostId host;   // the client's, or kNoHost
+  ServiceId to;  // or kNoService
+  // The services that may have opened it: its candidates, or else all on its host.
+  std::vector<ServiceId> clients;
+};
+
+// A flag for each service.
+using ServiceSet = std::vector<bool>;
+
+// One version of the map, indexed for questions. Immutable, so any thread may read it.
+// Services have their catalog IDs. Those that only the map's lists name come after them, with no hosts.
+class Graph {
+ public:
+  explicit Graph(std::shared_ptr<const pb::Map> map);
+
+  const pb::Map& map() const { return *map_; }
+  const Catalog& catalog() const { return catalog_; }
+  size_t size() const { return nodes_.size(); }
+  // Every service that Find finds, by name.
+  std::span<const ServiceId> services() const { return services_; }
+
+  const std::string& name(ServiceId id) const { return nodes_[id].entry->name(); }
+  const pb::Catalog::Service& entry(ServiceId id) const { return *nodes_[id].entry; }
+  double requests_per_s(ServiceId id) const { return nodes_[id].requests_per_s; }
+  std::span<const Arc> Incoming(ServiceId id) const { return nodes_[id].incoming; }
+  std::span<const Arc> Outgoing(ServiceId id) const { return nodes_[id].outgoing; }
+  std::span<const HostId> HostsOf(ServiceId id) const;
+  // The busiest first.
+  std::span<const Channel> unexplained() const { return unexplained_; }
+
+  // Returns kNoService if there is none.
+  ServiceId Find(const std::string& name) const;
+  // Throws UnknownName.
+  ServiceId Require(const std::string& name) const;
+  bool Contains(const ServiceSet& set, const std::string& name) const;
+
+ private:
+  struct Node {
+    const pb::Catalog::Service* entry;
+    double requests_per_s = 0;
+    std::vector<Arc> incoming;
+    std::vector<Arc> outgoing;
+  };
+
+  ServiceId Intern(const std::string& name);
+  void IndexUnexplained();
+
+  std::shared_ptr<const pb::Map> map_;
+  Catalog catalog_;
+  pb::Catalog unlisted_;
+  std::vector<Node> nodes_;
+  std::vector<ServiceId> services_;
+  std::vector<Channel> unexplained_;
+  absl::flat_hash_map<std::string, ServiceId> by_name_;
+};
+
+}  // namespace ripplemap::query

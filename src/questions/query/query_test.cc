@@ -1,0 +1,121 @@
+#include <gmock/gmock.h>
+
+#include <pugixml.hpp>
+
+#include "questions/query/browse.h"
+#include "questions/query/diff.h"
+#include "questions/query/export.h"
+#include "questions/query/names.h"
+#include "questions/query/test_maps.h"
+#include "questions/query/why.h"
+
+namespace ripplemap::query {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+pb::TestRecord StoredTest(const std::string& experiment, const std::string& outcome, int64_t at) {
+  pb::TestRecord test;
+  test.set_experiment(experiment);
+  test.set_kind("calls");
+  test.set_outcome(outcome);
+  test.mutable_concluded()->set_seconds(at);
+  return test;
+}
+
+TEST(Why, HistoryKeepsRemovalsAndEndsAtTheMapsVersion) {
+  const Graph graph = GraphOf(ShopMap());
+  const int64_t now = graph.map().published().seconds();
+  const pb::Why why =
+      ExplainPair(graph, "orders", "ledger",
+                  {StoredTest("e-2", "confirmed", now - 1), StoredTest("later", "removed", now + 1),
+                   StoredTest("gone", "removed", now - 5), StoredTest("first", "confirmed", now - 9)});
+  std::vector<std::string> history;
+  for (const auto& event : why.history()) history.push_back(event.experiment() + " " + event.outcome());
+  EXPECT_THAT(history, ElementsAre("first confirmed", "gone removed", "e-2 confirmed"));
+  EXPECT_EQ(why.verdict(), "orders calls ledger.");
+}
+
+TEST(Why, SaysWhyThereIsNoDirectEdge) {
+  const Graph graph = GraphOf(ShopMap());
+  const auto verdict = [&](const char* from, const char* to) {
+    return ExplainPair(graph, from, to, {}).verdict();
+  };
+  EXPECT_THAT(verdict("web", "auth"), HasSubstr("was removed"));
+  EXPECT_THAT(verdict("web", "ledger"), HasSubstr("no direct call"));
+  EXPECT_THAT(verdict("admin", "ledger"), HasSubstr("no experiment has followed"));
+  EXPECT_THAT(verdict("ledger", "orders"), HasSubstr("It is orders that calls ledger"));
+  EXPECT_EQ(ExplainPair(graph, "reports", "auth", {}).unknowns().untested_count(), 1u);
+}
+
+TEST(Diff, TellsARemovalByTestFromAnEdgeThatIsJustMissing) {
+  pb::Map before = ShopMap();
+  before.mutable_edges(0)->set_calls_per_request(0.1);
+  before.mutable_edges(1)->set_from("reports");
+  before.mutable_edges(3)->set_stale(false);
+  AddEdge(before, "web", "auth");
+  const pb::Diff diff = FindDiff(GraphOf(before), GraphOf(ShopMap()));
+  std::vector<std::string> changes;
+  for (const auto& c : diff.changes())
+    changes.push_back(fmt::format("{} {}>{} {}", c.change(), c.from(), c.to(), c.experiment()));
+  EXPECT_THAT(changes,
+              ElementsAre("removed web>auth e-7", "missing reports>ledger e-2", "added orders>ledger e-2",
+                          "stale admin>orders e-4", "rate web>orders e-1"));
+  EXPECT_EQ(FindDiff(GraphOf(ShopMap()), GraphOf(ShopMap())).change_count(), 0u);
+}
+
+TEST(Coverage, CountsAllButListsTheWeightiestWithARemedy) {
+  const pb::Coverage coverage = FindCoverage(GraphOf(ShopMap()), 1);
+  EXPECT_EQ(coverage.calls(), 4u);
+  EXPECT_DOUBLE_EQ(coverage.explained_share(), 0.99);
+  EXPECT_EQ(coverage.unexplained_count(), 4u);
+  ASSERT_EQ(coverage.unexplained_size(), 1);
+  EXPECT_EQ(coverage.unexplained(0).host(), "cron1");
+  EXPECT_THAT(coverage.unexplained(0).remedy(), HasSubstr("cron job"));
+}
+
+TEST(Search, RanksPrefixesBeforeSubstrings) {
+  const pb::SearchResults results = Search(GraphOf(ShopMap()), "E", 3);
+  std::vector<std::string> found;
+  for (const auto& match : results.matches()) found.push_back(match.type() + " " + match.name());
+  EXPECT_THAT(found, ElementsAre("host edge1", "site east", "service web"));
+}
+
+TEST(Overview, CountsCallsWithinAndBetweenGroups) {
+  const pb::Overview overview = ViewOverview(GraphOf(ShopMap()), "label:team");
+  ASSERT_EQ(overview.groups_size(), 3);
+  EXPECT_THAT(overview.groups(2).services(), ElementsAre("ledger", "orders"));
+  EXPECT_EQ(overview.groups(2).internal_edges(), 1u);
+  EXPECT_EQ(overview.groups(overview.links(0).from()).name(), "front");
+  EXPECT_EQ(overview.links(0).edges(), 2u);
+}
+
+TEST(Overview, ALargeMapWithoutLabelsIsGroupedByItsCalls) {
+  pb::Map map;
+  for (int i = 0; i < 100; ++i) AddEdge(map, std::to_string(i), i % 2 ? "odd" : "even");
+  const pb::Overview overview = ViewOverview(GraphOf(map), "");
+  ASSERT_EQ(overview.groups_size(), 2);
+  EXPECT_EQ(overview.groups(0).name(), "even & co");
+  EXPECT_EQ(overview.groups(0).internal_edges(), 50u);
+}
+
+TEST(Printable, EscapesWhatWouldActOnTheTerminalAndNothingElse) {
+  EXPECT_EQ(Printable("a\n\x1b\xff\u009b\xe2\x80\xae"
+                      "é服"),
+            R"(a\x0a\x1b\xff\u009b\u202eé服)");  // NOLINT(misc-misleading-bidirectional)
+}
+
+TEST(Export, NamesStayText) {
+  const std::string name = "a\" -> <b>&amp;\\";
+  pb::Map map;
+  AddEdge(map, name, "z\n");
+  const std::vector<std::string> kinds = {"calls"};
+  EXPECT_THAT(ToDot(GraphOf(map), kinds), HasSubstr(R"("a\" -> <b>&amp;\\" -> "z\\x0a")"));
+  pugi::xml_document document;
+  ASSERT_TRUE(document.load_string(ToGraphMl(GraphOf(map), kinds).c_str()));
+  EXPECT_EQ(document.select_node("//edge").node().attribute("source").value(), name);
+}
+
+}  // namespace
+}  // namespace ripplemap::query

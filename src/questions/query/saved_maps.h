@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "questions/source/control.h"
+
+namespace ripplemap::query {
+
+// If the map had a catalog, the hosts that it lacked become unheard.
+void ReplaceCatalog(pb::Map& map, pb::Catalog catalog);
+
+// Answers from saved versions what a cluster would. What needs a running cluster throws NotFound.
+class SavedMaps : public Control {
+ public:
+  // Needs at least one map. Throws Error if two different ones have the same version.
+  SavedMaps(std::vector<pb::Map> maps, std::vector<pb::TestRecord> tests);
+
+  std::shared_ptr<const pb::Map> GetMap(uint32_t version) override;
+  pb::VersionList ListVersions(uint32_t before, uint32_t limit) override;
+  std::vector<pb::TestRecord> GetTests(std::span<const std::string> experiments) override;
+  std::vector<pb::TestRecord> GetHistory(const std::string& from, const std::string& to) override;
+  pb::Catalog GetCatalog() override { return GetMap(kNewestVersion)->catalog(); }
+
+  pb::ClusterStatus GetStatus() override { throw NoCluster(); }
+  pb::ExperimentList GetExperiments() override { throw NoCluster(); }
+  pb::Settings GetSettings() override { throw NoCluster(); }
+  pb::Settings ChangeSettingsAt(std::optional<uint64_t>, const pb::SettingsChange&) override {
+    throw NoCluster();
+  }
+  pb::Catalog ApplyCatalog(const pb::Catalog&) override { throw NoCluster(); }
+
+ private:
+  static NotFound NoCluster() { return NotFound("this is a saved map, with no cluster behind it"); }
+
+  std::map<uint32_t, std::shared_ptr<const pb::Map>, std::greater<>> maps_;
+  std::vector<pb::TestRecord> tests_;
+};
+
+}  // namespace ripplemap::query

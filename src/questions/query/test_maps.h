@@ -1,0 +1,25 @@
+// Maps for tests.
+#pragma once
+
+#include <string>
+
+#include "formats/mapfile/map_json.h"
+#include "questions/query/graph.h"
+
+namespace ripplemap::query {
+
+// web and admin call orders, which calls auth and ledger. It has some of everything that a map can hold.
+inline pb::Map ShopMap() { return ReadMapFile(SOURCE_DIR "/src/questions/query/testdata/shop.json"); }
+
+inline Graph GraphOf(pb::Map map) { return Graph(std::make_shared<const pb::Map>(std::move(map))); }
+
+inline pb::Edge& AddEdge(pb::Map& map, const std::string& from, const std::string& to,
+                         const std::string& kind = "calls") {
+  pb::Edge& edge = *map.add_edges();
+  edge.set_from(from);
+  edge.set_to(to);
+  edge.set_kind(kind);
+  return edge;
+}
+
+}  // namespace ripplemap::query

@@ -1,0 +1,40 @@
+// What the map doesn't know, narrowed to one question.
+#pragma once
+
+#include <functional>
+#include <limits>
+#include <string>
+#include <string_view>
+
+#include "proto/answers.pb.h"
+#include "questions/query/graph.h"
+
+namespace ripplemap::query {
+
+inline constexpr size_t kNoLimit = std::numeric_limits<size_t>::max();
+
+// Which entries of the map's three lists bear on a question. By default, all.
+struct Relevance {
+  std::function<bool(const pb::Untested&)> untested = [](const auto&) { return true; };
+  std::function<bool(const pb::Unresolved&)> unresolved = [](const auto&) { return true; };
+  std::function<bool(const Channel&)> unexplained = [](const auto&) { return true; };
+};
+
+// Entries with either end in `services`. Both arguments must outlive the result.
+Relevance Touching(const Graph& graph, const ServiceSet& services);
+
+inline constexpr size_t kUnknownsListed = 20;
+
+// Lists the `limit` entries of each sort that matter most, each with what would settle it.
+pb::Unknowns FindUnknowns(const Graph& graph, const Relevance& relevance, size_t limit = kUnknownsListed);
+
+pb::Coverage FindCoverage(const Graph& graph, size_t limit = kNoLimit);
+
+// Names, or addresses for what the catalog lacks.
+std::string ClientOf(const pb::Unexplained& traffic);
+std::string ServerOf(const pb::Unexplained& traffic);
+
+// "1 edge", "2 edges".
+std::string Count(size_t count, std::string_view noun);
+
+}  // namespace ripplemap::query

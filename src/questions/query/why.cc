@@ -1,0 +1,122 @@
+#include "questions/query/why.h"
+
+#include <fmt/format.h>
+#include <google/protobuf/util/time_util.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "questions/query/unknowns.h"
+
+namespace ripplemap::query {
+namespace {
+
+using google::protobuf::Timestamp;
+
+std::vector<ServiceId> ShortestCallPath(const Graph& graph, ServiceId from, ServiceId to) {
+  std::vector<ServiceId> next(graph.size(), kNoService);
+  for (std::deque<ServiceId> queue = {to}; !queue.empty(); queue.pop_front()) {
+    for (const Arc& arc : graph.Incoming(queue.front())) {
+      if (arc.kind != Kind::kCalls || next[arc.other] != kNoService) continue;
+      next[arc.other] = queue.front();
+      queue.push_back(arc.other);
+    }
+  }
+  if (from == to || next[from] == kNoService) return {};
+  std::vector<ServiceId> path = {from};
+  while (path.back() != to) path.push_back(next[path.back()]);
+  return path;
+}
+
+// `source` is an edge, a removal or a test.
+void AddEvent(const auto& source, const std::string& outcome, const Timestamp* at, pb::Why& why) {
+  const bool known = std::ranges::any_of(
+      why.history(), [&](const pb::Why::Event& event) { return event.experiment() == source.experiment(); });
+  if (known) return;
+  pb::Why::Event* event = why.add_history();
+  if (at->seconds() != 0 || at->nanos() != 0) *event->mutable_at() = *at;
+  event->set_kind(source.kind());
+  event->set_outcome(outcome);
+  event->set_experiment(source.experiment());
+  event->set_statistic(source.statistic());
+  event->set_threshold(source.threshold());
+}
+
+void AddHistory(const pb::Map& map, std::vector<pb::TestRecord> tests, pb::Why& why) {
+  std::ranges::stable_sort(tests, [](const auto& a, const auto& b) { return a.concluded() < b.concluded(); });
+  for (pb::TestRecord& test : tests) {
+    const bool cited = std::ranges::count(why.edges(), test.experiment(), &pb::Edge::experiment) > 0;
+    if (!cited && map.has_published() && test.concluded() > map.published()) continue;
+    AddEvent(test, test.outcome(), &test.concluded(), why);
+    *why.add_tests() = std::move(test);
+  }
+  for (const pb::Edge& edge : why.edges()) AddEvent(edge, "confirmed", &edge.last_confirmed(), why);
+  for (const pb::Removal& removal : map.removed()) {
+    if (removal.from() == why.from() && removal.to() == why.to())
+      AddEvent(removal, "removed", &removal.at(), why);
+  }
+  std::stable_sort(why.mutable_history()->begin(), why.mutable_history()->end(),
+                   [](const auto& a, const auto& b) { return a.at() < b.at(); });
+}
+
+std::string Verdict(const pb::Why& why) {
+  const auto say = [&](std::string_view sentence) {
+    return fmt::format(fmt::runtime(sentence), why.from(), why.to());
+  };
+  const auto claim = [&](const char* kind, std::string_view sentence) -> std::string {
+    const auto edge = std::ranges::find(why.edges(), kind, &pb::Edge::kind);
+    if (edge == why.edges().end()) return "";
+    return say(sentence) +
+           (edge->stale() ? ". That edge is stale: it has not been confirmed lately. " : ". ");
+  };
+  std::string verdict = claim("calls", "{} calls {}");
+  if (verdict.empty()) verdict = claim("reaches", "Requests to {} lead to {}, but no direct call is proved");
+  verdict += claim("precedes", "Some calls to {1} wait for an answer from {0}");
+  if (!verdict.empty()) return verdict.substr(0, verdict.size() - 1);
+  if (!why.history().empty() && why.history().rbegin()->outcome() == "removed") {
+    return say("The edge from {} to {} was removed: a newer test showed its absence.");
+  }
+  if (why.unknowns().unresolved_count() > 0) {
+    return say("Marks on {} ripple to {}, but the cause is unresolved, so the map claims no edge.");
+  }
+  if (!why.path().empty())
+    return say("Calls chain from {} to {}, but no experiment has followed a request all the way.");
+  return say("The map has no edge from {} to {}.");
+}
+
+}  // namespace
+
+pb::Why ExplainPair(const Graph& graph, const std::string& from, const std::string& to,
+                    std::vector<pb::TestRecord> tests) {
+  const ServiceId a = graph.Require(from);
+  const ServiceId b = graph.Require(to);
+  pb::Why why;
+  why.set_version(graph.map().version());
+  why.set_from(from);
+  why.set_to(to);
+  for (const Arc& arc : graph.Outgoing(a)) {
+    if (arc.other == b) *why.add_edges() = *arc.edge;
+  }
+  for (const ServiceId id : ShortestCallPath(graph, a, b)) why.add_path(graph.name(id));
+  AddHistory(graph.map(), std::move(tests), why);
+
+  pb::Unknowns& unknowns = *why.mutable_unknowns() = FindUnknowns(
+      graph, {.untested = [&](const auto& entry) { return entry.service() == from; },
+              .unresolved = [&](const auto& entry) { return entry.from() == from && entry.to() == to; },
+              .unexplained =
+                  [&](const Channel& channel) {
+                    return channel.to == b && std::ranges::count(channel.clients, a) > 0;
+                  }});
+  if (why.tests().empty() && !why.history().empty()) {
+    unknowns.add_notes("The stored tests aren't at hand, so the history is only what this version records.");
+  }
+  why.set_verdict(Verdict(why));
+  if (why.edges().empty() && std::ranges::any_of(graph.Incoming(a), [b](const Arc& arc) {
+        return arc.other == b && arc.kind == Kind::kCalls;
+      })) {
+    why.mutable_verdict()->append(fmt::format(" It is {} that calls {}.", to, from));
+  }
+  return why;
+}
+
+}  // namespace ripplemap::query

@@ -1,0 +1,223 @@
+#include "questions/report/answers.h"
+
+#include <fmt/format.h>
+#include <google/protobuf/util/time_util.h>
+
+#include "questions/query/unknowns.h"
+
+namespace ripplemap::report {
+namespace {
+
+using query::Count;
+
+constexpr int kExamplesShown = 3;
+
+std::optional<double> If(bool known, double value) { return known ? std::optional(value) : std::nullopt; }
+Cell Positive(double value) { return Number(If(value > 0, value)); }
+Cell Flag(bool set) { return set ? "yes" : "no"; }
+std::string Join(const auto& items, std::string_view glue) {
+  return fmt::format("{}", fmt::join(items, glue));
+}
+
+Cell Time(google::protobuf::Timestamp at) {
+  at.set_nanos(0);
+  return at.seconds() == 0 ? "" : google::protobuf::util::TimeUtil::ToString(at);
+}
+
+Cell Names(const google::protobuf::RepeatedPtrField<std::string>& names) {
+  return report::Names({names.begin(), names.end()});
+}
+
+std::vector<std::string> Lines(const pb::Unknowns& unknowns) {
+  std::vector<std::string> lines(unknowns.notes().begin(), unknowns.notes().end());
+  const auto examples = [&](const auto& entries, const auto& describe) {
+    for (int i = 0; i < std::min(entries.size(), kExamplesShown); ++i) {
+      lines.push_back(fmt::format("- {}. To settle it: {}", describe(entries[i]), entries[i].remedy()));
+    }
+  };
+  examples(unknowns.untested(), [](const auto& e) { return fmt::format("{} is untested", e.service()); });
+  examples(unknowns.unresolved(),
+           [](const auto& e) { return fmt::format("{} -> {} is unresolved", e.from(), e.to()); });
+  examples(unknowns.unexplained(), [](const auto& e) {
+    return fmt::format("{} -> {} is unexplained ({})", query::ClientOf(e), query::ServerOf(e), e.transport());
+  });
+  return lines;
+}
+
+Table EdgeTable(std::string title) {
+  return {
+      std::move(title),
+      {"from", "to", "kind", "calls_per_request", "lag_ms", "statistic", "threshold", "stale", "experiment"}};
+}
+
+std::vector<Cell> EdgeRow(const pb::Edge& edge) {
+  return {edge.from(),
+          edge.to(),
+          edge.kind(),
+          Positive(edge.calls_per_request()),
+          Positive(edge.lag_ms()),
+          Number(edge.statistic()),
+          Positive(edge.threshold()),
+          Flag(edge.stale()),
+          edge.experiment()};
+}
+
+std::string DescribeFailure(const pb::BlastRadius& answer) {
+  std::vector<std::string> failed;
+  for (const auto& entry : answer.failed())
+    failed.push_back(fmt::format("{} ({})", entry.service(), Percent(entry.share()).text));
+  return failed.empty() ? "No service runs there."
+                        : fmt::format("Instances lost: {}.", report::Names(failed).text);
+}
+
+void AddDryRun(const pb::Perimeter::DryRun& run, Report& report) {
+  report.summary.push_back(fmt::format("Dry run: of {}, the rules would have checked {} and blocked {}.",
+                                       Count(run.connections(), "recorded connection"),
+                                       run.guarded_connections(), run.blocked_connections()));
+  Table table = {"Would be blocked",
+                 {"from", "from_address", "to", "to_address", "port", "connections", "pooled"}};
+  for (const auto& b : run.blocked()) {
+    table.rows.push_back({b.client(), b.client_address(), b.service(), b.server_address(), Number(b.port()),
+                          Number(b.connections()), Flag(b.pooled())});
+  }
+  report.tables.push_back(std::move(table));
+}
+
+}  // namespace
+
+Report Describe(const pb::BlastRadius& answer) {
+  Report report = {.unknowns = Lines(answer.unknowns())};
+  report.summary = {fmt::format(
+      "If {} {} fails (map version {}): {} measured to depend on it, and {} more may.", answer.scope(),
+      answer.name(), answer.version(), Count(answer.measured_count(), "service"), answer.possible_count())};
+  if (!answer.suspects().empty()) {
+    report.summary.push_back(
+        fmt::format("Traffic that no edge explains goes there too. It may come from {}: {}.",
+                    Count(answer.suspect_count(), "service"), Names(answer.suspects()).text));
+  }
+  if (answer.scope() != "service") report.summary.push_back(DescribeFailure(answer));
+  std::vector<std::string> waiting;
+  for (const pb::Edge& edge : answer.waiting()) waiting.push_back(edge.to());
+  if (!waiting.empty())
+    report.summary.push_back(
+        fmt::format("Some calls to these wait for its answer: {}.", report::Names(waiting).text));
+  Table table = {"Affected", {"service", "basis", "share", "requests_per_s", "stale", "experiment", "path"}};
+  for (const auto& hit : answer.affected()) {
+    table.rows.push_back({hit.service(), hit.basis(), Percent(If(hit.has_share(), hit.share())),
+                          Positive(hit.requests_per_s()), Flag(hit.stale()), hit.experiment(),
+                          Join(hit.path(), " -> ") + (hit.path_has_gaps() ? " (with unmapped steps)" : "")});
+  }
+  report.tables = {std::move(table)};
+  return report;
+}
+
+Report Describe(const pb::Why& answer) {
+  Report report = {
+      {fmt::format("{} (map version {})", answer.verdict(), answer.version())}, {}, Lines(answer.unknowns())};
+  if (answer.path_size() > 2)
+    report.summary.push_back("Shortest chain of calls: " + Join(answer.path(), " -> "));
+  Table edges = EdgeTable("Edges");
+  for (const pb::Edge& edge : answer.edges()) edges.rows.push_back(EdgeRow(edge));
+  Table history = {"History", {"at", "kind", "outcome", "statistic", "threshold", "experiment"}};
+  for (const auto& event : answer.history()) {
+    history.rows.push_back({Time(event.at()), event.kind(), event.outcome(), Number(event.statistic()),
+                            Positive(event.threshold()), event.experiment()});
+  }
+  Table parts = {"Evidence", {"experiment", "statistic", "threshold", "part"}};
+  for (const pb::TestRecord& test : answer.tests()) {
+    for (const auto& part : test.parts()) {
+      parts.rows.push_back(
+          {test.experiment(), Number(part.statistic()), Number(part.threshold()), part.name()});
+    }
+  }
+  report.tables = {std::move(edges), std::move(history), std::move(parts)};
+  return report;
+}
+
+Report Describe(const pb::Diff& answer) {
+  Report report = {.unknowns = Lines(answer.unknowns())};
+  report.summary = {fmt::format("From version {} to {}: {}.", answer.from_version(), answer.to_version(),
+                                Count(answer.change_count(), "change"))};
+  if (answer.services_added_size() > 0)
+    report.summary.push_back("New services: " + Names(answer.services_added()).text);
+  if (answer.services_removed_size() > 0)
+    report.summary.push_back("Services gone: " + Names(answer.services_removed()).text);
+  Table table = {"Changes", {"change", "from", "to", "kind", "statistic", "experiment", "detail"}};
+  for (const auto& c : answer.changes()) {
+    table.rows.push_back(
+        {c.change(), c.from(), c.to(), c.kind(), Number(c.statistic()), c.experiment(), c.detail()});
+  }
+  report.tables = {std::move(table)};
+  return report;
+}
+
+Report Describe(const pb::Coverage& answer) {
+  Report report = {.unknowns = {answer.notes().begin(), answer.notes().end()}};
+  report.summary = {fmt::format("Map version {}: {}, {} ({} stale).", answer.version(),
+                                Count(answer.services(), "service"), Count(answer.calls(), "direct call"),
+                                answer.stale())};
+  if (answer.has_explained_share()) {
+    report.summary.push_back(fmt::format("Edges explain {} of new connections into services.",
+                                         Percent(answer.explained_share()).text));
+  }
+  Table untested = {"Untested", {"service", "reason", "remedy"}};
+  for (const auto& e : answer.untested()) untested.rows.push_back({e.service(), e.reason(), e.remedy()});
+  Table unresolved = {"Unresolved", {"from", "to", "statistic", "suspects", "reason", "remedy"}};
+  for (const auto& e : answer.unresolved()) {
+    unresolved.rows.push_back(
+        {e.from(), e.to(), Number(e.statistic()), Names(e.suspects()), e.reason(), e.remedy()});
+  }
+  Table unexplained = {"Unexplained",
+                       {"from", "to", "transport", "connections_per_s", "open", "suspects", "remedy"}};
+  for (const auto& e : answer.unexplained()) {
+    unexplained.rows.push_back({query::ClientOf(e), query::ServerOf(e), e.transport(),
+                                Number(e.connections_per_s()), Number(e.open_connections()),
+                                Names(e.candidates()), e.remedy()});
+  }
+  report.tables = {std::move(untested), std::move(unresolved), std::move(unexplained)};
+  return report;
+}
+
+Report Describe(const pb::Perimeter& answer) {
+  Report report = {.unknowns = Lines(answer.unknowns())};
+  report.summary = {
+      fmt::format("Inside (map version {}): {}.", answer.version(), Names(answer.services()).text),
+      fmt::format("{} inside, and {} across.", Count(answer.internal_edges(), "call"),
+                  answer.edges_in() + answer.edges_out())};
+  if (answer.neighbours_size() > 0) {
+    report.summary.push_back(
+        fmt::format("Address rules can't keep out these, which share hosts with the inside: {}.",
+                    Names(answer.neighbours()).text));
+  }
+  Table crossing = {"Crossing", {"direction", "from", "to", "calls_per_request", "stale", "experiment"}};
+  for (const auto& entry : answer.crossing()) {
+    const pb::Edge& edge = entry.edge();
+    crossing.rows.push_back({entry.direction(), edge.from(), edge.to(), Positive(edge.calls_per_request()),
+                             Flag(edge.stale()), edge.experiment()});
+  }
+  Table unproven = {"Unproven", {"direction", "from", "to", "cause", "connections_per_s", "rules"}};
+  for (const auto& d : answer.unproven()) {
+    unproven.rows.push_back({d.direction(), d.client(), d.server(), d.cause(),
+                             Positive(d.connections_per_s()), d.blocked() ? "BLOCK" : "allow"});
+  }
+  report.tables = {std::move(crossing), std::move(unproven)};
+  if (answer.has_dry_run()) AddDryRun(answer.dry_run(), report);
+  return report;
+}
+
+Report Describe(const pb::PerimeterSuggestions& answer) {
+  Table table = {
+      "Perimeters that cut few calls",
+      {"size", "calls_inside", "calls_in", "calls_out", "unexplained", "label", "around", "services"}};
+  for (const auto& s : answer.suggestions()) {
+    table.rows.push_back({Number(s.services_size()), Number(s.internal_edges()), Number(s.edges_in()),
+                          Number(s.edges_out()), Number(s.unexplained()), s.label(), s.around(),
+                          Names(s.services())});
+  }
+  return {{fmt::format("{} for map version {}.", Count(answer.suggestions_size(), "suggestion"),
+                       answer.version())},
+          {std::move(table)},
+          Lines(answer.unknowns())};
+}
+
+}  // namespace ripplemap::report

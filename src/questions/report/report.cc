@@ -1,0 +1,95 @@
+#include "questions/report/report.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "formats/catalog_file/csv.h"
+#include "questions/query/export.h"
+
+namespace ripplemap::report {
+namespace {
+
+using query::Printable;
+
+// Longer cells push their row's other cells aside rather than widen the column.
+constexpr size_t kWidestColumn = 60;
+constexpr size_t kNamesShown = 8;
+
+std::string Rounded(double value) {
+  return std::abs(value) >= 100 ? fmt::format("{:.0f}", value) : fmt::format("{:.3g}", value);
+}
+
+std::string TableText(const Table& table) {
+  std::vector<std::vector<std::string>> lines(1);
+  for (const std::string& column : table.columns) lines[0].push_back(absl::AsciiStrToUpper(column));
+  for (const std::vector<Cell>& row : table.rows) {
+    lines.emplace_back();
+    for (const Cell& cell : row) lines.back().push_back(cell.text.empty() ? "-" : Printable(cell.text));
+  }
+  std::vector<size_t> widths(table.columns.size());
+  for (const auto& line : lines) {
+    for (size_t i = 0; i < line.size(); ++i)
+      widths[i] = std::max(widths[i], std::min(line[i].size(), kWidestColumn));
+  }
+  std::string text = fmt::format("\n{}\n", table.title);
+  for (const auto& line : lines) {
+    for (size_t i = 0; i + 1 < line.size(); ++i) text += fmt::format("  {:<{}}", line[i], widths[i]);
+    text += fmt::format("  {}\n", line.back());
+  }
+  return text;
+}
+
+}  // namespace
+
+Cell Number(std::optional<double> value) {
+  return value ? Cell(Rounded(*value), fmt::format("{:.12g}", *value)) : Cell("?", "");
+}
+
+Cell Percent(std::optional<double> share) {
+  return share ? Cell(Rounded(*share * 100) + "%", Number(share).value) : Number(share);
+}
+
+Cell Names(const std::vector<std::string>& names) {
+  const std::string all = fmt::format("{}", fmt::join(names, ", "));
+  if (names.size() <= kNamesShown) return all;
+  return {fmt::format("{} and {} more", fmt::join(names.begin(), names.begin() + kNamesShown, ", "),
+                      names.size() - kNamesShown),
+          all};
+}
+
+std::string ToText(const Report& report) {
+  std::string text;
+  for (const std::string& line : report.summary) text += Printable(line) + "\n";
+  for (const Table& table : report.tables) {
+    if (!table.rows.empty()) text += TableText(table);
+  }
+  if (!report.unknowns.empty()) text += "\nWhat the map doesn't know\n";
+  for (const std::string& line : report.unknowns) text += fmt::format("  {}\n", Printable(line));
+  return text;
+}
+
+std::string ToCsv(const Report& report) {
+  const bool sections = report.tables.size() > 1;
+  CsvRow header(sections, "section");
+  for (const Table& table : report.tables) {
+    for (const std::string& column : table.columns) {
+      if (std::ranges::count(header, column) == 0) header.push_back(column);
+    }
+  }
+  std::string text = FormatCsvRow(header);
+  for (const Table& table : report.tables) {
+    for (const std::vector<Cell>& row : table.rows) {
+      CsvRow cells(header.size());
+      if (sections) cells[0] = table.title;
+      for (size_t i = 0; i < row.size(); ++i)
+        cells[std::ranges::find(header, table.columns[i]) - header.begin()] = row[i].value;
+      text += FormatCsvRow(cells);
+    }
+  }
+  return text;
+}
+
+}  // namespace ripplemap::report

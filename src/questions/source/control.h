@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "plumbing/base/error.h"
+#include "proto/controller.pb.h"
+#include "proto/evidence.pb.h"
+#include "proto/map.pb.h"
+
+namespace ripplemap {
+
+// There is no such version, or none has been published yet.
+class NotFound : public Error {
+ public:
+  using Error::Error;
+};
+
+// No answer that is sure to be current can be given now. Asking again later may succeed.
+class Unavailable : public Error {
+ public:
+  using Error::Error;
+};
+
+// A change was meant for settings that have been changed since.
+class Outdated : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
+// Throws Outdated if a revision is given, and the settings are at another.
+inline void RequireRevision(const pb::Settings& settings, std::optional<uint64_t> revision) {
+  if (revision && *revision != settings.revision())
+    throw Outdated("the settings have changed since revision {}, which this request was for", *revision);
+}
+
+// The gRPC header with the revision of the settings that a change is meant for. Without it, a request that
+// has waited in a frozen controller could undo later changes.
+inline constexpr const char* kRevisionHeader = "ripplemap-revision";
+
+inline constexpr uint32_t kNewestVersion = 0;
+inline constexpr uint32_t kFullBudgetPpm = 20'000;
+inline constexpr double kPpmPerPercent = 10'000;
+inline constexpr uint32_t kMaxVersionsListed = 1000;
+
+// All that operators can ask of a cluster. Every controller implements it, and so does the client that
+// calls them. Thread-safe. Each method may throw Unavailable; a plain Error means a bad request.
+// It checks no permissions: whoever serves it to the network does.
+class Control {
+ public:
+  virtual ~Control() = default;
+
+  // The newest version is never older than one returned before. Throws NotFound.
+  virtual std::shared_ptr<const pb::Map> GetMap(uint32_t version) = 0;
+  // Up to `limit` (at most kMaxVersionsListed) versions below `before`, newest first. kNewestVersion
+  // lists from the top. Numbers may have gaps.
+  virtual pb::VersionList ListVersions(uint32_t before, uint32_t limit) = 0;
+  // The stored tests with these experiment IDs, in any order. Unknown IDs are left out.
+  virtual std::vector<pb::TestRecord> GetTests(std::span<const std::string> experiments) = 0;
+  // Every stored test of this ordered pair of services, of any kind, removals included, oldest first.
+  virtual std::vector<pb::TestRecord> GetHistory(const std::string& from, const std::string& to) = 0;
+  virtual pb::ClusterStatus GetStatus() = 0;
+  virtual pb::ExperimentList GetExperiments() = 0;
+  virtual pb::Settings GetSettings() = 0;
+  virtual pb::Catalog GetCatalog() = 0;
+
+  // Durable once it returns. Throws Outdated if a revision is given, and the settings are at another.
+  virtual pb::Settings ChangeSettingsAt(std::optional<uint64_t> revision,
+                                        const pb::SettingsChange& change) = 0;
+  pb::Settings ChangeSettings(const pb::SettingsChange& change) { return ChangeSettingsAt({}, change); }
+  // Makes `wanted` the catalog. Its order does not matter: entries keep their IDs by name, and those
+  // that it lacks are retired. Returns the catalog now in force.
+  virtual pb::Catalog ApplyCatalog(const pb::Catalog& wanted) = 0;
+
+  // Throws NotFound.
+  pb::TestRecord GetTest(const std::string& experiment) {
+    std::vector<pb::TestRecord> tests = GetTests({&experiment, 1});
+    if (tests.empty()) throw NotFound("no stored test has the experiment ID {}", experiment);
+    return std::move(tests.front());
+  }
+};
+
+}  // namespace ripplemap

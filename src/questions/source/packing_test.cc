@@ -1,0 +1,55 @@
+#include "questions/source/packing.h"
+
+#include <gtest/gtest.h>
+
+#include <climits>
+#include <optional>
+#include <random>
+
+namespace ripplemap {
+namespace {
+
+std::string Noise(size_t size) {
+  std::mt19937 random(1);
+  std::string noise(size, '\0');
+  for (char& byte : noise) byte = static_cast<char>(random());
+  return noise;
+}
+
+std::optional<std::string> TryUnpack(const std::string& packed) {
+  try {
+    return Unpack(packed);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+TEST(Packing, RoundTrips) {
+  EXPECT_EQ(Unpack(Pack("")), "");
+  EXPECT_EQ(Unpack(Pack(Noise(5000))), Noise(5000));
+}
+
+TEST(Packing, ASmallChangeToItsBaseIsSmall) {
+  const std::string base = Noise(4'000'000);
+  const std::string changed = "new" + base;
+  const std::string packed = Pack(changed, base);
+  EXPECT_LT(packed.size(), base.size() / 100);
+  EXPECT_EQ(Unpack(packed, base), changed);
+  EXPECT_THROW(Unpack(packed), Error);
+}
+
+TEST(Packing, NoDamageGivesOtherContent) {
+  const std::string plain = Noise(100) + std::string(100, 'a');
+  const std::string packed = Pack(plain);
+  for (size_t i = 0; i < packed.size(); ++i) {
+    for (int bit = 0; bit < CHAR_BIT; ++bit) {
+      std::string damaged = packed;
+      damaged[i] = static_cast<char>(damaged[i] ^ (1 << bit));
+      EXPECT_EQ(TryUnpack(damaged).value_or(plain), plain) << i;
+    }
+    EXPECT_EQ(TryUnpack(packed.substr(0, i)), std::nullopt) << i;
+  }
+}
+
+}  // namespace
+}  // namespace ripplemap

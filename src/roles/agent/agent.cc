@@ -1,0 +1,224 @@
+#include "roles/agent/agent.h"
+
+#include <absl/random/random.h>
+#include <sys/resource.h>
+
+#include <cstdlib>
+#include <map>
+#include <thread>
+
+#include "plumbing/base/file.h"
+#include "plumbing/base/log.h"
+#include "roles/agent/health.h"
+#include "roles/agent/hold_governor.h"
+#include "roles/agent/kernel/datapath.h"
+#include "roles/agent/kernel/plan_loader.h"
+#include "roles/agent/permit.h"
+#include "roles/agent/recorder.h"
+#include "roles/agent/spool.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr Micros kTick = 10 * kMillisecond;
+constexpr Micros kHealthPeriod = kSecond;
+constexpr Micros kLastWords = kSecond;  // how long a stopping agent waits for acknowledgements
+// A step of the injector's clock beyond this could reopen a sealed span, or skip one.
+constexpr Micros kClockJump = 100 * kMillisecond;
+constexpr size_t kDefaultSpoolMib = 16;
+constexpr int kNiceness = -15;
+
+uint64_t NewBoot() { return absl::Uniform<uint64_t>(absl::BitGen()); }
+
+CollectorSet OwnCollectors(const Node& node) {
+  CollectorSet collectors = DialCollectors(node.config, node.credentials)[node.config.site()];
+  if (collectors.empty()) throw Error("collectors: none is in this agent's site, {}", node.config.site());
+  return collectors;
+}
+
+size_t SpoolBytes(const pb::AgentConfig& config) {
+  return (config.spool_mib() == 0 ? kDefaultSpoolMib : config.spool_mib()) * kMebibyte;
+}
+
+std::set<std::string> IgnoredInterfaces(const pb::AgentConfig& config) {
+  return {config.ignored_interfaces().begin(), config.ignored_interfaces().end()};
+}
+
+class Agent {
+ public:
+  explicit Agent(const Node& node)
+      : node_(node),
+        record_flows_(!node.config.agent().inject_only()),
+        spool_(node.config.name(), OwnCollectors(node), SpoolBytes(node.config.agent())),
+        datapath_(
+            {.record_flows = record_flows_, .ignored_interfaces = IgnoredInterfaces(node.config.agent())}),
+        programs_(datapath_.programs()),
+        clocks_(ReadClocks()),
+        recorder_({SpanOf(clocks_.Wall()), node.config.name(), NewBoot()},
+                  record_flows_ ? Source::kAgent : Source::kInjector,
+                  [this](std::string batch) { spool_.Send(std::move(batch)); }),
+        instance_counts_(programs_) {}
+
+  void Tick() {
+    FollowClocks();
+    Record();
+    if (IsDue(next_probe_, HoldGovernor::kPeriod)) TimeTheLine();
+    RenewLease();
+    if (IsDue(next_health_, kHealthPeriod)) ReportHealth();
+  }
+
+  void Stop() {
+    datapath_.RenewLease(0);
+    FollowClocks();
+    Record();
+    recorder_.Restart(NewBoot(), SpanOf(clocks_.Wall()));
+    if (!spool_.WaitUntilEmpty(kLastWords)) {
+      LogWarning("stopping with unacknowledged batches", {{"bytes", spool_.bytes()}});
+    }
+  }
+
+ private:
+  bool IsDue(Micros& next, Micros period) const {
+    if (clocks_.monotonic < next) return false;
+    next = clocks_.monotonic + period;
+    return true;
+  }
+
+  // Runs a step whose failure must stop marking, but not recording, until it next succeeds.
+  template <typename Step>
+  bool Try(const std::string& part, Step step) {
+    try {
+      step();
+      faults_.erase(part);
+      return true;
+    } catch (const Error& error) {
+      faults_[part] = fmt::format("{}: {}", part, error.what());
+      return false;
+    }
+  }
+
+  void FollowClocks() {
+    const Micros old_offset = clocks_.wall_offset;
+    clocks_ = ReadClocks();
+    const Micros step = clocks_.wall_offset - old_offset;
+    // The offset moves only when someone sets the clock. Ignoring the noise of reading it keeps the kernel
+    // and the recorder agreed on every event's span.
+    if (std::abs(step) < kMillisecond) clocks_.wall_offset = old_offset;
+    programs_.control().wall_offset_us = clocks_.wall_offset;
+    if (std::abs(step) < kClockJump) return;
+    LogWarning("the clock jumped; open spans are incomplete", {{"by_us", step}});
+    recorder_.Restart(NewBoot(), SpanOf(clocks_.Wall()));
+  }
+
+  void Record() {
+    recorder_.set_spool_full(spool_.full());
+    programs_.ReadEvents([this](const Event& event) { OnEvent(event); });
+    const uint64_t lost = programs_.counters().dropped_events;
+    if (lost != lost_events_) recorder_.AddLoss(lost - std::exchange(lost_events_, lost), clocks_);
+
+    const SpanId span = SpanOf(clocks_.Wall());
+    if (record_flows_ && std::exchange(census_span_, span) != span &&
+        !Try("census", [&] { recorder_.AddCensus(ListOpenConnections(), clocks_); })) {
+      recorder_.AddLoss(0, clocks_);
+    }
+    if (recorder_.SealIsDue(clocks_)) {
+      bool missed = true;
+      Try("interfaces", [&] { missed = datapath_.interfaces().Refresh(); });
+      if (missed) recorder_.AddLoss(0, clocks_);
+    }
+    while (recorder_.SealIsDue(clocks_)) recorder_.SealNext();
+  }
+
+  void OnEvent(const Event& event) {
+    const auto held = static_cast<Micros>(event.detail / kNanosPerMicro);
+    if (event.kind == kEventProbe) {
+      governor_.AddProbe(event.hold_us, held);
+    } else if (event.kind == kEventRelease) {
+      governor_.AddRequest(event.hold_us, held);
+      if (held > kHoldLimitUs) LogWarning("a hold overran", {{"asked_us", event.hold_us}, {"held_us", held}});
+    } else {
+      recorder_.Add(event, clocks_);
+    }
+  }
+
+  void TimeTheLine() {
+    governor_.EndPeriod();
+    const HoldGovernor::Verdict& verdict = governor_.verdict();
+    Try("delay line", [&] { datapath_.SetHold(verdict.hold, verdict.typical_lateness); });
+    programs_.SendProbe();
+  }
+
+  void RenewLease() {
+    const Spool::News news = spool_.TakeNews();
+    if (news.plan && Try("plan", [&] { LoadPlan(*news.plan, programs_); }))
+      instance_counts_.SetPlan(*news.plan);
+    Permit permit = DecidePermit({.acknowledged_send = news.acknowledged_send,
+                                  .plan_fresh_until = news.plan_fresh_until,
+                                  .not_before = datapath_.not_before(),
+                                  .fault = faults_.empty() ? "" : faults_.begin()->second,
+                                  .spool_full = spool_.full(),
+                                  .timing = governor_.verdict()},
+                                 MonotonicNow());
+    datapath_.RenewLease(permit.until);
+    if (permit.why_not == why_not_marking_) return;
+    why_not_marking_ = std::move(permit.why_not);
+    next_health_ = 0;
+    if (why_not_marking_.empty()) {
+      LogInfo("marking", {{"hold_us", governor_.verdict().hold}});
+    } else {
+      LogInfo("not marking", {{"why", why_not_marking_}});
+    }
+  }
+
+  void ReportHealth() {
+    pb::AgentHealth health;
+    health.set_boot(recorder_.boot());
+    health.set_marking(why_not_marking_.empty());
+    health.set_why_not_marking(why_not_marking_);
+    health.set_refused(governor_.verdict().state == HoldGovernor::State::kTooLate);
+    health.set_hold_us(governor_.verdict().hold);
+    health.set_overruns(governor_.totals().overruns);
+    health.set_longest_hold_us(governor_.totals().longest_hold);
+    health.set_records(recorder_.totals().records);
+    health.set_dropped_records(recorder_.totals().dropped);
+    health.set_incomplete_spans(recorder_.totals().incomplete_spans);
+    health.set_spooled_bytes(spool_.bytes());
+    instance_counts_.Report(health);
+    ExportMetrics(health, programs_.counters(), node_.metrics);
+    spool_.SetHealth(std::move(health));
+  }
+
+  const Node& node_;
+  const bool record_flows_;
+  Spool spool_;
+  Datapath datapath_;
+  Programs& programs_;
+  ClockReading clocks_;
+  Recorder recorder_;
+  HoldGovernor governor_;
+  InstanceCounts instance_counts_;
+  std::map<std::string, std::string> faults_;
+  std::string why_not_marking_;
+  uint64_t lost_events_ = 0;
+  SpanId census_span_ = 0;
+  Micros next_probe_ = 0;
+  Micros next_health_ = 0;
+};
+
+}  // namespace
+
+void RunAgent(const Node& node) {
+  // On an overloaded host, waiting for a CPU would let the lease lapse and the ring overflow.
+  setpriority(PRIO_PROCESS, 0, kNiceness);  // allowed to fail
+  Agent agent(node);
+  LogInfo("agent started", {{"inject_only", node.config.agent().inject_only()}});
+  agent.Tick();
+  node.Started();
+  while (!node.stop.stop_requested()) {
+    std::this_thread::sleep_for(std::chrono::microseconds(kTick));
+    agent.Tick();
+  }
+  agent.Stop();
+}
+
+}  // namespace ripplemap

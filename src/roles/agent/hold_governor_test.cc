@@ -1,0 +1,67 @@
+#include "roles/agent/hold_governor.h"
+
+#include <gtest/gtest.h>
+
+namespace ripplemap {
+namespace {
+
+using State = HoldGovernor::State;
+
+class HoldGovernorTest : public testing::Test {
+ protected:
+  const HoldGovernor::Verdict& Periods(size_t count, Micros lateness) {
+    for (size_t i = 0; i < count; ++i) {
+      governor_.AddProbe(4000, 4000 + lateness);
+      governor_.EndPeriod();
+    }
+    return governor_.verdict();
+  }
+
+  HoldGovernor governor_;
+};
+
+TEST_F(HoldGovernorTest, MeasuresBeforeItAllowsAHold) {
+  EXPECT_EQ(Periods(HoldGovernor::kWarmUpPeriods - 1, 50).state, State::kMeasuring);
+  EXPECT_EQ(Periods(1, 50).state, State::kReady);
+  EXPECT_EQ(governor_.verdict().hold, 4000);
+  EXPECT_EQ(governor_.verdict().typical_lateness, 50);
+}
+
+TEST_F(HoldGovernorTest, ShrinksAtTheThirdLatePeriod) {
+  Periods(100, 750);
+  EXPECT_EQ(Periods(2, 751).hold, 4000);
+  EXPECT_EQ(Periods(1, 751).hold, 3750);
+}
+
+TEST_F(HoldGovernorTest, OneStallCountsOnceButEveryOverrunIsCounted) {
+  Periods(100, 50);
+  for (int lane = 0; lane < 32; ++lane) governor_.AddRequest(4000, 20000);
+  governor_.AddRequest(4000, 5000);
+  EXPECT_EQ(Periods(1, 50).hold, 4000);
+  EXPECT_EQ(governor_.totals().overruns, 32U);
+  EXPECT_EQ(governor_.totals().longest_hold, 20000);
+}
+
+TEST_F(HoldGovernorTest, RefusesAHostWithNoRoomAndLaterForgivesIt) {
+  EXPECT_EQ(Periods(100, 3750).hold, HoldGovernor::kShortestHold);
+  EXPECT_EQ(governor_.verdict().state, State::kReady);
+  EXPECT_EQ(Periods(3, 3751).state, State::kTooLate);
+  EXPECT_EQ(Periods(HoldGovernor::kWindowPeriods - 3, 50).state, State::kTooLate);
+  EXPECT_EQ(Periods(1, 50).state, State::kReady);
+  EXPECT_EQ(governor_.verdict().hold, 4000);
+}
+
+TEST_F(HoldGovernorTest, EarlyReleasesAreNoFault) {
+  EXPECT_EQ(Periods(100, -3990).state, State::kReady);
+  EXPECT_EQ(governor_.verdict().typical_lateness, 0);
+}
+
+TEST_F(HoldGovernorTest, NoticesALineThatLetsNothingOut) {
+  Periods(100, 50);
+  for (int i = 0; i < HoldGovernor::kSilentPeriods; ++i) governor_.EndPeriod();
+  EXPECT_EQ(governor_.verdict().state, State::kLineSilent);
+  EXPECT_EQ(Periods(1, 50).state, State::kReady);
+}
+
+}  // namespace
+}  // namespace ripplemap

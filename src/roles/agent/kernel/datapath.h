@@ -1,0 +1,58 @@
+#pragma once
+
+#include <filesystem>
+
+#include "plumbing/base/descriptor.h"
+#include "roles/agent/kernel/delay_line.h"
+#include "roles/agent/kernel/handover.h"
+#include "roles/agent/kernel/interfaces.h"
+#include "roles/agent/kernel/netlink.h"
+#include "roles/agent/kernel/programs.h"
+
+namespace ripplemap {
+
+// All that an agent installs in its network namespace, in a safe order: it starts with the budgets that its
+// predecessor left, however that one ended, and stops without losing a packet. Not thread-safe.
+class Datapath {
+ public:
+  // The kernel starts no hold later than this after the last renewal.
+  static constexpr Micros kLease = 50 * kMillisecond;
+
+  struct Options {
+    bool record_flows = true;
+    std::set<std::string> ignored_interfaces;  // loopback cannot be one
+    const Hooks& hooks = BestHooks();
+    std::filesystem::path handover_folder = "/run/ripplemap";
+  };
+
+  // Records from now on, and holds nothing until it has a plan, a hold length and a lease. Throws Error,
+  // saying what is missing, or that the namespace already has an agent.
+  explicit Datapath(const Options& options);
+  ~Datapath();
+
+  Programs& programs() { return programs_; }
+  Interfaces& interfaces() { return interfaces_; }
+  // Holds before this monotonic time are ruled out, because earlier ones are unknown.
+  Micros not_before() const { return not_before_; }
+
+  // Allows trials until the monotonic time `until`, but for no longer than kLease.
+  void RenewLease(Micros until);
+  // Throws Error if the line refuses the change.
+  void SetHold(Micros start_hold, Micros typical_lateness);
+
+ private:
+  void InheritBudgets();
+  void WaitForEmptyLine() const;
+
+  Descriptor lock_;
+  Netlink route_;
+  Handover handover_;
+  DelayLine line_;
+  WatcherIds predecessor_;
+  Programs programs_;
+  Interfaces interfaces_;
+  Micros hold_ = kHoldMaxUs;
+  Micros not_before_ = 0;
+};
+
+}  // namespace ripplemap

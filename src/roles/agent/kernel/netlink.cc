@@ -1,0 +1,45 @@
+#include "roles/agent/kernel/netlink.h"
+
+#include "plumbing/base/error.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr size_t kReceiveBytes = 32768;  // the most that the kernel puts in one datagram of a dump
+
+void Check(int result, std::string_view what) {
+  if (result < 0) throw Error("{}: {}", what, nl_geterror(result));
+}
+
+}  // namespace
+
+void NetlinkMessage::Nest(int type, const std::function<void()>& fill) {
+  nlattr* nest = nla_nest_start(get(), type);
+  fill();
+  nla_nest_end(get(), nest);
+}
+
+Netlink::Netlink(int protocol) : socket_(nl_socket_alloc(), nl_socket_free) {
+  Check(nl_connect(socket_.get(), protocol), "opening a netlink socket");
+  nl_socket_set_msg_buf_size(socket_.get(), kReceiveBytes);
+  // libnl loses count after an error. There is only ever one request at a time.
+  nl_socket_disable_seq_check(socket_.get());
+}
+
+void Netlink::Execute(const NetlinkMessage& request, std::string_view what) {
+  Check(nl_send_auto(socket_.get(), request.get()), what);
+  Check(nl_wait_for_ack(socket_.get()), what);
+}
+
+void Netlink::Dump(const NetlinkMessage& request, std::string_view what,
+                   std::function<void(nlmsghdr&)> visit) {
+  const auto forward = [](nl_msg* message, void* visitor) -> int {
+    (*static_cast<std::function<void(nlmsghdr&)>*>(visitor))(*nlmsg_hdr(message));
+    return NL_OK;
+  };
+  nl_socket_modify_cb(socket_.get(), NL_CB_VALID, NL_CB_CUSTOM, forward, &visit);
+  Check(nl_send_auto(socket_.get(), request.get()), what);
+  Check(nl_recvmsgs_default(socket_.get()), what);
+}
+
+}  // namespace ripplemap

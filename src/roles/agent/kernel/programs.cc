@@ -1,0 +1,147 @@
+#include "roles/agent/kernel/programs.h"
+
+#include <absl/strings/ascii.h>
+#include <bpf/libbpf.h>
+#include <sys/random.h>
+
+#include <array>
+#include <cstdio>
+#include <map>
+#include <string>
+
+#include "agent.skel.h"
+#include "plumbing/base/log.h"
+
+namespace ripplemap {
+namespace {
+
+// A reply's trial needs this long to reach the process before its span is sealed.
+constexpr Micros kReplyMargin = 100 * kMillisecond;
+constexpr size_t kMaxMapsInProgram = 64;
+
+int LogLibbpf(libbpf_print_level level, const char* format, va_list arguments) {
+  if (level == LIBBPF_DEBUG) return 0;
+  char* text = nullptr;
+  if (vasprintf(&text, format, arguments) < 0) return 0;
+  const std::unique_ptr<char, void (*)(void*)> owner(text, free);
+  LogDebug("libbpf", {{"text", std::string(absl::StripAsciiWhitespace(text))}});
+  return 0;
+}
+
+AgentSkeleton* OpenSkeleton() {
+  AgentSkeleton* skeleton = AgentSkeleton__open();
+  if (skeleton == nullptr) CheckSystem(-1, "opening the BPF programs");
+  return skeleton;
+}
+
+template <typename Info>
+Info InfoOf(int object, Info info = {}) {
+  uint32_t size = sizeof info;
+  CheckSystem(bpf_obj_get_info_by_fd(object, &info, &size), "reading a BPF object");
+  return info;
+}
+
+std::map<std::string, Descriptor> MapsOf(uint32_t program_id) {
+  const Descriptor program(CheckSystem(bpf_prog_get_fd_by_id(program_id), "without CAP_SYS_ADMIN"));
+  std::array<uint32_t, kMaxMapsInProgram> ids{};
+  bpf_prog_info request{};
+  request.nr_map_ids = ids.size();
+  request.map_ids = reinterpret_cast<uintptr_t>(ids.data());
+  const uint32_t count = InfoOf(program.get(), request).nr_map_ids;
+  std::map<std::string, Descriptor> maps;
+  for (uint32_t i = 0; i < count && i < ids.size(); ++i) {
+    Descriptor map(CheckSystem(bpf_map_get_fd_by_id(ids[i]), "opening a BPF map"));
+    const std::string name = InfoOf<bpf_map_info>(map.get()).name;
+    maps[name] = std::move(map);
+  }
+  return maps;
+}
+
+ProgramHandle HandleOf(const bpf_program* program) {
+  const int fd = bpf_program__fd(program);
+  return {fd, InfoOf<bpf_prog_info>(fd).id};
+}
+
+template <typename View>
+View ViewOf(const bpf_map* map) {
+  return {bpf_map__fd(map), bpf_map__name(map)};
+}
+
+}  // namespace
+
+void SendLibbpfToLog() { libbpf_set_print(LogLibbpf); }
+
+Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkeleton__destroy) {
+  auto& constants = *skeleton_->rodata;
+  constants.line_ifindex = options.line_ifindex;
+  constants.record_flows = options.record_flows ? 1 : 0;
+  constants.span_us = kSpanLength;
+  constants.reply_grace_us = kSealGrace - kReplyMargin;
+  CheckSystem(getrandom(constants.coin_key, sizeof constants.coin_key, 0), "drawing the coins' key");
+  adopted_ = options.predecessor != 0 && Adopt(options.predecessor);
+  CheckSystem(AgentSkeleton__load(skeleton_.get()),
+              "loading the BPF programs (they need Linux 5.15 or later with CONFIG_BPF_SYSCALL; "
+              "log_level debug shows the kernel's reasons)");
+  const auto& programs = skeleton_->progs;
+  entries_ = {HandleOf(programs.on_ingress), HandleOf(programs.on_egress), HandleOf(programs.on_line_entry),
+              HandleOf(programs.on_line_exit)};
+  if (!adopted_) line_state().Set(0, {.lanes = {.layout = kStateLayout}});
+  ring_.emplace(bpf_map__fd(skeleton_->maps.events));
+}
+
+bool Programs::Adopt(uint32_t predecessor) {
+  const std::array ours = {skeleton_->maps.line_state, skeleton_->maps.budgets, skeleton_->maps.requests};
+  std::map<std::string, Descriptor> theirs;
+  try {
+    theirs = MapsOf(predecessor);
+    for (const bpf_map* map : ours) {
+      const auto info = InfoOf<bpf_map_info>(theirs[bpf_map__name(map)].get());
+      if (info.key_size != bpf_map__key_size(map) || info.value_size != bpf_map__value_size(map)) {
+        throw Error("{} has another size", info.name);
+      }
+    }
+    const auto state = BpfMap<uint32_t, LineState>(theirs["line_state"].get(), "line_state").Find(0);
+    if (!state || state->lanes.layout != kStateLayout) throw Error("they have another layout");
+  } catch (const Error& error) {
+    LogWarning("can't take over the last agent's budgets", {{"cause", error.what()}});
+    return false;
+  }
+  for (bpf_map* map : ours) {
+    CheckSystem(bpf_map__reuse_fd(map, theirs[bpf_map__name(map)].get()), "taking over a BPF map");
+  }
+  return true;
+}
+
+volatile Control& Programs::control() { return skeleton_->bss->control; }
+const volatile Counters& Programs::counters() const { return skeleton_->bss->counters; }
+
+BpfMap<uint32_t, Programs::LineState> Programs::line_state() const {
+  return ViewOf<decltype(line_state())>(skeleton_->maps.line_state);
+}
+BpfMap<uint32_t, Instance> Programs::budgets() const {
+  return ViewOf<decltype(budgets())>(skeleton_->maps.budgets);
+}
+BpfMap<Tuple, Request> Programs::requests() const {
+  return ViewOf<decltype(requests())>(skeleton_->maps.requests);
+}
+BpfMap<uint32_t, TrialRule> Programs::start_rules() const {
+  return ViewOf<decltype(start_rules())>(skeleton_->maps.start_rules);
+}
+BpfMap<ReplyRuleKey, TrialRule> Programs::reply_rules() const {
+  return ViewOf<decltype(reply_rules())>(skeleton_->maps.reply_rules);
+}
+BpfMap<WireAddress, bool> Programs::local_addresses() const {
+  return ViewOf<decltype(local_addresses())>(skeleton_->maps.local_addresses);
+}
+BpfMap<uint32_t, bool> Programs::bare_interfaces() const {
+  return ViewOf<decltype(bare_interfaces())>(skeleton_->maps.bare_interfaces);
+}
+
+void Programs::SendProbe() {
+  const std::array<uint8_t, kShortestPacketBytes> frame{};
+  bpf_test_run_opts run{.sz = sizeof run, .data_in = frame.data(), .data_size_in = frame.size()};
+  // A probe that isn't sent never comes out, which is how the caller learns of it.
+  bpf_prog_test_run_opts(bpf_program__fd(skeleton_->progs.send_probe), &run);
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,57 @@
+#include "roles/agent/spool.h"
+
+#include <utility>
+
+#include "plumbing/base/clock.h"
+#include "plumbing/base/kernel_clocks.h"
+#include "plumbing/base/log.h"
+
+namespace ripplemap {
+namespace {
+
+// The uplink's steady clock goes on while the machine is suspended, and the monotonic clock doesn't.
+Micros ToMonotonic(Micros steady) { return steady - SystemClock().Steady() + MonotonicNow(); }
+
+}  // namespace
+
+Spool::Spool(const std::string& host, CollectorSet collectors, size_t limit_bytes)
+    : limit_bytes_(limit_bytes), uplink_(loop_, host, std::move(collectors), Listen()) {}
+
+Uplink::Listener Spool::Listen() {
+  Uplink::Listener listener;
+  listener.on_acknowledged = [this](uint64_t, Micros sent_at) {
+    const std::scoped_lock lock(mutex_);
+    news_.acknowledged_send = sent_at;
+  };
+  listener.on_plan = [this](const pb::HostPlan& plan) {
+    const std::scoped_lock lock(mutex_);
+    news_.plan = plan;
+  };
+  listener.on_plan_fresh = [this](Micros until) {
+    const std::scoped_lock lock(mutex_);
+    news_.plan_fresh_until = until;
+  };
+  listener.on_failure = [](const std::string& collector, const std::string& why) {
+    LogDebug("leaving a collector", {{"collector", collector}, {"cause", why}});
+  };
+  return listener;
+}
+
+void Spool::Send(std::string batch) {
+  if (bytes() < 2 * limit_bytes_) uplink_.Send(std::move(batch));
+}
+
+Spool::News Spool::TakeNews() {
+  const std::scoped_lock lock(mutex_);
+  News news{std::exchange(news_.plan, std::nullopt), ToMonotonic(news_.plan_fresh_until)};
+  if (news_.acknowledged_send) news.acknowledged_send = ToMonotonic(*news_.acknowledged_send);
+  return news;
+}
+
+bool Spool::WaitUntilEmpty(Micros timeout) const {
+  constexpr Micros kPoll = 5 * kMillisecond;
+  for (Micros waited = 0; bytes() > 0 && waited < timeout; waited += kPoll) SleepFor(kPoll);
+  return bytes() == 0;
+}
+
+}  // namespace ripplemap

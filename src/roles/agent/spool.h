@@ -1,0 +1,46 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "roles/collector/client/event_loop.h"
+#include "roles/collector/client/uplink.h"
+
+namespace ripplemap {
+
+// The agent's side of its talk with the collectors. It bounds the batches that wait in memory for an
+// acknowledgement, and keeps what the collectors said until the agent's thread asks. One thread may use it.
+class Spool {
+ public:
+  // Times are monotonic.
+  struct News {
+    std::optional<pb::HostPlan> plan;  // if it has changed since the last call
+    Micros plan_fresh_until = 0;
+    std::optional<Micros> acknowledged_send;
+  };
+
+  Spool(const std::string& host, CollectorSet collectors, size_t limit_bytes);
+
+  // Once full() the caller should send only seals, which say what was dropped. At twice the limit even
+  // those are discarded, and their spans stay unsealed.
+  void Send(std::string batch);
+  size_t bytes() const { return uplink_.unacknowledged_bytes(); }
+  bool full() const { return bytes() >= limit_bytes_; }
+
+  News TakeNews();
+  void SetHealth(pb::AgentHealth health) { uplink_.SetHealth(std::move(health)); }
+  // Returns false if batches are still unacknowledged after `timeout`.
+  bool WaitUntilEmpty(Micros timeout) const;
+
+ private:
+  Uplink::Listener Listen();
+
+  size_t limit_bytes_;
+  std::mutex mutex_;
+  News news_;  // by the uplink's clock
+  EventLoop loop_;
+  Uplink uplink_;
+};
+
+}  // namespace ripplemap

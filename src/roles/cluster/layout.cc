@@ -1,0 +1,202 @@
+#include "roles/cluster/layout.h"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+#include <set>
+
+#include "plumbing/base/address.h"
+#include "plumbing/base/endpoint.h"
+#include "plumbing/base/error.h"
+
+namespace ripplemap {
+namespace {
+using Node = pb::Cluster::Node;
+
+enum PortOffset { kGrpc = 0, kMetrics = 1, kHttpOrRaft = 2, kSupervisor = 3 };
+constexpr uint32_t kAgentMetricsPort = 7400;
+constexpr uint32_t kPortStep = 100;
+constexpr int kCopies = 2;
+constexpr int kLocalReplicas = 3;
+constexpr int kLocalDetectors = 2;
+constexpr size_t kMaxNameLength = 63;
+
+const std::map<std::string, uint32_t>& DefaultPorts() {
+  static const std::map<std::string, uint32_t> kPorts = {
+      {"etcd", 7410}, {"collector", 7420}, {"detector", 7430}, {"controller", 7440}};
+  return kPorts;
+}
+
+std::string At(const std::string& address, uint32_t port) {
+  return Endpoint{address, static_cast<uint16_t>(port)}.ToString();
+}
+
+std::string Public(const Node& node, PortOffset offset) { return At(node.address(), node.port() + offset); }
+
+std::string Listen(const Node& node, PortOffset offset) {
+  return At(Address::Parse(node.address()) ? node.address() : "0.0.0.0", node.port() + offset);
+}
+
+std::string MetricsListen(const pb::Cluster& cluster, uint32_t port) {
+  return At(cluster.metrics_address().empty() ? "127.0.0.1" : cluster.metrics_address(), port);
+}
+
+bool IsDnsLabel(const std::string& name) {
+  return name.size() <= kMaxNameLength && name.front() != '-' &&
+         name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string::npos;
+}
+
+bool PortsTaken(const pb::Cluster& cluster, const Node& node) {
+  return std::ranges::any_of(cluster.nodes(), [&](const Node& other) {
+    return &other != &node && other.address() == node.address() &&
+           other.port() < node.port() + kPortsPerNode && node.port() < other.port() + kPortsPerNode;
+  });
+}
+
+bool NameTaken(const pb::Cluster& cluster, const Node& node) {
+  return std::ranges::count(cluster.nodes(), node.name(), &Node::name) > 1;
+}
+
+void CompleteNode(const pb::Cluster& cluster, Node& node) {
+  if (!DefaultPorts().contains(node.role())) {
+    throw Error("role: expected etcd, collector, detector or controller, not {:?}", node.role());
+  }
+  if (node.site().empty()) throw Error("site: missing");
+  if (!Endpoint::Parse(Public(node, kGrpc))) {
+    throw Error("address: expected an IP address or a DNS name, with no port, not {:?}", node.address());
+  }
+  if (node.name().empty()) {
+    for (int number = 1; number == 1 || NameTaken(cluster, node); ++number) {
+      node.set_name(fmt::format("{}-{}", node.role(), number));
+    }
+  }
+  if (!IsDnsLabel(node.name())) throw Error("name: {:?} is not 1 to 63 of a-z, 0-9 and -", node.name());
+  if (NameTaken(cluster, node)) throw Error("name: {} is used twice", node.name());
+  if (node.port() == 0) {
+    node.set_port(DefaultPorts().at(node.role()));
+    while (PortsTaken(cluster, node)) node.set_port(node.port() + kPortStep);
+  }
+  if (node.port() > std::numeric_limits<uint16_t>::max() - kPortsPerNode) {
+    throw Error("port: {} is too high", node.port());
+  }
+  if (PortsTaken(cluster, node)) throw Error("port: another node has one of the four from {}", node.port());
+}
+
+std::set<std::string> SitesOf(const pb::Catalog& catalog) {
+  std::set<std::string> sites;
+  for (const pb::Catalog::Host& host : catalog.hosts()) {
+    if (!host.retired()) sites.insert(host.site());
+  }
+  return sites;
+}
+
+pb::Peer PeerOf(const Node& node) {
+  pb::Peer peer;
+  peer.set_name(node.name());
+  peer.set_site(node.site());
+  peer.set_address(Public(node, kGrpc));
+  if (node.role() == "controller") peer.set_http_address(Public(node, kHttpOrRaft));
+  if (node.role() == "etcd") {
+    peer.set_raft_address(Public(node, kHttpOrRaft));
+    peer.set_supervisor_address(Public(node, kSupervisor));
+  }
+  return peer;
+}
+
+}  // namespace
+
+void CompleteCluster(pb::Cluster& cluster, const pb::Catalog& catalog) {
+  for (int i = 0; i < cluster.nodes_size(); ++i) {
+    try {
+      CompleteNode(cluster, *cluster.mutable_nodes(i));
+    } catch (const Error& error) {
+      throw Error("nodes[{}].{}", i, error.what());
+    }
+  }
+  if (!Endpoint::Parse(MetricsListen(cluster, 1))) throw Error("metrics_address: expected an IP address");
+  for (const auto& [role, port] : DefaultPorts()) {
+    if (std::ranges::count(cluster.nodes(), role, &Node::role) == 0)
+      throw Error("nodes: there is no {}", role);
+  }
+  for (const std::string& site : SitesOf(catalog)) {
+    const auto count = std::ranges::count_if(
+        cluster.nodes(), [&](const Node& node) { return node.role() == "collector" && node.site() == site; });
+    if (count < kCopies) {
+      throw Error("nodes: the catalog's site {:?} has {} collectors, but each record is kept on two", site,
+                  count);
+    }
+  }
+}
+
+pb::Cluster LocalCluster(const pb::Catalog& catalog) {
+  const std::set<std::string> known = SitesOf(catalog);
+  const std::vector<std::string> sites = known.empty() ? std::vector<std::string>{"local"}
+                                                       : std::vector<std::string>(known.begin(), known.end());
+  pb::Cluster cluster;
+  const auto add = [&](const std::string& role, const std::string& site) {
+    Node& node = *cluster.add_nodes();
+    node.set_role(role);
+    node.set_site(site);
+    node.set_address("127.0.0.1");
+  };
+  for (int i = 0; i < kLocalReplicas; ++i) add("etcd", sites[i % sites.size()]);
+  for (const std::string& site : sites) {
+    for (int i = 0; i < kLocalReplicas; ++i) add("collector", site);
+    for (int i = 0; i < kLocalDetectors; ++i) add("detector", site);
+  }
+  for (int i = 0; i < kLocalReplicas; ++i) add("controller", sites[i % sites.size()]);
+
+  uint32_t port = FreePorts(size_t{kPortsPerNode} * cluster.nodes_size() + 1).front();
+  for (Node& node : *cluster.mutable_nodes()) node.set_port(std::exchange(port, port + kPortsPerNode));
+  cluster.set_agent_metrics_port(port);
+  return cluster;
+}
+
+pb::Config NewNodeConfig(const pb::Cluster& cluster, const Node& node) {
+  pb::Config config;
+  config.set_name(node.name());
+  config.set_listen(Listen(node, kGrpc));
+  config.set_metrics_listen(MetricsListen(cluster, node.port() + kMetrics));
+  config.set_log_level(cluster.log_level());
+  if (node.role() == "collector") *config.mutable_collector() = cluster.collector();
+  if (node.role() == "detector") *config.mutable_detector() = cluster.detector();
+  if (node.role() == "controller") {
+    *config.mutable_controller() = cluster.controller();
+    config.mutable_controller()->set_http_listen(Listen(node, kHttpOrRaft));
+  }
+  if (node.role() == "etcd") {
+    config.mutable_etcd()->set_raft_listen(Listen(node, kHttpOrRaft));
+    config.mutable_etcd()->set_supervisor_listen(Listen(node, kSupervisor));
+  }
+  return config;
+}
+
+pb::Config NewAgentConfig(const pb::Cluster& cluster, const std::string& host) {
+  pb::Config config;
+  config.set_name(host);
+  config.set_metrics_listen(MetricsListen(
+      cluster, cluster.agent_metrics_port() != 0 ? cluster.agent_metrics_port() : kAgentMetricsPort));
+  config.set_log_level(cluster.log_level());
+  *config.mutable_agent() = cluster.agent();
+  return config;
+}
+
+void SetPeers(const pb::Cluster& cluster, pb::Config& config) {
+  config.clear_collectors();
+  config.clear_detectors();
+  config.clear_controllers();
+  config.clear_etcd_members();
+  for (const Node& node : cluster.nodes()) {
+    if (node.role() == "etcd") {
+      if (config.has_etcd() || config.has_controller()) *config.add_etcd_members() = PeerOf(node);
+    } else if (config.has_agent()) {
+      if (node.role() == "collector" && node.site() == config.site()) *config.add_collectors() = PeerOf(node);
+    } else if (!config.has_etcd()) {
+      if (node.role() == "collector") *config.add_collectors() = PeerOf(node);
+      if (node.role() == "detector") *config.add_detectors() = PeerOf(node);
+      if (node.role() == "controller") *config.add_controllers() = PeerOf(node);
+    }
+  }
+}
+
+}  // namespace ripplemap

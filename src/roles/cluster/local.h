@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <stop_token>
+#include <string>
+
+#include "plumbing/base/process.h"
+
+namespace ripplemap {
+
+// Nodes that run as children of this process. Destruction stops them. Not thread safe.
+class LocalNodes {
+ public:
+  // `program` is the ripplemap program.
+  explicit LocalNodes(std::filesystem::path program) : program_(std::move(program)) {}
+  ~LocalNodes();
+
+  // Starts the node, which logs to node.log beside its config. An earlier process of it is stopped first.
+  void Start(const std::filesystem::path& config_file);
+  Process& process(const std::filesystem::path& config_file) { return nodes_.at(config_file).process; }
+
+  // Why the node is not healthy; empty if it is.
+  std::string Problem(const std::filesystem::path& config_file) const;
+  // Logs and forgets the nodes that have ended.
+  void ReportEnded();
+  // Returns early on a stop. Throws Error if a node ends, or is still not healthy after `timeout`.
+  void WaitUntilHealthy(Micros timeout, const std::stop_token& stop = {});
+
+ private:
+  struct Running {
+    Process process;
+    std::string metrics_listen;
+    bool is_etcd;
+  };
+
+  std::filesystem::path program_;
+  std::map<std::filesystem::path, Running> nodes_;
+};
+
+}  // namespace ripplemap

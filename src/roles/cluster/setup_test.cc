@@ -1,0 +1,87 @@
+#include "roles/cluster/setup.h"
+
+#include "plumbing/base/file.h"
+#include "plumbing/base/testing.h"
+#include "plumbing/config/config.h"
+#include "plumbing/config/yaml.h"
+#include "plumbing/pki/authority.h"
+
+namespace ripplemap {
+namespace {
+namespace fs = std::filesystem;
+
+class ClusterFolder : public testing::Test {
+ protected:
+  ClusterFolder() {
+    ParseYaml(
+        "hosts: [{name: a, site: east, addresses: [10.1.0.1]}, {name: b, site: west, addresses: [10.1.0.2]}]",
+        "catalog", catalog_);
+    for (const char* role : {"etcd", "detector", "controller", "collector", "collector"})
+      Add(role, "east", "10.0.0.1");
+    Add("collector", "west", "fd00::1");
+    Add("collector", "west", "west.example");
+  }
+  void Add(const std::string& role, const std::string& site, const std::string& address) {
+    pb::Cluster::Node& node = *cluster_.add_nodes();
+    node.set_role(role);
+    node.set_site(site);
+    node.set_address(address);
+  }
+  std::vector<fs::path> Write() const { return WriteCluster(cluster_, catalog_, folder_.path()); }
+
+  TemporaryFolder folder_;
+  pb::Cluster cluster_;
+  pb::Catalog catalog_;
+};
+
+TEST_F(ClusterFolder, AnAgentsFolderWorksAnywhereAndOpensOnlyItsSitesCollectors) {
+  Write();
+  fs::rename(AgentConfigFile(folder_.path(), "b").parent_path(), folder_.path() / "moved");
+  const pb::Config agent = LoadConfig(folder_.path() / "moved/config.yaml");
+  EXPECT_EQ(IdentityIn(LoadCredentials(agent.tls()).certificate), (Identity{Role::kAgent, "b"}));
+  ASSERT_EQ(agent.collectors_size(), 2);
+  EXPECT_EQ(agent.collectors(0).address(), "[fd00::1]:7420");
+  EXPECT_FALSE(agent.has_etcd_tls());
+  EXPECT_EQ(fs::status(agent.tls().key()).permissions() & (fs::perms::group_all | fs::perms::others_all),
+            fs::perms::none);
+}
+
+TEST_F(ClusterFolder, NodesOnOneAddressGetDifferentPorts) {
+  Write();
+  EXPECT_EQ(LoadConfig(NodeConfigFile(folder_.path(), "collector-1")).listen(), "10.0.0.1:7420");
+  EXPECT_EQ(LoadConfig(NodeConfigFile(folder_.path(), "collector-2")).listen(), "10.0.0.1:7520");
+}
+
+TEST_F(ClusterFolder, AddingANodeKeepsKeysAndEditedSettings) {
+  Write();
+  EXPECT_THAT(Write(), testing::IsEmpty());
+  const fs::path file = AgentConfigFile(folder_.path(), "a");
+  WriteFile(file, ReadFile(file) + "log_level: debug\n");
+  const std::string key = LoadCredentials(LoadConfig(file).tls()).key;
+
+  Add("collector", "east", "10.0.0.9");
+  EXPECT_THAT(Write(), testing::Not(testing::Contains(AgentConfigFile(folder_.path(), "b").parent_path())));
+  const pb::Config agent = LoadConfig(file);
+  EXPECT_EQ(agent.collectors_size(), 3);
+  EXPECT_EQ(agent.log_level(), "debug");
+  EXPECT_EQ(LoadCredentials(agent.tls()).key, key);
+}
+
+TEST_F(ClusterFolder, RefusesToMoveANodeSilently) {
+  Write();
+  cluster_.mutable_nodes(0)->set_address("10.0.0.2");
+  EXPECT_THAT([&] { Write(); }, FailsWith("etcd-1 was at 10.0.0.1:7410"));
+}
+
+TEST_F(ClusterFolder, ABadDescriptionWritesNothing) {
+  catalog_.mutable_hosts(0)->set_name("../a");
+  EXPECT_THAT([&] { Write(); }, FailsWith("can't name a folder"));
+  cluster_.mutable_nodes()->RemoveLast();
+  EXPECT_THAT([&] { Write(); }, FailsWith("site \"west\" has 1 collectors"));
+  cluster_.mutable_nodes(1)->set_address("10.0.0.1:80");
+  EXPECT_THAT([&] { Write(); }, FailsWith("nodes[1].address: expected an IP address"));
+  EXPECT_TRUE(fs::is_empty(folder_.path()));
+}
+
+}  // namespace
+}  // namespace ripplemap

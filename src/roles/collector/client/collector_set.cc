@@ -1,0 +1,40 @@
+#include "roles/collector/client/collector_set.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "plumbing/rpc/rpc.h"
+
+namespace ripplemap {
+namespace {
+
+// When a site's collectors restart, all its agents queue for handshakes. If they gave up and began again
+// sooner than the queue drains, none would ever finish. Uplinks notice silence sooner by themselves.
+constexpr Micros kAgentPatience = 14 * kSecond;
+
+}  // namespace
+
+std::map<std::string, CollectorSet> DialCollectors(const pb::Config& config, const Credentials& credentials) {
+  const Micros patience = config.has_agent() ? kAgentPatience : kDialPatience;
+  std::map<std::string, CollectorSet> sites;
+  for (const pb::Peer& peer : config.collectors()) {
+    sites[peer.site()].push_back(
+        {peer.name(), Dial(peer.address(), {Role::kCollector, peer.name()}, credentials, patience)});
+  }
+  return sites;
+}
+
+std::vector<size_t> RankCollectors(const CollectorSet& collectors, const std::string& host) {
+  const uint64_t seed = XXH3_64bits(host.data(), host.size());
+  std::vector<size_t> order(collectors.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](size_t position) {
+    const std::string& name = collectors[position].name;
+    return XXH64(name.data(), name.size(), seed);
+  });
+  return order;
+}
+
+}  // namespace ripplemap

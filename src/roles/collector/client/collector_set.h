@@ -1,0 +1,31 @@
+#pragma once
+
+#include <grpcpp/channel.h>
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "plumbing/pki/identity.h"
+#include "proto/config.pb.h"
+
+namespace ripplemap {
+
+// How to reach one collector.
+struct CollectorLink {
+  std::string name;
+  std::shared_ptr<grpc::Channel> channel;
+};
+
+// All the collectors of one site, in any order.
+using CollectorSet = std::vector<CollectorLink>;
+
+// The config's collectors, by site.
+std::map<std::string, CollectorSet> DialCollectors(const pb::Config& config, const Credentials& credentials);
+
+// The positions in `collectors` in the order in which `host`'s batches should try them. Every process
+// computes the same order, and adding a collector moves only its share of the hosts.
+std::vector<size_t> RankCollectors(const CollectorSet& collectors, const std::string& host);
+
+}  // namespace ripplemap

@@ -1,0 +1,123 @@
+#include "roles/collector/client/fleet.h"
+
+#include <algorithm>
+#include <future>
+
+#include "formats/records/codec.h"
+#include "plumbing/base/error.h"
+#include "plumbing/base/log.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr Micros kReadTimeout = 2 * kSecond;
+constexpr Micros kReadTimeoutPerBatch = 2 * kMillisecond;
+
+void AddToRequest(const PieceId& id, uint32_t index, pb::ReadRequest& request) {
+  pb::Piece* last = request.pieces().empty() ? nullptr : &*request.mutable_pieces()->rbegin();
+  if (last == nullptr || last->boot() != id.boot || last->span() != id.span || last->host() != id.host) {
+    last = request.add_pieces();
+    last->set_host(id.host);
+    last->set_span(id.span);
+    last->set_boot(id.boot);
+  }
+  last->add_batches(index);
+}
+
+// Files a batch under the ID in its own header, so no mistake by a collector can pass one off as another.
+void File(std::string bytes, bool heads_only, Fleet::Fetched& fetched) {
+  try {
+    const BatchHeader header = (heads_only ? CheckHead(bytes) : CheckBatch(bytes)).header;
+    fetched[header.piece][header.index] = std::move(bytes);
+  } catch (const Error& error) {
+    LogWarning("a collector sent a damaged batch", {{"cause", error.what()}});
+  }
+}
+
+}  // namespace
+
+Fleet::Fleet(CollectorSet collectors) {
+  for (CollectorLink& link : collectors) {
+    Member& member = members_.emplace_back();
+    member.name = std::move(link.name);
+    member.stub = pb::Collector::NewStub(link.channel);
+  }
+}
+
+Fleet::~Fleet() {
+  stragglers_.Shutdown();
+  void* tag = nullptr;
+  for (bool ok = false; stragglers_.Next(&tag, &ok);) Finished(tag);
+}
+
+std::unique_ptr<Fleet::Call> Fleet::Finished(void* tag) {
+  std::unique_ptr<Call> call(static_cast<Call*>(tag));
+  members_[call->position].silent = call->status.error_code() == grpc::DEADLINE_EXCEEDED;
+  return call;
+}
+
+void Fleet::CollectStragglers() {
+  void* tag = nullptr;
+  bool ok = false;
+  while (stragglers_.AsyncNext(&tag, &ok, gpr_inf_past(GPR_CLOCK_MONOTONIC)) ==
+         grpc::CompletionQueue::GOT_EVENT) {
+    Finished(tag);
+  }
+}
+
+std::vector<bool> Fleet::WhomToAwait() const {
+  std::vector<bool> awaited;
+  for (const Member& member : members_) awaited.push_back(!member.silent);
+  if (std::count(awaited.begin(), awaited.end(), true) == 0) awaited.flip();
+  return awaited;
+}
+
+// The holders take turns by span, which spreads the reads, and silent ones come last.
+std::vector<size_t> Fleet::HoldersInOrder(std::vector<size_t> holders, SpanId span,
+                                          const std::vector<bool>& responsive) const {
+  std::rotate(holders.begin(), holders.begin() + span % std::ssize(holders), holders.end());
+  std::stable_partition(holders.begin(), holders.end(), [&](size_t holder) { return responsive[holder]; });
+  return holders;
+}
+
+std::vector<std::string> Fleet::ReadFrom(size_t position, const pb::ReadRequest& request) {
+  Micros timeout = kReadTimeout;
+  for (const pb::Piece& piece : request.pieces()) timeout += piece.batches_size() * kReadTimeoutPerBatch;
+  const auto context = Within(timeout);
+  const auto reader = members_[position].stub->Read(context.get(), request);
+  std::vector<std::string> batches;
+  for (pb::ReadReply reply; reader->Read(&reply);) {
+    for (std::string& bytes : *reply.mutable_batches()) batches.push_back(std::move(bytes));
+  }
+  members_[position].silent = reader->Finish().error_code() == grpc::DEADLINE_EXCEEDED;
+  return batches;
+}
+
+Fleet::Fetched Fleet::Fetch(const std::vector<const PieceCopies*>& pieces, bool heads_only) {
+  const std::vector<bool> responsive = WhomToAwait();
+  Fetched fetched;
+  for (size_t attempt = 0;; ++attempt) {
+    std::map<size_t, pb::ReadRequest> requests;
+    for (const PieceCopies* piece : pieces) {
+      const auto& have = fetched[piece->id];
+      for (const auto& [index, holders] : piece->holders) {
+        if (attempt >= holders.size() || have.contains(index)) continue;
+        AddToRequest(piece->id, index,
+                     requests[HoldersInOrder(holders, piece->id.span, responsive)[attempt]]);
+      }
+    }
+    if (requests.empty()) return fetched;
+
+    const auto policy = requests.size() == 1 ? std::launch::deferred : std::launch::async;
+    std::vector<std::future<std::vector<std::string>>> reads;
+    for (auto& [position, request] : requests) {
+      request.set_heads_only(heads_only);
+      reads.push_back(std::async(policy, &Fleet::ReadFrom, this, position, std::cref(request)));
+    }
+    for (auto& read : reads) {
+      for (std::string& bytes : read.get()) File(std::move(bytes), heads_only, fetched);
+    }
+  }
+}
+
+}  // namespace ripplemap

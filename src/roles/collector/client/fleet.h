@@ -1,0 +1,107 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "plumbing/rpc/rpc.h"
+#include "proto/collector.grpc.pb.h"
+#include "roles/collector/client/collector_clocks.h"
+#include "roles/collector/client/collector_set.h"
+#include "roles/collector/client/listing.h"
+
+namespace ripplemap {
+
+// The calls behind SiteClient: asking all of a site's collectors at once, and reading batches from whichever
+// hold them. Thread-safe.
+class Fleet {
+ public:
+  template <typename Reply>
+  struct Answer {
+    grpc::Status status{grpc::DEADLINE_EXCEEDED, "it has not been answering"};
+    Reply reply;
+  };
+  template <typename Request, typename Reply>
+  using Method = std::unique_ptr<grpc::ClientAsyncResponseReader<Reply>> (pb::Collector::Stub::*)(
+      grpc::ClientContext*, const Request&, grpc::CompletionQueue*);
+  // By piece, then by batch index.
+  using Fetched = std::map<PieceId, std::map<uint32_t, std::string>>;
+
+  explicit Fleet(CollectorSet collectors);
+  ~Fleet();
+
+  const std::string& name(size_t position) const { return members_[position].name; }
+  CollectorClocks& clocks() { return clocks_; }
+
+  // Returns an answer for each collector. Silent ones are asked too, but not waited for unless all are
+  // silent.
+  template <typename Request, typename Reply>
+  std::vector<Answer<Reply>> AskAll(Method<Request, Reply> method, const Request& request);
+
+  // Reads the pieces' batches, or their heads, trying each holder in turn. Leaves out those it can't get.
+  Fetched Fetch(const std::vector<const PieceCopies*>& pieces, bool heads_only);
+
+ private:
+  static constexpr Micros kAskTimeout = kSecond;
+
+  struct Member {
+    std::string name;
+    std::unique_ptr<pb::Collector::Stub> stub;
+    std::atomic<bool> silent = false;
+  };
+
+  struct Call {
+    virtual ~Call() = default;
+    size_t position = 0;
+    std::unique_ptr<grpc::ClientContext> context = Within(kAskTimeout);
+    grpc::Status status;
+  };
+
+  template <typename Reply>
+  struct CallFor : Call {
+    std::unique_ptr<grpc::ClientAsyncResponseReader<Reply>> reader;
+    Reply reply;
+  };
+
+  // Takes over the call that a queue gave back, and notes whether its collector was silent.
+  std::unique_ptr<Call> Finished(void* tag);
+  void CollectStragglers();
+  std::vector<bool> WhomToAwait() const;
+  std::vector<size_t> HoldersInOrder(std::vector<size_t> holders, SpanId span,
+                                     const std::vector<bool>& responsive) const;
+  std::vector<std::string> ReadFrom(size_t position, const pb::ReadRequest& request);
+
+  std::deque<Member> members_;
+  CollectorClocks clocks_;
+  // For the calls that nobody waits for. No thread of its own polls it: in a collector, one that did would
+  // take turns with the event loop at reading the agents' sockets, and hand every message across.
+  grpc::CompletionQueue stragglers_;
+};
+
+template <typename Request, typename Reply>
+std::vector<Fleet::Answer<Reply>> Fleet::AskAll(Method<Request, Reply> method, const Request& request) {
+  CollectStragglers();
+  const std::vector<bool> awaited = WhomToAwait();
+  grpc::CompletionQueue queue;
+  for (size_t i = 0; i < members_.size(); ++i) {
+    auto* call = new CallFor<Reply>;
+    call->position = i;
+    call->reader =
+        (*members_[i].stub.*method)(call->context.get(), request, awaited[i] ? &queue : &stragglers_);
+    call->reader->Finish(&call->reply, &call->status, static_cast<Call*>(call));
+  }
+  queue.Shutdown();
+  std::vector<Answer<Reply>> answers(members_.size());
+  void* tag = nullptr;
+  for (bool ok = false; queue.Next(&tag, &ok);) {
+    const std::unique_ptr<Call> call = Finished(tag);
+    answers[call->position] = {call->status, std::move(static_cast<CallFor<Reply>&>(*call).reply)};
+  }
+  return answers;
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,100 @@
+#include "roles/collector/client/flow_lines.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <array>
+#include <nlohmann/json.hpp>
+
+#include "formats/records/resolve.h"
+
+namespace ripplemap {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::array kDirections = {"outbound", "inbound", "local"};
+constexpr std::array kKinds = {"connection", "trial", "pooled_request"};
+constexpr std::array kSources = {"agent", "injector", "exporter"};
+constexpr double kOddsScale = 65536;
+
+template <typename Enum>
+const char* NameOf(Enum value, const std::array<const char*, 3>& names) {
+  return names.at(static_cast<size_t>(value));
+}
+
+void AddStart(const Endpoints& ends, Micros start, const Coin& coin, Json& line) {
+  line["src_port"] = ends.client_port;
+  line["start"] = absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::FromUnixMicros(start), absl::UTCTimeZone());
+  if (!coin.flipped()) return;
+  line["trial"] = {{"odds", coin.odds / kOddsScale}, {"hold_us", coin.hold_us}, {"marked", coin.marked}};
+}
+
+class LineWriter {
+ public:
+  LineWriter(const BatchHeader& header, bool complete, const FlowLineOptions& options)
+      : header_(header),
+        complete_(complete),
+        options_(options),
+        reporter_(options.catalog == nullptr ? kNoHost : options.catalog->FindHost(header.piece.host)) {}
+
+  // `details` adds the fields of the record's kind.
+  template <typename Details>
+  void Add(const char* kind, const Endpoints& ends, Direction direction, const Details& details) {
+    const Catalog* catalog = options_.catalog;
+    const Parties parties =
+        catalog == nullptr ? Parties{} : ResolveParties(*catalog, reporter_, ends, direction);
+    if (options_.service != kNoService && parties.service != options_.service) return;
+    Json line = {{"kind", kind},
+                 {"host", header_.piece.host},
+                 {"direction", NameOf(direction, kDirections)},
+                 {"src", ends.client.ToString()},
+                 {"dst", ends.server.ToString()},
+                 {"dst_port", ends.server_port}};
+    details(line);
+    if (parties.client != kNoHost) line["src_host"] = catalog->host(parties.client).name();
+    if (parties.server != kNoHost) line["dst_host"] = catalog->host(parties.server).name();
+    if (parties.service != kNoService) line["service"] = catalog->service(parties.service).name();
+    line["source"] = NameOf(header_.source, kSources);
+    line["span"] = header_.piece.span;
+    line["boot"] = fmt::format("{:016x}", header_.piece.boot);
+    line["batch"] = header_.index;
+    line["complete"] = complete_;
+    text_.append(line.dump(-1, ' ', false, Json::error_handler_t::replace)).push_back('\n');
+  }
+
+  std::string Finish() && { return std::move(text_); }
+
+ private:
+  const BatchHeader& header_;
+  const bool complete_;
+  const FlowLineOptions& options_;
+  const HostId reporter_;
+  std::string text_;
+};
+
+}  // namespace
+
+std::string FlowLines(const Batch& batch, bool complete, const FlowLineOptions& options) {
+  LineWriter out(batch.header, complete, options);
+  for (const FlowRecord& flow : batch.flows) {
+    out.Add(NameOf(flow.kind, kKinds), flow.ends, flow.direction, [&](Json& line) {
+      AddStart(flow.ends, flow.start, flow.coin, line);
+      line["duration_us"] = flow.duration_us == Connection::kStillOpen ? Json() : Json(flow.duration_us);
+    });
+  }
+  if (!options.everything) return std::move(out).Finish();
+  for (const ReplyRecord& reply : batch.replies) {
+    out.Add("reply_trial", reply.ends, Direction::kInbound, [&](Json& line) {
+      AddStart(reply.ends, reply.start, reply.coin, line);
+      line["reply_after_us"] = reply.reply_after_us;
+    });
+  }
+  for (const CensusRecord& entry : batch.census) {
+    out.Add(entry.udp ? "udp" : "open", {entry.client, entry.server, 0, entry.server_port}, entry.direction,
+            [&](Json& line) { line["count"] = entry.count; });
+  }
+  return std::move(out).Finish();
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "engine/catalog/catalog.h"
+#include "formats/records/batch.h"
+
+namespace ripplemap {
+
+struct FlowLineOptions {
+  const Catalog* catalog = nullptr;  // adds names
+  ServiceId service = kNoService;    // only connections to it; needs the catalog
+  bool everything = false;           // reply trials and the census too
+};
+
+// A line of JSON for each record, with the fields that docs/collector.md lists.
+std::string FlowLines(const Batch& batch, bool complete, const FlowLineOptions& options);
+
+}  // namespace ripplemap

@@ -1,0 +1,38 @@
+// Reads stored records back, for operators.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "formats/records/batch.h"
+#include "roles/collector/client/collector_set.h"
+
+namespace ripplemap {
+
+struct FlowQuery {
+  // Connections that started from `from` up to but not including `until`, by their host's record clock.
+  Micros from = 0;
+  Micros until = 0;
+  // If not empty, only what the hosts that it accepts recorded.
+  std::function<bool(const std::string& host)> hosts;
+  // Go on even if some acknowledged records may be out of reach.
+  bool partial = false;
+};
+
+struct FlowQueryReport {
+  uint64_t pieces = 0;
+  uint64_t incomplete_pieces = 0;   // not sealed yet, or with drops; their records are given all the same
+  std::vector<std::string> doubts;  // why records may be missing; only with `partial`
+};
+
+// Gives `visit` each stored batch once, span by span within each site, less its flows and reply trials from
+// outside the period and the census of spans outside it. ResolveParties names a record's ends.
+// Every acknowledged record is on two collectors, so the answer is whole unless two of a site's are out of
+// reach or catching up. Then it throws Error.
+FlowQueryReport QueryFlows(const std::map<std::string, CollectorSet>& sites, const FlowQuery& query,
+                           const std::function<void(const Batch& batch, bool complete)>& visit);
+
+}  // namespace ripplemap

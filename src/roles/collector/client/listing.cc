@@ -1,0 +1,64 @@
+#include "roles/collector/client/listing.h"
+
+#include <algorithm>
+
+namespace ripplemap {
+namespace {
+
+const PieceCopies* FindComplete(const std::vector<PieceCopies>& pieces, Source source) {
+  const auto found = std::ranges::find_if(
+      pieces, [&](const PieceCopies& piece) { return piece.source == source && piece.complete(); });
+  return found == pieces.end() ? nullptr : &*found;
+}
+
+PieceCopies& FindOrAdd(std::vector<PieceCopies>& pieces, const pb::Piece& piece) {
+  const auto place =
+      std::ranges::lower_bound(pieces, piece.boot(), {}, [](const PieceCopies& p) { return p.id.boot; });
+  if (place != pieces.end() && place->id.boot == piece.boot()) return *place;
+  return *pieces.insert(place, {.id = {piece.span(), piece.host(), piece.boot()},
+                                .source = static_cast<Source>(piece.source())});
+}
+
+}  // namespace
+
+bool PieceCopies::complete() const {
+  return sealed_batches > 0 && !lossy && holders.size() == sealed_batches &&
+         holders.rbegin()->first == sealed_batches - 1;
+}
+
+const PieceCopies* HostSpanCopies::flows() const {
+  const PieceCopies* agent = FindComplete(pieces, Source::kAgent);
+  return agent != nullptr ? agent : FindComplete(pieces, Source::kExporter);
+}
+
+const PieceCopies* HostSpanCopies::trials() const {
+  const PieceCopies* agent = FindComplete(pieces, Source::kAgent);
+  return agent != nullptr ? agent : FindComplete(pieces, Source::kInjector);
+}
+
+SpanState HostSpanCopies::state() const {
+  const auto lost_flows = [](const PieceCopies& p) { return p.source != Source::kInjector && p.lossy; };
+  const auto awaited_trials = [](const PieceCopies& p) { return p.source == Source::kInjector && !p.lossy; };
+  if (flows() == nullptr)
+    return std::ranges::any_of(pieces, lost_flows) ? SpanState::kLost : SpanState::kPending;
+  if (trials() == nullptr && std::ranges::any_of(pieces, awaited_trials)) return SpanState::kPending;
+  return SpanState::kComplete;
+}
+
+void Listing::Merge(size_t position, const pb::Inventory& inventory) {
+  for (const pb::Piece& piece : inventory.pieces()) {
+    PieceCopies& copies = FindOrAdd(host_spans[{piece.span(), piece.host()}].pieces, piece);
+    copies.sealed_batches = std::max(copies.sealed_batches, piece.sealed_batches());
+    copies.lossy |= piece.lossy();
+    copies.has_replies |= piece.has_replies();
+    copies.records = std::max(copies.records, piece.records());
+    for (const uint32_t index : piece.batches()) copies.holders[index].push_back(position);
+  }
+}
+
+SpanState Listing::StateOf(SpanId span, const std::string& host) const {
+  const auto found = host_spans.find({span, host});
+  return found == host_spans.end() ? SpanState::kPending : found->second.state();
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "formats/records/batch.h"
+#include "proto/collector.pb.h"
+
+namespace ripplemap {
+
+// One piece, as all the collectors that answered hold it together.
+struct PieceCopies {
+  PieceId id;
+  Source source = Source::kAgent;
+  uint32_t sealed_batches = 0;  // 0 until the seal is found
+  bool lossy = false;
+  bool has_replies = false;
+  uint64_t records = 0;  // flows; too low if no one collector holds all the batches
+  // By batch index, the positions of the collectors that hold it.
+  std::map<uint32_t, std::vector<size_t>> holders;
+
+  // Sealed with no drops, and every batch in the seal is stored.
+  bool complete() const;
+};
+
+enum class SpanState : uint8_t {
+  kPending,   // not sealed, or some batch is out of reach; it may yet become complete
+  kComplete,  // safe to test
+  kLost,      // its source dropped records or didn't watch all of it; it must never be tested
+};
+
+// All that is known about one host in one span.
+struct HostSpanCopies {
+  std::vector<PieceCopies> pieces;  // by boot
+
+  SpanState state() const;
+  // The complete piece with the host's flows, and the one with its trials, or null. An agent's piece is both.
+  const PieceCopies* flows() const;
+  const PieceCopies* trials() const;
+};
+
+// What one site's collectors held for some spans at one moment. A collector that is down, stale or damaged
+// can only make a span look pending: completeness is proved from seals, never taken from a collector's word.
+struct Listing {
+  std::map<std::pair<SpanId, std::string>, HostSpanCopies> host_spans;  // by span, then host name
+  std::vector<std::string> unreachable;                                 // collectors, by name
+  std::vector<std::string> catching_up;
+
+  // Adds what the collector at `position` holds.
+  void Merge(size_t position, const pb::Inventory& inventory);
+
+  SpanState StateOf(SpanId span, const std::string& host) const;
+};
+
+}  // namespace ripplemap

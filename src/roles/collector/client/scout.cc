@@ -1,0 +1,43 @@
+#include "roles/collector/client/scout.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "plumbing/base/clock.h"
+
+namespace ripplemap {
+
+void Scout::Ask(const std::shared_ptr<grpc::Channel>& collector, pb::AgentMessage heartbeat, Tell tell) {
+  if (waiting() || collector != collector_) Close();
+  unsent_ = std::move(heartbeat);
+  tell_ = std::move(tell);
+  asked_at_ = SystemClock().Steady();
+  if (stream_) return Send();
+  const auto on_message = [this](const pb::CollectorMessage& message, const auto& receipt) {
+    if (!receipt) return;
+    Finish(SystemClock().Steady() - asked_at_ + std::clamp<Micros>(message.backlog_us(), 0, kHour));
+  };
+  const auto on_end = [this](const std::string&) {
+    stream_.reset();
+    Finish(std::nullopt);
+  };
+  collector_ = collector;
+  stream_ = ReportStream::Open(loop_, collector, {[this] { Send(); }, on_message, on_end});
+}
+
+void Scout::Close() {
+  if (stream_) std::exchange(stream_, nullptr)->Close();
+  tell_ = nullptr;
+}
+
+void Scout::Send() {
+  if (!unsent_ || !stream_->writable()) return;
+  stream_->Write(*unsent_, {});
+  unsent_.reset();
+}
+
+void Scout::Finish(std::optional<Micros> delay) {
+  if (tell_) std::exchange(tell_, nullptr)(delay);
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "roles/collector/client/report_stream.h"
+
+namespace ripplemap {
+
+// Asks a collector how long batches would wait there, with a heartbeat on a stream of its own. Use it only on
+// the loop's thread, and Close it before it is destroyed.
+class Scout {
+ public:
+  // The time that the answer took, plus the backlog that it reported. Nothing if the collector refused.
+  using Tell = std::function<void(std::optional<Micros> delay)>;
+
+  explicit Scout(EventLoop& loop) : loop_(loop) {}
+
+  // Gives up any question that is open. Asking the same collector again costs it no new stream.
+  void Ask(const std::shared_ptr<grpc::Channel>& collector, pb::AgentMessage heartbeat, Tell tell);
+  bool waiting() const { return tell_ != nullptr; }
+  void Close();
+
+ private:
+  void Send();
+  void Finish(std::optional<Micros> delay);
+
+  EventLoop& loop_;
+  std::shared_ptr<grpc::Channel> collector_;
+  std::shared_ptr<ReportStream> stream_;
+  std::optional<pb::AgentMessage> unsent_;
+  Tell tell_;
+  Micros asked_at_ = 0;
+};
+
+}  // namespace ripplemap

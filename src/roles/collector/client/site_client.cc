@@ -1,0 +1,162 @@
+#include "roles/collector/client/site_client.h"
+
+#include <algorithm>
+#include <iterator>
+#include <map>
+#include <utility>
+
+#include "formats/records/codec.h"
+#include "plumbing/base/error.h"
+#include "plumbing/base/log.h"
+#include "roles/collector/client/fleet.h"
+
+namespace ripplemap {
+namespace {
+
+using Stub = pb::Collector::Stub;
+
+// All of a piece's reply trials, or none: which batch a trial is in can depend on its coin.
+std::vector<ReplyRecord> RepliesOf(const PieceCopies& piece, const std::map<uint32_t, std::string>& heads) {
+  std::vector<ReplyRecord> replies;
+  if (heads.size() != piece.holders.size()) return replies;
+  try {
+    for (const auto& [index, head] : heads)
+      std::ranges::copy(DecodeReplies(head), std::back_inserter(replies));
+  } catch (const Error& error) {
+    LogWarning("reply trials can't be decoded", {{"host", piece.id.host}, {"cause", error.what()}});
+    replies.clear();
+  }
+  return replies;
+}
+
+// A collector whose clock was unknown has taken the plans as stale, so they are sent once more.
+template <typename Request>
+auto AskWithDeadlines(Fleet& fleet, Fleet::Method<Request, pb::PlanPushReply> method, Request request,
+                      Micros made_at) {
+  for (bool first = true;; first = false) {
+    const auto deadlines = fleet.clocks().Translate(made_at + request.fresh_for_us());
+    request.mutable_deadlines()->Assign(deadlines.begin(), deadlines.end());
+    auto answers = fleet.AskAll(method, request);
+    bool news = false;
+    for (size_t i = 0; i < answers.size(); ++i) {
+      if (answers[i].status.ok())
+        news |= fleet.clocks().Note(i, answers[i].reply.now(), SystemClock().Steady());
+    }
+    if (!first || !news) return answers;
+  }
+}
+
+}  // namespace
+
+SiteClient::SiteClient(CollectorSet collectors) : fleet_(std::make_unique<Fleet>(std::move(collectors))) {}
+
+SiteClient::~SiteClient() = default;
+
+Listing SiteClient::List(SpanId first, SpanId end, const std::string& host) {
+  pb::ListRequest request;
+  request.set_first_span(first);
+  request.set_end_span(end);
+  request.set_host(host);
+  const auto answers = fleet_->AskAll(&Stub::AsyncList, request);
+  Listing listing;
+  for (size_t i = 0; i < answers.size(); ++i) {
+    if (!answers[i].status.ok()) {
+      listing.unreachable.push_back(fleet_->name(i));
+      continue;
+    }
+    if (!answers[i].reply.caught_up()) listing.catching_up.push_back(fleet_->name(i));
+    listing.Merge(i, answers[i].reply);
+  }
+  if (listing.unreachable.size() == answers.size()) {
+    if (answers.empty()) throw Error("the site has no collectors");
+    throw Error("no collector answers; {}: {}", fleet_->name(0), answers[0].status.error_message());
+  }
+  return listing;
+}
+
+std::vector<Batch> SiteClient::ReadPiece(const PieceCopies& piece) {
+  Fleet::Fetched fetched = fleet_->Fetch({&piece}, false);
+  const auto& found = fetched[piece.id];
+  std::vector<Batch> batches;
+  for (const auto& [index, holders] : piece.holders) {
+    if (!found.contains(index)) {
+      throw Error("no copy of batch {} of {} in span {} can be read now", index, piece.id.host,
+                  piece.id.span);
+    }
+    batches.push_back(DecodeBatch(found.at(index)));
+  }
+  return batches;
+}
+
+HostSpan SiteClient::ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) {
+  const std::string& name = catalog.host(host).name();
+  if (listing.StateOf(span, name) != SpanState::kComplete)
+    throw Error("span {} of {} is incomplete", span, name);
+  const HostSpanCopies& copies = listing.host_spans.at({span, name});
+  std::vector<Batch> batches = ReadPiece(*copies.flows());
+  if (copies.trials() != nullptr && copies.trials() != copies.flows()) {
+    std::ranges::move(ReadPiece(*copies.trials()), std::back_inserter(batches));
+  }
+  return ResolveHostSpan(catalog, host, span, batches);
+}
+
+ReplyTrialsByClient SiteClient::ReadReplyTrials(const Listing& listing, const Catalog& catalog, SpanId span) {
+  std::vector<const PieceCopies*> pieces;
+  const auto end = listing.host_spans.lower_bound({span + 1, ""});
+  for (auto entry = listing.host_spans.lower_bound({span, ""}); entry != end; ++entry) {
+    const PieceCopies* piece = entry->second.trials();
+    if (piece == nullptr || !piece->has_replies || catalog.FindHost(piece->id.host) == kNoHost) continue;
+    pieces.push_back(piece);
+  }
+  Fleet::Fetched heads = fleet_->Fetch(pieces, true);
+  ReplyTrialsByClient trials;
+  for (const PieceCopies* piece : pieces) {
+    ResolveReplies(catalog, catalog.FindHost(piece->id.host), RepliesOf(*piece, heads[piece->id]), trials);
+  }
+  return trials;
+}
+
+int SiteClient::PushPlans(const pb::PlanPush& push, Micros made_at) {
+  int accepted = 0;
+  for (const auto& answer : AskWithDeadlines(*fleet_, &Stub::AsyncPushPlans, push, made_at)) {
+    if (!answer.status.ok()) continue;
+    if (answer.reply.fence() > push.fence()) {
+      throw Error("plans refused: fencing number {} has been replaced by {}", push.fence(),
+                  answer.reply.fence());
+    }
+    accepted += answer.reply.accepted();
+  }
+  return accepted;
+}
+
+bool SiteClient::RenewPlans(const pb::PlanRenewal& renewal, Micros made_at) {
+  auto answers = AskWithDeadlines(*fleet_, &Stub::AsyncRenewPlans, renewal, made_at);
+  std::erase_if(answers, [](const auto& answer) { return !answer.status.ok(); });
+  return !answers.empty() &&
+         std::ranges::all_of(answers, [](const auto& answer) { return answer.reply.accepted(); });
+}
+
+std::vector<pb::AgentState> SiteClient::Agents() {
+  std::map<std::string, pb::AgentState> latest;
+  for (const auto& answer : fleet_->AskAll(&Stub::AsyncGetAgents, pb::AgentsRequest())) {
+    for (const pb::AgentState& agent : answer.reply.agents()) {
+      pb::AgentState& known = latest.try_emplace(agent.host(), agent).first->second;
+      if (agent.silent_for_us() < known.silent_for_us()) known = agent;
+    }
+  }
+  std::vector<pb::AgentState> agents;
+  for (auto& [host, agent] : latest) agents.push_back(std::move(agent));
+  return agents;
+}
+
+std::vector<CollectorStatus> SiteClient::Collectors() {
+  std::vector<CollectorStatus> statuses;
+  for (auto& answer : fleet_->AskAll(&Stub::AsyncGetState, pb::StateRequest())) {
+    std::string error = answer.status.error_message();
+    if (!answer.status.ok() && error.empty()) error = "the call failed";
+    statuses.push_back({fleet_->name(statuses.size()), std::move(error), std::move(answer.reply)});
+  }
+  return statuses;
+}
+
+}  // namespace ripplemap

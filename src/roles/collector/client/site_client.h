@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "engine/catalog/catalog.h"
+#include "engine/span/host_span.h"
+#include "formats/records/batch.h"
+#include "formats/records/resolve.h"
+#include "plumbing/base/clock.h"
+#include "proto/collector.pb.h"
+#include "roles/collector/client/collector_set.h"
+#include "roles/collector/client/listing.h"
+
+namespace ripplemap {
+
+class Fleet;
+
+struct CollectorStatus {
+  std::string name;
+  std::string error;  // why it didn't answer; empty if it did
+  pb::CollectorState state;
+};
+
+// One site's collectors, as detectors, controllers and operators use them. Thread-safe. Every call blocks,
+// asks the collectors in parallel, and gives up on a silent one after a second or so. Once a collector has
+// been silent, calls stop waiting for it until it answers again.
+//
+// A detector lists a span, calls ReadReplyTrials once for it on every site's client, and then, for each
+// complete host that it is to analyse, calls ReadHostSpan and appends that host's reply trials.
+class SiteClient {
+ public:
+  static constexpr SpanId kMaxListedSpans = 12;
+
+  explicit SiteClient(CollectorSet collectors);
+  ~SiteClient();
+
+  // What is stored for spans first to end - 1, for one host or for all. Throws Error if no collector answers.
+  Listing List(SpanId first, SpanId end, const std::string& host = {});
+
+  // The host's complete records, resolved against the catalog, with `reply_trials` left empty. Throws Error
+  // if the listing doesn't show the span complete, or if no copy of some batch can be read now.
+  HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span);
+
+  // The reply trials that this site's servers made in the span, each once, by client host in any site. It
+  // leaves out all of a server's trials unless its span is complete and can be read.
+  ReplyTrialsByClient ReadReplyTrials(const Listing& listing, const Catalog& catalog, SpanId span);
+
+  // Every batch that the listing shows for the piece, complete or not. Throws Error if one can't be read.
+  std::vector<Batch> ReadPiece(const PieceCopies& piece);
+
+  // Sends the site's plans to every collector, each of which passes changes on to its agents at once.
+  // Returns how many took them. Throws Error if one has seen a higher fencing number.
+  // Their freshness counts from `made_at`, by the steady clock.
+  int PushPlans(const pb::PlanPush& push, Micros made_at = SystemClock().Steady());
+  // Keeps pushed plans fresh without sending them again. Returns false if they must be pushed after all,
+  // because some collector that answers lacks them, or none answers.
+  bool RenewPlans(const pb::PlanRenewal& renewal, Micros made_at = SystemClock().Steady());
+
+  // The latest word from each agent that some collector has heard from, by host name.
+  std::vector<pb::AgentState> Agents();
+
+  // In the order given to the constructor.
+  std::vector<CollectorStatus> Collectors();
+
+ private:
+  std::unique_ptr<Fleet> fleet_;
+};
+
+}  // namespace ripplemap

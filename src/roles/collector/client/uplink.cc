@@ -1,0 +1,258 @@
+#include "roles/collector/client/uplink.h"
+
+#include <absl/random/random.h>
+
+#include <algorithm>
+#include <atomic>
+#include <deque>
+#include <optional>
+#include <utility>
+
+#include "formats/records/codec.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/error.h"
+#include "roles/collector/client/report_stream.h"
+#include "roles/collector/client/scout.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr Micros kHeartbeat = 500 * kMillisecond;
+constexpr Micros kPatience = kSecond;
+constexpr Micros kScoutPatience = 3 * kSecond;
+constexpr Micros kLeastScoutPause = kPatience / 4;
+constexpr Micros kPauseAfterRound = 200 * kMillisecond;
+constexpr Micros kLookAheadInterval = 8 * kSecond;
+// A message takes batches until it is this long.
+constexpr size_t kMessageBytes = 1 << 20;
+// Or until it has about a minute of them: each minute that a backlog touches costs the collector a sync.
+constexpr int kMessageBatches = 64;
+static_assert(kMessageBytes + kMaxBatchBytes < Uplink::kMaxMessageBytes);
+
+Micros Now() { return SystemClock().Steady(); }
+
+void Close(std::shared_ptr<ReportStream>& stream) {
+  if (stream) std::exchange(stream, nullptr)->Close();
+}
+
+}  // namespace
+
+// Lives on the loop's thread, but for `host` and `bytes`.
+class Uplink::Sender {
+ public:
+  Sender(EventLoop& event_loop, std::string name, CollectorSet collectors, Listener listener)
+      : loop(event_loop), host(std::move(name)), listener_(std::move(listener)) {
+    if (collectors.empty()) throw Error("{} has no collectors to report to", host);
+    for (const size_t position : RankCollectors(collectors, host)) ranked_.push_back(collectors[position]);
+  }
+
+  // Returns false once stopped.
+  bool Tick() {
+    if (stopped_) return false;
+    const Micros now = Now();
+    if (!stream_ && now >= connect_at_) Connect();
+    if (!stream_) return true;
+    if (stream_->Silence(now) > kPatience) {
+      if (now >= scout_at_) LookForQuicker();
+    } else if (may_return_ && sent_ == acknowledged_) {
+      rank_ = 0;
+      Connect();
+    } else if (failures_ == 0 && now >= look_ahead_at_) {
+      LookAhead();
+    }
+    Pump();
+    return true;
+  }
+
+  void Stop() {
+    stopped_ = true;
+    Close(stream_);
+    scout_.Close();
+  }
+
+  void Add(std::string batch, Micros given_at) {
+    queue_.push_back({std::move(batch), given_at});
+    Pump();
+  }
+
+  void SetHealth(pb::AgentHealth health) {
+    health_ = std::move(health);
+    health_sent_ = false;
+  }
+
+  EventLoop& loop;
+  const std::string host;
+  std::atomic<size_t> bytes = 0;
+
+ private:
+  struct Queued {
+    std::string batch;
+    Micros given_at = 0;
+  };
+
+  void Connect() {
+    Close(stream_);
+    StopScouting();
+    may_return_ = false;
+    welcome_ = failures_ == 0;
+    sent_ = acknowledged_;
+    health_sent_ = false;
+    offered_plan_.reset();
+    look_ahead_at_ = Now() + absl::Uniform<Micros>(absl::BitGen(), kSecond, kLookAheadInterval);
+    stream_ = ReportStream::Open(
+        loop, ranked_[rank_].channel,
+        {.on_writable = [this] { Pump(); },
+         .on_message = [this](auto& message, auto receipt) { OnMessage(message, receipt); },
+         .on_end = [this](const std::string& why) { MoveOn(why); }});
+  }
+
+  void MoveOn(const std::string& why) {
+    listener_.on_failure(ranked_[rank_].name, why);
+    Close(stream_);
+    scout_.Close();
+    rank_ = (rank_ + 1) % ranked_.size();
+    if (++failures_ % ranked_.size() != 0) return Connect();
+    connect_at_ = Now() + kPauseAfterRound;
+  }
+
+  // Connects to the next collector before it is needed. Otherwise a failure would be followed by a handshake
+  // from every agent that it affects, just when the remaining collectors are busiest.
+  void LookAhead() {
+    look_ahead_at_ = Now() + kLookAheadInterval;
+    ranked_[(rank_ + 1) % ranked_.size()].channel->GetState(/*try_to_connect=*/true);
+    if (rank_ == 0) return;
+    scout_.Ask(ranked_[0].channel, Heartbeat(), [this](std::optional<Micros> delay) {
+      may_return_ = delay && *delay < kPatience / 4;
+      scout_.Close();
+    });
+  }
+
+  // Leaving means sending the batches again, which would add to an overload. So it is only for a collector
+  // that is twice as quick. The next one is asked for as long as it answers, since any other needs a
+  // handshake. A lone collector is asked on a second stream.
+  void LookForQuicker() {
+    if (scout_at_ != 0 && scout_.waiting()) ++passed_over_;
+    const size_t rank = (rank_ + 1 + passed_over_ % std::max<size_t>(ranked_.size() - 1, 1)) % ranked_.size();
+    scout_at_ = Now() + kScoutPatience;
+    scout_.Ask(ranked_[rank].channel, Heartbeat(), [this, rank](std::optional<Micros> delay) {
+      const Micros silence = stream_->Silence(Now());
+      const Micros too_soon_by = delay ? 2 * *delay - silence : 0;
+      if (delay && too_soon_by < 0) {
+        listener_.on_failure(ranked_[rank_].name, "it stopped answering");
+        rank_ = rank;
+        return Connect();
+      }
+      passed_over_ += delay ? 0 : 1;
+      scout_at_ = Now() + std::clamp(std::min(too_soon_by, silence / 2), kLeastScoutPause, kScoutPatience);
+    });
+  }
+
+  void StopScouting() {
+    scout_.Close();
+    scout_at_ = 0;
+    passed_over_ = 0;
+  }
+
+  pb::AgentMessage Heartbeat() const {
+    pb::AgentMessage heartbeat;
+    if (health_) *heartbeat.mutable_health() = *health_;
+    return heartbeat;
+  }
+
+  void Pump() {
+    if (!stream_ || !stream_->writable()) return;
+    const Micros now = Now();
+    const uint64_t end = acknowledged_ + queue_.size();
+    const uint64_t limit = welcome_ ? end : sent_;
+    if (sent_ == limit && (!stream_->idle() || now - stream_->last_sent_at() < kHeartbeat)) return;
+    pb::AgentMessage message;
+    for (size_t size = 0; sent_ < limit && size < kMessageBytes && message.batches_size() < kMessageBatches;
+         ++sent_) {
+      message.add_batches(queue_[sent_ - acknowledged_].batch);
+      size += message.batches().rbegin()->size();
+    }
+    if (health_ && !std::exchange(health_sent_, true)) *message.mutable_health() = *health_;
+    stream_->Write(message, {sent_, sent_ < end ? queue_[sent_ - acknowledged_].given_at : now});
+  }
+
+  void OnMessage(pb::CollectorMessage& message, std::optional<ReportStream::Receipt> receipt) {
+    TakePlan(message);
+    if (!receipt) return;
+    welcome_ = true;
+    if (scout_at_ != 0) StopScouting();
+    if (receipt->batches > acknowledged_ || queue_.empty()) failures_ = 0;
+    for (; acknowledged_ < receipt->batches; ++acknowledged_) {
+      bytes -= queue_.front().batch.size();
+      queue_.pop_front();
+    }
+    listener_.on_acknowledged(acknowledged_, receipt->covers_until);
+    Pump();
+  }
+
+  // A collector that the controller can't reach may hold an older push than the last collector did.
+  void TakePlan(pb::CollectorMessage& message) {
+    if (message.has_plan()) offered_plan_ = std::move(*message.mutable_plan());
+    const std::pair push(message.fence(), message.push_serial());
+    if (push < newest_push_) return;
+    newest_push_ = push;
+    if (offered_plan_) {
+      std::string plan = offered_plan_->SerializeAsString();
+      if (plan != plan_) listener_.on_plan(*offered_plan_);
+      plan_ = std::move(plan);
+      offered_plan_.reset();
+    }
+    if (plan_) listener_.on_plan_fresh(stream_->answered_sent_at() + message.fresh_for_us());
+  }
+
+  Listener listener_;
+  CollectorSet ranked_;
+  size_t rank_ = 0;
+  std::shared_ptr<ReportStream> stream_;
+  // After a failure, batches wait until a heartbeat is answered: a collector that refuses is spared them.
+  bool welcome_ = true;
+  Micros connect_at_ = 0;
+  size_t failures_ = 0;  // since the last progress
+  Scout scout_{loop};    // asks only while there is a `stream_`
+  Micros scout_at_ = 0;  // when to ask again for a quicker collector; 0 until the first time
+  size_t passed_over_ = 0;
+  Micros look_ahead_at_ = 0;
+  bool may_return_ = false;  // to the preferred collector, once no batch is in flight
+  bool stopped_ = false;
+
+  std::deque<Queued> queue_;
+  uint64_t acknowledged_ = 0;
+  uint64_t sent_ = 0;
+  std::optional<pb::AgentHealth> health_;
+  bool health_sent_ = false;
+
+  std::optional<std::string> plan_;
+  std::optional<pb::HostPlan> offered_plan_;
+  std::pair<uint64_t, uint64_t> newest_push_;
+};
+
+Uplink::Uplink(EventLoop& loop, const std::string& host, CollectorSet collectors, Listener listener)
+    : sender_(std::make_shared<Sender>(loop, host, std::move(collectors), std::move(listener))) {
+  loop.Repeat([sender = sender_] { return sender->Tick(); });
+}
+
+Uplink::~Uplink() {
+  sender_->loop.Run([this] { sender_->Stop(); });
+}
+
+void Uplink::Send(std::string batch) {
+  const std::string host = CheckBatch(batch).header.piece.host;
+  if (host != sender_->host) throw Error("{} can't report a batch of {}", sender_->host, host);
+  sender_->bytes += batch.size();
+  sender_->loop.Post([sender = sender_, bytes = std::move(batch), now = Now()]() mutable {
+    sender->Add(std::move(bytes), now);
+  });
+}
+
+void Uplink::SetHealth(pb::AgentHealth health) {
+  sender_->loop.Post(
+      [sender = sender_, copy = std::move(health)]() mutable { sender->SetHealth(std::move(copy)); });
+}
+
+size_t Uplink::unacknowledged_bytes() const { return sender_->bytes; }
+
+}  // namespace ripplemap

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "plumbing/base/time.h"
+#include "proto/collector.pb.h"
+#include "roles/collector/client/collector_set.h"
+#include "roles/collector/client/event_loop.h"
+
+namespace ripplemap {
+
+// An agent's connection to its site's collectors. It streams batches in order to the host's preferred
+// collector. When that one fails or refuses, or is silent for a second while another is quicker, it moves on
+// and sends again what was not acknowledged. When there is nothing to send, it sends two heartbeats a second.
+// Thread-safe. It keeps unacknowledged batches in memory, so the caller bounds them by
+// unacknowledged_bytes().
+class Uplink {
+ public:
+  // Collectors end a stream that has more unacknowledged messages, or a longer one.
+  static constexpr size_t kWindow = 8;
+  static constexpr size_t kMaxMessageBytes = 4 << 20;
+
+  // Called on the loop's thread, and never after the destructor has returned. Times are by
+  // SystemClock().Steady().
+  struct Listener {
+    // The first `batches` given to Send are durable. So is every batch given to it before `sent_at`, which
+    // heartbeats move on too.
+    std::function<void(uint64_t batches, Micros sent_at)> on_acknowledged = [](uint64_t, Micros) {};
+    // The plan has changed. Plans from a controller with a lower fencing number than one seen are dropped.
+    std::function<void(const pb::HostPlan& plan)> on_plan = [](const pb::HostPlan&) {};
+    // The last plan is fresh until then, and no longer. It may move back.
+    std::function<void(Micros until)> on_plan_fresh = [](Micros) {};
+    std::function<void(const std::string& collector, const std::string& why)> on_failure =
+        [](const std::string&, const std::string&) {};
+  };
+
+  // `loop` must outlive the uplink, and may serve many.
+  Uplink(EventLoop& loop, const std::string& host, CollectorSet collectors, Listener listener);
+  ~Uplink();
+
+  // Throws Error unless `batch` is an intact batch of this host.
+  void Send(std::string batch);
+  // Goes out with the next message.
+  void SetHealth(pb::AgentHealth health);
+  size_t unacknowledged_bytes() const;
+
+ private:
+  class Sender;
+  std::shared_ptr<Sender> sender_;
+};
+
+}  // namespace ripplemap

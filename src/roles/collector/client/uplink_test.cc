@@ -1,0 +1,109 @@
+// The uplink against scripted collectors. src/roles/collector/server has its tests against real ones.
+#include "roles/collector/client/uplink.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <atomic>
+#include <optional>
+
+#include "formats/records/codec.h"
+#include "formats/records/testing/sample_batch.h"
+#include "plumbing/rpc/rpc.h"
+#include "proto/collector.grpc.pb.h"
+#include "roles/collector/testing/test_site.h"
+
+namespace ripplemap {
+namespace {
+
+class ScriptedCollector final : public pb::Collector::Service {
+ public:
+  enum class State {
+    kOverloaded,  // answers heartbeats, with a long backlog, but no batch
+    kRefusing,
+    kWell,
+  };
+
+  grpc::Status Report(grpc::ServerContext*,
+                      grpc::ServerReaderWriter<pb::CollectorMessage, pb::AgentMessage>* stream) override {
+    bool stuck = false;
+    for (pb::AgentMessage message; stream->Read(&message);) {
+      batches += message.batches_size();
+      heartbeats += message.batches().empty() ? 1 : 0;
+      const State now = state;
+      if (now == State::kRefusing) return {grpc::UNAVAILABLE, "refused"};
+      stuck |= now == State::kOverloaded && message.batches_size() > 0;
+      if (stuck) continue;
+      pb::CollectorMessage answer;
+      answer.set_acknowledged(message.serial());
+      answer.set_backlog_us(now == State::kWell ? 0 : kHour);
+      stream->Write(answer);
+    }
+    return grpc::Status::OK;
+  }
+
+  std::atomic<State> state = State::kWell;
+  std::atomic<int> heartbeats = 0;
+  std::atomic<int> batches = 0;
+};
+
+using State = ScriptedCollector::State;
+
+class UplinkTest : public testing::Test {
+ protected:
+  void SendOneBatch(State everywhere) {
+    CollectorSet links;
+    for (size_t i = 0; i < collectors_.size(); ++i) {
+      const Identity identity{Role::kCollector, fmt::format("c{}", i)};
+      collectors_[i].state = everywhere;
+      servers_[i].emplace("127.0.0.1:0", authority_.Issue(identity),
+                          std::vector<grpc::Service*>{&collectors_[i]});
+      links.push_back({identity.name, Dial(servers_[i]->address(), identity,
+                                           authority_.Issue({Role::kAgent, "h0"}), kMinute)});
+    }
+    ranks_ = RankCollectors(links, "h0");
+    uplink_.emplace(loop_, "h0", links, Uplink::Listener());
+    uplink_->Send(EncodeBatch(SampleBatch({.piece = {1, "h0"}})));
+  }
+
+  ScriptedCollector& choice(size_t rank) { return collectors_[ranks_[rank]]; }
+  int CopiesSent() { return choice(0).batches + choice(1).batches + choice(2).batches; }
+  bool Acknowledged() {
+    return Eventually([&] { return uplink_->unacknowledged_bytes() == 0; });
+  }
+
+  Authority authority_;
+  std::array<ScriptedCollector, 3> collectors_;
+  std::array<std::optional<RpcServer>, 3> servers_;
+  std::vector<size_t> ranks_;
+  EventLoop loop_;
+  std::optional<Uplink> uplink_;
+};
+
+TEST_F(UplinkTest, SendsNothingAgainUntilAnotherCollectorIsQuicker) {
+  SendOneBatch(State::kOverloaded);
+  ASSERT_TRUE(
+      Eventually([&] { return choice(0).batches == 1 && choice(1).heartbeats + choice(2).heartbeats >= 3; }));
+  EXPECT_EQ(CopiesSent(), 1);
+  choice(1).state = choice(2).state = State::kWell;
+  EXPECT_TRUE(Acknowledged());
+}
+
+TEST_F(UplinkTest, PassesOverACollectorThatRefusesForAQuickerOne) {
+  SendOneBatch(State::kOverloaded);
+  choice(1).state = State::kRefusing;
+  choice(2).state = State::kWell;
+  ASSERT_TRUE(Acknowledged());
+  EXPECT_EQ(choice(1).batches, 0);
+}
+
+TEST_F(UplinkTest, SparesCollectorsThatRefuse) {
+  SendOneBatch(State::kRefusing);
+  ASSERT_TRUE(Eventually([&] { return choice(2).heartbeats >= 3; }));
+  EXPECT_LE(CopiesSent(), 1);
+  choice(1).state = State::kWell;
+  EXPECT_TRUE(Acknowledged());
+}
+
+}  // namespace
+}  // namespace ripplemap

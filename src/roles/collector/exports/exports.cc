@@ -1,0 +1,50 @@
+#include "roles/collector/exports/exports.h"
+
+#include "formats/netflow/ingest/ingest.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/log.h"
+#include "questions/client/control_client.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr size_t kMaxUnstoredBytes = 512 * kMebibyte;
+constexpr Micros kRetryPeriod = kSecond;
+constexpr Micros kCatalogPeriod = 5 * kSecond;
+
+void FollowCatalog(const Node& node, netflow::Ingest& ingest) {
+  const std::unique_ptr<Control> controllers = ConnectToControllers(node.config, node.credentials);
+  std::optional<uint32_t> version;
+  do {
+    try {
+      pb::Catalog catalog = controllers->GetCatalog();
+      if (std::exchange(version, catalog.version()) == catalog.version()) continue;
+      ingest.SetCatalog(std::make_shared<const Catalog>(std::move(catalog)));
+      node.metrics.SetProblem("exports", "");
+    } catch (const Error& error) {
+      LogDebug("can't read the catalog", {{"cause", error.what()}});
+      if (!version)
+        node.metrics.SetProblem("exports", fmt::format("there is no catalog yet: {}", error.what()));
+    }
+  } while (SleepFor(version ? kCatalogPeriod : kRetryPeriod, node.stop));
+}
+
+}  // namespace
+
+void ServeFlowExports(const Node& node, const Outbox::Append& append) {
+  const auto outbox = std::make_shared<Outbox>(append, kMaxUnstoredBytes, node.metrics);
+  std::optional<netflow::Ingest> ingest;
+  try {
+    ingest.emplace(node.config.collector().flow_exports(),
+                   std::filesystem::path(node.config.data_dir()) / "exporters", SystemClock(), node.metrics,
+                   [&](std::string batch) { outbox->Send(std::move(batch)); });
+  } catch (const Error& error) {
+    throw Error("collector.flow_exports.{}", error.what());
+  }
+  const std::jthread retries([&](const std::stop_token& stop) {
+    while (SleepFor(kRetryPeriod, stop)) outbox->RetryFailed();
+  });
+  FollowCatalog(node, *ingest);
+}
+
+}  // namespace ripplemap

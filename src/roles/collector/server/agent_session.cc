@@ -1,0 +1,102 @@
+#include "roles/collector/server/agent_session.h"
+
+#include <utility>
+
+#include "plumbing/rpc/rpc.h"
+#include "roles/collector/client/uplink.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr size_t kMaxHealthBytes = 256 << 10;
+
+// Throws Error unless the message is within the limits, and has only intact batches of `host`.
+Batches CheckMessage(pb::AgentMessage& message, const std::string& host) {
+  if (message.ByteSizeLong() > Uplink::kMaxMessageBytes) {
+    throw Error("a message may have at most {} bytes", Uplink::kMaxMessageBytes);
+  }
+  if (message.health().ByteSizeLong() > kMaxHealthBytes) {
+    throw Error("an agent's health may have at most {} bytes", kMaxHealthBytes);
+  }
+  Batches batches = CheckAll(*message.mutable_batches());
+  for (const CheckedBatch& batch : *batches) {
+    if (batch.summary.header.piece.host != host)
+      throw Error("the agent of {} may report only for that host", host);
+  }
+  return batches;
+}
+
+}  // namespace
+
+AgentSession::AgentSession(EventLoop& loop, Ingest& ingest, const PlanBoard& plans, AgentTable& agents)
+    : loop_(loop), ingest_(ingest), plans_(plans), agents_(agents) {}
+
+void AgentSession::Start() {
+  Identity caller;
+  if (grpc::Status status = Authorize(context_, {Role::kAgent}, &caller); !status.ok()) return End(status);
+  host_ = caller.name;
+  Read();
+}
+
+void AgentSession::Read() {
+  stream_.Read(&incoming_, loop_.Tag([self = shared_from_this()](bool ok) {
+    if (self->ending_) return;
+    const grpc::Status status = ok ? self->OnMessage() : grpc::Status::CANCELLED;
+    if (!status.ok()) self->End(status);
+    if (!self->ending_) self->Read();
+  }));
+}
+
+grpc::Status AgentSession::OnMessage() try {
+  const uint64_t serial = incoming_.serial();
+  if (serial != ++received_) throw Error("message {} came where {} was due", serial, received_);
+  if (pending_.size() == Uplink::kWindow) throw Error("over {} messages are unacknowledged", Uplink::kWindow);
+  const Batches batches = CheckMessage(incoming_, host_);
+  agents_.Note(host_, incoming_.has_health() ? &incoming_.health() : nullptr, batches);
+  pending_.push_back({serial});
+  ingest_.Write(batches, [weak = weak_from_this(), serial](const std::string& error) {
+    if (const auto self = weak.lock()) self->OnWritten(serial, error);
+  });
+  return grpc::Status::OK;
+} catch (const Error& error) {
+  return {grpc::INVALID_ARGUMENT, error.what()};
+}
+
+void AgentSession::OnWritten(uint64_t serial, const std::string& error) {
+  if (!error.empty()) return End({grpc::UNAVAILABLE, error});
+  pending_[serial - pending_.front().serial].durable = true;
+  for (; !pending_.empty() && pending_.front().durable; pending_.pop_front())
+    acknowledged_ = pending_.front().serial;
+  Update();
+}
+
+void AgentSession::Update() {
+  if (writing_) return;
+  if (ending_) {
+    writing_ = true;
+    return stream_.Finish(*ending_, loop_.Tag([self = shared_from_this()](bool) {}));
+  }
+  const PlanBoard::Posting posting = plans_.For(host_);
+  if (acknowledged_ == told_acknowledged_ && posting.plan == told_plan_) return;
+  pb::CollectorMessage message;
+  message.set_acknowledged(acknowledged_);
+  if (posting.plan && posting.plan != told_plan_) *message.mutable_plan() = *posting.plan;
+  message.set_fence(posting.fence);
+  message.set_push_serial(posting.serial);
+  message.set_fresh_for_us(posting.fresh_for);
+  message.set_backlog_us(ingest_.Backlog());
+  told_acknowledged_ = acknowledged_;
+  told_plan_ = posting.plan;
+  writing_ = true;
+  stream_.Write(message, loop_.Tag([self = shared_from_this()](bool ok) {
+    self->writing_ = false;
+    ok ? self->Update() : self->End(grpc::Status::CANCELLED);
+  }));
+}
+
+void AgentSession::End(grpc::Status status) {
+  if (!ending_) ending_ = std::move(status);
+  Update();
+}
+
+}  // namespace ripplemap

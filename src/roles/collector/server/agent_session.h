@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "proto/collector.grpc.pb.h"
+#include "roles/collector/client/event_loop.h"
+#include "roles/collector/server/agent_table.h"
+#include "roles/collector/server/ingest.h"
+#include "roles/collector/server/plan_board.h"
+
+namespace ripplemap {
+
+// The collector's end of one Report call. Its operations in flight keep it alive. Use it only on the loop's
+// thread.
+class AgentSession : public std::enable_shared_from_this<AgentSession> {
+ public:
+  AgentSession(EventLoop& loop, Ingest& ingest, const PlanBoard& plans, AgentTable& agents);
+
+  // For accepting the call, before Start.
+  grpc::ServerContext* context() { return &context_; }
+  grpc::ServerAsyncReaderWriter<pb::CollectorMessage, pb::AgentMessage>* stream() { return &stream_; }
+
+  void Start();
+  // Tells the agent what is new, if anything is: an acknowledgement, or a changed or withdrawn plan.
+  void Update();
+
+ private:
+  struct Pending {
+    uint64_t serial = 0;
+    bool durable = false;
+  };
+
+  void Read();
+  grpc::Status OnMessage();
+  void OnWritten(uint64_t serial, const std::string& error);
+  void End(grpc::Status status);
+
+  EventLoop& loop_;
+  Ingest& ingest_;
+  const PlanBoard& plans_;
+  AgentTable& agents_;
+  grpc::ServerContext context_;
+  grpc::ServerAsyncReaderWriter<pb::CollectorMessage, pb::AgentMessage> stream_{&context_};
+  pb::AgentMessage incoming_;
+  std::string host_;
+  std::deque<Pending> pending_;
+  uint64_t received_ = 0;
+  uint64_t acknowledged_ = 0;
+  uint64_t told_acknowledged_ = 0;
+  std::shared_ptr<const pb::HostPlan> told_plan_;
+  bool writing_ = false;  // stays true once the call is being finished
+  std::optional<grpc::Status> ending_;
+};
+
+}  // namespace ripplemap

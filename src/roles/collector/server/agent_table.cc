@@ -1,0 +1,53 @@
+#include "roles/collector/server/agent_table.h"
+
+#include <algorithm>
+
+namespace ripplemap {
+namespace {
+
+constexpr Micros kForgetAfter = kHour;
+constexpr Micros kReportingWithin = 3 * kSecond;
+constexpr size_t kMaxOpenSpans = 16;
+
+}  // namespace
+
+void AgentTable::Note(const std::string& host, const pb::AgentHealth* health, const Batches& batches) {
+  const std::scoped_lock lock(mutex_);
+  Agent& agent = agents_[host];
+  agent.heard_at = clock_.Steady();
+  if (health != nullptr) *agent.state.mutable_health() = *health;
+  for (const CheckedBatch& batch : *batches) Count(batch.summary, agent);
+}
+
+void AgentTable::Count(const BatchSummary& batch, Agent& agent) {
+  const SpanId span = batch.header.piece.span;
+  const uint64_t flows = agent.open_spans[span] += batch.flows;
+  if (batch.header.seal) {
+    agent.state.set_last_sealed_span(span);
+    agent.state.set_records_per_s(static_cast<double>(flows) * kSecond / kSpanLength);
+    agent.open_spans.erase(span);
+  }
+  if (agent.open_spans.size() > kMaxOpenSpans) agent.open_spans.erase(agent.open_spans.begin());
+}
+
+pb::AgentsReply AgentTable::List() {
+  const std::scoped_lock lock(mutex_);
+  const Micros now = clock_.Steady();
+  absl::erase_if(agents_, [&](const auto& entry) { return now - entry.second.heard_at > kForgetAfter; });
+  pb::AgentsReply reply;
+  for (const auto& [host, agent] : agents_) {
+    pb::AgentState& state = *reply.add_agents() = agent.state;
+    state.set_host(host);
+    state.set_silent_for_us(now - agent.heard_at);
+  }
+  return reply;
+}
+
+int AgentTable::CountReporting() const {
+  const std::scoped_lock lock(mutex_);
+  const Micros since = clock_.Steady() - kReportingWithin;
+  return std::count_if(agents_.begin(), agents_.end(),
+                       [&](const auto& entry) { return entry.second.heard_at > since; });
+}
+
+}  // namespace ripplemap

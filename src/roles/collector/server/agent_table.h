@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "plumbing/base/clock.h"
+#include "proto/collector.pb.h"
+#include "roles/collector/server/committer.h"
+
+namespace ripplemap {
+
+// The last word from each agent that has reported to this collector within the hour. Thread-safe.
+class AgentTable {
+ public:
+  explicit AgentTable(const Clock& clock) : clock_(clock) {}
+
+  // `health` is null if the message had none.
+  void Note(const std::string& host, const pb::AgentHealth* health, const Batches& batches);
+  pb::AgentsReply List();
+  // How many have been heard from in the last few seconds.
+  int CountReporting() const;
+
+ private:
+  struct Agent {
+    pb::AgentState state;
+    Micros heard_at = 0;
+    std::map<SpanId, uint64_t> open_spans;  // flows so far
+  };
+
+  static void Count(const BatchSummary& batch, Agent& agent);
+
+  const Clock& clock_;
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<std::string, Agent> agents_;
+};
+
+}  // namespace ripplemap

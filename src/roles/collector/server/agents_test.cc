@@ -1,0 +1,174 @@
+#include "plumbing/base/testing.h"
+#include "proto/collector.grpc.pb.h"
+#include "roles/collector/testing/site_fixture.h"
+
+namespace ripplemap {
+namespace {
+
+using testing::HasSubstr;
+
+// The plan for h0 carries `label` as its host ID.
+pb::PlanPush Push(uint64_t fence, uint64_t serial, uint32_t label, Micros fresh_for = kMinute) {
+  pb::PlanPush push;
+  push.set_fence(fence);
+  push.set_serial(serial);
+  push.set_fresh_for_us(fresh_for);
+  (*push.mutable_plans())["h0"].set_host(label);
+  return push;
+}
+
+pb::PlanRenewal Renewal(uint64_t fence, uint64_t serial, uint64_t renewed_serial) {
+  pb::PlanRenewal renewal;
+  renewal.set_fence(fence);
+  renewal.set_serial(serial);
+  renewal.set_fresh_for_us(kMinute);
+  renewal.set_renewed_serial(renewed_serial);
+  return renewal;
+}
+
+class Agents : public SiteFixture {
+ protected:
+  void SetUp() override { ASSERT_TRUE(AllCaughtUp()); }
+
+  bool Hears(uint32_t label) {
+    return Eventually([&] { return agent_.heard().plan.value_or(pb::HostPlan()).host() == label; });
+  }
+
+  // Sends one message on a stream of its own, and returns how the collector ends the stream.
+  std::string Refusal(pb::AgentMessage message) {
+    const auto context = Within(30 * kSecond);
+    const auto stub = pb::Collector::NewStub(site_.Dial({Role::kAgent, "h0"})[0].channel);
+    const auto stream = stub->Report(context.get());
+    if (message.serial() == 0) message.set_serial(1);
+    stream->Write(message);
+    return stream->Finish().error_message();
+  }
+
+  SiteClient controller_{site_.Dial({Role::kController, "controller"})};
+};
+
+TEST_F(Agents, GetEachChangedPlan) {
+  EXPECT_EQ(controller_.PushPlans(Push(1, 1, 10)), 3);
+  EXPECT_TRUE(Hears(10));
+  controller_.PushPlans(Push(1, 2, 11));
+  EXPECT_TRUE(Hears(11));
+}
+
+TEST_F(Agents, NeverThinkAPlanFresherThanItsPushMadeIt) {
+  controller_.PushPlans(Push(1, 1, 10, 2 * kSecond));
+  const Micros limit = SystemClock().Steady() + 2 * kSecond;
+  ASSERT_TRUE(Hears(10));
+  agent_.SendSpan(span_);
+  ASSERT_TRUE(Acknowledged());
+  EXPECT_LE(agent_.heard().fresh_until, limit);
+  controller_.PushPlans(Push(1, 2, 10));
+  EXPECT_TRUE(Eventually([&] { return agent_.heard().fresh_until > limit; }));
+}
+
+TEST_F(Agents, GainNoFreshnessFromAPushThatWasHeldUp) {
+  controller_.PushPlans(Push(1, 1, 10), /*made_at=*/SystemClock().Steady() - kMinute);
+  ASSERT_TRUE(Hears(10));
+  agent_.SendSpan(span_);
+  ASSERT_TRUE(Acknowledged());
+  EXPECT_LE(agent_.heard().fresh_until, SystemClock().Steady());
+}
+
+TEST_F(Agents, HaveTheirPlanRenewedOnlyIfItIsTheOneMeant) {
+  controller_.PushPlans(Push(2, 5, 10, /*fresh_for=*/0));
+  ASSERT_TRUE(Hears(10));
+  EXPECT_FALSE(controller_.RenewPlans(Renewal(2, 7, 6))) << "they missed that push";
+  EXPECT_FALSE(controller_.RenewPlans(Renewal(3, 7, 5))) << "another leader's";
+  EXPECT_FALSE(controller_.RenewPlans(Renewal(1, 7, 5))) << "a deposed leader's";
+  EXPECT_FALSE(client_.RenewPlans(Renewal(2, 7, 5))) << "not from a controller";
+  agent_.SendSpan(span_);
+  ASSERT_TRUE(Acknowledged());
+  EXPECT_LE(agent_.heard().fresh_until, SystemClock().Steady());
+
+  EXPECT_TRUE(controller_.RenewPlans(Renewal(2, 7, 5)));
+  EXPECT_TRUE(Eventually([&] { return agent_.heard().fresh_until > SystemClock().Steady(); }));
+  EXPECT_FALSE(controller_.RenewPlans(Renewal(2, 6, 5))) << "overtaken";
+}
+
+TEST_F(Agents, ACollectorThatRestartsGetsThePlansAgain) {
+  controller_.PushPlans(Push(1, 1, 10));
+  site_.Crash(0);
+  EXPECT_TRUE(controller_.RenewPlans(Renewal(1, 2, 1)));
+  site_.Start(0);
+  EXPECT_TRUE(Eventually([&] { return !controller_.RenewPlans(Renewal(1, 3, 1)); }));
+}
+
+TEST_F(Agents, LoseTheirPlanWhenAPushLeavesThemOut) {
+  pb::PlanPush push = Push(1, 1, 10);
+  controller_.PushPlans(push);
+  ASSERT_TRUE(Eventually([&] { return agent_.heard().fresh_until > SystemClock().Steady(); }));
+  push.clear_plans();
+  push.set_serial(2);
+  controller_.PushPlans(push);
+  EXPECT_TRUE(Eventually([&] { return agent_.heard().fresh_until <= SystemClock().Steady(); }));
+}
+
+TEST_F(Agents, AreSafeFromLatePushesAndDeposedControllersEvenAfterRestarts) {
+  controller_.PushPlans(Push(2, 5, 10));
+  EXPECT_EQ(controller_.PushPlans(Push(2, 4, 11)), 0);
+  for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
+  for (size_t i = 0; i < site_.size(); ++i) site_.Start(i);
+  SiteClient deposed(site_.Dial({Role::kController, "deposed"}));
+  EXPECT_THAT([&] { deposed.PushPlans(Push(1, 9, 12)); }, FailsWith("replaced by 2"));
+}
+
+TEST_F(Agents, IgnoreAnOlderPlanFromTheirNextCollector) {
+  controller_.PushPlans(Push(1, 1, 10));
+  SiteClient({site_.Dial({Role::kController, "next"})[Choice(0)]}).PushPlans(Push(2, 1, 11));
+  ASSERT_TRUE(Hears(11));
+  site_.Crash(Choice(0));
+  agent_.SendSpan(span_);
+  ASSERT_TRUE(Acknowledged());
+  EXPECT_EQ(agent_.heard().plan->host(), 11);
+}
+
+TEST_F(Agents, ShowTheirHealthAndLoad) {
+  pb::AgentHealth health;
+  health.set_overruns(3);
+  agent_.uplink().SetHealth(health);
+  agent_.SendSpan(span_);
+  ASSERT_TRUE(Acknowledged());
+  const std::vector<pb::AgentState> agents = controller_.Agents();
+  ASSERT_EQ(agents.size(), 1);
+  EXPECT_EQ(agents[0].host(), "h0");
+  EXPECT_EQ(agents[0].health().overruns(), 3);
+  EXPECT_EQ(agents[0].last_sealed_span(), span_);
+  EXPECT_EQ(agents[0].records_per_s(), 12);
+}
+
+TEST_F(Agents, ReportOnlyForTheHostInTheirCertificate) {
+  TestAgent other_host(site_, "h1", {Role::kAgent, "h2"});
+  TestAgent other_role(site_, "h1", {Role::kReader, "h1"});
+  other_host.SendSpan(span_);
+  other_role.SendSpan(span_);
+  EXPECT_TRUE(Fails(other_host, "may report only for that host"));
+  EXPECT_TRUE(Fails(other_role, "may not make this call"));
+  EXPECT_TRUE(ListAll().host_spans.empty());
+}
+
+TEST_F(Agents, CanNeitherReadNorPushPlansNorPoseAsAPeer) {
+  const CollectorSet links = site_.Dial({Role::kAgent, "h0"});
+  EXPECT_THAT([&] { SiteClient(links).List(0, 1); }, FailsWith("may not make this call"));
+  EXPECT_EQ(SiteClient(links).PushPlans(Push(1, 1, 10)), 0);
+  EXPECT_EQ(client_.PushPlans(Push(1, 1, 10)), 0);
+  pb::StoreReply reply;
+  EXPECT_EQ(pb::Collector::NewStub(links[0].channel)->Store(Within(kMinute).get(), {}, &reply).error_code(),
+            grpc::PERMISSION_DENIED);
+}
+
+TEST_F(Agents, AreToldWhatIsWrongWithAMessage) {
+  pb::AgentMessage message;
+  message.add_batches("junk");
+  EXPECT_THAT(Refusal(message), HasSubstr("not a batch"));
+  message.add_batches(std::string(Uplink::kMaxMessageBytes, 'x'));
+  EXPECT_THAT(Refusal(message), HasSubstr("at most 4194304 bytes"));
+  message.set_serial(7);
+  EXPECT_THAT(Refusal(message), HasSubstr("where 1 was due"));
+}
+
+}  // namespace
+}  // namespace ripplemap

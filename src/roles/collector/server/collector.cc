@@ -1,0 +1,124 @@
+#include "roles/collector/server/collector.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "plumbing/base/stop_signal.h"
+#include "roles/collector/exports/exports.h"
+
+namespace ripplemap {
+namespace {
+
+const CollectorSet& CheckPeers(const CollectorSet& peers) {
+  if (peers.empty()) throw Error("collectors: a site needs at least two, as each record is stored twice");
+  return peers;
+}
+
+Collector::Options OptionsFrom(const Node& node) {
+  const pb::Config& config = node.config;
+  Collector::Options options{.name = config.name(),
+                             .listen = config.listen(),
+                             .peers = DialCollectors(config, node.credentials)[config.site()]};
+  if (std::erase_if(options.peers, [&](const CollectorLink& link) { return link.name == config.name(); }) !=
+      1) {
+    throw Error("collectors: the list must have \"{}\" once, in site \"{}\"", config.name(), config.site());
+  }
+  const pb::CollectorConfig& own = config.collector();
+  if (own.retention_minutes() > 0) options.retention = own.retention_minutes() * kMinute;
+  if (own.restore_after_seconds() > 0) options.restore_after = own.restore_after_seconds() * kSecond;
+  return options;
+}
+
+}  // namespace
+
+Collector::Collector(const Options& options, const Credentials& credentials, Disk& disk, const Clock& clock,
+                     Metrics& metrics)
+    : name_(options.name),
+      clock_(clock),
+      metrics_(metrics),
+      store_(disk),
+      plans_(disk, clock),
+      agents_(clock),
+      peers_(CheckPeers(options.peers)),
+      view_(name_, store_.disk_id(), options.peers.size(), options.restore_after, clock.Steady()),
+      restorer_(store_, options.peers, peers_, view_),
+      service_(store_, plans_, agents_,
+               {.state = [this] { return State(); },
+                .caught_up = [this] { return CaughtUp(); },
+                .on_plans = [this] { writes_->RelayPlans(); }}),
+      server_(options.listen, credentials, {&service_}, [&](grpc::ServerBuilder& builder) {
+        const WriteService::Parts parts{service_, clock_, store_, plans_, agents_, view_, metrics_};
+        writes_.emplace(builder, parts, options.peers);
+      }) {
+  writes_->Start();
+  PublishMetrics();
+  const Upkeep::Parts parts{clock, store_, peers_, view_, restorer_};
+  upkeep_.emplace(parts, options.retention, [this] { PublishMetrics(); });
+}
+
+Collector::~Collector() {
+  upkeep_.reset();
+  writes_->StopAccepting();
+  server_.Shutdown();
+  writes_.reset();
+}
+
+void Collector::Append(std::string batch, const Done& done) {
+  const auto batches = std::make_shared<std::vector<CheckedBatch>>();
+  batches->emplace_back(std::move(batch));
+  writes_->Write(batches, done);
+}
+
+pb::CollectorState Collector::State() const {
+  pb::CollectorState state;
+  state.set_name(name_);
+  state.set_disk(store_.disk_id());
+  state.set_epoch(store_.epoch());
+  state.set_refusal(writes_->DiskRefusal());
+  state.set_caught_up(CaughtUp());
+  for (const auto& [peer, epoch] : restorer_.RestoredFor()) (*state.mutable_restored_for())[peer] = epoch;
+  const std::map<SegmentId, uint64_t> segments = store_.Segments();
+  for (const auto& [segment, bytes] : segments) {
+    if (segment == segments.begin()->first) state.set_first_span(FirstSpanOf(segment));
+    state.set_end_span(FirstSpanOf(segment + 1));
+    state.set_stored_bytes(state.stored_bytes() + bytes);
+  }
+  state.set_stored_records(store_.counters().records);
+  state.set_duplicate_batches(store_.counters().duplicates);
+  state.set_damaged_batches(store_.counters().damage);
+  state.set_restored_batches(restorer_.restored_batches());
+  state.set_agents(agents_.CountReporting());
+  state.set_now(clock_.Now());
+  state.set_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  return state;
+}
+
+void Collector::PublishMetrics() {
+  const pb::CollectorState state = State();
+  const auto count = [this](const std::string& name, const std::string& help, double total) {
+    prometheus::Counter& counter = metrics_.Counter(name, help);
+    counter.Increment(total - counter.Value());
+  };
+  count("collector_records_total", "Flow records stored, as first or second copies", state.stored_records());
+  count("collector_duplicate_batches_total", "Batches that were here already", state.duplicate_batches());
+  count("collector_damage_total", "Times that stored bytes were found damaged", state.damaged_batches());
+  count("collector_restored_batches_total", "Sole copies that were sent to a peer", state.restored_batches());
+  metrics_.Gauge("collector_stored_bytes", "Size of the logs").Set(state.stored_bytes());
+  metrics_.Gauge("collector_agents", "Agents that are reporting here").Set(state.agents());
+  metrics_.Gauge("collector_caught_up", "1 once peers have restored what it may have lost")
+      .Set(state.caught_up());
+  metrics_.SetProblem("disk", state.refusal());
+  metrics_.SetProblem("peers", view_.Alone() ? "no peer can store a second copy" : "");
+}
+
+void RunCollector(const Node& node) {
+  const Collector::Options options = OptionsFrom(node);
+  const std::unique_ptr<Disk> disk = OpenDisk(std::filesystem::path(node.config.data_dir()) / "flows");
+  Collector collector(options, node.credentials, *disk, SystemClock(), node.metrics);
+  node.Started();
+  if (!node.config.collector().has_flow_exports()) return WaitForStop(node.stop);
+  ServeFlowExports(node,
+                   [&](std::string batch, const Done& done) { collector.Append(std::move(batch), done); });
+}
+
+}  // namespace ripplemap

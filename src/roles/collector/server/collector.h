@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "plumbing/base/clock.h"
+#include "plumbing/node/node.h"
+#include "plumbing/rpc/rpc.h"
+#include "roles/collector/server/upkeep.h"
+#include "roles/collector/server/write_service.h"
+
+namespace ripplemap {
+
+// One running collector. docs/collector.md says how it keeps records. Thread-safe.
+class Collector {
+ public:
+  struct Options {
+    std::string name;
+    std::string listen;
+    CollectorSet peers;  // the site's other collectors
+    Micros retention = kDay;
+    // A peer that is silent for this long counts as lost, and its copies are made again elsewhere.
+    Micros restore_after = 30 * kSecond;
+  };
+
+  // Serves until it is destroyed. The references must outlive it. Throws Error if it can't start.
+  Collector(const Options& options, const Credentials& credentials, Disk& disk, const Clock& clock,
+            Metrics& metrics);
+  ~Collector();
+
+  // Stores a batch that was made in this process, such as one of an exporter's flows, here and on a peer.
+  // Returns at once. `done` runs on the collector's own thread, so it must be quick, and isn't called if the
+  // collector stops first. After an error the same bytes may be appended again. Throws Error if they aren't a
+  // batch.
+  void Append(std::string batch, const Done& done);
+
+  pb::CollectorState State() const;
+
+ private:
+  bool CaughtUp() const { return view_.RestoredFor(store_.epoch()); }
+  void PublishMetrics();
+
+  const std::string name_;
+  const Clock& clock_;
+  Metrics& metrics_;
+  BatchStore store_;
+  PlanBoard plans_;
+  AgentTable agents_;
+  SiteClient peers_;
+  PeerView view_;
+  Restorer restorer_;
+  CollectorService service_;
+  std::optional<WriteService> writes_;
+  RpcServer server_;
+  std::optional<Upkeep> upkeep_;
+};
+
+// The collector's role, from a node's config.
+void RunCollector(const Node& node);
+
+}  // namespace ripplemap

@@ -1,0 +1,78 @@
+#include "roles/collector/server/committer.h"
+
+#include <algorithm>
+#include <chrono>
+#include <limits>
+#include <utility>
+
+namespace ripplemap {
+namespace {
+
+// A sync costs CPU time whatever its size, so they start at least this far apart.
+constexpr std::chrono::milliseconds kCommitInterval(15);
+constexpr Micros kStalledAfter = 3 * kSecond;
+constexpr Micros kNever = std::numeric_limits<Micros>::max();
+
+}  // namespace
+
+Batches CheckAll(google::protobuf::RepeatedPtrField<std::string>& batches) {
+  auto checked = std::make_shared<std::vector<CheckedBatch>>();
+  for (std::string& bytes : batches) checked->emplace_back(std::move(bytes));
+  return checked;
+}
+
+size_t BytesOf(const Batches& batches) {
+  size_t bytes = 0;
+  for (const CheckedBatch& batch : *batches) bytes += batch.bytes.size();
+  return bytes;
+}
+
+Committer::Committer(BatchStore& store, const Clock& clock, Metrics& metrics)
+    : store_(store),
+      clock_(clock),
+      durations_(metrics.Durations("collector_sync_seconds", "Time to write and sync on this disk")),
+      committing_since_(kNever),
+      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+
+void Committer::Submit(Batches batches, Done done) {
+  const std::scoped_lock lock(mutex_);
+  jobs_.push_back({std::move(batches), std::move(done)});
+  submitted_.notify_one();
+}
+
+std::string Committer::Refusal() const {
+  return Busy() > kStalledAfter ? "the disk is stalled" : store_.refusal();
+}
+
+Micros Committer::Busy() const { return std::max<Micros>(clock_.Steady() - committing_since_, 0); }
+
+void Committer::Run(const std::stop_token& stop) {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (!submitted_.wait(lock, stop, [this] { return !jobs_.empty(); })) return;
+    const std::vector<Job> jobs = std::exchange(jobs_, {});
+    lock.unlock();
+    const auto next = std::chrono::steady_clock::now() + kCommitInterval;
+    committing_since_ = clock_.Steady();
+    Commit(jobs);
+    durations_.Observe(static_cast<double>(Busy()) / kSecond);
+    committing_since_ = kNever;
+    std::this_thread::sleep_until(next);
+  }
+}
+
+void Committer::Commit(const std::vector<Job>& jobs) {
+  std::vector<const CheckedBatch*> batches;
+  for (const Job& job : jobs) {
+    for (const CheckedBatch& batch : *job.batches) batches.push_back(&batch);
+  }
+  std::string failure;
+  try {
+    store_.Append(batches);
+  } catch (const Error& error) {
+    failure = error.what();
+  }
+  for (const Job& job : jobs) job.done(failure);
+}
+
+}  // namespace ripplemap

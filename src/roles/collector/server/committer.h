@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "plumbing/base/clock.h"
+#include "plumbing/metrics/metrics.h"
+#include "roles/collector/store/batch_store.h"
+
+namespace ripplemap {
+
+using Batches = std::shared_ptr<const std::vector<CheckedBatch>>;
+// The error is empty on success.
+using Done = std::function<void(const std::string& error)>;
+
+// Takes the bytes out of `batches`. Throws Error if one isn't an intact batch.
+Batches CheckAll(google::protobuf::RepeatedPtrField<std::string>& batches);
+size_t BytesOf(const Batches& batches);
+
+// Group commit: one thread stores all that has been submitted since its last sync. Thread-safe.
+class Committer {
+ public:
+  Committer(BatchStore& store, const Clock& clock, Metrics& metrics);
+
+  // `done` runs on the committer's thread. The destructor finishes all that was submitted.
+  void Submit(Batches batches, Done done);
+
+  // Why it would be no use to submit now; empty if it would be.
+  std::string Refusal() const;
+  // How long the present commit has taken so far; 0 between commits.
+  Micros Busy() const;
+
+ private:
+  struct Job {
+    Batches batches;
+    Done done;
+  };
+
+  void Run(const std::stop_token& stop);
+  void Commit(const std::vector<Job>& jobs);
+
+  BatchStore& store_;
+  const Clock& clock_;
+  prometheus::Histogram& durations_;
+  std::atomic<Micros> committing_since_;
+  std::mutex mutex_;
+  std::condition_variable_any submitted_;
+  std::vector<Job> jobs_;
+  std::jthread thread_;
+};
+
+}  // namespace ripplemap

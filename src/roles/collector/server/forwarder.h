@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "proto/collector.grpc.pb.h"
+#include "roles/collector/client/collector_set.h"
+#include "roles/collector/client/event_loop.h"
+#include "roles/collector/server/committer.h"
+#include "roles/collector/server/peer_view.h"
+
+namespace ripplemap {
+
+// Gets the second copy of batches onto a peer's disk. Each peer has one call in flight, and what arrives
+// meanwhile forms the next. When a peer is slow, and another is twice as quick, its batches go there as well,
+// and the first sync counts. Use it only on the loop's thread, and Stop it before the loop ends.
+class Forwarder {
+ public:
+  Forwarder(EventLoop& loop, CollectorSet peers, const PeerView& view, uint64_t own_disk);
+
+  // `batches` are of one host. `done` gets an error once every peer has failed to store them.
+  void Copy(Batches batches, Done done);
+  void Tick();
+  void Stop();
+
+ private:
+  struct Job {
+    Batches batches;
+    Done done;                    // null once called
+    std::vector<size_t> untried;  // peers, best first
+    int attempts = 0;             // queued or in flight
+  };
+  using Jobs = std::deque<std::shared_ptr<Job>>;
+
+  struct Call {
+    std::unique_ptr<grpc::ClientContext> context;
+    std::unique_ptr<grpc::ClientAsyncResponseReader<pb::StoreReply>> reader;
+    pb::StoreReply reply;
+    grpc::Status status;
+    Micros started_at = 0;
+    Jobs jobs;
+  };
+
+  struct Lane {
+    std::unique_ptr<pb::Collector::Stub> stub;
+    Jobs waiting;
+    std::unique_ptr<Call> call;
+    Micros last_took = 0;
+    Micros last_ended = 0;
+    bool slow = false;
+  };
+
+  bool Promising(size_t peer) const { return !lanes_[peer].slow && view_.CanStore(peer); }
+  Micros QuickestPace(Micros now) const;
+  void Route(const std::shared_ptr<Job>& job);
+  void Hedge(const Jobs& jobs);
+  void Pump(size_t peer);
+  void OnReply(size_t peer);
+
+  EventLoop& loop_;
+  const CollectorSet peers_;
+  const PeerView& view_;
+  const uint64_t own_disk_;
+  std::vector<Lane> lanes_;
+  bool stopped_ = false;
+};
+
+}  // namespace ripplemap

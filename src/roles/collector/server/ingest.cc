@@ -1,0 +1,70 @@
+#include "roles/collector/server/ingest.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr size_t kMaxBacklogBytes = 512 * kMebibyte;
+
+struct PendingWrite {
+  Done done;  // null once called
+  int copies_left = 2;
+  size_t bytes = 0;
+  Micros started_at = 0;
+};
+
+}  // namespace
+
+Ingest::Ingest(EventLoop& loop, Committer& committer, Forwarder& forwarder, const PeerView& peers,
+               Metrics& metrics)
+    : loop_(loop),
+      committer_(committer),
+      forwarder_(forwarder),
+      peers_(peers),
+      durations_(metrics.Durations("collector_write_seconds", "Time to sync batches on two collectors")),
+      refusals_(metrics.Counter("collector_refusals_total", "Messages from agents that were refused")) {}
+
+std::string Ingest::Refusal() const {
+  if (stopped_) return "the collector is stopping";
+  if (backlog_bytes_ > kMaxBacklogBytes) return "too many records are waiting for the disks";
+  if (peers_.Alone()) return "no peer can store a second copy";
+  return committer_.Refusal();
+}
+
+Micros Ingest::Backlog() const {
+  const Micros oldest = waiting_since_.empty() ? 0 : SystemClock().Steady() - *waiting_since_.begin();
+  return std::max(oldest, committer_.Busy());
+}
+
+void Ingest::Write(const Batches& batches, Done done) {
+  const std::string refusal = Refusal();
+  if (!refusal.empty()) refusals_.Increment();
+  if (!refusal.empty() || batches->empty()) return done(refusal);
+
+  const auto write = std::make_shared<PendingWrite>(
+      PendingWrite{.done = std::move(done), .bytes = BytesOf(batches), .started_at = SystemClock().Steady()});
+  backlog_bytes_ += write->bytes;
+  waiting_since_.insert(write->started_at);
+  const Done on_copy = [this, write](const std::string& error) {
+    if (--write->copies_left == 0) backlog_bytes_ -= write->bytes;
+    if (!write->done || (error.empty() && write->copies_left > 0)) return;
+    waiting_since_.erase(waiting_since_.find(write->started_at));
+    if (error.empty()) {
+      durations_.Observe(static_cast<double>(SystemClock().Steady() - write->started_at) / kSecond);
+    } else {
+      refusals_.Increment();
+    }
+    std::exchange(write->done, nullptr)(error);
+  };
+  committer_.Submit(batches, [this, on_copy](const std::string& error) {
+    loop_.Post([on_copy, error] { on_copy(error); });
+  });
+  forwarder_.Copy(batches, on_copy);
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "plumbing/metrics/metrics.h"
+#include "roles/collector/server/committer.h"
+#include "roles/collector/server/forwarder.h"
+
+namespace ripplemap {
+
+// Makes batches durable: synced here and on one peer, both at once. Use it only on the loop's thread.
+class Ingest {
+ public:
+  Ingest(EventLoop& loop, Committer& committer, Forwarder& forwarder, const PeerView& peers,
+         Metrics& metrics);
+
+  // `batches` are of one host. `done` is called once, on the loop's thread and perhaps at once. With no
+  // batches, it tells whether some could be stored now.
+  void Write(const Batches& batches, Done done);
+
+  // How long the oldest records have waited here, a peer's copies among them.
+  Micros Backlog() const;
+
+  // Refuses all later writes.
+  void Stop() { stopped_ = true; }
+
+ private:
+  std::string Refusal() const;
+
+  EventLoop& loop_;
+  Committer& committer_;
+  Forwarder& forwarder_;
+  const PeerView& peers_;
+  prometheus::Histogram& durations_;
+  prometheus::Counter& refusals_;
+  size_t backlog_bytes_ = 0;
+  std::multiset<Micros> waiting_since_;  // of each write that has no answer yet
+  bool stopped_ = false;
+};
+
+}  // namespace ripplemap

@@ -1,0 +1,83 @@
+#include "roles/collector/server/peer_view.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "plumbing/base/log.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr Micros kAloneAfter = 2 * kSecond;
+
+}  // namespace
+
+PeerView::PeerView(std::string own_name, uint64_t own_disk, size_t peers, Micros gone_after, Micros now)
+    : own_name_(std::move(own_name)),
+      own_disk_(own_disk),
+      gone_after_(gone_after),
+      peers_(peers, Peer{.answered_at = now}),
+      updated_at_(now),
+      accompanied_at_(now) {}
+
+void PeerView::Update(const std::vector<CollectorStatus>& statuses, Micros now) {
+  const std::scoped_lock lock(mutex_);
+  updated_at_ = now;
+  for (size_t i = 0; i < peers_.size(); ++i) {
+    Peer& peer = peers_[i];
+    const CollectorStatus& status = statuses[i];
+    const bool was_answering = std::exchange(peer.answering, status.error.empty());
+    if (!peer.answering) {
+      if (was_answering)
+        LogWarning("a peer stopped answering", {{"peer", status.name}, {"cause", status.error}});
+      continue;
+    }
+    if (!was_answering) LogInfo("a peer is answering", {{"peer", status.name}});
+    peer.state = status.state;
+    peer.answered_at = now;
+    const auto restored = peer.state.restored_for().find(own_name_);
+    if (restored != peer.state.restored_for().end()) peer.restored_for = restored->second;
+    if (CanStore(peer)) accompanied_at_ = now;
+  }
+}
+
+bool PeerView::CanStore(const Peer& peer) const {
+  return peer.answering && peer.state.refusal().empty() && peer.state.disk() != own_disk_;
+}
+
+bool PeerView::CanStore(size_t peer) const {
+  const std::scoped_lock lock(mutex_);
+  return CanStore(peers_[peer]);
+}
+
+bool PeerView::Alone() const {
+  const std::scoped_lock lock(mutex_);
+  return updated_at_ - accompanied_at_ > kAloneAfter;
+}
+
+std::optional<std::vector<uint64_t>> PeerView::Epochs() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<uint64_t> epochs;
+  for (const Peer& peer : peers_) {
+    if (!peer.answering && updated_at_ - peer.answered_at < gone_after_) return std::nullopt;
+    epochs.push_back(peer.answering ? peer.state.epoch() : 0);
+  }
+  return epochs;
+}
+
+bool PeerView::RestoredFor(uint64_t epoch) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::all_of(peers_, [&](const Peer& peer) { return peer.restored_for == epoch; });
+}
+
+Micros PeerView::AgreedTime(Micros own_clock) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Micros> clocks = {0, own_clock};
+  for (const Peer& peer : peers_) {
+    if (peer.answering) clocks.push_back(peer.state.now());
+  }
+  std::ranges::sort(clocks, std::greater());
+  return clocks[1];
+}
+
+}  // namespace ripplemap

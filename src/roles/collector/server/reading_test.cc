@@ -1,0 +1,121 @@
+#include <future>
+
+#include "formats/records/testing/sample_catalog.h"
+#include "plumbing/base/testing.h"
+#include "roles/collector/testing/site_fixture.h"
+
+namespace ripplemap {
+namespace {
+
+class Reading : public SiteFixture {
+ protected:
+  SpanState State() {
+    EXPECT_TRUE(Acknowledged());
+    return ListAll().StateOf(span_, "h0");
+  }
+
+  size_t CountReplyTrials() {
+    size_t count = 0;
+    for (const auto& [client, trials] : client_.ReadReplyTrials(ListAll(), catalog_, span_))
+      count += trials.size();
+    return count;
+  }
+
+  void Append(const Batch& batch) {
+    std::promise<std::string> result;
+    site_.collector(0).Append(EncodeBatch(batch), [&](const std::string& error) { result.set_value(error); });
+    EXPECT_EQ(result.get_future().get(), "");
+  }
+
+  const Catalog catalog_ = SampleCatalog();
+};
+
+TEST_F(Reading, ASpanIsCompleteOnlyWithItsSealAndEveryBatch) {
+  agent_.Send({.piece = {span_}, .index = 0});
+  EXPECT_EQ(State(), SpanState::kPending);
+  agent_.Send({.piece = {span_}, .index = 2, .seal = Seal{}});
+  EXPECT_EQ(State(), SpanState::kPending);
+  EXPECT_THAT([&] { client_.ReadHostSpan(ListAll(), catalog_, 0, span_); }, FailsWith("incomplete"));
+  EXPECT_EQ(CountReplyTrials(), 0);
+  agent_.Send({.piece = {span_}, .index = 1});
+  EXPECT_EQ(State(), SpanState::kComplete);
+}
+
+TEST_F(Reading, ASpanWithDropsIsLostAndGivesNoReplyTrials) {
+  agent_.SendSpan(span_, {.dropped = 1});
+  EXPECT_EQ(State(), SpanState::kLost);
+  EXPECT_THAT([&] { client_.ReadHostSpan(ListAll(), catalog_, 0, span_); }, FailsWith("incomplete"));
+  EXPECT_EQ(CountReplyTrials(), 0);
+}
+
+TEST_F(Reading, BatchesOfTwoBootsDoNotAddUpToASpan) {
+  agent_.Send({.piece = {.span = span_, .boot = 1}, .index = 0});
+  agent_.Send({.piece = {.span = span_, .boot = 2}, .index = 1, .seal = Seal{}});
+  EXPECT_EQ(State(), SpanState::kPending);
+}
+
+TEST_F(Reading, EachFlowAndReplyTrialComesOnceDespiteCopiesAndRetries) {
+  agent_.SendSpan(span_);
+  size_t flows = 0;
+  size_t replies = 0;
+  for (const Batch& batch : agent_.sent()) {
+    flows += batch.flows.size();
+    replies += batch.replies.size();
+  }
+  agent_.SendSpan(span_);
+  agent_.SendSpan(span_ + 1);
+  ASSERT_EQ(State(), SpanState::kComplete);
+  const HostSpan span = client_.ReadHostSpan(ListAll(), catalog_, 0, span_);
+  EXPECT_EQ(span.inbound.size() + span.outbound.size(), flows);
+  EXPECT_GT(replies, 0);
+  EXPECT_EQ(CountReplyTrials(), replies);
+}
+
+TEST_F(Reading, ASpanThatCanNoLongerBeReadThrowsRatherThanComingShort) {
+  agent_.SendSpan(span_);
+  ASSERT_EQ(State(), SpanState::kComplete);
+  const Listing listing = ListAll();
+  site_.Crash(0);
+  EXPECT_EQ(client_.ReadHostSpan(listing, catalog_, 0, span_).span, span_);
+  site_.Crash(1);
+  site_.Crash(2);
+  EXPECT_THAT([&] { client_.ReadHostSpan(listing, catalog_, 0, span_); }, FailsWith("can be read now"));
+  EXPECT_THAT([&] { ListAll(); }, FailsWith("no collector answers"));
+}
+
+TEST_F(Reading, AnExportersFlowsAreJoinedToAnInjectorsTrials) {
+  ASSERT_TRUE(AllCaughtUp());
+  FlowRecord flow = {{*Address::Parse("10.0.0.2"), *Address::Parse("10.0.0.1"), 40000, 8000},
+                     SpanStart(span_) + kSecond,
+                     100,
+                     Direction::kInbound};
+  Append({.header = {{span_, "h0", 1}, 0, Source::kExporter, Seal{}}, .flows = {flow}});
+  flow.kind = StartKind::kTrialOnly;
+  flow.coin = {.odds = 100, .hold_us = 3000, .marked = true};
+  Append({.header = {{span_, "h0", 2}, 0, Source::kInjector}, .flows = {flow}});
+  EXPECT_EQ(State(), SpanState::kPending);
+  Append({.header = {{span_, "h0", 2}, 1, Source::kInjector, Seal{}}});
+  const HostSpan span = client_.ReadHostSpan(ListAll(), catalog_, 0, span_);
+  ASSERT_EQ(span.inbound.size(), 1);
+  EXPECT_TRUE(span.inbound[0].coin.marked);
+}
+
+TEST_F(Reading, AQueryKeepsToItsPeriodAndItsHosts) {
+  agent_.SendSpan(span_);
+  ASSERT_TRUE(Acknowledged());
+  ASSERT_TRUE(AllCaughtUp());
+  const Micros start = agent_.sent()[1].flows[3].start;
+  size_t flows = 0;
+  for (const Batch& batch : Query({.from = start, .until = start + 1})) flows += batch.flows.size();
+  EXPECT_EQ(flows, 1);
+  EXPECT_TRUE(
+      Query({.until = start + 1, .hosts = [](const std::string& host) { return host == "h1"; }}).empty());
+}
+
+TEST_F(Reading, ListingTooManySpansIsRefused) {
+  ASSERT_TRUE(AllCaughtUp());
+  EXPECT_THAT([&] { client_.List(0, kMaxSpan); }, FailsWith("at most 12"));
+}
+
+}  // namespace
+}  // namespace ripplemap

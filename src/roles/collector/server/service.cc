@@ -1,0 +1,92 @@
+#include "roles/collector/server/service.h"
+
+#include <utility>
+
+#include "plumbing/rpc/rpc.h"
+#include "roles/collector/client/site_client.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr size_t kReplyBytes = 1 << 20;
+
+// Runs `answer` for any caller but an agent, which may not learn about other hosts.
+grpc::Status ServeReader(const grpc::ServerContext& context, const std::function<void()>& answer) {
+  grpc::Status status = Authorize(
+      context, {Role::kCollector, Role::kDetector, Role::kController, Role::kReader, Role::kOperator});
+  try {
+    if (status.ok()) answer();
+    return status;
+  } catch (const Error& error) {
+    return {grpc::FAILED_PRECONDITION, error.what()};
+  }
+}
+
+}  // namespace
+
+CollectorService::CollectorService(BatchStore& store, PlanBoard& plans, AgentTable& agents, Hooks hooks)
+    : store_(store), plans_(plans), agents_(agents), hooks_(std::move(hooks)) {}
+
+grpc::Status CollectorService::GetState(grpc::ServerContext* context, const pb::StateRequest*,
+                                        pb::CollectorState* reply) {
+  return ServeReader(*context, [&] { *reply = hooks_.state(); });
+}
+
+grpc::Status CollectorService::List(grpc::ServerContext* context, const pb::ListRequest* request,
+                                    pb::Inventory* reply) {
+  return ServeReader(*context, [&] {
+    if (request->first_span() < 0 || request->first_span() > kMaxSpan ||
+        request->end_span() > request->first_span() + SiteClient::kMaxListedSpans) {
+      throw Error("spans {} to {} can't be listed: at most {} at a time, from 0 on", request->first_span(),
+                  request->end_span(), SiteClient::kMaxListedSpans);
+    }
+    const bool was_caught_up = hooks_.caught_up();
+    *reply = store_.List(*request);
+    reply->set_caught_up(was_caught_up && hooks_.caught_up());
+  });
+}
+
+grpc::Status CollectorService::Read(grpc::ServerContext* context, const pb::ReadRequest* request,
+                                    grpc::ServerWriter<pb::ReadReply>* writer) {
+  return ServeReader(*context, [&] {
+    pb::ReadReply reply;
+    size_t size = 0;
+    for (const pb::Piece& piece : request->pieces()) {
+      const PieceId id = {piece.span(), piece.host(), piece.boot()};
+      for (const uint32_t index : piece.batches()) {
+        std::optional<std::string> bytes = store_.Read(id, index, request->heads_only());
+        if (!bytes) continue;
+        size += bytes->size();
+        reply.add_batches(*std::move(bytes));
+        if (size < kReplyBytes) continue;
+        if (!writer->Write(reply)) return;
+        reply.Clear();
+        size = 0;
+      }
+    }
+    writer->WriteLast(reply, {});
+  });
+}
+
+grpc::Status CollectorService::GetAgents(grpc::ServerContext* context, const pb::AgentsRequest*,
+                                         pb::AgentsReply* reply) {
+  return ServeReader(*context, [&] { *reply = agents_.List(); });
+}
+
+grpc::Status CollectorService::PushPlans(grpc::ServerContext* context, const pb::PlanPush* push,
+                                         pb::PlanPushReply* reply) {
+  grpc::Status status = Authorize(*context, {Role::kController});
+  if (!status.ok()) return status;
+  *reply = plans_.Push(*push);
+  if (reply->accepted()) hooks_.on_plans();
+  return status;
+}
+
+grpc::Status CollectorService::RenewPlans(grpc::ServerContext* context, const pb::PlanRenewal* renewal,
+                                          pb::PlanPushReply* reply) {
+  grpc::Status status = Authorize(*context, {Role::kController});
+  if (status.ok()) *reply = plans_.Renew(*renewal);
+  return status;
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+
+#include "proto/collector.grpc.pb.h"
+#include "roles/collector/server/agent_table.h"
+#include "roles/collector/server/plan_board.h"
+#include "roles/collector/store/batch_store.h"
+
+namespace ripplemap {
+
+// The calls that may block on the disk, each on a thread of gRPC's. Report and Store are left to
+// WriteService.
+class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
+                                   pb::Collector::WithAsyncMethod_Store<pb::Collector::Service>> {
+ public:
+  struct Hooks {
+    std::function<pb::CollectorState()> state;
+    std::function<bool()> caught_up;
+    std::function<void()> on_plans;
+  };
+
+  CollectorService(BatchStore& store, PlanBoard& plans, AgentTable& agents, Hooks hooks);
+
+  grpc::Status GetState(grpc::ServerContext* context, const pb::StateRequest*,
+                        pb::CollectorState* reply) override;
+  grpc::Status List(grpc::ServerContext* context, const pb::ListRequest* request,
+                    pb::Inventory* reply) override;
+  grpc::Status Read(grpc::ServerContext* context, const pb::ReadRequest* request,
+                    grpc::ServerWriter<pb::ReadReply>* writer) override;
+  grpc::Status GetAgents(grpc::ServerContext* context, const pb::AgentsRequest*,
+                         pb::AgentsReply* reply) override;
+  grpc::Status PushPlans(grpc::ServerContext* context, const pb::PlanPush* push,
+                         pb::PlanPushReply* reply) override;
+  grpc::Status RenewPlans(grpc::ServerContext* context, const pb::PlanRenewal* renewal,
+                          pb::PlanPushReply* reply) override;
+
+ private:
+  BatchStore& store_;
+  PlanBoard& plans_;
+  AgentTable& agents_;
+  const Hooks hooks_;
+};
+
+}  // namespace ripplemap

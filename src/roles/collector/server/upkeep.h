@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <stop_token>
+
+#include "plumbing/base/clock.h"
+#include "plumbing/tasks/repeater.h"
+#include "roles/collector/client/site_client.h"
+#include "roles/collector/server/peer_view.h"
+#include "roles/collector/server/restorer.h"
+#include "roles/collector/store/batch_store.h"
+
+namespace ripplemap {
+
+// A collector's background work, each kind on its own thread until destruction: watching the peers, restoring
+// copies, saving indexes, enforcing the retention, and reading old segments to find damage.
+class Upkeep {
+ public:
+  // All must outlive the upkeep.
+  struct Parts {
+    const Clock& clock;
+    BatchStore& store;
+    SiteClient& peers;
+    PeerView& view;
+    Restorer& restorer;
+  };
+
+  // `report` is called after each look at the peers.
+  Upkeep(const Parts& parts, Micros retention, const std::function<void()>& report);
+
+ private:
+  void Every(Micros period, const Repeater::Step& task);
+  SpanId FirstKept() const;
+  void Scrub(const std::stop_token& stop);
+
+  const Parts parts_;
+  const Micros retention_;
+  std::deque<Repeater> tasks_;
+};
+
+}  // namespace ripplemap

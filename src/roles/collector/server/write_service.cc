@@ -1,0 +1,111 @@
+#include "roles/collector/server/write_service.h"
+
+#include <utility>
+
+#include "plumbing/rpc/rpc.h"
+
+namespace ripplemap {
+namespace {
+
+std::unique_ptr<EventLoop> MakeLoop(grpc::ServerBuilder& builder, grpc::ServerCompletionQueue*& queue) {
+  std::unique_ptr<grpc::ServerCompletionQueue> owned = builder.AddCompletionQueue();
+  queue = owned.get();
+  return std::make_unique<EventLoop>(std::move(owned));
+}
+
+}  // namespace
+
+struct WriteService::StoreCall {
+  grpc::ServerContext context;
+  pb::StoreRequest request;
+  grpc::ServerAsyncResponseWriter<pb::StoreReply> responder{&context};
+};
+
+WriteService::WriteService(grpc::ServerBuilder& builder, const Parts& parts, CollectorSet peers)
+    : parts_(parts),
+      loop_(MakeLoop(builder, queue_)),
+      committer_(std::make_unique<Committer>(parts.store, parts.clock, parts.metrics)),
+      forwarder_(*loop_, std::move(peers), parts.view, parts.store.disk_id()),
+      ingest_(*loop_, *committer_, forwarder_, parts.view, parts.metrics) {}
+
+// The committer's last answers go through the loop, whose last handlers use the other members.
+WriteService::~WriteService() {
+  loop_->Run([this] { forwarder_.Stop(); });
+  committer_.reset();
+  loop_.reset();
+}
+
+void WriteService::Start() {
+  loop_->Post([this] {
+    AcceptReport();
+    AcceptStore();
+  });
+  loop_->Repeat([this] {
+    forwarder_.Tick();
+    return true;
+  });
+}
+
+void WriteService::StopAccepting() {
+  loop_->Run([this] {
+    accepting_ = false;
+    ingest_.Stop();
+  });
+}
+
+void WriteService::Write(const Batches& batches, const Done& done) {
+  loop_->Post([this, batches, done] { ingest_.Write(batches, done); });
+}
+
+void WriteService::RelayPlans() {
+  loop_->Post([this] {
+    for (const std::weak_ptr<AgentSession>& weak : sessions_) {
+      if (const auto session = weak.lock()) session->Update();
+    }
+  });
+}
+
+void WriteService::AcceptReport() {
+  const auto session = std::make_shared<AgentSession>(*loop_, ingest_, parts_.plans, parts_.agents);
+  const auto on_call = [this, session](bool ok) {
+    if (!ok || !accepting_) return;
+    AcceptReport();
+    if (sessions_.size() >= sweep_at_) {
+      std::erase_if(sessions_, [](const auto& weak) { return weak.expired(); });
+      sweep_at_ = 2 * sessions_.size();
+    }
+    sessions_.push_back(session);
+    session->Start();
+  };
+  parts_.service.RequestReport(session->context(), session->stream(), queue_, queue_, loop_->Tag(on_call));
+}
+
+void WriteService::AcceptStore() {
+  const auto call = std::make_shared<StoreCall>();
+  const auto on_call = [this, call](bool ok) {
+    if (!ok || !accepting_) return;
+    AcceptStore();
+    Serve(call);
+  };
+  parts_.service.RequestStore(&call->context, &call->request, &call->responder, queue_, queue_,
+                              loop_->Tag(on_call));
+}
+
+void WriteService::Serve(const std::shared_ptr<StoreCall>& call) {
+  const auto finish = [this, call, loop = loop_.get()](const grpc::Status& status) {
+    pb::StoreReply reply;
+    reply.set_disk(parts_.store.disk_id());
+    call->responder.Finish(reply, status, loop->Tag([call](bool) {}));
+  };
+  if (grpc::Status status = Authorize(call->context, {Role::kCollector}); !status.ok()) return finish(status);
+  if (const std::string why = DiskRefusal(); !why.empty()) return finish({grpc::UNAVAILABLE, why});
+  try {
+    committer_->Submit(CheckAll(*call->request.mutable_batches()), [finish](const std::string& error) {
+      finish(error.empty() ? grpc::Status::OK : grpc::Status(grpc::UNAVAILABLE, error));
+    });
+  } catch (const Error& error) {
+    finish({grpc::INVALID_ARGUMENT, error.what()});
+  }
+}
+
+}  // namespace ripplemap

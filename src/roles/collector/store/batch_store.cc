@@ -1,0 +1,245 @@
+#include "roles/collector/store/batch_store.h"
+
+#include <absl/random/random.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "plumbing/base/log.h"
+#include "roles/collector/store/small_file.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr const char* kIdentityFile = "identity";
+
+uint64_t RandomId() { return absl::Uniform<uint64_t>(absl::BitGen()) | 1; }
+
+uint64_t LoadOrMakeIdentity(Disk& disk) {
+  if (const std::optional<uint64_t> id = LoadNumber(disk, kIdentityFile)) return *id;
+  const uint64_t id = RandomId();
+  SaveNumber(disk, kIdentityFile, id);
+  return id;
+}
+
+std::map<SegmentId, uint64_t> FindLogs(const Disk& disk) {
+  std::map<SegmentId, uint64_t> sizes;
+  for (const Disk::Entry& file : disk.List()) {
+    if (const std::optional<SegmentId> id = Segment::IdOfLog(file.name)) sizes[*id] = file.size;
+  }
+  return sizes;
+}
+
+}  // namespace
+
+BatchStore::BatchStore(Disk& disk)
+    : disk_(disk), disk_id_(LoadOrMakeIdentity(disk)), epoch_(RandomId()), sizes_(FindLogs(disk)) {
+  // The newest logs have tails to scan, which should not hold up the first writes.
+  const std::map<SegmentId, uint64_t> logs = sizes_;
+  auto newest = logs.rbegin();
+  for (int i = 0; i < 2 && newest != logs.rend(); ++i, ++newest) Acquire(newest->first);
+  Maintain();
+}
+
+BatchStore::~BatchStore() { SaveIndexes(); }
+
+std::shared_ptr<Segment> BatchStore::Acquire(SegmentId id, bool create) {
+  std::unique_lock lock(mutex_);
+  if (!create && !sizes_.contains(id)) return nullptr;
+  sizes_.try_emplace(id, 0);
+  std::shared_ptr<Slot>& place = open_[id];
+  if (!place) place = std::make_shared<Slot>();
+  const std::shared_ptr<Slot> slot = place;
+  slot->last_used = ++uses_;
+  CloseIdleSegments();
+  lock.unlock();
+
+  const std::scoped_lock opening(slot->opening);
+  try {
+    if (!slot->segment) slot->segment.emplace(disk_, id, disk_id_, [this, id] { OnDamage(id); });
+  } catch (const Exhausted&) {
+    throw;
+  } catch (const Error& error) {
+    Refuse(error.what(), true);
+    if (create) throw;
+    return nullptr;
+  }
+  return {slot, &*slot->segment};
+}
+
+// A segment whose index isn't saved yet would need a scan to open again, so it is kept within reason.
+void BatchStore::CloseIdleSegments() {
+  while (open_.size() > kOpenSegments) {
+    auto oldest = open_.end();
+    for (auto item = open_.begin(); item != open_.end(); ++item) {
+      Slot& slot = *item->second;
+      if (item->second.use_count() > 1) continue;
+      const std::scoped_lock opening(slot.opening);
+      if (slot.segment && !slot.segment->index_saved() && open_.size() <= 4 * kOpenSegments) continue;
+      if (oldest == open_.end() || slot.last_used < oldest->second->last_used) oldest = item;
+    }
+    if (oldest == open_.end()) return;
+    open_.erase(oldest);
+  }
+}
+
+void BatchStore::Append(std::span<const CheckedBatch* const> batches) {
+  std::map<SegmentId, std::vector<const CheckedBatch*>> by_segment;
+  for (const CheckedBatch* batch : batches)
+    by_segment[SegmentOf(batch->summary.header.piece.span)].push_back(batch);
+  const std::scoped_lock writing(writing_);
+  if (const std::string why = refusal(); !why.empty()) throw Error("{}", why);
+  try {
+    if (!disk_.HasRoom()) throw DiskFull();
+    for (const auto& [id, group] : by_segment) AppendTo(id, group);
+  } catch (const Exhausted& error) {
+    Refuse(error.what(), false);
+    throw;
+  } catch (const Error& error) {
+    Refuse(error.what(), true);
+    throw;
+  }
+}
+
+void BatchStore::AppendTo(SegmentId id, std::span<const CheckedBatch* const> batches) {
+  const std::shared_ptr<Segment> segment = Acquire(id, true);
+  const std::vector<const CheckedBatch*> added = segment->Append(batches);
+  counters_.duplicates += batches.size() - added.size();
+  for (const CheckedBatch* batch : added) counters_.records += batch->summary.flows;
+  const std::scoped_lock lock(mutex_);
+  sizes_[id] = segment->bytes();
+}
+
+void BatchStore::Refuse(const std::string& why, bool for_good) {
+  const std::scoped_lock lock(mutex_);
+  if (failed_) return;
+  if (refusal_.empty() || for_good) LogError("refusing new records", {{"cause", why}});
+  refusal_ = for_good ? fmt::format("the disk failed ({}); check it and restart the collector", why) : why;
+  failed_ = for_good;
+  if (for_good) epoch_ = RandomId();
+}
+
+std::string BatchStore::refusal() const {
+  const std::scoped_lock lock(mutex_);
+  return refusal_;
+}
+
+void BatchStore::OnDamage(SegmentId id) {
+  LogWarning("stored records are damaged; peers will restore them", {{"file", Segment::LogName(id)}});
+  ++counters_.damage;
+  epoch_ = RandomId();
+}
+
+pb::Inventory BatchStore::List(const pb::ListRequest& request) {
+  pb::Inventory inventory;
+  for (SegmentId id = SegmentOf(request.first_span()); FirstSpanOf(id) < request.end_span(); ++id) {
+    if (const std::shared_ptr<Segment> segment = Acquire(id)) segment->List(request, inventory);
+  }
+  return inventory;
+}
+
+pb::Inventory BatchStore::List(SegmentId segment) {
+  pb::ListRequest request;
+  request.set_first_span(FirstSpanOf(segment));
+  request.set_end_span(FirstSpanOf(segment + 1));
+  return List(request);
+}
+
+std::optional<std::string> BatchStore::Read(const PieceId& piece, uint32_t index, bool head_only) {
+  const std::shared_ptr<Segment> segment = Acquire(SegmentOf(piece.span));
+  return segment ? segment->Read(piece, index, head_only) : std::nullopt;
+}
+
+void BatchStore::Maintain() {
+  const std::scoped_lock maintaining(maintaining_);
+  SaveIndexes();
+  try {
+    CheckLogSizes();
+    if (!disk_.HasRoom()) return Refuse(DiskFull().what(), false);
+  } catch (const Error& error) {
+    return Refuse(error.what(), false);
+  }
+  const std::scoped_lock lock(mutex_);
+  if (!failed_) refusal_.clear();
+}
+
+void BatchStore::SaveIndexes() {
+  std::unique_lock lock(mutex_);
+  const auto slots = open_;
+  lock.unlock();
+  for (const auto& [id, slot] : slots) {
+    std::unique_lock opening(slot->opening);
+    if (!slot->segment) continue;
+    opening.unlock();
+    try {
+      slot->segment->SaveIndex();
+    } catch (const Error& error) {
+      LogWarning("an index can't be saved; its log will be scanned instead", {{"cause", error.what()}});
+    }
+  }
+}
+
+// Finds logs that were deleted or cut short under the running store. They are opened afresh on next use.
+void BatchStore::CheckLogSizes() {
+  const std::map<SegmentId, uint64_t> expected = Segments();
+  std::map<SegmentId, uint64_t> found = FindLogs(disk_);
+  for (const auto& [id, size] : expected) {
+    if (found[id] >= size) continue;
+    {
+      const std::scoped_lock lock(writing_, mutex_);
+      open_.erase(id);
+      sizes_[id] = found[id];
+    }
+    OnDamage(id);
+  }
+}
+
+void BatchStore::Expire(SpanId span) {
+  const std::scoped_lock maintaining(maintaining_);
+  for (const auto& [id, size] : Segments()) {
+    if (FirstSpanOf(id + 1) > span) return;
+    // Freeing a large file's blocks takes long. While it is open here, that waits until writes can go on.
+    const std::unique_ptr<DiskFile> log = disk_.Open(Segment::LogName(id));
+    const std::scoped_lock writing(writing_);
+    {
+      const std::scoped_lock lock(mutex_);
+      sizes_.erase(id);
+      open_.erase(id);
+    }
+    disk_.Remove(Segment::IndexName(id));
+    disk_.Remove(Segment::LogName(id));
+  }
+}
+
+void BatchStore::Scrub(SegmentId id, const std::function<bool(size_t)>& pace) {
+  const std::shared_ptr<Segment> segment = Acquire(id);
+  if (!segment) return;
+  std::vector<std::tuple<uint64_t, PieceId, uint32_t>> in_log_order;
+  const pb::Inventory inventory = List(id);
+  for (const pb::Piece& piece : inventory.pieces()) {
+    const PieceId piece_id = {piece.span(), piece.host(), piece.boot()};
+    for (const uint32_t index : piece.batches()) {
+      if (const auto entry = segment->Find(piece_id, index))
+        in_log_order.emplace_back(entry->offset, piece_id, index);
+    }
+  }
+  std::sort(in_log_order.begin(), in_log_order.end());
+  segment->DropCache();
+  for (const auto& [offset, piece, index] : in_log_order) {
+    if (!pace(segment->Read(piece, index, false).value_or("").size())) break;
+  }
+  segment->DropCache();
+}
+
+std::map<SegmentId, uint64_t> BatchStore::Segments() const {
+  const std::scoped_lock lock(mutex_);
+  return sizes_;
+}
+
+size_t BatchStore::open_segments() const {
+  const std::scoped_lock lock(mutex_);
+  return open_.size();
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "proto/collector.pb.h"
+#include "roles/collector/store/disk.h"
+#include "roles/collector/store/segment.h"
+
+namespace ripplemap {
+
+// The batches on one collector's disk, each at most once. It lists a batch only after syncing it, and checks
+// every byte that it reads back. Memory holds the indexes of a few recently used segments, so it doesn't grow
+// with the retention. Thread-safe.
+class BatchStore {
+ public:
+  static constexpr size_t kOpenSegments = 8;
+
+  struct Counters {
+    std::atomic<uint64_t> records = 0;
+    std::atomic<uint64_t> duplicates = 0;
+    std::atomic<uint64_t> damage = 0;
+  };
+
+  // `disk` must outlive the store. Throws Error if it can't be used at all.
+  explicit BatchStore(Disk& disk);
+  ~BatchStore();
+
+  // Returns once all the batches are synced, with one sync for each segment that they touch. Throws Error if
+  // the disk is full. After any other failure the state of the files is unknown, and every call throws.
+  void Append(std::span<const CheckedBatch* const> batches);
+  // Why Append would throw; empty if it wouldn't.
+  std::string refusal() const;
+
+  // A segment that the disk fails to open counts as empty, so that peers restore it. These may throw
+  // Exhausted.
+  pb::Inventory List(const pb::ListRequest& request);
+  pb::Inventory List(SegmentId segment);
+  std::optional<std::string> Read(const PieceId& piece, uint32_t index, bool head_only = false);
+
+  // Saves changed indexes, and notices room on the disk and logs that have shrunk. Call it every few seconds.
+  void Maintain();
+  // Deletes the segments whose spans are all before `span`.
+  void Expire(SpanId span);
+  // Reads all of a segment from the disk to find damage. After each batch it calls `pace`, and stops on
+  // false.
+  void Scrub(SegmentId id, const std::function<bool(size_t bytes)>& pace);
+
+  // The size of each segment's log.
+  std::map<SegmentId, uint64_t> Segments() const;
+  size_t open_segments() const;
+  uint64_t disk_id() const { return disk_id_; }
+  // Changes whenever the store may have lost batches that it once listed.
+  uint64_t epoch() const { return epoch_; }
+  const Counters& counters() const { return counters_; }
+
+ private:
+  // The slot of an open segment. Opening can be slow, so it happens outside the store's lock.
+  struct Slot {
+    std::mutex opening;
+    std::optional<Segment> segment;
+    uint64_t last_used = 0;
+  };
+
+  std::shared_ptr<Segment> Acquire(SegmentId id, bool create = false);
+  void CloseIdleSegments();
+  void AppendTo(SegmentId id, std::span<const CheckedBatch* const> batches);
+  void SaveIndexes();
+  void CheckLogSizes();
+  void OnDamage(SegmentId id);
+  void Refuse(const std::string& why, bool for_good);
+
+  Disk& disk_;
+  const uint64_t disk_id_;
+  std::atomic<uint64_t> epoch_;
+  Counters counters_;
+  std::mutex writing_;      // held by whoever adds to the logs or removes them
+  std::mutex maintaining_;  // taken before writing_
+
+  mutable std::mutex mutex_;
+  std::map<SegmentId, uint64_t> sizes_;
+  std::map<SegmentId, std::shared_ptr<Slot>> open_;
+  uint64_t uses_ = 0;
+  std::string refusal_;
+  bool failed_ = false;
+};
+
+}  // namespace ripplemap

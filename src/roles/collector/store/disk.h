@@ -1,0 +1,58 @@
+// The store's view of its folder. Everything here is thread-safe, and throws Error on failure.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "plumbing/base/error.h"
+
+namespace ripplemap {
+
+// Space or file descriptors have run out. Unlike other failures, this one leaves the disk usable.
+class Exhausted : public Error {
+ public:
+  using Error::Error;
+};
+
+inline Exhausted DiskFull() { return Exhausted("the disk is full"); }
+
+class DiskFile {
+ public:
+  virtual ~DiskFile() = default;
+  virtual uint64_t Size() const = 0;
+  // Shorter than `size` only at the end of the file.
+  virtual std::string Read(uint64_t offset, size_t size) const = 0;
+  // Writes the parts one after another. After a failure, any of them may have been written.
+  virtual void Write(uint64_t offset, std::span<const std::string_view> parts) = 0;
+  virtual void Sync() = 0;
+  // Makes later reads come from the disk itself. After a failed sync, a cache can hold what the disk doesn't.
+  virtual void DropCache() = 0;
+};
+
+class Disk {
+ public:
+  struct Entry {
+    std::string name;
+    uint64_t size = 0;
+  };
+
+  virtual ~Disk() = default;
+  virtual std::vector<Entry> List() const = 0;
+  // Creates the file if needed. Its name survives a power loss only after SyncNames.
+  virtual std::unique_ptr<DiskFile> Open(const std::string& name) = 0;
+  // Does nothing if there is no such file.
+  virtual void Remove(const std::string& name) = 0;
+  virtual void SyncNames() = 0;
+  // False when the free space is down to a reserve, which is left for indexes and for other programs.
+  virtual bool HasRoom() const = 0;
+};
+
+// Creates the folder if needed.
+std::unique_ptr<Disk> OpenDisk(const std::filesystem::path& folder);
+
+}  // namespace ripplemap

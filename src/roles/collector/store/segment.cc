@@ -1,0 +1,120 @@
+#include "roles/collector/store/segment.h"
+
+#include <absl/strings/numbers.h>
+
+#include <set>
+#include <tuple>
+#include <utility>
+
+#include "roles/collector/store/log_scan.h"
+#include "roles/collector/store/small_file.h"
+
+namespace ripplemap {
+
+std::string Segment::LogName(SegmentId id) { return fmt::format("{:012}.log", id); }
+
+std::string Segment::IndexName(SegmentId id) { return fmt::format("{:012}.index", id); }
+
+std::optional<SegmentId> Segment::IdOfLog(const std::string& name) {
+  SegmentId id = 0;
+  const bool numbered = absl::SimpleAtoi(name.substr(0, name.find('.')), &id);
+  if (!numbered || id < 0 || id > SegmentOf(kMaxSpan) || name != LogName(id)) return std::nullopt;
+  return id;
+}
+
+Segment::Segment(Disk& disk, SegmentId id, uint64_t marker, std::function<void()> on_damage)
+    : disk_(disk), id_(id), marker_(marker), on_damage_(std::move(on_damage)), log_(disk.Open(LogName(id))) {
+  LoadIndex();
+  const uint64_t size = log_->Size();
+  if (size > 0 && size == end_) return;
+  // A process that was killed may have left the log or its name unsynced.
+  log_->Sync();
+  disk_.SyncNames();
+  log_->DropCache();
+  const int damaged = ScanLog(*log_, end_, marker_, [this](const BatchSummary& batch, uint64_t offset) {
+    if (SegmentOf(batch.header.piece.span) == id_) index_.Add(batch, offset);
+  });
+  if (damaged > 0) on_damage_();
+  index_saved_ = size == end_;
+  end_ = size;
+}
+
+void Segment::LoadIndex() {
+  pb::SegmentIndex saved;
+  const std::optional<std::string> content = LoadSmallFile(*disk_.Open(IndexName(id_)));
+  if (!content || !saved.ParseFromString(*content)) return;
+  if (saved.log_bytes() > log_->Size()) {
+    // The log was cut short, and the index would seem to fit again once it had grown.
+    disk_.Remove(IndexName(id_));
+    disk_.SyncNames();
+    return on_damage_();
+  }
+  index_ = SegmentIndex(saved);
+  end_ = saved.log_bytes();
+}
+
+std::vector<const CheckedBatch*> Segment::Append(std::span<const CheckedBatch* const> batches) {
+  std::vector<const CheckedBatch*> fresh;
+  std::vector<std::string_view> parts;
+  std::set<std::tuple<const PieceId&, const uint32_t&>> seen;
+  for (const CheckedBatch* batch : batches) {
+    const BatchHeader& header = batch->summary.header;
+    if (Find(header.piece, header.index) || !seen.emplace(header.piece, header.index).second) continue;
+    fresh.push_back(batch);
+    parts.emplace_back(reinterpret_cast<const char*>(&marker_), kMarkerBytes);
+    parts.emplace_back(batch->bytes);
+  }
+  if (fresh.empty()) return fresh;
+  log_->Write(end_, parts);
+  log_->Sync();
+
+  const std::scoped_lock lock(mutex_);
+  for (const CheckedBatch* batch : fresh) {
+    index_.Add(batch->summary, end_ + kMarkerBytes);
+    end_ += kMarkerBytes + batch->bytes.size();
+  }
+  index_saved_ = false;
+  return fresh;
+}
+
+void Segment::List(const pb::ListRequest& request, pb::Inventory& inventory) const {
+  const std::scoped_lock lock(mutex_);
+  index_.List(request, inventory);
+}
+
+std::optional<SegmentIndex::Entry> Segment::Find(const PieceId& piece, uint32_t index) const {
+  const std::scoped_lock lock(mutex_);
+  return index_.Find(piece, index);
+}
+
+std::optional<std::string> Segment::Read(const PieceId& piece, uint32_t index, bool head_only) {
+  const std::optional<SegmentIndex::Entry> entry = Find(piece, index);
+  if (!entry) return std::nullopt;
+  try {
+    std::string bytes = log_->Read(entry->offset, head_only ? entry->head_bytes : entry->bytes);
+    if ((head_only ? CheckHead(bytes) : CheckBatch(bytes)).checksum != entry->checksum) {
+      throw Error("another batch is in its place");
+    }
+    return bytes;
+  } catch (const Error&) {
+    std::unique_lock lock(mutex_);
+    if (!index_.Remove(piece, index, entry->offset)) return std::nullopt;
+    index_saved_ = false;
+    lock.unlock();
+    on_damage_();
+    return std::nullopt;
+  }
+}
+
+void Segment::SaveIndex() {
+  std::unique_lock lock(mutex_);
+  if (index_saved_.exchange(true)) return;
+  const SegmentIndex snapshot = index_;
+  const uint64_t log_bytes = end_;
+  lock.unlock();
+  pb::SegmentIndex saved = snapshot.ToProto();
+  saved.set_log_bytes(log_bytes);
+  SaveSmallFile(*disk_.Open(IndexName(id_)), saved.SerializeAsString());
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,63 @@
+// For tests only.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "formats/records/testing/sample_batch.h"
+#include "roles/collector/client/flow_query.h"
+#include "roles/collector/testing/test_agent.h"
+
+namespace ripplemap {
+
+// Three collectors, a detector's client, and the agent of host h0.
+class SiteFixture : public testing::Test {
+ protected:
+  // The collector that the agent tries first, second or third.
+  size_t Choice(size_t rank) const { return RankCollectors(links_, "h0")[rank]; }
+
+  bool Acknowledged() {
+    return Eventually([&] { return agent_.AllAcknowledged(); });
+  }
+
+  bool Fails(const TestAgent& agent, const std::string& why) {
+    return Eventually([&] { return agent.heard().failures.find(why) != std::string::npos; });
+  }
+
+  bool AllCaughtUp() {
+    const auto caught_up = [](const CollectorStatus& status) { return status.state.caught_up(); };
+    return Eventually([&] { return std::ranges::all_of(client_.Collectors(), caught_up); });
+  }
+
+  Listing ListAll() { return client_.List(span_, span_ + SiteClient::kMaxListedSpans); }
+
+  size_t FewestCopies() {
+    size_t fewest = site_.size();
+    for (const auto& [key, copies] : ListAll().host_spans) {
+      for (const auto& [index, holders] : copies.pieces[0].holders) fewest = std::min(fewest, holders.size());
+    }
+    return fewest;
+  }
+
+  std::vector<Batch> Query(const FlowQuery& query) {
+    std::vector<Batch> batches;
+    QueryFlows({{"site", links_}}, query, [&](const Batch& batch, bool) { batches.push_back(batch); });
+    return batches;
+  }
+
+  bool ReadsBackAllSent() {
+    const FlowQuery all = {.until = SpanStart(span_) + kDay, .partial = true};
+    return std::ranges::equal(Query(all), agent_.sent(), SameBatch);
+  }
+
+  const SpanId span_ = SpanOf(SystemClock().Now());
+  Authority authority_;
+  TestSite site_{authority_};
+  CollectorSet links_ = site_.Dial({Role::kDetector, "detector"});
+  SiteClient client_{links_};
+  TestAgent agent_{site_, "h0"};
+};
+
+}  // namespace ripplemap

@@ -1,0 +1,57 @@
+#include "roles/collector/testing/test_site.h"
+
+#include "plumbing/base/endpoint.h"
+
+namespace ripplemap {
+
+bool Eventually(const std::function<bool()>& condition) {
+  const Micros deadline = SystemClock().Steady() + 30 * kSecond;
+  while (!condition()) {
+    if (SystemClock().Steady() > deadline) return false;
+    SleepFor(10 * kMillisecond);
+  }
+  return true;
+}
+
+TestSite::TestSite(const Authority& authority, size_t collectors, const std::string& site)
+    : authority_(authority) {
+  for (const uint16_t port : FreePorts(collectors)) {
+    const std::string name = fmt::format("{}-{}", site, members_.size());
+    pb::Peer& peer = members_.emplace_back().peer;
+    peer.set_name(name);
+    peer.set_site(site);
+    peer.set_address(Endpoint{"127.0.0.1", port}.ToString());
+  }
+  for (size_t position = 0; position < collectors; ++position) Start(position);
+}
+
+void TestSite::Describe(pb::Config& config) const {
+  for (const Member& member : members_) *config.add_collectors() = member.peer;
+}
+
+CollectorSet TestSite::Dial(const Identity& caller) const {
+  pb::Config config;
+  Describe(config);
+  return DialCollectors(config, authority_.Issue(caller)).begin()->second;
+}
+
+void TestSite::Crash(size_t position) {
+  members_[position].disk.PowerOff();
+  members_[position].collector.reset();
+  members_[position].disk.PowerOn();
+}
+
+void TestSite::Start(size_t position) {
+  Member& member = members_[position];
+  const Identity identity = {Role::kCollector, member.peer.name()};
+  Collector::Options options{.name = identity.name,
+                             .listen = member.peer.address(),
+                             .peers = Dial(identity),
+                             .restore_after = kSecond};
+  options.peers.erase(options.peers.begin() + position);
+  member.metrics = std::make_unique<Metrics>();
+  member.collector = std::make_unique<Collector>(options, authority_.Issue(identity), member.disk,
+                                                 member.clock, *member.metrics);
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,219 @@
+#include "roles/controller/archive/archive.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <map>
+#include <numeric>
+#include <set>
+#include <utility>
+
+#include "plumbing/base/file.h"
+#include "plumbing/base/log.h"
+#include "plumbing/tasks/in_parallel.h"
+
+namespace ripplemap::controller {
+namespace {
+
+constexpr size_t kCopies = 2;
+constexpr size_t kBytesPerWrite = 16 * kMebibyte;
+// A member that is further behind is left to repair itself.
+constexpr int kMaxWritesInFlight = 4;
+
+std::vector<pb::ReplicaWrite> SplitIntoWrites(std::vector<pb::Blob> blobs,
+                                              const std::optional<pb::ReplicaRecord>& proposal) {
+  std::vector<pb::ReplicaWrite> writes(1);
+  size_t bytes = 0;
+  for (pb::Blob& blob : blobs) {
+    if (bytes > 0 && bytes + blob.data().size() > kBytesPerWrite) {
+      writes.emplace_back();
+      bytes = 0;
+    }
+    bytes += blob.data().size();
+    *writes.back().add_blobs() = std::move(blob);
+  }
+  if (proposal) *writes.back().mutable_proposal() = *proposal;
+  return writes;
+}
+
+}  // namespace
+
+// How one Write is going.
+struct Archive::Tally {
+  std::vector<pb::ReplicaWrite> writes;
+  std::mutex mutex;
+  std::condition_variable changed;
+  std::vector<size_t> holders;
+  std::vector<std::string> failures;
+};
+
+// The members' records, as they come in.
+struct Archive::Poll {
+  std::mutex mutex;
+  std::condition_variable changed;
+  std::map<size_t, std::optional<pb::ReplicaRecord>> answers;
+};
+
+Archive::Archive(std::vector<ArchiveMember> members, ReplicaLink* local)
+    : members_(std::move(members)), local_(local), health_(members_.size()) {}
+
+bool Archive::IsSafe(const std::vector<size_t>& holders) const {
+  std::set<std::string> all_sites;
+  std::set<std::string> sites;
+  for (const ArchiveMember& member : members_) all_sites.insert(member.site);
+  for (const size_t holder : holders) sites.insert(members_[holder].site);
+  return holders.size() >= std::min(kCopies, members_.size()) &&
+         sites.size() >= std::min(kCopies, all_sites.size());
+}
+
+void Archive::StartForEachMember(const std::function<void(size_t)>& call) {
+  const std::scoped_lock lock(mutex_);
+  calls_.remove_if(
+      [](auto& started) { return started.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
+  for (size_t member = 0; member < members_.size(); ++member) {
+    // A future keeps its function, and so what that has captured, until it is removed.
+    calls_.push_back(std::async(std::launch::async,
+                                [member, held = call]() mutable { std::exchange(held, nullptr)(member); }));
+  }
+}
+
+void Archive::Send(size_t member, Tally& tally) {
+  std::string failure;
+  try {
+    if (++health_[member].writes_in_flight > kMaxWritesInFlight) throw Error("is busy with earlier writes");
+    for (const pb::ReplicaWrite& write : tally.writes) members_[member].link->Store(write);
+  } catch (const std::exception& error) {
+    failure = fmt::format("{}: {}", members_[member].name, error.what());
+  }
+  --health_[member].writes_in_flight;
+  health_[member].failing = !failure.empty();
+  const std::scoped_lock lock(tally.mutex);
+  if (failure.empty()) {
+    tally.holders.push_back(member);
+  } else {
+    tally.failures.push_back(failure);
+  }
+  tally.changed.notify_one();
+}
+
+void Archive::Write(std::vector<pb::Blob> blobs, const std::optional<pb::ReplicaRecord>& proposal) {
+  const auto tally = std::make_shared<Tally>();
+  tally->writes = SplitIntoWrites(std::move(blobs), proposal);
+  StartForEachMember([this, tally](size_t member) { Send(member, *tally); });
+  std::unique_lock lock(tally->mutex);
+  tally->changed.wait(lock, [&] {
+    return IsSafe(tally->holders) || tally->holders.size() + tally->failures.size() == members_.size();
+  });
+  if (!IsSafe(tally->holders)) {
+    throw Unavailable("can't store a second copy ({})", fmt::join(tally->failures, "; "));
+  }
+}
+
+pb::Blob Archive::FetchFromOthers(const std::string& id) {
+  std::vector<size_t> order(members_.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::stable_partition(order.begin(), order.end(), [&](size_t member) { return !health_[member].failing; });
+  std::vector<std::string> failures;
+  for (const size_t member : order) {
+    if (members_[member].link.get() == local_) continue;
+    try {
+      std::optional<pb::Blob> blob = members_[member].link->Fetch(id);
+      health_[member].failing = false;
+      if (blob) return std::move(*blob);
+    } catch (const Error& error) {
+      health_[member].failing = true;
+      failures.push_back(fmt::format("{}: {}", members_[member].name, error.what()));
+    }
+  }
+  if (failures.empty()) throw BlobLost("no intact copy of {} is left", id);
+  throw Unavailable("no copy of {} is in reach ({})", id, fmt::join(failures, "; "));
+}
+
+void Archive::StoreLocally(const pb::Blob& blob) {
+  pb::ReplicaWrite write;
+  *write.add_blobs() = blob;
+  local_->Store(write);
+}
+
+pb::Blob Archive::Read(const std::string& id) {
+  if (local_ == nullptr) return FetchFromOthers(id);
+  if (std::optional<pb::Blob> blob = local_->Fetch(id)) return std::move(*blob);
+  pb::Blob blob = FetchFromOthers(id);
+  try {
+    StoreLocally(blob);
+  } catch (const Error& error) {
+    LogWarning("a fetched blob was not kept", {{"error", error.what()}});
+  }
+  return blob;
+}
+
+bool Archive::Keep(const std::string& id) {
+  if (local_->Fetch(id)) return false;
+  StoreLocally(FetchFromOthers(id));
+  return true;
+}
+
+std::optional<pb::ReplicaRecord> Archive::Describe(size_t member) {
+  try {
+    pb::ReplicaRecord record = members_[member].link->Describe();
+    health_[member].failing = false;
+    return record;
+  } catch (const Error&) {
+    health_[member].failing = true;
+    return std::nullopt;
+  }
+}
+
+std::vector<std::optional<pb::ReplicaRecord>> Archive::Survey(bool even_the_failing) {
+  std::vector<std::optional<pb::ReplicaRecord>> records(members_.size());
+  InParallel(members_.size(), members_.size(), [&](size_t member) {
+    if (even_the_failing || !health_[member].failing) records[member] = Describe(member);
+  });
+  return records;
+}
+
+bool Archive::AreEnough(const std::vector<std::optional<pb::ReplicaRecord>>& answers) const {
+  std::vector<size_t> silent;
+  for (size_t member = 0; member < members_.size(); ++member) {
+    if (!answers[member]) silent.push_back(member);
+  }
+  return !IsSafe(silent);
+}
+
+std::vector<pb::ReplicaRecord> Archive::SurveyEnough() {
+  auto answers = Survey(/*even_the_failing=*/false);
+  if (!AreEnough(answers)) answers = Survey();
+  std::vector<pb::ReplicaRecord> records;
+  std::vector<std::string> names;
+  for (size_t member = 0; member < members_.size(); ++member) {
+    if (const auto& answer = answers[member]) {
+      records.push_back(*answer);
+    } else {
+      names.push_back(members_[member].name);
+    }
+  }
+  if (!AreEnough(answers))
+    throw Unavailable("too many controllers are out of reach: {}", fmt::join(names, ", "));
+  return records;
+}
+
+bool Archive::EnoughAgree(const std::function<bool(const pb::ReplicaRecord&)>& test) {
+  const auto poll = std::make_shared<Poll>();
+  StartForEachMember([this, poll](size_t member) {
+    std::optional<pb::ReplicaRecord> record = Describe(member);
+    const std::scoped_lock lock(poll->mutex);
+    poll->answers.emplace(member, std::move(record));
+    poll->changed.notify_one();
+  });
+  std::vector<size_t> others(members_.size());
+  std::iota(others.begin(), others.end(), 0);
+  std::unique_lock lock(poll->mutex);
+  poll->changed.wait(lock, [&] {
+    for (const auto& [member, record] : poll->answers) {
+      if (record && test(*record)) std::erase(others, member);
+    }
+    return !IsSafe(others) || poll->answers.size() == members_.size();
+  });
+  return !IsSafe(others);
+}
+
+}  // namespace ripplemap::controller

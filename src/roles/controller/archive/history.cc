@@ -1,0 +1,118 @@
+#include "roles/controller/archive/history.h"
+
+#include <algorithm>
+#include <chrono>
+
+#include "questions/source/packing.h"
+#include "roles/controller/archive/release.h"
+
+namespace ripplemap::controller {
+namespace {
+
+// After this a caller is better off asking another controller.
+constexpr std::chrono::seconds kLongestWait(2);
+
+}  // namespace
+
+void History::Index::Add(const std::string& id, const pb::Release& release) {
+  if (release.has_map()) {
+    versions[release.summary().version()] = {release.summary(), release.map()};
+    blobs.push_back(release.map().blob());
+  }
+  for (const pb::Release::Pack& pack : release.packs()) {
+    Place place{.blob = static_cast<uint32_t>(blobs.size())};
+    blobs.push_back(pack.blob());
+    for (const pb::Release::Test& test : pack.tests()) {
+      by_experiment.try_emplace(test.experiment(), place);
+      by_pair[{test.from(), test.to()}].push_back(place);
+      ++place.position;
+    }
+  }
+  blobs.push_back(id);
+  releases.insert(id);
+  newest_release = id;
+}
+
+History::Lock History::CatchUp(const pb::Head& head) {
+  Lock lock(mutex_, kLongestWait);
+  if (!lock) throw Unavailable("still catching up with older versions");
+  if (index_.releases.contains(head.release())) return lock;
+  std::vector<std::pair<std::string, pb::Release>> missing;
+  std::string id = head.release();
+  while (!id.empty() && id != index_.newest_release) {
+    id = missing.emplace_back(id, ReadRelease(archive_, id)).second.previous();
+  }
+  if (id != index_.newest_release) index_ = {};  // a backup has replaced the chain
+  for (; !missing.empty(); missing.pop_back()) index_.Add(missing.back().first, missing.back().second);
+  return lock;
+}
+
+std::optional<pb::StoredMap> History::FindVersion(const pb::Head& head, uint32_t version) {
+  const Lock lock = CatchUp(head);
+  const auto found = index_.versions.find(version);
+  if (found == index_.versions.end()) return std::nullopt;
+  return found->second.map;
+}
+
+pb::VersionList History::ListVersions(const pb::Head& head, uint32_t before, uint32_t limit) {
+  const Lock lock = CatchUp(head);
+  pb::VersionList list;
+  auto next = before == kNewestVersion ? index_.versions.begin() : index_.versions.upper_bound(before);
+  for (uint32_t left = std::min(limit, kMaxVersionsListed); left > 0 && next != index_.versions.end();
+       --left) {
+    *list.add_versions() = next++->second.summary;
+  }
+  return list;
+}
+
+std::vector<pb::TestRecord> History::GetTests(const pb::Head& head,
+                                              std::span<const std::string> experiments) {
+  Lock lock = CatchUp(head);
+  std::vector<Place> places;
+  for (const std::string& experiment : experiments) {
+    const auto found = index_.by_experiment.find(experiment);
+    if (found != index_.by_experiment.end()) places.push_back(found->second);
+  }
+  return ReadTests(std::move(places), std::move(lock));
+}
+
+std::vector<pb::TestRecord> History::GetHistory(const pb::Head& head, const std::string& from,
+                                                const std::string& to) {
+  Lock lock = CatchUp(head);
+  const auto found = index_.by_pair.find(std::pair(from, to));
+  if (found == index_.by_pair.end()) return {};
+  return ReadTests(found->second, std::move(lock));
+}
+
+std::vector<pb::TestRecord> History::ReadTests(std::vector<Place> places, Lock lock) {
+  std::ranges::sort(places);
+  places.erase(std::unique(places.begin(), places.end()), places.end());
+  std::vector<std::string> blobs;
+  blobs.reserve(places.size());
+  for (const Place& place : places) blobs.push_back(index_.blobs[place.blob]);
+  lock.unlock();
+
+  std::vector<pb::TestRecord> tests;
+  pb::TestPack pack;
+  for (size_t i = 0; i < places.size(); ++i) {
+    if (i == 0 || blobs[i] != blobs[i - 1])
+      pack = UnpackMessage<pb::TestPack>(archive_.Read(blobs[i]).data());
+    const int position = static_cast<int>(places[i].position);
+    if (position >= pack.tests_size()) throw Error("{} has fewer tests than its release lists", blobs[i]);
+    tests.push_back(std::move(*pack.mutable_tests(position)));
+  }
+  return tests;
+}
+
+bool History::HasRelease(const pb::Head& head, const std::string& release) {
+  const Lock lock = CatchUp(head);
+  return index_.releases.contains(release);
+}
+
+std::vector<std::string> History::Blobs(const pb::Head& head, size_t skip) {
+  const Lock lock = CatchUp(head);
+  const auto first = static_cast<std::ptrdiff_t>(std::min(skip, index_.blobs.size()));
+  return {index_.blobs.begin() + first, index_.blobs.end()};
+}
+
+}  // namespace ripplemap::controller

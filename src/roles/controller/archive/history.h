@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "roles/controller/archive/archive.h"
+
+namespace ripplemap::controller {
+
+// An index of the chain of releases. Each method first catches up with `head`, which must have been in
+// force, and throws Unavailable if it can't: it never answers from part of the chain. Thread-safe.
+class History {
+ public:
+  explicit History(Archive& archive) : archive_(archive) {}
+
+  std::optional<pb::StoredMap> FindVersion(const pb::Head& head, uint32_t version);
+  // These three are as in Control.
+  pb::VersionList ListVersions(const pb::Head& head, uint32_t before, uint32_t limit);
+  std::vector<pb::TestRecord> GetTests(const pb::Head& head, std::span<const std::string> experiments);
+  std::vector<pb::TestRecord> GetHistory(const pb::Head& head, const std::string& from,
+                                         const std::string& to);
+
+  bool HasRelease(const pb::Head& head, const std::string& release);
+  // All the chain's blobs, oldest first, less the first `skip`.
+  std::vector<std::string> Blobs(const pb::Head& head, size_t skip = 0);
+
+ private:
+  struct Version {
+    pb::VersionSummary summary;
+    pb::StoredMap map;
+  };
+  // Where a test is stored.
+  struct Place {
+    uint32_t blob = 0;  // in Index::blobs
+    uint32_t position = 0;
+    friend auto operator<=>(const Place&, const Place&) = default;
+  };
+  struct Index {
+    std::string newest_release;
+    absl::flat_hash_set<std::string> releases;
+    std::vector<std::string> blobs;
+    std::map<uint32_t, Version, std::greater<>> versions;
+    absl::flat_hash_map<std::string, Place> by_experiment;
+    absl::flat_hash_map<std::pair<std::string, std::string>, std::vector<Place>> by_pair;
+
+    void Add(const std::string& id, const pb::Release& release);
+  };
+  using Lock = std::unique_lock<std::timed_mutex>;
+
+  [[nodiscard]] Lock CatchUp(const pb::Head& head);
+  // Releases the lock before it reads.
+  std::vector<pb::TestRecord> ReadTests(std::vector<Place> places, Lock lock);
+
+  Archive& archive_;
+  std::timed_mutex mutex_;
+  Index index_;
+};
+
+}  // namespace ripplemap::controller

@@ -1,0 +1,200 @@
+#include "roles/controller/archive/history.h"
+
+#include "plumbing/base/testing.h"
+#include "questions/source/packing.h"
+#include "roles/controller/archive/backup.h"
+#include "roles/controller/archive/blob.h"
+#include "roles/controller/archive/keeper.h"
+#include "roles/controller/archive/release.h"
+#include "roles/controller/testing/fakes.h"
+
+namespace ripplemap::controller {
+namespace {
+
+// A chain of releases, written to every machine that is up.
+class Chain : public testing::Test {
+ protected:
+  void Release(std::optional<pb::Map> map, std::vector<pb::TestRecord> tests = {}) {
+    Draft draft{.head = head_};
+    draft.head.set_sequence(head_.sequence() + 1);
+    writer_.Append(std::move(map), std::move(tests), draft);
+    AddState(fmt::format("state {}", draft.head.sequence()), draft);
+    Archive(machines_.members, nullptr).Write(std::move(draft.blobs));
+    head_ = draft.head;
+  }
+
+  void ReleaseVersions(int count) {
+    std::vector<std::string> callees;
+    for (int i = 0; i < count; ++i) {
+      callees.push_back(std::to_string(i));
+      Release(MapOfCalls(callees), {TestOf("e-" + callees.back(), callees.back())});
+    }
+  }
+
+  Keeper::Progress Repair(size_t machine) {
+    const auto replica = machines_[machine].replica();
+    Archive archive(machines_.members, replica.get());
+    History history(archive);
+    return Keeper(*replica, archive, history, ManualClock()).Step(head_, {});
+  }
+
+  // Whether the machine could serve everything alone.
+  void ExpectWhole(size_t machine) {
+    Archive alone({}, &machines_[machine]);
+    for (const std::string& id : History(alone).Blobs(head_)) EXPECT_NO_THROW(alone.Read(id));
+    EXPECT_EQ(ReadState(alone, head_), fmt::format("state {}", head_.sequence()));
+  }
+
+  FakeMachines machines_;
+  Archive archive_{machines_.members, &machines_[0]};
+  History history_{archive_};
+  ReleaseWriter writer_{pb::Map()};
+  pb::Head head_;
+};
+
+TEST_F(Chain, EveryVersionStaysReadable) {
+  ReleaseVersions(40);
+  int whole_maps = 0;
+  for (uint32_t version = 1; version <= 40; ++version) {
+    const pb::StoredMap stored = history_.FindVersion(head_, version).value_or(pb::StoredMap());
+    const pb::Map map = ReadMap(archive_, stored);
+    EXPECT_EQ(map.version(), version);
+    EXPECT_EQ(map.edges_size(), version);
+    whole_maps += stored.base().empty() ? 1 : 0;
+  }
+  EXPECT_THAT(whole_maps, testing::AllOf(testing::Gt(1), testing::Lt(20)));
+  EXPECT_FALSE(history_.FindVersion(head_, 41));
+}
+
+TEST_F(Chain, ListsVersionsWithTheirChanges) {
+  Release(MapOfCalls({"b", "c"}));
+  Release(std::nullopt, {TestOf("e-d", "d")});
+  Release(MapOfCalls({"c", "d", "e"}));
+  const pb::VersionList list = history_.ListVersions(head_, kNewestVersion, 10);
+  ASSERT_EQ(list.versions_size(), 2);
+  EXPECT_EQ(list.versions(0).version(), 2);
+  EXPECT_EQ(list.versions(0).added(), 2);
+  EXPECT_EQ(list.versions(0).removed(), 1);
+  EXPECT_EQ(history_.ListVersions(head_, 2, 10).versions(0).version(), 1);
+  EXPECT_EQ(history_.ListVersions(head_, kNewestVersion, 1).versions_size(), 1);
+}
+
+TEST_F(Chain, MapsInFormatOneStayReadable) {
+  const std::string first = MapOfCalls({"b"}).SerializeAsString();
+  const std::string second = MapOfCalls({"b", "c"}).SerializeAsString();
+  const std::vector blobs = {MakeBlob(kMapBlob, first), MakeBlob(kMapBlob, second, first)};
+  archive_.Write(blobs);
+  pb::StoredMap stored;
+  stored.set_blob(blobs[0].id());
+  EXPECT_EQ(ReadMap(archive_, stored).SerializeAsString(), first);
+  stored.set_base(blobs[0].id());
+  stored.set_blob(blobs[1].id());
+  EXPECT_EQ(ReadMap(archive_, stored).SerializeAsString(), second);
+}
+
+TEST_F(Chain, FindsTestsByIdAndByPair) {
+  std::vector<pb::TestRecord> many(1000);
+  for (size_t i = 0; i < many.size(); ++i) many[i] = TestOf(fmt::format("e-{}", i), std::to_string(i));
+  Release(std::nullopt, many);
+  Release(std::nullopt, {TestOf("e-again", "700")});
+  const std::vector<std::string> wanted = {"e-999", "e-none", "e-3", "e-3"};
+  const auto to = [](const char* callee) { return testing::Property(&pb::TestRecord::to, callee); };
+  const auto id = [](const char* name) { return testing::Property(&pb::TestRecord::experiment, name); };
+  EXPECT_THAT(history_.GetTests(head_, wanted), testing::UnorderedElementsAre(to("3"), to("999")));
+  EXPECT_THAT(history_.GetHistory(head_, "a", "700"), testing::ElementsAre(id("e-700"), id("e-again")));
+}
+
+TEST_F(Chain, APartOfTheChainGivesNoAnswer) {
+  machines_[0].down = true;
+  ReleaseVersions(2);
+  machines_[0].down = false;
+  ReleaseVersions(1);
+  machines_[1].down = machines_[2].down = true;
+  EXPECT_THROW(history_.ListVersions(head_, kNewestVersion, 10), Unavailable);
+}
+
+TEST_F(Chain, AnEmptyDiskIsRefilled) {
+  ReleaseVersions(5);
+  machines_[1].Wipe();
+  EXPECT_EQ(Repair(1).missing, 0);
+  ExpectWhole(1);
+  EXPECT_EQ(machines_[1].Describe().published_version(), 5);
+}
+
+TEST_F(Chain, AnOldDiskCatchesUp) {
+  ReleaseVersions(2);
+  const auto old = machines_[1].disk.files();
+  ReleaseVersions(3);
+  machines_[1].disk.SetFiles(old);
+  EXPECT_GT(Repair(1).fetched, 0);
+  ExpectWhole(1);
+}
+
+TEST_F(Chain, ADamagedDiskIsRepaired) {
+  ReleaseVersions(5);
+  Repair(1);
+  machines_[1].disk.DamageAll();
+  machines_[1].Restart();
+  Repair(1);
+  ExpectWhole(1);
+}
+
+TEST_F(Chain, ALostBlobIsReportedAndHoldsUpNoOther) {
+  ReleaseVersions(5);
+  for (size_t i = 0; i < 3; ++i) machines_[i].disk.Remove(head_.map().blob());
+  machines_[1].Wipe();
+  const Keeper::Progress progress = Repair(1);
+  EXPECT_EQ(progress.missing, 1);
+  EXPECT_EQ(progress.unchecked, 0);
+  EXPECT_THAT(progress.why_missing, testing::HasSubstr(head_.map().blob()));
+}
+
+TEST_F(Chain, ACatalogGoesAnHourAfterNothingUsesIt) {
+  ReleaseVersions(1);
+  const std::vector blobs = {MakeBlob(kCatalogBlob, "replaced"), MakeBlob(kCatalogBlob, "of the state"),
+                             MakeBlob(kCatalogBlob, "applied, but not yet taken up by a leader")};
+  machines_[1].down = true;  // so that the write waits for machine 0
+  archive_.Write(blobs);
+  head_.set_state_catalog(blobs[1].id());
+  pb::StoredSettings settings;
+  settings.set_catalog(blobs[2].id());
+  ManualClock clock;
+  Keeper keeper(*machines_[0].replica(), archive_, history_, clock);
+  for (const Micros wait : {Micros{0}, kHour - 1}) {
+    clock.Advance(wait);
+    keeper.Step(head_, settings);
+  }
+  EXPECT_EQ(machines_[0].disk.List(kCatalogBlob).size(), 3);
+  clock.Advance(1);
+  keeper.Step(head_, settings);
+  EXPECT_THAT(machines_[0].disk.List(kCatalogBlob),
+              testing::UnorderedElementsAre(blobs[1].id(), blobs[2].id()));
+  ExpectWhole(0);
+}
+
+TEST_F(Chain, ABackupCopiesOnlyWhatIsNewAndRefillsEmptyDisks) {
+  MemoryDisk backup;
+  ReleaseVersions(20);
+  const size_t first = WriteBackup(head_, machines_.members, backup);
+  Release(MapOfCalls({"z"}));
+  EXPECT_LT(WriteBackup(head_, machines_.members, backup), first / 10);
+  EXPECT_EQ(backup.List(kStateBlob).size(), 1);
+  for (size_t i = 0; i < 3; ++i) machines_[i].Wipe();
+  EXPECT_EQ(UploadBackup(backup, machines_.members).version(), 21);
+  Repair(2);
+  ExpectWhole(2);
+}
+
+TEST_F(Chain, ABadBackupIsRefused) {
+  MemoryDisk backup;
+  EXPECT_THAT([&] { UploadBackup(backup, machines_.members); }, FailsWith("no finished backup"));
+  ReleaseVersions(2);
+  WriteBackup(head_, machines_.members, backup);
+  backup.Write(head_.map().blob(), "damaged");
+  EXPECT_THAT([&] { UploadBackup(backup, machines_.members); }, FailsWith("no intact copy"));
+  head_.set_lineage(9);
+  EXPECT_THAT([&] { WriteBackup(head_, machines_.members, backup); }, FailsWith("another cluster"));
+}
+
+}  // namespace
+}  // namespace ripplemap::controller

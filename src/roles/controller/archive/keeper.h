@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+#include <set>
+#include <string>
+
+#include "plumbing/base/clock.h"
+#include "roles/controller/archive/history.h"
+
+namespace ripplemap::controller {
+
+// Keeps the local replica whole. It fetches what the replica missed while it was away, and reads every blob
+// at the start and every few hours, replacing the damaged ones. It deletes states and catalogs that nothing
+// uses any more. Not thread-safe.
+class Keeper {
+ public:
+  struct Progress {
+    size_t fetched = 0;    // in this step
+    size_t unchecked = 0;  // left for later steps
+    size_t missing = 0;    // could not be fetched; tried again at each step
+    std::string why_missing;
+  };
+
+  // `archive` must have `replica` as its local one. All must outlive the keeper.
+  Keeper(LocalReplica& replica, Archive& archive, History& history, const Clock& clock)
+      : replica_(replica), archive_(archive), history_(history), clock_(clock) {}
+
+  // Works for about a second at most, newest blobs first. `head` and `settings` are those in force. Throws
+  // Error if the disk fails, or if the head's state or the chain of releases is out of reach.
+  Progress Step(const pb::Head& head, const pb::StoredSettings& settings);
+
+ private:
+  void KeepWorkingBlobs(const pb::Head& head, Progress& progress);
+  void CheckChain(Progress& progress);
+
+  LocalReplica& replica_;
+  Archive& archive_;
+  History& history_;
+  const Clock& clock_;
+  Micros next_full_check_ = 0;
+  uint64_t lineage_ = 0;
+  size_t listed_ = 0;  // how many of the chain's blobs have been put in unchecked_
+  std::set<std::string> working_;
+  std::deque<std::string> unchecked_;
+};
+
+}  // namespace ripplemap::controller

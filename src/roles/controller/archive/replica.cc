@@ -1,0 +1,107 @@
+#include "roles/controller/archive/replica.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "plumbing/base/log.h"
+#include "questions/source/packing.h"
+#include "roles/controller/archive/blob.h"
+
+namespace ripplemap::controller {
+namespace {
+
+constexpr const char* kRecordFile = "head";
+
+}  // namespace
+
+bool IsOlder(const pb::Head& a, const pb::Head& b) {
+  return std::pair(a.term(), a.sequence()) < std::pair(b.term(), b.sequence());
+}
+
+void CheckFormat(const pb::Head& head) {
+  if (head.format() > kHeadFormat) {
+    throw Error("the stored map is in format {}, and this program reads up to {}", head.format(),
+                kHeadFormat);
+  }
+}
+
+std::vector<std::string> WorkingBlobsOf(const pb::Head& head) {
+  std::vector<std::string> ids(head.state().begin(), head.state().end());
+  if (!head.state_catalog().empty()) ids.push_back(head.state_catalog());
+  if (head.has_settings()) ids.push_back(head.settings().catalog());
+  return ids;
+}
+
+LocalReplica::LocalReplica(Disk& disk) : disk_(disk) {
+  try {
+    if (const auto packed = disk_.Read(kRecordFile)) record_ = UnpackMessage<pb::ReplicaRecord>(*packed);
+  } catch (const Error& error) {
+    LogWarning("the stored head is damaged", {{"error", error.what()}});
+  }
+  CheckFormat(record_.newest());
+}
+
+void LocalReplica::Store(const pb::ReplicaWrite& write) {
+  for (const pb::Blob& blob : write.blobs()) {
+    if (!IsIntact(blob)) throw Error("a blob does not match its ID");
+    disk_.Write(blob.id(), blob.data());
+    const std::scoped_lock lock(mutex_);
+    unused_since_.erase(blob.id());
+  }
+  if (!write.has_proposal()) return;
+  const std::scoped_lock lock(write_mutex_);
+  if (write.proposal().newest().term() < Describe().newest().term()) throw Error("has seen a newer leader");
+  Merge(write.proposal());
+}
+
+std::optional<pb::Blob> LocalReplica::Fetch(const std::string& id) {
+  std::optional<std::string> data = IsBlobId(id) ? disk_.Read(id) : std::nullopt;
+  if (!data) return std::nullopt;
+  pb::Blob blob;
+  blob.set_id(id);
+  blob.set_data(std::move(*data));
+  if (IsIntact(blob)) return blob;
+  LogWarning("a stored blob is damaged", {{"blob", id}});
+  return std::nullopt;
+}
+
+pb::ReplicaRecord LocalReplica::Describe() {
+  const std::scoped_lock lock(mutex_);
+  return record_;
+}
+
+void LocalReplica::NoteInForce(const pb::Head& head) {
+  pb::ReplicaRecord news;
+  *news.mutable_newest() = head;
+  news.set_published_version(head.version());
+  const std::scoped_lock lock(write_mutex_);
+  Merge(news);
+}
+
+void LocalReplica::Merge(const pb::ReplicaRecord& news) {
+  pb::ReplicaRecord merged = Describe();
+  const bool newer = IsOlder(merged.newest(), news.newest());
+  if (!newer && news.published_version() <= merged.published_version()) return;
+  if (newer) *merged.mutable_newest() = news.newest();
+  merged.set_published_version(std::max(merged.published_version(), news.published_version()));
+  disk_.Write(kRecordFile, Pack(merged.SerializeAsString()));
+  const std::scoped_lock lock(mutex_);
+  record_ = std::move(merged);
+}
+
+void LocalReplica::DropUnused(std::string_view kind, const std::vector<std::string>& in_use, Micros now,
+                              Micros grace) {
+  const std::vector<std::string> stored = disk_.List(kind);
+  const std::scoped_lock lock(mutex_);
+  const std::vector<std::string> newest = WorkingBlobsOf(record_.newest());
+  for (const std::string& id : stored) {
+    if (std::ranges::count(in_use, id) + std::ranges::count(newest, id) > 0) {
+      unused_since_.erase(id);
+    } else if (now - unused_since_.try_emplace(id, now).first->second >= grace) {
+      disk_.Remove(id);
+      unused_since_.erase(id);
+    }
+  }
+}
+
+}  // namespace ripplemap::controller

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "plumbing/base/time.h"
+#include "proto/archive.pb.h"
+#include "roles/controller/archive/disk.h"
+
+namespace ripplemap::controller {
+
+inline constexpr uint32_t kHeadFormat = 2;
+
+// Whether `a` comes before `b`.
+bool IsOlder(const pb::Head& a, const pb::Head& b);
+// Throws Error if this program is too old for it.
+void CheckFormat(const pb::Head& head);
+// The blobs that a leader needs to start from a head: its state and its catalogs.
+std::vector<std::string> WorkingBlobsOf(const pb::Head& head);
+
+// One controller's store, here or across the network. Thread-safe. Each method throws Error if it fails.
+class ReplicaLink {
+ public:
+  virtual ~ReplicaLink() = default;
+  // Durable once it returns, blobs before the proposal. Refuses a proposal from a term that has ended.
+  virtual void Store(const pb::ReplicaWrite& write) = 0;
+  // Nothing unless the blob is there and intact.
+  virtual std::optional<pb::Blob> Fetch(const std::string& id) = 0;
+  virtual pb::ReplicaRecord Describe() = 0;
+};
+
+class LocalReplica final : public ReplicaLink {
+ public:
+  // `disk` must outlive it. A damaged record counts as none, like an empty disk.
+  explicit LocalReplica(Disk& disk);
+
+  void Store(const pb::ReplicaWrite& write) override;
+  std::optional<pb::Blob> Fetch(const std::string& id) override;
+  pb::ReplicaRecord Describe() override;
+
+  // Remembers that `head` has been in force.
+  void NoteInForce(const pb::Head& head);
+  // Deletes the states or the catalogs that are not `in_use`, nor the newest head's, and that were found
+  // unused `grace` or longer before `now`. The grace covers those whose head or settings are still on their
+  // way.
+  void DropUnused(std::string_view kind, const std::vector<std::string>& in_use, Micros now, Micros grace);
+
+ private:
+  void Merge(const pb::ReplicaRecord& news);
+
+  Disk& disk_;
+  std::mutex write_mutex_;  // held while the record is written, so that Describe need not wait
+  std::mutex mutex_;
+  pb::ReplicaRecord record_;
+  std::map<std::string, Micros> unused_since_;
+};
+
+}  // namespace ripplemap::controller

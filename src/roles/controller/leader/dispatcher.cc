@@ -1,0 +1,204 @@
+#include "roles/controller/leader/dispatcher.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "plumbing/base/file.h"
+#include "roles/controller/leader/balance.h"
+
+namespace ripplemap::controller {
+namespace {
+
+// What a host costs a detector apart from its records, in records a second.
+constexpr double kIdleHostLoad = 100;
+constexpr Micros kClockTolerance = 10 * kSecond;
+// A report from further ahead comes from a wrong clock, and would shut out all of its host's later ones.
+constexpr Micros kFurthestAhead = 10 * kMinute;
+constexpr size_t kBriefingBytesPerReply = 16 * kMebibyte;
+// While the mapper is this far behind, detectors keep their reports and send them again.
+constexpr size_t kWaitingReportsPerHost = 24;
+
+}  // namespace
+
+Dispatcher::Dispatcher(const Clock& clock, uint64_t term, uint64_t lineage,
+                       std::shared_ptr<const Catalog> catalog, const std::vector<SpanId>& saved)
+    : clock_(clock), term_(term), lineage_(lineage), roll_call_end_(clock.Steady() + kRollCall) {
+  SetCatalog(std::move(catalog));
+  SetSaved(saved);
+}
+
+pb::SyncReply Dispatcher::Sync(const std::string& detector, pb::SyncRequest request) {
+  const std::scoped_lock lock(mutex_);
+  const Micros clock_ahead = request.clock_us() - clock_.Steady();
+  detectors_[detector] = {request.site(), clock_.Steady(), request.lag_s(), clock_ahead};
+  const bool same_term = request.term() == term_;
+  NoteHeld(detector, request);
+  if (same_term) Receive(detector, request);
+
+  pb::SyncReply reply;
+  reply.set_term(term_);
+  reply.set_lineage(lineage_);
+  reply.set_clock_correction_us(CorrectionFor(clock_ahead));
+  if (!same_term || request.catalog_version() != catalog_->data().version()) {
+    *reply.mutable_catalog() = catalog_->data();
+  }
+  for (HostId id = 0; id < hosts_.size(); ++id) {
+    if (hosts_[id].detector != detector) continue;
+    pb::SyncReply::Assignment& assignment = *reply.add_assignments();
+    assignment.set_host(id);
+    assignment.set_received(hosts_[id].received);
+    assignment.set_saved(hosts_[id].saved);
+  }
+  reply.set_briefing_serial(same_term ? request.briefing_serial() : 0);
+  Brief(detector, reply);
+  return reply;
+}
+
+// Of two clocks, neither can be outvoted.
+Micros Dispatcher::CorrectionFor(Micros clock_ahead) const {
+  std::vector<Micros> clocks = {clock_.Now() - clock_.Steady()};
+  for (const auto& [name, detector] : detectors_) clocks.push_back(detector.clock_ahead);
+  std::ranges::sort(clocks);
+  const Micros median = std::clamp(clock_ahead, clocks[(clocks.size() - 1) / 2], clocks[clocks.size() / 2]);
+  return std::abs(median - clock_ahead) > kClockTolerance ? median - clock_ahead : 0;
+}
+
+Micros Dispatcher::AgreedTime() const { return clock_.Now() + CorrectionFor(clock_.Now() - clock_.Steady()); }
+
+Micros Dispatcher::Now() const {
+  const std::scoped_lock lock(mutex_);
+  return AgreedTime();
+}
+
+void Dispatcher::NoteHeld(const std::string& detector, const pb::SyncRequest& request) {
+  for (const pb::SyncRequest::Held& held : request.held()) {
+    if (held.host() >= hosts_.size() || catalog_->host(held.host()).retired()) continue;
+    Host& host = hosts_[held.host()];
+    if (host.detector.empty()) Assign(host, detector);
+    if (host.detector == detector && held.has_records_per_s() && std::isfinite(held.records_per_s())) {
+      host.records_per_s = std::max(0.0, held.records_per_s());
+    }
+  }
+}
+
+void Dispatcher::Receive(const std::string& detector, pb::SyncRequest& request) {
+  if (reports_.size() >= kWaitingReportsPerHost * hosts_.size()) return;
+  const SpanId last_believed = SpanOf(AgreedTime() + kFurthestAhead);
+  for (pb::HostReport& report : *request.mutable_reports()) {
+    if (report.host() >= hosts_.size() || report.span() > last_believed) continue;
+    Host& host = hosts_[report.host()];
+    if (host.detector != detector || report.span() <= host.received) continue;
+    host.received = report.span();
+    reports_.push_back(std::move(report));
+  }
+}
+
+void Dispatcher::Brief(const std::string& detector, pb::SyncReply& reply) const {
+  std::vector<const Host*> due;
+  for (const Host& host : hosts_) {
+    if (host.detector == detector && host.briefing_serial > reply.briefing_serial()) due.push_back(&host);
+  }
+  std::ranges::sort(due, {}, &Host::briefing_serial);
+  size_t bytes = 0;
+  for (const Host* host : due) {
+    *reply.add_briefings() = host->briefing;
+    reply.set_briefing_serial(host->briefing_serial);
+    bytes += host->briefing.ByteSizeLong();
+    if (bytes >= kBriefingBytesPerReply) break;
+  }
+}
+
+void Dispatcher::Assign(Host& host, const std::string& detector) {
+  if (host.detector == detector) return;
+  host.detector = detector;
+  if (host.briefing_serial != 0) host.briefing_serial = ++last_serial_;
+}
+
+void Dispatcher::Rebalance() {
+  const std::scoped_lock lock(mutex_);
+  const Micros now = clock_.Steady();
+  std::erase_if(detectors_,
+                [&](const auto& entry) { return now - entry.second.heard_at > kDetectorTimeout; });
+  if (now < roll_call_end_ || detectors_.empty()) return;
+  std::vector<std::string> names;
+  std::vector<std::string> sites;
+  for (const auto& [name, detector] : detectors_) {
+    names.push_back(name);
+    sites.push_back(detector.site);
+  }
+  std::vector<Host*> active;
+  std::vector<Placement> placements;
+  for (HostId id = 0; id < hosts_.size(); ++id) {
+    if (catalog_->host(id).retired()) continue;
+    const auto found = std::ranges::find(names, hosts_[id].detector);
+    active.push_back(&hosts_[id]);
+    placements.push_back(
+        {catalog_->host(id).site(), kIdleHostLoad + hosts_[id].records_per_s,
+         found == names.end() ? Placement::kNowhere : static_cast<size_t>(found - names.begin())});
+  }
+  Balance(sites, placements);
+  for (size_t i = 0; i < active.size(); ++i) Assign(*active[i], names[placements[i].detector]);
+}
+
+void Dispatcher::SetCatalog(std::shared_ptr<const Catalog> catalog) {
+  const std::scoped_lock lock(mutex_);
+  catalog_ = std::move(catalog);
+  hosts_.resize(catalog_->host_count());
+  for (HostId id = 0; id < hosts_.size(); ++id) {
+    if (catalog_->host(id).retired()) hosts_[id].detector.clear();
+  }
+}
+
+void Dispatcher::AddBriefings(std::vector<pb::Briefing> briefings) {
+  const std::scoped_lock lock(mutex_);
+  for (pb::Briefing& briefing : briefings) {
+    Host& host = hosts_.at(briefing.host());
+    host.briefing = std::move(briefing);
+    host.briefing_serial = ++last_serial_;
+  }
+}
+
+void Dispatcher::SetSaved(const std::vector<SpanId>& saved) {
+  const std::scoped_lock lock(mutex_);
+  for (HostId id = 0; id < saved.size(); ++id) {
+    Host& host = hosts_.at(id);
+    host.saved = saved[id];
+    host.received = std::max(host.received, host.saved);
+  }
+}
+
+std::vector<pb::HostReport> Dispatcher::TakeReports() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(reports_, {});
+}
+
+bool Dispatcher::HasWholeSpan(SpanId span) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::count(hosts_, span, &Host::received) > 0 &&
+         std::ranges::count(hosts_, span - 1, &Host::received) == 0;
+}
+
+bool Dispatcher::HasDetectors() const {
+  const std::scoped_lock lock(mutex_);
+  return !detectors_.empty() || clock_.Steady() < roll_call_end_;
+}
+
+std::vector<pb::ClusterStatus::Detector> Dispatcher::Detectors() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<pb::ClusterStatus::Detector> list;
+  for (const auto& [name, detector] : detectors_) {
+    pb::ClusterStatus::Detector& entry = list.emplace_back();
+    entry.set_name(name);
+    entry.set_site(detector.site);
+    entry.set_lag_s(detector.lag_s);
+    for (const Host& host : hosts_) {
+      if (host.detector != name) continue;
+      entry.set_hosts(entry.hosts() + 1);
+      entry.set_records_per_s(entry.records_per_s() + host.records_per_s);
+    }
+  }
+  return list;
+}
+
+}  // namespace ripplemap::controller

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "engine/catalog/catalog.h"
+#include "plumbing/base/clock.h"
+#include "proto/leader.pb.h"
+
+namespace ripplemap::controller {
+
+// The leader's side of its detectors: which analyses which host, the reports that they have handed in, and
+// the briefings that they have yet to get. It takes each (host, span) once. Thread-safe, and never blocks.
+class Dispatcher {
+ public:
+  static constexpr Micros kDetectorTimeout = 5 * kSecond;
+  // A new leader waits this long for the detectors to say which hosts they already have.
+  static constexpr Micros kRollCall = 3 * kSecond;
+
+  // `saved` has the last span of each host in the state that the leader starts from.
+  Dispatcher(const Clock& clock, uint64_t term, uint64_t lineage, std::shared_ptr<const Catalog> catalog,
+             const std::vector<SpanId>& saved);
+
+  pb::SyncReply Sync(const std::string& detector, pb::SyncRequest request);
+
+  // Gives out the hosts of silent detectors, and evens out the load.
+  void Rebalance();
+  void SetCatalog(std::shared_ptr<const Catalog> catalog);
+  void AddBriefings(std::vector<pb::Briefing> briefings);
+  void SetSaved(const std::vector<SpanId>& saved);
+
+  // Each host's come in the order of their spans.
+  std::vector<pb::HostReport> TakeReports();
+  // Whether the span has come in for some host, and for all those for which the one before did.
+  bool HasWholeSpan(SpanId span) const;
+  // False once the roll call is over and no detector is left.
+  bool HasDetectors() const;
+  std::vector<pb::ClusterStatus::Detector> Detectors() const;
+  // The time of day: the leader's own, unless that is far from the median of its own and the detectors'.
+  Micros Now() const;
+
+ private:
+  struct Host {
+    std::string detector;
+    double records_per_s = 0;
+    SpanId received = -1;
+    SpanId saved = -1;
+    pb::Briefing briefing;
+    uint64_t briefing_serial = 0;  // unique; 0 while there is no briefing
+  };
+  struct Detector {
+    std::string site;
+    Micros heard_at = 0;
+    double lag_s = 0;
+    Micros clock_ahead = 0;  // its time of day less the leader's steady clock
+  };
+
+  Micros CorrectionFor(Micros clock_ahead) const;
+  Micros AgreedTime() const;
+  void NoteHeld(const std::string& detector, const pb::SyncRequest& request);
+  void Receive(const std::string& detector, pb::SyncRequest& request);
+  void Brief(const std::string& detector, pb::SyncReply& reply) const;
+  void Assign(Host& host, const std::string& detector);
+
+  const Clock& clock_;
+  const uint64_t term_;
+  const uint64_t lineage_;
+  const Micros roll_call_end_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Catalog> catalog_;
+  std::vector<Host> hosts_;
+  std::map<std::string, Detector> detectors_;
+  std::vector<pb::HostReport> reports_;
+  uint64_t last_serial_ = 0;
+};
+
+}  // namespace ripplemap::controller

@@ -1,0 +1,193 @@
+#include "roles/controller/leader/leader.h"
+
+#include <algorithm>
+#include <set>
+
+#include "roles/controller/registry/settings.h"
+
+namespace ripplemap::controller {
+namespace {
+
+constexpr Micros kWorkPause = 100 * kMillisecond;
+constexpr Micros kLongestStep = kMinute;
+// A leader with no detector and no collector in reach gives way, as the others may be better placed. If it
+// never had any they are more likely all down, and each change of leader costs a version.
+constexpr Micros kLongestIsolation = 10 * kSecond;
+constexpr Micros kLongestWaitForContact = kMinute;
+constexpr double kLongLagSeconds = 30;
+
+auto MakeRelays(std::map<std::string, SiteClient>& sites, PlanBoard& board,
+                const std::function<std::string()>& why_all_paused) {
+  std::map<std::string, std::unique_ptr<SiteRelay>> relays;
+  for (auto& [site, client] : sites)
+    relays[site] = std::make_unique<SiteRelay>(site, client, board, why_all_paused);
+  return relays;
+}
+
+std::set<std::string> SitesOf(const Catalog& catalog) {
+  std::set<std::string> sites;
+  for (const pb::Catalog::Host& host : catalog.data().hosts()) {
+    if (!host.retired()) sites.insert(host.site());
+  }
+  return sites;
+}
+
+}  // namespace
+
+Leader::Leader(const LeaderParts& parts, Claim claim)
+    : parts_(parts),
+      claim_(std::move(claim)),
+      board_(parts.clock),
+      worked_at_(parts.clock.Steady()),
+      contact_due_(worked_at_ + kLongestWaitForContact),
+      relays_(MakeRelays(parts.sites, board_, [this] { return WhyAllPaused(); })),
+      worker_(kWorkPause, [this](const std::stop_token&) { Work(); }) {}
+
+void Leader::Work() {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!failure_.empty()) return;
+  }
+  try {
+    if (!ready_) {
+      rounds_ = std::make_unique<Rounds>(
+          Rounds::Parts{parts_.registry, parts_.archive, board_, parts_.clock, parts_.metrics,
+                        [this] { PushPlansNow(); }, parts_.own_traffic},
+          claim_, parts_.found);
+      ready_ = true;
+    }
+    rounds_->Step(settings());
+    worked_at_ = parts_.clock.Steady();
+  } catch (const std::exception& error) {
+    const std::scoped_lock lock(mutex_);
+    failure_ = error.what();
+  }
+}
+
+void Leader::Vouch(const Snapshot& snapshot, Micros asked_at) {
+  if (HasContact()) contact_due_ = asked_at + kLongestIsolation;
+  std::unique_lock lock(mutex_);
+  if (!failure_.empty()) throw Error("{}", failure_);
+  if (asked_at - worked_at_ > kLongestStep) throw Error("stuck for a minute, perhaps on its disk");
+  if (asked_at > contact_due_) throw Error("it reaches no detector and no collector");
+  if (!ready_) return;
+  const Rounds::Progress progress = rounds_->progress();
+  const bool may_predate_head = asked_at <= progress.head_moved_at;
+  if (may_predate_head && snapshot.head.value.term() != progress.head.term()) return;
+  const uint64_t revision = snapshot.settings.value.settings().revision();
+  const uint64_t known = settings_.settings().revision();
+  if (revision < known || (!may_predate_head && IsOlder(snapshot.head.value, progress.head))) {
+    throw Error("etcd has gone back to an earlier state");
+  }
+  settings_ = snapshot.settings.value;
+  board_.Vouch(settings_.settings().policy(), asked_at);
+  lock.unlock();
+  if (revision != known) PushPlansNow();
+}
+
+Rounds& Leader::Ready() const {
+  if (!ready_) throw Unavailable("the leader is taking over");
+  return *rounds_;
+}
+
+bool Leader::HasContact() const {
+  if (ready_ && !rounds_->dispatcher().Detectors().empty()) return true;
+  return std::ranges::any_of(relays_, [](const auto& site) {
+    return std::ranges::count(site.second->health().collectors, "", &CollectorStatus::error) > 0;
+  });
+}
+
+void Leader::PushPlansNow() {
+  for (const auto& [site, relay] : relays_) relay->PushNow();
+}
+
+pb::StoredSettings Leader::settings() const {
+  const std::scoped_lock lock(mutex_);
+  return settings_;
+}
+
+pb::SyncReply Leader::Sync(const std::string& detector, pb::SyncRequest request) {
+  const bool has_reports = !request.reports().empty();
+  pb::SyncReply reply = Ready().dispatcher().Sync(detector, std::move(request));
+  if (has_reports) worker_.Wake();
+  return reply;
+}
+
+std::string Leader::WhyAllPaused() const {
+  if (settings().settings().policy().paused()) return "an operator has paused them";
+  if (ready_ && !rounds_->dispatcher().HasDetectors()) return "no detector is running";
+  return {};
+}
+
+std::string Leader::WhyPaused(const std::string& site) const {
+  const auto relay = relays_.find(site);
+  return relay == relays_.end() ? "the config lists no collectors there" : relay->second->WhyPaused();
+}
+
+void Leader::DescribeDetectors(pb::ClusterStatus& status) const {
+  std::set<std::string> silent(parts_.detectors.begin(), parts_.detectors.end());
+  for (const pb::ClusterStatus::Detector& detector : Ready().dispatcher().Detectors()) {
+    silent.erase(detector.name());
+    *status.add_detectors() = detector;
+    status.set_detector_lag_s(std::max(status.detector_lag_s(), detector.lag_s()));
+    if (detector.lag_s() > kLongLagSeconds) {
+      AddProblem("detector " + detector.name(), fmt::format("{:.0f} s behind", detector.lag_s()), status);
+    }
+  }
+  for (const std::string& name : silent) AddProblem("detector " + name, "no word from it", status);
+}
+
+pb::ClusterStatus Leader::GetStatus() const {
+  const std::shared_ptr<const Catalog> catalog = board_.catalog();
+  if (!catalog || !std::ranges::all_of(relays_, [](const auto& site) { return site.second->has_looked(); }))
+    throw Unavailable("the leader is taking over");
+  pb::ClusterStatus status;
+  const std::string all_paused = WhyAllPaused();
+  if (!all_paused.empty()) AddProblem("all sites", "experiments paused: " + all_paused, status);
+  std::set<std::string> sites = SitesOf(*catalog);
+  for (const auto& [site, relay] : relays_) sites.insert(site);
+  for (const std::string& site : sites) {
+    const std::string paused = WhyPaused(site);
+    if (!paused.empty()) AddProblem("site " + site, "experiments paused: " + paused, status);
+    (relays_.contains(site) ? relays_.at(site)->health() : SiteHealth()).Describe(site, *catalog, status);
+    status.mutable_sites()->rbegin()->set_running(paused.empty() && all_paused.empty());
+  }
+  DescribeDetectors(status);
+  return status;
+}
+
+pb::ExperimentList Leader::GetExperiments() const {
+  const auto experiments = Ready().progress().experiments;
+  const std::shared_ptr<const Catalog> catalog = board_.catalog();
+  if (!catalog) throw Unavailable("the leader is taking over");
+  const pb::Policy policy = settings().settings().policy();
+  const std::string all_paused = WhyAllPaused();
+  std::map<std::string, std::string> paused;
+  for (const std::string& site : SitesOf(*catalog))
+    paused[site] = all_paused.empty() ? WhyPaused(site) : all_paused;
+  const auto why_paused = [&](HostId host) -> const std::string& {
+    return paused[catalog->host(host).site()];
+  };
+
+  pb::ExperimentList list;
+  for (const ExperimentStatus& experiment : *experiments) {
+    pb::ExperimentList::Experiment& entry = *list.add_experiments();
+    entry.set_service(catalog->service(experiment.service).name());
+    entry.set_open_questions(experiment.open_questions);
+    entry.set_requests_per_s(experiment.requests_per_s);
+    entry.set_holds_per_s(experiment.holds_per_s);
+    entry.set_budget_ppm(BudgetOf(policy, entry.service()));
+    const std::span<const HostId> hosts = catalog->HostsOf(experiment.service);
+    if (entry.budget_ppm() == 0) {
+      entry.set_state("exempt");
+    } else if (!hosts.empty() && std::ranges::count(hosts, "", why_paused) == 0) {
+      entry.set_state("paused");
+      entry.set_reason(why_paused(hosts.front()));
+    } else {
+      entry.set_state(experiment.open_questions > 0 ? "running" : "idle");
+    }
+  }
+  return list;
+}
+
+}  // namespace ripplemap::controller

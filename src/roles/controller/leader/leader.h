@@ -1,0 +1,68 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "plumbing/tasks/repeater.h"
+#include "roles/controller/leader/rounds.h"
+#include "roles/controller/leader/site_relay.h"
+
+namespace ripplemap::controller {
+
+// What a controller lends to each of its terms as leader. All must outlive the term.
+struct LeaderParts {
+  Registry& registry;
+  Archive& archive;
+  std::map<std::string, SiteClient>& sites;
+  const Clock& clock;
+  Metrics& metrics;
+  std::vector<std::string> detectors;  // those that the config lists
+  std::function<Founding()> found;
+  OwnTraffic own_traffic;
+};
+
+// One term as leader, from the takeover on, on threads of its own. Thread-safe.
+class Leader {
+ public:
+  Leader(const LeaderParts& parts, Claim claim);
+
+  // Passes on a snapshot in which the claim still leads, which was asked for at `asked_at` by the steady
+  // clock. Throws Error, with the reason, if the term must end. For one thread only.
+  void Vouch(const Snapshot& snapshot, Micros asked_at);
+
+  // Each throws Unavailable until the takeover is done.
+  pb::SyncReply Sync(const std::string& detector, pb::SyncRequest request);
+  // The sites, the detectors and their problems.
+  pb::ClusterStatus GetStatus() const;
+  pb::ExperimentList GetExperiments() const;
+
+ private:
+  void Work();
+  Rounds& Ready() const;
+  bool HasContact() const;
+  void PushPlansNow();
+  pb::StoredSettings settings() const;
+  std::string WhyAllPaused() const;
+  std::string WhyPaused(const std::string& site) const;
+  void DescribeDetectors(pb::ClusterStatus& status) const;
+
+  const LeaderParts& parts_;
+  const Claim claim_;
+  mutable std::mutex mutex_;
+  pb::StoredSettings settings_;
+  std::string failure_;
+  PlanBoard board_;
+  std::unique_ptr<Rounds> rounds_;  // the worker's alone until ready_
+  std::atomic<bool> ready_ = false;
+  std::atomic<Micros> worked_at_;
+  Micros contact_due_;  // Vouch's alone
+  std::map<std::string, std::unique_ptr<SiteRelay>> relays_;
+  Repeater worker_;
+};
+
+}  // namespace ripplemap::controller

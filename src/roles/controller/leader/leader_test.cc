@@ -1,0 +1,119 @@
+// One term on its own threads, with real collectors and an agent in this process.
+#include "roles/controller/leader/leader.h"
+
+#include "plumbing/base/testing.h"
+#include "roles/collector/testing/test_agent.h"
+#include "roles/controller/testing/fakes.h"
+
+namespace ripplemap::controller {
+namespace {
+
+// The system's clock, which a test can move on.
+struct HurriedClock final : Clock {
+  Micros Now() const override { return SystemClock().Now() + ahead; }
+  Micros Steady() const override { return SystemClock().Steady() + ahead; }
+  std::atomic<Micros> ahead = 0;
+};
+
+class Term : public testing::Test {
+ protected:
+  Term() {
+    sites_.try_emplace("east", site_.Dial({Role::kController, "c0"}));
+    leader_.emplace(parts_, registry_.Campaign("c0").value_or(Claim()));
+  }
+
+  void Vouch() {
+    const Micros asked_at = clock_.Steady();
+    leader_->Vouch(registry_.Read(), asked_at);
+  }
+
+  bool PlanIsFresh() const { return agent_.heard().fresh_until > SystemClock().Steady(); }
+
+  // Keeps vouching until the status mentions the problem.
+  bool ComesToSay(const std::string& problem) {
+    return Eventually([&] {
+      Vouch();
+      try {
+        return leader_->GetStatus().DebugString().find(problem) != std::string::npos;
+      } catch (const Unavailable&) {
+        return false;
+      }
+    });
+  }
+
+  // Keeps vouching until the term ends, and returns why it did.
+  std::string WhyItEnds() {
+    std::string why;
+    Eventually([&] {
+      try {
+        Vouch();
+      } catch (const Error& error) {
+        why = error.what();
+      }
+      return !why.empty();
+    });
+    return why;
+  }
+
+  HurriedClock clock_;
+  Authority authority_;
+  TestSite site_{authority_, 3, "east"};
+  TestAgent agent_{site_, "h0"};
+  FakeMachines machines_;
+  Archive archive_{machines_.members, &machines_[0]};
+  FakeEtcd etcd_;
+  Registry registry_{etcd_};
+  std::map<std::string, SiteClient> sites_;
+  Metrics metrics_;
+  LeaderParts parts_{
+      registry_, archive_, sites_, clock_, metrics_, {"d1"}, [] { return Founding{SmallCatalog(1), 1e-4}; }};
+  std::optional<Leader> leader_;
+};
+
+TEST_F(Term, PlansGoStaleOnceEtcdStopsVouching) {
+  ASSERT_TRUE(Eventually([&] {
+    Vouch();
+    return PlanIsFresh();
+  }));
+  EXPECT_TRUE(Eventually([&] { return !PlanIsFresh(); }));
+  EXPECT_TRUE(Eventually([&] { return !leader_->GetStatus().sites(0).running(); }));
+}
+
+TEST_F(Term, SaysThatASiteLacksCollectors) {
+  site_.Crash(0);
+  site_.Crash(1);
+  EXPECT_TRUE(ComesToSay("experiments paused: 1 of its 3 collectors"));
+}
+
+TEST_F(Term, SaysThatNoDetectorIsRunning) {
+  ASSERT_TRUE(ComesToSay("detector d1"));
+  clock_.ahead = Dispatcher::kRollCall;
+  EXPECT_TRUE(ComesToSay("experiments paused: no detector is running"));
+}
+
+TEST_F(Term, EndsWhenTheEvidenceCannotBeSaved) {
+  ASSERT_TRUE(ComesToSay("detector d1"));
+  ASSERT_TRUE(Eventually([&] { return metrics_.Text().find("publish_seconds") != std::string::npos; }));
+  machines_[1].down = machines_[2].down = true;
+  clock_.ahead = 40 * kSecond;
+  EXPECT_THAT(WhyItEnds(), testing::HasSubstr("second copy"));
+}
+
+TEST_F(Term, EndsWhenItLosesEveryDetectorAndCollector) {
+  site_.Crash(0);
+  site_.Crash(1);
+  ASSERT_TRUE(ComesToSay("1 of its 3 collectors"));
+  clock_.ahead = 20 * kSecond;
+  EXPECT_NO_THROW(Vouch());
+  site_.Crash(2);
+  ASSERT_TRUE(ComesToSay("0 of its 3 collectors"));
+  clock_.ahead = 40 * kSecond;
+  EXPECT_THAT(WhyItEnds(), testing::HasSubstr("no detector and no collector"));
+}
+
+TEST_F(Term, EndsWhenItsWorkStalls) {
+  EXPECT_THAT([&] { leader_->Vouch(registry_.Read(), clock_.Steady() + kHour); }, FailsWith("stuck"));
+}
+
+}  // namespace
+}  // namespace ripplemap::controller

@@ -1,0 +1,35 @@
+#include "roles/controller/leader/own_traffic.h"
+
+#include <algorithm>
+
+#include "plumbing/base/address.h"
+#include "plumbing/base/endpoint.h"
+
+namespace ripplemap::controller {
+
+OwnTraffic::OwnTraffic(const pb::Config& config) {
+  for (const auto* peers :
+       {&config.collectors(), &config.detectors(), &config.controllers(), &config.etcd_members()}) {
+    for (const pb::Peer& peer : *peers) {
+      for (const std::string& text :
+           {peer.address(), peer.http_address(), peer.raft_address(), peer.supervisor_address()}) {
+        const std::optional<Endpoint> endpoint = Endpoint::Parse(text);
+        if (!endpoint) continue;
+        const std::optional<Address> address = Address::Parse(endpoint->host);
+        servers_.emplace(address ? address->ToString() : "", endpoint->port);
+      }
+    }
+  }
+}
+
+void OwnTraffic::RemoveFrom(pb::Map& map) const {
+  const auto own = [this](const pb::Unexplained& traffic) {
+    return traffic.to().empty() && traffic.transport() != "udp" &&
+           (servers_.contains({traffic.server_address(), traffic.port()}) ||
+            servers_.contains({"", traffic.port()}));
+  };
+  auto& list = *map.mutable_unexplained();
+  list.erase(std::remove_if(list.begin(), list.end(), own), list.end());
+}
+
+}  // namespace ripplemap::controller

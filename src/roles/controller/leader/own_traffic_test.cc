@@ -1,0 +1,33 @@
+#include "roles/controller/leader/own_traffic.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+
+namespace ripplemap::controller {
+namespace {
+
+using google::protobuf::TextFormat;
+
+TEST(OwnTraffic, OnlyTcpToTheClustersOwnPortsIsLeftOut) {
+  pb::Config config;
+  ASSERT_TRUE(TextFormat::ParseFromString(R"(
+      collectors { address: "10.0.0.9:7420" }
+      controllers { address: "control.example:7440" })",
+                                          &config));
+  pb::Map map;
+  ASSERT_TRUE(TextFormat::ParseFromString(R"(
+      unexplained { host: "agent" server_address: "10.0.0.9" port: 7420 transport: "tcp" }
+      unexplained { host: "by name" server_address: "10.0.0.8" port: 7440 transport: "pooled" }
+      unexplained { host: "other address" server_address: "10.0.0.8" port: 7420 transport: "tcp" }
+      unexplained { host: "other port" server_address: "10.0.0.9" port: 22 transport: "tcp" }
+      unexplained { host: "udp" server_address: "10.0.0.9" port: 7420 transport: "udp" }
+      unexplained { host: "service" to: "shop" port: 7440 transport: "tcp" })",
+                                          &map));
+  OwnTraffic(config).RemoveFrom(map);
+  std::vector<std::string> kept;
+  for (const pb::Unexplained& traffic : map.unexplained()) kept.push_back(traffic.host());
+  EXPECT_THAT(kept, testing::ElementsAre("other address", "other port", "udp", "service"));
+}
+
+}  // namespace
+}  // namespace ripplemap::controller

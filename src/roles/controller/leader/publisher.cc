@@ -1,0 +1,147 @@
+#include "roles/controller/leader/publisher.h"
+
+#include <google/protobuf/util/time_util.h>
+
+#include <algorithm>
+#include <future>
+#include <random>
+
+#include "plumbing/base/log.h"
+#include "roles/controller/registry/settings.h"
+
+namespace ripplemap::controller {
+namespace {
+
+// Enough for etcd to elect a leader of its own.
+constexpr int kHeadAttempts = 8;
+constexpr Micros kPauseBetweenAttempts = 250 * kMillisecond;
+
+void Found(const Founding& founding, Draft& draft) {
+  draft.head.set_lineage(DrawLineage());
+  pb::StoredSettings& stored = *draft.head.mutable_settings();
+  stored.mutable_settings()->set_false_rate(founding.false_rate);
+  draft.blobs.push_back(SetCatalog(MergeCatalog({}, founding.catalog), stored));
+  draft.head.set_state_catalog(stored.catalog());
+}
+
+void Stamp(const Clock& clock, pb::Head& head) {
+  head.set_format(kHeadFormat);
+  head.set_sequence(head.sequence() + 1);
+  *head.mutable_written() = google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(clock.Now());
+}
+
+}  // namespace
+
+uint64_t NextTerm(uint64_t term, const Clock& clock) {
+  return std::max<uint64_t>(term + 1, clock.Now() / kSecond);
+}
+
+uint64_t DrawLineage() {
+  std::random_device random;
+  return std::uniform_int_distribution<uint64_t>(1)(random);
+}
+
+std::string Publisher::TakeOver(const std::function<Founding()>& found) {
+  const Snapshot before = registry_.Read();
+  const std::vector<pb::ReplicaRecord> records = archive_.SurveyEnough();
+  if (!before.head.exists() && records.size() < archive_.members().size()) {
+    throw Unavailable("etcd is empty, and a controller that is out of reach may hold the map");
+  }
+  uint64_t term = before.head.value.term();
+  for (const pb::ReplicaRecord& record : records) term = std::max(term, record.newest().term());
+
+  Draft draft;
+  std::string state;
+  if (term == 0) {
+    Found(found(), draft);
+  } else {
+    state = Inherit(records, before.head.value, draft);
+  }
+  if (!draft.blobs.empty()) archive_.Write(std::move(draft.blobs));
+  draft.head.set_term(NextTerm(term, clock_));
+  Stamp(clock_, draft.head);
+
+  const Snapshot now = registry_.Read();
+  if (now.settings.value.settings().revision() > draft.head.settings().settings().revision()) {
+    *draft.head.mutable_settings() = now.settings.value;
+  }
+  head_ = Registered<pb::Head>::Of(draft.head);
+  if (!registry_.Install({claim_.token, before.head, now.settings}, head_)) {
+    throw Unavailable("etcd changed during the takeover");
+  }
+  return state;
+}
+
+// A replica's head is newer than etcd's if its leader failed just before moving the head, or if etcd has been
+// restored. Either way it descends from etcd's, so it is safe to carry on from, and in the second case a
+// must.
+std::string Publisher::Inherit(const std::vector<pb::ReplicaRecord>& records, const pb::Head& in_etcd,
+                               Draft& draft) {
+  pb::Head newest = in_etcd;
+  uint32_t published = 0;
+  for (const pb::ReplicaRecord& record : records) {
+    if (IsOlder(newest, record.newest())) newest = record.newest();
+    published = std::max(published, record.published_version());
+  }
+  if (!IsOlder(in_etcd, newest)) return Load(in_etcd, /*known_safe=*/true, draft);
+  try {
+    return Load(newest, /*known_safe=*/false, draft);
+  } catch (const Unavailable& error) {
+    const bool never_in_force = newest.term() == in_etcd.term() &&
+                                newest.sequence() == in_etcd.sequence() + 1 && published <= in_etcd.version();
+    if (!never_in_force) throw;
+    LogWarning("passing over an unfinished head", {{"error", error.what()}});
+    draft = {};
+    return Load(in_etcd, /*known_safe=*/true, draft);
+  }
+}
+
+std::string Publisher::Load(const pb::Head& head, bool known_safe, Draft& draft) {
+  CheckFormat(head);
+  draft.head = head;
+  if (!known_safe) {
+    std::vector<std::string> ids = WorkingBlobsOf(head);
+    if (!head.release().empty()) {
+      std::ranges::copy(BlobsOf(ReadRelease(archive_, head.release())), std::back_inserter(ids));
+      ids.push_back(head.release());
+    }
+    for (const std::string& id : ids) draft.blobs.push_back(archive_.Read(id));
+  }
+  writer_ = ReleaseWriter(ReadNewestMap(archive_, head));
+  return ReadState(archive_, head);
+}
+
+void Publisher::Publish(std::optional<pb::Map> map, std::vector<pb::TestRecord> tests,
+                        const std::function<std::string()>& save_state, const pb::StoredSettings& settings) {
+  std::future<std::string> state = std::async(std::launch::async, save_state);
+  Draft draft{.head = head_.value};
+  Stamp(clock_, draft.head);
+  *draft.head.mutable_settings() = settings;
+  if (map || !tests.empty()) writer_.Append(std::move(map), std::move(tests), draft);
+  AddState(state.get(), draft);
+  draft.head.set_state_catalog(settings.catalog());
+
+  pb::ReplicaRecord proposal;
+  *proposal.mutable_newest() = draft.head;
+  proposal.set_published_version(head_.value.version());
+  archive_.Write(std::move(draft.blobs), proposal);
+  MoveHead(Registered<pb::Head>::Of(draft.head));
+}
+
+// An attempt that gets no answer may have worked, and the next one then finds its own head in force.
+void Publisher::MoveHead(const Registered<pb::Head>& next) {
+  bool moved = false;
+  for (int attempt = 1;; ++attempt) {
+    try {
+      moved = registry_.MoveHead(claim_, head_, next) || registry_.Read().head.bytes == next.bytes;
+      break;
+    } catch (const Unavailable&) {
+      if (attempt == kHeadAttempts) throw;
+      SleepFor(kPauseBetweenAttempts);
+    }
+  }
+  if (!moved) throw Unavailable("deposed: etcd has another leader or another head");
+  head_ = next;
+}
+
+}  // namespace ripplemap::controller

@@ -1,0 +1,123 @@
+#include "roles/controller/leader/site_health.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <future>
+#include <span>
+
+#include "plumbing/base/error.h"
+
+namespace ripplemap::controller {
+namespace {
+
+constexpr size_t kCopies = 2;
+constexpr Micros kAgentTimeout = 5 * kSecond;
+constexpr size_t kHostsNamed = 5;
+
+std::string NameHosts(std::span<const std::string> hosts) {
+  const auto named = hosts.first(std::min(hosts.size(), kHostsNamed));
+  std::string text = fmt::format("host{} {}", hosts.size() == 1 ? "" : "s", fmt::join(named, ", "));
+  if (hosts.size() > named.size()) text += fmt::format(" and {} more", hosts.size() - named.size());
+  return text;
+}
+
+std::vector<std::string> ProblemsOf(const pb::AgentHealth& health) {
+  std::vector<std::string> problems;
+  if (health.refused()) problems.push_back("refused: " + health.why_not_marking());
+  if (!health.refused() && !health.why_not_marking().empty()) {
+    problems.push_back("not marking: " + health.why_not_marking());
+  }
+  if (health.overruns() > 0) problems.emplace_back("some holds have lasted over 5 ms");
+  if (health.dropped_records() > 0) problems.emplace_back("dropped records; those spans are not tested");
+  return problems;
+}
+
+void DescribeCollector(const CollectorStatus& collector, pb::ClusterStatus& status) {
+  const std::string subject = "collector " + collector.name;
+  if (!collector.error.empty()) {
+    AddProblem(subject, "out of reach: " + collector.error, status);
+  } else if (!collector.state.refusal().empty()) {
+    AddProblem(subject, "refuses records: " + collector.state.refusal(), status);
+  } else if (!collector.state.caught_up()) {
+    AddProblem(subject, "catching up", status);
+  }
+}
+
+}  // namespace
+
+void AddProblem(const std::string& subject, const std::string& reason, pb::ClusterStatus& status) {
+  pb::ClusterStatus::Problem& problem = *status.add_problems();
+  problem.set_subject(subject);
+  problem.set_reason(reason);
+}
+
+SiteHealth SiteHealth::Ask(SiteClient& collectors) {
+  SiteHealth health{.collectors = collectors.Collectors()};
+  try {
+    health.agents = collectors.Agents();
+  } catch (const Error&) {
+    health.agents.clear();  // the collectors' own entries say why
+  }
+  return health;
+}
+
+std::string SiteHealth::WhyPaused() const {
+  if (collectors.empty()) return "no collector is known there";
+  const size_t working = std::ranges::count_if(collectors, [](const CollectorStatus& collector) {
+    return collector.error.empty() && collector.state.refusal().empty();
+  });
+  if (working >= std::min(kCopies, collectors.size())) return {};
+  return fmt::format("{} of its {} collectors take records, too few to keep two copies", working,
+                     collectors.size());
+}
+
+void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::ClusterStatus& status) const {
+  pb::ClusterStatus::Site& summary = *status.add_sites();
+  summary.set_name(site);
+  summary.set_collectors(collectors.size());
+  summary.set_collectors_reachable(std::ranges::count(collectors, "", &CollectorStatus::error));
+  for (const CollectorStatus& collector : collectors) DescribeCollector(collector, status);
+
+  std::map<std::string, std::vector<std::string>> hosts_by_problem;
+  std::vector<bool> reporting(catalog.host_count());
+  for (const pb::AgentState& agent : agents) {
+    status.set_overruns(status.overruns() + agent.health().overruns());
+    if (agent.silent_for_us() > kAgentTimeout) continue;
+    const HostId host = catalog.FindHost(agent.host());
+    if (host == kNoHost || catalog.host(host).site() != site) {
+      hosts_by_problem[fmt::format("reports to site {}, but the catalog does not list it there", site)]
+          .push_back(agent.host());
+      continue;
+    }
+    reporting[host] = true;
+    for (const std::string& problem : ProblemsOf(agent.health()))
+      hosts_by_problem[problem].push_back(agent.host());
+  }
+  for (HostId id = 0; id < catalog.host_count(); ++id) {
+    const pb::Catalog::Host& host = catalog.host(id);
+    if (host.retired() || host.site() != site) continue;
+    summary.set_hosts(summary.hosts() + 1);
+    if (!reporting[id]) hosts_by_problem["no word from the agent"].push_back(host.name());
+  }
+  summary.set_hosts_reporting(std::ranges::count(reporting, true));
+  for (const auto& [problem, hosts] : hosts_by_problem) {
+    AddProblem(NameHosts(hosts), problem, status);
+    status.mutable_problems()->rbegin()->mutable_hosts()->Assign(hosts.begin(), hosts.end());
+  }
+}
+
+void DescribeSitesDirectly(std::map<std::string, SiteClient>& sites, const Catalog& catalog,
+                           pb::ClusterStatus& status) {
+  std::map<std::string, std::future<SiteHealth>> answers;
+  for (auto& [site, collectors] : sites)
+    answers[site] = std::async(std::launch::async, SiteHealth::Ask, std::ref(collectors));
+  for (auto& [site, answer] : answers) {
+    const SiteHealth health = answer.get();
+    const std::string paused = health.WhyPaused();
+    if (!paused.empty()) AddProblem("site " + site, "experiments paused: " + paused, status);
+    health.Describe(site, catalog, status);
+  }
+}
+
+}  // namespace ripplemap::controller

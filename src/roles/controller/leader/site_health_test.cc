@@ -1,0 +1,36 @@
+#include "roles/controller/leader/site_health.h"
+
+#include <gmock/gmock.h>
+
+#include "roles/controller/testing/fakes.h"
+
+namespace ripplemap::controller {
+namespace {
+
+TEST(SiteHealth, PausesWithoutTwoCollectorsThatTakeRecords) {
+  SiteHealth health{.collectors = {{"a"}, {"b"}, {"c", "connection refused"}}};
+  EXPECT_EQ(health.WhyPaused(), "");
+  health.collectors[0].state.set_refusal("the disk is full");
+  EXPECT_THAT(health.WhyPaused(), testing::HasSubstr("1 of its 3 collectors"));
+}
+
+TEST(SiteHealth, GroupsHostsByTheirProblem) {
+  SiteHealth health{.agents = std::vector<pb::AgentState>(2)};
+  health.agents[0].set_host("h0");
+  health.agents[0].mutable_health()->set_refused(true);
+  health.agents[0].mutable_health()->set_why_not_marking("late timers");
+  health.agents[1].set_host("h1");
+  health.agents[1].set_silent_for_us(kMinute);
+  health.agents[1].mutable_health()->set_overruns(3);
+  pb::ClusterStatus status;
+  health.Describe("east", Catalog(SmallCatalog(8)), status);
+  EXPECT_EQ(status.overruns(), 3);
+  EXPECT_EQ(status.sites(0).hosts_reporting(), 1);
+  ASSERT_EQ(status.problems_size(), 2);
+  EXPECT_EQ(status.problems(0).subject(), "hosts h1, h2, h3, h4, h5 and 2 more");
+  EXPECT_EQ(fmt::to_string(fmt::join(status.problems(0).hosts(), " ")), "h1 h2 h3 h4 h5 h6 h7");
+  EXPECT_EQ(status.problems(1).reason(), "refused: late timers");
+}
+
+}  // namespace
+}  // namespace ripplemap::controller

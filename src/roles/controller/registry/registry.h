@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "proto/archive.pb.h"
+#include "roles/controller/registry/key_store.h"
+
+namespace ripplemap::controller {
+
+// A message with the exact bytes that etcd holds for it, which are empty if it holds none. Transactions
+// compare these bytes, because revisions start again when etcd is restored.
+template <typename Message>
+struct Registered {
+  Message value;
+  std::string bytes;
+
+  static Registered Of(const Message& value) { return {value, value.SerializeAsString()}; }
+  bool exists() const { return !bytes.empty(); }
+};
+
+// One controller's claim to lead. No two claims have the same token.
+struct Claim {
+  std::string token;
+  LeaseId lease = 0;
+};
+
+// The name of the controller that made a claim.
+inline std::string HolderOf(const std::string& token) { return token.substr(0, token.rfind(' ')); }
+
+// All that the controllers keep in etcd, at one instant.
+struct Snapshot {
+  std::string leader_token;
+  Registered<pb::Head> head;
+  Registered<pb::StoredSettings> settings;
+  std::string challenged_token;
+
+  // The leading controller's name, or "".
+  std::string leader() const { return HolderOf(leader_token); }
+};
+
+// The controllers' keys in etcd. Thread-safe. Each method throws Unavailable if etcd doesn't answer; a
+// change may then still take effect. Those that return bool say whether their condition held.
+class Registry {
+ public:
+  explicit Registry(KeyStore& store) : store_(store) {}
+
+  // Linearizable.
+  Snapshot Read();
+
+  // Succeeds if nobody leads. The claim ends a few seconds after its last renewal.
+  std::optional<Claim> Campaign(const std::string& name);
+  bool Renew(const Claim& claim);
+  void Resign(const Claim& claim);
+
+  // A quicker end for the claim of a leader that has gone silent. Depose ends the claim if it has been
+  // challenged, and has not answered since. Challenge and Depose say whether they did anything.
+  bool Challenge(const std::string& token);
+  void AnswerChallenge(const Claim& claim);
+  bool Depose(const std::string& token);
+
+  // If `claim` still leads and the head is still `from`.
+  bool MoveHead(const Claim& claim, const Registered<pb::Head>& from, const Registered<pb::Head>& to);
+  // If the settings are still `from`.
+  bool ChangeSettings(const Registered<pb::StoredSettings>& from, const pb::StoredSettings& to);
+  // If the leader, the head and the settings are still as in `seen`: puts the head and its settings in force.
+  bool Install(const Snapshot& seen, const Registered<pb::Head>& head);
+  // The same whoever leads, and it ends their claim.
+  bool Overthrow(const Snapshot& seen, const pb::Head& head);
+
+ private:
+  bool Commit(const Transaction& transaction);
+
+  KeyStore& store_;
+};
+
+}  // namespace ripplemap::controller

@@ -1,0 +1,71 @@
+#include "roles/controller/registry/settings.h"
+
+#include <cmath>
+
+#include "plumbing/base/testing.h"
+#include "roles/controller/testing/fakes.h"
+
+namespace ripplemap::controller {
+namespace {
+
+TEST(MergeCatalog, KeepsIdsThroughRemovalReorderingAndReturn) {
+  const pb::Catalog first = MergeCatalog({}, SmallCatalog(3));
+  pb::Catalog wanted = SmallCatalog(4);
+  wanted.mutable_hosts()->DeleteSubrange(1, 1);
+  wanted.mutable_services()->DeleteSubrange(1, 1);
+  wanted.mutable_services()->SwapElements(0, 2);
+  const Catalog second(MergeCatalog(first, wanted));
+  EXPECT_EQ(second.data().version(), 2);
+  EXPECT_EQ(second.FindService("s0"), 0);
+  EXPECT_EQ(second.FindService("s1"), kNoService);
+  EXPECT_EQ(second.FindService("s3"), 3);
+  EXPECT_EQ(Catalog(MergeCatalog(second.data(), SmallCatalog(2))).FindService("s1"), 1);
+}
+
+TEST(MergeCatalog, NoChangeMakesNoVersion) {
+  EXPECT_EQ(MergeCatalog(MergeCatalog({}, SmallCatalog(3)), SmallCatalog(3)).version(), 1);
+}
+
+TEST(MergeCatalog, RefusesABadCatalog) {
+  pb::Catalog wanted = SmallCatalog(2);
+  wanted.mutable_services(1)->set_name("s0");
+  EXPECT_THAT([&] { MergeCatalog({}, wanted); }, FailsWith("listed twice"));
+}
+
+class Change : public testing::Test {
+ protected:
+  void Apply() { ApplyChange(change_, Catalog(SmallCatalog(2)), settings_); }
+  pb::SettingsChange change_;
+  pb::Settings settings_;
+};
+
+TEST_F(Change, TouchesOnlyWhatItSets) {
+  settings_.mutable_policy()->set_paused(true);
+  (*change_.mutable_budget_ppm())["s0"] = 0;
+  Apply();
+  EXPECT_TRUE(settings_.policy().paused());
+  EXPECT_EQ(BudgetOf(settings_.policy(), "s0"), 0);
+  EXPECT_EQ(BudgetOf(settings_.policy(), "s1"), kFullBudgetPpm);
+  (*change_.mutable_budget_ppm())["s0"] = kFullBudgetPpm;
+  Apply();
+  EXPECT_TRUE(settings_.policy().budget_ppm().empty());
+  EXPECT_EQ(settings_.revision(), 2);
+}
+
+TEST_F(Change, RefusesABudgetOverTheLimitOrForNoService) {
+  (*change_.mutable_budget_ppm())["s0"] = kFullBudgetPpm + 1;
+  EXPECT_THAT([&] { Apply(); }, FailsWith("over the limit"));
+  change_.Clear();
+  (*change_.mutable_budget_ppm())["typo"] = 0;
+  EXPECT_THAT([&] { Apply(); }, FailsWith("no such service"));
+}
+
+TEST_F(Change, RefusesAnImpossibleFalseRate) {
+  for (const double rate : {0.0, -1.0, 0.5, std::nan("")}) {
+    change_.set_false_rate(rate);
+    EXPECT_THAT([&] { Apply(); }, FailsWith("false rate"));
+  }
+}
+
+}  // namespace
+}  // namespace ripplemap::controller

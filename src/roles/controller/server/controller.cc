@@ -1,0 +1,212 @@
+#include "roles/controller/server/controller.h"
+
+#include "plumbing/rpc/rpc.h"
+#include "roles/controller/registry/settings.h"
+#include "roles/controller/server/current.h"
+#include "roles/controller/server/restore.h"
+
+namespace ripplemap::controller {
+namespace {
+
+constexpr Micros kKeeperPause = 250 * kMillisecond;
+constexpr Micros kLeaderTimeout = 2 * kSecond;
+constexpr int kEditAttempts = 20;
+
+std::string ProblemOf(const Keeper::Progress& progress) {
+  if (progress.missing > 0) return fmt::format("lacks {} files: {}", progress.missing, progress.why_missing);
+  if (progress.fetched > 0 && progress.unchecked > 0)
+    return fmt::format("catching up, with {} files to check", progress.unchecked);
+  return {};
+}
+
+}  // namespace
+
+Controller::Controller(Parts parts)
+    : parts_(std::move(parts)),
+      registry_(parts_.leader.registry),
+      archive_(parts_.leader.archive),
+      history_(archive_),
+      maps_(archive_),
+      keeper_(parts_.replica, archive_, history_, parts_.leader.clock),
+      elector_(parts_.name, parts_.leader),
+      keeper_thread_(kKeeperPause, [this](const std::stop_token&) { KeepReplica(); }) {}
+
+Snapshot Controller::Current() { return ReadCurrent(registry_, parts_.replica); }
+
+pb::Head Controller::ConfirmedHead() { return ReadConfirmed(registry_, parts_.replica, archive_).head.value; }
+
+pb::Head Controller::GetHead() {
+  Snapshot snapshot = Current();
+  *snapshot.head.value.mutable_settings() = snapshot.settings.value;
+  return snapshot.head.value;
+}
+
+std::shared_ptr<ServedMap> Controller::FindMap(uint32_t version) {
+  // A numbered version that etcd has is the same whatever came after it.
+  pb::Head head = version == kNewestVersion ? ConfirmedHead() : Current().head.value;
+  if (version > head.version()) head = ConfirmedHead();
+  if (!head.has_map()) throw NotFound("no version has been published yet");
+  if (version == kNewestVersion || version == head.version()) return maps_.Get(head.map());
+  const std::optional<pb::StoredMap> stored = history_.FindVersion(head, version);
+  if (!stored) throw NotFound("there is no version {}; the newest is {}", version, head.version());
+  return maps_.Get(*stored);
+}
+
+std::shared_ptr<const pb::Map> Controller::GetMap(uint32_t version) { return FindMap(version)->Parsed(); }
+
+pb::VersionList Controller::ListVersions(uint32_t before, uint32_t limit) {
+  return history_.ListVersions(ConfirmedHead(), before, limit);
+}
+
+std::vector<pb::TestRecord> Controller::GetTests(std::span<const std::string> experiments) {
+  return history_.GetTests(ConfirmedHead(), experiments);
+}
+
+std::vector<pb::TestRecord> Controller::GetHistory(const std::string& from, const std::string& to) {
+  return history_.GetHistory(ConfirmedHead(), from, to);
+}
+
+template <typename Reply>
+Reply Controller::AskLeader(const Snapshot& snapshot, Reply (Leader::*here)() const,
+                            LeaderCall<Reply> there) {
+  if (snapshot.leader() == parts_.name) return (*leader().*here)();
+  const auto peer = parts_.peers.find(snapshot.leader());
+  if (peer == parts_.peers.end()) throw Unavailable("no controller leads");
+  Reply reply;
+  const grpc::Status status =
+      (pb::Leader::Stub(peer->second).*there)(Within(kLeaderTimeout).get(), {}, &reply);
+  if (!status.ok()) throw Unavailable("the leader, {}: {}", peer->first, status.error_message());
+  return reply;
+}
+
+void Controller::DescribeControllers(std::span<const std::optional<pb::ReplicaRecord>> records,
+                                     pb::ClusterStatus& status) {
+  for (size_t i = 0; i < records.size(); ++i) {
+    pb::ClusterStatus::Controller& controller = *status.add_controllers();
+    controller.set_name(archive_.members()[i].name);
+    controller.set_site(archive_.members()[i].site);
+    if (const auto& record = records[i]) {
+      controller.set_reachable(true);
+      controller.set_version(record->published_version());
+    } else {
+      AddProblem("controller " + controller.name(), "out of reach", status);
+    }
+  }
+  for (const auto& [part, problem] : parts_.leader.metrics.Problems()) {
+    AddProblem("controller " + parts_.name, problem, status);
+  }
+}
+
+pb::ClusterStatus Controller::StatusWithoutLeader(const Snapshot& snapshot, const std::string& why) {
+  pb::ClusterStatus status;
+  AddProblem("all sites", "experiments paused: " + why, status);
+  const std::string failure = elector_.RecentFailure();
+  if (!failure.empty()) AddProblem("controller " + parts_.name, "could not lead: " + failure, status);
+  pb::Catalog catalog;
+  try {
+    catalog = ReadCatalog(archive_, snapshot.settings.value.catalog());
+  } catch (const Unavailable& error) {
+    AddProblem("all hosts", fmt::format("unknown, for want of the catalog: {}", error.what()), status);
+    return status;
+  }
+  DescribeSitesDirectly(parts_.leader.sites, Catalog(std::move(catalog)), status);
+  return status;
+}
+
+// It must answer while controllers are missing, so it heeds those in reach and needs no quorum.
+pb::ClusterStatus Controller::GetStatus() {
+  const auto records = archive_.Survey();  // first, so that nothing in them is newer than the read
+  const Snapshot snapshot = Current();
+  for (const auto& record : records) {
+    if (record) CheckNotGoneBack(snapshot, *record);
+  }
+  const pb::Head& head = snapshot.head.value;
+  pb::ClusterStatus status;
+  try {
+    status = AskLeader(snapshot, &Leader::GetStatus, &pb::Leader::Stub::GetStatus);
+  } catch (const Unavailable& error) {
+    status = StatusWithoutLeader(snapshot, error.what());
+  }
+  if (!archive_.AreEnough(records)) {
+    AddProblem(
+        "this status",
+        fmt::format("unconfirmed: too few controllers are in reach to tell that version {} is the newest",
+                    head.version()),
+        status);
+  }
+  status.set_leader(snapshot.leader());
+  status.set_term(head.term());
+  *status.mutable_evidence_saved() = head.written();
+  *status.mutable_policy() = snapshot.settings.value.settings().policy();
+  status.set_settings_revision(snapshot.settings.value.settings().revision());
+  DescribeControllers(records, status);
+  *status.mutable_map() = head.summary();
+  return status;
+}
+
+pb::ExperimentList Controller::GetExperiments() {
+  return AskLeader(Current(), &Leader::GetExperiments, &pb::Leader::Stub::GetExperiments);
+}
+
+pb::Settings Controller::GetSettings() { return Current().settings.value.settings(); }
+
+pb::Catalog Controller::GetCatalog() { return ReadCatalog(archive_, Current().settings.value.catalog()); }
+
+pb::StoredSettings Controller::EditSettings(std::optional<uint64_t> revision,
+                                            const std::function<void(pb::StoredSettings&)>& edit) {
+  for (int attempt = 0; attempt < kEditAttempts; ++attempt) {
+    const Snapshot snapshot = Current();
+    pb::StoredSettings edited = snapshot.settings.value;
+    RequireRevision(edited.settings(), revision);
+    edit(edited);
+    if (registry_.ChangeSettings(snapshot.settings, edited)) return edited;
+  }
+  throw Unavailable("others kept changing the settings");
+}
+
+pb::Settings Controller::ChangeSettingsAt(std::optional<uint64_t> revision,
+                                          const pb::SettingsChange& change) {
+  return EditSettings(revision,
+                      [&](pb::StoredSettings& stored) {
+                        // A pause must work even when no catalog is in reach.
+                        const Catalog catalog(change.budget_ppm().empty()
+                                                  ? pb::Catalog()
+                                                  : ReadCatalog(archive_, stored.catalog()));
+                        ApplyChange(change, catalog, *stored.mutable_settings());
+                      })
+      .settings();
+}
+
+pb::Catalog Controller::ApplyCatalogAt(std::optional<uint64_t> revision, const pb::Catalog& wanted) {
+  pb::Catalog merged;
+  EditSettings(revision, [&](pb::StoredSettings& stored) {
+    merged = MergeCatalog(ReadCatalog(archive_, stored.catalog()), wanted);
+    if (merged.version() != stored.settings().catalog_version()) archive_.Write({SetCatalog(merged, stored)});
+  });
+  return merged;
+}
+
+pb::RestoreReply Controller::Restore(const pb::RestoreRequest& request) {
+  return RestoreBackup(request, registry_, archive_, parts_.leader.clock);
+}
+
+void Controller::KeepReplica() {
+  Metrics& metrics = parts_.leader.metrics;
+  try {
+    const Snapshot snapshot = Current();
+    const pb::Head& head = snapshot.head.value;
+    metrics.Gauge("map_version", "The newest version in force").Set(head.version());
+    metrics.Gauge("head_written_timestamp_seconds", "When the evidence was last saved")
+        .Set(static_cast<double>(head.written().seconds()));
+    const Keeper::Progress progress = keeper_.Step(head, snapshot.settings.value);
+    metrics.Counter("archive_fetched_total", "Blobs that were missing or damaged here, and were fetched")
+        .Increment(static_cast<double>(progress.fetched));
+    metrics.Gauge("archive_unchecked", "Blobs yet to be checked")
+        .Set(static_cast<double>(progress.unchecked));
+    metrics.SetProblem(kArchivePart, ProblemOf(progress));
+  } catch (const std::exception& error) {
+    metrics.SetProblem(kArchivePart, error.what());
+  }
+}
+
+}  // namespace ripplemap::controller

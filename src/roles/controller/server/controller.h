@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "proto/leader.grpc.pb.h"
+#include "questions/source/control.h"
+#include "roles/controller/archive/keeper.h"
+#include "roles/controller/leader/elector.h"
+#include "roles/controller/server/map_cache.h"
+
+namespace ripplemap::controller {
+
+// The part of a controller's health that says whether it can answer, and has all that it should.
+inline constexpr const char* kArchivePart = "archive";
+
+// One controller: it answers from its own replica, keeps that whole, and leads when elected.
+class Controller final : public Control {
+ public:
+  // All must outlive the controller. `replica` is the archive's local one.
+  struct Parts {
+    std::string name;
+    LocalReplica& replica;
+    LeaderParts leader;
+    std::map<std::string, std::shared_ptr<grpc::Channel>> peers;  // the controllers, by name
+  };
+
+  explicit Controller(Parts parts);
+
+  std::shared_ptr<const pb::Map> GetMap(uint32_t version) override;
+  pb::VersionList ListVersions(uint32_t before, uint32_t limit) override;
+  std::vector<pb::TestRecord> GetTests(std::span<const std::string> experiments) override;
+  std::vector<pb::TestRecord> GetHistory(const std::string& from, const std::string& to) override;
+  pb::ClusterStatus GetStatus() override;
+  pb::ExperimentList GetExperiments() override;
+  pb::Settings GetSettings() override;
+  pb::Catalog GetCatalog() override;
+  pb::Settings ChangeSettingsAt(std::optional<uint64_t> revision, const pb::SettingsChange& change) override;
+  pb::Catalog ApplyCatalog(const pb::Catalog& wanted) override { return ApplyCatalogAt({}, wanted); }
+
+  // Throws Outdated as ChangeSettingsAt does.
+  pb::Catalog ApplyCatalogAt(std::optional<uint64_t> revision, const pb::Catalog& wanted);
+  std::shared_ptr<ServedMap> FindMap(uint32_t version);
+  pb::Head GetHead();
+  pb::RestoreReply Restore(const pb::RestoreRequest& request);
+  // Throws Unavailable unless this controller leads.
+  std::shared_ptr<Leader> leader() const { return elector_.leader(); }
+
+ private:
+  template <typename Reply>
+  using LeaderCall = grpc::Status (pb::Leader::Stub::*)(grpc::ClientContext*, const google::protobuf::Empty&,
+                                                        Reply*);
+
+  Snapshot Current();
+  pb::Head ConfirmedHead();
+  template <typename Reply>
+  Reply AskLeader(const Snapshot& snapshot, Reply (Leader::*here)() const, LeaderCall<Reply> there);
+  pb::ClusterStatus StatusWithoutLeader(const Snapshot& snapshot, const std::string& why);
+  void DescribeControllers(std::span<const std::optional<pb::ReplicaRecord>> records,
+                           pb::ClusterStatus& status);
+  // Runs `edit` on the settings in force until no other change has come in between.
+  pb::StoredSettings EditSettings(std::optional<uint64_t> revision,
+                                  const std::function<void(pb::StoredSettings&)>& edit);
+  void KeepReplica();
+
+  const Parts parts_;
+  Registry& registry_;
+  Archive& archive_;
+  History history_;
+  MapCache maps_;
+  Keeper keeper_;
+  Elector elector_;
+  Repeater keeper_thread_;
+};
+
+}  // namespace ripplemap::controller

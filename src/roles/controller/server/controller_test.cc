@@ -1,0 +1,246 @@
+// Three controllers in one process, with real TLS between them and their clients, and fakes underneath.
+#include "roles/controller/server/controller.h"
+
+#include "plumbing/base/file.h"
+#include "plumbing/base/testing.h"
+#include "plumbing/pki/authority.h"
+#include "plumbing/rpc/rpc.h"
+#include "proto/archive.grpc.pb.h"
+#include "proto/controller.grpc.pb.h"
+#include "questions/client/control_client.h"
+#include "roles/collector/testing/test_site.h"
+#include "roles/controller/archive/backup.h"
+#include "roles/controller/server/services.h"
+#include "roles/controller/testing/fakes.h"
+
+namespace ripplemap::controller {
+namespace {
+
+class Controllers : public testing::Test {
+ protected:
+  struct Running {
+    Running(Controllers& test, size_t i)
+        : replica(test.machines_[i].replica()),
+          archive(test.machines_.members, replica.get()),
+          controller({.name = test.machines_.members[i].name,
+                      .replica = *replica,
+                      .leader = {test.registry_,
+                                 archive,
+                                 sites,
+                                 SystemClock(),
+                                 metrics,
+                                 {},
+                                 [] {
+                                   return Founding{SmallCatalog(2), 1e-4};
+                                 }}}),
+          services(controller, *replica),
+          server("127.0.0.1:0", test.authority_.Issue({Role::kController, test.machines_.members[i].name}),
+                 services.All()) {}
+
+    std::shared_ptr<LocalReplica> replica;
+    Archive archive;
+    std::map<std::string, SiteClient> sites;
+    Metrics metrics;
+    Controller controller;
+    ControllerServices services;
+    RpcServer server;
+  };
+
+  Controllers() { Start(); }
+
+  void Start() {
+    config_.Clear();
+    for (size_t i = 0; i < running_.size(); ++i) {
+      running_[i] = std::make_unique<Running>(*this, i);
+      pb::Peer& peer = *config_.add_controllers();
+      peer.set_name(machines_.members[i].name);
+      peer.set_address(running_[i]->server.address());
+    }
+    EXPECT_TRUE(Eventually([&] { return Version() > 0; }));
+  }
+
+  void LoseEverything() {
+    for (auto& running : running_) running.reset();
+    for (size_t i = 0; i < running_.size(); ++i) machines_[i].Wipe();
+    etcd_.Restore({});
+    Start();
+  }
+
+  uint32_t Version() { return registry_.Read().head.value.version(); }
+
+  std::unique_ptr<Control> Client(Role role, const ClientOptions& options = {.patience = kMinute}) {
+    return ConnectToControllers(config_, authority_.Issue({role, "client"}), options);
+  }
+
+  std::shared_ptr<grpc::Channel> Channel(Role role) {
+    return Dial(config_.controllers(0), Role::kController, authority_.Issue({role, "client"}));
+  }
+
+  static pb::SettingsChange Pause() {
+    pb::SettingsChange change;
+    change.set_paused(true);
+    return change;
+  }
+
+  pb::RestoreRequest Upload(MemoryDisk& backup) const {
+    pb::RestoreRequest request;
+    *request.mutable_head() = UploadBackup(backup, machines_.members);
+    return request;
+  }
+
+  Authority authority_;
+  FakeMachines machines_;
+  FakeEtcd etcd_;
+  Registry registry_{etcd_};
+  pb::Config config_;
+  std::array<std::unique_ptr<Running>, 3> running_;
+};
+
+TEST_F(Controllers, EachRoleCanDoOnlyItsOwnWork) {
+  EXPECT_EQ(Client(Role::kReader)->GetMap(1)->version(), 1);
+  EXPECT_THAT([&] { Client(Role::kReader)->ChangeSettings(Pause()); }, FailsWith("may not"));
+  EXPECT_THAT([&] { Client(Role::kReader)->ApplyCatalog({}); }, FailsWith("may not"));
+  EXPECT_THAT([&] { Client(Role::kAgent)->GetMap(1); }, FailsWith("may not"));
+  pb::SyncReply assignments;
+  pb::RestoreReply restored;
+  google::protobuf::Empty nothing;
+  pb::ReplicaWrite proposal;
+  proposal.mutable_proposal();
+  for (const Role role : {Role::kAgent, Role::kReader, Role::kCollector, Role::kOperator}) {
+    EXPECT_EQ(pb::Leader::Stub(Channel(role)).Sync(Within(kMinute).get(), {}, &assignments).error_code(),
+              grpc::PERMISSION_DENIED);
+    EXPECT_EQ(pb::Replica::Stub(Channel(role)).Store(Within(kMinute).get(), proposal, &nothing).error_code(),
+              grpc::PERMISSION_DENIED);
+  }
+  EXPECT_EQ(
+      pb::Backup::Stub(Channel(Role::kReader)).Restore(Within(kMinute).get(), {}, &restored).error_code(),
+      grpc::PERMISSION_DENIED);
+}
+
+TEST_F(Controllers, ARequestThatArrivesLateUndoesNoLaterChange) {
+  const uint64_t revision = Client(Role::kOperator)->GetSettings().revision();
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  pb::SettingsChange resume;
+  resume.set_paused(false);
+  const auto late = Within(kMinute);
+  late->AddMetadata(kRevisionHeader, std::to_string(revision));
+  pb::Settings reply;
+  EXPECT_EQ(
+      pb::Controller::Stub(Channel(Role::kOperator)).ChangeSettings(late.get(), resume, &reply).error_code(),
+      grpc::UNAVAILABLE);
+  EXPECT_THROW(Client(Role::kOperator)->ChangeSettingsAt(revision, resume), Outdated);
+  const pb::ClusterStatus status = Client(Role::kReader)->GetStatus();
+  EXPECT_TRUE(status.policy().paused());
+  EXPECT_FALSE(
+      Client(Role::kOperator)->ChangeSettingsAt(status.settings_revision(), resume).policy().paused());
+}
+
+TEST_F(Controllers, WithoutEtcdTheyRefuse) {
+  etcd_.down = true;
+  EXPECT_THROW(Client(Role::kReader, {})->GetMap(kNewestVersion), Unavailable);
+}
+
+TEST_F(Controllers, AloneOneGivesItsStatusButNotTheNewestVersion) {
+  Controller& alone = running_[0]->controller;
+  machines_[1].down = true;
+  EXPECT_THAT(alone.GetStatus().DebugString(), testing::Not(testing::HasSubstr("unconfirmed")));
+  machines_[2].down = true;
+  EXPECT_THAT(alone.GetStatus().DebugString(), testing::HasSubstr("unconfirmed"));
+  EXPECT_THAT(alone.GetStatus().DebugString(), testing::HasSubstr("out of reach"));
+  EXPECT_THAT([&] { alone.GetMap(kNewestVersion); }, FailsWith("too few"));
+  EXPECT_THAT([&] { alone.GetMap(1'000'000); }, FailsWith("too few"));
+  EXPECT_THAT([&] { alone.ListVersions(kNewestVersion, 1); }, FailsWith("too few"));
+}
+
+TEST_F(Controllers, AnUnknownVersionOrTestIsNotFound) {
+  EXPECT_THROW(Client(Role::kReader)->GetMap(1'000'000), NotFound);
+  EXPECT_THROW(Client(Role::kReader)->GetTest("e-none"), NotFound);
+}
+
+TEST_F(Controllers, ANewCatalogGetsIntoTheMap) {
+  const auto client = Client(Role::kOperator);
+  EXPECT_EQ(client->ApplyCatalog(SmallCatalog(3)).version(), 2);
+  EXPECT_TRUE(Eventually([&] { return client->GetMap(kNewestVersion)->catalog().services_size() == 3; }));
+  EXPECT_EQ(client->GetMap(1)->catalog().services_size(), 2);
+}
+
+TEST_F(Controllers, ANewFalseRateGetsIntoTheMap) {
+  pb::SettingsChange change;
+  change.set_false_rate(1e-6);
+  const auto client = Client(Role::kOperator);
+  client->ChangeSettings(change);
+  EXPECT_TRUE(Eventually([&] { return client->GetMap(kNewestVersion)->false_rate() == 1e-6; }));
+}
+
+TEST_F(Controllers, APauseAndTheVersionsOutliveARestoreOfEtcd) {
+  const FakeEtcd::Contents old = etcd_.contents();
+  const auto client = Client(Role::kOperator);
+  client->ChangeSettings(Pause());
+  ASSERT_TRUE(
+      Eventually([&] { return machines_[0].Describe().newest().settings().settings().policy().paused(); }));
+  const uint32_t version = Version();
+  etcd_.Restore(old);
+  EXPECT_TRUE(client->GetSettings().policy().paused());
+  EXPECT_TRUE(Eventually([&] { return Version() > version; }));
+}
+
+TEST_F(Controllers, AClientMovesOnFromADeadController) {
+  const auto client = Client(Role::kReader);
+  const uint32_t version = client->GetMap(kNewestVersion)->version();
+  running_[0].reset();
+  EXPECT_GE(client->GetMap(kNewestVersion)->version(), version);
+}
+
+TEST_F(Controllers, AClientRefusesAVersionBelowOneThatItHasSeen) {
+  const TemporaryFolder folder;
+  const ClientOptions options{.highest_version_file = folder.path() / "state/highest"};
+  const uint32_t version = Client(Role::kReader, options)->GetMap(kNewestVersion)->version();
+  EXPECT_EQ(ReadFile(options.highest_version_file), fmt::format("{}\n", version));
+  WriteFile(options.highest_version_file, "1000000");
+  EXPECT_THAT([&] { Client(Role::kReader, options)->GetMap(kNewestVersion); },
+              FailsWith("1000000 has been seen"));
+}
+
+TEST_F(Controllers, RestoringOverANewerClusterChangesNothing) {
+  MemoryDisk backup;
+  WriteBackup(running_[0]->controller.GetHead(), machines_.members, backup);
+  const uint64_t lineage = registry_.Read().head.value.lineage();
+  EXPECT_FALSE(running_[0]->controller.Restore(Upload(backup)).replaced());
+  EXPECT_EQ(registry_.Read().head.value.lineage(), lineage);
+}
+
+TEST_F(Controllers, ARestoreAfterATotalLossSkipsTheVersionsThatMayHaveBeenUsed) {
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  MemoryDisk backup;
+  WriteBackup(running_[0]->controller.GetHead(), machines_.members, backup);
+  const uint32_t lost = Version();
+  const std::string first = Client(Role::kReader)->GetMap(1)->published().DebugString();
+  LoseEverything();
+  const pb::RestoreReply reply = running_[1]->controller.Restore(Upload(backup));
+  EXPECT_TRUE(reply.replaced());
+  EXPECT_GT(reply.version(), lost + 100);
+  const auto client = Client(Role::kReader);
+  EXPECT_GE(client->GetMap(kNewestVersion)->version(), reply.version());
+  EXPECT_EQ(client->GetMap(1)->published().DebugString(), first);
+  EXPECT_TRUE(client->GetSettings().policy().paused());
+  EXPECT_TRUE(Eventually([&] { return Version() > reply.version(); }));
+}
+
+TEST_F(Controllers, ARestoreRevivesAClusterThatHasLostAllButEtcd) {
+  MemoryDisk backup;
+  WriteBackup(running_[0]->controller.GetHead(), machines_.members, backup);
+  Client(Role::kOperator)->ApplyCatalog(SmallCatalog(3));
+  ASSERT_TRUE(Eventually([&] { return Version() > 1; }));
+  for (auto& running : running_) running.reset();
+  for (size_t i = 0; i < running_.size(); ++i) machines_[i].Wipe();
+  Start();
+  const auto client = Client(Role::kReader);
+  EXPECT_TRUE(Eventually([&] {
+    return client->GetStatus().DebugString().find("could not lead: no intact copy") != std::string::npos;
+  }));
+  const pb::RestoreReply reply = running_[1]->controller.Restore(Upload(backup));
+  EXPECT_TRUE(Eventually([&] { return client->GetMap(kNewestVersion)->version() > reply.version(); }));
+}
+
+}  // namespace
+}  // namespace ripplemap::controller

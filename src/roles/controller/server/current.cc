@@ -1,0 +1,49 @@
+#include "roles/controller/server/current.h"
+
+#include "plumbing/base/clock.h"
+#include "questions/source/control.h"
+
+namespace ripplemap::controller {
+namespace {
+
+// A new version is on the replicas a moment before it is in etcd.
+constexpr Micros kPublishingWait = 500 * kMillisecond;
+constexpr Micros kPauseBetweenReads = 20 * kMillisecond;
+
+// An empty replica may have lost anything. A version from an earlier term than the head's was passed over.
+bool HasNothingLater(const pb::ReplicaRecord& record, const pb::Head& head) {
+  if (!record.has_newest() || record.published_version() > head.version()) return false;
+  return record.newest().version() <= head.version() || IsOlder(record.newest(), head);
+}
+
+}  // namespace
+
+void CheckNotGoneBack(const Snapshot& snapshot, const pb::ReplicaRecord& known) {
+  if (snapshot.head.value.version() < known.published_version() ||
+      snapshot.settings.value.settings().revision() < known.newest().settings().settings().revision()) {
+    throw Unavailable("etcd has gone back to an earlier state, and no leader has brought it up to date yet");
+  }
+}
+
+Snapshot ReadCurrent(Registry& registry, ReplicaLink& replica) {
+  const pb::ReplicaRecord known = replica.Describe();  // first, so that nothing in it is newer than the read
+  Snapshot snapshot = registry.Read();
+  CheckNotGoneBack(snapshot, known);
+  if (!snapshot.head.exists()) throw Unavailable("the cluster is starting, and has had no leader yet");
+  return snapshot;
+}
+
+Snapshot ReadConfirmed(Registry& registry, ReplicaLink& replica, Archive& archive) {
+  const Micros deadline = SystemClock().Steady() + kPublishingWait;
+  do {
+    Snapshot snapshot = ReadCurrent(registry, replica);
+    if (archive.EnoughAgree(
+            [&](const auto& record) { return HasNothingLater(record, snapshot.head.value); })) {
+      return snapshot;
+    }
+    SleepFor(kPauseBetweenReads);
+  } while (SystemClock().Steady() < deadline);
+  throw Unavailable("too few controllers confirm that etcd has the newest version");
+}
+
+}  // namespace ripplemap::controller

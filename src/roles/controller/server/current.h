@@ -1,0 +1,19 @@
+#pragma once
+
+#include "roles/controller/archive/archive.h"
+#include "roles/controller/registry/registry.h"
+
+namespace ripplemap::controller {
+
+// Throws Unavailable if `known`, which must have been read first, shows that etcd has lost something.
+void CheckNotGoneBack(const Snapshot& snapshot, const pb::ReplicaRecord& known);
+
+// What is in force now. Throws Unavailable if etcd can't say, if no leader has founded the cluster yet, or if
+// etcd holds less than `replica` knows to have been in force, as it does between a restore and a takeover.
+Snapshot ReadCurrent(Registry& registry, ReplicaLink& replica);
+
+// The same, and also throws Unavailable unless enough replicas confirm that no later version can have been in
+// force. `replica` alone may never have heard of the versions that a restore of etcd has lost.
+Snapshot ReadConfirmed(Registry& registry, ReplicaLink& replica, Archive& archive);
+
+}  // namespace ripplemap::controller

@@ -1,0 +1,111 @@
+#include "roles/controller/server/restore.h"
+
+#include <google/protobuf/util/time_util.h>
+
+#include <algorithm>
+
+#include "roles/controller/leader/publisher.h"
+#include "roles/controller/registry/settings.h"
+
+namespace ripplemap::controller {
+namespace {
+
+using google::protobuf::util::TimeUtil;
+
+// If all else is lost, only the time since the backup bounds how many versions followed it. A leader
+// publishes at most one a second; the margin is for wrong clocks and for changes of leader.
+constexpr int64_t kVersionsPerSecond = 2;
+constexpr int64_t kVersionMargin = 1000;
+constexpr int kAttempts = 5;
+
+// The newest that etcd or any replica knows of. Every replica must answer.
+pb::Head NewestHead(const Snapshot& snapshot, Archive& archive) {
+  pb::Head newest = snapshot.head.value;
+  const auto records = archive.Survey();
+  for (size_t i = 0; i < records.size(); ++i) {
+    const auto& record = records[i];
+    if (!record)
+      throw Unavailable("a restore needs every controller, and {} is out of reach",
+                        archive.members()[i].name);
+    if (IsOlder(newest, record->newest())) newest = record->newest();
+  }
+  if (snapshot.settings.value.settings().revision() > newest.settings().settings().revision()) {
+    *newest.mutable_settings() = snapshot.settings.value;
+  }
+  return newest;
+}
+
+bool NeedsRestoring(const pb::RestoreRequest& request, const pb::Head& current, Archive& archive) {
+  try {
+    for (const std::string& id : WorkingBlobsOf(current)) archive.Read(id);
+    const int edges = ReadNewestMap(archive, current).edges_size();
+    if (History(archive).HasRelease(current, request.head().release())) return false;
+    if (edges > 0 && !request.replace()) {
+      throw Error("the cluster has a map of its own, with {} edges; add --replace to discard it", edges);
+    }
+    return true;
+  } catch (const BlobLost&) {
+    return true;
+  }
+}
+
+// The backup's IDs, with the cluster's present catalog and policy if it still has them.
+void MergeSettings(const pb::Head& current, Archive& archive, Draft& draft) {
+  pb::StoredSettings& stored = *draft.head.mutable_settings();
+  pb::Catalog catalog = ReadCatalog(archive, stored.catalog());
+  const pb::Settings& present = current.settings().settings();
+  try {
+    if (current.has_settings())
+      catalog = MergeCatalog(catalog, ReadCatalog(archive, current.settings().catalog()));
+  } catch (const BlobLost&) {
+    catalog.set_version(catalog.version() + 1);
+  }
+  catalog.set_version(std::max(catalog.version(), present.catalog_version() + 1));
+  pb::Settings& settings = *stored.mutable_settings();
+  settings.mutable_policy()->MergeFrom(present.policy());
+  settings.set_revision(std::max(settings.revision(), present.revision()));
+  draft.blobs.push_back(SetCatalog(catalog, stored));
+}
+
+Draft DraftRestored(const pb::Head& backup, const pb::Head& current, Archive& archive, const Clock& clock) {
+  Draft draft{.head = backup};
+  const int64_t age = std::max<int64_t>(0, clock.Now() / kSecond - backup.written().seconds());
+  draft.head.set_version(std::max<int64_t>(current.version(), backup.version() + age * kVersionsPerSecond) +
+                         kVersionMargin);
+  draft.head.set_format(kHeadFormat);
+  draft.head.set_lineage(DrawLineage());
+  draft.head.set_term(NextTerm(std::max(backup.term(), current.term()), clock));
+  *draft.head.mutable_written() = TimeUtil::MicrosecondsToTimestamp(clock.Now());
+  MergeSettings(current, archive, draft);
+  // Written again, so that no replica takes them for unused before the head has moved.
+  for (const std::string& id : backup.state()) draft.blobs.push_back(archive.Read(id));
+  pb::Map map = ReadNewestMap(archive, backup);
+  map.clear_published();
+  ReleaseWriter writer(map);
+  writer.Append(std::move(map), {}, draft);
+  return draft;
+}
+
+}  // namespace
+
+pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, Registry& registry, Archive& archive,
+                               const Clock& clock) {
+  CheckFormat(request.head());
+  if (!request.head().has_map() || !request.head().has_settings()) throw Error("the backup has no map");
+  pb::RestoreReply reply;
+  for (int attempt = 0; attempt < kAttempts; ++attempt) {
+    const Snapshot snapshot = registry.Read();
+    const pb::Head current = NewestHead(snapshot, archive);
+    reply.set_version(current.version());
+    if (!NeedsRestoring(request, current, archive)) return reply;
+    Draft draft = DraftRestored(request.head(), current, archive, clock);
+    archive.Write(std::move(draft.blobs));
+    if (!registry.Overthrow(snapshot, draft.head)) continue;
+    reply.set_replaced(true);
+    reply.set_version(draft.head.version());
+    return reply;
+  }
+  throw Unavailable("the cluster kept changing during the restore");
+}
+
+}  // namespace ripplemap::controller

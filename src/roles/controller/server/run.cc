@@ -1,0 +1,84 @@
+#include "roles/controller/server/run.h"
+
+#include <algorithm>
+
+#include "formats/catalog_file/catalog_file.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/stop_signal.h"
+#include "plumbing/config/config.h"
+#include "plumbing/rpc/rpc.h"
+#include "questions/api/server.h"
+#include "roles/controller/archive/remote_replica.h"
+#include "roles/controller/server/services.h"
+
+namespace ripplemap {
+namespace controller {
+namespace {
+
+Founding Found(const pb::ControllerConfig& config) {
+  return {config.catalog().empty() ? pb::Catalog() : LoadCatalogFile(config.catalog()),
+          MapperOptions().false_rate};
+}
+
+std::vector<ArchiveMember> MembersOf(const Node& node, const std::shared_ptr<LocalReplica>& own) {
+  if (std::ranges::count(node.config.controllers(), node.config.name(), &pb::Peer::name) != 1) {
+    throw Error("controllers: must list this one, \"{}\", once", node.config.name());
+  }
+  std::vector<ArchiveMember> members = DialReplicas(node.config, node.credentials);
+  std::ranges::find(members, node.config.name(), &ArchiveMember::name)->link = own;
+  return members;
+}
+
+std::unique_ptr<api::Server> ServeHttp(Control& control, const Node& node) {
+  const pb::ControllerConfig& config = node.config.controller();
+  if (config.http_listen().empty()) return nullptr;
+  const std::optional<Endpoint> listen = Endpoint::Parse(config.http_listen());
+  if (!listen) throw Error("controller.http_listen: \"{}\" is not ADDRESS:PORT", config.http_listen());
+  const auto token = [](const std::string& file) { return file.empty() ? "" : ReadFile(file); };
+  return std::make_unique<api::Server>(control,
+                                       api::ServerOptions{.listen = *listen,
+                                                          .tls = node.credentials,
+                                                          .reader_token = token(config.reader_token()),
+                                                          .operator_token = token(config.operator_token())});
+}
+
+void Run(const Node& node) {
+  const pb::Config& config = node.config;
+  node.metrics.SetProblem(kArchivePart, "starting");
+  FolderDisk disk(std::filesystem::path(config.data_dir()) / "archive");
+  const auto replica = std::make_shared<LocalReplica>(disk);
+  Archive archive(MembersOf(node, replica), replica.get());
+  EtcdClient etcd(config.etcd_members(), LoadCredentials(config.etcd_tls()));
+  EtcdKeyStore keys(etcd);
+  Registry registry(keys);
+  std::map<std::string, SiteClient> sites;
+  for (const auto& [site, collectors] : DialCollectors(config, node.credentials))
+    sites.try_emplace(site, collectors);
+
+  Controller::Parts parts{.name = config.name(),
+                          .replica = *replica,
+                          .leader = {.registry = registry,
+                                     .archive = archive,
+                                     .sites = sites,
+                                     .clock = SystemClock(),
+                                     .metrics = node.metrics,
+                                     .found = [&] { return Found(config.controller()); },
+                                     .own_traffic = OwnTraffic(config)}};
+  for (const pb::Peer& detector : config.detectors()) parts.leader.detectors.push_back(detector.name());
+  for (const pb::Peer& peer : config.controllers()) {
+    parts.peers[peer.name()] = Dial(peer, Role::kController, node.credentials);
+  }
+  Controller controller(std::move(parts));
+  const ControllerServices services(controller, *replica);
+  const RpcServer server(config.listen(), node.credentials, services.All());
+  const auto http = ServeHttp(controller, node);
+  node.Started();
+  WaitForStop(node.stop);
+}
+
+}  // namespace
+}  // namespace controller
+
+void RunController(const Node& node) { controller::Run(node); }
+
+}  // namespace ripplemap

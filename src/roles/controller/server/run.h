@@ -1,0 +1,9 @@
+#pragma once
+
+#include "plumbing/node/node.h"
+
+namespace ripplemap {
+
+void RunController(const Node& node);
+
+}  // namespace ripplemap

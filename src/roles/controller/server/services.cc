@@ -1,0 +1,195 @@
+#include "roles/controller/server/services.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "plumbing/rpc/rpc.h"
+#include "proto/archive.grpc.pb.h"
+#include "proto/controller.grpc.pb.h"
+#include "questions/source/packing.h"
+
+namespace ripplemap::controller {
+namespace {
+
+using google::protobuf::Empty;
+using grpc::ServerContext;
+using grpc::Status;
+using Roles = std::initializer_list<Role>;
+
+constexpr Roles kReaders = {Role::kReader, Role::kOperator};
+constexpr Roles kOperators = {Role::kOperator};
+constexpr Roles kControllers = {Role::kController};
+constexpr Roles kCopiers = {Role::kController, Role::kOperator};
+constexpr Roles kCatalogReaders = {Role::kReader, Role::kOperator, Role::kCollector};
+constexpr int kMaxTestsPerCall = 10'000;
+
+// Checks the caller, and sets the reply to what `answer` returns, or the status to what it throws.
+template <typename Reply, typename Answer>
+Status Serve(const ServerContext* context, Roles roles, Reply* reply, const Answer& answer,
+             Identity* caller = nullptr) {
+  if (Status refusal = Authorize(*context, roles, caller); !refusal.ok()) return refusal;
+  try {
+    *reply = answer();
+    return Status::OK;
+  } catch (const NotFound& error) {
+    return {grpc::NOT_FOUND, error.what()};
+  } catch (const Unavailable& error) {
+    return {grpc::UNAVAILABLE, error.what()};
+  } catch (const Error& error) {
+    return {grpc::INVALID_ARGUMENT, error.what()};
+  } catch (const std::exception& error) {
+    return {grpc::INTERNAL, error.what()};
+  }
+}
+
+std::optional<uint64_t> RevisionIn(const ServerContext& context) {
+  const auto found = context.client_metadata().find(kRevisionHeader);
+  if (found == context.client_metadata().end()) return std::nullopt;
+  uint64_t revision = 0;
+  if (!absl::SimpleAtoi({found->second.data(), found->second.size()}, &revision))
+    throw Error("{}: expected a number", kRevisionHeader);
+  return revision;
+}
+
+pb::Packed AsPacked(std::string data) {
+  pb::Packed packed;
+  packed.set_data(std::move(data));
+  return packed;
+}
+
+pb::Packed PackTests(std::vector<pb::TestRecord> tests) {
+  pb::TestPack pack;
+  for (pb::TestRecord& test : tests) *pack.add_tests() = std::move(test);
+  return AsPacked(Pack(pack.SerializeAsString()));
+}
+
+class ControlService final : public pb::Controller::Service {
+ public:
+  explicit ControlService(Controller& controller) : controller_(controller) {}
+
+  Status GetMap(ServerContext* context, const pb::MapRequest* request, pb::Packed* reply) override {
+    return Serve(context, kReaders, reply,
+                 [&] { return AsPacked(controller_.FindMap(request->version())->Packed()); });
+  }
+  Status ListVersions(ServerContext* context, const pb::VersionsRequest* request,
+                      pb::VersionList* reply) override {
+    return Serve(context, kReaders, reply,
+                 [&] { return controller_.ListVersions(request->before(), request->limit()); });
+  }
+  Status GetTests(ServerContext* context, const pb::TestsRequest* request, pb::Packed* reply) override {
+    return Serve(context, kReaders, reply, [&] {
+      if (request->experiments_size() > kMaxTestsPerCall)
+        throw Error("ask for at most {} tests", kMaxTestsPerCall);
+      const std::vector<std::string> experiments(request->experiments().begin(),
+                                                 request->experiments().end());
+      return PackTests(controller_.GetTests(experiments));
+    });
+  }
+  Status GetHistory(ServerContext* context, const pb::HistoryRequest* request, pb::Packed* reply) override {
+    return Serve(context, kReaders, reply,
+                 [&] { return PackTests(controller_.GetHistory(request->from(), request->to())); });
+  }
+  Status GetStatus(ServerContext* context, const Empty* /*request*/, pb::ClusterStatus* reply) override {
+    return Serve(context, kReaders, reply, [&] { return controller_.GetStatus(); });
+  }
+  Status GetExperiments(ServerContext* context, const Empty* /*request*/,
+                        pb::ExperimentList* reply) override {
+    return Serve(context, kReaders, reply, [&] { return controller_.GetExperiments(); });
+  }
+  Status GetSettings(ServerContext* context, const Empty* /*request*/, pb::Settings* reply) override {
+    return Serve(context, kReaders, reply, [&] { return controller_.GetSettings(); });
+  }
+  Status GetCatalog(ServerContext* context, const Empty* /*request*/, pb::Catalog* reply) override {
+    return Serve(context, kCatalogReaders, reply, [&] { return controller_.GetCatalog(); });
+  }
+  Status ChangeSettings(ServerContext* context, const pb::SettingsChange* change,
+                        pb::Settings* reply) override {
+    return Serve(context, kOperators, reply,
+                 [&] { return controller_.ChangeSettingsAt(RevisionIn(*context), *change); });
+  }
+  Status ApplyCatalog(ServerContext* context, const pb::Catalog* wanted, pb::Catalog* reply) override {
+    return Serve(context, kOperators, reply,
+                 [&] { return controller_.ApplyCatalogAt(RevisionIn(*context), *wanted); });
+  }
+
+ private:
+  Controller& controller_;
+};
+
+class LeaderService final : public pb::Leader::Service {
+ public:
+  explicit LeaderService(Controller& controller) : controller_(controller) {}
+
+  Status Sync(ServerContext* context, const pb::SyncRequest* request, pb::SyncReply* reply) override {
+    Identity detector;
+    return Serve(
+        context, {Role::kDetector}, reply,
+        [&] { return controller_.leader()->Sync(detector.name, *request); }, &detector);
+  }
+  Status GetStatus(ServerContext* context, const Empty* /*request*/, pb::ClusterStatus* reply) override {
+    return Serve(context, kControllers, reply, [&] { return controller_.leader()->GetStatus(); });
+  }
+  Status GetExperiments(ServerContext* context, const Empty* /*request*/,
+                        pb::ExperimentList* reply) override {
+    return Serve(context, kControllers, reply, [&] { return controller_.leader()->GetExperiments(); });
+  }
+
+ private:
+  Controller& controller_;
+};
+
+class ReplicaService final : public pb::Replica::Service {
+ public:
+  explicit ReplicaService(ReplicaLink& replica) : replica_(replica) {}
+
+  Status Store(ServerContext* context, const pb::ReplicaWrite* write, Empty* reply) override {
+    return Serve(context, write->has_proposal() ? kControllers : kCopiers, reply, [&] {
+      replica_.Store(*write);
+      return Empty();
+    });
+  }
+  Status Fetch(ServerContext* context, const pb::BlobRequest* request, pb::Blob* reply) override {
+    return Serve(context, kCopiers, reply,
+                 [&] { return replica_.Fetch(request->id()).value_or(pb::Blob()); });
+  }
+  Status Describe(ServerContext* context, const Empty* /*request*/, pb::ReplicaRecord* reply) override {
+    return Serve(context, kCopiers, reply, [&] { return replica_.Describe(); });
+  }
+
+ private:
+  ReplicaLink& replica_;
+};
+
+class BackupService final : public pb::Backup::Service {
+ public:
+  explicit BackupService(Controller& controller) : controller_(controller) {}
+
+  Status GetHead(ServerContext* context, const Empty* /*request*/, pb::Head* reply) override {
+    return Serve(context, kOperators, reply, [&] { return controller_.GetHead(); });
+  }
+  Status Restore(ServerContext* context, const pb::RestoreRequest* request,
+                 pb::RestoreReply* reply) override {
+    return Serve(context, kOperators, reply, [&] { return controller_.Restore(*request); });
+  }
+
+ private:
+  Controller& controller_;
+};
+
+}  // namespace
+
+ControllerServices::ControllerServices(Controller& controller, ReplicaLink& replica) {
+  services_.push_back(std::make_unique<ControlService>(controller));
+  services_.push_back(std::make_unique<LeaderService>(controller));
+  services_.push_back(std::make_unique<ReplicaService>(replica));
+  services_.push_back(std::make_unique<BackupService>(controller));
+}
+
+std::vector<grpc::Service*> ControllerServices::All() const {
+  std::vector<grpc::Service*> all(services_.size());
+  std::ranges::transform(services_, all.begin(), &std::unique_ptr<grpc::Service>::get);
+  return all;
+}
+
+}  // namespace ripplemap::controller

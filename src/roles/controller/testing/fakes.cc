@@ -1,0 +1,180 @@
+#include "roles/controller/testing/fakes.h"
+
+#include <algorithm>
+
+namespace ripplemap::controller {
+
+std::optional<std::string> MemoryDisk::Read(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = files_.find(name);
+  return found == files_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void MemoryDisk::Write(const std::string& name, std::string_view content) {
+  if (full) throw Error("No space left on device");
+  const std::scoped_lock lock(mutex_);
+  files_[name] = content;
+}
+
+void MemoryDisk::Remove(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  files_.erase(name);
+}
+
+std::vector<std::string> MemoryDisk::List(std::string_view folder) {
+  std::vector<std::string> names;
+  for (const auto& [name, content] : files()) {
+    if (name.starts_with(folder)) names.push_back(name);
+  }
+  return names;
+}
+
+std::map<std::string, std::string> MemoryDisk::files() const {
+  const std::scoped_lock lock(mutex_);
+  return files_;
+}
+
+void MemoryDisk::SetFiles(std::map<std::string, std::string> files) {
+  const std::scoped_lock lock(mutex_);
+  files_ = std::move(files);
+}
+
+void MemoryDisk::DamageAll() {
+  const std::scoped_lock lock(mutex_);
+  for (auto& [name, content] : files_) content.back() ^= 1;
+}
+
+void FakeMachine::Restart() {
+  const std::scoped_lock lock(mutex_);
+  replica_ = std::make_shared<LocalReplica>(disk);
+}
+
+void FakeMachine::Wipe() {
+  disk.SetFiles({});
+  Restart();
+}
+
+std::shared_ptr<LocalReplica> FakeMachine::replica() const {
+  const std::scoped_lock lock(mutex_);
+  return replica_;
+}
+
+std::shared_ptr<LocalReplica> FakeMachine::Reach() const {
+  if (down) throw Error("connection refused");
+  return replica();
+}
+
+FakeMachines::FakeMachines(const std::vector<std::string>& sites) {
+  for (const std::string& site : sites) {
+    members.push_back({fmt::format("c{}", members.size()), site, std::make_shared<FakeMachine>()});
+  }
+}
+
+void FakeEtcd::CheckUp() const {
+  if (down) throw Error("etcd: no leader");
+}
+
+std::vector<EtcdEntry> FakeEtcd::List(const std::string& prefix) {
+  CheckUp();
+  std::vector<EtcdEntry> entries;
+  for (const auto& [key, entry] : contents()) {
+    if (key.starts_with(prefix)) entries.push_back(entry);
+  }
+  return entries;
+}
+
+// Knows only the conditions IfValue and IfAbsent.
+bool FakeEtcd::Commit(const Transaction& transaction) {
+  CheckUp();
+  const std::scoped_lock lock(mutex_);
+  for (const etcdserverpb::Compare& condition : transaction.request().compare()) {
+    const auto found = contents_.find(condition.key());
+    const bool holds = condition.target() == etcdserverpb::Compare::VALUE
+                           ? found != contents_.end() && found->second.value() == condition.value()
+                           : found == contents_.end();
+    if (!holds) return false;
+  }
+  for (const auto& change : transaction.request().success()) {
+    contents_.erase(change.request_delete_range().key());
+    if (!change.has_request_put()) continue;
+    EtcdEntry& entry = contents_[change.request_put().key()];
+    entry.set_key(change.request_put().key());
+    entry.set_value(change.request_put().value());
+    entry.set_lease(change.request_put().lease());
+  }
+  if (lose_next_answer.exchange(false)) throw Error("etcd: deadline exceeded");
+  return true;
+}
+
+LeaseId FakeEtcd::GrantLease(int64_t /*seconds*/) {
+  CheckUp();
+  const std::scoped_lock lock(mutex_);
+  return *leases_.insert(++last_lease_).first;
+}
+
+bool FakeEtcd::RenewLease(LeaseId lease) {
+  CheckUp();
+  const std::scoped_lock lock(mutex_);
+  return leases_.contains(lease);
+}
+
+void FakeEtcd::RevokeLease(LeaseId lease) {
+  CheckUp();
+  const std::scoped_lock lock(mutex_);
+  leases_.erase(lease);
+  std::erase_if(contents_, [&](const auto& entry) { return entry.second.lease() == lease; });
+}
+
+void FakeEtcd::EndAllLeases() {
+  const std::scoped_lock lock(mutex_);
+  leases_.clear();
+  std::erase_if(contents_, [](const auto& entry) { return entry.second.lease() != 0; });
+}
+
+FakeEtcd::Contents FakeEtcd::contents() const {
+  const std::scoped_lock lock(mutex_);
+  return contents_;
+}
+
+void FakeEtcd::Restore(Contents contents) {
+  const std::scoped_lock lock(mutex_);
+  contents_ = std::move(contents);
+}
+
+pb::Catalog SmallCatalog(int hosts) {
+  constexpr uint32_t kPort = 80;
+  pb::Catalog catalog;
+  for (int i = 0; i < hosts; ++i) {
+    pb::Catalog::Host& host = *catalog.add_hosts();
+    host.set_name(fmt::format("h{}", i));
+    host.set_site("east");
+    host.add_addresses(fmt::format("10.0.0.{}", i + 1));
+    pb::Catalog::Service& service = *catalog.add_services();
+    service.set_name(fmt::format("s{}", i));
+    service.set_port(kPort);
+    service.add_hosts(host.name());
+  }
+  return catalog;
+}
+
+pb::Map MapOfCalls(const std::vector<std::string>& callees) {
+  pb::Map map;
+  for (const std::string& callee : callees) {
+    pb::Edge& edge = *map.add_edges();
+    edge.set_from("a");
+    edge.set_to(callee);
+    edge.set_kind("calls");
+    edge.set_experiment("e-" + callee);
+  }
+  return map;
+}
+
+pb::TestRecord TestOf(const std::string& experiment, const std::string& callee) {
+  pb::TestRecord test;
+  test.set_experiment(experiment);
+  test.set_from("a");
+  test.set_to(callee);
+  return test;
+}
+
+}  // namespace ripplemap::controller

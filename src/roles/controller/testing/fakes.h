@@ -1,0 +1,101 @@
+// Stand-ins for a controller's disk, its network and etcd.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "proto/map.pb.h"
+#include "roles/controller/archive/archive.h"
+#include "roles/controller/registry/key_store.h"
+
+namespace ripplemap::controller {
+
+class MemoryDisk final : public Disk {
+ public:
+  std::optional<std::string> Read(const std::string& name) override;
+  void Write(const std::string& name, std::string_view content) override;
+  void Remove(const std::string& name) override;
+  std::vector<std::string> List(std::string_view folder) override;
+
+  std::map<std::string, std::string> files() const;
+  void SetFiles(std::map<std::string, std::string> files);
+  void DamageAll();
+
+  std::atomic<bool> full = false;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<std::string, std::string> files_;
+};
+
+// A controller's machine as the others see it.
+class FakeMachine final : public ReplicaLink {
+ public:
+  FakeMachine() { Restart(); }
+  void Store(const pb::ReplicaWrite& write) override { Reach()->Store(write); }
+  std::optional<pb::Blob> Fetch(const std::string& id) override { return Reach()->Fetch(id); }
+  pb::ReplicaRecord Describe() override { return Reach()->Describe(); }
+
+  // Forgets all but the disk.
+  void Restart();
+  void Wipe();
+  std::shared_ptr<LocalReplica> replica() const;
+
+  MemoryDisk disk;
+  std::atomic<bool> down = false;
+
+ private:
+  std::shared_ptr<LocalReplica> Reach() const;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<LocalReplica> replica_;
+};
+
+// Machines c0, c1 and so on, in the given sites.
+struct FakeMachines {
+  explicit FakeMachines(const std::vector<std::string>& sites = {"east", "west", "north"});
+  FakeMachine& operator[](size_t i) const { return static_cast<FakeMachine&>(*members[i].link); }
+
+  std::vector<ArchiveMember> members;
+};
+
+// Leases end only when told.
+class FakeEtcd final : public KeyStore {
+ public:
+  using Contents = std::map<std::string, EtcdEntry>;
+
+  std::vector<EtcdEntry> List(const std::string& prefix) override;
+  bool Commit(const Transaction& transaction) override;
+  LeaseId GrantLease(int64_t seconds) override;
+  bool RenewLease(LeaseId lease) override;
+  void RevokeLease(LeaseId lease) override;
+
+  void EndAllLeases();
+  Contents contents() const;
+  void Restore(Contents contents);
+
+  std::atomic<bool> down = false;
+  std::atomic<bool> lose_next_answer = false;  // of a transaction, which still takes effect
+
+ private:
+  void CheckUp() const;
+
+  mutable std::mutex mutex_;
+  Contents contents_;
+  std::set<LeaseId> leases_;
+  LeaseId last_lease_ = 0;
+};
+
+// Hosts h0, h1 and so on, in site east, each with one service s0, s1 and so on.
+pb::Catalog SmallCatalog(int hosts);
+
+// A map in which "a" calls each of `callees`, by experiments named e-CALLEE.
+pb::Map MapOfCalls(const std::vector<std::string>& callees);
+pb::TestRecord TestOf(const std::string& experiment, const std::string& callee);
+
+}  // namespace ripplemap::controller

@@ -1,0 +1,238 @@
+// Detectors against the leader's real dispatcher, with scripted sites and a manual clock.
+#include <gmock/gmock.h>
+
+#include <array>
+#include <numeric>
+#include <set>
+
+#include "formats/records/seal_time.h"
+#include "roles/controller/leader/dispatcher.h"
+#include "roles/controller/testing/fakes.h"
+#include "roles/detector/scanner.h"
+
+namespace ripplemap::detector {
+namespace {
+
+using controller::Dispatcher;
+using testing::ElementsAre;
+
+constexpr SpanId kStart = 1000;
+
+// Has every span that has been sealed by now, except those that a test holds back.
+struct ScriptedSite final : Site {
+  explicit ScriptedSite(const Clock& time, std::vector<std::string> names)
+      : clock(time), hosts(std::move(names)) {}
+
+  Listing List(SpanId first, SpanId end) override {
+    if (down) throw Error("no collector answers");
+    EXPECT_LE(end - first, SiteClient::kMaxListedSpans);
+    pb::Inventory inventory;
+    for (SpanId span = std::max(first, kStart); span < std::min(end, SpanOf(clock.Now() - sealed_after));
+         ++span) {
+      for (const std::string& host : hosts) {
+        pb::Piece& piece = *inventory.add_pieces();
+        piece.set_host(host);
+        piece.set_span(span);
+        piece.add_batches(0);
+        piece.set_sealed_batches(unsealed.contains({host, span}) ? 0 : 1);
+        piece.set_lossy(lossy.contains({host, span}));
+      }
+    }
+    Listing listing;
+    listing.Merge(0, inventory);
+    return listing;
+  }
+
+  HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) override {
+    EXPECT_EQ(listing.StateOf(span, catalog.host(host).name()), SpanState::kComplete);
+    if (unreadable.contains({catalog.host(host).name(), span})) throw Error("no copy can be read");
+    ++reads;
+    return {.host = host, .span = span, .inbound = std::vector<Connection>(connections)};
+  }
+
+  ReplyTrialsByClient ReadReplyTrials(const Listing& /*listing*/, const Catalog& /*catalog*/,
+                                      SpanId /*span*/) override {
+    return {};
+  }
+
+  const Clock& clock;
+  std::vector<std::string> hosts;
+  bool down = false;
+  size_t connections = 0;
+  Micros sealed_after = kSealGrace;
+  std::set<std::pair<std::string, SpanId>> unsealed, lossy, unreadable;
+  std::atomic<int> reads = 0;
+};
+
+// Host 0 is in site east, and host 1 in west.
+class Detecting : public testing::Test {
+ protected:
+  struct Detector {
+    Detector(const Sites& sites, const Clock& clock) : scanner(sites, workload, clock, metrics, [] {}) {}
+    Metrics metrics;
+    Workload workload;
+    Scanner scanner;
+  };
+
+  Detecting() {
+    sites_["east"] = std::make_unique<ScriptedSite>(clock_, std::vector<std::string>{"h0"});
+    sites_["west"] = std::make_unique<ScriptedSite>(clock_, std::vector<std::string>{"h1"});
+    ChangeLeader();
+    detectors_.try_emplace("d1", sites_, clock_);
+  }
+
+  ScriptedSite& site(const std::string& name) { return static_cast<ScriptedSite&>(*sites_.at(name)); }
+
+  // The new leader has only what was saved.
+  void ChangeLeader() {
+    pb::Catalog catalog = controller::SmallCatalog(2);
+    catalog.mutable_hosts(1)->set_site("west");
+    counted_ = saved_;
+    leader_.emplace(clock_, ++term_, 1, std::make_shared<const Catalog>(catalog), LastCounted());
+  }
+
+  void Save() {
+    saved_ = counted_;
+    leader_->SetSaved(LastCounted());
+  }
+
+  std::vector<SpanId> LastCounted() const {
+    std::vector<SpanId> last;
+    for (const auto& spans : counted_) last.push_back(spans.empty() ? -1 : kStart + spans.back());
+    return last;
+  }
+
+  // Until `after` past the end of the given span, counted from kStart.
+  void RunThrough(SpanId span, Micros after = 4 * kSecond) {
+    while (clock_.Now() < SpanStart(kStart + span + 1) + after) {
+      clock_.Advance(250 * kMillisecond);
+      for (auto& [name, detector] : detectors_) {
+        detector.scanner.Step();
+        if (!leader_up_) continue;
+        pb::SyncRequest request = detector.workload.MakeRequest();
+        request.set_clock_us(clock_.Now());
+        detector.workload.TakeReply(leader_->Sync(name, std::move(request)));
+      }
+      leader_->Rebalance();
+      for (const pb::HostReport& report : leader_->TakeReports())
+        counted_[report.host()].push_back(report.span() - kStart);
+    }
+  }
+
+  static std::vector<SpanId> AllThrough(SpanId last) {
+    std::vector<SpanId> spans(last + 1);
+    std::iota(spans.begin(), spans.end(), 0);
+    return spans;
+  }
+
+  ManualClock clock_{SpanStart(kStart)};
+  Sites sites_;
+  uint64_t term_ = 0;
+  std::optional<Dispatcher> leader_;
+  bool leader_up_ = true;
+  std::map<std::string, Detector> detectors_;
+  std::array<std::vector<SpanId>, 2> counted_, saved_;
+};
+
+TEST_F(Detecting, ReportsASpanAsSoonAsItIsSealedEverywhere) {
+  RunThrough(2, kSealGrace + kSealSpread);
+  EXPECT_EQ(counted_[0], AllThrough(2));
+  EXPECT_EQ(counted_[1], AllThrough(2));
+}
+
+TEST_F(Detecting, WaitsBrieflyForAnotherSitesReplyTrials) {
+  site("west").unsealed.insert({"h1", kStart + 2});
+  RunThrough(2, Scanner::kLongestWait - 250 * kMillisecond);
+  EXPECT_EQ(counted_[0], AllThrough(1));
+  RunThrough(2, Scanner::kLongestWait);
+  EXPECT_EQ(counted_[0], AllThrough(2));
+}
+
+TEST_F(Detecting, NeverReadsAnIncompleteSpan) {
+  site("east").unsealed.insert({"h0", kStart + 1});
+  site("east").lossy.insert({"h0", kStart + 3});
+  RunThrough(4);
+  EXPECT_THAT(counted_[0], ElementsAre(0, 2, 4));
+}
+
+TEST_F(Detecting, ALateSpanIsStillTaken) {
+  site("east").unsealed.insert({"h0", kStart + 1});
+  RunThrough(1);
+  site("east").unsealed.clear();
+  RunThrough(2);
+  EXPECT_EQ(counted_[0], AllThrough(2));
+}
+
+TEST_F(Detecting, FollowsSpansThatAreAlwaysSealedMinutesLate) {
+  site("west").sealed_after = 8 * kMinute;
+  RunThrough(130);
+  EXPECT_EQ(counted_[0], AllThrough(130));
+  EXPECT_EQ(counted_[1], AllThrough(34));
+  EXPECT_LT(detectors_.at("d1").scanner.lag(), kSpanLength);
+}
+
+TEST_F(Detecting, AnUnreadableSpanIsTriedAgainAndInTheEndSkipped) {
+  site("east").unreadable = {{"h0", kStart + 1}, {"h0", kStart + 5}};
+  RunThrough(3);
+  EXPECT_THAT(counted_[0], ElementsAre(0));
+  site("east").unreadable.erase({"h0", kStart + 1});
+  RunThrough(20);
+  EXPECT_EQ(counted_[0].size(), 20);
+  EXPECT_EQ(counted_[1], AllThrough(20));
+}
+
+TEST_F(Detecting, ALostSiteStallsNoOtherAndCatchesUp) {
+  RunThrough(1);
+  site("west").down = true;
+  RunThrough(60, kSealGrace + kSealSpread);
+  EXPECT_EQ(counted_[0], AllThrough(60));
+  site("west").down = false;
+  RunThrough(62);
+  EXPECT_EQ(counted_[1], AllThrough(62));
+}
+
+TEST_F(Detecting, ANewLeaderGetsTheUnsavedReportsWithoutAnyRereading) {
+  RunThrough(1);
+  Save();
+  RunThrough(5);
+  ChangeLeader();
+  RunThrough(6);
+  EXPECT_EQ(counted_[0], AllThrough(6));
+  EXPECT_EQ(site("east").reads, 7);
+}
+
+TEST_F(Detecting, ALongTimeWithoutALeaderLosesNothing) {
+  RunThrough(1);
+  leader_up_ = false;
+  RunThrough(50);
+  ChangeLeader();
+  leader_up_ = true;
+  RunThrough(54);
+  EXPECT_EQ(counted_[0], AllThrough(54));
+}
+
+TEST_F(Detecting, ADeadDetectorsWorkIsDoneOnceEvenIfTheLeaderThenDies) {
+  RunThrough(1);
+  Save();
+  RunThrough(4);
+  detectors_.clear();
+  detectors_.try_emplace("d2", sites_, clock_);
+  RunThrough(8);
+  EXPECT_EQ(counted_[0], AllThrough(8));
+  ChangeLeader();
+  RunThrough(10);
+  EXPECT_EQ(counted_[0], AllThrough(10));
+}
+
+TEST_F(Detecting, AHostThatMovesIsCountedOnce) {
+  site("east").connections = site("west").connections = 60'000;
+  RunThrough(2);
+  detectors_.try_emplace("d2", sites_, clock_);
+  RunThrough(6);
+  EXPECT_EQ(detectors_.at("d2").workload.view().cursors.size(), 1);
+  EXPECT_EQ(counted_[0], AllThrough(6));
+  EXPECT_EQ(counted_[1], AllThrough(6));
+}
+
+}  // namespace
+}  // namespace ripplemap::detector

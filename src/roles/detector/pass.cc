@@ -1,0 +1,151 @@
+#include "roles/detector/pass.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "plumbing/base/error.h"
+#include "plumbing/base/log.h"
+#include "plumbing/tasks/in_parallel.h"
+
+namespace ripplemap::detector {
+namespace {
+
+// More than there may be cores, since each also waits for collectors, perhaps in another site.
+constexpr size_t kAnalysisThreads = 16;
+constexpr size_t kShortestBacklog = 3;
+
+}  // namespace
+
+Pass::Pass(const Sites& sites, Workload& workload, Workload::View view, SpanId newest, Metrics& metrics)
+    : workload_(workload),
+      catalog_(std::move(view.catalog)),
+      newest_(newest),
+      records_(metrics.Counter("detector_records_total", "Connection records analysed")),
+      failures_(
+          metrics.Counter("detector_failures_total", "Complete spans that could not be read or analysed")) {
+  std::map<std::string, std::vector<Workload::Cursor>> by_site;
+  for (Workload::Cursor& cursor : view.cursors)
+    by_site[catalog_->host(cursor.host).site()].push_back(std::move(cursor));
+  for (const auto& [name, site] : sites) AddWindows(name, *site, std::move(by_site[name]));
+  ListAll(windows_);
+  for (const size_t live : live_windows_)
+    metrics.SetProblem("site " + windows_[live].name, windows_[live].failure);
+  // The busiest host takes longest, so it starts first.
+  std::ranges::stable_sort(hosts_, std::greater<>(),
+                           [](const Host& host) { return host.cursor.records_per_s; });
+  for (Host& host : hosts_) FindWork(host);
+}
+
+SpanId Pass::FirstWanted(const Workload::Cursor& cursor) const {
+  return std::max({cursor.next, std::min(cursor.searched, LiveFrom()), newest_ - kLongestBacklog});
+}
+
+void Pass::AddWindows(const std::string& name, Site& site, std::vector<Workload::Cursor> cursors) {
+  const size_t live = live_windows_.emplace_back(windows_.size());
+  windows_.push_back({name, &site, newest_, newest_ + 1});
+  std::ranges::sort(cursors, {}, [&](const Workload::Cursor& cursor) { return FirstWanted(cursor); });
+  for (Workload::Cursor& cursor : cursors) {
+    const SpanId first = FirstWanted(cursor);
+    if (first >= LiveFrom()) {
+      windows_[live].first = std::min(windows_[live].first, first);
+    } else if (!windows_.back().Covers(first)) {
+      windows_.push_back({name, &site, first, first + kWindowSpans});
+    }
+    hosts_.push_back({std::move(cursor), first >= LiveFrom() ? live : windows_.size() - 1});
+  }
+}
+
+void Pass::FindWork(Host& host) {
+  const Window& window = windows_[host.window];
+  host.stopped = !window.listing;
+  if (!window.listing) return;
+  for (SpanId span = FirstWanted(host.cursor); span < window.end; ++span) {
+    if (window.listing->StateOf(span, catalog_->host(host.cursor.host).name()) != SpanState::kComplete)
+      continue;
+    host.complete.push_back(span);
+    work_[span].push_back(&host);
+  }
+}
+
+std::vector<SpanId> Pass::SpansWithWork() const {
+  std::vector<SpanId> spans;
+  for (const auto& [span, hosts] : work_) spans.push_back(span);
+  return spans;
+}
+
+SpanId Pass::OldestOwed() const {
+  SpanId oldest = newest_;
+  for (const Host& host : hosts_) {
+    if (host.complete.size() >= kShortestBacklog) oldest = std::min(oldest, host.complete.front());
+  }
+  return oldest;
+}
+
+// Leaving out all of a site's reply trials costs power, and biases nothing.
+ReplyTrialsByClient Pass::ReadReplyTrials(const Window& live, SpanId span) const {
+  if (!live.listing) return {};
+  try {
+    if (live.Covers(span)) return live.site->ReadReplyTrials(*live.listing, *catalog_, span);
+    return live.site->ReadReplyTrials(live.site->List(span, span + 1), *catalog_, span);
+  } catch (const Error& error) {
+    LogWarning("reply trials left out", {{"site", live.name}, {"span", span}, {"error", error.what()}});
+    return {};
+  }
+}
+
+ReplyTrialsByClient Pass::GatherReplyTrials(SpanId span) const {
+  std::vector<ReplyTrialsByClient> by_site(live_windows_.size());
+  InParallel(by_site.size(), by_site.size(),
+             [&](size_t i) { by_site[i] = ReadReplyTrials(windows_[live_windows_[i]], span); });
+  ReplyTrialsByClient all;
+  for (const Host* host : work_.at(span)) {
+    std::vector<ReplyTrial>& trials = all[host->cursor.host];
+    for (ReplyTrialsByClient& site : by_site)
+      std::ranges::copy(site[host->cursor.host], std::back_inserter(trials));
+  }
+  return all;
+}
+
+void Pass::Analyze(SpanId span) {
+  ReplyTrialsByClient reply_trials = GatherReplyTrials(span);
+  const std::vector<Host*>& hosts = work_.at(span);
+  InParallel(hosts.size(), kAnalysisThreads, [&](size_t i) {
+    AnalyzeHost(*hosts[i], span, std::move(reply_trials.at(hosts[i]->cursor.host)));
+  });
+}
+
+void Pass::AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_trials) {
+  const std::optional<Workload::Job> job = workload_.Begin(host.cursor, span);
+  const Window& window = windows_[host.window];
+  host.stopped = host.stopped || !job;
+  if (host.stopped || !job || !window.listing) return;
+  try {
+    HostSpan records = window.site->ReadHostSpan(*window.listing, *job->catalog, host.cursor.host, span);
+    records.reply_trials = std::move(reply_trials);
+    const size_t count = records.inbound.size() + records.outbound.size();
+    workload_.Finish(host.cursor,
+                     host.cursor.analyzer->Analyze(*job->catalog, *job->briefing, std::move(records)), count);
+    records_.Increment(static_cast<double>(count));
+  } catch (const Error& error) {
+    failures_.Increment();
+    LogWarning("a complete span was not analysed",
+               {{"host", catalog_->host(host.cursor.host).name()}, {"span", span}, {"error", error.what()}});
+    host.stopped = span > LiveFrom();
+    if (!host.stopped) std::erase(host.complete, span);
+  }
+}
+
+// A host whose spans are sealed late, as a flow exporter's are, stays where it is as long as they keep
+// coming.
+bool Pass::Finish() {
+  bool more = false;
+  for (const Host& host : hosts_) {
+    if (host.stopped) continue;
+    const SpanId end = windows_[host.window].end;
+    if (host.complete.empty()) workload_.NoteSearched(host.cursor, end);
+    more = more || (end <= newest_ && (host.complete.empty() || host.complete.back() == end - 1));
+  }
+  return more;
+}
+
+}  // namespace ripplemap::detector

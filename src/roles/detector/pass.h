@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "plumbing/metrics/metrics.h"
+#include "roles/detector/window.h"
+#include "roles/detector/workload.h"
+
+namespace ripplemap::detector {
+
+// One look for work. Each host's complete spans are analysed in order. One that is not complete holds up
+// nothing: later passes look for it again, until a later span of its host has been analysed. Hosts that are
+// far behind get windows of their own, so they don't keep the others from the newest span.
+class Pass {
+ public:
+  // How far back a host catches up after its site or its detector has been away.
+  static constexpr SpanId kLongestBacklog = 120;
+  static constexpr SpanId kWindowSpans = SiteClient::kMaxListedSpans;
+
+  // Lists the sites. The references must outlive the pass.
+  Pass(const Sites& sites, Workload& workload, Workload::View view, SpanId newest, Metrics& metrics);
+
+  // In rising order.
+  std::vector<SpanId> SpansWithWork() const;
+  // The first span of the longest backlog, or the newest span if no host has one.
+  SpanId OldestOwed() const;
+  void Analyze(SpanId span);
+  // Returns whether another pass should follow at once.
+  bool Finish();
+
+ private:
+  struct Host {
+    Workload::Cursor cursor;
+    size_t window = 0;
+    std::vector<SpanId> complete;
+    bool stopped = false;  // at a span that the next pass must try again
+  };
+
+  SpanId LiveFrom() const { return newest_ + 1 - kWindowSpans; }
+  SpanId FirstWanted(const Workload::Cursor& cursor) const;
+  void AddWindows(const std::string& name, Site& site, std::vector<Workload::Cursor> cursors);
+  void FindWork(Host& host);
+  ReplyTrialsByClient ReadReplyTrials(const Window& live, SpanId span) const;
+  ReplyTrialsByClient GatherReplyTrials(SpanId span) const;
+  void AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_trials);
+
+  Workload& workload_;
+  std::shared_ptr<const Catalog> catalog_;
+  SpanId newest_;
+  prometheus::Counter& records_;
+  prometheus::Counter& failures_;
+  std::vector<Window> windows_;
+  std::vector<size_t> live_windows_;  // each site's window on the newest span
+  std::vector<Host> hosts_;
+  std::map<SpanId, std::vector<Host*>> work_;
+};
+
+}  // namespace ripplemap::detector

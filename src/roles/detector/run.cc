@@ -1,0 +1,93 @@
+#include "roles/detector/run.h"
+
+#include "plumbing/base/error.h"
+#include "plumbing/base/log.h"
+#include "plumbing/base/stop_signal.h"
+#include "plumbing/tasks/repeater.h"
+#include "proto/leader.grpc.pb.h"
+#include "questions/client/failover.h"
+#include "roles/detector/scanner.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr const char* kLeaderPart = "leader";
+constexpr Micros kSyncPause = 250 * kMillisecond;
+constexpr Micros kScanPause = 100 * kMillisecond;
+
+// Spans are found by the time of day, so a detector whose clock is far off would find none.
+class CorrectedClock final : public Clock {
+ public:
+  Micros Now() const override { return SystemClock().Now() + correction; }
+  Micros Steady() const override { return SystemClock().Steady(); }
+
+  std::atomic<Micros> correction = 0;
+};
+
+class Detector {
+ public:
+  explicit Detector(const Node& node)
+      : node_(node),
+        controllers_(node.config.controllers(), node.credentials, /*patience=*/0),
+        sites_(DialSites(node)),
+        scanner_(sites_, workload_, clock_, node.metrics, [this] { sync_thread_.Wake(); }),
+        sync_thread_(kSyncPause, [this](const std::stop_token&) { Sync(); }),
+        scan_thread_(kScanPause, [this](const std::stop_token& stop) { scanner_.Step(stop); }) {}
+
+ private:
+  static detector::Sites DialSites(const Node& node) {
+    detector::Sites sites;
+    for (const auto& [site, collectors] : DialCollectors(node.config, node.credentials)) {
+      sites[site] = std::make_unique<detector::CollectorSite>(collectors);
+    }
+    return sites;
+  }
+
+  void Sync() {
+    std::string problem;
+    try {
+      pb::SyncRequest request = workload_.MakeRequest();
+      request.set_site(node_.config.site());
+      request.set_lag_s(static_cast<double>(scanner_.lag()) / kSecond);
+      pb::SyncReply reply;
+      controllers_.Call([&](const auto& channel, auto* context) {
+        request.set_clock_us(SystemClock().Now());
+        grpc::Status status = pb::Leader::Stub(channel).Sync(context, request, &reply);
+        return status.ok() && reply.term() < request.term() ? grpc::Status(grpc::UNAVAILABLE, "deposed")
+                                                            : status;
+      });
+      node_.metrics.Gauge("detector_hosts", "Hosts that this detector analyses")
+          .Set(reply.assignments_size());
+      clock_.correction = reply.clock_correction_us();
+      node_.metrics.SetProblem(
+          "clock", clock_.correction == 0 ? "" : fmt::format("{} s off", -clock_.correction / kSecond));
+      workload_.TakeReply(std::move(reply));
+    } catch (const Error& error) {
+      problem = error.what();
+    }
+    if (!problem.empty() && has_leader_) LogWarning("lost the leader", {{"error", problem}});
+    has_leader_ = problem.empty();
+    node_.metrics.SetProblem(kLeaderPart, problem);
+  }
+
+  const Node& node_;
+  CorrectedClock clock_;
+  Failover controllers_;
+  const detector::Sites sites_;
+  detector::Workload workload_;
+  detector::Scanner scanner_;
+  bool has_leader_ = false;
+  Repeater sync_thread_;
+  Repeater scan_thread_;
+};
+
+}  // namespace
+
+void RunDetector(const Node& node) {
+  node.metrics.SetProblem(kLeaderPart, "not found yet");
+  const Detector detector(node);
+  node.Started();
+  WaitForStop(node.stop);
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,60 @@
+#include "roles/detector/scanner.h"
+
+#include <algorithm>
+
+#include "formats/records/seal_time.h"
+
+namespace ripplemap::detector {
+
+Scanner::Scanner(const Sites& sites, Workload& workload, const Clock& clock, Metrics& metrics,
+                 std::function<void()> on_reports)
+    : sites_(sites),
+      workload_(workload),
+      clock_(clock),
+      metrics_(metrics),
+      on_reports_(std::move(on_reports)) {}
+
+// Hosts that did not complete the span before are not waited for.
+bool Scanner::IsSealedEverywhere(SpanId span) const {
+  std::vector<Window> windows;
+  for (const auto& [name, site] : sites_) windows.push_back({name, site.get(), span - 1, span + 1});
+  ListAll(windows);
+  bool any = false;
+  for (const Window& window : windows) {
+    if (!window.listing) continue;
+    for (const auto& [key, copies] : window.listing->host_spans) {
+      if (copies.state() != SpanState::kComplete) continue;
+      if (window.listing->StateOf(span, key.second) == SpanState::kPending) return false;
+      any = true;
+    }
+  }
+  return any;
+}
+
+void Scanner::Step(const std::stop_token& stop) {
+  const Micros now = clock_.Now();
+  SpanId newest = SpanOf(now - kSealGrace - kSealSpread) - 1;
+  if (newest != scanned_ && now - SpanStart(newest + 1) < kLongestWait && !IsSealedEverywhere(newest))
+    --newest;
+  if (newest == scanned_ && !behind_) return;
+  // Once a minute, silent hosts are searched for all the way back, in case their spans have come very late.
+  if (newest / Pass::kWindowSpans != scanned_ / Pass::kWindowSpans) workload_.ForgetSearches();
+  Workload::View view = workload_.view();
+  if (view.cursors.empty()) return;
+  scanned_ = newest;
+
+  Pass pass(sites_, workload_, std::move(view), newest, metrics_);
+  const SpanId owed = pass.OldestOwed();
+  for (const SpanId span : pass.SpansWithWork()) {
+    if (stop.stop_requested()) return;
+    pass.Analyze(span);
+    if (span == owed) lag_ = clock_.Now() - SpanStart(span + 1);
+    on_reports_();
+  }
+  if (owed == newest) lag_ = clock_.Now() - SpanStart(newest + 1);
+  behind_ = pass.Finish();
+  metrics_.Gauge("detector_lag_seconds", "From a span's end until its reports were ready")
+      .Set(static_cast<double>(lag_) / kSecond);
+}
+
+}  // namespace ripplemap::detector

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <stop_token>
+
+#include "plumbing/base/clock.h"
+#include "roles/detector/pass.h"
+
+namespace ripplemap::detector {
+
+// Decides when to look for complete spans: once for each span, as soon as the hosts of all sites have sealed
+// it (since their reply trials are needed too), and again at once while there is a backlog.
+// Not thread-safe, except for lag().
+class Scanner {
+ public:
+  // No host is waited for longer than this after a span's end.
+  static constexpr Micros kLongestWait = 2500 * kMillisecond;
+
+  // All references must outlive the scanner. `on_reports` is called when the workload has new ones.
+  Scanner(const Sites& sites, Workload& workload, const Clock& clock, Metrics& metrics,
+          std::function<void()> on_reports);
+
+  // Does what is due; call it about ten times a second.
+  void Step(const std::stop_token& stop = {});
+
+  // From the end of the oldest span that the last pass owed until its reports were ready.
+  Micros lag() const { return lag_; }
+
+ private:
+  bool IsSealedEverywhere(SpanId span) const;
+
+  const Sites& sites_;
+  Workload& workload_;
+  const Clock& clock_;
+  Metrics& metrics_;
+  std::function<void()> on_reports_;
+  SpanId scanned_ = -1;
+  bool behind_ = false;
+  std::atomic<Micros> lag_ = 0;
+};
+
+}  // namespace ripplemap::detector

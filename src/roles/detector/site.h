@@ -1,0 +1,34 @@
+#pragma once
+
+#include <utility>
+
+#include "roles/collector/client/site_client.h"
+
+namespace ripplemap::detector {
+
+// What a detector reads from one site. The methods are as in SiteClient.
+class Site {
+ public:
+  virtual ~Site() = default;
+  virtual Listing List(SpanId first, SpanId end) = 0;
+  virtual HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) = 0;
+  virtual ReplyTrialsByClient ReadReplyTrials(const Listing& listing, const Catalog& catalog,
+                                              SpanId span) = 0;
+};
+
+class CollectorSite final : public Site {
+ public:
+  explicit CollectorSite(CollectorSet collectors) : client_(std::move(collectors)) {}
+  Listing List(SpanId first, SpanId end) override { return client_.List(first, end); }
+  HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) override {
+    return client_.ReadHostSpan(listing, catalog, host, span);
+  }
+  ReplyTrialsByClient ReadReplyTrials(const Listing& listing, const Catalog& catalog, SpanId span) override {
+    return client_.ReadReplyTrials(listing, catalog, span);
+  }
+
+ private:
+  SiteClient client_;
+};
+
+}  // namespace ripplemap::detector

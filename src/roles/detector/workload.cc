@@ -1,0 +1,124 @@
+#include "roles/detector/workload.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "plumbing/base/file.h"
+
+namespace ripplemap::detector {
+namespace {
+
+// For each host, of those that the leader has, and again of those that it lacks.
+constexpr size_t kKeptReports = 24;
+constexpr size_t kReportBytesPerRequest = 16 * kMebibyte;
+constexpr double kNewestLoadWeight = 0.3;
+
+}  // namespace
+
+void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment) {
+  if (assignment.received() < forgotten) {
+    // The leader lacks spans that another detector analysed, so they are done again, by an analyzer that has
+    // not seen what followed them.
+    *this = Host{.briefing = briefing, .records_per_s = records_per_s};
+  }
+  received = assignment.received();
+  if (received >= next) {
+    next = received + 1;
+    forgotten = received;
+  }
+  while (!reports.empty() && (reports.front().span() <= assignment.saved() ||
+                              (reports.size() > kKeptReports && reports.front().span() <= received))) {
+    forgotten = std::max(forgotten, reports.front().span());
+    reports.pop_front();
+  }
+}
+
+bool Workload::Host::Backlogged() const {
+  return reports.size() >= kKeptReports && reports[reports.size() - kKeptReports].span() > received;
+}
+
+pb::SyncRequest Workload::MakeRequest() const {
+  const std::scoped_lock lock(mutex_);
+  pb::SyncRequest request;
+  request.set_term(term_);
+  request.set_catalog_version(catalog_ ? catalog_->data().version() : 0);
+  request.set_briefing_serial(briefing_serial_);
+  size_t bytes = 0;
+  for (const auto& [id, host] : hosts_) {
+    pb::SyncRequest::Held& held = *request.add_held();
+    held.set_host(id);
+    if (host.records_per_s) held.set_records_per_s(*host.records_per_s);
+    for (const pb::HostReport& report : host.reports) {
+      if (report.span() <= host.received || bytes >= kReportBytesPerRequest) continue;
+      *request.add_reports() = report;
+      bytes += report.ByteSizeLong();
+    }
+  }
+  return request;
+}
+
+void Workload::TakeReply(pb::SyncReply reply) {
+  std::shared_ptr<const Catalog> catalog;
+  if (reply.has_catalog()) catalog = std::make_shared<const Catalog>(std::move(*reply.mutable_catalog()));
+  const std::scoped_lock lock(mutex_);
+  if (reply.lineage() != lineage_) hosts_.clear();
+  if (catalog) catalog_ = std::move(catalog);
+  std::map<HostId, Host> assigned;
+  for (const pb::SyncReply::Assignment& assignment : reply.assignments()) {
+    Host& host = assigned[assignment.host()] = std::move(hosts_[assignment.host()]);
+    if (reply.term() != term_) host.briefing = std::make_shared<const pb::Briefing>();
+    host.Follow(assignment);
+  }
+  hosts_ = std::move(assigned);
+  for (pb::Briefing& briefing : *reply.mutable_briefings()) {
+    const auto found = hosts_.find(briefing.host());
+    if (found != hosts_.end())
+      found->second.briefing = std::make_shared<const pb::Briefing>(std::move(briefing));
+  }
+  term_ = reply.term();
+  lineage_ = reply.lineage();
+  briefing_serial_ = reply.briefing_serial();
+}
+
+Workload::View Workload::view() const {
+  const std::scoped_lock lock(mutex_);
+  View view{.catalog = catalog_};
+  for (const auto& [id, host] : hosts_) {
+    if (!host.Backlogged())
+      view.cursors.push_back({id, host.analyzer, host.next, host.searched, host.records_per_s.value_or(0)});
+  }
+  return view;
+}
+
+std::optional<Workload::Job> Workload::Begin(const Cursor& cursor, SpanId span) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = hosts_.find(cursor.host);
+  if (found == hosts_.end()) return std::nullopt;
+  const Host& host = found->second;
+  if (host.analyzer != cursor.analyzer || span < host.next || host.Backlogged()) return std::nullopt;
+  return Job{host.briefing, catalog_};
+}
+
+void Workload::Finish(const Cursor& cursor, pb::HostReport report, size_t records) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = hosts_.find(cursor.host);
+  if (found == hosts_.end() || found->second.analyzer != cursor.analyzer) return;
+  Host& host = found->second;
+  const double rate = static_cast<double>(records) * kSecond / kSpanLength;
+  host.records_per_s = std::lerp(host.records_per_s.value_or(rate), rate, kNewestLoadWeight);
+  host.next = std::max(host.next, report.span() + 1);
+  host.reports.push_back(std::move(report));
+}
+
+void Workload::NoteSearched(const Cursor& cursor, SpanId end) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = hosts_.find(cursor.host);
+  if (found != hosts_.end() && found->second.analyzer == cursor.analyzer) found->second.searched = end;
+}
+
+void Workload::ForgetSearches() {
+  const std::scoped_lock lock(mutex_);
+  for (auto& [id, host] : hosts_) host.searched = 0;
+}
+
+}  // namespace ripplemap::detector

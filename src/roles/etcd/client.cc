@@ -1,0 +1,199 @@
+#include "roles/etcd/client.h"
+
+#include "plumbing/base/error.h"
+#include "plumbing/rpc/rpc.h"
+#include "proto/etcd.grpc.pb.h"
+
+namespace ripplemap {
+namespace {
+namespace wire = etcdserverpb;
+
+// The first key after all those with the prefix. To etcd, "\0" means no end.
+std::string EndOfPrefix(std::string prefix) {
+  while (prefix.ends_with('\xff')) prefix.pop_back();
+  if (prefix.empty()) return {'\0'};
+  ++prefix.back();
+  return prefix;
+}
+
+// Whether another member might do better.
+bool IsMembersFault(const grpc::Status& status) {
+  const grpc::StatusCode code = status.error_code();
+  return code == grpc::UNAVAILABLE || code == grpc::DEADLINE_EXCEEDED || code == grpc::CANCELLED ||
+         code == grpc::UNKNOWN || code == grpc::INTERNAL;
+}
+
+}  // namespace
+
+wire::Compare& Transaction::AddCondition(const std::string& key, wire::Compare::Target target) {
+  wire::Compare& condition = *request_.add_compare();
+  condition.set_key(key);
+  condition.set_target(target);
+  return condition;
+}
+
+Transaction& Transaction::IfCreatedAt(const std::string& key, int64_t revision) {
+  AddCondition(key, wire::Compare::CREATE).set_create_revision(revision);
+  return *this;
+}
+
+Transaction& Transaction::IfValue(const std::string& key, const std::string& value) {
+  AddCondition(key, wire::Compare::VALUE).set_value(value);
+  return *this;
+}
+
+Transaction& Transaction::Put(const std::string& key, const std::string& value, LeaseId lease) {
+  wire::PutRequest& put = *request_.add_success()->mutable_request_put();
+  put.set_key(key);
+  put.set_value(value);
+  put.set_lease(lease);
+  return *this;
+}
+
+Transaction& Transaction::Delete(const std::string& key) {
+  request_.add_success()->mutable_request_delete_range()->set_key(key);
+  return *this;
+}
+
+EtcdClient::EtcdClient(const google::protobuf::RepeatedPtrField<pb::Peer>& members,
+                       const Credentials& credentials, Micros timeout)
+    : timeout_(timeout) {
+  if (members.empty()) throw Error("etcd: no members are listed");
+  for (const pb::Peer& member : members) channels_.push_back(Dial(member, Role::kEtcd, credentials));
+}
+
+void EtcdClient::Call(Repeat repeat, const Attempt& attempt) {
+  // A call that can be sent only once goes to a member that has just answered a linearizable read.
+  if (repeat == Repeat::kUnsafe) Get("/");
+  const size_t first = current_;
+  const size_t attempts = repeat == Repeat::kSafe ? channels_.size() : 1;
+  grpc::Status status;
+  for (size_t i = 0; i < attempts; ++i) {
+    const size_t member = (first + i) % channels_.size();
+    const auto context = Within(timeout_);
+    context->AddMetadata("hasleader", "true");  // a member that is cut off then refuses at once
+    status = attempt(channels_[member], context.get());
+    if (!IsMembersFault(status)) {
+      current_ = member;
+      break;
+    }
+  }
+  CheckRpc(status, "etcd");
+}
+
+std::vector<EtcdEntry> EtcdClient::Range(const std::string& key, const std::string& end) {
+  wire::RangeRequest request;
+  request.set_key(key);
+  request.set_range_end(end);
+  wire::RangeResponse response;
+  Call(Repeat::kSafe, [&](const auto& channel, auto* context) {
+    return wire::KV::Stub(channel).Range(context, request, &response);
+  });
+  return {response.kvs().begin(), response.kvs().end()};
+}
+
+std::optional<EtcdEntry> EtcdClient::Get(const std::string& key) {
+  std::vector<EtcdEntry> entries = Range(key, "");
+  if (entries.empty()) return std::nullopt;
+  return std::move(entries.front());
+}
+
+std::vector<EtcdEntry> EtcdClient::List(const std::string& prefix) {
+  return Range(prefix.empty() ? std::string{'\0'} : prefix, EndOfPrefix(prefix));
+}
+
+std::optional<int64_t> EtcdClient::Commit(const Transaction& transaction) {
+  wire::TxnResponse response;
+  Call(Repeat::kUnsafe, [&](const auto& channel, auto* context) {
+    return wire::KV::Stub(channel).Txn(context, transaction.request(), &response);
+  });
+  if (!response.succeeded()) return std::nullopt;
+  return response.header().revision();
+}
+
+LeaseId EtcdClient::GrantLease(int64_t seconds) {
+  wire::LeaseGrantRequest request;
+  request.set_ttl(seconds);
+  wire::LeaseGrantResponse response;
+  Call(Repeat::kSafe, [&](const auto& channel, auto* context) {
+    return wire::Lease::Stub(channel).LeaseGrant(context, request, &response);
+  });
+  return response.id();
+}
+
+bool EtcdClient::RenewLease(LeaseId lease) {
+  wire::LeaseKeepAliveRequest request;
+  request.set_id(lease);
+  wire::LeaseKeepAliveResponse response;
+  Call(Repeat::kSafe, [&](const auto& channel, auto* context) {
+    wire::Lease::Stub stub(channel);
+    const auto stream = stub.LeaseKeepAlive(context);
+    const bool answered = stream->Write(request) && stream->Read(&response);
+    stream->WritesDone();
+    const grpc::Status status = stream->Finish();
+    if (answered) return grpc::Status::OK;
+    return status.ok() ? grpc::Status(grpc::UNAVAILABLE, "no answer") : status;
+  });
+  return response.ttl() > 0;
+}
+
+void EtcdClient::RevokeLease(LeaseId lease) {
+  wire::LeaseRevokeRequest request;
+  request.set_id(lease);
+  wire::LeaseRevokeResponse response;
+  Call(Repeat::kSafe, [&](const auto& channel, auto* context) {
+    const grpc::Status status = wire::Lease::Stub(channel).LeaseRevoke(context, request, &response);
+    return status.error_code() == grpc::NOT_FOUND ? grpc::Status::OK : status;
+  });
+}
+
+std::vector<EtcdMember> EtcdClient::Members() {
+  wire::MemberListResponse response;
+  // etcd 3.4 answers from the member's own state, which is up to date after a linearizable read.
+  Call(Repeat::kUnsafe, [&](const auto& channel, auto* context) {
+    return wire::Cluster::Stub(channel).MemberList(context, {}, &response);
+  });
+  return {response.members().begin(), response.members().end()};
+}
+
+std::string EtcdClient::LeadingMember() {
+  wire::StatusResponse response;
+  Call(Repeat::kSafe, [&](const auto& channel, auto* context) {
+    return wire::Maintenance::Stub(channel).Status(context, {}, &response);
+  });
+  for (const EtcdMember& member : Members()) {
+    if (member.id() == response.leader()) return member.name();
+  }
+  return {};
+}
+
+EtcdMember EtcdClient::AddLearner(const std::string& peer_url) {
+  wire::MemberAddRequest request;
+  request.add_peer_urls(peer_url);
+  request.set_is_learner(true);
+  wire::MemberAddResponse response;
+  Call(Repeat::kUnsafe, [&](const auto& channel, auto* context) {
+    return wire::Cluster::Stub(channel).MemberAdd(context, request, &response);
+  });
+  return response.member();
+}
+
+void EtcdClient::PromoteMember(uint64_t id) {
+  wire::MemberPromoteRequest request;
+  request.set_id(id);
+  wire::MemberPromoteResponse response;
+  Call(Repeat::kUnsafe, [&](const auto& channel, auto* context) {
+    return wire::Cluster::Stub(channel).MemberPromote(context, request, &response);
+  });
+}
+
+void EtcdClient::RemoveMember(uint64_t id) {
+  wire::MemberRemoveRequest request;
+  request.set_id(id);
+  wire::MemberRemoveResponse response;
+  Call(Repeat::kUnsafe, [&](const auto& channel, auto* context) {
+    return wire::Cluster::Stub(channel).MemberRemove(context, request, &response);
+  });
+}
+
+}  // namespace ripplemap

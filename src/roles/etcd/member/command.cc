@@ -1,0 +1,43 @@
+#include "roles/etcd/member/command.h"
+
+#include <absl/strings/str_join.h>
+
+namespace ripplemap {
+
+std::string RaftUrl(const pb::Peer& member) { return "https://" + member.raft_address(); }
+
+std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& start) {
+  const pb::TlsFiles& tls = config.etcd_tls();
+  return {
+      "etcd",
+      "--name=" + config.name(),
+      "--data-dir=" + start.folder.native(),
+      "--listen-client-urls=https://" + config.listen(),
+      "--advertise-client-urls=https://" + start.self.address(),
+      "--listen-peer-urls=https://" + config.etcd().raft_listen(),
+      "--initial-advertise-peer-urls=" + RaftUrl(start.self),
+      "--initial-cluster=" + absl::StrJoin(start.members, ",", absl::PairFormatter("=")),
+      std::string("--initial-cluster-state=") + (start.founding ? "new" : "existing"),
+      "--client-cert-auth",
+      "--trusted-ca-file=" + tls.authority(),
+      "--cert-file=" + tls.certificate(),
+      "--key-file=" + tls.key(),
+      "--peer-client-cert-auth",
+      "--peer-trusted-ca-file=" + tls.authority(),
+      "--peer-cert-file=" + tls.certificate(),
+      "--peer-key-file=" + tls.key(),
+      std::string("--peer-cert-allowed-hostname=") + kEtcdMemberHost,
+      "--experimental-peer-skip-client-san-verification",  // a member may connect from any of its addresses
+      "--enable-grpc-gateway=false",
+      "--pre-vote",
+      "--grpc-keepalive-min-time=500ms",
+      "--auto-compaction-retention=1h",
+      "--snapshot-count=10000",
+      "--max-wals=2",
+      "--logger=zap",
+      "--log-outputs=stderr",
+      std::string("--log-level=") + (config.log_level() == "debug" ? "info" : "error"),
+  };
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,46 @@
+#include "roles/etcd/member/restart.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace ripplemap {
+namespace {
+constexpr uint64_t kFoundingTerm = 1;
+
+bool IsLostOneOfTwoVoters(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
+  const auto any = [&](bool (pb::EtcdDisk::*is)() const) {
+    return std::ranges::any_of(disks, [&](const auto& disk) { return ((*disk).*is)(); });
+  };
+  return disks.size() == 3 && !disks[self]->voter() && !disks[self]->joining() &&
+         any(&pb::EtcdDisk::joining) && any(&pb::EtcdDisk::continuous);
+}
+
+}  // namespace
+
+Restart DecideRestart(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
+  if (disks[self] && disks[self]->continuous()) return Restart::kResume;
+  if (std::ranges::any_of(disks, [](const auto& disk) { return !disk; })) return Restart::kWait;
+  if (std::ranges::all_of(disks, [](const auto& disk) { return disk->term() <= kFoundingTerm; })) {
+    return Restart::kFound;
+  }
+  if (IsLostOneOfTwoVoters(disks, self)) return Restart::kRefill;
+  std::vector<size_t> voters;
+  for (size_t i = 0; i < disks.size(); ++i) {
+    if (disks[i]->voter()) voters.push_back(i);
+  }
+  const auto rank = [&](size_t i) {
+    return std::tuple(disks[i]->term(), disks[i]->index(), disks[i]->continuous());
+  };
+  std::ranges::stable_sort(voters, std::greater(), rank);
+
+  const size_t majority = disks.size() / 2 + 1;
+  size_t resuming = std::ranges::count_if(voters, [&](size_t i) { return disks[i]->continuous(); });
+  for (const size_t voter : voters) {
+    if (resuming >= majority) break;
+    if (voter == self) return Restart::kResume;
+    if (!disks[voter]->continuous()) ++resuming;
+  }
+  return Restart::kWait;
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,87 @@
+#include "roles/etcd/member/restart.h"
+
+#include <gmock/gmock.h>
+
+#include <vector>
+
+namespace ripplemap {
+namespace {
+using enum Restart;
+using testing::ElementsAre;
+using Disk = std::optional<pb::EtcdDisk>;
+
+Disk Empty() { return pb::EtcdDisk(); }
+
+Disk Doubtful(uint64_t term, uint64_t index) {
+  pb::EtcdDisk disk;
+  disk.set_term(term);
+  disk.set_index(index);
+  disk.set_voter(true);
+  return disk;
+}
+
+Disk Continuous(uint64_t term, uint64_t index) {
+  Disk disk = Doubtful(term, index);
+  disk->set_continuous(true);
+  return disk;
+}
+
+std::vector<Restart> Decisions(const std::vector<Disk>& disks) {
+  std::vector<Restart> decisions(disks.size());
+  for (size_t i = 0; i < disks.size(); ++i) decisions[i] = DecideRestart(disks, i);
+  return decisions;
+}
+
+TEST(Restart, FoundsOnlyWhenAllAreKnownToBeNew) {
+  EXPECT_THAT(Decisions({Empty(), Empty(), Empty()}), ElementsAre(kFound, kFound, kFound));
+  EXPECT_THAT(Decisions({Empty(), Empty(), Continuous(1, 3)}), ElementsAre(kFound, kFound, kResume));
+  EXPECT_THAT(Decisions({Empty(), Empty(), std::nullopt}), ElementsAre(kWait, kWait, kWait));
+  EXPECT_THAT(Decisions({Empty(), Empty(), Doubtful(2, 9)}), ElementsAre(kWait, kWait, kResume));
+}
+
+TEST(Restart, ADoubtfulDiskWaitsForEveryMember) {
+  EXPECT_THAT(Decisions({Doubtful(2, 9), Continuous(2, 9), std::nullopt}),
+              ElementsAre(kWait, kResume, kWait));
+}
+
+TEST(Restart, TheOnlyMajorityIncludesTheLongestLog) {
+  EXPECT_THAT(Decisions({Doubtful(2, 5), Doubtful(3, 4), Doubtful(2, 6)}),
+              ElementsAre(kWait, kResume, kResume));
+  EXPECT_THAT(Decisions({Continuous(2, 5), Doubtful(2, 7), Doubtful(2, 6)}),
+              ElementsAre(kResume, kResume, kWait));
+  EXPECT_THAT(Decisions({Continuous(2, 7), Doubtful(2, 5), Doubtful(2, 6)}),
+              ElementsAre(kResume, kWait, kResume));
+  EXPECT_THAT(Decisions({Continuous(2, 5), Continuous(2, 5), Doubtful(2, 6)}),
+              ElementsAre(kResume, kResume, kWait));
+}
+
+TEST(Restart, ALearnersLogNeverVotes) {
+  Disk learner = Doubtful(2, 9);
+  learner->set_voter(false);
+  EXPECT_THAT(Decisions({learner, Doubtful(2, 9), Doubtful(2, 9)}), ElementsAre(kWait, kResume, kResume));
+}
+
+TEST(Restart, OnlyOneOfTwoVotersIsRefilledInItsSeat) {
+  Disk joining = Empty();
+  joining->set_joining(true);
+  EXPECT_THAT(Decisions({Continuous(2, 9), Empty(), joining}), ElementsAre(kResume, kRefill, kWait));
+  EXPECT_THAT(Decisions({Continuous(2, 9), Empty(), Empty()}), ElementsAre(kResume, kWait, kWait))
+      << "the first may have lagged behind both";
+  EXPECT_THAT(Decisions({Doubtful(2, 9), Empty(), joining}), ElementsAre(kResume, kWait, kWait));
+  EXPECT_THAT(Decisions({std::nullopt, Empty(), joining}), ElementsAre(kWait, kWait, kWait));
+  EXPECT_THAT(Decisions({Continuous(2, 9), Doubtful(2, 5), joining}), ElementsAre(kResume, kResume, kWait));
+}
+
+TEST(Restart, ARefusedDiskIsErasedOnlyIfASoundOneIsLeft) {
+  Disk joining = Empty();
+  joining->set_joining(true);
+  Disk refused = Doubtful(3, 12);
+  refused->clear_voter();
+  EXPECT_THAT(Decisions({Continuous(2, 9), refused, joining}), ElementsAre(kResume, kRefill, kWait));
+  EXPECT_THAT(Decisions({refused, refused, joining}), ElementsAre(kWait, kWait, kWait));
+}
+
+TEST(Restart, ASingleMemberNeedsNobody) { EXPECT_THAT(Decisions({Doubtful(2, 9)}), ElementsAre(kResume)); }
+
+}  // namespace
+}  // namespace ripplemap

@@ -1,0 +1,296 @@
+#include "roles/etcd/member/supervisor.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "plumbing/base/clock.h"
+#include "plumbing/base/log.h"
+#include "plumbing/base/process.h"
+#include "plumbing/rpc/rpc.h"
+#include "proto/etcd_member.grpc.pb.h"
+#include "roles/etcd/client.h"
+#include "roles/etcd/member/command.h"
+#include "roles/etcd/member/disk.h"
+#include "roles/etcd/member/hidden.h"
+#include "roles/etcd/member/obstacle.h"
+#include "roles/etcd/member/restart.h"
+#include "roles/etcd/member/timing.h"
+
+namespace ripplemap {
+namespace {
+using Peers = google::protobuf::RepeatedPtrField<pb::Peer>;
+using Keys = HiddenEtcd::Keys;
+using Disks = std::vector<std::optional<pb::EtcdDisk>>;  // in the order of the members' names
+
+constexpr Micros kCallTimeout = 2 * kSecond;
+constexpr const char* kPromotedKey = "/ripplemap/etcd/promoted";
+constexpr Micros kStopGrace = 2 * kSecond;
+
+std::optional<EtcdMember> FindMember(const std::vector<EtcdMember>& members, const std::string& url) {
+  const auto found =
+      std::ranges::find_if(members, [&](const EtcdMember& one) { return one.peer_urls(0) == url; });
+  return found == members.end() ? std::nullopt : std::optional(*found);
+}
+
+class Supervisor final : public pb::EtcdSupervisor::Service {
+ public:
+  explicit Supervisor(const Node& node)
+      : node_(node), disk_(std::filesystem::path(node.config.data_dir()) / "etcd") {
+    Peers others;
+    for (const pb::Peer& member : node.config.etcd_members()) {
+      if (member.name() == node.config.name()) {
+        self_ = member;
+      } else {
+        *others.Add() = member;
+      }
+      supervisors_[member.name()] =
+          Dial(member.supervisor_address(), {Role::kEtcd, member.name()}, node.credentials);
+    }
+    if (self_.name().empty()) throw Error("etcd_members: {} itself is not listed", node.config.name());
+    if (!others.empty()) others_.emplace(others, node.credentials, kCallTimeout);
+    hidden_.emplace(node, InPlace());
+  }
+
+  grpc::Status GetDisk(grpc::ServerContext* context, const pb::EtcdDiskRequest* /*request*/,
+                       pb::EtcdDisk* disk) override {
+    if (grpc::Status status = Authorize(*context, {Role::kEtcd}); !status.ok()) return status;
+    try {
+      *disk = OwnDisk();
+    } catch (const Error& error) {
+      return {grpc::UNAVAILABLE, error.what()};
+    }
+    return grpc::Status::OK;
+  }
+
+  void Run() {
+    do {
+      try {
+        StartOnce();
+      } catch (const Error& error) {
+        Report(error.what());
+      }
+    } while (SleepFor(kPollPeriod, node_.stop));
+  }
+
+ private:
+  void StartOnce() {
+    // Founding comes first, so that all founders start before any of them can answer as a cluster.
+    if (Decide(Survey()) == Restart::kFound) return Found();
+    if (OthersHaveQuorum()) return StartBesideQuorum();
+    const Disks disks = Survey();
+    const Restart restart = Decide(disks);
+    if (restart == Restart::kRefill) return Refill(disks);
+    if (restart == Restart::kResume || disk_refused_) return Resume();
+    Report("there is no quorum, and this disk may be old or empty: waiting for the other members");
+  }
+
+  void StartBesideQuorum() {
+    const pb::EtcdDisk disk = disk_.Inspect();
+    Keys keys = Keys::kUnknown;
+    if (disk.continuous() && !etcd_failed_) {
+      Report("comparing its keys with the others'");
+      keys = hidden_->CompareWith(*others_);
+    }
+    if (node_.stop.stop_requested()) return;
+    if (keys == Keys::kSame) return Resume();
+    if (disk.voter()) RequireNoObstacle();
+    if (disk.continuous() && keys == Keys::kUnknown && !hidden_->ServesFromEmptyFolder())
+      GiveWayTo("etcd can't run here, even on an empty folder");
+    Rejoin(keys);
+  }
+
+  pb::EtcdDisk OwnDisk() const {
+    pb::EtcdDisk disk = disk_.Inspect();
+    disk.set_joining(joining_);
+    if (disk_refused_) {
+      disk.clear_voter();
+      disk.clear_continuous();
+    }
+    return disk;
+  }
+
+  Disks Survey() const {
+    Disks disks;
+    for (const auto& [name, channel] : supervisors_) {
+      pb::EtcdDisk disk;
+      if (name == self_.name()) {
+        disks.emplace_back(OwnDisk());
+      } else if (pb::EtcdSupervisor::Stub(channel).GetDisk(Within(kCallTimeout).get(), {}, &disk).ok()) {
+        disks.emplace_back(disk);
+      } else {
+        disks.emplace_back();
+      }
+    }
+    return disks;
+  }
+
+  size_t PlaceOf(const pb::Peer& member) const {
+    return std::distance(supervisors_.begin(), supervisors_.find(member.name()));
+  }
+
+  Restart Decide(const Disks& disks) const { return DecideRestart(disks, PlaceOf(self_)); }
+
+  void RequireNoObstacle() {
+    if (const std::string obstacle = FindObstacle(node_.config); !obstacle.empty()) GiveWayTo(obstacle);
+  }
+
+  // While the machine keeps etcd from running, its failures say nothing about its data.
+  [[noreturn]] void GiveWayTo(const std::string& obstacle) {
+    etcd_failed_ = false;
+    disk_refused_ = false;
+    Report(obstacle);
+    SleepFor(kSecond, node_.stop);
+    throw Error("{}", obstacle);
+  }
+
+  bool OthersHaveQuorum() {
+    try {
+      return others_ && !others_->Members().empty();
+    } catch (const Error& error) {
+      LogDebug("no quorum", {{"cause", error.what()}});
+      return false;
+    }
+  }
+
+  void Found() {
+    LogInfo("founding the etcd cluster");
+    EtcdStart start{.folder = disk_.folder(), .self = self_, .founding = true};
+    for (const pb::Peer& member : node_.config.etcd_members()) start.members[member.name()] = RaftUrl(member);
+    disk_.MarkAsVoter();
+    joining_ = false;
+    Serve(start);
+  }
+
+  EtcdStart InPlace() const {
+    return {.folder = disk_.folder(), .self = self_, .members = {{self_.name(), RaftUrl(self_)}}};
+  }
+
+  void Resume() {
+    LogInfo("resuming etcd from its own disk");
+    if (!disk_.Inspect().continuous()) disk_.MarkAsVoter();
+    const Micros started = SystemClock().Steady();
+    Serve(InPlace());
+    if (node_.stop.stop_requested()) return;
+    const bool failed_at_once = SystemClock().Steady() - started < kFailedStart;
+    RequireNoObstacle();
+    disk_refused_ = failed_at_once && (disk_refused_ || DataIsBad());
+    if (failed_at_once) SleepFor(kSecond, node_.stop);
+  }
+
+  // The others go on without a refused log, though it may be the only one with a confirmed write.
+  bool DataIsBad() {
+    const std::string doubt = hidden_->WhyDataMayBeSound();
+    Report(doubt.empty() ? "etcd refuses its data" : "etcd can't start, but its data may be sound: " + doubt);
+    return doubt.empty();
+  }
+
+  // etcd ends at once unless it is given the very members that the other voter knows. Whether the joining one
+  // is among them yet can't be asked without a quorum, so attempts take turns.
+  void Refill(const Disks& disks) {
+    Report("taking the only other voter's log, in its own old seat");
+    disk_.Erase();
+    disk_refused_ = false;
+    lists_joiner_ = !lists_joiner_;
+    EtcdStart start = InPlace();
+    for (const pb::Peer& member : node_.config.etcd_members()) {
+      if (lists_joiner_ || !disks[PlaceOf(member)]->joining()) start.members[member.name()] = RaftUrl(member);
+    }
+    Serve(start, [&](EtcdClient& local) {
+      local.Get("/");
+      disk_.MarkAsVoter();
+    });
+  }
+
+  void Rejoin(Keys keys) {
+    // Asked again, as a comparison also fails when the quorum goes, and the log is then needed.
+    const std::vector<EtcdMember> members = others_->Members();
+    Report("joining again with an empty disk");
+    // Any other log may be sound, and is needed if the removal fails.
+    if (keys == Keys::kDifferent) disk_.Retire();
+    if (const std::optional<EtcdMember> old = FindMember(members, RaftUrl(self_)))
+      others_->RemoveMember(old->id());
+    disk_.Retire();
+    joining_ = true;
+    disk_.Erase();
+    disk_refused_ = false;
+    const uint64_t id = others_->AddLearner(RaftUrl(self_)).id();
+    EtcdStart start{.folder = disk_.folder(), .self = self_};
+    for (const EtcdMember& member : others_->Members()) {
+      start.members[member.id() == id ? self_.name() : std::to_string(member.id())] = member.peer_urls(0);
+    }
+    replacements_.Increment();
+    Serve(start, [&](EtcdClient& local) { Promote(id, local); });
+  }
+
+  // Runs etcd until it ends, or is stuck while the others serve, or the node stops. `catch_up` is called
+  // until it no longer throws.
+  void Serve(const EtcdStart& start, std::function<void(EtcdClient&)> catch_up = nullptr) {
+    Process etcd({.arguments = EtcdCommand(node_.config, start), .own_group = false});
+    EtcdClient local({&self_, &self_ + 1}, node_.credentials);
+    Report(catch_up ? "catching up" : "starting");
+    Micros last_in_step = SystemClock().Steady();
+    while (!etcd.Wait() && SleepFor(problem_.empty() ? kSecond : kPollPeriod, node_.stop)) {
+      try {
+        if (catch_up) catch_up(local);
+        catch_up = nullptr;
+        local.Get("/");
+        Report("");
+        disk_refused_ = false;
+        last_in_step = SystemClock().Steady();
+      } catch (const Error& error) {
+        Report(error.what());
+        if (!OthersHaveQuorum()) last_in_step = SystemClock().Steady();
+        if (SystemClock().Steady() - last_in_step > kStuck) break;
+      }
+    }
+    etcd_failed_ = !WasKilled(etcd.Wait().value_or(0));
+    const int code = etcd.Stop(kStopGrace);
+    if (!node_.stop.stop_requested()) Report(fmt::format("etcd ended with code {}", code));
+  }
+
+  // An attempt may succeed unheard, so from the first one on nobody may count on there being two voters.
+  void Promote(uint64_t id, EtcdClient& local) {
+    const std::optional<EtcdMember> member = FindMember(others_->Members(), RaftUrl(self_));
+    if (disk_.Inspect().index() == 0) throw Error("catching up");
+    joining_ = false;
+    if (!member || member->is_learner()) others_->PromoteMember(id);
+    // Raft saves what is committed only along with its next entry. Without one, a majority that restarts
+    // could forget this member's vote, and wait for ever for a member that waits for them.
+    local.Commit(Transaction().Put(kPromotedKey, self_.name()));
+    disk_.MarkAsVoter();
+  }
+
+  void Report(const std::string& problem) {
+    node_.metrics.SetProblem("etcd", problem);
+    if (std::exchange(problem_, problem) == problem) return;
+    if (problem.empty()) return LogInfo("etcd is serving");
+    LogWarning("etcd is not serving", {{"cause", problem}});
+  }
+
+  const Node& node_;
+  const MemberDisk disk_;
+  pb::Peer self_;
+  std::map<std::string, std::shared_ptr<grpc::Channel>> supervisors_;
+  std::optional<EtcdClient> others_;
+  std::optional<HiddenEtcd> hidden_;
+  std::atomic<bool> disk_refused_ = false;
+  std::atomic<bool> joining_ = false;
+  bool etcd_failed_ = false;
+  bool lists_joiner_ = false;
+  std::string problem_;
+  prometheus::Counter& replacements_ = node_.metrics.Counter(
+      "etcd_replacements_total", "Times that this member joined again with an empty disk.");
+};
+
+}  // namespace
+
+void RunEtcdMember(const Node& node) {
+  node.metrics.SetProblem("etcd", "starting");
+  RunProgram({"etcd", "--version"});
+  Supervisor supervisor(node);
+  const RpcServer server(node.config.etcd().supervisor_listen(), node.credentials, {&supervisor});
+  node.Started();
+  supervisor.Run();
+}
+
+}  // namespace ripplemap
