@@ -1,5 +1,5 @@
 ripple_proto(catalog)
-ripple_proto(plan)
+ripple_proto(plan DEPS catalog)
 ripple_proto(evidence)
 ripple_proto(map DEPS catalog)
 ripple_proto(analysis DEPS evidence)

@@ -1,4 +1,5 @@
-// Other ways of finding `calls` edges, to compare Ripplemap with. docs/baselines.md gives their rules.
+// Other ways of finding `calls` edges, to compare Ripplemap with. docs/internals/baselines.md gives their
+// rules.
 #pragma once
 
 #include <memory>

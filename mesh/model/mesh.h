@@ -1,4 +1,5 @@
-// A mesh file, checked and with its names resolved to positions. docs/mesh-format.md explains the fields.
+// A mesh file, checked and with its names resolved to positions. docs/internals/mesh-format.md explains the
+// fields.
 #pragma once
 
 #include <cstdint>

@@ -13,8 +13,8 @@ enum Kind : uint8_t { kCalls, kReaches, kPrecedes };
 inline constexpr std::array kKinds = {kCalls, kReaches, kPrecedes};
 inline constexpr std::array<std::string_view, kKinds.size()> kKindNames = {"calls", "reaches", "precedes"};
 
-// Which claims are true of a snapshot of a mesh, by the definitions in docs/mesh-format.md. No service
-// is related to itself. Takes time and memory in proportion to calls times services / 64.
+// Which claims are true of a snapshot of a mesh, by the definitions in docs/internals/mesh-format.md. No
+// service is related to itself. Takes time and memory in proportion to calls times services / 64.
 class Relations {
  public:
   explicit Relations(const Mesh& snapshot);

@@ -1,4 +1,5 @@
-// What a simulation showed, as text for people or as JSON. docs/simulator.md lists the JSON's fields.
+// What a simulation showed, as text for people or as JSON. docs/internals/simulator.md lists the JSON's
+// fields.
 #pragma once
 
 #include <array>

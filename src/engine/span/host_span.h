@@ -4,22 +4,15 @@
 #include <algorithm>
 #include <cstdint>
 #include <limits>
+#include <string>
 #include <vector>
 
 #include "engine/catalog/catalog.h"
+#include "engine/span/message.h"
 #include "plumbing/base/address.h"
 #include "plumbing/base/time.h"
 
 namespace ripplemap {
-
-// One flip of an injector's coin.
-struct Coin {
-  uint16_t odds = 0;     // chance of a mark, in 1/65536; 0 means that there was no trial
-  uint16_t hold_us = 0;  // how long a mark was expected to hold, fixed before the flip; set for shams too
-  bool marked = false;
-
-  bool flipped() const { return odds != 0; }
-};
 
 // How long a handshake took at the accepting end, from the client's first packet to its second. Agents time
 // some of the connections from other hosts, and never one that was held.
@@ -60,6 +53,7 @@ struct ReplyTrial {
   HostId server = kNoHost;
   uint16_t client_port = 0;
   Coin coin;
+  uint32_t name = 0;  // of the reply: its Message::name at the client
 };
 
 // Traffic that carries no watermark, summed by peer and server port.
@@ -76,12 +70,53 @@ struct OtherTraffic {
   Address peer_address;
   uint16_t server_port = 0;
   uint32_t count = 0;
+  uint32_t owner = 0;  // of outgoing traffic: a place in HostSpan::owners
 };
+
+// The smallest group of a host's programs whose calls can be told from the others'.
+struct Owner {
+  std::vector<ServiceId> services;  // in rising order; none for a job or another client that is no service
+  // Its unit, container or program. It stays the same when the owner restarts, and tells apart the owners
+  // that have no service.
+  std::string name;
+};
+
+// A host's first owner stands for "unknown": any program of the host. It has no services and no name.
+inline constexpr uint32_t kUnknownOwner = 0;
+
+// All requests into one of the host's services, or all calls from one of its owners to one service, with
+// their replies. A call within the host is in one channel of each kind.
+//
+// With Sensor::kConnections, a connection's start stands for its request and its end for its reply, and both
+// are named by ConnectionName().
+struct Channel {
+  struct Peer {
+    HostId host = kNoHost;  // this host for a local call; kNoHost for all that the catalog doesn't place
+    uint32_t requests = 0;  // in the whole span, recorded or not
+  };
+  bool inbound = false;
+  ServiceId service = kNoService;
+  uint32_t owner = kUnknownOwner;  // a place in HostSpan::owners: who serves it if inbound, or else who calls
+  bool udp = false;                // all of its traffic is
+  // Both lists of messages are complete before this, and have nothing later. Trials go on through the span.
+  Offset recorded_until = kWholeSpan;
+  std::vector<Peer> peers;
+  std::vector<Message> requests;  // by rising time, like the next two
+  std::vector<Message> replies;
+  // On the requests of an inbound channel. On the replies of an outbound one, paid for by the caller's
+  // budget.
+  std::vector<Trial> trials;
+};
+
+constexpr uint32_t ConnectionName(HostId server, uint16_t client_port) { return server << 16 | client_port; }
 
 // The lists may be in any order. A local connection is in both `inbound` and `outbound`.
 struct HostSpan {
   HostId host = kNoHost;
   SpanId span = 0;
+  Sensor sensor = Sensor::kConnections;
+  std::vector<Owner> owners;      // the first is kUnknownOwner
+  std::vector<Channel> channels;  // one for each direction, service and owner
   std::vector<Connection> inbound;
   std::vector<Connection> outbound;
   // Trials that servers made, in this span, on replies to this host. Leaving out all of one server's

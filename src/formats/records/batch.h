@@ -45,6 +45,7 @@ struct FlowRecord {
   StartKind kind = StartKind::kConnection;
   Coin coin;  // the trial on its start, if there was one
   RoundTrip round_trip;
+  bool refused = false;  // its handshake was seen to fail, or never to finish
 };
 
 // Flows without trials that differ only in their starts, for a source that has them grouped already.
@@ -61,12 +62,50 @@ struct FlowChannel {
   std::span<const Start> starts;  // in order of time, and at least one
 };
 
-// A trial on the first reply to an inbound connection. It belongs to the span of the connection's start.
+// A trial on a reply that was leaving this host. It belongs to the span in which the reply was ready, and
+// `start` is that time. With Sensor::kConnections it is on a connection's first reply, and in the span of its
+// start.
 struct ReplyRecord {
   Endpoints ends;
   Micros start = 0;             // of the connection
   uint32_t reply_after_us = 0;  // from `start` until the reply was ready to leave, before any hold
   Coin coin;
+  uint32_t name = 0;  // of the reply's Message. Unused with Sensor::kConnections
+};
+
+// A socket that takes requests.
+struct ListenerRecord {
+  Address address;  // as its clients' packets name it on this host; all zero for every address of the host
+  uint16_t port = 0;
+  bool udp = false;
+
+  friend auto operator<=>(const ListenerRecord&, const ListenerRecord&) = default;
+};
+
+// One of a host's owners, as its agent found it. The catalog says which services that makes it.
+struct OwnerRecord {
+  std::string unit;       // its systemd unit, if it has one
+  std::string container;  // its container's name or ID, if it is one
+  std::string command;    // its main program's name
+  std::vector<ListenerRecord> listeners;
+
+  friend auto operator<=>(const OwnerRecord&, const OwnerRecord&) = default;
+};
+
+// Messages between two addresses, on completed TCP connections or on UDP. A call within the host has a record
+// of each direction. One channel may be cut into several records, in one batch or several.
+struct ChannelRecord {
+  Address client;
+  Address server;
+  uint16_t server_port = 0;
+  bool inbound = false;
+  bool udp = false;
+  uint32_t owner = 0;          // 1 + a place in the same batch's `owners`, or 0 if it is unknown
+  uint32_t request_count = 0;  // those listed, and those left out after `recorded_until`
+  Offset recorded_until = kWholeSpan;
+  std::vector<Message> requests;  // by rising time, like the next two
+  std::vector<Message> replies;
+  std::vector<Trial> trials;  // as in Channel
 };
 
 // TCP connections that were open through all of the span, or UDP flows that were active in it.
@@ -110,6 +149,7 @@ struct BatchHeader {
   uint32_t index = 0;  // counts from 0 within the piece
   Source source = Source::kAgent;
   std::optional<Seal> seal;
+  Sensor sensor = Sensor::kConnections;
 };
 
 // The lists may be in any order, and the codec doesn't keep it.
@@ -118,6 +158,8 @@ struct Batch {
   std::vector<FlowRecord> flows;
   std::vector<ReplyRecord> replies;
   std::vector<CensusRecord> census;
+  std::vector<OwnerRecord> owners;  // keeps its order
+  std::vector<ChannelRecord> channels;
 };
 
 inline constexpr SpanId kMaxSpan = SpanId{1} << 40;

@@ -50,7 +50,7 @@ const T& Lookup(const std::vector<T>& dictionary, uint64_t index) {
   return dictionary[index];
 }
 
-struct Channel {
+struct StoredChannel {
   absl::uint128 server;
   absl::uint128 client;
   uint32_t port_and_tag = 0;
@@ -58,23 +58,24 @@ struct Channel {
 };
 
 // By port first, so that the instances of one service, whose durations are alike, are neighbours.
-std::vector<Channel> InStoredOrder(const Table& table) {
-  std::vector<Channel> channels;
+std::vector<StoredChannel> InStoredOrder(const Table& table) {
+  std::vector<StoredChannel> channels;
   channels.reserve(table.channels.size());
   for (const Table::Channel& channel : table.channels) {
     channels.push_back({ToNumber(channel.server), ToNumber(channel.client),
                         uint32_t{channel.server_port} << 8 | channel.tag,
                         std::span(table.entries).subspan(channel.first, channel.size)});
   }
-  const auto key = [](const Channel& c) { return std::tie(c.port_and_tag, c.server, c.client); };
+  const auto key = [](const StoredChannel& c) { return std::tie(c.port_and_tag, c.server, c.client); };
   if (!std::ranges::is_sorted(channels, {}, key)) std::ranges::sort(channels, {}, key);
   return channels;
 }
 
 // Returns the dictionary that it wrote.
-std::vector<absl::uint128> PutAddresses(const std::vector<Channel>& channels, ColumnWriter& out) {
+std::vector<absl::uint128> PutAddresses(const std::vector<StoredChannel>& channels, ColumnWriter& out) {
   std::vector<absl::uint128> addresses;
-  for (const Channel& channel : channels) addresses.insert(addresses.end(), {channel.server, channel.client});
+  for (const StoredChannel& channel : channels)
+    addresses.insert(addresses.end(), {channel.server, channel.client});
   std::sort(addresses.begin(), addresses.end());
   addresses.erase(std::unique(addresses.begin(), addresses.end()), addresses.end());
   Column high, low;
@@ -104,13 +105,13 @@ Column Steps(Column positions, size_t size) {
   return positions;
 }
 
-void PutChannels(const std::vector<Channel>& channels, ColumnWriter& out) {
+void PutChannels(const std::vector<StoredChannel>& channels, ColumnWriter& out) {
   const std::vector<absl::uint128> addresses = PutAddresses(channels, out);
   const auto position = [&](absl::uint128 address) {
     return std::lower_bound(addresses.begin(), addresses.end(), address) - addresses.begin();
   };
   Column ports, servers, clients, sizes;
-  for (const Channel& channel : channels) {
+  for (const StoredChannel& channel : channels) {
     ports.push_back(channel.port_and_tag);
     servers.push_back(position(channel.server));
     clients.push_back(position(channel.client));
@@ -146,11 +147,11 @@ Column GetChannels(ColumnReader& in, size_t row_count, std::vector<Row>& rows) {
 
 // A channel's first row is written whole, and the others as steps: the kernel hands out the client ports of
 // one channel in small steps too.
-void PutStarts(const std::vector<Channel>& channels, size_t row_count, ColumnWriter& out) {
+void PutStarts(const std::vector<StoredChannel>& channels, size_t row_count, ColumnWriter& out) {
   Column first_times, first_ports;
   Column time_steps(row_count - channels.size()), port_steps(time_steps.size());
   size_t step = 0;
-  for (const Channel& channel : channels) {
+  for (const StoredChannel& channel : channels) {
     const std::span<const Table::Entry> rows = channel.rows;
     first_times.push_back(rows[0].time);
     first_ports.push_back(rows[0].client_port);
@@ -182,7 +183,7 @@ void GetStarts(ColumnReader& in, const Column& sizes, std::vector<Row>& rows) {
 
 // A coin is 0 for no trial, or else a position in a dictionary of (odds, hold) with the outcome as its last
 // bit. So a sham costs a bit or two.
-void PutValuesAndCoins(const std::vector<Channel>& channels, size_t row_count, ColumnWriter& out) {
+void PutValuesAndCoins(const std::vector<StoredChannel>& channels, size_t row_count, ColumnWriter& out) {
   Column values(row_count), rules, coins(row_count);
   absl::flat_hash_map<uint32_t, uint64_t> positions;
   const auto code = [&](const Coin& coin) -> uint64_t {
@@ -193,7 +194,7 @@ void PutValuesAndCoins(const std::vector<Channel>& channels, size_t row_count, C
     return 1 + 2 * entry->second + coin.marked;
   };
   size_t position = 0;
-  for (const Channel& channel : channels) {
+  for (const StoredChannel& channel : channels) {
     for (const Table::Entry& row : channel.rows) {
       values[position] = row.value;
       coins[position++] = code(row.coin);
@@ -221,10 +222,10 @@ void GetValuesAndCoins(ColumnReader& in, std::vector<Row>& rows) {
 }
 
 // Few rows have one. With none, this takes no bytes.
-std::string EncodeRoundTrips(const std::vector<Channel>& channels) {
+std::string EncodeRoundTrips(const std::vector<StoredChannel>& channels) {
   Column positions, units;
   size_t position = 0;
-  for (const Channel& channel : channels) {
+  for (const StoredChannel& channel : channels) {
     for (const Table::Entry& row : channel.rows) {
       if (row.round_trip.timed()) {
         positions.push_back(position);
@@ -287,7 +288,7 @@ Table GroupByChannel(const std::vector<Row>& rows) {
 
 std::string EncodeTable(const Table& table) {
   if (table.entries.empty()) return {};
-  const std::vector<Channel> channels = InStoredOrder(table);
+  const std::vector<StoredChannel> channels = InStoredOrder(table);
   ColumnWriter out;
   PutChannels(channels, out);
   PutStarts(channels, table.entries.size(), out);

@@ -12,7 +12,7 @@
 
 namespace ripplemap {
 
-// One running collector. docs/collector.md says how it keeps records. Thread-safe.
+// One running collector. docs/internals/collector.md says how it keeps records. Thread-safe.
 class Collector {
  public:
   struct Options {

@@ -1,0 +1,61 @@
+// Requests and replies as a host records them, and the trials that injectors make on them.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+#include "plumbing/base/time.h"
+
+namespace ripplemap {
+
+// What a host's records tell. Each level includes the one before it.
+enum class Sensor : uint8_t {
+  kConnections,  // each connection's start and end
+  kRequests,     // each request and reply, on any connection
+  kOwners,       // which process, cgroup or container made each call
+};
+
+// Microseconds by the host's record clock, from that clock's reading at the start of the span.
+using Offset = int32_t;
+
+// One flip of an injector's coin.
+struct Coin {
+  uint16_t odds = 0;     // chance of a mark, in 1/65536; 0 means that there was no trial
+  uint16_t hold_us = 0;  // how long a mark would hold, drawn before the flip; set for shams too
+  bool marked = false;
+  uint16_t held_us = 0;  // how long the message really waited, as the kernel timed it; 0 for a sham
+
+  bool flipped() const { return odds != 0; }
+};
+
+// The start of a request (client to server) or of a reply (server to client): the first bytes after a turn of
+// direction, or after a silence. Handshakes, greetings and pushed messages look the same.
+struct Message {
+  // When it passed this host, before any hold here. At the client, a connection's first request has the time
+  // of the SYN if it left as soon as the TCP handshake was over.
+  Offset at = 0;
+  // The same at both ends, whatever translates addresses between them, and rarely shared with another message
+  // of the span. For TCP it comes from the sequence number of the first byte.
+  uint32_t name = 0;
+  uint16_t connection = 0;  // the client's port, as this host sees it
+  uint16_t peer = 0;        // the other end's place in Channel::peers; 0 in a batch
+};
+
+// A trial that this host's injector made on a message that was coming in.
+struct Trial {
+  Offset at = 0;      // of the message
+  uint32_t name = 0;  // of the message
+  Coin coin;
+};
+
+inline constexpr Offset kWholeSpan = kSpanLength;
+
+// A busy channel's messages are recorded only for the first part of each span. This gives that part's end
+// from the channel's requests in the span before, so it is fixed before any coin of this one. A `limit` of 0
+// keeps all.
+constexpr Offset RecordedUntil(uint64_t earlier_requests, uint32_t limit) {
+  if (limit == 0 || earlier_requests <= limit) return kWholeSpan;
+  return static_cast<Offset>(kSpanLength * limit / static_cast<int64_t>(earlier_requests));
+}
+
+}  // namespace ripplemap
