@@ -43,7 +43,7 @@ TEST(MeshCatalog, KeepsPositionsAsIds) {
   const ripplemap::Catalog catalog(MeshCatalog(Tiny()));
   EXPECT_EQ(catalog.FindHost(*ripplemap::Address::Parse("10.0.0.3")), 2);
   EXPECT_EQ(catalog.host(2).site(), "west");
-  EXPECT_EQ(catalog.FindService(2, 8004), 3);
+  EXPECT_EQ(catalog.FindService(2, {.port = 8004}), 3);
 }
 
 }  // namespace

@@ -1,9 +1,15 @@
 #include "engine/catalog/catalog.h"
 
+#include <algorithm>
+
 #include "plumbing/base/error.h"
 
 namespace ripplemap {
 namespace {
+
+using Listener = pb::Catalog::Listener;
+
+constexpr Address kEveryAddress;
 
 template <typename Index, typename Key>
 uint32_t Lookup(const Index& index, const Key& key, uint32_t missing) {
@@ -11,10 +17,54 @@ uint32_t Lookup(const Index& index, const Key& key, uint32_t missing) {
   return found == index.end() ? missing : found->second;
 }
 
+template <typename Item>
+void AddOnce(std::vector<Item>& list, const Item& item) {
+  if (std::ranges::find(list, item) == list.end()) list.push_back(item);
+}
+
+// One for each of its protocols.
+std::vector<Destination> DestinationsOf(const ServiceSocket& socket) {
+  std::vector<Destination> list;
+  if (socket.protocol != Listener::UDP) list.push_back({socket.address, socket.port, false});
+  if (socket.protocol != Listener::TCP) list.push_back({socket.address, socket.port, true});
+  return list;
+}
+
+ServiceSocket ReadSocket(const std::string& service, const Listener& listener) {
+  if (listener.port() == 0 || listener.port() > std::numeric_limits<uint16_t>::max()) {
+    throw Error("service \"{}\": port: {} is not between 1 and 65535", service, listener.port());
+  }
+  const auto address = listener.address().empty() ? kEveryAddress : Address::Parse(listener.address());
+  if (!address)
+    throw Error("service \"{}\": address: \"{}\" is not an IP address", service, listener.address());
+  if (listener.shared() && (*address == kEveryAddress || address->IsLoopback() || !listener.host().empty())) {
+    throw Error("service \"{}\": shared port {} needs an address that other hosts can reach, and no host",
+                service, listener.port());
+  }
+  return {.address = *address,
+          .port = static_cast<uint16_t>(listener.port()),
+          .protocol = listener.protocol(),
+          .shared = listener.shared()};
+}
+
+void CheckProgram(const pb::Catalog::Service& service) {
+  const pb::Catalog::Program& program = service.program();
+  const int names = !program.unit().empty() + !program.container().empty() + !program.command().empty();
+  if (names > 1) throw Error("service \"{}\": give only one of unit, container and command", service.name());
+  if (names == 0 && service.port() == 0 && service.listeners().empty()) {
+    throw Error("service \"{}\" has no port. Give it one, or name its unit, container or command",
+                service.name());
+  }
+}
+
 }  // namespace
 
 Catalog::Catalog(pb::Catalog data)
-    : data_(std::move(data)), hosts_of_(data_.services_size()), services_on_(data_.hosts_size()) {
+    : data_(std::move(data)),
+      hosts_of_(data_.services_size()),
+      services_on_(data_.hosts_size()),
+      addresses_of_(data_.hosts_size()),
+      containers_of_(data_.hosts_size()) {
   for (HostId id = 0; id < host_count(); ++id) {
     if (!host(id).retired()) IndexHost(id);
   }
@@ -33,39 +83,185 @@ void Catalog::IndexHost(HostId id) {
     if (owner != id) {
       throw Error("host \"{}\": addresses: {} also belongs to \"{}\"", name, text, host(owner).name());
     }
+    AddOnce(addresses_of_[id], *address);
   }
 }
 
 void Catalog::IndexService(ServiceId id) {
-  const std::string& name = service(id).name();
-  const uint32_t port = service(id).port();
+  const pb::Catalog::Service& entry = service(id);
+  const std::string& name = entry.name();
   if (!service_by_name_.emplace(name, id).second) throw Error("services: \"{}\" is listed twice", name);
-  if (port == 0 || port > std::numeric_limits<uint16_t>::max()) {
-    throw Error("service \"{}\": port: {} is not between 1 and 65535", name, port);
-  }
-  for (const std::string& host_name : service(id).hosts()) {
+  CheckProgram(entry);
+  for (const std::string& host_name : entry.hosts()) {
     const HostId on = FindHost(host_name);
     if (on == kNoHost) throw Error("service \"{}\": hosts: there is no host \"{}\"", name, host_name);
-    const auto [entry, added] = service_by_port_.emplace(std::pair(on, static_cast<uint16_t>(port)), id);
-    if (!added) {
-      throw Error("service \"{}\": port: {} on \"{}\" is already used by \"{}\"", name, port, host_name,
-                  service(entry->second).name());
+    if (!sockets_of_.try_emplace({id, on}).second) {
+      throw Error("service \"{}\": hosts: \"{}\" is listed twice", name, host_name);
     }
     hosts_of_[id].push_back(on);
     services_on_[on].push_back(id);
   }
+  if (entry.port() != 0) {
+    Listener listener;
+    listener.set_port(entry.port());
+    IndexListener(id, listener);
+  }
+  for (const Listener& listener : entry.listeners()) IndexListener(id, listener);
+}
+
+void Catalog::IndexListener(ServiceId id, const Listener& listener) {
+  const ServiceSocket socket = ReadSocket(service(id).name(), listener);
+  if (socket.shared) IndexShared(id, socket);
+  for (const HostId on : socket.shared ? HostsOf(id) : HostsOfListener(id, listener, socket.address)) {
+    IndexSocket(id, on, socket);
+  }
+}
+
+std::span<const HostId> Catalog::HostsOfListener(ServiceId id, const Listener& listener,
+                                                 const Address& address) const {
+  const std::string& name = service(id).name();
+  const std::span<const HostId> hosts = HostsOf(id);
+  const HostId owner = Lookup(host_by_address_, address, kNoHost);
+  if (listener.host().empty() && owner == kNoHost) {
+    if (address == kEveryAddress || address.IsLoopback() || hosts.size() < 2) return hosts;
+    throw Error(
+        "service \"{}\": address: {} is no host's address. Name the host that has this container, or mark "
+        "the "
+        "address as shared",
+        name, listener.address());
+  }
+  const std::string& host_name = listener.host().empty() ? host(owner).name() : listener.host();
+  const auto on = std::ranges::find(hosts, FindHost(host_name));
+  if (on == hosts.end()) {
+    throw Error("service \"{}\": port {} is on \"{}\", which is not one of the service's hosts", name,
+                listener.port(), host_name);
+  }
+  if (owner != kNoHost && owner != *on) {
+    throw Error("service \"{}\": address: {} belongs to \"{}\", not to \"{}\"", name, listener.address(),
+                host(owner).name(), host_name);
+  }
+  return {on, 1};
+}
+
+void Catalog::IndexShared(ServiceId id, const ServiceSocket& socket) {
+  for (const Destination& to : DestinationsOf(socket)) {
+    const ServiceId user = service_by_shared_.emplace(to, id).first->second;
+    if (user == id) continue;
+    throw Error("service \"{}\": port: {} on {} is already used by \"{}\"", service(id).name(), to.port,
+                to.address.ToString(), service(user).name());
+  }
+}
+
+void Catalog::IndexSocket(ServiceId id, HostId on, const ServiceSocket& socket) {
+  for (const Destination& to : DestinationsOf(socket)) {
+    const ServiceId user = service_by_socket_.emplace(std::pair(on, to), id).first->second;
+    if (user == id) continue;
+    throw Error("service \"{}\": port: {} on \"{}\" is already used by \"{}\"", service(id).name(), to.port,
+                host(on).name(), service(user).name());
+  }
+  AddOnce(sockets_of_[{id, on}], socket);
+  const Address& address = socket.address;
+  if (socket.shared || address == kEveryAddress || address.IsLoopback() ||
+      host_by_address_.contains(address)) {
+    return;
+  }
+  if (!containers_.emplace(on, address).second) return;
+  containers_of_[on].push_back(address);
+  if (const auto [entry, added] = host_by_container_.emplace(address, on); !added) entry->second = kNoHost;
 }
 
 HostId Catalog::FindHost(const std::string& name) const { return Lookup(host_by_name_, name, kNoHost); }
-
-HostId Catalog::FindHost(const Address& address) const { return Lookup(host_by_address_, address, kNoHost); }
 
 ServiceId Catalog::FindService(const std::string& name) const {
   return Lookup(service_by_name_, name, kNoService);
 }
 
-ServiceId Catalog::FindService(HostId host, uint16_t port) const {
-  return Lookup(service_by_port_, std::pair(host, port), kNoService);
+HostId Catalog::FindHost(const Address& address) const {
+  const HostId owner = Lookup(host_by_address_, address, kNoHost);
+  return owner != kNoHost ? owner : Lookup(host_by_container_, address, kNoHost);
+}
+
+HostId Catalog::FindHost(const Address& address, HostId seen_on) const {
+  if (address.IsLoopback()) return seen_on;
+  const HostId owner = FindHost(address);
+  return owner == kNoHost && containers_.contains({seen_on, address}) ? seen_on : owner;
+}
+
+ServiceId Catalog::FindService(HostId host, const Destination& to) const {
+  const ServiceId named = Lookup(service_by_socket_, std::pair(host, to), kNoService);
+  if (named != kNoService) return named;
+  if (!to.address.IsLoopback() && Lookup(host_by_address_, to.address, kNoHost) != host) return kNoService;
+  return Lookup(service_by_socket_, std::pair(host, Destination{kEveryAddress, to.port, to.udp}), kNoService);
+}
+
+Catalog::Server Catalog::FindServer(HostId caller, const Destination& to) const {
+  if (const ServiceId shared = Lookup(service_by_shared_, to, kNoService); shared != kNoService) {
+    return {.host = HostsOf(shared).size() == 1 ? HostsOf(shared).front() : kNoHost, .service = shared};
+  }
+  const HostId on = FindHost(to.address, caller);
+  return {.host = on, .service = on == kNoHost ? kNoService : FindService(on, to)};
+}
+
+std::vector<uint16_t> Catalog::PortsOf(ServiceId id) const {
+  std::vector<uint16_t> own;
+  std::vector<uint16_t> shared;
+  if (service(id).port() != 0) own.push_back(static_cast<uint16_t>(service(id).port()));
+  for (const Listener& listener : service(id).listeners()) {
+    AddOnce(listener.shared() ? shared : own, static_cast<uint16_t>(listener.port()));
+  }
+  return own.empty() ? shared : own;
+}
+
+std::vector<Address> Catalog::OwnAddresses(HostId id) const {
+  static const Address kLoopbacks[] = {*Address::Parse("127.0.0.1"), *Address::Parse("::1")};
+  std::vector<Address> addresses = addresses_of_[id];
+  for (const Address& loopback : kLoopbacks) AddOnce(addresses, loopback);
+  return addresses;
+}
+
+std::vector<ServiceSocket> Catalog::InstanceSockets(ServiceId id, HostId host) const {
+  std::vector<ServiceSocket> sockets;
+  const auto listed = sockets_of_.find({id, host});
+  if (listed == sockets_of_.end()) return sockets;
+  for (const ServiceSocket& socket : listed->second) {
+    if (socket.address != kEveryAddress) {
+      AddOnce(sockets, socket);
+      continue;
+    }
+    for (const Address& address : OwnAddresses(host)) {
+      // Another service may have named this address, for one protocol or both.
+      const auto takes = [&](bool udp) {
+        return socket.protocol != (udp ? Listener::TCP : Listener::UDP) &&
+               FindService(host, {address, socket.port, udp}) == id;
+      };
+      const bool tcp = takes(false);
+      const bool udp = takes(true);
+      if (!tcp && !udp) continue;
+      const Listener::Protocol protocol = !tcp ? Listener::UDP : udp ? Listener::BOTH : Listener::TCP;
+      AddOnce(sockets, {.address = address, .port = socket.port, .protocol = protocol});
+    }
+  }
+  return sockets;
+}
+
+std::vector<ServiceSocket> Catalog::ServerSockets(ServiceId id, HostId caller) const {
+  std::vector<ServiceSocket> sockets;
+  for (const HostId on : HostsOf(id)) {
+    for (const ServiceSocket& socket : InstanceSockets(id, on)) {
+      const bool listed_already = socket.shared && on != HostsOf(id).front();
+      if (!listed_already && (socket.shared || FindHost(socket.address, caller) == on))
+        sockets.push_back(socket);
+    }
+  }
+  return sockets;
+}
+
+std::vector<Address> Catalog::ClientAddresses(HostId client, HostId server) const {
+  std::vector<Address> addresses = client == server ? OwnAddresses(client) : addresses_of_[client];
+  for (const Address& container : containers_of_[client]) {
+    if (FindHost(container, server) == client) addresses.push_back(container);
+  }
+  return addresses;
 }
 
 }  // namespace ripplemap

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include <compare>
 #include <cstdint>
 #include <limits>
 #include <span>
@@ -19,11 +21,44 @@ using ServiceId = uint32_t;
 inline constexpr HostId kNoHost = std::numeric_limits<HostId>::max();
 inline constexpr ServiceId kNoService = std::numeric_limits<ServiceId>::max();
 
+// Where a request is sent.
+struct Destination {
+  Address address;  // all zero stands for every address of a host
+  uint16_t port = 0;
+  bool udp = false;
+
+  friend auto operator<=>(const Destination&, const Destination&) = default;
+  template <typename H>
+  friend H AbslHashValue(H state, const Destination& to) {
+    return H::combine(std::move(state), to.address, to.port, to.udp);
+  }
+};
+
+// One address and port on which a service takes requests.
+struct ServiceSocket {
+  Address address;
+  uint16_t port = 0;
+  pb::Catalog::Listener::Protocol protocol = pb::Catalog::Listener::BOTH;
+  bool shared = false;  // it leads to any of the service's instances
+
+  friend auto operator<=>(const ServiceSocket&, const ServiceSocket&) = default;
+};
+
 // An indexed catalog. Immutable, so any thread may read it. IDs are dense, and keep their meaning from
 // one catalog version to the next. A retired host or service has no instances, and no lookup finds it.
+//
+// A listener without an address covers loopback and the addresses that the catalog gives its host, unless
+// another listener names one of them. A listener's address that is no host's is a container's. Several hosts
+// may have a container at the same address, which then means something only on each of those hosts.
 class Catalog {
  public:
-  // Throws Error if a name, an address or a host's port is used twice, or a service names an unknown host.
+  // Who answers a request. A shared address has a service, but a host only if there is just one instance.
+  struct Server {
+    HostId host = kNoHost;
+    ServiceId service = kNoService;
+  };
+
+  // Throws Error if a name, an address or a socket is used twice, or a service can't be placed.
   explicit Catalog(pb::Catalog data);
 
   const pb::Catalog& data() const { return data_; }
@@ -34,23 +69,53 @@ class Catalog {
   std::span<const HostId> HostsOf(ServiceId id) const { return hosts_of_[id]; }
   std::span<const ServiceId> ServicesOn(HostId id) const { return services_on_[id]; }
 
-  // Each returns kNoHost or kNoService if there is none.
+  // Each of these returns kNoHost or kNoService if there is none.
   HostId FindHost(const std::string& name) const;
-  HostId FindHost(const Address& address) const;
   ServiceId FindService(const std::string& name) const;
-  ServiceId FindService(HostId host, uint16_t port) const;
+  // The host that has this address, or the only one with a container at it.
+  HostId FindHost(const Address& address) const;
+  // The same, for an address that `seen_on` recorded. Loopback and its own containers stand for it.
+  HostId FindHost(const Address& address, HostId seen_on) const;
+  // The service on `host` that takes a request which has arrived there.
+  ServiceId FindService(HostId host, const Destination& to) const;
+  // Where a request from `caller` goes. `caller` may be kNoHost.
+  Server FindServer(HostId caller, const Destination& to) const;
+
+  // The distinct ports of all its instances, in the catalog's order and without those of shared addresses,
+  // unless it has no others. Empty for a service that takes no requests.
+  std::vector<uint16_t> PortsOf(ServiceId id) const;
+  // Every socket of the instance on `host`, each with an explicit address. It includes loopback and shared
+  // ones.
+  std::vector<ServiceSocket> InstanceSockets(ServiceId id, HostId host) const;
+  // Every socket at which a program on `caller` can reach one of the service's instances.
+  std::vector<ServiceSocket> ServerSockets(ServiceId id, HostId caller) const;
+  // The addresses from which `server` may see calls by `client` and its catalogued containers.
+  std::vector<Address> ClientAddresses(HostId client, HostId server) const;
 
  private:
   void IndexHost(HostId id);
   void IndexService(ServiceId id);
+  void IndexListener(ServiceId id, const pb::Catalog::Listener& listener);
+  void IndexShared(ServiceId id, const ServiceSocket& socket);
+  void IndexSocket(ServiceId id, HostId on, const ServiceSocket& socket);
+  std::span<const HostId> HostsOfListener(ServiceId id, const pb::Catalog::Listener& listener,
+                                          const Address& address) const;
+  std::vector<Address> OwnAddresses(HostId id) const;
 
   pb::Catalog data_;
   std::vector<std::vector<HostId>> hosts_of_;
   std::vector<std::vector<ServiceId>> services_on_;
+  std::vector<std::vector<Address>> addresses_of_;   // by host
+  std::vector<std::vector<Address>> containers_of_;  // by host
   absl::flat_hash_map<std::string, HostId> host_by_name_;
-  absl::flat_hash_map<Address, HostId> host_by_address_;
   absl::flat_hash_map<std::string, ServiceId> service_by_name_;
-  absl::flat_hash_map<std::pair<HostId, uint16_t>, ServiceId> service_by_port_;
+  absl::flat_hash_map<Address, HostId> host_by_address_;
+  absl::flat_hash_map<Address, HostId> host_by_container_;  // kNoHost if several hosts have one there
+  absl::flat_hash_set<std::pair<HostId, Address>> containers_;
+  absl::flat_hash_map<std::pair<HostId, Destination>, ServiceId> service_by_socket_;
+  absl::flat_hash_map<Destination, ServiceId> service_by_shared_;
+  // As they are listed, so an address may be all zero.
+  absl::flat_hash_map<std::pair<ServiceId, HostId>, std::vector<ServiceSocket>> sockets_of_;
 };
 
 }  // namespace ripplemap

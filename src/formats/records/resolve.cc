@@ -158,7 +158,8 @@ Parties ResolveParties(const Catalog& catalog, HostId reporter, const Endpoints&
   Parties parties{
       .client = direction == Direction::kInbound ? HostAt(catalog, reporter, ends.client) : reporter,
       .server = direction == Direction::kOutbound ? HostAt(catalog, reporter, ends.server) : reporter};
-  if (parties.server != kNoHost) parties.service = catalog.FindService(parties.server, ends.server_port);
+  if (parties.server != kNoHost)
+    parties.service = catalog.FindService(parties.server, {ends.server, ends.server_port});
   return parties;
 }
 

@@ -27,7 +27,7 @@ Placement::Placement(std::shared_ptr<const Catalog> catalog, const pb::FlowExpor
 
 bool Placement::Serves(size_t exporter, const Address& address, uint16_t port) const {
   const HostId host = IsOwnLoopback(address) ? views_[exporter].own_host : catalog_->FindHost(address);
-  return host != kNoHost && catalog_->FindService(host, port) != kNoService;
+  return host != kNoHost && catalog_->FindService(host, {address, port}) != kNoService;
 }
 
 }  // namespace ripplemap::netflow
