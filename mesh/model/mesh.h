@@ -9,6 +9,8 @@
 #include <variant>
 #include <vector>
 
+#include "engine/span/message.h"
+
 namespace ripplemesh {
 
 struct Link {
@@ -32,6 +34,7 @@ struct Host {
   uint32_t site = 0;
   RecordClock clock;
   uint32_t timestamp_resolution_us = 1;
+  ripplemap::Sensor sensor = ripplemap::Sensor::kOwners;
 };
 
 struct BurstsShape {
@@ -87,6 +90,9 @@ struct Service {
   bool prefer_local_site = true;
   std::optional<uint32_t> workers;
   std::vector<Endpoint> endpoints;
+  std::string process;  // empty for its own name: see ProcessName()
+  bool multiplex = false;
+  uint32_t handshake_turns = 0;
 };
 
 struct Client {
@@ -99,6 +105,7 @@ struct Client {
   double phase_ms = 0;
   uint32_t users = 0;
   std::optional<uint32_t> signal;
+  std::string process;  // empty for its own name: see ProcessName()
 };
 
 struct Mesh {

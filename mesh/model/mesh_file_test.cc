@@ -16,11 +16,12 @@ constexpr std::string_view kEveryField = R"({
   "hosts": [
     {"name": "h1", "site": "east",
      "clock": {"offset_ms": -2, "drift_ppm": 40, "steps": [{"at_s": 5, "by_ms": -7}]}},
-    {"name": "h2", "site": "west", "timestamp_resolution_us": 1000}],
+    {"name": "h2", "site": "west", "timestamp_resolution_us": 1000, "sensor": "requests"}],
   "signals": [{"name": "rush", "kind": "bursts", "mean_on_s": 0.5, "mean_off_s": 3, "gain": 4},
               {"name": "tide", "kind": "sine", "period_s": 60, "depth": 0.5}],
   "services": [
-    {"name": "a", "port": 80, "hosts": ["h1"], "prefer_local_site": false, "workers": 3, "endpoints": {
+    {"name": "a", "port": 80, "hosts": ["h1"], "prefer_local_site": false, "workers": 3,
+     "process": "app", "multiplex": true, "handshake_turns": 2, "endpoints": {
       "x": [{"work": {"median_ms": 0.5, "sigma": 0.4}}, {"batch_ms": 10}, {"reply": true},
             {"calls": [{"to": "b/y", "probability": 0.3, "count": 2, "wait": false, "reuse": 0.5,
                         "from_s": 10, "until_s": 20}]}],
@@ -28,7 +29,8 @@ constexpr std::string_view kEveryField = R"({
     {"name": "b", "port": 80, "hosts": ["h2"], "endpoints": {"y": [{"calls": [{"to": "a/idle"}]}]}}],
   "clients": [
     {"name": "web", "hosts": ["h1", "h2"], "rate": 200, "signal": "tide", "steps": []},
-    {"name": "cron", "hosts": ["h1"], "arrivals": "periodic", "rate": 2, "phase_ms": 7, "steps": []},
+    {"name": "cron", "hosts": ["h1"], "arrivals": "periodic", "rate": 2, "phase_ms": 7, "process": "app",
+     "steps": []},
     {"name": "loop", "hosts": ["h1"], "arrivals": "closed", "users": 4,
      "steps": [{"calls": [{"to": "a/x"}]}]}]
 })";
@@ -80,6 +82,7 @@ TEST(MeshFile, NamesTheFieldAndTheCause) {
       {R"("users": 4)", R"("users": 4, "rate": 1)", "rate: a closed client has users"},
       {R"({"to": "a/x"})", R"({"to": "a/x", "wait": false})", "a closed client's steps must take time"},
       {R"("rate": 200, )", "", R"(clients["web"].rate: is missing)"},
+      {R"("requests")", R"("packets")", R"(hosts["h2"].sensor: must be "connections", "requests" or)"},
       {R"("depth": 0.5)", R"("gain": 2)", R"(signals["tide"].gain: unknown field)"},
   };
   for (const Case& bad : cases) {

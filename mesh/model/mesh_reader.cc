@@ -6,6 +6,7 @@
 #include "mesh/model/endpoint_graph.h"
 #include "mesh/model/field.h"
 #include "mesh/model/mesh_file.h"
+#include "mesh/model/semantics.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/file.h"
 
@@ -16,6 +17,7 @@ using ripplemap::Error;
 
 constexpr double kLargestDriftPpm = 1e5;
 constexpr double kLargestSigma = 10;
+constexpr uint32_t kMostHandshakeTurns = 16;
 
 // The positions of one kind of named thing.
 class Names {
@@ -74,6 +76,12 @@ Client::Arrivals ReadArrivals(const Field& field) {
   return Client::Arrivals::kPoisson;
 }
 
+ripplemap::Sensor ReadSensor(const Field& field) {
+  const auto sensor = ParseSensor(field.Text());
+  if (!sensor) field.Fail("must be \"connections\", \"requests\" or \"owners\"");
+  return *sensor;
+}
+
 bool CanTakeTime(const Step& step) {
   if (const auto* work = std::get_if<WorkStep>(&step)) return work->median_ms > 0;
   if (const auto* group = std::get_if<CallsStep>(&step)) {
@@ -120,10 +128,11 @@ class MeshReader {
   }
 
   void ReadHost(const Field& field) {
-    field.AllowOnly({"name", "site", "clock", "timestamp_resolution_us"});
+    field.AllowOnly({"name", "site", "clock", "timestamp_resolution_us", "sensor"});
     Host host{.name = hosts_.Add(field.Get("name")), .site = sites_.Find(field.Get("site"))};
     if (auto f = field.Find("clock")) host.clock = ReadClock(*f);
     if (auto f = field.Find("timestamp_resolution_us")) host.timestamp_resolution_us = f->Whole(1);
+    if (auto f = field.Find("sensor")) host.sensor = ReadSensor(*f);
     mesh_.hosts.push_back(std::move(host));
   }
 
@@ -140,7 +149,8 @@ class MeshReader {
 
   // Reads all but the steps, which may name services further on.
   void DeclareService(const Field& field) {
-    field.AllowOnly({"name", "port", "hosts", "prefer_local_site", "workers", "endpoints"});
+    field.AllowOnly({"name", "port", "hosts", "prefer_local_site", "workers", "process", "multiplex",
+                     "handshake_turns", "endpoints"});
     Service service{.name = services_.Add(field.Get("name")), .hosts = ReadHostList(field.Get("hosts"))};
     if (service.name.find('/') != std::string::npos) field.Get("name").Fail("must not contain \"/\"");
     const Field port = field.Get("port");
@@ -153,6 +163,9 @@ class MeshReader {
     }
     if (auto f = field.Find("prefer_local_site")) service.prefer_local_site = f->Bool();
     if (auto f = field.Find("workers")) service.workers = f->Whole(1);
+    if (auto f = field.Find("process")) service.process = f->Text();
+    if (auto f = field.Find("multiplex")) service.multiplex = f->Bool();
+    if (auto f = field.Find("handshake_turns")) service.handshake_turns = f->Whole(0, kMostHandshakeTurns);
     for (const auto& member : field.Get("endpoints").Members()) service.endpoints.push_back({member.first});
     mesh_.services.push_back(std::move(service));
   }
@@ -163,12 +176,13 @@ class MeshReader {
   }
 
   void ReadClient(const Field& field) {
-    field.AllowOnly({"name", "hosts", "steps", "rate", "arrivals", "phase_ms", "users", "signal"});
+    field.AllowOnly({"name", "hosts", "steps", "rate", "arrivals", "phase_ms", "users", "signal", "process"});
     Client client{.name = clients_.Add(field.Get("name")),
                   .hosts = ReadHostList(field.Get("hosts")),
                   .steps = ReadSteps(field.Get("steps"))};
     if (auto f = field.Find("arrivals")) client.arrivals = ReadArrivals(*f);
     if (auto f = field.Find("signal")) client.signal = signals_.Find(*f);
+    if (auto f = field.Find("process")) client.process = f->Text();
     if (auto f = field.Find("phase_ms")) client.phase_ms = f->Number();
     if (client.arrivals == Client::Arrivals::kClosed) {
       if (auto f = field.Find("rate")) f->Fail("a closed client has users, and no rate");

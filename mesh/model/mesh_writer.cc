@@ -4,6 +4,7 @@
 
 #include "mesh/model/field.h"
 #include "mesh/model/mesh_file.h"
+#include "mesh/model/semantics.h"
 
 namespace ripplemesh {
 namespace {
@@ -77,6 +78,7 @@ class MeshWriter {
     if (!host.clock.steps.empty()) clock["steps"] = ToJson(host.clock.steps);
     if (!clock.is_null()) json["clock"] = clock;
     SetUnless(1, json, "timestamp_resolution_us", host.timestamp_resolution_us);
+    if (host.sensor != Host().sensor) json["sensor"] = SensorName(host.sensor);
     return json;
   }
 
@@ -122,6 +124,9 @@ class MeshWriter {
     Json json = {{"name", service.name}, {"port", service.port}, {"hosts", HostNames(service.hosts)}};
     if (!service.prefer_local_site) json["prefer_local_site"] = false;
     if (service.workers) json["workers"] = *service.workers;
+    if (!service.process.empty()) json["process"] = service.process;
+    if (service.multiplex) json["multiplex"] = true;
+    SetUnless(0, json, "handshake_turns", service.handshake_turns);
     json["endpoints"] = Json::object();
     for (const Endpoint& endpoint : service.endpoints)
       json["endpoints"][endpoint.name] = ToJson(endpoint.steps);
@@ -139,6 +144,7 @@ class MeshWriter {
     }
     SetUnless(0, json, "phase_ms", client.phase_ms);
     if (client.signal) json["signal"] = mesh_.signals[*client.signal].name;
+    if (!client.process.empty()) json["process"] = client.process;
     json["steps"] = ToJson(client.steps);
     return json;
   }

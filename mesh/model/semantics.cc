@@ -51,6 +51,12 @@ std::vector<uint32_t> EligibleHosts(const Mesh& mesh, const Service& callee, uin
   return local.empty() ? callee.hosts : local;
 }
 
+std::optional<ripplemap::Sensor> ParseSensor(std::string_view name) {
+  const auto* found = std::ranges::find(kSensorNames, name);
+  if (found == kSensorNames.end()) return std::nullopt;
+  return static_cast<ripplemap::Sensor>(found - kSensorNames.begin());
+}
+
 double MeanGain(const Signal& signal) {
   const auto* bursts = std::get_if<Signal::Bursts>(&signal.shape);
   if (bursts == nullptr) return 1;

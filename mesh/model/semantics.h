@@ -2,7 +2,11 @@
 // are positions in the mesh. Times count from the start of the traffic.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "mesh/model/mesh.h"
@@ -23,6 +27,19 @@ ripplemap::Micros RecordTime(const Host& host, ripplemap::Micros epoch, ripplema
 
 // The hosts of the instances among which a caller in `site` picks, each with equal chance. Never empty.
 std::vector<uint32_t> EligibleHosts(const Mesh& mesh, const Service& callee, uint32_t site);
+
+// Services and clients that have the same one on a host run in one process there.
+template <typename ServiceOrClient>
+const std::string& ProcessName(const ServiceOrClient& program) {
+  return program.process.empty() ? program.name : program.process;
+}
+
+// The sensors' names in mesh files and on the command line, in the order of ripplemap::Sensor.
+inline constexpr std::array<std::string_view, 3> kSensorNames = {"connections", "requests", "owners"};
+inline std::string_view SensorName(ripplemap::Sensor sensor) {
+  return kSensorNames[static_cast<size_t>(sensor)];
+}
+std::optional<ripplemap::Sensor> ParseSensor(std::string_view name);
 
 inline bool ExistsAt(const Call& call, double elapsed_s) {
   return call.from_s <= elapsed_s && elapsed_s < call.until_s;
