@@ -163,7 +163,7 @@ pb::Perimeter::DryRun Firewall::DryRun(const traffic::Traffic& traffic) const {
       blocked->set_client(catalog.host(host).name());
     blocked->set_client_address(channel.client.ToString());
     blocked->set_service(
-        catalog.service(catalog.FindService(catalog.FindHost(channel.server), channel.port)).name());
+        catalog.service(catalog.FindServer(kNoHost, {channel.server, channel.port}).service).name());
     blocked->set_server_address(channel.server.ToString());
     blocked->set_port(channel.port);
     blocked->set_connections(count);
