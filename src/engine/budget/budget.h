@@ -11,7 +11,7 @@
 #define RIPPLE_INLINE static inline __attribute__((always_inline))
 
 enum {
-  kBudgetMaxPpm = 20000,
+  kBudgetMaxPpm = 20000,  // the promise: 2%
   kBudgetPpmScale = 1000000,
   kBudgetMinuteUs = 60000000,
   // Nothing is earned or held this close to the turn of a minute, so the budget also holds by any
@@ -85,20 +85,25 @@ RIPPLE_INLINE void BudgetEarn(struct Budget* budget, struct BudgetTime now, uint
   if (!BudgetNearMinuteTurn(now)) budget->in_minute.seen += requests;
 }
 
-RIPPLE_INLINE bool BudgetCoversOneMore(struct BudgetCounts counts, uint64_t ppm) {
-  return ((uint64_t)counts.held + 1) * kBudgetPpmScale <= counts.seen * ppm;
+RIPPLE_INLINE bool BudgetCountsCover(struct BudgetCounts counts, uint64_t ppm, uint64_t more) {
+  return (counts.held + more) * kBudgetPpmScale <= counts.seen * ppm;
 }
 
-// Whether one more request may be held. The budget must have been advanced to `now`.
-RIPPLE_INLINE bool BudgetAllows(const struct Budget* budget, struct BudgetTime now, uint32_t ppm) {
+// Whether `more` requests may be held. The budget must have been advanced to `now`.
+RIPPLE_INLINE bool BudgetCovers(const struct Budget* budget, struct BudgetTime now, uint32_t ppm,
+                                uint32_t more) {
   if (ppm > kBudgetMaxPpm) ppm = kBudgetMaxPpm;
-  return !BudgetNearMinuteTurn(now) && BudgetCoversOneMore(budget->in_minute, ppm) &&
-         BudgetCoversOneMore(budget->in_window, ppm);
+  return !BudgetNearMinuteTurn(now) && BudgetCountsCover(budget->in_minute, ppm, more) &&
+         BudgetCountsCover(budget->in_window, ppm, more);
 }
 
-// Counts a hold that BudgetAllows has just allowed.
-RIPPLE_INLINE void BudgetSpend(struct Budget* budget) {
-  BudgetSlot(budget, budget->tick)->held += 1;
-  budget->in_window.held += 1;
-  budget->in_minute.held += 1;
+RIPPLE_INLINE void BudgetCharge(struct Budget* budget, uint32_t held) {
+  BudgetSlot(budget, budget->tick)->held += held;
+  budget->in_window.held += held;
+  budget->in_minute.held += held;
 }
+
+RIPPLE_INLINE bool BudgetAllows(const struct Budget* budget, struct BudgetTime now, uint32_t ppm) {
+  return BudgetCovers(budget, now, ppm, 1);
+}
+RIPPLE_INLINE void BudgetSpend(struct Budget* budget) { BudgetCharge(budget, 1); }

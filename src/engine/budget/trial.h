@@ -1,13 +1,13 @@
 // The injector's decision, for one eligible moment: no trial, a sham or a mark. Plain C, like budget.h.
 //
-// For each new request, and again for a first reply whose start was not held:
+//   AccountAdvance(&account, now);
+//   AccountEarn(&account, &credit, now, load);  // for a new request
+//   struct TrialResult result = TrialRun(&injector, &account, &credit, now, &moment);
 //
-//   BudgetAdvance(&budget, now);
-//   BudgetEarn(&budget, now, 1);  // new requests only
-//   struct TrialResult result = TrialDecide(&injector, &budget, now, rule, random_bits);
+// A reply is no moment if its request was held. AccountCharge pays for what queues behind a mark.
 #pragma once
 
-#include "engine/budget/budget.h"
+#include "engine/budget/account.h"
 
 enum {
   kTrialChanceScale = 65536,
@@ -17,6 +17,16 @@ enum {
   kHoldLimitUs = 5000,  // the promise; a longer hold is an overrun
   // Replies are held for less, so that they are acknowledged before TCP probes for a lost tail.
   kReplyHoldMaxUs = 2750,
+
+  // A hold is one of these lengths. Each trial draws from the longest few that are allowed.
+  kShortestHoldUs = 1000,
+  kLongestHoldUs = 2750,  // any longer, and TCP would probe for a lost tail
+  kHoldStepUs = 250,
+  kHoldLengths = (kLongestHoldUs - kShortestHoldUs) / kHoldStepUs + 1,
+  kHoldChoices = 3,
+  // A request may meet one hold of its own and one on a call that is made for it. So no rule of an instance
+  // with rules for its calls may ask for more than this.
+  kPairedHoldUs = 1750,
 
   // Each hold takes a lane. More releases at once than this would queue behind each other, and be late.
   kLaneCount = 32,
@@ -35,18 +45,43 @@ struct Lane {
   int64_t in_flight;
 };
 
-// What all instances on a host share. Times are BudgetTime::steady. All-zero holds nothing: set a lease.
+// What all instances on a host share. Times are BudgetTime::steady. All-zero holds nothing: set a lease
+// and the two lengths.
 struct Injector {
   uint64_t lease_until;  // no trial at or after this
   uint64_t not_before;   // no trial before this, because earlier holds are unknown
   uint64_t next_lane;
   struct Lane lanes[kLaneCount];
+  uint32_t longest_hold_us;  // that this host's TCP can bear; at most kLongestHoldUs
+  uint32_t room_us;          // what is left of kHoldLimitUs after the host's timers have run late
 };
 
 struct TrialRule {
   uint32_t share;  // chance that an eligible moment is considered, in 1/65536
   uint32_t odds;   // chance that a trial marks, in 1/65536
-  uint32_t budget_ppm;
+  uint32_t budget_ppm;  // see RuleBudgetPpm
+  uint32_t longest_hold_us;
+};
+
+// A rule's limit, from the two that a plan gives.
+RIPPLE_INLINE uint32_t RuleBudgetPpm(uint32_t instance_ppm, uint32_t rule_ppm) {
+  return rule_ppm != 0 && rule_ppm < instance_ppm ? rule_ppm : instance_ppm;
+}
+
+enum TrialKind {
+  kTrialOnRequest,
+  kTrialOnReply,  // as it leaves the instance
+  kTrialOnCall,   // on a reply that comes in to the instance
+};
+
+struct Moment {
+  enum TrialKind kind;
+  struct TrialRule rule;
+  struct Load cost;     // of a mark
+  struct Load reserve;  // what may queue behind a mark; the budget must cover it too
+  // Fresh, secret bits. The lowest 16 are drawn against the share, the next 16 are the coin, and the rest
+  // choose the length.
+  uint64_t random;
 };
 
 enum TrialOutcome {
@@ -63,6 +98,7 @@ struct TrialResult {
   enum TrialOutcome outcome;
   uint16_t odds;  // what the coin was flipped with; 0 if there was no trial
   uint16_t lane;  // for a mark
+  uint16_t hold_us;  // for shams too
 };
 
 RIPPLE_INLINE bool LaneIsBusy(const struct Lane* lane, uint64_t now) {
@@ -70,7 +106,7 @@ RIPPLE_INLINE bool LaneIsBusy(const struct Lane* lane, uint64_t now) {
 }
 
 RIPPLE_INLINE struct TrialResult TrialRefused(enum TrialOutcome why) {
-  const struct TrialResult result = {why, 0, 0};
+  const struct TrialResult result = {why, 0, 0, 0};
   return result;
 }
 
@@ -90,12 +126,74 @@ RIPPLE_INLINE struct TrialResult TrialDecide(struct Injector* injector, struct B
   if (LaneIsBusy(lane, now.steady)) return TrialRefused(kTrialNoLane);
 
   const uint16_t odds = rule.odds < kTrialMaxOdds ? rule.odds : (uint32_t)kTrialMaxOdds;
-  struct TrialResult result = {kTrialSham, odds, index};
+  struct TrialResult result = {kTrialSham, odds, index, 0};
   if (random / kTrialChanceScale >= odds) return result;
 
   BudgetSpend(budget);
   lane->claimed_at = now.steady;
   lane->free_at = now.steady + kLaneReuseUs;
+  lane->in_flight = 0;
+  injector->next_lane += 1;
+  result.outcome = kTrialMarked;
+  return result;
+}
+
+RIPPLE_INLINE uint32_t Least(uint32_t a, uint32_t b) { return a < b ? a : b; }
+
+// Returns 0 if even the shortest hold is too long.
+RIPPLE_INLINE uint32_t DrawHold(const struct Injector* injector, const struct Moment* moment) {
+  uint32_t longest = Least(moment->rule.longest_hold_us, Least(injector->longest_hold_us, kLongestHoldUs));
+  longest = Least(longest, injector->room_us);
+  if (moment->kind == kTrialOnCall) {
+    const uint32_t beside_own = injector->room_us - Least(injector->room_us, kPairedHoldUs);
+    longest = Least(longest, Least(beside_own, kPairedHoldUs));
+  }
+  if (longest < kShortestHoldUs) return 0;
+  const uint32_t steps = (longest - kShortestHoldUs) / kHoldStepUs;
+  const uint32_t back = (uint32_t)(moment->random >> 32) % Least(steps + 1, kHoldChoices);
+  return kShortestHoldUs + (steps - back) * kHoldStepUs;
+}
+
+RIPPLE_INLINE bool MomentIsAffordable(const struct Account* account, int32_t credit, struct BudgetTime now,
+                                      const struct Moment* moment) {
+  const struct Load load = {moment->cost.requests + moment->reserve.requests,
+                            moment->cost.bytes + moment->reserve.bytes};
+  if (!AccountCovers(account, now, moment->rule.budget_ppm, load)) return false;
+  if (moment->kind == kTrialOnCall) return UnansweredAllowCallHold(&account->unanswered, now.steady);
+  return credit >= (moment->kind == kTrialOnReply ? kCreditPerHold : 0);
+}
+
+// The coin is read only once nothing can stop a hold, so neither the trial nor its length depends on it. A
+// mark is charged, and takes a lane. `credit` is the client's; for kTrialOnCall, pass any spare one. Accounts
+// that share an injector may run at the same time.
+RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Account* account, int32_t* credit,
+                                          struct BudgetTime now, const struct Moment* moment) {
+  const uint32_t odds = Least(moment->rule.odds, kTrialMaxOdds);
+  if (odds == 0 || moment->random % kTrialChanceScale >= moment->rule.share) {
+    return TrialRefused(kTrialNotChosen);
+  }
+  const uint32_t hold_us = DrawHold(injector, moment);
+  if (now.steady >= injector->lease_until || hold_us == 0) return TrialRefused(kTrialNoLease);
+  if (now.steady < injector->not_before || !MomentIsAffordable(account, *credit, now, moment)) {
+    return TrialRefused(kTrialNoBudget);
+  }
+  // Lanes are taken in turn, so the next one is the one that has rested longest.
+  const uint16_t index = injector->next_lane % kLaneCount;
+  struct Lane* lane = &injector->lanes[index];
+  const uint64_t free_at = lane->free_at;
+  if (now.steady < free_at || LaneIsBusy(lane, now.steady) ||
+      !__sync_bool_compare_and_swap(&lane->free_at, free_at, now.steady + kLaneReuseUs)) {
+    return TrialRefused(kTrialNoLane);
+  }
+
+  struct TrialResult result = {kTrialSham, (uint16_t)odds, index, (uint16_t)hold_us};
+  if (moment->random / kTrialChanceScale % kTrialChanceScale >= odds) {
+    lane->free_at = free_at;
+    return result;
+  }
+  AccountCharge(account, credit, moment->cost);
+  if (moment->kind == kTrialOnCall) UnansweredNoteCallHold(&account->unanswered, now.steady);
+  lane->claimed_at = now.steady;
   lane->in_flight = 0;
   injector->next_lane += 1;
   result.outcome = kTrialMarked;

@@ -2,76 +2,171 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace {
 
 constexpr uint64_t kNow = 10000000;
-constexpr TrialRule kRule = {.share = 1000, .odds = 2000, .budget_ppm = kBudgetMaxPpm};
 
-constexpr uint32_t Bits(uint32_t share_draw, uint32_t coin) { return coin << 16 | share_draw; }
+constexpr uint64_t Bits(uint64_t share_draw, uint64_t coin, uint64_t length = 0) {
+  return length << 32 | coin << 16 | share_draw;
+}
+constexpr uint64_t kSham = Bits(0, 65535);
 
 class TrialTest : public testing::Test {
  protected:
-  TrialTest() {
-    injector_.lease_until = 2 * kNow;
-    BudgetAdvance(&budget_, {kNow, kNow});
-    BudgetEarn(&budget_, {kNow, kNow}, 100000);
+  TrialTest() { Earn({.requests = 100000, .bytes = 1000000}); }
+
+  void Earn(Load load) {
+    AccountAdvance(&account_, {kNow, kNow});
+    AccountEarn(&account_, &credit_, {kNow, kNow}, load);
   }
-  TrialResult Decide(uint64_t at, uint32_t random = 0, TrialRule rule = kRule) {
-    BudgetAdvance(&budget_, {at, at});
-    return TrialDecide(&injector_, &budget_, {at, at}, rule, random);
+  TrialResult Run(uint64_t at, uint64_t random = 0) {
+    moment_.random = random;
+    AccountAdvance(&account_, {at, at});
+    return TrialRun(&injector_, &account_, &credit_, {at, at}, &moment_);
+  }
+  TrialResult RunWithCredit(uint64_t at) {
+    credit_ = kMaxCredit;
+    return Run(at);
   }
   void FillLanes() {
-    for (int lane = 0; lane < kLaneCount; ++lane) ASSERT_EQ(Decide(kNow).lane, lane);
+    for (int lane = 0; lane < kLaneCount; ++lane) ASSERT_EQ(RunWithCredit(kNow).lane, lane);
+    credit_ = kMaxCredit;
+  }
+  std::set<int> Lengths() {
+    std::set<int> lengths;
+    for (uint64_t draw = 0; draw < 12; ++draw) lengths.insert(Run(kNow, kSham | Bits(0, 0, draw)).hold_us);
+    return lengths;
   }
 
-  Injector injector_{};
-  Budget budget_{};
+  Injector injector_{.lease_until = 1000 * kNow, .longest_hold_us = kLongestHoldUs, .room_us = 4500};
+  Account account_{};
+  int32_t credit_ = 0;
+  Moment moment_{.kind = kTrialOnRequest,
+                 .rule = {.share = 1000, .odds = 2000, .budget_ppm = kBudgetMaxPpm, .longest_hold_us = 1750},
+                 .cost = {.requests = 1}};
 };
 
 TEST_F(TrialTest, ShareAndOddsAreExact) {
-  EXPECT_EQ(Decide(kNow, Bits(1000, 0)).outcome, kTrialNotChosen);
-  EXPECT_EQ(Decide(kNow, Bits(999, 2000)).outcome, kTrialSham);
-  EXPECT_EQ(budget_.in_window.held, 0U);
-  EXPECT_EQ(Decide(kNow, Bits(999, 1999)).outcome, kTrialMarked);
-  EXPECT_EQ(budget_.in_window.held, 1U);
+  EXPECT_EQ(Run(kNow, Bits(1000, 0)).outcome, kTrialNotChosen);
+  EXPECT_EQ(Run(kNow, Bits(999, 2000)).outcome, kTrialSham);
+  EXPECT_EQ(account_.requests.in_window.held, 0U);
+  EXPECT_EQ(Run(kNow, Bits(999, 1999)).outcome, kTrialMarked);
+  EXPECT_EQ(account_.requests.in_window.held, 1U);
 }
 
 TEST_F(TrialTest, ReportsTheOddsThatItReallyUsed) {
-  const TrialResult result = Decide(kNow, Bits(0, kTrialMaxOdds), {65536, 65536, kBudgetMaxPpm});
+  moment_.rule.odds = kTrialChanceScale;
+  const TrialResult result = Run(kNow, Bits(0, kTrialMaxOdds));
   EXPECT_EQ(result.outcome, kTrialSham);
   EXPECT_EQ(result.odds, kTrialMaxOdds);
 }
 
+TEST_F(TrialTest, LengthsVaryAndObeyEveryLimit) {
+  EXPECT_EQ(Lengths(), (std::set{1250, 1500, 1750}));
+  moment_.rule.longest_hold_us = 4000;
+  EXPECT_EQ(Lengths(), (std::set{2250, 2500, 2750}));
+  injector_.room_us = 1400;
+  EXPECT_EQ(Lengths(), (std::set{1000, 1250}));
+  injector_.room_us = 999;
+  EXPECT_EQ(Run(kNow).odds, 0);
+}
+
+TEST_F(TrialTest, LengthDoesNotDependOnTheCoin) {
+  for (uint64_t draw = 0; draw < kHoldChoices; ++draw) {
+    const uint16_t if_sham = Run(kNow, Bits(0, 65535, draw)).hold_us;
+    EXPECT_EQ(Run(kNow, Bits(0, 0, draw)).hold_us, if_sham);
+  }
+}
+
+TEST_F(TrialTest, CallHoldLeavesRoomForTheRequestsOwn) {
+  moment_.kind = kTrialOnCall;
+  injector_.room_us = kPairedHoldUs + 1000;
+  EXPECT_EQ(Lengths(), (std::set{1000}));
+  injector_.room_us -= 1;
+  EXPECT_EQ(Run(kNow).odds, 0);
+}
+
+TEST_F(TrialTest, CallHoldWaitsForEveryRequestThatMetTheLast) {
+  moment_.kind = kTrialOnCall;
+  const uint32_t met = UnansweredAdd(&account_.unanswered);
+  ASSERT_EQ(Run(kNow).outcome, kTrialMarked);
+  const uint32_t later = UnansweredAdd(&account_.unanswered);
+  UnansweredRemove(&account_.unanswered, later, false);
+  EXPECT_EQ(Run(kNow + 9000000).outcome, kTrialNoBudget);
+  UnansweredRemove(&account_.unanswered, met, false);
+  EXPECT_EQ(Run(kNow + 9000000).outcome, kTrialMarked);
+}
+
+TEST_F(TrialTest, CallHoldWaitsLongerAfterADoubtfulAnswer) {
+  moment_.kind = kTrialOnCall;
+  const uint32_t met = UnansweredAdd(&account_.unanswered);
+  ASSERT_EQ(Run(kNow).outcome, kTrialMarked);
+  UnansweredRemove(&account_.unanswered, met, true);
+  EXPECT_EQ(Run(kNow + kCallDoubtUs - 1).outcome, kTrialNoBudget);
+  EXPECT_EQ(Run(kNow + kCallDoubtUs).outcome, kTrialMarked);
+}
+
+TEST_F(TrialTest, NoClientIsAimedAt) {
+  for (const TrialKind kind : {kTrialOnRequest, kTrialOnReply}) {
+    moment_.kind = kind;
+    credit_ = 0;
+    int held = 0;
+    for (int request = 0; request < 500; ++request) {
+      Earn({.requests = 1});
+      held += Run(kNow).outcome == kTrialMarked ? 1 : 0;
+    }
+    EXPECT_EQ(held, kind == kTrialOnReply ? 10 : 11);
+  }
+}
+
+TEST_F(TrialTest, BudgetMustCoverTheReserveInBothUnits) {
+  moment_.reserve = {.requests = 2000};
+  EXPECT_EQ(Run(kNow, kSham).outcome, kTrialNoBudget);
+  moment_.reserve = {.requests = 1999, .bytes = 20001};
+  EXPECT_EQ(Run(kNow, kSham).outcome, kTrialNoBudget);
+  moment_.reserve.bytes = 20000;
+  EXPECT_EQ(Run(kNow).outcome, kTrialMarked);
+  EXPECT_EQ(account_.requests.in_window.held, 1U);
+}
+
+TEST_F(TrialTest, RuleCanOnlyLowerTheInstancesBudget) {
+  EXPECT_EQ(RuleBudgetPpm(10000, 0), 10000U);
+  EXPECT_EQ(RuleBudgetPpm(10000, 4000), 4000U);
+  EXPECT_EQ(RuleBudgetPpm(0, 4000), 0U);
+}
+
 TEST_F(TrialTest, LeaseEndsExactly) {
-  EXPECT_EQ(Decide(injector_.lease_until - 1).outcome, kTrialMarked);
-  EXPECT_EQ(Decide(injector_.lease_until).outcome, kTrialNoLease);
+  injector_.lease_until = 2 * kNow;
+  EXPECT_EQ(Run(2 * kNow - 1).outcome, kTrialMarked);
+  EXPECT_EQ(Run(2 * kNow).outcome, kTrialNoLease);
 }
 
 TEST_F(TrialTest, UnknownHistoryBlocksTrials) {
   injector_.not_before = kNow + 1;
-  EXPECT_EQ(Decide(kNow).outcome, kTrialNoBudget);
-  EXPECT_EQ(Decide(kNow + 1).outcome, kTrialMarked);
+  EXPECT_EQ(Run(kNow).outcome, kTrialNoBudget);
+  EXPECT_EQ(Run(kNow + 1).outcome, kTrialMarked);
 }
 
 TEST_F(TrialTest, LaneRestsForTheReuseTime) {
   FillLanes();
-  EXPECT_EQ(Decide(kNow + kLaneReuseUs - 1).outcome, kTrialNoLane);
-  EXPECT_EQ(Decide(kNow + kLaneReuseUs).outcome, kTrialMarked);
+  EXPECT_EQ(Run(kNow + kLaneReuseUs - 1).outcome, kTrialNoLane);
+  EXPECT_EQ(Run(kNow + kLaneReuseUs).outcome, kTrialMarked);
 }
 
 TEST_F(TrialTest, LaneWithAPacketInItIsNotReused) {
   FillLanes();
   injector_.lanes[0].in_flight = 1;
-  EXPECT_EQ(Decide(kNow + kLaneAbandonUs - 1).outcome, kTrialNoLane);
-  EXPECT_EQ(Decide(kNow + kLaneAbandonUs).outcome, kTrialMarked);
+  EXPECT_EQ(Run(kNow + kLaneAbandonUs - 1).outcome, kTrialNoLane);
+  EXPECT_EQ(Run(kNow + kLaneAbandonUs).outcome, kTrialMarked);
 }
 
 TEST_F(TrialTest, NoShamIsLoggedWhereAMarkWasImpossible) {
-  const uint32_t sham = Bits(0, 65535);
-  EXPECT_EQ(Decide(kNow, sham, {1000, 2000, 0}).odds, 0);
-  EXPECT_EQ(Decide(injector_.lease_until, sham).odds, 0);
-  FillLanes();
-  EXPECT_EQ(Decide(kNow, sham).odds, 0);
+  EXPECT_EQ(Run(injector_.lease_until, kSham).odds, 0);
+  Earn({.requests = 100000});
+  moment_.rule.budget_ppm = 0;
+  EXPECT_EQ(Run(injector_.lease_until - kNow, kSham).odds, 0);
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 #include "roles/agent/kernel/bpf/siphash.h"
 
 // One eligible moment, and what was decided at it.
-struct Moment {
+struct OldMoment {
   uint64_t time_ns;
   uint32_t port;
   uint32_t new_requests;
@@ -15,7 +15,7 @@ struct Moment {
 };
 
 // Counts the moment's request, and runs the shared decision. Not inlined, so it is verified once.
-__noinline int Decide(struct Moment* moment) {
+__noinline int Decide(struct OldMoment* moment) {
   if (!moment) return 0;
   const uint32_t port = moment->port;
   struct Instance* instance = bpf_map_lookup_elem(&budgets, &port);
@@ -40,7 +40,7 @@ __noinline int Decide(struct Moment* moment) {
   return 0;
 }
 
-RIPPLE_INLINE void SetCoin(struct Event* event, const struct Moment* moment, struct HoldLength length) {
+RIPPLE_INLINE void SetCoin(struct Event* event, const struct OldMoment* moment, struct HoldLength length) {
   event->odds = moment->result.odds;
   event->hold_us = moment->result.odds != 0 ? length.expected_us : 0;
   event->marked = moment->result.outcome == kTrialMarked;
@@ -56,7 +56,7 @@ RIPPLE_INLINE bool AddRequest(const struct Packet* packet, uint64_t now_ns) {
 }
 
 RIPPLE_INLINE int OnStart(struct __sk_buff* skb, const struct Packet* packet, enum Side side) {
-  struct Moment moment = {
+  struct OldMoment moment = {
       .time_ns = bpf_ktime_get_ns(), .port = packet->tuple.server_port, .new_requests = 1};
   struct Event event = {0};
   event.kind = kEventStart;
@@ -104,7 +104,7 @@ RIPPLE_INLINE int OnPossibleReply(struct __sk_buff* skb, const struct Packet* pa
   const struct ReplyRuleKey key = {event.tuple.client, event.tuple.server_port};
   const struct TrialRule* rule = bpf_map_lookup_elem(&reply_rules, &key);
   if (!rule || MayBeLong(packet, now_ns)) return kPass;
-  struct Moment moment = {.time_ns = now_ns, .port = key.server_port, .rule = *rule};
+  struct OldMoment moment = {.time_ns = now_ns, .port = key.server_port, .rule = *rule};
   if (!SpanIsOpen(request->start_ns, moment.time_ns) || !packet->plain) return kPass;
   Decide(&moment);
   if (moment.result.odds == 0) return kPass;
