@@ -127,8 +127,8 @@ void Agents::Send(const SpanFeed& feed, SpanId span, const std::function<Micros(
     if (part.sealed) header.seal.emplace();
     {
       const std::scoped_lock lock(mutex_);
-      agents_[part.host].in_flight.push_back({due, part.records.flows});
-      load_in_flight_ += part.records.flows + 1;
+      agents_[part.host].in_flight.push_back({due, part.records.counts.flows});
+      load_in_flight_ += part.records.counts.flows + 1;
     }
     uplinks_[part.host]->Send(AssembleBatch(header, part.records));
   }

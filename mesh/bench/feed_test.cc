@@ -24,7 +24,7 @@ TEST(Feed, HasTheBatchesThatAnAgentWouldSend) {
   for (const SpanFeed::Part& part : feed.parts) {
     EXPECT_EQ(part.index, sizes.size());
     EXPECT_EQ(part.sealed, &part == &feed.parts.back());
-    sizes.push_back(part.records.flows);
+    sizes.push_back(part.records.counts.flows);
   }
   EXPECT_EQ(sizes, agents_sizes);
   EXPECT_EQ(feed.parts.back().due, kSpanLength + SealDelay("busy"));

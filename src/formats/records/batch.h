@@ -73,14 +73,8 @@ struct ReplyRecord {
   uint32_t name = 0;  // of the reply's Message. Unused with Sensor::kConnections
 };
 
-// A socket that takes requests.
-struct ListenerRecord {
-  Address address;  // as its clients' packets name it on this host; all zero for every address of the host
-  uint16_t port = 0;
-  bool udp = false;
-
-  friend auto operator<=>(const ListenerRecord&, const ListenerRecord&) = default;
-};
+// A socket that takes requests, with the address that its clients' packets name on this host.
+using ListenerRecord = Destination;
 
 // One of a host's owners, as its agent found it. The catalog says which services that makes it.
 struct OwnerRecord {
@@ -116,6 +110,7 @@ struct CensusRecord {
   Direction direction = Direction::kOutbound;
   bool udp = false;
   uint32_t count = 0;
+  uint32_t owner = 0;  // of the client, as in ChannelRecord
 
   friend auto operator<=>(const CensusRecord&, const CensusRecord&) = default;
 };
@@ -143,6 +138,9 @@ struct PieceId {
   friend auto operator<=>(const PieceId&, const PieceId&) = default;
 };
 
+// 0.2.0 wrote kRmb1. Its trials followed other rules, so they can be listed but are never analysed.
+enum class BatchFormat : uint8_t { kRmb1, kRmb2 };
+
 // A source never uses one (piece, index) for two different batches.
 struct BatchHeader {
   PieceId piece;
@@ -150,6 +148,7 @@ struct BatchHeader {
   Source source = Source::kAgent;
   std::optional<Seal> seal;
   Sensor sensor = Sensor::kConnections;
+  BatchFormat format = BatchFormat::kRmb2;  // in which it was read; only the newest is written
 };
 
 // The lists may be in any order, and the codec doesn't keep it.
@@ -160,12 +159,19 @@ struct Batch {
   std::vector<CensusRecord> census;
   std::vector<OwnerRecord> owners;  // keeps its order
   std::vector<ChannelRecord> channels;
+  // Completed connections, counted and not listed. DecodeForAnalysis may fill this instead of `flows`.
+  std::vector<CensusRecord> counted_flows;
 };
 
 inline constexpr SpanId kMaxSpan = SpanId{1} << 40;
 inline constexpr size_t kMaxHostNameBytes = 253;
-inline constexpr size_t kMaxBatchRecords = 16384;  // flows, replies and census together
 inline constexpr uint32_t kMaxPieceBatches = 4096;
-inline constexpr size_t kMaxBatchBytes = 2 << 20;  // no batch within the limits above encodes to more
+// PieceWriter keeps to all of these.
+inline constexpr size_t kMaxBatchBytes = 2 << 20;
+inline constexpr size_t kMaxBatchRecords =
+    16384;  // flows, reply trials, census, owners and channels together
+inline constexpr size_t kMaxBatchMessages = 131072;  // the channels' requests, replies and trials together
+inline constexpr size_t kMaxOwnerNameBytes = 255;
+inline constexpr size_t kMaxOwnerListeners = 16384;
 
 }  // namespace ripplemap

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -9,11 +10,16 @@
 #include <string_view>
 #include <vector>
 
+#include "plumbing/base/address.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemap {
 
 static_assert(std::endian::native == std::endian::little);
+
+// Numbers 0, -1, 1, -2 and so on as 0, 1, 2, 3.
+constexpr unsigned Zigzag(int distance) { return (2 * distance) ^ -static_cast<int>(distance < 0); }
+constexpr int Unzigzag(unsigned code) { return static_cast<int>(code / 2 ^ -(code % 2)); }
 
 class BitWriter {
  public:
@@ -60,6 +66,16 @@ class BitWriter {
     Put(value, std::bit_width(value));
   }
 
+  // At most 255 bytes.
+  void PutText(std::string_view text) {
+    Put(text.size(), 8);
+    for (const char letter : text) Put(static_cast<uint8_t>(letter), 8);
+  }
+
+  void PutAddress(const Address& address) {
+    for (const uint64_t half : std::bit_cast<std::array<uint64_t, 2>>(address)) Put(half, 64);
+  }
+
   // In bits.
   size_t size() const { return size_; }
   // Takes back all but the first `size` bits. Something must be put before Finish.
@@ -86,6 +102,14 @@ class BitReader {
   }
 
   uint64_t GetNumber() { return Get(Get(7)); }
+
+  std::string GetText() {
+    std::string text(Get(8), '\0');
+    for (char& letter : text) letter = static_cast<char>(Get(8));
+    return text;
+  }
+
+  Address GetAddress() { return std::bit_cast<Address>(std::array{Get(64), Get(64)}); }
 
   // Counts the zeros before the next one bit, and reads past that bit.
   unsigned GetUnary() {
@@ -126,5 +150,13 @@ class BitReader {
   std::string_view bytes_;
   size_t position_ = 0;
 };
+
+// Removes the first `size` bytes from `rest` and returns them. Throws Error if there are fewer.
+inline std::string_view TakeBytes(std::string_view& rest, uint64_t size) {
+  if (size > rest.size()) throw Error("a part of a batch overruns it");
+  const std::string_view taken = rest.substr(0, size);
+  rest.remove_prefix(size);
+  return taken;
+}
 
 }  // namespace ripplemap

@@ -2,18 +2,23 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstring>
+#include <iterator>
+#include <map>
 
 #include "formats/records/bits.h"
-#include "formats/records/table.h"
+#include "formats/records/channel_table.h"
+#include "formats/records/owner_table.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemap {
 namespace {
 
 struct [[gnu::packed]] Prefix {
-  char magic[4];
+  char magic[3];
+  char version;
   uint64_t head_checksum;  // of the rest of the head
   uint32_t head_bytes;
   uint32_t bytes;
@@ -22,105 +27,24 @@ struct [[gnu::packed]] Prefix {
 static_assert(sizeof(Prefix) == kBatchPrefixBytes);
 constexpr size_t kCheckedFrom = offsetof(Prefix, head_bytes);
 
-// Times are stored as offsets from this long before the span, so that ordinary clock errors leave them small.
-constexpr Micros kTimeMargin = kHour;
-constexpr unsigned kDirectionBits = 2;
-
 // A head that has passed its checks.
 struct Head {
   BatchSummary summary;
   uint64_t body_checksum = 0;
   uint64_t flow_table_bytes = 0;
-  std::string_view reply_table;
+  uint64_t census_table_bytes = 0;
+  uint64_t owner_table_bytes = 0;
+  std::string_view reply_tables;
+
+  StoredRows Rows(std::string_view bytes, size_t count) const {
+    return {
+        .bytes = bytes, .count = count, .span = summary.header.piece.span, .format = summary.header.format};
+  }
 };
 
 uint64_t Checksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
-uint64_t TimeOrigin(SpanId span) { return SpanStart(span) - kTimeMargin; }
 
-uint8_t MakeTag(Direction direction, uint8_t kind) {
-  return static_cast<uint8_t>(direction) | kind << kDirectionBits;
-}
-
-std::pair<Direction, uint8_t> SplitTag(uint8_t tag, uint8_t last_kind) {
-  const auto direction = static_cast<Direction>(tag & ((1 << kDirectionBits) - 1));
-  const uint8_t kind = tag >> kDirectionBits;
-  if (direction > Direction::kLocal || kind > last_kind) throw Error("a batch has a record of unknown kind");
-  return {direction, kind};
-}
-
-// Durations are stored plus one, which makes "still open" zero.
-uint32_t StoredDuration(uint32_t duration_us) { return duration_us + 1; }
-
-Row ToRow(const FlowRecord& flow, uint64_t origin) {
-  return {flow.ends,
-          flow.start - origin,
-          StoredDuration(flow.duration_us),
-          MakeTag(flow.direction, static_cast<uint8_t>(flow.kind)),
-          flow.coin,
-          flow.round_trip};
-}
-
-FlowRecord ToFlow(const Row& row, uint64_t origin) {
-  const auto [direction, kind] = SplitTag(row.tag, static_cast<uint8_t>(StartKind::kPooledRequest));
-  return {row.ends,        static_cast<Micros>(row.time + origin),
-          row.value - 1,   direction,
-          StartKind{kind}, row.coin,
-          row.round_trip};
-}
-
-Row ToRow(const ReplyRecord& reply, uint64_t origin) {
-  return {reply.ends, reply.start - origin, reply.reply_after_us, 0, reply.coin};
-}
-
-ReplyRecord ToReply(const Row& row, uint64_t origin) {
-  return {row.ends, static_cast<Micros>(row.time + origin), row.value, row.coin};
-}
-
-Row ToRow(const CensusRecord& entry, uint64_t) {
-  return {{entry.client, entry.server, 0, entry.server_port},
-          0,
-          entry.count,
-          MakeTag(entry.direction, entry.udp)};
-}
-
-CensusRecord ToCensus(const Row& row, uint64_t) {
-  const auto [direction, udp] = SplitTag(row.tag, 1);
-  return {row.ends.client, row.ends.server, row.ends.server_port, direction, udp != 0, row.value};
-}
-
-template <typename Record>
-Table ToTable(const std::vector<Record>& records, SpanId span) {
-  std::vector<Row> rows;
-  rows.reserve(records.size());
-  for (const Record& record : records) rows.push_back(ToRow(record, TimeOrigin(span)));
-  return GroupByChannel(rows);
-}
-
-void AddChannels(std::span<const FlowChannel> channels, SpanId span, Table& table) {
-  uint32_t next = table.entries.size();
-  size_t count = next;
-  for (const FlowChannel& channel : channels) count += channel.starts.size();
-  table.entries.resize(count);
-  for (const FlowChannel& channel : channels) {
-    table.channels.push_back({channel.client, channel.server, channel.server_port,
-                              MakeTag(channel.direction, static_cast<uint8_t>(StartKind::kConnection)), next,
-                              static_cast<uint32_t>(channel.starts.size())});
-    for (const FlowChannel::Start& start : channel.starts) {
-      table.entries[next++] = {start.time - TimeOrigin(span), StoredDuration(start.duration_us),
-                               start.client_port};
-    }
-  }
-}
-
-template <auto convert>
-auto Decode(std::string_view table, size_t count, SpanId span) {
-  std::vector<decltype(convert(Row{}, 0))> records;
-  records.reserve(count);
-  for (const Row& row : DecodeTable(table, count)) records.push_back(convert(row, TimeOrigin(span)));
-  return records;
-}
-
-void CheckLimits(const BatchHeader& header, size_t records) {
+void CheckLimits(const BatchHeader& header, const RecordCounts& counts) {
   if (header.piece.host.empty() || header.piece.host.size() > kMaxHostNameBytes) {
     throw Error("a batch's host name must have 1 to {} bytes", kMaxHostNameBytes);
   }
@@ -129,14 +53,26 @@ void CheckLimits(const BatchHeader& header, size_t records) {
   }
   if (header.index >= kMaxPieceBatches) throw Error("a span may have at most {} batches", kMaxPieceBatches);
   if (header.source > Source::kExporter) throw Error("a batch has an unknown source");
+  if (header.sensor > Sensor::kOwners) throw Error("a batch has an unknown sensor");
+  if (counts.messages > (counts.channels == 0 ? 0 : kMaxBatchMessages)) {
+    throw Error("a batch has {} messages, and the limit is {}", counts.messages, kMaxBatchMessages);
+  }
+  const size_t records =
+      size_t{counts.flows} + counts.replies + counts.census + counts.owners + counts.channels;
   if (records > kMaxBatchRecords) {
     throw Error("a batch has {} records, and the limit is {}", records, kMaxBatchRecords);
   }
 }
 
+void CheckOwners(const Batch& batch) {
+  const auto missing = [&](const auto& record) { return record.owner > batch.owners.size(); };
+  if (std::ranges::any_of(batch.channels, missing) || std::ranges::any_of(batch.census, missing)) {
+    throw Error("a batch refers to an owner that it doesn't have");
+  }
+}
+
 void PutHeader(const BatchHeader& header, BitWriter& out) {
-  out.Put(header.piece.host.size(), 8);
-  for (const char letter : header.piece.host) out.Put(static_cast<uint8_t>(letter), 8);
+  out.PutText(header.piece.host);
   out.Put(header.piece.boot, 64);
   out.Put(header.piece.span, 40);
   out.Put(header.index, 16);
@@ -149,8 +85,7 @@ void PutHeader(const BatchHeader& header, BitWriter& out) {
 
 BatchHeader GetHeader(BitReader& in) {
   BatchHeader header;
-  header.piece.host.resize(in.Get(8));
-  for (char& letter : header.piece.host) letter = static_cast<char>(in.Get(8));
+  header.piece.host = in.GetText();
   header.piece.boot = in.Get(64);
   header.piece.span = static_cast<SpanId>(in.Get(40));
   header.index = in.Get(16);
@@ -168,7 +103,7 @@ Prefix ReadPrefix(std::string_view bytes) {
 }
 
 Head ReadHead(std::string_view bytes) {
-  if (BatchLength(bytes) == 0) throw Error("not a batch of format {}", kBatchMagic);
+  if (BatchLength(bytes) == 0) throw Error("not a batch of format RMB1 or RMB2");
   const Prefix prefix = ReadPrefix(bytes);
   if (bytes.size() < prefix.head_bytes) throw Error("a batch is cut short");
   bytes = bytes.substr(0, prefix.head_bytes);
@@ -176,17 +111,25 @@ Head ReadHead(std::string_view bytes) {
 
   BitReader in(bytes.substr(sizeof prefix));
   Head head{.summary = {.header = GetHeader(in),
-                        .flows = static_cast<uint32_t>(in.Get(16)),
-                        .replies = static_cast<uint32_t>(in.Get(16)),
-                        .census = static_cast<uint32_t>(in.Get(16)),
                         .head_bytes = prefix.head_bytes,
                         .bytes = prefix.bytes,
                         .checksum = prefix.head_checksum},
-            .body_checksum = prefix.body_checksum,
-            .flow_table_bytes = in.GetNumber(),
-            .reply_table = in.Rest()};
-  CheckLimits(head.summary.header, head.summary.flows + head.summary.replies + head.summary.census);
-  if (head.flow_table_bytes > prefix.bytes - prefix.head_bytes) throw Error("a batch's flows overrun it");
+            .body_checksum = prefix.body_checksum};
+  BatchSummary& summary = head.summary;
+  for (uint32_t* count : {&summary.flows, &summary.replies, &summary.census}) *count = in.Get(16);
+  head.flow_table_bytes = in.GetNumber();
+  if (prefix.version == '1') {
+    summary.header.format = BatchFormat::kRmb1;
+    head.census_table_bytes = prefix.bytes - prefix.head_bytes - head.flow_table_bytes;
+  } else {
+    summary.header.sensor = static_cast<Sensor>(in.Get(4));
+    for (uint32_t* count : {&summary.owners, &summary.channels}) *count = in.Get(16);
+    summary.messages = in.Get(20);
+    head.census_table_bytes = in.GetNumber();
+    head.owner_table_bytes = in.GetNumber();
+  }
+  head.reply_tables = in.Rest();
+  CheckLimits(summary.header, summary);
   return head;
 }
 
@@ -201,34 +144,112 @@ Head ReadWhole(std::string_view bytes) {
   return head;
 }
 
+// A table for each client address, so that a collector can hand each detector its own without decoding any.
+std::string EncodeReplyTables(const std::vector<ReplyRecord>& replies, SpanId span) {
+  std::map<Address, std::vector<ReplyRecord>> by_client;
+  for (const ReplyRecord& reply : replies) by_client[reply.ends.client].push_back(reply);
+  std::string bytes;
+  for (const auto& [client, own] : by_client) {
+    const std::string table = EncodeReplyTrials(own, span);
+    BitWriter label;
+    label.PutAddress(client);
+    label.PutNumber(own.size());
+    label.PutNumber(table.size());
+    bytes += std::move(label).Finish() + table;
+  }
+  return bytes;
+}
+
+std::vector<ClientReplies> SplitReplyTables(const Head& head) {
+  std::vector<ClientReplies> tables;
+  if (head.summary.header.format == BatchFormat::kRmb1) return tables;
+  std::string_view rest = head.reply_tables;
+  for (size_t left = head.summary.replies; left != 0;) {
+    BitReader label(rest);
+    const Address client = label.GetAddress();
+    const uint64_t count = label.GetNumber();
+    const uint64_t size = label.GetNumber();
+    if (count > left) throw Error("a batch has more reply trials than its header says");
+    left -= count;
+    rest = label.Rest();
+    tables.push_back({client, head.Rows(TakeBytes(rest, size), count)});
+  }
+  return tables;
+}
+
+std::vector<ReplyRecord> DecodeReplyTables(const Head& head) {
+  std::vector<ReplyRecord> replies;
+  for (const ClientReplies& entry : SplitReplyTables(head)) {
+    std::ranges::copy(DecodeReplyTrials(entry.table), std::back_inserter(replies));
+  }
+  return replies;
+}
+
+Batch Decode(std::string_view bytes, bool for_analysis) {
+  const Head head = ReadWhole(bytes);
+  const BatchSummary& summary = head.summary;
+  std::string_view body = bytes.substr(summary.head_bytes);
+  Batch batch{.header = summary.header};
+  const StoredRows flows = head.Rows(TakeBytes(body, head.flow_table_bytes), summary.flows);
+  if (for_analysis && summary.header.sensor != Sensor::kConnections) {
+    batch.counted_flows = CountFlows(flows);
+  } else {
+    batch.flows = DecodeFlows(flows);
+  }
+  if (!for_analysis) {
+    batch.replies = summary.header.format == BatchFormat::kRmb1
+                        ? DecodeReplyTrials(head.Rows(head.reply_tables, summary.replies))
+                        : DecodeReplyTables(head);
+  }
+  batch.census = DecodeCensus(head.Rows(TakeBytes(body, head.census_table_bytes), summary.census));
+  batch.owners = DecodeOwners(TakeBytes(body, head.owner_table_bytes), summary.owners);
+  batch.channels = DecodeChannels(body, summary.channels, summary.messages);
+  CheckOwners(batch);
+  return batch;
+}
+
 }  // namespace
 
-EncodedRecords EncodeRecords(const Batch& batch, std::span<const FlowChannel> channels) {
+EncodedRecords EncodeRecords(const Batch& batch, std::span<const FlowChannel> more_flows) {
+  RecordCounts counts = {.flows = static_cast<uint32_t>(batch.flows.size()),
+                         .replies = static_cast<uint32_t>(batch.replies.size()),
+                         .census = static_cast<uint32_t>(batch.census.size()),
+                         .owners = static_cast<uint32_t>(batch.owners.size()),
+                         .channels = static_cast<uint32_t>(batch.channels.size())};
+  for (const FlowChannel& channel : more_flows) counts.flows += channel.starts.size();
+  for (const ChannelRecord& channel : batch.channels) counts.messages += MessageCount(channel);
+  CheckLimits(batch.header, counts);
+  CheckOwners(batch);
   const SpanId span = batch.header.piece.span;
-  size_t records = batch.flows.size() + batch.replies.size() + batch.census.size();
-  for (const FlowChannel& channel : channels) records += channel.starts.size();
-  CheckLimits(batch.header, records);
-  Table flows = ToTable(batch.flows, span);
-  AddChannels(channels, span, flows);
-  return {.flows = static_cast<uint32_t>(flows.entries.size()),
-          .replies = static_cast<uint32_t>(batch.replies.size()),
-          .census = static_cast<uint32_t>(batch.census.size()),
-          .flow_table = EncodeTable(flows),
-          .reply_table = EncodeTable(ToTable(batch.replies, span)),
-          .census_table = EncodeTable(ToTable(batch.census, span))};
+  return {.counts = counts,
+          .reply_tables = EncodeReplyTables(batch.replies, span),
+          .flow_table = EncodeFlows(batch.flows, more_flows, span),
+          .census_table = EncodeCensus(batch.census),
+          .owner_table = EncodeOwners(batch.owners),
+          .channel_table = EncodeChannels(batch.channels)};
 }
 
 std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& records) {
-  CheckLimits(header, size_t{records.flows} + records.replies + records.census);
+  const RecordCounts& counts = records.counts;
+  CheckLimits(header, counts);
   BitWriter fields;
   PutHeader(header, fields);
-  for (const uint32_t count : {records.flows, records.replies, records.census}) fields.Put(count, 16);
+  for (const uint32_t count : {counts.flows, counts.replies, counts.census}) fields.Put(count, 16);
   fields.PutNumber(records.flow_table.size());
+  fields.Put(static_cast<uint8_t>(header.sensor), 4);
+  for (const uint32_t count : {counts.owners, counts.channels}) fields.Put(count, 16);
+  fields.Put(counts.messages, 20);
+  fields.PutNumber(records.census_table.size());
+  fields.PutNumber(records.owner_table.size());
 
-  Prefix prefix{};
-  std::string bytes = std::string(sizeof prefix, '\0') + std::move(fields).Finish() + records.reply_table;
+  Prefix prefix{.version = '2'};
+  std::string bytes = std::string(sizeof prefix, '\0') + std::move(fields).Finish() + records.reply_tables;
   prefix.head_bytes = bytes.size();
   bytes.append(records.flow_table).append(records.census_table);
+  bytes.append(records.owner_table).append(records.channel_table);
+  if (bytes.size() > kMaxBatchBytes) {
+    throw Error("a batch has {} bytes, and the limit is {}", bytes.size(), kMaxBatchBytes);
+  }
   prefix.bytes = bytes.size();
   kBatchMagic.copy(prefix.magic, sizeof prefix.magic);
   prefix.body_checksum = Checksum(std::string_view(bytes).substr(prefix.head_bytes));
@@ -239,35 +260,29 @@ std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& recor
   return bytes;
 }
 
-std::string EncodeBatch(const Batch& batch, std::span<const FlowChannel> channels) {
-  return AssembleBatch(batch.header, EncodeRecords(batch, channels));
+std::string EncodeBatch(const Batch& batch, std::span<const FlowChannel> more_flows) {
+  return AssembleBatch(batch.header, EncodeRecords(batch, more_flows));
 }
 
-Batch DecodeBatch(std::string_view bytes) {
-  const Head head = ReadWhole(bytes);
-  const BatchSummary& summary = head.summary;
-  const SpanId span = summary.header.piece.span;
-  const std::string_view body = bytes.substr(summary.head_bytes);
-  return {.header = summary.header,
-          .flows = Decode<ToFlow>(body.substr(0, head.flow_table_bytes), summary.flows, span),
-          .replies = Decode<ToReply>(head.reply_table, summary.replies, span),
-          .census = Decode<ToCensus>(body.substr(head.flow_table_bytes), summary.census, span)};
-}
+Batch DecodeBatch(std::string_view bytes) { return Decode(bytes, false); }
+
+Batch DecodeForAnalysis(std::string_view bytes) { return Decode(bytes, true); }
 
 BatchSummary CheckBatch(std::string_view bytes) { return ReadWhole(bytes).summary; }
 
 BatchSummary CheckHead(std::string_view bytes) { return ReadHead(bytes).summary; }
 
-std::vector<ReplyRecord> DecodeReplies(std::string_view bytes) {
-  const Head head = ReadHead(bytes);
-  return Decode<ToReply>(head.reply_table, head.summary.replies, head.summary.header.piece.span);
+std::vector<ClientReplies> RepliesByClient(std::string_view bytes) {
+  return SplitReplyTables(ReadHead(bytes));
 }
+
+std::vector<ReplyRecord> DecodeReplies(std::string_view bytes) { return DecodeReplyTables(ReadHead(bytes)); }
 
 size_t BatchLength(std::string_view bytes) {
   if (bytes.size() < sizeof(Prefix) || !bytes.starts_with(kBatchMagic)) return 0;
   const Prefix prefix = ReadPrefix(bytes);
-  const bool sane = sizeof prefix <= prefix.head_bytes && prefix.head_bytes <= prefix.bytes &&
-                    prefix.bytes <= kMaxBatchBytes;
+  const bool sane = (prefix.version == '1' || prefix.version == '2') && sizeof prefix <= prefix.head_bytes &&
+                    prefix.head_bytes <= prefix.bytes && prefix.bytes <= kMaxBatchBytes;
   return sane ? prefix.bytes : 0;
 }
 

@@ -21,28 +21,55 @@ class WildRecords {
 
   Batch Make(size_t count) {
     Batch batch{.header = kHeader};
+    batch.header.sensor = Sensor::kOwners;
     for (size_t i = 0; i < count; ++i) {
       const auto direction = static_cast<Direction>(random_() % 3);
       const Endpoints ends = {AnyAddress(), AnyAddress(), Any<uint16_t>(), Any<uint16_t>()};
-      if (i % 3 == 0) {
-        batch.flows.push_back({ends,
-                               Any<Micros>(),
-                               Any<uint32_t>(),
-                               direction,
-                               static_cast<StartKind>(random_() % 3),
-                               AnyCoin(),
-                               {Any<uint16_t>()}});
-      } else if (i % 3 == 1) {
-        batch.replies.push_back({ends, Any<Micros>(), Any<uint32_t>(), AnyCoin()});
-      } else {
+      const auto owner = static_cast<uint32_t>(random_() % (batch.owners.size() + 1));
+      if (i % 5 == 0) {
+        batch.flows.push_back({.ends = ends,
+                               .start = Any<Micros>(),
+                               .duration_us = Any<uint32_t>(),
+                               .direction = direction,
+                               .kind = static_cast<StartKind>(random_() % 3),
+                               .coin = AnyCoin(),
+                               .refused = Flip()});
+      } else if (i % 5 == 1) {
+        batch.replies.push_back({ends, Any<Micros>(), Any<uint32_t>(), AnyCoin(), Any<uint32_t>()});
+      } else if (i % 5 == 2) {
         batch.census.push_back(
-            {ends.client, ends.server, ends.server_port, direction, random_() % 2 == 0, Any<uint32_t>()});
+            {ends.client, ends.server, ends.server_port, direction, Flip(), Any<uint32_t>(), owner});
+      } else if (i % 5 == 3) {
+        batch.owners.push_back({.unit = std::string(random_() % 9, Any<char>()),
+                                .command = "sh",
+                                .listeners = {{ends.server, ends.server_port, Flip()}, {.port = 1}}});
+      } else {
+        batch.channels.push_back(AnyChannel(random_() % 40));
+        batch.channels.back().owner = owner;
       }
     }
     return batch;
   }
 
+  ChannelRecord AnyChannel(size_t messages) {
+    ChannelRecord channel = {.client = AnyAddress(),
+                             .server = AnyAddress(),
+                             .server_port = Any<uint16_t>(),
+                             .inbound = Flip(),
+                             .udp = Flip(),
+                             .request_count = Any<uint32_t>(),
+                             .recorded_until = Any<Offset>()};
+    for (size_t i = 0; i < messages; ++i) {
+      const Message message = {.at = Any<Offset>(), .name = Any<uint32_t>(), .connection = Any<uint16_t>()};
+      if (random_() % 8 != 0) (Flip() ? channel.requests : channel.replies).push_back(message);
+      if (Flip()) channel.trials.push_back({.at = message.at, .name = message.name, .coin = AnyCoin()});
+    }
+    return channel;
+  }
+
  private:
+  bool Flip() { return random_() % 2 == 0; }
+
   template <typename T>
   T Any() {
     const uint64_t value = random_() >> random_() % 64;
@@ -56,7 +83,8 @@ class WildRecords {
   }
 
   Coin AnyCoin() {
-    const Coin coin = {Any<uint16_t>(), Any<uint16_t>(), random_() % 2 == 0};
+    Coin coin = {.odds = Any<uint16_t>(), .hold_us = Any<uint16_t>(), .marked = Flip()};
+    if (coin.marked) coin.held_us = Any<uint16_t>();
     return coin.flipped() ? coin : Coin{};
   }
 
@@ -99,12 +127,44 @@ TEST(Codec, ReadsBytesWrittenByTheFirstVersion) {
       "2658023088b50100108020010201000000000000fa00c204000014feff0081fffffff50000ff7f1c09d80d4031a88074d21a10"
       "02c4097830020c50140e00e6b0360020002420010201000000000000fa00c204000014feff0081fffffff50000ff7fec20a801"
       "a89a900005";
-  EXPECT_EQ(absl::BytesToHexString(EncodeBatch(batch)), stored);
-  EXPECT_TRUE(SameBatch(batch, DecodeBatch(absl::HexStringToBytes(stored))));
+  const std::string bytes = absl::HexStringToBytes(stored);
+  EXPECT_TRUE(SameBatch(batch, DecodeBatch(bytes)));
+  EXPECT_EQ(CheckBatch(bytes).header.format, BatchFormat::kRmb1);
+  EXPECT_TRUE(RepliesByClient(bytes).empty());
 }
 
-TEST(Codec, TheLargestBatchFitsTheByteLimit) {
-  EXPECT_LT(EncodeBatch(WildRecords(1).Make(kMaxBatchRecords)).size(), kMaxBatchBytes);
+// Requests of a few hundred bytes on a pool of 8 connections, about 1,000 a second, with a trial on every
+// tenth.
+ChannelRecord PooledChannel(uint32_t requests) {
+  std::mt19937 random(1);
+  ChannelRecord channel = {.server_port = 5432, .inbound = true, .request_count = requests};
+  std::array<uint32_t, 8> sent{};
+  Offset at = 0;
+  for (uint32_t i = 0; i < requests; ++i) {
+    const uint16_t connection = random() % sent.size();
+    at += static_cast<Offset>(random() % 2000);
+    sent[connection] += 100 + random() % 200;
+    channel.requests.push_back({.at = at, .name = sent[connection], .connection = connection});
+    channel.replies.push_back({.at = at + 300, .name = 5 * sent[connection], .connection = connection});
+    if (i % 10 == 0) channel.trials.push_back({at, sent[connection], {.odds = 4096, .hold_us = 1750}});
+  }
+  return channel;
+}
+
+TEST(Codec, APooledMessageTakesUnderFourBytes) {
+  const Batch batch = {.header = kHeader, .channels = {PooledChannel(5000)}};
+  const std::string bytes = EncodeBatch(batch);
+  EXPECT_LT(bytes.size(), 4 * 2 * 5000);
+  EXPECT_TRUE(SameBatch(batch, DecodeBatch(bytes)));
+}
+
+TEST(Codec, CountsCompletedFlowsForAnalysisWhereThereAreRequests) {
+  Batch batch = {.header = kHeader, .flows = {{.start = 1}, {.start = 2}, {.refused = true}}};
+  EXPECT_EQ(DecodeForAnalysis(EncodeBatch(batch)).flows.size(), 3);
+  batch.header.sensor = Sensor::kRequests;
+  const Batch read = DecodeForAnalysis(EncodeBatch(batch));
+  EXPECT_TRUE(read.flows.empty());
+  EXPECT_EQ(read.counted_flows, std::vector<CensusRecord>{{.count = 2}});
 }
 
 TEST(Codec, ShamsOnEveryRequestCostUnderAByteEach) {
@@ -138,14 +198,16 @@ TEST(Codec, NoticesEveryFlippedBitAndEveryCut) {
 
 TEST(Codec, MalformedTablesUnderGoodChecksumsThrowOrDecodeInFull) {
   std::mt19937_64 random(1);
-  const EncodedRecords good = EncodeRecords(SampleBatch(kHeader, 50));
+  const EncodedRecords good = EncodeRecords(WildRecords(1).Make(20));
   int refused = 0;
   for (int round = 0; round < 20'000; ++round) {
     EncodedRecords records = good;
-    records.flow_table[random() % records.flow_table.size()] = static_cast<char>(random());
-    if (round % 8 == 0) records.flows = random() % 1000;
+    std::string& table = *std::array{&records.reply_tables, &records.flow_table, &records.census_table,
+                                     &records.owner_table, &records.channel_table}[round % 5];
+    table[random() % table.size()] = static_cast<char>(random());
+    if (round % 8 == 0) records.counts.flows = random() % 1000;
     try {
-      ASSERT_EQ(DecodeBatch(AssembleBatch(kHeader, records)).flows.size(), records.flows);
+      ASSERT_EQ(DecodeBatch(AssembleBatch(kHeader, records)).flows.size(), records.counts.flows);
     } catch (const Error&) {
       ++refused;
     }
@@ -158,6 +220,10 @@ TEST(Codec, TheHeadAloneGivesTheReplyTrials) {
   const std::string bytes = EncodeBatch(batch);
   const std::string head = bytes.substr(0, CheckBatch(bytes).head_bytes);
   EXPECT_LT(head.size(), bytes.size() / 2);
+  for (const ClientReplies& entry : RepliesByClient(head)) {
+    for (const ReplyRecord& reply : DecodeReplyTrials(entry.table))
+      EXPECT_EQ(reply.ends.client, entry.client);
+  }
   batch.flows.clear();
   EXPECT_TRUE(SameBatch(batch, {.header = CheckHead(head).header, .replies = DecodeReplies(head)}));
 }
@@ -197,6 +263,47 @@ TEST(PieceWriter, CutsAChannelAcrossBatchesBesideOtherFlows) {
   writer.Add(FlowChannel{ends.client, ends.server, ends.server_port, Direction::kInbound, starts});
   writer.Close({});
   EXPECT_TRUE(SameBatch(expected, read));
+}
+
+TEST(PieceWriter, KeepsTheWildestRecordsWithinTheLimits) {
+  WildRecords wild(1);
+  const Batch batch = wild.Make(5 * kMaxBatchRecords);
+  size_t channels = 0;
+  PieceWriter writer(kHeader.piece, Source::kAgent,
+                     [&](const std::string& bytes) { channels += DecodeBatch(bytes).channels.size(); });
+  writer.SetOwners(batch.owners);
+  for (const FlowRecord& flow : batch.flows) writer.Add(flow);
+  for (const ReplyRecord& reply : batch.replies) writer.Add(reply);
+  for (const CensusRecord& entry : batch.census) writer.Add(entry);
+  for (const ChannelRecord& channel : batch.channels) writer.Add(channel);
+  writer.Close({});
+  EXPECT_EQ(channels, batch.channels.size());
+}
+
+TEST(PieceWriter, CutsALongChannelAndGivesEachBatchItsOwner) {
+  ChannelRecord channel = PooledChannel(100'000);
+  channel.request_count += 7;
+  channel.owner = 2;
+  std::vector<Batch> sent;
+  PieceWriter writer(
+      kHeader.piece, Source::kAgent, [&](const std::string& bytes) { sent.push_back(DecodeBatch(bytes)); },
+      Sensor::kOwners);
+  writer.SetOwners({{.command = "idle"}, {.command = "busy"}});
+  writer.Add(channel);
+  writer.Close({});
+  ChannelRecord joined = {.server_port = 5432, .inbound = true, .owner = 2};
+  for (const Batch& batch : sent) {
+    for (const ChannelRecord& part : batch.channels) {
+      EXPECT_EQ(batch.owners.at(part.owner - 1).command, "busy");
+      joined.request_count += part.request_count;
+      std::ranges::copy(part.requests, std::back_inserter(joined.requests));
+      std::ranges::copy(part.replies, std::back_inserter(joined.replies));
+      std::ranges::copy(part.trials, std::back_inserter(joined.trials));
+    }
+  }
+  EXPECT_GT(sent.size(), 1);
+  EXPECT_EQ(sent.back().owners.back().command, "idle");
+  EXPECT_TRUE(SameBatch({.channels = {channel}}, {.channels = {joined}}));
 }
 
 TEST(PieceWriter, CountsWhatDoesNotFitAsDropped) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 namespace ripplemap {
 namespace {
@@ -20,9 +21,6 @@ class ExpectedWidth {
  private:
   unsigned sixteenths_ = 0;
 };
-
-unsigned Zigzag(int distance) { return (2 * distance) ^ -static_cast<int>(distance < 0); }
-int Unzigzag(unsigned code) { return code % 2 == 0 ? code / 2 : -static_cast<int>(code / 2) - 1; }
 
 void PutAdaptive(const Column& column, BitWriter::Pen& out) {
   ExpectedWidth expected;
@@ -49,6 +47,16 @@ void GetAdaptive(BitReader& in, Column& column) {
 }
 
 }  // namespace
+
+Column Differences(Column column) {
+  std::adjacent_difference(column.begin(), column.end(), column.begin());
+  return column;
+}
+
+Column Sums(Column column) {
+  std::partial_sum(column.begin(), column.end(), column.begin());
+  return column;
+}
 
 void ColumnWriter::Put(const Column& column) {
   if (column.empty()) return;
@@ -88,6 +96,12 @@ Column ColumnReader::Get(size_t length) {
   const unsigned width = bits_.Get(kWidthBits);
   for (uint64_t& value : column) value = least + bits_.Get(width);
   return column;
+}
+
+size_t ColumnReader::GetCount(size_t limit) {
+  const uint64_t count = Get(1)[0];
+  if (count > limit) throw Error("a batch has a list of {} entries where {} is the most", count, limit);
+  return count;
 }
 
 }  // namespace ripplemap

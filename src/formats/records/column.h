@@ -11,6 +11,10 @@ namespace ripplemap {
 
 using Column = std::vector<uint64_t>;
 
+// Each value less the one before it, and the inverse. Both wrap.
+Column Differences(Column column);
+Column Sums(Column column);
+
 // Writes columns of numbers, each in the shorter of two codes: a fixed width above the column's minimum, or
 // an adaptive code that follows the size of the values before. A column's length is not written.
 class ColumnWriter {
@@ -27,6 +31,8 @@ class ColumnReader {
  public:
   explicit ColumnReader(std::string_view bytes) : bits_(bytes) {}
   Column Get(size_t length);
+  // Reads a column of one value, which may be at most `limit`.
+  size_t GetCount(size_t limit);
   // What follows the columns that have been read, and their padding.
   std::string_view Rest() const { return bits_.Rest(); }
 

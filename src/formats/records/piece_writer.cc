@@ -3,58 +3,142 @@
 #include <algorithm>
 #include <utility>
 
+#include "formats/records/channel_table.h"
 #include "formats/records/codec.h"
 
 namespace ripplemap {
+namespace {
 
-PieceWriter::PieceWriter(PieceId piece, Source source, Sink sink)
-    : batch_{.header = {.piece = std::move(piece), .source = source}}, sink_(std::move(sink)) {}
+// Upper bounds on encoded sizes. Each leaves room for a share of the header.
+constexpr size_t kRecordBytes = kMaxBatchBytes / kMaxBatchRecords;
+constexpr size_t kReplyTrialBytes = 2 * kRecordBytes;  // it may have a table to itself
+constexpr size_t kMessageBytes = 24;
+constexpr size_t kListenerBytes = 24;
+static_assert(kMaxBatchBytes / kMessageBytes <= kMaxBatchMessages);
+// The most messages in one part of a long channel. Such a part fits in a batch beside any owner.
+constexpr size_t kPartMessages = 16384;
+
+size_t BytesOf(const OwnerRecord& owner) {
+  return kRecordBytes + owner.unit.size() + owner.container.size() + owner.command.size() +
+         kListenerBytes * owner.listeners.size();
+}
+
+template <typename Item>
+std::vector<Item> PartOf(const std::vector<Item>& list, size_t part, size_t parts) {
+  return {list.begin() + list.size() * part / parts, list.begin() + list.size() * (part + 1) / parts};
+}
+
+// The first part counts the requests that were left out.
+std::vector<ChannelRecord> CutUp(ChannelRecord channel) {
+  const size_t count = (MessageCount(channel) + kPartMessages - 1) / kPartMessages;
+  const std::vector<Message> requests = std::exchange(channel.requests, {});
+  const std::vector<Message> replies = std::exchange(channel.replies, {});
+  const std::vector<Trial> trials = std::exchange(channel.trials, {});
+  std::vector<ChannelRecord> parts(count, channel);
+  for (size_t i = 0; i < count; ++i) {
+    parts[i].requests = PartOf(requests, i, count);
+    parts[i].replies = PartOf(replies, i, count);
+    parts[i].trials = PartOf(trials, i, count);
+    parts[i].request_count = parts[i].requests.size();
+  }
+  parts[0].request_count += channel.request_count - requests.size();
+  return parts;
+}
+
+}  // namespace
+
+PieceWriter::PieceWriter(PieceId piece, Source source, Sink sink, Sensor sensor)
+    : batch_{.header = {.piece = std::move(piece), .source = source, .sensor = sensor}},
+      sink_(std::move(sink)) {}
+
+void PieceWriter::SetOwners(std::vector<OwnerRecord> owners) {
+  owners_.resize(owners.size());
+  for (size_t i = 0; i < owners.size(); ++i) {
+    for (std::string* name : {&owners[i].unit, &owners[i].container, &owners[i].command}) {
+      name->resize(std::min(name->size(), kMaxOwnerNameBytes));
+    }
+    owners_[i].record = std::move(owners[i]);
+  }
+}
 
 void PieceWriter::Add(const FlowRecord& record) {
-  if (MakeRoom()) batch_.flows.push_back(record);
+  if (Reserve(kRecordBytes)) batch_.flows.push_back(record);
 }
 
 void PieceWriter::Add(const ReplyRecord& record) {
-  if (MakeRoom()) batch_.replies.push_back(record);
+  if (Reserve(kReplyTrialBytes)) batch_.replies.push_back(record);
 }
 
-void PieceWriter::Add(const CensusRecord& record) {
-  if (MakeRoom()) batch_.census.push_back(record);
+void PieceWriter::Add(CensusRecord record) {
+  if (Reserve(kRecordBytes, record.owner)) batch_.census.push_back(record);
+}
+
+void PieceWriter::Add(ChannelRecord channel) {
+  const auto add = [this](ChannelRecord& part) {
+    if (Reserve(kRecordBytes + kMessageBytes * MessageCount(part), part.owner)) {
+      batch_.channels.push_back(std::move(part));
+    }
+  };
+  if (MessageCount(channel) <= kPartMessages) return add(channel);
+  for (ChannelRecord& part : CutUp(std::move(channel))) add(part);
 }
 
 void PieceWriter::Add(FlowChannel channel) {
   for (std::span<const FlowChannel::Start> rest = channel.starts; !rest.empty();) {
-    channel.starts = rest.first(MakeRoom() ? std::min(rest.size(), kMaxBatchRecords - pending()) : 1);
-    rest = rest.subspan(channel.starts.size());
-    if (pending() == kMaxBatchRecords) continue;  // counted as dropped
-    channels_.push_back(channel);
-    channel_starts_ += channel.starts.size();
+    const bool has_room = Reserve(kRecordBytes);
+    const size_t more = has_room ? std::min(rest.size() - 1, (kMaxBatchBytes - reserved_) / kRecordBytes) : 0;
+    reserved_ += more * kRecordBytes;
+    channel.starts = rest.first(1 + more);
+    rest = rest.subspan(1 + more);
+    if (has_room) more_flows_.push_back(channel);
   }
 }
 
 void PieceWriter::Flush() {
   const bool index_is_the_seals = batch_.header.index + 1 == kMaxPieceBatches;
-  if (pending() == 0 || index_is_the_seals) return;
-  sink_(EncodeBatch(batch_, channels_));
+  if (reserved_ == 0 || index_is_the_seals) return;
+  sink_(EncodeBatch(batch_, more_flows_));
   ++batch_.header.index;
-  channels_.clear();
-  channel_starts_ = 0;
+  reserved_ = 0;
+  more_flows_.clear();
   batch_.flows.clear();
   batch_.replies.clear();
   batch_.census.clear();
+  batch_.owners.clear();
+  batch_.channels.clear();
 }
 
 void PieceWriter::Close(Seal seal) {
+  for (uint32_t place = 0; place < owners_.size(); ++place) {
+    uint32_t owner = place + 1;
+    if (owners_[place].batch == kMaxPieceBatches) Reserve(0, owner);
+  }
   seal.dropped += dropped_;
   batch_.header.seal = seal;
-  sink_(EncodeBatch(batch_, channels_));
+  sink_(EncodeBatch(batch_, more_flows_));
 }
 
-bool PieceWriter::MakeRoom() {
-  if (pending() == kMaxBatchRecords) Flush();
-  if (pending() < kMaxBatchRecords) return true;
-  ++dropped_;
-  return false;
+bool PieceWriter::Reserve(size_t bytes) {
+  if (reserved_ + bytes > kMaxBatchBytes) Flush();
+  const bool fits = reserved_ + bytes <= kMaxBatchBytes;
+  reserved_ += fits ? bytes : 0;
+  dropped_ += !fits;
+  return fits;
+}
+
+bool PieceWriter::Reserve(size_t bytes, uint32_t& owner) {
+  if (owner != 0 && owners_.at(owner - 1).record.listeners.size() > kMaxOwnerListeners) owner = 0;
+  if (owner == 0) return Reserve(bytes);
+  KnownOwner& known = owners_[owner - 1];
+  if (!Reserve(bytes + BytesOf(known.record))) return false;
+  if (std::exchange(known.batch, batch_.header.index) == batch_.header.index) {
+    reserved_ -= BytesOf(known.record);
+  } else {
+    batch_.owners.push_back(known.record);
+    known.number = batch_.owners.size();
+  }
+  owner = known.number;
+  return true;
 }
 
 }  // namespace ripplemap

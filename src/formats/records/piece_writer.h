@@ -13,12 +13,19 @@ class PieceWriter {
  public:
   using Sink = std::function<void(std::string batch)>;
 
-  PieceWriter(PieceId piece, Source source, Sink sink);
+  PieceWriter(PieceId piece, Source source, Sink sink, Sensor sensor = Sensor::kConnections);
+
+  // The `owner` of each later record is 1 + a place in this list, or 0. Each batch gets the owners that its
+  // records name, and the last ones get all the rest. A later call may add owners to the end of the list.
+  // Names are cut to their limit, and an owner with too many listeners becomes unknown.
+  void SetOwners(std::vector<OwnerRecord> owners);
 
   // Each sends a batch to the sink when it is full. Records past the piece's limit count as dropped.
   void Add(const FlowRecord& record);
   void Add(const ReplyRecord& record);
-  void Add(const CensusRecord& record);
+  void Add(CensusRecord record);
+  // It may have any number of messages.
+  void Add(ChannelRecord channel);
   // The channel's starts must stay where they are until the next Flush or Close.
   void Add(FlowChannel channel);
 
@@ -29,14 +36,21 @@ class PieceWriter {
   void Close(Seal seal);
 
  private:
-  size_t pending() const {
-    return channel_starts_ + batch_.flows.size() + batch_.replies.size() + batch_.census.size();
-  }
-  bool MakeRoom();
+  struct KnownOwner {
+    OwnerRecord record;
+    uint32_t batch = kMaxPieceBatches;  // the last that has it
+    uint32_t number = 0;                // in that batch
+  };
+
+  // Makes room for `bytes` and for `owner`, and changes that to its number in the batch. If there is none, it
+  // counts a drop and returns false.
+  bool Reserve(size_t bytes, uint32_t& owner);
+  bool Reserve(size_t bytes);
 
   Batch batch_;
-  std::vector<FlowChannel> channels_;
-  size_t channel_starts_ = 0;
+  std::vector<FlowChannel> more_flows_;
+  std::vector<KnownOwner> owners_;
+  size_t reserved_ = 0;  // the most bytes that the batch's records can take
   Sink sink_;
   uint32_t dropped_ = 0;
 };

@@ -2,49 +2,48 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "formats/records/batch.h"
+#include "formats/records/routes.h"
 
 namespace ripplemap {
 
-struct Row {
-  Endpoints ends;
-  uint64_t time = 0;  // differences wrap, so any value survives
-  uint32_t value = 0;
-  uint8_t tag = 0;
-  Coin coin;
-  RoundTrip round_trip;
-};
-
-// Rows as they are stored: grouped into channels by addresses, server port and tag, and sorted by time within
-// each.
+// Rows as they are stored: grouped by route, and sorted by time within each group.
 struct Table {
-  struct Channel {
-    Address client;
-    Address server;
-    uint16_t server_port = 0;
-    uint8_t tag = 0;
+  struct Group {
+    Route route;
     uint32_t first = 0;  // of its entries
     uint32_t size = 0;   // at least 1
   };
   struct Entry {
-    uint64_t time = 0;
+    uint64_t time = 0;  // differences wrap, so any value survives
     uint32_t value = 0;
+    uint32_t extra = 0;
     uint16_t client_port = 0;
     Coin coin;
-    RoundTrip round_trip;
   };
-  std::vector<Channel> channels;
+  std::vector<Group> groups;
   std::vector<Entry> entries;
+
+  std::span<const Entry> RowsOf(const Group& group) const {
+    return std::span(entries).subspan(group.first, group.size);
+  }
 };
 
-Table GroupByChannel(const std::vector<Row>& rows);
-std::string EncodeTable(const Table& table);
+struct Row {
+  Route route;
+  Table::Entry entry;
+};
 
-// Throws Error unless `bytes` hold a table of `count` rows.
-std::vector<Row> DecodeTable(std::string_view bytes, size_t count);
+Table GroupByRoute(const std::vector<Row>& rows);
+std::string EncodeTable(Table table);
+
+// Both throw Error unless `bytes` hold a table of `count` rows. The second reads only its start.
+Table DecodeTable(std::string_view bytes, size_t count, BatchFormat format);
+std::vector<Table::Group> DecodeGroups(std::string_view bytes, size_t count);
 
 }  // namespace ripplemap

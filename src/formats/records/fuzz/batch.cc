@@ -13,7 +13,7 @@ namespace {
 void Try(std::string_view bytes) {
   std::optional<Batch> batch;
   try {
-    DecodeReplies(bytes);
+    DecodeForAnalysis(bytes);
     batch = DecodeBatch(bytes);
   } catch (const Error&) {
     return;
@@ -28,12 +28,15 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace ripplemap;
   const std::string_view input(reinterpret_cast<const char*>(data), size);
   Try(input);
-  if (size == 0) return 0;
+  if (size < 2 || size > kMaxBatchBytes / 2) return 0;
   const uint32_t count = data[0];
-  const std::string table(input.substr(1));
-  const BatchHeader header = {.piece = {.span = 1, .host = "h"}};
-  Try(AssembleBatch(header, {.flows = count, .flow_table = table}));
-  Try(AssembleBatch(header, {.replies = count, .reply_table = table}));
-  Try(AssembleBatch(header, {.census = count, .census_table = table}));
+  const uint32_t messages = count == 0 ? 0 : data[1];
+  const std::string table(input.substr(2));
+  const BatchHeader header = {.piece = {.span = 1, .host = "h"}, .sensor = Sensor::kOwners};
+  Try(AssembleBatch(header, {.counts = {.flows = count}, .flow_table = table}));
+  Try(AssembleBatch(header, {.counts = {.replies = count}, .reply_tables = table}));
+  Try(AssembleBatch(header, {.counts = {.census = count}, .census_table = table}));
+  Try(AssembleBatch(header, {.counts = {.owners = count}, .owner_table = table}));
+  Try(AssembleBatch(header, {.counts = {.channels = count, .messages = messages}, .channel_table = table}));
   return 0;
 }

@@ -7,30 +7,50 @@
 namespace ripplemap {
 namespace {
 
-auto Fields(const Coin& coin) { return std::tuple(coin.odds, coin.hold_us, coin.marked); }
+auto Fields(const Coin& coin) { return std::tuple(coin.odds, coin.hold_us, coin.marked, coin.held_us); }
+auto Fields(const Message& message) { return std::tuple(message.at, message.name, message.connection); }
+auto Fields(const Trial& trial) { return std::tuple(trial.at, trial.name, Fields(trial.coin)); }
 auto Fields(const CensusRecord& entry) { return entry; }
 
 auto Fields(const FlowRecord& flow) {
   return std::tuple(flow.ends, flow.start, flow.duration_us, flow.direction, flow.kind, Fields(flow.coin),
-                    flow.round_trip.units);
+                    flow.refused);
 }
 
 auto Fields(const ReplyRecord& reply) {
-  return std::tuple(reply.ends, reply.start, reply.reply_after_us, Fields(reply.coin));
+  return std::tuple(reply.ends, reply.start, reply.reply_after_us, Fields(reply.coin), reply.name);
+}
+
+template <typename Item>
+auto EachOnesFields(const std::vector<Item>& list) {
+  std::vector<decltype(Fields(Item()))> fields;
+  for (const Item& item : list) fields.push_back(Fields(item));
+  return fields;
+}
+
+auto Fields(const ChannelRecord& channel) {
+  return std::tuple(channel.client, channel.server, channel.server_port, channel.inbound, channel.udp,
+                    channel.owner, channel.request_count, channel.recorded_until,
+                    EachOnesFields(channel.requests), EachOnesFields(channel.replies),
+                    EachOnesFields(channel.trials));
 }
 
 auto Fields(const BatchHeader& header) {
   const Seal seal = header.seal.value_or(Seal{});
   return std::tuple(header.piece, header.index, header.source, header.seal.has_value(), seal.dropped,
-                    seal.gap);
+                    seal.gap, header.sensor);
 }
 
 template <typename Record>
-bool SameRecords(std::vector<Record>& a, std::vector<Record>& b) {
-  const auto fields = [](const Record& record) { return Fields(record); };
-  std::ranges::sort(a, {}, fields);
-  std::ranges::sort(b, {}, fields);
-  return std::ranges::equal(a, b, {}, fields, fields);
+bool SameRecords(const std::vector<Record>& a, const std::vector<Record>& b) {
+  const auto sorted_fields = [](const std::vector<Record>& records) {
+    std::vector<decltype(Fields(records.front()))> fields;
+    fields.reserve(records.size());
+    for (const Record& record : records) fields.push_back(Fields(record));
+    std::sort(fields.begin(), fields.end());
+    return fields;
+  };
+  return sorted_fields(a) == sorted_fields(b);
 }
 
 }  // namespace
@@ -60,9 +80,10 @@ Batch SampleBatch(const BatchHeader& header, size_t flows) {
   return batch;
 }
 
-bool SameBatch(Batch a, Batch b) {
+bool SameBatch(const Batch& a, const Batch& b) {
   return Fields(a.header) == Fields(b.header) && SameRecords(a.flows, b.flows) &&
-         SameRecords(a.replies, b.replies) && SameRecords(a.census, b.census);
+         SameRecords(a.replies, b.replies) && SameRecords(a.census, b.census) && a.owners == b.owners &&
+         SameRecords(a.channels, b.channels);
 }
 
 }  // namespace ripplemap

@@ -11,6 +11,6 @@ namespace ripplemap {
 Batch SampleBatch(const BatchHeader& header, size_t flows = 20);
 
 // Whether the two have the same header and the same records, in any order.
-bool SameBatch(Batch a, Batch b);
+bool SameBatch(const Batch& a, const Batch& b);
 
 }  // namespace ripplemap

@@ -1,0 +1,23 @@
+// The table that stores channels, with their messages and trials.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "formats/records/batch.h"
+
+namespace ripplemap {
+
+// Its requests, replies and trials together.
+inline size_t MessageCount(const ChannelRecord& channel) {
+  return channel.requests.size() + channel.replies.size() + channel.trials.size();
+}
+
+std::string EncodeChannels(std::span<const ChannelRecord> channels);
+
+// Throws Error unless `bytes` hold `count` channels whose MessageCount adds up to `messages`.
+std::vector<ChannelRecord> DecodeChannels(std::string_view bytes, size_t count, size_t messages);
+
+}  // namespace ripplemap

@@ -1,0 +1,169 @@
+#include "formats/records/rows.h"
+
+#include "formats/records/table.h"
+#include "plumbing/base/error.h"
+
+namespace ripplemap {
+namespace {
+
+// Times are stored as offsets from this long before the span, so that ordinary clock errors leave them small.
+constexpr Micros kTimeMargin = kHour;
+
+uint64_t TimeOrigin(SpanId span) { return SpanStart(span) - kTimeMargin; }
+
+// A route's tag. `kind` is a flow's StartKind, or 1 for UDP in the census.
+struct Tag {
+  Direction direction = Direction::kOutbound;
+  uint8_t kind = 0;
+  bool refused = false;
+
+  uint8_t Pack() const { return static_cast<uint8_t>(direction) | kind << 2 | refused << 4; }
+
+  static Tag Unpack(uint8_t bits, uint8_t last_kind) {
+    const Tag tag = {.direction = static_cast<Direction>(bits & 3),
+                     .kind = static_cast<uint8_t>(bits >> 2 & 3),
+                     .refused = (bits >> 4 & 1) != 0};
+    if (tag.direction > Direction::kLocal || tag.kind > last_kind || tag.Pack() != bits) {
+      throw Error("a batch has a record of unknown kind");
+    }
+    return tag;
+  }
+};
+
+Tag FlowTag(const Route& route) {
+  return Tag::Unpack(route.tag, static_cast<uint8_t>(StartKind::kPooledRequest));
+}
+
+// Durations are stored plus one, which makes "still open" zero.
+uint32_t StoredDuration(uint32_t duration_us) { return duration_us + 1; }
+
+Route RouteOf(const auto& ends, Tag tag) {
+  return {.client = ends.client, .server = ends.server, .server_port = ends.server_port, .tag = tag.Pack()};
+}
+
+Endpoints EndsOf(const Route& route, const Table::Entry& row) {
+  return {.client = route.client,
+          .server = route.server,
+          .client_port = row.client_port,
+          .server_port = route.server_port};
+}
+
+CensusRecord CensusOf(const Route& route, Direction direction, uint32_t count) {
+  return {.client = route.client,
+          .server = route.server,
+          .server_port = route.server_port,
+          .direction = direction,
+          .count = count};
+}
+
+template <typename Record, typename ToRow>
+Table ToTable(std::span<const Record> records, ToRow to_row) {
+  std::vector<Row> rows;
+  rows.reserve(records.size());
+  for (const Record& record : records) rows.push_back(to_row(record));
+  return GroupByRoute(rows);
+}
+
+template <typename Record, typename FromRow>
+std::vector<Record> FromTable(const StoredRows& stored, FromRow from_row) {
+  const Table table = DecodeTable(stored.bytes, stored.count, stored.format);
+  std::vector<Record> records;
+  records.reserve(stored.count);
+  for (const Table::Group& group : table.groups) {
+    for (const Table::Entry& row : table.RowsOf(group)) records.push_back(from_row(group.route, row));
+  }
+  return records;
+}
+
+}  // namespace
+
+std::string EncodeFlows(std::span<const FlowRecord> flows, std::span<const FlowChannel> more, SpanId span) {
+  const uint64_t origin = TimeOrigin(span);
+  Table table = ToTable(flows, [&](const FlowRecord& flow) -> Row {
+    const Tag tag = {
+        .direction = flow.direction, .kind = static_cast<uint8_t>(flow.kind), .refused = flow.refused};
+    return {RouteOf(flow.ends, tag),
+            {.time = flow.start - origin,
+             .value = StoredDuration(flow.duration_us),
+             .client_port = flow.ends.client_port,
+             .coin = flow.coin}};
+  });
+  uint32_t next = table.entries.size();
+  size_t count = next;
+  for (const FlowChannel& channel : more) count += channel.starts.size();
+  table.entries.resize(count);
+  for (const FlowChannel& channel : more) {
+    table.groups.push_back({.route = RouteOf(channel, {.direction = channel.direction}),
+                            .first = next,
+                            .size = static_cast<uint32_t>(channel.starts.size())});
+    for (const FlowChannel::Start& start : channel.starts) {
+      table.entries[next++] = {.time = start.time - origin,
+                               .value = StoredDuration(start.duration_us),
+                               .client_port = start.client_port};
+    }
+  }
+  return EncodeTable(std::move(table));
+}
+
+std::vector<FlowRecord> DecodeFlows(const StoredRows& table) {
+  return FromTable<FlowRecord>(table, [&](const Route& route, const Table::Entry& row) -> FlowRecord {
+    const Tag tag = FlowTag(route);
+    return {.ends = EndsOf(route, row),
+            .start = static_cast<Micros>(row.time + TimeOrigin(table.span)),
+            .duration_us = row.value - 1,
+            .direction = tag.direction,
+            .kind = StartKind{tag.kind},
+            .coin = row.coin,
+            .refused = tag.refused};
+  });
+}
+
+std::vector<CensusRecord> CountFlows(const StoredRows& table) {
+  std::vector<CensusRecord> counts;
+  for (const Table::Group& group : DecodeGroups(table.bytes, table.count)) {
+    const Tag tag = FlowTag(group.route);
+    if (tag.refused || StartKind{tag.kind} != StartKind::kConnection) continue;
+    counts.push_back(CensusOf(group.route, tag.direction, group.size));
+  }
+  return counts;
+}
+
+std::string EncodeReplyTrials(std::span<const ReplyRecord> replies, SpanId span) {
+  return EncodeTable(ToTable(replies, [&](const ReplyRecord& reply) -> Row {
+    return {RouteOf(reply.ends, {}),
+            {.time = reply.start - TimeOrigin(span),
+             .value = reply.reply_after_us,
+             .extra = reply.name,
+             .client_port = reply.ends.client_port,
+             .coin = reply.coin}};
+  }));
+}
+
+std::vector<ReplyRecord> DecodeReplyTrials(const StoredRows& table) {
+  return FromTable<ReplyRecord>(table, [&](const Route& route, const Table::Entry& row) -> ReplyRecord {
+    return {.ends = EndsOf(route, row),
+            .start = static_cast<Micros>(row.time + TimeOrigin(table.span)),
+            .reply_after_us = row.value,
+            .coin = row.coin,
+            .name = row.extra};
+  });
+}
+
+std::string EncodeCensus(std::span<const CensusRecord> census) {
+  return EncodeTable(ToTable(census, [](const CensusRecord& entry) -> Row {
+    return {RouteOf(entry, {.direction = entry.direction, .kind = entry.udp}),
+            {.value = entry.count, .extra = entry.owner}};
+  }));
+}
+
+std::vector<CensusRecord> DecodeCensus(const StoredRows& table) {
+  return FromTable<CensusRecord>(table, [](const Route& route, const Table::Entry& row) {
+    const Tag tag = Tag::Unpack(route.tag, 1);
+    CensusRecord entry = CensusOf(route, tag.direction, row.value);
+    entry.udp = tag.kind != 0;
+    entry.owner = row.extra;
+    return entry;
+  });
+}
+
+}  // namespace ripplemap
