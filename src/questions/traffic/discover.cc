@@ -31,7 +31,7 @@ class Drafter {
 
   void AddListener(const Address& address, uint16_t port) {
     const std::string host = AddAddress(address);
-    if (known_.FindService(known_.FindHost(host), port) == kNoService) listeners_[port].insert(host);
+    if (known_.FindService(known_.FindHost(host), {.port = port}) == kNoService) listeners_[port].insert(host);
   }
 
   pb::Catalog Finish() {
