@@ -148,6 +148,8 @@ struct BatchHeader {
   Source source = Source::kAgent;
   std::optional<Seal> seal;
   Sensor sensor = Sensor::kConnections;
+  // The record clock's reading at the start of the span, less SpanStart(). It turns a flow's start into an Offset.
+  Micros clock_error = 0;
   BatchFormat format = BatchFormat::kRmb2;  // in which it was read; only the newest is written
 };
 

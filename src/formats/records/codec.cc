@@ -123,6 +123,7 @@ Head ReadHead(std::string_view bytes) {
     head.census_table_bytes = prefix.bytes - prefix.head_bytes - head.flow_table_bytes;
   } else {
     summary.header.sensor = static_cast<Sensor>(in.Get(4));
+    summary.header.clock_error = static_cast<Micros>(in.GetNumber());
     for (uint32_t* count : {&summary.owners, &summary.channels}) *count = in.Get(16);
     summary.messages = in.Get(20);
     head.census_table_bytes = in.GetNumber();
@@ -237,6 +238,7 @@ std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& recor
   for (const uint32_t count : {counts.flows, counts.replies, counts.census}) fields.Put(count, 16);
   fields.PutNumber(records.flow_table.size());
   fields.Put(static_cast<uint8_t>(header.sensor), 4);
+  fields.PutNumber(header.clock_error);
   for (const uint32_t count : {counts.owners, counts.channels}) fields.Put(count, 16);
   fields.Put(counts.messages, 20);
   fields.PutNumber(records.census_table.size());

@@ -22,6 +22,7 @@ class WildRecords {
   Batch Make(size_t count) {
     Batch batch{.header = kHeader};
     batch.header.sensor = Sensor::kOwners;
+    batch.header.clock_error = Any<Micros>();
     for (size_t i = 0; i < count; ++i) {
       const auto direction = static_cast<Direction>(random_() % 3);
       const Endpoints ends = {AnyAddress(), AnyAddress(), Any<uint16_t>(), Any<uint16_t>()};

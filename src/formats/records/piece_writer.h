@@ -15,6 +15,9 @@ class PieceWriter {
 
   PieceWriter(PieceId piece, Source source, Sink sink, Sensor sensor = Sensor::kConnections);
 
+  // For the header of each later batch.
+  void SetClockError(Micros error) { batch_.header.clock_error = error; }
+
   // The `owner` of each later record is 1 + a place in this list, or 0. Each batch gets the owners that its
   // records name, and the last ones get all the rest. A later call may add owners to the end of the list.
   // Names are cut to their limit, and an owner with too many listeners becomes unknown.

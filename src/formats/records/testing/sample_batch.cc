@@ -38,7 +38,7 @@ auto Fields(const ChannelRecord& channel) {
 auto Fields(const BatchHeader& header) {
   const Seal seal = header.seal.value_or(Seal{});
   return std::tuple(header.piece, header.index, header.source, header.seal.has_value(), seal.dropped,
-                    seal.gap, header.sensor);
+                    seal.gap, header.sensor, header.clock_error);
 }
 
 template <typename Record>
