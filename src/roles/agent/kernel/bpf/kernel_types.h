@@ -1,0 +1,143 @@
+// The few fields of the kernel's own structures that the programs read. libbpf finds their offsets in the
+// running kernel's BTF, so neither their order nor what is left out matters.
+#pragma once
+
+#include <linux/in6.h>
+
+#include "roles/agent/kernel/bpf/maps.h"
+// clang-format off: libbpf's headers need the kernel's types first.
+#include <bpf/bpf_core_read.h>
+// clang-format on
+
+#pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
+
+struct net {
+  uint64_t net_cookie;
+};
+
+typedef struct {
+  struct net* net;
+} possible_net_t;
+
+struct net_device {
+  possible_net_t nd_net;
+};
+
+struct sock_common {
+  uint32_t skc_rcv_saddr;
+  uint16_t skc_dport;
+  uint16_t skc_num;
+  uint16_t skc_family;
+  uint8_t skc_state;
+  possible_net_t skc_net;
+  struct in6_addr skc_v6_rcv_saddr;
+};
+
+struct sock {
+  struct sock_common __sk_common;
+  struct socket* sk_socket;
+  uint32_t sk_max_ack_backlog;
+  uint16_t sk_protocol;
+  uint16_t sk_type;
+  uint8_t sk_userlocks;
+};
+
+struct socket {
+  struct file* file;
+  struct sock* sk;
+};
+
+struct sk_buff {
+  struct sock* sk;
+  struct net_device* dev;
+  unsigned long _nfct;
+};
+
+struct inode {
+  unsigned long i_ino;
+};
+
+struct file {
+  struct inode* f_inode;
+  void* private_data;
+};
+
+struct fdtable {
+  unsigned int max_fds;
+  struct file** fd;
+};
+
+struct files_struct {
+  struct fdtable* fdt;
+  unsigned int next_fd;
+};
+
+struct kernfs_node {
+  const char* name;
+  uint64_t id;
+};
+
+struct cgroup_subsys_state {
+  struct cgroup* cgroup;
+  struct cgroup_subsys_state* parent;
+};
+
+struct cgroup {
+  struct cgroup_subsys_state self;
+  struct kernfs_node* kn;
+};
+
+struct css_set {
+  struct cgroup* dfl_cgrp;
+};
+
+struct new_utsname {
+  char nodename[65];
+};
+
+struct uts_namespace {
+  struct new_utsname name;
+};
+
+struct nsproxy {
+  struct uts_namespace* uts_ns;
+};
+
+struct mm_struct {
+  struct file* exe_file;
+};
+
+enum pid_type { PIDTYPE_SID = 3 };
+
+struct signal_struct {
+  struct pid* pids[4];
+};
+
+struct task_struct {
+  struct task_struct* group_leader;
+  struct task_struct* real_parent;
+  struct files_struct* files;
+  struct css_set* cgroups;
+  struct nsproxy* nsproxy;
+  struct mm_struct* mm;
+  struct signal_struct* signal;
+  uint64_t start_time;
+  uint64_t self_exec_id;
+  uint64_t parent_exec_id;
+  char comm[16];
+};
+
+// The register with a system call's first argument.
+struct pt_regs___x86 {
+  unsigned long di;
+};
+struct pt_regs___arm64 {
+  uint64_t orig_x0;
+};
+
+#pragma clang attribute pop
+
+enum { kFamilyV4 = 2, kFamilyV6 = 10, kStreamSocket = 1, kDatagramSocket = 2, kBoundToChosenPort = 8 };
+
+// The packet as the kernel has it.
+RIPPLE_INLINE const struct sk_buff* KernelPacket(struct __sk_buff* skb) { return (const struct sk_buff*)skb; }

@@ -1,0 +1,78 @@
+// What the programs that find owners and the agent's process both see.
+#pragma once
+
+#include "roles/agent/kernel/bpf/shared.h"
+
+enum {
+  kMaxSenders = 8192,
+  kMaxOwnerIds = 32768,
+  kMaxUdpServers = 1024,
+  kSightingRingBytes = 512 << 10,
+  kLineageLength = 8,
+  kCgroupDepth = 4,
+  kNameBytes = 96,
+  kCommandBytes = 16,
+  kFilesInPage = 256,
+};
+
+struct OwnerSocket {
+  struct WireAddress address;  // all zero for every address
+  uint16_t port;
+  uint8_t udp;
+  uint8_t padding;
+};
+
+// One process, while it runs one program in one cgroup. Unlike a PID, it is never reused.
+struct ProcessId {
+  uint64_t task;  // the kernel's address of its main thread
+  uint64_t started_ns;
+  uint64_t execs;  // counts on from its parent's
+  uint64_t cgroup;
+};
+
+struct ProcessFacts {
+  struct ProcessId id;
+  uint64_t execs_at_fork;
+  uint64_t session;
+  uint64_t executable;  // its inode's number
+  char command[kCommandBytes];
+};
+
+// What an owner ID stands for.
+struct Sender {
+  struct ProcessId process;
+  uint64_t network;  // the cookie of its socket's network namespace
+  // The sender as the packet names it. A call has no port here, and an address only in a container.
+  struct OwnerSocket wire;
+  uint16_t socket_port;  // differs from wire.port if the host redirects that port
+  uint16_t in_container;
+};
+
+// Reports a sender's first packet.
+struct Sighting {
+  uint64_t time_ns;
+  uint64_t owner;
+  struct Sender sender;
+  struct ProcessFacts lineage[kLineageLength];  // the sender, its parent, and so on; then zeros
+  char cgroups[kCgroupDepth][kNameBytes];       // its cgroup's name, that one's parent's, and so on
+  char hostname[kNameBytes];
+};
+
+struct HeldSocket {
+  struct OwnerSocket socket;
+  uint32_t asked;  // for UDP: whether a flow has begun with a datagram to it
+};
+
+// A question to the program `inspect_process` about a page of a process's open files, and its answer.
+struct Inspection {
+  struct ProcessId process;
+  uint64_t network;
+  uint32_t first_file;
+
+  uint32_t running;
+  uint32_t file_count;
+  uint32_t socket_count;
+  uint64_t asker;  // the task of the process that asks
+  char command[kCommandBytes];
+  struct HeldSocket sockets[kFilesInPage];  // TCP listeners, and UDP sockets that could be
+};

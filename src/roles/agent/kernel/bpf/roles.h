@@ -1,0 +1,129 @@
+// Tells a flow's client from its server by their sockets, for flows whose start was not seen.
+#pragma once
+
+#include "roles/agent/kernel/bpf/kernel_types.h"
+#include "roles/agent/kernel/bpf/owner_types.h"
+#include "roles/agent/kernel/bpf/packet.h"
+
+enum Role { kRoleNone, kRoleClient, kRoleServer };
+
+// Replies to requests that came before the programs were attached have left by then.
+enum { kFirstRepliesNs = 1000000000 };
+
+struct UdpServer {
+  uint64_t network;
+  uint64_t port;
+};
+
+// The ports at which a flow has begun.
+DEFINE_MAP(udp_servers, BPF_MAP_TYPE_LRU_HASH, 0, kMaxUdpServers, struct UdpServer, bool);
+// For each interface that leads to a container, the ID of its network namespace.
+DEFINE_HASH(container_links, kMaxInterfaces, uint32_t, uint32_t);
+uint64_t first_datagram_ns;
+
+RIPPLE_INLINE uint64_t NetworkOf(const struct sock* sk) {
+  return BPF_CORE_READ(sk, __sk_common.skc_net.net, net_cookie);
+}
+
+RIPPLE_INLINE struct UdpServer AsUdpServer(const struct sock* sk) {
+  const struct UdpServer server = {NetworkOf(sk), BPF_CORE_READ(sk, __sk_common.skc_num)};
+  return server;
+}
+
+RIPPLE_INLINE bool IsUdpServer(const struct sock* sk) {
+  const struct UdpServer server = AsUdpServer(sk);
+  return bpf_map_lookup_elem(&udp_servers, &server) != 0;
+}
+
+// Whether a UDP socket has a port of its program's choice, and takes datagrams from anyone.
+RIPPLE_INLINE bool IsOpenToAll(const struct sock* sk) {
+  return (BPF_CORE_READ(sk, sk_userlocks) & kBoundToChosenPort) && !BPF_CORE_READ(sk, __sk_common.skc_dport);
+}
+
+// An accepted socket is a copy of its listener, and keeps that one's backlog.
+RIPPLE_INLINE bool WasAccepted(const struct sock* sk) { return BPF_CORE_READ(sk, sk_max_ack_backlog) != 0; }
+
+// One end of a packet.
+struct End {
+  const struct WireAddress* address;
+  uint16_t port;
+};
+
+// The socket that would get a packet, or null. It is only safe for BPF_CORE_READ.
+RIPPLE_INLINE const struct sock* FindSocket(struct __sk_buff* skb, struct End from, struct End to, bool udp,
+                                            bool in_container) {
+  const uint32_t ifindex = skb->ifindex;
+  const uint32_t* container = in_container ? bpf_map_lookup_elem(&container_links, &ifindex) : 0;
+  const uint64_t network = container ? *container : BPF_F_CURRENT_NETNS;
+  struct bpf_sock_tuple key = {0};
+  uint32_t bytes = sizeof key.ipv4;
+  if (skb->protocol == bpf_htons(ETH_P_IP)) {
+    key.ipv4.saddr = from.address->words[3];
+    key.ipv4.daddr = to.address->words[3];
+    key.ipv4.sport = bpf_htons(from.port);
+    key.ipv4.dport = bpf_htons(to.port);
+  } else {
+    bytes = sizeof key.ipv6;
+    __builtin_memcpy(key.ipv6.saddr, from.address, sizeof *from.address);
+    __builtin_memcpy(key.ipv6.daddr, to.address, sizeof *to.address);
+    key.ipv6.sport = bpf_htons(from.port);
+    key.ipv6.dport = bpf_htons(to.port);
+  }
+  struct bpf_sock* found =
+      udp ? bpf_sk_lookup_udp(skb, &key, bytes, network, 0) : bpf_sk_lookup_tcp(skb, &key, bytes, network, 0);
+  if (!found) return 0;
+  // The verifier allows no arithmetic on `found` itself.
+  const struct bpf_sock* copy = found;
+  const struct sock* sk = 0;
+  bpf_probe_read_kernel(&sk, sizeof sk, &copy);
+  bpf_sk_release(found);
+  return sk;
+}
+
+RIPPLE_INLINE enum Role RoleOfTcp(struct __sk_buff* skb, const struct sock* sk, struct End local,
+                                  bool in_container) {
+  const uint8_t state = BPF_CORE_READ(sk, __sk_common.skc_state);
+  if (state == BPF_TCP_NEW_SYN_RECV) return kRoleServer;
+  if (state == BPF_TCP_LISTEN || state == BPF_TCP_TIME_WAIT || state == BPF_TCP_CLOSE) return kRoleNone;
+  if (WasAccepted(sk)) return kRoleServer;
+  // A listener's backlog can be zero. No connection comes from port 0, so this finds only a listener.
+  const struct End nobody = {local.address, 0};
+  return FindSocket(skb, nobody, local, false, in_container) ? kRoleServer : kRoleClient;
+}
+
+RIPPLE_INLINE bool IsInContainer(struct __sk_buff* skb, const struct sock* sk) {
+  return BPF_CORE_READ(sk, __sk_common.skc_net.net) != BPF_CORE_READ(KernelPacket(skb), dev, nd_net.net);
+}
+
+// For a packet that leaves a socket of this host or of one of its containers. `sent->client` is the sender.
+__noinline int RoleOfSender(struct __sk_buff* skb, const struct Tuple* sent, bool udp) {
+  const struct sock* sk = BPF_CORE_READ(KernelPacket(skb), sk);
+  if (!sk || !sent) return kRoleNone;
+  if (!udp) {
+    const struct End local = {&sent->client, sent->client_port};
+    return RoleOfTcp(skb, sk, local, IsInContainer(skb, sk));
+  }
+  const uint64_t now = bpf_ktime_get_ns();
+  if (first_datagram_ns == 0) first_datagram_ns = now;
+  if (!IsOpenToAll(sk)) return kRoleClient;
+  // The request was for a port that the host redirects, so it seemed to be for no socket.
+  if (BPF_CORE_READ(sk, __sk_common.skc_num) != sent->client_port) return kRoleServer;
+  // Resolvers and peers call from such sockets too, so whoever speaks first is the client.
+  return now < first_datagram_ns + kFirstRepliesNs ? kRoleNone : kRoleClient;
+}
+
+// For a packet that comes to this host, or that goes into one of its containers. `sent->server` is the
+// receiver. Gives kRoleNone if no socket there would take the packet, or only a TCP listener.
+__noinline int RoleOfReceiver(struct __sk_buff* skb, const struct Tuple* sent, bool udp, bool in_container) {
+  if (!sent) return kRoleNone;
+  const struct End remote = {&sent->client, sent->client_port};
+  const struct End local = {&sent->server, sent->server_port};
+  const struct sock* sk = FindSocket(skb, remote, local, udp, in_container);
+  if (!sk) return kRoleNone;
+  if (!udp) return RoleOfTcp(skb, sk, local, in_container);
+  if (!IsOpenToAll(sk)) return kRoleClient;
+  const struct UdpServer server = AsUdpServer(sk);
+  const bool yes = true;
+  if (!bpf_map_lookup_elem(&udp_servers, &server)) bpf_map_update_elem(&udp_servers, &server, &yes, BPF_ANY);
+  return kRoleServer;
+}

@@ -1,0 +1,54 @@
+#include "roles/agent/owners/names.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+namespace ripplemap {
+namespace {
+
+constexpr size_t kContainerIdLength = 64;
+constexpr size_t kShortIdLength = 12;
+
+// Docker, containerd, CRI-O and Podman all put the ID in the cgroup's name.
+std::string ContainerIdIn(const std::string& cgroup) {
+  const std::vector<std::string> words = absl::StrSplit(cgroup, absl::ByAnyChar("-.:"));
+  for (const std::string& word : words) {
+    if (word.size() == kContainerIdLength && std::ranges::all_of(word, absl::ascii_isxdigit)) {
+      return word.substr(0, kShortIdLength);
+    }
+  }
+  return "";
+}
+
+// A login's unit says nothing of the programs in it.
+bool IsLogin(const std::string& cgroup) {
+  return cgroup.starts_with("session-") || cgroup.starts_with("user@");
+}
+
+}  // namespace
+
+Place PlaceOf(std::span<const std::string> cgroups, std::string_view hostname) {
+  Place place{.container = std::string(hostname)};
+  for (const std::string& cgroup : cgroups) {
+    if (IsLogin(cgroup)) break;
+    if (const std::string id = ContainerIdIn(cgroup); !id.empty()) {
+      if (place.container.empty()) place.container = id;
+      break;
+    }
+    if (cgroup.ends_with(".service") || cgroup.ends_with(".scope")) {
+      place.unit = cgroup;
+      break;
+    }
+  }
+  return place;
+}
+
+std::string ReadName(std::span<const char> bytes) {
+  std::string name(bytes.begin(), std::ranges::find(bytes, '\0'));
+  std::ranges::replace_if(name, std::not_fn(absl::ascii_isprint), '?');
+  return name;
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,23 @@
+// The names by which a catalog can know a program that has no port.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace ripplemap {
+
+struct Place {
+  std::string unit;
+  std::string container;
+};
+
+// `cgroups` names a process's cgroup, then that one's parent, and so on. `hostname` is the process's, if it
+// differs from the host's, and else empty.
+Place PlaceOf(std::span<const std::string> cgroups, std::string_view hostname);
+
+// A name from the kernel, up to its first NUL. The kernel cuts names anywhere, so all but printable ASCII
+// becomes '?'.
+std::string ReadName(std::span<const char> bytes);
+
+}  // namespace ripplemap

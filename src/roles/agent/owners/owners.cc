@@ -1,0 +1,242 @@
+#include "roles/agent/owners/owners.h"
+
+#include <bpf/libbpf.h>
+#include <sys/utsname.h>
+
+#include <algorithm>
+
+#include "plumbing/base/kernel_clocks.h"
+#include "roles/agent/kernel/wire_address.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr Micros kFresh = kSecond / 2;
+// How long after a process's end its records can still be waiting for their seal, with a span to spare.
+constexpr Micros kMemory = 3 * kSpanLength + kSealGrace;
+
+constexpr size_t kMaxContainerAddresses = 8;
+
+template <typename View>
+View MapOf(const bpf_object* programs, const char* name) {
+  return {bpf_object__find_map_fd_by_name(programs, name), name};
+}
+
+Place PlaceIn(const Sighting& sighting) {
+  std::vector<std::string> cgroups;
+  for (const auto& name : sighting.cgroups) cgroups.push_back(ReadName(name));
+  utsname host{};
+  uname(&host);
+  const std::string hostname = ReadName(sighting.hostname);
+  return PlaceOf(cgroups, hostname == ReadName(host.nodename) ? "" : hostname);
+}
+
+std::vector<ListenerRecord> SocketsOf(const pb::InstancePlan& instance) {
+  std::vector<ListenerRecord> sockets;
+  for (const pb::InstancePlan::Socket& socket : instance.listeners()) {
+    for (const bool udp : {false, true}) {
+      if (socket.protocol() == (udp ? pb::Catalog::Listener::TCP : pb::Catalog::Listener::UDP)) continue;
+      sockets.push_back({.address = Address::Parse(socket.address()).value_or(Address{}),
+                         .port = static_cast<uint16_t>(socket.port()),
+                         .udp = udp});
+    }
+  }
+  return sockets;
+}
+
+}  // namespace
+
+Owners::Owners(const bpf_object* programs)
+    : inspector_(programs),
+      tree_([this](const ProcessId& id, uint64_t network) { return inspector_.Inspect(id, network); }),
+      owner_ports_(MapOf<decltype(owner_ports_)>(programs, "owner_ports")),
+      local_addresses_(MapOf<decltype(local_addresses_)>(programs, "local_addresses")),
+      sightings_(nullptr, ring_buffer__free) {
+  const auto add = [](void* owners, void* sighting, size_t /*bytes*/) {
+    static_cast<Owners*>(owners)->Add(*static_cast<const Sighting*>(sighting));
+    return 0;
+  };
+  sightings_.reset(
+      ring_buffer__new(bpf_object__find_map_fd_by_name(programs, "sightings"), add, this, nullptr));
+  if (!sightings_) CheckSystem(-1, "mapping the BPF map `sightings`");
+}
+
+void Owners::Poll() {
+  ring_buffer__consume(sightings_.get());
+  const Micros now = MonotonicNow();
+  if (now < pruned_at_ + kSpanLength) return;
+  pruned_at_ = now;
+  ResolveAllIfOlderThan(kSpanLength);
+  Forget(now);
+}
+
+void Owners::SetPlan(const pb::HostPlan& plan) {
+  std::vector<std::vector<ListenerRecord>> instances;
+  std::set<uint16_t> udp_ports;
+  for (const pb::InstancePlan& instance : plan.instances()) {
+    for (const ListenerRecord& socket : instances.emplace_back(SocketsOf(instance))) {
+      if (socket.udp) udp_ports.insert(socket.port);
+    }
+  }
+  if (instances == instances_) return;
+  instances_ = std::move(instances);
+  inspector_.set_udp_ports(std::move(udp_ports));
+  ResolveAllIfOlderThan(0);
+}
+
+void Owners::Add(const Sighting& sighting) {
+  if (entries_.size() >= kMaxOwnerIds) return;
+  const Sender& sender = sighting.sender;
+  const ListenerRecord wire = FromWire(sender.wire);
+  std::optional<ListenerRecord> answered;
+  if (wire.port != 0) {
+    answered = {.address = wire.address, .port = sender.socket_port, .udp = wire.udp};
+    if (*answered != wire) redirects_.emplace(*answered, wire);
+  }
+  if (sender.in_container != 0) {
+    std::set<Address>& addresses = container_addresses_[sender.network];
+    if (addresses.size() < kMaxContainerAddresses) addresses.insert(wire.address);
+  }
+  const auto seen = static_cast<Micros>(sighting.time_ns / kNanosPerMicro);
+  Entry& entry =
+      entries_[sighting.owner] = {.sender = sender,
+                                  .process = tree_.Add(sighting.lineage, sender.network, answered, seen),
+                                  .place = PlaceIn(sighting)};
+  Resolve(sighting.owner, entry, seen);
+}
+
+void Owners::Resolve(uint32_t id, Entry& entry, Micros now) {
+  entry.owner = nullptr;
+  if (const auto owner = tree_.OwnerOf(entry.process, now)) {
+    entry.owner = &*records_
+                        .insert({.unit = entry.place.unit,
+                                 .container = entry.place.container,
+                                 .command = owner->command,
+                                 .listeners = AsNamedOnHost(owner->listeners, entry.sender)})
+                        .first;
+    const bool lately = ProcessTree::LastAlive(entry.process) > now - 2 * kSpanLength - kSealGrace;
+    if (lately && !entry.owner->listeners.empty() && servers_.insert(entry.owner).second)
+      server_cache_.clear();
+  }
+  const std::optional<ListenerRecord> instance =
+      entry.owner != nullptr ? InstanceOf(*entry.owner) : std::nullopt;
+  if (instance == entry.instance) return;
+  entry.instance = instance;
+  if (instance) {
+    owner_ports_.Set(id, ToWire(*instance));
+  } else {
+    owner_ports_.Erase(id);
+  }
+}
+
+void Owners::ResolveAllIfOlderThan(Micros age) {
+  const Micros now = MonotonicNow();
+  if (now < resolved_at_ + age) return;
+  resolved_at_ = now;
+  servers_.clear();
+  server_cache_.clear();
+  for (auto& [id, entry] : entries_) Resolve(id, entry, now);
+}
+
+void Owners::Forget(Micros now) {
+  std::set<const OwnerRecord*> used = servers_;
+  std::set<uint64_t> networks;
+  std::set<ListenerRecord> answering;
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const auto current = next++;
+    const auto& [id, entry] = *current;
+    if (ProcessTree::HasEnded(entry.process) &&
+        std::max(ProcessTree::LastAlive(entry.process), entry.last_asked) < now - kMemory) {
+      if (entry.instance) owner_ports_.Erase(id);
+      entries_.erase(current);
+      continue;
+    }
+    used.insert(entry.owner);
+    networks.insert(entry.sender.network);
+    answering.insert(FromWire(entry.sender.wire));
+  }
+  server_cache_.clear();
+  std::erase_if(records_, [&](const OwnerRecord& record) { return !used.contains(&record); });
+  std::erase_if(container_addresses_, [&](const auto& entry) { return !networks.contains(entry.first); });
+  std::erase_if(redirects_, [&](const auto& redirect) { return !answering.contains(redirect.second); });
+  tree_.Prune();
+}
+
+std::vector<ListenerRecord> Owners::AsNamedOnHost(const Listeners& listeners, const Sender& sender) const {
+  Listeners named;
+  for (ListenerRecord listener : listeners) {
+    if (sender.in_container == 0) {
+      named.insert(listener);
+    } else if (listener.address == Address{}) {
+      for (const Address& address : container_addresses_.at(sender.network)) {
+        listener.address = address;
+        named.insert(listener);
+      }
+    } else if (!listener.address.IsLoopback()) {
+      named.insert(listener);
+    }
+  }
+  OwnerRecord own{.listeners = {named.begin(), named.end()}};
+  for (const auto& [socket, alias] : redirects_) {
+    if (Takes(own, socket)) named.insert(alias);
+  }
+  return {named.begin(), named.end()};
+}
+
+// "Every address" means the host's, not its containers'.
+bool Owners::Takes(const OwnerRecord& owner, const ListenerRecord& socket) const {
+  return std::ranges::any_of(owner.listeners, [&](const ListenerRecord& listener) {
+    return listener == socket ||
+           (Covers(listener, socket) &&
+            (socket.address.IsLoopback() || local_addresses_.Find(ToWire(socket.address))));
+  });
+}
+
+std::optional<ListenerRecord> Owners::InstanceOf(const OwnerRecord& owner) const {
+  std::optional<ListenerRecord> only;
+  for (const std::vector<ListenerRecord>& sockets : instances_) {
+    const auto socket =
+        std::ranges::find_if(sockets, [&](const ListenerRecord& one) { return Takes(owner, one); });
+    if (socket == sockets.end()) continue;
+    if (only) return std::nullopt;
+    only = *socket;
+  }
+  return only;
+}
+
+const OwnerRecord* Owners::Caller(uint32_t id) {
+  ResolveAllIfOlderThan(kFresh);
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return nullptr;
+  found->second.last_asked = resolved_at_;
+  return found->second.owner;
+}
+
+const OwnerRecord* Owners::Server(const Address& address, uint16_t port, bool udp) {
+  ResolveAllIfOlderThan(kFresh);
+  const ListenerRecord socket{.address = address, .port = port, .udp = udp};
+  const auto [cached, added] = server_cache_.try_emplace(socket);
+  if (!added) return cached->second;
+
+  // As in the kernel, a listener on the very address wins over one on every address.
+  std::set<OwnerRecord> exact;
+  std::set<OwnerRecord> others;
+  for (const OwnerRecord* owner : servers_) {
+    if (Takes(*owner, socket))
+      (std::ranges::binary_search(owner->listeners, socket) ? exact : others).insert(*owner);
+  }
+  const std::set<OwnerRecord>& takers = exact.empty() ? others : exact;
+  if (takers.empty()) return nullptr;
+  OwnerRecord all = *takers.begin();
+  Listeners listeners;
+  for (const OwnerRecord& owner : takers) listeners.insert(owner.listeners.begin(), owner.listeners.end());
+  all.listeners.assign(listeners.begin(), listeners.end());
+  return cached->second = &*records_.insert(std::move(all)).first;
+}
+
+bool Owners::IsAgent(uint32_t id) const {
+  const auto found = entries_.find(id);
+  return found != entries_.end() && inspector_.IsSelf(found->second.sender.process);
+}
+
+}  // namespace ripplemap

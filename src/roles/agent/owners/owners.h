@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "formats/records/batch.h"
+#include "proto/plan.pb.h"
+#include "roles/agent/kernel/bpf_map.h"
+#include "roles/agent/owners/inspector.h"
+#include "roles/agent/owners/names.h"
+#include "roles/agent/owners/process_tree.h"
+
+struct ring_buffer;
+
+namespace ripplemap {
+
+// Turns the IDs that OwnerOfSender() gives in the kernel into owners. Many IDs may have one owner. Ask as
+// late as you can, at a span's seal: a process's owner gets clearer while it runs.
+//
+// Equal records are the same object, which lasts until the next Poll(). Not thread-safe.
+class Owners {
+ public:
+  // `programs` must be loaded, and outlive this. Throws Error.
+  explicit Owners(const bpf_object* programs);
+  Owners(const Owners&) = delete;
+  Owners& operator=(const Owners&) = delete;
+
+  // Learns of new senders. Call it every few milliseconds, so that it sees them before they end.
+  void Poll();
+  // Tells which UDP ports are services', and lets the kernel know which IDs are instances'.
+  void SetPlan(const pb::HostPlan& plan);
+
+  // Null if the owner is unknown.
+  const OwnerRecord* Caller(uint32_t id);
+  // Who takes the requests for a socket. If several owners do, the record has all their listeners.
+  const OwnerRecord* Server(const Address& address, uint16_t port, bool udp);
+  bool IsAgent(uint32_t id) const;
+
+ private:
+  struct Entry {
+    Sender sender{};
+    ProcessTree::Handle process;
+    Place place;
+    Micros last_asked = 0;
+    const OwnerRecord* owner = nullptr;
+    std::optional<ListenerRecord> instance;  // as it is in the map `owner_ports`
+  };
+
+  void Add(const Sighting& sighting);
+  void Resolve(uint32_t id, Entry& entry, Micros now);
+  void ResolveAllIfOlderThan(Micros age);
+  void Forget(Micros now);
+  std::vector<ListenerRecord> AsNamedOnHost(const Listeners& listeners, const Sender& sender) const;
+  bool Takes(const OwnerRecord& owner, const ListenerRecord& socket) const;
+  std::optional<ListenerRecord> InstanceOf(const OwnerRecord& owner) const;
+
+  Inspector inspector_;
+  ProcessTree tree_;
+  BpfMap<uint32_t, OwnerSocket> owner_ports_;
+  BpfMap<WireAddress, bool> local_addresses_;
+  std::unique_ptr<ring_buffer, void (*)(ring_buffer*)> sightings_;
+  absl::flat_hash_map<uint32_t, Entry> entries_;
+  std::set<OwnerRecord> records_;
+  std::set<const OwnerRecord*> servers_;                       // the owners that had listeners lately
+  std::map<ListenerRecord, const OwnerRecord*> server_cache_;  // both since the last ResolveAllIfOlderThan()
+  std::map<uint64_t, std::set<Address>> container_addresses_;  // by network
+  std::set<std::pair<ListenerRecord, ListenerRecord>> redirects_;  // a socket, and what clients call it
+  std::vector<std::vector<ListenerRecord>> instances_;
+  Micros resolved_at_ = 0;
+  Micros pruned_at_ = 0;
+};
+
+}  // namespace ripplemap

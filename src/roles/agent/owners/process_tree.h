@@ -1,0 +1,78 @@
+#pragma once
+
+#include <compare>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "formats/records/batch.h"
+#include "roles/agent/kernel/bpf/owner_types.h"
+
+namespace ripplemap {
+
+using Listeners = std::set<ListenerRecord>;
+
+// Whether a packet for `socket` could be for `listener`.
+bool Covers(const ListenerRecord& listener, const ListenerRecord& socket);
+
+// What a look at a running process shows.
+struct ProcessView {
+  std::string command;
+  uint32_t file_count = 0;
+  Listeners listeners;
+};
+
+// The processes that have sent packets, with their ancestors, and the rules that say whose calls theirs are.
+// docs/owners.md lists the rules. Times are monotonic. Not thread-safe.
+class ProcessTree {
+ public:
+  // A program that a service starts works for that service only if it ends this soon.
+  static constexpr Micros kHelperLife = 10 * kSecond;
+
+  // Gives the process's listeners in one network namespace, or nothing if it has ended.
+  using Inspect = std::function<std::optional<ProcessView>(const ProcessId&, uint64_t network)>;
+  struct Process;
+  // A process stays in the tree while there is a handle to it or to a descendant.
+  using Handle = std::shared_ptr<Process>;
+  struct Owner {
+    std::string command;
+    Listeners listeners;
+  };
+
+  explicit ProcessTree(Inspect inspect) : inspect_(std::move(inspect)) {}
+
+  // `lineage` is a process, its parent and so on, as they were at `now`. `answered` is the socket from which
+  // it sent a reply, if it did.
+  Handle Add(std::span<const ProcessFacts> lineage, uint64_t network, std::optional<ListenerRecord> answered,
+             Micros now);
+  // Nothing if it is in doubt. The answer can change as more becomes known.
+  std::optional<Owner> OwnerOf(const Handle& process, Micros now) { return Resolve(*process, now); }
+  // When it was last known to run.
+  static Micros LastAlive(const Handle& process);
+  static bool HasEnded(const Handle& process);
+  // Forgets what has ended.
+  void Prune();
+
+ private:
+  struct Key {
+    uint64_t task, started_ns, execs, cgroup, network;
+    friend auto operator<=>(const Key&, const Key&) = default;
+  };
+
+  std::optional<Owner> Resolve(Process& process, Micros now);
+  void Look(Process& process, Micros now);
+  void NoteListener(Process& process, const ListenerRecord& listener, Micros now);
+  bool IsOnlyAnsweredByOthers(const Process& process, const ListenerRecord& listener) const;
+
+  Inspect inspect_;
+  std::map<Key, std::weak_ptr<Process>> processes_;
+  // By network and port, the sockets that running processes have answered from, with their executables.
+  std::map<std::pair<uint64_t, uint16_t>, std::set<std::pair<ListenerRecord, uint64_t>>> answers_;
+};
+
+}  // namespace ripplemap
