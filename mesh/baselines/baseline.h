@@ -8,13 +8,13 @@
 
 #include "engine/catalog/catalog.h"
 #include "engine/span/host_span.h"
+#include "mesh/baselines/flows.h"
 #include "mesh/model/mesh.h"
 #include "mesh/sim/method/method.h"
 
 namespace ripplemesh::baselines {
 
 using ripplemap::Catalog;
-using ripplemap::Connection;
 using ripplemap::HostId;
 using ripplemap::HostSpan;
 using ripplemap::Micros;
@@ -36,8 +36,10 @@ class Baseline {
  public:
   virtual ~Baseline() = default;
 
-  // Takes each host's spans in order, with connections sorted by start. Different hosts may come at once.
-  virtual void Analyze(const HostSpan& span) = 0;
+  // Takes each host's spans in order. Different hosts may come at once.
+  virtual void Analyze(const HostSpan& span, const Flows& flows) = 0;
+  // If not, they may be left empty, which saves time.
+  virtual bool reads_flows() const { return true; }
   // One ranking for each setting, the default first. Never called during Analyze().
   virtual std::vector<Ranking> Rank() const = 0;
   // Null if it only watches.
@@ -52,5 +54,7 @@ std::unique_ptr<Baseline> MakeWindows(const Catalog& catalog, const std::vector<
 std::unique_ptr<Baseline> MakeNsdMiner(const Catalog& catalog);
 std::unique_ptr<Baseline> MakeOrion(const Catalog& catalog, Micros bin);
 std::unique_ptr<Baseline> MakePlacement(const Catalog& catalog);
+// Lists every call that it sees, by its owner.
+std::unique_ptr<Baseline> MakeOwners(const Catalog& catalog);
 
 }  // namespace ripplemesh::baselines

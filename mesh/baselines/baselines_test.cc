@@ -59,15 +59,15 @@ TEST(Windows, FindNothingWithoutHolds) {
 TEST(NsdMiner, SharesAFlowAmongThoseThatEncloseIt) {
   const Catalog catalog(MeshCatalog(kMesh));
   const auto miner = MakeNsdMiner(catalog);
-  HostSpan span{.host = 0};
+  Flows flows;
   for (Micros at = 0; at < 100'000; at += 1000) {
-    span.inbound.push_back({.start = at, .duration_us = 500, .service = kFront});
-    span.inbound.push_back({.start = at + 10, .duration_us = 200, .service = kNeighbour});
-    span.outbound.push_back({.start = at + 20, .duration_us = 100, .service = kBack});  // within both
-    span.outbound.push_back({.start = at + 30, .duration_us = 300, .service = kBack});  // within the front's
-    span.outbound.push_back({.start = at + 40, .duration_us = 600, .service = kBack});  // within neither
+    flows.inbound.push_back({.start = at, .end = at + 500, .service = kFront});
+    flows.inbound.push_back({.start = at + 10, .end = at + 210, .service = kNeighbour});
+    flows.outbound.push_back({.start = at + 20, .end = at + 120, .service = kBack});  // within both
+    flows.outbound.push_back({.start = at + 30, .end = at + 330, .service = kBack});  // within the front's
+    flows.outbound.push_back({.start = at + 40, .end = at + 640, .service = kBack});  // within neither
   }
-  miner->Analyze(span);
+  miner->Analyze({.host = 0}, flows);
   EXPECT_THAT(miner->Rank().front().candidates,
               UnorderedElementsAre(FieldsAre(kFront, kBack, DoubleEq(std::log(150) / std::log(100))),
                                    FieldsAre(kNeighbour, kBack, DoubleEq(std::log(50) / std::log(100)))));

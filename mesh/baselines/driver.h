@@ -13,9 +13,9 @@ namespace ripplemesh::baselines {
 class Driver : public Method {
  public:
   void Analyze(HostSpan span) final {
-    std::ranges::sort(span.inbound, {}, &Connection::start);
-    std::ranges::sort(span.outbound, {}, &Connection::start);
-    for (const auto& baseline : baselines_) baseline->Analyze(span);
+    const Flows flows =
+        std::ranges::any_of(baselines_, &Baseline::reads_flows) ? PairMessages(span) : Flows();
+    for (const auto& baseline : baselines_) baseline->Analyze(span, flows);
   }
 
   ripplemap::RoundResult Round(Micros now) final {

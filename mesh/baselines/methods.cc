@@ -14,8 +14,8 @@ constexpr uint32_t kEarlySeconds = 600;
 constexpr uint32_t kEarlyInterval = 30;
 constexpr uint32_t kLateInterval = 300;
 
-const std::array<Recipe, 4>& Recipes() {
-  static const std::array<Recipe, 4> recipes = {{
+const std::array<Recipe, 5>& Recipes() {
+  static const std::array<Recipe, 5> recipes = {{
       {"windows",
        {5, 10, 20, 100, 1000},
        3,
@@ -34,6 +34,7 @@ const std::array<Recipe, 4>& Recipes() {
        {0},
        2,
        [](const Mesh&, const Catalog& catalog, Micros) { return MakePlacement(catalog); }},
+      {"owners", {0}, 1, [](const Mesh&, const Catalog& catalog, Micros) { return MakeOwners(catalog); }},
   }};
   return recipes;
 }

@@ -10,9 +10,6 @@ namespace {
 
 constexpr double kFewestFlows = 50;
 
-Micros EndOf(const Connection& flow) { return flow.start + flow.duration_us; }
-bool HasEnded(const Connection& flow) { return flow.duration_us != Connection::kStillOpen; }
-
 class NsdMiner final : public Baseline {
  public:
   explicit NsdMiner(const Catalog& catalog) : catalog_(catalog), hosts_(catalog.host_count()) {
@@ -22,14 +19,14 @@ class NsdMiner final : public Baseline {
     }
   }
 
-  void Analyze(const HostSpan& span) override {
+  void Analyze(const HostSpan& span, const Flows& flows) override {
     HostState& host = hosts_[span.host];
-    auto next = span.inbound.begin();
-    for (const Connection& out : span.outbound) {
-      for (; next != span.inbound.end() && next->start <= out.start; ++next) Open(*next, host);
-      if (HasEnded(out)) Credit(out, out.peer == span.host, host);
+    auto next = flows.inbound.begin();
+    for (const Flow& out : flows.outbound) {
+      for (; next != flows.inbound.end() && next->start <= out.start; ++next) Open(*next, host);
+      if (out.end) Credit(out, host);
     }
-    for (; next != span.inbound.end(); ++next) Open(*next, host);
+    for (; next != flows.inbound.end(); ++next) Open(*next, host);
   }
 
   std::vector<Ranking> Rank() const override {
@@ -70,22 +67,22 @@ class NsdMiner final : public Baseline {
     while (!instance.ends.empty() && instance.ends.back() < now) instance.ends.pop_back();
   }
 
-  static void Open(const Connection& in, HostState& host) {
+  static void Open(const Flow& in, HostState& host) {
     const auto instance = std::ranges::find(host.instances, in.service, &Instance::service);
-    if (instance == host.instances.end() || !HasEnded(in)) return;
+    if (instance == host.instances.end() || !in.end) return;
     instance->flows += 1;
     DropEnded(in.start, *instance);
-    instance->ends.insert(std::ranges::upper_bound(instance->ends, EndOf(in), std::greater()), EndOf(in));
+    instance->ends.insert(std::ranges::upper_bound(instance->ends, *in.end, std::greater()), *in.end);
   }
 
-  static void Credit(const Connection& out, bool local, HostState& host) {
+  static void Credit(const Flow& out, HostState& host) {
     size_t all_enclosing = 0;
     for (Instance& instance : host.instances) {
       DropEnded(out.start, instance);
       instance.enclosing =
-          std::ranges::upper_bound(instance.ends, EndOf(out), std::greater()) - instance.ends.begin();
+          std::ranges::upper_bound(instance.ends, *out.end, std::greater()) - instance.ends.begin();
       // A local flow is inbound too, and doesn't enclose itself.
-      if (local && instance.service == out.service && instance.enclosing > 0) --instance.enclosing;
+      if (out.local && instance.service == out.service && instance.enclosing > 0) --instance.enclosing;
       all_enclosing += instance.enclosing;
     }
     for (Instance& instance : host.instances) {

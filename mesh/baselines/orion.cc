@@ -39,19 +39,19 @@ class Orion final : public Baseline {
  public:
   Orion(const Catalog& catalog, Micros bin) : catalog_(catalog), bin_(bin), hosts_(catalog.host_count()) {}
 
-  void Analyze(const HostSpan& span) override {
+  void Analyze(const HostSpan& span, const Flows& flows) override {
     HostState& host = hosts_[span.host];
     std::vector<uint32_t> channel_of;
-    channel_of.reserve(span.outbound.size());
-    for (const Connection& out : span.outbound) {
+    channel_of.reserve(flows.outbound.size());
+    for (const Flow& out : flows.outbound) {
       channel_of.push_back(host.channels.emplace(out.service, host.channels.size()).first->second);
     }
     for (const ServiceId service : catalog_.ServicesOn(span.host)) {
       Instance& instance = host.instances[service];
       instance.gaps.resize(host.channels.size());
-      CountGaps(span.outbound, channel_of, instance);  // from the requests of the span before
-      instance.requests = ChooseRequests(service, span);
-      CountGaps(span.outbound, channel_of, instance);
+      CountGaps(flows.outbound, channel_of, instance);  // from the requests of the span before
+      instance.requests = ChooseRequests(service, flows);
+      CountGaps(flows.outbound, channel_of, instance);
     }
   }
 
@@ -94,23 +94,22 @@ class Orion final : public Baseline {
 
   Micros Horizon() const { return bin_ * static_cast<Micros>(kBins); }
 
-  std::vector<Micros> ChooseRequests(ServiceId service, const HostSpan& span) const {
-    const double gaps_each = static_cast<double>(span.outbound.size() * Horizon()) / ripplemap::kSpanLength;
-    const auto requests =
-        static_cast<double>(std::ranges::count(span.inbound, service, &Connection::service));
+  std::vector<Micros> ChooseRequests(ServiceId service, const Flows& flows) const {
+    const double gaps_each = static_cast<double>(flows.outbound.size() * Horizon()) / ripplemap::kSpanLength;
+    const auto requests = static_cast<double>(std::ranges::count(flows.inbound, service, &Flow::service));
     const auto stride = static_cast<size_t>(1 + requests * gaps_each / kMostGapsPerSpan);
     std::vector<Micros> chosen;
     size_t seen = 0;
-    for (const Connection& in : span.inbound) {
+    for (const Flow& in : flows.inbound) {
       if (in.service == service && seen++ % stride == 0) chosen.push_back(in.start);
     }
     return chosen;
   }
 
-  void CountGaps(const std::vector<Connection>& outbound, const std::vector<uint32_t>& channel_of,
+  void CountGaps(const std::vector<Flow>& outbound, const std::vector<uint32_t>& channel_of,
                  Instance& instance) const {
     for (const Micros request : instance.requests) {
-      size_t next = std::ranges::lower_bound(outbound, request, {}, &Connection::start) - outbound.begin();
+      size_t next = std::ranges::lower_bound(outbound, request, {}, &Flow::start) - outbound.begin();
       for (; next < outbound.size() && outbound[next].start < request + Horizon(); ++next) {
         const auto gap = static_cast<uint32_t>(outbound[next].start - request);
         ++instance.gaps[channel_of[next]][gap / static_cast<uint32_t>(bin_)];

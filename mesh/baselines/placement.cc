@@ -17,10 +17,17 @@ class Placement final : public Baseline {
  public:
   explicit Placement(const Catalog& catalog) : catalog_(catalog), hosts_(catalog.host_count()) {}
 
-  void Analyze(const HostSpan& span) override {
+  bool reads_flows() const override { return false; }
+
+  void Analyze(const HostSpan& span, const Flows&) override {
     HostState& host = hosts_[span.host];
-    for (const Connection& in : span.inbound) ++host.requests[in.service];
-    for (const Connection& out : span.outbound) host.channels.insert(out.service);
+    for (const ripplemap::Channel& channel : span.channels) {
+      if (channel.inbound) {
+        host.requests[channel.service] += channel.requests.size();
+      } else {
+        host.channels.insert(channel.service);
+      }
+    }
   }
 
   std::vector<Ranking> Rank() const override {

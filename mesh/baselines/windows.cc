@@ -39,9 +39,9 @@ class Windows final : public Baseline, public HoldSchedule {
     return window == HeldWindow(service, host, window / kWindowsPerFrame);
   }
 
-  void Analyze(const HostSpan& span) override {
+  void Analyze(const HostSpan& span, const Flows& flows) override {
     HostState& host = hosts_[span.host];
-    for (const ServiceId from : catalog_.ServicesOn(span.host)) CountPairs(from, span, host);
+    for (const ServiceId from : catalog_.ServicesOn(span.host)) CountPairs(from, span.host, flows);
     const int64_t unfinished = WindowAt(span.host, ripplemap::SpanStart(span.span + 1)) / kWindowsPerFrame;
     for (auto open = host.open.begin(); open != host.open.end();) {
       const auto [frame, pair] = open->first;
@@ -83,7 +83,11 @@ class Windows final : public Baseline, public HoldSchedule {
   };
 
   int64_t WindowAt(HostId host, Micros now) const {
-    return RecordTime(clocks_[host], kSimulationEpoch, now - kSimulationEpoch) / window_;
+    const auto read = [&](Micros at) {
+      return RecordTime(clocks_[host], kSimulationEpoch, at - kSimulationEpoch);
+    };
+    const Micros origin = ripplemap::SpanStart(ripplemap::SpanOf(now));
+    return (origin + read(now) - read(origin)) / window_;
   }
 
   // Never a frame's last, so that the following window is in the frame too.
@@ -92,13 +96,14 @@ class Windows final : public Baseline, public HoldSchedule {
     return frame * kWindowsPerFrame + random.Below(kWindowsPerFrame - 1);
   }
 
-  void CountPairs(ServiceId from, const HostSpan& span, HostState& host) const {
+  void CountPairs(ServiceId from, HostId id, const Flows& flows) {
+    HostState& host = hosts_[id];
     const auto first_in = [&](int64_t window) {
-      return std::ranges::lower_bound(span.outbound, window * window_, {}, &Connection::start);
+      return std::ranges::lower_bound(flows.outbound, window * window_, {}, &Flow::start);
     };
-    for (auto next = span.outbound.begin(); next != span.outbound.end();) {
+    for (auto next = flows.outbound.begin(); next != flows.outbound.end();) {
       const int64_t frame = next->start / window_ / kWindowsPerFrame;
-      const int64_t held = HeldWindow(from, span.host, frame);
+      const int64_t held = HeldWindow(from, id, frame);
       for (auto flow = first_in(held), end = first_in(held + 2); flow != end; ++flow) {
         if (flow->service == from) continue;
         host.open[{frame, {from, flow->service}}] += flow->start / window_ == held ? -1 : 1;

@@ -9,8 +9,8 @@
 
 #include "mesh/baselines/methods.h"
 #include "mesh/cli/number_range.h"
+#include "mesh/cli/sensor_option.h"
 #include "mesh/model/mesh_catalog.h"
-#include "mesh/model/mesh_file.h"
 #include "mesh/sim/loop/simulation.h"
 #include "mesh/sim/method/engine_method.h"
 #include "mesh/sim/report/reporter.h"
@@ -28,6 +28,7 @@ struct Arguments {
   uint32_t seconds = 0;
   std::vector<uint32_t> snapshots;
   std::string method = "ripplemap";
+  std::string sensor;
   ripplemap::MapperOptions mapper;
   baselines::BaselineOptions baseline;
   sim::TrafficOptions traffic{.threads = static_cast<unsigned>(tbb::info::default_concurrency())};
@@ -42,7 +43,7 @@ std::unique_ptr<Method> MakeMethod(const Mesh& mesh, const Arguments& arguments)
 }
 
 void RunSimulation(const Arguments& arguments) {
-  const Mesh mesh = LoadMesh(arguments.mesh);
+  const Mesh mesh = LoadMeshWithSensor(arguments.mesh, arguments.sensor);
   const sim::SimulationOptions options{.seconds = static_cast<double>(arguments.seconds),
                                        .traffic = arguments.traffic};
   const std::unique_ptr<Method> method = MakeMethod(mesh, arguments);
@@ -78,6 +79,7 @@ void AddSimulateCommand(CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false);
   command->add_flag("--placebo", arguments->traffic.placebo, "Log marks, but secretly hold nothing");
+  AddSensorOption(*command, arguments->sensor);
   AddCloudOptions(*command, arguments->traffic.physics);
   command->add_option("--method", arguments->method, "What makes the map")
       ->check(CLI::IsMember({"ripplemap"}) | CLI::IsMember(baselines::BaselineNames()))

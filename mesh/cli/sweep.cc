@@ -7,13 +7,14 @@
 
 #include "mesh/baselines/methods.h"
 #include "mesh/cli/number_range.h"
-#include "mesh/model/mesh_file.h"
+#include "mesh/cli/sensor_option.h"
 #include "plumbing/base/command_line.h"
 
 namespace ripplemesh {
 
 void AddSweepCommand(CLI::App& app) {
   auto path = std::make_shared<std::string>();
+  auto sensor = std::make_shared<std::string>();
   auto options = std::make_shared<baselines::SweepOptions>();
   options->methods = baselines::BaselineNames();
   options->traffic.threads = tbb::info::default_concurrency();
@@ -34,7 +35,9 @@ void AddSweepCommand(CLI::App& app) {
   command->add_option("--seed", options->traffic.seed, "Decides the traffic")->capture_default_str();
   command->add_option("--threads", options->traffic.threads, "Changes only the speed")
       ->check(CLI::PositiveNumber);
-  command->callback([path, options] { baselines::Sweep(LoadMesh(*path), *options, std::cout); });
+  AddSensorOption(*command, *sensor);
+  command->callback(
+      [path, sensor, options] { baselines::Sweep(LoadMeshWithSensor(*path, *sensor), *options, std::cout); });
 }
 
 }  // namespace ripplemesh

@@ -17,8 +17,9 @@ using testing::ElementsAre;
 class ScriptedMethod : public Method {
  public:
   void Analyze(ripplemap::HostSpan span) override {
-    for (const ripplemap::Connection& connection : span.inbound) {
-      if (span.host == 1 && connection.coin.flipped()) trials.push_back(connection.start - kSimulationEpoch);
+    for (const ripplemap::Channel& channel : span.channels) {
+      for (const ripplemap::Trial& trial : channel.trials)
+        trials.push_back(ripplemap::SpanStart(span.span) + trial.at - kSimulationEpoch);
     }
   }
 
@@ -31,8 +32,9 @@ class ScriptedMethod : public Method {
     if (rounds.size() == 1) {
       ripplemap::pb::InstancePlan& instance = *result.plans[0].add_instances();
       instance.set_budget_ppm(20'000);
-      instance.mutable_start()->set_share(65'536);
-      instance.mutable_start()->set_odds(600);
+      instance.mutable_on_requests()->set_share(65'536);
+      instance.mutable_on_requests()->set_odds(200);
+      instance.mutable_on_requests()->set_longest_hold_us(1750);
     }
     return result;
   }

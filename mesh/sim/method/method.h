@@ -11,8 +11,8 @@ namespace ripplemesh {
 // The instant at which every simulation begins: the start of a span and of a minute.
 inline constexpr ripplemap::Micros kSimulationEpoch = 1'800'000'000 * ripplemap::kSecond;
 
-// Chooses which connection starts to hold, in place of the plans' coins. The budget and the lanes still
-// apply. A start that it held is recorded with a marked coin, and every other start with no coin.
+// Chooses which requests to hold, in place of the plans' coins. The budget and the lanes still apply, but
+// not the clients' credits. Only the requests that it held are recorded as trials.
 class HoldSchedule {
  public:
   virtual ~HoldSchedule() = default;

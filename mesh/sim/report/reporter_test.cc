@@ -103,7 +103,7 @@ TEST_F(ReporterTest, AChangeThatTheMapMissedHasNoTime) {
 
 TEST_F(ReporterTest, ReportsTheTrafficOfASimulation) {
   Network network(mesh_, IdealMachines());
-  PlanTrials(mesh_, network, 0.01);
+  PlanTrials(mesh_, network, {.on_requests = 0.01});
   network.AdvanceTo(FromSeconds(300));
   const Json summary = Finish({network.Counters(), network.Calls()});
   EXPECT_NEAR(summary["holds"]["budget_used"], 0.5, 0.07);
@@ -111,7 +111,7 @@ TEST_F(ReporterTest, ReportsTheTrafficOfASimulation) {
   const Json& edge = summary["traffic"]["edges"][1];
   EXPECT_EQ(edge["to"], "c");
   EXPECT_NEAR(edge["connections_per_s"], 200.0 / 3, 0.01);
-  EXPECT_NEAR(edge["lag_mean_ms"], 0.2 + 0.01 * 4, 0.01);
+  EXPECT_NEAR(edge["lag_mean_ms"], 0.01 * 1.5, 0.003);
 }
 
 TEST_F(ReporterTest, RefusesASnapshotAfterTheEnd) {

@@ -17,7 +17,7 @@ struct Checkpoint {
   uint32_t version = 0;
   Share due_recall;
   std::array<MapScore::OfKind, kKinds.size()> kinds;
-  // Holds since the previous checkpoint, over 2% of the connections since then.
+  // Holds since the previous checkpoint, over 2% of the requests that injectors saw since then.
   double budget_used = 0;
   uint64_t holds = 0;  // since the start
 };

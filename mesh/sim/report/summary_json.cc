@@ -10,7 +10,7 @@
 namespace ripplemesh::sim {
 namespace {
 
-constexpr int kSummaryFormat = 1;
+constexpr int kSummaryFormat = 2;
 
 Json ListOf(const auto& items, const auto& describe) {
   Json list = Json::array();
@@ -68,10 +68,13 @@ Json DescribeChange(const Mesh& mesh, const Change& change) {
 Json DescribeHolds(const TrafficCounters& counters) {
   return {{"total", counters.holds()},
           {"budget_used", BudgetUsed({}, counters)},
-          {"start_trials", counters.start_trials},
-          {"start_holds", counters.start_holds},
-          {"reply_trials", counters.reply_trials},
-          {"reply_holds", counters.reply_holds},
+          {"request_trials", counters.trials[kRequestIn]},
+          {"request_holds", counters.marks[kRequestIn]},
+          {"reply_trials", counters.trials[kReplyOut]},
+          {"reply_holds", counters.marks[kReplyOut]},
+          {"call_trials", counters.trials[kReplyIn]},
+          {"call_holds", counters.marks[kReplyIn]},
+          {"waited_behind", counters.waited_behind},
           {"user_requests", counters.runs()},
           {"user_requests_held_once", counters.runs_held_once},
           {"user_requests_held_more", counters.runs_held_more}};
@@ -119,7 +122,7 @@ std::string FormatSummaryJson(const Summary& summary) {
                        {"scoring", result.wall.scoring}}},
                      {"traffic",
                       {{"connections", result.counters.connections},
-                       {"pooled_calls", result.counters.pooled_calls},
+                       {"requests", result.counters.calls},
                        {"edges", DescribeEdges(mesh, result.calls, summary.options.seconds)}}}};
   return json.dump(1) + "\n";
 }

@@ -54,19 +54,19 @@ std::string FormatChanges(const std::vector<Change>& changes, bool appeared) {
 
 std::string FormatTraffic(const TrafficCounters& counters, double seconds) {
   return fmt::format(
-      "Traffic: {} connections ({:.0f} a second), {} pooled calls\n"
-      "Holds: {} on starts, {} on replies, {:.1f}% of the budget\n"
+      "Traffic: {:.0f} requests and {:.0f} connections a second\n"
+      "Holds: {} on requests, {} on replies, {} on calls, {} behind those; {:.1f}% of the budget\n"
       "User requests: {:.3f}% held once, {:.3f}% more than once\n",
-      counters.connections, static_cast<double>(counters.connections) / seconds, counters.pooled_calls,
-      counters.start_holds, counters.reply_holds, 100 * BudgetUsed({}, counters),
-      Percent({counters.runs_held_once, counters.runs()}),
+      static_cast<double>(counters.calls) / seconds, static_cast<double>(counters.connections) / seconds,
+      counters.marks[kRequestIn], counters.marks[kReplyOut], counters.marks[kReplyIn], counters.waited_behind,
+      100 * BudgetUsed({}, counters), Percent({counters.runs_held_once, counters.runs()}),
       Percent({counters.runs_held_more, counters.runs()}));
 }
 
 }  // namespace
 
 double BudgetUsed(const TrafficCounters& from, const TrafficCounters& to) {
-  const Share held{to.holds() - from.holds(), to.connections - from.connections};
+  const Share held{to.holds() - from.holds(), to.seen_requests - from.seen_requests};
   return held.value() * int{kBudgetPpmScale} / int{kBudgetMaxPpm};
 }
 

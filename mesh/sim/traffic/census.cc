@@ -6,11 +6,12 @@ namespace ripplemesh::sim {
 
 using ripplemap::HostId;
 
-Census::Census(const Mesh& mesh) : mesh_(mesh), lists_(mesh.hosts.size()), snapshot_(mesh.hosts.size()) {}
+Census::Census(const Mesh& mesh, const Links& links)
+    : mesh_(mesh), links_(links), lists_(mesh.hosts.size()), snapshot_(mesh.hosts.size()) {}
 
-void Census::Add(HostId client, const Process& server) {
-  Count(client, false, server.service, server.host);
-  Count(server.host, true, server.service, client);
+void Census::Add(LinkId link) {
+  Count(links_[link].client);
+  Count(links_[link].server);
 }
 
 const Census::Lists& Census::Snapshot() {
@@ -20,19 +21,22 @@ const Census::Lists& Census::Snapshot() {
   return snapshot_;
 }
 
-void Census::Count(HostId host, bool inbound, ripplemap::ServiceId service, HostId peer) {
-  List& list = lists_[host];
-  const auto [position, is_new] = positions_.try_emplace({host, inbound, service, peer}, list.size());
+void Census::Count(const Link::End& end) {
+  List& list = lists_[end.host];
+  const auto [position, is_new] = positions_.try_emplace({end.channel, end.peer}, list.size());
   if (is_new) {
+    const ChannelLayout& channel = links_.channels()[end.channel];
+    const HostId peer = channel.peers[end.peer];
     list.push_back({.kind = ripplemap::OtherTraffic::Kind::kOpen,
-                    .inbound = inbound,
-                    .service = service,
+                    .inbound = channel.inbound,
+                    .service = channel.service,
                     .peer = peer,
                     .peer_address = ripplemap::Address::Parse(NumberedAddress(peer).front()).value(),
-                    .server_port = mesh_.services[service].port});
+                    .server_port = mesh_.services[channel.service].port,
+                    .owner = channel.inbound ? ripplemap::kUnknownOwner : channel.owner});
   }
   ++list[position->second].count;
-  snapshot_[host] = nullptr;
+  snapshot_[end.host] = nullptr;
 }
 
 }  // namespace ripplemesh::sim

@@ -3,12 +3,12 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
-#include <tuple>
+#include <utility>
 #include <vector>
 
 #include "engine/span/host_span.h"
 #include "mesh/model/mesh.h"
-#include "mesh/sim/traffic/program.h"
+#include "mesh/sim/traffic/links.h"
 
 namespace ripplemesh::sim {
 
@@ -18,21 +18,22 @@ class Census {
   using List = std::vector<ripplemap::OtherTraffic>;
   using Lists = std::vector<std::shared_ptr<const List>>;  // by host
 
-  // `mesh` must outlive the census.
-  explicit Census(const Mesh& mesh);
+  // Keeps both.
+  Census(const Mesh& mesh, const Links& links);
 
-  void Add(ripplemap::HostId client, const Process& server);
+  // Counts one more connection on the link.
+  void Add(LinkId link);
   // Later additions leave it as it is, so other threads may read it.
   const Lists& Snapshot();
 
  private:
-  void Count(ripplemap::HostId host, bool inbound, ripplemap::ServiceId service, ripplemap::HostId peer);
+  void Count(const Link::End& end);
 
   const Mesh& mesh_;
+  const Links& links_;
   std::vector<List> lists_;
-  Lists snapshot_;  // null where a list has changed
-  absl::flat_hash_map<std::tuple<ripplemap::HostId, bool, ripplemap::ServiceId, ripplemap::HostId>, size_t>
-      positions_;
+  Lists snapshot_;                                                         // null where a list has changed
+  absl::flat_hash_map<std::pair<ChannelId, uint16_t>, size_t> positions_;  // by channel and peer
 };
 
 }  // namespace ripplemesh::sim

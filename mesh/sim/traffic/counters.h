@@ -1,35 +1,40 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "engine/catalog/catalog.h"
+#include "mesh/sim/traffic/links.h"
 #include "mesh/sim/traffic/nanos.h"
 
 namespace ripplemesh::sim {
 
 // What has happened since the start of the simulation.
 struct TrafficCounters {
+  uint64_t calls = 0;
   uint64_t connections = 0;
-  uint64_t pooled_calls = 0;
-  uint64_t start_trials = 0;
-  uint64_t start_holds = 0;
-  uint64_t reply_trials = 0;
-  uint64_t reply_holds = 0;
+  uint64_t seen_requests =
+      0;  // that earned budget: all but the pooled ones of hosts that see only connections
+  std::array<uint64_t, kStopCount> trials{};
+  std::array<uint64_t, kStopCount> marks{};
+  uint64_t waited_behind = 0;  // messages that followed a held one on its connection
   // Finished runs of clients' steps, by the holds on the calls that they waited for, at any depth.
   uint64_t runs_unheld = 0;
   uint64_t runs_held_once = 0;
   uint64_t runs_held_more = 0;
 
-  uint64_t holds() const { return start_holds + reply_holds; }
+  uint64_t holds() const { return marks[kRequestIn] + marks[kReplyOut] + marks[kReplyIn] + waited_behind; }
   uint64_t runs() const { return runs_unheld + runs_held_once + runs_held_more; }
 
   TrafficCounters& operator+=(const TrafficCounters& other) {
+    calls += other.calls;
     connections += other.connections;
-    pooled_calls += other.pooled_calls;
-    start_trials += other.start_trials;
-    start_holds += other.start_holds;
-    reply_trials += other.reply_trials;
-    reply_holds += other.reply_holds;
+    seen_requests += other.seen_requests;
+    for (size_t stop = 0; stop < kStopCount; ++stop) {
+      trials[stop] += other.trials[stop];
+      marks[stop] += other.marks[stop];
+    }
+    waited_behind += other.waited_behind;
     runs_unheld += other.runs_unheld;
     runs_held_once += other.runs_held_once;
     runs_held_more += other.runs_held_more;
@@ -38,7 +43,7 @@ struct TrafficCounters {
   friend bool operator==(const TrafficCounters&, const TrafficCounters&) = default;
 };
 
-// One call site's traffic. A lag runs from the first packet of the caller's own request to its first repeat.
+// One call site's traffic. A lag runs from the arrival of the caller's own request to its first repeat.
 struct CallCounters {
   uint64_t connections = 0;
   uint64_t made = 0;  // pooled or not, with all repeats as one

@@ -1,101 +1,228 @@
 #include "mesh/sim/traffic/injectors.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 namespace ripplemesh::sim {
 namespace {
 
-using ripplemap::Coin;
+namespace pb = ripplemap::pb;
 using ripplemap::HostId;
+using ripplemap::ServiceId;
 
-TrialRule ToRule(const ripplemap::pb::TrialRule& rule, uint32_t budget_ppm) {
-  return {rule.share(), rule.odds(), budget_ppm};
+static_assert(int{kRequestIn} == kTrialOnRequest && int{kReplyOut} == kTrialOnReply &&
+              int{kReplyIn} == kTrialOnCall);
+
+constexpr Nanos kGapsAveraged = 8;
+constexpr Load kOneRequest{.requests = 1, .bytes = 0};
+// A schedule's holds are trials that always mark.
+constexpr TrialRule kScheduled{.share = kTrialChanceScale,
+                               .odds = kTrialMaxOdds,
+                               .budget_ppm = kBudgetMaxPpm,
+                               .longest_hold_us = kLongestHoldUs};
+
+TrialRule ToRule(const pb::TrialRule& rule, const pb::InstancePlan& plan) {
+  const uint32_t longest = plan.on_calls().empty() ? uint32_t{kLongestHoldUs} : uint32_t{kPairedHoldUs};
+  return {.share = rule.odds() == 0 ? 0 : rule.share(),
+          .odds = rule.odds(),
+          .budget_ppm = RuleBudgetPpm(plan.budget_ppm(), rule.budget_ppm()),
+          .longest_hold_us = std::min(rule.longest_hold_us(), longest)};
+}
+
+const pb::InstancePlan& PlanOf(const pb::HostPlan& plan, ServiceId service) {
+  const auto found = std::ranges::find(plan.instances(), service, &pb::InstancePlan::service);
+  return found == plan.instances().end() ? pb::InstancePlan::default_instance() : *found;
+}
+
+// The rule whose `key` is `value`, or one that never holds.
+TrialRule FindRule(const auto& rules, uint32_t value, auto key, const pb::InstancePlan& plan) {
+  const auto found = std::ranges::find(rules, value, key);
+  return found == rules.end() ? TrialRule{} : ToRule(found->rule(), plan);
 }
 
 }  // namespace
 
-Injectors::Injectors(const Program& program, size_t host_count, const TrafficOptions& options)
+Injectors::Injectors(const Program& program, Links& links, size_t host_count, const TrafficOptions& options)
     : program_(program),
+      links_(links),
       physics_(options.physics),
       placebo_(options.placebo),
       schedule_(options.hold_schedule),
-      shares_(program.processes().size()),
+      states_(links.size()),
+      payers_(links.size()),
       instances_(program.processes().size()),
+      unearned_(instances_.size()),
+      call_holds_(instances_.size()),
       hosts_(host_count) {
-  for (HostState& host : hosts_) host.injector.lease_until = std::numeric_limits<uint64_t>::max();
+  for (HostState& host : hosts_) {
+    host.injector.lease_until = std::numeric_limits<uint64_t>::max();
+    host.injector.longest_hold_us = kLongestHoldUs;
+    host.injector.room_us = kHoldLimitUs - (physics_.LatestRelease() / kNanosPerMicro);
+  }
   for (ProcessId id = 0; id < instances_.size(); ++id) {
     instances_[id].random = Random(options.seed, Random::Purpose::kInjector, id);
     instances_[id].host = program.processes()[id].host;
-    hosts_[instances_[id].host].instances.push_back(id);
   }
+  FindPayers();
+  for (LinkId link = 0; schedule_ != nullptr && link < links.size(); ++link)
+    SetRule(link, kRequestIn, kScheduled);
 }
 
-void Injectors::Apply(const ripplemap::pb::HostPlan& plan) {
-  HostState& host = hosts_.at(plan.host());
-  for (const auto& key : host.reply_keys) reply_rules_.erase(key);
-  host.reply_keys.clear();
-  for (const ProcessId id : host.instances) {
-    instances_[id].start = {};
-    shares_[id] = {};
-    for (const auto& instance_plan : plan.instances()) {
-      if (instance_plan.service() == program_.processes()[id].service) ApplyTo(id, instance_plan);
+void Injectors::FindPayers() {
+  absl::flat_hash_map<std::pair<HostId, ServiceId>, ProcessId> instances;
+  for (ProcessId id = 0; id < instances_.size(); ++id)
+    instances[{instances_[id].host, program_.processes()[id].service}] = id;
+  absl::flat_hash_map<std::pair<ProcessId, HostId>, uint32_t> credits;
+  for (LinkId id = 0; id < links_.size(); ++id) {
+    const Link& link = links_[id];
+    const HostId client = link.client.host;
+    payers_[id].server = link.instance;
+    payers_[id].credit = credits.try_emplace({link.instance, client}, credits.size()).first->second;
+    const ripplemap::Owner& owner = links_.host(client).owners[links_.channels()[link.client.channel].owner];
+    if (owner.services.size() == 1) payers_[id].caller = instances.at({client, owner.services.front()});
+    instances_[link.instance].multiplexed = link.shared_port != 0;
+  }
+  credits_.resize(credits.size());
+}
+
+void Injectors::Apply(const pb::HostPlan& plan) {
+  if (schedule_ != nullptr) return;
+  for (const ChannelId channel : links_.host(plan.host()).channels) ApplyTo(links_.channels()[channel], plan);
+}
+
+void Injectors::ApplyTo(const ChannelLayout& channel, const pb::HostPlan& plan) {
+  if (channel.inbound) {
+    const pb::InstancePlan& own = PlanOf(plan, channel.service);
+    const TrialRule on_requests = ToRule(own.on_requests(), own);
+    for (const LinkId link : channel.links) {
+      SetRule(link, kRequestIn, on_requests);
+      SetRule(link, kReplyOut,
+              FindRule(own.on_replies(), links_[link].client.host, &pb::InstancePlan::ReplyRule::client_host,
+                       own));
     }
+  } else if (const ProcessId caller = payers_[channel.links.front()].caller; caller != kNobody) {
+    const pb::InstancePlan& own = PlanOf(plan, program_.processes()[caller].service);
+    const TrialRule rule =
+        FindRule(own.on_calls(), channel.service, &pb::InstancePlan::CallRule::callee, own);
+    for (const LinkId link : channel.links) SetRule(link, kReplyIn, rule);
   }
 }
 
-void Injectors::ApplyTo(ProcessId server, const ripplemap::pb::InstancePlan& plan) {
-  Instance& instance = instances_[server];
-  instance.start = ToRule(plan.start(), plan.budget_ppm());
-  Shares& shares = shares_[server];
-  shares.start = plan.start().share();
-  for (const auto& reply : plan.replies()) {
-    shares.largest_reply = std::max(shares.largest_reply, reply.rule().share());
-    shares.reply_clients |= FilterBit(reply.client_host());
-    reply_rules_[{server, reply.client_host()}] = ToRule(reply.rule(), plan.budget_ppm());
-    hosts_[instance.host].reply_keys.emplace_back(server, reply.client_host());
+void Injectors::SetRule(LinkId link, Stop stop, TrialRule rule) {
+  states_[link].rules[stop] = rule;
+  links_[link].shares[stop] = rule.share;
+}
+
+void Injectors::EarnNow(LinkId link, uint32_t requests, Nanos now) {
+  Instance& instance = instances_[payers_[link].server];
+  AccountEarn(&instance.account, &CreditOf(link), Advance(instance, now), {.requests = requests, .bytes = 0});
+}
+
+Injectors::Verdict Injectors::Decide(const Passage& passage) {
+  const bool by_caller = passage.stop == kReplyIn;
+  Instance& instance = instances_[by_caller ? payers_[passage.link].caller : payers_[passage.link].server];
+  int32_t spare_credit = kMaxCredit;
+  int32_t& credit = by_caller || schedule_ != nullptr ? spare_credit : CreditOf(passage.link);
+  if (!passage.multiplexed) return Try(passage, instance, credit, 0);
+
+  Queue& queue = states_[passage.link].queues[passage.stop];
+  const Nanos silence = passage.now - std::exchange(queue.last_message, passage.now);
+  queue.usual_gap += (std::min(silence, kNanosPerSpan) - queue.usual_gap) / kGapsAveraged;
+  if (passage.now < queue.held_until) {
+    Advance(instance, passage.now);
+    AccountCharge(&instance.account, &credit, kOneRequest);
+    return {.delay = queue.held_until - passage.now, .waits_behind = true};
   }
+  if (silence < (kSilenceUs + 1) * kNanosPerMicro) return {};
+  const Nanos followers = kLongestHoldUs * kNanosPerMicro / std::max(queue.usual_gap, kNanosPerMicro);
+  const Verdict verdict = Try(passage, instance, credit, static_cast<uint32_t>(followers));
+  queue.held_until = passage.now + verdict.delay;
+  return verdict;
 }
 
-Coin Injectors::OnStart(ProcessId server, Nanos now, uint32_t bits) {
-  Instance& instance = instances_[server];
-  const BudgetTime time = Advance(instance, now);
-  BudgetEarn(&instance.budget, time, 1);
-  if (schedule_ == nullptr) return Decide(instance, time, instance.start, kHoldMaxUs, bits);
-  constexpr uint32_t kBitsThatMark = 0;
-  const Process& process = program_.processes()[server];
-  if (!schedule_->WantsHold(process.service, process.host, InjectorTime(now))) return {};
-  return Decide(instance, time, {kTrialChanceScale, kTrialMaxOdds, kBudgetMaxPpm}, kHoldMaxUs, kBitsThatMark);
+Injectors::Verdict Injectors::Try(const Passage& passage, Instance& instance, int32_t& credit,
+                                  uint32_t followers) {
+  const TrialRule& rule = states_[passage.link].rules[passage.stop];
+  if (!passage.eligible || passage.draw >= rule.share) return {};
+  Moment moment{.kind = static_cast<TrialKind>(passage.stop),
+                .rule = rule,
+                .cost = kOneRequest,
+                .reserve = {.requests = followers, .bytes = 0},
+                .random = instance.random() / kTrialChanceScale * kTrialChanceScale + passage.draw};
+  if (schedule_ != nullptr) {
+    const ServiceId service = program_.processes()[payers_[passage.link].server].service;
+    if (!schedule_->WantsHold(service, instance.host, InjectorTime(passage.now))) return {};
+    moment.random = 0;
+  }
+  // The requests in flight count as one, until a tick ends with all of them answered.
+  instance.account.unanswered.current = 1;
+  const TrialResult result = TrialRun(&hosts_[instance.host].injector, &instance.account, &credit,
+                                      Advance(instance, passage.now), &moment);
+  Verdict verdict{.coin = {.odds = result.odds, .hold_us = result.hold_us}};
+  if (result.outcome != kTrialMarked) return verdict;
+  if (passage.stop == kReplyIn) {
+    call_holds_[payers_[passage.link].caller].at = passage.now;
+  }
+  const Nanos untimed = physics_.untimed.Draw(instance.random);
+  verdict.delay = placebo_ ? 0 : result.hold_us * kNanosPerMicro + physics_.DrawRelease(instance.random);
+  verdict.coin.marked = true;
+  verdict.coin.held_us = static_cast<uint16_t>(std::abs(verdict.delay - untimed) / kNanosPerMicro);
+  return verdict;
 }
 
-Coin Injectors::OnReply(ProcessId server, HostId client, Nanos now, uint32_t bits) {
-  const auto rule = reply_rules_.find({server, client});
-  if (rule == reply_rules_.end()) return {};
-  Instance& instance = instances_[server];
-  return Decide(instance, Advance(instance, now), rule->second, kReplyHoldMaxUs, bits);
+Nanos Injectors::KeepReplyOrder(LinkId link, Nanos arrived) {
+  Nanos& last = states_[link].last_reply_arrived;
+  return last = std::max(arrived, last + kNanosPerMicro);
 }
 
-void Injectors::Earn(ProcessId server, Nanos end, uint32_t starts) {
-  Instance& instance = instances_[server];
-  BudgetEarn(&instance.budget, Advance(instance, end - 1), starts);
+void Injectors::Earn(LinkId link, uint32_t requests) {
+  unearned_[payers_[link].server] += requests;
+  Credit& credit = credits_[payers_[link].credit];
+  if (std::exchange(credit.tick, tick_) != tick_)
+    CreditEarn(&credit.credit, std::exchange(credit.pending, 0));
+  credit.pending += requests;
+}
+
+bool Injectors::AwaitAnswers() const {
+  return std::ranges::any_of(call_holds_, [](const CallHold& hold) { return hold.at >= 0; });
+}
+
+void Injectors::NoteUnanswered(ProcessId instance, Nanos arrived) {
+  call_holds_[instance].blocks |= arrived <= call_holds_[instance].at;
+}
+
+void Injectors::EndTick(Nanos end) {
+  for (ProcessId id = 0; id < instances_.size(); ++id) {
+    Instance& instance = instances_[id];
+    if (const uint32_t requests = std::exchange(unearned_[id], 0); requests > 0) {
+      const BudgetTime time = Advance(instance, end - 1);
+      BudgetEarn(&instance.account.requests, time, requests);
+    }
+    CallHold& hold = call_holds_[id];
+    if (hold.at < 0 || std::exchange(hold.blocks, false)) continue;
+    Unanswered& unanswered = instance.account.unanswered;
+    UnansweredRemove(&unanswered, unanswered.epoch - 1, instance.multiplexed);
+    hold = {};
+  }
+  ++tick_;
 }
 
 BudgetTime Injectors::Advance(Instance& instance, Nanos now) {
   const auto micros = static_cast<uint64_t>(InjectorTime(now));
   const BudgetTime time{micros, micros};
-  BudgetAdvance(&instance.budget, time);
+  AccountAdvance(&instance.account, time);
   return time;
 }
 
-Coin Injectors::Decide(Instance& instance, BudgetTime time, TrialRule rule, uint16_t hold_us, uint32_t bits) {
-  const TrialResult result = TrialDecide(&hosts_[instance.host].injector, &instance.budget, time, rule, bits);
-  if (result.odds == 0) return {};
-  return {result.odds, hold_us, result.outcome == kTrialMarked};
-}
-
-Nanos Injectors::DrawLateness(Random& random) const {
-  const Nanos stall = random.Uniform() < physics_.stall_chance ? physics_.stall.Draw(random) : 0;
-  return stall + physics_.release.Draw(random);
+int32_t& Injectors::CreditOf(LinkId link) {
+  Credit& credit = credits_[payers_[link].credit];
+  const uint32_t handed = std::min(credit.pending, static_cast<uint32_t>(kMaxCredit - credit.credit));
+  credit.pending -= handed;
+  CreditEarn(&credit.credit, handed);
+  return credit.credit;
 }
 
 }  // namespace ripplemesh::sim

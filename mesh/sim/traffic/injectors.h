@@ -1,13 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <array>
 #include <cstdint>
-#include <utility>
 #include <vector>
 
 #include "engine/budget/trial.h"
 #include "engine/span/host_span.h"
+#include "mesh/sim/traffic/links.h"
 #include "mesh/sim/traffic/options.h"
 #include "mesh/sim/traffic/prefetch.h"
 #include "mesh/sim/traffic/program.h"
@@ -17,80 +16,117 @@ namespace ripplemesh::sim {
 
 // The hosts' injectors. They decide with the code that the agent runs in the kernel.
 //
-// Most starts and replies fall outside their rule's share, and never meet the injector's state. Any thread
-// may ask which do. The other calls for one host must come in the order of their times.
+// Most messages fall outside their rule's share, and never meet the injector's state. Any thread may ask
+// which do. The calls for those of one host must come in the order of their times. Apply() and the calls that
+// end a tick must come while nothing else runs.
 class Injectors {
  public:
-  Injectors(const Program& program, size_t host_count, const TrafficOptions& options);
+  // A message that has reached an injector.
+  struct Passage {
+    LinkId link = 0;
+    Stop stop = kRequestIn;
+    Nanos now = 0;
+    uint16_t draw = 0;
+    bool multiplexed = false;
+    bool eligible = true;  // for a trial; it waits behind a held message either way
+  };
+  struct Verdict {
+    ripplemap::Coin coin;  // not flipped if there is no trial
+    Nanos delay = 0;
+    bool waits_behind = false;
+  };
+
+  // Keeps `program` and `links`, and sets the links' shares.
+  Injectors(const Program& program, Links& links, size_t host_count, const TrafficOptions& options);
 
   // Replaces all of the host's rules.
   void Apply(const ripplemap::pb::HostPlan& plan);
 
-  // Whether a start, or a reply, with these random bits may be a trial under the present rules.
-  bool ConsidersStart(ProcessId server, uint32_t bits) const {
-    return schedule_ != nullptr || bits % kTrialChanceScale < shares_[server].start;
+  // Whether a message with this draw may be a trial, or may have to wait behind one.
+  static bool Considers(const Link& link, Stop stop, uint16_t draw, bool multiplexed) {
+    return (multiplexed ? 0 : draw) < link.shares[stop];
   }
-  bool ConsidersReply(ProcessId server, ripplemap::HostId client, uint32_t bits) const {
-    const Shares& shares = shares_[server];
-    const uint32_t draw = bits % kTrialChanceScale;
-    if ((draw >= shares.largest_reply) | ((shares.reply_clients & FilterBit(client)) == 0)) return false;
-    const auto rule = reply_rules_.find({server, client});
-    return rule != reply_rules_.end() && draw < rule->second.share;
-  }
+  void EarnNow(LinkId link, uint32_t requests, Nanos now);
+  Verdict Decide(const Passage& passage);
+  // When a considered reply on a multiplexed connection arrives, given that it can't overtake another.
+  Nanos KeepReplyOrder(LinkId link, Nanos arrived);
 
-  // Each returns the coin, which is not flipped if there is no trial.
-  ripplemap::Coin OnStart(ProcessId server, Nanos now, uint32_t bits);
-  ripplemap::Coin OnReply(ProcessId server, ripplemap::HostId client, Nanos now, uint32_t bits);
-  // Adds to the budget the starts that were not considered, in the tick of the budget that ends at `end`.
-  void Earn(ProcessId server, Nanos end, uint32_t starts);
+  // At the end of each tick of the budget, in this order.
 
-  void WarmShares(ProcessId server) const { Prefetch(&shares_[server]); }
-  void WarmState(ProcessId server, Nanos now) const {
-    const Instance& instance = instances_[server];
-    Prefetch(&instance);
-    Prefetch(&instance.budget.ring[InjectorTime(now) / kBudgetTickUs % kBudgetRingSize]);
-  }
+  // For the tick's requests that were not considered.
+  void Earn(LinkId link, uint32_t requests);
+  // Whether any instance has held a call, and must hear of the requests that it has yet to answer.
+  bool AwaitAnswers() const;
+  void NoteUnanswered(ProcessId instance, Nanos arrived);
+  void EndTick(Nanos end);
 
-  // How long the packet on which `server` has just flipped `coin` is held.
-  Nanos Delay(ProcessId server, const ripplemap::Coin& coin) {
-    return coin.marked && !placebo_ ? coin.hold_us * kNanosPerMicro + DrawLateness(instances_[server].random)
-                                    : 0;
+  void WarmState(ProcessId server, LinkId link) const {
+    Prefetch(&instances_[server]);
+    Prefetch(&states_[link]);
   }
 
  private:
-  struct Shares {
-    uint32_t start = 0;
-    uint32_t largest_reply = 0;
-    uint64_t reply_clients = 0;  // FilterBit of each client with a rule, to spare most replies the look-up
+  static constexpr ProcessId kNobody = UINT32_MAX;
+
+  // One direction of a multiplexed connection, where it passes one injector.
+  struct Queue {
+    Nanos last_message = -kNever;
+    Nanos held_until = 0;
+    Nanos usual_gap = kNanosPerSpan;
+  };
+  struct LinkState {
+    std::array<TrialRule, kStopCount> rules{};
+    std::array<Queue, kStopCount> queues;
+    Nanos last_reply_arrived = 0;
+  };
+  // What a link's holds are charged to.
+  struct Payers {
+    ProcessId server = 0;
+    uint32_t credit = 0;
+    ProcessId caller = kNobody;  // the instance that the client's host knows to make the calls
+  };
+  // Of one client host at one instance.
+  struct Credit {
+    int32_t credit = 0;
+    // Earned in the tick `tick`. It is handed over during the next, so that the cap binds as it would have.
+    uint32_t pending = 0;
+    uint32_t tick = 0;
   };
   struct alignas(64) Instance {
     Random random;
-    TrialRule start{};
     ripplemap::HostId host = 0;
-    Budget budget{};
+    bool multiplexed = false;
+    Account account{};
+  };
+  // The last hold on one of an instance's calls, until all requests from before it are answered.
+  struct CallHold {
+    Nanos at = -kNever;
+    bool blocks = false;
   };
   struct alignas(64) HostState {
     Injector injector{};
-    std::vector<ProcessId> instances;
-    std::vector<std::pair<ProcessId, ripplemap::HostId>> reply_keys;
   };
 
-  static uint64_t FilterBit(ripplemap::HostId client) { return uint64_t{1} << (client % 64); }
-
+  void FindPayers();
+  void ApplyTo(const ChannelLayout& channel, const ripplemap::pb::HostPlan& plan);
+  void SetRule(LinkId link, Stop stop, TrialRule rule);
+  Verdict Try(const Passage& passage, Instance& instance, int32_t& credit, uint32_t followers);
   static BudgetTime Advance(Instance& instance, Nanos now);
-  ripplemap::Coin Decide(Instance& instance, BudgetTime time, TrialRule rule, uint16_t hold_us,
-                         uint32_t bits);
-  Nanos DrawLateness(Random& random) const;
-  void ApplyTo(ProcessId server, const ripplemap::pb::InstancePlan& plan);
+  int32_t& CreditOf(LinkId link);
 
   const Program& program_;
+  Links& links_;
   const Physics physics_;
   const bool placebo_;
   const HoldSchedule* const schedule_;
-  std::vector<Shares> shares_;       // by process
-  std::vector<Instance> instances_;  // by process
+  std::vector<LinkState> states_;
+  std::vector<Payers> payers_;  // by link
+  std::vector<Credit> credits_;
+  std::vector<Instance> instances_;  // by process, like the next two
+  std::vector<uint32_t> unearned_;
+  std::vector<CallHold> call_holds_;
   std::vector<HostState> hosts_;
-  absl::flat_hash_map<std::pair<ProcessId, ripplemap::HostId>, TrialRule> reply_rules_;
+  uint32_t tick_ = 0;
 };
 
 }  // namespace ripplemesh::sim

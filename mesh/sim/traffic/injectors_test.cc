@@ -1,17 +1,16 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <set>
 
-#include "engine/budget/trial.h"
 #include "mesh/sim/traffic/test_support.h"
 
 namespace ripplemesh::sim {
 namespace {
 
-using ripplemap::Connection;
-using ripplemap::HostSpan;
-
-constexpr uint32_t kHoldUs = kHoldMaxUs;
+using ripplemap::Coin;
+using ripplemap::Micros;
+using ripplemap::Sensor;
+using testing::ElementsAre;
 
 // a answers after 1 ms, and then calls b.
 Mesh ReplyThenCall(double rate) {
@@ -21,150 +20,191 @@ Mesh ReplyThenCall(double rate) {
                   CallsA(rate));
 }
 
-std::vector<HostSpan> RecordTrials(const Mesh& mesh, double start_odds, double reply_odds, int spans = 4,
-                                   const TrafficOptions& options = IdealMachines()) {
+Mesh OneService(double rate, std::string_view more = "") {
+  return TestMesh(OneEndpoint('a', "h1", "", more), CallsA(rate));
+}
+
+// a calls b over a pool, and then works for this long.
+Mesh CallThenWork(double work_ms) {
+  const std::string steps =
+      fmt::format(R"({{"calls": [{{"to": "b/e", "reuse": 1}}]}}, {{"work": {{"median_ms": {}}}}})", work_ms);
+  return TestMesh(OneEndpoint('a', "h1", steps) + "," + OneEndpoint('b', "h2", ""), CallsA(200));
+}
+
+// Leaves out the calls that the end of the records cut short.
+std::vector<HostRecords> RecordTrials(const Mesh& mesh, const TestRules& rules, int spans = 4,
+                                      const TrafficOptions& options = IdealMachines()) {
   Network network(mesh, options);
-  PlanTrials(mesh, network, start_odds, reply_odds);
-  return Record(mesh, network, spans);
-}
-
-size_t Marks(const auto& records) {
-  return std::ranges::count_if(records, [](const auto& record) { return record.coin.marked; });
-}
-
-TEST(Injectors, AHeldStartDelaysTheRequestAndItsCallsButNotItsRecordedStart) {
-  const auto hosts = RecordTrials(ReplyThenCall(100), 0.5, 0);
-  EXPECT_GT(Marks(hosts[1].inbound), 30);
-  EXPECT_EQ(Marks(hosts[0].outbound), 0);
-  for (size_t i = 0; i < hosts[1].inbound.size(); ++i) {
-    const Connection& request = hosts[1].inbound[i];
-    const uint32_t hold = request.coin.marked ? kHoldUs : 0;
-    ASSERT_EQ(request.start, hosts[0].outbound[i].start + 100);
-    ASSERT_EQ(request.duration_us, 1400 + hold);
-    ASSERT_EQ(hosts[1].outbound[i].start, request.start + 1200 + hold);
-    ASSERT_EQ(request.coin.hold_us, request.coin.flipped() ? kHoldUs : 0);
+  PlanTrials(mesh, network, rules);
+  std::vector<HostRecords> hosts = Record(mesh, network, spans);
+  for (HostRecords& host : hosts) {
+    for (std::vector<Exchange>* list : {&host.inbound, &host.outbound}) {
+      while (!list->empty() && list->back().duration_us == Exchange::kUnanswered) list->pop_back();
+    }
   }
+  return hosts;
+}
+
+std::vector<Micros> Marks(const std::vector<Exchange>& exchanges, Coin Exchange::*coin = &Exchange::coin) {
+  std::vector<Micros> starts;
+  for (const Exchange& exchange : exchanges) {
+    if ((exchange.*coin).marked) starts.push_back(exchange.start);
+  }
+  return starts;
+}
+
+TEST(Injectors, AHeldRequestDelaysItsReplyAndItsCallsButNotItsRecord) {
+  const auto hosts = RecordTrials(ReplyThenCall(100), {.on_requests = 0.5});
+  EXPECT_GT(Marks(hosts[1].inbound).size(), 30);
+  std::set<uint32_t> lengths;
+  for (size_t i = 0; i < hosts[1].inbound.size(); ++i) {
+    const Exchange& request = hosts[1].inbound[i];
+    const uint32_t hold = request.coin.marked ? request.coin.hold_us : 0;
+    ASSERT_EQ(request.coin.held_us, hold);
+    ASSERT_EQ(request.start, hosts[0].outbound[i].start + 300);
+    ASSERT_EQ(request.duration_us, 1000 + hold);
+    ASSERT_EQ(hosts[1].outbound[i].start, request.start + 1000 + hold);
+    if (request.coin.flipped()) lengths.insert(request.coin.hold_us);
+  }
+  EXPECT_THAT(lengths, ElementsAre(1250, 1500, 1750));
 }
 
 TEST(Injectors, AHeldReplyDelaysOnlyWhatTheClientSees) {
-  const auto hosts = RecordTrials(ReplyThenCall(100), 0, 0.5);
-  EXPECT_GT(Marks(hosts[0].reply_trials), 30);
-  EXPECT_TRUE(hosts[1].reply_trials.empty());
-  for (const ripplemap::ReplyTrial& trial : hosts[0].reply_trials) {
-    const size_t i = trial.start / 10'000;
-    ASSERT_EQ(trial.start, hosts[1].inbound[i].start);
-    ASSERT_EQ(trial.client_port, hosts[0].outbound[i].client_port);
-    ASSERT_EQ(trial.server, 1);
-    ASSERT_EQ(trial.reply_after_us, 1200);
-    ASSERT_EQ(hosts[0].outbound[i].duration_us, 1400 + (trial.coin.marked ? kReplyHoldMaxUs : 0));
-    ASSERT_EQ(hosts[1].inbound[i].duration_us, hosts[0].outbound[i].duration_us);
-    ASSERT_EQ(hosts[1].outbound[i].start, trial.start + 1200);
+  for (const Sensor sensor : {Sensor::kOwners, Sensor::kConnections}) {
+    const auto hosts = RecordTrials(WithSensor(sensor, ReplyThenCall(100)), {.on_replies = 0.5});
+    size_t delayed = 0;
+    for (size_t i = 0; i < hosts[0].outbound.size(); ++i) {
+      const Exchange& call = hosts[0].outbound[i];
+      delayed += call.reply_coin.marked && call.duration_us == 1400U + call.reply_coin.hold_us ? 1 : 0;
+      ASSERT_EQ(hosts[1].outbound[i].start, call.start + 1300);
+    }
+    EXPECT_GT(delayed, 30);
   }
 }
 
-// A held request falls between two others, so any longer use of the worker would make one of them wait.
-TEST(Injectors, NeitherHoldTakesAWorker) {
-  const Mesh mesh = TestMesh(OneEndpoint('a', "h1", R"({"work": {"median_ms": 0.4}})", R"("workers": 1,)"),
-                             CallsA(1000.0 / 1.6));
-  const auto hosts = RecordTrials(mesh, 0.01, 0.01);
-  std::set<uint32_t> durations;
-  for (const Connection& request : hosts[0].outbound) durations.insert(request.duration_us);
-  EXPECT_EQ(durations, (std::set<uint32_t>{800, 800 + kReplyHoldMaxUs, 800 + kHoldUs}));
+TEST(Injectors, ACallerHoldsItsOwnCallsOnlyIfItsOwnerIsKnownAndOneService) {
+  const auto hosts = RecordTrials(CallThenWork(1), {.on_calls = 0.5});
+  EXPECT_GT(Marks(hosts[1].outbound).size(), 50);
+  for (size_t i = 0; i < hosts[1].inbound.size(); ++i) {
+    ASSERT_EQ(hosts[1].outbound[i].duration_us, 200);
+    ASSERT_EQ(hosts[1].inbound[i].duration_us, 1200 + hosts[1].outbound[i].coin.held_us);
+  }
+  Mesh shared = CallThenWork(1);
+  shared.services[1].hosts = {1};
+  shared.services[1].process = "a";
+  for (const Mesh& mesh : {shared, WithSensor(Sensor::kRequests, CallThenWork(1))})
+    EXPECT_EQ(Marks(RecordTrials(mesh, {.on_calls = 0.5})[1].outbound).size(), 0);
 }
 
-TEST(Injectors, BothKindsShareTheBudgetAndNeverMeetOnOneRequest) {
-  const auto hosts = RecordTrials(ReplyThenCall(100), 0.5, 0.5, 12);
-  std::vector<int> holds;
-  for (const Connection& request : hosts[1].inbound) holds.push_back(request.coin.marked ? 1 : 0);
-  for (const auto& trial : hosts[0].reply_trials) {
-    ASSERT_FALSE(hosts[1].inbound[trial.start / 10'000].coin.marked);
-    holds[trial.start / 10'000] += trial.coin.marked ? 1 : 0;
+TEST(Injectors, NoRequestMeetsTwoHoldsOnCalls) {
+  const std::vector<Micros> marks = Marks(RecordTrials(CallThenWork(900), {.on_calls = 0.5})[1].outbound);
+  ASSERT_GT(marks.size(), 10);
+  for (size_t i = 1; i < marks.size(); ++i) ASSERT_GT(marks[i] - marks[i - 1], 900'000);
+}
+
+TEST(Injectors, RequestsBehindAHeldOneWaitAndArePaidFor) {
+  Mesh mesh = OneService(2000, R"("multiplex": true,)");
+  std::get<CallsStep>(mesh.clients[0].steps[0]).calls[0].reuse = 1;
+  const std::vector<Exchange> requests = RecordTrials(mesh, {.on_requests = 0.5})[1].inbound;
+  Micros released = 0;
+  size_t waited = 0;
+  for (const Exchange& request : requests) {
+    if (request.coin.marked) released = request.start + request.coin.hold_us;
+    waited += request.start < released ? 1 : 0;
+    if (request.duration_us == Exchange::kUnanswered) continue;  // its reply merged with another
+    ASSERT_EQ(request.start + request.duration_us, std::max(request.start, released));
   }
+  EXPECT_GT(waited, 3 * Marks(requests).size());
+  EXPECT_LE(waited * 50, requests.size());
+  EXPECT_GT(waited * 50, requests.size() * 9 / 10);
+}
+
+TEST(Injectors, ACallEarnsOnceAndIsHeldOnceHoweverManyTurnsItTakes) {
+  const auto hosts =
+      RecordTrials(OneService(100, R"("handshake_turns": 2,)"), {.on_requests = 0.1, .on_replies = 0.1}, 11);
+  std::multiset<Micros> calls;
+  for (const Micros start : Marks(hosts[1].inbound)) calls.insert(start / 10'000);
+  for (const Micros start : Marks(hosts[0].outbound, &Exchange::reply_coin)) calls.insert(start / 10'000);
   size_t held = 0;
-  for (size_t seen = 1; seen <= holds.size(); ++seen) ASSERT_LE(50 * (held += holds[seen - 1]), seen);
-  EXPECT_GT(held, 110);
-}
-
-TEST(Injectors, LanesLimitAHostToThirtyTwoHoldsInTwelveMilliseconds) {
-  const auto hosts = RecordTrials(TestMesh(OneEndpoint('a', "h1", ""), CallsA(200'000)), 0.5, 0, 1);
-  std::vector<ripplemap::Micros> holds;
-  for (const Connection& request : hosts[1].inbound) {
-    if (request.coin.marked) holds.push_back(request.start);
+  for (const Micros call : calls) {
+    ASSERT_EQ(calls.count(call), 1);
+    ASSERT_LE(50 * ++held, call + 1);
   }
-  ASSERT_GT(holds.size(), 12'000);
-  for (size_t i = 32; i < holds.size(); ++i) ASSERT_GE(holds[i] - holds[i - 32], 12'000);
+  EXPECT_GT(held, 90);
 }
 
-TEST(Injectors, StartsOutsideTheShareEarnBudgetToo) {
-  const Mesh mesh = TestMesh(OneEndpoint('a', "h1", ""), CallsA(2000));
-  Network network(mesh, IdealMachines());
-  ripplemap::pb::HostPlan plan;
-  plan.set_host(1);
-  ripplemap::pb::InstancePlan& instance = *plan.add_instances();
-  instance.set_budget_ppm(kBudgetMaxPpm);
-  instance.mutable_start()->set_share(kTrialChanceScale / 8);
-  instance.mutable_start()->set_odds(kTrialMaxOdds);
-  network.Apply(plan);
-  const std::vector<Connection> requests = Record(mesh, network, 4)[1].inbound;
-  size_t holds = 0;
-  for (size_t seen = 1; seen <= requests.size(); ++seen) {
-    holds += requests[seen - 1].coin.marked ? 1 : 0;
-    ASSERT_LE(holds * 50, seen);
-  }
-  EXPECT_GT(holds * 50, requests.size() * 95 / 100);
+TEST(Injectors, NoClientHasOverTwoPercentOfItsCallsHeld) {
+  Mesh mesh = OneService(2000);
+  mesh.clients.push_back(mesh.clients[0]);
+  mesh.clients[1].hosts = {2};
+  mesh.clients[1].rate = 50;
+  const std::vector<Exchange> calls = RecordTrials(mesh, {.on_replies = 0.5})[2].outbound;
+  EXPECT_LE(Marks(calls, &Exchange::reply_coin).size() * 50, calls.size());
 }
 
-TEST(Injectors, HoldsEndLateButWithinThePromise) {
+TEST(Injectors, RequestsOutsideTheShareEarnBudgetTooAndARuleMayUseLess) {
+  const auto held_share = [](uint32_t budget_ppm) {
+    const std::vector<Exchange> requests =
+        RecordTrials(OneService(4000), {.on_requests = 0.5, .share = 0.125, .budget_ppm = budget_ppm})[1]
+            .inbound;
+    return static_cast<double>(Marks(requests).size()) / static_cast<double>(requests.size());
+  };
+  EXPECT_NEAR(held_share(0), 0.019, 0.001);
+  EXPECT_NEAR(held_share(5000), 0.0048, 0.0002);
+}
+
+TEST(Injectors, HoldsEndLateAndTheKernelTimesThemNearly) {
   TrafficOptions options = IdealMachines();
   options.physics.release = Physics().release;
-  options.physics.stall = Physics().stall;
-  options.physics.stall_chance = Physics().stall_chance;
-  const auto hosts = RecordTrials(TestMesh(OneEndpoint('a', "h1", ""), CallsA(10'000)), 0.5, 0, 4, options);
-  std::vector<uint32_t> holds;
-  for (const Connection& request : hosts[1].inbound) {
-    if (request.coin.marked) holds.push_back(request.duration_us - 400);
+  options.physics.untimed = Physics().untimed;
+  size_t holds = 0;
+  const auto hosts = RecordTrials(OneService(1000), {.on_requests = 0.5}, 2, options);
+  for (const Exchange& request : hosts[1].inbound) {
+    if (!request.coin.marked) continue;
+    ++holds;
+    ASSERT_NEAR(request.duration_us - request.coin.hold_us, 105, 66);
+    ASSERT_NEAR(request.duration_us - request.coin.held_us, 33, 27);
   }
-  std::ranges::sort(holds);
-  EXPECT_NEAR(holds[holds.size() / 2], 4065, 5);
-  EXPECT_GT(holds.back(), 4300);
-  EXPECT_LT(holds.back(), 5000);
+  EXPECT_GT(holds, 150);
 }
 
 TEST(Injectors, APlaceboLogsMarksAndLeavesTheTrafficAsItWas) {
   const Mesh mesh = ReplyThenCall(100);
   const auto plain = Record(mesh, 4, {});
-  const auto placebo = RecordTrials(mesh, 0.02, 0.02, 4, {.placebo = true});
-  EXPECT_GT(Marks(placebo[1].inbound), 5);
-  EXPECT_GT(Marks(placebo[0].reply_trials), 5);
-  for (size_t i = 0; i < plain[0].outbound.size(); ++i) {
+  const auto placebo = RecordTrials(mesh, {.on_requests = 0.01, .on_replies = 0.05}, 4, {.placebo = true});
+  EXPECT_GT(Marks(placebo[1].inbound).size(), 5);
+  EXPECT_GT(Marks(placebo[0].outbound, &Exchange::reply_coin).size(), 5);
+  for (size_t i = 0; i < placebo[0].outbound.size(); ++i) {
     ASSERT_EQ(placebo[0].outbound[i].duration_us, plain[0].outbound[i].duration_us);
+    ASSERT_LT(placebo[0].outbound[i].reply_coin.held_us, 60);
   }
 }
 
 TEST(Injectors, ANewPlanReplacesEveryRule) {
   const Mesh mesh = ReplyThenCall(1000);
   Network network(mesh, IdealMachines());
-  PlanTrials(mesh, network, 0.01, 0.01);
+  PlanTrials(mesh, network, {.on_requests = 0.005, .on_replies = 0.005, .on_calls = 0.005});
   network.AdvanceTo(FromSeconds(2));
   ripplemap::pb::HostPlan empty;
   empty.set_host(1);
   network.Apply(empty);
   const auto hosts = Record(mesh, network, 1);
-  EXPECT_LT(hosts[0].reply_trials.back().start, 2'000'000);
-  for (const Connection& request : hosts[1].inbound)
-    ASSERT_TRUE(request.start < 2'000'000 || !request.coin.flipped());
+  for (size_t i = 2000; i < hosts[1].outbound.size(); ++i) {
+    ASSERT_FALSE(hosts[1].inbound[i].coin.flipped() || hosts[1].outbound[i].coin.flipped() ||
+                 hosts[0].outbound[i].reply_coin.flipped());
+  }
 }
 
 TEST(Injectors, AScheduleHoldsAllInItsWindowsWithinTheBudget) {
   struct LastOfEachSecond : HoldSchedule {
-    bool WantsHold(ripplemap::ServiceId, ripplemap::HostId, ripplemap::Micros now) const override {
+    bool WantsHold(ripplemap::ServiceId, ripplemap::HostId, Micros now) const override {
       return now % ripplemap::kSecond >= 990'000;
     }
   } schedule;
   TrafficOptions options = IdealMachines();
   options.hold_schedule = &schedule;
   const auto hosts = Record(ReplyThenCall(1000), 1, options);
-  for (const Connection& request : hosts[1].inbound) {
+  for (const Exchange& request : hosts[1].inbound) {
     ASSERT_EQ(request.coin.marked, request.start % ripplemap::kSecond >= 990'000);
   }
 }

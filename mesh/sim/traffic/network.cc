@@ -4,6 +4,7 @@
 #include <deque>
 #include <utility>
 
+#include "mesh/sim/traffic/meter.h"
 #include "mesh/sim/traffic/paced_crew.h"
 #include "mesh/sim/traffic/partition.h"
 #include "mesh/sim/traffic/program.h"
@@ -47,7 +48,9 @@ struct Network::State {
         most_in_flight(options.most_in_flight),
         commons(mesh, options),
         threads(std::clamp(options.threads, 1U, partition.regions())),
-        census(mesh),
+        census(mesh, commons.links),
+        meter(mesh, commons.links),
+        pool_is_open(commons.links.size()),
         crew(static_cast<uint32_t>(partition.zones().size()), threads,
              [this](uint32_t zone) { zones[zone].RunStretch(now); }) {
     for (uint32_t id = 0; id < partition.regions(); ++id) {
@@ -61,6 +64,8 @@ struct Network::State {
   }
 
   void EndTick();
+  void CheckInFlight() const;
+  void Collect(Region& region);
 
   const Mesh& mesh;
   const int64_t most_in_flight;
@@ -71,24 +76,49 @@ struct Network::State {
   std::vector<std::unique_ptr<Region>> regions;
   std::deque<Zone> zones;
   Census census;
+  Meter meter;
+  std::vector<bool> pool_is_open;               // by link
+  std::deque<std::pair<Nanos, LinkId>> opened;  // pooled connections that the census has yet to count
   alignas(64) Nanos now = 0;
   int64_t next_span = 0;
   PacedCrew crew;
 };
 
 void Network::State::EndTick() {
+  CheckInFlight();
+  for (const auto& region : regions) Collect(*region);
+  if (commons.injectors.AwaitAnswers()) {
+    for (const auto& region : regions) {
+      for (const Task& task : region->tasks().all()) {
+        if (task.unanswered) commons.injectors.NoteUnanswered(task.process, task.server_start);
+      }
+    }
+  }
+  commons.injectors.EndTick(now);
+  if (now % kNanosPerSpan != 0) return;
+  meter.BeginSpan();
+  commons.span_start = now;
+}
+
+void Network::State::CheckInFlight() const {
   int64_t in_flight = 0;
-  for (const auto& region : regions) in_flight += region->task_balance();
+  for (const auto& region : regions) in_flight += region->tasks().balance();
   if (in_flight > most_in_flight) {
     throw ripplemap::Error(
         "over {} requests are in flight at once: the mesh's workers are too few for its load, or deadlocked",
         most_in_flight);
   }
-  for (ProcessId id = 0; id < program.processes().size(); ++id) {
-    uint32_t starts = 0;
-    for (const auto& region : regions) starts += std::exchange(region->unearned()[id], 0);
-    if (starts > 0) commons.injectors.Earn(id, now, starts);
-  }
+}
+
+void Network::State::Collect(Region& region) {
+  for (const LinkId link : std::exchange(region.newly_pooled(), {})) opened.emplace_back(now, link);
+  region.tally().Drain([&](LinkId link, Tally::Counts counts) {
+    meter.Count(link, counts.requests);
+    commons.injectors.Earn(link, counts.unearned);
+    if (counts.pooled == 0 || pool_is_open[link]) return;
+    pool_is_open[link] = true;
+    if (!commons.links[link].follows_pool()) opened.emplace_back(now, link);
+  });
 }
 
 Network::Network(const Mesh& mesh, const TrafficOptions& options)
@@ -113,21 +143,22 @@ Nanos Network::next_seal() const { return SealTime(state_->next_span * kNanosPer
 
 SealedSpan Network::NextSpan() {
   AdvanceTo(next_seal());
-  const int64_t span = state_->next_span++;
-  std::vector<SpanFlows> flows;
-  for (const auto& region : state_->regions) {
-    flows.push_back(region->log().Seal(span));
-    std::deque<PooledConnection>& pooled = region->newly_pooled();
-    for (; !pooled.empty() && pooled.front().opened < span * kNanosPerSpan; pooled.pop_front()) {
-      state_->census.Add(state_->program.processes()[pooled.front().client].host,
-                         state_->program.processes()[pooled.front().server]);
-    }
-  }
-  return {state_->mesh, ripplemap::SpanOf(kSimulationEpoch) + span, std::move(flows),
-          state_->census.Snapshot(), state_->commons.spare_chunks};
+  State& state = *state_;
+  const int64_t span = state.next_span++;
+  for (; !state.opened.empty() && state.opened.front().first <= span * kNanosPerSpan;
+       state.opened.pop_front())
+    state.census.Add(state.opened.front().second);
+  SealedSpan::Parts parts{.span = ripplemap::SpanOf(kSimulationEpoch) + span,
+                          .counts = state.meter.Take(),
+                          .census = state.census.Snapshot()};
+  for (const auto& region : state.regions) parts.logs.push_back(region->log().Seal(span));
+  return {state.mesh, state.commons.links, state.commons.spare_chunks, std::move(parts)};
 }
 
-void Network::Apply(const ripplemap::pb::HostPlan& plan) { state_->commons.injectors.Apply(plan); }
+void Network::Apply(const ripplemap::pb::HostPlan& plan) {
+  state_->commons.injectors.Apply(plan);
+  state_->meter.Apply(plan);
+}
 
 unsigned Network::threads_used() const { return state_->threads; }
 

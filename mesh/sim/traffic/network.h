@@ -29,7 +29,7 @@ class Network {
   // Advances to next_seal(), and takes that span's records.
   SealedSpan NextSpan();
 
-  // Takes effect at once.
+  // Its rules take effect at once, and its limit on records with the next span.
   void Apply(const ripplemap::pb::HostPlan& plan);
 
   unsigned threads_used() const;

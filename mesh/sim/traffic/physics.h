@@ -50,12 +50,21 @@ struct Physics {
   Jittered release{40'000, 130'000};
   Jittered stall{100'000, 700'000};
   double stall_chance = 0.01;
+  // The kernel times a hold for less than it lasts, by this much.
+  Jittered untimed{8'000, 50'000};
   // Whether packets between hosts take a CloudDelay as well.
   bool cloud = false;
   uint32_t cloud_jitter = 600'000;
 
+  // How late a hold ends.
+  Nanos DrawRelease(Random& random) const {
+    const Nanos stalled = random.Uniform() < stall_chance ? stall.Draw(random) : 0;
+    return stalled + release.Draw(random);
+  }
+  Nanos LatestRelease() const { return release.least + release.spread + stall.least + stall.spread; }
+
   // Machines that take no time.
-  static Physics Ideal() { return {{}, {}, {}, {}, {}, {}, {}, 0}; }
+  static Physics Ideal() { return {{}, {}, {}, {}, {}, {}, {}, 0, {}}; }
 };
 
 }  // namespace ripplemesh::sim

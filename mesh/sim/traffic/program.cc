@@ -36,15 +36,19 @@ Program::Program(const Mesh& mesh) : site_count_(mesh.sites.size()) {
   AddLinks(mesh);
   const auto entries = LayOutEndpoints(mesh);
   for (ServiceId id = 0; id < mesh.services.size(); ++id) {
+    const uint32_t first_call = Size(calls_);
     AddInstances(mesh, id);
     for (const Endpoint& endpoint : mesh.services[id].endpoints) AddSteps(endpoint.steps, id, entries);
+    AddRoutes(ProcessName(mesh.services[id]), first_call);
   }
   for (const Client& client : mesh.clients) {
+    const uint32_t first_call = Size(calls_);
     clients_.push_back({.entry = Size(ops_), .processes = {Size(processes_), Size(client.hosts)}});
     AddSteps(client.steps, kNoService, entries);
     for (const uint32_t host : client.hosts) {
       processes_.push_back({.host = host, .site = mesh.hosts[host].site});
     }
+    AddRoutes(ProcessName(client), first_call);
   }
   ops_.emplace_back();  // so that even a finished task has a next op to prefetch
 }
@@ -102,6 +106,20 @@ void Program::AddSteps(const std::vector<Step>& steps, ServiceId caller,
     }
   }
   ops_.push_back({.kind = Op::Kind::kEnd});
+}
+
+// For the processes and the calls that have just been added.
+void Program::AddRoutes(const std::string& name, uint32_t first_call) {
+  std::vector<ServiceId> callees;
+  for (CallSite& site : std::span(calls_).subspan(first_call)) {
+    site.route = static_cast<uint32_t>(std::ranges::find(callees, site.service) - callees.begin());
+    if (site.route == callees.size()) callees.push_back(site.service);
+  }
+  for (ProcessId id = Size(names_); id < processes_.size(); ++id) {
+    names_.push_back(name);
+    processes_[id].first_route = Size(routes_);
+    for (const ServiceId callee : callees) routes_.push_back({.caller = id, .callee = callee});
+  }
 }
 
 }  // namespace ripplemesh::sim

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "engine/catalog/catalog.h"
@@ -12,6 +13,7 @@
 namespace ripplemesh::sim {
 
 using ProcessId = uint32_t;
+using RouteId = uint32_t;
 
 struct Range {
   uint32_t first = 0;
@@ -34,6 +36,7 @@ struct alignas(64) CallSite {
   double reuse = 0;
   ripplemap::ServiceId service = 0;
   uint32_t entry = 0;  // the first op of the endpoint that it calls
+  uint32_t route = 0;  // among those of the calling process
   uint32_t count = 1;
   bool wait = true;
   ripplemap::ServiceId caller = ripplemap::kNoService;  // kNoService in a client's steps
@@ -45,6 +48,13 @@ struct Process {
   ripplemap::ServiceId service = ripplemap::kNoService;
   uint32_t site = 0;
   uint32_t workers = 0;  // 0 if unlimited
+  RouteId first_route = 0;
+};
+
+// A process has one for each service that its steps call.
+struct Route {
+  ProcessId caller = 0;
+  ripplemap::ServiceId callee = 0;
 };
 
 struct ClientProgram {
@@ -62,6 +72,8 @@ class Program {
   // For each call site, the sum of -ln(1 - probability) over it and those before it in its step.
   std::span<const double> hazards() const { return hazards_; }
   std::span<const Process> processes() const { return processes_; }
+  std::span<const Route> routes() const { return routes_; }
+  const std::string& ProcessNameOf(ProcessId id) const { return names_[id]; }
   std::span<const ClientProgram> clients() const { return clients_; }
 
   // The instances among which a caller in `site` chooses.
@@ -78,12 +90,15 @@ class Program {
   void AddInstances(const Mesh& mesh, ripplemap::ServiceId id);
   void AddSteps(const std::vector<Step>& steps, ripplemap::ServiceId caller,
                 const std::vector<std::vector<uint32_t>>& entries);
+  void AddRoutes(const std::string& name, uint32_t first_call);
 
   size_t site_count_;
   std::vector<Op> ops_;
   std::vector<CallSite> calls_;
   std::vector<double> hazards_;
   std::vector<Process> processes_;
+  std::vector<std::string> names_;  // by process
+  std::vector<Route> routes_;
   std::vector<ClientProgram> clients_;
   std::vector<Range> targets_;
   std::vector<Nanos> one_way_;

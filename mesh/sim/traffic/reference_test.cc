@@ -1,5 +1,5 @@
 // Compares the network with the plainest possible simulator, and with itself in parallel.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <deque>
 #include <functional>
@@ -7,7 +7,6 @@
 #include <memory>
 #include <set>
 
-#include "engine/budget/trial.h"
 #include "mesh/arrivals/arrivals.h"
 #include "mesh/model/semantics.h"
 #include "mesh/sim/traffic/test_support.h"
@@ -16,13 +15,14 @@ namespace ripplemesh::sim {
 namespace {
 
 using ripplemap::Micros;
-// The service, and the connection's start and duration at its client.
+// The service, and the call's start and duration at its client.
 using Flow = std::tuple<uint32_t, Micros, Micros>;
-// The service, and the connection's start at its server.
-using Held = std::set<std::pair<uint32_t, Micros>>;
+// For how long, by the service and the call's start at its client.
+using Held = std::map<std::pair<uint32_t, Micros>, Nanos>;
 
-constexpr Nanos kHold = kHoldMaxUs * kNanosPerMicro;
-constexpr Nanos kReplyHold = kReplyHoldMaxUs * kNanosPerMicro;
+Nanos HoldOf(const Held& held, std::pair<uint32_t, Micros> call) {
+  return held.contains(call) ? held.at(call) : 0;
+}
 
 // Follows the mesh file word for word, with one event for everything that happens. It knows no chance:
 // one instance a service, fixed work, periodic clients, and holds that it is told of.
@@ -80,15 +80,16 @@ class Reference {
     if (repeats == 0) return done();
     const Nanos start = now_;
     const Nanos hop = FromMilliseconds(RoundTripMs(mesh_, host, mesh_.services[call.service].hosts[0]) / 2);
-    const std::pair key(call.service, (start + hop) / 1000);
+    const std::pair key(call.service, start / 1000);
     const bool held = held_starts_.contains(key) || held_replies_.contains(key);
     if (held && !holds_made_.insert(key).second) first_tie_ = std::min(first_tie_, now_);
     const Then answered = [=, this, &call] {
       flows_.emplace(call.service, start / 1000, now_ / 1000 - start / 1000);
       Make(call, repeats - 1, host, done);
     };
-    const Then reply = [=, this] { After(hop + (held_replies_.contains(key) ? kReplyHold : 0), answered); };
-    After(3 * hop + (held_starts_.contains(key) ? kHold : 0), [=, this, &call] { Serve(call, reply); });
+    const Then reply = [=, this] { After(hop + HoldOf(held_replies_, key), answered); };
+    const int hops = call.reuse == 1 ? 1 : 3;
+    After(hops * hop + HoldOf(held_starts_, key), [=, this, &call] { Serve(call, reply); });
   }
 
   void Serve(const Call& call, const Then& reply) {
@@ -113,7 +114,7 @@ class Reference {
   const Mesh& mesh_;
   const Held held_starts_;
   const Held held_replies_;
-  Held holds_made_;
+  std::set<Held::key_type> holds_made_;
   Nanos now_ = 0;
   Nanos first_tie_ = kNever;
   std::map<uint32_t, Nanos> last_request_;
@@ -134,6 +135,7 @@ Mesh RandomMesh(uint64_t seed) {
   mesh.services.resize(kServices, mesh.services[0]);
   for (uint32_t id = 0; id < kServices; ++id) {
     Service& service = mesh.services[id];
+    service.name = std::to_string(id);
     service.hosts = {random.Below(5)};
     if (random.Below(3) > 0) service.workers = kServices - id;
     std::vector<Step>& steps = service.endpoints[0].steps;
@@ -143,6 +145,7 @@ Mesh RandomMesh(uint64_t seed) {
       if (round == 1 && random.Below(2) == 0) steps.emplace_back(ReplyStep{});
       const uint32_t callee = id + 1 + random.Below(kServices - id - 1);
       CallsStep group{{{.service = callee, .count = 1 + random.Below(2), .wait = random.Below(4) > 0}}};
+      group.calls[0].reuse = random.Below(2);
       if (callee + 1 < kServices && random.Below(2) == 0) group.calls.push_back({.service = callee + 1});
       steps.emplace_back(std::move(group));
     }
@@ -150,7 +153,7 @@ Mesh RandomMesh(uint64_t seed) {
   return mesh;
 }
 
-TEST(Reference, AgreesOnEveryConnectionUnderContentionAndHolds) {
+TEST(Reference, AgreesOnEveryCallUnderContentionAndHolds) {
   constexpr Nanos kEnd = FromSeconds(2);
   size_t compared = 0;
   for (uint64_t seed = 1; seed <= 12; ++seed) {
@@ -158,18 +161,22 @@ TEST(Reference, AgreesOnEveryConnectionUnderContentionAndHolds) {
     TrafficOptions options = IdealMachines();
     options.regions = {0, 1, 1, 2, 3};
     Network network(mesh, options);
-    PlanTrials(mesh, network, 0.01, 0.1, mesh.services[0].hosts[0]);
+    PlanTrials(mesh, network, {.on_requests = 0.007, .on_replies = 0.007, .on_calls = 0.007});
     Held starts;
     Held replies;
     std::multiset<Flow> flows;
-    for (const ripplemap::HostSpan& host : Record(mesh, network, 1)) {
-      for (const auto& in : host.inbound) {
-        if (in.coin.marked) starts.emplace(in.service, in.start);
+    const std::vector<HostRecords> hosts = Record(mesh, network, 1);
+    std::map<uint32_t, Nanos> request_holds;  // by name
+    for (const HostRecords& host : hosts) {
+      for (const Exchange& in : host.inbound) request_holds[in.name] = in.coin.held_us * kNanosPerMicro;
+    }
+    for (const HostRecords& host : hosts) {
+      for (const Exchange& out : host.outbound) {
+        const Nanos reply_hold = (out.coin.held_us + out.reply_coin.held_us) * kNanosPerMicro;
+        if (request_holds[out.name] > 0) starts[{out.service, out.start}] = request_holds[out.name];
+        if (reply_hold > 0) replies[{out.service, out.start}] = reply_hold;
+        flows.emplace(out.service, out.start, Micros{out.duration_us} + out.coin.held_us);
       }
-      for (const auto& trial : host.reply_trials) {
-        if (trial.coin.marked) replies.emplace(trial.service, trial.start);
-      }
-      for (const auto& out : host.outbound) flows.emplace(out.service, out.start, out.duration_us);
     }
     Reference reference(mesh, starts, replies);
     std::multiset<Flow> expected = reference.Run(kEnd);
@@ -189,30 +196,30 @@ TEST(Regions, ChangeNoTimeAndNoCoin) {
   for (Service& service : mesh.services) {
     service.hosts = {0, 1, 4};
     service.prefer_local_site = false;
+    service.multiplex = (&service - mesh.services.data()) % 2 == 0;
+    service.handshake_turns = (&service - mesh.services.data()) % 3;
     if (service.workers) service.workers = 4 * *service.workers;
     std::vector<Step>& steps = service.endpoints[0].steps;
     std::get<WorkStep>(steps[0]).sigma = 0.7;
     if (auto* group = std::get_if<CallsStep>(&steps.back())) group->calls[0].reuse = 0.3;
     steps.emplace_back(BatchStep{.period_ms = 2});
   }
+  mesh.hosts[4].sensor = ripplemap::Sensor::kConnections;
   const auto record = [&](uint64_t seed, const std::vector<uint32_t>& regions, unsigned threads) {
     Network network(mesh, {.seed = seed, .threads = threads, .regions = regions});
     EXPECT_EQ(network.threads_used(), threads);
-    PlanTrials(mesh, network, 0.01, 0.1);
+    PlanTrials(mesh, network, {.on_requests = 0.01, .on_replies = 0.02, .on_calls = 0.02, .share = 0.5});
     std::multiset<std::tuple<Micros, uint32_t, uint32_t, uint32_t, uint16_t, bool>> all;
-    for (const ripplemap::HostSpan& host : Record(mesh, network, 3)) {
+    for (const HostRecords& host : Record(mesh, network, 3)) {
       for (const auto& list : {host.inbound, host.outbound}) {
         for (const auto& c : list)
-          all.emplace(c.start, c.duration_us, c.service, c.peer, c.client_port, c.coin.marked);
+          all.emplace(c.start, c.duration_us, c.service, c.peer, c.port, c.coin.marked);
       }
     }
-    TrafficCounters counters = network.Counters();
-    counters.runs_unheld = counters.runs_held_once = counters.runs_held_more = 0;  // counted ahead of time
-    return std::pair(all, counters);
+    return std::pair(all, network.Counters().marks);
   };
   const auto whole = record(7, {}, 1);
-  EXPECT_GT(whole.second.reply_holds, 10);
-  EXPECT_GT(whole.second.pooled_calls, 100);
+  EXPECT_THAT(whole.second, testing::Each(testing::Gt(10)));
   EXPECT_TRUE(record(7, {0, 1, 2, 2, 3}, 1) == whole);
   EXPECT_TRUE(record(7, {0, 0, 0, 0, 1}, 2) == whole);
   EXPECT_TRUE(record(7, {0, 1, 2, 2, 3}, 4) == whole);

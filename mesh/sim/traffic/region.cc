@@ -20,17 +20,19 @@ SignalTrack TrackOf(const Mesh& mesh, const Client& client, uint64_t seed) {
 Region::Region(const Mesh& mesh, Commons& commons, uint32_t id, const TrafficOptions& options)
     : program_(commons.program),
       partition_(commons.partition),
+      links_(commons.links),
       id_(id),
       seed_(options.seed),
       horizon_(commons.horizon),
+      span_start_(commons.span_start),
+      spare_chunks_(commons.spare_chunks),
       physics_(options.physics),
       tasks_(commons.spare_tasks),
       mail_(commons.mail),
       turn_(id),
       workers_(program_.processes().size()),
       injectors_(commons.injectors),
-      unearned_(program_.processes().size()),
-      log_(commons.spare_chunks),
+      tally_(links_.size()),
       call_counters_(program_.calls().size()) {
   for (uint32_t peer = 0; peer < partition_.regions(); ++peer) {
     if (peer != id) (InZone(peer) ? near_peers_ : far_peers_).push_back(peer);
@@ -62,7 +64,7 @@ void Region::FinishTurn() {
   while (!undialed_.empty()) {
     Task* call = undialed_.back();
     undialed_.pop_back();
-    if (!InZone(RegionOf(call->caller)) || !backlog_.PutOff(call)) Dial(call, call->time);
+    if (!InZone(call->home) || !backlog_.PutOff(call)) Dial(call, call->time);
   }
 }
 
@@ -71,11 +73,11 @@ void Region::FinishTurn() {
 void Region::Warm(std::span<Task* const> due) const {
   for (const Task* task : due) task->Warm();
   for (const Task* task : due) {
-    if (task->parent != nullptr && RegionOf(task->caller) == id_) task->parent->Warm();
-    if (task->event == Task::Event::kStart || task->event == Task::Event::kReply)
-      injectors_.WarmState(task->process, task->time);
+    if (task->parent != nullptr && task->home == id_) task->parent->Warm();
+    if (task->event == Task::Event::kAdmit || task->event == Task::Event::kLeave)
+      injectors_.WarmState(task->process, task->link);
     Prefetch(&program_.op(task->op));
-    if (task->event == Task::Event::kReturn) PrefetchToWrite(task->client_entry);
+    Prefetch(&links_[task->link]);
     Prefetch(&process(task->process));
     Prefetch(&workers_[task->process]);
   }
@@ -90,14 +92,16 @@ void Region::Dispatch(Task* task) {
       return StartRun(task, task->time);
     case Task::Event::kBorrow:
       return Borrow(task);
-    case Task::Event::kStart:
-      return Accept(task, task->time);
-    case Task::Event::kRequest:
+    case Task::Event::kAdmit:
+      return Admit(task, task->time);
+    case Task::Event::kWork:
       return TakeWorker(task);
     case Task::Event::kRelease:
       return ReleaseWorker(task);
-    case Task::Event::kReply:
-      return TryReply(task);
+    case Task::Event::kLeave:
+      return Leave(task, task->time);
+    case Task::Event::kReceive:
+      return Receive(task, task->time);
     case Task::Event::kReturn:
       return Return(task, task->time);
   }
@@ -111,7 +115,7 @@ void Region::AddClient(const Mesh& mesh, uint32_t index) {
   for (uint32_t share = 0; share < processes.count; ++share) {
     Random loops = streams.Fork();
     const ProcessId process = processes.first + share;
-    if (RegionOf(process) != id_) continue;
+    if (partition_.RegionOf(program_.processes()[process].host) != id_) continue;
     for (uint32_t left = LoopsOf(client, share, processes.count); left > 0; --left) {
       Task* task = tasks_.New(closed ? Task::Role::kClosedRun : Task::Role::kTimer, loops.Fork(), process);
       task->origin = closed ? index : static_cast<uint32_t>(sources_.size());
@@ -185,6 +189,7 @@ void Region::RunSteps(Task* task, Nanos now) {
 // One exponential draw finds the next call that is made, however many rare ones come before it.
 Nanos Region::StartCalls(Task* task, Range calls, Nanos now) {
   const size_t first = undialed_.size();
+  const auto home = static_cast<uint16_t>(partition_.RegionOf(process(task->process).host));
   double threshold = task->random.Exponential();
   for (uint32_t index = calls.first; index < calls.first + calls.count; ++index) {
     if (program_.hazards()[index] <= threshold) continue;
@@ -195,7 +200,8 @@ Nanos Region::StartCalls(Task* task, Range calls, Nanos now) {
     task->pending_calls += site.wait ? 1 : 0;
     Task* call = tasks_.New(Task::Role::kCall, task->random.Fork(), task->process);
     call->parent = site.wait ? task : nullptr;
-    call->caller = task->process;
+    call->route = process(task->process).first_route + site.route;
+    call->home = home;
     call->origin = index;
     call->repeats_left = site.count;
     call->born_in = turn_;

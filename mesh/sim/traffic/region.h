@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
-#include <deque>
 #include <span>
 #include <utility>
 #include <vector>
@@ -12,45 +11,43 @@
 #include "mesh/sim/traffic/backlog.h"
 #include "mesh/sim/traffic/counters.h"
 #include "mesh/sim/traffic/event_queue.h"
-#include "mesh/sim/traffic/flow_log.h"
 #include "mesh/sim/traffic/injectors.h"
+#include "mesh/sim/traffic/links.h"
 #include "mesh/sim/traffic/mail.h"
+#include "mesh/sim/traffic/message_log.h"
 #include "mesh/sim/traffic/options.h"
 #include "mesh/sim/traffic/partition.h"
 #include "mesh/sim/traffic/program.h"
+#include "mesh/sim/traffic/tally.h"
 #include "mesh/sim/traffic/task_pool.h"
 
 namespace ripplemesh::sim {
-
-// A connection that stays open, from the process that pools it to the instance that it leads to.
-struct PooledConnection {
-  ProcessId client = 0;
-  ProcessId server = 0;
-  Nanos opened = 0;
-};
 
 // What the regions of one network have in common.
 struct Commons {
   Commons(const Mesh& mesh, const TrafficOptions& options)
       : program(mesh),
         partition(mesh, options.regions),
-        injectors(program, mesh.hosts.size(), options),
+        links(mesh, program, partition),
+        injectors(program, links, mesh.hosts.size(), options),
         mail(partition.regions()) {}
 
   const Program program;
   const Partition partition;
+  Links links;
   Injectors injectors;
   Mail mail;
-  Nanos horizon = 0;  // until then no rule changes, and no tick of the budget ends
+  Nanos horizon = 0;     // until then no rule changes, and no tick of the budget ends
+  Nanos span_start = 0;  // of the span that the horizon is in
   SpareChunks spare_chunks;
   SpareTasks spare_tasks;
 };
 
 // Handles the events of some hosts, on one thread.
 //
-// A task needs an event only where it meets others: at a trial, a worker pool or a connection pool. Between
-// those it runs ahead of the queue's clock, and so do its calls, on any host, since nothing can change what
-// they do. An event and all that runs ahead from it are one turn.
+// A task needs an event only where it meets others: at an injector, a worker pool or a connection pool.
+// Between those it runs ahead of the queue's clock, and so do its calls, on any host, since nothing can
+// change what they do. An event and all that runs ahead from it are one turn.
 class alignas(64) Region {
  public:
   // Keeps a reference to `commons`.
@@ -60,13 +57,11 @@ class alignas(64) Region {
   // `begins_stretch`, all regions must have.
   void RunWindow(Nanos limit, bool begins_stretch);
 
-  // By process: the starts that its injector has not been told of. The caller resets them.
-  std::vector<uint32_t>& unearned() { return unearned_; }
-  // Over all regions, these add up to the requests in flight.
-  int64_t task_balance() const { return tasks_.balance(); }
-  FlowLog& log() { return log_; }
-  // Oldest first. The caller removes those that it has counted.
-  std::deque<PooledConnection>& newly_pooled() { return newly_pooled_; }
+  Tally& tally() { return tally_; }
+  const TaskPool& tasks() const { return tasks_; }
+  MessageLog& log() { return log_; }
+  // A link for each connection that a pool has opened. The caller empties it.
+  std::vector<LinkId>& newly_pooled() { return newly_pooled_; }
   const TrafficCounters& counters() const { return counters_; }
   const std::vector<CallCounters>& call_counters() const { return call_counters_; }
 
@@ -102,13 +97,25 @@ class alignas(64) Region {
   void Aim(Task* call, Nanos now);
   void Dial(Task* call, Nanos now);
   void Borrow(Task* call);
+  void Reuse(Task* call, Nanos now);
   void Connect(Task* call, Nanos now);
-  void Accept(Task* call, Nanos now);
+  void Request(Task* call, Nanos now);
+  void Arrive(Task* call, Nanos now);
+  void Admit(Task* call, Nanos now);
   void Ask(Task* call, Nanos now);
   void Reply(Task* call, Nanos now);
-  void TryReply(Task* call);
-  void Deliver(Task* call, Nanos now);
+  void Leave(Task* call, Nanos now);
+  void Receive(Task* call, Nanos now);
   void Return(Task* call, Nanos now);
+
+  // What those share.
+  Nanos Handshake(Task* call, Nanos syn_arrived) const;
+  bool IsConsidered(const Task* call, Stop stop) const {
+    return Injectors::Considers(links_[call->link], stop, call->draws[stop], call->multiplexed());
+  }
+  Nanos Inject(Task* call, Stop stop, Nanos now);
+  void Note(const Task* call, const Link::End& end, bool reply, Nanos now);
+  void NoteConnection(const Task* call, const Link::End& end, bool closes, Nanos now);
 
   void WarmCalls(const Op& op) const {
     Prefetch(program_.hazards().data() + op.calls.first);
@@ -119,18 +126,14 @@ class alignas(64) Region {
   void Dispatch(Task* task);
   void FinishTurn();
   const Process& process(ProcessId id) const { return program_.processes()[id]; }
-  uint32_t RegionOf(ProcessId id) const { return partition_.RegionOf(process(id).host); }
   bool InZone(uint32_t region) const { return partition_.ZoneOf(region) == partition_.ZoneOf(id_); }
 
   // One packet's way between the ends of a call.
   Nanos Hop(Task* call) const {
-    const Process& client = process(call->caller);
-    const Process& server = process(call->process);
-    const Nanos wire =
-        client.host == server.host ? program_.loopback() : program_.OneWay(client.site, server.site);
-    const Nanos usual = wire + physics_.hop.Draw(call->random);
-    if (!physics_.cloud || client.host == server.host) return usual;
-    return usual + CloudDelay(client.host, server.host, physics_.cloud_jitter, call->random);
+    const Link& link = links_[call->link];
+    const Nanos usual = link.one_way + physics_.hop.Draw(call->random);
+    if (!physics_.cloud || link.client.host == link.server.host) return usual;
+    return usual + CloudDelay(link.client.host, link.server.host, physics_.cloud_jitter, call->random);
   }
 
   void Schedule(Task* task, Task::Event event, Nanos time) { Send(task, event, time, id_); }
@@ -146,9 +149,12 @@ class alignas(64) Region {
 
   const Program& program_;
   const Partition& partition_;
+  const Links& links_;
   const uint32_t id_;
   const uint64_t seed_;
   const Nanos& horizon_;
+  const Nanos& span_start_;
+  SpareChunks& spare_chunks_;
   const Physics physics_;
   TaskPool tasks_;
   EventQueue queue_;
@@ -162,12 +168,12 @@ class alignas(64) Region {
   std::vector<Task*> received_;
   std::vector<Task*> undialed_;  // calls that this turn has started, each at its `time`
   std::vector<Source> sources_;
-  std::vector<Workers> workers_;                                                     // by process
-  absl::flat_hash_map<std::pair<ProcessId, ProcessId>, uint32_t> idle_connections_;  // by client and server
-  std::deque<PooledConnection> newly_pooled_;
+  std::vector<Workers> workers_;  // by process
+  absl::flat_hash_map<LinkId, uint32_t> idle_connections_;
+  std::vector<LinkId> newly_pooled_;
   Injectors& injectors_;
-  std::vector<uint32_t> unearned_;
-  FlowLog log_;
+  Tally tally_;
+  MessageLog log_;
   TrafficCounters counters_;
   std::vector<CallCounters> call_counters_;
 };

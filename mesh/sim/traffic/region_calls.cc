@@ -6,139 +6,188 @@
 namespace ripplemesh::sim {
 namespace {
 
-// Linux's ephemeral ports. Each call draws its own, so that no record depends on the order of simulation.
-constexpr uint32_t kFirstPort = 32768;
-constexpr uint32_t kPortCount = 28232;
+ripplemap::Offset OffsetIn(Nanos span_instant, Nanos now) {
+  return static_cast<ripplemap::Offset>((now - span_instant + span_instant % kNanosPerSpan) / kNanosPerMicro);
+}
+
+// Each call draws its own, so that no record depends on the order of simulation.
+uint16_t DrawPort(Random& random) {
+  return static_cast<uint16_t>(kFirstPort + random.Below(kFirstSharedPort - kFirstPort));
+}
+
+void BeginExchange(Task* call) {
+  const uint64_t bits = call->random();
+  for (size_t stop = 0; stop < kStopCount; ++stop)
+    call->draws[stop] = static_cast<uint16_t>(bits >> 16 * stop);
+  call->name = static_cast<uint32_t>(call->random());
+}
+
+uint32_t NameOf(const Task* call, bool reply) { return reply ? ~call->name : call->name; }
 
 }  // namespace
 
 // Picks the server. The call is dialed later in this turn, when what it needs is in the cache.
 void Region::Aim(Task* call, Nanos now) {
   const CallSite& site = program_.calls()[call->origin];
-  const Range targets = program_.Targets(site.service, process(call->caller).site);
-  call->process = targets.first + call->random.Below(targets.count);
+  const Range links = links_.Of(call->route);
+  call->link = links.first + call->random.Below(links.count);
   call->op = site.entry;
-  call->reply_is_considered = false;
-  call->stays_open = site.reuse > 0 && call->random.Uniform() < site.reuse;
+  call->pooled = call->random.Uniform() < site.reuse;
   call->time = now;
   undialed_.push_back(call);
   Prefetch(&program_.op(call->op));
-  Prefetch(&process(call->process));
-  injectors_.WarmShares(call->process);
+  Prefetch(&links_[call->link]);
+  Prefetch(tally_.address(call->link));
 }
 
 void Region::Dial(Task* call, Nanos now) {
   backlog_.CountDial();
-  if (!call->stays_open) return Connect(call, now);
-  Send(call, Task::Event::kBorrow, now, RegionOf(call->caller));
+  ++counters_.calls;
+  const Link& link = links_[call->link];
+  call->process = link.instance;
+  call->port = call->pooled && link.shared_port != 0 ? link.shared_port : DrawPort(call->random);
+  call->earns = true;
+  call->held_by_server = false;
+  if (!call->pooled) return Connect(call, now);
+  if (!link.follows_pool()) return Reuse(call, now);
+  Send(call, Task::Event::kBorrow, now, call->home);
 }
 
+// A multiplexed connection is never taken out of its pool.
 void Region::Borrow(Task* call) {
-  uint32_t& idle = idle_connections_[{call->caller, call->process}];
-  if (idle == 0) {
-    newly_pooled_.push_back({call->caller, call->process, call->time});
-    return Connect(call, call->time);
+  uint32_t& idle = idle_connections_[call->link];
+  if (idle > 0) {
+    idle -= call->multiplexed() ? 0 : 1;
+    return Reuse(call, call->time);
   }
-  --idle;
-  ++counters_.pooled_calls;
-  call->server_start = call->time + Hop(call);
-  Ask(call, call->server_start);
+  idle += call->multiplexed() ? 1 : 0;
+  newly_pooled_.push_back(call->link);
+  Connect(call, call->time);
 }
 
+void Region::Reuse(Task* call, Nanos now) {
+  call->turns_left = 0;
+  Request(call, now);
+}
+
+// The client records the first request at the time of the SYN.
 void Region::Connect(Task* call, Nanos now) {
-  const ripplemap::HostId host = process(call->caller).host;
-  const Process& server = process(call->process);
-  ++call_counters_[call->origin].connections;
-  call->client_port = static_cast<uint16_t>(kFirstPort + call->random.Below(kPortCount));
-  call->client_start = now;
-  call->client_entry =
-      log_.Open(FlowEntry::Kind::kOutbound, now, host, server.host, server.service, call->client_port);
-  const uint64_t bits = call->random();
-  call->start_bits = static_cast<uint32_t>(bits);
-  call->reply_bits = static_cast<uint32_t>(bits >> 32);
-  const Nanos arrived = now + Hop(call);
-  if (arrived < horizon_ && !injectors_.ConsidersStart(call->process, call->start_bits)) {
-    return Accept(call, arrived);
-  }
-  Send(call, Task::Event::kStart, arrived, RegionOf(call->process));
-}
-
-void Region::Accept(Task* call, Nanos now) {
-  const Process& server = process(call->process);
-  const ripplemap::HostId peer = process(call->caller).host;
-  call->server_start = now;
-  call->server_entry =
-      log_.Open(FlowEntry::Kind::kInbound, now, server.host, peer, server.service, call->client_port);
+  const Link& link = links_[call->link];
   ++counters_.connections;
-  call->reply_is_considered = injectors_.ConsidersReply(call->process, peer, call->reply_bits);
-  if (injectors_.ConsidersStart(call->process, call->start_bits)) {
-    const ripplemap::Coin coin = injectors_.OnStart(call->process, now, call->start_bits);
-    call->server_entry->coin = coin;
-    counters_.start_trials += coin.flipped() ? 1 : 0;
-    counters_.start_holds += coin.marked ? 1 : 0;
-    call->holds += coin.marked ? 1 : 0;
-    call->reply_is_considered &= !coin.marked;
-    now += injectors_.Delay(call->process, coin);
+  ++call_counters_[call->origin].connections;
+  call->turns_left = link.handshake_turns;
+  call->first_exchange = true;
+  call->client_start = now;
+  BeginExchange(call);
+  if (link.client_sees_messages) {
+    Note(call, link.client, false, now);
   } else {
-    ++unearned_[call->process];
+    NoteConnection(call, link.client, false, now);
   }
-  const Nanos accepted = now + Hop(call);
-  const Nanos sent = std::max(accepted + physics_.wake_up.Draw(call->random), call->caller_free);
-  const Nanos way_back = Hop(call);
-  if (peer != server.host && call->client_port % kTimedHandshakes == 0 && !call->server_entry->coin.marked)
-    call->server_entry->round_trip = ripplemap::RoundTrip::Of((accepted + way_back - now) / kNanosPerMicro);
-  Ask(call, sent + way_back);
+  const Nanos syn_arrived = now + Hop(call);
+  Arrive(call, link.server_sees_messages ? Handshake(call, syn_arrived) : syn_arrived);
 }
 
-// The request has reached its server's host.
+// When the first request reaches the server.
+Nanos Region::Handshake(Task* call, Nanos syn_arrived) const {
+  const Nanos accepted = syn_arrived + Hop(call);
+  const Nanos sent = std::max(accepted + physics_.wake_up.Draw(call->random), call->caller_free);
+  return sent + Hop(call);
+}
+
+// On a connection that is open.
+void Region::Request(Task* call, Nanos now) {
+  const Link& link = links_[call->link];
+  call->first_exchange = false;
+  BeginExchange(call);
+  if (link.client_sees_messages) Note(call, link.client, false, now);
+  const Nanos arrived = now + Hop(call);
+  if (link.server_sees_messages) return Arrive(call, arrived);
+  if (call->earns) call->server_start = arrived;
+  Ask(call, arrived);
+}
+
+void Region::Arrive(Task* call, Nanos now) {
+  if (now < horizon_ && !IsConsidered(call, kRequestIn)) return Admit(call, now);
+  Send(call, Task::Event::kAdmit, now, links_[call->link].server.region);
+}
+
+// A request reaches the server's injector; or a SYN does, if that sees only connections.
+void Region::Admit(Task* call, Nanos now) {
+  const Link& link = links_[call->link];
+  call->server_start = now;
+  if (link.server_sees_messages) {
+    Note(call, link.server, false, now);
+  } else {
+    NoteConnection(call, link.server, false, now);
+  }
+  Tally::Counts& counts = tally_.Add(call->link);
+  counts.pooled |= call->pooled ? 1 : 0;
+  const uint32_t earned = std::exchange(call->earns, false) ? 1 : 0;
+  counters_.seen_requests += earned;
+  if (IsConsidered(call, kRequestIn)) {
+    injectors_.EarnNow(call->link, earned, now);
+    now += Inject(call, kRequestIn, now);
+  } else {
+    counts.unearned += earned;
+  }
+  Ask(call, link.server_sees_messages ? now : Handshake(call, now));
+}
+
+// A handshake turn takes no worker.
 void Region::Ask(Task* call, Nanos now) {
+  const Link& link = links_[call->link];
   const Nanos read = now + physics_.wake_up.Draw(call->random);
-  if (process(call->process).workers == 0) return RunSteps(call, read);
-  Send(call, Task::Event::kRequest, read, RegionOf(call->process));
+  if (call->turns_left > 0) return Reply(call, read);
+  call->unanswered = true;
+  if (!link.limited_workers) return RunSteps(call, read);
+  Send(call, Task::Event::kWork, read, link.server.region);
 }
 
 void Region::Reply(Task* call, Nanos now) {
-  if (call->reply_is_considered && now < SealTime(call->server_start)) {
-    return Send(call, Task::Event::kReply, now, RegionOf(call->process));
-  }
-  Deliver(call, now);
+  if (now < horizon_ && !IsConsidered(call, kReplyOut)) return Leave(call, now);
+  Send(call, Task::Event::kLeave, now, links_[call->link].server.region);
 }
 
-void Region::TryReply(Task* call) {
-  const Process& server = process(call->process);
-  const ripplemap::HostId client = process(call->caller).host;
-  const ripplemap::Coin coin = injectors_.OnReply(call->process, client, call->time, call->reply_bits);
-  if (coin.flipped()) {
-    ++counters_.reply_trials;
-    counters_.reply_holds += coin.marked ? 1 : 0;
-    call->holds += coin.marked ? 1 : 0;
-    FlowEntry* trial = log_.Open(FlowEntry::Kind::kReplyTrial, call->server_start, client, server.host,
-                                 server.service, call->client_port);
-    trial->coin = coin;
-    call->server_entry->reply_held = coin.marked;
-    FlowLog::Close(trial, call->server_start, call->time);
+void Region::Leave(Task* call, Nanos now) {
+  const Link& link = links_[call->link];
+  call->unanswered = false;
+  if (link.server_sees_messages) Note(call, link.server, true, now);
+  const bool considered =
+      IsConsidered(call, kReplyOut) &&
+      (link.server_sees_messages || (call->first_exchange && now < SealTime(call->server_start)));
+  Nanos arrived = now + Hop(call);
+  if (considered) {
+    arrived += Inject(call, kReplyOut, now);
+    if (call->multiplexed()) arrived = injectors_.KeepReplyOrder(call->link, arrived);
   }
-  Deliver(call, call->time + injectors_.Delay(call->process, coin));
+  if (arrived < horizon_ && !IsConsidered(call, kReplyIn)) return Receive(call, arrived);
+  Send(call, Task::Event::kReceive, arrived, call->home);
 }
 
-// The client closes the connection as soon as it has the reply.
-void Region::Deliver(Task* call, Nanos now) {
-  const Nanos arrived = now + Hop(call);
-  const Nanos read = arrived + physics_.wake_up.Draw(call->random);
-  if (!call->stays_open) FlowLog::Close(call->server_entry, call->server_start, read + Hop(call));
-  const uint32_t region = RegionOf(call->caller);
+// The client closes a connection that is not pooled as soon as it has read the reply.
+void Region::Receive(Task* call, Nanos now) {
+  const Link& link = links_[call->link];
+  if (link.client_sees_messages) Note(call, link.client, true, now);
+  if (IsConsidered(call, kReplyIn)) now += Inject(call, kReplyIn, now);
+  const Nanos read = now + physics_.wake_up.Draw(call->random);
+  if (call->turns_left > 0) {
+    --call->turns_left;
+    return Request(call, read);
+  }
+  if (link.follows_pool()) {
+    if (call->pooled) return Send(call, Task::Event::kReturn, read, call->home);
+    if (!link.client_sees_messages) NoteConnection(call, link.client, true, read);
+    if (!link.server_sees_messages) NoteConnection(call, link.server, true, read + Hop(call));
+  }
   // Only the caller's region may touch a parent that has waited since an earlier turn.
-  const bool may_join = call->born_in == turn_ || region == id_;
-  if (may_join && !call->stays_open) return Return(call, read);
-  Send(call, Task::Event::kReturn, read, region);
+  if (call->born_in == turn_ || call->home == id_) return Return(call, read);
+  Send(call, Task::Event::kReturn, read, call->home);
 }
 
 void Region::Return(Task* call, Nanos now) {
-  if (call->stays_open) {
-    ++idle_connections_[{call->caller, call->process}];
-  } else {
-    FlowLog::Close(call->client_entry, call->client_start, now);
-  }
+  if (links_[call->link].follows_pool() && call->pooled && !call->multiplexed())
+    ++idle_connections_[call->link];
   now += physics_.close.Draw(call->random);
   if (--call->repeats_left > 0) return Aim(call, now);
   Task* parent = call->parent;
@@ -148,6 +197,69 @@ void Region::Return(Task* call, Nanos now) {
   parent->holds += holds;
   parent->time = std::max(parent->time, now);
   if (--parent->pending_calls == 0) RunSteps(parent, parent->time);
+}
+
+// Logs the trial, if there is one, and returns how long the message waits.
+Nanos Region::Inject(Task* call, Stop stop, Nanos now) {
+  const Link& link = links_[call->link];
+  const auto [coin, delay, waits_behind] =
+      injectors_.Decide({.link = call->link,
+                         .stop = stop,
+                         .now = now,
+                         .draw = call->draws[stop],
+                         .multiplexed = call->multiplexed(),
+                         .eligible = stop == kReplyIn || !call->held_by_server});
+  const bool held = coin.marked || waits_behind;
+  call->holds += held ? 1 : 0;
+  call->held_by_server |= held && stop != kReplyIn;
+  counters_.waited_behind += waits_behind ? 1 : 0;
+  if (!coin.flipped()) return delay;
+  ++counters_.trials[stop];
+  counters_.marks[stop] += coin.marked ? 1 : 0;
+  const bool by_connection = stop != kReplyIn && !link.server_sees_messages;
+  const uint32_t name = by_connection ? ripplemap::ConnectionName(link.server.host, call->port)
+                                      : NameOf(call, stop != kRequestIn);
+  SpanLog& log = log_.At(by_connection ? call->server_start : now);
+  if (stop == kReplyOut) {
+    log.reply_trials[link.client.host % kLogShards].push_back(
+        {.trial = {.service = process(call->process).service,
+                   .server = link.server.host,
+                   .coin = coin,
+                   .name = name},
+         .client = link.client.host});
+  } else {
+    const Link::End& end = stop == kRequestIn ? link.server : link.client;
+    log.trials[end.host % kLogShards].push_back(
+        {.trial = {.at = OffsetIn(now, now), .name = name, .coin = coin}, .channel = end.channel});
+  }
+  return delay;
+}
+
+// What runs ahead into the next span is kept, since that span's limit is not yet known.
+void Region::Note(const Task* call, const Link::End& end, bool reply, Nanos now) {
+  const Nanos into_span = now - span_start_;
+  if (into_span >= end.recorded_until * kNanosPerMicro && into_span < kNanosPerSpan) return;
+  log_.At(now).messages[end.host % kLogShards].Append(
+      {.message = {.at = OffsetIn(now, now),
+                   .name = NameOf(call, reply),
+                   .connection = call->port,
+                   .peer = end.peer},
+       .list = reply ? RepliesOf(end.channel) : RequestsOf(end.channel)},
+      spare_chunks_);
+}
+
+// A connection's end is filed with its start, unless that span is sealed by then.
+void Region::NoteConnection(const Task* call, const Link::End& end, bool closes, Nanos now) {
+  const Link& link = links_[call->link];
+  const Nanos start = &end == &link.client ? call->client_start : call->server_start;
+  if (now >= SealTime(start)) return;
+  log_.At(start).messages[end.host % kLogShards].Append(
+      {.message = {.at = OffsetIn(start, now),
+                   .name = ripplemap::ConnectionName(link.server.host, call->port),
+                   .connection = call->port,
+                   .peer = end.peer},
+       .list = closes ? RepliesOf(end.channel) : RequestsOf(end.channel)},
+      spare_chunks_);
 }
 
 }  // namespace ripplemesh::sim

@@ -3,18 +3,20 @@
 #include <oneapi/tbb/parallel_for.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
+#include <cmath>
+#include <tuple>
 #include <utility>
 
-#include "mesh/model/semantics.h"
+#include "mesh/sim/traffic/blur.h"
 
 namespace ripplemesh::sim {
 
-using ripplemap::Connection;
+using ripplemap::Channel;
 using ripplemap::HostId;
 using ripplemap::HostSpan;
-using ripplemap::Micros;
+using ripplemap::kWholeSpan;
+using ripplemap::Message;
 
 namespace {
 
@@ -25,68 +27,136 @@ void InParallelInOrder(size_t count, const auto& job) {
       size_t{0}, count, [&](size_t) { job(next++); }, tbb::simple_partitioner());
 }
 
+// The second of each pair, by falling first.
+std::vector<uint32_t> LargestFirst(std::vector<std::pair<size_t, uint32_t>> sizes) {
+  std::ranges::sort(sizes, std::greater());
+  std::vector<uint32_t> order;
+  for (const auto& [size, id] : sizes) order.push_back(id);
+  return order;
+}
+
+// The lists must be sorted.
+void DropUnrecorded(Channel& channel) {
+  if (channel.recorded_until == kWholeSpan) return;
+  for (std::vector<Message>* list : {&channel.requests, &channel.replies}) {
+    list->erase(std::ranges::lower_bound(*list, channel.recorded_until, {}, &Message::at), list->end());
+  }
+}
+
 }  // namespace
 
-SealedSpan::SealedSpan(const Mesh& mesh, ripplemap::SpanId span, std::vector<SpanFlows> flows,
-                       Census::Lists census, SpareChunks& spares)
-    : mesh_(&mesh), span_(span), flows_(std::move(flows)), census_(std::move(census)), spares_(&spares) {}
+SealedSpan::SealedSpan(const Mesh& mesh, const Links& links, SpareChunks& spares, Parts parts)
+    : mesh_(&mesh), links_(&links), spares_(&spares), parts_(std::move(parts)) {}
 
 // The largest go first, so that no thread is left with a busy host at the end.
 void SealedSpan::ForEachHost(const std::function<void(HostSpan)>& consume) {
-  std::vector<std::pair<size_t, uint32_t>> shards;  // size and number
-  for (uint32_t shard = 0; shard < std::min<size_t>(kFlowShards, mesh_->hosts.size()); ++shard) {
-    shards.emplace_back(0, shard);
-    for (const SpanFlows& flows : flows_) shards.back().first += flows[shard].chunks();
+  messages_.resize(2 * links_->channels().size());
+  trials_.resize(links_->channels().size());
+  reply_trials_.resize(mesh_->hosts.size());
+  std::vector<std::pair<size_t, uint32_t>> sizes;
+  for (uint32_t shard = 0; shard < std::min<size_t>(kLogShards, mesh_->hosts.size()); ++shard) {
+    sizes.emplace_back(0, shard);
+    for (const SpanLog& log : parts_.logs) sizes.back().first += log.messages[shard].chunks();
   }
-  std::ranges::sort(shards, std::greater());
+  const std::vector<uint32_t> shards = LargestFirst(std::move(sizes));
   InParallelInOrder(shards.size(), [&](size_t rank) {
-    std::vector<HostSpan> hosts = ReadShard(shards[rank].second);
-    std::ranges::sort(hosts, std::greater(),
-                      [](const HostSpan& host) { return host.inbound.size() + host.outbound.size(); });
-    InParallelInOrder(hosts.size(), [&](size_t index) { consume(std::move(hosts[index])); });
+    const std::vector<HostId> hosts = ReadShard(shards[rank]);
+    InParallelInOrder(hosts.size(), [&](size_t index) { consume(TakeHost(hosts[index])); });
   });
 }
 
-std::vector<HostSpan> SealedSpan::ReadShard(uint32_t shard) {
-  std::vector<HostSpan> hosts;
-  for (HostId host = shard; host < mesh_->hosts.size(); host += kFlowShards) {
-    hosts.push_back({.host = host, .span = span_, .other = *census_[host]});
+std::vector<HostId> SealedSpan::ReadShard(uint32_t shard) {
+  std::vector<uint32_t> counts(messages_.size());
+  for (const SpanLog& log : parts_.logs) {
+    log.messages[shard].ForEach([&](const MessageEntry& entry) { ++counts[entry.list]; });
   }
-  std::vector<std::array<size_t, 3>> sizes(hosts.size());
-  for (const SpanFlows& flows : flows_) {
-    flows[shard].ForEach(
-        [&](const FlowEntry& entry) { ++sizes[entry.host / kFlowShards][static_cast<size_t>(entry.kind)]; });
+  std::vector<std::pair<size_t, uint32_t>> sizes;
+  for (HostId host = shard; host < mesh_->hosts.size(); host += kLogShards) {
+    sizes.emplace_back(0, host);
+    for (const ChannelId channel : links_->host(host).channels) {
+      for (const uint32_t list : {RequestsOf(channel), RepliesOf(channel)}) {
+        messages_[list].reserve(counts[list]);
+        sizes.back().first += counts[list];
+      }
+    }
   }
-  for (size_t index = 0; index < hosts.size(); ++index) {
-    const auto [inbound, outbound, reply_trials] = sizes[index];
-    hosts[index].inbound.reserve(inbound);
-    hosts[index].outbound.reserve(outbound);
-    hosts[index].reply_trials.reserve(reply_trials);
+  for (SpanLog& log : parts_.logs) {
+    log.messages[shard].ForEach(
+        [&](const MessageEntry& entry) { messages_[entry.list].push_back(entry.message); });
+    log.messages[shard].Clear(*spares_);
+    for (const TrialEntry& entry : log.trials[shard]) trials_[entry.channel].push_back(entry.trial);
+    for (const ReplyTrialEntry& entry : log.reply_trials[shard])
+      reply_trials_[entry.client].push_back(entry.trial);
   }
-  for (SpanFlows& flows : flows_) {
-    flows[shard].ForEach([&](const FlowEntry& entry) { Add(entry, hosts[entry.host / kFlowShards]); });
-    flows[shard].Clear(*spares_);
-  }
-  return hosts;
+  return LargestFirst(std::move(sizes));
 }
 
-void SealedSpan::Add(const FlowEntry& entry, HostSpan& out) const {
-  const bool is_reply_trial = entry.kind == FlowEntry::Kind::kReplyTrial;
-  const Host& recorder = mesh_->hosts[is_reply_trial ? entry.peer : entry.host];
-  const Micros span_start = ripplemap::SpanStart(span_) - kSimulationEpoch;
-  const Micros start = RecordTime(recorder, kSimulationEpoch, span_start + entry.start_us);
-  uint32_t duration = Connection::kStillOpen;
-  if (entry.end_us != Connection::kStillOpen) {
-    const Micros end = RecordTime(recorder, kSimulationEpoch, span_start + entry.end_us);
-    duration = static_cast<uint32_t>(std::clamp<Micros>(end - start, 0, Connection::kStillOpen - 1));
+HostSpan SealedSpan::TakeHost(HostId host) {
+  const HostLayout& layout = links_->host(host);
+  HostSpan span{.host = host,
+                .span = parts_.span,
+                .sensor = mesh_->hosts[host].sensor,
+                .owners = layout.owners,
+                .reply_trials = std::move(reply_trials_[host]),
+                .other = *parts_.census[host]};
+  std::ranges::sort(span.reply_trials, {}, [](const ripplemap::ReplyTrial& trial) {
+    return std::tie(trial.name, trial.service, trial.server);
+  });
+  for (const ChannelId id : layout.channels) {
+    Channel channel = TakeChannel(id);
+    if (!channel.peers.empty()) span.channels.push_back(std::move(channel));
   }
-  if (is_reply_trial) {
-    out.reply_trials.push_back({start, duration, entry.service, entry.peer, entry.client_port, entry.coin});
-  } else {
-    (entry.kind == FlowEntry::Kind::kInbound ? out.inbound : out.outbound)
-        .push_back({start, duration, entry.service, entry.peer, entry.client_port, entry.coin,
-                    entry.reply_held, entry.round_trip});
+  return span;
+}
+
+Channel SealedSpan::TakeChannel(ChannelId id) {
+  const ChannelLayout& layout = links_->channels()[id];
+  Channel channel{.inbound = layout.inbound,
+                  .service = layout.service,
+                  .owner = layout.owner,
+                  .recorded_until = parts_.counts.recorded_until[id],
+                  .requests = std::move(messages_[RequestsOf(id)]),
+                  .replies = std::move(messages_[RepliesOf(id)]),
+                  .trials = std::move(trials_[id])};
+  if (channel.recorded_until == kWholeSpan && channel.requests.empty() && channel.replies.empty()) return {};
+  SortMessages(channel.requests);
+  SortMessages(channel.replies);
+  DropUnrecorded(channel);
+  const size_t requests = channel.requests.size();
+  if (mesh_->services[layout.service].multiplex) MergeBursts(channel);
+  const double distinct_share =
+      requests == 0 ? 1 : static_cast<double>(channel.requests.size()) / static_cast<double>(requests);
+  ApplyClock(mesh_->hosts[layout.host], ripplemap::SpanStart(parts_.span) - kSimulationEpoch, channel);
+  DropUnrecorded(channel);
+  ListPeers(layout, distinct_share, channel);
+  return channel;
+}
+
+// Lists only those that had traffic: the others would give the mesh away.
+void SealedSpan::ListPeers(const ChannelLayout& layout, double distinct_share, Channel& channel) const {
+  struct Seen {
+    uint32_t recorded = 0;
+    uint32_t counted = 0;
+    bool replied = false;
+    uint16_t place = 0;
+  };
+  std::vector<Seen> seen(layout.peers.size());
+  for (const Message& request : channel.requests) ++seen[request.peer].recorded;
+  for (const Message& reply : channel.replies) seen[reply.peer].replied = true;
+  if (channel.recorded_until != kWholeSpan) {
+    for (const LinkId link : layout.links)
+      seen[layout.EndOf((*links_)[link]).peer].counted += parts_.counts.requests[link];
   }
+  for (size_t peer = 0; peer < seen.size(); ++peer) {
+    const auto [recorded, counted, replied, place] = seen[peer];
+    if (recorded == 0 && counted == 0 && !replied) continue;
+    seen[peer].place = static_cast<uint16_t>(channel.peers.size());
+    const auto distinct = static_cast<uint32_t>(std::ceil(counted * distinct_share));
+    channel.peers.push_back({.host = layout.peers[peer], .requests = std::max(recorded, distinct)});
+  }
+  if (channel.peers.size() == seen.size()) return;
+  for (Message& request : channel.requests) request.peer = seen[request.peer].place;
+  for (Message& reply : channel.replies) reply.peer = seen[reply.peer].place;
 }
 
 }  // namespace ripplemesh::sim

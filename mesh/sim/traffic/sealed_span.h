@@ -8,30 +8,43 @@
 #include "engine/span/host_span.h"
 #include "mesh/model/mesh.h"
 #include "mesh/sim/traffic/census.h"
-#include "mesh/sim/traffic/flow_log.h"
+#include "mesh/sim/traffic/links.h"
+#include "mesh/sim/traffic/message_log.h"
+#include "mesh/sim/traffic/meter.h"
 
 namespace ripplemesh::sim {
 
 // All hosts' records of one span. It may be read while the traffic goes on, and must not outlive it.
 class SealedSpan {
  public:
-  SealedSpan(const Mesh& mesh, ripplemap::SpanId span, std::vector<SpanFlows> flows, Census::Lists census,
-             SpareChunks& spares);
+  struct Parts {
+    ripplemap::SpanId span = 0;
+    std::vector<SpanLog> logs;  // by region
+    SpanCounts counts;
+    Census::Lists census;
+  };
 
-  ripplemap::SpanId span() const { return span_; }
+  SealedSpan(const Mesh& mesh, const Links& links, SpareChunks& spares, Parts parts);
+
+  ripplemap::SpanId span() const { return parts_.span; }
 
   // Hands every host's span to `consume`, from several threads at once. Call it once.
   void ForEachHost(const std::function<void(ripplemap::HostSpan)>& consume);
 
  private:
-  std::vector<ripplemap::HostSpan> ReadShard(uint32_t shard);
-  void Add(const FlowEntry& entry, ripplemap::HostSpan& out) const;
+  // Moves a shard's entries into the lists below, and returns its hosts, the busiest first.
+  std::vector<ripplemap::HostId> ReadShard(uint32_t shard);
+  ripplemap::HostSpan TakeHost(ripplemap::HostId host);
+  ripplemap::Channel TakeChannel(ChannelId id);
+  void ListPeers(const ChannelLayout& layout, double distinct_share, ripplemap::Channel& channel) const;
 
   const Mesh* mesh_;
-  ripplemap::SpanId span_;
-  std::vector<SpanFlows> flows_;  // by region
-  Census::Lists census_;
+  const Links* links_;
   SpareChunks* spares_;
+  Parts parts_;
+  std::vector<std::vector<ripplemap::Message>> messages_;         // by list
+  std::vector<std::vector<ripplemap::Trial>> trials_;             // by channel
+  std::vector<std::vector<ripplemap::ReplyTrial>> reply_trials_;  // by client host
 };
 
 }  // namespace ripplemesh::sim

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "mesh/arrivals/random.h"
-#include "mesh/sim/traffic/flow_log.h"
+#include "mesh/sim/traffic/links.h"
 #include "mesh/sim/traffic/nanos.h"
+#include "mesh/sim/traffic/prefetch.h"
 #include "mesh/sim/traffic/program.h"
 
 namespace ripplemesh::sim {
@@ -16,10 +18,11 @@ struct alignas(64) Task {
     kArrival,  // an open client's next run is due
     kRun,      // a closed client's user starts again
     kBorrow,   // a pooled call looks for an idle connection
-    kStart,    // the first packet reaches the server's injector
-    kRequest,  // the request asks for a worker
+    kAdmit,    // the request reaches the server's injector
+    kWork,     // the request asks for a worker
     kRelease,  // a worker becomes free
-    kReply,    // the reply reaches the server's injector
+    kLeave,    // the reply reaches the server's injector
+    kReceive,  // the reply reaches the caller's injector
     kReturn,   // the caller has the reply, and must be told in its own region
   };
   enum class Role : uint8_t { kCall, kAfterReply, kOpenRun, kClosedRun, kTimer };
@@ -29,31 +32,37 @@ struct alignas(64) Task {
   Random random;
   Task* parent = nullptr;  // null if nothing waits for it
   ProcessId process = 0;
-  ProcessId caller = 0;
+  LinkId link = 0;
   uint32_t op = 0;
   uint32_t origin = 0;  // the call site of a call, the client of a run, or the source of a kArrival
   uint32_t pending_calls = 0;
   uint32_t repeats_left = 0;
   uint32_t holds = 0;  // on it, and on all that it has waited for
-  Event event = Event::kStart;
+  Event event = Event::kAdmit;
   Role role = Role::kCall;
-  bool stays_open = false;
-  bool reply_is_considered = false;
+  uint16_t home = 0;  // the caller's region
 
   Nanos client_start = 0;
   Nanos server_start = 0;
   Nanos caller_free = 0;  // when its caller has started all of the step's calls, and can send requests
-  FlowEntry* client_entry = nullptr;  // valid until its span is sealed
-  FlowEntry* server_entry = nullptr;
-  uint64_t born_in = 0;     // the turn in which its parent started it
-  uint32_t start_bits = 0;  // for the injector's decisions
-  uint32_t reply_bits = 0;
-  uint16_t client_port = 0;
+  uint64_t born_in = 0;   // the turn in which its parent started it
+  RouteId route = 0;
+  // Of the present exchange, which is a handshake turn or the call itself.
+  uint32_t name = 0;
+  std::array<uint16_t, kStopCount> draws{};  // against the rules' shares
+  uint16_t port = 0;
+  uint8_t turns_left = 0;  // of the handshake, this one included
+  bool pooled = false;
+  bool first_exchange = false;  // on a new connection
+  bool earns = false;           // a call earns budget once, however many turns it takes
+  bool held_by_server = false;
+  bool unanswered = false;  // its server is working on it
 
   void Warm() const {
     PrefetchToWrite(&time);
-    PrefetchToWrite(&client_port);
+    PrefetchToWrite(&port);
   }
+  bool multiplexed() const { return port >= kFirstSharedPort; }
 };
 
 }  // namespace ripplemesh::sim

@@ -41,6 +41,8 @@ class TaskPool {
     free_.erase(free_.begin(), free_.begin() + kBatch);
   }
 
+  // Those that it has made, in use or not.
+  const std::deque<Task>& all() const { return tasks_; }
   // Tasks handed out, less those freed.
   int64_t balance() const { return balance_; }
 

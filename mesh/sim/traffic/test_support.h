@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -41,53 +42,140 @@ inline std::string CallsA(double rate, std::string_view arrivals = "periodic", s
 
 inline TrafficOptions IdealMachines() { return {.physics = Physics::Ideal()}; }
 
-// Each host's next spans, joined, and in order of time. Times count from the start of the simulation.
-// `other` is the last span's.
-inline std::vector<ripplemap::HostSpan> Record(const Mesh& mesh, Network& network, int spans) {
-  std::vector<ripplemap::HostSpan> hosts(mesh.hosts.size());
-  const auto append = [](auto& all, auto& more) {
-    std::ranges::sort(more, {}, [](const auto& record) { return std::tie(record.start, record.service); });
-    for (auto& record : more) {
-      record.start -= kSimulationEpoch;
-      all.push_back(record);
+inline Mesh WithSensor(ripplemap::Sensor sensor, Mesh mesh) {
+  for (Host& host : mesh.hosts) host.sensor = sensor;
+  return mesh;
+}
+
+// A request and its reply, as one end recorded them.
+struct Exchange {
+  static constexpr uint32_t kUnanswered = UINT32_MAX;
+
+  ripplemap::Micros start = 0;  // from the start of the simulation
+  uint32_t duration_us = kUnanswered;
+  ripplemap::ServiceId service = 0;
+  ripplemap::HostId peer = 0;
+  uint32_t name = 0;
+  uint16_t port = 0;
+  ripplemap::Coin coin;        // this host's
+  ripplemap::Coin reply_coin;  // the server's, as the client is told it
+};
+
+struct HostRecords {
+  std::vector<Exchange> inbound;  // by rising start, like the next
+  std::vector<Exchange> outbound;
+  ripplemap::HostSpan last;  // the last span, as it came
+};
+
+// Joins one host's messages and trials by their names. It knows how the simulator names replies.
+class Joiner {
+ public:
+  void Add(ripplemap::HostSpan span) {
+    const ripplemap::Micros origin = ripplemap::SpanStart(span.span) - kSimulationEpoch;
+    const uint32_t flip = span.sensor == ripplemap::Sensor::kConnections ? 0 : UINT32_MAX;
+    for (const ripplemap::Channel& channel : span.channels) {
+      auto& named = channel.inbound ? inbound_ : outbound_;
+      for (const ripplemap::Message& request : channel.requests) {
+        named.emplace(request.name, Exchange{.start = origin + request.at,
+                                             .service = channel.service,
+                                             .peer = channel.peers.at(request.peer).host,
+                                             .name = request.name,
+                                             .port = request.connection});
+      }
+      for (const ripplemap::Message& reply : channel.replies) {
+        if (Exchange* exchange = Latest(named, reply.name ^ flip, origin + reply.at))
+          exchange->duration_us = origin + reply.at - exchange->start;
+      }
+      for (const ripplemap::Trial& trial : channel.trials) {
+        if (Exchange* exchange = Latest(named, trial.name ^ (channel.inbound ? 0 : flip), origin + trial.at))
+          exchange->coin = trial.coin;
+      }
     }
-  };
-  for (int span = 0; span < spans; ++span) {
-    network.NextSpan().ForEachHost([&](ripplemap::HostSpan more) {
-      ripplemap::HostSpan& all = hosts[more.host];
-      append(all.inbound, more.inbound);
-      append(all.outbound, more.outbound);
-      append(all.reply_trials, more.reply_trials);
-      all.other = more.other;
-    });
+    for (const ripplemap::ReplyTrial& trial : span.reply_trials) {
+      if (Exchange* exchange = Latest(outbound_, trial.name ^ flip, INT64_MAX))
+        exchange->reply_coin = trial.coin;
+    }
+    last_ = std::move(span);
   }
+
+  HostRecords Take() { return {InOrder(inbound_), InOrder(outbound_), std::move(last_)}; }
+
+ private:
+  using Named = std::multimap<uint32_t, Exchange>;
+
+  static Exchange* Latest(Named& named, uint32_t name, ripplemap::Micros by) {
+    Exchange* latest = nullptr;
+    for (auto [entry, end] = named.equal_range(name); entry != end; ++entry) {
+      if (entry->second.start <= by) latest = &entry->second;
+    }
+    return latest;
+  }
+  static std::vector<Exchange> InOrder(const Named& named) {
+    std::vector<Exchange> list;
+    for (const auto& [name, exchange] : named) list.push_back(exchange);
+    std::ranges::stable_sort(list, {}, [](const Exchange& e) { return std::pair(e.start, e.service); });
+    return list;
+  }
+
+  Named inbound_;
+  Named outbound_;
+  ripplemap::HostSpan last_;
+};
+
+// Each host's next spans.
+inline std::vector<HostRecords> Record(const Mesh& mesh, Network& network, int spans) {
+  std::vector<Joiner> joiners(mesh.hosts.size());
+  for (int span = 0; span < spans; ++span) {
+    network.NextSpan().ForEachHost(
+        [&](ripplemap::HostSpan host) { joiners[host.host].Add(std::move(host)); });
+  }
+  std::vector<HostRecords> hosts;
+  for (Joiner& joiner : joiners) hosts.push_back(joiner.Take());
   return hosts;
 }
 
-inline std::vector<ripplemap::HostSpan> Record(const Mesh& mesh, int spans = 1,
-                                               const TrafficOptions& options = IdealMachines()) {
+inline std::vector<HostRecords> Record(const Mesh& mesh, int spans = 1,
+                                       const TrafficOptions& options = IdealMachines()) {
   Network network(mesh, options);
   return Record(mesh, network, spans);
 }
 
-// Makes every start of every instance a trial, and every reply to `client`; a chance of 0 makes none.
-inline void PlanTrials(const Mesh& mesh, Network& network, double start_odds, double reply_odds = 0,
-                       ripplemap::HostId client = 0) {
-  constexpr uint32_t kScale = 65536;
-  for (ripplemap::HostId host = 0; host < mesh.hosts.size(); ++host) {
-    ripplemap::pb::HostPlan plan;
-    plan.set_host(host);
-    for (ripplemap::ServiceId service = 0; service < mesh.services.size(); ++service) {
-      ripplemap::pb::InstancePlan& instance = *plan.add_instances();
-      instance.set_service(service);
-      instance.set_budget_ppm(20'000);
-      instance.mutable_start()->set_share(kScale);
-      instance.mutable_start()->set_odds(static_cast<uint32_t>(start_odds * kScale));
-      auto& reply = *instance.add_replies();
-      reply.set_client_host(client);
-      reply.mutable_rule()->set_share(kScale);
-      reply.mutable_rule()->set_odds(static_cast<uint32_t>(reply_odds * kScale));
+// The odds of each kind of trial; 0 makes none.
+struct TestRules {
+  double on_requests = 0;
+  double on_replies = 0;
+  double on_calls = 0;
+  double share = 1;
+  uint32_t longest_hold_us = 1750;
+  uint32_t budget_ppm = 0;
+};
+
+// Gives every instance the same rules, for every client and callee.
+inline void PlanTrials(const Mesh& mesh, Network& network, const TestRules& rules) {
+  const auto set = [&](double odds, ripplemap::pb::TrialRule& rule) {
+    constexpr uint32_t kScale = 65536;
+    rule.set_share(static_cast<uint32_t>(rules.share * kScale));
+    rule.set_odds(static_cast<uint32_t>(odds * kScale));
+    rule.set_longest_hold_us(rules.longest_hold_us);
+    rule.set_budget_ppm(rules.budget_ppm);
+  };
+  ripplemap::pb::HostPlan plan;
+  for (ripplemap::ServiceId service = 0; service < mesh.services.size(); ++service) {
+    ripplemap::pb::InstancePlan& instance = *plan.add_instances();
+    instance.set_service(service);
+    instance.set_budget_ppm(20'000);
+    set(rules.on_requests, *instance.mutable_on_requests());
+    for (ripplemap::HostId client = 0; client < mesh.hosts.size(); ++client) {
+      instance.add_on_replies()->set_client_host(client);
+      set(rules.on_replies, *instance.mutable_on_replies()->rbegin()->mutable_rule());
     }
+    for (ripplemap::ServiceId callee = 0; rules.on_calls > 0 && callee < mesh.services.size(); ++callee) {
+      instance.add_on_calls()->set_callee(callee);
+      set(rules.on_calls, *instance.mutable_on_calls()->rbegin()->mutable_rule());
+    }
+  }
+  for (ripplemap::HostId host = 0; host < mesh.hosts.size(); ++host) {
+    plan.set_host(host);
     network.Apply(plan);
   }
 }

@@ -1,0 +1,44 @@
+#include "mesh/sim/traffic/meter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ripplemesh::sim {
+
+Meter::Meter(const Mesh& mesh, Links& links) : mesh_(mesh), links_(links), limits_(links.channels().size()) {
+  spans_.push_back({.requests = std::vector<uint32_t>(links.size()),
+                    .recorded_until = std::vector(limits_.size(), ripplemap::kWholeSpan)});
+}
+
+void Meter::Apply(const ripplemap::pb::HostPlan& plan) {
+  if (mesh_.hosts.at(plan.host()).sensor == ripplemap::Sensor::kConnections) return;
+  for (const ChannelId id : links_.host(plan.host()).channels) {
+    const uint32_t port = mesh_.services[links_.channels()[id].service].port;
+    limits_[id] = std::ranges::count(plan.whole_ports(), port) > 0 ? 0 : plan.channel_limit();
+  }
+}
+
+void Meter::BeginSpan() {
+  const SpanCounts& last = spans_.back();
+  SpanCounts next{.requests = std::vector<uint32_t>(links_.size())};
+  for (ChannelId id = 0; id < limits_.size(); ++id) {
+    const ChannelLayout& channel = links_.channels()[id];
+    uint64_t requests = 0;
+    for (const LinkId link : channel.links) requests += last.requests[link];
+    const ripplemap::Offset until = ripplemap::RecordedUntil(requests, limits_[id]);
+    next.recorded_until.push_back(until);
+    if (until == last.recorded_until[id]) continue;
+    for (const LinkId link : channel.links) {
+      (channel.inbound ? links_[link].server : links_[link].client).recorded_until = until;
+    }
+  }
+  spans_.push_back(std::move(next));
+}
+
+SpanCounts Meter::Take() {
+  SpanCounts oldest = std::move(spans_.front());
+  spans_.pop_front();
+  return oldest;
+}
+
+}  // namespace ripplemesh::sim

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <vector>
+
+#include "mesh/model/mesh.h"
+#include "mesh/sim/traffic/links.h"
+#include "proto/plan.pb.h"
+
+namespace ripplemesh::sim {
+
+// One span's requests, recorded or not.
+struct SpanCounts {
+  std::vector<uint32_t> requests;                 // by link, as they reached the server
+  std::vector<ripplemap::Offset> recorded_until;  // by channel, in true time
+};
+
+// Counts requests, and decides from the counts for how much of the next span each channel is recorded.
+class Meter {
+ public:
+  // Keeps both, and sets the links' `recorded_until`.
+  Meter(const Mesh& mesh, Links& links);
+
+  // Takes effect with the next span.
+  void Apply(const ripplemap::pb::HostPlan& plan);
+
+  void Count(LinkId link, uint32_t requests) { spans_.back().requests[link] += requests; }
+  void BeginSpan();
+  // Gives up the oldest span, which must have ended.
+  SpanCounts Take();
+
+ private:
+  const Mesh& mesh_;
+  Links& links_;
+  std::vector<uint32_t> limits_;  // by channel
+  std::deque<SpanCounts> spans_;
+};
+
+}  // namespace ripplemesh::sim
