@@ -75,8 +75,8 @@ Reply Export(const Arguments& in, const Graph& graph) {
   return {query::ToGraphMl(graph, kinds), "application/graphml+xml"};
 }
 
-// A request may have waited in a frozen server. If it names no revision, it is for one that was in force
-// while its caller still waited, so it can't undo what that caller did after giving up.
+// A request may have waited in a frozen server. A pause may name no revision. It is then for one that was in
+// force while its caller still waited, so it can't undo what that caller did after giving up.
 pb::Settings ChangeUnlessLate(Control& control, const Arguments& in, const pb::SettingsChange& change) {
   if (in.Has("revision")) return control.ChangeSettingsAt(in.Number("revision", 0), change);
   while (true) {
@@ -187,7 +187,8 @@ class RouteTable {
          [&control](const Arguments&) { return control.GetExperiments(); });
     for (const bool paused : {true, false}) {
       Read(paused ? "pause" : "resume", paused ? "Stops all holds." : "Lets experiments run again.",
-           {kRevision}, [&control, paused](const Arguments& in) {
+           {paused ? kRevision : Required(kRevision.name, kRevision.description, kNumber)},
+           [&control, paused](const Arguments& in) {
              pb::SettingsChange change;
              change.set_paused(paused);
              return ChangeUnlessLate(control, in, change);

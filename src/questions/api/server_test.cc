@@ -3,9 +3,12 @@
 #include <gmock/gmock.h>
 #include <httplib.h>
 
+#include <csignal>
+#include <list>
 #include <nlohmann/json.hpp>
 
 #include "plumbing/base/file.h"
+#include "plumbing/base/process.h"
 #include "plumbing/pki/authority.h"
 #include "questions/query/saved_maps.h"
 #include "questions/query/test_maps.h"
@@ -66,6 +69,7 @@ void HangUp(int connection) {
 class ServerTest : public testing::Test {
  protected:
   ServerTest() {
+    std::signal(SIGPIPE, SIG_IGN);  // the client writes to connections that have been shut
     WriteFile(folder_.path() / "ca.pem", authority_.certificate());
     client_.set_ca_cert_path(folder_.path() / "ca.pem");
   }
@@ -113,13 +117,38 @@ TEST_F(ServerTest, AChangeForAnOlderRevisionIsRefused) {
   EXPECT_TRUE(control_.paused);
 }
 
+TEST_F(ServerTest, AResumeMustNameItsRevision) {
+  control_.Set(true);
+  EXPECT_THAT(Ask("/api/v1/resume", kOperator, "POST").body, HasSubstr("revision"));
+  EXPECT_TRUE(control_.paused);
+  EXPECT_EQ(Ask("/api/v1/resume?revision=1", kOperator, "POST").status, 200);
+  EXPECT_FALSE(control_.paused);
+}
+
+TEST_F(ServerTest, AThousandIdleReadersKeepNobodyWaiting) {
+  AllowManyOpenFiles();
+  std::list<httplib::Client> readers;
+  int connections = 0;
+  for (int i = 0; i < 1000; ++i) {
+    httplib::Client& reader = readers.emplace_back(server_.url());
+    reader.set_ca_cert_path(folder_.path() / "ca.pem");
+    reader.set_keep_alive(true);
+    reader.set_tcp_nodelay(true);
+    reader.set_socket_options([&](int) { ++connections; });
+    ASSERT_TRUE(reader.Head("/")) << i;
+  }
+  EXPECT_EQ(Ask("/api/v1/pause", kOperator, "POST").status, 200);
+  EXPECT_TRUE(readers.front().Head("/"));
+  EXPECT_EQ(connections, 1000);
+}
+
 TEST_F(ServerTest, ACallerThatStillWaitsIsServedDespiteAnotherChange) {
   control_.before_change = [&] { control_.Set(false); };
   EXPECT_EQ(Ask("/api/v1/pause", kOperator, "POST").status, 200);
   EXPECT_TRUE(control_.paused);
 }
 
-TEST_F(ServerTest, AResumeWhoseCallerHasGivenUpEndsNoLaterPause) {
+TEST_F(ServerTest, APauseWhoseCallerHasGivenUpUndoesNoLaterResume) {
   for (std::function<void()>* frozen_at : {&control_.before_read, &control_.before_change}) {
     std::optional<Server> server(std::in_place, control_, options_);
     httplib::Client client(server->url());
@@ -129,12 +158,12 @@ TEST_F(ServerTest, AResumeWhoseCallerHasGivenUpEndsNoLaterPause) {
     client.set_socket_options([&](int socket) { connection = socket; });
     *frozen_at = [&] {
       HangUp(connection);
-      control_.Set(true);
+      control_.Set(false);
     };
-    client.Post("/api/v1/resume", {{"Authorization", "Bearer " + kOperator}}, "", "text/plain");
+    client.Post("/api/v1/pause", {{"Authorization", "Bearer " + kOperator}}, "", "text/plain");
     server.reset();  // waits for the request
     EXPECT_EQ(*frozen_at, nullptr);
-    EXPECT_TRUE(control_.paused);
+    EXPECT_FALSE(control_.paused);
   }
 }
 

@@ -1,0 +1,215 @@
+#include "questions/api/http_server.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <poll.h>
+
+#include <boost/asio/ssl.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <thread>
+#include <utility>
+
+#include "plumbing/base/error.h"
+
+namespace ripplemap::api {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+
+constexpr size_t kReadingThreads = 16;
+constexpr size_t kChangingThreads = 4;
+constexpr uint32_t kLongestHeader = 16 << 10;
+constexpr uint64_t kLongestBody = 1024;  // read, and ignored
+constexpr std::chrono::seconds kHandshakeTime(10);
+constexpr std::chrono::seconds kIdleTime(60);
+constexpr std::chrono::minutes kSendingTime(5);
+constexpr std::chrono::milliseconds kPauseAfterFailedAccept(100);
+
+std::string Unescape(absl::string_view text) {
+  std::string plain;
+  for (size_t i = 0; i < text.size(); ++i) {
+    if (text[i] == '%' && i + 2 < text.size() && absl::ascii_isxdigit(text[i + 1]) &&
+        absl::ascii_isxdigit(text[i + 2])) {
+      plain += absl::HexStringToBytes(text.substr(i + 1, 2));
+      i += 2;
+    } else {
+      plain += text[i] == '+' ? ' ' : text[i];
+    }
+  }
+  return plain;
+}
+
+HttpRequest Decode(const http::request<http::string_body>& message) {
+  using Halves = std::pair<std::string, std::string>;
+  const Halves target = absl::StrSplit(std::string(message.target()), absl::MaxSplits('?', 1));
+  HttpRequest request{.method = std::string(message.method_string()),
+                      .path = Unescape(target.first),
+                      .authorization = std::string(message[http::field::authorization])};
+  for (const absl::string_view pair : absl::StrSplit(target.second, '&', absl::SkipEmpty())) {
+    const Halves parameter = absl::StrSplit(pair, absl::MaxSplits('=', 1));
+    request.query.emplace(Unescape(parameter.first), Unescape(parameter.second));
+  }
+  return request;
+}
+
+struct Workers {
+  HttpServer::Handler handler;
+  asio::thread_pool reading{kReadingThreads};
+  asio::thread_pool changing{kChangingThreads};
+};
+
+// Lives for as long as one of its operations is pending, and closes with the last.
+template <typename Stream>
+class Connection : public std::enable_shared_from_this<Connection<Stream>> {
+ public:
+  template <typename... StreamArguments>
+  explicit Connection(Workers& workers, StreamArguments&&... arguments)
+      : workers_(workers), stream_(std::forward<StreamArguments>(arguments)...) {}
+
+  void Start() {
+    if constexpr (std::is_same_v<Stream, beast::tcp_stream>) {
+      Read();
+    } else {
+      SSL_set_mode(stream_.native_handle(), SSL_MODE_RELEASE_BUFFERS);
+      Wire().expires_after(kHandshakeTime);
+      stream_.async_handshake(asio::ssl::stream_base::server, Then(&Connection::Read));
+    }
+  }
+
+ private:
+  beast::tcp_stream& Wire() { return beast::get_lowest_layer(stream_); }
+
+  auto Then(void (Connection::*step)()) {
+    return [self = this->shared_from_this(), step](ErrorCode error, size_t /*bytes*/ = 0) {
+      if (!error) (*self.*step)();
+    };
+  }
+
+  void Read() {
+    response_ = {};
+    parser_.emplace();
+    parser_->header_limit(kLongestHeader);
+    parser_->body_limit(kLongestBody);
+    Wire().expires_after(kIdleTime);
+    http::async_read(stream_, buffer_, *parser_, Then(&Connection::Dispatch));
+  }
+
+  void Dispatch() {
+    HttpRequest request = Decode(parser_->get());
+    ErrorCode unknown;
+    request.client_address = Wire().socket().remote_endpoint(unknown).address().to_string();
+    request.has_hung_up = [descriptor = Wire().socket().native_handle()] {
+      pollfd socket{.fd = descriptor, .events = POLLRDHUP};
+      return poll(&socket, 1, 0) > 0;
+    };
+    const bool reads = request.method == "GET" || request.method == "HEAD";
+    asio::post(reads ? workers_.reading : workers_.changing,
+               [self = this->shared_from_this(), request = std::move(request)]() mutable {
+                 self->Encode(self->workers_.handler(request));
+                 const auto executor = self->stream_.get_executor();
+                 asio::post(executor, [self = std::move(self)] { self->Write(); });
+               });
+  }
+
+  void Encode(HttpResponse answer) {
+    response_.version(parser_->get().version());
+    response_.keep_alive(parser_->get().keep_alive());
+    response_.result(answer.status);
+    for (const auto& [name, value] : answer.headers) response_.set(name, value);
+    response_.content_length(answer.body.size());
+    if (parser_->get().method() != http::verb::head) response_.body() = std::move(answer.body);
+  }
+
+  void Write() {
+    Wire().expires_after(kSendingTime);
+    http::async_write(stream_, response_,
+                      Then(response_.keep_alive() ? &Connection::Read : &Connection::End));
+  }
+
+  void End() {
+    if constexpr (!std::is_same_v<Stream, beast::tcp_stream>) {
+      Wire().expires_after(kHandshakeTime);
+      stream_.async_shutdown([self = this->shared_from_this()](ErrorCode) {});
+    }
+  }
+
+  Workers& workers_;
+  Stream stream_;
+  beast::flat_buffer buffer_;
+  std::optional<http::request_parser<http::string_body>> parser_;
+  http::response<http::string_body> response_;
+};
+
+std::optional<asio::ssl::context> MakeTlsContext(const std::optional<Credentials>& tls) {
+  if (!tls) return std::nullopt;
+  asio::ssl::context context(asio::ssl::context::tls_server);
+  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
+  try {
+    context.use_certificate_chain(asio::buffer(tls->certificate));
+    context.use_private_key(asio::buffer(tls->key), asio::ssl::context::pem);
+  } catch (const boost::system::system_error&) {
+    throw Error("the HTTPS certificate and key are not a PEM pair");
+  }
+  return context;
+}
+
+}  // namespace
+
+class HttpServer::Impl {
+ public:
+  Impl(const Endpoint& listen, const std::optional<Credentials>& tls, Handler handler)
+      : tls_(MakeTlsContext(tls)), workers_{.handler = std::move(handler)} {
+    try {
+      acceptor_ = {io_, tcp::resolver(io_).resolve(listen.host, std::to_string(listen.port))->endpoint()};
+    } catch (const boost::system::system_error& error) {
+      throw Error("cannot listen on {}: {}", listen.ToString(), error.code().message());
+    }
+    port_ = acceptor_.local_endpoint().port();
+    Accept();
+    thread_ = std::jthread([this] { io_.run(); });
+  }
+  ~Impl() { io_.stop(); }
+
+  uint16_t port() const { return port_; }
+
+ private:
+  void Accept() {
+    acceptor_.async_accept([this](ErrorCode error, tcp::socket socket) {
+      if (error) {  // such as a want of descriptors
+        pause_.expires_after(kPauseAfterFailedAccept);
+        pause_.async_wait([this](ErrorCode) { Accept(); });
+        return;
+      }
+      socket.set_option(tcp::no_delay(true), error);
+      if (tls_) {
+        std::make_shared<Connection<asio::ssl::stream<beast::tcp_stream>>>(workers_, std::move(socket), *tls_)
+            ->Start();
+      } else {
+        std::make_shared<Connection<beast::tcp_stream>>(workers_, std::move(socket))->Start();
+      }
+      Accept();
+    });
+  }
+
+  std::optional<asio::ssl::context> tls_;
+  asio::io_context io_;
+  Workers workers_;
+  tcp::acceptor acceptor_{io_};
+  asio::steady_timer pause_{io_};
+  uint16_t port_ = 0;
+  std::jthread thread_;
+};
+
+HttpServer::HttpServer(const Endpoint& listen, const std::optional<Credentials>& tls, Handler handler)
+    : impl_(std::make_unique<Impl>(listen, tls, std::move(handler))) {}
+HttpServer::~HttpServer() = default;
+uint16_t HttpServer::port() const { return impl_->port(); }
+
+}  // namespace ripplemap::api
