@@ -9,6 +9,8 @@ namespace {
 
 // For a controller that is alive but stuck. One that is dead or frozen is noticed sooner.
 constexpr Micros kCallTimeout = 20 * kSecond;
+constexpr Micros kHeadStart = 200 * kMillisecond;  // for the preferred one to connect
+constexpr std::chrono::milliseconds kConnectionPoll(20);
 constexpr Micros kPauseBetweenRounds = 200 * kMillisecond;
 
 }  // namespace
@@ -22,9 +24,29 @@ Failover::Failover(const google::protobuf::RepeatedPtrField<pb::Peer>& controlle
   }
 }
 
+// A frozen controller takes seconds to fail, so a call begins with one whose connection is up.
+size_t Failover::FirstToTry() {
+  const size_t preferred = preferred_;
+  const Micros start = SystemClock().Steady();
+  for (Micros waited = 0; waited < kDialPatience; waited = SystemClock().Steady() - start) {
+    bool connecting = false;
+    for (size_t i = 0; i < (waited < kHeadStart ? 1 : targets_.size()); ++i) {
+      const size_t position = (preferred + i) % targets_.size();
+      const grpc_connectivity_state state = targets_[position].channel->GetState(/*try_to_connect=*/true);
+      if (state == GRPC_CHANNEL_READY) return position;
+      if (state == GRPC_CHANNEL_TRANSIENT_FAILURE) continue;
+      connecting = true;
+      targets_[position].channel->WaitForStateChange(state,
+                                                     std::chrono::system_clock::now() + kConnectionPoll);
+    }
+    if (!connecting) break;
+  }
+  return preferred;
+}
+
 std::string Failover::GoRound(const Attempt& attempt) {
   std::string reasons;
-  const size_t first = preferred_;
+  const size_t first = FirstToTry();
   for (size_t i = 0; i < targets_.size(); ++i) {
     const size_t position = (first + i) % targets_.size();
     const grpc::Status status = attempt(targets_[position].channel, Within(kCallTimeout).get());

@@ -28,6 +28,7 @@ class Failover {
   void Call(const Attempt& attempt);
 
  private:
+  size_t FirstToTry();
   // Returns why no controller answered, or nothing.
   std::string GoRound(const Attempt& attempt);
 
