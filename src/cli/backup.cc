@@ -1,4 +1,4 @@
-// The commands backup and restore.
+// The commands backup, restore and start-afresh.
 #include "roles/controller/archive/backup.h"
 
 #include <CLI/App.hpp>
@@ -14,11 +14,13 @@ namespace ripplemap {
 namespace {
 
 constexpr Micros kPatience = 10 * kSecond;
+constexpr uint32_t kHighestAfreshVersion = 1U << 31;
 
 struct BackupOptions {
   std::string config;
   std::string folder;
   bool replace = false;
+  uint32_t after_version = 0;
 };
 
 // A cluster and a backup folder.
@@ -80,6 +82,16 @@ void RunRestore(const BackupOptions& options) {
   }
 }
 
+void RunStartAfresh(const BackupOptions& options) {
+  pb::AfreshRequest request;
+  request.set_after_version(options.after_version);
+  pb::RestoreReply reply;
+  Ends(options).controllers.Call([&](const auto& channel, auto* context) {
+    return pb::Backup::Stub(channel).StartAfresh(context, request, &reply);
+  });
+  fmt::print("Started an empty map, from version {}.\n", reply.version());
+}
+
 }  // namespace
 
 void AddBackupCommands(CLI::App& app) {
@@ -97,6 +109,13 @@ void AddBackupCommands(CLI::App& app) {
                     "Discard the edges that a new cluster has found meanwhile");
   AddClusterOption(*restore, options->config);
   restore->callback([options] { RunRestore(*options); });
+
+  CLI::App* afresh = app.add_subcommand("start-afresh", "Begin an empty map, after a loss with no backup");
+  afresh->add_option("--after", options->after_version, "Number new versions above this, the highest seen")
+      ->required()
+      ->check(CLI::Range(0U, kHighestAfreshVersion));
+  AddClusterOption(*afresh, options->config);
+  afresh->callback([options] { RunStartAfresh(*options); });
 }
 
 }  // namespace ripplemap

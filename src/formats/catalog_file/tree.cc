@@ -112,7 +112,7 @@ pb::Catalog ReadTree(const Tree& tree) {
       throw Error("this release reads format {} only", kFormat);
   };
   ReadFields(tree, {{"hosts", "hosts", true, [&](auto& v) { ReadEntries(v, host); }},
-                    {"services", "services", true, [&](auto& v) { ReadEntries(v, service); }},
+                    {"services", "services", false, [&](auto& v) { ReadEntries(v, service); }},
                     {"format", "format", false, format}});
   return catalog;
 }

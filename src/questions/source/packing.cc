@@ -23,6 +23,8 @@ size_t Check(size_t result) {
 }  // namespace
 
 std::string Pack(std::string_view plain, std::string_view base) {
+  if (plain.size() > kLargestPlain)
+    throw Error("{} bytes are too many to store in one file, which may hold 1 GiB", plain.size());
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> zstd(ZSTD_createCCtx(), ZSTD_freeCCtx);
   Check(ZSTD_CCtx_setParameter(zstd.get(), ZSTD_c_compressionLevel, kLevel));
   Check(ZSTD_CCtx_setParameter(zstd.get(), ZSTD_c_checksumFlag, 1));

@@ -9,6 +9,7 @@
 namespace ripplemap {
 
 // What `plain` shares with `base` takes almost no room, but the same base is needed to unpack it.
+// Throws Error for more than Unpack takes.
 std::string Pack(std::string_view plain, std::string_view base = {});
 
 // Throws Error if `packed` is damaged, in a newer format, or holds over 1 GiB.

@@ -51,5 +51,11 @@ TEST(Packing, NoDamageGivesOtherContent) {
   }
 }
 
+TEST(Packing, RefusesWhatCouldNotBeUnpacked) {
+  constexpr size_t kSize = (size_t{1} << 30) + 1;
+  const auto untouched = std::make_unique_for_overwrite<char[]>(kSize);
+  EXPECT_THROW(Pack({untouched.get(), kSize}), Error);
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -28,8 +28,6 @@ Pass::Pass(const Sites& sites, Workload& workload, Workload::View view, SpanId n
     by_site[catalog_->host(cursor.host).site()].push_back(std::move(cursor));
   for (const auto& [name, site] : sites) AddWindows(name, *site, std::move(by_site[name]));
   ListAll(windows_);
-  for (const size_t live : live_windows_)
-    metrics.SetProblem("site " + windows_[live].name, windows_[live].failure);
   // The busiest host takes longest, so it starts first.
   std::ranges::stable_sort(hosts_, std::greater<>(),
                            [](const Host& host) { return host.cursor.records_per_s; });

@@ -7,6 +7,7 @@
 #include "proto/leader.grpc.pb.h"
 #include "questions/client/failover.h"
 #include "roles/detector/scanner.h"
+#include "roles/detector/site_watch.h"
 
 namespace ripplemap {
 namespace {
@@ -30,6 +31,7 @@ class Detector {
       : node_(node),
         controllers_(node.config.controllers(), node.credentials, /*patience=*/0),
         sites_(DialSites(node)),
+        watches_(WatchSites(node)),
         scanner_(sites_, workload_, clock_, node.metrics, [this] { sync_thread_.Wake(); }),
         sync_thread_(kSyncPause, [this](const std::stop_token&) { Sync(); }),
         scan_thread_(kScanPause, [this](const std::stop_token& stop) { scanner_.Step(stop); }) {}
@@ -43,12 +45,23 @@ class Detector {
     return sites;
   }
 
+  static std::map<std::string, detector::SiteWatch> WatchSites(const Node& node) {
+    std::map<std::string, detector::SiteWatch> watches;
+    for (const auto& [site, collectors] : DialCollectors(node.config, node.credentials))
+      watches.try_emplace(site, site, collectors, node.metrics);
+    return watches;
+  }
+
   void Sync() {
     std::string problem;
     try {
       pb::SyncRequest request = workload_.MakeRequest();
       request.set_site(node_.config.site());
       request.set_lag_s(static_cast<double>(scanner_.lag()) / kSecond);
+      for (const auto& [site, watch] : watches_) {
+        if (const std::string why = watch.problem(); !why.empty())
+          (*request.mutable_unreadable_sites())[site] = why;
+      }
       pb::SyncReply reply;
       controllers_.Call([&](const auto& channel, auto* context) {
         request.set_clock_us(SystemClock().Now());
@@ -74,6 +87,7 @@ class Detector {
   CorrectedClock clock_;
   Failover controllers_;
   const detector::Sites sites_;
+  const std::map<std::string, detector::SiteWatch> watches_;
   detector::Workload workload_;
   detector::Scanner scanner_;
   bool has_leader_ = false;

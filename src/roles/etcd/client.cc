@@ -8,6 +8,8 @@ namespace ripplemap {
 namespace {
 namespace wire = etcdserverpb;
 
+constexpr const char* kUnusedKey = "/ripplemap/unused";
+
 // The first key after all those with the prefix. To etcd, "\0" means no end.
 std::string EndOfPrefix(std::string prefix) {
   while (prefix.ends_with('\xff')) prefix.pop_back();
@@ -100,6 +102,21 @@ std::optional<EtcdEntry> EtcdClient::Get(const std::string& key) {
 
 std::vector<EtcdEntry> EtcdClient::List(const std::string& prefix) {
   return Range(prefix.empty() ? std::string{'\0'} : prefix, EndOfPrefix(prefix));
+}
+
+std::vector<EtcdEntry> EtcdClient::ListThroughLog(const std::string& prefix) {
+  wire::TxnRequest request;
+  wire::RangeRequest& range = *request.add_success()->mutable_request_range();
+  range.set_key(prefix);
+  range.set_range_end(EndOfPrefix(prefix));
+  request.add_success()->mutable_request_delete_range()->set_key(kUnusedKey);  // which makes it a write
+  wire::TxnResponse response;
+  Call(Repeat::kSafe, [&](const auto& channel, auto* context) {
+    return wire::KV::Stub(channel).Txn(context, request, &response);
+  });
+  if (response.responses().empty()) throw Error("etcd: a transaction's answer is empty");
+  const auto& entries = response.responses(0).response_range().kvs();
+  return {entries.begin(), entries.end()};
 }
 
 std::optional<int64_t> EtcdClient::Commit(const Transaction& transaction) {

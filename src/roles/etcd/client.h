@@ -52,9 +52,13 @@ class EtcdClient {
   EtcdClient(const google::protobuf::RepeatedPtrField<pb::Peer>& members, const Credentials& credentials,
              Micros timeout = kSecond);
 
-  // Reads are linearizable. A list is in the order of its keys.
+  // These two are meant to be linearizable, but etcd 3.4 can answer from the past after one of its processes
+  // has been paused (etcd-io/etcd#20418). A list is in the order of its keys.
   std::optional<EtcdEntry> Get(const std::string& key);
   std::vector<EtcdEntry> List(const std::string& prefix);
+  // A list that is sure to be current, because it takes its turn in etcd's log as a write does. It costs a
+  // sync of etcd's disks, but changes no key and no revision.
+  std::vector<EtcdEntry> ListThroughLog(const std::string& prefix);
 
   // The revision that the changes got, or nothing if a condition was false. It is sent at most once, and
   // after an Error it may or may not take effect, even later.

@@ -89,6 +89,16 @@ TEST_F(Agents, HaveTheirPlanRenewedOnlyIfItIsTheOneMeant) {
   EXPECT_FALSE(controller_.RenewPlans(Renewal(2, 6, 5))) << "overtaken";
 }
 
+TEST_F(Agents, HearAPlanThatARenewalChanges) {
+  controller_.PushPlans(Push(1, 1, 10));
+  pb::PlanRenewal renewal = Renewal(1, 2, 1);
+  *renewal.mutable_changed() = Push(1, 2, 20).plans();
+  EXPECT_TRUE(controller_.RenewPlans(renewal));
+  EXPECT_TRUE(Hears(20));
+  EXPECT_FALSE(controller_.RenewPlans(Renewal(1, 3, 1))) << "those plans have been replaced";
+  EXPECT_TRUE(controller_.RenewPlans(Renewal(1, 3, 2)));
+}
+
 TEST_F(Agents, ACollectorThatRestartsGetsThePlansAgain) {
   controller_.PushPlans(Push(1, 1, 10));
   site_.Crash(0);

@@ -68,6 +68,10 @@ pb::PlanPushReply PlanBoard::Renew(const pb::PlanRenewal& renewal) {
   if (renewal.fence() != fence_ || renewal.renewed_serial() != plans_serial_) reply.set_accepted(false);
   if (!reply.accepted()) return reply;
   const std::scoped_lock lock(mutex_);
+  for (const auto& [host, plan] : renewal.changed()) {
+    plans_[host] = std::make_shared<const pb::HostPlan>(plan);
+    plans_serial_ = renewal.serial();
+  }
   serial_ = renewal.serial();
   fresh_until_ = fresh_until;
   return reply;

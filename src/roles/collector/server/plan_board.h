@@ -34,6 +34,7 @@ class PlanBoard {
   pb::PlanPushReply Push(const pb::PlanPush& push);
   pb::PlanPushReply Renew(const pb::PlanRenewal& renewal);
   Posting For(const std::string& host) const;
+  uint64_t fence() const { return For({}).fence; }
 
  private:
   using Plans = absl::flat_hash_map<std::string, std::shared_ptr<const pb::HostPlan>>;

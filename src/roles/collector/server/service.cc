@@ -29,7 +29,10 @@ CollectorService::CollectorService(BatchStore& store, PlanBoard& plans, AgentTab
 
 grpc::Status CollectorService::GetState(grpc::ServerContext* context, const pb::StateRequest*,
                                         pb::CollectorState* reply) {
-  return ServeReader(*context, [&] { *reply = hooks_.state(); });
+  return ServeReader(*context, [&] {
+    *reply = hooks_.state();
+    reply->set_fence(plans_.fence());
+  });
 }
 
 grpc::Status CollectorService::List(grpc::ServerContext* context, const pb::ListRequest* request,
@@ -86,6 +89,7 @@ grpc::Status CollectorService::RenewPlans(grpc::ServerContext* context, const pb
                                           pb::PlanPushReply* reply) {
   grpc::Status status = Authorize(*context, {Role::kController});
   if (status.ok()) *reply = plans_.Renew(*renewal);
+  if (reply->accepted() && !renewal->changed().empty()) hooks_.on_plans();
   return status;
 }
 

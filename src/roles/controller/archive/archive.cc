@@ -16,6 +16,7 @@ namespace {
 
 constexpr size_t kCopies = 2;
 constexpr size_t kBytesPerWrite = 16 * kMebibyte;
+constexpr std::chrono::milliseconds kWaitForSecondSite(500);
 // A member that is further behind is left to repair itself.
 constexpr int kMaxWritesInFlight = 4;
 
@@ -54,15 +55,31 @@ struct Archive::Poll {
 };
 
 Archive::Archive(std::vector<ArchiveMember> members, ReplicaLink* local)
-    : members_(std::move(members)), local_(local), health_(members_.size()) {}
+    : members_(std::move(members)),
+      local_(local),
+      health_(members_.size()),
+      site_count_(CountSites(AllMembers())) {}
 
-bool Archive::IsSafe(const std::vector<size_t>& holders) const {
-  std::set<std::string> all_sites;
-  std::set<std::string> sites;
-  for (const ArchiveMember& member : members_) all_sites.insert(member.site);
+size_t Archive::CountSites(const std::vector<size_t>& holders) const {
+  std::set<std::string_view> sites;
   for (const size_t holder : holders) sites.insert(members_[holder].site);
+  return sites.size();
+}
+
+bool Archive::SpansSites(const std::vector<size_t>& holders) const {
+  return CountSites(holders) >= std::min(kCopies, site_count_);
+}
+
+// With only two sites, to insist on both would let one site's lone controller stop all publishing.
+bool Archive::IsSafe(const std::vector<size_t>& holders) const {
   return holders.size() >= std::min(kCopies, members_.size()) &&
-         sites.size() >= std::min(kCopies, all_sites.size());
+         (SpansSites(holders) || (site_count_ == kCopies && holders.size() * 2 > members_.size()));
+}
+
+std::vector<size_t> Archive::AllMembers() const {
+  std::vector<size_t> all(members_.size());
+  std::iota(all.begin(), all.end(), 0);
+  return all;
 }
 
 void Archive::StartForEachMember(const std::function<void(size_t)>& call) {
@@ -106,11 +123,15 @@ void Archive::Write(std::vector<pb::Blob> blobs, const std::optional<pb::Replica
   if (!IsSafe(tally->holders)) {
     throw Unavailable("can't store a second copy ({})", fmt::join(tally->failures, "; "));
   }
+  tally->changed.wait_for(lock, kWaitForSecondSite, [&] {
+    std::vector<size_t> working = AllMembers();
+    std::erase_if(working, [&](size_t member) { return health_[member].failing.load(); });
+    return SpansSites(tally->holders) || !SpansSites(working);
+  });
 }
 
 pb::Blob Archive::FetchFromOthers(const std::string& id) {
-  std::vector<size_t> order(members_.size());
-  std::iota(order.begin(), order.end(), 0);
+  std::vector<size_t> order = AllMembers();
   std::stable_partition(order.begin(), order.end(), [&](size_t member) { return !health_[member].failing; });
   std::vector<std::string> failures;
   for (const size_t member : order) {
@@ -204,8 +225,7 @@ bool Archive::EnoughAgree(const std::function<bool(const pb::ReplicaRecord&)>& t
     poll->answers.emplace(member, std::move(record));
     poll->changed.notify_one();
   });
-  std::vector<size_t> others(members_.size());
-  std::iota(others.begin(), others.end(), 0);
+  std::vector<size_t> others = AllMembers();
   std::unique_lock lock(poll->mutex);
   poll->changed.wait(lock, [&] {
     for (const auto& [member, record] : poll->answers) {

@@ -36,7 +36,8 @@ class Archive {
   Archive(std::vector<ArchiveMember> members, ReplicaLink* local);
 
   // Sends to all members, and returns once the copies are safe: on two of them, in two sites (or as many of
-  // each as there are). Throws Unavailable otherwise.
+  // each as there are). Where there are just two sites and one is silent, a majority is enough. Throws
+  // Unavailable otherwise.
   void Write(std::vector<pb::Blob> blobs, const std::optional<pb::ReplicaRecord>& proposal = {});
 
   // Throws BlobLost, or Unavailable.
@@ -65,6 +66,9 @@ class Archive {
     std::atomic<int> writes_in_flight = 0;
   };
 
+  std::vector<size_t> AllMembers() const;
+  size_t CountSites(const std::vector<size_t>& holders) const;
+  bool SpansSites(const std::vector<size_t>& holders) const;
   bool IsSafe(const std::vector<size_t>& holders) const;
   void StartForEachMember(const std::function<void(size_t)>& call);
   std::optional<pb::ReplicaRecord> Describe(size_t member);
@@ -76,6 +80,7 @@ class Archive {
   std::vector<ArchiveMember> members_;
   ReplicaLink* local_;
   std::deque<Health> health_;
+  size_t site_count_;
   std::mutex mutex_;
   std::list<std::future<void>> calls_;  // those to slow members outlast their callers; destruction waits
 };

@@ -9,8 +9,9 @@ namespace {
 
 pb::Blob Sample() { return MakeBlob(kMapBlob, "sample"); }
 
-TEST(Archive, TwoCopiesInOneSiteAreNotSafeWhileThereIsAnother) {
-  const FakeMachines machines({"east", "east", "west"});
+TEST(Archive, TwoCopiesInOneSiteAreNotSafeUnlessTheyAreAMajority) {
+  const FakeMachines machines({"east", "east", "west", "west"});
+  machines[3].down = true;
   Archive archive(machines.members, nullptr);
   machines[2].down = true;
   EXPECT_THAT([&] { archive.Write({Sample()}); }, FailsWith("c2: connection refused"));

@@ -6,12 +6,15 @@
 #include <algorithm>
 #include <array>
 
+#include "plumbing/base/file.h"
+#include "plumbing/rpc/rpc.h"
 #include "questions/source/packing.h"
 
 namespace ripplemap::controller {
 namespace {
 
 constexpr std::array kKinds = {kCatalogBlob, kMapBlob, kReleaseBlob, kStateBlob, kTestsBlob};
+constexpr size_t kLargestBlob = kMaxMessageBytes - kMebibyte;
 constexpr size_t kHashDigits = size_t{2} * SHA256_DIGEST_LENGTH;
 
 std::string HashOf(const std::string& data) {
@@ -25,6 +28,9 @@ std::string HashOf(const std::string& data) {
 pb::Blob MakeBlob(std::string_view kind, std::string_view plain, std::string_view base) {
   pb::Blob blob;
   blob.set_data(Pack(plain, base));
+  if (blob.data().size() > kLargestBlob) {
+    throw Error("a {} file of {} bytes is too large to send to another controller", kind, blob.data().size());
+  }
   blob.set_id(fmt::format("{}/{}", kind, HashOf(blob.data())));
   return blob;
 }

@@ -14,7 +14,7 @@ inline constexpr std::string_view kReleaseBlob = "release";
 inline constexpr std::string_view kStateBlob = "state";  // the only kind that is ever deleted
 inline constexpr std::string_view kTestsBlob = "tests";
 
-// Packs `plain`, against `base` if given.
+// Packs `plain`, against `base` if given. Throws Error if a controller could not fetch or unpack it.
 pb::Blob MakeBlob(std::string_view kind, std::string_view plain, std::string_view base = {});
 
 // Whether it has the form of an ID, and so is safe to use as a path.

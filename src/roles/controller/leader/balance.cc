@@ -1,7 +1,7 @@
 #include "roles/controller/leader/balance.h"
 
 #include <algorithm>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 namespace ripplemap::controller {
@@ -27,7 +27,8 @@ class Balancer {
 
   void PlaceOrphans() {
     for (Placement* host : heaviest_first_) {
-      if (host->detector == Placement::kNowhere) Move(*host, BestFor(*host));
+      const bool stranded = IsUnfit(*host, host->detector) && host->unfit.size() < loads_.size();
+      if (host->detector == Placement::kNowhere || stranded) Move(*host, BestFor(*host));
     }
   }
 
@@ -48,11 +49,15 @@ class Balancer {
   }
 
  private:
+  static bool IsUnfit(const Placement& host, size_t detector) {
+    return std::ranges::count(host.unfit, detector) > 0;
+  }
+
   size_t BestFor(const Placement& host) const {
     const auto cost = [&](size_t detector) {
       const bool at_home =
           sites_[detector] == host.site && loads_[detector] + host.load <= kLightEnough * mean_;
-      return std::pair(!at_home, loads_[detector]);
+      return std::tuple(IsUnfit(host, detector), !at_home, loads_[detector]);
     };
     size_t best = 0;
     for (size_t detector = 1; detector < loads_.size(); ++detector) {

@@ -1,5 +1,7 @@
 #include "roles/controller/leader/dispatcher.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -31,7 +33,17 @@ Dispatcher::Dispatcher(const Clock& clock, uint64_t term, uint64_t lineage,
 pb::SyncReply Dispatcher::Sync(const std::string& detector, pb::SyncRequest request) {
   const std::scoped_lock lock(mutex_);
   const Micros clock_ahead = request.clock_us() - clock_.Steady();
-  detectors_[detector] = {request.site(), clock_.Steady(), request.lag_s(), clock_ahead};
+  Detector heard{.site = request.site(),
+                 .heard_at = clock_.Steady(),
+                 .lag_s = request.lag_s(),
+                 .clock_ahead = clock_ahead};
+  Detector& known = detectors_[detector];
+  for (const auto& [site, reason] : request.unreadable_sites()) {
+    const auto before = known.outages.find(site);
+    heard.outages[site] = {.reason = reason,
+                           .since = before == known.outages.end() ? heard.heard_at : before->second.since};
+  }
+  known = std::move(heard);
   const bool same_term = request.term() == term_;
   NoteHeld(detector, request);
   if (same_term) Receive(detector, request);
@@ -123,7 +135,11 @@ void Dispatcher::Rebalance() {
   if (now < roll_call_end_ || detectors_.empty()) return;
   std::vector<std::string> names;
   std::vector<std::string> sites;
+  std::map<std::string, std::vector<size_t>> unfit;  // by site
   for (const auto& [name, detector] : detectors_) {
+    for (const auto& [site, outage] : detector.outages) {
+      if (now - outage.since >= kDetectorTimeout) unfit[site].push_back(names.size());
+    }
     names.push_back(name);
     sites.push_back(detector.site);
   }
@@ -133,9 +149,12 @@ void Dispatcher::Rebalance() {
     if (catalog_->host(id).retired()) continue;
     const auto found = std::ranges::find(names, hosts_[id].detector);
     active.push_back(&hosts_[id]);
+    const std::string& site = catalog_->host(id).site();
     placements.push_back(
-        {catalog_->host(id).site(), kIdleHostLoad + hosts_[id].records_per_s,
-         found == names.end() ? Placement::kNowhere : static_cast<size_t>(found - names.begin())});
+        {.site = site,
+         .load = kIdleHostLoad + hosts_[id].records_per_s,
+         .detector = found == names.end() ? Placement::kNowhere : static_cast<size_t>(found - names.begin()),
+         .unfit = unfit[site]});
   }
   Balance(sites, placements);
   for (size_t i = 0; i < active.size(); ++i) Assign(*active[i], names[placements[i].detector]);
@@ -182,6 +201,18 @@ bool Dispatcher::HasWholeSpan(SpanId span) const {
 bool Dispatcher::HasDetectors() const {
   const std::scoped_lock lock(mutex_);
   return !detectors_.empty() || clock_.Steady() < roll_call_end_;
+}
+
+std::string Dispatcher::WhyUnread(const std::string& site) const {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, detector] : detectors_) {
+    const auto outage = detector.outages.find(site);
+    for (HostId id = 0; outage != detector.outages.end() && id < hosts_.size(); ++id) {
+      if (hosts_[id].detector == name && catalog_->host(id).site() == site)
+        return fmt::format("detector {} {}", name, outage->second.reason);
+    }
+  }
+  return {};
 }
 
 std::vector<pb::ClusterStatus::Detector> Dispatcher::Detectors() const {

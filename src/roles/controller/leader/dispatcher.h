@@ -27,7 +27,7 @@ class Dispatcher {
 
   pb::SyncReply Sync(const std::string& detector, pb::SyncRequest request);
 
-  // Gives out the hosts of silent detectors, and evens out the load.
+  // Gives out the hosts of detectors that are silent or can't read them, and evens out the load.
   void Rebalance();
   void SetCatalog(std::shared_ptr<const Catalog> catalog);
   void AddBriefings(std::vector<pb::Briefing> briefings);
@@ -39,6 +39,8 @@ class Dispatcher {
   bool HasWholeSpan(SpanId span) const;
   // False once the roll call is over and no detector is left.
   bool HasDetectors() const;
+  // Why some of the site's hosts are with a detector that can't read their records, or "".
+  std::string WhyUnread(const std::string& site) const;
   std::vector<pb::ClusterStatus::Detector> Detectors() const;
   // The time of day: the leader's own, unless that is far from the median of its own and the detectors'.
   Micros Now() const;
@@ -52,11 +54,16 @@ class Dispatcher {
     pb::Briefing briefing;
     uint64_t briefing_serial = 0;  // unique; 0 while there is no briefing
   };
+  struct Outage {
+    std::string reason;
+    Micros since = 0;
+  };
   struct Detector {
     std::string site;
     Micros heard_at = 0;
     double lag_s = 0;
-    Micros clock_ahead = 0;  // its time of day less the leader's steady clock
+    Micros clock_ahead = 0;                 // its time of day less the leader's steady clock
+    std::map<std::string, Outage> outages;  // by the site that it can't read
   };
 
   Micros CorrectionFor(Micros clock_ahead) const;

@@ -50,7 +50,7 @@ void Elector::NoteFailure(const std::string& failure) {
 void Elector::Step() {
   try {
     const Micros asked_at = parts_.clock.Steady();
-    const Snapshot snapshot = parts_.registry.Read();
+    const Snapshot snapshot = claim_ ? parts_.registry.Read() : parts_.registry.Peek();
     {
       const std::scoped_lock lock(mutex_);
       seen_token_ = snapshot.leader_token;

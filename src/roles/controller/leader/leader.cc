@@ -17,10 +17,10 @@ constexpr Micros kLongestWaitForContact = kMinute;
 constexpr double kLongLagSeconds = 30;
 
 auto MakeRelays(std::map<std::string, SiteClient>& sites, PlanBoard& board,
-                const std::function<std::string()>& why_all_paused) {
+                const std::function<std::string(const std::string&)>& why_paused) {
   std::map<std::string, std::unique_ptr<SiteRelay>> relays;
   for (auto& [site, client] : sites)
-    relays[site] = std::make_unique<SiteRelay>(site, client, board, why_all_paused);
+    relays[site] = std::make_unique<SiteRelay>(site, client, board, std::bind_front(why_paused, site));
   return relays;
 }
 
@@ -40,7 +40,8 @@ Leader::Leader(const LeaderParts& parts, Claim claim)
       board_(parts.clock),
       worked_at_(parts.clock.Steady()),
       contact_due_(worked_at_ + kLongestWaitForContact),
-      relays_(MakeRelays(parts.sites, board_, [this] { return WhyAllPaused(); })),
+      relays_(MakeRelays(parts.sites, board_,
+                         [this](const std::string& site) { return WhyAllPaused() + WhyUnread(site); })),
       worker_(kWorkPause, [this](const std::stop_token&) { Work(); }) {}
 
 void Leader::Work() {
@@ -53,7 +54,10 @@ void Leader::Work() {
       rounds_ = std::make_unique<Rounds>(
           Rounds::Parts{parts_.registry, parts_.archive, board_, parts_.clock, parts_.metrics,
                         [this] { PushPlansNow(); }, parts_.own_traffic},
-          claim_, parts_.found);
+          claim_, [this] {
+            CheckNeverLed(parts_.sites);
+            return parts_.found();
+          });
       ready_ = true;
     }
     rounds_->Step(settings());
@@ -119,9 +123,15 @@ std::string Leader::WhyAllPaused() const {
   return {};
 }
 
+std::string Leader::WhyUnread(const std::string& site) const {
+  return ready_ ? rounds_->dispatcher().WhyUnread(site) : "";
+}
+
 std::string Leader::WhyPaused(const std::string& site) const {
   const auto relay = relays_.find(site);
-  return relay == relays_.end() ? "the config lists no collectors there" : relay->second->WhyPaused();
+  if (relay == relays_.end()) return "the config lists no collectors there";
+  const std::string reason = relay->second->WhyPaused();
+  return reason.empty() ? WhyUnread(site) : reason;
 }
 
 void Leader::DescribeDetectors(pb::ClusterStatus& status) const {

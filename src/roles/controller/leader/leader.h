@@ -48,6 +48,7 @@ class Leader {
   void PushPlansNow();
   pb::StoredSettings settings() const;
   std::string WhyAllPaused() const;
+  std::string WhyUnread(const std::string& site) const;
   std::string WhyPaused(const std::string& site) const;
   void DescribeDetectors(pb::ClusterStatus& status) const;
 

@@ -80,6 +80,7 @@ TEST_F(Term, PlansGoStaleOnceEtcdStopsVouching) {
 }
 
 TEST_F(Term, SaysThatASiteLacksCollectors) {
+  ASSERT_TRUE(ComesToSay("detector d1"));
   site_.Crash(0);
   site_.Crash(1);
   EXPECT_TRUE(ComesToSay("experiments paused: 1 of its 3 collectors"));
@@ -91,6 +92,23 @@ TEST_F(Term, SaysThatNoDetectorIsRunning) {
   EXPECT_TRUE(ComesToSay("experiments paused: no detector is running"));
 }
 
+TEST_F(Term, PausesASiteThatItsDetectorCannotReadUntilAnotherTakesOver) {
+  ASSERT_TRUE(ComesToSay("detector d1"));
+  pb::SyncRequest able;
+  able.set_clock_us(clock_.Now());
+  pb::SyncRequest cut_off = able;
+  cut_off.add_held()->set_host(0);
+  (*cut_off.mutable_unreadable_sites())["east"] = "reaches 0 of its 3 collectors";
+  leader_->Sync("d1", cut_off);
+  EXPECT_TRUE(ComesToSay("experiments paused: detector d1 reaches 0 of its 3 collectors"));
+  clock_.ahead = Dispatcher::kDetectorTimeout;
+  EXPECT_TRUE(Eventually([&] {
+    Vouch();
+    leader_->Sync("d1", cut_off);
+    return leader_->Sync("d2", able).assignments_size() == 1 && leader_->GetStatus().sites(0).running();
+  }));
+}
+
 TEST_F(Term, EndsWhenTheEvidenceCannotBeSaved) {
   ASSERT_TRUE(ComesToSay("detector d1"));
   ASSERT_TRUE(Eventually([&] { return metrics_.Text().find("publish_seconds") != std::string::npos; }));
@@ -100,6 +118,7 @@ TEST_F(Term, EndsWhenTheEvidenceCannotBeSaved) {
 }
 
 TEST_F(Term, EndsWhenItLosesEveryDetectorAndCollector) {
+  ASSERT_TRUE(ComesToSay("detector d1"));
   site_.Crash(0);
   site_.Crash(1);
   ASSERT_TRUE(ComesToSay("1 of its 3 collectors"));

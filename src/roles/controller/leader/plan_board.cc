@@ -2,75 +2,85 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
-#include <algorithm>
-
-#include "roles/controller/registry/settings.h"
+#include <utility>
 
 namespace ripplemap::controller {
 
+void PlanBoard::ResetLimits() {
+  if (catalog_) limits_ = PlanLimits(*catalog_, policy_, paused_sites_);
+  sent_.clear();
+}
+
 void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog,
                      std::vector<pb::HostPlan> changed) {
-  const std::scoped_lock lock(mutex_);
-  if (!changed.empty() || catalog != catalog_) pushed_.clear();
+  const absl::MutexLock lock(&mutex_);
   term_ = term;
-  catalog_ = std::move(catalog);
-  plans_.resize(catalog_->host_count());
+  if (catalog != catalog_) {
+    catalog_ = std::move(catalog);
+    plans_.resize(catalog_->host_count());
+    ResetLimits();
+  }
   for (pb::HostPlan& plan : changed) {
-    const HostId host = plan.host();
-    plans_.at(host) = std::move(plan);
+    const HostId id = plan.host();
+    plans_.at(id) = std::move(plan);
+    const auto sent = sent_.find(catalog_->host(id).site());
+    if (sent != sent_.end()) sent->second.changed_since.insert(id);
   }
 }
 
 void PlanBoard::Vouch(const pb::Policy& policy, Micros asked_at) {
-  const std::scoped_lock lock(mutex_);
-  if (!google::protobuf::util::MessageDifferencer::Equals(policy, policy_)) pushed_.clear();
-  policy_ = policy;
+  const absl::MutexLock lock(&mutex_);
   fresh_until_ = asked_at + kFreshness;
+  if (google::protobuf::util::MessageDifferencer::Equals(policy, policy_)) return;
+  policy_ = policy;
+  ResetLimits();
 }
 
-void PlanBoard::Restrict(bool paused, pb::InstancePlan& instance) const {
-  const uint32_t allowed = BudgetOf(policy_, catalog_->service(instance.service()).name());
-  instance.set_budget_ppm(std::min(instance.budget_ppm(), allowed));
-  if (paused || policy_.paused() || allowed == 0) {
-    instance.clear_start();
-    instance.clear_replies();
-  }
+void PlanBoard::SetPaused(const std::string& site, bool paused) {
+  const absl::MutexLock lock(&mutex_);
+  if (paused ? paused_sites_.insert(site).second : paused_sites_.erase(site) > 0) ResetLimits();
 }
 
-std::optional<pb::PlanPush> PlanBoard::MakePush(const std::string& site, bool paused) {
-  const std::scoped_lock lock(mutex_);
-  if (!catalog_) return std::nullopt;
+void PlanBoard::AddPlan(HostId host, google::protobuf::Map<std::string, pb::HostPlan>& plans) const {
+  if (catalog_->host(host).retired()) return;
+  pb::HostPlan& plan = plans[catalog_->host(host).name()] = plans_[host];
+  plan.set_host(host);
+  limits_.Apply(plan);
+}
+
+std::optional<pb::PlanPush> PlanBoard::MakePush(const std::string& site) {
+  const absl::MutexLock lock(&mutex_);
+  const Micros fresh_for = fresh_until_ - clock_.Steady();
+  if (!catalog_ || fresh_for <= 0) return std::nullopt;
   pb::PlanPush push;
-  for (HostId id = 0; id < plans_.size(); ++id) {
-    const pb::Catalog::Host& host = catalog_->host(id);
-    if (host.retired() || host.site() != site) continue;
-    pb::HostPlan& plan = (*push.mutable_plans())[host.name()] = plans_[id];
-    plan.set_host(id);
-    for (pb::InstancePlan& instance : *plan.mutable_instances()) Restrict(paused, instance);
-  }
   push.set_fence(term_);
   push.set_serial(++serial_);
-  push.set_fresh_for_us(fresh_until_ - clock_.Steady());
-  if (push.fresh_for_us() <= 0) return std::nullopt;
-  pushed_[site] = {serial_, paused};
+  push.set_fresh_for_us(fresh_for);
+  for (HostId id = 0; id < plans_.size(); ++id) {
+    if (catalog_->host(id).site() == site) AddPlan(id, *push.mutable_plans());
+  }
+  sent_[site] = {.serial = serial_};
   return push;
 }
 
-std::optional<pb::PlanRenewal> PlanBoard::MakeRenewal(const std::string& site, bool paused) {
-  const std::scoped_lock lock(mutex_);
-  const auto pushed = pushed_.find(site);
+std::optional<pb::PlanRenewal> PlanBoard::MakeRenewal(const std::string& site) {
+  const absl::MutexLock lock(&mutex_);
+  const auto sent = sent_.find(site);
   const Micros fresh_for = fresh_until_ - clock_.Steady();
-  if (pushed == pushed_.end() || pushed->second.paused != paused || fresh_for <= 0) return std::nullopt;
+  if (sent == sent_.end() || fresh_for <= 0) return std::nullopt;
   pb::PlanRenewal renewal;
   renewal.set_fence(term_);
   renewal.set_serial(++serial_);
   renewal.set_fresh_for_us(fresh_for);
-  renewal.set_renewed_serial(pushed->second.serial);
+  renewal.set_renewed_serial(sent->second.serial);
+  for (const HostId id : std::exchange(sent->second.changed_since, {}))
+    AddPlan(id, *renewal.mutable_changed());
+  if (!renewal.changed().empty()) sent->second.serial = serial_;
   return renewal;
 }
 
 std::shared_ptr<const Catalog> PlanBoard::catalog() const {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return catalog_;
 }
 

@@ -1,16 +1,19 @@
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+#include <absl/synchronization/mutex.h>
+
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
-#include "engine/catalog/catalog.h"
 #include "plumbing/base/clock.h"
 #include "proto/collector.pb.h"
+#include "roles/controller/leader/plan_limits.h"
 
 namespace ripplemap::controller {
 
@@ -27,33 +30,39 @@ class PlanBoard {
   void Post(uint64_t term, std::shared_ptr<const Catalog> catalog, std::vector<pb::HostPlan> changed);
   // `asked_at` is by the steady clock, from before etcd was asked.
   void Vouch(const pb::Policy& policy, Micros asked_at);
+  void SetPaused(const std::string& site, bool paused);
 
-  // The site's plans, cut down to the policy at once, without waiting for the mapper. With `paused` they have
-  // no trials, and only let the injectors earn budget. Nothing if there are no fresh plans.
-  std::optional<pb::PlanPush> MakePush(const std::string& site, bool paused);
-  // What stands for that push, if it would have the same plans as the site's last one.
-  std::optional<pb::PlanRenewal> MakeRenewal(const std::string& site, bool paused);
+  // The site's plans, cut down to the policy and the pauses at once, without waiting for the mapper. Nothing
+  // if there are no fresh plans.
+  std::optional<pb::PlanPush> MakePush(const std::string& site);
+  // What stands for that push: the plans that were posted since the site's last push or renewal. Nothing if
+  // the catalog, the policy or the pauses have changed since then.
+  std::optional<pb::PlanRenewal> MakeRenewal(const std::string& site);
 
   // Null before the first Post.
   std::shared_ptr<const Catalog> catalog() const;
 
  private:
-  struct Pushed {
+  struct Sent {
     uint64_t serial = 0;
-    bool paused = false;
+    std::set<HostId> changed_since;
   };
 
-  void Restrict(bool paused, pb::InstancePlan& instance) const;
+  void ResetLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void AddPlan(HostId host, google::protobuf::Map<std::string, pb::HostPlan>& plans) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const Clock& clock_;
-  mutable std::mutex mutex_;
-  uint64_t term_ = 0;
-  uint64_t serial_ = 0;
-  std::shared_ptr<const Catalog> catalog_;
-  std::vector<pb::HostPlan> plans_;
-  std::map<std::string, Pushed> pushed_;  // by site, since the plans or the policy last changed
-  pb::Policy policy_;
-  Micros fresh_until_ = 0;
+  mutable absl::Mutex mutex_;
+  uint64_t term_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t serial_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::shared_ptr<const Catalog> catalog_ ABSL_GUARDED_BY(mutex_);
+  std::vector<pb::HostPlan> plans_ ABSL_GUARDED_BY(mutex_);
+  pb::Policy policy_ ABSL_GUARDED_BY(mutex_);
+  std::set<std::string> paused_sites_ ABSL_GUARDED_BY(mutex_);
+  PlanLimits limits_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, Sent> sent_ ABSL_GUARDED_BY(mutex_);  // by site, since the limits last changed
+  Micros fresh_until_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace ripplemap::controller

@@ -1,31 +1,45 @@
 #include "roles/controller/leader/plan_board.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "roles/controller/testing/fakes.h"
 
 namespace ripplemap::controller {
 namespace {
 
+// Services s0, s1 and s2 each have every kind of rule, towards each of the others. Host h2 is in site west.
 class Plans : public testing::Test {
  protected:
   Plans() {
-    std::vector<pb::HostPlan> plans(2);
-    for (HostId host = 0; host < 2; ++host) {
-      plans[host].set_host(host);
-      pb::InstancePlan& instance = *plans[host].add_instances();
-      instance.set_service(host);
-      instance.set_budget_ppm(kFullBudgetPpm);
-      instance.mutable_start()->set_odds(1);
-      instance.add_replies();
-    }
-    board_.Post(7, std::make_shared<const Catalog>(SmallCatalog(2)), plans);
+    pb::Catalog catalog = SmallCatalog(3);
+    catalog.mutable_hosts(2)->set_site("west");
+    board_.Post(7, std::make_shared<const Catalog>(catalog), {PlanOf(0), PlanOf(1), PlanOf(2)});
   }
 
-  pb::PlanPush Push(bool paused = false) { return board_.MakePush("east", paused).value_or(pb::PlanPush()); }
-  static bool Marks(const pb::PlanPush& push, const std::string& host) {
-    const pb::InstancePlan& instance = push.plans().at(host).instances(0);
-    return instance.has_start() || !instance.replies().empty();
+  static pb::HostPlan PlanOf(HostId host) {
+    pb::HostPlan plan;
+    plan.set_host(host);
+    pb::InstancePlan& instance = *plan.add_instances();
+    instance.set_service(host);
+    instance.set_budget_ppm(kFullBudgetPpm);
+    instance.add_listeners()->set_port(80);
+    instance.mutable_on_requests()->set_odds(1);
+    for (const HostId other : {(host + 1) % 3, (host + 2) % 3}) {
+      instance.add_on_replies()->set_client_host(other);
+      instance.add_on_calls()->set_callee(other);
+    }
+    return plan;
+  }
+
+  pb::PlanPush Push() { return board_.MakePush("east").value_or(pb::PlanPush()); }
+  pb::PlanRenewal Renewal() { return board_.MakeRenewal("east").value_or(pb::PlanRenewal()); }
+  std::string RulesOf(const std::string& host) {
+    const pb::InstancePlan instance = Push().plans().at(host).instances(0);
+    EXPECT_EQ(instance.listeners_size(), 1);
+    std::string rules = instance.has_on_requests() ? "requests" : "";
+    for (const auto& rule : instance.on_replies()) rules += fmt::format(" to-h{}", rule.client_host());
+    for (const auto& rule : instance.on_calls()) rules += fmt::format(" from-s{}", rule.callee());
+    return rules;
   }
 
   ManualClock clock_{kHour};
@@ -34,57 +48,74 @@ class Plans : public testing::Test {
 };
 
 TEST_F(Plans, AreFreshForUnderTwoSecondsAfterEtcdWasAsked) {
-  EXPECT_FALSE(board_.MakePush("east", false));
+  EXPECT_FALSE(board_.MakePush("east"));
   board_.Vouch(policy_, clock_.Steady());
   clock_.Advance(PlanBoard::kFreshness - 1);
   EXPECT_EQ(Push().fresh_for_us(), 1);
   EXPECT_EQ(Push().fence(), 7);
   clock_.Advance(1);
-  EXPECT_FALSE(board_.MakePush("east", false));
+  EXPECT_FALSE(board_.MakePush("east"));
+  EXPECT_FALSE(board_.MakeRenewal("east"));
   static_assert(PlanBoard::kFreshness < 2 * kSecond);
 }
 
-TEST_F(Plans, APauseRemovesEveryTrialAndResumingBringsThemBack) {
+TEST_F(Plans, APauseRemovesEveryRuleAndResumingBringsThemBack) {
   policy_.set_paused(true);
   board_.Vouch(policy_, clock_.Steady());
-  EXPECT_FALSE(Marks(Push(), "h0"));
+  EXPECT_EQ(RulesOf("h0"), "");
   board_.Vouch({}, clock_.Steady());
-  EXPECT_TRUE(Marks(Push(), "h0"));
-  EXPECT_FALSE(Marks(Push(/*paused=*/true), "h0"));
+  EXPECT_EQ(RulesOf("h0"), "requests to-h1 to-h2 from-s1 from-s2");
+  board_.SetPaused("east", true);
+  EXPECT_EQ(RulesOf("h0"), "");
 }
 
-TEST_F(Plans, AreRenewedOnlyWhileFreshAndUnchanged) {
+TEST_F(Plans, NoReplyIsHeldForAClientInAPausedSite) {
   board_.Vouch(policy_, clock_.Steady());
-  EXPECT_FALSE(board_.MakeRenewal("east", false));
-  const uint64_t serial = Push().serial();
-  const pb::PlanRenewal renewal = board_.MakeRenewal("east", false).value_or(pb::PlanRenewal());
-  EXPECT_EQ(renewal.renewed_serial(), serial);
-  EXPECT_GT(renewal.serial(), serial);
-  EXPECT_FALSE(board_.MakeRenewal("east", /*paused=*/true));
-  EXPECT_FALSE(board_.MakeRenewal("west", false));
-
-  clock_.Advance(PlanBoard::kFreshness);
-  EXPECT_FALSE(board_.MakeRenewal("east", false));
-  board_.Vouch(policy_, clock_.Steady());
-  board_.Post(7, board_.catalog(), {});
-  EXPECT_TRUE(board_.MakeRenewal("east", false));
-  board_.Post(7, board_.catalog(), {pb::HostPlan()});
-  EXPECT_FALSE(board_.MakeRenewal("east", false));
-
-  Push();
-  policy_.set_paused(true);
-  board_.Vouch(policy_, clock_.Steady());
-  EXPECT_FALSE(board_.MakeRenewal("east", false));
+  board_.SetPaused("west", true);
+  EXPECT_EQ(RulesOf("h0"), "requests to-h1 from-s1 from-s2");
 }
 
-TEST_F(Plans, BudgetsApplyAtOnce) {
+TEST_F(Plans, AnExemptServiceIsDelayedNeitherOnItsRequestsNorOnItsCalls) {
   (*policy_.mutable_budget_ppm())["s0"] = 0;
   (*policy_.mutable_budget_ppm())["s1"] = 500;
   board_.Vouch(policy_, clock_.Steady());
-  const pb::PlanPush push = Push();
-  EXPECT_FALSE(Marks(push, "h0"));
-  EXPECT_TRUE(Marks(push, "h1"));
-  EXPECT_EQ(push.plans().at("h1").instances(0).budget_ppm(), 500);
+  EXPECT_EQ(RulesOf("h0"), "");
+  EXPECT_EQ(RulesOf("h1"), "requests to-h2 from-s2");
+  EXPECT_EQ(Push().plans().at("h1").instances(0).budget_ppm(), 500);
+  EXPECT_THAT(Push().plans().at("h1").spared_clients(), testing::ElementsAre("10.0.0.1"));
+}
+
+TEST_F(Plans, WithTooManyExemptHostsToListNoRequestIsHeld) {
+  constexpr int kHosts = PlanLimits::kMostSparedHosts + 4;
+  board_.Post(7, std::make_shared<const Catalog>(SmallCatalog(kHosts)), {});
+  for (int i = 3; i < kHosts; ++i) (*policy_.mutable_budget_ppm())[fmt::format("s{}", i)] = 0;
+  board_.Vouch(policy_, clock_.Steady());
+  EXPECT_EQ(RulesOf("h0"), " to-h1 to-h2 from-s1 from-s2");
+}
+
+TEST_F(Plans, ARenewalCarriesOnlyThePlansThatChanged) {
+  board_.Vouch(policy_, clock_.Steady());
+  EXPECT_FALSE(board_.MakeRenewal("east"));
+  const uint64_t pushed = Push().serial();
+  board_.Post(7, board_.catalog(), {PlanOf(2)});
+  EXPECT_TRUE(Renewal().changed().empty());
+  board_.Post(7, board_.catalog(), {PlanOf(1)});
+  const pb::PlanRenewal renewal = Renewal();
+  EXPECT_EQ(renewal.renewed_serial(), pushed);
+  EXPECT_EQ(renewal.changed_size(), 1);
+  EXPECT_TRUE(renewal.changed().contains("h1"));
+  EXPECT_EQ(Renewal().renewed_serial(), renewal.serial());
+}
+
+TEST_F(Plans, ANewPolicyOrPauseNeedsAWholePush) {
+  board_.Vouch(policy_, clock_.Steady());
+  Push();
+  board_.SetPaused("west", true);
+  EXPECT_FALSE(board_.MakeRenewal("east"));
+  Push();
+  policy_.set_paused(true);
+  board_.Vouch(policy_, clock_.Steady());
+  EXPECT_FALSE(board_.MakeRenewal("east"));
 }
 
 }  // namespace

@@ -4,10 +4,8 @@
 
 #include <algorithm>
 #include <future>
-#include <random>
 
 #include "plumbing/base/log.h"
-#include "roles/controller/registry/settings.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -15,14 +13,6 @@ namespace {
 // Enough for etcd to elect a leader of its own.
 constexpr int kHeadAttempts = 8;
 constexpr Micros kPauseBetweenAttempts = 250 * kMillisecond;
-
-void Found(const Founding& founding, Draft& draft) {
-  draft.head.set_lineage(DrawLineage());
-  pb::StoredSettings& stored = *draft.head.mutable_settings();
-  stored.mutable_settings()->set_false_rate(founding.false_rate);
-  draft.blobs.push_back(SetCatalog(MergeCatalog({}, founding.catalog), stored));
-  draft.head.set_state_catalog(stored.catalog());
-}
 
 void Stamp(const Clock& clock, pb::Head& head) {
   head.set_format(kHeadFormat);
@@ -34,11 +24,6 @@ void Stamp(const Clock& clock, pb::Head& head) {
 
 uint64_t NextTerm(uint64_t term, const Clock& clock) {
   return std::max<uint64_t>(term + 1, clock.Now() / kSecond);
-}
-
-uint64_t DrawLineage() {
-  std::random_device random;
-  return std::uniform_int_distribution<uint64_t>(1)(random);
 }
 
 std::string Publisher::TakeOver(const std::function<Founding()>& found) {
@@ -53,7 +38,7 @@ std::string Publisher::TakeOver(const std::function<Founding()>& found) {
   Draft draft;
   std::string state;
   if (term == 0) {
-    Found(found(), draft);
+    draft = DraftFounding(found());
   } else {
     state = Inherit(records, before.head.value, draft);
   }

@@ -6,20 +6,13 @@
 #include <vector>
 
 #include "plumbing/base/clock.h"
-#include "roles/controller/archive/release.h"
+#include "roles/controller/leader/founding.h"
 #include "roles/controller/registry/registry.h"
 
 namespace ripplemap::controller {
 
-// What a new cluster starts with.
-struct Founding {
-  pb::Catalog catalog;
-  double false_rate = 0;
-};
-
 // Higher than `term`, and than any that a cluster which has since lost all its disks can have used.
 uint64_t NextTerm(uint64_t term, const Clock& clock);
-uint64_t DrawLineage();
 
 // One leader's writes to the archive and to the head. Not thread-safe. After any exception it must not be
 // used again, and the leader must resign.

@@ -85,6 +85,19 @@ TEST_F(Succession, TheHeadDoesNotMoveWithOneCopy) {
   EXPECT_EQ(Version(), 0);
 }
 
+TEST_F(Succession, TwoSitesOutliveAnyOneController) {
+  machines_ = FakeMachines({"east", "east", "west"});
+  Elect(0).Publish();
+  for (size_t lost = 0; lost < 3; ++lost) {
+    machines_[lost].down = true;
+    const Term term = Elect((lost + 1) % 3);
+    EXPECT_EQ(term.state, fmt::format("v{}", lost + 1));
+    term.Publish();
+    machines_[lost].down = false;
+  }
+  EXPECT_EQ(Version(), 4);
+}
+
 TEST_F(Succession, ALostAnswerFromEtcdPublishesOnce) {
   const Term term = Elect(0);
   etcd_.lose_next_answer = true;

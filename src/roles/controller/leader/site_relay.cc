@@ -5,17 +5,17 @@
 namespace ripplemap::controller {
 namespace {
 
-constexpr Micros kPushPause = 400 * kMillisecond;
+constexpr Micros kPushPause = 300 * kMillisecond;
 constexpr Micros kWatchPause = kSecond;
 
 }  // namespace
 
 SiteRelay::SiteRelay(std::string site, SiteClient& collectors, PlanBoard& board,
-                     std::function<std::string()> why_all_paused)
+                     std::function<std::string()> why_paused)
     : site_(std::move(site)),
       collectors_(collectors),
       board_(board),
-      why_all_paused_(std::move(why_all_paused)),
+      why_paused_(std::move(why_paused)),
       watcher_(kWatchPause, [this](const std::stop_token&) { Watch(); }),
       pusher_(kPushPause, [this](const std::stop_token&) { Push(); }) {}
 
@@ -30,25 +30,26 @@ std::string SiteRelay::WhyPaused() const {
   return reason.empty() ? push_failure_ : reason;
 }
 
-void SiteRelay::Refresh(bool paused) {
+void SiteRelay::Refresh() {
   Micros made_at = SystemClock().Steady();
-  const std::optional<pb::PlanRenewal> renewal = board_.MakeRenewal(site_, paused);
+  const std::optional<pb::PlanRenewal> renewal = board_.MakeRenewal(site_);
   if (renewal && collectors_.RenewPlans(*renewal, made_at)) return;
   made_at = SystemClock().Steady();
-  const std::optional<pb::PlanPush> push = board_.MakePush(site_, paused);
+  const std::optional<pb::PlanPush> push = board_.MakePush(site_);
   if (!push) throw Error("the leader has no plans that etcd has just vouched for");
   if (collectors_.PushPlans(*push, made_at) == 0) throw Error("no collector takes its plans");
 }
 
 void SiteRelay::Push() {
-  bool paused = !why_all_paused_().empty();
+  bool paused = !why_paused_().empty();
   {
     const std::scoped_lock lock(mutex_);
     paused = paused || !health_.WhyPaused().empty();
   }
+  board_.SetPaused(site_, paused);
   std::string failure;
   try {
-    Refresh(paused);
+    Refresh();
   } catch (const Error& error) {
     failure = error.what();
   }

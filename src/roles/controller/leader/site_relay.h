@@ -15,27 +15,27 @@ namespace ripplemap::controller {
 // its own, so that one which is out of reach delays no other. Thread-safe.
 class SiteRelay {
  public:
-  // `why_all_paused` gives the reason why no site may run experiments now, or "". The collectors and the
-  // board must outlive the relay.
+  // `why_paused` gives the reason why the site may run no experiments whatever its collectors say, or "". The
+  // collectors and the board must outlive the relay.
   SiteRelay(std::string site, SiteClient& collectors, PlanBoard& board,
-            std::function<std::string()> why_all_paused);
+            std::function<std::string()> why_paused);
 
   void PushNow() { pusher_.Wake(); }
   // Until then, health() is empty.
   bool has_looked() const { return has_looked_; }
   SiteHealth health() const;
-  // Why this site's experiments are paused, or "".
+  // Why its collectors can't support experiments, or "".
   std::string WhyPaused() const;
 
  private:
-  void Refresh(bool paused);
+  void Refresh();
   void Push();
   void Watch();
 
   const std::string site_;
   SiteClient& collectors_;
   PlanBoard& board_;
-  const std::function<std::string()> why_all_paused_;
+  const std::function<std::string()> why_paused_;
   mutable std::mutex mutex_;
   SiteHealth health_;
   std::string push_failure_;

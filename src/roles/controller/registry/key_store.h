@@ -12,6 +12,7 @@ class KeyStore {
  public:
   virtual ~KeyStore() = default;
   virtual std::vector<EtcdEntry> List(const std::string& prefix) = 0;
+  virtual std::vector<EtcdEntry> ListThroughLog(const std::string& prefix) = 0;
   virtual bool Commit(const Transaction& transaction) = 0;
   virtual LeaseId GrantLease(int64_t seconds) = 0;
   virtual bool RenewLease(LeaseId lease) = 0;
@@ -22,6 +23,9 @@ class EtcdKeyStore final : public KeyStore {
  public:
   explicit EtcdKeyStore(EtcdClient& etcd) : etcd_(etcd) {}
   std::vector<EtcdEntry> List(const std::string& prefix) override { return etcd_.List(prefix); }
+  std::vector<EtcdEntry> ListThroughLog(const std::string& prefix) override {
+    return etcd_.ListThroughLog(prefix);
+  }
   bool Commit(const Transaction& transaction) override { return etcd_.Commit(transaction).has_value(); }
   LeaseId GrantLease(int64_t seconds) override { return etcd_.GrantLease(seconds); }
   bool RenewLease(LeaseId lease) override { return etcd_.RenewLease(lease); }

@@ -38,11 +38,9 @@ Transaction Installation(const Snapshot& seen, const Registered<pb::Head>& head)
   return transaction.Put(kHeadKey, head.bytes).Put(kSettingsKey, head.value.settings().SerializeAsString());
 }
 
-}  // namespace
-
-Snapshot Registry::Read() {
+Snapshot SnapshotOf(const std::vector<EtcdEntry>& entries) {
   Snapshot snapshot;
-  for (const EtcdEntry& entry : OrUnavailable([&] { return store_.List(kPrefix); })) {
+  for (const EtcdEntry& entry : entries) {
     const std::string& bytes = entry.value();
     if (entry.key() == kLeaderKey) snapshot.leader_token = bytes;
     if (entry.key() == kChallengeKey) snapshot.challenged_token = bytes;
@@ -51,6 +49,16 @@ Snapshot Registry::Read() {
   }
   CheckFormat(snapshot.head.value);
   return snapshot;
+}
+
+}  // namespace
+
+Snapshot Registry::Read() {
+  return SnapshotOf(OrUnavailable([&] { return store_.ListThroughLog(kPrefix); }));
+}
+
+Snapshot Registry::Peek() {
+  return SnapshotOf(OrUnavailable([&] { return store_.List(kPrefix); }));
 }
 
 std::optional<Claim> Registry::Campaign(const std::string& name) {

@@ -45,8 +45,10 @@ class Registry {
  public:
   explicit Registry(KeyStore& store) : store_(store) {}
 
-  // Linearizable.
+  // What was in force at some moment during the call.
   Snapshot Read();
+  // Cheaper, but it may be out of date, so no promise may rest on it.
+  Snapshot Peek();
 
   // Succeeds if nobody leads. The claim ends a few seconds after its last renewal.
   std::optional<Claim> Campaign(const std::string& name);

@@ -31,9 +31,22 @@ Controller::Controller(Parts parts)
       elector_(parts_.name, parts_.leader),
       keeper_thread_(kKeeperPause, [this](const std::stop_token&) { KeepReplica(); }) {}
 
-Snapshot Controller::Current() { return ReadCurrent(registry_, parts_.replica); }
+Snapshot Controller::Explained(const std::function<Snapshot()>& read) const {
+  try {
+    return read();
+  } catch (const NotFounded& error) {
+    const std::string failure = elector_.RecentFailure();
+    throw Unavailable("{}", failure.empty() ? error.what() : failure);
+  }
+}
 
-pb::Head Controller::ConfirmedHead() { return ReadConfirmed(registry_, parts_.replica, archive_).head.value; }
+Snapshot Controller::Current() {
+  return Explained([&] { return ReadCurrent(registry_, parts_.replica); });
+}
+
+pb::Head Controller::ConfirmedHead() {
+  return Explained([&] { return ReadConfirmed(registry_, parts_.replica, archive_); }).head.value;
+}
 
 pb::Head Controller::GetHead() {
   Snapshot snapshot = Current();
@@ -190,10 +203,15 @@ pb::RestoreReply Controller::Restore(const pb::RestoreRequest& request) {
   return RestoreBackup(request, registry_, archive_, parts_.leader.clock);
 }
 
+pb::RestoreReply Controller::StartAfresh(const pb::AfreshRequest& request) {
+  return controller::StartAfresh(request, parts_.leader.found(), registry_, archive_, parts_.leader.clock);
+}
+
 void Controller::KeepReplica() {
   Metrics& metrics = parts_.leader.metrics;
   try {
-    const Snapshot snapshot = Current();
+    const Snapshot snapshot =
+        Explained([&] { return ReadCurrent(registry_, parts_.replica, &Registry::Peek); });
     const pb::Head& head = snapshot.head.value;
     metrics.Gauge("map_version", "The newest version in force").Set(head.version());
     metrics.Gauge("head_written_timestamp_seconds", "When the evidence was last saved")

@@ -46,6 +46,7 @@ class Controller final : public Control {
   std::shared_ptr<ServedMap> FindMap(uint32_t version);
   pb::Head GetHead();
   pb::RestoreReply Restore(const pb::RestoreRequest& request);
+  pb::RestoreReply StartAfresh(const pb::AfreshRequest& request);
   // Throws Unavailable unless this controller leads.
   std::shared_ptr<Leader> leader() const { return elector_.leader(); }
 
@@ -54,6 +55,8 @@ class Controller final : public Control {
   using LeaderCall = grpc::Status (pb::Leader::Stub::*)(grpc::ClientContext*, const google::protobuf::Empty&,
                                                         Reply*);
 
+  // Adds why no leader has founded the cluster, if that is why `read` fails.
+  Snapshot Explained(const std::function<Snapshot()>& read) const;
   Snapshot Current();
   pb::Head ConfirmedHead();
   template <typename Reply>

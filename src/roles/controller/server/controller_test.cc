@@ -22,6 +22,7 @@ class Controllers : public testing::Test {
     Running(Controllers& test, size_t i)
         : replica(test.machines_[i].replica()),
           archive(test.machines_.members, replica.get()),
+          sites(test.DialSites()),
           controller({.name = test.machines_.members[i].name,
                       .replica = *replica,
                       .leader = {test.registry_,
@@ -46,7 +47,18 @@ class Controllers : public testing::Test {
     RpcServer server;
   };
 
-  Controllers() { Start(); }
+  Controllers() {
+    Start();
+    EXPECT_TRUE(Eventually([&] { return Version() > 0; }));
+    SiteClient collectors(site_.Dial({Role::kController, "c0"}));
+    EXPECT_TRUE(Eventually([&] { return collectors.Collectors().front().state.fence() > 0; }));
+  }
+
+  std::map<std::string, SiteClient> DialSites() {
+    std::map<std::string, SiteClient> sites;
+    sites.try_emplace("east", site_.Dial({Role::kController, "c0"}));
+    return sites;
+  }
 
   void Start() {
     config_.Clear();
@@ -56,7 +68,6 @@ class Controllers : public testing::Test {
       peer.set_name(machines_.members[i].name);
       peer.set_address(running_[i]->server.address());
     }
-    EXPECT_TRUE(Eventually([&] { return Version() > 0; }));
   }
 
   void LoseEverything() {
@@ -89,6 +100,7 @@ class Controllers : public testing::Test {
   }
 
   Authority authority_;
+  TestSite site_{authority_, 3, "east"};
   FakeMachines machines_;
   FakeEtcd etcd_;
   Registry registry_{etcd_};
@@ -164,6 +176,14 @@ TEST_F(Controllers, ANewCatalogGetsIntoTheMap) {
   EXPECT_EQ(client->GetMap(1)->catalog().services_size(), 2);
 }
 
+TEST_F(Controllers, ACatalogNeedNotListAnyService) {
+  pb::Catalog hosts_only = SmallCatalog(2);
+  hosts_only.clear_services();
+  const auto client = Client(Role::kOperator);
+  client->ApplyCatalog(hosts_only);
+  EXPECT_TRUE(Eventually([&] { return client->GetStatus().map().services() == 0; }));
+}
+
 TEST_F(Controllers, ANewFalseRateGetsIntoTheMap) {
   pb::SettingsChange change;
   change.set_false_rate(1e-6);
@@ -224,6 +244,29 @@ TEST_F(Controllers, ARestoreAfterATotalLossSkipsTheVersionsThatMayHaveBeenUsed) 
   EXPECT_EQ(client->GetMap(1)->published().DebugString(), first);
   EXPECT_TRUE(client->GetSettings().policy().paused());
   EXPECT_TRUE(Eventually([&] { return Version() > reply.version(); }));
+}
+
+TEST_F(Controllers, AfterATotalLossTheyRefuseUntilToldToStartAfresh) {
+  pb::AfreshRequest afresh;
+  afresh.set_after_version(80);
+  EXPECT_THAT([&] { running_[0]->controller.StartAfresh(afresh); }, FailsWith("has its map"));
+  LoseEverything();
+  EXPECT_TRUE(Eventually([&] {
+    return testing::Value([&] { Client(Role::kReader, {})->GetMap(kNewestVersion); },
+                          FailsWith("start-afresh"));
+  }));
+  EXPECT_EQ(Version(), 0);
+  EXPECT_EQ(running_[0]->controller.StartAfresh(afresh).version(), 81);
+  ASSERT_TRUE(Eventually([&] { return Version() > 80; }));
+  EXPECT_GT(Client(Role::kReader)->GetMap(kNewestVersion)->version(), 80);
+}
+
+TEST_F(Controllers, APauseTakesHoldEvenIfEtcdAnswersReadsFromThePast) {
+  etcd_.MakeListsStale();
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
+  EXPECT_TRUE(
+      Eventually([&] { return registry_.Read().head.value.settings().settings().policy().paused(); }));
 }
 
 TEST_F(Controllers, ARestoreRevivesAClusterThatHasLostAllButEtcd) {

@@ -25,11 +25,11 @@ void CheckNotGoneBack(const Snapshot& snapshot, const pb::ReplicaRecord& known) 
   }
 }
 
-Snapshot ReadCurrent(Registry& registry, ReplicaLink& replica) {
+Snapshot ReadCurrent(Registry& registry, ReplicaLink& replica, Snapshot (Registry::*read)()) {
   const pb::ReplicaRecord known = replica.Describe();  // first, so that nothing in it is newer than the read
-  Snapshot snapshot = registry.Read();
+  Snapshot snapshot = (registry.*read)();
   CheckNotGoneBack(snapshot, known);
-  if (!snapshot.head.exists()) throw Unavailable("the cluster is starting, and has had no leader yet");
+  if (!snapshot.head.exists()) throw NotFounded("the cluster is starting, and has had no leader yet");
   return snapshot;
 }
 

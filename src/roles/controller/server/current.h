@@ -5,12 +5,19 @@
 
 namespace ripplemap::controller {
 
+// etcd has no head.
+class NotFounded : public Unavailable {
+ public:
+  using Unavailable::Unavailable;
+};
+
 // Throws Unavailable if `known`, which must have been read first, shows that etcd has lost something.
 void CheckNotGoneBack(const Snapshot& snapshot, const pb::ReplicaRecord& known);
 
 // What is in force now. Throws Unavailable if etcd can't say, if no leader has founded the cluster yet, or if
 // etcd holds less than `replica` knows to have been in force, as it does between a restore and a takeover.
-Snapshot ReadCurrent(Registry& registry, ReplicaLink& replica);
+Snapshot ReadCurrent(Registry& registry, ReplicaLink& replica,
+                     Snapshot (Registry::*read)() = &Registry::Read);
 
 // The same, and also throws Unavailable unless enough replicas confirm that no later version can have been in
 // force. `replica` alone may never have heard of the versions that a restore of etcd has lost.

@@ -12,16 +12,20 @@ constexpr size_t kCachedVersions = 4;
 
 }  // namespace
 
-std::shared_ptr<const pb::Map> ServedMap::Parsed() {
-  const std::scoped_lock lock(mutex_);
-  if (!parsed_) parsed_ = std::make_shared<const pb::Map>(ReadMap(archive_, stored_));
-  return parsed_;
+std::shared_ptr<const pb::Map> ServedMap::ParsedLocked() {
+  std::shared_ptr<const pb::Map> map = parsed_.lock();
+  if (!map) parsed_ = map = std::make_shared<const pb::Map>(ReadMap(archive_, stored_));
+  return map;
 }
 
-const std::string& ServedMap::Packed() {
-  const std::shared_ptr<const pb::Map> map = Parsed();
-  const std::scoped_lock lock(mutex_);
-  if (packed_.empty()) packed_ = Pack(map->SerializeAsString());
+std::shared_ptr<const pb::Map> ServedMap::Parsed() {
+  const absl::MutexLock lock(&mutex_);
+  return ParsedLocked();
+}
+
+std::string ServedMap::Packed() {
+  const absl::MutexLock lock(&mutex_);
+  if (packed_.empty()) packed_ = Pack(ParsedLocked()->SerializeAsString());
   return packed_;
 }
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+#include <absl/synchronization/mutex.h>
+
 #include <list>
 #include <memory>
 #include <mutex>
@@ -9,7 +12,8 @@
 
 namespace ripplemap::controller {
 
-// One version in the forms in which it is served. Each is made on first use. Thread-safe.
+// One version in the forms in which it is served. Each is made on first use. The parsed one is many times
+// larger, so it lasts only while a caller holds it. Thread-safe.
 class ServedMap {
  public:
   ServedMap(Archive& archive, pb::StoredMap stored) : archive_(archive), stored_(std::move(stored)) {}
@@ -17,14 +21,16 @@ class ServedMap {
   const std::string& blob() const { return stored_.blob(); }
   // Both throw as Archive::Read does.
   std::shared_ptr<const pb::Map> Parsed();
-  const std::string& Packed();
+  std::string Packed();
 
  private:
+  std::shared_ptr<const pb::Map> ParsedLocked() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
   Archive& archive_;
   const pb::StoredMap stored_;
-  std::mutex mutex_;
-  std::shared_ptr<const pb::Map> parsed_;
-  std::string packed_;
+  absl::Mutex mutex_;
+  std::weak_ptr<const pb::Map> parsed_ ABSL_GUARDED_BY(mutex_);
+  std::string packed_ ABSL_GUARDED_BY(mutex_);
 };
 
 // The few versions that were asked for last. Thread-safe.

@@ -25,8 +25,7 @@ pb::Head NewestHead(const Snapshot& snapshot, Archive& archive) {
   for (size_t i = 0; i < records.size(); ++i) {
     const auto& record = records[i];
     if (!record)
-      throw Unavailable("a restore needs every controller, and {} is out of reach",
-                        archive.members()[i].name);
+      throw Unavailable("this needs every controller, and {} is out of reach", archive.members()[i].name);
     if (IsOlder(newest, record->newest())) newest = record->newest();
   }
   if (snapshot.settings.value.settings().revision() > newest.settings().settings().revision()) {
@@ -35,18 +34,27 @@ pb::Head NewestHead(const Snapshot& snapshot, Archive& archive) {
   return newest;
 }
 
-bool NeedsRestoring(const pb::RestoreRequest& request, const pb::Head& current, Archive& archive) {
+bool CanLeadFrom(const pb::Head& head, Archive& archive) {
   try {
-    for (const std::string& id : WorkingBlobsOf(current)) archive.Read(id);
-    const int edges = ReadNewestMap(archive, current).edges_size();
+    for (const std::string& id : WorkingBlobsOf(head)) archive.Read(id);
+    ReadNewestMap(archive, head);
+    return head.term() > 0;
+  } catch (const BlobLost&) {
+    return false;
+  }
+}
+
+bool NeedsRestoring(const pb::RestoreRequest& request, const pb::Head& current, Archive& archive) {
+  if (!CanLeadFrom(current, archive)) return true;
+  try {
     if (History(archive).HasRelease(current, request.head().release())) return false;
-    if (edges > 0 && !request.replace()) {
-      throw Error("the cluster has a map of its own, with {} edges; add --replace to discard it", edges);
-    }
-    return true;
   } catch (const BlobLost&) {
     return true;
   }
+  const int edges = ReadNewestMap(archive, current).edges_size();
+  if (edges > 0 && !request.replace())
+    throw Error("the cluster has a map of its own, with {} edges; add --replace to discard it", edges);
+  return true;
 }
 
 // The backup's IDs, with the cluster's present catalog and policy if it still has them.
@@ -106,6 +114,29 @@ pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, Registry& regi
     return reply;
   }
   throw Unavailable("the cluster kept changing during the restore");
+}
+
+pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const Founding& founding, Registry& registry,
+                             Archive& archive, const Clock& clock) {
+  const Snapshot snapshot = registry.Read();
+  const pb::Head current = NewestHead(snapshot, archive);
+  if (CanLeadFrom(current, archive))
+    throw Error("the cluster has its map, at version {}, so nothing was changed", current.version());
+  Draft draft = DraftFounding(founding);
+  draft.head.set_format(kHeadFormat);
+  draft.head.set_term(NextTerm(current.term(), clock));
+  draft.head.set_version(std::max(current.version(), request.after_version()));
+  const pb::Settings& present = current.settings().settings();
+  pb::Settings& settings = *draft.head.mutable_settings()->mutable_settings();
+  *settings.mutable_policy() = present.policy();
+  // Above any revision of the lost settings, so that no request that was meant for them can succeed.
+  settings.set_revision(std::max(present.revision() + 1, draft.head.term()));
+  archive.Write(std::move(draft.blobs));
+  if (!registry.Overthrow(snapshot, draft.head)) throw Unavailable("the cluster changed meanwhile");
+  pb::RestoreReply reply;
+  reply.set_replaced(true);
+  reply.set_version(draft.head.version() + 1);
+  return reply;
 }
 
 }  // namespace ripplemap::controller

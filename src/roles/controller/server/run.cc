@@ -1,5 +1,7 @@
 #include "roles/controller/server/run.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 
 #include "formats/catalog_file/catalog_file.h"
@@ -14,6 +16,8 @@
 namespace ripplemap {
 namespace controller {
 namespace {
+
+constexpr Micros kTrimPause = 5 * kSecond;
 
 Founding Found(const pb::ControllerConfig& config) {
   return {config.catalog().empty() ? pb::Catalog() : LoadCatalogFile(config.catalog()),
@@ -72,6 +76,8 @@ void Run(const Node& node) {
   const ControllerServices services(controller, *replica);
   const RpcServer server(config.listen(), node.credentials, services.All());
   const auto http = ServeHttp(controller, node);
+  // Each thread's arena would otherwise keep the room of the largest map that was ever parsed in it.
+  const Repeater trimmer(kTrimPause, [](const std::stop_token&) { malloc_trim(0); });
   node.Started();
   WaitForStop(node.stop);
 }

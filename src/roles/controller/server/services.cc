@@ -172,6 +172,10 @@ class BackupService final : public pb::Backup::Service {
                  pb::RestoreReply* reply) override {
     return Serve(context, kOperators, reply, [&] { return controller_.Restore(*request); });
   }
+  Status StartAfresh(ServerContext* context, const pb::AfreshRequest* request,
+                     pb::RestoreReply* reply) override {
+    return Serve(context, kOperators, reply, [&] { return controller_.StartAfresh(*request); });
+  }
 
  private:
   Controller& controller_;

@@ -74,13 +74,28 @@ void FakeEtcd::CheckUp() const {
   if (down) throw Error("etcd: no leader");
 }
 
-std::vector<EtcdEntry> FakeEtcd::List(const std::string& prefix) {
-  CheckUp();
+static std::vector<EtcdEntry> EntriesUnder(const std::string& prefix, const FakeEtcd::Contents& contents) {
   std::vector<EtcdEntry> entries;
-  for (const auto& [key, entry] : contents()) {
+  for (const auto& [key, entry] : contents) {
     if (key.starts_with(prefix)) entries.push_back(entry);
   }
   return entries;
+}
+
+std::vector<EtcdEntry> FakeEtcd::List(const std::string& prefix) {
+  CheckUp();
+  const std::scoped_lock lock(mutex_);
+  return EntriesUnder(prefix, stale_.value_or(contents_));
+}
+
+std::vector<EtcdEntry> FakeEtcd::ListThroughLog(const std::string& prefix) {
+  CheckUp();
+  return EntriesUnder(prefix, contents());
+}
+
+void FakeEtcd::MakeListsStale() {
+  const std::scoped_lock lock(mutex_);
+  stale_ = contents_;
 }
 
 // Knows only the conditions IfValue and IfAbsent.

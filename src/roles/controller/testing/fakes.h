@@ -70,6 +70,7 @@ class FakeEtcd final : public KeyStore {
   using Contents = std::map<std::string, EtcdEntry>;
 
   std::vector<EtcdEntry> List(const std::string& prefix) override;
+  std::vector<EtcdEntry> ListThroughLog(const std::string& prefix) override;
   bool Commit(const Transaction& transaction) override;
   LeaseId GrantLease(int64_t seconds) override;
   bool RenewLease(LeaseId lease) override;
@@ -78,6 +79,8 @@ class FakeEtcd final : public KeyStore {
   void EndAllLeases();
   Contents contents() const;
   void Restore(Contents contents);
+  // From now on, List answers with the present contents.
+  void MakeListsStale();
 
   std::atomic<bool> down = false;
   std::atomic<bool> lose_next_answer = false;  // of a transaction, which still takes effect
@@ -87,6 +90,7 @@ class FakeEtcd final : public KeyStore {
 
   mutable std::mutex mutex_;
   Contents contents_;
+  std::optional<Contents> stale_;
   std::set<LeaseId> leases_;
   LeaseId last_lease_ = 0;
 };

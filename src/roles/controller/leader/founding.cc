@@ -1,0 +1,44 @@
+#include "roles/controller/leader/founding.h"
+
+#include <random>
+
+#include "roles/controller/registry/settings.h"
+
+namespace ripplemap::controller {
+
+uint64_t DrawLineage() {
+  std::random_device random;
+  return std::uniform_int_distribution<uint64_t>(1)(random);
+}
+
+Draft DraftFounding(const Founding& founding) {
+  Draft draft;
+  draft.head.set_lineage(DrawLineage());
+  pb::StoredSettings& stored = *draft.head.mutable_settings();
+  stored.mutable_settings()->set_false_rate(founding.false_rate);
+  draft.blobs.push_back(SetCatalog(MergeCatalog({}, founding.catalog), stored));
+  draft.head.set_state_catalog(stored.catalog());
+  return draft;
+}
+
+void CheckNeverLed(std::map<std::string, SiteClient>& sites) {
+  size_t listed = 0;
+  size_t answered = 0;
+  for (auto& [site, client] : sites) {
+    for (const CollectorStatus& collector : client.Collectors()) {
+      ++listed;
+      answered += collector.error.empty() ? 1 : 0;
+      if (collector.state.fence() == 0) continue;
+      throw Unavailable(
+          "the controllers and etcd are empty, but collector {} has had a leader before, so the map has been "
+          "lost; run `ripplemap restore` with a backup, or `ripplemap start-afresh`",
+          collector.name);
+    }
+  }
+  if (listed > 0 && answered * 2 <= listed) {
+    throw Unavailable("a new cluster starts once most of its collectors answer, and {} of {} do", answered,
+                      listed);
+  }
+}
+
+}  // namespace ripplemap::controller

@@ -1,0 +1,62 @@
+#include "roles/controller/leader/plan_limits.h"
+
+#include <algorithm>
+
+#include "roles/controller/registry/settings.h"
+
+namespace ripplemap::controller {
+namespace {
+
+template <typename Rules, typename Test>
+void RemoveIf(Rules& rules, const Test& test) {
+  rules.erase(std::remove_if(rules.begin(), rules.end(), test), rules.end());
+}
+
+}  // namespace
+
+void ClearRules(pb::InstancePlan& instance) {
+  pb::InstancePlan bare;
+  bare.set_service(instance.service());
+  bare.set_budget_ppm(instance.budget_ppm());
+  bare.mutable_listeners()->Swap(instance.mutable_listeners());
+  instance = std::move(bare);
+}
+
+PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
+                       const std::set<std::string>& paused_sites)
+    : catalog_(&catalog) {
+  for (const pb::Catalog::Host& host : catalog.data().hosts())
+    paused_.push_back(policy.paused() || paused_sites.contains(host.site()));
+  for (ServiceId id = 0; id < catalog.service_count(); ++id) {
+    if (budget_ppm_.emplace_back(BudgetOf(policy, catalog.service(id).name())) > 0) continue;
+    for (const HostId host : catalog.HostsOf(id)) spared_.insert(host);
+  }
+}
+
+void PlanLimits::Apply(pb::HostPlan& plan) const {
+  for (pb::InstancePlan& instance : *plan.mutable_instances()) {
+    const uint32_t allowed = budget_ppm_.at(instance.service());
+    instance.set_budget_ppm(std::min(instance.budget_ppm(), allowed));
+    if (paused_.at(plan.host()) || allowed == 0) ClearRules(instance);
+    RemoveIf(*instance.mutable_on_replies(), [&](const pb::InstancePlan::ReplyRule& rule) {
+      return spared_.contains(rule.client_host()) || paused_.at(rule.client_host());
+    });
+    RemoveIf(*instance.mutable_on_calls(), [&](const pb::InstancePlan::CallRule& rule) {
+      return rule.callee() < budget_ppm_.size() && budget_ppm_[rule.callee()] == 0;
+    });
+  }
+  SpareExemptCallers(plan);
+}
+
+void PlanLimits::SpareExemptCallers(pb::HostPlan& plan) const {
+  if (spared_.size() > kMostSparedHosts) {
+    for (pb::InstancePlan& instance : *plan.mutable_instances()) instance.clear_on_requests();
+    return;
+  }
+  for (const HostId client : spared_) {
+    for (const Address& address : catalog_->ClientAddresses(client, plan.host()))
+      plan.add_spared_clients(address.ToString());
+  }
+}
+
+}  // namespace ripplemap::controller

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "engine/catalog/catalog.h"
+#include "proto/plan.pb.h"
+
+namespace ripplemap::controller {
+
+// What the policy and the paused sites allow, by ID.
+class PlanLimits {
+ public:
+  // Each plan lists the addresses of all hosts with an exempt service. With more of them, it holds no
+  // request.
+  static constexpr size_t kMostSparedHosts = 200;
+
+  PlanLimits() = default;
+  // `catalog` must outlive the limits.
+  PlanLimits(const Catalog& catalog, const pb::Policy& policy, const std::set<std::string>& paused_sites);
+
+  // Lowers the plan's budgets, and removes the rules that would delay an exempt service's requests or calls,
+  // or whose effects nobody would analyse. Its IDs must be in the catalog.
+  void Apply(pb::HostPlan& plan) const;
+
+ private:
+  void SpareExemptCallers(pb::HostPlan& plan) const;
+
+  const Catalog* catalog_ = nullptr;
+  std::vector<uint32_t> budget_ppm_;  // by service
+  std::vector<bool> paused_;          // by host
+  std::set<HostId> spared_;           // where an exempt service runs
+};
+
+// Leaves an instance that holds nothing, but still earns budget.
+void ClearRules(pb::InstancePlan& instance);
+
+}  // namespace ripplemap::controller

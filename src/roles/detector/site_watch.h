@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+
+#include "plumbing/metrics/metrics.h"
+#include "plumbing/tasks/repeater.h"
+#include "roles/collector/client/site_client.h"
+
+namespace ripplemap::detector {
+
+// Keeps asking whether one site's records are within this detector's reach, whether or not it has hosts
+// there, and shows the answer in the node's health. Thread-safe.
+class SiteWatch {
+ public:
+  // `metrics` must outlive the watch.
+  SiteWatch(const std::string& site, CollectorSet collectors, Metrics& metrics);
+
+  // Why some records may be out of reach, or "".
+  std::string problem() const { return metrics_.Problems()[part_]; }
+
+ private:
+  void Look();
+
+  const std::string part_;
+  SiteClient collectors_;
+  Metrics& metrics_;
+  Repeater thread_;
+};
+
+}  // namespace ripplemap::detector
