@@ -21,6 +21,12 @@ std::vector<std::string> Summarize(const Status& status) {
       fmt::format("Version {}{}: {} services; {} calls, {} reaches and {} precedes edges, {} of them stale.",
                   map.version(), map.has_published() ? " of " + ToTheSecond(map.published()) : "",
                   map.services(), map.calls(), map.reaches(), map.precedes(), map.stale()),
+      fmt::format("Calls: {} proved ({} waited for, {} stale), and {} more seen.{}", map.calls(), map.waits(),
+                  map.stale_calls(), map.seen(),
+                  map.has_proved_share()
+                      ? fmt::format(" Proved calls carry {} of the traffic between services.",
+                                    report::Percent(map.proved_share()).text)
+                      : ""),
       fmt::format("Not claimed: {} unresolved ripples, {} unexplained flows, {} untested services.",
                   map.unresolved(), map.unexplained(), map.untested())};
   if (status.term() == 0) return lines;

@@ -1,2 +1,3 @@
 find_package(nlohmann_json REQUIRED)
-ripple_library(mapfile DEPS base catalog controller_proto map_proto absl::strings TEST_DEPS answers_proto nlohmann_json::nlohmann_json)
+find_package(simdjson REQUIRED)
+ripple_library(mapfile DEPS base catalog controller_proto map_proto absl::strings simdjson::simdjson TEST_DEPS answers_proto nlohmann_json::nlohmann_json)

@@ -1,14 +1,11 @@
 #include "formats/mapfile/map_json.h"
 
-#include <absl/strings/str_split.h>
-#include <google/protobuf/struct.pb.h>
-#include <google/protobuf/util/json_util.h>
-
 #include <algorithm>
 #include <iterator>
 #include <sstream>
 
 #include "engine/catalog/catalog.h"
+#include "formats/mapfile/json_reader.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/file.h"
 #include "proto/controller.pb.h"
@@ -16,24 +13,15 @@
 namespace ripplemap {
 namespace {
 
-constexpr uint32_t kNewestMapFormat = 1;
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr uint32_t kNewestMapFormat = 2;
 
-template <typename Message>
-Message FromJson(std::string_view json, std::string_view source) {
-  if (json.starts_with(kByteOrderMark)) json.remove_prefix(kByteOrderMark.size());
-  google::protobuf::util::JsonParseOptions options;
-  options.ignore_unknown_fields = true;
-  Message message;
-  const auto status =
-      google::protobuf::util::JsonStringToMessage({json.data(), json.size()}, &message, options);
-  if (status.ok()) return message;
-  const std::string cause = status.message().ToString();
-  // Its second line quotes the input, which may be binary.
-  const std::vector<std::string> lines = absl::StrSplit(cause, '\n');
-  const std::string near = lines.size() > 1 && !lines[1].empty() ? fmt::format(" Near {:?}", lines[1]) : "";
-  throw Error("{}: not a {}: {}{}", source, std::is_same_v<Message, pb::TestRecord> ? "test" : "map",
-              lines[0], near);
+// Calls `read` with the parsed text. Its errors say that `source` is not a `what`.
+void ReadJson(std::string_view json, std::string_view source, std::string_view what, const auto& read) {
+  try {
+    read(JsonObject(json));
+  } catch (const Error& error) {
+    throw Error("{}: not a {}: {}", source, what, error.what());
+  }
 }
 
 void CheckEdges(const pb::Map& map, std::string_view source) {
@@ -56,21 +44,27 @@ void CheckCatalog(const pb::Map& map, std::string_view source) {
   }
 }
 
-}  // namespace
-
-pb::Map MapFromJson(std::string_view json, std::string_view source) {
-  auto map = FromJson<pb::Map>(json, source);
+// Also reads the tests that are saved with it, unless `tests` is null.
+pb::Map ReadMap(std::string_view json, std::string_view source, pb::TestPack* tests) {
+  pb::Map map;
+  ReadJson(json, source, "map", [&](const JsonObject& object) {
+    object.Fill(map);
+    if (map.format() > kNewestMapFormat) return;
+    if (!object.Has("edges")) throw Error("it has no \"edges\" list");
+    if (tests != nullptr) object.Fill(*tests);
+  });
   if (map.format() > kNewestMapFormat) {
     throw Error("{}: format: {} is newer than this program, which reads up to {}", source, map.format(),
                 kNewestMapFormat);
-  }
-  if (map.edges().empty() && !FromJson<google::protobuf::Struct>(json, source).fields().contains("edges")) {
-    throw Error("{}: not a map: it has no \"edges\" list", source);
   }
   CheckEdges(map, source);
   CheckCatalog(map, source);
   return map;
 }
+
+}  // namespace
+
+pb::Map MapFromJson(std::string_view json, std::string_view source) { return ReadMap(json, source, nullptr); }
 
 pb::Map ReadMapFile(const std::filesystem::path& path) { return MapFromJson(ReadFile(path), path.string()); }
 
@@ -83,10 +77,8 @@ std::string ToJson(const SavedMap& saved) {
 }
 
 SavedMap ReadSavedMap(const std::filesystem::path& path) {
-  const std::string json = ReadFile(path);
-  SavedMap saved{.map = MapFromJson(json, path.string())};
-  if (json.find(R"("tests")") == std::string::npos) return saved;
-  auto pack = FromJson<pb::TestPack>(json, path.string());
+  pb::TestPack pack;
+  SavedMap saved{.map = ReadMap(ReadFile(path), path.string(), &pack)};
   std::ranges::move(*pack.mutable_tests(), std::back_inserter(saved.tests));
   return saved;
 }
@@ -97,7 +89,8 @@ std::vector<pb::TestRecord> ReadTestLines(const std::filesystem::path& path) {
   size_t number = 1;
   for (std::string line; std::getline(lines, line); ++number) {
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
-    tests.push_back(FromJson<pb::TestRecord>(line, fmt::format("{}: line {}", path.string(), number)));
+    ReadJson(line, fmt::format("{}: line {}", path.string(), number), "test",
+             [&](const JsonObject& object) { object.Fill(tests.emplace_back()); });
   }
   return tests;
 }

@@ -30,6 +30,32 @@ TEST(MapJson, WritesEmptyListsAndProtoNames) {
   }
 }
 
+TEST(MapJson, WaitsAndFromAppearOnlyWhereTheyAreKnown) {
+  pb::Map map;
+  map.add_edges();
+  map.add_unexplained();
+  EXPECT_THAT(ToJson(map), testing::Not(HasSubstr("waits")));
+  EXPECT_THAT(ToJson(map.unexplained(0)), testing::Not(HasSubstr("from")));
+  map.mutable_edges(0)->mutable_waits()->set_experiment("e-1");
+  map.mutable_unexplained(0)->set_from("a");
+  EXPECT_THAT(ToJson(map), HasSubstr(R"("waits":{"experiment":"e-1","statistic":0)"));
+  EXPECT_THAT(ToJson(map), HasSubstr(R"("from":"a")"));
+}
+
+TEST(MapJson, ReadsEveryFormThatProtobufAllows) {
+  const pb::Map map = MapFromJson(
+      R"({"version": "12", "format": 1e0, "falseRate": "Infinity", "published": "1970-01-01T00:01:00Z",
+          "edges": [], "removed": null, "requests_per_s": {"a\u00e9": 2}})",
+      "m.json");
+  EXPECT_EQ(map.version(), 12);
+  EXPECT_EQ(map.format(), 1);
+  EXPECT_EQ(map.false_rate(), std::numeric_limits<double>::infinity());
+  EXPECT_EQ(map.published().seconds(), 60);
+  EXPECT_EQ(map.requests_per_s().at("aé"), 2);
+  EXPECT_THAT([] { MapFromJson(R"({"unexplained": [{}, {"port": -1}]})", "m.json"); },
+              ThrowsMessage<Error>(HasSubstr("unexplained[1].port: must be a whole number")));
+}
+
 TEST(MapJson, AMapWithItsTestsIsStillAMap) {
   SavedMap saved;
   saved.map.set_version(3);

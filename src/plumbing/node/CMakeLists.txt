@@ -1,1 +1,1 @@
-ripple_library(node DEPS base config metrics tasks TEST_DEPS cluster)
+ripple_library(node DEPS base config metrics pki tasks TEST_DEPS cluster)

@@ -3,6 +3,7 @@
 #include <cstdlib>
 #include <optional>
 
+#include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/kernel_clocks.h"
 #include "plumbing/base/log.h"
@@ -10,6 +11,7 @@
 #include "plumbing/base/stop_signal.h"
 #include "plumbing/config/config.h"
 #include "plumbing/metrics/metrics_server.h"
+#include "plumbing/node/certificates.h"
 #include "plumbing/node/step_back.h"
 #include "plumbing/pki/authority.h"
 #include "plumbing/tasks/repeater.h"
@@ -41,6 +43,14 @@ void ExitIfSetBack(StepBack& watch) {
   std::_Exit(EXIT_FAILURE);
 }
 
+void ShowExpiries(const Expiries& expiries, Metrics& metrics) {
+  for (const auto& [file, expiry] : expiries) {
+    metrics.Gauge("certificate_expiry_timestamp_seconds", "When a certificate expires.", {{"file", file}})
+        .Set(static_cast<double>(expiry) / kSecond);
+  }
+  for (const std::string& warning : ExpiryWarnings(expiries, SystemClock().Now())) LogWarning(warning);
+}
+
 }  // namespace
 
 void Node::Started() const { metrics.SetProblem(kNodePart, ""); }
@@ -64,6 +74,8 @@ void RunNode(const std::filesystem::path& config_file, const std::function<void(
   if (!config.metrics_listen().empty()) metrics_server.emplace(config.metrics_listen(), metrics);
   StepBack step_back;
   const Repeater clock_watch(kSecond, [&](const std::stop_token&) { ExitIfSetBack(step_back); });
+  const Expiries expiries = ReadExpiries(config);
+  const Repeater expiry_watch(kDay, [&](const std::stop_token&) { ShowExpiries(expiries, metrics); });
   LogInfo("starting", {{"role", RoleSection(config)}, {"site", config.site()}});
   role({.config = config, .credentials = credentials, .metrics = metrics, .stop = stop});
   LogInfo("stopped");

@@ -4,13 +4,14 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <ctime>
+
 #include "plumbing/base/address.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemap {
 namespace {
 
-constexpr int kValidDays = 3650;
 constexpr int kBackdatedDays = 1;  // for hosts whose clocks are behind
 constexpr int kSerialBits = 127;
 
@@ -86,14 +87,14 @@ void AddExtension(X509* certificate, X509* issuer, int id, const std::string& va
   Check(X509_add_ext(certificate, extension.get(), -1), value);
 }
 
-std::shared_ptr<X509> NewCertificate(EVP_PKEY* key, std::string_view name) {
+std::shared_ptr<X509> NewCertificate(EVP_PKEY* key, std::string_view name, int days) {
   auto certificate = Own(X509_new(), X509_free);
   X509_set_version(certificate.get(), X509_VERSION_3);
   const auto serial = Own(BN_new(), BN_free);
   Check(BN_rand(serial.get(), kSerialBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY), "no randomness");
   BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(certificate.get()));
   X509_time_adj_ex(X509_getm_notBefore(certificate.get()), -kBackdatedDays, 0, nullptr);
-  X509_time_adj_ex(X509_getm_notAfter(certificate.get()), kValidDays, 0, nullptr);
+  X509_time_adj_ex(X509_getm_notAfter(certificate.get()), days, 0, nullptr);
   Check(X509_set_pubkey(certificate.get(), key), "can't set the key");
   AddToSubject(certificate.get(), NID_commonName, name);
   AddExtension(certificate.get(), certificate.get(), NID_subject_key_identifier, "hash");
@@ -117,7 +118,7 @@ std::string AlternativeNames(const Identity& identity, const std::vector<std::st
 }  // namespace
 
 Authority::Authority(const std::string& name)
-    : key_(NewKey()), certificate_(NewCertificate(key_.get(), name)) {
+    : key_(NewKey()), certificate_(NewCertificate(key_.get(), name, kCertificateDays)) {
   X509* own = certificate_.get();
   AddExtension(own, own, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   AddExtension(own, own, NID_key_usage, "critical,keyCertSign");
@@ -130,9 +131,10 @@ Authority::Authority(const std::string& certificate, const std::string& key)
   Check(X509_check_private_key(certificate_.get(), key_.get()), "the key is not the certificate's");
 }
 
-Credentials Authority::Issue(const Identity& identity, const std::vector<std::string>& hosts) const {
+Credentials Authority::Issue(const Identity& identity, const std::vector<std::string>& hosts,
+                             int days) const {
   const auto key = NewKey();
-  const auto certificate = NewCertificate(key.get(), identity.name);
+  const auto certificate = NewCertificate(key.get(), identity.name, days);
   const auto add = [&](int id, const std::string& value) {
     AddExtension(certificate.get(), certificate_.get(), id, value);
   };
@@ -157,6 +159,13 @@ std::optional<Identity> IdentityIn(const X509& certificate) {
 
 std::optional<Identity> IdentityIn(std::string_view certificate_pem) {
   return IdentityIn(*ParseCertificate(certificate_pem));
+}
+
+Micros ExpiryOf(std::string_view certificate_pem) {
+  std::tm expiry{};
+  Check(ASN1_TIME_to_tm(X509_get0_notAfter(ParseCertificate(certificate_pem).get()), &expiry),
+        "the certificate has no expiry");
+  return timegm(&expiry) * kSecond;
 }
 
 void CheckCredentials(const Credentials& credentials) {

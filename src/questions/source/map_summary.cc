@@ -1,8 +1,59 @@
 #include "questions/source/map_summary.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <string_view>
+#include <utility>
 
 namespace ripplemap {
+namespace {
+
+void AddProgress(const pb::Map& map, pb::ClusterStatus::MapSummary& summary) {
+  absl::flat_hash_set<std::pair<std::string_view, std::string_view>> seen;
+  double unproved = 0;
+  for (const pb::Unexplained& traffic : map.unexplained()) {
+    if (traffic.to().empty() || !traffic.client_address().empty()) continue;
+    unproved += RateOf(traffic);
+    if (!traffic.from().empty() && traffic.from() != traffic.to()) seen.emplace(traffic.from(), traffic.to());
+  }
+  double proved = 0;
+  for (const pb::Edge& edge : map.edges()) {
+    if (edge.kind() != "calls") continue;
+    proved += RateOf(edge, map);
+    seen.erase(std::pair<std::string_view, std::string_view>(edge.from(), edge.to()));
+    summary.set_waits(summary.waits() + edge.has_waits());
+    summary.set_stale_calls(summary.stale_calls() + edge.stale());
+  }
+  summary.set_seen(seen.size());
+  if (proved + unproved > 0) summary.set_proved_share(proved / (proved + unproved));
+}
+
+}  // namespace
+
+double RateOf(const pb::Unexplained& traffic) {
+  if (traffic.requests_per_s() > 0) return traffic.requests_per_s();
+  return traffic.connections_per_s() > 0 ? traffic.connections_per_s() : 0;
+}
+
+double RateOf(const pb::Edge& edge, const pb::Map& map) {
+  if (edge.calls_per_s() > 0) return edge.calls_per_s();
+  const auto requests = map.requests_per_s().find(edge.from());
+  return requests == map.requests_per_s().end() ? 0 : edge.calls_per_request() * requests->second;
+}
+
+void ShowProgress(const pb::ClusterStatus::MapSummary& summary, Metrics& metrics) {
+  for (const auto& [state, count] :
+       {std::pair("seen", summary.seen()), std::pair("proved", summary.calls()),
+        std::pair("waits", summary.waits()), std::pair("stale", summary.stale_calls())}) {
+    metrics
+        .Gauge("map_calls", "Calls between services; those that wait or are stale are among the proved",
+               {{"state", state}})
+        .Set(count);
+  }
+  metrics.Gauge("map_proved_share", "The share of requests between services that proved calls account for")
+      .Set(summary.proved_share());
+}
 
 pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map) {
   const auto count = [&](const char* kind) { return std::ranges::count(map.edges(), kind, &pb::Edge::kind); };
@@ -18,6 +69,7 @@ pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map) {
   summary.set_unexplained(map.unexplained_size());
   summary.set_untested(map.untested_size());
   summary.set_false_rate(map.false_rate());
+  AddProgress(map, summary);
   return summary;
 }
 

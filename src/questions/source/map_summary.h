@@ -1,10 +1,18 @@
 #pragma once
 
+#include "plumbing/metrics/metrics.h"
 #include "proto/controller.pb.h"
 #include "proto/map.pb.h"
 
 namespace ripplemap {
 
 pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map);
+
+// Sets the gauges that tell how much of the traffic is proved.
+void ShowProgress(const pb::ClusterStatus::MapSummary& summary, Metrics& metrics);
+
+// Requests a second, or new connections where no more is recorded. 0 if the map doesn't tell.
+double RateOf(const pb::Unexplained& traffic);
+double RateOf(const pb::Edge& edge, const pb::Map& map);
 
 }  // namespace ripplemap

@@ -1,6 +1,7 @@
 #include "roles/cluster/setup.h"
 
 #include "formats/catalog_file/catalog_file.h"
+#include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
 #include "plumbing/config/yaml.h"
 #include "plumbing/pki/authority.h"
@@ -58,6 +59,8 @@ class ClusterWriter {
     if (config.has_controller()) {
       *config.mutable_etcd_tls() = Issue(etcd_authority_, "etcd-", identity, {});
       pb::ControllerConfig& controller = *config.mutable_controller();
+      *controller.mutable_page_tls() =
+          Issue(authority_, "page-", identity, {node.address()}, kPageCertificateDays);
       controller.set_catalog(Put(kCatalogName, catalog_));
       controller.set_reader_token(PutToken(Role::kReader));
       controller.set_operator_token(PutToken(Role::kOperator));
@@ -115,15 +118,16 @@ class ClusterWriter {
   }
 
   pb::TlsFiles Issue(const Authority& authority, const std::string& prefix, const Identity& identity,
-                     const std::vector<std::string>& hosts) {
+                     const std::vector<std::string>& hosts, int days = kCertificateDays) {
     pb::TlsFiles files;
     files.set_authority(prefix + "authority.pem");
     files.set_certificate(prefix + "certificate.pem");
     files.set_key(prefix + "key.pem");
     const fs::path trusted = current_ / files.authority();
     if (!fs::exists(current_ / files.certificate()) || !fs::exists(trusted) ||
-        ReadFile(trusted) != authority.certificate()) {
-      const Credentials credentials = authority.Issue(identity, hosts);
+        ReadFile(trusted) != authority.certificate() ||
+        ExpiryOf(ReadFile(current_ / files.certificate())) - SystemClock().Now() <= kRenewalNotice) {
+      const Credentials credentials = authority.Issue(identity, hosts, days);
       Put(files.key(), credentials.key, kSecretFile);
       Put(files.certificate(), credentials.certificate);
       Put(files.authority(), credentials.authority);

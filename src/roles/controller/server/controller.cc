@@ -1,5 +1,8 @@
 #include "roles/controller/server/controller.h"
 
+#include <google/protobuf/util/time_util.h>
+#include "questions/source/map_summary.h"
+
 #include "plumbing/rpc/rpc.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/server/current.h"
@@ -147,6 +150,8 @@ pb::ClusterStatus Controller::GetStatus() {
                     head.version()),
         status);
   }
+  for (const std::string& warning : ExpiryWarnings(parts_.certificates, parts_.leader.clock.Now()))
+    AddProblem("controller " + parts_.name, warning, status);
   status.set_leader(snapshot.leader());
   status.set_term(head.term());
   *status.mutable_evidence_saved() = head.written();
@@ -194,7 +199,10 @@ pb::Catalog Controller::ApplyCatalogAt(std::optional<uint64_t> revision, const p
   pb::Catalog merged;
   EditSettings(revision, [&](pb::StoredSettings& stored) {
     merged = MergeCatalog(ReadCatalog(archive_, stored.catalog()), wanted);
-    if (merged.version() != stored.settings().catalog_version()) archive_.Write({SetCatalog(merged, stored)});
+    if (merged.version() == stored.settings().catalog_version()) return;
+    *merged.mutable_applied() =
+        google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(parts_.leader.clock.Now());
+    archive_.Write({SetCatalog(merged, stored)});
   });
   return merged;
 }
@@ -214,6 +222,7 @@ void Controller::KeepReplica() {
         Explained([&] { return ReadCurrent(registry_, parts_.replica, &Registry::Peek); });
     const pb::Head& head = snapshot.head.value;
     metrics.Gauge("map_version", "The newest version in force").Set(head.version());
+    ShowProgress(head.summary(), metrics);
     metrics.Gauge("head_written_timestamp_seconds", "When the evidence was last saved")
         .Set(static_cast<double>(head.written().seconds()));
     const Keeper::Progress progress = keeper_.Step(head, snapshot.settings.value);

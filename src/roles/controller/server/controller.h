@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "plumbing/node/certificates.h"
 #include "proto/leader.grpc.pb.h"
 #include "questions/source/control.h"
 #include "roles/controller/archive/keeper.h"
@@ -26,6 +27,7 @@ class Controller final : public Control {
     LocalReplica& replica;
     LeaderParts leader;
     std::map<std::string, std::shared_ptr<grpc::Channel>> peers;  // the controllers, by name
+    Expiries certificates;
   };
 
   explicit Controller(Parts parts);

@@ -33,6 +33,13 @@ std::vector<ArchiveMember> MembersOf(const Node& node, const std::shared_ptr<Loc
   return members;
 }
 
+// Unchecked, so that an expired one stops only browsers, and not the controller.
+Credentials PageCredentials(const Node& node) {
+  if (!node.config.controller().has_page_tls()) return node.credentials;
+  const pb::TlsFiles& files = node.config.controller().page_tls();
+  return {.certificate = ReadFile(files.certificate()), .key = ReadFile(files.key())};
+}
+
 std::unique_ptr<api::Server> ServeHttp(Control& control, const Node& node) {
   const pb::ControllerConfig& config = node.config.controller();
   if (config.http_listen().empty()) return nullptr;
@@ -41,7 +48,7 @@ std::unique_ptr<api::Server> ServeHttp(Control& control, const Node& node) {
   const auto token = [](const std::string& file) { return file.empty() ? "" : ReadFile(file); };
   return std::make_unique<api::Server>(control,
                                        api::ServerOptions{.listen = *listen,
-                                                          .tls = node.credentials,
+                                                          .tls = PageCredentials(node),
                                                           .reader_token = token(config.reader_token()),
                                                           .operator_token = token(config.operator_token())});
 }
@@ -72,6 +79,7 @@ void Run(const Node& node) {
   for (const pb::Peer& peer : config.controllers()) {
     parts.peers[peer.name()] = Dial(peer, Role::kController, node.credentials);
   }
+  parts.certificates = ReadExpiries(config);
   Controller controller(std::move(parts));
   const ControllerServices services(controller, *replica);
   const RpcServer server(config.listen(), node.credentials, services.All());

@@ -1,0 +1,35 @@
+#include "plumbing/node/certificates.h"
+
+#include <gmock/gmock.h>
+
+#include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
+#include "plumbing/pki/authority.h"
+
+namespace ripplemap {
+namespace {
+
+using testing::ElementsAre;
+using testing::StartsWith;
+
+TEST(Certificates, ThePagesIsShortLivedAndWarnsBeforeItExpires) {
+  const TemporaryFolder folder;
+  const Authority authority;
+  const Identity identity{Role::kController, "c"};
+  WriteFile(folder.path() / "node.pem", authority.Issue(identity).certificate);
+  WriteFile(folder.path() / "page.pem", authority.Issue(identity, {}, kPageCertificateDays).certificate);
+  pb::Config config;
+  config.mutable_tls()->set_certificate(folder.path() / "node.pem");
+  config.mutable_controller()->mutable_page_tls()->set_certificate(folder.path() / "page.pem");
+
+  const Expiries expiries = ReadExpiries(config);
+  const Micros end = expiries.at("page.pem");
+  EXPECT_LT(end - SystemClock().Now(), 824 * kDay);
+  EXPECT_THAT(ExpiryWarnings(expiries, end - kRenewalNotice - 1), testing::IsEmpty());
+  EXPECT_THAT(ExpiryWarnings(expiries, end - 9 * kDay),
+              ElementsAre(StartsWith("page.pem expires in 9 days")));
+  EXPECT_THAT(ExpiryWarnings(expiries, end), ElementsAre(StartsWith("page.pem has expired")));
+}
+
+}  // namespace
+}  // namespace ripplemap
