@@ -1,5 +1,5 @@
+#include "questions/query/coverage.h"
 #include "cli/question.h"
-#include "questions/query/unknowns.h"
 
 namespace ripplemap {
 

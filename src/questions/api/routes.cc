@@ -6,6 +6,7 @@
 #include "questions/perimeter/suggest.h"
 #include "questions/query/blast_radius.h"
 #include "questions/query/browse.h"
+#include "questions/query/coverage.h"
 #include "questions/query/diff.h"
 #include "questions/query/export.h"
 #include "questions/query/why.h"
@@ -116,7 +117,7 @@ class RouteTable {
           return JsonOrCsv(in, query::FindDiff(*graphs->Get(in.Number("since", 0)), graph,
                                                in.Number("limit", kDefaultRows)));
         });
-    Ask("coverage", "Untested services, unresolved ripples and unexplained traffic.", {kRows, kFormat},
+    Ask("coverage", "How much is proved, what is not, and what more time won't prove.", {kRows, kFormat},
         pb::Coverage::descriptor(), [](const Arguments& in, const Graph& graph) {
           return JsonOrCsv(in, query::FindCoverage(graph, in.Number("limit", kDefaultRows)));
         });

@@ -9,9 +9,8 @@
 namespace ripplemap::perimeter {
 namespace {
 
-using query::Arc;
+using query::Call;
 using query::Graph;
-using query::Kind;
 using Suggestion = pb::PerimeterSuggestions::Suggestion;
 
 // Each candidate set, with the label that names it; empty for a community.
@@ -34,17 +33,16 @@ Suggestion Measure(const Graph& graph, const std::vector<ServiceId>& services,
                    const std::vector<uint32_t>& unexplained) {
   query::ServiceSet inside(graph.size());
   for (const ServiceId id : services) inside[id] = true;
-  const auto calls = [&](std::span<const Arc> arcs, bool within) {
-    return std::ranges::count_if(
-        arcs, [&](const Arc& arc) { return arc.kind == Kind::kCalls && inside[arc.other] == within; });
+  const auto calls = [&](std::span<const Call> all, bool within) {
+    return std::ranges::count_if(all, [&](const Call& call) { return inside[call.other] == within; });
   };
   Suggestion suggestion;
   for (const ServiceId id : services) {
     suggestion.add_services(graph.name(id));
     suggestion.set_unexplained(suggestion.unexplained() + unexplained[id]);
-    suggestion.set_internal_edges(suggestion.internal_edges() + calls(graph.Outgoing(id), true));
-    suggestion.set_edges_in(suggestion.edges_in() + calls(graph.Incoming(id), false));
-    suggestion.set_edges_out(suggestion.edges_out() + calls(graph.Outgoing(id), false));
+    suggestion.set_internal_edges(suggestion.internal_edges() + calls(graph.Callees(id), true));
+    suggestion.set_edges_in(suggestion.edges_in() + calls(graph.Callers(id), false));
+    suggestion.set_edges_out(suggestion.edges_out() + calls(graph.Callees(id), false));
   }
   return suggestion;
 }
@@ -55,7 +53,7 @@ pb::PerimeterSuggestions SuggestPerimeters(const Graph& graph, size_t limit) {
   const std::vector<ServiceId> leaders = query::FindCommunities(graph);
   std::vector<uint32_t> unexplained(graph.size());
   for (const query::Channel& channel : graph.unexplained()) {
-    if (channel.to != kNoService) ++unexplained[channel.to];
+    if (channel.to != kNoService && channel.from == kNoService) ++unexplained[channel.to];
   }
   std::vector<Suggestion> suggestions;
   for (const auto& [services, label] : Candidates(graph, leaders)) {

@@ -4,9 +4,12 @@
 #include <queue>
 #include <tuple>
 
+#include "questions/source/map_summary.h"
+
 namespace ripplemap::query {
 namespace {
 
+constexpr const char* kDependences[] = {"waits", "calls", "seen"};  // by Standing
 constexpr NameType kScopes[] = {NameType::kService, NameType::kHost, NameType::kSite};
 
 // The name of the host with this address, or else the text as it is.
@@ -50,17 +53,30 @@ double Either(double a, double b) { return 1 - (1 - a) * (1 - b); }
 // The most of a caller's requests that can use this edge; 0 if the map has no rate.
 double ShareUsing(const pb::Edge& edge) { return std::clamp(edge.calls_per_request(), 0.0, 1.0); }
 
-// The best path prefers mapped calls, then services that are measured to be hit, then few steps.
+// One step of a path, from `caller` towards a failed service.
+struct Step {
+  ServiceId caller;
+  Standing standing;
+  const pb::Edge* edge = nullptr;
+  double calls_per_s = 0;
+  bool gap = false;  // it is a `reaches` edge
+};
+
+// The best path has the strongest weakest step. Then it prefers mapped calls, services that are measured to
+// be hit, and few steps.
 struct Route {
+  Standing standing = Standing::kWaits;
   int gaps = 0;
   int unmeasured = 0;
   int steps = 0;
   double share = 0;
+  double calls_per_s = 0;
   ServiceId next = kNoService;
   bool ends_at_next = false;
   bool stale = false;
 
-  auto cost() const { return std::tuple(gaps, unmeasured, steps, -share); }
+  using Cost = std::tuple<Standing, int, int, int, double>;
+  Cost cost() const { return {standing, gaps, unmeasured, steps, -share}; }
 };
 
 struct Impact {
@@ -69,14 +85,23 @@ struct Impact {
   std::optional<Route> route;
   bool settled = false;
 
-  double share() const { return measured_share > 0 ? measured_share : route->share; }
+  // Of its requests that wait.
+  double share() const {
+    if (route->standing != Standing::kWaits) return 0;
+    return measured_share > 0 ? measured_share : route->share;
+  }
 };
 
-// Dijkstra's search, against the edges, from the failed services.
+// Dijkstra's search, against the calls, from the failed services.
 class Spread {
  public:
   Spread(const Graph& graph, const std::vector<double>& lost)
-      : graph_(graph), lost_(lost), impacts_(graph.size()) {
+      : graph_(graph), lost_(lost), impacts_(graph.size()), ripples_(graph.size()) {
+    for (const pb::Unresolved& ripple : graph.map().unresolved()) {
+      const ServiceId from = graph.Find(ripple.from());
+      const ServiceId to = graph.Find(ripple.to());
+      if (from != kNoService && to != kNoService) ripples_[to].push_back(from);
+    }
     for (const ServiceId id : graph.services()) {
       if (lost[id] == 0) continue;
       Measure(id);
@@ -103,7 +128,8 @@ class Spread {
     absl::flat_hash_map<ServiceId, double> shares;
     for (const Arc& arc : graph_.Incoming(failed)) {
       if (arc.kind == Kind::kPrecedes) continue;
-      shares[arc.other] = std::max(shares[arc.other], ShareUsing(*arc.edge));
+      if (arc.kind == Kind::kReaches || arc.edge->has_waits())
+        shares[arc.other] = std::max(shares[arc.other], ShareUsing(*arc.edge));
       const pb::Edge*& proof = impacts_[arc.other].proof;
       const bool better = proof == nullptr || std::pair(proof->stale(), proof->kind() != "calls") >
                                                   std::pair(arc.edge->stale(), arc.kind != Kind::kCalls);
@@ -115,31 +141,54 @@ class Spread {
   }
 
   void Extend(ServiceId to, const Route& onward) {
-    for (const Arc& arc : graph_.Incoming(to)) {
-      Impact& impact = impacts_[arc.other];
-      if (arc.kind == Kind::kPrecedes || lost_[arc.other] == 1 || impact.settled) continue;
-      Route route = onward;
-      route.gaps += arc.kind == Kind::kReaches;
-      route.steps += 1;
-      route.share *= ShareUsing(*arc.edge);
-      route.next = to;
-      route.stale |= arc.edge->stale();
-      if (impact.route && impact.route->cost() <= route.cost()) continue;
-      impact.route = route;
-      queue_.emplace(route.cost(), arc.other);
+    const auto open = [this](ServiceId caller) { return lost_[caller] < 1 && !impacts_[caller].settled; };
+    for (const Call& call : graph_.Callers(to)) {
+      if (!open(call.other)) continue;
+      Take({.caller = call.other,
+            .standing = call.standing(),
+            .edge = call.edge,
+            .calls_per_s = call.calls_per_s},
+           to, onward);
     }
+    for (const Arc& arc : graph_.Incoming(to)) {
+      if (arc.kind != Kind::kReaches || !open(arc.other)) continue;
+      Take({.caller = arc.other, .standing = Standing::kProved, .edge = arc.edge, .gap = true}, to, onward);
+    }
+    const auto suspect = [&](ServiceId caller) {
+      if (open(caller)) Take({.caller = caller, .standing = Standing::kSuspected}, to, onward);
+    };
+    for (const Channel* channel : graph_.UnexplainedInto(to))
+      std::ranges::for_each(channel->clients, suspect);
+    std::ranges::for_each(ripples_[to], suspect);
   }
 
-  using Entry = std::pair<std::tuple<int, int, int, double>, ServiceId>;
+  void Take(const Step& step, ServiceId to, Route route) {
+    Impact& impact = impacts_[step.caller];
+    route.standing = std::max(route.standing, step.standing);
+    if (impact.route && impact.route->standing < route.standing) return;
+    route.gaps += step.gap;
+    route.steps += 1;
+    route.share *= step.edge == nullptr ? 0 : ShareUsing(*step.edge);
+    route.calls_per_s = step.calls_per_s;
+    route.next = to;
+    route.stale |= step.edge != nullptr && (step.edge->stale() || step.edge->waits().stale());
+    if (impact.route && impact.route->cost() <= route.cost()) return;
+    impact.route = route;
+    queue_.emplace(route.cost(), step.caller);
+  }
+
+  using Entry = std::pair<Route::Cost, ServiceId>;
   const Graph& graph_;
   const std::vector<double>& lost_;
   std::vector<Impact> impacts_;
+  std::vector<std::vector<ServiceId>> ripples_;  // the unresolved ones into each service
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue_;
 };
 
 void DescribeHit(const Graph& graph, const Spread& spread, ServiceId id, pb::BlastRadius::Hit& hit) {
   const Impact& impact = spread[id];
   hit.set_service(graph.name(id));
+  hit.set_dependence(kDependences[static_cast<size_t>(impact.route->standing)]);
   hit.set_basis(impact.proof ? "measured" : "possible");
   hit.add_path(graph.name(id));
   for (const Route* route = &*impact.route;; route = &*spread[route->next].route) {
@@ -147,35 +196,62 @@ void DescribeHit(const Graph& graph, const Spread& spread, ServiceId id, pb::Bla
     if (route->ends_at_next) break;
   }
   hit.set_path_has_gaps(impact.route->gaps > 0);
+  hit.set_calls_per_s(impact.route->calls_per_s);
   if (impact.share() > 0) hit.set_share(impact.share());
   if (hit.has_share() && graph.requests_per_s(id) > 0)
     hit.set_requests_per_s(hit.share() * graph.requests_per_s(id));
   if (impact.proof) hit.set_experiment(impact.proof->experiment());
-  hit.set_stale(impact.proof ? impact.proof->stale() : impact.route->stale);
+  hit.set_stale(impact.route->stale);
 }
 
-void DescribeFailure(const Graph& graph, ServiceId id, double share, pb::BlastRadius& answer) {
+void AddAffected(const Graph& graph, const Spread& spread, std::vector<ServiceId> affected, size_t limit,
+                 pb::BlastRadius& answer) {
+  std::ranges::stable_sort(affected, {}, [&](ServiceId id) {
+    const Impact& impact = spread[id];
+    return std::tuple(impact.route->standing, impact.proof == nullptr, -impact.share(), impact.route->steps);
+  });
+  const auto count = [&](Standing standing) {
+    return std::ranges::count(affected, standing, [&](ServiceId id) { return spread[id].route->standing; });
+  };
+  answer.set_waits_count(count(Standing::kWaits));
+  answer.set_calls_count(count(Standing::kProved));
+  answer.set_seen_count(count(Standing::kSeen));
+  answer.set_measured_count(std::ranges::count_if(affected, [&](ServiceId id) { return spread[id].proof; }));
+  answer.set_possible_count(affected.size() - answer.measured_count());
+  affected.resize(std::min(limit, affected.size()));
+  for (const ServiceId id : affected) DescribeHit(graph, spread, id, *answer.add_affected());
+}
+
+void AddSuspects(const Graph& graph, const Spread& spread, std::vector<ServiceId> suspects, size_t limit,
+                 pb::BlastRadius& answer) {
+  std::ranges::stable_sort(suspects, {}, [&](ServiceId id) { return spread[id].route->steps; });
+  answer.set_suspect_count(suspects.size());
+  suspects.resize(std::min(limit, suspects.size()));
+  for (const ServiceId id : suspects) answer.add_suspects(graph.name(id));
+}
+
+void AddOtherClients(const Graph& graph, const std::vector<double>& lost, size_t limit,
+                     pb::BlastRadius& answer) {
+  for (const Channel& channel : graph.unexplained()) {
+    if (channel.to == kNoService || lost[channel.to] == 0 || !channel.IsFromNoService()) continue;
+    answer.set_other_client_count(answer.other_client_count() + 1);
+    if (answer.other_client_count() > limit) continue;
+    const pb::Unexplained& traffic = *channel.traffic;
+    pb::BlastRadius::OtherClient& client = *answer.add_other_clients();
+    client.set_client(ClientOf(traffic));
+    client.set_owner(traffic.owner());
+    client.set_to(traffic.to());
+    client.set_requests_per_s(RateOf(traffic));
+  }
+}
+
+void AddFailure(const Graph& graph, ServiceId id, double share, size_t limit, pb::BlastRadius& answer) {
   pb::BlastRadius::Failed* failed = answer.add_failed();
   failed->set_service(graph.name(id));
   failed->set_share(share);
-}
-
-void AddSuspects(const Graph& graph, const std::vector<double>& lost, size_t limit, pb::BlastRadius& answer) {
-  ServiceSet suspected(graph.size());
-  const auto suspect = [&](ServiceId from, ServiceId to) {
-    if (from == kNoService || to == kNoService || lost[to] == 0 || lost[from] == 1 || suspected[from]) return;
-    suspected[from] = std::ranges::none_of(
-        graph.Outgoing(from), [&](const Arc& arc) { return arc.other == to && arc.kind == Kind::kCalls; });
-  };
-  for (const Channel& channel : graph.unexplained()) {
-    for (const ServiceId client : channel.clients) suspect(client, channel.to);
-  }
-  for (const pb::Unresolved& ripple : graph.map().unresolved())
-    suspect(graph.Find(ripple.from()), graph.Find(ripple.to()));
-  for (const ServiceId id : graph.services()) {
-    if (!suspected[id]) continue;
-    if (answer.suspect_count() < limit) answer.add_suspects(graph.name(id));
-    answer.set_suspect_count(answer.suspect_count() + 1);
+  for (const Arc& arc : graph.Outgoing(id)) {
+    if (arc.kind == Kind::kPrecedes && std::cmp_less(answer.waiting_size(), limit))
+      *answer.add_waiting() = *arc.edge;
   }
 }
 
@@ -202,28 +278,23 @@ pb::BlastRadius FindBlastRadius(const Graph& graph, const std::string& asked, st
   answer.set_scope(std::string(TypeName(scope)));
   answer.set_name(name);
 
-  std::vector<ServiceId> affected;
+  std::vector<ServiceId> affected, suspects;
   ServiceSet touched(graph.size());
   for (const ServiceId id : graph.services()) {
-    touched[id] = lost[id] > 0 || spread[id].settled;
-    if (spread[id].settled) affected.push_back(id);
-    if (lost[id] == 0) continue;
-    DescribeFailure(graph, id, lost[id], answer);
-    for (const Arc& arc : graph.Outgoing(id)) {
-      if (arc.kind == Kind::kPrecedes && std::cmp_less(answer.waiting_size(), limit))
-        *answer.add_waiting() = *arc.edge;
-    }
+    const bool known = spread[id].settled && spread[id].route->standing != Standing::kSuspected;
+    touched[id] = lost[id] > 0 || known;
+    if (spread[id].settled) (known ? affected : suspects).push_back(id);
+    if (lost[id] > 0) AddFailure(graph, id, lost[id], limit, answer);
   }
-  std::ranges::stable_sort(affected, {}, [&](ServiceId id) {
-    return std::tuple(spread[id].proof == nullptr, -spread[id].share(), spread[id].route->steps);
-  });
-  answer.set_measured_count(std::ranges::count_if(affected, [&](ServiceId id) { return spread[id].proof; }));
-  answer.set_possible_count(affected.size() - answer.measured_count());
-  affected.resize(std::min(limit, affected.size()));
-  for (const ServiceId id : affected) DescribeHit(graph, spread, id, *answer.add_affected());
+  AddAffected(graph, spread, std::move(affected), limit, answer);
+  AddSuspects(graph, spread, std::move(suspects), limit, answer);
+  AddOtherClients(graph, lost, limit, answer);
 
-  AddSuspects(graph, lost, limit, answer);
   *answer.mutable_unknowns() = UnknownCallers(graph, touched);
+  answer.mutable_unknowns()->add_notes(
+      "A delay shows who waits, not who has a fallback: a service that waits may survive, and one that is "
+      "not "
+      "shown to wait may still fail.");
   if (scope != NameType::kService) {
     answer.mutable_unknowns()->add_notes(
         "Shares assume that callers spread evenly over instances and don't retry.");

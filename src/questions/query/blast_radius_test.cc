@@ -17,14 +17,14 @@ using testing::ThrowsMessage;
 std::vector<std::string> Summary(const pb::BlastRadius& answer) {
   std::vector<std::string> lines;
   for (const auto& hit : answer.affected())
-    lines.push_back(fmt::format("{} {:.2f} {}", hit.basis(), hit.share(), fmt::join(hit.path(), ">")));
+    lines.push_back(fmt::format("{} {:.2f} {}", hit.dependence(), hit.share(), fmt::join(hit.path(), ">")));
   return lines;
 }
 
-TEST(BlastRadius, TellsMeasuredDependenceFromMerePaths) {
+TEST(BlastRadius, TellsWhoWaitsFromWhoOnlyCalls) {
   const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "ledger");
-  EXPECT_THAT(Summary(answer), ElementsAre("measured 0.40 orders>ledger", "measured 0.25 web>orders>ledger",
-                                           "possible 0.40 admin>orders>ledger"));
+  EXPECT_THAT(Summary(answer), ElementsAre("waits 0.40 orders>ledger", "waits 0.25 web>orders>ledger",
+                                           "calls 0.00 admin>orders>ledger"));
   EXPECT_EQ(answer.affected(1).experiment(), "e-5");
   EXPECT_EQ(answer.affected(1).requests_per_s(), 25);
   EXPECT_TRUE(answer.affected(2).stale());
@@ -42,13 +42,13 @@ TEST(BlastRadius, RepeatedCallsHitAtMostEveryRequest) {
 TEST(BlastRadius, AHostTakesItsShareOfInstances) {
   const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "app1");
   EXPECT_EQ(answer.scope(), "host");
-  EXPECT_THAT(Summary(answer), ElementsAre("measured 0.50 admin>orders", "measured 0.25 web>orders"));
+  EXPECT_THAT(Summary(answer), ElementsAre("waits 0.25 web>orders", "calls 0.00 admin>orders"));
 }
 
 TEST(BlastRadius, SurvivingInstancesAreHitThroughTheirCallees) {
   const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "west");
   EXPECT_EQ(answer.failed_size(), 3);
-  EXPECT_THAT(Summary(answer), testing::Contains("measured 0.40 orders>ledger"));
+  EXPECT_THAT(Summary(answer), testing::Contains("waits 0.40 orders>ledger"));
 }
 
 TEST(BlastRadius, WithoutCatalogOrRatesSharesAreAbsent) {
@@ -76,6 +76,34 @@ TEST(BlastRadius, NamesWhoMayBeBehindPooledOrUnresolvedTraffic) {
   // `orders` runs there too, but its call is proved.
   EXPECT_THAT(FindBlastRadius(GraphOf(map), "ledger").suspects(), testing::ElementsAre("auth", "reports"));
   EXPECT_EQ(FindBlastRadius(GraphOf(map), "ledger", std::nullopt, 1).suspect_count(), 2);
+}
+
+TEST(BlastRadius, AChainIsAsStrongAsItsWeakestStep) {
+  pb::Map map;
+  AddEdge(map, "api", "db").mutable_waits();
+  AddEdge(map, "logger", "db").set_calls_per_request(1);
+  AddEdge(map, "front", "logger").mutable_waits();
+  AddEdge(map, "both", "db");
+  AddEdge(map, "both", "api").mutable_waits();
+  AddSeen(map, "batch", "api");
+  AddEdge(map, "cron", "batch").mutable_waits();
+  pb::Unexplained& shared = *map.add_unexplained();
+  shared.set_host("h");
+  shared.set_to("cron");
+  shared.add_candidates("tenant");
+  AddSeen(map, "user", "tenant");
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(map), "db");
+  EXPECT_THAT(Summary(answer), ElementsAre("waits 0.00 api>db", "waits 0.00 both>api>db",
+                                           "calls 0.00 logger>db", "calls 0.00 front>logger>db",
+                                           "seen 0.00 batch>api>db", "seen 0.00 cron>batch>api>db"));
+  EXPECT_THAT(answer.suspects(), ElementsAre("tenant", "user"));
+}
+
+TEST(BlastRadius, NamesClientsThatAreNoService) {
+  std::vector<std::string> clients;
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "ledger");
+  for (const auto& other : answer.other_clients()) clients.push_back(other.client());
+  EXPECT_THAT(clients, ElementsAre("cron1", "192.0.2.9"));
 }
 
 TEST(BlastRadius, AnAddressStandsForItsHost) {

@@ -75,6 +75,41 @@ std::map<std::string, std::vector<ServiceId>> Members(const Graph& graph, const 
   return members;
 }
 
+// `position` gives each service's group.
+void AddLinks(const Graph& graph, const std::vector<uint32_t>& position, pb::Overview& overview) {
+  struct Counts {
+    uint32_t all = 0;
+    uint32_t proved = 0;
+    uint32_t waits = 0;
+  };
+  using Ends = std::pair<uint32_t, uint32_t>;
+  absl::flat_hash_map<Ends, Counts> counted;
+  for (const ServiceId id : graph.services()) {
+    for (const Call& call : graph.Callees(id)) {
+      Counts& counts = counted[{position[id], position[call.other]}];
+      ++counts.all;
+      counts.proved += call.edge != nullptr;
+      counts.waits += call.standing() == Standing::kWaits;
+    }
+  }
+  std::vector<std::pair<Ends, Counts>> links(counted.begin(), counted.end());
+  std::ranges::sort(links, [](const auto& a, const auto& b) {
+    return std::tie(b.second.all, a.first) < std::tie(a.second.all, b.first);
+  });
+  for (const auto& [ends, counts] : links) {
+    if (ends.first == ends.second) {
+      overview.mutable_groups(ends.first)->set_internal_edges(counts.proved);
+    } else if (overview.links_size() < kLinksListed) {
+      pb::Overview::Link* link = overview.add_links();
+      link->set_from(ends.first);
+      link->set_to(ends.second);
+      link->set_edges(counts.proved);
+      link->set_waits(counts.waits);
+      link->set_seen(counts.all - counts.proved);
+    }
+  }
+}
+
 void AddGroups(const Graph& graph, pb::Overview& overview) {
   std::vector<uint32_t> position(graph.size());
   for (const auto& [name, services] : Members(graph, overview.by())) {
@@ -85,33 +120,13 @@ void AddGroups(const Graph& graph, pb::Overview& overview) {
       group->add_services(graph.name(id));
     }
   }
-  absl::flat_hash_map<std::pair<uint32_t, uint32_t>, uint32_t> counts;
-  for (const ServiceId id : graph.services()) {
-    for (const Arc& arc : graph.Outgoing(id)) {
-      if (arc.kind == Kind::kCalls) ++counts[{position[id], position[arc.other]}];
-    }
-  }
-  std::vector<std::pair<std::pair<uint32_t, uint32_t>, uint32_t>> links(counts.begin(), counts.end());
-  std::ranges::sort(links, [](const auto& a, const auto& b) {
-    return std::tie(b.second, a.first) < std::tie(a.second, b.first);
-  });
-  for (const auto& [ends, edges] : links) {
-    if (ends.first == ends.second) {
-      overview.mutable_groups(ends.first)->set_internal_edges(edges);
-    } else if (overview.links_size() < kLinksListed) {
-      pb::Overview::Link* link = overview.add_links();
-      link->set_from(ends.first);
-      link->set_to(ends.second);
-      link->set_edges(edges);
-    }
-  }
+  AddLinks(graph, position, overview);
 }
 
 void AddHubs(const Graph& graph, pb::Overview& overview) {
   std::vector<std::pair<int64_t, ServiceId>> ranked;
   for (const ServiceId id : graph.services()) {
-    const auto callers = std::ranges::count(graph.Incoming(id), Kind::kCalls, &Arc::kind);
-    if (callers > 0) ranked.emplace_back(-callers, id);
+    if (!graph.Callers(id).empty()) ranked.emplace_back(-std::ssize(graph.Callers(id)), id);
   }
   std::ranges::sort(ranked);
   ranked.resize(std::min(ranked.size(), kHubsListed));
@@ -123,18 +138,46 @@ void AddHubs(const Graph& graph, pb::Overview& overview) {
   }
 }
 
-// Copies the most used edges of one kind, and returns how many there are.
-size_t ListEdges(std::initializer_list<std::span<const Arc>> lists, Kind kind, size_t limit,
-                 google::protobuf::RepeatedPtrField<pb::Edge>& out) {
-  std::vector<const pb::Edge*> edges;
-  for (const std::span<const Arc> arcs : lists) {
-    for (const Arc& arc : arcs) {
-      if (arc.kind == kind) edges.push_back(arc.edge);
-    }
+// The `limit` busiest of the proved calls, or of those that are only seen. Sets `count` to how many there
+// are.
+std::vector<Call> Busiest(std::span<const Call> all, bool proved, size_t limit, uint32_t& count) {
+  std::vector<Call> calls;
+  std::ranges::copy_if(all, std::back_inserter(calls),
+                       [&](const Call& call) { return (call.edge != nullptr) == proved; });
+  std::ranges::stable_sort(calls, std::greater(), &Call::calls_per_s);
+  count = calls.size();
+  calls.resize(std::min(limit, calls.size()));
+  return calls;
+}
+
+// Each of these two lists at most `limit`, and returns how many there are.
+uint32_t ListProved(std::span<const Call> calls, size_t limit,
+                    google::protobuf::RepeatedPtrField<pb::Edge>& out) {
+  uint32_t count = 0;
+  for (const Call& call : Busiest(calls, /*proved=*/true, limit, count))
+    (*out.Add() = *call.edge).set_calls_per_s(call.calls_per_s);
+  return count;
+}
+
+uint32_t ListSeen(const Graph& graph, ServiceId id, bool incoming, size_t limit,
+                  google::protobuf::RepeatedPtrField<pb::ServiceView::SeenCall>& out) {
+  uint32_t count = 0;
+  for (const Call& call :
+       Busiest(incoming ? graph.Callers(id) : graph.Callees(id), /*proved=*/false, limit, count)) {
+    pb::ServiceView::SeenCall& seen = *out.Add();
+    seen.set_from(graph.name(incoming ? call.other : id));
+    seen.set_to(graph.name(incoming ? id : call.other));
+    seen.set_calls_per_s(call.calls_per_s);
   }
-  std::ranges::stable_sort(edges, std::greater(), &pb::Edge::calls_per_request);
-  for (size_t i = 0; i < std::min(limit, edges.size()); ++i) *out.Add() = *edges[i];
-  return edges.size();
+  return count;
+}
+
+void AddOrder(std::span<const Arc> arcs, size_t limit, pb::ServiceView& view) {
+  for (const Arc& arc : arcs) {
+    if (arc.kind != Kind::kPrecedes) continue;
+    if (view.order_count() < limit) *view.add_order() = *arc.edge;
+    view.set_order_count(view.order_count() + 1);
+  }
 }
 
 }  // namespace
@@ -145,10 +188,15 @@ pb::ServiceView ViewService(const Graph& graph, const std::string& name, size_t 
   view.set_version(graph.map().version());
   *view.mutable_service() = graph.entry(id);
   view.set_requests_per_s(graph.requests_per_s(id));
-  view.set_caller_count(ListEdges({graph.Incoming(id)}, Kind::kCalls, limit, *view.mutable_callers()));
-  view.set_callee_count(ListEdges({graph.Outgoing(id)}, Kind::kCalls, limit, *view.mutable_callees()));
-  view.set_order_count(
-      ListEdges({graph.Incoming(id), graph.Outgoing(id)}, Kind::kPrecedes, limit, *view.mutable_order()));
+  if (id < graph.catalog().service_count()) {
+    for (const uint16_t port : graph.catalog().PortsOf(id)) view.add_ports(port);
+  }
+  view.set_caller_count(ListProved(graph.Callers(id), limit, *view.mutable_callers()));
+  view.set_callee_count(ListProved(graph.Callees(id), limit, *view.mutable_callees()));
+  view.set_seen_caller_count(ListSeen(graph, id, /*incoming=*/true, limit, *view.mutable_seen_callers()));
+  view.set_seen_callee_count(ListSeen(graph, id, /*incoming=*/false, limit, *view.mutable_seen_callees()));
+  AddOrder(graph.Incoming(id), limit, view);
+  AddOrder(graph.Outgoing(id), limit, view);
   ServiceSet self(graph.size());
   self[id] = true;
   *view.mutable_unknowns() = FindUnknowns(graph, Touching(graph, self));

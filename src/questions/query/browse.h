@@ -8,7 +8,8 @@
 
 namespace ripplemap::query {
 
-// One service with its `calls` and `precedes` edges, at most `limit` in a list. Throws UnknownName.
+// One service with its proved and seen calls and its `precedes` edges, at most `limit` in a list. Throws
+// UnknownName.
 pb::ServiceView ViewService(const Graph& graph, const std::string& name, size_t limit);
 
 // Services grouped by "service" (only if they are few), "community", "site" or "label:KEY", with the calls

@@ -44,10 +44,9 @@ std::vector<uint32_t> Partition(const Graph& graph) {
   std::iota(membership.begin(), membership.end(), 0);
   Neighbours nodes(graph.size());
   for (const ServiceId id : graph.services()) {
-    for (const Arc& arc : graph.Outgoing(id)) {
-      if (arc.kind != Kind::kCalls) continue;
-      nodes[id].push_back(arc.other);
-      nodes[arc.other].push_back(id);
+    for (const Call& call : graph.Callees(id)) {
+      nodes[id].push_back(call.other);
+      nodes[call.other].push_back(id);
     }
   }
   const auto occupied = [&] {
@@ -73,7 +72,7 @@ std::vector<ServiceId> FindCommunities(const Graph& graph) {
   std::vector<std::pair<size_t, ServiceId>> leaders(graph.size());
   for (ServiceId id = 0; id < graph.size(); ++id) {
     auto& leader = leaders[membership[id]];
-    leader = std::max(leader, {graph.Incoming(id).size() + graph.Outgoing(id).size(), id});
+    leader = std::max(leader, {graph.Callers(id).size() + graph.Callees(id).size(), id});
   }
   for (uint32_t& member : membership) member = leaders[member].second;
   return membership;

@@ -11,8 +11,8 @@ namespace {
 constexpr double kNotableRateFactor = 2;
 
 // In the order in which they are listed.
-enum Type { kRemoved, kMissing, kAdded, kStale, kFresh, kRate };
-constexpr const char* kTypeNames[] = {"removed", "missing", "added", "stale", "fresh", "rate"};
+enum Type { kRemoved, kMissing, kAdded, kWaits, kStale, kFresh, kRate };
+constexpr const char* kTypeNames[] = {"removed", "missing", "added", "waits", "stale", "fresh", "rate"};
 
 struct Change {
   Type type;
@@ -53,6 +53,7 @@ class Differ {
 
  private:
   void Compare(const pb::Edge& earlier, const pb::Edge& edge) {
+    if (!earlier.has_waits() && edge.has_waits()) changes_.push_back({kWaits, &edge});
     if (earlier.stale() != edge.stale()) changes_.push_back({edge.stale() ? kStale : kFresh, &edge});
     const auto [low, high] = std::minmax({earlier.calls_per_request(), edge.calls_per_request()});
     if (low > 0 && high >= low * kNotableRateFactor) changes_.push_back({kRate, &edge, &earlier});
@@ -77,6 +78,8 @@ std::string Detail(const Change& change) {
       return "a test showed its absence";
     case kMissing:
       return "this version records no test that removed it";
+    case kWaits:
+      return "the caller is now proved to wait";
     case kStale:
       return "not confirmed lately";
     case kFresh:
@@ -97,6 +100,10 @@ void Describe(const Change& change, pb::Diff::Change& out) {
   out.set_kind(change.edge->kind());
   out.set_experiment(change.removal ? change.removal->experiment() : change.edge->experiment());
   out.set_statistic(change.removal ? change.removal->statistic() : change.edge->statistic());
+  if (change.type == kWaits) {
+    out.set_experiment(change.edge->waits().experiment());
+    out.set_statistic(change.edge->waits().statistic());
+  }
   out.set_detail(Detail(change));
 }
 

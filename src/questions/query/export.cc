@@ -38,7 +38,7 @@ std::string DotString(std::string_view text) {
 }
 
 std::string_view DotStyle(const pb::Edge& edge) {
-  if (edge.kind() == "calls") return "solid";
+  if (edge.kind() == "calls") return edge.has_waits() ? "bold" : "solid";
   return edge.kind() == "reaches" ? "dashed" : "dotted";
 }
 
@@ -150,6 +150,8 @@ std::string ToGraphMl(const Graph& graph, std::span<const std::string> kinds) {
     writer.Set(element, "experiment", "string", edge->experiment());
     writer.Set(element, "statistic", edge->statistic());
     writer.Set(element, "calls_per_request", edge->calls_per_request());
+    writer.Set(element, "calls_per_s", edge->calls_per_s());
+    writer.Set(element, "waits", "boolean", edge->has_waits() ? "true" : "false");
     writer.Set(element, "stale", "boolean", edge->stale() ? "true" : "false");
   }
   return writer.Finish();

@@ -1,10 +1,10 @@
 #include "questions/query/graph.h"
 
 #include <algorithm>
-#include <cmath>
 #include <iterator>
 
 #include "questions/query/names.h"
+#include "questions/source/map_summary.h"
 
 namespace ripplemap::query {
 namespace {
@@ -35,34 +35,76 @@ Graph::Graph(std::shared_ptr<const pb::Map> map) : map_(std::move(map)), catalog
   };
   intern_ends(map_->unresolved());
   intern_ends(map_->removed());
-  for (const pb::Untested& untested : map_->untested()) Intern(untested.service());
+  for (const pb::Untested& untested : map_->untested()) {
+    if (const ServiceId id = Intern(untested.service()); id != kNoService) nodes_[id].untested = true;
+  }
+  unheard_.resize(catalog_.host_count());
+  for (const std::string& name : map_->unheard_hosts()) {
+    if (const HostId host = catalog_.FindHost(name); host != kNoHost) unheard_[host] = true;
+  }
   IndexUnexplained();
   for (const auto& [name, rate] : map_->requests_per_s()) {
     if (const ServiceId id = Find(name); id != kNoService) nodes_[id].requests_per_s = rate;
   }
+  IndexCalls();
   for (const auto& [name, id] : by_name_) services_.push_back(id);
   std::ranges::sort(services_, {}, [this](ServiceId id) -> const std::string& { return name(id); });
 }
 
 void Graph::IndexUnexplained() {
-  std::vector<std::pair<double, int>> ranked;
+  std::vector<Channel> channels;
+  std::vector<std::pair<double, size_t>> ranked;
   for (const pb::Unexplained& traffic : map_->unexplained()) {
-    Intern(traffic.to());
-    const double rate = traffic.connections_per_s();
-    ranked.emplace_back(std::isnan(rate) ? 0 : -rate, ranked.size());
+    ranked.emplace_back(-RateOf(traffic), channels.size());
+    channels.push_back({.traffic = &traffic,
+                        .host = catalog_.FindHost(traffic.host()),
+                        .to = Intern(traffic.to()),
+                        .from = Intern(traffic.from())});
   }
-  std::ranges::sort(ranked);
-  for (const auto& [rank, position] : ranked) {
-    const pb::Unexplained& traffic = map_->unexplained(position);
-    Channel channel{&traffic, catalog_.FindHost(traffic.host()), Find(traffic.to())};
-    channel.clients.reserve(traffic.candidates_size());
-    for (const std::string& name : traffic.candidates()) {
+  for (Channel& channel : channels) {
+    if (channel.from != kNoService) {
+      channel.clients = {channel.from};
+      continue;
+    }
+    channel.clients.reserve(channel.traffic->candidates_size());
+    for (const std::string& name : channel.traffic->candidates()) {
       if (const ServiceId id = Find(name); id != kNoService) channel.clients.push_back(id);
     }
     if (channel.clients.empty() && channel.host != kNoHost) {
       std::ranges::copy(catalog_.ServicesOn(channel.host), std::back_inserter(channel.clients));
     }
-    unexplained_.push_back(std::move(channel));
+  }
+  std::ranges::sort(ranked);
+  unexplained_.reserve(channels.size());
+  for (const auto& [rank, position] : ranked) {
+    const Channel& channel = unexplained_.emplace_back(std::move(channels[position]));
+    if (channel.to != kNoService) nodes_[channel.to].unexplained.push_back(&channel);
+  }
+}
+
+void Graph::IndexCalls() {
+  constexpr size_t kAbsent = SIZE_MAX;
+  std::vector<size_t> places(nodes_.size(), kAbsent);  // of each caller, in the list that is being made
+  for (ServiceId to = 0; to < nodes_.size(); ++to) {
+    std::vector<Call>& callers = nodes_[to].callers;
+    for (const Arc& arc : nodes_[to].incoming) {
+      if (arc.kind != Kind::kCalls) continue;
+      places[arc.other] = callers.size();
+      callers.push_back({arc.other, arc.edge, RateOf(*arc.edge, *map_)});
+    }
+    for (const Channel* channel : nodes_[to].unexplained) {
+      if (channel->from == kNoService || channel->from == to) continue;
+      if (places[channel->from] == kAbsent) {
+        places[channel->from] = callers.size();
+        callers.push_back({channel->from, nullptr, 0});
+      }
+      Call& call = callers[places[channel->from]];
+      if (call.edge == nullptr) call.calls_per_s += RateOf(*channel->traffic);
+    }
+    for (const Call& call : callers) {
+      places[call.other] = kAbsent;
+      nodes_[call.other].callees.push_back({to, call.edge, call.calls_per_s});
+    }
   }
 }
 
@@ -75,6 +117,11 @@ ServiceId Graph::Intern(const std::string& name) {
     nodes_.push_back({entry});
   }
   return found->second;
+}
+
+const pb::ClusterStatus::MapSummary& Graph::summary() const {
+  std::call_once(summary_->computed, [this] { summary_->value = SummarizeMap(*map_); });
+  return summary_->value;
 }
 
 std::span<const HostId> Graph::HostsOf(ServiceId id) const {

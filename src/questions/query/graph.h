@@ -3,12 +3,14 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "engine/catalog/catalog.h"
+#include "proto/controller.pb.h"
 #include "proto/map.pb.h"
 
 namespace ripplemap::query {
@@ -22,13 +24,34 @@ struct Arc {
   const pb::Edge* edge;
 };
 
+// How much is known of a call, from most to least. A suspected one is traffic that may be another's.
+enum class Standing : uint8_t { kWaits, kProved, kSeen, kSuspected };
+
+// One end's view of a direct call that is proved or seen.
+struct Call {
+  ServiceId other;
+  const pb::Edge* edge;  // null if it is only seen
+  double calls_per_s;
+
+  Standing standing() const {
+    return edge == nullptr ? Standing::kSeen : edge->has_waits() ? Standing::kWaits : Standing::kProved;
+  }
+};
+
 // An entry of the map's unexplained list, with its names looked up.
 struct Channel {
   const pb::Unexplained* traffic;
-  HostId host;   // the client's, or kNoHost
-  ServiceId to;  // or kNoService
-  // The services that may have opened it: its candidates, or else all on its host.
+  HostId host;     // the client's, or kNoHost
+  ServiceId to;    // or kNoService
+  ServiceId from;  // or kNoService, if the caller is not known to be one service
+  // The services that may have opened it: `from`, or else its candidates, or else all on its host.
   std::vector<ServiceId> clients;
+
+  // Whether its caller is outside the catalog, or a program that no service is known to run.
+  bool IsFromNoService() const {
+    return clients.empty() ||
+           (from == kNoService && traffic->candidates().empty() && !traffic->owner().empty());
+  }
 };
 
 // A flag for each service.
@@ -42,6 +65,8 @@ class Graph {
 
   const pb::Map& map() const { return *map_; }
   const Catalog& catalog() const { return catalog_; }
+  // Computed on first use.
+  const pb::ClusterStatus::MapSummary& summary() const;
   size_t size() const { return nodes_.size(); }
   // Every service that Find finds, by name.
   std::span<const ServiceId> services() const { return services_; }
@@ -51,9 +76,14 @@ class Graph {
   double requests_per_s(ServiceId id) const { return nodes_[id].requests_per_s; }
   std::span<const Arc> Incoming(ServiceId id) const { return nodes_[id].incoming; }
   std::span<const Arc> Outgoing(ServiceId id) const { return nodes_[id].outgoing; }
+  std::span<const Call> Callers(ServiceId id) const { return nodes_[id].callers; }
+  std::span<const Call> Callees(ServiceId id) const { return nodes_[id].callees; }
   std::span<const HostId> HostsOf(ServiceId id) const;
+  bool IsUntested(ServiceId id) const { return nodes_[id].untested; }
+  bool IsUnheard(HostId id) const { return unheard_[id]; }
   // The busiest first.
   std::span<const Channel> unexplained() const { return unexplained_; }
+  std::span<const Channel* const> UnexplainedInto(ServiceId id) const { return nodes_[id].unexplained; }
 
   // Returns kNoService if there is none.
   ServiceId Find(const std::string& name) const;
@@ -67,10 +97,15 @@ class Graph {
     double requests_per_s = 0;
     std::vector<Arc> incoming;
     std::vector<Arc> outgoing;
+    std::vector<Call> callers;
+    std::vector<Call> callees;
+    std::vector<const Channel*> unexplained;
+    bool untested = false;
   };
 
   ServiceId Intern(const std::string& name);
   void IndexUnexplained();
+  void IndexCalls();
 
   std::shared_ptr<const pb::Map> map_;
   Catalog catalog_;
@@ -78,6 +113,12 @@ class Graph {
   std::vector<Node> nodes_;
   std::vector<ServiceId> services_;
   std::vector<Channel> unexplained_;
+  struct Summary {
+    std::once_flag computed;
+    pb::ClusterStatus::MapSummary value;
+  };
+  std::unique_ptr<Summary> summary_ = std::make_unique<Summary>();
+  std::vector<bool> unheard_;  // by host
   absl::flat_hash_map<std::string, ServiceId> by_name_;
 };
 

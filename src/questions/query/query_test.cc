@@ -3,7 +3,9 @@
 #include <pugixml.hpp>
 
 #include "questions/query/browse.h"
+#include "questions/query/coverage.h"
 #include "questions/query/diff.h"
+#include "questions/query/explanation.h"
 #include "questions/query/export.h"
 #include "questions/query/names.h"
 #include "questions/query/test_maps.h"
@@ -33,8 +35,8 @@ TEST(Why, HistoryKeepsRemovalsAndEndsAtTheMapsVersion) {
                    StoredTest("gone", "removed", now - 5), StoredTest("first", "confirmed", now - 9)});
   std::vector<std::string> history;
   for (const auto& event : why.history()) history.push_back(event.experiment() + " " + event.outcome());
-  EXPECT_THAT(history, ElementsAre("first confirmed", "gone removed", "e-2 confirmed"));
-  EXPECT_EQ(why.verdict(), "orders calls ledger.");
+  EXPECT_THAT(history, ElementsAre("e-9 confirmed", "first confirmed", "gone removed", "e-2 confirmed"));
+  EXPECT_EQ(why.verdict(), "orders calls ledger. The answers of orders wait for ledger.");
 }
 
 TEST(Why, SaysWhyThereIsNoDirectEdge) {
@@ -43,6 +45,7 @@ TEST(Why, SaysWhyThereIsNoDirectEdge) {
     return ExplainPair(graph, from, to, {}).verdict();
   };
   EXPECT_THAT(verdict("web", "auth"), HasSubstr("was removed"));
+  EXPECT_THAT(verdict("reports", "auth"), HasSubstr("is seen to call"));
   EXPECT_THAT(verdict("web", "ledger"), HasSubstr("no direct call"));
   EXPECT_THAT(verdict("admin", "ledger"), HasSubstr("no experiment has followed"));
   EXPECT_THAT(verdict("ledger", "orders"), HasSubstr("It is orders that calls ledger"));
@@ -53,6 +56,7 @@ TEST(Diff, TellsARemovalByTestFromAnEdgeThatIsJustMissing) {
   pb::Map before = ShopMap();
   before.mutable_edges(0)->set_calls_per_request(0.1);
   before.mutable_edges(1)->set_from("reports");
+  before.mutable_edges(2)->clear_waits();
   before.mutable_edges(3)->set_stale(false);
   AddEdge(before, "web", "auth");
   const pb::Diff diff = FindDiff(GraphOf(before), GraphOf(ShopMap()));
@@ -61,18 +65,47 @@ TEST(Diff, TellsARemovalByTestFromAnEdgeThatIsJustMissing) {
     changes.push_back(fmt::format("{} {}>{} {}", c.change(), c.from(), c.to(), c.experiment()));
   EXPECT_THAT(changes,
               ElementsAre("removed web>auth e-7", "missing reports>ledger e-2", "added orders>ledger e-2",
-                          "stale admin>orders e-4", "rate web>orders e-1"));
+                          "waits orders>auth e-a", "stale admin>orders e-4", "rate web>orders e-1"));
   EXPECT_EQ(FindDiff(GraphOf(ShopMap()), GraphOf(ShopMap())).change_count(), 0u);
 }
 
 TEST(Coverage, CountsAllButListsTheWeightiestWithARemedy) {
   const pb::Coverage coverage = FindCoverage(GraphOf(ShopMap()), 1);
   EXPECT_EQ(coverage.calls(), 4u);
-  EXPECT_DOUBLE_EQ(coverage.explained_share(), 0.99);
-  EXPECT_EQ(coverage.unexplained_count(), 4u);
+  EXPECT_EQ(coverage.waits(), 3u);
+  EXPECT_EQ(coverage.seen(), 1u);
+  EXPECT_DOUBLE_EQ(coverage.explained_share(), 170 / 173.5);
+  EXPECT_EQ(coverage.unexplained_count(), 5u);
   ASSERT_EQ(coverage.unexplained_size(), 1);
   EXPECT_EQ(coverage.unexplained(0).host(), "cron1");
-  EXPECT_THAT(coverage.unexplained(0).remedy(), HasSubstr("cron job"));
+  EXPECT_THAT(coverage.unexplained(0).remedy(), HasSubstr("catalog discover"));
+}
+
+TEST(Coverage, SaysWhenMoreTimeWontHelp) {
+  pb::Map map = ShopMap();
+  EXPECT_EQ(FindCoverage(GraphOf(map)).provable_count(), 1u);
+  (*map.mutable_requests_per_s())["auth"] = 0.5;
+  const pb::Coverage coverage = FindCoverage(GraphOf(map));
+  EXPECT_EQ(coverage.provable_count(), 0u);
+  EXPECT_EQ(coverage.obstacles(1).reason(), "neither end can be tested");
+  EXPECT_EQ(coverage.obstacles(1).example(), "reports on app2 -> auth");
+}
+
+TEST(Why, ExplainsTestsOfBothFormats) {
+  pb::TestRecord test = StoredTest("e", "confirmed", 0);
+  test.set_from("orders");
+  test.set_to("ledger");
+  test.set_kind("waits");
+  test.set_statistic(26);
+  test.add_parts()->set_name("replies from ledger");
+  test.set_format(2);
+  EXPECT_THAT(ExplainTest(test),
+              testing::AllOf(HasSubstr("the answers of orders came later"),
+                             HasSubstr("held: replies from ledger."), HasSubstr("10^11 ")));
+  test.set_outcome("removed");
+  EXPECT_THAT(ExplainTest(test), HasSubstr("A day or more"));
+  test.set_format(1);
+  EXPECT_THAT(ExplainTest(test), HasSubstr("no longer moved"));
 }
 
 TEST(Search, RanksPrefixesBeforeSubstrings) {
@@ -89,6 +122,7 @@ TEST(Overview, CountsCallsWithinAndBetweenGroups) {
   EXPECT_EQ(overview.groups(2).internal_edges(), 1u);
   EXPECT_EQ(overview.groups(overview.links(0).from()).name(), "front");
   EXPECT_EQ(overview.links(0).edges(), 2u);
+  EXPECT_EQ(overview.links(0).waits(), 1u);
 }
 
 TEST(Overview, ALargeMapWithoutLabelsIsGroupedByItsCalls) {

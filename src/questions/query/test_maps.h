@@ -22,4 +22,11 @@ inline pb::Edge& AddEdge(pb::Map& map, const std::string& from, const std::strin
   return edge;
 }
 
+inline pb::Unexplained& AddSeen(pb::Map& map, const std::string& from, const std::string& to) {
+  pb::Unexplained& traffic = *map.add_unexplained();
+  traffic.set_from(from);
+  traffic.set_to(to);
+  return traffic;
+}
+
 }  // namespace ripplemap::query

@@ -28,11 +28,11 @@ inline constexpr size_t kUnknownsListed = 20;
 // Lists the `limit` entries of each sort that matter most, each with what would settle it.
 pb::Unknowns FindUnknowns(const Graph& graph, const Relevance& relevance, size_t limit = kUnknownsListed);
 
-pb::Coverage FindCoverage(const Graph& graph, size_t limit = kNoLimit);
-
 // Names, or addresses for what the catalog lacks.
 std::string ClientOf(const pb::Unexplained& traffic);
 std::string ServerOf(const pb::Unexplained& traffic);
+// The client with its service or program, if that is known: "orders on app1".
+std::string CallerOf(const pb::Unexplained& traffic);
 
 // "1 edge", "2 edges".
 std::string Count(size_t count, std::string_view noun);

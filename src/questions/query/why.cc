@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "questions/query/explanation.h"
 #include "questions/query/unknowns.h"
 
 namespace ripplemap::query {
@@ -13,13 +14,19 @@ namespace {
 
 using google::protobuf::Timestamp;
 
+// By Standing.
+constexpr const char* kCallVerdicts[] = {"The answers of {} wait for {}. ",
+                                         "No test has shown that {} waits for {}. ",
+                                         "{} is seen to call {}, but no experiment has proved it yet. "};
+
 std::vector<ServiceId> ShortestCallPath(const Graph& graph, ServiceId from, ServiceId to) {
   std::vector<ServiceId> next(graph.size(), kNoService);
   for (std::deque<ServiceId> queue = {to}; !queue.empty(); queue.pop_front()) {
-    for (const Arc& arc : graph.Incoming(queue.front())) {
-      if (arc.kind != Kind::kCalls || next[arc.other] != kNoService) continue;
-      next[arc.other] = queue.front();
-      queue.push_back(arc.other);
+    if (next[from] != kNoService) break;
+    for (const Call& call : graph.Callers(queue.front())) {
+      if (call.edge == nullptr || next[call.other] != kNoService) continue;
+      next[call.other] = queue.front();
+      queue.push_back(call.other);
     }
   }
   if (from == to || next[from] == kNoService) return {};
@@ -28,14 +35,15 @@ std::vector<ServiceId> ShortestCallPath(const Graph& graph, ServiceId from, Serv
   return path;
 }
 
-// `source` is an edge, a removal or a test.
-void AddEvent(const auto& source, const std::string& outcome, const Timestamp* at, pb::Why& why) {
+// `source` is an edge, its wait, a removal or a test.
+void AddEvent(const auto& source, const std::string& kind, const std::string& outcome, const Timestamp* at,
+              pb::Why& why) {
   const bool known = std::ranges::any_of(
       why.history(), [&](const pb::Why::Event& event) { return event.experiment() == source.experiment(); });
   if (known) return;
   pb::Why::Event* event = why.add_history();
   if (at->seconds() != 0 || at->nanos() != 0) *event->mutable_at() = *at;
-  event->set_kind(source.kind());
+  event->set_kind(kind);
   event->set_outcome(outcome);
   event->set_experiment(source.experiment());
   event->set_statistic(source.statistic());
@@ -45,21 +53,29 @@ void AddEvent(const auto& source, const std::string& outcome, const Timestamp* a
 void AddHistory(const pb::Map& map, std::vector<pb::TestRecord> tests, pb::Why& why) {
   std::ranges::stable_sort(tests, [](const auto& a, const auto& b) { return a.concluded() < b.concluded(); });
   for (pb::TestRecord& test : tests) {
-    const bool cited = std::ranges::count(why.edges(), test.experiment(), &pb::Edge::experiment) > 0;
+    const bool cited = std::ranges::any_of(why.edges(), [&](const pb::Edge& edge) {
+      return edge.experiment() == test.experiment() ||
+             (edge.has_waits() && edge.waits().experiment() == test.experiment());
+    });
     if (!cited && map.has_published() && test.concluded() > map.published()) continue;
-    AddEvent(test, test.outcome(), &test.concluded(), why);
+    AddEvent(test, test.kind(), test.outcome(), &test.concluded(), why);
+    (*why.mutable_explanations())[test.experiment()] = ExplainTest(test);
     *why.add_tests() = std::move(test);
   }
-  for (const pb::Edge& edge : why.edges()) AddEvent(edge, "confirmed", &edge.last_confirmed(), why);
+  for (const pb::Edge& edge : why.edges()) {
+    AddEvent(edge, edge.kind(), "confirmed", &edge.last_confirmed(), why);
+    if (edge.has_waits()) AddEvent(edge.waits(), "waits", "confirmed", &edge.waits().last_confirmed(), why);
+  }
   for (const pb::Removal& removal : map.removed()) {
     if (removal.from() == why.from() && removal.to() == why.to())
-      AddEvent(removal, "removed", &removal.at(), why);
+      AddEvent(removal, removal.kind(), "removed", &removal.at(), why);
   }
   std::stable_sort(why.mutable_history()->begin(), why.mutable_history()->end(),
                    [](const auto& a, const auto& b) { return a.at() < b.at(); });
 }
 
-std::string Verdict(const pb::Why& why) {
+// `call` is the direct call between the two, if there is one.
+std::string Verdict(const pb::Why& why, const Call* call) {
   const auto say = [&](std::string_view sentence) {
     return fmt::format(fmt::runtime(sentence), why.from(), why.to());
   };
@@ -71,13 +87,14 @@ std::string Verdict(const pb::Why& why) {
   };
   std::string verdict = claim("calls", "{} calls {}");
   if (verdict.empty()) verdict = claim("reaches", "Requests to {} lead to {}, but no direct call is proved");
+  if (call != nullptr) verdict += say(kCallVerdicts[static_cast<size_t>(call->standing())]);
   verdict += claim("precedes", "Some calls to {1} wait for an answer from {0}");
   if (!verdict.empty()) return verdict.substr(0, verdict.size() - 1);
   if (!why.history().empty() && why.history().rbegin()->outcome() == "removed") {
     return say("The edge from {} to {} was removed: a newer test showed its absence.");
   }
   if (why.unknowns().unresolved_count() > 0) {
-    return say("Marks on {} ripple to {}, but the cause is unresolved, so the map claims no edge.");
+    return say("Holds at {} ripple to {}, but the cause is unresolved, so the map claims no edge.");
   }
   if (!why.path().empty())
     return say("Calls chain from {} to {}, but no experiment has followed a request all the way.");
@@ -110,7 +127,8 @@ pb::Why ExplainPair(const Graph& graph, const std::string& from, const std::stri
   if (why.tests().empty() && !why.history().empty()) {
     unknowns.add_notes("The stored tests aren't at hand, so the history is only what this version records.");
   }
-  why.set_verdict(Verdict(why));
+  const auto call = std::ranges::find(graph.Callees(a), b, &Call::other);
+  why.set_verdict(Verdict(why, call == graph.Callees(a).end() ? nullptr : &*call));
   if (why.edges().empty() && std::ranges::any_of(graph.Incoming(a), [b](const Arc& arc) {
         return arc.other == b && arc.kind == Kind::kCalls;
       })) {

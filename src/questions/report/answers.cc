@@ -39,15 +39,16 @@ std::vector<std::string> Lines(const pb::Unknowns& unknowns) {
   examples(unknowns.unresolved(),
            [](const auto& e) { return fmt::format("{} -> {} is unresolved", e.from(), e.to()); });
   examples(unknowns.unexplained(), [](const auto& e) {
-    return fmt::format("{} -> {} is unexplained ({})", query::ClientOf(e), query::ServerOf(e), e.transport());
+    return fmt::format("{} -> {} is seen, but not proved ({})", query::CallerOf(e), query::ServerOf(e),
+                       e.transport());
   });
   return lines;
 }
 
 Table EdgeTable(std::string title) {
-  return {
-      std::move(title),
-      {"from", "to", "kind", "calls_per_request", "lag_ms", "statistic", "threshold", "stale", "experiment"}};
+  return {std::move(title),
+          {"from", "to", "kind", "calls_per_request", "lag_ms", "statistic", "threshold", "stale",
+           "experiment", "waits", "calls_per_s"}};
 }
 
 std::vector<Cell> EdgeRow(const pb::Edge& edge) {
@@ -59,7 +60,9 @@ std::vector<Cell> EdgeRow(const pb::Edge& edge) {
           Number(edge.statistic()),
           Positive(edge.threshold()),
           Flag(edge.stale()),
-          edge.experiment()};
+          edge.experiment(),
+          edge.has_waits() ? "yes" : "",
+          Positive(edge.calls_per_s())};
 }
 
 std::string DescribeFailure(const pb::BlastRadius& answer) {
@@ -68,6 +71,50 @@ std::string DescribeFailure(const pb::BlastRadius& answer) {
     failed.push_back(fmt::format("{} ({})", entry.service(), Percent(entry.share()).text));
   return failed.empty() ? "No service runs there."
                         : fmt::format("Instances lost: {}.", report::Names(failed).text);
+}
+
+std::vector<std::string> Summary(const pb::BlastRadius& answer) {
+  std::vector<std::string> lines = {
+      fmt::format("If {} {} fails (map version {}):", answer.scope(), answer.name(), answer.version())};
+  const auto add = [&](uint32_t count, std::string_view noun, std::string_view rest) {
+    if (count > 0) lines.push_back(fmt::format("  {} {}.", Count(count, noun), rest));
+  };
+  add(answer.waits_count(), "service", "proved to wait for it, directly or at each step of a chain (waits)");
+  add(answer.calls_count(), "service", "proved to call it or its callers, but not shown to wait (calls)");
+  add(answer.seen_count(), "service", "seen to call it or its callers, without proof yet (seen)");
+  add(answer.suspect_count(), "service",
+      "that may be behind traffic of unknown origin: " + Names(answer.suspects()).text);
+  std::vector<std::string> others;
+  for (const auto& other : answer.other_clients())
+    others.push_back(other.owner().empty() ? other.client() : other.owner() + " on " + other.client());
+  add(answer.other_client_count(), "client", "not known to be a service: " + report::Names(others).text);
+  if (lines.size() == 1) lines.emplace_back("  The map has no record of a call to it.");
+  if (answer.scope() != "service") lines.push_back(DescribeFailure(answer));
+  std::vector<std::string> waiting;
+  for (const pb::Edge& edge : answer.waiting()) waiting.push_back(edge.to());
+  if (!waiting.empty())
+    lines.push_back(fmt::format("Some calls to these wait for its answer: {}.", report::Names(waiting).text));
+  return lines;
+}
+
+std::vector<std::string> Summary(const pb::Coverage& answer) {
+  std::vector<std::string> lines = {
+      fmt::format("Map version {}: {}; {} ({} waited for, {} stale), and {} more seen.", answer.version(),
+                  Count(answer.services(), "service"), Count(answer.calls(), "proved call"), answer.waits(),
+                  answer.stale(), answer.seen())};
+  if (answer.has_explained_share()) {
+    lines.push_back(fmt::format("Proved calls carry {} of the traffic between services.",
+                                Percent(answer.explained_share()).text));
+  }
+  if (answer.unexplained_count() > 0) {
+    lines.push_back(fmt::format("More time may prove {} of {}.", answer.provable_count(),
+                                Count(answer.unexplained_count(), "unexplained channel")));
+  }
+  for (const auto& obstacle : answer.obstacles()) {
+    lines.push_back(fmt::format("More time won't help with {}, such as {}: {}. To settle it: {}.",
+                                obstacle.count(), obstacle.example(), obstacle.reason(), obstacle.remedy()));
+  }
+  return lines;
 }
 
 void AddDryRun(const pb::Perimeter::DryRun& run, Report& report) {
@@ -86,25 +133,14 @@ void AddDryRun(const pb::Perimeter::DryRun& run, Report& report) {
 }  // namespace
 
 Report Describe(const pb::BlastRadius& answer) {
-  Report report = {.unknowns = Lines(answer.unknowns())};
-  report.summary = {fmt::format(
-      "If {} {} fails (map version {}): {} measured to depend on it, and {} more may.", answer.scope(),
-      answer.name(), answer.version(), Count(answer.measured_count(), "service"), answer.possible_count())};
-  if (!answer.suspects().empty()) {
-    report.summary.push_back(
-        fmt::format("Traffic that no edge explains goes there too. It may come from {}: {}.",
-                    Count(answer.suspect_count(), "service"), Names(answer.suspects()).text));
-  }
-  if (answer.scope() != "service") report.summary.push_back(DescribeFailure(answer));
-  std::vector<std::string> waiting;
-  for (const pb::Edge& edge : answer.waiting()) waiting.push_back(edge.to());
-  if (!waiting.empty())
-    report.summary.push_back(
-        fmt::format("Some calls to these wait for its answer: {}.", report::Names(waiting).text));
-  Table table = {"Affected", {"service", "basis", "share", "requests_per_s", "stale", "experiment", "path"}};
+  Report report = {.summary = Summary(answer), .unknowns = Lines(answer.unknowns())};
+  Table table = {"Affected",
+                 {"service", "dependence", "basis", "share", "requests_per_s", "calls_per_s", "stale",
+                  "experiment", "path"}};
   for (const auto& hit : answer.affected()) {
-    table.rows.push_back({hit.service(), hit.basis(), Percent(If(hit.has_share(), hit.share())),
-                          Positive(hit.requests_per_s()), Flag(hit.stale()), hit.experiment(),
+    table.rows.push_back({hit.service(), hit.dependence(), hit.basis(),
+                          Percent(If(hit.has_share(), hit.share())), Positive(hit.requests_per_s()),
+                          Positive(hit.calls_per_s()), Flag(hit.stale()), hit.experiment(),
                           Join(hit.path(), " -> ") + (hit.path_has_gaps() ? " (with unmapped steps)" : "")});
   }
   report.tables = {std::move(table)};
@@ -116,6 +152,11 @@ Report Describe(const pb::Why& answer) {
       {fmt::format("{} (map version {})", answer.verdict(), answer.version())}, {}, Lines(answer.unknowns())};
   if (answer.path_size() > 2)
     report.summary.push_back("Shortest chain of calls: " + Join(answer.path(), " -> "));
+  for (const pb::TestRecord& test : answer.tests()) {
+    const auto text = answer.explanations().find(test.experiment());
+    if (text != answer.explanations().end())
+      report.summary.push_back(fmt::format("Experiment {}: {}", test.experiment(), text->second));
+  }
   Table edges = EdgeTable("Edges");
   for (const pb::Edge& edge : answer.edges()) edges.rows.push_back(EdgeRow(edge));
   Table history = {"History", {"at", "kind", "outcome", "statistic", "threshold", "experiment"}};
@@ -127,7 +168,7 @@ Report Describe(const pb::Why& answer) {
   for (const pb::TestRecord& test : answer.tests()) {
     for (const auto& part : test.parts()) {
       parts.rows.push_back(
-          {test.experiment(), Number(part.statistic()), Number(part.threshold()), part.name()});
+          {test.experiment(), Number(part.statistic()), Positive(part.threshold()), part.name()});
     }
   }
   report.tables = {std::move(edges), std::move(history), std::move(parts)};
@@ -152,14 +193,7 @@ Report Describe(const pb::Diff& answer) {
 }
 
 Report Describe(const pb::Coverage& answer) {
-  Report report = {.unknowns = {answer.notes().begin(), answer.notes().end()}};
-  report.summary = {fmt::format("Map version {}: {}, {} ({} stale).", answer.version(),
-                                Count(answer.services(), "service"), Count(answer.calls(), "direct call"),
-                                answer.stale())};
-  if (answer.has_explained_share()) {
-    report.summary.push_back(fmt::format("Edges explain {} of new connections into services.",
-                                         Percent(answer.explained_share()).text));
-  }
+  Report report = {.summary = Summary(answer), .unknowns = {answer.notes().begin(), answer.notes().end()}};
   Table untested = {"Untested", {"service", "reason", "remedy"}};
   for (const auto& e : answer.untested()) untested.rows.push_back({e.service(), e.reason(), e.remedy()});
   Table unresolved = {"Unresolved", {"from", "to", "statistic", "suspects", "reason", "remedy"}};
@@ -168,9 +202,11 @@ Report Describe(const pb::Coverage& answer) {
         {e.from(), e.to(), Number(e.statistic()), Names(e.suspects()), e.reason(), e.remedy()});
   }
   Table unexplained = {"Unexplained",
-                       {"from", "to", "transport", "connections_per_s", "open", "suspects", "remedy"}};
+                       {"from", "caller", "to", "transport", "requests_per_s", "connections_per_s", "open",
+                        "suspects", "remedy"}};
   for (const auto& e : answer.unexplained()) {
-    unexplained.rows.push_back({query::ClientOf(e), query::ServerOf(e), e.transport(),
+    unexplained.rows.push_back({query::ClientOf(e), e.from().empty() ? e.owner() : e.from(),
+                                query::ServerOf(e), e.transport(), Positive(e.requests_per_s()),
                                 Number(e.connections_per_s()), Number(e.open_connections()),
                                 Names(e.candidates()), e.remedy()});
   }

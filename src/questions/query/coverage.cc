@@ -1,0 +1,58 @@
+#include "questions/query/coverage.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "questions/query/outlook.h"
+#include "questions/source/map_summary.h"
+
+namespace ripplemap::query {
+namespace {
+
+void AddObstacles(const Graph& graph, pb::Coverage& coverage) {
+  auto& obstacles = *coverage.mutable_obstacles();
+  for (const Channel& channel : graph.unexplained()) {
+    const Outlook outlook = OutlookOf(graph, channel);
+    if (outlook.obstacle.empty()) {
+      coverage.set_provable_count(coverage.provable_count() + 1);
+      continue;
+    }
+    const auto found = std::ranges::find(obstacles, outlook.obstacle, &pb::Coverage::Obstacle::reason);
+    pb::Coverage::Obstacle& obstacle = found == obstacles.end() ? *obstacles.Add() : *found;
+    if (obstacle.count() == 0) {
+      obstacle.set_reason(std::string(outlook.obstacle));
+      obstacle.set_remedy(std::string(outlook.remedy));
+      obstacle.set_example(fmt::format("{} -> {}", CallerOf(*channel.traffic), ServerOf(*channel.traffic)));
+    }
+    obstacle.set_count(obstacle.count() + 1);
+    obstacle.set_requests_per_s(obstacle.requests_per_s() + RateOf(*channel.traffic));
+  }
+}
+
+}  // namespace
+
+pb::Coverage FindCoverage(const Graph& graph, size_t limit) {
+  pb::Coverage coverage;
+  coverage.set_version(graph.map().version());
+  coverage.set_services(graph.services().size());
+  const pb::ClusterStatus::MapSummary& summary = graph.summary();
+  coverage.set_calls(summary.calls());
+  coverage.set_waits(summary.waits());
+  coverage.set_seen(summary.seen());
+  coverage.set_stale(summary.stale_calls());
+  if (summary.has_proved_share()) coverage.set_explained_share(summary.proved_share());
+  AddObstacles(graph, coverage);
+
+  pb::Unknowns unknowns = FindUnknowns(graph, {}, limit);
+  coverage.set_untested_count(unknowns.untested_count());
+  coverage.set_unresolved_count(unknowns.unresolved_count());
+  coverage.set_unexplained_count(unknowns.unexplained_count());
+  coverage.mutable_untested()->Swap(unknowns.mutable_untested());
+  coverage.mutable_unresolved()->Swap(unknowns.mutable_unresolved());
+  coverage.mutable_unexplained()->Swap(unknowns.mutable_unexplained());
+  coverage.mutable_notes()->Swap(unknowns.mutable_notes());
+  return coverage;
+}
+
+}  // namespace ripplemap::query

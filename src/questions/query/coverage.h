@@ -1,0 +1,10 @@
+#pragma once
+
+#include "questions/query/unknowns.h"
+
+namespace ripplemap::query {
+
+// How much is proved, what is not, and what more time can't prove. Each list has at most `limit` entries.
+pb::Coverage FindCoverage(const Graph& graph, size_t limit = kNoLimit);
+
+}  // namespace ripplemap::query

@@ -1,0 +1,55 @@
+#include "questions/query/explanation.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <numbers>
+#include <vector>
+
+namespace ripplemap::query {
+namespace {
+
+// From this format on, each part is one input that was held, and a removal is a silence.
+constexpr uint32_t kInputsFormat = 2;
+
+std::string_view Finding(const std::string& kind) {
+  if (kind == "waits")
+    return "When replies from {1} were held, the answers of {0} came later, so it waits for them.";
+  if (kind == "reaches")
+    return "When requests to {0} were held, calls to {1} came later, so they lead there.";
+  if (kind == "precedes")
+    return "When replies from {0} were held, calls to {1} came later, so they wait for those replies.";
+  return "The delay showed again in later traffic, in a way that needs a call from {0} to {1}.";
+}
+
+std::string Inputs(const pb::TestRecord& test) {
+  if (test.parts().empty()) return "";
+  if (test.format() < kInputsFormat) return " Each part of the test had to pass a threshold of its own.";
+  std::vector<std::string_view> names;
+  for (const pb::TestRecord::Part& part : test.parts()) names.emplace_back(part.name());
+  return fmt::format(" The statistic combines the evidence from each input that was held: {}.",
+                     fmt::join(names, "; "));
+}
+
+}  // namespace
+
+std::string ExplainTest(const pb::TestRecord& test) {
+  if (test.outcome() == "removed") {
+    return fmt::format(
+        fmt::runtime(
+            test.format() < kInputsFormat
+                ? "Holds at {} no longer moved calls to {}, so the edge was removed."
+                : "A day or more of complete records had no call that could be from {} to {}, so the "
+                  "edge was removed."),
+        test.from(), test.to());
+  }
+  // Ville's inequality: without the effect, a statistic ever reaches s with a probability of at most e^-s.
+  return fmt::format(
+      "A secret coin chose which messages to hold for a few milliseconds. {}{} Chance alone gives evidence "
+      "this "
+      "strong in at most 1 of 10^{:.0f} tests.",
+      fmt::format(fmt::runtime(Finding(test.kind())), test.from(), test.to()), Inputs(test),
+      std::floor(test.statistic() / std::numbers::ln10));
+}
+
+}  // namespace ripplemap::query
