@@ -68,18 +68,17 @@ void Apply(const Options& options) {
 }
 
 void Discover(const Options& options) {
-  const traffic::Traffic traffic = options.traffic.Read(options.config);
   pb::Catalog known;
   if (!options.file.empty()) {
     known = LoadCatalogFile(options.file);
   } else if (options.traffic.flows.empty()) {
     known = ConnectToCluster(options.config)->GetCatalog();
   }
+  const traffic::Traffic traffic = options.traffic.Read(options.config, Catalog(known));
   const pb::Catalog draft = traffic::DiscoverCatalog(traffic, known);
   Print(draft, options.format);
-  std::cerr << fmt::format(
-      "Found {}. Name each, and split any that is really several services on one port.\n",
-      query::Count(draft.services_size() - known.services_size(), "new listening port"));
+  std::cerr << fmt::format("Found {}. Check their names, and delete those that you don't want mapped.\n",
+                           query::Count(draft.services_size() - known.services_size(), "new service"));
   for (const std::string& gap : traffic.gaps) std::cerr << gap << '\n';
 }
 
@@ -101,7 +100,7 @@ void AddCatalogCommand(CLI::App& app) {
   CLI::App* apply = add("apply", "Make a file the cluster's catalog", Apply, "A YAML, JSON or CSV file");
   CLI::App* show =
       add("show", "Print the cluster's catalog, or convert a file", Show, "Print this file instead");
-  CLI::App* discover = add("discover", "Draft a catalog from the listening ports in recorded flows", Discover,
+  CLI::App* discover = add("discover", "Draft hosts and services from the agents' records", Discover,
                            "The catalog to add to (default: the cluster's, or none with --flows)");
   for (CLI::App* command : {check, apply}) command->get_option("file")->required();
   for (CLI::App* command : {apply, show, discover}) AddClusterOption(*command, options->config);

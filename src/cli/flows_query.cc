@@ -11,6 +11,7 @@
 #include "plumbing/base/error.h"
 #include "plumbing/config/config.h"
 #include "questions/client/control_client.h"
+#include "questions/traffic/catalog_history.h"
 #include "roles/collector/client/flow_lines.h"
 #include "roles/collector/client/flow_query.h"
 
@@ -41,10 +42,29 @@ Micros ParseInstant(const std::string& option, const std::string& text, Micros n
   return absl::ToUnixMicros(time);
 }
 
-std::optional<Catalog> CatalogFor(const QueryOptions& options) {
-  if (!options.catalog.empty()) return Catalog(LoadCatalogFile(options.catalog));
+std::optional<traffic::CatalogHistory> CatalogsFor(const QueryOptions& options, Micros from) {
+  if (!options.catalog.empty()) return traffic::CatalogHistory(LoadCatalogFile(options.catalog));
   if (options.service.empty() && !options.names) return std::nullopt;
-  return Catalog(ConnectToCluster(options.config)->GetCatalog());
+  return traffic::CatalogHistory(*ConnectToCluster(options.config), from - kSpanLength);
+}
+
+// A span in which the catalog changed is printed in parts, so that each flow has the names of its own time.
+void Print(const Batch& batch, bool complete, const traffic::CatalogHistory& catalogs,
+           FlowLineOptions lines) {
+  const Catalog* first = catalogs.At(SpanStart(batch.header.piece.span));
+  std::map<const Catalog*, Batch> parts = {{first, batch}};
+  parts[first].flows.clear();
+  for (const FlowRecord& flow : batch.flows) {
+    Batch& part = parts[catalogs.At(flow.start)];
+    part.header = batch.header;
+    part.flows.push_back(flow);
+  }
+  for (const auto& [catalog, part] : parts) {
+    if (catalog == nullptr && lines.service != kNoService)
+      throw Error("--service: the catalog of some of that period is not on record; pass --catalog FILE");
+    lines.catalog = catalog;
+    fmt::print("{}", FlowLines(part, complete, lines));
+  }
 }
 
 void Query(const QueryOptions& options) {
@@ -56,16 +76,18 @@ void Query(const QueryOptions& options) {
   if (!options.host.empty()) query.hosts = [&](const std::string& host) { return host == options.host; };
 
   const pb::Config config = LoadClientConfig(options.config);
-  const std::optional<Catalog> catalog = CatalogFor(options);
-  FlowLineOptions lines{.catalog = catalog ? &*catalog : nullptr, .everything = options.everything};
+  const std::optional<traffic::CatalogHistory> catalogs = CatalogsFor(options, query.from);
+  FlowLineOptions lines{.everything = options.everything};
   if (!options.service.empty()) {
-    lines.service = catalog->FindService(options.service);
+    lines.service = catalogs->newest().FindService(options.service);
     if (lines.service == kNoService)
       throw Error("--service: the catalog has no service {:?}", options.service);
   }
-  const FlowQueryReport report = QueryFlows(
-      DialCollectors(config, LoadCredentials(config.tls())), query,
-      [&](const Batch& batch, bool complete) { fmt::print("{}", FlowLines(batch, complete, lines)); });
+  const FlowQueryReport report = QueryFlows(DialCollectors(config, LoadCredentials(config.tls())), query,
+                                            [&](const Batch& batch, bool complete) {
+                                              catalogs ? Print(batch, complete, *catalogs, lines)
+                                                       : fmt::print("{}", FlowLines(batch, complete, lines));
+                                            });
   for (const std::string& doubt : report.doubts) fmt::print(stderr, "{}\n", doubt);
   if (report.pieces == 0) fmt::print(stderr, "Nothing is stored for that host and period.\n");
 }

@@ -1,20 +1,27 @@
+#include <absl/strings/str_split.h>
+
 #include <iostream>
 
 #include "cli/question.h"
+#include "plumbing/base/file.h"
 #include "questions/perimeter/firewall.h"
+#include "questions/perimeter/in_force.h"
 #include "questions/perimeter/network_policy.h"
 #include "questions/perimeter/suggest.h"
+#include "questions/query/export.h"
 #include "questions/query/unknowns.h"
 
 namespace ripplemap {
 namespace {
 
 constexpr size_t kSuggestions = 10;
-constexpr int kWouldBlockExitCode = 3;
+constexpr int kNeedsReviewExitCode = 3;
 
 struct Options : QuestionOptions {
   perimeter::Request request;
   bool dry_run = false;
+  std::string allow;
+  std::string against;
   TrafficSource traffic;
   std::string name = perimeter::kDefaultRuleName;
   std::string pod_label = perimeter::kDefaultPodLabel;
@@ -23,34 +30,51 @@ struct Options : QuestionOptions {
 void PrintRules(const Options& options, const perimeter::Perimeter& boundary) {
   std::cout << (options.format == "nftables" ? perimeter::Firewall(boundary).ToNftables(options.name)
                                              : ToNetworkPolicies(boundary, options.name, options.pod_label));
-  const pb::Perimeter answer = boundary.Answer();
-  const auto blocked = std::ranges::count_if(answer.unproven(), &pb::Perimeter::Doubt::blocked);
-  if (blocked > 0)
-    std::cerr << fmt::format("These rules cut {} that no edge explains; their first lines list them.\n",
-                             query::Count(blocked, "channel"));
+  const pb::Perimeter answer = boundary.Answer(/*limit=*/0);
+  for (const std::string& warning : answer.warnings()) std::cerr << query::Printable(warning) << '\n';
+  if (answer.blocked_count() > 0)
+    std::cerr << fmt::format("These rules may cut {} that no edge proves; their first lines list them.\n",
+                             query::Count(answer.blocked_count(), "channel"));
 }
 
-void PrintDryRun(const Options& options, const perimeter::Perimeter& boundary) {
-  const perimeter::Firewall firewall(boundary);
-  const traffic::Traffic traffic = options.traffic.Read(options.source.config);
+void PrintAnswer(const Options& options, const perimeter::Perimeter& boundary, bool dry_run) {
   pb::Perimeter answer = boundary.Answer();
-  *answer.mutable_dry_run() = firewall.DryRun(traffic);
-  for (const std::string& gap : traffic.gaps) answer.mutable_unknowns()->add_notes(gap);
+  if (!options.against.empty()) {
+    *answer.mutable_comparison() =
+        CompareRules(boundary, ReadFile(options.against), options.name, options.pod_label);
+  }
+  if (dry_run) {
+    const perimeter::Firewall firewall(boundary);
+    const traffic::Traffic traffic = options.traffic.Read(options.source.config, boundary.graph().catalog());
+    *answer.mutable_dry_run() = firewall.DryRun(traffic);
+    for (const std::string& gap : traffic.gaps) answer.mutable_unknowns()->add_notes(gap);
+  }
   options.Print(answer);
-  if (answer.dry_run().blocked_size() > 0) throw CLI::RuntimeError(kWouldBlockExitCode);
+  if (answer.dry_run().blocked_size() > 0 || answer.comparison().added() > 0)
+    throw CLI::RuntimeError(kNeedsReviewExitCode);
 }
 
 void RunPerimeter(const Options& options) {
   const bool rules = options.format == "nftables" || options.format == "kubernetes";
+  const bool review = options.format == "review";
   const bool dry_run = options.dry_run || !options.traffic.flows.empty();
-  if (rules && dry_run) throw Error("a dry run prints a table, JSON or CSV, not rules");
+  const bool check = dry_run || !options.against.empty();
+  if (check && (rules || review))
+    throw Error("a dry run or a comparison prints a table, JSON or CSV, not rules");
   const query::Graph graph = options.LoadGraph();
-  if (options.request.empty() && !rules && !dry_run) {
+  if (options.request.empty() && !rules && !review && !check) {
     return options.Print(perimeter::SuggestPerimeters(graph, kSuggestions));
   }
-  const perimeter::Perimeter boundary(graph, options.request);
-  if (rules) return PrintRules(options, boundary);
-  dry_run ? PrintDryRun(options, boundary) : options.Print(boundary.Answer());
+  perimeter::Request request = options.request;
+  if (!options.allow.empty()) request.reviewed = absl::StrSplit(ReadFile(options.allow), '\n');
+  const perimeter::Perimeter boundary(graph, std::move(request));
+  if (review) {
+    std::cout << boundary.ToReview();
+  } else if (rules) {
+    PrintRules(options, boundary);
+  } else {
+    PrintAnswer(options, boundary, dry_run);
+  }
 }
 
 }  // namespace
@@ -70,7 +94,15 @@ void AddPerimeterCommand(CLI::App& app) {
   command->add_option("--around", request.around, "This service's community is inside, as in the suggestions")
       ->allow_extra_args(false)
       ->type_name("SERVICE");
-  command->add_flag("--strict", request.strict, "Cut TCP traffic that no edge proves");
+  command->add_flag("--strict", request.strict, "Cut traffic that is neither proved nor reviewed");
+  command
+      ->add_option("--allow", options->allow, "Allow what this reviewed list has; --format review drafts one")
+      ->check(CLI::ExistingFile);
+  command
+      ->add_option(
+          "--against", options->against,
+          "Compare with the rules in force in this file, and exit with 3 if the new ones add anything")
+      ->check(CLI::ExistingFile);
   command->add_flag("--egress", request.egress, "Also limit what the services inside may call");
   CLI::Option* dry_run =
       command->add_flag("--dry-run", options->dry_run,
@@ -81,7 +113,7 @@ void AddPerimeterCommand(CLI::App& app) {
       ->capture_default_str();
   command->add_option("--pod-label", options->pod_label, "The pod label that holds a service's name")
       ->capture_default_str();
-  options->AddOptions(*command, {"table", "json", "csv", "nftables", "kubernetes"});
+  options->AddOptions(*command, {"table", "json", "csv", "nftables", "kubernetes", "review"});
   command->callback([options] { RunPerimeter(*options); });
 }
 

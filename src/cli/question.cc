@@ -63,12 +63,14 @@ void TrafficSource::AddOptions(CLI::App& command) {
       ->excludes(file);
 }
 
-traffic::Traffic TrafficSource::Read(const std::string& config) const {
+traffic::Traffic TrafficSource::Read(const std::string& config, const Catalog& catalog) const {
   std::ifstream file(flows);
   traffic::Traffic traffic = flows.empty() ? ReadCollectors(LoadClientConfig(config), last_s * kSecond)
-                                           : traffic::ReadFlowLines(file, flows);
-  if (traffic.connections.empty())
-    throw Error("{}: no TCP connection was recorded", flows.empty() ? "collectors" : flows);
+                                           : traffic::ReadFlowLines(file, flows, catalog);
+  if (traffic.connections.empty() && traffic.outbound.empty()) {
+    throw Error("{}: no completed connection was recorded. {}", flows.empty() ? "collectors" : flows,
+                fmt::join(traffic.gaps, " "));
+  }
   return traffic;
 }
 

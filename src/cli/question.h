@@ -27,7 +27,7 @@ struct MapSource {
 // The collectors' records, or a file of flows.
 struct TrafficSource {
   void AddOptions(CLI::App& command);
-  traffic::Traffic Read(const std::string& config) const;
+  traffic::Traffic Read(const std::string& config, const Catalog& catalog) const;
 
   std::string flows;
   uint32_t last_s = 300;

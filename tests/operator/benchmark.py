@@ -1,18 +1,24 @@
 #!/usr/bin/python3
-"""Times the API's queries and the page's views on a large made-up map."""
+"""Times the commands, the API's queries and the page's views on a large made-up map."""
 
 import argparse
 import http.client
+import json
 import random
 import statistics
+import subprocess
+import tempfile
 import time
 import urllib.parse
 from collections.abc import Callable
+from pathlib import Path
 
 import large_map
-from page import Page, serve_maps
+from page import Page, serve
+from programs import RIPPLEMAP
 
-QUERY_RUNS = 50
+COMMAND_RUNS = 3
+QUERY_RUNS = 20
 VIEW_RUNS = 5
 AFTER_PAINT = "requestAnimationFrame(() => setTimeout(() => arguments[0](performance.now())))"
 
@@ -20,6 +26,26 @@ AFTER_PAINT = "requestAnimationFrame(() => setTimeout(() => arguments[0](perform
 def report(name: str, runs: int, measure: Callable[[], float]) -> None:
     times = [measure() for _ in range(runs)]
     print(f"{name:<66} median {statistics.median(times):6.1f} ms   worst {max(times):6.1f} ms", flush=True)
+
+
+def time_commands(older: Path, newer: Path, fill: Callable[[str], str]) -> None:
+    def run(*arguments: str) -> float:
+        start = time.perf_counter()
+        subprocess.run([RIPPLEMAP, *arguments], stdout=subprocess.DEVNULL, check=True)
+        return (time.perf_counter() - start) * 1000
+
+    for command in [
+        "status",
+        "blast-radius service-{n}",
+        "blast-radius service-{n} --format=json",
+        "why service-{n} service-0",
+        "coverage",
+        "perimeter",
+        "perimeter --label=team=team-{team} --format=nftables",
+        "perimeter --label=team=team-{team} --format=kubernetes",
+    ]:
+        report(f"ripplemap {command}", COMMAND_RUNS, lambda: run(*fill(command).split(), f"--map={newer}"))
+    report("ripplemap diff", COMMAND_RUNS, lambda: run("diff", str(older), str(newer)))
 
 
 def time_queries(url: str, token: str, fill: Callable[[str], str]) -> None:
@@ -92,9 +118,14 @@ def main() -> None:
         n = rng.randrange(large_map.TEAM_SIZE, options.services)
         return template.format(n=n, team=n // large_map.TEAM_SIZE)
 
-    with serve_maps(large_map.make_versions(options.seed, options.services, options.edges)) as (url, token):
-        time_queries(url, token, fill)
-        time_views(url, token, fill)
+    with tempfile.TemporaryDirectory() as folder:
+        older, newer = files = [Path(folder, "older.json"), Path(folder, "newer.json")]
+        for file, content in zip(files, large_map.make_versions(options.seed, options.services, options.edges)):
+            file.write_text(json.dumps(content))
+        time_commands(older, newer, fill)
+        with serve(f"--map={older}", f"--map={newer}") as (url, token):
+            time_queries(url, token, fill)
+            time_views(url, token, fill)
 
 
 if __name__ == "__main__":

@@ -54,7 +54,7 @@ class CommandsTest(unittest.TestCase):
     def test_why_reads_tests_from_a_file(self) -> None:
         tests = self.save("tests.jsonl", {**EDGE, "experiment": "e-0", "outcome": "removed"})
         history = self.ask("why", "orders", "auth", SHOP, "--tests", tests)["history"]
-        self.assertEqual([event["outcome"] for event in history], ["removed", "confirmed"])
+        self.assertEqual([event["outcome"] for event in history], ["removed", "confirmed", "confirmed"])
 
     def test_csv_keeps_the_unknowns_on_stderr(self) -> None:
         result = self.run_command("blast-radius", "ledger", SHOP, "--format=csv")
@@ -65,18 +65,34 @@ class CommandsTest(unittest.TestCase):
     def test_a_misspelt_name_fails_with_a_suggestion(self) -> None:
         self.assertIn("did you mean auth?", self.run_command("why", "web", "auht", SHOP, exit_code=1).stderr)
 
-    def test_a_host_that_the_saved_map_never_knew_is_admitted(self) -> None:
+    def test_a_host_that_the_saved_map_never_knew_is_named(self) -> None:
         hosts = [{"name": "db1", "addresses": ["10.0.1.1"]}, {"name": "new1", "addresses": ["10.9.9.9"]}]
         ports = {"web": 80, "admin": 81, "orders": 82, "auth": 83, "ledger": 5432}
         services = [{"name": name, "port": port, "hosts": ["db1"]} for name, port in ports.items()]
         newer = self.save("catalog.json", {"hosts": hosts, "services": services})
         rules = self.run_command("perimeter", "ledger", SHOP, "--catalog", newer, "--format=nftables").stdout
-        self.assertIn("Allowed without proof (unheard): new1", rules)
-        self.assertIn("10.9.9.9", rules)
+        self.assertIn("BLOCKED without proof (unheard): new1", rules)
+        self.assertNotIn("10.9.9.9", rules)
+
+    def test_a_reviewed_list_makes_strict_rules_whose_new_clients_are_shown(self) -> None:
+        def write(name: str, *options: str) -> str:
+            (self.folder / name).write_text(self.run_command("perimeter", "ledger", SHOP, *options).stdout)
+            return str(self.folder / name)
+
+        in_force = f"--against={write('strict.nft', '--strict', '--format=nftables')}"
+        reviewed = ["--strict", f"--allow={write('reviewed.txt', '--format=review')}"]
+        self.assertEqual(self.ask("perimeter", "ledger", SHOP, *reviewed)["blocked_count"], 0)
+        self.assertEqual(self.ask("perimeter", "ledger", SHOP, "--strict", in_force)["comparison"]["added"], 0)
+        changes = self.ask("perimeter", "ledger", SHOP, *reviewed, in_force, exit_code=3)["comparison"]["changes"]
+        self.assertIn("192.0.2.9", [change["peer"] for change in changes])
+
+    def test_status_counts_seen_and_proved_calls(self) -> None:
+        said = self.run_command("status", SHOP).stdout
+        self.assertIn("4 proved (3 waited for, 1 stale), and 1 more seen", said)
 
     def test_a_file_of_flows_serves_a_dry_run_and_a_draft(self) -> None:
         flow = {"src": "10.0.0.1", "src_port": 40000, "dst": "10.0.1.1", "dst_port": 5432, "protocol": 6}
-        flows = f"--flows={self.save('flows.jsonl', flow)}"
+        flows = f"--flows={self.save('flows.jsonl', flow, {**flow, 'src_port': 40001})}"
         blocked = self.ask("perimeter", "ledger", SHOP, "--dry-run", flows, exit_code=3)["dry_run"]["blocked"]
         self.assertEqual([(row["client"], row["service"]) for row in blocked], [("edge1", "ledger")])
         draft = self.save("draft.json", self.ask("catalog", "discover", flows))

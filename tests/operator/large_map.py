@@ -8,6 +8,7 @@ Json = dict[str, Any]
 SITES = ["east", "west", "north"]
 TEAM_SIZE = 100
 HUBS = 20
+WAITS = {"experiment": "e-0", "statistic": 30, "threshold": 20}
 
 
 def make_catalog(rng: random.Random, services: int) -> Json:
@@ -52,6 +53,8 @@ def make_edges(rng: random.Random, services: int, count: int) -> list[Json]:
             "statistic": rng.uniform(20, 60),
             "threshold": 20,
             "calls_per_request": rng.betavariate(0.7, 1),
+            "calls_per_s": rng.lognormvariate(2, 2),
+            **({"waits": WAITS} if kind == "calls" and rng.random() < 0.7 else {}),
             "lag_ms": rng.lognormvariate(0, 1),
             "first_confirmed": "2027-01-01T00:00:00Z",
             "last_confirmed": "2027-01-02T00:00:00Z",
@@ -66,6 +69,7 @@ def make_versions(seed: int, services: int, edges: int) -> list[Json]:
     names = [service["name"] for service in catalog["services"]]
     newer: Json = {
         "version": 2,
+        "format": 2,
         "catalog": catalog,
         "edges": make_edges(rng, services, edges),
         "requests_per_s": {name: rng.lognormvariate(4, 2) for name in names},
@@ -80,9 +84,9 @@ def make_versions(seed: int, services: int, edges: int) -> list[Json]:
                 "to": rng.choice(names),
                 "transport": "tcp",
                 "connections_per_s": rng.expovariate(1),
-                "candidates": rng.sample(names, 7),
+                **({"from": rng.choice(names)} if i % 10 == 0 else {"candidates": rng.sample(names, 7)}),
             }
-            for _ in range(11 * services)
+            for i in range(11 * services)
         ],
     }
     return [{**newer, "version": 1, "edges": rng.sample(newer["edges"], edges * 9 // 10)}, newer]

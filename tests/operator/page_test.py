@@ -72,6 +72,17 @@ class SavedMapTest(unittest.TestCase):
         for series in ("marked", "sham", "evidence", "threshold"):
             self.assertRegex(self.page.find(f"path.{series}").get_attribute("d"), r"^M[-\d.,L]+$")
 
+    def test_seen_proved_and_awaited_calls_look_different(self) -> None:
+        self.page.open("/")
+        looks = set()
+        for standing, count in {"waits": 3, "calls": 1, "seen": 1}.items():
+            lines = self.page.find_all(f"a.edge.{standing} path:not(.target)")
+            self.assertEqual(len(lines), count)
+            looks.add(tuple(map(lines[0].value_of_css_property, ("stroke-width", "stroke-dasharray"))))
+        self.assertEqual(len(looks), 3)
+        self.page.open("/service?name=auth")
+        self.assertEqual(self.page.find("a.edge.seen text").text, "1.5/s")
+
     def test_a_shared_link_survives_signing_in(self) -> None:
         self.page.find("nav button").click()
         self.page.open("/service?name=ledger&version=6")

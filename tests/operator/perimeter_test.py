@@ -19,8 +19,6 @@ ENFORCED_S = 8
 CONNECT = "import socket, sys; print(socket.socket().connect_ex((sys.argv[1], int(sys.argv[2]))) == 0)"
 # From a host, to a host and port: calls that the mesh never makes.
 NEW_CALLS = [("edge", "pay2", 8003), ("batch", "pay1", 8002), ("pay1", "app", 8001)]
-# A machine with no agent, which joins the catalog during the run.
-UNHEARD = "rm-detector-1"
 # Sends one of those on to another port, as a container's published port does.
 FORWARDING = """table ip forwarding {{
   chain published {{
@@ -59,18 +57,6 @@ class PerimeterTest(unittest.TestCase):
             time.sleep(0.5)
         self.fail("the run ended before the calls were mapped")
 
-    def add_unheard_host(self) -> None:
-        """Returns once the map has it."""
-        device = json.loads(self.run_in(UNHEARD, "ip", "-4", "-json", "address", "show", "eth0"))[0]
-        address = device["addr_info"][0]["local"]
-        catalog = json.loads(self.ask("catalog", "show", "--format=json"))
-        catalog["hosts"].append({"name": UNHEARD, "site": "east", "addresses": [address]})
-        file = self.out / "catalog.json"
-        file.write_text(json.dumps(catalog))
-        self.ask("catalog", "apply", str(file))
-        while UNHEARD not in json.loads(self.ask("map"))["unheard_hosts"]:
-            time.sleep(0.5)
-
     def forward_a_port(self, addresses: dict[str, str]) -> None:
         command = [RIPPLEMESH, "exec", str(self.out), "pay2", "--", sys.executable, "-c", LISTEN]
         server = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE))
@@ -95,15 +81,20 @@ class PerimeterTest(unittest.TestCase):
 
         self.assertEqual(self.dry_run(exit_code=0), set())
         self.assertEqual(self.dry_run("--strict", exit_code=3), {("batch", "ledger"), ("pooler", "ledger")})
-        self.add_unheard_host()
-        rules = self.ask(*PERIMETER, "--format=nftables")
-        self.assertIn(f"Allowed without proof (unheard): {UNHEARD}", rules)
+        reviewed = self.out / "reviewed.txt"
+        reviewed.write_text(self.ask(*PERIMETER, "--format=review"))
+        strict = ["--strict", f"--allow={reviewed}"]
+        self.assertEqual(self.dry_run(*strict, exit_code=0), set())
+        rules = self.ask(*PERIMETER, *strict, "--format=nftables")
         self.forward_a_port(addresses)
         self.assertEqual(new_calls_connect(), ["True"] * len(NEW_CALLS))
         for host in addresses:
             self.run_in(host, "nft", "-f", "-", stdin=rules)
         self.assertEqual(new_calls_connect(), ["False"] * len(NEW_CALLS))
-        self.assertEqual(connects(UNHEARD, "pay1", 8002), "True")
+        in_force = self.out / "in-force.nft"
+        in_force.write_text(self.run_in("pay1", "nft", "list", "ruleset"))
+        comparison = json.loads(self.ask(*PERIMETER, *strict, f"--against={in_force}", "--format=json"))
+        self.assertEqual(comparison["comparison"]["changes"], [])
 
         time.sleep(ENFORCED_S)
         self.mesh.send_signal(signal.SIGINT)

@@ -56,8 +56,13 @@ Reply BlastRadius(const Arguments& in, const Graph& graph) {
 }
 
 Reply Perimeter(const Arguments& in, const Graph& graph) {
-  const perimeter::Perimeter boundary(
-      graph, {in.List("service"), in.List("label"), in.List("around"), in.Flag("strict"), in.Flag("egress")});
+  const perimeter::Perimeter boundary(graph, {.services = in.List("service"),
+                                              .labels = in.List("label"),
+                                              .around = in.List("around"),
+                                              .strict = in.Flag("strict"),
+                                              .egress = in.Flag("egress"),
+                                              .reviewed = in.List("allow")});
+  if (in.Text("format") == "review") return {boundary.ToReview(), "text/plain"};
   const auto text_or = [&](const char* name, const char* otherwise) {
     return in.Text(name).empty() ? otherwise : in.Text(name);
   };
@@ -128,12 +133,17 @@ class RouteTable {
         {{"service", "A service inside.", kList},
          {"label", "KEY=VALUE: the services with this label are inside.", kList},
          {"around", "A service whose whole community is inside.", kList},
-         {"strict", "Cut TCP traffic that no edge proves.", kFlag},
+         {"strict", "Cut traffic that is neither proved nor reviewed.", kFlag},
+         {"allow", "A line of a reviewed list, such as \"service orders -> ledger\".", kList},
          {"egress", "Also limit what the services inside may call.", kFlag},
          {"name", "Names the nftables table or the policies."},
          {"pod_label", "The pod label that holds a service's name."},
          kRows,
-         {"format", "The answer, or rules.", kText, false, {"json", "csv", "nftables", "kubernetes"}}},
+         {"format",
+          "The answer, rules, or a list to review.",
+          kText,
+          false,
+          {"json", "csv", "nftables", "kubernetes", "review"}}},
         pb::Perimeter::descriptor(), Perimeter);
     Ask("suggested-perimeters", "Sets of services that few calls cross.", {kMatches, kFormat},
         pb::PerimeterSuggestions::descriptor(), [](const Arguments& in, const Graph& graph) {

@@ -10,6 +10,9 @@
 
 namespace ripplemap::perimeter {
 
+struct Family;
+
+// Limits new TCP connections, and new UDP flows to listeners that the catalog says are UDP.
 class Firewall {
  public:
   // The perimeter must outlive it. Throws Error if the catalog lacks an address that it needs.
@@ -23,18 +26,23 @@ class Firewall {
   pb::Perimeter::DryRun DryRun(const traffic::Traffic& traffic) const;
 
  private:
-  using Endpoint = std::pair<Address, uint16_t>;
   enum class Verdict { kUntouched, kAllowed, kBlocked };
 
+  void Guard(ServiceId id, HostId host);
   void AddEgress();
-  Verdict Judge(const traffic::Channel& channel) const;
+  std::string Sets(const Family& family) const;
+  ServiceId ServiceAt(const traffic::Channel& channel, const traffic::Traffic& traffic) const;
+  Verdict Judge(const traffic::Channel& channel, ServiceId service) const;
 
   const Perimeter& perimeter_;
-  std::set<Address> trusted_;  // hosts that run a service inside
-  std::map<Endpoint, ServiceId> guarded_;
-  std::map<ServiceId, std::set<Address>> allowed_;
-  std::set<Address> sealed_;      // hosts that run only services inside, if egress is limited
-  std::set<Endpoint> forbidden_;  // to those hosts
+  const Catalog& catalog_;
+  AddressSet trusted_;  // hosts that run a service inside
+  std::map<Destination, ServiceId> guarded_;
+  std::set<ServiceId> guarded_udp_;
+  std::set<ServiceId> in_containers_;
+  std::map<ServiceId, AddressSet> allowed_;
+  AddressSet sealed_;                // hosts that run only services inside, if egress is limited
+  std::set<Destination> forbidden_;  // to those hosts
 };
 
 inline constexpr char kDefaultRuleName[] = "perimeter";

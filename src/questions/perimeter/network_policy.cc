@@ -12,8 +12,8 @@ namespace ripplemap::perimeter {
 namespace {
 
 using Json = nlohmann::ordered_json;
+using Listener = pb::Catalog::Listener;
 constexpr size_t kMaxLabelValue = 63;
-constexpr uint32_t kMaxPort = 65535;
 
 // Values are quoted, or a pod labelled "no" or "1.0" would not be matched.
 void Emit(const Json& value, YAML::Emitter& out) {
@@ -23,7 +23,7 @@ void Emit(const Json& value, YAML::Emitter& out) {
       Emit(entry.value(), out << YAML::Key << entry.key() << YAML::Value);
     out << YAML::EndMap;
   } else if (value.is_array()) {
-    out << YAML::BeginSeq;
+    out << (value.empty() ? YAML::Flow : YAML::Block) << YAML::BeginSeq;
     for (const Json& item : value) Emit(item, out);
     out << YAML::EndSeq;
   } else if (value.is_string()) {
@@ -33,21 +33,33 @@ void Emit(const Json& value, YAML::Emitter& out) {
   }
 }
 
-Json TcpPort(uint32_t port) { return {{"protocol", "TCP"}, {"port", port}}; }
+Json Port(uint32_t port, bool udp) { return {{"protocol", udp ? "UDP" : "TCP"}, {"port", port}}; }
 
-Json NotTcp() { return Json::array({{{"protocol", "UDP"}}, {{"protocol", "SCTP"}}}); }
-
-// A policy closes all of a pod's ports, and the map speaks for only one.
-Json AllPortsBut(uint32_t port) {
-  Json ports = NotTcp();
-  for (const auto& [first, last] : {std::pair(1u, port - 1), std::pair(port + 1, kMaxPort)}) {
-    if (first <= last) ports.push_back({{"protocol", "TCP"}, {"port", first}, {"endPort", last}});
-  }
-  return ports;
+// A policy sees a request once a cluster IP has been translated, so shared ports count only if it has no
+// others.
+Json Ports(const Catalog& catalog, ServiceId id) {
+  const std::vector<uint16_t> own = catalog.PortsOf(id);
+  std::set<std::pair<uint32_t, bool>> ports;
+  const auto add = [&](uint32_t port, Listener::Protocol protocol) {
+    if (std::ranges::count(own, port) == 0) return;
+    if (protocol != Listener::UDP) ports.emplace(port, false);
+    if (protocol != Listener::TCP) ports.emplace(port, true);
+  };
+  add(catalog.service(id).port(), Listener::BOTH);
+  for (const Listener& listener : catalog.service(id).listeners()) add(listener.port(), listener.protocol());
+  Json list = Json::array();
+  for (const auto& [port, udp] : ports) list.push_back(Port(port, udp));
+  return list;
 }
 
-Json AddressPeer(const Address& address) {
-  return {{"ipBlock", {{"cidr", address.ToString() + (address.IsV4() ? "/32" : "/128")}}}};
+Json AddressPeer(const AddressRange& prefix) {
+  const char* length = prefix.first != prefix.last ? "" : prefix.first.IsV4() ? "/32" : "/128";
+  return {{"ipBlock", {{"cidr", prefix.ToString() + length}}}};
+}
+
+// An empty list of peers or of ports would mean all of them, so such a rule is left out.
+void AddRule(const char* peers_key, const Json& peers, const Json& ports, Json& rules) {
+  if (!peers.empty() && !ports.empty()) rules.push_back({{peers_key, peers}, {"ports", ports}});
 }
 
 class PolicyWriter {
@@ -61,16 +73,34 @@ class PolicyWriter {
                      {"annotations", {{"ripplemap-service", graph_.name(id)}}}};
     if (const std::string space = Label(id, kNamespaceLabel, ""); !space.empty())
       metadata["namespace"] = space;
-    Json spec = {
-        {"podSelector", Selector({Pod(id)})}, {"policyTypes", {"Ingress"}}, {"ingress", Ingress(id)}};
+    Json spec = {{"podSelector", Selector({Pod(id)})}, {"policyTypes", Json::array()}};
+    if (!graph_.catalog().PortsOf(id).empty()) {
+      spec["policyTypes"].push_back("Ingress");
+      spec["ingress"] = Ingress(id);
+    }
     if (perimeter_.request().egress) {
       spec["policyTypes"].push_back("Egress");
-      spec["egress"] = Egress();
+      spec["egress"] = Egress(id);
     }
     return {{"apiVersion", "networking.k8s.io/v1"},
             {"kind", "NetworkPolicy"},
             {"metadata", metadata},
             {"spec", spec}};
+  }
+
+  // A policy closes all of a pod's ports, so it would cut a service outside that runs in the same pods.
+  void RequireWholePods() const {
+    const auto pods = [this](ServiceId id) {
+      return std::pair(Label(id, kNamespaceLabel, ""), Label(id, pod_label_, graph_.name(id)));
+    };
+    std::map<std::pair<std::string, std::string>, ServiceId> inside;
+    for (const auto& member : perimeter_.members()) inside.emplace(pods(member.first), member.first);
+    for (const ServiceId id : graph_.services()) {
+      const auto mate = inside.find(pods(id));
+      if (perimeter_.IsInside(id) || mate == inside.end()) continue;
+      throw Error("\"{}\" runs in the same pods as \"{}\", whose policy would cut it off; put both inside",
+                  graph_.name(id), graph_.name(mate->second));
+    }
   }
 
  private:
@@ -106,28 +136,30 @@ class PolicyWriter {
     return peers;
   }
 
-  std::set<ServiceId> WithMembers(std::set<ServiceId> services) const {
-    for (const auto& member : perimeter_.ingress()) services.insert(member.first);
-    return services;
-  }
-
   Json Ingress(ServiceId id) const {
-    const Clients& clients = perimeter_.ingress().at(id);
-    std::set<ServiceId> services = WithMembers(clients.services);
-    for (const HostId host : clients.hosts) {
-      std::ranges::copy(graph_.catalog().ServicesOn(host), std::inserter(services, services.end()));
-    }
+    const Clients& clients = perimeter_.members().at(id).clients;
+    std::set<ServiceId> services = clients.services;
+    services.insert(clients.candidates.begin(), clients.candidates.end());
     Json from = Peers(services);
-    for (const Address& address : clients.addresses) from.push_back(AddressPeer(address));
-    const uint32_t port = graph_.entry(id).port();
-    return Json::array(
-        {{{"from", from}, {"ports", Json::array({TcpPort(port)})}}, {{"ports", AllPortsBut(port)}}});
+    AddressSet addresses = clients.outsiders;
+    for (const HostId host : clients.hosts) {
+      for (const std::string& text : graph_.catalog().host(host).addresses())
+        addresses.Add(*AddressRange::Parse(text));
+    }
+    for (const AddressRange& prefix : addresses.Ranges()) from.push_back(AddressPeer(prefix));
+    Json rules = Json::array();
+    AddRule("from", from, Ports(graph_.catalog(), id), rules);
+    return rules;
   }
 
-  Json Egress() const {
-    Json rules = Json::array({{{"to", Peers(WithMembers(perimeter_.callees()))}}, {{"ports", NotTcp()}}});
-    for (const auto& [address, port] : perimeter_.other_servers()) {
-      rules.push_back({{"to", Json::array({AddressPeer(address)})}, {"ports", Json::array({TcpPort(port)})}});
+  Json Egress(ServiceId id) const {
+    const Servers& servers = perimeter_.members().at(id).servers;
+    Json rules = Json::array();
+    for (const ServiceId callee : servers.services)
+      AddRule("to", Peers({callee}), Ports(graph_.catalog(), callee), rules);
+    for (const Destination& to : servers.others) {
+      AddRule("to", Json::array({AddressPeer(AddressRange::Of(to.address))}),
+              Json::array({Port(to.port, to.udp)}), rules);
     }
     return rules;
   }
@@ -137,16 +169,35 @@ class PolicyWriter {
   const std::string pod_label_;
 };
 
+std::vector<std::string> Limits(const Perimeter& perimeter) {
+  std::vector<std::string> limits = {
+      "Services are matched as pods. A caller that runs outside the cluster needs a reviewed line for its "
+      "host.",
+      "A policy closes every port of its pods that no policy opens, such as one for metrics."};
+  if (perimeter.request().egress)
+    limits.emplace_back(
+        "It also cuts calls to DNS, unless they were recorded or another policy allows them.");
+  for (const query::Channel& channel : perimeter.graph().unexplained()) {
+    const auto server =
+        channel.to == kNoService ? Address::Parse(channel.traffic->server_address()) : std::nullopt;
+    if (!server || !perimeter.HostsAMember(perimeter.graph().catalog().FindHost(*server))) continue;
+    limits.push_back(fmt::format("BLOCKED if that port is a pod's: {} -> {}",
+                                 query::CallerOf(*channel.traffic), query::ServerOf(*channel.traffic)));
+  }
+  return limits;
+}
+
 }  // namespace
 
 std::string ToNetworkPolicies(const Perimeter& perimeter, const std::string& name,
                               const std::string& pod_label) {
   CheckRuleName(name);
   perimeter.RequireCatalog();
-  std::string text;
-  for (const std::string& line : perimeter.Preamble()) text += fmt::format("# {}\n", line);
   const PolicyWriter writer(perimeter, pod_label);
-  for (const auto& member : perimeter.ingress()) {
+  writer.RequireWholePods();
+  std::string text = perimeter.Preamble(Limits(perimeter));
+  for (const auto& member : perimeter.members()) {
+    if (perimeter.graph().catalog().PortsOf(member.first).empty() && !perimeter.request().egress) continue;
     YAML::Emitter out;
     Emit(writer.Policy(member.first, name), out);
     text += fmt::format("---\n{}\n", out.c_str());

@@ -10,7 +10,9 @@ inline constexpr char kDefaultPodLabel[] = "app.kubernetes.io/name";
 inline constexpr char kNamespaceLabel[] = "namespace";
 
 // A Kubernetes NetworkPolicy for each service inside, as YAML documents. A service's pods are those whose
-// `pod_label` is its catalog label of that key, or else its name. Throws Error if that is no label value.
+// `pod_label` is its catalog label of that key, or else its name. Policies add up, so each opens
+// only its service's ports, and only to its own callers. Throws Error if a name is no label value, or a
+// service outside shares its pods with one inside.
 std::string ToNetworkPolicies(const Perimeter& perimeter, const std::string& name,
                               const std::string& pod_label);
 

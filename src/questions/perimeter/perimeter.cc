@@ -11,9 +11,13 @@
 namespace ripplemap::perimeter {
 namespace {
 
-using query::Arc;
+using query::Call;
 using query::Graph;
-using query::Kind;
+
+// From this format on, a map lists the clients that only their server's host recorded.
+constexpr uint32_t kServersListClientsFormat = 2;
+constexpr std::string_view kPrefix = "prefix";
+constexpr std::string_view kUnheard = "unheard";
 
 query::ServiceSet Select(const Graph& graph, const Request& request) {
   if (request.empty()) throw Error("name the services inside, or a label");
@@ -36,14 +40,40 @@ query::ServiceSet Select(const Graph& graph, const Request& request) {
   return inside;
 }
 
+Passage PassageOf(const Graph& graph, const query::Channel& channel) {
+  const pb::Unexplained& traffic = *channel.traffic;
+  Passage passage = {.from = channel.from, .host = channel.host, .to = channel.to};
+  // Maps of format 1 give "::" for all the clients beyond their limit.
+  if (traffic.client_address() != "::") passage.addresses = AddressRange::Parse(traffic.client_address());
+  const std::optional<Address> server =
+      channel.to == kNoService ? Address::Parse(traffic.server_address()) : std::nullopt;
+  if (server) {
+    passage.server = {*server, static_cast<uint16_t>(traffic.port()), traffic.transport() == "udp"};
+    passage.to = graph.catalog().FindServer(channel.host, *passage.server).service;
+  }
+  return passage;
+}
+
+std::string_view CauseOf(const pb::Unexplained& traffic, const Passage& passage) {
+  if (!passage.complete()) return "unlisted";
+  if (passage.from != kNoService) return "seen";
+  if (passage.addresses && passage.addresses->first != passage.addresses->last) return kPrefix;
+  if (traffic.transport() == "udp" || traffic.transport() == "pooled") return traffic.transport();
+  return "unexplained";
+}
+
+void Allow(const Passage& passage, Servers& servers) {
+  if (passage.to != kNoService) {
+    servers.services.insert(passage.to);
+  } else {
+    servers.others.insert(*passage.server);
+  }
+}
+
 }  // namespace
 
-std::set<Address> AddressesOf(const Catalog& catalog, std::span<const HostId> hosts) {
-  std::set<Address> addresses;
-  for (const HostId host : hosts) {
-    for (const std::string& text : catalog.host(host).addresses()) addresses.insert(*Address::Parse(text));
-  }
-  return addresses;
+std::vector<Address> AddressesOf(const Catalog& catalog, HostId host) {
+  return catalog.ClientAddresses(host, kNoHost);
 }
 
 Perimeter::Perimeter(const Graph& graph, Request request)
@@ -53,11 +83,16 @@ Perimeter::Perimeter(const Graph& graph, Request request)
       hosts_a_member_(graph.catalog().host_count()) {
   summary_.set_version(graph.map().version());
   for (const ServiceId id : graph.services()) {
-    if (inside_[id]) AddEdges(id);
+    if (inside_[id]) AddMember(id);
+  }
+  for (const Passage& passage : ReadPassages(graph, request_.reviewed)) {
+    reviewed_lines_.insert(ToLine(graph, passage));
+    if (passage.addresses) reviewed_addresses_[passage.to].Add(*passage.addresses);
+    Open(passage);
   }
   for (const query::Channel& channel : graph.unexplained()) AddUnexplained(channel);
   for (const pb::Unresolved& ripple : graph.map().unresolved()) AddUnresolved(ripple);
-  for (const std::string& host : graph.map().unheard_hosts()) AddUnheard(host);
+  AddUnheard();
   AddNeighbours();
   // So that a list that is cut short loses first what the rules don't touch.
   std::ranges::stable_sort(unproven_, {},
@@ -68,127 +103,163 @@ Perimeter::Perimeter(const Graph& graph, Request request)
   *summary_.mutable_unknowns() = FindUnknowns(graph, relevance);
   summary_.mutable_unknowns()->add_notes(
       "A client with no edge and no recorded connection in the day before this version, such as a weekly "
-      "job, is blocked.");
+      "job, is blocked unless the reviewed list has it.");
+  AddWarnings();
 }
 
-void Perimeter::AddEdges(ServiceId id) {
+void Perimeter::AddMember(ServiceId id) {
   summary_.add_services(graph_.name(id));
   for (const HostId host : graph_.HostsOf(id)) hosts_a_member_[host] = true;
-  Clients& clients = ingress_[id];
-  for (const Arc& arc : graph_.Incoming(id)) {
-    if (arc.kind != Kind::kCalls || inside_[arc.other]) continue;
-    clients.services.insert(arc.other);
-    crossing_.emplace_back("in", arc.edge);
+  Member& member = members_[id];
+  for (const Call& call : graph_.Callers(id)) {
+    if (call.edge == nullptr) continue;
+    member.clients.services.insert(call.other);
+    if (inside_[call.other]) continue;
+    crossing_.emplace_back("in", call.edge);
     summary_.set_edges_in(summary_.edges_in() + 1);
   }
-  for (const Arc& arc : graph_.Outgoing(id)) {
-    if (arc.kind != Kind::kCalls) continue;
-    if (inside_[arc.other]) {
+  for (const Call& call : graph_.Callees(id)) {
+    if (call.edge == nullptr) continue;
+    member.servers.services.insert(call.other);
+    servers_.services.insert(call.other);
+    if (inside_[call.other]) {
       summary_.set_internal_edges(summary_.internal_edges() + 1);
     } else {
-      callees_.insert(arc.other);
-      crossing_.emplace_back("out", arc.edge);
+      crossing_.emplace_back("out", call.edge);
       summary_.set_edges_out(summary_.edges_out() + 1);
     }
   }
 }
 
-void Perimeter::Admit(HostId host, Clients& clients) const {
-  clients.hosts.insert(host);
-  clients.addresses.merge(AddressesOf(graph_.catalog(), {&host, 1}));
+void Perimeter::Open(const Passage& passage, std::span<const ServiceId> candidates) {
+  if (passage.to != kNoService && inside_[passage.to]) {
+    Clients& clients = members_[passage.to].clients;
+    if (passage.from != kNoService) {
+      clients.services.insert(passage.from);
+    } else if (passage.host != kNoHost) {
+      clients.hosts.insert(passage.host);
+      clients.candidates.insert(candidates.begin(), candidates.end());
+    } else {
+      for (const AddressRange& prefix : passage.addresses->PrefixesWithout(host_addresses_))
+        clients.outsiders.Add(prefix);
+    }
+  }
+  if (passage.from != kNoService) candidates = {&passage.from, 1};
+  for (const ServiceId caller : candidates) {
+    if (inside_[caller]) Allow(passage, members_[caller].servers);
+  }
+  if (passage.from != kNoService ? inside_[passage.from] : HostsAMember(passage.host))
+    Allow(passage, servers_);
 }
 
-bool Perimeter::AddDoubt(Doubt doubt) {
-  doubt.blocked = request_.strict && !doubt.udp && (doubt.inward || request_.egress);
-  unproven_.push_back(doubt);
-  return !request_.strict && !doubt.udp;
+bool Perimeter::IsReviewed(const Passage& passage) const {
+  if (reviewed_lines_.empty()) return false;
+  if (reviewed_lines_.contains(ToLine(graph_, passage))) return true;
+  if (passage.host != kNoHost) {
+    return reviewed_lines_.contains(
+        ToLine(graph_, {.host = passage.host, .to = passage.to, .server = passage.server}));
+  }
+  const auto addresses = reviewed_addresses_.find(passage.to);
+  return passage.addresses && addresses != reviewed_addresses_.end() &&
+         addresses->second.Covers(*passage.addresses);
 }
 
-pb::Perimeter::Doubt Perimeter::Describe(const Doubt& doubt) {
-  pb::Perimeter::Doubt out;
-  out.set_direction(doubt.inward ? "in" : "out");
-  out.set_blocked(doubt.blocked);
-  if (doubt.ripple != nullptr) {
-    out.set_client(doubt.ripple->from());
-    out.set_server(doubt.ripple->to());
-    out.set_cause("unresolved");
-    return out;
-  }
-  if (doubt.unheard_host != nullptr) {
-    out.set_client(doubt.from_strangers ? "any client outside the catalog" : *doubt.unheard_host);
-    out.set_server(doubt.from_strangers ? *doubt.unheard_host
-                   : doubt.inward       ? "any service inside"
-                                        : "any other server");
-    out.set_cause("unheard");
-    return out;
-  }
-  const pb::Unexplained& traffic = *doubt.traffic;
-  out.set_client(query::ClientOf(traffic));
-  out.set_server(query::ServerOf(traffic));
-  out.set_cause(doubt.udp || traffic.transport() == "pooled" ? traffic.transport() : "unexplained");
-  out.set_connections_per_s(traffic.connections_per_s());
-  return out;
-}
-
-void Perimeter::AddUnresolved(const pb::Unresolved& ripple) {
-  const ServiceId from = graph_.Find(ripple.from());
-  const ServiceId to = graph_.Find(ripple.to());
-  if (from == kNoService || to == kNoService || inside_[from] == inside_[to]) return;
-  if (!AddDoubt({.ripple = &ripple, .inward = inside_[to]})) return;
-  if (inside_[to]) {
-    ingress_[to].services.insert(from);
-  } else {
-    callees_.insert(to);
-  }
+void Perimeter::Settle(Doubt doubt, std::span<const ServiceId> candidates) {
+  const bool complete = doubt.passage.complete();
+  doubt.reviewed = complete && IsReviewed(doubt.passage);
+  doubt.blocked = (doubt.inward || request_.egress) && (!complete || (request_.strict && !doubt.reviewed));
+  if (complete && !doubt.blocked) Open(doubt.passage, candidates);
+  unproven_.push_back(std::move(doubt));
 }
 
 void Perimeter::AddUnexplained(const query::Channel& channel) {
-  const auto hosts_a_member = [&](HostId host) { return host != kNoHost && hosts_a_member_[host]; };
-  const ServiceId to = channel.to;
-  if (to != kNoService && !inside_[to] && !hosts_a_member(channel.host)) return;
-  const Catalog& catalog = graph_.catalog();
-  const pb::Unexplained& traffic = *channel.traffic;
-  const auto server = to == kNoService ? Address::Parse(traffic.server_address()) : std::nullopt;
-  const bool udp = traffic.transport() == "udp";
-  const bool inward =
-      to != kNoService ? inside_[to] : udp && server && hosts_a_member(catalog.FindHost(*server));
-  if (!inward && !hosts_a_member(channel.host)) return;
+  const bool outward = channel.from != kNoService ? inside_[channel.from] : HostsAMember(channel.host);
+  if (channel.to != kNoService && !inside_[channel.to] && !outward) return;
+  const Passage passage = PassageOf(graph_, channel);
+  const bool inward = passage.to != kNoService && inside_[passage.to];
+  if (!inward && !outward) return;
+  if (inward && outward && channel.from != kNoService) return Open(passage);
 
-  if (!AddDoubt({.traffic = &traffic, .inward = inward, .udp = udp})) return;
-  if (inward && channel.host != kNoHost) {
-    Admit(channel.host, ingress_[to]);
-  } else if (inward) {
-    if (const auto client = Address::Parse(traffic.client_address())) ingress_[to].addresses.insert(*client);
-  } else if (to != kNoService) {
-    callees_.insert(to);
-  } else if (server) {
-    other_servers_.emplace(*server, traffic.port());
+  const pb::Unexplained& traffic = *channel.traffic;
+  const std::string_view cause = CauseOf(traffic, passage);
+  // A prefix stands for clients outside the catalog, so it must not let in the catalog's hosts.
+  if (cause == kPrefix && host_addresses_.empty()) {
+    for (HostId host = 0; host < graph_.catalog().host_count(); ++host)
+      std::ranges::copy(AddressesOf(graph_.catalog(), host), std::back_inserter(host_addresses_));
+    std::ranges::sort(host_addresses_);
   }
+  Settle({.passage = passage,
+          .client = query::CallerOf(traffic),
+          .server = query::ServerOf(traffic),
+          .cause = cause,
+          .traffic = &traffic,
+          .inward = inward},
+         channel.IsFromNoService() ? std::span<const ServiceId>() : channel.clients);
 }
 
-void Perimeter::AddUnheard(const std::string& host_name) {
-  const HostId host = graph_.catalog().FindHost(host_name);
-  if (host == kNoHost) return;
-  // Only the server's host records a client that the catalog lacks, so there is no address to admit.
-  if (hosts_a_member_[host])
-    unproven_.push_back(
-        {.unheard_host = &host_name, .from_strangers = true, .inward = true, .blocked = true});
-  // Egress rules are the same for all hosts, so they can't be opened for this one alone.
-  if (request_.egress && hosts_a_member_[host])
-    unproven_.push_back({.unheard_host = &host_name, .blocked = true});
-  if (!AddDoubt({.unheard_host = &host_name, .inward = true})) return;
-  for (auto& [id, clients] : ingress_) Admit(host, clients);
+void Perimeter::AddUnresolved(const pb::Unresolved& ripple) {
+  const Passage passage = {.from = graph_.Find(ripple.from()), .to = graph_.Find(ripple.to())};
+  if (!passage.complete() || inside_[passage.from] == inside_[passage.to]) return;
+  Settle({.passage = passage,
+          .client = ripple.from(),
+          .server = ripple.to(),
+          .cause = "unresolved",
+          .inward = inside_[passage.to]});
+}
+
+// Where neither end sent records, a real client can't be told from one that was always kept out.
+void Perimeter::AddUnheard() {
+  const auto warn = [this](std::string client, std::string server, bool inward) {
+    unproven_.push_back({.client = std::move(client),
+                         .server = std::move(server),
+                         .cause = kUnheard,
+                         .inward = inward,
+                         .blocked = true});
+  };
+  bool clients_unknown = graph_.map().format() < kServersListClientsFormat;
+  for (const std::string& name : graph_.map().unheard_hosts()) {
+    if (!HostsAMember(graph_.catalog().FindHost(name))) continue;
+    clients_unknown = true;
+    warn("any client outside the catalog", name, /*inward=*/true);
+    if (request_.egress) warn(name, "any other server", /*inward=*/false);
+  }
+  if (!clients_unknown) return;
+  for (const std::string& name : graph_.map().unheard_hosts())
+    warn(name, "any service inside", /*inward=*/true);
 }
 
 void Perimeter::AddNeighbours() {
   query::ServiceSet near(graph_.size());
-  for (const auto& [id, clients] : ingress_) {
+  for (const auto& [id, member] : members_) {
     for (const HostId host : graph_.HostsOf(id)) {
       for (const ServiceId other : graph_.catalog().ServicesOn(host)) near[other] = true;
     }
   }
   for (const ServiceId id : graph_.services()) {
     if (near[id] && !inside_[id]) summary_.add_neighbours(graph_.name(id));
+  }
+}
+
+void Perimeter::AddWarnings() {
+  std::set<std::string> unlisted;
+  for (const auto& [id, member] : members_) {
+    for (const query::Channel* channel : graph_.MaybeInto(id))
+      unlisted.insert(query::ServerOf(*channel->traffic));
+  }
+  for (const std::string& server : unlisted) {
+    summary_.add_warnings(fmt::format(
+        "NOT GUARDED: {} is called, but the catalog lacks that address. If it leads inside, as a floating "
+        "address does, add it to the service as a shared listener.",
+        server));
+  }
+  const auto prefixes = std::ranges::count_if(unproven_, [](const Doubt& doubt) {
+    return doubt.cause == kPrefix && !doubt.blocked && !doubt.reviewed;
+  });
+  if (prefixes > 0) {
+    summary_.add_warnings(fmt::format(
+        "WIDER THAN SEEN: there were too many outside clients to list, so {} also admit addresses that never "
+        "called. With --strict, only reviewed prefixes are admitted.",
+        query::Count(prefixes, "rule")));
   }
 }
 
@@ -200,8 +271,20 @@ pb::Perimeter Perimeter::Answer(size_t limit) const {
     *crossing->mutable_edge() = *crossing_[i].second;
   }
   answer.set_unproven_count(unproven_.size());
-  for (size_t i = 0; i < std::min(limit, unproven_.size()); ++i)
-    *answer.add_unproven() = Describe(unproven_[i]);
+  answer.set_blocked_count(std::ranges::count(unproven_, true, &Doubt::blocked));
+  for (const Doubt& doubt : std::span(unproven_).first(std::min(limit, unproven_.size()))) {
+    pb::Perimeter::Doubt& out = *answer.add_unproven();
+    out.set_direction(doubt.inward ? "in" : "out");
+    out.set_client(doubt.traffic == nullptr ? doubt.client : query::ClientOf(*doubt.traffic));
+    out.set_server(doubt.server);
+    out.set_cause(std::string(doubt.cause));
+    out.set_blocked(doubt.blocked);
+    out.set_reviewed(doubt.reviewed);
+    if (doubt.traffic == nullptr) continue;
+    out.set_caller(doubt.traffic->from().empty() ? doubt.traffic->owner() : doubt.traffic->from());
+    out.set_connections_per_s(doubt.traffic->connections_per_s());
+    out.set_requests_per_s(doubt.traffic->requests_per_s());
+  }
   return answer;
 }
 
@@ -212,26 +295,46 @@ void Perimeter::RequireCatalog() const {
         "rules need the address and port of \"{}\", which the map's catalog lacks; pass --catalog FILE",
         graph_.name(id));
   };
-  for (const auto& [id, clients] : ingress_) {
+  for (const auto& [id, member] : members_) {
     require(id);
-    std::ranges::for_each(clients.services, require);
+    std::ranges::for_each(member.clients.services, require);
   }
-  if (request_.egress) std::ranges::for_each(callees_, require);
+  if (request_.egress) std::ranges::for_each(servers_.services, require);
 }
 
-std::vector<std::string> Perimeter::Preamble() const {
-  std::vector<std::string> lines = {fmt::format("A perimeter around {}, from map version {}.",
-                                                query::Count(ingress_.size(), "service"), summary_.version()),
-                                    "It limits new TCP connections only."};
-  lines.insert(lines.end(), summary_.unknowns().notes().begin(), summary_.unknowns().notes().end());
-  for (const Doubt& unproven : unproven_) {
-    if (!unproven.inward && !request_.egress) continue;
-    const pb::Perimeter::Doubt doubt = Describe(unproven);
-    lines.push_back(query::Printable(fmt::format("{} without proof ({}): {} -> {}",
-                                                 doubt.blocked() ? "BLOCKED" : "Allowed", doubt.cause(),
-                                                 doubt.client(), doubt.server())));
+std::string Perimeter::Preamble(const std::vector<std::string>& limits) const {
+  std::string text;
+  const auto add = [&](const std::string& line) { text += fmt::format("# {}\n", query::Printable(line)); };
+  add(fmt::format("A perimeter around {}, from map version {}.", query::Count(members_.size(), "service"),
+                  summary_.version()));
+  std::ranges::for_each(summary_.warnings(), add);
+  std::ranges::for_each(limits, add);
+  std::ranges::for_each(summary_.unknowns().notes(), add);
+  for (const Doubt& doubt : unproven_) {
+    if (!doubt.inward && !request_.egress) continue;
+    add(fmt::format("{} without proof ({}): {} -> {}",
+                    doubt.blocked    ? "BLOCKED"
+                    : doubt.reviewed ? "Reviewed"
+                                     : "Allowed",
+                    doubt.cause, doubt.client, doubt.server));
   }
-  return lines;
+  return text;
+}
+
+std::string Perimeter::ToReview() const {
+  std::map<std::string, std::string> comments;  // by line
+  for (const std::string& line : reviewed_lines_) comments[line] = "# reviewed\n";
+  for (const Doubt& doubt : unproven_) {
+    if (!doubt.passage.complete() || doubt.reviewed || (!doubt.inward && !request_.egress)) continue;
+    comments[ToLine(graph_, doubt.passage)] +=
+        fmt::format("# {}: {}\n", doubt.cause, query::Printable(doubt.client));
+  }
+  std::string text = fmt::format(
+      "# Traffic that no edge of map version {} proves. Delete the lines that should be cut, add clients\n"
+      "# that call rarely, and pass this file to `ripplemap perimeter --strict --allow`.\n",
+      summary_.version());
+  for (const auto& [line, comment] : comments) text += fmt::format("\n{}{}\n", comment, line);
+  return text;
 }
 
 }  // namespace ripplemap::perimeter

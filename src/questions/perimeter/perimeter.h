@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "proto/answers.pb.h"
+#include "questions/perimeter/passage.h"
 #include "questions/query/graph.h"
 #include "questions/query/unknowns.h"
 
@@ -14,25 +15,38 @@ namespace ripplemap::perimeter {
 
 struct Request {
   std::vector<std::string> services;
-  std::vector<std::string> labels;  // each "key=value"; a service with any of them is inside
-  std::vector<std::string> around;  // services whose whole communities are inside
-  bool strict = false;              // cut TCP traffic that no edge proves
-  bool egress = false;              // also limit what the services inside may call
+  std::vector<std::string> labels;    // each "key=value"; a service with any of them is inside
+  std::vector<std::string> around;    // services whose whole communities are inside
+  bool strict = false;                // cut traffic that is neither proved nor reviewed
+  bool egress = false;                // also limit what the services inside may call
+  std::vector<std::string> reviewed;  // the lines of a reviewed list, which are allowed in any case
 
   bool empty() const { return services.empty() && labels.empty() && around.empty(); }
 };
 
-// Who may connect to one service, besides the services inside.
+// Who may call one service.
 struct Clients {
   std::set<ServiceId> services;
-  std::set<Address> addresses;
-  std::set<HostId> hosts;  // those that have some of `addresses`, for rules that name services
+  std::set<HostId> hosts;
+  std::set<ServiceId> candidates;  // the services that may be behind the calls of `hosts`
+  AddressSet outsiders;
 };
 
-// Immutable. The graph must outlive it. Rules limit only new TCP connections.
+// What may be called.
+struct Servers {
+  std::set<ServiceId> services;
+  std::set<Destination> others;
+};
+
+struct Member {
+  Clients clients;
+  Servers servers;
+};
+
+// Immutable. The graph must outlive it. It admits only clients that completed a call, or were reviewed.
 class Perimeter {
  public:
-  // Throws UnknownName, or Error if the request names nothing.
+  // Throws UnknownName, or Error if the request names nothing or has a bad reviewed line.
   Perimeter(const query::Graph& graph, Request request);
 
   const query::Graph& graph() const { return graph_; }
@@ -40,53 +54,60 @@ class Perimeter {
   // With at most `limit` crossing edges and as many unproven channels.
   pb::Perimeter Answer(size_t limit = query::kNoLimit) const;
   bool IsInside(ServiceId id) const { return inside_[id]; }
+  bool HostsAMember(HostId id) const { return id != kNoHost && hosts_a_member_[id]; }
 
-  // For each service inside.
-  const std::map<ServiceId, Clients>& ingress() const { return ingress_; }
-  // What the services inside may call outside: services, and servers that the catalog lacks.
-  const std::set<ServiceId>& callees() const { return callees_; }
-  const std::set<std::pair<Address, uint16_t>>& other_servers() const { return other_servers_; }
+  const std::map<ServiceId, Member>& members() const { return members_; }
+  // What any program on a member's host may call.
+  const Servers& servers() const { return servers_; }
 
   // Throws Error if the catalog lacks a service that the rules must name.
   void RequireCatalog() const;
 
-  // Lines for the head of a rule file: its origin, all unproven traffic, and what the map doesn't know.
-  std::vector<std::string> Preamble() const;
+  // The comment at the head of a rule file: its origin, `limits`, what the map doesn't know, and all
+  // unproven traffic.
+  std::string Preamble(const std::vector<std::string>& limits) const;
+
+  // All unproven traffic that the rules touch, as a list to review.
+  std::string ToReview() const;
 
  private:
-  // Traffic that crosses without proof. It has one of the three entries.
+  // Traffic that crosses without proof, or that may cross unseen.
   struct Doubt {
-    const pb::Unresolved* ripple = nullptr;
+    Passage passage;
+    std::string client;
+    std::string server;
+    std::string_view cause;
     const pb::Unexplained* traffic = nullptr;
-    const std::string* unheard_host = nullptr;  // which may call anything
-    bool from_strangers = false;                // or, instead, be called from outside the catalog
     bool inward = false;
-    bool udp = false;
     bool blocked = false;
+    bool reviewed = false;
   };
 
-  static pb::Perimeter::Doubt Describe(const Doubt& doubt);
-  void AddEdges(ServiceId id);
-  void Admit(HostId host, Clients& clients) const;
-  void AddUnresolved(const pb::Unresolved& ripple);
+  void AddMember(ServiceId id);
   void AddUnexplained(const query::Channel& channel);
-  void AddUnheard(const std::string& host_name);
+  void AddUnresolved(const pb::Unresolved& ripple);
+  void AddUnheard();
   void AddNeighbours();
-  // Returns whether the rules should allow it.
-  bool AddDoubt(Doubt doubt);
+  void AddWarnings();
+  // Lists the doubt, and opens its passage unless the request is strict about it.
+  void Settle(Doubt doubt, std::span<const ServiceId> candidates = {});
+  void Open(const Passage& passage, std::span<const ServiceId> candidates = {});
+  bool IsReviewed(const Passage& passage) const;
 
   const query::Graph& graph_;
   const Request request_;
   query::ServiceSet inside_;
-  std::vector<bool> hosts_a_member_;  // by host
-  std::map<ServiceId, Clients> ingress_;
-  std::set<ServiceId> callees_;
-  std::set<std::pair<Address, uint16_t>> other_servers_;
+  std::vector<bool> hosts_a_member_;     // by host
+  std::vector<Address> host_addresses_;  // sorted; filled only if a prefix needs it
+  std::set<std::string> reviewed_lines_;
+  std::map<ServiceId, AddressSet> reviewed_addresses_;
+  std::map<ServiceId, Member> members_;
+  Servers servers_;
   std::vector<std::pair<const char*, const pb::Edge*>> crossing_;  // each with its direction
   std::vector<Doubt> unproven_;
   pb::Perimeter summary_;  // the answer, less those two lists
 };
 
-std::set<Address> AddressesOf(const Catalog& catalog, std::span<const HostId> hosts);
+std::vector<Address> AddressesOf(const Catalog& catalog, HostId host);
 
 }  // namespace ripplemap::perimeter

@@ -1,10 +1,13 @@
 #include "questions/perimeter/perimeter.h"
 
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 #include <yaml-cpp/yaml.h>
 
 #include "plumbing/base/error.h"
 #include "questions/perimeter/firewall.h"
+#include "questions/perimeter/in_force.h"
 #include "questions/perimeter/network_policy.h"
 #include "questions/perimeter/suggest.h"
 #include "questions/query/test_maps.h"
@@ -18,6 +21,19 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
+using Names = std::vector<std::string>;
+
+Names Pods(const YAML::Node& peer) {
+  return peer["podSelector"]["matchExpressions"][0]["values"].as<Names>();
+}
+
+pb::Unexplained& AddOutsider(pb::Map& map, const std::string& address) {
+  pb::Unexplained& traffic = *map.add_unexplained();
+  traffic.set_client_address(address);
+  traffic.set_to("ledger");
+  return traffic;
+}
+
 class PerimeterTest : public testing::Test {
  protected:
   bool Blocks(const Request& request, const char* client, const char* server, uint16_t port) const {
@@ -26,7 +42,7 @@ class PerimeterTest : public testing::Test {
     return Firewall(perimeter).DryRun(traffic).blocked_connections() == 1;
   }
 
-  const query::Graph graph_ = GraphOf(ShopMap());
+  query::Graph graph_ = GraphOf(ShopMap());
 };
 
 TEST_F(PerimeterTest, ListsTheCallsThatCrossALabel) {
@@ -60,7 +76,6 @@ TEST_F(PerimeterTest, StrictNamesAllThatItCuts) {
     EXPECT_THAT(rules, HasSubstr("# BLOCKED without proof (unresolved): auth -> ledger"));
     EXPECT_THAT(rules, HasSubstr("# BLOCKED without proof (unexplained): cron1 -> ledger"));
     EXPECT_THAT(rules, HasSubstr("# BLOCKED without proof (pooled): 192.0.2.9 -> ledger"));
-    EXPECT_THAT(rules, HasSubstr("# Allowed without proof (udp): edge1"));
   }
 }
 
@@ -71,43 +86,145 @@ TEST_F(PerimeterTest, EgressSparesHostsThatAreSharedWithTheOutside) {
   EXPECT_FALSE(Blocks(request, "10.0.1.2", "10.0.0.1", 80));
 }
 
-TEST_F(PerimeterTest, PoliciesLeaveOtherPortsOpen) {
-  const Perimeter perimeter(graph_, {.services = {"ledger"}});
-  const YAML::Node ingress = YAML::Load(ToNetworkPolicies(perimeter, "p", "app"))["spec"]["ingress"];
-  EXPECT_THAT(
-      ingress[0]["from"][0]["podSelector"]["matchExpressions"][0]["values"].as<std::vector<std::string>>(),
-      ElementsAre("auth", "ledger", "orders"));
-  EXPECT_EQ(ingress[0]["from"][1]["ipBlock"]["cidr"].Scalar(), "10.0.0.3/32");
-  EXPECT_EQ(ingress[0]["ports"][0]["port"].Scalar(), "5432");
-  EXPECT_FALSE(ingress[1]["from"]);
-  EXPECT_EQ(ingress[1]["ports"][2]["endPort"].Scalar(), "5431");
-  EXPECT_EQ(ingress[1]["ports"][3]["port"].Scalar(), "5433");
+TEST_F(PerimeterTest, StrictAdmitsWhatWasReviewed) {
+  Request request = {.services = {"ledger"}, .strict = true};
+  const std::string list = Perimeter(graph_, request).ToReview();
+  request.reviewed = absl::StrSplit(list, '\n');
+  EXPECT_EQ(Perimeter(graph_, request).Answer().blocked_count(), 0u);
+  ASSERT_EQ(std::erase(request.reviewed, "host cron1 -> ledger"), 1u);
+  request.reviewed.emplace_back("address 198.51.100.0/24 -> ledger");
+  EXPECT_TRUE(Blocks(request, "10.0.0.3", "10.0.1.1", 5432));
+  for (const char* client : {"192.0.2.9", "10.0.0.4", "198.51.100.7"})
+    EXPECT_FALSE(Blocks(request, client, "10.0.1.1", 5432)) << client;
+  request.reviewed = {"", "service ordres -> ledger"};
+  EXPECT_THAT([&] { Perimeter(graph_, request); }, ThrowsMessage<Error>(HasSubstr("line 2: ")));
 }
 
-TEST(Rules, AHostThatSentNoRecordsIsAdmittedOrNamed) {
+TEST_F(PerimeterTest, ASeenCallerIsAdmittedOnAllItsHostsAndNamed) {
   pb::Map map = ShopMap();
-  map.add_unheard_hosts("edge1");
-  const query::Graph graph = GraphOf(map);
-  const traffic::Traffic call = {{{{*Address::Parse("10.0.0.1"), *Address::Parse("10.0.1.1"), 5432}, 1}}};
-  for (const bool strict : {false, true}) {
-    const Perimeter perimeter(graph, {.services = {"ledger"}, .strict = strict});
-    const Firewall firewall(perimeter);
-    EXPECT_EQ(firewall.DryRun(call).blocked_connections() == 1, strict);
-    EXPECT_THAT(firewall.ToNftables("p"),
-                HasSubstr(fmt::format("{} without proof (unheard): edge1", strict ? "BLOCKED" : "Allowed")));
+  query::AddSeen(map, "orders", "web").set_host("app2");
+  graph_ = GraphOf(map);
+  EXPECT_FALSE(Blocks({.services = {"web"}}, "10.0.0.2", "10.0.0.1", 80));
+  const std::string policy = ToNetworkPolicies(Perimeter(graph_, {.services = {"web"}}), "p", "app");
+  EXPECT_THAT(policy, HasSubstr("# Allowed without proof (seen): orders on app2 -> web"));
+  const YAML::Node from = YAML::Load(policy)["spec"]["ingress"][0]["from"];
+  ASSERT_EQ(from.size(), 1u);
+  EXPECT_THAT(Pods(from[0]), ElementsAre("orders"));  // and not `reports`, its neighbour
+}
+
+TEST_F(PerimeterTest, NoPolicyOpensAnythingToEveryone) {
+  const Perimeter perimeter(graph_, {.services = {"web", "ledger", "orders"}, .egress = true});
+  const std::vector<YAML::Node> policies = YAML::LoadAll(ToNetworkPolicies(perimeter, "p", "app"));
+  ASSERT_EQ(policies.size(), 3u);
+  for (const YAML::Node& policy : policies) {
+    for (const auto& [list, peers] : {std::pair("ingress", "from"), std::pair("egress", "to")}) {
+      for (const YAML::Node& rule : policy["spec"][list])
+        EXPECT_TRUE(rule[peers].size() > 0 && rule["ports"].size() > 0);
+    }
   }
-  EXPECT_THAT(Perimeter(graph, {.services = {"web"}, .egress = true}).Preamble(),
-              testing::Contains("BLOCKED without proof (unheard): edge1 -> any other server"));
+  EXPECT_EQ(policies[0]["spec"]["ingress"].size(), 0u);
+  EXPECT_THAT(Pods(policies[2]["spec"]["ingress"][0]["from"][0]), ElementsAre("auth", "orders"));
 }
 
-TEST(Rules, TheUnknownClientsOfAnUnheardHostInsideAreNamedAsBlocked) {
+TEST(Rules, APolicyMustNotCutAServiceInTheSamePods) {
   pb::Map map = ShopMap();
-  map.add_unheard_hosts("edge1");
+  (*map.mutable_catalog()->mutable_services(4)->mutable_labels())["app"] = "auth";
   const query::Graph graph = GraphOf(map);
-  const auto warns =
-      testing::Contains("BLOCKED without proof (unheard): any client outside the catalog -> edge1");
-  EXPECT_THAT(Perimeter(graph, {.services = {"web"}}).Preamble(), warns);
-  EXPECT_THAT(Perimeter(graph, {.services = {"ledger"}}).Preamble(), testing::Not(warns));
+  EXPECT_THAT([&] { ToNetworkPolicies(Perimeter(graph, {.services = {"auth"}}), "p", "app"); },
+              ThrowsMessage<Error>(HasSubstr("put both inside")));
+}
+
+TEST_F(PerimeterTest, APrefixAdmitsOutsidersButNoHostOfTheCatalog) {
+  pb::Map map = ShopMap();
+  AddOutsider(map, "10.0.0.0/23");
+  AddOutsider(map, "::");
+  graph_ = GraphOf(map);
+  const Request request = {.services = {"ledger"}};
+  for (const char* client : {"10.0.0.0", "10.0.0.77", "10.0.1.255"})
+    EXPECT_FALSE(Blocks(request, client, "10.0.1.1", 5432));
+  for (const char* client : {"10.0.0.1", "10.0.2.0"}) EXPECT_TRUE(Blocks(request, client, "10.0.1.1", 5432));
+  const std::string head = Perimeter(graph_, request).Preamble({});
+  EXPECT_THAT(head, HasSubstr("WIDER THAN SEEN"));
+  EXPECT_THAT(head, HasSubstr("BLOCKED without proof (unlisted): :: -> ledger"));
+}
+
+TEST_F(PerimeterTest, GuardsEveryListenerAndWarnsOfAnUnlistedAddress) {
+  pb::Map map = ShopMap();
+  pb::Catalog::Service& ledger = *map.mutable_catalog()->mutable_services(2);
+  pb::Catalog::Listener& udp = *ledger.add_listeners();
+  udp.set_port(53);
+  udp.set_protocol(pb::Catalog::Listener::UDP);
+  pb::Catalog::Listener& floating = *ledger.add_listeners();
+  floating.set_port(5432);
+  floating.set_address("10.0.1.100");
+  floating.set_shared(true);
+  pb::Catalog::Service& worker = *map.mutable_catalog()->add_services();
+  worker.set_name("worker");
+  worker.add_hosts("cron1");
+  worker.mutable_program()->set_unit("worker.service");
+  pb::Unexplained& unlisted = *map.add_unexplained();
+  unlisted.set_host("app1");
+  unlisted.set_server_address("10.0.1.200");
+  unlisted.set_port(5432);
+  graph_ = GraphOf(map);
+  const Perimeter perimeter(graph_, {.services = {"ledger", "worker"}});
+  const std::string rules = Firewall(perimeter).ToNftables("p");
+  EXPECT_THAT(rules,
+              testing::AllOf(HasSubstr("10.0.1.100 . 5432 : jump"), HasSubstr("10.0.1.1 . 53 : jump"),
+                             HasSubstr("udp dport vmap"), HasSubstr("NOT GUARDED: 10.0.1.200 port 5432")));
+  EXPECT_TRUE(Blocks(perimeter.request(), "10.0.0.1", "10.0.1.100", 5432));
+  EXPECT_EQ(YAML::LoadAll(ToNetworkPolicies(perimeter, "p", "app")).size(), 1u);
+}
+
+TEST_F(PerimeterTest, AnUnheardHostIsNeverAdmittedButNamedIfItsCallsCouldBeMissing) {
+  pb::Map map = ShopMap();
+  map.set_format(2);
+  map.add_unheard_hosts("edge1");
+  graph_ = GraphOf(map);
+  EXPECT_THAT(Perimeter(graph_, {.services = {"ledger"}}).Preamble({}), testing::Not(HasSubstr("(unheard)")));
+  map.add_unheard_hosts("db1");
+  graph_ = GraphOf(map);
+  EXPECT_TRUE(Blocks({.services = {"ledger"}}, "10.0.0.1", "10.0.1.1", 5432));
+  EXPECT_THAT(Perimeter(graph_, {.services = {"ledger"}, .egress = true}).Preamble({}),
+              testing::AllOf(HasSubstr("BLOCKED without proof (unheard): edge1 -> any service inside"),
+                             HasSubstr("(unheard): any client outside the catalog -> db1"),
+                             HasSubstr("(unheard): db1 -> any other server")));
+}
+
+TEST_F(PerimeterTest, AComparisonNamesEachClientThatComesOrGoes) {
+  const Perimeter before(graph_, {.services = {"ledger"}});
+  pb::Map map = ShopMap();
+  map.mutable_unexplained()->DeleteSubrange(0, 1);
+  AddOutsider(map, "203.0.113.5");
+  const query::Graph graph = GraphOf(map);
+  const auto changes = [](const Perimeter& after, const std::string& in_force) {
+    const pb::Perimeter::Comparison comparison = CompareRules(after, in_force, "p", "app");
+    Names lines;
+    for (const auto& c : comparison.changes())
+      lines.push_back(fmt::format("{} {} {}", c.change(), c.service(), c.peer()));
+    return lines;
+  };
+  for (const std::string& rules : {Firewall(before).ToNftables("p"), ToNetworkPolicies(before, "p", "app")}) {
+    EXPECT_THAT(changes(before, rules), testing::IsEmpty());
+    EXPECT_THAT(changes(Perimeter(graph, before.request()), rules),
+                ElementsAre("added ledger 203.0.113.5", "dropped ledger 10.0.0.3 (cron1)"));
+    EXPECT_THAT(changes(before, absl::StrReplaceAll(rules, {{"192.0.2.9", "192.0.2.10"}})),
+                testing::Contains("added ledger 192.0.2.9"));
+    EXPECT_THAT(changes(Perimeter(graph_, {.services = {"web"}}), rules),
+                testing::Contains("added ledger everyone else"));
+    EXPECT_THROW(CompareRules(before, rules, "other", "app"), Error);
+  }
+}
+
+TEST(AddressSet, CoversRangesThatSpanSeveralOfItsOwn) {
+  AddressSet set;
+  for (const char* text : {"10.0.0.5", "10.0.0.0/25", "10.0.0.128-10.0.0.255", "::/0"})
+    set.Add(*AddressRange::Parse(text));
+  EXPECT_EQ(set.Ranges().size(), 3u);
+  EXPECT_EQ(set.Ranges()[1].ToString(), "10.0.0.128/25");
+  EXPECT_TRUE(set.Covers(*AddressRange::Parse("10.0.0.0/24")));
+  EXPECT_FALSE(set.Covers(*AddressRange::Parse("10.0.0.0/23")));
+  EXPECT_FALSE(AddressRange::Parse("10.0.0.0/33"));
 }
 
 TEST(Rules, ADryRunCountsACallOnceWhicheverEndsRecordedIt) {

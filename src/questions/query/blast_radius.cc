@@ -160,6 +160,8 @@ class Spread {
     for (const Channel* channel : graph_.UnexplainedInto(to))
       std::ranges::for_each(channel->clients, suspect);
     std::ranges::for_each(ripples_[to], suspect);
+    if (!onward.ends_at_next) return;
+    for (const Channel* channel : graph_.MaybeInto(to)) std::ranges::for_each(channel->clients, suspect);
   }
 
   void Take(const Step& step, ServiceId to, Route route) {

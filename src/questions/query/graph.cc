@@ -14,6 +14,13 @@ Kind KindOf(const pb::Edge& edge) {
   return edge.kind() == "reaches" ? Kind::kReaches : Kind::kPrecedes;
 }
 
+// In 10/8, 172.16/12, 192.168/16, 100.64/10 or fc00::/7.
+bool IsPrivate(const Address& address) {
+  if (!address.IsV4()) return address.bytes[0] >> 1 == 0x7e;
+  const uint32_t bits = address.ToV4();
+  return bits >> 24 == 0x0a || bits >> 20 == 0xac1 || bits >> 16 == 0xc0a8 || bits >> 22 == 0x191;
+}
+
 }  // namespace
 
 Graph::Graph(std::shared_ptr<const pb::Map> map) : map_(std::move(map)), catalog_(map_->catalog()) {
@@ -78,7 +85,12 @@ void Graph::IndexUnexplained() {
   unexplained_.reserve(channels.size());
   for (const auto& [rank, position] : ranked) {
     const Channel& channel = unexplained_.emplace_back(std::move(channels[position]));
-    if (channel.to != kNoService) nodes_[channel.to].unexplained.push_back(&channel);
+    if (channel.to != kNoService) {
+      nodes_[channel.to].unexplained.push_back(&channel);
+    } else if (const auto server = Address::Parse(channel.traffic->server_address());
+               server && IsPrivate(*server) && catalog_.FindHost(*server) == kNoHost) {
+      unlisted_by_port_[channel.traffic->port()].push_back(&channel);
+    }
   }
 }
 
@@ -122,6 +134,16 @@ ServiceId Graph::Intern(const std::string& name) {
 const pb::ClusterStatus::MapSummary& Graph::summary() const {
   std::call_once(summary_->computed, [this] { summary_->value = SummarizeMap(*map_); });
   return summary_->value;
+}
+
+std::vector<const Channel*> Graph::MaybeInto(ServiceId id) const {
+  std::vector<const Channel*> channels;
+  if (unlisted_by_port_.empty() || id >= catalog_.service_count()) return channels;
+  for (const uint16_t port : catalog_.PortsOf(id)) {
+    const auto found = unlisted_by_port_.find(port);
+    if (found != unlisted_by_port_.end()) std::ranges::copy(found->second, std::back_inserter(channels));
+  }
+  return channels;
 }
 
 std::span<const HostId> Graph::HostsOf(ServiceId id) const {

@@ -84,6 +84,9 @@ class Graph {
   // The busiest first.
   std::span<const Channel> unexplained() const { return unexplained_; }
   std::span<const Channel* const> UnexplainedInto(ServiceId id) const { return nodes_[id].unexplained; }
+  // Traffic to one of the service's ports, at a private address that the catalog lacks. It may be a floating
+  // one.
+  std::vector<const Channel*> MaybeInto(ServiceId id) const;
 
   // Returns kNoService if there is none.
   ServiceId Find(const std::string& name) const;
@@ -118,6 +121,7 @@ class Graph {
     pb::ClusterStatus::MapSummary value;
   };
   std::unique_ptr<Summary> summary_ = std::make_unique<Summary>();
+  absl::flat_hash_map<uint32_t, std::vector<const Channel*>> unlisted_by_port_;
   std::vector<bool> unheard_;  // by host
   absl::flat_hash_map<std::string, ServiceId> by_name_;
 };

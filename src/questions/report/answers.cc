@@ -117,6 +117,15 @@ std::vector<std::string> Summary(const pb::Coverage& answer) {
   return lines;
 }
 
+void AddComparison(const pb::Perimeter::Comparison& comparison, Report& report) {
+  report.summary.push_back(fmt::format("Against the rules in force, the new ones add {} and drop {}.",
+                                       comparison.added(), comparison.dropped()));
+  Table table = {"Changes", {"change", "direction", "service", "peer"}};
+  for (const auto& c : comparison.changes())
+    table.rows.push_back({c.change(), c.direction(), c.service(), c.peer()});
+  report.tables.push_back(std::move(table));
+}
+
 void AddDryRun(const pb::Perimeter::DryRun& run, Report& report) {
   report.summary.push_back(fmt::format("Dry run: of {}, the rules would have checked {} and blocked {}.",
                                        Count(run.connections(), "recorded connection"),
@@ -231,12 +240,17 @@ Report Describe(const pb::Perimeter& answer) {
     crossing.rows.push_back({entry.direction(), edge.from(), edge.to(), Positive(edge.calls_per_request()),
                              Flag(edge.stale()), edge.experiment()});
   }
-  Table unproven = {"Unproven", {"direction", "from", "to", "cause", "connections_per_s", "rules"}};
+  Table unproven = {
+      "Unproven",
+      {"direction", "from", "caller", "to", "cause", "requests_per_s", "connections_per_s", "rules"}};
   for (const auto& d : answer.unproven()) {
-    unproven.rows.push_back({d.direction(), d.client(), d.server(), d.cause(),
-                             Positive(d.connections_per_s()), d.blocked() ? "BLOCK" : "allow"});
+    unproven.rows.push_back({d.direction(), d.client(), d.caller(), d.server(), d.cause(),
+                             Positive(d.requests_per_s()), Positive(d.connections_per_s()),
+                             d.blocked() ? "BLOCK" : "allow"});
   }
   report.tables = {std::move(crossing), std::move(unproven)};
+  report.summary.insert(report.summary.end(), answer.warnings().begin(), answer.warnings().end());
+  if (answer.has_comparison()) AddComparison(answer.comparison(), report);
   if (answer.has_dry_run()) AddDryRun(answer.dry_run(), report);
   return report;
 }

@@ -7,40 +7,63 @@
 namespace ripplemap::traffic {
 namespace {
 
-void AddReporter(const auto& ends, Direction direction, const std::string& host, Traffic& traffic) {
-  const Address& own = direction == Direction::kOutbound ? ends.client : ends.server;
-  if (!own.IsLoopback()) traffic.reporters.try_emplace(own, host);
+// Notes that `host` took part in the channel, and returns its count.
+uint64_t& Note(const Channel& channel, bool outbound, const std::string& host, Traffic& traffic) {
+  auto& counts = outbound ? traffic.outbound : traffic.connections;
+  const Address& own = outbound ? channel.client : channel.server;
+  if (!own.IsLoopback()) traffic.reporters[own].insert(host);
+  if (!outbound) traffic.hosts[host].served.insert(channel.destination());
+  return counts[channel];
 }
 
-std::map<Channel, uint64_t>& CountsOf(Direction direction, Traffic& traffic) {
-  return direction == Direction::kOutbound ? traffic.outbound : traffic.connections;
-}
-
-void AddBatch(const Batch& batch, Traffic& traffic) {
-  const std::string& host = batch.header.piece.host;
-  for (const FlowRecord& flow : batch.flows) {
-    if (flow.kind != StartKind::kConnection) continue;
-    AddReporter(flow.ends, flow.direction, host, traffic);
-    ++CountsOf(flow.direction, traffic)[{flow.ends.client, flow.ends.server, flow.ends.server_port}];
-  }
-  for (const CensusRecord& census : batch.census) {
-    if (census.udp) continue;
-    AddReporter(census, census.direction, host, traffic);
-    const Channel channel = {census.client, census.server, census.server_port, /*pooled=*/true};
-    uint64_t& most = CountsOf(census.direction, traffic)[channel];
-    most = std::max<uint64_t>(most, census.count);
+// Messages tell of a connection that is too old for the period and too young for the census.
+void AddMessages(const Batch& batch, Traffic& traffic) {
+  const std::string& name = batch.header.piece.host;
+  for (const ChannelRecord& record : batch.channels) {
+    Channel channel = {
+        .client = record.client, .server = record.server, .port = record.server_port, .udp = record.udp};
+    channel.pooled =
+        !record.udp && !(record.inbound ? traffic.connections : traffic.outbound).contains(channel);
+    uint64_t& count = Note(channel, !record.inbound, name, traffic);
+    count = std::max<uint64_t>(count, 1);
+    if (!record.inbound && record.owner != 0)
+      traffic.hosts[name].callers.insert(batch.owners.at(record.owner - 1));
   }
 }
 
 }  // namespace
 
+void AddBatch(const std::string& site, const Batch& batch, Traffic& traffic) {
+  const std::string& name = batch.header.piece.host;
+  Host& host = traffic.hosts[name];
+  host.site = site;
+  host.owners.insert(batch.owners.begin(), batch.owners.end());
+  for (const FlowRecord& flow : batch.flows) {
+    if (flow.kind != StartKind::kConnection || flow.refused) continue;
+    ++Note({flow.ends.client, flow.ends.server, flow.ends.server_port},
+           flow.direction == Direction::kOutbound, name, traffic);
+  }
+  for (const CensusRecord& census : batch.census) {
+    const Channel channel = {.client = census.client,
+                             .server = census.server,
+                             .port = census.server_port,
+                             .pooled = !census.udp,
+                             .udp = census.udp};
+    uint64_t& most = Note(channel, census.direction == Direction::kOutbound, name, traffic);
+    most = std::max<uint64_t>(most, census.count);
+  }
+  AddMessages(batch, traffic);
+}
+
 Traffic ReadCollectors(const std::map<std::string, CollectorSet>& sites, Micros from, Micros until) {
   Traffic traffic;
-  const FlowQueryReport report = QueryFlows(sites, {.from = from, .until = until},
-                                            [&](const Batch& batch, bool) { AddBatch(batch, traffic); });
-  if (report.incomplete_pieces > 0) {
-    traffic.gaps.push_back(fmt::format("{} of the {} spans that hosts recorded may lack some flows.",
-                                       report.incomplete_pieces, report.pieces));
+  for (const auto& site : sites) {
+    const FlowQueryReport report =
+        QueryFlows({site}, {.from = from, .until = until},
+                   [&](const Batch& batch, bool) { AddBatch(site.first, batch, traffic); });
+    if (report.incomplete_pieces == 0) continue;
+    traffic.gaps.push_back(fmt::format("{} of the {} spans that hosts recorded in {} may lack some flows.",
+                                       report.incomplete_pieces, report.pieces, site.first));
   }
   return traffic;
 }

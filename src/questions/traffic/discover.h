@@ -5,7 +5,8 @@
 
 namespace ripplemap::traffic {
 
-// `known`, plus a host for each new server address and a service for each new listening port.
+// `known`, plus the hosts and services that it lacks. A service is named by its container, unit or command,
+// or else by its port.
 pb::Catalog DiscoverCatalog(const Traffic& traffic, const pb::Catalog& known);
 
 }  // namespace ripplemap::traffic

@@ -2,7 +2,10 @@
 
 #include <sstream>
 
+#include "formats/catalog_file/catalog_file.h"
 #include "plumbing/base/error.h"
+#include "questions/query/saved_maps.h"
+#include "questions/traffic/catalog_history.h"
 #include "questions/traffic/discover.h"
 #include "questions/traffic/sources.h"
 #include "roles/collector/testing/site_fixture.h"
@@ -10,9 +13,18 @@
 namespace ripplemap::traffic {
 namespace {
 
-Traffic Read(const std::string& text) {
+using testing::ElementsAre;
+
+Address At(const char* text) { return *Address::Parse(text); }
+
+Traffic Read(const std::string& text, const pb::Catalog& catalog = {}) {
   std::istringstream lines(text);
-  return ReadFlowLines(lines, "flows");
+  return ReadFlowLines(lines, "flows", Catalog(catalog));
+}
+
+pb::Catalog OneServer(const char* host) {
+  return ParseCatalog(fmt::format("host,address,service,port\n{},10.0.0.2,back,50051\n", host),
+                      CatalogFormat::kCsv);
 }
 
 // A connection in both directions, one in its reply's direction only, and a datagram.
@@ -26,6 +38,50 @@ constexpr char kFlows[] = R"(
 TEST(FlowLines, AreOrientedAndCountedOnce) {
   const Channel channel = {*Address::Parse("10.0.0.1"), *Address::Parse("10.0.0.2"), 50051};
   EXPECT_THAT(Read(kFlows).connections, testing::ElementsAre(testing::Pair(channel, 2)));
+}
+
+TEST(FlowLines, OnlyTheCatalogOrTheHandshakeTellsALoneConnectionsServer) {
+  const std::string reply =
+      R"({"src": "10.0.0.2", "dst": "10.0.0.1", "src_port": 50051, "dst_port": 900, "protocol": 6,)"
+      R"( "tcp_flags": 18, "start": "2027-01-01T00:00:00.002Z"})"
+      "\n";
+  const std::string request =
+      R"({"src": "10.0.0.1", "dst": "10.0.0.2", "src_port": 900, "dst_port": 50051, "protocol": 6,)"
+      R"( "tcp_flags": 18, "start": "2027-01-01T00:00:00.001Z"})";
+  const auto oriented = ElementsAre(testing::Key(Channel{At("10.0.0.1"), At("10.0.0.2"), 50051}));
+  EXPECT_THAT(Read(reply).connections, testing::IsEmpty());
+  EXPECT_THAT(Read(reply).gaps, testing::SizeIs(1));
+  EXPECT_THAT(Read(reply, OneServer("db")).connections, oriented);
+  EXPECT_THAT(Read(reply + request).connections, oriented);
+}
+
+TEST(FlowLines, FollowNatAndSkipRefusals) {
+  const Traffic traffic = Read(R"(
+{"src": "10.0.0.1", "dst": "192.0.2.1", "src_port": 1, "dst_port": 80, "protocol": 6, "post_nat_dst": "10.0.0.2", "post_nat_dst_port": 50051}
+{"src": "10.0.0.9", "dst": "10.0.0.2", "src_port": 1, "dst_port": 50051, "protocol": 6, "tcp_flags": 2}
+{"src": "10.0.0.2", "dst": "10.0.0.8", "src_port": 50051, "dst_port": 1, "protocol": 6, "tcp_flags": 20}
+)",
+                               OneServer("db"));
+  EXPECT_THAT(traffic.connections, ElementsAre(testing::Key(Channel{At("10.0.0.1"), At("10.0.0.2"), 50051})));
+}
+
+TEST(CatalogHistory, GivesEachTimeItsOwnCatalogOrNone) {
+  std::vector<pb::Map> maps;
+  for (const auto& [version, host] :
+       {std::pair(1, "first"), std::pair(2, "second"), std::pair(4, "fourth")}) {
+    pb::Map& map = maps.emplace_back();
+    map.set_version(version);
+    map.mutable_published()->set_seconds(100 * version + 10);
+    *map.mutable_catalog() = OneServer(host);
+    map.mutable_catalog()->set_version(version);
+    if (version > 1) map.mutable_catalog()->mutable_applied()->set_seconds(int64_t{100} * version);
+  }
+  query::SavedMaps control(maps, {});
+  const CatalogHistory history(control, 0);
+  EXPECT_EQ(history.At(199 * kSecond)->host(0).name(), "first");
+  EXPECT_EQ(history.At(200 * kSecond)->host(0).name(), "second");
+  EXPECT_EQ(history.At(399 * kSecond), nullptr);
+  EXPECT_EQ(history.At(400 * kSecond)->host(0).name(), "fourth");
 }
 
 TEST(FlowLines, ErrorsNameTheLineAndField) {
@@ -50,14 +106,63 @@ TEST_F(Collected, CallsToAServerThatSendsNoRecordsAreKept) {
 }
 
 TEST(Discover, AddsOnlyWhatTheCatalogLacks) {
-  Traffic traffic = Read(kFlows);
-  traffic.reporters[*Address::Parse("10.0.0.2")] = "app1";
-  traffic.connections[{*Address::Parse("10.0.0.2"), *Address::Parse("192.0.2.1"), 443}] = 9;
-  const pb::Catalog draft = DiscoverCatalog(traffic, {});
+  const pb::Catalog draft = DiscoverCatalog(Read(kFlows), {});
   ASSERT_EQ(draft.services_size(), 1);
   EXPECT_EQ(draft.services(0).name(), "port-50051");
-  EXPECT_THAT(draft.services(0).hosts(), testing::ElementsAre("app1"));
-  EXPECT_EQ(DiscoverCatalog(traffic, draft).DebugString(), draft.DebugString());
+  EXPECT_THAT(draft.services(0).hosts(), ElementsAre("10.0.0.2"));
+  EXPECT_EQ(DiscoverCatalog(Read(kFlows), draft).DebugString(), draft.DebugString());
+}
+
+// Every owner takes a request on each of its listeners, or else makes a call.
+Batch BatchOf(const std::string& host, const Address& own, const std::vector<OwnerRecord>& owners) {
+  Batch batch = {.header = {.piece = {.host = host}}, .owners = owners};
+  for (uint32_t i = 0; i < owners.size(); ++i) {
+    if (owners[i].listeners.empty())
+      batch.channels.push_back(
+          {.client = own, .server = At("192.0.2.1"), .server_port = 443, .owner = i + 1});
+    for (const ListenerRecord& listener : owners[i].listeners) {
+      batch.channels.push_back({.client = At("10.9.9.9"),
+                                .server = listener.address == Address() ? own : listener.address,
+                                .server_port = listener.port,
+                                .inbound = true,
+                                .udp = listener.udp,
+                                .owner = i + 1});
+    }
+  }
+  return batch;
+}
+
+TEST(Discover, NamesServicesByContainerUnitOrCommand) {
+  const OwnerRecord dns = {.command = "dnsmasq", .listeners = {{.port = 53, .udp = true}}};
+  const OwnerRecord cart = {.container = "cart", .command = "node", .listeners = {{At("172.17.0.2"), 80}}};
+  Batch first = BatchOf("a", At("10.0.0.1"),
+                        {dns,
+                         cart,
+                         {.unit = "postgresql.service", .command = "postgres", .listeners = {{.port = 5432}}},
+                         {.unit = "postgresql.service", .command = "postgres"},
+                         {.unit = "mailer.service", .command = "python3"},
+                         {.command = "python3", .listeners = {{.port = 8000}}},
+                         {.command = "nginx", .listeners = {{.port = 80}, {.port = 443}}}});
+  first.owners.push_back({.command = "sshd", .listeners = {{.port = 22}}});
+  first.flows.push_back({.ends = {At("10.9.9.9"), At("10.0.0.1"), 40000, 2181},
+                         .direction = Direction::kInbound,
+                         .refused = true});
+  Traffic traffic;
+  AddBatch("east", first, traffic);
+  AddBatch("west", BatchOf("b", At("10.0.0.2"), {dns, cart}), traffic);
+
+  const Catalog draft(DiscoverCatalog(traffic, {}));
+  std::vector<std::string> services;
+  for (ServiceId id = 0; id < draft.service_count(); ++id) {
+    const auto& service = draft.service(id);
+    services.push_back(fmt::format("{} {} {}{}", service.name(), fmt::join(service.hosts(), "+"),
+                                   fmt::join(draft.PortsOf(id), "+"), service.program().unit()));
+  }
+  EXPECT_THAT(services, ElementsAre("cart a+b 80", "dnsmasq a+b 53", "mailer a mailer.service",
+                                    "nginx a 80+443", "port-8000 a 8000", "postgresql a 5432"));
+  EXPECT_EQ(draft.host(1).site(), "west");
+  EXPECT_THAT(draft.host(1).addresses(), ElementsAre("10.0.0.2"));
+  EXPECT_EQ(DiscoverCatalog(traffic, draft.data()).DebugString(), draft.data().DebugString());
 }
 
 }  // namespace

@@ -49,7 +49,7 @@ export function timingChart({ timing }: Test): Child {
   const y = verticalScale([...sham, ...marked]);
   const steps = (heights: number[]) =>
     line().curve(curveStepBefore)([0, ...heights, 0].map((v, i): Point => [x(edges[i] ?? edges[i - 1]), y(v)]));
-  return chart("When calls start (per request and ms)", "ms after the request arrived", x, y, [
+  return chart("What follows a trial (per trial and ms)", "ms after the trial: held if marked, let through if sham", x, y, [
     ["sham", steps(sham)],
     ["marked", steps(marked)],
   ]);

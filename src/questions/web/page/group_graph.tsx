@@ -2,6 +2,7 @@
 import { forceCollide, forceLink, forceManyBody, forceSimulation, forceX, forceY } from "d3-force";
 import { event, select } from "d3-selection";
 import { zoom, zoomTransform } from "d3-zoom";
+import { standingOf } from "./calls";
 import { h } from "./dom";
 import { clip, count, number } from "./format";
 import { relink } from "./links";
@@ -19,7 +20,7 @@ interface Bubble {
   x: number;
   y: number;
 }
-type Bond = { source: Bubble; target: Bubble; edges: number };
+type Bond = { source: Bubble; target: Bubble; link: Link };
 
 export const groupName = (group: Group) => group.name || "(none)";
 
@@ -72,7 +73,7 @@ export function groupGraph(groups: Group[], links: Link[], chosen?: Group): HTML
     return [group, { group, radius } as Bubble];
   }));
   const bonds = links
-    .map(({ from, to, edges }) => ({ source: bubbles.get(groups[from]), target: bubbles.get(groups[to]), edges }))
+    .map((link) => ({ source: bubbles.get(groups[link.from]), target: bubbles.get(groups[link.to]), link }))
     .filter((bond): bond is Bond => Boolean(bond.source && bond.target));
   const strongest = [...bubbles.values()].flatMap((bubble) => bonds.filter((bond) => bond.source === bubble).slice(0, LINKS_A_GROUP));
   layOut([...bubbles.values()], strongest);
@@ -81,9 +82,12 @@ export function groupGraph(groups: Group[], links: Link[], chosen?: Group): HTML
   const scene = (
     <g>
       {drawn.map((bond) => (
-        <g class="edge faint">
-          <title>{groupName(bond.source.group)} → {groupName(bond.target.group)}: {count(bond.edges, "call")}</title>
-          <path d={arc(bond)} stroke-width={0.6 + (3 * bond.edges) / (bonds[0].edges + 2)} marker-end="url(#arrow)" />
+        <g class={`edge faint ${standingOf(bond.link)}`}>
+          <title>
+            {groupName(bond.source.group)} → {groupName(bond.target.group)}: {count(bond.link.edges, "proved call")},
+            of which {number(bond.link.waits)} waited for, and {number(bond.link.seen)} more seen
+          </title>
+          <path d={arc(bond)} marker-end="url(#arrow)" />
         </g>
       ))}
       {[...bubbles.values()].map((bubble) => drawBubble(bubble, chosen))}

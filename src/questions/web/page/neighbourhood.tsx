@@ -1,10 +1,11 @@
 // One service between its callers and its callees.
 import { hierarchy, tree } from "d3-hierarchy";
 import { linkHorizontal } from "d3-shape";
+import { Call, callTitle } from "./calls";
 import { h, Point } from "./dom";
 import { clip, known, number } from "./format";
 import { link } from "./links";
-import { Answers, Edge } from "./types";
+import { Answers } from "./types";
 
 const MOST_ON_A_SIDE = 9;
 const ROW = 38;
@@ -22,7 +23,7 @@ export function serviceBox(name: string, x: number, y: number, style: string, bo
 }
 
 /** `side` is -1 for callers and 1 for callees. */
-function fan(edges: Edge[], side: number): HTMLElement[] {
+function fan(edges: Call[], side: number): HTMLElement[] {
   const shown = edges.slice(0, MOST_ON_A_SIDE);
   const root = tree().nodeSize([ROW, COLUMN])(hierarchy({ children: shown }));
   return (root.children ?? []).map(({ x: y, y: depth }, i) => {
@@ -32,11 +33,11 @@ function fan(edges: Edge[], side: number): HTMLElement[] {
     const d = linkHorizontal()(side < 0 ? { source: far, target: near } : { source: near, target: far });
     return (
       <g>
-        <svg-a href={link("why", { from: edge.from, to: edge.to })} class={edge.stale ? "edge stale" : "edge"}>
-          <title>{edge.from} calls {edge.to}. Open the evidence.</title>
+        <svg-a href={link("why", { from: edge.from, to: edge.to })} class={`edge ${edge.standing}${edge.stale ? " stale" : ""}`}>
+          {callTitle(edge.from, edge.to, edge.standing)}
           <path d={d} class="target" />
-          <path d={d} stroke-width={1 + 1.5 * Math.min(1, edge.calls_per_request)} marker-end={side > 0 && "url(#arrow)"} />
-          <text x={far[0] - side * 34} y={y + (y > 0 ? 11 : -11)}>{edge.calls_per_request > 0 && known(edge.calls_per_request, "×")}</text>
+          <path d={d} marker-end={side > 0 && "url(#arrow)"} />
+          <text x={far[0] - side * 34} y={y + (y > 0 ? 11 : -11)}>{edge.calls_per_s > 0 && known(edge.calls_per_s, "/s")}</text>
         </svg-a>
         {serviceBox(side < 0 ? edge.from : edge.to, side * depth, y, "node")}
       </g>
@@ -53,7 +54,7 @@ export function arrowhead(): HTMLElement {
 }
 
 /** Draws the first few of each list. */
-export function neighbourhood({ service, callers, callees, caller_count, callee_count }: Answers["service"]): HTMLElement {
+export function neighbourhood(view: Answers["service"], callers: Call[], callees: Call[]): HTMLElement {
   const rows = Math.min(MOST_ON_A_SIDE, Math.max(1, callers.length, callees.length));
   const [width, height] = [2 * COLUMN + BOX.width + 4, (rows + 1) * ROW];
   const caption = (total: number, side: number, title: string) => (
@@ -64,11 +65,11 @@ export function neighbourhood({ service, callers, callees, caller_count, callee_
   return (
     <svg class="graph" viewBox={`${-width / 2} ${-height / 2} ${width} ${height}`} aria-label="Callers and callees">
       {arrowhead()}
-      {caption(caller_count, -1, "callers")}
-      {caption(callee_count, 1, "callees")}
+      {caption(view.caller_count + view.seen_caller_count, -1, "callers")}
+      {caption(view.callee_count + view.seen_callee_count, 1, "callees")}
       {fan(callers, -1)}
       {fan(callees, 1)}
-      {serviceBox(service.name, 0, 0, "node focus")}
+      {serviceBox(view.service.name, 0, 0, "node focus")}
     </svg>
   );
 }

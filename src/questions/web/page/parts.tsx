@@ -1,7 +1,7 @@
 // The pieces that views are made of.
 import { download } from "./api";
 import { Child, Fragment, h } from "./dom";
-import { number, percent } from "./format";
+import { known, number, percent } from "./format";
 import { link, Params } from "./links";
 import { Gaps } from "./types";
 
@@ -101,10 +101,14 @@ export function gapTables(gaps: Gaps): [title: string, total: number, table: HTM
       ["Suspects", (row) => names(row.suspects, String)],
       settle,
     ], { total: gaps.unresolved_count })],
-    ["Unexplained traffic", gaps.unexplained_count, table(gaps.unexplained, [
-      ["From", (row) => (row.host ? hostLink(row.host) : row.client_address)],
+    ["Traffic not yet proved", gaps.unexplained_count, table(gaps.unexplained, [
+      ["From", (row) => [
+        row.from ? [serviceLink(row.from), " on "] : row.owner && `${row.owner} on `,
+        row.host ? hostLink(row.host) : row.client_address,
+      ]],
       ["To", (row) => (row.to ? serviceLink(row.to) : `${row.server_address} port ${row.port}`)],
       ["Kind", (row) => badge(row.transport)],
+      ["Requests", (row) => known(row.requests_per_s, "/s"), "number"],
       ["Connections", (row) => (row.open_connections ? `${number(row.open_connections)} open` : `${number(row.connections_per_s)}/s`), "number"],
       ["May be", (row) => names(row.candidates, serviceLink, 3)],
       settle,

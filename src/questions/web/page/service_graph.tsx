@@ -1,6 +1,7 @@
 // All of a small map's services, in layers from callers to callees.
 import { curveBasis, line } from "d3-shape";
 import { graphlib, layout } from "dagre";
+import { callTitle, standingOf } from "./calls";
 import { h, Point } from "./dom";
 import { link } from "./links";
 import { arrowhead, serviceBox } from "./neighbourhood";
@@ -24,10 +25,10 @@ export function serviceGraph(services: Group[], calls: Link[]): HTMLElement {
     const bends = graph.edge(String(call.from), String(call.to)).points.slice(1, -1).map(({ x, y }): Point => [x, y]);
     const d = line().curve(curveBasis)([[start.x + side, start.y], ...bends, [end.x - side, end.y]]);
     return (
-      <svg-a href={link("why", { from, to })} class="edge">
-        <title>{from} calls {to}. Open the evidence.</title>
+      <svg-a href={link("why", { from, to })} class={`edge ${standingOf(call)}`}>
+        {callTitle(from, to, standingOf(call))}
         <path d={d} class="target" />
-        <path d={d} stroke-width="1.4" marker-end="url(#arrow)" />
+        <path d={d} marker-end="url(#arrow)" />
       </svg-a>
     );
   });

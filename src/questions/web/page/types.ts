@@ -3,7 +3,9 @@
 export interface Edge {
   from: string; to: string; kind: string; experiment: string; statistic: number; threshold: number;
   calls_per_request: number; lag_ms: number; first_confirmed?: string; last_confirmed?: string; stale: boolean;
+  calls_per_s: number; waits?: { experiment: string; statistic: number };
 }
+export interface SeenCall { from: string; to: string; calls_per_s: number }
 export interface Gaps {
   notes: string[]; untested_count: number; unresolved_count: number; unexplained_count: number;
   untested: { service: string; reason: string; remedy: string }[];
@@ -11,11 +13,12 @@ export interface Gaps {
   unexplained: {
     host: string; client_address: string; to: string; server_address: string; port: number; transport: string;
     connections_per_s: number; open_connections: number; candidates: string[]; remedy: string;
+    from?: string; owner: string; requests_per_s: number;
   }[];
 }
 export interface Hit {
   service: string; basis: string; path: string[]; path_has_gaps: boolean; share?: number; requests_per_s?: number;
-  stale: boolean;
+  stale: boolean; dependence: string; calls_per_s: number;
 }
 export interface Test {
   experiment: string; kind: string; outcome: string; statistic: number; threshold: number; hosts: string[];
@@ -24,7 +27,7 @@ export interface Test {
   progress: { at: string; statistic: number }[];
 }
 export interface Group { name: string; services: string[]; internal_edges: number }
-export interface Link { from: number; to: number; edges: number }
+export interface Link { from: number; to: number; edges: number; waits: number; seen: number }
 interface Answer { version: number; unknowns: Gaps }
 
 export interface Answers {
@@ -32,16 +35,20 @@ export interface Answers {
   search: { matches: { type: string; name: string }[] };
   versions: { versions: { version: number; published?: string; edges: number }[] };
   service: Answer & {
-    service: { name: string; port: number; hosts: string[]; labels: Record<string, string> };
+    service: { name: string; hosts: string[]; labels: Record<string, string> };
     requests_per_s: number; callers: Edge[]; callees: Edge[]; order: Edge[];
-    caller_count: number; callee_count: number; order_count: number;
+    caller_count: number; callee_count: number; order_count: number; ports: number[];
+    seen_callers: SeenCall[]; seen_callees: SeenCall[]; seen_caller_count: number; seen_callee_count: number;
   };
   "blast-radius": Answer & {
-    scope: string; name: string; failed: { service: string; share: number }[]; measured_count: number;
-    possible_count: number; affected: Hit[]; waiting: Edge[]; suspects: string[]; suspect_count: number;
+    scope: string; name: string; failed: { service: string; share: number }[];
+    waits_count: number; calls_count: number; seen_count: number; other_client_count: number;
+    other_clients: { client: string; owner: string }[];
+    affected: Hit[]; waiting: Edge[]; suspects: string[]; suspect_count: number;
   };
   why: Answer & {
     from: string; to: string; verdict: string; edges: Edge[]; path: string[]; tests: Test[];
+    explanations: Record<string, string>;
     history: { at?: string; kind: string; outcome: string; experiment: string; statistic: number; threshold: number }[];
   };
   overview: Answer & {
@@ -53,11 +60,15 @@ export interface Answers {
     services_removed: string[]; unknowns: Gaps;
     changes: { change: string; from: string; to: string; kind: string; experiment: string; detail: string }[];
   };
-  coverage: Gaps & { version: number; services: number; calls: number; stale: number; explained_share?: number };
+  coverage: Gaps & {
+    version: number; services: number; calls: number; waits: number; seen: number; stale: number;
+    explained_share?: number; provable_count: number;
+    obstacles: { reason: string; remedy: string; count: number; requests_per_s: number; example: string }[];
+  };
   perimeter: Answer & {
     internal_edges: number; edges_in: number; edges_out: number; unproven_count: number;
-    services: string[]; neighbours: string[]; crossing: { direction: string; edge: Edge }[];
-    unproven: { direction: string; client: string; server: string; cause: string; blocked: boolean }[];
+    services: string[]; neighbours: string[]; warnings: string[]; crossing: { direction: string; edge: Edge }[];
+    unproven: { direction: string; client: string; caller: string; server: string; cause: string; blocked: boolean }[];
   };
   "suggested-perimeters": Answer & {
     suggestions: {

@@ -13,25 +13,25 @@ export function pathLinks(path: string[]): Child {
 }
 
 export function affectedCard(blast: Answers["blast-radius"]): HTMLElement {
-  const { name, scope, version, measured_count, possible_count } = blast;
-  const legend = (
-    <p class="more">
-      {badge("measured")} {number(measured_count)}: an experiment followed their requests here.{" "}
-      {badge("possible")} {number(possible_count)}: edges chain here, but their requests may not.
-    </p>
-  );
-  const suspects = blast.suspect_count > 0 && (
-    <p class="more">
-      {badge("suspected")} {number(blast.suspect_count)}: traffic that no edge explains may be theirs. {names(blast.suspects)}
-    </p>
-  );
-  return card("Blast radius", csvButton("blast-radius", { name, scope, version }), legend, suspects, table(blast.affected, [
+  const { name, scope, version, waits_count, calls_count, seen_count } = blast;
+  const others = blast.other_clients.map(({ client, owner }) => (owner ? `${owner} on ${client}` : client));
+  const line = (tone: string, total: number, meaning: Child) =>
+    total > 0 && <p class="more">{badge(tone)} {number(total)}: {meaning}</p>;
+  const legend = [
+    line("waits", waits_count, "proved to wait at every step. A delay shows who waits, not who has a fallback."),
+    line("calls", calls_count, "every call is proved, but not shown to be waited for. They may fail too."),
+    line("seen", seen_count, "some call on the way is recorded, but not yet proved."),
+    line("suspected", blast.suspect_count, ["traffic of unknown origin may be theirs. ", names(blast.suspects)]),
+    line("other", blast.other_client_count, ["clients not known to be services. ", names(others, String)]),
+  ];
+  const unknownOnly = blast.affected.length === 0 && blast.suspect_count + blast.other_client_count > 0;
+  return card("Blast radius", csvButton("blast-radius", { name, scope, version }), legend, !unknownOnly && table(blast.affected, [
     ["Service", (hit) => serviceLink(hit.service)],
-    ["Basis", (hit) => [badge(hit.basis), hit.stale && badge("stale")]],
-    ["Share of its requests", (hit) => meter(hit.share)],
-    ["Requests hit", (hit) => known(hit.requests_per_s, "/s"), "number"],
+    ["Dependence", (hit) => [badge(hit.dependence), hit.stale && badge("stale")]],
+    ["Share of its requests that wait", (hit) => meter(hit.share)],
+    ["Calls", (hit) => known(hit.calls_per_s, "/s"), "number"],
     ["Path", (hit) => [pathLinks(hit.path), hit.path_has_gaps && badge("unmapped steps")]],
-  ], { total: measured_count + possible_count }));
+  ], { total: waits_count + calls_count + seen_count }));
 }
 
 export const blastRadiusView: Viewer = async (params) => {

@@ -1,4 +1,5 @@
 import { get } from "../api";
+import { callLegend } from "../calls";
 import { Fragment, h } from "../dom";
 import { count, known, number } from "../format";
 import { groupGraph, groupName } from "../group_graph";
@@ -15,7 +16,7 @@ function groupCard(group: Group, by: string): HTMLElement {
   const label = `${by.replace("label:", "")}=${group.name}`;
   const perimeter = by.startsWith("label:") && group.name && <a href={link("perimeter", { label })}>Perimeter</a>;
   return card(groupName(group), perimeter,
-    <p class="more">{count(group.services.length, "service")}, with {count(group.internal_edges, "call")} among them.</p>,
+    <p class="more">{count(group.services.length, "service")}, with {count(group.internal_edges, "proved call")} among them.</p>,
     <p>{names(group.services, serviceLink, MEMBERS_SHOWN)}</p>);
 }
 
@@ -47,7 +48,8 @@ export const overviewView: Viewer = async (params) => {
     <>
       {coverageFigures(coverage)}
       <div class="columns wide-left">
-        {card("Who calls whom", tools, by === "service" ? serviceGraph(groups, links) : [groupGraph(groups, links, chosen), groupList(groups)])}
+        {card("Who calls whom", tools, callLegend(),
+          by === "service" ? serviceGraph(groups, links) : [groupGraph(groups, links, chosen), groupList(groups)])}
         {chosen ? groupCard(chosen, by) : hubsCard(overview.hubs)}
       </div>
       {unknowns(overview.unknowns)}

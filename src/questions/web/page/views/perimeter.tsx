@@ -33,14 +33,15 @@ function trafficCards({ crossing, unproven, edges_in, edges_out, unproven_count 
       ["Way", (row) => badge(row.direction)],
       ["From", ({ edge }) => serviceLink(edge.from)],
       ["To", ({ edge }) => [serviceLink(edge.to), edge.stale && badge("stale")]],
-      ["Calls a request", ({ edge }) => known(edge.calls_per_request), "number"],
+      ["Calls", ({ edge }) => known(edge.calls_per_s, "/s"), "number"],
       ["", ({ edge }) => evidenceLink(edge.from, edge.to), "number"],
     ], { total: edges_in + edges_out })),
-    card("Allowed without proof", null, table(unproven, [
+    card("Traffic without proof", null, table(unproven, [
       ["Way", (row) => badge(row.direction)],
-      ["From", (row) => row.client],
+      ["From", (row) => (row.caller ? `${row.caller} on ${row.client}` : row.client)],
       ["To", (row) => row.server],
       ["Because it is", (row) => badge(row.cause)],
+      ["Rules", (row) => (row.blocked ? "block" : "allow")],
     ], { total: unproven_count })),
   ];
 }
@@ -53,6 +54,7 @@ export const perimeterView: Viewer = async (params) => {
   const title = inside.label.join(", ") || count(answer.services.length, "service");
   const rules = [
     csvButton("perimeter", { ...inside, version }),
+    saveButton("List to review", "perimeter", { ...inside, version, format: "review" }, "reviewed.txt"),
     saveButton("nftables", "perimeter", { ...inside, version, format: "nftables" }, "perimeter.nft"),
     saveButton("Kubernetes", "perimeter", { ...inside, version, format: "kubernetes" }, "perimeter.yaml"),
   ];
@@ -67,6 +69,7 @@ export const perimeterView: Viewer = async (params) => {
       )}
       {card("Allow-lists", rules,
         <p>Before you apply them, check them against recorded flows with <code>ripplemap perimeter --dry-run</code>.</p>,
+        answer.warnings.map((warning) => <p>{warning}</p>),
         neighbours.length > 0 && <p>Address rules can't keep out services that share a host with the inside: {names(neighbours)}</p>)}
       {trafficCards(answer)}
       {unknowns(answer.unknowns)}

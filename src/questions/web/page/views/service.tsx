@@ -1,17 +1,19 @@
 import { get } from "../api";
+import { allCalls, Call, callLegend } from "../calls";
 import { Fragment, h } from "../dom";
 import { known, number } from "../format";
 import { link } from "../links";
 import { neighbourhood } from "../neighbourhood";
 import { badge, card, evidenceLink, heading, hostLink, MOST_ROWS, names, serviceLink, table, unknowns } from "../parts";
-import { Answers, Edge } from "../types";
+import { Answers } from "../types";
 import { affectedCard } from "./blast_radius";
 import { Viewer } from "./view";
 
-function edgeTable(edges: Edge[], end: "from" | "to", total: number): HTMLElement {
+function edgeTable(edges: Call[], end: "from" | "to", total: number): HTMLElement {
   return table(edges, [
-    ["Service", (edge) => [serviceLink(edge[end]), edge.stale && badge("stale")]],
-    ["Calls a request", (edge) => known(edge.calls_per_request), "number"],
+    ["Service", (edge) => [serviceLink(edge[end]), badge(edge.standing), edge.stale && badge("stale")]],
+    ["Calls", (edge) => known(edge.calls_per_s, "/s"), "number"],
+    ["For each request", (edge) => known(edge.calls_per_request), "number"],
     ["Lag", (edge) => known(edge.lag_ms, " ms"), "number"],
     ["", (edge) => evidenceLink(edge.from, edge.to), "number"],
   ], { total, first: 6 });
@@ -25,10 +27,10 @@ function orderCard({ order, order_count }: Answers["service"]): HTMLElement | fa
   ], { total: order_count, first: 6 }));
 }
 
-function introduction({ service, requests_per_s }: Answers["service"]): HTMLElement {
+function introduction({ service, ports, requests_per_s }: Answers["service"]): HTMLElement {
   const labels = Object.entries(service.labels).sort().map(([key, value]) => `${key}=${value}`);
-  return heading("Service", service.name, service.port > 0 && [
-    `Port ${service.port} on `, names(service.hosts, hostLink, 4),
+  return heading("Service", service.name, service.hosts.length > 0 && [
+    ports.length > 0 ? `Port ${ports.join(", ")} on ` : "No port. Runs on ", names(service.hosts, hostLink, 4),
     requests_per_s > 0 && ` · ${number(requests_per_s)} requests/s `,
     labels.map((label) => <a class="chip" href={link("perimeter", { label })}>{label}</a>),
   ]);
@@ -37,13 +39,16 @@ function introduction({ service, requests_per_s }: Answers["service"]): HTMLElem
 export const serviceView: Viewer = async (params) => {
   const name = params.get("name") ?? "";
   const answer = await get("service", { name, limit: MOST_ROWS });
-  const { version, callers, callees, caller_count, callee_count } = answer;
+  const { version } = answer;
+  const [callers, callees] = [allCalls(answer.callers, answer.seen_callers), allCalls(answer.callees, answer.seen_callees)];
+  const [caller_count, callee_count] = [answer.caller_count + answer.seen_caller_count, answer.callee_count + answer.seen_callee_count];
   const blast = await get("blast-radius", { name, scope: "service", version, limit: MOST_ROWS });
-  const hint = <span class="more">Figures are calls for each request. Click an edge for its evidence.</span>;
+  const hint = <span class="more">Figures are calls a second. Click an edge for its evidence.</span>;
   const body = (
     <>
       {introduction(answer)}
-      {card("Direct calls", [hint, <a href={link("perimeter", { service: name })}>Perimeter</a>], neighbourhood(answer))}
+      {card("Direct calls", [hint, <a href={link("perimeter", { service: name })}>Perimeter</a>],
+        callLegend(), neighbourhood(answer, callers, callees))}
       {affectedCard(blast)}
       <div class="columns">
         {card(`Callers (${number(caller_count)})`, null, edgeTable(callers, "from", caller_count))}

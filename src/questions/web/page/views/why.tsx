@@ -12,24 +12,23 @@ function edgeFigures(edge: Edge): HTMLElement {
   return figures(
     ["Evidence (log e-value)", number(edge.statistic)],
     ["Threshold", known(edge.threshold)],
+    ["Calls", known(edge.calls_per_s, "/s")],
     ["Calls a request", known(edge.calls_per_request)],
     ["Lag", known(edge.lag_ms, " ms")],
     ["Last confirmed", <small>{time(edge.last_confirmed)}</small>],
   );
 }
 
-function testCard(test: Test): HTMLElement {
+function testCard(test: Test, explanation: string): HTMLElement {
   return card(["Experiment ", <code>{test.experiment}</code>], [badge(test.kind), badge(test.outcome)],
+    <p>{explanation}</p>,
     <div class="columns">{timingChart(test)}{progressChart(test)}</div>,
     test.parts.length > 0 && table(test.parts, [
-      ["What it shows", (part) => part.name],
+      ["Part", (part) => part.name],
       ["Statistic", (part) => number(part.statistic), "number"],
       ["Threshold", (part) => known(part.threshold), "number"],
     ]),
-    <p class="more">
-      A secret coin chose whether each request was held (marked) or let through (sham).
-      {test.hosts.length > 0 && <> From the records of {names(test.hosts, hostLink)}</>}
-    </p>);
+    test.hosts.length > 0 && <p class="more">From the records of {names(test.hosts, hostLink)}</p>);
 }
 
 function historyCard({ history }: Answers["why"]): HTMLElement {
@@ -52,7 +51,7 @@ export const whyView: Viewer = async (params) => {
       {heading("Evidence", [serviceLink(why.from), " → ", serviceLink(why.to)], why.verdict,
         why.path.length > 2 && ["Shortest chain of calls: ", pathLinks(why.path)])}
       {edge && edgeFigures(edge)}
-      {test && testCard(test)}
+      {test && testCard(test, why.explanations[test.experiment])}
       {historyCard(why)}
       {unknowns(why.unknowns)}
     </>

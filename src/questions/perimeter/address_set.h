@@ -1,0 +1,44 @@
+// Sets of IP addresses that may hold whole prefixes.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "plumbing/base/address.h"
+
+namespace ripplemap::perimeter {
+
+// The addresses from `first` to `last`, both included and of one family.
+struct AddressRange {
+  Address first;
+  Address last;
+
+  static AddressRange Of(const Address& address) { return {address, address}; }
+  // Reads "10.0.0.1", "10.0.0.0/24" or "10.0.0.1-10.0.0.3".
+  static std::optional<AddressRange> Parse(std::string_view text);
+
+  // In the shortest of those forms.
+  std::string ToString() const;
+  // The fewest prefixes that cover it but for `holes`, which must be sorted.
+  std::vector<AddressRange> PrefixesWithout(const std::vector<Address>& holes) const;
+};
+
+class AddressSet {
+ public:
+  void Add(AddressRange range);
+  void Add(const AddressSet& other);
+  bool Covers(const AddressRange& range) const;
+  // In order, IPv4 first. Only ranges that overlap are joined, so prefixes stay prefixes.
+  std::vector<AddressRange> Ranges() const;
+
+ private:
+  using Ends = std::map<Address, Address>;  // each range's last address, by its first
+
+  Ends v4_;
+  Ends v6_;
+};
+
+}  // namespace ripplemap::perimeter

@@ -1,0 +1,15 @@
+// What a new set of rules would change.
+#pragma once
+
+#include <string>
+
+#include "questions/perimeter/perimeter.h"
+
+namespace ripplemap::perimeter {
+
+// Compares the perimeter's rules with `in_force`, which is in either format: as Ripplemap wrote it, or as
+// `nft list` or `kubectl get -o yaml` print it. Throws Error if that has no rules called `name`.
+pb::Perimeter::Comparison CompareRules(const Perimeter& perimeter, const std::string& in_force,
+                                       const std::string& name, const std::string& pod_label);
+
+}  // namespace ripplemap::perimeter

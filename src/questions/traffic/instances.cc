@@ -1,0 +1,158 @@
+#include "questions/traffic/instances.h"
+
+#include <absl/strings/strip.h>
+
+#include <algorithm>
+#include <regex>
+
+namespace ripplemap::traffic {
+namespace {
+
+constexpr Address kEveryAddress;
+constexpr char kUnitSuffix[] = ".service";
+constexpr char kOwnCommand[] = "ripplemap";
+
+// Such a command runs any number of different services.
+bool IsInterpreter(const std::string& command) {
+  static const std::regex kInterpreter("(python|ruby|perl|php|node|nodejs|java|dotnet|sh|bash|dash)[0-9.]*");
+  return std::regex_match(command, kInterpreter);
+}
+
+bool IsContainerId(const std::string& container) {
+  static const std::regex kId("[0-9a-f]{12,}");
+  return std::regex_match(container, kId);
+}
+
+class Finder {
+ public:
+  Finder(const Catalog& known, HostId id, const Host& host) : known_(known), id_(id), host_(host) {}
+
+  std::vector<Instance> Find() {
+    // An owner's listeners grow as it runs, so its fullest record comes first.
+    std::vector<const OwnerRecord*> owners;
+    for (const OwnerRecord& owner : host_.owners) owners.push_back(&owner);
+    std::ranges::stable_sort(owners, std::greater(),
+                             [](const OwnerRecord* owner) { return owner->listeners.size(); });
+    for (const OwnerRecord* owner : owners) AddServer(*owner);
+    for (const OwnerRecord& owner : host_.callers) AddWorker(owner);
+    for (const Destination& socket : host_.served) AddUnowned(socket);
+    for (Instance& instance : instances_) DropNeedlessAddresses(instance);
+    return std::move(instances_);
+  }
+
+ private:
+  // A unit that runs different programs, as cron's does, names none of them.
+  pb::Catalog::Program ProgramOf(const OwnerRecord& owner) const {
+    const auto differs = [&](const OwnerRecord& other) {
+      return other.unit == owner.unit && other.command != owner.command;
+    };
+    pb::Catalog::Program program;
+    if (!owner.container.empty() && !IsContainerId(owner.container)) {
+      program.set_container(owner.container);
+    } else if (owner.container.empty() && owner.unit.ends_with(kUnitSuffix) &&
+               std::ranges::none_of(host_.owners, differs)) {
+      program.set_unit(owner.unit);
+    } else {
+      program.set_command(owner.command);
+    }
+    return program;
+  }
+
+  static std::string NameOf(const pb::Catalog::Program& program) {
+    return program.container() + std::string(absl::StripSuffix(program.unit(), kUnitSuffix)) +
+           program.command();
+  }
+
+  bool IsOnHost(const Address& address) const {
+    return address.IsLoopback() || known_.FindHost(address) == id_;
+  }
+
+  bool WasCalled(const Destination& socket) const {
+    if (socket.address != kEveryAddress) return host_.served.contains(socket);
+    return std::ranges::any_of(
+        host_.served, [&](const Destination& to) { return to.port == socket.port && to.udp == socket.udp; });
+  }
+
+  bool IsListed(const Destination& socket) const {
+    if (socket.address == kEveryAddress) {
+      const auto listed = [&](const Address& address) {
+        return known_.FindService(id_, {address, socket.port, socket.udp}) != kNoService;
+      };
+      return std::ranges::any_of(known_.ClientAddresses(id_, id_), listed);
+    }
+    return known_.FindService(id_, socket) != kNoService;
+  }
+
+  void AddServer(const OwnerRecord& owner) {
+    Instance instance = {.name = NameOf(ProgramOf(owner)), .command = owner.command};
+    bool serves = false;
+    bool listed = false;
+    for (const ListenerRecord& listener : owner.listeners) {
+      const Destination socket = {listener.address, listener.port, listener.udp};
+      const bool wanted = WasCalled(socket) || (!socket.udp && host_.callers.contains(owner));
+      listed |= IsListed(socket);
+      serves |= wanted;
+      if (socket.port != 0 && wanted && !IsListed(socket) && taken_.insert(socket).second)
+        instance.sockets.insert(socket);
+    }
+    if (serves || listed) programs_.insert(instance.name);
+    if (instance.sockets.empty() || owner.command == kOwnCommand) return;
+    if (IsInterpreter(instance.name)) instance.name.clear();
+    instances_.push_back(std::move(instance));
+  }
+
+  void AddWorker(const OwnerRecord& owner) {
+    const pb::Catalog::Program program = ProgramOf(owner);
+    const auto runs = [&](ServiceId service) {
+      const pb::Catalog::Program& listed = known_.service(service).program();
+      const auto same = [](const std::string& a, const std::string& b) { return !a.empty() && a == b; };
+      return same(listed.unit(), owner.unit) || same(listed.container(), owner.container) ||
+             same(listed.command(), owner.command);
+    };
+    const std::string name = NameOf(program);
+    if (name.empty() || owner.command == kOwnCommand || std::ranges::any_of(known_.ServicesOn(id_), runs))
+      return;
+    if (programs_.insert(name).second)
+      instances_.push_back({.name = name, .command = owner.command, .program = program});
+  }
+
+  // Exporters tell no owners.
+  void AddUnowned(const Destination& socket) {
+    const Destination everywhere = {kEveryAddress, socket.port, socket.udp};
+    if (socket.udp || socket.port == 0 || socket.address.IsLoopback() || !IsOnHost(socket.address)) return;
+    if (IsListed(socket) || taken_.contains(socket) || !taken_.insert(everywhere).second) return;
+    instances_.push_back({.sockets = {IsListed(everywhere) ? socket : everywhere}});
+  }
+
+  // An address stays if it is a container's, or if another service on the host has the same port.
+  void DropNeedlessAddresses(Instance& instance) const {
+    std::set<Destination> sockets;
+    for (Destination socket : instance.sockets) {
+      const auto rival = [&](const Destination& other) {
+        return other.port == socket.port && !instance.sockets.contains(other);
+      };
+      const bool shared = std::ranges::any_of(taken_, rival) ||
+                          IsListed({kEveryAddress, socket.port, false}) ||
+                          IsListed({kEveryAddress, socket.port, true});
+      instance.shares_a_port |= shared;
+      if (!shared && IsOnHost(socket.address)) socket.address = kEveryAddress;
+      sockets.insert(socket);
+    }
+    instance.sockets = std::move(sockets);
+  }
+
+  const Catalog& known_;
+  const HostId id_;
+  const Host& host_;
+  std::vector<Instance> instances_;
+  std::set<Destination> taken_;
+  std::set<std::string> programs_;  // by name: those that are drafted or listed already
+};
+
+}  // namespace
+
+std::vector<Instance> FindInstances(const Catalog& known, HostId id, const Host& host) {
+  return Finder(known, id, host).Find();
+}
+
+}  // namespace ripplemap::traffic

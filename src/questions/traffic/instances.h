@@ -1,0 +1,23 @@
+// The services that one host's records suggest.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "questions/traffic/traffic.h"
+
+namespace ripplemap::traffic {
+
+struct Instance {
+  std::string name;               // empty if nothing but its port tells what it is
+  std::string command;            // if it is known
+  std::set<Destination> sockets;  // an address is all zero unless one is needed to tell it from another's
+  bool shares_a_port = false;     // with another service on the host
+  pb::Catalog::Program program;   // set if it has no sockets
+};
+
+// Those that `known` lacks, no two with the same socket. `known` must have the host, with its addresses.
+std::vector<Instance> FindInstances(const Catalog& known, HostId id, const Host& host);
+
+}  // namespace ripplemap::traffic

@@ -1,0 +1,35 @@
+// The three ways in which a call is known, and how each is drawn.
+import { h } from "./dom";
+import { Edge, Link, SeenCall } from "./types";
+
+export type Standing = "waits" | "calls" | "seen";
+export type Call = SeenCall & Partial<Edge> & { standing: Standing };
+
+const MEANINGS: Record<Standing, string> = {
+  waits: "proved, and waited for",
+  calls: "proved, not shown to wait",
+  seen: "seen, not yet proved",
+};
+
+/** The busiest first. */
+export function allCalls(proved: Edge[], seen: SeenCall[]): Call[] {
+  const calls: Call[] = [
+    ...proved.map((edge): Call => ({ ...edge, standing: edge.waits ? "waits" : "calls" })),
+    ...seen.map((call): Call => ({ ...call, standing: "seen" })),
+  ];
+  return calls.sort((a, b) => b.calls_per_s - a.calls_per_s);
+}
+
+/** The most that is known of any of its calls. */
+export const standingOf = (link: Link): Standing => (link.waits > 0 ? "waits" : link.edges > 0 ? "calls" : "seen");
+
+export function callTitle(from: string, to: string, standing: Standing): HTMLElement {
+  return <title>{from} → {to}: {MEANINGS[standing]}. Open the evidence.</title>;
+}
+
+export function callLegend(): HTMLElement {
+  const keys = Object.entries(MEANINGS).map(([standing, meaning]) => (
+    <span><svg class={`edge ${standing}`} viewBox="0 0 32 8"><path d="M0,4H32" /></svg>{meaning}</span>
+  ));
+  return <p class="more legend">{keys}</p>;
+}
