@@ -89,6 +89,8 @@ class Catalog {
   std::vector<ServiceSocket> InstanceSockets(ServiceId id, HostId host) const;
   // Every socket at which a program on `caller` can reach one of the service's instances.
   std::vector<ServiceSocket> ServerSockets(ServiceId id, HostId caller) const;
+  // Those that the catalog gives the host, and loopback.
+  std::vector<Address> OwnAddresses(HostId id) const;
   // The addresses from which `server` may see calls by `client` and its catalogued containers.
   std::vector<Address> ClientAddresses(HostId client, HostId server) const;
 
@@ -100,7 +102,6 @@ class Catalog {
   void IndexSocket(ServiceId id, HostId on, const ServiceSocket& socket);
   std::span<const HostId> HostsOfListener(ServiceId id, const pb::Catalog::Listener& listener,
                                           const Address& address) const;
-  std::vector<Address> OwnAddresses(HostId id) const;
 
   pb::Catalog data_;
   std::vector<std::vector<HostId>> hosts_of_;

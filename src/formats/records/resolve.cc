@@ -3,186 +3,318 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <cstdlib>
+#include <deque>
 #include <map>
+#include <optional>
 #include <tuple>
+
+#include "formats/records/host_owners.h"
+#include "formats/records/lone_trials.h"
+#include "formats/records/merge_by_time.h"
 
 namespace ripplemap {
 namespace {
 
-// How far an exporter's stamp may be from the injector's for the same connection.
-constexpr Micros kJoinTolerance = kSecond;
-// An exporter may stamp a connection after its hold, and so file it under the next span. Whether a trial is
-// used must not depend on its coin, so none this near the span's edges is.
-constexpr Micros kEdgeMargin = 10 * kMillisecond;
+// One end's view of some traffic.
+struct Path {
+  Address client;
+  Address server;
+  uint16_t server_port = 0;
+  bool udp = false;
+  bool inbound = false;
 
-HostId HostAt(const Catalog& catalog, HostId reporter, const Address& address) {
-  return address.IsLoopback() ? reporter : catalog.FindHost(address);
-}
-
-// How far apart the two stamps are, or kDay if it is more.
-Micros Distance(const FlowRecord& trial, const FlowRecord& flow) {
-  return std::abs(std::clamp(flow.start, trial.start - kDay, trial.start + kDay) - trial.start);
-}
-
-// The trial of each flow, among those that an inject-only agent reported.
-using LoneTrials = absl::flat_hash_map<const FlowRecord*, const FlowRecord*>;
-
-LoneTrials MatchLoneTrials(SpanId span, std::span<const Batch> batches) {
-  struct Match {
-    const FlowRecord* trial = nullptr;
-    const FlowRecord* flow = nullptr;
-  };
-  std::multimap<Endpoints, Match> matches;
-  for (const Batch& batch : batches) {
-    for (const FlowRecord& trial : batch.flows) {
-      if (trial.kind != StartKind::kTrialOnly) continue;
-      if (trial.start < SpanStart(span) + kEdgeMargin || trial.start >= SpanStart(span + 1) - kEdgeMargin)
-        continue;
-      matches.emplace(trial.ends, Match{&trial});
-    }
+  friend bool operator==(const Path&, const Path&) = default;
+  template <typename H>
+  friend H AbslHashValue(H state, const Path& path) {
+    static_assert(std::has_unique_object_representations_v<Path>);
+    return H::combine_contiguous(std::move(state), reinterpret_cast<const char*>(&path), sizeof path);
   }
-  if (matches.empty()) return {};
+};
+
+template <typename Record>
+Path PathOf(const Record& record, bool udp, bool inbound) {
+  return {.client = record.client,
+          .server = record.server,
+          .server_port = record.server_port,
+          .udp = udp,
+          .inbound = inbound};
+}
+
+// Calls `visit` with true for an inbound end, and with false for an outbound one.
+template <typename Visit>
+void ForEachEnd(Direction direction, Visit visit) {
+  if (direction != Direction::kOutbound) visit(true);
+  if (direction != Direction::kInbound) visit(false);
+}
+
+// The least that the host's recorders tell. An agent that only injects records nothing.
+Sensor SensorOf(std::span<const Batch> batches) {
+  std::optional<Sensor> least;
   for (const Batch& batch : batches) {
-    for (const FlowRecord& flow : batch.flows) {
-      if (flow.kind != StartKind::kConnection || flow.direction == Direction::kOutbound) continue;
-      for (auto [entry, end] = matches.equal_range(flow.ends); entry != end; ++entry) {
-        Match& match = entry->second;
-        const Micros best = match.flow == nullptr ? kJoinTolerance : Distance(*match.trial, *match.flow);
-        if (Distance(*match.trial, flow) < best) match.flow = &flow;
+    if (batch.header.source == Source::kInjector) continue;
+    least = std::min(least.value_or(Sensor::kOwners), batch.header.sensor);
+  }
+  return least.value_or(Sensor::kConnections);
+}
+
+// A channel whose records have yet to be merged.
+struct Draft {
+  Channel channel;
+  absl::flat_hash_map<HostId, uint16_t> peer_places;
+  std::vector<PeerRun<Message>> requests;
+  std::vector<PeerRun<Message>> replies;
+  std::vector<PeerRun<Trial>> trials;
+
+  void Add(const ChannelRecord& record, HostId peer) {
+    const auto [entry, added] = peer_places.try_emplace(peer, channel.peers.size());
+    if (added) channel.peers.push_back({.host = peer});
+    const uint16_t place = entry->second;
+    channel.peers[place].requests += record.request_count;
+    channel.udp = record.udp && (channel.udp || requests.empty());
+    channel.recorded_until = std::min(channel.recorded_until, record.recorded_until);
+    requests.push_back({record.requests, place});
+    replies.push_back({record.replies, place});
+    if (!record.trials.empty()) trials.push_back({record.trials});
+  }
+
+  Channel Finish() && {
+    channel.requests = MergeByTime<Message>(requests);
+    channel.replies = MergeByTime<Message>(replies);
+    channel.trials = MergeByTime<Trial>(trials);
+    if (channel.recorded_until < kWholeSpan) {
+      for (std::vector<Message>* list : {&channel.requests, &channel.replies}) {
+        list->erase(std::ranges::lower_bound(*list, channel.recorded_until, {}, &Message::at), list->end());
       }
     }
+    return std::move(channel);
   }
-  LoneTrials trials;
-  for (const auto& [ends, match] : matches) trials.emplace(match.flow, match.trial);
-  return trials;
-}
-
-// The connection takes the trial's start too, which was stamped before any hold.
-void Join(const FlowRecord& trial, Connection& connection) {
-  if (connection.duration_us != Connection::kStillOpen) {
-    const Micros duration = connection.start + connection.duration_us - trial.start;
-    connection.duration_us = std::clamp<Micros>(duration, 0, Connection::kStillOpen);
-  }
-  connection.start = trial.start;
-  connection.coin = trial.coin;
-}
+};
 
 class SpanBuilder {
  public:
   SpanBuilder(const Catalog& catalog, HostId host, SpanId span, std::span<const Batch> batches)
-      : catalog_(catalog), result_{.host = host, .span = span}, lone_trials_(MatchLoneTrials(span, batches)) {
-    for (const Batch& batch : batches) {
-      for (const ReplyRecord& reply : batch.replies) {
-        if (reply.coin.marked) held_replies_.emplace(reply.start, reply.ends.client_port);
+      : catalog_(catalog),
+        batches_(batches),
+        owners_(catalog, host, batches),
+        result_{.host = host, .span = span, .sensor = SensorOf(batches), .owners = owners_.owners()} {}
+
+  HostSpan Build() && {
+    if (result_.sensor == Sensor::kConnections) {
+      AddConnections();
+    } else {
+      AddChannels();
+    }
+    AddCensus();
+    for (auto& [key, draft] : drafts_) result_.channels.push_back(std::move(draft).Finish());
+    return std::move(result_);
+  }
+
+ private:
+  Parties PartiesOf(const Path& path) const {
+    const Destination to = {.address = path.server, .port = path.server_port, .udp = path.udp};
+    const HostId host = result_.host;
+    if (path.inbound) {
+      const HostId client = catalog_.FindHost(path.client, host);
+      return {.client = client == kNoHost && owners_.IsLocal(path.client) ? host : client,
+              .server = host,
+              .service = owners_.ServiceAt(to)};
+    }
+    const Catalog::Server server = catalog_.FindServer(host, to);
+    if (server.host == kNoHost && server.service == kNoService && owners_.IsLocal(path.server)) {
+      return {.client = host, .server = host, .service = owners_.ServiceAt(to)};
+    }
+    return {.client = host, .server = server.host, .service = server.service};
+  }
+
+  static bool IsOutside(const Parties& parties) {
+    return parties.service == kNoService || parties.client == kNoHost;
+  }
+
+  // The record must stay where it is until Build returns.
+  void AddChannel(const ChannelRecord& record, const Path& path, const Parties& parties, uint32_t owner) {
+    if (IsOutside(parties)) {
+      const auto kind = path.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOutside;
+      AddOther(kind, path, parties, owner).count += record.request_count;
+    }
+    if (parties.service == kNoService) return;
+    if (path.inbound && owner == kUnknownOwner) owner = owners_.ServerOf(parties.service);
+    const auto [entry, added] = drafts_.try_emplace({path.inbound, parties.service, owner});
+    if (added) entry->second.channel = {.inbound = path.inbound, .service = parties.service, .owner = owner};
+    entry->second.Add(record, path.inbound ? parties.client : parties.server);
+  }
+
+  void AddChannels() {
+    size_t count = 0;
+    for (const Batch& batch : batches_) count += batch.channels.size();
+    with_messages_.reserve(count);
+    for (size_t batch = 0; batch < batches_.size(); ++batch) {
+      for (const ChannelRecord& record : batches_[batch].channels) {
+        const Path path = PathOf(record, record.udp, record.inbound);
+        with_messages_.insert(path);
+        AddChannel(record, path, PartiesOf(path), owners_.Find(batch, record.owner));
+      }
+    }
+    for (const Batch& batch : batches_) {
+      for (const CensusRecord& entry : batch.counted_flows) AddSilent(entry, entry.direction, entry.count);
+      for (const FlowRecord& flow : batch.flows) {
+        if (flow.kind == StartKind::kConnection && !flow.refused) AddSilent(flow.ends, flow.direction, 1);
       }
     }
   }
 
-  void Add(const FlowRecord& flow) {
-    if (flow.kind != StartKind::kConnection) return;
-    const Parties& parties = PartiesOf(flow);
-    if (flow.direction != Direction::kOutbound) AddEnd(flow, parties, true);
-    if (flow.direction != Direction::kInbound) AddEnd(flow, parties, false);
+  // New connections that carried no message, such as a load balancer's probes, matter to perimeters. Their
+  // owner is not recorded, so a call to a catalogued service is listed only at its server.
+  template <typename Ends>
+  void AddSilent(const Ends& ends, Direction direction, uint32_t count) {
+    ForEachEnd(direction, [&](bool inbound) {
+      const Path path = PathOf(ends, false, inbound);
+      if (with_messages_.contains(path)) return;
+      const Parties parties = PartiesOf(path);
+      if (!IsOutside(parties) && !inbound) return;
+      const auto kind = IsOutside(parties) ? OtherTraffic::Kind::kOutside : OtherTraffic::Kind::kOpen;
+      AddOther(kind, path, parties, kUnknownOwner).count += count;
+    });
   }
 
-  void Add(const CensusRecord& entry) {
-    const Endpoints ends = {entry.client, entry.server, 0, entry.server_port};
-    const Parties parties = ResolveParties(catalog_, result_.host, ends, entry.direction);
-    const auto kind = entry.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOpen;
-    if (entry.direction != Direction::kOutbound) Other(kind, ends, parties, true).count += entry.count;
-    if (entry.direction != Direction::kInbound) Other(kind, ends, parties, false).count += entry.count;
+  void AddConnections() {
+    const LoneTrials lone_trials = MatchLoneTrials(result_.span, batches_);
+    for (const Batch& batch : batches_) {
+      // Decoded flows come grouped like this.
+      const auto route = [](const FlowRecord& flow) {
+        return std::tie(flow.ends.server_port, flow.direction, flow.kind, flow.refused, flow.ends.client,
+                        flow.ends.server);
+      };
+      for (auto first = batch.flows.begin(), end = first; first != batch.flows.end(); first = end) {
+        while (end != batch.flows.end() && route(*end) == route(*first)) ++end;
+        if (first->kind != StartKind::kConnection || first->refused) continue;
+        ForEachEnd(first->direction, [&](bool inbound) {
+          AddConnections({first, end}, inbound, batch.header, lone_trials);
+        });
+      }
+    }
   }
 
-  HostSpan Finish() && { return std::move(result_); }
-
- private:
-  // Decoded flows come channel by channel, so the last answer usually stands.
-  const Parties& PartiesOf(const FlowRecord& flow) {
-    const auto channel = [](const FlowRecord& f) {
-      return std::tie(f.ends.client.bytes, f.ends.server.bytes, f.ends.server_port, f.direction);
+  void AddConnections(std::span<const FlowRecord> flows, bool inbound, const BatchHeader& header,
+                      const LoneTrials& lone_trials) {
+    const Path path = PathOf(flows[0].ends, false, inbound);
+    const Parties parties = PartiesOf(path);
+    ChannelRecord& record =
+        made_.emplace_back(ChannelRecord{.request_count = static_cast<uint32_t>(flows.size())});
+    record.requests.reserve(flows.size());
+    record.replies.reserve(flows.size());
+    // This wraps, so no stored value is undefined.
+    const auto offset = [origin = uint64_t{0} + SpanStart(result_.span) + header.clock_error](uint64_t time) {
+      return static_cast<Offset>(std::clamp<int64_t>(static_cast<int64_t>(time - origin), -kMinute, kMinute));
     };
-    if (last_flow_ == nullptr || channel(flow) != channel(*last_flow_)) {
-      last_parties_ = ResolveParties(catalog_, result_.host, flow.ends, flow.direction);
+    for (const FlowRecord& flow : flows) {
+      // A lone trial was stamped before any hold, so its connection takes its start too.
+      const auto lone = inbound && !lone_trials.empty() ? lone_trials.find(&flow) : lone_trials.end();
+      const FlowRecord& opening = lone == lone_trials.end() ? flow : *lone->second;
+      const Message request = {.at = offset(opening.start),
+                               .name = ConnectionName(parties.server, flow.ends.client_port),
+                               .connection = flow.ends.client_port};
+      record.requests.push_back(request);
+      if (flow.duration_us != Connection::kStillOpen) {
+        const Offset end = offset(static_cast<uint64_t>(flow.start) + flow.duration_us);
+        record.replies.emplace_back(request).at = std::max(end, request.at);
+      }
+      if (inbound && opening.coin.flipped() && (&opening != &flow || header.format != BatchFormat::kRmb1)) {
+        record.trials.push_back({.at = request.at, .name = request.name, .coin = opening.coin});
+      }
+      if (parties.service != kNoService) {
+        (inbound ? result_.inbound : result_.outbound)
+            .push_back({.start = flow.start,
+                        .duration_us = flow.duration_us,
+                        .service = parties.service,
+                        .peer = inbound ? parties.client : parties.server,
+                        .client_port = flow.ends.client_port,
+                        .coin = inbound ? opening.coin : Coin{}});
+      }
     }
-    last_flow_ = &flow;
-    return last_parties_;
+    AddChannel(record, path, parties, kUnknownOwner);
   }
 
-  void AddEnd(const FlowRecord& flow, const Parties& parties, bool inbound) {
-    if (parties.service == kNoService || parties.client == kNoHost) {
-      ++Other(OtherTraffic::Kind::kOutside, flow.ends, parties, inbound).count;
+  void AddCensus() {
+    for (size_t batch = 0; batch < batches_.size(); ++batch) {
+      for (const CensusRecord& entry : batches_[batch].census) {
+        ForEachEnd(entry.direction, [&](bool inbound) {
+          const Path path = PathOf(entry, entry.udp, inbound);
+          if (entry.udp && with_messages_.contains(path)) return;
+          const auto kind = entry.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOpen;
+          AddOther(kind, path, PartiesOf(path), owners_.Find(batch, entry.owner)).count += entry.count;
+        });
+      }
     }
-    if (parties.service == kNoService) return;
-    Connection& connection = (inbound ? result_.inbound : result_.outbound).emplace_back();
-    connection = {.start = flow.start,
-                  .duration_us = flow.duration_us,
-                  .service = parties.service,
-                  .peer = inbound ? parties.client : parties.server,
-                  .client_port = flow.ends.client_port};
-    if (!inbound) return;
-    connection.coin = flow.coin;
-    connection.round_trip = flow.round_trip;
-    connection.reply_held = held_replies_.contains({flow.start, flow.ends.client_port});
-    if (const auto lone = lone_trials_.find(&flow); lone != lone_trials_.end())
-      Join(*lone->second, connection);
   }
 
-  OtherTraffic& Other(OtherTraffic::Kind kind, const Endpoints& ends, const Parties& parties, bool inbound) {
-    const Address& peer = inbound ? ends.client : ends.server;
-    const auto [entry, added] =
-        other_positions_.try_emplace({kind, inbound, peer, ends.server_port}, result_.other.size());
-    if (added) {
-      result_.other.push_back({.kind = kind,
-                               .inbound = inbound,
-                               .service = parties.service,
-                               .peer = inbound ? parties.client : parties.server,
-                               .peer_address = peer,
-                               .server_port = ends.server_port});
-    }
+  OtherTraffic& AddOther(OtherTraffic::Kind kind, const Path& path, const Parties& parties, uint32_t owner) {
+    const OtherTraffic traffic = {.kind = kind,
+                                  .inbound = path.inbound,
+                                  .service = parties.service,
+                                  .peer = path.inbound ? parties.client : parties.server,
+                                  .peer_address = path.inbound ? path.client : path.server,
+                                  .server_port = path.server_port,
+                                  .owner = path.inbound ? kUnknownOwner : owner};
+    Path without_own_address = path;
+    (path.inbound ? without_own_address.server : without_own_address.client) = {};
+    const auto [entry, added] = other_places_.try_emplace(
+        {without_own_address, kind, traffic.service, traffic.owner}, result_.other.size());
+    if (added) result_.other.push_back(traffic);
     return result_.other[entry->second];
   }
 
   const Catalog& catalog_;
+  std::span<const Batch> batches_;
+  HostOwners owners_;
   HostSpan result_;
-  LoneTrials lone_trials_;
-  absl::flat_hash_set<std::pair<Micros, uint16_t>> held_replies_;  // by start and client port
-  const FlowRecord* last_flow_ = nullptr;
-  Parties last_parties_;
-  absl::flat_hash_map<std::tuple<OtherTraffic::Kind, bool, Address, uint16_t>, size_t> other_positions_;
+  std::map<std::tuple<bool, ServiceId, uint32_t>, Draft> drafts_;  // by direction, service and owner
+  std::deque<ChannelRecord> made_;                                 // from connections
+  absl::flat_hash_set<Path> with_messages_;
+  absl::flat_hash_map<std::tuple<Path, OtherTraffic::Kind, ServiceId, uint32_t>, size_t> other_places_;
 };
 
 }  // namespace
 
-Parties ResolveParties(const Catalog& catalog, HostId reporter, const Endpoints& ends, Direction direction) {
-  Parties parties{
-      .client = direction == Direction::kInbound ? HostAt(catalog, reporter, ends.client) : reporter,
-      .server = direction == Direction::kOutbound ? HostAt(catalog, reporter, ends.server) : reporter};
-  if (parties.server != kNoHost)
-    parties.service = catalog.FindService(parties.server, {ends.server, ends.server_port});
-  return parties;
+Parties ResolveParties(const Catalog& catalog, HostId reporter, const Endpoints& ends, Direction direction,
+                       bool udp) {
+  const Destination to = {.address = ends.server, .port = ends.server_port, .udp = udp};
+  if (direction == Direction::kOutbound) {
+    const Catalog::Server server = catalog.FindServer(reporter, to);
+    return {.client = reporter, .server = server.host, .service = server.service};
+  }
+  return {.client = direction == Direction::kInbound ? catalog.FindHost(ends.client, reporter) : reporter,
+          .server = reporter,
+          .service = reporter == kNoHost ? kNoService : catalog.FindService(reporter, to)};
 }
 
 HostSpan ResolveHostSpan(const Catalog& catalog, HostId host, SpanId span, std::span<const Batch> batches) {
-  SpanBuilder builder(catalog, host, span, batches);
-  for (const Batch& batch : batches) {
-    for (const FlowRecord& flow : batch.flows) builder.Add(flow);
-    for (const CensusRecord& entry : batch.census) builder.Add(entry);
-  }
-  return std::move(builder).Finish();
+  return SpanBuilder(catalog, host, span, batches).Build();
 }
 
-void ResolveReplies(const Catalog& catalog, HostId server, std::span<const ReplyRecord> replies,
-                    ReplyTrialsByClient& trials) {
-  for (const ReplyRecord& reply : replies) {
-    const Parties parties = ResolveParties(catalog, server, reply.ends, Direction::kInbound);
-    if (parties.client == kNoHost || parties.service == kNoService) continue;
-    trials[parties.client].push_back({.start = reply.start,
-                                      .reply_after_us = reply.reply_after_us,
-                                      .service = parties.service,
-                                      .server = server,
-                                      .client_port = reply.ends.client_port,
-                                      .coin = reply.coin});
+void ResolveReplies(const Catalog& catalog, HostId server, Sensor sensor,
+                    std::span<const ReplyRecord> replies, ReplyTrialsByClient& trials) {
+  const auto route = [](const ReplyRecord& reply) {
+    return std::tie(reply.ends.server_port, reply.ends.client, reply.ends.server);
+  };
+  for (auto first = replies.begin(), end = first; first != replies.end(); first = end) {
+    while (end != replies.end() && route(*end) == route(*first)) ++end;
+    // The record doesn't say which protocol it was on. If the two lead to different services, it is left out.
+    const Parties tcp = ResolveParties(catalog, server, first->ends, Direction::kInbound, false);
+    const Parties udp = ResolveParties(catalog, server, first->ends, Direction::kInbound, true);
+    const ServiceId service = tcp.service == kNoService ? udp.service : tcp.service;
+    if (tcp.client == kNoHost || service == kNoService) continue;
+    if (udp.service != kNoService && udp.service != service) continue;
+    std::vector<ReplyTrial>& list = trials[tcp.client];
+    for (const ReplyRecord& reply : std::span(first, end)) {
+      const uint16_t port = reply.ends.client_port;
+      list.push_back({.start = reply.start,
+                      .reply_after_us = reply.reply_after_us,
+                      .service = service,
+                      .server = server,
+                      .client_port = port,
+                      .coin = reply.coin,
+                      .name = sensor == Sensor::kConnections ? ConnectionName(server, port) : reply.name});
+    }
   }
 }
 

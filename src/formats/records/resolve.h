@@ -21,16 +21,19 @@ struct Parties {
   ServiceId service = kNoService;
 };
 
-// `reporter` is the host that recorded the connection. A loopback address stands for it.
-Parties ResolveParties(const Catalog& catalog, HostId reporter, const Endpoints& ends, Direction direction);
+// By the catalog alone. `reporter` is the host that recorded the connection.
+Parties ResolveParties(const Catalog& catalog, HostId reporter, const Endpoints& ends, Direction direction,
+                       bool udp = false);
 
-// `batches` are all of the host's flows and trials for the span, each once. `reply_trials` is left empty.
-// A trial that came alone is joined to the inbound flow with the same ends and the nearest start, or else
-// is left out.
+// `batches` are all of the host's records for the span, each once. `reply_trials` is left empty. Refused
+// handshakes and the first format's trials count nowhere.
+//
+// With Sensor::kConnections, a connection that starts in the span and is known to end just after it still has
+// its reply here, later than kWholeSpan.
 HostSpan ResolveHostSpan(const Catalog& catalog, HostId host, SpanId span, std::span<const Batch> batches);
 
-// Adds the trials that `server` made on replies to catalogued hosts.
-void ResolveReplies(const Catalog& catalog, HostId server, std::span<const ReplyRecord> replies,
-                    ReplyTrialsByClient& trials);
+// Adds the trials that `server`, with that sensor, made on replies to catalogued hosts.
+void ResolveReplies(const Catalog& catalog, HostId server, Sensor sensor,
+                    std::span<const ReplyRecord> replies, ReplyTrialsByClient& trials);
 
 }  // namespace ripplemap

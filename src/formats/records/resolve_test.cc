@@ -1,109 +1,245 @@
 #include "formats/records/resolve.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
 
+#include <random>
+
+#include "formats/records/merge_by_time.h"
 #include "formats/records/testing/sample_catalog.h"
 
 namespace ripplemap {
 namespace {
 
+using testing::ElementsAre;
+using testing::IsEmpty;
+
 constexpr SpanId kSpan = 100;
 constexpr Micros kStart = SpanStart(kSpan) + kSecond;
-constexpr Coin kMark = {.odds = 2048, .hold_us = 3500, .marked = true};
+constexpr Coin kMark = {.odds = 2048, .hold_us = 1750, .marked = true};
+constexpr ServiceId kWorker = 4;
+
+Address At(const char* text) { return *Address::Parse(text); }
 
 Endpoints Ends(const char* client, const char* server, uint16_t port) {
-  return {*Address::Parse(client), *Address::Parse(server), 40000, port};
+  return {At(client), At(server), 40000, port};
 }
 
-HostSpan Resolve(std::vector<FlowRecord> flows, std::vector<CensusRecord> census = {}) {
-  const Batch batch = {.flows = std::move(flows), .census = std::move(census)};
-  return ResolveHostSpan(SampleCatalog(), 0, kSpan, {&batch, 1});
+// The records are h0's, which also runs a worker.
+HostSpan Resolve(const std::vector<Batch>& batches, const std::string& program = R"(unit: "mailer")") {
+  pb::Catalog data = SampleCatalog().data();
+  google::protobuf::TextFormat::MergeFromString(
+      R"(services { name: "worker" hosts: "h0" program {)" + program + "}}", &data);
+  return ResolveHostSpan(Catalog(data), 0, kSpan, batches);
+}
+
+HostSpan ResolveFlows(std::vector<FlowRecord> flows, std::vector<FlowRecord> lone_trials = {}) {
+  return Resolve({{.flows = std::move(flows)},
+                  {.header = {.source = Source::kInjector}, .flows = std::move(lone_trials)}});
+}
+
+Batch WithOwners(std::vector<OwnerRecord> owners, std::vector<ChannelRecord> channels = {}) {
+  return {
+      .header = {.sensor = Sensor::kOwners}, .owners = std::move(owners), .channels = std::move(channels)};
 }
 
 FlowRecord Inbound(Micros start, StartKind kind = StartKind::kConnection, Coin coin = {}) {
   return {Ends("10.0.0.3", "10.0.0.1", 8001), start, 5000, Direction::kInbound, kind, coin};
 }
 
-TEST(Resolve, NamesThePeerAndTheServiceOfEachEnd) {
-  const HostSpan span = Resolve({Inbound(kStart, StartKind::kConnection, kMark),
-                                 {Ends("10.0.0.1", "10.0.0.5", 8002), kStart + 9, 70, Direction::kOutbound}});
-  ASSERT_EQ(span.inbound.size(), 1);
-  EXPECT_EQ(span.inbound[0].peer, 2);
-  EXPECT_EQ(span.inbound[0].service, 1);
-  EXPECT_TRUE(span.inbound[0].coin.marked);
-  ASSERT_EQ(span.outbound.size(), 1);
-  EXPECT_EQ(span.outbound[0].peer, 4);
-  EXPECT_EQ(span.outbound[0].service, 2);
-  EXPECT_EQ(span.outbound[0].start, kStart + 9);
-  EXPECT_TRUE(span.other.empty());
+ChannelRecord Call(const char* server, uint16_t port, uint32_t owner, Offset at = 0) {
+  return {.client = At("10.0.0.1"),
+          .server = At(server),
+          .server_port = port,
+          .owner = owner,
+          .request_count = 1,
+          .requests = {{.at = at}}};
 }
 
-TEST(Resolve, ALocalConnectionIsInBothListsWithItsCoinOnTheAcceptingEnd) {
-  const HostSpan span = Resolve(
+ChannelRecord Request(const char* server, uint16_t port, uint32_t owner) {
+  ChannelRecord channel = Call(server, port, owner);
+  channel.client = At("10.0.0.3");
+  channel.inbound = true;
+  return channel;
+}
+
+const Owner& OwnerOf(const HostSpan& span, size_t channel) {
+  return span.owners.at(span.channels.at(channel).owner);
+}
+
+TEST(Resolve, AConnectionIsARequestAndAReply) {
+  const HostSpan span = ResolveFlows({Inbound(kStart, StartKind::kConnection, kMark)});
+  ASSERT_EQ(span.channels.size(), 1);
+  const Channel& channel = span.channels[0];
+  EXPECT_EQ(span.sensor, Sensor::kConnections);
+  EXPECT_EQ(channel.service, 1);
+  EXPECT_EQ(channel.peers.at(0).host, 2);
+  EXPECT_EQ(channel.requests.at(0).at, kSecond);
+  EXPECT_EQ(channel.replies.at(0).at, kSecond + 5000);
+  EXPECT_EQ(channel.trials.at(0).name, ConnectionName(0, 40000));
+  EXPECT_THAT(span.other, IsEmpty());
+}
+
+TEST(Resolve, OffsetsAllowForTheRecordClocksError) {
+  const HostSpan span = Resolve({{.header = {.clock_error = kHour}, .flows = {Inbound(kStart + kHour)}}});
+  EXPECT_EQ(span.channels.at(0).requests.at(0).at, kSecond);
+}
+
+TEST(Resolve, TheFirstFormatsCoinsAreNotUsed) {
+  const HostSpan span = Resolve({{.header = {.format = BatchFormat::kRmb1},
+                                  .flows = {Inbound(kStart, StartKind::kConnection, kMark)}}});
+  EXPECT_EQ(span.channels.at(0).requests.size(), 1);
+  EXPECT_THAT(span.channels.at(0).trials, IsEmpty());
+}
+
+TEST(Resolve, ALocalConnectionIsInTwoChannelsWithItsCoinOnTheAcceptingEnd) {
+  const HostSpan span = ResolveFlows(
       {{Ends("127.0.0.1", "127.0.0.1", 8000), kStart, 70, Direction::kLocal, StartKind::kConnection, kMark}});
-  ASSERT_EQ(span.inbound.size(), 1);
-  ASSERT_EQ(span.outbound.size(), 1);
-  EXPECT_EQ(span.inbound[0].peer, 0);
-  EXPECT_EQ(span.outbound[0].peer, 0);
-  EXPECT_TRUE(span.inbound[0].coin.flipped());
-  EXPECT_FALSE(span.outbound[0].coin.flipped());
+  ASSERT_EQ(span.channels.size(), 2);
+  for (const Channel& channel : span.channels) {
+    EXPECT_EQ(channel.peers.at(0).host, 0);
+    EXPECT_EQ(channel.trials.size(), channel.inbound ? 1 : 0);
+  }
 }
 
 TEST(Resolve, AnUnknownClientIsStillARequest) {
   const FlowRecord flow = {Ends("192.0.2.1", "10.0.0.1", 8000), kStart, 70, Direction::kInbound};
-  const HostSpan span = Resolve({flow, flow});
-  ASSERT_EQ(span.inbound.size(), 2);
-  EXPECT_EQ(span.inbound[0].peer, kNoHost);
+  const HostSpan span = ResolveFlows({flow, flow});
+  EXPECT_EQ(span.channels.at(0).peers.at(0).host, kNoHost);
   ASSERT_EQ(span.other.size(), 1);
   EXPECT_EQ(span.other[0].kind, OtherTraffic::Kind::kOutside);
   EXPECT_EQ(span.other[0].count, 2);
 }
 
-TEST(Resolve, UnknownServicesAndTheCensusAreOnlyCounted) {
-  const Endpoints pool = Ends("10.0.0.1", "10.0.0.2", 8003);
-  const HostSpan span =
-      Resolve({{Ends("10.0.0.1", "10.0.0.2", 22), kStart, 70, Direction::kOutbound}},
-              {{pool.client, pool.server, pool.server_port, Direction::kOutbound, false, 8}});
-  EXPECT_TRUE(span.outbound.empty());
-  ASSERT_EQ(span.other.size(), 2);
-  EXPECT_EQ(span.other[0].service, kNoService);
-  EXPECT_EQ(span.other[0].server_port, 22);
-  EXPECT_EQ(span.other[1].kind, OtherTraffic::Kind::kOpen);
-  EXPECT_EQ(span.other[1].service, 3);
-  EXPECT_EQ(span.other[1].count, 8);
+TEST(Resolve, ARefusedHandshakeCountsNowhere) {
+  const FlowRecord flow = {
+      .ends = Ends("192.0.2.1", "10.0.0.1", 8000), .direction = Direction::kInbound, .refused = true};
+  for (const Sensor sensor : {Sensor::kConnections, Sensor::kOwners}) {
+    const HostSpan span = Resolve({{.header = {.sensor = sensor}, .flows = {flow}}});
+    EXPECT_THAT(span.channels, IsEmpty());
+    EXPECT_THAT(span.other, IsEmpty());
+  }
 }
 
-TEST(Resolve, ALoneTrialJoinsItsFlowWhichTakesTheStartBeforeTheHold) {
-  const HostSpan span = Resolve({Inbound(kStart + 3500), Inbound(kStart, StartKind::kTrialOnly, kMark)});
-  ASSERT_EQ(span.inbound.size(), 1);
-  EXPECT_TRUE(span.inbound[0].coin.marked);
-  EXPECT_EQ(span.inbound[0].start, kStart);
-  EXPECT_EQ(span.inbound[0].duration_us, 8500);
-}
-
-TEST(Resolve, ALoneTrialGoesOnlyToTheNearestUseOfItsPort) {
-  const HostSpan span = Resolve({Inbound(kStart), Inbound(kStart + 300 * kMillisecond),
-                                 Inbound(kStart + 300 * kMillisecond, StartKind::kTrialOnly, kMark)});
-  ASSERT_EQ(span.inbound.size(), 2);
-  EXPECT_FALSE(span.inbound[0].coin.flipped());
-  EXPECT_TRUE(span.inbound[1].coin.flipped());
+TEST(Resolve, ALoneTrialJoinsTheNearestUseOfItsPortWhichTakesTheStartBeforeTheHold) {
+  const HostSpan span = ResolveFlows({Inbound(kStart - 300 * kMillisecond), Inbound(kStart + 1750)},
+                                     {Inbound(kStart, StartKind::kTrialOnly, kMark)});
+  const Channel& channel = span.channels.at(0);
+  ASSERT_EQ(channel.trials.size(), 1);
+  EXPECT_EQ(channel.trials[0].at, kSecond);
+  EXPECT_EQ(channel.requests.at(1).at, kSecond);
+  EXPECT_EQ(channel.replies.at(1).at, kSecond + 6750);
 }
 
 TEST(Resolve, ALoneTrialAtTheEdgeOfTheSpanIsNotUsedWhateverItsCoin) {
   const Micros late = SpanStart(kSpan + 1) - kMillisecond;
-  const HostSpan span = Resolve({Inbound(late), Inbound(late, StartKind::kTrialOnly, {2048, 3500, false})});
-  EXPECT_FALSE(span.inbound.at(0).coin.flipped());
+  const HostSpan span =
+      ResolveFlows({Inbound(late)}, {Inbound(late, StartKind::kTrialOnly, {2048, 1750, false})});
+  EXPECT_THAT(span.channels.at(0).trials, IsEmpty());
 }
 
-TEST(Resolve, ReplyTrialsGoToTheirClientHost) {
-  const ReplyRecord replies[] = {{Ends("10.0.0.3", "10.0.0.1", 8001), kStart, 40, kMark},
-                                 {Ends("192.0.2.1", "10.0.0.1", 8001), kStart, 40, kMark}};
+TEST(Resolve, MergesAnOwnersCallsToOneServiceAcrossBatches) {
+  const OwnerRecord app = {.unit = "app.service", .listeners = {{.port = 8000}, {.port = 9999}}};
+  ChannelRecord thinned = Call("10.0.0.3", 8002, 2, 5);
+  thinned.recorded_until = 50;
+  thinned.request_count = 9;
+  const HostSpan span =
+      Resolve({WithOwners({app}, {Call("10.0.0.2", 8002, 1, 7), Call("10.0.0.2", 8002, 1, 50)}),
+               WithOwners({{.command = "sh"}, app}, {thinned})});
+  ASSERT_EQ(span.channels.size(), 1);
+  const Channel& channel = span.channels[0];
+  EXPECT_THAT(OwnerOf(span, 0).services, ElementsAre(0));
+  EXPECT_EQ(channel.recorded_until, 50);
+  ASSERT_EQ(channel.requests.size(), 2);
+  EXPECT_EQ(channel.peers.at(channel.requests[0].peer).host, 2);
+  EXPECT_EQ(channel.peers.at(channel.requests[0].peer).requests, 9);
+  EXPECT_EQ(channel.requests[1].at, 7);
+}
+
+TEST(Resolve, AWorkerIsKnownByItsProgram) {
+  const OwnerRecord owner = {
+      .unit = "mailer.service", .container = "0123456789abcdef", .command = "send-all-the-ma"};
+  const auto services = [&](const std::string& program) {
+    return OwnerOf(Resolve({WithOwners({owner}, {Call("10.0.0.2", 8002, 1)})}, program), 0).services;
+  };
+  EXPECT_THAT(services(R"(unit: "mailer")"), ElementsAre(kWorker));
+  EXPECT_THAT(services(R"(container: "0123456789ab")"), ElementsAre(kWorker));
+  EXPECT_THAT(services(R"(command: "/bin/send-all-the-mail")"), ElementsAre(kWorker));
+  EXPECT_THAT(services(R"(unit: "mail")"), IsEmpty());
+}
+
+TEST(Resolve, AClientsUdpSocketOnAServicesPortDoesNotMakeItThatService) {
+  const HostSpan span =
+      Resolve({WithOwners({{.command = "dig\xff", .listeners = {{.port = 8000, .udp = true}}},
+                           {.command = "app", .listeners = {{.port = 8000}}}},
+                          {Call("10.0.0.2", 8002, 1)})});
+  EXPECT_THAT(OwnerOf(span, 0).services, IsEmpty());
+  EXPECT_EQ(OwnerOf(span, 0).name, "dig?");
+}
+
+TEST(Resolve, AJobIsUnknownWhileItCouldBeAServiceThatHasNoOwner) {
+  const HostSpan span =
+      Resolve({WithOwners({{.command = "job"}}, {Call("10.0.0.2", 8002, 1), Request("10.0.0.1", 8000, 0)})});
+  EXPECT_EQ(span.channels.at(0).owner, kUnknownOwner);
+}
+
+TEST(Resolve, AnUnlistedAddressIsAServicesOnlyIfItsOwnSocketServesIt) {
+  const OwnerRecord everywhere = {.command = "db", .listeners = {{.port = 8000}}};
+  const OwnerRecord other = {.command = "blog", .listeners = {{.address = At("10.9.9.2"), .port = 8000}}};
+  const HostSpan span = Resolve(
+      {WithOwners({everywhere, other}, {Request("10.9.9.1", 8000, 1), Request("10.9.9.2", 8000, 2)})});
+  ASSERT_EQ(span.channels.size(), 1);
+  EXPECT_EQ(span.channels[0].requests.size(), 1);
+  EXPECT_EQ(OwnerOf(span, 0).name, "db");
+  EXPECT_EQ(span.other.at(0).service, kNoService);
+}
+
+TEST(Resolve, ListsUncataloguedServersAndIdlePoolsWithTheirOwner) {
+  ChannelRecord lookup = Call("192.0.2.53", 53, 1);
+  lookup.udp = true;
+  Batch batch = WithOwners({{.command = "job"}}, {lookup});
+  batch.census = {{At("10.0.0.1"), At("10.0.0.2"), 8003, Direction::kOutbound, false, 8, 1}};
+  const HostSpan span = Resolve({batch});
+  ASSERT_EQ(span.other.size(), 2);
+  EXPECT_EQ(span.other[0].kind, OtherTraffic::Kind::kUdp);
+  EXPECT_EQ(span.other[1].kind, OtherTraffic::Kind::kOpen);
+  EXPECT_EQ(span.other[1].count, 8);
+  for (const OtherTraffic& traffic : span.other) EXPECT_EQ(span.owners.at(traffic.owner).name, "job");
+}
+
+TEST(Resolve, ListsAClientThatConnectsAndSendsNothing) {
+  Batch batch = WithOwners({}, {Request("10.0.0.1", 8001, 0)});
+  batch.counted_flows = {{At("10.0.0.3"), At("10.0.0.1"), 8001, Direction::kInbound, false, 1},
+                         {At("192.0.2.1"), At("10.0.0.1"), 8001, Direction::kInbound, false, 3}};
+  const HostSpan span = Resolve({batch});
+  ASSERT_EQ(span.other.size(), 1);
+  EXPECT_EQ(span.other[0].count, 3);
+}
+
+TEST(Resolve, ReplyTrialsGoToTheirClientHostUnderTheNameThatItKnows) {
+  const ReplyRecord replies[] = {{.ends = Ends("10.0.0.3", "10.0.0.1", 8001), .coin = kMark, .name = 77},
+                                 {.ends = Ends("192.0.2.1", "10.0.0.1", 8001), .coin = kMark}};
   ReplyTrialsByClient trials;
-  ResolveReplies(SampleCatalog(), 0, replies, trials);
+  ResolveReplies(SampleCatalog(), 0, Sensor::kOwners, replies, trials);
+  ResolveReplies(SampleCatalog(), 0, Sensor::kConnections, replies, trials);
   ASSERT_EQ(trials.size(), 1);
-  ASSERT_EQ(trials[2].size(), 1);
-  EXPECT_EQ(trials[2][0].server, 0);
+  ASSERT_EQ(trials[2].size(), 2);
   EXPECT_EQ(trials[2][0].service, 1);
+  EXPECT_EQ(trials[2][0].name, 77);
+  EXPECT_EQ(trials[2][1].name, ConnectionName(0, 40000));
+}
+
+TEST(MergeByTime, AgreesWithAStableSortOnBurstsAndOnTimesOutsideTheSpan) {
+  std::mt19937 random(1);
+  for (const uint32_t range : {1, 100, 5'000'000, 20'000'000}) {
+    std::vector<Message> all(1000);
+    for (uint32_t i = 0; i < all.size(); ++i)
+      all[i] = {.at = static_cast<Offset>(random() % range) - 50, .name = i};
+    const PeerRun<Message> runs[] = {{std::span(all).first(300)}, {std::span(all).subspan(300)}};
+    const std::vector<Message> merged = MergeByTime<Message>(runs);
+    std::ranges::stable_sort(all, {}, &Message::at);
+    EXPECT_TRUE(std::ranges::equal(all, merged, {}, &Message::name, &Message::name)) << range;
+  }
 }
 
 }  // namespace

@@ -111,7 +111,10 @@ ReplyTrialsByClient SiteClient::ReadReplyTrials(const Listing& listing, const Ca
   Fleet::Fetched heads = fleet_->Fetch(pieces, true);
   ReplyTrialsByClient trials;
   for (const PieceCopies* piece : pieces) {
-    ResolveReplies(catalog, catalog.FindHost(piece->id.host), RepliesOf(*piece, heads[piece->id]), trials);
+    if (heads[piece->id].empty()) continue;
+    const Sensor sensor = CheckHead(heads[piece->id].begin()->second).header.sensor;
+    ResolveReplies(catalog, catalog.FindHost(piece->id.host), sensor, RepliesOf(*piece, heads[piece->id]),
+                   trials);
   }
   return trials;
 }

@@ -1,0 +1,193 @@
+#include "formats/records/host_owners.h"
+
+#include <utf8proc.h>
+
+#include <algorithm>
+#include <map>
+#include <string_view>
+#include <tuple>
+
+namespace ripplemap {
+namespace {
+
+constexpr size_t kCommandBytes = 15;      // the kernel keeps no more of a program's name
+constexpr size_t kContainerIdBytes = 12;  // the short form of an ID
+constexpr std::string_view kServiceUnit = ".service";
+
+bool IsProgram(const pb::Catalog::Program& program, const OwnerRecord& owner) {
+  if (const std::string& unit = program.unit(); !unit.empty()) {
+    return owner.unit == unit || owner.unit == unit + std::string(kServiceUnit);
+  }
+  if (const std::string& container = program.container(); !container.empty()) {
+    const auto shortens = [](const std::string& part, const std::string& id) {
+      return part.size() >= kContainerIdBytes && id.starts_with(part) &&
+             id.find_first_not_of("0123456789abcdef") == std::string::npos;
+    };
+    return owner.container == container || shortens(container, owner.container) ||
+           shortens(owner.container, container);
+  }
+  const std::string command = program.command().substr(program.command().rfind('/') + 1);
+  return !command.empty() && (owner.command == command || owner.command == command.substr(0, kCommandBytes));
+}
+
+// Programs choose their own names, which need not be UTF-8.
+std::string Printable(std::string_view name) {
+  std::string text;
+  while (!name.empty()) {
+    utf8proc_int32_t letter = 0;
+    const auto size =
+        utf8proc_iterate(reinterpret_cast<const uint8_t*>(name.data()), std::ssize(name), &letter);
+    const bool printable = size > 0 && utf8proc_category(letter) != UTF8PROC_CATEGORY_CC;
+    text += printable ? name.substr(0, size) : "?";
+    name.remove_prefix(printable ? size : 1);
+  }
+  return text;
+}
+
+// A scope's name changes with each login or run, so the command is the better name there.
+std::string NameOf(const OwnerRecord& owner) {
+  if (!owner.container.empty()) return Printable(owner.container);
+  return Printable(owner.unit.ends_with(kServiceUnit) || owner.command.empty() ? owner.unit : owner.command);
+}
+
+}  // namespace
+
+HostOwners::HostOwners(const Catalog& catalog, HostId host, std::span<const Batch> batches)
+    : catalog_(catalog), host_(host), owners_(1) {
+  Collect(batches);
+  if (found_.empty()) return;
+  MatchListeners();
+  MatchPrograms();
+  Merge(MatchRequests(batches));
+}
+
+void HostOwners::Collect(std::span<const Batch> batches) {
+  const auto by_value = [](const OwnerRecord* a, const OwnerRecord* b) { return *a < *b; };
+  std::map<const OwnerRecord*, uint32_t, decltype(by_value)> places;
+  for (const Batch& batch : batches) {
+    std::vector<uint32_t>& own = by_batch_.emplace_back();
+    for (const OwnerRecord& record : batch.owners) {
+      const auto [entry, added] = places.try_emplace(&record, found_.size());
+      own.push_back(entry->second);
+      if (!added) continue;
+      found_.push_back({.record = &record});
+      for (const ListenerRecord& listener : record.listeners) {
+        service_by_listener_[listener] = kNoService;
+        if (listener.address != Address()) local_addresses_.insert(listener.address);
+      }
+    }
+  }
+}
+
+// A socket bound to every address gets what no other socket has asked for by address.
+std::vector<ServiceId> HostOwners::ServicesBehind(const ListenerRecord& listener) const {
+  std::vector<ServiceId> services;
+  const bool everywhere = listener.address == Address();
+  for (const Address& address : everywhere ? catalog_.OwnAddresses(host_) : std::vector{listener.address}) {
+    const Destination to = {.address = address, .port = listener.port, .udp = listener.udp};
+    if (everywhere && service_by_listener_.contains(to)) continue;
+    const ServiceId service = catalog_.FindService(host_, to);
+    if (service != kNoService && std::ranges::count(services, service) == 0) services.push_back(service);
+  }
+  return services;
+}
+
+// Any client's UDP socket may happen to have the number of a service's TCP port. So UDP sockets count only
+// for services that nobody serves on TCP.
+void HostOwners::MatchListeners() {
+  absl::flat_hash_set<ServiceId> on_tcp;
+  for (const bool udp : {false, true}) {
+    for (Found& owner : found_) {
+      absl::flat_hash_map<uint16_t, ServiceId> by_port;
+      for (const ListenerRecord& listener : owner.record->listeners) {
+        if (listener.udp != udp) continue;
+        for (const ServiceId service : ServicesBehind(listener)) {
+          if (udp && on_tcp.contains(service) && std::ranges::count(owner.services, service) == 0) continue;
+          if (!udp) on_tcp.insert(service);
+          owner.services.push_back(service);
+          ServiceId& only = by_port.try_emplace(listener.port, service).first->second;
+          if (only != service) only = kNoService;
+        }
+      }
+      for (const ListenerRecord& listener : owner.record->listeners) {
+        const auto only = by_port.find(listener.port);
+        if (listener.udp == udp && only != by_port.end()) service_by_listener_[listener] = only->second;
+      }
+    }
+  }
+}
+
+void HostOwners::MatchPrograms() {
+  for (const ServiceId service : catalog_.ServicesOn(host_)) {
+    if (!catalog_.service(service).has_program()) continue;
+    for (Found& owner : found_) {
+      if (IsProgram(catalog_.service(service).program(), *owner.record)) owner.services.push_back(service);
+    }
+  }
+}
+
+bool HostOwners::MatchRequests(std::span<const Batch> batches) {
+  absl::flat_hash_set<ServiceId> without_owner;
+  for (size_t batch = 0; batch < batches.size(); ++batch) {
+    const ChannelRecord* last = nullptr;
+    for (const ChannelRecord& channel : batches[batch].channels) {
+      const auto key = [](const ChannelRecord& c) {
+        return std::tie(c.server_port, c.owner, c.udp, c.server);
+      };
+      if (!channel.inbound || (last != nullptr && key(*last) == key(channel))) continue;
+      last = &channel;
+      const ServiceId service = ServiceAt({channel.server, channel.server_port, channel.udp});
+      if (service == kNoService) continue;
+      without_owner.insert(service);
+      if (channel.owner != 0) found_[by_batch_[batch][channel.owner - 1]].services.push_back(service);
+    }
+  }
+  for (const Found& owner : found_) {
+    for (const ServiceId service : owner.services) without_owner.erase(service);
+  }
+  return !without_owner.empty();
+}
+
+void HostOwners::Merge(bool in_doubt) {
+  std::map<std::pair<std::vector<ServiceId>, std::string>, std::vector<Found*>> groups;
+  for (Found& owner : found_) {
+    std::vector<ServiceId>& services = owner.services;
+    std::ranges::sort(services);
+    services.erase(std::unique(services.begin(), services.end()), services.end());
+    const std::string name = services.empty() ? NameOf(*owner.record) : "";
+    if (!services.empty() || (!in_doubt && !name.empty())) groups[{services, name}].push_back(&owner);
+  }
+  for (const auto& [key, members] : groups) {
+    const auto place = static_cast<uint32_t>(owners_.size());
+    Owner& owner = owners_.emplace_back(Owner{.services = key.first, .name = NameOf(*members[0]->record)});
+    for (Found* member : members) {
+      member->place = place;
+      owner.name = std::min(owner.name, NameOf(*member->record));
+    }
+    for (const ServiceId service : owner.services) {
+      if (const auto [entry, added] = server_of_.emplace(service, place); !added)
+        entry->second = kUnknownOwner;
+    }
+  }
+}
+
+uint32_t HostOwners::Find(size_t batch, uint32_t owner) const {
+  return owner == 0 ? kUnknownOwner : found_[by_batch_[batch][owner - 1]].place;
+}
+
+uint32_t HostOwners::ServerOf(ServiceId service) const {
+  const auto found = server_of_.find(service);
+  return found == server_of_.end() ? kUnknownOwner : found->second;
+}
+
+ServiceId HostOwners::ServiceAt(const Destination& to) const {
+  const ServiceId listed = catalog_.FindService(host_, to);
+  if (listed != kNoService || found_.empty() || catalog_.FindHost(to.address, host_) != kNoHost)
+    return listed;
+  auto socket = service_by_listener_.find(to);
+  if (socket == service_by_listener_.end())
+    socket = service_by_listener_.find({.port = to.port, .udp = to.udp});
+  return socket == service_by_listener_.end() ? kNoService : socket->second;
+}
+
+}  // namespace ripplemap

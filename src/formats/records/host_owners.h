@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "engine/catalog/catalog.h"
+#include "engine/span/host_span.h"
+#include "formats/records/batch.h"
+
+namespace ripplemap {
+
+// Joins the owners that an agent found in one span to the catalog's services.
+//
+// An owner has a service if it listens on one of the service's sockets, served one of its requests, or is its
+// program. Records with the same services become one owner, and so do those with none and the same name.
+// While a service takes requests and no owner has it, every owner without a service could be it, and is
+// unknown.
+class HostOwners {
+ public:
+  // The catalog and the batches must outlive it.
+  HostOwners(const Catalog& catalog, HostId host, std::span<const Batch> batches);
+
+  // The first is kUnknownOwner, and the others' order doesn't depend on that of the records.
+  const std::vector<Owner>& owners() const { return owners_; }
+  // The place of the owner that a record in batches[batch] names.
+  uint32_t Find(size_t batch, uint32_t owner) const;
+  // The place of the only owner that has the service, or kUnknownOwner.
+  uint32_t ServerOf(ServiceId service) const;
+
+  // The service that takes a request on this host. Beyond the catalog's sockets, this knows that a socket
+  // bound to every address also serves those that the catalog lacks, and that a container serves its
+  // published port.
+  ServiceId ServiceAt(const Destination& to) const;
+  // Whether some owner listens on this very address.
+  bool IsLocal(const Address& address) const { return local_addresses_.contains(address); }
+
+ private:
+  struct Found {
+    const OwnerRecord* record = nullptr;
+    std::vector<ServiceId> services;
+    uint32_t place = kUnknownOwner;
+  };
+
+  void Collect(std::span<const Batch> batches);
+  std::vector<ServiceId> ServicesBehind(const ListenerRecord& listener) const;
+  void MatchListeners();
+  void MatchPrograms();
+  // Returns whether some service took requests, though no owner has it.
+  bool MatchRequests(std::span<const Batch> batches);
+  void Merge(bool in_doubt);
+
+  const Catalog& catalog_;
+  HostId host_;
+  std::vector<Found> found_;                     // each distinct record
+  std::vector<std::vector<uint32_t>> by_batch_;  // places in `found_`
+  absl::flat_hash_set<Address> local_addresses_;
+  // For each socket of an owner, the one catalogued service that the owner has on the same port, or
+  // kNoService.
+  absl::flat_hash_map<Destination, ServiceId> service_by_listener_;
+  absl::flat_hash_map<ServiceId, uint32_t> server_of_;
+  std::vector<Owner> owners_;
+};
+
+}  // namespace ripplemap

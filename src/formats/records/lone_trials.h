@@ -1,0 +1,18 @@
+// Joins the trials of an agent that only injects to an exporter's records of the same connections.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+
+#include "formats/records/batch.h"
+
+namespace ripplemap {
+
+// The trial of each flow that has one. Both point into the batches.
+using LoneTrials = absl::flat_hash_map<const FlowRecord*, const FlowRecord*>;
+
+// A trial goes to the inbound flow with the same ends and the nearest start, or else is left out.
+LoneTrials MatchLoneTrials(SpanId span, std::span<const Batch> batches);
+
+}  // namespace ripplemap
