@@ -1,20 +1,26 @@
-"""Sets Ripplemap up on the stack, by the steps of docs/deployment.md."""
+"""Sets Ripplemap up on a network, by the steps of docs/deployment.md."""
 
-import csv
 import json
+import re
 import shutil
 from pathlib import Path
 from typing import Any
 
-from network import Network, as_user, retry, run
-from software import SERVICES, SOURCE, TIERS
+from network import Network
+from sandbox import as_user, retry, run
 
 MACHINES = ["ripple1", "ripple2", "ripple3"]
 NODE_COUNTS = {"etcd": 3, "controller": 3, "collector": 3, "detector": 2}
-AGENT_HOSTS = sorted({host for service in SERVICES.values() for host in service["hosts"]})
 SITE = "main"
 AGENT_METRICS_PORT = 7400
-AGENT_CAPABILITIES = "+bpf,+net_admin,+perfmon"
+PACKAGING = Path(__file__).resolve().parents[2] / "packaging"
+
+
+def agent_capabilities() -> str:
+    """Those that its systemd unit grants, as setpriv writes them."""
+    unit = (PACKAGING / "systemd/ripplemap-agent.service").read_text()
+    granted = " ".join(re.findall("^AmbientCapabilities=(.*)", unit, re.MULTILINE))
+    return ",".join("+" + name.removeprefix("CAP_").lower() for name in granted.split())
 
 
 def install(source: Path) -> None:
@@ -23,29 +29,30 @@ def install(source: Path) -> None:
         run("dpkg", "--install", source)
     else:
         shutil.copy(source, "/usr/bin/ripplemap")
-        run("sh", SOURCE / "../../packaging/debian/postinst.sh", "configure")
+        run("sh", PACKAGING / "debian/postinst.sh", "configure")
         Path("/etc/ripplemap").mkdir(exist_ok=True)
 
 
 class Deployment:
     """A cluster that starts paused. Nodes get the users and folders that their systemd units give them."""
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, catalog: dict[str, Any]) -> None:
+        self.hosts: list[str] = [host["name"] for host in catalog["hosts"]]
         self._network = network
         self._folder = Path("/run/ripplemap-cluster")
-        catalog = Path("/run/catalog.csv")
-        self._write_catalog(catalog)
+        catalog_file = Path("/run/catalog.json")
+        catalog_file.write_text(json.dumps(catalog))
         places = [f"{SITE}={network.addresses[machine]}" for machine in MACHINES]
         roles = [f"--{role}={','.join(places[:count])}" for role, count in NODE_COUNTS.items()]
-        init = ["init", "--catalog", catalog, "--out", self._folder, "--metrics-address=0.0.0.0"]
+        init = ["init", "--catalog", catalog_file, "--out", self._folder, "--metrics-address=0.0.0.0"]
         run("ripplemap", *init, *roles)
         for role, count in NODE_COUNTS.items():
             for number, machine in enumerate(MACHINES[:count], start=1):
                 name = f"{role}-{number}"
                 self._serve(machine, name, self._folder / "nodes" / name, "ripplemap")
         self.command("pause")
-        for host in AGENT_HOSTS:
-            capabilities = [f"--inh-caps={AGENT_CAPABILITIES}", f"--ambient-caps={AGENT_CAPABILITIES}"]
+        capabilities = [f"--{kind}-caps={agent_capabilities()}" for kind in ("inh", "ambient")]
+        for host in self.hosts:
             self._serve(host, "agent", self._folder / "agents" / host, "ripplemap-agent", *capabilities)
 
     def command(self, *arguments: str) -> str:
@@ -58,23 +65,13 @@ class Deployment:
 
     def agent_totals(self) -> dict[str, int]:
         totals = dict.fromkeys(["requests", "holds", "overruns"], 0)
-        for host in AGENT_HOSTS:
+        for host in self.hosts:
             url = f"http://{self._network.addresses[host]}:{AGENT_METRICS_PORT}/metrics"
             metrics = self._network.run(MACHINES[0], "curl", "--silent", "--noproxy", "*", url)
             values = dict(line.rsplit(" ", 1) for line in metrics.splitlines())
             for name in totals:
                 totals[name] += int(float(values[f"ripplemap_agent_{name}_total"]))
         return totals
-
-    def _write_catalog(self, file: Path) -> None:
-        with file.open("w", newline="") as output:
-            rows = csv.writer(output)
-            rows.writerow(["host", "site", "address", "service", "port", "tier"])
-            for tier, names in TIERS.items():
-                for name in names:
-                    for host in SERVICES[name]["hosts"]:
-                        address = self._network.addresses[host]
-                        rows.writerow([host, SITE, address, name, SERVICES[name]["port"], tier])
 
     def _serve(self, host: str, name: str, files: Path, user: str, *privileges: str) -> None:
         installed = Path("/etc/netns", host, "ripplemap", name)

@@ -8,10 +8,13 @@ from pathlib import Path
 from typing import Any
 
 from deployment import MACHINES, Deployment, install
-from measures import false_alarms, latency, read_visits, score_map, unlisted_calls
-from network import Network, enter_sandbox, make_system_private
+from kills import kill_in_turn
+from measures import false_alarms, latency, read_visits, score_map
+from network import Network
 from perimeter import enforce_perimeter
-from software import SERVICES, SOURCE, STACK, USERS_HOST, start_stack
+from sandbox import enter_sandbox
+from software import Shop
+from stack import PLAIN_HOSTS, SERVICES, SOURCE, STACK, USERS_HOST, catalog
 
 BIN_DIR = SOURCE.parents[1] / "build/bin"
 WARM_UP_S = 5
@@ -30,6 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--alternate", action="store_true", help="pause experiments in every other period")
     parser.add_argument("--load", type=float, default=1, help="multiplies the users' request rates")
     parser.add_argument("--hogs", type=int, default=0, help="busy loops to run beside the stack")
+    parser.add_argument("--kill", nargs="*", default=list(SERVICES), help="the services to kill at the end")
     return parser.parse_args()
 
 
@@ -46,39 +50,38 @@ def watch(deployment: Deployment, options: argparse.Namespace) -> tuple[list[Any
         periods[state].append((settled, time.time()))
         file = options.out / "maps" / f"{seconds}.json"
         file.write_text(deployment.command("map"))
-        score = score_map(options.ripplemesh, file)
+        score = score_map(options.ripplemesh, json.loads(file.read_text()))
         timeline.append({"seconds": seconds, **score, "agents": deployment.agent_totals()})
         print(f"{seconds} s: {score['found']} of {score['of']} calls, false: {score['false']}", flush=True)
-        if score["found"] >= options.enough and not unlisted_calls(deployment.ask("coverage")):
+        if score["found"] >= options.enough and not score["unseen"]:
             break
     return timeline, periods
 
 
 def measure(options: argparse.Namespace) -> dict[str, Any]:
-    make_system_private()
-    network = Network([host["name"] for host in STACK["hosts"]] + MACHINES, options.out / "logs")
-    start_stack(network)
+    network = Network([host["name"] for host in STACK["hosts"]] + MACHINES, options.out / "logs", PLAIN_HOSTS)
+    shop = Shop(network)
     gateway = network.addresses[SERVICES["gateway"]["hosts"][0]]
     browse = [sys.executable, "-B", SOURCE / "users.py", gateway, options.load]
     users = network.start(USERS_HOST, "users", *browse)
     install(options.ripplemap.resolve())
-    deployment = Deployment(network)
-    for number in range(options.hogs):
-        network.start(USERS_HOST, f"hog{number}", "sha256sum", "/dev/zero")
+    deployment = Deployment(network, catalog(network.addresses))
+    hogs = [network.start(USERS_HOST, f"hog{n}", "sha256sum", "/dev/zero") for n in range(options.hogs)]
     time.sleep(WARM_UP_S)
 
     timeline, periods = watch(deployment, options)
-    coverage = deployment.ask("coverage")
+    last_map = json.loads(deployment.command("map"))
     perimeter = enforce_perimeter(network, deployment)
-    users.terminate()
-    users.wait()
+    for process in [users, *hogs]:
+        process.terminate()
+        process.wait()
     visits = read_visits(network.log_of(USERS_HOST, "users"))
     return {
         "map": timeline[-1],
         "ever_false": sorted({claim for score in timeline for claim in score["false"]}),
-        "unlisted": unlisted_calls(coverage),
-        "false_alarms": false_alarms(coverage),
+        "false_alarms": false_alarms(last_map),
         "perimeter": perimeter,
+        "kills": kill_in_turn(shop, deployment, options.kill),
         "requests": len(visits),
         "errors": sum(not visit.answered for visit in visits),
         "failures": [

@@ -3,16 +3,13 @@
 import csv
 import json
 import statistics
-from collections.abc import Iterator
+from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from network import run
-from software import SERVICES, STACK_FILE
-
-KINDS = ["calls", "reaches", "precedes"]
-Pair = tuple[str, str]
+from sandbox import run
+from stack import AWAITED_CALLS, CALLS, RECONNECT_LOOKUPS, STACK_FILE, Pair, as_in_the_mesh_file
 
 
 @dataclass(frozen=True)
@@ -23,48 +20,42 @@ class Visit:
     answered: bool
 
 
-def configured_calls() -> Iterator[tuple[Pair, bool]]:
-    """Yields each call, and whether it opens a TCP connection."""
-    for name, service in SERVICES.items():
-        for steps in service["endpoints"].values():
-            for call in (call for step in steps for call in step.get("calls", [])):
-                yield (name, call["to"].split("/")[0]), "reuse" not in call
+def listed(pairs: set[Pair]) -> list[str]:
+    return [" -> ".join(pair) for pair in sorted(pairs)]
 
 
-OPENING_CALLS = {pair for pair, opens in configured_calls() if opens}
-UNMARKABLE_CALLS = {pair for pair, _ in configured_calls()} - OPENING_CALLS
-
-
-def score_map(ripplemesh: Path, file: Path) -> dict[str, Any]:
+def false_claims(ripplemesh: Path, edges: list[Any]) -> list[str]:
+    scored = [dict(edge) for edge in edges]
+    for edge in scored:
+        if edge["kind"] == "calls":
+            edge["from"], edge["to"] = as_in_the_mesh_file((edge["from"], edge["to"]))
+    file = Path("/run/scored-map.json")
+    file.write_text(json.dumps({"version": 1, "edges": scored}))
     score = json.loads(run(ripplemesh, "score", STACK_FILE, file, "--details", "--format=json"))
-    missed = {(miss["from"], miss["to"]): miss["reason"] for miss in score["missed"]}
+    return sorted(f"{claim['from']} {claim['kind']} {claim['to']}" for claim in score["wrong"])
+
+
+def score_map(ripplemesh: Path, content: Any) -> dict[str, Any]:
+    edges = content["edges"]
+    proved = {(edge["from"], edge["to"]) for edge in edges if edge["kind"] == "calls"}
+    waits = {(edge["from"], edge["to"]) for edge in edges if edge.get("waits")}
+    seen = {(row["from"], row["to"]) for row in content["unexplained"] if row.get("from") and row.get("to")}
     return {
-        "found": len(OPENING_CALLS - missed.keys()),
-        "of": len(OPENING_CALLS),
-        "published": {kind: score[kind]["published"] for kind in KINDS},
-        "false": sorted(f"{claim['from']} {claim['kind']} {claim['to']}" for claim in score["wrong"]),
-        "missed": {" -> ".join(pair): missed[pair] for pair in sorted(OPENING_CALLS & missed.keys())},
+        "found": len(CALLS & proved),
+        "of": len(CALLS),
+        "waits": {"found": len(CALLS & AWAITED_CALLS & waits), "of": len(CALLS & AWAITED_CALLS)},
+        "reconnect_lookups": {"found": len(RECONNECT_LOOKUPS & proved), "of": len(RECONNECT_LOOKUPS)},
+        "published": Counter(edge["kind"] for edge in edges),
+        "false": false_claims(ripplemesh, edges),
+        "missed": listed(CALLS - proved),
+        "unseen": listed(CALLS - proved - seen),
+        "wrongly_seen": listed(seen - CALLS - RECONNECT_LOOKUPS),
     }
 
 
-def unlisted_calls(coverage: Any) -> list[str]:
-    """Returns the kept-alive and UDP calls that `coverage` omits for some host of their caller."""
-    listed = {
-        (row["host"], caller, row["to"], row["transport"])
-        for row in coverage["unexplained"]
-        for caller in row["candidates"]
-    }
-    return [
-        f"{caller}@{host} -> {callee}"
-        for caller, callee in sorted(UNMARKABLE_CALLS)
-        for host in SERVICES[caller]["hosts"]
-        if (host, caller, callee, "udp" if callee == "dns" else "pooled") not in listed
-    ]
-
-
-def false_alarms(coverage: Any) -> list[str]:
-    """Returns the rows of `coverage` whose server is no service. The shop has no such traffic."""
-    rows = [row for row in coverage["unexplained"] if not row["to"]]
+def false_alarms(content: Any) -> list[str]:
+    """Returns the map's unexplained traffic whose server is no service. The shop has no such traffic."""
+    rows = [row for row in content["unexplained"] if not row.get("to")]
     return [f"{row['host']} -> {row['server_address']} port {row['port']}" for row in rows]
 
 

@@ -1,30 +1,23 @@
-"""Starts the stack's software where stack.json places it."""
+"""Runs the stack's software where stack.json places it."""
 
 import json
+import os
 import shutil
-import subprocess
+import signal
+import sys
 from functools import partial
 from pathlib import Path
-from typing import Any
 
-from network import Network, as_user, retry, run
+import stack
+from network import Network, Process
+from sandbox import as_user, retry, run
+from stack import DOMAIN, SERVICES, SOURCE, USERS_HOST
 
-SOURCE = Path(__file__).resolve().parent
-STACK_FILE = SOURCE / "stack.json"
-STACK: dict[str, Any] = json.loads(STACK_FILE.read_text())
-SERVICES: dict[str, Any] = {service["name"]: service for service in STACK["services"]}
-USERS_HOST = "outside"
 CRON_HOST = "app1"
-
-DATABASES = ["users-db", "orders-db", "products-db"]
-REDIS = ["sessions", "cache"]
-FLASK = ["storefront", "auth", "orders", "inventory", "reviews", "fraud", "mailer"]
-EXPRESS = ["cart", "catalog", "payments", "pricing", "search"]
-# Each tier needs the one before it when it starts.
-TIERS = {"data": ["dns", *DATABASES, *REDIS], "apps": FLASK + EXPRESS, "edge": ["balancer", "gateway"]}
-
+CONTAINER_PORT = 8080
 INSTALLED = Path("/var/lib/shop")
-DOMAIN = "shop.test"
+CERTIFICATE = INSTALLED / "tls.pem"
+KEY = INSTALLED / "tls.key"
 
 
 def postgres_program(name: str) -> Path:
@@ -33,24 +26,43 @@ def postgres_program(name: str) -> Path:
 
 def command_of(name: str) -> list[object]:
     port = SERVICES[name]["port"]
-    if name in DATABASES:
+    if name in stack.DATABASES:
         server = [postgres_program("postgres"), "-D", INSTALLED / name, "-h", "*", "-p", port, "-k", ""]
-        return [*as_user("postgres"), *server]
-    if name in REDIS:
+        return [*as_user("postgres"), *server, "-l"]
+    if name in stack.REDIS:
         return [*as_user("redis"), "redis-server", "--port", port, "--protected-mode", "no", "--save", ""]
-    if name in FLASK:
-        options = [f"--chdir={INSTALLED}/apps", f"--bind=0.0.0.0:{port}", "--workers=4"]
-        options.append("--worker-tmp-dir=/dev/shm")
+    if name in stack.THREADED_FLASK + stack.PREFORK_FLASK:
+        options = [f"--chdir={INSTALLED}/apps", f"--bind=0.0.0.0:{port}", "--worker-tmp-dir=/dev/shm"]
+        # Only threaded workers keep connections alive.
+        threaded = ["--workers=2", "--threads=4", "--keep-alive=75"]
+        options += threaded if name in stack.THREADED_FLASK else ["--workers=3"]
         return [*as_user("www-data"), "/usr/bin/gunicorn", *options, f"shop:{name}"]
-    if name in EXPRESS:
+    if name in stack.EXPRESS:
         script = INSTALLED / "apps/shop.js"
         return [*as_user("www-data"), "env", "NODE_PATH=/usr/share/nodejs", "node", script, name, port]
+    if name in stack.GO:
+        return [*as_user("www-data"), INSTALLED / name]
     commands: dict[str, list[object]] = {
         "gateway": ["nginx", "-c", INSTALLED / "etc/nginx.conf"],
         "balancer": ["haproxy", "-f", INSTALLED / "etc/haproxy.cfg"],
+        "pooler": [*as_user("postgres"), "pgbouncer", INSTALLED / "etc/pgbouncer.ini"],
+        "queue": [*as_user("nobody"), "nats-server", "--port", port],
         "dns": ["dnsmasq", "-k", "--no-resolv", f"--local=/{DOMAIN}/", f"--addn-hosts={INSTALLED}/names"],
     }
     return commands[name]
+
+
+def install_applications() -> None:
+    for folder in ("apps", "etc"):
+        shutil.copytree(SOURCE / folder, INSTALLED / folder)
+    debian_libraries = ["env", "GO111MODULE=off", "GOPATH=/usr/share/gocode", "CGO_ENABLED=0"]
+    run(*debian_libraries, "go", "build", "-o", INSTALLED / "shop", SOURCE / "apps/shop.go")
+    for name in stack.GO:
+        shutil.copy(INSTALLED / "shop", INSTALLED / name)
+    new_key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:prime256v1", "-nodes", "-keyout", KEY]
+    names = ["-subj", f"/CN={DOMAIN}", "-addext", f"subjectAltName=DNS:{DOMAIN},DNS:*.{DOMAIN}"]
+    run("openssl", "req", "-x509", *new_key, *names, "-out", CERTIFICATE)
+    run("chmod", "-R", "a+rX", INSTALLED)
 
 
 def configure_names(network: Network) -> None:
@@ -60,6 +72,8 @@ def configure_names(network: Network) -> None:
     resolver = Path("/etc/resolv.conf")
     resolver.unlink(missing_ok=True)
     resolver.write_text(f"nameserver {network.addresses[SERVICES['dns']['hosts'][0]]}\n")
+    # The users find every service while the shop's DNS server is down.
+    shutil.copy(INSTALLED / "names", Path("/etc/netns", USERS_HOST, "hosts"))
 
 
 def create_database(name: str) -> None:
@@ -69,6 +83,8 @@ def create_database(name: str) -> None:
     schema = (SOURCE / "etc/schema.sql").read_text()
     run(*as_user("postgres"), postgres_program("postgres"), "--single", "-D", folder, stdin=schema)
     (folder / "pg_hba.conf").write_text("host all all samenet trust\n")
+    for file, copy in ((CERTIFICATE, "server.crt"), (KEY, "server.key")):
+        run("install", "-o", "postgres", "-m", "600", file, folder / copy)
 
 
 def start_cron(network: Network) -> None:
@@ -78,29 +94,52 @@ def start_cron(network: Network) -> None:
     network.start(CRON_HOST, "cron", "cron", "-f")
 
 
-def wait_for_port(network: Network, host: str, name: str, server: subprocess.Popen[bytes]) -> None:
-    try:
-        retry(partial(network.connect, host, host, SERVICES[name]["port"]))
-    except RuntimeError as error:
-        error.add_note(f"{name}'s exit status: {server.poll()}\n{network.log_of(host, name).read_text()}")
-        raise
+class Shop:
+    """Starts every service, and returns once all of them work."""
 
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        self._processes: dict[str, list[Process]] = {}
+        install_applications()
+        configure_names(network)
+        for name in stack.DATABASES:
+            create_database(name)
+        container = SERVICES[stack.CONTAINER]
+        network.add_container(container["hosts"][0], stack.CONTAINER, container["port"], CONTAINER_PORT)
+        for tier in stack.TIERS.values():
+            for name in tier:
+                self.start(name)
+            for name in set(tier) - {stack.CONSUMER}:
+                self._await_port(name)
+        self.await_health()
+        start_cron(network)
 
-def start_stack(network: Network) -> None:
-    for folder in ("apps", "etc"):
-        shutil.copytree(SOURCE / folder, INSTALLED / folder)
-    run("chmod", "-R", "a+rX", INSTALLED)
-    configure_names(network)
-    for name in DATABASES:
-        create_database(name)
-    for tier in TIERS.values():
-        instances = [(name, host) for name in tier for host in SERVICES[name]["hosts"]]
-        servers = [network.start(host, name, *command_of(name)) for name, host in instances]
-        for (name, host), server in zip(instances, servers):
-            wait_for_port(network, host, name, server)
-    # An open port isn't enough: workers and databases are still starting behind it.
-    gateway = network.addresses[SERVICES["gateway"]["hosts"][0]]
-    for page in SERVICES["gateway"]["endpoints"]:
-        url = f"http://{gateway}/{page}/1"
-        retry(partial(network.run, USERS_HOST, "curl", "--fail", "--silent", "--noproxy", "*", url))
-    start_cron(network)
+    def start(self, name: str) -> None:
+        start = self._network.start_container if name == stack.CONTAINER else self._network.start
+        self._processes[name] = [start(host, name, *command_of(name)) for host in SERVICES[name]["hosts"]]
+
+    def kill(self, name: str) -> None:
+        for process in self._processes[name]:
+            # Each PostgreSQL backend has a process group of its own, and SIGQUIT ends them all at once.
+            os.killpg(process.pid, signal.SIGQUIT if name in stack.DATABASES else signal.SIGKILL)
+            process.wait()
+
+    def failing(self) -> set[str]:
+        """The services that fail a request of their own now."""
+        return set(json.loads(self._network.run(USERS_HOST, sys.executable, "-B", SOURCE / "probe.py")))
+
+    def await_health(self) -> None:
+        def require_health() -> None:
+            if failing := self.failing():
+                raise RuntimeError(f"these services fail: {', '.join(sorted(failing))}")
+
+        retry(require_health)
+
+    def _await_port(self, name: str) -> None:
+        for host, process in zip(SERVICES[name]["hosts"], self._processes[name]):
+            try:
+                retry(partial(self._network.connect, USERS_HOST, host, SERVICES[name]["port"]))
+            except RuntimeError as error:
+                log = self._network.log_of(host, name).read_text()
+                error.add_note(f"{name}'s exit status: {process.poll()}\n{log}")
+                raise

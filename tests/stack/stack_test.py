@@ -1,6 +1,7 @@
 """A short run of the lab. Needs root."""
 
 import json
+import math
 import os
 import re
 import subprocess
@@ -10,10 +11,12 @@ import unittest
 from pathlib import Path
 
 from lab import BIN_DIR
-from software import SERVICES, SOURCE
+from stack import CALLS, SERVICES, SOURCE
 
-CALLS_WANTED = 3
-LONGEST_RUN_S = 600
+CALLS_WANTED = math.ceil(0.8 * len(CALLS))
+LONGEST_RUN_S = 300
+# A database at the end of long chains, and two callees that are not waited for.
+KILLED = ["products-db", "mailer", "queue"]
 # Few enough requests for two cores.
 LOAD = 0.5
 
@@ -31,14 +34,20 @@ class StackTest(unittest.TestCase):
         programs = Path(os.environ.get("BIN_DIR", BIN_DIR))
         options = [f"--{name}={programs / name}" for name in ("ripplemap", "ripplemesh")]
         options += [f"--seconds={LONGEST_RUN_S}", "--period=5", f"--enough={CALLS_WANTED}", f"--load={LOAD}"]
+        options += ["--kill", *KILLED]
         subprocess.run([sys.executable, "-B", SOURCE / "lab.py", f"--out={out}", *options], check=True)
 
         report = json.loads((out / "report.json").read_text())
         self.assertGreaterEqual(report["map"]["found"], CALLS_WANTED)
         self.assertEqual(report["ever_false"], [])
-        self.assertEqual(report["unlisted"], [])
+        self.assertEqual(report["map"]["unseen"], [])
+        self.assertEqual(report["map"]["wrongly_seen"], [])
         self.assertEqual(report["false_alarms"], [])
         self.assertEqual(report["perimeter"], {"cut": [], "blocks_a_new_call": True})
+        self.assertIn("gateway", report["kills"]["products-db"]["failed"])
+        for killed, outcome in report["kills"].items():
+            self.assertEqual(outcome["failed_but_not_named"], [], killed)
+            self.assertEqual(outcome["wrongly_named_as_waiting"], [], killed)
         self.assertGreater(report["requests"], 0)
         self.assertEqual(report["failures"], [], complaints(out / "logs"))
 

@@ -1,18 +1,21 @@
-"""The shop's users: Poisson arrivals, each on a new connection. Prints a CSV row for each request."""
+"""The shop's users: Poisson arrivals, each on a new TLS connection. Prints a CSV row for each request."""
 
 import asyncio
 import random
+import ssl
 import sys
 import time
 
-from software import DOMAIN, STACK, USERS_HOST
+from software import CERTIFICATE
+from stack import DOMAIN, STACK, USERS_HOST
 
 PRODUCTS = 1000
 TIMEOUT_S = 30
+TLS = ssl.create_default_context(cafile=CERTIFICATE)
 
 
 async def fetch(address: str, path: str) -> bytes:
-    reader, writer = await asyncio.open_connection(address, 80)
+    reader, writer = await asyncio.open_connection(address, 443, ssl=TLS, server_hostname=DOMAIN)
     writer.write(f"GET {path} HTTP/1.1\r\nHost: {DOMAIN}\r\nConnection: close\r\n\r\n".encode())
     response = await reader.read()
     writer.close()

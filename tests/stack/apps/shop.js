@@ -4,8 +4,8 @@ const {json} = require('stream/consumers');
 const express = require('express');
 const redis = require('redis');
 
-// Node.js keeps connections alive by default only from version 19 on.
-const agent = new http.Agent({keepAlive: false});
+// The default from Node.js 19 on.
+const agent = new http.Agent({keepAlive: true});
 
 async function fetchJson(url) {
   const response = await new Promise((resolve, reject) => http.get(url, {agent}, resolve).on('error', reject));
@@ -15,6 +15,7 @@ async function fetchJson(url) {
 
 async function connectRedis(host) {
   const client = redis.createClient({url: `redis://${host}`});
+  client.on('error', console.error);
   await client.connect();
   return client;
 }
@@ -49,7 +50,7 @@ const services = {
   async payments() {
     route('/charge/:id', async (id, response) => {
       response.json(await fetchJson(`http://fraud.shop.test:8010/score/${id}`));
-      await fetchJson(`http://mailer.shop.test:8012/send/${id}`);
+      fetchJson(`http://mailer.shop.test:8012/send/${id}`).catch(console.error);
     });
   },
 
@@ -70,5 +71,5 @@ const services = {
 const [name, port] = process.argv.slice(2);
 services[name]().then(() => {
   // Longer than nginx keeps an idle connection, so that it never sends a request into a closing one.
-  app.listen(Number(port)).keepAliveTimeout = 65000;
+  app.listen(Number(port)).keepAliveTimeout = 75000;
 });
