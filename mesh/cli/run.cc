@@ -26,16 +26,19 @@ struct RunOptions {
   uint64_t seed = 1;
   std::vector<uint32_t> snapshots;
   bool placebo = false;
+  std::string sensor;
+  Isolation isolation = Isolation::kNone;
 };
 
 void Run(const RunOptions& options) {
-  const Mesh mesh = LoadMesh(options.mesh);
+  Mesh mesh = LoadMesh(options.mesh);
+  SENSOR
   const std::filesystem::path out = options.out;
   EnterLab(out);
   std::cout << fmt::format("Starting a cluster, and {} services on {} hosts. Logs are in {}\n",
                            mesh.services.size(), mesh.hosts.size(), (out / "logs").string())
             << std::flush;
-  LiveMesh live(mesh, options.seed, out);
+  LiveMesh live(mesh, options.seed, out, {}, options.isolation);
   if (options.placebo) live.NeutralizeInjectors();
   MapWatcher watcher(live.control(), mesh, out, options.snapshots);
   const Micros start = live.StartTraffic(options.seconds);
@@ -80,6 +83,14 @@ void AddRunCommand(CLI::App& app) {
   command->add_option("--snapshots", options->snapshots, "Also save the map at these seconds")
       ->delimiter(',');
   command->add_flag("--placebo", options->placebo, "Let the agents log marks, but hold nothing");
+  const std::map<std::string, Isolation> isolations = {
+      {"none", Isolation::kNone}, {"cgroups", Isolation::kCgroups}, {"containers", Isolation::kContainers}};
+  command
+      ->add_option_function<std::string>(
+          "--isolate", [options, isolations](const std::string& name) { options->isolation = isolations.at(name); },
+          "What keeps a host's processes apart")
+      ->check(CLI::IsMember(isolations))
+      ->default_str("none");
   command->callback([options] { RunUnlessInterrupted(*options); });
 }
 

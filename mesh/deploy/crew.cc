@@ -65,10 +65,11 @@ void Crew::PrepareTraffic(double seconds, const std::function<bool()>& give_up) 
     const std::string& machine = deployment_.mesh.hosts[host].name;
     // These processes stand for machines of their own, whose timing other work would not disturb.
     const Command command = {"nice", "-n", "-10", SiblingFile("ripplemesh-process"), file, start_file_};
-    Program program({.arguments = options_.on_machine(machine, command),
+    std::vector<uint16_t> ports;
+    for (const ScriptInstance& instance : script.instances) ports.push_back(instance.port);
+    Program program({.arguments = options_.on_host(machine, ports, command),
                      .log = fs::path(file).replace_extension(".log")});
-    const bool serves = std::holds_alternative<ScriptInstance>(script.role);
-    Launch({serves ? "service" : "client", name, machine, {}, std::move(program)});
+    Launch({ports.empty() ? "client" : "service", name, machine, {}, std::move(program)});
   }
   for (const Member& member : members_) {
     while (member.folder.empty() && fs::is_empty(member.program.log()) && !give_up()) {

@@ -29,10 +29,12 @@ class Crew {
     std::function<bool(const std::string& address)> is_here;
     // The command that runs `command` on the named host or node.
     std::function<Command(const std::string& machine, Command command)> on_machine;
+    // The same for a process of the mesh, whose services listen on `ports`.
+    std::function<Command(const std::string& host, const std::vector<uint16_t>& ports, Command command)> on_host;
   };
   struct Member {
-    std::string role;     // a ClusterNode's, or agent, service or client
-    std::string name;     // an agent has its host's
+    std::string role;     // a ClusterNode's, or agent, service, or client for a process with no service
+    std::string name;     // an agent has its host's, and a service or client its process's
     std::string machine;  // the host, or the node itself
     // Its config.yaml and data/ are here. Empty for services and clients.
     std::filesystem::path folder;

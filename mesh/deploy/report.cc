@@ -2,8 +2,8 @@
 
 #include <fstream>
 #include <map>
-#include <sstream>
 
+#include "mesh/process/connection.h"
 #include "plumbing/config/config.h"
 #include "plumbing/metrics/scrape.h"
 
@@ -14,23 +14,21 @@ Json ReadMetrics(const Crew::Member& member) {
   return ripplemap::ScrapeMetrics(ripplemap::LoadConfig(member.folder / "config.yaml").metrics_listen());
 }
 
-Json ReadCalls(const Crew::Member& member, const Mesh& mesh) {
-  Json calls = Json::array();
+// mesh/process_main/main.cc says what a process prints.
+void AddProcessCounts(const Crew::Member& member, const Mesh& mesh, Json& entry) {
   std::ifstream log(member.program.log());
-  for (std::string line; std::getline(log, line);) {
-    uint32_t service = 0;
-    uint64_t connections = 0;
-    uint64_t answered = 0;
-    uint64_t failed = 0;
-    double waited_s = 0;
-    if (!(std::istringstream(line) >> service >> connections >> answered >> failed >> waited_s)) continue;
-    calls.push_back({{"to", mesh.services.at(service).name},
-                     {"connections", connections},
-                     {"answered", answered},
-                     {"failed", failed},
-                     {"waited_s", waited_s}});
+  std::string ready;
+  uint64_t requests = 0;
+  log >> ready >> requests;
+  entry["requests"] = requests;
+  uint32_t service = 0;
+  for (CallCounts counts; log >> service >> counts.connections >> counts.answered >> counts.failed >> counts.waited_s;) {
+    entry["calls"].push_back({{"to", mesh.services.at(service).name},
+                              {"connections", counts.connections},
+                              {"answered", counts.answered},
+                              {"failed", counts.failed},
+                              {"waited_s", counts.waited_s}});
   }
-  return calls;
 }
 
 void RaiseTo(Json& most, double value) { most = std::max(most.is_null() ? 0 : most.get<double>(), value); }
@@ -65,7 +63,7 @@ Json SurveyAndStopTraffic(Crew& crew, const Mesh& mesh, const Visit& visit) {
     if (const std::optional<int> code = member.program.Crashed()) entry["exit_code"] = *code;
     if (!member.restarts.empty()) entry["restarts"] = member.restarts;
     if (member.folder.empty()) {
-      entry["calls"] = ReadCalls(member, mesh);
+      AddProcessCounts(member, mesh, entry);
     } else {
       visit(member.machine, [&] { entry["metrics"] = ReadMetrics(member); });
     }

@@ -34,8 +34,8 @@ class ScriptWriter {
 
   void AddService(const Service& service, double calls_per_s) {
     for (const uint32_t host : service.hosts) {
-      Script& script = Add(service.name, host, calls_per_s / static_cast<double>(service.hosts.size()));
-      script.role = ScriptInstance{service.port, service.workers, service.endpoints};
+      Script& script = Join(ProcessName(service), host, calls_per_s / static_cast<double>(service.hosts.size()));
+      script.instances.push_back({.port = service.port, .workers = service.workers, .endpoints = service.endpoints});
       for (const Endpoint& endpoint : service.endpoints) AddTargets(endpoint.steps, host, script);
     }
   }
@@ -48,8 +48,8 @@ class ScriptWriter {
       source.signal_seed = signal_seeds_[*client.signal];
     }
     for (const uint32_t host : client.hosts) {
-      Script& script = Add(client.name, host, calls_per_s / static_cast<double>(client.hosts.size()));
-      script.role = source;
+      Script& script = Join(ProcessName(client), host, calls_per_s / static_cast<double>(client.hosts.size()));
+      script.sources.push_back(source);
       AddTargets(client.steps, host, script);
       ++source.position;
     }
@@ -58,15 +58,26 @@ class ScriptWriter {
   std::vector<NamedScript> Take() { return std::move(scripts_); }
 
  private:
-  Script& Add(const std::string& name, uint32_t host, double calls_per_s) {
-    scripts_.push_back({name, host, {.seed = seeds_(), .threads = ThreadsFor(calls_per_s)}});
-    return scripts_.back().script;
+  struct Process {
+    size_t script = 0;
+    double calls_per_s = 0;
+  };
+
+  // Adds to the load of the process, which may be new, and returns its script.
+  Script& Join(const std::string& name, uint32_t host, double calls_per_s) {
+    const auto [entry, is_new] = processes_.try_emplace({host, name}, Process{.script = scripts_.size()});
+    if (is_new) scripts_.push_back({.name = name, .host = host, .script = {.seed = seeds_()}});
+    Process& process = entry->second;
+    process.calls_per_s += calls_per_s;
+    Script& script = scripts_[process.script].script;
+    script.threads = ThreadsFor(process.calls_per_s);
+    return script;
   }
 
   void AddTargets(const std::vector<Step>& steps, uint32_t caller_host, Script& script) const {
     ForEachCall(steps, [&](const Call& call) {
       const Service& callee = mesh_.services[call.service];
-      ScriptTarget target{.port = callee.port};
+      ScriptTarget target{.port = callee.port, .multiplex = callee.multiplex, .handshake_turns = callee.handshake_turns};
       for (const uint32_t host : EligibleHosts(mesh_, callee, mesh_.hosts[caller_host].site)) {
         target.addresses.push_back(deployment_.host_addresses[host]);
       }
@@ -80,6 +91,7 @@ class ScriptWriter {
   std::mt19937_64 seeds_;
   std::vector<uint64_t> signal_seeds_;
   std::vector<NamedScript> scripts_;
+  std::map<std::pair<uint32_t, std::string>, Process> processes_;  // by host and name
 };
 
 }  // namespace

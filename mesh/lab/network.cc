@@ -29,6 +29,12 @@ std::string SiteAddress(uint32_t site, uint32_t number) {
   return ripplemap::Address::FromV4((10U << 24) + ((site + 1) << 16) + number).ToString();
 }
 
+// On every node alike. Number 0 is the bridge.
+std::string ContainerAddress(uint32_t number) {
+  constexpr uint32_t kBridge = 0xac110001;  // 172.17.0.1
+  return ripplemap::Address::FromV4(kBridge + number).ToString();
+}
+
 // Runs `ip` commands, one a line, in this thread's network namespace.
 void Ip(const std::string& commands) {
   const std::string file = "/run/ip-commands";
@@ -38,6 +44,44 @@ void Ip(const std::string& commands) {
 
 void SetKernelOption(const std::string& name, std::string_view value) {
   ripplemap::WriteFile("/proc/sys/net/" + name, value);
+}
+
+// A new namespace takes these over from the machine. The router answers ARP for an address on another device,
+// and delayed packets come in by another device than the one that leads to their source.
+void ResetInheritedOptions() {
+  for (const char* option : {"arp_ignore", "arp_filter", "arp_announce", "rp_filter", "proxy_arp"}) {
+    for (const char* devices : {"all", "default"}) SetKernelOption(fmt::format("ipv4/conf/{}/{}", devices, option), "0");
+  }
+}
+
+// In a node's or a container's namespace.
+void SetUpInterfaces(const std::string& address, std::string_view gateway, std::span<const uint16_t> ports) {
+  ResetInheritedOptions();
+  SetKernelOption("ipv4/ip_local_reserved_ports", fmt::format("{}\n", fmt::join(ports, ",")));
+  Ip(
+      fmt::format("link set lo up\n"
+                  "link set eth0 up\n"
+                  "address add {}/32 dev eth0\n"
+                  "route add default via {} dev eth0 onlink\n",
+                  address, gateway));
+}
+
+// These two run in a node's namespace.
+void AddContainerBridge() {
+  SetKernelOption("ipv4/ip_forward", "1");
+  Ip(fmt::format("link add docker0 up type bridge\naddress add {}/16 dev docker0\n", ContainerAddress(0)));
+  constexpr std::string_view kPublish = "fib daddr type local dnat to tcp dport map @published";
+  ripplemap::RunProgram(
+      {"nft", fmt::format("table ip nat {{ map published {{ type inet_service : ipv4_addr; }};"
+                          "chain prerouting {{ type nat hook prerouting priority -100; {0}; }};"
+                          "chain output {{ type nat hook output priority -100; {0}; }};"
+                          "chain postrouting {{ type nat hook postrouting priority 100; ip saddr {1}/16 masquerade; }};"
+                          "}}",
+                          kPublish, ContainerAddress(0))});
+}
+
+void Publish(uint16_t port, const std::string& container_address) {
+  ripplemap::RunProgram({"nft", fmt::format("add element ip nat published {{ {} : {} }}", port, container_address)});
 }
 
 // The file has pairs of lines: one of names, and one of their values.
@@ -57,9 +101,7 @@ uint64_t ReadCounter(const std::string& file_name, const std::string& wanted) {
 
 Network::Network(std::span<const Node> nodes, std::span<const Link> links) {
   SetKernelOption("ipv4/ip_forward", "1");
-  // Delayed packets come in by another device than the one that leads to their source.
-  SetKernelOption("ipv4/conf/all/rp_filter", "0");
-  SetKernelOption("ipv4/conf/default/rp_filter", "0");
+  ResetInheritedOptions();
   Ip(fmt::format("link set lo up\naddress add {}/32 dev lo\n", kRouter));
   std::map<uint32_t, uint32_t> nodes_in_site;
   for (const Node& node : nodes) AddNode(node, ++nodes_in_site[node.site]);
@@ -81,15 +123,23 @@ void Network::AddNode(const Node& node, uint32_t number_in_site) {
                   "link add port{1} up type veth peer name eth0 netns {0}\n"
                   "route add {2}/32 dev port{1}\n",
                   node.name, addresses_.size(), address));
-  VisitNode(node.name, [&] {
-    SetKernelOption("ipv4/ip_local_reserved_ports", fmt::format("{}\n", fmt::join(node.ports, ",")));
+  VisitNode(node.name, [&] { SetUpInterfaces(address, kRouter, node.ports); });
+}
+
+std::string Network::AddContainer(const std::string& node, std::span<const uint16_t> ports) {
+  const uint32_t number = ++containers_[node];
+  std::string name = fmt::format("{}+{}", node, number);
+  Ip(fmt::format("netns add {}\n", name));
+  VisitNode(node, [&] {
+    if (number == 1) AddContainerBridge();
     Ip(
-        fmt::format("link set lo up\n"
-                    "link set eth0 up\n"
-                    "address add {}/32 dev eth0\n"
-                    "route add default via {} dev eth0 onlink\n",
-                    address, kRouter));
+        fmt::format("link add veth{0} up master docker0 type veth peer name eth0 netns {1}\n"
+                    "link set veth{0} type bridge_slave hairpin on\n",
+                    number, name));
+    for (const uint16_t port : ports) Publish(port, ContainerAddress(number));
   });
+  VisitNode(name, [&] { SetUpInterfaces(ContainerAddress(number), ContainerAddress(0), ports); });
+  return name;
 }
 
 void Network::AddSlowLink(uint32_t from_site, uint32_t to_site, double delay_ms) {

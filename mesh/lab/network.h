@@ -28,6 +28,10 @@ class Network {
 
   const std::string& AddressOf(const std::string& node) const { return addresses_.at(node); }
 
+  // Gives a node a container's network, as Docker does: behind the node's bridge and NAT, with `ports` published
+  // on the node's address. Returns a name that works like a node's in sandbox.h.
+  std::string AddContainer(const std::string& node, std::span<const uint16_t> ports);
+
   // Silently drops what the nodes in `from` send to those in `to`. Cuts add up until Heal.
   void Cut(std::span<const std::string> from, std::span<const std::string> to);
   // Cuts these nodes off from all the others, both ways.
@@ -50,6 +54,7 @@ class Network {
   void AddSlowLink(uint32_t from_site, uint32_t to_site, double delay_ms);
 
   std::map<std::string, std::string> addresses_;
+  std::map<std::string, uint32_t> containers_;  // how many, by node
   std::list<SlowLink> slow_links_;
   std::map<std::pair<std::string, std::string>, int> cuts_;  // how many times each has been made
 };

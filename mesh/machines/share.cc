@@ -118,7 +118,8 @@ void RunShare(const ShareOptions& options, const std::stop_token& stop) {
                          .scratch = scratch.path(),
                          .logs = options.out / "logs",
                          .is_here = [&](const std::string& address) { return address == options.address; },
-                         .on_machine = [](const std::string&, Crew::Command command) { return command; }});
+                         .on_machine = [](const std::string&, Crew::Command command) { return command; },
+ .on_host = [](const std::string&, const auto&, Crew::Command command) { return command; }});
   crew.StartSystem();
   crew.PrepareTraffic(options.seconds, [&] { return stop.stop_requested(); });
   // A tap must see the first request, and the watcher needs a cluster that is up.

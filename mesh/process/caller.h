@@ -1,23 +1,16 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
-#include "mesh/process/loop.h"
+#include "mesh/process/connection.h"
 #include "mesh/process/script.h"
 
 namespace ripplemesh {
 
-// What a process did with one callee.
-struct CallCounts {
-  uint64_t connections = 0;  // opened
-  uint64_t answered = 0;
-  uint64_t failed = 0;
-  double waited_s = 0;  // for the answered calls, in all
-
-  CallCounts& operator+=(const CallCounts& other);
-};
 using CallTally = std::map<uint32_t, CallCounts>;  // by Call::service
 
 // Makes one loop's calls, and keeps its pooled connections.
@@ -31,15 +24,16 @@ class Caller {
   const CallTally& tally() const { return tally_; }
 
  private:
-  struct Peer {
-    asio::ip::tcp::endpoint address;
+  struct Pool {
+    Peer peer;
     std::vector<Socket> idle;
+    std::optional<MultiplexedConnection> multiplexed;
   };
 
-  Socket Open(const Peer& peer);
+  Task<bool> ExchangeAlone(Pool& pool, const Call& call, bool pooled);
 
   Loop& loop_;
-  std::map<uint32_t, std::vector<Peer>> peers_;
+  std::map<uint32_t, std::deque<Pool>> pools_;  // by Call::service, one for each instance
   CallTally tally_;
 };
 

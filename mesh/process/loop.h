@@ -23,10 +23,6 @@ using Timer = asio::basic_waitable_timer<Clock, asio::wait_traits<Clock>, Execut
 inline constexpr asio::use_awaitable_t<Executor> kAwait;
 inline auto AwaitInto(asio::error_code& error) { return asio::redirect_error(kAwait, error); }
 
-// On the wire, a request is the endpoint's position and a reply is one byte.
-using Request = uint32_t;
-using Reply = uint8_t;
-
 // One thread's event loop, with its clock and its dice. Times are seconds from the start of the traffic.
 class Loop {
  public:

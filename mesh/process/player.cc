@@ -28,28 +28,36 @@ Task<> RunUser(Loop& loop, StepRunner& runner, const ScriptSource& source) {
 
 }  // namespace
 
-// One thread and all that it owns.
+// One thread and all that it owns. Its instances and clients share its connections.
 struct Player::Lane {
-  Lane(const Script& script, uint64_t seed, double tick_origin_s)
-      : loop(seed), caller(loop, script.targets), runner(loop, caller, tick_origin_s) {}
+  Lane(const Script& script, uint64_t seed) : loop(seed), caller(loop, script.targets) {}
 
   Loop loop;
   Caller caller;
-  StepRunner runner;
-  std::optional<Server> server;
+  std::deque<StepRunner> runners;
+  std::deque<Server> servers;
 };
 
 Player::Player(Script script) : script_(std::move(script)) {
   std::mt19937_64 seeds(script_.seed);
-  const double tick_origin_s = std::uniform_real_distribution<>(-kTickOriginRangeS, 0)(seeds);
-  const auto* instance = std::get_if<ScriptInstance>(&script_.role);
-  if (instance != nullptr) workers_.emplace(instance->workers);
+  const auto draw_tick_origin_s = [&] { return std::uniform_real_distribution<>(-kTickOriginRangeS, 0)(seeds); };
   for (uint32_t thread = 0; thread < script_.threads; ++thread) {
-    Lane& lane = *lanes_.emplace_back(std::make_unique<Lane>(script_, seeds(), tick_origin_s));
-    if (instance != nullptr) {
-      lane.server.emplace(lane.loop, lane.runner, *instance, *workers_);
-    } else {
-      StartSource(std::get<ScriptSource>(script_.role), lane, thread);
+    lanes_.push_back(std::make_unique<Lane>(script_, seeds()));
+  }
+  for (const ScriptInstance& instance : script_.instances) {
+    WorkerPool& workers = workers_.emplace_back(instance.workers);
+    const double tick_origin_s = draw_tick_origin_s();
+    for (const auto& lane : lanes_) {
+      StepRunner& runner = lane->runners.emplace_back(lane->loop, lane->caller, tick_origin_s);
+      lane->servers.emplace_back(lane->loop, runner, instance, workers);
+    }
+  }
+  for (const ScriptSource& source : script_.sources) {
+    const double tick_origin_s = draw_tick_origin_s();
+    for (uint32_t thread = 0; thread < script_.threads; ++thread) {
+      Lane& lane = *lanes_[thread];
+      lane.runners.emplace_back(lane.loop, lane.caller, tick_origin_s);
+      StartSource(source, lane, thread);
     }
   }
 }
@@ -63,16 +71,16 @@ void Player::StartSource(const ScriptSource& source, Lane& lane, uint32_t thread
   const uint32_t shares = script_.threads * hosts;
   for (uint32_t left = LoopsOf(client, share, shares); left > 0; --left) {
     if (client.arrivals == Client::Arrivals::kClosed) {
-      lane.loop.Spawn(RunUser(lane.loop, lane.runner, source));
+      lane.loop.Spawn(RunUser(lane.loop, lane.runners.back(), source));
     } else {
       const Arrivals arrivals(client, share, shares, {source.signal, source.signal_seed},
                               lane.loop.random()());
-      lane.loop.Spawn(RunOpenLoop(lane.loop, lane.runner, source, arrivals));
+      lane.loop.Spawn(RunOpenLoop(lane.loop, lane.runners.back(), source, arrivals));
     }
   }
 }
 
-CallTally Player::Run(int64_t start_unix_us) {
+ProcessCounts Player::Run(int64_t start_unix_us) {
   Loop& own = lanes_.front()->loop;
   asio::signal_set signals(own.executor(), SIGTERM);
   signals.async_wait([this](const asio::error_code&, int) { Stop(); });
@@ -82,11 +90,12 @@ CallTally Player::Run(int64_t start_unix_us) {
   own.Run(start_unix_us);
   threads.clear();
 
-  CallTally tally;
+  ProcessCounts total;
   for (const auto& lane : lanes_) {
-    for (const auto& [service, counts] : lane->caller.tally()) tally[service] += counts;
+    for (const auto& [service, counts] : lane->caller.tally()) total.calls[service] += counts;
+    for (const Server& server : lane->servers) total.requests += server.requests();
   }
-  return tally;
+  return total;
 }
 
 void Player::Stop() {

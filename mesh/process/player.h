@@ -1,8 +1,7 @@
 #pragma once
 
+#include <deque>
 #include <memory>
-#include <optional>
-
 #include <vector>
 
 #include "mesh/process/caller.h"
@@ -11,16 +10,21 @@
 
 namespace ripplemesh {
 
+struct ProcessCounts {
+  uint64_t requests = 0;  // that its instances got
+  CallTally calls;
+};
+
 // Plays a script.
 class Player {
  public:
-  // An instance is listening when this returns. Throws if its port is taken.
+  // Its instances are listening when this returns. Throws if a port is taken.
   explicit Player(Script script);
   ~Player();
 
   // Plays on this thread, and on more if the script asks for them, until Stop or SIGTERM. Abandons the calls
   // then in progress, and returns the counts of all the threads.
-  CallTally Run(int64_t start_unix_us);
+  ProcessCounts Run(int64_t start_unix_us);
   // From any thread.
   void Stop();
 
@@ -30,7 +34,7 @@ class Player {
   void StartSource(const ScriptSource& source, Lane& lane, uint32_t thread);
 
   Script script_;
-  std::optional<WorkerPool> workers_;
+  std::deque<WorkerPool> workers_;  // for each instance
   std::vector<std::unique_ptr<Lane>> lanes_;
 };
 

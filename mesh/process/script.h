@@ -7,7 +7,6 @@
 #include <map>
 #include <optional>
 #include <string>
-#include <variant>
 #include <vector>
 
 #include "mesh/model/mesh.h"
@@ -18,6 +17,8 @@ namespace ripplemesh {
 struct ScriptTarget {
   uint16_t port = 0;
   std::vector<std::string> addresses;
+  bool multiplex = false;
+  uint32_t handshake_turns = 0;
 };
 
 struct ScriptInstance {
@@ -36,7 +37,8 @@ struct ScriptSource {
 };
 
 struct Script {
-  std::variant<ScriptInstance, ScriptSource> role;
+  std::vector<ScriptInstance> instances;
+  std::vector<ScriptSource> sources;
   std::map<uint32_t, ScriptTarget> targets;  // by Call::service
 
   uint64_t seed = 0;

@@ -8,6 +8,12 @@ namespace {
 // Accepting fails when the process is out of sockets, and some may be free a little later.
 constexpr double kPauseAfterFailedAcceptS = 0.01;
 
+void Answer(Socket& socket, const Request& request) {
+  const Reply reply = request.id;
+  asio::error_code caller_has_gone;
+  asio::write(socket, asio::buffer(&reply, sizeof reply), caller_has_gone);
+}
+
 }  // namespace
 
 Task<> WorkerPool::Acquire(Loop& loop) {
@@ -47,6 +53,7 @@ Server::Server(Loop& loop, StepRunner& runner, const ScriptInstance& instance, W
       acceptor_(loop.executor(), asio::ip::tcp::v4()) {
   const int on = 1;
   setsockopt(acceptor_.native_handle(), SOL_SOCKET, SO_REUSEPORT, &on, sizeof on);
+  setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   // The process is woken once, by the request, and not by the caller's connect as well.
   const int patience_s = 1;
   setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &patience_s, sizeof patience_s);
@@ -70,22 +77,23 @@ Task<> Server::Accept() {
 
 Task<> Server::Read(std::shared_ptr<Socket> socket) {
   while (true) {
-    Request request = 0;
+    Request request;
     asio::error_code error;
     co_await asio::async_read(*socket, asio::buffer(&request, sizeof request), AwaitInto(error));
-    if (error || request >= instance_.endpoints.size()) co_return;
-    loop_.Spawn(Handle(socket, instance_.endpoints[request]));
+    if (error) co_return;
+    if (request.endpoint == Request::kHandshake) {
+      Answer(*socket, request);
+    } else if (request.endpoint < instance_.endpoints.size()) {
+      ++requests_;
+      loop_.Spawn(Handle(socket, request));
+    }
   }
 }
 
-Task<> Server::Handle(std::shared_ptr<Socket> socket, const Endpoint& endpoint) {
-  const auto send_reply = [&socket] {
-    const Reply reply = 0;
-    asio::error_code caller_has_gone;
-    std::exchange(socket, nullptr)->send(asio::buffer(&reply, sizeof reply), 0, caller_has_gone);
-  };
+Task<> Server::Handle(std::shared_ptr<Socket> socket, Request request) {
+  const auto send_reply = [&] { Answer(*std::exchange(socket, nullptr), request); };
   co_await workers_.Acquire(loop_);
-  co_await runner_.Run(endpoint.steps, send_reply);
+  co_await runner_.Run(instance_.endpoints[request.endpoint].steps, send_reply);
   workers_.Release();
 }
 

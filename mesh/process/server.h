@@ -8,6 +8,7 @@
 #include "mesh/process/loop.h"
 #include "mesh/process/script.h"
 #include "mesh/process/step_runner.h"
+#include "mesh/process/wire.h"
 
 namespace ripplemesh {
 
@@ -34,16 +35,20 @@ class Server {
   // Listens at once. Throws if the port is taken.
   Server(Loop& loop, StepRunner& runner, const ScriptInstance& instance, WorkerPool& workers);
 
+  // So far, without the turns of handshakes.
+  uint64_t requests() const { return requests_; }
+
  private:
   Task<> Accept();
   Task<> Read(std::shared_ptr<Socket> socket);
-  Task<> Handle(std::shared_ptr<Socket> socket, const Endpoint& endpoint);
+  Task<> Handle(std::shared_ptr<Socket> socket, Request request);
 
   Loop& loop_;
   StepRunner& runner_;
   const ScriptInstance& instance_;
   WorkerPool& workers_;
   asio::basic_socket_acceptor<asio::ip::tcp, Executor> acceptor_;
+  uint64_t requests_ = 0;
 };
 
 }  // namespace ripplemesh

@@ -24,6 +24,7 @@ class StepRunnerTest : public testing::Test {
     setsockopt(reservation_.native_handle(), SOL_SOCKET, SO_REUSEPORT, &on, sizeof on);
     reservation_.bind({asio::ip::tcp::v4(), 0});
     port_ = reservation_.local_endpoint().port();
+    target_ = {.port = port_, .addresses = {"127.0.0.1"}};
   }
 
   ~StepRunnerTest() override {
@@ -33,15 +34,15 @@ class StepRunnerTest : public testing::Test {
   void Serve(std::vector<Step> steps, std::optional<uint32_t> workers = std::nullopt) {
     const ScriptInstance instance{port_, workers, {{"only", std::move(steps)}}};
     const std::filesystem::path file = testing::TempDir() + "script-" + std::to_string(port_);
-    WriteScript({.role = instance, .threads = 2}, file);
+    WriteScript({.instances = {instance}, .threads = 2}, file);
     service_.emplace(ReadScript(file));
-    serving_ = std::jthread([this] { service_->Run(UnixMicros()); });
+    serving_ = std::jthread([this] { served_ = service_->Run(UnixMicros()).requests; });
     std::filesystem::remove(file);
   }
 
   CallCounts Run(const std::vector<Step>& steps) {
     Loop loop(1);
-    Caller caller(loop, {{0, {port_, {"127.0.0.1"}}}});
+    Caller caller(loop, {{0, target_}});
     StepRunner runner(loop, caller, 0);
     loop.Spawn(runner.Run(steps, [&] { loop.Stop(); }));
     loop.Run(UnixMicros());
@@ -52,6 +53,8 @@ class StepRunnerTest : public testing::Test {
   asio::io_context context_;
   Socket reservation_{context_.get_executor()};
   uint16_t port_ = 0;
+  ScriptTarget target_;
+  uint64_t served_ = 0;
   std::optional<Player> service_;
   std::jthread serving_;
   double took_ms_ = 0;
@@ -70,6 +73,32 @@ TEST_F(StepRunnerTest, PooledCallsShareAConnection) {
   const CallCounts counts = Run({CallsStep{{{.count = 20, .reuse = 1}}}});
   EXPECT_EQ(counts.connections, 1);
   EXPECT_EQ(counts.answered, 20);
+}
+
+TEST_F(StepRunnerTest, OverlappingCallsEachNeedAConnectionUnlessTheyAreMultiplexed) {
+  Serve({WorkStep{.median_ms = 5, .sigma = 1}});
+  const CallsStep step{std::vector<Call>(8, {.count = 3, .reuse = 1})};
+  EXPECT_EQ(Run({step}).connections, 8);
+  target_.multiplex = true;
+  const CallCounts counts = Run({step});
+  EXPECT_EQ(counts.connections, 1);
+  EXPECT_EQ(counts.answered, 24);
+}
+
+TEST_F(StepRunnerTest, ARefusedMultiplexedConnectionFailsItsCallsAndIsTriedAgain) {
+  target_.multiplex = true;
+  const CallCounts counts = Run({CallsStep{std::vector<Call>(4, {.count = 2, .reuse = 1})}});
+  EXPECT_EQ(counts.failed, 8);
+  EXPECT_GE(counts.connections, 2);
+}
+
+TEST_F(StepRunnerTest, TurnsOfAHandshakeAreNoRequests) {
+  Serve({});
+  target_.handshake_turns = 2;
+  EXPECT_EQ(Run({CallsStep{{{.count = 3}}}}).answered, 3);
+  service_->Stop();
+  serving_.join();
+  EXPECT_EQ(served_, 3);
 }
 
 TEST_F(StepRunnerTest, AReplyStepAnswersBeforeLaterSteps) {

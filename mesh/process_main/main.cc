@@ -1,6 +1,7 @@
-// One service instance or client of a running mesh. Prints "ready" once it listens, learns when the traffic
-// starts, and plays its script until SIGTERM. Then it prints a line for each callee: its position in the
-// mesh, connections opened, calls answered, calls failed, seconds waited.
+// One process of a running mesh, with its service instances and clients. Prints "ready" once it listens, learns
+// when the traffic starts, and plays its script until SIGTERM. Then it prints how many requests it got, and a
+// line for each callee: its position in the mesh, connections opened, calls answered, calls failed, seconds
+// waited.
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/file.h>
@@ -48,7 +49,9 @@ void Play(const char* script_file, const char* start_file) {
   ripplemesh::Player player(script);
   std::cout << "ready" << std::endl;
 
-  for (const auto& [service, counts] : player.Run(AwaitStart(start_file))) {
+  const ripplemesh::ProcessCounts total = player.Run(AwaitStart(start_file));
+  std::cout << total.requests << '\n';
+  for (const auto& [service, counts] : total.calls) {
     std::cout << service << ' ' << counts.connections << ' ' << counts.answered << ' ' << counts.failed << ' '
               << counts.waited_s << '\n';
   }

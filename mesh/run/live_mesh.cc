@@ -39,17 +39,19 @@ std::string WhatIsNotReady(ripplemap::Control& control, size_t hosts) {
 
 }  // namespace
 
-LiveMesh::LiveMesh(Mesh mesh, uint64_t seed, const fs::path& out, const Prepare& prepare)
+LiveMesh::LiveMesh(Mesh mesh, uint64_t seed, const fs::path& out, const Prepare& prepare, Isolation isolation)
     : deployment_{.mesh = std::move(mesh), .seed = seed}, cluster_(fs::absolute(out) / "cluster") {
   BuildNetwork();
   InitCluster(deployment_, cluster_);
   cluster_remover_.reset(&cluster_);
   if (prepare) prepare(deployment_, cluster_);
+  isolator_.emplace(isolation, *network_);
   crew_.emplace(deployment_, Crew::Options{.cluster = cluster_,
                                            .scratch = "/run/traffic",
                                            .logs = out / "logs",
                                            .is_here = [](const std::string&) { return true; },
-                                           .on_machine = CommandOnNetworkOf});
+                                           .on_machine = CommandOnNetworkOf,
+ .on_host = std::bind_front(&Isolator::Place, &*isolator_)});
   crew_->StartSystem();
   const ripplemap::pb::Config client = ripplemap::LoadConfig(OperatorConfig());
   control_ = ripplemap::ConnectToControllers(client, ripplemap::LoadCredentials(client.tls()));

@@ -6,6 +6,7 @@
 #include "mesh/deploy/crew.h"
 #include "mesh/deploy/report.h"
 #include "mesh/lab/network.h"
+#include "mesh/run/isolation.h"
 #include "questions/source/control.h"
 
 namespace ripplemesh {
@@ -19,7 +20,8 @@ class LiveMesh {
 
   // Returns once a controller leads and every agent reports. Keeps its cluster/ and logs/ in `out`.
   // Destroying it stops every program, and deletes cluster/.
-  LiveMesh(Mesh mesh, uint64_t seed, const std::filesystem::path& out, const Prepare& prepare = {});
+  LiveMesh(Mesh mesh, uint64_t seed, const std::filesystem::path& out, const Prepare& prepare = {},
+           Isolation isolation = Isolation::kNone);
 
   // Takes the delay out of the agents' delay lines, without their knowledge, until they restart.
   void NeutralizeInjectors();
@@ -50,6 +52,7 @@ class LiveMesh {
   std::filesystem::path cluster_;
   std::unique_ptr<const std::filesystem::path, RemoveFolder> cluster_remover_;
   std::optional<Network> network_;
+  std::optional<Isolator> isolator_;
   std::optional<Crew> crew_;
   std::unique_ptr<ripplemap::Control> control_;
   ripplemap::Micros start_ = 0;

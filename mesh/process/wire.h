@@ -1,0 +1,19 @@
+// What stand-in processes send each other.
+#pragma once
+
+#include <cstdint>
+
+namespace ripplemesh {
+
+struct Request {
+  // In place of an endpoint: one turn of a handshake, which is answered at once.
+  static constexpr uint32_t kHandshake = UINT32_MAX;
+
+  uint32_t endpoint = 0;  // its position in the service
+  uint32_t id = 0;        // tells apart the requests that overlap on one connection
+};
+
+// The ID of its request.
+using Reply = uint32_t;
+
+}  // namespace ripplemesh
