@@ -24,6 +24,8 @@ void AddPrepare(CLI::App& machines) {
     std::vector<std::string> ignored_interfaces;
     std::string watcher;
     std::string interface;
+    ClusterShape shape;
+    uint32_t audited_hosts = 30;
     uint64_t seed = 1;
     std::string out;
   };
@@ -45,11 +47,17 @@ void AddPrepare(CLI::App& machines) {
                                                "The one between the hosts, which the checker taps");
   watcher->needs(interface);
   interface->needs(watcher);
+  command->add_option("--audit", options->audited_hosts, "How many hosts to tap, and to read back from the collectors")->capture_default_str();
+  command->add_option("--collectors", options->shape.collectors, "How many in each site")->check(CLI::PositiveNumber)->capture_default_str();
+  command->add_option("--detectors", options->shape.detectors, "How many in each site")->check(CLI::PositiveNumber)->capture_default_str();
+  command->add_option("--controllers", options->shape.controllers, "How many in all")->check(CLI::PositiveNumber)->capture_default_str();
   command->add_option("--seed", options->seed, "Seeds the traffic");
   command->add_option("--out", options->out, "The plan's folder")->required();
   command->callback([options] {
     Deployment deployment =
-        PlaceOnMachines(LoadMesh(options->mesh), options->hosts, options->servers, options->seed);
+        PlaceOnMachines(LoadMesh(options->mesh), options->hosts, options->servers, options->shape);
+    deployment.seed = options->seed;
+    deployment.audited_hosts = options->audited_hosts;
     deployment.ignored_interfaces = options->ignored_interfaces;
     if (!options->watcher.empty()) AddWatcher(options->watcher, options->interface, deployment);
     WritePlan(deployment, options->out);
@@ -70,8 +78,8 @@ void AddStart(CLI::App& machines) {
       ->check(CLI::PositiveNumber);
   command->add_option("--snapshots", options->snapshots, "Also save the map at these seconds")
       ->delimiter(',');
-  command->add_option("--data", options->data, "The folder for the nodes' disks")->required();
-  command->add_option("--out", options->out, "The folder for logs and results")->required();
+  command->add_option("--data", options->data, "The folder for the nodes' disks and the logs")->required();
+  command->add_option("--out", options->out, "The folder for share.tar.zst")->required();
   command->callback([options] { RunShare(*options, ripplemap::StopOnSignal()); });
 }
 
@@ -96,11 +104,15 @@ void AddGather(CLI::App& machines) {
     const Scorer scorer(deployment.mesh, report["seconds"]);
     std::cout << FormatSummary(report) << '\n'
               << FormatScore(scorer.Score(ripplemap::ReadMapFile(options->out / "map.json")));
-    if (deployment.watcher.empty()) return;
-    const Verdict verdict = Check(ReadHistory(options->shares), deployment.mesh);
-    ripplemap::WriteFile(options->out / "verdict.txt", verdict.ToString());
-    std::cout << '\n' << verdict.ToString() << std::flush;
-    if (!verdict.Kept()) throw CLI::RuntimeError(1);
+    bool kept = !report.contains("over_budget");
+    if (!deployment.watcher.empty()) {
+      const Verdict verdict = Check(ReadHistory(options->shares), deployment.mesh);
+      ripplemap::WriteFile(options->out / "verdict.txt", verdict.ToString());
+      std::cout << '\n' << verdict.ToString();
+      kept &= verdict.Kept();
+    }
+    std::cout.flush();
+    if (!kept) throw CLI::RuntimeError(1);
   });
 }
 

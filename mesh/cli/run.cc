@@ -2,9 +2,9 @@
 
 #include <iostream>
 
+#include "mesh/cli/sensor_option.h"
 #include "mesh/deploy/map_watcher.h"
 #include "mesh/lab/sandbox.h"
-#include "mesh/model/mesh_file.h"
 #include "mesh/run/live_mesh.h"
 #include "mesh/run/progress.h"
 #include "mesh/score/report.h"
@@ -31,8 +31,7 @@ struct RunOptions {
 };
 
 void Run(const RunOptions& options) {
-  Mesh mesh = LoadMesh(options.mesh);
-  SENSOR
+  const Mesh mesh = LoadMeshWithSensor(options.mesh, options.sensor);
   const std::filesystem::path out = options.out;
   EnterLab(out);
   std::cout << fmt::format("Starting a cluster, and {} services on {} hosts. Logs are in {}\n",
@@ -83,6 +82,7 @@ void AddRunCommand(CLI::App& app) {
   command->add_option("--snapshots", options->snapshots, "Also save the map at these seconds")
       ->delimiter(',');
   command->add_flag("--placebo", options->placebo, "Let the agents log marks, but hold nothing");
+  AddSensorOption(*command, options->sensor);
   const std::map<std::string, Isolation> isolations = {
       {"none", Isolation::kNone}, {"cgroups", Isolation::kCgroups}, {"containers", Isolation::kContainers}};
   command

@@ -13,9 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kCollectorsPerSite = 3;
-constexpr int kDetectorsPerSite = 2;
-constexpr int kReplicas = 3;
+constexpr int kEtcdMembers = 3;
 
 std::string DescribeCluster(const Deployment& deployment) {
   nlohmann::json nodes;
@@ -31,7 +29,7 @@ std::string DescribeCluster(const Deployment& deployment) {
 
 }  // namespace
 
-std::vector<ClusterNode> ClusterFor(const Mesh& mesh) {
+std::vector<ClusterNode> ClusterFor(const Mesh& mesh, const ClusterShape& shape) {
   std::set<uint32_t> used;
   for (const Host& host : mesh.hosts) used.insert(host.site);
   const std::vector<uint32_t> sites(used.begin(), used.end());
@@ -43,11 +41,11 @@ std::vector<ClusterNode> ClusterFor(const Mesh& mesh) {
     nodes.push_back({fmt::format("rm-{}-{}", role, ++counts[role]), role, site});
   };
   for (const uint32_t site : sites) {
-    for (int i = 0; i < kCollectorsPerSite; ++i) add("collector", site);
-    for (int i = 0; i < kDetectorsPerSite; ++i) add("detector", site);
+    for (int i = 0; i < shape.collectors; ++i) add("collector", site);
+    for (int i = 0; i < shape.detectors; ++i) add("detector", site);
   }
-  for (int i = 0; i < kReplicas; ++i) add("controller", sites[i % sites.size()]);
-  for (int i = 0; i < kReplicas; ++i) add("etcd", sites[i % sites.size()]);
+  for (int i = 0; i < shape.controllers; ++i) add("controller", sites[i % sites.size()]);
+  for (int i = 0; i < kEtcdMembers; ++i) add("etcd", sites[i % sites.size()]);
   return nodes;
 }
 

@@ -17,9 +17,15 @@ struct ClusterNode {
   std::string address;
 };
 
-// The cluster for a mesh, without addresses: 3 collectors and 2 detectors in each site that has hosts, and
-// 3 etcd members and 3 controllers dealt out among those sites.
-std::vector<ClusterNode> ClusterFor(const Mesh& mesh);
+struct ClusterShape {
+  int collectors = 3;  // in each site that has hosts
+  int detectors = 2;   // likewise
+  int controllers = 3;
+};
+
+// The cluster for a mesh, without addresses. The controllers and 3 etcd members are dealt out among the sites
+// that have hosts.
+std::vector<ClusterNode> ClusterFor(const Mesh& mesh, const ClusterShape& shape = {});
 
 struct Deployment {
   Mesh mesh;
@@ -30,6 +36,10 @@ struct Deployment {
   // On real machines with the promise checker: the address of its clients, and what its taps listen to.
   std::string watcher;
   std::string tapped_interface;
+  uint32_t audited_hosts = UINT32_MAX;  // how many have their records read back, and a tap
+
+  // They are evenly spread over the mesh's list.
+  bool IsAudited(size_t host) const { return host * audited_hosts % mesh.hosts.size() < audited_hosts; }
 };
 
 // Has `ripplemap init` write the configs and certificates of the cluster into `folder`, as in

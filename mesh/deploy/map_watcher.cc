@@ -11,6 +11,7 @@ namespace {
 namespace pb = ripplemap::pb;
 
 constexpr ripplemap::Micros kPollPeriod = 250 * ripplemap::kMillisecond;
+constexpr int kPeriodsForEachRead = 3;
 
 std::vector<pb::Edge> AddedEdges(const pb::Map& before, const pb::Map& after) {
   std::set<std::array<std::string_view, 3>> known;
@@ -41,8 +42,12 @@ std::vector<pb::Edge> MapWatcher::Poll(double now_s) {
   try {
     const pb::VersionList list = control_.ListVersions(ripplemap::kNewestVersion, 1);
     const uint32_t newest = list.versions().empty() ? 0 : list.versions(0).version();
-    if (newest < map_->version()) Count("went_back");
-    if (newest > map_->version()) Adopt(control_.GetMap(newest), now_s);
+    if (newest < std::exchange(newest_, newest)) Count("went_back");
+    const ripplemap::Micros began = ripplemap::SystemClock().Steady();
+    if (newest > map_->version() && began >= rest_until_) {
+      Adopt(control_.GetMap(newest), now_s);
+      rest_until_ = began + kPeriodsForEachRead * (ripplemap::SystemClock().Steady() - began);
+    }
   } catch (const ripplemap::Unavailable&) {
     Count("unanswered");
   }

@@ -20,7 +20,8 @@ class MapWatcher {
              const std::vector<uint32_t>& snapshots);
 
   // Saves the snapshots that were due before `now_s`, then reads the newest version and saves it as
-  // map.json. Returns the edges that are new in it. A cluster that does not answer is counted, not thrown.
+  // map.json. Returns the edges that are new in it. It skips versions of a map so large that reading them all
+  // would take over a third of its time. A cluster that does not answer is counted, not thrown.
   std::vector<ripplemap::pb::Edge> Poll(double now_s);
 
   // Polls until `seconds` after the Unix time `start`, or until `on_poll` returns false. Returns the time
@@ -48,6 +49,8 @@ class MapWatcher {
   std::set<uint32_t> snapshots_;
   std::shared_ptr<const ripplemap::pb::Map> map_ = std::make_shared<ripplemap::pb::Map>();
   MapScore score_;
+  ripplemap::Micros rest_until_ = 0;  // by the steady clock
+  uint32_t newest_ = 0;
   Json history_ = {{"reads", 0}, {"unanswered", 0}, {"went_back", 0}, {"versions", Json::array()}};
 };
 

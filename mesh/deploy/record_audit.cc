@@ -14,35 +14,19 @@ namespace {
 using ripplemap::Micros;
 using ripplemap::SiteClient;
 using ripplemap::SpanId;
-using Listeners = absl::flat_hash_set<std::pair<ripplemap::Address, uint16_t>>;
+using Ports = absl::flat_hash_set<uint16_t>;
 
-constexpr Micros kPatience = 30 * ripplemap::kSecond;
-constexpr Micros kPollPeriod = 250 * ripplemap::kMillisecond;
+constexpr Micros kPatience = 15 * ripplemap::kSecond;
+constexpr Micros kPollPeriod = 3 * ripplemap::kSecond;
 
-Listeners ListenersOf(const Deployment& deployment) {
-  Listeners listeners;
-  for (const Service& service : deployment.mesh.services) {
-    for (const uint32_t host : service.hosts) {
-      listeners.emplace(ripplemap::Address::Parse(deployment.host_addresses[host]).value(), service.port);
-    }
-  }
-  return listeners;
+Ports PortsOf(const Mesh& mesh) {
+  Ports ports;
+  for (const Service& service : mesh.services) ports.insert(service.port);
+  return ports;
 }
 
-int64_t CountOpened(const std::vector<ripplemap::Batch>& batches, const Listeners& listeners) {
-  int64_t opened = 0;
-  for (const ripplemap::Batch& batch : batches) {
-    opened += std::ranges::count_if(batch.flows, [&](const ripplemap::FlowRecord& flow) {
-      return flow.direction != ripplemap::Direction::kInbound &&
-             listeners.contains(std::pair(flow.ends.server, flow.ends.server_port));
-    });
-  }
-  return opened;
-}
-
-// Returns false, having read nothing, if some spans are incomplete and `all_or_nothing` is set.
-bool AuditHost(SiteClient& site, const Listeners& listeners, SpanId first, SpanId last, bool all_or_nothing,
-               Json& agent) {
+// Returns the host's pieces, and notes how many of its spans are incomplete.
+std::vector<ripplemap::PieceCopies> ListPieces(SiteClient& site, SpanId first, SpanId last, Json& agent) {
   std::vector<ripplemap::PieceCopies> pieces;
   int64_t incomplete = last + 1 - first;
   for (SpanId from = first; from <= last; from += SiteClient::kMaxListedSpans) {
@@ -53,12 +37,25 @@ bool AuditHost(SiteClient& site, const Listeners& listeners, SpanId first, SpanI
       pieces.insert(pieces.end(), copies.pieces.begin(), copies.pieces.end());
     }
   }
-  if (incomplete > 0 && all_or_nothing) return false;
-  int64_t stored = 0;
-  for (const auto& piece : pieces) stored += CountOpened(site.ReadPiece(piece), listeners);
-  agent["stored_connections"] = stored;
   agent["incomplete_spans"] = incomplete;
-  return true;
+  return pieces;
+}
+
+void CountStored(SiteClient& site, const std::vector<ripplemap::PieceCopies>& pieces, const Ports& ports, Json& agent) {
+  int64_t connections = 0;
+  int64_t requests = 0;
+  for (const ripplemap::PieceCopies& piece : pieces) {
+    for (const ripplemap::Batch& batch : site.ReadPiece(piece)) {
+      connections += std::ranges::count_if(batch.flows, [&](const ripplemap::FlowRecord& flow) {
+        return flow.direction != ripplemap::Direction::kInbound && ports.contains(flow.ends.server_port);
+      });
+      for (const ripplemap::ChannelRecord& channel : batch.channels) {
+        if (!channel.inbound && ports.contains(channel.server_port)) requests += channel.request_count;
+      }
+    }
+  }
+  agent["stored_connections"] = connections;
+  agent["stored_requests"] = requests;
 }
 
 }  // namespace
@@ -72,17 +69,20 @@ void AuditRecords(const Deployment& deployment, const std::filesystem::path& cli
 
   const ripplemap::pb::Config config = ripplemap::LoadConfig(client_config);
   auto collectors = ripplemap::DialCollectors(config, ripplemap::LoadCredentials(config.tls()));
-  const Listeners listeners = ListenersOf(deployment);
   const Mesh& mesh = deployment.mesh;
+  const Ports ports = PortsOf(mesh);
   for (Json& entry : survey) {
     if (entry["role"] != "agent") continue;
-    const Host& host = *std::ranges::find(mesh.hosts, entry["name"].get<std::string>(), &Host::name);
-    SiteClient site(collectors.at(mesh.sites[host.site]));
+    const auto host = std::ranges::find(mesh.hosts, entry["name"].get<std::string>(), &Host::name);
+    SiteClient site(collectors.at(mesh.sites[host->site]));
     // Records may still be on their way, and a collector may be slow to answer.
     for (bool patient = true; patient; ripplemap::SleepFor(kPollPeriod)) {
       patient = ripplemap::SystemClock().Steady() < deadline;
       try {
-        if (AuditHost(site, listeners, ripplemap::SpanOf(from), last, patient, entry)) break;
+        const auto pieces = ListPieces(site, ripplemap::SpanOf(from), last, entry);
+        if (patient && entry["incomplete_spans"] > 0) continue;
+        if (deployment.IsAudited(host - mesh.hosts.begin())) CountStored(site, pieces, ports, entry);
+        break;
       } catch (const ripplemap::Error& error) {
         if (!patient) entry["audit_error"] = error.what();
       }

@@ -46,6 +46,40 @@ void AddToRole(Json& role, const Json& program, double seconds) {
   }
 }
 
+// Sets what each agent says beside what the processes of its host counted.
+void AddHosts(const Json& survey, Json& summary) {
+  constexpr double kBudget = 0.02;
+  struct Counted {
+    double requests = 0;
+    double calls = 0;
+    double connections = 0;
+  };
+  std::map<std::string, Counted> hosts;
+  for (const Json& program : survey) {
+    Counted& host = hosts[program["machine"]];
+    host.requests += program.value("requests", 0.0);
+    for (const Json& call : program.value("calls", Json::array())) {
+      host.calls += call["answered"].get<double>();
+      host.connections += call["connections"].get<double>();
+    }
+  }
+  for (const Json& agent : survey) {
+    if (agent["role"] != "agent") continue;
+    const Counted& host = hosts[agent["machine"]];
+    const double holds = agent.value("/metrics/ripplemap_agent_holds_total"_json_pointer, 0.0);
+    RaiseTo(summary["highest_share_held"], holds / std::max(host.requests, 1.0));
+    if (holds > kBudget * host.requests) summary["over_budget"].push_back(agent["name"]);
+    if (!agent.contains("incomplete_spans")) continue;
+    Json& records = summary["records"];
+    const bool audited = agent.contains("stored_connections");
+    AddTo(records["connections"], audited ? host.connections : 0);
+    AddTo(records["calls"], audited ? host.calls : 0);
+    for (const char* field : {"stored_connections", "stored_requests", "incomplete_spans"}) {
+      AddTo(records[field], agent.value(field, 0.0));
+    }
+  }
+}
+
 }  // namespace
 
 void AddTo(Json& total, double value) { total = (total.is_null() ? 0 : total.get<double>()) + value; }
@@ -79,9 +113,6 @@ Json Summarize(const Json& survey, double seconds) {
   std::map<std::pair<std::string, std::string>, Json> pairs;
   for (const Json& program : survey) {
     AddToRole(summary["roles"][program["role"].get<std::string>()], program, seconds);
-    for (const char* field : {"stored_connections", "incomplete_spans"}) {
-      if (program.contains(field)) AddTo(summary["records"][field], program[field]);
-    }
     if (program.contains("audit_error"))
       summary["unaudited"][program["name"].get<std::string>()] = program["audit_error"];
     if (program.contains("restarts"))
@@ -97,6 +128,7 @@ Json Summarize(const Json& survey, double seconds) {
       }
     }
   }
+  AddHosts(survey, summary);
   for (auto& [names, pair] : pairs) summary["calls"].push_back(std::move(pair));
   return summary;
 }
@@ -113,21 +145,24 @@ std::string FormatSummary(const Json& summary) {
   const auto agents_count = [&](const std::string& name) {
     return summary.value(Json::json_pointer("/roles/agent/counters/" + name), 0.0);
   };
-  text += fmt::format("\n{:.0f} connections a second, {:.0f} failed calls, {:.0f} holds, {:.0f} over 5 ms\n",
-                      traffic["connections"].get<double>() / summary["seconds"].get<double>(),
-                      traffic["failed"].get<double>(), agents_count("ripplemap_agent_holds_total"),
-                      agents_count("ripplemap_agent_overruns_total"));
+  const double seconds = summary["seconds"];
+  text += fmt::format("\n{:.0f} requests and {:.0f} new connections a second; {:.0f} calls failed\n",
+                      traffic["answered"].get<double>() / seconds, traffic["connections"].get<double>() / seconds,
+                      traffic["failed"].get<double>());
+  text += fmt::format("{:.0f} holds, {:.0f} of them over 5 ms, on at most {:.2f}% of a host's requests\n",
+                      agents_count("ripplemap_agent_holds_total"), agents_count("ripplemap_agent_overruns_total"),
+                      100 * summary.value("highest_share_held", 0.0));
   if (summary.contains("records")) {
+    const auto count = [&](const char* field) { return summary["records"][field].get<double>(); };
     text += fmt::format(
-        "Of {:.0f} connections opened, the collectors hold {:.0f}; {:.0f} host spans are incomplete\n",
-        traffic["connections"].get<double>(), summary["records"]["stored_connections"].get<double>(),
-        summary["records"]["incomplete_spans"].get<double>());
+        "The collectors hold {:.0f} of {:.0f} connections, and {:.0f} requests for {:.0f} calls; {:.0f} spans are incomplete\n",
+        count("stored_connections"), count("connections"), count("stored_requests"), count("calls"), count("incomplete_spans"));
   }
   text += fmt::format(
       "The map's version went back {:.0f} times in {:.0f} reads, of which {:.0f} went unanswered\n",
       summary["map"]["went_back"].get<double>(), summary["map"]["reads"].get<double>(),
       summary["map"]["unanswered"].get<double>());
-  for (const char* trouble : {"crashed", "restarted", "unaudited", "silent_machines"}) {
+  for (const char* trouble : {"crashed", "restarted", "unaudited", "silent_machines", "over_budget"}) {
     if (!summary.value(trouble, Json()).empty())
       text += fmt::format("{}: {}\n", trouble, summary[trouble].dump());
   }

@@ -15,8 +15,6 @@ using ripplemap::Error;
 using AddressesBySite = std::vector<std::vector<std::string>>;
 
 constexpr int kPlanFormat = 1;
-// Each copy of a record must be on a machine of its own, and one machine may be down.
-constexpr size_t kLeastMachinesPerSite = 3;
 
 AddressesBySite ParseServers(const Mesh& mesh, const std::vector<std::string>& servers) {
   AddressesBySite by_site(mesh.sites.size());
@@ -46,7 +44,7 @@ void CheckAddresses(const std::vector<std::string>& addresses) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterNode, name, role, site, address)
 
 Deployment PlaceOnMachines(Mesh mesh, std::vector<std::string> hosts, const std::vector<std::string>& servers,
-                           uint64_t seed) {
+                           const ClusterShape& shape) {
   if (hosts.size() != mesh.hosts.size()) {
     throw Error("--hosts: the mesh has {} hosts, but {} addresses are given", mesh.hosts.size(),
                 hosts.size());
@@ -59,20 +57,20 @@ Deployment PlaceOnMachines(Mesh mesh, std::vector<std::string> hosts, const std:
   AddressesBySite machines = dedicated;
   for (size_t i = 0; i < hosts.size(); ++i) {
     const uint32_t site = mesh.hosts[i].site;
-    if (dedicated[site].size() < kLeastMachinesPerSite) machines[site].push_back(hosts[i]);
+    if (std::ssize(dedicated[site]) < shape.collectors) machines[site].push_back(hosts[i]);
   }
-  std::vector<ClusterNode> nodes = ClusterFor(mesh);
+  std::vector<ClusterNode> nodes = ClusterFor(mesh, shape);
   std::vector<size_t> dealt(mesh.sites.size());
   for (ClusterNode& node : nodes) {
-    if (machines[node.site].size() < kLeastMachinesPerSite) {
+    if (std::ssize(machines[node.site]) < shape.collectors) {
       throw Error("site {} needs {} machines for its collectors, and has {}", mesh.sites[node.site],
-                  kLeastMachinesPerSite, machines[node.site].size());
+                  shape.collectors, machines[node.site].size());
     }
     const bool anywhere = node.role == "collector" || dedicated[node.site].empty();
     const std::vector<std::string>& choices = (anywhere ? machines : dedicated)[node.site];
     node.address = choices[dealt[node.site]++ % choices.size()];
   }
-  return {std::move(mesh), std::move(hosts), std::move(nodes), seed};
+  return {.mesh = std::move(mesh), .host_addresses = std::move(hosts), .nodes = std::move(nodes)};
 }
 
 std::set<std::string> MachinesOf(const Deployment& deployment) {
@@ -99,7 +97,8 @@ void WritePlan(const Deployment& deployment, const fs::path& folder) {
                                  {"hosts", deployment.host_addresses},
                                  {"nodes", deployment.nodes},
                                  {"watcher", deployment.watcher},
-                                 {"tapped_interface", deployment.tapped_interface}};
+                                 {"tapped_interface", deployment.tapped_interface},
+{"audited_hosts", deployment.audited_hosts}};
   ripplemap::WriteFile(folder / "places.json", places.dump(1) + "\n");
   ripplemap::WriteFile(folder / "mesh.json", FormatMesh(deployment.mesh));
 }
@@ -113,6 +112,7 @@ Deployment ReadPlan(const fs::path& folder) {
                           places.at("seed")};
     deployment.watcher = places.value("watcher", "");
     deployment.tapped_interface = places.value("tapped_interface", "");
+    deployment.audited_hosts = places.value("audited_hosts", deployment.audited_hosts);
     if (deployment.host_addresses.size() != deployment.mesh.hosts.size()) {
       throw Error("{}: hosts must have an address for each host in mesh.json", file.string());
     }

@@ -12,12 +12,12 @@ namespace ripplemesh {
 
 // Puts the mesh's hosts, in order, at `hosts`, and deals each site's cluster nodes out among that site's
 // `servers`, each given as SITE=ADDRESS. A site with no servers has its nodes on its hosts, and one with
-// under three has its other collectors there. Throws Error unless the addresses are different IP addresses
+// too few has its other collectors there. Throws Error unless the addresses are different IP addresses
 // and the counts fit.
 Deployment PlaceOnMachines(Mesh mesh, std::vector<std::string> hosts, const std::vector<std::string>& servers,
-                           uint64_t seed);
+                           const ClusterShape& shape = {});
 
-// Turns the promise checker on. Its clients run at `address`, and it taps `interface` on every host. Throws
+// Turns the promise checker on. Its clients run at `address`, and it taps `interface` on the audited hosts. Throws
 // Error unless the address is one of its own.
 void AddWatcher(const std::string& address, const std::string& interface, Deployment& deployment);
 

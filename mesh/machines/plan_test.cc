@@ -15,9 +15,9 @@ using Words = std::vector<std::string>;
 const Words kHosts = {"10.0.0.1", "10.0.0.2", "10.0.0.3", "10.0.0.4"};
 const Words kWestServers = {"west=10.1.0.1", "west=10.1.0.2", "west=10.1.0.3"};
 
-Deployment Place(const Words& hosts, const Words& servers) {
+Deployment Place(const Words& hosts, const Words& servers, const ClusterShape& shape = {}) {
   const Mesh mesh{.sites = {"east", "west"}, .hosts = {{"a", 0}, {"b", 0}, {"c", 0}, {"d", 1}}};
-  return PlaceOnMachines(mesh, hosts, servers, 1);
+  return PlaceOnMachines(mesh, hosts, servers, shape);
 }
 
 Words AddressesOf(const Deployment& deployment, const std::string& role, uint32_t site) {
@@ -48,6 +48,26 @@ TEST(PlanTest, ReplicasAreSpreadOverTheSites) {
   const Deployment deployment = Place(kHosts, kWestServers);
   EXPECT_THAT(AddressesOf(deployment, "etcd", 0), ElementsAre("10.0.0.2", "10.0.0.3"));
   EXPECT_EQ(AddressesOf(deployment, "etcd", 1).size(), 1);
+}
+
+TEST(PlanTest, TheClusterHasTheShapeThatIsAskedFor) {
+  const Deployment deployment = Place(kHosts, kWestServers, {.detectors = 3, .controllers = 6});
+  EXPECT_THAT(AddressesOf(deployment, "detector", 1), ElementsAre("10.1.0.1", "10.1.0.2", "10.1.0.3"));
+  EXPECT_THAT(AddressesOf(deployment, "controller", 1), ElementsAre("10.1.0.1", "10.1.0.2", "10.1.0.3"));
+}
+
+TEST(PlanTest, AuditedHostsAreEvenlySpread) {
+  Deployment deployment{.mesh = {.hosts = std::vector<Host>(10)}};
+  const auto audited = [&] {
+    std::string marks;
+    for (size_t host = 0; host < deployment.mesh.hosts.size(); ++host) marks += deployment.IsAudited(host) ? 'x' : '.';
+    return marks;
+  };
+  EXPECT_EQ(audited(), "xxxxxxxxxx");
+  deployment.audited_hosts = 3;
+  EXPECT_EQ(audited(), "x...x..x..");
+  deployment.audited_hosts = 0;
+  EXPECT_EQ(audited(), "..........");
 }
 
 TEST(PlanTest, TheWatcherNeedsAMachineOfItsOwn) {

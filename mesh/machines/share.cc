@@ -6,6 +6,7 @@
 
 #include "mesh/deploy/map_watcher.h"
 #include "mesh/deploy/record_audit.h"
+#include "mesh/machines/archive.h"
 #include "mesh/machines/plan.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
@@ -27,6 +28,9 @@ constexpr const char* kShareFile = "share.json";
 constexpr Micros kLinger = 60 * kSecond;
 constexpr Micros kLingerForChecker = 10 * ripplemap::kMinute;
 constexpr Micros kRestartDelay = kSecond;  // as in the systemd units
+
+fs::path ResultsOf(const ShareOptions& options) { return options.data / "results"; }
+fs::path LogsOf(const ShareOptions& options) { return options.data / "logs"; }
 
 // Keeps the nodes and the agent running until the steady time `until`, which no step of the clock moves.
 void Supervise(Crew& crew, Micros until, const std::stop_token& stop) {
@@ -58,11 +62,13 @@ void CopyConfigs(const Deployment& deployment, const ShareOptions& options) {
 
 // This machine's part of the promise checker, if it has one.
 std::optional<ripplemap::Process> StartRecorder(const Deployment& deployment, const ShareOptions& options) {
-  const bool is_host = std::ranges::count(deployment.host_addresses, options.address) > 0;
-  if (deployment.watcher.empty() || (!is_host && options.address != deployment.watcher)) return std::nullopt;
+  const std::vector<std::string>& hosts = deployment.host_addresses;
+  const auto host = std::ranges::find(hosts, options.address);
+  const bool taps = host != hosts.end() && deployment.IsAudited(host - hosts.begin());
+  if (deployment.watcher.empty() || (!taps && options.address != deployment.watcher)) return std::nullopt;
   Crew::Command command = {
-      ripplemap::OwnProgram(), "faults", is_host ? "tap" : "watch", options.plan, "--out", options.out};
-  if (is_host) {
+      ripplemap::OwnProgram(), "faults", taps ? "tap" : "watch", options.plan, "--out", ResultsOf(options)};
+  if (taps) {
     command.insert(command.end(), {"--address", options.address, "--interface", deployment.tapped_interface});
   }
   return ripplemap::Process({.arguments = command});
@@ -83,7 +89,7 @@ Json WatchMap(const Mesh& mesh, const std::string& controller, const ShareOption
   auto& peers = *config.mutable_controllers();
   std::partition(peers.begin(), peers.end(), [&](const auto& peer) { return peer.name() == controller; });
   const auto control = ripplemap::ConnectToControllers(config, ripplemap::LoadCredentials(config.tls()));
-  MapWatcher watcher(*control, mesh, options.out, options.snapshots);
+  MapWatcher watcher(*control, mesh, ResultsOf(options), options.snapshots);
   watcher.Follow(options.start_unix_s * kSecond, options.seconds,
                  [&](double, const auto&) { return !stop.stop_requested(); });
   return watcher.history();
@@ -113,10 +119,11 @@ void RunShare(const ShareOptions& options, const std::stop_token& stop) {
   const Micros end = start + options.seconds * kSecond + kSettleTime;
   const Micros steady_end = end - ripplemap::SystemClock().Now() + ripplemap::SystemClock().Steady();
   CopyConfigs(deployment, options);
+  fs::create_directories(ResultsOf(options));
   const ripplemap::TemporaryFolder scratch;
   Crew crew(deployment, {.cluster = options.data,
                          .scratch = scratch.path(),
-                         .logs = options.out / "logs",
+                         .logs = LogsOf(options),
                          .is_here = [&](const std::string& address) { return address == options.address; },
                          .on_machine = [](const std::string&, Crew::Command command) { return command; },
  .on_host = [](const std::string&, const auto&, Crew::Command command) { return command; }});
@@ -140,15 +147,16 @@ void RunShare(const ShareOptions& options, const std::stop_token& stop) {
       SurveyAndStopTraffic(crew, deployment.mesh, [](const auto&, const auto& act) { act(); });
   AuditRecords(deployment, ripplemap::ClientConfigFile(PlanCluster(options.plan), "operator"), start, end,
                share["programs"]);
-  if (recorder && recorder->Stop(kLingerForChecker) != 0)
-    throw Error("the promise checker's recorder failed");
-  ripplemap::WriteFileDurably(options.out / kShareFile, share.dump());
+  if (recorder && recorder->Stop(kLingerForChecker) != 0) throw Error("the promise checker's recorder failed");
+  ripplemap::WriteFile(ResultsOf(options) / kShareFile, share.dump());
+  PackShare(ResultsOf(options), LogsOf(options), options.out);
   if (std::ranges::count(deployment.nodes, options.address, &ClusterNode::address) > 0) {
     Supervise(crew, steady_end + (deployment.watcher.empty() ? kLinger : kLingerForChecker), stop);
   }
 }
 
 Json GatherShares(const Deployment& deployment, const fs::path& shares, const fs::path& out) {
+  UnpackShares(shares);
   std::set<std::string> silent = MachinesOf(deployment);
   Json survey = Json::array();
   Json newest;

@@ -17,16 +17,16 @@ struct ShareOptions {
   int64_t start_unix_s = 0;
   uint32_t seconds = 0;
   std::vector<uint32_t> snapshots;
-  std::filesystem::path data;  // for the nodes' disks; what is there from an earlier call is kept
+  std::filesystem::path data;  // for the nodes' disks and the logs; what is there from an earlier call is kept
   std::filesystem::path out;
 };
 
-// Runs whatever the plan puts at the address, and writes share.json and logs/ into `out`. The watcher
+// Runs whatever the plan puts at the address, and packs its results into `out`: see archive.h. The watcher
 // follows the map, or else each machine with a controller. Machines agree on nothing but the plan and the
 // start. Throws Error.
 void RunShare(const ShareOptions& options, const std::stop_token& stop);
 
-// Sums every share.json under `shares` as Summarize does, and adds `silent_machines`, which left none, and
+// Unpacks and sums every share under `shares` as Summarize does, and adds `silent_machines`, which left none, and
 // `map`, the history from the watcher that saw the newest version, with all the watchers' counts. Copies
 // that watcher's maps into `out`. Throws Error.
 Json GatherShares(const Deployment& deployment, const std::filesystem::path& shares,

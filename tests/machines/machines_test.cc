@@ -67,7 +67,7 @@ TEST(Machines, RunUnattendedWithTheCheckerAndRestartANodeThatDies) {
 
   const ripplemap::Micros limit = SystemClock().Steady() + kPatience;
   for (const Network::Node& machine : machines) {
-    while (!fs::exists(shares / machine.name / "share.json") && SystemClock().Steady() < limit) {
+    while (!fs::exists(shares / machine.name / "share.tar.zst") && SystemClock().Steady() < limit) {
       ripplemap::SleepFor(kSecond);
     }
   }

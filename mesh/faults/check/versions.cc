@@ -27,7 +27,7 @@ void CheckReads(const History& events, Finding& finding) {
     if (read.asked() != 0 && read.version() != read.asked()) {
       finding.Breach(event.at(), "{} has lost version {}", read.controller(), read.asked());
     }
-    if (!read.by_https() &&
+    if (!read.by_https() && !read.listed() &&
         digests.try_emplace(read.version(), read.digest()).first->second != read.digest()) {
       finding.Breach(event.at(), "{} gave another content for version {}", read.controller(), read.version());
     }

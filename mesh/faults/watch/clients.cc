@@ -5,6 +5,7 @@
 #include "mesh/faults/watch/read_back.h"
 #include "mesh/faults/watch/recovery.h"
 #include "plumbing/base/clock.h"
+#include "plumbing/tasks/in_parallel.h"
 #include "questions/client/control_client.h"
 
 namespace ripplemesh {
@@ -19,10 +20,12 @@ constexpr Micros kStatusPeriod = ripplemap::kSecond;
 constexpr Micros kPublishPoll = 50 * kMillisecond;
 constexpr const char* kLabel = "changed";
 
-// Each read carries the whole map, so a larger one is read less often.
-Micros PaceFor(const Mesh& mesh) {
-  constexpr Micros kForEachService = 500;
-  return std::ssize(mesh.services) * kForEachService;
+// Each version that is read stays in the history, and is read again at the end. So a larger map is read less
+// often: one of 4,000 services, twice a minute by all the readers together.
+Micros MapPeriodFor(const Mesh& mesh, int readers) {
+  constexpr Micros kForEachService = 7500;
+  constexpr Micros kNotWorthWaiting = ripplemap::kSecond;
+  return std::max<Micros>(0, std::ssize(mesh.services) * kForEachService * readers - kNotWorthWaiting);
 }
 
 bool HasLabel(const pb::Catalog& catalog, const std::string& value) {
@@ -47,8 +50,7 @@ void RecordNodes(const Deployment& deployment, HistoryWriter& history) {
 
 Clients::Clients(const Deployment& deployment, const std::filesystem::path& cluster, Micros publish_period,
                  HistoryWriter& history)
-    : pace_(PaceFor(deployment.mesh)),
-      history_(history),
+    : history_(history),
       access_(cluster),
       first_span_(ripplemap::SpanOf(Now())),
       collectors_(access_.Collectors()),
@@ -57,8 +59,9 @@ Clients::Clients(const Deployment& deployment, const std::filesystem::path& clus
       status_reader_(kStatusPeriod, [this](const auto&) { ReadStatus(); }),
       publisher_(publish_period, [this](const std::stop_token& stop) { Publish(stop); }) {
   RecordNodes(deployment, history);
+  const Micros map_period = MapPeriodFor(deployment.mesh, access_.config.controllers_size());
   for (const pb::Peer& peer : access_.config.controllers())
-    readers_.emplace_back(access_, peer, pace_, seen_, history);
+    readers_.emplace_back(access_, peer, map_period, seen_, history);
   for (const auto& [site, unused] : collectors_)
     witnesses_.emplace_back(access_, site, witnesses_.size(), history);
 }
@@ -82,11 +85,16 @@ void Clients::Publish(const std::stop_token& stop) {
   const Micros began = Now();
   const std::string value = std::to_string(began);
   (*catalog_.mutable_services()->rbegin()->mutable_labels())[kLabel] = value;
-  for (bool applied = false; !stop.stop_requested(); SleepFor(kPublishPoll + pace_)) {
+  uint32_t read = 0;
+  for (bool applied = false; !stop.stop_requested(); SleepFor(kPublishPoll)) {
     try {
       if (!applied) control_->ApplyCatalog(catalog_);
       applied = true;
-      if (!HasLabel(control_->GetMap(ripplemap::kNewestVersion)->catalog(), value)) continue;
+      const pb::VersionList newest = control_->ListVersions(ripplemap::kNewestVersion, 1);
+      if (newest.versions().empty() || newest.versions(0).version() == read) continue;
+      const auto map = control_->GetMap(ripplemap::kNewestVersion);
+      read = map->version();
+      if (!HasLabel(map->catalog(), value)) continue;
       history_.Add([&](Event& event) { event.mutable_publication()->set_began(began); });
       published_until_ = began;
       return;
@@ -139,7 +147,9 @@ void Clients::StopReading() {
 }
 
 void Clients::ReadAllVersions() {
-  for (MapReader& reader : readers_) AwaitRecovery(history_, [&] { reader.ReadAll(); });
+  ripplemap::InParallel(readers_.size(), readers_.size(), [this](size_t i) {
+    AwaitRecovery(history_, [&] { readers_[i].ReadAll(); });
+  });
 }
 
 }  // namespace ripplemesh

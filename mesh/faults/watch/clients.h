@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <list>
 #include <memory>
 
@@ -41,14 +42,13 @@ class Clients {
   void Publish(const std::stop_token& stop);
   void ReadStatus();
 
-  const Micros pace_;  // added to the pause between reads of the map
   HistoryWriter& history_;
   const Access access_;
   const ripplemap::SpanId first_span_;
   const std::map<std::string, ripplemap::CollectorSet> collectors_;
   std::unique_ptr<ripplemap::Control> control_;
   MapReader::Seen seen_;
-  std::list<MapReader> readers_;
+  std::deque<MapReader> readers_;
   std::list<Witness> witnesses_;
   ripplemap::pb::Catalog catalog_;
   std::atomic<Micros> published_until_ = 0;

@@ -50,17 +50,20 @@ std::vector<std::string> MapReader::Seen::experiments() const {
   return {experiments_.begin(), experiments_.end()};
 }
 
-MapReader::MapReader(const Access& access, const pb::Peer& controller, Micros extra_pause, Seen& seen,
+MapReader::MapReader(const Access& access, const pb::Peer& controller, Micros map_period, Seen& seen,
                      HistoryWriter& history)
     : controller_(controller.name()),
+      map_period_(map_period),
       seen_(seen),
       history_(history),
       stub_(pb::Controller::NewStub(Dial(controller, ripplemap::Role::kController, access.credentials))),
       random_(DigestOf(controller)),
-      repeater_(std::in_place, kReadPeriod + extra_pause, [this](const auto&) { Step(); }) {}
+      repeater_(std::in_place, kReadPeriod, [this](const auto&) { Step(); }) {}
 
 void MapReader::Step() {
   try {
+    if (Now() < next_map_) return ReadNewestNumber();
+    next_map_ = Now() + map_period_;
     ReadMap(0);
     ReadSettings();
     std::vector<std::string> unread = seen_.experiments();
@@ -102,6 +105,19 @@ void MapReader::ReadMap(uint32_t version) {
   if (status.ok() && seen_.Add(map, read.digest())) {
     history_.Add([&](Event& event) { *event.mutable_map() = Abridge(map); });
   }
+}
+
+void MapReader::ReadNewestNumber() {
+  history::Read read;
+  read.set_controller(controller_);
+  read.set_began(Now());
+  read.set_listed(true);
+  pb::VersionsRequest request;
+  request.set_limit(1);
+  pb::VersionList list;
+  CheckRpc(stub_->ListVersions(Within(kReadTimeout).get(), request, &list), controller_);
+  if (!list.versions().empty()) read.set_version(list.versions(0).version());
+  history_.Add([&](Event& event) { *event.mutable_read() = read; });
 }
 
 void MapReader::ReadSettings() {

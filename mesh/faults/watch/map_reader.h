@@ -34,8 +34,9 @@ class MapReader {
     std::set<std::string> experiments_;
   };
 
-  // `seen` and `history` must outlive it.
-  MapReader(const Access& access, const ripplemap::pb::Peer& controller, Micros extra_pause, Seen& seen,
+  // It reads the map and its tests at most once in `map_period`, and between those only the newest version's
+  // number. `seen` and `history` must outlive it.
+  MapReader(const Access& access, const ripplemap::pb::Peer& controller, Micros map_period, Seen& seen,
             HistoryWriter& history);
 
   // Reads every version and test that any reader has seen. Throws Error if the controller doesn't answer.
@@ -46,12 +47,15 @@ class MapReader {
  private:
   // These throw Error if the controller doesn't answer.
   void ReadMap(uint32_t version);
+  void ReadNewestNumber();
   void ReadSettings();
   void ReadTests(const std::vector<std::string>& experiments);
   void ReadSomeTests(std::span<const std::string> experiments);
   void Step();
 
   const std::string controller_;
+  const Micros map_period_;
+  Micros next_map_ = 0;
   Seen& seen_;
   HistoryWriter& history_;
   std::unique_ptr<ripplemap::pb::Controller::Stub> stub_;
