@@ -47,10 +47,19 @@ void AddPrepare(CLI::App& machines) {
                                                "The one between the hosts, which the checker taps");
   watcher->needs(interface);
   interface->needs(watcher);
-  command->add_option("--audit", options->audited_hosts, "How many hosts to tap, and to read back from the collectors")->capture_default_str();
-  command->add_option("--collectors", options->shape.collectors, "How many in each site")->check(CLI::PositiveNumber)->capture_default_str();
-  command->add_option("--detectors", options->shape.detectors, "How many in each site")->check(CLI::PositiveNumber)->capture_default_str();
-  command->add_option("--controllers", options->shape.controllers, "How many in all")->check(CLI::PositiveNumber)->capture_default_str();
+  command
+      ->add_option("--audit", options->audited_hosts,
+                   "How many hosts to tap, and to read back from the collectors")
+      ->capture_default_str();
+  command->add_option("--collectors", options->shape.collectors, "How many in each site")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command->add_option("--detectors", options->shape.detectors, "How many in each site")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command->add_option("--controllers", options->shape.controllers, "How many in all")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
   command->add_option("--seed", options->seed, "Seeds the traffic");
   command->add_option("--out", options->out, "The plan's folder")->required();
   command->callback([options] {

@@ -87,7 +87,8 @@ void AddRunCommand(CLI::App& app) {
       {"none", Isolation::kNone}, {"cgroups", Isolation::kCgroups}, {"containers", Isolation::kContainers}};
   command
       ->add_option_function<std::string>(
-          "--isolate", [options, isolations](const std::string& name) { options->isolation = isolations.at(name); },
+          "--isolate",
+          [options, isolations](const std::string& name) { options->isolation = isolations.at(name); },
           "What keeps a host's processes apart")
       ->check(CLI::IsMember(isolations))
       ->default_str("none");

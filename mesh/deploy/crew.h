@@ -30,7 +30,8 @@ class Crew {
     // The command that runs `command` on the named host or node.
     std::function<Command(const std::string& machine, Command command)> on_machine;
     // The same for a process of the mesh, whose services listen on `ports`.
-    std::function<Command(const std::string& host, const std::vector<uint16_t>& ports, Command command)> on_host;
+    std::function<Command(const std::string& host, const std::vector<uint16_t>& ports, Command command)>
+        on_host;
   };
   struct Member {
     std::string role;     // a ClusterNode's, or agent, service, or client for a process with no service

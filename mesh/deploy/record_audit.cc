@@ -41,7 +41,8 @@ std::vector<ripplemap::PieceCopies> ListPieces(SiteClient& site, SpanId first, S
   return pieces;
 }
 
-void CountStored(SiteClient& site, const std::vector<ripplemap::PieceCopies>& pieces, const Ports& ports, Json& agent) {
+void CountStored(SiteClient& site, const std::vector<ripplemap::PieceCopies>& pieces, const Ports& ports,
+                 Json& agent) {
   int64_t connections = 0;
   int64_t requests = 0;
   for (const ripplemap::PieceCopies& piece : pieces) {

@@ -22,7 +22,8 @@ void AddProcessCounts(const Crew::Member& member, const Mesh& mesh, Json& entry)
   log >> ready >> requests;
   entry["requests"] = requests;
   uint32_t service = 0;
-  for (CallCounts counts; log >> service >> counts.connections >> counts.answered >> counts.failed >> counts.waited_s;) {
+  for (CallCounts counts;
+       log >> service >> counts.connections >> counts.answered >> counts.failed >> counts.waited_s;) {
     entry["calls"].push_back({{"to", mesh.services.at(service).name},
                               {"connections", counts.connections},
                               {"answered", counts.answered},
@@ -147,16 +148,19 @@ std::string FormatSummary(const Json& summary) {
   };
   const double seconds = summary["seconds"];
   text += fmt::format("\n{:.0f} requests and {:.0f} new connections a second; {:.0f} calls failed\n",
-                      traffic["answered"].get<double>() / seconds, traffic["connections"].get<double>() / seconds,
-                      traffic["failed"].get<double>());
-  text += fmt::format("{:.0f} holds, {:.0f} of them over 5 ms, on at most {:.2f}% of a host's requests\n",
-                      agents_count("ripplemap_agent_holds_total"), agents_count("ripplemap_agent_overruns_total"),
-                      100 * summary.value("highest_share_held", 0.0));
+                      traffic["answered"].get<double>() / seconds,
+                      traffic["connections"].get<double>() / seconds, traffic["failed"].get<double>());
+  text +=
+      fmt::format("{:.0f} holds, {:.0f} of them over 5 ms, on at most {:.2f}% of a host's requests\n",
+                  agents_count("ripplemap_agent_holds_total"), agents_count("ripplemap_agent_overruns_total"),
+                  100 * summary.value("highest_share_held", 0.0));
   if (summary.contains("records")) {
     const auto count = [&](const char* field) { return summary["records"][field].get<double>(); };
     text += fmt::format(
-        "The collectors hold {:.0f} of {:.0f} connections, and {:.0f} requests for {:.0f} calls; {:.0f} spans are incomplete\n",
-        count("stored_connections"), count("connections"), count("stored_requests"), count("calls"), count("incomplete_spans"));
+        "The collectors hold {:.0f} of {:.0f} connections, and {:.0f} requests for {:.0f} calls; {:.0f} "
+        "spans are incomplete\n",
+        count("stored_connections"), count("connections"), count("stored_requests"), count("calls"),
+        count("incomplete_spans"));
   }
   text += fmt::format(
       "The map's version went back {:.0f} times in {:.0f} reads, of which {:.0f} went unanswered\n",

@@ -34,8 +34,10 @@ class ScriptWriter {
 
   void AddService(const Service& service, double calls_per_s) {
     for (const uint32_t host : service.hosts) {
-      Script& script = Join(ProcessName(service), host, calls_per_s / static_cast<double>(service.hosts.size()));
-      script.instances.push_back({.port = service.port, .workers = service.workers, .endpoints = service.endpoints});
+      Script& script =
+          Join(ProcessName(service), host, calls_per_s / static_cast<double>(service.hosts.size()));
+      script.instances.push_back(
+          {.port = service.port, .workers = service.workers, .endpoints = service.endpoints});
       for (const Endpoint& endpoint : service.endpoints) AddTargets(endpoint.steps, host, script);
     }
   }
@@ -48,7 +50,8 @@ class ScriptWriter {
       source.signal_seed = signal_seeds_[*client.signal];
     }
     for (const uint32_t host : client.hosts) {
-      Script& script = Join(ProcessName(client), host, calls_per_s / static_cast<double>(client.hosts.size()));
+      Script& script =
+          Join(ProcessName(client), host, calls_per_s / static_cast<double>(client.hosts.size()));
       script.sources.push_back(source);
       AddTargets(client.steps, host, script);
       ++source.position;
@@ -77,7 +80,8 @@ class ScriptWriter {
   void AddTargets(const std::vector<Step>& steps, uint32_t caller_host, Script& script) const {
     ForEachCall(steps, [&](const Call& call) {
       const Service& callee = mesh_.services[call.service];
-      ScriptTarget target{.port = callee.port, .multiplex = callee.multiplex, .handshake_turns = callee.handshake_turns};
+      ScriptTarget target{
+          .port = callee.port, .multiplex = callee.multiplex, .handshake_turns = callee.handshake_turns};
       for (const uint32_t host : EligibleHosts(mesh_, callee, mesh_.hosts[caller_host].site)) {
         target.addresses.push_back(deployment_.host_addresses[host]);
       }

@@ -14,8 +14,8 @@ namespace fs = std::filesystem;
 
 std::string OwnCgroup() {
   constexpr std::string_view kVersion2 = "0::";
-  const std::string mount =
-      ripplemap::RunProgram({"findmnt", "--types=cgroup2", "--first-only", "--noheadings", "--output=TARGET"});
+  const std::string mount = ripplemap::RunProgram(
+      {"findmnt", "--types=cgroup2", "--first-only", "--noheadings", "--output=TARGET"});
   const std::string lines = ripplemap::ReadFile("/proc/self/cgroup");
   return std::string(absl::StripAsciiWhitespace(mount)) +
          std::string(absl::StripAsciiWhitespace(lines.substr(lines.rfind(kVersion2) + kVersion2.size())));

@@ -16,7 +16,8 @@ class Cgroups {
   ~Cgroups();
 
   // `command`, changed to run in the cgroup at this path in the tree, which is made if it is missing.
-  std::vector<std::string> CommandIn(const std::filesystem::path& cgroup, std::vector<std::string> command) const;
+  std::vector<std::string> CommandIn(const std::filesystem::path& cgroup,
+                                     std::vector<std::string> command) const;
 
  private:
   std::filesystem::path root_;

@@ -50,7 +50,8 @@ void SetKernelOption(const std::string& name, std::string_view value) {
 // and delayed packets come in by another device than the one that leads to their source.
 void ResetInheritedOptions() {
   for (const char* option : {"arp_ignore", "arp_filter", "arp_announce", "rp_filter", "proxy_arp"}) {
-    for (const char* devices : {"all", "default"}) SetKernelOption(fmt::format("ipv4/conf/{}/{}", devices, option), "0");
+    for (const char* devices : {"all", "default"})
+      SetKernelOption(fmt::format("ipv4/conf/{}/{}", devices, option), "0");
   }
 }
 
@@ -72,16 +73,19 @@ void AddContainerBridge() {
   Ip(fmt::format("link add docker0 up type bridge\naddress add {}/16 dev docker0\n", ContainerAddress(0)));
   constexpr std::string_view kPublish = "fib daddr type local dnat to tcp dport map @published";
   ripplemap::RunProgram(
-      {"nft", fmt::format("table ip nat {{ map published {{ type inet_service : ipv4_addr; }};"
-                          "chain prerouting {{ type nat hook prerouting priority -100; {0}; }};"
-                          "chain output {{ type nat hook output priority -100; {0}; }};"
-                          "chain postrouting {{ type nat hook postrouting priority 100; ip saddr {1}/16 masquerade; }};"
-                          "}}",
-                          kPublish, ContainerAddress(0))});
+      {"nft",
+       fmt::format(
+           "table ip nat {{ map published {{ type inet_service : ipv4_addr; }};"
+           "chain prerouting {{ type nat hook prerouting priority -100; {0}; }};"
+           "chain output {{ type nat hook output priority -100; {0}; }};"
+           "chain postrouting {{ type nat hook postrouting priority 100; ip saddr {1}/16 masquerade; }};"
+           "}}",
+           kPublish, ContainerAddress(0))});
 }
 
 void Publish(uint16_t port, const std::string& container_address) {
-  ripplemap::RunProgram({"nft", fmt::format("add element ip nat published {{ {} : {} }}", port, container_address)});
+  ripplemap::RunProgram(
+      {"nft", fmt::format("add element ip nat published {{ {} : {} }}", port, container_address)});
 }
 
 // The file has pairs of lines: one of names, and one of their values.

@@ -28,8 +28,8 @@ class Network {
 
   const std::string& AddressOf(const std::string& node) const { return addresses_.at(node); }
 
-  // Gives a node a container's network, as Docker does: behind the node's bridge and NAT, with `ports` published
-  // on the node's address. Returns a name that works like a node's in sandbox.h.
+  // Gives a node a container's network, as Docker does: behind the node's bridge and NAT, with `ports`
+  // published on the node's address. Returns a name that works like a node's in sandbox.h.
   std::string AddContainer(const std::string& node, std::span<const uint16_t> ports);
 
   // Silently drops what the nodes in `from` send to those in `to`. Cuts add up until Heal.

@@ -39,7 +39,8 @@ void UnpackShares(const fs::path& shares) {
     if (file.filename() == kArchive) archives.push_back(file);
   }
   ripplemap::InParallel(archives.size(), std::thread::hardware_concurrency(), [&](size_t i) {
-    ripplemap::RunProgram({"tar", "--extract", "--file", archives[i], "--directory", archives[i].parent_path()});
+    ripplemap::RunProgram(
+        {"tar", "--extract", "--file", archives[i], "--directory", archives[i].parent_path()});
   });
 }
 

@@ -98,7 +98,7 @@ void WritePlan(const Deployment& deployment, const fs::path& folder) {
                                  {"nodes", deployment.nodes},
                                  {"watcher", deployment.watcher},
                                  {"tapped_interface", deployment.tapped_interface},
-{"audited_hosts", deployment.audited_hosts}};
+                                 {"audited_hosts", deployment.audited_hosts}};
   ripplemap::WriteFile(folder / "places.json", places.dump(1) + "\n");
   ripplemap::WriteFile(folder / "mesh.json", FormatMesh(deployment.mesh));
 }

@@ -17,8 +17,8 @@ namespace ripplemesh {
 Deployment PlaceOnMachines(Mesh mesh, std::vector<std::string> hosts, const std::vector<std::string>& servers,
                            const ClusterShape& shape = {});
 
-// Turns the promise checker on. Its clients run at `address`, and it taps `interface` on the audited hosts. Throws
-// Error unless the address is one of its own.
+// Turns the promise checker on. Its clients run at `address`, and it taps `interface` on the audited hosts.
+// Throws Error unless the address is one of its own.
 void AddWatcher(const std::string& address, const std::string& interface, Deployment& deployment);
 
 // The address of every machine that has a share.

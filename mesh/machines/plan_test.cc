@@ -60,7 +60,8 @@ TEST(PlanTest, AuditedHostsAreEvenlySpread) {
   Deployment deployment{.mesh = {.hosts = std::vector<Host>(10)}};
   const auto audited = [&] {
     std::string marks;
-    for (size_t host = 0; host < deployment.mesh.hosts.size(); ++host) marks += deployment.IsAudited(host) ? 'x' : '.';
+    for (size_t host = 0; host < deployment.mesh.hosts.size(); ++host)
+      marks += deployment.IsAudited(host) ? 'x' : '.';
     return marks;
   };
   EXPECT_EQ(audited(), "xxxxxxxxxx");

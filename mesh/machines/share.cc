@@ -66,8 +66,8 @@ std::optional<ripplemap::Process> StartRecorder(const Deployment& deployment, co
   const auto host = std::ranges::find(hosts, options.address);
   const bool taps = host != hosts.end() && deployment.IsAudited(host - hosts.begin());
   if (deployment.watcher.empty() || (!taps && options.address != deployment.watcher)) return std::nullopt;
-  Crew::Command command = {
-      ripplemap::OwnProgram(), "faults", taps ? "tap" : "watch", options.plan, "--out", ResultsOf(options)};
+  Crew::Command command = {ripplemap::OwnProgram(), "faults", taps ? "tap" : "watch", options.plan, "--out",
+                           ResultsOf(options)};
   if (taps) {
     command.insert(command.end(), {"--address", options.address, "--interface", deployment.tapped_interface});
   }
@@ -121,12 +121,13 @@ void RunShare(const ShareOptions& options, const std::stop_token& stop) {
   CopyConfigs(deployment, options);
   fs::create_directories(ResultsOf(options));
   const ripplemap::TemporaryFolder scratch;
-  Crew crew(deployment, {.cluster = options.data,
-                         .scratch = scratch.path(),
-                         .logs = LogsOf(options),
-                         .is_here = [&](const std::string& address) { return address == options.address; },
-                         .on_machine = [](const std::string&, Crew::Command command) { return command; },
- .on_host = [](const std::string&, const auto&, Crew::Command command) { return command; }});
+  Crew crew(deployment,
+            {.cluster = options.data,
+             .scratch = scratch.path(),
+             .logs = LogsOf(options),
+             .is_here = [&](const std::string& address) { return address == options.address; },
+             .on_machine = [](const std::string&, Crew::Command command) { return command; },
+             .on_host = [](const std::string&, const auto&, Crew::Command command) { return command; }});
   crew.StartSystem();
   crew.PrepareTraffic(options.seconds, [&] { return stop.stop_requested(); });
   // A tap must see the first request, and the watcher needs a cluster that is up.
@@ -147,7 +148,8 @@ void RunShare(const ShareOptions& options, const std::stop_token& stop) {
       SurveyAndStopTraffic(crew, deployment.mesh, [](const auto&, const auto& act) { act(); });
   AuditRecords(deployment, ripplemap::ClientConfigFile(PlanCluster(options.plan), "operator"), start, end,
                share["programs"]);
-  if (recorder && recorder->Stop(kLingerForChecker) != 0) throw Error("the promise checker's recorder failed");
+  if (recorder && recorder->Stop(kLingerForChecker) != 0)
+    throw Error("the promise checker's recorder failed");
   ripplemap::WriteFile(ResultsOf(options) / kShareFile, share.dump());
   PackShare(ResultsOf(options), LogsOf(options), options.out);
   if (std::ranges::count(deployment.nodes, options.address, &ClusterNode::address) > 0) {

@@ -17,7 +17,8 @@ struct ShareOptions {
   int64_t start_unix_s = 0;
   uint32_t seconds = 0;
   std::vector<uint32_t> snapshots;
-  std::filesystem::path data;  // for the nodes' disks and the logs; what is there from an earlier call is kept
+  std::filesystem::path
+      data;  // for the nodes' disks and the logs; what is there from an earlier call is kept
   std::filesystem::path out;
 };
 
@@ -26,8 +27,8 @@ struct ShareOptions {
 // start. Throws Error.
 void RunShare(const ShareOptions& options, const std::stop_token& stop);
 
-// Unpacks and sums every share under `shares` as Summarize does, and adds `silent_machines`, which left none, and
-// `map`, the history from the watcher that saw the newest version, with all the watchers' counts. Copies
+// Unpacks and sums every share under `shares` as Summarize does, and adds `silent_machines`, which left none,
+// and `map`, the history from the watcher that saw the newest version, with all the watchers' counts. Copies
 // that watcher's maps into `out`. Throws Error.
 Json GatherShares(const Deployment& deployment, const std::filesystem::path& shares,
                   const std::filesystem::path& out);

@@ -40,7 +40,9 @@ struct Player::Lane {
 
 Player::Player(Script script) : script_(std::move(script)) {
   std::mt19937_64 seeds(script_.seed);
-  const auto draw_tick_origin_s = [&] { return std::uniform_real_distribution<>(-kTickOriginRangeS, 0)(seeds); };
+  const auto draw_tick_origin_s = [&] {
+    return std::uniform_real_distribution<>(-kTickOriginRangeS, 0)(seeds);
+  };
   for (uint32_t thread = 0; thread < script_.threads; ++thread) {
     lanes_.push_back(std::make_unique<Lane>(script_, seeds()));
   }

@@ -26,13 +26,16 @@ void serialize(auto& io, Signal& signal) { io(signal.shape); }
 void serialize(auto& io, Client& client) {
   io(client.hosts, client.steps, client.arrivals, client.rate, client.phase_ms, client.users);
 }
-void serialize(auto& io, ScriptTarget& target) { io(target.port, target.addresses, target.multiplex, target.handshake_turns); }
+void serialize(auto& io, ScriptTarget& target) {
+  io(target.port, target.addresses, target.multiplex, target.handshake_turns);
+}
 void serialize(auto& io, ScriptInstance& role) { io(role.port, role.workers, role.endpoints); }
 void serialize(auto& io, ScriptSource& role) {
   io(role.client, role.position, role.signal, role.signal_seed, role.until_s);
 }
 void serialize(auto& io, Script& script) {
-  io(script.instances, script.sources, script.targets, script.seed, script.threads, script.machine_requests_per_s);
+  io(script.instances, script.sources, script.targets, script.seed, script.threads,
+     script.machine_requests_per_s);
 }
 
 void WriteScript(const Script& script, const std::filesystem::path& file) {

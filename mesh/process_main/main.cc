@@ -1,7 +1,7 @@
-// One process of a running mesh, with its service instances and clients. Prints "ready" once it listens, learns
-// when the traffic starts, and plays its script until SIGTERM. Then it prints how many requests it got, and a
-// line for each callee: its position in the mesh, connections opened, calls answered, calls failed, seconds
-// waited.
+// One process of a running mesh, with its service instances and clients. Prints "ready" once it listens,
+// learns when the traffic starts, and plays its script until SIGTERM. Then it prints how many requests it
+// got, and a line for each callee: its position in the mesh, connections opened, calls answered, calls
+// failed, seconds waited.
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/file.h>

@@ -51,7 +51,7 @@ LiveMesh::LiveMesh(Mesh mesh, uint64_t seed, const fs::path& out, const Prepare&
                                            .logs = out / "logs",
                                            .is_here = [](const std::string&) { return true; },
                                            .on_machine = CommandOnNetworkOf,
- .on_host = std::bind_front(&Isolator::Place, &*isolator_)});
+                                           .on_host = std::bind_front(&Isolator::Place, &*isolator_)});
   crew_->StartSystem();
   const ripplemap::pb::Config client = ripplemap::LoadConfig(OperatorConfig());
   control_ = ripplemap::ConnectToControllers(client, ripplemap::LoadCredentials(client.tls()));

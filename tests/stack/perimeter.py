@@ -30,7 +30,10 @@ def enforce_perimeter(network: Network, deployment: Deployment) -> dict[str, obj
     for host in deployment.hosts:
         network.run(host, "nft", "-f", "-", stdin=rules)
     time.sleep(ENFORCED_S)
-    return {
+    outcome = {
         "cut": listed({pair for pair in CALLS | RECONNECT_LOOKUPS if not connects(network, *pair)}),
         "blocks_a_new_call": not connects(network, *FORBIDDEN),
     }
+    for host in deployment.hosts:
+        network.run(host, "nft", "flush", "ruleset", "inet")
+    return outcome

@@ -147,9 +147,8 @@ void Clients::StopReading() {
 }
 
 void Clients::ReadAllVersions() {
-  ripplemap::InParallel(readers_.size(), readers_.size(), [this](size_t i) {
-    AwaitRecovery(history_, [&] { readers_[i].ReadAll(); });
-  });
+  ripplemap::InParallel(readers_.size(), readers_.size(),
+                        [this](size_t i) { AwaitRecovery(history_, [&] { readers_[i].ReadAll(); }); });
 }
 
 }  // namespace ripplemesh
