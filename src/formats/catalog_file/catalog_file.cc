@@ -1,10 +1,13 @@
 #include "formats/catalog_file/catalog_file.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 
 #include <map>
 
 #include "engine/catalog/catalog.h"
+#include "formats/catalog_file/ports.h"
 #include "formats/catalog_file/sheet.h"
 #include "formats/catalog_file/text.h"
 #include "formats/catalog_file/tree.h"
@@ -25,14 +28,48 @@ CatalogFormat FormatOf(const std::filesystem::path& file) {
       "a catalog's name must end in .yaml, .yml, .json, .csv, .tsv or .txt; save a spreadsheet as CSV");
 }
 
-// "West" beside "west" would silently make two sites.
-void CheckSites(const pb::Catalog& catalog) {
+// "West" beside "west" would silently make two sites, and the same goes for services.
+void CheckSpellings(const pb::Catalog& catalog) {
   std::map<std::string, std::string> spellings;
+  const auto check = [&](const std::string& name) {
+    const std::string& first = spellings.emplace(catalog_file::FoldCase(name), name).first->second;
+    if (first != name) throw Error("\"{}\" is spelt \"{}\" above", name, first);
+  };
   for (const pb::Catalog::Host& host : catalog.hosts()) {
-    const std::string& first =
-        spellings.emplace(absl::AsciiStrToLower(host.site()), host.site()).first->second;
-    if (first != host.site())
-      throw Error("host \"{}\": site: \"{}\" is spelt \"{}\" above", host.name(), host.site(), first);
+    catalog_file::Within(fmt::format("host \"{}\": site", host.name()), [&] { check(host.site()); });
+  }
+  spellings.clear();
+  for (const pb::Catalog::Service& service : catalog.services()) {
+    catalog_file::Within("service", [&] { check(service.name()); });
+  }
+}
+
+// What editors and chat windows leave in a file. A parser's own message seldom names it.
+std::string LikelyCause(const std::string& text, CatalogFormat format) {
+  int number = 0;
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    const auto cause = [&, at = ++number](std::string_view what) {
+      return fmt::format(" (line {} {})", at, what);
+    };
+    const absl::string_view words = absl::StripLeadingAsciiWhitespace(line);
+    if (absl::StartsWith(words, "```")) return cause("is a Markdown code fence, ```; remove it");
+    if (absl::StartsWith(words, "<<<<<<<")) return cause("starts a merge conflict");
+    if (format == CatalogFormat::kCsv || words.empty() || words[0] == '#') continue;
+    if (format == CatalogFormat::kYaml && line.find('\t') < line.size() - words.size()) {
+      return cause("is indented with a tab, and YAML allows only spaces");
+    }
+    if (absl::StrContains(words, "\u201C")) return cause("has curly quotes, which don't quote");
+  }
+  return "";
+}
+
+pb::Catalog ReadText(const std::string& text, CatalogFormat format) {
+  using namespace catalog_file;
+  try {
+    if (format == CatalogFormat::kCsv) return ReadSheet(text);
+    return ReadTree(format == CatalogFormat::kJson ? ParseJson(text) : ParseYaml(text));
+  } catch (const Error& error) {
+    throw Error("{}{}", error.what(), LikelyCause(text, format));
   }
 }
 
@@ -47,11 +84,10 @@ pb::Catalog ParseCatalog(std::string_view bytes, CatalogFormat format) {
   using namespace catalog_file;
   const std::string text = DecodeText(bytes);
   if (Trim(text).empty()) throw Error("the catalog is empty");
-  const Catalog catalog(format == CatalogFormat::kCsv
-                            ? ReadSheet(text)
-                            : ReadTree(format == CatalogFormat::kJson ? ParseJson(text) : ParseYaml(text)));
-  CheckSites(catalog.data());
-  return catalog.data();
+  pb::Catalog data = ReadText(text, format);
+  ShortenPorts(data);
+  CheckSpellings(data);
+  return Catalog(std::move(data)).data();
 }
 
 std::string FormatCatalog(const pb::Catalog& catalog, CatalogFormat format) {

@@ -18,7 +18,7 @@ pb::Catalog LoadCatalogFile(const std::filesystem::path& file);
 // The same for a file's bytes. Errors don't name a file.
 pb::Catalog ParseCatalog(std::string_view bytes, CatalogFormat format);
 
-// Text that ParseCatalog reads back as the same catalog, less its retired entries.
+// Text that ParseCatalog reads back as a catalog with the same meaning, less its retired entries.
 std::string FormatCatalog(const pb::Catalog& catalog, CatalogFormat format);
 
 }  // namespace ripplemap

@@ -90,10 +90,70 @@ services:
             Read(kClean, kYaml));
 }
 
+constexpr char kEveryForm[] = R"(
+hosts:
+  - {name: a, addresses: [10.0.0.1, 10.0.0.11]}
+  - {name: b, addresses: 10.0.0.2}
+services:
+  - {name: dns, ports: [9153, 53/udp], hosts: [a, b]}
+  - {name: api, hosts: [a, b], ports: [{port: 81, host: a}, {port: 82, host: b, address: "fd00::5", protocol: TCP}]}
+  - {name: shop, port: "10.0.0.1:80", hosts: a}
+  - {name: blog, port: "10.0.0.11:80", hosts: a}
+  - {name: db, ports: [5432, {port: 5000, address: 10.96.0.10, shared: true}], hosts: [a, b]}
+  - {name: mailer, unit: mailer.service, hosts: b}
+)";
+
+TEST(CatalogFile, ReadsAndWritesEveryFormOfService) {
+  const pb::Catalog catalog = ParseCatalog(kEveryForm, kYaml);
+  EXPECT_EQ(catalog.services(0).port(), 9153);
+  EXPECT_EQ(catalog.services(1).listeners(1).ShortDebugString(),
+            R"(port: 82 protocol: TCP host: "b" address: "fd00::5")");
+  EXPECT_TRUE(catalog.services(4).listeners(0).shared());
+  EXPECT_EQ(catalog.services(5).program().unit(), "mailer.service");
+  for (const CatalogFormat format : {kYaml, kJson, kCsv}) {
+    EXPECT_EQ(ParseCatalog(FormatCatalog(catalog, format), format).DebugString(), catalog.DebugString());
+  }
+}
+
+TEST(CatalogFile, ASheetTakesEveryFormOfService) {
+  EXPECT_EQ(Read("service,port,host,address,unit\n"
+                 "dns,9153 53/UDP,a\ndns,,b,10.0.0.2\n"
+                 "api,81,a\napi,[fd00::5]:82/tcp,b\n"
+                 "shop,80,a,10.0.0.1\nblog,80,a,10.0.0.11\n"
+                 "db,5432; shared 10.96.0.10:5000,a;b\n"
+                 "mailer,,b,,mailer.service\n",
+                 kCsv),
+            Read(kEveryForm, kYaml));
+}
+
+TEST(CatalogFile, ColumnsThatWereLabelsStayLabels) {
+  const pb::Catalog catalog =
+      ParseCatalog("service,port,host,ip,unit,protocol\na,80,h,10.0.0.1,retail,TCP\n", kCsv);
+  EXPECT_EQ(FormatCatalog(catalog, kCsv),
+            "service,port,host,address,site,label:protocol,label:unit\na,80,h,10.0.0.1,,TCP,retail\n");
+}
+
+TEST(CatalogFile, TwoServicesMayShareANumberByProtocol) {
+  const pb::Catalog catalog =
+      ParseCatalog("service,port,host,ip,protocol\na,514,h,10.0.0.1,tcp\nb,514,h,10.0.0.1,udp\n", kCsv);
+  EXPECT_EQ(catalog.services(0).listeners(0).protocol(), pb::Catalog::Listener::TCP);
+  EXPECT_EQ(catalog.services(1).listeners(0).protocol(), pb::Catalog::Listener::UDP);
+}
+
+TEST(CatalogFile, HostsAloneAreACatalog) {
+  EXPECT_EQ(Read(kHeader + ",,h,10.0.0.1\n", kCsv), Read("hosts: [{name: h, address: 10.0.0.1}]", kYaml));
+}
+
 TEST(CatalogFile, ErrorsNameThePlaceAndTheCause) {
-  ExpectRefused(kHeader + "a,99999,h,10.0.0.1\n", kCsv, "row 2: port: \"99999\" is not one TCP port");
+  ExpectRefused(kHeader + "a,99999,h,10.0.0.1\n", kCsv, "row 2: port: \"99999\" is not a port");
   ExpectRefused(kHeader + "a,80,h,10.0.0\n", kCsv, "row 2: address: \"10.0.0\" is not an IP address");
-  ExpectRefused(kHeader + "a,80,h,10.0.0.1\n\na,81,h\n", kCsv, "row 4: port: an earlier row");
+  ExpectRefused(kHeader + "a,8080:80,h,10.0.0.1\n", kCsv, "\"8080:80\" is not a port");
+  ExpectRefused(kHeader + "a,,h,10.0.0.1\n", kCsv, "service \"a\" has no port");
+  ExpectRefused(kHeader + "a,80,h,10.0.0.1\nb,80,h,10.0.0.1\n", kCsv, "is already used by \"a\"");
+  ExpectRefused(kHeader + "Émile,80,h,10.0.0.1\némile,80,i,10.0.0.2\n", kCsv, "is spelt \"Émile\" above");
+  ExpectRefused("```\n" + kHeader + "a,80,h,10.0.0.1\n```\n", kCsv, "line 1 is a Markdown code fence");
+  ExpectRefused(kHeader + "a,80,h,10.0.0.1" + '\0', kCsv, "line 2: there is a NUL byte");
+  ExpectRefused("hosts:\n\t- {name: a, addresses: 10.0.0.1}\n", kYaml, "line 2 is indented with a tab");
   ExpectRefused(kHeader + "a,80,h,10.0.0.1,x\nb,81,h,,y\n", kCsv, "row 3: site: an earlier row");
   ExpectRefused(kHeader + "a,80,h,10.0.0.1,x\nb,81,i,10.0.0.2,X\n", kCsv, "is spelt \"x\" above");
   ExpectRefused(kHeader, kCsv, "no rows");

@@ -11,6 +11,7 @@
 
 #include "engine/catalog/catalog.h"
 #include "formats/catalog_file/csv.h"
+#include "formats/catalog_file/sheet_ports.h"
 #include "formats/catalog_file/text.h"
 
 namespace ripplemap::catalog_file {
@@ -28,8 +29,9 @@ const std::array<std::vector<std::string>, kColumnCount> kTitles = {{
     {"labels", "label", "tags"},
 }};
 // These may differ from one instance to the next, and the first is kept.
-const std::set<std::string> kRemarkTitles = {"note",     "notes",       "comment",
-                                             "comments", "description", "remarks"};
+const std::set<std::string> kRemarkTitles = {"note",        "notes",   "comment", "comments",
+                                             "description", "remarks", "protocol"};
+constexpr std::string_view kProgramPrefix = "program:";
 constexpr std::string_view kLabelPrefix = "label:";
 
 CsvRow Tidy(CsvRow row) {
@@ -62,6 +64,17 @@ std::string LabelKey(const std::string& title) {
   return title.starts_with(kLabelPrefix) ? title.substr(kLabelPrefix.size()) : absl::AsciiStrToLower(title);
 }
 
+// "Unit" may well mean a business unit, so these columns name a program only where nothing else can identify
+// the service.
+void TakeProgramFromLabels(pb::Catalog::Service& service) {
+  if (!service.listeners().empty() || service.has_program()) return;
+  for (const char* field : kProgramFields) {
+    if (!service.labels().contains(field)) continue;
+    Within(field, [&] { SetProgramField(field, service.labels().at(field), service); });
+    service.mutable_labels()->erase(field);
+  }
+}
+
 class SheetReader {
  public:
   explicit SheetReader(CsvRow header) : header_(std::move(header)) {
@@ -74,7 +87,11 @@ class SheetReader {
       }
       place_[*column] = i;
     }
+    const bool names_programs = std::ranges::any_of(header_, [](const std::string& title) {
+      return title.starts_with(kProgramPrefix) || std::ranges::count(kProgramFields, FoldKey(title)) > 0;
+    });
     for (const Column column : {kService, kPort, kHost, kAddress}) {
+      if (column == kPort && names_programs) continue;
       if (!place_[column]) throw Error("the header has no \"{}\" column", kTitles[column][0]);
     }
   }
@@ -106,6 +123,8 @@ class SheetReader {
     for (const auto& host : catalog_.hosts()) {
       if (host.addresses().empty()) throw Error("host \"{}\": address: no row gives one", host.name());
     }
+    ports_.AddTo(catalog_);
+    for (pb::Catalog::Service& service : *catalog_.mutable_services()) TakeProgramFromLabels(service);
     return std::move(catalog_);
   }
 
@@ -122,17 +141,28 @@ class SheetReader {
     }
   }
 
+  SheetPorts::Row ReadPorts(const std::vector<std::string>& hosts) const {
+    SheetPorts::Row row = {.hosts = hosts, .ports = Within("port", [&] { return ParsePorts(Cell(kPort)); })};
+    pb::Catalog::Host given;
+    AddAddresses(Cell(kAddress), given);
+    if (given.addresses_size() == 1) row.address = given.addresses(0);
+    // A column of protocols may also say "HTTP", which is only a label.
+    const auto title = std::ranges::find(header_, "protocol", FoldKey);
+    Listener::Protocol protocol = Listener::BOTH;
+    if (title == header_.end() || title->starts_with('#') ||
+        !ParseProtocol(row_[title - header_.begin()], protocol))
+      return row;
+    for (Listener& listener : row.ports) {
+      if (listener.protocol() == Listener::BOTH) listener.set_protocol(protocol);
+    }
+    return row;
+  }
+
   void ReadService(const std::vector<std::string>& hosts) {
     const std::string name = Within("service", [&] { return ParseName(Cell(kService)); });
     pb::Catalog::Service*& service = services_[name];
     if (service == nullptr) (service = catalog_.add_services())->set_name(name);
-    if (service->port() == 0 || !Cell(kPort).empty()) {
-      const uint32_t port = Within("port", [&] { return ParsePort(Cell(kPort)); });
-      if (service->port() != 0 && service->port() != port) {
-        throw Error("port: an earlier row gives \"{}\" port {}, not {}", name, service->port(), port);
-      }
-      service->set_port(port);
-    }
+    ports_.Add(name, ReadPorts(hosts));
     for (const std::string& host : hosts) {
       if (std::ranges::count(service->hosts(), host) == 0) service->add_hosts(host);
     }
@@ -146,6 +176,10 @@ class SheetReader {
   void ReadLabel(size_t column, pb::Catalog::Service& service) const {
     const std::string& title = header_[column];
     if (title.starts_with('#')) return;
+    for (const char* field : kProgramFields) {
+      if (title != std::string(kProgramPrefix) + field) continue;
+      return Within(title, [&] { SetProgramField(field, row_[column], service); });
+    }
     if (kRemarkTitles.contains(FoldKey(title)) && service.labels().contains(LabelKey(title))) return;
     try {
       AddLabel(LabelKey(title), row_[column], service);
@@ -158,9 +192,17 @@ class SheetReader {
   std::array<std::optional<size_t>, kColumnCount> place_;
   CsvRow row_;
   pb::Catalog catalog_;
+  SheetPorts ports_;
   std::map<std::string, pb::Catalog::Host*> hosts_;
   std::map<std::string, pb::Catalog::Service*> services_;
 };
+
+bool IsOn(const Listener& listener, const pb::Catalog::Host& host, const Catalog& catalog) {
+  if (!listener.host().empty()) return listener.host() == host.name();
+  const auto address = Address::Parse(listener.address());
+  const HostId owner = address && !listener.shared() ? catalog.FindHost(*address) : kNoHost;
+  return owner == kNoHost || catalog.host(owner).name() == host.name();
+}
 
 }  // namespace
 
@@ -181,15 +223,25 @@ pb::Catalog ReadSheet(const std::string& text) {
 std::string WriteSheet(const pb::Catalog& data) {
   const Catalog catalog(data);
   std::set<std::string> keys;
+  std::set<std::string> programs;
   for (const auto& service : data.services()) {
+    for (const char* field : kProgramFields) {
+      if (!ProgramField(service, field).empty()) programs.insert(field);
+    }
     for (const auto& label : service.labels()) keys.insert(label.first);
   }
   CsvRow header = {"service", "port", "host", "address", "site"};
+  for (const std::string& field : programs) header.push_back(std::string(kProgramPrefix) + field);
   for (const std::string& key : keys) header.push_back(std::string(kLabelPrefix) + key);
   std::string text = FormatCsvRow(header);
   const auto add_row = [&](const pb::Catalog::Service& service, const pb::Catalog::Host& host) {
-    CsvRow row = {service.name(), service.port() == 0 ? "" : std::to_string(service.port()), host.name(),
+    std::vector<std::string> ports;
+    for (const Listener& listener : ListenersOf(service)) {
+      if (IsOn(listener, host, catalog)) ports.push_back(FormatPort(listener));
+    }
+    CsvRow row = {service.name(), absl::StrJoin(ports, ", "), host.name(),
                   absl::StrJoin(host.addresses(), " "), host.site()};
+    for (const std::string& field : programs) row.push_back(ProgramField(service, field));
     for (const std::string& key : keys)
       row.push_back(service.labels().contains(key) ? service.labels().at(key) : "");
     text += FormatCsvRow(row);

@@ -10,7 +10,6 @@
 
 #include <algorithm>
 #include <memory>
-#include <regex>
 
 #include "plumbing/base/address.h"
 
@@ -18,8 +17,6 @@ namespace ripplemap::catalog_file {
 namespace {
 
 constexpr size_t kMaxNameBytes = 253;
-constexpr size_t kMaxPortBytes = 16;
-constexpr uint32_t kMaxPort = 65535;
 constexpr size_t kMostUtf8BytesAByte = 3;
 constexpr int kRunOfAnotherScript = 3;
 
@@ -60,13 +57,29 @@ const char* EncodingOf(std::string_view bytes) {
   return rest.empty() || std::ranges::any_of(valid, high) || long_run ? "UTF-8" : "WINDOWS-1252";
 }
 
+// Nothing if it stands for every address.
+std::optional<Address> ParseAddress(absl::string_view word) {
+  const absl::string_view whole_mask = absl::StrContains(word, ':') ? "/128" : "/32";
+  const auto address = Address::Parse(std::string(absl::StripSuffix(word, whole_mask)));
+  if (!address) throw Error("\"{:.60}\" is not an IP address", std::string(word));
+  return *address == Address() || *address == Address::FromV4(0) ? std::nullopt : address;
+}
+
+const google::protobuf::FieldDescriptor* ProgramDescriptor(const std::string& field) {
+  return pb::Catalog::Program::descriptor()->FindFieldByName(field);
+}
+
 }  // namespace
 
 std::string DecodeText(std::string_view bytes) {
+  if (bytes.starts_with("PK\x03\x04"))
+    throw Error("this is a workbook or a ZIP file; save it as \"CSV UTF-8\"");
   const std::string text = ToUtf8(EncodingOf(bytes), bytes);
-  if (!bytes.empty() || text.find('\0') != std::string::npos) {
-    throw Error("line {}: this is not UTF-8 text; save the file as UTF-8 (in a spreadsheet, \"CSV UTF-8\")",
-                std::count(text.begin(), std::ranges::find(text, '\0'), '\n') + 1);
+  const auto nul = std::ranges::find(text, '\0');
+  if (!bytes.empty() || nul != text.end()) {
+    throw Error("line {}: {}; save the file as UTF-8 (in a spreadsheet, \"CSV UTF-8\")",
+                std::count(text.begin(), nul, '\n') + 1,
+                nul == text.end() ? "this is not UTF-8 text" : "there is a NUL byte, which text can't have");
   }
   return Normalize(text);
 }
@@ -101,27 +114,35 @@ std::string ParseName(std::string_view text) {
   return std::string(text);
 }
 
-uint32_t ParsePort(std::string_view text) {
-  // Spreadsheets group thousands and add zero decimals. A port is whole, so "8.080" has one reading.
-  static const std::regex kPort("'?(\\d{1,5}|\\d{1,2}(?:[,.' ]|\u2019)\\d{3})(?:[.,]00?)?(?:/tcp)?",
-                                std::regex::icase);
-  const std::string value(Trim(text));
-  if (value.empty()) throw Error("is empty");
-  std::smatch match;
-  if (value.size() <= kMaxPortBytes && std::regex_match(value, match, kPort)) {
-    const uint32_t port = std::stoul(FoldKey(match.str(1)));
-    if (port >= 1 && port <= kMaxPort) return port;
-  }
-  throw Error("\"{:.40}\" is not one TCP port between 1 and {}", value, kMaxPort);
+std::string FoldCase(const std::string& name) {
+  const std::unique_ptr<uint8_t, decltype(&free)> folded(
+      utf8proc_NFKC_Casefold(reinterpret_cast<const uint8_t*>(name.c_str())), free);
+  return folded ? reinterpret_cast<const char*>(folded.get()) : name;
+}
+
+std::string ParseListenAddress(std::string_view text) {
+  const std::string word(Trim(text));
+  const auto address = word.empty() ? std::nullopt : ParseAddress(word);
+  return address ? address->ToString() : "";
+}
+
+std::string ProgramField(const pb::Catalog::Service& service, const std::string& field) {
+  return pb::Catalog::Program::GetReflection()->GetString(service.program(), ProgramDescriptor(field));
+}
+
+void SetProgramField(const std::string& field, std::string_view text, pb::Catalog::Service& service) {
+  if (Trim(text).empty()) return;
+  const std::string name = ParseName(text);
+  const std::string kept = ProgramField(service, field);
+  if (!kept.empty() && kept != name) throw Error("is both \"{}\" and \"{}\"", kept, name);
+  pb::Catalog::Program::GetReflection()->SetString(service.mutable_program(), ProgramDescriptor(field), name);
 }
 
 void AddAddresses(std::string_view text, pb::Catalog::Host& host) {
   for (const std::string& item : SplitList(text)) {
     for (const auto word : absl::StrSplit(item, ' ', absl::SkipEmpty())) {
-      const absl::string_view whole_mask = absl::StrContains(word, ':') ? "/128" : "/32";
-      const auto address = Address::Parse(std::string(absl::StripSuffix(word, whole_mask)));
-      if (!address) throw Error("\"{:.60}\" is not an IP address", std::string(word));
-      if (*address == Address() || *address == Address::FromV4(0)) {
+      const auto address = ParseAddress(word);
+      if (!address) {
         throw Error("{} stands for any address; give the one that clients connect to", std::string(word));
       }
       const std::string canonical = address->ToString();

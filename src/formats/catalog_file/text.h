@@ -1,7 +1,7 @@
 // The values that every catalog format shares, as people type them. Each function throws Error.
 #pragma once
 
-#include <cstdint>
+#include <array>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,7 +34,17 @@ std::vector<std::string> SplitList(std::string_view text);
 std::string FoldKey(std::string_view key);
 
 std::string ParseName(std::string_view text);
-uint32_t ParsePort(std::string_view text);
+// The same for names that differ only in case.
+std::string FoldCase(const std::string& name);
+
+// An address in its canonical form, or "" for nothing or for one that stands for every address.
+std::string ParseListenAddress(std::string_view text);
+
+// The three ways to name a service's program.
+inline constexpr std::array<const char*, 3> kProgramFields = {"unit", "container", "command"};
+std::string ProgramField(const pb::Catalog::Service& service, const std::string& field);
+// Does nothing if `text` is blank, and refuses a second value.
+void SetProgramField(const std::string& field, std::string_view text, pb::Catalog::Service& service);
 
 // Adds the addresses in `text` that the host doesn't have yet, in their canonical form.
 void AddAddresses(std::string_view text, pb::Catalog::Host& host);

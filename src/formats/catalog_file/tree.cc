@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "formats/catalog_file/ports.h"
 #include "formats/catalog_file/text.h"
 
 namespace ripplemap::catalog_file {
@@ -86,6 +87,59 @@ void ReadLabels(const Tree& labels, pb::Catalog::Service& service) {
   }
 }
 
+bool ReadFlag(const Tree& value) {
+  const std::string text = FoldKey(Text(value));
+  if (text == "true" || text == "yes") return true;
+  if (text == "false" || text == "no") return false;
+  throw Error("must be true or false");
+}
+
+// The other fields add to what the port's own text says.
+std::vector<Listener> ReadPortFields(const Tree& entry) {
+  std::vector<Listener> listeners;
+  Listener more;
+  const auto ports = [&](const Tree& value) {
+    listeners = ParsePorts(Text(value));
+    if (listeners.empty()) throw Error("is empty");
+  };
+  const auto protocol = [&](const Tree& value) {
+    Listener::Protocol read = Listener::BOTH;
+    if (!ParseProtocol(Text(value), read)) throw Error("must be tcp, udp or both");
+    more.set_protocol(read);
+  };
+  ReadFields(entry,
+             {{"port", "ports", true, ports},
+              {"protocol", "protocol", false, protocol},
+              {"host", "host", false, [&](auto& v) { more.set_host(ParseName(Text(v))); }},
+              {"address", "ip", false, [&](auto& v) { more.set_address(ParseListenAddress(Text(v))); }},
+              {"shared", "shared", false, [&](auto& v) { more.set_shared(ReadFlag(v)); }}});
+  for (Listener& listener : listeners) {
+    if (!more.address().empty() && !listener.address().empty()) throw Error("address: is given twice");
+    if (more.protocol() != Listener::BOTH && listener.protocol() != Listener::BOTH) {
+      throw Error("protocol: is given twice");
+    }
+    listener.MergeFrom(more);
+  }
+  return listeners;
+}
+
+void ReadPorts(const Tree& ports, pb::Catalog::Service& service) {
+  for (const Tree& item : Items(ports)) {
+    for (const Listener& listener : item.is_object() ? ReadPortFields(item) : ParsePorts(Text(item))) {
+      AddListener(listener, service);
+    }
+  }
+}
+
+Tree WritePorts(const pb::Catalog::Service& service) {
+  Tree ports = Tree::array();
+  for (const Listener& listener : ListenersOf(service)) {
+    const Tree text = FormatPort(listener);
+    ports.push_back(listener.host().empty() ? text : Tree{{"port", text}, {"host", listener.host()}});
+  }
+  return ports;
+}
+
 void ReadService(const Tree& entry, pb::Catalog::Service& service) {
   const auto hosts = [&](const Tree& value) {
     for (const Tree& item : Items(value)) {
@@ -95,10 +149,16 @@ void ReadService(const Tree& entry, pb::Catalog::Service& service) {
       }
     }
   };
-  ReadFields(entry, {{"name", "service", true, [&](auto& v) { service.set_name(ParseName(Text(v))); }},
-                     {"port", "port", true, [&](auto& v) { service.set_port(ParsePort(Text(v))); }},
-                     {"hosts", "host", true, hosts},
-                     {"labels", "tags", false, [&](auto& v) { ReadLabels(v, service); }}});
+  std::vector<Field> fields = {
+      {"name", "service", true, [&](auto& v) { service.set_name(ParseName(Text(v))); }},
+      {"port", "ports", false, [&](auto& v) { ReadPorts(v, service); }},
+      {"hosts", "host", true, hosts},
+      {"labels", "tags", false, [&](auto& v) { ReadLabels(v, service); }}};
+  for (const char* field : kProgramFields) {
+    fields.push_back(
+        {field, field, false, [&, field](auto& v) { SetProgramField(field, Text(v), service); }});
+  }
+  ReadFields(entry, fields);
 }
 
 }  // namespace
@@ -125,7 +185,16 @@ Tree WriteTree(const pb::Catalog& catalog) {
   }
   for (const auto& service : catalog.services()) {
     if (service.retired()) continue;
-    Tree entry = {{"name", service.name()}, {"port", service.port()}, {"hosts", service.hosts()}};
+    Tree entry = {{"name", service.name()}};
+    if (!service.listeners().empty()) {
+      entry["ports"] = WritePorts(service);
+    } else if (service.port() != 0) {
+      entry["port"] = service.port();
+    }
+    for (const char* field : kProgramFields) {
+      if (!ProgramField(service, field).empty()) entry[field] = ProgramField(service, field);
+    }
+    entry["hosts"] = service.hosts();
     const std::map<std::string, std::string> labels(service.labels().begin(), service.labels().end());
     if (!labels.empty()) entry["labels"] = labels;
     tree["services"].push_back(std::move(entry));

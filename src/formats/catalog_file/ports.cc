@@ -1,0 +1,108 @@
+#include "formats/catalog_file/ports.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <optional>
+#include <regex>
+#include <set>
+
+#include "formats/catalog_file/text.h"
+
+namespace ripplemap::catalog_file {
+namespace {
+
+constexpr size_t kLongestPort = 80;
+constexpr uint32_t kMaxPort = 65535;
+
+std::optional<Listener> ParseOne(const std::string& text) {
+  // Spreadsheets group thousands and add zero decimals. A port is whole, so "8.080" has one reading.
+  static const std::regex kPort(
+      "'?(?:(?:\\[([^\\]]+)\\]|(\\d+(?:\\.\\d+){3})|\\*):)?"
+      "(\\d{1,5}|\\d{1,2}(?:[,.' ]|\u2019)\\d{3})(?:[.,]00?)?(?:/(tcp|udp))?",
+      std::regex::icase);
+  std::smatch match;
+  if (text.size() > kLongestPort || !std::regex_match(text, match, kPort)) return std::nullopt;
+  Listener listener;
+  listener.set_port(std::stoul(FoldKey(match.str(3))));
+  if (listener.port() < 1 || listener.port() > kMaxPort) return std::nullopt;
+  listener.set_address(ParseListenAddress(match.str(1) + match.str(2)));
+  Listener::Protocol protocol = Listener::BOTH;
+  ParseProtocol(match.str(4), protocol);
+  listener.set_protocol(protocol);
+  return listener;
+}
+
+}  // namespace
+
+std::vector<Listener> ParsePorts(std::string_view text) {
+  const std::string whole(Trim(text));
+  if (const auto one = ParseOne(whole)) return {*one};
+  std::vector<Listener> listeners;
+  bool shared = false;
+  for (const auto word : absl::StrSplit(whole, absl::ByAnyChar(",; \n"), absl::SkipEmpty())) {
+    if (!shared && absl::EqualsIgnoreCase(word, "shared")) {
+      shared = true;
+      continue;
+    }
+    const auto listener = ParseOne(std::string(word));
+    if (!listener) {
+      throw Error("\"{:.60}\" is not a port between 1 and {}; write 80, 53/udp or 10.0.0.1:80",
+                  std::string(word), kMaxPort);
+    }
+    listeners.emplace_back(*listener).set_shared(std::exchange(shared, false));
+  }
+  if (shared) throw Error("\"shared\" must come before an address and a port");
+  return listeners;
+}
+
+std::string FormatPort(const Listener& listener) {
+  std::string text = listener.shared() ? "shared " : "";
+  if (const std::string& address = listener.address(); !address.empty()) {
+    text += absl::StrContains(address, ':') ? "[" + address + "]:" : address + ":";
+  }
+  text += std::to_string(listener.port());
+  if (listener.protocol() == Listener::BOTH) return text;
+  return text + "/" + absl::AsciiStrToLower(Listener::Protocol_Name(listener.protocol()));
+}
+
+bool ParseProtocol(const std::string& text, Listener::Protocol& protocol) {
+  return Listener::Protocol_Parse(absl::AsciiStrToUpper(std::string(Trim(text))), &protocol);
+}
+
+std::vector<Listener> ListenersOf(const pb::Catalog::Service& service) {
+  std::vector<Listener> listeners;
+  if (service.port() != 0) listeners.emplace_back().set_port(service.port());
+  listeners.insert(listeners.end(), service.listeners().begin(), service.listeners().end());
+  return listeners;
+}
+
+void AddListener(const Listener& listener, pb::Catalog::Service& service) {
+  const auto same = [&](const Listener& other) {
+    return other.port() == listener.port() && other.host() == listener.host() &&
+           FormatPort(other) == FormatPort(listener);
+  };
+  if (std::ranges::none_of(service.listeners(), same)) *service.add_listeners() = listener;
+}
+
+void ShortenPorts(pb::Catalog& catalog) {
+  std::set<uint32_t> udp_ports;
+  for (const pb::Catalog::Service& service : catalog.services()) {
+    for (const Listener& listener : service.listeners()) {
+      if (listener.protocol() == Listener::UDP) udp_ports.insert(listener.port());
+    }
+  }
+  for (pb::Catalog::Service& service : *catalog.mutable_services()) {
+    if (service.listeners().empty()) continue;
+    const Listener& first = service.listeners(0);
+    if (!first.host().empty() || !first.address().empty() || first.shared()) continue;
+    const bool lone_tcp = service.listeners_size() == 1 && !udp_ports.contains(first.port());
+    if (first.protocol() != Listener::BOTH && !lone_tcp) continue;
+    service.set_port(first.port());
+    service.mutable_listeners()->erase(service.listeners().begin());
+  }
+}
+
+}  // namespace ripplemap::catalog_file
