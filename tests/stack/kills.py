@@ -18,7 +18,7 @@ def kill_in_turn(shop: Shop, deployment: Deployment, services: Iterable[str]) ->
     outcomes = {}
     for service, affected in predictions.items():
         named = {row["service"] for row in affected}
-        named_as_waiting = {row["service"] for row in affected if row["basis"] == "waits"}
+        named_as_waiting = {row["service"] for row in affected if row["dependence"] == "waits"}
         shop.kill(service)
         failed = shop.failing() - {service}
         shop.start(service)

@@ -1,13 +1,15 @@
-"""Enforces a perimeter around the databases and the DNS server, while the users go on."""
+"""Enforces a strict perimeter around the data tier, with the list that it drafts for review, while the users go on."""
 
 import time
+from pathlib import Path
 
 from deployment import Deployment
 from measures import listed
 from network import Network
-from stack import CALLS, CONTAINER, DOMAIN, RECONNECT_LOOKUPS, SERVICES, TIERS
+from stack import CALLS, CONTAINER, DOMAIN, RECONNECT_LOOKUPS, SERVICES
 
 ENFORCED_S = 5
+REVIEWED = Path("/run/reviewed.txt")
 FORBIDDEN = ("gateway", "users-db")
 
 
@@ -26,7 +28,9 @@ def connects(network: Network, caller: str, callee: str) -> bool:
 
 
 def enforce_perimeter(network: Network, deployment: Deployment) -> dict[str, object]:
-    rules = deployment.command("perimeter", *TIERS["data"], "--egress", "--strict", "--format=nftables")
+    perimeter = ["perimeter", "--label=tier=data", "--egress"]
+    REVIEWED.write_text(deployment.command(*perimeter, "--format=review"))
+    rules = deployment.command(*perimeter, "--strict", f"--allow={REVIEWED}", "--format=nftables")
     for host in deployment.hosts:
         network.run(host, "nft", "-f", "-", stdin=rules)
     time.sleep(ENFORCED_S)
