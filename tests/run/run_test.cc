@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <list>
 
 #include "formats/mapfile/map_json.h"
 #include "mesh/deploy/report.h"
@@ -55,6 +56,12 @@ class MeshRun {
 
   std::vector<std::string> Claims(const std::string& map) const { return ClaimsIn(out() / map); }
 
+  bool AwaitTheCall() const {
+    return Eventually([&] {
+      return fs::exists(out() / "map.json") && std::ranges::count(Claims("map.json"), "orders calls ledger") > 0;
+    });
+  }
+
   bool AwaitServices() const {
     return Eventually([&] {
       return fs::exists(out() / "map.json") &&
@@ -89,10 +96,7 @@ TEST(RunTest, FindsTheCallAndNothingFalseWhileAPlaceboBesideItFindsNothing) {
   MeshRun real({"--seconds", "600", "--snapshots", "1"});
   MeshRun placebo({"--seconds", "45", "--placebo"});
   ASSERT_EQ(placebo.process().Wait(kPatience), 0);
-  EXPECT_TRUE(Eventually([&] {
-    return fs::exists(real.out() / "map.json") &&
-           std::ranges::count(real.Claims("map.json"), "orders calls ledger") > 0;
-  }));
+  EXPECT_TRUE(real.AwaitTheCall());
   real.process().Signal(SIGINT);
   ASSERT_EQ(real.process().Wait(kPatience), 128 + SIGINT);
 
@@ -110,6 +114,22 @@ TEST(RunTest, FindsTheCallAndNothingFalseWhileAPlaceboBesideItFindsNothing) {
   EXPECT_GT(report["roles"]["agent"]["counters"]["ripplemap_agent_holds_total"], 0);
   EXPECT_EQ(report["records"]["stored_connections"], report["traffic"]["connections"]);
   EXPECT_EQ(report["records"]["incomplete_spans"], 0);
+}
+
+TEST(RunTest, FindsTheCallInCgroupsInContainersAndWithoutOwners) {
+  std::list<MeshRun> runs;
+  const std::vector<std::string> options = {"--isolate=cgroups", "--isolate=containers", "--sensor=requests"};
+  for (const std::string& option : options) runs.emplace_back(std::vector<std::string>{"--seconds", "600", option});
+  auto option = options.begin();
+  for (MeshRun& run : runs) {
+    SCOPED_TRACE(*option++);
+    EXPECT_TRUE(run.AwaitTheCall());
+    run.process().Signal(SIGINT);
+    ASSERT_EQ(run.process().Wait(kPatience), 128 + SIGINT);
+    const Json report = run.Report();
+    for (const Json& version : report["map"]["versions"]) EXPECT_EQ(version["false_claims"], 0);
+    EXPECT_EQ(report["traffic"]["failed"], 0);
+  }
 }
 
 // How soon a real run finds it depends on the machine, so the limit is set in simulated time.
