@@ -104,3 +104,18 @@ machine, the median request took 5 ms, the peak of lags was flat, and nothing wa
 A whole hour on real processes (c9cee87, 18 cores beside 14 busy ones) stored all 187,337,422 connections. It found the common calls after 22 and 62 s, and not the rare one.
 I didn't look at its tallies. The likely cause is the wider real lag: evidence from one mark falls in step with the strangers' calls under the lag, and the simulator's narrow
 lag already needs 40 minutes. The run made only 16,619 holds, of a budget of 3.7 million, so the first thing to check is whether the link was learned and asked for marks at all.
+
+## The figures of version 0.2.0
+
+One run each, on a 32-core virtual machine shared with other work. The two `demo.json` runs also shared it with
+`bench pipeline` and another mesh. None had a failed call, a missing record or a false claim in any version.
+
+| mesh | commit | seconds | load average | due `calls` edges | holds over 5 ms |
+| --- | --- | --- | --- | --- | --- |
+| `demo.json` | near 64b13e1 | 180 | 21 to 37 | 21 of 21, after 71 s | 0 of 3,155 |
+| `demo.json --placebo` | near 64b13e1 | 180 | 33 to 76 | no edge of any kind | 0 of 2,829 marks |
+| `traps.json` | b01a1c8 | 600 | 50 or more | 106 of 126 | 1 of 37,665 |
+| `hot.json` | c9cee87 | 3,600 | 18 cores of its own, the others busy | 4 of 5: the busiest service's common calls after 22 and 62 s, and the quiet one's after 5 minutes | 1 of 16,619 |
+
+With `hot.json` the processes keep up 52,000 connections a second on 14 of 32 cores. With no cores to spare, its calls were not found. The call that 1 request
+in 1,000 makes **was not found in that hour,** and `coverage` listed it as unexplained. Two simulations (47e8df6) found it after 40 and 43 minutes.

@@ -97,3 +97,113 @@ We left the rule alone: old versions should be quicker to read. The leader was a
 
 **Scale-out on machines of their own** brought the slowest 1% of acknowledgements at 24 collectors from 0.7 to 1 s down to 43 ms. That build also had bcaf8ad, on when an agent leaves a slow collector, and we did not separate the two. The first try still gave 0.5 to 1 s at every size, and that was the
 benchmark's doing. Each sender rounds its paced phase up to whole spans of its own traffic, so it lasted 20 to 27 s, and the first to finish went flat out while the others were still being timed. One seed for all cured it.
+
+## The figures of version 0.2.0
+
+### The machines
+
+All figures are from AMD EPYC virtual machines, joined by tunnels that use the machines' own cores and whose speed varies. The three sites were 4, 9 and 12 ms apart.
+Within a site, most pairs of hosts were 1 to 2.5 ms apart. Round trips varied around each pair's median by this much:
+
+| hosts | 10th percentile, ms | 90th | 99th | like `simulate --cloud` with |
+| --- | --- | --- | --- | --- |
+| 9 of 2 cores, at their quietest | −0.24 | +0.42 | +2.4 | the default jitter |
+| 20 of 2 cores | −0.38 | +0.89 | +3.4 | `--jitter-ms 1.5` |
+| 20 of 2 cores, with the checker | −0.57 | +1.3 | +6.2 | `--jitter-ms 2.2` |
+| 20, most of 4 cores, with the checker | −0.58 | +1.2 | +4.2 | `--jitter-ms 2.2` |
+| 200, nearly all of 2 cores, with the checker | −0.80 | +2.1 | +11.5 | `--jitter-ms 3.5` |
+
+A hold is 4 ms, so such jitter costs recall. The checker adds to it: on each host it captures every packet, and wakes on every core each 0.2 ms to look for stalls.
+The hypervisor also takes cores away for milliseconds, and an agent on such a machine refuses to mark.
+
+### Recall and promises
+
+Each is one run of 900 s, with a mesh from `ripplemesh generate`. Rates are scaled down to what the machines carry: a thirtieth of the
+target's, at 4,000 services. The simulated runs have no faults.
+
+| | 9 machines | 30 machines | 210 machines |
+| --- | --- | --- | --- |
+| `--services`, `--hosts`, `--rate`, `--seed` | 180, 9, 4500, 73 | 120, 20, 6000, 101 | 4000, 200, 70000, 11 |
+| service processes | 473 | 330 | 10,992 |
+| hosts' cores | 4 | 4; four have 2 | 2; eight have 4 |
+| servers for the cluster | none | 9 of 2 cores | 9 of 4 cores |
+| checker and faults | no | yes | yes |
+| commit | near f57e3e8 | 1106d39 | eaf5417 |
+| **due `calls` edges** | **18 of 195 (9.2%)** | **39 of 139 (28.1%)** | **897 of 4,139 (21.7%)** |
+| simulated with `--cloud` | 8.7% to 9.2% | 41.0% to 42.4% | 63.2% |
+| ...and the jitter measured with the checker | | 33.1% | 31.5% |
+| false claims, in any version | 0 | 0 | 0 |
+| holds over 5 ms | 19 of 69,713 | 49 of 60,987 | 1,730 of 933,714 |
+| longest hold, ms | 7 | 9 | 26 |
+
+With hosts of 2 cores, the first mesh gave 12 due calls and the second 28. In the largest run, agents refused to mark for 7% of their time.
+The journal has the other runs, [of the first mesh](uneven-round-trips.md) and [of the second](real-machines.md#from-10-machines-to-210).
+
+| fault | 30 machines | 210 machines |
+| --- | --- | --- |
+| power loss | two servers in turn, then all nine at once | a server |
+| partition | a server for 25 s, and a site for 45 s | a site of 66 hosts for 45 s |
+| destroyed, and replaced after 90 s | a server with a collector, a detector and an etcd member | one with a collector and a detector |
+| clock step | a server an hour forward and back, and a host 7 s | a host 7 s forward and back |
+
+| promise | 30 machines | 210 machines |
+| --- | --- | --- |
+| 2% of requests | kept, over 5.4 million requests | kept, over 61.9 million requests |
+| 5 ms | a stall of the machine explains each longer hold | a stall of the machine explains each longer hold |
+| failed injectors | kept, by 27 | kept, by 65 |
+| acknowledged records | kept: 550,480, in 1,508 queries | kept: 549,820, in 2,115 queries |
+| evidence | kept: 85 claims | kept: 2,151 claims |
+| versions | kept: 926, in 15,499 reads | kept: 79, in 1,635 reads |
+| partial data and the status | kept: 3,717 complete spans, with 10 million records matched to the wire | kept: 37,801 complete spans, with 121 million records matched to the wire |
+| recovery | kept | **failed:** after the run, one read through the leader took over the checker's 5 s |
+| acknowledgements resumed within | 1.43 s | 1.49 s |
+| publishing resumed within | 2.55 s | **69 s**; with no fault, a change of the catalog took up to 54 s to be published |
+
+| role | 30 machines: cores in all | largest, MiB | 210 machines: cores in all | busiest, cores | largest, MiB |
+| --- | --- | --- | --- | --- | --- |
+| agent | 0.26 | 48 | 2.82 | 0.024 | 67 |
+| collector | 0.09 | 36 | 0.46 | 0.089 | 91 |
+| detector | 0.03 | 68 | 0.48 | 0.132 | 1,254 |
+| controller | 0.12 | 179 | 3.38 | 3.08 | **9,204** |
+| etcd | 0.09 | 85 | 0.27 | 0.172 | 88 |
+
+The controllers' figures include the checker's reads of old versions, and its changes of the catalog. At 30 machines, the nodes' CPU covers only the last 300 s, since all lost power.
+
+### Ingest scale-out
+
+One site's collectors each had a machine of 2 cores. Eighteen senders on other machines offered 833,000 records a second and about 63 agents for each collector, for 20 s. Then they
+sent flat out for 8 s, and read every record back. This is one sender's command for 24 collectors; all need the same seed, or their phases don't overlap:
+
+```
+ripplemesh bench ingest --cluster DIR --host-prefix s1- --at START --seed 1 --hosts 84 --services 224 --rate 1111112 --seconds 20 --saturate-seconds 8
+```
+
+| collectors | million records a second | cores, all collectors | records for each CPU second, against 3 | slowest 1% of acknowledgements, worst sender | flat out, million a second | of linear |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 2.5 | 0.52 | 100% | 62 ms | 24 | 100% |
+| 6 | 5.0 | 1.08 | 96% | 47 ms | 47 | 98% |
+| 12 | 10.0 | 2.09 | 100% | 43 ms | 97 | 101% |
+| 24, two runs | 20.0, 20.0 | 5.00, 4.78 | 83%, 87% | 41, 43 ms | 159, 137 | 83%, **71%** |
+
+The commit was near f57e3e8. Flat out, acknowledgements take up to 4 s. What limits 24 collectors then was not found; the 18 senders may.
+
+### What would limit larger runs
+
+The first two rows were measured on 210 machines. The others follow from the design.
+
+| at 1,000 machines | why |
+| --- | --- |
+| the leading controller, on crowded hosts | The search for pooled paths grows with the instances on a host ([figures](../docs/scale.md#the-controllers)), and so does the map, of which a controller keeps up to eight versions in memory |
+| the watcher | A map is 79 MB of JSON, and an old version takes 2 s to read. It pauses 0.5 ms for each service between reads, and 5 ms between changes of the catalog, so it skips versions and times publishing only roughly. Its last pass must end within 10 minutes |
+| copying the plan | It holds every host's keys (9 MB for 200 hosts), and each machine parses the whole mesh |
+| the cluster's shape | It is fixed at 3 collectors and 2 detectors a site, in `ClusterFor` |
+| reading records back | Every host reads its records from three collectors, once for the report and again for the checker |
+| judging | `gather` keeps every host's holds in memory. For 200 hosts it took 41 s |
+
+| at 15,000 hosts | why |
+| --- | --- |
+| the leading controller | One process takes every host's reports and plans every host's experiments |
+| plans | Each collector is sent all of its site's plans whenever any changes |
+| the map | Each version is sent whole |
+| collectors | Each agent keeps a stream open, and each host's span is a separate piece to list and read: 3,000 pieces a second. Each collector also asks every peer in its site for its state three times a second |
+| overload | Collectors that are short of CPU acknowledge late. Agents move only to a quicker one, which is [measured on one machine](../docs/scale.md#overload) alone |

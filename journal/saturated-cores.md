@@ -97,3 +97,33 @@ On saturated cores it still reads low for nginx, whose lag is a spike and a long
 A reply trial is timed from when the reply was ready, plus the connection's usual time to close, while links are learned from the close itself. For a
 client that closes late, and unevenly, the two differ by milliseconds. `storefront → reviews` then gets little from its reply marks: 1.5 from 126 in one run, and −4.4 from 273 in another.
 A record of when each reply arrived would mend that.
+
+## The figures of version 0.2.0
+
+The shop then opened a connection for 21 of its 39 calls, and only those could be found.
+
+**With CPU to spare, Ripplemap finds 19 of the 21 calls that open connections within 15 minutes. With the cores saturated it finds 13, and misses
+the goal of 90%.** Each run was from the package at 1c99b88, under `taskset` on 4 reserved cores of a busy 32-core AMD EPYC virtual machine.
+Node.js was 20.20, not Debian's 18; the other servers were Debian 12's.
+
+| run | calls found, of 21, at 5, 10 and 15 minutes | false claims | failed requests | holds over 5 ms | `calls_per_request`: mean and worst error |
+| --- | --- | --- | --- | --- | --- |
+| defaults | 17, 19, 19 | 0 | 0 of 43,611 | 1 of 4,875 | 4%, 12% low |
+| `--hogs 4` | 10, 11, 13 | 0 | 0 of 40,281 | 0 of 4,876 | 9%, 25% low |
+
+False claims are of any kind, at any look. In both runs `coverage` listed all 18 kept-alive and UDP calls, and the perimeter cut none.
+One call is always missed: `search` makes it, and its requests all come over kept-alive connections. `payments` calls `mailer` after it has answered, which takes more marks to prove than
+some runs get. With the hogs, each step of a Python or Node.js application waits several milliseconds for a core, which hides most of a 4 ms hold.
+In that run the shop stalled once for about 20 s, for a reason that was not traced. [The journal](saturated-cores.md) has other runs, and why about 17 calls is the most that the budget allows.
+
+The users' latency, from `--alternate --period 15` on an earlier engine with the same holds, in which no request failed:
+
+| run | experiments | requests | median | slowest 1% |
+| --- | --- | --- | --- | --- |
+| 900 s | on | 16,748 | 18.7 ms | 87 ms |
+| | paused | 16,616 | 19.1 ms | 377 ms |
+| 330 s, `--hogs 4` | on | 5,248 | 63.1 ms | 161 ms |
+| | paused | 5,096 | 61.2 ms | 1,026 ms |
+
+Between neighbouring periods, the median with experiments differed by −0.4 ms on average, with a standard error of 0.4 ms, over 30 pairs. With the hogs it was
++1.4 ms, with a standard error of 4.3 ms, over 11. The slowest 1% is set by a few slow moments, which in both runs fell more in paused periods.
