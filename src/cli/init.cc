@@ -25,10 +25,13 @@ struct InitOptions {
 void AddNode(const std::string& role, const std::string& place, pb::Cluster& cluster) {
   const size_t equals = place.rfind('=');
   if (equals == std::string::npos) throw Error("--{}: expected SITE=ADDRESS, not {:?}", role, place);
-  pb::Cluster::Node& node = *cluster.add_nodes();
+  pb::Cluster::Node node;
   node.set_role(role);
   node.set_site(place.substr(0, equals));
   node.set_address(place.substr(equals + 1));
+  const auto neighbour = std::ranges::find(cluster.nodes(), node.address(), &pb::Cluster::Node::address);
+  if (neighbour != cluster.nodes().end()) node.set_machine(neighbour->machine());
+  *cluster.add_nodes() = node;
 }
 
 // Naming a node that the cluster already has adds nothing, so a command can be run twice.
@@ -60,6 +63,7 @@ void Init(const InitOptions& options) {
   }
 
   const std::vector<fs::path> changed = WriteCluster(cluster, catalog, options.folder);
+  if (IsTrial(cluster)) fmt::print("{}\n", kTrialWarning);
   if (changed.empty()) return fmt::print("{} is up to date.\n", options.folder);
   fmt::print(
       "Wrote {} folders. Copy each to its machine, and run `ripplemap serve FOLDER/config.yaml` there.\n",

@@ -38,6 +38,7 @@ void Announce(const pb::Cluster& cluster, const fs::path& folder) {
   const fs::path client_file = fs::absolute(ClientConfigFile(folder, "operator"));
   const pb::Config client = LoadConfig(client_file);
   fmt::print("The cluster is up, with {} nodes. Ctrl-C stops it.\n", cluster.nodes_size());
+  if (IsTrial(cluster)) fmt::print("{}\n", kTrialWarning);
   fmt::print("  commands  export RIPPLEMAP_CONFIG={}\n", client_file.native());
   fmt::print("  web page  https://{}/ (the token is in {})\n", client.controllers(0).http_address(),
              client.client().token());

@@ -65,6 +65,10 @@ void CompleteNode(const pb::Cluster& cluster, Node& node) {
   if (!Endpoint::Parse(Public(node, kGrpc))) {
     throw Error("address: expected an IP address or a DNS name, with no port, not {:?}", node.address());
   }
+  for (const Node& other : cluster.nodes()) {
+    if (other.address() == node.address() && other.machine() != node.machine())
+      throw Error("machine: all the nodes at {} must have the same", node.address());
+  }
   if (node.name().empty()) {
     for (int number = 1; number == 1 || NameTaken(cluster, node); ++number) {
       node.set_name(fmt::format("{}-{}", node.role(), number));
@@ -90,10 +94,30 @@ std::set<std::string> SitesOf(const pb::Catalog& catalog) {
   return sites;
 }
 
+const std::string& MachineOf(const Node& node) { return node.machine().empty() ? node.address() : node.machine(); }
+
+void CheckMachines(const pb::Cluster& cluster) {
+  std::map<std::string, std::set<std::string>> collectors;  // machines, by site
+  std::set<std::pair<std::string, std::string>> replicas;
+  for (const Node& node : cluster.nodes()) {
+    const std::string& machine = MachineOf(node);
+    if (node.role() == "collector") collectors[node.site()].insert(machine);
+    if ((node.role() == "controller" || node.role() == "etcd") && !replicas.emplace(node.role(), machine).second) {
+      throw Error("nodes: the machine {} has two {} nodes, and its loss would take both of their copies", machine, node.role());
+    }
+  }
+  for (const auto& [site, machines] : collectors) {
+    if (machines.size() < kCopies) {
+      throw Error("nodes: the collectors of site {:?} are all on the machine {}, but each record is kept on two machines", site, *machines.begin());
+    }
+  }
+}
+
 pb::Peer PeerOf(const Node& node) {
   pb::Peer peer;
   peer.set_name(node.name());
   peer.set_site(node.site());
+  peer.set_machine(node.machine());
   peer.set_address(Public(node, kGrpc));
   if (node.role() == "controller") peer.set_http_address(Public(node, kHttpOrRaft));
   if (node.role() == "etcd") {
@@ -126,6 +150,11 @@ void CompleteCluster(pb::Cluster& cluster, const pb::Catalog& catalog) {
                   count);
     }
   }
+  if (!IsTrial(cluster)) CheckMachines(cluster);
+}
+
+bool IsTrial(const pb::Cluster& cluster) {
+  return std::ranges::all_of(cluster.nodes(), [&](const Node& node) { return MachineOf(node) == MachineOf(cluster.nodes(0)); });
 }
 
 pb::Cluster LocalCluster(const pb::Catalog& catalog) {

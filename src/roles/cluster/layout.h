@@ -11,8 +11,14 @@ namespace ripplemap {
 inline constexpr int kPortsPerNode = 4;
 
 // Gives each node that lacks them a name and a port. Throws Error, naming the field, if a node is badly
-// described, a role is missing, or a site of the catalog has fewer than two collectors.
+// described, a role is missing, or the loss of one machine could lose both copies of something. A
+// trial may do that, but still needs two collectors in each site of the catalog.
 void CompleteCluster(pb::Cluster& cluster, const pb::Catalog& catalog);
+
+// Whether all of its nodes are on one machine.
+bool IsTrial(const pb::Cluster& cluster);
+inline constexpr const char* kTrialWarning =
+    "This is a one-machine trial: if this machine or its disk is lost, so are the records and the map.";
 
 // The fewest nodes that survive any one failure, on free ports of loopback.
 pb::Cluster LocalCluster(const pb::Catalog& catalog);

@@ -5,6 +5,7 @@
 #include "plumbing/config/config.h"
 #include "plumbing/config/yaml.h"
 #include "plumbing/pki/authority.h"
+#include "roles/cluster/layout.h"
 
 namespace ripplemap {
 namespace {
@@ -18,6 +19,7 @@ class ClusterFolder : public testing::Test {
         "catalog", catalog_);
     for (const char* role : {"etcd", "detector", "controller", "collector", "collector"})
       Add(role, "east", "10.0.0.1");
+    Add("collector", "east", "10.0.0.3");
     Add("collector", "west", "fd00::1");
     Add("collector", "west", "west.example");
   }
@@ -62,7 +64,7 @@ TEST_F(ClusterFolder, AddingANodeKeepsKeysAndEditedSettings) {
   Add("collector", "east", "10.0.0.9");
   EXPECT_THAT(Write(), testing::Not(testing::Contains(AgentConfigFile(folder_.path(), "b").parent_path())));
   const pb::Config agent = LoadConfig(file);
-  EXPECT_EQ(agent.collectors_size(), 3);
+  EXPECT_EQ(agent.collectors_size(), 4);
   EXPECT_EQ(agent.log_level(), "debug");
   EXPECT_EQ(LoadCredentials(agent.tls()).key, key);
 }
@@ -71,6 +73,21 @@ TEST_F(ClusterFolder, RefusesToMoveANodeSilently) {
   Write();
   cluster_.mutable_nodes(0)->set_address("10.0.0.2");
   EXPECT_THAT([&] { Write(); }, FailsWith("etcd-1 was at 10.0.0.1:7410"));
+}
+
+TEST_F(ClusterFolder, RefusesTwoCopiesOnOneMachineExceptInATrial) {
+  Add("controller", "west", "10.0.0.1");
+  EXPECT_THAT([&] { Write(); }, FailsWith("the machine 10.0.0.1 has two controller nodes"));
+  cluster_.mutable_nodes()->RemoveLast();
+  for (pb::Cluster::Node& node : *cluster_.mutable_nodes()) {
+    if (node.site() == "west") node.set_machine("big");
+  }
+  EXPECT_THAT([&] { Write(); }, FailsWith("site \"west\" are all on the machine big"));
+  EXPECT_FALSE(IsTrial(cluster_));
+  for (pb::Cluster::Node& node : *cluster_.mutable_nodes()) node.set_machine("big");
+  EXPECT_TRUE(IsTrial(cluster_));
+  Write();
+  EXPECT_EQ(LoadConfig(AgentConfigFile(folder_.path(), "b")).collectors(0).machine(), "big");
 }
 
 TEST_F(ClusterFolder, ABadDescriptionWritesNothing) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "plumbing/base/endpoint.h"
 #include "plumbing/rpc/rpc.h"
 
 namespace ripplemap {
@@ -14,6 +15,11 @@ namespace {
 // sooner than the queue drains, none would ever finish. Uplinks notice silence sooner by themselves.
 constexpr Micros kAgentPatience = 14 * kSecond;
 
+std::string MachineOf(const pb::Peer& peer) {
+  if (!peer.machine().empty()) return peer.machine();
+  return Endpoint::Parse(peer.address()).value_or(Endpoint{peer.address()}).host;
+}
+
 }  // namespace
 
 std::map<std::string, CollectorSet> DialCollectors(const pb::Config& config, const Credentials& credentials) {
@@ -21,9 +27,13 @@ std::map<std::string, CollectorSet> DialCollectors(const pb::Config& config, con
   std::map<std::string, CollectorSet> sites;
   for (const pb::Peer& peer : config.collectors()) {
     sites[peer.site()].push_back(
-        {peer.name(), Dial(peer.address(), {Role::kCollector, peer.name()}, credentials, patience)});
+        {.name = peer.name(), .channel = Dial(peer.address(), {Role::kCollector, peer.name()}, credentials, patience), .machine = MachineOf(peer)});
   }
   return sites;
+}
+
+bool OnOneMachine(const CollectorSet& collectors) {
+  return std::ranges::adjacent_find(collectors, std::not_equal_to(), &CollectorLink::machine) == collectors.end();
 }
 
 std::vector<size_t> RankCollectors(const CollectorSet& collectors, const std::string& host) {
@@ -34,6 +44,10 @@ std::vector<size_t> RankCollectors(const CollectorSet& collectors, const std::st
     const std::string& name = collectors[position].name;
     return XXH64(name.data(), name.size(), seed);
   });
+  std::map<std::string_view, size_t> seen;
+  std::vector<size_t> turn(collectors.size());
+  for (const size_t position : order) turn[position] = seen[collectors[position].machine]++;
+  std::ranges::stable_sort(order, {}, [&](size_t position) { return turn[position]; });
   return order;
 }
 

@@ -16,6 +16,7 @@ namespace ripplemap {
 struct CollectorLink {
   std::string name;
   std::shared_ptr<grpc::Channel> channel;
+  std::string machine;  // as the config gives it
 };
 
 // All the collectors of one site, in any order.
@@ -24,8 +25,11 @@ using CollectorSet = std::vector<CollectorLink>;
 // The config's collectors, by site.
 std::map<std::string, CollectorSet> DialCollectors(const pb::Config& config, const Credentials& credentials);
 
+bool OnOneMachine(const CollectorSet& collectors);
+
 // The positions in `collectors` in the order in which `host`'s batches should try them. Every process
-// computes the same order, and adding a collector moves only its share of the hosts.
+// computes the same order, and adding a collector moves only its share of the hosts. Every machine comes once
+// before any comes twice.
 std::vector<size_t> RankCollectors(const CollectorSet& collectors, const std::string& host);
 
 }  // namespace ripplemap

@@ -1,5 +1,6 @@
 #include "roles/collector/client/flow_query.h"
 
+#include <absl/time/time.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -16,17 +17,30 @@ using Visitor = std::function<void(const Batch&, bool)>;
 // Spans are cut by another clock than the one that stamps records, so this many more are read at each end.
 constexpr SpanId kSpanMargin = 1;
 
+std::string TimeOf(SpanId span) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMicros(SpanStart(span)), absl::UTCTimeZone());
+}
+
+// The spans in which the listing shows fewer batches than `stored`.
+std::vector<SpanId> SpansShortOf(const std::map<SpanId, uint32_t>& stored, const Listing& listing) {
+  std::map<SpanId, uint32_t> found = listing.CountBatches(/*least_copies=*/1);
+  std::vector<SpanId> spans;
+  for (const auto& [span, count] : stored) {
+    if (found[span] < count) spans.push_back(span);
+  }
+  return spans;
+}
+
 class SiteQuery {
  public:
-  SiteQuery(const CollectorSet& collectors, const FlowQuery& query, const Visitor& visit,
+  SiteQuery(const std::string& site, const CollectorSet& collectors, const FlowQuery& query, const Visitor& visit,
             FlowQueryReport& report)
-      : client_(collectors), query_(query), visit_(visit), report_(report) {}
+      : site_(site), collectors_(collectors), client_(collectors), query_(query), visit_(visit), report_(report) {}
 
   void Run() {
     const auto [first, end] = SpansToRead();
     for (SpanId span = first; span < end; span += SiteClient::kMaxListedSpans) {
-      const Listing listing = client_.List(span, std::min(span + SiteClient::kMaxListedSpans, end));
-      CheckWhole(listing.unreachable, listing.catching_up);
+      const Listing listing = List(span, std::min(span + SiteClient::kMaxListedSpans, end));
       for (const auto& [key, copies] : listing.host_spans) {
         if (query_.hosts && !query_.hosts(key.second)) continue;
         for (const PieceCopies& piece : copies.pieces) Visit(piece);
@@ -35,6 +49,19 @@ class SiteQuery {
   }
 
  private:
+  Listing List(SpanId first, SpanId end) {
+    Listing listing = client_.List(first, end);
+    // One collector may have counted a batch that the others stored just after they answered.
+    const std::map<SpanId, uint32_t> stored = listing.site_batches;
+    if (!SpansShortOf(stored, listing).empty()) listing = client_.List(first, end);
+    CheckWhole(listing.unreachable, listing.catching_up);
+    if (const std::vector<SpanId> lost = SpansShortOf(stored, listing); !lost.empty()) {
+      Doubt(fmt::format("records are missing: site {} has lost some that it stored between {} and {}", site_,
+                        TimeOf(lost.front()), TimeOf(lost.back() + 1)));
+    }
+    return listing;
+  }
+
   std::pair<SpanId, SpanId> SpansToRead() {
     SpanId first = kMaxSpan;
     SpanId end = 0;
@@ -47,12 +74,18 @@ class SiteQuery {
       end = std::max(end, collector.state.end_span());
     }
     CheckWhole(unreachable, catching_up);
+    if (end != 0 && first > SpanOf(query_.from))
+      report_.notes.push_back(fmt::format("Site {} has no records from before {}.", site_, TimeOf(first)));
     return {std::max(first, SpanOf(query_.from) - kSpanMargin),
             std::min(end, SpanOf(query_.until) + 1 + kSpanMargin)};
   }
 
   void CheckWhole(const std::vector<std::string>& unreachable, const std::vector<std::string>& catching_up) {
-    if (unreachable.size() + catching_up.size() < 2) return;
+    CollectorSet absent = collectors_;
+    std::erase_if(absent, [&](const CollectorLink& link) {
+      return std::ranges::count(unreachable, link.name) + std::ranges::count(catching_up, link.name) == 0;
+    });
+    if (absent.size() < 2 || (OnOneMachine(absent) && !OnOneMachine(collectors_))) return;
     Doubt(fmt::format("records may be missing: collectors out of reach: [{}]; catching up: [{}]",
                       fmt::join(unreachable, ", "), fmt::join(catching_up, ", ")));
   }
@@ -84,6 +117,8 @@ class SiteQuery {
     }
   }
 
+  const std::string& site_;
+  const CollectorSet& collectors_;
   SiteClient client_;
   const FlowQuery& query_;
   const Visitor& visit_;
@@ -95,7 +130,7 @@ class SiteQuery {
 FlowQueryReport QueryFlows(const std::map<std::string, CollectorSet>& sites, const FlowQuery& query,
                            const Visitor& visit) {
   FlowQueryReport report;
-  for (const auto& [site, collectors] : sites) SiteQuery(collectors, query, visit, report).Run();
+  for (const auto& [site, collectors] : sites) SiteQuery(site, collectors, query, visit, report).Run();
   return report;
 }
 

@@ -25,13 +25,14 @@ struct FlowQuery {
 struct FlowQueryReport {
   uint64_t pieces = 0;
   uint64_t incomplete_pieces = 0;   // not sealed yet, or with drops; their records are given all the same
+  std::vector<std::string> notes;   // the sites whose records begin after the period does
   std::vector<std::string> doubts;  // why records may be missing; only with `partial`
 };
 
 // Gives `visit` each stored batch once, span by span within each site, less its flows and reply trials from
 // outside the period and the census of spans outside it. ResolveParties names a record's ends.
-// Every acknowledged record is on two collectors, so the answer is whole unless two of a site's are out of
-// reach or catching up. Then it throws Error.
+// Every acknowledged record is on two machines, so the answer is whole unless two of a site's are out of
+// reach or catching up, or the collectors know of batches that none of them holds. Then it throws Error.
 FlowQueryReport QueryFlows(const std::map<std::string, CollectorSet>& sites, const FlowQuery& query,
                            const std::function<void(const Batch& batch, bool complete)>& visit);
 

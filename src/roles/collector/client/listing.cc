@@ -46,6 +46,7 @@ SpanState HostSpanCopies::state() const {
 }
 
 void Listing::Merge(size_t position, const pb::Inventory& inventory) {
+  for (const auto& [span, count] : inventory.site_batches()) site_batches[span] = std::max(site_batches[span], count);
   for (const pb::Piece& piece : inventory.pieces()) {
     PieceCopies& copies = FindOrAdd(host_spans[{piece.span(), piece.host()}].pieces, piece);
     copies.sealed_batches = std::max(copies.sealed_batches, piece.sealed_batches());
@@ -54,6 +55,17 @@ void Listing::Merge(size_t position, const pb::Inventory& inventory) {
     copies.records = std::max(copies.records, piece.records());
     for (const uint32_t index : piece.batches()) copies.holders[index].push_back(position);
   }
+}
+
+std::map<SpanId, uint32_t> Listing::CountBatches(size_t least_copies) const {
+  std::map<SpanId, uint32_t> counts;
+  for (const auto& [key, copies] : host_spans) {
+    uint32_t& count = counts[key.first];
+    for (const PieceCopies& piece : copies.pieces) {
+      for (const auto& [index, holders] : piece.holders) count += holders.size() >= least_copies;
+    }
+  }
+  return counts;
 }
 
 SpanState Listing::StateOf(SpanId span, const std::string& host) const {

@@ -49,9 +49,13 @@ struct Listing {
   std::map<std::pair<SpanId, std::string>, HostSpanCopies> host_spans;  // by span, then host name
   std::vector<std::string> unreachable;                                 // collectors, by name
   std::vector<std::string> catching_up;
+  std::map<SpanId, uint32_t> site_batches;  // the most that any collector knows the site to have stored
 
   // Adds what the collector at `position` holds.
   void Merge(size_t position, const pb::Inventory& inventory);
+
+  // By span, how many batches have at least so many holders.
+  std::map<SpanId, uint32_t> CountBatches(size_t least_copies) const;
 
   SpanState StateOf(SpanId span, const std::string& host) const;
 };

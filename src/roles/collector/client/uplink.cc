@@ -18,9 +18,10 @@ namespace ripplemap {
 namespace {
 
 constexpr Micros kHeartbeat = 500 * kMillisecond;
-constexpr Micros kPatience = kSecond;
+constexpr Micros kPatience = 350 * kMillisecond;
+constexpr Micros kPromptAnswer = 200 * kMillisecond;
 constexpr Micros kScoutPatience = 3 * kSecond;
-constexpr Micros kLeastScoutPause = kPatience / 4;
+constexpr Micros kLeastScoutPause = 100 * kMillisecond;
 constexpr Micros kPauseAfterRound = 200 * kMillisecond;
 constexpr Micros kLookAheadInterval = 8 * kSecond;
 // A message takes batches until it is this long.
@@ -70,8 +71,8 @@ class Uplink::Sender {
     scout_.Close();
   }
 
-  void Add(std::string batch, Micros given_at) {
-    queue_.push_back({std::move(batch), given_at});
+  void Add(std::string batch, SpanId span, Micros given_at) {
+    queue_.push_back({.batch = std::move(batch), .span = span, .given_at = given_at});
     Pump();
   }
 
@@ -87,6 +88,7 @@ class Uplink::Sender {
  private:
   struct Queued {
     std::string batch;
+    SpanId span = 0;
     Micros given_at = 0;
   };
 
@@ -122,7 +124,7 @@ class Uplink::Sender {
     ranked_[(rank_ + 1) % ranked_.size()].channel->GetState(/*try_to_connect=*/true);
     if (rank_ == 0) return;
     scout_.Ask(ranked_[0].channel, Heartbeat(), [this](std::optional<Micros> delay) {
-      may_return_ = delay && *delay < kPatience / 4;
+      may_return_ = delay && *delay < kPromptAnswer;
       scout_.Close();
     });
   }
@@ -172,6 +174,8 @@ class Uplink::Sender {
       size += message.batches().rbegin()->size();
     }
     if (health_ && !std::exchange(health_sent_, true)) *message.mutable_health() = *health_;
+    message.set_first_acknowledged_span(first_acknowledged_span_);
+    message.set_end_acknowledged_span(end_acknowledged_span_);
     stream_->Write(message, {sent_, sent_ < end ? queue_[sent_ - acknowledged_].given_at : now});
   }
 
@@ -183,10 +187,17 @@ class Uplink::Sender {
     if (receipt->batches > acknowledged_ || queue_.empty()) failures_ = 0;
     for (; acknowledged_ < receipt->batches; ++acknowledged_) {
       bytes -= queue_.front().batch.size();
+      NoteAcknowledged(queue_.front().span);
       queue_.pop_front();
     }
     listener_.on_acknowledged(acknowledged_, receipt->covers_until);
     Pump();
+  }
+
+  // Keeps the latest unbroken run of spans.
+  void NoteAcknowledged(SpanId span) {
+    if (span > end_acknowledged_span_) first_acknowledged_span_ = span;
+    end_acknowledged_span_ = std::max(end_acknowledged_span_, span + 1);
   }
 
   // A collector that the controller can't reach may hold an older push than the last collector did.
@@ -222,6 +233,8 @@ class Uplink::Sender {
   std::deque<Queued> queue_;
   uint64_t acknowledged_ = 0;
   uint64_t sent_ = 0;
+  SpanId first_acknowledged_span_ = 0;
+  SpanId end_acknowledged_span_ = 0;
   std::optional<pb::AgentHealth> health_;
   bool health_sent_ = false;
 
@@ -240,11 +253,11 @@ Uplink::~Uplink() {
 }
 
 void Uplink::Send(std::string batch) {
-  const std::string host = CheckBatch(batch).header.piece.host;
-  if (host != sender_->host) throw Error("{} can't report a batch of {}", sender_->host, host);
+  const PieceId piece = CheckBatch(batch).header.piece;
+  if (piece.host != sender_->host) throw Error("{} can't report a batch of {}", sender_->host, piece.host);
   sender_->bytes += batch.size();
-  sender_->loop.Post([sender = sender_, bytes = std::move(batch), now = Now()]() mutable {
-    sender->Add(std::move(bytes), now);
+  sender_->loop.Post([sender = sender_, bytes = std::move(batch), span = piece.span, now = Now()]() mutable {
+    sender->Add(std::move(bytes), span, now);
   });
 }
 

@@ -13,7 +13,7 @@
 namespace ripplemap {
 
 // An agent's connection to its site's collectors. It streams batches in order to the host's preferred
-// collector. When that one fails or refuses, or is silent for a second while another is quicker, it moves on
+// collector. When that one fails or refuses, or is silent for 0.35 s while another is quicker, it moves on
 // and sends again what was not acknowledged. When there is nothing to send, it sends two heartbeats a second.
 // Thread-safe. It keeps unacknowledged batches in memory, so the caller bounds them by
 // unacknowledged_bytes().

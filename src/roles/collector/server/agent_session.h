@@ -10,6 +10,7 @@
 #include "roles/collector/client/event_loop.h"
 #include "roles/collector/server/agent_table.h"
 #include "roles/collector/server/ingest.h"
+#include "roles/collector/server/ledger.h"
 #include "roles/collector/server/plan_board.h"
 
 namespace ripplemap {
@@ -18,7 +19,7 @@ namespace ripplemap {
 // thread.
 class AgentSession : public std::enable_shared_from_this<AgentSession> {
  public:
-  AgentSession(EventLoop& loop, Ingest& ingest, const PlanBoard& plans, AgentTable& agents);
+  AgentSession(EventLoop& loop, Ingest& ingest, const PlanBoard& plans, AgentTable& agents, Ledger& ledger);
 
   // For accepting the call, before Start.
   grpc::ServerContext* context() { return &context_; }
@@ -43,6 +44,7 @@ class AgentSession : public std::enable_shared_from_this<AgentSession> {
   Ingest& ingest_;
   const PlanBoard& plans_;
   AgentTable& agents_;
+  Ledger& ledger_;
   grpc::ServerContext context_;
   grpc::ServerAsyncReaderWriter<pb::CollectorMessage, pb::AgentMessage> stream_{&context_};
   pb::AgentMessage incoming_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "plumbing/base/file.h"
 #include "plumbing/base/stop_signal.h"
 #include "roles/collector/exports/exports.h"
 
@@ -19,10 +20,12 @@ Collector::Options OptionsFrom(const Node& node) {
   Collector::Options options{.name = config.name(),
                              .listen = config.listen(),
                              .peers = DialCollectors(config, node.credentials)[config.site()]};
-  if (std::erase_if(options.peers, [&](const CollectorLink& link) { return link.name == config.name(); }) !=
-      1) {
+  if (std::ranges::count(options.peers, config.name(), &CollectorLink::name) != 1) {
     throw Error("collectors: the list must have \"{}\" once, in site \"{}\"", config.name(), config.site());
   }
+  const auto self = std::ranges::find(options.peers, config.name(), &CollectorLink::name);
+  options.place = {.machine = self->machine, .kernel = ReadFile("/proc/sys/kernel/random/boot_id")};
+  options.peers.erase(self);
   const pb::CollectorConfig& own = config.collector();
   if (own.retention_minutes() > 0) options.retention = own.retention_minutes() * kMinute;
   if (own.restore_after_seconds() > 0) options.restore_after = own.restore_after_seconds() * kSecond;
@@ -34,25 +37,27 @@ Collector::Options OptionsFrom(const Node& node) {
 Collector::Collector(const Options& options, const Credentials& credentials, Disk& disk, const Clock& clock,
                      Metrics& metrics)
     : name_(options.name),
+      kernel_(options.place.kernel),
       clock_(clock),
       metrics_(metrics),
       store_(disk),
+      ledger_(disk, clock, options.retention),
       plans_(disk, clock),
       agents_(clock),
       peers_(CheckPeers(options.peers)),
-      view_(name_, store_.disk_id(), options.peers.size(), options.restore_after, clock.Steady()),
-      restorer_(store_, options.peers, peers_, view_),
-      service_(store_, plans_, agents_,
+      view_(name_, store_.disk_id(), Machines(options.place, options.peers, disk), options.restore_after, clock.Steady()),
+      restorer_(store_, options.peers, peers_, view_, ledger_),
+      service_(store_, ledger_, plans_, agents_,
                {.state = [this] { return State(); },
                 .caught_up = [this] { return CaughtUp(); },
                 .on_plans = [this] { writes_->RelayPlans(); }}),
       server_(options.listen, credentials, {&service_}, [&](grpc::ServerBuilder& builder) {
-        const WriteService::Parts parts{service_, clock_, store_, plans_, agents_, view_, metrics_};
+        const WriteService::Parts parts{.service = service_, .clock = clock_, .store = store_, .plans = plans_, .agents = agents_, .ledger = ledger_, .view = view_, .metrics = metrics_};
         writes_.emplace(builder, parts, options.peers);
       }) {
   writes_->Start();
   PublishMetrics();
-  const Upkeep::Parts parts{clock, store_, peers_, view_, restorer_};
+  const Upkeep::Parts parts{.clock = clock, .store = store_, .peers = peers_, .view = view_, .restorer = restorer_, .ledger = ledger_};
   upkeep_.emplace(parts, options.retention, [this] { PublishMetrics(); });
 }
 
@@ -75,6 +80,10 @@ pb::CollectorState Collector::State() const {
   state.set_disk(store_.disk_id());
   state.set_epoch(store_.epoch());
   state.set_refusal(writes_->DiskRefusal());
+  state.set_alone(state.refusal().empty() && view_.Alone());
+  if (state.alone()) state.set_refusal(kNoSecondCopy);
+  state.set_kernel(kernel_);
+  view_.Describe(state);
   state.set_caught_up(CaughtUp());
   for (const auto& [peer, epoch] : restorer_.RestoredFor()) (*state.mutable_restored_for())[peer] = epoch;
   const std::map<SegmentId, uint64_t> segments = store_.Segments();
@@ -83,6 +92,7 @@ pb::CollectorState Collector::State() const {
     state.set_end_span(FirstSpanOf(segment + 1));
     state.set_stored_bytes(state.stored_bytes() + bytes);
   }
+  ledger_.Describe(state);
   state.set_stored_records(store_.counters().records);
   state.set_duplicate_batches(store_.counters().duplicates);
   state.set_damaged_batches(store_.counters().damage);
@@ -107,8 +117,8 @@ void Collector::PublishMetrics() {
   metrics_.Gauge("collector_agents", "Agents that are reporting here").Set(state.agents());
   metrics_.Gauge("collector_caught_up", "1 once peers have restored what it may have lost")
       .Set(state.caught_up());
-  metrics_.SetProblem("disk", state.refusal());
-  metrics_.SetProblem("peers", view_.Alone() ? "no peer can store a second copy" : "");
+  metrics_.SetProblem("disk", state.alone() ? "" : state.refusal());
+  metrics_.SetProblem("peers", view_.Alone() ? kNoSecondCopy : "");
 }
 
 void RunCollector(const Node& node) {

@@ -18,6 +18,7 @@ class Collector {
   struct Options {
     std::string name;
     std::string listen;
+    Machines::Own place;
     CollectorSet peers;  // the site's other collectors
     Micros retention = kDay;
     // A peer that is silent for this long counts as lost, and its copies are made again elsewhere.
@@ -42,9 +43,11 @@ class Collector {
   void PublishMetrics();
 
   const std::string name_;
+  const std::string kernel_;
   const Clock& clock_;
   Metrics& metrics_;
   BatchStore store_;
+  Ledger ledger_;
   PlanBoard plans_;
   AgentTable agents_;
   SiteClient peers_;

@@ -39,7 +39,7 @@ TEST_F(Durability, ACollectorWithNoPeerRefuses) {
   site_.Crash(Choice(1));
   site_.Crash(Choice(2));
   agent_.SendSpan(span_);
-  EXPECT_TRUE(Fails(agent_, "no peer can store a second copy"));
+  EXPECT_TRUE(Fails(agent_, kNoSecondCopy));
   EXPECT_EQ(agent_.heard().acknowledged, 0);
   site_.Start(Choice(2));
   EXPECT_TRUE(Acknowledged());
@@ -51,7 +51,7 @@ TEST_F(Durability, ACloneOfTheSameDiskIsNoSecondCopy) {
   site_.disk(Choice(1)).Restore(site_.disk(Choice(0)).Snapshot());
   site_.Start(Choice(1));
   agent_.SendSpan(span_);
-  EXPECT_TRUE(Fails(agent_, "no peer can store a second copy"));
+  EXPECT_TRUE(Fails(agent_, kNoSecondCopy));
   EXPECT_EQ(agent_.heard().acknowledged, 0);
 }
 

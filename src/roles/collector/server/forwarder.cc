@@ -9,7 +9,9 @@
 namespace ripplemap {
 namespace {
 
-constexpr Micros kSlowAfter = 400 * kMillisecond;
+constexpr Micros kSlowAfter = 150 * kMillisecond;
+// A heartbeat's answer lets its agent go on holding, so it must rest on a call no older than this.
+constexpr Micros kConfirmationLife = 100 * kMillisecond;
 constexpr Micros kPaceMemory = kSecond;
 constexpr Micros kCallTimeout = 10 * kSecond;
 constexpr size_t kCallBytes = 8 << 20;
@@ -22,7 +24,10 @@ Forwarder::Forwarder(EventLoop& loop, CollectorSet peers, const PeerView& view, 
 }
 
 void Forwarder::Copy(Batches batches, Done done) {
-  std::vector<size_t> order = RankCollectors(peers_, batches->front().summary.header.piece.host);
+  if (batches->empty() && SystemClock().Steady() - confirmed_at_ < kConfirmationLife) return done("");
+  std::vector<size_t> order = RankCollectors(peers_, batches->empty() ? "" : batches->front().summary.header.piece.host);
+  std::erase_if(order, [this](size_t peer) { return !view_.Apart(peer); });
+  if (order.empty()) return done(kNoSecondCopy);
   Route(std::make_shared<Job>(Job{std::move(batches), std::move(done), std::move(order)}));
 }
 
@@ -99,6 +104,7 @@ void Forwarder::OnReply(size_t peer) {
   if (call->status.ok() && call->reply.disk() == own_disk_) {
     call->status = {grpc::FAILED_PRECONDITION, "its data folder is a copy of this collector's"};
   }
+  if (call->status.ok()) confirmed_at_ = std::max(confirmed_at_, call->started_at);
   for (const std::shared_ptr<Job>& job : call->jobs) {
     --job->attempts;
     if (!job->done) continue;
@@ -107,7 +113,7 @@ void Forwarder::OnReply(size_t peer) {
     } else if (job->attempts == 0 && !job->untried.empty()) {
       Route(job);
     } else if (job->attempts == 0) {
-      std::exchange(job->done, nullptr)(fmt::format("no peer can store a second copy; {}: {}",
+      std::exchange(job->done, nullptr)(fmt::format("{}; {}: {}", kNoSecondCopy,
                                                     peers_[peer].name, call->status.error_message()));
     }
   }

@@ -32,7 +32,7 @@ Ingest::Ingest(EventLoop& loop, Committer& committer, Forwarder& forwarder, cons
 std::string Ingest::Refusal() const {
   if (stopped_) return "the collector is stopping";
   if (backlog_bytes_ > kMaxBacklogBytes) return "too many records are waiting for the disks";
-  if (peers_.Alone()) return "no peer can store a second copy";
+  if (peers_.Alone()) return kNoSecondCopy;
   return committer_.Refusal();
 }
 
@@ -43,8 +43,11 @@ Micros Ingest::Backlog() const {
 
 void Ingest::Write(const Batches& batches, Done done) {
   const std::string refusal = Refusal();
-  if (!refusal.empty()) refusals_.Increment();
-  if (!refusal.empty() || batches->empty()) return done(refusal);
+  if (!refusal.empty()) {
+    refusals_.Increment();
+    return done(refusal);
+  }
+  if (batches->empty()) return forwarder_.Copy(batches, std::move(done));
 
   const auto write = std::make_shared<PendingWrite>(
       PendingWrite{.done = std::move(done), .bytes = BytesOf(batches), .started_at = SystemClock().Steady()});

@@ -12,11 +12,12 @@ constexpr Micros kAloneAfter = 2 * kSecond;
 
 }  // namespace
 
-PeerView::PeerView(std::string own_name, uint64_t own_disk, size_t peers, Micros gone_after, Micros now)
+PeerView::PeerView(std::string own_name, uint64_t own_disk, Machines machines, Micros gone_after, Micros now)
     : own_name_(std::move(own_name)),
       own_disk_(own_disk),
       gone_after_(gone_after),
-      peers_(peers, Peer{.answered_at = now}),
+      machines_(std::move(machines)),
+      peers_(machines_.peer_count(), Peer{.answered_at = now}),
       updated_at_(now),
       accompanied_at_(now) {}
 
@@ -26,6 +27,7 @@ void PeerView::Update(const std::vector<CollectorStatus>& statuses, Micros now) 
   for (size_t i = 0; i < peers_.size(); ++i) {
     Peer& peer = peers_[i];
     const CollectorStatus& status = statuses[i];
+    peer.name = status.name;
     const bool was_answering = std::exchange(peer.answering, status.error.empty());
     if (!peer.answering) {
       if (was_answering)
@@ -35,19 +37,37 @@ void PeerView::Update(const std::vector<CollectorStatus>& statuses, Micros now) 
     if (!was_answering) LogInfo("a peer is answering", {{"peer", status.name}});
     peer.state = status.state;
     peer.answered_at = now;
+    machines_.Note(i, peer.state.kernel());
     const auto restored = peer.state.restored_for().find(own_name_);
     if (restored != peer.state.restored_for().end()) peer.restored_for = restored->second;
-    if (CanStore(peer)) accompanied_at_ = now;
+  }
+  for (size_t i = 0; i < peers_.size(); ++i) {
+    if (CanStoreLocked(i)) accompanied_at_ = now;
   }
 }
 
-bool PeerView::CanStore(const Peer& peer) const {
-  return peer.answering && peer.state.refusal().empty() && peer.state.disk() != own_disk_;
+bool PeerView::CanStoreLocked(size_t peer) const {
+  const pb::CollectorState& state = peers_[peer].state;
+  return peers_[peer].answering && machines_.Apart(peer) && (state.refusal().empty() || state.alone()) &&
+         state.disk() != own_disk_;
+}
+
+bool PeerView::Apart(size_t peer) const {
+  const std::scoped_lock lock(mutex_);
+  return machines_.Apart(peer);
+}
+
+void PeerView::Describe(pb::CollectorState& state) const {
+  const std::scoped_lock lock(mutex_);
+  state.set_one_machine(machines_.all_on_one());
+  for (const Peer& peer : peers_) {
+    if (updated_at_ - peer.answered_at > kAloneAfter) state.add_unreached(peer.name);
+  }
 }
 
 bool PeerView::CanStore(size_t peer) const {
   const std::scoped_lock lock(mutex_);
-  return CanStore(peers_[peer]);
+  return CanStoreLocked(peer);
 }
 
 bool PeerView::Alone() const {

@@ -8,20 +8,27 @@
 
 #include "plumbing/base/time.h"
 #include "roles/collector/client/site_client.h"
+#include "roles/collector/server/machines.h"
 
 namespace ripplemap {
+
+inline constexpr const char* kNoSecondCopy = "no collector on another machine can store a second copy";
 
 // What one collector last heard from the others of its site. Times are steady ones. Thread-safe.
 class PeerView {
  public:
-  PeerView(std::string own_name, uint64_t own_disk, size_t peers, Micros gone_after, Micros now);
+  PeerView(std::string own_name, uint64_t own_disk, Machines machines, Micros gone_after, Micros now);
 
   void Update(const std::vector<CollectorStatus>& statuses, Micros now);
 
-  // It answered last time, takes writes, and has a disk of its own.
+  // It is known to be on another machine, as far as the site has several.
+  bool Apart(size_t peer) const;
+  // It is apart, answered last time, takes copies, and has a disk of its own.
   bool CanStore(size_t peer) const;
   // No peer has been able to store for a few seconds.
   bool Alone() const;
+  // Fills in `one_machine` and `unreached`.
+  void Describe(pb::CollectorState& state) const;
 
   // Each peer's epoch, or 0 for one that has been silent for so long that its copies count as lost. Nothing
   // while some peer is silent but not yet gone.
@@ -36,18 +43,20 @@ class PeerView {
 
  private:
   struct Peer {
+    std::string name;
     pb::CollectorState state;
     bool answering = false;
     Micros answered_at = 0;
     uint64_t restored_for = 0;
   };
 
-  bool CanStore(const Peer& peer) const;
+  bool CanStoreLocked(size_t peer) const;
 
   const std::string own_name_;
   const uint64_t own_disk_;
   const Micros gone_after_;
   mutable std::mutex mutex_;
+  Machines machines_;
   std::vector<Peer> peers_;
   Micros updated_at_;
   Micros accompanied_at_;

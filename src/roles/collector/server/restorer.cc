@@ -15,18 +15,20 @@ constexpr size_t kRequestBytes = 2 << 20;
 constexpr Micros kStoreTimeout = 5 * kSecond;
 static_assert(kSegmentSpans <= SiteClient::kMaxListedSpans);
 
-bool HeldIn(const Listing& listing, const PieceId& id, uint32_t index) {
+bool HeldApart(const Listing& listing, const PieceId& id, uint32_t index, const std::vector<bool>& apart) {
   const auto found = listing.host_spans.find({id.span, id.host});
   if (found == listing.host_spans.end()) return false;
   return std::ranges::any_of(found->second.pieces, [&](const PieceCopies& piece) {
-    return piece.id.boot == id.boot && piece.holders.contains(index);
+    const auto holders = piece.holders.find(index);
+    return piece.id.boot == id.boot && holders != piece.holders.end() &&
+           std::ranges::any_of(holders->second, [&](size_t peer) { return apart[peer]; });
   });
 }
 
 }  // namespace
 
-Restorer::Restorer(BatchStore& store, CollectorSet peers, SiteClient& client, const PeerView& view)
-    : store_(store), peers_(std::move(peers)), client_(client), view_(view) {}
+Restorer::Restorer(BatchStore& store, CollectorSet peers, SiteClient& client, const PeerView& view, Ledger& ledger)
+    : store_(store), peers_(std::move(peers)), client_(client), view_(view), ledger_(ledger) {}
 
 void Restorer::Pass(SpanId first_kept, const std::stop_token& stop) {
   const std::optional<std::vector<uint64_t>> epochs = view_.Epochs();
@@ -55,8 +57,10 @@ void Restorer::Pass(SpanId first_kept, const std::stop_token& stop) {
 
 void Restorer::Restore(SegmentId segment, const std::vector<uint64_t>& epochs, const std::stop_token& stop) {
   const pb::Inventory own = store_.List(segment);
-  const Listing elsewhere = client_.List(FirstSpanOf(segment), FirstSpanOf(segment + 1));
+  Listing elsewhere = client_.List(FirstSpanOf(segment), FirstSpanOf(segment + 1));
+  std::vector<bool> apart;
   for (size_t i = 0; i < peers_.size(); ++i) {
+    apart.push_back(view_.Apart(i));
     const bool missed = std::ranges::count(elsewhere.unreachable, peers_[i].name) > 0;
     if (missed && epochs[i] != 0) throw Error("{} didn't list its batches", peers_[i].name);
   }
@@ -65,7 +69,7 @@ void Restorer::Restore(SegmentId segment, const std::vector<uint64_t>& epochs, c
     if (stop.stop_requested()) throw Error("the collector is stopping");
     const PieceId id = {piece.span(), piece.host(), piece.boot()};
     for (const uint32_t index : piece.batches()) {
-      if (HeldIn(elsewhere, id, index)) continue;
+      if (HeldApart(elsewhere, id, index, apart)) continue;
       const size_t peer = ChoosePeer(id.host);
       if (std::optional<std::string> bytes = store_.Read(id, index))
         requests[peer].add_batches(*std::move(bytes));
@@ -73,13 +77,14 @@ void Restorer::Restore(SegmentId segment, const std::vector<uint64_t>& epochs, c
     }
   }
   for (auto& [peer, request] : requests) Send(peer, request);
+  ledger_.Count(own, std::move(elsewhere));
 }
 
 size_t Restorer::ChoosePeer(const std::string& host) const {
   for (const size_t peer : RankCollectors(peers_, host)) {
     if (view_.CanStore(peer)) return peer;
   }
-  throw Error("no peer can store a second copy");
+  throw Error("{}", kNoSecondCopy);
 }
 
 void Restorer::Send(size_t peer, pb::StoreRequest& request) {

@@ -9,18 +9,19 @@
 #include <vector>
 
 #include "roles/collector/client/site_client.h"
+#include "roles/collector/server/ledger.h"
 #include "roles/collector/server/peer_view.h"
 #include "roles/collector/store/batch_store.h"
 
 namespace ripplemap {
 
-// Finds the batches of which this collector has the only copy, and stores each on a peer. It compares a
+// Finds the batches of which this machine has the only copy, and stores each on another. It compares a
 // segment with the peers' after it has grown, and compares all of them again when any peer's epoch changes or
 // a peer is gone. It keeps nothing on disk, so there is no record of placement to go stale.
 class Restorer {
  public:
   // `client` reaches `peers`, in the same order.
-  Restorer(BatchStore& store, CollectorSet peers, SiteClient& client, const PeerView& view);
+  Restorer(BatchStore& store, CollectorSet peers, SiteClient& client, const PeerView& view, Ledger& ledger);
 
   // Does what is due for the segments that have spans from `first_kept` on. One thread at a time.
   void Pass(SpanId first_kept, const std::stop_token& stop);
@@ -45,6 +46,7 @@ class Restorer {
   const CollectorSet peers_;
   SiteClient& client_;
   const PeerView& view_;
+  Ledger& ledger_;
   std::map<SegmentId, Progress> progress_;
   std::string last_failure_;
   std::atomic<uint64_t> restored_ = 0;

@@ -24,8 +24,8 @@ grpc::Status ServeReader(const grpc::ServerContext& context, const std::function
 
 }  // namespace
 
-CollectorService::CollectorService(BatchStore& store, PlanBoard& plans, AgentTable& agents, Hooks hooks)
-    : store_(store), plans_(plans), agents_(agents), hooks_(std::move(hooks)) {}
+CollectorService::CollectorService(BatchStore& store, const Ledger& ledger, PlanBoard& plans, AgentTable& agents, Hooks hooks)
+    : store_(store), ledger_(ledger), plans_(plans), agents_(agents), hooks_(std::move(hooks)) {}
 
 grpc::Status CollectorService::GetState(grpc::ServerContext* context, const pb::StateRequest*,
                                         pb::CollectorState* reply) {
@@ -45,6 +45,7 @@ grpc::Status CollectorService::List(grpc::ServerContext* context, const pb::List
     }
     const bool was_caught_up = hooks_.caught_up();
     *reply = store_.List(*request);
+    ledger_.Describe(*request, *reply);
     reply->set_caught_up(was_caught_up && hooks_.caught_up());
   });
 }

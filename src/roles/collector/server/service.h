@@ -4,6 +4,7 @@
 
 #include "proto/collector.grpc.pb.h"
 #include "roles/collector/server/agent_table.h"
+#include "roles/collector/server/ledger.h"
 #include "roles/collector/server/plan_board.h"
 #include "roles/collector/store/batch_store.h"
 
@@ -20,7 +21,7 @@ class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
     std::function<void()> on_plans;
   };
 
-  CollectorService(BatchStore& store, PlanBoard& plans, AgentTable& agents, Hooks hooks);
+  CollectorService(BatchStore& store, const Ledger& ledger, PlanBoard& plans, AgentTable& agents, Hooks hooks);
 
   grpc::Status GetState(grpc::ServerContext* context, const pb::StateRequest*,
                         pb::CollectorState* reply) override;
@@ -37,6 +38,7 @@ class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
 
  private:
   BatchStore& store_;
+  const Ledger& ledger_;
   PlanBoard& plans_;
   AgentTable& agents_;
   const Hooks hooks_;

@@ -12,6 +12,8 @@ namespace {
 constexpr Micros kWatchPeriod = 300 * kMillisecond;
 constexpr Micros kRestorePeriod = 500 * kMillisecond;
 constexpr Micros kMaintainPeriod = 3 * kSecond;
+constexpr Micros kLedgerPeriod = 2 * kSecond;
+constexpr SpanId kNewSpans = 3;
 constexpr Micros kScrubPeriod = kHour;
 constexpr size_t kScrubBytesPerSecond = 64 * kMebibyte;
 
@@ -29,6 +31,7 @@ Upkeep::Upkeep(const Parts& parts, Micros retention, const std::function<void()>
     parts_.store.Expire(FirstKept());
     parts_.store.Maintain();
   });
+  Every(kLedgerPeriod, [this](const std::stop_token&) { CountNewBatches(); });
   Every(kScrubPeriod, [this](const std::stop_token& stop) { Scrub(stop); });
 }
 
@@ -45,6 +48,19 @@ void Upkeep::Every(Micros period, const Repeater::Step& task) {
 SpanId Upkeep::FirstKept() const {
   const Micros now = parts_.view.AgreedTime(parts_.clock.Now());
   return SpanOf(std::max<Micros>(now - retention_, 0));
+}
+
+// The restorer counts the rest, once their minute has stopped growing.
+void Upkeep::CountNewBatches() {
+  pb::ListRequest request;
+  request.set_end_span(SpanOf(parts_.clock.Now()) + 1);
+  request.set_first_span(request.end_span() - kNewSpans);
+  try {
+    parts_.ledger.Count(parts_.store.List(request), parts_.peers.List(request.first_span(), request.end_span()));
+    parts_.ledger.Save();
+  } catch (const Error& error) {
+    LogDebug("the ledger is out of date", {{"cause", error.what()}});  // the node's health names the cause
+  }
 }
 
 void Upkeep::Scrub(const std::stop_token& stop) {

@@ -14,7 +14,7 @@
 namespace ripplemap {
 
 // A collector's background work, each kind on its own thread until destruction: watching the peers, restoring
-// copies, saving indexes, enforcing the retention, and reading old segments to find damage.
+// copies, keeping the ledger, saving indexes, enforcing the retention, and reading old segments to find damage.
 class Upkeep {
  public:
   // All must outlive the upkeep.
@@ -24,6 +24,7 @@ class Upkeep {
     SiteClient& peers;
     PeerView& view;
     Restorer& restorer;
+    Ledger& ledger;
   };
 
   // `report` is called after each look at the peers.
@@ -32,6 +33,7 @@ class Upkeep {
  private:
   void Every(Micros period, const Repeater::Step& task);
   SpanId FirstKept() const;
+  void CountNewBatches();
   void Scrub(const std::stop_token& stop);
 
   const Parts parts_;

@@ -66,7 +66,7 @@ void WriteService::RelayPlans() {
 }
 
 void WriteService::AcceptReport() {
-  const auto session = std::make_shared<AgentSession>(*loop_, ingest_, parts_.plans, parts_.agents);
+  const auto session = std::make_shared<AgentSession>(*loop_, ingest_, parts_.plans, parts_.agents, parts_.ledger);
   const auto on_call = [this, session](bool ok) {
     if (!ok || !accepting_) return;
     AcceptReport();
@@ -99,6 +99,7 @@ void WriteService::Serve(const std::shared_ptr<StoreCall>& call) {
   };
   if (grpc::Status status = Authorize(call->context, {Role::kCollector}); !status.ok()) return finish(status);
   if (const std::string why = DiskRefusal(); !why.empty()) return finish({grpc::UNAVAILABLE, why});
+  if (call->request.batches().empty()) return finish(grpc::Status::OK);
   try {
     committer_->Submit(CheckAll(*call->request.mutable_batches()), [finish](const std::string& error) {
       finish(error.empty() ? grpc::Status::OK : grpc::Status(grpc::UNAVAILABLE, error));

@@ -24,6 +24,7 @@ class WriteService {
     BatchStore& store;
     const PlanBoard& plans;
     AgentTable& agents;
+    Ledger& ledger;
     const PeerView& view;
     Metrics& metrics;
   };

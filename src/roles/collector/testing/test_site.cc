@@ -14,15 +14,20 @@ bool Eventually(const std::function<bool()>& condition) {
 }
 
 TestSite::TestSite(const Authority& authority, size_t collectors, const std::string& site)
+    : TestSite(authority, std::vector(collectors, Machines::Own{.machine = "machine", .kernel = "kernel"}), site) {}
+
+TestSite::TestSite(const Authority& authority, const std::vector<Machines::Own>& places, const std::string& site)
     : authority_(authority) {
-  for (const uint16_t port : FreePorts(collectors)) {
+  for (const uint16_t port : FreePorts(places.size())) {
     const std::string name = fmt::format("{}-{}", site, members_.size());
     pb::Peer& peer = members_.emplace_back().peer;
+    members_.back().place = places[members_.size() - 1];
+    peer.set_machine(members_.back().place.machine);
     peer.set_name(name);
     peer.set_site(site);
     peer.set_address(Endpoint{"127.0.0.1", port}.ToString());
   }
-  for (size_t position = 0; position < collectors; ++position) Start(position);
+  for (size_t position = 0; position < size(); ++position) Start(position);
 }
 
 void TestSite::Describe(pb::Config& config) const {
@@ -46,6 +51,7 @@ void TestSite::Start(size_t position) {
   const Identity identity = {Role::kCollector, member.peer.name()};
   Collector::Options options{.name = identity.name,
                              .listen = member.peer.address(),
+                             .place = member.place,
                              .peers = Dial(identity),
                              .restore_after = kSecond};
   options.peers.erase(options.peers.begin() + position);

@@ -30,6 +30,9 @@ class TestSite {
   // `authority` must outlive the site. The collectors are named <site>-0 and so on.
   explicit TestSite(const Authority& authority, size_t collectors = 3, const std::string& site = "site");
 
+  // With one collector in each place.
+  TestSite(const Authority& authority, const std::vector<Machines::Own>& places, const std::string& site = "site");
+
   // Adds the collectors to a node's config.
   void Describe(pb::Config& config) const;
   CollectorSet Dial(const Identity& caller) const;
@@ -46,6 +49,7 @@ class TestSite {
  private:
   struct Member {
     pb::Peer peer;
+    Machines::Own place;
     MemoryDisk disk;
     SkewedClock clock;
     std::unique_ptr<Metrics> metrics;

@@ -44,6 +44,14 @@ void DescribeCollector(const CollectorStatus& collector, pb::ClusterStatus& stat
   }
 }
 
+// A peer that nobody reaches has a problem of its own.
+void DescribeCuts(const CollectorStatus& collector, std::span<const CollectorStatus> peers, pb::ClusterStatus& status) {
+  for (const CollectorStatus& peer : peers) {
+    if (peer.error.empty() && std::ranges::count(collector.state.unreached(), peer.name) > 0)
+      AddProblem("collector " + collector.name, "can't reach collector " + peer.name, status);
+  }
+}
+
 }  // namespace
 
 void AddProblem(const std::string& subject, const std::string& reason, pb::ClusterStatus& status) {
@@ -77,7 +85,11 @@ void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::C
   summary.set_name(site);
   summary.set_collectors(collectors.size());
   summary.set_collectors_reachable(std::ranges::count(collectors, "", &CollectorStatus::error));
-  for (const CollectorStatus& collector : collectors) DescribeCollector(collector, status);
+  for (const CollectorStatus& collector : collectors) {
+    DescribeCollector(collector, status);
+    DescribeCuts(collector, collectors, status);
+    if (collector.state.one_machine()) summary.set_one_machine(true);
+  }
 
   std::map<std::string, std::vector<std::string>> hosts_by_problem;
   std::vector<bool> reporting(catalog.host_count());

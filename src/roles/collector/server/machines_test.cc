@@ -1,0 +1,109 @@
+#include "plumbing/base/testing.h"
+#include "roles/collector/testing/site_fixture.h"
+
+namespace ripplemap {
+namespace {
+
+using Places = std::vector<Machines::Own>;
+
+// Collectors 0 and 1 share a machine.
+class SharedMachine : public testing::TestWithParam<Places> {
+ protected:
+  const SpanId span_ = SpanOf(SystemClock().Now());
+  Authority authority_;
+  TestSite site_{authority_, GetParam()};
+  SiteClient client_{site_.Dial({Role::kDetector, "detector"})};
+};
+
+TEST_P(SharedMachine, EveryAcknowledgedBatchIsAlsoOnTheOtherMachine) {
+  constexpr int kHosts = 8;
+  for (int host = 0; host < kHosts; ++host) {
+    TestAgent agent(site_, fmt::format("h{}", host));
+    agent.SendSpan(span_);
+    ASSERT_TRUE(Eventually([&] { return agent.AllAcknowledged(); }));
+  }
+  site_.Crash(0);
+  site_.Crash(1);
+  const Listing listing = client_.List(span_, span_ + 1);
+  for (int host = 0; host < kHosts; ++host)
+    EXPECT_EQ(listing.StateOf(span_, fmt::format("h{}", host)), SpanState::kComplete);
+}
+
+TEST_P(SharedMachine, WithoutTheOtherMachineNothingIsAcknowledgedAndTheStateSaysWhy) {
+  site_.Crash(2);
+  TestAgent agent(site_, "h0");
+  agent.SendSpan(span_);
+  ASSERT_TRUE(Eventually([&] { return site_.collector(0).State().refusal() == kNoSecondCopy; }));
+  EXPECT_THAT(site_.collector(0).State().unreached(), testing::ElementsAre("site-2"));
+  EXPECT_FALSE(site_.collector(0).State().one_machine());
+  EXPECT_EQ(agent.heard().acknowledged, 0);
+  site_.Start(2);
+  EXPECT_TRUE(Eventually([&] { return agent.AllAcknowledged(); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(ByConfigOrByKernel, SharedMachine,
+                         testing::Values(Places{{"a", "1"}, {"a", "2"}, {"b", "3"}},
+                                         Places{{"a", "1"}, {"b", "1"}, {"c", "2"}}));
+
+TEST(Machines, OneKernelIsATrialOnlyOnceEveryPeerHasShownIt) {
+  MemoryDisk disk;
+  const Machines::Own own{.machine = "a", .kernel = "1"};
+  const CollectorSet peers = {{.machine = "a"}, {.machine = "b"}, {.machine = "c"}};
+  Machines machines(own, peers, disk);
+  machines.Note(0, "1");
+  machines.Note(1, "1");
+  EXPECT_FALSE(machines.Apart(1));
+  machines.Note(2, "1");
+  EXPECT_TRUE(machines.all_on_one());
+  EXPECT_FALSE(machines.Apart(0));
+  EXPECT_TRUE(Machines(own, peers, disk).Apart(1));
+  machines.Note(2, "2");
+  EXPECT_FALSE(machines.Apart(1));
+  EXPECT_FALSE(Machines(own, peers, disk).Apart(1));
+}
+
+class LostCopies : public SiteFixture {
+ protected:
+  void SetUp() override {
+    agent_.SendSpan(span_);
+    ASSERT_TRUE(Acknowledged());
+  }
+
+  void ExpectQueriesToFailAfterErasing(const std::vector<size_t>& collectors) {
+    for (const size_t position : collectors) site_.Crash(position);
+    for (const size_t position : collectors) site_.disk(position).Restore({});
+    for (const size_t position : collectors) site_.Start(position);
+    ASSERT_TRUE(AllCaughtUp());
+    ASSERT_TRUE(Eventually([&] { return ListAll().site_batches.contains(span_); }));
+    EXPECT_THAT([&] { Query({.from = SpanStart(span_), .until = SpanStart(span_ + 1)}); },
+                FailsWith("records are missing: site site has lost some"));
+    EXPECT_THAT(Query({.from = SpanStart(span_ + 2), .until = SpanStart(span_ + 3)}), testing::IsEmpty());
+  }
+};
+
+TEST_F(LostCopies, TheLedgerCountsBatchesWithTwoCopiesAndOutlivesARestart) {
+  Listing peers = ListAll();
+  peers.host_spans.begin()->second.pieces[0].holders[1].resize(1);
+  peers.site_batches = {{span_ + 1, 7}, {span_ - SpanOf(kDay), 7}};
+  MemoryDisk disk;
+  Ledger ledger(disk, SystemClock(), kDay);
+  ledger.Count({}, peers);
+  ledger.Save();
+  pb::ListRequest request;
+  request.set_end_span(span_ + 2);
+  pb::Inventory inventory;
+  Ledger(disk, SystemClock(), kDay).Describe(request, inventory);
+  EXPECT_EQ(inventory.site_batches().size(), 2);
+  EXPECT_EQ(inventory.site_batches().at(span_), 2);
+  EXPECT_EQ(inventory.site_batches().at(span_ + 1), 7);
+}
+
+TEST_F(LostCopies, EvenACollectorWithNoCopyCountsThem) {
+  SiteClient third({links_[Choice(2)]});
+  EXPECT_TRUE(Eventually([&] { return third.List(span_, span_ + 1).site_batches[span_] == 3; }));
+}
+
+TEST_F(LostCopies, TheAgentsKnowWhenEveryDiskIsLost) { ExpectQueriesToFailAfterErasing({0, 1, 2}); }
+
+}  // namespace
+}  // namespace ripplemap
