@@ -6,6 +6,7 @@
 
 #include "formats/netflow/decode/capture.h"
 #include "formats/netflow/decode/decoder.h"
+#include "formats/netflow/decode/handshake.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemap {
@@ -16,13 +17,30 @@ std::string JsonTime(const std::optional<Micros>& time) {
   return absl::FormatTime("\"%Y-%m-%dT%H:%M:%E6SZ\"", absl::FromUnixMicros(*time), absl::UTCTimeZone());
 }
 
+// The keys that only some records have, each after a comma.
+std::string OptionalKeys(const netflow::Flow& flow) {
+  std::string keys;
+  const auto add_end = [&](std::string_view key, const Address& address, uint16_t port) {
+    keys += fmt::format(R"(,"{0}":"{1}","{0}_port":{2})", key, address.ToString(), port);
+  };
+  if (flow.translated_source != Address()) {
+    add_end("post_nat_src", flow.translated_source, flow.translated_source_port != 0 ? flow.translated_source_port : flow.source_port);
+  }
+  if (flow.real_destination != flow.destination || flow.real_destination_port != flow.destination_port)
+    add_end("post_nat_dst", flow.real_destination, flow.real_destination_port);
+  if (flow.tcp_flags != 0) keys += fmt::format(R"(,"tcp_flags":{})", flow.tcp_flags);
+  if (flow.reverse_tcp_flags) keys += fmt::format(R"(,"reverse_tcp_flags":{})", *flow.reverse_tcp_flags);
+  if (netflow::Refused(flow)) keys += R"(,"refused":true)";
+  return keys;
+}
+
 void Print(const netflow::Flow& flow) {
   fmt::print(
-      R"({{"src":"{}","dst":"{}","src_port":{},"dst_port":{},"protocol":{},"start":{},"end":{},"sampling":{}}})"
+      R"({{"src":"{}","dst":"{}","src_port":{},"dst_port":{},"protocol":{},"start":{},"end":{},"sampling":{}{}}})"
       "\n",
       flow.source.ToString(), flow.destination.ToString(), flow.source_port, flow.destination_port,
       flow.protocol, JsonTime(flow.start), JsonTime(flow.end),
-      flow.sampling == netflow::kUnknownSampling ? "null" : std::to_string(flow.sampling));
+      flow.sampling == netflow::kUnknownSampling ? "null" : std::to_string(flow.sampling), OptionalKeys(flow));
 }
 
 void Decode(const std::vector<std::string>& files) {
@@ -30,9 +48,9 @@ void Decode(const std::vector<std::string>& files) {
   bool malformed = false;
   for (const std::string& file : files) {
     size_t number = 0;
-    netflow::ReadCapture(file, [&](const Address& exporter, std::string_view bytes) {
+    netflow::ReadCapture(file, [&](const Address& exporter, netflow::Session session, std::string_view bytes) {
       std::vector<netflow::Flow> flows;
-      const char* fault = decoders[exporter].Decode(bytes, flows).fault;
+      const char* fault = decoders[exporter].Decode(bytes, flows, session).fault;
       for (const netflow::Flow& flow : flows) Print(flow);
       ++number;
       if (fault != nullptr) fmt::print(stderr, "{}: message {}: {}\n", file, number, fault);

@@ -22,15 +22,16 @@ inline std::string Set(uint16_t id, const std::string& content) {
 struct FieldSpec {
   uint16_t element;
   uint16_t length;
+  uint32_t enterprise = 29305;
 };
 
-// An element from 0x8000 up gets an enterprise number.
+// An element from 0x8000 up gets an enterprise number: by default, that of the reverse direction.
 inline std::string TemplateSet(uint16_t id, const std::vector<FieldSpec>& fields,
                                uint16_t protocol = kIpfix) {
   std::string content = Bytes(id, 2) + Bytes(fields.size(), 2);
   for (const FieldSpec& field : fields) {
     content += Bytes(field.element, 2) + Bytes(field.length, 2);
-    if (protocol == kIpfix && field.element >= 0x8000) content += Bytes(1, 4);
+    if (protocol == kIpfix && field.element >= 0x8000) content += Bytes(field.enterprise, 4);
   }
   return Set(protocol == kIpfix ? 2 : 0, content);
 }

@@ -74,10 +74,10 @@ void ReadPackets(std::string& bytes, const MessageVisitor& visit) {
     Cursor packet({reinterpret_cast<const char*>(data), header->caplen});
     if (!SkipLinkHeader(pcap_datalink(capture.get()), packet)) continue;
     const std::optional<Address> source = SkipIpHeader(packet);
-    const size_t length = ntohs(Peek<udphdr>(packet).len);
+    const auto udp = Peek<udphdr>(packet);
     packet.Take(sizeof(udphdr));
-    const std::string_view payload = packet.Take(length - sizeof(udphdr));
-    if (source && StartsLikeExport(payload)) visit(*source, payload);
+    const std::string_view payload = packet.Take(ntohs(udp.len) - sizeof udp);
+    if (source && StartsLikeExport(payload)) visit(*source, ntohs(udp.source), payload);
   }
   if (result != PCAP_ERROR_BREAK) throw Error("{}", pcap_geterr(capture.get()));
 }
@@ -88,7 +88,7 @@ void ReadCapture(const std::filesystem::path& file, const MessageVisitor& visit)
   std::string bytes = ReadFile(file);
   if (StartsLikeExport(bytes)) {
     for (Cursor messages(bytes); messages.rest().find_first_not_of('\0') != std::string_view::npos;) {
-      visit({}, messages.Take(MessageLength(messages.rest()).value_or(messages.rest().size())));
+      visit({}, 0, messages.Take(MessageLength(messages.rest()).value_or(messages.rest().size())));
     }
     return;
   }

@@ -8,13 +8,15 @@ namespace ripplemap::netflow {
 namespace {
 using Template = pb::ExporterMemory::Template;
 
-constexpr uint32_t kMemoryFormat = 1;
+constexpr uint32_t kMemoryFormat = 2;
 constexpr size_t kSetHeaderLength = 4;
 constexpr size_t kFieldLength = 4;
 constexpr uint16_t kV9Templates = 0;
 constexpr uint16_t kIpfixTemplates = 2;  // in both, the next ID is that of options templates
 constexpr uint16_t kFirstDataSet = 256;
 constexpr uint16_t kEnterpriseBit = 0x8000;
+constexpr uint32_t kReverseEnterprise = 29305;
+constexpr size_t kLongestStrayPadding = 3;  // some exporters pad with other bytes than zero
 
 void ReadHeader(Cursor& bytes, Message& message) {
   Header& header = message.header;
@@ -51,8 +53,8 @@ Template ReadTemplate(Cursor& set, uint16_t protocol, bool options) {
     field.set_length(set.Read<uint16_t>());
     if (i < v9_scopes) field.set_element(ElementOfV9Scope(field.element()));
     if (protocol == kIpfix && (field.element() & kEnterpriseBit) != 0) {
-      set.Read<uint32_t>();
-      field.set_element(0);
+      const bool reverse = set.Read<uint32_t>() == kReverseEnterprise;
+      field.set_element(reverse ? field.element() - kEnterpriseBit + kReverse : 0);
     }
   }
   return definition;
@@ -73,18 +75,18 @@ std::optional<size_t> MessageLength(std::string_view bytes) {
 }
 
 Decoder::Decoder(const pb::ExporterMemory& memory) {
-  if (memory.format() != kMemoryFormat) return;
+  if (memory.format() > kMemoryFormat) return;
   for (const pb::ExporterMemory::Domain& saved : memory.domains()) {
-    Domain& domain = domains_[{saved.protocol(), saved.id()}];
-    for (const Template& definition : saved.templates()) Define(domain, definition);
-    for (const auto& entry : saved.sampling()) domain.options.sampling.Set(entry.first, entry.second);
+    Domain& domain = domains_[{saved.session(), saved.protocol(), saved.id()}];
+    Message none;
+    for (const Template& definition : saved.templates()) Define(domain, definition, none);
+    for (const auto& entry : saved.sampling()) domain.options.sampling.Set(entry.first, {.one_in = entry.second});
   }
   changed_ = false;
 }
 
-Message Decoder::Decode(std::string_view bytes, std::vector<Flow>& flows) {
-  ++messages_;
-  Message message;
+Message Decoder::Decode(std::string_view bytes, std::vector<Flow>& flows, Session session) {
+  Message message{.header = {.session = session}, .number = ++messages_};
   Cursor cursor(bytes.substr(0, std::min(MessageLength(bytes).value_or(bytes.size()), kMaxMessageLength)));
   const uint16_t protocol = message.header.protocol = cursor.Read<uint16_t>();
   if (protocol == kNetflow5) {
@@ -98,13 +100,33 @@ Message Decoder::Decode(std::string_view bytes, std::vector<Flow>& flows) {
   return message;
 }
 
-void Decoder::ReadSets(Cursor sets, Message& message, std::vector<Flow>& flows) {
-  const std::pair key(message.header.protocol, message.header.domain);
-  if (domains_.size() >= kMaxDomains && !domains_.contains(key)) {
-    message.fault = "its exporter has too many observation domains";
-    return;
+Decoder::Domain& Decoder::DomainOf(const Header& header) {
+  if (domains_.size() >= kMaxDomains && !domains_.contains(KeyOf(header))) {
+    const auto idle = std::ranges::min_element(domains_, {}, [](const auto& entry) { return entry.second.heard_at; });
+    for (const auto& [id, known] : idle->second.templates) field_count_ -= known.layout.definition().fields_size();
+    domains_.erase(idle);
   }
-  Domain& domain = domains_[key];
+  Domain& domain = domains_[KeyOf(header)];
+  if (domain.heard_at == 0) {  // those read from disk count as heard now
+    for (auto& [key, other] : domains_) other.heard_at = other.heard_at == 0 ? header.export_time : other.heard_at;
+  }
+  domain.heard_at = header.export_time;
+  return domain;
+}
+
+// Some exporters describe their sampling in one domain, or from one port, and send their flows in another.
+uint32_t Decoder::PresumedSampling(const Header& header, const Domain& domain) const {
+  if (!domain.options.sampling.all().empty()) return 1;
+  uint32_t presumed = domain.may_sample ? kUnknownSampling : 1;
+  for (const auto& [key, other] : domains_) {
+    if (std::get<0>(key) == header.session || header.export_time - other.heard_at < kDescriptionLife)
+      presumed = Sparser(presumed, other.options.sampling.sparsest());
+  }
+  return presumed;
+}
+
+void Decoder::ReadSets(Cursor sets, Message& message, std::vector<Flow>& flows) {
+  Domain& domain = DomainOf(message.header);
   const uint16_t templates = message.header.protocol == kIpfix ? kIpfixTemplates : kV9Templates;
   while (!IsPadding(sets.rest())) {
     const auto id = sets.Read<uint16_t>();
@@ -116,14 +138,15 @@ void Decoder::ReadSets(Cursor sets, Message& message, std::vector<Flow>& flows) 
     }
     if (id == templates || id == templates + 1) {
       ReadTemplates(set, id != templates, domain, message, flows);
-    } else if (const auto layout = domain.layouts.find(id); layout != domain.layouts.end()) {
-      ReadRecords(set, layout->second, domain, message, flows);
+    } else if (const auto known = domain.templates.find(id); known != domain.templates.end()) {
+      ReadRecords(set, known->second, domain, message, flows);
     } else if (id >= kFirstDataSet) {
-      ++message.sets_without_template;
+      message.doubt = "no template";
       if (waiting_.size() == kMaxWaitingSets) waiting_.pop_front();
       waiting_.push_back({message.header, id, std::string(Record::kLead, '\0').append(set.rest())});
     }
   }
+  message.sampled = Sparser(domain.options.sampling.sparsest(), PresumedSampling(message.header, domain)) != 1;
 }
 
 void Decoder::ReadTemplates(Cursor set, bool options, Domain& domain, Message& message,
@@ -133,62 +156,80 @@ void Decoder::ReadTemplates(Cursor set, bool options, Domain& domain, Message& m
     const uint16_t id = definition.id();
     if (set.overrun()) {
       message.fault = "a template is cut short";
-    } else if (id >= kFirstDataSet && !Define(domain, std::move(definition))) {
-      message.fault = "its exporter has too many templates";
-    } else if (domain.layouts.contains(id)) {
-      ReadWaiting(message.header, id, domain, flows);
+    } else if (id >= kFirstDataSet) {
+      Define(domain, std::move(definition), message);
+      if (domain.templates.contains(id)) ReadWaiting(message.header, id, domain, flows);
     }
   }
 }
 
 // A definition without fields withdraws the template.
-bool Decoder::Define(Domain& domain, Template definition) {
+void Decoder::Define(Domain& domain, Template definition, Message& message) {
   const uint16_t id = definition.id();
-  if (const auto old = domain.layouts.find(id); old != domain.layouts.end()) {
-    if (old->second.definition().SerializeAsString() == definition.SerializeAsString()) return true;
-    field_count_ -= old->second.definition().fields_size();
-    domain.layouts.erase(old);
+  if (const auto old = domain.templates.find(id); old != domain.templates.end()) {
+    Known& known = old->second;
+    known.sent_in = message.number;
+    known.sent_at = message.header.export_time;
+    if (known.layout.definition().SerializeAsString() == definition.SerializeAsString()) return;
+    // IPFIX doesn't count templates in its sequence, so the first that told of the change may have been lost.
+    if (!definition.fields().empty()) message.doubt = "template changed";
+    field_count_ -= known.layout.definition().fields_size();
+    domain.templates.erase(old);
     changed_ = true;
   }
-  if (definition.fields().empty()) return true;
-  if (field_count_ + definition.fields_size() > kMaxFields) return false;
+  if (definition.fields().empty()) return;
+  if (field_count_ + definition.fields_size() > kMaxFields) {
+    message.fault = "its exporter has too many templates";
+    return;
+  }
   field_count_ += definition.fields_size();
-  domain.layouts.emplace(id, std::move(definition));
+  Known known{.layout = Layout(std::move(definition)), .sent_in = message.number, .sent_at = message.header.export_time};
+  domain.may_sample |= known.layout.definition().options() && MayDeclareSampling(known.layout.Blank());
+  domain.templates.emplace(id, std::move(known));
   changed_ = true;
-  return true;
 }
 
-void Decoder::ReadRecords(Cursor set, Layout& layout, Domain& domain, Message& message,
-                          std::vector<Flow>& flows) {
+void Decoder::ReadRecords(Cursor set, Known& known, Domain& domain, Message& message, std::vector<Flow>& flows) {
+  Layout& layout = known.layout;
+  if (known.sent_in < message.oldest_template) {
+    message.oldest_template = known.sent_in;
+    message.oldest_template_time = known.sent_at;
+  }
+  const size_t before = flows.size();
   if (layout.holds_flows()) {
-    const size_t before = flows.size();
+    domain.options.presumed_sampling = PresumedSampling(message.header, domain);
     ReadFlows(set, layout, message.header, domain.options, flows);
     message.flows += flows.size() - before;
   } else {
     while (const std::optional<Record> record = layout.Next(set)) {
       ++message.other_records;
-      changed_ |= ReadOptions(*record, domain.options);
+      const OptionsNews news = ReadOptions(*record, message.header.export_time, domain.options);
+      changed_ |= news.sampling_changed;
+      if (news.more_missed) message.doubt = "exporter dropped records";
       if (record->Has(Slot::kBootMillis)) domain.boot_learnt_in = messages_;
     }
   }
   if (set.overrun()) message.fault = "a record overruns its set";
+  if (set.rest().size() > kLongestStrayPadding && !IsPadding(set.rest())) message.doubt = "template does not fit";
+  if (!layout.definition().options() && LackEnds(layout.Blank(), std::span(flows).subspan(before)))
+    message.doubt = "fields missing";
 }
 
 void Decoder::ReadWaiting(const Header& header, uint16_t id, Domain& domain, std::vector<Flow>& flows) {
   for (auto set = waiting_.begin(); set != waiting_.end();) {
-    if (set->id != id || set->header.protocol != header.protocol || set->header.domain != header.domain) {
+    if (set->id != id || KeyOf(set->header) != KeyOf(header)) {
       ++set;
       continue;
     }
     Message earlier{.header = set->header};
-    ReadRecords(Cursor(std::string_view(set->records).substr(Record::kLead)), domain.layouts.at(id), domain,
+    ReadRecords(Cursor(std::string_view(set->records).substr(Record::kLead)), domain.templates.at(id), domain,
                 earlier, flows);
     set = waiting_.erase(set);
   }
 }
 
 void Decoder::ForgetBootTime(const Header& header) {
-  const auto domain = domains_.find({header.protocol, header.domain});
+  const auto domain = domains_.find(KeyOf(header));
   if (domain != domains_.end() && domain->second.boot_learnt_in != messages_) domain->second.options.boot = 0;
 }
 
@@ -198,11 +239,13 @@ std::optional<pb::ExporterMemory> Decoder::TakeChangedMemory() {
   memory.set_format(kMemoryFormat);
   for (const auto& [key, domain] : domains_) {
     pb::ExporterMemory::Domain& saved = *memory.add_domains();
-    saved.set_protocol(key.first);
-    saved.set_id(key.second);
-    for (const auto& [id, layout] : domain.layouts) *saved.add_templates() = layout.definition();
-    for (const auto& [sampler, one_in] : domain.options.sampling.all())
-      (*saved.mutable_sampling())[sampler] = one_in;
+    const auto [session, protocol, domain_id] = key;
+    saved.set_session(session);
+    saved.set_protocol(protocol);
+    saved.set_id(domain_id);
+    for (const auto& [id, known] : domain.templates) *saved.add_templates() = known.layout.definition();
+    for (const auto& [sampler, selector] : domain.options.sampling.all())
+      (*saved.mutable_sampling())[sampler] = selector.one_in;
   }
   return memory;
 }

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 #include <map>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "formats/netflow/decode/flow.h"
@@ -19,9 +21,14 @@ inline constexpr size_t kMaxMessageLength = 65535;
 // What one message held, apart from its flows.
 struct Message {
   Header header;
+  uint64_t number = 0;  // counts the decoder's messages from 1
   uint32_t flows = 0;  // not counting earlier messages' flows that waited for its templates
   uint32_t other_records = 0;
-  uint32_t sets_without_template = 0;
+  // Of the templates that it used, the one that was last sent longest ago: in which message, and when.
+  uint64_t oldest_template = std::numeric_limits<uint64_t>::max();
+  Micros oldest_template_time = 0;
+  bool sampled = false;  // some selector may have applied to its domain
+  const char* doubt = nullptr;  // why records may be missing or misread, though it is well formed
   const char* fault = nullptr;  // what was wrong with it, if anything; the flows before that point stand
 };
 
@@ -32,15 +39,16 @@ std::optional<size_t> MessageLength(std::string_view bytes);
 // Decodes one exporter's NetFlow v5, v9 and IPFIX messages. Any bytes are safe. Not thread safe.
 class Decoder {
  public:
-  static constexpr size_t kMaxDomains = 256;
+  static constexpr size_t kMaxDomains = 256;  // past it, the one that has been silent longest is forgotten
   static constexpr size_t kMaxFields = 1 << 18;  // in all templates together
   static constexpr size_t kMaxWaitingSets = 256;
 
   Decoder() = default;
   explicit Decoder(const pb::ExporterMemory& memory);
 
-  // Appends the message's flows. A set whose template is unknown waits for it, and the oldest gives way.
-  Message Decode(std::string_view bytes, std::vector<Flow>& flows);
+  // Appends the message's flows. Templates belong to a session and a domain. A set whose template is unknown
+  // waits for it, and the oldest gives way.
+  Message Decode(std::string_view bytes, std::vector<Flow>& flows, Session session = 0);
 
   // After the exporter restarts, its uptimes count from a new moment.
   void ForgetBootTime(const Header& header);
@@ -50,8 +58,16 @@ class Decoder {
   size_t waiting_sets() const { return waiting_.size(); }
 
  private:
+  using DomainKey = std::tuple<Session, uint16_t, uint32_t>;  // with the protocol and the ID
+  struct Known {
+    Layout layout;
+    uint64_t sent_in = 0;  // which message; 0 if it was read from disk
+    Micros sent_at = 0;
+  };
   struct Domain {
-    std::map<uint16_t, Layout> layouts;
+    std::map<uint16_t, Known> templates;
+    bool may_sample = false;  // it has a template to tell of sampling
+    Micros heard_at = 0;
     Options options;
     uint64_t boot_learnt_in = 0;  // which message
   };
@@ -61,13 +77,16 @@ class Decoder {
     std::string records;  // after Record::kLead bytes of padding
   };
 
+  static DomainKey KeyOf(const Header& header) { return {header.session, header.protocol, header.domain}; }
+  Domain& DomainOf(const Header& header);
+  uint32_t PresumedSampling(const Header& header, const Domain& domain) const;
   void ReadSets(Cursor sets, Message& message, std::vector<Flow>& flows);
   void ReadTemplates(Cursor set, bool options, Domain& domain, Message& message, std::vector<Flow>& flows);
-  bool Define(Domain& domain, pb::ExporterMemory::Template definition);
-  void ReadRecords(Cursor set, Layout& layout, Domain& domain, Message& message, std::vector<Flow>& flows);
+  void Define(Domain& domain, pb::ExporterMemory::Template definition, Message& message);
+  void ReadRecords(Cursor set, Known& known, Domain& domain, Message& message, std::vector<Flow>& flows);
   void ReadWaiting(const Header& header, uint16_t id, Domain& domain, std::vector<Flow>& flows);
 
-  std::map<std::pair<uint16_t, uint32_t>, Domain> domains_;  // by protocol and ID
+  std::map<DomainKey, Domain> domains_;
   std::deque<WaitingSet> waiting_;
   size_t field_count_ = 0;
   uint64_t messages_ = 0;

@@ -17,7 +17,7 @@ class Decoding : public testing::Test {
  protected:
   std::vector<Flow> Decode(const std::string& sets) {
     std::vector<Flow> flows;
-    message_ = decoder_.Decode(BuildMessage(header_, sets), flows);
+    message_ = decoder_.Decode(BuildMessage(header_, sets), flows, header_.session);
     return flows;
   }
   // One record with a source address and then these fields.
@@ -44,7 +44,7 @@ TEST_F(Decoding, DataWaitsForItsTemplateWhileOtherSetsGoOn) {
                    Set(256, Bytes(kHost, 4)))
                 .size(),
             1);
-  EXPECT_EQ(message_.sets_without_template, 1);
+  EXPECT_STREQ(message_.doubt, "no template");
   EXPECT_EQ(Decode(TemplateSet(300, {kSource, kPort})).at(0).source_port, 7);
   for (int i = 0; i < 1000; ++i) Decode(Set(301, Bytes(kHost, 4)));
   EXPECT_EQ(Decode(TemplateSet(301, {kSource})).size(), Decoder::kMaxWaitingSets);
@@ -94,52 +94,78 @@ TEST_F(Decoding, SelectionByHashIsSampling) {
   EXPECT_EQ(selecting(9, 8), kUnknownSampling);
   EXPECT_EQ(One({{331, 4}, {332, 4}}, Bytes(0, 4) + Bytes(99, 4)).sampling, kUnknownSampling);
   for (const uint16_t element : {304, 390}) {
-    for (const int algorithm : {6, 7, 8, 9}) {
+    for (const int algorithm : {5, 6, 7, 8, 9}) {
       EXPECT_EQ(One({{element, 2}, {34, 4}}, Bytes(algorithm, 2) + Bytes(1, 4)).sampling, kUnknownSampling);
     }
     EXPECT_EQ(One({{element, 2}, {34, 4}, {332, 8}}, Bytes(1, 2) + Bytes(1, 4) + Bytes(0, 8)).sampling, 1);
   }
 }
 
-TEST_F(Decoding, ASelectorWithNoIdIsReplacedOnlyByItsLike) {
-  constexpr uint16_t kInterface = 10;
-  Describe({kInterface, 1}, {304, 6});
-  Describe({kInterface, 1}, {34, 1});
-  EXPECT_EQ(One({}, "").sampling, kUnknownSampling);
-  header_.domain = 1;
-  Describe({kInterface, 1}, {34, 100});
-  Describe({kInterface, 2}, {34, 1});
-  EXPECT_EQ(One({}, "").sampling, 100);
-  Describe({kInterface, 1}, {34, 1});
-  EXPECT_EQ(One({}, "").sampling, 1);
-}
-
-TEST_F(Decoding, AnUnsampledPlaceHidesNoSampledOne) {
-  const std::vector<std::pair<uint16_t, uint16_t>> scopes = {
-      {kIpfix, 14}, {kIpfix, 138}, {kIpfix, 141}, {kNetflow9, 2}, {kNetflow9, 3}};
-  for (const auto& [protocol, scope] : scopes) {
-    header_.protocol = protocol;
-    ++header_.domain;
-    Describe({scope, 1}, {34, 100});
+TEST_F(Decoding, ASelectorWithNoIdStandsUntilItHasGoneUnrepeatedForAnHour) {
+  for (const uint16_t scope : {10, 143, 999}) {
+    header_.domain = scope;
+    for (int round = 0; round < 3; ++round) {
+      header_.export_time += kDescriptionLife / 2;
+      Describe({scope, 1}, {34, 100});
+      Describe({scope, 1}, {34, 1});
+      Describe({scope, 2}, {34, 1});
+      EXPECT_EQ(One({}, "").sampling, 100) << scope;
+    }
+    header_.export_time += kDescriptionLife + kSecond;
     Describe({scope, 2}, {34, 1});
-    EXPECT_EQ(One({}, "").sampling, 100) << scope;
-    Describe({scope, 1}, {34, 1});
     EXPECT_EQ(One({}, "").sampling, 1) << scope;
   }
 }
 
-TEST_F(Decoding, ARestartedExporterReplacesItsRate) {
-  constexpr uint16_t kMeteringProcess = 143;
-  Describe({kMeteringProcess, 1}, {34, 100});
-  Describe({kMeteringProcess, 2}, {34, 1});
+TEST_F(Decoding, ASelectorWithAnIdIsReplacedAtOnce) {
+  Describe({302, 1}, {34, 100});
+  Describe({302, 1}, {34, 1});
   EXPECT_EQ(One({}, "").sampling, 1);
+  EXPECT_FALSE(message_.sampled);
+}
+
+TEST_F(Decoding, SamplingIsPresumedFromOtherDomainsAndFromATemplateThatAwaitsItsRecord) {
+  Decode(Set(3, Bytes(257, 2) + Bytes(1, 2) + Bytes(1, 2) + Bytes(34, 2) + Bytes(2, 2)));
+  EXPECT_EQ(One({}, "").sampling, kUnknownSampling);
+  Decode(Set(257, Bytes(100, 2)));
+  header_.domain = 1;
+  EXPECT_EQ(One({}, "").sampling, 100);
+  Decode("");
+  EXPECT_TRUE(message_.sampled);
+}
+
+TEST_F(Decoding, TemplatesBelongToASession) {
+  const std::string record = Set(256, Bytes(kHost, 4) + Bytes(7, 2));
+  Decode(TemplateSet(256, {kSource, kPort}));
+  header_.session = 1;
+  EXPECT_THAT(Decode(record), testing::IsEmpty());
+  Decode(TemplateSet(256, {kSource, {11, 2}}));
+  header_.session = 0;
+  EXPECT_EQ(Decode(record).at(0).source_port, 7);
+}
+
+TEST_F(Decoding, DoubtsWhatMayBeMissingOrMisread) {
+  const std::vector<FieldSpec> whole = {kSource, {12, 4}, {4, 1}, kPort, {11, 2}};
+  const std::string record = Bytes(kHost, 4) + Bytes(kHost, 4) + Bytes(6, 1) + Bytes(7, 2) + Bytes(8, 2);
+  Decode(TemplateSet(256, whole) + Set(256, record));
+  EXPECT_EQ(message_.doubt, nullptr);
+  Decode(Set(256, record + "more"));
+  EXPECT_STREQ(message_.doubt, "template does not fit");
+  Decode(TemplateSet(256, {kSource}));
+  EXPECT_STREQ(message_.doubt, "template changed");
+  Decode(TemplateSet(300, {kSource, {12, 4}, {4, 1}}) + Set(300, record.substr(0, 9)));
+  EXPECT_STREQ(message_.doubt, "fields missing");
+  Describe({144, 1}, {166, 5});
+  EXPECT_STREQ(message_.doubt, "exporter dropped records");
+  Describe({144, 1}, {166, 5});
+  EXPECT_EQ(message_.doubt, nullptr);
 }
 
 TEST_F(Decoding, ASamplerBeyondTheLimitStillCounts) {
-  constexpr uint16_t kInterface = 10;
+  constexpr uint16_t kSelector = 302;
   constexpr uint16_t kSampled = Samplers::kMost + 2;
-  for (uint16_t interface = 1; interface <= kSampled + 1; ++interface)
-    Describe({kInterface, interface}, {34, interface == kSampled ? 100 : 1});
+  for (uint16_t id = 1; id <= kSampled + 1; ++id)
+    Describe({kSelector, id}, {34, id == kSampled ? 100 : 1});
   EXPECT_EQ(One({}, "").sampling, 100);
   const pb::ExporterMemory memory = decoder_.TakeChangedMemory().value();
   EXPECT_EQ(memory.domains(0).sampling_size(), Samplers::kMost + 1);
@@ -183,7 +209,7 @@ TEST_F(Decoding, TheFinestTimeWins) {
 
 TEST_F(Decoding, SkipsEnterpriseVariableAndEmptyFields) {
   const Flow flow =
-      One({{0x8007, 2}, {82, 65535}, {11, 0}, {83, 65535}, kPort},
+      One({{0x8007, 2, 1}, {82, 65535}, {11, 0}, {83, 65535}, kPort},
           Bytes(9, 2) + "\2ab" + "\xff" + Bytes(300, 2) + std::string(300, 'x') + Bytes(7, 2) + Bytes(0, 3));
   EXPECT_EQ(flow.source_port, 7);
   EXPECT_EQ(message_.flows, 1);

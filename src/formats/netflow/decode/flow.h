@@ -14,23 +14,42 @@ inline constexpr uint16_t kIpfix = 10;
 
 inline constexpr uint32_t kUnknownSampling = 0;
 
-// One exported record: some or all of one direction of one connection.
+// How long a template sent by UDP, or a description of sampling, stands without being repeated.
+inline constexpr Micros kDescriptionLife = kHour;
+
+// What tells apart the exporting processes at one address: the source port, plus kOverTcp.
+using Session = uint32_t;
+inline constexpr Session kOverTcp = 1 << 16;
+
+// Which end of a record opened its connection, if the record says.
+enum class Initiator : uint8_t { kUnknown, kSource, kDestination };
+
+// One exported record: some or all of one connection, in one direction or in both.
 struct Flow {
   Address source;
   Address destination;
   Address real_destination;  // after any NAT
+  Address translated_source;  // all zero, like its port, unless the record gives it
   uint16_t source_port = 0;
   uint16_t destination_port = 0;
   uint16_t real_destination_port = 0;
+  uint16_t translated_source_port = 0;
+  uint16_t template_id = 0;
   uint8_t protocol = 0;
   uint8_t tcp_flags = 0;  // of all its packets together; 0 if not exported
+  bool denied = false;  // by the firewall or router that exported it
+  bool two_way = false;  // it covers the reverse direction too (RFC 5103)
+  std::optional<uint8_t> reverse_tcp_flags;
+  Initiator initiator = Initiator::kUnknown;
   uint32_t sampling = 1;  // 1 packet or flow in this many was seen, or kUnknownSampling
   std::optional<Micros> start;
-  std::optional<Micros> end;
+  std::optional<Micros> reverse_start;
+  std::optional<Micros> end;  // of either direction
   Micros unit = 0;  // the finest step that the start's format allows
 };
 
 struct Header {
+  Session session = 0;
   uint16_t protocol = 0;
   uint32_t domain = 0;
   uint32_t sequence = 0;

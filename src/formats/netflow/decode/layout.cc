@@ -26,8 +26,10 @@ Slot SlotOf(const pb::ExporterMemory::Field& field) {
       {34, kSamplingInterval},
       {48, kSampler},
       {50, kSamplingInterval},
+      {89, kForwardingStatus},
       {138, kObservationPoint},
       {141, kLineCard},
+      {143, kProcess},
       {150, kStartSeconds},
       {151, kEndSeconds},
       {152, kStartMillis},
@@ -39,8 +41,16 @@ Slot SlotOf(const pb::ExporterMemory::Field& field) {
       {158, kStartDelta},
       {159, kEndDelta},
       {160, kBootMillis},
+      {164, kIgnoredPackets},
+      {166, kUnsentFlows},
+      {167, kUnsentPackets},
+      {225, kNatSource4},
       {226, kNatDestination4},
+      {227, kNatSourcePort},
       {228, kNatDestinationPort},
+      {233, kFirewallEvent},
+      {239, kInitiator},
+      {281, kNatSource6},
       {282, kNatDestination6},
       {302, kSampler},
       {304, kPacketAlgorithm},
@@ -60,12 +70,23 @@ Slot SlotOf(const pb::ExporterMemory::Field& field) {
       {397, kSkipped},
       {398, kTaken},
       {399, kSkipped},
+      {kReverse + 6, kReverseTcpFlags},
+      {kReverse + 22, kReverseStartUptime},
+      {kReverse + 150, kReverseStartSeconds},
+      {kReverse + 152, kReverseStartMillis},
+      {kReverse + 154, kReverseStartMicros},
+      {kReverse + 156, kReverseStartNanos},
+      {kReverse + 158, kReverseStartDelta},
+      // Cisco ASA's
+      {40001, kNatSource4},
       {40002, kNatDestination4},
-      {40004, kNatDestinationPort}};  // the last two are Cisco ASA's
+      {40003, kNatSourcePort},
+      {40004, kNatDestinationPort},
+      {40005, kFirewallEvent}};
   const auto found = kElements.find(field.element());
   if (found == kElements.end() || field.length() == 0) return kIgnored;
   const Slot slot = found->second;
-  if (slot == kSource6 || slot == kDestination6 || slot == kNatDestination6) {
+  if (slot == kSource6 || slot == kDestination6 || slot == kNatDestination6 || slot == kNatSource6) {
     return field.length() == sizeof(Address) ? slot : kIgnored;
   }
   return field.length() <= sizeof(uint64_t) ? slot : kIgnored;
@@ -79,6 +100,7 @@ Layout::Layout(pb::ExporterMemory::Template definition) : definition_(std::move(
     places_.Set(slots_.back(), least_length_, field.length());
     holds_flows_ |=
         !definition_.options() && (slots_.back() == Slot::kSource4 || slots_.back() == Slot::kSource6);
+    two_way_ |= field.element() >= kReverse;
     varies_ |= field.length() == kVariableLength;
     least_length_ += field.length() == kVariableLength ? 1 : field.length();
   }

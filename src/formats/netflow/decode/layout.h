@@ -13,17 +13,22 @@
 namespace ripplemap::netflow {
 
 inline constexpr uint32_t kVariableLength = 65535;
+// Added to an element's number for the same field of the reverse direction.
+inline constexpr uint32_t kReverse = 1 << 16;
 
 // The information elements that matter here.
 // clang-format off
 enum class Slot : uint8_t {
   kSource4, kDestination4, kSource6, kDestination6, kSourcePort, kDestinationPort, kProtocol, kTcpFlags,
-  kNatDestination4, kNatDestination6, kNatDestinationPort,
+  kNatDestination4, kNatDestination6, kNatDestinationPort, kNatSource4, kNatSource6, kNatSourcePort,
+  kFirewallEvent, kForwardingStatus, kInitiator, kReverseTcpFlags,
+  kReverseStartNanos, kReverseStartMicros, kReverseStartDelta, kReverseStartMillis, kReverseStartUptime,
+  kReverseStartSeconds,
   kStartNanos, kStartMicros, kStartDelta, kStartMillis, kStartUptime, kStartSeconds,
   kEndNanos, kEndMicros, kEndDelta, kEndMillis, kEndUptime, kEndSeconds,
   kBootMillis, kSampler, kSamplingInterval, kTaken, kSkipped, kSampleSize, kPopulation, kProbability,
   kPacketAlgorithm, kFlowAlgorithm, kHashMin, kHashMax, kSelectedMin, kSelectedMax,
-  kIngress, kEgress, kObservationPoint, kLineCard,
+  kIngress, kEgress, kObservationPoint, kLineCard, kProcess, kIgnoredPackets, kUnsentFlows, kUnsentPackets,
   kIgnored,
 };
 // clang-format on
@@ -92,6 +97,11 @@ class Layout {
   // Whether its records are flows, and not options.
   bool holds_flows() const { return holds_flows_; }
 
+  // Whether they have fields of the reverse direction.
+  bool two_way() const { return two_way_; }
+  // Has the slots that every record has, and no values.
+  Record Blank() const { return {nullptr, places_}; }
+
   // Takes the set's next record. Nothing at its padding, or if the record overruns the set.
   std::optional<Record> Next(Cursor& set) {
     if (least_length_ == 0 || set.rest().size() < least_length_) return std::nullopt;
@@ -108,6 +118,7 @@ class Layout {
   size_t least_length_ = 0;
   bool varies_ = false;
   bool holds_flows_ = false;
+  bool two_way_ = false;
 };
 
 }  // namespace ripplemap::netflow

@@ -1,5 +1,8 @@
 #include "formats/netflow/decode/record.h"
 
+#include <netinet/in.h>
+
+#include <algorithm>
 #include <utility>
 
 namespace ripplemap::netflow {
@@ -8,6 +11,9 @@ using enum Slot;
 
 constexpr int64_t kNtpToUnixSeconds = 2'208'988'800;
 constexpr uint64_t kLatestMillis = uint64_t{1} << 44;  // five centuries ahead
+constexpr uint64_t kFlowDenied = 3;  // a firewall event
+constexpr uint64_t kDropped = 2;  // the top two bits of a forwarding status
+constexpr int kForwardingReasonBits = 6;
 
 // Two plain words stay in registers, where an optional would go through memory for every record.
 struct Stamp {
@@ -21,6 +27,7 @@ struct TimeSlots {
 constexpr TimeSlots kStart = {kStartNanos,  kStartMicros, kStartDelta,
                               kStartMillis, kStartUptime, kStartSeconds};
 constexpr TimeSlots kEnd = {kEndNanos, kEndMicros, kEndDelta, kEndMillis, kEndUptime, kEndSeconds};
+constexpr TimeSlots kReverseStart = {kReverseStartNanos, kReverseStartMicros, kReverseStartDelta, kReverseStartMillis, kReverseStartUptime, kReverseStartSeconds};
 
 // NTP's seconds wrap in 2036, but counted from 1970 in 32 bits they last until 2106.
 Micros FromNtp(uint64_t stamp) {
@@ -77,6 +84,16 @@ bool ReadAddress(const Record& record, Slot v4, Slot v6, Address& address) {
   return true;
 }
 
+void ReadReverse(const Record& record, const Header& header, const Options& options, Flow& flow) {
+  flow.two_way = true;
+  if (record.Has(kReverseTcpFlags)) flow.reverse_tcp_flags = record.Number(kReverseTcpFlags);
+  const Stamp start = FinestTime(record, kReverseStart, header, options);
+  if (start.unit == 0) return;
+  flow.reverse_start = start.time;
+  flow.start = flow.start.value_or(start.time);
+  flow.unit = std::max(flow.unit, start.unit);
+}
+
 }  // namespace
 
 void AppendFlow(const Record& record, const Header& header, const Options& options,
@@ -98,7 +115,12 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
   flow.destination_port = record.Number(kDestinationPort);
   flow.protocol = record.Number(kProtocol);
   flow.tcp_flags = record.Number(kTcpFlags);
-  flow.sampling = SamplingOf(record, options.sampling);
+  flow.sampling = SamplingOf(record, options.sampling, options.presumed_sampling);
+  flow.denied = record.Number(kFirewallEvent) == kFlowDenied || record.Number(kForwardingStatus) >> kForwardingReasonBits == kDropped;
+  if (const uint64_t end = record.Number(kInitiator); end <= static_cast<uint64_t>(Initiator::kDestination))
+    flow.initiator = static_cast<Initiator>(end);
+  ReadAddress(record, kNatSource4, kNatSource6, flow.translated_source);
+  flow.translated_source_port = record.Number(kNatSourcePort);
 
   if (!ReadAddress(record, kNatDestination4, kNatDestination6, flow.real_destination)) {
     flow.real_destination = flow.destination;
@@ -114,13 +136,31 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
 
 [[gnu::flatten]] void ReadFlows(Cursor& set, Layout& layout, const Header& header, const Options& options,
                                 std::vector<Flow>& flows) {
-  while (const std::optional<Record> record = layout.Next(set)) AppendFlow(*record, header, options, flows);
+  while (const std::optional<Record> record = layout.Next(set)) {
+    AppendFlow(*record, header, options, flows);
+    flows.back().template_id = layout.definition().id();
+    if (layout.two_way()) ReadReverse(*record, header, options, flows.back());
+  }
 }
 
-bool ReadOptions(const Record& record, Options& options) {
+bool LackEnds(const Record& blank, std::span<const Flow> flows) {
+  if (!blank.Has(kSource4, kSource6)) return blank.Has(kDestination4, kDestination6, kSourcePort, kDestinationPort);
+  if (!blank.Has(kDestination4, kDestination6) || !blank.Has(kProtocol)) return true;
+  const auto has_ports = [](const Flow& flow) { return flow.protocol == IPPROTO_TCP || flow.protocol == IPPROTO_UDP; };
+  return !(blank.Has(kSourcePort) && blank.Has(kDestinationPort)) && std::ranges::any_of(flows, has_ports);
+}
+
+OptionsNews ReadOptions(const Record& record, Micros now, Options& options) {
+  OptionsNews news;
   if (record.Has(kBootMillis)) options.boot = FromMillis(record.Number(kBootMillis));
-  const std::optional<uint32_t> sampling = DeclaredSampling(record);
-  return sampling && options.sampling.Set(SamplerOf(record), *sampling);
+  if (const std::optional<uint32_t> sampling = DeclaredSampling(record)) {
+    news.sampling_changed = options.sampling.Set(SamplerOf(record), {.one_in = *sampling, .place = PlaceOf(record), .described_at = now});
+  }
+  if (const uint64_t missed = record.Number(kIgnoredPackets) + record.Number(kUnsentFlows) + record.Number(kUnsentPackets)) {
+    if (options.missed.size() > Samplers::kMost) options.missed.clear();
+    news.more_missed = std::exchange(options.missed[PlaceOf(record)], missed) != missed;
+  }
+  return news;
 }
 
 }  // namespace ripplemap::netflow

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <span>
 #include <vector>
 
 #include "formats/netflow/decode/flow.h"
@@ -14,6 +16,8 @@ namespace ripplemap::netflow {
 struct Options {
   Micros boot = 0;  // 0 until known
   Samplers sampling;
+  uint32_t presumed_sampling = 1;  // while `sampling` is empty
+  std::map<uint32_t, uint64_t> missed;  // by PlaceOf: packets and flows that the exporter admits to having dropped
 };
 
 void AppendFlow(const Record& record, const Header& header, const Options& options, std::vector<Flow>& flows);
@@ -21,7 +25,14 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
 void ReadFlows(Cursor& set, Layout& layout, const Header& header, const Options& options,
                std::vector<Flow>& flows);
 
-// Returns whether the sampling changed.
-bool ReadOptions(const Record& record, Options& options);
+// Whether these records, read with a template that has the slots of `blank`, are of traffic but say too little
+// to tell which connection it was.
+bool LackEnds(const Record& blank, std::span<const Flow> flows);
+
+struct OptionsNews {
+  bool sampling_changed = false;
+  bool more_missed = false;
+};
+OptionsNews ReadOptions(const Record& record, Micros now, Options& options);
 
 }  // namespace ripplemap::netflow

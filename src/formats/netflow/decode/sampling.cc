@@ -9,20 +9,16 @@ namespace ripplemap::netflow {
 namespace {
 using enum Slot;
 
-// IANA's selector algorithms from this one on select by a hash (6 to 8) or by a flow's state (9).
-constexpr uint64_t kFirstHashAlgorithm = 6;
-constexpr int kIdBits = 31;  // left to the IDs that exporters give
+// IANA's selector algorithms from this one on select by a property (5), a hash (6 to 8) or a flow's state (9).
+constexpr uint64_t kFirstContentAlgorithm = 5;
 constexpr uint64_t kExcessSamplers = std::numeric_limits<uint64_t>::max();
+constexpr uint64_t kUnnamedSamplers = kExcessSamplers - 1;
 constexpr uint32_t kPlaceMixer = 0x9e3779b1;
 
 uint32_t OneIn(double packets, double taken) {
   if (!(taken > 0)) return 1;
   return static_cast<uint32_t>(
       std::clamp<double>(std::ceil(packets / taken - 1e-6), 1, std::numeric_limits<int32_t>::max()));
-}
-
-uint32_t Sparser(uint32_t a, uint32_t b) {
-  return a == kUnknownSampling || b == kUnknownSampling ? kUnknownSampling : std::max(a, b);
 }
 
 std::optional<uint32_t> ByCountOrChance(const Record& record) {
@@ -39,7 +35,7 @@ std::optional<uint32_t> ByCountOrChance(const Record& record) {
 
 // One template may describe selectors of several kinds, with zeros in the fields that don't apply.
 bool SelectsByContent(const Record& record) {
-  return std::max(record.Number(kPacketAlgorithm), record.Number(kFlowAlgorithm)) >= kFirstHashAlgorithm ||
+  return std::max(record.Number(kPacketAlgorithm), record.Number(kFlowAlgorithm)) >= kFirstContentAlgorithm ||
          record.Number(kHashMax) != 0 || record.Number(kSelectedMax) != 0;
 }
 
@@ -56,15 +52,27 @@ uint32_t ByHashRange(const Record& record) {
 
 }  // namespace
 
-bool Samplers::Set(uint64_t sampler, uint32_t one_in) {
+uint32_t Sparser(uint32_t a, uint32_t b) {
+  return a == kUnknownSampling || b == kUnknownSampling ? kUnknownSampling : std::max(a, b);
+}
+
+bool Samplers::Set(uint64_t sampler, const Selector& selector) {
   if (all_.size() - all_.count(kExcessSamplers) >= kMost && !all_.contains(sampler))
     sampler = kExcessSamplers;
-  const auto [entry, is_new] = all_.emplace(sampler, one_in);
-  if (sampler == kExcessSamplers) one_in = Sparser(entry->second, one_in);
-  if (std::exchange(entry->second, one_in) == one_in && !is_new) return false;
+  const auto [entry, is_new] = all_.emplace(sampler, selector);
+  Selector& known = entry->second;
+  if (known.described_at == 0) known.described_at = selector.described_at;  // it was read from disk
+  const bool replaces = (sampler < kUnnamedSamplers && known.place == selector.place) ||
+                        selector.described_at - known.described_at > kDescriptionLife;
+  if (!replaces && Sparser(known.one_in, selector.one_in) != selector.one_in) return false;
+  if (std::exchange(known, selector).one_in == selector.one_in && !is_new) return false;
   sparsest_ = 1;
-  for (const auto& known : all_) sparsest_ = Sparser(sparsest_, known.second);
+  for (const auto& [id, other] : all_) sparsest_ = Sparser(sparsest_, other.one_in);
   return true;
+}
+
+bool MayDeclareSampling(const Record& record) {
+  return record.Has(kSamplingInterval, kTaken, kPopulation, kProbability, kPacketAlgorithm, kFlowAlgorithm, kHashMax, kSelectedMax);
 }
 
 std::optional<uint32_t> DeclaredSampling(const Record& record) {
@@ -74,25 +82,24 @@ std::optional<uint32_t> DeclaredSampling(const Record& record) {
   return Sparser(counted.value_or(1), ByHashRange(record));
 }
 
-uint64_t SamplerOf(const Record& record) {
-  if (record.Has(kSampler)) return record.Number(kSampler);
-  // Not by the whole scope: a process's ID is new at each start, so its old rate would never be replaced.
+uint32_t PlaceOf(const Record& record) {
   uint32_t place = 0;
-  for (const Slot slot : {kLineCard, kObservationPoint, kEgress, kIngress})
+  for (const Slot slot : {kProcess, kLineCard, kObservationPoint, kEgress, kIngress})
     place = place * kPlaceMixer + record.Number(slot);
-  const uint64_t kind = (uint64_t{place} << 1) + (SelectsByContent(record) ? 1 : 0);
-  return kind << kIdBits;
+  return place;
 }
 
-uint32_t SamplingOf(const Record& record, const Samplers& samplers) {
+uint64_t SamplerOf(const Record& record) { return record.Has(kSampler) ? record.Number(kSampler) : kUnnamedSamplers; }
+
+uint32_t SamplingOf(const Record& record, const Samplers& samplers, uint32_t presumed) {
   const std::optional<uint32_t> own = DeclaredSampling(record);
   const auto& known = samplers.all();
   // A record that was made from every packet may still have passed a selection of flows.
-  if (own && (*own != 1 || known.empty())) return *own;
+  if (own && *own != 1) return *own;
   const uint64_t id = record.Number(kSampler);
-  if (known.empty()) return id == 0 ? 1 : kUnknownSampling;
+  if (known.empty()) return own || id == 0 ? presumed : kUnknownSampling;
   const auto named = record.Has(kSampler) ? known.find(id) : known.end();
-  return named == known.end() ? samplers.sparsest() : named->second;
+  return named == known.end() ? samplers.sparsest() : named->second.one_in;
 }
 
 }  // namespace ripplemap::netflow

@@ -14,25 +14,37 @@ class Samplers {
  public:
   static constexpr size_t kMost = 256;  // any more share one entry, which keeps the sparsest of them
 
-  // Returns whether anything changed.
-  bool Set(uint64_t sampler, uint32_t one_in);
+  struct Selector {
+    uint32_t one_in = 1;
+    uint32_t place = 0;  // by PlaceOf
+    Micros described_at = 0;
+  };
 
-  const std::map<uint64_t, uint32_t>& all() const { return all_; }
+  // Returns whether a rate changed. A denser rate replaces a sparser one at once only if an ID and a place show
+  // that both are of one selector. Otherwise the sparser stands until it has gone unrepeated for kDescriptionLife.
+  bool Set(uint64_t sampler, const Selector& selector);
+
+  const std::map<uint64_t, Selector>& all() const { return all_; }
   uint32_t sparsest() const { return sparsest_; }
 
  private:
-  std::map<uint64_t, uint32_t> all_;
+  std::map<uint64_t, Selector> all_;
   uint32_t sparsest_ = 1;
 };
 
+uint32_t Sparser(uint32_t a, uint32_t b);
+
+// Whether the record has any field that tells of sampling.
+bool MayDeclareSampling(const Record& record);
 // What the record's own fields say, if anything.
 std::optional<uint32_t> DeclaredSampling(const Record& record);
 
-// Which selector an options record describes. Those without an ID are told apart by place and by kind,
-// so that one which takes everything can't hide another.
+// A hash of the interfaces, line card, observation point and process that an options record is about.
+uint32_t PlaceOf(const Record& record);
+// Which selector an options record describes. Those without an ID all count as one.
 uint64_t SamplerOf(const Record& record);
 
-// For a flow. Unless it names a known sampler, any of them may have applied.
-uint32_t SamplingOf(const Record& record, const Samplers& samplers);
+// For a flow. Unless it names a known sampler, any of them may have applied. If there are none, `presumed` did.
+uint32_t SamplingOf(const Record& record, const Samplers& samplers, uint32_t presumed);
 
 }  // namespace ripplemap::netflow

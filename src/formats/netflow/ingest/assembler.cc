@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "formats/netflow/decode/handshake.h"
 #include "plumbing/base/file.h"
 
 namespace ripplemap::netflow {
@@ -23,19 +24,13 @@ uint64_t RandomBoot() {
 }
 
 // Whether a later part is more than the tail of a short connection.
-bool CarriedRequests(const Flow& flow) { return flow.tcp_flags == 0 || (flow.tcp_flags & TH_PUSH) != 0; }
-
-// Without flags, a record's end is the best guess at its connection's.
-uint32_t DurationOf(const Flow& flow, Micros start, Micros end) {
-  const bool closed = flow.end && (flow.tcp_flags == 0 || (flow.tcp_flags & kClosingFlags) != 0);
-  return closed && end < SpanStart(SpanOf(start) + 1) + kSealGrace ? end - start : Connection::kStillOpen;
-}
+bool CarriedRequests(uint8_t flags) { return flags == 0 || (flags & TH_PUSH) != 0; }
 
 }  // namespace
 
 Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path& folder, Metrics& metrics,
                      PieceWriter::Sink sink)
-    : config_(config), boot_(RandomBoot()), metrics_(metrics), sink_(std::move(sink)) {
+    : config_(config), boot_(RandomBoot()), metrics_(metrics), unoriented_total_(metrics.Counter("export_unoriented_flows_total", "Flow records left out because nothing shows which end is the client.")), sink_(std::move(sink)) {
   if (config.exporters().empty()) throw Error("exporters: at least one is needed");
   CreateFolderDurably(folder);
   std::set<Address> seen;
@@ -55,6 +50,13 @@ Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path&
 
 void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
   hosts_.resize(std::max(hosts_.size(), catalog->host_count()), Host{.first_open = SpanOf(now) + 1});
+  const size_t known_hosts = eras_.empty() ? 0 : std::min(catalog->host_count(), eras_.back().placement.catalog().host_count());
+  for (HostId id = 0; id < known_hosts; ++id) {
+    if (std::ranges::equal(catalog->host(id).addresses(), eras_.back().placement.catalog().host(id).addresses())) continue;
+    for (SpanId span = SpanOf(now - kCatalogPeriod); span <= SpanOf(now); ++span) {
+      if (OpenPiece* piece = PieceOf(id, span)) piece->MarkIncomplete();
+    }
+  }
   eras_.push_back({now, Placement(std::move(catalog), config_)});
   while (eras_.size() > 1 && SpanOf(now - eras_[1].since) > kMaxOpenSpans) eras_.erase(eras_.begin());
   const std::vector<std::string>& unknown = eras_.back().placement.unknown_hosts();
@@ -63,13 +65,12 @@ void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
                                        : fmt::format("the catalog has no host {}", fmt::join(unknown, ", ")));
 }
 
-[[gnu::flatten]] void Assembler::Receive(size_t exporter, uint16_t port, std::string_view message,
+[[gnu::flatten]] void Assembler::Receive(size_t exporter, Session session, std::string_view message,
                                          Micros now) {
-  Exporter& source = exporters_[exporter];
-  source.Receive(port, message, now, flows_);
+  exporters_[exporter].Receive(session, message, now, flows_);
   if (eras_.empty()) return;
   for (const Flow& flow : flows_) {
-    if (flow.protocol == IPPROTO_TCP || flow.protocol == IPPROTO_UDP) Add(exporter, source, flow, now);
+    if (flow.protocol == IPPROTO_TCP || flow.protocol == IPPROTO_UDP) Add(exporter, flow, now);
   }
 }
 
@@ -98,13 +99,15 @@ bool Assembler::ChangePieces(const Placed& placed, SpanId span, Change change) {
   return apply(placed.server, Direction::kInbound) && in_time;
 }
 
-// For a TCP record from the client. Exporters cut a long connection into parts. Some give each part its own
-// start and flags, some repeat the first part's, and some export no flags at all.
-Assembler::Part Assembler::PartOf(const Flow& flow, const Endpoints& ends, Interval time, Micros delay) {
-  const bool has_syn = (flow.tcp_flags & TH_SYN) != 0;
-  const bool closed = (flow.tcp_flags & kClosingFlags) != 0;
-  if (flow.tcp_flags != 0 && !has_syn) return Part::kLater;
+// For a TCP record. Exporters cut a long connection into parts. Some give each part its own start and flags,
+// some repeat the first part's, and some export no flags at all.
+Assembler::Part Assembler::PartOf(const Half& half, Endpoints ends, Micros delay) {
+  const Interval time = half.time;
+  const bool has_syn = (half.flags & TH_SYN) != 0;
+  const bool closed = (half.flags & kClosingFlags) != 0;
+  if (half.flags != 0 && !has_syn) return Part::kLater;
   if (closed && time.end - time.start < kSecond) return Part::kFirst;  // nearly all records
+  if (!half.of_client) ends = {ends.server, ends.client, ends.server_port, ends.client_port};
   const auto found = unfinished_.find(ends);
   if (found == unfinished_.end()) {
     if (!closed && unfinished_.size() < kMaxUnfinished) unfinished_.emplace(ends, time);
@@ -118,51 +121,104 @@ Assembler::Part Assembler::PartOf(const Flow& flow, const Endpoints& ends, Inter
   return continues ? Part::kLater : Part::kFirst;
 }
 
-// Returns false if it came too late.
-bool Assembler::AddStart(const Flow& flow, const Placed& placed, Interval time) {
-  const uint32_t duration = DurationOf(flow, time.start, time.end);
-  const SpanId span = SpanOf(time.start);
+// Returns false if it came too late. Without flags, a record's end is the best guess at its connection's.
+bool Assembler::AddStart(const Half& half, const Placed& placed) {
+  const auto [start, end] = half.time;
+  const SpanId span = SpanOf(start);
+  const bool closed = half.has_end && (half.flags == 0 || (half.flags & kClosingFlags) != 0);
+  uint32_t duration = closed && end < SpanStart(span + 1) + kSealGrace ? end - start : Connection::kStillOpen;
+  if (!half.of_client) duration = kOnlyAnswered;
+  const Micros offset = start - SpanStart(span);
   return ChangePieces(placed, span, [&](OpenPiece& piece, Direction direction) {
-    piece.AddStart(placed.ends, direction, time.start - SpanStart(span), duration);
+    piece.AddStart(placed.ends, direction, offset, duration);
   });
 }
 
-void Assembler::AddActive(const Flow& flow, const Placed& placed, bool timed, SpanId first, SpanId last) {
+void Assembler::AddActive(const Flow& flow, const Placed& placed, SpanId first, SpanId last) {
   const bool udp = flow.protocol == IPPROTO_UDP;
   for (SpanId span = std::max(first, last - kMaxOpenSpans); span <= last; ++span) {
     ChangePieces(placed, span, [&](OpenPiece& piece, Direction direction) {
       piece.AddActive(placed.ends, direction, udp);
-      if (!timed && !udp) piece.MarkUntimed();
+      if (!udp && !Exporter::Times(flow)) piece.MarkUntimed();
     });
   }
 }
 
-void Assembler::Add(size_t exporter, Exporter& source, const Flow& flow, Micros now) {
-  const Micros start = flow.start.value_or(now);
-  const Micros latest = now + Exporter::kClockTolerance;
-  if (start > latest) return;
-  const Interval time{start, std::clamp(flow.end.value_or(start), start, latest)};
+const Placement& Assembler::PlacementAt(Micros time) const {
   auto era = eras_.rbegin();
-  while (era->since > start && std::next(era) != eras_.rend()) ++era;
+  while (era->since > time && std::next(era) != eras_.rend()) ++era;
+  return era->placement;
+}
 
-  const SpanId first = SpanOf(time.start);
-  const SpanId last = SpanOf(time.end);
-  const bool timed = source.Times(flow);
-  const bool only_counts = !timed || flow.protocol == IPPROTO_UDP;
-  // The server's direction starts later, and so is never a connection's start.
-  const bool from_client = era->placement.IsFromClient(exporter, flow);
-  if (!from_client && !only_counts && last <= first + 1) return;
-  const Placed placed = era->placement.Place(exporter, flow, from_client);
-  if (placed.client == kNoHost && placed.server == kNoHost) return;
+// A two-way record with one start gives that of the whole connection. A direction without flags, in a record
+// whose other direction has some, had no packets.
+Assembler::Half Assembler::HalfOf(const Flow& flow, bool from_client, Micros now) {
+  const uint8_t back = flow.reverse_tcp_flags.value_or(flow.tcp_flags);
+  const bool reverse = flow.two_way && (from_client ? flow.tcp_flags == 0 && back != 0 : back != 0 || flow.tcp_flags == 0);
+  const Micros latest = now + Exporter::kClockTolerance;
+  const Micros start = std::min(reverse && flow.reverse_start ? *flow.reverse_start : flow.start.value_or(now), latest);
+  return {.of_client = from_client != reverse,
+          .flags = reverse ? back : flow.tcp_flags,
+          .time = {start, std::clamp(flow.end.value_or(start), start, latest)},
+          .has_end = flow.end.has_value()};
+}
 
-  if (only_counts) return AddActive(flow, placed, timed, first, last);
-  if (from_client) {
-    const Part part = PartOf(flow, placed.ends, time, source.delay());
-    if (part == Part::kLater && CarriedRequests(flow)) return AddActive(flow, placed, timed, first, last);
-    const bool late = part != Part::kLater && !AddStart(flow, placed, time);
-    if (late && part == Part::kFirst) source.NoteLateStart(start, now);
+void Assembler::Add(size_t exporter, const Flow& flow, Micros now) {
+  const Micros start = flow.start.value_or(now);
+  if (start > now + Exporter::kClockTolerance) return;
+  const Placement& placement = PlacementAt(start);
+  const Initiator by_record = InitiatorOf(flow);
+  const bool sure = by_record != Initiator::kUnknown && flow.tcp_flags != 0;
+  Initiator initiator = sure ? by_record : placement.InitiatorByCatalog(exporter, flow);
+  if (initiator == Initiator::kUnknown) initiator = by_record;
+  if (initiator == Initiator::kUnknown) {
+    const Placed placed = placement.Place(exporter, flow, true);
+    if (placed.client == kNoHost && placed.server == kNoHost) return;
+    if (flow.denied || !ShowsEstablished(flow.tcp_flags | flow.reverse_tcp_flags.value_or(0), true)) return;
+    const Micros due = SpanStart(SpanOf(start) + 1) + exporters_[exporter].delay();
+    if (orienter_.Add({.exporter = exporter, .flow = flow, .until = due})) return;
   }
-  if (last > first + 1) AddActive(flow, placed, timed, first + 1, last - 1);
+  AddOriented(exporter, flow, initiator, now);
+}
+
+// With no client known, a new connection can't be recorded, so its span is incomplete. Other such traffic is only
+// counted: neither of its ends is a known server.
+void Assembler::LeaveOut(const Flow& flow, const Placed& placed, SpanId span) {
+  unoriented_total_.Increment();
+  if (flow.protocol == IPPROTO_TCP && MayOpen(flow) && ShowsEstablished(flow.tcp_flags, false))
+    ChangePieces(placed, span, [](OpenPiece& piece, Direction) { piece.MarkIncomplete(); });
+}
+
+void Assembler::AddOriented(size_t exporter, const Flow& flow, Initiator initiator, Micros now) {
+  const bool from_client = initiator == Initiator::kSource;
+  const Half half = HalfOf(flow, from_client, now);
+  const Placed placed = PlacementAt(half.time.start).Place(exporter, flow, from_client);
+  if (placed.client == kNoHost && placed.server == kNoHost) return;
+  const SpanId first = SpanOf(half.time.start);
+  const SpanId last = SpanOf(half.time.end);
+  if (initiator == Initiator::kUnknown) return LeaveOut(flow, placed, first);
+
+  const bool udp = flow.protocol == IPPROTO_UDP;
+  if (Refused(flow)) {
+    if (udp || !half.of_client) return;
+    ChangePieces(placed, first, [&](OpenPiece& piece, Direction direction) {
+      piece.AddRefused(placed.ends, direction, half.time.start);
+    });
+    return;
+  }
+  if (!udp && !ShowsEstablished(half.flags, half.of_client)) return;
+  Exporter& source = exporters_[exporter];
+  if (udp || !Exporter::Times(flow)) {
+    // Its connection is counted in every span that it touches, so only its end can show that it came late.
+    if (!udp && now - half.time.end > source.delay() + kSpanLength) source.NoteLateStart(half.time.end, half.time.end, now);
+    return AddActive(flow, placed, first, last);
+  }
+
+  const Part part = PartOf(half, placed.ends, source.delay());
+  if (part == Part::kLater && half.of_client && CarriedRequests(half.flags)) return AddActive(flow, placed, first, last);
+  const bool late = part != Part::kLater && !AddStart(half, placed);
+  if (late && part == Part::kFirst) source.NoteLateStart(half.time.start, half.time.end, now);
+  if (last > first + 1) AddActive(flow, placed, first + 1, last - 1);
 }
 
 void Assembler::SealFirstSpan(HostId id, bool whole) {
@@ -173,7 +229,7 @@ void Assembler::SealFirstSpan(HostId id, bool whole) {
   if (!whole) piece.MarkIncomplete();
   if (!placement.SeesEveryDoor(id)) piece.MarkUntimed();
   for (const size_t exporter : placement.WatchersOf(id)) {
-    if (!exporters_[exporter].HasFineClock()) piece.MarkUntimed();
+    if (exporters_[exporter].HasCoarseClock()) piece.MarkUntimed();
   }
   PieceWriter writer({host.first_open, placement.catalog().host(id).name(), boot_}, Source::kExporter, sink_);
   piece.Seal(host.first_open++, sorter_, writer, host.open[1]);
@@ -215,11 +271,14 @@ void Assembler::Advance(Micros now) {
   }
   for (size_t records = 0; records < kRecordsSealedAtATime && next_to_seal_ < hosts_.size();
        ++next_to_seal_) {
-    records += SealDueSpans(next_to_seal_, now);
+    records += SealDueSpans(next_to_seal_, maintained_at_);  // by then the orienter had let go of what was due
   }
 }
 
 void Assembler::Maintain(Micros now) {
+  orienter_.Decide(now, [&](const Orienter::Waiting& waiting, Initiator initiator) {
+    AddOriented(waiting.exporter, waiting.flow, initiator, now);
+  });
   Micros longest_delay = 0;
   for (Exporter& exporter : exporters_) {
     exporter.Maintain(now);

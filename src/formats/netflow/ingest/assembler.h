@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "formats/netflow/ingest/exporter.h"
+#include "formats/netflow/ingest/orienter.h"
 #include "formats/netflow/ingest/piece.h"
 #include "formats/netflow/ingest/placement.h"
 
@@ -18,6 +19,7 @@ namespace ripplemap::netflow {
 class Assembler {
  public:
   static constexpr Micros kDefaultDelay = 90 * kSecond;
+  static constexpr Micros kCatalogPeriod = 5 * kSecond;
   // Records that wait for their span's seal take 20 bytes each. Past this many, spans become
   // incomplete.
   static constexpr size_t kMaxWaitingRecords = 64 << 20;
@@ -26,12 +28,13 @@ class Assembler {
   Assembler(const pb::FlowExports& config, const std::filesystem::path& folder, Metrics& metrics,
             PieceWriter::Sink sink);
 
-  // Flows that start from `now` on are resolved by this catalog, and earlier ones by the one before.
+  // Flows that start from `now` on are resolved by this catalog, and earlier ones by the one before. It may have
+  // changed up to kCatalogPeriod ago, so those spans are incomplete for a host whose addresses differ.
   // Until the first call, flows are decoded and dropped.
   void SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now);
 
   // `exporter` is its position in the config.
-  void Receive(size_t exporter, uint16_t port, std::string_view message, Micros now);
+  void Receive(size_t exporter, Session session, std::string_view message, Micros now);
 
   // Call many times a second. Seals spans that are due, but few enough at a time that messages don't pile up.
   void Advance(Micros now);
@@ -50,11 +53,22 @@ class Assembler {
     Micros end;
   };
   enum class Part { kFirst, kFirstAgain, kLater };
+  // The direction of a record that tells most: the client's, if the record has it.
+  struct Half {
+    bool of_client = false;
+    uint8_t flags = 0;
+    Interval time;
+    bool has_end = false;
+  };
 
-  void Add(size_t exporter, Exporter& source, const Flow& flow, Micros now);
-  Part PartOf(const Flow& flow, const Endpoints& ends, Interval time, Micros delay);
-  bool AddStart(const Flow& flow, const Placed& placed, Interval time);
-  void AddActive(const Flow& flow, const Placed& placed, bool timed, SpanId first, SpanId last);
+  static Half HalfOf(const Flow& flow, bool from_client, Micros now);
+  const Placement& PlacementAt(Micros time) const;
+  void Add(size_t exporter, const Flow& flow, Micros now);
+  void AddOriented(size_t exporter, const Flow& flow, Initiator initiator, Micros now);
+  void LeaveOut(const Flow& flow, const Placed& placed, SpanId span);
+  Part PartOf(const Half& half, Endpoints ends, Micros delay);
+  bool AddStart(const Half& half, const Placed& placed);
+  void AddActive(const Flow& flow, const Placed& placed, SpanId first, SpanId last);
   template <typename Change>
   bool ChangePieces(const Placed& placed, SpanId span, Change change);
   OpenPiece* PieceOf(HostId id, SpanId span);
@@ -65,11 +79,13 @@ class Assembler {
   const pb::FlowExports config_;
   const uint64_t boot_;
   Metrics& metrics_;
+  prometheus::Counter& unoriented_total_;
   PieceWriter::Sink sink_;
   std::deque<Exporter> exporters_;
   std::vector<Flow> flows_;  // of the message at hand
   std::vector<Era> eras_;
   StartSorter sorter_;
+  Orienter orienter_;
   std::vector<Host> hosts_;
   // Connections that no record has shown to be closed, so that their later records are not taken for starts.
   absl::flat_hash_map<Endpoints, Interval> unfinished_;

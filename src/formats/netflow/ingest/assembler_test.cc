@@ -19,14 +19,19 @@ constexpr uint32_t kA = 0x0a000001;
 constexpr uint32_t kB = 0x0a000002;
 constexpr uint16_t kService = 50000;  // above the client's port
 
+constexpr uint8_t kWhole = TH_SYN | TH_ACK | TH_PUSH | TH_FIN;
+const std::vector<FieldSpec> kFields = {{8, 4}, {12, 4}, {7, 2}, {11, 2}, {4, 1}, {6, 1}, {152, 8}, {153, 8}, {34, 4}};
+
 struct Export {
   Micros start = kT + kSecond;
   Micros length = 2 * kMillisecond;
-  uint8_t flags = TH_SYN | TH_PUSH | TH_FIN;
+  uint8_t flags = kWhole;
   uint16_t client_port = 40000;
   bool reverse = false;
   uint8_t protocol = 6;
   uint32_t sampling = 1;
+  uint16_t server_port = kService;
+  std::string reverse_fields;
 };
 
 // Host a calls a service on host b. Exporters 0 and 1 watch b, and exporter 2 watches a.
@@ -46,10 +51,8 @@ class Assembly : public testing::Test {
       batches_[{batch.header.piece.host, batch.header.piece.span}] = batch;
     });
     SetCatalog("10.0.0.2");
-    const std::string fields =
-        TemplateSet(256, {{8, 4}, {12, 4}, {7, 2}, {11, 2}, {4, 1}, {6, 1}, {152, 8}, {153, 8}, {34, 4}});
     for (size_t exporter = 0; exporter < 3; ++exporter) {
-      SendSets(exporter, send_templates ? fields : "");
+      SendSets(exporter, send_templates ? TemplateSet(256, kFields) : "");
       Send(exporter, {{.start = now_ - 1000}, {.start = now_}});  // shows that its clock is fine
     }
   }
@@ -68,15 +71,15 @@ class Assembly : public testing::Test {
     assembler_->Receive(exporter, port_, BuildMessage(header, sets), now_);
   }
 
-  void Send(size_t exporter, const std::vector<Export>& exports) {
+  void Send(size_t exporter, const std::vector<Export>& exports, uint16_t id = 256) {
     std::string records;
     for (const Export& one : exports) {
-      records += one.reverse ? Bytes(kB, 4) + Bytes(kA, 4) + Bytes(kService, 2) + Bytes(one.client_port, 2)
-                             : Bytes(kA, 4) + Bytes(kB, 4) + Bytes(one.client_port, 2) + Bytes(kService, 2);
+      records += one.reverse ? Bytes(kB, 4) + Bytes(kA, 4) + Bytes(one.server_port, 2) + Bytes(one.client_port, 2)
+                             : Bytes(kA, 4) + Bytes(kB, 4) + Bytes(one.client_port, 2) + Bytes(one.server_port, 2);
       records += Bytes(one.protocol, 1) + Bytes(one.flags, 1) + Bytes(one.start / kMillisecond, 8) +
-                 Bytes((one.start + one.length) / kMillisecond, 8) + Bytes(one.sampling, 4);
+                 Bytes((one.start + one.length) / kMillisecond, 8) + Bytes(one.sampling, 4) + one.reverse_fields;
     }
-    SendSets(exporter, Set(256, records));
+    SendSets(exporter, Set(id, records));
     sequences_[exporter] += exports.size();
   }
 
@@ -137,7 +140,7 @@ TEST_F(Assembly, AConnectionInPartsStartsOnceAndThenCountsAsOpen) {
     const SpanId span = SpanOf(now_) + 6;
     const Micros start = SpanStart(span) + kSecond;
     RunUntil(start + 12 * kSecond);
-    Send(0, {{.start = start, .length = 11 * kSecond, .flags = static_cast<uint8_t>(flags ? TH_SYN : 0)}});
+    Send(0, {{.start = start, .length = 11 * kSecond, .flags = static_cast<uint8_t>(flags ? TH_SYN | TH_ACK : 0)}});
     RunUntil(start + 20 * kSecond);
     Send(0, {{.start = start + 15 * kSecond, .flags = static_cast<uint8_t>(flags ? TH_PUSH : 0)}});
     EXPECT_EQ(Sealed("b", span).flows.at(0).duration_us, Connection::kStillOpen);
@@ -173,14 +176,79 @@ TEST_F(Assembly, SilenceProvesNothing) {
   EXPECT_FALSE(Complete("b", kSpan));
 }
 
-TEST_F(Assembly, TemplatesOutliveARestartButTheOpenSpansDoNot) {
+TEST_F(Assembly, TemplatesFromBeforeARestartAreReadButProveNothingUntilTheyAreSentAgain) {
   RunUntil(kT - kSecond);
   Start(false);
   RunUntil(kT + 10 * kSecond);
   Send(0, {{.start = kT + 6 * kSecond}});
-  EXPECT_FALSE(Complete("b", kSpan));
-  EXPECT_TRUE(Complete("b", kSpan + 1));
+  SendSets(0, TemplateSet(256, kFields));
+  RunUntil(kT + 20 * kSecond);
+  Send(0, {{.start = kT + 16 * kSecond}});
+  EXPECT_FALSE(Complete("b", kSpan + 1));
   EXPECT_THAT(Sealed("b", kSpan + 1).flows, SizeIs(1));
+  EXPECT_TRUE(Complete("b", kSpan + 3));
+}
+
+TEST_F(Assembly, ATemplateGoesOutOfDateWithALossAndWithAge) {
+  sequences_[0] += 7;
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{}});
+  EXPECT_FALSE(Complete("b", kSpan));
+  RunUntil(kT + kDescriptionLife + 10 * kSecond);
+  Send(2, {{.start = now_}});
+  EXPECT_FALSE(Complete("a", SpanOf(now_)));
+}
+
+TEST_F(Assembly, ATwoWayRecordGivesItsClientsStartWhicheverEndComesFirst) {
+  std::vector<FieldSpec> fields = kFields;
+  fields.insert(fields.end(), {{0x8000 | 6, 1}, {0x8000 | 152, 8}});
+  SendSets(0, TemplateSet(257, fields));
+  RunUntil(kT + 10 * kSecond);
+  const Micros start = kT + 500 * kMillisecond;
+  const auto back = [](uint8_t flags, Micros time) { return Bytes(flags, 1) + Bytes(time / kMillisecond, 8); };
+  Send(0, {{.start = start + 1000, .reverse = true, .server_port = 50001, .reverse_fields = back(kWhole, start)},
+           {.start = start, .client_port = 2, .reverse_fields = back(kWhole, start + 1000)}}, 257);
+  ASSERT_THAT(Sealed("b", kSpan).flows, SizeIs(2));
+  for (const FlowRecord& record : Sealed("b", kSpan).flows) {
+    EXPECT_EQ(record.ends.client, Address::FromV4(kA));
+    EXPECT_EQ(record.start, start);
+  }
+}
+
+TEST_F(Assembly, AConnectionSeenOnlyFromItsServerIsCountedAndLeavesTheSpanUntimed) {
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{}, {.client_port = 2, .reverse = true}});
+  EXPECT_THAT(Sealed("b", kSpan).flows, IsEmpty());
+  EXPECT_EQ(Sealed("b", kSpan).census.at(0).count, 2);
+}
+
+TEST_F(Assembly, OnlyCompletedHandshakesAreConnections) {
+  RunUntil(kT + 18 * kSecond);
+  Send(0, {{.length = 15 * kSecond, .flags = TH_SYN, .client_port = 1},
+           {.length = 15 * kSecond, .flags = TH_RST | TH_ACK, .client_port = 1, .reverse = true},
+           {.flags = TH_SYN | TH_RST, .client_port = 2},
+           {.length = 15 * kSecond, .flags = TH_SYN | TH_ACK, .client_port = 2, .reverse = true},
+           {.flags = TH_SYN | TH_ACK | TH_RST, .client_port = 3}});
+  ASSERT_THAT(Sealed("b", kSpan).flows, SizeIs(3));
+  for (const FlowRecord& record : Sealed("b", kSpan).flows) EXPECT_EQ(record.refused, record.ends.client_port != 3);
+  EXPECT_THAT(Sealed("b", kSpan + 1).census, IsEmpty());
+}
+
+TEST_F(Assembly, AnUnlistedServerIsFoundFromItsHandshakesOrItsManyClientsButNeverFromItsPort) {
+  RunUntil(kT + 15 * kSecond);
+  Send(0, {{.start = kT + kSecond + 1000, .client_port = 1, .reverse = true, .server_port = 60000}, {.client_port = 1, .server_port = 60000}});
+  Send(0, {{.client_port = 2, .server_port = 60001}, {.client_port = 3, .server_port = 60001}, {.client_port = 4, .server_port = 60001}});
+  Send(0, {{.start = kT + 11 * kSecond, .client_port = 5, .server_port = 60002}});
+  EXPECT_TRUE(Complete("b", kSpan));
+  ASSERT_THAT(Sealed("b", kSpan).flows, SizeIs(4));
+  for (const FlowRecord& record : Sealed("b", kSpan).flows) EXPECT_GE(record.ends.server_port, 60000);
+  EXPECT_FALSE(Complete("b", kSpan + 2));
+}
+
+TEST_F(Assembly, FlowTimesThatTrailTheHeaderSpoilTheOpenSpans) {
+  RunUntil(kT + kSecond);
+  Send(2, {{.start = now_ - 90 * kMinute}});
+  EXPECT_FALSE(Complete("a", kSpan));
 }
 
 TEST_F(Assembly, SampledCoarseAndUdpFlowsAreCountedButNeverTimed) {
@@ -190,6 +258,7 @@ TEST_F(Assembly, SampledCoarseAndUdpFlowsAreCountedButNeverTimed) {
   for (uint16_t i = 0; i < 70; ++i) Send(2, {{.start = kT + 10 * kMillisecond * i, .client_port = i}});
   EXPECT_THAT(Sealed("b", kSpan).flows, IsEmpty());
   EXPECT_EQ(Sealed("b", kSpan).census.at(0).count, 2);
+  EXPECT_FALSE(Complete("b", kSpan));
   EXPECT_TRUE(Sealed("b", kSpan + 1).census.at(0).udp);
   EXPECT_THAT(Sealed("a", kSpan).flows, IsEmpty());
   EXPECT_EQ(Sealed("a", kSpan).census.at(0).count, 70);

@@ -1,6 +1,9 @@
 #include "formats/netflow/ingest/exporter.h"
 
+#include <netinet/in.h>
+
 #include <algorithm>
+#include <span>
 
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
@@ -10,6 +13,18 @@ namespace {
 
 constexpr size_t kMaxStreams = 1024;
 constexpr const char* kNewStream = "new stream";
+constexpr const char* kSampled = "sampled";
+constexpr const char* kTooLate = "records too late";
+
+// Returns why records may be missing or mistimed, if they may.
+const char* DoubtAbout(const std::vector<Flow>& flows, Micros now) {
+  for (const Flow& flow : flows) {
+    if (flow.sampling != 1) return kSampled;
+    if (std::max(flow.start, flow.reverse_start) > now + Exporter::kClockTolerance) return "start in the future";
+    if (flow.end && std::max(flow.end, flow.start) < now - Exporter::kLongestDelay) return kTooLate;
+  }
+  return nullptr;
+}
 
 // Losing the templates only costs time, since the exporter sends them again.
 pb::ExporterMemory Recall(const std::filesystem::path& file) {
@@ -29,59 +44,81 @@ Exporter::Exporter(const Address& address, Micros delay, std::filesystem::path m
       metrics_(metrics),
       flows_total_(metrics.Counter("export_flows_total", "Flow records decoded.", labels_)),
       untimed_total_(metrics.Counter("export_untimed_flows_total",
-                                     "Flow records that can't time a watermark.", labels_)),
-      tick_seconds_(
-          metrics.Gauge("export_tick_seconds", "A bound on the step of the exporter's clock.", labels_)),
+                                     "Flow records that can't time a hold.", labels_)),
       delay_seconds_(
           metrics.Gauge("export_delay_seconds", "How long a span waits for the exporter.", labels_)),
       decoder_(Recall(memory_file_)),
       delay_(delay) {}
 
-void Exporter::Receive(uint16_t port, std::string_view bytes, Micros now, std::vector<Flow>& flows) {
+void Exporter::Receive(Session session, std::string_view bytes, Micros now, std::vector<Flow>& flows) {
   flows.clear();
-  const Message message = decoder_.Decode(bytes, flows);
-  if (const char* cause = message.fault != nullptr ? "malformed message" : Follow(port, message, flows, now))
-    Break(cause, now);
-  for (const Flow& flow : flows) {
-    if (HasFineFormat(flow)) tick_.Add(*flow.start);
-    if (Times(flow)) continue;
-    ++new_untimed_flows_;
-    last_untimed_ = now;
+  const Message message = decoder_.Decode(bytes, flows, session);
+  if (message.fault != nullptr) {
+    for (auto& [key, stream] : streams_) {
+      if (std::get<0>(key) == session) stream.unbroken_from = message.number;
+    }
+    for (Flow& flow : flows) flow.unit = kSecond;
+    Break("malformed message", now);
+  } else {
+    Stream& stream = StreamOf(message.header, now);
+    const char* cause = Follow(stream, message, now);
+    if (cause == nullptr) cause = DoubtAbout(flows, now);
+    if (cause != nullptr) Break(cause, now);
+    JudgeClock(stream, now, flows);
   }
+  const auto untimed = std::ranges::count_if(flows, [](const Flow& flow) { return flow.protocol == IPPROTO_TCP && !Times(flow); });
+  if (untimed > 0) last_untimed_ = now;
+  new_untimed_flows_ += untimed;
   new_flows_ += flows.size();
 }
 
-// Returns why records may be missing, if they may.
-const char* Exporter::Follow(uint16_t port, const Message& message, const std::vector<Flow>& flows,
-                             Micros now) {
-  const Header& header = message.header;
+Exporter::Stream& Exporter::StreamOf(const Header& header, Micros now) {
   if (streams_.size() > kMaxStreams) streams_.clear();
-  const auto [entry, added] = streams_.try_emplace({port, header.protocol, header.domain});
+  const auto [entry, added] = streams_.try_emplace({header.session, header.protocol, header.domain});
   if (added) {
     for (auto& [key, other] : streams_) other.superseded |= std::get<2>(key) == header.domain;
   }
   Stream& stream = entry->second;
   stream.heard = now;
   stream.superseded = false;
-  const Continuity continuity = stream.sequence.Follow(message);
-  if (continuity == Continuity::kRestart || continuity == Continuity::kFirst) decoder_.ForgetBootTime(header);
   stream.export_time = std::min(header.export_time, now);
+  return stream;
+}
 
-  if (message.sets_without_template > 0) return "no template";
-  if (std::abs(header.export_time - now) > kClockTolerance) return "clock differs";
-  const auto in_future = [&](const Flow& flow) { return flow.start > now + kClockTolerance; };
-  if (std::ranges::any_of(flows, in_future)) return "start in the future";
-  switch (continuity) {
-    case Continuity::kFirst:
-      return kNewStream;
-    case Continuity::kLoss:
-      return "loss";
-    case Continuity::kRestart:
-      return "restart";
-    case Continuity::kUnbroken:
-      break;
+// Returns why records may be missing, if they may.
+const char* Exporter::Follow(Stream& stream, const Message& message, Micros now) {
+  const Header& header = message.header;
+  const bool over_tcp = (header.session & kOverTcp) != 0;
+  const Continuity continuity = stream.sequence.Follow(message);
+  if (continuity == Continuity::kRestart || continuity == Continuity::kFirst) {
+    decoder_.ForgetBootTime(header);
+    stream.ticks.clear();
   }
-  return nullptr;
+  // Over TCP, a jump is the exporter's own loss of records, and no template can have gone astray.
+  if (continuity != Continuity::kUnbroken && !(over_tcp && continuity == Continuity::kLoss)) stream.unbroken_from = message.number;
+
+  if (message.doubt != nullptr) return message.doubt;
+  if (std::abs(header.export_time - now) > kClockTolerance) return "clock differs";
+  if (continuity == Continuity::kFirst) return kNewStream;
+  if (continuity == Continuity::kLoss) return "loss";
+  if (continuity == Continuity::kRestart) return "restart";
+  const bool expired = !over_tcp && message.oldest_template <= message.number && now - message.oldest_template_time > kDescriptionLife;
+  if (expired || message.oldest_template < stream.unbroken_from) return "template out of date";
+  return message.sampled ? kSampled : nullptr;
+}
+
+void Exporter::JudgeClock(Stream& stream, Micros now, std::vector<Flow>& flows) {
+  const auto judged = [](const Flow& flow) { return flow.protocol == IPPROTO_TCP && Times(flow); };
+  for (auto first = flows.begin(); first != flows.end();) {
+    const auto end = std::find_if(first, flows.end(), [&](const Flow& flow) { return flow.template_id != first->template_id; });
+    const std::span run(std::exchange(first, end), end);
+    TickMeter& tick = stream.ticks[run.front().template_id];
+    for (const Flow& flow : run) {
+      if (judged(flow)) tick.Add(*flow.start, now);
+    }
+    if (tick.fine()) continue;
+    for (Flow& flow : run) flow.unit = kSecond;
+  }
 }
 
 void Exporter::Break(const std::string& cause, Micros now) {
@@ -98,13 +135,14 @@ void Exporter::Break(const std::string& cause, Micros now) {
   break_cause_ = cause;
 }
 
-void Exporter::NoteLateStart(Micros start, Micros now) {
-  if (start < whole_since_) return;
+void Exporter::NoteLateStart(Micros start, Micros end, Micros now) {
+  // A connection from before the last break may have had an earlier record, unless this one is stale itself.
+  if (start < whole_since_ && now - end <= delay_) return;
   metrics_
       .Counter("export_late_starts_total", "Connections first exported after their span was sealed.", labels_)
       .Increment();
   const Micros needed = now - start + kSpanLength;
-  if (needed > kLongestDelay) return Break("active timeout too long", now);
+  if (needed > kLongestDelay) return Break(kTooLate, now);
   if (needed <= delay_) return;
   delay_ = needed;
   LogWarning("an exporter is slower than its delay_seconds",
@@ -125,7 +163,7 @@ std::string Exporter::Problem(Micros now) const {
   if (break_cause_ != kNewStream && now - last_break_ < delay_)
     return "its spans are incomplete: " + break_cause_;
   if (now - last_untimed_ < delay_ && now - last_break_ > delay_) {
-    return "its records are sampled, or their times are coarser than 1 ms, so they can't time a watermark";
+    return "its start times are missing, wrongly scaled or coarser than 1 ms, so they can't time a hold";
   }
   return "";
 }
@@ -136,10 +174,13 @@ void Exporter::Maintain(Micros now) {
     return now - stream.second.heard > (stream.second.superseded ? delay_ : kLongestSilence);
   };
   if (std::erase_if(streams_, silent) > 0) Break("silence", now);
+  coarse_ = false;
+  for (const auto& [key, stream] : streams_) {
+    for (const auto& [id, tick] : stream.ticks) coarse_ |= tick.coarse() && now - tick.last_heard() <= delay_ + kSpanLength;
+  }
 
   flows_total_.Increment(static_cast<double>(std::exchange(new_flows_, 0)));
   untimed_total_.Increment(static_cast<double>(std::exchange(new_untimed_flows_, 0)));
-  tick_seconds_.Set(static_cast<double>(tick_.tick()) / kSecond);
   delay_seconds_.Set(static_cast<double>(delay_) / kSecond);
   if (const std::string problem = Problem(now); std::exchange(problem_, problem) != problem) {
     metrics_.SetProblem("exporter " + labels_.begin()->second, problem);

@@ -27,16 +27,17 @@ class Exporter {
   // in `memory_file`.
   Exporter(const Address& address, Micros delay, std::filesystem::path memory_file, Metrics& metrics);
 
-  // Decodes a message that arrived from `port`. Replaces `flows` with its own.
-  void Receive(uint16_t port, std::string_view bytes, Micros now, std::vector<Flow>& flows);
+  // Decodes a message, and replaces `flows` with its own. A flow's unit becomes a second unless the starts of its
+  // template have shown a fine clock.
+  void Receive(Session session, std::string_view bytes, Micros now, std::vector<Flow>& flows);
 
-  // Whether the flow's start can time a watermark: present, not sampled, and not from a clock known to be
-  // coarse.
-  bool Times(const Flow& flow) const { return HasFineFormat(flow) && !tick_.coarse(); }
-  bool HasFineClock() const { return tick_.fine(); }
+  // Whether the flow's start can time a hold: present, not sampled, and fine.
+  static bool Times(const Flow& flow) { return flow.start && flow.unit <= TickMeter::kFine && flow.sampling == 1; }
+  // Whether some starts of the spans that are still open may have passed for fine before that was found out.
+  bool HasCoarseClock() const { return coarse_; }
 
   // A connection's first record came after its span was sealed, so later spans wait that much longer.
-  void NoteLateStart(Micros start, Micros now);
+  void NoteLateStart(Micros start, Micros end, Micros now);
 
   // Whole once every stream has run unbroken from before the span until `delay` after it.
   Progress ProgressOf(SpanId span, Micros now) const;
@@ -51,13 +52,15 @@ class Exporter {
     Sequence sequence;
     Micros export_time = 0;
     Micros heard = 0;
-    bool superseded = false;  // since then, another port has begun to send its domain
+    bool superseded = false;  // since then, another session has begun to send its domain
+    // The number of the message that showed its last break. Templates may have changed in what was missed.
+    uint64_t unbroken_from = 0;
+    std::map<uint16_t, TickMeter> ticks;  // by template
   };
 
-  static bool HasFineFormat(const Flow& flow) {
-    return flow.start && flow.unit <= TickMeter::kFine && flow.sampling == 1;
-  }
-  const char* Follow(uint16_t port, const Message& message, const std::vector<Flow>& flows, Micros now);
+  Stream& StreamOf(const Header& header, Micros now);
+  const char* Follow(Stream& stream, const Message& message, Micros now);
+  void JudgeClock(Stream& stream, Micros now, std::vector<Flow>& flows);
   void Break(const std::string& cause, Micros now);
   std::string Problem(Micros now) const;
 
@@ -66,12 +69,11 @@ class Exporter {
   Metrics& metrics_;
   prometheus::Counter& flows_total_;
   prometheus::Counter& untimed_total_;
-  prometheus::Gauge& tick_seconds_;
   prometheus::Gauge& delay_seconds_;
   std::string problem_;
   Decoder decoder_;
-  std::map<std::tuple<uint16_t, uint16_t, uint32_t>, Stream> streams_;  // by port, protocol and domain
-  TickMeter tick_;
+  std::map<std::tuple<Session, uint16_t, uint32_t>, Stream> streams_;  // by session, protocol and domain
+  bool coarse_ = false;
   Micros delay_;
   Micros whole_since_ = std::numeric_limits<Micros>::max();
   Micros watched_since_ = 0;

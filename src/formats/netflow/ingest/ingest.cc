@@ -45,7 +45,7 @@ void Ingest::Run(const std::stop_token& stop) {
     for (size_t i = 0; i < arrivals.entries.size(); ++i) {
       if (i + 1 < arrivals.entries.size()) Prefetch(arrivals.MessageOf(arrivals.entries[i + 1]));
       const Arrivals::Entry& entry = arrivals.entries[i];
-      assembler_.Receive(entry.exporter, entry.port, arrivals.MessageOf(entry), entry.time);
+      assembler_.Receive(entry.exporter, entry.session, arrivals.MessageOf(entry), entry.time);
     }
     assembler_.Advance(now);
     for (std::string& batch : sealed_) sink_(std::move(batch));

@@ -1,12 +1,16 @@
 #include "formats/netflow/ingest/piece.h"
 
+#include <algorithm>
 #include <map>
 
 namespace ripplemap::netflow {
 
 void OpenPiece::Seal(SpanId span, StartSorter& sorter, PieceWriter& writer, OpenPiece& next) {
   const Micros end = SpanStart(span + 1);
-  for (const FlowChannel& channel : sorter.Sort(starts_, span)) {
+  const std::span<const FlowChannel> channels = sorter.Sort(starts_, span);
+  for (const FlowChannel& channel : channels)
+    untimed_ |= std::ranges::count(channel.starts, kOnlyAnswered, &FlowChannel::Start::duration_us) > 0;
+  for (const FlowChannel& channel : channels) {
     const auto ends = [&](const FlowChannel::Start& start) {
       return Endpoints{channel.client, channel.server, start.client_port, channel.server_port};
     };
@@ -21,6 +25,9 @@ void OpenPiece::Seal(SpanId span, StartSorter& sorter, PieceWriter& writer, Open
       writer.Add(channel);
     }
   }
+  if (untimed_) refused_.clear();
+  for (const auto& [attempt, start] : refused_)
+    writer.Add(FlowRecord{.ends = attempt.first, .start = start, .direction = attempt.second, .refused = true});
   WriteCensus(writer);
   writer.Close({.gap = incomplete_});
 }
@@ -28,6 +35,7 @@ void OpenPiece::Seal(SpanId span, StartSorter& sorter, PieceWriter& writer, Open
 void OpenPiece::Clear() {
   starts_.Clear();
   active_ = {};
+  refused_ = {};
   untimed_ = incomplete_ = false;
 }
 

@@ -25,6 +25,7 @@ class OpenPiece {
   void AddStart(const Endpoints& ends, Direction direction, Micros offset, uint32_t duration_us) {
     starts_.Add(ends, direction, offset, duration_us);
   }
+  void AddRefused(const Endpoints& ends, Direction direction, Micros start) { refused_.try_emplace({ends, direction}, start); }
   // A TCP connection that was already open, or a UDP flow.
   void AddActive(const Endpoints& ends, Direction direction, bool udp) {
     active_.emplace(ends, direction, udp);
@@ -34,10 +35,11 @@ class OpenPiece {
   void MarkIncomplete() { incomplete_ = true; }
 
   bool incomplete() const { return incomplete_; }
-  size_t size() const { return starts_.size() + active_.size(); }
+  size_t size() const { return starts_.size() + active_.size() + refused_.size(); }
 
   // Writes each connection once, with its earliest start, and closes the writer. `next` learns of the starts
-  // at the end of the span, and leaves out their repeats.
+  // at the end of the span, and leaves out their repeats. A connection that only its server's direction shows
+  // makes the piece untimed.
   void Seal(SpanId span, StartSorter& sorter, PieceWriter& writer, OpenPiece& next);
   // Readies it for another span, and keeps the memory that its starts took.
   void Clear();
@@ -47,6 +49,7 @@ class OpenPiece {
 
   StartList starts_;
   absl::flat_hash_set<std::tuple<Endpoints, Direction, bool>> active_;
+  absl::flat_hash_map<std::pair<Endpoints, Direction>, Micros> refused_;
   bool untimed_ = false;
   bool incomplete_ = false;
 };

@@ -4,8 +4,11 @@ namespace ripplemap::netflow {
 
 Placement::Placement(std::shared_ptr<const Catalog> catalog, const pb::FlowExports& config)
     : catalog_(std::move(catalog)), watchers_(catalog_->host_count()), seen_within_(catalog_->host_count()) {
-  for (const pb::Catalog::Service& service : catalog_->data().services())
-    service_ports_.set(static_cast<uint16_t>(service.port()));
+  for (ServiceId service = 0; service < catalog_->service_count(); ++service) {
+    for (const HostId host : catalog_->HostsOf(service)) {
+      for (const ServiceSocket& socket : catalog_->InstanceSockets(service, host)) service_ports_.set(socket.port);
+    }
+  }
   for (const pb::FlowExports::Exporter& exporter : config.exporters()) {
     const size_t position = views_.size();
     View& view = views_.emplace_back();
@@ -15,6 +18,12 @@ Placement::Placement(std::shared_ptr<const Catalog> catalog, const pb::FlowExpor
       watchers_[host].push_back(position);
       for (const std::string& address : catalog_->host(host).addresses())
         view.watched.emplace(*Address::Parse(address), host);
+      for (const ServiceId service : catalog_->ServicesOn(host)) {  // for its containers
+        for (const ServiceSocket& socket : catalog_->InstanceSockets(service, host)) {
+          if (!socket.shared && !socket.address.IsLoopback() && catalog_->FindHost(socket.address, own) == host)
+            view.watched.emplace(socket.address, host);
+        }
+      }
       if (host == own || exporter.sees_within_hosts()) seen_within_[host] = true;
     };
     if (exporter.hosts().empty()) watch(own, exporter.address());
@@ -23,11 +32,6 @@ Placement::Placement(std::shared_ptr<const Catalog> catalog, const pb::FlowExpor
     view.own_host = own;
     view.watches_own_host = own != kNoHost && !watchers_[own].empty() && watchers_[own].back() == position;
   }
-}
-
-bool Placement::Serves(size_t exporter, const Address& address, uint16_t port) const {
-  const HostId host = IsOwnLoopback(address) ? views_[exporter].own_host : catalog_->FindHost(address);
-  return host != kNoHost && catalog_->FindService(host, {address, port}) != kNoService;
 }
 
 }  // namespace ripplemap::netflow

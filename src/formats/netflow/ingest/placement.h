@@ -1,5 +1,7 @@
 #pragma once
 
+#include <netinet/in.h>
+
 #include <bitset>
 #include <memory>
 #include <vector>
@@ -36,12 +38,13 @@ class Placement {
   // What the config names and the catalog lacks.
   const std::vector<std::string>& unknown_hosts() const { return unknown_hosts_; }
 
-  // The server is the end that is a catalogued service. If both or neither are, it has the lower port.
-  bool IsFromClient(size_t exporter, const Flow& flow) const {
-    const bool to_lower_port = flow.real_destination_port <= flow.source_port;
-    if (!service_ports_[std::max(flow.real_destination_port, flow.source_port)]) return to_lower_port;
-    const bool to_service = Serves(exporter, flow.real_destination, flow.real_destination_port);
-    return to_service == Serves(exporter, flow.source, flow.source_port) ? to_lower_port : to_service;
+  // The client is the other end from a catalogued service. Between two services, each UDP flow is its sender's call.
+  Initiator InitiatorByCatalog(size_t exporter, const Flow& flow) const {
+    const bool udp = flow.protocol == IPPROTO_UDP;
+    const bool to_service = Serves(exporter, {flow.real_destination, flow.real_destination_port, udp});
+    if (!Serves(exporter, {flow.source, flow.source_port, udp})) return to_service ? Initiator::kSource : Initiator::kUnknown;
+    if (!to_service) return Initiator::kDestination;
+    return udp ? Initiator::kSource : Initiator::kUnknown;
   }
 
   Placed Place(size_t exporter, const Flow& flow, bool from_client) const {
@@ -63,7 +66,9 @@ class Placement {
   bool IsOwnLoopback(const Address& address) const {
     return address.IsLoopback() && catalog_->FindHost(address) == kNoHost;
   }
-  bool Serves(size_t exporter, const Address& address, uint16_t port) const;
+  bool Serves(size_t exporter, const Destination& socket) const {
+    return service_ports_[socket.port] && catalog_->FindServer(views_[exporter].own_host, socket).service != kNoService;
+  }
   HostId WatchedHostAt(size_t exporter, const Address& address) const {
     const View& view = views_[exporter];
     if (const auto found = view.watched.find(address); found != view.watched.end()) return found->second;

@@ -80,7 +80,7 @@ bool Receiver::Full() {
 }
 
 void Receiver::Queue(Sender sender, std::string_view message, Micros now) {
-  queued_.entries.push_back({sender.exporter, sender.port, queued_.bytes.size(), message.size(), now});
+  queued_.entries.push_back({sender.exporter, sender.session, queued_.bytes.size(), message.size(), now});
   queued_.bytes.append(message);
 }
 
@@ -144,7 +144,7 @@ void Receiver::Accept() {
   if (static_cast<size_t>(std::ranges::count_if(connections_, same)) == kMaxConnectionsEach) {
     connections_.erase(std::ranges::find_if(connections_, same));
   }
-  connections_.push_back({std::move(socket), *sender});
+  connections_.push_back({std::move(socket), {sender->exporter, sender->session | kOverTcp}});
 }
 
 // Returns false once the stream has ended or lost its framing. What is left is queued, to count as malformed.

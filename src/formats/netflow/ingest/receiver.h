@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "formats/netflow/decode/flow.h"
 #include "plumbing/base/address.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/descriptor.h"
@@ -22,7 +23,7 @@ namespace ripplemap::netflow {
 struct Arrivals {
   struct Entry {
     size_t exporter;  // its position among the allowed addresses
-    uint16_t port;
+    Session session;
     size_t offset;  // in `bytes`
     size_t length;
     Micros time;
@@ -52,7 +53,7 @@ class Receiver {
  private:
   struct Sender {
     size_t exporter;
-    uint16_t port;
+    Session session;
   };
   struct Connection {
     Descriptor socket;

@@ -4,6 +4,14 @@
 #include <numeric>
 
 namespace ripplemap::netflow {
+namespace {
+
+void SortByTime(std::span<FlowChannel::Start> starts) {
+  if (!std::ranges::is_sorted(starts, {}, &FlowChannel::Start::time))
+    std::ranges::sort(starts, {}, &FlowChannel::Start::time);
+}
+
+}  // namespace
 
 void StartList::Clear() {
   constexpr size_t kMostSpareFactor = 4;
@@ -62,7 +70,9 @@ StartSorter::Starts StartSorter::MergeRepeats(Starts starts) {
     FlowChannel::Start& first = starts[std::min(last, kept)];
     if (first.client_port != start.client_port || last >= kept || start.time - first.time > kSameStart) {
       starts[last = kept++] = start;
-    } else if (first.duration_us == Connection::kStillOpen && start.duration_us != Connection::kStillOpen) {
+    } else if (first.duration_us == kOnlyAnswered) {
+      if (start.duration_us != kOnlyAnswered) first = start;
+    } else if (first.duration_us == Connection::kStillOpen && start.duration_us < kOnlyAnswered) {
       first.duration_us = start.duration_us + (start.time - first.time);
     }
   }
@@ -73,9 +83,9 @@ std::span<const FlowChannel> StartSorter::Sort(const StartList& list, SpanId spa
   Group(list, span);
   for (size_t i = 0, first = 0; i < channels_.size(); first = ends_[i++]) {
     Starts starts = std::span(starts_).subspan(first, ends_[i] - first);
-    if (!std::ranges::is_sorted(starts, {}, &FlowChannel::Start::time))
-      std::ranges::sort(starts, {}, &FlowChannel::Start::time);
+    SortByTime(starts);
     starts = MergeRepeats(starts);
+    SortByTime(starts);  // a client's start may have replaced an earlier answer
     channels_[i].starts = {std::ranges::lower_bound(starts, SpanStart(span), {}, &FlowChannel::Start::time),
                            starts.end()};
   }

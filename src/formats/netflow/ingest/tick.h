@@ -1,39 +1,43 @@
 #pragma once
 
-#include <numeric>
-#include <utility>
+#include <array>
 
 #include "plumbing/base/time.h"
 
 namespace ripplemap::netflow {
 
-// Measures the step in which an exporter's clock really moves, whatever its fields' unit: the greatest common
-// divisor of the gaps between successive starts, over the last whole run of 32 gaps.
+// Judges from the starts themselves whether a clock is fine enough to time a hold, whatever its fields' unit.
+// It suspects each way in which clocks are known to be coarse, until a start rules that way out.
 class TickMeter {
  public:
   // The coarsest tick that can time a hold of a few milliseconds.
   static constexpr Micros kFine = kMillisecond;
 
-  void Add(Micros start) {
-    const Micros gap = start - std::exchange(last_, start);
-    if (gap == 0 || gap == start) return;
-    if (current_ == 0 || current_ > kFine) current_ = std::gcd(current_, gap);
-    if (++gaps_ % kWindow == 0) previous_ = std::exchange(current_, 0);
-  }
+  // `now` is when the start arrived.
+  void Add(Micros start, Micros now);
 
-  // 0 until measured. A fine tick is only known to be at most kFine.
-  Micros tick() const { return previous_ != 0 ? previous_ : current_; }
-  // Unlike !fine(), this waits for a whole run of gaps.
-  bool coarse() const { return previous_ > kFine; }
-  bool fine() const { return tick() != 0 && tick() <= kFine; }
+  // Recent starts have ruled out every suspicion.
+  bool fine() const;
+  // Unlike !fine(), this waits for enough starts to be sure.
+  bool coarse() const { return gaps_ >= kEnoughGaps && !fine(); }
+  Micros last_heard() const { return heard_at_; }
 
  private:
-  static constexpr unsigned kWindow = 32;
+  static constexpr uint64_t kEnoughGaps = 32;
+  // In ticks a second. Most other coarse steps are multiples of one of these.
+  static constexpr std::array<double, 6> kRates = {500, 1000.0 / 3, 300, 200, 128, 64};
 
-  Micros last_ = 0;
-  Micros current_ = 0;
-  Micros previous_ = 0;
-  unsigned gaps_ = 0;
+  struct RuledOut {
+    uint64_t gap = 0;  // 0 if it never was
+    Micros at = 0;
+  };
+
+  // One for each rate. The last is that the fractions of a second are in too small a unit.
+  std::array<RuledOut, kRates.size() + 1> suspicions_;
+  Micros last_start_ = 0;
+  Micros heard_at_ = 0;
+  Micros rest_until_ = 0;
+  uint64_t gaps_ = 0;
 };
 
 }  // namespace ripplemap::netflow

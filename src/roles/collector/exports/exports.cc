@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kMaxUnstoredBytes = 512 * kMebibyte;
 constexpr Micros kRetryPeriod = kSecond;
-constexpr Micros kCatalogPeriod = 5 * kSecond;
 
 void FollowCatalog(const Node& node, netflow::Ingest& ingest) {
   const std::unique_ptr<Control> controllers = ConnectToControllers(node.config, node.credentials);
@@ -26,7 +25,7 @@ void FollowCatalog(const Node& node, netflow::Ingest& ingest) {
       if (!version)
         node.metrics.SetProblem("exports", fmt::format("there is no catalog yet: {}", error.what()));
     }
-  } while (SleepFor(version ? kCatalogPeriod : kRetryPeriod, node.stop));
+  } while (SleepFor(version ? netflow::Assembler::kCatalogPeriod : kRetryPeriod, node.stop));
 }
 
 }  // namespace

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <vector>
+
+#include "engine/catalog/catalog.h"
+#include "formats/netflow/decode/flow.h"
+
+namespace ripplemap::netflow {
+
+// Finds the client of flows for which neither the record nor the catalog tells it. Of a connection's two
+// directions the client's starts first, and a socket that talks with several others is a server's. It remembers
+// the servers that it finds. Not thread safe.
+class Orienter {
+ public:
+  static constexpr size_t kMaxWaiting = 1 << 18;
+
+  struct Waiting {
+    size_t exporter = 0;
+    Flow flow;
+    Micros until = 0;
+  };
+  // The initiator is unknown for a flow whose time has run out.
+  using Sink = std::function<void(const Waiting& waiting, Initiator initiator)>;
+
+  // Returns false if too many wait already.
+  bool Add(const Waiting& waiting);
+  // Hands over each flow that can be decided, or can wait no longer, in the order in which they came.
+  void Decide(Micros now, const Sink& sink);
+
+ private:
+  using Socket = std::pair<size_t, Destination>;  // as one exporter sees it
+  using Route = std::pair<Socket, Socket>;        // from and to
+
+  static Route RouteOf(const Waiting& waiting);
+  Initiator ByKnownServers(const Route& route) const;
+
+  std::vector<Waiting> waiting_;
+  absl::flat_hash_map<Socket, Micros> servers_;  // when each was last seen
+  Micros pruned_at_ = 0;
+};
+
+}  // namespace ripplemap::netflow
