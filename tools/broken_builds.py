@@ -88,7 +88,17 @@ FLAWS = {
     "no-restoring": flaw(
         "durability",
         "is missing|copies in the end",
-        ("src/roles/collector/server/restorer.cc", "if (HeldIn(elsewhere, id, index)) continue;", "continue;"),
+        ("src/roles/collector/server/restorer.cc", "if (HeldApart(elsewhere, id, index, apart)) continue;", "continue;"),
+    ),
+    "copies-by-disk": flaw(
+        "durability",
+        "is missing|copies in the end",
+        ("src/roles/collector/server/machines.cc", "if (one_name_) return true;", "if (peer < peers_.size()) return true;"),
+    ),
+    "blind-heartbeats": flaw(
+        "failed injector",
+        "after a PARTIAL_CUT",
+        ("src/roles/collector/server/forwarder.cc", "kConfirmationLife = 100 * kMillisecond", "kConfirmationLife = kHour"),
     ),
     "wrong-statistic": flaw(
         "evidence",

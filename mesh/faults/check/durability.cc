@@ -47,12 +47,14 @@ void CheckQuery(const Event& event, const std::vector<SentBatch>& sent, Micros r
 
 void CheckCopies(const History& events, const std::vector<SentBatch>& sent, Micros retention,
                  Finding& finding) {
-  std::map<uint64_t, std::set<std::string>> holders;  // by digest
+  std::map<uint64_t, std::set<std::string>> holders;  // machines, by digest
+  const Nodes nodes = NodesOf(events);
   Micros read_at = 0;
   for (const Event& event : EventsOf(events, Event::kHolding)) {
     read_at = event.at();
+    const std::string& collector = event.holding().collector();
     for (const history::Batch& batch : event.holding().batches()) {
-      holders[batch.digest()].insert(event.holding().collector());
+      holders[batch.digest()].insert(nodes.contains(collector) ? nodes.at(collector).machine() : collector);
     }
   }
   for (const auto& [batch, sent_at, acknowledged] : sent) {

@@ -3,22 +3,58 @@
 #include <algorithm>
 
 namespace ripplemesh {
+namespace {
+
+std::vector<history::Node> NodesLike(const std::string& role, const std::string& site, const Nodes& nodes) {
+  std::vector<history::Node> found;
+  for (const auto& [name, node] : nodes) {
+    if (node.role() == role && node.site() == site) found.push_back(node);
+  }
+  return found;
+}
+
+// A connection needs both directions.
+bool Severs(const Fault& fault, const history::Node& a, const history::Node& b) {
+  return std::ranges::any_of(fault.links(), [&](const Fault::Link& link) {
+    return std::minmax(link.from(), link.to()) == std::minmax(a.name(), b.name());
+  });
+}
+
+}  // namespace
 
 Nodes NodesOf(const History& events) {
   Nodes nodes;
-  for (const Event& event : EventsOf(events, Event::kNode)) nodes[event.node().name()] = event.node();
+  for (const Event& event : EventsOf(events, Event::kNode))
+    (nodes[event.node().name()] = event.node()).set_machine(event.node().name());
+  for (const Event& event : EventsOf(events, Event::kMachine)) {
+    for (const std::string& name : event.machine().nodes()) nodes[name].set_machine(event.machine().nodes(0));
+  }
   return nodes;
 }
 
-std::optional<std::string> SiteLeftWithoutCollectors(const Fault& fault, const Nodes& nodes) {
-  if (!Stops(fault.kind())) return std::nullopt;
-  const std::string& site = nodes.at(fault.nodes(0)).site();
-  for (const auto& [name, node] : nodes) {
-    if (node.role() == "collector" && node.site() == site && std::ranges::count(fault.nodes(), name) == 0) {
-      return std::nullopt;
+bool LeavesNoTwoCopies(const Fault& fault, const std::string& site, const Nodes& nodes) {
+  std::vector<history::Node> running = NodesLike("collector", site, nodes);
+  bool touched = std::erase_if(running, [&](const history::Node& node) {
+    return (Stops(fault.kind()) || fault.kind() == Fault::FREEZE) && std::ranges::count(fault.nodes(), node.name()) > 0;
+  }) > 0;
+  for (const history::Node& a : running) {
+    for (const history::Node& b : running) {
+      if (a.machine() == b.machine()) continue;
+      if (!Severs(fault, a, b)) return false;
+      touched = true;
     }
   }
-  return site;
+  return touched;
+}
+
+bool CutsFromCollectors(const Fault& fault, const history::Node& node, const Nodes& nodes) {
+  const std::vector<history::Node> collectors = NodesLike("collector", node.site(), nodes);
+  return !collectors.empty() && std::ranges::all_of(collectors, [&](const auto& other) { return Severs(fault, node, other); });
+}
+
+bool BlindsDetectors(const Fault& fault, const std::string& site, const Nodes& nodes) {
+  const std::vector<history::Node> detectors = NodesLike("detector", site, nodes);
+  return !detectors.empty() && std::ranges::all_of(detectors, [&](const auto& node) { return CutsFromCollectors(fault, node, nodes); });
 }
 
 std::map<std::string, std::vector<SentBatch>> SentBatches(const History& events) {

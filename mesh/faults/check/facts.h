@@ -17,8 +17,12 @@ inline constexpr Micros kTimeToPause = 2 * ripplemap::kSecond;
 using Nodes = std::map<std::string, history::Node>;  // by name
 Nodes NodesOf(const History& events);
 
-// The site, if the fault stops all of its collectors.
-std::optional<std::string> SiteLeftWithoutCollectors(const Fault& fault, const Nodes& nodes);
+// Whether the fault leaves no two of the site's collectors, on different machines, running and in touch.
+bool LeavesNoTwoCopies(const Fault& fault, const std::string& site, const Nodes& nodes);
+// Whether it cuts every link between the node and its site's collectors, one way or both.
+bool CutsFromCollectors(const Fault& fault, const history::Node& node, const Nodes& nodes);
+// Whether it does that to all of the site's detectors.
+bool BlindsDetectors(const Fault& fault, const std::string& site, const Nodes& nodes);
 
 // The highest number that reads had given by each time.
 class HighestRead {

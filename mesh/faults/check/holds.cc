@@ -11,6 +11,7 @@ using ripplemap::kMillisecond;
 
 constexpr Micros kLongestHold = 5 * kMillisecond;
 constexpr Micros kLease = 50 * kMillisecond;
+constexpr Micros kTimeToMissDetectors = 5 * ripplemap::kSecond;
 
 bool StopsEvery(const std::string& role, const Fault& fault, const Nodes& nodes) {
   const auto has_role = [&](const auto& node) { return node.second.role() == role; };
@@ -47,7 +48,8 @@ std::optional<Micros> TimeToStop(const Fault& fault, const history::Node& host, 
     if (Stops(fault.kind()) || fault.kind() == Fault::FREEZE) return kLease;
     if (fault.kind() == Fault::CUT) return kTimeToPause;
   }
-  if (SiteLeftWithoutCollectors(fault, nodes) == host.site()) return kTimeToPause;
+  if (LeavesNoTwoCopies(fault, host.site(), nodes) || CutsFromCollectors(fault, host, nodes)) return kTimeToPause;
+  if (BlindsDetectors(fault, host.site(), nodes)) return kTimeToMissDetectors;
   return std::nullopt;
 }
 

@@ -21,8 +21,18 @@ bool Names(const Status& status, const std::string& subject) {
 
 bool Shows(const Status& status, const Fault& fault, const Nodes& nodes) {
   if (fault.kind() == Fault::PAUSE) return status.policy().paused();
-  const std::optional<std::string> site = SiteLeftWithoutCollectors(fault, nodes);
-  if (site && !Names(status, "site " + *site)) return false;
+  for (const auto& [name, node] : nodes) {
+    const bool site_stops = LeavesNoTwoCopies(fault, node.site(), nodes) ||
+                            (BlindsDetectors(fault, node.site(), nodes) && !status.detectors().empty());
+    if (site_stops && !Names(status, "site " + node.site())) return false;
+    if (node.role() == "agent" && CutsFromCollectors(fault, node, nodes) && !Names(status, name)) return false;
+  }
+  if (fault.kind() == Fault::PARTIAL_CUT) {
+    return std::ranges::all_of(fault.links(), [&](const Fault::Link& link) {
+      const bool between_collectors = nodes.at(link.from()).role() == "collector" && nodes.at(link.to()).role() == "collector";
+      return !between_collectors || Names(status, link.from()) || Names(status, link.to());
+    });
+  }
   return std::ranges::all_of(fault.nodes(), [&](const std::string& name) {
     const std::string& role = nodes.at(name).role();
     const bool must_show = role == "agent" || role == "collector" ||

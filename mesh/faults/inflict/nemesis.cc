@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "formats/catalog_file/catalog_file.h"
 #include "mesh/faults/watch/recovery.h"
 #include "mesh/lab/sandbox.h"
 #include "plumbing/base/clock.h"
@@ -67,6 +68,17 @@ Disks MakeDisks(const Deployment& deployment, const std::filesystem::path& clust
   return disks;
 }
 
+void DeclareMachines(const Deployment& deployment, const std::filesystem::path& cluster, HistoryWriter& history) {
+  ripplemap::pb::Cluster layout = ripplemap::LoadCluster(ripplemap::ClusterFile(cluster));
+  for (const std::vector<std::string>& machine : ShareMachines(deployment)) {
+    history.Add([&](Event& event) { event.mutable_machine()->mutable_nodes()->Add(machine.begin(), machine.end()); });
+    for (ripplemap::pb::Cluster::Node& node : *layout.mutable_nodes()) {
+      if (std::ranges::count(machine, node.name()) > 0) node.set_machine(machine.front());
+    }
+  }
+  ripplemap::WriteCluster(layout, ripplemap::LoadCatalogFile(ripplemap::CatalogCopy(cluster)), cluster);
+}
+
 Nemesis::Nemesis(LiveMesh& live, Disks& disks, Clients& clients, HistoryWriter& history)
     : live_(live), disks_(disks), clients_(clients), history_(history) {
   for (auto& [node, disk] : disks_) {
@@ -118,6 +130,12 @@ Fault Nemesis::Begin(const PlannedFault& planned) {
   fault.set_kind(planned.kind);
   fault.mutable_nodes()->Add(planned.nodes.begin(), planned.nodes.end());
   fault.set_began(Now());
+  for (const auto& [from, to] : planned.links) {
+    Fault::Link& link = *fault.add_links();
+    link.set_from(from);
+    link.set_to(to);
+    live_.network().Cut({&from, 1}, {&to, 1});
+  }
   if (Silences(planned.kind)) live_.network().Isolate(planned.nodes);
   if (planned.kind == Fault::PAUSE) {
     maybe_paused_ = true;
@@ -146,6 +164,7 @@ void Nemesis::End(Fault& fault) {
   fault.set_until(Now());
   history_.Add([&](Event& event) { *event.mutable_fault() = fault; });
   if (fault.kind() == Fault::PAUSE) maybe_paused_ = !clients_.SetPaused(false);
+  for (const Fault::Link& link : fault.links()) live_.network().Mend({&link.from(), 1}, {&link.to(), 1});
   if (Silences(fault.kind()))
     live_.network().Reconnect(std::vector(fault.nodes().begin(), fault.nodes().end()));
   for (const std::string& node : fault.nodes()) {

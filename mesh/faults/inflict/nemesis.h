@@ -15,6 +15,9 @@ using Disks = std::map<std::string, Disk>;  // by node
 // Gives each node that keeps anything a Disk. Call it before the nodes start.
 Disks MakeDisks(const Deployment& deployment, const std::filesystem::path& cluster);
 
+// Tells the cluster and the history of ShareMachines. Call it before the nodes start.
+void DeclareMachines(const Deployment& deployment, const std::filesystem::path& cluster, HistoryWriter& history);
+
 // Inflicts faults on a lab, and records them. Like a service manager, it starts again whatever ends by
 // itself. Use it from the main thread. Methods throw Error.
 class Nemesis {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <random>
 #include <string>
 #include <vector>
@@ -15,6 +16,8 @@ struct PlannedFault {
   Micros after = 0;  // from the start of its round
   Micros lasts = 0;
   uint64_t seed = 0;  // for the damage that it does
+  std::vector<std::pair<std::string, std::string>> links;  // of a partial cut: from and to
+  bool whole_site = false;
 };
 
 // Faults that begin on a cluster that is well.
@@ -26,8 +29,13 @@ struct Round {
 // Whether nodes of this role keep anything.
 bool HasDisk(const std::string& role);
 
+// The lab's nodes that share a machine: in the first site two collectors, and in each site its last collector
+// with one node of each other role.
+using SharedMachines = std::vector<std::vector<std::string>>;
+SharedMachines ShareMachines(const Deployment& deployment);
+
 // Draws rounds from a seed alone. In a round, any nodes may be stopped, cut off or lose power, each once. But
-// only one of the nodes that keep copies of the same data loses what is on its disk.
+// only one of the machines that keep copies of the same data loses what is on its disks.
 class Schedule {
  public:
   Schedule(const Deployment& deployment, uint64_t seed);
@@ -36,11 +44,15 @@ class Schedule {
 
  private:
   PlannedFault DrawForOneMachine();
+  PlannedFault DrawAlone();
   PlannedFault DrawForMany();
+  PlannedFault DrawPartialCut();
+  std::vector<std::string> NodesLike(const std::string& role, std::optional<uint32_t> site) const;
   bool Fits(const PlannedFault& fault, const Round& round) const;
   const ClusterNode& Find(const std::string& name) const;
 
   std::vector<ClusterNode> nodes_;  // agents too
+  SharedMachines machines_;
   std::mt19937_64 random_;
   uint64_t rounds_ = 0;
 };

@@ -27,7 +27,7 @@ TEST(Schedule, ASeedRepeatsItsFaults) {
   EXPECT_NE(draw(1), draw(2));
 }
 
-TEST(Schedule, DrawsEveryKindButNeverLosesTwoCopiesInARound) {
+TEST(Schedule, DrawsEveryKindButNeverLosesTwoMachinesCopiesInARound) {
   const Deployment deployment = TwoSites();
   Schedule schedule(deployment, 1);
   std::set<Fault::Kind> kinds;
@@ -36,9 +36,13 @@ TEST(Schedule, DrawsEveryKindButNeverLosesTwoCopiesInARound) {
     for (const PlannedFault& fault : schedule.Next().faults) {
       kinds.insert(fault.kind);
       if (!LosesData(fault.kind)) continue;
-      ASSERT_EQ(fault.nodes.size(), 1);
-      const ClusterNode& node = *std::ranges::find(deployment.nodes, fault.nodes[0], &ClusterNode::name);
-      EXPECT_TRUE(losers.emplace(node.role, node.role == "collector" ? node.site : 0).second);
+      ASSERT_TRUE(fault.nodes.size() == 1 || std::ranges::count(ShareMachines(deployment), fault.nodes) == 1);
+      std::set<std::pair<std::string, uint32_t>> lost;
+      for (const std::string& name : fault.nodes) {
+        const ClusterNode& node = *std::ranges::find(deployment.nodes, name, &ClusterNode::name);
+        lost.emplace(node.role, node.role == "collector" ? node.site : 0);
+      }
+      for (const auto& data : lost) EXPECT_TRUE(losers.insert(data).second);
     }
   }
   kinds.insert(Fault::CLOCK_JUMP);  // only real machines have clocks of their own

@@ -76,6 +76,7 @@ void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
   HistoryWriter history(out / "lab.history");
   Disks disks;
   LiveMesh live(mesh, options.seed, out, [&](const Deployment& deployment, const fs::path& cluster) {
+    DeclareMachines(deployment, cluster, history);
     disks = MakeDisks(deployment, cluster);
     SetRetention(deployment, cluster, options.retention_minutes);
   });
