@@ -24,7 +24,8 @@ std::string OptionalKeys(const netflow::Flow& flow) {
     keys += fmt::format(R"(,"{0}":"{1}","{0}_port":{2})", key, address.ToString(), port);
   };
   if (flow.translated_source != Address()) {
-    add_end("post_nat_src", flow.translated_source, flow.translated_source_port != 0 ? flow.translated_source_port : flow.source_port);
+    add_end("post_nat_src", flow.translated_source,
+            flow.translated_source_port != 0 ? flow.translated_source_port : flow.source_port);
   }
   if (flow.real_destination != flow.destination || flow.real_destination_port != flow.destination_port)
     add_end("post_nat_dst", flow.real_destination, flow.real_destination_port);
@@ -40,7 +41,8 @@ void Print(const netflow::Flow& flow) {
       "\n",
       flow.source.ToString(), flow.destination.ToString(), flow.source_port, flow.destination_port,
       flow.protocol, JsonTime(flow.start), JsonTime(flow.end),
-      flow.sampling == netflow::kUnknownSampling ? "null" : std::to_string(flow.sampling), OptionalKeys(flow));
+      flow.sampling == netflow::kUnknownSampling ? "null" : std::to_string(flow.sampling),
+      OptionalKeys(flow));
 }
 
 void Decode(const std::vector<std::string>& files) {
@@ -48,14 +50,16 @@ void Decode(const std::vector<std::string>& files) {
   bool malformed = false;
   for (const std::string& file : files) {
     size_t number = 0;
-    netflow::ReadCapture(file, [&](const Address& exporter, netflow::Session session, std::string_view bytes) {
-      std::vector<netflow::Flow> flows;
-      const char* fault = decoders[exporter].Decode(bytes, flows, session).fault;
-      for (const netflow::Flow& flow : flows) Print(flow);
-      ++number;
-      if (fault != nullptr) fmt::print(stderr, "{}: message {}: {}\n", file, number, fault);
-      malformed |= fault != nullptr;
-    });
+    netflow::ReadCapture(file,
+                         [&](const Address& exporter, netflow::Session session, std::string_view bytes) {
+                           std::vector<netflow::Flow> flows;
+                           const char* fault = decoders[exporter].Decode(bytes, flows, session).fault;
+                           for (const netflow::Flow& flow : flows) Print(flow);
+                           ++number;
+                           if (fault != nullptr)
+                             fmt::print(stderr, "{}: message {}: {}\n", file, number, fault);
+                           malformed |= fault != nullptr;
+                         });
   }
   const auto waits = [](const auto& decoder) { return decoder.second.waiting_sets() > 0; };
   if (std::ranges::any_of(decoders, waits))

@@ -46,7 +46,8 @@ report::Report Describe(const Status& status) {
   report::Table sites{"Sites", {"site", "experiments", "collectors", "agents"}};
   for (const Status::Site& site : status.sites()) {
     sites.rows.push_back({site.name(), site.running() ? "running" : "paused",
-                          fmt::format("{} of {}{}", site.collectors_reachable(), site.collectors(), site.one_machine() ? " (one-machine trial)" : ""),
+                          fmt::format("{} of {}{}", site.collectors_reachable(), site.collectors(),
+                                      site.one_machine() ? " (one-machine trial)" : ""),
                           fmt::format("{} of {}", site.hosts_reporting(), site.hosts())});
   }
   report::Table detectors{"Detectors", {"detector", "site", "hosts", "records/s", "lag (s)"}};

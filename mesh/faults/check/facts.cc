@@ -35,8 +35,9 @@ Nodes NodesOf(const History& events) {
 bool LeavesNoTwoCopies(const Fault& fault, const std::string& site, const Nodes& nodes) {
   std::vector<history::Node> running = NodesLike("collector", site, nodes);
   bool touched = std::erase_if(running, [&](const history::Node& node) {
-    return (Stops(fault.kind()) || fault.kind() == Fault::FREEZE) && std::ranges::count(fault.nodes(), node.name()) > 0;
-  }) > 0;
+                   return (Stops(fault.kind()) || fault.kind() == Fault::FREEZE) &&
+                          std::ranges::count(fault.nodes(), node.name()) > 0;
+                 }) > 0;
   for (const history::Node& a : running) {
     for (const history::Node& b : running) {
       if (a.machine() == b.machine()) continue;
@@ -49,12 +50,15 @@ bool LeavesNoTwoCopies(const Fault& fault, const std::string& site, const Nodes&
 
 bool CutsFromCollectors(const Fault& fault, const history::Node& node, const Nodes& nodes) {
   const std::vector<history::Node> collectors = NodesLike("collector", node.site(), nodes);
-  return !collectors.empty() && std::ranges::all_of(collectors, [&](const auto& other) { return Severs(fault, node, other); });
+  return !collectors.empty() &&
+         std::ranges::all_of(collectors, [&](const auto& other) { return Severs(fault, node, other); });
 }
 
 bool BlindsDetectors(const Fault& fault, const std::string& site, const Nodes& nodes) {
   const std::vector<history::Node> detectors = NodesLike("detector", site, nodes);
-  return !detectors.empty() && std::ranges::all_of(detectors, [&](const auto& node) { return CutsFromCollectors(fault, node, nodes); });
+  return !detectors.empty() && std::ranges::all_of(detectors, [&](const auto& node) {
+    return CutsFromCollectors(fault, node, nodes);
+  });
 }
 
 std::map<std::string, std::vector<SentBatch>> SentBatches(const History& events) {

@@ -48,7 +48,8 @@ std::optional<Micros> TimeToStop(const Fault& fault, const history::Node& host, 
     if (Stops(fault.kind()) || fault.kind() == Fault::FREEZE) return kLease;
     if (fault.kind() == Fault::CUT) return kTimeToPause;
   }
-  if (LeavesNoTwoCopies(fault, host.site(), nodes) || CutsFromCollectors(fault, host, nodes)) return kTimeToPause;
+  if (LeavesNoTwoCopies(fault, host.site(), nodes) || CutsFromCollectors(fault, host, nodes))
+    return kTimeToPause;
   if (BlindsDetectors(fault, host.site(), nodes)) return kTimeToMissDetectors;
   return std::nullopt;
 }

@@ -25,11 +25,13 @@ bool Shows(const Status& status, const Fault& fault, const Nodes& nodes) {
     const bool site_stops = LeavesNoTwoCopies(fault, node.site(), nodes) ||
                             (BlindsDetectors(fault, node.site(), nodes) && !status.detectors().empty());
     if (site_stops && !Names(status, "site " + node.site())) return false;
-    if (node.role() == "agent" && CutsFromCollectors(fault, node, nodes) && !Names(status, name)) return false;
+    if (node.role() == "agent" && CutsFromCollectors(fault, node, nodes) && !Names(status, name))
+      return false;
   }
   if (fault.kind() == Fault::PARTIAL_CUT) {
     return std::ranges::all_of(fault.links(), [&](const Fault::Link& link) {
-      const bool between_collectors = nodes.at(link.from()).role() == "collector" && nodes.at(link.to()).role() == "collector";
+      const bool between_collectors =
+          nodes.at(link.from()).role() == "collector" && nodes.at(link.to()).role() == "collector";
       return !between_collectors || Names(status, link.from()) || Names(status, link.to());
     });
   }

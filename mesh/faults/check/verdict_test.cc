@@ -100,7 +100,9 @@ TEST_F(VerdictTest, FindsAHoldDuringAPause) {
 TEST_F(VerdictTest, FindsAHoldWhileCollectorsAreCutFromEachOtherOneWay) {
   Add(1, "node { name: 'c2' role: 'collector' site: 'east' }");
   Add(2000101, "hold { host: 'app1' from: 2000101 until: 2000200 }");
-  Add(3000000, "fault { kind: PARTIAL_CUT nodes: 'c2' links { from: 'c2' to: 'c1' } began: 90 in_force: 100 until: 3000000 }");
+  Add(3000000,
+      "fault { kind: PARTIAL_CUT nodes: 'c2' links { from: 'c2' to: 'c1' } began: 90 in_force: 100 until: "
+      "3000000 }");
   ExpectBreach(kFailedInjector, "after a PARTIAL_CUT");
   Add(1, "node { name: 'c3' role: 'collector' site: 'east' }");
   EXPECT_TRUE(Judge().Kept());

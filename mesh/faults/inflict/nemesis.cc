@@ -68,10 +68,12 @@ Disks MakeDisks(const Deployment& deployment, const std::filesystem::path& clust
   return disks;
 }
 
-void DeclareMachines(const Deployment& deployment, const std::filesystem::path& cluster, HistoryWriter& history) {
+void DeclareMachines(const Deployment& deployment, const std::filesystem::path& cluster,
+                     HistoryWriter& history) {
   ripplemap::pb::Cluster layout = ripplemap::LoadCluster(ripplemap::ClusterFile(cluster));
   for (const std::vector<std::string>& machine : ShareMachines(deployment)) {
-    history.Add([&](Event& event) { event.mutable_machine()->mutable_nodes()->Add(machine.begin(), machine.end()); });
+    history.Add(
+        [&](Event& event) { event.mutable_machine()->mutable_nodes()->Add(machine.begin(), machine.end()); });
     for (ripplemap::pb::Cluster::Node& node : *layout.mutable_nodes()) {
       if (std::ranges::count(machine, node.name()) > 0) node.set_machine(machine.front());
     }

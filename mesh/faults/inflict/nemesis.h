@@ -16,7 +16,8 @@ using Disks = std::map<std::string, Disk>;  // by node
 Disks MakeDisks(const Deployment& deployment, const std::filesystem::path& cluster);
 
 // Tells the cluster and the history of ShareMachines. Call it before the nodes start.
-void DeclareMachines(const Deployment& deployment, const std::filesystem::path& cluster, HistoryWriter& history);
+void DeclareMachines(const Deployment& deployment, const std::filesystem::path& cluster,
+                     HistoryWriter& history);
 
 // Inflicts faults on a lab, and records them. Like a service manager, it starts again whatever ends by
 // itself. Use it from the main thread. Methods throw Error.

@@ -57,7 +57,8 @@ SharedMachines ShareMachines(const Deployment& deployment) {
   return machines;
 }
 
-Schedule::Schedule(const Deployment& deployment, uint64_t seed) : nodes_(deployment.nodes), machines_(ShareMachines(deployment)), random_(seed) {
+Schedule::Schedule(const Deployment& deployment, uint64_t seed)
+    : nodes_(deployment.nodes), machines_(ShareMachines(deployment)), random_(seed) {
   for (const Host& host : deployment.mesh.hosts) nodes_.push_back({host.name, "agent", host.site});
 }
 
@@ -81,7 +82,8 @@ PlannedFault Schedule::DrawForOneMachine() {
   const Fault::Kind kind = HasDisk(role) ? Pick(kFaultsWithDisk, random_) : Pick(kFaultsWithoutDisk, random_);
   PlannedFault fault{.kind = kind, .nodes = {node.name}, .seed = random_()};
   if (role == "agent" && kind == Fault::KILL) fault.kind = kEndsOfAnAgent[fault.seed % kEndsOfAnAgent.size()];
-  if (kind == Fault::FULL_DISK || random_() % 2 == 0) return fault;  // it strikes the node, and not its machine
+  if (kind == Fault::FULL_DISK || random_() % 2 == 0)
+    return fault;  // it strikes the node, and not its machine
   for (const std::vector<std::string>& machine : machines_) {
     if (std::ranges::count(machine, node.name) > 0) fault.nodes = machine;
   }
@@ -108,9 +110,10 @@ std::vector<std::string> Schedule::NodesLike(const std::string& role, std::optio
 // Cuts one role from another, or from itself: all the links or some, both ways or one.
 PlannedFault Schedule::DrawPartialCut() {
   using Roles = std::pair<const char*, const char*>;
-  static constexpr std::array kTalkers = {Roles{"collector", "collector"}, Roles{"collector", "collector"}, Roles{"agent", "collector"},
-      Roles{"detector", "collector"}, Roles{"controller", "collector"}, Roles{"controller", "detector"},
-      Roles{"controller", "controller"}, Roles{"controller", "etcd"}, Roles{"etcd", "etcd"}};
+  static constexpr std::array kTalkers = {
+      Roles{"collector", "collector"},   Roles{"collector", "collector"},  Roles{"agent", "collector"},
+      Roles{"detector", "collector"},    Roles{"controller", "collector"}, Roles{"controller", "detector"},
+      Roles{"controller", "controller"}, Roles{"controller", "etcd"},      Roles{"etcd", "etcd"}};
   const auto [caller, callee] = Pick(kTalkers, random_);
   const uint32_t site = Pick(nodes_, random_).site;
   const auto nodes_of = [&](const std::string& role) {
@@ -149,7 +152,9 @@ PlannedFault Schedule::DrawForMany() {
 }
 
 bool Schedule::Fits(const PlannedFault& fault, const Round& round) const {
-  const auto same_data = [&](const std::string& a, const std::string& b) { return KeepSameData(Find(a), Find(b)); };
+  const auto same_data = [&](const std::string& a, const std::string& b) {
+    return KeepSameData(Find(a), Find(b));
+  };
   return std::ranges::none_of(round.faults, [&](const PlannedFault& other) {
     if (fault.kind == Fault::PARTIAL_CUT || other.kind == Fault::PARTIAL_CUT) return false;
     if (fault.kind == Fault::PAUSE) return other.kind == Fault::PAUSE;

@@ -15,7 +15,7 @@ struct PlannedFault {
   std::vector<std::string> nodes;
   Micros after = 0;  // from the start of its round
   Micros lasts = 0;
-  uint64_t seed = 0;  // for the damage that it does
+  uint64_t seed = 0;                                       // for the damage that it does
   std::vector<std::pair<std::string, std::string>> links;  // of a partial cut: from and to
   bool whole_site = false;
 };

@@ -94,7 +94,9 @@ std::set<std::string> SitesOf(const pb::Catalog& catalog) {
   return sites;
 }
 
-const std::string& MachineOf(const Node& node) { return node.machine().empty() ? node.address() : node.machine(); }
+const std::string& MachineOf(const Node& node) {
+  return node.machine().empty() ? node.address() : node.machine();
+}
 
 void CheckMachines(const pb::Cluster& cluster) {
   std::map<std::string, std::set<std::string>> collectors;  // machines, by site
@@ -102,13 +104,18 @@ void CheckMachines(const pb::Cluster& cluster) {
   for (const Node& node : cluster.nodes()) {
     const std::string& machine = MachineOf(node);
     if (node.role() == "collector") collectors[node.site()].insert(machine);
-    if ((node.role() == "controller" || node.role() == "etcd") && !replicas.emplace(node.role(), machine).second) {
-      throw Error("nodes: the machine {} has two {} nodes, and its loss would take both of their copies", machine, node.role());
+    if ((node.role() == "controller" || node.role() == "etcd") &&
+        !replicas.emplace(node.role(), machine).second) {
+      throw Error("nodes: the machine {} has two {} nodes, and its loss would take both of their copies",
+                  machine, node.role());
     }
   }
   for (const auto& [site, machines] : collectors) {
     if (machines.size() < kCopies) {
-      throw Error("nodes: the collectors of site {:?} are all on the machine {}, but each record is kept on two machines", site, *machines.begin());
+      throw Error(
+          "nodes: the collectors of site {:?} are all on the machine {}, but each record is kept on two "
+          "machines",
+          site, *machines.begin());
     }
   }
 }
@@ -154,7 +161,8 @@ void CompleteCluster(pb::Cluster& cluster, const pb::Catalog& catalog) {
 }
 
 bool IsTrial(const pb::Cluster& cluster) {
-  return std::ranges::all_of(cluster.nodes(), [&](const Node& node) { return MachineOf(node) == MachineOf(cluster.nodes(0)); });
+  return std::ranges::all_of(
+      cluster.nodes(), [&](const Node& node) { return MachineOf(node) == MachineOf(cluster.nodes(0)); });
 }
 
 pb::Cluster LocalCluster(const pb::Catalog& catalog) {

@@ -9,7 +9,8 @@
 
 namespace ripplemap::netflow {
 
-using MessageVisitor = std::function<void(const Address& exporter, Session session, std::string_view message)>;
+using MessageVisitor =
+    std::function<void(const Address& exporter, Session session, std::string_view message)>;
 
 // Visits the messages in a file, in order. The file is a pcap or pcapng capture, whose UDP datagrams that
 // start like flow exports are visited, or else raw messages from one exporter, with the address ::.

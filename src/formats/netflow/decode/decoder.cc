@@ -80,7 +80,8 @@ Decoder::Decoder(const pb::ExporterMemory& memory) {
     Domain& domain = domains_[{saved.session(), saved.protocol(), saved.id()}];
     Message none;
     for (const Template& definition : saved.templates()) Define(domain, definition, none);
-    for (const auto& entry : saved.sampling()) domain.options.sampling.Set(entry.first, {.one_in = entry.second});
+    for (const auto& entry : saved.sampling())
+      domain.options.sampling.Set(entry.first, {.one_in = entry.second});
   }
   changed_ = false;
 }
@@ -102,13 +103,16 @@ Message Decoder::Decode(std::string_view bytes, std::vector<Flow>& flows, Sessio
 
 Decoder::Domain& Decoder::DomainOf(const Header& header) {
   if (domains_.size() >= kMaxDomains && !domains_.contains(KeyOf(header))) {
-    const auto idle = std::ranges::min_element(domains_, {}, [](const auto& entry) { return entry.second.heard_at; });
-    for (const auto& [id, known] : idle->second.templates) field_count_ -= known.layout.definition().fields_size();
+    const auto idle =
+        std::ranges::min_element(domains_, {}, [](const auto& entry) { return entry.second.heard_at; });
+    for (const auto& [id, known] : idle->second.templates)
+      field_count_ -= known.layout.definition().fields_size();
     domains_.erase(idle);
   }
   Domain& domain = domains_[KeyOf(header)];
   if (domain.heard_at == 0) {  // those read from disk count as heard now
-    for (auto& [key, other] : domains_) other.heard_at = other.heard_at == 0 ? header.export_time : other.heard_at;
+    for (auto& [key, other] : domains_)
+      other.heard_at = other.heard_at == 0 ? header.export_time : other.heard_at;
   }
   domain.heard_at = header.export_time;
   return domain;
@@ -146,7 +150,8 @@ void Decoder::ReadSets(Cursor sets, Message& message, std::vector<Flow>& flows) 
       waiting_.push_back({message.header, id, std::string(Record::kLead, '\0').append(set.rest())});
     }
   }
-  message.sampled = Sparser(domain.options.sampling.sparsest(), PresumedSampling(message.header, domain)) != 1;
+  message.sampled =
+      Sparser(domain.options.sampling.sparsest(), PresumedSampling(message.header, domain)) != 1;
 }
 
 void Decoder::ReadTemplates(Cursor set, bool options, Domain& domain, Message& message,
@@ -183,13 +188,16 @@ void Decoder::Define(Domain& domain, Template definition, Message& message) {
     return;
   }
   field_count_ += definition.fields_size();
-  Known known{.layout = Layout(std::move(definition)), .sent_in = message.number, .sent_at = message.header.export_time};
+  Known known{.layout = Layout(std::move(definition)),
+              .sent_in = message.number,
+              .sent_at = message.header.export_time};
   domain.may_sample |= known.layout.definition().options() && MayDeclareSampling(known.layout.Blank());
   domain.templates.emplace(id, std::move(known));
   changed_ = true;
 }
 
-void Decoder::ReadRecords(Cursor set, Known& known, Domain& domain, Message& message, std::vector<Flow>& flows) {
+void Decoder::ReadRecords(Cursor set, Known& known, Domain& domain, Message& message,
+                          std::vector<Flow>& flows) {
   Layout& layout = known.layout;
   if (known.sent_in < message.oldest_template) {
     message.oldest_template = known.sent_in;
@@ -210,8 +218,10 @@ void Decoder::ReadRecords(Cursor set, Known& known, Domain& domain, Message& mes
     }
   }
   if (set.overrun()) message.fault = "a record overruns its set";
-  if (set.rest().size() > kLongestStrayPadding && !IsPadding(set.rest())) message.doubt = "template does not fit";
-  if (!layout.definition().options() && LackEnds(layout.Blank(), std::span(flows).subspan(before)))
+  if (set.rest().size() > kLongestStrayPadding && !IsPadding(set.rest()))
+    message.doubt = "template does not fit";
+  if (message.doubt == nullptr && !layout.definition().options() &&
+      LackEnds(layout.Blank(), std::span(flows).subspan(before)))
     message.doubt = "fields missing";
 }
 

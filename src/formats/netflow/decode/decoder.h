@@ -22,12 +22,12 @@ inline constexpr size_t kMaxMessageLength = 65535;
 struct Message {
   Header header;
   uint64_t number = 0;  // counts the decoder's messages from 1
-  uint32_t flows = 0;  // not counting earlier messages' flows that waited for its templates
+  uint32_t flows = 0;   // not counting earlier messages' flows that waited for its templates
   uint32_t other_records = 0;
   // Of the templates that it used, the one that was last sent longest ago: in which message, and when.
   uint64_t oldest_template = std::numeric_limits<uint64_t>::max();
   Micros oldest_template_time = 0;
-  bool sampled = false;  // some selector may have applied to its domain
+  bool sampled = false;         // some selector may have applied to its domain
   const char* doubt = nullptr;  // why records may be missing or misread, though it is well formed
   const char* fault = nullptr;  // what was wrong with it, if anything; the flows before that point stand
 };
@@ -39,7 +39,7 @@ std::optional<size_t> MessageLength(std::string_view bytes);
 // Decodes one exporter's NetFlow v5, v9 and IPFIX messages. Any bytes are safe. Not thread safe.
 class Decoder {
  public:
-  static constexpr size_t kMaxDomains = 256;  // past it, the one that has been silent longest is forgotten
+  static constexpr size_t kMaxDomains = 256;     // past it, the one that has been silent longest is forgotten
   static constexpr size_t kMaxFields = 1 << 18;  // in all templates together
   static constexpr size_t kMaxWaitingSets = 256;
 

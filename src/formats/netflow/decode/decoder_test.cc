@@ -164,8 +164,7 @@ TEST_F(Decoding, DoubtsWhatMayBeMissingOrMisread) {
 TEST_F(Decoding, ASamplerBeyondTheLimitStillCounts) {
   constexpr uint16_t kSelector = 302;
   constexpr uint16_t kSampled = Samplers::kMost + 2;
-  for (uint16_t id = 1; id <= kSampled + 1; ++id)
-    Describe({kSelector, id}, {34, id == kSampled ? 100 : 1});
+  for (uint16_t id = 1; id <= kSampled + 1; ++id) Describe({kSelector, id}, {34, id == kSampled ? 100 : 1});
   EXPECT_EQ(One({}, "").sampling, 100);
   const pb::ExporterMemory memory = decoder_.TakeChangedMemory().value();
   EXPECT_EQ(memory.domains(0).sampling_size(), Samplers::kMost + 1);

@@ -28,7 +28,7 @@ enum class Initiator : uint8_t { kUnknown, kSource, kDestination };
 struct Flow {
   Address source;
   Address destination;
-  Address real_destination;  // after any NAT
+  Address real_destination;   // after any NAT
   Address translated_source;  // all zero, like its port, unless the record gives it
   uint16_t source_port = 0;
   uint16_t destination_port = 0;
@@ -37,15 +37,15 @@ struct Flow {
   uint16_t template_id = 0;
   uint8_t protocol = 0;
   uint8_t tcp_flags = 0;  // of all its packets together; 0 if not exported
-  bool denied = false;  // by the firewall or router that exported it
-  bool two_way = false;  // it covers the reverse direction too (RFC 5103)
+  bool denied = false;    // by the firewall or router that exported it
+  bool two_way = false;   // it covers the reverse direction too (RFC 5103)
   std::optional<uint8_t> reverse_tcp_flags;
   Initiator initiator = Initiator::kUnknown;
   uint32_t sampling = 1;  // 1 packet or flow in this many was seen, or kUnknownSampling
   std::optional<Micros> start;
   std::optional<Micros> reverse_start;
   std::optional<Micros> end;  // of either direction
-  Micros unit = 0;  // the finest step that the start's format allows
+  Micros unit = 0;            // the finest step that the start's format allows
 };
 
 struct Header {

@@ -41,7 +41,8 @@ inline Initiator InitiatorOf(const Flow& flow) {
   if (OnlyAsked(flow.tcp_flags)) return kSource;
   if (OnlyAsked(flow.reverse_tcp_flags.value_or(0))) return kDestination;
   if (!MayOpen(flow)) return kUnknown;
-  if (flow.initiator != kUnknown || !flow.reverse_start || flow.reverse_start == flow.start) return flow.initiator;
+  if (flow.initiator != kUnknown || !flow.reverse_start || flow.reverse_start == flow.start)
+    return flow.initiator;
   return flow.start < flow.reverse_start ? kSource : kDestination;
 }
 

@@ -11,8 +11,8 @@ using enum Slot;
 
 constexpr int64_t kNtpToUnixSeconds = 2'208'988'800;
 constexpr uint64_t kLatestMillis = uint64_t{1} << 44;  // five centuries ahead
-constexpr uint64_t kFlowDenied = 3;  // a firewall event
-constexpr uint64_t kDropped = 2;  // the top two bits of a forwarding status
+constexpr uint64_t kFlowDenied = 3;                    // a firewall event
+constexpr uint64_t kDropped = 2;                       // the top two bits of a forwarding status
 constexpr int kForwardingReasonBits = 6;
 
 // Two plain words stay in registers, where an optional would go through memory for every record.
@@ -27,7 +27,8 @@ struct TimeSlots {
 constexpr TimeSlots kStart = {kStartNanos,  kStartMicros, kStartDelta,
                               kStartMillis, kStartUptime, kStartSeconds};
 constexpr TimeSlots kEnd = {kEndNanos, kEndMicros, kEndDelta, kEndMillis, kEndUptime, kEndSeconds};
-constexpr TimeSlots kReverseStart = {kReverseStartNanos, kReverseStartMicros, kReverseStartDelta, kReverseStartMillis, kReverseStartUptime, kReverseStartSeconds};
+constexpr TimeSlots kReverseStart = {kReverseStartNanos,  kReverseStartMicros, kReverseStartDelta,
+                                     kReverseStartMillis, kReverseStartUptime, kReverseStartSeconds};
 
 // NTP's seconds wrap in 2036, but counted from 1970 in 32 bits they last until 2106.
 Micros FromNtp(uint64_t stamp) {
@@ -116,7 +117,8 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
   flow.protocol = record.Number(kProtocol);
   flow.tcp_flags = record.Number(kTcpFlags);
   flow.sampling = SamplingOf(record, options.sampling, options.presumed_sampling);
-  flow.denied = record.Number(kFirewallEvent) == kFlowDenied || record.Number(kForwardingStatus) >> kForwardingReasonBits == kDropped;
+  flow.denied = record.Number(kFirewallEvent) == kFlowDenied ||
+                record.Number(kForwardingStatus) >> kForwardingReasonBits == kDropped;
   if (const uint64_t end = record.Number(kInitiator); end <= static_cast<uint64_t>(Initiator::kDestination))
     flow.initiator = static_cast<Initiator>(end);
   ReadAddress(record, kNatSource4, kNatSource6, flow.translated_source);
@@ -144,9 +146,12 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
 }
 
 bool LackEnds(const Record& blank, std::span<const Flow> flows) {
-  if (!blank.Has(kSource4, kSource6)) return blank.Has(kDestination4, kDestination6, kSourcePort, kDestinationPort);
+  if (!blank.Has(kSource4, kSource6))
+    return blank.Has(kDestination4, kDestination6, kSourcePort, kDestinationPort);
   if (!blank.Has(kDestination4, kDestination6) || !blank.Has(kProtocol)) return true;
-  const auto has_ports = [](const Flow& flow) { return flow.protocol == IPPROTO_TCP || flow.protocol == IPPROTO_UDP; };
+  const auto has_ports = [](const Flow& flow) {
+    return flow.protocol == IPPROTO_TCP || flow.protocol == IPPROTO_UDP;
+  };
   return !(blank.Has(kSourcePort) && blank.Has(kDestinationPort)) && std::ranges::any_of(flows, has_ports);
 }
 
@@ -154,9 +159,11 @@ OptionsNews ReadOptions(const Record& record, Micros now, Options& options) {
   OptionsNews news;
   if (record.Has(kBootMillis)) options.boot = FromMillis(record.Number(kBootMillis));
   if (const std::optional<uint32_t> sampling = DeclaredSampling(record)) {
-    news.sampling_changed = options.sampling.Set(SamplerOf(record), {.one_in = *sampling, .place = PlaceOf(record), .described_at = now});
+    news.sampling_changed = options.sampling.Set(
+        SamplerOf(record), {.one_in = *sampling, .place = PlaceOf(record), .described_at = now});
   }
-  if (const uint64_t missed = record.Number(kIgnoredPackets) + record.Number(kUnsentFlows) + record.Number(kUnsentPackets)) {
+  if (const uint64_t missed =
+          record.Number(kIgnoredPackets) + record.Number(kUnsentFlows) + record.Number(kUnsentPackets)) {
     if (options.missed.size() > Samplers::kMost) options.missed.clear();
     news.more_missed = std::exchange(options.missed[PlaceOf(record)], missed) != missed;
   }

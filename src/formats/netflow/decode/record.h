@@ -17,7 +17,8 @@ struct Options {
   Micros boot = 0;  // 0 until known
   Samplers sampling;
   uint32_t presumed_sampling = 1;  // while `sampling` is empty
-  std::map<uint32_t, uint64_t> missed;  // by PlaceOf: packets and flows that the exporter admits to having dropped
+  std::map<uint32_t, uint64_t>
+      missed;  // by PlaceOf: packets and flows that the exporter admits to having dropped
 };
 
 void AppendFlow(const Record& record, const Header& header, const Options& options, std::vector<Flow>& flows);
@@ -25,8 +26,8 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
 void ReadFlows(Cursor& set, Layout& layout, const Header& header, const Options& options,
                std::vector<Flow>& flows);
 
-// Whether these records, read with a template that has the slots of `blank`, are of traffic but say too little
-// to tell which connection it was.
+// Whether these records, read with a template that has the slots of `blank`, are of traffic but say too
+// little to tell which connection it was.
 bool LackEnds(const Record& blank, std::span<const Flow> flows);
 
 struct OptionsNews {

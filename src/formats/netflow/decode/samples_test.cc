@@ -36,9 +36,10 @@ TEST(Samples, DecodeToTheirExpectedValues) {
     Decoder decoder;
     std::vector<Flow> flows;
     for (const nlohmann::json& file : sample["files"]) {
-      ReadCapture(folder / file["file"], [&](const Address& /*exporter*/, Session session, std::string_view bytes) {
-        EXPECT_STREQ(decoder.Decode(bytes, flows, session).fault, nullptr);
-      });
+      ReadCapture(folder / file["file"],
+                  [&](const Address& /*exporter*/, Session session, std::string_view bytes) {
+                    EXPECT_STREQ(decoder.Decode(bytes, flows, session).fault, nullptr);
+                  });
     }
     ASSERT_EQ(flows.size(), sample["records"].size());
     for (size_t i = 0; i < flows.size(); ++i) ExpectFlow(flows[i], sample["records"][i]);

@@ -9,7 +9,8 @@ namespace ripplemap::netflow {
 namespace {
 using enum Slot;
 
-// IANA's selector algorithms from this one on select by a property (5), a hash (6 to 8) or a flow's state (9).
+// IANA's selector algorithms from this one on select by a property (5), a hash (6 to 8) or a flow's state
+// (9).
 constexpr uint64_t kFirstContentAlgorithm = 5;
 constexpr uint64_t kExcessSamplers = std::numeric_limits<uint64_t>::max();
 constexpr uint64_t kUnnamedSamplers = kExcessSamplers - 1;
@@ -72,7 +73,8 @@ bool Samplers::Set(uint64_t sampler, const Selector& selector) {
 }
 
 bool MayDeclareSampling(const Record& record) {
-  return record.Has(kSamplingInterval, kTaken, kPopulation, kProbability, kPacketAlgorithm, kFlowAlgorithm, kHashMax, kSelectedMax);
+  return record.Has(kSamplingInterval, kTaken, kPopulation, kProbability, kPacketAlgorithm, kFlowAlgorithm,
+                    kHashMax, kSelectedMax);
 }
 
 std::optional<uint32_t> DeclaredSampling(const Record& record) {
@@ -89,7 +91,9 @@ uint32_t PlaceOf(const Record& record) {
   return place;
 }
 
-uint64_t SamplerOf(const Record& record) { return record.Has(kSampler) ? record.Number(kSampler) : kUnnamedSamplers; }
+uint64_t SamplerOf(const Record& record) {
+  return record.Has(kSampler) ? record.Number(kSampler) : kUnnamedSamplers;
+}
 
 uint32_t SamplingOf(const Record& record, const Samplers& samplers, uint32_t presumed) {
   const std::optional<uint32_t> own = DeclaredSampling(record);

@@ -20,8 +20,9 @@ class Samplers {
     Micros described_at = 0;
   };
 
-  // Returns whether a rate changed. A denser rate replaces a sparser one at once only if an ID and a place show
-  // that both are of one selector. Otherwise the sparser stands until it has gone unrepeated for kDescriptionLife.
+  // Returns whether a rate changed. A denser rate replaces a sparser one at once only if an ID and a place
+  // show that both are of one selector. Otherwise the sparser stands until it has gone unrepeated for
+  // kDescriptionLife.
   bool Set(uint64_t sampler, const Selector& selector);
 
   const std::map<uint64_t, Selector>& all() const { return all_; }
@@ -44,7 +45,8 @@ uint32_t PlaceOf(const Record& record);
 // Which selector an options record describes. Those without an ID all count as one.
 uint64_t SamplerOf(const Record& record);
 
-// For a flow. Unless it names a known sampler, any of them may have applied. If there are none, `presumed` did.
+// For a flow. Unless it names a known sampler, any of them may have applied. If there are none, `presumed`
+// did.
 uint32_t SamplingOf(const Record& record, const Samplers& samplers, uint32_t presumed);
 
 }  // namespace ripplemap::netflow

@@ -30,7 +30,13 @@ bool CarriedRequests(uint8_t flags) { return flags == 0 || (flags & TH_PUSH) != 
 
 Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path& folder, Metrics& metrics,
                      PieceWriter::Sink sink)
-    : config_(config), boot_(RandomBoot()), metrics_(metrics), unoriented_total_(metrics.Counter("export_unoriented_flows_total", "Flow records left out because nothing shows which end is the client.")), sink_(std::move(sink)) {
+    : config_(config),
+      boot_(RandomBoot()),
+      metrics_(metrics),
+      unoriented_total_(
+          metrics.Counter("export_unoriented_flows_total",
+                          "Flow records left out because nothing shows which end is the client.")),
+      sink_(std::move(sink)) {
   if (config.exporters().empty()) throw Error("exporters: at least one is needed");
   CreateFolderDurably(folder);
   std::set<Address> seen;
@@ -50,9 +56,12 @@ Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path&
 
 void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
   hosts_.resize(std::max(hosts_.size(), catalog->host_count()), Host{.first_open = SpanOf(now) + 1});
-  const size_t known_hosts = eras_.empty() ? 0 : std::min(catalog->host_count(), eras_.back().placement.catalog().host_count());
+  const size_t known_hosts =
+      eras_.empty() ? 0 : std::min(catalog->host_count(), eras_.back().placement.catalog().host_count());
   for (HostId id = 0; id < known_hosts; ++id) {
-    if (std::ranges::equal(catalog->host(id).addresses(), eras_.back().placement.catalog().host(id).addresses())) continue;
+    if (std::ranges::equal(catalog->host(id).addresses(),
+                           eras_.back().placement.catalog().host(id).addresses()))
+      continue;
     for (SpanId span = SpanOf(now - kCatalogPeriod); span <= SpanOf(now); ++span) {
       if (OpenPiece* piece = PieceOf(id, span)) piece->MarkIncomplete();
     }
@@ -154,9 +163,11 @@ const Placement& Assembler::PlacementAt(Micros time) const {
 // whose other direction has some, had no packets.
 Assembler::Half Assembler::HalfOf(const Flow& flow, bool from_client, Micros now) {
   const uint8_t back = flow.reverse_tcp_flags.value_or(flow.tcp_flags);
-  const bool reverse = flow.two_way && (from_client ? flow.tcp_flags == 0 && back != 0 : back != 0 || flow.tcp_flags == 0);
+  const bool reverse =
+      flow.two_way && (from_client ? flow.tcp_flags == 0 && back != 0 : back != 0 || flow.tcp_flags == 0);
   const Micros latest = now + Exporter::kClockTolerance;
-  const Micros start = std::min(reverse && flow.reverse_start ? *flow.reverse_start : flow.start.value_or(now), latest);
+  const Micros start =
+      std::min(reverse && flow.reverse_start ? *flow.reverse_start : flow.start.value_or(now), latest);
   return {.of_client = from_client != reverse,
           .flags = reverse ? back : flow.tcp_flags,
           .time = {start, std::clamp(flow.end.value_or(start), start, latest)},
@@ -181,8 +192,8 @@ void Assembler::Add(size_t exporter, const Flow& flow, Micros now) {
   AddOriented(exporter, flow, initiator, now);
 }
 
-// With no client known, a new connection can't be recorded, so its span is incomplete. Other such traffic is only
-// counted: neither of its ends is a known server.
+// With no client known, a new connection can't be recorded, so its span is incomplete. Other such traffic is
+// only counted: neither of its ends is a known server.
 void Assembler::LeaveOut(const Flow& flow, const Placed& placed, SpanId span) {
   unoriented_total_.Increment();
   if (flow.protocol == IPPROTO_TCP && MayOpen(flow) && ShowsEstablished(flow.tcp_flags, false))
@@ -210,12 +221,14 @@ void Assembler::AddOriented(size_t exporter, const Flow& flow, Initiator initiat
   Exporter& source = exporters_[exporter];
   if (udp || !Exporter::Times(flow)) {
     // Its connection is counted in every span that it touches, so only its end can show that it came late.
-    if (!udp && now - half.time.end > source.delay() + kSpanLength) source.NoteLateStart(half.time.end, half.time.end, now);
+    if (!udp && now - half.time.end > source.delay() + kSpanLength)
+      source.NoteLateStart(half.time.end, half.time.end, now);
     return AddActive(flow, placed, first, last);
   }
 
   const Part part = PartOf(half, placed.ends, source.delay());
-  if (part == Part::kLater && half.of_client && CarriedRequests(half.flags)) return AddActive(flow, placed, first, last);
+  if (part == Part::kLater && half.of_client && CarriedRequests(half.flags))
+    return AddActive(flow, placed, first, last);
   const bool late = part != Part::kLater && !AddStart(half, placed);
   if (late && part == Part::kFirst) source.NoteLateStart(half.time.start, half.time.end, now);
   if (last > first + 1) AddActive(flow, placed, first + 1, last - 1);
@@ -271,7 +284,8 @@ void Assembler::Advance(Micros now) {
   }
   for (size_t records = 0; records < kRecordsSealedAtATime && next_to_seal_ < hosts_.size();
        ++next_to_seal_) {
-    records += SealDueSpans(next_to_seal_, maintained_at_);  // by then the orienter had let go of what was due
+    records +=
+        SealDueSpans(next_to_seal_, maintained_at_);  // by then the orienter had let go of what was due
   }
 }
 

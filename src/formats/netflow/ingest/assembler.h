@@ -28,8 +28,8 @@ class Assembler {
   Assembler(const pb::FlowExports& config, const std::filesystem::path& folder, Metrics& metrics,
             PieceWriter::Sink sink);
 
-  // Flows that start from `now` on are resolved by this catalog, and earlier ones by the one before. It may have
-  // changed up to kCatalogPeriod ago, so those spans are incomplete for a host whose addresses differ.
+  // Flows that start from `now` on are resolved by this catalog, and earlier ones by the one before. It may
+  // have changed up to kCatalogPeriod ago, so those spans are incomplete for a host whose addresses differ.
   // Until the first call, flows are decoded and dropped.
   void SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now);
 

@@ -20,7 +20,8 @@ constexpr uint32_t kB = 0x0a000002;
 constexpr uint16_t kService = 50000;  // above the client's port
 
 constexpr uint8_t kWhole = TH_SYN | TH_ACK | TH_PUSH | TH_FIN;
-const std::vector<FieldSpec> kFields = {{8, 4}, {12, 4}, {7, 2}, {11, 2}, {4, 1}, {6, 1}, {152, 8}, {153, 8}, {34, 4}};
+const std::vector<FieldSpec> kFields = {{8, 4}, {12, 4},  {7, 2},   {11, 2}, {4, 1},
+                                        {6, 1}, {152, 8}, {153, 8}, {34, 4}};
 
 struct Export {
   Micros start = kT + kSecond;
@@ -74,10 +75,12 @@ class Assembly : public testing::Test {
   void Send(size_t exporter, const std::vector<Export>& exports, uint16_t id = 256) {
     std::string records;
     for (const Export& one : exports) {
-      records += one.reverse ? Bytes(kB, 4) + Bytes(kA, 4) + Bytes(one.server_port, 2) + Bytes(one.client_port, 2)
-                             : Bytes(kA, 4) + Bytes(kB, 4) + Bytes(one.client_port, 2) + Bytes(one.server_port, 2);
+      records += one.reverse
+                     ? Bytes(kB, 4) + Bytes(kA, 4) + Bytes(one.server_port, 2) + Bytes(one.client_port, 2)
+                     : Bytes(kA, 4) + Bytes(kB, 4) + Bytes(one.client_port, 2) + Bytes(one.server_port, 2);
       records += Bytes(one.protocol, 1) + Bytes(one.flags, 1) + Bytes(one.start / kMillisecond, 8) +
-                 Bytes((one.start + one.length) / kMillisecond, 8) + Bytes(one.sampling, 4) + one.reverse_fields;
+                 Bytes((one.start + one.length) / kMillisecond, 8) + Bytes(one.sampling, 4) +
+                 one.reverse_fields;
     }
     SendSets(exporter, Set(id, records));
     sequences_[exporter] += exports.size();
@@ -140,7 +143,9 @@ TEST_F(Assembly, AConnectionInPartsStartsOnceAndThenCountsAsOpen) {
     const SpanId span = SpanOf(now_) + 6;
     const Micros start = SpanStart(span) + kSecond;
     RunUntil(start + 12 * kSecond);
-    Send(0, {{.start = start, .length = 11 * kSecond, .flags = static_cast<uint8_t>(flags ? TH_SYN | TH_ACK : 0)}});
+    Send(0, {{.start = start,
+              .length = 11 * kSecond,
+              .flags = static_cast<uint8_t>(flags ? TH_SYN | TH_ACK : 0)}});
     RunUntil(start + 20 * kSecond);
     Send(0, {{.start = start + 15 * kSecond, .flags = static_cast<uint8_t>(flags ? TH_PUSH : 0)}});
     EXPECT_EQ(Sealed("b", span).flows.at(0).duration_us, Connection::kStillOpen);
@@ -205,9 +210,13 @@ TEST_F(Assembly, ATwoWayRecordGivesItsClientsStartWhicheverEndComesFirst) {
   SendSets(0, TemplateSet(257, fields));
   RunUntil(kT + 10 * kSecond);
   const Micros start = kT + 500 * kMillisecond;
-  const auto back = [](uint8_t flags, Micros time) { return Bytes(flags, 1) + Bytes(time / kMillisecond, 8); };
-  Send(0, {{.start = start + 1000, .reverse = true, .server_port = 50001, .reverse_fields = back(kWhole, start)},
-           {.start = start, .client_port = 2, .reverse_fields = back(kWhole, start + 1000)}}, 257);
+  const auto back = [](uint8_t flags, Micros time) {
+    return Bytes(flags, 1) + Bytes(time / kMillisecond, 8);
+  };
+  Send(0,
+       {{.start = start + 1000, .reverse = true, .server_port = 50001, .reverse_fields = back(kWhole, start)},
+        {.start = start, .client_port = 2, .reverse_fields = back(kWhole, start + 1000)}},
+       257);
   ASSERT_THAT(Sealed("b", kSpan).flows, SizeIs(2));
   for (const FlowRecord& record : Sealed("b", kSpan).flows) {
     EXPECT_EQ(record.ends.client, Address::FromV4(kA));
@@ -230,14 +239,18 @@ TEST_F(Assembly, OnlyCompletedHandshakesAreConnections) {
            {.length = 15 * kSecond, .flags = TH_SYN | TH_ACK, .client_port = 2, .reverse = true},
            {.flags = TH_SYN | TH_ACK | TH_RST, .client_port = 3}});
   ASSERT_THAT(Sealed("b", kSpan).flows, SizeIs(3));
-  for (const FlowRecord& record : Sealed("b", kSpan).flows) EXPECT_EQ(record.refused, record.ends.client_port != 3);
+  for (const FlowRecord& record : Sealed("b", kSpan).flows)
+    EXPECT_EQ(record.refused, record.ends.client_port != 3);
   EXPECT_THAT(Sealed("b", kSpan + 1).census, IsEmpty());
 }
 
 TEST_F(Assembly, AnUnlistedServerIsFoundFromItsHandshakesOrItsManyClientsButNeverFromItsPort) {
   RunUntil(kT + 15 * kSecond);
-  Send(0, {{.start = kT + kSecond + 1000, .client_port = 1, .reverse = true, .server_port = 60000}, {.client_port = 1, .server_port = 60000}});
-  Send(0, {{.client_port = 2, .server_port = 60001}, {.client_port = 3, .server_port = 60001}, {.client_port = 4, .server_port = 60001}});
+  Send(0, {{.start = kT + kSecond + 1000, .client_port = 1, .reverse = true, .server_port = 60000},
+           {.client_port = 1, .server_port = 60000}});
+  Send(0, {{.client_port = 2, .server_port = 60001},
+           {.client_port = 3, .server_port = 60001},
+           {.client_port = 4, .server_port = 60001}});
   Send(0, {{.start = kT + 11 * kSecond, .client_port = 5, .server_port = 60002}});
   EXPECT_TRUE(Complete("b", kSpan));
   ASSERT_THAT(Sealed("b", kSpan).flows, SizeIs(4));

@@ -20,7 +20,8 @@ constexpr const char* kTooLate = "records too late";
 const char* DoubtAbout(const std::vector<Flow>& flows, Micros now) {
   for (const Flow& flow : flows) {
     if (flow.sampling != 1) return kSampled;
-    if (std::max(flow.start, flow.reverse_start) > now + Exporter::kClockTolerance) return "start in the future";
+    if (std::max(flow.start, flow.reverse_start) > now + Exporter::kClockTolerance)
+      return "start in the future";
     if (flow.end && std::max(flow.end, flow.start) < now - Exporter::kLongestDelay) return kTooLate;
   }
   return nullptr;
@@ -43,8 +44,8 @@ Exporter::Exporter(const Address& address, Micros delay, std::filesystem::path m
       memory_file_(std::move(memory_file)),
       metrics_(metrics),
       flows_total_(metrics.Counter("export_flows_total", "Flow records decoded.", labels_)),
-      untimed_total_(metrics.Counter("export_untimed_flows_total",
-                                     "Flow records that can't time a hold.", labels_)),
+      untimed_total_(
+          metrics.Counter("export_untimed_flows_total", "Flow records that can't time a hold.", labels_)),
       delay_seconds_(
           metrics.Gauge("export_delay_seconds", "How long a span waits for the exporter.", labels_)),
       decoder_(Recall(memory_file_)),
@@ -66,7 +67,8 @@ void Exporter::Receive(Session session, std::string_view bytes, Micros now, std:
     if (cause != nullptr) Break(cause, now);
     JudgeClock(stream, now, flows);
   }
-  const auto untimed = std::ranges::count_if(flows, [](const Flow& flow) { return flow.protocol == IPPROTO_TCP && !Times(flow); });
+  const auto untimed = std::ranges::count_if(
+      flows, [](const Flow& flow) { return flow.protocol == IPPROTO_TCP && !Times(flow); });
   if (untimed > 0) last_untimed_ = now;
   new_untimed_flows_ += untimed;
   new_flows_ += flows.size();
@@ -95,14 +97,16 @@ const char* Exporter::Follow(Stream& stream, const Message& message, Micros now)
     stream.ticks.clear();
   }
   // Over TCP, a jump is the exporter's own loss of records, and no template can have gone astray.
-  if (continuity != Continuity::kUnbroken && !(over_tcp && continuity == Continuity::kLoss)) stream.unbroken_from = message.number;
+  if (continuity != Continuity::kUnbroken && !(over_tcp && continuity == Continuity::kLoss))
+    stream.unbroken_from = message.number;
 
   if (message.doubt != nullptr) return message.doubt;
   if (std::abs(header.export_time - now) > kClockTolerance) return "clock differs";
   if (continuity == Continuity::kFirst) return kNewStream;
   if (continuity == Continuity::kLoss) return "loss";
   if (continuity == Continuity::kRestart) return "restart";
-  const bool expired = !over_tcp && message.oldest_template <= message.number && now - message.oldest_template_time > kDescriptionLife;
+  const bool expired = !over_tcp && message.oldest_template <= message.number &&
+                       now - message.oldest_template_time > kDescriptionLife;
   if (expired || message.oldest_template < stream.unbroken_from) return "template out of date";
   return message.sampled ? kSampled : nullptr;
 }
@@ -110,7 +114,8 @@ const char* Exporter::Follow(Stream& stream, const Message& message, Micros now)
 void Exporter::JudgeClock(Stream& stream, Micros now, std::vector<Flow>& flows) {
   const auto judged = [](const Flow& flow) { return flow.protocol == IPPROTO_TCP && Times(flow); };
   for (auto first = flows.begin(); first != flows.end();) {
-    const auto end = std::find_if(first, flows.end(), [&](const Flow& flow) { return flow.template_id != first->template_id; });
+    const auto end = std::find_if(first, flows.end(),
+                                  [&](const Flow& flow) { return flow.template_id != first->template_id; });
     const std::span run(std::exchange(first, end), end);
     TickMeter& tick = stream.ticks[run.front().template_id];
     for (const Flow& flow : run) {
@@ -176,7 +181,8 @@ void Exporter::Maintain(Micros now) {
   if (std::erase_if(streams_, silent) > 0) Break("silence", now);
   coarse_ = false;
   for (const auto& [key, stream] : streams_) {
-    for (const auto& [id, tick] : stream.ticks) coarse_ |= tick.coarse() && now - tick.last_heard() <= delay_ + kSpanLength;
+    for (const auto& [id, tick] : stream.ticks)
+      coarse_ |= tick.coarse() && now - tick.last_heard() <= delay_ + kSpanLength;
   }
 
   flows_total_.Increment(static_cast<double>(std::exchange(new_flows_, 0)));

@@ -27,12 +27,14 @@ class Exporter {
   // in `memory_file`.
   Exporter(const Address& address, Micros delay, std::filesystem::path memory_file, Metrics& metrics);
 
-  // Decodes a message, and replaces `flows` with its own. A flow's unit becomes a second unless the starts of its
-  // template have shown a fine clock.
+  // Decodes a message, and replaces `flows` with its own. A flow's unit becomes a second unless the starts of
+  // its template have shown a fine clock.
   void Receive(Session session, std::string_view bytes, Micros now, std::vector<Flow>& flows);
 
   // Whether the flow's start can time a hold: present, not sampled, and fine.
-  static bool Times(const Flow& flow) { return flow.start && flow.unit <= TickMeter::kFine && flow.sampling == 1; }
+  static bool Times(const Flow& flow) {
+    return flow.start && flow.unit <= TickMeter::kFine && flow.sampling == 1;
+  }
   // Whether some starts of the spans that are still open may have passed for fine before that was found out.
   bool HasCoarseClock() const { return coarse_; }
 

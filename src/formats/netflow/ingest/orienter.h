@@ -11,8 +11,8 @@
 namespace ripplemap::netflow {
 
 // Finds the client of flows for which neither the record nor the catalog tells it. Of a connection's two
-// directions the client's starts first, and a socket that talks with several others is a server's. It remembers
-// the servers that it finds. Not thread safe.
+// directions the client's starts first, and a socket that talks with several others is a server's. It
+// remembers the servers that it finds. Not thread safe.
 class Orienter {
  public:
   static constexpr size_t kMaxWaiting = 1 << 18;

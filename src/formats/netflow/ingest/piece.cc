@@ -27,7 +27,8 @@ void OpenPiece::Seal(SpanId span, StartSorter& sorter, PieceWriter& writer, Open
   }
   if (untimed_) refused_.clear();
   for (const auto& [attempt, start] : refused_)
-    writer.Add(FlowRecord{.ends = attempt.first, .start = start, .direction = attempt.second, .refused = true});
+    writer.Add(
+        FlowRecord{.ends = attempt.first, .start = start, .direction = attempt.second, .refused = true});
   WriteCensus(writer);
   writer.Close({.gap = incomplete_});
 }

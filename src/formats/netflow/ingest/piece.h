@@ -25,7 +25,9 @@ class OpenPiece {
   void AddStart(const Endpoints& ends, Direction direction, Micros offset, uint32_t duration_us) {
     starts_.Add(ends, direction, offset, duration_us);
   }
-  void AddRefused(const Endpoints& ends, Direction direction, Micros start) { refused_.try_emplace({ends, direction}, start); }
+  void AddRefused(const Endpoints& ends, Direction direction, Micros start) {
+    refused_.try_emplace({ends, direction}, start);
+  }
   // A TCP connection that was already open, or a UDP flow.
   void AddActive(const Endpoints& ends, Direction direction, bool udp) {
     active_.emplace(ends, direction, udp);

@@ -6,7 +6,8 @@ Placement::Placement(std::shared_ptr<const Catalog> catalog, const pb::FlowExpor
     : catalog_(std::move(catalog)), watchers_(catalog_->host_count()), seen_within_(catalog_->host_count()) {
   for (ServiceId service = 0; service < catalog_->service_count(); ++service) {
     for (const HostId host : catalog_->HostsOf(service)) {
-      for (const ServiceSocket& socket : catalog_->InstanceSockets(service, host)) service_ports_.set(socket.port);
+      for (const ServiceSocket& socket : catalog_->InstanceSockets(service, host))
+        service_ports_.set(socket.port);
     }
   }
   for (const pb::FlowExports::Exporter& exporter : config.exporters()) {
@@ -20,7 +21,8 @@ Placement::Placement(std::shared_ptr<const Catalog> catalog, const pb::FlowExpor
         view.watched.emplace(*Address::Parse(address), host);
       for (const ServiceId service : catalog_->ServicesOn(host)) {  // for its containers
         for (const ServiceSocket& socket : catalog_->InstanceSockets(service, host)) {
-          if (!socket.shared && !socket.address.IsLoopback() && catalog_->FindHost(socket.address, own) == host)
+          if (!socket.shared && !socket.address.IsLoopback() &&
+              catalog_->FindHost(socket.address, own) == host)
             view.watched.emplace(socket.address, host);
         }
       }

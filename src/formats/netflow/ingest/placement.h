@@ -38,11 +38,13 @@ class Placement {
   // What the config names and the catalog lacks.
   const std::vector<std::string>& unknown_hosts() const { return unknown_hosts_; }
 
-  // The client is the other end from a catalogued service. Between two services, each UDP flow is its sender's call.
+  // The client is the other end from a catalogued service. Between two services, each UDP flow is its
+  // sender's call.
   Initiator InitiatorByCatalog(size_t exporter, const Flow& flow) const {
     const bool udp = flow.protocol == IPPROTO_UDP;
     const bool to_service = Serves(exporter, {flow.real_destination, flow.real_destination_port, udp});
-    if (!Serves(exporter, {flow.source, flow.source_port, udp})) return to_service ? Initiator::kSource : Initiator::kUnknown;
+    if (!Serves(exporter, {flow.source, flow.source_port, udp}))
+      return to_service ? Initiator::kSource : Initiator::kUnknown;
     if (!to_service) return Initiator::kDestination;
     return udp ? Initiator::kSource : Initiator::kUnknown;
   }
@@ -67,7 +69,8 @@ class Placement {
     return address.IsLoopback() && catalog_->FindHost(address) == kNoHost;
   }
   bool Serves(size_t exporter, const Destination& socket) const {
-    return service_ports_[socket.port] && catalog_->FindServer(views_[exporter].own_host, socket).service != kNoService;
+    return service_ports_[socket.port] &&
+           catalog_->FindServer(views_[exporter].own_host, socket).service != kNoService;
   }
   HostId WatchedHostAt(size_t exporter, const Address& address) const {
     const View& view = views_[exporter];

@@ -10,7 +10,8 @@ namespace {
 // A busy exporter can send many starts in a row that fit a suspicion by chance, but not for this long.
 constexpr Micros kEnoughTime = 2 * kSecond;
 constexpr Micros kRest = 100 * kMillisecond;
-// A count of nanoseconds, written where a binary fraction belongs, stays under 233 ms. Coarser units stay lower.
+// A count of nanoseconds, written where a binary fraction belongs, stays under 233 ms. Coarser units stay
+// lower.
 constexpr Micros kMostMisscaled = 250 * kMillisecond;
 // Starts that are cut to whole milliseconds put a gap up to this far from a whole number of ticks.
 constexpr double kRoundingUs = 990;
@@ -31,7 +32,8 @@ void TickMeter::Add(Micros start, Micros now) {
   for (size_t i = 0; i < kRates.size(); ++i) {
     if (std::abs(std::remainder(gap, kSecond / kRates[i])) > kRoundingUs) suspicions_[i] = here;
   }
-  if (std::ranges::all_of(suspicions_, [&](const RuledOut& last) { return last.at == now; })) rest_until_ = now + kRest;
+  if (std::ranges::all_of(suspicions_, [&](const RuledOut& last) { return last.at == now; }))
+    rest_until_ = now + kRest;
 }
 
 bool TickMeter::fine() const {

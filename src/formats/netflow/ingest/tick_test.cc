@@ -31,7 +31,9 @@ TEST(TickMeter, TrustsClocksOfAMillisecondOrFiner) {
 
 TEST(TickMeter, NeverTrustsACoarseTickHoweverItIsWritten) {
   for (const Micros rate : {1, 64, 100, 250, 300}) {
-    const auto ticked = [&](Micros time) { return time - time % kSecond + time % kSecond * rate / kSecond * kSecond / rate; };
+    const auto ticked = [&](Micros time) {
+      return time - time % kSecond + time % kSecond * rate / kSecond * kSecond / rate;
+    };
     ExpectFine(false, [&](Micros time) { return ticked(time) + time % 3; });
     ExpectFine(false, [&](Micros time) { return ticked(time) / kMillisecond * kMillisecond; });
   }
@@ -39,7 +41,8 @@ TEST(TickMeter, NeverTrustsACoarseTickHoweverItIsWritten) {
 
 TEST(TickMeter, NeverTrustsACountWrittenAsABinaryFraction) {
   for (const Micros units : {1, 1000}) {
-    ExpectFine(false, [&](Micros time) { return time - time % kSecond + (time % kSecond * units * kSecond >> 32); });
+    ExpectFine(false,
+               [&](Micros time) { return time - time % kSecond + (time % kSecond * units * kSecond >> 32); });
   }
 }
 

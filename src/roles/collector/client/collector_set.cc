@@ -27,13 +27,16 @@ std::map<std::string, CollectorSet> DialCollectors(const pb::Config& config, con
   std::map<std::string, CollectorSet> sites;
   for (const pb::Peer& peer : config.collectors()) {
     sites[peer.site()].push_back(
-        {.name = peer.name(), .channel = Dial(peer.address(), {Role::kCollector, peer.name()}, credentials, patience), .machine = MachineOf(peer)});
+        {.name = peer.name(),
+         .channel = Dial(peer.address(), {Role::kCollector, peer.name()}, credentials, patience),
+         .machine = MachineOf(peer)});
   }
   return sites;
 }
 
 bool OnOneMachine(const CollectorSet& collectors) {
-  return std::ranges::adjacent_find(collectors, std::not_equal_to(), &CollectorLink::machine) == collectors.end();
+  return std::ranges::adjacent_find(collectors, std::not_equal_to(), &CollectorLink::machine) ==
+         collectors.end();
 }
 
 std::vector<size_t> RankCollectors(const CollectorSet& collectors, const std::string& host) {

@@ -33,9 +33,14 @@ std::vector<SpanId> SpansShortOf(const std::map<SpanId, uint32_t>& stored, const
 
 class SiteQuery {
  public:
-  SiteQuery(const std::string& site, const CollectorSet& collectors, const FlowQuery& query, const Visitor& visit,
-            FlowQueryReport& report)
-      : site_(site), collectors_(collectors), client_(collectors), query_(query), visit_(visit), report_(report) {}
+  SiteQuery(const std::string& site, const CollectorSet& collectors, const FlowQuery& query,
+            const Visitor& visit, FlowQueryReport& report)
+      : site_(site),
+        collectors_(collectors),
+        client_(collectors),
+        query_(query),
+        visit_(visit),
+        report_(report) {}
 
   void Run() {
     const auto [first, end] = SpansToRead();

@@ -28,7 +28,8 @@ Batches CheckMessage(pb::AgentMessage& message, const std::string& host) {
 
 }  // namespace
 
-AgentSession::AgentSession(EventLoop& loop, Ingest& ingest, const PlanBoard& plans, AgentTable& agents, Ledger& ledger)
+AgentSession::AgentSession(EventLoop& loop, Ingest& ingest, const PlanBoard& plans, AgentTable& agents,
+                           Ledger& ledger)
     : loop_(loop), ingest_(ingest), plans_(plans), agents_(agents), ledger_(ledger) {}
 
 void AgentSession::Start() {
@@ -53,7 +54,8 @@ grpc::Status AgentSession::OnMessage() try {
   if (pending_.size() == Uplink::kWindow) throw Error("over {} messages are unacknowledged", Uplink::kWindow);
   const Batches batches = CheckMessage(incoming_, host_);
   agents_.Note(host_, incoming_.has_health() ? &incoming_.health() : nullptr, batches);
-  if (serial == 1) ledger_.NoteAcknowledged(host_, incoming_.first_acknowledged_span(), incoming_.end_acknowledged_span());
+  if (serial == 1)
+    ledger_.NoteAcknowledged(host_, incoming_.first_acknowledged_span(), incoming_.end_acknowledged_span());
   pending_.push_back({serial});
   ingest_.Write(batches, [weak = weak_from_this(), serial](const std::string& error) {
     if (const auto self = weak.lock()) self->OnWritten(serial, error);

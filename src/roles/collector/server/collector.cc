@@ -45,19 +45,32 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
       plans_(disk, clock),
       agents_(clock),
       peers_(CheckPeers(options.peers)),
-      view_(name_, store_.disk_id(), Machines(options.place, options.peers, disk), options.restore_after, clock.Steady()),
+      view_(name_, store_.disk_id(), Machines(options.place, options.peers, disk), options.restore_after,
+            clock.Steady()),
       restorer_(store_, options.peers, peers_, view_, ledger_),
       service_(store_, ledger_, plans_, agents_,
                {.state = [this] { return State(); },
                 .caught_up = [this] { return CaughtUp(); },
                 .on_plans = [this] { writes_->RelayPlans(); }}),
       server_(options.listen, credentials, {&service_}, [&](grpc::ServerBuilder& builder) {
-        const WriteService::Parts parts{.service = service_, .clock = clock_, .store = store_, .plans = plans_, .agents = agents_, .ledger = ledger_, .view = view_, .metrics = metrics_};
+        const WriteService::Parts parts{.service = service_,
+                                        .clock = clock_,
+                                        .store = store_,
+                                        .plans = plans_,
+                                        .agents = agents_,
+                                        .ledger = ledger_,
+                                        .view = view_,
+                                        .metrics = metrics_};
         writes_.emplace(builder, parts, options.peers);
       }) {
   writes_->Start();
   PublishMetrics();
-  const Upkeep::Parts parts{.clock = clock, .store = store_, .peers = peers_, .view = view_, .restorer = restorer_, .ledger = ledger_};
+  const Upkeep::Parts parts{.clock = clock,
+                            .store = store_,
+                            .peers = peers_,
+                            .view = view_,
+                            .restorer = restorer_,
+                            .ledger = ledger_};
   upkeep_.emplace(parts, options.retention, [this] { PublishMetrics(); });
 }
 

@@ -25,7 +25,8 @@ Forwarder::Forwarder(EventLoop& loop, CollectorSet peers, const PeerView& view, 
 
 void Forwarder::Copy(Batches batches, Done done) {
   if (batches->empty() && SystemClock().Steady() - confirmed_at_ < kConfirmationLife) return done("");
-  std::vector<size_t> order = RankCollectors(peers_, batches->empty() ? "" : batches->front().summary.header.piece.host);
+  std::vector<size_t> order =
+      RankCollectors(peers_, batches->empty() ? "" : batches->front().summary.header.piece.host);
   std::erase_if(order, [this](size_t peer) { return !view_.Apart(peer); });
   if (order.empty()) return done(kNoSecondCopy);
   Route(std::make_shared<Job>(Job{std::move(batches), std::move(done), std::move(order)}));
@@ -113,8 +114,8 @@ void Forwarder::OnReply(size_t peer) {
     } else if (job->attempts == 0 && !job->untried.empty()) {
       Route(job);
     } else if (job->attempts == 0) {
-      std::exchange(job->done, nullptr)(fmt::format("{}; {}: {}", kNoSecondCopy,
-                                                    peers_[peer].name, call->status.error_message()));
+      std::exchange(job->done, nullptr)(
+          fmt::format("{}; {}: {}", kNoSecondCopy, peers_[peer].name, call->status.error_message()));
     }
   }
   Pump(peer);

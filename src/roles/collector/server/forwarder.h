@@ -13,15 +13,15 @@
 
 namespace ripplemap {
 
-// Gets the second copy of batches onto another machine's disk. Each peer has one call in flight, and what arrives
-// meanwhile forms the next. When a peer is slow, and another is twice as quick, its batches go there as well,
-// and the first sync counts. Use it only on the loop's thread, and Stop it before the loop ends.
+// Gets the second copy of batches onto another machine's disk. Each peer has one call in flight, and what
+// arrives meanwhile forms the next. When a peer is slow, and another is twice as quick, its batches go there
+// as well, and the first sync counts. Use it only on the loop's thread, and Stop it before the loop ends.
 class Forwarder {
  public:
   Forwarder(EventLoop& loop, CollectorSet peers, const PeerView& view, uint64_t own_disk);
 
-  // `batches` are of one host. `done` gets an error once every peer has failed to store them. With no batches,
-  // it succeeds only if a peer has just shown that it can store.
+  // `batches` are of one host. `done` gets an error once every peer has failed to store them. With no
+  // batches, it succeeds only if a peer has just shown that it can store.
   void Copy(Batches batches, Done done);
   void Tick();
   void Stop();

@@ -17,13 +17,16 @@ constexpr size_t kOwnPosition = std::numeric_limits<size_t>::max();
 
 }  // namespace
 
-Ledger::Ledger(Disk& disk, const Clock& clock, Micros retention) : disk_(disk), clock_(clock), retention_(retention) {
+Ledger::Ledger(Disk& disk, const Clock& clock, Micros retention)
+    : disk_(disk), clock_(clock), retention_(retention) {
   pb::LedgerFile file;
   if (file.ParseFromString(LoadSmallFile(*disk.Open(kLedgerFile)).value_or("")) && file.format() == kFormat)
     batches_.insert(file.site_batches().begin(), file.site_batches().end());
 }
 
-SpanId Ledger::FirstVouched() const { return SpanOf(std::max<Micros>(clock_.Now() - retention_ + kExpiryMargin, 0)); }
+SpanId Ledger::FirstVouched() const {
+  return SpanOf(std::max<Micros>(clock_.Now() - retention_ + kExpiryMargin, 0));
+}
 
 void Ledger::Count(const pb::Inventory& own, Listing peers) {
   peers.Merge(kOwnPosition, own);

@@ -19,8 +19,8 @@ class Ledger {
 
   // Counts the batches that have two copies, and learns what the peers have counted.
   void Count(const pb::Inventory& own, Listing peers);
-  // The host's agent says that each span from `first` to `end` - 1 has a batch that was acknowledged. That tells
-  // of a loss even when every collector has lost its disk.
+  // The host's agent says that each span from `first` to `end` - 1 has a batch that was acknowledged. That
+  // tells of a loss even when every collector has lost its disk.
   void NoteAcknowledged(const std::string& host, SpanId first, SpanId end);
   // Forgets what is about to expire, and saves the counts if they have changed. Throws Error.
   void Save();

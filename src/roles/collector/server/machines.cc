@@ -32,7 +32,8 @@ Machines::Machines(Own own, const CollectorSet& peers, Disk& disk) : own_(std::m
 void Machines::Note(size_t peer, const std::string& kernel) {
   peers_[peer].heard = true;
   peers_[peer].same_kernel = kernel == own_.kernel;
-  const bool one_kernel = peers_[peer].same_kernel && (one_kernel_ || std::ranges::all_of(peers_, &Peer::same_kernel));
+  const bool one_kernel =
+      peers_[peer].same_kernel && (one_kernel_ || std::ranges::all_of(peers_, &Peer::same_kernel));
   if (one_name_ || std::exchange(one_kernel_, one_kernel) == one_kernel) return;
   if (one_kernel) WarnOfTrial();
   try {

@@ -9,8 +9,8 @@
 namespace ripplemap {
 
 // Says which of a collector's peers are on other machines. Two collectors share one if the config says so, or
-// if they run on one kernel. A site that is all on one machine is a trial, and keeps its copies as far apart as
-// it can: on two of the config's machines if it names several, or else on two disks. Not thread-safe.
+// if they run on one kernel. A site that is all on one machine is a trial, and keeps its copies as far apart
+// as it can: on two of the config's machines if it names several, or else on two disks. Not thread-safe.
 class Machines {
  public:
   struct Own {

@@ -24,7 +24,8 @@ grpc::Status ServeReader(const grpc::ServerContext& context, const std::function
 
 }  // namespace
 
-CollectorService::CollectorService(BatchStore& store, const Ledger& ledger, PlanBoard& plans, AgentTable& agents, Hooks hooks)
+CollectorService::CollectorService(BatchStore& store, const Ledger& ledger, PlanBoard& plans,
+                                   AgentTable& agents, Hooks hooks)
     : store_(store), ledger_(ledger), plans_(plans), agents_(agents), hooks_(std::move(hooks)) {}
 
 grpc::Status CollectorService::GetState(grpc::ServerContext* context, const pb::StateRequest*,

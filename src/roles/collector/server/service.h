@@ -21,7 +21,8 @@ class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
     std::function<void()> on_plans;
   };
 
-  CollectorService(BatchStore& store, const Ledger& ledger, PlanBoard& plans, AgentTable& agents, Hooks hooks);
+  CollectorService(BatchStore& store, const Ledger& ledger, PlanBoard& plans, AgentTable& agents,
+                   Hooks hooks);
 
   grpc::Status GetState(grpc::ServerContext* context, const pb::StateRequest*,
                         pb::CollectorState* reply) override;

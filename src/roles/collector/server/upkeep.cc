@@ -56,7 +56,8 @@ void Upkeep::CountNewBatches() {
   request.set_end_span(SpanOf(parts_.clock.Now()) + 1);
   request.set_first_span(request.end_span() - kNewSpans);
   try {
-    parts_.ledger.Count(parts_.store.List(request), parts_.peers.List(request.first_span(), request.end_span()));
+    parts_.ledger.Count(parts_.store.List(request),
+                        parts_.peers.List(request.first_span(), request.end_span()));
     parts_.ledger.Save();
   } catch (const Error& error) {
     LogDebug("the ledger is out of date", {{"cause", error.what()}});  // the node's health names the cause

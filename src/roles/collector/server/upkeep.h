@@ -14,7 +14,8 @@
 namespace ripplemap {
 
 // A collector's background work, each kind on its own thread until destruction: watching the peers, restoring
-// copies, keeping the ledger, saving indexes, enforcing the retention, and reading old segments to find damage.
+// copies, keeping the ledger, saving indexes, enforcing the retention, and reading old segments to find
+// damage.
 class Upkeep {
  public:
   // All must outlive the upkeep.

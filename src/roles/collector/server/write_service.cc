@@ -66,7 +66,8 @@ void WriteService::RelayPlans() {
 }
 
 void WriteService::AcceptReport() {
-  const auto session = std::make_shared<AgentSession>(*loop_, ingest_, parts_.plans, parts_.agents, parts_.ledger);
+  const auto session =
+      std::make_shared<AgentSession>(*loop_, ingest_, parts_.plans, parts_.agents, parts_.ledger);
   const auto on_call = [this, session](bool ok) {
     if (!ok || !accepting_) return;
     AcceptReport();

@@ -31,7 +31,8 @@ class TestSite {
   explicit TestSite(const Authority& authority, size_t collectors = 3, const std::string& site = "site");
 
   // With one collector in each place.
-  TestSite(const Authority& authority, const std::vector<Machines::Own>& places, const std::string& site = "site");
+  TestSite(const Authority& authority, const std::vector<Machines::Own>& places,
+           const std::string& site = "site");
 
   // Adds the collectors to a node's config.
   void Describe(pb::Config& config) const;

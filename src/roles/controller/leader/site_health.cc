@@ -45,7 +45,8 @@ void DescribeCollector(const CollectorStatus& collector, pb::ClusterStatus& stat
 }
 
 // A peer that nobody reaches has a problem of its own.
-void DescribeCuts(const CollectorStatus& collector, std::span<const CollectorStatus> peers, pb::ClusterStatus& status) {
+void DescribeCuts(const CollectorStatus& collector, std::span<const CollectorStatus> peers,
+                  pb::ClusterStatus& status) {
   for (const CollectorStatus& peer : peers) {
     if (peer.error.empty() && std::ranges::count(collector.state.unreached(), peer.name) > 0)
       AddProblem("collector " + collector.name, "can't reach collector " + peer.name, status);
