@@ -18,7 +18,7 @@ void RunDiff(const Options& options) {
   const auto load = [&](const std::string& side) -> std::shared_ptr<const pb::Map> {
     uint32_t version = options.version;
     if (!side.empty() && !absl::SimpleAtoi(side, &version))
-      return std::make_shared<pb::Map>(ReadMapFile(side));
+      return KeepUntilExit(std::make_shared<pb::Map>(ReadMapFile(side)));
     if (!side.empty() && version == kNewestVersion) return std::make_shared<pb::Map>();
     if (!control) control = options.source.Open();
     return control->GetMap(version);

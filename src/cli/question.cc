@@ -23,6 +23,11 @@ traffic::Traffic ReadCollectors(const pb::Config& config, Micros last) {
 
 }  // namespace
 
+std::shared_ptr<const pb::Map> KeepUntilExit(std::shared_ptr<const pb::Map> map) {
+  static std::vector<std::shared_ptr<const pb::Map>> kept;
+  return kept.emplace_back(std::move(map));
+}
+
 void MapSource::AddOptions(CLI::App& command) {
   AddClusterOption(command, config);
   CLI::Option* map =
@@ -47,7 +52,9 @@ std::unique_ptr<Control> MapSource::Open() const {
     versions.push_back(std::move(saved.map));
     std::ranges::move(saved.tests, std::back_inserter(records));
   }
-  return std::make_unique<query::SavedMaps>(std::move(versions), std::move(records));
+  auto saved = std::make_unique<query::SavedMaps>(std::move(versions), std::move(records));
+  KeepUntilExit(saved->GetMap(kNewestVersion));
+  return saved;
 }
 
 void TrafficSource::AddOptions(CLI::App& command) {

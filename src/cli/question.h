@@ -13,6 +13,9 @@
 
 namespace ripplemap {
 
+// Returns the map, which is never freed: that would take a third as long as reading it.
+std::shared_ptr<const pb::Map> KeepUntilExit(std::shared_ptr<const pb::Map> map);
+
 // A cluster, or saved maps.
 struct MapSource {
   void AddOptions(CLI::App& command);

@@ -4,6 +4,8 @@
 #include <absl/strings/numbers.h>
 #include <google/protobuf/util/time_util.h>
 
+#include <simdjson.h>
+
 #include <cmath>
 #include <limits>
 #include <utility>
@@ -18,7 +20,8 @@ using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
 using google::protobuf::Reflection;
 using google::protobuf::Timestamp;
-using Json = simdjson::dom::element;
+using Json = simdjson::ondemand::value;
+using Object = simdjson::ondemand::object;
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
@@ -39,8 +42,10 @@ T As(Json json, const char* expected) {
 
 std::string Text(Json json) { return std::string(As<std::string_view>(json, "text")); }
 
+bool IsText(Json json) { return json.type().value() == simdjson::ondemand::json_type::string; }
+
 double Real(Json json) {
-  if (!json.is_string()) return As<double>(json, "a number");
+  if (!IsText(json)) return As<double>(json, "a number");
   double value = 0;
   if (!absl::SimpleAtod(Text(json), &value)) throw BadValue("a number");
   return value;
@@ -48,9 +53,14 @@ double Real(Json json) {
 
 template <typename T>
 T Whole(Json json) {
-  if (int64_t plain = 0; json.get(plain) == simdjson::SUCCESS && std::in_range<T>(plain))
+  if (IsText(json)) {
+    if (T quoted = 0; absl::SimpleAtoi(Text(json), &quoted)) return quoted;
+    throw BadValue("a whole number in range");
+  }
+  if (int64_t plain = 0; json.get(plain) == simdjson::SUCCESS) {
+    if (!std::in_range<T>(plain)) throw BadValue("a whole number in range");
     return static_cast<T>(plain);
-  if (T quoted = 0; json.is_string() && absl::SimpleAtoi(Text(json), &quoted)) return quoted;
+  }
   // Such as 1e3 or 2.0.
   const double real = Real(json);
   const bool fits = real >= static_cast<double>(std::numeric_limits<T>::min()) &&
@@ -69,7 +79,7 @@ const FieldDescriptor* FindField(const Descriptor& type, std::string_view key, i
   return nullptr;
 }
 
-void ReadObject(simdjson::dom::object object, Message& message);
+void ReadObject(Object object, Message& message);
 
 // A field of one message. Putting a value sets it, or appends to it if it is repeated.
 struct Slot {
@@ -88,7 +98,7 @@ struct Slot {
 
 void ReadMessage(Json json, Message& message) {
   if (message.GetDescriptor() != Timestamp::descriptor())
-    return ReadObject(As<simdjson::dom::object>(json, "an object"), message);
+    return ReadObject(As<Object>(json, "an object"), message);
   if (!google::protobuf::util::TimeUtil::FromString(Text(json), static_cast<Timestamp*>(&message)))
     throw BadValue("an RFC 3339 time");
 }
@@ -111,14 +121,15 @@ void ReadValue(Json json, const Slot& slot) {
     case FieldDescriptor::CPPTYPE_BOOL:
       return slot.Put(As<bool>(json, "true or false"), &Reflection::SetBool, &Reflection::AddBool);
     case FieldDescriptor::CPPTYPE_ENUM: {
-      const auto* named = json.is_string() ? field->enum_type()->FindValueByName(Text(json)) : nullptr;
-      if (json.is_string() && named == nullptr) throw BadValue("a name that this program knows");
-      return slot.Put(named != nullptr ? named->number() : Whole<int>(json), &Reflection::SetEnumValue,
+      const bool text = IsText(json);
+      const auto* named = text ? field->enum_type()->FindValueByName(Text(json)) : nullptr;
+      if (text && named == nullptr) throw BadValue("a name that this program knows");
+      return slot.Put(text ? named->number() : Whole<int>(json), &Reflection::SetEnumValue,
                       &Reflection::AddEnumValue);
     }
     case FieldDescriptor::CPPTYPE_STRING: {
       std::string text = Text(json);
-      if (field->type() == FieldDescriptor::TYPE_BYTES && !absl::Base64Unescape(Text(json), &text))
+      if (field->type() == FieldDescriptor::TYPE_BYTES && !absl::Base64Unescape(std::string(text), &text))
         throw BadValue("base64");
       return slot.Put(std::move(text), &Reflection::SetString, &Reflection::AddString);
     }
@@ -129,16 +140,16 @@ void ReadValue(Json json, const Slot& slot) {
 }
 
 // Every map here has text for its keys.
-void ReadMap(simdjson::dom::object entries, const Slot& slot) {
+void ReadMap(Object entries, const Slot& slot) {
   const Descriptor& type = *slot.field->message_type();
-  for (const auto [key, value] : entries) {
+  for (simdjson::ondemand::field item : entries) {
     Message& entry = *slot.reflection.AddMessage(&slot.message, slot.field);
-    entry.GetReflection()->SetString(&entry, type.map_key(), std::string(key));
-    ReadValue(value, {entry, *entry.GetReflection(), type.map_value()});
+    entry.GetReflection()->SetString(&entry, type.map_key(), std::string(item.unescaped_key().value()));
+    ReadValue(item.value(), {entry, *entry.GetReflection(), type.map_value()});
   }
 }
 
-void ReadList(simdjson::dom::array items, const Slot& slot) {
+void ReadList(simdjson::ondemand::array items, const Slot& slot) {
   size_t index = 0;
   try {
     for (const Json item : items) {
@@ -151,42 +162,58 @@ void ReadList(simdjson::dom::array items, const Slot& slot) {
   }
 }
 
-void ReadObject(simdjson::dom::object object, Message& message) {
-  const Descriptor& type = *message.GetDescriptor();
-  const Reflection& reflection = *message.GetReflection();
+void ReadField(Json value, const Slot& slot) {
+  try {
+    if (value.type().value() == simdjson::ondemand::json_type::null) return;
+    if (slot.field->is_map()) return ReadMap(As<Object>(value, "an object"), slot);
+    if (slot.field->is_repeated()) return ReadList(As<simdjson::ondemand::array>(value, "a list"), slot);
+    ReadValue(value, slot);
+  } catch (BadValue& bad) {
+    bad.path.insert(0, "." + slot.field->name());
+    throw;
+  }
+}
+
+void ReadObject(Object object, Message& message) {
+  const auto [type, reflection] = std::pair(message.GetDescriptor(), message.GetReflection());
   int next = 0;
-  for (const auto [key, value] : object) {
-    const Slot slot = {message, reflection, FindField(type, key, next)};
-    if (slot.field == nullptr || value.is_null()) continue;
-    try {
-      if (slot.field->is_map()) {
-        ReadMap(As<simdjson::dom::object>(value, "an object"), slot);
-      } else if (slot.field->is_repeated()) {
-        ReadList(As<simdjson::dom::array>(value, "a list"), slot);
-      } else {
-        ReadValue(value, slot);
-      }
-    } catch (BadValue& bad) {
-      bad.path.insert(0, "." + slot.field->name());
-      throw;
+  for (simdjson::ondemand::field item : object) {
+    if (const FieldDescriptor* field = FindField(*type, item.unescaped_key(), next))
+      ReadField(item.value(), {message, *reflection, field});
+  }
+}
+
+std::set<std::string> ReadDocument(simdjson::ondemand::document document,
+                                   const std::vector<Message*>& messages) {
+  std::set<std::string> keys;
+  for (simdjson::ondemand::field item : document.get_object()) {
+    const std::string& key = *keys.emplace(item.unescaped_key().value()).first;
+    for (Message* message : messages) {
+      int next = 0;
+      const FieldDescriptor* field = FindField(*message->GetDescriptor(), key, next);
+      if (field == nullptr) continue;
+      ReadField(item.value(), {*message, *message->GetReflection(), field});
+      break;
     }
   }
+  if (document.current_location().error() == simdjson::SUCCESS)
+    throw Error("bad JSON: text follows the object");
+  return keys;
 }
 
 }  // namespace
 
-JsonObject::JsonObject(std::string_view json) {
-  if (json.starts_with(kByteOrderMark)) json.remove_prefix(kByteOrderMark.size());
-  const simdjson::error_code code = parser_.parse(json.data(), json.size()).get(object_);
-  if (code == simdjson::INCORRECT_TYPE) throw Error("it is not a JSON object");
-  if (code != simdjson::SUCCESS) throw Error("bad JSON: {}", simdjson::error_message(code));
-}
-
-void JsonObject::Fill(Message& message) const {
+std::set<std::string> ReadJsonObject(std::string json, const std::vector<Message*>& messages) {
+  if (json.starts_with(kByteOrderMark)) json.erase(0, kByteOrderMark.size());
+  json.reserve(json.size() + simdjson::SIMDJSON_PADDING);
   try {
-    ReadObject(object_, message);
+    simdjson::ondemand::parser parser;
+    return ReadDocument(parser.iterate(json.data(), json.size(), json.capacity()), messages);
   } catch (const BadValue& bad) {
     throw Error("{}: must be {}", bad.path.substr(1), bad.expected);
+  } catch (const simdjson::simdjson_error& error) {
+    if (error.error() == simdjson::INCORRECT_TYPE) throw Error("it is not a JSON object");
+    throw Error("bad JSON: {}", error.what());
   }
 }
 

@@ -15,10 +15,11 @@ namespace {
 
 constexpr uint32_t kNewestMapFormat = 2;
 
-// Calls `read` with the parsed text. Its errors say that `source` is not a `what`.
-void ReadJson(std::string_view json, std::string_view source, std::string_view what, const auto& read) {
+// Its errors say that `source` is not a `what`.
+std::set<std::string> ReadJson(std::string json, std::string_view source, std::string_view what,
+                               const std::vector<google::protobuf::Message*>& messages) {
   try {
-    read(JsonObject(json));
+    return ReadJsonObject(std::move(json), messages);
   } catch (const Error& error) {
     throw Error("{}: not a {}: {}", source, what, error.what());
   }
@@ -45,18 +46,16 @@ void CheckCatalog(const pb::Map& map, std::string_view source) {
 }
 
 // Also reads the tests that are saved with it, unless `tests` is null.
-pb::Map ReadMap(std::string_view json, std::string_view source, pb::TestPack* tests) {
+pb::Map ReadMap(std::string json, std::string_view source, pb::TestPack* tests) {
   pb::Map map;
-  ReadJson(json, source, "map", [&](const JsonObject& object) {
-    object.Fill(map);
-    if (map.format() > kNewestMapFormat) return;
-    if (!object.Has("edges")) throw Error("it has no \"edges\" list");
-    if (tests != nullptr) object.Fill(*tests);
-  });
+  std::vector<google::protobuf::Message*> messages = {&map};
+  if (tests != nullptr) messages.push_back(tests);
+  const std::set<std::string> keys = ReadJson(std::move(json), source, "map", messages);
   if (map.format() > kNewestMapFormat) {
     throw Error("{}: format: {} is newer than this program, which reads up to {}", source, map.format(),
                 kNewestMapFormat);
   }
+  if (!keys.contains("edges")) throw Error("{}: not a map: it has no \"edges\" list", source);
   CheckEdges(map, source);
   CheckCatalog(map, source);
   return map;
@@ -64,9 +63,13 @@ pb::Map ReadMap(std::string_view json, std::string_view source, pb::TestPack* te
 
 }  // namespace
 
-pb::Map MapFromJson(std::string_view json, std::string_view source) { return ReadMap(json, source, nullptr); }
+pb::Map MapFromJson(std::string_view json, std::string_view source) {
+  return ReadMap(std::string(json), source, nullptr);
+}
 
-pb::Map ReadMapFile(const std::filesystem::path& path) { return MapFromJson(ReadFile(path), path.string()); }
+pb::Map ReadMapFile(const std::filesystem::path& path) {
+  return ReadMap(ReadFile(path), path.string(), nullptr);
+}
 
 std::string ToJson(const SavedMap& saved) {
   pb::TestPack pack;
@@ -89,8 +92,7 @@ std::vector<pb::TestRecord> ReadTestLines(const std::filesystem::path& path) {
   size_t number = 1;
   for (std::string line; std::getline(lines, line); ++number) {
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
-    ReadJson(line, fmt::format("{}: line {}", path.string(), number), "test",
-             [&](const JsonObject& object) { object.Fill(tests.emplace_back()); });
+    ReadJson(line, fmt::format("{}: line {}", path.string(), number), "test", {&tests.emplace_back()});
   }
   return tests;
 }

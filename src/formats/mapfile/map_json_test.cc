@@ -74,6 +74,15 @@ TEST(MapJson, OtherJsonIsNotAnEmptyMap) {
               ThrowsMessage<Error>(HasSubstr("tiny.json: not a map")));
 }
 
+TEST(MapJson, NoPartOfAMapPassesForTheWhole) {
+  const std::string json =
+      R"({"edges": [{"from": "a", "to": "b", "kind": "calls"}], "x": {"y": [1]}, "untested": [{}]})";
+  for (size_t size = 0; size < json.size(); ++size)
+    EXPECT_THROW(MapFromJson(json.substr(0, size), "m"), Error) << size;
+  EXPECT_THROW(MapFromJson(json + json, "m"), Error);
+  EXPECT_EQ(MapFromJson(json + "\n", "m").untested_size(), 1);
+}
+
 TEST(MapJson, ErrorsNameTheFileAndTheField) {
   EXPECT_THAT([] { MapFromJson("[1", "m.json"); }, ThrowsMessage<Error>(HasSubstr("m.json: not a map")));
   EXPECT_THAT([] { MapFromJson(R"({"edges": [{"from": "a", "to": "b", "kind": "likes"}]})", "m.json"); },

@@ -96,12 +96,7 @@ struct Impact {
 class Spread {
  public:
   Spread(const Graph& graph, const std::vector<double>& lost)
-      : graph_(graph), lost_(lost), impacts_(graph.size()), ripples_(graph.size()) {
-    for (const pb::Unresolved& ripple : graph.map().unresolved()) {
-      const ServiceId from = graph.Find(ripple.from());
-      const ServiceId to = graph.Find(ripple.to());
-      if (from != kNoService && to != kNoService) ripples_[to].push_back(from);
-    }
+      : graph_(graph), lost_(lost), impacts_(graph.size()) {
     for (const ServiceId id : graph.services()) {
       if (lost[id] == 0) continue;
       Measure(id);
@@ -145,7 +140,7 @@ class Spread {
     for (const Call& call : graph_.Callers(to)) {
       if (!open(call.other)) continue;
       Take({.caller = call.other,
-            .standing = call.standing(),
+            .standing = call.standing,
             .edge = call.edge,
             .calls_per_s = call.calls_per_s},
            to, onward);
@@ -154,14 +149,6 @@ class Spread {
       if (arc.kind != Kind::kReaches || !open(arc.other)) continue;
       Take({.caller = arc.other, .standing = Standing::kProved, .edge = arc.edge, .gap = true}, to, onward);
     }
-    const auto suspect = [&](ServiceId caller) {
-      if (open(caller)) Take({.caller = caller, .standing = Standing::kSuspected}, to, onward);
-    };
-    for (const Channel* channel : graph_.UnexplainedInto(to))
-      std::ranges::for_each(channel->clients, suspect);
-    std::ranges::for_each(ripples_[to], suspect);
-    if (!onward.ends_at_next) return;
-    for (const Channel* channel : graph_.MaybeInto(to)) std::ranges::for_each(channel->clients, suspect);
   }
 
   void Take(const Step& step, ServiceId to, Route route) {
@@ -183,7 +170,6 @@ class Spread {
   const Graph& graph_;
   const std::vector<double>& lost_;
   std::vector<Impact> impacts_;
-  std::vector<std::vector<ServiceId>> ripples_;  // the unresolved ones into each service
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue_;
 };
 
@@ -224,9 +210,46 @@ void AddAffected(const Graph& graph, const Spread& spread, std::vector<ServiceId
   for (const ServiceId id : affected) DescribeHit(graph, spread, id, *answer.add_affected());
 }
 
-void AddSuspects(const Graph& graph, const Spread& spread, std::vector<ServiceId> suspects, size_t limit,
-                 pb::BlastRadius& answer) {
-  std::ranges::stable_sort(suspects, {}, [&](ServiceId id) { return spread[id].route->steps; });
+// Goes on from the services that are hit, through traffic whose caller is in doubt. Nearest first.
+std::vector<ServiceId> FindSuspects(const Graph& graph, const std::vector<double>& lost,
+                                    const std::vector<ServiceId>& affected) {
+  std::vector<std::vector<ServiceId>> ripples(graph.size());
+  for (const pb::Unresolved& ripple : graph.map().unresolved()) {
+    if (const ServiceId to = graph.Find(ripple.to()); to != kNoService)
+      ripples[to].push_back(graph.Find(ripple.from()));
+  }
+  std::vector<ServiceId> queue;
+  std::ranges::copy_if(graph.services(), std::back_inserter(queue),
+                       [&](ServiceId id) { return lost[id] > 0; });
+  ServiceSet named(graph.size());
+  for (const ServiceId id : queue) named[id] = lost[id] == 1;
+  for (const ServiceId id : affected) named[id] = true;
+  queue.insert(queue.end(), affected.begin(), affected.end());
+
+  const size_t known = queue.size();
+  size_t unnamed = graph.services().size() - std::count(named.begin(), named.end(), true);
+  const auto suspect = [&](ServiceId id) {
+    if (id == kNoService || named[id]) return;
+    named[id] = true;
+    --unnamed;
+    queue.push_back(id);
+  };
+  for (size_t i = 0; i < queue.size() && unnamed > 0; ++i) {
+    const ServiceId to = queue[i];
+    for (const Channel* channel : graph.UnexplainedInto(to)) std::ranges::for_each(channel->clients, suspect);
+    std::ranges::for_each(ripples[to], suspect);
+    if (lost[to] > 0) {
+      for (const Channel* channel : graph.MaybeInto(to)) std::ranges::for_each(channel->clients, suspect);
+    }
+    if (i < known) continue;
+    for (const Arc& arc : graph.Incoming(to)) {
+      if (arc.kind != Kind::kPrecedes) suspect(arc.other);
+    }
+  }
+  return {queue.begin() + known, queue.end()};
+}
+
+void AddSuspects(const Graph& graph, std::vector<ServiceId> suspects, size_t limit, pb::BlastRadius& answer) {
   answer.set_suspect_count(suspects.size());
   suspects.resize(std::min(limit, suspects.size()));
   for (const ServiceId id : suspects) answer.add_suspects(graph.name(id));
@@ -280,16 +303,15 @@ pb::BlastRadius FindBlastRadius(const Graph& graph, const std::string& asked, st
   answer.set_scope(std::string(TypeName(scope)));
   answer.set_name(name);
 
-  std::vector<ServiceId> affected, suspects;
+  std::vector<ServiceId> affected;
   ServiceSet touched(graph.size());
   for (const ServiceId id : graph.services()) {
-    const bool known = spread[id].settled && spread[id].route->standing != Standing::kSuspected;
-    touched[id] = lost[id] > 0 || known;
-    if (spread[id].settled) (known ? affected : suspects).push_back(id);
+    touched[id] = lost[id] > 0 || spread[id].settled;
+    if (spread[id].settled) affected.push_back(id);
     if (lost[id] > 0) AddFailure(graph, id, lost[id], limit, answer);
   }
+  AddSuspects(graph, FindSuspects(graph, lost, affected), limit, answer);
   AddAffected(graph, spread, std::move(affected), limit, answer);
-  AddSuspects(graph, spread, std::move(suspects), limit, answer);
   AddOtherClients(graph, lost, limit, answer);
 
   *answer.mutable_unknowns() = UnknownCallers(graph, touched);

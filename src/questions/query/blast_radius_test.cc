@@ -74,7 +74,8 @@ TEST(BlastRadius, NamesWhoMayBeBehindPooledOrUnresolvedTraffic) {
   pool.set_to("ledger");
   pool.set_transport("pooled");
   // `orders` runs there too, but its call is proved.
-  EXPECT_THAT(FindBlastRadius(GraphOf(map), "ledger").suspects(), testing::ElementsAre("auth", "reports"));
+  EXPECT_THAT(FindBlastRadius(GraphOf(map), "ledger").suspects(),
+              testing::UnorderedElementsAre("auth", "reports"));
   EXPECT_EQ(FindBlastRadius(GraphOf(map), "ledger", std::nullopt, 1).suspect_count(), 2);
 }
 

@@ -102,20 +102,21 @@ void Graph::IndexCalls() {
     for (const Arc& arc : nodes_[to].incoming) {
       if (arc.kind != Kind::kCalls) continue;
       places[arc.other] = callers.size();
-      callers.push_back({arc.other, arc.edge, RateOf(*arc.edge, *map_)});
+      const Standing standing = arc.edge->has_waits() ? Standing::kWaits : Standing::kProved;
+      callers.push_back({arc.other, standing, arc.edge, RateOf(*arc.edge, *map_)});
     }
     for (const Channel* channel : nodes_[to].unexplained) {
       if (channel->from == kNoService || channel->from == to) continue;
       if (places[channel->from] == kAbsent) {
         places[channel->from] = callers.size();
-        callers.push_back({channel->from, nullptr, 0});
+        callers.push_back({channel->from, Standing::kSeen, nullptr, 0});
       }
       Call& call = callers[places[channel->from]];
       if (call.edge == nullptr) call.calls_per_s += RateOf(*channel->traffic);
     }
     for (const Call& call : callers) {
       places[call.other] = kAbsent;
-      nodes_[call.other].callees.push_back({to, call.edge, call.calls_per_s});
+      nodes_[call.other].callees.push_back({to, call.standing, call.edge, call.calls_per_s});
     }
   }
 }

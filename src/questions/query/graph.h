@@ -24,18 +24,15 @@ struct Arc {
   const pb::Edge* edge;
 };
 
-// How much is known of a call, from most to least. A suspected one is traffic that may be another's.
-enum class Standing : uint8_t { kWaits, kProved, kSeen, kSuspected };
+// How much is known of a call, from most to least.
+enum class Standing : uint8_t { kWaits, kProved, kSeen };
 
 // One end's view of a direct call that is proved or seen.
 struct Call {
   ServiceId other;
+  Standing standing;
   const pb::Edge* edge;  // null if it is only seen
   double calls_per_s;
-
-  Standing standing() const {
-    return edge == nullptr ? Standing::kSeen : edge->has_waits() ? Standing::kWaits : Standing::kProved;
-  }
 };
 
 // An entry of the map's unexplained list, with its names looked up.

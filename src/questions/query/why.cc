@@ -87,7 +87,7 @@ std::string Verdict(const pb::Why& why, const Call* call) {
   };
   std::string verdict = claim("calls", "{} calls {}");
   if (verdict.empty()) verdict = claim("reaches", "Requests to {} lead to {}, but no direct call is proved");
-  if (call != nullptr) verdict += say(kCallVerdicts[static_cast<size_t>(call->standing())]);
+  if (call != nullptr) verdict += say(kCallVerdicts[static_cast<size_t>(call->standing)]);
   verdict += claim("precedes", "Some calls to {1} wait for an answer from {0}");
   if (!verdict.empty()) return verdict.substr(0, verdict.size() - 1);
   if (!why.history().empty() && why.history().rbegin()->outcome() == "removed") {

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <google/protobuf/util/time_util.h>
 
+#include <utility>
+
 #include "questions/query/unknowns.h"
 
 namespace ripplemap::report {
@@ -110,6 +112,10 @@ std::vector<std::string> Summary(const pb::Coverage& answer) {
     lines.push_back(fmt::format("More time may prove {} of {}.", answer.provable_count(),
                                 Count(answer.unexplained_count(), "unexplained channel")));
   }
+  const bool cut = std::cmp_less(answer.unexplained_size(), answer.unexplained_count()) ||
+                   std::cmp_less(answer.unresolved_size(), answer.unresolved_count()) ||
+                   std::cmp_less(answer.untested_size(), answer.untested_count());
+  if (cut) lines.emplace_back("The tables have only the weightiest entries. JSON and CSV have them all.");
   for (const auto& obstacle : answer.obstacles()) {
     lines.push_back(fmt::format("More time won't help with {}, such as {}: {}. To settle it: {}.",
                                 obstacle.count(), obstacle.example(), obstacle.reason(), obstacle.remedy()));
