@@ -7,6 +7,7 @@
 #include "mesh/lab/sandbox.h"
 #include "mesh/run/live_mesh.h"
 #include "mesh/run/progress.h"
+#include "mesh/run/rolling_upgrade.h"
 #include "mesh/score/report.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/command_line.h"
@@ -18,6 +19,7 @@ namespace {
 using ripplemap::Micros;
 
 constexpr int kInterruptedExitCode = 130;
+constexpr double kShareBeforeUpgrade = 0.25;
 
 struct RunOptions {
   std::string mesh;
@@ -27,7 +29,7 @@ struct RunOptions {
   std::vector<uint32_t> snapshots;
   bool placebo = false;
   std::string sensor;
-  Isolation isolation = Isolation::kNone;
+  LabOptions lab;
 };
 
 void Run(const RunOptions& options) {
@@ -37,14 +39,17 @@ void Run(const RunOptions& options) {
   std::cout << fmt::format("Starting a cluster, and {} services on {} hosts. Logs are in {}\n",
                            mesh.services.size(), mesh.hosts.size(), (out / "logs").string())
             << std::flush;
-  LiveMesh live(mesh, options.seed, out, {}, options.isolation);
+  LiveMesh live(mesh, options.seed, out, {}, options.lab);
   if (options.placebo) live.NeutralizeInjectors();
   MapWatcher watcher(live.control(), mesh, out, options.snapshots);
   const Micros start = live.StartTraffic(options.seconds);
 
+  std::optional<RollingUpgrade> upgrade;
+  if (!options.lab.older_program.empty()) upgrade.emplace(live.crew(), options.seconds * kShareBeforeUpgrade);
   std::optional<Progress> progress(std::in_place, std::cout, isatty(STDOUT_FILENO) != 0, options.seconds);
   const double ran_s = watcher.Follow(start, options.seconds, [&](double now_s, const auto& added) {
     progress->Show(now_s, added, watcher.score());
+    if (upgrade) upgrade->Step(now_s, watcher.map());
     return !Interrupted();
   });
   progress.reset();
@@ -52,6 +57,7 @@ void Run(const RunOptions& options) {
   Json report = live.Finish(ran_s);
   watcher.SaveEvidence();
   report["map"] = watcher.history();
+  if (upgrade) report["upgrade"] = upgrade->Report(watcher.map());
   ripplemap::WriteFile(out / "report.json", report.dump(1) + "\n");
   std::cout << FormatSummary(report) << '\n' << FormatScore(watcher.score());
   live.crew().RequireNoCrash();
@@ -82,13 +88,17 @@ void AddRunCommand(CLI::App& app) {
   command->add_option("--snapshots", options->snapshots, "Also save the map at these seconds")
       ->delimiter(',');
   command->add_flag("--placebo", options->placebo, "Let the agents log marks, but hold nothing");
+  command
+      ->add_option("--upgrade-from", options->lab.older_program,
+                   "Start with this older ripplemap, and upgrade node by node")
+      ->check(CLI::ExistingFile);
   AddSensorOption(*command, options->sensor);
   const std::map<std::string, Isolation> isolations = {
       {"none", Isolation::kNone}, {"cgroups", Isolation::kCgroups}, {"containers", Isolation::kContainers}};
   command
       ->add_option_function<std::string>(
           "--isolate",
-          [options, isolations](const std::string& name) { options->isolation = isolations.at(name); },
+          [options, isolations](const std::string& name) { options->lab.isolation = isolations.at(name); },
           "What keeps a host's processes apart")
       ->check(CLI::IsMember(isolations))
       ->default_str("none");

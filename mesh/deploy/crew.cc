@@ -21,8 +21,8 @@ using ripplemap::Micros;
 constexpr size_t kQuotedLogBytes = 1000;
 constexpr Micros kPollPeriod = 20 * ripplemap::kMillisecond;
 
-Crew::Command Serve(const fs::path& folder) {
-  return {SiblingFile("ripplemap"), "serve", folder / "config.yaml"};
+Crew::Command Serve(const Deployment& deployment, const fs::path& folder) {
+  return {deployment.FirstProgram(), "serve", folder / "config.yaml"};
 }
 
 }  // namespace
@@ -45,13 +45,13 @@ void Crew::StartSystem() {
   };
   for (const ClusterNode& node : deployment_.nodes) {
     const fs::path folder = ripplemap::NodeConfigFile(options_.cluster, node.name).parent_path();
-    if (options_.is_here(node.address)) serve(node.role, node.name, folder, Serve(folder));
+    if (options_.is_here(node.address)) serve(node.role, node.name, folder, Serve(deployment_, folder));
   }
   for (size_t i = 0; i < deployment_.mesh.hosts.size(); ++i) {
     if (!options_.is_here(deployment_.host_addresses[i])) continue;
     const Host& host = deployment_.mesh.hosts[i];
     const fs::path folder = ripplemap::AgentConfigFile(options_.cluster, host.name).parent_path();
-    serve("agent", host.name, folder, WithRecordClock(host, Serve(folder)));
+    serve("agent", host.name, folder, WithRecordClock(host, Serve(deployment_, folder)));
   }
 }
 
@@ -111,6 +111,12 @@ void Crew::Wipe(const std::string& name) {
   Member& member = Find(name);
   member.program.Kill();
   fs::remove_all(member.folder / "data");
+}
+
+void Crew::Upgrade(Member& member) const {
+  member.program.Stop();
+  member.program.ReplaceArgument(deployment_.FirstProgram(), SiblingFile("ripplemap"));
+  member.program.Start();
 }
 
 void Crew::RestartEnded() {

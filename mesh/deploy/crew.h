@@ -62,6 +62,8 @@ class Crew {
   Member& Find(const std::string& name);
   // Kills a node or an agent and empties its disk.
   void Wipe(const std::string& name);
+  // Stops a node or an agent, and starts this build's program in its place.
+  void Upgrade(Member& member) const;
   // Starts each node or agent again that has ended by itself, as its systemd unit would.
   void RestartEnded();
   // Throws, quoting the log, if a program has ended by itself.

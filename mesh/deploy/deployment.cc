@@ -49,6 +49,10 @@ std::vector<ClusterNode> ClusterFor(const Mesh& mesh, const ClusterShape& shape)
   return nodes;
 }
 
+fs::path Deployment::FirstProgram() const {
+  return older_program.empty() ? SiblingFile("ripplemap") : older_program;
+}
+
 void InitCluster(const Deployment& deployment, const fs::path& folder) {
   const auto address_of = [&](uint32_t host) { return std::vector{deployment.host_addresses[host]}; };
   const ripplemap::TemporaryFolder inputs;
@@ -58,7 +62,7 @@ void InitCluster(const Deployment& deployment, const fs::path& folder) {
                                                          ripplemap::CatalogFormat::kJson));
   ripplemap::WriteFile(cluster, DescribeCluster(deployment));
   ripplemap::RunProgram(
-      {SiblingFile("ripplemap"), "init", "--cluster", cluster, "--catalog", catalog, "--out", folder});
+      {deployment.FirstProgram(), "init", "--cluster", cluster, "--catalog", catalog, "--out", folder});
 }
 
 fs::path SiblingFile(const std::string& name) {

@@ -38,6 +38,9 @@ struct Deployment {
   std::string tapped_interface;
   uint32_t audited_hosts = UINT32_MAX;  // how many have their records read back, and a tap
 
+  std::filesystem::path older_program;  // a `ripplemap` to start with, in place of this build's
+
+  std::filesystem::path FirstProgram() const;
   // They are evenly spread over the mesh's list.
   bool IsAudited(size_t host) const { return host * audited_hosts % mesh.hosts.size() < audited_hosts; }
 };

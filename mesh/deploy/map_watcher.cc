@@ -13,6 +13,8 @@ namespace pb = ripplemap::pb;
 constexpr ripplemap::Micros kPollPeriod = 250 * ripplemap::kMillisecond;
 constexpr int kPeriodsForEachRead = 3;
 
+}  // namespace
+
 std::vector<pb::Edge> AddedEdges(const pb::Map& before, const pb::Map& after) {
   std::set<std::array<std::string_view, 3>> known;
   for (const pb::Edge& edge : before.edges()) known.insert({edge.from(), edge.to(), edge.kind()});
@@ -22,8 +24,6 @@ std::vector<pb::Edge> AddedEdges(const pb::Map& before, const pb::Map& after) {
   }
   return added;
 }
-
-}  // namespace
 
 MapWatcher::MapWatcher(ripplemap::Control& control, const Mesh& mesh, std::filesystem::path out,
                        const std::vector<uint32_t>& snapshots)

@@ -11,6 +11,10 @@
 
 namespace ripplemesh {
 
+// The edges of `after` that `before` lacks.
+std::vector<ripplemap::pb::Edge> AddedEdges(const ripplemap::pb::Map& before,
+                                            const ripplemap::pb::Map& after);
+
 // Follows a cluster's map as any client could, scores each version, and saves the map at chosen times.
 // Times are seconds of traffic.
 class MapWatcher {

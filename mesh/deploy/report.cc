@@ -166,9 +166,9 @@ std::string FormatSummary(const Json& summary) {
       "The map's version went back {:.0f} times in {:.0f} reads, of which {:.0f} went unanswered\n",
       summary["map"]["went_back"].get<double>(), summary["map"]["reads"].get<double>(),
       summary["map"]["unanswered"].get<double>());
-  for (const char* trouble : {"crashed", "restarted", "unaudited", "silent_machines", "over_budget"}) {
-    if (!summary.value(trouble, Json()).empty())
-      text += fmt::format("{}: {}\n", trouble, summary[trouble].dump());
+  for (const char* field :
+       {"upgrade", "crashed", "restarted", "unaudited", "silent_machines", "over_budget"}) {
+    if (!summary.value(field, Json()).empty()) text += fmt::format("{}: {}\n", field, summary[field].dump());
   }
   return text;
 }

@@ -66,6 +66,10 @@ void Program::Stop() {
   Kill();
 }
 
+void Program::ReplaceArgument(const std::string& from, const std::string& to) {
+  std::ranges::replace(options_.arguments, from, to);
+}
+
 std::optional<int> Program::Crashed() { return retired_ ? std::nullopt : process_->Wait(); }
 
 Usage Program::usage() const {

@@ -29,6 +29,9 @@ class Program {
   // SIGTERM, and SIGKILL if that does not do. Returns once it has ended.
   void Stop();
 
+  // Changes each argument that is `from`, for the next start.
+  void ReplaceArgument(const std::string& from, const std::string& to);
+
   // The exit code, if it has ended since Start without being told to.
   std::optional<int> Crashed();
   // Over all its lives. A life that ended in a crash is left out.

@@ -39,13 +39,15 @@ std::string WhatIsNotReady(ripplemap::Control& control, size_t hosts) {
 
 }  // namespace
 
-LiveMesh::LiveMesh(Mesh mesh, uint64_t seed, const fs::path& out, const Prepare& prepare, Isolation isolation)
-    : deployment_{.mesh = std::move(mesh), .seed = seed}, cluster_(fs::absolute(out) / "cluster") {
+LiveMesh::LiveMesh(Mesh mesh, uint64_t seed, const fs::path& out, const Prepare& prepare,
+                   const LabOptions& options)
+    : deployment_{.mesh = std::move(mesh), .seed = seed, .older_program = options.older_program},
+      cluster_(fs::absolute(out) / "cluster") {
   BuildNetwork();
   InitCluster(deployment_, cluster_);
   cluster_remover_.reset(&cluster_);
   if (prepare) prepare(deployment_, cluster_);
-  isolator_.emplace(isolation, *network_);
+  isolator_.emplace(options.isolation, *network_);
   crew_.emplace(deployment_, Crew::Options{.cluster = cluster_,
                                            .scratch = "/run/traffic",
                                            .logs = out / "logs",

@@ -11,6 +11,11 @@
 
 namespace ripplemesh {
 
+struct LabOptions {
+  Isolation isolation = Isolation::kNone;
+  std::filesystem::path older_program;  // as in Deployment
+};
+
 // A mesh and a whole cluster on this machine, each host and each node in a network namespace of its own.
 // Call EnterLab first, and use it from the main thread. Methods throw Error.
 class LiveMesh {
@@ -21,7 +26,7 @@ class LiveMesh {
   // Returns once a controller leads and every agent reports. Keeps its cluster/ and logs/ in `out`.
   // Destroying it stops every program, and deletes cluster/.
   LiveMesh(Mesh mesh, uint64_t seed, const std::filesystem::path& out, const Prepare& prepare = {},
-           Isolation isolation = Isolation::kNone);
+           const LabOptions& options = {});
 
   // Takes the delay out of the agents' delay lines, without their knowledge, until they restart.
   void NeutralizeInjectors();
