@@ -24,9 +24,17 @@ void AddClockOptions(CLI::App& command, ClockOptions& clocks) {
       ->check(CLI::Range(1, 1'000'000));
 }
 
+void AddShapeCommand(CLI::App& app) {
+  auto path = std::make_shared<std::string>();
+  CLI::App* command = app.add_subcommand("shape", "Print any mesh's statistics beside Kestrel's");
+  command->add_option("mesh", *path, "Mesh file")->required();
+  command->callback([path] { fmt::print("{}", FormatShape(MeasureShape(LoadMesh(*path)))); });
+}
+
 }  // namespace
 
 void AddGenerateCommand(CLI::App& app) {
+  AddShapeCommand(app);
   auto options = std::make_shared<GenerateOptions>();
   CLI::App* command =
       app.add_subcommand("generate", "Print a Kestrel-shaped mesh, and its statistics on stderr");
@@ -34,8 +42,9 @@ void AddGenerateCommand(CLI::App& app) {
   command->add_option("--services", options->services, "Number of services")
       ->check(CLI::Range(kFewestServices, kMostServices));
   command->add_option("--hosts", options->hosts, "Number of hosts")->check(CLI::Range(2U, kMostServices));
-  command->add_option("--rate", options->rate, "New connections a second, in all")
-      ->check(NumberRange(1.0, 1e9));
+  command->add_option("--rate", options->rate, "Requests a second, in all")->check(NumberRange(1.0, 1e9));
+  command->add_option("--pooling", options->pooling, "Share of links that keep their connections open")
+      ->check(NumberRange(0.0, 1.0));
   command->add_option("--seed", options->seed, "The same seed gives the same mesh");
   AddClockOptions(*command, options->clocks);
   command

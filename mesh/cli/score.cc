@@ -45,7 +45,7 @@ void AddScoreCommand(CLI::App& app) {
       ->check(NumberRange(0, 1e12));
   command->add_option("--format", options->format, "text or json")->check(CLI::IsMember({"text", "json"}));
   command->add_flag("--details", options->details,
-                    "List each false claim and missed call, and misses by cause");
+                    "List each false claim and missed call, and what the missed ones have in common");
   command->callback([options] { PrintScore(*options); });
 }
 

@@ -58,7 +58,10 @@ void AddChurn(const ChurnOptions& options, Draft& draft, Dice& dice) {
       const size_t change = dice.Below(kChanges);
       const double at_s = options.within_s * static_cast<double>(1 + dice.Below(kReleases)) / kReleases;
       Handover handover{service,
-                        {.service = callee, .endpoint = calls.front().first->endpoint, .from_s = at_s}};
+                        {.service = callee,
+                         .endpoint = calls.front().first->endpoint,
+                         .reuse = calls.front().first->reuse,
+                         .from_s = at_s}};
       for (const auto& [call, endpoint] : calls) {
         (change == kAppears ? call->from_s : call->until_s) = at_s;
         handover.rate += traffic.Requests(endpoint) * call->probability * call->count;

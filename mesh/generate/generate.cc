@@ -9,44 +9,12 @@
 namespace ripplemesh {
 namespace {
 
-constexpr double kPooledShare = 0.1;
-constexpr double kWhollyPooledChance = 0.4;
-constexpr Range kPartialReuse{0.2, 0.9};
-
 constexpr double kJumpingHostShare = 0.2;
 constexpr size_t kMostJumps = 3;
 constexpr Range kJumpAtS{60, 86400};
 
-// Goes from the busiest call to the quietest, and pools one whenever enough unpooled requests have gone
-// by. So the share holds among calls of every size, and in all.
-void PoolCalls(Mesh& mesh, Dice& dice) {
-  const Traffic traffic(mesh);
-  std::vector<std::pair<double, Call*>> calls;
-  uint32_t id = 0;
-  for (Service& service : mesh.services) {
-    for (Endpoint& endpoint : service.endpoints) {
-      const double requests = traffic.Requests(id++);
-      ForEachCall(endpoint.steps,
-                  [&](Call& c) { calls.emplace_back(requests * c.probability * c.count, &c); });
-    }
-  }
-  std::ranges::stable_sort(calls, std::greater(), &std::pair<double, Call*>::first);
-  double among_services = 0;
-  for (const auto& [rate, call] : calls) among_services += rate;
-  const double share = kPooledShare * traffic.TotalRequests() / among_services;
-  const auto draw = [&] { return dice.Chance(kWhollyPooledChance) ? 1 : Tidy(dice.Within(kPartialReuse)); };
-  double reuse = draw();
-  double owed = 0;
-  for (const auto& [rate, call] : calls) {
-    owed += share * rate;
-    if (owed < reuse * rate) continue;
-    owed -= reuse * rate;
-    call->reuse = std::exchange(reuse, draw());
-  }
-}
-
-void ScaleTo(double connections_per_s, Mesh& mesh) {
-  const double factor = connections_per_s / Traffic(Snapshot(mesh, 0)).TotalConnections();
+void ScaleTo(double requests_per_s, Mesh& mesh) {
+  const double factor = requests_per_s / Traffic(Snapshot(mesh, 0)).TotalRequests();
   for (Client& client : mesh.clients) client.rate = Tidy(client.rate * factor);
 }
 
@@ -66,15 +34,17 @@ void SetClock(const ClockOptions& options, Host& host, Dice& dice) {
 
 Mesh GenerateMesh(const GenerateOptions& options) {
   Dice dice(options.seed);
-  Draft draft = DraftServices(options.services, dice);
+  Draft draft = DraftServices(options.services, options.rate, dice);
   Mesh& mesh = draft.mesh;
   mesh.name = fmt::format("kestrel-{}-seed-{}", options.services, options.seed);
   PlaceServices(options.hosts, draft, dice);
   for (Host& host : mesh.hosts) SetClock(options.clocks, host, dice);
   WireCalls(draft, dice);
+  ShareHostsAndProcesses(draft, dice);
   AddSignalsAndJobs(draft, dice);
   SequenceSteps(draft, dice);
-  PoolCalls(mesh, dice);
+  AddBackgroundCalls(draft, dice);
+  ChooseConnections(options.pooling, mesh, dice);
   AddChurn(options.churn, draft, dice);
   ScaleTo(options.rate, mesh);
   LimitWorkers(mesh, dice);

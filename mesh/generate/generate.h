@@ -22,7 +22,8 @@ struct ChurnOptions {
 struct GenerateOptions {
   uint32_t services = 4000;
   uint32_t hosts = 1500;
-  double rate = 2e6;  // new connections a second, in all
+  double rate = 1e7;      // requests a second, in all
+  double pooling = 0.85;  // the share of links that keep their connections open
   uint64_t seed = 1;
   ClockOptions clocks;
   ChurnOptions churn;

@@ -18,12 +18,15 @@ TEST(Generate, HasKestrelsShape) {
   EXPECT_NEAR(shape.instances, 11000, 300);
   EXPECT_NEAR(shape.rate_p10, 1, 0.3);
   EXPECT_NEAR(shape.rate_median, 30, 5);
-  EXPECT_NEAR(shape.rate_p99, 10000, 2500);
+  EXPECT_NEAR(shape.connections, 2e6, 2e5);
   EXPECT_NEAR(shape.edges, 22000, 1000);
   EXPECT_NEAR(shape.due_share, 0.67, 0.05);
   EXPECT_NEAR(shape.top_callee_share, 0.48, 0.05);
-  EXPECT_NEAR(shape.pooled_share, 0.1, 0.01);
-  EXPECT_EQ(shape.depth, 8);
+  EXPECT_NEAR(shape.pooled_share, 0.85, 0.02);
+  EXPECT_NEAR(shape.multiplexed_share, 0.2, 0.02);
+  EXPECT_NEAR(shape.shared_process_share, 0.08, 0.01);
+  EXPECT_GT(shape.sidecar_share, 0.01);
+  EXPECT_NEAR(shape.depth, 7.5, 0.5);
   EXPECT_GE(shape.spread_over_5_ms, 0.33);
   EXPECT_GE(shape.spread_over_20_ms, 0.17);
 }
@@ -38,8 +41,14 @@ TEST(Generate, SmallMeshesAreValidAndHaveTheRateAskedFor) {
     const Mesh mesh = Snapshot(ParseMesh(FormatMesh(GenerateMesh(options))), 0);
     EXPECT_EQ(mesh.services.size(), options.services);
     EXPECT_EQ(mesh.hosts.size(), options.hosts);
-    EXPECT_NEAR(Traffic(mesh).TotalConnections(), 1000, 5) << "seed " << seed;
+    EXPECT_NEAR(Traffic(mesh).TotalRequests(), 1000, 5) << "seed " << seed;
   }
+}
+
+TEST(Generate, PoolsAsMuchAsItIsAsked) {
+  GenerateOptions options = kSmall;
+  options.pooling = 0.1;
+  EXPECT_NEAR(MeasureShape(GenerateMesh(options)).pooled_share, 0.1, 0.05);
 }
 
 TEST(Generate, WorkersKeepUp) {

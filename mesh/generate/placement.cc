@@ -7,7 +7,7 @@
 namespace ripplemesh {
 namespace {
 
-constexpr double kInstancesPerService = 2.75;
+constexpr double kInstancesPerService = 2.63;    // 2.75 once sidecars have their callers' hosts
 constexpr double kInstancesGrowWithRate = 0.35;  // as this power of it
 constexpr LogNormal kInstanceScatter{1, 0.4};
 constexpr double kEdgeHostShare = 0.02;

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <numeric>
 
+#include "mesh/generate/draft.h"
 #include "mesh/truth/call_edges.h"
+#include "mesh/truth/processes.h"
 #include "mesh/truth/relations.h"
 #include "mesh/truth/snapshot.h"
 
@@ -28,7 +30,13 @@ void MeasureServices(const Mesh& mesh, Shape& shape) {
   shape.services = static_cast<double>(mesh.services.size());
   shape.hosts = static_cast<double>(mesh.hosts.size());
   for (const Service& service : mesh.services) shape.instances += static_cast<double>(service.hosts.size());
-  shape.endpoints_per_service = static_cast<double>(graph.size()) / shape.services;
+  for (uint32_t id = 0; id < graph.size(); ++id)
+    shape.endpoints_per_service += graph.endpoint(id).name == kHealthEndpoint ? 0 : 1 / shape.services;
+  const Processes processes(mesh);
+  shape.shared_process_share =
+      ShareOf(mesh.services, [&](const Service& s) { return !processes.HasOwnOwner(s); });
+  shape.multiplexed_share = ShareOf(mesh.services, &Service::multiplex);
+  shape.handshake_share = ShareOf(mesh.services, [](const Service& s) { return s.handshake_turns > 0; });
   shape.limited_share = ShareOf(mesh.services, [](const Service& s) { return s.workers.has_value(); });
   std::vector<double> depth(graph.size(), 1);
   for (const uint32_t id : graph.CalleesFirst()) {
@@ -41,14 +49,14 @@ void MeasureServices(const Mesh& mesh, Shape& shape) {
 void MeasureRates(const Mesh& mesh, const Traffic& traffic, Shape& shape) {
   std::vector<double> rates;
   for (uint32_t service = 0; service < mesh.services.size(); ++service)
-    rates.push_back(traffic.Connections(service));
+    rates.push_back(traffic.ServiceRequests(service));
   std::ranges::sort(rates);
-  shape.rate = traffic.TotalConnections();
+  shape.rate = traffic.TotalRequests();
   shape.rate_p10 = Quantile(rates, 0.1);
   shape.rate_median = Quantile(rates, 0.5);
   shape.rate_p99 = Quantile(rates, 0.99);
   shape.rate_most = Quantile(rates, 1);
-  shape.pooled_share = 1 - shape.rate / traffic.TotalRequests();
+  shape.connections = traffic.TotalConnections();
 }
 
 void MeasureDegrees(const Mesh& mesh, const std::vector<CallEdge>& edges, Shape& shape) {
@@ -77,6 +85,12 @@ void MeasureEdges(const Mesh& mesh, std::vector<CallEdge> edges, Shape& shape) {
     const std::vector<uint32_t>& hosts = mesh.services[edge.from].hosts;
     return std::ranges::find_first_of(hosts, mesh.services[edge.to].hosts) != hosts.end();
   });
+  shape.sidecar_share = ShareOf(
+      edges, [&](const CallEdge& e) { return mesh.services[e.from].hosts == mesh.services[e.to].hosts; });
+  shape.pooled_share = ShareOf(edges, [](const CallEdge& e) { return e.connections < e.requests / 2; });
+  shape.waited_share =
+      ShareOf(edges, [](const CallEdge& e) { return e.place.awaited && !e.place.after_reply; });
+  shape.markable_share = ShareOf(edges, &CallEdge::markable);
   shape.due_share = ShareOf(edges, [](const CallEdge& e) { return e.due; });
   std::erase_if(edges, [](const CallEdge& e) { return !e.due; });
   shape.later_share = ShareOf(edges, [](const CallEdge& e) { return e.place.position > 1; });
@@ -101,15 +115,22 @@ constexpr auto kRows = std::to_array<Row>({
     {"entry services", &Shape::entry_share, "13%", true},
     {"leaf services", &Shape::leaf_share, "39%", true},
     {"services with limited workers", &Shape::limited_share, "33%", true},
-    {"connections a second", &Shape::rate, "2000000"},
+    {"multiplexed services", &Shape::multiplexed_share, "20%", true},
+    {"services with handshakes", &Shape::handshake_share, "33%", true},
+    {"services that share a process", &Shape::shared_process_share, "some", true},
+    {"connections a second", &Shape::connections, "2000000"},
+    {"requests a second", &Shape::rate, "10000000"},
     {"  service at the 10th percentile", &Shape::rate_p10, "1"},
     {"  median service", &Shape::rate_median, "30"},
-    {"  service at the 99th percentile", &Shape::rate_p99, "10000"},
-    {"  busiest service", &Shape::rate_most, "40000"},
-    {"pooled requests", &Shape::pooled_share, "10%", true},
+    {"  service at the 99th percentile", &Shape::rate_p99, "10000 or more"},
+    {"  busiest service", &Shape::rate_most, "40000 or more"},
     {"calls edges", &Shape::edges, "22000"},
     {"  due", &Shape::due_share, "67%", true},
+    {"  with a markable caller", &Shape::markable_share, "", true},
+    {"  pooled", &Shape::pooled_share, "85%", true},
+    {"  waited for before the reply", &Shape::waited_share, "", true},
     {"  with a host in common", &Shape::colocated_share, "often", true},
+    {"  with all hosts in common", &Shape::sidecar_share, "some", true},
     {"  into the top 1% of services", &Shape::top_callee_share, "48%", true},
     {"decoys", &Shape::decoys, "more than edges"},
     {"services in the longest chain", &Shape::depth, "8"},

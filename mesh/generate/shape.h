@@ -7,7 +7,7 @@
 namespace ripplemesh {
 
 // The statistics by which a mesh is Kestrel-shaped, at the start of its traffic. Shares are from 0 to 1,
-// and rates are new connections a second.
+// and rates are requests a second.
 struct Shape {
   double services = 0;
   double instances = 0;
@@ -16,17 +16,24 @@ struct Shape {
   double entry_share = 0;
   double leaf_share = 0;
   double limited_share = 0;
+  double multiplexed_share = 0;
+  double handshake_share = 0;
+  double shared_process_share = 0;
 
   double rate = 0;
   double rate_p10 = 0;
   double rate_median = 0;
   double rate_p99 = 0;
   double rate_most = 0;
-  double pooled_share = 0;
+  double connections = 0;
 
   double edges = 0;
   double due_share = 0;
+  double pooled_share = 0;
+  double waited_share = 0;
+  double markable_share = 0;
   double colocated_share = 0;  // of edges whose ends have a host in common
+  double sidecar_share = 0;    // and all hosts
   double decoys = 0;
   double depth = 0;
   double callees_median = 0;  // among services that call

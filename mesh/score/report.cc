@@ -2,8 +2,11 @@
 
 #include <fmt/ranges.h>
 
+#include <map>
+#include <utility>
+
 #include "mesh/model/field.h"
-#include "mesh/score/causes.h"
+#include "mesh/score/missing.h"
 
 namespace ripplemesh {
 namespace {
@@ -17,11 +20,18 @@ Json RecallJson(const Share& share) {
   return {{"found", share.part}, {"true", share.whole}, {"recall", share.value()}};
 }
 
+Json RecallJson(const Share& all, const Share& own) {
+  Json json = RecallJson(all);
+  json["own_owner"] = RecallJson(own);
+  json["shared_owner"] = RecallJson(all - own);
+  return json;
+}
+
 Json Traits(const Mesh& mesh, const CallEdge& edge) {
   Json predecessors = Json::array();
   for (const uint32_t service : edge.place.predecessors) predecessors.push_back(mesh.services[service].name);
-  return {{"caller_instance_per_s", edge.caller_instance_connections},
-          {"connections_per_s", edge.connections},
+  return {{"caller_instance_per_s", edge.caller_instance_requests},
+          {"calls_per_s", edge.requests},
           {"calls_per_request", edge.calls_per_request},
           {"reuse", edge.requests > 0 ? 1 - edge.connections / edge.requests : 0},
           {"lag_ms", edge.lag.median_ms},
@@ -29,14 +39,16 @@ Json Traits(const Mesh& mesh, const CallEdge& edge) {
           {"own_work_ms", edge.place.own_work_ms},
           {"position", edge.place.position},
           {"predecessors", predecessors},
-          {"predecessor_pooled", edge.place.predecessor_pooled},
+          {"shared_owner", !edge.own_owner},
+          {"caller_multiplexed", edge.caller_multiplexed},
+          {"callee_multiplexed", edge.callee_multiplexed},
           {"after_reply", edge.place.after_reply},
           {"not_waited", !edge.place.awaited}};
 }
 
 std::string MissLine(const Mesh& mesh, const Miss& miss) {
-  std::string line = fmt::format("missed {} -> {} [{}]", mesh.services[miss.edge.from].name,
-                                 mesh.services[miss.edge.to].name, CauseOf(miss.edge));
+  std::string line = fmt::format("missed {} -> {}{}", mesh.services[miss.edge.from].name,
+                                 mesh.services[miss.edge.to].name, miss.edge.due ? " due" : "");
   const Json traits = Traits(mesh, miss.edge);
   for (const auto& [name, value] : traits.items()) {
     if (value == false || value.empty()) continue;
@@ -63,7 +75,6 @@ void AddLists(const Mesh& mesh, const MapScore& score, Json& json) {
     missed.push_back({{"from", mesh.services[miss.edge.from].name},
                       {"to", mesh.services[miss.edge.to].name},
                       {"due", miss.edge.due},
-                      {"cause", CauseOf(miss.edge)},
                       {"reason", miss.reason}});
     missed.back().update(Traits(mesh, miss.edge));
   }
@@ -72,31 +83,51 @@ void AddLists(const Mesh& mesh, const MapScore& score, Json& json) {
 }  // namespace
 
 std::string FormatScore(const MapScore& score) {
-  constexpr std::string_view kRow = "{:<10}{:<30}{:<24}{}\n";
-  std::string text = fmt::format(kRow, "kind", "recall", "false of published", "stale");
+  constexpr std::string_view kRow = "{:<11}{:<27}{:<27}{:<23}{:<20}{}\n";
+  std::string text = fmt::format(kRow, "kind", "recall", "with an owner of its own", "with a shared owner",
+                                 "false of published", "stale");
+  const auto add_row = [&](std::string_view name, Share all, Share own, const auto& wrong,
+                           const auto& stale) {
+    text += fmt::format(kRow, name, Text(all), Text(own), Text(all - own), wrong, stale);
+  };
+  add_row("due calls", score.due_recall, score.own_due_recall, "-", "-");
   for (const Kind kind : kKinds) {
     const MapScore::OfKind& row = score.kinds[kind];
-    text += fmt::format(kRow, kKindNames[kind], Text(row.recall),
-                        fmt::format("{} of {}", row.false_claims.part, row.false_claims.whole), row.stale);
+    add_row(kKindNames[kind], row.recall, row.own_recall,
+            fmt::format("{} of {}", row.false_claims.part, row.false_claims.whole), row.stale);
   }
-  text += fmt::format("\ndue calls found:         {}\n", Text(score.due_recall));
-  text += fmt::format("indirect reaches found:  {}\n", Text(score.indirect_recall));
+  text += fmt::format("\nindirect reaches found:  {}\n", Text(score.indirect_recall));
   return text + fmt::format("decoys published:        {} of {}\n", score.decoys.part, score.decoys.whole);
 }
 
 std::string FormatDetails(const Scorer& scorer, const MapScore& score) {
   std::string text;
   for (const Miss& miss : score.misses) text += MissLine(scorer.mesh(), miss);
-  for (const auto& [edge, stale, ties] : score.wrong) {
+  for (const auto& [kind, edge, stale, ties] : score.wrong) {
     text += fmt::format("{} {} {} {} experiment={} statistic={:.1f} [{}]\n", stale ? "stale" : "false",
                         edge.from(), edge.kind(), edge.to(), edge.experiment(), edge.statistic(),
                         fmt::join(ties, "; "));
   }
-  text += fmt::format("\n{:<32}missed\n", "cause");
-  for (const CauseCount& count : CountCauses(scorer.call_edges(), score.misses)) {
-    text += fmt::format("{:<32}{}\n", count.cause, Text(count.missed));
-    for (const auto& [reason, edges] : count.reasons) text += fmt::format("  {:>6}  {}\n", edges, reason);
+  return text + "\n" + FormatMissing(scorer, score);
+}
+
+std::string FormatMissing(const Scorer& scorer, const MapScore& score) {
+  constexpr std::string_view kRow = "  {:<22}{:<28}{}\n";
+  std::string text = fmt::format(kRow, "", "due calls missing", "all calls missing");
+  std::string_view trait;
+  for (const MissingClass& each : ClassifyMissing(scorer.call_edges(), score.misses)) {
+    if (std::exchange(trait, each.trait) != each.trait) text += fmt::format("{}\n", trait);
+    text += fmt::format(kRow, each.value, Text(each.due), Text(each.all));
   }
+  std::map<std::string_view, std::pair<size_t, size_t>> reasons;
+  for (const Miss& miss : score.misses) {
+    auto& [due, all] = reasons[miss.reason.empty() ? std::string_view("none") : miss.reason];
+    due += miss.edge.due ? 1 : 0;
+    ++all;
+  }
+  text += "the map's reason\n";
+  for (const auto& [reason, counts] : reasons)
+    text += fmt::format("  {:>6} due, {:>6} in all: {}\n", counts.first, counts.second, reason);
   return text;
 }
 
@@ -104,19 +135,21 @@ std::string FormatScoreJson(const Scorer& scorer, const MapScore& score, bool de
   Json json;
   for (const Kind kind : kKinds) {
     const MapScore::OfKind& row = score.kinds[kind];
-    Json& entry = json[std::string(kKindNames[kind])] = RecallJson(row.recall);
+    Json& entry = json[std::string(kKindNames[kind])] = RecallJson(row.recall, row.own_recall);
     entry.update(
         {{"published", row.false_claims.whole}, {"false", row.false_claims.part}, {"stale", row.stale}});
   }
-  json["due_calls"] = RecallJson(score.due_recall);
+  json["due_calls"] = RecallJson(score.due_recall, score.own_due_recall);
   json["indirect_reaches"] = RecallJson(score.indirect_recall);
   json["decoys"] = {{"published", score.decoys.part}, {"planted", score.decoys.whole}};
-  Json& causes = json["causes"] = Json::array();
-  for (const CauseCount& count : CountCauses(scorer.call_edges(), score.misses)) {
-    causes.push_back({{"cause", count.cause},
-                      {"missed", count.missed.part},
-                      {"edges", count.missed.whole},
-                      {"reasons", count.reasons}});
+  Json& missing = json["missing"] = Json::array();
+  for (const MissingClass& each : ClassifyMissing(scorer.call_edges(), score.misses)) {
+    missing.push_back({{"trait", each.trait},
+                       {"value", each.value},
+                       {"due_missed", each.due.part},
+                       {"due", each.due.whole},
+                       {"missed", each.all.part},
+                       {"edges", each.all.whole}});
   }
   if (details) AddLists(scorer.mesh(), score, json);
   return json.dump() + "\n";

@@ -1,6 +1,7 @@
 #include "mesh/score/score.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
@@ -8,21 +9,13 @@
 #include <set>
 #include <tuple>
 
-#include "plumbing/base/error.h"
+#include "mesh/score/claims.h"
+#include "mesh/truth/processes.h"
 
 namespace ripplemesh {
 namespace {
 
 namespace pb = ripplemap::pb;
-
-Kind KindOf(const pb::Edge& edge) {
-  const auto* name = std::ranges::find(kKindNames, edge.kind());
-  if (name == kKindNames.end()) {
-    throw ripplemap::Error("edges: {} -> {}: kind: \"{}\" is not calls, reaches or precedes", edge.from(),
-                           edge.to(), edge.kind());
-  }
-  return kKinds[name - kKindNames.begin()];
-}
 
 // The last instant of each call that has vanished by `at_s`. Whatever was once true, and is no more, was
 // true at one of them.
@@ -52,42 +45,52 @@ Scorer::Scorer(const Mesh& mesh, double at_s, const Mesh& snapshot)
     : mesh_(mesh), at_s_(at_s), relations_(snapshot) {
   const Timing timing(snapshot);
   call_edges_ = CallEdges(snapshot, Traffic(snapshot, timing), timing);
-  for (const Service& service : mesh.services) services_.emplace(service.name, services_.size());
+  const Processes processes(mesh);
+  for (uint32_t id = 0; id < mesh.services.size(); ++id) {
+    services_.emplace(mesh.services[id].name, id);
+    own_owner_.push_back(processes.HasOwnOwner(mesh.services[id]));
+    for (const Kind kind : kKinds) {
+      empty_.kinds[kind].recall.whole += relations_.CountFrom(kind, id);
+      empty_.kinds[kind].own_recall.whole += own_owner_[id] ? relations_.CountFrom(kind, id) : 0;
+    }
+  }
+  empty_.indirect_recall.whole = empty_.kinds[kReaches].recall.whole - empty_.kinds[kCalls].recall.whole;
+  empty_.decoys.whole = relations_.DecoyCount();
 }
 
 MapScore Scorer::Score(const pb::Map& map) const {
-  MapScore score;
-  for (const Kind kind : kKinds) score.kinds[kind].recall.whole = relations_.Count(kind);
-  score.indirect_recall.whole = score.kinds[kReaches].recall.whole - score.kinds[kCalls].recall.whole;
-  score.decoys.whole = relations_.DecoyCount();
-
-  absl::flat_hash_set<std::tuple<Kind, std::string, std::string>> seen;
-  for (const pb::Edge& edge : map.edges()) {
-    const Kind kind = KindOf(edge);
-    if (!seen.emplace(kind, edge.from(), edge.to()).second) continue;
-    ++score.kinds[kind].false_claims.whole;
+  MapScore score = empty_;
+  absl::flat_hash_set<std::tuple<Kind, std::string_view, std::string_view>> seen;
+  seen.reserve(map.edges_size());
+  ForEachClaim(map, [&](Kind kind, const pb::Edge& edge) {
+    if (!seen.emplace(kind, edge.from(), edge.to()).second) return;
     const auto pair = FindPair(edge.from(), edge.to());
-    if (pair && relations_.Holds(kind, pair->first, pair->second)) {
-      ++score.kinds[kind].recall.part;
-      if (kind == kReaches && !relations_.Holds(kCalls, pair->first, pair->second))
-        ++score.indirect_recall.part;
-    } else {
-      score.wrong.push_back(
-          {.edge = edge, .ties = pair ? Ties(*pair) : std::vector<std::string>{"unknown service"}});
-    }
-  }
+    if (pair && relations_.Holds(kind, pair->first, pair->second)) return CountTrue(kind, *pair, score);
+    if (pair && relations_.Allows(kind, pair->first, pair->second)) return;
+    ++score.kinds[kind].false_claims.whole;
+    score.wrong.push_back({.kind = kind,
+                           .edge = AsEdge(kind, edge),
+                           .ties = pair ? Ties(*pair) : std::vector<std::string>{"unknown service"}});
+  });
 
   MarkStale(score.wrong);
   for (const WrongClaim& claim : score.wrong) {
-    const Kind kind = KindOf(claim.edge);
-    ++(claim.stale ? score.kinds[kind].stale : score.kinds[kind].false_claims.part);
+    ++(claim.stale ? score.kinds[claim.kind].stale : score.kinds[claim.kind].false_claims.part);
     const auto pair = FindPair(claim.edge.from(), claim.edge.to());
-    if (kind == kCalls && !claim.stale && pair && relations_.IsDecoy(pair->first, pair->second)) {
+    if (claim.kind == kCalls && !claim.stale && pair && relations_.IsDecoy(pair->first, pair->second)) {
       ++score.decoys.part;
     }
   }
   ListMisses(map, score);
   return score;
+}
+
+void Scorer::CountTrue(Kind kind, Pair pair, MapScore& score) const {
+  MapScore::OfKind& counts = score.kinds[kind];
+  ++counts.false_claims.whole;
+  ++counts.recall.part;
+  counts.own_recall.part += own_owner_[pair.first] ? 1 : 0;
+  if (kind == kReaches && !relations_.Holds(kCalls, pair.first, pair.second)) ++score.indirect_recall.part;
 }
 
 std::optional<Scorer::Pair> Scorer::FindPair(const std::string& from, const std::string& to) const {
@@ -121,15 +124,16 @@ void Scorer::MarkStale(std::vector<WrongClaim>& wrong) const {
     const Relations then(Snapshot(mesh_, instant));
     for (WrongClaim& claim : wrong) {
       const auto pair = FindPair(claim.edge.from(), claim.edge.to());
-      claim.stale |= pair && then.Holds(KindOf(claim.edge), pair->first, pair->second);
+      claim.stale |= pair && then.Allows(claim.kind, pair->first, pair->second);
     }
   }
 }
 
 void Scorer::ListMisses(const pb::Map& map, MapScore& score) const {
-  std::set<std::optional<Pair>> published;
+  absl::flat_hash_set<Pair> published;
   for (const pb::Edge& edge : map.edges()) {
-    if (KindOf(edge) == kCalls) published.insert(FindPair(edge.from(), edge.to()));
+    if (KindOf(edge) != kCalls) continue;
+    if (const auto pair = FindPair(edge.from(), edge.to())) published.insert(*pair);
   }
   std::map<std::optional<Pair>, std::string> unresolved;
   for (const auto& entry : map.unresolved()) unresolved[FindPair(entry.from(), entry.to())] = entry.reason();
@@ -137,12 +141,11 @@ void Scorer::ListMisses(const pb::Map& map, MapScore& score) const {
   for (const auto& entry : map.untested()) untested[entry.service()] = entry.reason();
 
   for (const CallEdge& edge : call_edges_) {
-    const std::optional<Pair> pair = Pair(edge.from, edge.to);
-    score.due_recall.whole += edge.due ? 1 : 0;
-    if (published.contains(pair)) {
-      score.due_recall.part += edge.due ? 1 : 0;
-      continue;
-    }
+    const Pair pair(edge.from, edge.to);
+    const size_t found = published.contains(pair) ? 1 : 0;
+    if (edge.due) score.due_recall += {found, 1};
+    if (edge.due && edge.own_owner) score.own_due_recall += {found, 1};
+    if (found == 1) continue;
     Miss& miss = score.misses.emplace_back(Miss{.edge = edge});
     if (const auto ripple = unresolved.find(pair); ripple != unresolved.end()) {
       miss.reason = "unresolved: " + ripple->second;

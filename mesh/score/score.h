@@ -20,12 +20,15 @@ struct Share {
   size_t part = 0;
   size_t whole = 0;
 
+  Share& operator+=(const Share& other) { return *this = {part + other.part, whole + other.whole}; }
+  Share operator-(const Share& other) const { return {part - other.part, whole - other.whole}; }
   double value() const { return whole == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole); }
 };
 
 // A published claim that is not true at the time of scoring.
 struct WrongClaim {
-  ripplemap::pb::Edge edge;
+  Kind kind = kCalls;
+  ripplemap::pb::Edge edge;       // as AsEdge() gives it
   bool stale = false;             // it was true earlier, so it is not false
   std::vector<std::string> ties;  // what does relate the two services
 };
@@ -38,11 +41,13 @@ struct Miss {
 struct MapScore {
   struct OfKind {
     Share recall;        // true claims of true edges
-    Share false_claims;  // of published claims
+    Share own_recall;    // the same where `from` has an owner of its own
+    Share false_claims;  // of published claims, which leave out background calls
     size_t stale = 0;
   };
   std::array<OfKind, kKinds.size()> kinds;  // by Kind
   Share due_recall;
+  Share own_due_recall;
   Share indirect_recall;  // of the `reaches` edges that are not also `calls`
   Share decoys;           // published of planted
   std::vector<WrongClaim> wrong;
@@ -72,12 +77,15 @@ class Scorer {
   Scorer(const Mesh& mesh, double at_s, const Mesh& snapshot);
   std::optional<Pair> FindPair(const std::string& from, const std::string& to) const;
   std::vector<std::string> Ties(Pair pair) const;
+  void CountTrue(Kind kind, Pair pair, MapScore& score) const;
   void MarkStale(std::vector<WrongClaim>& wrong) const;
   void ListMisses(const ripplemap::pb::Map& map, MapScore& score) const;
 
   const Mesh& mesh_;
   double at_s_;
   Relations relations_;
+  std::vector<bool> own_owner_;  // by service
+  MapScore empty_;               // with only the wholes of the recalls
   std::vector<CallEdge> call_edges_;
   absl::flat_hash_map<std::string, uint32_t> services_;
 };

@@ -12,9 +12,7 @@ namespace ripplemesh {
 struct CallPlace {
   uint32_t position = 1;               // 1 + the earlier steps that wait for a call
   std::vector<uint32_t> predecessors;  // the services awaited in the last of those steps
-  bool predecessor_pooled = false;     // some call to one of them can be pooled
   double own_work_ms = 0;              // median work, and half of each batch period, since that step
-  bool batched = false;                // a batch tick is part of `own_work_ms`
   bool after_reply = false;
   bool awaited = true;
 };
@@ -25,11 +23,14 @@ struct CallEdge {
   uint32_t to = 0;
   bool markable = false;  // the caller is
   bool due = false;
-  double caller_instance_connections = 0;  // at its busiest instance
+  bool own_owner = false;  // the caller shares its process with no other service
+  bool caller_multiplexed = false;
+  bool callee_multiplexed = false;
+  double caller_instance_requests = 0;  // at its busiest instance
   double requests = 0;
   double connections = 0;
   double calls_per_request = 0;
-  // Of the call that opens the most connections, if several make up the edge.
+  // Of the call that is made most often, if several make up the edge.
   CallPlace place;
   Lag lag;
 };

@@ -43,14 +43,15 @@ TEST_F(CallEdgesTest, MarkableGoesByTheBusiestInstance) {
   EXPECT_DOUBLE_EQ(Edges().at(0).connections, kHundredAMinute);
 }
 
-TEST_F(CallEdgesTest, OnlyNewConnectionsCount) {
+TEST_F(CallEdgesTest, PooledCallsCount) {
   users().rate = 100;
   call() = {.service = 1, .probability = 0.5, .count = 3, .reuse = 0.99};
   const CallEdge edge = Edges().at(0);
   EXPECT_DOUBLE_EQ(edge.calls_per_request, 1.5);
   EXPECT_NEAR(edge.connections, 1.5, 1e-9);
-  EXPECT_TRUE(edge.markable);
-  EXPECT_FALSE(edge.due);
+  EXPECT_TRUE(edge.due);
+  call().probability = 0.005;
+  EXPECT_FALSE(Edges().at(0).due);
 }
 
 TEST_F(CallEdgesTest, BurstsCountTowardsTheRate) {
@@ -73,7 +74,6 @@ TEST_F(CallEdgesTest, LaterCallsInheritTheirPredecessorsJitter) {
   const CallEdge edge = Edges().at(0);
   EXPECT_EQ(edge.place.position, 2);
   EXPECT_THAT(edge.place.predecessors, ::testing::ElementsAre(2));
-  EXPECT_TRUE(edge.place.predecessor_pooled);
   EXPECT_EQ(edge.place.own_work_ms, 1);
   EXPECT_NEAR(edge.lag.median_ms, 21, 3);
   EXPECT_NEAR(edge.lag.spread_ms, 40 / std::sqrt(12), 1);

@@ -3,6 +3,8 @@
 #include <optional>
 
 #include "mesh/model/endpoint_graph.h"
+#include "mesh/model/semantics.h"
+#include "mesh/truth/processes.h"
 
 namespace ripplemesh {
 namespace {
@@ -17,10 +19,26 @@ size_t TotalSize(const Sets& sets) {
   return total;
 }
 
-Sets FindCalls(const Mesh& mesh, const EndpointGraph& graph) {
+Sets FindCalls(const Mesh& mesh, const EndpointGraph& graph, Kind kind) {
   Sets calls = EmptySets(mesh.services.size(), mesh);
   for (uint32_t id = 0; id < graph.size(); ++id) {
-    ForEachCall(graph.endpoint(id).steps, [&](const Call& c) { calls[graph.ServiceOf(id)].Add(c.service); });
+    ForEachCall(graph.endpoint(id).steps, [&](const Call& call) {
+      if (kind == kCalls || call.wait) calls[graph.ServiceOf(id)].Add(call.service);
+    });
+  }
+  return calls;
+}
+
+Sets FindBackgroundCalls(const Mesh& mesh) {
+  const Processes processes(mesh);
+  Sets calls = EmptySets(mesh.services.size(), mesh);
+  for (const Client& client : mesh.clients) {
+    for (const uint32_t host : client.hosts) {
+      const std::optional<uint32_t> caller = processes.SoleService(host, ProcessName(client));
+      ForEachCall(client.steps, [&](const Call& call) {
+        if (caller && *caller != call.service) calls[*caller].Add(call.service);
+      });
+    }
   }
   return calls;
 }
@@ -120,7 +138,9 @@ Sets FindChannels(const Mesh& mesh) {
 
 Relations::Relations(const Mesh& snapshot) {
   const EndpointGraph graph(snapshot);
-  true_[kCalls] = FindCalls(snapshot, graph);
+  true_[kCalls] = FindCalls(snapshot, graph, kCalls);
+  true_[kWaits] = FindCalls(snapshot, graph, kWaits);
+  background_ = FindBackgroundCalls(snapshot);
   true_[kReaches] = FindReaches(snapshot, graph);
   true_[kPrecedes] = PrecedesFinder(snapshot, graph).Find();
   for (Pairs& pairs : true_) {
@@ -144,6 +164,7 @@ void Relations::FindDecoys(const Mesh& mesh) {
   for (uint32_t from = 0; from < decoys_.size(); ++from) {
     decoys_[from].Remove(from);
     true_[kCalls][from].ForEach([&](uint32_t callee) { decoys_[from].Remove(callee); });
+    background_[from].ForEach([&](uint32_t callee) { decoys_[from].Remove(callee); });
   }
 }
 

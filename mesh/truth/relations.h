@@ -9,9 +9,10 @@
 
 namespace ripplemesh {
 
-enum Kind : uint8_t { kCalls, kReaches, kPrecedes };
-inline constexpr std::array kKinds = {kCalls, kReaches, kPrecedes};
-inline constexpr std::array<std::string_view, kKinds.size()> kKindNames = {"calls", "reaches", "precedes"};
+enum Kind : uint8_t { kCalls, kReaches, kPrecedes, kWaits };
+inline constexpr std::array kKinds = {kCalls, kReaches, kPrecedes, kWaits};
+inline constexpr std::array<std::string_view, kKinds.size()> kKindNames = {"calls", "reaches", "precedes",
+                                                                           "waits"};
 
 // Which claims are true of a snapshot of a mesh, by the definitions in docs/internals/mesh-format.md. No
 // service is related to itself. Takes time and memory in proportion to calls times services / 64.
@@ -20,7 +21,12 @@ class Relations {
   explicit Relations(const Mesh& snapshot);
 
   bool Holds(Kind kind, uint32_t from, uint32_t to) const { return true_[kind][from].Has(to); }
+  // Whether it is true, or is a background call, which is neither owed nor false.
+  bool Allows(Kind kind, uint32_t from, uint32_t to) const {
+    return Holds(kind, from, to) || ((kind == kCalls || kind == kReaches) && background_[from].Has(to));
+  }
   size_t Count(Kind kind) const;
+  size_t CountFrom(Kind kind, uint32_t from) const { return true_[kind][from].size(); }
 
   // Whether `from` calls `to` is false, and yet flow records make it look true.
   bool IsDecoy(uint32_t from, uint32_t to) const { return decoys_[from].Has(to); }
@@ -32,6 +38,7 @@ class Relations {
   void FindDecoys(const Mesh& mesh);
 
   std::array<Pairs, kKinds.size()> true_;
+  Pairs background_;
   Pairs decoys_;
 };
 

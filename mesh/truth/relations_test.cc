@@ -69,6 +69,7 @@ class BruteForce {
 
   size_t PlayCall(const Call& call, std::vector<uint32_t> stack, size_t start) {
     if (!stack.empty()) Claim(kCalls, stack.back(), call.service);
+    if (!stack.empty() && call.wait) Claim(kWaits, stack.back(), call.service);
     for (const uint32_t ancestor : stack) Claim(kReaches, ancestor, call.service);
     std::set<size_t> earlier = {start};
     while (!earlier.empty()) {

@@ -92,7 +92,8 @@ void Timing::SampleCall(const Call& call, uint32_t host, std::vector<float>& lon
     double total_ms = 0;
     for (uint32_t repeat = 0; repeat < repeats; ++repeat) {
       const uint32_t server = servers[random_() % servers.size()];
-      const int round_trips = Uniform() < call.reuse ? 1 : 2;
+      const uint32_t round_trips =
+          Uniform() < call.reuse ? 1 : 2 + mesh_.services[call.service].handshake_turns;
       total_ms += round_trips * RoundTripMs(mesh_, host, server) +
                   At(graph_.Target(call), mesh_.hosts[server].site).reply_ms[random_() % kSamples];
     }

@@ -57,7 +57,7 @@ Traffic::Traffic(const Mesh& snapshot, const std::vector<double>& client_rates)
     std::vector<double> in_site(mesh_.sites.size());
     for (const uint32_t host : mesh_.services[graph_.ServiceOf(id)].hosts) {
       const uint32_t site = mesh_.hosts[host].site;
-      in_site[site] += per_instance_[Slot(id, site)].requests;
+      in_site[site] += per_instance_[Slot(id, site)];
     }
     for (uint32_t site = 0; site < in_site.size(); ++site)
       Spread(graph_.endpoint(id).steps, site, in_site[site]);
@@ -69,14 +69,13 @@ void Traffic::Spread(const std::vector<Step>& steps, uint32_t site, double rate)
   ForEachCall(steps, [&](const Call& call) {
     const std::vector<uint32_t> servers = EligibleHosts(mesh_, mesh_.services[call.service], site);
     const double each = rate * call.probability * call.count / static_cast<double>(servers.size());
+    connections_ += rate * call.probability * call.count * (1 - call.reuse);
     std::vector<bool> counted(mesh_.sites.size());
     for (const uint32_t server : servers) {
       const uint32_t server_site = mesh_.hosts[server].site;
       if (counted[server_site]) continue;
       counted[server_site] = true;
-      Rates& rates = per_instance_[Slot(graph_.Target(call), server_site)];
-      rates.requests += each;
-      rates.connections += each * (1 - call.reuse);
+      per_instance_[Slot(graph_.Target(call), server_site)] += each;
     }
   });
 }
@@ -84,7 +83,7 @@ void Traffic::Spread(const std::vector<Step>& steps, uint32_t site, double rate)
 double Traffic::Requests(uint32_t endpoint) const {
   double total = 0;
   for (const uint32_t host : mesh_.services[graph_.ServiceOf(endpoint)].hosts) {
-    total += per_instance_[Slot(endpoint, mesh_.hosts[host].site)].requests;
+    total += per_instance_[Slot(endpoint, mesh_.hosts[host].site)];
   }
   return total;
 }
@@ -95,32 +94,26 @@ double Traffic::TotalRequests() const {
   return total;
 }
 
-double Traffic::InstanceConnections(uint32_t service, uint32_t host) const {
+double Traffic::InstanceRequests(uint32_t service, uint32_t host) const {
   double total = 0;
   for (uint32_t endpoint = 0; endpoint < mesh_.services[service].endpoints.size(); ++endpoint) {
-    total += per_instance_[Slot(graph_.Id(service, endpoint), mesh_.hosts[host].site)].connections;
+    total += per_instance_[Slot(graph_.Id(service, endpoint), mesh_.hosts[host].site)];
   }
   return total;
 }
 
-double Traffic::Connections(uint32_t service) const {
+double Traffic::ServiceRequests(uint32_t service) const {
   double total = 0;
-  for (const uint32_t host : mesh_.services[service].hosts) total += InstanceConnections(service, host);
+  for (const uint32_t host : mesh_.services[service].hosts) total += InstanceRequests(service, host);
   return total;
 }
 
-double Traffic::BusiestInstanceConnections(uint32_t service) const {
+double Traffic::BusiestInstanceRequests(uint32_t service) const {
   double most = 0;
   for (const uint32_t host : mesh_.services[service].hosts) {
-    most = std::max(most, InstanceConnections(service, host));
+    most = std::max(most, InstanceRequests(service, host));
   }
   return most;
-}
-
-double Traffic::TotalConnections() const {
-  double total = 0;
-  for (uint32_t service = 0; service < mesh_.services.size(); ++service) total += Connections(service);
-  return total;
 }
 
 double Traffic::BusyWorkers(uint32_t service, const Timing& timing) const {
@@ -130,7 +123,7 @@ double Traffic::BusyWorkers(uint32_t service, const Timing& timing) const {
     double busy = 0;
     for (uint32_t endpoint = 0; endpoint < mesh_.services[service].endpoints.size(); ++endpoint) {
       const uint32_t id = graph_.Id(service, endpoint);
-      busy += per_instance_[Slot(id, site)].requests * timing.MeanBusyMs(id, site) / kMsPerSecond;
+      busy += per_instance_[Slot(id, site)] * timing.MeanBusyMs(id, site) / kMsPerSecond;
     }
     most = std::max(most, busy);
   }

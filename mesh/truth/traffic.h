@@ -20,32 +20,26 @@ class Traffic {
   // With the given rate for each client.
   Traffic(const Mesh& snapshot, const std::vector<double>& client_rates);
 
-  // Pooled requests included.
   double Requests(uint32_t endpoint) const;
+  double InstanceRequests(uint32_t service, uint32_t host) const;
+  double BusiestInstanceRequests(uint32_t service) const;
+  double ServiceRequests(uint32_t service) const;
   double TotalRequests() const;
-
-  // New connections only.
-  double Connections(uint32_t service) const;
-  double InstanceConnections(uint32_t service, uint32_t host) const;
-  double BusiestInstanceConnections(uint32_t service) const;
-  double TotalConnections() const;
+  // Those that are not pooled.
+  double TotalConnections() const { return connections_; }
 
   // The mean number of requests in progress at the service's most loaded instance.
   double BusyWorkers(uint32_t service, const Timing& timing) const;
 
  private:
-  struct Rates {
-    double requests = 0;
-    double connections = 0;
-  };
-
   void Spread(const std::vector<Step>& steps, uint32_t site, double rate);
   size_t Slot(uint32_t endpoint, uint32_t site) const { return endpoint * mesh_.sites.size() + site; }
 
   const Mesh& mesh_;
   EndpointGraph graph_;
   // By Slot, for one instance: the instances of a service in one site all get the same.
-  std::vector<Rates> per_instance_;
+  std::vector<double> per_instance_;
+  double connections_ = 0;
 };
 
 }  // namespace ripplemesh

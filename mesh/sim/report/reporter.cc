@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "formats/mapfile/map_json.h"
+#include "mesh/score/report.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/file.h"
 
@@ -59,6 +60,7 @@ void Reporter::Finish(const SimulationResult& result) {
                         options_,
                         result};
   ripplemap::WriteFile(folder_ / "summary.json", FormatSummaryJson(summary));
+  ripplemap::WriteFile(folder_ / "missing.txt", FormatMissing(summary.scorer, summary.score));
   console_ << '\n' << FormatSummary(summary) << std::flush;
 }
 
@@ -70,8 +72,13 @@ void Reporter::PassCheckpointsBefore(double seconds) {
 
 void Reporter::AddCheckpoint(double seconds) {
   const MapScore& score = scoreboard_.ScoreAt(seconds);
-  timeline_.push_back({seconds, scoreboard_.map().version(), score.due_recall, score.kinds,
-                       BudgetUsed(counters_at_checkpoint_, counters_), counters_.holds()});
+  timeline_.push_back({.seconds = seconds,
+                       .version = scoreboard_.map().version(),
+                       .due_recall = score.due_recall,
+                       .own_due_recall = score.own_due_recall,
+                       .kinds = score.kinds,
+                       .budget_used = BudgetUsed(counters_at_checkpoint_, counters_),
+                       .holds = counters_.holds()});
   counters_at_checkpoint_ = counters_;
   console_ << FormatCheckpoint(timeline_.back()) << std::flush;
   const auto whole = static_cast<uint32_t>(seconds);

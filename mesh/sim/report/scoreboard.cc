@@ -6,6 +6,7 @@
 
 #include "mesh/model/endpoint_graph.h"
 #include "mesh/model/mesh_catalog.h"
+#include "mesh/score/claims.h"
 
 namespace ripplemesh::sim {
 namespace {
@@ -36,7 +37,9 @@ void Scoreboard::Publish(double seconds, pb::Map map) {
   const pb::Map previous = std::exchange(map_, std::move(map));
   score_ = scorer_->Score(map_);
   claims_.clear();
-  for (const pb::Edge& edge : map_.edges()) claims_.insert(ClaimOf(edge));
+  ForEachClaim(map_, [&](Kind kind, const pb::Edge& edge) {
+    if (const Claim claim = ClaimOf(kind, edge); !IsBackground(claim)) claims_.insert(claim);
+  });
   ++history_.versions;
   CountClaims(seconds);
   CountRemovals(seconds, previous);
@@ -49,8 +52,7 @@ const MapScore& Scoreboard::ScoreAt(double seconds) {
   return *score_;
 }
 
-Scoreboard::Claim Scoreboard::ClaimOf(const pb::Edge& edge) const {
-  const auto kind = static_cast<Kind>(std::ranges::find(kKindNames, edge.kind()) - kKindNames.begin());
+Scoreboard::Claim Scoreboard::ClaimOf(Kind kind, const pb::Edge& edge) const {
   return {kind, catalog_.FindService(edge.from()), catalog_.FindService(edge.to())};
 }
 
@@ -58,6 +60,12 @@ bool Scoreboard::Holds(const Claim& claim) const {
   const auto [kind, from, to] = claim;
   return from != ripplemap::kNoService && to != ripplemap::kNoService &&
          scorer_->relations().Holds(kind, from, to);
+}
+
+bool Scoreboard::IsBackground(const Claim& claim) const {
+  const auto [kind, from, to] = claim;
+  return from != ripplemap::kNoService && to != ripplemap::kNoService && !Holds(claim) &&
+         scorer_->relations().Allows(kind, from, to);
 }
 
 void Scoreboard::FollowMesh(double seconds) {
@@ -93,12 +101,12 @@ void Scoreboard::NoticeChanges(double seconds) {
 }
 
 void Scoreboard::CountRemovals(double seconds, const pb::Map& previous) {
-  for (const pb::Edge& edge : previous.edges()) {
-    const Claim claim = ClaimOf(edge);
-    if (claims_.contains(claim) || !Holds(claim)) continue;
-    ++history_.kinds[std::get<Kind>(claim)].true_edges_removed;
-    history_.true_edges_removed.push_back({seconds, edge});
-  }
+  ForEachClaim(previous, [&](Kind kind, const pb::Edge& edge) {
+    const Claim claim = ClaimOf(kind, edge);
+    if (claims_.contains(claim) || !Holds(claim)) return;
+    ++history_.kinds[kind].true_edges_removed;
+    history_.true_edges_removed.push_back({seconds, AsEdge(kind, edge)});
+  });
 }
 
 void Scoreboard::CountClaims(double seconds) {
@@ -106,7 +114,7 @@ void Scoreboard::CountClaims(double seconds) {
     if (ever_claimed_.insert(claim).second) ++history_.kinds[std::get<Kind>(claim)].claims;
   }
   for (const WrongClaim& wrong : score_->wrong) {
-    const Claim claim = ClaimOf(wrong.edge);
+    const Claim claim = ClaimOf(wrong.kind, wrong.edge);
     if (wrong.stale || !ever_false_.insert(claim).second) continue;
     ++history_.kinds[std::get<Kind>(claim)].false_claims;
     history_.false_claims.push_back({seconds, wrong.edge, wrong.ties});

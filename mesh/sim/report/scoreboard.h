@@ -64,7 +64,8 @@ class Scoreboard {
   using Claim = std::tuple<Kind, ripplemap::ServiceId, ripplemap::ServiceId>;
   using Claims = absl::flat_hash_set<Claim>;
 
-  Claim ClaimOf(const ripplemap::pb::Edge& edge) const;
+  Claim ClaimOf(Kind kind, const ripplemap::pb::Edge& edge) const;
+  bool IsBackground(const Claim& claim) const;
   bool Holds(const Claim& claim) const;
   void FollowMesh(double seconds);
   void OpenChanges(const Scorer& with, const Scorer& without, bool appeared, double at_s);

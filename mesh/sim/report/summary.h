@@ -16,6 +16,7 @@ struct Checkpoint {
   double seconds = 0;
   uint32_t version = 0;
   Share due_recall;
+  Share own_due_recall;
   std::array<MapScore::OfKind, kKinds.size()> kinds;
   // Holds since the previous checkpoint, over 2% of the requests that injectors saw since then.
   double budget_used = 0;

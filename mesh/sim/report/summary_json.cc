@@ -22,11 +22,13 @@ Json DescribeCheckpoint(const Checkpoint& checkpoint) {
   Json json = {{"seconds", checkpoint.seconds},
                {"version", checkpoint.version},
                {"due_recall", checkpoint.due_recall.value()},
+               {"own_due_recall", checkpoint.own_due_recall.value()},
                {"holds", checkpoint.holds},
                {"budget_used", checkpoint.budget_used}};
   for (const Kind kind : kKinds) {
     const MapScore::OfKind& score = checkpoint.kinds[kind];
     json[std::string(kKindNames[kind])] = {{"recall", score.recall.value()},
+                                           {"own_recall", score.own_recall.value()},
                                            {"published", score.false_claims.whole},
                                            {"false", score.false_claims.part},
                                            {"stale", score.stale}};
@@ -60,7 +62,7 @@ Json DescribeChange(const Mesh& mesh, const Change& change) {
           {"change", change.appeared ? "appeared" : "vanished"},
           {"at_s", change.at_s},
           {"due", change.edge.due},
-          {"connections_per_s", change.edge.connections},
+          {"calls_per_s", change.edge.requests},
           {"was_in_map", change.was_in_map},
           {"noticed_after_s", change.noticed_s ? Json(*change.noticed_s - change.at_s) : Json()}};
 }

@@ -71,16 +71,20 @@ double BudgetUsed(const TrafficCounters& from, const TrafficCounters& to) {
 }
 
 std::string TimelineHeading() {
-  return "  seconds  version  due calls   calls  reaches  precedes  false  budget used\n";
+  return "  seconds  version  due calls   calls  own: due     all   waits  reaches  precedes  false  budget "
+         "used\n";
 }
 
 std::string FormatCheckpoint(const Checkpoint& checkpoint) {
   size_t false_claims = 0;
   for (const MapScore::OfKind& kind : checkpoint.kinds) false_claims += kind.false_claims.part;
-  return fmt::format("{:9g} {:8} {:9.1f}% {:6.1f}% {:7.1f}% {:8.1f}% {:6} {:11.1f}%\n", checkpoint.seconds,
-                     checkpoint.version, Percent(checkpoint.due_recall),
-                     Percent(checkpoint.kinds[kCalls].recall), Percent(checkpoint.kinds[kReaches].recall),
-                     Percent(checkpoint.kinds[kPrecedes].recall), false_claims, 100 * checkpoint.budget_used);
+  return fmt::format(
+      "{:9g} {:8} {:9.1f}% {:6.1f}% {:8.1f}% {:6.1f}% {:6.1f}% {:7.1f}% {:8.1f}% {:6} {:11.1f}%\n",
+      checkpoint.seconds, checkpoint.version, Percent(checkpoint.due_recall),
+      Percent(checkpoint.kinds[kCalls].recall), Percent(checkpoint.own_due_recall),
+      Percent(checkpoint.kinds[kCalls].own_recall), Percent(checkpoint.kinds[kWaits].recall),
+      Percent(checkpoint.kinds[kReaches].recall), Percent(checkpoint.kinds[kPrecedes].recall), false_claims,
+      100 * checkpoint.budget_used);
 }
 
 std::string FormatSummary(const Summary& summary) {

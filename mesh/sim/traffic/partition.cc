@@ -15,8 +15,8 @@
 namespace ripplemesh::sim {
 namespace {
 
-// A region earns its thread if it has this many connections in a window.
-constexpr double kConnectionsPerWindow = 12;
+// A region earns its thread if it has this many requests in a window.
+constexpr double kRequestsPerWindow = 12;
 // More would spend their time waiting for each other, on cores that the analyzers need.
 constexpr double kMostRegions = 15;
 
@@ -24,7 +24,7 @@ Nanos OneWay(const Mesh& mesh, uint32_t site_a, uint32_t site_b) {
   return FromMilliseconds(SiteRoundTripMs(mesh, site_a, site_b) / 2);
 }
 
-// Connections a second into each host. A client's run counts as several, since its first calls run ahead
+// Requests a second into each host. A client's run counts as several, since its first calls run ahead
 // there.
 std::vector<double> HostLoads(const Mesh& mesh) {
   constexpr double kPerRun = 2.5;
@@ -32,7 +32,7 @@ std::vector<double> HostLoads(const Mesh& mesh) {
   const Traffic traffic(snapshot, Timing(snapshot));
   std::vector<double> loads(mesh.hosts.size());
   for (uint32_t id = 0; id < mesh.services.size(); ++id) {
-    for (const uint32_t host : mesh.services[id].hosts) loads[host] += traffic.InstanceConnections(id, host);
+    for (const uint32_t host : mesh.services[id].hosts) loads[host] += traffic.InstanceRequests(id, host);
   }
   for (const Client& client : mesh.clients) {
     for (const uint32_t host : client.hosts)
@@ -126,9 +126,9 @@ std::vector<uint32_t> ChooseRegions(const Mesh& mesh) {
   const auto sites = static_cast<double>(mesh.sites.size());
   double shortest_s = mesh.local_round_trip_ms / 2000;
   for (const Link& link : mesh.links) shortest_s = std::min(shortest_s, link.round_trip_ms / 2000);
-  const double regions = std::floor(std::min(kMostRegions, total * shortest_s / kConnectionsPerWindow));
+  const double regions = std::floor(std::min(kMostRegions, total * shortest_s / kRequestsPerWindow));
   if (regions > sites) return ByLoad(mesh, loads, total / regions);
-  return BySite(mesh, FromSeconds(sites * kConnectionsPerWindow / total));
+  return BySite(mesh, FromSeconds(sites * kRequestsPerWindow / total));
 }
 
 }  // namespace ripplemesh::sim
