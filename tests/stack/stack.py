@@ -57,7 +57,7 @@ def catalog(addresses: dict[str, str]) -> dict[str, Any]:
     services = []
     for tier, names in TIERS.items():
         for name in names:
-            known_by = {"program": {"command": name}} if name == CONSUMER else {"port": SERVICES[name]["port"]}
+            known_by = {"command": name} if name == CONSUMER else {"port": SERVICES[name]["port"]}
             services.append({"name": name, "hosts": SERVICES[name]["hosts"], "labels": {"tier": tier}} | known_by)
     hosts = sorted({host for service in services for host in service["hosts"]})
     return {
