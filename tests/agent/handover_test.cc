@@ -3,10 +3,15 @@
 #include <sched.h>
 #include <sys/wait.h>
 #include <unistd.h>
+#include <xxhash.h>
+
+#include <array>
+#include <cstring>
 
 #include "plumbing/base/file.h"
 #include "plumbing/base/kernel_clocks.h"
 #include "tests/agent/rig/bare_datapath.h"
+#include "tests/agent/rig/rig.h"
 
 namespace ripplemap {
 namespace {
@@ -29,14 +34,15 @@ class HandoverTest : public testing::Test {
 
   TestNetwork network_;
   TemporaryFolder folder_;
-  Datapath::Options options_{.handover_folder = folder_.path()};
+  Datapath::Options options_{.sensor = Sensor::kConnections, .handover_folder = folder_.path()};
 };
 
 TEST_F(HandoverTest, ACleanStopPassesOnTheBudgetAndTheKnownSyns) {
   BareDatapath next(options_);
   EXPECT_EQ(next.datapath().not_before(), 0);
+  next.Plan(0, 0);
   next.Receive(Frame{});
-  EXPECT_EQ(next.instance().budget.in_window.seen, 49U);
+  EXPECT_EQ(next.instance().account.requests.in_window.seen, 49U);
 }
 
 TEST_F(HandoverTest, ADamagedFileCostsAMinuteThatARestartDoesNotShorten) {
@@ -53,10 +59,41 @@ TEST_F(HandoverTest, ACrashWhoseTracesWereRemovedCostsAMinute) {
   ExpectAMinutesWait();
 }
 
+TEST_F(HandoverTest, AFileThatWentMissingAfterAStopCostsAMinute) {
+  std::filesystem::remove(File());
+  ExpectAMinutesWait();
+}
+
+TEST_F(HandoverTest, TheFileOfTheFirstLayoutStillOpens) {
+  struct {
+    uint64_t checksum = 0;
+    uint64_t layout = 1;
+    uint64_t not_before = 7;
+    uint32_t budgets = 1;
+    uint32_t requests = 0;
+    uint32_t port = Rig::kPort;
+    // Packed: the budget follows its key at once.
+    std::array<char, sizeof(Budget) + 3 * sizeof(uint64_t)> instance{};
+  } file;
+  const Budget budget{.in_window = {.seen = 500, .held = 9}};
+  std::memcpy(file.instance.data(), &budget, sizeof budget);
+  const size_t bytes = offsetof(decltype(file), instance) + file.instance.size();
+  file.checksum = XXH3_64bits(&file.layout, bytes - sizeof file.checksum);
+  WriteFile(File(), std::string(reinterpret_cast<const char*>(&file), bytes));
+
+  BareDatapath next(options_);
+  pb::HostPlan plan = Rig::Plan(0, 0);
+  plan.mutable_instances(0)->mutable_listeners(0)->set_address(TestNetwork::kServerV4);
+  next.Plan(plan);
+  EXPECT_EQ(next.datapath().not_before(), 7);
+  EXPECT_EQ(next.instance().account.requests.in_window.held, 9U);
+}
+
 // A reboot empties the folder and starts the monotonic clock again, as a time namespace does for new
 // children.
 TEST_F(HandoverTest, ARebootCostsAMinute) {
   std::filesystem::remove(File());
+  ShellIn(TestNetwork::kServer, "ip link property del dev lo altname rmap-was-here");
   const auto start_after_reboot = [this] {
     CheckSystem(unshare(CLONE_NEWTIME), "making a time namespace");
     WriteFile("/proc/self/timens_offsets", fmt::format("monotonic {} 0", -MonotonicNow() / kSecond));

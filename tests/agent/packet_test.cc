@@ -4,11 +4,13 @@
 #include <netinet/in.h>
 
 #include "mesh/lab/sandbox.h"
+#include "plumbing/base/clock.h"
 #include "plumbing/base/kernel_clocks.h"
 #include "roles/agent/kernel/plan_loader.h"
 #include "roles/agent/kernel/wire_address.h"
 #include "tests/agent/rig/bare_datapath.h"
 #include "tests/agent/rig/rig.h"
+#include "tests/agent/rig/sockets.h"
 
 namespace ripplemap {
 namespace {
@@ -18,30 +20,72 @@ constexpr int kHeld = TC_ACT_REDIRECT;
 constexpr uint32_t kEven = 32768;
 constexpr int kManyFlips = 100;  // that all show the same face has a chance of 1e-30
 const Frame kV6 = {.from = TestNetwork::kClientV6, .to = TestNetwork::kServerV6};
+constexpr uint8_t kData = TH_ACK | TH_PUSH;
 
 class PacketTest : public testing::Test {
  protected:
+  explicit PacketTest(Sensor sensor = Sensor::kOwners) : path_({.sensor = sensor}) {}
+
   Frame NewSyn() { return {.from_port = ++port_}; }
-  // Sends new SYNs until `is_it` picks one.
-  template <typename Pick>
-  Frame FindSyn(Pick is_it) {
+  // Makes a handshake, and returns the server's part of it. Answer() then gives the first request.
+  Frame Open(const Frame& syn) {
+    path_.Receive(syn);
+    Frame answer = syn.Answer(TH_SYN | TH_ACK);
+    path_.Send(answer);
+    path_.Receive(answer.Answer(TH_ACK));
+    return answer;
+  }
+  Frame NewRequest() { return Open(NewSyn()).Answer(kData, 100); }
+  // Calls `attempt` until it says that a packet was held, and returns that.
+  template <typename Attempt>
+  Frame FindHeld(Attempt attempt) {
     for (int i = 0; i < kManyFlips; ++i) {
-      Frame syn = NewSyn();
-      if (is_it(syn, path_.Receive(syn).verdict)) return syn;
+      if (const auto [frame, run] = attempt(); run.verdict == kHeld) return frame;
     }
-    throw Error("no SYN fitted");
+    throw Error("nothing was held");
   }
-  Frame HeldSyn() {
-    return FindSyn([](const Frame&, int verdict) { return verdict == kHeld; });
+  Frame HeldRequest() {
+    return FindHeld([&] {
+      const Frame request = NewRequest();
+      return std::pair(request, path_.Receive(request));
+    });
   }
-  void AllowHolds(uint32_t start_odds, uint32_t reply_odds) {
-    path_.Plan(start_odds, reply_odds);
+  Frame HeldReply() {
+    return FindHeld([&] {
+      const Frame request = NewRequest();
+      path_.Receive(request);
+      return std::pair(request.Answer(kData, 10), path_.Send(request.Answer(kData, 10)));
+    });
+  }
+  void AllowHolds(uint32_t request_odds, uint32_t reply_odds) {
+    path_.Plan(request_odds, reply_odds);
     path_.Earn(1000000);
+  }
+  // Those since the last call, as "request 2, reply 1001".
+  std::string Messages() {
+    std::vector<std::string> messages;
+    for (const Event& event : path_.Events()) {
+      if (event.kind != kEventRequest && event.kind != kEventReply) continue;
+      messages.push_back(fmt::format("{} {}", event.kind == kEventRequest ? "request" : "reply", event.name));
+    }
+    return fmt::format("{}", fmt::join(messages, ", "));
   }
 
   TestNetwork network_;
   BareDatapath path_;
   uint16_t port_ = 40000;
+};
+
+class ConnectionPacketTest : public PacketTest {
+ protected:
+  ConnectionPacketTest() : PacketTest(Sensor::kConnections) {}
+
+  Frame HeldSyn() {
+    return FindHeld([&] {
+      const Frame syn = NewSyn();
+      return std::pair(syn, path_.Receive(syn));
+    });
+  }
 };
 
 TEST_F(PacketTest, EachKindOfPacketGivesItsEvent) {
@@ -50,21 +94,25 @@ TEST_F(PacketTest, EachKindOfPacketGivesItsEvent) {
     Frame frame;
     std::optional<EventKind> event;
   };
+  Descriptor datagrams;
+  ripplemesh::VisitNode(TestNetwork::kServer, [&] { datagrams = Listen(Rig::kPort, SOCK_DGRAM); });
   Frame v6_options = kV6;
   v6_options.ip_options = true;
+  v6_options.sequence = 2;
   const std::vector<Case> cases = {
       {"SYN", {}, kEventStart},
+      {"the same SYN", {}, std::nullopt},
       {"IPv6 SYN", kV6, kEventStart},
-      {"SYN with IP options", {.ip_options = true}, kEventStart},
+      {"SYN with IP options", {.sequence = 2, .ip_options = true}, kEventStart},
       {"SYN behind an extension header", v6_options, kEventStart},
-      {"SYN with data", {.payload_bytes = 100}, kEventStart},
+      {"SYN with data", {.sequence = 3, .payload_bytes = 100}, kEventStart},
       {"SYN for another host", {.to = "10.9.0.77"}, std::nullopt},
       {"SYN-ACK", {.flags = TH_SYN | TH_ACK}, std::nullopt},
-      {"data", {.flags = TH_ACK, .payload_bytes = 100}, std::nullopt},
+      {"data for no socket", {.flags = TH_ACK, .payload_bytes = 100}, std::nullopt},
       {"FIN", {.flags = TH_FIN | TH_ACK}, kEventEnd},
       {"RST", {.flags = TH_RST}, kEventEnd},
-      {"datagram", {.udp = true}, kEventUdp},
-      {"the same flow's next datagram", {.udp = true}, std::nullopt},
+      {"datagram", {.payload_bytes = 30, .udp = true}, kEventRequest},
+      {"datagram for no socket", {.to_port = 9, .payload_bytes = 30, .udp = true}, std::nullopt},
   };
   for (const Case& test : cases) {
     SCOPED_TRACE(test.name);
@@ -78,172 +126,190 @@ TEST_F(PacketTest, EachKindOfPacketGivesItsEvent) {
   }
 }
 
-TEST_F(PacketTest, TheHandshakesOfOneConnectionInFourAreTimed) {
-  path_.Plan(0, 0);
-  for (uint32_t sequence = 0; sequence < 2 * kTimedHandshakes; ++sequence) {
-    path_.Receive(Frame{.from_port = ++port_, .sequence = sequence});
-    path_.Receive(Frame{.from_port = port_, .flags = TH_ACK, .sequence = sequence + 1});
-    path_.Receive(Frame{.from_port = port_, .flags = TH_ACK, .sequence = sequence + 1, .payload_bytes = 8});
-    path_.Receive(Frame{.from_port = port_, .flags = TH_ACK, .sequence = sequence + 9});
-  }
-  EXPECT_EQ(std::ranges::count(path_.Events(), kEventHandshake, &Event::kind), 2);
-}
-
-TEST_F(PacketTest, TheHandshakeOfAHeldStartIsNotTimed) {
-  AllowHolds(kEven, 0);
-  for (int i = 0; i < kManyFlips; ++i) {
-    const bool held = path_.Receive(Frame{.from_port = ++port_, .sequence = 0}).verdict == kHeld;
-    path_.Receive(Frame{.from_port = port_, .flags = TH_ACK, .sequence = 1});
-    EXPECT_EQ(std::ranges::count(path_.Events(), kEventHandshake, &Event::kind), held ? 0 : 1);
-  }
-}
-
 TEST_F(PacketTest, ACutOffHeaderPassesUnseen) {
   const std::string frame = Frame{}.Bytes();
   EXPECT_EQ(path_.Receive(frame.substr(0, frame.size() - 1)).verdict, kPassed);
   EXPECT_TRUE(path_.Events().empty());
 }
 
-TEST_F(PacketTest, AUdpFlowFirstSeenByItsAnswerIsStillInbound) {
-  path_.Send(Frame{.udp = true}.Answer(0));
-  const Event event = path_.Events().at(0);
-  EXPECT_EQ(event.side, kSideInbound);
-  EXPECT_EQ(event.tuple.server_port, Rig::kPort);
+TEST_F(PacketTest, AMessageStartsAtATurnOrAfterASilence) {
+  const Frame request = NewRequest();
+  path_.Receive(request.Then(TH_ACK));
+  EXPECT_EQ(Messages(), "") << "a bare ACK";
+  Frame unfinished = request;
+  unfinished.flags = TH_ACK;
+  path_.Receive(unfinished, 2);
+  const Frame rest = request.Then(kData, 50);
+  path_.Receive(rest);
+  const Frame reply = rest.Answer(kData, 20);
+  path_.Send(reply);
+  SleepFor(kMillisecond);
+  path_.Send(reply);
+  const Frame push = reply.Then(kData, 20);
+  path_.Send(push);
+  EXPECT_EQ(Messages(), "request 2, reply 1001, reply 1021");
+  path_.Receive(push.Answer(kData, 100).Then(kData, 100));
+  EXPECT_EQ(Messages(), "request 152") << "its first packet was lost";
+}
+
+TEST_F(PacketTest, ThePingsAroundGrpcCallsAreNoMessages) {
+  Frame last = Open(NewSyn());
+  for (int call = 0; call < 2; ++call) {
+    Messages();
+    for (const size_t bytes : {90, 30, 17, 120, 30, 17}) {
+      last = last.Answer(kData, bytes);
+      last.to_port == Rig::kPort ? path_.Receive(last) : path_.Send(last);
+    }
+  }
+  EXPECT_EQ(Messages(), "request 139, reply 1198");
 }
 
 TEST_F(PacketTest, TheFiftiethRequestIsTheFirstTrial) {
   path_.Plan(1, 0);
-  for (int i = 0; i < 50; ++i) path_.Receive(NewSyn());
-  const std::vector<Event> events = path_.Events();
-  EXPECT_EQ(events.at(48).odds, 0);
-  EXPECT_EQ(events.at(49).odds, 1);
-  EXPECT_EQ(events.at(49).hold_us, kHoldMaxUs);
+  for (int i = 0; i < 49; ++i) path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().trials, 0U);
+  path_.Receive(NewRequest());
+  const Event event = path_.Events().back();
+  EXPECT_EQ(event.odds, 1);
+  EXPECT_GE(event.hold_us, kShortestHoldUs);
 }
 
-TEST_F(PacketTest, ARepeatedSynNeitherEarnsNorIsHeld) {
-  AllowHolds(kEven, 0);
-  const Frame syn = HeldSyn();
-  const Instance before = path_.instance();
-  Frame refusal = syn.Answer(TH_RST | TH_ACK);
-  refusal.sequence = 0;
-  path_.Send(refusal);
-  for (int i = 0; i < kManyFlips; ++i) EXPECT_EQ(path_.Receive(syn).verdict, kPassed);
+TEST_F(PacketTest, AHeldRequestIsNotHeldAgainNorIsItsReply) {
+  AllowHolds(kEven, kEven);
+  const Frame request = HeldRequest();
+  const InstanceState before = path_.instance();
+  path_.Send(request.Answer(kData, 10));
+  path_.Receive(request);
   EXPECT_EQ(path_.instance().requests, before.requests);
   EXPECT_EQ(path_.instance().trials, before.trials);
 }
 
-// If the server still has an old connection from that port, the client resets it and sends its SYN again.
-TEST_F(PacketTest, ASynRepeatedAfterClearingAnOldConnectionEarnsNothing) {
+TEST_F(PacketTest, WhatWaitsBehindAHeldRequestIsPaidFor) {
   AllowHolds(kEven, 0);
-  const Frame syn = HeldSyn();
-  const Instance before = path_.instance();
-  path_.Send(syn.Answer(TH_ACK));
-  path_.Receive(Frame{.from_port = syn.from_port, .flags = TH_RST, .sequence = 7777});
-  EXPECT_EQ(path_.Receive(syn).verdict, kPassed);
-  EXPECT_EQ(path_.instance().requests, before.requests);
+  const Frame request = HeldRequest();
+  SleepFor(kMillisecond);
+  EXPECT_EQ(path_.Receive(request.Then(kData, 300)).verdict, kHeld);
+  EXPECT_EQ(path_.instance().account.requests.in_window.held, 2U);
+  EXPECT_EQ(path_.instance().account.bytes.in_window.held, 400U);
 }
 
-TEST_F(PacketTest, AHeldStartGetsNoTrialOnItsReply) {
-  AllowHolds(kEven, kEven);
-  const Frame syn = HeldSyn();
-  path_.Events();
-  EXPECT_EQ(path_.Send(syn.Answer(TH_ACK, 10)).verdict, kPassed);
-  EXPECT_TRUE(path_.Events().empty());
-}
-
-TEST_F(PacketTest, OnlyTheFirstPayloadOrFinIsATrial) {
+TEST_F(PacketTest, AGreetingIsNoTrial) {
   AllowHolds(0, 1);
-  for (const auto& [flags, bytes] : {std::pair(TH_ACK, 10), std::pair(TH_ACK | TH_FIN, 0)}) {
-    const Frame syn = NewSyn();
-    const uint64_t before = path_.instance().trials;
-    path_.Receive(syn);
-    path_.Send(syn.Answer(TH_SYN | TH_ACK));
-    path_.Send(syn.Answer(TH_ACK));
-    EXPECT_EQ(path_.instance().trials, before);
-    path_.Send(syn.Answer(flags, bytes), 2);
-    EXPECT_EQ(path_.instance().trials, before + 1);
-  }
+  const Frame greeting = Open(NewSyn()).Then(kData, 70);
+  path_.Send(greeting);
+  EXPECT_EQ(path_.instance().trials, 0U);
+  path_.Receive(greeting.Answer(kData, 100));
+  path_.Send(greeting.Answer(kData, 100).Answer(kData, 10));
+  EXPECT_EQ(path_.instance().trials, 1U);
 }
 
 TEST_F(PacketTest, RepliesThatOpenLikeALongOneGetNoTrial) {
   path_.Plan(0, 1);
-  const auto is_trial = [&](size_t first_bytes, uint32_t all_bytes) {
+  const auto is_trial = [&](size_t first_bytes, size_t more_bytes) {
     const uint64_t before = path_.instance().trials;
-    const Frame syn = NewSyn();
-    path_.Receive(syn);
-    path_.Send(syn.Answer(TH_ACK, first_bytes));
-    Frame fin = syn.Answer(TH_ACK | TH_FIN);
-    fin.sequence += all_bytes;
-    path_.Send(fin);
+    const Frame request = NewRequest();
+    path_.Receive(request);
+    Frame reply = request.Answer(TH_ACK, first_bytes);
+    path_.Send(reply);
+    for (size_t sent = 0; sent < more_bytes; sent += 1000) path_.Send(reply = reply.Then(TH_ACK, 1000));
+    path_.Send(reply.Then(TH_ACK | TH_FIN));
     return path_.instance().trials > before;
   };
   // While nothing is earned nothing is held, so this one teaches for certain.
-  EXPECT_FALSE(is_trial(200, 60000));
+  EXPECT_FALSE(is_trial(200, 10000));
   path_.Earn(1000000);
-  EXPECT_FALSE(is_trial(205, 205));
-  EXPECT_TRUE(is_trial(400, 6000));
-  EXPECT_TRUE(is_trial(400, 400));
+  EXPECT_FALSE(is_trial(205, 0));
+  EXPECT_TRUE(is_trial(400, 5000));
+  EXPECT_TRUE(is_trial(400, 0));
 }
 
 TEST_F(PacketTest, PacketsFollowAHeldReplyEvenAfterTheLeaseEnds) {
   AllowHolds(0, kEven);
-  const Frame syn =
-      FindSyn([&](const Frame& sent, int) { return path_.Send(sent.Answer(TH_ACK, 10)).verdict == kHeld; });
+  const Frame reply = HeldReply();
   path_.datapath().RenewLease(0);
   path_.Events();
-  EXPECT_EQ(path_.Send(syn.Answer(TH_ACK | TH_FIN)).verdict, kHeld);
+  EXPECT_EQ(path_.Send(reply.Then(TH_ACK | TH_FIN)).verdict, kHeld);
   EXPECT_TRUE(path_.Events().empty()) << "the connection ends only when its FIN leaves the line";
   EXPECT_EQ(path_.instance().holds, 1U);
 }
 
-TEST_F(PacketTest, NoTrialWithoutALeaseOrARuleOrForAnOddPacket) {
-  AllowHolds(kEven, kEven);
-  path_.Receive(Frame{.ip_options = true});
-  const Frame stranger{.from = "10.9.0.3", .ip_options = true};
-  path_.Receive(stranger);
-  path_.Send(stranger.Answer(TH_ACK, 10));
+TEST_F(PacketTest, NoTrialWithoutALeaseOrARuleOrForAnOddPacketOrASparedClient) {
+  AllowHolds(kEven, 0);
+  Frame odd = NewRequest();
+  odd.ip_options = true;
+  path_.Receive(odd);
   path_.datapath().RenewLease(0);
-  path_.Receive(NewSyn());
+  path_.Receive(NewRequest());
   path_.datapath().RenewLease(MonotonicNow() + kHour);
   EXPECT_LE(path_.programs().control().lease_until_us, MonotonicNow() + Datapath::kLease);
+  path_.programs().control().lease_until_us = MonotonicNow() + kHour;
+  pb::HostPlan sparing = Rig::Plan(kEven, kEven);
+  sparing.add_spared_clients(TestNetwork::kClientV4);
+  path_.Plan(sparing);
+  const Frame spared = NewRequest();
+  path_.Receive(spared);
+  path_.Send(spared.Answer(kData, 10));
   LoadPlan({}, path_.programs());
-  path_.Receive(NewSyn());
-  EXPECT_EQ(path_.instance().requests, 4U);
+  path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().requests, 3U);
   EXPECT_EQ(path_.instance().trials, 0U);
+}
+
+TEST_F(PacketTest, AnInstanceKeepsItsAccountWhileItKeepsAListener) {
+  AllowHolds(0, 0);
+  pb::HostPlan plan = Rig::Plan(0, 0);
+  plan.mutable_instances(0)->add_listeners()->set_port(81);
+  path_.Plan(plan);
+  plan.mutable_instances(0)->mutable_listeners()->DeleteSubrange(0, 1);
+  path_.Plan(plan);
+  EXPECT_EQ(path_.instance().account.requests.in_window.seen, 1000000U);
 }
 
 TEST_F(PacketTest, ALineThatIsDownLosesNoPacket) {
   AllowHolds(kEven, 0);
   ShellIn(TestNetwork::kServer, "ip link set rmap-line down");
-  HeldSyn();  // redirected, but straight back to its interface
+  HeldRequest();  // redirected, but straight back to its interface
   EXPECT_EQ(path_.programs().counters().failed_holds, 1U);
 }
 
-TEST_F(PacketTest, TheRingKeepsASecondAndAHalfOfABusyHostWhereverItWraps) {
-  constexpr int kConnections = 60000;
-  const Frame syn = Frame().Answer(TH_SYN);
-  for (int lap = 0; lap < 4; ++lap) {
-    path_.Receive(kV6);
-    path_.Send(syn, kConnections);
-    path_.Send(Frame().Answer(TH_ACK | TH_FIN), 2 * kConnections);
+TEST_F(PacketTest, ARingKeepsItsEventsWhereverItWrapsAndCountsWhatItDrops) {
+  constexpr int kFitting = 60000;
+  for (uint16_t lap = 1; lap <= 6; ++lap) {
+    path_.Receive(Frame{.from_port = lap, .flags = TH_RST}, kFitting);
     const std::vector<Event> events = path_.Events();
-    ASSERT_EQ(events.size(), 1U + 3 * kConnections);
-    ASSERT_EQ(FromWire(events[0].tuple.client).ToString(), TestNetwork::kClientV6);
-    const Address sender = Address::Parse(syn.from).value();
-    for (int i = 1; i <= 3 * kConnections; ++i) {
-      ASSERT_EQ(events[i].kind, i <= kConnections ? kEventStart : kEventEnd);
-      ASSERT_EQ(events[i].detail, i <= kConnections ? htonl(syn.sequence) : 0);
-      ASSERT_EQ(FromWire(events[i].tuple.client), sender);
-    }
+    ASSERT_EQ(events.size(), kFitting);
+    for (const Event& event : events) ASSERT_EQ(event.tuple.client_port, lap);
   }
+  path_.Receive(Frame{.flags = TH_RST}, kEventSlots);
+  const size_t kept = path_.Events().size();
+  EXPECT_LT(kept, kEventSlots);
+  EXPECT_EQ(kept + path_.programs().counters().dropped_events, kEventSlots);
 }
 
-TEST_F(PacketTest, AFullRingCountsWhatItDrops) {
-  constexpr int kEvents = 300000;
-  path_.Receive(Frame{.flags = TH_RST}, kEvents);
-  const size_t kept = path_.Events().size();
-  EXPECT_LT(kept, kEvents);
-  EXPECT_EQ(kept + path_.programs().counters().dropped_events, kEvents);
+TEST_F(ConnectionPacketTest, ARepeatedSynNeitherEarnsNorIsHeld) {
+  AllowHolds(kEven, 0);
+  const Frame syn = HeldSyn();
+  const InstanceState before = path_.instance();
+  path_.Send(syn.Answer(TH_RST | TH_ACK));
+  // If the server still has an old connection from that port, the client resets it and sends its SYN again.
+  path_.Send(syn.Answer(TH_ACK));
+  path_.Receive(Frame{.from_port = syn.from_port, .flags = TH_RST, .sequence = 7777});
+  for (int i = 0; i < kManyFlips; ++i) EXPECT_EQ(path_.Receive(syn).verdict, kPassed);
+  EXPECT_EQ(path_.instance().requests, before.requests);
+  EXPECT_EQ(path_.instance().trials, before.trials);
+}
+
+TEST_F(ConnectionPacketTest, OnlyTheFirstReplyIsATrialAndNeverAGreeting) {
+  AllowHolds(0, 1);
+  Frame last = Open(NewSyn()).Then(kData, 70);
+  path_.Send(last);
+  EXPECT_EQ(path_.instance().trials, 0U);
+  for (int exchange = 0; exchange < 2; ++exchange) {
+    path_.Receive(last = last.Answer(kData, 100));
+    path_.Send(last = last.Answer(kData, 10));
+    EXPECT_EQ(path_.instance().trials, 1U);
+  }
+  EXPECT_EQ(Messages(), "");
 }
 
 TEST_F(PacketTest, ANewInterfaceIsWatchedAndReportedAsAGap) {
@@ -263,7 +329,7 @@ TEST_F(PacketTest, ANewInterfaceIsWatchedAndReportedAsAGap) {
 
 TEST_F(PacketTest, AMalformedPlanIsRefused) {
   pb::HostPlan plan = Rig::Plan(1, 1);
-  plan.mutable_instances(0)->mutable_replies(0)->add_client_addresses("nowhere");
+  plan.mutable_instances(0)->mutable_on_replies(0)->add_client_addresses("nowhere");
   EXPECT_THROW(LoadPlan(plan, path_.programs()), Error);
 }
 

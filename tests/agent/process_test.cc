@@ -27,13 +27,24 @@ Batch Reported(Rig& rig) {
     all.flows.insert(all.flows.end(), batch.flows.begin(), batch.flows.end());
     all.replies.insert(all.replies.end(), batch.replies.begin(), batch.replies.end());
     all.census.insert(all.census.end(), batch.census.begin(), batch.census.end());
+    for (ChannelRecord channel : batch.channels) {
+      channel.owner += channel.owner == 0 ? 0 : all.owners.size();
+      all.channels.push_back(std::move(channel));
+    }
+    all.owners.insert(all.owners.end(), batch.owners.begin(), batch.owners.end());
   }
   std::erase_if(all.flows, [](const FlowRecord& flow) { return flow.ends.server_port != Rig::kPort; });
   return all;
 }
 
-uint64_t RunLoad(const char* node, Micros duration) {
-  const auto load = StartLoad(node, {TestNetwork::kServerV4, Rig::kPort, 1000});
+pb::AgentConfig ConnectionsOnly() {
+  pb::AgentConfig config;
+  config.set_sensor("connections");
+  return config;
+}
+
+uint64_t RunLoad(const char* node, Micros duration, const std::vector<Answer>& answers = kOneShotAnswers) {
+  const auto load = StartLoad(node, {TestNetwork::kServerV4, Rig::kPort, 1000, answers});
   SleepFor(duration);
   const LoadClient::Totals totals = load->Finish();
   EXPECT_EQ(totals.failed, 0U);
@@ -41,10 +52,10 @@ uint64_t RunLoad(const char* node, Micros duration) {
 }
 
 // A stall of the machine makes the agent refuse to mark for a while, so no fixed time is sure to have a hold.
-uint64_t RunLoadUntilHeld(Rig& rig) {
+uint64_t RunLoadUntilHeld(Rig& rig, const std::vector<Answer>& answers = kOneShotAnswers) {
   uint64_t answered = 0;
   rig.Await("a hold", [&] {
-    answered += RunLoad(kClient, kSecond);
+    answered += RunLoad(kClient, kSecond, answers);
     return rig.collector().health().holds() > 0;
   });
   return answered;
@@ -59,8 +70,80 @@ std::string FailureOf(std::vector<std::string> prefix, const Rig& rig) {
   }
 }
 
-TEST(AgentProcessTest, ReportsEveryConnectionTrialAndLongLivedFlow) {
+// Both ends of a call within the host are in one agent's records, so their names can be compared.
+TEST(AgentProcessTest, ReportsEveryMessageWithItsOwnerItsNameAndItsTrial) {
   Rig rig;
+  Descriptor resolver;
+  VisitNode(kServer, [&] { resolver = Listen(53, SOCK_DGRAM); });
+  const auto older_than_agent = StartLoad(kServer, {"::1", Rig::kPort, 500, {Answer::kShort}});
+  rig.collector().SetPlan(Rig::Plan(300, 3000));
+  rig.StartAgent();
+  VisitNode(kClient, [&] { send(Connect(TestNetwork::kServerV4, 53, SOCK_DGRAM).get(), "?", 1, 0); });
+  const uint64_t remote = RunLoadUntilHeld(rig, kKeepAliveAnswers) + RunLoad(kClient, kSecond);
+  SleepFor(kSecond);
+  EXPECT_EQ(older_than_agent->Finish().failed, 0U);
+  rig.AwaitSeal();
+
+  const Batch all = Reported(rig);
+  std::map<std::string, uint64_t> requests;
+  std::map<bool, std::multiset<uint32_t>> local_replies;
+  std::vector<Coin> coins;
+  for (const ChannelRecord& channel : all.channels) {
+    if (channel.server_port == Rig::kCollectorPort) {
+      EXPECT_TRUE(channel.inbound) << "the agent's own calls are not listed";
+      continue;
+    }
+    requests[fmt::format("{} {}", channel.client.ToString(), channel.server_port)] += channel.requests.size();
+    for (const Trial& trial : channel.trials) coins.push_back(trial.coin);
+    if (channel.client.IsV4()) continue;
+    for (const Message& reply : channel.replies) local_replies[channel.inbound].insert(reply.name);
+    if (channel.owner != 0) {
+      EXPECT_EQ(all.owners.at(channel.owner - 1).command, "agent_system_te");
+    } else {
+      EXPECT_TRUE(channel.requests.empty() || channel.inbound);
+    }
+  }
+  EXPECT_EQ(requests["10.9.0.1 8000"], remote);
+  EXPECT_EQ(requests["10.9.0.1 53"], 1U);
+  EXPECT_GT(local_replies[true].size(), 100U);
+  EXPECT_EQ(local_replies[true], local_replies[false]);
+  for (const ReplyRecord& reply : all.replies) {
+    coins.push_back(reply.coin);
+    EXPECT_TRUE(reply.ends.client.IsV4() || local_replies[false].contains(reply.name));
+  }
+  for (const Coin& coin : coins) {
+    ASSERT_TRUE(coin.marked ? coin.held_us > coin.hold_us - 10 : coin.held_us == 0) << coin.held_us;
+  }
+  const uint64_t marks = std::ranges::count(coins, true, &Coin::marked);
+  rig.Await("the last holds to be counted", [&] { return rig.collector().health().holds() >= marks; });
+  EXPECT_EQ(marks, rig.collector().health().holds());
+}
+
+TEST(AgentProcessTest, TellsRefusedConnectionsFromCompletedOnes) {
+  Rig rig;
+  rig.StartAgent();
+  ShellIn(kServer, "nft 'table inet f { chain c { type filter hook input priority 0; tcp dport 82 drop; }; }'");
+  for (const char* node : {kClient, kServer}) {
+    VisitNode(node, [] {
+      Connect(TestNetwork::kServerV4, Rig::kPort);
+      EXPECT_THROW(Connect(TestNetwork::kServerV4, 81), Error);
+    });
+    ShellIn(node, "timeout 0.1 bash -c ': </dev/tcp/10.9.0.2/82' || true");
+  }
+  rig.AwaitSeal();
+  std::multiset<std::pair<int, bool>> refused;
+  for (const Batch& batch : rig.collector().batches()) {
+    for (const FlowRecord& flow : batch.flows) {
+      if (flow.ends.server_port != Rig::kCollectorPort) refused.emplace(flow.ends.server_port, flow.refused);
+    }
+  }
+  EXPECT_EQ(refused, (decltype(refused){{81, true}, {81, true}, {82, true}, {82, true}, {8000, false}, {8000, false}}));
+}
+
+TEST(AgentProcessTest, ReportsEveryConnectionTrialAndLongLivedFlow) {
+  Rig rig(TestNetwork::Wire::kEthernet, ConnectionsOnly());
+  Descriptor resolver;
+  VisitNode(kServer, [&] { resolver = Listen(53, SOCK_DGRAM); });
   Descriptor older_than_agent;
   Descriptor datagrams;
   VisitNode(kClient, [&] {
@@ -115,7 +198,7 @@ TEST(AgentProcessTest, InjectOnlyReportsNothingButTrials) {
 }
 
 TEST(AgentProcessTest, StopsMarkingWithinTwoSecondsOfSilenceAndLosesNoRecord) {
-  Rig rig;
+  Rig rig(TestNetwork::Wire::kEthernet, ConnectionsOnly());
   rig.collector().SetPlan(Rig::Plan(3000, 0));
   rig.StartAgent();
   rig.collector().SetSilent(true);

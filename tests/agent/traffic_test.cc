@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "mesh/audit/capture.h"
 #include "mesh/audit/wire_audit.h"
@@ -39,39 +40,65 @@ class TrafficTest : public testing::TestWithParam<Path> {
         "ct state established accept; tcp flags syn ct state new accept; meta l4proto icmpv6 accept; }; }'");
   }
 
-  static std::string Retransmissions(const std::string& node) {
-    return ShellIn(node, "awk '/^Tcp: [0-9]/ { printf $13 }' /proc/net/snmp");
-  }
-
   CpuLimit one_cpu_{1};
   TestNetwork network_;
   std::optional<LoadServer> service_;
 };
 
-TEST_P(TrafficTest, RecordsEachConnectionOnceAndHoldsWithoutHarm) {
-  const FilterHooks filters;
-  BareDatapath path({.hooks = GetParam().filter_hooks ? filters : BestHooks()});
-  path.Plan(10000, 20000);
-  path.Earn(1000000);
-  const auto load = StartLoad(GetParam().from_node, {GetParam().address, Rig::kPort, 600});
-  while (path.instance().requests < 300) SleepFor(10 * kMillisecond);
-  const LoadClient::Totals totals = load->Finish();
+struct Findings {
+  LoadClient::Totals totals;
+  std::map<std::pair<int, int>, uint64_t> events;  // by kind and side
+  std::map<int, uint64_t> marks;                   // by kind
+  std::set<int> lengths;
+};
 
-  std::map<int, uint64_t> counts;
-  std::map<Micros, uint64_t> releases;
-  for (const Event& event : path.Events()) {
-    ++counts[event.kind];
-    if (event.kind != kEventRelease) continue;
-    ++releases[event.hold_us];
-    EXPECT_GT(event.detail / 1000, event.hold_us - 10U);
+Findings RunUntilHeld(const Path& route, Sensor sensor, const std::vector<Answer>& answers) {
+  constexpr uint64_t kHolds = 12;
+  const FilterHooks filters;
+  BareDatapath path({.sensor = sensor, .hooks = route.filter_hooks ? filters : BestHooks()});
+  path.Plan(0, 0);
+  path.Earn(1000000);
+  const auto load = StartLoad(route.from_node, {route.address, Rig::kPort, 1500, answers});
+  // A request would take each credit before a reply could.
+  for (const bool replies : {false, true}) {
+    path.Plan(replies ? 0 : 20000, replies ? 20000 : 0);
+    const uint64_t enough = path.instance().holds + kHolds;
+    while (path.instance().holds < enough) SleepFor(10 * kMillisecond);
   }
-  EXPECT_EQ(totals.failed, 0U);
-  EXPECT_EQ(counts[kEventStart], totals.answered);
-  EXPECT_EQ(counts[kEventRelease], path.instance().holds);
-  EXPECT_EQ(releases.size(), 2U) << "starts and replies have a length each";
+  Findings found{.totals = load->Finish()};
+  for (const Event& event : path.Events()) {
+    ++found.events[{event.kind, event.side}];
+    if (event.marked != 0) ++found.marks[event.kind];
+    if (event.kind != kEventRelease) continue;
+    found.lengths.insert(event.hold_us);
+    EXPECT_GT(event.detail, event.hold_us - 10U);
+  }
+  EXPECT_EQ(found.totals.failed, 0U);
+  EXPECT_EQ((found.events[{kEventRelease, 0}]), path.instance().holds);
+  EXPECT_GT(found.lengths.size(), 1U);
   EXPECT_EQ(path.programs().counters().failed_holds, 0U);
-  EXPECT_EQ(Retransmissions(TestNetwork::kServer), "0");
-  EXPECT_EQ(Retransmissions(TestNetwork::kClient), "0");
+  for (const char* node : {TestNetwork::kServer, TestNetwork::kClient}) {
+    EXPECT_EQ(ShellIn(node, "awk '/^Tcp: [0-9]/ { printf $13 }' /proc/net/snmp"), "0") << "retransmissions";
+  }
+  return found;
+}
+
+TEST_P(TrafficTest, RecordsEachConnectionOnceAndHoldsWithoutHarm) {
+  Findings found = RunUntilHeld(GetParam(), Sensor::kConnections, kOneShotAnswers);
+  EXPECT_EQ((found.events[{kEventStart, kSideInbound}] + found.events[{kEventStart, kSideLocal}]),
+            found.totals.answered);
+  EXPECT_GT(found.marks[kEventStart], 0U);
+  EXPECT_GT(found.marks[kEventFirstReply], 0U);
+}
+
+TEST_P(TrafficTest, RecordsEachRequestOnceAndHoldsWithoutHarm) {
+  Findings found = RunUntilHeld(GetParam(), Sensor::kOwners, kKeepAliveAnswers);
+  const bool local = GetParam().from_node == std::string(TestNetwork::kServer);
+  EXPECT_EQ((found.events[{kEventRequest, kSideInbound}]), found.totals.answered);
+  EXPECT_EQ((found.events[{kEventRequest, kSideOutbound}]), local ? found.totals.answered : 0);
+  EXPECT_GE((found.events[{kEventReply, kSideInbound}]), found.totals.answered);
+  EXPECT_GT(found.marks[kEventRequest], 0U);
+  EXPECT_GT(found.marks[kEventReply], 0U);
 }
 
 constexpr const char* kClient = TestNetwork::kClient;
@@ -89,21 +116,22 @@ INSTANTIATE_TEST_SUITE_P(
                     Path{"Filters", Wire::kEthernet, kClient, TestNetwork::kServerV4, true}),
     [](const auto& test) { return test.param.name; });
 
-TEST(DelayLineTest, AProbeWaitsAsLongAsTheHoldIsSet) {
+TEST(DelayLineTest, TimesAProbeAndGivesNoDelayAsAPlacebo) {
   const TestNetwork network;
   BareDatapath path;
-  for (const Micros hold : {4000, 1000, 2500}) {
-    path.datapath().SetHold(hold, 0);
-    Micros shortest = kSecond;
+  const auto shortest_wait = [&] {
+    uint32_t shortest = kSecond;
     for (int probe = 0; probe < 10; ++probe) {
       VisitNode(kServer, [&] { path.programs().SendProbe(); });
       std::vector<Event> events;
       while ((events = path.Events()).empty()) SleepFor(kMillisecond);
-      shortest = std::min(shortest, static_cast<Micros>(events[0].detail / 1000));
+      shortest = std::min(shortest, events[0].detail);
     }
-    EXPECT_GT(shortest, hold - 10);
-    EXPECT_LT(shortest, hold + 1000);
-  }
+    return shortest;
+  };
+  EXPECT_NEAR(shortest_wait(), kProbeUs + 240, 250);
+  ShellIn(kServer, "tc qdisc replace dev rmap-line root pfifo");
+  EXPECT_LT(shortest_wait(), 100U);
 }
 
 TEST(TranslatedLoopbackTest, HoldsDoNotBreakTheTranslation) {
@@ -113,13 +141,12 @@ TEST(TranslatedLoopbackTest, HoldsDoNotBreakTheTranslation) {
   ShellIn(
       kServer,
       "nft 'table ip n { chain c { type nat hook output priority 0; tcp dport 81 redirect to :8000; }; }'");
-  BareDatapath path;
+  BareDatapath path({.sensor = Sensor::kConnections});
   path.Plan(32768, 32768);
   path.Earn(1000000);
   const auto load = StartLoad(kServer, {"127.0.0.1", 81, 600});
-  while (path.instance().requests < 100) SleepFor(10 * kMillisecond);
+  while (path.instance().holds < 3) SleepFor(10 * kMillisecond);
   EXPECT_EQ(load->Finish().failed, 0U);
-  EXPECT_GT(path.instance().holds, 0U);
 }
 
 // The server answers such a SYN with an ACK, and the client tries again two kernel ticks later.
@@ -139,7 +166,7 @@ TEST(AuditedHoldTest, EndsAtTheServersAnswerWhenItStillHasAnOldConnection) {
   };
   VisitNode(kClient, connect_and_vanish);
 
-  BareDatapath path;
+  BareDatapath path({.sensor = Sensor::kConnections});
   path.Plan(32768, 0);
   path.Earn(1000000);
   ripplemesh::WireAudit audit(ripplemesh::WireAudit::HoldsBegin::kAtTheDetour);

@@ -31,6 +31,7 @@ struct Unanswered {
   uint32_t epoch;
   uint32_t current;  // requests that came in this epoch
   uint32_t earlier;  // and in the one before
+  uint32_t doubts;   // 1 if a reply in this epoch may have left a request unanswered and uncounted
   uint64_t call_held_at;
   uint64_t next_call_at;
 };
@@ -82,6 +83,7 @@ RIPPLE_INLINE uint32_t UnansweredAdd(struct Unanswered* unanswered) {
 // For its reply. `in_doubt` says that the reply may have been to another request on the same connection.
 RIPPLE_INLINE void UnansweredRemove(struct Unanswered* unanswered, uint32_t epoch, bool in_doubt) {
   if (epoch == unanswered->epoch && unanswered->current > 0) unanswered->current -= 1;
+  unanswered->doubts |= in_doubt;
   if (epoch + 1 != unanswered->epoch) return;
   if (unanswered->earlier > 0) unanswered->earlier -= 1;
   if (in_doubt) unanswered->next_call_at = unanswered->call_held_at + kCallDoubtUs;
@@ -97,5 +99,6 @@ RIPPLE_INLINE void UnansweredNoteCallHold(struct Unanswered* unanswered, uint64_
   unanswered->earlier = unanswered->current;
   unanswered->current = 0;
   unanswered->call_held_at = now;
-  unanswered->next_call_at = now + kCallSpacingUs;
+  unanswered->next_call_at = now + (unanswered->doubts != 0 ? kCallDoubtUs : kCallSpacingUs);
+  unanswered->doubts = 0;
 }

@@ -1,1 +1,1 @@
-ripple_library(agent DEPS agent_kernel collector_client node rpc absl::flat_hash_map absl::random_random)
+ripple_library(agent DEPS agent_kernel agent_owners collector_client node rpc absl::flat_hash_map absl::node_hash_map absl::random_random)

@@ -13,6 +13,8 @@
 #include "roles/agent/hold_governor.h"
 #include "roles/agent/kernel/datapath.h"
 #include "roles/agent/kernel/plan_loader.h"
+#include "roles/agent/kernel/wire_address.h"
+#include "roles/agent/owners/owners.h"
 #include "roles/agent/permit.h"
 #include "roles/agent/recorder.h"
 #include "roles/agent/spool.h"
@@ -44,19 +46,34 @@ std::set<std::string> IgnoredInterfaces(const pb::AgentConfig& config) {
   return {config.ignored_interfaces().begin(), config.ignored_interfaces().end()};
 }
 
+Sensor SensorOf(const pb::AgentConfig& config) {
+  const std::string& name = config.sensor();
+  if (name == "connections" || (name.empty() && config.inject_only())) return Sensor::kConnections;
+  if (config.inject_only()) throw Error("agent.sensor: with inject_only it can only be connections");
+  if (name == "requests") return Sensor::kRequests;
+  if (name == "owners" || name.empty()) return Sensor::kOwners;
+  throw Error("agent.sensor: \"{}\" is not connections, requests or owners", name);
+}
+
 class Agent {
  public:
   explicit Agent(const Node& node)
       : node_(node),
         record_flows_(!node.config.agent().inject_only()),
+        sensor_(SensorOf(node.config.agent())),
         spool_(node.config.name(), OwnCollectors(node), SpoolBytes(node.config.agent())),
         datapath_(
-            {.record_flows = record_flows_, .ignored_interfaces = IgnoredInterfaces(node.config.agent())}),
+            {.record_flows = record_flows_, .sensor = sensor_, .ignored_interfaces = IgnoredInterfaces(node.config.agent())}),
         programs_(datapath_.programs()),
         clocks_(ReadClocks()),
-        recorder_({SpanOf(clocks_.Wall()), node.config.name(), NewBoot()},
-                  record_flows_ ? Source::kAgent : Source::kInjector,
-                  [this](std::string batch) { spool_.Send(std::move(batch)); }),
+        owners_(programs_.object()),
+        recorder_({.first = {SpanOf(clocks_.Wall()), node.config.name(), NewBoot()},
+                   .source = record_flows_ ? Source::kAgent : Source::kInjector,
+                   .sensor = sensor_,
+                   .sink = [this](std::string batch) { spool_.Send(std::move(batch)); },
+                   .caller = [this](uint32_t id) { return owners_.Caller(id); },
+                   .server = [this](const Destination& to) { return owners_.Server(to.address, to.port, to.udp); },
+                   .is_agent = [this](uint32_t id) { return owners_.IsAgent(id); }}),
         instance_counts_(programs_) {}
 
   void Tick() {
@@ -64,6 +81,8 @@ class Agent {
     Record();
     if (IsDue(next_probe_, HoldGovernor::kPeriod)) TimeTheLine();
     RenewLease();
+    // Flows may have learned since then which instance makes their calls.
+    if (IsDue(next_refresh_, kSecond)) programs_.RefreshRules();
     if (IsDue(next_health_, kHealthPeriod)) ReportHealth();
   }
 
@@ -112,13 +131,14 @@ class Agent {
 
   void Record() {
     recorder_.set_spool_full(spool_.full());
-    programs_.ReadEvents([this](const Event& event) { OnEvent(event); });
+    owners_.Poll();
+    programs_.events().Read([this](const Event& event) { OnEvent(event); });
     const uint64_t lost = programs_.counters().dropped_events;
     if (lost != lost_events_) recorder_.AddLoss(lost - std::exchange(lost_events_, lost), clocks_);
 
     const SpanId span = SpanOf(clocks_.Wall());
     if (record_flows_ && std::exchange(census_span_, span) != span &&
-        !Try("census", [&] { recorder_.AddCensus(ListOpenConnections(), clocks_); })) {
+        !Try("census", [&] { recorder_.AddCensus(TakeCensus(), clocks_); })) {
       recorder_.AddLoss(0, clocks_);
     }
     if (recorder_.SealIsDue(clocks_)) {
@@ -129,29 +149,45 @@ class Agent {
     while (recorder_.SealIsDue(clocks_)) recorder_.SealNext();
   }
 
+  OpenConnections TakeCensus() const {
+    OpenConnections open = ListOpenConnections();
+    for (auto& [cookie, connection] : open) {
+      if (sensor_ == Sensor::kOwners && connection.direction != Direction::kInbound) {
+        connection.owner_id = programs_.OwnerOfClient(ToWire(connection.ends));
+      }
+    }
+    return open;
+  }
+
   void OnEvent(const Event& event) {
-    const auto held = static_cast<Micros>(event.detail / kNanosPerMicro);
-    if (event.kind == kEventProbe) {
-      governor_.AddProbe(event.hold_us, held);
-    } else if (event.kind == kEventRelease) {
+    const Micros held = event.detail;
+    if (event.kind == kEventProbe) return governor_.AddProbe(event.hold_us, held);
+    if (event.kind == kEventRelease) {
       governor_.AddRequest(event.hold_us, held);
       if (held > kHoldLimitUs) LogWarning("a hold overran", {{"asked_us", event.hold_us}, {"held_us", held}});
-    } else {
-      recorder_.Add(event, clocks_);
     }
+    recorder_.Add(event, clocks_);
   }
 
   void TimeTheLine() {
     governor_.EndPeriod();
-    const HoldGovernor::Verdict& verdict = governor_.verdict();
-    Try("delay line", [&] { datapath_.SetHold(verdict.hold, verdict.typical_lateness); });
+    datapath_.SetRoom(governor_.verdict().room);
     programs_.SendProbe();
+  }
+
+  void FollowPlan(const pb::HostPlan& plan) {
+    recorder_.SetPlan(plan);
+    instance_counts_.SetPlan(plan, LoadPlan(plan, programs_));
+    owners_.SetPlan(plan);
+  }
+
+  Micros LongestHold() const {
+    return std::min<Micros>(governor_.verdict().room, programs_.control().longest_hold_us);
   }
 
   void RenewLease() {
     const Spool::News news = spool_.TakeNews();
-    if (news.plan && Try("plan", [&] { LoadPlan(*news.plan, programs_); }))
-      instance_counts_.SetPlan(*news.plan);
+    if (news.plan) Try("plan", [&] { FollowPlan(*news.plan); });
     Permit permit = DecidePermit({.acknowledged_send = news.acknowledged_send,
                                   .plan_fresh_until = news.plan_fresh_until,
                                   .not_before = datapath_.not_before(),
@@ -164,7 +200,7 @@ class Agent {
     why_not_marking_ = std::move(permit.why_not);
     next_health_ = 0;
     if (why_not_marking_.empty()) {
-      LogInfo("marking", {{"hold_us", governor_.verdict().hold}});
+      LogInfo("marking", {{"hold_us", LongestHold()}});
     } else {
       LogInfo("not marking", {{"why", why_not_marking_}});
     }
@@ -176,7 +212,7 @@ class Agent {
     health.set_marking(why_not_marking_.empty());
     health.set_why_not_marking(why_not_marking_);
     health.set_refused(governor_.verdict().state == HoldGovernor::State::kTooLate);
-    health.set_hold_us(governor_.verdict().hold);
+    health.set_hold_us(LongestHold());
     health.set_overruns(governor_.totals().overruns);
     health.set_longest_hold_us(governor_.totals().longest_hold);
     health.set_records(recorder_.totals().records);
@@ -190,10 +226,12 @@ class Agent {
 
   const Node& node_;
   const bool record_flows_;
+  const Sensor sensor_;
   Spool spool_;
   Datapath datapath_;
   Programs& programs_;
   ClockReading clocks_;
+  Owners owners_;
   Recorder recorder_;
   HoldGovernor governor_;
   InstanceCounts instance_counts_;
@@ -202,6 +240,7 @@ class Agent {
   uint64_t lost_events_ = 0;
   SpanId census_span_ = 0;
   Micros next_probe_ = 0;
+  Micros next_refresh_ = 0;
   Micros next_health_ = 0;
 };
 

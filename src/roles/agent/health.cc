@@ -5,44 +5,52 @@
 namespace ripplemap {
 namespace {
 
-pb::AgentHealth::Instance Read(const Programs& programs, uint32_t port) {
-  const Instance counts = programs.budgets().Find(port).value_or(Instance{});
+pb::AgentHealth::Instance Read(const Programs& programs, uint32_t id) {
+  const InstanceState counts = programs.instances().Find(id).value_or(Instance{}).state;
   pb::AgentHealth::Instance instance;
-  instance.set_port(port);
   instance.set_requests(counts.requests);
   instance.set_trials(counts.trials);
   instance.set_holds(counts.holds);
   return instance;
 }
 
+template <typename Counts>
+void AddGrowth(Counts& sum, const pb::AgentHealth::Instance& before, const pb::AgentHealth::Instance& after) {
+  sum.set_requests(sum.requests() + after.requests() - before.requests());
+  sum.set_trials(sum.trials() + after.trials() - before.trials());
+  sum.set_holds(sum.holds() + after.holds() - before.holds());
+}
+
 }  // namespace
 
 InstanceCounts::InstanceCounts(const Programs& programs) : programs_(programs) {
-  for (const uint32_t port : programs.budgets().Keys(kMaxPorts)) at_start_[port] = Read(programs, port);
+  for (const uint32_t id : programs.instances().Keys(kMaxInstances)) last_read_[id] = Read(programs, id);
 }
 
-void InstanceCounts::SetPlan(const pb::HostPlan& plan) {
-  service_by_port_.clear();
-  for (const pb::InstancePlan& instance : plan.instances()) {
-    service_by_port_[instance.port()] = instance.service();
-    at_start_.try_emplace(instance.port());
+void InstanceCounts::SetPlan(const pb::HostPlan& plan, const std::vector<uint32_t>& ids) {
+  std::map<uint32_t, pb::AgentHealth::Instance> planned;
+  for (int i = 0; i < plan.instances_size(); ++i) {
+    if (ids[i] == 0) continue;
+    pb::AgentHealth::Instance& instance = planned[ids[i]] = planned_[ids[i]];
+    instance.set_service(plan.instances(i).service());
+    instance.set_port(plan.instances(i).listeners(0).port());
+    last_read_.try_emplace(ids[i]);
   }
+  planned_ = std::move(planned);
 }
 
-void InstanceCounts::Report(pb::AgentHealth& health) const {
-  for (const auto& [port, start] : at_start_) {
-    pb::AgentHealth::Instance instance = Read(programs_, port);
-    instance.set_requests(instance.requests() - start.requests());
-    instance.set_trials(instance.trials() - start.trials());
-    instance.set_holds(instance.holds() - start.holds());
-    health.set_requests(health.requests() + instance.requests());
-    health.set_trials(health.trials() + instance.trials());
-    health.set_holds(health.holds() + instance.holds());
-    if (const auto service = service_by_port_.find(port); service != service_by_port_.end()) {
-      instance.set_service(service->second);
-      *health.add_instances() = std::move(instance);
+void InstanceCounts::Report(pb::AgentHealth& health) {
+  std::erase_if(last_read_, [&](const auto& entry) { return !programs_.instances().Find(entry.first); });
+  for (auto& [id, before] : last_read_) {
+    const pb::AgentHealth::Instance now = Read(programs_, id);
+    AddGrowth(totals_, before, now);
+    if (const auto planned = planned_.find(id); planned != planned_.end()) {
+      AddGrowth(planned->second, before, now);
+      *health.add_instances() = planned->second;
     }
+    before = now;
   }
+  health.MergeFrom(totals_);
 }
 
 void ExportMetrics(const pb::AgentHealth& health, const volatile Counters& counters, Metrics& metrics) {
@@ -51,17 +59,18 @@ void ExportMetrics(const pb::AgentHealth& health, const volatile Counters& count
     prometheus::Counter& counter = metrics.Counter(fmt::format("agent_{}_total", name), help, labels);
     counter.Increment(static_cast<double>(total) - counter.Value());
   };
-  count("requests", "New connections to planned instances", health.requests());
+  count("requests", "Requests that earned budget", health.requests());
   count("holds", "Requests held", health.holds());
   count("overruns", "Holds that lasted over 5 ms", health.overruns());
   count("failed_holds", "Marks that the delay line would not take", counters.failed_holds);
+  count("overdrafts", "Requests that waited behind a held one, beyond the budget", counters.overdrafts);
   count("records", "Records put into batches", health.records());
   count("dropped_records", "Records and kernel events lost", health.dropped_records());
   count("incomplete_spans", "Spans sealed as incomplete", health.incomplete_spans());
   constexpr std::array<const char*, kTrialOutcomeCount> kOutcomes = {"not_chosen", "no_lease", "no_budget",
                                                                      "no_lane",    "sham",     "marked"};
-  for (size_t outcome = 0; outcome < kOutcomes.size(); ++outcome) {
-    count("decisions", "Eligible moments, by outcome", counters.outcomes[outcome],
+  for (size_t outcome = kTrialNoLease; outcome < kOutcomes.size(); ++outcome) {
+    count("decisions", "Moments that were drawn for a trial, by outcome", counters.outcomes[outcome],
           {{"outcome", kOutcomes[outcome]}});
   }
 
@@ -70,7 +79,7 @@ void ExportMetrics(const pb::AgentHealth& health, const volatile Counters& count
   };
   gauge("marking", "1 while the injector may mark", health.marking() ? 1 : 0);
   gauge("refused", "1 while timers are too late for any hold", health.refused() ? 1 : 0);
-  gauge("hold_seconds", "How long a start is held", health.hold_us() / double{kSecond});
+  gauge("hold_seconds", "The longest hold that it would make now", health.hold_us() / double{kSecond});
   gauge("longest_hold_seconds", "The longest hold so far", health.longest_hold_us() / double{kSecond});
   gauge("spooled_bytes", "Batches awaiting acknowledgement", static_cast<double>(health.spooled_bytes()));
   metrics.SetProblem("marking", health.why_not_marking());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "plumbing/metrics/metrics.h"
 #include "proto/collector.pb.h"
@@ -15,14 +16,16 @@ class InstanceCounts {
   // `programs` must outlive this.
   explicit InstanceCounts(const Programs& programs);
 
-  void SetPlan(const pb::HostPlan& plan);
+  // `ids` are as LoadPlan returned them.
+  void SetPlan(const pb::HostPlan& plan, const std::vector<uint32_t>& ids);
   // Fills in the totals, and the instances of the last plan.
-  void Report(pb::AgentHealth& health) const;
+  void Report(pb::AgentHealth& health);
 
  private:
   const Programs& programs_;
-  std::map<uint32_t, pb::AgentHealth::Instance> at_start_;  // by port
-  std::map<uint32_t, uint32_t> service_by_port_;
+  std::map<uint32_t, pb::AgentHealth::Instance> last_read_;  // by ID, like the next
+  std::map<uint32_t, pb::AgentHealth::Instance> planned_;
+  pb::AgentHealth totals_;
 };
 
 void ExportMetrics(const pb::AgentHealth& health, const volatile Counters& counters, Metrics& metrics);

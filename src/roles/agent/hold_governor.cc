@@ -9,8 +9,7 @@
 namespace ripplemap {
 
 void HoldGovernor::AddProbe(Micros asked, Micros held) {
-  const Micros lateness = std::max<Micros>(0, held - asked);
-  current_ = Period{.worst = std::max(lateness, current_.value_or(Period{}).worst), .last = lateness};
+  current_ = std::max(held - asked, current_.value_or(0));
 }
 
 void HoldGovernor::AddRequest(Micros asked, Micros held) {
@@ -25,27 +24,17 @@ void HoldGovernor::EndPeriod() {
   if (periods_.size() > kWindowPeriods) periods_.pop_front();
   current_.reset();
 
-  verdict_.bad_lateness = NthLargest(&Period::worst, kForgivenPeriods);
-  verdict_.typical_lateness = NthLargest(&Period::last, periods_.size() / 2);
-  const Micros room = (kHoldLimitUs - kStep - verdict_.bad_lateness) / kStep * kStep;
-  verdict_.hold = std::clamp<Micros>(room, kShortestHold, kHoldMaxUs);
+  std::vector<Micros> worst(kForgivenPeriods + 1);
+  std::ranges::partial_sort_copy(periods_, worst, std::greater());
+  const Micros room = kHoldLimitUs - kSpare - worst.back();
+  verdict_.room = std::max<Micros>(room, kShortestHoldUs);
   if (silent_periods_ == kSilentPeriods) {
     verdict_.state = State::kLineSilent;
   } else if (periods_.size() < kWarmUpPeriods) {
     verdict_.state = State::kMeasuring;
   } else {
-    verdict_.state = room < kShortestHold ? State::kTooLate : State::kReady;
+    verdict_.state = room < kShortestHoldUs ? State::kTooLate : State::kReady;
   }
-}
-
-Micros HoldGovernor::NthLargest(Micros Period::*field, size_t rank) const {
-  if (rank >= periods_.size()) return 0;
-  std::vector<Micros> values;
-  values.reserve(periods_.size());
-  for (const Period& period : periods_) values.push_back(period.*field);
-  std::nth_element(values.begin(), values.begin() + static_cast<ptrdiff_t>(rank), values.end(),
-                   std::greater());
-  return values[rank];
 }
 
 }  // namespace ripplemap

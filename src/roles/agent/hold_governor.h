@@ -8,9 +8,9 @@
 
 namespace ripplemap {
 
-// Chooses how long to hold, from how late the line has recently let probes and requests out.
+// Works out how much of the 5 ms is left for holds, from how late the line has recently let packets out.
 //
-// Lateness is judged by periods, so that one stall counts once however many holds it caught. The hold leaves
+// Lateness is judged by periods, so that one stall counts once however many holds it caught. Holds leave
 // room for the third worst of the last 300 periods. Two stalls are forgiven because they say little about
 // the next hold; more shorten it, or refuse the host, until they have aged out.
 class HoldGovernor {
@@ -21,16 +21,12 @@ class HoldGovernor {
   static constexpr size_t kForgivenPeriods = 2;
   static constexpr size_t kWarmUpPeriods = 10;
   static constexpr int kSilentPeriods = 5;  // with no release for this many, the line is broken
-  static constexpr Micros kShortestHold = kMillisecond;
-  // Holds are multiples of this, and leave this much spare for the stack's queues after the line.
-  static constexpr Micros kStep = 250;
+  static constexpr Micros kSpare = 250;     // for the stack's queues after the line
 
   enum class State { kMeasuring, kReady, kTooLate, kLineSilent };
   struct Verdict {
     State state = State::kMeasuring;
-    Micros hold = 0;  // what to ask of the line, for probes too; 0 before the first period
-    Micros typical_lateness = 0;
-    Micros bad_lateness = 0;  // what the hold leaves room for
+    Micros room = 0;  // as Injector::room_us
   };
   struct Totals {
     uint64_t overruns = 0;
@@ -45,14 +41,8 @@ class HoldGovernor {
   const Totals& totals() const { return totals_; }
 
  private:
-  struct Period {
-    Micros worst = 0;
-    Micros last = 0;
-  };
-  Micros NthLargest(Micros Period::*field, size_t rank) const;
-
-  std::optional<Period> current_;
-  std::deque<Period> periods_;
+  std::optional<Micros> current_;  // the worst lateness in this period
+  std::deque<Micros> periods_;
   int silent_periods_ = 0;
   Verdict verdict_;
   Totals totals_;

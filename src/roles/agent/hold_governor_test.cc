@@ -11,7 +11,7 @@ class HoldGovernorTest : public testing::Test {
  protected:
   const HoldGovernor::Verdict& Periods(size_t count, Micros lateness) {
     for (size_t i = 0; i < count; ++i) {
-      governor_.AddProbe(4000, 4000 + lateness);
+      governor_.AddProbe(1000, 1000 + lateness);
       governor_.EndPeriod();
     }
     return governor_.verdict();
@@ -23,37 +23,36 @@ class HoldGovernorTest : public testing::Test {
 TEST_F(HoldGovernorTest, MeasuresBeforeItAllowsAHold) {
   EXPECT_EQ(Periods(HoldGovernor::kWarmUpPeriods - 1, 50).state, State::kMeasuring);
   EXPECT_EQ(Periods(1, 50).state, State::kReady);
-  EXPECT_EQ(governor_.verdict().hold, 4000);
-  EXPECT_EQ(governor_.verdict().typical_lateness, 50);
+  EXPECT_EQ(governor_.verdict().room, 4700);
 }
 
 TEST_F(HoldGovernorTest, ShrinksAtTheThirdLatePeriod) {
   Periods(100, 750);
-  EXPECT_EQ(Periods(2, 751).hold, 4000);
-  EXPECT_EQ(Periods(1, 751).hold, 3750);
+  EXPECT_EQ(Periods(2, 900).room, 4000);
+  EXPECT_EQ(Periods(1, 900).room, 3850);
 }
 
 TEST_F(HoldGovernorTest, OneStallCountsOnceButEveryOverrunIsCounted) {
   Periods(100, 50);
   for (int lane = 0; lane < 32; ++lane) governor_.AddRequest(4000, 20000);
   governor_.AddRequest(4000, 5000);
-  EXPECT_EQ(Periods(1, 50).hold, 4000);
+  EXPECT_EQ(Periods(1, 50).room, 4700);
   EXPECT_EQ(governor_.totals().overruns, 32U);
   EXPECT_EQ(governor_.totals().longest_hold, 20000);
 }
 
 TEST_F(HoldGovernorTest, RefusesAHostWithNoRoomAndLaterForgivesIt) {
-  EXPECT_EQ(Periods(100, 3750).hold, HoldGovernor::kShortestHold);
+  EXPECT_EQ(Periods(100, 3750).room, 1000);
   EXPECT_EQ(governor_.verdict().state, State::kReady);
   EXPECT_EQ(Periods(3, 3751).state, State::kTooLate);
   EXPECT_EQ(Periods(HoldGovernor::kWindowPeriods - 3, 50).state, State::kTooLate);
   EXPECT_EQ(Periods(1, 50).state, State::kReady);
-  EXPECT_EQ(governor_.verdict().hold, 4000);
+  EXPECT_EQ(governor_.verdict().room, 4700);
 }
 
 TEST_F(HoldGovernorTest, EarlyReleasesAreNoFault) {
-  EXPECT_EQ(Periods(100, -3990).state, State::kReady);
-  EXPECT_EQ(governor_.verdict().typical_lateness, 0);
+  EXPECT_EQ(Periods(100, -990).state, State::kReady);
+  EXPECT_EQ(governor_.verdict().room, 4750);
 }
 
 TEST_F(HoldGovernorTest, NoticesALineThatLetsNothingOut) {

@@ -1,6 +1,7 @@
 #include "roles/agent/recorder.h"
 
 #include <absl/hash/hash.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <limits>
@@ -14,17 +15,11 @@ namespace {
 
 // Linux gives up repeating a SYN after a little over two minutes.
 constexpr SpanId kSynMemorySpans = 135 * kSecond / kSpanLength;
+constexpr Micros kFarthest = 10 * kMinute;  // from its span, for a message that follows a jump of the record clock
 
 static_assert(static_cast<int>(Direction::kOutbound) == kSideOutbound &&
               static_cast<int>(Direction::kInbound) == kSideInbound &&
               static_cast<int>(Direction::kLocal) == kSideLocal);
-
-Endpoints EndsOf(const Event& event) {
-  const Tuple& tuple = event.tuple;
-  return {FromWire(tuple.client), FromWire(tuple.server), tuple.client_port, tuple.server_port};
-}
-
-Coin CoinOf(const Event& event) { return {event.odds, event.hold_us, event.marked != 0}; }
 
 // By the record clock's ticks, but immune to its jumps: both stamps are read through one offset.
 uint32_t Elapsed(uint64_t from_ns, uint64_t to_ns, const ClockReading& clocks) {
@@ -39,94 +34,134 @@ size_t Recorder::EndsHash::operator()(const Endpoints& ends) const {
   return absl::Hash<std::string_view>()({reinterpret_cast<const char*>(&ends), sizeof ends});
 }
 
-Recorder::Recorder(PieceId first, Source source, PieceWriter::Sink sink)
-    : next_seal_(std::move(first)),
-      source_(source),
-      sink_(std::move(sink)),
-      last_census_span_(next_seal_.span) {
+Recorder::Recorder(Options options)
+    : options_(std::move(options)), next_seal_(options_.first), last_census_span_(next_seal_.span) {
   SpanFor(next_seal_.span).seal.gap = true;
+}
+
+void Recorder::SetPlan(const pb::HostPlan& plan) {
+  thinning_ = {.channel_limit = plan.channel_limit(),
+               .whole_ports = {plan.whole_ports().begin(), plan.whole_ports().end()}};
 }
 
 void Recorder::Add(const Event& event, const ClockReading& clocks) {
   switch (event.kind) {
+    case kEventRequest:
+    case kEventReply:
+      return AddMessage(event, clocks);
     case kEventStart:
       return AddStart(event, clocks);
-    case kEventHandshake:
-      return AddHandshake(event);
+    case kEventEstablished:
+      if (const auto flow = flows_.find(FromWire(event.tuple)); flow != flows_.end()) {
+        flow->second.record.refused = false;
+      }
+      return;
     case kEventEnd:
       return AddEnd(event, clocks);
-    case kEventReply:
-      return AddReply(event, clocks);
-    case kEventUdp: {
-      const Endpoints ends = EndsOf(event);
-      return Count(clocks.SpanAt(event.time_ns),
-                   {ends.client, ends.server, ends.server_port, static_cast<Direction>(event.side), true});
-    }
+    case kEventFirstReply:
+      return AddFirstReply(event, clocks);
+    case kEventUdp:
+      return Count(clocks.SpanAt(event.time_ns), {.client = FromWire(event.tuple.client),
+                                                  .server = FromWire(event.tuple.server),
+                                                  .server_port = event.tuple.server_port,
+                                                  .direction = static_cast<Direction>(event.side),
+                                                  .udp = true});
+    case kEventRelease:
+      releases_[event.time_ns] = {.held_us = static_cast<uint16_t>(std::min<uint32_t>(event.detail, UINT16_MAX)),
+                                  .span = clocks.SpanAt(event.time_ns)};
+      return;
     default:
       return;
   }
 }
 
 void Recorder::AddStart(const Event& event, const ClockReading& clocks) {
-  OpenFlow flow{.record = {.ends = EndsOf(event),
+  OpenFlow flow{.record = {.ends = FromWire(event.tuple),
                            .start = clocks.RecordTime(event.time_ns),
                            .duration_us = Connection::kStillOpen,
                            .direction = static_cast<Direction>(event.side),
-                           .coin = CoinOf(event)},
+                           .coin = CoinOf(event),
+ .refused = options_.source == Source::kAgent},
                 .start_ns = event.time_ns,
                 .span = clocks.SpanAt(event.time_ns),
-                .sequence = static_cast<uint32_t>(event.detail)};
-  if (source_ == Source::kInjector) {
+                .sequence = event.name};
+  if (flow.span >= next_seal_.span) OriginOf(flow.span, clocks);
+  if (options_.source == Source::kInjector) {
     flow.record.kind = StartKind::kTrialOnly;
-    return Write(flow.span, flow.record);
+    return WriteFlow(flow);
   }
   const auto known = flows_.find(flow.record.ends);
   if (known == flows_.end()) {
     if (flows_.size() >= kMaxOpenConnections) return Drop(flow.span, 1);
     flows_.emplace(flow.record.ends, flow);
   } else if (known->second.sequence != flow.sequence) {
-    Write(known->second.span, known->second.record);  // it ended in silence
+    WriteFlow(known->second);  // it ended in silence
     known->second = flow;
   }
 }
 
-void Recorder::AddHandshake(const Event& event) {
-  const auto found = flows_.find(EndsOf(event));
-  if (found == flows_.end() || found->second.record.round_trip.timed()) return;
-  OpenFlow& flow = found->second;
-  flow.record.round_trip =
-      RoundTrip::Of(static_cast<Micros>((event.time_ns - flow.start_ns) / kNanosPerMicro));
-}
-
 void Recorder::AddEnd(const Event& event, const ClockReading& clocks) {
-  const Endpoints sent = EndsOf(event);
+  const Endpoints sent = FromWire(event.tuple);
   auto found = flows_.find(sent);
   if (found == flows_.end())
     found = flows_.find({sent.server, sent.client, sent.server_port, sent.client_port});
   if (found == flows_.end()) return;
   OpenFlow& flow = found->second;
   flow.record.duration_us = Elapsed(flow.start_ns, event.time_ns, clocks);
-  Write(flow.span, flow.record);
+  WriteFlow(flow);
   flows_.erase(found);
 }
 
-void Recorder::AddReply(const Event& event, const ClockReading& clocks) {
-  const uint64_t start_ns = event.detail;
-  ReplyRecord reply{.ends = EndsOf(event),
-                    .start = clocks.RecordTime(start_ns),
-                    .reply_after_us = Elapsed(start_ns, event.time_ns, clocks),
-                    .coin = CoinOf(event)};
+void Recorder::AddFirstReply(const Event& event, const ClockReading& clocks) {
+  uint64_t start_ns = event.time_ns - uint64_t{event.detail} * kNanosPerMicro;
+  ReplyRecord reply{
+      .ends = FromWire(event.tuple), .start = clocks.RecordTime(start_ns), .coin = CoinOf(event), .name = event.name};
   // The same start as in its connection's record, though the clock has drifted since.
   const auto flow = flows_.find(reply.ends);
-  if (flow != flows_.end() && flow->second.start_ns == start_ns) reply.start = flow->second.record.start;
-  Write(clocks.SpanAt(start_ns), reply);
+  if (flow != flows_.end() && start_ns - flow->second.start_ns < kNanosPerMicro) {
+    start_ns = flow->second.start_ns;
+    reply.start = flow->second.record.start;
+  }
+  reply.reply_after_us = Elapsed(start_ns, event.time_ns, clocks);
+  WriteReply(clocks.SpanAt(start_ns), reply, event.time_ns);
+}
+
+void Recorder::AddMessage(const Event& event, const ClockReading& clocks) {
+  const SpanId span = clocks.SpanAt(event.time_ns);
+  if (span < next_seal_.span) return;
+  const Micros time = clocks.RecordTime(event.time_ns);
+  const auto at = static_cast<Offset>(std::clamp<Micros>(time - OriginOf(span, clocks), -kFarthest, kFarthest));
+  const auto place = [this, span](const Event& first) { return Place(first, span); };
+  if (spool_full_ || !SpanFor(span).channels.Add(event, at, place)) return Drop(span, 1);
+  if (event.odds != 0 && event.kind == kEventReply && event.side == kSideInbound) {
+    WriteReply(span, {.ends = FromWire(event.tuple), .start = time, .coin = CoinOf(event), .name = event.name},
+               event.time_ns);
+  }
+}
+
+std::pair<ChannelLog::Group, Offset> Recorder::Place(const Event& event, SpanId span) const {
+  ChannelLog::Group group{.inbound = event.side == kSideInbound, .server_port = event.tuple.server_port};
+  if (const OwnerRecord* owner = options_.sensor == Sensor::kOwners ? options_.caller(event.detail) : nullptr) {
+    group.caller = fmt::format("{}/{}/{}/{}", owner->unit, owner->container, owner->command,
+                               owner->listeners.empty() ? 0 : owner->listeners.front().port);
+  }
+  const Thinning& thinning = spans_.at(span).thinning;
+  if (thinning.whole_ports.contains(group.server_port)) return {group, kWholeSpan};
+  const auto before = spans_.find(span - 1);
+  const ChannelLog& earlier = before != spans_.end() ? before->second.channels : last_sealed_;
+  return {group, RecordedUntil(earlier.RequestsOf(group), thinning.channel_limit)};
 }
 
 void Recorder::AddCensus(OpenConnections open, const ClockReading& clocks) {
   const SpanId now = SpanOf(clocks.Wall());
   if (now == last_census_span_ + 1 && clocks.Wall() < SpanStart(now) + kSealGrace) {
-    for (const auto& [cookie, record] : open) {
-      if (last_census_.contains(cookie)) Count(last_census_span_, record);
+    for (const auto& [cookie, connection] : open) {
+      if (!last_census_.contains(cookie)) continue;
+      Count(last_census_span_, {.client = connection.ends.client,
+                                .server = connection.ends.server,
+                                .server_port = connection.ends.server_port,
+                                .direction = connection.direction,
+                                .owner = connection.owner_id});
     }
   } else {
     AddLoss(0, clocks);
@@ -149,12 +184,65 @@ void Recorder::Count(SpanId span, CensusRecord record) {
   ++census[record];
 }
 
+void Recorder::WriteFlow(const OpenFlow& flow) {
+  if (!flow.record.coin.marked || flow.span < next_seal_.span) return Write(flow.span, flow.record);
+  SpanFor(flow.span).marked_flows.push_back({flow.record, flow.start_ns});
+}
+
+void Recorder::WriteReply(SpanId span, const ReplyRecord& reply, uint64_t time_ns) {
+  if (!reply.coin.marked || span < next_seal_.span) return Write(span, reply);
+  SpanFor(span).marked_replies.push_back({reply, time_ns});
+}
+
+// Owners are looked up last, because they get clearer while their processes run.
+void Recorder::WriteOwned(SpanId span) {
+  OpenSpan& open = SpanFor(span);
+  std::vector<OwnerRecord> owners;
+  std::map<const OwnerRecord*, uint32_t> numbers = {{nullptr, 0}};
+  const auto number_of = [&](const auto& find, const auto& key) {
+    const OwnerRecord* owner = options_.sensor == Sensor::kOwners ? find(key) : nullptr;
+    const auto [entry, is_new] = numbers.try_emplace(owner, owners.size() + 1);
+    if (is_new) owners.push_back(*owner);
+    return entry->second;
+  };
+
+  std::vector<ChannelRecord> channels = open.channels.Take([this](uint64_t time_ns) { return HeldUs(time_ns); });
+  std::erase_if(channels, [&](const ChannelRecord& channel) { return options_.is_agent(channel.owner); });
+  for (ChannelRecord& channel : channels) {
+    channel.owner = channel.inbound
+                        ? number_of(options_.server, Destination{channel.server, channel.server_port, channel.udp})
+                        : number_of(options_.caller, channel.owner);
+  }
+  std::map<CensusRecord, uint32_t> census;
+  for (const auto& [key, count] : open.census) {
+    CensusRecord record = key;
+    record.owner = number_of(options_.caller, key.owner);
+    census[record] += count;
+  }
+
+  open.writer.SetOwners(std::move(owners));
+  for (ChannelRecord& channel : channels) {
+    const size_t messages = channel.requests.size() + channel.replies.size();
+    Write(span, std::move(channel), std::max<size_t>(messages, 1));
+  }
+  for (const auto& [key, count] : census) {
+    CensusRecord record = key;
+    record.count = count;
+    Write(span, record);
+  }
+}
+
 template <typename Record>
-void Recorder::Write(SpanId span, const Record& record) {
+void Recorder::Write(SpanId span, Record record, uint64_t count) {
   if (span < next_seal_.span) return;  // it was written as still open, or is older than this boot
-  if (spool_full_) return Drop(span, 1);
-  SpanFor(span).writer.Add(record);
-  ++totals_.records;
+  if (spool_full_) return Drop(span, count);
+  SpanFor(span).writer.Add(std::move(record));
+  totals_.records += count;
+}
+
+uint16_t Recorder::HeldUs(uint64_t time_ns) const {
+  const auto found = releases_.find(time_ns);
+  return found == releases_.end() ? 0 : found->second.held_us;
 }
 
 void Recorder::Drop(SpanId span, uint64_t records) {
@@ -166,8 +254,17 @@ void Recorder::Drop(SpanId span, uint64_t records) {
 
 Recorder::OpenSpan& Recorder::SpanFor(SpanId span) {
   if (const auto found = spans_.find(span); found != spans_.end()) return found->second;
-  PieceWriter writer({span, next_seal_.host, next_seal_.boot}, source_, sink_);
-  return spans_.emplace(span, OpenSpan{.writer = std::move(writer)}).first->second;
+  PieceWriter writer({span, next_seal_.host, next_seal_.boot}, options_.source, options_.sink, options_.sensor);
+  return spans_.emplace(span, OpenSpan{.writer = std::move(writer), .thinning = thinning_}).first->second;
+}
+
+Micros Recorder::OriginOf(SpanId span, const ClockReading& clocks) {
+  OpenSpan& open = SpanFor(span);
+  if (!open.origin) {
+    open.origin = clocks.RecordTime((SpanStart(span) - clocks.wall_offset) * kNanosPerMicro);
+    open.writer.SetClockError(*open.origin - SpanStart(span));
+  }
+  return *open.origin;
 }
 
 bool Recorder::SealIsDue(const ClockReading& clocks) const {
@@ -180,18 +277,24 @@ void Recorder::SealNext() {
   const SpanId forgotten = flows_.size() > kMaxOpenConnections / 2 ? span : span - kSynMemorySpans;
   for (auto flow = flows_.begin(); flow != flows_.end();) {
     const auto current = flow++;
-    if (current->second.span == span) Write(span, current->second.record);
+    if (current->second.span == span) WriteFlow(current->second);
     if (current->second.span <= forgotten) flows_.erase(current);
   }
   OpenSpan& open = SpanFor(span);
-  for (const auto& [key, count] : open.census) {
-    CensusRecord record = key;
-    record.count = count;
-    Write(span, record);
-  }
+  const auto write_marks = [&](auto& marks) {
+    for (auto& [record, time_ns] : marks) {
+      record.coin.held_us = HeldUs(time_ns);
+      Write(span, record);
+    }
+  };
+  write_marks(open.marked_flows);
+  write_marks(open.marked_replies);
+  WriteOwned(span);
   open.writer.Close(open.seal);
   totals_.incomplete_spans += open.seal.lossy() ? 1 : 0;
+  last_sealed_ = std::move(open.channels);
   spans_.erase(span);
+  absl::erase_if(releases_, [&](const auto& entry) { return entry.second.span <= span; });
   ++next_seal_.span;
 }
 

@@ -3,12 +3,15 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <functional>
 #include <map>
-#include <string>
-#include <string_view>
+#include <set>
+#include <vector>
 
 #include "formats/records/piece_writer.h"
 #include "plumbing/base/kernel_clocks.h"
+#include "proto/plan.pb.h"
+#include "roles/agent/channel_log.h"
 #include "roles/agent/kernel/bpf/shared.h"
 #include "roles/agent/kernel/open_connections.h"
 
@@ -21,16 +24,27 @@ class Recorder {
   // Connections that have not been seen to end. Each takes about 100 bytes.
   static constexpr size_t kMaxOpenConnections = 200000;
 
+  struct Options {
+    PieceId first;  // names the span in which watching began, which is therefore incomplete
+    Source source = Source::kAgent;
+    Sensor sensor = Sensor::kOwners;
+    PieceWriter::Sink sink;
+    // As in Owners. The first two are asked only with Sensor::kOwners.
+    std::function<const OwnerRecord*(uint32_t id)> caller;
+    std::function<const OwnerRecord*(const Destination&)> server;
+    std::function<bool(uint32_t id)> is_agent;
+  };
   struct Totals {
     uint64_t records = 0;
     uint64_t dropped = 0;
     uint64_t incomplete_spans = 0;
   };
 
-  // `first` names the span in which watching began, which is therefore incomplete.
-  Recorder(PieceId first, Source source, PieceWriter::Sink sink);
+  explicit Recorder(Options options);
 
-  // Ignores events that are not about flows. `clocks` should be recent.
+  // Takes the plan's rules for thinning. They apply from the next span on.
+  void SetPlan(const pb::HostPlan& plan);
+  // `clocks` should be recent.
   void Add(const Event& event, const ClockReading& clocks);
   // Takes the connections that are open now. A span's census is those that were open at both its ends, so
   // call it as each span begins.
@@ -50,10 +64,25 @@ class Recorder {
   const Totals& totals() const { return totals_; }
 
  private:
+  struct Thinning {
+    uint32_t channel_limit = 0;
+    std::set<uint32_t> whole_ports;
+  };
+  template <typename Record>
+  struct Marked {
+    Record record;
+    uint64_t time_ns = 0;
+  };
   struct OpenSpan {
     PieceWriter writer;
     Seal seal;
-    std::map<CensusRecord, uint32_t> census;  // keys have a count of 0
+    Thinning thinning;
+    std::optional<Micros> origin;             // the record clock's reading at its start
+    std::map<CensusRecord, uint32_t> census;  // keys have a count of 0, and the kernel's owner IDs
+    ChannelLog channels;
+    // Marks wait here until it is known how long they lasted.
+    std::vector<Marked<FlowRecord>> marked_flows;
+    std::vector<Marked<ReplyRecord>> marked_replies;
   };
   // Kept past its span's seal for a while, so that a late repeat of its SYN is known.
   struct OpenFlow {
@@ -67,20 +96,32 @@ class Recorder {
   };
 
   void AddStart(const Event& event, const ClockReading& clocks);
-  void AddHandshake(const Event& event);
   void AddEnd(const Event& event, const ClockReading& clocks);
-  void AddReply(const Event& event, const ClockReading& clocks);
+  void AddFirstReply(const Event& event, const ClockReading& clocks);
+  void AddMessage(const Event& event, const ClockReading& clocks);
+  std::pair<ChannelLog::Group, Offset> Place(const Event& event, SpanId span) const;
   void Count(SpanId span, CensusRecord record);
+  void WriteFlow(const OpenFlow& flow);
+  void WriteReply(SpanId span, const ReplyRecord& reply, uint64_t time_ns);
+  void WriteOwned(SpanId span);
   template <typename Record>
-  void Write(SpanId span, const Record& record);
+  void Write(SpanId span, Record record, uint64_t count = 1);
   void Drop(SpanId span, uint64_t records);
+  uint16_t HeldUs(uint64_t time_ns) const;
   OpenSpan& SpanFor(SpanId span);
+  Micros OriginOf(SpanId span, const ClockReading& clocks);
 
+  Options options_;
   PieceId next_seal_;
-  Source source_;
-  PieceWriter::Sink sink_;
+  Thinning thinning_;
   std::map<SpanId, OpenSpan> spans_;
+  ChannelLog last_sealed_;  // for its counts
   absl::flat_hash_map<Endpoints, OpenFlow, EndsHash> flows_;
+  struct Release {
+    uint16_t held_us = 0;
+    SpanId span = 0;
+  };
+  absl::flat_hash_map<uint64_t, Release> releases_;  // by the time of the mark
   OpenConnections last_census_;
   SpanId last_census_span_;
   bool spool_full_ = false;

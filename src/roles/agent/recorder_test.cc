@@ -14,18 +14,27 @@ constexpr Micros kStart = SpanStart(kSpan);
 const Tuple kTuple = {ToWire(Address::FromV4(1)), ToWire(Address::FromV4(2)), 40000, 80};
 const Tuple kBackwards = {kTuple.server, kTuple.client, kTuple.server_port, kTuple.client_port};
 
+constexpr uint32_t kWorker = 1;
+constexpr uint32_t kOtherWorker = 2;
+constexpr uint32_t kAgent = 3;
+const OwnerRecord kWeb = {.command = "web"};
+
 uint64_t Stamp(Micros into_span) { return (kStart + into_span) * kNanosPerMicro; }
 
 class RecorderTest : public testing::Test {
  protected:
   explicit RecorderTest(Source source = Source::kAgent)
-      : recorder_({kSpan - 1, "host", 1}, source,
-                  [this](const std::string& bytes) { batches_.push_back(DecodeBatch(bytes)); }) {}
+      : recorder_({.first = {kSpan - 1, "host", 1},
+                   .source = source,
+                   .sink = [this](const std::string& bytes) { batches_.push_back(DecodeBatch(bytes)); },
+                   .caller = [](uint32_t id) { return id == kWorker || id == kOtherWorker ? &kWeb : nullptr; },
+                   .server = [](const Destination&) { return nullptr; },
+                   .is_agent = [](uint32_t id) { return id == kAgent; }}) {}
 
   void Start(Micros at, uint32_t sequence = 7, uint16_t odds = 0) {
     recorder_.Add({.time_ns = Stamp(at),
-                   .detail = sequence,
                    .tuple = kTuple,
+                   .name = sequence,
                    .odds = odds,
                    .hold_us = static_cast<uint16_t>(odds != 0 ? 4050 : 0),
                    .kind = kEventStart,
@@ -34,6 +43,13 @@ class RecorderTest : public testing::Test {
   }
   void End(Micros at, const Tuple& tuple = kTuple) {
     recorder_.Add({.time_ns = Stamp(at), .tuple = tuple, .kind = kEventEnd}, clocks_);
+  }
+  void Call(Micros at, uint32_t owner = kWorker) {
+    recorder_.Add({.time_ns = Stamp(at), .tuple = kTuple, .detail = owner, .kind = kEventRequest}, clocks_);
+  }
+  void Mark(Micros at, EventKind kind, Side side, uint32_t held_us) {
+    recorder_.Add({.time_ns = Stamp(at), .tuple = kTuple, .name = 77, .odds = 9, .hold_us = 1500, .kind = static_cast<uint8_t>(kind), .side = static_cast<uint8_t>(side), .marked = 1}, clocks_);
+    recorder_.Add({.time_ns = Stamp(at), .detail = held_us, .kind = kEventRelease}, clocks_);
   }
   const ClockReading& At(Micros into_span) {
     clocks_.monotonic = kStart + into_span;
@@ -52,12 +68,57 @@ class RecorderTest : public testing::Test {
   Recorder recorder_;
 };
 
-TEST_F(RecorderTest, TimesAHandshakeByItsFirstAck) {
-  Start(100);
-  for (const Micros at : {1300, 1900})
-    recorder_.Add({.time_ns = Stamp(at), .tuple = kTuple, .kind = kEventHandshake}, clocks_);
-  End(5000);
-  EXPECT_EQ(Sealed().flows.at(0).round_trip.us(), 1200);
+TEST_F(RecorderTest, AConnectionIsRefusedUnlessItsHandshakeEnds) {
+  Start(100, 1);
+  End(200);
+  Start(300, 2);
+  recorder_.Add({.time_ns = Stamp(400), .tuple = kTuple, .kind = kEventEstablished}, clocks_);
+  const Batch batch = Sealed();
+  ASSERT_EQ(batch.flows.size(), 2U);
+  for (const FlowRecord& flow : batch.flows) EXPECT_EQ(flow.refused, flow.start == kStart + 100);
+}
+
+TEST_F(RecorderTest, CallsHaveTheirOwnerAndTheAgentsAreLeftOut) {
+  clocks_.record_offset_ns = 20 * kSecond * kNanosPerMicro;
+  Call(900);
+  Call(700);
+  Call(800, kAgent);
+  const Batch batch = Sealed();
+  ASSERT_EQ(batch.channels.size(), 1U);
+  EXPECT_EQ(batch.owners.at(batch.channels[0].owner - 1), kWeb);
+  EXPECT_EQ(batch.channels[0].requests.at(0).at, 700);
+  EXPECT_EQ(batch.header.clock_error, 20 * kSecond);
+}
+
+TEST_F(RecorderTest, EachKindOfMarkHasItsMeasuredLength) {
+  Mark(100, kEventRequest, kSideInbound, 1510);
+  Mark(200, kEventReply, kSideOutbound, 1520);
+  Mark(300, kEventReply, kSideInbound, 1530);
+  const Batch batch = Sealed();
+  ASSERT_EQ(batch.channels.size(), 2U);
+  for (const ChannelRecord& channel : batch.channels) {
+    ASSERT_EQ(channel.trials.size(), 1U);
+    EXPECT_EQ(channel.trials[0].coin.held_us, channel.inbound ? 1510 : 1520);
+  }
+  EXPECT_EQ(batch.replies.at(0).coin.held_us, 1530);
+  EXPECT_EQ(batch.replies[0].name, 77U);
+}
+
+TEST_F(RecorderTest, AnOwnersBusyChannelsAreThinnedTogetherByTheSpanBefore) {
+  pb::HostPlan plan;
+  plan.set_channel_limit(10);
+  recorder_.SetPlan(plan);
+  const auto call_through = [&](SpanId span) {
+    for (int i = 0; i < 100; ++i) Call(SpanStart(span - kSpan) + i * kSpanLength / 100, kWorker + i % 2);
+    return Sealed(span).channels.at(0);
+  };
+  EXPECT_EQ(call_through(kSpan).recorded_until, kWholeSpan);
+  const ChannelRecord thinned = call_through(kSpan + 1);
+  EXPECT_EQ(thinned.recorded_until, kWholeSpan / 10);
+  EXPECT_EQ(thinned.requests.size() * 10, thinned.request_count);
+  plan.add_whole_ports(kTuple.server_port);
+  recorder_.SetPlan(plan);
+  EXPECT_EQ(call_through(kSpan + 2).recorded_until, kWholeSpan);
 }
 
 TEST_F(RecorderTest, OnlyTheSpanInWhichItStartedIsIncomplete) {
@@ -111,11 +172,11 @@ TEST_F(RecorderTest, AReplyTrialGoesWithItsConnectionsStart) {
   Start(kSpanLength - 10);
   clocks_.record_offset_ns = 5000;
   recorder_.Add({.time_ns = Stamp(kSpanLength + 30),
-                 .detail = Stamp(kSpanLength - 10),
                  .tuple = kTuple,
+                 .detail = 40,
                  .odds = 99,
                  .hold_us = 2800,
-                 .kind = kEventReply,
+                 .kind = kEventFirstReply,
                  .marked = 1},
                 clocks_);
   const Batch batch = Sealed();
@@ -140,7 +201,7 @@ TEST_F(RecorderTest, AFullSpoolDropsRecordsAndSaysSo) {
 }
 
 TEST_F(RecorderTest, TheCensusCountsWhatWasOpenThroughout) {
-  const CensusRecord pooled{Address::FromV4(1), Address::FromV4(2), 80, Direction::kOutbound, false, 1};
+  const OpenConnection pooled{.ends = FromWire(kTuple), .owner_id = kWorker};
   recorder_.AddCensus({{1, pooled}, {2, pooled}, {3, pooled}}, At(0));
   recorder_.AddCensus({{2, pooled}, {3, pooled}, {4, pooled}}, At(kSpanLength));
   const Batch batch = Sealed();

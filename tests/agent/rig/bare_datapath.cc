@@ -5,6 +5,7 @@
 #include "mesh/lab/sandbox.h"
 #include "plumbing/base/kernel_clocks.h"
 #include "roles/agent/kernel/plan_loader.h"
+#include "roles/agent/kernel/wire_address.h"
 #include "tests/agent/rig/rig.h"
 
 namespace ripplemap {
@@ -19,23 +20,28 @@ BareDatapath::BareDatapath(const Datapath::Options& options) {
   const Micros now = MonotonicNow();
   programs().control().wall_offset_us = kMinute + kSecond - now % kMinute;
   programs().control().lease_until_us = now + kHour;
+  datapath_->SetRoom(kHoldLimitUs);
 }
 
 BareDatapath::~BareDatapath() {
   VisitNode(TestNetwork::kServer, [&] { datapath_.reset(); });
 }
 
-void BareDatapath::Plan(uint32_t start_odds, uint32_t reply_odds) {
-  LoadPlan(Rig::Plan(start_odds, reply_odds), programs());
-}
+void BareDatapath::Plan(uint32_t request_odds, uint32_t reply_odds) { Plan(Rig::Plan(request_odds, reply_odds)); }
+
+void BareDatapath::Plan(const pb::HostPlan& plan) { instance_ = LoadPlan(plan, programs()).at(0); }
 
 void BareDatapath::Earn(uint32_t requests) {
-  Instance state = instance();
+  constexpr uint32_t kRequestBytes = 1000;
+  InstanceState state = instance();
   const uint64_t steady = MonotonicNow();
   const BudgetTime now = {steady, steady + programs().control().wall_offset_us};
-  BudgetAdvance(&state.budget, now);
-  BudgetEarn(&state.budget, now, requests);
-  programs().budgets().Set(Rig::kPort, state);
+  const CreditKey client{ToWire(Address::Parse(TestNetwork::kClientV4).value()), instance_};
+  int32_t credit = programs().credits().Find(client).value_or(0);
+  AccountAdvance(&state.account, now);
+  AccountEarn(&state.account, &credit, now, {.requests = requests, .bytes = requests * kRequestBytes});
+  programs().instances().Set(instance_, {.state = state});
+  programs().credits().Set(client, credit);
 }
 
 FrameRun BareDatapath::Receive(const Frame& frame, int repeats) { return Receive(frame.Bytes(), repeats); }
@@ -56,10 +62,10 @@ FrameRun BareDatapath::Run(ProgramHandle program, const std::string& bytes, int 
 
 std::vector<Event> BareDatapath::Events() {
   std::vector<Event> events;
-  programs().ReadEvents([&](const Event& event) { events.push_back(event); });
+  programs().events().Read([&](const Event& event) { events.push_back(event); });
   return events;
 }
 
-Instance BareDatapath::instance() { return programs().budgets().Find(Rig::kPort).value_or(Instance{}); }
+InstanceState BareDatapath::instance() { return programs().instances().Find(instance_).value().state; }
 
 }  // namespace ripplemap

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "proto/plan.pb.h"
 #include "roles/agent/kernel/datapath.h"
 #include "tests/agent/rig/frames.h"
 
@@ -17,8 +18,10 @@ class BareDatapath {
   ~BareDatapath();
 
   // Trials on every request to Rig::kPort, with these odds in 1/65536.
-  void Plan(uint32_t start_odds, uint32_t reply_odds);
-  // As if so many requests had just been seen.
+  void Plan(uint32_t request_odds, uint32_t reply_odds);
+  // The other functions then deal with its first instance.
+  void Plan(const pb::HostPlan& plan);
+  // As if so many long requests had just come from the client's node, over IPv4.
   void Earn(uint32_t requests);
 
   FrameRun Receive(const Frame& frame, int repeats = 1);
@@ -26,7 +29,7 @@ class BareDatapath {
   FrameRun Send(const Frame& frame, int repeats = 1);
   // Those since the last call.
   std::vector<Event> Events();
-  Instance instance();
+  InstanceState instance();
 
   Datapath& datapath() { return *datapath_; }
   Programs& programs() { return datapath_->programs(); }
@@ -36,6 +39,7 @@ class BareDatapath {
 
   std::optional<Datapath> datapath_;
   int wire_ = 0;
+  uint32_t instance_ = 1;
 };
 
 }  // namespace ripplemap

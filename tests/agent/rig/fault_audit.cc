@@ -92,7 +92,7 @@ FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
   });
   ripplemesh::TimerProbe probe;
   LoadProcess load(TestNetwork::kClient,
-                   {TestNetwork::kServerV4, Rig::kPort, options.rate, kAllAnswers, options.prompt_clients});
+                   {TestNetwork::kServerV4, Rig::kPort, options.rate, kOneShotAnswers, options.prompt_clients});
   rig.StartAgent();
 
   std::mt19937_64 random(options.seed);

@@ -4,6 +4,7 @@
 #include <net/ethernet.h>
 #include <netinet/ip.h>
 #include <netinet/ip6.h>
+#include <netinet/udp.h>
 
 #include <bit>
 
@@ -25,15 +26,33 @@ std::string Transport(const Frame& frame) {
   tcp.th_sport = htons(frame.from_port);
   tcp.th_dport = htons(frame.to_port);
   tcp.th_seq = htonl(frame.sequence);
+  tcp.th_ack = htonl(frame.ack);
   tcp.th_off = sizeof tcp / 4;
   tcp.th_flags = frame.flags;
-  return BytesOf(tcp) + std::string(frame.payload_bytes, 'x');
+  return BytesOf(tcp).substr(0, frame.udp ? sizeof(udphdr) : sizeof tcp) + std::string(frame.payload_bytes, 'x');
 }
 
 }  // namespace
 
+Frame Frame::Then(uint8_t next_flags, size_t bytes) const {
+  Frame next = *this;
+  next.flags = next_flags;
+  next.sequence += payload_bytes + ((flags & (TH_SYN | TH_FIN)) != 0 ? 1 : 0);
+  next.payload_bytes = bytes;
+  return next;
+}
+
 Frame Frame::Answer(uint8_t answer_flags, size_t bytes) const {
-  return {to, from, to_port, from_port, answer_flags, sequence + 1000, bytes, udp};
+  constexpr uint32_t kServersFirst = 1000;
+  return {.from = to,
+          .to = from,
+          .from_port = to_port,
+          .to_port = from_port,
+          .flags = answer_flags,
+          .sequence = ack != 0 ? ack : kServersFirst,
+          .ack = Then(0).sequence,
+          .payload_bytes = bytes,
+          .udp = udp};
 }
 
 std::string Frame::Bytes() const {

@@ -18,12 +18,15 @@ struct Frame {
   uint16_t to_port = 8000;
   uint8_t flags = TH_SYN;
   uint32_t sequence = 1;
+  uint32_t ack = 0;
   size_t payload_bytes = 0;
   bool udp = false;
   bool ip_options = false;  // IPv4 options, or an IPv6 extension header
 
-  // One that goes the other way.
+  // The next one that goes the other way, which acknowledges this.
   Frame Answer(uint8_t answer_flags, size_t bytes = 0) const;
+  // The next one that goes the same way.
+  Frame Then(uint8_t next_flags, size_t bytes = 0) const;
   std::string Bytes() const;
 };
 

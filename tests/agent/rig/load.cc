@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <pthread.h>
 
+#include <array>
 #include <chrono>
 #include <random>
 
@@ -11,6 +12,8 @@
 
 namespace ripplemap {
 namespace {
+
+using Request = std::array<Answer, 100>;
 
 constexpr int kClientThreads = 24;
 constexpr int kServerThreads = 2 * kClientThreads;
@@ -23,8 +26,10 @@ void RunPromptly() {
 
 std::vector<std::string> PiecesOf(Answer answer) {
   switch (answer) {
+    case Answer::kPieces:
     case Answer::kPiecesAndClose:
       return {std::string(200, 'a'), std::string(3000, 'b'), std::string(6, 'c')};
+    case Answer::kLong:
     case Answer::kLongAndClose:
       return {std::string(60000, 'd')};
     case Answer::kHeadersThenLong:
@@ -36,18 +41,21 @@ std::vector<std::string> PiecesOf(Answer answer) {
   }
 }
 
+bool KeepsAlive(Answer answer) { return answer >= Answer::kShort; }
+
 void Serve(const Descriptor& connection) {
-  Answer answer{};
-  if (recv(connection.get(), &answer, 1, 0) != 1) return;
-  for (const std::string& piece : PiecesOf(answer)) {
-    send(connection.get(), piece.data(), piece.size(), MSG_NOSIGNAL);
+  Request request{};
+  while (recv(connection.get(), request.data(), sizeof request, MSG_WAITALL) == sizeof request) {
+    for (const std::string& piece : PiecesOf(request[0])) {
+      send(connection.get(), piece.data(), piece.size(), MSG_NOSIGNAL);
+    }
+    if (!KeepsAlive(request[0]) && request[0] != Answer::kShortAndWait) return;
   }
-  if (answer == Answer::kShortAndWait) recv(connection.get(), &answer, 1, 0);
 }
 
-void Ask(const std::string& address, uint16_t port, Answer answer) {
-  const Descriptor connection = Connect(address, port);
-  CheckSystem(send(connection.get(), &answer, 1, MSG_NOSIGNAL), "send");
+void Ask(const Descriptor& connection, Answer answer) {
+  const Request request{answer};
+  CheckSystem(send(connection.get(), request.data(), sizeof request, MSG_NOSIGNAL), "send");
   for (const std::string& piece : PiecesOf(answer)) {
     std::string received(piece.size(), '\0');
     recv(connection.get(), received.data(), received.size(), MSG_WAITALL);
@@ -56,7 +64,7 @@ void Ask(const std::string& address, uint16_t port, Answer answer) {
   if (answer == Answer::kShortAndWait) {
     const linger reset{.l_onoff = 1};
     setsockopt(connection.get(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
-  } else if (recv(connection.get(), &answer, 1, 0) != 0) {
+  } else if (!KeepsAlive(answer) && recv(connection.get(), &answer, 1, 0) != 0) {
     throw Error("no end to the answer");
   }
 }
@@ -89,13 +97,18 @@ void LoadClient::Run(const std::stop_token& stop) {
   using Clock = std::chrono::steady_clock;
   std::mt19937_64 random(std::random_device{}());
   std::exponential_distribution<double> gap(options_.rate / kClientThreads);
+  Descriptor connection;
   for (Clock::time_point due = Clock::now(); !stop.stop_requested();) {
     due += std::chrono::duration_cast<Clock::duration>(std::chrono::duration<double>(gap(random)));
     std::this_thread::sleep_until(due);
     try {
-      Ask(options_.address, options_.port, options_.answers[random() % options_.answers.size()]);
+      const Answer answer = options_.answers[random() % options_.answers.size()];
+      if (!connection) connection = Connect(options_.address, options_.port);
+      Ask(connection, answer);
+      if (!KeepsAlive(answer)) connection = {};
       ++answered_;
     } catch (const Error&) {
+      connection = {};
       ++failed_;
     }
   }

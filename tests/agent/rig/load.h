@@ -12,7 +12,7 @@
 
 namespace ripplemap {
 
-// A request is one byte, which says how to answer it.
+// A request is one packet, whose first byte says how to answer it.
 enum class Answer : uint8_t {
   kShortAndWait,  // one packet; the client then resets the connection
   kShortAndClose,
@@ -20,10 +20,15 @@ enum class Answer : uint8_t {
   kLongAndClose,  // more than a congestion window
   kOnlyClose,
   kHeadersThenLong,
+  // These leave the connection open for the next request.
+  kShort,
+  kPieces,
+  kLong,
 };
-inline const std::vector<Answer> kAllAnswers = {Answer::kShortAndWait,   Answer::kShortAndClose,
-                                                Answer::kPiecesAndClose, Answer::kLongAndClose,
-                                                Answer::kOnlyClose,      Answer::kHeadersThenLong};
+inline const std::vector<Answer> kOneShotAnswers = {Answer::kShortAndWait,   Answer::kShortAndClose,
+                                                    Answer::kPiecesAndClose, Answer::kLongAndClose,
+                                                    Answer::kOnlyClose,      Answer::kHeadersThenLong};
+inline const std::vector<Answer> kKeepAliveAnswers = {Answer::kShort, Answer::kPieces, Answer::kLong};
 
 // Answers at once, at real-time priority, so that its answers are late only if something held them.
 class LoadServer {
@@ -36,14 +41,14 @@ class LoadServer {
   std::vector<std::jthread> threads_;
 };
 
-// Makes requests at random times, each on a new connection, and checks every answer.
+// Makes requests at random times, one at a time on each connection, and checks every answer.
 class LoadClient {
  public:
   struct Options {
     std::string address;
     uint16_t port = 0;
     double rate = 0;  // a second
-    std::vector<Answer> answers = kAllAnswers;
+    std::vector<Answer> answers = kOneShotAnswers;
     // At real-time priority. A client that waits milliseconds for a CPU acknowledges a long answer late,
     // and its server then resends the last packet now and then, with no hold.
     bool prompt = true;

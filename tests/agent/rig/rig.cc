@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/budget/trial.h"
 #include "mesh/lab/sandbox.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/config/yaml.h"
@@ -12,7 +13,7 @@ namespace {
 
 // Long enough for a refusal after a stall of the machine to lapse.
 constexpr Micros kPatience = 45 * kSecond;
-constexpr const char* kCollectorAddress = "127.0.0.1:7400";
+const std::string kCollectorAddress = fmt::format("127.0.0.1:{}", Rig::kCollectorPort);
 
 void WriteConfig(const std::filesystem::path& folder, const Credentials& credentials,
                  const pb::AgentConfig& agent) {
@@ -33,6 +34,7 @@ void WriteConfig(const std::filesystem::path& folder, const Credentials& credent
 void SetRule(pb::TrialRule& rule, uint32_t odds) {
   rule.set_share(65536);
   rule.set_odds(odds);
+  rule.set_longest_hold_us(kLongestHoldUs);
 }
 
 }  // namespace
@@ -47,13 +49,13 @@ Rig::Rig(TestNetwork::Wire wire, const pb::AgentConfig& config) : network_(wire)
   });
 }
 
-pb::HostPlan Rig::Plan(uint32_t start_odds, uint32_t reply_odds) {
+pb::HostPlan Rig::Plan(uint32_t request_odds, uint32_t reply_odds) {
   pb::HostPlan plan;
   pb::InstancePlan& instance = *plan.add_instances();
-  instance.set_port(kPort);
-  instance.set_budget_ppm(20000);
-  SetRule(*instance.mutable_start(), start_odds);
-  pb::InstancePlan::ReplyRule& reply = *instance.add_replies();
+  instance.add_listeners()->set_port(kPort);
+  instance.set_budget_ppm(kBudgetMaxPpm);
+  SetRule(*instance.mutable_on_requests(), request_odds);
+  pb::InstancePlan::ReplyRule& reply = *instance.add_on_replies();
   for (const char* address : {TestNetwork::kClientV4, TestNetwork::kClientV6, TestNetwork::kServerV4,
                               TestNetwork::kServerV6, "127.0.0.1", "::1"}) {
     reply.add_client_addresses(address);

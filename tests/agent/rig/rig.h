@@ -17,11 +17,12 @@ namespace ripplemap {
 class Rig {
  public:
   static constexpr uint16_t kPort = 8000;
+  static constexpr uint16_t kCollectorPort = 7400;
 
   explicit Rig(TestNetwork::Wire wire = TestNetwork::Wire::kEthernet, const pb::AgentConfig& config = {});
 
-  // Trials on every request from any of the network's addresses, with these odds in 1/65536.
-  static pb::HostPlan Plan(uint32_t start_odds, uint32_t reply_odds);
+  // Trials on every request and reply, for any of the network's addresses, with these odds in 1/65536.
+  static pb::HostPlan Plan(uint32_t request_odds, uint32_t reply_odds);
 
   // Returns once the new agent is marking. Throws Error, quoting its log, if that takes too long.
   void StartAgent();

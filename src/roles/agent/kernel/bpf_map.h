@@ -2,6 +2,7 @@
 
 #include <bpf/bpf.h>
 
+#include <cstdint>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -26,6 +27,15 @@ class BpfMap {
     CheckSystem(bpf_map_update_elem(fd_, &key, &value, BPF_ANY), name_);
   }
   void Erase(const Key& key) const { bpf_map_delete_elem(fd_, &key); }
+
+  // Makes the map hold these entries and no others. Those that stay are never missing meanwhile.
+  template <typename Entries>
+  void Replace(const Entries& entries) const {
+    for (const Key& key : Keys(SIZE_MAX)) {
+      if (!entries.contains(key)) Erase(key);
+    }
+    for (const auto& [key, value] : entries) Set(key, value);
+  }
 
   // May repeat keys if the programs delete entries meanwhile, so it stops at `limit`.
   std::vector<Key> Keys(size_t limit) const {

@@ -40,9 +40,12 @@ Descriptor ClaimNamespace() {
   return lock;
 }
 
-void SetLength(volatile HoldLength& length, Micros nominal, Micros lateness) {
-  length.nominal_us = nominal;
-  length.expected_us = std::min<Micros>(nominal + lateness, kHoldLimitUs);
+// TCP resends its last packet if two round trips and 2 ms, rounded up to kernel ticks, pass without an
+// acknowledgement. So a held packet must be acknowledged before then, at any round trip.
+uint32_t LongestBearableHold() {
+  constexpr Micros kSlowTick = 4 * kMillisecond;
+  constexpr uint32_t kHoldWithFastTicks = 1750;
+  return KernelTick() >= kSlowTick ? uint32_t{kLongestHoldUs} : kHoldWithFastTicks;
 }
 
 }  // namespace
@@ -50,10 +53,10 @@ void SetLength(volatile HoldLength& length, Micros nominal, Micros lateness) {
 Datapath::Datapath(const Options& options)
     : lock_(ClaimNamespace()),
       route_(NETLINK_ROUTE),
-      handover_(options.handover_folder),
+      handover_(options.handover_folder, route_),
       line_(route_),
       predecessor_(line_.Watchers()),
-      programs_({line_.ifindex(), options.record_flows, predecessor_.egress}),
+      programs_({.line_ifindex = line_.ifindex(), .record_flows = options.record_flows, .sensor = options.sensor, .predecessor = predecessor_.egress}),
       interfaces_(options.hooks, programs_, options.ignored_interfaces) {
   if (predecessor_.egress != 0) {
     SleepFor(kLease + kLaneReuseUs);  // its programs hold until its lease ends
@@ -63,7 +66,7 @@ Datapath::Datapath(const Options& options)
   InheritBudgets();
   programs_.control().wall_offset_us = ReadClocks().wall_offset;
   line_.Open(programs_.entries());
-  SetHold(hold_, 0);
+  programs_.control().longest_hold_us = LongestBearableHold();
   interfaces_.Refresh();
   handover_.MarkRunning();
 }
@@ -83,30 +86,30 @@ void Datapath::InheritBudgets() {
   const bool known = programs_.adopted() || (predecessor_.egress == 0 && handover_.Restore(programs_));
   if (!known) {
     const uint64_t forgotten = MonotonicNow() + kBudgetMemoryUs;
-    programs_.line_state().Set(0, {.lanes = {.layout = kStateLayout, .injector = {.not_before = forgotten}}});
+    programs_.line_state().Set(0, {.layout = kStateLayout, .injector = {.not_before = forgotten}});
     LogWarning("earlier holds are unknown, so nothing is held for a minute");
   }
-  not_before_ = static_cast<Micros>(programs_.line_state().Find(0).value().lanes.injector.not_before);
+  not_before_ = static_cast<Micros>(programs_.line_state().Find(0).value().injector.not_before);
+  // The flows that these requests came on are not taken over, so their answers won't be counted.
+  for (const uint32_t id : programs_.instances().Keys(kMaxInstances)) {
+    Instance instance = programs_.instances().Find(id).value();
+    Unanswered& unanswered = instance.state.account.unanswered;
+    unanswered = {.doubts = 1, .next_call_at = unanswered.epoch == 0 ? 0 : unanswered.call_held_at + kCallDoubtUs};
+    programs_.instances().Set(id, instance);
+  }
 }
 
 void Datapath::WaitForEmptyLine() const {
   const auto busy = [](const Lane& lane) { return LaneIsBusy(&lane, MonotonicNow()); };
   while (true) {
     const auto state = programs_.line_state().Find(0);
-    if (!state || std::ranges::none_of(state->lanes.injector.lanes, busy)) return;
+    if (!state || std::ranges::none_of(state->injector.lanes, busy)) return;
     SleepFor(kMillisecond);
   }
 }
 
 void Datapath::RenewLease(Micros until) {
   programs_.control().lease_until_us = std::clamp<Micros>(until, 0, MonotonicNow() + kLease);
-}
-
-void Datapath::SetHold(Micros start_hold, Micros typical_lateness) {
-  if (start_hold != hold_) line_.SetHold(start_hold);
-  hold_ = start_hold;
-  SetLength(programs_.control().start_hold, start_hold, typical_lateness);
-  SetLength(programs_.control().reply_hold, line_.ReplyHold(start_hold), typical_lateness);
 }
 
 }  // namespace ripplemap

@@ -19,13 +19,14 @@ class Datapath {
   static constexpr Micros kLease = 50 * kMillisecond;
 
   struct Options {
-    bool record_flows = true;
+    bool record_flows = true;  // or else only trials
+    Sensor sensor = Sensor::kOwners;
     std::set<std::string> ignored_interfaces;  // loopback cannot be one
     const Hooks& hooks = BestHooks();
     std::filesystem::path handover_folder = "/run/ripplemap";
   };
 
-  // Records from now on, and holds nothing until it has a plan, a hold length and a lease. Throws Error,
+  // Records from now on, and holds nothing until it has a plan, room and a lease. Throws Error,
   // saying what is missing, or that the namespace already has an agent.
   explicit Datapath(const Options& options);
   ~Datapath();
@@ -37,8 +38,8 @@ class Datapath {
 
   // Allows trials until the monotonic time `until`, but for no longer than kLease.
   void RenewLease(Micros until);
-  // Throws Error if the line refuses the change.
-  void SetHold(Micros start_hold, Micros typical_lateness);
+  // As Injector::room_us.
+  void SetRoom(Micros room) { programs_.control().room_us = room; }
 
  private:
   void InheritBudgets();
@@ -51,7 +52,6 @@ class Datapath {
   WatcherIds predecessor_;
   Programs programs_;
   Interfaces interfaces_;
-  Micros hold_ = kHoldMaxUs;
   Micros not_before_ = 0;
 };
 

@@ -9,7 +9,6 @@
 #include <array>
 #include <filesystem>
 
-#include "plumbing/base/kernel_clocks.h"
 #include "plumbing/base/log.h"
 #include "roles/agent/kernel/hooks.h"
 
@@ -18,17 +17,9 @@ namespace {
 
 constexpr uint32_t kMtu = 65535;  // takes any packet, loopback's too
 constexpr uint32_t kLanePackets = 4096;
-constexpr uint32_t kChargePerMicro = 8;  // in bytes, at a start class's rate
+constexpr uint16_t kPrimerCharge = 32000;  // in bytes; a class's rate makes that one hold
 constexpr uint32_t kBurstTicks = 64;     // 4 us: lets followers out without a timer each
 constexpr uint8_t kCellLog = 20;         // one cell of the size table is longer than any packet
-
-// TCP resends its last packet if two round trips and 2 ms, rounded up to kernel ticks, pass without an
-// acknowledgement. So a held reply must be acknowledged before then, at any round trip.
-Micros LongestReplyHold() {
-  constexpr Micros kSlowTick = 4 * kMillisecond;
-  constexpr Micros kHoldWithFastTicks = 1750;
-  return KernelTick() >= kSlowTick ? Micros{kReplyHoldMaxUs} : kHoldWithFastTicks;
-}
 
 void Describe(NetlinkMessage& link, const char* name) {
   link.PutString(IFLA_IFNAME, name);
@@ -50,7 +41,7 @@ NetlinkMessage RootQdisc(int type, int flags, int ifindex) {
 
 }  // namespace
 
-DelayLine::DelayLine(Netlink& route) : route_(route), longest_reply_hold_(LongestReplyHold()) {
+DelayLine::DelayLine(Netlink& route) : route_(route) {
   owned_ = if_nametoindex(kExitName) == 0;
   if (owned_) CreatePair();
   exit_ = IndexOf(kExitName);
@@ -107,11 +98,12 @@ void DelayLine::Open(const Programs::Entries& programs) {
   owned_ = true;
   ResetQdisc();
   for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
-    AddClass(kFirstStartClass + lane, kHoldMaxUs);
-    AddClass(kFirstReplyClass + lane, longest_reply_hold_);
+    for (uint32_t hold = kShortestHoldUs; hold <= kLongestHoldUs; hold += kHoldStepUs) {
+      AddClass(LaneClass(lane, hold), hold);
+    }
   }
-  AddClass(kProbeClass, kHoldMaxUs);
-  SetHold(kHoldMaxUs);
+  AddClass(kProbeClass, kProbeUs);
+  ChargePrimers();
   const FilterHooks filters;
   filters.Attach(entry_, Hook::kEgress, programs.line_entry);
   filters.Attach(exit_, Hook::kEgress, programs.line_exit);
@@ -149,10 +141,10 @@ void DelayLine::ResetQdisc() {
   route_.Execute(htb, "adding the delay line's qdisc (needs CONFIG_NET_SCH_HTB)");
 }
 
-void DelayLine::AddClass(uint32_t id, Micros longest_hold) {
+void DelayLine::AddClass(uint32_t id, Micros hold) {
   const tc_ratespec rate{
       .linklayer = TC_LINKLAYER_ETHERNET,
-      .rate = static_cast<uint32_t>(kChargePerMicro * kSecond * kHoldMaxUs / longest_hold)};
+      .rate = static_cast<uint32_t>(kPrimerCharge * kSecond / hold)};
   NetlinkMessage lane(RTM_NEWTCLASS, NLM_F_CREATE | NLM_F_EXCL,
                       tcmsg{.tcm_ifindex = entry_, .tcm_handle = id, .tcm_parent = kLineHandle});
   lane.PutString(TCA_KIND, "htb");
@@ -166,8 +158,8 @@ void DelayLine::AddClass(uint32_t id, Micros longest_hold) {
 
 // The qdisc's size table has two cells. Primers fall in the first and are charged a whole hold; every real
 // packet falls in the second and is charged one byte.
-void DelayLine::SetHold(Micros start_hold) {
-  const std::array<uint16_t, 2> charges = {static_cast<uint16_t>(start_hold * kChargePerMicro), 1};
+void DelayLine::ChargePrimers() {
+  const std::array<uint16_t, 2> charges = {kPrimerCharge, 1};
   NetlinkMessage table = RootQdisc(RTM_NEWQDISC, 0, entry_);
   table.Nest(TCA_STAB, [&] {
     table.Put(TCA_STAB_BASE, tc_sizespec{.cell_log = kCellLog,

@@ -31,10 +31,6 @@ class DelayLine {
 
   // Builds the classes afresh, and starts the line. It must be empty.
   void Open(const Programs::Entries& programs);
-  // For the holds that start from now on, up to kHoldMaxUs.
-  void SetHold(Micros start_hold);
-  // How long a reply is held while starts are held for `start_hold`.
-  Micros ReplyHold(Micros start_hold) const { return start_hold * longest_reply_hold_ / kHoldMaxUs; }
 
  private:
   void Remove();
@@ -42,10 +38,10 @@ class DelayLine {
   void CreateEntry();
   void BringUp(int ifindex);
   void ResetQdisc();
-  void AddClass(uint32_t id, Micros longest_hold);
+  void AddClass(uint32_t id, Micros hold);
+  void ChargePrimers();
 
   Netlink& route_;
-  Micros longest_reply_hold_;
   bool owned_ = false;
   int entry_ = 0;
   int exit_ = 0;

@@ -1,69 +1,56 @@
 #include "roles/agent/kernel/event_ring.h"
 
-#include <linux/bpf.h>
-#include <netinet/in.h>
 #include <sys/mman.h>
-#include <unistd.h>
 
-#include <algorithm>
+#include <array>
 #include <atomic>
-#include <cstring>
 
 #include "plumbing/base/descriptor.h"
+#include "plumbing/base/kernel_clocks.h"
 
 namespace ripplemap {
 namespace {
 
-constexpr uint64_t kRecordAlignment = 8;
-
-std::shared_ptr<std::byte> Map(int map, size_t offset, size_t bytes, int protection) {
-  void* start = mmap(nullptr, bytes, protection, MAP_SHARED, map, static_cast<off_t>(offset));
-  if (start == MAP_FAILED) CheckSystem(-1, "mapping the event ring");
-  return {static_cast<std::byte*>(start), [bytes](std::byte* mapped) { munmap(mapped, bytes); }};
-}
-
-template <typename Word>
-std::atomic_ref<Word> WordAt(std::byte* place) {
-  return std::atomic_ref(*reinterpret_cast<Word*>(place));
-}
-
-WireAddress Join(const uint32_t (&prefix)[3], uint32_t suffix) {
-  return {{prefix[0], prefix[1], prefix[2], suffix}};
-}
-
-Event Expand(const std::byte* record, size_t bytes) {
-  const uint32_t mapped = htonl(0xffff);
-  RingEvent in{.client_prefix = {0, 0, mapped}, .server_prefix = {0, 0, mapped}};
-  std::memcpy(&in, record, std::min(bytes, sizeof in));
-  return {.time_ns = in.time_ns,
-          .detail = in.detail,
-          .tuple = {Join(in.client_prefix, in.client_suffix), Join(in.server_prefix, in.server_suffix),
-                    in.client_port, in.server_port},
-          .odds = in.odds,
-          .hold_us = in.hold_us,
-          .kind = in.kind,
-          .side = in.side,
-          .marked = in.marked};
-}
+constexpr size_t kBytes = size_t{kEventSlots} * sizeof(Event);
+constexpr uint64_t kPrefetchSlots = 8;
+static_assert(sizeof(Event) == 64, "one cache line");
 
 }  // namespace
 
-EventRing::EventRing(int map)
-    : page_bytes_(getpagesize()),
-      consumer_(Map(map, 0, page_bytes_, PROT_READ | PROT_WRITE)),
-      producer_(Map(map, page_bytes_, kEventRingBytes + 2 * page_bytes_, PROT_READ)) {}
+EventRing::EventRing(int map, std::span<RingCursors> cursors) : cursors_(cursors) {
+  void* start = mmap(nullptr, kBytes, PROT_READ, MAP_SHARED, map, 0);
+  if (start == MAP_FAILED) CheckSystem(-1, "mapping the event rings");
+  slots_.reset(static_cast<Event*>(start), [](Event* mapped) { munmap(mapped, kBytes); });
+}
 
 void EventRing::Read(const std::function<void(const Event&)>& visit) {
-  const auto consumed = WordAt<unsigned long>(consumer_.get());
-  const auto produced = WordAt<unsigned long>(producer_.get());
-  for (unsigned long position = consumed; position != produced;) {
-    std::byte* header = producer_.get() + page_bytes_ + position % kEventRingBytes;
-    const uint32_t bytes = WordAt<uint32_t>(header);
-    if ((bytes & BPF_RINGBUF_BUSY_BIT) != 0) return;
-    const Event event = Expand(header + BPF_RINGBUF_HDR_SZ, bytes);
-    position += BPF_RINGBUF_HDR_SZ + (bytes + kRecordAlignment - 1) / kRecordAlignment * kRecordAlignment;
-    consumed.store(position, std::memory_order_release);
-    visit(event);
+  const uint64_t began_ns = (MonotonicNow() + 1) * kNanosPerMicro;
+  const size_t ring_slots = kEventSlots / cursors_.size();
+  std::array<uint64_t, kMaxEventRings> positions{};
+  const auto oldest_in = [&](size_t ring) -> const Event* {
+    Event* first = slots_.get() + ring * ring_slots;
+    Event& slot = first[positions[ring] & (ring_slots - 1)];
+    __builtin_prefetch(&first[(positions[ring] + kPrefetchSlots) & (ring_slots - 1)]);
+    const uint32_t turn = std::atomic_ref(slot.turn).load(std::memory_order_acquire);
+    return turn == static_cast<uint32_t>(positions[ring] + 1) && slot.time_ns <= began_ns ? &slot : nullptr;
+  };
+  std::array<const Event*, kMaxEventRings> heads{};
+  for (size_t ring = 0; ring < cursors_.size(); ++ring) {
+    positions[ring] = cursors_[ring].read;
+    heads[ring] = oldest_in(ring);
+  }
+  while (true) {
+    size_t next = 0;
+    for (size_t ring = 1; ring < cursors_.size(); ++ring) {
+      if (heads[ring] && (!heads[next] || heads[ring]->time_ns < heads[next]->time_ns)) next = ring;
+    }
+    if (heads[next] == nullptr) break;
+    visit(*heads[next]);
+    ++positions[next];
+    heads[next] = oldest_in(next);
+  }
+  for (size_t ring = 0; ring < cursors_.size(); ++ring) {
+    std::atomic_ref(cursors_[ring].read).store(positions[ring], std::memory_order_release);
   }
 }
 

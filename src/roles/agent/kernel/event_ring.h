@@ -1,29 +1,27 @@
 #pragma once
 
-#include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 
 #include "roles/agent/kernel/bpf/shared.h"
 
 namespace ripplemap {
 
-// The process's end of the programs' ring buffer. libbpf's reader maps every page twice, which would double
-// the ring's share of the resident memory. Not thread-safe.
+// The process's end of the programs' rings of events. Not thread-safe.
 class EventRing {
  public:
-  // Throws Error if the map can't be mapped.
-  explicit EventRing(int map);
+  // `cursors` has one entry for each ring, and must outlive this. Throws Error if the map can't be mapped.
+  EventRing(int map, std::span<RingCursors> cursors);
 
-  // Passes on every waiting event, oldest first.
+  // Passes on the events that were waiting when the call began, merged by time. So a connection's events come
+  // in order, whichever CPUs saw them.
   void Read(const std::function<void(const Event&)>& visit);
 
  private:
-  using Mapping = std::shared_ptr<std::byte>;
-
-  const size_t page_bytes_;
-  Mapping consumer_;  // our position
-  Mapping producer_;  // a page with the kernel's position, the ring, and its first page again
+  std::shared_ptr<Event> slots_;
+  std::span<RingCursors> cursors_;
 };
 
 }  // namespace ripplemap

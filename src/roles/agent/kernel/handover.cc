@@ -1,5 +1,8 @@
 #include "roles/agent/kernel/handover.h"
 
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+#include <netinet/in.h>
 #include <sys/socket.h>
 #include <xxhash.h>
 
@@ -17,12 +20,27 @@ namespace fs = std::filesystem;
 // Far longer than a budget remembers, so that a step of the time of day expires nothing that matters.
 constexpr std::chrono::hours kExpiry(24);
 
+// The mark of a namespace that has had an agent: another name for its loopback interface.
+constexpr const char* kMarkName = "rmap-was-here";
+
 struct Header {
   uint64_t checksum;  // of all that follows it
   uint64_t layout;
   uint64_t not_before;
-  uint32_t budgets;
-  uint32_t requests;
+  uint32_t instances;
+  uint32_t syns;  // credits fill the rest of the file
+};
+
+// The entries of 0.2.0's file, whose keys were a port and a Tuple.
+constexpr uint64_t kFirstLayout = 1;
+struct FirstInstance {
+  Budget budget;
+  uint64_t totals[3];
+};
+struct FirstSyn {
+  uint64_t times[2];
+  uint32_t sequence;  // in network order
+  uint32_t state;
 };
 
 // Unlike its inode number, a namespace's cookie is never reused.
@@ -42,18 +60,19 @@ void Put(std::string& bytes, const Value& value) {
 
 template <typename Value>
 Value Take(std::string_view& bytes) {
+  if (bytes.size() < sizeof(Value)) throw Error("it is too short");
   Value value{};
   std::memcpy(&value, bytes.data(), sizeof value);
   bytes.remove_prefix(sizeof value);
   return value;
 }
 
-template <typename Key, typename Value, typename Keep>
-uint32_t PutEntries(std::string& bytes, const BpfMap<Key, Value>& map, size_t limit, Keep keep) {
+template <typename Key, typename Value>
+uint32_t PutEntries(std::string& bytes, const BpfMap<Key, Value>& map, size_t limit) {
   uint32_t count = 0;
   for (const Key& key : map.Keys(limit)) {
     const std::optional<Value> value = map.Find(key);
-    if (!value || !keep(*value)) continue;
+    if (!value) continue;
     Put(bytes, key);
     Put(bytes, *value);
     ++count;
@@ -69,6 +88,18 @@ void TakeEntries(std::string_view& bytes, const BpfMap<Key, Value>& map, uint32_
   }
 }
 
+void TakeFirstLayout(std::string_view bytes, const Header& header, Programs& programs) {
+  for (uint32_t id = 1; id <= header.instances; ++id) {
+    const auto port = static_cast<uint16_t>(Take<uint32_t>(bytes));
+    programs.instances().Set(
+        id, {.state = {.name = {.port = port}, .account = {.requests = Take<FirstInstance>(bytes).budget}}});
+  }
+  for (uint32_t i = 0; i < header.syns; ++i) {
+    const auto tuple = Take<Tuple>(bytes);
+    programs.syns().Set(tuple, ntohl(Take<FirstSyn>(bytes).sequence));
+  }
+}
+
 uint64_t Checksum(std::string_view file) {
   file.remove_prefix(sizeof(Header::checksum));
   return XXH3_64bits(file.data(), file.size());
@@ -76,7 +107,7 @@ uint64_t Checksum(std::string_view file) {
 
 }  // namespace
 
-Handover::Handover(const fs::path& folder) : file_(folder / fmt::format("budget-{}", NamespaceCookie())) {
+Handover::Handover(const fs::path& folder, Netlink& route) : file_(folder / fmt::format("budget-{}", NamespaceCookie())), route_(route) {
   CreateFolderDurably(folder);
   const auto expired = fs::file_time_type::clock::now() - kExpiry;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
@@ -90,35 +121,40 @@ Handover::Handover(const fs::path& folder) : file_(folder / fmt::format("budget-
 
 bool Handover::Restore(Programs& programs) const {
   // The folder forgets at a reboot, and the monotonic clock starts again.
-  if (!fs::exists(file_)) return MonotonicNow() >= kBudgetMemoryUs;
+  if (!fs::exists(file_)) return MonotonicNow() >= kBudgetMemoryUs && if_nametoindex(kMarkName) == 0;
   const std::string content = ReadFile(file_);
   std::string_view bytes = content;
   if (bytes.size() < sizeof(Header)) return false;
   const auto header = Take<Header>(bytes);
-  const size_t size = header.budgets * (sizeof(uint32_t) + sizeof(Instance)) +
-                      header.requests * (sizeof(Tuple) + sizeof(Request));
-  if (header.checksum != Checksum(content) || header.layout != kStateLayout || bytes.size() != size) {
+  if (header.checksum != Checksum(content)) return false;
+  if (header.layout == kStateLayout) {
+    TakeEntries(bytes, programs.instances(), header.instances);
+    TakeEntries(bytes, programs.syns(), header.syns);
+    TakeEntries(bytes, programs.credits(), bytes.size() / (sizeof(CreditKey) + sizeof(int32_t)));
+  } else if (header.layout == kFirstLayout) {
+    TakeFirstLayout(bytes, header, programs);
+  } else {
     return false;
   }
-  TakeEntries(bytes, programs.budgets(), header.budgets);
-  TakeEntries(bytes, programs.requests(), header.requests);
-  programs.line_state().Set(
-      0, {.lanes = {.layout = kStateLayout, .injector = {.not_before = header.not_before}}});
+  programs.line_state().Set(0, {.layout = kStateLayout, .injector = {.not_before = header.not_before}});
   return true;
 }
 
-void Handover::MarkRunning() const { WriteFile(file_, "", kSecretFile); }
+void Handover::MarkRunning() const {
+  WriteFile(file_, "", kSecretFile);
+  if (if_nametoindex(kMarkName) != 0) return;
+  NetlinkMessage mark(RTM_NEWLINKPROP, NLM_F_CREATE | NLM_F_EXCL, ifinfomsg{.ifi_index = kLoopbackIndex});
+  mark.Nest(IFLA_PROP_LIST | NLA_F_NESTED, [&] { mark.PutString(IFLA_ALT_IFNAME, kMarkName); });
+  route_.Execute(mark, "marking the network namespace");
+}
 
 void Handover::Save(const Programs& programs) const {
-  const uint64_t now_tick = MonotonicNow() / kBudgetTickUs;
   Header header{.layout = kStateLayout,
-                .not_before = programs.line_state().Find(0).value().lanes.injector.not_before};
+                .not_before = programs.line_state().Find(0).value().injector.not_before};
   std::string bytes(sizeof header, '\0');
-  header.budgets = PutEntries(bytes, programs.budgets(), kMaxPorts, [&](const Instance& instance) {
-    return instance.budget.tick + kBudgetHeldTicks >= now_tick;
-  });
-  header.requests =
-      PutEntries(bytes, programs.requests(), kMaxPendingRequests, [](const Request&) { return true; });
+  header.instances = PutEntries(bytes, programs.instances(), kMaxInstances);
+  header.syns = PutEntries(bytes, programs.syns(), kMaxKnownSyns);
+  PutEntries(bytes, programs.credits(), kMaxCredits);
   std::memcpy(bytes.data(), &header, sizeof header);
   header.checksum = Checksum(bytes);
   std::memcpy(bytes.data(), &header, sizeof header);

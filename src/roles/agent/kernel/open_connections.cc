@@ -85,11 +85,11 @@ OpenConnections ListOpenConnections() {
     const SocketName& client_end = server ? socket.remote : socket.local;
     const SocketName& server_end = server ? socket.local : socket.remote;
     const Direction remote_direction = server ? Direction::kInbound : Direction::kOutbound;
-    open[socket.cookie] = {.client = client_end.first,
-                           .server = server_end.first,
-                           .server_port = server_end.second,
-                           .direction = local ? Direction::kLocal : remote_direction,
-                           .count = 1};
+    open[socket.cookie] = {.ends = {.client = client_end.first,
+                                    .server = server_end.first,
+                                    .client_port = client_end.second,
+                                    .server_port = server_end.second},
+                           .direction = local ? Direction::kLocal : remote_direction};
   }
   return open;
 }

@@ -7,11 +7,17 @@
 
 namespace ripplemap {
 
-// By socket cookie, which is never reused. Each record has a count of 1.
-using OpenConnections = std::map<uint64_t, CensusRecord>;
+struct OpenConnection {
+  Endpoints ends;
+  Direction direction = Direction::kOutbound;
+  uint32_t owner_id = 0;  // of its client, as the kernel's events give it
+};
+
+// By socket cookie, which is never reused.
+using OpenConnections = std::map<uint64_t, OpenConnection>;
 
 // Asks the kernel for the namespace's established TCP connections, however old. A same-host one is listed
-// once. Those that this process opened are left out. Throws Error.
+// once. Those that this process opened are left out. Owners are left at 0. Throws Error.
 OpenConnections ListOpenConnections();
 
 }  // namespace ripplemap

@@ -1,57 +1,142 @@
 #include "roles/agent/kernel/plan_loader.h"
 
+#include <algorithm>
+#include <cstring>
 #include <limits>
 #include <map>
-#include <utility>
+#include <set>
 
+#include "plumbing/base/kernel_clocks.h"
 #include "roles/agent/kernel/wire_address.h"
 
 namespace ripplemap {
 namespace {
 
-struct Rules {
-  std::map<uint32_t, TrialRule> starts;
-  std::map<std::pair<Address, uint32_t>, TrialRule> replies;
-};
+using Sockets = google::protobuf::RepeatedPtrField<pb::InstancePlan::Socket>;
 
-Rules RulesIn(const pb::HostPlan& plan) {
-  Rules rules;
-  for (const pb::InstancePlan& instance : plan.instances()) {
-    const uint32_t port = instance.port();
-    if (port == 0 || port > std::numeric_limits<uint16_t>::max()) throw Error("{} is not a port", port);
-    rules.starts[port] = {instance.start().share(), instance.start().odds(), instance.budget_ppm()};
-    for (const pb::InstancePlan::ReplyRule& reply : instance.replies()) {
-      for (const std::string& text : reply.client_addresses()) {
-        const std::optional<Address> client = Address::Parse(text);
-        if (!client) throw Error("\"{}\" is not an IP address", text);
-        rules.replies[{*client, port}] = {reply.rule().share(), reply.rule().odds(), instance.budget_ppm()};
+struct ByBytes {
+  template <typename Key>
+  bool operator()(const Key& a, const Key& b) const {
+    static_assert(std::has_unique_object_representations_v<Key>);
+    return std::memcmp(&a, &b, sizeof a) < 0;
+  }
+};
+template <typename Key, typename Value>
+using Table = std::map<Key, Value, ByBytes>;
+
+WireAddress ParseAddress(const std::string& text) {
+  const std::optional<Address> address = Address::Parse(text);
+  if (!address) throw Error("\"{}\" is not an IP address", text);
+  return ToWire(*address);
+}
+
+std::vector<Listener> ParseSockets(const Sockets& sockets) {
+  std::vector<Listener> parsed;
+  for (const pb::InstancePlan::Socket& socket : sockets) {
+    if (socket.port() == 0 || socket.port() > std::numeric_limits<uint16_t>::max()) {
+      throw Error("{} is not a port", socket.port());
+    }
+    const WireAddress address = socket.address().empty() ? WireAddress{} : ParseAddress(socket.address());
+    const auto port = static_cast<uint16_t>(socket.port());
+    if (socket.protocol() != pb::Catalog::Listener::UDP) parsed.push_back({address, port, false});
+    if (socket.protocol() != pb::Catalog::Listener::TCP) parsed.push_back({address, port, true});
+  }
+  return parsed;
+}
+
+void AddRules(const pb::InstancePlan& instance, uint32_t id, Table<RuleKey, TrialRule>& rules) {
+  const uint32_t longest = instance.on_calls().empty() ? kLongestHoldUs : kPairedHoldUs;
+  const auto add = [&](TrialKind kind, const Listener& peer, const pb::TrialRule& rule) {
+    if (rule.share() == 0 || rule.odds() == 0) return;
+    rules[{.peer = peer, .instance = id, .kind = kind}] = {
+        .share = rule.share(),
+        .odds = rule.odds(),
+        .budget_ppm = RuleBudgetPpm(instance.budget_ppm(), rule.budget_ppm()),
+        .longest_hold_us = std::min(rule.longest_hold_us(), longest)};
+  };
+  add(kTrialOnRequest, {}, instance.on_requests());
+  for (const pb::InstancePlan::ReplyRule& reply : instance.on_replies()) {
+    for (const std::string& client : reply.client_addresses()) {
+      add(kTrialOnReply, {.address = ParseAddress(client)}, reply.rule());
+    }
+  }
+  for (const pb::InstancePlan::CallRule& call : instance.on_calls()) {
+    for (const Listener& server : ParseSockets(call.servers())) add(kTrialOnCall, server, call.rule());
+  }
+}
+
+// Gives out the kernel's accounts. One stays for a while after its instance has left the plan, so that the
+// instance can't come back with a clean slate.
+class Accounts {
+ public:
+  explicit Accounts(Programs& programs) : programs_(programs) {
+    for (const uint32_t id : programs.instances().Keys(kMaxInstances)) {
+      const InstanceState state = programs.instances().Find(id).value().state;
+      by_name_[state.name] = id;
+      last_id_ = std::max(last_id_, id);
+      if ((state.account.requests.tick + kBudgetHeldTicks) * kBudgetTickUs < uint64_t(MonotonicNow())) {
+        idle_.insert(id);
       }
     }
   }
-  if (rules.starts.size() > kMaxPorts || rules.replies.size() > kMaxReplyRules) {
-    throw Error("it has over {} instances or {} reply addresses", int{kMaxPorts}, int{kMaxReplyRules});
+
+  uint32_t Take(const std::vector<Listener>& listeners) {
+    for (const Listener& listener : listeners) {
+      for (const uint32_t id : {programs_.listeners().Find(listener).value_or(0), Named(listener),
+                                Named({.port = listener.port, .udp = listener.udp})}) {
+        if (id != 0 && taken_.insert(id).second) return id;
+      }
+    }
+    programs_.instances().Set(++last_id_, {.state = {.name = listeners.front()}});
+    taken_.insert(last_id_);
+    return last_id_;
   }
-  return rules;
-}
+
+  void CloseIdleOnes() {
+    for (const uint32_t id : idle_) {
+      // The highest stays, so that no number is used twice.
+      if (!taken_.contains(id) && id != last_id_) programs_.instances().Erase(id);
+    }
+  }
+
+ private:
+  uint32_t Named(const Listener& name) const {
+    const auto found = by_name_.find(name);
+    return found == by_name_.end() ? 0 : found->second;
+  }
+
+  Programs& programs_;
+  Table<Listener, uint32_t> by_name_;
+  std::set<uint32_t> taken_;
+  std::set<uint32_t> idle_;
+  uint32_t last_id_ = 0;
+};
 
 }  // namespace
 
-void LoadPlan(const pb::HostPlan& plan, Programs& programs) {
-  const Rules rules = RulesIn(plan);
-  for (const uint32_t port : programs.start_rules().Keys(kMaxPorts)) {
-    if (!rules.starts.contains(port)) programs.start_rules().Erase(port);
+std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, Programs& programs) {
+  Accounts accounts(programs);
+  std::vector<uint32_t> ids;
+  Table<Listener, uint32_t> listeners;
+  Table<RuleKey, TrialRule> rules;
+  for (const pb::InstancePlan& instance : plan.instances()) {
+    const std::vector<Listener> sockets = ParseSockets(instance.listeners());
+    ids.push_back(sockets.empty() ? 0 : accounts.Take(sockets));
+    for (const Listener& socket : sockets) listeners[socket] = ids.back();
+    if (!sockets.empty()) AddRules(instance, ids.back(), rules);
   }
-  for (const ReplyRuleKey& key : programs.reply_rules().Keys(kMaxReplyRules)) {
-    if (!rules.replies.contains({FromWire(key.client), key.server_port})) programs.reply_rules().Erase(key);
+  Table<WireAddress, bool> spared;
+  for (const std::string& client : plan.spared_clients()) spared[ParseAddress(client)] = true;
+  if (listeners.size() > kMaxListeners || rules.size() > kMaxRules || spared.size() > kMaxSparedClients) {
+    throw Error("it has over {} listeners, {} rules or {} spared addresses", int{kMaxListeners}, int{kMaxRules},
+                int{kMaxSparedClients});
   }
-  for (const auto& [port, rule] : rules.starts) {
-    // A budget stays when its port leaves the plan, so that the port can't come back with a clean slate.
-    if (!programs.budgets().Find(port)) programs.budgets().Set(port, {});
-    programs.start_rules().Set(port, rule);
-  }
-  for (const auto& [key, rule] : rules.replies) {
-    programs.reply_rules().Set({ToWire(key.first), key.second}, rule);
-  }
+  programs.spared_clients().Replace(spared);
+  programs.listeners().Replace(listeners);
+  programs.rules().Replace(rules);
+  programs.RefreshRules();
+  accounts.CloseIdleOnes();
+  return ids;
 }
 
 }  // namespace ripplemap

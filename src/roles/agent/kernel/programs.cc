@@ -1,13 +1,17 @@
 #include "roles/agent/kernel/programs.h"
 
+#include <absl/random/random.h>
 #include <absl/strings/ascii.h>
 #include <bpf/libbpf.h>
 #include <sys/random.h>
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdio>
 #include <map>
 #include <string>
+#include <thread>
 
 #include "agent.skel.h"
 #include "plumbing/base/log.h"
@@ -75,6 +79,12 @@ Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkel
   auto& constants = *skeleton_->rodata;
   constants.line_ifindex = options.line_ifindex;
   constants.record_flows = options.record_flows ? 1 : 0;
+  constants.record_messages = options.sensor >= Sensor::kRequests ? 1 : 0;
+  constants.record_owners = options.sensor >= Sensor::kOwners ? 1 : 0;
+  const uint32_t rings = std::min<uint32_t>(std::bit_floor(std::thread::hardware_concurrency() | 1), kMaxEventRings);
+  constants.event_rings = rings;
+  constants.ring_slots = kEventSlots / rings;
+  constants.flow_seed = absl::Uniform<uint64_t>(absl::BitGen());
   constants.span_us = kSpanLength;
   constants.reply_grace_us = kSealGrace - kReplyMargin;
   CheckSystem(getrandom(constants.coin_key, sizeof constants.coin_key, 0), "drawing the coins' key");
@@ -85,12 +95,12 @@ Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkel
   const auto& programs = skeleton_->progs;
   entries_ = {HandleOf(programs.on_ingress), HandleOf(programs.on_egress), HandleOf(programs.on_line_entry),
               HandleOf(programs.on_line_exit)};
-  if (!adopted_) line_state().Set(0, {.lanes = {.layout = kStateLayout}});
-  ring_.emplace(bpf_map__fd(skeleton_->maps.events));
+  if (!adopted_) line_state().Set(0, {.layout = kStateLayout});
+  ring_.emplace(bpf_map__fd(skeleton_->maps.events), std::span(skeleton_->bss->ring_cursors, rings));
 }
 
 bool Programs::Adopt(uint32_t predecessor) {
-  const std::array ours = {skeleton_->maps.line_state, skeleton_->maps.budgets, skeleton_->maps.requests};
+  const std::array ours = {skeleton_->maps.line_state, skeleton_->maps.instances, skeleton_->maps.credits, skeleton_->maps.syns};
   std::map<std::string, Descriptor> theirs;
   try {
     theirs = MapsOf(predecessor);
@@ -101,7 +111,7 @@ bool Programs::Adopt(uint32_t predecessor) {
       }
     }
     const auto state = BpfMap<uint32_t, LineState>(theirs["line_state"].get(), "line_state").Find(0);
-    if (!state || state->lanes.layout != kStateLayout) throw Error("they have another layout");
+    if (!state || state->layout != kStateLayout) throw Error("they have another layout");
   } catch (const Error& error) {
     LogWarning("can't take over the last agent's budgets", {{"cause", error.what()}});
     return false;
@@ -112,29 +122,44 @@ bool Programs::Adopt(uint32_t predecessor) {
   return true;
 }
 
+const bpf_object* Programs::object() const { return skeleton_->obj; }
 volatile Control& Programs::control() { return skeleton_->bss->control; }
 const volatile Counters& Programs::counters() const { return skeleton_->bss->counters; }
 
-BpfMap<uint32_t, Programs::LineState> Programs::line_state() const {
+BpfMap<uint32_t, LineState> Programs::line_state() const {
   return ViewOf<decltype(line_state())>(skeleton_->maps.line_state);
 }
-BpfMap<uint32_t, Instance> Programs::budgets() const {
-  return ViewOf<decltype(budgets())>(skeleton_->maps.budgets);
+BpfMap<uint32_t, Instance> Programs::instances() const {
+  return ViewOf<decltype(instances())>(skeleton_->maps.instances);
 }
-BpfMap<Tuple, Request> Programs::requests() const {
-  return ViewOf<decltype(requests())>(skeleton_->maps.requests);
+BpfMap<CreditKey, int32_t> Programs::credits() const {
+  return ViewOf<decltype(credits())>(skeleton_->maps.credits);
 }
-BpfMap<uint32_t, TrialRule> Programs::start_rules() const {
-  return ViewOf<decltype(start_rules())>(skeleton_->maps.start_rules);
+BpfMap<Tuple, uint32_t> Programs::syns() const {
+  return ViewOf<decltype(syns())>(skeleton_->maps.syns);
 }
-BpfMap<ReplyRuleKey, TrialRule> Programs::reply_rules() const {
-  return ViewOf<decltype(reply_rules())>(skeleton_->maps.reply_rules);
+BpfMap<Listener, uint32_t> Programs::listeners() const {
+  return ViewOf<decltype(listeners())>(skeleton_->maps.listeners);
+}
+BpfMap<RuleKey, TrialRule> Programs::rules() const {
+  return ViewOf<decltype(rules())>(skeleton_->maps.rules);
+}
+BpfMap<WireAddress, bool> Programs::spared_clients() const {
+  return ViewOf<decltype(spared_clients())>(skeleton_->maps.spared_clients);
 }
 BpfMap<WireAddress, bool> Programs::local_addresses() const {
   return ViewOf<decltype(local_addresses())>(skeleton_->maps.local_addresses);
 }
 BpfMap<uint32_t, bool> Programs::bare_interfaces() const {
   return ViewOf<decltype(bare_interfaces())>(skeleton_->maps.bare_interfaces);
+}
+
+uint32_t Programs::OwnerOfClient(const Tuple& ends) const {
+  const uint64_t seed = skeleton_->rodata->flow_seed;
+  const uint64_t key = FlowKey(HashEnd(seed, &ends.client, ends.client_port),
+                               HashEnd(seed, &ends.server, ends.server_port), false);
+  const std::optional<Flow> flow = ViewOf<BpfMap<uint64_t, Flow>>(skeleton_->maps.flows).Find(key);
+  return flow ? flow->owner : 0;
 }
 
 void Programs::SendProbe() {

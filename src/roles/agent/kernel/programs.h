@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "engine/span/message.h"
 #include "plumbing/base/time.h"
 #include "roles/agent/kernel/bpf/shared.h"
 #include "roles/agent/kernel/bpf_map.h"
@@ -12,6 +13,7 @@
 #include "roles/agent/kernel/hooks.h"
 
 struct AgentSkeleton;
+struct bpf_object;
 
 namespace ripplemap {
 
@@ -23,8 +25,9 @@ class Programs {
  public:
   struct Options {
     int line_ifindex = 0;
-    bool record_flows = true;
-    // A program that a dead agent left attached, whose budgets, requests and lanes should be used; or 0.
+    bool record_flows = true;  // or else only trials
+    Sensor sensor = Sensor::kOwners;
+    // A program that a dead agent left attached, whose accounts and lanes should be used; or 0.
     uint32_t predecessor = 0;
   };
   struct Entries {
@@ -33,11 +36,6 @@ class Programs {
     ProgramHandle line_entry;
     ProgramHandle line_exit;
   };
-  // The value of the map `line_state`. The kernel hides the lock.
-  struct LineState {
-    LineLanes lanes;
-    uint32_t lock;
-  };
 
   // Draws a new key for the coins. Throws Error if the kernel refuses the programs.
   explicit Programs(const Options& options);
@@ -45,21 +43,29 @@ class Programs {
   // False if there was no predecessor, or its state was out of reach or of another layout.
   bool adopted() const { return adopted_; }
   const Entries& entries() const { return entries_; }
+  const bpf_object* object() const;
 
   // Both are shared with the running programs.
   volatile Control& control();
   const volatile Counters& counters() const;
 
   BpfMap<uint32_t, LineState> line_state() const;
-  BpfMap<uint32_t, Instance> budgets() const;
-  BpfMap<Tuple, Request> requests() const;
-  BpfMap<uint32_t, TrialRule> start_rules() const;
-  BpfMap<ReplyRuleKey, TrialRule> reply_rules() const;
+  BpfMap<uint32_t, Instance> instances() const;
+  BpfMap<CreditKey, int32_t> credits() const;
+  BpfMap<Tuple, uint32_t> syns() const;
+  BpfMap<Listener, uint32_t> listeners() const;
+  BpfMap<RuleKey, TrialRule> rules() const;
+  BpfMap<WireAddress, bool> spared_clients() const;
   BpfMap<WireAddress, bool> local_addresses() const;
   BpfMap<uint32_t, bool> bare_interfaces() const;
 
-  // Passes on every waiting event, oldest first.
-  void ReadEvents(const std::function<void(const Event&)>& visit) { ring_->Read(visit); }
+  // The owner ID of a TCP connection's client on this host, or 0 if it has sent nothing that tells.
+  uint32_t OwnerOfClient(const Tuple& ends) const;
+
+  // Makes each flow look up its instance and its rules again, with its next payload.
+  void RefreshRules() { control().rules_version = control().rules_version + 1; }
+
+  EventRing& events() { return *ring_; }
   // A kEventProbe follows when the line lets it out.
   void SendProbe();
 

@@ -1,123 +1,167 @@
-// Trials on starts and on first replies.
+// Counts the requests of planned instances, and picks the messages that become trials.
 #pragma once
 
+#include "roles/agent/kernel/bpf/accounts.h"
 #include "roles/agent/kernel/bpf/line.h"
 #include "roles/agent/kernel/bpf/long_replies.h"
-#include "roles/agent/kernel/bpf/siphash.h"
+#include "roles/agent/kernel/bpf/sensor.h"
 
-// One eligible moment, and what was decided at it.
-struct OldMoment {
-  uint64_t time_ns;
-  uint32_t port;
-  uint32_t new_requests;
-  struct TrialRule rule;
-  struct TrialResult result;
-};
+// This draw only spreads the trials, so it needs no secrecy.
+RIPPLE_INLINE bool IsChosen(uint32_t share) {
+  return share != 0 && bpf_get_prandom_u32() % kTrialChanceScale < share;
+}
 
-// Counts the moment's request, and runs the shared decision. Not inlined, so it is verified once.
-__noinline int Decide(struct OldMoment* moment) {
-  if (!moment) return 0;
-  const uint32_t port = moment->port;
-  struct Instance* instance = bpf_map_lookup_elem(&budgets, &port);
-  struct LineState* state = GetLineState();
-  if (!instance || !state) return 0;
-  const struct BudgetTime now = TimeAt(moment->time_ns);
-  const uint32_t random = SipHash(coin_key[0], coin_key[1], __sync_fetch_and_add(&coins_drawn, 1));
+RIPPLE_INLINE bool CanBeHeld(const struct Visit* visit, const struct Flow* flow) {
+  return visit->packet.plain && visit->packet.ip_bytes != 0 && FitsLine(&visit->packet) &&
+         flow->holding == kHoldingNothing && TurnsAllowTrial(&flow->turns);
+}
 
-  bpf_spin_lock(&state->lock);
-  state->lanes.injector.lease_until = control.lease_until_us;
-  BudgetAdvance(&instance->budget, now);
-  BudgetEarn(&instance->budget, now, moment->new_requests);
-  const struct TrialResult result =
-      TrialDecide(&state->lanes.injector, &instance->budget, now, moment->rule, random);
-  instance->requests += moment->new_requests;
-  instance->trials += result.odds != 0;
-  instance->holds += result.outcome == kTrialMarked;
-  bpf_spin_unlock(&state->lock);
+RIPPLE_INLINE void RunTrial(struct Visit* visit, struct Flow* flow, enum TrialKind kind, uint32_t bytes) {
+  const bool overlapped = flow->pace.overlap > 0 || flow->http2;
+  struct Moment moment = {.kind = kind,
+                          .rule = {.longest_hold_us = overlapped ? kOverlappedHoldUs : kLongestHoldUs},
+                          .cost = {1, bytes},
+                          .reserve = PaceReserve(&flow->pace, bytes)};
+  if (kind == kTrialOnCall) moment.reserve.bytes = 0;
+  Decide(visit, flow, &moment);
+  if (visit->trial.outcome != kTrialMarked || !flow->serves) return;
+  TurnsNoteHold(&flow->turns);
+  flow->await_waiter = true;
+}
 
-  __sync_fetch_and_add(&counters.outcomes[result.outcome], 1);
-  moment->result = result;
+// Whether the other end is sure to see this reply as the start of a message, and it is no greeting.
+RIPPLE_INLINE bool IsClearReply(const struct Visit* visit, const struct Flow* flow) {
+  if (!StartsMessage(visit) || (visit->first && flow->start_ns == 0)) return false;
+  if (flow->requests.last_us == 0 && !visit->in_stream) return false;
+  if (visit->previous_bytes >= kBulkBytes && flow->requests.bytes <= kFlowControlBytes &&
+      visit->silence_us < kClearSilenceUs) {
+    return false;
+  }
+  return visit->payload == kPayloadTurn || visit->udp ||
+         (visit->silence_us >= kClearSilenceUs && visit->previous_bytes < kBulkBytes);
+}
+
+// With Nagle's algorithm, requests wait in the client while one is unacknowledged, and then come together.
+// So what comes right after a hold is paid for. A chatty connection earns too little to pay by the message.
+RIPPLE_INLINE void ChargeWaiter(const struct Visit* visit, struct Flow* flow, const struct Arrival* arrival,
+                                struct Entry* entry) {
+  flow->await_waiter = false;
+  const bool soon = Since(visit, flow->held_at_us) < kLongestHoldUs + kPromptUs + flow->round_trip_us;
+  if (visit->udp || flow->turns.opening_turns > 0 || !(soon || arrival->after_reply_us < kPromptUs)) return;
+  entry->charged.requests = !TurnsAreChatty(&flow->turns);
+  entry->charged.bytes = visit->bytes;
+}
+
+// Returns whether the message may become a trial.
+RIPPLE_INLINE bool CountRequest(struct Visit* visit, struct Flow* flow, struct Entry* entry) {
+  const bool clear = visit->payload == kPayloadTurn || visit->silence_us >= kClearSilenceUs;
+  if (flow->unanswered == 0) {
+    entry->change = kChangeAsked;
+    flow->unanswered = 1;
+  } else if (clear || flow->http2) {
+    flow->unanswered = 2;
+  }
+  if (visit->first) {
+    // On an older connection, this may be the middle of a request, or a repeat.
+    const bool is_new = flow->start_ns != 0;
+    if (is_new) TurnsOpen(&flow->turns);
+    entry->earned.requests = is_new;
+    return is_new;
+  }
+  const uint32_t after_reply_us = Since(visit, flow->replies.last_us);
+  const struct Arrival arrival = {.bytes = visit->bytes,
+                                  .previous_bytes = visit->previous_bytes,
+                                  .reply_bytes = flow->replies.bytes,
+                                  .after_reply_us = after_reply_us - Least(after_reply_us, flow->round_trip_us),
+                                  .turn = visit->payload == kPayloadTurn,
+                                  .in_stream = visit->in_stream};
+  if (flow->await_waiter && !visit->waits) ChargeWaiter(visit, flow, &arrival, entry);
+  entry->earned.requests = TurnsEarn(&flow->turns, &arrival);
+  const bool overlaps = entry->change != kChangeAsked;
+  if (flow->turns.opening_turns == 0 || overlaps) {
+    PaceAdd(&flow->pace, visit->now_us, visit->silence_us, visit->bytes, overlaps);
+  }
+  return (clear || visit->in_stream) && !ArrivalIsInBulk(&arrival);
+}
+
+// For each new payload that comes in to an instance.
+__noinline int OnRequestPayload(struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow) return 0;
+  struct Entry entry = {.earned = {.bytes = visit->bytes}};
+  bool eligible = false;
+  if (StartsMessage(visit)) {
+    eligible = CountRequest(visit, flow, &entry);
+    flow->just_earned = entry.earned.requests;
+  } else {
+    flow->pace.in_window.bytes += visit->bytes;
+  }
+  if (visit->waits) {
+    entry.charged.requests = StartsMessage(visit);
+    entry.charged.bytes = visit->bytes;
+  }
+  Settle(visit, flow, &entry);
+  if (eligible && CanBeHeld(visit, flow) && IsChosen(flow->request_share)) {
+    RunTrial(visit, flow, kTrialOnRequest, visit->bytes);
+  }
   return 0;
 }
 
-RIPPLE_INLINE void SetCoin(struct Event* event, const struct OldMoment* moment, struct HoldLength length) {
-  event->odds = moment->result.odds;
-  event->hold_us = moment->result.odds != 0 ? length.expected_us : 0;
-  event->marked = moment->result.outcome == kTrialMarked;
-}
-
-// Returns false for a SYN that has been seen before.
-RIPPLE_INLINE bool AddRequest(const struct Packet* packet, uint64_t now_ns) {
-  const struct Request request = {.start_ns = now_ns, .sequence = packet->tcp.seq};
-  if (bpf_map_update_elem(&requests, &packet->tuple, &request, BPF_NOEXIST) == 0) return true;
-  const struct Request* known = bpf_map_lookup_elem(&requests, &packet->tuple);
-  return known && known->sequence != packet->tcp.seq &&
-         bpf_map_update_elem(&requests, &packet->tuple, &request, BPF_EXIST) == 0;
-}
-
-RIPPLE_INLINE int OnStart(struct __sk_buff* skb, const struct Packet* packet, enum Side side) {
-  struct OldMoment moment = {
-      .time_ns = bpf_ktime_get_ns(), .port = packet->tuple.server_port, .new_requests = 1};
-  struct Event event = {0};
-  event.kind = kEventStart;
-  event.side = side;
-  event.time_ns = moment.time_ns;
-  event.detail = packet->tcp.seq;
-  event.tuple = packet->tuple;
-
-  // A repeated SYN neither earns nor is held. The process knows it by its sequence number too.
-  if (side != kSideOutbound && bpf_map_lookup_elem(&budgets, &moment.port) &&
-      AddRequest(packet, moment.time_ns)) {
-    const struct TrialRule* rule = bpf_map_lookup_elem(&start_rules, &moment.port);
-    if (rule && packet->plain) moment.rule = *rule;
-    Decide(&moment);
-    SetCoin(&event, &moment, control.start_hold);
+// For the start of each reply that leaves an instance, or comes in to one.
+__noinline int OnReply(struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow) return 0;
+  const bool push = visit->in_stream && visit->previous_bytes < kBulkBytes;
+  // The byte budget is in bytes of requests.
+  const uint32_t bytes = flow->serves && !push ? Least(flow->requests.bytes, kBulkBytes) : 0;
+  struct Entry entry = {.pushes = push, .change = flow->unanswered ? kChangeAnswered : kChangeNothing};
+  if (visit->waits) entry.charged = (struct Load){1, bytes};
+  if (push) flow->turns.held_turns = 0;
+  if (!visit->first && (push || !flow->serves)) {
+    PaceAdd(&flow->pace, visit->now_us, visit->silence_us, bytes, visit->payload != kPayloadTurn && !push);
   }
-  if (record_flows || event.odds != 0) Emit(&event);
-  if (!event.marked) return kPass;
-  struct Request* request = bpf_map_lookup_elem(&requests, &packet->tuple);
-  if (request) request->state = kRequestSettled;
-  struct LineState* state = GetLineState();
-  return state ? Hold(skb, &state->lanes, moment.result.lane, side == kSideInbound, false) : kPass;
+  const bool chosen = IsClearReply(visit, flow) && CanBeHeld(visit, flow) && IsChosen(flow->reply_share) &&
+                      !MayBeLong(visit, flow);
+  if (flow->serves || chosen || visit->waits) Settle(visit, flow, &entry);
+  if (chosen) RunTrial(visit, flow, flow->serves ? kTrialOnReply : kTrialOnCall, bytes);
+  return 0;
 }
 
-// A trial is logged in the span of its connection's start, so that span must still be open.
-RIPPLE_INLINE bool SpanIsOpen(uint64_t start_ns, uint64_t now_ns) {
-  return TimeAt(now_ns).wall < (TimeAt(start_ns).wall / span_us + 1) * span_us + reply_grace_us;
+// For a FIN or an RST. TLS and some databases say goodbye first, which looked like a request.
+__noinline int OnClosing(struct Visit* visit, struct Flow* flow) {
+  enum { kTlsAlert = 2 };
+  if (!visit || !flow) return 0;
+  if (visit->from_client && !visit->packet.tcp.rst) return 0;  // a request may still be answered
+  const bool farewell = flow->just_earned && (flow->unanswered || IsInTls(flow->requests.bytes, kTlsAlert));
+  if (!farewell && !flow->unanswered) return 0;
+  flow->just_earned = false;
+  ReadClock(visit);
+  struct Entry entry = {.change = farewell ? kChangeRefund : kChangeAnswered};
+  return Settle(visit, flow, &entry);
 }
 
-// For any packet that leaves a socket, other than a SYN.
-RIPPLE_INLINE int OnPossibleReply(struct __sk_buff* skb, const struct Packet* packet) {
-  struct Event event = {0};
-  event.tuple = Reversed(&packet->tuple);
-  struct Request* request = bpf_map_lookup_elem(&requests, &event.tuple);
-  if (!request || request->state == kRequestSettled) return kPass;
-  if (request->state == kRequestReplyHeld) return Follow(skb, request);
-  if (packet->tcp.rst || (!packet->tcp.fin && PayloadBytes(packet) == 0)) return kPass;
-  if (request->state == kRequestReplying) {
-    if (packet->tcp.fin) NoteClosing(request, packet);
-    return kPass;
+// Where messages are not recorded, a connection is one request. Its SYN and its first reply are the moments.
+__noinline int OnSynAsRequest(struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow) return 0;
+  // A SYN that an earlier agent saw neither earns nor is held.
+  const uint32_t* known = bpf_map_lookup_elem(&syns, &visit->packet.tuple);
+  if (known && *known == visit->name) {
+    TurnsNoteHold(&flow->turns);
+    return 0;
   }
+  bpf_map_update_elem(&syns, &visit->packet.tuple, &visit->name, BPF_ANY);
+  struct Entry entry = {.earned = {.requests = 1}};
+  Settle(visit, flow, &entry);
+  if (CanBeHeld(visit, flow) && IsChosen(flow->request_share)) RunTrial(visit, flow, kTrialOnRequest, 0);
+  return 0;
+}
 
-  const uint64_t now_ns = bpf_ktime_get_ns();
-  NoteOpening(request, packet, now_ns);
-  const struct ReplyRuleKey key = {event.tuple.client, event.tuple.server_port};
-  const struct TrialRule* rule = bpf_map_lookup_elem(&reply_rules, &key);
-  if (!rule || MayBeLong(packet, now_ns)) return kPass;
-  struct OldMoment moment = {.time_ns = now_ns, .port = key.server_port, .rule = *rule};
-  if (!SpanIsOpen(request->start_ns, moment.time_ns) || !packet->plain) return kPass;
-  Decide(&moment);
-  if (moment.result.odds == 0) return kPass;
-
-  event.kind = kEventReply;
-  event.time_ns = moment.time_ns;
-  event.detail = request->start_ns;
-  SetCoin(&event, &moment, control.reply_hold);
-  Emit(&event);
-  struct LineState* state = GetLineState();
-  if (!event.marked || !state) return kPass;
-  request->state = kRequestReplyHeld;
-  request->lane = moment.result.lane;
-  request->held_at_us = TimeAt(moment.time_ns).steady;
-  return Hold(skb, &state->lanes, moment.result.lane, false, true);
+__noinline int OnFirstReply(struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow || flow->start_ns == 0) return 0;
+  // The trial is logged in the span of the connection's start, so that span must still be open.
+  const uint64_t span = (flow->start_ns / 1000 + control.wall_offset_us) / span_us;
+  if (TimeOf(visit).wall >= (span + 1) * span_us + reply_grace_us) return 0;
+  if (!CanBeHeld(visit, flow) || !IsChosen(flow->reply_share) || MayBeLong(visit, flow)) return 0;
+  struct Entry entry = {0};
+  Settle(visit, flow, &entry);
+  RunTrial(visit, flow, kTrialOnReply, 0);
+  return 0;
 }

@@ -4,7 +4,7 @@
 #include <linux/pkt_cls.h>
 
 #include "roles/agent/kernel/bpf/events.h"
-#include "roles/agent/kernel/bpf/packet.h"
+#include "roles/agent/kernel/bpf/visit.h"
 
 // Lets the packet go on, through any other filters on the interface. TC_ACT_OK would also wipe its tag.
 enum { kPass = TC_ACT_UNSPEC };
@@ -18,10 +18,18 @@ enum {
   kTagFollower = 0xd300,
 };
 
+// Later packets follow a held one through its lane for this long, and for as long as any is still in it.
+enum { kFollowUs = kHoldLimitUs };
+
 RIPPLE_INLINE uint32_t TagOf(const struct __sk_buff* skb) { return skb->tc_index & kTagMask; }
 RIPPLE_INLINE uint32_t LaneOf(const struct __sk_buff* skb) { return skb->tc_index % kLaneCount; }
 RIPPLE_INLINE bool IsFromLine(const struct __sk_buff* skb) {
   return TagOf(skb) == kTagHeld || TagOf(skb) == kTagFollower;
+}
+
+// The line would take a shorter frame for a primer. Only a tiny datagram makes one.
+RIPPLE_INLINE bool FitsLine(const struct Packet* packet) {
+  return packet->ip_bytes == 0 || packet->ip_bytes + ETH_HLEN >= kShortestPacketBytes;
 }
 
 // Sends a clone ahead, which puts the class into debt for the length of one hold.
@@ -45,76 +53,87 @@ RIPPLE_INLINE int SendBack(struct __sk_buff* skb, const struct LaneRoute* route)
   return bpf_redirect(route->ifindex, route->ingress ? BPF_F_INGRESS : 0);
 }
 
-// Holds the packet in a lane that TrialDecide has claimed.
-RIPPLE_INLINE int Hold(struct __sk_buff* skb, struct LineLanes* lanes, uint32_t lane, bool ingress,
-                       bool reply) {
-  lane %= kLaneCount;
-  struct LaneRoute* route = &lanes->routes[lane];
-  route->ifindex = skb->ifindex;
-  route->priority = skb->priority;
-  route->ingress = ingress;
-  route->nominal_us = reply ? control.reply_hold.nominal_us : control.start_hold.nominal_us;
-  route->primed_ns = lanes->injector.lanes[lane].claimed_at * 1000;
+// Holds the packet in the lane that its trial has claimed.
+__noinline int Hold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
+  struct LineState* line = GetLineState();
+  if (!visit || !flow || !line) return kPass;
+  const uint32_t lane = visit->trial.lane % kLaneCount;
+  struct LaneRoute* route = &line->routes[lane];
+  *route = (struct LaneRoute){.primed_ns = visit->now_ns,
+                              .ifindex = skb->ifindex,
+                              .priority = skb->priority,
+                              .hold_us = visit->trial.hold_us,
+                              .ingress = visit->hook.ingress,
+                              .leaving = visit->leaving};
   if (!EnsureEthernetHeader(skb)) {
     __sync_fetch_and_add(&counters.failed_holds, 1);
     return kPass;
   }
-  __sync_fetch_and_add(&lanes->injector.lanes[lane].in_flight, 1);
-  if (!Prime(skb, (reply ? kFirstReplyClass : kFirstStartClass) + lane)) {
+  __sync_fetch_and_add(&line->injector.lanes[lane].in_flight, 1);
+  if (!Prime(skb, LaneClass(lane, visit->trial.hold_us))) {
     // The line is down or gone, and would lose the packet.
     __sync_fetch_and_add(&counters.failed_holds, 1);
-    route->nominal_us = 0;
     skb->tc_index = kTagFollower | lane;
     return SendBack(skb, route);
   }
+  flow->lane = lane;
+  flow->held_at_us = visit->now_us;
+  flow->holding = visit->from_client ? kHoldingRequest : kHoldingReply;
   skb->tc_index = kTagHeld | lane;
   return bpf_redirect(line_ifindex, 0);
 }
 
-// Queues a later packet behind its connection's held reply, for as long as it could overtake it.
-RIPPLE_INLINE int Follow(struct __sk_buff* skb, struct Request* request) {
-  struct LineState* state = GetLineState();
-  if (!state) return kPass;
-  const uint32_t index = request->lane % kLaneCount;
-  struct Lane* lane = &state->lanes.injector.lanes[index];
-  const struct LaneRoute* route = &state->lanes.routes[index];
-  const uint64_t now_us = bpf_ktime_get_ns() / 1000;
-
-  // Under the lock, so that the lane can't go to another request between the check and the count.
-  bpf_spin_lock(&state->lock);
-  const bool ours =
-      lane->claimed_at == request->held_at_us && route->nominal_us != 0 && LaneIsBusy(lane, now_us);
-  if (ours) __sync_fetch_and_add(&lane->in_flight, 1);
-  bpf_spin_unlock(&state->lock);
-  if (!ours) {
-    request->state = kRequestSettled;
-    return kPass;
+// For each packet of a flow that is holding. Returns whether it could overtake the held one, and must follow
+// it. If so, it has a place in the lane.
+__noinline int JoinLane(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
+  struct LineState* line = GetLineState();
+  if (!visit || !flow || !line) return false;
+  const uint32_t index = flow->lane % kLaneCount;
+  volatile struct Lane* lane = &line->injector.lanes[index];
+  const struct LaneRoute* route = &line->routes[index];
+  ReadClock(visit);
+  const uint32_t age_us = Since(visit, flow->held_at_us);
+  if (lane->claimed_at != flow->held_at_us || age_us >= (lane->in_flight > 0 ? kLaneAbandonUs : kFollowUs)) {
+    flow->holding = kHoldingNothing;
+    return false;
   }
-  if (route->ifindex != skb->ifindex || !EnsureEthernetHeader(skb)) {
+  if (visit->from_client != (flow->holding == kHoldingRequest) || route->ifindex != skb->ifindex ||
+      !FitsLine(&visit->packet)) {
+    return false;
+  }
+  __sync_fetch_and_add(&lane->in_flight, 1);
+  // The lane may have gone to another flow since the check.
+  if (lane->claimed_at != flow->held_at_us || !EnsureEthernetHeader(skb)) {
     __sync_fetch_and_add(&lane->in_flight, -1);
-    return kPass;
+    return false;
   }
-  skb->priority = kFirstReplyClass + index;
+  visit->waits = !route->released;
+  skb->priority = LaneClass(index, route->hold_us);
   skb->tc_index = kTagFollower | index;
-  return bpf_redirect(line_ifindex, 0);
+  return true;
 }
 
-RIPPLE_INLINE void EmitRelease(enum EventKind kind, const struct LaneRoute* route) {
-  struct Event event = {0};
-  event.kind = kind;
-  event.time_ns = bpf_ktime_get_ns();
-  event.detail = event.time_ns - route->primed_ns;
-  event.hold_us = route->nominal_us;
+__noinline int EmitRelease(enum EventKind kind, struct LaneRoute* route) {
+  if (!route) return 0;
+  struct Event event = {.time_ns = route->primed_ns, .hold_us = route->hold_us, .kind = kind};
+  event.detail = (bpf_ktime_get_ns() - route->primed_ns) / 1000;
   Emit(&event);
+  return 0;
 }
 
-// For a packet that is back at the hook which took it.
-RIPPLE_INLINE void Restore(struct __sk_buff* skb) {
-  struct LineState* state = GetLineState();
-  if (!state) return;
+// For a packet that is back at the hook which took it. Returns whether it was taken as it left a socket.
+RIPPLE_INLINE bool Restore(struct __sk_buff* skb) {
+  struct LineState* line = GetLineState();
+  if (!line) return false;
   const uint32_t lane = LaneOf(skb);
-  if (TagOf(skb) == kTagHeld) EmitRelease(kEventRelease, &state->lanes.routes[lane]);
-  skb->priority = state->lanes.routes[lane].priority;
+  struct LaneRoute* route = &line->routes[lane];
+  if (TagOf(skb) == kTagHeld && !route->released) {
+    route->released = true;
+    EmitRelease(kEventRelease, route);
+  }
+  skb->priority = route->priority;
   skb->tc_index = 0;
-  __sync_fetch_and_add(&state->lanes.injector.lanes[lane].in_flight, -1);
+  const bool leaving = route->leaving;
+  __sync_fetch_and_add(&line->injector.lanes[lane].in_flight, -1);
+  return leaving;
 }

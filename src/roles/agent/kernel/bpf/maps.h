@@ -12,13 +12,18 @@
 // Fixed before loading.
 const volatile uint32_t line_ifindex;
 const volatile uint32_t record_flows;
+const volatile uint32_t record_messages;
+const volatile uint32_t record_owners;
+const volatile uint32_t event_rings;  // a power of two
+const volatile uint32_t ring_slots;
 const volatile uint64_t coin_key[2];
+const volatile uint64_t flow_seed;
 const volatile uint64_t span_us;
 const volatile uint64_t reply_grace_us;  // how long after its span's end a connection may get a trial
 
 struct Control control;
-struct Counters counters;
-uint64_t coins_drawn;
+struct Counters counters __attribute__((aligned(64)));
+struct RingCursors ring_cursors[kMaxEventRings];
 struct LaneRoute probe_route;
 
 #define DEFINE_MAP(name, kind, flags, entries, Key, Value) \
@@ -31,31 +36,26 @@ struct LaneRoute probe_route;
   } name SEC(".maps")
 #define DEFINE_HASH(name, ...) DEFINE_MAP(name, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, __VA_ARGS__)
 
-struct LineState {
-  struct LineLanes lanes;
-  struct bpf_spin_lock lock;  // guards the injector, and every instance
-};
-
-// These three pass from one agent to the next.
+// These four pass from one agent to the next.
 DEFINE_MAP(line_state, BPF_MAP_TYPE_ARRAY, 0, 1, uint32_t, struct LineState);
-DEFINE_HASH(budgets, kMaxPorts, uint32_t, struct Instance);
-DEFINE_MAP(requests, BPF_MAP_TYPE_LRU_HASH, 0, kMaxPendingRequests, struct Tuple, struct Request);
+DEFINE_HASH(instances, kMaxInstances, uint32_t, struct Instance);
+DEFINE_MAP(credits, BPF_MAP_TYPE_LRU_HASH, 0, kMaxCredits, struct CreditKey, int32_t);
+// Where a SYN counts as a request: the sequence number of each that has lately earned.
+DEFINE_MAP(syns, BPF_MAP_TYPE_LRU_HASH, 0, kMaxKnownSyns, struct Tuple, uint32_t);
 
-DEFINE_HASH(start_rules, kMaxPorts, uint32_t, struct TrialRule);
-DEFINE_HASH(reply_rules, kMaxReplyRules, struct ReplyRuleKey, struct TrialRule);
+// The plan.
+DEFINE_HASH(listeners, kMaxListeners, struct Listener, uint32_t);
+DEFINE_HASH(rules, kMaxRules, struct RuleKey, struct TrialRule);
+DEFINE_HASH(spared_clients, kMaxSparedClients, struct WireAddress, bool);
+
+// A flow that is pushed out is found again, like one that is older than the agent.
+DEFINE_MAP(flows, BPF_MAP_TYPE_LRU_HASH, 0, kMaxFlows, uint64_t, struct Flow);
 DEFINE_HASH(local_addresses, kMaxLocalAddresses, struct WireAddress, bool);
 DEFINE_HASH(bare_interfaces, kMaxInterfaces, uint32_t, bool);  // those without an Ethernet header
 // When a reply that opened so last turned out to be long.
 DEFINE_MAP(long_openings, BPF_MAP_TYPE_LRU_HASH, 0, kMaxLongOpenings, struct OpeningKey, uint64_t);
-// The span in which each flow was last reported.
-DEFINE_MAP(udp_flows, BPF_MAP_TYPE_LRU_HASH, 0, kMaxUdpFlows, struct Tuple, uint64_t);
 
 RIPPLE_INLINE struct LineState* GetLineState(void) {
   const uint32_t only = 0;
   return bpf_map_lookup_elem(&line_state, &only);
-}
-
-RIPPLE_INLINE struct BudgetTime TimeAt(uint64_t monotonic_ns) {
-  const struct BudgetTime time = {monotonic_ns / 1000, monotonic_ns / 1000 + control.wall_offset_us};
-  return time;
 }

@@ -17,13 +17,15 @@ enum {
   kV4MoreFragments = 0x2000,
   kV6FragmentOffset = 0xfff8,
   kV6FragmentHeaderBytes = 8,
+  kUdpHeaderBytes = 8,
 };
 
 struct Packet {
   struct Tuple tuple;  // as if the sender were the client
-  struct tcphdr tcp;   // only the ports, for UDP
+  struct tcphdr tcp;   // only the ports, for UDP; the rest is zero
   uint32_t transport_offset;
   uint32_t ip_bytes;  // 0 in an aggregate of over 64 KiB
+  uint16_t ip_id;     // 0 in IPv6
   uint8_t protocol;
   bool plain;  // no IP options, extension headers or fragments
 };
@@ -48,6 +50,7 @@ RIPPLE_INLINE bool ParseV4(struct __sk_buff* skb, struct Packet* packet) {
   packet->protocol = ip.protocol;
   packet->transport_offset = ip.ihl * 4;
   packet->ip_bytes = bpf_ntohs(ip.tot_len);
+  packet->ip_id = bpf_ntohs(ip.id);
   packet->plain = ip.ihl * 4 == sizeof ip && !(ip.frag_off & bpf_htons(kV4MoreFragments));
   return true;
 }
@@ -101,11 +104,11 @@ __noinline int Parse(struct __sk_buff* skb, struct Packet* packet) {
   return true;
 }
 
-RIPPLE_INLINE uint32_t PayloadBytes(const struct Packet* packet) {
-  enum { kLeastAggregateBytes = 65536 };
-  const uint32_t headers = packet->transport_offset + packet->tcp.doff * 4;
-  if (packet->ip_bytes == 0) return kLeastAggregateBytes;
-  return packet->ip_bytes > headers ? packet->ip_bytes - headers : 0;
+RIPPLE_INLINE uint32_t PayloadBytes(const struct __sk_buff* skb, const struct Packet* packet) {
+  const uint32_t transport_bytes = packet->protocol == IPPROTO_UDP ? kUdpHeaderBytes : packet->tcp.doff * 4;
+  const uint32_t headers = packet->transport_offset + transport_bytes;
+  const uint32_t ip_bytes = packet->ip_bytes != 0 ? packet->ip_bytes : skb->len - ETH_HLEN;
+  return ip_bytes > headers ? ip_bytes - headers : 0;
 }
 
 RIPPLE_INLINE struct Tuple Reversed(const struct Tuple* tuple) {

@@ -1,71 +1,114 @@
-// Reports the handshakes and ends of TCP connections, and UDP flows. Starts are reported with their trials,
-// in injector.h.
+// Finds where each request and reply starts, without reading them. Both ends of a connection find the same
+// turns, because a turn is defined by what the sender had received, which its ACK number tells.
 #pragma once
 
 #include "roles/agent/kernel/bpf/events.h"
-#include "roles/agent/kernel/bpf/packet.h"
+#include "roles/agent/kernel/bpf/visit.h"
 
-enum { kFirstEphemeralPort = 32768 };
+enum {
+  kSilenceUs = 300,
+  kBulkSilenceUs = 50000,  // a long message pauses whenever its window is full
+  // The other end sees a silence too, whatever the network does to the gap.
+  kClearSilenceUs = 2000,
+  // A first request that leaves this soon after the handshake has the time of its SYN.
+  kAfterHandshakeUs = 1000,
+  kLongestHandshakeUs = 500000,  // the SYN's span is still open
+  kMaxPingsInRow = 3,
+};
 
-RIPPLE_INLINE void ForgetRequest(const struct Tuple* tuple) {
-  const struct Request* request = bpf_map_lookup_elem(&requests, tuple);
-  if (request && request->state != kRequestReplyHeld) bpf_map_delete_elem(&requests, tuple);
+// gRPC exchanges HTTP/2 pings around each call, with window updates. They would look like requests.
+enum { kPing = 17, kWindowUpdate = 13, kTls13Record = 22, kTls12Record = 29 };
+
+RIPPLE_INLINE bool IsInTls(uint32_t bytes, uint32_t content) {
+  return bytes == content + kTls13Record || bytes == content + kTls12Record;
+}
+RIPPLE_INLINE bool HasLength(uint32_t bytes, uint32_t frames) { return bytes == frames || IsInTls(bytes, frames); }
+
+RIPPLE_INLINE bool AsksPing(uint32_t bytes) {
+  return HasLength(bytes, kWindowUpdate + kPing) || HasLength(bytes, kWindowUpdate + 2 * kPing);
 }
 
-// For a packet from another host that neither starts nor ends a connection.
-RIPPLE_INLINE void SenseHandshake(const struct Packet* packet) {
-  const uint32_t sequence = bpf_ntohl(packet->tcp.seq) - 1;
-  if (!record_flows || sequence % kTimedHandshakes != 0 || PayloadBytes(packet) != 0) return;
-  const struct Request* request = bpf_map_lookup_elem(&requests, &packet->tuple);
-  if (!request || request->state != kRequestAwaitingReply || request->sequence != bpf_htonl(sequence)) return;
-  struct Event event = {0};
-  event.kind = kEventHandshake;
-  event.time_ns = bpf_ktime_get_ns();
-  event.tuple = packet->tuple;
-  Emit(&event);
-}
-
-// Reports every FIN and RST. The process knows which is a connection's first.
-RIPPLE_INLINE void SenseEnd(const struct Packet* packet, enum Side side) {
-  if (!packet->tcp.fin && !packet->tcp.rst) return;
-  // A client whose SYN meets an old connection on the server clears it with a bare RST, and sends the SYN
-  // again.
-  const bool clearing = packet->tcp.rst && !packet->tcp.ack;
-  if (side != kSideOutbound && !clearing) ForgetRequest(&packet->tuple);
-  // A refusal may be lost, and the SYN sent again: that request stays known.
-  const bool refusal = packet->tcp.rst && packet->tcp.seq == 0;
-  const struct Tuple reversed = Reversed(&packet->tuple);
-  if (side != kSideInbound && !refusal) ForgetRequest(&reversed);
-  if (!record_flows) return;
-  struct Event event = {0};
-  event.kind = kEventEnd;
-  event.time_ns = bpf_ktime_get_ns();
-  event.tuple = packet->tuple;
-  Emit(&event);
-}
-
-// The server is the only end without an ephemeral port or, failing that, the end that was sent to first.
-RIPPLE_INLINE bool IsUdpAnswer(const struct Tuple* sent, const struct Tuple* reversed) {
-  const bool from_ephemeral = sent->client_port >= kFirstEphemeralPort;
-  const bool to_ephemeral = sent->server_port >= kFirstEphemeralPort;
-  if (from_ephemeral != to_ephemeral) return to_ephemeral;
-  return bpf_map_lookup_elem(&udp_flows, reversed) != 0;
-}
-
-RIPPLE_INLINE void SenseUdp(const struct Packet* packet, enum Side side) {
-  struct Event event = {0};
-  event.kind = kEventUdp;
-  event.side = side;
-  event.tuple = Reversed(&packet->tuple);
-  if (!IsUdpAnswer(&packet->tuple, &event.tuple)) {
-    event.tuple = packet->tuple;
-  } else if (side != kSideLocal) {
-    event.side = side == kSideInbound ? kSideOutbound : kSideInbound;
+// Other protocols have messages of these lengths, so only a few in a row are ever passed over.
+RIPPLE_INLINE bool IsPing(const struct Visit* visit, struct Flow* flow, struct Stream* stream) {
+  const uint32_t bytes = visit->bytes;
+  const bool answers = HasLength(bytes, kPing);
+  const bool asks = AsksPing(bytes);
+  if (answers && !visit->from_client && flow->asked_ping && flow->requests.varies) flow->http2 = true;
+  if (visit->from_client) flow->asked_ping = asks;
+  if (!answers && !asks && !HasLength(bytes, kWindowUpdate)) {
+    stream->pings = 0;
+    stream->varies = true;
+    return false;
   }
-  event.time_ns = bpf_ktime_get_ns();
-  const uint64_t span = TimeAt(event.time_ns).wall / span_us;
-  const uint64_t* reported = bpf_map_lookup_elem(&udp_flows, &event.tuple);
-  if (reported && *reported == span) return;
-  bpf_map_update_elem(&udp_flows, &event.tuple, &span, BPF_ANY);
+  if (!flow->http2 || stream->pings == kMaxPingsInRow) return false;
+  stream->pings += 1;
+  return true;
+}
+
+// IPv4 gives a datagram an ID that address translation keeps. Without one, the client's port must do.
+RIPPLE_INLINE uint32_t NameOfDatagram(const struct Visit* visit) {
+  const struct Packet* packet = &visit->packet;
+  const uint16_t port = visit->from_client ? packet->tuple.client_port : packet->tuple.server_port;
+  return (uint32_t)(packet->ip_id != 0 ? packet->ip_id : port) << 16 | (uint16_t)visit->bytes;
+}
+
+// For a packet with a payload. Fills in what the sensor makes of the visit.
+__noinline int SensePayload(struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow) return 0;
+  struct Stream* stream = visit->from_client ? &flow->requests : &flow->replies;
+  const struct Stream* other = visit->from_client ? &flow->replies : &flow->requests;
+  const struct tcphdr* tcp = &visit->packet.tcp;
+  const uint32_t sequence = visit->udp ? stream->next : bpf_ntohl(tcp->seq);
+  const uint32_t ack = visit->udp ? other->next : tcp->ack_seq;
+  const uint32_t end = sequence + visit->bytes;
+  const bool first = stream->last_us == 0;
+  if (!first && (int32_t)(end - stream->next) <= 0) return 0;
+
+  // If the message's first packet was lost, it still gives the name.
+  visit->name = visit->udp ? NameOfDatagram(visit) : first ? sequence : stream->next;
+  stream->next = end;
+  if (!visit->udp && IsPing(visit, flow, stream) && !first) return 0;
+
+  visit->first = first;
+  visit->silence_us = Since(visit, stream->last_us);
+  visit->previous_bytes = stream->bytes;
+  const uint32_t least_silence = stream->ends_write && stream->bytes < kBulkBytes ? kSilenceUs : kBulkSilenceUs;
+  if (first || ack != stream->ack) {
+    visit->payload = kPayloadTurn;
+    stream->turn_us = visit->now_us;
+  } else if (visit->udp || visit->silence_us >= least_silence) {
+    visit->payload = kPayloadAfterSilence;
+    visit->in_stream = Since(visit, stream->turn_us) >= kStreamUs;
+  } else {
+    visit->payload = kPayloadGoesOn;
+  }
+  if (StartsMessage(visit)) {
+    stream->bytes = 0;
+    stream->first_bytes = Least(visit->bytes, UINT16_MAX);
+  }
+  stream->bytes = Least(stream->bytes + visit->bytes, INT32_MAX);
+  stream->last_us = visit->now_us;
+  stream->ack = ack;
+  stream->ends_write = tcp->psh;
+  return 0;
+}
+
+// For the start of a message, after any trial on it.
+__noinline int ReportMessage(struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow) return 0;
+  struct Event event = {0};
+  Describe(visit, visit->from_client ? kEventRequest : kEventReply, &event);
+  if (!record_messages) {
+    event.kind = kEventFirstReply;
+    event.detail = (visit->now_ns - flow->start_ns) / 1000;
+  } else if (!flow->serves) {
+    event.detail = flow->owner;
+    if (visit->from_client && visit->first && !visit->udp && flow->replies.last_us == 0 &&
+        Since(visit, flow->since_us) < kAfterHandshakeUs &&
+        Since(visit, flow->start_ns / 1000) < kLongestHandshakeUs) {
+      event.time_ns = flow->start_ns;
+    }
+  }
   Emit(&event);
+  return 0;
 }

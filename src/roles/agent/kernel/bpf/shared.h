@@ -4,33 +4,43 @@
 #include <stdint.h>
 
 #include "engine/budget/trial.h"
+#include "engine/budget/turns.h"
 
 enum {
-  // Raise when `budgets`, `requests` or `line_state` change: a new agent takes them over from the last.
-  kStateLayout = 1,
+  // Raise when `instances`, `credits`, `syns` or `line_state` change: a new agent takes them over from the
+  // last.
+  kStateLayout = 2,
 
-  kMaxPorts = 4096,
-  kMaxReplyRules = 16384,
+  kMaxInstances = 4096,
+  kMaxListeners = 16384,
+  kMaxRules = 65536,
+  kMaxSparedClients = 16384,
+  kMaxCredits = 16384,
   kMaxLocalAddresses = 4096,
   kMaxInterfaces = 1024,
-  kMaxPendingRequests = 32768,
-  kMaxUdpFlows = 8192,
+  kMaxFlows = 65536,
+  kMaxKnownSyns = 32768,
   kMaxLongOpenings = 4096,
-  // Real-time tasks can keep the process off its CPU for a second. This lasts about two, at 40,000 IPv4
-  // connections a second.
-  kEventRingBytes = 8 << 20,
+
+  // The CPUs share these slots for events, in up to this many rings.
+  kEventSlots = 1 << 18,
+  kMaxEventRings = 4,
 
   kLoopbackIndex = 1,  // in every network namespace
 
-  // The delay line's HTB classes: one for each lane's start holds, one for its reply holds, one for probes.
+  // The delay line's HTB classes: one for each lane and length of hold, and one for probes.
   kLineHandle = 0x10000,
-  kFirstStartClass = kLineHandle + 1,
-  kFirstReplyClass = kFirstStartClass + kLaneCount,
-  kProbeClass = kFirstReplyClass + kLaneCount,
+  kFirstLaneClass = kLineHandle + 1,
+  kProbeClass = kFirstLaneClass + kLaneCount * kHoldLengths,
+  kProbeUs = kShortestHoldUs,
   // The line charges a whole hold for a frame that is shorter than any TCP packet, and nothing for others.
   kPrimerBytes = 52,
   kShortestPacketBytes = 54,
 };
+
+RIPPLE_INLINE uint32_t LaneClass(uint32_t lane, uint32_t hold_us) {
+  return kFirstLaneClass + lane * kHoldLengths + (hold_us - kShortestHoldUs) / kHoldStepUs;
+}
 
 // In network order. IPv4 addresses are IPv4-mapped.
 struct WireAddress {
@@ -45,120 +55,175 @@ struct Tuple {
 };
 
 enum EventKind {
-  kEventStart,      // a SYN. detail: its sequence number
-  kEventEnd,        // a FIN or an RST. The tuple's "client" is its sender, whichever end that is
-  kEventReply,      // a trial on a first reply. detail: time_ns of the connection's start
-  kEventUdp,        // a flow's first datagram in a span
-  kEventRelease,    // a held request has left the line. detail: how long it was held, in ns
-  kEventProbe,      // the same for a probe
-  kEventHandshake,  // the ACK that ends an inbound connection's handshake
+  kEventStart,        // a SYN. name: its sequence number
+  kEventEstablished,  // the end of a handshake, at either end
+  kEventEnd,          // a FIN or an RST. The tuple's "client" is its sender, whichever end that is
+  kEventRequest,      // detail: the caller's owner ID, if the call is from this host
+  kEventReply,        // the same
+  kEventFirstReply,   // a trial, where messages are not recorded. detail: microseconds since the SYN
+  kEventUdp,          // a flow's first datagram in a span, where messages are not recorded
+  kEventRelease,      // a held packet has left the line. time_ns: its trial's; detail: microseconds held
+  kEventProbe,        // the same for a probe
 };
 
+// Which end of the connection this host is. Messages are reported once for each end, so never as kSideLocal.
 enum Side { kSideOutbound, kSideInbound, kSideLocal };
 
 struct Event {
   uint64_t time_ns;  // CLOCK_MONOTONIC, before any hold
-  uint64_t detail;
   struct Tuple tuple;
-  uint16_t odds;     // 0 if there was no trial
-  uint16_t hold_us;  // expected, for a trial; asked for, for a release
-  uint8_t kind;
-  uint8_t side;
-  uint8_t marked;
-};
-
-// An Event as the ring carries it: cut off before `detail` if it is an IPv4 connection's end, and before
-// the prefixes if it is any other IPv4 event.
-struct RingEvent {
-  uint64_t time_ns;
-  uint32_t client_suffix;
-  uint32_t server_suffix;
-  uint16_t client_port;
-  uint16_t server_port;
-  uint8_t kind;
-  uint8_t side;
-  uint8_t marked;
-  uint64_t detail;
-  uint16_t odds;
+  uint32_t name;
+  uint32_t detail;
+  uint16_t odds;  // 0 if there was no trial
   uint16_t hold_us;
-  uint32_t client_prefix[3];
-  uint32_t server_prefix[3];
+  uint8_t kind;
+  uint8_t side;
+  uint8_t marked;
+  uint8_t udp;
+  uint32_t turn;  // 1 + its position in its ring. It is written last, and shows that the rest is there
 };
 
-struct HoldLength {
-  uint16_t nominal_us;
-  uint16_t expected_us;  // nominal plus the typical lateness
+// The two positions are on cache lines of their own, since each has its own writer.
+struct RingCursors {
+  uint64_t written __attribute__((aligned(64)));
+  uint64_t read __attribute__((aligned(64)));
 };
 
 // Written by the process while the programs run.
 struct Control {
   uint64_t lease_until_us;
   uint64_t wall_offset_us;  // the injector's clock minus CLOCK_MONOTONIC
-  struct HoldLength start_hold;
-  struct HoldLength reply_hold;
+  uint32_t longest_hold_us;  // as in Injector, like the next
+  uint32_t room_us;
+  uint32_t rules_version;  // flows look up their instance and rules again when it changes
 };
 
 struct Counters {
   uint64_t dropped_events;
   uint64_t failed_holds;  // marks that the line would not take; their packets went on at once
+  uint64_t overdrafts;    // followers that the budget did not cover
   uint64_t outcomes[kTrialOutcomeCount];
 };
 
-// One for each port that has ever been in a plan.
-struct Instance {
-  struct Budget budget;
+struct Listener {
+  struct WireAddress address;  // all zero for every address
+  uint16_t port;
+  uint16_t udp;
+};
+
+// One for each instance that has been in a plan lately. Its key is a number above 0.
+struct InstanceState {
+  struct Listener name;  // one of its listeners, by which the next agent knows it
+  uint32_t refunds;      // requests that were earned, and turned out to be farewells
+  uint64_t draws;
   uint64_t requests;
   uint64_t trials;
   uint64_t holds;
+  struct Account account;
 };
 
-struct ReplyRuleKey {
+// The value of the map `instances`. The kernel hides the lock from the process.
+struct Instance {
+#ifdef __bpf__
+  struct bpf_spin_lock lock;
+#else
+  uint32_t lock;
+#endif
+  struct InstanceState state;
+};
+
+struct CreditKey {
   struct WireAddress client;
-  uint32_t server_port;
+  uint32_t instance;
 };
 
-// Replies of one instance whose first packets are about as long.
+struct RuleKey {
+  struct Listener peer;  // nothing for requests, the client's address for replies, the server for calls
+  uint32_t instance;
+  uint32_t kind;  // a TrialKind
+};
+
+// Replies from one port whose first packets are about as long.
 struct OpeningKey {
   uint16_t server_port;
   uint16_t size_class;
 };
 
-enum RequestState {
-  kRequestAwaitingReply,
-  kRequestSettled,  // its start was held, or its reply has gone by
-  kRequestReplyHeld,
-  kRequestReplying,  // its reply has begun, and was not held
+// One direction of a flow.
+struct Stream {
+  uint64_t last_us;  // of its latest payload; 0 if there was none
+  uint64_t turn_us;  // of its latest turn
+  uint32_t next;     // the sequence number after the latest payload
+  uint32_t ack;      // that came with it
+  uint32_t bytes;    // of its latest message, so far
+  uint16_t first_bytes;  // of its first packet
+  uint8_t ends_write;  // the latest payload had the PSH flag
+  uint8_t pings : 7;   // payloads in a row that were taken for HTTP/2 pings
+  uint8_t varies : 1;  // some payload could not have been one
 };
 
-// The first packet of a reply.
-struct ReplyOpening {
-  uint32_t sequence;
-  uint16_t ip_bytes;
-  uint16_t after_ms;  // since the connection's start
+enum FlowPhase { kFlowSynSeen, kFlowSynAnswered, kFlowEstablished };
+
+// One end of a TCP connection, or of an exchange of datagrams.
+struct Flow {
+  struct Stream requests;
+  struct Stream replies;
+  uint64_t start_ns;    // of its SYN; 0 if that was not seen
+  uint64_t since_us;    // when it was established
+  uint64_t held_at_us;  // of its latest hold
+  uint32_t identity;    // its SYN's sequence number, or its UDP socket's cookie
+  uint32_t round_trip_us;
+  uint32_t owner;
+  uint32_t rules_version;
+  uint32_t instance;  // that serves it or makes its calls; 0 if none is known
+  uint32_t request_share;
+  uint32_t reply_share;
+  uint32_t epoch;  // of its unanswered request
+  struct Turns turns;
+  struct Pace pace;  // of requests at a server, and of replies at a client
+  uint8_t serves;
+  uint8_t phase;
+  uint8_t fins;        // a bit for each end that has sent one
+  uint8_t http2;       // it has been seen to exchange pings
+  uint8_t asked_ping;  // the client's latest payload may have
+  uint8_t unanswered;  // 2 if there may be several requests
+  uint8_t just_earned;  // by the client's latest message
+  uint8_t answered;     // a reply has followed a request
+  uint8_t lane;
+  uint8_t holding;       // the Holding that later packets must queue behind
+  uint8_t await_waiter;  // the next request may have waited in the client for the latest hold
 };
 
-// A connection to an instance, from its first SYN until it ends.
-struct Request {
-  uint64_t start_ns;
-  union {
-    uint64_t held_at_us;          // for kRequestReplyHeld
-    struct ReplyOpening opening;  // for kRequestReplying
-  };
-  uint32_t sequence;  // of its SYN
-  uint16_t state;
-  uint16_t lane;
-};
+enum Holding { kHoldingNothing, kHoldingRequest, kHoldingReply };
+
+RIPPLE_INLINE uint64_t MixIn(uint64_t hash, uint64_t word) {
+  hash = (hash ^ word) * 0x9e3779b97f4a7c15;
+  return hash ^ hash >> 32;
+}
+
+RIPPLE_INLINE uint64_t HashEnd(uint64_t seed, const struct WireAddress* address, uint16_t port) {
+  seed = MixIn(seed, (uint64_t)address->words[0] << 32 | address->words[1]);
+  seed = MixIn(seed, (uint64_t)address->words[2] << 32 | address->words[3]);
+  return MixIn(seed, port);
+}
+
+// The key of the map `flows`, from the hashes of the two ends. Eight bytes are quicker to look up than 37.
+RIPPLE_INLINE uint64_t FlowKey(uint64_t local_end, uint64_t remote_end, bool udp) {
+  return MixIn(local_end, udp) + remote_end;
+}
 
 // How the packets in a lane get back to where they were taken from.
 struct LaneRoute {
   uint64_t primed_ns;
   uint32_t ifindex;
   uint32_t priority;
-  uint16_t nominal_us;
+  uint16_t hold_us;  // 0 if the line would not take the packet
   uint8_t ingress;
+  uint8_t leaving;
+  uint8_t released;
 };
 
-struct LineLanes {
+struct LineState {
   uint64_t layout;  // kStateLayout
   struct Injector injector;
   struct LaneRoute routes[kLaneCount];

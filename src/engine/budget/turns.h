@@ -1,0 +1,145 @@
+// Counts a connection's requests from the times and sizes of its messages, erring on the low side: one request
+// may take several turns, and a held one may delay others. Plain C, like budget.h. All-zero is a valid start.
+#pragma once
+
+#include "engine/budget/account.h"
+
+enum {
+  // A turn is prompt if the client spoke within a round trip and this long of the server.
+  kPromptUs = 2000,
+  // A new connection's first turns count as one request while they are this prompt, as a handshake's are.
+  kOpeningPromptUs = 50000,
+  kOpeningTurns = 12,
+  // If this many of the last 32 turns were prompt, every request is taken to need kTurnsPerRequest.
+  kChattyTurns = 12,
+  kTurnsPerRequest = 3,
+
+  // Requests are earned in parts. The parts withheld are a margin for followers that were not foreseen.
+  kPartsInRequest = 48,
+  kPartsEarned = 45,
+
+  kBulkBytes = 8192,
+  kFlowControlBytes = 64,
+  // Messages that go one way for this long are requests, or pushes, in their own right.
+  kStreamUs = 5000000,
+
+  kOverlapMemoryTurns = 32,
+  // Where requests overlap, one of them may meet a hold each way, and another on a call.
+  kOverlappedHoldUs = 1500,
+  kBurstWindowUs = 4096,
+  // Followers are not expected on a connection whose messages are this far apart, and never overlap.
+  kSparseGapUs = 250000,
+  kMeanGapMessages = 16,
+  kLongestGapUs = 16 * kSparseGapUs,
+};
+
+// The start of a message from the client.
+struct Arrival {
+  uint32_t bytes;           // of its first packet
+  uint32_t previous_bytes;  // of the client's last message
+  uint32_t reply_bytes;     // of the server's last message
+  uint32_t after_reply_us;  // since the server last sent, less the round trip
+  bool turn;                // the client has heard from the server since it last sent
+  bool in_stream;           // the server has been silent for kStreamUs
+};
+
+struct Turns {
+  uint32_t prompt;        // a bit for each recent turn; the lowest is the last
+  uint8_t opening_turns;  // how many more may belong to the handshake
+  uint8_t parts;          // towards the next request
+  uint8_t held_turns;     // how many more may belong to a request that was held
+};
+
+// How closely the messages of one direction follow each other.
+struct Pace {
+  uint32_t mean_gap_us;
+  uint32_t window;  // the latest kBurstWindowUs that had a message
+  struct Load in_window;
+  struct Load peak;  // of recent windows
+  uint8_t gaps;      // how many the mean is of
+  uint8_t overlap;   // above 0 if messages have overlapped lately
+};
+
+RIPPLE_INLINE bool TurnsAreChatty(const struct Turns* turns) {
+  return __builtin_popcount(turns->prompt) >= kChattyTurns;
+}
+
+// For the first message of a connection that was seen to open. It earns one request.
+RIPPLE_INLINE void TurnsOpen(struct Turns* turns) {
+  turns->opening_turns = kOpeningTurns;
+  turns->parts = kPartsEarned;
+}
+
+// The length of HTTP's "100 Continue", bare and in TLS 1.3 and 1.2.
+RIPPLE_INLINE bool IsGoAhead(uint32_t bytes) { return bytes == 25 || bytes == 47 || bytes == 54; }
+
+RIPPLE_INLINE bool ArrivalIsPrompt(const struct Arrival* arrival) {
+  return arrival->after_reply_us < kPromptUs || IsGoAhead(arrival->reply_bytes);
+}
+
+// Whether the message only keeps a long transfer going, in either direction.
+RIPPLE_INLINE bool ArrivalIsInBulk(const struct Arrival* arrival) {
+  if (arrival->previous_bytes >= kBulkBytes) {
+    return !arrival->turn || arrival->reply_bytes <= kFlowControlBytes;
+  }
+  return arrival->reply_bytes >= kBulkBytes && arrival->bytes <= kFlowControlBytes && ArrivalIsPrompt(arrival);
+}
+
+// For every later message from the client. Returns how many requests it earns: 0 or 1.
+RIPPLE_INLINE uint32_t TurnsEarn(struct Turns* turns, const struct Arrival* arrival) {
+  if (ArrivalIsInBulk(arrival) || !(arrival->turn || arrival->in_stream)) return 0;
+  if (turns->opening_turns > 0 && arrival->after_reply_us < kOpeningPromptUs) {
+    turns->opening_turns -= 1;
+    return 0;
+  }
+  turns->opening_turns = 0;
+  const bool prompt = arrival->turn && ArrivalIsPrompt(arrival);
+  turns->prompt = turns->prompt << 1 | prompt;
+  const bool chatty = TurnsAreChatty(turns);
+  turns->held_turns = turns->held_turns > 0 && (prompt || chatty) ? turns->held_turns - 1 : 0;
+  turns->parts += chatty ? kPartsEarned / kTurnsPerRequest : prompt ? 0 : kPartsEarned;
+  if (turns->parts < kPartsInRequest) return 0;
+  turns->parts -= kPartsInRequest;
+  return 1;
+}
+
+// After a hold either way, the connection gets no trial until that request is surely over.
+RIPPLE_INLINE void TurnsNoteHold(struct Turns* turns) { turns->held_turns = kTurnsPerRequest; }
+RIPPLE_INLINE bool TurnsAllowTrial(const struct Turns* turns) { return turns->held_turns == 0; }
+
+RIPPLE_INLINE uint32_t FadingPeak(uint32_t peak, uint32_t latest) {
+  const uint32_t faded = peak - (peak + 15) / 16;
+  return latest > faded ? latest : faded;
+}
+
+// For each message but a connection's first. It `overlaps` if the one before it was still unanswered.
+RIPPLE_INLINE void PaceAdd(struct Pace* pace, uint64_t now, uint32_t gap_us, uint32_t bytes, bool overlaps) {
+  if (gap_us > kLongestGapUs) gap_us = kLongestGapUs;
+  if (pace->gaps < kMeanGapMessages) pace->gaps += 1;
+  pace->mean_gap_us = (pace->mean_gap_us * (pace->gaps - 1) + gap_us) / pace->gaps;
+  pace->overlap = overlaps ? kOverlapMemoryTurns : pace->overlap - (pace->overlap > 0);
+  const uint32_t window = (uint32_t)(now / kBurstWindowUs);
+  if (window != pace->window) {
+    pace->peak.requests = FadingPeak(pace->peak.requests, pace->in_window.requests);
+    pace->peak.bytes = FadingPeak(pace->peak.bytes, pace->in_window.bytes);
+    pace->in_window.requests = 0;
+    pace->in_window.bytes = 0;
+    pace->window = window;
+  }
+  pace->in_window.requests += 1;
+  pace->in_window.bytes += bytes;
+}
+
+// What may queue behind a message of this many bytes: several times what comes in the length of a hold.
+RIPPLE_INLINE struct Load PaceReserve(const struct Pace* pace, uint32_t bytes) {
+  struct Load reserve = {0, 0};
+  if (pace->gaps > 0 && (pace->mean_gap_us < kSparseGapUs || pace->overlap > 0)) {
+    reserve.requests = 1 + 3 * kBurstWindowUs / (pace->mean_gap_us + 1);
+    reserve.bytes = reserve.requests * bytes;
+  }
+  if (pace->overlap > 0) {
+    if (2 * pace->peak.requests > reserve.requests) reserve.requests = 2 * pace->peak.requests;
+    if (2 * pace->peak.bytes > reserve.bytes) reserve.bytes = 2 * pace->peak.bytes;
+  }
+  return reserve;
+}

@@ -1,0 +1,79 @@
+#include "roles/agent/channel_log.h"
+
+#include <algorithm>
+
+#include "roles/agent/kernel/wire_address.h"
+
+namespace ripplemap {
+namespace {
+
+// Events come nearly in order.
+template <typename Item>
+void SortByTime(std::vector<Item>& items) {
+  if (!std::ranges::is_sorted(items, {}, &Item::at)) std::ranges::stable_sort(items, {}, &Item::at);
+}
+
+}  // namespace
+
+Coin CoinOf(const Event& event) {
+  return {.odds = event.odds, .hold_us = event.hold_us, .marked = event.marked != 0};
+}
+
+bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
+  const Tuple& tuple = event.tuple;
+  const Key key{tuple.client, tuple.server, event.detail, tuple.server_port, event.side, event.udp};
+  auto found = channels_.find(key);
+  if (found == channels_.end()) {
+    if (channels_.size() == kMaxChannels) return false;
+    const auto [group, recorded_until] = place(event);
+    const Entry entry{.record = {.client = FromWire(tuple.client),
+                                 .server = FromWire(tuple.server),
+                                 .server_port = tuple.server_port,
+                                 .inbound = event.side == kSideInbound,
+                                 .udp = event.udp != 0,
+                                 .owner = event.detail,
+                                 .recorded_until = recorded_until},
+                      .group_requests = &requests_[group]};
+    found = channels_.emplace(key, entry).first;
+  }
+  Entry& entry = found->second;
+  ChannelRecord& record = entry.record;
+  const bool request = event.kind == kEventRequest;
+  const bool listed = record.recorded_until == kWholeSpan || at < record.recorded_until;
+  const bool has_trial = event.odds != 0 && request == record.inbound;
+  if ((listed || has_trial) && ++messages_ > kMaxMessages) return false;
+  if (request) {
+    ++record.request_count;
+    ++*entry.group_requests;
+  }
+  if (listed) {
+    (request ? record.requests : record.replies)
+        .push_back({.at = at, .name = event.name, .connection = tuple.client_port});
+  }
+  if (has_trial) {
+    if (event.marked != 0) entry.marks.emplace_back(record.trials.size(), event.time_ns);
+    record.trials.push_back({.at = at, .name = event.name, .coin = CoinOf(event)});
+  }
+  return true;
+}
+
+uint64_t ChannelLog::RequestsOf(const Group& group) const {
+  const auto found = requests_.find(group);
+  return found == requests_.end() ? 0 : found->second;
+}
+
+std::vector<ChannelRecord> ChannelLog::Take(const std::function<uint16_t(uint64_t)>& held_us) {
+  std::vector<ChannelRecord> records;
+  records.reserve(channels_.size());
+  for (auto& [key, entry] : channels_) {
+    ChannelRecord& record = records.emplace_back(std::move(entry.record));
+    for (const auto& [place, time_ns] : entry.marks) record.trials[place].coin.held_us = held_us(time_ns);
+    SortByTime(record.requests);
+    SortByTime(record.replies);
+    SortByTime(record.trials);
+  }
+  channels_ = {};
+  return records;
+}
+
+}  // namespace ripplemap

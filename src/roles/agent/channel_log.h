@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "formats/records/batch.h"
+#include "roles/agent/kernel/bpf/shared.h"
+
+namespace ripplemap {
+
+// Gathers one span's messages by channel, and thins the busy channels. Not thread-safe.
+class ChannelLog {
+ public:
+  // Together these take under 50 MiB.
+  static constexpr size_t kMaxChannels = 65536;
+  static constexpr size_t kMaxMessages = 1500000;
+
+  // The channels that are thinned as one.
+  struct Group {
+    bool inbound = false;
+    uint16_t server_port = 0;
+    std::string caller;  // any text that tells the owners of outgoing calls apart
+
+    friend bool operator==(const Group&, const Group&) = default;
+    template <typename H>
+    friend H AbslHashValue(H state, const Group& group) {
+      return H::combine(std::move(state), group.inbound, group.server_port, group.caller);
+    }
+  };
+  // The `owner` of each record is the kernel's ID of its caller.
+  struct Entry {
+    ChannelRecord record;
+    uint64_t* group_requests = nullptr;
+    std::vector<std::pair<size_t, uint64_t>> marks;  // a place in record.trials, and that event's time
+  };
+  // Says, for a channel's first event, which group it is in and for how long it is recorded.
+  using Placer = std::function<std::pair<Group, Offset>(const Event&)>;
+
+  // Adds a request or a reply, and its trial if it came in to this host. Returns false if there is no room.
+  bool Add(const Event& event, Offset at, const Placer& place);
+  uint64_t RequestsOf(const Group& group) const;
+
+  // Gives up the channels, with their lists in order. `held_us` says how long the mark of a given time lasted.
+  std::vector<ChannelRecord> Take(const std::function<uint16_t(uint64_t time_ns)>& held_us);
+
+ private:
+  struct Key {
+    WireAddress client;
+    WireAddress server;
+    uint32_t owner;
+    uint16_t server_port;
+    uint8_t side;
+    uint8_t udp;
+
+    std::string_view bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
+    friend bool operator==(const Key& a, const Key& b) { return a.bytes() == b.bytes(); }
+    template <typename H>
+    friend H AbslHashValue(H state, const Key& key) {
+      return H::combine(std::move(state), key.bytes());
+    }
+  };
+
+  absl::flat_hash_map<Key, Entry> channels_;
+  absl::node_hash_map<Group, uint64_t> requests_;
+  size_t messages_ = 0;
+};
+
+Coin CoinOf(const Event& event);
+
+}  // namespace ripplemap

@@ -1,0 +1,140 @@
+// Finds a flow's instance and rules, and keeps that instance's account. Each instance has its own lock.
+#pragma once
+
+#include "roles/agent/kernel/bpf/owner.h"
+#include "roles/agent/kernel/bpf/siphash.h"
+#include "roles/agent/kernel/bpf/visit.h"
+
+enum Change { kChangeNothing, kChangeAsked, kChangeAnswered, kChangeRefund };
+
+// What one packet does to an account.
+struct Entry {
+  struct Load earned;
+  struct Load charged;
+  uint32_t pushes;  // they earn the client's credit alone
+  enum Change change;
+};
+
+RIPPLE_INLINE uint32_t InstanceAt(struct Listener socket) {
+  const uint32_t* instance = bpf_map_lookup_elem(&listeners, &socket);
+  if (instance) return *instance;
+  __builtin_memset(&socket.address, 0, sizeof socket.address);
+  instance = bpf_map_lookup_elem(&listeners, &socket);
+  return instance ? *instance : 0;
+}
+
+RIPPLE_INLINE uint32_t InstanceOfOwner(uint32_t owner) {
+  const struct OwnerSocket* socket = record_owners ? bpf_map_lookup_elem(&owner_ports, &owner) : 0;
+  if (!socket) return 0;
+  const struct Listener listener = {socket->address, socket->port, socket->udp};
+  return InstanceAt(listener);
+}
+
+RIPPLE_INLINE const struct TrialRule* FindRule(const struct Visit* visit, uint32_t instance,
+                                               enum TrialKind kind) {
+  struct RuleKey key = {.instance = instance, .kind = kind};
+  if (kind == kTrialOnReply) key.peer.address = ClientAddress(visit);
+  if (kind == kTrialOnCall) key.peer = ServerSocket(visit);
+  return bpf_map_lookup_elem(&rules, &key);
+}
+
+RIPPLE_INLINE uint32_t ShareOf(const struct TrialRule* rule) { return rule ? rule->share : 0; }
+
+// So that most packets look up nothing but their flow.
+__noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow) return 0;
+  flow->rules_version = control.rules_version;
+  const uint32_t instance = flow->serves ? InstanceAt(ServerSocket(visit)) : InstanceOfOwner(flow->owner);
+  if (instance != flow->instance) flow->unanswered = 0;
+  flow->instance = instance;
+  flow->request_share = 0;
+  flow->reply_share = 0;
+  const struct Tuple* sent = &visit->packet.tuple;
+  const struct WireAddress peer = visit->leaving ? sent->server : sent->client;
+  if (instance == 0 || bpf_map_lookup_elem(&spared_clients, &peer)) return 0;
+  if (flow->serves) flow->request_share = ShareOf(FindRule(visit, instance, kTrialOnRequest));
+  flow->reply_share = ShareOf(FindRule(visit, instance, flow->serves ? kTrialOnReply : kTrialOnCall));
+  return 0;
+}
+
+RIPPLE_INLINE int32_t* CreditOf(const struct Visit* visit, const struct Flow* flow) {
+  const struct CreditKey key = {ClientAddress(visit), flow->instance};
+  int32_t* credit = bpf_map_lookup_elem(&credits, &key);
+  if (credit) return credit;
+  const int32_t none = 0;
+  bpf_map_update_elem(&credits, &key, &none, BPF_NOEXIST);
+  return bpf_map_lookup_elem(&credits, &key);
+}
+
+RIPPLE_INLINE struct BudgetTime TimeOf(const struct Visit* visit) {
+  const struct BudgetTime time = {visit->now_us, visit->now_us + control.wall_offset_us};
+  return time;
+}
+
+// Also brings the account up to the visit's time.
+__noinline int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entry) {
+  if (!visit || !flow || !entry) return 0;
+  struct Instance* instance = bpf_map_lookup_elem(&instances, &flow->instance);
+  int32_t spare = 0;
+  int32_t* credit = &spare;
+  if (flow->serves && (entry->earned.requests | entry->charged.requests | entry->pushes) != 0) {
+    credit = CreditOf(visit, flow);
+  }
+  if (!instance || !credit) return 0;
+  struct InstanceState* state = &instance->state;
+  struct Account* account = &state->account;
+  const struct BudgetTime now = TimeOf(visit);
+
+  bpf_spin_lock(&instance->lock);
+  AccountAdvance(account, now);
+  const uint32_t refunded = Least(state->refunds, entry->earned.requests);
+  state->refunds += (entry->change == kChangeRefund) - refunded;
+  entry->earned.requests -= refunded;
+  state->requests += entry->earned.requests;
+  AccountEarn(account, credit, now, entry->earned);
+  CreditEarn(credit, entry->pushes);
+  AccountCharge(account, credit, entry->charged);
+  const bool overdrawn =
+      entry->charged.requests != 0 && !BudgetCountsCover(account->requests.in_window, kBudgetMaxPpm, 0);
+  if (entry->change == kChangeAsked) {
+    flow->epoch = UnansweredAdd(&account->unanswered);
+  } else if (entry->change != kChangeNothing && flow->unanswered != 0) {
+    UnansweredRemove(&account->unanswered, flow->epoch, flow->unanswered > 1);
+    flow->unanswered = 0;
+  }
+  bpf_spin_unlock(&instance->lock);
+  if (overdrawn) __sync_fetch_and_add(&counters.overdrafts, 1);
+  return 0;
+}
+
+// Runs the shared decision, with the share already drawn, and sets the visit's trial. `moment` needs its kind,
+// cost, reserve and longest hold. The account must have been settled for this visit.
+__noinline int Decide(struct Visit* visit, struct Flow* flow, struct Moment* moment) {
+  if (!visit || !flow || !moment) return 0;
+  const uint32_t id = flow->instance;
+  struct Instance* instance = bpf_map_lookup_elem(&instances, &id);
+  const struct TrialRule* rule = FindRule(visit, id, moment->kind);
+  struct LineState* line = GetLineState();
+  int32_t spare = 0;
+  int32_t* credit = flow->serves ? CreditOf(visit, flow) : &spare;
+  if (!instance || !rule || !line || !credit) return 0;
+  moment->rule.share = kTrialChanceScale;
+  moment->rule.odds = rule->odds;
+  moment->rule.budget_ppm = rule->budget_ppm;
+  moment->rule.longest_hold_us = Least(moment->rule.longest_hold_us, rule->longest_hold_us);
+  moment->random = SipHash(coin_key[0], coin_key[1] ^ id, __sync_fetch_and_add(&instance->state.draws, 1));
+  struct Injector* injector = &line->injector;
+  injector->lease_until = control.lease_until_us;
+  injector->longest_hold_us = control.longest_hold_us;
+  injector->room_us = control.room_us;
+
+  bpf_spin_lock(&instance->lock);
+  const struct TrialResult result = TrialRun(injector, &instance->state.account, credit, TimeOf(visit), moment);
+  instance->state.trials += result.odds != 0;
+  instance->state.holds += result.outcome == kTrialMarked;
+  bpf_spin_unlock(&instance->lock);
+
+  __sync_fetch_and_add(&counters.outcomes[result.outcome], 1);
+  visit->trial = result;
+  return 0;
+}

@@ -1,0 +1,114 @@
+// Keeps the state of each flow that has an end on this host, and reports the starts and ends of connections.
+#pragma once
+
+#include "roles/agent/kernel/bpf/events.h"
+#include "roles/agent/kernel/bpf/owner.h"
+#include "roles/agent/kernel/bpf/visit.h"
+
+enum { kClientFin = 1, kServerFin = 2 };
+
+const struct Flow blank_flow;
+
+RIPPLE_INLINE uint64_t KeyOf(const struct Visit* visit) {
+  const struct Tuple* sent = &visit->packet.tuple;
+  const uint64_t sender = HashEnd(flow_seed, &sent->client, sent->client_port);
+  const uint64_t receiver = HashEnd(flow_seed, &sent->server, sent->server_port);
+  return FlowKey(visit->leaving ? sender : receiver, visit->leaving ? receiver : sender, visit->udp);
+}
+
+// Forwarded packets arrive too.
+RIPPLE_INLINE bool IsForSocketHere(const struct Visit* visit) {
+  return visit->leaving || visit->hook.container || visit->hook.loopback ||
+         bpf_map_lookup_elem(&local_addresses, &visit->packet.tuple.server);
+}
+
+// A connection within the host is reported once, for both ends, as its packets arrive.
+__noinline int ReportConnection(struct Visit* visit, enum EventKind kind) {
+  if (!visit || (visit->hook.loopback && visit->leaving)) return 0;
+  if (!record_flows && visit->trial.odds == 0) return 0;
+  ReadClock(visit);
+  struct Event event = {0};
+  Describe(visit, kind, &event);
+  if (kind == kEventEnd) event.tuple = visit->packet.tuple;
+  if (visit->hook.loopback) event.side = kSideLocal;
+  Emit(&event);
+  return 0;
+}
+
+RIPPLE_INLINE struct Flow* NewFlow(struct Visit* visit, bool serves) {
+  bpf_map_update_elem(&flows, &visit->key, &blank_flow, BPF_ANY);
+  struct Flow* flow = bpf_map_lookup_elem(&flows, &visit->key);
+  if (flow) flow->serves = serves;
+  return flow;
+}
+
+RIPPLE_INLINE void Establish(struct Visit* visit, struct Flow* flow) {
+  ReadClock(visit);
+  flow->phase = kFlowEstablished;
+  flow->since_us = visit->now_us;
+  if (!visit->udp) ReportConnection(visit, kEventEstablished);
+}
+
+RIPPLE_INLINE enum Role RoleHere(struct __sk_buff* skb, const struct Visit* visit) {
+  if (!IsForSocketHere(visit)) return kRoleNone;
+  const struct Tuple* sent = &visit->packet.tuple;
+  return visit->leaving ? RoleOfSender(skb, sent, visit->udp)
+                        : RoleOfReceiver(skb, sent, visit->udp, visit->hook.container);
+}
+
+// For a payload whose flow is not known to be established. Returns null if no socket here has the flow.
+RIPPLE_INLINE struct Flow* FindFlow(struct __sk_buff* skb, struct Visit* visit, struct Flow* opening) {
+  const enum Role role = RoleHere(skb, visit);
+  if (role == kRoleNone) return 0;
+  struct Flow* flow = opening ? opening : NewFlow(visit, role == kRoleServer);
+  if (!flow) return 0;
+  visit->from_client = flow->serves != visit->leaving;
+  Establish(visit, flow);
+  if (visit->udp && visit->from_client) flow->start_ns = visit->now_ns;
+  if (visit->udp && visit->leaving) flow->identity = bpf_get_socket_cookie(skb);
+  return flow;
+}
+
+// A UDP port may pass to another program without a packet to say so. Returns null if the flow is over.
+RIPPLE_INLINE struct Flow* CheckUdpSocket(struct __sk_buff* skb, struct Flow* flow) {
+  const uint32_t cookie = bpf_get_socket_cookie(skb);
+  if (cookie == flow->identity) return flow;
+  if (!flow->serves) return 0;
+  flow->identity = cookie;
+  flow->owner = 0;
+  return flow;
+}
+
+// For a packet without the SYN flag, or a SYN-ACK.
+RIPPLE_INLINE void FollowHandshake(struct Visit* visit, struct Flow* flow) {
+  const struct tcphdr* tcp = &visit->packet.tcp;
+  if (!tcp->ack || tcp->rst) return;
+  if (tcp->syn && visit->leaving) {
+    flow->phase = kFlowSynAnswered;
+  } else if (!visit->leaving && (flow->serves ? flow->phase == kFlowSynAnswered && !tcp->syn : tcp->syn)) {
+    Establish(visit, flow);
+  }
+}
+
+RIPPLE_INLINE void LearnOwner(struct __sk_buff* skb, const struct Visit* visit, struct Flow* flow) {
+  if (!record_messages || !visit->leaving || flow->owner != 0) return;
+  flow->owner = OwnerOfSender(skb, &visit->packet.tuple);
+  if (flow->owner != 0 && !flow->serves) flow->rules_version = 0;
+}
+
+RIPPLE_INLINE void LearnRoundTrip(struct __sk_buff* skb, struct Flow* flow) {
+  struct bpf_sock* socket = skb->sk;
+  if (socket) socket = bpf_sk_fullsock(socket);
+  const struct bpf_tcp_sock* tcp = socket ? bpf_tcp_sock(socket) : 0;
+  if (tcp && tcp->rtt_min != UINT32_MAX) flow->round_trip_us = tcp->rtt_min;
+}
+
+// Where messages are not recorded, a UDP flow is reported once in each span.
+RIPPLE_INLINE void ReportUdpFlow(struct Visit* visit, const struct Flow* flow) {
+  if (!record_flows) return;
+  const uint64_t last_us =
+      flow->requests.last_us > flow->replies.last_us ? flow->requests.last_us : flow->replies.last_us;
+  const uint64_t span = (visit->now_us + control.wall_offset_us) / span_us;
+  if (last_us != 0 && (last_us + control.wall_offset_us) / span_us == span) return;
+  if (!visit->hook.loopback || visit->from_client) ReportConnection(visit, kEventUdp);
+}

@@ -1,0 +1,85 @@
+// A packet as one end of its flow sees it.
+#pragma once
+
+#include "roles/agent/kernel/bpf/packet.h"
+
+// Where a program is attached.
+struct Hook {
+  bool ingress;
+  bool container;  // the interface leads to a container, so what comes in is leaving a socket
+  bool loopback;
+};
+
+enum Payload {
+  kPayloadNone,  // or none that is new
+  kPayloadGoesOn,
+  kPayloadAfterSilence,  // this and the next start a message
+  kPayloadTurn,
+};
+
+struct Visit {
+  struct Packet packet;
+  uint64_t key;  // of its flow
+  uint64_t now_ns;
+  uint64_t now_us;
+  uint32_t bytes;  // of payload
+  struct Hook hook;
+  bool leaving;  // from a socket on this host, and not arriving at one
+  bool udp;
+  bool from_client;
+
+  // What the sensor made of it.
+  uint8_t payload;
+  bool first;      // of the payloads that were seen in its direction
+  bool in_stream;  // its direction has had no turn for kStreamUs
+  uint32_t name;
+  uint32_t silence_us;
+  uint32_t previous_bytes;  // of the message before it, in its direction
+
+  bool waits;  // behind a held packet
+  struct TrialResult trial;
+};
+
+RIPPLE_INLINE void ForgetFindings(struct Visit* visit) {
+  visit->payload = kPayloadNone;
+  visit->in_stream = false;
+  visit->waits = false;
+  visit->trial = TrialRefused(kTrialNotChosen);
+}
+
+RIPPLE_INLINE bool StartsMessage(const struct Visit* visit) { return visit->payload >= kPayloadAfterSilence; }
+
+RIPPLE_INLINE void ReadClock(struct Visit* visit) {
+  if (visit->now_ns != 0) return;
+  visit->now_ns = bpf_ktime_get_ns();
+  visit->now_us = visit->now_ns / 1000;
+}
+
+// Saturates at over an hour. Another CPU may have stamped a later time.
+RIPPLE_INLINE uint32_t Since(const struct Visit* visit, uint64_t then_us) {
+  if (then_us > visit->now_us) return 0;
+  return visit->now_us - then_us < UINT32_MAX ? visit->now_us - then_us : UINT32_MAX;
+}
+
+RIPPLE_INLINE struct WireAddress ClientAddress(const struct Visit* visit) {
+  return visit->from_client ? visit->packet.tuple.client : visit->packet.tuple.server;
+}
+
+RIPPLE_INLINE struct Listener ServerSocket(const struct Visit* visit) {
+  const struct Tuple* sent = &visit->packet.tuple;
+  const struct Listener server = {visit->from_client ? sent->server : sent->client,
+                                  visit->from_client ? sent->server_port : sent->client_port, visit->udp};
+  return server;
+}
+
+RIPPLE_INLINE void Describe(const struct Visit* visit, enum EventKind kind, struct Event* event) {
+  event->time_ns = visit->now_ns;
+  event->tuple = visit->from_client ? visit->packet.tuple : Reversed(&visit->packet.tuple);
+  event->kind = kind;
+  event->side = visit->leaving == visit->from_client ? kSideOutbound : kSideInbound;
+  event->udp = visit->udp;
+  event->name = visit->name;
+  event->odds = visit->trial.odds;
+  event->hold_us = visit->trial.hold_us;
+  event->marked = visit->trial.outcome == kTrialMarked;
+}
