@@ -1,93 +1,52 @@
 #include "engine/analyzer/host_analyzer.h"
 
-#include "engine/analyzer/absence.h"
-#include "engine/analyzer/channel_loads.h"
-#include "engine/analyzer/handshakes.h"
-#include "engine/analyzer/hops.h"
-#include "engine/analyzer/pool_openings.h"
-#include "engine/analyzer/short_pools.h"
-#include "engine/analyzer/study.h"
-#include "engine/analyzer/summary.h"
+#include <map>
+
+#include "engine/analyzer/clock_tick.h"
+#include "engine/analyzer/traffic_summary.h"
+#include "engine/core/service_tests.h"
 
 namespace ripplemap {
 namespace {
 
-// A summary goes out at once when something that the mapper acts on has changed, while the analyzer is
-// young. Later on, changes wait a little.
-constexpr uint32_t kYoungSpans = 3 * kMinute / kSpanLength;
-constexpr uint32_t kSpansAfterChange = 3;
-constexpr uint32_t kSpansBetweenSummaries = 30 * kSecond / kSpanLength;
-
-void ApplyShutDoors(const pb::Briefing& briefing, const HostFacts& facts, std::span<ServiceModel> models) {
-  absl::flat_hash_map<std::tuple<ServiceId, ServiceId, ServiceId>, DoorSet> shut;
-  for (const pb::Briefing::ShutDoor& door : briefing.shut_doors()) {
-    DoorSet& doors = shut[{door.caller(), door.after(), door.callee()}];
-    if (door.neighbour() == kNoService) doors |= SetOf(kSiblingDoor);
-    // The last door is shared, so it stays open.
-    for (Slot slot = 0; slot < facts.services.size() && DoorInto(slot) < kMostDoors - 1; ++slot) {
-      if (facts.services.service(slot) == door.neighbour()) doors |= SetOf(DoorInto(slot));
-    }
-  }
-  for (ServiceModel& model : models) {
-    for (Step& step : model.steps()) {
-      for (Link& link : step.links()) {
-        const auto found = shut.find({step.caller(), step.after(), facts.channels.service(link.channel())});
-        link.set_shut(found != shut.end() && link.law().sharp() ? found->second : 0);
-      }
-    }
-  }
-}
+// Wishes are worked out this often, and sent if they have changed. They are sent anyway with each summary.
+constexpr uint32_t kSpansBetweenWishes = 3;
+constexpr uint32_t kEagerSpans = 2 * kMinute / kSpanLength;
 
 }  // namespace
 
 struct HostAnalyzer::State {
-  HostFacts facts;
-  Handshakes handshakes;
-  std::vector<ServiceModel> services;  // by slot
-  ServiceModel clients{kNoService};
-  TrafficCounter traffic;
-  ChannelLoads loads;
-  OpeningWatch openings;
+  ClockTick tick;
+  TrafficSummary traffic;
+  std::map<ServiceId, ServiceTests> services;
   uint32_t spans = 0;
-  bool changed = true;
+  std::string sent_wishes;
 
-  void StudySpan(const Timeline& timeline, EvidenceBook& book) {
-    while (services.size() < facts.services.size())
-      services.emplace_back(facts.services.service(services.size()));
-
-    for (Slot slot = 0; slot < services.size(); ++slot) {
-      if (timeline.RequestsTo(slot).empty()) continue;
-      Study study(timeline, facts, services[slot], book);
-      const size_t sampled = services[slot].sampled();
-      study.ReadRequests(timeline.RequestsTo(slot));
-      traffic.AddTraced(services[slot].service(), services[slot].sampled() - sampled);
-      changed |= study.Learn();
+  void TestServices(const Catalog& catalog, const pb::Briefing& briefing, HostSpan& span,
+                    pb::HostReport& report) {
+    const std::span<const ServiceId> here = catalog.ServicesOn(span.host);
+    std::erase_if(services,
+                  [&](const auto& entry) { return std::ranges::find(here, entry.first) == here.end(); });
+    const StreamMaker maker(span, tick.us());
+    std::vector<const Channel*> channels;
+    for (const ServiceId service : here) {
+      channels.clear();
+      for (const Channel& channel : span.channels) {
+        const std::vector<ServiceId>& owner = span.owners[channel.owner].services;
+        if (owner.size() == 1 && owner.front() == service) channels.push_back(&channel);
+      }
+      services.try_emplace(service, service)
+          .first->second.Analyze(span.span, channels, maker, briefing, report);
     }
-    loads.Add(timeline, services.size());
-    facts.rivals = Rivals(timeline.channel_count());
-    for (Slot slot = 0; slot < services.size(); ++slot) services[slot].AddTo(facts.rivals, slot);
-    // With requests arriving unseen, the host is never known to be idle.
-    if (!facts.pooled_from.empty()) return;
-    Study study(timeline, facts, clients, book);
-    study.ReadIdleReplies();
-    changed |= study.Learn();
   }
 
-  void Summarize(pb::HostSummary& summary) {
-    traffic.Flush(facts, summary);
-    summary.set_tick_us(static_cast<uint32_t>(std::min(facts.tick, kSecond)));
-    summary.set_spans_learned(spans);
-    for (Slot slot = 0; slot < services.size(); ++slot) {
-      const auto describe = [&](Slot channel, pb::HostSummary::Link& link) {
-        link.set_channel_load(loads.CallsPerRequest(slot, channel));
-        link.set_clustering(loads.Clustering(slot));
-      };
-      SummarizeLinks(services[slot], facts, describe, summary);
-    }
-    if (facts.pooled_from.empty())
-      SummarizeLinks(
-          clients, facts, [](Slot, pb::HostSummary::Link&) {}, summary);
-    changed = false;
+  void AddWishes(pb::HostReport& report) {
+    if (++spans > kEagerSpans && spans % kSpansBetweenWishes != 0 && !report.has_summary()) return;
+    pb::Wishes wishes;
+    for (const auto& [service, tests] : services) tests.AddWishes(wishes);
+    std::string bytes = wishes.SerializeAsString();
+    if (bytes != sent_wishes || report.has_summary()) *report.mutable_wishes() = std::move(wishes);
+    sent_wishes = std::move(bytes);
   }
 };
 
@@ -101,32 +60,15 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
   pb::HostReport report;
   report.set_host(span.host);
   report.set_span(span.span);
-  AddShortLivedPools(span);
-  state.openings.Read(span, report);
-  const bool news = state.traffic.Add(span);
-  // Slots for watched services must exist before the timeline is laid out.
-  for (const pb::Briefing::Watch& watch : briefing.watches()) {
-    state.facts.services.Of(watch.caller());
-    state.facts.channels.Of(watch.callee());
-    for (const ServiceId neighbour : watch.neighbours()) state.facts.services.Of(neighbour);
+  if (span.owners.empty()) span.owners.emplace_back();
+  state.tick.Add(span);
+  state.traffic.Add(span);
+  if (state.traffic.due()) {
+    *report.mutable_summary() = state.traffic.Take();
+    report.mutable_summary()->set_tick_us(state.tick.us());
   }
-
-  const Timeline timeline(
-      span, [&](HostId peer) { return state.handshakes.From(peer, catalog, briefing); }, state.facts);
-  state.handshakes.Learn(span);
-  EvidenceBook book(briefing);
-  if (timeline.tick() <= static_cast<Offset>(kCoarsestTickUs)) {
-    if (briefing.hops() > 0)
-      RecordHops(timeline, state.facts, state.services, briefing.hops(), *report.mutable_hops());
-    ApplyShutDoors(briefing, state.facts, state.services);
-    state.StudySpan(timeline, book);
-  }
-  for (const pb::Briefing::Watch& watch : briefing.watches()) StudyWatch(watch, timeline, state.facts, book);
-  book.Store(report);
-
-  const uint32_t after_change = ++state.spans < kYoungSpans ? 1 : kSpansAfterChange;
-  const uint32_t wait = state.changed ? after_change : kSpansBetweenSummaries;
-  if (news || state.traffic.spans() >= wait) state.Summarize(*report.mutable_summary());
+  state.TestServices(catalog, briefing, span, report);
+  state.AddWishes(report);
   return report;
 }
 

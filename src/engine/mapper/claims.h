@@ -1,57 +1,54 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <array>
-#include <string_view>
-#include <vector>
+#include <utility>
 
-#include "engine/span/host_span.h"
-#include "engine/span/pair.h"
+#include "engine/span/claim_key.h"
 #include "proto/mapper_state.pb.h"
 
 namespace ripplemap {
 
-enum class Kind : uint8_t { kCalls, kReaches, kPrecedes };
-inline constexpr std::array kKinds = {Kind::kCalls, Kind::kReaches, Kind::kPrecedes};
-std::string_view NameOf(Kind kind);
-
 using Claim = pb::MapperState::Claim;
 
-// Every edge that has ever been published, with its latest test. An edge enters and leaves only by a record.
+// All that has ever been published, with its latest test. A claim enters and leaves only by a test's record.
 class Claims {
  public:
-  using OfKind = absl::btree_map<PairKey, Claim>;
+  // How soon the changes since the last version should be published.
+  enum class Change { kNone, kRoutine, kUrgent };
 
-  const OfKind& of(Kind kind) const { return claims_[static_cast<size_t>(kind)]; }
-  OfKind& of(Kind kind) { return claims_[static_cast<size_t>(kind)]; }
-  // Null unless the edge is in the map.
-  const Claim* Published(Kind kind, PairKey pair) const;
-  uint64_t published(Kind kind) const { return published_[static_cast<size_t>(kind)]; }
-  // Whether the edge is in the map and neither in doubt nor due to be tested again.
-  bool Settled(Kind kind, PairKey pair, Micros now) const;
+  const absl::btree_map<ClaimKey, Claim>& all() const { return claims_; }
+  // Null unless the claim is in the map.
+  const Claim* Published(ClaimKey key) const;
+  uint64_t published(ClaimKind kind) const { return published_[static_cast<size_t>(kind)]; }
+  // Whether it is in the map and not due to be tested again.
+  bool Settled(ClaimKey key) const;
 
-  // Whether the call is settled, and was confirmed longer ago than `age`.
-  bool SettledFor(PairKey pair, Micros age, Micros now) const;
+  Claim& Confirm(ClaimKey key, const pb::TestRecord& record);
+  void Remove(ClaimKey key, const pb::TestRecord& record);
+  // Notes when a call that could be the claim's own was last seen, and whether such calls have stopped.
+  void Review(ClaimKey key, Micros last_seen, bool stopped, Micros now);
 
-  Claim& Confirm(Kind kind, PairKey pair, const pb::TestRecord& record);
-  void Remove(Kind kind, PairKey pair, const pb::TestRecord& record);
-  void SetStale(Claim& claim, bool stale);
-  // Whether the edges have changed since the last call.
-  bool TakeChanged() { return std::exchange(changed_, false); }
+  Change TakeChange() { return std::exchange(change_, Change::kNone); }
+  // Those that have become settled or unsettled since the last call.
+  absl::btree_set<ClaimKey> TakeReopenedOrSettled() { return std::exchange(turned_, {}); }
 
-  void Store(pb::MapperState& state) const;
-  // Throws Error on an unknown kind.
-  void Load(const pb::MapperState& state);
+  void Load(Claim claim);
 
  private:
-  std::array<OfKind, kKinds.size()> claims_;
-  std::array<uint64_t, kKinds.size()> published_{};
-  bool changed_ = false;
+  void Note(Change change) { change_ = std::max(change_, change); }
+
+  absl::btree_map<ClaimKey, Claim> claims_;
+  std::array<uint64_t, kClaimKindNames.size()> published_{};
+  Change change_ = Change::kNone;
+  absl::btree_set<ClaimKey> turned_;
 };
 
-// Completes a record that has its parts: names, outcome, statistic, and an ID that no other record has.
-void Conclude(pb::TestRecord& record, Kind kind, PairKey pair, std::string_view outcome,
-              const Catalog& catalog, Micros now);
+// Completes a record that has its parts and threshold: names, outcome, statistic, and an ID that no other
+// has.
+void Conclude(pb::TestRecord& record, ClaimKey key, std::string_view outcome, const Catalog& catalog,
+              Micros now);
 
 }  // namespace ripplemap

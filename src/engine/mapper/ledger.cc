@@ -1,190 +1,207 @@
 #include "engine/mapper/ledger.h"
 
-#include "engine/mapper/for_each_host.h"
-#include "engine/mapper/pooled_paths.h"
-#include "engine/mapper/removal_proof.h"
-#include "engine/mapper/shown_calls.h"
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "engine/mapper/rounding.h"
+#include "engine/mapper/timestamps.h"
+#include "engine/span/channel_key.h"
+#include "engine/stats/bets.h"
+#include "engine/stats/timing.h"
 
 namespace ripplemap {
 namespace {
 
-pb::TestRecord MakeRecord(const Question& question, Question::Parts parts, Kind kind, PairKey pair,
-                          const Catalog& catalog, Micros now) {
-  pb::TestRecord record;
-  question.Describe(std::move(parts), now, record);
-  for (const HostId host : question.hosts()) record.add_hosts(catalog.host(host).name());
-  Conclude(record, kind, pair, "confirmed", catalog, now);
-  return record;
+// Chance gets this share of the false rate. The rest is for assumptions that fail.
+constexpr double kShareForChance = 0.1;
+// The n-th part on one input's coins has a weight of 1 / 3n, so eight of them stay under 1.
+constexpr size_t kMostPartsForAnInput = 8;
+constexpr size_t kMostProgressPoints = 32;
+constexpr Micros kLongestLosingTest = 4 * kHour;
+
+std::string Describe(ChannelKey input, ChannelKey output, const Catalog& catalog) {
+  return fmt::format("holding {} {} moves {} {}", IsInbound(input) ? "requests to" : "replies from",
+                     catalog.service(ServiceOf(input)).name(),
+                     IsInbound(output) ? "the answers of" : "calls to",
+                     catalog.service(ServiceOf(output)).name());
 }
 
-// A call that has a place of its own in the lead's burst is the caller's if no pooled neighbour makes the
-// lead. That the caller makes it too, as another host may show, is not enough: the two must show on the same
-// hosts.
-bool LeadVouches(const Survey& survey, const Catalog& catalog, PooledDoors& pooled_doors, HostId host,
-                 PairKey pair, ServiceId lead) {
-  const ServiceId caller = FirstOf(pair);
-  return pooled_doors.Suspects(survey, catalog, host, PairOf(caller, lead)).empty() &&
-         std::ranges::all_of(catalog.HostsOf(caller), [&](HostId other) {
-           const HostView& view = survey.host(other);
-           return view.LinksOf(caller, lead).empty() ||
-                  std::ranges::any_of(view.LinksOf(caller, SecondOf(pair)), &LinkSummary::clear);
-         });
-}
-
-// For each piece of a report's evidence, whether no pooled neighbour could be the real caller.
-std::vector<bool> FindAttributable(const pb::HostReport& report, const Survey& survey, const Catalog& catalog,
-                                   PooledDoors& pooled_doors) {
-  std::vector<bool> attributable;
-  for (const pb::Evidence& evidence : report.evidence()) {
-    const PairKey pair = PairOf(evidence.caller(), evidence.callee());
-    attributable.push_back(
-        !BearsOnAbsence(evidence.kind()) &&
-        (pooled_doors.Suspects(survey, catalog, report.host(), pair).empty() ||
-         (evidence.kind() == pb::Evidence::SURE_COMPANION &&
-          LeadVouches(survey, catalog, pooled_doors, report.host(), pair, evidence.after()))));
+void StoreProgress(const std::vector<std::pair<Micros, double>>& progress,
+                   google::protobuf::RepeatedPtrField<pb::TestRecord::Progress>& out) {
+  for (const auto& [at, statistic] : progress) {
+    pb::TestRecord::Progress& point = *out.Add();
+    *point.mutable_at() = StampOf(at);
+    point.set_statistic(statistic);
   }
-  return attributable;
-}
-
-// A path is ruled out by what its hosts have shown so far, which for a rare call may take long to be all.
-bool SuspectTurnedUp(const Survey& survey, const Catalog& catalog, const Question& question, PairKey pair) {
-  return std::ranges::any_of(question.trusted_hosts(), [&](HostId host) {
-    return !NeighboursBehindPools(PooledCalls(survey, catalog, survey.host(host).summarized), host, pair)
-                .empty();
-  });
-}
-
-std::optional<pb::TestRecord> ProveCall(const Question& question, PairKey pair, const Thresholds& thresholds,
-                                        const Claims& claims, const Catalog& catalog, Micros now) {
-  if (Question::Parts parts = question.ProofOfCall(thresholds); !parts.empty())
-    return MakeRecord(question, std::move(parts), Kind::kCalls, pair, catalog, now);
-  std::vector<ServiceId> leads;
-  for (const auto& [lead, tally] : question.companions()) {
-    if (claims.Settled(Kind::kCalls, PairOf(FirstOf(pair), lead), now)) leads.push_back(lead);
-  }
-  Question::Parts parts = question.ProofOfCompanion(leads, thresholds);
-  if (parts.empty()) return std::nullopt;
-  pb::TestRecord record = MakeRecord(question, std::move(parts), Kind::kCalls, pair, catalog, now);
-  for (const ServiceId lead : leads) {
-    const pb::Edge& edge = claims.Published(Kind::kCalls, PairOf(FirstOf(pair), lead))->edge();
-    record.add_rests_on(edge.experiment());
-    record.mutable_parts(0)->mutable_name()->append((lead == leads.front() ? " " : ", ") + edge.to());
-  }
-  return record;
 }
 
 }  // namespace
 
-const Question* Ledger::Find(PairKey pair) const {
-  const auto found = questions_.find(pair);
-  return found == questions_.end() ? nullptr : &found->second;
+Ledger::Part* Ledger::PartFor(const pb::Evidence& evidence, Question& question) {
+  const auto same_input = std::ranges::equal_range(question.parts, evidence.input(), {}, &Part::input);
+  const auto found = std::ranges::find(same_input, evidence.output(), &Part::output);
+  if (found != same_input.end()) return &*found;
+  if (same_input.size() == kMostPartsForAnInput) return nullptr;
+  const double weight = 1 / (3 * static_cast<double>(same_input.size() + 1));
+  return &*question.parts.insert(found,
+                                 {.input = evidence.input(), .output = evidence.output(), .weight = weight});
 }
 
-void Ledger::Absorb(HostReports reports, const Survey& survey, const Catalog& catalog,
-                    PooledDoors& pooled_doors) {
-  std::vector<std::vector<bool>> attributable(reports.size());
-  ForEachHost(reports.size(), [&](size_t i) {
-    attributable[i] = FindAttributable(*reports[i], survey, catalog, pooled_doors);
-  });
-  for (size_t i = 0; i < reports.size(); ++i) Add(*reports[i], attributable[i]);
+void Ledger::Add(const pb::Evidence& evidence, HostId host, Micros at, const Claims& claims) {
+  auto found = questions_.find(evidence.claim());
+  if (found == questions_.end()) {
+    if (claims.Settled(evidence.claim())) return;
+    found = questions_.emplace(evidence.claim(), Question{.opened = at}).first;
+    AddTestsOpened(KindOf(evidence.claim()), 1);
+  }
+  Question& question = found->second;
+  Part* part = PartFor(evidence, question);
+  if (part == nullptr) return;
+  part->tally.Add(evidence.tally());
+  part->changed = question.changed = true;
+  question.last_heard = at;
+  if (host != kNoHost && std::ranges::find(question.hosts, host) == question.hosts.end())
+    question.hosts.push_back(host);
+  question.timing.Add(evidence.timing());
+  if (evidence.lag_us() != 0) question.lag_us = evidence.lag_us();
+  if (evidence.calls_per_request() != 0) question.calls_per_request = evidence.calls_per_request();
 }
 
-void Ledger::Add(const pb::HostReport& report, const std::vector<bool>& attributable) {
-  Question* question = nullptr;
-  PairKey pair = 0;
-  for (int i = 0; i < report.evidence_size(); ++i) {
-    const pb::Evidence& evidence = report.evidence(i);
-    if (BearsOnAbsence(evidence.kind())) continue;
-    if (question == nullptr || pair != PairOf(evidence.caller(), evidence.callee())) {
-      pair = PairOf(evidence.caller(), evidence.callee());
-      const auto [entry, added] = questions_.try_emplace(pair, SpanStart(report.span()));
-      question = &entry->second;
-      opened_ += added ? Question::kRippleTests : 0;
-      changed_.insert(pair);
-    }
-    const size_t sequences = question->sequences().size();
-    question->Add(evidence, report.host(), attributable[i]);
-    opened_ += question->sequences().size() - sequences;
+void Ledger::Update(Question& question, Micros now) {
+  if (!std::exchange(question.changed, false)) return;
+  std::vector<WeightedStatistic> parts;
+  for (Part& part : question.parts) {
+    if (std::exchange(part.changed, false)) part.statistic = RippleStatistic(part.tally);
+    parts.push_back({.input = part.input, .weight = part.weight, .statistic = part.statistic});
+  }
+  question.statistic = CombinedStatistic(parts);
+  auto& progress = question.progress;
+  if (!progress.empty() && std::abs(question.statistic - progress.back().second) < 1) return;
+  if (progress.size() == kMostProgressPoints) {
+    size_t place = 0;
+    std::erase_if(progress, [&](const auto&) { return place++ % 2 == 1; });
+  }
+  progress.emplace_back(now, question.statistic);
+}
+
+// Each of the tests opened passes by chance with a probability of at most exp(-threshold). So together they
+// are expected to make at most this share of the published claims false.
+double Ledger::Threshold(ClaimKind kind, const Claims& claims) const {
+  const double tests_for_each_claim = static_cast<double>(opened_[static_cast<size_t>(kind)]) /
+                                      static_cast<double>(claims.published(kind) + 1);
+  return std::log(std::max(1.0, tests_for_each_claim) / (kShareForChance * false_rate_));
+}
+
+void Ledger::Conclude(const Catalog& catalog, Micros now, Claims& claims,
+                      std::vector<pb::TestRecord>& records) {
+  const double lowest_threshold = -std::log(kShareForChance * false_rate_);
+  std::vector<std::pair<ClaimKey, double>> candidates;
+  for (auto& [key, question] : questions_) {
+    Update(question, now);
+    if (question.statistic >= lowest_threshold) candidates.emplace_back(key, question.statistic);
+  }
+  // Each claim that is published lowers the threshold for the next, so the strongest go first.
+  std::ranges::stable_sort(candidates, {},
+                           [](const auto& one) { return std::pair(KindOf(one.first), -one.second); });
+  for (const auto& [key, statistic] : candidates) {
+    if (statistic < Threshold(KindOf(key), claims)) continue;
+    if (KindOf(key) == ClaimKind::kWaits && claims.Published(WithKind(key, ClaimKind::kCalls)) == nullptr)
+      continue;
+    Publish(key, catalog, now, claims, records);
   }
 }
 
-void Ledger::Conclude(const Survey& survey, const Catalog& catalog, double false_rate, Micros now,
-                      Claims& claims, std::vector<pb::TestRecord>& records) {
-  std::vector<PairKey> pairs(changed_.begin(), changed_.end());
-  changed_.clear();
-  std::ranges::sort(pairs);
-  for (const PairKey pair : pairs) {
-    const auto entry = questions_.find(pair);
-    if (entry == questions_.end()) continue;
-    Question& question = entry->second;
-    const Thresholds thresholds = ThresholdsFor(false_rate, claims, Kind::kCalls);
-    opened_ += question.Review(thresholds, now);
-    const bool by_clients = FirstOf(pair) == kNoService;
-    if (!by_clients && !claims.Settled(Kind::kCalls, pair, now)) {
-      std::optional<pb::TestRecord> record = ProveCall(question, pair, thresholds, claims, catalog, now);
-      if (!record) continue;
-      if (SuspectTurnedUp(survey, catalog, question, pair)) {
-        question.ForgetAttribution();
-        continue;
-      }
-      records.push_back(*std::move(record));
-      const ShownCalls shown = FindShownCalls(survey, catalog, pair);
-      for (const Kind kind : {Kind::kCalls, Kind::kReaches})
-        Show(claims.Confirm(kind, pair, records.back()), shown, now);
-    }
-    question.KeepOnlySequences();
+void Ledger::Publish(ClaimKey key, const Catalog& catalog, Micros now, Claims& claims,
+                     std::vector<pb::TestRecord>& records) {
+  const auto node = questions_.extract(key);
+  if (node.empty()) return;
+  const Question& question = node.mapped();
+  pb::TestRecord& record = records.emplace_back(RecordOf(question, catalog));
+  record.set_threshold(Threshold(KindOf(key), claims));
+  ripplemap::Conclude(record, key, "confirmed", catalog, now);
+  Claim& claim = claims.Confirm(key, record);
+  claim.mutable_hosts()->Assign(question.hosts.begin(), question.hosts.end());
+  claim.mutable_edge()->set_lag_ms(Rounded(static_cast<double>(question.lag_us) / kMillisecond));
+  claim.mutable_edge()->set_calls_per_request(Rounded(question.calls_per_request));
+  if (KindOf(key) != ClaimKind::kCalls) return;
+  // A caller reaches its callee.
+  claims.Confirm(WithKind(key, ClaimKind::kReaches), record);
+  questions_.erase(WithKind(key, ClaimKind::kReaches));
+}
 
-    std::vector<ServiceId> earlier;
-    for (const auto& [after, sequence] : question.sequences()) earlier.push_back(after);
-    for (const ServiceId after : earlier) {
-      const PairKey ordered = PairOf(after, SecondOf(pair));
-      if (after != SecondOf(pair) && !claims.Settled(Kind::kPrecedes, ordered, now)) {
-        Question::Parts parts =
-            question.ProofOfSequence(after, ThresholdsFor(false_rate, claims, Kind::kPrecedes));
-        if (parts.empty()) continue;
-        records.push_back(MakeRecord(question, std::move(parts), Kind::kPrecedes, ordered, catalog, now));
-        if (!by_clients)
-          records.back().add_rests_on(claims.Published(Kind::kCalls, pair)->edge().experiment());
-        claims.Confirm(Kind::kPrecedes, ordered, records.back());
-      }
-      question.DropSequence(after);
-    }
-    if (question.sequences().empty()) questions_.erase(entry);
+pb::TestRecord Ledger::RecordOf(const Question& question, const Catalog& catalog) {
+  pb::TestRecord record;
+  *record.mutable_opened() = StampOf(question.opened);
+  std::vector<const Part*> parts;
+  for (const Part& part : question.parts) parts.push_back(&part);
+  std::ranges::stable_sort(parts, std::greater<>(), &Part::statistic);
+  for (const Part* part : parts) {
+    pb::TestRecord::Part& stored = *record.add_parts();
+    stored.set_name(Describe(part->input, part->output, catalog));
+    part->tally.Store(*stored.mutable_tally());
+    stored.set_statistic(part->statistic);
+    stored.set_weight(part->weight);
+    stored.set_input(part->input);
   }
+  if (!question.timing.empty()) *record.mutable_timing() = DrawTiming(question.timing);
+  StoreProgress(question.progress, *record.mutable_progress());
+  for (const HostId host : question.hosts) record.add_hosts(catalog.host(host).name());
+  return record;
 }
 
-void Ledger::ForgetHost(HostId host) {
-  absl::erase_if(questions_,
-                 [&](const auto& entry) { return std::ranges::count(entry.second.hosts(), host) != 0; });
-}
-
-void Ledger::DropIdle(const Survey& survey, const Claims& claims, Micros now) {
-  absl::erase_if(questions_, [&](const auto& entry) {
-    if (claims.SettledFor(entry.first, kPatience, now)) return true;
-    return entry.second.opened() < now - kHour && std::ranges::all_of(entry.second.hosts(), [&](HostId id) {
-             const HostView& host = survey.host(id);
-             return host.Fresh(now) && host.spans_learned * kSpanLength > kHour &&
-                    host.LinksOf(FirstOf(entry.first), SecondOf(entry.first)).empty();
-           });
+void Ledger::DropFruitless(Micros now) {
+  absl::erase_if(questions_, [now](const auto& entry) {
+    const Question& question = entry.second;
+    const bool losing = now - question.opened > kLongestLosingTest && question.statistic < -1;
+    return losing || now - question.last_heard > kDay;
   });
+}
+
+absl::btree_map<ServiceId, uint32_t> Ledger::QuestionsByService() const {
+  absl::btree_map<ServiceId, uint32_t> counts;
+  for (const auto& [key, question] : questions_) ++counts[FromOf(key)];
+  return counts;
 }
 
 void Ledger::Store(pb::MapperState& state) const {
-  state.set_tests_opened(opened_);
-  for (const auto& [pair, question] : questions_) {
-    pb::MapperState::Question& out = *state.add_questions();
-    out.set_pair(pair);
-    question.Store(out);
+  state.mutable_tests_opened()->Assign(opened_.begin(), opened_.end());
+  for (const auto& [key, question] : questions_) {
+    pb::MapperState::Question& stored = *state.add_questions();
+    stored.set_claim(key);
+    stored.set_opened(question.opened);
+    stored.set_last_heard(question.last_heard);
+    for (const Part& part : question.parts) {
+      pb::MapperState::Question::Part& out = *stored.add_parts();
+      out.set_input(part.input);
+      out.set_output(part.output);
+      out.set_weight(part.weight);
+      part.tally.Store(*out.mutable_tally());
+    }
+    question.timing.Store(*stored.mutable_timing());
+    stored.mutable_hosts()->Assign(question.hosts.begin(), question.hosts.end());
+    StoreProgress(question.progress, *stored.mutable_progress());
+    stored.set_lag_us(question.lag_us);
+    stored.set_calls_per_request(question.calls_per_request);
   }
 }
 
-void Ledger::Load(const pb::MapperState& state) {
-  *this = Ledger();
-  opened_ = state.tests_opened();
-  for (const pb::MapperState::Question& stored : state.questions()) {
-    questions_.emplace(stored.pair(), Question(stored));
-    changed_.insert(stored.pair());
+void Ledger::Load(const pb::MapperState::Question& stored) {
+  Question& question = questions_[stored.claim()] = {.opened = stored.opened(),
+                                                     .last_heard = stored.last_heard(),
+                                                     .timing = Tally(stored.timing()),
+                                                     .hosts = {stored.hosts().begin(), stored.hosts().end()},
+                                                     .lag_us = stored.lag_us(),
+                                                     .calls_per_request = stored.calls_per_request()};
+  for (const auto& part : stored.parts()) {
+    question.parts.push_back({.input = part.input(),
+                              .output = part.output(),
+                              .weight = part.weight(),
+                              .tally = Tally(part.tally())});
   }
+  for (const auto& point : stored.progress())
+    question.progress.emplace_back(InstantOf(point.at()), point.statistic());
 }
 
 }  // namespace ripplemap

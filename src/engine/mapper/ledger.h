@@ -1,46 +1,69 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <vector>
 
 #include "engine/mapper/claims.h"
-#include "engine/mapper/pooled_doors.h"
-#include "engine/mapper/question.h"
-#include "engine/mapper/survey.h"
+#include "engine/stats/tally.h"
 
 namespace ripplemap {
 
-// The open questions. Adds evidence to them, and turns those that are answered into claims.
+// The tests that are under way: one question for each claim that is not settled. It adds up their evidence,
+// and publishes a claim once its statistic passes the threshold.
 class Ledger {
  public:
-  using Questions = absl::btree_map<PairKey, Question>;
+  // `false_rate` is this ledger's share of the whole.
+  explicit Ledger(double false_rate) : false_rate_(false_rate) {}
 
-  const Questions& questions() const { return questions_; }
-  const Question* Find(PairKey pair) const;
-  Thresholds ThresholdsFor(double false_rate, const Claims& claims, Kind kind) const {
-    return Thresholds::For(false_rate, opened_, claims.published(kind));
-  }
+  // `host` may be kNoHost. No trial may be added twice to the same claim, input and output.
+  void Add(const pb::Evidence& evidence, HostId host, Micros at, const Claims& claims);
+  void Conclude(const Catalog& catalog, Micros now, Claims& claims, std::vector<pb::TestRecord>& records);
+  // Drops the questions that have had no evidence for a day, and those that have only lost for hours. If they
+  // are asked again, that counts as a new test.
+  void DropFruitless(Micros now);
 
-  void Absorb(HostReports reports, const Survey& survey, const Catalog& catalog, PooledDoors& pooled_doors);
-  // Looks at the questions that have new evidence.
-  void Conclude(const Survey& survey, const Catalog& catalog, double false_rate, Micros now, Claims& claims,
-                std::vector<pb::TestRecord>& records);
-  // Drops the questions that have evidence from `host`, since it rested on who else was there.
-  void ForgetHost(HostId host);
-  // Drops the questions that no link has asked for a long time, and what is left of those long answered.
-  void DropIdle(const Survey& survey, const Claims& claims, Micros now);
+  // What a test of this kind must reach now.
+  double Threshold(ClaimKind kind, const Claims& claims) const;
+
+  absl::btree_map<ServiceId, uint32_t> QuestionsByService() const;
 
   void Store(pb::MapperState& state) const;
-  void Load(const pb::MapperState& state);
+  void Load(const pb::MapperState::Question& stored);
+  void AddTestsOpened(ClaimKind kind, uint64_t count) { opened_[static_cast<size_t>(kind)] += count; }
 
  private:
-  void Add(const pb::HostReport& report, const std::vector<bool>& attributable);
+  struct Part {
+    uint32_t input = 0;
+    uint32_t output = 0;
+    double weight = 0;
+    Tally tally;
+    double statistic = 0;
+    bool changed = true;
+  };
+  struct Question {
+    Micros opened = 0;
+    Micros last_heard = 0;
+    std::vector<Part> parts;  // by input, and then in the order in which they were opened
+    Tally timing;
+    std::vector<HostId> hosts;
+    std::vector<std::pair<Micros, double>> progress;
+    uint32_t lag_us = 0;
+    float calls_per_request = 0;
+    double statistic = 0;
+    bool changed = true;
+  };
 
-  Questions questions_;
-  absl::flat_hash_set<PairKey> changed_;
-  uint64_t opened_ = 0;
+  static Part* PartFor(const pb::Evidence& evidence, Question& question);
+  static void Update(Question& question, Micros now);
+  static pb::TestRecord RecordOf(const Question& question, const Catalog& catalog);
+  void Publish(ClaimKey key, const Catalog& catalog, Micros now, Claims& claims,
+               std::vector<pb::TestRecord>& records);
+
+  double false_rate_;
+  absl::btree_map<ClaimKey, Question> questions_;
+  std::array<uint64_t, kClaimKindNames.size()> opened_{};
 };
 
 }  // namespace ripplemap

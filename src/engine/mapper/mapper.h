@@ -17,7 +17,11 @@
 namespace ripplemap {
 
 struct MapperOptions {
-  double false_rate = 1e-4;  // of published claims, for each kind
+  double false_rate = 1e-4;  // of published claims, for each kind, over all shards
+  // This mapper keeps the claims of the services whose IDs leave `shard` when divided by `shards`. See
+  // shards.h.
+  uint32_t shard = 0;
+  uint32_t shards = 1;
 };
 
 // What one round decided.
@@ -61,8 +65,7 @@ class Mapper {
   // Nor does it count if it is minutes ahead of the last Round(). Returns whether it counted.
   // Throws Error if it is malformed.
   bool Absorb(const pb::HostReport& report);
-  // The same for many, span by span and on several threads. A span's evidence is judged by all of that span's
-  // summaries. Returns an entry for each report.
+  // The same for many, in order. Returns an entry for each report.
   std::vector<Absorption> AbsorbAll(std::span<const pb::HostReport> reports);
   // -1 if nothing of this host has been counted.
   SpanId LastAbsorbed(HostId host) const;
@@ -73,7 +76,9 @@ class Mapper {
   // All evidence and conclusions, in a versioned format.
   std::string Save() const;
   // Replaces them with saved ones. Throws Error if `saved` is damaged or in a newer format.
-  void Restore(std::string_view saved);
+  void Restore(std::string_view saved) { Restore(std::span(&saved, 1)); }
+  // The same from this shard's own state alone, or from the states of all shards of another split.
+  void Restore(std::span<const std::string_view> saved);
 
  private:
   struct State;

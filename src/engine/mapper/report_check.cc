@@ -1,8 +1,9 @@
 #include "engine/mapper/report_check.h"
 
 #include <cmath>
-#include <numeric>
 
+#include "engine/span/channel_key.h"
+#include "engine/span/claim_key.h"
 #include "engine/stats/tally.h"
 #include "plumbing/base/error.h"
 
@@ -18,45 +19,26 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
   };
   host(report.host());
   for (const pb::Evidence& evidence : report.evidence()) {
-    if (evidence.caller() != kNoService) service(evidence.caller());
-    service(evidence.callee());
-    service(evidence.after());
-    if (evidence.caller() == evidence.callee())
-      throw Error("a report has evidence that a service calls itself");
+    const ClaimKey claim = evidence.claim();
+    for (const ServiceId id :
+         {FromOf(claim), ToOf(claim), ServiceOf(evidence.input()), ServiceOf(evidence.output())})
+      service(id);
+    if (FromOf(claim) == ToOf(claim)) throw Error("a report has evidence that a service calls itself");
+    if (!std::isfinite(evidence.calls_per_request())) throw Error("a report has a rate that is not a number");
     Tally::Check(evidence.tally());
+    Tally::Check(evidence.timing());
   }
-  const pb::Hops& hops = report.hops();
-  const auto calls = std::accumulate(hops.call_counts().begin(), hops.call_counts().end(), int64_t{0});
-  if (hops.services_size() != hops.tags_size() || hops.coins_size() != hops.tags_size() ||
-      hops.call_counts_size() != hops.tags_size() || hops.call_tags_size() != calls ||
-      hops.callees_size() != calls || hops.weights_size() != calls) {
-    throw Error("a report's lists of hops differ in length");
+  for (const pb::HostSummary::Flow& flow : report.summary().flows()) {
+    if (flow.inbound() || flow.service() != kNoService) service(flow.service());
+    for (const ServiceId id : flow.owner().services()) service(id);
+    for (const HostId id : flow.clients()) host(id);
   }
-  for (const ServiceId id : hops.services()) service(id);
-  for (const ServiceId id : hops.callees()) service(id);
-  for (const pb::Openings& openings : report.openings()) {
-    service(openings.service());
-    host(openings.server());
-    for (const auto& in_flight : openings.in_flight()) service(in_flight.service());
-  }
-  const pb::HostSummary& summary = report.summary();
-  for (const auto& instance : summary.instances()) service(instance.service());
-  for (const auto& flow : summary.flows()) {
-    service(flow.service());
-    if (flow.server() != kNoHost) host(flow.server());
-  }
-  for (const auto& other : summary.other()) {
-    if (other.service() != kNoService) service(other.service());
-    if (other.peer() != kNoHost) host(other.peer());
-  }
-  for (const auto& link : summary.links()) {
-    if (link.caller() != kNoService) service(link.caller());
-    if (link.after() != kNoService) service(link.after());
-    service(link.callee());
-    for (const ServiceId door : link.doors()) service(door);
-    if (!std::isfinite(link.calls_per_request() + link.calls_per_step() + link.information() + link.error() +
-                       link.channel_load() + link.clustering()))
-      throw Error("a report has a link whose figures are not numbers");
+  for (const pb::Wish& wish : report.wishes().list()) {
+    service(wish.caller());
+    service(wish.service());
+    for (const HostId id : wish.servers()) {
+      if (id != kNoHost) host(id);
+    }
   }
 }
 

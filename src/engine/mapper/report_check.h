@@ -5,7 +5,7 @@
 
 namespace ripplemap {
 
-// Throws Error if the report names a host or service beyond the catalog, or has a malformed tally.
+// Throws Error unless all of the report's IDs are in the catalog, and its tallies are well formed.
 void CheckReport(const pb::HostReport& report, const Catalog& catalog);
 
 }  // namespace ripplemap

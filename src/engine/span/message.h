@@ -50,6 +50,9 @@ struct Trial {
 
 inline constexpr Offset kWholeSpan = kSpanLength;
 
+// HostPlan.channel_limit, in the engine's plans.
+inline constexpr uint32_t kChannelLimit = 2000;
+
 // A busy channel's messages are recorded only for the first part of each span. This gives that part's end
 // from the channel's requests in the span before, so it is fixed before any coin of this one. A `limit` of 0
 // keeps all.

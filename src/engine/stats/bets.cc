@@ -29,19 +29,19 @@ double Mixture(const Tally& tally, LogFactor log_factor) {
   return most + std::log(sum / N);
 }
 
-// If s is the log likelihood ratio of "moved" to "stayed", staking 1 on tanh(s/2) is the best bet.
-double SideStatistic(const Tally& tally, int side) {
-  static const auto kLogFactors = [] {
-    std::array<std::array<double, kSideStakes.size()>, 2 * kTopLevel + 1> table{};
-    for (int level = -kTopLevel; level <= kTopLevel; ++level) {
-      for (size_t i = 0; i < kSideStakes.size(); ++i) {
-        table[level + kTopLevel][i] = std::log1p(kSideStakes[i] * std::tanh(ScoreOf(level) / 2));
-      }
-    }
-    return table;
-  }();
-  return Mixture<kSideStakes.size()>(tally, [side](size_t i, const Tally::Entry& entry) {
-    return entry.marked() ? kLogFactors[side * entry.level() + kTopLevel][i] : 0.0;
+// Only test records of format 1 have the next two bets. This one reads marked trials alone.
+// Null: the calls are in their usual place at least as often as where the hold would have moved them.
+double MovedStatistic(const Tally& tally) {
+  return Mixture<kSideStakes.size()>(tally, [](size_t i, const Tally::Entry& entry) {
+    return entry.marked() ? std::log1p(kSideStakes[i] * std::tanh(ScoreOf(entry.level()) / 2)) : 0.0;
+  });
+}
+
+// Scores are calls during a request, less calls in as long a time before it. Null: their mean is at least
+// `margin`.
+double AbsentStatistic(const Tally& tally, double margin) {
+  return Mixture<kAbsenceStakes.size()>(tally, [margin](size_t i, const Tally::Entry& entry) {
+    return std::log1p(kAbsenceStakes[i] * (margin - ScoreOf(entry.level())));
   });
 }
 
@@ -69,21 +69,26 @@ double RippleStatistic(const Tally& tally) {
       tally, [](size_t i, const Tally::Entry& entry) { return RippleFactors(entry)[i]; });
 }
 
-double MovedStatistic(const Tally& tally) { return SideStatistic(tally, 1); }
-
-double StayedStatistic(const Tally& tally) { return SideStatistic(tally, -1); }
-
-double AbsentStatistic(const Tally& tally, double margin) {
-  return Mixture<kAbsenceStakes.size()>(tally, [margin](size_t i, const Tally::Entry& entry) {
-    return std::log1p(kAbsenceStakes[i] * (margin - ScoreOf(entry.level())));
-  });
-}
-
 double SilentStatistic(const Tally& tally, double margin) {
   return Mixture<1>(tally, [margin](size_t, const Tally::Entry&) { return -std::log1p(-margin); });
 }
 
-double Raised(double threshold, uint32_t restarts) { return threshold + 2 * std::log1p(restarts); }
+double CombinedStatistic(std::span<const WeightedStatistic> parts) {
+  double total = 0;
+  for (auto first = parts.begin(); first != parts.end();) {
+    const auto end =
+        std::find_if(first, parts.end(), [&](const auto& part) { return part.input != first->input; });
+    const std::span same_coins(first, end);
+    const double most =
+        std::max(0.0, std::ranges::max(same_coins, {}, &WeightedStatistic::statistic).statistic);
+    double wealth = std::exp(-most);
+    for (const WeightedStatistic& part : same_coins)
+      wealth += part.weight * (std::exp(part.statistic - most) - std::exp(-most));
+    total += most + std::log(wealth);
+    first = end;
+  }
+  return total;
+}
 
 double StatisticOf(const pb::TestRecord::Part& part) {
   const Tally tally(part.tally());

@@ -24,6 +24,19 @@ Tally Of(const Coin& coin, double score, uint64_t count = 1) {
   return tally;
 }
 
+// The bets that only records of format 1 have.
+double Stored(pb::TestRecord::Bet bet, const Tally& tally, double margin) {
+  pb::TestRecord::Part part;
+  part.set_bet(bet);
+  part.set_margin(margin);
+  tally.Store(*part.mutable_tally());
+  return StatisticOf(part);
+}
+double MovedStatistic(const Tally& tally) { return Stored(pb::TestRecord::MOVED, tally, 0); }
+double AbsentStatistic(const Tally& tally, double margin) {
+  return Stored(pb::TestRecord::ABSENT, tally, margin);
+}
+
 bool Chance(Random& random, double chance) { return std::bernoulli_distribution(chance)(random); }
 
 // The share of runs in which the statistic, read after every trial, ever reaches ln(1/kAlpha).
@@ -83,12 +96,6 @@ TEST(RippleBetTest, GainsNothingWhereNoCoinWasFlipped) {
   EXPECT_EQ(RippleStatistic(Of({.marked = true}, 4, 100)), 0);
 }
 
-TEST(RestartTest, AllRestartsTogetherHaveUnderTwiceTheChanceOfOne) {
-  double chance = 0;
-  for (uint32_t restarts = 0; restarts < 100'000; ++restarts) chance += std::exp(-Raised(0, restarts));
-  EXPECT_LT(chance, 2);
-}
-
 TEST(RippleBetTest, PassesOnlyIfScoresFollowTheCoin) {
   const auto guessing = [](double chance_of_knowing) {
     return [=](Random& random) {
@@ -101,29 +108,13 @@ TEST(RippleBetTest, PassesOnlyIfScoresFollowTheCoin) {
   EXPECT_GE(ShareThatPass(RippleStatistic, guessing(0.8)), 0.99);
 }
 
-TEST(MovedBetTest, PassesOnlyIfMostCallsMove) {
-  const auto moving = [](double share) {
-    return [=](Random& random) { return Of(kMark, Chance(random, share) ? 4 : -4); };
-  };
-  EXPECT_LE(ShareThatPass(MovedStatistic, moving(0.5)), kAlpha);
-  EXPECT_LE(ShareThatPass(StayedStatistic, moving(0.5)), kAlpha);
-  EXPECT_GE(ShareThatPass(MovedStatistic, moving(0.8)), 0.99);
-  EXPECT_GE(ShareThatPass(StayedStatistic, moving(0.2)), 0.99);
-}
-
-TEST(MovedBetTest, IgnoresShams) { EXPECT_EQ(MovedStatistic(Of(kSham, 4, 100)), 0); }
-
-TEST(AbsentBetTest, PassesOnlyIfCallsAreRarerThanTheMargin) {
-  constexpr double kMargin = 0.5;
-  const Statistic absent = [](const Tally& tally) { return AbsentStatistic(tally, kMargin); };
-  const auto calling = [](double chance) {
-    return [=](Random& random) {
-      const int background = int{Chance(random, 0.3)} - int{Chance(random, 0.3)};
-      return Of({}, int{Chance(random, chance)} + background);
-    };
-  };
-  EXPECT_LE(ShareThatPass(absent, calling(kMargin)), kAlpha);
-  EXPECT_GE(ShareThatPass(absent, calling(0)), 0.99);
+TEST(CombinedTest, AveragesOneInputsPartsAndMultipliesInputs) {
+  const std::vector<WeightedStatistic> parts = {{.input = 1, .weight = 0.5, .statistic = std::log(9)},
+                                                {.input = 1, .weight = 0.25, .statistic = std::log(5)},
+                                                {.input = 2, .weight = 0.5, .statistic = -1000},
+                                                {.input = 3, .weight = 0.5, .statistic = 1000}};
+  EXPECT_NEAR(CombinedStatistic(parts), std::log(0.25 + 4.5 + 1.25) + std::log(0.5) + std::log(0.5) + 1000,
+              kExact);
 }
 
 TEST(SilentBetTest, IsTheSurpriseOfTheSilence) {
@@ -160,6 +151,13 @@ TEST_F(RecomputeTest, ReadsTheFirstTallyAndNotTheStatedFigures) {
 TEST_F(RecomputeTest, RefusesAPartBelowItsThreshold) {
   record_ = RecordOf(Of(kMark, 2, 30), Of(kMark, 2, 1));
   ExpectRefused("\"second\" comes to");
+}
+
+TEST_F(RecomputeTest, CombinesWeightedPartsUnlessTheirWeightsAreTooMuch) {
+  record_.mutable_parts(0)->set_weight(0.75);
+  EXPECT_NEAR(RecomputeStatistic(record_), RippleStatistic(Of(kMark, 2, 30)) + std::log(0.75), kExact);
+  record_.mutable_parts(1)->set_weight(0.5);
+  ExpectRefused("weights");
 }
 
 TEST_F(RecomputeTest, RefusesANewerFormat) {

@@ -1,5 +1,9 @@
 #include "engine/stats/recompute.h"
 
+#include <algorithm>
+#include <map>
+#include <vector>
+
 #include "engine/stats/bets.h"
 #include "plumbing/base/error.h"
 
@@ -12,14 +16,22 @@ double RecomputeStatistic(const pb::TestRecord& record) {
   }
   if (record.parts().empty()) throw Error("experiment {} has no evidence", record.experiment());
   constexpr double kRounding = 1e-6;
+  std::vector<WeightedStatistic> weighted;
+  std::map<uint32_t, double> weights;
   for (const pb::TestRecord::Part& part : record.parts()) {
     const double statistic = StatisticOf(part);
-    if (statistic < part.threshold() - kRounding) {
+    if (part.weight() != 0) {
+      if (!(part.weight() > 0 && (weights[part.input()] += part.weight()) <= 1))
+        throw Error("experiment {}: the weights of \"{}\" are not between 0 and 1", record.experiment(),
+                    part.name());
+      weighted.push_back({.input = part.input(), .weight = part.weight(), .statistic = statistic});
+    } else if (statistic < part.threshold() - kRounding) {
       throw Error("experiment {}: \"{}\" comes to {:.2f}, below its threshold of {:.2f}", record.experiment(),
                   part.name(), statistic, part.threshold());
     }
   }
-  return StatisticOf(record.parts(0));
+  std::ranges::stable_sort(weighted, {}, &WeightedStatistic::input);
+  return weighted.empty() ? StatisticOf(record.parts(0)) : CombinedStatistic(weighted);
 }
 
 }  // namespace ripplemap

@@ -6,7 +6,7 @@
 
 namespace ripplemap {
 
-inline constexpr uint32_t kTestRecordFormat = 1;
+inline constexpr uint32_t kTestRecordFormat = 2;
 
 // Computes a finished test's statistic again, from its tallies alone.
 // Throws Error if the record is malformed or in a newer format, or if a part misses its threshold.

@@ -1,4 +1,4 @@
-// A picture of one test for people: calls by lag, after marked and after sham trials. It travels as a
+// A picture of one test for people: outputs by lag, after marked and after sham trials. It travels as a
 // Tally whose levels are lag bins.
 #pragma once
 

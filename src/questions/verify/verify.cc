@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <set>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "engine/stats/recompute.h"
@@ -16,21 +18,47 @@ using Claim = pb::Verification::Claim;
 constexpr double kRelativeTolerance = 1e-6;
 constexpr size_t kTestsAtOnce = 1000;
 
-template <typename Entries>
-void AddClaims(const Entries& entries, const char* outcome, const ClaimFilter& filter,
-               pb::Verification& result) {
-  for (const auto& entry : entries) {
-    if (!filter.from.empty() && entry.from() != filter.from) continue;
-    if (!filter.to.empty() && entry.to() != filter.to) continue;
-    Claim& claim = *result.add_claims();
-    claim.set_from(entry.from());
-    claim.set_to(entry.to());
-    claim.set_kind(entry.kind());
-    claim.set_outcome(outcome);
-    claim.set_experiment(entry.experiment());
-    claim.set_statistic(entry.statistic());
-    claim.set_threshold(entry.threshold());
-    claim.set_failure("its test is not stored");
+// `entry` is an edge or a removal, and `test` has the figures.
+template <typename Entry, typename Test>
+void AddClaim(const Entry& entry, const std::string& kind, const Test& test, const char* outcome,
+              const ClaimFilter& filter, pb::Verification& result) {
+  if (!filter.from.empty() && entry.from() != filter.from) return;
+  if (!filter.to.empty() && entry.to() != filter.to) return;
+  Claim& claim = *result.add_claims();
+  claim.set_from(entry.from());
+  claim.set_to(entry.to());
+  claim.set_kind(kind);
+  claim.set_outcome(outcome);
+  claim.set_experiment(test.experiment());
+  claim.set_statistic(test.statistic());
+  claim.set_threshold(test.threshold());
+  claim.set_failure("its test is not stored");
+}
+
+// The tests of `experiments`, and all that those rest on.
+std::map<std::string, pb::TestRecord> FetchTests(Control& source, std::vector<std::string> experiments) {
+  std::map<std::string, pb::TestRecord> tests;
+  while (!experiments.empty()) {
+    for (pb::TestRecord& fetched : source.GetTests(std::exchange(experiments, {}))) {
+      const auto [entry, added] = tests.emplace(fetched.experiment(), fetched);
+      if (added) experiments.insert(experiments.end(), fetched.rests_on().begin(), fetched.rests_on().end());
+    }
+  }
+  return tests;
+}
+
+void CheckFoundations(const pb::TestRecord& test, const std::map<std::string, pb::TestRecord>& tests) {
+  std::set<std::string> met = {test.experiment()};
+  for (std::vector<const pb::TestRecord*> due = {&test}; !due.empty();) {
+    const pb::TestRecord& next = *due.back();
+    due.pop_back();
+    for (const std::string& experiment : next.rests_on()) {
+      const auto found = tests.find(experiment);
+      if (found == tests.end()) throw Error("it rests on the test {}, which is not stored", experiment);
+      if (RecomputeStatistic(found->second) < found->second.threshold() - kRelativeTolerance)
+        throw Error("it rests on the test {}, whose statistic is below the threshold", experiment);
+      if (met.insert(experiment).second) due.push_back(&found->second);
+    }
   }
 }
 
@@ -52,14 +80,13 @@ void Check(const pb::TestRecord& test, Claim& claim) {
 void CheckSome(Control& source, std::span<Claim* const> claims) {
   std::vector<std::string> experiments;
   for (const Claim* claim : claims) experiments.push_back(claim->experiment());
-  const std::vector<pb::TestRecord> tests = source.GetTests(experiments);
-  std::map<std::string, const pb::TestRecord*> by_experiment;
-  for (const pb::TestRecord& test : tests) by_experiment[test.experiment()] = &test;
+  const std::map<std::string, pb::TestRecord> tests = FetchTests(source, std::move(experiments));
   for (Claim* claim : claims) {
-    const auto found = by_experiment.find(claim->experiment());
-    if (found == by_experiment.end()) continue;
+    const auto found = tests.find(claim->experiment());
+    if (found == tests.end()) continue;
     try {
-      Check(*found->second, *claim);
+      Check(found->second, *claim);
+      CheckFoundations(found->second, tests);
       claim->clear_failure();
     } catch (const Error& error) {
       claim->set_failure(error.what());
@@ -72,8 +99,12 @@ void CheckSome(Control& source, std::span<Claim* const> claims) {
 pb::Verification Verify(Control& source, const pb::Map& map, const ClaimFilter& filter) {
   pb::Verification result;
   result.set_version(map.version());
-  AddClaims(map.edges(), "confirmed", filter, result);
-  AddClaims(map.removed(), "removed", filter, result);
+  for (const pb::Edge& edge : map.edges()) {
+    AddClaim(edge, edge.kind(), edge, "confirmed", filter, result);
+    if (edge.has_waits()) AddClaim(edge, "waits", edge.waits(), "confirmed", filter, result);
+  }
+  for (const pb::Removal& removal : map.removed())
+    AddClaim(removal, removal.kind(), removal, "removed", filter, result);
   std::vector<Claim*> claims;
   for (Claim& claim : *result.mutable_claims()) claims.push_back(&claim);
   for (size_t first = 0; first < claims.size(); first += kTestsAtOnce) {

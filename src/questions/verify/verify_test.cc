@@ -55,6 +55,16 @@ TEST_F(Verifying, ACallsTestBearsOutTheCallAndTheReach) {
   EXPECT_EQ(Run().failed(), 0);
 }
 
+TEST_F(Verifying, ATestFailsWithOneThatItRestsOn) {
+  test_.add_rests_on("e-0");
+  EXPECT_EQ(Failure(), "it rests on the test e-0, which is not stored");
+}
+
+TEST_F(Verifying, WaitsNeedsATestOfItsOwn) {
+  edge_.mutable_waits()->set_experiment("e-1");
+  EXPECT_EQ(Run().claims(1).failure(), "its test confirmed a calls b");
+}
+
 TEST_F(Verifying, AReachesTestDoesNotBearOutACall) {
   test_.set_kind("reaches");
   EXPECT_EQ(Failure(), "its test confirmed a reaches b");

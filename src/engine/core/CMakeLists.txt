@@ -1,0 +1,1 @@
+ripple_library(engine_core DEPS engine_stats budget analysis_proto absl::btree absl::flat_hash_map)

@@ -1,0 +1,29 @@
+#include "engine/core/channel_history.h"
+
+#include <algorithm>
+
+namespace ripplemap {
+
+void ChannelHistory::Add(SpanId span, std::span<const Channel* const> channels) {
+  constexpr uint32_t kSpansAveraged = 5 * kMinute / kSpanLength;
+  constexpr double kLeastPerSecond = 1e-6;
+  const double weight = 1.0 / std::min(++spans_, kSpansAveraged);
+  for (auto& [key, entry] : entries_) entry.per_s = std::max(entry.per_s * (1 - weight), kLeastPerSecond);
+  for (const Channel* channel : channels) {
+    Entry& entry = entries_[KeyOf(channel->service, channel->inbound)];
+    const auto recorded =
+        static_cast<double>(channel->inbound ? channel->requests.size() : channel->replies.size());
+    entry.per_s += weight * recorded * kSecond / std::max(channel->recorded_until, 1) + kLeastPerSecond;
+    entry.last_seen = span;
+    if (channel->inbound) continue;
+    for (const Channel::Peer& peer : channel->peers) {
+      const auto place = std::ranges::lower_bound(entry.servers, peer.host);
+      if (place == entry.servers.end() || *place != peer.host) entry.servers.insert(place, peer.host);
+    }
+  }
+  if (spans_ % kSpansAveraged == 0)
+    absl::erase_if(entries_,
+                   [&](const auto& entry) { return entry.second.last_seen < span - kDay / kSpanLength; });
+}
+
+}  // namespace ripplemap

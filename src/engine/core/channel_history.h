@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <span>
+#include <vector>
+
+#include "engine/span/channel_key.h"
+#include "engine/span/host_span.h"
+
+namespace ripplemap {
+
+// Which channels one owner has had in the last day, and how busy they are.
+class ChannelHistory {
+ public:
+  struct Entry {
+    double per_s = 0;             // messages that come in
+    std::vector<HostId> servers;  // of an outbound channel, in rising order
+    SpanId last_seen = 0;
+
+    // Whether its records may be thinned.
+    bool busy() const { return per_s * kSpanLength / kSecond > kChannelLimit / 2.0; }
+  };
+
+  // Call it for every span that is analysed, with or without channels.
+  void Add(SpanId span, std::span<const Channel* const> channels);
+  const absl::btree_map<ChannelKey, Entry>& entries() const { return entries_; }
+
+ private:
+  absl::btree_map<ChannelKey, Entry> entries_;
+  uint32_t spans_ = 0;
+};
+
+}  // namespace ripplemap

@@ -1,0 +1,116 @@
+#include "engine/core/lag_law.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace ripplemap {
+namespace {
+
+// A law needs one run of bins whose excess is this unlikely, in nats.
+constexpr double kClearExcess = 8;
+// Chance gives runs up to about this much, so each estimate is shrunk by as much.
+constexpr double kChanceExcess = 4;
+// Two estimates agree if the square roots of their counts are this close: a little over one standard error.
+constexpr double kAgreement = 0.65;
+
+// Pairs in a run of bins.
+struct Run {
+  double count = 0;
+  double chance = 0;
+
+  // The log likelihood ratio of an excess to none.
+  double Excess() const { return count > chance ? count * std::log(count / chance) - (count - chance) : 0; }
+};
+
+class Sums {
+ public:
+  explicit Sums(const LagHistogram& histogram) {
+    for (int bin = 0; bin < kLagBins; ++bin)
+      sums_[bin + 1] = {sums_[bin].count + histogram.Count(bin), sums_[bin].chance + histogram.Chance(bin)};
+    // Inputs and outputs that come in the same bursts meet more often at every lag. The last octave shows by
+    // how much.
+    const Run last = Of(kLagBins - kBinsPerOctave, kLagBins);
+    if (last.chance > 0) level_ = std::max(1.0, (last.count - 2 * std::sqrt(last.count)) / last.chance);
+  }
+
+  Run Of(int first, int end) const {
+    const Run& before = sums_[std::max(first, 0)];
+    const Run& through = sums_[std::min(end, kLagBins)];
+    return {through.count - before.count, (through.chance - before.chance) * level_};
+  }
+  double level() const { return level_; }
+
+  // The widest run around `bin` that agrees with all narrower ones (Lepski's method). So a sharp peak stays
+  // sharp, and a wide one is smooth.
+  Run Around(int bin) const {
+    double lowest = 0;
+    double highest = std::numeric_limits<double>::infinity();
+    Run widest;
+    for (int reach = 0; reach <= kBinsPerOctave; reach = std::max(1, 2 * reach)) {
+      const Run run = Of(bin - reach, bin + reach + 1);
+      if (!(run.chance > 0)) break;
+      const double root = std::sqrt(run.count);
+      const double scale = 1 / std::sqrt(run.chance);
+      lowest = std::max(lowest, (root - kAgreement) * scale);
+      highest = std::min(highest, (root + kAgreement) * scale);
+      if (root * scale < lowest || root * scale > highest) break;
+      widest = run;
+    }
+    return widest;
+  }
+
+ private:
+  std::array<Run, kLagBins + 1> sums_;
+  double level_ = 1;
+};
+
+}  // namespace
+
+std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
+  const Sums sums(histogram);
+  LagLaw law;
+  law.usual_per_us_ = histogram.OutputsPerUs() * sums.level();
+  double clearest = 0;
+  double net_outputs = 0;  // with the dips, up to the bin at hand
+  int first = kLagBins;
+  int end = 0;
+  for (int bin = 0; bin < kLagBins; ++bin) {
+    const double usual = law.usual_per_us_ * BinWidth(bin);
+    const Run own = sums.Of(bin, bin + 1);
+    if (own.chance > 0) net_outputs += usual * (own.count / own.chance - 1);
+    const Run run = sums.Around(bin);
+    const double excess = run.Excess();
+    if (excess <= kChanceExcess) continue;
+    const double above = (run.count / run.chance - 1) * (1 - kChanceExcess / excess);
+    law.log_ratios_[bin + 1] = static_cast<float>(std::log1p(above));
+    law.outputs_per_input_ += usual * above;
+    law.adds_outputs_ = net_outputs > law.outputs_per_input_ / 2;
+    clearest = std::max(clearest, excess);
+    first = std::min(first, bin);
+    end = bin + 1;
+  }
+  if (clearest < kClearExcess || !(law.usual_per_us_ > 0)) return std::nullopt;
+  law.log_ratios_[0] = law.log_ratios_[1];
+  law.first_ = BinStart(std::max(first - 1, 0));
+  law.end_ = BinStart(std::min(end + 1, kLagBins));
+  const auto peak = std::max_element(law.log_ratios_.begin() + 1, law.log_ratios_.end());
+  law.likeliest_ = BinMiddle(static_cast<int>(peak - law.log_ratios_.begin()) - 1);
+  return law;
+}
+
+// Twice the squared Hellinger distance between the held and the usual Poisson process. For a weak signal that
+// is the expected score, and for a perfect one it is about what the odds let a mark win.
+double LagLaw::Information(Offset hold) const {
+  const auto root = [this](Offset lag) { return std::exp(LogRatio(lag) / 2); };
+  double sum = 0;
+  for (int bin = 0; BinStart(bin) < end_; ++bin) {
+    const Offset lag = BinMiddle(bin);
+    const double here = root(lag);
+    sum += BinWidth(bin) * std::pow(here - root(lag + hold), 2);
+    if (lag < hold) sum += BinWidth(bin) * std::pow(here - 1, 2);
+  }
+  return 2 * usual_per_us_ * sum;
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "engine/core/lag_histogram.h"
+
+namespace ripplemap {
+
+// How much likelier than usual an output is at each lag after an input. It only guides the bets: a wrong law
+// makes a test slower, and can't make it pass.
+class LagLaw {
+ public:
+  // Nothing if no lag stands out from chance.
+  static std::optional<LagLaw> Fit(const LagHistogram& histogram);
+
+  // The log of that ratio. It is 0 before first() and from end() on.
+  float LogRatio(Offset lag) const {
+    if (lag < first_ || lag >= end_) return 0;
+    const float position = BinPosition(lag) + 0.5F;
+    const int bin = static_cast<int>(position);
+    return log_ratios_[bin] +
+           (position - static_cast<float>(bin)) * (log_ratios_[bin + 1] - log_ratios_[bin]);
+  }
+  // What one output at this lag adds to a trial's score: the log likelihood ratio of "held" to "not held".
+  float Score(Offset lag, Offset hold) const { return LogRatio(lag - hold) - LogRatio(lag); }
+
+  // About how much evidence one mark gives, in nats, if the input does cause the outputs.
+  double Information(Offset hold) const;
+
+  Offset first() const { return first_; }
+  Offset end() const { return end_; }
+  Offset likeliest() const { return likeliest_; }
+  // Outputs for each input, above chance.
+  double outputs_per_input() const { return outputs_per_input_; }
+  // Whether the input adds outputs. Contention only moves them, so its peak follows a dip of the same size.
+  bool adds_outputs() const { return adds_outputs_; }
+
+ private:
+  // At the middle of each bin, with one more at each end to interpolate towards.
+  std::array<float, kLagBins + 2> log_ratios_{};
+  Offset first_ = 0;
+  Offset end_ = 0;
+  Offset likeliest_ = 0;
+  double usual_per_us_ = 0;
+  double outputs_per_input_ = 0;
+  bool adds_outputs_ = false;
+};
+
+}  // namespace ripplemap

@@ -1,0 +1,34 @@
+// Turns what open tests need into rules for the injectors.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "engine/span/channel_key.h"
+#include "engine/span/claim_key.h"
+#include "proto/analysis.pb.h"
+
+namespace ripplemap {
+
+// What one test would gain from marks on its input.
+struct Need {
+  ClaimKind kind = ClaimKind::kCalls;
+  double information = 0;       // nats for each mark
+  double long_information = 0;  // the same with long holds
+  Micros age = 0;               // of its claim's question
+};
+
+// One of a service's inputs on one host.
+struct Demand {
+  ChannelKey input = 0;
+  double per_s = 0;                 // its messages
+  std::span<const HostId> servers;  // where replies come from
+  std::vector<Need> needs;
+};
+
+// Shares out one instance's budget among the inputs of `caller`, most useful first, and asks its callees for
+// marks on their replies. `requests_per_s` is what earns the instance its budget; give 0 if it can't pay for
+// holds on its own calls.
+void AddWishes(ServiceId caller, double requests_per_s, std::span<const Demand> demands, pb::Wishes& wishes);
+
+}  // namespace ripplemap

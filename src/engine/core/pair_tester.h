@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+
+#include "engine/core/lag_law.h"
+#include "engine/core/stream.h"
+#include "engine/core/times.h"
+#include "engine/stats/tally.h"
+
+namespace ripplemap {
+
+inline constexpr Offset kUsualHold = 1750;
+inline constexpr Offset kLongHold = 2750;
+
+// The engine's one test: does holding this input move that output? It learns the lag from ordinary traffic,
+// and then guesses each coin from where the outputs fell. For each span, call Bet() and then Learn(), so that
+// a span is scored with what earlier ones taught.
+class PairTester {
+ public:
+  // Tallies the input's trials. `counts(flip, i)` says whether to look at the i-th output for that trial, and
+  // must not depend on the coin. The test must be promising().
+  template <typename Filter>
+  Tally Bet(const Stream& input, const Stream& output, const Filter& counts) {
+    Tally tally;
+    for (const Flip& flip : input.flips) {
+      const Offset hold = flip.coin.hold_us;
+      const Offset end = flip.at + law_->end() + hold;
+      if (flip.at < 0 || end > output.until) continue;
+      float score = 0;
+      for (size_t i = CountBefore(output.outputs, flip.at + law_->first());
+           i < output.outputs.size() && output.outputs[i] < end; ++i) {
+        if (counts(flip, i)) score += law_->Score(output.outputs[i] - flip.at, hold);
+      }
+      if (const int level = LevelOf(score); level != 0) tally.Add(flip.coin, level);
+    }
+    Review(tally);
+    return tally;
+  }
+  // `output` is null if the span had none. `work` is as in LagHistogram::Add().
+  void Learn(const Stream& input, const Stream* output, size_t work);
+
+  // Whether it has a law, and its bets haven't been losing. A test that loses rests, for longer each time.
+  bool promising() const { return law_ && resting_spans_ == 0; }
+  const LagLaw& law() const { return *law_; }
+  // Evidence to expect from one mark, in nats.
+  double Information(Offset hold) const { return information_[hold == kLongHold]; }
+
+ private:
+  void Review(const Tally& tally);
+
+  LagHistogram histogram_;
+  std::unique_ptr<const LagLaw> law_;
+  std::array<float, 2> information_{};
+  uint64_t pairs_at_fit_ = 0;
+  uint32_t spans_ = 0;
+  Tally recent_;  // since its last rest
+  uint32_t resting_spans_ = 0;
+  uint32_t rests_ = 0;
+};
+
+}  // namespace ripplemap

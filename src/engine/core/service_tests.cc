@@ -1,0 +1,198 @@
+#include "engine/core/service_tests.h"
+
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+
+#include "engine/core/market.h"
+#include "engine/core/settled.h"
+#include "engine/stats/timing.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr size_t kTestsForEachClaim = 6;
+// Learning costs about this many steps for each message, but no pair gets less than kLeastWork.
+constexpr size_t kWorkForEachMessage = 32;
+constexpr size_t kLeastWork = 2000;
+// A thinned channel is recorded whole if one of its calls takes this long to prove, until it seems hopeless.
+constexpr Micros kWholeRecordsFrom = kMinute;
+constexpr Micros kWholeRecordsUntil = 2 * kHour;
+
+// A picture for people, from the span's first trials.
+void DrawTiming(const Stream& input, const Stream& output, pb::Tally& out) {
+  constexpr size_t kMostTrials = 64;
+  constexpr Offset kLongest = kTimingBins * kTimingBinUs;
+  Tally tally;
+  for (const Flip& flip : std::span(input.flips).first(std::min(input.flips.size(), kMostTrials))) {
+    if (flip.at + kLongest > output.until) break;
+    const Coin arm{.odds = 1, .marked = flip.coin.marked};
+    tally.Add(arm, kTimingTrialLevel);
+    for (const Offset at : Between(output.outputs, flip.at, flip.at + kLongest))
+      tally.Add(arm, (at - flip.at) / kTimingBinUs);
+  }
+  tally.Store(out);
+}
+
+}  // namespace
+
+void ServiceTests::Analyze(SpanId span, std::span<const Channel* const> channels, const StreamMaker& maker,
+                           const pb::Briefing& briefing, pb::HostReport& report) {
+  history_.Add(span, channels);
+  UpdateQuestions(briefing);
+  if (questions_.empty() || channels.empty()) return;
+  // Once its calls are proved, only the waits are left, and most channels have no part in those.
+  const bool all = std::ranges::any_of(
+      questions_, [](const auto& open) { return KindOf(open.first) == ClaimKind::kCalls; });
+  Streams streams;
+  for (const Channel* channel : channels) {
+    const bool own = channel->service == service_;
+    const bool needed =
+        all || own || questions_.contains(ClaimOf(service_, ClaimKind::kWaits, channel->service));
+    if (needed && own == channel->inbound)
+      streams.emplace(KeyOf(channel->service, channel->inbound), maker.Make(*channel));
+  }
+  Bet(streams, report);
+  Learn(streams);
+  ChooseTests();
+}
+
+absl::InlinedVector<ClaimKey, 3> ServiceTests::OpenClaimsOf(Pair pair) const {
+  const auto [input, output] = pair;
+  absl::InlinedVector<ClaimKey, 3> claims;
+  const auto add = [&](ClaimKind kind, ChannelKey callee) {
+    const ClaimKey claim = ClaimOf(service_, kind, ServiceOf(callee));
+    if (!IsInbound(callee) && questions_.contains(claim)) claims.push_back(claim);
+  };
+  if (input == output) return claims;
+  add(ClaimKind::kCalls, input);
+  add(ClaimKind::kCalls, output);
+  if (IsInbound(output)) add(ClaimKind::kWaits, input);
+  return claims;
+}
+
+void ServiceTests::UpdateQuestions(const pb::Briefing& briefing) {
+  const size_t closed = absl::erase_if(questions_, [&](const auto& open) {
+    return IsSettled(briefing, open.first) || !history_.entries().contains(KeyOf(ToOf(open.first), false));
+  });
+  for (const auto& [key, entry] : history_.entries()) {
+    if (ServiceOf(key) == service_) continue;
+    for (const ClaimKind kind : {ClaimKind::kCalls, ClaimKind::kWaits}) {
+      const ClaimKey claim = ClaimOf(service_, kind, ServiceOf(key));
+      if (!IsSettled(briefing, claim)) ++questions_[claim].spans;
+    }
+  }
+  if (closed > 0)
+    absl::erase_if(testers_, [&](const auto& tester) { return OpenClaimsOf(tester.first).empty(); });
+}
+
+void ServiceTests::Bet(const Streams& streams, pb::HostReport& report) {
+  absl::flat_hash_map<Pair, Tally> tallies;
+  for (const auto& [claim, question] : questions_) {
+    for (const Pair& pair : question.best) {
+      const auto input = streams.find(pair.first);
+      const auto output = streams.find(pair.second);
+      if (input == streams.end() || output == streams.end() || input->second.flips.empty()) continue;
+      PairTester& tester = *testers_.at(pair);
+      const auto [tally, added] = tallies.try_emplace(pair);
+      // An answer that was asked for after the trial can't have been waiting for it, whatever else links the
+      // two.
+      const std::vector<Offset>& asked = output->second.asked;
+      const auto counts = [&](const Flip& flip, size_t i) { return asked.empty() || asked[i] < flip.at; };
+      if (added) tally->second = tester.Bet(input->second, output->second, counts);
+      if (tally->second.empty()) continue;
+
+      pb::Evidence& evidence = *report.add_evidence();
+      evidence.set_claim(claim);
+      evidence.set_input(pair.first);
+      evidence.set_output(pair.second);
+      tally->second.Store(*evidence.mutable_tally());
+      if (pair != question.best.front()) continue;
+      DrawTiming(input->second, output->second, *evidence.mutable_timing());
+      evidence.set_lag_us(tester.law().likeliest());
+    }
+  }
+}
+
+void ServiceTests::Learn(const Streams& streams) {
+  size_t messages = 0;
+  for (const auto& [input_key, input] : streams) {
+    messages += input.inputs.size() + input.outputs.size();
+    if (input.inputs.empty()) continue;
+    for (const auto& [output_key, output] : streams) {
+      const Pair pair(input_key, output_key);
+      if (!output.outputs.empty() && !OpenClaimsOf(pair).empty() && !testers_.contains(pair))
+        testers_.emplace(pair, std::make_unique<PairTester>());
+    }
+  }
+  const size_t work =
+      std::max(kLeastWork, kWorkForEachMessage * messages / std::max<size_t>(testers_.size(), 1));
+  for (const auto& [input_key, input] : streams) {
+    for (auto tester = testers_.lower_bound({input_key, 0});
+         tester != testers_.end() && tester->first.first == input_key; ++tester) {
+      const auto output = streams.find(tester->first.second);
+      tester->second->Learn(input, output == streams.end() ? nullptr : &output->second, work);
+    }
+  }
+}
+
+void ServiceTests::ChooseTests() {
+  struct Candidate {
+    ClaimKey claim;
+    double nats_per_s;  // up to a common factor
+    Pair pair;
+  };
+  std::vector<Candidate> candidates;
+  for (const auto& [pair, tester] : testers_) {
+    const auto input = history_.entries().find(pair.first);
+    if (!tester->promising() || input == history_.entries().end()) continue;
+    for (const ClaimKey claim : OpenClaimsOf(pair)) {
+      if (KindOf(claim) == ClaimKind::kWaits && !tester->law().adds_outputs()) continue;
+      candidates.push_back({claim, input->second.per_s * tester->Information(kUsualHold), pair});
+    }
+  }
+  std::ranges::stable_sort(candidates, std::greater<>(), &Candidate::nats_per_s);
+  for (auto& [claim, question] : questions_) question.best.clear();
+  for (const Candidate& candidate : candidates) {
+    auto& best = questions_.at(candidate.claim).best;
+    if (best.size() < kTestsForEachClaim) best.push_back(candidate.pair);
+  }
+}
+
+void ServiceTests::AddWishes(pb::Wishes& wishes) const {
+  absl::btree_map<ChannelKey, Demand> demands;
+  absl::btree_set<ServiceId> whole_records;
+  const auto& channels = history_.entries();
+  for (const auto& [claim, question] : questions_) {
+    const Micros age = question.spans * kSpanLength;
+    for (const Pair& pair : question.best) {
+      const auto channel = channels.find(pair.first);
+      if (channel == channels.end()) continue;
+      const PairTester& tester = *testers_.at(pair);
+      Demand& demand = demands[pair.first];
+      demand.input = pair.first;
+      demand.per_s = channel->second.per_s;
+      demand.servers = channel->second.servers;
+      demand.needs.push_back({.kind = KindOf(claim),
+                              .information = tester.Information(kUsualHold),
+                              .long_information = tester.Information(kLongHold),
+                              .age = age});
+    }
+    if (KindOf(claim) != ClaimKind::kCalls || age < kWholeRecordsFrom || age > kWholeRecordsUntil) continue;
+    whole_records.insert({service_, ToOf(claim)});
+  }
+  std::vector<Demand> list;
+  for (auto& [input, demand] : demands) list.push_back(std::move(demand));
+  const auto requests = channels.find(KeyOf(service_, true));
+  ripplemap::AddWishes(service_, requests == channels.end() ? 0 : requests->second.per_s, list, wishes);
+  for (const ServiceId service : whole_records) {
+    const auto channel = channels.find(KeyOf(service, service == service_));
+    if (channel == channels.end() || !channel->second.busy()) continue;
+    pb::Wish& wish = *wishes.add_list();
+    wish.set_kind(pb::Wish::WHOLE_RECORDS);
+    wish.set_caller(service_);
+    wish.set_service(service);
+  }
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,124 @@
+#include "engine/core/stream.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <bitset>
+#include <limits>
+
+#include "engine/budget/trial.h"
+#include "engine/core/lag_bins.h"
+#include "engine/span/scatter.h"
+
+namespace ripplemap {
+namespace {
+
+// A hold is timed a little apart from the message that it held, so an output can seem to come just before its
+// input. Inputs are moved back by this much, which keeps all lags above 0.
+constexpr Offset kTimingError = 64;
+
+// A clock with coarse steps makes every lag a multiple of its step, and a hold is none. This spreads each
+// time evenly over its step, by the message's name, which no coin affects.
+template <typename Timed>
+void Dither(std::vector<Timed>& list, Offset tick) {
+  for (Timed& entry : list) entry.at += static_cast<Offset>(Scatter(entry.name) % tick);
+  std::ranges::stable_sort(list, {}, &Timed::at);
+}
+
+std::vector<Offset> WhenAsked(const Channel& channel) {
+  // Two connections that share a slot only make an answer seem to have been asked for later.
+  thread_local std::vector<Offset> latest(1 << 16);
+  const auto slot = [](const Message& message) -> Offset& {
+    return latest[static_cast<uint16_t>(message.connection + Scatter(message.peer))];
+  };
+  for (const Message& reply : channel.replies) slot(reply) = std::numeric_limits<Offset>::min();
+  std::vector<Offset> asked;
+  asked.reserve(channel.replies.size());
+  auto request = channel.requests.begin();
+  for (const Message& reply : channel.replies) {
+    for (; request != channel.requests.end() && request->at <= reply.at; ++request)
+      slot(*request) = request->at;
+    asked.push_back(slot(reply));
+  }
+  return asked;
+}
+
+uint32_t PlaceOf(const Trial& trial, const std::vector<Message>& messages) {
+  const auto same_time = std::ranges::equal_range(messages, trial.at, {}, &Message::at);
+  const auto found = std::ranges::find(same_time, trial.name, &Message::name);
+  return found == same_time.end() ? kUnrecorded : static_cast<uint32_t>(found - messages.begin());
+}
+
+}  // namespace
+
+StreamMaker::StreamMaker(HostSpan& span, Offset tick)
+    : reply_trials_(span.reply_trials), lead_(std::max(tick, kTimingError)) {
+  std::ranges::stable_sort(span.reply_trials, {}, &ReplyTrial::service);
+  if (tick <= BinWidth(0)) return;
+  for (Channel& channel : span.channels) {
+    Dither(channel.requests, tick);
+    Dither(channel.replies, tick);
+    Dither(channel.trials, tick);
+  }
+}
+
+Stream StreamMaker::Make(const Channel& channel) const {
+  Stream stream{
+      .channel = &channel, .key = KeyOf(channel.service, channel.inbound), .until = channel.recorded_until};
+  const std::vector<Message>& coming = channel.inbound ? channel.requests : channel.replies;
+  const std::vector<Message>& going = channel.inbound ? channel.replies : channel.requests;
+  stream.outputs.resize(going.size());
+  std::ranges::transform(going, stream.outputs.begin(), &Message::at);
+  if (channel.inbound) stream.asked = WhenAsked(channel);
+
+  constexpr Offset kHeld = std::numeric_limits<Offset>::min();
+  stream.inputs.resize(coming.size());
+  std::ranges::transform(coming, stream.inputs.begin(), [this](const Message& in) { return in.at - lead_; });
+  for (const Trial& trial : channel.trials) {
+    const Flip& flip = stream.flips.emplace_back(
+        Flip{.at = trial.at - lead_, .coin = trial.coin, .message = PlaceOf(trial, coming)});
+    if (flip.coin.marked && flip.message != kUnrecorded) stream.inputs[flip.message] = kHeld;
+  }
+  std::erase(stream.inputs, kHeld);
+  if (!channel.inbound) JoinReplyTrials(channel, stream.flips);
+  return stream;
+}
+
+// The server made these trials. The reply's arrival here, less the time for which it was held, is when it
+// would have come. A trial is left out if its name fits two replies, or if this host flipped a coin for the
+// reply too.
+void StreamMaker::JoinReplyTrials(const Channel& channel, std::vector<Flip>& flips) const {
+  const auto trials = std::ranges::equal_range(reply_trials_, channel.service, {}, &ReplyTrial::service);
+  if (trials.empty()) return;
+  struct Match {
+    Coin coin;
+    uint32_t message = kUnrecorded;
+    bool ambiguous = false;
+  };
+  absl::flat_hash_map<uint32_t, Match> matches(trials.size());
+  std::bitset<1 << 12> maybe;  // spares most replies the lookup
+  const auto bit = [&](uint32_t name) { return Scatter(name) % maybe.size(); };
+  for (const ReplyTrial& trial : trials) {
+    const auto [match, added] = matches.try_emplace(trial.name, Match{trial.coin});
+    match->second.ambiguous = !added;
+    maybe.set(bit(trial.name));
+  }
+  for (uint32_t i = 0; i < channel.replies.size(); ++i) {
+    if (!maybe[bit(channel.replies[i].name)]) continue;
+    const auto match = matches.find(channel.replies[i].name);
+    if (match == matches.end()) continue;
+    match->second.ambiguous |= match->second.message != kUnrecorded;
+    match->second.message = i;
+  }
+  for (const Trial& own : channel.trials) matches.erase(own.name);
+  for (const auto& [name, match] : matches) {
+    if (match.ambiguous || match.message == kUnrecorded) continue;
+    const Offset at = channel.replies[match.message].at - match.coin.held_us - lead_;
+    // Near the end of the records a held reply would be missed, so the coin would choose the trials.
+    if (at + lead_ + kHoldLimitUs > channel.recorded_until) continue;
+    flips.push_back({.at = at, .coin = match.coin, .message = match.message});
+  }
+  std::ranges::sort(flips, {}, [](const Flip& flip) { return std::pair(flip.at, flip.message); });
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,48 @@
+// A channel as its owner sees it: what comes in, what goes out, and the coins that were flipped on the way
+// in.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "engine/span/channel_key.h"
+#include "engine/span/host_span.h"
+
+namespace ripplemap {
+
+// A trial, by this host's clock.
+struct Flip {
+  Offset at = 0;  // when the input would have come with no hold
+  Coin coin;
+  uint32_t message =
+      0;  // its place among the channel's requests or replies; kUnrecorded if it was thinned out
+};
+inline constexpr uint32_t kUnrecorded = UINT32_MAX;
+
+// All lists are in rising order of time, but `asked`.
+struct Stream {
+  const Channel* channel = nullptr;
+  ChannelKey key = 0;
+  Offset until = 0;             // `inputs` and `outputs` are complete up to here
+  std::vector<Offset> inputs;   // requests to the owner, or replies to its calls; none that this host held
+  std::vector<Offset> outputs;  // its answers, or its calls: one for each of the channel's messages
+  std::vector<Offset> asked;    // for each answer, when the last request on its connection came
+  std::vector<Flip> flips;
+};
+
+// Makes the streams of one span. Not thread-safe while it is made; afterwards it is.
+class StreamMaker {
+ public:
+  // `tick` is the step of the host's record clock. The span must outlive the streams.
+  StreamMaker(HostSpan& span, Offset tick);
+
+  Stream Make(const Channel& channel) const;
+
+ private:
+  void JoinReplyTrials(const Channel& channel, std::vector<Flip>& flips) const;
+
+  std::span<const ReplyTrial> reply_trials_;  // by service
+  Offset lead_;
+};
+
+}  // namespace ripplemap

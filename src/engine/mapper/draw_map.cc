@@ -1,0 +1,140 @@
+#include "engine/mapper/draw_map.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "engine/budget/budget.h"
+#include "engine/mapper/rounding.h"
+#include "engine/mapper/timestamps.h"
+#include "engine/mapper/unexplained.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr Micros kLongestUnheard = 5 * kMinute;
+// A record clock that ticks more slowly than this cannot tell a held request from one that was not.
+constexpr uint32_t kCoarsestTickUs = 2000;
+
+struct Diagnosis {
+  const char* reason;
+  const char* remedy;
+};
+
+std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId service) {
+  const auto& budgets = sources.policy.budget_ppm();
+  const auto budget = budgets.find(sources.catalog.service(service).name());
+  const uint32_t budget_ppm = budget == budgets.end() ? uint32_t{kBudgetMaxPpm} : budget->second;
+  if (budget_ppm == 0) return Diagnosis{"an operator has exempted it", "Give it a budget."};
+  bool reporting = false;
+  bool timed = false;
+  bool sees_requests = false;
+  double busiest = 0;
+  for (const HostId id : sources.catalog.HostsOf(service)) {
+    const HostTraffic& host = sources.inventory.host(id);
+    if (host.summarized < sources.now - kLongestUnheard) continue;
+    reporting = true;
+    if (host.tick_us > kCoarsestTickUs) continue;
+    timed = true;
+    sees_requests |= host.sensor != Sensor::kConnections;
+    busiest = std::max(busiest, host.RequestsPerSecondTo(service));
+  }
+  if (!reporting)
+    return Diagnosis{"no complete records come from its hosts",
+                     "Check their agents with `ripplemap status`."};
+  if (!timed) {
+    return Diagnosis{"its hosts' timestamps are too coarse to show a delay",
+                     "Record flows with the agent, or to the millisecond."};
+  }
+  if (busiest * 60 * budget_ppm >= double{kBudgetPpmScale}) return std::nullopt;
+  if (!sees_requests) {
+    return Diagnosis{
+        "it gets too few new connections, and its hosts record nothing else",
+        "Run the agent on them with its default sensor, which sees requests on open connections."};
+  }
+  return Diagnosis{"it gets too few requests for one to be delayed within its budget",
+                   "More traffic. Calls that it waits for can still be proved from its callees' budgets."};
+}
+
+double RequestsPerSecond(const MapSources& sources, ServiceId service) {
+  double sum = 0;
+  for (const HostId host : sources.catalog.HostsOf(service))
+    sum += sources.inventory.host(host).RequestsPerSecondTo(service);
+  return sum;
+}
+
+void ListServices(const MapSources& sources, pb::Map& map) {
+  for (ServiceId service = 0; service < sources.catalog.service_count(); ++service) {
+    if (!sources.shard.Has(service) || sources.catalog.service(service).retired()) continue;
+    const std::string& name = sources.catalog.service(service).name();
+    (*map.mutable_requests_per_s())[name] = Rounded(RequestsPerSecond(sources, service));
+    if (const std::optional<Diagnosis> why = WhyUntested(sources, service)) {
+      pb::Untested& untested = *map.add_untested();
+      untested.set_service(name);
+      untested.set_reason(why->reason);
+      untested.set_remedy(why->remedy);
+    }
+  }
+}
+
+// Calls are counted where their owner is the caller alone. Elsewhere the test's own estimate stands.
+void AddRates(const MapSources& sources, ClaimKey key, pb::Edge& edge) {
+  double calls_per_s = 0;
+  double requests_per_s = 0;
+  for (const HostId id : sources.catalog.HostsOf(FromOf(key))) {
+    const HostTraffic& host = sources.inventory.host(id);
+    double counted = 0;
+    host.ForEachFlow(false, ToOf(key), [&](const FlowKey& flow_key, const HostTraffic::Flow& flow) {
+      if (flow_key.caller() == FromOf(key)) counted += host.RequestsPerSecond(flow);
+    });
+    const double requests_here = host.RequestsPerSecondTo(FromOf(key));
+    calls_per_s += counted > 0 ? counted : edge.calls_per_request() * requests_here;
+    requests_per_s += requests_here;
+  }
+  edge.set_calls_per_s(Rounded(calls_per_s));
+  if (requests_per_s > 0) edge.set_calls_per_request(Rounded(calls_per_s / requests_per_s));
+}
+
+void AddWaits(const pb::Edge& test, pb::Edge& call) {
+  pb::Edge::Waits& waits = *call.mutable_waits();
+  waits.set_experiment(test.experiment());
+  waits.set_statistic(test.statistic());
+  waits.set_threshold(test.threshold());
+  *waits.mutable_last_confirmed() = test.last_confirmed();
+  waits.set_stale(test.stale());
+}
+
+void ListClaims(const MapSources& sources, pb::Map& map) {
+  for (const auto& [key, claim] : sources.claims.all()) {
+    if (KindOf(key) == ClaimKind::kWaits) continue;
+    if (claim.has_removal()) {
+      *map.add_removed() = claim.removal();
+      continue;
+    }
+    pb::Edge& edge = *map.add_edges() = claim.edge();
+    if (KindOf(key) != ClaimKind::kCalls) continue;
+    AddRates(sources, key, edge);
+    if (const Claim* waits = sources.claims.Published(WithKind(key, ClaimKind::kWaits)))
+      AddWaits(waits->edge(), edge);
+  }
+}
+
+}  // namespace
+
+pb::Map DrawMap(const MapSources& sources) {
+  pb::Map map;
+  map.set_format(kMapFormat);
+  *map.mutable_published() = StampOf(sources.now);
+  map.set_false_rate(sources.false_rate);
+  *map.mutable_catalog() = sources.catalog.data();
+  ListClaims(sources, map);
+  ListUnexplained(sources, map);
+  ListServices(sources, map);
+  for (HostId host = 0; host < sources.catalog.host_count(); ++host) {
+    const pb::Catalog::Host& entry = sources.catalog.host(host);
+    if (sources.shard.Has(host) && !entry.retired() && IsUnheard(sources, host))
+      map.add_unheard_hosts(entry.name());
+  }
+  return map;
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,227 @@
+#include "engine/mapper/inventory.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace ripplemap {
+namespace {
+
+constexpr double kSpanSeconds = static_cast<double>(kSpanLength) / kSecond;
+constexpr double kSpansAveraged = 15.0 * kMinute / kSpanLength;
+// A host may call any number of addresses, under any number of names. Beyond this many flows, the new ones
+// lose their address and their owner's name, and so add up in a few entries.
+constexpr size_t kMostFlows = 4096;
+constexpr Micros kShortestStop = 15 * kMinute;
+constexpr double kCallsMissed = 20;
+
+double Faded(uint64_t spans) { return std::exp(-static_cast<double>(spans) / kSpansAveraged); }
+// The seconds that a count of this many spans stands for, once the older ones have faded.
+double Seconds(uint64_t spans) { return std::max(kSpansAveraged * (1 - Faded(spans)), 1.0) * kSpanSeconds; }
+
+Address AddressIn(const std::string& bytes) {
+  Address address;
+  std::copy_n(bytes.begin(), std::min(bytes.size(), address.bytes.size()), address.bytes.begin());
+  return address;
+}
+
+FlowKey KeyIn(const pb::HostSummary::Flow& flow) {
+  return {.inbound = flow.inbound(),
+          .service = flow.service(),
+          .owner_services = {flow.owner().services().begin(), flow.owner().services().end()},
+          .owner_name = flow.owner().name(),
+          .address = AddressIn(flow.address()),
+          .port = flow.port(),
+          .udp = flow.udp()};
+}
+
+void StoreKey(const FlowKey& key, pb::HostSummary::Flow& flow) {
+  flow.set_inbound(key.inbound);
+  flow.set_service(key.service);
+  flow.mutable_owner()->mutable_services()->Assign(key.owner_services.begin(), key.owner_services.end());
+  flow.mutable_owner()->set_name(key.owner_name);
+  if (key.address != Address()) flow.set_address(key.address.bytes.data(), key.address.bytes.size());
+  flow.set_port(key.port);
+  flow.set_udp(key.udp);
+}
+
+}  // namespace
+
+bool Concerns(const pb::HostSummary::Flow& flow, HostId host, Shard shard) {
+  if (flow.service() != kNoService && shard.Has(flow.service())) return true;
+  if (flow.inbound()) return false;
+  const pb::HostSummary::Owner& owner = flow.owner();
+  if (std::ranges::any_of(owner.services(), [&](ServiceId id) { return shard.Has(id); })) return true;
+  const bool unknown = owner.services().empty() && owner.name().empty();
+  return unknown || (owner.services_size() != 1 && shard.Has(host));
+}
+
+double HostTraffic::PerSecond(const Flow& flow) const { return Faded(spans - flow.spans) / Seconds(spans); }
+
+double HostTraffic::RequestsPerSecondTo(ServiceId service) const {
+  double sum = 0;
+  ForEachFlow(true, service, [&](const FlowKey&, const Flow& flow) { sum += RequestsPerSecond(flow); });
+  return sum;
+}
+
+bool HostTraffic::HasStopped(const Flow& flow) const {
+  const Micros silence = Silence(flow);
+  const double expected = flow.requests / Seconds(flow.spans) * static_cast<double>(silence) / kSecond;
+  return silence > kShortestStop && expected > kCallsMissed;
+}
+
+bool HostTraffic::Add(FlowKey key, const Flow& counts) {
+  if (flows_.size() >= kMostFlows && !flows_.contains(key)) {
+    key.owner_name.clear();
+    key.address = {};
+    key.port = 0;
+  }
+  const auto [entry, added] = flows_.try_emplace(std::move(key), counts);
+  Flow& flow = entry->second;
+  if (added) return true;
+  if (counts.sign_spans > flow.sign_spans) {
+    flow.open_connections = counts.open_connections;
+    flow.sign_spans = counts.sign_spans;
+  }
+  if (counts.requests == 0 && sensor != Sensor::kConnections) return false;
+  const auto faded = static_cast<float>(Faded(counts.spans - flow.spans));
+  flow.requests = flow.requests * faded + counts.requests;
+  flow.holds = flow.holds * faded + counts.holds;
+  flow.spans = counts.spans;
+  return false;
+}
+
+void HostTraffic::ForgetOld() {
+  absl::erase_if(flows_, [this](const auto& entry) {
+    return static_cast<Micros>(spans - entry.second.sign_spans) * kSpanLength >= kSilenceToRemove;
+  });
+}
+
+bool Inventory::RecordsCalls(HostId client, ServiceId service) const {
+  bool found = false;
+  hosts_[client].ForEachFlow(false, service, [&](const FlowKey&, const HostTraffic::Flow&) { found = true; });
+  return found;
+}
+
+void Inventory::AddOutsideClient(ServiceId service, bool udp, const Address& address,
+                                 const OutsideClients::Entry& entry) {
+  news_ |= outside_clients_[{service, udp, address.IsV4()}].Add(address, entry);
+}
+
+void Inventory::Absorb(HostId id, const pb::HostSummary& summary, Micros at) {
+  HostTraffic& host = hosts_[id];
+  news_ |= host.summarized < at - kDay;
+  host.summarized = at;
+  host.tick_us = summary.tick_us();
+  host.sensor = static_cast<Sensor>(summary.sensor());
+  host.spans += summary.spans();
+  for (const pb::HostSummary::Flow& flow : summary.flows()) {
+    if (!Concerns(flow, id, shard_)) continue;
+    const auto requests = static_cast<float>(flow.requests());
+    if (flow.inbound() && !flow.address().empty()) {
+      const auto seconds = static_cast<float>(std::max(summary.spans(), 1U) * kSpanSeconds);
+      AddOutsideClient(flow.service(), flow.udp(), AddressIn(flow.address()),
+                       {.requests_per_s = requests / seconds,
+                        .open_connections = flow.open_connections(),
+                        .last_seen = at});
+      continue;
+    }
+    news_ |= host.Add(KeyIn(flow), {.requests = requests,
+                                    .holds = static_cast<float>(flow.holds()),
+                                    .open_connections = flow.open_connections(),
+                                    .spans = host.spans,
+                                    .sign_spans = host.spans});
+    for (const HostId client : flow.clients()) {
+      if (!RecordsCalls(client, flow.service()))
+        news_ |= silent_clients_.insert_or_assign({flow.service(), client}, at).second;
+    }
+  }
+}
+
+void Inventory::ForgetOld(Micros now) {
+  for (HostTraffic& host : hosts_) host.ForgetOld();
+  absl::erase_if(silent_clients_, [&](const auto& entry) {
+    return entry.second < now - kDay || RecordsCalls(entry.first.second, entry.first.first);
+  });
+  for (auto& [key, clients] : outside_clients_) clients.ForgetBefore(now - kDay);
+  absl::erase_if(outside_clients_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+void Inventory::Store(pb::MapperState& state) const {
+  for (HostId id = 0; id < hosts_.size(); ++id) {
+    const HostTraffic& host = hosts_[id];
+    pb::MapperState::Host& stored = *state.mutable_hosts(static_cast<int>(id));
+    stored.set_last_span(host.last_span);
+    stored.set_summarized(host.summarized);
+    stored.set_tick_us(host.tick_us);
+    stored.set_sensor(static_cast<uint32_t>(host.sensor));
+    stored.set_spans(host.spans);
+    for (const auto& [key, flow] : host.flows()) {
+      pb::MapperState::Flow& out = *stored.add_flows();
+      StoreKey(key, *out.mutable_what());
+      out.mutable_rate()->set_requests(flow.requests);
+      out.mutable_rate()->set_holds(flow.holds);
+      out.mutable_rate()->set_open_connections(flow.open_connections);
+      out.mutable_rate()->set_spans(flow.spans);
+      out.mutable_rate()->set_sign_spans(flow.sign_spans);
+    }
+  }
+  for (const auto& [key, last_seen] : silent_clients_) {
+    pb::MapperState::SilentClient& out = *state.add_silent_clients();
+    out.set_service(key.first);
+    out.set_host(key.second);
+    out.set_last_seen(last_seen);
+  }
+  for (const auto& entry : outside_clients_) {
+    entry.second.ForEach([&](const Address& address, const OutsideClients::Entry& client) {
+      pb::MapperState::OutsideClient& out = *state.add_outside_clients();
+      out.set_service(std::get<0>(entry.first));
+      out.set_udp(std::get<1>(entry.first));
+      out.set_address(address.bytes.data(), address.bytes.size());
+      out.set_free_bits(client.free_bits);
+      out.set_requests_per_s(client.requests_per_s);
+      out.set_open_connections(client.open_connections);
+      out.set_last_seen(client.last_seen);
+    });
+  }
+}
+
+void Inventory::Load(const pb::MapperState& state) {
+  for (HostId id = 0; id < static_cast<HostId>(state.hosts_size()); ++id) {
+    const pb::MapperState::Host& stored = state.hosts(static_cast<int>(id));
+    HostTraffic& host = hosts_[id];
+    // Shards that were saved apart may have heard different numbers of spans. The first to have heard any
+    // sets the host's count, and each flow keeps its own silence.
+    if (host.spans == 0) host.spans = stored.spans();
+    host.last_span = std::max(host.last_span, stored.last_span());
+    if (stored.summarized() >= host.summarized) {
+      host.summarized = stored.summarized();
+      host.tick_us = stored.tick_us();
+      host.sensor = static_cast<Sensor>(stored.sensor());
+    }
+    for (const pb::MapperState::Flow& flow : stored.flows()) {
+      const FlowKey key = KeyIn(flow.what());
+      if (!Concerns(flow.what(), id, shard_) || host.flows().contains(key)) continue;
+      const auto ago = [&](uint64_t spans) {
+        return host.spans - std::min(host.spans, stored.spans() - spans);
+      };
+      host.Add(key, {.requests = flow.rate().requests(),
+                     .holds = flow.rate().holds(),
+                     .open_connections = flow.rate().open_connections(),
+                     .spans = ago(flow.rate().spans()),
+                     .sign_spans = ago(flow.rate().sign_spans())});
+    }
+  }
+  for (const auto& client : state.silent_clients()) {
+    if (shard_.Has(client.service())) silent_clients_[{client.service(), client.host()}] = client.last_seen();
+  }
+  for (const auto& client : state.outside_clients()) {
+    if (!shard_.Has(client.service())) continue;
+    AddOutsideClient(client.service(), client.udp(), AddressIn(client.address()),
+                     {.free_bits = static_cast<int>(client.free_bits()),
+                      .requests_per_s = client.requests_per_s(),
+                      .open_connections = client.open_connections(),
+                      .last_seen = client.last_seen()});
+  }
+}
+
+}  // namespace ripplemap

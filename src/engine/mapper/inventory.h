@@ -1,0 +1,133 @@
+// What ordinary traffic has shown in the last day: who calls whom, and how often. None of it is evidence of a
+// call, but its silence is the evidence that a call has gone.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "engine/mapper/outside_clients.h"
+#include "engine/mapper/shard.h"
+#include "engine/span/claim_key.h"
+#include "engine/span/message.h"
+#include "proto/mapper_state.pb.h"
+
+namespace ripplemap {
+
+// A day, and enough more that a daily job which starts a little late is not missed.
+inline constexpr Micros kSilenceToRemove = kDay + 10 * kMinute;
+
+// pb::HostSummary::Flow, without its counts.
+struct FlowKey {
+  bool inbound = false;
+  ServiceId service = kNoService;
+  absl::InlinedVector<ServiceId, 2> owner_services;
+  std::string owner_name;
+  Address address;
+  uint32_t port = 0;
+  bool udp = false;
+
+  bool owner_unknown() const { return owner_services.empty() && owner_name.empty(); }
+  // kNoService unless the owner is exactly one service.
+  ServiceId caller() const { return owner_services.size() == 1 ? owner_services[0] : kNoService; }
+  bool CouldBeFrom(ServiceId id) const {
+    return owner_unknown() || std::ranges::find(owner_services, id) != owner_services.end();
+  }
+  friend bool operator<(const FlowKey& a, const FlowKey& b) { return a.Tie() < b.Tie(); }
+  auto Tie() const -> std::tuple<const bool&, const ServiceId&, const absl::InlinedVector<ServiceId, 2>&,
+                                 const std::string&, const Address&, const uint32_t&, const bool&> {
+    return {inbound, service, owner_services, owner_name, address, port, udp};
+  }
+};
+
+// One host. Its clock is its count of complete spans, so nothing is forgotten while the host goes unheard.
+class HostTraffic {
+ public:
+  struct Flow {
+    float requests = 0;  // older ones weigh less
+    float holds = 0;
+    uint32_t open_connections = 0;
+    uint64_t spans = 0;       // the host's, when it last had a request, or a connection that could hide one
+    uint64_t sign_spans = 0;  // the same for any sign of it, an idle connection too
+  };
+  using Flows = absl::btree_map<FlowKey, Flow>;
+
+  const Flows& flows() const { return flows_; }
+  // Calls visit(key, flow) for each flow into `service`, or to it from any owner.
+  template <typename Visit>
+  void ForEachFlow(bool inbound, ServiceId service, const Visit& visit) const {
+    for (auto flow = flows_.lower_bound({.inbound = inbound, .service = service});
+         flow != flows_.end() && flow->first.inbound == inbound && flow->first.service == service; ++flow)
+      visit(flow->first, flow->second);
+  }
+  double RequestsPerSecond(const Flow& flow) const { return flow.requests * PerSecond(flow); }
+  double HoldsPerSecond(const Flow& flow) const { return flow.holds * PerSecond(flow); }
+  double RequestsPerSecondTo(ServiceId service) const;
+  // How long the host's complete records have been without the flow.
+  Micros Silence(const Flow& flow) const { return static_cast<Micros>(spans - flow.spans) * kSpanLength; }
+  // Whether that is much longer than the flow's rate would explain.
+  bool HasStopped(const Flow& flow) const;
+
+  // Returns whether the flow is new.
+  bool Add(FlowKey key, const Flow& counts);
+  void ForgetOld();
+
+  SpanId last_span = -1;
+  Micros summarized = 0;
+  uint32_t tick_us = 0;
+  Sensor sensor = Sensor::kConnections;
+  uint64_t spans = 0;
+
+ private:
+  double PerSecond(const Flow& flow) const;
+
+  Flows flows_;
+};
+
+class Inventory {
+ public:
+  // The service, whether by UDP, and whether by IPv4.
+  using OutsideKey = std::tuple<ServiceId, bool, bool>;
+
+  explicit Inventory(Shard shard) : shard_(shard) {}
+
+  void Resize(size_t hosts) { hosts_.resize(std::max(hosts_.size(), hosts)); }
+  const HostTraffic& host(HostId id) const { return hosts_[id]; }
+  HostTraffic& host(HostId id) { return hosts_[id]; }
+  size_t host_count() const { return hosts_.size(); }
+  // When each (service, client host) was last seen by the server alone.
+  const absl::btree_map<std::pair<ServiceId, HostId>, Micros>& silent_clients() const {
+    return silent_clients_;
+  }
+  const absl::btree_map<OutsideKey, OutsideClients>& outside_clients() const { return outside_clients_; }
+  bool RecordsCalls(HostId client, ServiceId service) const;
+
+  void Absorb(HostId id, const pb::HostSummary& summary, Micros at);
+  void ForgetOld(Micros now);
+  // Whether a caller or a client has appeared since the last call.
+  bool TakeNews() { return std::exchange(news_, false); }
+
+  // The state must have an entry for each host.
+  void Store(pb::MapperState& state) const;
+  // Keeps what belongs to this shard. Several states may be loaded.
+  void Load(const pb::MapperState& state);
+
+ private:
+  void AddOutsideClient(ServiceId service, bool udp, const Address& address,
+                        const OutsideClients::Entry& entry);
+
+  Shard shard_;
+  std::vector<HostTraffic> hosts_;
+  absl::btree_map<std::pair<ServiceId, HostId>, Micros> silent_clients_;
+  absl::btree_map<OutsideKey, OutsideClients> outside_clients_;
+  bool news_ = false;
+};
+
+// Whether the shard needs to know of a flow that `host` reported.
+bool Concerns(const pb::HostSummary::Flow& flow, HostId host, Shard shard);
+
+}  // namespace ripplemap

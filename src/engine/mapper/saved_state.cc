@@ -1,0 +1,112 @@
+#include "engine/mapper/saved_state.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "engine/mapper/timestamps.h"
+#include "engine/span/claim_key.h"
+#include "engine/span/host_span.h"
+#include "plumbing/base/error.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr uint32_t kStateFormat = 2;
+
+std::string ChecksumOf(std::string_view bytes) {
+  XXH64_canonical_t sum;
+  XXH64_canonicalFromHash(&sum, XXH3_64bits(bytes.data(), bytes.size()));
+  return {std::begin(sum.digest), std::end(sum.digest)};
+}
+
+// Its owner is unknown, and it is remembered for a day from now.
+pb::HostSummary::Flow& AddFlow(ServiceId service, pb::MapperState::Host& host) {
+  pb::MapperState::Flow& flow = *host.add_flows();
+  flow.mutable_what()->set_service(service);
+  flow.mutable_rate()->set_requests(1);
+  return *flow.mutable_what();
+}
+
+void CarryOver(const pb::MapperStateFormat1::Other& other, pb::MapperState::Host& host,
+               pb::MapperState& state) {
+  const auto& what = other.what();
+  const Address address = Address::Parse(what.peer_address()).value_or(Address());
+  const std::string bytes(address.bytes.begin(), address.bytes.end());
+  const bool udp = what.kind() == static_cast<uint32_t>(OtherTraffic::Kind::kUdp);
+  if (!what.inbound()) {
+    pb::HostSummary::Flow& flow = AddFlow(what.service(), host);
+    flow.set_udp(udp);
+    if (what.service() != kNoService) return;
+    flow.set_address(bytes);
+    flow.set_port(what.server_port());
+  } else if (what.service() != kNoService && what.peer() == kNoHost && address != Address()) {
+    pb::MapperState::OutsideClient& client = *state.add_outside_clients();
+    client.set_service(what.service());
+    client.set_udp(udp);
+    client.set_address(bytes);
+    client.set_requests_per_s(other.rate().per_s());
+    client.set_last_seen(other.rate().last_seen());
+  }
+}
+
+// Open tests are dropped, and every edge is due to be tested again.
+void CarryOver(const pb::MapperStateFormat1& old, pb::MapperState& state) {
+  Micros saved_at = 0;
+  for (const auto& old_host : old.hosts()) {
+    pb::MapperState::Host& host = *state.add_hosts();
+    host.set_last_span(old_host.last_span());
+    host.set_summarized(old_host.summarized());
+    host.set_tick_us(old_host.tick_us());
+    saved_at = std::max(saved_at, old_host.summarized());
+    for (const auto& flow : old_host.flows()) AddFlow(flow.service_and_server() >> 32, host);
+    for (const auto& other : old_host.other()) CarryOver(other, host, state);
+  }
+  for (const auto& old_claim : old.claims()) {
+    const auto* name = std::ranges::find(kClaimKindNames, old_claim.edge().kind());
+    if (name == kClaimKindNames.end())
+      throw Error("saved evidence: \"{}\" is no kind of edge", old_claim.edge().kind());
+    pb::MapperState::Claim& claim = *state.add_claims();
+    claim.set_key(ClaimOf(old_claim.from_and_to() >> 32,
+                          static_cast<ClaimKind>(name - kClaimKindNames.begin()),
+                          static_cast<ServiceId>(old_claim.from_and_to())));
+    *claim.mutable_edge() = old_claim.edge();
+    if (old_claim.has_removal()) *claim.mutable_removal() = old_claim.removal();
+    claim.set_retest_due(true);
+    claim.set_last_seen(std::max(saved_at, InstantOf(old_claim.edge().last_confirmed())));
+  }
+}
+
+}  // namespace
+
+std::string EncodeState(pb::MapperState& state, const Catalog& catalog) {
+  state.set_format(kStateFormat);
+  state.set_services(static_cast<uint32_t>(catalog.service_count()));
+  std::string bytes = state.SerializeAsString();
+  return bytes += ChecksumOf(bytes);
+}
+
+void DecodeState(std::string_view saved, const Catalog& catalog, pb::MapperState& state) {
+  const std::string_view checksum =
+      saved.substr(saved.size() - std::min(saved.size(), sizeof(XXH64_canonical_t)));
+  saved.remove_suffix(checksum.size());
+  const auto parse = [&](google::protobuf::Message& message) {
+    if (!message.ParseFromArray(saved.data(), static_cast<int>(saved.size())))
+      throw Error("saved evidence is damaged");
+  };
+  if (checksum != ChecksumOf(saved)) throw Error("saved evidence is damaged");
+  parse(state);
+  if (state.format() == 0 || state.format() > kStateFormat)
+    throw Error("saved evidence is in format {}, and this version reads 1 to {}", state.format(),
+                kStateFormat);
+  if (state.format() == 1) {
+    pb::MapperStateFormat1 old;
+    parse(old);
+    CarryOver(old, state);
+  }
+  if (state.services() > catalog.service_count() ||
+      static_cast<size_t>(state.hosts_size()) > catalog.host_count())
+    throw Error("saved evidence was made with a newer catalog than version {}", catalog.data().version());
+}
+
+}  // namespace ripplemap

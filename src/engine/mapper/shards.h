@@ -1,0 +1,24 @@
+// Dividing the mapper's work by caller. Each shard is a Mapper with its own MapperOptions::shard.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "proto/analysis.pb.h"
+#include "proto/map.pb.h"
+#include "proto/plan.pb.h"
+
+namespace ripplemap {
+
+// What each shard needs of a report. Every part has the host and the span, and every shard must get its part.
+std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t shards);
+
+// Each takes the newest parts for one host, of which there must be at least one. Any shard may be missing.
+pb::HostPlan MergePlans(std::span<const pb::HostPlan* const> parts);
+pb::Briefing MergeBriefings(std::span<const pb::Briefing* const> parts);
+
+// No entry is in two parts. What is not a list comes from the newest part that has it.
+pb::Map MergeMaps(std::vector<pb::Map> parts);
+
+}  // namespace ripplemap

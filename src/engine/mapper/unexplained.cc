@@ -1,0 +1,128 @@
+#include "engine/mapper/unexplained.h"
+
+#include <algorithm>
+
+#include "engine/mapper/rounding.h"
+
+namespace ripplemap {
+namespace {
+
+// Of calls that several services could be making, the edges' estimates must account for this share.
+constexpr double kLeastShareExplained = 0.7;
+
+pb::Unexplained& AddEntry(const Catalog& catalog, ServiceId service, bool udp, uint32_t open_connections,
+                          double per_s, pb::Map& map) {
+  pb::Unexplained& entry = *map.add_unexplained();
+  entry.set_share(1);
+  entry.set_transport(udp ? "udp" : open_connections > 0 ? "pooled" : "tcp");
+  entry.set_open_connections(open_connections);
+  entry.set_requests_per_s(Rounded(per_s));
+  if (open_connections == 0) entry.set_connections_per_s(entry.requests_per_s());
+  if (service == kNoService) return entry;
+  entry.set_to(catalog.service(service).name());
+  const std::vector<uint16_t> ports = catalog.PortsOf(service);
+  if (!ports.empty()) entry.set_port(ports.front());
+  return entry;
+}
+
+// The share of the flow's calls that no edge accounts for, or 0 if that is too little to list.
+double ShareUnexplained(const MapSources& sources, const HostTraffic& host, ServiceId callee,
+                        std::span<const ServiceId> callers, double per_s) {
+  size_t edges = 0;
+  double explained_per_s = 0;
+  for (const ServiceId caller : callers) {
+    const Claim* claim = sources.claims.Published(ClaimOf(caller, ClaimKind::kCalls, callee));
+    if (claim == nullptr) continue;
+    ++edges;
+    explained_per_s += claim->edge().calls_per_request() * host.RequestsPerSecondTo(caller);
+  }
+  if (edges == 0) return 1;
+  if (edges == callers.size() || explained_per_s >= kLeastShareExplained * per_s) return 0;
+  return Rounded(1 - explained_per_s / per_s);
+}
+
+const char* RemedyFor(const FlowKey& key, const HostTraffic& host) {
+  if (key.service == kNoService) return "Add the server to the catalog.";
+  if (key.caller() != kNoService)
+    return "Testing goes on. A call needs a few delayed requests or replies to be proved.";
+  if (!key.owner_services.empty())
+    return "Run these services as separate processes, so that their calls can be told apart.";
+  if (!key.owner_unknown()) return "Add the program to the catalog if it is a service.";
+  if (host.sensor != Sensor::kOwners)
+    return "Run the agent on this host with its default sensor, so that it names the caller.";
+  return "The agent could not tell which program makes these calls.";
+}
+
+void ListCalls(const MapSources& sources, HostId id, const FlowKey& key, const HostTraffic::Flow& flow,
+               pb::Map& map) {
+  const Catalog& catalog = sources.catalog;
+  const HostTraffic& host = sources.inventory.host(id);
+  const ServiceId caller = key.caller();
+  if (!sources.shard.Has(caller == kNoService ? id : caller)) return;
+  if (key.service != kNoService && catalog.service(key.service).retired()) return;
+  std::vector<ServiceId> callers(key.owner_services.begin(), key.owner_services.end());
+  if (key.owner_unknown()) callers.assign(catalog.ServicesOn(id).begin(), catalog.ServicesOn(id).end());
+  std::erase(callers, key.service);
+  const double per_s = host.RequestsPerSecond(flow);
+  const double share =
+      key.service == kNoService ? 1 : ShareUnexplained(sources, host, key.service, callers, per_s);
+  // An edge admits its caller's hosts to a perimeter, so calls from a host that the caller has left stay
+  // listed.
+  const bool moved = caller != kNoService && std::ranges::count(catalog.HostsOf(caller), id) == 0;
+  if (share == 0 && !moved) return;
+
+  pb::Unexplained& entry = AddEntry(catalog, key.service, key.udp, flow.open_connections, per_s, map);
+  entry.set_host(catalog.host(id).name());
+  if (share > 0) entry.set_share(share);
+  entry.set_remedy(RemedyFor(key, host));
+  entry.set_owner(key.owner_name);
+  if (caller != kNoService) entry.set_from(catalog.service(caller).name());
+  for (const ServiceId candidate : callers) entry.add_candidates(catalog.service(candidate).name());
+  if (key.service != kNoService) return;
+  entry.set_server_address(key.address.ToString());
+  entry.set_port(key.port);
+}
+
+void ListClientsThatOnlyServersSaw(const MapSources& sources, pb::Map& map) {
+  const Catalog& catalog = sources.catalog;
+  for (const auto& [key, last_seen] : sources.inventory.silent_clients()) {
+    const auto [service, client] = key;
+    const bool recorded = sources.inventory.RecordsCalls(client, service) && !IsUnheard(sources, client);
+    if (recorded || catalog.service(service).retired() || catalog.host(client).retired()) continue;
+    pb::Unexplained& entry = AddEntry(catalog, service, false, 0, 0, map);
+    entry.set_host(catalog.host(client).name());
+    for (const ServiceId candidate : catalog.ServicesOn(client)) {
+      if (candidate != service) entry.add_candidates(catalog.service(candidate).name());
+    }
+    entry.set_remedy("Only the server recorded these calls. Check the agent on the client's host.");
+  }
+  for (const auto& clients : sources.inventory.outside_clients()) {
+    const ServiceId service = std::get<0>(clients.first);
+    if (catalog.service(service).retired()) continue;
+    clients.second.ForEach([&](const Address& address, const OutsideClients::Entry& client) {
+      pb::Unexplained& entry = AddEntry(catalog, service, std::get<1>(clients.first), client.open_connections,
+                                        client.requests_per_s, map);
+      entry.set_client_address(RangeToString(address, client.free_bits));
+      entry.set_remedy("Add the client to the catalog.");
+    });
+  }
+}
+
+}  // namespace
+
+bool IsUnheard(const MapSources& sources, HostId host) {
+  const Micros summarized = sources.inventory.host(host).summarized;
+  return summarized == 0 || summarized < sources.now - kDay;
+}
+
+void ListUnexplained(const MapSources& sources, pb::Map& map) {
+  for (HostId id = 0; id < sources.catalog.host_count(); ++id) {
+    if (IsUnheard(sources, id) || sources.catalog.host(id).retired()) continue;
+    for (const auto& [key, flow] : sources.inventory.host(id).flows()) {
+      if (!key.inbound) ListCalls(sources, id, key, flow, map);
+    }
+  }
+  ListClientsThatOnlyServersSaw(sources, map);
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdlib>
+#include <optional>
+
+#include "plumbing/base/time.h"
+
+namespace ripplemap {
+
+// When to draw a new version. Every version is kept for ever, so what matters less waits to go with something
+// else.
+class VersionPace {
+ public:
+  static constexpr Micros kAtOnce = 0;           // a new or removed edge, a catalog or a policy
+  static constexpr Micros kSoon = 15 * kSecond;  // a call or a client that is newly seen
+  static constexpr Micros kLater = 5 * kMinute;  // a retest, or an edge that has gone stale
+
+  // Asks for a version at most this long after the last.
+  void Ask(Micros gap) { gap_ = std::min(gap_, gap); }
+
+  // Rates change quickly at first, so a young map is drawn again often even if nothing asks for it.
+  bool Due(Micros now) {
+    if (!first_) first_ = now;
+    const Micros refresh = std::clamp((now - *first_) / 4, kMinute, kHour);
+    if (last_ && std::abs(now - *last_) + kSpanLength / 2 < std::min(gap_, refresh)) return false;
+    last_ = now;
+    gap_ = kDay;
+    return true;
+  }
+
+ private:
+  std::optional<Micros> first_;
+  std::optional<Micros> last_;
+  Micros gap_ = kDay;
+};
+
+}  // namespace ripplemap

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+#include "engine/catalog/catalog.h"
+
+namespace ripplemap {
+
+// Names one of an owner's channels, the same on every host and in every span.
+using ChannelKey = uint32_t;
+constexpr ChannelKey KeyOf(ServiceId service, bool inbound) { return service << 1 | (inbound ? 1 : 0); }
+constexpr ServiceId ServiceOf(ChannelKey key) { return key >> 1; }
+constexpr bool IsInbound(ChannelKey key) { return (key & 1) != 0; }
+
+}  // namespace ripplemap
