@@ -30,7 +30,7 @@ std::string FormatOutages(const std::vector<Outage>& outages) {
   for (const Outage& outage : outages) by_role[outage.role].push_back(outage);
   std::string text =
       "\nSeconds until work resumed after one machine failed\n"
-      "                    acknowledgements (2)  publishing (10)\n"
+      "                    acknowledgements (1)  publishing (10)\n"
       "machine     faults  median    p99    max  median    p99    max\n";
   for (const auto& [role, some] : by_role) {
     text += fmt::format("{:<12}{:>6}{}{}\n", role, some.size(), Spread(some, &Outage::acknowledgements),

@@ -1,5 +1,7 @@
 #include "roles/collector/server/upkeep.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -14,6 +16,7 @@ constexpr Micros kRestorePeriod = 500 * kMillisecond;
 constexpr Micros kMaintainPeriod = 3 * kSecond;
 constexpr Micros kLedgerPeriod = 2 * kSecond;
 constexpr SpanId kNewSpans = 3;
+constexpr Micros kTrimPeriod = 10 * kSecond;
 constexpr Micros kScrubPeriod = kHour;
 constexpr size_t kScrubBytesPerSecond = 64 * kMebibyte;
 
@@ -32,6 +35,8 @@ Upkeep::Upkeep(const Parts& parts, Micros retention, const std::function<void()>
     parts_.store.Maintain();
   });
   Every(kLedgerPeriod, [this](const std::stop_token&) { CountNewBatches(); });
+  // Otherwise malloc keeps what the largest backlog so far has needed.
+  Every(kTrimPeriod, [](const std::stop_token&) { malloc_trim(0); });
   Every(kScrubPeriod, [this](const std::stop_token& stop) { Scrub(stop); });
 }
 
