@@ -56,3 +56,45 @@ And a newer catalog given with a saved map brought hosts that the map could not 
 
 The dry run shared the blind spot from the other side. To count each connection once it read only servers' records, so it passed rules that would cut calls to an
 unheard host or a container. It now takes the client's count of a channel that the server lacks.
+
+## Never allow what was denied
+
+Three of the decisions above were reversed, after tests in which a perimeter was written a second time or beside other rules.
+
+**Unheard hosts are no longer admitted.** Erring towards open meant that a host which the rules kept out got in by stopping its agent. Servers now list
+the clients that only they recorded, which was the option put aside above. What is left is the case where neither end sends records. A real client can't
+be told from a stranger there, so it is blocked with a warning, and a reviewed line admits it.
+
+**A NetworkPolicy no longer opens the other ports again.** Policies add up, so a rule with no peer opened its ports to everyone, even under a default deny.
+With two services in one pod, each one's policy opened the other's port. Now nothing is opened without a peer and a port. An empty list of peers also means
+everyone, so a service with no known client gets no rule at all. The price is that a metrics port needs a policy of its own, and the file says so.
+Services inside a perimeter no longer admit each other unless they call, and a seen caller is admitted as a pod, not with its host and its neighbours:
+on the real stack the database's policy had admitted 18 of 20 services.
+
+**Only completed handshakes count.** One refused attempt was unexplained traffic, and so on the next allow list.
+
+## Too many outside clients
+
+Beyond about 3,500, outside clients were merged into `::`, which no rule matched, so they were cut without a word. The map must stay bounded, so it now gives
+covering prefixes. These break one rule to keep the other: they cut nobody, but admit addresses that never called. We admit them, less the catalog's own
+hosts, and warn. `--strict` admits a prefix only if it was reviewed, and `--against` shows it as added.
+
+## A floating address
+
+One rule file serves every host, and nftables can't ask which host it is on. So it can't guard "port 5432 on any address of the database's hosts".
+
+- Guarding that port on every unlisted local address would cut another service that has the port on another host.
+- Guessing that an unlisted address is the service's, and admitting its callers, would let in whoever calls any server on that port.
+- **Chosen:** the rules name the address as `NOT GUARDED`, and guard it once the catalog has it as a shared listener.
+
+## Reviewed lists, and the rules in force
+
+`--strict` admitted only proved callers, so on the real stack it blocked everything, and it would always block users and cron jobs. A reviewed list is
+one line for each client, drafted by the command. Lines say `service`, `host` or `address`, because a host and a service often share a name.
+
+The comparison could have read that list back from comments in the rule file. But `nft list` and `kubectl get` drop comments, and a client added by hand
+would go unseen. So both the old and the new rules go through one reader. `nft` joins neighbouring addresses into ranges when it lists them, so addresses are
+compared as sets: compared as text, unchanged rules would differ.
+
+UDP is guarded only for listeners that the catalog says are UDP, since that rule needs connection tracking. Without it, replies to what a service sends
+from its listening port would be cut.

@@ -120,7 +120,8 @@ def main() -> None:
 
     with tempfile.TemporaryDirectory() as folder:
         older, newer = files = [Path(folder, "older.json"), Path(folder, "newer.json")]
-        for file, content in zip(files, large_map.make_versions(options.seed, options.services, options.edges)):
+        versions = large_map.make_versions(options.seed, options.services, options.edges)
+        for file, content in zip(files, versions):
             file.write_text(json.dumps(content))
         time_commands(older, newer, fill)
         with serve(f"--map={older}", f"--map={newer}") as (url, token):

@@ -81,9 +81,10 @@ class CommandsTest(unittest.TestCase):
 
         in_force = f"--against={write('strict.nft', '--strict', '--format=nftables')}"
         reviewed = ["--strict", f"--allow={write('reviewed.txt', '--format=review')}"]
-        self.assertEqual(self.ask("perimeter", "ledger", SHOP, *reviewed)["blocked_count"], 0)
-        self.assertEqual(self.ask("perimeter", "ledger", SHOP, "--strict", in_force)["comparison"]["added"], 0)
-        changes = self.ask("perimeter", "ledger", SHOP, *reviewed, in_force, exit_code=3)["comparison"]["changes"]
+        ledger = ["perimeter", "ledger", SHOP]
+        self.assertEqual(self.ask(*ledger, *reviewed)["blocked_count"], 0)
+        self.assertEqual(self.ask(*ledger, "--strict", in_force)["comparison"]["added"], 0)
+        changes = self.ask(*ledger, *reviewed, in_force, exit_code=3)["comparison"]["changes"]
         self.assertIn("192.0.2.9", [change["peer"] for change in changes])
 
     def test_status_counts_seen_and_proved_calls(self) -> None:
@@ -91,8 +92,9 @@ class CommandsTest(unittest.TestCase):
         self.assertIn("4 proved (3 waited for, 1 stale), and 1 more seen", said)
 
     def test_a_file_of_flows_serves_a_dry_run_and_a_draft(self) -> None:
-        flow = {"src": "10.0.0.1", "src_port": 40000, "dst": "10.0.1.1", "dst_port": 5432, "protocol": 6}
-        flows = f"--flows={self.save('flows.jsonl', flow, {**flow, 'src_port': 40001})}"
+        flow = {"src": "10.0.0.1", "dst": "10.0.1.1", "dst_port": 5432, "protocol": 6}
+        lines = [flow | {"src_port": port} for port in (40000, 40001)]
+        flows = f"--flows={self.save('flows.jsonl', *lines)}"
         blocked = self.ask("perimeter", "ledger", SHOP, "--dry-run", flows, exit_code=3)["dry_run"]["blocked"]
         self.assertEqual([(row["client"], row["service"]) for row in blocked], [("edge1", "ledger")])
         draft = self.save("draft.json", self.ask("catalog", "discover", flows))

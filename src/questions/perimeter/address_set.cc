@@ -99,14 +99,19 @@ void AddressSet::Add(const AddressSet& other) {
   for (const AddressRange& range : other.Ranges()) Add(range);
 }
 
-bool AddressSet::Covers(const AddressRange& range) const {
+std::vector<AddressRange> AddressSet::Missing(const AddressRange& range) const {
   const Ends& ends = range.first.IsV4() ? v4_ : v6_;
-  for (Address wanted = range.first;;) {
-    const auto next = ends.upper_bound(wanted);
-    if (next == ends.begin() || std::prev(next)->second < wanted) return false;
-    if (std::prev(next)->second >= range.last) return true;
-    wanted = AddressOf(NumberOf(std::prev(next)->second) + 1);
+  std::vector<AddressRange> missing;
+  Address start = range.first;
+  auto held = ends.upper_bound(start);
+  if (held != ends.begin() && std::prev(held)->second >= start) --held;
+  for (; held != ends.end() && held->first <= range.last; ++held) {
+    if (held->first > start) missing.push_back({start, AddressOf(NumberOf(held->first) - 1)});
+    if (held->second >= range.last) return missing;
+    start = AddressOf(NumberOf(held->second) + 1);
   }
+  missing.push_back({start, range.last});
+  return missing;
 }
 
 std::vector<AddressRange> AddressSet::Ranges() const {

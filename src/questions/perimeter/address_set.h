@@ -30,7 +30,9 @@ class AddressSet {
  public:
   void Add(AddressRange range);
   void Add(const AddressSet& other);
-  bool Covers(const AddressRange& range) const;
+  // The parts of `range` that are not in the set.
+  std::vector<AddressRange> Missing(const AddressRange& range) const;
+  bool Covers(const AddressRange& range) const { return Missing(range).empty(); }
   // In order, IPv4 first. Only ranges that overlap are joined, so prefixes stay prefixes.
   std::vector<AddressRange> Ranges() const;
 

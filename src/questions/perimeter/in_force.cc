@@ -27,10 +27,11 @@ class Lister {
 
  private:
   void Compare(const Subject& subject, const Rule& wider, const Rule& narrower) {
-    for (const AddressRange& range : wider.addresses.Ranges()) {
-      if (narrower.addresses.Covers(range)) continue;
-      const HostId host = range.first == range.last ? catalog_.FindHost(range.first) : kNoHost;
-      Add(subject, range.ToString() + (host == kNoHost ? "" : " (" + catalog_.host(host).name() + ")"));
+    for (const AddressRange& whole : wider.addresses.Ranges()) {
+      for (const AddressRange& range : narrower.addresses.Missing(whole)) {
+        const HostId host = range.first == range.last ? catalog_.FindHost(range.first) : kNoHost;
+        Add(subject, range.ToString() + (host == kNoHost ? "" : " (" + catalog_.host(host).name() + ")"));
+      }
     }
     for (const std::string& opening : wider.openings) {
       if (!narrower.openings.contains(opening)) Add(subject, opening);

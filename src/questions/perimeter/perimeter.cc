@@ -257,8 +257,8 @@ void Perimeter::AddWarnings() {
   });
   if (prefixes > 0) {
     summary_.add_warnings(fmt::format(
-        "WIDER THAN SEEN: there were too many outside clients to list, so {} also admit addresses that never "
-        "called. With --strict, only reviewed prefixes are admitted.",
+        "WIDER THAN SEEN: there were too many outside clients to list, so addresses that never called are "
+        "admitted too, by {}. With --strict, only reviewed prefixes are admitted.",
         query::Count(prefixes, "rule")));
   }
 }

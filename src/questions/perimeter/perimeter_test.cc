@@ -223,7 +223,7 @@ TEST(AddressSet, CoversRangesThatSpanSeveralOfItsOwn) {
   EXPECT_EQ(set.Ranges().size(), 3u);
   EXPECT_EQ(set.Ranges()[1].ToString(), "10.0.0.128/25");
   EXPECT_TRUE(set.Covers(*AddressRange::Parse("10.0.0.0/24")));
-  EXPECT_FALSE(set.Covers(*AddressRange::Parse("10.0.0.0/23")));
+  EXPECT_EQ(set.Missing(*AddressRange::Parse("10.0.0.0/23")).at(0).ToString(), "10.0.1.0/24");
   EXPECT_FALSE(AddressRange::Parse("10.0.0.0/33"));
 }
 

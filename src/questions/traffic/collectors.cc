@@ -51,6 +51,7 @@ void AddBatch(const std::string& site, const Batch& batch, Traffic& traffic) {
                              .udp = census.udp};
     uint64_t& most = Note(channel, census.direction == Direction::kOutbound, name, traffic);
     most = std::max<uint64_t>(most, census.count);
+    if (census.owner != 0) host.callers.insert(batch.owners.at(census.owner - 1));
   }
   AddMessages(batch, traffic);
 }
@@ -61,6 +62,7 @@ Traffic ReadCollectors(const std::map<std::string, CollectorSet>& sites, Micros 
     const FlowQueryReport report =
         QueryFlows({site}, {.from = from, .until = until},
                    [&](const Batch& batch, bool) { AddBatch(site.first, batch, traffic); });
+    traffic.gaps.insert(traffic.gaps.end(), report.notes.begin(), report.notes.end());
     if (report.incomplete_pieces == 0) continue;
     traffic.gaps.push_back(fmt::format("{} of the {} spans that hosts recorded in {} may lack some flows.",
                                        report.incomplete_pieces, report.pieces, site.first));
