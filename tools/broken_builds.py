@@ -43,13 +43,13 @@ FLAWS = {
     "no-budget": flaw(
         "budget",
         r"[1-9]\d* holds over 2%",
-        ("src/engine/budget/trial.h", " || !BudgetAllows(budget, now, rule.budget_ppm)", ""),
+        ("src/engine/budget/trial.h", " || !MomentIsAffordable(account, *credit, now, moment)", ""),
     ),
     "long-holds": flaw(
         "budget",
         "held a start for",
-        ("src/engine/budget/trial.h", "kHoldMaxUs = 4000", "kHoldMaxUs = 6000"),
-        ("src/engine/budget/trial.h", "kHoldLimitUs = 5000", "kHoldLimitUs = 9000"),
+        ("src/roles/agent/kernel/delay_line.cc", "LaneClass(lane, hold), hold)", "LaneClass(lane, hold), 6000)"),
+        ("src/engine/budget/trial.h", "kHoldLimitUs = 5000", "kHoldLimitUs = 11000"),
     ),
     "forgotten-holds": flaw(
         "budget",

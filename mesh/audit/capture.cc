@@ -53,7 +53,8 @@ void Capture::Read() {
   const uint8_t* bytes = nullptr;
   std::vector<Segment> segments;
   while (pcap_next_ex(handle_.get(), &header, &bytes) == 1) {
-    auto segment = ParseSegment(std::span(bytes, header->caplen).subspan(SLL2_HDR_LEN));
+    auto segment =
+        ParseSegment(std::span(bytes, header->caplen).subspan(SLL2_HDR_LEN), header->len - SLL2_HDR_LEN);
     if (!segment) continue;
     segment->time = header->ts.tv_sec * ripplemap::kSecond + header->ts.tv_usec;
     segment->ifindex = static_cast<int>(ntohl(reinterpret_cast<const sll2_header*>(bytes)->sll2_if_index));

@@ -23,7 +23,7 @@ std::optional<Header> HeaderAt(std::span<const uint8_t> bytes, size_t offset,
 
 }  // namespace
 
-std::optional<Segment> ParseSegment(std::span<const uint8_t> ip_packet) {
+std::optional<Segment> ParseSegment(std::span<const uint8_t> ip_packet, size_t whole_bytes) {
   Segment segment;
   size_t tcp_offset = 0;
   size_t tcp_bytes = 0;
@@ -51,6 +51,7 @@ std::optional<Segment> ParseSegment(std::span<const uint8_t> ip_packet) {
   segment.ack = tcp->ack != 0;
   segment.fin = tcp->fin != 0;
   segment.rst = tcp->rst != 0;
+  segment.cut = whole_bytes < tcp_offset + tcp_bytes;
   return segment;
 }
 

@@ -32,11 +32,13 @@ struct Segment {
   bool ack = false;
   bool fin = false;
   bool rst = false;
+  bool cut = false;  // it was shorter than its IP header says
 
   Micros TimeOfDay() const { return time + clock_step; }
 };
 
 // Reads an IPv4 or IPv6 packet's headers. Returns nothing unless a TCP header follows, up to its flags.
-std::optional<Segment> ParseSegment(std::span<const uint8_t> ip_packet);
+// `whole_bytes` is the packet's length before the capture shortened it.
+std::optional<Segment> ParseSegment(std::span<const uint8_t> ip_packet, size_t whole_bytes);
 
 }  // namespace ripplemesh

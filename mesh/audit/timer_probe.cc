@@ -12,7 +12,7 @@ namespace ripplemesh {
 namespace {
 
 // A stall is measured short by up to this much.
-constexpr Micros kSleep = 200;
+constexpr Micros kSleep = 1000;
 constexpr Micros kShortestStall = 150;  // above the ordinary cost of waking
 constexpr sched_param kPriority = {.sched_priority = 90};
 

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
+#include <set>
+#include <utility>
 
 namespace ripplemesh {
 namespace {
@@ -52,116 +55,166 @@ bool WireReport::PromisesKept() const {
 
 std::string WireReport::ToString() const {
   std::string text = fmt::format(
-      "requests: {}\nstart holds: {}\nreply holds: {}\nhighest share held: {:.4f}%; holds over budget: {}\n"
+      "requests: {}\nrequest holds: {}\nreply holds: {}\nhighest share held: {:.4f}%; holds over budget: {}\n"
       "held twice: {}; retransmitted: {}; out of order: {}; held requests with either: {}; unfinished: "
       "{}\nover 5 ms: {}, unexplained: {}\n",
       requests, Summary(holds, false), Summary(holds, true), 100 * highest_share, over_budget, held_twice,
       retransmitted, out_of_order, disturbed_holds, unfinished, overruns.size(), unexplained_overruns);
   for (const WireHold& hold : overruns) {
     text += fmt::format("  {} held {} us at {}, with the machine stalled for {} us of it\n",
-                        hold.reply ? "reply" : "start", hold.length(), hold.from, hold.stalled);
+                        hold.reply ? "reply" : "request", hold.length(), hold.from, hold.stalled);
   }
   return text;
 }
 
-void WireAudit::AddFromClientSide(const Segment& segment) {
-  auto found = latest_.find({segment.from, segment.to});
-  if (segment.syn && !segment.ack &&
-      (found == latest_.end() || exchanges_[found->second].syn.sequence != segment.sequence)) {
-    found = latest_.insert_or_assign({segment.from, segment.to}, exchanges_.size()).first;
-    exchanges_.push_back({.syn = segment, .handshake = {.from = segment.time}});
+WireAudit::Connection& WireAudit::ConnectionOf(const Segment& segment, bool from_client) {
+  const Ends ends = from_client ? Ends(segment.from, segment.to) : Ends(segment.to, segment.from);
+  std::list<Connection>& all = connections_[ends];
+  if (segment.syn && !segment.ack && (all.empty() || all.back().syn != segment.sequence)) {
+    all.push_back({.client = ends.first, .server = ends.second, .syn = segment.sequence});
+  } else if (all.empty()) {
+    all.push_back({.client = ends.first, .server = ends.second});  // older than the capture
   }
-  const bool from_client = found != latest_.end();
-  if (!from_client) found = latest_.find({segment.to, segment.from});
-  if (found == latest_.end()) return;  // older than the capture
-
-  Exchange& exchange = exchanges_[found->second];
-  exchange.ended |= segment.fin || segment.rst;
-  // A server that still has an old connection from that port answers a SYN with a bare ACK. The hold is over
-  // then, though the client waits some kernel ticks before it tries again.
-  const bool bare_ack = !segment.rst && SequenceLength(segment) == 0;
-  if (!from_client && bare_ack && !exchange.handshake.answer) exchange.handshake.answer = segment;
-  if (segment.rst || SequenceLength(segment) == 0) return;
-  exchange.disturbed |=
-      !IsInOrder(segment, from_client ? exchange.next_from_client : exchange.next_from_server);
-  Wait& wait = segment.syn ? exchange.handshake : exchange.reply;
-  if (segment.syn && !from_client && !exchange.reply.answer) exchange.reply.from = segment.time;
-  if (wait.answer) return;
-  if (!from_client) {
-    wait.answer = segment;
-  } else if (!segment.syn) {
-    wait.from = segment.time;
-  }
+  return all.back();
 }
 
-bool WireAudit::IsInOrder(const Segment& segment, std::optional<uint32_t>& next) {
+bool WireAudit::IsNew(const Segment& segment, Connection& connection, bool from_client) {
+  std::optional<uint32_t>& next = from_client ? connection.next_from_client : connection.next_from_server;
   const auto ahead = static_cast<int32_t>(segment.sequence - next.value_or(segment.sequence));
-  if (ahead < 0) {
-    ++retransmitted_;
-    return false;
-  }
+  connection.disturbed |= ahead != 0;
+  retransmitted_ += ahead < 0 ? 1 : 0;
   out_of_order_ += ahead > 0 ? 1 : 0;
-  next = segment.sequence + SequenceLength(segment);
-  return ahead == 0;
+  if (ahead >= 0) next = segment.sequence + SequenceLength(segment);
+  return ahead >= 0;
+}
+
+// A new connection's first request counts from its SYN.
+void WireAudit::AddFromWire(const Segment& segment) {
+  const bool from_client = services_.contains(segment.to.port);
+  Connection& connection = ConnectionOf(segment, from_client);
+  connection.ended |= segment.fin || segment.rst;
+  const bool is_empty = segment.rst || SequenceLength(segment) == 0;
+  // A server that still has an old connection from that port answers a SYN with a bare ACK. The hold is over
+  // then, though the client waits some kernel ticks before it tries again.
+  if (is_empty && (from_client || connection.next_from_server)) return;
+
+  const Protocol& protocol = services_.at(connection.server.port);
+  const auto latest_request = [&] {
+    return std::max<int64_t>(0, connection.turns - (connection.syn ? protocol.handshake_turns + 1 : 0));
+  };
+  Sighting sighting{.time = segment.time,
+                    .clock_step = segment.clock_step,
+                    .sequence = segment.sequence,
+                    .from_client = from_client};
+  if (!is_empty && IsNew(segment, connection, from_client)) {
+    if (from_client) {
+      const int64_t before = latest_request();
+      const uint32_t turns = segment.payload_bytes / protocol.request_bytes;
+      connection.turns += turns;
+      connection.overlaps |= turns > (connection.awaits_reply ? 0 : 1);
+      connection.awaits_reply |= turns > 0;
+      sighting.requests = segment.syn ? 1 : latest_request() - before;
+    } else if (!segment.syn) {
+      connection.awaits_reply = false;
+      connection.answered = true;
+    }
+  }
+  sighting.request = latest_request();
+  connection.sightings.push_back(sighting);
 }
 
 void WireAudit::AddDetour(const Segment& segment) {
   if (SequenceLength(segment) == 0) return;
-  const SegmentId id(segment.from, segment.to, segment.sequence);
-  detours_.try_emplace(id, Detour{.first = segment.time}).first->second.last = segment.time;
+  const std::pair id(Ends(segment.from, segment.to), segment.sequence);
+  if (segment.cut) {
+    in_line_[id] = detours_.size();
+    detours_.push_back({.copy = segment});
+  } else if (const auto held = in_line_.extract(id)) {
+    detours_[held.mapped()].released = segment.time;
+  }
 }
 
-std::optional<WireAudit::Detour> WireAudit::Detoured(const Segment& segment) const {
-  const auto found = detours_.find({segment.from, segment.to, segment.sequence});
-  return found == detours_.end() ? std::nullopt : std::optional(found->second);
+// On loopback, a held SYN is first seen after its hold.
+const WireAudit::Connection* WireAudit::ConnectionAt(const Ends& ends, Micros time) const {
+  const auto found = connections_.find(ends);
+  if (found == connections_.end()) return nullptr;
+  for (const Connection& connection : std::views::reverse(found->second)) {
+    if (!connection.sightings.empty() && connection.sightings.front().time <= time) return &connection;
+  }
+  return &found->second.front();
 }
 
 void WireAudit::FindHolds(WireReport& report) const {
-  for (const Exchange& exchange : exchanges_) {
-    const Wait& handshake = exchange.handshake;
-    const Wait& reply = exchange.reply;
-    const bool start_held = handshake.answer && Detoured(exchange.syn);
-    const bool reply_held = reply.answer && Detoured(*reply.answer);
-    const auto add = [&](const Wait& wait, const Segment& held) {
-      const Micros from = holds_begin_ == HoldsBegin::kAtTheDetour ? Detoured(held)->first : wait.from;
-      report.holds.push_back({exchange.syn.to, !held.syn, from, wait.answer->time, wait.from});
-      report.holds.back().clock_step = held.clock_step;
-    };
-    if (start_held) add(handshake, exchange.syn);
-    if (reply_held) add(reply, *reply.answer);
-    const bool repeat_held = start_held && Detoured(exchange.syn)->last > handshake.answer->time;
-    report.held_twice += repeat_held || (start_held && reply_held) ? 1 : 0;
-    report.disturbed_holds += (start_held || reply_held) && exchange.disturbed ? 1 : 0;
-    report.unfinished += reply.answer && exchange.ended ? 0 : 1;
+  std::set<std::pair<const Connection*, int64_t>> held_requests;
+  for (const auto& [copy, released] : detours_) {
+    if (!released) continue;  // the capture ended first
+    WireHold& hold = report.holds.emplace_back(
+        WireHold{.reply = true, .from = copy.time, .until = *released, .clock_step = copy.clock_step});
+    const Micros known_by = *released + (copy.syn ? kLongestHold : 0);
+    const Connection* connection = ConnectionAt({copy.from, copy.to}, known_by);
+    hold.reply = connection == nullptr;
+    if (hold.reply) connection = ConnectionAt({copy.to, copy.from}, known_by);
+    if (connection == nullptr) continue;  // a reply to one of the host's own calls
+
+    int64_t request = 0;
+    int64_t requests = 0;
+    bool is_out = false;
+    for (const Sighting& seen : connection->sightings) {
+      const bool is_it = seen.from_client != hold.reply && seen.sequence == copy.sequence;
+      const bool ends_it = copy.syn ? !seen.from_client : is_it;
+      if (ends_it && seen.time >= *released && !std::exchange(is_out, true)) hold.until = seen.time;
+      if (is_it || (seen.from_client && seen.time <= hold.from)) request = seen.request;
+      if (seen.from_client && seen.time <= hold.from) hold.requested = seen.time;
+      if (!hold.reply && (is_it || (seen.time > hold.from && seen.time < *released)))
+        requests += seen.requests;
+      if (is_out || seen.time > *released + ripplemap::kSecond) break;
+    }
+    hold.requests = std::max<int64_t>(requests, 1);
+    report.disturbed_holds += connection->disturbed ? 1 : 0;
+    if (hold.reply && connection->client.address == connection->server.address) continue;
+    hold.payer = connection->server;
+    const bool is_first = held_requests.emplace(connection, request).second;
+    report.held_twice += is_first || connection->overlaps ? 0 : 1;
   }
   std::ranges::sort(report.holds, {}, &WireHold::from);
 }
 
-// A hold's moment is known only to lie within its wait, so the requests seen by then are counted to the
-// wait's end, and the holds to its start. The last 60 s are real ones, whatever the time of day does.
+// The requests seen by a hold are counted to its end. The last 60 s are real ones, whatever the time of day
+// does. An account with no name is that of the whole host.
 void WireAudit::CheckBudgets(WireReport& report) const {
   struct Times {
     std::vector<Micros> seen;
     std::vector<Micros> held;
   };
+  using Account = std::optional<SocketName>;
   constexpr int64_t kAnyMinute = -1;
-  std::map<std::pair<SocketName, int64_t>, Times> by_minute;
-  for (const Exchange& exchange : exchanges_) {
-    for (const int64_t minute : {kAnyMinute, exchange.syn.TimeOfDay() / kMinute}) {
-      by_minute[{exchange.syn.to, minute}].seen.push_back(exchange.syn.time);
+  std::map<std::pair<Account, int64_t>, Times> by_minute;
+  for (const Connection& connection : connections_ | std::views::values | std::views::join) {
+    for (const Sighting& seen : connection.sightings) {
+      report.requests += seen.requests;
+      for (const Account& account : {Account(connection.server), Account()}) {
+        for (const int64_t minute : {kAnyMinute, (seen.time + seen.clock_step) / kMinute}) {
+          std::vector<Micros>& times = by_minute[{account, minute}].seen;
+          times.insert(times.end(), seen.requests, seen.time);
+        }
+      }
     }
+    report.unfinished += !connection.syn || (connection.answered && connection.ended) ? 0 : 1;
   }
   for (auto& [key, times] : by_minute) std::ranges::sort(times.seen);
   for (WireHold& hold : report.holds) {
     bool over = false;
-    for (const int64_t minute : {kAnyMinute, (hold.from + hold.clock_step) / kMinute}) {
-      Times& times = by_minute[{hold.server, minute}];
-      times.held.push_back(hold.from);
-      const Micros since = minute == kAnyMinute ? hold.from - kMinute : 0;
-      const int64_t holds = CountBetween(times.held, since, hold.from);
-      const int64_t requests = CountBetween(times.seen, since, hold.until);
-      over |= holds * kRequestsForEachHold > requests;
-      hold.share = std::max(hold.share, static_cast<double>(holds) / static_cast<double>(requests));
+    for (const Account& account : std::set{hold.payer, Account()}) {
+      for (const int64_t minute : {kAnyMinute, (hold.from + hold.clock_step) / kMinute}) {
+        Times& times = by_minute[{account, minute}];
+        times.held.insert(times.held.end(), hold.requests, hold.from);
+        const Micros since = minute == kAnyMinute ? hold.from - kMinute : 0;
+        const int64_t holds = CountBetween(times.held, since, hold.from);
+        const int64_t requests = CountBetween(times.seen, since, hold.until);
+        over |= holds * kRequestsForEachHold > requests;
+        if (account)
+          hold.share = std::max(hold.share, static_cast<double>(holds) / static_cast<double>(requests));
+      }
     }
     report.highest_share = std::max(report.highest_share, hold.share);
     report.over_budget += over ? 1 : 0;
@@ -169,8 +222,7 @@ void WireAudit::CheckBudgets(WireReport& report) const {
 }
 
 WireReport WireAudit::Report(std::vector<Stall> stalls) const {
-  WireReport report{
-      .requests = exchanges_.size(), .retransmitted = retransmitted_, .out_of_order = out_of_order_};
+  WireReport report{.retransmitted = retransmitted_, .out_of_order = out_of_order_};
   FindHolds(report);
   CheckBudgets(report);
   std::ranges::sort(stalls, {}, &Stall::from);

@@ -1,11 +1,10 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
+#include <list>
 #include <map>
 #include <optional>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "mesh/audit/segment.h"
@@ -13,18 +12,19 @@
 
 namespace ripplemesh {
 
-// One request that went through a delay line.
+// One message that went through a delay line.
 struct WireHold {
-  SocketName server;
+  // The instance that pays. The wire doesn't tell which one that is for a reply that came in to the host, or
+  // that stayed within it.
+  std::optional<SocketName> payer;
   bool reply = false;
-  // From the SYN to its answer, or from the client's last data to the first reply. It is an upper bound on
-  // the hold, and a close one if the client is near and the server answers at once.
-  Micros from = 0;
-  Micros until = 0;
-  Micros requested = 0;   // differs from `from` only for HoldsBegin::kAtTheDetour
+  Micros from = 0;        // when it entered the line
+  Micros until = 0;       // when it was next seen after the line or, for a SYN, when it was answered
+  Micros requested = 0;   // when its request came, if that was seen
   Micros stalled = 0;     // how much of that time the probe found the machine stalled
   Micros clock_step = 0;  // of the held packet
-  double share = 0;       // of the instance's requests that are held with this one, by the higher count
+  int64_t requests = 1;   // in it, and seen to wait behind it
+  double share = 0;       // of the payer's requests that are held with this one, by the higher count
 
   Micros length() const { return until - from; }
 };
@@ -34,67 +34,81 @@ struct WireReport {
   std::vector<WireHold> holds;        // in order of time
   std::vector<WireHold> overruns;     // those over 5 ms
   uint64_t unexplained_overruns = 0;  // over 5 ms even without their stalls
-  uint64_t held_twice = 0;            // at its start and its reply, or at a repeat of an answered SYN
-  uint64_t over_budget = 0;    // holds that took an instance over 2%, of the clock minute or of the last 60 s
-  double highest_share = 0;    // of an instance's requests, by either count, at any hold
-  uint64_t retransmitted = 0;  // segments
-  uint64_t out_of_order = 0;   // segments that came after a gap
-  uint64_t disturbed_holds = 0;  // held requests whose connections had either
-  uint64_t unfinished = 0;       // connections with no reply, or no FIN or RST
+  uint64_t held_twice = 0;            // requests, by the instance that served them
+  // Holds that took an instance, or all of them together, over 2% of the clock minute or of the last 60 s.
+  uint64_t over_budget = 0;
+  double highest_share = 0;      // of an instance's requests, by either count, at any hold
+  uint64_t retransmitted = 0;    // segments
+  uint64_t out_of_order = 0;     // segments that came after a gap
+  uint64_t disturbed_holds = 0;  // holds whose connections had either
+  uint64_t unfinished = 0;       // connections with no answer, or no FIN or RST
 
   bool PromisesKept() const;
   // A few lines, and one more for each overrun.
   std::string ToString() const;
 };
 
-// Checks the injector's promises from captured packets alone, with none of the injector's code or state.
+// Checks one host's injector from captured IPv4 packets alone, with none of the injector's code or state.
 // Each of the two Add functions may be called by one thread at a time, even both at once.
 class WireAudit {
  public:
-  // Where servers work before they answer, or packets queue before they get to the injector, the client's
-  // wait says little about a hold. The copy that the injector sends ahead through the line shows when it
-  // began.
-  enum class HoldsBegin { kAtTheRequest, kAtTheDetour };
+  // How a service's clients speak, so that its requests can be counted exactly.
+  struct Protocol {
+    uint32_t request_bytes = 1;
+    uint32_t handshake_turns = 0;  // each is as long as a request
+  };
 
-  explicit WireAudit(HoldsBegin begin = HoldsBegin::kAtTheRequest) : holds_begin_(begin) {}
+  // The host's services, by port.
+  explicit WireAudit(std::map<uint16_t, Protocol> services) : services_(std::move(services)) {}
 
-  // Every packet, in order, as the clients' end of the wire sees it.
-  void AddFromClientSide(const Segment& segment);
-  // Packets that a server's host sent through some device that is not on their route. This is what tells a
-  // hold from a slow answer.
+  // Every packet to or from those services, in order, from a capture at either end of the wire. One at the
+  // servers' end sees a held request twice, and so its count of retransmissions is void.
+  void AddFromWire(const Segment& segment);
+  // Packets that the host sent through some device that is not on their route. A cut copy goes ahead of
+  // each held one.
   void AddDetour(const Segment& segment);
 
   WireReport Report(std::vector<Stall> stalls) const;
 
  private:
-  struct Wait {
-    Micros from = 0;
-    std::optional<Segment> answer;
+  struct Sighting {
+    Micros time = 0;
+    Micros clock_step = 0;
+    uint32_t sequence = 0;
+    uint32_t requests = 0;  // that it began
+    int64_t request = 0;    // the number of the connection's latest, from 0
+    bool from_client = false;
   };
-  struct Exchange {
-    Segment syn;
-    Wait handshake;
-    Wait reply;
+  struct Connection {
+    SocketName client;
+    SocketName server;
+    std::optional<uint32_t> syn;  // its sequence number
+    std::vector<Sighting> sightings;
     std::optional<uint32_t> next_from_client;
     std::optional<uint32_t> next_from_server;
+    int64_t turns = 0;  // of the client, handshakes included
+    bool awaits_reply = false;
+    bool overlaps = false;  // then replies can't be matched with requests
+    bool answered = false;
     bool ended = false;
     bool disturbed = false;
   };
   struct Detour {
-    Micros first = 0;
-    Micros last = 0;
+    Segment copy;
+    std::optional<Micros> released;
   };
-  using SegmentId = std::tuple<SocketName, SocketName, uint32_t>;
+  using Ends = std::pair<SocketName, SocketName>;
 
-  bool IsInOrder(const Segment& segment, std::optional<uint32_t>& next);
-  std::optional<Detour> Detoured(const Segment& segment) const;
+  Connection& ConnectionOf(const Segment& segment, bool from_client);
+  bool IsNew(const Segment& segment, Connection& connection, bool from_client);
+  const Connection* ConnectionAt(const Ends& ends, Micros time) const;
   void FindHolds(WireReport& report) const;
   void CheckBudgets(WireReport& report) const;
 
-  HoldsBegin holds_begin_;
-  std::deque<Exchange> exchanges_;
-  std::map<std::pair<SocketName, SocketName>, size_t> latest_;  // by client and server
-  std::map<SegmentId, Detour> detours_;
+  std::map<uint16_t, Protocol> services_;
+  std::map<Ends, std::list<Connection>> connections_;  // by client and server, oldest first
+  std::vector<Detour> detours_;
+  std::map<std::pair<Ends, uint32_t>, size_t> in_line_;
   uint64_t retransmitted_ = 0;
   uint64_t out_of_order_ = 0;
 };

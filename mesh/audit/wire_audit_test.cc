@@ -22,11 +22,11 @@ class WireAuditTest : public testing::Test {
 
   void Converse(Micros at, Holds holds) {
     ++client_.port;
-    Send({.time = at, .from = client_, .to = server_, .sequence = 100, .syn = true}, holds.start > 0);
+    Send({.time = at, .from = client_, .to = server_, .sequence = 100, .syn = true}, holds.start);
     at += holds.start;
     Send({.time = at, .from = server_, .to = client_, .sequence = 500, .syn = true, .ack = true});
     Send({.time = at, .from = client_, .to = server_, .sequence = 101, .payload_bytes = 1, .ack = true});
-    Send(Reply(at + holds.reply, 501), holds.reply > 0);
+    Send(Reply(at, 501), holds.reply);
   }
   Segment Reply(Micros at, uint32_t sequence) const {
     return {.time = at, .from = server_, .to = client_, .sequence = sequence, .ack = true, .fin = true};
@@ -34,15 +34,47 @@ class WireAuditTest : public testing::Test {
   void Unheld(Micros at, int requests) {
     for (int i = 0; i < requests; ++i) Converse(at, {});
   }
-  void Send(Segment segment, bool detour = false) {
+  // A request is seen before its hold, and a reply after it.
+  void Send(Segment segment, Micros hold = 0) {
     segment.clock_step = clock_step_;
-    audit_.AddFromClientSide(segment);
-    if (detour) audit_.AddDetour(segment);
+    if (segment.to == server_) audit_.AddFromWire(segment);
+    if (hold > 0) Detour(segment, hold);
+    segment.time += hold;
+    if (segment.from == server_) audit_.AddFromWire(segment);
+  }
+  void Detour(Segment segment, Micros hold) {
+    Segment copy = segment;
+    copy.cut = true;
+    audit_.AddDetour(copy);
+    segment.time += hold;
+    audit_.AddDetour(segment);
+  }
+  // On a connection that is older than the capture.
+  void Ask(Micros at, Micros hold = 0) {
+    Send({.time = at, .from = client_, .to = server_, .sequence = asked_++, .payload_bytes = 1, .ack = true},
+         hold);
+  }
+  void Answer(Micros at, Micros hold = 0) {
+    Send({.time = at,
+          .from = server_,
+          .to = client_,
+          .sequence = answered_++,
+          .payload_bytes = 1,
+          .ack = true},
+         hold);
+  }
+  void Pooled(Micros at, int requests) {
+    for (int i = 0; i < requests; ++i) {
+      Ask(at);
+      Answer(at);
+    }
   }
 
   SocketName client_{Address::FromV4(1), 1000};
   SocketName server_{Address::FromV4(2), 80};
-  WireAudit audit_;
+  WireAudit audit_{{{80, WireAudit::Protocol{}}}};
+  uint32_t asked_ = 0;
+  uint32_t answered_ = 0;
   Micros clock_step_ = 0;
 };
 
@@ -80,7 +112,7 @@ TEST_F(WireAuditTest, CountsSixtyRealSecondsButTheClocksOwnMinute) {
 // Over a shorter window than 60 s, a budget that is spent in full is often over 2%.
 TEST_F(WireAuditTest, TheInjectorsOwnBudgetPassesAcrossAStepUnlessTheStepIsCountedAsTime) {
   const auto over_budget = [this](Micros step, bool counted_as_time) {
-    audit_ = WireAudit();
+    audit_ = WireAudit({{80, WireAudit::Protocol{}}});
     Budget budget{};
     std::mt19937_64 random(1);
     for (Micros now = 0; now < 200 * kSecond; now += 1 + static_cast<Micros>(random() % 8000)) {
@@ -89,8 +121,8 @@ TEST_F(WireAuditTest, TheInjectorsOwnBudgetPassesAcrossAStepUnlessTheStepIsCount
       BudgetAdvance(&budget, time);
       BudgetEarn(&budget, time, 1);
       const bool marking = now / (10 * kSecond) % 3 != 0;
-      const bool held = marking && BudgetAllows(&budget, time, kBudgetMaxPpm);
-      if (held) BudgetSpend(&budget);
+      const bool held = marking && BudgetCovers(&budget, time, kBudgetMaxPpm, 1);
+      if (held) BudgetCharge(&budget, 1);
       clock_step_ = counted_as_time ? 0 : ahead;
       Converse(now + ahead - clock_step_, {.start = held ? 1 : 0});
     }
@@ -122,14 +154,60 @@ TEST_F(WireAuditTest, CatchesTwoHoldsOnOneRequest) {
   EXPECT_EQ(audit_.Report({}).held_twice, 1U);
 }
 
+TEST_F(WireAuditTest, CountsPooledRequestsAndThoseThatWaitBehindAHold) {
+  Pooled(kSecond, 97);
+  Ask(2 * kSecond, 2000);
+  Ask(2 * kSecond + 2001);
+  EXPECT_EQ(audit_.Report({}).over_budget, 0U);
+  Pooled(3 * kSecond, 48);
+  Ask(4 * kSecond, 2000);
+  Ask(4 * kSecond + 1999);
+  const WireReport report = audit_.Report({});
+  EXPECT_EQ(report.requests, 149U);
+  EXPECT_EQ(report.over_budget, 1U);
+}
+
+TEST_F(WireAuditTest, TellsTwoHoldsOnAPooledRequestFromHoldsOnTwo) {
+  Ask(0, 1000);
+  Answer(2000);
+  Ask(3000);
+  Answer(4000, 1000);
+  EXPECT_EQ(audit_.Report({}).held_twice, 0U);
+  Ask(6000, 1000);
+  Answer(8000, 1000);
+  EXPECT_EQ(audit_.Report({}).held_twice, 1U);
+}
+
+TEST_F(WireAuditTest, HandshakesAreNoRequests) {
+  audit_ = WireAudit({{80, WireAudit::Protocol{.handshake_turns = 2}}});
+  Send({.from = client_, .to = server_, .sequence = asked_++, .syn = true});
+  Pooled(kSecond, 7);
+  EXPECT_EQ(audit_.Report({}).requests, 5U);
+}
+
+TEST_F(WireAuditTest, ChargesAHoldOnOneOfTheHostsOwnCallsToTheWholeHost) {
+  const Segment reply{.time = 2 * kSecond,
+                      .from = {Address::FromV4(3), 5432},
+                      .to = {server_.address, 999},
+                      .payload_bytes = 1};
+  Pooled(kSecond, 99);
+  Detour(reply, 1000);
+  EXPECT_EQ(audit_.Report({}).over_budget, 0U);
+  Ask(3 * kSecond, 1000);
+  EXPECT_EQ(audit_.Report({}).over_budget, 0U);
+  Answer(4 * kSecond);
+  Ask(5 * kSecond, 1000);
+  EXPECT_EQ(audit_.Report({}).over_budget, 1U);
+}
+
 TEST_F(WireAuditTest, CatchesAHoldOnASynThatIsRepeatedAfterABareAck) {
   Segment syn{.time = kSecond, .from = client_, .to = server_, .sequence = 100, .syn = true};
-  Send(syn, true);
+  Send(syn, 4000);
   Send({.time = kSecond + 4000, .from = server_, .to = client_, .sequence = 9, .ack = true});
   syn.time += 12000;
   Send(syn);
   EXPECT_EQ(audit_.Report({}).held_twice, 0U);
-  audit_.AddDetour(syn);
+  Detour(syn, 4000);
   EXPECT_EQ(audit_.Report({}).held_twice, 1U);
 }
 

@@ -122,7 +122,8 @@ TEST(AgentProcessTest, ReportsEveryMessageWithItsOwnerItsNameAndItsTrial) {
 TEST(AgentProcessTest, TellsRefusedConnectionsFromCompletedOnes) {
   Rig rig;
   rig.StartAgent();
-  ShellIn(kServer, "nft 'table inet f { chain c { type filter hook input priority 0; tcp dport 82 drop; }; }'");
+  ShellIn(kServer,
+          "nft 'table inet f { chain c { type filter hook input priority 0; tcp dport 82 drop; }; }'");
   for (const char* node : {kClient, kServer}) {
     VisitNode(node, [] {
       Connect(TestNetwork::kServerV4, Rig::kPort);
@@ -137,7 +138,8 @@ TEST(AgentProcessTest, TellsRefusedConnectionsFromCompletedOnes) {
       if (flow.ends.server_port != Rig::kCollectorPort) refused.emplace(flow.ends.server_port, flow.refused);
     }
   }
-  EXPECT_EQ(refused, (decltype(refused){{81, true}, {81, true}, {82, true}, {82, true}, {8000, false}, {8000, false}}));
+  EXPECT_EQ(refused, (decltype(refused){
+                         {81, true}, {81, true}, {82, true}, {82, true}, {8000, false}, {8000, false}}));
 }
 
 TEST(AgentProcessTest, ReportsEveryConnectionTrialAndLongLivedFlow) {

@@ -168,12 +168,12 @@ TEST(AuditedHoldTest, EndsAtTheServersAnswerWhenItStillHasAnOldConnection) {
 
   BareDatapath path({.sensor = Sensor::kConnections});
   path.Plan(32768, 0);
-  path.Earn(1000000);
-  ripplemesh::WireAudit audit(ripplemesh::WireAudit::HoldsBegin::kAtTheDetour);
+  path.Earn(1000000);  // which allows five holds for one client
+  ripplemesh::WireAudit audit({{Rig::kPort, ripplemesh::WireAudit::Protocol{}}});
   std::optional<ripplemesh::Capture> capture;
   VisitNode(kServer, [&] {
     capture.emplace("tcp", [&audit, wire = static_cast<int>(if_nametoindex("wire"))](const auto& seen) {
-      seen.ifindex == wire ? audit.AddFromClientSide(seen) : audit.AddDetour(seen);
+      seen.ifindex == wire ? audit.AddFromWire(seen) : audit.AddDetour(seen);
     });
   });
   VisitNode(kClient, connect_and_vanish);

@@ -13,13 +13,25 @@ namespace {
 
 constexpr int kLoopback = 1;
 
+std::map<uint16_t, WireAudit::Protocol> ProtocolsOn(const Mesh& mesh, size_t host) {
+  constexpr uint32_t kRequestBytes = 8;  // of the stand-in
+  std::map<uint16_t, WireAudit::Protocol> protocols;
+  for (const Service& service : mesh.services) {
+    if (std::ranges::count(service.hosts, host) == 0) continue;
+    protocols[service.port] = {.request_bytes = kRequestBytes,
+                               .handshake_turns = static_cast<uint32_t>(service.handshake_turns)};
+  }
+  return protocols;
+}
+
 }  // namespace
 
 WireTap::WireTap(const Deployment& deployment, size_t host, const std::string& interface)
     : host_(deployment.mesh.hosts[host].name),
       site_(deployment.mesh.sites[deployment.mesh.hosts[host].site]),
       address_(ripplemap::Address::Parse(deployment.host_addresses[host]).value()),
-      interface_(static_cast<int>(if_nametoindex(interface.c_str()))) {
+      interface_(static_cast<int>(if_nametoindex(interface.c_str()))),
+      audit_(ProtocolsOn(deployment.mesh, host)) {
   if (interface_ == 0) throw ripplemap::Error("there is no interface {}", interface);
   for (const Service& service : deployment.mesh.services) {
     ports_.insert(service.port);
@@ -38,7 +50,7 @@ void WireTap::Add(const Segment& segment) {
   const auto is_own = [this](const SocketName& end) {
     return end.address == address_ && own_services_.contains(end.port);
   };
-  if (is_own(segment.from) || is_own(segment.to)) audit_.AddFromClientSide(segment);
+  if (is_own(segment.from) || is_own(segment.to)) audit_.AddFromWire(segment);
 }
 
 void WireTap::RecordSpans(const Access& access, HistoryWriter& history) {
@@ -67,7 +79,7 @@ void WireTap::Finish(const std::vector<Stall>& stalls, const Access& access, His
       entry.set_from(hold.from);
       entry.set_until(hold.until);
       entry.set_stalled(hold.stalled);
-      entry.set_service(own_services_.at(hold.server.port));
+      if (hold.payer) entry.set_service(own_services_.at(hold.payer->port));
       entry.set_share(hold.share);
     });
   }

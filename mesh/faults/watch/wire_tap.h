@@ -34,7 +34,7 @@ class WireTap {
   const std::string site_;
   const ripplemap::Address address_;
   const int interface_;
-  WireAudit audit_{WireAudit::HoldsBegin::kAtTheDetour};
+  WireAudit audit_;
   std::set<uint16_t> ports_;                      // of all services
   std::map<uint16_t, std::string> own_services_;  // by port
   WireSpans spans_;

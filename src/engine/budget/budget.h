@@ -102,8 +102,3 @@ RIPPLE_INLINE void BudgetCharge(struct Budget* budget, uint32_t held) {
   budget->in_window.held += held;
   budget->in_minute.held += held;
 }
-
-RIPPLE_INLINE bool BudgetAllows(const struct Budget* budget, struct BudgetTime now, uint32_t ppm) {
-  return BudgetCovers(budget, now, ppm, 1);
-}
-RIPPLE_INLINE void BudgetSpend(struct Budget* budget) { BudgetCharge(budget, 1); }

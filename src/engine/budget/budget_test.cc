@@ -20,8 +20,8 @@ class BudgetTest : public testing::Test {
   }
   bool Hold(uint64_t at, uint32_t ppm = kBudgetMaxPpm) {
     BudgetAdvance(&budget_, At(at));
-    if (!BudgetAllows(&budget_, At(at), ppm)) return false;
-    BudgetSpend(&budget_);
+    if (!BudgetCovers(&budget_, At(at), ppm, 1)) return false;
+    BudgetCharge(&budget_, 1);
     return true;
   }
   BudgetTime At(uint64_t at) const { return {kStart + at, kStart + at + wall_offset_}; }

@@ -13,10 +13,7 @@ enum {
   kTrialChanceScale = 65536,
   kTrialMaxOdds = kTrialChanceScale / 2,
 
-  kHoldMaxUs = 4000,    // the longest hold that is ever asked of the kernel
   kHoldLimitUs = 5000,  // the promise; a longer hold is an overrun
-  // Replies are held for less, so that they are acknowledged before TCP probes for a lost tail.
-  kReplyHoldMaxUs = 2750,
 
   // A hold is one of these lengths. Each trial draws from the longest few that are allowed.
   kShortestHoldUs = 1000,
@@ -33,9 +30,6 @@ enum {
   kLaneReuseUs = 12000,
   // A lane whose packets are still unaccounted for after this long has lost them.
   kLaneAbandonUs = 1000000,
-
-  // Of the connections from other hosts that are not held, one in this many has its handshake timed.
-  kTimedHandshakes = 4,
 };
 
 struct Lane {
@@ -57,8 +51,8 @@ struct Injector {
 };
 
 struct TrialRule {
-  uint32_t share;  // chance that an eligible moment is considered, in 1/65536
-  uint32_t odds;   // chance that a trial marks, in 1/65536
+  uint32_t share;       // chance that an eligible moment is considered, in 1/65536
+  uint32_t odds;        // chance that a trial marks, in 1/65536
   uint32_t budget_ppm;  // see RuleBudgetPpm
   uint32_t longest_hold_us;
 };
@@ -96,8 +90,8 @@ enum TrialOutcome {
 
 struct TrialResult {
   enum TrialOutcome outcome;
-  uint16_t odds;  // what the coin was flipped with; 0 if there was no trial
-  uint16_t lane;  // for a mark
+  uint16_t odds;     // what the coin was flipped with; 0 if there was no trial
+  uint16_t lane;     // for a mark
   uint16_t hold_us;  // for shams too
 };
 
@@ -107,34 +101,6 @@ RIPPLE_INLINE bool LaneIsBusy(const struct Lane* lane, uint64_t now) {
 
 RIPPLE_INLINE struct TrialResult TrialRefused(enum TrialOutcome why) {
   const struct TrialResult result = {why, 0, 0, 0};
-  return result;
-}
-
-// `random` is 32 fresh, secret bits: the low half is drawn against the share, and the high half is the
-// coin. The coin is read only once nothing can stop a hold, so whether there is a trial never depends on
-// it. A mark is charged to the budget and takes a lane. The budget must have been advanced to `now`.
-RIPPLE_INLINE struct TrialResult TrialDecide(struct Injector* injector, struct Budget* budget,
-                                             struct BudgetTime now, struct TrialRule rule, uint32_t random) {
-  if (rule.odds == 0 || random % kTrialChanceScale >= rule.share) return TrialRefused(kTrialNotChosen);
-  if (now.steady >= injector->lease_until) return TrialRefused(kTrialNoLease);
-  if (now.steady < injector->not_before || !BudgetAllows(budget, now, rule.budget_ppm)) {
-    return TrialRefused(kTrialNoBudget);
-  }
-  // Lanes are taken in turn, so the next one is the one that has rested longest.
-  const uint16_t index = injector->next_lane % kLaneCount;
-  struct Lane* lane = &injector->lanes[index];
-  if (LaneIsBusy(lane, now.steady)) return TrialRefused(kTrialNoLane);
-
-  const uint16_t odds = rule.odds < kTrialMaxOdds ? rule.odds : (uint32_t)kTrialMaxOdds;
-  struct TrialResult result = {kTrialSham, odds, index, 0};
-  if (random / kTrialChanceScale >= odds) return result;
-
-  BudgetSpend(budget);
-  lane->claimed_at = now.steady;
-  lane->free_at = now.steady + kLaneReuseUs;
-  lane->in_flight = 0;
-  injector->next_lane += 1;
-  result.outcome = kTrialMarked;
   return result;
 }
 

@@ -1,5 +1,6 @@
-// Counts a connection's requests from the times and sizes of its messages, erring on the low side: one request
-// may take several turns, and a held one may delay others. Plain C, like budget.h. All-zero is a valid start.
+// Counts a connection's requests from the times and sizes of its messages, erring on the low side: one
+// request may take several turns, and a held one may delay others. Plain C, like budget.h. All-zero is a
+// valid start.
 #pragma once
 
 #include "engine/budget/account.h"
@@ -82,7 +83,8 @@ RIPPLE_INLINE bool ArrivalIsInBulk(const struct Arrival* arrival) {
   if (arrival->previous_bytes >= kBulkBytes) {
     return !arrival->turn || arrival->reply_bytes <= kFlowControlBytes;
   }
-  return arrival->reply_bytes >= kBulkBytes && arrival->bytes <= kFlowControlBytes && ArrivalIsPrompt(arrival);
+  return arrival->reply_bytes >= kBulkBytes && arrival->bytes <= kFlowControlBytes &&
+         ArrivalIsPrompt(arrival);
 }
 
 // For every later message from the client. Returns how many requests it earns: 0 or 1.

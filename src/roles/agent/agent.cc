@@ -62,18 +62,20 @@ class Agent {
         record_flows_(!node.config.agent().inject_only()),
         sensor_(SensorOf(node.config.agent())),
         spool_(node.config.name(), OwnCollectors(node), SpoolBytes(node.config.agent())),
-        datapath_(
-            {.record_flows = record_flows_, .sensor = sensor_, .ignored_interfaces = IgnoredInterfaces(node.config.agent())}),
+        datapath_({.record_flows = record_flows_,
+                   .sensor = sensor_,
+                   .ignored_interfaces = IgnoredInterfaces(node.config.agent())}),
         programs_(datapath_.programs()),
         clocks_(ReadClocks()),
         owners_(programs_.object()),
-        recorder_({.first = {SpanOf(clocks_.Wall()), node.config.name(), NewBoot()},
-                   .source = record_flows_ ? Source::kAgent : Source::kInjector,
-                   .sensor = sensor_,
-                   .sink = [this](std::string batch) { spool_.Send(std::move(batch)); },
-                   .caller = [this](uint32_t id) { return owners_.Caller(id); },
-                   .server = [this](const Destination& to) { return owners_.Server(to.address, to.port, to.udp); },
-                   .is_agent = [this](uint32_t id) { return owners_.IsAgent(id); }}),
+        recorder_(
+            {.first = {SpanOf(clocks_.Wall()), node.config.name(), NewBoot()},
+             .source = record_flows_ ? Source::kAgent : Source::kInjector,
+             .sensor = sensor_,
+             .sink = [this](std::string batch) { spool_.Send(std::move(batch)); },
+             .caller = [this](uint32_t id) { return owners_.Caller(id); },
+             .server = [this](const Destination& to) { return owners_.Server(to.address, to.port, to.udp); },
+             .is_agent = [this](uint32_t id) { return owners_.IsAgent(id); }}),
         instance_counts_(programs_) {}
 
   void Tick() {

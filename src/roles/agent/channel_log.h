@@ -45,7 +45,8 @@ class ChannelLog {
   bool Add(const Event& event, Offset at, const Placer& place);
   uint64_t RequestsOf(const Group& group) const;
 
-  // Gives up the channels, with their lists in order. `held_us` says how long the mark of a given time lasted.
+  // Gives up the channels, with their lists in order. `held_us` says how long the mark of a given time
+  // lasted.
   std::vector<ChannelRecord> Take(const std::function<uint16_t(uint64_t time_ns)>& held_us);
 
  private:

@@ -15,7 +15,8 @@ namespace {
 
 // Linux gives up repeating a SYN after a little over two minutes.
 constexpr SpanId kSynMemorySpans = 135 * kSecond / kSpanLength;
-constexpr Micros kFarthest = 10 * kMinute;  // from its span, for a message that follows a jump of the record clock
+constexpr Micros kFarthest =
+    10 * kMinute;  // from its span, for a message that follows a jump of the record clock
 
 static_assert(static_cast<int>(Direction::kOutbound) == kSideOutbound &&
               static_cast<int>(Direction::kInbound) == kSideInbound &&
@@ -67,8 +68,9 @@ void Recorder::Add(const Event& event, const ClockReading& clocks) {
                                                   .direction = static_cast<Direction>(event.side),
                                                   .udp = true});
     case kEventRelease:
-      releases_[event.time_ns] = {.held_us = static_cast<uint16_t>(std::min<uint32_t>(event.detail, UINT16_MAX)),
-                                  .span = clocks.SpanAt(event.time_ns)};
+      releases_[event.time_ns] = {
+          .held_us = static_cast<uint16_t>(std::min<uint32_t>(event.detail, UINT16_MAX)),
+          .span = clocks.SpanAt(event.time_ns)};
       return;
     default:
       return;
@@ -81,7 +83,7 @@ void Recorder::AddStart(const Event& event, const ClockReading& clocks) {
                            .duration_us = Connection::kStillOpen,
                            .direction = static_cast<Direction>(event.side),
                            .coin = CoinOf(event),
- .refused = options_.source == Source::kAgent},
+                           .refused = options_.source == Source::kAgent},
                 .start_ns = event.time_ns,
                 .span = clocks.SpanAt(event.time_ns),
                 .sequence = event.name};
@@ -114,8 +116,10 @@ void Recorder::AddEnd(const Event& event, const ClockReading& clocks) {
 
 void Recorder::AddFirstReply(const Event& event, const ClockReading& clocks) {
   uint64_t start_ns = event.time_ns - uint64_t{event.detail} * kNanosPerMicro;
-  ReplyRecord reply{
-      .ends = FromWire(event.tuple), .start = clocks.RecordTime(start_ns), .coin = CoinOf(event), .name = event.name};
+  ReplyRecord reply{.ends = FromWire(event.tuple),
+                    .start = clocks.RecordTime(start_ns),
+                    .coin = CoinOf(event),
+                    .name = event.name};
   // The same start as in its connection's record, though the clock has drifted since.
   const auto flow = flows_.find(reply.ends);
   if (flow != flows_.end() && start_ns - flow->second.start_ns < kNanosPerMicro) {
@@ -130,18 +134,21 @@ void Recorder::AddMessage(const Event& event, const ClockReading& clocks) {
   const SpanId span = clocks.SpanAt(event.time_ns);
   if (span < next_seal_.span) return;
   const Micros time = clocks.RecordTime(event.time_ns);
-  const auto at = static_cast<Offset>(std::clamp<Micros>(time - OriginOf(span, clocks), -kFarthest, kFarthest));
+  const auto at =
+      static_cast<Offset>(std::clamp<Micros>(time - OriginOf(span, clocks), -kFarthest, kFarthest));
   const auto place = [this, span](const Event& first) { return Place(first, span); };
   if (spool_full_ || !SpanFor(span).channels.Add(event, at, place)) return Drop(span, 1);
   if (event.odds != 0 && event.kind == kEventReply && event.side == kSideInbound) {
-    WriteReply(span, {.ends = FromWire(event.tuple), .start = time, .coin = CoinOf(event), .name = event.name},
+    WriteReply(span,
+               {.ends = FromWire(event.tuple), .start = time, .coin = CoinOf(event), .name = event.name},
                event.time_ns);
   }
 }
 
 std::pair<ChannelLog::Group, Offset> Recorder::Place(const Event& event, SpanId span) const {
   ChannelLog::Group group{.inbound = event.side == kSideInbound, .server_port = event.tuple.server_port};
-  if (const OwnerRecord* owner = options_.sensor == Sensor::kOwners ? options_.caller(event.detail) : nullptr) {
+  if (const OwnerRecord* owner =
+          options_.sensor == Sensor::kOwners ? options_.caller(event.detail) : nullptr) {
     group.caller = fmt::format("{}/{}/{}/{}", owner->unit, owner->container, owner->command,
                                owner->listeners.empty() ? 0 : owner->listeners.front().port);
   }
@@ -206,12 +213,13 @@ void Recorder::WriteOwned(SpanId span) {
     return entry->second;
   };
 
-  std::vector<ChannelRecord> channels = open.channels.Take([this](uint64_t time_ns) { return HeldUs(time_ns); });
+  std::vector<ChannelRecord> channels =
+      open.channels.Take([this](uint64_t time_ns) { return HeldUs(time_ns); });
   std::erase_if(channels, [&](const ChannelRecord& channel) { return options_.is_agent(channel.owner); });
   for (ChannelRecord& channel : channels) {
-    channel.owner = channel.inbound
-                        ? number_of(options_.server, Destination{channel.server, channel.server_port, channel.udp})
-                        : number_of(options_.caller, channel.owner);
+    channel.owner = channel.inbound ? number_of(options_.server,
+                                                Destination{channel.server, channel.server_port, channel.udp})
+                                    : number_of(options_.caller, channel.owner);
   }
   std::map<CensusRecord, uint32_t> census;
   for (const auto& [key, count] : open.census) {
@@ -254,7 +262,8 @@ void Recorder::Drop(SpanId span, uint64_t records) {
 
 Recorder::OpenSpan& Recorder::SpanFor(SpanId span) {
   if (const auto found = spans_.find(span); found != spans_.end()) return found->second;
-  PieceWriter writer({span, next_seal_.host, next_seal_.boot}, options_.source, options_.sink, options_.sensor);
+  PieceWriter writer({span, next_seal_.host, next_seal_.boot}, options_.source, options_.sink,
+                     options_.sensor);
   return spans_.emplace(span, OpenSpan{.writer = std::move(writer), .thinning = thinning_}).first->second;
 }
 

@@ -24,12 +24,13 @@ uint64_t Stamp(Micros into_span) { return (kStart + into_span) * kNanosPerMicro;
 class RecorderTest : public testing::Test {
  protected:
   explicit RecorderTest(Source source = Source::kAgent)
-      : recorder_({.first = {kSpan - 1, "host", 1},
-                   .source = source,
-                   .sink = [this](const std::string& bytes) { batches_.push_back(DecodeBatch(bytes)); },
-                   .caller = [](uint32_t id) { return id == kWorker || id == kOtherWorker ? &kWeb : nullptr; },
-                   .server = [](const Destination&) { return nullptr; },
-                   .is_agent = [](uint32_t id) { return id == kAgent; }}) {}
+      : recorder_(
+            {.first = {kSpan - 1, "host", 1},
+             .source = source,
+             .sink = [this](const std::string& bytes) { batches_.push_back(DecodeBatch(bytes)); },
+             .caller = [](uint32_t id) { return id == kWorker || id == kOtherWorker ? &kWeb : nullptr; },
+             .server = [](const Destination&) { return nullptr; },
+             .is_agent = [](uint32_t id) { return id == kAgent; }}) {}
 
   void Start(Micros at, uint32_t sequence = 7, uint16_t odds = 0) {
     recorder_.Add({.time_ns = Stamp(at),
@@ -48,7 +49,15 @@ class RecorderTest : public testing::Test {
     recorder_.Add({.time_ns = Stamp(at), .tuple = kTuple, .detail = owner, .kind = kEventRequest}, clocks_);
   }
   void Mark(Micros at, EventKind kind, Side side, uint32_t held_us) {
-    recorder_.Add({.time_ns = Stamp(at), .tuple = kTuple, .name = 77, .odds = 9, .hold_us = 1500, .kind = static_cast<uint8_t>(kind), .side = static_cast<uint8_t>(side), .marked = 1}, clocks_);
+    recorder_.Add({.time_ns = Stamp(at),
+                   .tuple = kTuple,
+                   .name = 77,
+                   .odds = 9,
+                   .hold_us = 1500,
+                   .kind = static_cast<uint8_t>(kind),
+                   .side = static_cast<uint8_t>(side),
+                   .marked = 1},
+                  clocks_);
     recorder_.Add({.time_ns = Stamp(at), .detail = held_us, .kind = kEventRelease}, clocks_);
   }
   const ClockReading& At(Micros into_span) {

@@ -13,9 +13,10 @@ int main(int argc, char** argv) {
   ripplemap::FaultAuditOptions audit;
   CLI::App* command = app.add_subcommand("audit", "Audit the wire while the agent is killed and frozen");
   command->add_option("--faults", audit.faults);
-  command->add_option("--rate", audit.rate, "Connections a second");
+  command->add_option("--rate", audit.rate, "Requests a second");
   command->add_option("--cpus", audit.cpus);
   command->add_option("--prompt-clients", audit.prompt_clients);
+  command->add_option("--sensor", audit.sensor);
   command->add_option("--seed", audit.seed);
   command->callback([&] {
     const ripplemap::FaultAuditResult result = ripplemap::RunFaultAudit(audit);

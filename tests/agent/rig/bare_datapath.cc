@@ -27,7 +27,9 @@ BareDatapath::~BareDatapath() {
   VisitNode(TestNetwork::kServer, [&] { datapath_.reset(); });
 }
 
-void BareDatapath::Plan(uint32_t request_odds, uint32_t reply_odds) { Plan(Rig::Plan(request_odds, reply_odds)); }
+void BareDatapath::Plan(uint32_t request_odds, uint32_t reply_odds) {
+  Plan(Rig::Plan(request_odds, reply_odds));
+}
 
 void BareDatapath::Plan(const pb::HostPlan& plan) { instance_ = LoadPlan(plan, programs()).at(0); }
 

@@ -19,7 +19,11 @@ using ripplemesh::Capture;
 using ripplemesh::Segment;
 using ripplemesh::VisitNode;
 
+// Requests take under half of the budget, since they would take each credit before a reply could.
+constexpr uint32_t kRequestOdds = 500;
+constexpr uint32_t kReplyOdds = 6000;
 constexpr Micros kLease = 50 * kMillisecond;
+constexpr int kKeepAliveWeight = 10;  // a connection then has six requests, on average
 constexpr Micros kDowntime = 120 * kMillisecond;
 // The credit earned while the agent was down is spent within about this long, in a burst of holds.
 constexpr Micros kBurst = 150 * kMillisecond;
@@ -75,24 +79,29 @@ std::string FaultAuditResult::ToString() const {
 
 FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
   const CpuLimit limit(options.cpus);
-  Rig rig;
+  pb::AgentConfig config;
+  config.set_sensor(options.sensor);
+  Rig rig(TestNetwork::Wire::kEthernet, config);
   TestNetwork::KeepWireInOrder();
-  rig.collector().SetPlan(Rig::Plan(6000, 6000));
-  ripplemesh::WireAudit audit;
+  rig.collector().SetPlan(Rig::Plan(kRequestOdds, kReplyOdds));
+  ripplemesh::WireAudit audit(
+      {{Rig::kPort, ripplemesh::WireAudit::Protocol{.request_bytes = kLoadRequestBytes}}});
   const std::string filter = fmt::format("tcp port {}", Rig::kPort);
   std::optional<Capture> client_side;
   std::optional<Capture> detours;
-  VisitNode(TestNetwork::kClient, [&] {
-    client_side.emplace(filter, [&](const Segment& seen) { audit.AddFromClientSide(seen); });
-  });
+  VisitNode(TestNetwork::kClient,
+            [&] { client_side.emplace(filter, [&](const Segment& seen) { audit.AddFromWire(seen); }); });
   VisitNode(TestNetwork::kServer, [&] {
     detours.emplace(filter, [&audit, wire = static_cast<int>(if_nametoindex("wire"))](const Segment& seen) {
       if (seen.ifindex != wire) audit.AddDetour(seen);
     });
   });
   ripplemesh::TimerProbe probe;
+  std::vector<Answer> answers = kOneShotAnswers;
+  for (int i = 0; i < kKeepAliveWeight; ++i)
+    answers.insert(answers.end(), kKeepAliveAnswers.begin(), kKeepAliveAnswers.end());
   LoadProcess load(TestNetwork::kClient,
-                   {TestNetwork::kServerV4, Rig::kPort, options.rate, kOneShotAnswers, options.prompt_clients});
+                   {TestNetwork::kServerV4, Rig::kPort, options.rate, answers, options.prompt_clients});
   rig.StartAgent();
 
   std::mt19937_64 random(options.seed);

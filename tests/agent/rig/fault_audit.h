@@ -14,6 +14,7 @@ struct FaultAuditOptions {
   double rate = 2000;
   int cpus = 4;                // that everything runs on, and that the timer probe watches
   bool prompt_clients = true;  // see LoadClient
+  std::string sensor = "owners";
   uint64_t seed = 1;
 };
 

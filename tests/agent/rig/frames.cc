@@ -29,7 +29,8 @@ std::string Transport(const Frame& frame) {
   tcp.th_ack = htonl(frame.ack);
   tcp.th_off = sizeof tcp / 4;
   tcp.th_flags = frame.flags;
-  return BytesOf(tcp).substr(0, frame.udp ? sizeof(udphdr) : sizeof tcp) + std::string(frame.payload_bytes, 'x');
+  return BytesOf(tcp).substr(0, frame.udp ? sizeof(udphdr) : sizeof tcp) +
+         std::string(frame.payload_bytes, 'x');
 }
 
 }  // namespace

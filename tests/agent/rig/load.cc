@@ -13,7 +13,7 @@
 namespace ripplemap {
 namespace {
 
-using Request = std::array<Answer, 100>;
+using Request = std::array<Answer, kLoadRequestBytes>;
 
 constexpr int kClientThreads = 24;
 constexpr int kServerThreads = 2 * kClientThreads;

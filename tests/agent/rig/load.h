@@ -13,6 +13,7 @@
 namespace ripplemap {
 
 // A request is one packet, whose first byte says how to answer it.
+inline constexpr uint32_t kLoadRequestBytes = 100;
 enum class Answer : uint8_t {
   kShortAndWait,  // one packet; the client then resets the connection
   kShortAndClose,

@@ -56,7 +56,10 @@ Datapath::Datapath(const Options& options)
       handover_(options.handover_folder, route_),
       line_(route_),
       predecessor_(line_.Watchers()),
-      programs_({.line_ifindex = line_.ifindex(), .record_flows = options.record_flows, .sensor = options.sensor, .predecessor = predecessor_.egress}),
+      programs_({.line_ifindex = line_.ifindex(),
+                 .record_flows = options.record_flows,
+                 .sensor = options.sensor,
+                 .predecessor = predecessor_.egress}),
       interfaces_(options.hooks, programs_, options.ignored_interfaces) {
   if (predecessor_.egress != 0) {
     SleepFor(kLease + kLaneReuseUs);  // its programs hold until its lease ends
@@ -94,7 +97,8 @@ void Datapath::InheritBudgets() {
   for (const uint32_t id : programs_.instances().Keys(kMaxInstances)) {
     Instance instance = programs_.instances().Find(id).value();
     Unanswered& unanswered = instance.state.account.unanswered;
-    unanswered = {.doubts = 1, .next_call_at = unanswered.epoch == 0 ? 0 : unanswered.call_held_at + kCallDoubtUs};
+    unanswered = {.doubts = 1,
+                  .next_call_at = unanswered.epoch == 0 ? 0 : unanswered.call_held_at + kCallDoubtUs};
     programs_.instances().Set(id, instance);
   }
 }

@@ -18,8 +18,8 @@ namespace {
 constexpr uint32_t kMtu = 65535;  // takes any packet, loopback's too
 constexpr uint32_t kLanePackets = 4096;
 constexpr uint16_t kPrimerCharge = 32000;  // in bytes; a class's rate makes that one hold
-constexpr uint32_t kBurstTicks = 64;     // 4 us: lets followers out without a timer each
-constexpr uint8_t kCellLog = 20;         // one cell of the size table is longer than any packet
+constexpr uint32_t kBurstTicks = 64;       // 4 us: lets followers out without a timer each
+constexpr uint8_t kCellLog = 20;           // one cell of the size table is longer than any packet
 
 void Describe(NetlinkMessage& link, const char* name) {
   link.PutString(IFLA_IFNAME, name);
@@ -142,9 +142,8 @@ void DelayLine::ResetQdisc() {
 }
 
 void DelayLine::AddClass(uint32_t id, Micros hold) {
-  const tc_ratespec rate{
-      .linklayer = TC_LINKLAYER_ETHERNET,
-      .rate = static_cast<uint32_t>(kPrimerCharge * kSecond / hold)};
+  const tc_ratespec rate{.linklayer = TC_LINKLAYER_ETHERNET,
+                         .rate = static_cast<uint32_t>(kPrimerCharge * kSecond / hold)};
   NetlinkMessage lane(RTM_NEWTCLASS, NLM_F_CREATE | NLM_F_EXCL,
                       tcmsg{.tcm_ifindex = entry_, .tcm_handle = id, .tcm_parent = kLineHandle});
   lane.PutString(TCA_KIND, "htb");

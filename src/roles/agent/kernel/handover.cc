@@ -107,7 +107,8 @@ uint64_t Checksum(std::string_view file) {
 
 }  // namespace
 
-Handover::Handover(const fs::path& folder, Netlink& route) : file_(folder / fmt::format("budget-{}", NamespaceCookie())), route_(route) {
+Handover::Handover(const fs::path& folder, Netlink& route)
+    : file_(folder / fmt::format("budget-{}", NamespaceCookie())), route_(route) {
   CreateFolderDurably(folder);
   const auto expired = fs::file_time_type::clock::now() - kExpiry;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {

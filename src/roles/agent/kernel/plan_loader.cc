@@ -128,8 +128,8 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, Programs& programs) {
   Table<WireAddress, bool> spared;
   for (const std::string& client : plan.spared_clients()) spared[ParseAddress(client)] = true;
   if (listeners.size() > kMaxListeners || rules.size() > kMaxRules || spared.size() > kMaxSparedClients) {
-    throw Error("it has over {} listeners, {} rules or {} spared addresses", int{kMaxListeners}, int{kMaxRules},
-                int{kMaxSparedClients});
+    throw Error("it has over {} listeners, {} rules or {} spared addresses", int{kMaxListeners},
+                int{kMaxRules}, int{kMaxSparedClients});
   }
   programs.spared_clients().Replace(spared);
   programs.listeners().Replace(listeners);

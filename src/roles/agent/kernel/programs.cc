@@ -81,7 +81,8 @@ Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkel
   constants.record_flows = options.record_flows ? 1 : 0;
   constants.record_messages = options.sensor >= Sensor::kRequests ? 1 : 0;
   constants.record_owners = options.sensor >= Sensor::kOwners ? 1 : 0;
-  const uint32_t rings = std::min<uint32_t>(std::bit_floor(std::thread::hardware_concurrency() | 1), kMaxEventRings);
+  const uint32_t rings =
+      std::min<uint32_t>(std::bit_floor(std::thread::hardware_concurrency() | 1), kMaxEventRings);
   constants.event_rings = rings;
   constants.ring_slots = kEventSlots / rings;
   constants.flow_seed = absl::Uniform<uint64_t>(absl::BitGen());
@@ -100,7 +101,8 @@ Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkel
 }
 
 bool Programs::Adopt(uint32_t predecessor) {
-  const std::array ours = {skeleton_->maps.line_state, skeleton_->maps.instances, skeleton_->maps.credits, skeleton_->maps.syns};
+  const std::array ours = {skeleton_->maps.line_state, skeleton_->maps.instances, skeleton_->maps.credits,
+                           skeleton_->maps.syns};
   std::map<std::string, Descriptor> theirs;
   try {
     theirs = MapsOf(predecessor);
@@ -135,9 +137,7 @@ BpfMap<uint32_t, Instance> Programs::instances() const {
 BpfMap<CreditKey, int32_t> Programs::credits() const {
   return ViewOf<decltype(credits())>(skeleton_->maps.credits);
 }
-BpfMap<Tuple, uint32_t> Programs::syns() const {
-  return ViewOf<decltype(syns())>(skeleton_->maps.syns);
-}
+BpfMap<Tuple, uint32_t> Programs::syns() const { return ViewOf<decltype(syns())>(skeleton_->maps.syns); }
 BpfMap<Listener, uint32_t> Programs::listeners() const {
   return ViewOf<decltype(listeners())>(skeleton_->maps.listeners);
 }

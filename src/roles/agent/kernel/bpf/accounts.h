@@ -107,8 +107,8 @@ __noinline int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entr
   return 0;
 }
 
-// Runs the shared decision, with the share already drawn, and sets the visit's trial. `moment` needs its kind,
-// cost, reserve and longest hold. The account must have been settled for this visit.
+// Runs the shared decision, with the share already drawn, and sets the visit's trial. `moment` needs its
+// kind, cost, reserve and longest hold. The account must have been settled for this visit.
 __noinline int Decide(struct Visit* visit, struct Flow* flow, struct Moment* moment) {
   if (!visit || !flow || !moment) return 0;
   const uint32_t id = flow->instance;
@@ -129,7 +129,8 @@ __noinline int Decide(struct Visit* visit, struct Flow* flow, struct Moment* mom
   injector->room_us = control.room_us;
 
   bpf_spin_lock(&instance->lock);
-  const struct TrialResult result = TrialRun(injector, &instance->state.account, credit, TimeOf(visit), moment);
+  const struct TrialResult result =
+      TrialRun(injector, &instance->state.account, credit, TimeOf(visit), moment);
   instance->state.trials += result.odds != 0;
   instance->state.holds += result.outcome == kTrialMarked;
   bpf_spin_unlock(&instance->lock);

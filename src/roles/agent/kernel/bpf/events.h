@@ -1,5 +1,5 @@
-// Sends events to the process, through rings that take no lock. The process polls them, so that a packet never
-// pays for a wake-up.
+// Sends events to the process, through rings that take no lock. The process polls them, so that a packet
+// never pays for a wake-up.
 #pragma once
 
 #include "roles/agent/kernel/bpf/maps.h"

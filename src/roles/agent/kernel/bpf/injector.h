@@ -69,12 +69,13 @@ RIPPLE_INLINE bool CountRequest(struct Visit* visit, struct Flow* flow, struct E
     return is_new;
   }
   const uint32_t after_reply_us = Since(visit, flow->replies.last_us);
-  const struct Arrival arrival = {.bytes = visit->bytes,
-                                  .previous_bytes = visit->previous_bytes,
-                                  .reply_bytes = flow->replies.bytes,
-                                  .after_reply_us = after_reply_us - Least(after_reply_us, flow->round_trip_us),
-                                  .turn = visit->payload == kPayloadTurn,
-                                  .in_stream = visit->in_stream};
+  const struct Arrival arrival = {
+      .bytes = visit->bytes,
+      .previous_bytes = visit->previous_bytes,
+      .reply_bytes = flow->replies.bytes,
+      .after_reply_us = after_reply_us - Least(after_reply_us, flow->round_trip_us),
+      .turn = visit->payload == kPayloadTurn,
+      .in_stream = visit->in_stream};
   if (flow->await_waiter && !visit->waits) ChargeWaiter(visit, flow, &arrival, entry);
   entry->earned.requests = TurnsEarn(&flow->turns, &arrival);
   const bool overlaps = entry->change != kChangeAsked;

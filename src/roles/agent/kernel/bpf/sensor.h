@@ -22,7 +22,9 @@ enum { kPing = 17, kWindowUpdate = 13, kTls13Record = 22, kTls12Record = 29 };
 RIPPLE_INLINE bool IsInTls(uint32_t bytes, uint32_t content) {
   return bytes == content + kTls13Record || bytes == content + kTls12Record;
 }
-RIPPLE_INLINE bool HasLength(uint32_t bytes, uint32_t frames) { return bytes == frames || IsInTls(bytes, frames); }
+RIPPLE_INLINE bool HasLength(uint32_t bytes, uint32_t frames) {
+  return bytes == frames || IsInTls(bytes, frames);
+}
 
 RIPPLE_INLINE bool AsksPing(uint32_t bytes) {
   return HasLength(bytes, kWindowUpdate + kPing) || HasLength(bytes, kWindowUpdate + 2 * kPing);
@@ -72,7 +74,8 @@ __noinline int SensePayload(struct Visit* visit, struct Flow* flow) {
   visit->first = first;
   visit->silence_us = Since(visit, stream->last_us);
   visit->previous_bytes = stream->bytes;
-  const uint32_t least_silence = stream->ends_write && stream->bytes < kBulkBytes ? kSilenceUs : kBulkSilenceUs;
+  const uint32_t least_silence =
+      stream->ends_write && stream->bytes < kBulkBytes ? kSilenceUs : kBulkSilenceUs;
   if (first || ack != stream->ack) {
     visit->payload = kPayloadTurn;
     stream->turn_us = visit->now_us;

@@ -92,7 +92,7 @@ struct RingCursors {
 // Written by the process while the programs run.
 struct Control {
   uint64_t lease_until_us;
-  uint64_t wall_offset_us;  // the injector's clock minus CLOCK_MONOTONIC
+  uint64_t wall_offset_us;   // the injector's clock minus CLOCK_MONOTONIC
   uint32_t longest_hold_us;  // as in Injector, like the next
   uint32_t room_us;
   uint32_t rules_version;  // flows look up their instance and rules again when it changes
@@ -151,15 +151,15 @@ struct OpeningKey {
 
 // One direction of a flow.
 struct Stream {
-  uint64_t last_us;  // of its latest payload; 0 if there was none
-  uint64_t turn_us;  // of its latest turn
-  uint32_t next;     // the sequence number after the latest payload
-  uint32_t ack;      // that came with it
-  uint32_t bytes;    // of its latest message, so far
+  uint64_t last_us;      // of its latest payload; 0 if there was none
+  uint64_t turn_us;      // of its latest turn
+  uint32_t next;         // the sequence number after the latest payload
+  uint32_t ack;          // that came with it
+  uint32_t bytes;        // of its latest message, so far
   uint16_t first_bytes;  // of its first packet
-  uint8_t ends_write;  // the latest payload had the PSH flag
-  uint8_t pings : 7;   // payloads in a row that were taken for HTTP/2 pings
-  uint8_t varies : 1;  // some payload could not have been one
+  uint8_t ends_write;    // the latest payload had the PSH flag
+  uint8_t pings : 7;     // payloads in a row that were taken for HTTP/2 pings
+  uint8_t varies : 1;    // some payload could not have been one
 };
 
 enum FlowPhase { kFlowSynSeen, kFlowSynAnswered, kFlowEstablished };
@@ -183,10 +183,10 @@ struct Flow {
   struct Pace pace;  // of requests at a server, and of replies at a client
   uint8_t serves;
   uint8_t phase;
-  uint8_t fins;        // a bit for each end that has sent one
-  uint8_t http2;       // it has been seen to exchange pings
-  uint8_t asked_ping;  // the client's latest payload may have
-  uint8_t unanswered;  // 2 if there may be several requests
+  uint8_t fins;         // a bit for each end that has sent one
+  uint8_t http2;        // it has been seen to exchange pings
+  uint8_t asked_ping;   // the client's latest payload may have
+  uint8_t unanswered;   // 2 if there may be several requests
   uint8_t just_earned;  // by the client's latest message
   uint8_t answered;     // a reply has followed a request
   uint8_t lane;
