@@ -140,6 +140,11 @@ TEST(CatalogFile, TwoServicesMayShareANumberByProtocol) {
   EXPECT_EQ(catalog.services(1).listeners(0).protocol(), pb::Catalog::Listener::UDP);
 }
 
+TEST(CatalogFile, AProgramMayBeAMappingOfItsOwn) {
+  EXPECT_EQ(Read("hosts: []\nservices: [{name: a, hosts: [], program: {command: x}}]", kYaml),
+            Read("hosts: []\nservices: [{name: a, hosts: [], command: x}]", kYaml));
+}
+
 TEST(CatalogFile, HostsAloneAreACatalog) {
   EXPECT_EQ(Read(kHeader + ",,h,10.0.0.1\n", kCsv), Read("hosts: [{name: h, address: 10.0.0.1}]", kYaml));
 }

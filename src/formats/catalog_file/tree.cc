@@ -154,10 +154,13 @@ void ReadService(const Tree& entry, pb::Catalog::Service& service) {
       {"port", "ports", false, [&](auto& v) { ReadPorts(v, service); }},
       {"hosts", "host", true, hosts},
       {"labels", "tags", false, [&](auto& v) { ReadLabels(v, service); }}};
+  std::vector<Field> program;
   for (const char* field : kProgramFields) {
-    fields.push_back(
+    program.push_back(
         {field, field, false, [&, field](auto& v) { SetProgramField(field, Text(v), service); }});
   }
+  fields.insert(fields.end(), program.begin(), program.end());
+  fields.push_back({"program", "program", false, [&](auto& v) { ReadFields(v, program); }});
   ReadFields(entry, fields);
 }
 

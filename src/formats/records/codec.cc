@@ -54,6 +54,7 @@ void CheckLimits(const BatchHeader& header, const RecordCounts& counts) {
   if (header.index >= kMaxPieceBatches) throw Error("a span may have at most {} batches", kMaxPieceBatches);
   if (header.source > Source::kExporter) throw Error("a batch has an unknown source");
   if (header.sensor > Sensor::kOwners) throw Error("a batch has an unknown sensor");
+  if (counts.requests > counts.messages) throw Error("a batch has more requests than messages");
   if (counts.messages > (counts.channels == 0 ? 0 : kMaxBatchMessages)) {
     throw Error("a batch has {} messages, and the limit is {}", counts.messages, kMaxBatchMessages);
   }
@@ -125,7 +126,7 @@ Head ReadHead(std::string_view bytes) {
     summary.header.sensor = static_cast<Sensor>(in.Get(4));
     summary.header.clock_error = static_cast<Micros>(in.GetNumber());
     for (uint32_t* count : {&summary.owners, &summary.channels}) *count = in.Get(16);
-    summary.messages = in.Get(20);
+    for (uint32_t* count : {&summary.messages, &summary.requests}) *count = in.Get(20);
     head.census_table_bytes = in.GetNumber();
     head.owner_table_bytes = in.GetNumber();
   }
@@ -218,7 +219,10 @@ EncodedRecords EncodeRecords(const Batch& batch, std::span<const FlowChannel> mo
                          .owners = static_cast<uint32_t>(batch.owners.size()),
                          .channels = static_cast<uint32_t>(batch.channels.size())};
   for (const FlowChannel& channel : more_flows) counts.flows += channel.starts.size();
-  for (const ChannelRecord& channel : batch.channels) counts.messages += MessageCount(channel);
+  for (const ChannelRecord& channel : batch.channels) {
+    counts.messages += MessageCount(channel);
+    counts.requests += channel.requests.size();
+  }
   CheckLimits(batch.header, counts);
   CheckOwners(batch);
   const SpanId span = batch.header.piece.span;
@@ -240,7 +244,7 @@ std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& recor
   fields.Put(static_cast<uint8_t>(header.sensor), 4);
   fields.PutNumber(header.clock_error);
   for (const uint32_t count : {counts.owners, counts.channels}) fields.Put(count, 16);
-  fields.Put(counts.messages, 20);
+  for (const uint32_t count : {counts.messages, counts.requests}) fields.Put(count, 20);
   fields.PutNumber(records.census_table.size());
   fields.PutNumber(records.owner_table.size());
 
@@ -277,8 +281,6 @@ BatchSummary CheckHead(std::string_view bytes) { return ReadHead(bytes).summary;
 std::vector<ClientReplies> RepliesByClient(std::string_view bytes) {
   return SplitReplyTables(ReadHead(bytes));
 }
-
-std::vector<ReplyRecord> DecodeReplies(std::string_view bytes) { return DecodeReplyTables(ReadHead(bytes)); }
 
 size_t BatchLength(std::string_view bytes) {
   if (bytes.size() < sizeof(Prefix) || !bytes.starts_with(kBatchMagic)) return 0;

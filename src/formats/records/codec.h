@@ -26,6 +26,10 @@ struct RecordCounts {
   uint32_t owners = 0;
   uint32_t channels = 0;
   uint32_t messages = 0;  // the channels' requests, replies and trials
+  uint32_t requests = 0;  // among those
+
+  // What figures and status call a record: a connection, or a request with its reply, as one end saw it.
+  uint32_t records() const { return flows + requests; }
 };
 
 // The two halves of EncodeBatch. Times are stored relative to the span's start, so records that are given a
@@ -62,8 +66,6 @@ struct ClientReplies {
 BatchSummary CheckHead(std::string_view bytes);
 // The results point into `bytes`. There are none for the first format, whose trials are never analysed.
 std::vector<ClientReplies> RepliesByClient(std::string_view bytes);
-// All of those, decoded.
-std::vector<ReplyRecord> DecodeReplies(std::string_view bytes);
 
 // For scanning a log: every batch starts with kBatchMagic, and its first kBatchPrefixBytes give its length.
 inline constexpr std::string_view kBatchMagic = "RMB";

@@ -221,12 +221,14 @@ TEST(Codec, TheHeadAloneGivesTheReplyTrials) {
   const std::string bytes = EncodeBatch(batch);
   const std::string head = bytes.substr(0, CheckBatch(bytes).head_bytes);
   EXPECT_LT(head.size(), bytes.size() / 2);
+  Batch read = {.header = CheckHead(head).header};
   for (const ClientReplies& entry : RepliesByClient(head)) {
-    for (const ReplyRecord& reply : DecodeReplyTrials(entry.table))
-      EXPECT_EQ(reply.ends.client, entry.client);
+    for (const ReplyRecord& reply : DecodeReplyTrials(entry.table)) {
+      EXPECT_EQ(read.replies.emplace_back(reply).ends.client, entry.client);
+    }
   }
   batch.flows.clear();
-  EXPECT_TRUE(SameBatch(batch, {.header = CheckHead(head).header, .replies = DecodeReplies(head)}));
+  EXPECT_TRUE(SameBatch(batch, read));
 }
 
 TEST(PieceWriter, NumbersItsBatchesAndSealsTheLast) {

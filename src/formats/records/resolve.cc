@@ -291,6 +291,12 @@ HostSpan ResolveHostSpan(const Catalog& catalog, HostId host, SpanId span, std::
   return SpanBuilder(catalog, host, span, batches).Build();
 }
 
+size_t RequestCount(const HostSpan& span) {
+  size_t count = 0;
+  for (const Channel& channel : span.channels) count += channel.requests.size();
+  return count;
+}
+
 void ResolveReplies(const Catalog& catalog, HostId server, Sensor sensor,
                     std::span<const ReplyRecord> replies, ReplyTrialsByClient& trials) {
   const auto route = [](const ReplyRecord& reply) {

@@ -32,6 +32,10 @@ Parties ResolveParties(const Catalog& catalog, HostId reporter, const Endpoints&
 // its reply here, later than kWholeSpan.
 HostSpan ResolveHostSpan(const Catalog& catalog, HostId host, SpanId span, std::span<const Batch> batches);
 
+// The requests that the span's channels list, inbound and outbound. It measures the work of analysing the
+// span.
+size_t RequestCount(const HostSpan& span);
+
 // Adds the trials that `server`, with that sensor, made on replies to catalogued hosts.
 void ResolveReplies(const Catalog& catalog, HostId server, Sensor sensor,
                     std::span<const ReplyRecord> replies, ReplyTrialsByClient& trials);

@@ -1,1 +1,2 @@
-ripple_library(tasks DEPS base)
+find_package(TBB REQUIRED GLOBAL)
+ripple_library(tasks DEPS base TBB::tbb)

@@ -1,26 +1,15 @@
 #pragma once
 
-#include <algorithm>
-#include <atomic>
 #include <cstddef>
-#include <future>
-#include <vector>
+#include <functional>
 
 namespace ripplemap {
 
-// Calls job(0) to job(count - 1), starting them in that order, on up to `threads` threads. Jobs may block.
-// If one throws, so does this, after all threads have ended.
-template <typename Job>
-void InParallel(size_t count, size_t threads, const Job& job) {
-  std::atomic<size_t> next = 0;
-  const auto work = [&] {
-    for (size_t i = next++; i < count; i = next++) job(i);
-  };
-  std::vector<std::future<void>> helpers;
-  for (size_t i = 1; i < std::min(count, threads); ++i)
-    helpers.push_back(std::async(std::launch::async, work));
-  work();
-  for (std::future<void>& helper : helpers) helper.get();
-}
+// For jobs that wait, on the network or a disk. Work that only computes should use tbb::parallel_for itself.
+//
+// Calls job(0) to job(count - 1), starting them in that order, on up to `threads` of TBB's threads, however
+// few cores there are. Threads that run out of jobs help with the other jobs' own parallel loops. If a job
+// throws, so does this, after the others have ended.
+void InParallel(size_t count, size_t threads, const std::function<void(size_t)>& job);
 
 }  // namespace ripplemap

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <latch>
 #include <semaphore>
 
 #include "plumbing/base/error.h"
@@ -21,6 +22,13 @@ TEST(InParallel, RunsEachJobOnce) {
   std::vector<int> runs(100);
   InParallel(runs.size(), 4, [&](size_t i) { ++runs[i]; });
   EXPECT_EQ(runs, std::vector<int>(100, 1));
+}
+
+TEST(InParallel, RunsMoreWaitingJobsAtOnceThanThereAreCores) {
+  const size_t count = std::thread::hardware_concurrency() + 4;
+  std::latch all_started(static_cast<std::ptrdiff_t>(count));
+  InParallel(count, count, [&](size_t) { all_started.arrive_and_wait(); });
+  EXPECT_TRUE(all_started.try_wait());
 }
 
 TEST(InParallel, PassesOnAFailure) {

@@ -47,11 +47,16 @@ struct ScriptedSite final : Site {
     EXPECT_EQ(listing.StateOf(span, catalog.host(host).name()), SpanState::kComplete);
     if (unreadable.contains({catalog.host(host).name(), span})) throw Error("no copy can be read");
     ++reads;
-    return {.host = host, .span = span, .inbound = std::vector<Connection>(connections)};
+    return {
+        .host = host,
+        .span = span,
+        .owners = {{}},
+        .channels = {
+            {.inbound = true, .service = 0, .peers = {{}}, .requests = std::vector<Message>(connections)}}};
   }
 
-  ReplyTrialsByClient ReadReplyTrials(const Listing& /*listing*/, const Catalog& /*catalog*/,
-                                      SpanId /*span*/) override {
+  ReplyTrialsByClient ReadReplyTrials(const Catalog& /*catalog*/, SpanId /*span*/,
+                                      std::span<const HostId> /*clients*/) override {
     return {};
   }
 

@@ -1,7 +1,6 @@
 #include "roles/detector/pass.h"
 
 #include <algorithm>
-#include <iterator>
 
 #include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
@@ -20,7 +19,7 @@ Pass::Pass(const Sites& sites, Workload& workload, Workload::View view, SpanId n
     : workload_(workload),
       catalog_(std::move(view.catalog)),
       newest_(newest),
-      records_(metrics.Counter("detector_records_total", "Connection records analysed")),
+      records_(metrics.Counter("detector_records_total", "Requests analysed, at either end")),
       failures_(
           metrics.Counter("detector_failures_total", "Complete spans that could not be read or analysed")) {
   std::map<std::string, std::vector<Workload::Cursor>> by_site;
@@ -79,27 +78,20 @@ SpanId Pass::OldestOwed() const {
   return oldest;
 }
 
-// Leaving out all of a site's reply trials costs power, and biases nothing.
-ReplyTrialsByClient Pass::ReadReplyTrials(const Window& live, SpanId span) const {
-  if (!live.listing) return {};
-  try {
-    if (live.Covers(span)) return live.site->ReadReplyTrials(*live.listing, *catalog_, span);
-    return live.site->ReadReplyTrials(live.site->List(span, span + 1), *catalog_, span);
-  } catch (const Error& error) {
-    LogWarning("reply trials left out", {{"site", live.name}, {"span", span}, {"error", error.what()}});
-    return {};
-  }
-}
-
+// A site that doesn't answer is left out, which costs power and biases nothing.
 ReplyTrialsByClient Pass::GatherReplyTrials(SpanId span) const {
+  std::vector<HostId> clients;
+  for (const Host* host : work_.at(span)) clients.push_back(host->cursor.host);
   std::vector<ReplyTrialsByClient> by_site(live_windows_.size());
-  InParallel(by_site.size(), by_site.size(),
-             [&](size_t i) { by_site[i] = ReadReplyTrials(windows_[live_windows_[i]], span); });
+  InParallel(by_site.size(), by_site.size(), [&](size_t i) {
+    const Window& live = windows_[live_windows_[i]];
+    if (live.listing) by_site[i] = live.site->ReadReplyTrials(*catalog_, span, clients);
+  });
   ReplyTrialsByClient all;
-  for (const Host* host : work_.at(span)) {
-    std::vector<ReplyTrial>& trials = all[host->cursor.host];
+  for (const HostId client : clients) {
+    std::vector<ReplyTrial>& trials = all[client];
     for (ReplyTrialsByClient& site : by_site)
-      std::ranges::copy(site[host->cursor.host], std::back_inserter(trials));
+      trials.insert(trials.end(), site[client].begin(), site[client].end());
   }
   return all;
 }
@@ -120,7 +112,7 @@ void Pass::AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_tr
   try {
     HostSpan records = window.site->ReadHostSpan(*window.listing, *job->catalog, host.cursor.host, span);
     records.reply_trials = std::move(reply_trials);
-    const size_t count = records.inbound.size() + records.outbound.size();
+    const size_t count = RequestCount(records);
     workload_.Finish(host.cursor,
                      host.cursor.analyzer->Analyze(*job->catalog, *job->briefing, std::move(records)), count);
     records_.Increment(static_cast<double>(count));

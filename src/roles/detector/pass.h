@@ -43,7 +43,6 @@ class Pass {
   SpanId FirstWanted(const Workload::Cursor& cursor) const;
   void AddWindows(const std::string& name, Site& site, std::vector<Workload::Cursor> cursors);
   void FindWork(Host& host);
-  ReplyTrialsByClient ReadReplyTrials(const Window& live, SpanId span) const;
   ReplyTrialsByClient GatherReplyTrials(SpanId span) const;
   void AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_trials);
 

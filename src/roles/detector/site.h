@@ -12,8 +12,8 @@ class Site {
   virtual ~Site() = default;
   virtual Listing List(SpanId first, SpanId end) = 0;
   virtual HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) = 0;
-  virtual ReplyTrialsByClient ReadReplyTrials(const Listing& listing, const Catalog& catalog,
-                                              SpanId span) = 0;
+  virtual ReplyTrialsByClient ReadReplyTrials(const Catalog& catalog, SpanId span,
+                                              std::span<const HostId> clients) = 0;
 };
 
 class CollectorSite final : public Site {
@@ -23,8 +23,9 @@ class CollectorSite final : public Site {
   HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) override {
     return client_.ReadHostSpan(listing, catalog, host, span);
   }
-  ReplyTrialsByClient ReadReplyTrials(const Listing& listing, const Catalog& catalog, SpanId span) override {
-    return client_.ReadReplyTrials(listing, catalog, span);
+  ReplyTrialsByClient ReadReplyTrials(const Catalog& catalog, SpanId span,
+                                      std::span<const HostId> clients) override {
+    return client_.ReadReplyTrials(catalog, span, clients);
   }
 
  private:

@@ -14,21 +14,20 @@ constexpr Micros kReadTimeout = 2 * kSecond;
 constexpr Micros kReadTimeoutPerBatch = 2 * kMillisecond;
 
 void AddToRequest(const PieceId& id, uint32_t index, pb::ReadRequest& request) {
-  pb::Piece* last = request.pieces().empty() ? nullptr : &*request.mutable_pieces()->rbegin();
-  if (last == nullptr || last->boot() != id.boot || last->span() != id.span || last->host() != id.host) {
-    last = request.add_pieces();
-    last->set_host(id.host);
-    last->set_span(id.span);
-    last->set_boot(id.boot);
+  if (request.pieces().empty()) {
+    pb::Piece& piece = *request.add_pieces();
+    piece.set_host(id.host);
+    piece.set_span(id.span);
+    piece.set_boot(id.boot);
   }
-  last->add_batches(index);
+  request.mutable_pieces(0)->add_batches(index);
 }
 
-// Files a batch under the ID in its own header, so no mistake by a collector can pass one off as another.
-void File(std::string bytes, bool heads_only, Fleet::Fetched& fetched) {
+// Files a batch by its own header, so no mistake by a collector can pass one off as another.
+void File(std::string bytes, const PieceId& id, Fleet::Fetched& fetched) {
   try {
-    const BatchHeader header = (heads_only ? CheckHead(bytes) : CheckBatch(bytes)).header;
-    fetched[header.piece][header.index] = std::move(bytes);
+    const BatchHeader header = CheckBatch(bytes).header;
+    if (header.piece == id) fetched[header.index] = std::move(bytes);
   } catch (const Error& error) {
     LogWarning("a collector sent a damaged batch", {{"cause", error.what()}});
   }
@@ -93,29 +92,24 @@ std::vector<std::string> Fleet::ReadFrom(size_t position, const pb::ReadRequest&
   return batches;
 }
 
-Fleet::Fetched Fleet::Fetch(const std::vector<const PieceCopies*>& pieces, bool heads_only) {
+Fleet::Fetched Fleet::Fetch(const PieceCopies& piece) {
   const std::vector<bool> responsive = WhomToAwait();
   Fetched fetched;
   for (size_t attempt = 0;; ++attempt) {
     std::map<size_t, pb::ReadRequest> requests;
-    for (const PieceCopies* piece : pieces) {
-      const auto& have = fetched[piece->id];
-      for (const auto& [index, holders] : piece->holders) {
-        if (attempt >= holders.size() || have.contains(index)) continue;
-        AddToRequest(piece->id, index,
-                     requests[HoldersInOrder(holders, piece->id.span, responsive)[attempt]]);
-      }
+    for (const auto& [index, holders] : piece.holders) {
+      if (attempt >= holders.size() || fetched.contains(index)) continue;
+      AddToRequest(piece.id, index, requests[HoldersInOrder(holders, piece.id.span, responsive)[attempt]]);
     }
     if (requests.empty()) return fetched;
 
     const auto policy = requests.size() == 1 ? std::launch::deferred : std::launch::async;
     std::vector<std::future<std::vector<std::string>>> reads;
     for (auto& [position, request] : requests) {
-      request.set_heads_only(heads_only);
       reads.push_back(std::async(policy, &Fleet::ReadFrom, this, position, std::cref(request)));
     }
     for (auto& read : reads) {
-      for (std::string& bytes : read.get()) File(std::move(bytes), heads_only, fetched);
+      for (std::string& bytes : read.get()) File(std::move(bytes), piece.id, fetched);
     }
   }
 }

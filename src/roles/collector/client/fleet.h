@@ -28,8 +28,7 @@ class Fleet {
   template <typename Request, typename Reply>
   using Method = std::unique_ptr<grpc::ClientAsyncResponseReader<Reply>> (pb::Collector::Stub::*)(
       grpc::ClientContext*, const Request&, grpc::CompletionQueue*);
-  // By piece, then by batch index.
-  using Fetched = std::map<PieceId, std::map<uint32_t, std::string>>;
+  using Fetched = std::map<uint32_t, std::string>;  // by batch index
 
   explicit Fleet(CollectorSet collectors);
   ~Fleet();
@@ -42,8 +41,8 @@ class Fleet {
   template <typename Request, typename Reply>
   std::vector<Answer<Reply>> AskAll(Method<Request, Reply> method, const Request& request);
 
-  // Reads the pieces' batches, or their heads, trying each holder in turn. Leaves out those it can't get.
-  Fetched Fetch(const std::vector<const PieceCopies*>& pieces, bool heads_only);
+  // Reads the piece's batches, trying each holder in turn. Leaves out those it can't get.
+  Fetched Fetch(const PieceCopies& piece);
 
  private:
   static constexpr Micros kAskTimeout = kSecond;

@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
 
@@ -30,6 +31,12 @@ void AddStart(const Endpoints& ends, Micros start, const Coin& coin, Json& line)
   line["trial"] = {{"odds", coin.odds / kOddsScale}, {"hold_us", coin.hold_us}, {"marked", coin.marked}};
 }
 
+void AddOwner(const Batch& batch, uint32_t number, Json& line) {
+  if (number == 0) return;
+  const OwnerRecord& owner = batch.owners.at(number - 1);
+  line["owner"] = {{"unit", owner.unit}, {"container", owner.container}, {"command", owner.command}};
+}
+
 class LineWriter {
  public:
   LineWriter(const BatchHeader& header, bool complete, const FlowLineOptions& options)
@@ -40,10 +47,10 @@ class LineWriter {
 
   // `details` adds the fields of the record's kind.
   template <typename Details>
-  void Add(const char* kind, const Endpoints& ends, Direction direction, const Details& details) {
+  void Add(const char* kind, const Endpoints& ends, Direction direction, bool udp, const Details& details) {
     const Catalog* catalog = options_.catalog;
     const Parties parties =
-        catalog == nullptr ? Parties{} : ResolveParties(*catalog, reporter_, ends, direction);
+        catalog == nullptr ? Parties{} : ResolveParties(*catalog, reporter_, ends, direction, udp);
     if (options_.service != kNoService && parties.service != options_.service) return;
     Json line = {{"kind", kind},
                  {"host", header_.piece.host},
@@ -78,21 +85,37 @@ class LineWriter {
 std::string FlowLines(const Batch& batch, bool complete, const FlowLineOptions& options) {
   LineWriter out(batch.header, complete, options);
   for (const FlowRecord& flow : batch.flows) {
-    out.Add(NameOf(flow.kind, kKinds), flow.ends, flow.direction, [&](Json& line) {
+    out.Add(NameOf(flow.kind, kKinds), flow.ends, flow.direction, false, [&](Json& line) {
       AddStart(flow.ends, flow.start, flow.coin, line);
       line["duration_us"] = flow.duration_us == Connection::kStillOpen ? Json() : Json(flow.duration_us);
+      if (flow.refused) line["refused"] = true;
     });
   }
   if (!options.everything) return std::move(out).Finish();
+  for (const ChannelRecord& channel : batch.channels) {
+    const Direction direction = channel.inbound ? Direction::kInbound : Direction::kOutbound;
+    out.Add("channel", {channel.client, channel.server, 0, channel.server_port}, direction, channel.udp,
+            [&](Json& line) {
+              line["protocol"] = channel.udp ? "udp" : "tcp";
+              line["requests"] = channel.request_count;
+              line["trials"] = channel.trials.size();
+              line["marks"] =
+                  std::ranges::count_if(channel.trials, [](const Trial& trial) { return trial.coin.marked; });
+              AddOwner(batch, channel.owner, line);
+            });
+  }
   for (const ReplyRecord& reply : batch.replies) {
-    out.Add("reply_trial", reply.ends, Direction::kInbound, [&](Json& line) {
+    out.Add("reply_trial", reply.ends, Direction::kInbound, false, [&](Json& line) {
       AddStart(reply.ends, reply.start, reply.coin, line);
       line["reply_after_us"] = reply.reply_after_us;
     });
   }
   for (const CensusRecord& entry : batch.census) {
     out.Add(entry.udp ? "udp" : "open", {entry.client, entry.server, 0, entry.server_port}, entry.direction,
-            [&](Json& line) { line["count"] = entry.count; });
+            entry.udp, [&](Json& line) {
+              line["count"] = entry.count;
+              AddOwner(batch, entry.owner, line);
+            });
   }
   return std::move(out).Finish();
 }

@@ -10,7 +10,7 @@ namespace ripplemap {
 struct FlowLineOptions {
   const Catalog* catalog = nullptr;  // adds names
   ServiceId service = kNoService;    // only connections to it; needs the catalog
-  bool everything = false;           // reply trials and the census too
+  bool everything = false;           // channels, reply trials and the census too
 };
 
 // A line of JSON for each record, with the fields that docs/internals/collector.md lists.

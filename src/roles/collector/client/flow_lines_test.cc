@@ -1,6 +1,6 @@
 #include "roles/collector/client/flow_lines.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 
@@ -28,6 +28,16 @@ TEST(FlowLines, PrintsAFlowWithItsNames) {
             R"("dst_host":"h0","service":"s1","source":"agent","span":1,"boot":"00000000000000ff","batch":0,)"
             R"("complete":true})"
             "\n");
+}
+
+TEST(FlowLines, PrintsAChannelWithItsOwnerAndMarksARefusedFlow) {
+  const Batch batch = {.flows = {{.refused = true}},
+                       .owners = {{.command = "dig"}},
+                       .channels = {{.udp = true, .owner = 1, .request_count = 7}}};
+  const std::string lines = FlowLines(batch, true, {.everything = true});
+  EXPECT_THAT(lines, testing::HasSubstr(R"("refused":true)"));
+  EXPECT_THAT(lines, testing::HasSubstr(R"("protocol":"udp","requests":7,"trials":0,"marks":0,)"
+                                        R"("owner":{"unit":"","container":"","command":"dig"})"));
 }
 
 TEST(FlowLines, KeepsToOneService) {

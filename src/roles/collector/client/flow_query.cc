@@ -117,7 +117,10 @@ class SiteQuery {
     for (Batch& batch : batches) {
       std::erase_if(batch.flows, outside);
       std::erase_if(batch.replies, outside);
-      if (!in_period) batch.census.clear();
+      if (!in_period) {
+        batch.census.clear();
+        batch.channels.clear();
+      }
       visit_(batch, piece.complete());
     }
   }

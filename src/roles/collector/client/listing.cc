@@ -52,7 +52,6 @@ void Listing::Merge(size_t position, const pb::Inventory& inventory) {
     PieceCopies& copies = FindOrAdd(host_spans[{piece.span(), piece.host()}].pieces, piece);
     copies.sealed_batches = std::max(copies.sealed_batches, piece.sealed_batches());
     copies.lossy |= piece.lossy();
-    copies.has_replies |= piece.has_replies();
     copies.records = std::max(copies.records, piece.records());
     for (const uint32_t index : piece.batches()) copies.holders[index].push_back(position);
   }

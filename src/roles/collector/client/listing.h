@@ -18,8 +18,7 @@ struct PieceCopies {
   Source source = Source::kAgent;
   uint32_t sealed_batches = 0;  // 0 until the seal is found
   bool lossy = false;
-  bool has_replies = false;
-  uint64_t records = 0;  // flows; too low if no one collector holds all the batches
+  uint64_t records = 0;  // connections and requests; too low if no one collector holds all the batches
   // By batch index, the positions of the collectors that hold it.
   std::map<uint32_t, std::vector<size_t>> holders;
 

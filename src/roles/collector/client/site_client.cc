@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "formats/records/codec.h"
@@ -15,18 +16,45 @@ namespace {
 
 using Stub = pb::Collector::Stub;
 
-// All of a piece's reply trials, or none: which batch a trial is in can depend on its coin.
-std::vector<ReplyRecord> RepliesOf(const PieceCopies& piece, const std::map<uint32_t, std::string>& heads) {
+pb::ReplyTrialsRequest RequestFor(const Catalog& catalog, SpanId span, std::span<const HostId> clients) {
+  pb::ReplyTrialsRequest request;
+  request.set_span(span);
+  std::set<Address> addresses;
+  for (const HostId client : clients) {
+    request.add_hosts(catalog.host(client).name());
+    for (const Address& address : catalog.ClientAddresses(client, client)) addresses.insert(address);
+  }
+  for (const Address& address : addresses)
+    request.mutable_addresses()->append(address.bytes.begin(), address.bytes.end());
+  return request;
+}
+
+// All of them, or none.
+std::vector<ReplyRecord> RepliesOf(const pb::ReplyTrials::Server& server, SpanId span) {
   std::vector<ReplyRecord> replies;
-  if (heads.size() != piece.holders.size()) return replies;
   try {
-    for (const auto& [index, head] : heads)
-      std::ranges::copy(DecodeReplies(head), std::back_inserter(replies));
+    for (const pb::ReplyTrials::Table& table : server.tables()) {
+      if (table.count() > kMaxBatchRecords) throw Error("a table is longer than a batch");
+      std::ranges::copy(DecodeReplyTrials({.bytes = table.rows(), .count = table.count(), .span = span}),
+                        std::back_inserter(replies));
+    }
   } catch (const Error& error) {
-    LogWarning("reply trials can't be decoded", {{"host", piece.id.host}, {"cause", error.what()}});
+    LogWarning("reply trials can't be decoded", {{"host", server.host()}, {"cause", error.what()}});
     replies.clear();
   }
   return replies;
+}
+
+void ReadInto(Fleet& fleet, const PieceCopies& piece, Batch (*decode)(std::string_view),
+              std::vector<Batch>& batches) {
+  const Fleet::Fetched found = fleet.Fetch(piece);
+  for (const auto& [index, holders] : piece.holders) {
+    if (!found.contains(index)) {
+      throw Error("no copy of batch {} of {} in span {} can be read now", index, piece.id.host,
+                  piece.id.span);
+    }
+    batches.push_back(decode(found.at(index)));
+  }
 }
 
 // A collector whose clock was unknown has taken the plans as stale, so they are sent once more.
@@ -75,16 +103,8 @@ Listing SiteClient::List(SpanId first, SpanId end, const std::string& host) {
 }
 
 std::vector<Batch> SiteClient::ReadPiece(const PieceCopies& piece) {
-  Fleet::Fetched fetched = fleet_->Fetch({&piece}, false);
-  const auto& found = fetched[piece.id];
   std::vector<Batch> batches;
-  for (const auto& [index, holders] : piece.holders) {
-    if (!found.contains(index)) {
-      throw Error("no copy of batch {} of {} in span {} can be read now", index, piece.id.host,
-                  piece.id.span);
-    }
-    batches.push_back(DecodeBatch(found.at(index)));
-  }
+  ReadInto(*fleet_, piece, DecodeBatch, batches);
   return batches;
 }
 
@@ -93,27 +113,29 @@ HostSpan SiteClient::ReadHostSpan(const Listing& listing, const Catalog& catalog
   if (listing.StateOf(span, name) != SpanState::kComplete)
     throw Error("span {} of {} is incomplete", span, name);
   const HostSpanCopies& copies = listing.host_spans.at({span, name});
-  std::vector<Batch> batches = ReadPiece(*copies.flows());
+  std::vector<Batch> batches;
+  ReadInto(*fleet_, *copies.flows(), DecodeForAnalysis, batches);
   if (copies.trials() != nullptr && copies.trials() != copies.flows()) {
-    std::ranges::move(ReadPiece(*copies.trials()), std::back_inserter(batches));
+    ReadInto(*fleet_, *copies.trials(), DecodeForAnalysis, batches);
   }
   return ResolveHostSpan(catalog, host, span, batches);
 }
 
-ReplyTrialsByClient SiteClient::ReadReplyTrials(const Listing& listing, const Catalog& catalog, SpanId span) {
-  std::vector<const PieceCopies*> pieces;
-  const auto end = listing.host_spans.lower_bound({span + 1, ""});
-  for (auto entry = listing.host_spans.lower_bound({span, ""}); entry != end; ++entry) {
-    const PieceCopies* piece = entry->second.trials();
-    if (piece == nullptr || !piece->has_replies || catalog.FindHost(piece->id.host) == kNoHost) continue;
-    pieces.push_back(piece);
+ReplyTrialsByClient SiteClient::ReadReplyTrials(const Catalog& catalog, SpanId span,
+                                                std::span<const HostId> clients) {
+  const auto answers = fleet_->AskAll(&Stub::AsyncReadReplyTrials, RequestFor(catalog, span, clients));
+  // One copy of each, and in an order that doesn't depend on who answered.
+  std::map<std::pair<HostId, uint64_t>, const pb::ReplyTrials::Server*> servers;
+  for (const auto& answer : answers) {
+    if (!answer.status.ok()) continue;
+    for (const pb::ReplyTrials::Server& server : answer.reply.servers()) {
+      const HostId host = catalog.FindHost(server.host());
+      if (host != kNoHost) servers.try_emplace({host, server.boot()}, &server);
+    }
   }
-  Fleet::Fetched heads = fleet_->Fetch(pieces, true);
   ReplyTrialsByClient trials;
-  for (const PieceCopies* piece : pieces) {
-    if (heads[piece->id].empty()) continue;
-    const Sensor sensor = CheckHead(heads[piece->id].begin()->second).header.sensor;
-    ResolveReplies(catalog, catalog.FindHost(piece->id.host), sensor, RepliesOf(*piece, heads[piece->id]),
+  for (const auto& [piece, server] : servers) {
+    ResolveReplies(catalog, piece.first, static_cast<Sensor>(server->sensor()), RepliesOf(*server, span),
                    trials);
   }
   return trials;

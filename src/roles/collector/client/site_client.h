@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -27,8 +28,8 @@ struct CollectorStatus {
 // asks the collectors in parallel, and gives up on a silent one after a second or so. Once a collector has
 // been silent, calls stop waiting for it until it answers again.
 //
-// A detector lists a span, calls ReadReplyTrials once for it on every site's client, and then, for each
-// complete host that it is to analyse, calls ReadHostSpan and appends that host's reply trials.
+// A detector lists a span, asks every site once for the reply trials of its own hosts, and then calls
+// ReadHostSpan for each of those hosts that is complete.
 class SiteClient {
  public:
   static constexpr SpanId kMaxListedSpans = 12;
@@ -43,9 +44,9 @@ class SiteClient {
   // if the listing doesn't show the span complete, or if no copy of some batch can be read now.
   HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span);
 
-  // The reply trials that this site's servers made in the span, each once, by client host in any site. It
-  // leaves out all of a server's trials unless its span is complete and can be read.
-  ReplyTrialsByClient ReadReplyTrials(const Listing& listing, const Catalog& catalog, SpanId span);
+  // The trials that this site's servers made in the span on replies to `clients`, which may be in any site.
+  // Each comes once. A server's are all left out unless one collector that answers holds its complete piece.
+  ReplyTrialsByClient ReadReplyTrials(const Catalog& catalog, SpanId span, std::span<const HostId> clients);
 
   // Every batch that the listing shows for the piece, complete or not. Throws Error if one can't be read.
   std::vector<Batch> ReadPiece(const PieceCopies& piece);

@@ -21,10 +21,10 @@ void AgentTable::Note(const std::string& host, const pb::AgentHealth* health, co
 
 void AgentTable::Count(const BatchSummary& batch, Agent& agent) {
   const SpanId span = batch.header.piece.span;
-  const uint64_t flows = agent.open_spans[span] += batch.flows;
+  const uint64_t records = agent.open_spans[span] += batch.records();
   if (batch.header.seal) {
     agent.state.set_last_sealed_span(span);
-    agent.state.set_records_per_s(static_cast<double>(flows) * kSecond / kSpanLength);
+    agent.state.set_records_per_s(static_cast<double>(records) * kSecond / kSpanLength);
     agent.open_spans.erase(span);
   }
   if (agent.open_spans.size() > kMaxOpenSpans) agent.open_spans.erase(agent.open_spans.begin());

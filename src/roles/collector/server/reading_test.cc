@@ -14,9 +14,9 @@ class Reading : public SiteFixture {
     return ListAll().StateOf(span_, "h0");
   }
 
-  size_t CountReplyTrials() {
+  size_t CountReplyTrials(const std::vector<HostId>& clients = {0, 1, 2, 3, 4, 5, 6, 7, 8}) {
     size_t count = 0;
-    for (const auto& [client, trials] : client_.ReadReplyTrials(ListAll(), catalog_, span_))
+    for (const auto& [client, trials] : client_.ReadReplyTrials(catalog_, span_, clients))
       count += trials.size();
     return count;
   }
@@ -66,9 +66,25 @@ TEST_F(Reading, EachFlowAndReplyTrialComesOnceDespiteCopiesAndRetries) {
   agent_.SendSpan(span_ + 1);
   ASSERT_EQ(State(), SpanState::kComplete);
   const HostSpan span = client_.ReadHostSpan(ListAll(), catalog_, 0, span_);
-  EXPECT_EQ(span.inbound.size() + span.outbound.size(), flows);
+  EXPECT_EQ(RequestCount(span), flows);
   EXPECT_GT(replies, 0);
   EXPECT_EQ(CountReplyTrials(), replies);
+}
+
+TEST_F(Reading, ReplyTrialsComeOnlyForTheClientsThatAreAskedFor) {
+  ASSERT_TRUE(AllCaughtUp());
+  Batch batch = {.header = {{span_, "h0", 1}, 0, Source::kAgent, Seal{}}};
+  for (const auto& [client, server] : {std::pair("10.0.0.2", "10.0.0.1"),
+                                       {"10.0.0.3", "10.0.0.1"},
+                                       {"10.0.0.3", "10.0.0.1"},
+                                       {"127.0.0.1", "127.0.0.1"}}) {
+    batch.replies.push_back(
+        {.ends = {*Address::Parse(client), *Address::Parse(server), 1, 8000}, .coin = {.odds = 1}});
+  }
+  Append(batch);
+  EXPECT_EQ(CountReplyTrials({0}), 1);
+  EXPECT_EQ(CountReplyTrials({2}), 2);
+  EXPECT_EQ(CountReplyTrials({3}), 0);
 }
 
 TEST_F(Reading, ASpanThatCanNoLongerBeReadThrowsRatherThanComingShort) {
@@ -96,8 +112,7 @@ TEST_F(Reading, AnExportersFlowsAreJoinedToAnInjectorsTrials) {
   EXPECT_EQ(State(), SpanState::kPending);
   Append({.header = {{span_, "h0", 2}, 1, Source::kInjector, Seal{}}});
   const HostSpan span = client_.ReadHostSpan(ListAll(), catalog_, 0, span_);
-  ASSERT_EQ(span.inbound.size(), 1);
-  EXPECT_TRUE(span.inbound[0].coin.marked);
+  EXPECT_TRUE(span.channels.at(0).trials.at(0).coin.marked);
 }
 
 TEST_F(Reading, AQueryKeepsToItsPeriodAndItsHosts) {

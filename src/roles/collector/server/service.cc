@@ -59,7 +59,7 @@ grpc::Status CollectorService::Read(grpc::ServerContext* context, const pb::Read
     for (const pb::Piece& piece : request->pieces()) {
       const PieceId id = {piece.span(), piece.host(), piece.boot()};
       for (const uint32_t index : piece.batches()) {
-        std::optional<std::string> bytes = store_.Read(id, index, request->heads_only());
+        std::optional<std::string> bytes = store_.Read(id, index);
         if (!bytes) continue;
         size += bytes->size();
         reply.add_batches(*std::move(bytes));
@@ -71,6 +71,12 @@ grpc::Status CollectorService::Read(grpc::ServerContext* context, const pb::Read
     }
     writer->WriteLast(reply, {});
   });
+}
+
+grpc::Status CollectorService::ReadReplyTrials(grpc::ServerContext* context,
+                                               const pb::ReplyTrialsRequest* request,
+                                               pb::ReplyTrials* reply) {
+  return ServeReader(*context, [&] { *reply = replies_.Find(*request); });
 }
 
 grpc::Status CollectorService::GetAgents(grpc::ServerContext* context, const pb::AgentsRequest*,

@@ -6,6 +6,7 @@
 #include "roles/collector/server/agent_table.h"
 #include "roles/collector/server/ledger.h"
 #include "roles/collector/server/plan_board.h"
+#include "roles/collector/server/reply_index.h"
 #include "roles/collector/store/batch_store.h"
 
 namespace ripplemap {
@@ -30,6 +31,8 @@ class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
                     pb::Inventory* reply) override;
   grpc::Status Read(grpc::ServerContext* context, const pb::ReadRequest* request,
                     grpc::ServerWriter<pb::ReadReply>* writer) override;
+  grpc::Status ReadReplyTrials(grpc::ServerContext* context, const pb::ReplyTrialsRequest* request,
+                               pb::ReplyTrials* reply) override;
   grpc::Status GetAgents(grpc::ServerContext* context, const pb::AgentsRequest*,
                          pb::AgentsReply* reply) override;
   grpc::Status PushPlans(grpc::ServerContext* context, const pb::PlanPush* push,
@@ -40,6 +43,7 @@ class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
  private:
   BatchStore& store_;
   const Ledger& ledger_;
+  ReplyIndex replies_{store_};
   PlanBoard& plans_;
   AgentTable& agents_;
   const Hooks hooks_;

@@ -106,7 +106,7 @@ void BatchStore::AppendTo(SegmentId id, std::span<const CheckedBatch* const> bat
   const std::shared_ptr<Segment> segment = Acquire(id, true);
   const std::vector<const CheckedBatch*> added = segment->Append(batches);
   counters_.duplicates += batches.size() - added.size();
-  for (const CheckedBatch* batch : added) counters_.records += batch->summary.flows;
+  for (const CheckedBatch* batch : added) counters_.records += batch->summary.records();
   const std::scoped_lock lock(mutex_);
   sizes_[id] = segment->bytes();
 }

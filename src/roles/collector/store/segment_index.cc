@@ -25,8 +25,8 @@ SegmentIndex::SegmentIndex(const pb::SegmentIndex& saved) {
     piece.entries.reserve(saved_piece.batches_size());
     for (const pb::SegmentIndex::Batch& batch : saved_piece.batches()) {
       piece.entries.push_back({batch.offset(), batch.checksum(), batch.index(), batch.bytes(),
-                               batch.head_bytes(), static_cast<uint16_t>(batch.flows()), batch.has_replies(),
-                               batch.sealed(), batch.lossy()});
+                               batch.head_bytes(), batch.records(), batch.has_replies(), batch.sealed(),
+                               batch.lossy()});
     }
   }
 }
@@ -41,7 +41,7 @@ pb::SegmentIndex SegmentIndex::ToProto() const {
       batch.set_offset(entry.offset);
       batch.set_bytes(entry.bytes);
       batch.set_head_bytes(entry.head_bytes);
-      batch.set_flows(entry.flows);
+      batch.set_records(entry.records);
       batch.set_checksum(entry.checksum);
       batch.set_has_replies(entry.has_replies);
       batch.set_sealed(entry.sealed);
@@ -70,7 +70,7 @@ void SegmentIndex::Add(const BatchSummary& batch, uint64_t offset) {
             .index = header.index,
             .bytes = batch.bytes,
             .head_bytes = batch.head_bytes,
-            .flows = static_cast<uint16_t>(batch.flows),
+            .records = batch.records(),
             .has_replies = batch.replies > 0,
             .sealed = header.seal.has_value(),
             .lossy = header.seal && header.seal->lossy()};
@@ -93,7 +93,7 @@ void SegmentIndex::List(const pb::ListRequest& request, pb::Inventory& inventory
     pb::Piece& piece = Describe(item->first, item->second.source, *inventory.add_pieces());
     for (const Entry& entry : item->second.entries) {
       piece.add_batches(entry.index);
-      piece.set_records(piece.records() + entry.flows);
+      piece.set_records(piece.records() + entry.records);
       if (entry.has_replies) piece.set_has_replies(true);
       if (entry.sealed) piece.set_sealed_batches(entry.index + 1);
       if (entry.lossy) piece.set_lossy(true);

@@ -22,7 +22,7 @@ class SegmentIndex {
     uint32_t index = 0;
     uint32_t bytes = 0;
     uint32_t head_bytes = 0;
-    uint16_t flows = 0;
+    uint32_t records = 0;
     bool has_replies : 1 = false;
     bool sealed : 1 = false;
     bool lossy : 1 = false;

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "formats/records/codec.h"
+#include "proto/collector.pb.h"
+#include "roles/collector/store/batch_store.h"
+
+namespace ripplemap {
+
+// Finds the reply trials for some clients, so that a detector gets only those of its own hosts. Each batch's
+// head is read once, however many detectors ask, and no trial is decoded here. Thread-safe.
+//
+// Which batch a trial is in can depend on its coin. So a piece gives all of its trials or none, and only if
+// this collector holds the whole piece and its seal admits no loss.
+class ReplyIndex {
+ public:
+  // `store` must outlive it.
+  explicit ReplyIndex(BatchStore& store) : store_(store) {}
+
+  // Throws Error if the request is malformed, or the store can't be listed.
+  pb::ReplyTrials Find(const pb::ReplyTrialsRequest& request);
+
+ private:
+  struct Piece {
+    PieceId id;
+    Sensor sensor = Sensor::kConnections;
+    std::deque<std::string> heads;
+  };
+  struct Entry {
+    const Piece* piece = nullptr;
+    StoredRows table;  // in one of the piece's heads
+  };
+  struct Span {
+    std::mutex mutex;
+    std::map<PieceId, std::unique_ptr<Piece>> pieces;
+    absl::flat_hash_map<Address, std::vector<Entry>> by_client;
+    absl::flat_hash_map<std::string, std::vector<Entry>> over_loopback;  // by host
+    uint64_t last_used = 0;
+  };
+
+  std::shared_ptr<Span> Acquire(SpanId id);
+  void Add(const pb::Piece& listed, Span& span);
+
+  BatchStore& store_;
+  std::mutex mutex_;
+  std::map<SpanId, std::shared_ptr<Span>> spans_;
+  uint64_t uses_ = 0;
+};
+
+}  // namespace ripplemap
