@@ -5,8 +5,12 @@
 
 #include "formats/catalog_file/catalog_file.h"
 #include "mesh/model/mesh_catalog.h"
+#include "mesh/model/semantics.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/process.h"
+#include "plumbing/config/yaml.h"
+#include "proto/config.pb.h"
+#include "roles/cluster/setup.h"
 
 namespace ripplemesh {
 namespace {
@@ -25,6 +29,14 @@ std::string DescribeCluster(const Deployment& deployment) {
   }
   return nlohmann::json{{"nodes", nodes}, {"agent", {{"ignored_interfaces", deployment.ignored_interfaces}}}}
       .dump();
+}
+
+void SetSensor(const Host& host, const fs::path& cluster) {
+  const fs::path file = ripplemap::AgentConfigFile(cluster, host.name);
+  ripplemap::pb::Config config;
+  ripplemap::ParseYaml(ripplemap::ReadFile(file), file, config);
+  config.mutable_agent()->set_sensor(std::string(SensorName(host.sensor)));
+  ripplemap::WriteFile(file, ripplemap::ToYaml(config));
 }
 
 }  // namespace
@@ -63,6 +75,9 @@ void InitCluster(const Deployment& deployment, const fs::path& folder) {
   ripplemap::WriteFile(cluster, DescribeCluster(deployment));
   ripplemap::RunProgram(
       {deployment.FirstProgram(), "init", "--cluster", cluster, "--catalog", catalog, "--out", folder});
+  for (const Host& host : deployment.mesh.hosts) {
+    if (host.sensor != Host().sensor) SetSensor(host, folder);
+  }
 }
 
 fs::path SiblingFile(const std::string& name) {
