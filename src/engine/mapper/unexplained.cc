@@ -7,8 +7,8 @@
 namespace ripplemap {
 namespace {
 
-// Of calls that several services could be making, the edges' estimates must account for this share.
-constexpr double kLeastShareExplained = 0.7;
+// The edges' rates are estimates, so what is left of shared calls is never taken to be nothing.
+constexpr double kLeastShareLeft = 0.01;
 
 pb::Unexplained& AddEntry(const Catalog& catalog, ServiceId service, bool udp, uint32_t open_connections,
                           double per_s, pb::Map& map) {
@@ -25,7 +25,7 @@ pb::Unexplained& AddEntry(const Catalog& catalog, ServiceId service, bool udp, u
   return entry;
 }
 
-// The share of the flow's calls that no edge accounts for, or 0 if that is too little to list.
+// The share of the flow's calls that no edge accounts for, or 0 if each possible caller has an edge.
 double ShareUnexplained(const MapSources& sources, const HostTraffic& host, ServiceId callee,
                         std::span<const ServiceId> callers, double per_s) {
   size_t edges = 0;
@@ -37,8 +37,8 @@ double ShareUnexplained(const MapSources& sources, const HostTraffic& host, Serv
     explained_per_s += claim->edge().calls_per_request() * host.RequestsPerSecondTo(caller);
   }
   if (edges == 0) return 1;
-  if (edges == callers.size() || explained_per_s >= kLeastShareExplained * per_s) return 0;
-  return Rounded(1 - explained_per_s / per_s);
+  if (edges == callers.size()) return 0;
+  return Rounded(std::max(kLeastShareLeft, 1 - explained_per_s / per_s));
 }
 
 const char* RemedyFor(const FlowKey& key, const HostTraffic& host) {

@@ -1,0 +1,102 @@
+#include "engine/analyzer/host_analyzer.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "engine/core/test_traffic.h"
+#include "engine/span/claim_key.h"
+#include "engine/stats/bets.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr ClaimKey kCall = ClaimOf(kFront, ClaimKind::kCalls, kStore);
+constexpr ClaimKey kWait = ClaimOf(kFront, ClaimKind::kWaits, kStore);
+constexpr double kProof = 20;
+constexpr double kNoProof = 5;
+
+class Analyzing : public testing::Test {
+ protected:
+  pb::HostReport Analyze(HostSpan span) { return analyzer_.Analyze(catalog_, briefing_, std::move(span)); }
+
+  // The highest statistic that any one test of each claim reaches.
+  std::map<ClaimKey, double> Run(int spans) {
+    std::map<std::tuple<ClaimKey, uint32_t, uint32_t>, Tally> tallies;
+    std::map<ClaimKey, double> highest;
+    for (int i = 0; i < spans; ++i) {
+      const pb::HostReport report = Analyze(traffic_.Next());
+      if (report.has_wishes()) wishes_ = report.wishes();
+      for (const pb::Evidence& evidence : report.evidence()) {
+        Tally& tally = tallies[{evidence.claim(), evidence.input(), evidence.output()}];
+        tally.Add(evidence.tally());
+        highest[evidence.claim()] = std::max(highest[evidence.claim()], RippleStatistic(tally));
+      }
+    }
+    return highest;
+  }
+
+  TestTraffic traffic_;
+  Catalog catalog_{TestCatalog()};
+  pb::Briefing briefing_;
+  pb::Wishes wishes_;
+  HostAnalyzer analyzer_;
+};
+
+TEST_F(Analyzing, HeldRequestsProveACall) { EXPECT_GT(Run(4)[kCall], kProof); }
+
+TEST_F(Analyzing, AWideLagOnlyTakesLonger) {
+  traffic_.lag = 30 * kMillisecond;
+  EXPECT_GT(Run(40)[kCall], kProof);
+}
+
+TEST_F(Analyzing, MillisecondStampsAreEnough) {
+  traffic_.tick = kMillisecond;
+  EXPECT_GT(Run(8)[kCall], kProof);
+}
+
+TEST_F(Analyzing, HeldRepliesProveACallAndItsWait) {
+  traffic_.server_flips = true;
+  traffic_.calls_follow_requests = false;
+  auto highest = Run(4);
+  EXPECT_GT(highest[kCall], kProof);
+  EXPECT_GT(highest[kWait], kProof);
+}
+
+TEST_F(Analyzing, AnAnswerThatOnlyComesWhenTheReplyDoesIsNoWait) {
+  traffic_.server_flips = true;
+  traffic_.waits = false;
+  EXPECT_LT(Run(200)[kWait], kNoProof);
+}
+
+TEST_F(Analyzing, NothingIsProvedIfMarksHoldNothing) {
+  traffic_.server_flips = true;
+  traffic_.holds_work = false;
+  for (const auto& [claim, statistic] : Run(200)) EXPECT_LT(statistic, kNoProof);
+}
+
+TEST_F(Analyzing, SettledClaimsAskForNoMarks) {
+  Run(2);
+  EXPECT_GT(wishes_.list_size(), 0);
+  briefing_.add_settled(kCall);
+  briefing_.add_settled(kWait);
+  EXPECT_THAT(Run(2), testing::IsEmpty());
+  EXPECT_EQ(wishes_.list_size(), 0);
+}
+
+TEST_F(Analyzing, ANewCallIsSummarizedAtOnce) {
+  EXPECT_TRUE(Analyze(traffic_.Next()).has_summary());
+  EXPECT_FALSE(Analyze(traffic_.Next()).has_summary());
+  HostSpan span = traffic_.Next();
+  span.channels.push_back(
+      {.service = kNames, .owner = 1, .udp = true, .peers = {{.host = kData, .requests = 1}}});
+  const pb::HostSummary summary = Analyze(std::move(span)).summary();
+  EXPECT_EQ(summary.spans(), 2);
+  const auto flow = std::ranges::find(summary.flows(), kNames, &pb::HostSummary::Flow::service);
+  ASSERT_NE(flow, summary.flows().end());
+  EXPECT_THAT(flow->owner().services(), testing::ElementsAre(kFront));
+  EXPECT_TRUE(flow->udp());
+}
+
+}  // namespace
+}  // namespace ripplemap

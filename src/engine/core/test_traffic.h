@@ -1,0 +1,77 @@
+// For tests only: one service's records, with real coins and holds.
+#pragma once
+
+#include <algorithm>
+#include <random>
+
+#include "engine/core/pair_tester.h"
+#include "engine/span/host_span.h"
+#include "engine/span/test_catalog.h"
+
+namespace ripplemap {
+
+// kFront, on kApp, takes requests. Each calls kStore, and is then answered.
+struct TestTraffic {
+  double requests_per_s = 40;
+  Offset lag = 300;  // from a request to its call; it varies by a fifth
+  bool holds_work = true;
+  bool waits = true;
+  bool calls_follow_requests = true;
+  bool server_flips = false;  // kStore flips coins for its replies
+  Offset tick = 1;
+
+  HostSpan Next() {
+    HostSpan span{
+        .host = kApp, .span = next_span++, .sensor = Sensor::kOwners, .owners = {{}, {.services = {kFront}}}};
+    span.channels = {{.inbound = true, .service = kFront, .owner = 1, .peers = {{.host = kEdge}}},
+                     {.service = kStore, .owner = 1, .peers = {{.host = kData}}}};
+    std::exponential_distribution<> gap(requests_per_s / kSecond);
+    for (double at = gap(random); at < kSpanLength - 50 * kMillisecond; at += gap(random))
+      AddRequest(static_cast<Offset>(at), span);
+    for (Channel& channel : span.channels) {
+      channel.peers[0].requests = channel.requests.size();
+      for (std::vector<Message>* list : {&channel.requests, &channel.replies}) {
+        for (Message& message : *list) message.at -= message.at % tick;
+        std::ranges::stable_sort(*list, {}, &Message::at);
+      }
+      for (Trial& trial : channel.trials) trial.at -= trial.at % tick;
+    }
+    return span;
+  }
+
+  std::mt19937 random{1};
+  SpanId next_span = kFirstSpan;
+
+ private:
+  Offset About(Offset time) {
+    return std::uniform_int_distribution<Offset>(time * 9 / 10, time * 11 / 10)(random);
+  }
+  Coin Flip() {
+    const bool marked = random() % 32 == 0;
+    const auto held_us = static_cast<uint16_t>(marked && holds_work ? kUsualHold : 0);
+    return {.odds = 2048, .hold_us = kUsualHold, .marked = marked, .held_us = held_us};
+  }
+  Message At(Offset at, uint16_t connection) {
+    return {.at = at, .name = static_cast<uint32_t>(random()), .connection = connection};
+  }
+
+  void AddRequest(Offset at, HostSpan& span) {
+    Channel& in = span.channels[0];
+    Channel& out = span.channels[1];
+    const auto connection = static_cast<uint16_t>(random());
+    const Coin coin = Flip();
+    in.requests.push_back(At(at, connection));
+    in.trials.push_back({.at = at, .name = in.requests.back().name, .coin = coin});
+    const Offset called = at + About(lag) + (calls_follow_requests ? coin.held_us : 0);
+    out.requests.push_back(At(called, connection));
+    const Offset ready = called + About(1000);
+    const Coin reply_coin = server_flips ? Flip() : Coin();
+    out.replies.push_back(At(ready + reply_coin.held_us, connection));
+    if (server_flips)
+      span.reply_trials.push_back(
+          {.service = kStore, .server = kData, .coin = reply_coin, .name = out.replies.back().name});
+    in.replies.push_back(At((waits ? out.replies.back().at : ready) + About(50), connection));
+  }
+};
+
+}  // namespace ripplemap

@@ -1,0 +1,97 @@
+// For tests only: a mapper that is fed made-up reports.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "engine/mapper/mapper.h"
+#include "engine/span/channel_key.h"
+#include "engine/span/claim_key.h"
+#include "engine/span/message.h"
+#include "engine/span/test_catalog.h"
+#include "engine/stats/tally.h"
+
+namespace ripplemap {
+
+inline constexpr ClaimKey kFrontCallsStore = ClaimOf(kFront, ClaimKind::kCalls, kStore);
+
+// Each mark is worth about 3 nats.
+inline pb::Evidence MarksFor(ClaimKey claim, uint64_t marks) {
+  pb::Evidence evidence;
+  evidence.set_claim(claim);
+  evidence.set_input(KeyOf(FromOf(claim), true));
+  evidence.set_output(KeyOf(ToOf(claim), false));
+  Tally tally;
+  tally.Add({.odds = 2048, .marked = true}, LevelOf(4), marks);
+  tally.Store(*evidence.mutable_tally());
+  return evidence;
+}
+
+inline pb::HostSummary::Flow CallsBy(const std::vector<ServiceId>& owner, ServiceId callee,
+                                     uint32_t requests = 600) {
+  pb::HostSummary::Flow flow;
+  flow.set_service(callee);
+  flow.mutable_owner()->mutable_services()->Assign(owner.begin(), owner.end());
+  flow.set_requests(requests);
+  return flow;
+}
+
+inline std::vector<std::string> EdgesOf(const pb::Map& map) {
+  std::vector<std::string> edges;
+  for (const pb::Edge& edge : map.edges()) {
+    edges.push_back(edge.from() + " " + edge.kind() + " " + edge.to() +
+                    (edge.has_waits() ? " and waits" : "") + (edge.stale() ? ", stale" : ""));
+  }
+  return edges;
+}
+
+class EstateTest : public testing::Test {
+ protected:
+  // Each minute, every host that has an entry in `flows_` reports those.
+  void Pass(Micros duration) {
+    for (const SpanId end = span_ + duration / kSpanLength; span_ < end;) {
+      span_ += kMinute / kSpanLength;
+      for (const auto& entry : flows_) mapper_->Absorb(ReportOf(entry.first));
+      evidence_.clear();
+      RoundResult result = mapper_->Round(SpanStart(span_ + 1));
+      if (result.map) map_ = *std::move(result.map);
+      tests_.insert(tests_.end(), result.tests.begin(), result.tests.end());
+      for (const pb::HostPlan& plan : result.plans) plans_[plan.host()] = plan;
+      for (const pb::Briefing& briefing : result.briefings) briefings_[briefing.host()] = briefing;
+    }
+  }
+  pb::HostReport ReportOf(HostId host) const {
+    pb::HostReport report;
+    report.set_host(host);
+    report.set_span(span_);
+    report.mutable_summary()->set_spans(kMinute / kSpanLength);
+    report.mutable_summary()->set_sensor(static_cast<uint32_t>(sensor_));
+    report.mutable_summary()->mutable_flows()->Assign(flows_.at(host).begin(), flows_.at(host).end());
+    if (host != kApp) return report;
+    report.mutable_evidence()->Assign(evidence_.begin(), evidence_.end());
+    *report.mutable_wishes() = wishes_;
+    return report;
+  }
+  void Prove(ClaimKey claim = kFrontCallsStore) {
+    evidence_.push_back(MarksFor(claim, 10));
+    Pass(kMinute);
+  }
+  std::vector<std::string> Edges() const { return EdgesOf(map_); }
+
+  std::shared_ptr<const Catalog> catalog_ = std::make_shared<const Catalog>(TestCatalog());
+  std::unique_ptr<Mapper> mapper_ = std::make_unique<Mapper>(catalog_, MapperOptions());
+  SpanId span_ = kFirstSpan;
+  Sensor sensor_ = Sensor::kOwners;
+  std::map<HostId, std::vector<pb::HostSummary::Flow>> flows_ = {{kApp, {CallsBy({kFront}, kStore)}},
+                                                                 {kData, {}}};
+  std::vector<pb::Evidence> evidence_;  // these two are kApp's
+  pb::Wishes wishes_;
+
+  pb::Map map_;
+  std::vector<pb::TestRecord> tests_;
+  std::map<HostId, pb::HostPlan> plans_;
+  std::map<HostId, pb::Briefing> briefings_;
+};
+
+}  // namespace ripplemap
