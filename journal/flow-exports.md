@@ -78,3 +78,36 @@ Twice nfcapd was not reached, and a router's exports stay at 1.1. In a router's 
 the threads that copy, checksum and sync on three collectors 3.1 s. nfcapd keeps one copy and doesn't sync. What is left is flat: no function has over 13% of the whole.
 Storing the raw messages and decoding them in the detectors would make the collectors faster than nfcapd, but every host's reader would then decode all of a
 router's records, and the work would only leave the benchmark. We didn't build it. docs/flow-exporters.md has the current figures.
+
+The manual of 0.2.0 gave these figures, from `ripplemesh bench exports --spans 12` on 4 cores: 5.6 to 6.6 million records a CPU second from
+exporters on each host, against nfcapd's 3.2 to 3.5, and 4.1 to 4.2 million from one router, against 3.8 to 3.9.
+
+## Unbroken sequence numbers were not enough
+
+Four kinds of input gave spans that were sealed complete but wrong. They had one root: we proved that every *message* had arrived, and then
+silently dropped any *record* that we could not use. Now a record that is dropped or doubted must leave a mark on its span.
+
+| input | what 0.2.0 did | the general rule now |
+| --- | --- | --- |
+| Two-way records with the lower address first | Dropped those that named the server as source: half of the connections | Reverse fields are read. Records from the server's direction are kept too, and one that no client's record matches leaves the span untimed. That also covers one-way routing |
+| Two processes at one address with one template ID | Read one's records by the other's layout | Templates belong to a source port. They must be sent again after any break, and hourly |
+| Flow times 90 minutes behind the header | Took them for leftovers from before the collector started, and sealed empty spans | A record whose *end* is older than the delay is late, whenever it started |
+| Microseconds written as a binary fraction | Gaps had a divisor of 1 µs, so the clock passed for fine | A clock is coarse until its starts rule out each known way of being so |
+
+After the change, at 50 connections a span, complete spans held 45 to 52 with the first input and 47 to 52 with the second. The third gave no complete span,
+and the fourth no timed start.
+
+**The greatest common divisor was the wrong measure of a clock.** One microsecond of rounding makes it 1 for a tick of 4 ms, a tick of 1/300 s has none, and
+nanoseconds written as a fraction look perfectly fine but all fall in a second's first 233 ms. The meter now tests six tick rates and that one range, for each template. A suspicion
+returns only after 32 gaps *and* 2 s, since a random gap fits 300 Hz half of the time and a busy exporter would soon send 32 such in a row.
+
+**Stale templates cost availability.** After one lost datagram, spans are incomplete until the templates come again, which can be 30 minutes on a router's defaults.
+We considered trusting old templates while their records look plausible. But a layout with source and destination swapped looks perfectly plausible. We also considered holding
+the spans open, and completing them if the template returns unchanged. That is sound, but detectors look back only 10 minutes, so it would help only exporters that already refresh often.
+
+**Selectors without an ID** can't be told apart by any choice of key. With the process ID in the key, a restarted exporter's old rate stays for ever; without it, one selector hides
+another. So they share one entry, and time separates them: a denser rate wins only after the sparser has gone unrepeated for an hour. Sampled spans used to be
+complete but untimed. An empty one would count towards a day without calls, and so towards removing a true edge, so they are now incomplete. The price is that sampled exporters add nothing to the map.
+
+**The lower port is no longer the server.** The order of evidence is the handshake, the catalog, which direction started first, servers found earlier, and a socket with three or more
+partners. The last three are needed only for servers outside the catalog, so those flows wait in a side buffer and the usual path stays short.

@@ -71,7 +71,11 @@ FLAWS = {
     "no-pause": flaw(
         "failed injector",
         "after a PAUSE",
-        ("src/roles/controller/leader/plan_board.cc", "paused || policy_.paused() || allowed == 0", "allowed == 0"),
+        (
+            "src/roles/controller/leader/plan_board.cc",
+            "paused || policy_.paused() || allowed == 0",
+            "allowed == 0",
+        ),
         ("src/engine/mapper/scheduler.cc", " || knowledge.policy.paused()", ""),
     ),
     "long-plans": flaw(
@@ -88,17 +92,29 @@ FLAWS = {
     "no-restoring": flaw(
         "durability",
         "is missing|copies in the end",
-        ("src/roles/collector/server/restorer.cc", "if (HeldApart(elsewhere, id, index, apart)) continue;", "continue;"),
+        (
+            "src/roles/collector/server/restorer.cc",
+            "if (HeldApart(elsewhere, id, index, apart)) continue;",
+            "continue;",
+        ),
     ),
     "copies-by-disk": flaw(
         "durability",
         "is missing|copies in the end",
-        ("src/roles/collector/server/machines.cc", "if (one_name_) return true;", "if (peer < peers_.size()) return true;"),
+        (
+            "src/roles/collector/server/machines.cc",
+            "if (one_name_) return true;",
+            "if (peer < peers_.size()) return true;",
+        ),
     ),
     "blind-heartbeats": flaw(
         "failed injector",
         "after a PARTIAL_CUT",
-        ("src/roles/collector/server/forwarder.cc", "kConfirmationLife = 100 * kMillisecond", "kConfirmationLife = kHour"),
+        (
+            "src/roles/collector/server/forwarder.cc",
+            "kConfirmationLife = 100 * kMillisecond",
+            "kConfirmationLife = kHour",
+        ),
     ),
     "wrong-statistic": flaw(
         "evidence",
@@ -142,7 +158,11 @@ FLAWS = {
     "lossy-spans-tested": flaw(
         "no partial data",
         "only incomplete spans hold",
-        ("src/roles/collector/client/listing.cc", "sealed_batches > 0 && !lossy && ", "sealed_batches > 0 && "),
+        (
+            "src/roles/collector/client/listing.cc",
+            "sealed_batches > 0 && !lossy && ",
+            "sealed_batches > 0 && ",
+        ),
     ),
     "gaps-hidden": flaw(
         "no partial data",

@@ -43,14 +43,14 @@ std::string Objection(const Claim& claim, const std::string& outcome, const Test
   if (test.from() != claim.from() || test.to() != claim.to() || test.outcome() != outcome || !same_kind) {
     return "its test is of something else";
   }
-  const double statistic = Recompute(test.parts(0));
+  const double statistic = Recompute(test);
   if (!(std::abs(statistic - claim.statistic()) <= kRounding * std::max(1.0, statistic))) {
     return fmt::format("its statistic is {}, but its evidence gives {}", claim.statistic(), statistic);
   }
   if (statistic + kRounding < std::max(claim.threshold(), -std::log(false_rate)))
     return "it is below the threshold";
   for (const pb::TestRecord::Part& part : test.parts()) {
-    if (!(Recompute(part) + kRounding >= part.threshold()))
+    if (part.weight() == 0 && !(Recompute(part) + kRounding >= part.threshold()))
       return fmt::format("\"{}\" is not shown", part.name());
   }
   return "";

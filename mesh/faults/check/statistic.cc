@@ -1,6 +1,8 @@
 #include "mesh/faults/check/statistic.h"
 
+#include <algorithm>
 #include <cmath>
+#include <map>
 #include <vector>
 
 namespace ripplemesh {
@@ -54,6 +56,10 @@ long double Payoff(const Test::Part& part, long double stake, const Trial& trial
   }
 }
 
+long double LogOfSum(long double log_a, long double log_b) {
+  return std::max(log_a, log_b) + std::log1p(std::exp(-std::abs(log_a - log_b)));
+}
+
 }  // namespace
 
 double Recompute(const Test::Part& part) {
@@ -66,9 +72,32 @@ double Recompute(const Test::Part& part) {
     for (int i = 0; i < tally.cells_size(); ++i) {
       log_wealth += tally.counts(i) * std::log(Payoff(part, stake, TrialIn(tally.cells(i))));
     }
-    log_total = std::max(log_wealth, log_total) + std::log1p(std::exp(-std::abs(log_wealth - log_total)));
+    log_total = LogOfSum(log_wealth, log_total);
   }
   return static_cast<double>(log_total - std::log(stakes.size()));
+}
+
+// Each input's parts share one unit of wealth, and what is not given out is kept. The inputs multiply.
+double Recompute(const Test& test) {
+  constexpr long double kRounding = 1e-6;
+  struct Input {
+    long double weight = 0;
+    long double log_wealth = -INFINITY;
+  };
+  std::map<uint32_t, Input> inputs;
+  for (const Test::Part& part : test.parts()) {
+    if (part.weight() == 0) continue;
+    Input& input = inputs[part.input()];
+    input.weight += part.weight();
+    input.log_wealth = LogOfSum(std::log(part.weight()) + Recompute(part), input.log_wealth);
+  }
+  if (inputs.empty()) return test.parts().empty() ? NAN : Recompute(test.parts(0));
+  long double total = 0;
+  for (const auto& [id, input] : inputs) {
+    if (input.weight > 1 + kRounding) return NAN;
+    total += LogOfSum(input.log_wealth, std::log(std::max(1 - input.weight, 0.0L)));
+  }
+  return static_cast<double>(total);
 }
 
 }  // namespace ripplemesh

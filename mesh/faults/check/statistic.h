@@ -8,4 +8,7 @@ namespace ripplemesh {
 // number if the part is malformed.
 double Recompute(const ripplemap::pb::TestRecord::Part& part);
 
+// The same for a whole test: its parts with a weight together, or else its first part.
+double Recompute(const ripplemap::pb::TestRecord& test);
+
 }  // namespace ripplemesh

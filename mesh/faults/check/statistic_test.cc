@@ -22,5 +22,24 @@ TEST(StatisticTest, HasAFormulaForEveryBet) {
   }
 }
 
+TEST(StatisticTest, AveragesPartsOnOneInputAndMultipliesInputs) {
+  Record test;
+  const auto add_doubling = [&](uint32_t input, double weight) {
+    Record::Part& part = *test.add_parts();
+    part.set_bet(Record::SILENT);
+    part.set_margin(0.5);
+    part.mutable_tally()->add_cells(0);
+    part.mutable_tally()->add_counts(1);
+    part.set_input(input);
+    part.set_weight(weight);
+  };
+  add_doubling(0, 0.25);
+  add_doubling(0, 0.25);
+  add_doubling(1, 1);
+  EXPECT_NEAR(Recompute(test), std::log(1.5 * 2), 1e-9);
+  add_doubling(1, 0.5);
+  EXPECT_TRUE(std::isnan(Recompute(test)));
+}
+
 }  // namespace
 }  // namespace ripplemesh
