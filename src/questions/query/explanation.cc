@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <numbers>
-#include <vector>
 
 namespace ripplemap::query {
 namespace {
@@ -25,10 +25,12 @@ std::string_view Finding(const std::string& kind) {
 std::string Inputs(const pb::TestRecord& test) {
   if (test.parts().empty()) return "";
   if (test.format() < kInputsFormat) return " Each part of the test had to pass a threshold of its own.";
-  std::vector<std::string_view> names;
-  for (const pb::TestRecord::Part& part : test.parts()) names.emplace_back(part.name());
-  return fmt::format(" The statistic combines the evidence from each input that was held: {}.",
-                     fmt::join(names, "; "));
+  const auto strongest = std::ranges::max_element(test.parts(), {}, &pb::TestRecord::Part::statistic);
+  if (test.parts_size() == 1) return fmt::format(" The evidence is that {}.", strongest->name());
+  return fmt::format(
+      " The statistic combines {} parts, each a test of one input that was held. The strongest evidence is "
+      "that {}.",
+      test.parts_size(), strongest->name());
 }
 
 }  // namespace

@@ -97,11 +97,13 @@ TEST(Why, ExplainsTestsOfBothFormats) {
   test.set_to("ledger");
   test.set_kind("waits");
   test.set_statistic(26);
-  test.add_parts()->set_name("replies from ledger");
+  test.add_parts()->set_name("a weak part");
+  test.add_parts()->set_name("holding replies moves answers");
+  test.mutable_parts(1)->set_statistic(27);
   test.set_format(2);
   EXPECT_THAT(ExplainTest(test),
               testing::AllOf(HasSubstr("the answers of orders came later"),
-                             HasSubstr("held: replies from ledger."), HasSubstr("10^11 ")));
+                             HasSubstr("is that holding replies moves answers."), HasSubstr("10^11 ")));
   test.set_outcome("removed");
   EXPECT_THAT(ExplainTest(test), HasSubstr("A day or more"));
   test.set_format(1);

@@ -182,8 +182,8 @@ Report Describe(const pb::Why& answer) {
   Table parts = {"Evidence", {"experiment", "statistic", "threshold", "part"}};
   for (const pb::TestRecord& test : answer.tests()) {
     for (const auto& part : test.parts()) {
-      parts.rows.push_back(
-          {test.experiment(), Number(part.statistic()), Positive(part.threshold()), part.name()});
+      parts.rows.push_back({test.experiment(), Number(part.statistic()),
+                            part.threshold() > 0 ? Number(part.threshold()) : Cell(""), part.name()});
     }
   }
   report.tables = {std::move(edges), std::move(history), std::move(parts)};

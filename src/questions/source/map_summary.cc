@@ -32,7 +32,8 @@ void AddProgress(const pb::Map& map, pb::ClusterStatus::MapSummary& summary) {
 }  // namespace
 
 double RateOf(const pb::Unexplained& traffic) {
-  if (traffic.requests_per_s() > 0) return traffic.requests_per_s();
+  if (traffic.requests_per_s() > 0)
+    return traffic.requests_per_s() * (traffic.share() > 0 ? traffic.share() : 1);
   return traffic.connections_per_s() > 0 ? traffic.connections_per_s() : 0;
 }
 

@@ -11,7 +11,8 @@ pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map);
 // Sets the gauges that tell how much of the traffic is proved.
 void ShowProgress(const pb::ClusterStatus::MapSummary& summary, Metrics& metrics);
 
-// Requests a second, or new connections where no more is recorded. 0 if the map doesn't tell.
+// Requests a second that the entry or the edge accounts for, or new connections where no more is recorded. 0
+// if the map doesn't tell.
 double RateOf(const pb::Unexplained& traffic);
 double RateOf(const pb::Edge& edge, const pb::Map& map);
 
