@@ -33,7 +33,7 @@ pb::AgentHealth HealthOf(const Catalog& catalog, HostId host, uint64_t boot) {
   for (const ServiceId service : catalog.ServicesOn(host)) {
     pb::AgentHealth::Instance& instance = *health.add_instances();
     instance.set_service(service);
-    instance.set_port(catalog.service(service).port());
+    instance.set_port(catalog.PortsOf(service).front());
     instance.set_requests(kCount);
     instance.set_trials(kCount);
     instance.set_holds(kCount);
@@ -112,9 +112,9 @@ void Agents::OnAcknowledged(Agent& agent, uint64_t batches) {
   connected_ += !std::exchange(agent.connected, true);
   for (; agent.acknowledged < batches; ++agent.acknowledged, agent.in_flight.pop_front()) {
     const InFlight& batch = agent.in_flight.front();
-    tally_.flows += batch.flows;
+    tally_.records += batch.records;
     tally_.latencies.push_back(now - batch.since);
-    load_in_flight_ -= batch.flows + 1;
+    load_in_flight_ -= batch.records + 1;
   }
   changed_.notify_one();
 }
@@ -123,12 +123,12 @@ void Agents::Send(const SpanFeed& feed, SpanId span, const std::function<Micros(
   sent_.push_back({span, feed.digests});
   for (const SpanFeed::Part& part : feed.parts) {
     const Micros due = wait(part.due);
-    BatchHeader header{.piece = {span, name(part.host), boot_}, .index = part.index};
+    BatchHeader header{.piece = {span, name(part.host), boot_}, .index = part.index, .sensor = part.sensor};
     if (part.sealed) header.seal.emplace();
     {
       const std::scoped_lock lock(mutex_);
-      agents_[part.host].in_flight.push_back({due, part.records.counts.flows});
-      load_in_flight_ += part.records.counts.flows + 1;
+      agents_[part.host].in_flight.push_back({due, part.records.counts.records()});
+      load_in_flight_ += part.records.counts.records() + 1;
     }
     uplinks_[part.host]->Send(AssembleBatch(header, part.records));
   }
@@ -145,7 +145,7 @@ void Agents::SendPaced(const SpanFeed& feed, SpanId span, Micros start, Micros l
 
 void Agents::SendFlatOut(const SpanFeed& feed, SpanId span) {
   Send(feed, span, [&](Micros) {
-    WaitForRoom(feed.flows);
+    WaitForRoom(feed.records);
     return SystemClock().Steady();
   });
 }

@@ -28,7 +28,7 @@ class Agents {
  public:
   // Since the last call of TakeTally.
   struct Tally {
-    uint64_t flows = 0;
+    uint64_t records = 0;
     std::vector<ripplemap::Micros>
         latencies;  // of each batch, from being handed over until acknowledged; sorted
     uint64_t failovers = 0;
@@ -43,7 +43,7 @@ class Agents {
   // Sends the feed as that span, which begins at the steady time `start` and is stretched to `length`.
   void SendPaced(const SpanFeed& feed, ripplemap::SpanId span, ripplemap::Micros start,
                  ripplemap::Micros length);
-  // Sends it as fast as it is acknowledged, with up to a span of flows in flight.
+  // Sends it as fast as it is acknowledged, with up to a span of records in flight.
   void SendFlatOut(const SpanFeed& feed, ripplemap::SpanId span);
   // Throws Error if acknowledgements stop coming.
   void Drain() { WaitForRoom(0); }
@@ -58,7 +58,7 @@ class Agents {
  private:
   struct InFlight {
     ripplemap::Micros since = 0;
-    uint64_t flows = 0;
+    uint64_t records = 0;
   };
   struct Agent {
     std::string name;
@@ -83,7 +83,7 @@ class Agents {
   std::condition_variable changed_;
   std::vector<Agent> agents_;
   size_t connected_ = 0;
-  uint64_t load_in_flight_ = 0;  // flows, and one for each batch
+  uint64_t load_in_flight_ = 0;  // records, and one for each batch
   std::string last_failure_;
   Tally tally_;
   std::map<ripplemap::HostId, ripplemap::pb::HostPlan> new_plans_;

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "engine/catalog/catalog.h"
-#include "mesh/bench/feed.h"
+#include "mesh/bench/traffic.h"
 #include "mesh/model/mesh_catalog.h"
 
 namespace ripplemesh::bench {
@@ -13,7 +13,7 @@ using namespace ripplemap;
 
 TEST(Copies, EachHasItsOwnHostsAndServices) {
   const Catalog original(
-      MeshCatalog(Traffic::Options{.services = 20, .hosts = 5, .records_per_s = 100}.Generate()));
+      MeshCatalog(Traffic::Options{.services = 20, .hosts = 5, .requests_per_s = 100}.Generate()));
   const Copies copies(original.data(), 3);
   const Catalog all(copies.Catalog());
   ASSERT_EQ(all.host_count(), 15);

@@ -2,12 +2,12 @@
 
 #include <nlohmann/json.hpp>
 
-#include "mesh/bench/feed.h"
+#include "mesh/bench/traffic.h"
 
 namespace ripplemesh::bench {
 
 struct ExportsOptions {
-  Traffic::Options traffic;
+  Traffic::Options traffic = {.requests_per_s = 1e6, .pooling = 0, .sensor = ripplemap::Sensor::kConnections};
   int spans = 6;
   // One router exports each connection, which is then stored for two hosts. Otherwise each host exports its
   // own.

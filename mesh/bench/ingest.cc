@@ -31,7 +31,7 @@ class IngestRun {
   Json Paced(const SpanFeed& feed) {
     return Measure([&](Micros start) {
       // Traffic is bursty, so the span is stretched or squeezed a little to give the rate that was asked for.
-      const auto length = static_cast<Micros>(feed.flows * kSecond / options_.traffic.records_per_s) + 1;
+      const auto length = static_cast<Micros>(feed.requests * kSecond / options_.traffic.requests_per_s) + 1;
       const SpanId spans = (options_.paced_seconds * kSecond + length - 1) / length;
       const Micros first_start = start - (kSealGrace + kSealSpread) * length / kSpanLength;
       for (SpanId i = 0; i < spans; ++i) {
@@ -72,10 +72,10 @@ class IngestRun {
     const double cpu_seconds = after.cpu_seconds - before.cpu_seconds;
     const double copies = after.stored_records - before.stored_records;
     const Json figures = {{"seconds", seconds},
-                          {"records_per_s", tally.flows / seconds},
+                          {"records_per_s", tally.records / seconds},
                           {"all_senders_records_per_s", copies / kCopies / seconds},
                           {"collector_cores", cpu_seconds / seconds},
-                          {"records_per_collector_cpu_s", tally.flows / cpu_seconds},
+                          {"records_per_collector_cpu_s", tally.records / cpu_seconds},
                           {"bytes_per_record", (after.stored_bytes - before.stored_bytes) / copies},
                           {"ack_p50_ms", tally.Milliseconds(0.5)},
                           {"ack_p99_ms", tally.Milliseconds(0.99)},
@@ -102,8 +102,10 @@ Json BenchIngest(const IngestOptions& options) {
              options.traffic.seed);
   Traffic traffic(options.traffic);
   traffic.StartTrialsEverywhere();
-  const std::vector<Batch> records = traffic.NextRecords();
-  const SpanFeed feed = EncodeFeed(records);
+  std::vector<Batch> records = traffic.NextRecords();
+  const std::vector<std::string> data_sets =
+      options.nfcapd ? IpfixDataSets(records) : std::vector<std::string>();
+  const SpanFeed feed = EncodeFeed(std::move(records));
 
   fmt::print(stderr, "Connecting the agents\n");
   IngestRun run(options, traffic.catalog(), cores);
@@ -124,14 +126,16 @@ Json BenchIngest(const IngestOptions& options) {
                  {"bytes_per_record", paced["bytes_per_record"]},
                  {"ack_p99_ms", paced["ack_p99_ms"]},
                  {"seed", options.traffic.seed},
-                 {"trials_per_record", static_cast<double>(feed.trials) / feed.flows},
-                 {"records_per_batch", static_cast<double>(feed.flows) / feed.parts.size()},
+                 {"connections_per_request", static_cast<double>(feed.connections) / feed.requests},
+                 {"records_per_request", static_cast<double>(feed.records) / feed.requests},
+                 {"trials_per_record", static_cast<double>(feed.trials) / feed.records},
+                 {"records_per_batch", static_cast<double>(feed.records) / feed.parts.size()},
                  {"collectors_peak_mib", run.PeakMib()},
                  {"paced", paced}};
   if (options.saturated_seconds > 0) result["saturated"] = fastest;
   fmt::print(stderr, "Reading it all back\n");
   result["records_verified"] = run.Verify();
-  if (options.nfcapd) result["nfcapd"] = SaturateNfcapd(records, kNfcapdSeconds);
+  if (options.nfcapd) result["nfcapd"] = SaturateNfcapd(data_sets, kNfcapdSeconds);
   return result;
 }
 

@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-#include "mesh/bench/feed.h"
 #include "mesh/bench/testbed.h"
+#include "mesh/bench/traffic.h"
 
 namespace ripplemesh::bench {
 

@@ -16,7 +16,9 @@ using namespace ripplemap;
 constexpr size_t kMostFlows = 2'000'000;
 constexpr size_t kSenders = 2;
 
-std::vector<std::string> DataSets(const std::vector<Batch>& hosts) {
+}  // namespace
+
+std::vector<std::string> IpfixDataSets(const std::vector<Batch>& hosts) {
   std::vector<std::string> sets;
   std::string records;
   size_t count = 0;
@@ -30,8 +32,6 @@ std::vector<std::string> DataSets(const std::vector<Batch>& hosts) {
   if (sets.empty()) throw Error("there are too few flows to fill a datagram");
   return sets;
 }
-
-}  // namespace
 
 nlohmann::ordered_json MeasureNfcapd(const std::function<uint64_t(uint16_t port)>& send) {
   const TemporaryFolder folder;
@@ -60,8 +60,7 @@ nlohmann::ordered_json MeasureNfcapd(const std::function<uint64_t(uint16_t port)
           {"share_stored", stored / sent}};
 }
 
-nlohmann::ordered_json SaturateNfcapd(const std::vector<Batch>& hosts, int seconds) {
-  const std::vector<std::string> sets = DataSets(hosts);
+nlohmann::ordered_json SaturateNfcapd(const std::vector<std::string>& sets, int seconds) {
   return MeasureNfcapd([&](uint16_t port) {
     const Micros deadline = SystemClock().Steady() + seconds * kSecond;
     std::atomic<uint64_t> sent = 0;

@@ -11,7 +11,7 @@ namespace {
 
 using namespace ripplemap;
 
-constexpr size_t kThreads = 8;
+constexpr size_t kThreads = 16;
 constexpr Micros kRestorePatience = 3 * kMinute;
 
 const PieceCopies* FindPiece(const Listing& listing, const PieceId& id) {
@@ -68,7 +68,7 @@ Listing Observer::ListOnceCopied(SiteClient& site, SpanId span) {
 uint64_t Observer::VerifySpan(const Agents& agents, const SentSpan& sent) {
   std::map<std::string, Listing> listings;
   for (auto& [name, site] : sites_) listings[name] = ListOnceCopied(site, sent.span);
-  std::atomic<uint64_t> flows = 0;
+  std::atomic<uint64_t> records = 0;
   InParallel(sent.digests.size(), kThreads, [&](HostId host) {
     const std::string& site = testbed_.SiteOf(host);
     const PieceCopies* piece = FindPiece(listings.at(site), {sent.span, agents.name(host), agents.boot()});
@@ -78,18 +78,19 @@ uint64_t Observer::VerifySpan(const Agents& agents, const SentSpan& sent) {
     uint64_t digest = 0;
     for (const Batch& batch : sites_.at(site).ReadPiece(*piece)) {
       digest += Digest(batch);
-      flows += batch.flows.size();
+      records += batch.flows.size();
+      for (const ChannelRecord& channel : batch.channels) records += channel.requests.size();
     }
     if (digest != sent.digests[host])
       throw Error("span {} of {} came back changed", sent.span, agents.name(host));
   });
-  return flows;
+  return records;
 }
 
 uint64_t Observer::Verify(const Agents& agents) {
-  uint64_t flows = 0;
-  for (const SentSpan& sent : agents.sent()) flows += VerifySpan(agents, sent);
-  return flows;
+  uint64_t records = 0;
+  for (const SentSpan& sent : agents.sent()) records += VerifySpan(agents, sent);
+  return records;
 }
 
 }  // namespace ripplemesh::bench

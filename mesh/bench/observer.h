@@ -26,7 +26,7 @@ class Observer {
   Totals Measure();
 
   // Reads back and decodes all that the agents sent. Throws Error unless each host's span is complete, has
-  // the very records that were sent, and soon has two copies of each batch. Returns how many flows it
+  // the very records that were sent, and soon has two copies of each batch. Returns how many records it
   // checked.
   uint64_t Verify(const Agents& agents);
 

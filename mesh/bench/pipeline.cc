@@ -49,8 +49,10 @@ class PipelineRun {
     Feed([this](SpanId sent) { return sent < Spans(); });
     const Agents::Tally tally = agents_.TakeTally();
     Json result = {{"seed", options_.traffic.seed},
-                   {"records_per_s", tally.flows / (Seconds(SpanStart(Spans()) + late_))},
-                   {"trials_per_record", static_cast<double>(trials_) / tally.flows},
+                   {"records_per_s", tally.records / (Seconds(SpanStart(Spans()) + late_))},
+                   {"requests_per_s", requests_ / (Seconds(SpanStart(Spans()) + late_))},
+                   {"connections_per_s", connections_ / (Seconds(SpanStart(Spans()) + late_))},
+                   {"trials_per_record", static_cast<double>(trials_) / tally.records},
                    {"ack_p99_ms", tally.Milliseconds(0.99)},
                    {"ack_max_ms", tally.Milliseconds(1)},
                    {"sender_late_s", Seconds(late_)},
@@ -115,6 +117,8 @@ class PipelineRun {
       late_ = std::max(late_, SystemClock().Steady() - due - kSealGrace - kSealSpread);
       agents_.SendPaced(feed, first + i, due + late_, kSpanLength);
       trials_ += feed.trials;
+      requests_ += feed.requests;
+      connections_ += feed.connections;
       feed = next.get();
       look.get();
     }
@@ -147,6 +151,8 @@ class PipelineRun {
   double worst_imbalance_ = 0;
   int most_experiments_ = 0;
   uint64_t trials_ = 0;
+  uint64_t requests_ = 0;
+  uint64_t connections_ = 0;
   Micros late_ = 0;  // how far a slow simulation has put off the sending
 };
 

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "mesh/bench/agents.h"
-#include "mesh/bench/feed.h"
+#include "mesh/bench/traffic.h"
 
 namespace ripplemesh::bench {
 

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
-#include "mesh/bench/feed.h"
+#include "mesh/bench/traffic.h"
 
 namespace ripplemesh::bench {
 

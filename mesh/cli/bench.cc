@@ -12,6 +12,7 @@
 #include "mesh/cli/number_range.h"
 #include "mesh/failover/failover.h"
 #include "mesh/generate/generate.h"
+#include "mesh/model/semantics.h"
 #include "plumbing/base/command_line.h"
 
 namespace ripplemesh {
@@ -27,8 +28,14 @@ void AddTrafficOptions(CLI::App& command, bench::Traffic::Options& traffic) {
       ->check(CLI::Range(kFewestServices, kMostServices));
   command.add_option("--hosts", traffic.hosts, "Number of hosts, each with a simulated agent")
       ->check(CLI::Range(2U, kMostServices));
-  command.add_option("--rate", traffic.records_per_s, "Flow records a second, two for each connection")
-      ->check(NumberRange(2, 1e8));
+  command.add_option("--rate", traffic.requests_per_s, "Requests a second")->check(NumberRange(1, 1e8));
+  command.add_option("--pooling", traffic.pooling, "The share of links that keep their connections open")
+      ->check(NumberRange(0, 1));
+  command.add_option_function<std::string>(
+      "--sensor", [&traffic](const std::string& name) { traffic.sensor = ParseSensor(name); },
+      "What the hosts record: connections, requests or owners");
+  command.add_option("--channel-limit", traffic.channel_limit,
+                     "Requests to record in each channel and span, whatever the plans say; 0 records all");
 }
 
 void AddCoresOption(CLI::App& command, int& cores) {

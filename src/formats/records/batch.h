@@ -3,6 +3,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <span>
 #include <string>
@@ -38,9 +39,11 @@ struct Endpoints {
 
 // One TCP connection, as one end saw it.
 struct FlowRecord {
+  static constexpr uint32_t kStillOpen = std::numeric_limits<uint32_t>::max();
+
   Endpoints ends;
   Micros start = 0;          // first packet, before any hold, by the host's record clock
-  uint32_t duration_us = 0;  // Connection::kStillOpen if it had not ended when the span was sealed
+  uint32_t duration_us = 0;  // kStillOpen if it had not ended when the span was sealed
   Direction direction = Direction::kOutbound;
   StartKind kind = StartKind::kConnection;
   Coin coin;  // the trial on its start, if there was one
@@ -148,7 +151,8 @@ struct BatchHeader {
   Source source = Source::kAgent;
   std::optional<Seal> seal;
   Sensor sensor = Sensor::kConnections;
-  // The record clock's reading at the start of the span, less SpanStart(). It turns a flow's start into an Offset.
+  // The record clock's reading at the start of the span, less SpanStart(). It turns a flow's start into an
+  // Offset.
   Micros clock_error = 0;
   BatchFormat format = BatchFormat::kRmb2;  // in which it was read; only the newest is written
 };

@@ -266,6 +266,17 @@ std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& recor
   return bytes;
 }
 
+EncodedRecords TakeApartBatch(std::string_view bytes) {
+  const Head head = ReadWhole(bytes);
+  std::string_view body = bytes.substr(head.summary.head_bytes);
+  return {.counts = head.summary,
+          .reply_tables = std::string(head.reply_tables),
+          .flow_table = std::string(TakeBytes(body, head.flow_table_bytes)),
+          .census_table = std::string(TakeBytes(body, head.census_table_bytes)),
+          .owner_table = std::string(TakeBytes(body, head.owner_table_bytes)),
+          .channel_table = std::string(body)};
+}
+
 std::string EncodeBatch(const Batch& batch, std::span<const FlowChannel> more_flows) {
   return AssembleBatch(batch.header, EncodeRecords(batch, more_flows));
 }

@@ -44,6 +44,8 @@ struct EncodedRecords {
 };
 EncodedRecords EncodeRecords(const Batch& batch, std::span<const FlowChannel> more_flows = {});
 std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& records);
+// The inverse of AssembleBatch, for the newest format.
+EncodedRecords TakeApartBatch(std::string_view bytes);
 
 // What can be known about a batch without decoding its records.
 struct BatchSummary : RecordCounts {

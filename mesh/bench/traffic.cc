@@ -1,0 +1,97 @@
+#include "mesh/bench/traffic.h"
+
+#include <tbb/info.h>
+
+#include <algorithm>
+
+#include "engine/catalog/plan_sockets.h"
+#include "mesh/bench/unresolve.h"
+#include "mesh/model/mesh_catalog.h"
+#include "mesh/sim/traffic/partition.h"
+#include "questions/source/control.h"
+
+namespace ripplemesh::bench {
+namespace {
+
+using namespace ripplemap;
+
+constexpr uint32_t kEveryRequest = 65536;
+constexpr uint32_t kLowOdds = 600;
+constexpr uint32_t kHoldUs = 1750;
+
+pb::TrialRule LowOddsRule() {
+  pb::TrialRule rule;
+  rule.set_share(kEveryRequest);
+  rule.set_odds(kLowOdds);
+  rule.set_longest_hold_us(kHoldUs);
+  return rule;
+}
+
+pb::HostPlan PlanOfTrials(const Catalog& catalog, const HostSpan& span) {
+  pb::HostPlan plan;
+  plan.set_host(span.host);
+  for (const Channel& channel : span.channels) {
+    if (!channel.inbound) continue;
+    pb::InstancePlan& instance = *plan.add_instances();
+    instance.set_service(channel.service);
+    instance.set_budget_ppm(kFullBudgetPpm);
+    *instance.mutable_on_requests() = LowOddsRule();
+    const HostId busiest = std::ranges::max(channel.peers, {}, &Channel::Peer::requests).host;
+    if (busiest == kNoHost) continue;
+    pb::InstancePlan::ReplyRule& replies = *instance.add_on_replies();
+    SetClient(catalog, busiest, span.host, replies);
+    *replies.mutable_rule() = LowOddsRule();
+  }
+  return plan;
+}
+
+}  // namespace
+
+Mesh Traffic::Options::Generate() const {
+  Mesh mesh = GenerateMesh(
+      {.services = services, .hosts = hosts, .rate = requests_per_s, .pooling = pooling, .seed = seed});
+  for (Host& host : mesh.hosts) host.sensor = sensor;
+  return mesh;
+}
+
+Traffic::Traffic(const Options& options)
+    : channel_limit_(options.channel_limit),
+      mesh_(options.Generate()),
+      catalog_(MeshCatalog(mesh_)),
+      network_(mesh_, {.seed = options.seed,
+                       .threads = static_cast<unsigned>(tbb::info::default_concurrency()),
+                       .regions = sim::ChooseRegions(mesh_)}) {}
+
+void Traffic::Apply(pb::HostPlan plan) {
+  if (channel_limit_) plan.set_channel_limit(*channel_limit_);
+  network_.Apply(plan);
+}
+
+void Traffic::StartTrialsEverywhere() {
+  std::vector<pb::HostPlan> plans(catalog_.host_count());
+  network_.NextSpan().ForEachHost(
+      [&](const HostSpan& span) { plans[span.host] = PlanOfTrials(catalog_, span); });
+  for (pb::HostPlan& plan : plans) Apply(std::move(plan));
+  network_.NextSpan();
+}
+
+std::vector<Batch> Traffic::NextRecords() {
+  sim::SealedSpan sealed = network_.NextSpan();
+  if (!connections_per_request_) {
+    const sim::TrafficCounters counters = network_.Counters();
+    connections_per_request_ =
+        static_cast<double>(counters.connections) / std::max<uint64_t>(counters.calls, 1);
+  }
+  const Unresolver unresolver(catalog_, *connections_per_request_);
+  std::vector<Unresolver::Records> records(catalog_.host_count());
+  sealed.ForEachHost([&](const HostSpan& span) { records[span.host] = unresolver.Unresolve(span); });
+  std::vector<Batch> hosts;
+  hosts.reserve(records.size());
+  for (Unresolver::Records& host : records) hosts.push_back(std::move(host.own));
+  for (const Unresolver::Records& client : records) {
+    for (const auto& [server, trial] : client.reply_trials) hosts[server].replies.push_back(trial);
+  }
+  return hosts;
+}
+
+}  // namespace ripplemesh::bench
