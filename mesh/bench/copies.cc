@@ -1,60 +1,84 @@
 #include "mesh/bench/copies.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <string>
-#include <vector>
 
 #include "engine/catalog/catalog.h"
+#include "engine/span/channel_key.h"
+#include "engine/span/claim_key.h"
 #include "mesh/model/mesh_catalog.h"
 
 namespace ripplemesh::bench {
 namespace {
 
 using namespace ripplemap;
-using google::protobuf::FieldDescriptor;
-using google::protobuf::Message;
 
-static_assert(kNoHost == kNoService);
+constexpr uint32_t kCalledAcrossOneIn = 4;
 
-struct Offsets {
-  uint32_t hosts = 0;
-  uint32_t services = 0;
+// Moves the IDs in the reports of one copy.
+class Renumbering {
+ public:
+  Renumbering(const pb::Catalog& original, uint32_t copies, uint32_t copy)
+      : original_(original), copies_(copies), copy_(copy) {}
 
-  // The messages of analysis.proto use the same few names for every field that holds an ID.
-  uint32_t For(const FieldDescriptor& field) const {
-    static const absl::flat_hash_set<std::string> kHostFields = {"host", "server", "peer"};
-    static const absl::flat_hash_set<std::string> kServiceFields = {"service", "services", "caller", "callee",
-                                                                    "callees", "after",    "doors"};
-    if (field.cpp_type() != FieldDescriptor::CPPTYPE_UINT32) return 0;
-    return kHostFields.contains(field.name()) ? hosts : kServiceFields.contains(field.name()) ? services : 0;
-  }
-};
-
-void Renumber(const FieldDescriptor* field, uint32_t offset, Message& message) {
-  const google::protobuf::Reflection& access = *message.GetReflection();
-  const auto moved = [&](uint32_t id) { return id == kNoService ? id : id + offset; };
-  if (!field->is_repeated())
-    return access.SetUInt32(&message, field, moved(access.GetUInt32(message, field)));
-  for (int i = 0; i < access.FieldSize(message, field); ++i)
-    access.SetRepeatedUInt32(&message, field, i, moved(access.GetRepeatedUInt32(message, field, i)));
-}
-
-void Renumber(const Offsets& offsets, Message& message) {
-  const google::protobuf::Reflection& access = *message.GetReflection();
-  for (int number = 0; number < message.GetDescriptor()->field_count(); ++number) {
-    const FieldDescriptor* field = message.GetDescriptor()->field(number);
-    if (field->cpp_type() != FieldDescriptor::CPPTYPE_MESSAGE) {
-      if (const uint32_t offset = offsets.For(*field); offset != 0) Renumber(field, offset, message);
-    } else if (field->is_repeated()) {
-      for (int i = 0; i < access.FieldSize(message, field); ++i)
-        Renumber(offsets, *access.MutableRepeatedMessage(&message, field, i));
-    } else if (access.HasField(message, field)) {
-      Renumber(offsets, *access.MutableMessage(&message, field));
+  void Apply(pb::HostReport& report) const {
+    const std::string& host = original_.hosts(static_cast<int>(report.host())).name();
+    report.set_host(HostIn(copy_, report.host()));
+    for (pb::Evidence& evidence : *report.mutable_evidence()) Apply(evidence);
+    if (report.has_summary()) {
+      for (pb::HostSummary::Flow& flow : *report.mutable_summary()->mutable_flows()) Apply(flow);
+    }
+    if (report.has_wishes()) {
+      for (pb::Wish& wish : *report.mutable_wishes()->mutable_list()) Apply(wish, host);
     }
   }
-}
+
+ private:
+  static uint32_t Step(ServiceId callee) { return callee % kCalledAcrossOneIn == 0 ? 1 : 0; }
+  uint32_t CopyCalled(ServiceId callee) const { return (copy_ + Step(callee)) % copies_; }
+  uint32_t CopyCalling(ServiceId callee) const { return (copy_ + copies_ - Step(callee)) % copies_; }
+
+  HostId HostIn(uint32_t copy, HostId host) const {
+    return host == kNoHost ? host : host + copy * original_.hosts_size();
+  }
+  ServiceId Moved(ServiceId service, bool own) const {
+    if (service == kNoService) return service;
+    return service + (own ? copy_ : CopyCalled(service)) * original_.services_size();
+  }
+  ChannelKey MovedKey(ChannelKey key) const {
+    return KeyOf(Moved(ServiceOf(key), IsInbound(key)), IsInbound(key));
+  }
+
+  void Apply(pb::Evidence& evidence) const {
+    const ClaimKey claim = evidence.claim();
+    evidence.set_claim(ClaimOf(Moved(FromOf(claim), KindOf(claim) != ClaimKind::kPrecedes), KindOf(claim),
+                               Moved(ToOf(claim), false)));
+    evidence.set_input(MovedKey(evidence.input()));
+    evidence.set_output(MovedKey(evidence.output()));
+  }
+
+  void Apply(pb::HostSummary::Flow& flow) const {
+    for (HostId& client : *flow.mutable_clients()) client = HostIn(CopyCalling(flow.service()), client);
+    flow.set_service(Moved(flow.service(), flow.inbound()));
+    if (!flow.has_owner()) return;
+    for (ServiceId& service : *flow.mutable_owner()->mutable_services()) service = Moved(service, true);
+  }
+
+  void Apply(pb::Wish& wish, const std::string& host) const {
+    const auto& hosts = original_.services(static_cast<int>(wish.service())).hosts();
+    const bool own = wish.kind() == pb::Wish::ON_REQUESTS ||
+                     (wish.kind() == pb::Wish::WHOLE_RECORDS && std::ranges::count(hosts, host) > 0);
+    for (HostId& server : *wish.mutable_servers()) server = HostIn(CopyCalled(wish.service()), server);
+    wish.set_service(Moved(wish.service(), own));
+    wish.set_caller(Moved(wish.caller(), true));
+  }
+
+  const pb::Catalog& original_;
+  uint32_t copies_;
+  uint32_t copy_;
+};
 
 std::string NameIn(uint32_t copy, const std::string& name) { return fmt::format("{}-{}", name, copy); }
 
@@ -79,7 +103,7 @@ pb::Catalog Copies::Catalog() const {
 }
 
 pb::HostReport Copies::ReportIn(uint32_t copy, pb::HostReport report) const {
-  Renumber({copy * original_.hosts_size(), copy * original_.services_size()}, report);
+  Renumbering(original_, count_, copy).Apply(report);
   return report;
 }
 

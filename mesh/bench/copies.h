@@ -7,7 +7,9 @@
 
 namespace ripplemesh::bench {
 
-// An estate made of several unconnected copies of one mesh. Each copy's IDs follow those of the one before.
+// One connected estate, made of several copies of a mesh. Each copy's IDs follow those of the one before.
+// Calls to every fourth service go to that service in the next copy, so each service has as many callers and
+// callees as in the original.
 class Copies {
  public:
   Copies(ripplemap::pb::Catalog original, uint32_t count) : original_(std::move(original)), count_(count) {}

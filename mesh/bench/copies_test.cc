@@ -2,7 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "engine/catalog/catalog.h"
+#include "engine/span/channel_key.h"
+#include "engine/span/claim_key.h"
 #include "mesh/bench/traffic.h"
 #include "mesh/model/mesh_catalog.h"
 
@@ -11,7 +12,7 @@ namespace {
 
 using namespace ripplemap;
 
-TEST(Copies, EachHasItsOwnHostsAndServices) {
+TEST(Copies, EachHasItsOwnHostsAndServicesAndCallsTheNext) {
   const Catalog original(
       MeshCatalog(Traffic::Options{.services = 20, .hosts = 5, .requests_per_s = 100}.Generate()));
   const Copies copies(original.data(), 3);
@@ -21,17 +22,21 @@ TEST(Copies, EachHasItsOwnHostsAndServices) {
   EXPECT_EQ(all.HostsOf(40).front(), original.HostsOf(0).front() + 10);
 
   pb::HostReport report;
-  report.add_evidence()->set_caller(kNoService);
-  report.mutable_summary()->add_links()->add_doors(7);
-  report.mutable_summary()->add_flows()->set_connections(9);
+  pb::Evidence& evidence = *report.add_evidence();
+  evidence.set_claim(ClaimOf(4, ClaimKind::kCalls, 8));
+  evidence.set_input(KeyOf(4, true));
+  evidence.set_output(KeyOf(7, false));
+  pb::HostSummary::Flow& requests = *report.mutable_summary()->add_flows();
+  requests.set_inbound(true);
+  requests.set_service(4);
+  requests.add_clients(1);
   report = copies.ReportIn(2, report);
   EXPECT_EQ(report.host(), 10);
-  EXPECT_EQ(report.evidence(0).caller(), kNoService);
-  EXPECT_EQ(report.evidence(0).callee(), 40);
-  EXPECT_THAT(report.summary().links(0).doors(), testing::ElementsAre(47));
-  EXPECT_EQ(report.summary().flows(0).server(), 10);
-  EXPECT_EQ(report.summary().flows(0).connections(), 9);
-  EXPECT_FALSE(report.has_hops());
+  EXPECT_EQ(report.evidence(0).claim(), ClaimOf(44, ClaimKind::kCalls, 8));
+  EXPECT_EQ(report.evidence(0).input(), KeyOf(44, true));
+  EXPECT_EQ(report.evidence(0).output(), KeyOf(47, false));
+  EXPECT_THAT(report.summary().flows(0).clients(), testing::ElementsAre(6));
+  EXPECT_FALSE(report.has_wishes());
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <string>
 #include <vector>
 
 #include "formats/records/batch.h"
@@ -13,7 +14,10 @@ namespace ripplemesh::bench {
 // port, and reports what was stored at what cost. Throws Error if nfdump isn't installed.
 nlohmann::ordered_json MeasureNfcapd(const std::function<uint64_t(uint16_t port)>& send);
 
-// Sends it the flows as IPFIX, again and again and as fast as two threads can.
-nlohmann::ordered_json SaturateNfcapd(const std::vector<ripplemap::Batch>& hosts, int seconds);
+// Some of the hosts' connections as IPFIX, cut to fit datagrams. Throws Error if there are too few.
+std::vector<std::string> IpfixDataSets(const std::vector<ripplemap::Batch>& hosts);
+
+// Sends it those, again and again and as fast as two threads can.
+nlohmann::ordered_json SaturateNfcapd(const std::vector<std::string>& sets, int seconds);
 
 }  // namespace ripplemesh::bench

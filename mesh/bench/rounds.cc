@@ -1,5 +1,8 @@
 #include "mesh/bench/rounds.h"
 
+#include <tbb/info.h>
+#include <tbb/parallel_for.h>
+
 #include "formats/records/seal_time.h"
 #include "mesh/bench/cluster_watch.h"
 #include "mesh/bench/copies.h"
@@ -8,7 +11,6 @@
 #include "mesh/sim/method/engine_method.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/stop_signal.h"
-#include "plumbing/tasks/in_parallel.h"
 #include "proto/leader.grpc.pb.h"
 #include "questions/client/failover.h"
 
@@ -19,7 +21,6 @@ using namespace ripplemap;
 using Json = nlohmann::ordered_json;
 using SpanReports = std::vector<pb::HostReport>;
 
-constexpr unsigned kThreads = 8;
 constexpr Micros kSyncPause = 250 * kMillisecond;
 // For the leader to publish what the last reports showed.
 constexpr SpanId kLastSpans = 4;
@@ -45,7 +46,8 @@ std::vector<SpanReports> SimulateReports(const Mesh& mesh, const RoundsOptions& 
   ReportKeeper keeper(MeshCatalog(mesh));
   sim::Simulate(mesh, keeper,
                 {.seconds = static_cast<double>(options.seconds),
-                 .traffic = {.seed = options.traffic.seed, .threads = kThreads}},
+                 .traffic = {.seed = options.traffic.seed,
+                             .threads = static_cast<unsigned>(tbb::info::default_concurrency())}},
                 [](const sim::Publication& round) {
                   if (round.map)
                     fmt::print(stderr, "{:4} s simulated: {} edges\n", round.seconds,
@@ -89,7 +91,7 @@ class RoundsRun {
 
   std::vector<pb::SyncRequest> RequestsFor(const SpanReports& reports, SpanId span) const {
     std::vector<pb::SyncRequest> requests(copies_.count());
-    InParallel(requests.size(), kThreads, [&](uint32_t copy) {
+    tbb::parallel_for(uint32_t{0}, copies_.count(), [&](uint32_t copy) {
       for (const pb::HostReport& report : reports)
         (*requests[copy].add_reports() = copies_.ReportIn(copy, report)).set_span(span);
     });

@@ -30,6 +30,7 @@ pb::TrialRule LowOddsRule() {
 pb::HostPlan PlanOfTrials(const Catalog& catalog, const HostSpan& span) {
   pb::HostPlan plan;
   plan.set_host(span.host);
+  plan.set_channel_limit(kChannelLimit);
   for (const Channel& channel : span.channels) {
     if (!channel.inbound) continue;
     pb::InstancePlan& instance = *plan.add_instances();

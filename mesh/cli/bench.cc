@@ -31,9 +31,11 @@ void AddTrafficOptions(CLI::App& command, bench::Traffic::Options& traffic) {
   command.add_option("--rate", traffic.requests_per_s, "Requests a second")->check(NumberRange(1, 1e8));
   command.add_option("--pooling", traffic.pooling, "The share of links that keep their connections open")
       ->check(NumberRange(0, 1));
-  command.add_option_function<std::string>(
-      "--sensor", [&traffic](const std::string& name) { traffic.sensor = ParseSensor(name); },
-      "What the hosts record: connections, requests or owners");
+  command
+      .add_option_function<std::string>(
+          "--sensor", [&traffic](const std::string& name) { traffic.sensor = ParseSensor(name).value(); },
+          "What the hosts record")
+      ->check(CLI::IsMember({"connections", "requests", "owners"}));
   command.add_option("--channel-limit", traffic.channel_limit,
                      "Requests to record in each channel and span, whatever the plans say; 0 records all");
 }
@@ -87,10 +89,12 @@ void AddPipeline(CLI::App& parent) {
 
 void AddRounds(CLI::App& parent) {
   auto options = std::make_shared<bench::RoundsOptions>();
-  CLI::App& command = *parent.add_subcommand("rounds", "Measure the controllers on many copies of one mesh");
+  CLI::App& command = *parent.add_subcommand("rounds", "Measure the controllers on a large estate");
   AddTrafficOptions(command, options->traffic);
   command.add_option("--seconds", options->seconds, "How long to map")->check(CLI::Range(30, kMostSeconds));
-  command.add_option("--copies", options->copies, "The sizes to measure, in copies of the mesh")
+  command
+      .add_option("--copies", options->copies,
+                  "The sizes to measure, in copies of the mesh that call one another")
       ->delimiter(',')
       ->check(CLI::Range(1, 100));
   AddCoresOption(command, options->cores);

@@ -168,7 +168,7 @@ TEST(AgentProcessTest, ReportsEveryConnectionTrialAndLongLivedFlow) {
   uint64_t marks = 0;
   for (const FlowRecord& flow : all.flows) {
     ASSERT_GE(flow.start, began);
-    ASSERT_NE(flow.duration_us, Connection::kStillOpen);
+    ASSERT_NE(flow.duration_us, FlowRecord::kStillOpen);
     marks += flow.coin.marked ? 1 : 0;
   }
   for (const ReplyRecord& reply : all.replies) marks += reply.coin.marked ? 1 : 0;

@@ -1,9 +1,7 @@
 // The analyzer's input: one host's complete records for one span, resolved against the catalog.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
-#include <limits>
 #include <string>
 #include <vector>
 
@@ -14,44 +12,10 @@
 
 namespace ripplemap {
 
-// How long a handshake took at the accepting end, from the client's first packet to its second. Agents time
-// some of the connections from other hosts, and never one that was held.
-struct RoundTrip {
-  static constexpr Micros kUnit = 4;
-
-  uint16_t units = 0;  // 0 if it was not timed
-
-  // One of over a quarter of a second counts as not timed.
-  static RoundTrip Of(Micros us) {
-    const Micros units = std::max<Micros>(us / kUnit, 1);
-    return {static_cast<uint16_t>(units <= UINT16_MAX ? units : 0)};
-  }
-  bool timed() const { return units != 0; }
-  Micros us() const { return units * kUnit; }
-};
-
-// One TCP connection to a catalogued service, as one of its ends recorded it.
-struct Connection {
-  static constexpr uint32_t kStillOpen = std::numeric_limits<uint32_t>::max();
-
-  Micros start = 0;          // first packet, before any hold, by this host's record clock
-  uint32_t duration_us = 0;  // until the first FIN or RST on the wire, so holds included
-  ServiceId service = kNoService;
-  HostId peer = kNoHost;  // the other end; this host for a local connection; kNoHost if not catalogued
-  uint16_t client_port = 0;
-  // Only the accepting end knows these three.
-  Coin coin;  // the trial on its start
-  bool reply_held = false;
-  RoundTrip round_trip;
-};
-
 // A trial on a reply. The server's injector makes it, and the client host's analyzer needs it.
 struct ReplyTrial {
-  Micros start = 0;             // of the connection, by the server's record clock
-  uint32_t reply_after_us = 0;  // from `start` until the reply was ready to leave, before any hold
   ServiceId service = kNoService;
   HostId server = kNoHost;
-  uint16_t client_port = 0;
   Coin coin;
   uint32_t name = 0;  // of the reply: its Message::name at the client
 };
@@ -110,15 +74,13 @@ struct Channel {
 
 constexpr uint32_t ConnectionName(HostId server, uint16_t client_port) { return server << 16 | client_port; }
 
-// The lists may be in any order. A local connection is in both `inbound` and `outbound`.
+// The lists may be in any order.
 struct HostSpan {
   HostId host = kNoHost;
   SpanId span = 0;
   Sensor sensor = Sensor::kConnections;
   std::vector<Owner> owners;      // the first is kUnknownOwner
   std::vector<Channel> channels;  // one for each direction, service and owner
-  std::vector<Connection> inbound;
-  std::vector<Connection> outbound;
   // Trials that servers made, in this span, on replies to this host. Leaving out all of one server's
   // (because its span is incomplete, say) costs power and biases nothing.
   std::vector<ReplyTrial> reply_trials;

@@ -23,7 +23,8 @@ enum class StartKind : uint8_t {
   // A start trial alone, from an agent that only injects. It is joined to an exporter's record of the same
   // connection by addresses, ports and start.
   kTrialOnly,
-  // A request on a connection that was already open. Stored and read back, but not analysed.
+  // A request on a connection that was already open. Only the first format has these, and they are not
+  // analysed.
   kPooledRequest,
 };
 
@@ -46,8 +47,7 @@ struct FlowRecord {
   uint32_t duration_us = 0;  // kStillOpen if it had not ended when the span was sealed
   Direction direction = Direction::kOutbound;
   StartKind kind = StartKind::kConnection;
-  Coin coin;  // the trial on its start, if there was one
-  RoundTrip round_trip;
+  Coin coin;             // the trial on its start, if there was one
   bool refused = false;  // its handshake was seen to fail, or never to finish
 };
 

@@ -119,7 +119,7 @@ TEST(Codec, ReadsBytesWrittenByTheFirstVersion) {
   const Batch batch = {
       .header = kHeader,
       .flows = {{ends, start, 900, Direction::kInbound, StartKind::kConnection, {2048, 3500, true}},
-                {ends, start + 70, Connection::kStillOpen, Direction::kInbound}},
+                {ends, start + 70, FlowRecord::kStillOpen, Direction::kInbound}},
       .replies = {{ends, start + 70, 300, {32768, 3500, false}}},
       .census = {{ends.client, ends.server, 53, Direction::kOutbound, true, 9}}};
   const std::string stored =
@@ -252,7 +252,7 @@ TEST(PieceWriter, CutsAChannelAcrossBatchesBesideOtherFlows) {
   Batch expected{.header = kHeader, .flows = {{.ends = ends, .start = 5}}};
   std::vector<FlowChannel::Start> starts;
   for (uint16_t i = 0; i < kMaxBatchRecords + 9; ++i) {
-    starts.push_back({SpanStart(kHeader.piece.span) + i, i % 2 == 0 ? i : Connection::kStillOpen, i});
+    starts.push_back({SpanStart(kHeader.piece.span) + i, i % 2 == 0 ? i : FlowRecord::kStillOpen, i});
     expected.flows.push_back({{ends.client, ends.server, i, ends.server_port},
                               starts.back().time,
                               starts.back().duration_us,

@@ -214,21 +214,12 @@ class SpanBuilder {
                                .name = ConnectionName(parties.server, flow.ends.client_port),
                                .connection = flow.ends.client_port};
       record.requests.push_back(request);
-      if (flow.duration_us != Connection::kStillOpen) {
+      if (flow.duration_us != FlowRecord::kStillOpen) {
         const Offset end = offset(static_cast<uint64_t>(flow.start) + flow.duration_us);
         record.replies.emplace_back(request).at = std::max(end, request.at);
       }
       if (inbound && opening.coin.flipped() && (&opening != &flow || header.format != BatchFormat::kRmb1)) {
         record.trials.push_back({.at = request.at, .name = request.name, .coin = opening.coin});
-      }
-      if (parties.service != kNoService) {
-        (inbound ? result_.inbound : result_.outbound)
-            .push_back({.start = flow.start,
-                        .duration_us = flow.duration_us,
-                        .service = parties.service,
-                        .peer = inbound ? parties.client : parties.server,
-                        .client_port = flow.ends.client_port,
-                        .coin = inbound ? opening.coin : Coin{}});
       }
     }
     AddChannel(record, path, parties, kUnknownOwner);
@@ -313,11 +304,8 @@ void ResolveReplies(const Catalog& catalog, HostId server, Sensor sensor,
     std::vector<ReplyTrial>& list = trials[tcp.client];
     for (const ReplyRecord& reply : std::span(first, end)) {
       const uint16_t port = reply.ends.client_port;
-      list.push_back({.start = reply.start,
-                      .reply_after_us = reply.reply_after_us,
-                      .service = service,
+      list.push_back({.service = service,
                       .server = server,
-                      .client_port = port,
                       .coin = reply.coin,
                       .name = sensor == Sensor::kConnections ? ConnectionName(server, port) : reply.name});
     }

@@ -25,7 +25,7 @@ static_assert(static_cast<int>(Direction::kOutbound) == kSideOutbound &&
 // By the record clock's ticks, but immune to its jumps: both stamps are read through one offset.
 uint32_t Elapsed(uint64_t from_ns, uint64_t to_ns, const ClockReading& clocks) {
   return std::clamp<Micros>(clocks.RecordTime(to_ns) - clocks.RecordTime(from_ns), 0,
-                            Connection::kStillOpen - 1);
+                            FlowRecord::kStillOpen - 1);
 }
 
 }  // namespace
@@ -80,7 +80,7 @@ void Recorder::Add(const Event& event, const ClockReading& clocks) {
 void Recorder::AddStart(const Event& event, const ClockReading& clocks) {
   OpenFlow flow{.record = {.ends = FromWire(event.tuple),
                            .start = clocks.RecordTime(event.time_ns),
-                           .duration_us = Connection::kStillOpen,
+                           .duration_us = FlowRecord::kStillOpen,
                            .direction = static_cast<Direction>(event.side),
                            .coin = CoinOf(event),
                            .refused = options_.source == Source::kAgent},

@@ -154,7 +154,7 @@ TEST_F(RecorderTest, ARepeatedSynIsNoNewConnectionEvenAfterTheSeal) {
   const Batch batch = Sealed();
   ASSERT_EQ(batch.flows.size(), 1U);
   EXPECT_EQ(batch.flows[0].start, kStart + 100);
-  EXPECT_EQ(batch.flows[0].duration_us, Connection::kStillOpen);
+  EXPECT_EQ(batch.flows[0].duration_us, FlowRecord::kStillOpen);
   Start(7 * kSecond);
   End(8 * kSecond);
   EXPECT_TRUE(Sealed(kSpan + 1).flows.empty());

@@ -135,7 +135,7 @@ bool Assembler::AddStart(const Half& half, const Placed& placed) {
   const auto [start, end] = half.time;
   const SpanId span = SpanOf(start);
   const bool closed = half.has_end && (half.flags == 0 || (half.flags & kClosingFlags) != 0);
-  uint32_t duration = closed && end < SpanStart(span + 1) + kSealGrace ? end - start : Connection::kStillOpen;
+  uint32_t duration = closed && end < SpanStart(span + 1) + kSealGrace ? end - start : FlowRecord::kStillOpen;
   if (!half.of_client) duration = kOnlyAnswered;
   const Micros offset = start - SpanStart(span);
   return ChangePieces(placed, span, [&](OpenPiece& piece, Direction direction) {

@@ -148,7 +148,7 @@ TEST_F(Assembly, AConnectionInPartsStartsOnceAndThenCountsAsOpen) {
               .flags = static_cast<uint8_t>(flags ? TH_SYN | TH_ACK : 0)}});
     RunUntil(start + 20 * kSecond);
     Send(0, {{.start = start + 15 * kSecond, .flags = static_cast<uint8_t>(flags ? TH_PUSH : 0)}});
-    EXPECT_EQ(Sealed("b", span).flows.at(0).duration_us, Connection::kStillOpen);
+    EXPECT_EQ(Sealed("b", span).flows.at(0).duration_us, FlowRecord::kStillOpen);
     EXPECT_THAT(Sealed("b", span + 1).census, SizeIs(1));
     EXPECT_THAT(Sealed("b", span + 3).flows, IsEmpty());
     EXPECT_THAT(Sealed("b", span + 3).census, SizeIs(1));

@@ -72,7 +72,7 @@ StartSorter::Starts StartSorter::MergeRepeats(Starts starts) {
       starts[last = kept++] = start;
     } else if (first.duration_us == kOnlyAnswered) {
       if (start.duration_us != kOnlyAnswered) first = start;
-    } else if (first.duration_us == Connection::kStillOpen && start.duration_us < kOnlyAnswered) {
+    } else if (first.duration_us == FlowRecord::kStillOpen && start.duration_us < kOnlyAnswered) {
       first.duration_us = start.duration_us + (start.time - first.time);
     }
   }

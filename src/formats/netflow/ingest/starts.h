@@ -14,7 +14,7 @@ inline constexpr Micros kSameStart = 500 * kMillisecond;
 
 // In place of a duration: the start is that of the server's direction, which only shows that there was a
 // connection. A start from its client replaces it.
-inline constexpr uint32_t kOnlyAnswered = Connection::kStillOpen - 1;
+inline constexpr uint32_t kOnlyAnswered = FlowRecord::kStillOpen - 1;
 
 // The starts that were exported for one host and span, in any order and with repeats.
 class StartList {

@@ -58,7 +58,7 @@ TEST(StartSorter, AgreesWithThePlainWayOnRandomListsOfBothFamilies) {
 TEST(StartSorter, AConnectionEndsWhereItsWholeRecordSays) {
   StartList list;
   list.Add({}, Direction::kInbound, 1300, 700);
-  list.Add({}, Direction::kInbound, 1000, Connection::kStillOpen);
+  list.Add({}, Direction::kInbound, 1000, FlowRecord::kStillOpen);
   StartSorter sorter;
   EXPECT_EQ(sorter.Sort(list, kSpan)[0].starts[0].duration_us, 1000);
 }

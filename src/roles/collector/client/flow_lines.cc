@@ -87,16 +87,16 @@ std::string FlowLines(const Batch& batch, bool complete, const FlowLineOptions& 
   for (const FlowRecord& flow : batch.flows) {
     out.Add(NameOf(flow.kind, kKinds), flow.ends, flow.direction, false, [&](Json& line) {
       AddStart(flow.ends, flow.start, flow.coin, line);
-      line["duration_us"] = flow.duration_us == Connection::kStillOpen ? Json() : Json(flow.duration_us);
+      line["duration_us"] = flow.duration_us == FlowRecord::kStillOpen ? Json() : Json(flow.duration_us);
       if (flow.refused) line["refused"] = true;
     });
   }
   if (!options.everything) return std::move(out).Finish();
   for (const ChannelRecord& channel : batch.channels) {
     const Direction direction = channel.inbound ? Direction::kInbound : Direction::kOutbound;
-    out.Add("channel", {channel.client, channel.server, 0, channel.server_port}, direction, channel.udp,
-            [&](Json& line) {
-              line["protocol"] = channel.udp ? "udp" : "tcp";
+    out.Add(channel.udp ? "udp" : "channel", {channel.client, channel.server, 0, channel.server_port},
+            direction, channel.udp, [&](Json& line) {
+              if (channel.udp) line["count"] = channel.request_count;
               line["requests"] = channel.request_count;
               line["trials"] = channel.trials.size();
               line["marks"] =

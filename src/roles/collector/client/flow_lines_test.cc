@@ -13,7 +13,7 @@ Batch OneOfEach(const std::string& host) {
   const Endpoints ends = {*Address::Parse("10.0.0.3"), *Address::Parse("10.0.0.1"), 40000, 8001};
   const Coin coin = {.odds = 16384, .hold_us = 3500, .marked = true};
   return {.header = {.piece = {1, host, 255}},
-          .flows = {{ends, 5 * kSecond + 7, Connection::kStillOpen, Direction::kInbound,
+          .flows = {{ends, 5 * kSecond + 7, FlowRecord::kStillOpen, Direction::kInbound,
                      StartKind::kConnection, coin}},
           .replies = {{ends, 5 * kSecond, 40, coin}},
           .census = {{ends.client, ends.server, 53, Direction::kInbound, true, 2}}};
@@ -36,7 +36,7 @@ TEST(FlowLines, PrintsAChannelWithItsOwnerAndMarksARefusedFlow) {
                        .channels = {{.udp = true, .owner = 1, .request_count = 7}}};
   const std::string lines = FlowLines(batch, true, {.everything = true});
   EXPECT_THAT(lines, testing::HasSubstr(R"("refused":true)"));
-  EXPECT_THAT(lines, testing::HasSubstr(R"("protocol":"udp","requests":7,"trials":0,"marks":0,)"
+  EXPECT_THAT(lines, testing::HasSubstr(R"("count":7,"requests":7,"trials":0,"marks":0,)"
                                         R"("owner":{"unit":"","container":"","command":"dig"})"));
 }
 
