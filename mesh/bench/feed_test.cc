@@ -25,7 +25,7 @@ TEST(Feed, SendsFullBatchesAsTheyFillAndTheLastWithTheSeal) {
 }
 
 TEST(Feed, SimulatedTrafficComesBackWithItsOwnersAndWithEachTrialOnItsMessage) {
-  Traffic traffic({.services = 20, .hosts = 5, .requests_per_s = 10'000});
+  Traffic traffic({.services = 20, .hosts = 5, .requests_per_s = 10'000, .channel_limit = 0});
   traffic.StartTrialsEverywhere();
   const SpanFeed feed = EncodeFeed(traffic.NextRecords());
   std::vector<std::vector<Batch>> hosts(5);
