@@ -88,6 +88,7 @@ void Query(const QueryOptions& options) {
                                               catalogs ? Print(batch, complete, *catalogs, lines)
                                                        : fmt::print("{}", FlowLines(batch, complete, lines));
                                             });
+  std::fflush(stdout);
   for (const std::string& doubt : report.doubts) fmt::print(stderr, "{}\n", doubt);
   for (const std::string& note : report.notes) fmt::print(stderr, "{}\n", note);
   if (report.pieces == 0) fmt::print(stderr, "Nothing is stored for that host and period.\n");

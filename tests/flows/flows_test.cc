@@ -27,7 +27,7 @@ class Flows : public testing::Test {
 
   size_t CountLines(std::vector<std::string> options) {
     options.insert(options.end(), {"--from", "2h"});
-    return std::ranges::count(Query(options), '\n');
+    return std::ranges::count(Query(options), '{');  // notes for people have none
   }
 
   void Send(SpanId span) {
@@ -44,6 +44,7 @@ class Flows : public testing::Test {
 };
 
 TEST_F(Flows, EveryAcknowledgedRecordIsReadBackOnceThroughAFreezeAndAKill) {
+  ASSERT_GT(feed_.flows, 0);
   Send(span_);
   EXPECT_EQ(Observer(testbed_).Verify(agents_), feed_.flows);
   testbed_.Signal("collector", SIGSTOP);

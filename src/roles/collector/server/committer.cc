@@ -46,6 +46,8 @@ std::string Committer::Refusal() const {
 
 Micros Committer::Busy() const { return std::max<Micros>(clock_.Steady() - committing_since_, 0); }
 
+Micros Committer::Pace() const { return clock_.Steady() - last_ended_ < kSecond ? last_took_.load() : 0; }
+
 void Committer::Run(const std::stop_token& stop) {
   while (true) {
     std::unique_lock lock(mutex_);
@@ -55,7 +57,9 @@ void Committer::Run(const std::stop_token& stop) {
     const auto next = std::chrono::steady_clock::now() + kCommitInterval;
     committing_since_ = clock_.Steady();
     Commit(jobs);
-    durations_.Observe(static_cast<double>(Busy()) / kSecond);
+    last_took_ = Busy();
+    last_ended_ = clock_.Steady();
+    durations_.Observe(static_cast<double>(last_took_) / kSecond);
     committing_since_ = kNever;
     std::this_thread::sleep_until(next);
   }

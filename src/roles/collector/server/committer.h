@@ -35,6 +35,8 @@ class Committer {
   std::string Refusal() const;
   // How long the present commit has taken so far; 0 between commits.
   Micros Busy() const;
+  // How long the last commit took; 0 if it ended over a second ago.
+  Micros Pace() const;
 
  private:
   struct Job {
@@ -49,6 +51,8 @@ class Committer {
   const Clock& clock_;
   prometheus::Histogram& durations_;
   std::atomic<Micros> committing_since_;
+  std::atomic<Micros> last_took_ = 0;
+  std::atomic<Micros> last_ended_ = 0;
   std::mutex mutex_;
   std::condition_variable_any submitted_;
   std::vector<Job> jobs_;

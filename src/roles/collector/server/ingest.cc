@@ -38,7 +38,7 @@ std::string Ingest::Refusal() const {
 
 Micros Ingest::Backlog() const {
   const Micros oldest = waiting_since_.empty() ? 0 : SystemClock().Steady() - *waiting_since_.begin();
-  return std::max(oldest, committer_.Busy());
+  return std::max({oldest, committer_.Busy(), 2 * committer_.Pace()});
 }
 
 void Ingest::Write(const Batches& batches, Done done) {

@@ -19,7 +19,9 @@ class Ingest {
   // batches, it tells whether some could be stored now.
   void Write(const Batches& batches, Done done);
 
-  // How long the oldest records have waited here, a peer's copies among them.
+  // How long the oldest records have waited here, a peer's copies among them. It is at least two commits,
+  // which is what a new record may wait: otherwise a slow disk would look quick whenever a commit had just
+  // ended.
   Micros Backlog() const;
 
   // Refuses all later writes.
