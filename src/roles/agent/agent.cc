@@ -11,6 +11,7 @@
 #include "plumbing/base/log.h"
 #include "roles/agent/health.h"
 #include "roles/agent/hold_governor.h"
+#include "roles/agent/kernel/capture_check.h"
 #include "roles/agent/kernel/datapath.h"
 #include "roles/agent/kernel/plan_loader.h"
 #include "roles/agent/kernel/wire_address.h"
@@ -67,7 +68,9 @@ class Agent {
                    .ignored_interfaces = IgnoredInterfaces(node.config.agent())}),
         programs_(datapath_.programs()),
         clocks_(ReadClocks()),
-        owners_(programs_.object()),
+        capture_(programs_, datapath_.interfaces()),
+        translations_(programs_.object()),
+        owners_(programs_.object(), translations_),
         recorder_(
             {.first = {SpanOf(clocks_.Wall()), node.config.name(), NewBoot()},
              .source = record_flows_ ? Source::kAgent : Source::kInjector,
@@ -76,7 +79,9 @@ class Agent {
              .caller = [this](uint32_t id) { return owners_.Caller(id); },
              .server = [this](const Destination& to) { return owners_.Server(to.address, to.port, to.udp); },
              .is_agent = [this](uint32_t id) { return owners_.IsAgent(id); }}),
-        instance_counts_(programs_) {}
+        instance_counts_(programs_) {
+    CheckCapture();
+  }
 
   void Tick() {
     FollowClocks();
@@ -133,6 +138,7 @@ class Agent {
 
   void Record() {
     recorder_.set_spool_full(spool_.full());
+    datapath_.interfaces().Poll();
     owners_.Poll();
     programs_.events().Read([this](const Event& event) { OnEvent(event); });
     const uint64_t lost = programs_.counters().dropped_events;
@@ -146,13 +152,19 @@ class Agent {
     if (recorder_.SealIsDue(clocks_)) {
       bool missed = true;
       Try("interfaces", [&] { missed = datapath_.interfaces().Refresh(); });
+      missed |= !CheckCapture();
       if (missed) recorder_.AddLoss(0, clocks_);
     }
     while (recorder_.SealIsDue(clocks_)) recorder_.SealNext();
   }
 
-  OpenConnections TakeCensus() const {
+  bool CheckCapture() {
+    return Try("capture", [&] { capture_.Run(); });
+  }
+
+  OpenConnections TakeCensus() {
     OpenConnections open = ListOpenConnections();
+    translations_.Rename(open);
     for (auto& [cookie, connection] : open) {
       if (sensor_ == Sensor::kOwners && connection.direction != Direction::kInbound) {
         connection.owner_id = programs_.OwnerOfClient(ToWire(connection.ends));
@@ -161,14 +173,14 @@ class Agent {
     return open;
   }
 
-  void OnEvent(const Event& event) {
+  void OnEvent(Event event) {
     const Micros held = event.detail;
     if (event.kind == kEventProbe) return governor_.AddProbe(event.hold_us, held);
     if (event.kind == kEventRelease) {
       governor_.AddRequest(event.hold_us, held);
       if (held > kHoldLimitUs) LogWarning("a hold overran", {{"asked_us", event.hold_us}, {"held_us", held}});
     }
-    recorder_.Add(event, clocks_);
+    if (programs_.control().has_containers == 0 || translations_.Rename(event)) recorder_.Add(event, clocks_);
   }
 
   void TimeTheLine() {
@@ -179,7 +191,13 @@ class Agent {
 
   void FollowPlan(const pb::HostPlan& plan) {
     recorder_.SetPlan(plan);
-    instance_counts_.SetPlan(plan, LoadPlan(plan, programs_));
+    translations_.SetPlan(plan);
+    LoadPlanForKernel();
+  }
+
+  void LoadPlanForKernel() {
+    const pb::HostPlan plan = translations_.ForKernel();
+    instance_counts_.SetPlan(translations_.plan(), LoadPlan(plan, programs_));
     owners_.SetPlan(plan);
   }
 
@@ -190,6 +208,7 @@ class Agent {
   void RenewLease() {
     const Spool::News news = spool_.TakeNews();
     if (news.plan) Try("plan", [&] { FollowPlan(*news.plan); });
+    if (translations_.TakeChange()) Try("plan", [&] { LoadPlanForKernel(); });
     Permit permit = DecidePermit({.acknowledged_send = news.acknowledged_send,
                                   .plan_fresh_until = news.plan_fresh_until,
                                   .not_before = datapath_.not_before(),
@@ -233,6 +252,8 @@ class Agent {
   Datapath datapath_;
   Programs& programs_;
   ClockReading clocks_;
+  CaptureCheck capture_;
+  Translations translations_;
   Owners owners_;
   Recorder recorder_;
   HoldGovernor governor_;

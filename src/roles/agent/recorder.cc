@@ -99,6 +99,12 @@ void Recorder::AddStart(const Event& event, const ClockReading& clocks) {
   } else if (known->second.sequence != flow.sequence) {
     WriteFlow(known->second);  // it ended in silence
     known->second = flow;
+  } else if (FlowRecord& first = known->second.record; first.direction != flow.record.direction) {
+    first.direction = Direction::kLocal;  // one end is in a container, and the other is here too
+    if (flow.record.coin.flipped()) {
+      first.coin = flow.record.coin;
+      known->second.start_ns = flow.start_ns;
+    }
   }
 }
 

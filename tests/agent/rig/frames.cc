@@ -21,6 +21,13 @@ std::string BytesOf(const Header& header) {
   return {reinterpret_cast<const char*>(&header), sizeof header};
 }
 
+// To every station, so that any interface takes it for its own.
+std::string Ethernet(uint16_t type) {
+  ether_header header{.ether_type = htons(type)};
+  std::ranges::fill(header.ether_dhost, UINT8_MAX);
+  return BytesOf(header);
+}
+
 std::string Transport(const Frame& frame) {
   tcphdr tcp{};  // UDP's ports are in the same place
   tcp.th_sport = htons(frame.from_port);
@@ -70,14 +77,14 @@ std::string Frame::Bytes() const {
     ip.protocol = protocol;
     ip.saddr = source.s6_addr32[3];
     ip.daddr = destination.s6_addr32[3];
-    return BytesOf(ether_header{.ether_type = htons(ETHERTYPE_IP)}) + BytesOf(ip) + options + transport;
+    return Ethernet(ETHERTYPE_IP) + BytesOf(ip) + options + transport;
   }
   ip6_hdr ip{.ip6_src = source, .ip6_dst = destination};
   ip.ip6_vfc = 6 << 4;
   ip.ip6_plen = htons(options.size() + transport.size());
   ip.ip6_nxt = ip_options ? uint8_t{IPPROTO_DSTOPTS} : protocol;
   if (ip_options) options[0] = static_cast<char>(protocol);
-  return BytesOf(ether_header{.ether_type = htons(ETHERTYPE_IPV6)}) + BytesOf(ip) + options + transport;
+  return Ethernet(ETHERTYPE_IPV6) + BytesOf(ip) + options + transport;
 }
 
 FrameRun RunOnFrame(int program, const std::string& frame, int ifindex, int repeats) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bpf/bpf.h>
+#include <bpf/libbpf.h>
 
 #include <cstdint>
 #include <optional>
@@ -16,6 +17,8 @@ template <typename Key, typename Value>
 class BpfMap {
  public:
   BpfMap(int fd, std::string_view name) : fd_(fd), name_(name) {}
+  BpfMap(const bpf_object* programs, const char* name)
+      : BpfMap(bpf_object__find_map_fd_by_name(programs, name), name) {}
 
   std::optional<Value> Find(const Key& key) const {
     Value value{};

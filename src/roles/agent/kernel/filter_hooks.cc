@@ -52,6 +52,17 @@ bool FilterHooks::IsAttached(int ifindex, Hook hook, uint32_t program_id) const 
   return program_id != 0 && Find(ifindex, hook) == program_id;
 }
 
+HookState FilterHooks::StateOf(int ifindex, Hook hook) const {
+  const uint32_t parent = TC_H_MAKE(TC_H_CLSACT, hook == Hook::kIngress ? TC_H_MIN_INGRESS : TC_H_MIN_EGRESS);
+  uint32_t first = 0;  // filters are listed in the order in which they run, after a line without a handle
+  Netlink(NETLINK_ROUTE)
+      .Dump({RTM_GETTFILTER, NLM_F_DUMP, tcmsg{.tcm_ifindex = ifindex, .tcm_parent = parent}},
+            "listing filters", [&](nlmsghdr& reply) {
+              if (first == 0) first = static_cast<const tcmsg*>(nlmsg_data(&reply))->tcm_handle;
+            });
+  return {.first_program = first == kHandle ? Find(ifindex, hook) : 0};
+}
+
 void FilterHooks::Detach(int ifindex, Hook hook, uint32_t program_id) const {
   if (!IsAttached(ifindex, hook, program_id)) return;
   const bpf_tc_hook where = HookAt(ifindex, hook);

@@ -19,6 +19,11 @@ struct WatcherIds {
   uint32_t egress = 0;
 };
 
+struct HookState {
+  uint32_t first_program = 0;
+  uint64_t revision = 0;  // changes with the hook's programs; always 0 if the kernel keeps none
+};
+
 class Hooks {
  public:
   virtual ~Hooks() = default;
@@ -26,6 +31,7 @@ class Hooks {
   // Puts the program first, so that no other can hide a packet from it.
   virtual void Attach(int ifindex, Hook hook, ProgramHandle program) const = 0;
   virtual bool IsAttached(int ifindex, Hook hook, uint32_t program_id) const = 0;
+  virtual HookState StateOf(int ifindex, Hook hook) const = 0;
   // Does nothing if it isn't attached.
   virtual void Detach(int ifindex, Hook hook, uint32_t program_id) const = 0;
 };
@@ -37,6 +43,7 @@ class TcxHooks final : public Hooks {
 
   void Attach(int ifindex, Hook hook, ProgramHandle program) const override;
   bool IsAttached(int ifindex, Hook hook, uint32_t program_id) const override;
+  HookState StateOf(int ifindex, Hook hook) const override;
   void Detach(int ifindex, Hook hook, uint32_t program_id) const override;
 };
 
@@ -49,6 +56,7 @@ class FilterHooks final : public Hooks {
 
   void Attach(int ifindex, Hook hook, ProgramHandle program) const override;
   bool IsAttached(int ifindex, Hook hook, uint32_t program_id) const override;
+  HookState StateOf(int ifindex, Hook hook) const override;
   void Detach(int ifindex, Hook hook, uint32_t program_id) const override;
 };
 

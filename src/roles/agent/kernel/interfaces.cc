@@ -1,10 +1,7 @@
 #include "roles/agent/kernel/interfaces.h"
 
-#include <ifaddrs.h>
-#include <net/if.h>
-#include <net/if_arp.h>
-#include <netinet/in.h>
-#include <netpacket/packet.h>
+#include <linux/rtnetlink.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <string>
@@ -14,47 +11,26 @@
 #include "roles/agent/kernel/wire_address.h"
 
 namespace ripplemap {
-
-struct Interfaces::Link {
-  std::string name;
-  bool ethernet = false;
-  std::set<Address> addresses;  // without link-local ones
-};
-
 namespace {
 
-std::optional<Address> AddressIn(const sockaddr& address) {
-  if (address.sa_family == AF_INET) {
-    return Address::FromV4(ntohl(reinterpret_cast<const sockaddr_in&>(address).sin_addr.s_addr));
-  }
-  if (address.sa_family != AF_INET6) return std::nullopt;
-  const in6_addr& v6 = reinterpret_cast<const sockaddr_in6&>(address).sin6_addr;
-  if (IN6_IS_ADDR_LINKLOCAL(&v6)) return std::nullopt;
-  return std::bit_cast<Address>(v6);
+Descriptor SubscribeToInterfaces() {
+  Descriptor news(CheckSystem(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_ROUTE),
+                              "opening a netlink socket"));
+  const sockaddr_nl groups{.nl_family = AF_NETLINK,
+                           .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR};
+  CheckSystem(bind(news.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups),
+              "subscribing to interfaces");
+  return news;
 }
 
 }  // namespace
 
-std::map<int, Interfaces::Link> Interfaces::ListLinks() {
-  ifaddrs* first = nullptr;
-  CheckSystem(getifaddrs(&first), "listing interfaces");
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first, freeifaddrs);
-  std::map<int, Link> links;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const int ifindex = static_cast<int>(if_nametoindex(entry->ifa_name));
-    if (ifindex == 0) continue;
-    Link& link = links[ifindex];
-    if (link.name.empty()) link.name = entry->ifa_name;
-    if (entry->ifa_addr == nullptr) continue;
-    if (entry->ifa_addr->sa_family == AF_PACKET) {
-      const auto type = reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr)->sll_hatype;
-      link.ethernet = type == ARPHRD_ETHER || type == ARPHRD_LOOPBACK;
-    } else if (const auto address = AddressIn(*entry->ifa_addr)) {
-      link.addresses.insert(*address);
-    }
-  }
-  return links;
-}
+Interfaces::Interfaces(const Hooks& hooks, Programs& programs, std::set<std::string> ignored)
+    : hooks_(hooks),
+      programs_(programs),
+      container_links_(programs.object(), "container_links"),
+      ignored_(std::move(ignored)),
+      announcements_(SubscribeToInterfaces()) {}
 
 Interfaces::~Interfaces() {
   try {
@@ -72,50 +48,120 @@ void Interfaces::Detach(const Hooks& hooks, WatcherIds watchers) {
   }
 }
 
-bool Interfaces::Refresh() {
-  const std::map<int, Link> links = ListLinks();
-  std::set<Address> addresses;
-  for (const auto& [ifindex, link] : links) addresses.insert(link.addresses.begin(), link.addresses.end());
-  bool changed = SetAddresses(addresses);
-  for (const auto& [ifindex, link] : links) {
-    if (ifindex != kLoopbackIndex && (link.addresses.empty() || ignored_.contains(link.name))) continue;
-    try {
-      changed |= Watch(ifindex, link);
-    } catch (const Error& error) {
-      throw Error("interface {}: {}", link.name, error.what());
-    }
+void Interfaces::Poll() {
+  bool announced = false;
+  while (recv(announcements_.get(), nullptr, 0, 0) >= 0 || errno == ENOBUFS) announced = true;
+  try {
+    if (announced) Follow();
+  } catch (const Error& error) {
+    LogDebug("can't follow the interfaces yet", {{"cause", error.what()}});
   }
-  return changed;
 }
 
-bool Interfaces::Watch(int ifindex, const Link& link) {
-  const Programs::Entries& entries = programs_.entries();
-  const bool egress_done = hooks_.IsAttached(ifindex, Hook::kEgress, entries.egress.id);
-  const bool ingress_done =
-      ifindex == kLoopbackIndex || hooks_.IsAttached(ifindex, Hook::kIngress, entries.ingress.id);
-  if (egress_done && ingress_done) return false;
+bool Interfaces::Refresh() {
+  Follow();
+  return std::exchange(missed_, false);
+}
 
+uint64_t Interfaces::UnwatchedPackets() {
+  std::map<int, uint64_t> packets_in;
+  for (const auto& [ifindex, link] : ListLinks()) {
+    // A port's packets come in again on its bridge or bond.
+    const bool own = link.name == DelayLine::kEntryName || link.name == DelayLine::kExitName ||
+                     link.name == DelayLine::kPeerName;
+    if (IsWanted(ifindex, link) || link.master != 0 || own) continue;
+    packets_in[ifindex] = link.packets_in;
+    unwatched_packets_ += link.packets_in - std::min(link.packets_in, packets_in_[ifindex]);
+  }
+  packets_in_ = std::move(packets_in);
+  return unwatched_packets_;
+}
+
+bool Interfaces::IsWanted(int ifindex, const Link& link) const {
+  if (ifindex == kLoopbackIndex) return true;
+  const auto master = links_.find(link.master);
+  const bool ignored = ignored_.contains(link.name) || (link.to_container && master != links_.end() &&
+                                                        ignored_.contains(master->second.name));
+  return !ignored && (link.to_container || !link.addresses.empty());
+}
+
+void Interfaces::Follow() {
+  const std::map<int, Link> before = std::exchange(links_, ListLinks());
+  for (const auto& [ifindex, link] : before) {
+    if (!links_.contains(ifindex)) container_links_.Erase(ifindex);
+  }
+  std::erase_if(revisions_, [&](const auto& entry) { return !links_.contains(entry.first.first); });
+  SetAddresses();
+  for (const auto& [ifindex, link] : links_) {
+    try {
+      if (IsWanted(ifindex, link)) {
+        Watch(ifindex, link);
+      } else {
+        Leave(ifindex);
+      }
+    } catch (const Error& error) {
+      // Containers come and go at any time.
+      if (ListLinks().contains(ifindex)) throw Error("interface {}: {}", link.name, error.what());
+    }
+  }
+}
+
+void Interfaces::Watch(int ifindex, const Link& link) {
+  if (link.to_container) {
+    container_links_.Set(ifindex, {.network = *link.peer_network, .routed = link.master == 0});
+    programs_.control().has_containers = 1;
+  } else {
+    container_links_.Erase(ifindex);
+  }
   if (link.ethernet) {
     programs_.bare_interfaces().Erase(ifindex);
   } else {
     programs_.bare_interfaces().Set(ifindex, true);
   }
-  if (!egress_done) hooks_.Attach(ifindex, Hook::kEgress, entries.egress);
-  if (!ingress_done) hooks_.Attach(ifindex, Hook::kIngress, entries.ingress);
-  LogInfo("watching interface", {{"name", link.name}});
+  const bool is_new = !revisions_.contains({ifindex, Hook::kEgress});
+  bool changed = PutFirst(ifindex, Hook::kEgress, programs_.entries().egress);
+  if (ifindex != kLoopbackIndex) changed |= PutFirst(ifindex, Hook::kIngress, programs_.entries().ingress);
+  if (is_new) {
+    LogInfo("watching interface", {{"name", link.name}, {"container", link.to_container}});
+    // A container's veth is usually announced before the container has started.
+    missed_ |= !link.to_container || link.packets_in + link.packets_out != 0;
+  } else if (changed) {
+    LogWarning("another tool has changed an interface's programs", {{"name", link.name}});
+    missed_ = true;
+  }
+}
+
+void Interfaces::Leave(int ifindex) {
+  if (revisions_.erase({ifindex, Hook::kEgress}) == 0) return;
+  revisions_.erase({ifindex, Hook::kIngress});
+  hooks_.Detach(ifindex, Hook::kIngress, programs_.entries().ingress.id);
+  hooks_.Detach(ifindex, Hook::kEgress, programs_.entries().egress.id);
+  container_links_.Erase(ifindex);
+}
+
+// Returns false if the program has been first since the last call.
+bool Interfaces::PutFirst(int ifindex, Hook hook, ProgramHandle program) {
+  const HookState state = hooks_.StateOf(ifindex, hook);
+  uint64_t& revision = revisions_[{ifindex, hook}];
+  if (state.first_program == program.id) return std::exchange(revision, state.revision) != state.revision;
+  hooks_.Detach(ifindex, hook, program.id);
+  hooks_.Attach(ifindex, hook, program);
+  revision = hooks_.StateOf(ifindex, hook).revision;
   return true;
 }
 
-bool Interfaces::SetAddresses(const std::set<Address>& addresses) {
-  const bool added = !std::ranges::includes(addresses_, addresses);
+void Interfaces::SetAddresses() {
+  std::set<Address> addresses;
+  for (const auto& [ifindex, link] : links_) addresses.insert(link.addresses.begin(), link.addresses.end());
   for (const Address& address : addresses_) {
     if (!addresses.contains(address)) programs_.local_addresses().Erase(ToWire(address));
   }
   for (const Address& address : addresses) {
-    if (!addresses_.contains(address)) programs_.local_addresses().Set(ToWire(address), true);
+    if (addresses_.contains(address)) continue;
+    programs_.local_addresses().Set(ToWire(address), true);
+    missed_ = true;
   }
-  addresses_ = addresses;
-  return added;
+  addresses_ = std::move(addresses);
 }
 
 }  // namespace ripplemap

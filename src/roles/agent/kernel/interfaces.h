@@ -4,20 +4,22 @@
 #include <set>
 #include <string>
 
-#include "plumbing/base/address.h"
+#include "plumbing/base/descriptor.h"
+#include "roles/agent/kernel/bpf/owner_types.h"
 #include "roles/agent/kernel/hooks.h"
+#include "roles/agent/kernel/links.h"
 #include "roles/agent/kernel/programs.h"
 
 namespace ripplemap {
 
-// Keeps the programs attached to every interface that has an address other than a link-local one. That
-// leaves out the ports of bridges and bonds, where the same packets would be seen twice.
+// Keeps the programs first on every interface that has an address other than a link-local one, and on the
+// host's end of each container's veth. That leaves out the other ports of bridges and bonds, where the same
+// packets would be seen twice.
 class Interfaces {
  public:
   // Attaches nothing yet. `hooks` and `programs` must outlive this. `ignored` names interfaces to leave
-  // alone.
-  Interfaces(const Hooks& hooks, Programs& programs, std::set<std::string> ignored)
-      : hooks_(hooks), programs_(programs), ignored_(std::move(ignored)) {}
+  // alone. Throws Error.
+  Interfaces(const Hooks& hooks, Programs& programs, std::set<std::string> ignored);
   Interfaces(const Interfaces&) = delete;
   Interfaces& operator=(const Interfaces&) = delete;
   ~Interfaces();
@@ -25,20 +27,35 @@ class Interfaces {
   // From every interface. Throws Error.
   static void Detach(const Hooks& hooks, WatcherIds watchers);
 
-  // Follows new interfaces and addresses, and puts back programs that someone removed. Returns true if
-  // there was any such thing, since traffic may then have gone unseen. Throws Error, naming the interface.
+  // Follows the interfaces and addresses that the kernel has announced. Cheap if there are none. A failure
+  // is left for Refresh() to meet again.
+  void Poll();
+  // Follows new interfaces and addresses, and puts back programs that someone removed or got ahead of.
+  // Returns true if traffic may have gone unseen since the last call. Throws Error, naming the interface.
   bool Refresh();
 
+  // A running count of the packets that have come in on interfaces that are left alone. Throws Error.
+  uint64_t UnwatchedPackets();
+
  private:
-  struct Link;
-  bool Watch(int ifindex, const Link& link);
-  bool SetAddresses(const std::set<Address>& addresses);
-  static std::map<int, Link> ListLinks();
+  void Follow();
+  void Watch(int ifindex, const Link& link);
+  void Leave(int ifindex);
+  bool PutFirst(int ifindex, Hook hook, ProgramHandle program);
+  void SetAddresses();
+  bool IsWanted(int ifindex, const Link& link) const;
 
   const Hooks& hooks_;
   Programs& programs_;
+  BpfMap<uint32_t, ContainerLink> container_links_;
   std::set<std::string> ignored_;
+  Descriptor announcements_;
+  std::map<int, Link> links_;
+  std::map<std::pair<int, Hook>, uint64_t> revisions_;
   std::set<Address> addresses_;
+  std::map<int, uint64_t> packets_in_;  // of the interfaces that are left alone
+  uint64_t unwatched_packets_ = 0;
+  bool missed_ = false;
 };
 
 }  // namespace ripplemap

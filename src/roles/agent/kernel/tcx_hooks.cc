@@ -70,6 +70,11 @@ bool TcxHooks::IsAttached(int ifindex, Hook hook, uint32_t program_id) const {
   return program_id != 0 && chain && std::ranges::find(chain->ids, program_id) != chain->ids.end();
 }
 
+HookState TcxHooks::StateOf(int ifindex, Hook hook) const {
+  const Chain chain = ChainAt(ifindex, hook).value_or(Chain{});
+  return {.first_program = chain.ids.front(), .revision = chain.revision};
+}
+
 // A dead agent's program can't be opened without CAP_SYS_ADMIN, so it is named by its place in the chain.
 void TcxHooks::Detach(int ifindex, Hook hook, uint32_t program_id) const {
   const std::optional<Chain> chain = ChainAt(ifindex, hook);

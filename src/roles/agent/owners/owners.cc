@@ -7,6 +7,7 @@
 
 #include "plumbing/base/kernel_clocks.h"
 #include "roles/agent/kernel/wire_address.h"
+#include "roles/agent/owners/plan_sockets.h"
 
 namespace ripplemap {
 namespace {
@@ -17,11 +18,6 @@ constexpr Micros kMemory = 3 * kSpanLength + kSealGrace;
 
 constexpr size_t kMaxContainerAddresses = 8;
 
-template <typename View>
-View MapOf(const bpf_object* programs, const char* name) {
-  return {bpf_object__find_map_fd_by_name(programs, name), name};
-}
-
 Place PlaceIn(const Sighting& sighting) {
   std::vector<std::string> cgroups;
   for (const auto& name : sighting.cgroups) cgroups.push_back(ReadName(name));
@@ -31,26 +27,14 @@ Place PlaceIn(const Sighting& sighting) {
   return PlaceOf(cgroups, hostname == ReadName(host.nodename) ? "" : hostname);
 }
 
-std::vector<ListenerRecord> SocketsOf(const pb::InstancePlan& instance) {
-  std::vector<ListenerRecord> sockets;
-  for (const pb::InstancePlan::Socket& socket : instance.listeners()) {
-    for (const bool udp : {false, true}) {
-      if (socket.protocol() == (udp ? pb::Catalog::Listener::TCP : pb::Catalog::Listener::UDP)) continue;
-      sockets.push_back({.address = Address::Parse(socket.address()).value_or(Address{}),
-                         .port = static_cast<uint16_t>(socket.port()),
-                         .udp = udp});
-    }
-  }
-  return sockets;
-}
-
 }  // namespace
 
-Owners::Owners(const bpf_object* programs)
-    : inspector_(programs),
+Owners::Owners(const bpf_object* programs, const Translations& translations)
+    : translations_(translations),
+      inspector_(programs),
       tree_([this](const ProcessId& id, uint64_t network) { return inspector_.Inspect(id, network); }),
-      owner_ports_(MapOf<decltype(owner_ports_)>(programs, "owner_ports")),
-      local_addresses_(MapOf<decltype(local_addresses_)>(programs, "local_addresses")),
+      owner_ports_(programs, "owner_ports"),
+      local_addresses_(programs, "local_addresses"),
       sightings_(nullptr, ring_buffer__free) {
   const auto add = [](void* owners, void* sighting, size_t /*bytes*/) {
     static_cast<Owners*>(owners)->Add(*static_cast<const Sighting*>(sighting));
@@ -74,7 +58,7 @@ void Owners::SetPlan(const pb::HostPlan& plan) {
   std::vector<std::vector<ListenerRecord>> instances;
   std::set<uint16_t> udp_ports;
   for (const pb::InstancePlan& instance : plan.instances()) {
-    for (const ListenerRecord& socket : instances.emplace_back(SocketsOf(instance))) {
+    for (const ListenerRecord& socket : instances.emplace_back(ReadSockets(instance.listeners()))) {
       if (socket.udp) udp_ports.insert(socket.port);
     }
   }
@@ -91,7 +75,7 @@ void Owners::Add(const Sighting& sighting) {
   std::optional<ListenerRecord> answered;
   if (wire.port != 0) {
     answered = {.address = wire.address, .port = sender.socket_port, .udp = wire.udp};
-    if (*answered != wire) redirects_.emplace(*answered, wire);
+    if (*answered != wire && sender.in_container == 0) redirects_.emplace(*answered, wire);
   }
   if (sender.in_container != 0) {
     std::set<Address>& addresses = container_addresses_[sender.network];
@@ -133,6 +117,7 @@ void Owners::ResolveAllIfOlderThan(Micros age) {
   const Micros now = MonotonicNow();
   if (now < resolved_at_ + age) return;
   resolved_at_ = now;
+  published_ = translations_.Published();
   servers_.clear();
   server_cache_.clear();
   for (auto& [id, entry] : entries_) Resolve(id, entry, now);
@@ -177,7 +162,7 @@ std::vector<ListenerRecord> Owners::AsNamedOnHost(const Listeners& listeners, co
     }
   }
   OwnerRecord own{.listeners = {named.begin(), named.end()}};
-  for (const auto& [socket, alias] : redirects_) {
+  for (const auto& [socket, alias] : sender.in_container != 0 ? published_ : redirects_) {
     if (Takes(own, socket)) named.insert(alias);
   }
   return {named.begin(), named.end()};

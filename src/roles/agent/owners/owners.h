@@ -13,6 +13,7 @@
 #include "roles/agent/owners/inspector.h"
 #include "roles/agent/owners/names.h"
 #include "roles/agent/owners/process_tree.h"
+#include "roles/agent/owners/translations.h"
 
 struct ring_buffer;
 
@@ -24,8 +25,8 @@ namespace ripplemap {
 // Equal records are the same object, which lasts until the next Poll(). Not thread-safe.
 class Owners {
  public:
-  // `programs` must be loaded, and outlive this. Throws Error.
-  explicit Owners(const bpf_object* programs);
+  // `programs` must be loaded. Both must outlive this. Throws Error.
+  Owners(const bpf_object* programs, const Translations& translations);
   Owners(const Owners&) = delete;
   Owners& operator=(const Owners&) = delete;
 
@@ -58,6 +59,7 @@ class Owners {
   bool Takes(const OwnerRecord& owner, const ListenerRecord& socket) const;
   std::optional<ListenerRecord> InstanceOf(const OwnerRecord& owner) const;
 
+  const Translations& translations_;
   Inspector inspector_;
   ProcessTree tree_;
   BpfMap<uint32_t, OwnerSocket> owner_ports_;
@@ -68,7 +70,8 @@ class Owners {
   std::set<const OwnerRecord*> servers_;                       // the owners that had listeners lately
   std::map<ListenerRecord, const OwnerRecord*> server_cache_;  // both since the last ResolveAllIfOlderThan()
   std::map<uint64_t, std::set<Address>> container_addresses_;  // by network
-  std::set<std::pair<ListenerRecord, ListenerRecord>> redirects_;  // a socket, and what clients call it
+  std::set<Alias> redirects_;                                  // of the host's own sockets
+  std::set<Alias> published_;
   std::vector<std::vector<ListenerRecord>> instances_;
   Micros resolved_at_ = 0;
   Micros pruned_at_ = 0;

@@ -1,6 +1,8 @@
 // The agent's traffic-control programs: which hook does what.
+#include "roles/agent/kernel/bpf/capture.h"
 #include "roles/agent/kernel/bpf/flows.h"
 #include "roles/agent/kernel/bpf/injector.h"
+#include "roles/agent/kernel/bpf/passage.h"
 
 RIPPLE_INLINE void FollowPlan(struct Visit* visit, struct Flow* flow) {
   if (flow->rules_version != control.rules_version) CacheRules(visit, flow);
@@ -73,6 +75,7 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   if (tcp->syn && !tcp->ack) return ends ? kPass : OnSyn(skb, visit, flow);
 
   if (flow && visit->udp && visit->leaving) flow = CheckUdpSocket(skb, flow);
+  if (flow && visit->udp && visit->leaving) flow = CheckUdpRole(visit, flow);
   if (flow) {
     visit->from_client = flow->serves != visit->leaving;
     if (flow->phase != kFlowEstablished) FollowHandshake(visit, flow);
@@ -80,6 +83,12 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   const bool has_payload = visit->bytes != 0 && !tcp->syn && !tcp->rst;
   if (!flow || flow->phase != kFlowEstablished) flow = has_payload && !ends ? FindFlow(skb, visit, flow) : 0;
   if (!flow) return kPass;
+  if (!visit->udp) CheckAcknowledgement(visit, flow);
+  // The census lists the host's sockets, which know their servers by the names before translation.
+  if (has_payload && visit->leaving && flow->requests.last_us == 0 && !visit->udp && !flow->serves &&
+      !visit->hook.container) {
+    NoteTranslation(skb, false);
+  }
 
   const bool follows = flow->holding != kHoldingNothing && JoinLane(skb, visit, flow);
   if (has_payload) OnPayload(skb, visit, flow);
@@ -90,38 +99,44 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   return verdict;
 }
 
-// A packet on loopback has both its ends here, and each may hold it in turn.
-RIPPLE_INLINE int OnPacket(struct __sk_buff* skb, struct Hook hook) {
-  const bool returning = IsFromLine(skb);
-  const bool has_left = returning && Restore(skb);
-  struct Visit visit = {.hook = hook, .leaving = hook.ingress == hook.container};
-  // A tagged packet is seen again on its VLAN's interface.
-  if (skb->vlan_present || !Parse(skb, &visit.packet)) return kPass;
-  visit.udp = visit.packet.protocol == IPPROTO_UDP;
-  visit.bytes = PayloadBytes(skb, &visit.packet);
-
-  int verdict = returning ? kPass : VisitEnd(skb, &visit);
-  if (hook.loopback && verdict == kPass) {
-    visit.leaving = false;
-    ForgetFindings(&visit);
-    if (!returning || has_left) verdict = VisitEnd(skb, &visit);
-  }
+// For one end. `back` says that it has dealt with the packet already, before holding it.
+RIPPLE_INLINE int PassEnd(struct __sk_buff* skb, struct Visit* visit, bool back) {
+  const int verdict = back ? kPass : VisitEnd(skb, visit);
+  ForgetFindings(visit);
   // A connection ends when its FIN really goes on.
-  if (verdict == kPass && (visit.packet.tcp.fin || visit.packet.tcp.rst) && IsForSocketHere(&visit)) {
-    ForgetFindings(&visit);
-    ReportConnection(&visit, kEventEnd);
+  if (verdict == kPass && (visit->packet.tcp.fin || visit->packet.tcp.rst) && IsForSocketHere(visit)) {
+    visit->from_client = true;
+    ReportConnection(visit, kEventEnd);
   }
   return verdict;
 }
 
+// A packet leaves one socket and arrives at another, and each end may hold it in turn.
+RIPPLE_INLINE int OnPacket(struct __sk_buff* skb, bool ingress) {
+  const uint32_t passage = PassageOf(skb, ingress);
+  struct Visit visit = {.hook = {.ingress = ingress, .loopback = !ingress && skb->ifindex == kLoopbackIndex}};
+  if (!(passage & (kLeaves | kArrives)) || !Parse(skb, &visit.packet)) return kPass;
+  visit.udp = visit.packet.protocol == IPPROTO_UDP;
+  if (visit.udp && (passage & kMayComeAgain)) return kPass;  // TCP knows a repeat by its sequence number
+  visit.bytes = PayloadBytes(skb, &visit.packet);
+  if (passage & kLeaves) {
+    visit.leaving = true;
+    visit.hook.container = ingress;
+    const int verdict = PassEnd(skb, &visit, passage & kBackFromLine);
+    if (verdict != kPass) return verdict;
+    if (!ingress && skb->tc_index == 0) skb->tc_index = kTagLeft;
+  }
+  if (!(passage & kArrives)) return kPass;
+  visit.leaving = false;
+  visit.hook.container = !ingress && !visit.hook.loopback;
+  return PassEnd(skb, &visit, (passage & (kBackFromLine | kLeaves)) == kBackFromLine);
+}
+
 // On every watched interface but loopback.
-SEC("tc") int on_ingress(struct __sk_buff* skb) { return OnPacket(skb, (struct Hook){.ingress = true}); }
+SEC("tc") int on_ingress(struct __sk_buff* skb) { return OnPacket(skb, true); }
 
 // On every watched interface. Loopback traffic is seen here only.
-SEC("tc") int on_egress(struct __sk_buff* skb) {
-  if (skb->ingress_ifindex != 0 && !IsFromLine(skb)) return kPass;  // forwarded for someone else
-  return OnPacket(skb, (struct Hook){.loopback = skb->ifindex == kLoopbackIndex});
-}
+SEC("tc") int on_egress(struct __sk_buff* skb) { return OnPacket(skb, false); }
 
 // Before the line's queue: cuts a primer down to the length that the line charges for.
 SEC("tc") int on_line_entry(struct __sk_buff* skb) {

@@ -1,11 +1,13 @@
 // Keeps the state of each flow that has an end on this host, and reports the starts and ends of connections.
 #pragma once
 
+#include "roles/agent/kernel/bpf/accounts.h"
 #include "roles/agent/kernel/bpf/events.h"
 #include "roles/agent/kernel/bpf/owner.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
 enum { kClientFin = 1, kServerFin = 2 };
+enum { kFirstRepliesUs = 2000000 };
 
 const struct Flow blank_flow;
 
@@ -69,6 +71,12 @@ RIPPLE_INLINE struct Flow* FindFlow(struct __sk_buff* skb, struct Visit* visit, 
   return flow;
 }
 
+__noinline int IsPlannedSender(const struct Visit* visit) {
+  if (!visit) return false;
+  const struct Listener sender = {visit->packet.tuple.client, visit->packet.tuple.client_port, visit->udp};
+  return InstanceAt(sender) != 0;
+}
+
 // A UDP port may pass to another program without a packet to say so. Returns null if the flow is over.
 RIPPLE_INLINE struct Flow* CheckUdpSocket(struct __sk_buff* skb, struct Flow* flow) {
   const uint32_t cookie = bpf_get_socket_cookie(skb);
@@ -76,6 +84,19 @@ RIPPLE_INLINE struct Flow* CheckUdpSocket(struct __sk_buff* skb, struct Flow* fl
   if (!flow->serves) return 0;
   flow->identity = cookie;
   flow->owner = 0;
+  return flow;
+}
+
+// The first datagram that the programs see of a flow may be a reply to one that came before them. The plan
+// tells, once there is one, unless both ends have the same port and so are peers.
+RIPPLE_INLINE struct Flow* CheckUdpRole(struct Visit* visit, struct Flow* flow) {
+  const struct Tuple* sent = &visit->packet.tuple;
+  if (flow->serves || flow->since_us > control.attached_us + kFirstRepliesUs ||
+      sent->client_port == sent->server_port || !IsPlannedSender(visit)) {
+    return flow;
+  }
+  flow = NewFlow(visit, true);
+  if (flow) Establish(visit, flow);
   return flow;
 }
 

@@ -127,6 +127,39 @@ struct task_struct {
   char comm[16];
 };
 
+union nf_inet_addr {
+  uint32_t all[4];
+};
+
+union nf_conntrack_man_proto {
+  uint16_t all;
+};
+
+struct nf_conntrack_man {
+  union nf_inet_addr u3;
+  union nf_conntrack_man_proto u;
+};
+
+struct nf_conntrack_tuple {
+  struct nf_conntrack_man src;
+  struct {
+    union nf_inet_addr u3;
+    union {
+      uint16_t all;
+    } u;
+    uint8_t protonum;
+  } dst;
+};
+
+struct nf_conntrack_tuple_hash {
+  struct nf_conntrack_tuple tuple;
+};
+
+struct nf_conn {
+  struct nf_conntrack_tuple_hash tuplehash[2];
+  unsigned long status;
+};
+
 // The register with a system call's first argument.
 struct pt_regs___x86 {
   unsigned long di;

@@ -16,6 +16,8 @@ enum {
   kTagProbe = 0xd100,
   kTagHeld = 0xd200,
   kTagFollower = 0xd300,
+  // On its path again. Lower interfaces and tunnels would otherwise take it for another packet.
+  kTagLeft = 0xd400,
 };
 
 // Later packets follow a held one through its lane for this long, and for as long as any is still in it.

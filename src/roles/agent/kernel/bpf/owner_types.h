@@ -7,12 +7,37 @@ enum {
   kMaxSenders = 8192,
   kMaxOwnerIds = 32768,
   kMaxUdpServers = 1024,
+  kMaxTranslations = 16384,
   kSightingRingBytes = 512 << 10,
   kLineageLength = 8,
   kCgroupDepth = 4,
   kNameBytes = 96,
   kCommandBytes = 16,
   kFilesInPage = 256,
+};
+
+// The host's end of a container's veth.
+struct ContainerLink {
+  uint32_t network;  // the ID that the container's namespace has in the host's
+  uint32_t routed;   // it is on no bridge, so the host's own packets use it directly
+};
+
+struct CaptureCounts {
+  uint64_t arrivals;  // IP packets on their way to the host's IP layer
+  uint64_t gaps;      // acknowledgements of bytes that were never seen
+};
+
+struct TranslationKey {
+  struct Tuple tuple;
+  uint32_t udp;
+};
+
+// A connection whose addresses this host translates. It is found by either of its tuples.
+struct Translation {
+  struct Tuple original;
+  struct Tuple translated;
+  uint32_t forwarded;    // its client is no socket of the host itself, and nor is its server
+  uint32_t server_link;  // the interface to its server's container, or 0
 };
 
 struct OwnerSocket {

@@ -7,9 +7,6 @@
 
 enum Role { kRoleNone, kRoleClient, kRoleServer };
 
-// Replies to requests that came before the programs were attached have left by then.
-enum { kFirstRepliesNs = 1000000000 };
-
 struct UdpServer {
   uint64_t network;
   uint64_t port;
@@ -17,9 +14,7 @@ struct UdpServer {
 
 // The ports at which a flow has begun.
 DEFINE_MAP(udp_servers, BPF_MAP_TYPE_LRU_HASH, 0, kMaxUdpServers, struct UdpServer, bool);
-// For each interface that leads to a container, the ID of its network namespace.
-DEFINE_HASH(container_links, kMaxInterfaces, uint32_t, uint32_t);
-uint64_t first_datagram_ns;
+DEFINE_HASH(container_links, kMaxInterfaces, uint32_t, struct ContainerLink);
 
 RIPPLE_INLINE uint64_t NetworkOf(const struct sock* sk) {
   return BPF_CORE_READ(sk, __sk_common.skc_net.net, net_cookie);
@@ -53,8 +48,8 @@ struct End {
 RIPPLE_INLINE const struct sock* FindSocket(struct __sk_buff* skb, struct End from, struct End to, bool udp,
                                             bool in_container) {
   const uint32_t ifindex = skb->ifindex;
-  const uint32_t* container = in_container ? bpf_map_lookup_elem(&container_links, &ifindex) : 0;
-  const uint64_t network = container ? *container : BPF_F_CURRENT_NETNS;
+  const struct ContainerLink* container = in_container ? bpf_map_lookup_elem(&container_links, &ifindex) : 0;
+  const uint64_t network = container ? container->network : BPF_F_CURRENT_NETNS;
   struct bpf_sock_tuple key = {0};
   uint32_t bytes = sizeof key.ipv4;
   if (skb->protocol == bpf_htons(ETH_P_IP)) {
@@ -103,13 +98,11 @@ __noinline int RoleOfSender(struct __sk_buff* skb, const struct Tuple* sent, boo
     const struct End local = {&sent->client, sent->client_port};
     return RoleOfTcp(skb, sk, local, IsInContainer(skb, sk));
   }
-  const uint64_t now = bpf_ktime_get_ns();
-  if (first_datagram_ns == 0) first_datagram_ns = now;
   if (!IsOpenToAll(sk)) return kRoleClient;
   // The request was for a port that the host redirects, so it seemed to be for no socket.
   if (BPF_CORE_READ(sk, __sk_common.skc_num) != sent->client_port) return kRoleServer;
   // Resolvers and peers call from such sockets too, so whoever speaks first is the client.
-  return now < first_datagram_ns + kFirstRepliesNs ? kRoleNone : kRoleClient;
+  return kRoleClient;
 }
 
 // For a packet that comes to this host, or that goes into one of its containers. `sent->server` is the

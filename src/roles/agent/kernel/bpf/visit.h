@@ -6,7 +6,7 @@
 // Where a program is attached.
 struct Hook {
   bool ingress;
-  bool container;  // the interface leads to a container, so what comes in is leaving a socket
+  bool container;  // this end of the flow is in a container
   bool loopback;
 };
 

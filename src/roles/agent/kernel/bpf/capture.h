@@ -1,0 +1,37 @@
+// Gathers the evidence by which roles/agent/kernel/capture_check.h finds traffic that went past the programs.
+#pragma once
+
+#include "roles/agent/kernel/bpf/maps.h"
+#include "roles/agent/kernel/bpf/owner_types.h"
+#include "roles/agent/kernel/bpf/visit.h"
+
+// An ACK that is further ahead belongs to another connection.
+enum { kLargestGapBytes = 1 << 24 };
+
+DEFINE_MAP(capture_counts, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct CaptureCounts);
+
+RIPPLE_INLINE struct CaptureCounts* GetCaptureCounts(void) {
+  const uint32_t only = 0;
+  return bpf_map_lookup_elem(&capture_counts, &only);
+}
+
+// For a packet on its way to the host's IP layer.
+RIPPLE_INLINE void CountArrival(const struct __sk_buff* skb) {
+  if (skb->protocol != bpf_htons(ETH_P_IP) && skb->protocol != bpf_htons(ETH_P_IPV6)) return;
+  struct CaptureCounts* counts = GetCaptureCounts();
+  if (counts) counts->arrivals += 1;
+}
+
+// For a packet of an established TCP connection, before its payload is sensed.
+RIPPLE_INLINE void CheckAcknowledgement(const struct Visit* visit, struct Flow* flow) {
+  const struct tcphdr* tcp = &visit->packet.tcp;
+  const struct Stream* own = visit->from_client ? &flow->requests : &flow->replies;
+  struct Stream* other = visit->from_client ? &flow->replies : &flow->requests;
+  if (!tcp->ack || tcp->rst || tcp->syn || (other->last_us == 0 && own->last_us == 0)) return;
+  const uint32_t ack = bpf_ntohl(tcp->ack_seq);
+  const uint32_t gap = ack - (other->last_us != 0 ? other->next : bpf_ntohl(own->ack));
+  if (gap <= 1 || gap > kLargestGapBytes) return;  // a FIN counts as one byte
+  other->next = ack;
+  struct CaptureCounts* counts = GetCaptureCounts();
+  if (counts) counts->gaps += 1;
+}

@@ -1,0 +1,80 @@
+// Notes what the host's NAT rules make of its containers' connections. A container's veth carries them before
+// translation one way and after it the other, and roles/agent/owners/translations.h renames them.
+#pragma once
+
+#include "roles/agent/kernel/bpf/kernel_types.h"
+#include "roles/agent/kernel/bpf/owner_types.h"
+#include "roles/agent/kernel/bpf/packet.h"
+
+// From the kernel's connection tracker.
+enum { kTrackingStateBits = 7, kFirstReplyState = 3, kTranslatedBits = 0x30 };
+
+struct TranslationScratch {
+  struct TranslationKey key;
+  struct Translation value;
+};
+
+DEFINE_MAP(translations, BPF_MAP_TYPE_LRU_HASH, 0, kMaxTranslations, struct TranslationKey,
+           struct Translation);
+DEFINE_MAP(translation_scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct TranslationScratch);
+
+// Reads the sender of a tracked tuple.
+RIPPLE_INLINE uint16_t ReadSource(const struct nf_conntrack_tuple* tuple, bool v4,
+                                  struct WireAddress* address) {
+  BPF_CORE_READ_INTO(address, tuple, src.u3);
+  if (v4) *address = MapV4(address->words[0]);
+  return bpf_ntohs(BPF_CORE_READ(tuple, src.u.all));
+}
+
+RIPPLE_INLINE uint16_t ReadDestination(const struct nf_conntrack_tuple* tuple, bool v4,
+                                       struct WireAddress* address) {
+  BPF_CORE_READ_INTO(address, tuple, dst.u3);
+  if (v4) *address = MapV4(address->words[0]);
+  return bpf_ntohs(BPF_CORE_READ(tuple, dst.u.all));
+}
+
+RIPPLE_INLINE bool SameTuple(const struct Tuple* a, const struct Tuple* b) {
+  uint32_t difference = (a->client_port ^ b->client_port) | (a->server_port ^ b->server_port);
+  for (int i = 0; i < 4; ++i) {
+    difference |= (a->client.words[i] ^ b->client.words[i]) | (a->server.words[i] ^ b->server.words[i]);
+  }
+  return difference == 0;
+}
+
+// For a packet that the host is sending or forwarding. The tracker's entry is still on it.
+__noinline int NoteTranslation(struct __sk_buff* skb, bool into_container) {
+  if (!bpf_core_type_exists(struct nf_conn) || !bpf_core_field_exists(KernelPacket(skb)->_nfct)) return 0;
+  const unsigned long tracking = BPF_CORE_READ(KernelPacket(skb), _nfct);
+  const struct nf_conn* entry = (const struct nf_conn*)(tracking & ~(unsigned long)kTrackingStateBits);
+  if (!entry || !(BPF_CORE_READ(entry, status) & kTranslatedBits)) return 0;
+  const bool reply = (tracking & kTrackingStateBits) >= kFirstReplyState;
+  const bool forwarded = skb->ingress_ifindex != 0;
+  if (reply && forwarded) return 0;  // its requests tell all
+  const uint32_t only = 0;
+  struct TranslationScratch* scratch = bpf_map_lookup_elem(&translation_scratch, &only);
+  if (!scratch) return 0;
+
+  const struct nf_conntrack_tuple* there = &entry->tuplehash[0].tuple;
+  const struct nf_conntrack_tuple* back = &entry->tuplehash[1].tuple;
+  const uint8_t protocol = BPF_CORE_READ(there, dst.protonum);
+  if (protocol != IPPROTO_TCP && protocol != IPPROTO_UDP) return 0;
+  const bool v4 = skb->protocol == bpf_htons(ETH_P_IP);
+  struct Translation* now = &scratch->value;
+  now->original.client_port = ReadSource(there, v4, &now->original.client);
+  now->original.server_port = ReadDestination(there, v4, &now->original.server);
+  now->translated.server_port = ReadSource(back, v4, &now->translated.server);
+  now->translated.client_port = ReadDestination(back, v4, &now->translated.client);
+  now->forwarded = forwarded;
+  now->server_link = into_container && !reply ? skb->ifindex : 0;
+
+  scratch->key.udp = protocol == IPPROTO_UDP;
+  scratch->key.tuple = now->original;
+  const struct Translation* known = bpf_map_lookup_elem(&translations, &scratch->key);
+  if (known && SameTuple(&known->translated, &now->translated) &&
+      (now->server_link == 0 || now->server_link == known->server_link))
+    return 0;
+  bpf_map_update_elem(&translations, &scratch->key, now, BPF_ANY);
+  scratch->key.tuple = now->translated;
+  if (now->server_link != 0) bpf_map_update_elem(&translations, &scratch->key, now, BPF_ANY);
+  return 0;
+}

@@ -1,0 +1,113 @@
+#include "roles/agent/kernel/links.h"
+
+#include <arpa/inet.h>
+#include <net/if_arp.h>
+// clang-format off: the C library's network headers must come before the kernel's.
+#include <linux/if_link.h>
+#include <linux/rtnetlink.h>
+// clang-format on
+
+#include <algorithm>
+#include <cstring>
+
+#include "plumbing/base/error.h"
+#include "roles/agent/kernel/netlink.h"
+
+namespace ripplemap {
+namespace {
+
+template <typename Value>
+std::optional<Value> Read(const nlattr* attribute) {
+  if (attribute == nullptr) return std::nullopt;
+  Value value{};
+  nla_memcpy(&value, attribute, sizeof value);
+  return value;
+}
+
+std::string ReadText(const nlattr* attribute) {
+  return attribute != nullptr ? nla_get_string(attribute) : "";
+}
+
+void AddLink(nlmsghdr& reply, std::map<int, Link>& links) {
+  const auto& header = *static_cast<const ifinfomsg*>(nlmsg_data(&reply));
+  const auto find = [&](int type) { return nlmsg_find_attr(&reply, sizeof header, type); };
+  Link& link = links[header.ifi_index];
+  link.name = ReadText(find(IFLA_IFNAME));
+  if (const nlattr* info = find(IFLA_LINKINFO)) {
+    link.kind = ReadText(nla_find(static_cast<nlattr*>(nla_data(info)), nla_len(info), IFLA_INFO_KIND));
+  }
+  link.ethernet = header.ifi_type == ARPHRD_ETHER || header.ifi_type == ARPHRD_LOOPBACK;
+  link.master = Read<int>(find(IFLA_MASTER)).value_or(0);
+  link.peer_network = Read<uint32_t>(find(IFLA_LINK_NETNSID));
+  if (!link.peer_network) link.lower = Read<int>(find(IFLA_LINK)).value_or(0);
+  const auto counts = Read<rtnl_link_stats64>(find(IFLA_STATS64)).value_or(rtnl_link_stats64{});
+  link.packets_in = counts.rx_packets;
+  link.packets_out = counts.tx_packets;
+}
+
+void AddAddress(nlmsghdr& reply, std::map<int, Link>& links) {
+  const auto& header = *static_cast<const ifaddrmsg*>(nlmsg_data(&reply));
+  const nlattr* own = nlmsg_find_attr(&reply, sizeof header, IFA_LOCAL);
+  if (own == nullptr) own = nlmsg_find_attr(&reply, sizeof header, IFA_ADDRESS);
+  const auto link = links.find(static_cast<int>(header.ifa_index));
+  if (own == nullptr || link == links.end()) return;
+  if (header.ifa_family == AF_INET) {
+    link->second.addresses.insert(Address::FromV4(ntohl(nla_get_u32(own))));
+  } else if (header.ifa_family == AF_INET6 && header.ifa_scope != RT_SCOPE_LINK) {
+    link->second.addresses.insert(*Read<Address>(own));
+  }
+}
+
+// The interface of the default route, or 0. This only asks the routing table: nothing is sent.
+int WayOut() {
+  constexpr uint32_t kNowhere = 0xc0000201;  // 192.0.2.1, which is kept for documentation
+  NetlinkMessage request(RTM_GETROUTE, 0, rtmsg{.rtm_family = AF_INET, .rtm_dst_len = 32});
+  request.Put(RTA_DST, htonl(kNowhere));
+  int ifindex = 0;
+  try {
+    Netlink(NETLINK_ROUTE).Dump(request, "finding the default route", [&](nlmsghdr& reply) {
+      ifindex = Read<int>(nlmsg_find_attr(&reply, sizeof(rtmsg), RTA_OIF)).value_or(0);
+    });
+  } catch (const Error&) {
+    return 0;
+  }
+  return ifindex;
+}
+
+bool IsPipeWithoutAddress(const Link& link) {
+  return (link.kind == "veth" || link.kind == "netkit") && link.peer_network && link.addresses.empty();
+}
+
+// A host that is itself a container has such a veth too, as its way out.
+void MarkContainers(std::map<int, Link>& links) {
+  if (std::ranges::none_of(links, [](const auto& entry) { return IsPipeWithoutAddress(entry.second); }))
+    return;
+  std::set<int> uplinks = {WayOut()};
+  std::set<int> bridges_with_hardware;
+  for (const auto& [ifindex, link] : links) {
+    uplinks.insert(link.lower);
+    if (!IsPipeWithoutAddress(link)) bridges_with_hardware.insert(link.master);
+  }
+  for (auto& [ifindex, link] : links) {
+    if (!IsPipeWithoutAddress(link) || uplinks.contains(ifindex)) continue;
+    const auto master = links.find(link.master);
+    link.to_container = master == links.end() ||
+                        (master->second.kind == "bridge" &&
+                         (!uplinks.contains(link.master) || bridges_with_hardware.contains(link.master)));
+  }
+}
+
+}  // namespace
+
+std::map<int, Link> ListLinks() {
+  std::map<int, Link> links;
+  Netlink route(NETLINK_ROUTE);
+  route.Dump({RTM_GETLINK, NLM_F_DUMP, ifinfomsg{}}, "listing interfaces",
+             [&](nlmsghdr& reply) { AddLink(reply, links); });
+  route.Dump({RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{}}, "listing addresses",
+             [&](nlmsghdr& reply) { AddAddress(reply, links); });
+  MarkContainers(links);
+  return links;
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,30 @@
+// The interfaces of the calling thread's network namespace.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "plumbing/base/address.h"
+
+namespace ripplemap {
+
+struct Link {
+  std::string name;
+  std::string kind;  // "veth", "bridge" and so on; empty for hardware
+  bool ethernet = false;
+  int master = 0;                        // the bridge or bond whose port it is
+  int lower = 0;                         // the interface that it is stacked on
+  std::optional<uint32_t> peer_network;  // the ID of the namespace with its other end, if not this one
+  std::set<Address> addresses;           // without link-local ones
+  uint64_t packets_in = 0;
+  uint64_t packets_out = 0;
+  bool to_container = false;  // the host's end of a container's veth
+};
+
+// By index. Throws Error.
+std::map<int, Link> ListLinks();
+
+}  // namespace ripplemap

@@ -1,0 +1,1 @@
+ripple_system_test(owners DEPS agent_rig agent_owners)

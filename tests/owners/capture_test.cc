@@ -1,0 +1,156 @@
+#include <bpf/bpf.h>
+#include <linux/if_ether.h>
+#include <linux/pkt_cls.h>
+#include <net/if.h>
+#include <netinet/in.h>
+
+#include "mesh/lab/sandbox.h"
+#include "roles/agent/kernel/capture_check.h"
+#include "tests/agent/rig/rig.h"
+#include "tests/owners/fixture.h"
+
+namespace ripplemap {
+namespace {
+
+using ripplemesh::VisitNode;
+using testing::HasSubstr;
+
+constexpr bpf_insn Set(uint8_t target, int32_t value) {
+  return {.code = BPF_ALU64 | BPF_MOV | BPF_K, .dst_reg = target, .imm = value};
+}
+
+// Puts another tool's program first. It runs `code`, and then accepts the packet.
+void AttachOther(const std::string& node, const char* interface, Hook hook, std::vector<bpf_insn> code = {}) {
+  code.push_back(Set(0, TC_ACT_OK));
+  code.push_back({.code = BPF_JMP | BPF_EXIT});
+  const Descriptor program(CheckSystem(
+      bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, "other", "GPL", code.data(), code.size(), nullptr), "loading"));
+  VisitNode(node, [&] { BestHooks().Attach(if_nametoindex(interface), hook, {.fd = program.get()}); });
+}
+
+// Priority 3, and no VLAN.
+std::vector<bpf_insn> PushPriorityTag() {
+  return {Set(2, htons(ETH_P_8021Q)),
+          Set(3, 0x6000),
+          {.code = BPF_JMP | BPF_CALL, .imm = BPF_FUNC_skb_vlan_push}};
+}
+
+class CaptureTest : public OwnersTest {
+ protected:
+  CaptureTest() {
+    Start(kHost, "echo 8000");
+    ShellIn(kHost, "until ss -Hltn | grep -q :8000; do sleep 0.02; done");
+  }
+
+  void Begin(const Datapath::Options& options = {}) {
+    StartAgent(options);
+    check_.emplace(programs(), interfaces());
+    Refresh();
+    EXPECT_EQ(Check(), "");
+  }
+
+  bool Refresh() {
+    bool missed = false;
+    VisitNode(kHost, [&] { missed = interfaces().Refresh(); });
+    return missed;
+  }
+
+  std::string Check() {
+    std::string finding;
+    VisitNode(kHost, [&] {
+      try {
+        check_->Run();
+      } catch (const Error& error) {
+        finding = error.what();
+      }
+    });
+    return finding;
+  }
+
+  // Returns how many of the requests were recorded.
+  size_t Ask(int count, const std::string& address = TestNetwork::kServerV4) {
+    events_.clear();
+    EXPECT_EQ(Start(kOtherHost, fmt::format("ask_times {} 8000 {}", count, address)).Wait(kMinute), 0);
+    WatchFor(0);
+    return Count(kEventRequest, kSideInbound);
+  }
+
+ private:
+  std::optional<CaptureCheck> check_;
+};
+
+TEST_F(CaptureTest, SeesAndHoldsPriorityTaggedFrames) {
+  AttachOther(kOtherHost, "wire", Hook::kEgress, PushPriorityTag());
+  Begin();
+  datapath().Plan(32768, 0);
+  EXPECT_EQ(Ask(400), 400);
+  EXPECT_GT(datapath().instance().holds, 0);
+  EXPECT_EQ(std::ranges::count(events_, kEventRelease, &Event::kind), datapath().instance().holds);
+  EXPECT_EQ(Check(), "");
+}
+
+TEST_F(CaptureTest, GetsBackAheadOfAnotherToolAndSaysWhatItMissed) {
+  Begin();
+  AttachOther(kHost, "wire", Hook::kIngress);
+  EXPECT_EQ(Ask(400), 0);
+  EXPECT_THAT(Check(), HasSubstr("the kernel took in"));
+  EXPECT_TRUE(Refresh());
+  EXPECT_EQ(Ask(10), 10);
+  EXPECT_FALSE(Refresh());
+}
+
+TEST_F(CaptureTest, AcknowledgementsShowThatPacketsLeaveUnseen) {
+  Begin();
+  AttachOther(kHost, "wire", Hook::kEgress);
+  Ask(10);
+  EXPECT_THAT(Check(), HasSubstr("TCP acknowledged"));
+}
+
+TEST_F(CaptureTest, AcknowledgementsShowThatPacketsEnterAContainerUnseen) {
+  AddContainer("box", "172.17.0.2");
+  Begin();
+  AttachOther(kHost, "to-box", Hook::kEgress);
+  EXPECT_EQ(Start("box", "ask_times 10 8000 10.9.0.2").Wait(kMinute), 0);
+  EXPECT_THAT(Check(), HasSubstr("TCP acknowledged"));
+}
+
+TEST_F(CaptureTest, OrdinaryTrafficAndNewContainersLeaveNoDoubt) {
+  AddContainer("box", "172.17.0.2");
+  AddNatRule("postrouting", "ip saddr 172.17.0.0/16 oifname wire masquerade");
+  Start(kHost, "discard 8001");
+  Begin();
+  AddContainer("pod", "172.17.5.5", /*bridged=*/false);
+  for (const auto& [node, arguments] : {std::pair(kHost, "noise"),
+                                        {kOtherHost, "noise"},
+                                        {kOtherHost, "upload 8001 10.9.0.2"},
+                                        {"box", "ask_times 300 7001 10.9.0.1"},
+                                        {"pod", "ask_times 300 7001 10.9.0.1"},
+                                        {"pod", "ask_times 300 8000 10.9.0.2"}}) {
+    EXPECT_EQ(Start(node, arguments).Wait(kMinute), 0) << arguments;
+    EXPECT_EQ(Check(), "") << node << " " << arguments;
+  }
+  EXPECT_FALSE(Refresh());
+}
+
+TEST_F(CaptureTest, AnIgnoredInterfaceLeavesNoDoubt) {
+  Begin({.ignored_interfaces = {"wire"}});
+  EXPECT_EQ(Ask(400), 0);
+  EXPECT_EQ(Check(), "");
+}
+
+TEST_F(CaptureTest, ADatagramOnStackedInterfacesIsRecordedOnce) {
+  ShellIn(kHost, "ip link add upper link wire up type macvlan && ip address add 10.8.0.2/24 dev upper");
+  ShellIn(kOtherHost, "ip address add 10.8.0.1/24 dev wire");
+  for (const char* node : {kHost, kOtherHost})
+    ShellIn(node, "echo 1 >/proc/sys/net/ipv4/conf/all/arp_ignore");
+  Start(kOtherHost, "udp_echo 7053");
+  ShellIn(kOtherHost, "until ss -Hlun | grep -q :7053; do sleep 0.02; done");
+  Begin();
+  EXPECT_EQ(Start(kHost, "ask_udp 7053 10.8.0.1").Wait(kMinute), 0);
+  WatchFor(0);
+  EXPECT_EQ(Count(kEventRequest, kSideOutbound), 1);
+  EXPECT_EQ(Count(kEventReply, kSideOutbound), 1);
+}
+
+}  // namespace
+}  // namespace ripplemap

@@ -1,0 +1,173 @@
+#include "mesh/lab/sandbox.h"
+#include "roles/agent/kernel/open_connections.h"
+#include "tests/agent/rig/rig.h"
+#include "tests/owners/fixture.h"
+
+namespace ripplemap {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ContainerTest : public OwnersTest {
+ protected:
+  ContainerTest() {
+    AddContainer("box", "172.17.0.2");
+    AddNatRule("postrouting", "ip saddr 172.17.0.0/16 oifname wire masquerade");
+    Publish(8080, "172.17.0.2:80");
+  }
+
+  static void Publish(uint16_t port, const std::string& socket) {
+    AddNatRule("prerouting",
+               fmt::format("fib daddr type local meta l4proto {{ tcp, udp }} th dport {} dnat ip to {}", port,
+                           socket));
+  }
+
+  static pb::HostPlan PlanFor(const std::string& address, uint16_t port) {
+    pb::HostPlan plan = Rig::Plan(32768, 0);
+    pb::InstancePlan::Socket& socket = *plan.mutable_instances(0)->mutable_listeners(0);
+    socket.set_address(address);
+    socket.set_port(port);
+    return plan;
+  }
+
+  const OwnerRecord* ServerOn(uint16_t port) {
+    return owners().Server(*Address::Parse(TestNetwork::kServerV4), port, false);
+  }
+
+  bool AwaitReplies(Side side) {
+    return WatchUntil([&] { return Count(kEventReply, side) >= 5; });
+  }
+};
+
+TEST_F(ContainerTest, AMasqueradedCallHasItsOwnerAndTheHostsAddress) {
+  Start("box", "named front service 80 7001");
+  ASSERT_TRUE(IsCalledBy(7001, "python3:80"));
+  EXPECT_EQ(LastCallerOf(7001)->container, "front");
+  EXPECT_THAT(LastCallerOf(7001)->listeners, ElementsAre(ListenerRecord{*Address::Parse("172.17.0.2"), 80}));
+  EXPECT_THAT(Requests(kSideOutbound), ElementsAre("10.9.0.2 to 10.9.0.1:7001"));
+  EXPECT_THAT(Requests(kSideInbound), IsEmpty());
+}
+
+TEST_F(ContainerTest, ARequestForAPublishedPortIsRecordedOnceUnderThatName) {
+  Start(kHost, "hold_port 8080");
+  Start("box", "service 80 7001");
+  ASSERT_TRUE(IsCalledBy(7001, "python3:80"));
+  EXPECT_EQ(Start(kOtherHost, "ask_times 20 8080 10.9.0.2").Wait(kMinute), 0);
+  ASSERT_TRUE(WatchUntil([&] { return ServerOn(8080) != nullptr; }));
+  EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:8080"));
+  EXPECT_EQ(Count(kEventRequest, kSideInbound), 20);
+  EXPECT_EQ(Count(kEventStart, kSideInbound), 1);
+  EXPECT_EQ(ServerOn(8080), LastCallerOf(7001));
+  EXPECT_EQ(ServerOn(80), nullptr);
+}
+
+TEST_F(ContainerTest, ADatagramForAPublishedPortIsRecordedOnce) {
+  Start(kHost, "hold_port 8080");
+  Start("box", "udp_echo 80");
+  ShellIn(kHost, "until ss -Hlun | grep -q :8080; do sleep 0.02; done");
+  ShellIn("box", "until ss -Hlun | grep -q :80; do sleep 0.02; done");
+  StartAgent();
+  EXPECT_EQ(Start(kOtherHost, "ask_udp 8080 10.9.0.2").Wait(kMinute), 0);
+  WatchFor(0);
+  EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:8080"));
+  EXPECT_EQ(Count(kEventRequest, kSideInbound), 1);
+  EXPECT_EQ(Count(kEventReply, kSideInbound), 1);
+}
+
+TEST_F(ContainerTest, AContainerThatIsCataloguedByItsOwnAddressKeepsIt) {
+  StartAgent();
+  translations().SetPlan(PlanFor("172.17.0.2", 80));
+  Start("box", "echo 80");
+  Start(kOtherHost, "keep_calling 8080 10.9.0.2");
+  ASSERT_TRUE(AwaitReplies(kSideInbound));
+  EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 172.17.0.2:80"));
+}
+
+TEST_F(ContainerTest, CallsToAClusterIpNameTheRealServer) {
+  ShellIn(kHost, "ip route add default via 10.9.0.1");
+  AddNatRule("prerouting", "ip daddr 10.96.0.10 tcp dport 80 dnat ip to 10.9.0.1:7001");
+  AddNatRule("output", "ip daddr 10.96.0.10 tcp dport 80 dnat ip to 10.9.0.1:7002");
+  Start("box", "pooled 81 80 10.96.0.10");
+  Start(kHost, "pooled 8001 80 10.96.0.10");
+  ShellIn(kOtherHost, "until [ $(ss -Htn state established | wc -l) = 2 ]; do sleep 0.02; done");
+  EXPECT_TRUE(IsCalledBy(7001, "python3:81"));
+  EXPECT_TRUE(IsCalledBy(7002, "python3:8001"));
+  EXPECT_THAT(Requests(kSideOutbound), ElementsAre("10.9.0.2 to 10.9.0.1:7001", "10.9.0.2 to 10.9.0.1:7002"));
+
+  OpenConnections open;
+  ripplemesh::VisitNode(kHost, [&] { open = ListOpenConnections(); });
+  translations().Rename(open);
+  ASSERT_EQ(open.size(), 1);
+  EXPECT_EQ(open.begin()->second.ends.server_port, 7002);
+}
+
+TEST_F(ContainerTest, ACallBetweenContainersHasBothEnds) {
+  AddContainer("next", "172.17.0.3");
+  Start("box", "echo 80");
+  Start("next", "service 80 80 0.0.0.0 172.17.0.2");
+  ASSERT_TRUE(IsCalledBy(80, "python3:80"));
+  EXPECT_THAT(LastCallerOf(80)->listeners, ElementsAre(ListenerRecord{*Address::Parse("172.17.0.3"), 80}));
+  EXPECT_THAT(Requests(kSideOutbound), ElementsAre("172.17.0.3 to 172.17.0.2:80"));
+  EXPECT_THAT(Requests(kSideInbound), ElementsAre("172.17.0.3 to 172.17.0.2:80"));
+}
+
+TEST_F(ContainerTest, CallsBetweenTheHostAndItsContainersHaveBothEnds) {
+  AddContainer("pod", "172.17.5.5", /*bridged=*/false);
+  for (const auto& [node, address] :
+       {std::pair("box", "172.17.0.2"), {"pod", "172.17.5.5"}, {kHost, "10.9.0.2"}}) {
+    Start(node, "echo 90");
+    ShellIn(node, "until ss -Hltn | grep -q :90; do sleep 0.02; done");
+  }
+  StartAgent();
+  for (const auto& [node, address] :
+       {std::pair(kHost, "172.17.0.2"), {kHost, "172.17.5.5"}, {"box", "10.9.0.2"}, {"pod", "10.9.0.2"}}) {
+    events_.clear();
+    EXPECT_EQ(Start(node, fmt::format("ask_times 10 90 {}", address)).Wait(kMinute), 0);
+    WatchFor(0);
+    for (const Side side : {kSideOutbound, kSideInbound}) {
+      EXPECT_EQ(Count(kEventRequest, side), 10) << node << " to " << address;
+      EXPECT_EQ(Count(kEventReply, side), 10) << node << " to " << address;
+    }
+  }
+}
+
+TEST_F(ContainerTest, HoldsRequestsForAPublishedPortOnce) {
+  Start(kHost, "hold_port 8080");
+  Start("box", "echo 80");
+  StartAgent();
+  translations().SetPlan(PlanFor("10.9.0.2", 8080));
+  Process& first = Start(kOtherHost, "keep_calling 8080 10.9.0.2");
+  ASSERT_TRUE(AwaitReplies(kSideInbound));
+  first.Stop();
+  ASSERT_TRUE(translations().TakeChange());
+  datapath().Plan(translations().ForKernel());
+  EXPECT_EQ(Start(kOtherHost, "ask_times 500 8080 10.9.0.2").Wait(kMinute), 0);
+  WatchFor(0);
+  const InstanceState instance = datapath().instance();
+  EXPECT_LE(instance.requests, 500);
+  EXPECT_GE(instance.holds, 1);
+  EXPECT_EQ(std::ranges::count(events_, kEventRelease, &Event::kind), instance.holds);
+}
+
+TEST_F(ContainerTest, AReusedAddressDoesNotKeepItsOldPublishedPort) {
+  Process& old_server = Start("box", "echo 80");
+  Process& old_client = Start(kOtherHost, "keep_calling 8080 10.9.0.2");
+  ASSERT_TRUE(AwaitReplies(kSideInbound));
+  old_client.Stop();
+  old_server.Stop();
+  WatchFor(0);
+  RemoveContainer("box");
+  AddContainer("next", "172.17.0.2");
+  ShellIn(kHost, "ip neighbour flush all");
+  Publish(8081, "172.17.0.2:80");
+  events_.clear();
+  Start("next", "service 80 7001");
+  Start(kOtherHost, "keep_calling 8081 10.9.0.2");
+  ASSERT_TRUE(AwaitReplies(kSideInbound));
+  EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:8081"));
+  EXPECT_TRUE(IsCalledBy(7001, "python3:80,8081"));
+}
+
+}  // namespace
+}  // namespace ripplemap

@@ -1,0 +1,184 @@
+#include <sys/mount.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+
+#include "mesh/lab/sandbox.h"
+#include "plumbing/base/kernel_clocks.h"
+#include "tests/agent/rig/rig.h"
+#include "tests/agent/rig/sockets.h"
+#include "tests/owners/fixture.h"
+
+namespace ripplemap {
+namespace {
+
+TEST_F(OwnersTest, TellsServicesAndAJobApartInOneCgroup) {
+  Start(kHost, "service 8001 7001");
+  Start(kHost, "service 8002 7002");
+  Start(kHost, "keep_calling 7003");
+  EXPECT_TRUE(IsCalledBy(7001, "python3:8001"));
+  EXPECT_TRUE(IsCalledBy(7002, "python3:8002"));
+  EXPECT_TRUE(IsCalledBy(7003, "python3:"));
+}
+
+TEST_F(OwnersTest, PreforkWorkersBelongToTheirServer) {
+  Start(kHost, "prefork 8001 7001 7002");
+  EXPECT_TRUE(IsCalledBy(7001, "python3:8001"));
+  EXPECT_TRUE(IsCalledBy(7002, "python3:8001"));
+  EXPECT_EQ(LastCallerOf(7001), LastCallerOf(7002));
+}
+
+TEST_F(OwnersTest, AHelperBelongsToTheServiceThatRanIt) {
+  Start(kHost, "forking 8001 7001");
+  EXPECT_TRUE(IsCalledBy(7001, "python3:8001"));
+}
+
+TEST_F(OwnersTest, ALoginDoesNotBelongToItsServer) {
+  Start(kHost, "login 8001 7001");
+  EXPECT_TRUE(IsCalledBy(7001, "bash:"));
+}
+
+TEST_F(OwnersTest, AWorkerIsUnknownUntilItOutlivesAnyHelper) {
+  Start(kHost, "with_worker 8001 7001");
+  EXPECT_TRUE(IsCalledBy(7001, "unknown"));
+  EXPECT_TRUE(IsCalledBy(7001, "python3:"));
+}
+
+TEST_F(OwnersTest, AJobDoesNotBelongToTheServerThatItsParentBecame) {
+  Start(kHost, "exec_after_job 8001 7001 7002");
+  EXPECT_TRUE(IsCalledBy(7001, "python3:8001"));
+  EXPECT_TRUE(IsCalledBy(7002, "python3:"));
+}
+
+TEST_F(OwnersTest, ASupervisorOwnsOnlyItsOwnCalls) {
+  Start(kHost, "supervisor 8001 7001 8002 7002 7003");
+  EXPECT_TRUE(IsCalledBy(7001, "python3:8001"));
+  EXPECT_TRUE(IsCalledBy(7002, "python3:8002"));
+  EXPECT_TRUE(IsCalledBy(7003, "bash:"));
+}
+
+TEST_F(OwnersTest, SocketActivatedServicesOwnThePortsThatTheyAnswerOn) {
+  Start(kHost, "activator 8001 7001 8002 7002");
+  Start(kOtherHost, "keep_calling 8001 10.9.0.2");
+  Start(kOtherHost, "keep_calling 8002 10.9.0.2");
+  EXPECT_TRUE(IsCalledBy(7001, "python3:8001"));
+  EXPECT_TRUE(IsCalledBy(7002, "python3:8002"));
+}
+
+TEST_F(OwnersTest, ALeakedListenerMakesNoOwner) {
+  Start(kHost, "leak_to_daemon 8001 7001");
+  Start(kOtherHost, "keep_calling 8001 10.9.0.2");
+  EXPECT_TRUE(IsCalledBy(7001, "bash:"));
+}
+
+TEST_F(OwnersTest, AProcessWithTwoPortsListsBoth) {
+  Start(kHost, "two_ports 8001 8002 7001");
+  EXPECT_TRUE(IsCalledBy(7001, "python3:8001,8002"));
+}
+
+TEST_F(OwnersTest, KnowsBothEndsOnLoopback) {
+  Start(kHost, "service 8001 8002 0.0.0.0 127.0.0.1");
+  Start(kHost, "service 8002 7001");
+  EXPECT_TRUE(IsCalledBy(8002, "python3:8001"));
+  EXPECT_TRUE(IsCalledBy(7001, "python3:8002"));
+  EXPECT_EQ(owners().Server(*Address::Parse("127.0.0.1"), 8002, false), LastCallerOf(7001));
+}
+
+TEST_F(OwnersTest, TellsOnePortOnTwoAddressesApart) {
+  ShellIn(kHost, "ip address add 10.9.0.22/24 dev wire");
+  Start(kHost, "service 80 7001 10.9.0.2");
+  Start(kHost, "service 80 7002 10.9.0.22");
+  ASSERT_TRUE(IsCalledBy(7001, "python3:80"));
+  ASSERT_TRUE(IsCalledBy(7002, "python3:80"));
+  EXPECT_NE(LastCallerOf(7001), LastCallerOf(7002));
+  EXPECT_EQ(owners().Server(*Address::Parse("10.9.0.22"), 80, false), LastCallerOf(7002));
+}
+
+TEST_F(OwnersTest, KnowsTheOwnerOfAConnectionOlderThanTheAgent) {
+  Start(kHost, "pooled 8001 7001");
+  ShellIn(kHost, "until ss -Htn state established | grep -q :7001; do sleep 0.02; done");
+  EXPECT_TRUE(IsCalledBy(7001, "python3:8001"));
+}
+
+TEST_F(OwnersTest, AResolversCallingPortsAreNoListeners) {
+  Start(kOtherHost, "udp_echo 7053");
+  Start(kHost, "resolver 53 7053");
+  Start(kOtherHost, "keep_asking_udp 53 10.9.0.2");
+  EXPECT_TRUE(IsCalledBy(7053, "python3:53/udp"));
+}
+
+TEST_F(OwnersTest, AUdpServerIsKnownByItsSocketAndNotByItsPort) {
+  StartAgent();
+  Start(kHost, "udp_echo 51820");
+  Start(kOtherHost, "udp_echo 51821");
+  Start(kOtherHost, "keep_asking_udp 51820 10.9.0.2 53");
+  Start(kHost, "keep_asking_udp 51821 10.9.0.1 123");
+  ASSERT_TRUE(
+      WatchUntil([&] { return Count(kEventReply, kSideOutbound) * Count(kEventReply, kSideInbound) > 4; }));
+  EXPECT_THAT(Requests(kSideInbound), testing::ElementsAre("10.9.0.1 to 10.9.0.2:51820"));
+  EXPECT_THAT(Requests(kSideOutbound), testing::ElementsAre("10.9.0.2 to 10.9.0.1:51821"));
+}
+
+TEST_F(OwnersTest, ThePlanTurnsAroundAUdpFlowThatWasFirstSeenAtAReply) {
+  StartAgent();
+  const auto socket_in = [](const char* node, const char* peer, uint16_t port, uint16_t from_port) {
+    Descriptor socket;
+    ripplemesh::VisitNode(node, [&] { socket = Connect(peer, port, SOCK_DGRAM, from_port); });
+    return socket;
+  };
+  const Descriptor server = socket_in(kHost, TestNetwork::kClientV4, 4000, Rig::kPort);
+  const Descriptor client = socket_in(kOtherHost, TestNetwork::kServerV4, Rig::kPort, 4000);
+  ASSERT_EQ(send(server.get(), "ok", 2, 0), 2);
+  datapath().Plan(0, 0);
+  ASSERT_EQ(send(server.get(), "ok", 2, 0), 2);
+  ASSERT_EQ(send(client.get(), "ping", 4, 0), 4);
+  ASSERT_TRUE(WatchUntil([&] { return Count(kEventRequest, kSideInbound) != 0; }));
+  EXPECT_THAT(Requests(kSideInbound), testing::ElementsAre("10.9.0.1 to 10.9.0.2:8000"));
+}
+
+TEST_F(OwnersTest, AReusedProcessIdGetsItsNewOwner) {
+  Process& first = Start(kHost, "service 8001 7001");
+  ASSERT_TRUE(IsCalledBy(7001, "python3:8001"));
+  first.Stop();
+  std::ofstream("/proc/sys/kernel/ns_last_pid") << first.pid() - 1;
+  ASSERT_EQ(Start(kHost, "service 8002 7002").pid(), first.pid());
+  Start(kHost, "service 8001 7003");
+  EXPECT_TRUE(IsCalledBy(7002, "python3:8002"));
+  EXPECT_TRUE(IsCalledBy(7003, "python3:8001"));
+  EXPECT_EQ(LastCallerOf(7001), LastCallerOf(7003));
+}
+
+TEST_F(OwnersTest, NamesAWorkerByItsUnit) {
+  const std::filesystem::path root = "/run/cgroups";
+  std::filesystem::create_directories(root);
+  ASSERT_EQ(mount("none", root.c_str(), "cgroup2", 0, nullptr), 0);
+  const std::string unit = fmt::format("owners-test-{}.service", MonotonicNow());
+  std::filesystem::create_directory(root / unit);
+  Process& worker = Start(kHost, fmt::format("in_cgroup {} keep_calling 7001", (root / unit).string()));
+  EXPECT_TRUE(IsCalledBy(7001, "python3:"));
+  const OwnerRecord* owner = LastCallerOf(7001);
+  EXPECT_EQ(owner != nullptr ? owner->unit : "", unit);
+  worker.Stop();
+  std::filesystem::remove(root / unit);
+}
+
+TEST_F(OwnersTest, TellsTheKernelWhichSendersAreOneInstance) {
+  Start(kHost, "service 8001 7001");
+  Start(kHost, "two_ports 8002 8003 7002");
+  ASSERT_TRUE(IsCalledBy(7001, "python3:8001"));
+  ASSERT_TRUE(IsCalledBy(7002, "python3:8002,8003"));
+  pb::HostPlan plan;
+  for (const uint32_t port : {8001, 8002, 8003}) {
+    pb::InstancePlan::Socket& socket = *plan.add_instances()->add_listeners();
+    socket.set_address(TestNetwork::kServerV4);
+    socket.set_port(port);
+  }
+  owners().SetPlan(plan);
+  const BpfMap<uint32_t, OwnerSocket> ports(programs().object(), "owner_ports");
+  EXPECT_EQ(ports.Find(calls_[7001].back()).value_or(OwnerSocket{}).port, 8001);
+  EXPECT_FALSE(ports.Find(calls_[7002].back()));
+}
+
+}  // namespace
+}  // namespace ripplemap

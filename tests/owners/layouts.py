@@ -1,0 +1,229 @@
+"""Programs for the owner tests. `layouts.py NAME [ARGUMENT...]` runs the function of that name.
+
+Each program calls a port of its own on the other host, so the port tells who really made a call.
+"""
+import contextlib
+import os
+import socket
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+OTHER_HOST = "10.9.0.1"
+
+
+def call(port: int | str, address: str = OTHER_HOST) -> None:
+    with socket.create_connection((address, int(port))) as connection:
+        connection.sendall(b"ping")
+        connection.recv(16)
+
+
+def repeat(action: Callable[[], object]) -> None:
+    while True:
+        with contextlib.suppress(OSError):
+            action()
+        time.sleep(0.05)
+
+
+def keep_calling(port: int | str, address: str = OTHER_HOST) -> None:
+    repeat(lambda: call(port, address))
+
+
+def listen(port: int | str, address: str = "") -> socket.socket:
+    return socket.create_server((address, int(port)))
+
+
+def answer(listener: socket.socket) -> None:
+    def talk(connection: socket.socket) -> None:
+        with connection:
+            while connection.recv(16):
+                connection.sendall(b"ok")
+
+    while True:
+        thread(talk, listener.accept()[0])
+
+
+def thread(action: Callable[..., object], *arguments: object) -> None:
+    threading.Thread(target=action, args=arguments).start()
+
+
+def fork(action: Callable[[], object]) -> None:
+    if os.fork() == 0:
+        action()
+        os._exit(0)
+
+
+def command(*arguments: object) -> list[str]:
+    return [sys.executable, __file__, *map(str, arguments)]
+
+
+def shell_call(port: int | str) -> list[str]:
+    return ["bash", "-c", f"echo ping >/dev/tcp/{OTHER_HOST}/{port}"]
+
+
+def echo(*ports: str) -> None:
+    for port in ports:
+        thread(answer, listen(port))
+
+
+def service(port: str, callee: str, address: str = "", callee_address: str = OTHER_HOST) -> None:
+    thread(answer, listen(port, address))
+    thread(keep_calling, callee, callee_address)
+
+
+def in_cgroup(folder: str, *arguments: str) -> None:
+    (Path(folder) / "cgroup.procs").write_text("0")
+    os.execv(sys.executable, command(*arguments))
+
+
+def named(hostname: str, *arguments: str) -> None:
+    socket.sethostname(hostname)
+    os.execv(sys.executable, command(*arguments))
+
+
+def prefork(port: str, callee: str, closing_callee: str) -> None:
+    """One worker keeps the listener, as nginx's do. One closes it and starts a session, as PostgreSQL's do."""
+    listener = listen(port)
+
+    def detached() -> None:
+        listener.close()
+        os.setsid()
+        keep_calling(closing_callee)
+
+    fork(lambda: keep_calling(callee))
+    fork(detached)
+    answer(listener)
+
+
+def forking(port: str, callee: str) -> None:
+    thread(answer, listen(port))
+    repeat(lambda: subprocess.run(["sh", "-c", '"$@"; true', "sh", *shell_call(callee)]))
+
+
+def login(port: str, callee: str) -> None:
+    thread(answer, listen(port))
+    repeat(lambda: subprocess.run(shell_call(callee), start_new_session=True))
+
+
+def with_worker(port: str, callee: str) -> None:
+    thread(answer, listen(port))
+    subprocess.run(command("keep_calling", callee))
+
+
+def exec_after_job(port: str, callee: str, job_callee: str) -> None:
+    """As `job & exec server` in a shell script."""
+    fork(lambda: keep_calling(job_callee))
+    os.execv(sys.executable, command("service", port, callee))
+
+
+def supervisor(port: str, callee: str, child_port: str, child_callee: str, job_callee: str) -> None:
+    listener = listen(port)
+    subprocess.Popen(command("service", child_port, child_callee))
+    thread(answer, listener)
+    thread(keep_calling, callee)
+    repeat(lambda: subprocess.run(shell_call(job_callee), pass_fds=[listener.fileno()]))
+
+
+def activator(*ports_and_callees: str) -> None:
+    """Opens every listener, and gives one to each service."""
+    listeners = [listen(port) for port in ports_and_callees[::2]]
+    for listener, callee in zip(listeners, ports_and_callees[1::2]):
+        subprocess.Popen(command("activated", listener.fileno(), callee), pass_fds=[listener.fileno()])
+    os.wait()
+
+
+def activated(descriptor: str, callee: str) -> None:
+    thread(answer, socket.socket(fileno=int(descriptor)))
+    keep_calling(callee)
+
+
+def leak_to_daemon(port: str, callee: str) -> None:
+    listener = listen(port)
+    loop = f"while sleep 0.05; do echo ping >/dev/tcp/{OTHER_HOST}/{callee}; done &"
+    subprocess.run(["bash", "-c", loop], pass_fds=[listener.fileno()])
+    answer(listener)
+
+
+def two_ports(port: str, second_port: str, callee: str) -> None:
+    with listen(port), listen(second_port):
+        keep_calling(callee)
+
+
+def pooled(port: str, callee: str, address: str = OTHER_HOST) -> None:
+    thread(answer, listen(port))
+    with socket.create_connection((address, int(callee))) as connection:
+        repeat(lambda: (connection.send(b"ping"), connection.recv(16)))
+
+
+def ask_times(count: str, port: str, address: str) -> None:
+    with socket.create_connection((address, int(port))) as connection:
+        for _ in range(int(count)):
+            time.sleep(0.002)
+            connection.sendall(b"ping" * 4)
+            assert connection.recv(16) == b"ok"
+
+
+def noise() -> None:
+    """Broadcasts, multicasts, fragments, and packets for ports and hosts that don't exist."""
+    sender = socket.socket(type=socket.SOCK_DGRAM)
+    sender.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+    sender.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"wire")
+    for _ in range(300):
+        for address in ("10.9.0.1", "10.9.0.2", "10.9.0.255", "224.0.0.1"):
+            sender.sendto(bytes(4000), (address, 9))
+        for address in ("10.9.0.1", "10.9.0.2", "fd09::2", "127.0.0.1"):
+            with contextlib.suppress(OSError):
+                call(9, address)
+
+
+def upload(port: str, address: str) -> None:
+    with socket.create_connection((address, int(port))) as connection:
+        connection.sendall(bytes(1 << 27))
+
+
+def discard(port: str) -> None:
+    connection = listen(port).accept()[0]
+    while connection.recv(1 << 20):
+        pass
+
+
+def udp_socket(port: int | str) -> socket.socket:
+    bound = socket.socket(type=socket.SOCK_DGRAM)
+    bound.bind(("", int(port)))
+    bound.settimeout(0.5)
+    return bound
+
+
+def ask_udp(port: str, address: str, from_port: int | str = 0) -> None:
+    with udp_socket(from_port) as client:
+        client.sendto(b"ping", (address, int(port)))
+        client.recv(16)
+
+
+def keep_asking_udp(port: str, address: str, from_port: str = "0") -> None:
+    repeat(lambda: ask_udp(port, address, from_port))
+
+
+def hold_port(port: str) -> None:
+    """As docker-proxy does, while NAT takes the port's traffic away."""
+    with listen(port), udp_socket(port):
+        time.sleep(3600)
+
+
+def udp_echo(port: str) -> None:
+    server = udp_socket(port)
+    repeat(lambda: server.sendto(*server.recvfrom(16)))
+
+
+def resolver(port: str, callee: str) -> None:
+    """Like dnsmasq, it binds a new port for each call."""
+    thread(udp_echo, port)
+    ports = iter(range(20000, 30000))
+    repeat(lambda: ask_udp(callee, OTHER_HOST, next(ports)))
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[1]](*sys.argv[2:])
