@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from sandbox import run
-from stack import AWAITED_CALLS, CALLS, RECONNECT_LOOKUPS, STACK_FILE, Pair, as_in_the_mesh_file
+from stack import AWAITED_CALLS, CALLS, CONSUMER, RECONNECT_LOOKUPS, STACK_FILE, Pair, as_in_the_mesh_file
 
 
 @dataclass(frozen=True)
@@ -27,7 +27,8 @@ def listed(pairs: set[Pair]) -> list[str]:
 def false_claims(ripplemesh: Path, edges: list[Any]) -> list[str]:
     scored = [dict(edge) for edge in edges]
     for edge in scored:
-        if edge["kind"] == "calls":
+        # The queue does reach its consumer, but doesn't call it.
+        if edge["kind"] == "calls" or edge["from"] == CONSUMER:
             edge["from"], edge["to"] = as_in_the_mesh_file((edge["from"], edge["to"]))
     file = Path("/run/scored-map.json")
     file.write_text(json.dumps({"version": 1, "edges": scored}))
