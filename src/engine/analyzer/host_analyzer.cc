@@ -5,6 +5,7 @@
 #include "engine/analyzer/clock_tick.h"
 #include "engine/analyzer/traffic_summary.h"
 #include "engine/core/service_tests.h"
+#include "engine/core/split_work.h"
 
 namespace ripplemap {
 namespace {
@@ -28,15 +29,20 @@ struct HostAnalyzer::State {
     std::erase_if(services,
                   [&](const auto& entry) { return std::ranges::find(here, entry.first) == here.end(); });
     const StreamMaker maker(span, tick.us());
-    std::vector<const Channel*> channels;
-    for (const ServiceId service : here) {
-      channels.clear();
+    for (const ServiceId service : here) services.try_emplace(service, service);
+    size_t messages = 0;
+    for (const Channel& channel : span.channels) messages += MessagesIn(channel);
+    std::vector<pb::HostReport> parts(here.size());
+    SplitWork(here.size(), messages, [&](size_t i) {
+      std::vector<const Channel*> channels;
       for (const Channel& channel : span.channels) {
         const std::vector<ServiceId>& owner = span.owners[channel.owner].services;
-        if (owner.size() == 1 && owner.front() == service) channels.push_back(&channel);
+        if (owner.size() == 1 && owner.front() == here[i]) channels.push_back(&channel);
       }
-      services.try_emplace(service, service)
-          .first->second.Analyze(span.span, channels, maker, briefing, report);
+      services.at(here[i]).Analyze(span.span, channels, maker, briefing, parts[i]);
+    });
+    for (pb::HostReport& part : parts) {
+      for (pb::Evidence& evidence : *part.mutable_evidence()) *report.add_evidence() = std::move(evidence);
     }
   }
 

@@ -1,6 +1,7 @@
 #include "engine/analyzer/host_analyzer.h"
 
 #include <gmock/gmock.h>
+#include <tbb/task_arena.h>
 
 #include <map>
 
@@ -44,6 +45,21 @@ class Analyzing : public testing::Test {
 };
 
 TEST_F(Analyzing, HeldRequestsProveACall) { EXPECT_GT(Run(4)[kCall], kProof); }
+
+TEST_F(Analyzing, AHotHostGivesTheSameReportsOnManyThreadsAsOnOne) {
+  traffic_.requests_per_s = 12'000;
+  traffic_.server_flips = true;
+  HostAnalyzer unsplit;
+  pb::HostReport report;
+  for (int i = 0; i < 3; ++i) {
+    const HostSpan span = traffic_.Next();
+    report = tbb::task_arena(4).execute([&] { return Analyze(span); });
+    const pb::HostReport expected =
+        tbb::task_arena(1).execute([&] { return unsplit.Analyze(catalog_, briefing_, span); });
+    EXPECT_TRUE(report.SerializeAsString() == expected.SerializeAsString());
+  }
+  EXPECT_GT(report.evidence_size(), 1);
+}
 
 TEST_F(Analyzing, AWideLagOnlyTakesLonger) {
   traffic_.lag = 30 * kMillisecond;

@@ -1,1 +1,2 @@
-ripple_library(engine_core DEPS engine_stats budget analysis_proto absl::btree absl::flat_hash_map)
+find_package(TBB REQUIRED GLOBAL)
+ripple_library(engine_core DEPS engine_stats budget analysis_proto absl::btree absl::flat_hash_map TBB::tbb)

@@ -6,6 +6,7 @@
 
 #include "engine/core/market.h"
 #include "engine/core/settled.h"
+#include "engine/core/split_work.h"
 #include "engine/stats/timing.h"
 
 namespace ripplemap {
@@ -44,16 +45,22 @@ void ServiceTests::Analyze(SpanId span, std::span<const Channel* const> channels
   // Once its calls are proved, only the waits are left, and most channels have no part in those.
   const bool all = std::ranges::any_of(
       questions_, [](const auto& open) { return KindOf(open.first) == ClaimKind::kCalls; });
-  Streams streams;
+  std::vector<const Channel*> used;
+  size_t messages = 0;
   for (const Channel* channel : channels) {
     const bool own = channel->service == service_;
     const bool needed =
         all || own || questions_.contains(ClaimOf(service_, ClaimKind::kWaits, channel->service));
-    if (needed && own == channel->inbound)
-      streams.emplace(KeyOf(channel->service, channel->inbound), maker.Make(*channel));
+    if (!needed || own != channel->inbound) continue;
+    used.push_back(channel);
+    messages += MessagesIn(*channel);
   }
-  Bet(streams, report);
-  Learn(streams);
+  std::vector<Stream> made(used.size());
+  SplitWork(used.size(), messages, [&](size_t i) { made[i] = maker.Make(*used[i]); });
+  Streams streams;
+  for (Stream& stream : made) streams.emplace(stream.key, std::move(stream));
+  Report(streams, Bet(streams, messages), report);
+  Learn(streams, messages);
   ChooseTests();
 }
 
@@ -86,38 +93,48 @@ void ServiceTests::UpdateQuestions(const pb::Briefing& briefing) {
     absl::erase_if(testers_, [&](const auto& tester) { return OpenClaimsOf(tester.first).empty(); });
 }
 
-void ServiceTests::Bet(const Streams& streams, pb::HostReport& report) {
+absl::flat_hash_map<ServiceTests::Pair, Tally> ServiceTests::Bet(const Streams& streams, size_t messages) {
   absl::flat_hash_map<Pair, Tally> tallies;
+  std::vector<Pair> pairs;
   for (const auto& [claim, question] : questions_) {
     for (const Pair& pair : question.best) {
       const auto input = streams.find(pair.first);
-      const auto output = streams.find(pair.second);
-      if (input == streams.end() || output == streams.end() || input->second.flips.empty()) continue;
-      PairTester& tester = *testers_.at(pair);
-      const auto [tally, added] = tallies.try_emplace(pair);
-      // An answer that was asked for after the trial can't have been waiting for it, whatever else links the
-      // two.
-      const std::vector<Offset>& asked = output->second.asked;
-      const auto counts = [&](const Flip& flip, size_t i) { return asked.empty() || asked[i] < flip.at; };
-      if (added) tally->second = tester.Bet(input->second, output->second, counts);
-      if (tally->second.empty()) continue;
+      if (input == streams.end() || !streams.contains(pair.second) || input->second.flips.empty()) continue;
+      if (tallies.try_emplace(pair).second) pairs.push_back(pair);
+    }
+  }
+  SplitWork(pairs.size(), messages, [&](size_t place) {
+    const Pair pair = pairs[place];
+    const Stream& output = streams.at(pair.second);
+    // An answer that was asked for after the trial can't have been waiting for it, whatever else links the
+    // two.
+    const std::vector<Offset>& asked = output.asked;
+    const auto counts = [&](const Flip& flip, size_t i) { return asked.empty() || asked[i] < flip.at; };
+    tallies.at(pair) = testers_.at(pair)->Bet(streams.at(pair.first), output, counts);
+  });
+  return tallies;
+}
 
+void ServiceTests::Report(const Streams& streams, const absl::flat_hash_map<Pair, Tally>& tallies,
+                          pb::HostReport& report) const {
+  for (const auto& [claim, question] : questions_) {
+    for (const Pair& pair : question.best) {
+      const auto tally = tallies.find(pair);
+      if (tally == tallies.end() || tally->second.empty()) continue;
       pb::Evidence& evidence = *report.add_evidence();
       evidence.set_claim(claim);
       evidence.set_input(pair.first);
       evidence.set_output(pair.second);
       tally->second.Store(*evidence.mutable_tally());
       if (pair != question.best.front()) continue;
-      DrawTiming(input->second, output->second, *evidence.mutable_timing());
-      evidence.set_lag_us(tester.law().likeliest());
+      DrawTiming(streams.at(pair.first), streams.at(pair.second), *evidence.mutable_timing());
+      evidence.set_lag_us(testers_.at(pair)->law().likeliest());
     }
   }
 }
 
-void ServiceTests::Learn(const Streams& streams) {
-  size_t messages = 0;
+void ServiceTests::Learn(const Streams& streams, size_t messages) {
   for (const auto& [input_key, input] : streams) {
-    messages += input.inputs.size() + input.outputs.size();
     if (input.inputs.empty()) continue;
     for (const auto& [output_key, output] : streams) {
       const Pair pair(input_key, output_key);
@@ -127,13 +144,15 @@ void ServiceTests::Learn(const Streams& streams) {
   }
   const size_t work =
       std::max(kLeastWork, kWorkForEachMessage * messages / std::max<size_t>(testers_.size(), 1));
-  for (const auto& [input_key, input] : streams) {
-    for (auto tester = testers_.lower_bound({input_key, 0});
-         tester != testers_.end() && tester->first.first == input_key; ++tester) {
-      const auto output = streams.find(tester->first.second);
-      tester->second->Learn(input, output == streams.end() ? nullptr : &output->second, work);
-    }
+  std::vector<std::pair<Pair, PairTester*>> learners;
+  for (const auto& [pair, tester] : testers_) {
+    if (streams.contains(pair.first)) learners.emplace_back(pair, tester.get());
   }
+  SplitWork(learners.size(), messages, [&](size_t i) {
+    const auto [pair, tester] = learners[i];
+    const auto output = streams.find(pair.second);
+    tester->Learn(streams.at(pair.first), output == streams.end() ? nullptr : &output->second, work);
+  });
 }
 
 void ServiceTests::ChooseTests() {

@@ -37,8 +37,11 @@ class ServiceTests {
 
   absl::InlinedVector<ClaimKey, 3> OpenClaimsOf(Pair pair) const;
   void UpdateQuestions(const pb::Briefing& briefing);
-  void Bet(const Streams& streams, pb::HostReport& report);
-  void Learn(const Streams& streams);
+  // `messages` is how many the streams have.
+  absl::flat_hash_map<Pair, Tally> Bet(const Streams& streams, size_t messages);
+  void Report(const Streams& streams, const absl::flat_hash_map<Pair, Tally>& tallies,
+              pb::HostReport& report) const;
+  void Learn(const Streams& streams, size_t messages);
   void ChooseTests();
 
   ServiceId service_;
