@@ -4,6 +4,7 @@
 import argparse
 import http.client
 import json
+import os
 import random
 import statistics
 import subprocess
@@ -17,7 +18,7 @@ import large_map
 from page import Page, serve
 from programs import RIPPLEMAP
 
-COMMAND_RUNS = 3
+COMMAND_RUNS = 1
 QUERY_RUNS = 20
 VIEW_RUNS = 5
 AFTER_PAINT = "requestAnimationFrame(() => setTimeout(() => arguments[0](performance.now())))"
@@ -29,10 +30,15 @@ def report(name: str, runs: int, measure: Callable[[], float]) -> None:
 
 
 def time_commands(older: Path, newer: Path, fill: Callable[[str], str]) -> None:
+    """Gives CPU time, which other work on the machine changes less than it does the time that passes."""
+
+    def used() -> float:
+        return os.times().children_user + os.times().children_system
+
     def run(*arguments: str) -> float:
-        start = time.perf_counter()
+        start = used()
         subprocess.run([RIPPLEMAP, *arguments], stdout=subprocess.DEVNULL, check=True)
-        return (time.perf_counter() - start) * 1000
+        return (used() - start) * 1000
 
     for command in [
         "status",
