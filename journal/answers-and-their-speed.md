@@ -44,3 +44,21 @@ a sum over paths doesn't converge where services form cycles, and one path is so
 On the real stack's map, the blast radius of the DNS server began "0 services measured to depend on it, and 0 more may", though 11 do. Its traffic was
 in the list of unknowns, below the fold, and that list puts pools last because they have no rate. The answer now names, at its head, every service that may be behind
 traffic with no edge. They are not rows of the table: most are only neighbours of the real client, and they have no share or path.
+
+## Commands on a saved map
+
+A command took 1 to 2 s at 4,000 services and 12 to 23 s at 40,000, most of it in protobuf's JSON parser. The table gives CPU time and peak memory
+for `blast-radius` on made-up maps of 32 and 327 MB. Each is one run on an overloaded machine, where the same command's CPU time varied by up to two times.
+
+| reader | 4,000 services | 40,000 services |
+| --- | --- | --- |
+| protobuf's, in 0.2.0 | 1.32 s, 125 MB | 10.8 s, 1.15 GB |
+| simdjson's tree, copied into the message by reflection ("Show progress, warn before certificates expire, read maps with simdjson") | 0.63 s, 217 MB | 7.2 s, 1.98 GB |
+| simdjson's on-demand parser, with a second pass for suspects, and the map never freed | 0.33 s, 153 MB | 4.6 s, 1.33 GB |
+
+We expected the tree to be what was left, but parsing was only 4% of the profile by then. Page faults and malloc were the cost. By itself, on-demand parsing
+saved a third of the memory and no CPU (`status`: 4.8 s with the tree, 5.7 s without). The time came from the other two changes, which weren't measured apart.
+On-demand parsing doesn't check what it skips, so a test cuts a map at every byte and expects an error.
+
+What remains is building 600,000 edges and 440,000 channels as messages. An arena or a stored index would cut that, and neither was tried:
+the API already answers from an indexed map, in 5 to 990 ms at that size.
