@@ -52,7 +52,9 @@ TEST_F(Analyzing, AHotHostGivesTheSameReportsOnManyThreadsAsOnOne) {
   HostAnalyzer unsplit;
   pb::HostReport report;
   for (int i = 0; i < 3; ++i) {
-    const HostSpan span = traffic_.Next();
+    HostSpan span = traffic_.Next();
+    span.channels[0].trials.resize(500);  // about as many as plans ask for
+    span.reply_trials.resize(500);
     report = tbb::task_arena(4).execute([&] { return Analyze(span); });
     const pb::HostReport expected =
         tbb::task_arena(1).execute([&] { return unsplit.Analyze(catalog_, briefing_, span); });
