@@ -101,6 +101,20 @@ TEST_F(OwnersTest, KnowsTheOwnerOfAConnectionOlderThanTheAgent) {
   EXPECT_TRUE(IsCalledBy(7001, "python3:8001"));
 }
 
+TEST_F(OwnersTest, KnowsTheOwnerOfAnIdleConnectionOlderThanTheAgent) {
+  Start(kHost, "idle_pool 8001 7001");
+  Start(kHost, "service 8002 7002");
+  ShellIn(kHost, "until ss -Hltn | grep -q :8001; do sleep 0.02; done");
+  Start(kOtherHost, "keep_calling 8001 10.9.0.2");
+  ASSERT_TRUE(WatchUntil([&] { return Count(kEventReply, kSideInbound) >= 5; }));
+  OpenConnections open;
+  ripplemesh::VisitNode(kHost, [&] { open = ListOpenConnections(); });
+  std::erase_if(open, [](const auto& entry) { return entry.second.ends.server_port != 7001; });
+  owners().Attribute(open);
+  ASSERT_EQ(open.size(), 1);
+  EXPECT_EQ(Describe(owners().Caller(open.begin()->second.owner_id)), "python3:8001");
+}
+
 TEST_F(OwnersTest, AResolversCallingPortsAreNoListeners) {
   Start(kOtherHost, "udp_echo 7053");
   Start(kHost, "resolver 53 7053");

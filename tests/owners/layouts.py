@@ -158,6 +158,11 @@ def pooled(port: str, callee: str, address: str = OTHER_HOST) -> None:
         repeat(lambda: (connection.send(b"ping"), connection.recv(16)))
 
 
+def idle_pool(port: str, callee: str) -> None:
+    with socket.create_connection((OTHER_HOST, int(callee))):
+        answer(listen(port))
+
+
 def ask_times(count: str, port: str, address: str) -> None:
     with socket.create_connection((address, int(port))) as connection:
         for _ in range(int(count)):

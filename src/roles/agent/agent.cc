@@ -170,6 +170,7 @@ class Agent {
         connection.owner_id = programs_.OwnerOfClient(ToWire(connection.ends));
       }
     }
+    if (sensor_ == Sensor::kOwners) owners_.Attribute(open);
     return open;
   }
 

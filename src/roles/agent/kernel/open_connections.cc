@@ -89,7 +89,8 @@ OpenConnections ListOpenConnections() {
                                     .server = server_end.first,
                                     .client_port = client_end.second,
                                     .server_port = server_end.second},
-                           .direction = local ? Direction::kLocal : remote_direction};
+                           .direction = local ? Direction::kLocal : remote_direction,
+                           .inode = socket.inode};
   }
   return open;
 }

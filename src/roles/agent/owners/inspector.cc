@@ -48,6 +48,8 @@ std::optional<ProcessView> Inspector::Inspect(const ProcessId& process, uint64_t
         view.listeners.insert(FromWire(held.socket));
       }
     }
+    view.connections.insert(view.connections.end(), page.connections,
+                            page.connections + page.connection_count);
     page.first_file += kFilesInPage;
   } while (page.first_file < page.file_count);
   view.command = ReadName(page.command);

@@ -219,6 +219,26 @@ const OwnerRecord* Owners::Server(const Address& address, uint16_t port, bool ud
   return cached->second = &*records_.insert(std::move(all)).first;
 }
 
+void Owners::Attribute(OpenConnections& open) {
+  absl::flat_hash_map<uint32_t, OpenConnection*> wanted;
+  for (auto& [cookie, connection] : open) {
+    if (connection.owner_id == 0 && connection.direction != Direction::kInbound) {
+      wanted[connection.inode] = &connection;
+    }
+  }
+  if (wanted.empty()) return;
+  for (const auto& [id, entry] : entries_) {
+    for (const uint32_t inode : ProcessTree::ConnectionsOf(entry.process)) {
+      const auto found = wanted.find(inode);
+      if (found == wanted.end()) continue;
+      uint32_t& holder = found->second->owner_id;
+      const bool shared = holder != 0 && entries_.at(holder).owner != entry.owner;
+      holder = shared ? 0 : id;
+      if (shared) wanted.erase(found);
+    }
+  }
+}
+
 bool Owners::IsAgent(uint32_t id) const {
   const auto found = entries_.find(id);
   return found != entries_.end() && inspector_.IsSelf(found->second.sender.process);

@@ -40,6 +40,9 @@ class Owners {
   // Who takes the requests for a socket. If several owners do, the record has all their listeners.
   const OwnerRecord* Server(const Address& address, uint16_t port, bool udp);
   bool IsAgent(uint32_t id) const;
+  // Gives IDs to the host's calls that have none, because they have been idle since before the agent. It
+  // looks among the processes that have sent anything else.
+  void Attribute(OpenConnections& open);
 
  private:
   struct Entry {

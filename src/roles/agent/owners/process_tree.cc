@@ -19,6 +19,7 @@ struct ProcessTree::Process {
   Handle parent;
   std::string command;
   std::map<ListenerRecord, Use> listeners;
+  std::vector<uint32_t> connections;  // sorted
   Micros last_alive = 0;
   Micros last_look = 0;
   Micros next_look = 0;
@@ -80,6 +81,7 @@ ProcessTree::Handle ProcessTree::Add(std::span<const ProcessFacts> lineage, uint
     process = std::move(child);
   }
   Look(*process, now);
+  if (process->parent) Look(*process->parent, now);
   if (!answered) return process;
 
   const ListenerRecord* held = FindHeld(*process, *answered);
@@ -96,12 +98,14 @@ ProcessTree::Handle ProcessTree::Add(std::span<const ProcessFacts> lineage, uint
 
 void ProcessTree::Look(Process& process, Micros now) {
   if (!process.running || now < process.next_look) return;
-  const std::optional<ProcessView> view = inspect_(process.facts.id, process.network);
+  std::optional<ProcessView> view = inspect_(process.facts.id, process.network);
   process.running = view.has_value();
   if (!view) return;
   process.last_alive = process.last_look = now;
   process.next_look = now + std::max(kLookPeriod, view->file_count * kRestPerFile);
   process.command = view->command;
+  process.connections = std::move(view->connections);
+  std::ranges::sort(process.connections);
   for (const ListenerRecord& listener : view->listeners) {
     if (!process.listeners.contains(listener)) NoteListener(process, listener, now);
     process.listeners[listener].last_held = now;
@@ -166,6 +170,14 @@ std::optional<ProcessTree::Owner> ProcessTree::Resolve(Process& process, Micros 
   // It is too soon to tell a helper from a worker that has only just been started.
   if (!copy && process.running) return std::nullopt;
   return above;
+}
+
+std::vector<uint32_t> ProcessTree::ConnectionsOf(const Handle& process) {
+  if (!process->running) return {};
+  if (!process->parent || !process->parent->running) return process->connections;
+  std::vector<uint32_t> own;
+  std::ranges::set_difference(process->connections, process->parent->connections, std::back_inserter(own));
+  return own;
 }
 
 Micros ProcessTree::LastAlive(const Handle& process) { return process->last_alive; }

@@ -25,6 +25,7 @@ struct ProcessView {
   std::string command;
   uint32_t file_count = 0;
   Listeners listeners;
+  std::vector<uint32_t> connections;  // the inode numbers of its sockets that have called
 };
 
 // The processes that have sent packets, with their ancestors, and the rules that say whose calls theirs are.
@@ -52,6 +53,8 @@ class ProcessTree {
              Micros now);
   // Nothing if it is in doubt. The answer can change as more becomes known.
   std::optional<Owner> OwnerOf(const Handle& process, Micros now) { return Resolve(*process, now); }
+  // As in ProcessView, without those that its parent has too.
+  static std::vector<uint32_t> ConnectionsOf(const Handle& process);
   // When it was last known to run.
   static Micros LastAlive(const Handle& process);
   static bool HasEnded(const Handle& process);

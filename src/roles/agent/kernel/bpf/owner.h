@@ -128,7 +128,7 @@ RIPPLE_INLINE struct Inspection* GetInspection(void) {
   return bpf_map_lookup_elem(&inspection, &only);
 }
 
-// Adds the file to the inspection's answer if it is a socket that takes requests.
+// Adds the file to the inspection's answer if it is a socket that takes requests or makes calls.
 __noinline int InspectFile(uint64_t address) {
   struct Inspection* answer = GetInspection();
   const struct file* file = (const struct file*)address;
@@ -136,6 +136,9 @@ __noinline int InspectFile(uint64_t address) {
   if (!answer || !socket || BPF_CORE_READ(socket, file) != file) return 0;
   const struct sock* sk = BPF_CORE_READ(socket, sk);
   const uint8_t state = BPF_CORE_READ(sk, __sk_common.skc_state);
+  if (state == BPF_TCP_ESTABLISHED && !WasAccepted(sk)) {
+    answer->connections[answer->connection_count++ % kFilesInPage] = BPF_CORE_READ(file, f_inode, i_ino);
+  }
   if (state != BPF_TCP_LISTEN && state != BPF_TCP_CLOSE) return 0;
   const uint16_t family = BPF_CORE_READ(sk, __sk_common.skc_family);
   if (BPF_CORE_READ(sk, sk_socket) != socket || (family != kFamilyV4 && family != kFamilyV6)) return 0;
@@ -161,6 +164,7 @@ SEC("tc") int inspect_process(struct __sk_buff* skb) {
   if (!answer) return 0;
   answer->asker = (uint64_t)CurrentProcess();
   answer->socket_count = 0;
+  answer->connection_count = 0;
   const struct task_struct* process = (const struct task_struct*)answer->process.task;
   const struct fdtable* table = BPF_CORE_READ(process, files, fdt);
   struct file** files = BPF_CORE_READ(table, fd);

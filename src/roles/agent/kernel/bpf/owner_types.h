@@ -97,7 +97,9 @@ struct Inspection {
   uint32_t running;
   uint32_t file_count;
   uint32_t socket_count;
+  uint32_t connection_count;
   uint64_t asker;  // the task of the process that asks
   char command[kCommandBytes];
   struct HeldSocket sockets[kFilesInPage];  // TCP listeners, and UDP sockets that could be
+  uint32_t connections[kFilesInPage];       // the inode numbers of TCP sockets that were opened by a call
 };
