@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plumbing/base/clock.h"
 #include "plumbing/base/log.h"
 
 namespace ripplemap::api {
@@ -9,17 +10,20 @@ namespace {
 
 constexpr size_t kVersionsKept = 4;
 constexpr uint32_t kVersionsIndexedAhead = 2;  // for the changes from one to the next
+constexpr Micros kInterest = 10 * kMinute;
 constexpr Micros kIndexingPause = 500 * kMillisecond;
 
 }  // namespace
 
 GraphCache::GraphCache(Control& control)
-    : control_(control), indexer_(kIndexingPause, [this](const std::stop_token&) { IndexNewest(); }) {}
+    : control_(control), indexer_(kIndexingPause, [this](const std::stop_token&) {
+        if (SystemClock().Steady() < index_until_) IndexNewest();
+      }) {}
 
 void GraphCache::IndexNewest() {
   try {
     const pb::VersionList newest = control_.ListVersions(kNewestVersion, kVersionsIndexedAhead);
-    for (const pb::VersionSummary& summary : newest.versions()) Get(summary.version());
+    for (const pb::VersionSummary& summary : newest.versions()) Find(summary.version());
   } catch (const Error& error) {
     LogDebug("can't index the newest versions", {{"cause", error.what()}});
   }
@@ -40,6 +44,11 @@ std::shared_ptr<const query::Graph> GraphCache::Kept(uint32_t version) {
 }
 
 std::shared_ptr<const query::Graph> GraphCache::Get(uint32_t version) {
+  index_until_ = SystemClock().Steady() + kInterest;
+  return Find(version);
+}
+
+std::shared_ptr<const query::Graph> GraphCache::Find(uint32_t version) {
   if (auto graph = Kept(version)) return graph;
   std::shared_ptr<const pb::Map> map = control_.GetMap(version);
   std::shared_ptr<const query::Graph> evicted;  // freeing a map is slow, so it waits until the lock is gone

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <memory>
 #include <mutex>
@@ -10,8 +11,8 @@
 
 namespace ripplemap::api {
 
-// Keeps the indexes of the versions last asked about, and indexes new versions before anyone asks.
-// Thread-safe. `control` must outlive it.
+// Keeps the indexes of the versions last asked about, and indexes new versions before anyone asks, for as
+// long as questions keep coming. Thread-safe. `control` must outlive it.
 class GraphCache {
  public:
   explicit GraphCache(Control& control);
@@ -22,6 +23,7 @@ class GraphCache {
   void IndexNewest();
 
  private:
+  std::shared_ptr<const query::Graph> Find(uint32_t version);
   // Returns null if it must be fetched.
   std::shared_ptr<const query::Graph> Kept(uint32_t version);
   // Returns null if it isn't kept. Needs the mutex.
@@ -30,6 +32,7 @@ class GraphCache {
   Control& control_;
   std::mutex mutex_;
   std::list<std::shared_ptr<const query::Graph>> graphs_;  // last used first
+  std::atomic<Micros> index_until_ = 0;                    // by the steady clock
   Repeater indexer_;
 };
 

@@ -26,6 +26,7 @@ void AddProgress(const pb::Map& map, pb::ClusterStatus::MapSummary& summary) {
     summary.set_stale_calls(summary.stale_calls() + edge.stale());
   }
   summary.set_seen(seen.size());
+  summary.set_requests_per_s(proved + unproved);
   if (proved + unproved > 0) summary.set_proved_share(proved / (proved + unproved));
 }
 
@@ -72,6 +73,24 @@ pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map) {
   summary.set_false_rate(map.false_rate());
   AddProgress(map, summary);
   return summary;
+}
+
+void AddSummary(const pb::ClusterStatus::MapSummary& part, pb::ClusterStatus::MapSummary& whole) {
+  whole.set_calls(whole.calls() + part.calls());
+  whole.set_reaches(whole.reaches() + part.reaches());
+  whole.set_precedes(whole.precedes() + part.precedes());
+  whole.set_stale(whole.stale() + part.stale());
+  whole.set_unresolved(whole.unresolved() + part.unresolved());
+  whole.set_unexplained(whole.unexplained() + part.unexplained());
+  whole.set_untested(whole.untested() + part.untested());
+  whole.set_seen(whole.seen() + part.seen());
+  whole.set_waits(whole.waits() + part.waits());
+  whole.set_stale_calls(whole.stale_calls() + part.stale_calls());
+  whole.set_false_rate(std::max(whole.false_rate(), part.false_rate()));
+  const double proved =
+      whole.proved_share() * whole.requests_per_s() + part.proved_share() * part.requests_per_s();
+  whole.set_requests_per_s(whole.requests_per_s() + part.requests_per_s());
+  if (whole.requests_per_s() > 0) whole.set_proved_share(proved / whole.requests_per_s());
 }
 
 }  // namespace ripplemap

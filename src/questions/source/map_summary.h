@@ -7,6 +7,8 @@
 namespace ripplemap {
 
 pb::ClusterStatus::MapSummary SummarizeMap(const pb::Map& map);
+// Adds in the summary of a part of the map, which has other callers. Leaves the version, time and services.
+void AddSummary(const pb::ClusterStatus::MapSummary& part, pb::ClusterStatus::MapSummary& whole);
 
 // Sets the gauges that tell how much of the traffic is proved.
 void ShowProgress(const pb::ClusterStatus::MapSummary& summary, Metrics& metrics);

@@ -45,6 +45,10 @@ class Archive {
   // The same, and throws Error unless the local replica then has it. Returns whether it had to be fetched.
   bool Keep(const std::string& id);
 
+  // Nothing if it does not answer.
+  std::optional<pb::ReplicaRecord> Describe(size_t member);
+  // Whether the last call to it failed.
+  bool IsFailing(size_t member) const { return health_[member].failing; }
   // Each member's record, in order, or nothing where it did not answer.
   std::vector<std::optional<pb::ReplicaRecord>> Survey() { return Survey(/*even_the_failing=*/true); }
   // Whether those that answered a survey include a copy of every safe write.
@@ -71,7 +75,6 @@ class Archive {
   bool SpansSites(const std::vector<size_t>& holders) const;
   bool IsSafe(const std::vector<size_t>& holders) const;
   void StartForEachMember(const std::function<void(size_t)>& call);
-  std::optional<pb::ReplicaRecord> Describe(size_t member);
   std::vector<std::optional<pb::ReplicaRecord>> Survey(bool even_the_failing);
   void Send(size_t member, Tally& tally);
   pb::Blob FetchFromOthers(const std::string& id);

@@ -15,28 +15,28 @@ constexpr std::chrono::seconds kLongestWait(2);
 }  // namespace
 
 void History::Index::Add(const std::string& id, const pb::Release& release) {
-  if (release.has_map()) {
-    versions[release.summary().version()] = {release.summary(), release.map()};
-    blobs.push_back(release.map().blob());
+  if (release.has_map())
+    versions[release.summary().version()] = {release.summary(), release.map().SerializeAsString()};
+  for (const std::string& blob : BlobsOf(release)) {
+    if (positions.try_emplace(blob, blobs.size()).second) blobs.push_back(blob);
   }
   for (const pb::Release::Pack& pack : release.packs()) {
-    Place place{.blob = static_cast<uint32_t>(blobs.size())};
-    blobs.push_back(pack.blob());
+    Place place{.blob = positions.at(pack.blob())};
     for (const pb::Release::Test& test : pack.tests()) {
       by_experiment.try_emplace(test.experiment(), place);
       by_pair[{test.from(), test.to()}].push_back(place);
       ++place.position;
     }
   }
+  positions.emplace(id, blobs.size());
   blobs.push_back(id);
-  releases.insert(id);
   newest_release = id;
 }
 
 History::Lock History::CatchUp(const pb::Head& head) {
   Lock lock(mutex_, kLongestWait);
   if (!lock) throw Unavailable("still catching up with older versions");
-  if (index_.releases.contains(head.release())) return lock;
+  if (index_.positions.contains(head.release())) return lock;
   std::vector<std::pair<std::string, pb::Release>> missing;
   std::string id = head.release();
   while (!id.empty() && id != index_.newest_release) {
@@ -51,7 +51,7 @@ std::optional<pb::StoredMap> History::FindVersion(const pb::Head& head, uint32_t
   const Lock lock = CatchUp(head);
   const auto found = index_.versions.find(version);
   if (found == index_.versions.end()) return std::nullopt;
-  return found->second.map;
+  return ParseMessage<pb::StoredMap>(found->second.map);
 }
 
 pb::VersionList History::ListVersions(const pb::Head& head, uint32_t before, uint32_t limit) {
@@ -106,7 +106,7 @@ std::vector<pb::TestRecord> History::ReadTests(std::vector<Place> places, Lock l
 
 bool History::HasRelease(const pb::Head& head, const std::string& release) {
   const Lock lock = CatchUp(head);
-  return index_.releases.contains(release);
+  return index_.positions.contains(release);
 }
 
 std::vector<std::string> History::Blobs(const pb::Head& head, size_t skip) {

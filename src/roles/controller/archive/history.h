@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <map>
@@ -35,7 +34,7 @@ class History {
  private:
   struct Version {
     pb::VersionSummary summary;
-    pb::StoredMap map;
+    std::string map;  // a StoredMap, which is smallest as bytes
   };
   // Where a test is stored.
   struct Place {
@@ -45,8 +44,8 @@ class History {
   };
   struct Index {
     std::string newest_release;
-    absl::flat_hash_set<std::string> releases;
     std::vector<std::string> blobs;
+    absl::flat_hash_map<std::string, uint32_t> positions;  // in `blobs`
     std::map<uint32_t, Version, std::greater<>> versions;
     absl::flat_hash_map<std::string, Place> by_experiment;
     absl::flat_hash_map<std::pair<std::string, std::string>, std::vector<Place>> by_pair;

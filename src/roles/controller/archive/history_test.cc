@@ -17,8 +17,15 @@ class Chain : public testing::Test {
   void Release(std::optional<pb::Map> map, std::vector<pb::TestRecord> tests = {}) {
     Draft draft{.head = head_};
     draft.head.set_sequence(head_.sequence() + 1);
-    writer_.Append(std::move(map), std::move(tests), draft);
-    AddState(fmt::format("state {}", draft.head.sequence()), draft);
+    std::optional<pb::VersionSummary> changes;
+    if (map) {
+      changes = edges_.Advance(*map);
+      *draft.head.mutable_map() = writer_.Add(*std::move(map), draft.blobs);
+    }
+    AppendRelease(changes, AddTests(std::move(tests), draft.blobs), draft);
+    // As formats 1 and 2 had it.
+    *draft.head.mutable_state() = AddState(fmt::format("state {}", draft.head.sequence()), draft.blobs);
+    draft.head.set_state_catalog(draft.blobs.emplace_back(MakeBlob(kCatalogBlob, "of the state")).id());
     Archive(machines_.members, nullptr).Write(std::move(draft.blobs));
     head_ = draft.head;
   }
@@ -42,13 +49,14 @@ class Chain : public testing::Test {
   void ExpectWhole(size_t machine) {
     Archive alone({}, &machines_[machine]);
     for (const std::string& id : History(alone).Blobs(head_)) EXPECT_NO_THROW(alone.Read(id));
-    EXPECT_EQ(ReadState(alone, head_), fmt::format("state {}", head_.sequence()));
+    EXPECT_EQ(ReadState(alone, ShardsOf(head_).at(0)), fmt::format("state {}", head_.sequence()));
   }
 
   FakeMachines machines_;
   Archive archive_{machines_.members, &machines_[0]};
   History history_{archive_};
-  ReleaseWriter writer_{pb::Map()};
+  MapWriter writer_;
+  EdgeCounter edges_{pb::Map()};
   pb::Head head_;
 };
 
@@ -90,6 +98,25 @@ TEST_F(Chain, MapsInFormatOneStayReadable) {
   stored.set_base(blobs[0].id());
   stored.set_blob(blobs[1].id());
   EXPECT_EQ(ReadMap(archive_, stored).SerializeAsString(), second);
+}
+
+TEST_F(Chain, AVersionMayBeMadeOfPartsWhoseBasesNoEarlierOneLists) {
+  Draft draft;
+  writer_.Add(MapOfCalls({"never published"}), draft.blobs);
+  pb::StoredMap& stored = *draft.head.mutable_map();
+  *stored.add_parts() = writer_.Add(MapOfCalls({"b"}), draft.blobs);
+  *stored.add_parts() = MapWriter().Add(MapOfCalls({"c", "d"}), draft.blobs);
+  stored.set_catalog(draft.blobs.emplace_back(MakeBlob(kMapBlob, SmallCatalog(2).SerializeAsString())).id());
+  AppendRelease(pb::VersionSummary(), {}, draft);
+  archive_.Write(draft.blobs);
+  MemoryDisk backup;
+  WriteBackup(draft.head, machines_.members, backup);
+  LocalReplica copy(backup);
+  Archive alone({}, &copy);
+  const pb::Map map = ReadNewestMap(alone, draft.head);
+  EXPECT_EQ(map.version(), 1);
+  EXPECT_EQ(map.edges_size(), 3);
+  EXPECT_EQ(map.catalog().services_size(), 2);
 }
 
 TEST_F(Chain, FindsTestsByIdAndByPair) {

@@ -1,10 +1,12 @@
 #include "roles/controller/archive/release.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 
+#include "engine/mapper/shards.h"
 #include "plumbing/base/file.h"
 #include "plumbing/tasks/in_parallel.h"
-#include "questions/source/map_summary.h"
 #include "questions/source/packing.h"
 #include "roles/controller/archive/blob.h"
 #include "roles/controller/archive/map_codec.h"
@@ -18,18 +20,66 @@ constexpr size_t kPackingThreads = 4;
 // A new whole map is stored once the differences from the last add up to this many times its size.
 constexpr size_t kDifferencesPerBase = 4;
 
-absl::flat_hash_set<std::string> EdgesOf(const pb::Map& map) {
-  absl::flat_hash_set<std::string> edges;
+auto EdgesOf(const pb::Map& map) {
+  absl::flat_hash_set<std::pair<size_t, size_t>> edges;
   edges.reserve(map.edges_size());
-  for (const pb::Edge& edge : map.edges()) edges.insert(edge.from() + '\0' + edge.to() + '\0' + edge.kind());
+  for (const pb::Edge& edge : map.edges())
+    edges.emplace(absl::HashOf(edge.from(), edge.kind()), absl::HashOf(edge.to()));
   return edges;
 }
 
-std::string AddBlob(pb::Blob blob, Draft& draft) { return draft.blobs.emplace_back(std::move(blob)).id(); }
+std::string AddBlob(pb::Blob blob, std::vector<pb::Blob>& blobs) {
+  return blobs.emplace_back(std::move(blob)).id();
+}
 
-void AddTests(std::vector<pb::TestRecord> tests, pb::Release& release, Draft& draft) {
+pb::Map ReadOneMap(Archive& archive, const pb::StoredMap& stored) {
+  const std::string base = stored.base().empty() ? "" : Unpack(archive.Read(stored.base()).data());
+  return DecodeMap(Unpack(archive.Read(stored.blob()).data(), base));
+}
+
+pb::Map ReadParts(Archive& archive, const pb::StoredMap& stored) {
+  std::vector<pb::Map> parts(stored.parts_size());
+  InParallel(parts.size(), kPackingThreads,
+             [&](size_t i) { parts[i] = ReadOneMap(archive, stored.parts(static_cast<int>(i))); });
+  pb::Map map = MergeMaps(std::move(parts));
+  *map.mutable_catalog() = ReadCatalog(archive, stored.catalog());
+  return map;
+}
+
+}  // namespace
+
+EdgeCounter::EdgeCounter(const pb::Map& map) : edges_(EdgesOf(map)) {}
+
+pb::VersionSummary EdgeCounter::Advance(const pb::Map& next) {
+  const auto before = std::exchange(edges_, EdgesOf(next));
+  const size_t kept = std::ranges::count_if(edges_, [&](const auto& edge) { return before.contains(edge); });
+  pb::VersionSummary changes;
+  changes.set_added(edges_.size() - kept);
+  changes.set_removed(before.size() - kept);
+  return changes;
+}
+
+pb::StoredMap MapWriter::Add(pb::Map map, std::vector<pb::Blob>& blobs) {
+  std::string plain = EncodeMap(std::move(map));
+  pb::StoredMap stored;
+  if (bytes_since_base_ < kDifferencesPerBase * base_bytes_) {
+    stored.set_base(base_id_);
+    stored.set_blob(AddBlob(MakeBlob(kMapBlob, plain, base_plain_), blobs));
+    bytes_since_base_ += blobs.back().data().size();
+    return stored;
+  }
+  base_id_ = AddBlob(MakeBlob(kMapBlob, plain), blobs);
+  base_plain_ = std::move(plain);
+  base_bytes_ = blobs.back().data().size();
+  bytes_since_base_ = 0;
+  stored.set_blob(base_id_);
+  return stored;
+}
+
+Packs AddTests(std::vector<pb::TestRecord> tests, std::vector<pb::Blob>& blobs) {
+  Packs packs;
   for (size_t first = 0; first < tests.size(); first += kTestsPerPack) {
-    pb::Release::Pack& listed = *release.add_packs();
+    pb::Release::Pack& listed = *packs.Add();
     pb::TestPack pack;
     for (size_t i = first; i < std::min(first + kTestsPerPack, tests.size()); ++i) {
       pb::Release::Test& entry = *listed.add_tests();
@@ -38,80 +88,57 @@ void AddTests(std::vector<pb::TestRecord> tests, pb::Release& release, Draft& dr
       entry.set_to(tests[i].to());
       *pack.add_tests() = std::move(tests[i]);
     }
-    listed.set_blob(AddBlob(MakeBlob(kTestsBlob, pack.SerializeAsString()), draft));
+    listed.set_blob(AddBlob(MakeBlob(kTestsBlob, pack.SerializeAsString()), blobs));
   }
+  return packs;
 }
 
-}  // namespace
-
-ReleaseWriter::ReleaseWriter(const pb::Map& newest) : edges_(EdgesOf(newest)) {}
-
-void ReleaseWriter::Append(std::optional<pb::Map> map, std::vector<pb::TestRecord> tests, Draft& draft) {
-  pb::Release release;
-  release.set_previous(draft.head.release());
-  if (map) {
-    map->set_version(draft.head.version() + 1);
-    if (!map->has_published()) *map->mutable_published() = draft.head.written();
-    *release.mutable_summary() = Summarize(*map);
-    draft.head.set_version(map->version());
-    *draft.head.mutable_summary() = SummarizeMap(*map);
-    *release.mutable_map() = AddMap(*std::move(map), draft);
-    *draft.head.mutable_map() = release.map();
-  }
-  AddTests(std::move(tests), release, draft);
-  draft.head.set_release(AddBlob(MakeBlob(kReleaseBlob, release.SerializeAsString()), draft));
-}
-
-pb::VersionSummary ReleaseWriter::Summarize(const pb::Map& map) {
-  absl::flat_hash_set<std::string> edges = EdgesOf(map);
-  const size_t kept =
-      std::ranges::count_if(edges, [&](const std::string& edge) { return edges_.contains(edge); });
-  pb::VersionSummary summary;
-  summary.set_version(map.version());
-  *summary.mutable_published() = map.published();
-  summary.set_edges(edges.size());
-  summary.set_added(edges.size() - kept);
-  summary.set_removed(edges_.size() - kept);
-  summary.set_unresolved(map.unresolved_size());
-  edges_ = std::move(edges);
-  return summary;
-}
-
-pb::StoredMap ReleaseWriter::AddMap(pb::Map map, Draft& draft) {
-  std::string plain = EncodeMap(std::move(map));
-  pb::StoredMap stored;
-  if (bytes_since_base_ < kDifferencesPerBase * base_bytes_) {
-    stored.set_base(base_id_);
-    stored.set_blob(AddBlob(MakeBlob(kMapBlob, plain, base_plain_), draft));
-    bytes_since_base_ += draft.blobs.back().data().size();
-    return stored;
-  }
-  base_id_ = AddBlob(MakeBlob(kMapBlob, plain), draft);
-  base_plain_ = std::move(plain);
-  base_bytes_ = draft.blobs.back().data().size();
-  bytes_since_base_ = 0;
-  stored.set_blob(base_id_);
-  return stored;
-}
-
-void AddState(std::string_view state, Draft& draft) {
+google::protobuf::RepeatedPtrField<std::string> AddState(std::string_view state,
+                                                         std::vector<pb::Blob>& blobs) {
   std::vector<pb::Blob> pieces((state.size() + kStatePieceBytes - 1) / kStatePieceBytes);
   InParallel(pieces.size(), kPackingThreads, [&](size_t i) {
     pieces[i] = MakeBlob(kStateBlob, state.substr(i * kStatePieceBytes, kStatePieceBytes));
   });
-  draft.head.clear_state();
-  for (pb::Blob& piece : pieces) draft.head.add_state(AddBlob(std::move(piece), draft));
+  google::protobuf::RepeatedPtrField<std::string> ids;
+  for (pb::Blob& piece : pieces) ids.Add(AddBlob(std::move(piece), blobs));
+  return ids;
 }
 
-std::string ReadState(Archive& archive, const pb::Head& head) {
+void AppendRelease(const std::optional<pb::VersionSummary>& changes, Packs packs, Draft& draft) {
+  pb::Head& head = draft.head;
+  pb::Release release;
+  release.set_previous(head.release());
+  *release.mutable_packs() = std::move(packs);
+  if (changes) {
+    head.set_version(head.version() + 1);
+    pb::VersionSummary& summary = *release.mutable_summary() = *changes;
+    const auto stamp = [&](auto& message) {
+      message.set_version(head.version());
+      *message.mutable_published() = head.written();
+    };
+    stamp(summary);
+    stamp(*head.mutable_summary());
+    stamp(*head.mutable_map());
+    summary.set_edges(head.summary().calls() + head.summary().reaches() + head.summary().precedes());
+    summary.set_unresolved(head.summary().unresolved());
+    *release.mutable_map() = head.map();
+  }
+  head.set_release(AddBlob(MakeBlob(kReleaseBlob, release.SerializeAsString()), draft.blobs));
+}
+
+std::string ReadState(Archive& archive, const pb::SavedShard& shard) {
   std::string state;
-  for (const std::string& id : head.state()) state += Unpack(archive.Read(id).data());
+  for (const std::string& id : shard.state()) state += Unpack(archive.Read(id).data());
   return state;
 }
 
 pb::Map ReadMap(Archive& archive, const pb::StoredMap& stored) {
-  const std::string base = stored.base().empty() ? "" : Unpack(archive.Read(stored.base()).data());
-  return DecodeMap(Unpack(archive.Read(stored.blob()).data(), base));
+  pb::Map map = stored.parts().empty() ? ReadOneMap(archive, stored) : ReadParts(archive, stored);
+  if (stored.version() > 0) {
+    map.set_version(stored.version());
+    *map.mutable_published() = stored.published();
+  }
+  return map;
 }
 
 pb::Map ReadNewestMap(Archive& archive, const pb::Head& head) {
@@ -128,7 +155,13 @@ pb::Catalog ReadCatalog(Archive& archive, const std::string& id) {
 
 std::vector<std::string> BlobsOf(const pb::Release& release) {
   std::vector<std::string> ids;
-  if (release.has_map()) ids.push_back(release.map().blob());
+  const auto add = [&](const pb::StoredMap& map) {
+    for (const std::string& id : {map.base(), map.blob(), map.catalog()}) {
+      if (!id.empty()) ids.push_back(id);
+    }
+  };
+  add(release.map());
+  for (const pb::StoredMap& part : release.map().parts()) add(part);
   for (const pb::Release::Pack& pack : release.packs()) ids.push_back(pack.blob());
   return ids;
 }

@@ -25,9 +25,21 @@ void CheckFormat(const pb::Head& head) {
   }
 }
 
+std::vector<pb::SavedShard> ShardsOf(const pb::Head& head) {
+  if (head.state().empty()) return {head.shards().begin(), head.shards().end()};
+  pb::SavedShard whole;
+  *whole.mutable_state() = head.state();
+  whole.set_state_catalog(head.state_catalog());
+  return {whole};
+}
+
 std::vector<std::string> WorkingBlobsOf(const pb::Head& head) {
-  std::vector<std::string> ids(head.state().begin(), head.state().end());
-  if (!head.state_catalog().empty()) ids.push_back(head.state_catalog());
+  std::vector<std::string> ids;
+  for (const pb::SavedShard& shard : ShardsOf(head)) {
+    ids.insert(ids.end(), shard.state().begin(), shard.state().end());
+    if (std::ranges::count(ids, shard.state_catalog()) == 0) ids.push_back(shard.state_catalog());
+  }
+  if (!head.saved_spans().empty()) ids.push_back(head.saved_spans());
   if (head.has_settings()) ids.push_back(head.settings().catalog());
   return ids;
 }

@@ -12,12 +12,14 @@
 
 namespace ripplemap::controller {
 
-inline constexpr uint32_t kHeadFormat = 2;
+inline constexpr uint32_t kHeadFormat = 3;
 
 // Whether `a` comes before `b`.
 bool IsOlder(const pb::Head& a, const pb::Head& b);
 // Throws Error if this program is too old for it.
 void CheckFormat(const pb::Head& head);
+// A head in an older format has one shard, and a new cluster's has none.
+std::vector<pb::SavedShard> ShardsOf(const pb::Head& head);
 // The blobs that a leader needs to start from a head: its state and its catalogs.
 std::vector<std::string> WorkingBlobsOf(const pb::Head& head);
 

@@ -4,11 +4,10 @@
 
 namespace ripplemap::controller {
 
-// Asking them all also keeps the archive's knowledge of who is silent fresh, for a takeover.
+// The archive remembers the answer, so a takeover doesn't wait for a leader that is silent.
 bool Challenger::IsSilent(const std::string& controller) {
-  const auto records = archive_.Survey();
-  for (size_t i = 0; i < records.size(); ++i) {
-    if (archive_.members()[i].name == controller) return !records[i];
+  for (size_t i = 0; i < archive_.members().size(); ++i) {
+    if (archive_.members()[i].name == controller) return !archive_.Describe(i);
   }
   return false;
 }

@@ -17,7 +17,6 @@ Draft DraftFounding(const Founding& founding) {
   pb::StoredSettings& stored = *draft.head.mutable_settings();
   stored.mutable_settings()->set_false_rate(founding.false_rate);
   draft.blobs.push_back(SetCatalog(MergeCatalog({}, founding.catalog), stored));
-  draft.head.set_state_catalog(stored.catalog());
   return draft;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "questions/source/packing.h"
 #include "roles/controller/registry/settings.h"
 
 namespace ripplemap::controller {
@@ -32,6 +33,26 @@ std::set<std::string> SitesOf(const Catalog& catalog) {
   return sites;
 }
 
+std::string WhyStopped(const ShardDriver::Status& shard) {
+  return shard.failure.empty() ? "its controller is slow to answer" : shard.failure;
+}
+
+struct Experiment {
+  pb::ShardExperiments::Experiment figures;
+  std::string why_stopped;
+};
+
+std::map<ServiceId, Experiment> ExperimentsOf(const std::vector<ShardDriver::Status>& shards) {
+  std::map<ServiceId, Experiment> all;
+  for (const ShardDriver::Status& shard : shards) {
+    if (!shard.experiments) continue;
+    const auto list = ParseMessage<pb::ShardExperiments>(*shard.experiments);
+    for (const auto& figures : list.experiments())
+      all[figures.service()] = {.figures = figures, .why_stopped = shard.stopped ? WhyStopped(shard) : ""};
+  }
+  return all;
+}
+
 }  // namespace
 
 Leader::Leader(const LeaderParts& parts, Claim claim)
@@ -44,6 +65,16 @@ Leader::Leader(const LeaderParts& parts, Claim claim)
                          [this](const std::string& site) { return WhyAllPaused() + WhyUnread(site); })),
       worker_(kWorkPause, [this](const std::stop_token&) { Work(); }) {}
 
+Leader::~Leader() {
+  const absl::MutexLock lock(&waking_);
+  ended_ = true;
+}
+
+void Leader::WakeWorker() {
+  const absl::MutexLock lock(&waking_);
+  if (!ended_) worker_.Wake();
+}
+
 void Leader::Work() {
   {
     const std::scoped_lock lock(mutex_);
@@ -51,13 +82,19 @@ void Leader::Work() {
   }
   try {
     if (!ready_) {
-      rounds_ = std::make_unique<Rounds>(
-          Rounds::Parts{parts_.registry, parts_.archive, board_, parts_.clock, parts_.metrics,
-                        [this] { PushPlansNow(); }, parts_.own_traffic},
-          claim_, [this] {
-            CheckNeverLed(parts_.sites);
-            return parts_.found();
-          });
+      const Rounds::Parts parts{.registry = parts_.registry,
+                                .archive = parts_.archive,
+                                .board = board_,
+                                .clock = parts_.clock,
+                                .metrics = parts_.metrics,
+                                .links = parts_.links,
+                                .shards = parts_.shards,
+                                .on_new_plans = [this] { PushPlansNow(); },
+                                .wake = [this] { WakeWorker(); }};
+      rounds_ = std::make_unique<Rounds>(parts, claim_, [this] {
+        CheckNeverLed(parts_.sites);
+        return parts_.found();
+      });
       ready_ = true;
     }
     rounds_->Step(settings());
@@ -86,7 +123,9 @@ void Leader::Vouch(const Snapshot& snapshot, Micros asked_at) {
   settings_ = snapshot.settings.value;
   board_.Vouch(settings_.settings().policy(), asked_at);
   lock.unlock();
-  if (revision != known) PushPlansNow();
+  if (revision == known) return;
+  PushPlansNow();
+  worker_.Wake();
 }
 
 Rounds& Leader::Ready() const {
@@ -134,6 +173,15 @@ std::string Leader::WhyPaused(const std::string& site) const {
   return reason.empty() ? WhyUnread(site) : reason;
 }
 
+void Leader::DescribeShards(pb::ClusterStatus& status) const {
+  const std::vector<ShardDriver::Status> shards = Ready().shards();
+  for (size_t i = 0; i < shards.size(); ++i) {
+    if (!shards[i].stopped) continue;
+    AddProblem(fmt::format("shard {} of {}", i + 1, shards.size()),
+               "its callers' experiments are paused: " + WhyStopped(shards[i]), status);
+  }
+}
+
 void Leader::DescribeDetectors(pb::ClusterStatus& status) const {
   std::set<std::string> silent(parts_.detectors.begin(), parts_.detectors.end());
   for (const pb::ClusterStatus::Detector& detector : Ready().dispatcher().Detectors()) {
@@ -162,12 +210,13 @@ pb::ClusterStatus Leader::GetStatus() const {
     (relays_.contains(site) ? relays_.at(site)->health() : SiteHealth()).Describe(site, *catalog, status);
     status.mutable_sites()->rbegin()->set_running(paused.empty() && all_paused.empty());
   }
+  DescribeShards(status);
   DescribeDetectors(status);
   return status;
 }
 
 pb::ExperimentList Leader::GetExperiments() const {
-  const auto experiments = Ready().progress().experiments;
+  const auto experiments = ExperimentsOf(Ready().shards());
   const std::shared_ptr<const Catalog> catalog = board_.catalog();
   if (!catalog) throw Unavailable("the leader is taking over");
   const pb::Policy policy = settings().settings().policy();
@@ -180,21 +229,25 @@ pb::ExperimentList Leader::GetExperiments() const {
   };
 
   pb::ExperimentList list;
-  for (const ExperimentStatus& experiment : *experiments) {
+  for (const auto& [service, experiment] : experiments) {
+    if (service >= catalog->service_count()) continue;  // its plans are not yet on the board
     pb::ExperimentList::Experiment& entry = *list.add_experiments();
-    entry.set_service(catalog->service(experiment.service).name());
-    entry.set_open_questions(experiment.open_questions);
-    entry.set_requests_per_s(experiment.requests_per_s);
-    entry.set_holds_per_s(experiment.holds_per_s);
+    entry.set_service(catalog->service(service).name());
+    entry.set_open_questions(experiment.figures.open_questions());
+    entry.set_requests_per_s(experiment.figures.requests_per_s());
+    entry.set_holds_per_s(experiment.figures.holds_per_s());
     entry.set_budget_ppm(BudgetOf(policy, entry.service()));
-    const std::span<const HostId> hosts = catalog->HostsOf(experiment.service);
+    const std::span<const HostId> hosts = catalog->HostsOf(service);
     if (entry.budget_ppm() == 0) {
       entry.set_state("exempt");
+    } else if (!experiment.why_stopped.empty()) {
+      entry.set_state("paused");
+      entry.set_reason(experiment.why_stopped);
     } else if (!hosts.empty() && std::ranges::count(hosts, "", why_paused) == 0) {
       entry.set_state("paused");
       entry.set_reason(why_paused(hosts.front()));
     } else {
-      entry.set_state(experiment.open_questions > 0 ? "running" : "idle");
+      entry.set_state(experiment.figures.open_questions() > 0 ? "running" : "idle");
     }
   }
   return list;

@@ -23,13 +23,15 @@ struct LeaderParts {
   Metrics& metrics;
   std::vector<std::string> detectors;  // those that the config lists
   std::function<Founding()> found;
-  OwnTraffic own_traffic;
+  ShardLinks links;     // to every controller, this one included
+  uint32_t shards = 0;  // 0 for the default
 };
 
 // One term as leader, from the takeover on, on threads of its own. Thread-safe.
 class Leader {
  public:
   Leader(const LeaderParts& parts, Claim claim);
+  ~Leader();
 
   // Passes on a snapshot in which the claim still leads, which was asked for at `asked_at` by the steady
   // clock. Throws Error, with the reason, if the term must end. For one thread only.
@@ -43,6 +45,7 @@ class Leader {
 
  private:
   void Work();
+  void WakeWorker();
   Rounds& Ready() const;
   bool HasContact() const;
   void PushPlansNow();
@@ -50,6 +53,7 @@ class Leader {
   std::string WhyAllPaused() const;
   std::string WhyUnread(const std::string& site) const;
   std::string WhyPaused(const std::string& site) const;
+  void DescribeShards(pb::ClusterStatus& status) const;
   void DescribeDetectors(pb::ClusterStatus& status) const;
 
   const LeaderParts& parts_;
@@ -57,6 +61,8 @@ class Leader {
   mutable std::mutex mutex_;
   pb::StoredSettings settings_;
   std::string failure_;
+  absl::Mutex waking_;
+  bool ended_ ABSL_GUARDED_BY(waking_) = false;  // the shards' threads outlast the worker
   PlanBoard board_;
   std::unique_ptr<Rounds> rounds_;  // the worker's alone until ready_
   std::atomic<bool> ready_ = false;

@@ -3,17 +3,11 @@
 
 #include "plumbing/base/testing.h"
 #include "roles/collector/testing/test_agent.h"
+#include "roles/controller/shard/local_shards.h"
 #include "roles/controller/testing/fakes.h"
 
 namespace ripplemap::controller {
 namespace {
-
-// The system's clock, which a test can move on.
-struct HurriedClock final : Clock {
-  Micros Now() const override { return SystemClock().Now() + ahead; }
-  Micros Steady() const override { return SystemClock().Steady() + ahead; }
-  std::atomic<Micros> ahead = 0;
-};
 
 class Term : public testing::Test {
  protected:
@@ -65,8 +59,17 @@ class Term : public testing::Test {
   Registry registry_{etcd_};
   std::map<std::string, SiteClient> sites_;
   Metrics metrics_;
-  LeaderParts parts_{
-      registry_, archive_, sites_, clock_, metrics_, {"d1"}, [] { return Founding{SmallCatalog(1), 1e-4}; }};
+  LeaderParts parts_{.registry = registry_,
+                     .archive = archive_,
+                     .sites = sites_,
+                     .clock = clock_,
+                     .metrics = metrics_,
+                     .detectors = {"d1"},
+                     .found =
+                         [] {
+                           return Founding{SmallCatalog(1), 1e-4};
+                         },
+                     .links = {{"c0", std::make_shared<LocalShards>(archive_, clock_, metrics_)}}};
   std::optional<Leader> leader_;
 };
 

@@ -3,9 +3,11 @@
 #include <google/protobuf/util/time_util.h>
 
 #include <algorithm>
-#include <future>
 
 #include "plumbing/base/log.h"
+#include "questions/source/map_summary.h"
+#include "questions/source/packing.h"
+#include "roles/controller/archive/blob.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -26,7 +28,7 @@ uint64_t NextTerm(uint64_t term, const Clock& clock) {
   return std::max<uint64_t>(term + 1, clock.Now() / kSecond);
 }
 
-std::string Publisher::TakeOver(const std::function<Founding()>& found) {
+void Publisher::TakeOver(const std::function<Founding()>& found) {
   const Snapshot before = registry_.Read();
   const std::vector<pb::ReplicaRecord> records = archive_.SurveyEnough();
   if (!before.head.exists() && records.size() < archive_.members().size()) {
@@ -36,11 +38,10 @@ std::string Publisher::TakeOver(const std::function<Founding()>& found) {
   for (const pb::ReplicaRecord& record : records) term = std::max(term, record.newest().term());
 
   Draft draft;
-  std::string state;
   if (term == 0) {
     draft = DraftFounding(found());
   } else {
-    state = Inherit(records, before.head.value, draft);
+    Inherit(records, before.head.value, draft);
   }
   if (!draft.blobs.empty()) archive_.Write(std::move(draft.blobs));
   draft.head.set_term(NextTerm(term, clock_));
@@ -54,14 +55,13 @@ std::string Publisher::TakeOver(const std::function<Founding()>& found) {
   if (!registry_.Install({claim_.token, before.head, now.settings}, head_)) {
     throw Unavailable("etcd changed during the takeover");
   }
-  return state;
 }
 
 // A replica's head is newer than etcd's if its leader failed just before moving the head, or if etcd has been
 // restored. Either way it descends from etcd's, so it is safe to carry on from, and in the second case a
 // must.
-std::string Publisher::Inherit(const std::vector<pb::ReplicaRecord>& records, const pb::Head& in_etcd,
-                               Draft& draft) {
+void Publisher::Inherit(const std::vector<pb::ReplicaRecord>& records, const pb::Head& in_etcd,
+                        Draft& draft) {
   pb::Head newest = in_etcd;
   uint32_t published = 0;
   for (const pb::ReplicaRecord& record : records) {
@@ -70,41 +70,78 @@ std::string Publisher::Inherit(const std::vector<pb::ReplicaRecord>& records, co
   }
   if (!IsOlder(in_etcd, newest)) return Load(in_etcd, /*known_safe=*/true, draft);
   try {
-    return Load(newest, /*known_safe=*/false, draft);
+    Load(newest, /*known_safe=*/false, draft);
   } catch (const Unavailable& error) {
     const bool never_in_force = newest.term() == in_etcd.term() &&
                                 newest.sequence() == in_etcd.sequence() + 1 && published <= in_etcd.version();
     if (!never_in_force) throw;
     LogWarning("passing over an unfinished head", {{"error", error.what()}});
     draft = {};
-    return Load(in_etcd, /*known_safe=*/true, draft);
+    Load(in_etcd, /*known_safe=*/true, draft);
   }
 }
 
-std::string Publisher::Load(const pb::Head& head, bool known_safe, Draft& draft) {
+void Publisher::Load(const pb::Head& head, bool known_safe, Draft& draft) {
   CheckFormat(head);
   draft.head = head;
-  if (!known_safe) {
-    std::vector<std::string> ids = WorkingBlobsOf(head);
-    if (!head.release().empty()) {
-      std::ranges::copy(BlobsOf(ReadRelease(archive_, head.release())), std::back_inserter(ids));
-      ids.push_back(head.release());
-    }
-    for (const std::string& id : ids) draft.blobs.push_back(archive_.Read(id));
+  std::vector<std::string> ids = WorkingBlobsOf(head);
+  if (!head.release().empty()) {
+    std::ranges::copy(BlobsOf(ReadRelease(archive_, head.release())), std::back_inserter(ids));
+    ids.push_back(head.release());
   }
-  writer_ = ReleaseWriter(ReadNewestMap(archive_, head));
-  return ReadState(archive_, head);
+  for (const std::string& id : ids) {
+    pb::Blob blob = archive_.Read(id);
+    if (!known_safe) draft.blobs.push_back(std::move(blob));
+  }
 }
 
-void Publisher::Publish(std::optional<pb::Map> map, std::vector<pb::TestRecord> tests,
-                        const std::function<std::string()>& save_state, const pb::StoredSettings& settings) {
-  std::future<std::string> state = std::async(std::launch::async, save_state);
+std::vector<SpanId> Publisher::ReadSavedSpans() const {
+  if (head().saved_spans().empty()) return {};
+  const auto saved = UnpackMessage<pb::SavedSpans>(archive_.Read(head().saved_spans()).data());
+  return {saved.spans().begin(), saved.spans().end()};
+}
+
+// A catalog's own blob is deleted in time, so versions share a copy that is kept like a map.
+void Publisher::AssembleMap(Draft& draft) {
+  pb::Head& head = draft.head;
+  const std::string& catalog = head.settings().catalog();
+  pb::StoredMap map;
+  map.set_catalog(fmt::format("{}{}", kMapBlob, catalog.substr(kCatalogBlob.size())));
+  uint32_t services = head.summary().services();
+  if (map.catalog() != head.map().catalog()) {
+    pb::Blob& copy = draft.blobs.emplace_back(archive_.Read(catalog));
+    copy.set_id(map.catalog());
+    services = std::ranges::count(UnpackMessage<pb::Catalog>(copy.data()).services(), false,
+                                  &pb::Catalog::Service::retired);
+  }
+  head.clear_summary();
+  for (const pb::SavedShard& shard : head.shards()) {
+    *map.add_parts() = shard.map();
+    AddSummary(shard.summary(), *head.mutable_summary());
+  }
+  head.mutable_summary()->set_services(services);
+  *head.mutable_map() = std::move(map);
+}
+
+void Publisher::Publish(Edition edition) {
   Draft draft{.head = head_.value};
   Stamp(clock_, draft.head);
-  *draft.head.mutable_settings() = settings;
-  if (map || !tests.empty()) writer_.Append(std::move(map), std::move(tests), draft);
-  AddState(state.get(), draft);
-  draft.head.set_state_catalog(settings.catalog());
+  *draft.head.mutable_settings() = std::move(edition.settings);
+  draft.head.clear_state();
+  draft.head.clear_state_catalog();
+  draft.head.mutable_shards()->Assign(edition.shards.begin(), edition.shards.end());
+  pb::SavedSpans saved;
+  saved.mutable_spans()->Assign(edition.saved_spans.begin(), edition.saved_spans.end());
+  draft.head.set_saved_spans(draft.blobs.emplace_back(MakeBlob(kStateBlob, saved.SerializeAsString())).id());
+  if (edition.changes) AssembleMap(draft);
+  if (edition.changes && head().has_map() && head().shards_size() != draft.head.shards_size()) {
+    // Shards of a new split have no earlier parts to compare theirs with.
+    pb::StoredMap parts = draft.head.map();
+    parts.set_catalog(draft.head.settings().catalog());
+    edition.changes = EdgeCounter(ReadNewestMap(archive_, head())).Advance(ReadMap(archive_, parts));
+  }
+  if (edition.changes || !edition.packs.empty())
+    AppendRelease(edition.changes, std::move(edition.packs), draft);
 
   pb::ReplicaRecord proposal;
   *proposal.mutable_newest() = draft.head;

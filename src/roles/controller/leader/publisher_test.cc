@@ -18,9 +18,14 @@ class Succession : public testing::Test {
     std::string state;
 
     void Publish() const {
-      publisher->Publish(
-          MapOfCalls({"b"}), {}, [this] { return fmt::format("v{}", publisher->head().version() + 1); },
-          publisher->head().settings());
+      Edition edition{.changes = pb::VersionSummary(), .settings = publisher->head().settings()};
+      std::vector<pb::Blob> blobs;
+      pb::SavedShard& shard = edition.shards.emplace_back();
+      *shard.mutable_map() = MapWriter().Add(MapOfCalls({"b"}), blobs);
+      *shard.mutable_state() = AddState(fmt::format("v{}", publisher->head().version() + 1), blobs);
+      shard.set_state_catalog(edition.settings.catalog());
+      archive->Write(std::move(blobs));
+      publisher->Publish(std::move(edition));
     }
   };
 
@@ -29,7 +34,9 @@ class Succession : public testing::Test {
     Term term{std::make_unique<Archive>(machines_.members, &machines_[machine])};
     term.publisher = std::make_unique<Publisher>(registry_, *term.archive, clock_,
                                                  registry_.Campaign("c").value_or(Claim()));
-    term.state = term.publisher->TakeOver([] { return Founding{SmallCatalog(2), 1e-4}; });
+    term.publisher->TakeOver([] { return Founding{SmallCatalog(2), 1e-4}; });
+    for (const pb::SavedShard& shard : ShardsOf(term.publisher->head()))
+      term.state = ReadState(*term.archive, shard);
     return term;
   }
 
@@ -122,11 +129,11 @@ TEST_F(Succession, AnUnfinishedHeadThatIsDamagedIsPassedOver) {
   Elect(0).Publish();
   {
     const Term term = Elect(0);
-    machines_[1].down = machines_[2].down = true;
+    etcd_.EndAllLeases();
     EXPECT_THROW(term.Publish(), Unavailable);
   }
-  machines_[1].down = machines_[2].down = false;
-  machines_[0].disk.Remove(machines_[0].Describe().newest().state(0));
+  const std::string state = machines_[0].Describe().newest().shards(0).state(0);
+  for (size_t i = 0; i < 3; ++i) machines_[i].disk.Remove(state);
   EXPECT_EQ(Elect(1).state, "v1");
 }
 

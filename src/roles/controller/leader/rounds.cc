@@ -1,9 +1,9 @@
 #include "roles/controller/leader/rounds.h"
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
+#include "engine/mapper/shards.h"
 #include "plumbing/base/log.h"
 
 namespace ripplemap::controller {
@@ -11,139 +11,227 @@ namespace {
 
 // A round starts as soon as a span's reports are in, or else this long after the span's end.
 constexpr Micros kLatestRound = 4 * kSecond;
-constexpr Micros kShortestRoundGap = kSecond;
-// Evidence that is newer than the last save is still with the detectors, and in the collectors' records.
-constexpr Micros kSavePeriod = 30 * kSecond;
+constexpr Micros kShortestRoundGap = 500 * kMillisecond;
+// A restore relies on there being at most two versions a second.
+constexpr Micros kShortestHeadGap = 500 * kMillisecond;
+// For the other shards, so that one round makes one set of plans and one version.
+constexpr Micros kLongestWait = kSecond;
+// Controllers delete a state a minute after they find it unused.
+constexpr Micros kLongestUnpublished = 45 * kSecond;
+// A shard that has saved nothing for this long goes without the older reports.
+constexpr Micros kLongestBacklog = 3 * kMinute;
+constexpr size_t kReportsPerBatch = 200;
 
 double Seconds(Micros duration) { return static_cast<double>(duration) / kSecond; }
 uint64_t RevisionOf(const pb::StoredSettings& stored) { return stored.settings().revision(); }
+
+bool AllFailed(std::span<const ShardDriver::Status> shards) {
+  return std::ranges::all_of(shards,
+                             [](const auto& shard) { return shard.stopped && !shard.failure.empty(); });
+}
 
 }  // namespace
 
 Rounds::Rounds(Parts parts, const Claim& claim, const std::function<Founding()>& found)
     : parts_(std::move(parts)), publisher_(parts_.registry, parts_.archive, parts_.clock, claim) {
-  const std::string state = publisher_.TakeOver(found);
+  publisher_.TakeOver(found);
   const pb::Head& head = publisher_.head();
-  settings_ = head.settings();
-  catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, head.state_catalog()));
-  StartMapper(state);
-  // Only now, so that the mapper drops the evidence that rests on placements which have changed since.
-  catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, settings_.catalog()));
-  mapper_->SetCatalog(catalog_);
+  next_.settings = head.settings();
+  next_.saved_spans = publisher_.ReadSavedSpans();
+  catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, head.settings().catalog()));
   dispatcher_ =
-      std::make_unique<Dispatcher>(parts_.clock, head.term(), head.lineage(), catalog_, AbsorbedSpans());
-  progress_.experiments = std::make_shared<const std::vector<ExperimentStatus>>();
+      std::make_unique<Dispatcher>(parts_.clock, head.term(), head.lineage(), catalog_, next_.saved_spans);
   NoteHead();
-  LogInfo("took over", {{"term", head.term()}, {"version", head.version()}, {"state_bytes", state.size()}});
+  last_span_ = SpanOf(dispatcher_->Now()) - 1;
+  round_revision_ = RevisionOf(next_.settings);
+  last_round_at_ = parts_.clock.Steady();
+  StartShards(HolderOf(claim.token));
+  LogInfo("took over", {{"term", head.term()}, {"version", head.version()}, {"shards", drivers_.size()}});
 }
 
-void Rounds::StartMapper(std::string_view state) {
-  mapper_ =
-      std::make_unique<Mapper>(catalog_, MapperOptions{.false_rate = settings_.settings().false_rate()});
-  if (!state.empty()) mapper_->Restore(state);
-  mapper_->SetPolicy(settings_.settings().policy());
+// Under a new split every shard starts from all the old states, which must share one catalog.
+void Rounds::StartShards(const std::string& leader) {
+  const pb::Head& head = publisher_.head();
+  const std::vector<pb::SavedShard> old = ShardsOf(head);
+  const bool can_split = std::ranges::all_of(
+      old, [&](const pb::SavedShard& shard) { return shard.state_catalog() == old[0].state_catalog(); });
+  const uint32_t wanted = parts_.shards > 0 ? parts_.shards : ShardsFor(parts_.archive.members().size());
+  const uint32_t count = can_split ? wanted : old.size();
+  const bool same_split = std::cmp_equal(head.shards_size(), count);
+  next_.shards = same_split ? old : std::vector<pb::SavedShard>(count);
+  saved_batches_.resize(count);
+  merger_.emplace(count);
+
+  std::vector<std::string> controllers;
+  for (const auto& [name, link] : parts_.links) controllers.push_back(name);
+  placement_.emplace(parts_.clock, controllers, leader);
+  for (size_t i = 0; i < parts_.archive.members().size(); ++i) {
+    if (parts_.archive.IsFailing(i)) placement_->NoteFailure(parts_.archive.members()[i].name);
+  }
+  for (uint32_t shard = 0; shard < count; ++shard) {
+    pb::ShardRequest::Opening opening;
+    opening.set_shards(count);
+    if (same_split) {
+      *opening.add_from() = old[shard];
+      *opening.mutable_map() = old[shard].map();
+    } else {
+      opening.mutable_from()->Assign(old.begin(), old.end());
+    }
+    const ShardDriver::Parts parts{.links = parts_.links,
+                                   .placement = *placement_,
+                                   .clock = parts_.clock,
+                                   .time_of_day = [this] { return dispatcher_->Now(); },
+                                   .on_news = parts_.wake,
+                                   .term = head.term(),
+                                   .shard = shard};
+    drivers_.push_back(std::make_unique<ShardDriver>(parts, std::move(opening), next_.settings));
+  }
 }
 
 void Rounds::Step(const pb::StoredSettings& settings) {
-  if (RevisionOf(settings) > RevisionOf(settings_)) Adopt(settings);
+  if (RevisionOf(settings) > RevisionOf(next_.settings)) Adopt(settings);
   dispatcher_->Rebalance();
   const SpanId span = SpanOf(dispatcher_->Now()) - 1;
   const bool due = RoundIsDue(span);
-  AbsorbReports();
-  if (due) RunRound(span);
+  const std::vector<pb::HostReport> reports = dispatcher_->TakeReports();
+  for (size_t first = 0; first < reports.size(); first += kReportsPerBatch)
+    DealOut(std::span(reports).subspan(first, std::min(kReportsPerBatch, reports.size() - first)));
+  if (due) {
+    last_span_ = span;
+    last_round_at_ = parts_.clock.Steady();
+    round_revision_ = RevisionOf(next_.settings);
+    round_open_ = true;
+    for (const auto& driver : drivers_) driver->RequestRound(next_.settings);
+  }
+  const std::vector<ShardDriver::Status> statuses = shards();
+  if (AllFailed(statuses)) throw Error("no shard works ({})", statuses[0].failure);
+  PostPlans(statuses);
+  CollectSaves();
+  SettleBatches();
+  if (PublishingIsDue(statuses)) Publish();
 }
 
 void Rounds::Adopt(const pb::StoredSettings& settings) {
-  const pb::StoredSettings old = std::exchange(settings_, settings);
-  if (settings.catalog() != old.catalog()) {
+  if (std::exchange(next_.settings, settings).catalog() != settings.catalog()) {
     catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, settings.catalog()));
-    mapper_->SetCatalog(catalog_);
     dispatcher_->SetCatalog(catalog_);
   }
-  if (settings.settings().false_rate() != old.settings().false_rate()) StartMapper(mapper_->Save());
-  mapper_->SetPolicy(settings.settings().policy());
-}
-
-void Rounds::AbsorbReports() {
-  const std::vector<pb::HostReport> reports = dispatcher_->TakeReports();
-  if (reports.empty()) return;
-  auto& delay =
-      parts_.metrics.Durations("report_delay_seconds", "From a span's end until its report is absorbed");
-  const Micros now = dispatcher_->Now();
-  const std::vector<Absorption> outcomes = mapper_->AbsorbAll(reports);
-  for (size_t i = 0; i < reports.size(); ++i) {
-    const pb::HostReport& report = reports[i];
-    if (outcomes[i].counted) delay.Observe(Seconds(now - SpanStart(report.span() + 1)));
-    if (outcomes[i].flaw.empty()) continue;
-    parts_.metrics.Counter("reports_refused_total", "Reports that the mapper found malformed").Increment();
-    LogWarning("report refused",
-               {{"host", report.host()}, {"span", report.span()}, {"error", outcomes[i].flaw}});
-  }
+  if (!unpublished_since_) unpublished_since_ = parts_.clock.Steady();
 }
 
 bool Rounds::RoundIsDue(SpanId span) const {
-  if (last_span_ < 0) return true;
-  if (parts_.clock.Steady() - last_round_at_ < kShortestRoundGap) return false;
-  if (RevisionOf(settings_) != RevisionOf(publisher_.head().settings())) return true;
-  if (span == last_span_) return false;
+  if (RevisionOf(next_.settings) != round_revision_) return true;
+  if (span == last_span_ || parts_.clock.Steady() - last_round_at_ < kShortestRoundGap) return false;
   return dispatcher_->HasWholeSpan(span) || dispatcher_->Now() - SpanStart(span + 1) >= kLatestRound;
 }
 
-void Rounds::RunRound(SpanId span) {
-  last_span_ = span;
-  last_round_at_ = parts_.clock.Steady();
-  RoundResult result = mapper_->Round(dispatcher_->Now());
-  dispatcher_->AddBriefings(std::move(result.briefings));
-  parts_.board.Post(publisher_.head().term(), catalog_, std::move(result.plans));
-  parts_.on_new_plans();
-  auto experiments = std::make_shared<const std::vector<ExperimentStatus>>(mapper_->Experiments());
-  {
-    const std::scoped_lock lock(mutex_);
-    progress_.experiments = std::move(experiments);
+void Rounds::DealOut(std::span<const pb::HostReport> reports) {
+  auto& delay = parts_.metrics.Durations("report_delay_seconds",
+                                         "From a span's end until the leader passes on its report");
+  const Micros now = dispatcher_->Now();
+  Batch& batch = batches_.emplace_back(Batch{.number = ++last_batch_, .sent_at = parts_.clock.Steady()});
+  std::vector<pb::ReportBatch> by_shard(drivers_.size());
+  for (const pb::HostReport& report : reports) {
+    delay.Observe(Seconds(now - SpanStart(report.span() + 1)));
+    batch.spans.emplace_back(report.host(), report.span());
+    std::vector<pb::HostReport> shares = SplitReport(report, drivers_.size());
+    for (size_t shard = 0; shard < shares.size(); ++shard)
+      *by_shard[shard].add_reports() = std::move(shares[shard]);
   }
-  parts_.metrics.Durations("round_seconds", "Time to draw conclusions and to schedule")
-      .Observe(Seconds(parts_.clock.Steady() - last_round_at_));
-  std::ranges::move(result.tests, std::back_inserter(unsaved_tests_));
-  if (result.map || last_round_at_ - progress_.head_moved_at >= kSavePeriod ||
-      RevisionOf(settings_) != RevisionOf(publisher_.head().settings())) {
-    Save(std::move(result.map));
+  for (size_t shard = 0; shard < drivers_.size(); ++shard)
+    drivers_[shard]->Send(batch.number, by_shard[shard].SerializeAsString());
+}
+
+void Rounds::PostPlans(std::span<const ShardDriver::Status> shards) {
+  const bool concluding =
+      std::ranges::any_of(shards, [](const auto& shard) { return shard.concluding && !shard.stopped; });
+  if (concluding && parts_.clock.Steady() - last_round_at_ < kLongestWait) return;
+  for (uint32_t shard = 0; shard < drivers_.size(); ++shard) {
+    merger_->SetStopped(shard, shards[shard].stopped);
+    for (pb::ShardReply& reply : drivers_[shard]->TakeReplies()) merger_->Add(shard, std::move(reply));
+  }
+  dispatcher_->AddBriefings(merger_->TakeBriefings());
+  std::vector<pb::HostPlan> plans = merger_->TakePlans();
+  const bool changed = !plans.empty();
+  parts_.board.Post(publisher_.head().term(), catalog_, std::move(plans));
+  if (changed) parts_.on_new_plans();
+  if (!concluding && std::exchange(round_open_, false)) {
+    parts_.metrics.Durations("round_seconds", "From a round's start until all shards' plans are joined")
+        .Observe(Seconds(parts_.clock.Steady() - last_round_at_));
   }
 }
 
-void Rounds::Save(std::optional<pb::Map> map) {
-  const Micros start = parts_.clock.Steady();
-  const bool has_map = map.has_value();
-  if (has_map) parts_.own_traffic.RemoveFrom(*map);
-  const auto save_state = [this] {
-    std::string state = mapper_->Save();
-    parts_.metrics.Gauge("state_bytes", "The mapper's saved state, before compression")
-        .Set(static_cast<double>(state.size()));
-    return state;
-  };
-  publisher_.Publish(std::move(map), std::exchange(unsaved_tests_, {}), save_state, settings_);
-  dispatcher_->SetSaved(AbsorbedSpans());
+void Rounds::CollectSaves() {
+  for (size_t shard = 0; shard < drivers_.size(); ++shard) {
+    for (ShardDriver::Saved& save : drivers_[shard]->TakeSaves()) {
+      next_.shards[shard] = save.release.saved();
+      next_.packs.MergeFrom(save.release.packs());
+      if (save.release.has_changes()) {
+        pb::VersionSummary& changes = next_.changes ? *next_.changes : next_.changes.emplace();
+        changes.set_added(changes.added() + save.release.changes().added());
+        changes.set_removed(changes.removed() + save.release.changes().removed());
+      }
+      saved_batches_[shard] = std::max(saved_batches_[shard], save.last_batch);
+      if (!unpublished_since_) unpublished_since_ = parts_.clock.Steady();
+      if (!oldest_save_) oldest_save_ = save.asked_at;
+    }
+  }
+  if (oldest_save_ && parts_.clock.Steady() - *oldest_save_ > kLongestUnpublished)
+    throw Error("what the shards saved could not be put in force in time");
+}
+
+void Rounds::SettleBatches() {
+  next_.saved_spans.resize(catalog_->host_count(), -1);
+  const uint64_t saved = std::ranges::min(saved_batches_);
+  for (; !batches_.empty(); batches_.pop_front()) {
+    const Batch& batch = batches_.front();
+    if (batch.number > saved && parts_.clock.Steady() - batch.sent_at < kLongestBacklog) return;
+    for (const auto& [host, span] : batch.spans) next_.saved_spans[host] = span;
+    for (const auto& driver : drivers_) driver->Forget(batch.number);
+  }
+}
+
+// A new split comes into force all at once.
+bool Rounds::PublishingIsDue(std::span<const ShardDriver::Status> shards) const {
+  const Micros now = parts_.clock.Steady();
+  if (!unpublished_since_ || !std::ranges::all_of(next_.shards, &pb::SavedShard::has_map)) return false;
+  if (now - published_at_ < kShortestHeadGap) return false;
+  return now - *unpublished_since_ >= kLongestWait || std::ranges::none_of(shards, [](const auto& shard) {
+           return (shard.concluding || shard.saving) && !shard.stopped;
+         });
+}
+
+void Rounds::Publish() {
+  const Micros start = std::exchange(oldest_save_, std::nullopt).value_or(parts_.clock.Steady());
+  const bool has_map = next_.changes.has_value();
+  publisher_.Publish(next_);
+  next_.packs.Clear();
+  next_.changes.reset();
+  unpublished_since_.reset();
+  published_at_ = parts_.clock.Steady();
+  dispatcher_->SetSaved(next_.saved_spans);
   NoteHead();
-  const Micros took = parts_.clock.Steady() - start;
+  const Micros took = published_at_ - start;
   parts_.metrics.Durations("publish_seconds", "Time to store a version or the evidence, and to move the head")
       .Observe(Seconds(took));
   if (has_map) LogInfo("published", {{"version", publisher_.head().version()}, {"ms", took / kMillisecond}});
 }
 
-std::vector<SpanId> Rounds::AbsorbedSpans() const {
-  std::vector<SpanId> spans(catalog_->host_count());
-  for (HostId host = 0; host < spans.size(); ++host) spans[host] = mapper_->LastAbsorbed(host);
-  return spans;
-}
-
 void Rounds::NoteHead() {
-  const std::scoped_lock lock(mutex_);
-  progress_.head = publisher_.head();
-  progress_.head_moved_at = parts_.clock.Steady();
+  const absl::MutexLock lock(&mutex_);
+  progress_ = {.head = publisher_.head(), .head_moved_at = parts_.clock.Steady()};
 }
 
 Rounds::Progress Rounds::progress() const {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(&mutex_);
   return progress_;
+}
+
+std::vector<ShardDriver::Status> Rounds::shards() const {
+  std::vector<ShardDriver::Status> statuses;
+  statuses.reserve(drivers_.size());
+  for (const auto& driver : drivers_) statuses.push_back(driver->status());
+  return statuses;
 }
 
 }  // namespace ripplemap::controller

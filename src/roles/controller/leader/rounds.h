@@ -1,22 +1,26 @@
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+#include <absl/synchronization/mutex.h>
+
+#include <deque>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
-#include "engine/mapper/mapper.h"
 #include "plumbing/metrics/metrics.h"
 #include "roles/controller/leader/dispatcher.h"
-#include "roles/controller/leader/own_traffic.h"
 #include "roles/controller/leader/plan_board.h"
+#include "roles/controller/leader/plan_merger.h"
 #include "roles/controller/leader/publisher.h"
+#include "roles/controller/leader/shard_driver.h"
 
 namespace ripplemap::controller {
 
-// Drives the mapper for one term: absorbs reports, runs a round each span, and publishes. Only dispatcher()
-// and progress() are thread-safe.
+// Drives the shards for one term: deals out reports, asks for a round each span, joins their plans, and
+// publishes what they save. It waits at most a second for a slow one. Step is for one thread, and the rest
+// is thread-safe.
 class Rounds {
  public:
   // All must outlive the rounds.
@@ -26,13 +30,14 @@ class Rounds {
     PlanBoard& board;
     const Clock& clock;
     Metrics& metrics;
+    const ShardLinks& links;
+    uint32_t shards = 0;  // 0 for the default
     std::function<void()> on_new_plans;
-    OwnTraffic own_traffic;
+    std::function<void()> wake;  // asks for a Step soon, from any thread
   };
   struct Progress {
     pb::Head head;
     Micros head_moved_at = 0;  // by the steady clock
-    std::shared_ptr<const std::vector<ExperimentStatus>> experiments;
   };
 
   // Takes over, and throws if it can't.
@@ -44,28 +49,48 @@ class Rounds {
 
   Dispatcher& dispatcher() { return *dispatcher_; }
   Progress progress() const;
+  // By shard.
+  std::vector<ShardDriver::Status> shards() const;
 
  private:
-  void StartMapper(std::string_view state);
+  // The reports that were dealt out together.
+  struct Batch {
+    uint64_t number = 0;
+    Micros sent_at = 0;
+    std::vector<std::pair<HostId, SpanId>> spans;
+  };
+
+  void StartShards(const std::string& leader);
   void Adopt(const pb::StoredSettings& settings);
-  void AbsorbReports();
+  void DealOut(std::span<const pb::HostReport> reports);
   bool RoundIsDue(SpanId span) const;
-  void RunRound(SpanId span);
-  void Save(std::optional<pb::Map> map);
-  std::vector<SpanId> AbsorbedSpans() const;
+  void PostPlans(std::span<const ShardDriver::Status> shards);
+  void CollectSaves();
+  void SettleBatches();
+  bool PublishingIsDue(std::span<const ShardDriver::Status> shards) const;
+  void Publish();
   void NoteHead();
 
   Parts parts_;
   Publisher publisher_;
-  pb::StoredSettings settings_;
+  Edition next_;  // what the next head will have
+  std::optional<Micros> unpublished_since_;
+  std::optional<Micros> oldest_save_;  // when the oldest one that is not in force was asked for
+  Micros published_at_ = 0;
   std::shared_ptr<const Catalog> catalog_;
-  std::unique_ptr<Mapper> mapper_;
   std::unique_ptr<Dispatcher> dispatcher_;
-  std::vector<pb::TestRecord> unsaved_tests_;  // stored with the first state or map that rests on them
-  SpanId last_span_ = -1;                      // the last one that a round has covered
+  std::deque<Batch> batches_;  // that some shard has yet to save
+  uint64_t last_batch_ = 0;
+  std::vector<uint64_t> saved_batches_;  // by shard
+  std::optional<PlanMerger> merger_;
+  SpanId last_span_ = -1;  // the last one that a round has covered
+  uint64_t round_revision_ = 0;
   Micros last_round_at_ = 0;
-  mutable std::mutex mutex_;
-  Progress progress_;
+  bool round_open_ = true;
+  mutable absl::Mutex mutex_;
+  Progress progress_ ABSL_GUARDED_BY(mutex_);
+  std::optional<ShardPlacement> placement_;
+  std::vector<std::unique_ptr<ShardDriver>> drivers_;
 };
 
 }  // namespace ripplemap::controller

@@ -22,6 +22,13 @@ std::string ProblemOf(const Keeper::Progress& progress) {
   return {};
 }
 
+LeaderParts WithLinks(const Controller::Parts& parts, std::shared_ptr<ShardLink> own) {
+  LeaderParts leader = parts.leader;
+  for (const auto& [name, channel] : parts.peers) leader.links[name] = RemoteShards(channel);
+  leader.links[parts.name] = std::move(own);
+  return leader;
+}
+
 }  // namespace
 
 Controller::Controller(Parts parts)
@@ -31,7 +38,9 @@ Controller::Controller(Parts parts)
       history_(archive_),
       maps_(archive_),
       keeper_(parts_.replica, archive_, history_, parts_.leader.clock),
-      elector_(parts_.name, parts_.leader),
+      shards_(std::make_shared<LocalShards>(archive_, parts_.leader.clock, parts_.leader.metrics,
+                                            parts_.own_traffic)),
+      elector_(parts_.name, WithLinks(parts_, shards_)),
       keeper_thread_(kKeeperPause, [this](const std::stop_token&) { KeepReplica(); }) {}
 
 Snapshot Controller::Explained(const std::function<Snapshot()>& read) const {
@@ -217,6 +226,7 @@ pb::RestoreReply Controller::StartAfresh(const pb::AfreshRequest& request) {
 
 void Controller::KeepReplica() {
   Metrics& metrics = parts_.leader.metrics;
+  shards_->Sweep();
   try {
     const Snapshot snapshot =
         Explained([&] { return ReadCurrent(registry_, parts_.replica, &Registry::Peek); });

@@ -12,6 +12,7 @@
 #include "roles/controller/archive/keeper.h"
 #include "roles/controller/leader/elector.h"
 #include "roles/controller/server/map_cache.h"
+#include "roles/controller/shard/local_shards.h"
 
 namespace ripplemap::controller {
 
@@ -21,12 +22,14 @@ inline constexpr const char* kArchivePart = "archive";
 // One controller: it answers from its own replica, keeps that whole, and leads when elected.
 class Controller final : public Control {
  public:
-  // All must outlive the controller. `replica` is the archive's local one.
+  // All must outlive the controller. `replica` is the archive's local one. The leader's links are made from
+  // `peers`.
   struct Parts {
     std::string name;
     LocalReplica& replica;
     LeaderParts leader;
     std::map<std::string, std::shared_ptr<grpc::Channel>> peers;  // the controllers, by name
+    OwnTraffic own_traffic;
     Expiries certificates;
   };
 
@@ -51,6 +54,7 @@ class Controller final : public Control {
   pb::RestoreReply StartAfresh(const pb::AfreshRequest& request);
   // Throws Unavailable unless this controller leads.
   std::shared_ptr<Leader> leader() const { return elector_.leader(); }
+  ShardLink& shards() { return *shards_; }
 
  private:
   template <typename Reply>
@@ -77,6 +81,7 @@ class Controller final : public Control {
   History history_;
   MapCache maps_;
   Keeper keeper_;
+  const std::shared_ptr<LocalShards> shards_;
   Elector elector_;
   Repeater keeper_thread_;
 };

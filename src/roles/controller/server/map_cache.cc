@@ -1,5 +1,7 @@
 #include "roles/controller/server/map_cache.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
 
 #include "questions/source/packing.h"
@@ -31,7 +33,9 @@ std::string ServedMap::Packed() {
 
 std::shared_ptr<ServedMap> MapCache::Get(const pb::StoredMap& stored) {
   const std::scoped_lock lock(mutex_);
-  const auto found = std::ranges::find(newest_first_, stored.blob(), &ServedMap::blob);
+  const auto found = std::ranges::find_if(newest_first_, [&](const auto& served) {
+    return google::protobuf::util::MessageDifferencer::Equals(served->stored(), stored);
+  });
   if (found != newest_first_.end()) {
     newest_first_.splice(newest_first_.begin(), newest_first_, found);
   } else {

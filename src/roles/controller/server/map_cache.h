@@ -18,7 +18,7 @@ class ServedMap {
  public:
   ServedMap(Archive& archive, pb::StoredMap stored) : archive_(archive), stored_(std::move(stored)) {}
 
-  const std::string& blob() const { return stored_.blob(); }
+  const pb::StoredMap& stored() const { return stored_; }
   // Both throw as Archive::Read does.
   std::shared_ptr<const pb::Map> Parsed();
   std::string Packed();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "questions/source/map_summary.h"
 #include "roles/controller/leader/publisher.h"
 #include "roles/controller/registry/settings.h"
 
@@ -80,17 +81,15 @@ Draft DraftRestored(const pb::Head& backup, const pb::Head& current, Archive& ar
   const int64_t age = std::max<int64_t>(0, clock.Now() / kSecond - backup.written().seconds());
   draft.head.set_version(std::max<int64_t>(current.version(), backup.version() + age * kVersionsPerSecond) +
                          kVersionMargin);
+  if (!backup.has_summary()) *draft.head.mutable_summary() = SummarizeMap(ReadNewestMap(archive, backup));
   draft.head.set_format(kHeadFormat);
   draft.head.set_lineage(DrawLineage());
   draft.head.set_term(NextTerm(std::max(backup.term(), current.term()), clock));
   *draft.head.mutable_written() = TimeUtil::MicrosecondsToTimestamp(clock.Now());
   MergeSettings(current, archive, draft);
   // Written again, so that no replica takes them for unused before the head has moved.
-  for (const std::string& id : backup.state()) draft.blobs.push_back(archive.Read(id));
-  pb::Map map = ReadNewestMap(archive, backup);
-  map.clear_published();
-  ReleaseWriter writer(map);
-  writer.Append(std::move(map), {}, draft);
+  for (const std::string& id : WorkingBlobsOf(backup)) draft.blobs.push_back(archive.Read(id));
+  AppendRelease(pb::VersionSummary(), {}, draft);
   return draft;
 }
 

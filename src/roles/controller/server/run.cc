@@ -17,6 +17,7 @@ namespace ripplemap {
 namespace controller {
 namespace {
 
+constexpr uint32_t kMostShards = 64;
 constexpr Micros kTrimPause = 5 * kSecond;
 
 Founding Found(const pb::ControllerConfig& config) {
@@ -55,6 +56,7 @@ std::unique_ptr<api::Server> ServeHttp(Control& control, const Node& node) {
 
 void Run(const Node& node) {
   const pb::Config& config = node.config;
+  if (config.controller().shards() > kMostShards) throw Error("controller.shards: at most {}", kMostShards);
   node.metrics.SetProblem(kArchivePart, "starting");
   FolderDisk disk(std::filesystem::path(config.data_dir()) / "archive");
   const auto replica = std::make_shared<LocalReplica>(disk);
@@ -74,7 +76,8 @@ void Run(const Node& node) {
                                      .clock = SystemClock(),
                                      .metrics = node.metrics,
                                      .found = [&] { return Found(config.controller()); },
-                                     .own_traffic = OwnTraffic(config)}};
+                                     .shards = config.controller().shards()},
+                          .own_traffic = OwnTraffic(config)};
   for (const pb::Peer& detector : config.detectors()) parts.leader.detectors.push_back(detector.name());
   for (const pb::Peer& peer : config.controllers()) {
     parts.peers[peer.name()] = Dial(peer, Role::kController, node.credentials);

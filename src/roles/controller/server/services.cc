@@ -139,6 +139,18 @@ class LeaderService final : public pb::Leader::Service {
   Controller& controller_;
 };
 
+class ShardService final : public pb::Shards::Service {
+ public:
+  explicit ShardService(ShardLink& shards) : shards_(shards) {}
+
+  Status Step(ServerContext* context, const pb::ShardRequest* request, pb::ShardReply* reply) override {
+    return Serve(context, kControllers, reply, [&] { return shards_.Step(*request, {}); });
+  }
+
+ private:
+  ShardLink& shards_;
+};
+
 class ReplicaService final : public pb::Replica::Service {
  public:
   explicit ReplicaService(ReplicaLink& replica) : replica_(replica) {}
@@ -186,6 +198,7 @@ class BackupService final : public pb::Backup::Service {
 ControllerServices::ControllerServices(Controller& controller, ReplicaLink& replica) {
   services_.push_back(std::make_unique<ControlService>(controller));
   services_.push_back(std::make_unique<LeaderService>(controller));
+  services_.push_back(std::make_unique<ShardService>(controller.shards()));
   services_.push_back(std::make_unique<ReplicaService>(replica));
   services_.push_back(std::make_unique<BackupService>(controller));
 }

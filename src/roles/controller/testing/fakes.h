@@ -9,11 +9,19 @@
 #include <string>
 #include <vector>
 
+#include "plumbing/base/clock.h"
 #include "proto/map.pb.h"
 #include "roles/controller/archive/archive.h"
 #include "roles/controller/registry/key_store.h"
 
 namespace ripplemap::controller {
+
+// The system's clock, which a test can move on.
+struct HurriedClock final : Clock {
+  Micros Now() const override { return SystemClock().Now() + ahead; }
+  Micros Steady() const override { return SystemClock().Steady() + ahead; }
+  std::atomic<Micros> ahead = 0;
+};
 
 class MemoryDisk final : public Disk {
  public:

@@ -1,4 +1,4 @@
-#include "roles/controller/leader/own_traffic.h"
+#include "roles/controller/shard/own_traffic.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>

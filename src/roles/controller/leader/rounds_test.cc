@@ -1,0 +1,280 @@
+// A leader's rounds over three controllers' shards, with the real mapper, under faults.
+#include "roles/controller/leader/rounds.h"
+
+#include <random>
+
+#include "engine/span/channel_key.h"
+#include "engine/span/claim_key.h"
+#include "engine/stats/tally.h"
+#include "plumbing/base/testing.h"
+#include "roles/collector/testing/test_site.h"
+#include "roles/controller/archive/history.h"
+#include "roles/controller/shard/local_shards.h"
+#include "roles/controller/testing/fakes.h"
+
+namespace ripplemap::controller {
+namespace {
+
+constexpr int kHosts = 6;
+constexpr uint32_t kNoShard = 99;
+
+struct FaultyLink final : ShardLink {
+  FaultyLink(Archive& archive, const Clock& clock) : shards(archive, clock, metrics) {}
+
+  pb::ShardReply Step(const pb::ShardRequest& request, const std::stop_token& stop) override {
+    if (down) throw Error("connection refused");
+    if (request.grant() > 0 && request.shard() == broken_shard) throw Error("the mapper failed");
+    while (frozen && !stop.stop_requested()) SleepFor(kMillisecond);
+    pb::ShardReply reply = shards.Step(request, stop);
+    if (request.save() && lose_next_save.exchange(false)) throw Error("deadline exceeded");
+    if (request.has_opening()) ++openings;
+    return reply;
+  }
+
+  Metrics metrics;
+  LocalShards shards;
+  std::atomic<bool> down = false;
+  std::atomic<bool> frozen = false;
+  std::atomic<bool> lose_next_save = false;
+  std::atomic<uint32_t> broken_shard = kNoShard;
+  std::atomic<int> openings = 0;
+};
+
+// Service N calls the next. Each report has one trial that tells nothing, so a test shows how many it
+// counted.
+pb::HostReport ReportOf(HostId host, SpanId span, bool with_proof) {
+  constexpr uint16_t kEven = 32768;
+  const ServiceId callee = (host + 1) % kHosts;
+  pb::HostReport report;
+  report.set_host(host);
+  report.set_span(span);
+  pb::Evidence& evidence = *report.add_evidence();
+  evidence.set_claim(ClaimOf(host, ClaimKind::kCalls, callee));
+  evidence.set_input(KeyOf(host, /*inbound=*/true));
+  evidence.set_output(KeyOf(callee, /*inbound=*/false));
+  Tally tally;
+  tally.Add({.odds = kEven}, 0);
+  if (with_proof) tally.Add({.odds = kEven, .marked = true}, kTopLevel, 200);
+  tally.Store(*evidence.mutable_tally());
+  pb::Wish& wish = *report.mutable_wishes()->add_list();
+  wish.set_caller(host);
+  wish.set_service(host);
+  wish.mutable_rule()->set_share(1);
+  wish.mutable_rule()->set_odds(kEven);
+  return report;
+}
+
+class Sharding : public testing::Test {
+ protected:
+  Sharding() {
+    for (const ArchiveMember& member : machines_.members)
+      links_[member.name] = std::make_shared<FaultyLink>(archive_, clock_);
+    Elect(3);
+  }
+
+  FaultyLink& link(size_t i) { return static_cast<FaultyLink&>(*links_.at(machines_.members[i].name)); }
+
+  void Elect(uint32_t shards) {
+    rounds_.reset();
+    etcd_.EndAllLeases();
+    board_.emplace(clock_);
+    const Rounds::Parts parts{.registry = registry_,
+                              .archive = archive_,
+                              .board = *board_,
+                              .clock = clock_,
+                              .metrics = metrics_,
+                              .links = links_,
+                              .shards = shards,
+                              .on_new_plans = [] {},
+                              .wake = [] {}};
+    rounds_.emplace(parts, registry_.Campaign("c0").value_or(Claim()), [] {
+      return Founding{SmallCatalog(kHosts), 1e-4};
+    });
+    received_.clear();
+  }
+
+  // As a detector does, it sends whatever the leader lacks. No step may take back an edge.
+  void Step() {
+    pb::SyncRequest request;
+    request.set_term(rounds_->progress().head.term());
+    request.set_clock_us(clock_.Now());
+    for (HostId host = 0; host < kHosts; ++host) request.add_held()->set_host(host);
+    for (const pb::HostReport& report : reports_) {
+      if (!received_.empty() && report.span() > received_[report.host()]) *request.add_reports() = report;
+    }
+    const pb::SyncReply reply = rounds_->dispatcher().Sync("d1", request);
+    for (const auto& assignment : reply.assignments()) received_[assignment.host()] = assignment.received();
+    rounds_->Step({});
+    const uint32_t calls = head().summary().calls();
+    EXPECT_GE(calls, std::exchange(calls_, calls));
+  }
+
+  bool ComesTo(const std::function<bool()>& condition) {
+    return Eventually([&] {
+      clock_.ahead += 100 * kMillisecond;
+      Step();
+      return condition();
+    });
+  }
+
+  void Report(const std::set<HostId>& proved = {}) {
+    span_ = std::max(span_ + 1, SpanOf(clock_.Now()));
+    for (HostId host = 0; host < kHosts; ++host) {
+      reports_.push_back(ReportOf(host, span_, proved.contains(host)));
+      if (!proved_.contains(host)) ++trials_[fmt::format("s{}", host)];
+    }
+    proved_.insert(proved.begin(), proved.end());
+    ComesTo([&] { return SpanOf(clock_.Now()) > span_; });
+  }
+
+  pb::Head head() { return registry_.Read().head.value; }
+  bool ComesToCalls(uint32_t count) {
+    return ComesTo([&] { return calls_ == count; });
+  }
+
+  bool Marks(const std::string& host) {
+    board_->Vouch({}, clock_.Steady());
+    const pb::PlanPush push = board_->MakePush("east").value_or(pb::PlanPush());
+    return push.plans().contains(host) &&
+           std::ranges::any_of(push.plans().at(host).instances(), &pb::InstancePlan::has_on_requests);
+  }
+
+  // A test may also have counted reports that came along with its proof.
+  void ExpectEveryReportCountedOnce(bool exactly) {
+    History history(archive_);
+    const pb::Map map = ReadNewestMap(archive_, head());
+    EXPECT_EQ(std::ranges::count(map.edges(), "calls", &pb::Edge::kind), kHosts);
+    for (const pb::Edge& edge : map.edges()) {
+      if (edge.kind() != "calls") continue;
+      const std::vector<pb::TestRecord> tests = history.GetTests(head(), {&edge.experiment(), 1});
+      ASSERT_EQ(tests.size(), 1) << edge.from();
+      const Tally tally(tests[0].parts(0).tally());
+      ASSERT_EQ(tally.entries().size(), 2);
+      EXPECT_EQ(tally.entries()[1].count, 200);
+      EXPECT_GE(tally.entries()[0].count, trials_[edge.from()]);
+      EXPECT_LE(tally.entries()[0].count, exactly ? trials_[edge.from()] : reports_.size() / kHosts);
+    }
+    int edges = 0;
+    const pb::VersionList list = history.ListVersions(head(), kNewestVersion, kMaxVersionsListed);
+    for (const auto& version : list.versions())
+      edges += static_cast<int>(version.added() - version.removed());
+    EXPECT_EQ(edges, map.edges_size());
+  }
+
+  const std::set<HostId> all_ = {0, 1, 2, 3, 4, 5};
+  HurriedClock clock_;
+  FakeMachines machines_;
+  Archive archive_{machines_.members, &machines_[0]};
+  FakeEtcd etcd_;
+  Registry registry_{etcd_};
+  Metrics metrics_;
+  ShardLinks links_;
+  std::optional<PlanBoard> board_;
+  std::optional<Rounds> rounds_;
+  std::vector<pb::HostReport> reports_;
+  std::map<HostId, SpanId> received_;
+  std::set<HostId> proved_;
+  std::map<std::string, uint64_t> trials_;  // by caller, up to its proof
+  SpanId span_ = 0;
+  uint32_t calls_ = 0;
+};
+
+TEST_F(Sharding, EachControllerRunsOneAndOnlyAChangedPartIsStoredAgain) {
+  ASSERT_TRUE(ComesTo([&] { return head().version() > 0; }));
+  const pb::StoredMap before = head().map();
+  Report({0});
+  ASSERT_TRUE(ComesToCalls(1));
+  const pb::StoredMap after = head().map();
+  for (int i = 0; i < 3; ++i) {
+    EXPECT_EQ(link(i).openings, 1);
+    EXPECT_EQ(after.parts(i).blob() == before.parts(i).blob(), i != 0);
+  }
+}
+
+TEST_F(Sharding, AFrozenControllerHoldsUpOnlyItsOwnCallers) {
+  Report();
+  ASSERT_TRUE(ComesTo([&] { return Marks("h0"); }));
+  link(1).frozen = true;  // which has shard 0, and so s0 and s3
+  Report(all_);
+  EXPECT_TRUE(ComesToCalls(4));
+  EXPECT_TRUE(ComesTo([&] { return !Marks("h0") && Marks("h1"); }));
+  link(1).frozen = false;
+  EXPECT_TRUE(ComesToCalls(kHosts));
+  ExpectEveryReportCountedOnce(/*exactly=*/true);
+}
+
+TEST_F(Sharding, AShardThatFailsEverywhereStopsOnlyItsOwnCallers) {
+  Report();
+  ASSERT_TRUE(ComesTo([&] { return head().version() > 0; }));
+  for (size_t i = 0; i < 3; ++i) link(i).broken_shard = 1;
+  Report(all_);
+  EXPECT_TRUE(ComesToCalls(4));
+  EXPECT_TRUE(ComesTo([&] { return rounds_->shards()[1].stopped; }));
+  EXPECT_THAT(rounds_->shards()[1].failure, testing::HasSubstr("the mapper failed"));
+  Elect(3);
+  for (size_t i = 0; i < 3; ++i) link(i).broken_shard = kNoShard;
+  EXPECT_TRUE(ComesToCalls(kHosts));
+  ExpectEveryReportCountedOnce(/*exactly=*/true);
+}
+
+TEST_F(Sharding, AShardMovesWithItsEvidenceAndGoesHomeLater) {
+  Report();
+  link(1).down = true;
+  Report();
+  Report(all_);
+  EXPECT_TRUE(ComesToCalls(kHosts));
+  ExpectEveryReportCountedOnce(/*exactly=*/true);
+  link(1).down = false;
+  EXPECT_TRUE(ComesTo([&] { return link(1).openings == 2; }));
+}
+
+TEST_F(Sharding, ANewSplitKeepsAllEvidence) {
+  Report({0});
+  for (const uint32_t shards : {1, 5, 2}) {
+    Elect(shards);
+    Report();
+    ASSERT_TRUE(ComesTo([&] { return std::cmp_equal(head().shards_size(), shards) && calls_ == 1; }));
+  }
+  Report({1, 2, 3, 4, 5});
+  EXPECT_TRUE(ComesToCalls(kHosts));
+  ExpectEveryReportCountedOnce(/*exactly=*/false);
+}
+
+TEST_F(Sharding, NoSequenceOfFaultsLosesAReportOrCountsOneTwice) {
+  std::mt19937 random(1);
+  for (int step = 0; step < 18; ++step) {
+    const size_t victim = random() % 3;
+    const auto fault = random() % 4;
+    link(victim).down = fault == 0;
+    link(victim).frozen = fault == 1;
+    link(victim).lose_next_save = fault == 2;
+    if (fault == 3) Elect(3);
+    Report(step % 3 == 2 ? std::set<HostId>{static_cast<HostId>(step / 3)} : std::set<HostId>());
+    link(victim).down = link(victim).frozen = false;
+  }
+  EXPECT_TRUE(ComesToCalls(kHosts));
+  ExpectEveryReportCountedOnce(/*exactly=*/false);
+}
+
+TEST_F(Sharding, AControllerServesOnlyTheNewestGrant) {
+  LocalShards shards(archive_, clock_, metrics_);
+  const auto ask = [&](uint64_t term, uint64_t grant, bool opening) {
+    pb::ShardRequest request;
+    request.set_term(term);
+    request.set_grant(grant);
+    *request.mutable_settings() = head().settings();
+    if (opening) request.mutable_opening()->set_shards(1);
+    shards.Step(request, {});
+  };
+  ask(1, 5, /*opening=*/true);
+  ask(2, 1, /*opening=*/true);
+  EXPECT_THAT([&] { ask(1, 5, /*opening=*/false); }, FailsWith("has ended"));
+  EXPECT_THAT([&] { ask(1, 6, /*opening=*/true); }, FailsWith("has ended"));
+  EXPECT_NO_THROW(ask(2, 1, /*opening=*/false));
+  clock_.ahead += LocalShards::kIdleLife;
+  shards.Sweep();
+  EXPECT_THAT([&] { ask(2, 1, /*opening=*/false); }, FailsWith("has ended"));
+}
+
+}  // namespace
+}  // namespace ripplemap::controller

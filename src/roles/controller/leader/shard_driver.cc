@@ -1,0 +1,170 @@
+#include "roles/controller/leader/shard_driver.h"
+
+#include <utility>
+
+#include "plumbing/base/error.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/log.h"
+
+namespace ripplemap::controller {
+namespace {
+
+// It calls this often even with nothing to send, so as to notice a failure before the next round.
+constexpr Micros kPause = 300 * kMillisecond;
+constexpr size_t kBytesPerRequest = 16 * kMebibyte;
+
+}  // namespace
+
+ShardDriver::ShardDriver(Parts parts, pb::ShardRequest::Opening opening, pb::StoredSettings settings)
+    : parts_(std::move(parts)),
+      opening_(std::move(opening)),
+      settings_(std::move(settings)),
+      worked_at_(parts_.clock.Steady()),
+      thread_(kPause, [this](const std::stop_token& stop) { Work(stop); }) {}
+
+void ShardDriver::Send(uint64_t number, std::string batch) {
+  const absl::MutexLock lock(&mutex_);
+  batches_.push_back({.number = number, .bytes = std::move(batch)});
+  thread_.Wake();
+}
+
+void ShardDriver::Forget(uint64_t number) {
+  const absl::MutexLock lock(&mutex_);
+  while (!batches_.empty() && batches_.front().number <= number) batches_.pop_front();
+}
+
+void ShardDriver::RequestRound(const pb::StoredSettings& settings) {
+  const absl::MutexLock lock(&mutex_);
+  settings_ = settings;
+  round_wanted_ = true;
+  thread_.Wake();
+}
+
+std::vector<pb::ShardReply> ShardDriver::TakeReplies() {
+  const absl::MutexLock lock(&mutex_);
+  return std::exchange(replies_, {});
+}
+
+std::vector<ShardDriver::Saved> ShardDriver::TakeSaves() {
+  const absl::MutexLock lock(&mutex_);
+  return std::exchange(saves_, {});
+}
+
+ShardDriver::Status ShardDriver::status() const {
+  const absl::MutexLock lock(&mutex_);
+  Status status = status_;
+  status.concluding = status.concluding || round_wanted_;
+  status.stopped = parts_.clock.Steady() - worked_at_ > kLongestSilence;
+  return status;
+}
+
+bool ShardDriver::Answers(const std::string& controller, const std::stop_token& stop) {
+  try {
+    parts_.links.at(controller)->Step({}, stop);
+    return true;
+  } catch (const Error&) {
+    parts_.placement.NoteFailure(controller);
+    return false;
+  }
+}
+
+void ShardDriver::Work(const std::stop_token& stop) {
+  for (size_t tried = 0; !grant_; ++tried) {
+    if (tried == parts_.links.size()) return;
+    const std::string controller = parts_.placement.Place(parts_.shard);
+    if (Answers(controller, stop)) grant_ = Grant{.controller = controller, .number = ++grants_};
+  }
+  const std::optional<Micros> saved_before = grant_->saved_at;
+  try {
+    while (!stop.stop_requested() && Exchange(*grant_, stop)) {
+    }
+  } catch (const std::exception& error) {
+    const std::string failure = fmt::format("{}: {}", grant_->controller, error.what());
+    parts_.placement.NoteFailure(grant_->controller);
+    grant_.reset();
+    const absl::MutexLock lock(&mutex_);
+    if (status_.failure.empty() && !stop.stop_requested())
+      LogWarning("a shard failed, and will be moved", {{"shard", parts_.shard}, {"error", failure}});
+    status_ = {.failure = failure, .experiments = status_.experiments};
+    return;
+  }
+  if (grant_->saved_at == saved_before) return;  // just after a save, a move repeats the least work
+  const std::string home = parts_.placement.HomeToReturnTo(parts_.shard);
+  if (!home.empty() && Answers(home, stop)) grant_.reset();
+}
+
+bool ShardDriver::Exchange(Grant& grant, const std::stop_token& stop) {
+  const Micros asked_at = parts_.clock.Steady();
+  pb::ShardReply reply = parts_.links.at(grant.controller)->Step(MakeRequest(grant), stop);
+  const bool has_news = reply.has_experiments() || reply.has_release() || reply.more();
+  const bool more = TakeReply(grant, std::move(reply), asked_at);
+  if (has_news) parts_.on_news();
+  return more;
+}
+
+// A grant begins with a round, because the mapper refuses reports from long after its last one.
+pb::ShardRequest ShardDriver::MakeRequest(Grant& grant) {
+  pb::ShardRequest request;
+  request.set_term(parts_.term);
+  request.set_shard(parts_.shard);
+  request.set_grant(grant.number);
+  const Micros now = parts_.time_of_day();
+  const absl::MutexLock lock(&mutex_);
+  if (status_.saving) {
+    request.set_save(true);
+    return request;
+  }
+  if (std::exchange(grant.revision, settings_.settings().revision()) != settings_.settings().revision())
+    *request.mutable_settings() = settings_;
+  if (!std::exchange(grant.opened, true)) {
+    *request.mutable_opening() = opening_;
+    request.set_round_at_us(now);
+    status_.concluding = true;
+    round_wanted_ = !batches_.empty();
+    return request;
+  }
+  size_t bytes = 0;
+  for (const Batch& batch : batches_) {
+    if (batch.number <= grant.last_batch) continue;
+    if (bytes >= kBytesPerRequest) return request;
+    request.add_batches(batch.bytes);
+    bytes += batch.bytes.size();
+    grant.last_batch = batch.number;
+  }
+  if (std::exchange(round_wanted_, false)) {
+    request.set_round_at_us(now);
+    status_.concluding = true;
+  }
+  return request;
+}
+
+bool ShardDriver::TakeReply(Grant& grant, pb::ShardReply reply, Micros asked_at) {
+  if (reply.has_release()) Forget(grant.last_batch);
+  const Micros now = parts_.clock.Steady();
+  const absl::MutexLock lock(&mutex_);
+  if (reply.has_release()) {
+    grant.saved_at = now;
+    opening_.clear_from();
+    const pb::SavedShard& saved = *opening_.add_from() = reply.release().saved();
+    if (saved.has_map()) *opening_.mutable_map() = saved.map();
+    saves_.push_back({.release = std::move(*reply.mutable_release()),
+                      .last_batch = grant.last_batch,
+                      .asked_at = asked_at});
+    status_.saving = false;
+  }
+  if (reply.has_experiments()) {
+    status_.experiments = std::make_shared<const std::string>(std::move(*reply.mutable_experiments()));
+    status_.saving = reply.has_map() || !grant.saved_at || now - *grant.saved_at >= kSavePeriod;
+  }
+  if (grant.saved_at) {  // one that runs rounds but can't save is not working
+    worked_at_ = now;
+    status_.failure.clear();
+  }
+  status_.concluding = reply.more();
+  const bool more = reply.more() || status_.saving || round_wanted_ ||
+                    (!batches_.empty() && batches_.back().number > grant.last_batch);
+  if (!reply.plans().empty() || !reply.briefings().empty()) replies_.push_back(std::move(reply));
+  return more;
+}
+
+}  // namespace ripplemap::controller

@@ -1,0 +1,48 @@
+#include "roles/controller/leader/shard_placement.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace ripplemap::controller {
+
+uint32_t ShardsFor(size_t controllers) {
+  constexpr size_t kEnoughToSpareOne = 5;
+  return controllers < kEnoughToSpareOne ? controllers : controllers - 1;
+}
+
+ShardPlacement::ShardPlacement(const Clock& clock, std::vector<std::string> controllers,
+                               const std::string& leader)
+    : clock_(clock), controllers_(std::move(controllers)) {
+  std::stable_partition(controllers_.begin(), controllers_.end(),
+                        [&](const std::string& name) { return name != leader; });
+}
+
+Micros ShardPlacement::DistrustOf(const std::string& controller) const {
+  const auto found = trusted_from_.find(controller);
+  return found == trusted_from_.end() ? 0 : std::max<Micros>(found->second - clock_.Steady(), 0);
+}
+
+std::string ShardPlacement::Place(uint32_t shard) {
+  const absl::MutexLock lock(&mutex_);
+  places_.erase(shard);
+  std::vector<std::tuple<Micros, bool, ptrdiff_t>> costs;
+  for (const std::string& name : controllers_) {
+    costs.emplace_back(
+        DistrustOf(name), name != HomeOf(shard),
+        std::ranges::count_if(places_, [&](const auto& place) { return place.second == name; }));
+  }
+  return places_[shard] = controllers_[std::ranges::min_element(costs) - costs.begin()];
+}
+
+std::string ShardPlacement::HomeToReturnTo(uint32_t shard) const {
+  const absl::MutexLock lock(&mutex_);
+  return places_.at(shard) != HomeOf(shard) && DistrustOf(HomeOf(shard)) == 0 ? HomeOf(shard) : "";
+}
+
+void ShardPlacement::NoteFailure(const std::string& controller) {
+  const absl::MutexLock lock(&mutex_);
+  trusted_from_[controller] = clock_.Steady() + kDistrust;
+}
+
+}  // namespace ripplemap::controller

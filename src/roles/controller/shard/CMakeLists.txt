@@ -1,0 +1,1 @@
+ripple_library(controller_shard DEPS controller_archive engine_mapper leader_proto metrics absl::synchronization)

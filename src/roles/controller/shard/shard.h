@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "engine/mapper/mapper.h"
+#include "plumbing/metrics/metrics.h"
+#include "proto/leader.pb.h"
+#include "roles/controller/archive/release.h"
+#include "roles/controller/shard/own_traffic.h"
+
+namespace ripplemap::controller {
+
+// The mapper for one share of the callers, for as long as one grant lasts. It stores blobs, but only the
+// leader can put them in force. Not thread-safe. After any exception it must not be used again.
+class Shard {
+ public:
+  // Loads the state that the grant's first request names. The references must outlive the shard.
+  Shard(Archive& archive, Metrics& metrics, const OwnTraffic& own_traffic, const pb::ShardRequest& first);
+
+  pb::ShardReply Step(const pb::ShardRequest& request);
+  // Of its last save, before compression.
+  size_t state_bytes() const { return state_bytes_; }
+
+ private:
+  void StartMapper(const std::vector<std::string>& states);
+  void Adopt(const pb::StoredSettings& settings);
+  void Absorb(const google::protobuf::RepeatedPtrField<std::string>& batches);
+  void RunRound(Micros now, pb::ShardReply& reply);
+  pb::ShardRelease Save();
+  void HandOver(pb::ShardReply& reply);
+
+  Archive& archive_;
+  Metrics& metrics_;
+  const OwnTraffic& own_traffic_;
+  MapperOptions options_;
+  std::shared_ptr<const Catalog> catalog_;
+  std::unique_ptr<Mapper> mapper_;
+  pb::SavedShard saved_;  // but with the catalog now in use
+  EdgeCounter edges_;
+  MapWriter writer_;
+  size_t state_bytes_ = 0;
+  // These are stored with the first state that rests on them.
+  std::optional<pb::Map> map_;
+  std::vector<pb::TestRecord> tests_;
+  // Those that the leader has yet to get.
+  std::map<HostId, pb::HostPlan> plans_;
+  std::map<HostId, pb::Briefing> briefings_;
+};
+
+}  // namespace ripplemap::controller
