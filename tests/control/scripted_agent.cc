@@ -1,5 +1,7 @@
 #include "tests/control/scripted_agent.h"
 
+#include <algorithm>
+
 #include "formats/records/piece_writer.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/config/config.h"
@@ -7,10 +9,9 @@
 namespace ripplemap {
 namespace {
 
-constexpr double kMeanGap = 1000;
-constexpr uint16_t kHold = 4000;
-constexpr Micros kLag = 300;
-constexpr uint32_t kCallDuration = 500;
+constexpr double kMeanGap = 5000;
+constexpr Offset kLag = 300;
+constexpr Offset kCallDuration = 500;
 
 Address ParseAddress(const std::string& text) { return Address::Parse(text).value_or(Address()); }
 
@@ -42,7 +43,7 @@ Uplink::Listener ScriptedAgent::Listen() {
 pb::TrialRule ScriptedAgent::Rule() const {
   const std::scoped_lock lock(mutex_);
   const bool usable = SystemClock().Steady() < fresh_until_ && !plan_.instances().empty();
-  return usable ? plan_.instances(0).start() : pb::TrialRule();
+  return usable ? plan_.instances(0).on_requests() : pb::TrialRule();
 }
 
 bool ScriptedAgent::Marking() const { return Rule().share() > 0; }
@@ -54,24 +55,36 @@ void ScriptedAgent::ReportSealedSpans() {
   const Address own = ParseAddress(own_address_);
   const auto chance = [&](uint32_t in_65536) { return static_cast<uint16_t>(random_()) < in_65536; };
   const auto gap = [&] {
-    return 1 + static_cast<Micros>(std::exponential_distribution(1 / kMeanGap)(random_));
+    return 1 + static_cast<Offset>(std::exponential_distribution(1 / kMeanGap)(random_));
   };
-  PieceWriter writer({span, host_, 1}, Source::kAgent,
-                     [&](std::string batch) { uplink_.Send(std::move(batch)); });
-  for (Micros start = SpanStart(span) + gap(); start < SpanStart(span + 1); start += gap()) {
+  ChannelRecord in{
+      .client = ParseAddress("192.0.2.1"), .server = own, .server_port = kPort, .inbound = true, .owner = 1};
+  ChannelRecord out{.client = own, .server = ParseAddress(callee_address_), .server_port = kPort, .owner = 1};
+  for (Offset at = gap(); at < kWholeSpan; at += gap()) {
+    const Message request{.at = at, .name = static_cast<uint32_t>(random_())};
+    in.requests.push_back(request);
     Coin coin;
-    if (chance(rule.share())) coin = {static_cast<uint16_t>(rule.odds()), kHold, chance(rule.odds())};
-    const Micros call = start + (coin.marked ? kHold : 0) + kLag + static_cast<Micros>(random_() % kLag);
-    const auto port = static_cast<uint16_t>(random_());
-    writer.Add(FlowRecord{.ends = {ParseAddress("192.0.2.1"), own, port, kPort},
-                          .start = start,
-                          .duration_us = static_cast<uint32_t>(call - start + kCallDuration + kLag),
-                          .direction = Direction::kInbound,
-                          .coin = coin});
-    if (call >= SpanStart(span + 1)) continue;
-    writer.Add(FlowRecord{.ends = {own, ParseAddress(callee_address_), port, kPort},
-                          .start = call,
-                          .duration_us = kCallDuration});
+    if (chance(rule.share())) {
+      coin = {.odds = static_cast<uint16_t>(rule.odds()),
+              .hold_us = static_cast<uint16_t>(rule.longest_hold_us()),
+              .marked = chance(rule.odds())};
+      coin.held_us = coin.marked ? coin.hold_us : 0;
+      in.trials.push_back({.at = at, .name = request.name, .coin = coin});
+    }
+    const Offset call = at + coin.held_us + kLag + static_cast<Offset>(random_() % kLag);
+    if (call + kCallDuration >= kWholeSpan) continue;
+    out.requests.push_back({.at = call, .name = static_cast<uint32_t>(random_())});
+    out.replies.push_back({.at = call + kCallDuration, .name = static_cast<uint32_t>(random_())});
+  }
+  PieceWriter writer(
+      {span, host_, 1}, Source::kAgent, [&](std::string batch) { uplink_.Send(std::move(batch)); },
+      Sensor::kOwners);
+  writer.SetOwners({{.command = "service", .listeners = {{.address = own, .port = kPort}}}});
+  for (ChannelRecord* channel : {&in, &out}) {
+    std::ranges::sort(channel->requests, {}, &Message::at);
+    std::ranges::sort(channel->replies, {}, &Message::at);
+    channel->request_count = channel->requests.size();
+    writer.Add(std::move(*channel));
   }
   writer.Close({});
 }
