@@ -21,7 +21,7 @@ An agent waited 1 s for a frozen collector. Its next collector could then wait 0
 
 **Shorter timeouts alone made a slow disk worse.** With acknowledgements at about 0.25 s, one kill caused 900 moves and a wait of 2.3 s, where 0.2.0 beside it had 323 moves and 0.43 s.
 An agent moves only to a collector that looks twice as quick, but the backlog that it was told was the age of the oldest waiting write, which is near zero just after each commit. With 1 s of
-patience that error never mattered. The backlog is now at least two of the last commit's length. That fix has not been measured on a slow disk.
+patience that error never mattered. The backlog is now at least two of the last commit's length. With it, one freeze at `--rate 100000 --seconds 10` gave 323 moves and a longest wait of 0.09 s. It has not been measured on a slow disk.
 
 ## Memory
 
