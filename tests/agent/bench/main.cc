@@ -3,6 +3,7 @@
 
 #include "plumbing/base/command_line.h"
 #include "tests/agent/bench/costs.h"
+#include "tests/agent/bench/protocols.h"
 #include "tests/agent/rig/fault_audit.h"
 #include "tests/agent/rig/network.h"
 
@@ -24,15 +25,39 @@ int main(int argc, char** argv) {
     if (!result.Passed()) throw CLI::RuntimeError(1);
   });
 
-  app.add_subcommand("packets", "Time the BPF programs")->callback(ripplemap::MeasurePackets);
+  int connections = 1000;
+  command = app.add_subcommand("packets", "Time the BPF programs");
+  command->add_option("--connections", connections)->check(CLI::Range(1, 65535));
+  command->callback([&] { ripplemap::MeasurePackets(connections); });
 
-  double rate = 2000;
+  double rate = 40000;
   int seconds = 30;
+  bool one_shot = false;
   command = app.add_subcommand("process", "Measure CPU and memory, and count lost records");
-  command->add_option("--rate", rate, "Connections a second");
+  command->add_option("--rate", rate, "Requests a second");
   command->add_option("--seconds", seconds);
+  command->add_flag("--one-shot", one_shot, "Open a connection for each request");
   command->callback([&] {
-    if (!ripplemap::MeasureProcess(rate, seconds * ripplemap::kSecond)) throw CLI::RuntimeError(1);
+    if (!ripplemap::MeasureProcess(rate, seconds * ripplemap::kSecond, !one_shot)) throw CLI::RuntimeError(1);
+  });
+
+  int rounds = 21;
+  command = app.add_subcommand("redis", "Measure what a saturated Redis loses");
+  command->add_option("--rounds", rounds)->check(CLI::PositiveNumber);
+  command->callback([&] { ripplemap::MeasureRedis(rounds); });
+
+  command = app.add_subcommand("timers", "Judge the hold governor on this machine");
+  command->add_option("--seconds", seconds);
+  command->callback([&] { ripplemap::MeasureTimers(seconds * ripplemap::kSecond); });
+
+  ripplemap::ProtocolOptions protocols;
+  command = app.add_subcommand("protocols", "Count delayed requests in real clients' logs");
+  command->add_option("cases", protocols.cases, "Names from its table; all by default");
+  // The count is checked from the run's start, which must be in the last 60 s.
+  command->add_option("--seconds", protocols.seconds)->check(CLI::Range(1, 55));
+  command->add_option("--hold-us", protocols.hold_us, "The longest hold, or 0 for none");
+  command->callback([&] {
+    if (!ripplemap::MeasureProtocols(protocols)) throw CLI::RuntimeError(1);
   });
   return ripplemap::RunCommandLine(app, argc, argv);
 }
