@@ -46,6 +46,7 @@ struct Arrival {
 
 struct Turns {
   uint32_t prompt;        // a bit for each recent turn; the lowest is the last
+  uint8_t chatty;  // so many were prompt that each request is taken to need several
   uint8_t opening_turns;  // how many more may belong to the handshake
   uint8_t parts;          // towards the next request
   uint8_t held_turns;     // how many more may belong to a request that was held
@@ -60,10 +61,6 @@ struct Pace {
   uint8_t gaps;      // how many the mean is of
   uint8_t overlap;   // above 0 if messages have overlapped lately
 };
-
-RIPPLE_INLINE bool TurnsAreChatty(const struct Turns* turns) {
-  return __builtin_popcount(turns->prompt) >= kChattyTurns;
-}
 
 // For the first message of a connection that was seen to open. It earns one request.
 RIPPLE_INLINE void TurnsOpen(struct Turns* turns) {
@@ -97,7 +94,7 @@ RIPPLE_INLINE uint32_t TurnsEarn(struct Turns* turns, const struct Arrival* arri
   turns->opening_turns = 0;
   const bool prompt = arrival->turn && ArrivalIsPrompt(arrival);
   turns->prompt = turns->prompt << 1 | prompt;
-  const bool chatty = TurnsAreChatty(turns);
+  const bool chatty = turns->chatty = __builtin_popcount(turns->prompt) >= kChattyTurns;
   turns->held_turns = turns->held_turns > 0 && (prompt || chatty) ? turns->held_turns - 1 : 0;
   turns->parts += chatty ? kPartsEarned / kTurnsPerRequest : prompt ? 0 : kPartsEarned;
   if (turns->parts < kPartsInRequest) return 0;
@@ -130,6 +127,12 @@ RIPPLE_INLINE void PaceAdd(struct Pace* pace, uint64_t now, uint32_t gap_us, uin
   }
   pace->in_window.requests += 1;
   pace->in_window.bytes += bytes;
+}
+
+// Where requests are packed together, some wait in the client long after a hold, unseen. So a quarter of the
+// bytes are withheld there.
+RIPPLE_INLINE uint32_t BytesEarned(const struct Turns* turns, const struct Pace* pace, uint32_t bytes) {
+  return turns->chatty || pace->overlap > 0 ? bytes - bytes / 4 : bytes;
 }
 
 // What may queue behind a message of this many bytes: several times what comes in the length of a hold.

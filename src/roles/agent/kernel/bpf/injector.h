@@ -48,7 +48,7 @@ RIPPLE_INLINE void ChargeWaiter(const struct Visit* visit, struct Flow* flow, co
   flow->await_waiter = false;
   const bool soon = Since(visit, flow->held_at_us) < kLongestHoldUs + kPromptUs + flow->round_trip_us;
   if (visit->udp || flow->turns.opening_turns > 0 || !(soon || arrival->after_reply_us < kPromptUs)) return;
-  entry->charged.requests = !TurnsAreChatty(&flow->turns);
+  entry->charged.requests = !flow->turns.chatty;
   entry->charged.bytes = visit->bytes;
 }
 
@@ -88,7 +88,7 @@ RIPPLE_INLINE bool CountRequest(struct Visit* visit, struct Flow* flow, struct E
 // For each new payload that comes in to an instance.
 __noinline int OnRequestPayload(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
-  struct Entry entry = {.earned = {.bytes = visit->bytes}};
+  struct Entry entry = {.earned = {.bytes = BytesEarned(&flow->turns, &flow->pace, visit->bytes)}};
   bool eligible = false;
   if (StartsMessage(visit)) {
     eligible = CountRequest(visit, flow, &entry);
