@@ -21,8 +21,8 @@ enum {
   kHoldStepUs = 250,
   kHoldLengths = (kLongestHoldUs - kShortestHoldUs) / kHoldStepUs + 1,
   kHoldChoices = 3,
-  // A request may meet one hold of its own and one on a call that is made for it. So no rule of an instance
-  // with rules for its calls may ask for more than this.
+  // A request may meet one hold of its own and one on a call that is made for it. So an instance with rules
+  // for its calls holds nothing for longer than this.
   kPairedHoldUs = 1750,
 
   // Each hold takes a lane. More releases at once than this would queue behind each other, and be late.
@@ -55,6 +55,7 @@ struct TrialRule {
   uint32_t odds;        // chance that a trial marks, in 1/65536
   uint32_t budget_ppm;  // see RuleBudgetPpm
   uint32_t longest_hold_us;
+  uint32_t paired;  // 1 if the instance has rules for its calls
 };
 
 // A rule's limit, from the two that a plan gives.
@@ -110,9 +111,10 @@ RIPPLE_INLINE uint32_t Least(uint32_t a, uint32_t b) { return a < b ? a : b; }
 RIPPLE_INLINE uint32_t DrawHold(const struct Injector* injector, const struct Moment* moment) {
   uint32_t longest = Least(moment->rule.longest_hold_us, Least(injector->longest_hold_us, kLongestHoldUs));
   longest = Least(longest, injector->room_us);
-  if (moment->kind == kTrialOnCall) {
-    const uint32_t beside_own = injector->room_us - Least(injector->room_us, kPairedHoldUs);
-    longest = Least(longest, Least(beside_own, kPairedHoldUs));
+  const uint32_t half = Least(injector->room_us / 2, kPairedHoldUs);
+  // If half is too short for any hold, there are none on calls.
+  if (moment->kind == kTrialOnCall || (moment->rule.paired && half >= kShortestHoldUs)) {
+    longest = Least(longest, half);
   }
   if (longest < kShortestHoldUs) return 0;
   const uint32_t steps = (longest - kShortestHoldUs) / kHoldStepUs;

@@ -80,12 +80,18 @@ TEST_F(TrialTest, LengthDoesNotDependOnTheCoin) {
   }
 }
 
-TEST_F(TrialTest, CallHoldLeavesRoomForTheRequestsOwn) {
-  moment_.kind = kTrialOnCall;
-  injector_.room_us = kPairedHoldUs + 1000;
-  EXPECT_EQ(Lengths(), (std::set{1000}));
-  injector_.room_us -= 1;
-  EXPECT_EQ(Run(kNow).odds, 0);
+TEST_F(TrialTest, ACallsHoldAndTheRequestsOwnShareTheRoom) {
+  moment_.rule.paired = 1;
+  moment_.rule.longest_hold_us = kLongestHoldUs;
+  for (const TrialKind kind : {kTrialOnRequest, kTrialOnCall}) {
+    moment_.kind = kind;
+    injector_.room_us = 4750;
+    EXPECT_EQ(Lengths(), (std::set{1250, 1500, 1750}));
+    injector_.room_us = 2000;
+    EXPECT_EQ(Lengths(), (std::set{1000}));
+    injector_.room_us = 1999;
+    EXPECT_EQ(Run(kNow, kSham).odds == 0, kind == kTrialOnCall);
+  }
 }
 
 TEST_F(TrialTest, CallHoldWaitsForEveryRequestThatMetTheLast) {

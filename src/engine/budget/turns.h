@@ -46,7 +46,7 @@ struct Arrival {
 
 struct Turns {
   uint32_t prompt;        // a bit for each recent turn; the lowest is the last
-  uint8_t chatty;  // so many were prompt that each request is taken to need several
+  uint8_t chatty;         // so many were prompt that each request is taken to need several
   uint8_t opening_turns;  // how many more may belong to the handshake
   uint8_t parts;          // towards the next request
   uint8_t held_turns;     // how many more may belong to a request that was held
@@ -94,7 +94,8 @@ RIPPLE_INLINE uint32_t TurnsEarn(struct Turns* turns, const struct Arrival* arri
   turns->opening_turns = 0;
   const bool prompt = arrival->turn && ArrivalIsPrompt(arrival);
   turns->prompt = turns->prompt << 1 | prompt;
-  const bool chatty = turns->chatty = __builtin_popcount(turns->prompt) >= kChattyTurns;
+  const bool chatty = __builtin_popcount(turns->prompt) >= kChattyTurns;
+  turns->chatty = chatty;
   turns->held_turns = turns->held_turns > 0 && (prompt || chatty) ? turns->held_turns - 1 : 0;
   turns->parts += chatty ? kPartsEarned / kTurnsPerRequest : prompt ? 0 : kPartsEarned;
   if (turns->parts < kPartsInRequest) return 0;

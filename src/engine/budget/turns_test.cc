@@ -4,12 +4,17 @@
 
 #include <vector>
 
+#include "engine/budget/trial.h"
+
 namespace {
 
 constexpr uint32_t kRequests = 1600;
 constexpr uint32_t kEarned = kRequests * kPartsEarned / kPartsInRequest;
-constexpr Arrival kFresh = {
-    .bytes = 200, .previous_bytes = 200, .reply_bytes = 500, .after_reply_us = kOpeningPromptUs, .turn = true};
+constexpr Arrival kFresh = {.bytes = 200,
+                            .previous_bytes = 200,
+                            .reply_bytes = 500,
+                            .after_reply_us = kOpeningPromptUs,
+                            .turn = true};
 
 constexpr Arrival After(uint32_t us, uint32_t reply_bytes = kFresh.reply_bytes) {
   Arrival arrival = kFresh;
@@ -53,7 +58,8 @@ TEST(TurnsTest, AHandshakeEarnsNothing) {
 
 TEST(TurnsTest, LongTransfersEarnOnce) {
   const Arrival piece = {.bytes = 1000, .previous_bytes = 1000, .after_reply_us = 90000};
-  const Arrival long_piece = {.bytes = 1448, .previous_bytes = 65536, .after_reply_us = 9000000, .in_stream = true};
+  const Arrival long_piece = {
+      .bytes = 1448, .previous_bytes = 65536, .after_reply_us = 9000000, .in_stream = true};
   const Arrival after_window_update = {
       .bytes = 1448, .previous_bytes = 65536, .reply_bytes = 35, .after_reply_us = 9000, .turn = true};
   const Arrival window_update = {.bytes = 35, .reply_bytes = 65536, .after_reply_us = 100, .turn = true};
@@ -61,7 +67,8 @@ TEST(TurnsTest, LongTransfersEarnOnce) {
 }
 
 TEST(TurnsTest, OneWayMessagesEarnOnceTheyAreAStream) {
-  EXPECT_EQ(Earnings({{.bytes = 100, .previous_bytes = 100, .after_reply_us = kStreamUs, .in_stream = true}}), kEarned);
+  EXPECT_EQ(Earnings({{.bytes = 100, .previous_bytes = 100, .after_reply_us = kStreamUs, .in_stream = true}}),
+            kEarned);
 }
 
 TEST(TurnsTest, AHeldRequestsLaterTurnsGetNoTrial) {
@@ -90,7 +97,7 @@ Load ReserveAfter(uint32_t gap_us, uint32_t burst) {
 TEST(PaceTest, TheReserveGrowsWithTheRateAndWithBursts) {
   EXPECT_EQ(ReserveAfter(kSparseGapUs, 1).requests, 0U);
   EXPECT_EQ(ReserveAfter(100000, 1).requests, 1U);
-  EXPECT_GT(ReserveAfter(100, 1).requests, 4 * kLongestHoldUs / 100);
+  EXPECT_GT(ReserveAfter(100, 1).requests, 4U * kLongestHoldUs / 100);
   EXPECT_GE(ReserveAfter(1000000, 8).bytes, 2 * 8 * 30U);
 }
 

@@ -1,15 +1,16 @@
 #include "roles/agent/hold_governor.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
-#include <vector>
 
 #include "engine/budget/trial.h"
 
 namespace ripplemap {
 
 void HoldGovernor::AddProbe(Micros asked, Micros held) {
-  current_ = std::max(held - asked, current_.value_or(0));
+  current_.worst = std::max(current_.worst, held - asked);
+  ++current_.releases;
 }
 
 void HoldGovernor::AddRequest(Micros asked, Micros held) {
@@ -19,22 +20,33 @@ void HoldGovernor::AddRequest(Micros asked, Micros held) {
 }
 
 void HoldGovernor::EndPeriod() {
-  silent_periods_ = current_ ? 0 : std::min(silent_periods_ + 1, kSilentPeriods);
-  if (current_) periods_.push_back(*current_);
+  silent_periods_ = current_.releases > 0 ? 0 : std::min(silent_periods_ + 1, kSilentPeriods);
+  if (current_.releases > 0) periods_.push_back(current_);
   if (periods_.size() > kWindowPeriods) periods_.pop_front();
-  current_.reset();
+  current_ = {};
 
-  std::vector<Micros> worst(kForgivenPeriods + 1);
-  std::ranges::partial_sort_copy(periods_, worst, std::greater());
-  const Micros room = kHoldLimitUs - kSpare - worst.back();
-  verdict_.room = std::max<Micros>(room, kShortestHoldUs);
+  std::array<Period, kForgivenPeriods + 1> worst;
+  std::ranges::partial_sort_copy(periods_, worst, std::greater(), &Period::worst, &Period::worst);
+  verdict_.room = std::max<Micros>(kHoldLimitUs - kSpare - worst.back().worst, kShortestHoldUs);
   if (silent_periods_ == kSilentPeriods) {
     verdict_.state = State::kLineSilent;
   } else if (periods_.size() < kWarmUpPeriods) {
     verdict_.state = State::kMeasuring;
   } else {
-    verdict_.state = room < kShortestHoldUs ? State::kTooLate : State::kReady;
+    verdict_.state = StallsTooOften() ? State::kTooLate : State::kReady;
   }
+}
+
+bool HoldGovernor::StallsTooOften() const {
+  uint64_t releases = 0;
+  uint64_t stalls = 0;
+  for (size_t age = 0; age < periods_.size(); ++age) {
+    const Period& period = periods_[periods_.size() - 1 - age];
+    releases += period.releases;
+    stalls += period.worst > kHoldLimitUs - kSpare - kShortestHoldUs ? 1 : 0;
+    if (age < kBurstPeriods && stalls > kForgivenPeriods) return true;
+  }
+  return stalls > kForgivenPeriods && stalls * kReleasesForEachStall >= releases;
 }
 
 }  // namespace ripplemap

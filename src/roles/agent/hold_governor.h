@@ -1,8 +1,8 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <deque>
-#include <optional>
 
 #include "plumbing/base/time.h"
 
@@ -11,14 +11,17 @@ namespace ripplemap {
 // Works out how much of the 5 ms is left for holds, from how late the line has recently let packets out.
 //
 // Lateness is judged by periods, so that one stall counts once however many holds it caught. Holds leave
-// room for the third worst of the last 300 periods. Two stalls are forgiven because they say little about
-// the next hold; more shorten it, or refuse the host, until they have aged out.
+// room for the third worst of the last 300 periods; two stalls say little about the next hold. If that leaves
+// no room, holds are as short as can be. The host is refused only while such stalls come close together, or
+// catch a real share of what crosses the line.
 class HoldGovernor {
  public:
   // The caller sends a probe and ends a period this often.
   static constexpr Micros kPeriod = 100 * kMillisecond;
   static constexpr size_t kWindowPeriods = 300;
   static constexpr size_t kForgivenPeriods = 2;
+  static constexpr size_t kBurstPeriods = 10;
+  static constexpr uint64_t kReleasesForEachStall = 200;
   static constexpr size_t kWarmUpPeriods = 10;
   static constexpr int kSilentPeriods = 5;  // with no release for this many, the line is broken
   static constexpr Micros kSpare = 250;     // for the stack's queues after the line
@@ -41,8 +44,14 @@ class HoldGovernor {
   const Totals& totals() const { return totals_; }
 
  private:
-  std::optional<Micros> current_;  // the worst lateness in this period
-  std::deque<Micros> periods_;
+  struct Period {
+    Micros worst = 0;
+    uint64_t releases = 0;
+  };
+  bool StallsTooOften() const;
+
+  Period current_;
+  std::deque<Period> periods_;
   int silent_periods_ = 0;
   Verdict verdict_;
   Totals totals_;

@@ -77,7 +77,8 @@ void MeasurePackets(int connections) {
       last = run("a request coming in", last.Answer(kData, 100));
       last = run("a reply leaving", last.Answer(kData, 200));
       run("a bare ACK", latest[random() % latest.size()].Answer(TH_ACK));
-      nanos[""].push_back(RunOnFrame(path.programs().entries().ingress.fd, std::string(kShortestPacketBytes, 0), wire).nanos);
+      nanos[""].push_back(
+          RunOnFrame(path.programs().entries().ingress.fd, std::string(kShortestPacketBytes, 0), wire).nanos);
       if (exchange % 1000 == 0) path.Events();
     }
   });
@@ -98,8 +99,9 @@ bool MeasureProcess(double rate, Micros duration, bool keep_alive) {
   SleepFor(kSpanLength - SystemClock().Now() % kSpanLength);
   const SpanId first = SpanOf(SystemClock().Now());
   const Micros cpu_before = CpuTime(rig.agent().pid());
-  const auto load =
-      StartLoad(TestNetwork::kClient, {TestNetwork::kServerV4, Rig::kPort, rate, {keep_alive ? Answer::kShort : Answer::kShortAndWait}});
+  const auto load = StartLoad(
+      TestNetwork::kClient,
+      {TestNetwork::kServerV4, Rig::kPort, rate, {keep_alive ? Answer::kShort : Answer::kShortAndWait}});
   SleepFor(duration);
   const LoadClient::Totals totals = load->Finish();
   const Micros cpu = CpuTime(rig.agent().pid()) - cpu_before;
@@ -115,8 +117,8 @@ bool MeasureProcess(double rate, Micros duration, bool keep_alive) {
     incomplete += batch.header.seal && batch.header.seal->lossy() ? 1 : 0;
   }
   const pb::AgentHealth health = rig.collector().health();
-  fmt::print("requests: {} ({} a second); failed: {}; recorded: {}; incomplete spans: {}\n",
-             totals.answered, totals.answered * kSecond / duration, totals.failed, recorded, incomplete);
+  fmt::print("requests: {} ({} a second); failed: {}; recorded: {}; incomplete spans: {}\n", totals.answered,
+             totals.answered * kSecond / duration, totals.failed, recorded, incomplete);
   fmt::print("holds: {}; over 5 ms: {}; longest: {} us\nCPU: {:.2f}% of a core\n{}", health.holds(),
              health.overruns(), health.longest_hold_us(),
              100.0 * static_cast<double>(cpu) / static_cast<double>(duration), Memory(rig.agent().pid()));
@@ -132,14 +134,19 @@ void MeasureRedis(int rounds) {
   instance.mutable_listeners(0)->set_port(std::stoi(kPort));
   instance.mutable_on_requests()->set_share(kTrialChanceScale / 100);
   rig.collector().SetPlan(plan);
-  const Process redis({.arguments = ripplemesh::CommandInNode(TestNetwork::kServer, {"chrt", "-f", "2", "redis-server", "--port", kPort, "--protected-mode", "no", "--save", ""}), .log = "/dev/null"});
+  const Process redis({.arguments = ripplemesh::CommandInNode(
+                           TestNetwork::kServer, {"chrt", "-f", "2", "redis-server", "--port", kPort,
+                                                  "--protected-mode", "no", "--save", ""}),
+                       .log = "/dev/null"});
   ShellIn(TestNetwork::kServer, "timeout 10 sh -c 'until redis-cli ping; do sleep 0.1; done'");
-  // Redis has one thread, so its CPU time for each request is what limits it. That includes both hooks when the wire
-  // runs them on its CPU.
+  // Redis has one thread, so its CPU time for each request is what limits it. That includes both hooks when
+  // the wire runs them on its CPU.
   const auto nanos_each = [&] {
     constexpr int kRequests = 100000;
     const Micros before = CpuTime(redis.pid());
-    ShellIn(TestNetwork::kClient, fmt::format("chrt -f 2 redis-benchmark -h {} -t get -c 50 --threads 2 -n {}", TestNetwork::kServerV4, kRequests));
+    ShellIn(TestNetwork::kClient,
+            fmt::format("chrt -f 2 redis-benchmark -h {} -t get -c 50 --threads 2 -n {}",
+                        TestNetwork::kServerV4, kRequests));
     return static_cast<double>(CpuTime(redis.pid()) - before) * kNanosPerMicro / kRequests;
   };
   std::vector<double> alone;
@@ -151,8 +158,10 @@ void MeasureRedis(int rounds) {
     rig.agent().Stop();
   }
   std::ranges::sort(losses);
-  fmt::print("alone: {:.0f} requests a second of CPU\nlost with the agent: median {:.1f}%, quartiles {:.1f}% and {:.1f}%\n",
-             1e9 / Median(alone), Median(losses), losses[losses.size() / 4], losses[losses.size() * 3 / 4]);
+  fmt::print(
+      "alone: {:.0f} requests a second of CPU\nlost with the agent: median {:.1f}%, quartiles {:.1f}% and "
+      "{:.1f}%\n",
+      1e9 / Median(alone), Median(losses), losses[losses.size() / 4], losses[losses.size() * 3 / 4]);
 }
 
 // Probes stand in for holds, at a hundred a second.
@@ -180,8 +189,10 @@ void MeasureTimers(Micros duration) {
     governor.EndPeriod();
     ++periods[governor.verdict().state];
   }
-  fmt::print("refused: {:.2f}% of the time; holds allowed: {}; over 5 ms: {}\n",
-             100 * periods[HoldGovernor::State::kTooLate] * HoldGovernor::kPeriod / static_cast<double>(duration), allowed, overruns);
+  fmt::print(
+      "refused: {:.2f}% of the time; holds allowed: {}; over 5 ms: {}\n",
+      100 * periods[HoldGovernor::State::kTooLate] * HoldGovernor::kPeriod / static_cast<double>(duration),
+      allowed, overruns);
 }
 
 }  // namespace ripplemap

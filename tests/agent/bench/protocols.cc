@@ -110,11 +110,12 @@ bool Measure(const Case& test, const ProtocolOptions& options, const std::filesy
   const TestNetwork network;
   TestNetwork::KeepWireInOrder();
   const Process server = Start(TestNetwork::kServer, folder, test.server);
-  ShellIn(TestNetwork::kServer, "timeout 30 sh -c 'until ss -Hltn | grep -q :8000; do sleep 0.1; done'; sleep 1");
+  ShellIn(TestNetwork::kServer,
+          "timeout 30 sh -c 'until ss -Hltn | grep -q :8000; do sleep 0.1; done'; sleep 1");
   BareDatapath path;
   path.datapath().SetRoom(options.hold_us);
-  Process client =
-      Start(TestNetwork::kClient, folder, fmt::format("./protocols ask {} {} {}", test.client, test.rate, options.seconds));
+  Process client = Start(TestNetwork::kClient, folder,
+                         fmt::format("./protocols ask {} {} {}", test.client, test.rate, options.seconds));
 
   std::map<uint64_t, Hold> holds;
   uint64_t messages = 0;
@@ -135,7 +136,9 @@ bool Measure(const Case& test, const ProtocolOptions& options, const std::filesy
 
   std::vector<LoggedRequest> requests = ParseLog(ReadFile(folder / TestNetwork::kClient));
   const double highest = MarkDelayed(holds, requests);
-  const auto each = [&](auto count) { return static_cast<double>(count) / static_cast<double>(requests.size()); };
+  const auto each = [&](auto count) {
+    return static_cast<double>(count) / static_cast<double>(requests.size());
+  };
   const auto replies = std::ranges::count_if(holds, [](const auto& hold) { return hold.second.reply; });
   fmt::print("| {} | {} | {:.2f} | {:.2f} | {} + {} | {:.2f}% | {:.2f}% | {} | {} | {} |\n", test.name,
              requests.size(), each(messages), each(path.instance().requests), holds.size() - replies, replies,
@@ -152,11 +155,13 @@ bool MeasureProtocols(const ProtocolOptions& options) {
   RunProgram({"env", "GO111MODULE=off", "GOPATH=/usr/share/gocode", "CGO_ENABLED=0", "go", "build", "-o",
               folder.path() / "protocols", BENCH_DIR "/protocols.go"});
   fmt::print(
-      "| case | requests | messages each | earned each | holds on requests + replies | delayed | at the worst "
+      "| case | requests | messages each | earned each | holds on requests + replies | delayed | at the "
+      "worst "
       "hold | overdrafts | resent | out of order |\n");
   bool kept = true;
   for (const Case& test : kCases) {
-    if (options.cases.empty() || std::ranges::count(options.cases, test.name) > 0) kept &= Measure(test, options, folder.path());
+    if (options.cases.empty() || std::ranges::count(options.cases, test.name) > 0)
+      kept &= Measure(test, options, folder.path());
   }
   return kept;
 }

@@ -45,14 +45,14 @@ std::vector<Listener> ParseSockets(const Sockets& sockets) {
 }
 
 void AddRules(const pb::InstancePlan& instance, uint32_t id, Table<RuleKey, TrialRule>& rules) {
-  const uint32_t longest = instance.on_calls().empty() ? kLongestHoldUs : kPairedHoldUs;
   const auto add = [&](TrialKind kind, const Listener& peer, const pb::TrialRule& rule) {
     if (rule.share() == 0 || rule.odds() == 0) return;
     rules[{.peer = peer, .instance = id, .kind = kind}] = {
         .share = rule.share(),
         .odds = rule.odds(),
         .budget_ppm = RuleBudgetPpm(instance.budget_ppm(), rule.budget_ppm()),
-        .longest_hold_us = std::min(rule.longest_hold_us(), longest)};
+        .longest_hold_us = rule.longest_hold_us(),
+        .paired = instance.on_calls().empty() ? 0U : 1U};
   };
   add(kTrialOnRequest, {}, instance.on_requests());
   for (const pb::InstancePlan::ReplyRule& reply : instance.on_replies()) {

@@ -119,6 +119,7 @@ __noinline int Decide(struct Visit* visit, struct Flow* flow, struct Moment* mom
   int32_t* credit = flow->serves ? CreditOf(visit, flow) : &spare;
   if (!instance || !rule || !line || !credit) return 0;
   moment->rule.share = kTrialChanceScale;
+  moment->rule.paired = rule->paired;
   moment->rule.odds = rule->odds;
   moment->rule.budget_ppm = rule->budget_ppm;
   moment->rule.longest_hold_us = Least(moment->rule.longest_hold_us, rule->longest_hold_us);
