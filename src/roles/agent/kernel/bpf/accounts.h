@@ -107,23 +107,38 @@ __noinline int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entr
   return 0;
 }
 
-// Runs the shared decision, with the share already drawn, and sets the visit's trial. `moment` needs its
-// kind, cost, reserve and longest hold. The account must have been settled for this visit.
-__noinline int Decide(struct Visit* visit, struct Flow* flow, struct Moment* moment) {
-  if (!visit || !flow || !moment) return 0;
+// The byte budget is in bytes of requests.
+RIPPLE_INLINE uint32_t BytesDelayed(const struct Visit* visit, const struct Flow* flow) {
+  if (!record_messages || !flow->serves || IsPush(visit)) return 0;
+  return visit->from_client ? visit->bytes : Least(flow->requests.bytes, kBulkBytes);
+}
+
+// Runs the shared decision, with the share already drawn, and sets the visit's trial. The account must have
+// been settled for this visit.
+__noinline int RunTrial(struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow) return 0;
+  const enum TrialKind kind = !flow->serves        ? kTrialOnCall
+                              : visit->from_client ? kTrialOnRequest
+                                                   : kTrialOnReply;
   const uint32_t id = flow->instance;
   struct Instance* instance = bpf_map_lookup_elem(&instances, &id);
-  const struct TrialRule* rule = FindRule(visit, id, moment->kind);
+  const struct TrialRule* rule = FindRule(visit, id, kind);
   struct LineState* line = GetLineState();
   int32_t spare = 0;
   int32_t* credit = flow->serves ? CreditOf(visit, flow) : &spare;
   if (!instance || !rule || !line || !credit) return 0;
-  moment->rule.share = kTrialChanceScale;
-  moment->rule.paired = rule->paired;
-  moment->rule.odds = rule->odds;
-  moment->rule.budget_ppm = rule->budget_ppm;
-  moment->rule.longest_hold_us = Least(moment->rule.longest_hold_us, rule->longest_hold_us);
-  moment->random = SipHash(coin_key[0], coin_key[1] ^ id, __sync_fetch_and_add(&instance->state.draws, 1));
+  const uint64_t random =
+      SipHash(coin_key[0], coin_key[1] ^ id, __sync_fetch_and_add(&instance->state.draws, 1));
+  const uint32_t bytes = BytesDelayed(visit, flow);
+  struct Moment moment = {.kind = kind,
+                          .rule = *rule,
+                          .cost = {1, bytes},
+                          .reserve = PaceReserve(&flow->pace, bytes),
+                          .random = random};
+  moment.rule.share = kTrialChanceScale;
+  if (flow->pace.overlap > 0 || flow->http2) {
+    moment.rule.longest_hold_us = Least(moment.rule.longest_hold_us, kOverlappedHoldUs);
+  }
   struct Injector* injector = &line->injector;
   injector->lease_until = control.lease_until_us;
   injector->longest_hold_us = control.longest_hold_us;
@@ -131,12 +146,16 @@ __noinline int Decide(struct Visit* visit, struct Flow* flow, struct Moment* mom
 
   bpf_spin_lock(&instance->lock);
   const struct TrialResult result =
-      TrialRun(injector, &instance->state.account, credit, TimeOf(visit), moment);
+      TrialRun(injector, &instance->state.account, credit, TimeOf(visit), &moment);
   instance->state.trials += result.odds != 0;
   instance->state.holds += result.outcome == kTrialMarked;
   bpf_spin_unlock(&instance->lock);
 
   __sync_fetch_and_add(&counters.outcomes[result.outcome], 1);
   visit->trial = result;
+  if (result.outcome == kTrialMarked && flow->serves) {
+    TurnsNoteHold(&flow->turns);
+    flow->await_waiter = true;
+  }
   return 0;
 }

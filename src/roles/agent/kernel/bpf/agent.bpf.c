@@ -22,35 +22,34 @@ RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow*
     LearnOwner(skb, visit, flow);
     if (!record_messages && flow->serves) {
       FollowPlan(visit, flow);
-      if (flow->instance != 0) OnSynAsRequest(visit, flow);
+      if (flow->instance != 0 && OnSynAsRequest(visit, flow)) RunTrial(visit, flow);
     }
   }
   ReportConnection(visit, kEventStart);
   return visit->trial.outcome == kTrialMarked ? Hold(skb, visit, flow) : kPass;
 }
 
-__noinline int OnPayload(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
-  if (!visit || !flow) return 0;
+// Returns whether a trial is due.
+RIPPLE_INLINE bool CountPayload(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
+  if (visit->from_client) return record_messages && flow->serves && OnRequestPayload(visit, flow);
+  if (!StartsMessage(visit)) return false;
+  if (!record_messages) {
+    return flow->requests.last_us != 0 && !flow->answered && !visit->udp && OnFirstReply(visit, flow);
+  }
+  if (flow->serves && flow->round_trip_us == 0) LearnRoundTrip(skb, flow);
+  return OnReply(visit, flow);
+}
+
+RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
   ReadClock(visit);
   if (visit->udp && !record_messages) ReportUdpFlow(visit, flow);
   SensePayload(visit, flow);
-  if (visit->payload == kPayloadNone) return 0;
-  LearnOwner(skb, visit, flow);
+  if (visit->payload == kPayloadNone) return;
+  if (StartsMessage(visit)) LearnOwner(skb, visit, flow);
   FollowPlan(visit, flow);
-  const bool answers = !visit->from_client && StartsMessage(visit) && flow->requests.last_us != 0;
-  if (flow->instance == 0) {
-    // Nothing is counted.
-  } else if (!record_messages) {
-    if (answers && !flow->answered && !visit->udp) OnFirstReply(visit, flow);
-  } else if (visit->from_client) {
-    if (flow->serves) OnRequestPayload(visit, flow);
-  } else if (StartsMessage(visit)) {
-    if (flow->serves && flow->round_trip_us == 0) LearnRoundTrip(skb, flow);
-    OnReply(visit, flow);
-  }
-  if (answers) flow->answered = true;
+  if (flow->instance != 0 && CountPayload(skb, visit, flow)) RunTrial(visit, flow);
+  if (!visit->from_client && flow->requests.last_us != 0) flow->answered = true;
   if (record_messages ? StartsMessage(visit) : visit->trial.odds != 0) ReportMessage(visit, flow);
-  return 0;
 }
 
 RIPPLE_INLINE void OnFinOrReset(struct Visit* visit, struct Flow* flow) {

@@ -7,7 +7,7 @@
 #include "roles/agent/kernel/bpf/visit.h"
 
 enum { kClientFin = 1, kServerFin = 2 };
-enum { kFirstRepliesUs = 2000000 };
+enum { kFirstRepliesUs = 2000000, kMaxOwnerTries = 8 };
 
 const struct Flow blank_flow;
 
@@ -84,6 +84,7 @@ RIPPLE_INLINE struct Flow* CheckUdpSocket(struct __sk_buff* skb, struct Flow* fl
   if (!flow->serves) return 0;
   flow->identity = cookie;
   flow->owner = 0;
+  flow->owner_tries = 0;
   return flow;
 }
 
@@ -113,6 +114,9 @@ RIPPLE_INLINE void FollowHandshake(struct Visit* visit, struct Flow* flow) {
 
 RIPPLE_INLINE void LearnOwner(struct __sk_buff* skb, const struct Visit* visit, struct Flow* flow) {
   if (!record_messages || !visit->leaving || flow->owner != 0) return;
+  // A server is known from any one of its replies, so a few tries on each flow are enough.
+  if (flow->serves && flow->owner_tries == kMaxOwnerTries) return;
+  flow->owner_tries += flow->serves;
   flow->owner = OwnerOfSender(skb, &visit->packet.tuple);
   if (flow->owner != 0 && !flow->serves) flow->rules_version = 0;
 }

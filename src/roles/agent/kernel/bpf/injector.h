@@ -1,4 +1,5 @@
-// Counts the requests of planned instances, and picks the messages that become trials.
+// Counts the requests of planned instances, and picks the messages that may become trials. Each function that
+// picks one returns whether RunTrial is due.
 #pragma once
 
 #include "roles/agent/kernel/bpf/accounts.h"
@@ -14,19 +15,6 @@ RIPPLE_INLINE bool IsChosen(uint32_t share) {
 RIPPLE_INLINE bool CanBeHeld(const struct Visit* visit, const struct Flow* flow) {
   return visit->packet.plain && visit->packet.ip_bytes != 0 && FitsLine(&visit->packet) &&
          flow->holding == kHoldingNothing && TurnsAllowTrial(&flow->turns);
-}
-
-RIPPLE_INLINE void RunTrial(struct Visit* visit, struct Flow* flow, enum TrialKind kind, uint32_t bytes) {
-  const bool overlapped = flow->pace.overlap > 0 || flow->http2;
-  struct Moment moment = {.kind = kind,
-                          .rule = {.longest_hold_us = overlapped ? kOverlappedHoldUs : kLongestHoldUs},
-                          .cost = {1, bytes},
-                          .reserve = PaceReserve(&flow->pace, bytes)};
-  if (kind == kTrialOnCall) moment.reserve.bytes = 0;
-  Decide(visit, flow, &moment);
-  if (visit->trial.outcome != kTrialMarked || !flow->serves) return;
-  TurnsNoteHold(&flow->turns);
-  flow->await_waiter = true;
 }
 
 // Whether the other end is sure to see this reply as the start of a message, and it is no greeting.
@@ -101,18 +89,14 @@ __noinline int OnRequestPayload(struct Visit* visit, struct Flow* flow) {
     entry.charged.bytes = visit->bytes;
   }
   Settle(visit, flow, &entry);
-  if (eligible && CanBeHeld(visit, flow) && IsChosen(flow->request_share)) {
-    RunTrial(visit, flow, kTrialOnRequest, visit->bytes);
-  }
-  return 0;
+  return eligible && CanBeHeld(visit, flow) && IsChosen(flow->request_share);
 }
 
 // For the start of each reply that leaves an instance, or comes in to one.
 __noinline int OnReply(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
-  const bool push = visit->in_stream && visit->previous_bytes < kBulkBytes;
-  // The byte budget is in bytes of requests.
-  const uint32_t bytes = flow->serves && !push ? Least(flow->requests.bytes, kBulkBytes) : 0;
+  const bool push = IsPush(visit);
+  const uint32_t bytes = BytesDelayed(visit, flow);
   struct Entry entry = {.pushes = push, .change = flow->unanswered ? kChangeAnswered : kChangeNothing};
   if (visit->waits) entry.charged = (struct Load){1, bytes};
   if (push) flow->turns.held_turns = 0;
@@ -122,8 +106,7 @@ __noinline int OnReply(struct Visit* visit, struct Flow* flow) {
   const bool chosen = IsClearReply(visit, flow) && CanBeHeld(visit, flow) && IsChosen(flow->reply_share) &&
                       !MayBeLong(visit, flow);
   if (flow->serves || chosen || visit->waits) Settle(visit, flow, &entry);
-  if (chosen) RunTrial(visit, flow, flow->serves ? kTrialOnReply : kTrialOnCall, bytes);
-  return 0;
+  return chosen;
 }
 
 // For a FIN or an RST. TLS and some databases say goodbye first, which looked like a request.
@@ -151,8 +134,7 @@ __noinline int OnSynAsRequest(struct Visit* visit, struct Flow* flow) {
   bpf_map_update_elem(&syns, &visit->packet.tuple, &visit->name, BPF_ANY);
   struct Entry entry = {.earned = {.requests = 1}};
   Settle(visit, flow, &entry);
-  if (CanBeHeld(visit, flow) && IsChosen(flow->request_share)) RunTrial(visit, flow, kTrialOnRequest, 0);
-  return 0;
+  return CanBeHeld(visit, flow) && IsChosen(flow->request_share);
 }
 
 __noinline int OnFirstReply(struct Visit* visit, struct Flow* flow) {
@@ -163,6 +145,5 @@ __noinline int OnFirstReply(struct Visit* visit, struct Flow* flow) {
   if (!CanBeHeld(visit, flow) || !IsChosen(flow->reply_share) || MayBeLong(visit, flow)) return 0;
   struct Entry entry = {0};
   Settle(visit, flow, &entry);
-  RunTrial(visit, flow, kTrialOnReply, 0);
-  return 0;
+  return true;
 }

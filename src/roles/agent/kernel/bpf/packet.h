@@ -42,17 +42,20 @@ RIPPLE_INLINE struct WireAddress MapV4(uint32_t address) {
   return mapped;
 }
 
+RIPPLE_INLINE bool ReadV4(const struct iphdr* ip, struct Packet* packet) {
+  packet->tuple.client = MapV4(ip->saddr);
+  packet->tuple.server = MapV4(ip->daddr);
+  packet->protocol = ip->protocol;
+  packet->transport_offset = ip->ihl * 4;
+  packet->ip_bytes = bpf_ntohs(ip->tot_len);
+  packet->ip_id = bpf_ntohs(ip->id);
+  packet->plain = ip->ihl * 4 == sizeof *ip && !(ip->frag_off & bpf_htons(kV4MoreFragments));
+  return !(ip->frag_off & bpf_htons(kV4FragmentOffset));
+}
+
 RIPPLE_INLINE bool ParseV4(struct __sk_buff* skb, struct Packet* packet) {
   struct iphdr ip;
-  if (!Load(skb, 0, &ip, sizeof ip) || (ip.frag_off & bpf_htons(kV4FragmentOffset))) return false;
-  packet->tuple.client = MapV4(ip.saddr);
-  packet->tuple.server = MapV4(ip.daddr);
-  packet->protocol = ip.protocol;
-  packet->transport_offset = ip.ihl * 4;
-  packet->ip_bytes = bpf_ntohs(ip.tot_len);
-  packet->ip_id = bpf_ntohs(ip.id);
-  packet->plain = ip.ihl * 4 == sizeof ip && !(ip.frag_off & bpf_htons(kV4MoreFragments));
-  return true;
+  return Load(skb, 0, &ip, sizeof ip) && ReadV4(&ip, packet);
 }
 
 RIPPLE_INLINE bool IsExtensionHeader(uint8_t type) {
@@ -90,15 +93,34 @@ RIPPLE_INLINE bool ParseV6(struct __sk_buff* skb, struct Packet* packet) {
   return packet->plain || SkipExtensionHeaders(skb, packet);
 }
 
-// Returns false unless this is TCP or UDP.
-__noinline int Parse(struct __sk_buff* skb, struct Packet* packet) {
+__noinline int ParseByCopying(struct __sk_buff* skb, struct Packet* packet) {
   if (!packet) return false;
   const bool ip = skb->protocol == bpf_htons(ETH_P_IP)     ? ParseV4(skb, packet)
                   : skb->protocol == bpf_htons(ETH_P_IPV6) ? ParseV6(skb, packet)
                                                            : false;
   if (!ip || (packet->protocol != IPPROTO_TCP && packet->protocol != IPPROTO_UDP)) return false;
   const uint32_t bytes = packet->protocol == IPPROTO_TCP ? sizeof packet->tcp : 2 * sizeof(uint16_t);
-  if (!Load(skb, packet->transport_offset, &packet->tcp, bytes)) return false;
+  return Load(skb, packet->transport_offset, &packet->tcp, bytes);
+}
+
+// The common packet is read where it lies: TCP over IPv4 over Ethernet.
+RIPPLE_INLINE bool ParseInPlace(const struct __sk_buff* skb, struct Packet* packet) {
+  const struct ethhdr* link = (const void*)(long)skb->data;
+  const struct iphdr* ip = (const void*)(link + 1);
+  const struct tcphdr* tcp = (const void*)(ip + 1);
+  // The length shows that there really is an Ethernet header.
+  if ((const void*)(tcp + 1) > (const void*)(long)skb->data_end || link->h_proto != bpf_htons(ETH_P_IP) ||
+      ip->version != 4 || ip->ihl * 4 != sizeof *ip || ip->protocol != IPPROTO_TCP ||
+      bpf_ntohs(ip->tot_len) + ETH_HLEN != skb->len) {
+    return false;
+  }
+  packet->tcp = *tcp;
+  return ReadV4(ip, packet);
+}
+
+// Returns false unless this is TCP or UDP.
+RIPPLE_INLINE bool Parse(struct __sk_buff* skb, struct Packet* packet) {
+  if (!ParseInPlace(skb, packet) && !ParseByCopying(skb, packet)) return false;
   packet->tuple.client_port = bpf_ntohs(packet->tcp.source);
   packet->tuple.server_port = bpf_ntohs(packet->tcp.dest);
   return true;

@@ -191,6 +191,7 @@ struct Flow {
   uint8_t unanswered;   // 2 if there may be several requests
   uint8_t just_earned;  // by the client's latest message
   uint8_t answered;     // a reply has followed a request
+  uint8_t owner_tries;
   uint8_t lane;
   uint8_t holding;       // the Holding that later packets must queue behind
   uint8_t await_waiter;  // the next request may have waited in the client for the latest hold

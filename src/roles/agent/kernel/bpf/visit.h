@@ -49,6 +49,10 @@ RIPPLE_INLINE void ForgetFindings(struct Visit* visit) {
 
 RIPPLE_INLINE bool StartsMessage(const struct Visit* visit) { return visit->payload >= kPayloadAfterSilence; }
 
+RIPPLE_INLINE bool IsPush(const struct Visit* visit) {
+  return !visit->from_client && visit->in_stream && visit->previous_bytes < kBulkBytes;
+}
+
 RIPPLE_INLINE void ReadClock(struct Visit* visit) {
   if (visit->now_ns != 0) return;
   visit->now_ns = bpf_ktime_get_ns();
