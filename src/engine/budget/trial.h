@@ -128,7 +128,15 @@ RIPPLE_INLINE bool MomentIsAffordable(const struct Account* account, int32_t cre
                             moment->cost.bytes + moment->reserve.bytes};
   if (!AccountCovers(account, now, moment->rule.budget_ppm, load)) return false;
   if (moment->kind == kTrialOnCall) return UnansweredAllowCallHold(&account->unanswered, now.steady);
-  return credit >= (moment->kind == kTrialOnReply ? kCreditPerHold : 0);
+  return credit >= 0;
+}
+
+// A rule for replies singles out one client. Until that client has earned a whole hold, it gets no more than
+// the budget's share as its chance, so even its first few calls are held no more often than anyone's.
+RIPPLE_INLINE uint32_t OddsOf(const struct Moment* moment, int32_t credit) {
+  const bool unearned = moment->kind == kTrialOnReply && credit < kCreditPerHold;
+  return Least(moment->rule.odds,
+               unearned ? kTrialChanceScale / (uint32_t)kCreditPerHold : (uint32_t)kTrialMaxOdds);
 }
 
 // The coin is read only once nothing can stop a hold, so neither the trial nor its length depends on it. A
@@ -136,7 +144,7 @@ RIPPLE_INLINE bool MomentIsAffordable(const struct Account* account, int32_t cre
 // that share an injector may run at the same time.
 RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Account* account, int32_t* credit,
                                           struct BudgetTime now, const struct Moment* moment) {
-  const uint32_t odds = Least(moment->rule.odds, kTrialMaxOdds);
+  const uint32_t odds = OddsOf(moment, *credit);
   if (odds == 0 || moment->random % kTrialChanceScale >= moment->rule.share) {
     return TrialRefused(kTrialNotChosen);
   }

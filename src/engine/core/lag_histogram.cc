@@ -15,7 +15,7 @@ void LagHistogram::Add(std::span<const Offset> inputs, std::span<const Offset> o
 
 void LagHistogram::AddRange(std::span<const Offset> inputs, std::span<const Offset> outputs, Offset until,
                             size_t work, bool long_lags) {
-  const Offset shortest = BinStart(long_lags ? kFirstLongBin : 0);
+  const Offset shortest = long_lags ? BinStart(kFirstLongBin) : -kAhead;
   const Offset longest = BinStart(long_lags ? kLagBins : kFirstLongBin);
   Range& range = ranges_[long_lags];
   if (until <= longest) return;
@@ -37,7 +37,10 @@ void LagHistogram::AddRange(std::span<const Offset> inputs, std::span<const Offs
     const Offset at = few[i];
     const auto near = forwards ? Between(many, at + shortest, at + longest)
                                : Between(many, at - longest + 1, at - shortest + 1);
-    for (const Offset other : near) ++counts_[BinOf(std::abs(other - at))];
+    for (const Offset other : near) {
+      const Offset lag = forwards ? other - at : at - other;
+      ++(lag < 0 ? ahead_ : counts_[BinOf(lag)]);
+    }
     pairs_ += near.size();
   }
   range.chance_per_us += samples * many_per_us;
@@ -48,6 +51,7 @@ void LagHistogram::AddRange(std::span<const Offset> inputs, std::span<const Offs
 void LagHistogram::Fade() {
   for (uint32_t& count : counts_) count -= count / 2;
   for (Range& range : ranges_) range = {range.inputs / 2, range.chance_per_us / 2};
+  ahead_ /= 2;
   pairs_ /= 2;
 }
 

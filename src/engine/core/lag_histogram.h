@@ -21,12 +21,16 @@ class LagHistogram {
   double Count(int bin) const { return counts_[bin]; }
   // What Count() would be if the two were unrelated.
   double Chance(int bin) const { return ranges_[bin >= kFirstLongBin].chance_per_us * BinWidth(bin); }
+  // The same two for the millisecond before the input, where it can have caused nothing.
+  double CountAhead() const { return ahead_; }
+  double ChanceAhead() const { return ranges_[0].chance_per_us * kAhead; }
   double OutputsPerUs() const;
   uint64_t pairs() const { return pairs_; }
 
  private:
   // Long lags cost 16 times as much to count as short ones, so they have a smaller sample of their own.
   static constexpr int kFirstLongBin = 5 * kBinsPerOctave;
+  static constexpr Offset kAhead = kMillisecond;
   struct Range {
     double inputs = 0;
     double chance_per_us = 0;
@@ -37,6 +41,7 @@ class LagHistogram {
 
   std::array<uint32_t, kLagBins> counts_{};
   std::array<Range, 2> ranges_;
+  uint32_t ahead_ = 0;
   uint64_t pairs_ = 0;
 };
 

@@ -19,6 +19,8 @@ struct Run {
   double count = 0;
   double chance = 0;
 
+  // A quick bound on Excess().
+  bool MayStandOut() const { return (count - chance) * (count - chance) > 2 * kChanceExcess * chance; }
   // The log likelihood ratio of an excess to none.
   double Excess() const { return count > chance ? count * std::log(count / chance) - (count - chance) : 0; }
 };
@@ -28,10 +30,12 @@ class Sums {
   explicit Sums(const LagHistogram& histogram) {
     for (int bin = 0; bin < kLagBins; ++bin)
       sums_[bin + 1] = {sums_[bin].count + histogram.Count(bin), sums_[bin].chance + histogram.Chance(bin)};
-    // Inputs and outputs that come in the same bursts meet more often at every lag. The last octave shows by
-    // how much.
-    const Run last = Of(kLagBins - kBinsPerOctave, kLagBins);
-    if (last.chance > 0) level_ = std::max(1.0, (last.count - 2 * std::sqrt(last.count)) / last.chance);
+    // Inputs and outputs with a common cause, such as a burst, meet more often than by chance. The lags at
+    // which the input can have no effect show by how much.
+    const Run last_octave = Of(kLagBins - kBinsPerOctave, kLagBins);
+    for (const Run& run : {last_octave, Run{histogram.CountAhead(), histogram.ChanceAhead()}}) {
+      if (run.chance > 0) level_ = std::max(level_, (run.count - 2 * std::sqrt(run.count)) / run.chance);
+    }
   }
 
   Run Of(int first, int end) const {
@@ -47,7 +51,8 @@ class Sums {
     double lowest = 0;
     double highest = std::numeric_limits<double>::infinity();
     Run widest;
-    for (int reach = 0; reach <= kBinsPerOctave; reach = std::max(1, 2 * reach)) {
+    // The first octave's bins are narrower than a hold can be timed.
+    for (int reach = bin < kBinsPerOctave ? 1 : 0; reach <= kBinsPerOctave; reach = std::max(1, 2 * reach)) {
       const Run run = Of(bin - reach, bin + reach + 1);
       if (!(run.chance > 0)) break;
       const double root = std::sqrt(run.count);
@@ -80,7 +85,7 @@ std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
     const Run own = sums.Of(bin, bin + 1);
     if (own.chance > 0) net_outputs += usual * (own.count / own.chance - 1);
     const Run run = sums.Around(bin);
-    const double excess = run.Excess();
+    const double excess = run.MayStandOut() ? run.Excess() : 0;
     if (excess <= kChanceExcess) continue;
     const double above = (run.count / run.chance - 1) * (1 - kChanceExcess / excess);
     law.log_ratios_[bin + 1] = static_cast<float>(std::log1p(above));
@@ -97,6 +102,17 @@ std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
   const auto peak = std::max_element(law.log_ratios_.begin() + 1, law.log_ratios_.end());
   law.likeliest_ = BinMiddle(static_cast<int>(peak - law.log_ratios_.begin()) - 1);
   return law;
+}
+
+LagLaw LagLaw::Prompt() const {
+  constexpr int kPromptBins = BinOf(2500);
+  LagLaw prompt = *this;
+  const float floor = log_ratios_[kPromptBins + 1];
+  for (int place = 0; place < kLagBins + 2; ++place)
+    prompt.log_ratios_[place] = place <= kPromptBins ? std::max(0.0F, log_ratios_[place] - floor) : 0;
+  prompt.usual_per_us_ *= std::exp(floor);
+  prompt.end_ = std::min(end_, BinStart(kPromptBins + 1));
+  return prompt;
 }
 
 // Twice the squared Hellinger distance between the held and the usual Poisson process. For a weak signal that

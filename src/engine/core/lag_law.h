@@ -14,6 +14,11 @@ class LagLaw {
   // Nothing if no lag stands out from chance.
   static std::optional<LagLaw> Fit(const LagHistogram& histogram);
 
+  // The part of the law that stands out within a few milliseconds. Of several calls that run side by side,
+  // only the last reply moves what follows, and promptly. The others precede it by a wide range of lags, and
+  // move nothing.
+  LagLaw Prompt() const;
+
   // The log of that ratio. It is 0 before first() and from end() on.
   float LogRatio(Offset lag) const {
     if (lag < first_ || lag >= end_) return 0;

@@ -31,16 +31,19 @@ struct Priority {
   double weight;
   Micros patience;
   double least_marks_per_s;
+  double budget;  // the most that an instance may have spent for these marks to be made
 };
 Priority PriorityOf(ClaimKind kind) {
-  if (kind == ClaimKind::kCalls) return {.weight = 1, .patience = 30 * kMinute, .least_marks_per_s = 0.3};
-  return {.weight = 0.05, .patience = 10 * kMinute, .least_marks_per_s = 0.03};
+  if (kind == ClaimKind::kCalls)
+    return {.weight = 1, .patience = 30 * kMinute, .least_marks_per_s = 0.3, .budget = kBudget};
+  return {.weight = 0.05, .patience = 10 * kMinute, .least_marks_per_s = 0.03, .budget = kBudget / 2};
 }
 
 struct Bid {
   const Demand* demand = nullptr;
   double value = 0;  // of one mark
   double marks_per_s = 0;
+  double budget = 0;
   bool long_holds = false;
 };
 
@@ -60,6 +63,7 @@ Bid BidFor(const Demand& demand, double budget_per_s) {
     if (information * marks_per_s * kHopelessSeconds < 1) continue;
     bid.value += priority.weight * effort * information;
     bid.marks_per_s = std::max(bid.marks_per_s, marks_per_s);
+    bid.budget = std::max(bid.budget, priority.budget);
     bid.long_holds |= long_holds;
   }
   return bid;
@@ -86,6 +90,7 @@ void AddWish(pb::Wish::Kind kind, ServiceId caller, const Bid& bid, double held,
   rule.set_share(static_cast<uint32_t>(std::ceil(held / odds * kChances)));
   rule.set_longest_hold_us(bid.long_holds ? kLongHold : kUsualHold);
   constexpr double kStepPpm = 1000;
+  budget = std::min(budget, bid.budget);
   rule.set_budget_ppm(static_cast<uint32_t>(std::ceil(budget * kPpm / kStepPpm) * kStepPpm));
 }
 
@@ -105,9 +110,11 @@ void AddWishes(ServiceId caller, double requests_per_s, std::span<const Demand> 
     const bool replies = !IsInbound(demand.input);
     const Bid bid = BidFor(demand, kBudget * demand.per_s);
     if (bid.value == 0) continue;
+    // A busy client leaves some of the callee's budget for the callee's own tests, and for its quiet clients.
+    const double callee_budget = demand.per_s * kBudget * 60 > 2 ? 0.8 * kBudget : kBudget;
     if (replies)
-      AddWish(pb::Wish::ON_REPLIES, caller, bid, ShareOfMessages(bid.marks_per_s, demand.per_s), kBudget,
-              wishes);
+      AddWish(pb::Wish::ON_REPLIES, caller, bid, ShareOfMessages(bid.marks_per_s, demand.per_s),
+              callee_budget, wishes);
     Bid unmet = replies ? BidFor(demand, budget_per_s) : bid;
     if (replies) unmet.marks_per_s -= kBudget * demand.per_s;
     if (unmet.marks_per_s > 0) own.push_back(unmet);

@@ -1,5 +1,7 @@
 #include "engine/core/pair_tester.h"
 
+#include <cmath>
+
 #include "engine/stats/bets.h"
 
 namespace ripplemap {
@@ -7,7 +9,10 @@ namespace {
 
 // A right law loses this many nats in about 1 test of 20.
 constexpr double kMostLoss = 3;
-constexpr uint32_t kFirstRestSpans = 2 * kMinute / kSpanLength;
+// The chance that a law is cause and effect, before any bet. It only steers the marks.
+constexpr float kLikely = 0.8F;
+constexpr float kUnlikely = 0.25F;
+constexpr uint32_t kFirstRestSpans = kMinute / kSpanLength;
 constexpr uint32_t kMostDoublings = 8;
 constexpr uint32_t kHalfLifeSpans = 6 * kHour / kSpanLength;
 
@@ -16,8 +21,12 @@ constexpr uint32_t kHalfLifeSpans = 6 * kHour / kSpanLength;
 void PairTester::Review(const Tally& tally) {
   if (tally.empty()) return;
   recent_.Add(tally);
-  if (RippleStatistic(recent_) > -kMostLoss) return;
+  const double statistic = RippleStatistic(recent_);
+  wealth_ = static_cast<float>(std::exp(std::min(statistic, 2 * kMostLoss)));
+  if (statistic > -kMostLoss) return;
   recent_ = {};
+  wealth_ = 1;
+  pairs_at_fit_ = 0;
   resting_spans_ = kFirstRestSpans << std::min(rests_++, kMostDoublings);
 }
 
@@ -30,13 +39,35 @@ void PairTester::Learn(const Stream& input, const Stream* output, size_t work) {
   if (output == nullptr) return histogram_.Add(input.inputs, {}, input.until, work);
   histogram_.Add(input.inputs, output->outputs, std::min(input.until, output->until), work);
 
-  if (histogram_.pairs() <= pairs_at_fit_ + pairs_at_fit_ / 8) return;
+  if (histogram_.pairs() > pairs_at_fit_ + pairs_at_fit_ / 4) Fit(!input.channel->inbound);
+}
+
+void PairTester::Fit(bool on_replies) {
   pairs_at_fit_ = histogram_.pairs();
-  const std::optional<LagLaw> law = LagLaw::Fit(histogram_);
-  law_ = law ? std::make_unique<const LagLaw>(*law) : nullptr;
-  if (law)
-    information_ = {static_cast<float>(law->Information(kUsualHold)),
-                    static_cast<float>(law->Information(kLongHold))};
+  std::optional<LagLaw> law = LagLaw::Fit(histogram_);
+  law_ = nullptr;
+  if (!law) return;
+  double information = law->Information(kUsualHold);
+  prior_ = kLikely;
+  if (on_replies) {
+    // After each rest it tries the other reading of the law.
+    const LagLaw prompt = law->Prompt();
+    const double prompt_information = prompt.Information(kUsualHold);
+    const bool likelier = prompt_information * kLikely > information * kUnlikely;
+    if (prompt_information > 0 && likelier == (rests_ % 2 == 0)) {
+      law = prompt;
+      information = prompt_information;
+    } else {
+      prior_ = kUnlikely;
+    }
+  }
+  information_ = {static_cast<float>(information), static_cast<float>(law->Information(kLongHold))};
+  law_ = std::make_unique<const LagLaw>(*law);
+}
+
+double PairTester::Information(Offset hold) const {
+  const double odds = prior_ / (1 - prior_) * wealth_ / (1 + rests_);
+  return information_[hold == kLongHold] * odds / (1 + odds);
 }
 
 }  // namespace ripplemap

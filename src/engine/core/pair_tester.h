@@ -42,10 +42,11 @@ class PairTester {
   // Whether it has a law, and its bets haven't been losing. A test that loses rests, for longer each time.
   bool promising() const { return law_ && resting_spans_ == 0; }
   const LagLaw& law() const { return *law_; }
-  // Evidence to expect from one mark, in nats.
-  double Information(Offset hold) const { return information_[hold == kLongHold]; }
+  // Evidence to expect from one mark, in nats, given how its bets have gone.
+  double Information(Offset hold) const;
 
  private:
+  void Fit(bool on_replies);
   void Review(const Tally& tally);
 
   LagHistogram histogram_;
@@ -54,6 +55,8 @@ class PairTester {
   uint64_t pairs_at_fit_ = 0;
   uint32_t spans_ = 0;
   Tally recent_;  // since its last rest
+  float prior_ = 0;
+  float wealth_ = 1;  // of those bets
   uint32_t resting_spans_ = 0;
   uint32_t rests_ = 0;
 };
