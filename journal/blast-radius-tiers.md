@@ -34,3 +34,10 @@ was already hit. A second pass, which stops once every service is named, replace
 
 A call to a private address that the catalog lacks, on one of the failed service's ports, also makes suspects. That is how a floating
 address looks from its client's side. Public addresses are left out, or every caller of an outside HTTPS server would be a suspect of each web server.
+
+## The kill test
+
+`tests/stack/lab.py` mapped the real stack for 150 s, and then killed each of its 25 services in turn. No service was wrongly named as waiting. In 22 kills,
+every service that failed had been named. The other three all lacked one call, from a container whose traffic the agent of that day didn't record.
+The server did record it, but another service on the same host calls the same server, so nothing looked unexplained.
+With containers recorded, a second run mapped for only 60 s and proved 26 of 41 calls. All 25 kills then passed both checks, since seen calls filled the rest.

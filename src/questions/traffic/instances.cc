@@ -97,6 +97,8 @@ class Finder {
     }
     if (serves || listed) programs_.insert(instance.name);
     if (instance.sockets.empty() || owner.command == kOwnCommand) return;
+    // A container that is listed by its published port also listens at its own address.
+    if (listed && !owner.container.empty()) return;
     if (IsInterpreter(instance.name)) instance.name.clear();
     instances_.push_back(std::move(instance));
   }

@@ -132,6 +132,14 @@ Batch BatchOf(const std::string& host, const Address& own, const std::vector<Own
   return batch;
 }
 
+TEST(Discover, AContainerThatIsListedByItsPublishedPortIsNotDraftedAgain) {
+  const OwnerRecord box = {.container = "box",
+                           .listeners = {{At("172.17.0.2"), 80}, {At("10.0.0.2"), 50051}}};
+  Traffic traffic;
+  AddBatch("east", BatchOf("db", At("10.0.0.2"), {box}), traffic);
+  EXPECT_EQ(DiscoverCatalog(traffic, OneServer("db")).services_size(), 1);
+}
+
 TEST(Discover, NamesServicesByContainerUnitOrCommand) {
   const OwnerRecord dns = {.command = "dnsmasq", .listeners = {{.port = 53, .udp = true}}};
   const OwnerRecord cart = {.container = "cart", .command = "node", .listeners = {{At("172.17.0.2"), 80}}};
