@@ -122,33 +122,38 @@ void Injectors::EarnNow(LinkId link, uint32_t requests, Nanos now) {
 }
 
 Injectors::Verdict Injectors::Decide(const Passage& passage) {
-  const bool by_caller = passage.stop == kReplyIn;
-  Instance& instance = instances_[by_caller ? payers_[passage.link].caller : payers_[passage.link].server];
-  int32_t spare_credit = kMaxCredit;
-  int32_t& credit = by_caller || schedule_ != nullptr ? spare_credit : CreditOf(passage.link);
-  if (!passage.multiplexed) return Try(passage, instance, credit, 0);
+  const bool chosen = passage.eligible && passage.draw < links_[passage.link].shares[passage.stop];
+  if (!passage.multiplexed) return chosen ? Try(passage, 0) : Verdict();
 
   Queue& queue = states_[passage.link].queues[passage.stop];
   const Nanos silence = passage.now - std::exchange(queue.last_message, passage.now);
   queue.usual_gap += (std::min(silence, kNanosPerSpan) - queue.usual_gap) / kGapsAveraged;
   if (passage.now < queue.held_until) {
-    Advance(instance, passage.now);
-    AccountCharge(&instance.account, &credit, kOneRequest);
+    int32_t spare = kMaxCredit;
+    Advance(PayerOf(passage), passage.now);
+    AccountCharge(&PayerOf(passage).account, CreditOf(passage, spare), kOneRequest);
     return {.delay = queue.held_until - passage.now, .waits_behind = true};
   }
-  if (silence < (kSilenceUs + 1) * kNanosPerMicro) return {};
+  if (!chosen || silence < (kSilenceUs + 1) * kNanosPerMicro) return {};
   const Nanos followers = kLongestHoldUs * kNanosPerMicro / std::max(queue.usual_gap, kNanosPerMicro);
-  const Verdict verdict = Try(passage, instance, credit, static_cast<uint32_t>(followers));
+  const Verdict verdict = Try(passage, static_cast<uint32_t>(followers));
   queue.held_until = passage.now + verdict.delay;
   return verdict;
 }
 
-Injectors::Verdict Injectors::Try(const Passage& passage, Instance& instance, int32_t& credit,
-                                  uint32_t followers) {
-  const TrialRule& rule = states_[passage.link].rules[passage.stop];
-  if (!passage.eligible || passage.draw >= rule.share) return {};
+Injectors::Instance& Injectors::PayerOf(const Passage& passage) {
+  return instances_[passage.stop == kReplyIn ? payers_[passage.link].caller : payers_[passage.link].server];
+}
+
+int32_t* Injectors::CreditOf(const Passage& passage, int32_t& spare) {
+  return passage.stop == kReplyIn || schedule_ != nullptr ? &spare : &CreditOf(passage.link);
+}
+
+Injectors::Verdict Injectors::Try(const Passage& passage, uint32_t followers) {
+  Instance& instance = PayerOf(passage);
+  int32_t spare = kMaxCredit;
   Moment moment{.kind = static_cast<TrialKind>(passage.stop),
-                .rule = rule,
+                .rule = states_[passage.link].rules[passage.stop],
                 .cost = kOneRequest,
                 .reserve = {.requests = followers, .bytes = 0},
                 .random = instance.random() / kTrialChanceScale * kTrialChanceScale + passage.draw};
@@ -159,8 +164,8 @@ Injectors::Verdict Injectors::Try(const Passage& passage, Instance& instance, in
   }
   // The requests in flight count as one, until a tick ends with all of them answered.
   instance.account.unanswered.current = 1;
-  const TrialResult result = TrialRun(&hosts_[instance.host].injector, &instance.account, &credit,
-                                      Advance(instance, passage.now), &moment);
+  const TrialResult result = TrialRun(&hosts_[instance.host].injector, &instance.account,
+                                      CreditOf(passage, spare), Advance(instance, passage.now), &moment);
   Verdict verdict{.coin = {.odds = result.odds, .hold_us = result.hold_us}};
   if (result.outcome != kTrialMarked) return verdict;
   if (passage.stop == kReplyIn) {

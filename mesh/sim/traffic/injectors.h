@@ -60,9 +60,18 @@ class Injectors {
   void NoteUnanswered(ProcessId instance, Nanos arrived);
   void EndTick(Nanos end);
 
-  void WarmState(ProcessId server, LinkId link) const {
+  void WarmState(ProcessId server, LinkId link, Nanos now) const {
+    const Account& account = instances_[server].account;
+    const uint64_t slot = InjectorTime(now) / kBudgetTickUs % kBudgetRingSize;
     Prefetch(&instances_[server]);
-    Prefetch(&states_[link]);
+    for (const Budget* budget : {&account.requests, &account.bytes}) {
+      Prefetch(budget);
+      Prefetch(&budget->ring[slot]);
+    }
+    Prefetch(&account.unanswered);
+    Prefetch(&states_[link].rules);
+    Prefetch(&states_[link].queues[kReplyOut]);
+    Prefetch(&payers_[link]);
   }
 
  private:
@@ -74,7 +83,7 @@ class Injectors {
     Nanos held_until = 0;
     Nanos usual_gap = kNanosPerSpan;
   };
-  struct LinkState {
+  struct alignas(64) LinkState {
     std::array<TrialRule, kStopCount> rules{};
     std::array<Queue, kStopCount> queues;
     Nanos last_reply_arrived = 0;
@@ -110,7 +119,10 @@ class Injectors {
   void FindPayers();
   void ApplyTo(const ChannelLayout& channel, const ripplemap::pb::HostPlan& plan);
   void SetRule(LinkId link, Stop stop, TrialRule rule);
-  Verdict Try(const Passage& passage, Instance& instance, int32_t& credit, uint32_t followers);
+  Verdict Try(const Passage& passage, uint32_t followers);
+  Instance& PayerOf(const Passage& passage);
+  // `spare` if no client's credit applies.
+  int32_t* CreditOf(const Passage& passage, int32_t& spare);
   static BudgetTime Advance(Instance& instance, Nanos now);
   int32_t& CreditOf(LinkId link);
 

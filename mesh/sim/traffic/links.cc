@@ -39,12 +39,14 @@ class Links::Builder {
   }
 
   // Services and clients in one process share its connections.
-  Range LinksOf(const Route& route) {
+  Choice LinksOf(const Route& route) {
     const Process& caller = process(route.caller);
     const Range targets = program_.Targets(route.callee, caller.site);
     const auto [links, is_new] =
         links_.try_emplace({caller.host, owner_of_[route.caller], route.callee},
-                           Range{.first = static_cast<LinkId>(out_.links_.size()), .count = targets.count});
+                           Choice{.first_link = static_cast<LinkId>(out_.links_.size()),
+                                  .first_server = targets.first,
+                                  .count = targets.count});
     for (uint32_t target = 0; is_new && target < targets.count; ++target) {
       AddLink(route.caller, targets.first + target);
     }
@@ -97,7 +99,7 @@ class Links::Builder {
   Links& out_;
   std::vector<uint32_t> owner_of_;  // by process, whatever the host's sensor
   absl::flat_hash_map<std::pair<HostId, std::string_view>, uint32_t> owners_;
-  absl::flat_hash_map<std::tuple<HostId, uint32_t, ServiceId>, Range> links_;
+  absl::flat_hash_map<std::tuple<HostId, uint32_t, ServiceId>, Choice> links_;
   absl::flat_hash_map<std::tuple<HostId, bool, ServiceId, uint32_t>, ChannelId> channels_;
   absl::flat_hash_map<std::pair<ChannelId, HostId>, uint16_t> peers_;
 };

@@ -49,6 +49,13 @@ struct alignas(64) Link {
   bool follows_pool() const { return !client_sees_messages || !server_sees_messages; }
 };
 
+// The links among which a route's calls choose, and the instances that they lead to, in the same order.
+struct Choice {
+  LinkId first_link = 0;
+  ProcessId first_server = 0;
+  uint32_t count = 0;
+};
+
 // All of a channel that does not change.
 struct ChannelLayout {
   ripplemap::HostId host = 0;
@@ -71,8 +78,7 @@ class Links {
  public:
   Links(const Mesh& mesh, const Program& program, const Partition& partition);
 
-  // The links among which a route's calls choose.
-  Range Of(RouteId route) const { return routes_[route]; }
+  const Choice& Of(RouteId route) const { return routes_[route]; }
   const Link& operator[](LinkId id) const { return links_[id]; }
   Link& operator[](LinkId id) { return links_[id]; }
   size_t size() const { return links_.size(); }
@@ -83,7 +89,7 @@ class Links {
  private:
   class Builder;
 
-  std::vector<Range> routes_;
+  std::vector<Choice> routes_;
   std::vector<Link> links_;
   std::vector<ChannelLayout> channels_;
   std::vector<HostLayout> hosts_;

@@ -48,23 +48,26 @@ void Region::RunWindow(Nanos limit, bool begins_stretch) {
   for (Task* task : received_) queue_.Push(task);
   // A call may lead to an event on its own host at once, and mail for that takes a window.
   backlog_.BeginWindow(limit + partition_.zones()[partition_.ZoneOf(id_)].lookahead);
-  while (Task* task = queue_.PopBefore(limit, [this](const auto& due) { Warm(due); })) {
-    turn_ += partition_.regions();
-    Dispatch(task);
-    FinishTurn();
-  }
+  turn_ += partition_.regions();
+  HandleBefore(limit);
   while (Task* call = backlog_.Next()) {
-    turn_ += partition_.regions();
     Dial(call, call->time);
-    FinishTurn();
+    HandleBefore(limit);
   }
 }
 
-void Region::FinishTurn() {
-  while (!undialed_.empty()) {
-    Task* call = undialed_.back();
-    undialed_.pop_back();
-    if (!InZone(call->home) || !backlog_.PutOff(call)) Dial(call, call->time);
+void Region::HandleBefore(Nanos limit) {
+  const auto warm = [this](const auto& due) { Warm(due); };
+  while (true) {
+    Task* event = undialed_.full() ? nullptr : queue_.PopBefore(std::min(limit, undialed_.Earliest()), warm);
+    if (event != nullptr) {
+      Dispatch(event);
+    } else if (undialed_.empty()) {
+      return;
+    } else {
+      Task* call = undialed_.Pop([this](Task* next) { Aim(next); });
+      if (!InZone(call->home) || !backlog_.PutOff(call)) Dial(call, call->time);
+    }
   }
 }
 
@@ -75,7 +78,7 @@ void Region::Warm(std::span<Task* const> due) const {
   for (const Task* task : due) {
     if (task->parent != nullptr && task->home == id_) task->parent->Warm();
     if (task->event == Task::Event::kAdmit || task->event == Task::Event::kLeave)
-      injectors_.WarmState(task->process, task->link);
+      injectors_.WarmState(task->process, task->link, task->time);
     Prefetch(&program_.op(task->op));
     Prefetch(&links_[task->link]);
     Prefetch(&process(task->process));
@@ -188,7 +191,7 @@ void Region::RunSteps(Task* task, Nanos now) {
 
 // One exponential draw finds the next call that is made, however many rare ones come before it.
 Nanos Region::StartCalls(Task* task, Range calls, Nanos now) {
-  const size_t first = undialed_.size();
+  started_.clear();
   const auto home = static_cast<uint16_t>(partition_.RegionOf(process(task->process).host));
   double threshold = task->random.Exponential();
   for (uint32_t index = calls.first; index < calls.first + calls.count; ++index) {
@@ -205,10 +208,11 @@ Nanos Region::StartCalls(Task* task, Range calls, Nanos now) {
     call->origin = index;
     call->repeats_left = site.count;
     call->born_in = turn_;
-    Aim(call, now);
+    Start(call, now);
+    started_.push_back(call);
     now += physics_.connect.Draw(task->random);
   }
-  for (Task* call : std::span(undialed_).subspan(first)) call->caller_free = now;
+  for (Task* call : started_) call->caller_free = now;
   return now;
 }
 

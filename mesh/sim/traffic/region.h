@@ -10,6 +10,7 @@
 #include "mesh/arrivals/arrivals.h"
 #include "mesh/sim/traffic/backlog.h"
 #include "mesh/sim/traffic/counters.h"
+#include "mesh/sim/traffic/dial_queue.h"
 #include "mesh/sim/traffic/event_queue.h"
 #include "mesh/sim/traffic/injectors.h"
 #include "mesh/sim/traffic/links.h"
@@ -47,7 +48,7 @@ struct Commons {
 //
 // A task needs an event only where it meets others: at an injector, a worker pool or a connection pool.
 // Between those it runs ahead of the queue's clock, and so do its calls, on any host, since nothing can
-// change what they do. An event and all that runs ahead from it are one turn.
+// change what they do. One region's work in one window is a turn.
 class alignas(64) Region {
  public:
   // Keeps a reference to `commons`.
@@ -94,7 +95,8 @@ class alignas(64) Region {
   void ReleaseWorker(Task* release);
 
   // The life of a call, in order.
-  void Aim(Task* call, Nanos now);
+  void Start(Task* call, Nanos now);
+  void Aim(Task* call);
   void Dial(Task* call, Nanos now);
   void Borrow(Task* call);
   void Reuse(Task* call, Nanos now);
@@ -124,7 +126,7 @@ class alignas(64) Region {
   }
   void Warm(std::span<Task* const> due) const;
   void Dispatch(Task* task);
-  void FinishTurn();
+  void HandleBefore(Nanos limit);
   const Process& process(ProcessId id) const { return program_.processes()[id]; }
   bool InZone(uint32_t region) const { return partition_.ZoneOf(region) == partition_.ZoneOf(id_); }
 
@@ -166,7 +168,8 @@ class alignas(64) Region {
   uint64_t window_ = 0;
   uint64_t stretch_ = 0;
   std::vector<Task*> received_;
-  std::vector<Task*> undialed_;  // calls that this turn has started, each at its `time`
+  DialQueue undialed_;
+  std::vector<Task*> started_;  // by the step at hand
   std::vector<Source> sources_;
   std::vector<Workers> workers_;  // by process
   absl::flat_hash_map<LinkId, uint32_t> idle_connections_;

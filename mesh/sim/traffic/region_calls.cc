@@ -26,25 +26,32 @@ uint32_t NameOf(const Task* call, bool reply) { return reply ? ~call->name : cal
 
 }  // namespace
 
-// Picks the server. The call is dialed later in this turn, when what it needs is in the cache.
-void Region::Aim(Task* call, Nanos now) {
+void Region::Start(Task* call, Nanos now) {
+  call->time = now;
+  undialed_.Push(call);
+  Prefetch(&links_.Of(call->route));
+  Prefetch(&program_.op(program_.calls()[call->origin].entry));
+}
+
+// Picks the server.
+void Region::Aim(Task* call) {
   const CallSite& site = program_.calls()[call->origin];
-  const Range links = links_.Of(call->route);
-  call->link = links.first + call->random.Below(links.count);
+  const Choice& choice = links_.Of(call->route);
+  const uint32_t pick = call->random.Below(choice.count);
+  call->link = choice.first_link + pick;
+  call->process = choice.first_server + pick;
   call->op = site.entry;
   call->pooled = call->random.Uniform() < site.reuse;
-  call->time = now;
-  undialed_.push_back(call);
-  Prefetch(&program_.op(call->op));
   Prefetch(&links_[call->link]);
   Prefetch(tally_.address(call->link));
+  Prefetch(&process(call->process));
+  WarmCalls(program_.op(call->op));
 }
 
 void Region::Dial(Task* call, Nanos now) {
   backlog_.CountDial();
   ++counters_.calls;
   const Link& link = links_[call->link];
-  call->process = link.instance;
   call->port = call->pooled && link.shared_port != 0 ? link.shared_port : DrawPort(call->random);
   call->earns = true;
   call->held_by_server = false;
@@ -125,12 +132,12 @@ void Region::Admit(Task* call, Nanos now) {
   counts.pooled |= call->pooled ? 1 : 0;
   const uint32_t earned = std::exchange(call->earns, false) ? 1 : 0;
   counters_.seen_requests += earned;
-  if (IsConsidered(call, kRequestIn)) {
+  if (call->draws[kRequestIn] < link.shares[kRequestIn]) {
     injectors_.EarnNow(call->link, earned, now);
-    now += Inject(call, kRequestIn, now);
   } else {
     counts.unearned += earned;
   }
+  if (IsConsidered(call, kRequestIn)) now += Inject(call, kRequestIn, now);
   Ask(call, link.server_sees_messages ? now : Handshake(call, now));
 }
 
@@ -189,7 +196,7 @@ void Region::Return(Task* call, Nanos now) {
   if (links_[call->link].follows_pool() && call->pooled && !call->multiplexed())
     ++idle_connections_[call->link];
   now += physics_.close.Draw(call->random);
-  if (--call->repeats_left > 0) return Aim(call, now);
+  if (--call->repeats_left > 0) return Start(call, now);
   Task* parent = call->parent;
   const uint32_t holds = call->holds;
   tasks_.Free(call);
