@@ -33,8 +33,8 @@ class Stopwatch {
 
 TrafficOptions ChooseTrafficOptions(const Mesh& mesh, const Method& method, TrafficOptions options) {
   options.hold_schedule = method.hold_schedule();
-  options.regions = ChooseRegions(mesh);
-  options.threads = (options.threads + 1) / 2;  // the method has more to do than the traffic
+  options.threads = (2 * options.threads + 1) / 3;  // the others analyse
+  options.regions = ChooseRegions(mesh, options.threads);
   return options;
 }
 
@@ -92,7 +92,8 @@ class Loop {
           [&] { span.ForEachHost([&](ripplemap::HostSpan host) { method_.Analyze(std::move(host)); }); });
     }
     const Stopwatch stopwatch(wall_.mapper);
-    return method_.Round(ripplemap::SpanStart(span.span() + 1) + delays_.round);
+    return analyzers_.execute(
+        [&] { return method_.Round(ripplemap::SpanStart(span.span() + 1) + delays_.round); });
   }
 
   void FinishRound() {

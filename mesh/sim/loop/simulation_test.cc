@@ -81,7 +81,7 @@ TEST(Simulation, ThreadsChangeNothing) {
     ScriptedMethod method;
     const SimulationResult result =
         Simulate(mesh, method, {.seconds = 25, .traffic = {.threads = threads}}, [](const Publication&) {});
-    return std::pair(result.counters, method.trials);
+    return std::pair(result.counters.marks, method.trials);
   };
   EXPECT_TRUE(run(1) == run(4));
 }

@@ -60,17 +60,15 @@ class Injectors {
   void NoteUnanswered(ProcessId instance, Nanos arrived);
   void EndTick(Nanos end);
 
-  void WarmState(ProcessId server, LinkId link, Nanos now) const {
-    const Account& account = instances_[server].account;
-    const uint64_t slot = InjectorTime(now) / kBudgetTickUs % kBudgetRingSize;
-    Prefetch(&instances_[server]);
-    for (const Budget* budget : {&account.requests, &account.bytes}) {
-      Prefetch(budget);
-      Prefetch(&budget->ring[slot]);
-    }
-    Prefetch(&account.unanswered);
+  void WarmState(ProcessId server, LinkId link, Nanos now, bool multiplexed) const {
     Prefetch(&states_[link].rules);
     Prefetch(&states_[link].queues[kReplyOut]);
+    if (multiplexed) return;  // and so most likely no trial
+    const Account& account = instances_[server].account;
+    Prefetch(&instances_[server]);
+    Prefetch(&account.requests.ring[InjectorTime(now) / kBudgetTickUs % kBudgetRingSize]);
+    Prefetch(&account.bytes);
+    Prefetch(&account.unanswered);
     Prefetch(&payers_[link]);
   }
 

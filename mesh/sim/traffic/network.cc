@@ -86,7 +86,9 @@ struct Network::State {
 
 void Network::State::EndTick() {
   CheckInFlight();
+  const auto earlier = static_cast<ptrdiff_t>(opened.size());
   for (const auto& region : regions) Collect(*region);
+  std::sort(opened.begin() + earlier, opened.end());  // so that the regions leave no trace in the census
   if (commons.injectors.AwaitAnswers()) {
     for (const auto& region : regions) {
       for (const Task& task : region->tasks().all()) {

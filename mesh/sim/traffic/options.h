@@ -17,8 +17,7 @@ struct TrafficOptions {
   Physics physics;
   // The most threads to use. The records don't depend on it.
   unsigned threads = 1;
-  // A region for each host, or empty for one in all: see partition.h. It changes only the speed and the
-  // order of records.
+  // A region for each host, or empty for one in all: see partition.h. It changes only the speed.
   std::vector<uint32_t> regions;
   // More requests than this in flight are an error. Each takes 128 bytes.
   int64_t most_in_flight = 20'000'000;

@@ -17,8 +17,6 @@ namespace {
 
 // A region earns its thread if it has this many requests in a window.
 constexpr double kRequestsPerWindow = 12;
-// More would spend their time waiting for each other, on cores that the analyzers need.
-constexpr double kMostRegions = 15;
 
 Nanos OneWay(const Mesh& mesh, uint32_t site_a, uint32_t site_b) {
   return FromMilliseconds(SiteRoundTripMs(mesh, site_a, site_b) / 2);
@@ -120,13 +118,14 @@ Partition::Partition(const Mesh& mesh, const std::vector<uint32_t>& region_of_ho
   }
 }
 
-std::vector<uint32_t> ChooseRegions(const Mesh& mesh) {
+std::vector<uint32_t> ChooseRegions(const Mesh& mesh, unsigned threads) {
+  if (threads == 1) return {};
   const std::vector<double> loads = HostLoads(mesh);
   const double total = std::accumulate(loads.begin(), loads.end(), 1.0);
   const auto sites = static_cast<double>(mesh.sites.size());
   double shortest_s = mesh.local_round_trip_ms / 2000;
   for (const Link& link : mesh.links) shortest_s = std::min(shortest_s, link.round_trip_ms / 2000);
-  const double regions = std::floor(std::min(kMostRegions, total * shortest_s / kRequestsPerWindow));
+  const double regions = std::floor(std::min<double>(threads, total * shortest_s / kRequestsPerWindow));
   if (regions > sites) return ByLoad(mesh, loads, total / regions);
   return BySite(mesh, FromSeconds(sites * kRequestsPerWindow / total));
 }

@@ -35,7 +35,7 @@ class Partition {
   Nanos lookahead_ = kNever;
 };
 
-// The regions in which the mesh is simulated fastest, judged by its rates and round trips alone.
-std::vector<uint32_t> ChooseRegions(const Mesh& mesh);
+// The regions in which the mesh is simulated fastest on so many threads, judged by its rates and round trips.
+std::vector<uint32_t> ChooseRegions(const Mesh& mesh, unsigned threads = 16);
 
 }  // namespace ripplemesh::sim

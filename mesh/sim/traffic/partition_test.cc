@@ -18,6 +18,7 @@ TEST(Partition, GrowsFinerWithTheLoad) {
   const auto at = [](double rate) { return Partition(AtRate(rate), ChooseRegions(AtRate(rate))); };
   EXPECT_EQ(at(100).regions(), 1);
   EXPECT_EQ(at(5e4).regions(), 2);
+  EXPECT_TRUE(ChooseRegions(AtRate(2e6), 1).empty());
   const Partition fine = at(2e6);
   ASSERT_EQ(fine.zones().size(), 2);
   EXPECT_EQ(fine.lookahead(), FromMilliseconds(5));

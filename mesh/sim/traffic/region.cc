@@ -74,17 +74,26 @@ void Region::HandleBefore(Nanos limit) {
 // On a large mesh nearly every event misses the cache several times. Each pass here asks for what the
 // previous one has made known, for many tasks at once, so that their misses overlap.
 void Region::Warm(std::span<Task* const> due) const {
-  for (const Task* task : due) task->Warm();
   for (const Task* task : due) {
     if (task->parent != nullptr && task->home == id_) task->parent->Warm();
+    if (task->event == Task::Event::kAdmit) PrefetchToWrite(tally_.address(task->link));
     if (task->event == Task::Event::kAdmit || task->event == Task::Event::kLeave)
-      injectors_.WarmState(task->process, task->link, task->time);
+      injectors_.WarmState(task->process, task->link, task->time, task->multiplexed());
     Prefetch(&program_.op(task->op));
     Prefetch(&links_[task->link]);
     Prefetch(&process(task->process));
     Prefetch(&workers_[task->process]);
   }
-  for (const Task* task : due) WarmCalls(program_.op(task->op));
+  for (const Task* task : due) {
+    WarmCalls(program_.op(task->op));
+    if (task->event == Task::Event::kWork) PrefetchToWrite(workers_[task->process].ends.data());
+    if (task->parent == nullptr || task->home != id_ || task->parent->pending_calls > 1) continue;
+    const Task& parent = *task->parent;
+    Prefetch(&program_.op(parent.op));
+    Prefetch(&links_[parent.link]);
+    Prefetch(&process(parent.process));
+    if (parent.parent != nullptr) Prefetch(parent.parent);
+  }
 }
 
 void Region::Dispatch(Task* task) {
