@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <queue>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -25,7 +26,11 @@ class EventQueue {
       PushIntoSlot(task);
     } else if (tick - tick_ < kNearTicks) {
       const auto index = static_cast<uint64_t>(tick) % kNearTicks;
-      near_[index].push_back(task);
+      if (sizes_[index] < kTasksInPlace) {
+        near_[index][sizes_[index]++] = task;
+      } else {
+        task->next = std::exchange(overflow_[index], task);
+      }
       used_ticks_[index / kWordBits] |= uint64_t{1} << (index % kWordBits);
     } else {
       far_.emplace(tick, task);
@@ -56,6 +61,7 @@ class EventQueue {
   static constexpr int kWordBits = 64;
   static constexpr int kSlots = 1 << (kTickBits - kSlotBits);
   static constexpr int64_t kNearTicks = 1024;
+  static constexpr size_t kTasksInPlace = 120;
   using FarTask = std::pair<int64_t, Task*>;
 
   static bool Precedes(const Task& a, const Task& b) {
@@ -83,11 +89,16 @@ class EventQueue {
     tick_ = tick;
     const auto index = static_cast<uint64_t>(tick) % kNearTicks;
     used_ticks_[index / kWordBits] &= ~(uint64_t{1} << (index % kWordBits));
-    for (const Task* task : near_[(index + 1) % kNearTicks]) task->Warm();
-    Prefetch(near_[(index + 2) % kNearTicks].data());
-    warm(near_[index]);
-    for (Task* task : near_[index]) PushIntoSlot(task);
-    near_[index].clear();
+    const std::span<Task* const> due = std::span(near_[index]).first(std::exchange(sizes_[index], 0));
+    const uint64_t next = (index + 1) % kNearTicks;
+    for (const Task* task : std::span(near_[next]).first(sizes_[next])) task->Warm();
+    Prefetch(&near_[(index + 2) % kNearTicks]);
+    warm(due);
+    for (Task* task : due) PushIntoSlot(task);
+    while (Task* task = overflow_[index]) {
+      overflow_[index] = task->next;
+      PushIntoSlot(task);
+    }
     for (; !far_.empty() && far_.top().first - tick_ < kNearTicks; far_.pop()) Push(far_.top().second);
   }
 
@@ -96,7 +107,10 @@ class EventQueue {
   std::array<uint64_t, kSlots / kWordBits> used_slots_{};
   std::array<Task*, kSlots> slots_{};
   std::array<uint64_t, kNearTicks / kWordBits> used_ticks_{};
-  std::array<std::vector<Task*>, kNearTicks> near_;
+  // The sizes are kept apart, where they stay in the cache, so that a push waits for no memory.
+  std::array<uint8_t, kNearTicks> sizes_{};
+  std::array<Task*, kNearTicks> overflow_{};
+  alignas(64) std::array<std::array<Task*, kTasksInPlace>, kNearTicks> near_{};
   std::priority_queue<FarTask, std::vector<FarTask>, std::greater<>> far_;
 };
 

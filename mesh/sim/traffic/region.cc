@@ -84,16 +84,7 @@ void Region::Warm(std::span<Task* const> due) const {
     Prefetch(&process(task->process));
     Prefetch(&workers_[task->process]);
   }
-  for (const Task* task : due) {
-    WarmCalls(program_.op(task->op));
-    if (task->event == Task::Event::kWork) PrefetchToWrite(workers_[task->process].ends.data());
-    if (task->parent == nullptr || task->home != id_ || task->parent->pending_calls > 1) continue;
-    const Task& parent = *task->parent;
-    Prefetch(&program_.op(parent.op));
-    Prefetch(&links_[parent.link]);
-    Prefetch(&process(parent.process));
-    if (parent.parent != nullptr) Prefetch(parent.parent);
-  }
+  for (const Task* task : due) WarmCalls(program_.op(task->op));
 }
 
 void Region::Dispatch(Task* task) {
