@@ -12,7 +12,8 @@ from typing import Any
 
 Json = dict[str, Any]
 
-KINDS = ("calls", "reaches", "precedes")
+KINDS = ("calls", "reaches", "precedes", "waits")
+SENSORS = ("connections", "requests", "owners")
 BUILT_PROGRAM = Path(__file__).resolve().parents[1] / "build/bin/ripplemesh"
 
 
@@ -34,6 +35,7 @@ def add_common_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seeds", type=numbers, required=True, help="such as 1,5-7")
     parser.add_argument("--out", type=Path, required=True, help="for results; runs found there are reused")
     parser.add_argument("--program", type=existing_file, default=str(BUILT_PROGRAM), help="ripplemesh")
+    parser.add_argument("--sensor", choices=SENSORS, help="for every host (default: as the mesh says)")
     parser.add_argument("--threads", type=int, help="for each simulation (default: all cores)")
 
 
@@ -43,6 +45,7 @@ class Runner:
     def __init__(self, args: argparse.Namespace) -> None:
         self._program: Path = args.program
         self._threads = ["--threads", str(args.threads)] if args.threads else []
+        self._sensor = ["--sensor", args.sensor] if args.sensor else []
         self._runs: Path = args.out / "runs"
         self._runs.mkdir(parents=True, exist_ok=True)
 
@@ -56,6 +59,7 @@ class Runner:
     def simulate(self, mesh: Path, seed: int, times: Sequence[int], options: Sequence[str] = ()) -> Json:
         """The summary of a run until the last of `times`, with each of them in its timeline."""
         command = ["simulate", "--seed", seed, "--seconds", times[-1], "--snapshots", _list(times), *options]
+        command += self._sensor
         result = self._result(mesh, command)
         if not result.exists():
             with tempfile.TemporaryDirectory(dir=self._runs) as folder:
@@ -65,7 +69,7 @@ class Runner:
         return summary
 
     def sweep(self, mesh: Path, seed: int, times: Sequence[int], options: Sequence[str] = ()) -> list[Json]:
-        command = ["sweep", "--seed", seed, "--seconds", _list(times), *options]
+        command = ["sweep", "--seed", seed, "--seconds", _list(times), *options, *self._sensor]
         result = self._result(mesh, command)
         if not result.exists():
             result.write_text(self.run(*command, mesh, *self._threads))

@@ -15,6 +15,7 @@ SIGNALS: list[Json] = [
     {"name": "hum", "kind": "sine", "period_s": 0.008, "depth": 1},
     {"name": "tide", "kind": "sine", "period_s": 5, "depth": 0.9},
 ]
+SHIFTS: Json = {"name": "shifts", "kind": "bursts", "mean_on_s": 1200, "mean_off_s": 3600, "gain": 50000}
 
 
 def work(median_ms: float, sigma: float = 0.3) -> Json:
@@ -62,7 +63,7 @@ class Mesh:
         lists = {
             "links": [{"between": sites, "round_trip_ms": 12}] if len(sites) == 2 else [],
             "hosts": list(self.hosts.values()),
-            "signals": [signal for signal in SIGNALS if signal["name"] in used],
+            "signals": [signal for signal in (*SIGNALS, SHIFTS) if signal["name"] in used],
             "services": self.services,
             "clients": self.clients,
         }
@@ -105,7 +106,7 @@ class Scene:
                 "name": self._qualify(name),
                 "port": FIRST_PORT + len(self._mesh.services),
                 "hosts": self._hosts(on),
-                **fields,
+                **self._in_process(fields),
                 "endpoints": {key: self._steps([*start, *rest]) for key, rest in every.items()},
             }
         )
@@ -117,13 +118,16 @@ class Scene:
             {
                 "name": self._qualify(f"client{len(self._mesh.clients)}"),
                 "hosts": self._hosts(on) or [self._mesh.host(self._edge)["name"]],
-                **(pace | fields),
+                **(pace | self._in_process(fields)),
                 "steps": self._steps(list(steps)),
             }
         )
 
     def _qualify(self, name: str) -> str:
         return f"{self._name}-{name}"
+
+    def _in_process(self, fields: Json) -> Json:
+        return fields | {"process": self._qualify(fields["process"])} if "process" in fields else fields
 
     def _hosts(self, digits: str) -> list[str]:
         return [self._mesh.host(self._qualify(digit))["name"] for digit in digits]

@@ -25,7 +25,7 @@ class Generator:
     def __init__(self, seed: int, neighbour_pooling: float) -> None:
         self.dice = dice = random.Random(seed)
         self.neighbour_pooling = neighbour_pooling
-        self.pooling = dice.choice([0.1, 0.2, 0.3])
+        self.pooling = dice.choice([0.1, 0.3, 0.85, 0.85])
         self.wholly_pooled = dice.choice([0.3, 0.6, 1])
         self.pools_by_pair = dice.random() < 0.5
         self.reuse: dict[tuple[int, int], float] = {}
@@ -45,6 +45,9 @@ class Generator:
             "port": FIRST_PORT + service,
             "hosts": [f"h{h % self.hosts}" for h in self.dice.sample(range(home - 2, home + 3), instances)],
             "prefer_local_site": self.dice.random() < 0.8,
+            "multiplex": self.dice.random() < 0.2,
+            "handshake_turns": self.dice.choice([0, 0, 0, 0, 1, 2]),
+            "process": "shared" if self.dice.random() < 0.15 else f"s{service}",
             "endpoints": {f"e{i}": [] for i in range(self.dice.randint(1, 4))},
             **({"workers": self.dice.choice([32, 64])} if self.dice.random() < 0.2 else {}),
         }

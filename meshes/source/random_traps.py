@@ -16,7 +16,7 @@ class RandomTrap:
         self._scene = scene
         self._dice = dice
         self._sigma = dice.choice([0, 0.1, 0.5])
-        self._pooling = dice.choice([0, 0.1, 0.3])
+        self._pooling = dice.choice([0, 0.1, 0.3, 0.85, 0.85])
 
     def write(self) -> None:
         dice = self._dice
@@ -25,16 +25,24 @@ class RandomTrap:
         for deeper, name in enumerate(MIDDLE, start=1):
             callees = self._endpoints(MIDDLE[deeper:]) + [f"{leaf}/main" for leaf in LEAVES]
             endpoints = {endpoint: self._steps(callees) for endpoint in "01"}
-            limit = {"workers": 8} if dice.random() < 0.2 else {}
+            fields = self._protocol() | ({"workers": 8} if dice.random() < 0.2 else {})
+            if dice.random() < 0.25:
+                fields["process"] = dice.choice(MIDDLE)
             hosts = dice.choice(["1", "1", "12", "12", "2", "123"])
-            self._scene.service(name, hosts, endpoints=endpoints, instant=True, **limit)
+            self._scene.service(name, hosts, endpoints=endpoints, instant=True, **fields)
         for name in LEAVES:
             steps = [batch(10)] if dice.random() < 0.1 else []
             steps.append(work(dice.choice([0.1, 0.5, 3]), self._sigma))
-            self._scene.service(name, dice.choice(["4", "4", "1", "34"]), *steps, instant=True)
+            self._scene.service(name, dice.choice(["4", "4", "1", "34"]), *steps, instant=True, **self._protocol())
         for _ in range(3):
             steps = [self._group(self._endpoints(MIDDLE[:4])) for _ in range(dice.randint(1, 2))]
             self._scene.client(*steps, on=dice.choice(["", "", "1", "2"]), rate=dice.choice([0.3, 2, 10]))
+        if dice.random() < 0.4:
+            steps = [self._group([f"{leaf}/main" for leaf in LEAVES]) for _ in range(dice.randint(1, 2))]
+            self._scene.client(*steps, on="1", rate=dice.choice([1, 10]), process=dice.choice(MIDDLE))
+
+    def _protocol(self) -> Json:
+        return {"multiplex": self._dice.random() < 0.2, "handshake_turns": self._dice.choice([0, 0, 0, 1, 2])}
 
     @staticmethod
     def _endpoints(services: str) -> list[str]:

@@ -1,6 +1,6 @@
 """Meshes that each measure one promise."""
 
-from builder import SIGNALS, Mesh, batch, call, to, together, work
+from builder import REPLY, SIGNALS, Mesh, batch, call, to, together, work
 
 CHANGE_S = 1200
 
@@ -28,7 +28,7 @@ def no_dependencies(mesh: Mesh) -> None:
 
 
 def hot(mesh: Mesh) -> None:
-    """A service at 40,000 connections a second, and one at 2."""
+    """A service at 40,000 requests a second, and one at 2."""
     s = mesh.scene("hot")
     s.client(call("front"), on="5678", rate=40000)
     common = [to("cache", probability=0.25), to("store", probability=0.05)]
@@ -57,6 +57,7 @@ def churn(mesh: Mesh) -> None:
         "stays-slower": [call("b", **before), work(300, 0.5), call("b", **after)],
         "stays-later": [call("slow", **after), call("b")],
         "stays-rarer": [call("b", **before), call("b", probability=0.005, **after)],
+        "stays-behind": [call("b", **before), REPLY, batch(1000), call("b", **after)],
         "stays-pooled": [call("b", **before), call("b", reuse=1, **after)],
     }
     for name, steps in steps_of_a.items():
@@ -67,3 +68,9 @@ def churn(mesh: Mesh) -> None:
         s.service("n", "1", *([call("b", **after)] if name in ("taken-over", "moves-inward") else []))
         s.service("b", "2")
         s.service("slow", "2", work(30, 0.6))
+    s = mesh.scene("stays-in-shifts")
+    s.client(call("a"), rate=20)
+    s.client(call("a/export"), rate=0.0004, signal="shifts")
+    s.service("a", "1", endpoints={"main": [call("c")], "export": [call("b")]})
+    s.service("b", "2")
+    s.service("c", "2")

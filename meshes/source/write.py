@@ -11,7 +11,7 @@ from types import ModuleType
 import scenarios
 from builder import Mesh, Scene, work
 from traps import (
-    bursts, clocks, correlation, doors, early_answers, hard, haste, hops, leaks, placement, twins,
+    bursts, clocks, correlation, doors, early_answers, hard, haste, hops, leaks, owners, placement, twins,
 )
 
 Trap = Callable[[Scene], None]
@@ -29,6 +29,7 @@ def traps_in(*modules: ModuleType) -> list[Trap]:
 TRAPS = traps_in(doors, placement, correlation, early_answers, hops, haste, clocks)
 HARD_TRAPS = traps_in(hard, bursts, twins)
 LONG_TRAPS = traps_in(leaks)
+OWNER_TRAPS = traps_in(owners)
 
 
 def name_of(function: Callable[..., None]) -> str:
@@ -52,10 +53,19 @@ def starved(mesh: Mesh) -> Mesh:
     return mesh
 
 
+def in_one_process(mesh: Mesh) -> Mesh:
+    """Puts all of a host's services and clients in one process, so that owners tell nothing."""
+    for program in mesh.services + mesh.clients:
+        program["process"] = "everything"
+    return mesh
+
+
 def all_meshes() -> Iterable[Mesh]:
     yield trap_mesh(TRAPS)
     yield trap_mesh(HARD_TRAPS, "hard-traps")
     yield trap_mesh(LONG_TRAPS, "long-traps")
+    yield trap_mesh(OWNER_TRAPS, "owner-traps")
+    yield in_one_process(trap_mesh(TRAPS, "shared-traps"))
     yield starved(trap_mesh(TRAPS + HARD_TRAPS, "slow-traps"))
     for scenario in (scenarios.no_dependencies, scenarios.hot, scenarios.churn):
         mesh = Mesh(name_of(scenario))
@@ -64,7 +74,7 @@ def all_meshes() -> Iterable[Mesh]:
 
 
 def main() -> None:
-    traps = {name_of(trap): trap for trap in TRAPS + HARD_TRAPS + LONG_TRAPS}
+    traps = {name_of(trap): trap for trap in TRAPS + HARD_TRAPS + LONG_TRAPS + OWNER_TRAPS}
     parser = argparse.ArgumentParser(description=__doc__)
     action = parser.add_mutually_exclusive_group()
     action.add_argument("--check", action="store_true", help="only check that the files are up to date")

@@ -13,8 +13,7 @@ namespace ripplemesh::sim {
 struct TrafficCounters {
   uint64_t calls = 0;
   uint64_t connections = 0;
-  uint64_t seen_requests =
-      0;  // that earned budget: all but the pooled ones of hosts that see only connections
+  uint64_t seen_requests = 0;  // all calls but the pooled ones to hosts that see only connections
   std::array<uint64_t, kStopCount> trials{};
   std::array<uint64_t, kStopCount> marks{};
   uint64_t waited_behind = 0;  // messages that followed a held one on its connection

@@ -16,7 +16,9 @@ using ripplemap::ServiceId;
 static_assert(int{kRequestIn} == kTrialOnRequest && int{kReplyOut} == kTrialOnReply &&
               int{kReplyIn} == kTrialOnCall);
 
-constexpr Nanos kGapsAveraged = 8;
+// Sooner than this after the last message in its direction, one is a trial only if the other side has spoken
+// in between. Where messages overlap, that is so for about half of them.
+constexpr Nanos kClearSilence = 2000 * kNanosPerMicro;
 constexpr Load kOneRequest{.requests = 1, .bytes = 0};
 // A schedule's holds are trials that always mark.
 constexpr TrialRule kScheduled{.share = kTrialChanceScale,
@@ -123,20 +125,20 @@ void Injectors::EarnNow(LinkId link, uint32_t requests, Nanos now) {
 
 Injectors::Verdict Injectors::Decide(const Passage& passage) {
   const bool chosen = passage.eligible && passage.draw < links_[passage.link].shares[passage.stop];
-  if (!passage.multiplexed) return chosen ? Try(passage, 0) : Verdict();
+  if (!passage.multiplexed) return chosen ? Try(passage, {}) : Verdict();
 
   Queue& queue = states_[passage.link].queues[passage.stop];
   const Nanos silence = passage.now - std::exchange(queue.last_message, passage.now);
-  queue.usual_gap += (std::min(silence, kNanosPerSpan) - queue.usual_gap) / kGapsAveraged;
+  const auto gap_us = static_cast<uint32_t>(std::min<Nanos>(silence / kNanosPerMicro, kLongestGapUs));
+  PaceAdd(&queue.pace, InjectorTime(passage.now), gap_us, 0, silence < kClearSilence);
   if (passage.now < queue.held_until) {
     int32_t spare = kMaxCredit;
     Advance(PayerOf(passage), passage.now);
     AccountCharge(&PayerOf(passage).account, CreditOf(passage, spare), kOneRequest);
     return {.delay = queue.held_until - passage.now, .waits_behind = true};
   }
-  if (!chosen || silence < (kSilenceUs + 1) * kNanosPerMicro) return {};
-  const Nanos followers = kLongestHoldUs * kNanosPerMicro / std::max(queue.usual_gap, kNanosPerMicro);
-  const Verdict verdict = Try(passage, static_cast<uint32_t>(followers));
+  if (!chosen || gap_us <= kSilenceUs || (silence < kClearSilence && passage.draw % 2 == 1)) return {};
+  const Verdict verdict = Try(passage, PaceReserve(&queue.pace, 0));
   queue.held_until = passage.now + verdict.delay;
   return verdict;
 }
@@ -149,14 +151,16 @@ int32_t* Injectors::CreditOf(const Passage& passage, int32_t& spare) {
   return passage.stop == kReplyIn || schedule_ != nullptr ? &spare : &CreditOf(passage.link);
 }
 
-Injectors::Verdict Injectors::Try(const Passage& passage, uint32_t followers) {
+Injectors::Verdict Injectors::Try(const Passage& passage, Load reserve) {
   Instance& instance = PayerOf(passage);
   int32_t spare = kMaxCredit;
   Moment moment{.kind = static_cast<TrialKind>(passage.stop),
                 .rule = states_[passage.link].rules[passage.stop],
                 .cost = kOneRequest,
-                .reserve = {.requests = followers, .bytes = 0},
+                .reserve = reserve,
                 .random = instance.random() / kTrialChanceScale * kTrialChanceScale + passage.draw};
+  if (passage.multiplexed)
+    moment.rule.longest_hold_us = std::min<uint32_t>(moment.rule.longest_hold_us, kOverlappedHoldUs);
   if (schedule_ != nullptr) {
     const ServiceId service = program_.processes()[payers_[passage.link].server].service;
     if (!schedule_->WantsHold(service, instance.host, InjectorTime(passage.now))) return {};

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/budget/trial.h"
+#include "engine/budget/turns.h"
 #include "engine/span/host_span.h"
 #include "mesh/sim/traffic/links.h"
 #include "mesh/sim/traffic/options.h"
@@ -60,10 +61,9 @@ class Injectors {
   void NoteUnanswered(ProcessId instance, Nanos arrived);
   void EndTick(Nanos end);
 
-  void WarmState(ProcessId server, LinkId link, Nanos now, bool multiplexed) const {
+  void WarmState(ProcessId server, LinkId link, Stop stop, Nanos now, bool multiplexed) const {
+    if (multiplexed) return Prefetch(&states_[link].queues[stop]);  // most likely there is no trial
     Prefetch(&states_[link].rules);
-    Prefetch(&states_[link].queues[kReplyOut]);
-    if (multiplexed) return;  // and so most likely no trial
     const Account& account = instances_[server].account;
     Prefetch(&instances_[server]);
     Prefetch(&account.requests.ring[InjectorTime(now) / kBudgetTickUs % kBudgetRingSize]);
@@ -76,15 +76,15 @@ class Injectors {
   static constexpr ProcessId kNobody = UINT32_MAX;
 
   // One direction of a multiplexed connection, where it passes one injector.
-  struct Queue {
+  struct alignas(64) Queue {
     Nanos last_message = -kNever;
     Nanos held_until = 0;
-    Nanos usual_gap = kNanosPerSpan;
+    Pace pace{};
   };
   struct alignas(64) LinkState {
     std::array<TrialRule, kStopCount> rules{};
-    std::array<Queue, kStopCount> queues;
     Nanos last_reply_arrived = 0;
+    std::array<Queue, kStopCount> queues;
   };
   // What a link's holds are charged to.
   struct Payers {
@@ -117,7 +117,7 @@ class Injectors {
   void FindPayers();
   void ApplyTo(const ChannelLayout& channel, const ripplemap::pb::HostPlan& plan);
   void SetRule(LinkId link, Stop stop, TrialRule rule);
-  Verdict Try(const Passage& passage, uint32_t followers);
+  Verdict Try(const Passage& passage, Load reserve);
   Instance& PayerOf(const Passage& passage);
   // `spare` if no client's credit applies.
   int32_t* CreditOf(const Passage& passage, int32_t& spare);

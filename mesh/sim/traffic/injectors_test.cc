@@ -114,9 +114,9 @@ TEST(Injectors, RequestsBehindAHeldOneWaitAndArePaidFor) {
     if (request.duration_us == Exchange::kUnanswered) continue;  // its reply merged with another
     ASSERT_EQ(request.start + request.duration_us, std::max(request.start, released));
   }
-  EXPECT_GT(waited, 3 * Marks(requests).size());
+  EXPECT_GT(waited, 2 * Marks(requests).size());
   EXPECT_LE(waited * 50, requests.size());
-  EXPECT_GT(waited * 50, requests.size() * 9 / 10);
+  EXPECT_GT(waited * 50, requests.size() / 4);
 }
 
 TEST(Injectors, ACallEarnsOnceAndIsHeldOnceHoweverManyTurnsItTakes) {
@@ -131,6 +131,17 @@ TEST(Injectors, ACallEarnsOnceAndIsHeldOnceHoweverManyTurnsItTakes) {
     ASSERT_LE(50 * ++held, call + 1);
   }
   EXPECT_GT(held, 90);
+}
+
+TEST(Injectors, ABusyPoolEarnsAThirdAsAnAgentWouldCountIt) {
+  const auto held_share = [](double rate) {
+    Mesh mesh = OneService(rate);
+    std::get<CallsStep>(mesh.clients[0].steps[0]).calls[0].reuse = 1;
+    const std::vector<Exchange> requests = RecordTrials(mesh, {.on_requests = 0.5}, 48)[1].inbound;
+    return static_cast<double>(Marks(requests).size()) / static_cast<double>(requests.size());
+  };
+  EXPECT_NEAR(held_share(20), 0.017, 0.0015);
+  EXPECT_NEAR(held_share(400), 0.0063, 0.0005);
 }
 
 TEST(Injectors, NoClientHasOverTwoPercentOfItsCallsHeld) {

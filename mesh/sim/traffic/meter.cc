@@ -1,13 +1,29 @@
 #include "mesh/sim/traffic/meter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
+#include "engine/budget/turns.h"
+
 namespace ripplemesh::sim {
+namespace {
+
+// TurnsEarn() on average, for requests that come at random and take the connection that was used last. An
+// agent can't tell a request that promptly follows a reply from the next turn of the same one.
+uint8_t Earning(uint32_t requests_in_span) {
+  const double unhurried = std::exp(-1.0 * requests_in_span * int{kPromptUs} / ripplemap::kSpanLength);
+  const bool chatty = 32 * (1 - unhurried) >= int{kChattyTurns};
+  const double share = chatty ? 1.0 / int{kTurnsPerRequest} : unhurried;
+  return static_cast<uint8_t>(256 * share * int{kPartsEarned} / int{kPartsInRequest});
+}
+
+}  // namespace
 
 Meter::Meter(const Mesh& mesh, Links& links) : mesh_(mesh), links_(links), limits_(links.channels().size()) {
   spans_.push_back({.requests = std::vector<uint32_t>(links.size()),
                     .recorded_until = std::vector(limits_.size(), ripplemap::kWholeSpan)});
+  for (LinkId link = 0; link < links.size(); ++link) links[link].earning = Earning(0);
 }
 
 void Meter::Apply(const ripplemap::pb::HostPlan& plan) {
@@ -31,6 +47,9 @@ void Meter::BeginSpan() {
     for (const LinkId link : channel.links) {
       (channel.inbound ? links_[link].server : links_[link].client).recorded_until = until;
     }
+  }
+  for (LinkId link = 0; link < links_.size(); ++link) {
+    if (last.requests[link] > 0) links_[link].earning = Earning(last.requests[link]);
   }
   spans_.push_back(std::move(next));
 }

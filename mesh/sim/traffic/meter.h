@@ -16,10 +16,11 @@ struct SpanCounts {
   std::vector<ripplemap::Offset> recorded_until;  // by channel, in true time
 };
 
-// Counts requests, and decides from the counts for how much of the next span each channel is recorded.
+// Counts requests, and decides from the counts for how much of the next span each channel is recorded, and
+// how many of a link's pooled calls earn budget.
 class Meter {
  public:
-  // Keeps both, and sets the links' `recorded_until`.
+  // Keeps both, and sets the links' `recorded_until` and `earning`.
   Meter(const Mesh& mesh, Links& links);
 
   // Takes effect with the next span.

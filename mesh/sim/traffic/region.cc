@@ -78,7 +78,9 @@ void Region::Warm(std::span<Task* const> due) const {
     if (task->parent != nullptr && task->home == id_) task->parent->Warm();
     if (task->event == Task::Event::kAdmit) PrefetchToWrite(tally_.address(task->link));
     if (task->event == Task::Event::kAdmit || task->event == Task::Event::kLeave)
-      injectors_.WarmState(task->process, task->link, task->time, task->multiplexed());
+      injectors_.WarmState(task->process, task->link,
+                           task->event == Task::Event::kAdmit ? kRequestIn : kReplyOut, task->time,
+                           task->multiplexed());
     Prefetch(&program_.op(task->op));
     Prefetch(&links_[task->link]);
     Prefetch(&process(task->process));

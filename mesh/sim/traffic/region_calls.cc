@@ -53,7 +53,7 @@ void Region::Dial(Task* call, Nanos now) {
   ++counters_.calls;
   const Link& link = links_[call->link];
   call->port = call->pooled && link.shared_port != 0 ? link.shared_port : DrawPort(call->random);
-  call->earns = true;
+  call->uncounted = true;
   call->held_by_server = false;
   if (!call->pooled) return Connect(call, now);
   if (!link.follows_pool()) return Reuse(call, now);
@@ -110,7 +110,7 @@ void Region::Request(Task* call, Nanos now) {
   if (link.client_sees_messages) Note(call, link.client, false, now);
   const Nanos arrived = now + Hop(call);
   if (link.server_sees_messages) return Arrive(call, arrived);
-  if (call->earns) call->server_start = arrived;
+  if (call->uncounted) call->server_start = arrived;
   Ask(call, arrived);
 }
 
@@ -130,8 +130,9 @@ void Region::Admit(Task* call, Nanos now) {
   }
   Tally::Counts& counts = tally_.Add(call->link);
   counts.pooled |= call->pooled ? 1 : 0;
-  const uint32_t earned = std::exchange(call->earns, false) ? 1 : 0;
-  counters_.seen_requests += earned;
+  const bool first_turn = std::exchange(call->uncounted, false);
+  counters_.seen_requests += first_turn ? 1 : 0;
+  const uint32_t earned = first_turn && (call->first_exchange || call->name % 256 < link.earning) ? 1 : 0;
   if (call->draws[kRequestIn] < link.shares[kRequestIn]) {
     injectors_.EarnNow(call->link, earned, now);
   } else {

@@ -54,7 +54,7 @@ struct alignas(64) Task {
   uint8_t turns_left = 0;  // of the handshake, this one included
   bool pooled = false;
   bool first_exchange = false;  // on a new connection
-  bool earns = false;           // a call earns budget once, however many turns it takes
+  bool uncounted = false;       // a call earns budget once at most, however many turns it takes
   bool held_by_server = false;
   bool unanswered = false;  // its server is working on it
 

@@ -4,10 +4,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <unordered_map>
 #include <vector>
 
 #include "mesh/model/mesh_file.h"
@@ -101,19 +101,20 @@ class Joiner {
   HostRecords Take() { return {InOrder(inbound_), InOrder(outbound_), std::move(last_)}; }
 
  private:
-  using Named = std::multimap<uint32_t, Exchange>;
+  using Named = std::unordered_multimap<uint32_t, Exchange>;
 
   static Exchange* Latest(Named& named, uint32_t name, ripplemap::Micros by) {
     Exchange* latest = nullptr;
     for (auto [entry, end] = named.equal_range(name); entry != end; ++entry) {
-      if (entry->second.start <= by) latest = &entry->second;
+      if (entry->second.start <= by && (latest == nullptr || entry->second.start > latest->start))
+        latest = &entry->second;
     }
     return latest;
   }
   static std::vector<Exchange> InOrder(const Named& named) {
     std::vector<Exchange> list;
     for (const auto& [name, exchange] : named) list.push_back(exchange);
-    std::ranges::stable_sort(list, {}, [](const Exchange& e) { return std::pair(e.start, e.service); });
+    std::ranges::sort(list, {}, [](const Exchange& e) { return std::tuple(e.start, e.service, e.name); });
     return list;
   }
 

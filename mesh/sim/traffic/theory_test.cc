@@ -11,12 +11,23 @@ namespace {
 
 constexpr double kNetworkMs = 0.4;
 
+// Of the calls from h0. The sum of their stays doesn't depend on which reply is whose.
 double MeanStayMs(const Mesh& mesh, int spans) {
-  auto calls = Record(mesh, spans)[0].outbound;
-  std::erase_if(calls, [](const Exchange& call) { return call.duration_us == Exchange::kUnanswered; });
-  double sum = 0;
-  for (const Exchange& call : calls) sum += call.duration_us / 1000.0;
-  return sum / static_cast<double>(calls.size()) - kNetworkMs;
+  Network network(mesh, IdealMachines());
+  std::vector<ripplemap::Micros> requests;
+  std::vector<ripplemap::Micros> replies;
+  for (int span = 0; span < spans; ++span) {
+    network.NextSpan().ForEachHost([&](const ripplemap::HostSpan& host) {
+      if (host.host != 0) return;
+      const ripplemap::Micros origin = span * ripplemap::kSpanLength;
+      for (const auto& request : host.channels.at(0).requests) requests.push_back(origin + request.at);
+      for (const auto& reply : host.channels.at(0).replies) replies.push_back(origin + reply.at);
+    });
+  }
+  double sum_ms = 0;
+  for (size_t call = 0; call < replies.size(); ++call)
+    sum_ms += static_cast<double>(replies[call] - requests[call]) / 1000;
+  return sum_ms / static_cast<double>(replies.size()) - kNetworkMs;
 }
 
 Mesh Queue(int workers, double sigma, double rate) {
