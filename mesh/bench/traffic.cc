@@ -19,6 +19,9 @@ constexpr uint32_t kEveryRequest = 65536;
 constexpr uint32_t kLowOdds = 600;
 constexpr uint32_t kHoldUs = 1750;
 
+// Its threads spin while they wait for one another, so it leaves some cores to the agents.
+unsigned SimulatorThreads() { return std::max(tbb::info::default_concurrency() * 2 / 3, 1); }
+
 pb::TrialRule LowOddsRule() {
   pb::TrialRule rule;
   rule.set_share(kEveryRequest);
@@ -59,9 +62,8 @@ Traffic::Traffic(const Options& options)
     : channel_limit_(options.channel_limit),
       mesh_(options.Generate()),
       catalog_(MeshCatalog(mesh_)),
-      network_(mesh_, {.seed = options.seed,
-                       .threads = static_cast<unsigned>(tbb::info::default_concurrency()),
-                       .regions = sim::ChooseRegions(mesh_)}) {}
+      network_(mesh_,
+               {.seed = options.seed, .threads = SimulatorThreads(), .regions = sim::ChooseRegions(mesh_)}) {}
 
 void Traffic::Apply(pb::HostPlan plan) {
   if (channel_limit_) plan.set_channel_limit(*channel_limit_);

@@ -8,6 +8,7 @@
 #include "formats/catalog_file/catalog_file.h"
 #include "mesh/bench/agents.h"
 #include "mesh/bench/observer.h"
+#include "mesh/bench/traffic.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/testing.h"
 #include "roles/cluster/setup.h"
@@ -35,7 +36,12 @@ class Flows : public testing::Test {
     agents_.Drain();
   }
 
-  Traffic traffic_{{.services = 30, .hosts = 12, .records_per_s = 2000, .seed = 1}};
+  Traffic traffic_{{.services = 30,
+                    .hosts = 12,
+                    .requests_per_s = 1000,
+                    .pooling = 0,
+                    .sensor = Sensor::kConnections,
+                    .seed = 1}};
   const std::vector<Batch> records_ = traffic_.NextRecords();
   const SpanFeed feed_ = EncodeFeed(records_);
   Testbed testbed_{{.sites = 1}, traffic_.catalog(), Cores(0)};
@@ -44,15 +50,15 @@ class Flows : public testing::Test {
 };
 
 TEST_F(Flows, EveryAcknowledgedRecordIsReadBackOnceThroughAFreezeAndAKill) {
-  ASSERT_GT(feed_.flows, 0);
+  ASSERT_GT(feed_.records, 0);
   Send(span_);
-  EXPECT_EQ(Observer(testbed_).Verify(agents_), feed_.flows);
+  EXPECT_EQ(Observer(testbed_).Verify(agents_), feed_.records);
   testbed_.Signal("collector", SIGSTOP);
   Send(span_ + 1);
-  EXPECT_EQ(CountLines({}), 2 * feed_.flows);
+  EXPECT_EQ(CountLines({}), 2 * feed_.records);
   testbed_.Signal("collector", SIGKILL);
   Send(span_ + 2);
-  EXPECT_EQ(CountLines({}), 3 * feed_.flows);
+  EXPECT_EQ(CountLines({}), 3 * feed_.records);
 
   const Catalog& catalog = traffic_.catalog();
   const auto flows_of = [](const Batch& batch) { return batch.flows.size(); };
