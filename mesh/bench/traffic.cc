@@ -15,16 +15,18 @@ namespace {
 
 using namespace ripplemap;
 
-constexpr uint32_t kEveryRequest = 65536;
+constexpr uint32_t kCertain = 65536;
 constexpr uint32_t kLowOdds = 600;
+// The most that the engine asks of one rule.
+constexpr uint64_t kTrialsInASpan = 100 * kSpanLength / kSecond;
 constexpr uint32_t kHoldUs = 1750;
 
 // Its threads spin while they wait for one another, so it leaves some cores to the agents.
 unsigned SimulatorThreads() { return std::max(tbb::info::default_concurrency() * 2 / 3, 1); }
 
-pb::TrialRule LowOddsRule() {
+pb::TrialRule LowOddsRule(uint64_t requests_in_a_span) {
   pb::TrialRule rule;
-  rule.set_share(kEveryRequest);
+  rule.set_share(kCertain * kTrialsInASpan / std::max(requests_in_a_span, kTrialsInASpan));
   rule.set_odds(kLowOdds);
   rule.set_longest_hold_us(kHoldUs);
   return rule;
@@ -39,12 +41,14 @@ pb::HostPlan PlanOfTrials(const Catalog& catalog, const HostSpan& span) {
     pb::InstancePlan& instance = *plan.add_instances();
     instance.set_service(channel.service);
     instance.set_budget_ppm(kFullBudgetPpm);
-    *instance.mutable_on_requests() = LowOddsRule();
-    const HostId busiest = std::ranges::max(channel.peers, {}, &Channel::Peer::requests).host;
-    if (busiest == kNoHost) continue;
+    uint64_t requests = 0;
+    for (const Channel::Peer& peer : channel.peers) requests += peer.requests;
+    *instance.mutable_on_requests() = LowOddsRule(requests);
+    const Channel::Peer busiest = std::ranges::max(channel.peers, {}, &Channel::Peer::requests);
+    if (busiest.host == kNoHost) continue;
     pb::InstancePlan::ReplyRule& replies = *instance.add_on_replies();
-    SetClient(catalog, busiest, span.host, replies);
-    *replies.mutable_rule() = LowOddsRule();
+    SetClient(catalog, busiest.host, span.host, replies);
+    *replies.mutable_rule() = LowOddsRule(busiest.requests);
   }
   return plan;
 }

@@ -33,8 +33,8 @@ class Traffic {
   const ripplemap::Catalog& catalog() const { return catalog_; }
   void Apply(ripplemap::pb::HostPlan plan);
 
-  // Uses up two spans, and from then on makes every request that the budget allows a trial at low odds, and
-  // its reply too if it comes from the instance's busiest client host.
+  // Uses up two spans. From then on each instance makes as many trials as the engine ever asks for, on its
+  // requests and on its replies to its busiest client host.
   void StartTrialsEverywhere();
 
   // Each host's records of the next span, as one batch of any size.
