@@ -132,6 +132,20 @@ TEST_F(CaptureTest, OrdinaryTrafficAndNewContainersLeaveNoDoubt) {
   EXPECT_FALSE(Refresh());
 }
 
+TEST_F(CaptureTest, ACallThatNatSendsBackToTheHostIsOneFlowAndIsNeverHeld) {
+  ShellIn(kHost, "ip route add default via 10.9.0.1");
+  AddNatRule("output", "ip daddr 10.96.0.10 tcp dport 80 dnat ip to 10.9.0.2:8000");
+  Begin();
+  datapath().Plan(32768, 32768);
+  EXPECT_EQ(Start(kHost, "ask_times 400 80 10.96.0.10").Wait(kMinute), 0);
+  WatchFor(0);
+  EXPECT_THAT(Requests(kSideOutbound), testing::ElementsAre("10.9.0.2 to 10.9.0.2:8000"));
+  EXPECT_EQ(Count(kEventReply, kSideOutbound), 400);
+  EXPECT_EQ(Count(kEventReply, kSideInbound), 400);
+  EXPECT_EQ(datapath().instance().trials, 0);
+  EXPECT_EQ(Check(), "");
+}
+
 TEST_F(CaptureTest, AnIgnoredInterfaceLeavesNoDoubt) {
   Begin({.ignored_interfaces = {"wire"}});
   EXPECT_EQ(Ask(400), 0);

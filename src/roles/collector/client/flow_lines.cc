@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "formats/records/resolve.h"
 
@@ -35,6 +36,9 @@ void AddOwner(const Batch& batch, uint32_t number, Json& line) {
   if (number == 0) return;
   const OwnerRecord& owner = batch.owners.at(number - 1);
   line["owner"] = {{"unit", owner.unit}, {"container", owner.container}, {"command", owner.command}};
+  std::set<uint16_t> ports;
+  for (const ListenerRecord& listener : owner.listeners) ports.insert(listener.port);
+  if (!ports.empty()) line["owner"]["ports"] = ports;
 }
 
 class LineWriter {

@@ -51,7 +51,7 @@ __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   flow->reply_share = 0;
   const struct Tuple* sent = &visit->packet.tuple;
   const struct WireAddress peer = visit->leaving ? sent->server : sent->client;
-  if (instance == 0 || bpf_map_lookup_elem(&spared_clients, &peer)) return 0;
+  if (instance == 0 || visit->spared || bpf_map_lookup_elem(&spared_clients, &peer)) return 0;
   if (flow->serves) flow->request_share = ShareOf(FindRule(visit, instance, kTrialOnRequest));
   flow->reply_share = ShareOf(FindRule(visit, instance, flow->serves ? kTrialOnReply : kTrialOnCall));
   return 0;

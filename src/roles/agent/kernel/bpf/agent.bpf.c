@@ -117,6 +117,8 @@ RIPPLE_INLINE int OnPacket(struct __sk_buff* skb, bool ingress) {
   if (!(passage & (kLeaves | kArrives)) || !Parse(skb, &visit.packet)) return kPass;
   visit.udp = visit.packet.protocol == IPPROTO_UDP;
   if (visit.udp && (passage & kMayComeAgain)) return kPass;  // TCP knows a repeat by its sequence number
+  // The line would part it from the tracker's entry, and on loopback it has the tracker still to pass.
+  if (visit.hook.loopback) visit.spared = MatchLoopbackReply(skb, &visit.packet.tuple);
   visit.bytes = PayloadBytes(skb, &visit.packet);
   if (passage & kLeaves) {
     visit.leaving = true;

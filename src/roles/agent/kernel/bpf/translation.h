@@ -18,6 +18,14 @@ DEFINE_MAP(translations, BPF_MAP_TYPE_LRU_HASH, 0, kMaxTranslations, struct Tran
            struct Translation);
 DEFINE_MAP(translation_scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct TranslationScratch);
 
+RIPPLE_INLINE const struct nf_conn* EntryIn(unsigned long tracking) {
+  return (const struct nf_conn*)(tracking & ~(unsigned long)kTrackingStateBits);
+}
+
+RIPPLE_INLINE bool IsReply(unsigned long tracking) {
+  return (tracking & kTrackingStateBits) >= kFirstReplyState;
+}
+
 // Reads the sender of a tracked tuple.
 RIPPLE_INLINE uint16_t ReadSource(const struct nf_conntrack_tuple* tuple, bool v4,
                                   struct WireAddress* address) {
@@ -41,13 +49,33 @@ RIPPLE_INLINE bool SameTuple(const struct Tuple* a, const struct Tuple* b) {
   return difference == 0;
 }
 
-// For a packet that the host is sending or forwarding. The tracker's entry is still on it.
-__noinline int NoteTranslation(struct __sk_buff* skb, bool into_container) {
+// The tracker's entry and the packet's state in one word, or 0 unless the host translates its connection.
+RIPPLE_INLINE unsigned long TrackingOf(struct __sk_buff* skb) {
   if (!bpf_core_type_exists(struct nf_conn) || !bpf_core_field_exists(KernelPacket(skb)->_nfct)) return 0;
   const unsigned long tracking = BPF_CORE_READ(KernelPacket(skb), _nfct);
-  const struct nf_conn* entry = (const struct nf_conn*)(tracking & ~(unsigned long)kTrackingStateBits);
-  if (!entry || !(BPF_CORE_READ(entry, status) & kTranslatedBits)) return 0;
-  const bool reply = (tracking & kTrackingStateBits) >= kFirstReplyState;
+  const struct nf_conn* entry = EntryIn(tracking);
+  return entry && (BPF_CORE_READ(entry, status) & kTranslatedBits) ? tracking : 0;
+}
+
+// On loopback a request has been translated and its reply translated back, so they seem to be of two flows.
+// This gives the reply the request's addresses. Returns whether the connection is translated at all.
+__noinline int MatchLoopbackReply(struct __sk_buff* skb, struct Tuple* sent) {
+  const unsigned long tracking = TrackingOf(skb);
+  if (!sent || tracking == 0) return false;
+  if (!IsReply(tracking)) return true;
+  const struct nf_conntrack_tuple* back = &EntryIn(tracking)->tuplehash[1].tuple;
+  const bool v4 = skb->protocol == bpf_htons(ETH_P_IP);
+  sent->client_port = ReadSource(back, v4, &sent->client);
+  sent->server_port = ReadDestination(back, v4, &sent->server);
+  return true;
+}
+
+// For a packet that the host is sending or forwarding. The tracker's entry is still on it.
+__noinline int NoteTranslation(struct __sk_buff* skb, bool into_container) {
+  const unsigned long tracking = TrackingOf(skb);
+  if (tracking == 0) return 0;
+  const struct nf_conn* entry = EntryIn(tracking);
+  const bool reply = IsReply(tracking);
   const bool forwarded = skb->ingress_ifindex != 0;
   if (reply && forwarded) return 0;  // its requests tell all
   const uint32_t only = 0;

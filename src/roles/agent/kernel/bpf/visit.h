@@ -27,6 +27,7 @@ struct Visit {
   bool leaving;  // from a socket on this host, and not arriving at one
   bool udp;
   bool from_client;
+  bool spared;  // its flow must never be held
 
   // What the sensor made of it.
   uint8_t payload;
