@@ -81,6 +81,7 @@ bool OwnersTest::WatchUntil(const std::function<bool()>& done) {
   if (!datapath_) StartAgent();
   for (const Micros end = MonotonicNow() + 20 * kSecond; MonotonicNow() < end; SleepFor(10 * kMillisecond)) {
     for (Event event : datapath_->Events()) {
+      owners_->Attribute(event);
       if (!translations_->Rename(event)) continue;
       events_.push_back(event);
       if (event.kind == kEventRequest && event.side == kSideOutbound) {

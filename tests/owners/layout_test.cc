@@ -51,6 +51,17 @@ TEST_F(OwnersTest, AJobDoesNotBelongToTheServerThatItsParentBecame) {
   EXPECT_TRUE(IsCalledBy(7002, "python3:"));
 }
 
+TEST_F(OwnersTest, AnOrphanDoesNotBelongToTheServerThatAdoptedIt) {
+  Start(kHost, "adopter 8001 7001");
+  EXPECT_TRUE(IsCalledBy(7001, "unknown"));
+}
+
+TEST_F(OwnersTest, APacketThatATimerSendsDoesNotBelongToWhoeverIsRunning) {
+  Start(kHost, "corked 8001 7001");
+  ShellIn(kHost, "until ss -Htn state established | grep -q :7001; do sleep 0.02; done");
+  EXPECT_TRUE(IsCalledBy(7001, "unknown"));
+}
+
 TEST_F(OwnersTest, ASupervisorOwnsOnlyItsOwnCalls) {
   Start(kHost, "supervisor 8001 7001 8002 7002 7003");
   EXPECT_TRUE(IsCalledBy(7001, "python3:8001"));
@@ -113,6 +124,27 @@ TEST_F(OwnersTest, KnowsTheOwnerOfAnIdleConnectionOlderThanTheAgent) {
   owners().Attribute(open);
   ASSERT_EQ(open.size(), 1);
   EXPECT_EQ(Describe(owners().Caller(open.begin()->second.owner_id)), "python3:8001");
+}
+
+TEST_F(OwnersTest, KnowsASubscriberBehindNatThatIsOlderThanTheAgent) {
+  AddNatRule("output", "tcp dport 80 dnat ip to 10.9.0.1:4222");
+  Start(kOtherHost, "publisher 4222");
+  ShellIn(kOtherHost, "until ss -Hltn | grep -q :4222; do sleep 0.02; done");
+  Start(kHost, "subscriber 8001 80 10.9.0.77");
+  ShellIn(kHost, "until ss -Htn state established | grep -q 10.9.0.77; do sleep 0.02; done");
+  Start(kOtherHost, "keep_calling 8001 10.9.0.2");
+  const auto pushed = [](const Event& event) {
+    return event.kind == kEventReply && event.side == kSideOutbound;
+  };
+  ASSERT_TRUE(WatchUntil(
+      [&] { return std::ranges::any_of(events_, pushed) && Count(kEventReply, kSideInbound) != 0; }));
+  OpenConnections open;
+  ripplemesh::VisitNode(kHost, [&] { open = ListOpenConnections(); });
+  translations().Rename(open);
+  owners().Attribute(open);
+  events_.clear();
+  ASSERT_TRUE(WatchUntil([&] { return std::ranges::any_of(events_, pushed); }));
+  EXPECT_EQ(Describe(owners().Caller(std::ranges::find_if(events_, pushed)->detail)), "python3:8001");
 }
 
 TEST_F(OwnersTest, AResolversCallingPortsAreNoListeners) {

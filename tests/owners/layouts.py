@@ -3,7 +3,9 @@
 Each program calls a port of its own on the other host, so the port tells who really made a call.
 """
 import contextlib
+import ctypes
 import os
+import select
 import socket
 import subprocess
 import sys
@@ -13,6 +15,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 OTHER_HOST = "10.9.0.1"
+PR_SET_CHILD_SUBREAPER = 36
 
 
 def call(port: int | str, address: str = OTHER_HOST) -> None:
@@ -161,6 +164,47 @@ def pooled(port: str, callee: str, address: str = OTHER_HOST) -> None:
 def idle_pool(port: str, callee: str) -> None:
     with socket.create_connection((OTHER_HOST, int(callee))):
         answer(listen(port))
+
+
+def publisher(port: str) -> None:
+    connection = listen(port).accept()[0]
+    while True:
+        connection.sendall(b"news")
+        time.sleep(0.3)
+
+
+def subscriber(port: str, callee: str, address: str) -> None:
+    thread(answer, listen(port))
+    with socket.create_connection((address, int(callee))) as connection:
+        while connection.recv(16):
+            pass
+
+
+def adopter(port: str, callee: str) -> None:
+    """As a container's first process after `worker --detach; exec server`."""
+    ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1)
+    subprocess.run(command("detach", callee))
+    os.execv(sys.executable, command("echo", port))
+
+
+def detach(callee: str) -> None:
+    def work() -> None:
+        time.sleep(1)
+        keep_calling(callee)
+
+    fork(work)
+
+
+def corked(port: str, callee: str) -> None:
+    """A timer sends its requests, while another service has the CPU."""
+    os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+    if os.fork() == 0:
+        with listen(port):
+            while True:
+                pass
+    with socket.create_connection((OTHER_HOST, int(callee))) as connection:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        repeat(lambda: (connection.send(b"ping"), select.select([], [], [], 0.25)))
 
 
 def ask_times(count: str, port: str, address: str) -> None:

@@ -73,11 +73,12 @@ def judge(lines: list[dict[str, Any]], callers: dict[str, str], began_span: int)
             continue
         truth, named = callers.get(line["src"], line["src"]), named_by(line)
         verdict = "right" if named == truth else "unknown" if named == "unknown" else "wrong"
-        verdicts[verdict] += line["requests"]
+        calls = max(line["requests"], 1)  # a subscriber may have sent nothing
+        verdicts[verdict] += calls
         if verdict == "right":
             seen.add((truth, line.get("service")))
         else:
-            others[f"{truth} to {line.get('service')}: {line.get('owner')}"] += line["requests"]
+            others[f"{truth} to {line.get('service')}: {line.get('owner')}"] += calls
     incomplete = {(line["host"], line["span"]) for line in lines if not line["complete"]}
     return {
         "calls": {verdict: verdicts[verdict] for verdict in ("right", "unknown", "wrong")},

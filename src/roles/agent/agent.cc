@@ -181,6 +181,7 @@ class Agent {
       governor_.AddRequest(event.hold_us, held);
       if (held > kHoldLimitUs) LogWarning("a hold overran", {{"asked_us", event.hold_us}, {"held_us", held}});
     }
+    owners_.Attribute(event);
     if (programs_.control().has_containers == 0 || translations_.Rename(event)) recorder_.Add(event, clocks_);
   }
 

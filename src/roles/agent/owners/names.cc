@@ -29,12 +29,12 @@ bool IsLogin(const std::string& cgroup) {
 
 }  // namespace
 
-Place PlaceOf(std::span<const std::string> cgroups, std::string_view hostname) {
-  Place place{.container = std::string(hostname)};
+Place PlaceOf(std::span<const std::string> cgroups, std::string_view hostname, bool own_network) {
+  Place place{.container = std::string(own_network ? hostname : "")};
   for (const std::string& cgroup : cgroups) {
     if (IsLogin(cgroup)) break;
     if (const std::string id = ContainerIdIn(cgroup); !id.empty()) {
-      if (place.container.empty()) place.container = id;
+      place.container = hostname.empty() ? id : hostname;
       break;
     }
     if (cgroup.ends_with(".service") || cgroup.ends_with(".scope")) {

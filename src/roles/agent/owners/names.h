@@ -13,8 +13,8 @@ struct Place {
 };
 
 // `cgroups` names a process's cgroup, then that one's parent, and so on. `hostname` is the process's, if it
-// differs from the host's, and else empty.
-Place PlaceOf(std::span<const std::string> cgroups, std::string_view hostname);
+// differs from the host's, and else empty. It names only what has a container's cgroup or network.
+Place PlaceOf(std::span<const std::string> cgroups, std::string_view hostname, bool own_network);
 
 // A name from the kernel, up to its first NUL. The kernel cuts names anywhere, so all but printable ASCII
 // becomes '?'.

@@ -24,7 +24,8 @@ Place PlaceIn(const Sighting& sighting) {
   utsname host{};
   uname(&host);
   const std::string hostname = ReadName(sighting.hostname);
-  return PlaceOf(cgroups, hostname == ReadName(host.nodename) ? "" : hostname);
+  return PlaceOf(cgroups, hostname == ReadName(host.nodename) ? "" : hostname,
+                 sighting.sender.in_container != 0);
 }
 
 }  // namespace
@@ -226,6 +227,7 @@ void Owners::Attribute(OpenConnections& open) {
       wanted[connection.inode] = &connection;
     }
   }
+  idle_calls_.clear();
   if (wanted.empty()) return;
   for (const auto& [id, entry] : entries_) {
     for (const uint32_t inode : ProcessTree::ConnectionsOf(entry.process)) {
@@ -237,6 +239,15 @@ void Owners::Attribute(OpenConnections& open) {
       if (shared) wanted.erase(found);
     }
   }
+  for (const auto& [inode, connection] : wanted) idle_calls_[connection->ends] = connection->owner_id;
+}
+
+void Owners::Attribute(Event& event) {
+  if (idle_calls_.empty() || event.side == kSideInbound || event.udp != 0) return;
+  if (event.kind == kEventStart) idle_calls_.erase(FromWire(event.tuple));
+  if (event.kind != kEventReply || event.detail != 0) return;
+  if (const auto call = idle_calls_.find(FromWire(event.tuple)); call != idle_calls_.end())
+    event.detail = call->second;
 }
 
 bool Owners::IsAgent(uint32_t id) const {

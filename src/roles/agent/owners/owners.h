@@ -43,6 +43,8 @@ class Owners {
   // Gives IDs to the host's calls that have none, because they have been idle since before the agent. It
   // looks among the processes that have sent anything else.
   void Attribute(OpenConnections& open);
+  // Gives those IDs to the messages that are pushed to such a connection.
+  void Attribute(Event& event);
 
  private:
   struct Entry {
@@ -76,6 +78,7 @@ class Owners {
   std::set<Alias> redirects_;                                  // of the host's own sockets
   std::set<Alias> published_;
   std::vector<std::vector<ListenerRecord>> instances_;
+  std::map<Endpoints, uint32_t> idle_calls_;
   Micros resolved_at_ = 0;
   Micros pruned_at_ = 0;
 };

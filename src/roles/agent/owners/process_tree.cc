@@ -45,9 +45,9 @@ Process* Starter(const Process& process) {
   return started ? parent : nullptr;
 }
 
+// An orphan that the parent has only adopted may run the same interpreter, but has another stack.
 bool IsCopyOf(const Process& process, const Process& parent) {
-  return process.facts.id.execs == process.facts.execs_at_fork &&
-         process.facts.executable == parent.facts.executable;
+  return process.facts.id.execs == process.facts.execs_at_fork && process.facts.stack == parent.facts.stack;
 }
 
 const ListenerRecord* FindHeld(const Process& process, const ListenerRecord& socket) {

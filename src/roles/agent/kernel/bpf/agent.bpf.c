@@ -20,6 +20,7 @@ RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow*
     flow->start_ns = visit->now_ns;
     flow->identity = visit->name;
     LearnOwner(skb, visit, flow);
+    NoteOwnCall(skb, visit, flow);
     if (!record_messages && flow->serves) {
       FollowPlan(visit, flow);
       if (flow->instance != 0 && OnSynAsRequest(visit, flow)) RunTrial(visit, flow);
@@ -80,14 +81,12 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
     if (flow->phase != kFlowEstablished) FollowHandshake(visit, flow);
   }
   const bool has_payload = visit->bytes != 0 && !tcp->syn && !tcp->rst;
-  if (!flow || flow->phase != kFlowEstablished) flow = has_payload && !ends ? FindFlow(skb, visit, flow) : 0;
+  if (!flow || flow->phase != kFlowEstablished) {
+    flow = !ends && (has_payload || LeavesOpenConnection(skb, visit)) ? FindFlow(skb, visit, flow) : 0;
+  }
   if (!flow) return kPass;
   if (!visit->udp) CheckAcknowledgement(visit, flow);
-  // The census lists the host's sockets, which know their servers by the names before translation.
-  if (has_payload && visit->leaving && flow->requests.last_us == 0 && !visit->udp && !flow->serves &&
-      !visit->hook.container) {
-    NoteTranslation(skb, false);
-  }
+  if (!has_payload && !flow->serves) LearnOwner(skb, visit, flow);  // a subscriber sends nothing else
 
   const bool follows = flow->holding != kHoldingNothing && JoinLane(skb, visit, flow);
   if (has_payload) OnPayload(skb, visit, flow);

@@ -4,6 +4,7 @@
 #include "roles/agent/kernel/bpf/accounts.h"
 #include "roles/agent/kernel/bpf/events.h"
 #include "roles/agent/kernel/bpf/owner.h"
+#include "roles/agent/kernel/bpf/translation.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
 enum { kClientFin = 1, kServerFin = 2 };
@@ -58,7 +59,18 @@ RIPPLE_INLINE enum Role RoleHere(struct __sk_buff* skb, const struct Visit* visi
                         : RoleOfReceiver(skb, sent, visit->udp, visit->hook.container);
 }
 
-// For a payload whose flow is not known to be established. Returns null if no socket here has the flow.
+// Behind NAT an arriving packet leads to no socket, so a connection that only receives is found by its ACKs.
+RIPPLE_INLINE bool LeavesOpenConnection(struct __sk_buff* skb, const struct Visit* visit) {
+  const struct bpf_sock* socket = skb->sk;
+  return visit->leaving && !visit->udp && socket && socket->state == BPF_TCP_ESTABLISHED;
+}
+
+// The census lists the host's sockets, which know their servers by the names before translation.
+RIPPLE_INLINE void NoteOwnCall(struct __sk_buff* skb, const struct Visit* visit, const struct Flow* flow) {
+  if (visit->leaving && !visit->udp && !visit->hook.container && !flow->serves) NoteTranslation(skb, false);
+}
+
+// For a packet whose flow is not known to be established. Returns null if no socket here has the flow.
 RIPPLE_INLINE struct Flow* FindFlow(struct __sk_buff* skb, struct Visit* visit, struct Flow* opening) {
   const enum Role role = RoleHere(skb, visit);
   if (role == kRoleNone) return 0;
@@ -66,6 +78,7 @@ RIPPLE_INLINE struct Flow* FindFlow(struct __sk_buff* skb, struct Visit* visit, 
   if (!flow) return 0;
   visit->from_client = flow->serves != visit->leaving;
   Establish(visit, flow);
+  NoteOwnCall(skb, visit, flow);
   if (visit->udp && visit->from_client) flow->start_ns = visit->now_ns;
   if (visit->udp && visit->leaving) flow->identity = bpf_get_socket_cookie(skb);
   return flow;

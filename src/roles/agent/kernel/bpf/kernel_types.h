@@ -105,6 +105,7 @@ struct nsproxy {
 
 struct mm_struct {
   struct file* exe_file;
+  unsigned long start_stack;
 };
 
 enum pid_type { PIDTYPE_SID = 3 };
