@@ -13,9 +13,9 @@ def waiting_for(service: str) -> set[str]:
     return callers.union(*map(waiting_for, callers))
 
 
-def kill_in_turn(shop: Shop, deployment: Deployment, services: Iterable[str]) -> dict[str, dict[str, list[str]]]:
+def kill_in_turn(shop: Shop, deployment: Deployment, services: Iterable[str]) -> dict[str, object]:
     predictions = {service: deployment.ask("blast-radius", service)["affected"] for service in services}
-    outcomes = {}
+    outcomes: dict[str, object] = {}
     for service, affected in predictions.items():
         named = {row["service"] for row in affected}
         named_as_waiting = {row["service"] for row in affected if row["dependence"] == "waits"}

@@ -1,4 +1,4 @@
-"""Enforces a strict perimeter around the data tier, with the list that it drafts for review, while the users go on."""
+"""Enforces a strict perimeter around the data tier, from its own list for review, while the users go on."""
 
 import time
 from pathlib import Path

@@ -2,10 +2,10 @@
 
 import json
 import ssl
-import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from urllib.request import HTTPSHandler, ProxyHandler, build_opener
 
 import grpc
 import psycopg2
@@ -17,7 +17,7 @@ TIMEOUT_S = 2
 # Enough to meet most of a service's workers, and a call that it makes for 3 requests in 10.
 REQUESTS = 8
 TLS = ssl.create_default_context(cafile=CERTIFICATE)
-OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=TLS))
+OPENER = build_opener(ProxyHandler({}), HTTPSHandler(context=TLS))
 
 
 def get_pages(name: str) -> None:

@@ -63,7 +63,8 @@ def enter_sandbox() -> None:
     cgroup = Path(tempfile.mkdtemp(prefix="ripplemap-lab-", dir=own_cgroup()))
     cgroup.chmod(0o755)
     dies_with_parent = ["setpriv", "--pdeathsig=KILL"]
-    inner = subprocess.Popen([*dies_with_parent, *in_cgroup(cgroup), *UNSHARE, sys.executable, "-B", *sys.argv])
+    this_program = [sys.executable, "-B", *sys.argv]
+    inner = subprocess.Popen([*dies_with_parent, *in_cgroup(cgroup), *UNSHARE, *this_program])
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, lambda *_: inner.kill())
     code = inner.wait()

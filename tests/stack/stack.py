@@ -54,13 +54,15 @@ AWAITED_CALLS = {pair for pair, call in configured_calls() if call.get("wait", T
 
 def catalog(addresses: dict[str, str]) -> dict[str, Any]:
     """All that Ripplemap is told."""
-    services = []
+    services: list[dict[str, Any]] = []
     for tier, names in TIERS.items():
         for name in names:
             known_by = {"command": name} if name == CONSUMER else {"port": SERVICES[name]["port"]}
-            services.append({"name": name, "hosts": SERVICES[name]["hosts"], "labels": {"tier": tier}} | known_by)
+            services.append({"name": name, "hosts": SERVICES[name]["hosts"], "labels": {"tier": tier}})
+            services[-1].update(known_by)
     hosts = sorted({host for service in services for host in service["hosts"]})
+    site = STACK["sites"][0]
     return {
-        "hosts": [{"name": host, "site": STACK["sites"][0], "addresses": [addresses[host]]} for host in hosts],
+        "hosts": [{"name": host, "site": site, "addresses": [addresses[host]]} for host in hosts],
         "services": services,
     }
