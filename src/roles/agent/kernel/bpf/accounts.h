@@ -74,7 +74,7 @@ RIPPLE_INLINE struct BudgetTime TimeOf(const struct Visit* visit) {
 // Also brings the account up to the visit's time.
 __noinline int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entry) {
   if (!visit || !flow || !entry) return 0;
-  struct Instance* instance = bpf_map_lookup_elem(&instances, &flow->instance);
+  struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(flow->instance));
   int32_t spare = 0;
   int32_t* credit = &spare;
   if (flow->serves && (entry->earned.requests | entry->charged.requests | entry->pushes) != 0) {

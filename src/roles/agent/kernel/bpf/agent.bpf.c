@@ -61,7 +61,7 @@ RIPPLE_INLINE void OnFinOrReset(struct Visit* visit, struct Flow* flow) {
   // A refused SYN may be sent again, and must then be known.
   if (flow->fins == (kClientFin | kServerFin) && flow->phase == kFlowEstablished &&
       flow->holding == kHoldingNothing) {
-    bpf_map_delete_elem(&flows, &visit->key);
+    bpf_map_delete_elem(&flows, COPY(visit->key));
   }
 }
 
@@ -71,7 +71,7 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   const struct tcphdr* tcp = &visit->packet.tcp;
   const bool ends = tcp->fin || tcp->rst;
   visit->key = KeyOf(visit);
-  struct Flow* flow = bpf_map_lookup_elem(&flows, &visit->key);
+  struct Flow* flow = bpf_map_lookup_elem(&flows, COPY(visit->key));
   if (tcp->syn && !tcp->ack) return ends ? kPass : OnSyn(skb, visit, flow);
 
   if (flow && visit->udp && visit->leaving) flow = CheckUdpSocket(skb, flow);

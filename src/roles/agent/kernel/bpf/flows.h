@@ -22,7 +22,7 @@ RIPPLE_INLINE uint64_t KeyOf(const struct Visit* visit) {
 // Forwarded packets arrive too.
 RIPPLE_INLINE bool IsForSocketHere(const struct Visit* visit) {
   return visit->leaving || visit->hook.container || visit->hook.loopback ||
-         bpf_map_lookup_elem(&local_addresses, &visit->packet.tuple.server);
+         bpf_map_lookup_elem(&local_addresses, COPY(visit->packet.tuple.server));
 }
 
 // A connection within the host is reported once, for both ends, as its packets arrive.
@@ -39,8 +39,8 @@ __noinline int ReportConnection(struct Visit* visit, enum EventKind kind) {
 }
 
 RIPPLE_INLINE struct Flow* NewFlow(struct Visit* visit, bool serves) {
-  bpf_map_update_elem(&flows, &visit->key, &blank_flow, BPF_ANY);
-  struct Flow* flow = bpf_map_lookup_elem(&flows, &visit->key);
+  bpf_map_update_elem(&flows, COPY(visit->key), &blank_flow, BPF_ANY);
+  struct Flow* flow = bpf_map_lookup_elem(&flows, COPY(visit->key));
   if (flow) flow->serves = serves;
   return flow;
 }

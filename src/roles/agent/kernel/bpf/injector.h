@@ -126,12 +126,12 @@ __noinline int OnClosing(struct Visit* visit, struct Flow* flow) {
 __noinline int OnSynAsRequest(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   // A SYN that an earlier agent saw neither earns nor is held.
-  const uint32_t* known = bpf_map_lookup_elem(&syns, &visit->packet.tuple);
+  const uint32_t* known = bpf_map_lookup_elem(&syns, COPY(visit->packet.tuple));
   if (known && *known == visit->name) {
     TurnsNoteHold(&flow->turns);
     return 0;
   }
-  bpf_map_update_elem(&syns, &visit->packet.tuple, &visit->name, BPF_ANY);
+  bpf_map_update_elem(&syns, COPY(visit->packet.tuple), COPY(visit->name), BPF_ANY);
   struct Entry entry = {.earned = {.requests = 1}};
   Settle(visit, flow, &entry);
   return CanBeHeld(visit, flow) && IsChosen(flow->request_share);

@@ -35,5 +35,5 @@ RIPPLE_INLINE void NoteClosing(struct Visit* visit, const struct Flow* flow) {
   ReadClock(visit);
   if (Since(visit, flow->replies.turn_us) > kClosedAtOnceUs) return;
   const struct OpeningKey key = KeyOfOpening(visit, flow);
-  bpf_map_update_elem(&long_openings, &key, &visit->now_us, BPF_ANY);
+  bpf_map_update_elem(&long_openings, &key, COPY(visit->now_us), BPF_ANY);
 }

@@ -36,6 +36,9 @@ struct LaneRoute probe_route;
   } name SEC(".maps")
 #define DEFINE_HASH(name, ...) DEFINE_MAP(name, BPF_MAP_TYPE_HASH, BPF_F_NO_PREALLOC, __VA_ARGS__)
 
+// On Linux 6.1, a map takes no key or value that is part of a function's argument, only a copy.
+#define COPY(value) ((__typeof__(value)[]){value})
+
 // These four pass from one agent to the next.
 DEFINE_MAP(line_state, BPF_MAP_TYPE_ARRAY, 0, 1, uint32_t, struct LineState);
 DEFINE_HASH(instances, kMaxInstances, uint32_t, struct Instance);
