@@ -23,7 +23,10 @@ Json ClusterWatch::Durations::Figures() const {
 }
 
 ClusterWatch::ClusterWatch(Testbed& testbed)
-    : testbed_(testbed), start_(SystemClock().Steady()), before_(testbed.UsageByRole()) {}
+    : testbed_(testbed),
+      start_(SystemClock().Steady()),
+      before_(testbed.UsageByRole()),
+      nodes_before_(testbed.UsageByNode()) {}
 
 void ClusterWatch::Look() {
   std::map<std::string, double> metrics = testbed_.MetricsOf("controller");
@@ -45,6 +48,12 @@ Json ClusterWatch::Figures() {
     const double cpu_seconds = usage.cpu_seconds - before_.at(role).cpu_seconds;
     figures[role] = {{"cores", cpu_seconds / seconds}, {"peak_mib", usage.peak_mib}};
     all += {cpu_seconds, usage.peak_mib};
+  }
+  for (const pb::Cluster::Node& node : testbed_.started()) {
+    if (node.role() != "controller") continue;
+    const Testbed::Usage usage = testbed_.UsageByNode().at(node.name());
+    const double cores = (usage.cpu_seconds - nodes_before_.at(node.name()).cpu_seconds) / seconds;
+    figures["each_controller"].push_back({{"cores", cores}, {"peak_mib", usage.peak_mib}});
   }
   figures["cores"] = all.cpu_seconds / seconds;
   figures["peak_mib"] = all.peak_mib;

@@ -34,6 +34,7 @@ class ClusterWatch {
   Testbed& testbed_;
   const ripplemap::Micros start_;
   const std::map<std::string, Testbed::Usage> before_;
+  const std::map<std::string, Testbed::Usage> nodes_before_;
   Durations rounds_{"ripplemap_round_seconds"};
   Durations publishing_{"ripplemap_publish_seconds"};
   Durations report_delays_{"ripplemap_report_delay_seconds"};

@@ -58,10 +58,10 @@ std::vector<SpanReports> SimulateReports(const Mesh& mesh, const RoundsOptions& 
 
 class RoundsRun {
  public:
-  RoundsRun(const Copies& copies, const Cores& cores)
+  RoundsRun(const Copies& copies, const Testbed::Options& layout, const Cores& cores)
       : copies_(copies),
         catalog_(copies.Catalog()),
-        testbed_({.roles = {"etcd", "collector", "controller"}}, catalog_, cores),
+        testbed_(layout, catalog_, cores),
         control_(testbed_.Connect()),
         leader_(testbed_.client_config().controllers(), testbed_.Issue({Role::kDetector, "bench"}), kMinute) {
   }
@@ -153,7 +153,13 @@ Json BenchRounds(const RoundsOptions& options) {
   for (const uint32_t count : options.copies) {
     fmt::print(stderr, "Handing in the reports of {} copies\n", count);
     const Copies copies(MeshCatalog(mesh), count);
-    result["estates"].push_back(RoundsRun(copies, cores).Run(spans));
+    for (const int controllers : options.controllers) {
+      for (const uint32_t shards : options.shards) {
+        const Testbed::Options layout{
+            .roles = {"etcd", "collector", "controller"}, .controllers = controllers, .shards = shards};
+        result["estates"].push_back(RoundsRun(copies, layout, cores).Run(spans));
+      }
+    }
   }
   return result;
 }

@@ -13,13 +13,15 @@ struct RoundsOptions {
   Traffic::Options traffic = {.requests_per_s = 2e6};
   int seconds = 300;
   std::vector<uint32_t> copies = {1, 10};
-  int cores = 0;  // see Cores
+  std::vector<int> controllers = {3};
+  std::vector<uint32_t> shards = {0};  // 0 for the default
+  int cores = 0;                       // see Cores
 };
 
 // Measures the controllers on estates too large to simulate. It maps one mesh in simulated time and keeps the
-// analyzers' reports. Then for each number of copies it starts a cluster whose catalog has that many
-// connected copies of the mesh, and hands in every copy's reports in real time, as a detector would. Progress
-// goes to stderr. Throws Error if the leader fails, or refuses a report.
+// analyzers' reports. Then for each number of copies, controllers and shards it starts a cluster whose
+// catalog has that many connected copies of the mesh, and hands in every copy's reports in real time, as a
+// detector would. Progress goes to stderr. Throws Error if the leader fails, or refuses a report.
 nlohmann::ordered_json BenchRounds(const RoundsOptions& options);
 
 }  // namespace ripplemesh::bench

@@ -23,15 +23,23 @@ using namespace ripplemap;
 
 constexpr double kKibPerMib = 1024;
 
-// The usual local cluster, with that many collectors in each site.
-pb::Cluster Layout(const pb::Catalog& catalog, int collectors) {
+// The usual local cluster, with that many collectors in each site, and that many controllers.
+pb::Cluster Layout(const pb::Catalog& catalog, const Testbed::Options& options) {
   const pb::Cluster usual = LocalCluster(catalog);
   pb::Cluster cluster;
   std::set<std::string> sites;
+  std::vector<pb::Cluster::Node> controllers;
   for (const pb::Cluster::Node& node : usual.nodes()) {
-    const int copies = node.role() != "collector" ? 1 : sites.insert(node.site()).second ? collectors : 0;
+    int copies = 1;
+    if (node.role() == "collector") copies = sites.insert(node.site()).second ? options.collectors : 0;
+    if (node.role() == "controller") {
+      controllers.push_back(node);
+      continue;
+    }
     for (int i = 0; i < copies; ++i) *cluster.add_nodes() = node;
   }
+  for (int i = 0; i < options.controllers; ++i) *cluster.add_nodes() = controllers[i % controllers.size()];
+  cluster.mutable_controller()->set_shards(options.shards);
   const std::vector<uint16_t> ports = FreePorts(size_t{kPortsPerNode} * cluster.nodes_size());
   for (int i = 0; i < cluster.nodes_size(); ++i) cluster.mutable_nodes(i)->set_port(ports[i * kPortsPerNode]);
   return cluster;
@@ -94,7 +102,7 @@ void Testbed::Start(const Options& options, const Catalog& catalog) {
     for (pb::Catalog::Host& host : *data.mutable_hosts()) host.set_site("local");
   }
   const pb::Catalog few = OneHostEachSite(data);
-  WriteCluster(Layout(few, options.collectors), few, folder_);
+  WriteCluster(Layout(few, options), few, folder_);
   const pb::Cluster cluster = LoadCluster(ClusterFile(folder_));
   for (const pb::Cluster::Node& node : cluster.nodes()) {
     if (!options.roles.contains(node.role())) continue;
@@ -152,6 +160,11 @@ std::map<std::string, Testbed::Usage> Testbed::UsageByRole() {
     roles[node.role()] += usage_by_node_[node.name()];
   }
   return roles;
+}
+
+const std::map<std::string, Testbed::Usage>& Testbed::UsageByNode() {
+  UsageByRole();
+  return usage_by_node_;
 }
 
 std::map<std::string, double> Testbed::MetricsOf(const std::string& role) const {

@@ -28,6 +28,8 @@ class Testbed {
     int sites = 3;       // 1 puts all the collectors in one site
     int collectors = 3;  // in each site
     std::set<std::string> roles = {"collector"};  // to start
+    int controllers = 3;
+    uint32_t shards = 0;  // 0 for the default
   };
 
   // What one role's processes have used. Only for a cluster that it started.
@@ -63,6 +65,8 @@ class Testbed {
   // By role, with the processes that the nodes started. A process that has been killed counts as it was when
   // last seen.
   std::map<std::string, Usage> UsageByRole();
+  // The same by node.
+  const std::map<std::string, Usage>& UsageByNode();
   // Summed over the nodes with that role.
   std::map<std::string, double> MetricsOf(const std::string& role) const;
 

@@ -97,6 +97,11 @@ void AddRounds(CLI::App& parent) {
                   "The sizes to measure, in copies of the mesh that call one another")
       ->delimiter(',')
       ->check(CLI::Range(1, 100));
+  command.add_option("--controllers", options->controllers, "The numbers of controllers to measure")
+      ->delimiter(',')
+      ->check(CLI::Range(1, 30));
+  command.add_option("--shards", options->shards, "The numbers of shards to measure; 0 for the default")
+      ->delimiter(',');
   AddCoresOption(command, options->cores);
   command.callback([options] { fmt::print("{}\n", bench::BenchRounds(*options).dump()); });
 }
