@@ -146,6 +146,9 @@ void Rounds::PostPlans(std::span<const ShardDriver::Status> shards) {
   const bool concluding =
       std::ranges::any_of(shards, [](const auto& shard) { return shard.concluding && !shard.stopped; });
   if (concluding && parts_.clock.Steady() - last_round_at_ < kLongestWait) return;
+  // A plan with no instances would make an agent drop the budget that they have earned.
+  const auto has_planned = [](const auto& shard) { return shard.experiments && !shard.concluding; };
+  if (!parts_.board.catalog() && std::ranges::none_of(shards, has_planned)) return;
   for (uint32_t shard = 0; shard < drivers_.size(); ++shard) {
     merger_->SetStopped(shard, shards[shard].stopped);
     for (pb::ShardReply& reply : drivers_[shard]->TakeReplies()) merger_->Add(shard, std::move(reply));
