@@ -58,3 +58,35 @@ preceding B. Holding A's reply on the wire doesn't move that call, so it is a tr
 The traps are written in a short Python notation, because the 51 of them come to 179 services and 48 kB of JSON, and JSON has no place to say
 what each one tempts. They paid off at once: the first engine, which mapped the demo mesh in full, published 9 false `calls` out of 96 on them in
 an hour, among them callers that share a host with their callee.
+
+## A pooled estate
+
+0.2.0's generator pooled a tenth of requests, had no sidecars and gave every service a process. It gave 83% of due calls in 15 minutes where an
+independent mesh, equally unpooled, gave 57%. The new default pools 85% of links and adds multiplexing, handshakes, sidecars, shared processes, background
+calls and health checks. Two of the additions could have made it easier.
+
+**Five times the requests.** Kestrel has 10 million requests a second, and its law of rates sums to 2 million. Scaling every service by five would have
+lifted the median from 30 to 150 a second and made most calls due. Only rates above 300 a second are stretched, by a power that is solved for the total.
+At seed 101 the due share is 69% at 2 million and 67% at 10 million.
+
+**Health checks are requests, and earn budget.** We had not expected them to matter. They lifted the quiet services over the line for marking, so the law now
+gives services under the median less.
+
+| seed 101, full size | 10th percentile | due | edges with a markable caller |
+| --- | --- | --- | --- |
+| Kestrel | 1 | 67% | |
+| health checks on top of the old law | 1.6 | 72% | 86% |
+| quiet services' rates raised to the power 1.35 about the median | 0.73 | 67% | 80% |
+
+Beside other meshes, by `ripplemesh shape`:
+
+| | new, 400 services, seed 8701 | 0.2.0's, same options | an independent health-checked mesh of 200 |
+| --- | --- | --- | --- |
+| due | 65% | 61% | 42% |
+| markable caller | 80% | 78% | 60% |
+| ends share a host | 24% | 25% | 32% |
+| due edges with lags spread over 5 and 20 ms | 45%, 24% | 38%, 18% | 31%, 4% |
+
+The independent mesh has far less traffic, so it is harder for recall over all calls, and easier in its lags. A toy study on the middle column found 79% of all calls in 15 minutes, and
+on an independent full-size mesh 82%, so with owners the two are about as hard. Small meshes vary much: seed 101 has 53% due. We never had the mesh that gave 57%, so
+whether the new sidecars close that gap without owners is not known. Only 2% of edges have all their hosts in common.

@@ -119,3 +119,10 @@ One run each, on a 32-core virtual machine shared with other work. The two `demo
 
 With `hot.json` the processes keep up 52,000 connections a second on 14 of 32 cores. With no cores to spare, its calls were not found. The call that 1 request
 in 1,000 makes **was not found in that hour,** and `coverage` listed it as unexplained. Two simulations (47e8df6) found it after 40 and 43 minutes.
+
+## Later comparisons
+
+The last two for 0.2.0 ran for 900 s on the earlier `agreement.json`. Real processes found 38 and 42 of 66 due edges, and three simulations each 39 to 42 and 44 to 47.
+
+With requests and owners, the mesh was generated again, and the delays were left as measured on connections. A pooled call probably costs its process less than
+the 55 µs of a connect; that was not measured. The one real run in the docs had a load average near 90, and trailed the simulations by 2 to 10 of 77 due calls.

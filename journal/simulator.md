@@ -108,3 +108,45 @@ meshes with few workers and both kinds of hold, they agree on every connection t
 full worker pool in the same nanosecond. The format gives those no order, so the comparison now stops at such a tie.
 
 [Agreement with real processes](real-against-simulated.md) has a file of its own.
+
+## Requests, at five times the rate
+
+Recording requests changed the work. The full size went from 2 million connections a second to 10 million requests, and each request makes
+four messages where a connection made two records. For scale, 0.2.0 took 875 s for a full-size hour of 7.1 billion connections on 32 idle cores, and
+28 minutes on 12 threads for a day of the twentieth.
+
+Three choices kept pooled calls from needing events. Each gives up something.
+
+| choice | what it saves | what it gives up |
+| --- | --- | --- |
+| Pools are open from the start, unless a host sees only connections | two events and a look-up for 4 calls in 5 | a pool's first few connections, which a long-running estate opened long ago |
+| Each call has a random client port | assigning connections in order of time | reuse of a connection can't be seen; about 1 pair in 28,000 overlapping calls shares a port |
+| Unanswered requests are found by a sweep of the tasks at each tick | two events for every request of an instance with rules for its calls | at most 4 holds on calls a second, where the agent allows 10 |
+
+Multiplexed connections did need an event for each message while a rule is in force, since a held message delays those behind it.
+
+We first let every call earn budget. Reading the agent's rules showed that this flattered: it earns 15/16 for a pooled request, nothing for one that
+promptly follows a reply, and a third where most do. The simulator now draws that from each link's rate in the last span. It still misses that a call's
+repeats are prompt whatever the rate.
+
+We guessed 100 to 150 ns a request. These are CPU times of the traffic alone on one thread, with trials on 4% of messages, in ns a request. The load
+average was 50 to 90, so only figures in one cell's row were taken side by side, and differences under a fifth mean little.
+
+| change | the twentieth | 4,000 services at 2 million |
+| --- | --- | --- |
+| no rules / rules (one after the other) | 342 / 523 | |
+| before / after "Dial calls through a short line" | 299, 366, 408 / 254, 285, 331 | 930 / 813 |
+| 15 regions on one thread / one region | | 1,466 / 937 |
+| one region, small pages / huge pages | no difference | 937 / 542 |
+| 32 events in place for a tick / "Keep each tick's events in a vector" / 120 in place | 464 / 434 / 406, means of three | 830 / 616 / 594, means of two |
+
+- The demo mesh, which fits in the cache, needs 190 ns. The rest is waiting for memory, and the profile is flat. Making the hosts' input adds about 100 ns.
+- Huge pages had made no difference before. The state for each link and instance is now several times larger. `ripplemesh` restarts itself with the C library's
+  setting, which also covers the engine's memory; an allocator for our own arrays would not have.
+- The vector version also prefetched each parent's link. With events in place, that cost more than it saved, in four of five runs.
+- Thinning saves less than we hoped on the twentieth: a limit of 2,000 drops only a fifth of the messages there. At full size it drops three quarters, and a dropped
+  message costs one comparison.
+
+**Both targets are out of reach.** A full-size hour is 36 billion requests at 0.6 µs or more for the traffic alone, which is 11 minutes on 32 cores if they scaled perfectly,
+and they never have. A day of the twentieth is 8.6 billion at 0.3 to 0.4 µs on three threads, or 15 to 20 minutes if the sites were even. Neither was run. Going further means giving
+up exact queues, as rejected above. In the first 180 s the engine took about 60% of all CPU time, a third of it in fitting lag laws.

@@ -84,6 +84,22 @@ TEST(Curve, NeverSplitsATie) {
   EXPECT_EQ(curve.Significant(1e-4).threshold, 5);
 }
 
+TEST(Owners, ListACallOnlyIfItsOwnerIsKnownAndAreNotBlamedForBackgroundCalls) {
+  Mesh mesh = kMesh;
+  mesh.clients.push_back(
+      {.hosts = {0}, .steps = {CallsStep{{{.service = kBack}}}}, .rate = 900, .process = "neighbour"});
+  const auto strict_recall = [&] {
+    std::stringstream out;
+    Sweep(mesh, {.methods = {"owners"}, .seconds = {10}}, out);
+    std::string line;
+    std::getline(out, line);
+    return ParseJson(line)["strict"]["recall"];
+  };
+  EXPECT_EQ(strict_recall(), 1);
+  for (Host& host : mesh.hosts) host.sensor = ripplemap::Sensor::kRequests;
+  EXPECT_EQ(strict_recall(), 0);
+}
+
 TEST(Sweep, WritesALineForEachSettingAndTime) {
   std::stringstream out;
   Sweep(kMesh, {.methods = {"windows", "nsdminer"}, .widths_ms = {5}, .seconds = {10, 60}}, out);

@@ -63,6 +63,9 @@ class Trial final : public Driver {
     const Scorer scorer(mesh_, seconds);
     for (size_t i = 0; i < baselines_.size(); ++i) {
       for (Ranking& ranking : baselines_[i]->Rank()) {
+        std::erase_if(ranking.candidates, [&](const Candidate& claim) {
+          return scorer.relations().IsBackground(kCalls, claim.from, claim.to);
+        });
         Json line = {{"method", names_[i]}, {"seconds", seconds}};
         line.update(
             Judge(std::move(ranking), scorer.call_edges(), options_.false_rate, hold_schedule() != nullptr));

@@ -25,6 +25,9 @@ class Relations {
   bool Allows(Kind kind, uint32_t from, uint32_t to) const {
     return Holds(kind, from, to) || ((kind == kCalls || kind == kReaches) && background_[from].Has(to));
   }
+  bool IsBackground(Kind kind, uint32_t from, uint32_t to) const {
+    return Allows(kind, from, to) && !Holds(kind, from, to);
+  }
   size_t Count(Kind kind) const;
   size_t CountFrom(Kind kind, uint32_t from) const { return true_[kind][from].size(); }
 

@@ -33,7 +33,8 @@ class RandomTrap:
         for name in LEAVES:
             steps = [batch(10)] if dice.random() < 0.1 else []
             steps.append(work(dice.choice([0.1, 0.5, 3]), self._sigma))
-            self._scene.service(name, dice.choice(["4", "4", "1", "34"]), *steps, instant=True, **self._protocol())
+            hosts = dice.choice(["4", "4", "1", "34"])
+            self._scene.service(name, hosts, *steps, instant=True, **self._protocol())
         for _ in range(3):
             steps = [self._group(self._endpoints(MIDDLE[:4])) for _ in range(dice.randint(1, 2))]
             self._scene.client(*steps, on=dice.choice(["", "", "1", "2"]), rate=dice.choice([0.3, 2, 10]))

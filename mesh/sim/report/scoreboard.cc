@@ -64,8 +64,8 @@ bool Scoreboard::Holds(const Claim& claim) const {
 
 bool Scoreboard::IsBackground(const Claim& claim) const {
   const auto [kind, from, to] = claim;
-  return from != ripplemap::kNoService && to != ripplemap::kNoService && !Holds(claim) &&
-         scorer_->relations().Allows(kind, from, to);
+  return from != ripplemap::kNoService && to != ripplemap::kNoService &&
+         scorer_->relations().IsBackground(kind, from, to);
 }
 
 void Scoreboard::FollowMesh(double seconds) {

@@ -127,8 +127,10 @@ class Joiner {
 inline std::vector<HostRecords> Record(const Mesh& mesh, Network& network, int spans) {
   std::vector<Joiner> joiners(mesh.hosts.size());
   for (int span = 0; span < spans; ++span) {
-    network.NextSpan().ForEachHost(
-        [&](ripplemap::HostSpan host) { joiners[host.host].Add(std::move(host)); });
+    network.NextSpan().ForEachHost([&](ripplemap::HostSpan host) {
+      Joiner& joiner = joiners[host.host];
+      joiner.Add(std::move(host));
+    });
   }
   std::vector<HostRecords> hosts;
   for (Joiner& joiner : joiners) hosts.push_back(joiner.Take());
