@@ -10,10 +10,6 @@
 namespace ripplemesh {
 namespace {
 
-Json ReadMetrics(const Crew::Member& member) {
-  return ripplemap::ScrapeMetrics(ripplemap::LoadConfig(member.folder / "config.yaml").metrics_listen());
-}
-
 // mesh/process_main/main.cc says what a process prints.
 void AddProcessCounts(const Crew::Member& member, const Mesh& mesh, Json& entry) {
   std::ifstream log(member.program.log());
@@ -82,6 +78,10 @@ void AddHosts(const Json& survey, Json& summary) {
 }
 
 }  // namespace
+
+Json ReadMetrics(const Crew::Member& member) {
+  return ripplemap::ScrapeMetrics(ripplemap::LoadConfig(member.folder / "config.yaml").metrics_listen());
+}
 
 void AddTo(Json& total, double value) { total = (total.is_null() ? 0 : total.get<double>()) + value; }
 

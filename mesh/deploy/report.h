@@ -11,6 +11,9 @@ namespace ripplemesh {
 
 using Json = nlohmann::ordered_json;
 
+// A node's or agent's metrics by name, from a thread on its network. Empty if it does not answer.
+Json ReadMetrics(const Crew::Member& member);
+
 // Adds to a number, which may be missing so far.
 void AddTo(Json& total, double value);
 

@@ -37,6 +37,17 @@ std::string WhatIsNotReady(ripplemap::Control& control, size_t hosts) {
   }
 }
 
+// An agent reports before it has attached its programs, but has this metric only afterwards.
+std::string WhichAgentIsStarting(Crew& crew) {
+  for (const Crew::Member& member : crew.members()) {
+    bool started = member.role != "agent";
+    if (!started)
+      VisitNode(member.machine, [&] { started = ReadMetrics(member).contains("ripplemap_agent_marking"); });
+    if (!started) return fmt::format("the agent on {} is still starting", member.name);
+  }
+  return "";
+}
+
 }  // namespace
 
 LiveMesh::LiveMesh(Mesh mesh, uint64_t seed, const fs::path& out, const Prepare& prepare,
@@ -82,7 +93,8 @@ void LiveMesh::BuildNetwork() {
 void LiveMesh::AwaitCluster() {
   const Micros limit = SystemClock().Steady() + kStartLimit;
   while (true) {
-    const std::string lack = WhatIsNotReady(*control_, deployment_.mesh.hosts.size());
+    std::string lack = WhatIsNotReady(*control_, deployment_.mesh.hosts.size());
+    if (lack.empty()) lack = WhichAgentIsStarting(*crew_);
     crew_->RequireNoCrash();
     if (lack.empty()) return;
     if (Interrupted()) throw Error("interrupted");

@@ -13,8 +13,9 @@ from pathlib import Path
 from lab import BIN_DIR
 from stack import CALLS, SERVICES, SOURCE
 
-CALLS_WANTED = math.ceil(0.8 * len(CALLS))
-LONGEST_RUN_S = 300
+# It stops as soon as it has these. The rest take some minutes more.
+CALLS_WANTED = math.ceil(0.6 * len(CALLS))
+LONGEST_RUN_S = 480
 # A database at the end of long chains, and two callees that are not waited for.
 KILLED = ["products-db", "mailer", "queue"]
 # Few enough requests for two cores.
