@@ -14,12 +14,10 @@ from lab import BIN_DIR
 from stack import CALLS, SERVICES, SOURCE
 
 # It stops as soon as it has these. The rest take some minutes more.
-CALLS_WANTED = math.ceil(0.6 * len(CALLS))
+CALLS_WANTED = math.ceil(0.75 * len(CALLS))
 LONGEST_RUN_S = 480
 # A database at the end of long chains, and two callees that are not waited for.
 KILLED = ["products-db", "mailer", "queue"]
-# Few enough requests for two cores.
-LOAD = 0.5
 
 
 def complaints(logs: Path) -> str:
@@ -34,7 +32,7 @@ class StackTest(unittest.TestCase):
         out = Path(self.enterContext(tempfile.TemporaryDirectory()))
         programs = Path(os.environ.get("BIN_DIR", BIN_DIR))
         options = [f"--{name}={programs / name}" for name in ("ripplemap", "ripplemesh")]
-        options += [f"--seconds={LONGEST_RUN_S}", "--period=5", f"--enough={CALLS_WANTED}", f"--load={LOAD}"]
+        options += [f"--seconds={LONGEST_RUN_S}", "--period=5", f"--enough={CALLS_WANTED}"]
         options += ["--kill", *KILLED]
         subprocess.run([sys.executable, "-B", SOURCE / "lab.py", f"--out={out}", *options], check=True)
 
