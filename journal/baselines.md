@@ -44,3 +44,15 @@ hours (58% to 63%). The runs were stopped before a day, and 100 ms was not run t
 
 The defaults of `simulate --method` are near the best F1, not the strict thresholds. Those change tenfold with the length of the run, and
 would leave three of the four maps almost empty.
+
+## With requests and owners
+
+On connections alone and 0.2.0's meshes (seeds 101 to 103, an hour), strict recall was 4 to 16% for windows and under 5% for the other three. Precision at 60% of due edges was
+38 to 47% for windows, 62 to 63% for NSDMiner, 83 to 90% for Orion-style and 38 to 49% for placement. Free attribution gave windows 42 to 48%.
+
+On a pooled mesh those methods would see almost nothing, which would make a cheap victory. So they get every request as a flow, unthinned, and windows is spared the rule against aiming.
+Its holds are now 2.75 ms, the longest that the injector makes, where they were 4 ms.
+
+The passive list by owner is the rival that matters. In 15 minutes on seed 101 it had 97 / 96% of due / all calls with none false, against 95 / 64% proved by the first engine with owners. Its first
+sweep showed 80 false edges and a strict recall of 49% of all calls. All 80 were background calls, which the scorer leaves out and the sweep had not. Giving a shared owner's calls to each of its services
+lifts it to 100 / 99%, with 68 false claims in 2,047.
