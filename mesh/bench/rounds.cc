@@ -13,6 +13,7 @@
 #include "plumbing/base/stop_signal.h"
 #include "proto/leader.grpc.pb.h"
 #include "questions/client/failover.h"
+#include "roles/detector/divide_report.h"
 
 namespace ripplemesh::bench {
 namespace {
@@ -92,15 +93,18 @@ class RoundsRun {
   std::vector<pb::SyncRequest> RequestsFor(const SpanReports& reports, SpanId span) const {
     std::vector<pb::SyncRequest> requests(copies_.count());
     tbb::parallel_for(uint32_t{0}, copies_.count(), [&](uint32_t copy) {
-      for (const pb::HostReport& report : reports)
-        (*requests[copy].add_reports() = copies_.ReportIn(copy, report)).set_span(span);
+      for (const pb::HostReport& report : reports) {
+        pb::HostReport copied = copies_.ReportIn(copy, report);
+        copied.set_span(span);
+        *requests[copy].add_reports() = detector::DivideReport(copied, shards_);
+      }
     });
     return requests;
   }
 
   // A leader that is far behind takes no reports until it has caught up.
   void HandIn(const pb::SyncRequest& request) {
-    const pb::HostReport& first = request.reports(0);
+    const pb::DividedReport& first = request.reports(0);
     while (Sync(request).assignments().at(static_cast<int>(first.host())).received() < first.span()) Pause();
   }
 
@@ -115,6 +119,7 @@ class RoundsRun {
     });
     if (term_ != 0 && reply.term() != term_) throw Error("the leader has changed");
     term_ = reply.term();
+    shards_ = reply.shards();
     briefing_serial_ = reply.briefing_serial();
     return reply;
   }
@@ -138,6 +143,7 @@ class RoundsRun {
   std::unique_ptr<Control> control_;
   Failover leader_;
   uint64_t term_ = 0;
+  uint32_t shards_ = 1;
   uint64_t briefing_serial_ = 0;
 };
 

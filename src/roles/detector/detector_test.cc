@@ -119,7 +119,7 @@ class Detecting : public testing::Test {
         detector.workload.TakeReply(leader_->Sync(name, std::move(request)));
       }
       leader_->Rebalance();
-      for (const pb::HostReport& report : leader_->TakeReports())
+      for (const pb::DividedReport& report : leader_->TakeReports())
         counted_[report.host()].push_back(report.span() - kStart);
     }
   }

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "plumbing/base/file.h"
+#include "roles/detector/divide_report.h"
 
 namespace ripplemap::detector {
 namespace {
@@ -50,8 +51,7 @@ pb::SyncRequest Workload::MakeRequest() const {
     if (host.records_per_s) held.set_records_per_s(*host.records_per_s);
     for (const pb::HostReport& report : host.reports) {
       if (report.span() <= host.received || bytes >= kReportBytesPerRequest) continue;
-      *request.add_reports() = report;
-      bytes += report.ByteSizeLong();
+      bytes += (*request.add_reports() = DivideReport(report, shards_)).ByteSizeLong();
     }
   }
   return request;
@@ -76,6 +76,7 @@ void Workload::TakeReply(pb::SyncReply reply) {
       found->second.briefing = std::make_shared<const pb::Briefing>(std::move(briefing));
   }
   term_ = reply.term();
+  shards_ = std::max(reply.shards(), 1U);
   lineage_ = reply.lineage();
   briefing_serial_ = reply.briefing_serial();
 }

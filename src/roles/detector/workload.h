@@ -64,6 +64,7 @@ class Workload {
 
   mutable std::mutex mutex_;
   uint64_t term_ = 0;
+  uint32_t shards_ = 1;
   uint64_t lineage_ = 0;
   uint64_t briefing_serial_ = 0;
   std::shared_ptr<const Catalog> catalog_;

@@ -1,2 +1,2 @@
-ripple_library(collector_server DEPS collector_store collector_client collector_exports node tasks
+ripple_library(collector_server DEPS collector_store collector_client collector_exports engine_mapper node tasks
   TEST_DEPS collector_testing)

@@ -13,7 +13,9 @@ pb::PlanPush Push(uint64_t fence, uint64_t serial, uint32_t label, Micros fresh_
   push.set_fence(fence);
   push.set_serial(serial);
   push.set_fresh_for_us(fresh_for);
-  (*push.mutable_plans())["h0"].set_host(label);
+  pb::HostPlan plan;
+  plan.set_host(label);
+  (*push.mutable_plans())["h0"] = plan.SerializeAsString();
   return push;
 }
 
@@ -87,6 +89,18 @@ TEST_F(Agents, HaveTheirPlanRenewedOnlyIfItIsTheOneMeant) {
   EXPECT_TRUE(controller_.RenewPlans(Renewal(2, 7, 5)));
   EXPECT_TRUE(Eventually([&] { return agent_.heard().fresh_until > SystemClock().Steady(); }));
   EXPECT_FALSE(controller_.RenewPlans(Renewal(2, 6, 5))) << "overtaken";
+}
+
+TEST_F(Agents, HearTheShardsPlansAsOne) {
+  pb::HostPlan share;
+  share.add_instances()->add_on_calls();
+  pb::PlanPush push = Push(1, 1, 10);
+  (*push.mutable_plans())["h0"] += share.SerializeAsString() + share.SerializeAsString();
+  controller_.PushPlans(push);
+  ASSERT_TRUE(Hears(10));
+  const pb::HostPlan plan = agent_.heard().plan.value_or(pb::HostPlan());
+  ASSERT_EQ(plan.instances_size(), 1);
+  EXPECT_EQ(plan.instances(0).on_calls_size(), 2);
 }
 
 TEST_F(Agents, HearAPlanThatARenewalChanges) {

@@ -3,8 +3,10 @@
 #include <absl/random/random.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
+#include "engine/mapper/shards.h"
 #include "plumbing/base/log.h"
 #include "roles/collector/store/small_file.h"
 
@@ -12,6 +14,16 @@ namespace ripplemap {
 namespace {
 
 constexpr const char* kFenceFile = "fence";
+
+// A malformed plan becomes one that holds nothing.
+std::shared_ptr<const pb::HostPlan> JoinShares(const std::string& bytes) {
+  pb::HostPlan shares;
+  if (!shares.ParseFromString(bytes)) shares.Clear();
+  pb::HostPlan instances;
+  instances.mutable_instances()->Swap(shares.mutable_instances());
+  return std::make_shared<const pb::HostPlan>(
+      MergePlans(std::array<const pb::HostPlan*, 2>{&shares, &instances}));
+}
 
 }  // namespace
 
@@ -45,11 +57,12 @@ pb::PlanPushReply PlanBoard::Push(const pb::PlanPush& push) {
   if (!reply.accepted()) return reply;
 
   Plans plans;
-  for (const auto& [host, plan] : push.plans()) {
+  for (const auto& [host, bytes] : push.plans()) {
+    const auto plan = JoinShares(bytes);
     const auto old = plans_.find(host);
     const bool unchanged =
-        old != plans_.end() && old->second->SerializeAsString() == plan.SerializeAsString();
-    plans[host] = unchanged ? old->second : std::make_shared<const pb::HostPlan>(plan);
+        old != plans_.end() && old->second->SerializeAsString() == plan->SerializeAsString();
+    plans[host] = unchanged ? old->second : plan;
   }
   if (push.fence() > fence_) SaveFence(push.fence());
   const std::scoped_lock lock(mutex_);
@@ -67,9 +80,11 @@ pb::PlanPushReply PlanBoard::Renew(const pb::PlanRenewal& renewal) {
   pb::PlanPushReply reply = Admit(renewal.fence(), renewal.serial());
   if (renewal.fence() != fence_ || renewal.renewed_serial() != plans_serial_) reply.set_accepted(false);
   if (!reply.accepted()) return reply;
+  Plans changed;  // then the plans that they replace, which are freed once the lock is gone
+  for (const auto& [host, bytes] : renewal.changed()) changed[host] = JoinShares(bytes);
   const std::scoped_lock lock(mutex_);
-  for (const auto& [host, plan] : renewal.changed()) {
-    plans_[host] = std::make_shared<const pb::HostPlan>(plan);
+  for (auto& [host, plan] : changed) {
+    plans_[host].swap(plan);
     plans_serial_ = renewal.serial();
   }
   serial_ = renewal.serial();

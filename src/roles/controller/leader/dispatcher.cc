@@ -24,8 +24,13 @@ constexpr size_t kWaitingReportsPerHost = 24;
 }  // namespace
 
 Dispatcher::Dispatcher(const Clock& clock, uint64_t term, uint64_t lineage,
-                       std::shared_ptr<const Catalog> catalog, const std::vector<SpanId>& saved)
-    : clock_(clock), term_(term), lineage_(lineage), roll_call_end_(clock.Steady() + kRollCall) {
+                       std::shared_ptr<const Catalog> catalog, const std::vector<SpanId>& saved,
+                       uint32_t shards)
+    : clock_(clock),
+      term_(term),
+      lineage_(lineage),
+      shards_(shards),
+      roll_call_end_(clock.Steady() + kRollCall) {
   SetCatalog(std::move(catalog));
   SetSaved(saved);
 }
@@ -50,6 +55,7 @@ pb::SyncReply Dispatcher::Sync(const std::string& detector, pb::SyncRequest requ
 
   pb::SyncReply reply;
   reply.set_term(term_);
+  reply.set_shards(shards_);
   reply.set_lineage(lineage_);
   reply.set_clock_correction_us(CorrectionFor(clock_ahead));
   if (!same_term || request.catalog_version() != catalog_->data().version()) {
@@ -97,8 +103,9 @@ void Dispatcher::NoteHeld(const std::string& detector, const pb::SyncRequest& re
 void Dispatcher::Receive(const std::string& detector, pb::SyncRequest& request) {
   if (reports_.size() >= kWaitingReportsPerHost * hosts_.size()) return;
   const SpanId last_believed = SpanOf(AgreedTime() + kFurthestAhead);
-  for (pb::HostReport& report : *request.mutable_reports()) {
+  for (pb::DividedReport& report : *request.mutable_reports()) {
     if (report.host() >= hosts_.size() || report.span() > last_believed) continue;
+    if (std::cmp_not_equal(report.shares_size(), shards_)) continue;
     Host& host = hosts_[report.host()];
     if (host.detector != detector || report.span() <= host.received) continue;
     host.received = report.span();
@@ -187,7 +194,7 @@ void Dispatcher::SetSaved(const std::vector<SpanId>& saved) {
   }
 }
 
-std::vector<pb::HostReport> Dispatcher::TakeReports() {
+std::vector<pb::DividedReport> Dispatcher::TakeReports() {
   const std::scoped_lock lock(mutex_);
   return std::exchange(reports_, {});
 }

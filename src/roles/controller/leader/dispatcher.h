@@ -23,7 +23,7 @@ class Dispatcher {
 
   // `saved` has the last span of each host in the state that the leader starts from.
   Dispatcher(const Clock& clock, uint64_t term, uint64_t lineage, std::shared_ptr<const Catalog> catalog,
-             const std::vector<SpanId>& saved);
+             const std::vector<SpanId>& saved, uint32_t shards = 1);
 
   pb::SyncReply Sync(const std::string& detector, pb::SyncRequest request);
 
@@ -34,7 +34,7 @@ class Dispatcher {
   void SetSaved(const std::vector<SpanId>& saved);
 
   // Each host's come in the order of their spans.
-  std::vector<pb::HostReport> TakeReports();
+  std::vector<pb::DividedReport> TakeReports();
   // Whether the span has come in for some host, and for all those for which the one before did.
   bool HasWholeSpan(SpanId span) const;
   // False once the roll call is over and no detector is left.
@@ -76,12 +76,13 @@ class Dispatcher {
   const Clock& clock_;
   const uint64_t term_;
   const uint64_t lineage_;
+  const uint32_t shards_;
   const Micros roll_call_end_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Catalog> catalog_;
   std::vector<Host> hosts_;
   std::map<std::string, Detector> detectors_;
-  std::vector<pb::HostReport> reports_;
+  std::vector<pb::DividedReport> reports_;
   uint64_t last_serial_ = 0;
 };
 

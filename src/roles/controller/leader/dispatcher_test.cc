@@ -18,9 +18,10 @@ class Dispatching : public testing::Test {
     for (const HostId host : hosts) {
       request.add_held()->set_host(host);
       for (const SpanId span : spans) {
-        pb::HostReport& report = *request.add_reports();
+        pb::DividedReport& report = *request.add_reports();
         report.set_host(host);
         report.set_span(span);
+        report.add_shares();
       }
     }
     return request;

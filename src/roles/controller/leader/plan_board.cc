@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "questions/source/packing.h"
+
 namespace ripplemap::controller {
 
 void PlanBoard::ResetLimits() {
@@ -11,8 +13,7 @@ void PlanBoard::ResetLimits() {
   sent_.clear();
 }
 
-void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog,
-                     std::vector<pb::HostPlan> changed) {
+void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog, Plans changed) {
   const absl::MutexLock lock(&mutex_);
   term_ = term;
   if (catalog != catalog_) {
@@ -20,11 +21,10 @@ void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog,
     plans_.resize(catalog_->host_count());
     ResetLimits();
   }
-  for (pb::HostPlan& plan : changed) {
-    const HostId id = plan.host();
+  for (auto& [id, plan] : changed) {
     plans_.at(id) = std::move(plan);
     const auto sent = sent_.find(catalog_->host(id).site());
-    if (sent != sent_.end()) sent->second.changed_since.insert(id);
+    if (sent != sent_.end()) sent->second.unsent.insert(id);
   }
 }
 
@@ -41,11 +41,19 @@ void PlanBoard::SetPaused(const std::string& site, bool paused) {
   if (paused ? paused_sites_.insert(site).second : paused_sites_.erase(site) > 0) ResetLimits();
 }
 
-void PlanBoard::AddPlan(HostId host, google::protobuf::Map<std::string, pb::HostPlan>& plans) const {
-  if (catalog_->host(host).retired()) return;
-  pb::HostPlan& plan = plans[catalog_->host(host).name()] = plans_[host];
-  plan.set_host(host);
-  limits_.Apply(plan);
+void PlanBoard::MoveSome(std::set<HostId>& hosts,
+                         google::protobuf::Map<std::string, std::string>& plans) const {
+  for (size_t bytes = 0; !hosts.empty() && bytes < kBytesPerMessage; hosts.erase(hosts.begin())) {
+    const HostId host = *hosts.begin();
+    if (catalog_->host(host).retired()) continue;
+    std::string& sent = plans[catalog_->host(host).name()] = plans_[host];
+    bytes += sent.size();
+    if (limits_.AllowAll() && !sent.empty()) continue;
+    auto plan = ParseMessage<pb::HostPlan>(sent);
+    plan.set_host(host);
+    limits_.Apply(plan);
+    sent = plan.SerializeAsString();
+  }
 }
 
 std::optional<pb::PlanPush> PlanBoard::MakePush(const std::string& site) {
@@ -56,10 +64,11 @@ std::optional<pb::PlanPush> PlanBoard::MakePush(const std::string& site) {
   push.set_fence(term_);
   push.set_serial(++serial_);
   push.set_fresh_for_us(fresh_for);
+  Sent& sent = sent_[site] = {.serial = serial_};
   for (HostId id = 0; id < plans_.size(); ++id) {
-    if (catalog_->host(id).site() == site) AddPlan(id, *push.mutable_plans());
+    if (catalog_->host(id).site() == site) sent.unsent.insert(id);
   }
-  sent_[site] = {.serial = serial_};
+  MoveSome(sent.unsent, *push.mutable_plans());
   return push;
 }
 
@@ -73,10 +82,15 @@ std::optional<pb::PlanRenewal> PlanBoard::MakeRenewal(const std::string& site) {
   renewal.set_serial(++serial_);
   renewal.set_fresh_for_us(fresh_for);
   renewal.set_renewed_serial(sent->second.serial);
-  for (const HostId id : std::exchange(sent->second.changed_since, {}))
-    AddPlan(id, *renewal.mutable_changed());
+  MoveSome(sent->second.unsent, *renewal.mutable_changed());
   if (!renewal.changed().empty()) sent->second.serial = serial_;
   return renewal;
+}
+
+bool PlanBoard::HasUnsent(const std::string& site) const {
+  const absl::MutexLock lock(&mutex_);
+  const auto sent = sent_.find(site);
+  return sent != sent_.end() && !sent->second.unsent.empty();
 }
 
 std::shared_ptr<const Catalog> PlanBoard::catalog() const {

@@ -24,10 +24,14 @@ namespace ripplemap::controller {
 class PlanBoard {
  public:
   static constexpr Micros kFreshness = 1900 * kMillisecond;
+  // Of plans in one message, which a collector must take in well under a second.
+  static constexpr size_t kBytesPerMessage = 2 << 20;
+
+  using Plans = std::map<HostId, std::string>;  // as in pb::PlanPush
 
   explicit PlanBoard(const Clock& clock) : clock_(clock) {}
 
-  void Post(uint64_t term, std::shared_ptr<const Catalog> catalog, std::vector<pb::HostPlan> changed);
+  void Post(uint64_t term, std::shared_ptr<const Catalog> catalog, Plans changed);
   // `asked_at` is by the steady clock, from before etcd was asked.
   void Vouch(const pb::Policy& policy, Micros asked_at);
   void SetPaused(const std::string& site, bool paused);
@@ -39,17 +43,20 @@ class PlanBoard {
   // the catalog, the policy or the pauses have changed since then.
   std::optional<pb::PlanRenewal> MakeRenewal(const std::string& site);
 
+  // Whether some plans did not fit, and wait for the next renewal. After a push, their hosts have none.
+  bool HasUnsent(const std::string& site) const;
+
   // Null before the first Post.
   std::shared_ptr<const Catalog> catalog() const;
 
  private:
   struct Sent {
     uint64_t serial = 0;
-    std::set<HostId> changed_since;
+    std::set<HostId> unsent;
   };
 
   void ResetLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void AddPlan(HostId host, google::protobuf::Map<std::string, pb::HostPlan>& plans) const
+  void MoveSome(std::set<HostId>& hosts, google::protobuf::Map<std::string, std::string>& plans) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const Clock& clock_;
@@ -57,7 +64,7 @@ class PlanBoard {
   uint64_t term_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t serial_ ABSL_GUARDED_BY(mutex_) = 0;
   std::shared_ptr<const Catalog> catalog_ ABSL_GUARDED_BY(mutex_);
-  std::vector<pb::HostPlan> plans_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::string> plans_ ABSL_GUARDED_BY(mutex_);
   pb::Policy policy_ ABSL_GUARDED_BY(mutex_);
   std::set<std::string> paused_sites_ ABSL_GUARDED_BY(mutex_);
   PlanLimits limits_ ABSL_GUARDED_BY(mutex_);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "questions/source/packing.h"
 #include "roles/controller/testing/fakes.h"
 
 namespace ripplemap::controller {
@@ -16,7 +17,7 @@ class Plans : public testing::Test {
     board_.Post(7, std::make_shared<const Catalog>(catalog), {PlanOf(0), PlanOf(1), PlanOf(2)});
   }
 
-  static pb::HostPlan PlanOf(HostId host) {
+  static PlanBoard::Plans::value_type PlanOf(HostId host) {
     pb::HostPlan plan;
     plan.set_host(host);
     pb::InstancePlan& instance = *plan.add_instances();
@@ -28,13 +29,14 @@ class Plans : public testing::Test {
       instance.add_on_replies()->set_client_host(other);
       instance.add_on_calls()->set_callee(other);
     }
-    return plan;
+    return {host, plan.SerializeAsString()};
   }
 
   pb::PlanPush Push() { return board_.MakePush("east").value_or(pb::PlanPush()); }
   pb::PlanRenewal Renewal() { return board_.MakeRenewal("east").value_or(pb::PlanRenewal()); }
+  pb::HostPlan Pushed(const std::string& host) { return ParseMessage<pb::HostPlan>(Push().plans().at(host)); }
   std::string RulesOf(const std::string& host) {
-    const pb::InstancePlan instance = Push().plans().at(host).instances(0);
+    const pb::InstancePlan instance = Pushed(host).instances(0);
     EXPECT_EQ(instance.listeners_size(), 1);
     std::string rules = instance.has_on_requests() ? "requests" : "";
     for (const auto& rule : instance.on_replies()) rules += fmt::format(" to-h{}", rule.client_host());
@@ -81,8 +83,8 @@ TEST_F(Plans, AnExemptServiceIsDelayedNeitherOnItsRequestsNorOnItsCalls) {
   board_.Vouch(policy_, clock_.Steady());
   EXPECT_EQ(RulesOf("h0"), "");
   EXPECT_EQ(RulesOf("h1"), "requests to-h2 from-s2");
-  EXPECT_EQ(Push().plans().at("h1").instances(0).budget_ppm(), 500);
-  EXPECT_THAT(Push().plans().at("h1").spared_clients(), testing::ElementsAre("10.0.0.1"));
+  EXPECT_EQ(Pushed("h1").instances(0).budget_ppm(), 500);
+  EXPECT_THAT(Pushed("h1").spared_clients(), testing::ElementsAre("10.0.0.1"));
 }
 
 TEST_F(Plans, WithTooManyExemptHostsToListNoRequestIsHeld) {
@@ -105,6 +107,17 @@ TEST_F(Plans, ARenewalCarriesOnlyThePlansThatChanged) {
   EXPECT_EQ(renewal.changed_size(), 1);
   EXPECT_TRUE(renewal.changed().contains("h1"));
   EXPECT_EQ(Renewal().renewed_serial(), renewal.serial());
+}
+
+TEST_F(Plans, ThoseThatDoNotFitInAPushFollowInRenewals) {
+  pb::HostPlan large;
+  large.add_spared_clients(std::string(PlanBoard::kBytesPerMessage, '1'));
+  board_.Post(7, board_.catalog(), {{0, large.SerializeAsString()}});
+  board_.Vouch(policy_, clock_.Steady());
+  EXPECT_EQ(Push().plans_size(), 1);
+  EXPECT_TRUE(board_.HasUnsent("east"));
+  EXPECT_TRUE(Renewal().changed().contains("h1"));
+  EXPECT_FALSE(board_.HasUnsent("east"));
 }
 
 TEST_F(Plans, ANewPolicyOrPauseNeedsAWholePush) {

@@ -24,7 +24,8 @@ void ClearRules(pb::InstancePlan& instance) {
 
 PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
                        const std::set<std::string>& paused_sites)
-    : catalog_(&catalog) {
+    : catalog_(&catalog),
+      allow_all_(!policy.paused() && policy.budget_ppm().empty() && paused_sites.empty()) {
   for (const pb::Catalog::Host& host : catalog.data().hosts())
     paused_.push_back(policy.paused() || paused_sites.contains(host.site()));
   for (ServiceId id = 0; id < catalog.service_count(); ++id) {

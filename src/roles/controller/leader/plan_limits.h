@@ -24,11 +24,14 @@ class PlanLimits {
   // Lowers the plan's budgets, and removes the rules that would delay an exempt service's requests or calls,
   // or whose effects nobody would analyse. Its IDs must be in the catalog.
   void Apply(pb::HostPlan& plan) const;
+  // Whether Apply would leave every plan as it is.
+  bool AllowAll() const { return allow_all_; }
 
  private:
   void SpareExemptCallers(pb::HostPlan& plan) const;
 
   const Catalog* catalog_ = nullptr;
+  bool allow_all_ = true;
   std::vector<uint32_t> budget_ppm_;  // by service
   std::vector<bool> paused_;          // by host
   std::set<HostId> spared_;           // where an exempt service runs

@@ -1,18 +1,18 @@
 #include "roles/controller/leader/plan_merger.h"
 
-#include <list>
 #include <utility>
 
 #include "engine/mapper/shards.h"
+#include "questions/source/packing.h"
 #include "roles/controller/leader/plan_limits.h"
 
 namespace ripplemap::controller {
 
 void PlanMerger::Add(uint32_t shard, pb::ShardReply reply) {
   Shares& shares = shards_.at(shard);
-  for (pb::HostPlan& plan : *reply.mutable_plans()) {
-    new_plans_.insert(plan.host());
-    shares.plans[plan.host()].Swap(&plan);
+  for (auto& [host, plan] : *reply.mutable_plans()) {
+    new_plans_.insert(host);
+    shares.plans[host] = std::move(plan);
   }
   for (pb::Briefing& briefing : *reply.mutable_briefings()) {
     new_briefings_.insert(briefing.host());
@@ -25,23 +25,25 @@ void PlanMerger::SetStopped(uint32_t shard, bool stopped) {
   for (const auto& [host, plan] : shards_[shard].plans) new_plans_.insert(host);
 }
 
-pb::HostPlan PlanMerger::PlanOf(HostId host) const {
-  std::vector<const pb::HostPlan*> parts;
-  std::list<pb::HostPlan> cleared;
+std::string PlanMerger::PlanOf(HostId host) const {
+  std::string joined;
   for (const Shares& shares : shards_) {
     const auto found = shares.plans.find(host);
     if (found == shares.plans.end()) continue;
-    parts.push_back(&found->second);
-    if (!shares.stopped) continue;
-    parts.back() = &cleared.emplace_back(found->second);
-    for (pb::InstancePlan& instance : *cleared.back().mutable_instances()) ClearRules(instance);
+    if (!shares.stopped) {
+      joined += found->second;
+      continue;
+    }
+    auto plan = ParseMessage<pb::HostPlan>(found->second);
+    for (pb::InstancePlan& instance : *plan.mutable_instances()) ClearRules(instance);
+    plan.AppendToString(&joined);
   }
-  return MergePlans(parts);
+  return joined;
 }
 
-std::vector<pb::HostPlan> PlanMerger::TakePlans() {
-  std::vector<pb::HostPlan> plans;
-  for (const HostId host : std::exchange(new_plans_, {})) plans.push_back(PlanOf(host));
+PlanBoard::Plans PlanMerger::TakePlans() {
+  PlanBoard::Plans plans;
+  for (const HostId host : std::exchange(new_plans_, {})) plans[host] = PlanOf(host);
   return plans;
 }
 

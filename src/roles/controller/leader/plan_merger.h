@@ -5,10 +5,12 @@
 
 #include "engine/catalog/catalog.h"
 #include "proto/leader.pb.h"
+#include "roles/controller/leader/plan_board.h"
 
 namespace ripplemap::controller {
 
-// Keeps each shard's share of each host's plan and briefing, and joins those that change. Not thread-safe.
+// Keeps each shard's share of each host's plan and briefing, and joins those that change. Plans stay as
+// bytes, which take a fraction of the memory and the time. Not thread-safe.
 class PlanMerger {
  public:
   explicit PlanMerger(uint32_t shards) : shards_(shards) {}
@@ -18,17 +20,17 @@ class PlanMerger {
   void SetStopped(uint32_t shard, bool stopped);
 
   // Of the hosts for which something has changed since the last call.
-  std::vector<pb::HostPlan> TakePlans();
+  PlanBoard::Plans TakePlans();
   std::vector<pb::Briefing> TakeBriefings();
 
  private:
   struct Shares {
-    absl::flat_hash_map<HostId, pb::HostPlan> plans;
+    absl::flat_hash_map<HostId, std::string> plans;
     absl::flat_hash_map<HostId, pb::Briefing> briefings;
     bool stopped = false;
   };
 
-  pb::HostPlan PlanOf(HostId host) const;
+  std::string PlanOf(HostId host) const;
 
   std::vector<Shares> shards_;
   std::set<HostId> new_plans_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "engine/mapper/shards.h"
 #include "plumbing/base/log.h"
 
 namespace ripplemap::controller {
@@ -20,6 +19,7 @@ constexpr Micros kLongestWait = kSecond;
 constexpr Micros kLongestUnpublished = 45 * kSecond;
 // A shard that has saved nothing for this long goes without the older reports.
 constexpr Micros kLongestBacklog = 3 * kMinute;
+constexpr Micros kRebalancePeriod = 500 * kMillisecond;
 constexpr size_t kReportsPerBatch = 200;
 
 double Seconds(Micros duration) { return static_cast<double>(duration) / kSecond; }
@@ -28,6 +28,14 @@ uint64_t RevisionOf(const pb::StoredSettings& stored) { return stored.settings()
 bool AllFailed(std::span<const ShardDriver::Status> shards) {
   return std::ranges::all_of(shards,
                              [](const auto& shard) { return shard.stopped && !shard.failure.empty(); });
+}
+
+// Under a new split every shard starts from all the old states, which must share one catalog.
+uint32_t CountShards(const pb::Head& head, uint32_t wanted) {
+  const bool can_split = std::ranges::all_of(head.shards(), [&](const pb::SavedShard& shard) {
+    return shard.state_catalog() == head.shards(0).state_catalog();
+  });
+  return can_split ? wanted : head.shards_size();
 }
 
 }  // namespace
@@ -39,24 +47,21 @@ Rounds::Rounds(Parts parts, const Claim& claim, const std::function<Founding()>&
   next_.settings = head.settings();
   next_.saved_spans = publisher_.ReadSavedSpans();
   catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, head.settings().catalog()));
-  dispatcher_ =
-      std::make_unique<Dispatcher>(parts_.clock, head.term(), head.lineage(), catalog_, next_.saved_spans);
+  const uint32_t shards =
+      CountShards(head, parts_.shards > 0 ? parts_.shards : ShardsFor(parts_.archive.members().size()));
+  dispatcher_ = std::make_unique<Dispatcher>(parts_.clock, head.term(), head.lineage(), catalog_,
+                                             next_.saved_spans, shards);
   NoteHead();
   last_span_ = SpanOf(dispatcher_->Now()) - 1;
   round_revision_ = RevisionOf(next_.settings);
   last_round_at_ = parts_.clock.Steady();
-  StartShards(HolderOf(claim.token));
+  StartShards(shards, HolderOf(claim.token));
   LogInfo("took over", {{"term", head.term()}, {"version", head.version()}, {"shards", drivers_.size()}});
 }
 
-// Under a new split every shard starts from all the old states, which must share one catalog.
-void Rounds::StartShards(const std::string& leader) {
+void Rounds::StartShards(uint32_t count, const std::string& leader) {
   const pb::Head& head = publisher_.head();
   const std::vector<pb::SavedShard> old = ShardsOf(head);
-  const bool can_split = std::ranges::all_of(
-      old, [&](const pb::SavedShard& shard) { return shard.state_catalog() == old[0].state_catalog(); });
-  const uint32_t wanted = parts_.shards > 0 ? parts_.shards : ShardsFor(parts_.archive.members().size());
-  const uint32_t count = can_split ? wanted : old.size();
   const bool same_split = std::cmp_equal(head.shards_size(), count);
   next_.shards = same_split ? old : std::vector<pb::SavedShard>(count);
   saved_batches_.resize(count);
@@ -90,10 +95,13 @@ void Rounds::StartShards(const std::string& leader) {
 
 void Rounds::Step(const pb::StoredSettings& settings) {
   if (RevisionOf(settings) > RevisionOf(next_.settings)) Adopt(settings);
-  dispatcher_->Rebalance();
+  if (parts_.clock.Steady() >= next_rebalance_) {
+    next_rebalance_ = parts_.clock.Steady() + kRebalancePeriod;
+    dispatcher_->Rebalance();
+  }
   const SpanId span = SpanOf(dispatcher_->Now()) - 1;
   const bool due = RoundIsDue(span);
-  const std::vector<pb::HostReport> reports = dispatcher_->TakeReports();
+  std::vector<pb::DividedReport> reports = dispatcher_->TakeReports();
   for (size_t first = 0; first < reports.size(); first += kReportsPerBatch)
     DealOut(std::span(reports).subspan(first, std::min(kReportsPerBatch, reports.size() - first)));
   if (due) {
@@ -125,18 +133,17 @@ bool Rounds::RoundIsDue(SpanId span) const {
   return dispatcher_->HasWholeSpan(span) || dispatcher_->Now() - SpanStart(span + 1) >= kLatestRound;
 }
 
-void Rounds::DealOut(std::span<const pb::HostReport> reports) {
+void Rounds::DealOut(std::span<pb::DividedReport> reports) {
   auto& delay = parts_.metrics.Durations("report_delay_seconds",
                                          "From a span's end until the leader passes on its report");
   const Micros now = dispatcher_->Now();
   Batch& batch = batches_.emplace_back(Batch{.number = ++last_batch_, .sent_at = parts_.clock.Steady()});
   std::vector<pb::ReportBatch> by_shard(drivers_.size());
-  for (const pb::HostReport& report : reports) {
+  for (pb::DividedReport& report : reports) {
     delay.Observe(Seconds(now - SpanStart(report.span() + 1)));
     batch.spans.emplace_back(report.host(), report.span());
-    std::vector<pb::HostReport> shares = SplitReport(report, drivers_.size());
-    for (size_t shard = 0; shard < shares.size(); ++shard)
-      *by_shard[shard].add_reports() = std::move(shares[shard]);
+    for (int shard = 0; shard < report.shares_size(); ++shard)
+      by_shard[shard].add_reports(std::move(*report.mutable_shares(shard)));
   }
   for (size_t shard = 0; shard < drivers_.size(); ++shard)
     drivers_[shard]->Send(batch.number, by_shard[shard].SerializeAsString());
@@ -154,7 +161,7 @@ void Rounds::PostPlans(std::span<const ShardDriver::Status> shards) {
     for (pb::ShardReply& reply : drivers_[shard]->TakeReplies()) merger_->Add(shard, std::move(reply));
   }
   dispatcher_->AddBriefings(merger_->TakeBriefings());
-  std::vector<pb::HostPlan> plans = merger_->TakePlans();
+  PlanBoard::Plans plans = merger_->TakePlans();
   const bool changed = !plans.empty();
   parts_.board.Post(publisher_.head().term(), catalog_, std::move(plans));
   if (changed) parts_.on_new_plans();

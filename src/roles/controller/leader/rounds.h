@@ -60,9 +60,9 @@ class Rounds {
     std::vector<std::pair<HostId, SpanId>> spans;
   };
 
-  void StartShards(const std::string& leader);
+  void StartShards(uint32_t count, const std::string& leader);
   void Adopt(const pb::StoredSettings& settings);
-  void DealOut(std::span<const pb::HostReport> reports);
+  void DealOut(std::span<pb::DividedReport> reports);
   bool RoundIsDue(SpanId span) const;
   void PostPlans(std::span<const ShardDriver::Status> shards);
   void CollectSaves();
@@ -86,6 +86,7 @@ class Rounds {
   SpanId last_span_ = -1;  // the last one that a round has covered
   uint64_t round_revision_ = 0;
   Micros last_round_at_ = 0;
+  Micros next_rebalance_ = 0;
   bool round_open_ = true;
   mutable absl::Mutex mutex_;
   Progress progress_ ABSL_GUARDED_BY(mutex_);

@@ -7,10 +7,12 @@
 #include "engine/span/claim_key.h"
 #include "engine/stats/tally.h"
 #include "plumbing/base/testing.h"
+#include "questions/source/packing.h"
 #include "roles/collector/testing/test_site.h"
 #include "roles/controller/archive/history.h"
 #include "roles/controller/shard/local_shards.h"
 #include "roles/controller/testing/fakes.h"
+#include "roles/detector/divide_report.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -100,7 +102,8 @@ class Sharding : public testing::Test {
     request.set_clock_us(clock_.Now());
     for (HostId host = 0; host < kHosts; ++host) request.add_held()->set_host(host);
     for (const pb::HostReport& report : reports_) {
-      if (!received_.empty() && report.span() > received_[report.host()]) *request.add_reports() = report;
+      if (!received_.empty() && report.span() > received_[report.host()])
+        *request.add_reports() = detector::DivideReport(report, rounds_->shards().size());
     }
     const pb::SyncReply reply = rounds_->dispatcher().Sync("d1", request);
     for (const auto& assignment : reply.assignments()) received_[assignment.host()] = assignment.received();
@@ -136,7 +139,8 @@ class Sharding : public testing::Test {
     board_->Vouch({}, clock_.Steady());
     const pb::PlanPush push = board_->MakePush("east").value_or(pb::PlanPush());
     return push.plans().contains(host) &&
-           std::ranges::any_of(push.plans().at(host).instances(), &pb::InstancePlan::has_on_requests);
+           std::ranges::any_of(ParseMessage<pb::HostPlan>(push.plans().at(host)).instances(),
+                               &pb::InstancePlan::has_on_requests);
   }
 
   // A test may also have counted reports that came along with its proof.

@@ -17,7 +17,10 @@ SiteRelay::SiteRelay(std::string site, SiteClient& collectors, PlanBoard& board,
       board_(board),
       why_paused_(std::move(why_paused)),
       watcher_(kWatchPause, [this](const std::stop_token&) { Watch(); }),
-      pusher_(kPushPause, [this](const std::stop_token&) { Push(); }) {}
+      pusher_(kPushPause, [this](const std::stop_token& stop) {
+        while (Push() && board_.HasUnsent(site_) && !stop.stop_requested()) {
+        }
+      }) {}
 
 SiteHealth SiteRelay::health() const {
   const std::scoped_lock lock(mutex_);
@@ -40,7 +43,7 @@ void SiteRelay::Refresh() {
   if (collectors_.PushPlans(*push, made_at) == 0) throw Error("no collector takes its plans");
 }
 
-void SiteRelay::Push() {
+bool SiteRelay::Push() {
   bool paused = !why_paused_().empty();
   {
     const std::scoped_lock lock(mutex_);
@@ -55,6 +58,7 @@ void SiteRelay::Push() {
   }
   const std::scoped_lock lock(mutex_);
   push_failure_ = std::move(failure);
+  return push_failure_.empty();
 }
 
 void SiteRelay::Watch() {

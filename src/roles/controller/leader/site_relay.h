@@ -29,7 +29,8 @@ class SiteRelay {
 
  private:
   void Refresh();
-  void Push();
+  // Returns whether a collector took them.
+  bool Push();
   void Watch();
 
   const std::string site_;

@@ -16,14 +16,6 @@ namespace {
 
 constexpr size_t kBytesPerList = 16 * kMebibyte;
 
-template <typename Message>
-void MoveSome(std::map<HostId, Message>& from, google::protobuf::RepeatedPtrField<Message>& to) {
-  for (size_t bytes = 0; !from.empty() && bytes < kBytesPerList; from.erase(from.begin())) {
-    bytes += from.begin()->second.ByteSizeLong();
-    to.Add(std::move(from.begin()->second));
-  }
-}
-
 }  // namespace
 
 // The state is loaded under the catalog that it was saved with. Adopt then shows the mapper which placements
@@ -75,17 +67,19 @@ void Shard::Adopt(const pb::StoredSettings& settings) {
 }
 
 void Shard::Absorb(const google::protobuf::RepeatedPtrField<std::string>& batches) {
-  std::vector<pb::HostReport> reports;
+  pb::HostReport report;  // one for all, which saves allocating its parts again
   for (const std::string& bytes : batches) {
-    auto batch = ParseMessage<pb::ReportBatch>(bytes);
-    std::ranges::move(*batch.mutable_reports(), std::back_inserter(reports));
-  }
-  const std::vector<Absorption> outcomes = mapper_->AbsorbAll(reports);
-  for (size_t i = 0; i < reports.size(); ++i) {
-    if (outcomes[i].flaw.empty()) continue;
-    metrics_.Counter("reports_refused_total", "Reports that the mapper found malformed").Increment();
-    LogWarning("report refused",
-               {{"host", reports[i].host()}, {"span", reports[i].span()}, {"error", outcomes[i].flaw}});
+    const auto batch = ParseMessage<pb::ReportBatch>(bytes);
+    for (const std::string& share : batch.reports()) {
+      try {
+        if (!report.ParseFromString(share)) throw Error("it is malformed");
+        mapper_->Absorb(report);
+      } catch (const Error& error) {
+        metrics_.Counter("reports_refused_total", "Reports that the mapper found malformed").Increment();
+        LogWarning("report refused",
+                   {{"host", report.host()}, {"span", report.span()}, {"error", error.what()}});
+      }
+    }
   }
 }
 
@@ -94,7 +88,7 @@ void Shard::RunRound(Micros now, pb::ShardReply& reply) {
   RoundResult result = mapper_->Round(now);
   if (result.map) map_ = std::move(result.map);
   std::ranges::move(result.tests, std::back_inserter(tests_));
-  for (pb::HostPlan& plan : result.plans) plans_[plan.host()].Swap(&plan);
+  for (const pb::HostPlan& plan : result.plans) plans_[plan.host()] = plan.SerializeAsString();
   for (pb::Briefing& briefing : result.briefings) briefings_[briefing.host()].Swap(&briefing);
   pb::ShardExperiments list;
   for (const ExperimentStatus& experiment : mapper_->Experiments()) {
@@ -130,8 +124,13 @@ pb::ShardRelease Shard::Save() {
 }
 
 void Shard::HandOver(pb::ShardReply& reply) {
-  MoveSome(plans_, *reply.mutable_plans());
-  MoveSome(briefings_, *reply.mutable_briefings());
+  for (size_t bytes = 0; !plans_.empty() && bytes < kBytesPerList; plans_.erase(plans_.begin())) {
+    auto& [host, plan] = *plans_.begin();
+    bytes += plan.size();
+    (*reply.mutable_plans())[host] = std::move(plan);
+  }
+  for (size_t bytes = 0; !briefings_.empty() && bytes < kBytesPerList; briefings_.erase(briefings_.begin()))
+    bytes += (*reply.add_briefings() = std::move(briefings_.begin()->second)).ByteSizeLong();
   reply.set_more(!plans_.empty() || !briefings_.empty());
   reply.set_has_map(map_.has_value());
 }

@@ -46,7 +46,7 @@ class Shard {
   std::optional<pb::Map> map_;
   std::vector<pb::TestRecord> tests_;
   // Those that the leader has yet to get.
-  std::map<HostId, pb::HostPlan> plans_;
+  std::map<HostId, std::string> plans_;
   std::map<HostId, pb::Briefing> briefings_;
 };
 

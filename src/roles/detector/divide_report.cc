@@ -1,0 +1,16 @@
+#include "roles/detector/divide_report.h"
+
+#include "engine/mapper/shards.h"
+
+namespace ripplemap::detector {
+
+pb::DividedReport DivideReport(const pb::HostReport& report, uint32_t shards) {
+  pb::DividedReport divided;
+  divided.set_host(report.host());
+  divided.set_span(report.span());
+  for (const pb::HostReport& share : SplitReport(report, shards))
+    divided.add_shares(share.SerializeAsString());
+  return divided;
+}
+
+}  // namespace ripplemap::detector

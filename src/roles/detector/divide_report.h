@@ -1,0 +1,11 @@
+#pragma once
+
+#include <cstdint>
+
+#include "proto/leader.pb.h"
+
+namespace ripplemap::detector {
+
+pb::DividedReport DivideReport(const pb::HostReport& report, uint32_t shards);
+
+}  // namespace ripplemap::detector
