@@ -19,6 +19,9 @@ struct Run {
   double count = 0;
   double chance = 0;
 
+  double LeastRatio() const {
+    return chance > 0 ? std::max(1.0, (count - 2 * std::sqrt(count)) / chance) : 1;
+  }
   // A quick bound on Excess().
   bool MayStandOut() const { return (count - chance) * (count - chance) > 2 * kChanceExcess * chance; }
   // The log likelihood ratio of an excess to none.
@@ -32,10 +35,8 @@ class Sums {
       sums_[bin + 1] = {sums_[bin].count + histogram.Count(bin), sums_[bin].chance + histogram.Chance(bin)};
     // Inputs and outputs with a common cause, such as a burst, meet more often than by chance. The lags at
     // which the input can have no effect show by how much.
-    const Run last_octave = Of(kLagBins - kBinsPerOctave, kLagBins);
-    for (const Run& run : {last_octave, Run{histogram.CountAhead(), histogram.ChanceAhead()}}) {
-      if (run.chance > 0) level_ = std::max(level_, (run.count - 2 * std::sqrt(run.count)) / run.chance);
-    }
+    level_ = Of(kLagBins - kBinsPerOctave, kLagBins).LeastRatio();
+    level_ahead_ = Run{histogram.CountAhead(), histogram.ChanceAhead() * level_}.LeastRatio();
   }
 
   Run Of(int first, int end) const {
@@ -44,6 +45,8 @@ class Sums {
     return {through.count - before.count, (through.chance - before.chance) * level_};
   }
   double level() const { return level_; }
+  // Outputs that crowd just before the input spill over into the first lags, and it caused none of them.
+  double Spill(int bin) const { return BinStart(bin) < kMillisecond ? level_ahead_ : 1; }
 
   // The widest run around `bin` that agrees with all narrower ones (Lepski's method). So a sharp peak stays
   // sharp, and a wide one is smooth.
@@ -68,6 +71,7 @@ class Sums {
  private:
   std::array<Run, kLagBins + 1> sums_;
   double level_ = 1;
+  double level_ahead_ = 1;
 };
 
 }  // namespace
@@ -84,7 +88,8 @@ std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
     const double usual = law.usual_per_us_ * BinWidth(bin);
     const Run own = sums.Of(bin, bin + 1);
     if (own.chance > 0) net_outputs += usual * (own.count / own.chance - 1);
-    const Run run = sums.Around(bin);
+    Run run = sums.Around(bin);
+    run.chance *= sums.Spill(bin);
     const double excess = run.MayStandOut() ? run.Excess() : 0;
     if (excess <= kChanceExcess) continue;
     const double above = (run.count / run.chance - 1) * (1 - kChanceExcess / excess);
@@ -105,7 +110,7 @@ std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
 }
 
 LagLaw LagLaw::Prompt() const {
-  constexpr int kPromptBins = BinOf(2500);
+  constexpr int kPromptBins = BinOf(3000);
   LagLaw prompt = *this;
   const float floor = log_ratios_[kPromptBins + 1];
   for (int place = 0; place < kLagBins + 2; ++place)

@@ -55,7 +55,7 @@ Bid BidFor(const Demand& demand, double budget_per_s) {
         need.age > kPatienceForShortHolds && need.long_information > 1.5 * need.information;
     const double information =
         std::min(long_holds ? need.long_information : need.information, kMostInformation);
-    const Priority priority = PriorityOf(need.kind);
+    const Priority priority = PriorityOf(KindOf(need.claim));
     const double effort =
         static_cast<double>(priority.patience) / static_cast<double>(std::max(need.age, priority.patience));
     const double marks_per_s =
@@ -120,22 +120,27 @@ void AddWishes(ServiceId caller, double requests_per_s, std::span<const Demand> 
     if (unmet.marks_per_s > 0) own.push_back(unmet);
   }
 
-  // Each rule may spend only what the more useful ones leave, though always a little.
-  constexpr double kLeastBudget = kBudget / 2;
+  // Each rule may spend only what the more useful ones leave, and always enough for a hold or two a minute.
+  // Once nothing is left, only rules that are nearly as useful are kept.
+  const double least_budget = std::max(kBudget / 2, 2 / (60 * requests_per_s));
   std::ranges::stable_sort(own, std::greater<>(), &Bid::value);
   double left = kBudget;
+  double least_value = 0;
+  double best_on_calls = 0;
   for (const Bid& bid : own) {
     const double per_s = bid.demand->per_s;
-    const double budget = std::max(left, kLeastBudget);
-    if (IsInbound(bid.demand->input)) {
-      const double held = ShareOfMessages(bid.marks_per_s, per_s);
-      AddWish(pb::Wish::ON_REQUESTS, caller, bid, held, budget, wishes);
-      left -= held;
-    } else if (requests_per_s * 60 * kBudget >= 1) {
-      const double held = std::min(std::min(bid.marks_per_s, 2 * budget_per_s) / per_s, kMostOdds);
-      AddWish(pb::Wish::ON_CALLS, caller, bid, held, budget, wishes);
-      left -= held * per_s / requests_per_s;
-    }
+    const bool on_requests = IsInbound(bid.demand->input);
+    if (bid.value < least_value || (!on_requests && budget_per_s * 60 < 1)) continue;
+    // An injector keeps holds on calls apart, by as much as half a minute, so a less useful one must be rare.
+    if (!on_requests) best_on_calls = std::max(best_on_calls, bid.value);
+    const double most_on_calls = bid.value < best_on_calls / 4 ? 1.0 / 300 : 2 * budget_per_s;
+    const double held = on_requests ? ShareOfMessages(bid.marks_per_s, per_s)
+                                    : std::min(std::min(bid.marks_per_s, most_on_calls) / per_s, kMostOdds);
+    AddWish(on_requests ? pb::Wish::ON_REQUESTS : pb::Wish::ON_CALLS, caller, bid, held,
+            std::max(left, least_budget), wishes);
+    if (left > 0) least_value = bid.value / 4;
+    left -= held * per_s / requests_per_s;
+    if (left > 0) least_value = 0;
   }
 }
 

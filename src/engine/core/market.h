@@ -12,7 +12,7 @@ namespace ripplemap {
 
 // What one test would gain from marks on its input.
 struct Need {
-  ClaimKind kind = ClaimKind::kCalls;
+  ClaimKey claim = 0;
   double information = 0;       // nats for each mark
   double long_information = 0;  // the same with long holds
   Micros age = 0;               // of its claim's question

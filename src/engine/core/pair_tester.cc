@@ -14,6 +14,9 @@ constexpr float kLikely = 0.8F;
 constexpr float kUnlikely = 0.25F;
 constexpr uint32_t kFirstRestSpans = kMinute / kSpanLength;
 constexpr uint32_t kMostDoublings = 8;
+// A law that rests on this many pairs changes slowly, so it learns from fewer spans.
+constexpr uint64_t kManyPairs = 200'000;
+constexpr uint32_t kSpansForEachLesson = 8;
 constexpr uint32_t kHalfLifeSpans = 6 * kHour / kSpanLength;
 
 }  // namespace
@@ -36,10 +39,11 @@ void PairTester::Learn(const Stream& input, const Stream* output, size_t work) {
     histogram_.Fade();
     pairs_at_fit_ = 0;
   }
+  if (histogram_.pairs() > kManyPairs && spans_ % kSpansForEachLesson != 0) return;
   if (output == nullptr) return histogram_.Add(input.inputs, {}, input.until, work);
   histogram_.Add(input.inputs, output->outputs, std::min(input.until, output->until), work);
 
-  if (histogram_.pairs() > pairs_at_fit_ + pairs_at_fit_ / 4) Fit(!input.channel->inbound);
+  if (histogram_.pairs() > pairs_at_fit_ + pairs_at_fit_ / 2) Fit(!input.channel->inbound);
 }
 
 void PairTester::Fit(bool on_replies) {

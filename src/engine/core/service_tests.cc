@@ -106,10 +106,10 @@ absl::flat_hash_map<ServiceTests::Pair, Tally> ServiceTests::Bet(const Streams& 
   SplitWork(pairs.size(), messages, [&](size_t place) {
     const Pair pair = pairs[place];
     const Stream& output = streams.at(pair.second);
-    // An answer that was asked for after the trial can't have been waiting for it, whatever else links the
+    // An answer that was asked for after the call went out can't be waiting for it, whatever else links the
     // two.
     const std::vector<Offset>& asked = output.asked;
-    const auto counts = [&](const Flip& flip, size_t i) { return asked.empty() || asked[i] < flip.at; };
+    const auto counts = [&](const Flip& flip, size_t i) { return asked.empty() || asked[i] <= flip.called; };
     tallies.at(pair) = testers_.at(pair)->Bet(streams.at(pair.first), output, counts);
   });
   return tallies;
@@ -192,7 +192,9 @@ void ServiceTests::AddWishes(pb::Wishes& wishes) const {
       demand.input = pair.first;
       demand.per_s = channel->second.per_s;
       demand.servers = channel->second.servers;
-      demand.needs.push_back({.kind = KindOf(claim),
+      // A claim's tests on one input share their marks, and the first is the best.
+      if (!demand.needs.empty() && demand.needs.back().claim == claim) continue;
+      demand.needs.push_back({.claim = claim,
                               .information = tester.Information(kUsualHold),
                               .long_information = tester.Information(kLongHold),
                               .age = age});

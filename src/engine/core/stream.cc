@@ -13,9 +13,34 @@
 namespace ripplemap {
 namespace {
 
-// A hold is timed a little apart from the message that it held, so an output can seem to come just before its
-// input. Inputs are moved back by this much, which keeps all lags above 0.
-constexpr Offset kTimingError = 64;
+// A hold is timed only to some tens of microseconds, so a held reply's trial is placed a little differently
+// from a sham's. An output that merely coincides with the reply would give that away, and seem to move. So
+// every reply is moved back by a random time that is far larger, with a triangular law of up to twice this.
+constexpr Offset kBlur = 256;
+
+Offset Blurred(Offset at, uint32_t name) {
+  const uint64_t random = Scatter(~uint64_t{name});
+  return at - static_cast<Offset>((random & 0xffff) * kBlur / 0x10000 + (random >> 48) * kBlur / 0x10000);
+}
+
+// Quick for times that are nearly in order.
+void SortByInsertion(std::vector<Offset>& times) {
+  for (size_t i = 1; i < times.size(); ++i) {
+    for (size_t k = i; k > 0 && times[k] < times[k - 1]; --k) std::swap(times[k], times[k - 1]);
+  }
+}
+
+// When the call went out that `reply` belongs to, or a later one on its connection.
+Offset WhenCalled(const Channel& channel, const Message& reply, Offset ready) {
+  constexpr int kLongestSearch = 256;
+  auto call = std::ranges::upper_bound(channel.requests, ready, {}, &Message::at);
+  for (int step = 1; call != channel.requests.begin(); ++step) {
+    --call;
+    if (step == kLongestSearch || (call->connection == reply.connection && call->peer == reply.peer))
+      return call->at;
+  }
+  return 0;
+}
 
 // A clock with coarse steps makes every lag a multiple of its step, and a hold is none. This spreads each
 // time evenly over its step, by the message's name, which no coin affects.
@@ -52,9 +77,9 @@ uint32_t PlaceOf(const Trial& trial, const std::vector<Message>& messages) {
 }  // namespace
 
 StreamMaker::StreamMaker(HostSpan& span, Offset tick)
-    : reply_trials_(span.reply_trials), lead_(std::max(tick, kTimingError)) {
+    : reply_trials_(span.reply_trials), lead_(tick > BinWidth(0) ? tick : 0) {
   std::ranges::stable_sort(span.reply_trials, {}, &ReplyTrial::service);
-  if (tick <= BinWidth(0)) return;
+  if (lead_ == 0) return;
   for (Channel& channel : span.channels) {
     Dither(channel.requests, tick);
     Dither(channel.replies, tick);
@@ -73,14 +98,24 @@ Stream StreamMaker::Make(const Channel& channel) const {
 
   constexpr Offset kHeld = std::numeric_limits<Offset>::min();
   stream.inputs.resize(coming.size());
-  std::ranges::transform(coming, stream.inputs.begin(), [this](const Message& in) { return in.at - lead_; });
+  const auto anchor = [&](Offset at, uint32_t name) {
+    return (channel.inbound ? at : Blurred(at, name)) - lead_;
+  };
+  std::ranges::transform(coming, stream.inputs.begin(),
+                         [&](const Message& in) { return anchor(in.at, in.name); });
   for (const Trial& trial : channel.trials) {
-    const Flip& flip = stream.flips.emplace_back(
-        Flip{.at = trial.at - lead_, .coin = trial.coin, .message = PlaceOf(trial, coming)});
-    if (flip.coin.marked && flip.message != kUnrecorded) stream.inputs[flip.message] = kHeld;
+    const uint32_t message = PlaceOf(trial, coming);
+    Flip& flip = stream.flips.emplace_back(
+        Flip{.at = anchor(trial.at, trial.name), .coin = trial.coin, .message = message});
+    if (message == kUnrecorded) continue;
+    if (!channel.inbound) flip.called = WhenCalled(channel, coming[message], trial.at);
+    if (flip.coin.marked) stream.inputs[message] = kHeld;
   }
   std::erase(stream.inputs, kHeld);
-  if (!channel.inbound) JoinReplyTrials(channel, stream.flips);
+  if (channel.inbound) return stream;
+  SortByInsertion(stream.inputs);
+  JoinReplyTrials(channel, stream.flips);
+  std::ranges::sort(stream.flips, {}, [](const Flip& flip) { return std::pair(flip.at, flip.message); });
   return stream;
 }
 
@@ -113,12 +148,15 @@ void StreamMaker::JoinReplyTrials(const Channel& channel, std::vector<Flip>& fli
   for (const Trial& own : channel.trials) matches.erase(own.name);
   for (const auto& [name, match] : matches) {
     if (match.ambiguous || match.message == kUnrecorded) continue;
-    const Offset at = channel.replies[match.message].at - match.coin.held_us - lead_;
+    const Message& reply = channel.replies[match.message];
+    const Offset ready = reply.at - match.coin.held_us;
     // Near the end of the records a held reply would be missed, so the coin would choose the trials.
-    if (at + lead_ + kHoldLimitUs > channel.recorded_until) continue;
-    flips.push_back({.at = at, .coin = match.coin, .message = match.message});
+    if (ready + kHoldLimitUs > channel.recorded_until) continue;
+    flips.push_back({.at = Blurred(ready, name) - lead_,
+                     .coin = match.coin,
+                     .message = match.message,
+                     .called = WhenCalled(channel, reply, ready)});
   }
-  std::ranges::sort(flips, {}, [](const Flip& flip) { return std::pair(flip.at, flip.message); });
 }
 
 }  // namespace ripplemap

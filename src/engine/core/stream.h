@@ -12,10 +12,11 @@ namespace ripplemap {
 
 // A trial, by this host's clock.
 struct Flip {
-  Offset at = 0;  // when the input would have come with no hold
+  Offset at = 0;  // when the input would have come with no hold, or a little earlier
   Coin coin;
   uint32_t message =
-      0;  // its place among the channel's requests or replies; kUnrecorded if it was thinned out
+      0;              // its place among the channel's requests or replies; kUnrecorded if it was thinned out
+  Offset called = 0;  // for a reply: when its call went out, or 0 if that is not in the records
 };
 inline constexpr uint32_t kUnrecorded = UINT32_MAX;
 

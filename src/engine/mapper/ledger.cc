@@ -16,8 +16,6 @@ namespace {
 
 // Chance gets this share of the false rate. The rest is for assumptions that fail.
 constexpr double kShareForChance = 0.1;
-// The n-th part on one input's coins has a weight of 1 / 3n, so eight of them stay under 1.
-constexpr size_t kMostPartsForAnInput = 8;
 constexpr size_t kMostProgressPoints = 32;
 constexpr Micros kLongestLosingTest = 4 * kHour;
 
@@ -39,14 +37,16 @@ void StoreProgress(const std::vector<std::pair<Micros, double>>& progress,
 
 }  // namespace
 
-Ledger::Part* Ledger::PartFor(const pb::Evidence& evidence, Question& question) {
+Ledger::Part& Ledger::PartFor(const pb::Evidence& evidence, Question& question) {
   const auto same_input = std::ranges::equal_range(question.parts, evidence.input(), {}, &Part::input);
   const auto found = std::ranges::find(same_input, evidence.output(), &Part::output);
-  if (found != same_input.end()) return &*found;
-  if (same_input.size() == kMostPartsForAnInput) return nullptr;
-  const double weight = 1 / (3 * static_cast<double>(same_input.size() + 1));
-  return &*question.parts.insert(found,
-                                 {.input = evidence.input(), .output = evidence.output(), .weight = weight});
+  if (found != same_input.end()) return *found;
+  // One input's weights are at most 1/3, 1/6, 1/10 and so on, which add up to 1. A part that proves nothing
+  // costs about its weight in nats, so the later ones of a question with many get less.
+  const auto rank = static_cast<double>(same_input.size());
+  const double weight = 2 / ((rank + 2) * (rank + 3)) / (1 + static_cast<double>(question.parts.size()) / 8);
+  return *question.parts.insert(found,
+                                {.input = evidence.input(), .output = evidence.output(), .weight = weight});
 }
 
 void Ledger::Add(const pb::Evidence& evidence, HostId host, Micros at, const Claims& claims) {
@@ -57,10 +57,9 @@ void Ledger::Add(const pb::Evidence& evidence, HostId host, Micros at, const Cla
     AddTestsOpened(KindOf(evidence.claim()), 1);
   }
   Question& question = found->second;
-  Part* part = PartFor(evidence, question);
-  if (part == nullptr) return;
-  part->tally.Add(evidence.tally());
-  part->changed = question.changed = true;
+  Part& part = PartFor(evidence, question);
+  part.tally.Add(evidence.tally());
+  part.changed = question.changed = true;
   question.last_heard = at;
   if (host != kNoHost && std::ranges::find(question.hosts, host) == question.hosts.end())
     question.hosts.push_back(host);

@@ -55,7 +55,7 @@ class Ledger {
     bool changed = true;
   };
 
-  static Part* PartFor(const pb::Evidence& evidence, Question& question);
+  static Part& PartFor(const pb::Evidence& evidence, Question& question);
   static void Update(Question& question, Micros now);
   static pb::TestRecord RecordOf(const Question& question, const Catalog& catalog);
   void Publish(ClaimKey key, const Catalog& catalog, Micros now, Claims& claims,
