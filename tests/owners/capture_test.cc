@@ -166,5 +166,22 @@ TEST_F(CaptureTest, ADatagramOnStackedInterfacesIsRecordedOnce) {
   EXPECT_EQ(Count(kEventReply, kSideOutbound), 1);
 }
 
+TEST(BlindAgentTest, SealsNoSpanAsCompleteAndSaysWhy) {
+  Rig rig;
+  rig.StartAgent();
+  std::vector<bpf_insn> twice = {{.code = BPF_ALU64 | BPF_MOV | BPF_X, .dst_reg = 6, .src_reg = 1}};
+  for (int tag = 0; tag < 2; ++tag) {
+    twice.push_back({.code = BPF_ALU64 | BPF_MOV | BPF_X, .dst_reg = 1, .src_reg = 6});
+    for (const bpf_insn& step : PushPriorityTag()) twice.push_back(step);
+  }
+  AttachOther(TestNetwork::kClient, "wire", Hook::kEgress, twice);
+  const auto load = StartLoad(TestNetwork::kClient, {.address = TestNetwork::kServerV4, .port = Rig::kPort, .rate = 200});
+  rig.Await("the finding", [&] { return rig.collector().health().why_not_marking().starts_with("capture: "); });
+  rig.AwaitSeal();
+  for (const Batch& batch : rig.collector().batches()) {
+    EXPECT_TRUE(!batch.header.seal || batch.header.seal->gap);
+  }
+}
+
 }  // namespace
 }  // namespace ripplemap

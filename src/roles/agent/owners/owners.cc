@@ -91,6 +91,7 @@ void Owners::Add(const Sighting& sighting) {
 }
 
 void Owners::Resolve(uint32_t id, Entry& entry, Micros now) {
+  entry.resolved_at = now;
   entry.owner = nullptr;
   if (const auto owner = tree_.OwnerOf(entry.process, now)) {
     entry.owner = &*records_
@@ -118,7 +119,6 @@ void Owners::ResolveAllIfOlderThan(Micros age) {
   const Micros now = MonotonicNow();
   if (now < resolved_at_ + age) return;
   resolved_at_ = now;
-  published_ = translations_.Published();
   servers_.clear();
   server_cache_.clear();
   for (auto& [id, entry] : entries_) Resolve(id, entry, now);
@@ -163,7 +163,7 @@ std::vector<ListenerRecord> Owners::AsNamedOnHost(const Listeners& listeners, co
     }
   }
   OwnerRecord own{.listeners = {named.begin(), named.end()}};
-  for (const auto& [socket, alias] : sender.in_container != 0 ? published_ : redirects_) {
+  for (const auto& [socket, alias] : sender.in_container != 0 ? translations_.Published() : redirects_) {
     if (Takes(own, socket)) named.insert(alias);
   }
   return {named.begin(), named.end()};
@@ -191,11 +191,12 @@ std::optional<ListenerRecord> Owners::InstanceOf(const OwnerRecord& owner) const
 }
 
 const OwnerRecord* Owners::Caller(uint32_t id) {
-  ResolveAllIfOlderThan(kFresh);
   const auto found = entries_.find(id);
   if (found == entries_.end()) return nullptr;
-  found->second.last_asked = resolved_at_;
-  return found->second.owner;
+  Entry& entry = found->second;
+  entry.last_asked = MonotonicNow();
+  if (entry.last_asked >= entry.resolved_at + kFresh) Resolve(id, entry, entry.last_asked);
+  return entry.owner;
 }
 
 const OwnerRecord* Owners::Server(const Address& address, uint16_t port, bool udp) {

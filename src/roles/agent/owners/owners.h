@@ -52,6 +52,7 @@ class Owners {
     ProcessTree::Handle process;
     Place place;
     Micros last_asked = 0;
+    Micros resolved_at = 0;
     const OwnerRecord* owner = nullptr;
     std::optional<ListenerRecord> instance;  // as it is in the map `owner_ports`
   };
@@ -76,7 +77,6 @@ class Owners {
   std::map<ListenerRecord, const OwnerRecord*> server_cache_;  // both since the last ResolveAllIfOlderThan()
   std::map<uint64_t, std::set<Address>> container_addresses_;  // by network
   std::set<Alias> redirects_;                                  // of the host's own sockets
-  std::set<Alias> published_;
   std::vector<std::vector<ListenerRecord>> instances_;
   std::map<Endpoints, uint32_t> idle_calls_;
   Micros resolved_at_ = 0;
