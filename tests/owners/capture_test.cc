@@ -83,6 +83,7 @@ TEST_F(CaptureTest, SeesAndHoldsPriorityTaggedFrames) {
   AttachOther(kOtherHost, "wire", Hook::kEgress, PushPriorityTag());
   Begin();
   datapath().Plan(32768, 0);
+  datapath().Earn(1000);
   EXPECT_EQ(Ask(400), 400);
   EXPECT_GT(datapath().instance().holds, 0);
   EXPECT_EQ(std::ranges::count(events_, kEventRelease, &Event::kind), datapath().instance().holds);
@@ -146,6 +147,24 @@ TEST_F(CaptureTest, ACallThatNatSendsBackToTheHostIsOneFlowAndIsNeverHeld) {
   EXPECT_EQ(Check(), "");
 }
 
+TEST_F(CaptureTest, SeesAnInterfaceThatHasNoAddress) {
+  ShellIn(kHost,
+          "ip address flush dev wire scope global && ip address add 10.9.0.2/32 dev lo && "
+          "ip route add 10.9.0.0/24 dev wire");
+  Begin();
+  EXPECT_EQ(Ask(10), 10);
+  EXPECT_EQ(Count(kEventRequest, kSideOutbound), 0);
+  EXPECT_EQ(Check(), "");
+}
+
+TEST_F(CaptureTest, LearnsOfAnAddressThatOnlyARouteMakesLocal) {
+  ShellIn(kHost, "ip route add local 10.9.0.64/28 dev lo");
+  Begin();
+  Ask(1, "10.9.0.70");
+  EXPECT_EQ(Ask(10, "10.9.0.70"), 10);
+  EXPECT_EQ(Count(kEventStart, kSideInbound), 1);
+}
+
 TEST_F(CaptureTest, AnIgnoredInterfaceLeavesNoDoubt) {
   Begin({.ignored_interfaces = {"wire"}});
   EXPECT_EQ(Ask(400), 0);
@@ -175,8 +194,10 @@ TEST(BlindAgentTest, SealsNoSpanAsCompleteAndSaysWhy) {
     for (const bpf_insn& step : PushPriorityTag()) twice.push_back(step);
   }
   AttachOther(TestNetwork::kClient, "wire", Hook::kEgress, twice);
-  const auto load = StartLoad(TestNetwork::kClient, {.address = TestNetwork::kServerV4, .port = Rig::kPort, .rate = 200});
-  rig.Await("the finding", [&] { return rig.collector().health().why_not_marking().starts_with("capture: "); });
+  const auto load =
+      StartLoad(TestNetwork::kClient, {.address = TestNetwork::kServerV4, .port = Rig::kPort, .rate = 200});
+  rig.Await("the finding",
+            [&] { return rig.collector().health().why_not_marking().starts_with("capture: "); });
   rig.AwaitSeal();
   for (const Batch& batch : rig.collector().batches()) {
     EXPECT_TRUE(!batch.header.seal || batch.header.seal->gap);

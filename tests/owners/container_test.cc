@@ -54,11 +54,11 @@ TEST_F(ContainerTest, ARequestForAPublishedPortIsRecordedOnceUnderThatName) {
   Start("box", "service 80 7001");
   ASSERT_TRUE(IsCalledBy(7001, "python3:80"));
   EXPECT_EQ(Start(kOtherHost, "ask_times 20 8080 10.9.0.2").Wait(kMinute), 0);
-  ASSERT_TRUE(WatchUntil([&] { return ServerOn(8080) != nullptr; }));
+  ASSERT_TRUE(WatchUntil([&] { return ServerOn(8080) == owners().Caller(calls_[7001].back()); }));
   EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:8080"));
   EXPECT_EQ(Count(kEventRequest, kSideInbound), 20);
   EXPECT_EQ(Count(kEventStart, kSideInbound), 1);
-  EXPECT_EQ(ServerOn(8080), LastCallerOf(7001));
+  EXPECT_EQ(Describe(ServerOn(8080)), "python3:80,8080");
   EXPECT_EQ(ServerOn(80), nullptr);
 }
 
@@ -142,6 +142,7 @@ TEST_F(ContainerTest, HoldsRequestsForAPublishedPortOnce) {
   first.Stop();
   ASSERT_TRUE(translations().TakeChange());
   datapath().Plan(translations().ForKernel());
+  datapath().Earn(1000);
   EXPECT_EQ(Start(kOtherHost, "ask_times 500 8080 10.9.0.2").Wait(kMinute), 0);
   WatchFor(0);
   const InstanceState instance = datapath().instance();

@@ -67,9 +67,7 @@ uint64_t Interfaces::UnwatchedPackets() {
   std::map<int, uint64_t> packets_in;
   for (const auto& [ifindex, link] : ListLinks()) {
     // A port's packets come in again on its bridge or bond.
-    const bool own = link.name == DelayLine::kEntryName || link.name == DelayLine::kExitName ||
-                     link.name == DelayLine::kPeerName;
-    if (IsWanted(ifindex, link) || link.master != 0 || own) continue;
+    if (!ignored_.contains(link.name) || ifindex == kLoopbackIndex || link.master != 0) continue;
     packets_in[ifindex] = link.packets_in;
     unwatched_packets_ += link.packets_in - std::min(link.packets_in, packets_in_[ifindex]);
   }
@@ -82,7 +80,12 @@ bool Interfaces::IsWanted(int ifindex, const Link& link) const {
   const auto master = links_.find(link.master);
   const bool ignored = ignored_.contains(link.name) || (link.to_container && master != links_.end() &&
                                                         ignored_.contains(master->second.name));
-  return !ignored && (link.to_container || !link.addresses.empty());
+  if (ignored || link.name == DelayLine::kEntryName || link.name == DelayLine::kExitName ||
+      link.name == DelayLine::kPeerName) {
+    return false;
+  }
+  // One that is down and has no address may be about to move into a container, with its programs.
+  return link.to_container || !link.addresses.empty() || (link.up && link.master == 0);
 }
 
 void Interfaces::Follow() {
@@ -107,6 +110,8 @@ void Interfaces::Follow() {
 }
 
 void Interfaces::Watch(int ifindex, const Link& link) {
+  const bool is_new = !revisions_.contains({ifindex, Hook::kEgress}) ||
+                      container_links_.Find(ifindex).has_value() != link.to_container;
   if (link.to_container) {
     container_links_.Set(ifindex, {.network = *link.peer_network, .routed = link.master == 0});
     programs_.control().has_containers = 1;
@@ -118,13 +123,12 @@ void Interfaces::Watch(int ifindex, const Link& link) {
   } else {
     programs_.bare_interfaces().Set(ifindex, true);
   }
-  const bool is_new = !revisions_.contains({ifindex, Hook::kEgress});
   bool changed = PutFirst(ifindex, Hook::kEgress, programs_.entries().egress);
   if (ifindex != kLoopbackIndex) changed |= PutFirst(ifindex, Hook::kIngress, programs_.entries().ingress);
   if (is_new) {
     LogInfo("watching interface", {{"name", link.name}, {"container", link.to_container}});
     // A container's veth is usually announced before the container has started.
-    missed_ |= !link.to_container || link.packets_in + link.packets_out != 0;
+    missed_ |= link.packets_in + link.packets_out != 0;
   } else if (changed) {
     LogWarning("another tool has changed an interface's programs", {{"name", link.name}});
     missed_ = true;

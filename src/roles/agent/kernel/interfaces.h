@@ -12,9 +12,8 @@
 
 namespace ripplemap {
 
-// Keeps the programs first on every interface that has an address other than a link-local one, and on the
-// host's end of each container's veth. That leaves out the other ports of bridges and bonds, where the same
-// packets would be seen twice.
+// Keeps the programs first on every interface that is up, and on the host's end of each container's veth. It
+// leaves out the other ports of bridges and bonds, where the same packets would be seen twice.
 class Interfaces {
  public:
   // Attaches nothing yet. `hooks` and `programs` must outlive this. `ignored` names interfaces to leave
@@ -34,7 +33,7 @@ class Interfaces {
   // Returns true if traffic may have gone unseen since the last call. Throws Error, naming the interface.
   bool Refresh();
 
-  // A running count of the packets that have come in on interfaces that are left alone. Throws Error.
+  // A running count of the packets that have come in on ignored interfaces. Throws Error.
   uint64_t UnwatchedPackets();
 
  private:
@@ -53,7 +52,7 @@ class Interfaces {
   std::map<int, Link> links_;
   std::map<std::pair<int, Hook>, uint64_t> revisions_;
   std::set<Address> addresses_;
-  std::map<int, uint64_t> packets_in_;  // of the interfaces that are left alone
+  std::map<int, uint64_t> packets_in_;  // of the ignored interfaces
   uint64_t unwatched_packets_ = 0;
   bool missed_ = false;
 };

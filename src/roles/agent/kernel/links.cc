@@ -1,6 +1,7 @@
 #include "roles/agent/kernel/links.h"
 
 #include <arpa/inet.h>
+#include <net/if.h>
 #include <net/if_arp.h>
 // clang-format off: the C library's network headers must come before the kernel's.
 #include <linux/if_link.h>
@@ -8,9 +9,10 @@
 // clang-format on
 
 #include <algorithm>
-#include <cstring>
+#include <array>
 
 #include "plumbing/base/error.h"
+#include "plumbing/base/file.h"
 #include "roles/agent/kernel/netlink.h"
 
 namespace ripplemap {
@@ -37,6 +39,7 @@ void AddLink(nlmsghdr& reply, std::map<int, Link>& links) {
     link.kind = ReadText(nla_find(static_cast<nlattr*>(nla_data(info)), nla_len(info), IFLA_INFO_KIND));
   }
   link.ethernet = header.ifi_type == ARPHRD_ETHER || header.ifi_type == ARPHRD_LOOPBACK;
+  link.up = (header.ifi_flags & IFF_UP) != 0;
   link.master = Read<int>(find(IFLA_MASTER)).value_or(0);
   link.peer_network = Read<uint32_t>(find(IFLA_LINK_NETNSID));
   if (!link.peer_network) link.lower = Read<int>(find(IFLA_LINK)).value_or(0);
@@ -58,6 +61,16 @@ void AddAddress(nlmsghdr& reply, std::map<int, Link>& links) {
   }
 }
 
+std::map<int, Link> DumpLinks() {
+  std::map<int, Link> links;
+  Netlink route(NETLINK_ROUTE);
+  route.Dump({RTM_GETLINK, NLM_F_DUMP, ifinfomsg{}}, "listing interfaces",
+             [&](nlmsghdr& reply) { AddLink(reply, links); });
+  route.Dump({RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{}}, "listing addresses",
+             [&](nlmsghdr& reply) { AddAddress(reply, links); });
+  return links;
+}
+
 // The interface of the default route, or 0. This only asks the routing table: nothing is sent.
 int WayOut() {
   constexpr uint32_t kNowhere = 0xc0000201;  // 192.0.2.1, which is kept for documentation
@@ -74,14 +87,23 @@ int WayOut() {
   return ifindex;
 }
 
+bool Forwards() {
+  return std::ranges::any_of(std::array{"ipv4/ip_forward", "ipv6/conf/all/forwarding"}, [](const char* name) {
+    const std::filesystem::path setting = std::filesystem::path("/proc/sys/net") / name;
+    return std::filesystem::exists(setting) && !ReadFile(setting).starts_with('0');
+  });
+}
+
 bool IsPipeWithoutAddress(const Link& link) {
   return (link.kind == "veth" || link.kind == "netkit") && link.peer_network && link.addresses.empty();
 }
 
-// A host that is itself a container has such a veth too, as its way out.
+// A host that is itself a container has such a veth too, as its way out. Containers are behind the host: it
+// forwards for them, or shares a bridge to its network card with them.
 void MarkContainers(std::map<int, Link>& links) {
   if (std::ranges::none_of(links, [](const auto& entry) { return IsPipeWithoutAddress(entry.second); }))
     return;
+  const bool forwards = Forwards();
   std::set<int> uplinks = {WayOut()};
   std::set<int> bridges_with_hardware;
   for (const auto& [ifindex, link] : links) {
@@ -91,9 +113,10 @@ void MarkContainers(std::map<int, Link>& links) {
   for (auto& [ifindex, link] : links) {
     if (!IsPipeWithoutAddress(link) || uplinks.contains(ifindex)) continue;
     const auto master = links.find(link.master);
-    link.to_container = master == links.end() ||
-                        (master->second.kind == "bridge" &&
-                         (!uplinks.contains(link.master) || bridges_with_hardware.contains(link.master)));
+    if (master != links.end() && master->second.kind != "bridge") continue;
+    link.to_container = link.master == 0 ? forwards
+                                         : bridges_with_hardware.contains(link.master) ||
+                                               (forwards && !uplinks.contains(link.master));
   }
 }
 
@@ -101,11 +124,15 @@ void MarkContainers(std::map<int, Link>& links) {
 
 std::map<int, Link> ListLinks() {
   std::map<int, Link> links;
-  Netlink route(NETLINK_ROUTE);
-  route.Dump({RTM_GETLINK, NLM_F_DUMP, ifinfomsg{}}, "listing interfaces",
-             [&](nlmsghdr& reply) { AddLink(reply, links); });
-  route.Dump({RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{}}, "listing addresses",
-             [&](nlmsghdr& reply) { AddAddress(reply, links); });
+  // The kernel breaks a listing off if the interfaces change meanwhile.
+  constexpr int kTries = 10;
+  for (int tries = 1; links.empty(); ++tries) {
+    try {
+      links = DumpLinks();
+    } catch (const Error&) {
+      if (tries == kTries) throw;
+    }
+  }
   MarkContainers(links);
   return links;
 }

@@ -15,6 +15,7 @@ struct Link {
   std::string name;
   std::string kind;  // "veth", "bridge" and so on; empty for hardware
   bool ethernet = false;
+  bool up = false;
   int master = 0;                        // the bridge or bond whose port it is
   int lower = 0;                         // the interface that it is stacked on
   std::optional<uint32_t> peer_network;  // the ID of the namespace with its other end, if not this one

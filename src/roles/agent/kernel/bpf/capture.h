@@ -22,6 +22,11 @@ RIPPLE_INLINE void CountArrival(const struct __sk_buff* skb) {
   if (counts) counts->arrivals += 1;
 }
 
+RIPPLE_INLINE void CountGap(void) {
+  struct CaptureCounts* counts = GetCaptureCounts();
+  if (counts) counts->gaps += 1;
+}
+
 // For a packet of an established TCP connection, before its payload is sensed.
 RIPPLE_INLINE void CheckAcknowledgement(const struct Visit* visit, struct Flow* flow) {
   const struct tcphdr* tcp = &visit->packet.tcp;
@@ -32,6 +37,5 @@ RIPPLE_INLINE void CheckAcknowledgement(const struct Visit* visit, struct Flow* 
   const uint32_t gap = ack - (other->last_us != 0 ? other->next : bpf_ntohl(own->ack));
   if (gap <= 1 || gap > kLargestGapBytes) return;  // a FIN counts as one byte
   other->next = ack;
-  struct CaptureCounts* counts = GetCaptureCounts();
-  if (counts) counts->gaps += 1;
+  CountGap();
 }

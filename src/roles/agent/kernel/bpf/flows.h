@@ -2,6 +2,7 @@
 #pragma once
 
 #include "roles/agent/kernel/bpf/accounts.h"
+#include "roles/agent/kernel/bpf/capture.h"
 #include "roles/agent/kernel/bpf/events.h"
 #include "roles/agent/kernel/bpf/owner.h"
 #include "roles/agent/kernel/bpf/translation.h"
@@ -11,6 +12,8 @@ enum { kClientFin = 1, kServerFin = 2 };
 enum { kFirstRepliesUs = 2000000, kMaxOwnerTries = 8 };
 
 const struct Flow blank_flow;
+// Addresses from which the host answers though no interface has them, by a local route or a NAT rule.
+DEFINE_MAP(other_addresses, BPF_MAP_TYPE_LRU_HASH, 0, kMaxLocalAddresses, struct WireAddress, bool);
 
 RIPPLE_INLINE uint64_t KeyOf(const struct Visit* visit) {
   const struct Tuple* sent = &visit->packet.tuple;
@@ -22,7 +25,20 @@ RIPPLE_INLINE uint64_t KeyOf(const struct Visit* visit) {
 // Forwarded packets arrive too.
 RIPPLE_INLINE bool IsForSocketHere(const struct Visit* visit) {
   return visit->leaving || visit->hook.container || visit->hook.loopback ||
-         bpf_map_lookup_elem(&local_addresses, COPY(visit->packet.tuple.server));
+         bpf_map_lookup_elem(&local_addresses, COPY(visit->packet.tuple.server)) ||
+         bpf_map_lookup_elem(&other_addresses, COPY(visit->packet.tuple.server));
+}
+
+// For a packet that leaves a flow without state. What came for its address until now has gone unseen.
+__noinline int LearnAddress(const struct Visit* visit) {
+  if (!visit || visit->hook.container || visit->hook.loopback) return 0;
+  const struct WireAddress address = visit->packet.tuple.client;
+  if (bpf_map_lookup_elem(&local_addresses, &address) || bpf_map_lookup_elem(&other_addresses, &address))
+    return 0;
+  const bool yes = true;
+  bpf_map_update_elem(&other_addresses, &address, &yes, BPF_ANY);
+  if (visit->packet.tcp.syn) CountGap();
+  return 0;
 }
 
 // A connection within the host is reported once, for both ends, as its packets arrive.
