@@ -32,7 +32,9 @@ RIPPLE_INLINE bool IsUdpServer(const struct sock* sk) {
 
 // Whether a UDP socket has a port of its program's choice, and takes datagrams from anyone.
 RIPPLE_INLINE bool IsOpenToAll(const struct sock* sk) {
-  return (BPF_CORE_READ(sk, sk_userlocks) & kBoundToChosenPort) && !BPF_CORE_READ(sk, __sk_common.skc_dport);
+  // It is a bit field on older kernels.
+  return (BPF_CORE_READ_BITFIELD_PROBED(sk, sk_userlocks) & kBoundToChosenPort) &&
+         !BPF_CORE_READ(sk, __sk_common.skc_dport);
 }
 
 // An accepted socket is a copy of its listener, and keeps that one's backlog.

@@ -1,0 +1,45 @@
+# Watching containers, and following NAT
+
+0.2.0 skipped forwarded packets, so a service in a container was invisible on its own host.
+
+## Where to watch
+
+| place | what a study of it found | verdict |
+| --- | --- | --- |
+| the uplink | Addresses are the real ones, but the socket and cgroup are gone. Calls between containers never get there | no |
+| inside the container's namespace | not tried: it needs `CAP_SYS_ADMIN` | no |
+| the host's end of the veth | The packet still has its socket, and the sender is still the running task | chosen |
+
+So the programs no longer think in ingress and egress. A packet *leaves* one socket and *arrives* at another, and each hook stands for one of those
+ends, both, or neither (`bpf/passage.h`). That is what makes a packet count once on each end, however many interfaces it crosses. The same two programs serve all interfaces
+and look the kind up in a map, so that a killed agent's successor still has only two to find.
+
+A host that is itself a container has a veth as its uplink. Taking that for a container would record other hosts' calls as this one's. So
+a container's veth must have no address and not be the way out, and the host must forward for it or share a bridge to a network card with it.
+
+## Learning the translation
+
+At the veth, a call to a cluster IP has not been translated yet, and a request for a published port already has.
+
+| option | verdict |
+| --- | --- |
+| read the NAT rules | Three languages (iptables, nftables, IPVS), and a random choice of server can't be read from them |
+| ask the connection tracker over netlink | A round trip for each connection, and it loads a module on hosts that had none |
+| `bpf_skb_ct_lookup` | It needs Linux 6.0, and a module's BTF, which takes `CAP_SYS_ADMIN` to open |
+| **read the tracker's entry off the packet, at any egress hook** | chosen. The entry has both tuples |
+
+None of the losers was built. The kernel only notes the two tuples, and the process renames events, so flows stay keyed by what is on the wire and
+hosts without containers pay nothing for it. A published port is unknown until its first client comes. Until then the container's owner has no service, which is safe.
+
+Docker's proxy listens on the published port while NAT takes the traffic, so finding a socket doesn't show that a packet is for the host. Such events are dropped
+by their translation, and the published port is replaced in the kernel's plan, so that nothing earns budget twice. A container's address soon goes to
+another, so an alias lasts only as long as the veth through which it was learned.
+
+## NAT on loopback
+
+We had assumed that a hook sees both directions of a connection on the same side of the translation. On loopback it doesn't. A call to a cluster IP
+whose server is on the same host passes the hook translated, and its reply passes translated back, so they looked like two flows with one direction each. The
+reply now takes its addresses from the tracker's entry.
+
+Such a call is never held. The delay line crosses a veth, which strips the entry, and on loopback the packet has the tracker still to pass. It would be taken
+for a new connection there. That is from reading the kernel, and was not provoked.
