@@ -14,6 +14,7 @@ using ripplemap::kMillisecond;
 using ripplemap::kMinute;
 
 constexpr Micros kLongestHold = 5 * kMillisecond;
+constexpr Micros kRightBehind = 500;
 constexpr int64_t kRequestsForEachHold = 50;
 
 uint32_t SequenceLength(const Segment& segment) {
@@ -146,8 +147,22 @@ const WireAudit::Connection* WireAudit::ConnectionAt(const Ends& ends, Micros ti
 
 void WireAudit::FindHolds(WireReport& report) const {
   std::set<std::pair<const Connection*, int64_t>> held_requests;
+  struct Latest {
+    size_t place = 0;
+    Micros released = 0;
+  };
+  std::map<Ends, Latest> latest_holds;
   for (const auto& [copy, released] : detours_) {
     if (!released) continue;  // the capture ended first
+    // What comes right behind a released packet may be made to wait for it. That prolongs the same hold.
+    const auto [latest, is_first_hold] = latest_holds.try_emplace({copy.from, copy.to});
+    if (!is_first_hold && copy.time < latest->second.released + kRightBehind) {
+      WireHold& prolonged = report.holds[latest->second.place];
+      prolonged.requests += !prolonged.reply && copy.payload_bytes > 0 ? 1 : 0;
+      latest->second.released = *released;
+      continue;
+    }
+    latest->second = {.place = report.holds.size(), .released = *released};
     WireHold& hold = report.holds.emplace_back(
         WireHold{.reply = true, .from = copy.time, .until = *released, .clock_step = copy.clock_step});
     const Micros known_by = *released + (copy.syn ? kLongestHold : 0);

@@ -178,6 +178,14 @@ TEST_F(WireAuditTest, TellsTwoHoldsOnAPooledRequestFromHoldsOnTwo) {
   EXPECT_EQ(audit_.Report({}).held_twice, 1U);
 }
 
+TEST_F(WireAuditTest, ABriefWaitRightBehindAHoldIsPartOfIt) {
+  Ask(0, 1000);
+  Ask(1100, 200);
+  const WireReport report = audit_.Report({});
+  ASSERT_EQ(report.holds.size(), 1U);
+  EXPECT_EQ(report.holds[0].requests, 2);
+}
+
 TEST_F(WireAuditTest, HandshakesAreNoRequests) {
   audit_ = WireAudit({{80, WireAudit::Protocol{.handshake_turns = 2}}});
   Send({.from = client_, .to = server_, .sequence = asked_++, .syn = true});

@@ -101,6 +101,7 @@ void DelayLine::Open(const Programs::Entries& programs) {
     for (uint32_t hold = kShortestHoldUs; hold <= kLongestHoldUs; hold += kHoldStepUs) {
       AddClass(LaneClass(lane, hold), hold);
     }
+    AddClass(kFirstPauseClass + lane, kPauseUs);
   }
   AddClass(kProbeClass, kProbeUs);
   ChargePrimers();

@@ -152,9 +152,12 @@ SEC("tc") int on_line_entry(struct __sk_buff* skb) {
 // After the line's queue.
 SEC("tc") int on_line_exit(struct __sk_buff* skb) {
   if (TagOf(skb) == kTagProbe) EmitRelease(kEventProbe, &probe_route);
-  const struct LineState* state = GetLineState();
+  struct LineState* state = GetLineState();
   if (!IsFromLine(skb) || !state) return TC_ACT_STOLEN;
-  return SendBack(skb, &state->routes[LaneOf(skb)]);
+  struct LaneRoute* route = &state->routes[LaneOf(skb)];
+  route->exit_us = bpf_ktime_get_ns() / 1000;
+  route->exit_cpu = bpf_get_smp_processor_id();
+  return SendBack(skb, route);
 }
 
 // Never attached. The process runs it on a blank frame, to time the line without holding a request.

@@ -85,6 +85,13 @@ __noinline int Hold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flo
   return bpf_redirect(line_ifindex, 0);
 }
 
+// Packets from the line may go on through a queue of the CPU that released them. Until that has had time to
+// empty, a packet on another CPU could overtake them.
+RIPPLE_INLINE bool NeedsPause(const struct Visit* visit, const struct LaneRoute* route) {
+  return route->exit_us > route->paused_us && Since(visit, route->exit_us) < kPauseUs &&
+         route->exit_cpu != bpf_get_smp_processor_id();
+}
+
 // For each packet of a flow that is holding. Returns whether it could overtake the held one, and must follow
 // it. If so, it has a place in the lane.
 __noinline int JoinLane(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
@@ -92,7 +99,7 @@ __noinline int JoinLane(struct __sk_buff* skb, struct Visit* visit, struct Flow*
   if (!visit || !flow || !line) return false;
   const uint32_t index = flow->lane % kLaneCount;
   volatile struct Lane* lane = &line->injector.lanes[index];
-  const struct LaneRoute* route = &line->routes[index];
+  struct LaneRoute* route = &line->routes[index];
   ReadClock(visit);
   const uint32_t age_us = Since(visit, flow->held_at_us);
   if (lane->claimed_at != flow->held_at_us || age_us >= (lane->in_flight > 0 ? kLaneAbandonUs : kFollowUs)) {
@@ -109,8 +116,11 @@ __noinline int JoinLane(struct __sk_buff* skb, struct Visit* visit, struct Flow*
     __sync_fetch_and_add(&lane->in_flight, -1);
     return false;
   }
-  visit->waits = !route->released;
-  skb->priority = LaneClass(index, route->hold_us);
+  if (age_us < kFollowUs && NeedsPause(visit, route) && Prime(skb, kFirstPauseClass + index)) {
+    route->paused_us = visit->now_us;
+  }
+  visit->waits = route->exit_us <= route->paused_us;
+  skb->priority = route->paused_us != 0 ? kFirstPauseClass + index : LaneClass(index, route->hold_us);
   skb->tc_index = kTagFollower | index;
   return true;
 }

@@ -28,10 +28,13 @@ enum {
 
   kLoopbackIndex = 1,  // in every network namespace
 
-  // The delay line's HTB classes: one for each lane and length of hold, and one for probes.
+  // The delay line's HTB classes: one for each lane and length of hold, one for each lane's pauses,
+  // and one for probes.
   kLineHandle = 0x10000,
   kFirstLaneClass = kLineHandle + 1,
-  kProbeClass = kFirstLaneClass + kLaneCount * kHoldLengths,
+  kFirstPauseClass = kFirstLaneClass + kLaneCount * kHoldLengths,
+  kProbeClass = kFirstPauseClass + kLaneCount,
+  kPauseUs = 200,  // see NeedsPause in line.h
   kProbeUs = kShortestHoldUs,
   // The line charges a whole hold for a frame that is shorter than any TCP packet, and nothing for others.
   kPrimerBytes = 52,
@@ -218,6 +221,9 @@ RIPPLE_INLINE uint64_t FlowKey(uint64_t local_end, uint64_t remote_end, bool udp
 // How the packets in a lane get back to where they were taken from.
 struct LaneRoute {
   uint64_t primed_ns;
+  uint64_t exit_us;    // when the latest packet left the line; 0 if none has
+  uint64_t paused_us;  // when the latest pause began; 0 if none has
+  uint32_t exit_cpu;
   uint32_t ifindex;
   uint32_t priority;
   uint16_t hold_us;  // 0 if the line would not take the packet
