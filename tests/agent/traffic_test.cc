@@ -27,12 +27,16 @@ struct Path {
   const char* from_node;
   const char* address;
   bool filter_hooks = false;
+  int mtu = 1500;
 };
 
 class TrafficTest : public testing::TestWithParam<Path> {
  protected:
   TrafficTest() : network_(GetParam().wire) {
     VisitNode(TestNetwork::kServer, [&] { service_.emplace(Rig::kPort); });
+    for (const char* node : {TestNetwork::kServer, TestNetwork::kClient}) {
+      ShellIn(node, fmt::format("ip link set wire mtu {}", GetParam().mtu));
+    }
     // A firewall that lets in only what belongs to a connection, or opens one.
     ShellIn(
         TestNetwork::kServer,
@@ -44,6 +48,12 @@ class TrafficTest : public testing::TestWithParam<Path> {
   TestNetwork network_;
   std::optional<LoadServer> service_;
 };
+
+void AwaitCount(const std::function<uint64_t()>& count, uint64_t enough) {
+  const Micros deadline = SystemClock().Steady() + 30 * kSecond;
+  while (count() < enough && SystemClock().Steady() < deadline) SleepFor(10 * kMillisecond);
+  EXPECT_GE(count(), enough);
+}
 
 struct Findings {
   LoadClient::Totals totals;
@@ -62,8 +72,7 @@ Findings RunUntilHeld(const Path& route, Sensor sensor, const std::vector<Answer
   // A request would take each credit before a reply could.
   for (const bool replies : {false, true}) {
     path.Plan(replies ? 0 : 20000, replies ? 20000 : 0);
-    const uint64_t enough = path.instance().holds + kHolds;
-    while (path.instance().holds < enough) SleepFor(10 * kMillisecond);
+    AwaitCount([&] { return path.instance().holds; }, path.instance().holds + kHolds);
   }
   Findings found{.totals = load->Finish()};
   for (const Event& event : path.Events()) {
@@ -113,7 +122,8 @@ INSTANTIATE_TEST_SUITE_P(
                     Path{"LoopbackV6", Wire::kEthernet, kServer, "::1"},
                     Path{"OwnAddress", Wire::kEthernet, kServer, TestNetwork::kServerV4},
                     Path{"OwnAddressV6", Wire::kEthernet, kServer, TestNetwork::kServerV6},
-                    Path{"Filters", Wire::kEthernet, kClient, TestNetwork::kServerV4, true}),
+                    Path{"Filters", Wire::kEthernet, kClient, TestNetwork::kServerV4, true},
+                    Path{"LargeTun", Wire::kTun, kClient, TestNetwork::kServerV4, false, 60000}),
     [](const auto& test) { return test.param.name; });
 
 TEST(DelayLineTest, TimesAProbeAndGivesNoDelayAsAPlacebo) {
@@ -134,7 +144,7 @@ TEST(DelayLineTest, TimesAProbeAndGivesNoDelayAsAPlacebo) {
   EXPECT_LT(shortest_wait(), 100U);
 }
 
-TEST(TranslatedLoopbackTest, HoldsDoNotBreakTheTranslation) {
+TEST(TranslatedLoopbackTest, IsCountedButNeverHeld) {
   const TestNetwork network;
   std::optional<LoadServer> service;
   VisitNode(kServer, [&] { service.emplace(Rig::kPort); });
@@ -145,8 +155,9 @@ TEST(TranslatedLoopbackTest, HoldsDoNotBreakTheTranslation) {
   path.Plan(32768, 32768);
   path.Earn(1000000);
   const auto load = StartLoad(kServer, {"127.0.0.1", 81, 600});
-  while (path.instance().holds < 3) SleepFor(10 * kMillisecond);
+  AwaitCount([&] { return path.instance().requests; }, 200);
   EXPECT_EQ(load->Finish().failed, 0U);
+  EXPECT_EQ(path.instance().trials, 0U);
 }
 
 // The server answers such a SYN with an ACK, and the client tries again two kernel ticks later.

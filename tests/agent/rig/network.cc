@@ -33,7 +33,7 @@ void Relay(const std::stop_token& stop, const Descriptor& one, const Descriptor&
   const sched_param prompt{.sched_priority = 3};
   pthread_setschedparam(pthread_self(), SCHED_FIFO, &prompt);
   std::array<pollfd, 2> ends = {{{one.get(), POLLIN, 0}, {other.get(), POLLIN, 0}}};
-  std::array<char, 2048> packet;
+  std::array<char, 65536> packet;
   while (!stop.stop_requested()) {
     poll(ends.data(), ends.size(), kPollMs);
     for (size_t end = 0; end < ends.size(); ++end) {
