@@ -11,6 +11,9 @@ from typing import Any
 from sandbox import run
 from stack import AWAITED_CALLS, CALLS, CONSUMER, RECONNECT_LOOKUPS, STACK_FILE, Pair, as_in_the_mesh_file
 
+# The consumer answers nobody, so no answer of its own can wait.
+WAITS = {(caller, callee) for caller, callee in CALLS & AWAITED_CALLS if caller != CONSUMER}
+
 
 @dataclass(frozen=True)
 class Visit:
@@ -44,7 +47,7 @@ def score_map(ripplemesh: Path, content: Any) -> dict[str, Any]:
     return {
         "found": len(CALLS & proved),
         "of": len(CALLS),
-        "waits": {"found": len(CALLS & AWAITED_CALLS & waits), "of": len(CALLS & AWAITED_CALLS)},
+        "waits": {"found": len(WAITS & waits), "of": len(WAITS)},
         "reconnect_lookups": {"found": len(RECONNECT_LOOKUPS & proved), "of": len(RECONNECT_LOOKUPS)},
         "published": Counter(edge["kind"] for edge in edges),
         "false": false_claims(ripplemesh, edges),
