@@ -58,7 +58,8 @@ class MeshRun {
 
   bool AwaitTheCall() const {
     return Eventually([&] {
-      return fs::exists(out() / "map.json") && std::ranges::count(Claims("map.json"), "orders calls ledger") > 0;
+      return fs::exists(out() / "map.json") &&
+             std::ranges::count(Claims("map.json"), "orders calls ledger") > 0;
     });
   }
 
@@ -119,7 +120,8 @@ TEST(RunTest, FindsTheCallAndNothingFalseWhileAPlaceboBesideItFindsNothing) {
 TEST(RunTest, FindsTheCallInCgroupsInContainersAndWithoutOwners) {
   std::list<MeshRun> runs;
   const std::vector<std::string> options = {"--isolate=cgroups", "--isolate=containers", "--sensor=requests"};
-  for (const std::string& option : options) runs.emplace_back(std::vector<std::string>{"--seconds", "600", option});
+  for (const std::string& option : options)
+    runs.emplace_back(std::vector<std::string>{"--seconds", "600", option});
   auto option = options.begin();
   for (MeshRun& run : runs) {
     SCOPED_TRACE(*option++);
