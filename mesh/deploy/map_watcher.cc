@@ -31,7 +31,9 @@ MapWatcher::MapWatcher(ripplemap::Control& control, const Mesh& mesh, std::files
       mesh_(mesh),
       out_(std::move(out)),
       snapshots_(snapshots.begin(), snapshots.end()),
-      score_(Scorer(mesh, 0).Score(*map_)) {
+      change_times_(ChangeTimes(mesh)),
+      scorer_(std::in_place, mesh, 0),
+      score_(scorer_->Score(*map_)) {
   Save("map.json");
 }
 
@@ -83,7 +85,9 @@ void MapWatcher::SaveSnapshotsUpTo(double now_s) {
 void MapWatcher::Adopt(std::shared_ptr<const pb::Map> map, double now_s) {
   map_ = std::move(map);
   Save("map.json");
-  score_ = Scorer(mesh_, std::max(now_s, 0.0)).Score(*map_);
+  if (std::erase_if(change_times_, [&](double at_s) { return at_s <= now_s; }) > 0)
+    scorer_.emplace(mesh_, now_s);
+  score_ = scorer_->Score(*map_);
   history_["versions"].push_back({{"at_s", now_s},
                                   {"version", map_->version()},
                                   {"edges", map_->edges_size()},

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -52,6 +54,8 @@ class MapWatcher {
   std::filesystem::path out_;
   std::set<uint32_t> snapshots_;
   std::shared_ptr<const ripplemap::pb::Map> map_ = std::make_shared<ripplemap::pb::Map>();
+  std::deque<double> change_times_;
+  std::optional<Scorer> scorer_;
   MapScore score_;
   ripplemap::Micros rest_until_ = 0;  // by the steady clock
   uint32_t newest_ = 0;

@@ -1,5 +1,7 @@
 #include "mesh/truth/snapshot.h"
 
+#include <set>
+
 #include "mesh/model/endpoint_graph.h"
 #include "mesh/model/semantics.h"
 
@@ -25,6 +27,16 @@ Mesh Snapshot(Mesh mesh, double at_s) {
     follow(steps);
   }
   return mesh;
+}
+
+std::deque<double> ChangeTimes(const Mesh& mesh) {
+  std::set<double> times;
+  const auto add = [&](const Call& call) { times.insert({call.from_s, call.until_s}); };
+  for (const Client& client : mesh.clients) ForEachCall(client.steps, add);
+  for (const Service& service : mesh.services) {
+    for (const Endpoint& endpoint : service.endpoints) ForEachCall(endpoint.steps, add);
+  }
+  return {times.upper_bound(0), times.end()};
 }
 
 }  // namespace ripplemesh

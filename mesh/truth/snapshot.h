@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <limits>
 
 #include "mesh/model/mesh.h"
@@ -13,5 +14,8 @@ inline constexpr double kAfterAllChanges = std::numeric_limits<double>::max();
 // or the steps of endpoints that get no requests. Services and endpoints keep their positions. The other
 // classes of this library take such a snapshot.
 Mesh Snapshot(Mesh mesh, double at_s);
+
+// When calls appear or vanish after the start, in order.
+std::deque<double> ChangeTimes(const Mesh& mesh);
 
 }  // namespace ripplemesh

@@ -63,7 +63,8 @@ MapReader::MapReader(const Access& access, const pb::Peer& controller, Micros ma
 void MapReader::Step() {
   try {
     if (Now() < next_map_) return ReadNewestNumber();
-    next_map_ = Now() + map_period_;
+    // At random, so that the readers see different versions.
+    next_map_ = Now() + std::uniform_int_distribution(map_period_ / 2, map_period_ * 3 / 2)(random_);
     ReadMap(0);
     ReadSettings();
     std::vector<std::string> unread = seen_.experiments();

@@ -34,7 +34,7 @@ class MapReader {
     std::set<std::string> experiments_;
   };
 
-  // It reads the map and its tests at most once in `map_period`, and between those only the newest version's
+  // It reads the map and its tests about once in `map_period`, and between those only the newest version's
   // number. `seen` and `history` must outlive it.
   MapReader(const Access& access, const ripplemap::pb::Peer& controller, Micros map_period, Seen& seen,
             HistoryWriter& history);

@@ -1,30 +1,14 @@
 #include "mesh/sim/report/scoreboard.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
-#include "mesh/model/endpoint_graph.h"
 #include "mesh/model/mesh_catalog.h"
 #include "mesh/score/claims.h"
 
 namespace ripplemesh::sim {
-namespace {
 
 namespace pb = ripplemap::pb;
-
-// When calls appear or vanish, in order.
-std::deque<double> ChangeTimes(const Mesh& mesh) {
-  std::set<double> times;
-  const auto add = [&](const Call& call) { times.insert({call.from_s, call.until_s}); };
-  for (const Client& client : mesh.clients) ForEachCall(client.steps, add);
-  for (const Service& service : mesh.services) {
-    for (const Endpoint& endpoint : service.endpoints) ForEachCall(endpoint.steps, add);
-  }
-  return {times.upper_bound(0), times.end()};
-}
-
-}  // namespace
 
 Scoreboard::Scoreboard(const Mesh& mesh)
     : mesh_(mesh),
