@@ -69,7 +69,7 @@ and the plan turns around a flow from the first two seconds if its port is a cat
 ## Checking it on real servers
 
 `tests/stack/owners.py` needs a truth for each call that owes nothing to the agent. Each service runs with its own group ID, and the firewall
-gives each group its own source address. Its first run called 16 of 18,240 calls wrong, all to DNS, and in mirrored pairs. The
+gives each group its own source address. Its first run had HAProxy's group wrong, and also called 16 of 18,240 calls wrong, all to DNS. The
 *truth* was wrong: when a UDP port passed to another service, the connection tracker still had the first one's address. A tracking zone for each
 group fixed it. The run did find two faults:
 

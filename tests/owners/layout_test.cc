@@ -221,8 +221,8 @@ TEST_F(OwnersTest, TellsTheKernelWhichSendersAreOneInstance) {
     socket.set_port(port);
   }
   owners().SetPlan(plan);
-  const BpfMap<uint32_t, OwnerSocket> ports(programs().object(), "owner_ports");
-  EXPECT_EQ(ports.Find(calls_[7001].back()).value_or(OwnerSocket{}).port, 8001);
+  const BpfMap<uint32_t, Listener> ports(programs().object(), "owner_ports");
+  EXPECT_EQ(ports.Find(calls_[7001].back()).value_or(Listener{}).port, 8001);
   EXPECT_FALSE(ports.Find(calls_[7002].back()));
 }
 

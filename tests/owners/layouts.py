@@ -88,7 +88,7 @@ def named(hostname: str, *arguments: str) -> None:
 
 
 def prefork(port: str, callee: str, closing_callee: str) -> None:
-    """One worker keeps the listener, as nginx's do. One closes it and starts a session, as PostgreSQL's do."""
+    """One worker keeps the listener, as nginx's do. One closes it and detaches, as PostgreSQL's do."""
     listener = listen(port)
 
     def detached() -> None:

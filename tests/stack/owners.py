@@ -76,7 +76,7 @@ def judge(lines: list[dict[str, Any]], callers: dict[str, str], began_span: int)
         calls = max(line["requests"], 1)  # a subscriber may have sent nothing
         verdicts[verdict] += calls
         if verdict == "right":
-            seen.add((truth, line.get("service")))
+            seen.add((truth, line.get("service", "")))
         else:
             others[f"{truth} to {line.get('service')}: {line.get('owner')}"] += calls
     incomplete = {(line["host"], line["span"]) for line in lines if not line["complete"]}

@@ -210,7 +210,7 @@ class Agent {
   void RenewLease() {
     const Spool::News news = spool_.TakeNews();
     if (news.plan) Try("plan", [&] { FollowPlan(*news.plan); });
-    if (translations_.TakeChange()) Try("plan", [&] { LoadPlanForKernel(); });
+    if (translations_.TakeChange() && !faults_.contains("plan")) Try("plan", [&] { LoadPlanForKernel(); });
     Permit permit = DecidePermit({.acknowledged_send = news.acknowledged_send,
                                   .plan_fresh_until = news.plan_fresh_until,
                                   .not_before = datapath_.not_before(),

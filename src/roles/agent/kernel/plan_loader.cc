@@ -2,17 +2,15 @@
 
 #include <algorithm>
 #include <cstring>
-#include <limits>
 #include <map>
 #include <set>
 
 #include "plumbing/base/kernel_clocks.h"
+#include "roles/agent/kernel/plan_sockets.h"
 #include "roles/agent/kernel/wire_address.h"
 
 namespace ripplemap {
 namespace {
-
-using Sockets = google::protobuf::RepeatedPtrField<pb::InstancePlan::Socket>;
 
 struct ByBytes {
   template <typename Key>
@@ -24,23 +22,11 @@ struct ByBytes {
 template <typename Key, typename Value>
 using Table = std::map<Key, Value, ByBytes>;
 
-WireAddress ParseAddress(const std::string& text) {
-  const std::optional<Address> address = Address::Parse(text);
-  if (!address) throw Error("\"{}\" is not an IP address", text);
-  return ToWire(*address);
-}
+WireAddress ParseAddress(const std::string& text) { return ToWire(ReadAddress(text)); }
 
-std::vector<Listener> ParseSockets(const Sockets& sockets) {
+std::vector<Listener> ParseSockets(const PlanSockets& sockets) {
   std::vector<Listener> parsed;
-  for (const pb::InstancePlan::Socket& socket : sockets) {
-    if (socket.port() == 0 || socket.port() > std::numeric_limits<uint16_t>::max()) {
-      throw Error("{} is not a port", socket.port());
-    }
-    const WireAddress address = socket.address().empty() ? WireAddress{} : ParseAddress(socket.address());
-    const auto port = static_cast<uint16_t>(socket.port());
-    if (socket.protocol() != pb::Catalog::Listener::UDP) parsed.push_back({address, port, false});
-    if (socket.protocol() != pb::Catalog::Listener::TCP) parsed.push_back({address, port, true});
-  }
+  for (const ListenerRecord& socket : ReadSockets(sockets)) parsed.push_back(ToWire(socket));
   return parsed;
 }
 

@@ -91,7 +91,8 @@ Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkel
   CheckSystem(getrandom(constants.coin_key, sizeof constants.coin_key, 0), "drawing the coins' key");
   adopted_ = options.predecessor != 0 && Adopt(options.predecessor);
   CheckSystem(AgentSkeleton__load(skeleton_.get()),
-              "loading the BPF programs (they need Linux 5.15 or later with CONFIG_BPF_SYSCALL; "
+              "loading the BPF programs (they need Linux 5.15 or later with CONFIG_BPF_SYSCALL and "
+              "CONFIG_DEBUG_INFO_BTF; "
               "log_level debug shows the kernel's reasons)");
   const auto& programs = skeleton_->progs;
   entries_ = {HandleOf(programs.on_ingress), HandleOf(programs.on_egress), HandleOf(programs.on_line_entry),

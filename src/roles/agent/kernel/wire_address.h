@@ -18,4 +18,11 @@ inline Endpoints FromWire(const Tuple& tuple) {
   return {FromWire(tuple.client), FromWire(tuple.server), tuple.client_port, tuple.server_port};
 }
 
+inline Listener ToWire(const ListenerRecord& socket) {
+  return {.address = ToWire(socket.address), .port = socket.port, .udp = socket.udp};
+}
+inline ListenerRecord FromWire(const Listener& socket) {
+  return {.address = FromWire(socket.address), .port = socket.port, .udp = socket.udp != 0};
+}
+
 }  // namespace ripplemap

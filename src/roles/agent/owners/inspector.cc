@@ -13,14 +13,6 @@
 
 namespace ripplemap {
 
-ListenerRecord FromWire(const OwnerSocket& socket) {
-  return {.address = FromWire(socket.address), .port = socket.port, .udp = socket.udp != 0};
-}
-
-OwnerSocket ToWire(const ListenerRecord& socket) {
-  return {.address = ToWire(socket.address), .port = socket.port, .udp = socket.udp};
-}
-
 Inspector::Inspector(const bpf_object* programs)
     : program_(bpf_program__fd(bpf_object__find_program_by_name(programs, "inspect_process"))) {
   void* shared = mmap(nullptr, sizeof(Inspection), PROT_READ | PROT_WRITE, MAP_SHARED,

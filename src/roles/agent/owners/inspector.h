@@ -31,7 +31,4 @@ class Inspector {
   std::set<uint16_t> udp_ports_;
 };
 
-ListenerRecord FromWire(const OwnerSocket& socket);
-OwnerSocket ToWire(const ListenerRecord& socket);
-
 }  // namespace ripplemap

@@ -6,8 +6,8 @@
 #include <algorithm>
 
 #include "plumbing/base/kernel_clocks.h"
+#include "roles/agent/kernel/plan_sockets.h"
 #include "roles/agent/kernel/wire_address.h"
-#include "roles/agent/owners/plan_sockets.h"
 
 namespace ripplemap {
 namespace {
@@ -151,14 +151,13 @@ void Owners::Forget(Micros now) {
 std::vector<ListenerRecord> Owners::AsNamedOnHost(const Listeners& listeners, const Sender& sender) const {
   Listeners named;
   for (ListenerRecord listener : listeners) {
-    if (sender.in_container == 0) {
-      named.insert(listener);
-    } else if (listener.address == Address{}) {
+    const bool in_container = sender.in_container != 0;
+    if (in_container && listener.address == Address{}) {
       for (const Address& address : container_addresses_.at(sender.network)) {
         listener.address = address;
         named.insert(listener);
       }
-    } else if (!listener.address.IsLoopback()) {
+    } else if (!in_container || !listener.address.IsLoopback()) {
       named.insert(listener);
     }
   }

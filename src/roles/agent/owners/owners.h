@@ -68,7 +68,7 @@ class Owners {
   const Translations& translations_;
   Inspector inspector_;
   ProcessTree tree_;
-  BpfMap<uint32_t, OwnerSocket> owner_ports_;
+  BpfMap<uint32_t, Listener> owner_ports_;
   BpfMap<WireAddress, bool> local_addresses_;
   std::unique_ptr<ring_buffer, void (*)(ring_buffer*)> sightings_;
   absl::flat_hash_map<uint32_t, Entry> entries_;

@@ -68,14 +68,15 @@ bool Covers(const ListenerRecord& listener, const ListenerRecord& socket) {
 ProcessTree::Handle ProcessTree::Add(std::span<const ProcessFacts> lineage, uint64_t network,
                                      std::optional<ListenerRecord> answered, Micros now) {
   Handle process;
-  for (auto facts = lineage.rbegin(); facts != lineage.rend(); ++facts) {
-    const ProcessId& id = facts->id;
+  for (size_t generation = lineage.size(); generation-- > 0;) {
+    const ProcessFacts& facts = lineage[generation];
+    const ProcessId& id = facts.id;
     if (id.task == 0) continue;
     std::weak_ptr<Process>& slot = processes_[{id.task, id.started_ns, id.execs, id.cgroup, network}];
     Handle child = slot.lock();
     if (!child) {
-      slot = child = std::make_shared<Process>(Process{
-          .facts = *facts, .network = network, .parent = process, .command = ReadName(facts->command)});
+      slot = child = std::make_shared<Process>(
+          Process{.facts = facts, .network = network, .parent = process, .command = ReadName(facts.command)});
     }
     child->last_alive = std::max(child->last_alive, now);
     process = std::move(child);

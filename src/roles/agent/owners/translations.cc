@@ -4,8 +4,8 @@
 #include <bit>
 
 #include "plumbing/base/kernel_clocks.h"
+#include "roles/agent/kernel/plan_sockets.h"
 #include "roles/agent/kernel/wire_address.h"
-#include "roles/agent/owners/plan_sockets.h"
 
 namespace ripplemap {
 namespace {
@@ -27,11 +27,12 @@ Translations::Translations(const bpf_object* programs)
       container_links_(programs, "container_links") {}
 
 void Translations::SetPlan(const pb::HostPlan& plan) {
-  plan_ = plan;
-  planned_.clear();
+  std::set<ListenerRecord> planned;
   for (const pb::InstancePlan& instance : plan.instances()) {
-    for (const ListenerRecord& socket : ReadSockets(instance.listeners())) planned_.insert(socket);
+    for (const ListenerRecord& socket : ReadSockets(instance.listeners())) planned.insert(socket);
   }
+  planned_ = std::move(planned);
+  plan_ = plan;
 }
 
 std::optional<Translation> Translations::Find(const Tuple& tuple, const Event& event) {

@@ -25,7 +25,7 @@ class Translations {
   // `programs` must be loaded, and outlive this.
   explicit Translations(const bpf_object* programs);
 
-  // Tells which names the catalog has.
+  // Tells which names the catalog has. Throws Error if a socket in it is malformed.
   void SetPlan(const pb::HostPlan& plan);
   const pb::HostPlan& plan() const { return plan_; }
 

@@ -24,10 +24,8 @@ RIPPLE_INLINE uint32_t InstanceAt(struct Listener socket) {
 }
 
 RIPPLE_INLINE uint32_t InstanceOfOwner(uint32_t owner) {
-  const struct OwnerSocket* socket = record_owners ? bpf_map_lookup_elem(&owner_ports, &owner) : 0;
-  if (!socket) return 0;
-  const struct Listener listener = {socket->address, socket->port, socket->udp};
-  return InstanceAt(listener);
+  const struct Listener* socket = record_owners ? bpf_map_lookup_elem(&owner_ports, &owner) : 0;
+  return socket ? InstanceAt(*socket) : 0;
 }
 
 RIPPLE_INLINE const struct TrialRule* FindRule(const struct Visit* visit, uint32_t instance,

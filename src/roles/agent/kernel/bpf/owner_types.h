@@ -40,13 +40,6 @@ struct Translation {
   uint32_t server_link;  // the interface to its server's container, or 0
 };
 
-struct OwnerSocket {
-  struct WireAddress address;  // all zero for every address
-  uint16_t port;
-  uint8_t udp;
-  uint8_t padding;
-};
-
 // One process, while it runs one program in one cgroup. Unlike a PID, it is never reused.
 struct ProcessId {
   uint64_t task;  // the kernel's address of its main thread
@@ -69,7 +62,7 @@ struct Sender {
   struct ProcessId process;
   uint64_t network;  // the cookie of its socket's network namespace
   // The sender as the packet names it. A call has no port here, and an address only in a container.
-  struct OwnerSocket wire;
+  struct Listener wire;
   uint16_t socket_port;  // differs from wire.port if the host redirects that port
   uint16_t in_container;
 };
@@ -85,7 +78,7 @@ struct Sighting {
 };
 
 struct HeldSocket {
-  struct OwnerSocket socket;
+  struct Listener socket;
   uint32_t asked;  // for UDP: whether a flow has begun with a datagram to it
 };
 

@@ -9,7 +9,9 @@ namespace ripplemap {
 
 using PlanSockets = google::protobuf::RepeatedPtrField<pb::InstancePlan::Socket>;
 
-// One for each protocol.
+// Throws Error if it is none.
+Address ReadAddress(const std::string& text);
+// One for each protocol. Throws Error on a bad address or port.
 std::vector<ListenerRecord> ReadSockets(const PlanSockets& sockets);
 void AddSocket(const ListenerRecord& socket, PlanSockets& sockets);
 
