@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include <span>
-
-#include "engine/budget/trial.h"
 
 namespace ripplemap {
 namespace {
@@ -112,37 +109,15 @@ std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
   return law;
 }
 
-std::optional<LagLaw> LagLaw::AsOneOfSeveral() const {
-  constexpr int kPromptBins = BinOf(kLongestPrompt);
-  constexpr int kBins = BinOf(kLongestPrompt + kLongestHoldUs) + 1;
-  if (first_ >= BinStart(kBins)) return std::nullopt;
-  LagLaw law = *this;
-  law.gathered_.resize(kBins);
-  law.first_ = 0;
-  const auto above = [this](int bin) { return std::expm1(log_ratios_[bin + 1]); };
-  float outputs = 0;
-  for (int bin = 0; bin < kBins; ++bin)
-    law.gathered_[bin].outputs = outputs += above(bin) * static_cast<float>(BinWidth(bin));
-  // The prompt lag shows as a peak if the input is often the last. Some of its law is spread evenly, in case
-  // it is not.
-  float total = 0;
-  for (int bin = 0; bin < kPromptBins; ++bin) {
-    Gathered& here = law.gathered_[bin];
-    here.density = std::max(0.0F, above(bin) - above(kPromptBins)) + outputs / (8 * kLongestPrompt);
-    here.share = total += here.density * static_cast<float>(BinWidth(bin));
-  }
-  if (!(total > 0)) return std::nullopt;
-  for (Gathered& here : std::span(law.gathered_).first(kPromptBins))
-    here = {here.outputs, here.density / total, here.share / total};
-  return law;
-}
-
-float LagLaw::GatheredLogRatio(Offset lag, Offset hold) const {
-  if (lag < hold) return 0;
-  if (lag - hold >= kLongestPrompt) return LogRatio(lag);
-  const Gathered& prompt = gathered_[BinOf(lag - hold)];
-  const float earlier = gathered_[std::min<size_t>(BinOf(lag), gathered_.size() - 1)].outputs;
-  return std::log1p(std::expm1(LogRatio(lag)) * prompt.share + earlier * prompt.density);
+LagLaw LagLaw::Prompt() const {
+  constexpr int kPromptBins = BinOf(3000);
+  LagLaw prompt = *this;
+  const float floor = log_ratios_[kPromptBins + 1];
+  for (int place = 0; place < kLagBins + 2; ++place)
+    prompt.log_ratios_[place] = place <= kPromptBins ? std::max(0.0F, log_ratios_[place] - floor) : 0;
+  prompt.usual_per_us_ *= std::exp(floor);
+  prompt.end_ = std::min(end_, BinStart(kPromptBins + 1));
+  return prompt;
 }
 
 // Twice the squared Hellinger distance between the held and the usual Poisson process. For a weak signal that
@@ -150,12 +125,6 @@ float LagLaw::GatheredLogRatio(Offset lag, Offset hold) const {
 double LagLaw::Information(Offset hold) const {
   const auto root = [this](Offset lag) { return std::exp(LogRatio(lag) / 2); };
   double sum = 0;
-  if (!gathered_.empty()) {
-    constexpr Offset kStep = 2 * BinWidth(0);
-    for (Offset lag = kStep / 2; lag < kLongestPrompt + hold; lag += kStep)
-      sum += kStep * std::pow(std::exp(GatheredLogRatio(lag, hold) / 2) - root(lag), 2);
-    return 2 * usual_per_us_ * sum;
-  }
   for (int bin = 0; BinStart(bin) < end_; ++bin) {
     const Offset lag = BinMiddle(bin);
     const double here = root(lag);

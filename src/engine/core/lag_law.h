@@ -2,7 +2,6 @@
 
 #include <array>
 #include <optional>
-#include <vector>
 
 #include "engine/core/lag_histogram.h"
 
@@ -15,12 +14,12 @@ class LagLaw {
   // Nothing if no lag stands out from chance.
   static std::optional<LagLaw> Fit(const LagHistogram& histogram);
 
-  // Another reading of the same law: the output waits for this input among several, and follows the last of
-  // them promptly. Then a hold doesn't shift the law. It gathers the outputs that would have come before the
-  // held input, and puts them just after it. Nothing if there are no such outputs.
-  std::optional<LagLaw> AsOneOfSeveral() const;
+  // The part of the law that stands out within a few milliseconds. Of several calls that run side by side,
+  // only the last reply moves what follows, and promptly. The others precede it by a wide range of lags, and
+  // move nothing.
+  LagLaw Prompt() const;
 
-  // The log of that ratio. It is 0 before first().
+  // The log of that ratio. It is 0 before first() and from end() on.
   float LogRatio(Offset lag) const {
     if (lag < first_ || lag >= end_) return 0;
     const float position = BinPosition(lag) + 0.5F;
@@ -29,16 +28,13 @@ class LagLaw {
            (position - static_cast<float>(bin)) * (log_ratios_[bin + 1] - log_ratios_[bin]);
   }
   // What one output at this lag adds to a trial's score: the log likelihood ratio of "held" to "not held".
-  float Score(Offset lag, Offset hold) const {
-    return (gathered_.empty() ? LogRatio(lag - hold) : GatheredLogRatio(lag, hold)) - LogRatio(lag);
-  }
+  float Score(Offset lag, Offset hold) const { return LogRatio(lag - hold) - LogRatio(lag); }
 
   // About how much evidence one mark gives, in nats, if the input does cause the outputs.
   double Information(Offset hold) const;
 
   Offset first() const { return first_; }
-  // No output counts from this lag on, with the hold added.
-  Offset end() const { return gathered_.empty() ? end_ : kLongestPrompt; }
+  Offset end() const { return end_; }
   Offset likeliest() const { return likeliest_; }
   // Outputs for each input, above chance.
   double outputs_per_input() const { return outputs_per_input_; }
@@ -46,19 +42,8 @@ class LagLaw {
   bool adds_outputs() const { return adds_outputs_; }
 
  private:
-  static constexpr Offset kLongestPrompt = BinStart(BinOf(2 * kMillisecond));
-  // For one bin, up to kLongestPrompt and the longest hold.
-  struct Gathered {
-    float outputs = 0;  // above chance up to here, in microseconds' worth of the usual ones
-    float density = 0;  // of the prompt lag here
-    float share = 1;    // of prompt lags up to here
-  };
-
-  float GatheredLogRatio(Offset lag, Offset hold) const;
-
   // At the middle of each bin, with one more at each end to interpolate towards.
   std::array<float, kLagBins + 2> log_ratios_{};
-  std::vector<Gathered> gathered_;  // empty unless it is one of several
   Offset first_ = 0;
   Offset end_ = 0;
   Offset likeliest_ = 0;

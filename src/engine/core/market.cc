@@ -52,7 +52,7 @@ Bid BidFor(const Demand& demand, double budget_per_s) {
   Bid bid{.demand = &demand};
   for (const Need& need : demand.needs) {
     const bool long_holds =
-        need.age > kPatienceForShortHolds && need.long_information > 1.25 * need.information;
+        need.age > kPatienceForShortHolds && need.long_information > 1.5 * need.information;
     const double information =
         std::min(long_holds ? need.long_information : need.information, kMostInformation);
     const Priority priority = PriorityOf(KindOf(need.claim));

@@ -55,11 +55,11 @@ void PairTester::Fit(bool on_replies) {
   prior_ = kLikely;
   if (on_replies) {
     // After each rest it tries the other reading of the law.
-    std::optional<LagLaw> prompt = law->AsOneOfSeveral();
-    const double prompt_information = prompt ? prompt->Information(kUsualHold) : 0;
+    const LagLaw prompt = law->Prompt();
+    const double prompt_information = prompt.Information(kUsualHold);
     const bool likelier = prompt_information * kLikely > information * kUnlikely;
     if (prompt_information > 0 && likelier == (rests_ % 2 == 0)) {
-      law = std::move(prompt);
+      law = prompt;
       information = prompt_information;
     } else {
       prior_ = kUnlikely;
