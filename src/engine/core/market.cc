@@ -18,8 +18,8 @@ constexpr double kLeastOdds = 1.0 / 32;
 constexpr double kMostTrialsPerSecond = 100;
 // A test asks for the marks that would finish it in about a quarter of a minute.
 constexpr double kNatsPerSecond = 1.5;
-// With less than this from each mark, a test is worth no more holds than one that finishes in a week.
-constexpr double kHopelessSeconds = 7 * 86400;
+// A test that would gain less than this gets no marks, until its law improves.
+constexpr double kLeastNatsPerSecond = 2.0 / 86400;
 // Only the odds limit what a mark can tell beyond this.
 constexpr double kMostInformation = 3;
 constexpr Micros kPatienceForShortHolds = 2 * kMinute;
@@ -35,8 +35,8 @@ struct Priority {
 };
 Priority PriorityOf(ClaimKind kind) {
   if (kind == ClaimKind::kCalls)
-    return {.weight = 1, .patience = 30 * kMinute, .least_marks_per_s = 0.3, .budget = kBudget};
-  return {.weight = 0.05, .patience = 10 * kMinute, .least_marks_per_s = 0.03, .budget = kBudget / 2};
+    return {.weight = 1, .patience = 30 * kMinute, .least_marks_per_s = 0.2, .budget = kBudget};
+  return {.weight = 0.05, .patience = 10 * kMinute, .least_marks_per_s = 0.01, .budget = kBudget / 2};
 }
 
 struct Bid {
@@ -60,7 +60,7 @@ Bid BidFor(const Demand& demand, double budget_per_s) {
         static_cast<double>(priority.patience) / static_cast<double>(std::max(need.age, priority.patience));
     const double marks_per_s =
         std::min(kNatsPerSecond / information, std::max(effort * budget_per_s, priority.least_marks_per_s));
-    if (information * marks_per_s * kHopelessSeconds < 1) continue;
+    if (information * marks_per_s < kLeastNatsPerSecond) continue;
     bid.value += priority.weight * effort * information;
     bid.marks_per_s = std::max(bid.marks_per_s, marks_per_s);
     bid.budget = std::max(bid.budget, priority.budget);

@@ -55,8 +55,9 @@ void ServiceTests::Analyze(SpanId span, std::span<const Channel* const> channels
     used.push_back(channel);
     messages += MessagesIn(*channel);
   }
+  const std::vector<Offset> calls = all ? CallTimes(channels) : std::vector<Offset>();
   std::vector<Stream> made(used.size());
-  SplitWork(used.size(), messages, [&](size_t i) { made[i] = maker.Make(*used[i]); });
+  SplitWork(used.size(), messages, [&](size_t i) { made[i] = maker.Make(*used[i], calls); });
   Streams streams;
   for (Stream& stream : made) streams.emplace(stream.key, std::move(stream));
   Report(streams, Bet(streams, messages), report);
@@ -165,8 +166,8 @@ void ServiceTests::ChooseTests() {
   for (const auto& [pair, tester] : testers_) {
     const auto input = history_.entries().find(pair.first);
     if (!tester->promising() || input == history_.entries().end()) continue;
+    if (!IsInbound(pair.first) && !tester->law().adds_outputs()) continue;
     for (const ClaimKey claim : OpenClaimsOf(pair)) {
-      if (KindOf(claim) == ClaimKind::kWaits && !tester->law().adds_outputs()) continue;
       candidates.push_back({claim, input->second.per_s * tester->Information(kUsualHold), pair});
     }
   }

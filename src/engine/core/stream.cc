@@ -8,6 +8,7 @@
 
 #include "engine/budget/trial.h"
 #include "engine/core/lag_bins.h"
+#include "engine/core/times.h"
 #include "engine/span/scatter.h"
 
 namespace ripplemap {
@@ -21,6 +22,14 @@ constexpr Offset kBlur = 256;
 Offset Blurred(Offset at, uint32_t name) {
   const uint64_t random = Scatter(~uint64_t{name});
   return at - static_cast<Offset>((random & 0xffff) * kBlur / 0x10000 + (random >> 48) * kBlur / 0x10000);
+}
+
+// One thread sends the calls of a burst at most about this far apart.
+constexpr Offset kBurstGap = 100;
+
+bool InBurst(Offset at, std::span<const Offset> calls) {
+  const size_t before = CountBefore(calls, at);
+  return before > 0 && at - calls[before - 1] < kBurstGap;
 }
 
 // Quick for times that are nearly in order.
@@ -76,6 +85,18 @@ uint32_t PlaceOf(const Trial& trial, const std::vector<Message>& messages) {
 
 }  // namespace
 
+std::vector<Offset> CallTimes(std::span<const Channel* const> channels) {
+  constexpr size_t kMostCalls = kSpanLength / kBurstGap / 4;
+  std::vector<Offset> times;
+  for (const Channel* channel : channels) {
+    if (channel->inbound) continue;
+    if (times.size() + channel->requests.size() > kMostCalls) return {};
+    for (const Message& call : channel->requests) times.push_back(call.at);
+  }
+  std::ranges::sort(times);
+  return times;
+}
+
 StreamMaker::StreamMaker(HostSpan& span, Offset tick)
     : reply_trials_(span.reply_trials), lead_(tick > BinWidth(0) ? tick : 0) {
   std::ranges::stable_sort(span.reply_trials, {}, &ReplyTrial::service);
@@ -87,7 +108,8 @@ StreamMaker::StreamMaker(HostSpan& span, Offset tick)
   }
 }
 
-Stream StreamMaker::Make(const Channel& channel) const {
+Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) const {
+  if (channel.inbound) calls = {};
   Stream stream{
       .channel = &channel, .key = KeyOf(channel.service, channel.inbound), .until = channel.recorded_until};
   const std::vector<Message>& coming = channel.inbound ? channel.requests : channel.replies;
@@ -96,25 +118,27 @@ Stream StreamMaker::Make(const Channel& channel) const {
   std::ranges::transform(going, stream.outputs.begin(), &Message::at);
   if (channel.inbound) stream.asked = WhenAsked(channel);
 
-  constexpr Offset kHeld = std::numeric_limits<Offset>::min();
+  constexpr Offset kLeftOut = std::numeric_limits<Offset>::min();
   stream.inputs.resize(coming.size());
   const auto anchor = [&](Offset at, uint32_t name) {
     return (channel.inbound ? at : Blurred(at, name)) - lead_;
   };
-  std::ranges::transform(coming, stream.inputs.begin(),
-                         [&](const Message& in) { return anchor(in.at, in.name); });
+  std::ranges::transform(coming, stream.inputs.begin(), [&](const Message& in) {
+    return InBurst(in.at, calls) ? kLeftOut : anchor(in.at, in.name);
+  });
   for (const Trial& trial : channel.trials) {
+    if (InBurst(trial.at, calls)) continue;
     const uint32_t message = PlaceOf(trial, coming);
     Flip& flip = stream.flips.emplace_back(
         Flip{.at = anchor(trial.at, trial.name), .coin = trial.coin, .message = message});
     if (message == kUnrecorded) continue;
     if (!channel.inbound) flip.called = WhenCalled(channel, coming[message], trial.at);
-    if (flip.coin.marked) stream.inputs[message] = kHeld;
+    if (flip.coin.marked) stream.inputs[message] = kLeftOut;
   }
-  std::erase(stream.inputs, kHeld);
+  std::erase(stream.inputs, kLeftOut);
   if (channel.inbound) return stream;
   SortByInsertion(stream.inputs);
-  JoinReplyTrials(channel, stream.flips);
+  JoinReplyTrials(channel, calls, stream.flips);
   std::ranges::sort(stream.flips, {}, [](const Flip& flip) { return std::pair(flip.at, flip.message); });
   return stream;
 }
@@ -122,7 +146,8 @@ Stream StreamMaker::Make(const Channel& channel) const {
 // The server made these trials. The reply's arrival here, less the time for which it was held, is when it
 // would have come. A trial is left out if its name fits two replies, or if this host flipped a coin for the
 // reply too.
-void StreamMaker::JoinReplyTrials(const Channel& channel, std::vector<Flip>& flips) const {
+void StreamMaker::JoinReplyTrials(const Channel& channel, std::span<const Offset> calls,
+                                  std::vector<Flip>& flips) const {
   const auto trials = std::ranges::equal_range(reply_trials_, channel.service, {}, &ReplyTrial::service);
   if (trials.empty()) return;
   struct Match {
@@ -151,7 +176,7 @@ void StreamMaker::JoinReplyTrials(const Channel& channel, std::vector<Flip>& fli
     const Message& reply = channel.replies[match.message];
     const Offset ready = reply.at - match.coin.held_us;
     // Near the end of the records a held reply would be missed, so the coin would choose the trials.
-    if (ready + kHoldLimitUs > channel.recorded_until) continue;
+    if (ready + kHoldLimitUs > channel.recorded_until || InBurst(ready, calls)) continue;
     flips.push_back({.at = Blurred(ready, name) - lead_,
                      .coin = match.coin,
                      .message = match.message,

@@ -14,8 +14,8 @@ namespace ripplemap {
 struct Flip {
   Offset at = 0;  // when the input would have come with no hold, or a little earlier
   Coin coin;
-  uint32_t message =
-      0;              // its place among the channel's requests or replies; kUnrecorded if it was thinned out
+  // Its place among the channel's requests or replies, or kUnrecorded if it was thinned out.
+  uint32_t message = 0;
   Offset called = 0;  // for a reply: when its call went out, or 0 if that is not in the records
 };
 inline constexpr uint32_t kUnrecorded = UINT32_MAX;
@@ -31,16 +31,22 @@ struct Stream {
   std::vector<Flip> flips;
 };
 
+// When all of one owner's calls went out, in order. Empty if they are too dense for bursts to show.
+std::vector<Offset> CallTimes(std::span<const Channel* const> channels);
+
 // Makes the streams of one span. Not thread-safe while it is made; afterwards it is.
 class StreamMaker {
  public:
   // `tick` is the step of the host's record clock. The span must outlive the streams.
   StreamMaker(HostSpan& span, Offset tick);
 
-  Stream Make(const Channel& channel) const;
+  // A reply that comes while its owner is still sending a burst of calls is not what the owner waits for, yet
+  // the rest of the burst follows it as sharply as if it were. So those that come just after one of `calls`
+  // are left out.
+  Stream Make(const Channel& channel, std::span<const Offset> calls = {}) const;
 
  private:
-  void JoinReplyTrials(const Channel& channel, std::vector<Flip>& flips) const;
+  void JoinReplyTrials(const Channel& channel, std::span<const Offset> calls, std::vector<Flip>& flips) const;
 
   std::span<const ReplyTrial> reply_trials_;  // by service
   Offset lead_;

@@ -86,10 +86,11 @@ void Ledger::Update(Question& question, Micros now) {
 }
 
 // Each of the tests opened passes by chance with a probability of at most exp(-threshold). So together they
-// are expected to make at most this share of the published claims false.
+// are expected to make at most this share of the published claims false. The next claim is counted
+// too, once among all the shards.
 double Ledger::Threshold(ClaimKind kind, const Claims& claims) const {
   const double tests_for_each_claim = static_cast<double>(opened_[static_cast<size_t>(kind)]) /
-                                      static_cast<double>(claims.published(kind) + 1);
+                                      (static_cast<double>(claims.published(kind)) + 1 / shards_);
   return std::log(std::max(1.0, tests_for_each_claim) / (kShareForChance * false_rate_));
 }
 

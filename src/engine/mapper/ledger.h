@@ -14,8 +14,8 @@ namespace ripplemap {
 // and publishes a claim once its statistic passes the threshold.
 class Ledger {
  public:
-  // `false_rate` is this ledger's share of the whole.
-  explicit Ledger(double false_rate) : false_rate_(false_rate) {}
+  // It is one of `shards` ledgers, which keep `false_rate` together.
+  Ledger(double false_rate, uint32_t shards) : false_rate_(false_rate), shards_(shards) {}
 
   // `host` may be kNoHost. No trial may be added twice to the same claim, input and output.
   void Add(const pb::Evidence& evidence, HostId host, Micros at, const Claims& claims);
@@ -62,6 +62,7 @@ class Ledger {
                std::vector<pb::TestRecord>& records);
 
   double false_rate_;
+  double shards_;
   absl::btree_map<ClaimKey, Question> questions_;
   std::array<uint64_t, kClaimKindNames.size()> opened_{};
 };

@@ -35,7 +35,7 @@ struct Mapper::State {
 
   // What is saved.
   Inventory inventory{shard};
-  Ledger ledger{options.false_rate / shard.count};
+  Ledger ledger{options.false_rate, shard.count};
   Claims claims;
   Planner planner{shard};
 
