@@ -22,8 +22,6 @@ struct Run {
   double LeastRatio() const {
     return chance > 0 ? std::max(1.0, (count - 2 * std::sqrt(count)) / chance) : 1;
   }
-  // A quick bound on Excess().
-  bool MayStandOut() const { return (count - chance) * (count - chance) > 2 * kChanceExcess * chance; }
   // The log likelihood ratio of an excess to none.
   double Excess() const { return count > chance ? count * std::log(count / chance) - (count - chance) : 0; }
 };
@@ -47,6 +45,31 @@ class Sums {
   double level() const { return level_; }
   // Outputs that crowd just before the input spill over into the first lags, and it caused none of them.
   double Spill(int bin) const { return BinStart(bin) < kMillisecond ? level_ahead_ : 1; }
+
+  // For each bin, a bound on the Excess() of any run that Around() may choose. It takes no roots and no
+  // logarithms, and most pairs of channels are unrelated, so it spares nearly all of those.
+  std::array<float, kLagBins> ExcessBounds() const {
+    constexpr double kRoundingMargin = 1.01;
+    std::array<double, kLagBins + 1 + 2 * kBinsPerOctave> counts, chances;
+    for (int place = 0; place < std::ssize(counts); ++place) {
+      const Run& sum = sums_[std::clamp(place - kBinsPerOctave, 0, kLagBins)];
+      counts[place] = sum.count;
+      chances[place] = sum.chance * level_;
+    }
+    std::array<float, kLagBins> bounds{};
+    for (int reach = 0; reach <= kBinsPerOctave; reach = std::max(1, 2 * reach)) {
+      for (int bin = 0; bin < kLagBins; ++bin) {
+        const int first = kBinsPerOctave + bin - reach;
+        const int end = kBinsPerOctave + bin + reach + 1;
+        const double chance = chances[end] - chances[first];
+        const double above = counts[end] - counts[first] - chance;
+        const auto bound = static_cast<float>(kRoundingMargin * above * std::abs(above)) /
+                           static_cast<float>(2 * chance + 1e-30);
+        bounds[bin] = bound > bounds[bin] ? bound : bounds[bin];
+      }
+    }
+    return bounds;
+  }
 
   // The widest run around `bin` that agrees with all narrower ones (Lepski's method). So a sharp peak stays
   // sharp, and a wide one is smooth.
@@ -78,6 +101,8 @@ class Sums {
 
 std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
   const Sums sums(histogram);
+  const std::array<float, kLagBins> bounds = sums.ExcessBounds();
+  if (std::ranges::max(bounds) < kClearExcess) return std::nullopt;
   LagLaw law;
   law.usual_per_us_ = histogram.OutputsPerUs() * sums.level();
   double clearest = 0;
@@ -88,9 +113,10 @@ std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
     const double usual = law.usual_per_us_ * BinWidth(bin);
     const Run own = sums.Of(bin, bin + 1);
     if (own.chance > 0) net_outputs += usual * (own.count / own.chance - 1);
+    if (bounds[bin] <= kChanceExcess) continue;
     Run run = sums.Around(bin);
     run.chance *= sums.Spill(bin);
-    const double excess = run.MayStandOut() ? run.Excess() : 0;
+    const double excess = run.Excess();
     if (excess <= kChanceExcess) continue;
     const double above = (run.count / run.chance - 1) * (1 - kChanceExcess / excess);
     law.log_ratios_[bin + 1] = static_cast<float>(std::log1p(above));
