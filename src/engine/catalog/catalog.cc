@@ -64,13 +64,15 @@ Catalog::Catalog(pb::Catalog data)
       hosts_of_(data_.services_size()),
       services_on_(data_.hosts_size()),
       addresses_of_(data_.hosts_size()),
-      containers_of_(data_.hosts_size()) {
+      containers_of_(data_.hosts_size()),
+      sockets_from_afar_(data_.services_size()) {
   for (HostId id = 0; id < host_count(); ++id) {
     if (!host(id).retired()) IndexHost(id);
   }
   for (ServiceId id = 0; id < service_count(); ++id) {
     if (!service(id).retired()) IndexService(id);
   }
+  for (ServiceId id = 0; id < service_count(); ++id) ExpandSockets(id);
 }
 
 void Catalog::IndexHost(HostId id) {
@@ -219,11 +221,10 @@ std::vector<Address> Catalog::OwnAddresses(HostId id) const {
   return addresses;
 }
 
-std::vector<ServiceSocket> Catalog::InstanceSockets(ServiceId id, HostId host) const {
+std::vector<ServiceSocket> Catalog::Expand(ServiceId id, HostId host,
+                                           std::span<const ServiceSocket> listed) const {
   std::vector<ServiceSocket> sockets;
-  const auto listed = sockets_of_.find({id, host});
-  if (listed == sockets_of_.end()) return sockets;
-  for (const ServiceSocket& socket : listed->second) {
+  for (const ServiceSocket& socket : listed) {
     if (socket.address != kEveryAddress) {
       AddOnce(sockets, socket);
       continue;
@@ -244,14 +245,30 @@ std::vector<ServiceSocket> Catalog::InstanceSockets(ServiceId id, HostId host) c
   return sockets;
 }
 
-std::vector<ServiceSocket> Catalog::ServerSockets(ServiceId id, HostId caller) const {
-  std::vector<ServiceSocket> sockets;
+bool Catalog::IsReachedFromAfar(const ServiceSocket& socket) const {
+  return socket.shared || FindHost(socket.address, kNoHost) != kNoHost;
+}
+
+void Catalog::ExpandSockets(ServiceId id) {
   for (const HostId on : HostsOf(id)) {
-    for (const ServiceSocket& socket : InstanceSockets(id, on)) {
+    std::vector<ServiceSocket>& sockets = sockets_of_.at({id, on});
+    sockets = Expand(id, on, sockets);
+    for (const ServiceSocket& socket : sockets) {
       const bool listed_already = socket.shared && on != HostsOf(id).front();
-      if (!listed_already && (socket.shared || FindHost(socket.address, caller) == on))
-        sockets.push_back(socket);
+      if (!listed_already && IsReachedFromAfar(socket)) sockets_from_afar_[id].push_back(socket);
     }
+  }
+}
+
+std::span<const ServiceSocket> Catalog::InstanceSockets(ServiceId id, HostId host) const {
+  const auto found = sockets_of_.find({id, host});
+  return found == sockets_of_.end() ? std::span<const ServiceSocket>() : found->second;
+}
+
+std::vector<ServiceSocket> Catalog::ServerSockets(ServiceId id, HostId caller) const {
+  std::vector<ServiceSocket> sockets = sockets_from_afar_[id];
+  for (const ServiceSocket& socket : InstanceSockets(id, caller)) {
+    if (!IsReachedFromAfar(socket)) sockets.push_back(socket);
   }
   return sockets;
 }

@@ -86,7 +86,7 @@ class Catalog {
   std::vector<uint16_t> PortsOf(ServiceId id) const;
   // Every socket of the instance on `host`, each with an explicit address. It includes loopback and shared
   // ones.
-  std::vector<ServiceSocket> InstanceSockets(ServiceId id, HostId host) const;
+  std::span<const ServiceSocket> InstanceSockets(ServiceId id, HostId host) const;
   // Every socket at which a program on `caller` can reach one of the service's instances.
   std::vector<ServiceSocket> ServerSockets(ServiceId id, HostId caller) const;
   // Those that the catalog gives the host, and loopback.
@@ -100,6 +100,10 @@ class Catalog {
   void IndexListener(ServiceId id, const pb::Catalog::Listener& listener);
   void IndexShared(ServiceId id, const ServiceSocket& socket);
   void IndexSocket(ServiceId id, HostId on, const ServiceSocket& socket);
+  // Gives each socket explicit addresses, once all services are known.
+  void ExpandSockets(ServiceId id);
+  std::vector<ServiceSocket> Expand(ServiceId id, HostId host, std::span<const ServiceSocket> listed) const;
+  bool IsReachedFromAfar(const ServiceSocket& socket) const;
   std::span<const HostId> HostsOfListener(ServiceId id, const pb::Catalog::Listener& listener,
                                           const Address& address) const;
 
@@ -115,8 +119,8 @@ class Catalog {
   absl::flat_hash_set<std::pair<HostId, Address>> containers_;
   absl::flat_hash_map<std::pair<HostId, Destination>, ServiceId> service_by_socket_;
   absl::flat_hash_map<Destination, ServiceId> service_by_shared_;
-  // As they are listed, so an address may be all zero.
   absl::flat_hash_map<std::pair<ServiceId, HostId>, std::vector<ServiceSocket>> sockets_of_;
+  std::vector<std::vector<ServiceSocket>> sockets_from_afar_;  // by service: those that any host can reach
 };
 
 }  // namespace ripplemap

@@ -30,7 +30,7 @@ Address At(std::string_view text) { return *Address::Parse(text); }
 Destination Tcp(std::string_view address, uint16_t port) { return {At(address), port, false}; }
 Destination Udp(std::string_view address, uint16_t port) { return {At(address), port, true}; }
 
-std::vector<std::string> Texts(const std::vector<ServiceSocket>& sockets) {
+std::vector<std::string> Texts(std::span<const ServiceSocket> sockets) {
   pb::InstancePlan plan;
   AddSockets(sockets, *plan.mutable_listeners());
   std::vector<std::string> texts;
@@ -96,7 +96,7 @@ TEST(Catalog, ASharedAddressNamesAServiceButNoHost) {
 TEST(Catalog, AWorkerHasInstancesButNoSockets) {
   const Catalog catalog = WithServices(R"(services { name: "job" hosts: "a" program { unit: "job" } })");
   EXPECT_THAT(catalog.ServicesOn(kA), ElementsAre(0));
-  EXPECT_THAT(catalog.InstanceSockets(0, kA), IsEmpty());
+  EXPECT_THAT(Texts(catalog.InstanceSockets(0, kA)), IsEmpty());
 }
 
 TEST(Catalog, SaysWhyAServiceCannotBePlaced) {
