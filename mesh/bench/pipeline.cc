@@ -62,6 +62,8 @@ class PipelineRun {
                    {"detector_imbalance_end", Imbalance(status_)},
                    {"services_with_experiments", most_experiments_}};
     result.update(watch_->Figures());
+    // A sender that fell behind gave the cluster more time for the same work.
+    result["cores_at_full_pace"] = result["cores"].get<double>() * (1 + Seconds(late_) / options_.seconds);
     const MapScore score = Scorer(traffic_.mesh()).Score(*control_->GetMap(kNewestVersion));
     result["due_recall"] = score.due_recall.value();
     result["false_claims"] = score.FalseClaims();
@@ -93,12 +95,19 @@ class PipelineRun {
  private:
   SpanId Spans() const { return SpanOf(options_.seconds * kSecond); }
 
+  // Encodes one span while it simulates the next.
   SpanFeed Simulate() {
+    if (!simulated_) simulated_.emplace(traffic_.NextSpan());
+    std::future<SpanFeed> feed =
+        std::async(std::launch::async, [this, span = *std::move(simulated_)]() mutable {
+          return EncodeFeed(traffic_.RecordsOf(std::move(span)));
+        });
     for (const pb::HostPlan& plan : agents_.TakeNewPlans()) traffic_.Apply(plan);
-    return EncodeFeed(traffic_.NextRecords());
+    simulated_.emplace(traffic_.NextSpan());
+    return feed.get();
   }
 
-  // The simulation runs a span ahead of the sending.
+  // The simulation runs two spans ahead of the sending.
   void Feed(const std::function<bool(SpanId sent)>& goes_on) {
     SpanFeed feed = Simulate();
     const SpanId first = SpanOf(SystemClock().Now()) + 1;
@@ -141,6 +150,7 @@ class PipelineRun {
   const std::stop_token stop_ = StopOnSignal();
   const Cores cores_;
   Traffic traffic_;
+  std::optional<sim::SealedSpan> simulated_;
   Testbed testbed_;
   Observer observer_;
   std::unique_ptr<Control> control_;

@@ -22,7 +22,7 @@ constexpr uint64_t kTrialsInASpan = 100 * kSpanLength / kSecond;
 constexpr uint32_t kHoldUs = 1750;
 
 // Its threads spin while they wait for one another, so it leaves some cores to the agents.
-unsigned SimulatorThreads() { return std::max(tbb::info::default_concurrency() * 2 / 3, 1); }
+unsigned SimulatorThreads() { return std::max(tbb::info::default_concurrency() / 2, 1); }
 
 pb::TrialRule LowOddsRule(uint64_t requests_in_a_span) {
   pb::TrialRule rule;
@@ -66,8 +66,9 @@ Traffic::Traffic(const Options& options)
     : channel_limit_(options.channel_limit),
       mesh_(options.Generate()),
       catalog_(MeshCatalog(mesh_)),
-      network_(mesh_,
-               {.seed = options.seed, .threads = SimulatorThreads(), .regions = sim::ChooseRegions(mesh_)}) {}
+      network_(mesh_, {.seed = options.seed,
+                       .threads = SimulatorThreads(),
+                       .regions = sim::ChooseRegions(mesh_, SimulatorThreads())}) {}
 
 void Traffic::Apply(pb::HostPlan plan) {
   if (channel_limit_) plan.set_channel_limit(*channel_limit_);
@@ -82,14 +83,18 @@ void Traffic::StartTrialsEverywhere() {
   network_.NextSpan();
 }
 
-std::vector<Batch> Traffic::NextRecords() {
+sim::SealedSpan Traffic::NextSpan() {
   sim::SealedSpan sealed = network_.NextSpan();
   if (!connections_per_request_) {
     const sim::TrafficCounters counters = network_.Counters();
     connections_per_request_ =
         static_cast<double>(counters.connections) / std::max<uint64_t>(counters.calls, 1);
   }
-  const Unresolver unresolver(catalog_, *connections_per_request_);
+  return sealed;
+}
+
+std::vector<Batch> Traffic::RecordsOf(sim::SealedSpan sealed) const {
+  const Unresolver unresolver(catalog_, connections_per_request_.value_or(0));
   std::vector<Unresolver::Records> records(catalog_.host_count());
   sealed.ForEachHost([&](const HostSpan& span) { records[span.host] = unresolver.Unresolve(span); });
   std::vector<Batch> hosts;

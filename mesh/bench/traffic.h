@@ -38,7 +38,10 @@ class Traffic {
   void StartTrialsEverywhere();
 
   // Each host's records of the next span, as one batch of any size.
-  std::vector<ripplemap::Batch> NextRecords();
+  std::vector<ripplemap::Batch> NextRecords() { return RecordsOf(NextSpan()); }
+  // The two halves of that. The second may run beside the next call of the first.
+  sim::SealedSpan NextSpan();
+  std::vector<ripplemap::Batch> RecordsOf(sim::SealedSpan sealed) const;
 
  private:
   std::optional<uint32_t> channel_limit_;
