@@ -103,6 +103,13 @@ double ShareOfMessages(double marks_per_s, double per_s) {
 
 }  // namespace
 
+void WishForWholeRecords(ServiceId caller, ServiceId service, pb::Wishes& wishes) {
+  pb::Wish& wish = *wishes.add_list();
+  wish.set_kind(pb::Wish::WHOLE_RECORDS);
+  wish.set_caller(caller);
+  wish.set_service(service);
+}
+
 void AddWishes(ServiceId caller, double requests_per_s, std::span<const Demand> demands, pb::Wishes& wishes) {
   const double budget_per_s = kBudget * requests_per_s;
   std::vector<Bid> own;

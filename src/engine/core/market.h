@@ -31,4 +31,9 @@ struct Demand {
 // holds on its own calls.
 void AddWishes(ServiceId caller, double requests_per_s, std::span<const Demand> demands, pb::Wishes& wishes);
 
+// A thinned channel is recorded whole if one of its calls takes a while to prove, until that seems hopeless.
+constexpr bool NeedsWholeRecords(Micros age) { return age >= kMinute && age <= 2 * kHour; }
+// Asks for them, on the host's channels to or from `service`.
+void WishForWholeRecords(ServiceId caller, ServiceId service, pb::Wishes& wishes);
+
 }  // namespace ripplemap

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "engine/core/times.h"
 #include "engine/stats/bets.h"
 
 namespace ripplemap {
@@ -20,6 +21,29 @@ constexpr uint32_t kSpansForEachLesson = 8;
 constexpr uint32_t kHalfLifeSpans = 6 * kHour / kSpanLength;
 
 }  // namespace
+
+size_t LearningWork(size_t messages, size_t testers) {
+  constexpr size_t kWorkForEachMessage = 32;
+  constexpr size_t kLeastWork = 2000;
+  return std::max(kLeastWork, kWorkForEachMessage * messages / std::max<size_t>(testers, 1));
+}
+
+Tally PairTester::Bet(const Stream& input, const Stream& output) {
+  Tally tally;
+  for (const Flip& flip : input.flips) {
+    const Offset hold = flip.coin.hold_us;
+    const Offset end = flip.at + law_->end() + hold;
+    if (flip.at < 0 || end > output.until) continue;
+    float score = 0;
+    for (size_t i = CountBefore(output.outputs, flip.at + law_->first());
+         i < output.outputs.size() && output.outputs[i] < end; ++i) {
+      if (output.MayWaitFor(flip, i)) score += law_->Score(output.outputs[i] - flip.at, hold);
+    }
+    if (const int level = LevelOf(score); level != 0) tally.Add(flip.coin, level);
+  }
+  Review(tally);
+  return tally;
+}
 
 void PairTester::Review(const Tally& tally) {
   if (tally.empty()) return;

@@ -4,7 +4,6 @@
 
 #include "engine/core/lag_law.h"
 #include "engine/core/stream.h"
-#include "engine/core/times.h"
 #include "engine/stats/tally.h"
 
 namespace ripplemap {
@@ -12,30 +11,16 @@ namespace ripplemap {
 inline constexpr Offset kUsualHold = 1750;
 inline constexpr Offset kLongHold = 2750;
 
+// How many steps each of several testers may spend on learning from a span with this many messages.
+size_t LearningWork(size_t messages, size_t testers);
+
 // The engine's one test: does holding this input move that output? It learns the lag from ordinary traffic,
 // and then guesses each coin from where the outputs fell. For each span, call Bet() and then Learn(), so that
 // a span is scored with what earlier ones taught.
 class PairTester {
  public:
-  // Tallies the input's trials. `counts(flip, i)` says whether to look at the i-th output for that trial, and
-  // must not depend on the coin. The test must be promising().
-  template <typename Filter>
-  Tally Bet(const Stream& input, const Stream& output, const Filter& counts) {
-    Tally tally;
-    for (const Flip& flip : input.flips) {
-      const Offset hold = flip.coin.hold_us;
-      const Offset end = flip.at + law_->end() + hold;
-      if (flip.at < 0 || end > output.until) continue;
-      float score = 0;
-      for (size_t i = CountBefore(output.outputs, flip.at + law_->first());
-           i < output.outputs.size() && output.outputs[i] < end; ++i) {
-        if (counts(flip, i)) score += law_->Score(output.outputs[i] - flip.at, hold);
-      }
-      if (const int level = LevelOf(score); level != 0) tally.Add(flip.coin, level);
-    }
-    Review(tally);
-    return tally;
-  }
+  // Tallies the input's trials. The test must be promising().
+  Tally Bet(const Stream& input, const Stream& output);
   // `output` is null if the span had none. `work` is as in LagHistogram::Add().
   void Learn(const Stream& input, const Stream* output, size_t work);
 

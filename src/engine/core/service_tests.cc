@@ -7,33 +7,12 @@
 #include "engine/core/market.h"
 #include "engine/core/settled.h"
 #include "engine/core/split_work.h"
-#include "engine/stats/timing.h"
+#include "engine/core/timing_picture.h"
 
 namespace ripplemap {
 namespace {
 
 constexpr size_t kTestsForEachClaim = 6;
-// Learning costs about this many steps for each message, but no pair gets less than kLeastWork.
-constexpr size_t kWorkForEachMessage = 32;
-constexpr size_t kLeastWork = 2000;
-// A thinned channel is recorded whole if one of its calls takes this long to prove, until it seems hopeless.
-constexpr Micros kWholeRecordsFrom = kMinute;
-constexpr Micros kWholeRecordsUntil = 2 * kHour;
-
-// A picture for people, from the span's first trials.
-void DrawTiming(const Stream& input, const Stream& output, pb::Tally& out) {
-  constexpr size_t kMostTrials = 64;
-  constexpr Offset kLongest = kTimingBins * kTimingBinUs;
-  Tally tally;
-  for (const Flip& flip : std::span(input.flips).first(std::min(input.flips.size(), kMostTrials))) {
-    if (flip.at + kLongest > output.until) break;
-    const Coin arm{.odds = 1, .marked = flip.coin.marked};
-    tally.Add(arm, kTimingTrialLevel);
-    for (const Offset at : Between(output.outputs, flip.at, flip.at + kLongest))
-      tally.Add(arm, (at - flip.at) / kTimingBinUs);
-  }
-  tally.Store(out);
-}
 
 }  // namespace
 
@@ -106,12 +85,7 @@ absl::flat_hash_map<ServiceTests::Pair, Tally> ServiceTests::Bet(const Streams& 
   }
   SplitWork(pairs.size(), messages, [&](size_t place) {
     const Pair pair = pairs[place];
-    const Stream& output = streams.at(pair.second);
-    // An answer that was asked for after the call went out can't be waiting for it, whatever else links the
-    // two.
-    const std::vector<Offset>& asked = output.asked;
-    const auto counts = [&](const Flip& flip, size_t i) { return asked.empty() || asked[i] <= flip.called; };
-    tallies.at(pair) = testers_.at(pair)->Bet(streams.at(pair.first), output, counts);
+    tallies.at(pair) = testers_.at(pair)->Bet(streams.at(pair.first), streams.at(pair.second));
   });
   return tallies;
 }
@@ -128,7 +102,7 @@ void ServiceTests::Report(const Streams& streams, const absl::flat_hash_map<Pair
       evidence.set_output(pair.second);
       tally->second.Store(*evidence.mutable_tally());
       if (pair != question.best.front()) continue;
-      DrawTiming(streams.at(pair.first), streams.at(pair.second), *evidence.mutable_timing());
+      DrawTimingPicture(streams.at(pair.first), streams.at(pair.second), *evidence.mutable_timing());
       evidence.set_lag_us(testers_.at(pair)->law().likeliest());
     }
   }
@@ -143,8 +117,7 @@ void ServiceTests::Learn(const Streams& streams, size_t messages) {
         testers_.emplace(pair, std::make_unique<PairTester>());
     }
   }
-  const size_t work =
-      std::max(kLeastWork, kWorkForEachMessage * messages / std::max<size_t>(testers_.size(), 1));
+  const size_t work = LearningWork(messages, testers_.size());
   std::vector<std::pair<Pair, PairTester*>> learners;
   for (const auto& [pair, tester] : testers_) {
     if (streams.contains(pair.first)) learners.emplace_back(pair, tester.get());
@@ -200,7 +173,7 @@ void ServiceTests::AddWishes(pb::Wishes& wishes) const {
                               .long_information = tester.Information(kLongHold),
                               .age = age});
     }
-    if (KindOf(claim) != ClaimKind::kCalls || age < kWholeRecordsFrom || age > kWholeRecordsUntil) continue;
+    if (KindOf(claim) != ClaimKind::kCalls || !NeedsWholeRecords(age)) continue;
     whole_records.insert({service_, ToOf(claim)});
   }
   std::vector<Demand> list;
@@ -209,11 +182,7 @@ void ServiceTests::AddWishes(pb::Wishes& wishes) const {
   ripplemap::AddWishes(service_, requests == channels.end() ? 0 : requests->second.per_s, list, wishes);
   for (const ServiceId service : whole_records) {
     const auto channel = channels.find(KeyOf(service, service == service_));
-    if (channel == channels.end() || !channel->second.busy()) continue;
-    pb::Wish& wish = *wishes.add_list();
-    wish.set_kind(pb::Wish::WHOLE_RECORDS);
-    wish.set_caller(service_);
-    wish.set_service(service);
+    if (channel != channels.end() && channel->second.busy()) WishForWholeRecords(service_, service, wishes);
   }
 }
 

@@ -97,8 +97,17 @@ std::vector<Offset> CallTimes(std::span<const Channel* const> channels) {
   return times;
 }
 
+Flip Stream::FlipOn(uint32_t message, Offset ready, Coin coin) const {
+  Flip flip{.at = ready - lead, .ready = ready, .coin = coin, .message = message};
+  if (channel->inbound) return flip;
+  const Message& reply = channel->replies[message];
+  flip.at = Blurred(flip.at, reply.name);
+  flip.called = WhenCalled(*channel, reply, ready);
+  return flip;
+}
+
 StreamMaker::StreamMaker(HostSpan& span, Offset tick)
-    : reply_trials_(span.reply_trials), lead_(tick > BinWidth(0) ? tick : 0) {
+    : reply_trials_(span.reply_trials), tick_(tick), lead_(tick > BinWidth(0) ? tick : 0) {
   std::ranges::stable_sort(span.reply_trials, {}, &ReplyTrial::service);
   if (lead_ == 0) return;
   for (Channel& channel : span.channels) {
@@ -110,8 +119,10 @@ StreamMaker::StreamMaker(HostSpan& span, Offset tick)
 
 Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) const {
   if (channel.inbound) calls = {};
-  Stream stream{
-      .channel = &channel, .key = KeyOf(channel.service, channel.inbound), .until = channel.recorded_until};
+  Stream stream{.channel = &channel,
+                .key = KeyOf(channel.service, channel.inbound),
+                .until = channel.recorded_until,
+                .lead = lead_};
   const std::vector<Message>& coming = channel.inbound ? channel.requests : channel.replies;
   const std::vector<Message>& going = channel.inbound ? channel.replies : channel.requests;
   stream.outputs.resize(going.size());
@@ -129,16 +140,18 @@ Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) 
   for (const Trial& trial : channel.trials) {
     if (InBurst(trial.at, calls)) continue;
     const uint32_t message = PlaceOf(trial, coming);
-    Flip& flip = stream.flips.emplace_back(
-        Flip{.at = anchor(trial.at, trial.name), .coin = trial.coin, .message = message});
-    if (message == kUnrecorded) continue;
-    if (!channel.inbound) flip.called = WhenCalled(channel, coming[message], trial.at);
-    if (flip.coin.marked) stream.inputs[message] = kLeftOut;
+    if (message == kUnrecorded) {
+      stream.flips.push_back(
+          {.at = anchor(trial.at, trial.name), .ready = trial.at, .coin = trial.coin, .message = message});
+      continue;
+    }
+    stream.flips.push_back(stream.FlipOn(message, trial.at, trial.coin));
+    if (trial.coin.marked) stream.inputs[message] = kLeftOut;
   }
   std::erase(stream.inputs, kLeftOut);
   if (channel.inbound) return stream;
   SortByInsertion(stream.inputs);
-  JoinReplyTrials(channel, calls, stream.flips);
+  JoinReplyTrials(calls, stream);
   std::ranges::sort(stream.flips, {}, [](const Flip& flip) { return std::pair(flip.at, flip.message); });
   return stream;
 }
@@ -146,8 +159,8 @@ Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) 
 // The server made these trials. The reply's arrival here, less the time for which it was held, is when it
 // would have come. A trial is left out if its name fits two replies, or if this host flipped a coin for the
 // reply too.
-void StreamMaker::JoinReplyTrials(const Channel& channel, std::span<const Offset> calls,
-                                  std::vector<Flip>& flips) const {
+void StreamMaker::JoinReplyTrials(std::span<const Offset> calls, Stream& stream) const {
+  const Channel& channel = *stream.channel;
   const auto trials = std::ranges::equal_range(reply_trials_, channel.service, {}, &ReplyTrial::service);
   if (trials.empty()) return;
   struct Match {
@@ -177,10 +190,7 @@ void StreamMaker::JoinReplyTrials(const Channel& channel, std::span<const Offset
     const Offset ready = reply.at - match.coin.held_us;
     // Near the end of the records a held reply would be missed, so the coin would choose the trials.
     if (ready + kHoldLimitUs > channel.recorded_until || InBurst(ready, calls)) continue;
-    flips.push_back({.at = Blurred(ready, name) - lead_,
-                     .coin = match.coin,
-                     .message = match.message,
-                     .called = WhenCalled(channel, reply, ready)});
+    stream.flips.push_back(stream.FlipOn(match.message, ready, match.coin));
   }
 }
 

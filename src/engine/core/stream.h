@@ -12,7 +12,8 @@ namespace ripplemap {
 
 // A trial, by this host's clock.
 struct Flip {
-  Offset at = 0;  // when the input would have come with no hold, or a little earlier
+  Offset at = 0;     // a little before `ready`; lags are counted from here
+  Offset ready = 0;  // when the input would have come with no hold
   Coin coin;
   // Its place among the channel's requests or replies, or kUnrecorded if it was thinned out.
   uint32_t message = 0;
@@ -29,6 +30,14 @@ struct Stream {
   std::vector<Offset> outputs;  // its answers, or its calls: one for each of the channel's messages
   std::vector<Offset> asked;    // for each answer, when the last request on its connection came
   std::vector<Flip> flips;
+  Offset lead = 0;  // by which a coarse clock moves `inputs` and `flips` back
+
+  // The flip for an input that would have come at `ready` with no hold.
+  Flip FlipOn(uint32_t message, Offset ready, Coin coin) const;
+  // An answer that was asked for after a call went out can't be waiting for it, whatever else links the two.
+  bool MayWaitFor(const Flip& flip, size_t output) const {
+    return asked.empty() || asked[output] <= flip.called;
+  }
 };
 
 // When all of one owner's calls went out, in order. Empty if they are too dense for bursts to show.
@@ -44,11 +53,13 @@ class StreamMaker {
   // the rest of the burst follows it as sharply as if it were. So those that come just after one of `calls`
   // are left out.
   Stream Make(const Channel& channel, std::span<const Offset> calls = {}) const;
+  Offset tick() const { return tick_; }
 
  private:
-  void JoinReplyTrials(const Channel& channel, std::span<const Offset> calls, std::vector<Flip>& flips) const;
+  void JoinReplyTrials(std::span<const Offset> calls, Stream& stream) const;
 
   std::span<const ReplyTrial> reply_trials_;  // by service
+  Offset tick_;
   Offset lead_;
 };
 

@@ -7,6 +7,7 @@
 #include "engine/mapper/rounding.h"
 #include "engine/mapper/timestamps.h"
 #include "engine/mapper/unexplained.h"
+#include "engine/mapper/unresolved.h"
 
 namespace ripplemap {
 namespace {
@@ -127,6 +128,7 @@ pb::Map DrawMap(const MapSources& sources) {
   map.set_false_rate(sources.false_rate);
   *map.mutable_catalog() = sources.catalog.data();
   ListClaims(sources, map);
+  ListUnresolved(sources, map);
   ListUnexplained(sources, map);
   ListServices(sources, map);
   for (HostId host = 0; host < sources.catalog.host_count(); ++host) {

@@ -44,6 +44,13 @@ void StoreKey(const FlowKey& key, pb::HostSummary::Flow& flow) {
   flow.set_udp(key.udp);
 }
 
+void AddRipples(const google::protobuf::RepeatedPtrField<pb::HostSummary::Ripple>& ripples, Shard shard,
+                HostTraffic& host) {
+  for (const pb::HostSummary::Ripple& ripple : ripples) {
+    if (shard.Has(FromOf(ripple.claim()))) host.ripples.push_back(ripple);
+  }
+}
+
 }  // namespace
 
 bool Concerns(const pb::HostSummary::Flow& flow, HostId host, Shard shard) {
@@ -114,6 +121,9 @@ void Inventory::Absorb(HostId id, const pb::HostSummary& summary, Micros at) {
   host.tick_us = summary.tick_us();
   host.sensor = static_cast<Sensor>(summary.sensor());
   host.spans += summary.spans();
+  const size_t ripples = std::exchange(host.ripples, {}).size();
+  AddRipples(summary.ripples(), shard_, host);
+  news_ |= host.ripples.size() > ripples;
   for (const pb::HostSummary::Flow& flow : summary.flows()) {
     if (!Concerns(flow, id, shard_)) continue;
     const auto requests = static_cast<float>(flow.requests());
@@ -155,6 +165,7 @@ void Inventory::Store(pb::MapperState& state) const {
     stored.set_tick_us(host.tick_us);
     stored.set_sensor(static_cast<uint32_t>(host.sensor));
     stored.set_spans(host.spans);
+    stored.mutable_ripples()->Assign(host.ripples.begin(), host.ripples.end());
     for (const auto& [key, flow] : host.flows()) {
       pb::MapperState::Flow& out = *stored.add_flows();
       StoreKey(key, *out.mutable_what());
@@ -198,6 +209,7 @@ void Inventory::Load(const pb::MapperState& state) {
       host.tick_us = stored.tick_us();
       host.sensor = static_cast<Sensor>(stored.sensor());
     }
+    AddRipples(stored.ripples(), shard_, host);
     for (const pb::MapperState::Flow& flow : stored.flows()) {
       const FlowKey key = KeyIn(flow.what());
       if (!Concerns(flow.what(), id, shard_) || host.flows().contains(key)) continue;

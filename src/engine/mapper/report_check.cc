@@ -33,6 +33,11 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
     for (const ServiceId id : flow.owner().services()) service(id);
     for (const HostId id : flow.clients()) host(id);
   }
+  for (const pb::HostSummary::Ripple& ripple : report.summary().ripples()) {
+    for (const ServiceId id : {FromOf(ripple.claim()), ToOf(ripple.claim())}) service(id);
+    for (const ServiceId id : ripple.sharers()) service(id);
+    if (!std::isfinite(ripple.statistic())) throw Error("a report has a statistic that is not a number");
+  }
   for (const pb::Wish& wish : report.wishes().list()) {
     service(wish.caller());
     service(wish.service());

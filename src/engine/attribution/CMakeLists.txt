@@ -1,0 +1,1 @@
+ripple_library(engine_attribution DEPS engine_core)

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <vector>
+
+#include "engine/span/channel_key.h"
+#include "engine/span/host_span.h"
+
+namespace ripplemap {
+
+// Where one host's records may lack messages, as far as its spans so far have shown.
+class BlindSpots {
+ public:
+  // Call it for every span, before the other functions.
+  void Add(const HostSpan& span);
+
+  // For each of the channel's requests, or each of its replies, the last time at which another message could
+  // have followed it unrecorded. With Sensor::kConnections that is the connection's end.
+  std::vector<Offset> HiddenUntil(const Channel& channel, bool replies) const;
+  // With Sensor::kConnections: until when each channel has connections from before this span.
+  const absl::btree_map<ChannelKey, Offset>& older_connections() const { return older_; }
+  // False for a span of connections that doesn't follow another, since some may be left over from that one.
+  bool known() const { return known_; }
+
+ private:
+  Sensor sensor_ = Sensor::kConnections;
+  SpanId span_ = -1;
+  bool known_ = false;
+  absl::flat_hash_set<ChannelKey> multiplexed_;
+  absl::btree_map<ChannelKey, Offset> older_;
+  absl::btree_map<ChannelKey, Offset> left_open_;  // `older_` for the next span
+};
+
+}  // namespace ripplemap

@@ -1,0 +1,90 @@
+#include "engine/attribution/doors.h"
+
+namespace ripplemap {
+namespace {
+
+// The same in both channels of a call within the host.
+uint64_t ConnectionOf(const Channel& channel, const Message& message) {
+  return uint64_t{channel.service} << 40 ^ uint64_t { channel.peers[message.peer].host } << 16 ^
+         message.connection;
+}
+
+}  // namespace
+
+Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots, Offset tick, bool alone)
+    : sensor_(span.sensor), blur_(tick - 1), alone_(alone) {
+  const auto may_be_its = [owner](uint32_t other) {
+    return owner == kUnknownOwner || other == kUnknownOwner || other == owner;
+  };
+  for (const Channel& channel : span.channels) {
+    const bool served =
+        channel.inbound && std::ranges::count(span.owners[owner].services, channel.service) > 0;
+    if (served || may_be_its(channel.owner)) AddChannel(channel, blind_spots);
+  }
+  for (const auto& [key, until] : blind_spots.older_connections()) {
+    if (IsInbound(key)) {
+      servers_[ServiceOf(key)].requests.Add(-kNever, until, 0);
+    } else {
+      calls_.Add(-kNever, until, 0);
+      replies_.Add(-kNever, until, 0);
+    }
+  }
+  // Calls that leave the catalog are counted, but not timed.
+  const auto untimed = [&](const OtherTraffic& other) {
+    return !other.inbound && other.service == kNoService && may_be_its(other.owner);
+  };
+  if (std::ranges::any_of(span.other, untimed)) calls_.Add(-kNever, kNever, 0);
+  if (!blind_spots.known()) until_ = 0;
+  calls_.Sort();
+  replies_.Sort();
+  for (auto& [service, server] : servers_) {
+    server.requests.Sort();
+    server.answers.Sort();
+  }
+}
+
+void Doors::AddChannel(const Channel& channel, const BlindSpots& blind_spots) {
+  until_ = std::min(until_, channel.recorded_until);
+  const auto add = [&](bool replies, Passages& passages) {
+    const std::vector<Message>& messages = replies ? channel.replies : channel.requests;
+    const std::vector<Offset> last = blind_spots.HiddenUntil(channel, replies);
+    for (size_t i = 0; i < messages.size() && messages[i].at < until_; ++i)
+      passages.Add(messages[i].at, last[i] + blur_, ConnectionOf(channel, messages[i]));
+  };
+  add(false, channel.inbound ? servers_[channel.service].requests : calls_);
+  add(true, channel.inbound ? servers_[channel.service].answers : replies_);
+}
+
+Offset Doors::FirstOfNeighbours(Passages Server::*list, ServiceId service, Offset from) const {
+  Offset first = kNever;
+  for (const auto& [id, server] : servers_) {
+    if (id != service) first = std::min(first, (server.*list).FirstFrom(from));
+  }
+  return first;
+}
+
+Offset Doors::AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const {
+  const uint64_t connection = ConnectionOf(channel, request);
+  Offset answered = kNever;
+  for (auto reply = std::ranges::lower_bound(channel.replies, request.at - blur_, {}, &Message::at);
+       reply != channel.replies.end() && reply->at <= horizon + blur_ && answered == kNever; ++reply) {
+    if (ConnectionOf(channel, *reply) == connection) answered = reply->at;
+  }
+  const bool connections = sensor_ == Sensor::kConnections;
+  const Offset out =
+      std::min(calls_.FirstFrom(at, connections ? connection : Passages::kNoConnection), answered);
+  Offset back = connections ? answered : replies_.FirstFrom(answered);
+  back = std::min(back, FirstOfNeighbours(&Server::requests, channel.service, out));
+  if (!alone_) back = std::min(back, replies_.FirstFrom(out));
+  return std::min(back - blur_, horizon);
+}
+
+Offset Doors::AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const {
+  const Offset answered = FirstOfNeighbours(&Server::answers, service, at);
+  const Offset out = std::min(calls_.FirstFrom(at), answered);
+  const Offset back = std::min(replies_.FirstFrom(out, ConnectionOf(channel, reply)),
+                               servers_.at(service).requests.FirstFrom(out));
+  return back - blur_;
+}
+
+}  // namespace ripplemap

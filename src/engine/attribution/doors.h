@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "engine/attribution/blind_spots.h"
+#include "engine/attribution/passages.h"
+
+namespace ripplemap {
+
+// The ways in which a mark could pass between the programs of one owner, in one span. A mark has to leave in
+// a message and come back in another, even if both stay on the host. The first moment at which it could be
+// back ends the race: until then, only the service that was held can have been affected.
+class Doors {
+ public:
+  // `tick` is the step of the host's record clock. `alone` says that the owner has only one service.
+  Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots, Offset tick, bool alone);
+
+  // The last moment of the race for a request that came in `at`, or `horizon` if that is earlier. Until
+  // then, a hold on the request can move only its own service's calls.
+  Offset AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const;
+  // The same for a reply. Until then, a hold on it can move the answers of `service` only if it made the
+  // call.
+  Offset AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const;
+
+  Sensor sensor() const { return sensor_; }
+  // Not all doors are recorded from here on.
+  Offset until() const { return until_; }
+
+ private:
+  struct Server {
+    Passages requests;
+    Passages answers;
+  };
+
+  void AddChannel(const Channel& channel, const BlindSpots& blind_spots);
+  Offset FirstOfNeighbours(Passages Server::*list, ServiceId service, Offset from) const;
+
+  Sensor sensor_;
+  Offset blur_;  // by which two times may be in the wrong order
+  bool alone_;
+  Offset until_ = kWholeSpan;
+  Passages calls_;
+  Passages replies_;
+  absl::btree_map<ServiceId, Server> servers_;
+};
+
+}  // namespace ripplemap

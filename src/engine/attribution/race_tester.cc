@@ -1,0 +1,139 @@
+#include "engine/attribution/race_tester.h"
+
+#include <cmath>
+
+#include "engine/budget/trial.h"
+#include "engine/core/times.h"
+#include "engine/span/scatter.h"
+
+namespace ripplemap {
+namespace {
+
+// A sham leaves out one winner in this many, so marks must move more than that share of them. Queues and
+// shared processors move a few of a neighbour's outputs without any door, and would otherwise add up.
+constexpr uint64_t kHandicap = 8;
+// If fewer of the outputs than this win the race, they may be those whose door went unrecorded.
+constexpr double kLeastShareWinning = 1.0 / 32;
+constexpr double kStandardErrors = 2;
+// The outputs are weighed for a hold of the middle length, whichever was drawn.
+constexpr Offset kHold = kUsualHold - kHoldStepUs;
+// A hold is timed to within this.
+constexpr Offset kTimingError = 64;
+constexpr size_t kRehearsalsInSpan = 64;
+
+const std::vector<Message>& Coming(const Channel& channel) {
+  return channel.inbound ? channel.requests : channel.replies;
+}
+
+// How much an output at this lag speaks against a hold, at most, if the lag may be wrong by `error`.
+double WeightOf(const LagLaw& law, Offset lag, Offset error) {
+  float weight = -law.Score(lag, kHold);
+  if (error == 0) return weight;
+  for (const Offset shift : {-error, -error / 2, error / 2, error})
+    weight = std::max(weight, -law.Score(lag + shift, kHold));
+  return weight;
+}
+
+}  // namespace
+
+// Nothing if the records don't cover the race.
+std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip& flip) const {
+  const Offset at = flip.at;
+  const Message& message = Coming(*race.input.channel)[flip.message];
+  const LagLaw& law = pair_.law();
+  // When a held reply would have come is known only roughly, and that error must not pass for a fall.
+  const Offset error = flip.coin.marked && !race.input.channel->inbound ? kTimingError : 0;
+  const Offset horizon = at + law.end() + error;
+  if (at < kMessageSilence || at + law.end() + kHoldLimitUs > race.doors.until()) return std::nullopt;
+  const Channel& input = *race.input.channel;
+  const Stream& output = race.output;
+  std::optional<Offset> finish;
+  Counts counts;
+  for (size_t i = CountBefore(output.outputs, at + law.first() - error);
+       i < output.outputs.size() && output.outputs[i] < horizon; ++i) {
+    const double weight = WeightOf(law, output.outputs[i] - at, error);
+    if (weight <= 0 || !output.MayWaitFor(flip, i)) continue;
+    counts.all += weight;
+    if (!finish) {
+      finish = input.inbound ? race.doors.AfterRequest(input, message, flip.ready, horizon)
+                             : race.doors.AfterReply(input, message, flip.ready, output.channel->service);
+    }
+    if (output.outputs[i] > *finish) continue;
+    counts.winners += weight;
+    if (Scatter(uint64_t{message.name} << 32 | i) % kHandicap != 0) counts.kept += weight;
+  }
+  return counts;
+}
+
+Tally RaceTester::Bet(const Race& race) {
+  if (!pair_.promising()) return {};
+  Tally tally;
+  if (Information() > 0) {
+    const double neutral = NeutralCount();
+    for (const Flip& flip : race.input.flips) {
+      if (flip.message == kUnrecorded) continue;
+      const auto counts = Count(race, flip);
+      if (!counts) continue;
+      const int level = LevelOf(neutral - (flip.coin.marked ? counts->winners : counts->kept));
+      if (level != 0) tally.Add(flip.coin, level);
+    }
+  }
+  ripple_.Add(pair_.Bet(race.input, race.output));
+  return tally;
+}
+
+void RaceTester::Learn(const Race& race, size_t work) {
+  pair_.Learn(race.input, &race.output, work);
+  if (!pair_.promising() || !pair_.law().adds_outputs()) return;
+  const double law = pair_.law().outputs_per_input();
+  if (std::exchange(rehearsed_law_, law) != law) rehearsals_.Fade();
+  Rehearse(race);
+}
+
+void RaceTester::Rehearsals::Fade() {
+  constexpr double kKept = 0.75;
+  for (double* sum : {&inputs, &sham_wealth, &held_winners, &fall, &squared_fall, &unraced_fall})
+    *sum *= kKept;
+}
+
+// An input that came on time looks like one that came a hold earlier, and was held.
+void RaceTester::Rehearse(const Race& race) {
+  const std::vector<Message>& inputs = Coming(*race.input.channel);
+  const size_t recorded =
+      std::ranges::lower_bound(inputs, race.doors.until(), {}, &Message::at) - inputs.begin();
+  // A rare output needs more inputs, and each of them costs less.
+  const double wanted = kRehearsalsInSpan / std::clamp(4 * rehearsed_law_, 1.0 / kRehearsalsInSpan, 1.0);
+  const size_t stride = 1 + recorded / static_cast<size_t>(wanted);
+  for (size_t i = 0; i < recorded; i += stride) {
+    Flip flip = race.input.FlipOn(i, inputs[i].at, {});
+    const auto sham = Count(race, flip);
+    flip.at -= kHold;
+    flip.ready -= kHold;
+    flip.coin.marked = true;
+    const auto held = Count(race, flip);
+    if (!sham || !held) continue;
+    const double fall = sham->kept - held->winners;
+    rehearsals_.inputs += 1;
+    rehearsals_.sham_wealth += std::exp(-sham->kept);
+    rehearsals_.held_winners += held->winners;
+    rehearsals_.fall += fall;
+    rehearsals_.squared_fall += fall * fall;
+    rehearsals_.unraced_fall += sham->all - held->all;
+  }
+}
+
+// The count that makes the score a log likelihood ratio. One more empty race keeps it modest at first.
+double RaceTester::NeutralCount() const {
+  return -std::log((rehearsals_.sham_wealth + 1) / (rehearsals_.inputs + 1));
+}
+
+double RaceTester::Information() const {
+  const Rehearsals& sums = rehearsals_;
+  if (!pair_.promising() || !pair_.law().adds_outputs()) return 0;
+  if (sums.fall <= kStandardErrors * std::sqrt(sums.squared_fall)) return 0;
+  if (sums.fall < kLeastShareWinning * sums.unraced_fall) return 0;
+  const double best_stake = sums.fall * sums.fall / sums.squared_fall / sums.inputs / 2;
+  return std::max(NeutralCount() - sums.held_winners / sums.inputs, best_stake / 2);
+}
+
+}  // namespace ripplemap

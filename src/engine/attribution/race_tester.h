@@ -1,0 +1,63 @@
+#pragma once
+
+#include "engine/attribution/doors.h"
+#include "engine/core/pair_tester.h"
+#include "engine/stats/bets.h"
+
+namespace ripplemap {
+
+// One span of a pair of channels: a service's requests and some calls, or some replies and its answers.
+struct Race {
+  const Stream& input;
+  const Stream& output;
+  const Doors& doors;
+};
+
+// Does holding this input move that output before any door opens? It counts the outputs that come at their
+// usual lag and win the race. If another program makes them, a mark can only raise that count, so it bets on
+// a fall alone. For each span, call Bet() and then Learn().
+class RaceTester {
+ public:
+  // The tally of the race. It is empty while Information() is 0.
+  Tally Bet(const Race& race);
+  // `work` is as in LagHistogram::Add().
+  void Learn(const Race& race, size_t work);
+  // For a span with none of the outputs.
+  void LearnSilence(const Stream& input, size_t work) { pair_.Learn(input, nullptr, work); }
+
+  // Evidence to expect from one mark, in nats; 0 unless ordinary traffic shows outputs that win the race.
+  double Information() const;
+  // The same test without the doors. It shows a ripple, but not whose.
+  const PairTester& unraced() const { return pair_; }
+  double ripple() const { return RippleStatistic(ripple_); }
+
+ private:
+  // Weighted counts of the outputs after one input.
+  struct Counts {
+    double all = 0;
+    double winners = 0;
+    double kept = 0;  // winners that the handicap leaves
+  };
+  // Sums over ordinary inputs, each counted as it was and as if it had been held.
+  struct Rehearsals {
+    double inputs = 0;
+    double sham_wealth = 0;  // exp(-kept)
+    double held_winners = 0;
+    double fall = 0;  // from `kept` to the winners if held
+    double squared_fall = 0;
+    double unraced_fall = 0;
+
+    void Fade();
+  };
+
+  std::optional<Counts> Count(const Race& race, const Flip& flip) const;
+  void Rehearse(const Race& race);
+  double NeutralCount() const;
+
+  PairTester pair_;
+  Tally ripple_;
+  Rehearsals rehearsals_;
+  double rehearsed_law_ = 0;  // its outputs for each input, which tells one fit from the next
+};
+
+}  // namespace ripplemap
