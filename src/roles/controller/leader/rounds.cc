@@ -69,7 +69,7 @@ void Rounds::StartShards(uint32_t count, const std::string& leader) {
 
   std::vector<std::string> controllers;
   for (const auto& [name, link] : parts_.links) controllers.push_back(name);
-  placement_.emplace(parts_.clock, controllers, leader);
+  placement_.emplace(parts_.clock, controllers, leader, count);
   for (size_t i = 0; i < parts_.archive.members().size(); ++i) {
     if (parts_.archive.IsFailing(i)) placement_->NoteFailure(parts_.archive.members()[i].name);
   }

@@ -12,10 +12,11 @@ uint32_t ShardsFor(size_t controllers) {
 }
 
 ShardPlacement::ShardPlacement(const Clock& clock, std::vector<std::string> controllers,
-                               const std::string& leader)
+                               const std::string& leader, uint32_t shards)
     : clock_(clock), controllers_(std::move(controllers)) {
   std::stable_partition(controllers_.begin(), controllers_.end(),
                         [&](const std::string& name) { return name != leader; });
+  for (uint32_t shard = 0; shard < shards; ++shard) places_[shard] = HomeOf(shard);
 }
 
 Micros ShardPlacement::DistrustOf(const std::string& controller) const {

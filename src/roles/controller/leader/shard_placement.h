@@ -22,7 +22,8 @@ class ShardPlacement {
   static constexpr Micros kDistrust = 30 * kSecond;
 
   // Homes are given out in the order of `controllers`, but the leader's last.
-  ShardPlacement(const Clock& clock, std::vector<std::string> controllers, const std::string& leader);
+  ShardPlacement(const Clock& clock, std::vector<std::string> controllers, const std::string& leader,
+                 uint32_t shards);
 
   // Also counts the shard as being there.
   std::string Place(uint32_t shard);
