@@ -174,6 +174,16 @@ TEST_F(EtcdMembers, ServeTransactionsAndLeasesToControllersOnly) {
   }
 }
 
+TEST_F(EtcdMembers, AReadThroughTheLogChangesNoRevisionAndOutlivesAMember) {
+  Put("a/1", "one");
+  const int64_t revision = client_->Commit(Transaction().Put("a/2", "two")).value_or(0);
+  EXPECT_EQ(client_->ListThroughLog("a/").size(), 2);
+  EXPECT_EQ(client_->Commit(Transaction().Put("b", "")), revision + 1);
+  Kill({1});
+  Put("a/3", "three");
+  EXPECT_EQ(client_->ListThroughLog("a/").back().value(), "three");
+}
+
 TEST_F(EtcdMembers, ReplaceAnOldAnEmptyAndADamagedDisk) {
   const auto come_back_after = [&](int member, const std::string& value, const auto& harm) {
     const uint64_t id = IdOf(member);

@@ -1,5 +1,7 @@
 #include "questions/client/failover.h"
 
+#include <span>
+
 #include "plumbing/base/clock.h"
 #include "plumbing/rpc/rpc.h"
 #include "questions/source/control.h"
@@ -24,31 +26,36 @@ Failover::Failover(const google::protobuf::RepeatedPtrField<pb::Peer>& controlle
   }
 }
 
-// A frozen controller takes seconds to fail, so a call begins with one whose connection is up.
-size_t Failover::FirstToTry() {
-  const size_t preferred = preferred_;
+// A frozen controller takes seconds to fail, so those whose connections are up go first.
+size_t Failover::NextToTry(std::vector<size_t>& left) {
+  const auto take = [&](size_t position) {
+    std::erase(left, position);
+    return position;
+  };
   const Micros start = SystemClock().Steady();
-  for (Micros waited = 0; waited < kDialPatience; waited = SystemClock().Steady() - start) {
+  for (Micros waited = 0; left.size() > 1 && waited < kDialPatience;
+       waited = SystemClock().Steady() - start) {
     bool connecting = false;
-    for (size_t i = 0; i < (waited < kHeadStart ? 1 : targets_.size()); ++i) {
-      const size_t position = (preferred + i) % targets_.size();
-      const grpc_connectivity_state state = targets_[position].channel->GetState(/*try_to_connect=*/true);
-      if (state == GRPC_CHANNEL_READY) return position;
+    for (const size_t position : std::span(left).first(waited < kHeadStart ? 1 : left.size())) {
+      grpc::Channel& channel = *targets_[position].channel;
+      const grpc_connectivity_state state = channel.GetState(/*try_to_connect=*/true);
+      if (state == GRPC_CHANNEL_READY) return take(position);
       if (state == GRPC_CHANNEL_TRANSIENT_FAILURE) continue;
       connecting = true;
-      targets_[position].channel->WaitForStateChange(state,
-                                                     std::chrono::system_clock::now() + kConnectionPoll);
+      channel.WaitForStateChange(state, std::chrono::system_clock::now() + kConnectionPoll);
     }
     if (!connecting) break;
   }
-  return preferred;
+  return take(left.front());
 }
 
 std::string Failover::GoRound(const Attempt& attempt) {
   std::string reasons;
-  const size_t first = FirstToTry();
-  for (size_t i = 0; i < targets_.size(); ++i) {
-    const size_t position = (first + i) % targets_.size();
+  const size_t first = preferred_;
+  std::vector<size_t> left(targets_.size());
+  for (size_t i = 0; i < left.size(); ++i) left[i] = (first + i) % left.size();
+  for (size_t i = 0; !left.empty(); ++i) {
+    const size_t position = NextToTry(left);
     const grpc::Status status = attempt(targets_[position].channel, Within(kCallTimeout).get());
     switch (status.error_code()) {
       case grpc::OK:

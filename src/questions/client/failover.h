@@ -28,7 +28,8 @@ class Failover {
   void Call(const Attempt& attempt);
 
  private:
-  size_t FirstToTry();
+  // Removes it from `left`, which is in order of preference.
+  size_t NextToTry(std::vector<size_t>& left);
   // Returns why no controller answered, or nothing.
   std::string GoRound(const Attempt& attempt);
 

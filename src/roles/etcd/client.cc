@@ -1,5 +1,10 @@
 #include "roles/etcd/client.h"
 
+#include <grpcpp/completion_queue.h>
+
+#include <chrono>
+#include <list>
+
 #include "plumbing/base/error.h"
 #include "plumbing/rpc/rpc.h"
 #include "proto/etcd.grpc.pb.h"
@@ -8,6 +13,7 @@ namespace ripplemap {
 namespace {
 namespace wire = etcdserverpb;
 
+constexpr std::chrono::milliseconds kLate(250);
 constexpr const char* kUnusedKey = "/ripplemap/unused";
 
 // The first key after all those with the prefix. To etcd, "\0" means no end.
@@ -24,6 +30,52 @@ bool IsMembersFault(const grpc::Status& status) {
   return code == grpc::UNAVAILABLE || code == grpc::DEADLINE_EXCEEDED || code == grpc::CANCELLED ||
          code == grpc::UNKNOWN || code == grpc::INTERNAL;
 }
+
+std::unique_ptr<grpc::ClientContext> ContextFor(Micros timeout) {
+  auto context = Within(timeout);
+  context->AddMetadata("hasleader", "true");  // a member that is cut off then refuses at once
+  return context;
+}
+
+// Attempts at one call that are under way together. Destruction cancels those that are left.
+template <typename Response>
+class Attempts {
+ public:
+  struct Attempt {
+    size_t member = 0;
+    std::unique_ptr<grpc::ClientContext> context;
+    std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> call;
+    Response response;
+    grpc::Status status;
+  };
+
+  ~Attempts() {
+    for (Attempt& attempt : all_) attempt.context->TryCancel();
+    queue_.Shutdown();
+    void* tag = nullptr;
+    for (bool ok = false; queue_.Next(&tag, &ok);) {
+    }
+  }
+
+  template <typename Start>
+  void Add(size_t member, Micros timeout, const Start& start) {
+    Attempt& attempt = all_.emplace_back(Attempt{.member = member, .context = ContextFor(timeout)});
+    attempt.call = start(attempt.context.get(), &queue_);
+    attempt.call->Finish(&attempt.response, &attempt.status, &attempt);
+  }
+
+  // The next to end, or null if none does soon.
+  Attempt* Next() {
+    void* tag = nullptr;
+    bool ok = false;
+    const auto event = queue_.AsyncNext(&tag, &ok, std::chrono::system_clock::now() + kLate);
+    return event == grpc::CompletionQueue::GOT_EVENT ? static_cast<Attempt*>(tag) : nullptr;
+  }
+
+ private:
+  grpc::CompletionQueue queue_;
+  std::list<Attempt> all_;
+};
 
 }  // namespace
 
@@ -72,9 +124,7 @@ void EtcdClient::Call(Repeat repeat, const Attempt& attempt) {
   grpc::Status status;
   for (size_t i = 0; i < attempts; ++i) {
     const size_t member = (first + i) % channels_.size();
-    const auto context = Within(timeout_);
-    context->AddMetadata("hasleader", "true");  // a member that is cut off then refuses at once
-    status = attempt(channels_[member], context.get());
+    status = attempt(channels_[member], ContextFor(timeout_).get());
     if (!IsMembersFault(status)) {
       current_ = member;
       break;
@@ -83,14 +133,44 @@ void EtcdClient::Call(Repeat repeat, const Attempt& attempt) {
   CheckRpc(status, "etcd");
 }
 
+// While etcd elects a leader, even a sound member loses what it is asked. So a read goes round the members
+// up to three times, without giving up on the earlier attempts.
+template <typename Response, typename Start>
+Response EtcdClient::Race(const Start& start) {
+  constexpr size_t kLaps = 3;
+  Attempts<Response> attempts;
+  const size_t first = current_;
+  grpc::Status status;
+  for (size_t started = 0, ended = 0; ended < started || started < channels_.size();) {
+    if (started < kLaps * channels_.size()) {
+      const size_t member = (first + started++) % channels_.size();
+      attempts.Add(member, timeout_, [&](auto* context, auto* queue) {
+        wire::KV::Stub stub(channels_[member]);
+        return start(stub, context, queue);
+      });
+    }
+    auto* attempt = attempts.Next();
+    // A refusal is a reason to try another member at once, but not to hurry through the laps.
+    while (attempt != nullptr) {
+      ++ended;
+      status = attempt->status;
+      if (!IsMembersFault(status)) {
+        current_ = attempt->member;
+        CheckRpc(status, "etcd");
+        return std::move(attempt->response);
+      }
+      attempt = started < channels_.size() || ended == started ? nullptr : attempts.Next();
+    }
+  }
+  throw Error("etcd: {}", status.error_message());
+}
+
 std::vector<EtcdEntry> EtcdClient::Range(const std::string& key, const std::string& end) {
   wire::RangeRequest request;
   request.set_key(key);
   request.set_range_end(end);
-  wire::RangeResponse response;
-  Call(Repeat::kSafe, [&](const auto& channel, auto* context) {
-    return wire::KV::Stub(channel).Range(context, request, &response);
-  });
+  const auto response = Race<wire::RangeResponse>(
+      [&](auto& stub, auto* context, auto* queue) { return stub.AsyncRange(context, request, queue); });
   return {response.kvs().begin(), response.kvs().end()};
 }
 
@@ -110,10 +190,8 @@ std::vector<EtcdEntry> EtcdClient::ListThroughLog(const std::string& prefix) {
   range.set_key(prefix);
   range.set_range_end(EndOfPrefix(prefix));
   request.add_success()->mutable_request_delete_range()->set_key(kUnusedKey);  // which makes it a write
-  wire::TxnResponse response;
-  Call(Repeat::kSafe, [&](const auto& channel, auto* context) {
-    return wire::KV::Stub(channel).Txn(context, request, &response);
-  });
+  const auto response = Race<wire::TxnResponse>(
+      [&](auto& stub, auto* context, auto* queue) { return stub.AsyncTxn(context, request, queue); });
   if (response.responses().empty()) throw Error("etcd: a transaction's answer is empty");
   const auto& entries = response.responses(0).response_range().kvs();
   return {entries.begin(), entries.end()};

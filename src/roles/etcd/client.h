@@ -45,7 +45,8 @@ class Transaction {
 };
 
 // A client of an etcd cluster. Any thread may use it. Every call throws Error if it gets no answer.
-// It stays with one member until that fails. Calls that are safe to repeat then try the other members.
+// It stays with one member until that fails. Calls that are safe to repeat then try the other members, and a
+// read does so as soon as its answer is late.
 class EtcdClient {
  public:
   // `credentials` are those of the config's `etcd_tls`. `timeout` is for each attempt.
@@ -83,6 +84,8 @@ class EtcdClient {
   using Attempt = std::function<grpc::Status(const std::shared_ptr<grpc::Channel>&, grpc::ClientContext*)>;
 
   void Call(Repeat repeat, const Attempt& attempt);
+  template <typename Response, typename Start>
+  Response Race(const Start& start);
   std::vector<EtcdEntry> Range(const std::string& key, const std::string& end);
 
   std::vector<std::shared_ptr<grpc::Channel>> channels_;
