@@ -21,8 +21,9 @@ void PlanBoard::Post(uint64_t term, std::shared_ptr<const Catalog> catalog, Plan
     plans_.resize(catalog_->host_count());
     ResetLimits();
   }
-  for (auto& [id, plan] : changed) {
-    plans_.at(id) = std::move(plan);
+  for (; !changed.empty(); changed.erase(changed.begin())) {
+    const HostId id = changed.begin()->first;
+    plans_.at(id) = std::move(changed.begin()->second);
     const auto sent = sent_.find(catalog_->host(id).site());
     if (sent != sent_.end()) sent->second.unsent.insert(id);
   }
