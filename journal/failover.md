@@ -33,7 +33,7 @@ The followers' probes also tell a takeover whom not to wait for.
 On 4 shared cores at 400,000 records a second, with one seed, the four losses of the leader took 6.0, 5.1, 7.7 and 10.3 s before, when etcd's
 leader was hit only by chance. They took 5.0, 4.0, 5.9 and 7.8 s after, always with it. In the slowest, the first round waited 3 s for a CPU.
 
-On a quiet machine at 3.1 million, 24 such losses took 3.3 to 6.3 s ([docs/controller.md](../docs/internals/controller.md#figures)). The old code
+On a quiet machine at 3.1 million, 24 such losses took 3.3 to 6.3 s ([control-promises.md](control-promises.md)). The old code
 was not run there, so part of that gain over 9.55 s is the machine's. A freeze is slower than a kill, as a new client may spend 3 s
 on the frozen controller first, and its change then needs a second round.
 
