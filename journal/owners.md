@@ -80,3 +80,4 @@ group fixed it. The run did find two faults:
 
 Under qemu, Debian's Linux 6.1 refused the programs: its verifier takes no map key that points into a global function's argument. Once they
 loaded, no UDP server was recognized, because `sk_userlocks` is a bit field there and a plain relocated read gives the wrong bits without any error.
+Linux 5.15 was not tried.
