@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 
+#include "engine/mapper/chain_book.h"
 #include "engine/mapper/draw_map.h"
 #include "engine/mapper/ledger.h"
 #include "engine/mapper/planner.h"
@@ -19,6 +20,8 @@ namespace {
 // A report from further ahead comes from a wrong clock, and would shut out all of its host's later ones.
 constexpr Micros kFurthestAhead = 10 * kMinute;
 constexpr Micros kReviewPeriod = 2 * kMinute;
+
+bool IsTestedAtCaller(ClaimKey key) { return KindOf(key) <= ClaimKind::kWaits; }
 
 }  // namespace
 
@@ -39,6 +42,7 @@ struct Mapper::State {
   Claims claims;
   Planner planner{shard};
 
+  ChainBook chains{shard};
   VersionPace pace;
   std::optional<Micros> last_round;
   std::optional<Micros> last_review;
@@ -61,8 +65,14 @@ struct Mapper::State {
     last_span = report.span();
     const Micros at = SpanStart(report.span() + 1);
     for (const pb::Evidence& evidence : report.evidence()) {
-      if (shard.Has(FromOf(evidence.claim()))) ledger.Add(evidence, host, at, claims);
+      if (!shard.Has(FromOf(evidence.claim()))) continue;
+      if (IsTestedAtCaller(evidence.claim())) {
+        ledger.Add(evidence, host, at, claims);
+      } else {
+        chains.Add(evidence, host, report.span(), claims);
+      }
     }
+    if (report.has_origins()) chains.SetOrigins(host, report.origins(), *catalog);
     if (report.has_summary()) inventory.Absorb(host, report.summary(), at);
     if (report.has_wishes()) planner.SetWishes(host, report.wishes(), *catalog);
     planner.NoteHeard(host);
@@ -78,13 +88,14 @@ struct Mapper::State {
                  records);
   }
 
-  // A host is told which of its services' calls and waits are settled.
+  // A host is told which of its services' calls and waits are settled, and what its chains' tests need.
   std::vector<pb::Briefing> TakeBriefings() {
-    const auto tested_at_caller = [](ClaimKey key) { return KindOf(key) <= ClaimKind::kWaits; };
     for (const ClaimKey key : claims.TakeReopenedOrSettled()) {
       const std::span<const HostId> hosts = catalog->HostsOf(FromOf(key));
-      if (tested_at_caller(key)) briefings_due.insert(hosts.begin(), hosts.end());
+      if (IsTestedAtCaller(key)) briefings_due.insert(hosts.begin(), hosts.end());
+      chains.NoteTurned(key);
     }
+    briefings_due.merge(chains.TakeBriefingsDue());
     std::vector<pb::Briefing> briefings;
     for (const HostId host : std::exchange(briefings_due, {})) {
       pb::Briefing& briefing = briefings.emplace_back();
@@ -93,9 +104,10 @@ struct Mapper::State {
         for (auto entry = claims.all().lower_bound(ClaimOf(service, ClaimKind::kCalls, 0));
              entry != claims.all().end() && FromOf(entry->first) == service; ++entry) {
           const auto& [key, claim] = *entry;
-          if (tested_at_caller(key) && !claim.has_removal() && !claim.retest_due()) briefing.add_settled(key);
+          if (IsTestedAtCaller(key) && !claim.has_removal() && !claim.retest_due()) briefing.add_settled(key);
         }
       }
+      chains.Brief(claims, briefing);
       std::sort(briefing.mutable_settled()->begin(), briefing.mutable_settled()->end());
     }
     return briefings;
@@ -178,6 +190,7 @@ RoundResult Mapper::Round(Micros now) {
   State& state = *state_;
   state.last_round = now;
   RoundResult result;
+  state.chains.Release(state.inventory, state.claims, now, state.ledger);
   state.ledger.Conclude(*state.catalog, now, state.claims, result.tests);
   state.ReviewIfDue(now, result.tests);
   result.plans = state.planner.TakePlans(*state.catalog, now);

@@ -16,8 +16,10 @@ constexpr Micros kLongestUnheard = 90 * kSecond;
 }  // namespace
 
 void KeepKeener(const pb::TrialRule& other, pb::TrialRule& rule) {
-  const auto held = [](const pb::TrialRule& one) { return uint64_t{one.share()} * one.odds(); };
-  if (held(other) > held(rule)) rule = other;
+  const auto keenness = [](const pb::TrialRule& one) {
+    return std::pair(one.budget_ppm(), uint64_t{one.share()} * one.odds());
+  };
+  if (keenness(other) > keenness(rule)) rule = other;
 }
 
 void Planner::SetCatalog(const Catalog& catalog) {

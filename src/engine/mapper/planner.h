@@ -46,7 +46,7 @@ class Planner {
   absl::btree_set<HostId> due_;
 };
 
-// Of two rules for the same replies, keeps the one that holds more.
+// Of two rules for the same replies, keeps the one with more budget, or else the one that holds more.
 void KeepKeener(const pb::TrialRule& other, pb::TrialRule& rule);
 
 }  // namespace ripplemap

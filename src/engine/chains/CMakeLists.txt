@@ -1,0 +1,1 @@
+ripple_library(engine_chains DEPS engine_core)

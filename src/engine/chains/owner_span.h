@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <span>
+#include <vector>
+
+#include "engine/chains/deadline_tester.h"
+#include "engine/core/stream.h"
+
+namespace ripplemap {
+
+// Some stretches of time that don't overlap, in rising order.
+class Periods {
+ public:
+  void Add(Window period) { list_.push_back(period); }
+  const std::vector<Window>& list() const { return list_; }
+  bool Contain(Offset at) const;
+  double Length(Offset until) const;
+  // The places of those of the sorted `messages` that lie in one.
+  std::vector<uint32_t> Select(std::span<const Message> messages, Offset until) const;
+
+ private:
+  std::vector<Window> list_;
+};
+
+// One known owner's streams in one span, and when it was idle or served a single request.
+class OwnerSpan {
+ public:
+  struct Served {
+    Stream stream;
+    std::vector<const pb::Origin*> origins;  // for each of the channel's peers; null if there is none
+  };
+  // A request that came after a pause, until it is answered or another comes.
+  struct LoneRequest {
+    Window period;
+    const pb::Origin* origin = nullptr;
+  };
+
+  // The arguments must outlive it.
+  OwnerSpan(std::span<const Channel* const> channels, const StreamMaker& maker, const pb::Briefing& briefing);
+
+  const std::vector<Served>& served() const { return served_; }
+  const absl::btree_map<ServiceId, Stream>& called() const { return called_; }
+  // Empty if it made none.
+  std::span<const Offset> CallsTo(ServiceId callee) const;
+  // How far the calls to `callee`, and all requests and answers, are complete.
+  Offset Until(ServiceId callee) const;
+  // How far everything is.
+  Offset until() const { return until_; }
+
+  // With no request in flight, not even one that waits for a worker.
+  const Periods& idle() const { return idle_; }
+  std::vector<LoneRequest> LoneRequests() const;
+  // From `start` until the first request, answer or reply other than `own`.
+  Window Undisturbed(Offset start, const Message* own) const;
+
+ private:
+  void FindIdle();
+  const pb::Origin* OriginOfRequest(Offset at) const;
+
+  std::vector<Served> served_;
+  absl::btree_map<ServiceId, Stream> called_;
+  Offset tick_;
+  Offset served_until_ = kWholeSpan;
+  Offset until_ = kWholeSpan;
+  std::vector<Offset> requests_;
+  std::vector<Offset> answers_;
+  Periods idle_;
+};
+
+}  // namespace ripplemap

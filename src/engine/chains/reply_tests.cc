@@ -1,0 +1,157 @@
+#include "engine/chains/reply_tests.h"
+
+#include <algorithm>
+
+#include "engine/chains/reporting.h"
+#include "engine/core/settled.h"
+
+namespace ripplemap {
+namespace {
+
+// A few calls can still be moved in roundabout ways, and must not add up to a proof.
+constexpr double kLeastDoubt = 1.0 / 64;
+
+}  // namespace
+
+// The work of one span on one Input.
+class ReplyTests::Pass {
+ public:
+  Pass(const OwnerSpan& owner, const pb::Briefing& briefing, const Scene& scene, ServiceId caller,
+       const Stream& replies, Input& input)
+      : owner_(owner),
+        briefing_(briefing),
+        scene_(scene),
+        caller_(caller),
+        replies_(replies),
+        input_(input) {}
+
+  // `idle` and `lone` are the places of the replies that came at such times.
+  void Run(std::span<const uint32_t> idle, std::vector<uint32_t> lone, pb::HostReport& report) {
+    const double strays = static_cast<double>(idle.size()) * scene_.lone.Length(owner_.until()) /
+                          std::max(owner_.idle().Length(owner_.until()), 1.0);
+    std::vector<uint32_t> used = std::move(lone);
+    if (caller_ == kNoService) used.insert(used.end(), idle.begin(), idle.end());
+    input_.doubtful.Add(strays + scene_.doubtful_requests, static_cast<double>(used.size()));
+    input_.used += static_cast<double>(used.size());
+    const double doubt = kLeastDoubt + input_.doubtful.Bound();
+
+    absl::erase_if(input_.next_callees, [&](const auto& next) { return OpenClaims(next.first).empty(); });
+    Bet(doubt);
+    for (size_t i = 0; i < used.size(); i += RehearsalStride(used.size())) Rehearse(Reply(used[i]));
+    for (const auto& [next, tester] : input_.next_callees) {
+      const Tally bets = tester->TakeBets();
+      for (const ClaimKey claim : OpenClaims(next))
+        ReportBets(bets, claim, replies_.key, next, scene_.origins, report);
+      tester->Choose(doubt);
+    }
+  }
+
+ private:
+  const Message& Reply(uint32_t place) const { return replies_.channel->replies[place]; }
+
+  absl::InlinedVector<ClaimKey, 2> OpenClaims(ServiceId next) const {
+    absl::InlinedVector<ClaimKey, 2> claims;
+    const auto add = [&](ServiceId from, ClaimKind kind, ServiceId to) {
+      if (from != to && !IsSettled(briefing_, ClaimOf(from, kind, to)))
+        claims.push_back(ClaimOf(from, kind, to));
+    };
+    const ServiceId callee = ServiceOf(replies_.key);
+    if (next == callee) return claims;
+    if (caller_ == kNoService) {
+      add(callee, ClaimKind::kPrecedes, next);
+    } else {
+      add(caller_, ClaimKind::kReaches, callee);
+      add(caller_, ClaimKind::kReaches, next);
+    }
+    return claims;
+  }
+
+  void Bet(double doubt) {
+    const auto promising = [](const auto& next) { return next.second->promising(); };
+    if (std::ranges::none_of(input_.next_callees, promising)) return;
+    for (const Flip& flip : replies_.flips) {
+      const Offset at = flip.ready - replies_.lead;
+      const bool usable = scene_.lone.Contain(at) || (caller_ == kNoService && owner_.idle().Contain(at));
+      if (!usable || flip.message == kUnrecorded || !DeadlineTester::Covers(at, owner_.until())) continue;
+      const Message& reply = Reply(flip.message);
+      const Window window = owner_.Undisturbed(at, &reply);
+      for (const auto& [next, tester] : input_.next_callees) {
+        if (tester->promising()) tester->Bet(owner_.CallsTo(next), window, flip.coin, reply.name, doubt);
+      }
+    }
+  }
+
+  // A pair of callees gets a test once one is seen to follow the other.
+  void Rehearse(const Message& reply) {
+    const Offset at = reply.at - replies_.lead;
+    if (!DeadlineTester::Covers(at, owner_.until())) return;
+    const Window sham = owner_.Undisturbed(at, &reply);
+    if (!input_.next_callees.empty()) {
+      const std::array held = {owner_.Undisturbed(at - DeadlineTester::kHolds[0], &reply),
+                               owner_.Undisturbed(at - DeadlineTester::kHolds[1], &reply)};
+      for (const auto& [next, tester] : input_.next_callees)
+        tester->Rehearse(owner_.CallsTo(next), sham, held);
+    }
+    const Offset end = std::min(sham.end, at + DeadlineTester::kLongestDeadline);
+    for (const auto& [next, calls] : owner_.called()) {
+      if (!input_.next_callees.contains(next) && !Between(calls.outputs, at, end).empty() &&
+          !OpenClaims(next).empty())
+        input_.next_callees.emplace(next, std::make_unique<DeadlineTester>());
+    }
+  }
+
+  const OwnerSpan& owner_;
+  const pb::Briefing& briefing_;
+  const Scene& scene_;
+  ServiceId caller_;
+  const Stream& replies_;
+  Input& input_;
+};
+
+void ReplyTests::Analyze(const OwnerSpan& owner, const pb::Briefing& briefing, pb::HostReport& report) {
+  std::map<ServiceId, Scene> scenes = {{kNoService, {}}};
+  for (const auto& [period, origin] : owner.LoneRequests()) {
+    scenes[kNoService].lone.Add(period);
+    if (origin == nullptr) continue;
+    Scene& scene = scenes[origin->caller()];
+    scene.lone.Add(period);
+    scene.doubtful_requests += origin->doubt();
+    if (std::ranges::count(scene.origins, origin) == 0) scene.origins.push_back(origin);
+  }
+  // A span in which a caller's requests got no reply from a callee counts towards the doubt too.
+  for (auto& [key, input] : inputs_) {
+    const auto scene = scenes.find(key.first);
+    const auto replies = owner.called().find(key.second);
+    if (replies != owner.called().end()) {
+      input.all += static_cast<double>(replies->second.channel->replies.size());
+    } else if (scene != scenes.end()) {
+      input.doubtful.Add(scene->second.doubtful_requests, 0);
+    }
+  }
+  for (const auto& [callee, replies] : owner.called()) {
+    const std::vector<uint32_t> idle = owner.idle().Select(replies.channel->replies, owner.until());
+    for (const auto& [caller, scene] : scenes) {
+      std::vector<uint32_t> lone = scene.lone.Select(replies.channel->replies, owner.until());
+      if (lone.empty() && caller != kNoService && !inputs_.contains({caller, callee})) continue;
+      Pass(owner, briefing, scene, caller, replies, inputs_[{caller, callee}])
+          .Run(idle, std::move(lone), report);
+    }
+  }
+}
+
+void ReplyTests::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) const {
+  absl::btree_map<ChannelKey, std::vector<Need>> needs;
+  for (const auto& [key, input] : inputs_) {
+    const auto [caller, callee] = key;
+    for (const auto& [next, tester] : input.next_callees) {
+      const ClaimKey claim = caller == kNoService ? ClaimOf(callee, ClaimKind::kPrecedes, next)
+                                                  : ClaimOf(caller, ClaimKind::kReaches, next);
+      if (tester->promising())
+        needs[KeyOf(callee, false)].push_back(
+            tester->NeedOf(claim, input.used / std::max(input.all, input.used)));
+    }
+  }
+  WishForMarks(std::move(needs), history, wishes);
+}
+
+}  // namespace ripplemap

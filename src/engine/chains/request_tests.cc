@@ -1,0 +1,127 @@
+#include "engine/chains/request_tests.h"
+
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+#include <map>
+
+#include "engine/chains/reporting.h"
+#include "engine/core/settled.h"
+
+namespace ripplemap {
+namespace {
+
+// On a multiplexed connection this may be an earlier request's answer, which only shortens the window.
+Offset AnswerTo(const Message& request, const Channel& channel) {
+  const Offset latest = request.at + DeadlineTester::kLongestDeadline;
+  for (auto answer = std::ranges::lower_bound(channel.replies, request.at, {}, &Message::at);
+       answer != channel.replies.end() && answer->at < latest; ++answer) {
+    if (answer->connection == request.connection && answer->peer == request.peer) return answer->at;
+  }
+  return latest;
+}
+
+}  // namespace
+
+// One caller's part of a span's requests.
+struct RequestTests::Requests {
+  std::vector<const pb::Origin*> origins;
+  std::vector<const Message*> messages;
+  std::vector<std::pair<const Flip*, double>> flips;  // with the doubt
+};
+
+void RequestTests::Analyze(SpanId span, const OwnerSpan& owner, const pb::Briefing& briefing,
+                           pb::HostReport& report) {
+  absl::erase_if(links_, [&](const auto& link) { return link.second.last_seen < span - kDay / kSpanLength; });
+  if (links_.empty() && owner.called().empty()) return;
+  for (const auto& [stream, origins] : owner.served()) {
+    const Channel& channel = *stream.channel;
+    const ServiceId service = channel.service;
+    std::map<ServiceId, Requests> by_caller;
+    std::vector<Requests*> by_peer(origins.size());
+    for (size_t peer = 0; peer < origins.size(); ++peer) {
+      if (origins[peer] == nullptr) continue;
+      by_peer[peer] = &by_caller[origins[peer]->caller()];
+      by_peer[peer]->origins.push_back(origins[peer]);
+    }
+    for (const Message& request : channel.requests) {
+      if (Requests* requests = by_peer[request.peer]) requests->messages.push_back(&request);
+    }
+    for (const Flip& flip : stream.flips) {
+      if (flip.message == kUnrecorded) continue;
+      const uint16_t peer = channel.requests[flip.message].peer;
+      if (by_peer[peer] != nullptr) by_peer[peer]->flips.emplace_back(&flip, origins[peer]->doubt());
+    }
+    for (const auto& [caller, requests] : by_caller) {
+      Link& link = links_[{service, caller}];
+      link.last_seen = span;
+      link.requests += static_cast<double>(requests.messages.size());
+      Test(owner, stream, requests, briefing, link, report);
+    }
+    for (auto link = links_.lower_bound({service, 0}); link != links_.end() && link->first.first == service;
+         ++link)
+      link->second.all_requests += static_cast<double>(channel.requests.size());
+  }
+}
+
+void RequestTests::Test(const OwnerSpan& owner, const Stream& stream, const Requests& requests,
+                        const pb::Briefing& briefing, Link& link, pb::HostReport& report) {
+  const Channel& channel = *stream.channel;
+  const ServiceId caller = requests.origins.front()->caller();
+  const auto claim = [&](ServiceId callee) { return ClaimOf(caller, ClaimKind::kReaches, callee); };
+  absl::erase_if(link.callees, [&](const auto& callee) { return IsSettled(briefing, claim(callee.first)); });
+  for (const auto& [callee, calls] : owner.called()) {
+    if (callee != caller && callee != channel.service && !link.callees.contains(callee) &&
+        !IsSettled(briefing, claim(callee)))
+      link.callees.emplace(callee, std::make_unique<DeadlineTester>());
+  }
+  if (link.callees.empty()) return;
+
+  std::vector<Window> trials;
+  absl::btree_set<const Message*> held;
+  for (const auto& [flip, doubt] : requests.flips) {
+    const Message& request = channel.requests[flip->message];
+    trials.push_back({.start = flip->at, .end = AnswerTo(request, channel)});
+    if (flip->coin.marked) held.insert(&request);
+  }
+  std::vector<Window> rehearsals;
+  for (size_t i = 0; i < requests.messages.size(); i += RehearsalStride(requests.messages.size())) {
+    const Message& request = *requests.messages[i];
+    if (!held.contains(&request))
+      rehearsals.push_back({.start = request.at - stream.lead, .end = AnswerTo(request, channel)});
+  }
+  const double most_doubt = std::ranges::max(requests.origins, {}, &pb::Origin::doubt)->doubt();
+
+  for (const auto& [callee, tester] : link.callees) {
+    const std::span<const Offset> calls = owner.CallsTo(callee);
+    const Offset until = owner.Until(callee);
+    for (size_t i = 0; tester->promising() && i < trials.size(); ++i) {
+      const auto [flip, doubt] = requests.flips[i];
+      if (DeadlineTester::Covers(flip->at, until))
+        tester->Bet(calls, trials[i], flip->coin, channel.requests[flip->message].name, doubt);
+    }
+    ReportBets(tester->TakeBets(), claim(callee), stream.key, callee, requests.origins, report);
+    for (const Window& sham : rehearsals) {
+      const auto if_held = [&](Offset hold) { return Window{.start = sham.start - hold, .end = sham.end}; };
+      if (DeadlineTester::Covers(sham.start, until))
+        tester->Rehearse(calls, sham,
+                         {if_held(DeadlineTester::kHolds[0]), if_held(DeadlineTester::kHolds[1])});
+    }
+    tester->Choose(most_doubt);
+  }
+}
+
+void RequestTests::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) const {
+  absl::btree_map<ChannelKey, std::vector<Need>> needs;
+  for (const auto& [ends, link] : links_) {
+    const auto [service, caller] = ends;
+    for (const auto& [callee, tester] : link.callees) {
+      if (!tester->promising()) continue;
+      needs[KeyOf(service, true)].push_back(
+          tester->NeedOf(ClaimOf(caller, ClaimKind::kReaches, callee), link.requests / link.all_requests));
+    }
+  }
+  WishForMarks(std::move(needs), history, wishes);
+}
+
+}  // namespace ripplemap
