@@ -32,62 +32,90 @@ class Flaw:
     promise: str
     breach: str  # a pattern for the verdict's words
     edits: tuple[Edit, ...]
-    seed: int  # one that draws the faults which this flaw needs
+    drill: str  # the fault that this flaw needs, if the random ones may not do
 
 
-def flaw(promise: str, breach: str, *edits: tuple[str, str, str], seed: int = 128) -> Flaw:
-    return Flaw(promise, breach, tuple(Edit(*edit) for edit in edits), seed)
+def flaw(promise: str, breach: str, *edits: tuple[str, str, str], drill: str = "") -> Flaw:
+    return Flaw(promise, breach, tuple(Edit(*edit) for edit in edits), drill)
 
+
+TRIAL = "src/engine/budget/trial.h"
+LEDGER = "src/engine/mapper/ledger.cc"
+LIMITS = "src/roles/controller/leader/plan_limits.cc"
 
 FLAWS = {
     "no-budget": flaw(
         "budget",
         r"[1-9]\d* holds over 2%",
-        ("src/engine/budget/trial.h", " || !MomentIsAffordable(account, *credit, now, moment)", ""),
+        (TRIAL, " || !MomentIsAffordable(account, *credit, now, moment)", ""),
+    ),
+    "callers-pay-nothing": flaw(
+        "budget",
+        "of the requests in its log held",
+        (
+            TRIAL,
+            "  AccountCharge(account, credit,",
+            "  if (moment->kind != kTrialOnCall) AccountCharge(account, credit,",
+        ),
+    ),
+    "aiming": flaw(
+        "budget",
+        "aimed at",
+        (TRIAL, "return credit >= 0;", "return credit >= 0 || moment->kind == kTrialOnReply;"),
+        (TRIAL, "credit < kCreditPerHold;", "credit > kMaxCredit;"),
+    ),
+    "exempt-callers-held": flaw(
+        "budget",
+        "became exempt",
+        (LIMITS, "spared_.insert(host);", "static_cast<void>(host);"),
     ),
     "long-holds": flaw(
         "budget",
-        "held a start for",
-        ("src/roles/agent/kernel/delay_line.cc", "LaneClass(lane, hold), hold)", "LaneClass(lane, hold), 6000)"),
-        ("src/engine/budget/trial.h", "kHoldLimitUs = 5000", "kHoldLimitUs = 11000"),
+        "held a request for",
+        (
+            "src/roles/agent/kernel/delay_line.cc",
+            "LaneClass(lane, hold), hold)",
+            "LaneClass(lane, hold), 6000)",
+        ),
+        (TRIAL, "kHoldLimitUs = 5000", "kHoldLimitUs = 11000"),
     ),
     "forgotten-holds": flaw(
         "budget",
         "after it forgot its budgets",
         ("src/roles/agent/kernel/datapath.cc", "MonotonicNow() + kBudgetMemoryUs;", "MonotonicNow();"),
-        seed=4,
+        drill="forgotten-budgets",
     ),
-    "no-limits": flaw(
-        "budget",
-        "after its budget became",
-        ("src/roles/controller/leader/plan_board.cc", "BudgetOf(policy_, ", "BudgetOf({}, "),
-        ("src/roles/controller/leader/rounds.cc", "mapper_->SetPolicy(settings.settings().policy());", ""),
-    ),
+    "no-limits": flaw("budget", "after its budget became", (LIMITS, "BudgetOf(policy, ", "BudgetOf({}, ")),
     "long-lease": flaw(
         "failed injector",
         "after a (KILL|FREEZE)",
         ("src/roles/agent/kernel/datapath.cc", "MonotonicNow() + kLease)", "MonotonicNow() + 20 * kLease)"),
+        drill="frozen-agents",
     ),
     "no-pause": flaw(
         "failed injector",
         "after a PAUSE",
-        (
-            "src/roles/controller/leader/plan_board.cc",
-            "paused || policy_.paused() || allowed == 0",
-            "allowed == 0",
-        ),
-        ("src/engine/mapper/scheduler.cc", " || knowledge.policy.paused()", ""),
+        (LIMITS, "push_back(policy.paused() || ", "push_back("),
+        ("src/roles/controller/leader/site_relay.cc", "paused = !why_paused_().empty();", "paused = false;"),
+        drill="pause",
+    ),
+    "blind-detectors": flaw(
+        "failed injector",
+        "after a PARTIAL_CUT",
+        ("src/roles/detector/site_watch.cc", "reached > 0 && reached + 1 >= all.size()", "true"),
+        drill="blind-detectors",
     ),
     "long-plans": flaw(
         "failed injector",
         "after a POWER_LOSS",
         ("src/roles/controller/leader/plan_board.cc", "asked_at + kFreshness", "asked_at + 10 * kFreshness"),
-        seed=85,
+        drill="no-controllers",
     ),
     "no-sync": flaw(
         "durability",
         "is missing",
         ("src/roles/collector/store/disk.cc", "fdatasync(file_.get())", "0"),
+        drill="no-collectors",
     ),
     "no-restoring": flaw(
         "durability",
@@ -97,6 +125,7 @@ FLAWS = {
             "if (HeldApart(elsewhere, id, index, apart)) continue;",
             "continue;",
         ),
+        drill="lost-machine",
     ),
     "copies-by-disk": flaw(
         "durability",
@@ -106,6 +135,7 @@ FLAWS = {
             "if (one_name_) return true;",
             "if (peer < peers_.size()) return true;",
         ),
+        drill="lost-machine",
     ),
     "blind-heartbeats": flaw(
         "failed injector",
@@ -115,17 +145,36 @@ FLAWS = {
             "kConfirmationLife = 100 * kMillisecond",
             "kConfirmationLife = kHour",
         ),
+        drill="split-collectors",
     ),
     "wrong-statistic": flaw(
         "evidence",
         "but its evidence gives",
         ("src/engine/stats/bets.cc", "std::log(sum / N)", "std::log(sum)"),
     ),
-    "no-attribution": flaw(
+    "no-threshold": flaw(
         "evidence",
         "it is false",
-        ("src/engine/mapper/question.cc", "if (!moved) return {};", "if (!moved) moved = Moved();"),
-        ("src/engine/stats/bets.cc", "return SideStatistic(tally, 1);", "return 100 + tally.empty();"),
+        (LEDGER, "question.statistic >= lowest_threshold", "question.statistic >= -lowest_threshold"),
+        (LEDGER, "if (statistic < Threshold(KindOf(key), claims)) continue;", ""),
+    ),
+    "borrowed-waits": flaw(
+        "evidence",
+        r" waits .*its test is of something else",
+        (
+            LEDGER,
+            "  // A caller reaches its callee.",
+            "  claims.Confirm(WithKind(key, ClaimKind::kWaits), record);",
+        ),
+    ),
+    "hasty-removal": flaw(
+        "evidence",
+        "before there was a day of records",
+        (
+            "src/engine/mapper/inventory.h",
+            "kSilenceToRemove = kDay + 10 * kMinute",
+            "kSilenceToRemove = 15 * kSecond",
+        ),
     ),
     "stale-reads": flaw(
         "versions",
@@ -136,10 +185,15 @@ FLAWS = {
             "thread_local pb::Head head; try { head = ConfirmedHead(); } catch (const Unavailable&) {}",
         ),
     ),
-    "forgetful-leader": flaw(
+    "forgetful-shards": flaw(
         "versions",
         "without a newer test",
-        ("src/roles/controller/leader/rounds.cc", "if (!state.empty()) mapper_->Restore(state);", ""),
+        (
+            "src/roles/controller/shard/shard.cc",
+            "if (!states.empty()) mapper_",
+            "if (states.size() > 99) mapper_",
+        ),
+        drill="no-controllers",
     ),
     "unsaved-settings": flaw(
         "versions",
@@ -155,6 +209,11 @@ FLAWS = {
         "has lost version|was not lost",
         ("src/roles/controller/server/restore.cc", "!NeedsRestoring(request, current, archive)", "false"),
     ),
+    "starts-again": flaw(
+        "versions",
+        "gave version",
+        ("src/roles/controller/leader/leader.cc", "CheckNeverLed(parts_.sites);", ""),
+    ),
     "lossy-spans-tested": flaw(
         "no partial data",
         "only incomplete spans hold",
@@ -168,11 +227,13 @@ FLAWS = {
         "no partial data",
         "is sealed whole, but lacks [1-9]",
         ("src/roles/agent/recorder.cc", ".seal.gap = true;", ".seal.gap = false;"),
+        drill="forgotten-budgets",
     ),
     "silent-status": flaw(
         "no partial data",
         "the status did not show",
         ("src/roles/controller/leader/site_health.cc", "problem.set_reason(reason);", ""),
+        drill="split-collectors",
     ),
 }
 
@@ -206,6 +267,8 @@ def build(sources: Path, broken: Flaw, programs: Path) -> None:
 
 def is_caught(name: str, folder: Path, seconds: int, seed: int) -> bool:
     options = [f"--seconds={seconds}", f"--seed={seed}", f"--out={folder}/out"]
+    if FLAWS[name].drill:
+        options.append(f"--drills={FLAWS[name].drill}")
     command = [f"{folder}/bin/ripplemesh", "faults", *options]
     done = subprocess.run(command, check=False, capture_output=True, text=True)
     shutil.rmtree(folder)
@@ -221,8 +284,8 @@ def is_caught(name: str, folder: Path, seconds: int, seed: int) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("flaws", nargs="*", metavar="FLAW", help=f"by default all: {', '.join(FLAWS)}")
-    parser.add_argument("--seconds", type=int, default=90)
-    parser.add_argument("--seed", type=int, help="by default, one that draws what each flaw needs")
+    parser.add_argument("--seconds", type=int, default=60)
+    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=4, help="labs at once")
     options = parser.parse_args()
     if unknown := set(options.flaws) - set(FLAWS):
@@ -234,8 +297,7 @@ def main() -> int:
         for name in options.flaws or FLAWS:
             folder = Path(scratch) / name
             build(sources, FLAWS[name], folder / "bin")
-            seed = FLAWS[name].seed if options.seed is None else options.seed
-            results.append(labs.submit(is_caught, name, folder, options.seconds, seed))
+            results.append(labs.submit(is_caught, name, folder, options.seconds, options.seed))
         caught = sum(result.result() for result in results)
     print(f"{caught} of {len(results)} broken builds were caught")
     return 0 if caught == len(results) else 1

@@ -25,18 +25,6 @@ int64_t CountBetween(const std::vector<Micros>& sorted, Micros first, Micros las
   return std::ranges::upper_bound(sorted, last) - std::ranges::lower_bound(sorted, first);
 }
 
-// `stalls` are in order of their starts.
-Micros StalledDuring(const std::vector<Stall>& stalls, const WireHold& hold) {
-  Micros total = 0;
-  Micros counted_until = hold.from;
-  for (const Stall& stall : stalls) {
-    const Micros until = std::min(stall.until, hold.until);
-    total += std::max<Micros>(0, until - std::max(stall.from, counted_until));
-    counted_until = std::max(counted_until, until);
-  }
-  return total;
-}
-
 std::string Summary(const std::vector<WireHold>& holds, bool reply) {
   std::vector<Micros> lengths;
   for (const WireHold& hold : holds) {
@@ -49,6 +37,17 @@ std::string Summary(const std::vector<WireHold>& holds, bool reply) {
 }
 
 }  // namespace
+
+Micros StalledDuring(const std::vector<Stall>& stalls, const WireHold& hold) {
+  Micros total = 0;
+  Micros counted_until = hold.from;
+  for (const Stall& stall : stalls) {
+    const Micros until = std::min(stall.until, hold.until);
+    total += std::max<Micros>(0, until - std::max(stall.from, counted_until));
+    counted_until = std::max(counted_until, until);
+  }
+  return total;
+}
 
 bool WireReport::PromisesKept() const {
   return unexplained_overruns + held_twice + over_budget + retransmitted + out_of_order + unfinished == 0;
@@ -168,6 +167,8 @@ void WireAudit::FindHolds(WireReport& report) const {
     const Micros known_by = *released + (copy.syn ? kLongestHold : 0);
     const Connection* connection = ConnectionAt({copy.from, copy.to}, known_by);
     hold.reply = connection == nullptr;
+    hold.client = hold.reply ? copy.to : copy.from;
+    hold.server = hold.reply ? copy.from : copy.to;
     if (hold.reply) connection = ConnectionAt({copy.to, copy.from}, known_by);
     if (connection == nullptr) continue;  // a reply to one of the host's own calls
 

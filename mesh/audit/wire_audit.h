@@ -17,6 +17,8 @@ struct WireHold {
   // The instance that pays. The wire doesn't tell which one that is for a reply that came in to the host, or
   // that stayed within it.
   std::optional<SocketName> payer;
+  SocketName client;
+  SocketName server;
   bool reply = false;
   Micros from = 0;        // when it entered the line
   Micros until = 0;       // when it was next seen after the line or, for a SYN, when it was answered
@@ -28,6 +30,9 @@ struct WireHold {
 
   Micros length() const { return until - from; }
 };
+
+// How much of that time the machine was stalled. `stalls` are in order of their starts.
+Micros StalledDuring(const std::vector<Stall>& stalls, const WireHold& hold);
 
 struct WireReport {
   uint64_t requests = 0;

@@ -1,5 +1,6 @@
 #include <iostream>
 
+#include "mesh/cli/isolation_option.h"
 #include "mesh/faults/trial/trial.h"
 #include "mesh/faults/trial/workload.h"
 #include "mesh/model/mesh_file.h"
@@ -72,6 +73,9 @@ void AddFaultsCommand(CLI::App& app) {
   faults
       ->add_option("--retention-minutes", options->retention_minutes, "How long the collectors keep records")
       ->check(CLI::PositiveNumber);
+  faults->add_option("--drills", options->drills, "Faults to play first, each by itself, such as pause")
+      ->delimiter(',');
+  AddIsolationOption(*faults, options->isolation);
   AddCheck(*faults);
   AddRecorders(*faults);
   faults->callback([faults, options] {

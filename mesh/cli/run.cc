@@ -2,6 +2,7 @@
 
 #include <iostream>
 
+#include "mesh/cli/isolation_option.h"
 #include "mesh/cli/sensor_option.h"
 #include "mesh/deploy/map_watcher.h"
 #include "mesh/lab/sandbox.h"
@@ -93,15 +94,7 @@ void AddRunCommand(CLI::App& app) {
                    "Start with this older ripplemap, and upgrade node by node")
       ->check(CLI::ExistingFile);
   AddSensorOption(*command, options->sensor);
-  const std::map<std::string, Isolation> isolations = {
-      {"none", Isolation::kNone}, {"cgroups", Isolation::kCgroups}, {"containers", Isolation::kContainers}};
-  command
-      ->add_option_function<std::string>(
-          "--isolate",
-          [options, isolations](const std::string& name) { options->lab.isolation = isolations.at(name); },
-          "What keeps a host's processes apart")
-      ->check(CLI::IsMember(isolations))
-      ->default_str("none");
+  AddIsolationOption(*command, options->lab.isolation);
   command->callback([options] { RunUnlessInterrupted(*options); });
 }
 

@@ -39,6 +39,8 @@ struct Deployment {
   uint32_t audited_hosts = UINT32_MAX;  // how many have their records read back, and a tap
 
   std::filesystem::path older_program;  // a `ripplemap` to start with, in place of this build's
+  // If set, each process leaves a request log here, in a folder named by its host's position.
+  std::filesystem::path request_logs;
 
   std::filesystem::path FirstProgram() const;
   // They are evenly spread over the mesh's list.

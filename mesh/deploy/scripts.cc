@@ -115,7 +115,13 @@ std::vector<NamedScript> ScriptsFor(const Deployment& deployment, double seconds
   std::vector<NamedScript> scripts = writer.Take();
   const double requests_per_s =
       traffic.TotalRequests() * static_cast<double>(hosts_here) / static_cast<double>(mesh.hosts.size());
-  for (NamedScript& named : scripts) named.script.machine_requests_per_s = requests_per_s;
+  for (NamedScript& named : scripts) {
+    named.script.machine_requests_per_s = requests_per_s;
+    if (deployment.request_logs.empty()) continue;
+    const std::filesystem::path folder = deployment.request_logs / std::to_string(named.host);
+    std::filesystem::create_directories(folder);
+    named.script.log_file = folder / std::to_string(&named - scripts.data());
+  }
   return scripts;
 }
 

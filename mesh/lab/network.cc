@@ -30,8 +30,9 @@ std::string SiteAddress(uint32_t site, uint32_t number) {
 }
 
 // On every node alike. Number 0 is the bridge.
+constexpr uint32_t kBridge = 0xac110001;  // 172.17.0.1/16
+
 std::string ContainerAddress(uint32_t number) {
-  constexpr uint32_t kBridge = 0xac110001;  // 172.17.0.1
   return ripplemap::Address::FromV4(kBridge + number).ToString();
 }
 
@@ -102,6 +103,8 @@ uint64_t ReadCounter(const std::string& file_name, const std::string& wanted) {
 }
 
 }  // namespace
+
+bool IsContainerAddress(const ripplemap::Address& address) { return address.ToV4() >> 16 == kBridge >> 16; }
 
 Network::Network(std::span<const Node> nodes, std::span<const Link> links) {
   SetKernelOption("ipv4/ip_forward", "1");

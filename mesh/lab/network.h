@@ -9,6 +9,7 @@
 
 #include "mesh/lab/slow_link.h"
 #include "mesh/model/mesh.h"
+#include "plumbing/base/address.h"
 
 namespace ripplemesh {
 
@@ -58,5 +59,8 @@ class Network {
   std::list<SlowLink> slow_links_;
   std::map<std::pair<std::string, std::string>, int> cuts_;  // how many times each has been made
 };
+
+// Whether it belongs to a container, or to the bridge behind which they are.
+bool IsContainerAddress(const ripplemap::Address& address);
 
 }  // namespace ripplemesh

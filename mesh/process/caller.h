@@ -19,7 +19,7 @@ class Caller {
   Caller(Loop& loop, const std::map<uint32_t, ScriptTarget>& targets);
 
   // Makes the call once. A call that is refused, or goes unanswered, is counted and not tried again.
-  Task<> Make(const Call& call);
+  Task<> Make(const Call& call, RequestName cause);
 
   const CallTally& tally() const { return tally_; }
 
@@ -30,7 +30,7 @@ class Caller {
     std::optional<MultiplexedConnection> multiplexed;
   };
 
-  Task<bool> ExchangeAlone(Pool& pool, const Call& call, bool pooled);
+  Task<bool> ExchangeAlone(Pool& pool, CallCounts& counts, Request request, bool pooled);
 
   Loop& loop_;
   std::map<uint32_t, std::deque<Pool>> pools_;  // by Call::service, one for each instance

@@ -36,13 +36,12 @@ Task<bool> Connect(Socket& socket, const Peer& peer, CallCounts& counts) {
   if (error.value() == EADDRNOTAVAIL) --counts.connections;
   bool well = !error;
   for (uint32_t turn = 0; well && turn < peer.handshake_turns; ++turn) {
-    well = co_await Exchange(socket, Request::kHandshake);
+    well = co_await Exchange(socket, {.endpoint = Request::kHandshake});
   }
   co_return well;
 }
 
-Task<bool> Exchange(Socket& socket, uint32_t endpoint) {
-  const Request request{.endpoint = endpoint};
+Task<bool> Exchange(Socket& socket, Request request) {
   Reply reply = 0;
   asio::error_code error;
   socket.send(asio::buffer(&request, sizeof request), 0, error);
@@ -50,8 +49,8 @@ Task<bool> Exchange(Socket& socket, uint32_t endpoint) {
   co_return !error;
 }
 
-Task<bool> MultiplexedConnection::Exchange(uint32_t endpoint) {
-  Pending pending{.request = {.endpoint = endpoint, .id = ++last_id_}, .end = WaitGroup(loop_)};
+Task<bool> MultiplexedConnection::Exchange(Request request) {
+  Pending pending{.request = request, .end = WaitGroup(loop_)};
   pending.end.Add();
   pending_.emplace(pending.request.id, &pending);
   if (state_ == State::kOpen) {

@@ -28,7 +28,7 @@ struct Peer {
 Task<bool> Connect(Socket& socket, const Peer& peer, CallCounts& counts);
 
 // Sends a request on a connection that has no other, and returns whether it was answered.
-Task<bool> Exchange(Socket& socket, uint32_t endpoint);
+Task<bool> Exchange(Socket& socket, Request request);
 
 // One connection on which any number of requests overlap, as in HTTP/2. It opens when it is first needed, and
 // again after it has broken.
@@ -39,7 +39,7 @@ class MultiplexedConnection {
       : loop_(loop), peer_(peer), counts_(counts), socket_(loop.executor()) {}
 
   // Returns whether the request was answered.
-  Task<bool> Exchange(uint32_t endpoint);
+  Task<bool> Exchange(Request request);
 
  private:
   enum class State { kClosed, kOpening, kOpen };
@@ -57,7 +57,6 @@ class MultiplexedConnection {
   CallCounts& counts_;
   Socket socket_;
   State state_ = State::kClosed;
-  uint32_t last_id_ = 0;
   std::map<uint32_t, Pending*> pending_;  // by ID
 };
 

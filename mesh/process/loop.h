@@ -2,12 +2,15 @@
 
 #include <chrono>
 #include <cstdint>
+#include <deque>
 #include <exception>
 #include <random>
 #include <utility>
 
 // Debian's Asio needs <utility> included first.
 #include <asio.hpp>
+
+#include "mesh/process/request_log.h"
 
 namespace ripplemesh {
 
@@ -26,7 +29,8 @@ inline auto AwaitInto(asio::error_code& error) { return asio::redirect_error(kAw
 // One thread's event loop, with its clock and its dice. Times are seconds from the start of the traffic.
 class Loop {
  public:
-  explicit Loop(uint64_t seed) : random_(seed) {}
+  explicit Loop(uint64_t seed, bool logs = false)
+      : random_(seed), last_id_(static_cast<uint32_t>(seed)), logs_(logs) {}
 
   // Runs the tasks until Stop, which any thread may call. A task's exception comes out of Run.
   void Run(int64_t start_unix_us);
@@ -37,14 +41,28 @@ class Loop {
   Task<> SleepUntil(double time_s);
   bool Chance(double probability) { return std::bernoulli_distribution(probability)(random_); }
 
+  // Loops with unrelated seeds are unlikely to give the same ID.
+  uint32_t NextRequestId() { return ++last_id_; }
+  bool logs() const { return logs_; }
+  // Adds an entry that begins now. Returns null if this loop keeps no log.
+  LogEntry* BeginEntry(LogEntry entry);
+  void EndEntry(LogEntry* entry) const;
+  const std::deque<LogEntry>& log() const { return log_; }
+
   Executor executor() { return context_.get_executor(); }
   std::mt19937_64& random() { return random_; }
 
  private:
+  int64_t UnixNow() const;
+
   asio::io_context context_{1};
   asio::executor_work_guard<Executor> keep_running_{context_.get_executor()};
   Clock::time_point start_;
+  int64_t start_unix_us_ = 0;
   std::mt19937_64 random_;
+  uint32_t last_id_;
+  bool logs_;
+  std::deque<LogEntry> log_;
 };
 
 // Lets one task wait for others on its loop.

@@ -30,7 +30,8 @@ Task<> RunUser(Loop& loop, StepRunner& runner, const ScriptSource& source) {
 
 // One thread and all that it owns. Its instances and clients share its connections.
 struct Player::Lane {
-  Lane(const Script& script, uint64_t seed) : loop(seed), caller(loop, script.targets) {}
+  Lane(const Script& script, uint64_t seed)
+      : loop(seed, !script.log_file.empty()), caller(loop, script.targets) {}
 
   Loop loop;
   Caller caller;
@@ -93,10 +94,13 @@ ProcessCounts Player::Run(int64_t start_unix_us) {
   threads.clear();
 
   ProcessCounts total;
+  std::vector<LogEntry> log;
   for (const auto& lane : lanes_) {
+    log.insert(log.end(), lane->loop.log().begin(), lane->loop.log().end());
     for (const auto& [service, counts] : lane->caller.tally()) total.calls[service] += counts;
     for (const Server& server : lane->servers) total.requests += server.requests();
   }
+  if (!script_.log_file.empty()) WriteRequestLog(log, script_.log_file);
   return total;
 }
 

@@ -35,7 +35,7 @@ void serialize(auto& io, ScriptSource& role) {
 }
 void serialize(auto& io, Script& script) {
   io(script.instances, script.sources, script.targets, script.seed, script.threads,
-     script.machine_requests_per_s);
+     script.machine_requests_per_s, script.log_file);
 }
 
 void WriteScript(const Script& script, const std::filesystem::path& file) {

@@ -44,6 +44,7 @@ struct Script {
   uint64_t seed = 0;
   uint32_t threads = 1;
   double machine_requests_per_s = 0;  // of all the processes that share its cores
+  std::string log_file;               // for its request log, if it is to keep one
 };
 
 // The file lives for one run, and is read by the build that wrote it. Both throw on failure.

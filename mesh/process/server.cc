@@ -91,9 +91,16 @@ Task<> Server::Read(std::shared_ptr<Socket> socket) {
 }
 
 Task<> Server::Handle(std::shared_ptr<Socket> socket, Request request) {
-  const auto send_reply = [&] { Answer(*std::exchange(socket, nullptr), request); };
+  const RequestName name{request.id, instance_.port};
+  asio::error_code caller_has_gone;
+  const uint16_t client_port = loop_.logs() ? socket->remote_endpoint(caller_has_gone).port() : 0;
+  LogEntry* entry = loop_.BeginEntry({.request = name, .served = true, .client_port = client_port});
+  const auto send_reply = [&] {
+    loop_.EndEntry(entry);
+    Answer(*std::exchange(socket, nullptr), request);
+  };
   co_await workers_.Acquire(loop_);
-  co_await runner_.Run(instance_.endpoints[request.endpoint].steps, send_reply);
+  co_await runner_.Run(instance_.endpoints[request.endpoint].steps, send_reply, name);
   workers_.Release();
 }
 

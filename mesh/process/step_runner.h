@@ -16,12 +16,13 @@ class StepRunner {
       : loop_(loop), caller_(caller), tick_origin_s_(tick_origin_s) {}
 
   // Calls `reply` once: at the reply step, or else after the last. `steps` must outlive the loop.
+  // `cause` is the request that they serve.
   Task<> Run(
-      const std::vector<Step>& steps, std::function<void()> reply = [] {});
+      const std::vector<Step>& steps, std::function<void()> reply = [] {}, RequestName cause = {});
 
  private:
-  Task<> MakeCalls(const CallsStep& step);
-  Task<> Repeat(const Call& call, WaitGroup* waiter);
+  Task<> MakeCalls(const CallsStep& step, RequestName cause);
+  Task<> Repeat(const Call& call, RequestName cause, WaitGroup* waiter);
   double EndOf(const WorkStep& step);
   double EndOf(const BatchStep& step) const;
 

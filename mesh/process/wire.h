@@ -10,7 +10,7 @@ struct Request {
   static constexpr uint32_t kHandshake = UINT32_MAX;
 
   uint32_t endpoint = 0;  // its position in the service
-  uint32_t id = 0;        // tells apart the requests that overlap on one connection
+  uint32_t id = 0;        // tells requests apart, on one connection and in the logs
 };
 
 // The ID of its request.

@@ -52,7 +52,10 @@ std::string WhichAgentIsStarting(Crew& crew) {
 
 LiveMesh::LiveMesh(Mesh mesh, uint64_t seed, const fs::path& out, const Prepare& prepare,
                    const LabOptions& options)
-    : deployment_{.mesh = std::move(mesh), .seed = seed, .older_program = options.older_program},
+    : deployment_{.mesh = std::move(mesh),
+                  .seed = seed,
+                  .older_program = options.older_program,
+                  .request_logs = options.request_logs},
       cluster_(fs::absolute(out) / "cluster") {
   BuildNetwork();
   InitCluster(deployment_, cluster_);

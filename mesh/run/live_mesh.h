@@ -13,7 +13,9 @@ namespace ripplemesh {
 
 struct LabOptions {
   Isolation isolation = Isolation::kNone;
-  std::filesystem::path older_program;  // as in Deployment
+  // As in Deployment.
+  std::filesystem::path older_program;
+  std::filesystem::path request_logs;
 };
 
 // A mesh and a whole cluster on this machine, each host and each node in a network namespace of its own.

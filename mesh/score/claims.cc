@@ -21,6 +21,7 @@ ripplemap::pb::Edge AsEdge(Kind kind, const ripplemap::pb::Edge& edge) {
   claim.set_kind(std::string(kKindNames[kWaits]));
   claim.set_experiment(edge.waits().experiment());
   claim.set_statistic(edge.waits().statistic());
+  claim.set_threshold(edge.waits().threshold());
   return claim;
 }
 

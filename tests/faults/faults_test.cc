@@ -17,6 +17,7 @@ TEST(Faults, EveryPromiseHoldsInAShortSeededRun) {
   Verdict verdict = CheckFolder(out.path());
   EXPECT_FALSE(verdict.faults.empty());
   EXPECT_GT(verdict.findings[kBudget].counts["requests"], 0);
+  EXPECT_GT(verdict.findings[kBudget].counts["logged requests"], 0);
   EXPECT_GT(verdict.findings[kDurability].counts["acknowledged records"], 0);
   EXPECT_GT(verdict.findings[kVersions].counts["versions"], 1);
   EXPECT_GT(verdict.findings[kVersions].counts["restores after losing all"], 0);

@@ -6,6 +6,7 @@
 
 #include "mesh/faults/check/statistic.h"
 #include "mesh/faults/check/verdict.h"
+#include "mesh/score/claims.h"
 #include "mesh/score/score.h"
 
 namespace ripplemesh {
@@ -85,14 +86,15 @@ void CheckEvidence(const History& events, const Mesh& mesh, Finding& finding) {
     const auto check = [&](const auto& claim, const std::string& outcome) {
       const std::string objection = Objection(claim, outcome, tests, map.false_rate());
       if (!checked.insert(claim.experiment() + claim.kind() + objection).second) return;
-      ++finding.counts["claims"];
+      ++finding.counts[outcome == "removed" ? "removals" : claim.kind()];
       if (!objection.empty()) report(claim, objection);
     };
-    for (const pb::Edge& edge : map.edges()) check(edge, "confirmed");
+    ForEachClaim(map, [&](Kind kind, const pb::Edge& edge) { check(AsEdge(kind, edge), "confirmed"); });
     for (const pb::Removal& removal : map.removed()) {
       check(removal, "removed");
       if (!checked.insert("removed " + removal.experiment() + removal.kind()).second) continue;
-      ++finding.counts["removals"];
+      if (!start.empty() && event.at() < start.front().get().traffic_start() + ripplemap::kDay)
+        report(removal, "it was removed before there was a day of records");
       if (IsTrue(removal, *scorer)) report(removal, "it was removed, and is true");
     }
     for (const WrongClaim& wrong : scorer->Score(map).wrong) {

@@ -61,6 +61,11 @@ bool BlindsDetectors(const Fault& fault, const std::string& site, const Nodes& n
   });
 }
 
+std::string PayerOf(const history::LoggedHold& hold) {
+  if (hold.payer() == history::LoggedHold::UNKNOWN) return "";
+  return hold.payer() == history::LoggedHold::CALLEE ? hold.callee() : hold.caller();
+}
+
 std::map<std::string, std::vector<SentBatch>> SentBatches(const History& events) {
   std::map<std::string, std::vector<SentBatch>> sent;
   std::map<std::string, uint64_t> acknowledged;

@@ -12,6 +12,7 @@
 namespace ripplemesh {
 
 inline constexpr Micros kNever = std::numeric_limits<Micros>::max();
+inline constexpr Micros kLongestHold = 5 * ripplemap::kMillisecond;
 inline constexpr Micros kTimeToPause = 2 * ripplemap::kSecond;
 
 using Nodes = std::map<std::string, history::Node>;  // by name
@@ -23,6 +24,9 @@ bool LeavesNoTwoCopies(const Fault& fault, const std::string& site, const Nodes&
 bool CutsFromCollectors(const Fault& fault, const history::Node& node, const Nodes& nodes);
 // Whether it does that to all of the site's detectors.
 bool BlindsDetectors(const Fault& fault, const std::string& site, const Nodes& nodes);
+
+// The service whose budget the hold came from, by the logs. Empty if they don't tell.
+std::string PayerOf(const history::LoggedHold& hold);
 
 // The highest number that reads had given by each time.
 class HighestRead {

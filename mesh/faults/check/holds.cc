@@ -9,7 +9,6 @@ namespace {
 
 using ripplemap::kMillisecond;
 
-constexpr Micros kLongestHold = 5 * kMillisecond;
 constexpr Micros kLease = 50 * kMillisecond;
 constexpr Micros kTimeToMissDetectors = 5 * ripplemap::kSecond;
 
@@ -61,12 +60,12 @@ void CheckBudget(const History& events, Finding& finding) {
   for (const Event& event : EventsOf(events, Event::kHold)) {
     const history::Hold& hold = event.hold();
     const Micros length = hold.until() - hold.from();
-    ++finding.counts[hold.reply() ? "replies held" : "starts held"];
+    ++finding.counts[hold.reply() ? "replies held" : "requests held"];
     finding.counts["holds over 5 ms on a stalled machine"] +=
         length > kLongestHold && length - hold.stalled() <= kLongestHold;
     if (length - hold.stalled() <= kLongestHold) continue;
     finding.Breach(hold.from(), "{} held a {} for {} us, and the machine was stalled for {} us of it",
-                   hold.host(), hold.reply() ? "reply" : "start", length, hold.stalled());
+                   hold.host(), hold.reply() ? "reply" : "request", length, hold.stalled());
   }
   for (const Event& event : EventsOf(events, Event::kWireTotals)) {
     const history::WireTotals& totals = event.wire_totals();

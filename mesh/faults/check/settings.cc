@@ -45,11 +45,23 @@ void CheckLimits(const History& events, Finding& finding) {
   }
   for (const Event& event : EventsOf(events, Event::kHold)) {
     const history::Hold& hold = event.hold();
-    const Reign* reign = ReignDuring(reigns[hold.service()], hold.from() - kTimeToPause, hold.from());
-    if (reign == nullptr || hold.share() <= reign->ppm / kMillion) continue;
-    finding.Breach(hold.from(), "{} held {:.3f}% of the requests to {}, {} ms after its budget became {} ppm",
-                   hold.host(), 100 * hold.share(), hold.service(),
-                   (hold.from() - reign->from) / ripplemap::kMillisecond, reign->ppm);
+    const auto check = [&](const std::string& service, double share) {
+      const Reign* reign = ReignDuring(reigns[service], hold.from() - kTimeToPause, hold.from());
+      if (reign == nullptr || share <= reign->ppm / kMillion) return;
+      finding.Breach(hold.from(),
+                     "{} held {:.3f}% of the requests to {}, {} ms after its budget became {} ppm",
+                     hold.host(), 100 * share, service, (hold.from() - reign->from) / ripplemap::kMillisecond,
+                     reign->ppm);
+    };
+    check(hold.service(), hold.share());
+    check(PayerOf(hold.logged()), hold.logged().share());
+    for (const std::string& end : {hold.logged().caller(), hold.logged().callee()}) {
+      const Reign* reign = ReignDuring(reigns[end], hold.from() - kTimeToPause, hold.from());
+      if (reign == nullptr || reign->ppm > 0) continue;
+      finding.Breach(hold.from(), "{} held a call from \"{}\" to {}, {} ms after {} became exempt",
+                     hold.host(), hold.logged().caller(), hold.logged().callee(),
+                     (hold.from() - reign->from) / ripplemap::kMillisecond, end);
+    }
   }
 }
 

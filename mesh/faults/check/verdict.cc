@@ -81,6 +81,7 @@ std::string Verdict::ToString() const {
 Verdict Check(const History& events, const Mesh& mesh) {
   Verdict verdict;
   CheckBudget(events, verdict.findings[kBudget]);
+  CheckByLogs(events, verdict.findings[kBudget]);
   CheckLimits(events, verdict.findings[kBudget]);
   CheckFailedInjectors(events, verdict.findings[kFailedInjector]);
   CheckDurability(events, verdict.findings[kDurability]);

@@ -49,6 +49,7 @@ Verdict Check(const History& events, const Mesh& mesh);
 
 // Its parts.
 void CheckBudget(const History& events, Finding& finding);
+void CheckByLogs(const History& events, Finding& finding);
 void CheckLimits(const History& events, Finding& finding);
 void CheckFailedInjectors(const History& events, Finding& finding);
 void CheckDurability(const History& events, Finding& finding);

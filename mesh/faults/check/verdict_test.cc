@@ -140,6 +140,44 @@ TEST_F(VerdictTest, ALowerBudgetBindsFromTwoSecondsOnUntilTheNextChangeBegins) {
   ExpectBreach(kBudget, "after its budget became 2000 ppm");
 }
 
+TEST_F(VerdictTest, AnExemptServiceIsNotDelayedOnItsOwnCalls) {
+  Add(100, "budget_change { service: 'orders' ppm: 0 began: 90 in_force: 100 }");
+  Add(2000100,
+      "hold { host: 'app1' from: 2000100 until: 2001100 logged { caller: 'orders' callee: 'auth' } }");
+  ExpectBreach(kBudget, "after orders became exempt");
+}
+
+TEST_F(VerdictTest, JudgesCallersByTheirOwnLogs) {
+  Add(100, "hold { host: 'app1' logged { caller: 'orders' payer: CALLER share: 0.02 total: 5000 } }");
+  EXPECT_TRUE(Judge().Kept());
+  Add(100, "hold { host: 'app1' logged { caller: 'orders' payer: CALLER share: 0.0201 total: 5001 } }");
+  ExpectBreach(kBudget, "orders on app1 had 2.010%");
+  ExpectBreach(kBudget, "5001 us in all");
+  Add(200, "log_totals { holds_not_found: 1 }");
+  ExpectBreach(kBudget, "1 of 2 holds are in no log");
+}
+
+TEST_F(VerdictTest, FindsACalleeThatAimsAtOneClientHoweverLongItWaitedFirst) {
+  const auto hold = [this](int calls) {
+    Add(calls, fmt::format("hold {{ host: 'app1' logged {{ payer: CALLEE requests: 1 client_calls: {} }} }}",
+                           calls));
+  };
+  for (int i = 1; i <= 100; ++i) hold(50 * i);
+  EXPECT_TRUE(Judge().Kept());
+  for (int i = 1; i <= 17; ++i) hold(100000 + 25 * i);
+  ExpectBreach(kBudget, "aimed at");
+}
+
+TEST_F(VerdictTest, AClaimThatACallerWaitsNeedsItsOwnTestAndStays) {
+  Add(60,
+      fmt::format("map {{ version: 3 false_rate: 1e-4 edges {{ from: 'orders' to: 'auth' kind: 'calls' "
+                  "experiment: 'e-auth' statistic: {0} waits {{ experiment: 'e-auth' statistic: {0} }} }} }}",
+                  StatisticOfPart()));
+  ExpectBreach(kEvidence, "orders waits auth (e-auth): its test is of something else");
+  Add(70, MapWithEdge(4, "auth"));
+  ExpectBreach(kVersions, "orders waits auth is gone");
+}
+
 TEST_F(VerdictTest, FindsSettingsThatWereLostOrWentBack) {
   Add(100, "budget_change { service: 'auth' ppm: 0 began: 90 in_force: 100 }");
   Add(110, "settings { began: 99 settings { revision: 1 } }");
@@ -221,6 +259,7 @@ TEST_F(VerdictTest, JudgesEachVersionByTheTruthOfItsTime) {
   EXPECT_TRUE(Judge().Kept());
   Add(60, "map { version: 3 removed { from: 'orders' to: 'auth' kind: 'calls' experiment: 'gone' } }");
   ExpectBreach(kEvidence, "it was removed, and is true");
+  ExpectBreach(kEvidence, "before there was a day of records");
   Add(70, MapWithEdge(4, "mail"));
   ExpectBreach(kEvidence, "it is false");
 }

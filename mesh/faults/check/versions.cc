@@ -4,6 +4,7 @@
 
 #include "mesh/faults/check/facts.h"
 #include "mesh/faults/check/verdict.h"
+#include "mesh/score/claims.h"
 
 namespace ripplemesh {
 namespace {
@@ -38,19 +39,21 @@ void CheckReads(const History& events, Finding& finding) {
 // CheckEvidence sees to it that a removal's test is stored and sound.
 void CheckSuccessor(const pb::Map& before, const Event& after, Finding& finding) {
   std::set<std::array<std::string_view, 3>> kept;
-  for (const pb::Edge& edge : after.map().edges()) kept.insert({edge.from(), edge.to(), edge.kind()});
-  for (const pb::Edge& edge : before.edges()) {
+  ForEachClaim(after.map(), [&](Kind kind, const pb::Edge& edge) {
+    kept.insert({edge.from(), edge.to(), kKindNames[kind]});
+  });
+  ForEachClaim(before, [&](Kind kind, const pb::Edge& edge) {
     const auto is_same = [&](const auto& other) {
       return other.from() == edge.from() && other.to() == edge.to() && other.kind() == edge.kind();
     };
     const auto removes_it = [&](const pb::Removal& removal) {
       return is_same(removal) && removal.at().seconds() >= edge.last_confirmed().seconds();
     };
-    if (kept.contains({edge.from(), edge.to(), edge.kind()})) continue;
-    if (std::ranges::any_of(after.map().removed(), removes_it)) continue;
+    if (kept.contains({edge.from(), edge.to(), kKindNames[kind]})) return;
+    if (std::ranges::any_of(after.map().removed(), removes_it)) return;
     finding.Breach(after.at(), "{} {} {} is gone from version {} without a newer test", edge.from(),
-                   edge.kind(), edge.to(), after.map().version());
-  }
+                   kKindNames[kind], edge.to(), after.map().version());
+  });
 }
 
 }  // namespace

@@ -44,14 +44,17 @@ void EmptySavedBudgets() {
     std::filesystem::resize_file(file, 0);
 }
 
-void RequireHealthy(const Crew::Member& node) {
+// What the node says is wrong with it. Empty if it is healthy.
+std::string ComplaintOf(const Crew::Member& node) {
+  std::string complaint;
   const auto listen =
       ripplemap::Endpoint::Parse(ripplemap::LoadConfig(node.folder / "config.yaml").metrics_listen());
   VisitNode(node.name, [&] {
     const httplib::Result answer = httplib::Client(listen.value().host, listen.value().port).Get("/healthz");
     if (!answer) throw Error("{} does not answer", node.name);
-    if (answer->status != kHealthy) throw Error("{}: {}", node.name, answer->body);
+    if (answer->status != kHealthy) complaint = node.name + ": " + answer->body;
   });
+  return complaint;
 }
 
 }  // namespace
@@ -111,6 +114,10 @@ bool Nemesis::Play(const Round& round) {
     clients_.AskToPublish();
     AwaitPublication(faults[i].began());
   }
+  return AwaitWell();
+}
+
+bool Nemesis::AwaitWell() {
   return AwaitRecovery(
       history_, [this] { RequireWell(); }, kTimesWell);
 }
@@ -123,8 +130,14 @@ bool Nemesis::EraseControllersAndEtcd() {
   for (const std::string& node : nodes) ProgramOf(node).Kill();
   for (const std::string& node : nodes) Strike(disks_.at(node), {.kind = Fault::EMPTY_DISK});
   for (const std::string& node : nodes) ProgramOf(node).Start();
-  return AwaitRecovery(
-      history_, [this] { RequireWell(); }, kTimesWell);
+  const auto asks_for_backup = [this](const std::string& node) {
+    return ComplaintOf(live_.crew().Find(node)).find("ripplemap restore") != std::string::npos;
+  };
+  const auto require_refusal = [&] {
+    RestartCrashed();
+    if (std::ranges::none_of(nodes, asks_for_backup)) throw Error("no controller says that the map is lost");
+  };
+  return AwaitRecovery(history_, require_refusal, kTimesWell);
 }
 
 Fault Nemesis::Begin(const PlannedFault& planned) {
@@ -200,7 +213,10 @@ void Nemesis::RestartCrashed() {
 
 void Nemesis::RequireWell() {
   RestartCrashed();
-  for (const auto& [node, disk] : disks_) RequireHealthy(live_.crew().Find(node));
+  for (const auto& [node, disk] : disks_) {
+    if (const std::string complaint = ComplaintOf(live_.crew().Find(node)); !complaint.empty())
+      throw Error("{}", complaint);
+  }
   clients_.RequireWell();
   if (maybe_paused_) maybe_paused_ = !clients_.SetPaused(false);
   if (maybe_paused_) throw Error("the cluster can't be resumed");

@@ -29,8 +29,11 @@ class Nemesis {
   // Returns once every fault has been undone and the cluster says that it is well, or false if it doesn't
   // come to that.
   bool Play(const Round& round);
-  // Stops every controller and etcd member, and starts them with empty disks. Returns as Play does.
+  // Stops every controller and etcd member, and starts them with empty disks. Returns whether a controller
+  // then says that the map is lost.
   bool EraseControllersAndEtcd();
+  // Returns whether every node became well in time.
+  bool AwaitWell();
 
  private:
   Fault Begin(const PlannedFault& planned);

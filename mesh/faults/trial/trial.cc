@@ -2,11 +2,15 @@
 
 #include <algorithm>
 #include <iostream>
+#include <ranges>
+#include <span>
 
+#include "mesh/faults/inflict/drills.h"
 #include "mesh/faults/inflict/nemesis.h"
 #include "mesh/faults/watch/api_reader.h"
 #include "mesh/faults/watch/backups.h"
 #include "mesh/faults/watch/budget_changer.h"
+#include "mesh/faults/watch/log_audit.h"
 #include "mesh/faults/watch/recovery.h"
 #include "mesh/faults/watch/wire_tap.h"
 #include "mesh/lab/sandbox.h"
@@ -34,16 +38,28 @@ constexpr Micros kWarmUp = 10 * kSecond;
 // The traffic outlasts the last round and any recovery.
 constexpr double kSpareTrafficS = 600;
 
-void PlayRounds(Nemesis& nemesis, Schedule schedule, Micros end) {
+std::vector<Round> DrillsNamed(const std::vector<std::string>& names, const Mesh& mesh) {
+  const std::map<std::string, Round> known = Drills({.mesh = mesh, .nodes = ClusterFor(mesh)});
+  std::vector<Round> drills;
+  for (const std::string& name : names) {
+    if (!known.contains(name))
+      throw ripplemap::Error("--drills: \"{}\" is not one of {}", name,
+                             fmt::join(std::views::keys(known), ", "));
+    drills.push_back(known.at(name));
+  }
+  return drills;
+}
+
+void PlayRounds(Nemesis& nemesis, std::span<const Round> drills, Schedule schedule, Micros end) {
   size_t faults = 0;
-  do {
-    const Round round = schedule.Next();
+  for (size_t i = 0; i < drills.size() || Now() < end; ++i) {
+    const Round round = i < drills.size() ? drills[i] : schedule.Next();
     if (!nemesis.Play(round) || Interrupted()) return;
     faults += round.faults.size();
     if (round.alone)
       std::cout << fmt::format("{} faults, {} s to go\n", faults, std::max<Micros>(0, end - Now()) / kSecond)
                 << std::flush;
-  } while (Now() < end);
+  }
 }
 
 void SetRetention(const Deployment& deployment, const fs::path& cluster, uint32_t minutes) {
@@ -57,10 +73,11 @@ void SetRetention(const Deployment& deployment, const fs::path& cluster, uint32_
 }
 
 // The backup that was kept up through the faults must bring back every version and test that was ever read.
+// Until then the cluster must refuse, and not start again from version 1.
 void RestoreAfterLosingAll(Nemesis& nemesis, Clients& clients, Backups& backups, HistoryWriter& history) {
   clients.StopReading();
   if (!AwaitRecovery(history, [&] { backups.Update(); }) || !nemesis.EraseControllersAndEtcd()) return;
-  if (AwaitRecovery(history, [&] { backups.Replace(); })) clients.ReadAllVersions();
+  if (AwaitRecovery(history, [&] { backups.Replace(); }) && nemesis.AwaitWell()) clients.ReadAllVersions();
 }
 
 void AwaitStop(const std::stop_token& stop) {
@@ -71,20 +88,25 @@ void AwaitStop(const std::stop_token& stop) {
 
 void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
   const fs::path& out = options.out;
+  const std::vector<Round> drills = DrillsNamed(options.drills, mesh);
   EnterLab(out);
   ripplemap::WriteFile(out / kMeshFile, FormatMesh(mesh));
   HistoryWriter history(out / "lab.history");
   Disks disks;
-  LiveMesh live(mesh, options.seed, out, [&](const Deployment& deployment, const fs::path& cluster) {
+  const auto prepare = [&](const Deployment& deployment, const fs::path& cluster) {
     DeclareMachines(deployment, cluster, history);
     disks = MakeDisks(deployment, cluster);
     SetRetention(deployment, cluster, options.retention_minutes);
-  });
+  };
+  LiveMesh live(mesh, options.seed, out, prepare,
+                {.isolation = options.isolation, .request_logs = "/run/requests"});
   history.Add([&](Event& event) { event.set_retention(options.retention_minutes * ripplemap::kMinute); });
   TimerProbe probe;
   std::list<WireTap> taps;
   for (size_t host = 0; host < mesh.hosts.size(); ++host) {
-    VisitNode(mesh.hosts[host].name, [&] { taps.emplace_back(live.deployment(), host, "eth0"); });
+    VisitNode(mesh.hosts[host].name, [&] {
+      taps.emplace_back(live.deployment(), host, "eth0", options.isolation == Isolation::kContainers);
+    });
   }
   Clients clients(live.deployment(), live.cluster(), kLabPublishPeriod, history);
   const Micros start = live.StartTraffic(options.seconds + kSpareTrafficS);
@@ -92,19 +114,24 @@ void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
   ripplemap::SleepFor(kWarmUp);
   Nemesis nemesis(live, disks, clients, history);
   Backups backups(live.OperatorConfig(), live.cluster() / "backup", history);
+  const Access access(live.cluster());
+  std::list<ApiReader> api_readers;
+  for (const auto& controller : access.config.controllers())
+    api_readers.emplace_back(access, controller, history);
   {
-    const Access access(live.cluster());
     const BudgetChanger budgets(access, history);
-    std::list<ApiReader> api_readers;
-    for (const auto& controller : access.config.controllers())
-      api_readers.emplace_back(access, controller, history);
-    PlayRounds(nemesis, Schedule(live.deployment(), options.seed), start + options.seconds * kSecond);
+    PlayRounds(nemesis, drills, Schedule(live.deployment(), options.seed), start + options.seconds * kSecond);
   }
   backups.Stop();
   clients.Finish();
   live.crew().StopTraffic();
   const std::vector<Stall> stalls = probe.Finish();
-  for (WireTap& tap : taps) tap.Finish(stalls, Access(live.cluster()), history);
+  std::vector<TappedHold> holds;
+  for (WireTap& tap : taps) std::ranges::move(tap.Finish(stalls, access, history), std::back_inserter(holds));
+  const history::LogTotals totals =
+      AuditByLogs(live.deployment(), ReadExchanges(live.deployment()), stalls, holds);
+  history.Add([&](Event& event) { *event.mutable_log_totals() = totals; });
+  RecordHolds(holds, history);
   RestoreAfterLosingAll(nemesis, clients, backups, history);
 }
 
@@ -131,7 +158,7 @@ void TapHost(const fs::path& plan, const std::string& address, const std::string
   TimerProbe probe;
   WireTap tap(deployment, host - hosts.begin(), interface);
   AwaitStop(stop);
-  tap.Finish(probe.Finish(), Access(PlanCluster(plan)), history);
+  RecordHolds(tap.Finish(probe.Finish(), Access(PlanCluster(plan)), history), history);
 }
 
 Verdict CheckFolder(const fs::path& folder) {

@@ -5,8 +5,10 @@
 #include <filesystem>
 #include <stop_token>
 #include <string>
+#include <vector>
 
 #include "mesh/faults/check/verdict.h"
+#include "mesh/run/isolation.h"
 
 namespace ripplemesh {
 
@@ -14,6 +16,8 @@ struct TrialOptions {
   uint32_t seconds = 0;
   uint64_t seed = 1;
   uint32_t retention_minutes = ripplemap::kDay / ripplemap::kMinute;
+  Isolation isolation = Isolation::kNone;
+  std::vector<std::string> drills;  // to play before the random faults
   std::filesystem::path out;
 };
 

@@ -35,7 +35,10 @@ pb::Map Abridge(pb::Map map) {
 bool MapReader::Seen::Add(const pb::Map& map, uint64_t digest) {
   const std::scoped_lock lock(mutex_);
   versions_.insert(map.version());
-  for (const pb::Edge& edge : map.edges()) experiments_.insert(edge.experiment());
+  for (const pb::Edge& edge : map.edges()) {
+    experiments_.insert(edge.experiment());
+    if (edge.has_waits()) experiments_.insert(edge.waits().experiment());
+  }
   for (const pb::Removal& removal : map.removed()) experiments_.insert(removal.experiment());
   return digests_.insert(digest).second;
 }

@@ -3,9 +3,11 @@
 #include <net/if.h>
 
 #include <algorithm>
+#include <array>
 
 #include "mesh/faults/watch/read_back.h"
 #include "mesh/faults/watch/recovery.h"
+#include "mesh/lab/network.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemesh {
@@ -26,13 +28,16 @@ std::map<uint16_t, WireAudit::Protocol> ProtocolsOn(const Mesh& mesh, size_t hos
 
 }  // namespace
 
-WireTap::WireTap(const Deployment& deployment, size_t host, const std::string& interface)
-    : host_(deployment.mesh.hosts[host].name),
+WireTap::WireTap(const Deployment& deployment, size_t host, const std::string& interface, bool contained)
+    : position_(host),
+      host_(deployment.mesh.hosts[host].name),
       site_(deployment.mesh.sites[deployment.mesh.hosts[host].site]),
       address_(ripplemap::Address::Parse(deployment.host_addresses[host]).value()),
-      interface_(static_cast<int>(if_nametoindex(interface.c_str()))),
+      contained_(contained),
       audit_(ProtocolsOn(deployment.mesh, host)) {
-  if (interface_ == 0) throw ripplemap::Error("there is no interface {}", interface);
+  const auto ifindex = static_cast<int>(if_nametoindex(interface.c_str()));
+  if (ifindex == 0) throw ripplemap::Error("there is no interface {}", interface);
+  devices_ = {{kLoopback, Device::kWire}, {ifindex, Device::kWire}};
   for (const Service& service : deployment.mesh.services) {
     ports_.insert(service.port);
     if (std::ranges::count(service.hosts, host) > 0) own_services_[service.port] = service.name;
@@ -43,12 +48,40 @@ WireTap::WireTap(const Deployment& deployment, size_t host, const std::string& i
                    [this](const Segment& segment) { Add(segment); });
 }
 
+// The containers start after the capture does.
+WireTap::Device WireTap::DeviceOf(int ifindex) {
+  const auto [device, is_new] = devices_.try_emplace(ifindex, Device::kDetour);
+  std::array<char, IF_NAMESIZE> buffer{};
+  if (is_new && contained_ && if_indextoname(ifindex, buffer.data()) != nullptr) {
+    const std::string_view name = buffer.data();
+    if (name.starts_with("veth")) device->second = Device::kContainer;
+    if (name == "docker0") device->second = Device::kBridge;
+  }
+  return device->second;
+}
+
+// A container's SYN crosses several devices, and NAT may change its port on the way. It counts where it is
+// first seen, under the host's address.
+void WireTap::AddSyn(Segment syn) {
+  if (contained_) {
+    const std::pair id(syn.sequence, syn.to.port);
+    if (first_devices_.try_emplace(id, syn.ifindex).first->second != syn.ifindex) return;
+    for (SocketName* end : {&syn.from, &syn.to}) {
+      if (IsContainerAddress(end->address)) end->address = address_;
+    }
+  }
+  spans_.Add(syn);
+}
+
 void WireTap::Add(const Segment& segment) {
   if (!ports_.contains(segment.from.port) && !ports_.contains(segment.to.port)) return;
-  if (segment.ifindex != interface_ && segment.ifindex != kLoopback) return audit_.AddDetour(segment);
-  if (segment.syn && !segment.ack) spans_.Add(segment);
+  const Device device = DeviceOf(segment.ifindex);
+  if (device == Device::kDetour) return audit_.AddDetour(segment);
+  if (segment.syn && !segment.ack) AddSyn(segment);
+  if (device != (contained_ ? Device::kContainer : Device::kWire)) return;
   const auto is_own = [this](const SocketName& end) {
-    return end.address == address_ && own_services_.contains(end.port);
+    return (contained_ ? IsContainerAddress(end.address) : end.address == address_) &&
+           own_services_.contains(end.port);
   };
   if (is_own(segment.from) || is_own(segment.to)) audit_.AddFromWire(segment);
 }
@@ -65,23 +98,22 @@ void WireTap::RecordSpans(const Access& access, HistoryWriter& history) {
   for (const auto& span : recorded) history.Add([&](Event& event) { *event.mutable_complete_span() = span; });
 }
 
-void WireTap::Finish(const std::vector<Stall>& stalls, const Access& access, HistoryWriter& history) {
+std::vector<TappedHold> WireTap::Finish(const std::vector<Stall>& stalls, const Access& access,
+                                        HistoryWriter& history) {
   const uint64_t dropped = capture_->Finish();
   RecordSpans(access, history);
   const WireReport report = audit_.Report(stalls);
+  std::vector<TappedHold> holds;
   for (const WireHold& hold : report.holds) {
-    history.Add([&](Event& event) {
-      event.set_at(hold.from);
-      history::Hold& entry = *event.mutable_hold();
-      entry.set_host(host_);
-      entry.set_reply(hold.reply);
-      entry.set_requested(hold.requested);
-      entry.set_from(hold.from);
-      entry.set_until(hold.until);
-      entry.set_stalled(hold.stalled);
-      if (hold.payer) entry.set_service(own_services_.at(hold.payer->port));
-      entry.set_share(hold.share);
-    });
+    history::Hold& entry = holds.emplace_back(TappedHold{.host = position_, .wire = hold}).entry;
+    entry.set_host(host_);
+    entry.set_reply(hold.reply);
+    entry.set_requested(hold.requested);
+    entry.set_from(hold.from);
+    entry.set_until(hold.until);
+    entry.set_stalled(hold.stalled);
+    if (hold.payer) entry.set_service(own_services_.at(hold.payer->port));
+    entry.set_share(hold.share);
   }
   history.Add([&](Event& event) {
     history::WireTotals& totals = *event.mutable_wire_totals();
@@ -91,6 +123,7 @@ void WireTap::Finish(const std::vector<Stall>& stalls, const Access& access, His
     totals.set_held_twice(report.held_twice);
     totals.set_dropped_by_capture(dropped);
   });
+  return holds;
 }
 
 }  // namespace ripplemesh

@@ -11,6 +11,7 @@
 #include "mesh/deploy/deployment.h"
 #include "mesh/faults/history/history.h"
 #include "mesh/faults/watch/access.h"
+#include "mesh/faults/watch/tapped_hold.h"
 #include "mesh/faults/watch/wire_spans.h"
 
 namespace ripplemesh {
@@ -19,21 +20,30 @@ namespace ripplemesh {
 // connections the host really had and which requests it really held.
 class WireTap {
  public:
-  // `interface` leads to the other hosts. Throws Error.
-  WireTap(const Deployment& deployment, size_t host, const std::string& interface);
+  // `interface` leads to the other hosts. `contained` says that the services are in the lab's containers.
+  // Throws Error.
+  WireTap(const Deployment& deployment, size_t host, const std::string& interface, bool contained = false);
 
-  // Stops, and records each hold, the totals, and each span that it saw beside what the collectors have of
-  // it.
-  void Finish(const std::vector<Stall>& stalls, const Access& access, HistoryWriter& history);
+  // Stops, and records the totals, and each span that it saw beside what the collectors have of it. Returns
+  // the holds, for RecordHolds.
+  std::vector<TappedHold> Finish(const std::vector<Stall>& stalls, const Access& access,
+                                 HistoryWriter& history);
 
  private:
+  enum class Device { kWire, kContainer, kBridge, kDetour };
+
+  Device DeviceOf(int ifindex);
+  void AddSyn(Segment syn);
   void Add(const Segment& segment);
   void RecordSpans(const Access& access, HistoryWriter& history);
 
+  const uint32_t position_;
   const std::string host_;
   const std::string site_;
   const ripplemap::Address address_;
-  const int interface_;
+  const bool contained_;
+  std::map<int, Device> devices_;                               // by index
+  std::map<std::pair<uint32_t, uint16_t>, int> first_devices_;  // by a SYN's sequence number and server port
   WireAudit audit_;
   std::set<uint16_t> ports_;                      // of all services
   std::map<uint16_t, std::string> own_services_;  // by port

@@ -1,0 +1,71 @@
+// The budget, as the applications' own logs count it.
+#include <algorithm>
+#include <tuple>
+
+#include "mesh/faults/check/facts.h"
+#include "mesh/faults/check/verdict.h"
+
+namespace ripplemesh {
+namespace {
+
+using history::LoggedHold;
+
+constexpr double kBudgetShare = 0.02;
+// "Over time": in any stretch, this many holds above 2% of one client's calls. The agent lets a client save
+// up four and owe one, and a few more may queue behind the last on a multiplexed connection.
+constexpr double kAimingAllowance = 8;
+// A hold is in no log if its call never reached the callee.
+constexpr uint64_t kHoldsForEachNotFound = 20;
+
+void CheckAiming(const History& events, Finding& finding) {
+  struct Client {
+    uint64_t calls = 0;
+    double excess = 0;  // in the worst stretch that ends now
+  };
+  std::map<std::tuple<std::string, std::string, uint32_t>, Client> clients;
+  for (const Event& event : EventsOf(events, Event::kHold)) {
+    const LoggedHold& hold = event.hold().logged();
+    if (hold.payer() != LoggedHold::CALLEE) continue;
+    Client& client = clients[{event.hold().host(), hold.callee(), hold.client_host()}];
+    const uint64_t calls = std::max(client.calls, hold.client_calls());
+    client.excess = std::max(0.0, client.excess - kBudgetShare * static_cast<double>(calls - client.calls));
+    client.excess += hold.requests();
+    client.calls = calls;
+    if (client.excess <= kAimingAllowance) continue;
+    finding.Breach(event.at(), "{} on {} aimed at \"{}\": it held {:.1f} calls more than 2% of its host's",
+                   hold.callee(), event.hold().host(), hold.caller(), std::exchange(client.excess, 0));
+  }
+}
+
+}  // namespace
+
+void CheckByLogs(const History& events, Finding& finding) {
+  const auto holds = EventsOf(events, Event::kHold);
+  for (const Event& event : holds) {
+    if (!event.hold().has_logged()) continue;
+    const LoggedHold& hold = event.hold().logged();
+    finding.counts["holds that a caller paid for"] += hold.payer() == LoggedHold::CALLER;
+    finding.counts["holds that either end may have paid for"] += hold.payer() == LoggedHold::UNKNOWN;
+    finding.counts["requests that waited behind a held one"] += std::max(hold.requests(), 1U) - 1;
+    finding.counts["requests that met two holds"] += hold.total() > 0;
+    if (hold.share() > kBudgetShare) {
+      finding.Breach(event.at(), "{} on {} had {:.3f}% of the requests in its log held", PayerOf(hold),
+                     event.hold().host(), 100 * hold.share());
+    }
+    if (hold.total() > kLongestHold) {
+      finding.Breach(event.at(), "{} on {} had one request held for {} us in all", PayerOf(hold),
+                     event.hold().host(), hold.total());
+    }
+  }
+  for (const Event& event : EventsOf(events, Event::kLogTotals)) {
+    const history::LogTotals& totals = event.log_totals();
+    finding.counts["logged requests"] += totals.requests();
+    finding.counts["slow in the logs, but not held"] += totals.slow_without_hold();
+    finding.counts["holds in no log"] += totals.holds_not_found();
+    if (totals.holds_not_found() * kHoldsForEachNotFound <= holds.size()) continue;
+    finding.Breach(event.at(), "{} of {} holds are in no log", totals.holds_not_found(), holds.size());
+  }
+  CheckAiming(events, finding);
+}
+
+}  // namespace ripplemesh
