@@ -21,22 +21,29 @@ namespace {
 using ripplemesh::VisitNode;
 using Wire = TestNetwork::Wire;
 
+constexpr int kOrdinaryMtu = 1500;
+constexpr int kLargeMtu = 60000;
+
+void SetMtu(int mtu) {
+  for (const char* node : {TestNetwork::kServer, TestNetwork::kClient}) {
+    ShellIn(node, fmt::format("ip link set wire mtu {}", mtu));
+  }
+}
+
 struct Path {
   const char* name;
   Wire wire;
   const char* from_node;
   const char* address;
   bool filter_hooks = false;
-  int mtu = 1500;
+  int mtu = kOrdinaryMtu;
 };
 
 class TrafficTest : public testing::TestWithParam<Path> {
  protected:
   TrafficTest() : network_(GetParam().wire) {
     VisitNode(TestNetwork::kServer, [&] { service_.emplace(Rig::kPort); });
-    for (const char* node : {TestNetwork::kServer, TestNetwork::kClient}) {
-      ShellIn(node, fmt::format("ip link set wire mtu {}", GetParam().mtu));
-    }
+    SetMtu(GetParam().mtu);
     // A firewall that lets in only what belongs to a connection, or opens one.
     ShellIn(
         TestNetwork::kServer,
@@ -62,7 +69,8 @@ struct Findings {
   std::set<int> lengths;
 };
 
-Findings RunUntilHeld(const Path& route, Sensor sensor, const std::vector<Answer>& answers) {
+Findings RunUntilHeld(const Path& route, Sensor sensor, std::vector<Answer> answers) {
+  if (route.mtu > kOrdinaryMtu) answers.resize(2);  // the short ones; the others have a test of their own
   constexpr uint64_t kHolds = 12;
   const FilterHooks filters;
   BareDatapath path({.sensor = sensor, .hooks = route.filter_hooks ? filters : BestHooks()});
@@ -123,8 +131,25 @@ INSTANTIATE_TEST_SUITE_P(
                     Path{"OwnAddress", Wire::kEthernet, kServer, TestNetwork::kServerV4},
                     Path{"OwnAddressV6", Wire::kEthernet, kServer, TestNetwork::kServerV6},
                     Path{"Filters", Wire::kEthernet, kClient, TestNetwork::kServerV4, true},
-                    Path{"LargeTun", Wire::kTun, kClient, TestNetwork::kServerV4, false, 60000}),
+                    Path{"LargeTun", Wire::kTun, kClient, TestNetwork::kServerV4, false, kLargeMtu}),
     [](const auto& test) { return test.param.name; });
+
+TEST(LargeTunTest, RepliesThatCannotEnterTheLineGetNoTrial) {
+  const TestNetwork network(Wire::kTun);
+  SetMtu(kLargeMtu);
+  std::optional<LoadServer> service;
+  VisitNode(kServer, [&] { service.emplace(Rig::kPort); });
+  BareDatapath path;
+  path.Plan(0, 0);
+  const auto load =
+      StartLoad(kClient, {TestNetwork::kServerV4, Rig::kPort, 600, {Answer::kShort, Answer::kLong}});
+  AwaitCount([&] { return path.instance().requests; }, 100);
+  path.Plan(0, 32768);
+  path.Earn(1000000);
+  AwaitCount([&] { return path.instance().requests; }, 300);
+  EXPECT_EQ(load->Finish().failed, 0U);
+  EXPECT_EQ(path.instance().trials, 0U);
+}
 
 TEST(DelayLineTest, TimesAProbeAndGivesNoDelayAsAPlacebo) {
   const TestNetwork network;

@@ -2,6 +2,7 @@
 #include "roles/agent/kernel/bpf/capture.h"
 #include "roles/agent/kernel/bpf/flows.h"
 #include "roles/agent/kernel/bpf/injector.h"
+#include "roles/agent/kernel/bpf/jumbo.h"
 #include "roles/agent/kernel/bpf/passage.h"
 
 RIPPLE_INLINE void FollowPlan(struct Visit* visit, struct Flow* flow) {
@@ -48,7 +49,10 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
   if (visit->payload == kPayloadNone) return;
   if (StartsMessage(visit)) LearnOwner(skb, visit, flow);
   FollowPlan(visit, flow);
-  if (flow->instance != 0 && CountPayload(skb, visit, flow)) RunTrial(visit, flow);
+  if (flow->instance != 0) {
+    NoteJumbo(skb, visit);
+    if (CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit)) RunTrial(visit, flow);
+  }
   if (!visit->from_client && flow->requests.last_us != 0) flow->answered = true;
   if (record_messages ? StartsMessage(visit) : visit->trial.odds != 0) ReportMessage(visit, flow);
 }

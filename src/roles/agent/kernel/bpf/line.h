@@ -41,10 +41,14 @@ RIPPLE_INLINE bool Prime(struct __sk_buff* skb, uint32_t class_id) {
   return bpf_clone_redirect(skb, line_ifindex, 0) == 0;
 }
 
+RIPPLE_INLINE bool IsBare(const struct __sk_buff* skb) {
+  const uint32_t ifindex = skb->ifindex;
+  return bpf_map_lookup_elem(&bare_interfaces, &ifindex) != 0;
+}
+
 // The line is an Ethernet device. The kernel strips the header again on the way back to a bare one.
 RIPPLE_INLINE bool EnsureEthernetHeader(struct __sk_buff* skb) {
-  const uint32_t ifindex = skb->ifindex;
-  if (!bpf_map_lookup_elem(&bare_interfaces, &ifindex)) return true;
+  if (!IsBare(skb)) return true;
   if (bpf_skb_change_head(skb, ETH_HLEN, 0) != 0) return false;
   const uint16_t type = skb->protocol;
   bpf_skb_store_bytes(skb, 2 * ETH_ALEN, &type, sizeof type, 0);

@@ -20,13 +20,16 @@ RIPPLE_INLINE struct OpeningKey KeyOfOpening(const struct Visit* visit, const st
   return key;
 }
 
+RIPPLE_INLINE bool WasSeenLately(const struct Visit* visit, struct OpeningKey key) {
+  const uint64_t* seen_us = bpf_map_lookup_elem(&long_openings, &key);
+  return seen_us && visit->now_us < *seen_us + kLongOpeningMemoryUs;
+}
+
 // For a reply's first packet. A connection that has had replies before is taken to stay open.
 RIPPLE_INLINE bool MayBeLong(const struct Visit* visit, const struct Flow* flow) {
   if (visit->udp) return false;
   if (!flow->answered && visit->bytes > kLongReplyBytes) return true;
-  const struct OpeningKey key = KeyOfOpening(visit, flow);
-  const uint64_t* seen_us = bpf_map_lookup_elem(&long_openings, &key);
-  return seen_us && visit->now_us < *seen_us + kLongOpeningMemoryUs;
+  return WasSeenLately(visit, KeyOfOpening(visit, flow));
 }
 
 // For the server's FIN.
