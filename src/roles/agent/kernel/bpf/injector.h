@@ -33,9 +33,10 @@ RIPPLE_INLINE bool IsClearReply(const struct Visit* visit, const struct Flow* fl
 // So what comes right after a hold is paid for. A chatty connection earns too little to pay by the message.
 RIPPLE_INLINE void ChargeWaiter(const struct Visit* visit, struct Flow* flow, const struct Arrival* arrival,
                                 struct Entry* entry) {
+  enum { kWaiterUs = 600 };  // the client's kernel sends them, with no wait for a process
   flow->await_waiter = false;
-  const bool soon = Since(visit, flow->held_at_us) < kLongestHoldUs + kPromptUs + flow->round_trip_us;
-  if (visit->udp || flow->turns.opening_turns > 0 || !(soon || arrival->after_reply_us < kPromptUs)) return;
+  const bool soon = Since(visit, flow->held_at_us) < flow->hold_us + kWaiterUs + flow->round_trip_us;
+  if (visit->udp || flow->turns.opening_turns > 0 || !(soon || arrival->after_reply_us < kWaiterUs)) return;
   entry->charged.requests = !flow->turns.chatty;
   entry->charged.bytes = visit->bytes;
 }

@@ -83,6 +83,7 @@ __noinline int Hold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flo
     return SendBack(skb, route);
   }
   flow->lane = lane;
+  flow->hold_us = visit->trial.hold_us;
   flow->held_at_us = visit->now_us;
   flow->holding = visit->from_client ? kHoldingRequest : kHoldingReply;
   skb->tc_index = kTagHeld | lane;

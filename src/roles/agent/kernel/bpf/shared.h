@@ -186,6 +186,7 @@ struct Flow {
   uint32_t epoch;  // of its unanswered request
   struct Turns turns;
   struct Pace pace;  // of requests at a server, and of replies at a client
+  uint16_t hold_us;  // of its latest hold
   uint8_t serves;
   uint8_t phase;
   uint8_t fins;         // a bit for each end that has sent one
