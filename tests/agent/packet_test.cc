@@ -174,6 +174,23 @@ TEST_F(PacketTest, TheFiftiethRequestIsTheFirstTrial) {
   EXPECT_GE(event.hold_us, kShortestHoldUs);
 }
 
+TEST_F(PacketTest, ABusyConnectionsEarningsAreLateButNeverStale) {
+  path_.Plan(0, 0);
+  Frame last = Open(NewSyn());
+  const auto exchange = [&] {
+    path_.Receive(last = last.Answer(kData, 100));
+    path_.Send(last = last.Answer(kData, 10));
+  };
+  constexpr uint32_t kRequests = 3000;
+  for (uint32_t i = 0; i < kRequests; ++i) exchange();
+  const uint32_t busy = path_.instance().account.bytes.in_window.seen;
+  EXPECT_GT(busy, 100 * kRequests / 8);
+  EXPECT_LE(busy, 100 * kRequests);
+  SleepFor(kBudgetTickUs);
+  exchange();
+  EXPECT_LE(path_.instance().account.bytes.in_window.seen, busy + 100);
+}
+
 TEST_F(PacketTest, AHeldRequestIsNotHeldAgainNorIsItsReply) {
   AllowHolds(kEven, kEven);
   const Frame request = HeldRequest();

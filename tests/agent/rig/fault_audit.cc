@@ -20,10 +20,10 @@ using ripplemesh::Segment;
 using ripplemesh::VisitNode;
 
 // Requests take under half of the budget, since they would take each credit before a reply could.
-constexpr uint32_t kRequestOdds = 500;
+constexpr uint32_t kRequestOdds = 300;
 constexpr uint32_t kReplyOdds = 6000;
 constexpr Micros kLease = 50 * kMillisecond;
-constexpr int kKeepAliveWeight = 10;  // a connection then has six requests, on average
+constexpr int kKeepAliveWeight = 100;  // a connection then has 50 requests, on average
 constexpr Micros kDowntime = 120 * kMillisecond;
 // The credit earned while the agent was down is spent within about this long, in a burst of holds.
 constexpr Micros kBurst = 150 * kMillisecond;
@@ -98,7 +98,7 @@ FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
   });
   ripplemesh::TimerProbe probe;
   std::vector<Answer> answers = kOneShotAnswers;
-  for (int i = 0; i < kKeepAliveWeight; ++i)
+  for (int i = 0; i < (options.sensor == "connections" ? 0 : kKeepAliveWeight); ++i)
     answers.insert(answers.end(), kKeepAliveAnswers.begin(), kKeepAliveAnswers.end());
   LoadProcess load(TestNetwork::kClient,
                    {TestNetwork::kServerV4, Rig::kPort, options.rate, answers, options.prompt_clients});

@@ -41,6 +41,7 @@ void AddRules(const pb::InstancePlan& instance, uint32_t id, Table<RuleKey, Tria
         .paired = instance.on_calls().empty() ? 0U : 1U};
   };
   add(kTrialOnRequest, {}, instance.on_requests());
+  if (!instance.on_calls().empty()) rules[{.instance = id, .kind = kTrialOnCall}] = {};
   for (const pb::InstancePlan::ReplyRule& reply : instance.on_replies()) {
     for (const std::string& client : reply.client_addresses()) {
       add(kTrialOnReply, {.address = ParseAddress(client)}, reply.rule());

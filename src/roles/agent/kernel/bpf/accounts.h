@@ -5,6 +5,12 @@
 #include "roles/agent/kernel/bpf/siphash.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
+enum {
+  kBusyGapUs = 2000,
+  kDeferUs = 32000,
+  kDeferredExpiryUs = kBudgetTickUs / 2,  // any later, and they would seem newer than they are
+};
+
 enum Change { kChangeNothing, kChangeAsked, kChangeAnswered, kChangeRefund };
 
 // What one packet does to an account.
@@ -36,6 +42,11 @@ RIPPLE_INLINE const struct TrialRule* FindRule(const struct Visit* visit, uint32
   return bpf_map_lookup_elem(&rules, &key);
 }
 
+RIPPLE_INLINE bool HasCallRules(uint32_t instance) {
+  const struct RuleKey key = {.instance = instance, .kind = kTrialOnCall};
+  return bpf_map_lookup_elem(&rules, &key) != 0;
+}
+
 RIPPLE_INLINE uint32_t ShareOf(const struct TrialRule* rule) { return rule ? rule->share : 0; }
 
 // So that most packets look up nothing but their flow.
@@ -43,10 +54,14 @@ __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   flow->rules_version = control.rules_version;
   const uint32_t instance = flow->serves ? InstanceAt(ServerSocket(visit)) : InstanceOfOwner(flow->owner);
-  if (instance != flow->instance) flow->unanswered = 0;
+  if (instance != flow->instance) {
+    flow->counted = false;
+    flow->deferred = (struct Load){0, 0};
+  }
   flow->instance = instance;
   flow->request_share = 0;
   flow->reply_share = 0;
+  flow->paired = instance != 0 && HasCallRules(instance);
   const struct Tuple* sent = &visit->packet.tuple;
   const struct WireAddress peer = visit->leaving ? sent->server : sent->client;
   if (instance == 0 || visit->spared || bpf_map_lookup_elem(&spared_clients, &peer)) return 0;
@@ -69,9 +84,33 @@ RIPPLE_INLINE struct BudgetTime TimeOf(const struct Visit* visit) {
   return time;
 }
 
+RIPPLE_INLINE uint32_t SinceSettled(const struct Visit* visit, const struct Flow* flow) {
+  return (uint32_t)visit->now_us - flow->settled_us;
+}
+
+// A busy flow keeps its earnings for a while, so that CPUs don't pass the account between them for each
+// packet. Returns false if the entry must be settled now.
+RIPPLE_INLINE bool Defer(const struct Visit* visit, struct Flow* flow, const struct Entry* entry) {
+  if (flow->pace.gaps < kMeanGapMessages || flow->pace.mean_gap_us >= kBusyGapUs || flow->paired ||
+      flow->counted || SinceSettled(visit, flow) >= kDeferUs ||
+      (entry->charged.requests | entry->charged.bytes | entry->pushes) != 0) {
+    return false;
+  }
+  flow->deferred.requests += entry->earned.requests;
+  flow->deferred.bytes += entry->earned.bytes;
+  if (entry->change == kChangeAnswered) flow->unanswered = 0;
+  return true;
+}
+
 // Also brings the account up to the visit's time.
 __noinline int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entry) {
   if (!visit || !flow || !entry) return 0;
+  if (SinceSettled(visit, flow) < kDeferredExpiryUs) {
+    entry->earned.requests += flow->deferred.requests;
+    entry->earned.bytes += flow->deferred.bytes;
+  }
+  flow->deferred = (struct Load){0, 0};
+  flow->settled_us = visit->now_us;
   struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(flow->instance));
   int32_t spare = 0;
   int32_t* credit = &spare;
@@ -96,8 +135,10 @@ __noinline int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entr
       entry->charged.requests != 0 && !BudgetCountsCover(account->requests.in_window, kBudgetMaxPpm, 0);
   if (entry->change == kChangeAsked) {
     flow->epoch = UnansweredAdd(&account->unanswered);
-  } else if (entry->change != kChangeNothing && flow->unanswered != 0) {
-    UnansweredRemove(&account->unanswered, flow->epoch, flow->unanswered > 1);
+    flow->counted = true;
+  } else if (entry->change != kChangeNothing) {
+    if (flow->counted) UnansweredRemove(&account->unanswered, flow->epoch, flow->unanswered > 1);
+    flow->counted = false;
     flow->unanswered = 0;
   }
   bpf_spin_unlock(&instance->lock);

@@ -89,8 +89,9 @@ __noinline int OnRequestPayload(struct Visit* visit, struct Flow* flow) {
     entry.charged.requests = StartsMessage(visit);
     entry.charged.bytes = visit->bytes;
   }
-  Settle(visit, flow, &entry);
-  return eligible && CanBeHeld(visit, flow) && IsChosen(flow->request_share);
+  const bool chosen = eligible && CanBeHeld(visit, flow) && IsChosen(flow->request_share);
+  if (chosen || !Defer(visit, flow, &entry)) Settle(visit, flow, &entry);
+  return chosen;
 }
 
 // For the start of each reply that leaves an instance, or comes in to one.
@@ -106,7 +107,7 @@ __noinline int OnReply(struct Visit* visit, struct Flow* flow) {
   }
   const bool chosen = IsClearReply(visit, flow) && CanBeHeld(visit, flow) && IsChosen(flow->reply_share) &&
                       !MayBeLong(visit, flow);
-  if (flow->serves || chosen || visit->waits) Settle(visit, flow, &entry);
+  if (chosen || visit->waits || (flow->serves && !Defer(visit, flow, &entry))) Settle(visit, flow, &entry);
   return chosen;
 }
 
@@ -123,16 +124,23 @@ __noinline int OnClosing(struct Visit* visit, struct Flow* flow) {
   return Settle(visit, flow, &entry);
 }
 
+// Returns false for a SYN that an earlier agent saw. It neither earns nor is held.
+__noinline int AddSyn(struct Visit* visit) {
+  if (!visit) return false;
+  const struct Tuple tuple = visit->packet.tuple;
+  const uint32_t* known = bpf_map_lookup_elem(&syns, &tuple);
+  if (known && *known == visit->name) return false;
+  bpf_map_update_elem(&syns, &tuple, COPY(visit->name), BPF_ANY);
+  return true;
+}
+
 // Where messages are not recorded, a connection is one request. Its SYN and its first reply are the moments.
 __noinline int OnSynAsRequest(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
-  // A SYN that an earlier agent saw neither earns nor is held.
-  const uint32_t* known = bpf_map_lookup_elem(&syns, COPY(visit->packet.tuple));
-  if (known && *known == visit->name) {
+  if (!AddSyn(visit)) {
     TurnsNoteHold(&flow->turns);
-    return 0;
+    return false;
   }
-  bpf_map_update_elem(&syns, COPY(visit->packet.tuple), COPY(visit->name), BPF_ANY);
   struct Entry entry = {.earned = {.requests = 1}};
   Settle(visit, flow, &entry);
   return CanBeHeld(visit, flow) && IsChosen(flow->request_share);

@@ -143,7 +143,9 @@ struct CreditKey {
 };
 
 struct RuleKey {
-  struct Listener peer;  // nothing for requests, the client's address for replies, the server for calls
+  // Nothing for requests, the client's address for replies, the server for calls. A rule for calls to nothing
+  // says that the instance has others.
+  struct Listener peer;
   uint32_t instance;
   uint32_t kind;  // a TrialKind
 };
@@ -183,7 +185,9 @@ struct Flow {
   uint32_t instance;  // that serves it or makes its calls; 0 if none is known
   uint32_t request_share;
   uint32_t reply_share;
-  uint32_t epoch;  // of its unanswered request
+  uint32_t epoch;        // of its unanswered request
+  struct Load deferred;  // earned, and not yet in the account
+  uint32_t settled_us;   // the low bits of the time at which the flow last went to the account
   struct Turns turns;
   struct Pace pace;  // of requests at a server, and of replies at a client
   uint16_t hold_us;  // of its latest hold
@@ -193,6 +197,8 @@ struct Flow {
   uint8_t http2;        // it has been seen to exchange pings
   uint8_t asked_ping;   // the client's latest payload may have
   uint8_t unanswered;   // 2 if there may be several requests
+  uint8_t counted;      // that request is in the account
+  uint8_t paired;       // its instance has rules for its calls
   uint8_t just_earned;  // by the client's latest message
   uint8_t answered;     // a reply has followed a request
   uint8_t owner_tries;
