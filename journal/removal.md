@@ -94,3 +94,10 @@ The price, over 20 hours on seeds 921 and 922: 44 of 72 vanished calls were remo
 
 A vanished call stays stale if all of its hosts in some site have a pool to the callee, since it may have moved there, or if its requests
 set off others' calls on every host.
+
+## Since 0.3.0: a day of silence, and nothing else
+
+All of the above is gone. The counting tests removed true edges: a call of 10 a second that moved behind the reply into a batch, and one between two runs of a job. Each asked whether
+calls still *follow requests*, which a true call need not do. With owners, the plain question is whether the caller has made the call at all. So an edge goes only after 24 hours and
+10 minutes of complete records without a call that could be its own. The ten minutes are for a daily job that starts late. A host's clock is its count of complete spans, so an
+outage stops it. A vanished call is now stale after 15 minutes and removed after a day, where the old tests took 40 minutes at best and never removed 28 of 72.
