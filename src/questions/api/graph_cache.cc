@@ -9,6 +9,9 @@ namespace ripplemap::api {
 namespace {
 
 constexpr size_t kVersionsKept = 4;
+// A map with more entries takes hundreds of megabytes, so only as many are kept as a diff needs.
+constexpr int kLargeMap = 200'000;
+constexpr size_t kLargeVersionsKept = 2;
 constexpr uint32_t kVersionsIndexedAhead = 2;  // for the changes from one to the next
 constexpr Micros kInterest = 10 * kMinute;
 constexpr Micros kIndexingPause = 500 * kMillisecond;
@@ -50,15 +53,20 @@ std::shared_ptr<const query::Graph> GraphCache::Get(uint32_t version) {
 
 std::shared_ptr<const query::Graph> GraphCache::Find(uint32_t version) {
   if (auto graph = Kept(version)) return graph;
+  std::unique_lock fetching(fetching_, std::defer_lock);
+  if (version != kNewestVersion) {
+    fetching.lock();
+    if (auto graph = Kept(version)) return graph;
+  }
   std::shared_ptr<const pb::Map> map = control_.GetMap(version);
-  std::shared_ptr<const query::Graph> evicted;  // freeing a map is slow, so it waits until the lock is gone
+  const size_t kept =
+      map->edges_size() + map->unexplained_size() > kLargeMap ? kLargeVersionsKept : kVersionsKept;
+  std::list<std::shared_ptr<const query::Graph>>
+      evicted;  // freeing a map is slow, so it waits until the lock is gone
   const std::scoped_lock lock(mutex_);
   if (auto graph = Use(map->version())) return graph;
   graphs_.push_front(std::make_shared<const query::Graph>(std::move(map)));
-  if (graphs_.size() > kVersionsKept) {
-    evicted = std::move(graphs_.back());
-    graphs_.pop_back();
-  }
+  while (graphs_.size() > kept) evicted.splice(evicted.end(), graphs_, std::prev(graphs_.end()));
   return graphs_.front();
 }
 

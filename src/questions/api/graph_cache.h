@@ -30,6 +30,7 @@ class GraphCache {
   std::shared_ptr<const query::Graph> Use(uint32_t version);
 
   Control& control_;
+  std::mutex fetching_;  // so that many readers of old versions load only one at a time
   std::mutex mutex_;
   std::list<std::shared_ptr<const query::Graph>> graphs_;  // last used first
   std::atomic<Micros> index_until_ = 0;                    // by the steady clock
