@@ -11,7 +11,8 @@ from types import ModuleType
 import scenarios
 from builder import Mesh, Scene, work
 from traps import (
-    bursts, clocks, correlation, doors, early_answers, hard, haste, hops, leaks, owners, placement, twins,
+    bursts, chains, clocks, correlation, doors, early_answers, hard, haste, hops, leaks, owners, placement,
+    twins,
 )
 
 Trap = Callable[[Scene], None]
@@ -30,6 +31,7 @@ TRAPS = traps_in(doors, placement, correlation, early_answers, hops, haste, cloc
 HARD_TRAPS = traps_in(hard, bursts, twins)
 LONG_TRAPS = traps_in(leaks)
 OWNER_TRAPS = traps_in(owners)
+CHAIN_TRAPS = traps_in(chains)
 
 
 def name_of(function: Callable[..., None]) -> str:
@@ -65,6 +67,7 @@ def all_meshes() -> Iterable[Mesh]:
     yield trap_mesh(HARD_TRAPS, "hard-traps")
     yield trap_mesh(LONG_TRAPS, "long-traps")
     yield trap_mesh(OWNER_TRAPS, "owner-traps")
+    yield trap_mesh(CHAIN_TRAPS, "chain-traps")
     yield in_one_process(trap_mesh(TRAPS, "shared-traps"))
     yield starved(trap_mesh(TRAPS + HARD_TRAPS, "slow-traps"))
     for scenario in (scenarios.no_dependencies, scenarios.hot, scenarios.churn):

@@ -11,6 +11,10 @@ namespace {
 // A few calls can still be moved in roundabout ways, and must not add up to a proof.
 constexpr double kLeastDoubt = 1.0 / 64;
 
+ClaimKey ClaimOfTest(ServiceId caller, ServiceId callee, ServiceId next) {
+  return caller == kNoService ? ClaimOf(callee, ClaimKind::kPrecedes, next) : ClaimOf(caller, ClaimKind::kReaches, next);
+}
+
 }  // namespace
 
 // The work of one span on one Input.
@@ -35,13 +39,11 @@ class ReplyTests::Pass {
     input_.used += static_cast<double>(used.size());
     const double doubt = kLeastDoubt + input_.doubtful.Bound();
 
-    absl::erase_if(input_.next_callees, [&](const auto& next) { return OpenClaims(next.first).empty(); });
+    absl::erase_if(input_.next_callees, [&](const auto& next) { return !IsOpen(next.first); });
     Bet(doubt);
     for (size_t i = 0; i < used.size(); i += RehearsalStride(used.size())) Rehearse(Reply(used[i]));
     for (const auto& [next, tester] : input_.next_callees) {
-      const Tally bets = tester->TakeBets();
-      for (const ClaimKey claim : OpenClaims(next))
-        ReportBets(bets, claim, replies_.key, next, scene_.origins, report);
+      ReportBets(tester->TakeBets(), ClaimFor(next), replies_.key, next, scene_.origins, report);
       tester->Choose(doubt);
     }
   }
@@ -49,22 +51,10 @@ class ReplyTests::Pass {
  private:
   const Message& Reply(uint32_t place) const { return replies_.channel->replies[place]; }
 
-  absl::InlinedVector<ClaimKey, 2> OpenClaims(ServiceId next) const {
-    absl::InlinedVector<ClaimKey, 2> claims;
-    const auto add = [&](ServiceId from, ClaimKind kind, ServiceId to) {
-      if (from != to && !IsSettled(briefing_, ClaimOf(from, kind, to)))
-        claims.push_back(ClaimOf(from, kind, to));
-    };
-    const ServiceId callee = ServiceOf(replies_.key);
-    if (next == callee) return claims;
-    if (caller_ == kNoService) {
-      add(callee, ClaimKind::kPrecedes, next);
-    } else {
-      add(caller_, ClaimKind::kReaches, callee);
-      add(caller_, ClaimKind::kReaches, next);
-    }
-    return claims;
+  bool IsOpen(ServiceId next) const {
+    return next != caller_ && next != ServiceOf(replies_.key) && !IsSettled(briefing_, ClaimFor(next));
   }
+  ClaimKey ClaimFor(ServiceId next) const { return ClaimOfTest(caller_, ServiceOf(replies_.key), next); }
 
   void Bet(double doubt) {
     const auto promising = [](const auto& next) { return next.second->promising(); };
@@ -95,7 +85,7 @@ class ReplyTests::Pass {
     const Offset end = std::min(sham.end, at + DeadlineTester::kLongestDeadline);
     for (const auto& [next, calls] : owner_.called()) {
       if (!input_.next_callees.contains(next) && !Between(calls.outputs, at, end).empty() &&
-          !OpenClaims(next).empty())
+          IsOpen(next))
         input_.next_callees.emplace(next, std::make_unique<DeadlineTester>());
     }
   }
@@ -144,11 +134,9 @@ void ReplyTests::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) co
   for (const auto& [key, input] : inputs_) {
     const auto [caller, callee] = key;
     for (const auto& [next, tester] : input.next_callees) {
-      const ClaimKey claim = caller == kNoService ? ClaimOf(callee, ClaimKind::kPrecedes, next)
-                                                  : ClaimOf(caller, ClaimKind::kReaches, next);
       if (tester->promising())
         needs[KeyOf(callee, false)].push_back(
-            tester->NeedOf(claim, input.used / std::max(input.all, input.used)));
+            tester->NeedOf(ClaimOfTest(caller, callee, next), input.used / std::max(input.all, input.used)));
     }
   }
   WishForMarks(std::move(needs), history, wishes);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <map>
 
 #include "engine/chains/owner_span.h"
@@ -15,7 +13,7 @@ namespace ripplemap {
 //
 //   the owner is                       a delay proves
 //   idle, or serving a lone request    B precedes C
-//   serving a lone request from A      A reaches B and C
+//   serving a lone request from A      A reaches C, once it is known to reach B
 class ReplyTests {
  public:
   void Analyze(const OwnerSpan& owner, const pb::Briefing& briefing, pb::HostReport& report);

@@ -1,0 +1,73 @@
+"""Requests through a gateway g whose calls look like a's, and replies that only seem to come first."""
+
+from builder import REPLY, Json, Scene, call, to, together, work
+
+
+def _gateway(s: Scene, *plain: Json, **fields: int) -> None:
+    """a's requests use the endpoint of g that never gets to b."""
+    s.service("a", "1", call("g/plain", reuse=1))
+    s.service("g", "2", endpoints={"plain": plain, "on": [call("c"), call("b")], "now": [call("b")]}, **fields)
+    s.service("b", "3")
+    s.service("c", "3", work(1))
+
+
+def chore_through_gateway(s: Scene) -> None:
+    """a reaches b: a timer in a's process does."""
+    s.client(call("a"))
+    s.client(call("g/now", reuse=1), call("g/on", reuse=1), on="1", process="a", rate=2)
+    _gateway(s, call("c"))
+
+
+def chore_of_busy_caller(s: Scene) -> None:
+    """a reaches b: a timer in a's process does, and a is seldom idle."""
+    s.client(call("a"), rate=200)
+    s.client(call("g/now", reuse=1), on="1", process="a", rate=20)
+    _gateway(s, work(20))
+
+
+def job_beside_caller(s: Scene) -> None:
+    """a reaches b: a job on a's host does, in bursts, and another starts after 5 minutes."""
+    s.client(call("a"))
+    s.client(call("g/now"), on="1", rate=0.5, signal="flicker")
+    s.client(call("g/on", from_s=300), on="1")
+    _gateway(s, call("c"))
+
+
+def gateway_chore(s: Scene) -> None:
+    """a reaches b: g's own timer calls c and then b, often during one of a's requests."""
+    s.client(call("a"))
+    s.client(call("c"), call("b"), on="2", process="g")
+    _gateway(s, call("c"), work(10))
+
+
+def gateway_chore_in_step(s: Scene) -> None:
+    """a reaches c and b: g's own timer calls them, and always during one of a's requests."""
+    s.client(call("a"), arrivals="periodic", rate=10)
+    s.client(call("c"), call("b"), on="2", process="g", arrivals="periodic", rate=10, phase_ms=2)
+    _gateway(s, work(10))
+
+
+def gateway_worker(s: Scene) -> None:
+    """a reaches b: a request that does always waits for g's only worker, behind a's."""
+    s.client(together(to("a"), to("n")))
+    s.service("n", "4", work(0.5), call("g/now", reuse=1))
+    _gateway(s, call("c"), workers=1)
+
+
+def bottleneck_behind_gateway(s: Scene) -> None:
+    """a reaches b: a request that does always waits for c's only worker, behind a's call."""
+    s.client(together(to("a"), to("n")))
+    s.service("a", "1", call("g/plain", reuse=1))
+    s.service("n", "4", work(2), call("g/on", reuse=1))
+    s.service("g", "2", endpoints={"plain": [call("c"), work(10)], "on": [call("c"), call("b")]})
+    s.service("b", "3")
+    s.service("c", "3", work(2, sigma=0.1), workers=1)
+
+
+def leftover_work(s: Scene) -> None:
+    """c precedes b: g keeps its only worker after it answers, and requests for b wait at random."""
+    s.client(call("g/first"))
+    s.client(call("g/second"))
+    s.service("g", "1", endpoints={"first": [REPLY, work(3), call("c")], "second": [call("b")]}, workers=1)
+    s.service("c", "2", work(5))
+    s.service("b", "2")
