@@ -110,19 +110,25 @@ const pb::Origin* OwnerSpan::OriginOfRequest(Offset at) const {
   return nullptr;
 }
 
-Window OwnerSpan::Undisturbed(Offset start, const Message* own) const {
-  Offset end = kWholeSpan;
-  for (const auto* times : {&requests_, &answers_}) {
-    if (const size_t next = CountBefore(*times, start); next < times->size())
-      end = std::min(end, (*times)[next]);
-  }
+Offset OwnerSpan::Next(std::span<const Offset> times, Offset start) const {
+  const size_t next = CountBefore(times, start);
+  return next < times.size() ? times[next] - tick_ : kWholeSpan;
+}
+
+Offset OwnerSpan::NextReply(Offset start, const Message* other_than) const {
+  Offset first = kWholeSpan;
   for (const auto& [service, stream] : called_) {
     const std::vector<Message>& replies = stream.channel->replies;
     auto next = std::ranges::lower_bound(replies, start, {}, &Message::at);
-    if (next != replies.end() && &*next == own) ++next;
-    if (next != replies.end()) end = std::min(end, next->at);
+    if (next != replies.end() && &*next == other_than) ++next;
+    if (next != replies.end()) first = std::min(first, next->at - tick_);
   }
-  return {.start = start, .end = end - tick_};
+  return first;
+}
+
+Window OwnerSpan::Undisturbed(Offset start, const Message* own) const {
+  return {.start = start,
+          .end = std::min({Next(requests_, start), Next(answers_, start), NextReply(start, own)})};
 }
 
 }  // namespace ripplemap

@@ -52,11 +52,16 @@ class OwnerSpan {
   // With no request in flight, not even one that waits for a worker.
   const Periods& idle() const { return idle_; }
   std::vector<LoneRequest> LoneRequests() const;
+  // Each gives the first at or after `start`, less the clock's step, or about the span's end if there is
+  // none.
+  Offset NextRequest(Offset start) const { return Next(requests_, start); }
+  Offset NextReply(Offset start, const Message* other_than = nullptr) const;
   // From `start` until the first request, answer or reply other than `own`.
   Window Undisturbed(Offset start, const Message* own) const;
 
  private:
   void FindIdle();
+  Offset Next(std::span<const Offset> times, Offset start) const;
   const pb::Origin* OriginOfRequest(Offset at) const;
 
   std::vector<Served> served_;

@@ -12,7 +12,8 @@ namespace {
 constexpr double kLeastDoubt = 1.0 / 64;
 
 ClaimKey ClaimOfTest(ServiceId caller, ServiceId callee, ServiceId next) {
-  return caller == kNoService ? ClaimOf(callee, ClaimKind::kPrecedes, next) : ClaimOf(caller, ClaimKind::kReaches, next);
+  return caller == kNoService ? ClaimOf(callee, ClaimKind::kPrecedes, next)
+                              : ClaimOf(caller, ClaimKind::kReaches, next);
 }
 
 }  // namespace
@@ -84,8 +85,7 @@ class ReplyTests::Pass {
     }
     const Offset end = std::min(sham.end, at + DeadlineTester::kLongestDeadline);
     for (const auto& [next, calls] : owner_.called()) {
-      if (!input_.next_callees.contains(next) && !Between(calls.outputs, at, end).empty() &&
-          IsOpen(next))
+      if (!input_.next_callees.contains(next) && !Between(calls.outputs, at, end).empty() && IsOpen(next))
         input_.next_callees.emplace(next, std::make_unique<DeadlineTester>());
     }
   }

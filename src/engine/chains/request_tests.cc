@@ -21,6 +21,15 @@ Offset AnswerTo(const Message& request, const Channel& channel) {
   return latest;
 }
 
+// Another request can be pushed back by the held one's calls, where both use a callee, but that shows only
+// once a reply has come. So the window ends there, unless the request has the owner to itself for longer.
+Window WindowOf(const Message& request, Offset start, const Channel& channel, const OwnerSpan& owner) {
+  const Offset alone_until = owner.idle().Contain(start - 1) ? owner.NextRequest(request.at + 1) : start;
+  const Offset answer = AnswerTo(request, channel);
+  if (answer <= alone_until) return {.start = start, .end = answer};
+  return {.start = start, .end = std::min(answer, std::max(alone_until, owner.NextReply(start)))};
+}
+
 }  // namespace
 
 // One caller's part of a span's requests.
@@ -81,32 +90,29 @@ void RequestTests::Test(const OwnerSpan& owner, const Stream& stream, const Requ
   absl::btree_set<const Message*> held;
   for (const auto& [flip, doubt] : requests.flips) {
     const Message& request = channel.requests[flip->message];
-    trials.push_back({.start = flip->at, .end = AnswerTo(request, channel)});
+    trials.push_back(WindowOf(request, flip->at, channel, owner));
     if (flip->coin.marked) held.insert(&request);
   }
-  std::vector<Window> rehearsals;
+  std::vector<std::pair<Window, std::array<Window, 2>>> rehearsals;
   for (size_t i = 0; i < requests.messages.size(); i += RehearsalStride(requests.messages.size())) {
     const Message& request = *requests.messages[i];
-    if (!held.contains(&request))
-      rehearsals.push_back({.start = request.at - stream.lead, .end = AnswerTo(request, channel)});
+    const auto window = [&](Offset hold) {
+      return WindowOf(request, request.at - stream.lead - hold, channel, owner);
+    };
+    if (held.contains(&request) || !DeadlineTester::Covers(request.at, owner.until())) continue;
+    rehearsals.push_back({window(0), {window(DeadlineTester::kHolds[0]), window(DeadlineTester::kHolds[1])}});
   }
   const double most_doubt = std::ranges::max(requests.origins, {}, &pb::Origin::doubt)->doubt();
 
   for (const auto& [callee, tester] : link.callees) {
     const std::span<const Offset> calls = owner.CallsTo(callee);
-    const Offset until = owner.Until(callee);
     for (size_t i = 0; tester->promising() && i < trials.size(); ++i) {
       const auto [flip, doubt] = requests.flips[i];
-      if (DeadlineTester::Covers(flip->at, until))
+      if (DeadlineTester::Covers(flip->at, owner.until()))
         tester->Bet(calls, trials[i], flip->coin, channel.requests[flip->message].name, doubt);
     }
     ReportBets(tester->TakeBets(), claim(callee), stream.key, callee, requests.origins, report);
-    for (const Window& sham : rehearsals) {
-      const auto if_held = [&](Offset hold) { return Window{.start = sham.start - hold, .end = sham.end}; };
-      if (DeadlineTester::Covers(sham.start, until))
-        tester->Rehearse(calls, sham,
-                         {if_held(DeadlineTester::kHolds[0]), if_held(DeadlineTester::kHolds[1])});
-    }
+    for (const auto& [sham, if_held] : rehearsals) tester->Rehearse(calls, sham, if_held);
     tester->Choose(most_doubt);
   }
 }

@@ -6,8 +6,7 @@
 namespace ripplemap {
 
 // One owner's tests of `reaches` through its services: does holding a request that A sent to X delay X's
-// calls to B? The briefing says which client hosts' requests are A's. A trial's window ends at its request's
-// answer.
+// calls to B? The briefing says which client hosts' requests are A's.
 class RequestTests {
  public:
   void Analyze(SpanId span, const OwnerSpan& owner, const pb::Briefing& briefing, pb::HostReport& report);

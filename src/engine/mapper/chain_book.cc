@@ -39,7 +39,8 @@ void ChainBook::Add(const pb::Evidence& evidence, HostId host, SpanId span, cons
   // A mark is followed step by step: the replies that were held must be from a service that is reached.
   const ClaimKey claim = evidence.claim();
   const ClaimKey step_before = ClaimOf(FromOf(claim), ClaimKind::kReaches, ServiceOf(evidence.input()));
-  if (KindOf(claim) == ClaimKind::kReaches && !IsInbound(evidence.input()) && claims.Published(step_before) == nullptr)
+  if (KindOf(claim) == ClaimKind::kReaches && !IsInbound(evidence.input()) &&
+      claims.Published(step_before) == nullptr)
     return;
   waiting_.push_back({.evidence = evidence, .host = host, .span = span});
 }
