@@ -48,17 +48,20 @@ bool LeavesNoTwoCopies(const Fault& fault, const std::string& site, const Nodes&
   return touched;
 }
 
-bool CutsFromCollectors(const Fault& fault, const history::Node& node, const Nodes& nodes) {
-  const std::vector<history::Node> collectors = NodesLike("collector", node.site(), nodes);
+bool CutsFromCollectors(const Fault& fault, const history::Node& node, const std::string& site, const Nodes& nodes) {
+  const std::vector<history::Node> collectors = NodesLike("collector", site, nodes);
   return !collectors.empty() &&
          std::ranges::all_of(collectors, [&](const auto& other) { return Severs(fault, node, other); });
 }
 
 bool BlindsDetectors(const Fault& fault, const std::string& site, const Nodes& nodes) {
-  const std::vector<history::Node> detectors = NodesLike("detector", site, nodes);
-  return !detectors.empty() && std::ranges::all_of(detectors, [&](const auto& node) {
-    return CutsFromCollectors(fault, node, nodes);
-  });
+  bool any = false;
+  for (const auto& [name, node] : nodes) {
+    if (node.role() != "detector") continue;
+    if (!CutsFromCollectors(fault, node, site, nodes)) return false;
+    any = true;
+  }
+  return any;
 }
 
 std::string PayerOf(const history::LoggedHold& hold) {

@@ -47,7 +47,7 @@ std::optional<Micros> TimeToStop(const Fault& fault, const history::Node& host, 
     if (Stops(fault.kind()) || fault.kind() == Fault::FREEZE) return kLease;
     if (fault.kind() == Fault::CUT) return kTimeToPause;
   }
-  if (LeavesNoTwoCopies(fault, host.site(), nodes) || CutsFromCollectors(fault, host, nodes))
+  if (LeavesNoTwoCopies(fault, host.site(), nodes) || CutsFromCollectors(fault, host, host.site(), nodes))
     return kTimeToPause;
   if (BlindsDetectors(fault, host.site(), nodes)) return kTimeToMissDetectors;
   return std::nullopt;

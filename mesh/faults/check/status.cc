@@ -25,7 +25,7 @@ bool Shows(const Status& status, const Fault& fault, const Nodes& nodes) {
     const bool site_stops = LeavesNoTwoCopies(fault, node.site(), nodes) ||
                             (BlindsDetectors(fault, node.site(), nodes) && !status.detectors().empty());
     if (site_stops && !Names(status, "site " + node.site())) return false;
-    if (node.role() == "agent" && CutsFromCollectors(fault, node, nodes) && !Names(status, name))
+    if (node.role() == "agent" && CutsFromCollectors(fault, node, node.site(), nodes) && !Names(status, name))
       return false;
   }
   if (fault.kind() == Fault::PARTIAL_CUT) {

@@ -14,14 +14,14 @@ PlannedFault Strike(Fault::Kind kind, std::vector<std::string> nodes) {
   return fault;
 }
 
-// Within each site, one way only.
+// One way only.
 Round Cut(const Deployment& deployment, const std::string& senders, const std::string& receivers) {
   PlannedFault fault = Strike(Fault::PARTIAL_CUT, {});
   for (const ClusterNode& from : deployment.nodes) {
     if (from.role != senders) continue;
     fault.nodes.push_back(from.name);
     for (const ClusterNode& to : deployment.nodes) {
-      if (to.role == receivers && to.site == from.site && (senders != receivers || from.name < to.name))
+      if (to.role == receivers && (senders != receivers || from.name < to.name))
         fault.links.emplace_back(from.name, to.name);
     }
   }

@@ -117,7 +117,7 @@ PlannedFault Schedule::DrawPartialCut() {
   const auto [caller, callee] = Pick(kTalkers, random_);
   const uint32_t site = Pick(nodes_, random_).site;
   const auto nodes_of = [&](const std::string& role) {
-    return NodesLike(role, role == "controller" || role == "etcd" ? std::nullopt : std::optional(site));
+    return NodesLike(role, role == "agent" || role == "collector" ? std::optional(site) : std::nullopt);
   };
   const bool all = random_() % 2 == 0;
   const bool one_way = random_() % 2 == 0;

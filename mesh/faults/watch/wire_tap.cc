@@ -60,15 +60,14 @@ WireTap::Device WireTap::DeviceOf(int ifindex) {
   return device->second;
 }
 
-// A container's SYN crosses several devices, and NAT may change its port on the way. It counts where it is
-// first seen, under the host's address.
-void WireTap::AddSyn(Segment syn) {
-  if (contained_) {
-    const std::pair id(syn.sequence, syn.to.port);
-    if (first_devices_.try_emplace(id, syn.ifindex).first->second != syn.ifindex) return;
-    for (SocketName* end : {&syn.from, &syn.to}) {
-      if (IsContainerAddress(end->address)) end->address = address_;
-    }
+// A call between two containers of one host never comes to the wire. Each of them has a record of it, with the
+// published port as its server.
+void WireTap::AddSyn(Device device, Segment syn) {
+  if (device == Device::kContainer && IsContainerAddress(syn.from.address)) {
+    if (syn.to.address != address_ && !IsContainerAddress(syn.to.address)) return;
+    syn.to.address = address_;
+  } else if (device != Device::kWire) {
+    return;
   }
   spans_.Add(syn);
 }
@@ -77,7 +76,7 @@ void WireTap::Add(const Segment& segment) {
   if (!ports_.contains(segment.from.port) && !ports_.contains(segment.to.port)) return;
   const Device device = DeviceOf(segment.ifindex);
   if (device == Device::kDetour) return audit_.AddDetour(segment);
-  if (segment.syn && !segment.ack) AddSyn(segment);
+  if (segment.syn && !segment.ack) AddSyn(device, segment);
   if (device != (contained_ ? Device::kContainer : Device::kWire)) return;
   const auto is_own = [this](const SocketName& end) {
     return (contained_ ? IsContainerAddress(end.address) : end.address == address_) &&

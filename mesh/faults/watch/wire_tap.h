@@ -33,7 +33,7 @@ class WireTap {
   enum class Device { kWire, kContainer, kBridge, kDetour };
 
   Device DeviceOf(int ifindex);
-  void AddSyn(Segment syn);
+  void AddSyn(Device device, Segment syn);
   void Add(const Segment& segment);
   void RecordSpans(const Access& access, HistoryWriter& history);
 
@@ -43,7 +43,6 @@ class WireTap {
   const ripplemap::Address address_;
   const bool contained_;
   std::map<int, Device> devices_;                               // by index
-  std::map<std::pair<uint32_t, uint16_t>, int> first_devices_;  // by a SYN's sequence number and server port
   WireAudit audit_;
   std::set<uint16_t> ports_;                      // of all services
   std::map<uint16_t, std::string> own_services_;  // by port
