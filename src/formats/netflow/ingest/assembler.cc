@@ -79,6 +79,9 @@ void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
   exporters_[exporter].Receive(session, message, now, flows_);
   if (eras_.empty()) return;
   for (const Flow& flow : flows_) {
+    // A packet without ports opens nothing. It is a fragment, or the cut-down copy with which a hold is
+    // timed.
+    if (flow.source_port == 0 && flow.destination_port == 0) continue;
     if (flow.protocol == IPPROTO_TCP || flow.protocol == IPPROTO_UDP) Add(exporter, flow, now);
   }
 }

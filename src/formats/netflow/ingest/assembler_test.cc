@@ -258,6 +258,13 @@ TEST_F(Assembly, AnUnlistedServerIsFoundFromItsHandshakesOrItsManyClientsButNeve
   EXPECT_FALSE(Complete("b", kSpan + 2));
 }
 
+TEST_F(Assembly, APacketWithoutPortsSpoilsNothing) {
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{}, {.flags = 0, .client_port = 0, .server_port = 0}});
+  EXPECT_TRUE(Complete("b", kSpan));
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
+}
+
 TEST_F(Assembly, FlowTimesThatTrailTheHeaderSpoilTheOpenSpans) {
   RunUntil(kT + kSecond);
   Send(2, {{.start = now_ - 90 * kMinute}});
