@@ -1,27 +1,31 @@
 #include "engine/attribution/blind_spots.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 
 #include "engine/attribution/passages.h"
+#include "engine/core/split_work.h"
 
 namespace ripplemap {
 namespace {
+
+// Only overlapping messages can hide each other. So few are left to the race's own margin for missing doors.
+constexpr double kMostOverlapping = 1.0 / 512;
+constexpr double kKeptEachSpan = 1 - static_cast<double>(kSpanLength) / kHour;
 
 bool SameConnection(const Message& a, const Message& b) {
   return a.connection == b.connection && a.peer == b.peer;
 }
 
-// Whether two of `messages` follow each other on one connection, with none of `others` in between.
-bool Overlap(const std::vector<Message>& messages, const std::vector<Message>& others) {
-  const auto overlap = [&](const Message& first, const Message& second) {
-    return SameConnection(first, second) &&
-           std::none_of(std::ranges::lower_bound(others, first.at, {}, &Message::at),
-                        std::ranges::upper_bound(others, second.at, {}, &Message::at),
-                        [&](const Message& other) { return SameConnection(first, other); });
-  };
-  return std::ranges::adjacent_find(messages, overlap) != messages.end();
+// How often two of `messages` follow each other on one connection, with none of `others` in between.
+size_t CountOverlaps(const std::vector<Message>& messages, const std::vector<Message>& others) {
+  size_t count = 0;
+  for (size_t i = 1; i < messages.size(); ++i) {
+    const auto same = [&](const Message& other) { return SameConnection(messages[i], other); };
+    count += same(messages[i - 1]) &&
+             std::none_of(std::ranges::lower_bound(others, messages[i - 1].at, {}, &Message::at),
+                          std::ranges::upper_bound(others, messages[i].at, {}, &Message::at), same);
+  }
+  return count;
 }
 
 std::vector<Offset> ConnectionEnds(const Channel& channel) {
@@ -48,10 +52,11 @@ void BlindSpots::Add(const HostSpan& span) {
   if (sensor_ != Sensor::kConnections) {
     older_.clear();
     for (const Channel& channel : span.channels) {
-      const ChannelKey key = KeyOf(channel.service, channel.inbound);
-      if (multiplexed_.contains(key)) continue;
-      if (Overlap(channel.requests, channel.replies) || Overlap(channel.replies, channel.requests))
-        multiplexed_.insert(key);
+      Overlaps& overlaps = overlaps_[KeyOf(channel.service, channel.inbound)];
+      const size_t count =
+          CountOverlaps(channel.requests, channel.replies) + CountOverlaps(channel.replies, channel.requests);
+      overlaps.count = overlaps.count * kKeptEachSpan + static_cast<double>(count);
+      overlaps.messages = overlaps.messages * kKeptEachSpan + static_cast<double>(MessagesIn(channel));
     }
     return;
   }
@@ -71,7 +76,9 @@ void BlindSpots::Add(const HostSpan& span) {
 
 std::vector<Offset> BlindSpots::HiddenUntil(const Channel& channel, bool replies) const {
   if (sensor_ == Sensor::kConnections && !replies) return ConnectionEnds(channel);
-  const Offset hidden = multiplexed_.contains(KeyOf(channel.service, channel.inbound)) ? kMessageSilence : 0;
+  const Overlaps overlaps =
+      sensor_ == Sensor::kConnections ? Overlaps() : overlaps_.at(KeyOf(channel.service, channel.inbound));
+  const Offset hidden = overlaps.count > kMostOverlapping * overlaps.messages ? kMessageSilence : 0;
   std::vector<Offset> times;
   for (const Message& message : replies ? channel.replies : channel.requests)
     times.push_back(message.at + hidden);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <vector>
 
@@ -25,10 +25,15 @@ class BlindSpots {
   bool known() const { return known_; }
 
  private:
+  struct Overlaps {
+    double count = 0;
+    double messages = 0;
+  };
+
   Sensor sensor_ = Sensor::kConnections;
   SpanId span_ = -1;
   bool known_ = false;
-  absl::flat_hash_set<ChannelKey> multiplexed_;
+  absl::flat_hash_map<ChannelKey, Overlaps> overlaps_;
   absl::btree_map<ChannelKey, Offset> older_;
   absl::btree_map<ChannelKey, Offset> left_open_;  // `older_` for the next span
 };

@@ -12,7 +12,7 @@ uint64_t ConnectionOf(const Channel& channel, const Message& message) {
 }  // namespace
 
 Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots, Offset tick, bool alone)
-    : sensor_(span.sensor), blur_(tick - 1), alone_(alone) {
+    : host_(span.host), sensor_(span.sensor), blur_(tick - 1), alone_(alone) {
   const auto may_be_its = [owner](uint32_t other) {
     return owner == kUnknownOwner || other == kUnknownOwner || other == owner;
   };
@@ -73,8 +73,10 @@ Offset Doors::AfterRequest(const Channel& channel, const Message& request, Offse
   const bool connections = sensor_ == Sensor::kConnections;
   const Offset out =
       std::min(calls_.FirstFrom(at, connections ? connection : Passages::kNoConnection), answered);
+  // A connection's end comes some time after its answer, so there the caller may go on at once.
   Offset back = connections ? answered : replies_.FirstFrom(answered);
   back = std::min(back, FirstOfNeighbours(&Server::requests, channel.service, out));
+  // Any reply may be a message that a broker pushes to a neighbour, or the end of its wait in a shared queue.
   if (!alone_) back = std::min(back, replies_.FirstFrom(out));
   return std::min(back - blur_, horizon);
 }

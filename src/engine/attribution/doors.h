@@ -12,7 +12,8 @@ namespace ripplemap {
 // back ends the race: until then, only the service that was held can have been affected.
 class Doors {
  public:
-  // `tick` is the step of the host's record clock. `alone` says that the owner has only one service.
+  // `tick` is the step of the host's record clock. `alone` says that the host has only one service, so that
+  // only its own clients could be mistaken for it.
   Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots, Offset tick, bool alone);
 
   // The last moment of the race for a request that came in `at`, or `horizon` if that is earlier. Until
@@ -21,6 +22,12 @@ class Doors {
   // The same for a reply. Until then, a hold on it can move the answers of `service` only if it made the
   // call.
   Offset AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const;
+
+  // Whether the answer to this request may go to a program on this host with nothing in the records to show
+  // when.
+  bool HidesAnswer(const Channel& channel, const Message& request) const {
+    return sensor_ == Sensor::kConnections && channel.peers[request.peer].host == host_;
+  }
 
   Sensor sensor() const { return sensor_; }
   // Not all doors are recorded from here on.
@@ -35,6 +42,7 @@ class Doors {
   void AddChannel(const Channel& channel, const BlindSpots& blind_spots);
   Offset FirstOfNeighbours(Passages Server::*list, ServiceId service, Offset from) const;
 
+  HostId host_;
   Sensor sensor_;
   Offset blur_;  // by which two times may be in the wrong order
   bool alone_;

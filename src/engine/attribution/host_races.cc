@@ -66,9 +66,11 @@ void HostRaces::Analyze(const Catalog& catalog, const HostSpan& span, const Stre
   blind_spots_.Add(span);
   std::vector<const Channel*> channels;
   absl::btree_map<ServiceId, const Channel*> requests;
+  absl::btree_map<ServiceId, const Channel*> connections;  // outgoing, where no more is recorded
   for (const Channel& channel : span.channels) {
     channels.push_back(&channel);
     if (channel.inbound) requests.emplace(channel.service, &channel);
+    if (!channel.inbound && sensor_ == Sensor::kConnections) connections.emplace(channel.service, &channel);
   }
   history_.Add(span.span, channels);
   for (const auto& [claim, calls] : in_doubt) {
@@ -91,6 +93,7 @@ void HostRaces::Analyze(const Catalog& catalog, const HostSpan& span, const Stre
     Question* question = nullptr;
     const Stream* requests = nullptr;
     const Stream* calls = nullptr;  // null if the span has none
+    const Stream* local_calls = nullptr;
     const Doors* doors = nullptr;
     pb::HostReport report;
   };
@@ -105,6 +108,7 @@ void HostRaces::Analyze(const Catalog& catalog, const HostSpan& span, const Stre
     const uint32_t owner = calls->second->owner;
     question->sharers = span.owners[owner].services;
     job.calls = stream_of(calls->second);
+    if (connections.contains(FromOf(claim))) job.local_calls = stream_of(connections.at(FromOf(claim)));
     job.doors =
         &doors.try_emplace(owner, span, owner, blind_spots_, maker.tick(), here.size() == 1).first->second;
   }
@@ -112,7 +116,9 @@ void HostRaces::Analyze(const Catalog& catalog, const HostSpan& span, const Stre
   SplitWork(jobs.size(), messages, [&](size_t i) {
     Job& job = jobs[i];
     if (job.calls == nullptr) return job.question->forwards.LearnSilence(*job.requests, work);
-    RunRaces(job.claim, *job.question, {*job.requests, *job.calls, *job.doors}, work, job.report);
+    const Race forwards{.input = *job.requests, .output = *job.calls, .doors = *job.doors};
+    RunRaces(job.claim, *job.question, forwards, work, job.report);
+    if (job.local_calls != nullptr) job.question->forwards.HoldAnswers(forwards, *job.local_calls);
   });
   for (const Job& job : jobs) report.MergeFrom(job.report);
 }
@@ -181,6 +187,8 @@ void HostRaces::AddWishes(pb::Wishes& wishes) const {
          question->backwards.Information());
     if (!question->call_open) continue;
     need(requests, ClaimKind::kCalls, forwards.Information());
+    if (sensor_ == Sensor::kConnections && forwards.NeedsHeldAnswers())
+      need(KeyOf(FromOf(claim), false), ClaimKind::kCalls, forwards.unraced().Information(kUsualHold));
     // A ripple alone only shows who could be the caller, which is as little urgent as a wait.
     if (forwards.unraced().promising() && forwards.ripple() < kClearRipple)
       need(requests, ClaimKind::kWaits, forwards.unraced().Information(kUsualHold));

@@ -11,7 +11,7 @@ namespace {
 
 // A sham leaves out one winner in this many, so marks must move more than that share of them. Queues and
 // shared processors move a few of a neighbour's outputs without any door, and would otherwise add up.
-constexpr uint64_t kHandicap = 8;
+constexpr uint64_t kHandicap = 16;
 // If fewer of the outputs than this win the race, they may be those whose door went unrecorded.
 constexpr double kLeastShareWinning = 1.0 / 32;
 constexpr double kStandardErrors = 2;
@@ -20,6 +20,10 @@ constexpr Offset kHold = kUsualHold - kHoldStepUs;
 // A hold is timed to within this.
 constexpr Offset kTimingError = 64;
 constexpr size_t kRehearsalsInSpan = 64;
+// After this many spans' worth of rehearsals, only one span in this many has more.
+constexpr uint32_t kEnoughRehearsals = 16;
+// Each held answer gives one vote at most. If a client made the calls, its votes would sink and not rise.
+constexpr double kVotesToStay = 12;
 
 const std::vector<Message>& Coming(const Channel& channel) {
   return channel.inbound ? channel.requests : channel.replies;
@@ -46,6 +50,7 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
   const Offset horizon = at + law.end() + error;
   if (at < kMessageSilence || at + law.end() + kHoldLimitUs > race.doors.until()) return std::nullopt;
   const Channel& input = *race.input.channel;
+  if (race.doors.HidesAnswer(input, message) && calls_stayed_ < kVotesToStay) return std::nullopt;
   const Stream& output = race.output;
   std::optional<Offset> finish;
   Counts counts;
@@ -90,6 +95,23 @@ void RaceTester::Learn(const Race& race, size_t work) {
   Rehearse(race);
 }
 
+void RaceTester::HoldAnswers(const Race& race, const Stream& local_calls) {
+  if (!pair_.promising()) return;
+  const LagLaw& law = pair_.law();
+  for (const Flip& flip : local_calls.flips) {
+    const Offset start = flip.called - local_calls.lead;
+    const Offset end = start + law.end() + flip.coin.hold_us;
+    if (!flip.coin.marked || flip.called == 0 || end > race.output.until) continue;
+    double moved = 0;
+    for (const Offset call : Between(race.output.outputs, start, end))
+      moved += law.Score(call - start, flip.coin.hold_us);
+    calls_stayed_ =
+        std::clamp(calls_stayed_ - std::clamp(moved, -1.0, 1.0), -2 * kVotesToStay, 2 * kVotesToStay);
+  }
+}
+
+bool RaceTester::NeedsHeldAnswers() const { return pair_.promising() && calls_stayed_ < kVotesToStay; }
+
 void RaceTester::Rehearsals::Fade() {
   constexpr double kKept = 0.75;
   for (double* sum : {&inputs, &sham_wealth, &held_winners, &fall, &squared_fall, &unraced_fall})
@@ -103,6 +125,7 @@ void RaceTester::Rehearse(const Race& race) {
       std::ranges::lower_bound(inputs, race.doors.until(), {}, &Message::at) - inputs.begin();
   // A rare output needs more inputs, and each of them costs less.
   const double wanted = kRehearsalsInSpan / std::clamp(4 * rehearsed_law_, 1.0 / kRehearsalsInSpan, 1.0);
+  if (++spans_ % kEnoughRehearsals != 0 && rehearsals_.inputs > kEnoughRehearsals * wanted) return;
   const size_t stride = 1 + recorded / static_cast<size_t>(wanted);
   for (size_t i = 0; i < recorded; i += stride) {
     Flip flip = race.input.FlipOn(i, inputs[i].at, {});

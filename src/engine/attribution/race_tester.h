@@ -25,6 +25,12 @@ class RaceTester {
   // For a span with none of the outputs.
   void LearnSilence(const Stream& input, size_t work) { pair_.Learn(input, nullptr, work); }
 
+  // A client on this host may call on after its answer, and only then close its connection. So where just
+  // connections are recorded, its requests count only after holds on their answers have left the calls in
+  // place. `local_calls` is the host's own channel to the service.
+  void HoldAnswers(const Race& race, const Stream& local_calls);
+  bool NeedsHeldAnswers() const;
+
   // Evidence to expect from one mark, in nats; 0 unless ordinary traffic shows outputs that win the race.
   double Information() const;
   // The same test without the doors. It shows a ripple, but not whose.
@@ -57,6 +63,8 @@ class RaceTester {
   PairTester pair_;
   Tally ripple_;
   Rehearsals rehearsals_;
+  uint32_t spans_ = 0;
+  double calls_stayed_ = 0;   // under held answers, less those that moved
   double rehearsed_law_ = 0;  // its outputs for each input, which tells one fit from the next
 };
 

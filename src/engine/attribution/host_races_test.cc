@@ -1,0 +1,122 @@
+#include "engine/attribution/host_races.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "engine/core/test_traffic.h"
+
+namespace ripplemap {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr ClaimKey kCall = ClaimOf(kFront, ClaimKind::kCalls, kStore);
+constexpr ClaimKey kWait = ClaimOf(kFront, ClaimKind::kWaits, kStore);
+constexpr double kProof = 20;
+constexpr double kNoProof = 5;
+
+class HostRacesTest : public testing::Test {
+ protected:
+  // The highest statistic that any one test of each claim reaches, once `change` has had its way with each
+  // span.
+  template <typename Change>
+  std::map<ClaimKey, double> Run(int spans, const Change& change) {
+    std::map<std::pair<ClaimKey, uint32_t>, Tally> tallies;
+    std::map<ClaimKey, double> highest;
+    for (int i = 0; i < spans; ++i) {
+      HostSpan span = traffic_.Next();
+      span.owners[1].services = {kFront, kSide};
+      change(span);
+      pb::HostReport report;
+      races_.Analyze(catalog_, span, StreamMaker(span, 1), {}, report);
+      for (const pb::Evidence& evidence : report.evidence()) {
+        Tally& tally = tallies[{evidence.claim(), evidence.input()}];
+        tally.Add(evidence.tally());
+        highest[evidence.claim()] = std::max(highest[evidence.claim()], RippleStatistic(tally));
+      }
+    }
+    return highest;
+  }
+  std::map<ClaimKey, double> Run(int spans) {
+    return Run(spans, [](HostSpan&) {});
+  }
+
+  // Makes the records of a client on the host whose connections stay open until its calls have ended.
+  static void AsLocalConnections(HostSpan& span) {
+    span.sensor = Sensor::kConnections;
+    span.channels[0].peers[0].host = kApp;
+    Channel local = span.channels[0];
+    local.inbound = false;
+    local.trials.clear();
+    span.channels.push_back(local);
+  }
+
+  TestTraffic traffic_;
+  Catalog catalog_{TestCatalog()};
+  HostRaces races_;
+};
+
+// Sends each call through kSide, except every `hidden_every`-th, whose way there is not recorded.
+void CallThroughSide(HostSpan& span, size_t hidden_every) {
+  Channel side{.inbound = true, .service = kSide, .owner = 1, .peers = {{.host = kApp}}};
+  const std::vector<Message>& calls = span.channels[1].requests;
+  for (size_t i = 1; i <= calls.size(); ++i) {
+    if (i % hidden_every != 0)
+      side.requests.push_back({.at = calls[i - 1].at - 100, .connection = static_cast<uint16_t>(i)});
+  }
+  span.channels.push_back(side);
+  side.inbound = false;
+  span.channels.push_back(side);
+}
+
+TEST_F(HostRacesTest, HeldRequestsProveACall) { EXPECT_GT(Run(8)[kCall], kProof); }
+
+TEST_F(HostRacesTest, HeldRepliesProveACallAndItsWait) {
+  traffic_.server_flips = true;
+  traffic_.calls_follow_requests = false;
+  auto highest = Run(8);
+  EXPECT_GT(highest[kCall], kProof);
+  EXPECT_GT(highest[kWait], kProof);
+}
+
+TEST_F(HostRacesTest, ANeighboursCallStaysUnresolved) {
+  EXPECT_LT(Run(100, [](HostSpan& span) { CallThroughSide(span, SIZE_MAX); })[kCall], kNoProof);
+  pb::HostSummary summary;
+  races_.AddUnresolved(summary);
+  const auto ripple = std::ranges::find(summary.ripples(), kCall, &pb::HostSummary::Ripple::claim);
+  ASSERT_NE(ripple, summary.ripples().end());
+  EXPECT_THAT(ripple->sharers(), ElementsAre(kFront, kSide));
+}
+
+TEST_F(HostRacesTest, AFewUnrecordedDoorsNeverAddUp) {
+  EXPECT_LT(Run(2000, [](HostSpan& span) { CallThroughSide(span, 100); })[kCall], kNoProof);
+}
+
+TEST_F(HostRacesTest, NothingIsProvedIfMarksHoldNothing) {
+  traffic_.server_flips = true;
+  traffic_.holds_work = false;
+  for (const auto& [claim, statistic] : Run(200)) EXPECT_LT(statistic, kNoProof);
+}
+
+TEST_F(HostRacesTest, ALocalClientsConnectionsCountOnlyOnceItsAnswersAreShownNotToMoveTheCalls) {
+  EXPECT_THAT(Run(40, AsLocalConnections), IsEmpty());
+  const auto hold_answers = [&](HostSpan& span) {
+    AsLocalConnections(span);
+    for (size_t i = 0; i < span.channels.back().replies.size(); i += 20) {
+      span.reply_trials.push_back({.service = kFront,
+                                   .server = kApp,
+                                   .coin = {.odds = 2048, .hold_us = kUsualHold, .marked = true},
+                                   .name = span.channels.back().replies[i].name});
+    }
+  };
+  EXPECT_GT(Run(40, hold_answers)[kCall], kProof);
+}
+
+TEST_F(HostRacesTest, CallsWithAKnownOwnerAreLeftToTheCore) {
+  EXPECT_THAT(Run(8, [](HostSpan& span) { span.owners[1].services = {kFront}; }), IsEmpty());
+}
+
+}  // namespace
+}  // namespace ripplemap

@@ -1,0 +1,62 @@
+// The engine in a closed loop, on hosts whose records don't name each call's service.
+#include <gmock/gmock.h>
+
+#include "tests/engine/closed_loop.h"
+
+namespace ripplemesh {
+namespace {
+
+using ripplemap::Sensor;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Mesh LoadWith(Sensor sensor, const std::string& path) {
+  Mesh mesh = Load(path);
+  for (Host& host : mesh.hosts) host.sensor = sensor;
+  return mesh;
+}
+
+double DueRecall(const Mesh& mesh) { return MapTruthfully(mesh, 5 * kMinute).score.due_recall.value(); }
+
+TEST(AttributionTest, RequestsFallIntoNoTrap) {
+  EXPECT_GT(DueRecall(LoadWith(Sensor::kRequests, "meshes/traps.json")), 0.7);
+  EXPECT_GT(DueRecall(LoadWith(Sensor::kRequests, "meshes/hard-traps.json")), 0.7);
+}
+
+TEST(AttributionTest, ConnectionsFallIntoNoTrap) {
+  EXPECT_GT(DueRecall(LoadWith(Sensor::kConnections, "meshes/traps.json")), 0.3);
+  EXPECT_GT(DueRecall(LoadWith(Sensor::kConnections, "meshes/hard-traps.json")), 0.1);
+}
+
+TEST(AttributionTest, ServicesInOneProcessFallIntoNoTrap) {
+  EXPECT_GT(DueRecall(Load("meshes/shared-traps.json")), 0.7);
+}
+
+TEST(AttributionTest, NewConnectionsAreEnoughToTellNeighboursApart) {
+  const Outcome outcome =
+      MapTruthfully(LoadWith(Sensor::kConnections, "tests/exports/mesh.json"), 2 * kMinute);
+  EXPECT_THAT(outcome.Edges("calls"),
+              ElementsAre("auth calls users", "front calls orders", "orders calls auth"));
+}
+
+TEST(AttributionTest, ANeighboursCallIsListedWithItsSuspect) {
+  const Outcome outcome = MapTruthfully(LoadWith(Sensor::kRequests, "tests/exports/mesh.json"), 4 * kMinute);
+  ASSERT_EQ(outcome.map.unresolved_size(), 1);
+  const pb::Unresolved& entry = outcome.map.unresolved(0);
+  EXPECT_EQ(entry.from(), "orders");
+  EXPECT_EQ(entry.to(), "users");
+  EXPECT_THAT(entry.suspects(), ElementsAre("auth"));
+  EXPECT_THAT(entry.remedy(), testing::HasSubstr("default sensor"));
+}
+
+TEST(AttributionTest, FindsNothingIfMarksHoldNothing) {
+  for (const Sensor sensor : {Sensor::kRequests, Sensor::kConnections}) {
+    const Outcome outcome =
+        MapTruthfully(LoadWith(sensor, "meshes/demo.json"), 10 * kMinute, {.placebo = true});
+    EXPECT_THAT(outcome.tests, IsEmpty());
+    EXPECT_THAT(outcome.map.unresolved(), IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace ripplemesh
