@@ -47,3 +47,9 @@ So each detector probes every site's collectors four times a second, and says wh
 
 Removing rules was not enough to spare an exempt service's own calls: a callee's holds on requests delay every caller. Plans now list the addresses of hosts with exempt services, and the kernel holds nothing of theirs.
 That list is in every plan, so past 200 hosts no request is held at all.
+
+## Old versions in memory
+
+Thirty reads of old versions took a controller from 0.9 to 6.6 GB, which malloc's arenas then kept. A controller now returns free memory every 5 s, holds a parsed map only while a question needs it, and indexes
+new versions ahead only while questions keep coming. At 8,000 services, thirty reads in turn of seven versions took one from 258 to 812 MiB, which is its four cached indexes and its shard's growth.
+Four would be too many at 40,000 services, so only two large ones are kept, and old versions load one at a time. That size was not measured.
