@@ -98,6 +98,27 @@ We left the rule alone: old versions should be quicker to read. The leader was a
 **Scale-out on machines of their own** brought the slowest 1% of acknowledgements at 24 collectors from 0.7 to 1 s down to 43 ms. That build also had bcaf8ad, on when an agent leaves a slow collector, and we did not separate the two. The first try still gave 0.5 to 1 s at every size, and that was the
 benchmark's doing. Each sender rounds its paced phase up to whole spans of its own traffic, so it lasted 20 to 27 s, and the first to finish went flat out while the others were still being timed. One seed for all cured it.
 
+## Making the tool fit a thousand machines
+
+We had listed five limits of the tool from its design. Measuring them first showed that two were not limits.
+
+| suspected limit | measured, for 4,000 services on about 1,000 hosts | what we did |
+| --- | --- | --- |
+| Copying the plan | 11 MB, or 0.8 MB compressed, beside 80 MB of programs | Nothing. A file for each machine would have saved a hundredth of the copy |
+| Each machine parses the whole mesh | Loading it and working out its whole truth takes 1.2 s | Nothing |
+| The cluster's fixed shape | | `--collectors`, `--detectors` and `--controllers` |
+| Every host reads its records back, twice | The work grows with all the traffic, and lands on a few collectors at once | Only 30 hosts do, and only they are tapped. Every host still sets its holds against its services' own counts |
+| The watcher and `gather` | Each version read is stored, read again and parsed: about 300 bytes an edge and 4 KB a test | Whole maps are read twice a minute, and only version numbers in between. The last pass and the parsing run in parallel |
+
+Tapping a sample is a weaker check: a breach of the budget within one minute on an untapped host would be missed. We chose it over a cheaper tap on every host because it also makes the checker's cost
+in recall small by construction. The probe for stalls now sleeps 1 ms instead of 0.2 ms, which shorter holds allow.
+
+Each machine's results are one archive, compressed with a long window. Over 120 s with 120 services, the watcher's 6.7 MB of history became 0.29 MB, and a tapped host's share was 24 KB. An untapped host's was under 2 KB.
+
+**A wrong alarm.** Rehearsing 30 machines as namespaces on one, the checker seemed to halve recall: 35 of 108 due calls after 120 s, against 63 without it and 73 simulated. We suspected its changes of the catalog.
+But the agents had refused to mark for 35% of their time, because each of 20 taps had started a real-time probe on each of 32 cores. With every host pinned to one core, as it would really be, they refused for 0.3% and found 53.
+That run had six controllers and the one without the checker three, so the rest of the gap is not the checker's alone.
+
 ## The figures of version 0.2.0
 
 ### The machines
