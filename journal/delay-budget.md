@@ -37,3 +37,15 @@ removed its devices", which waits. The wait is itself handed over, so a second r
 
 In five audits of 200 faults, with the data folder wiped at each restart, the highest share at any of 44,000 holds was
 1.82%. That is under 2% because requests are lost to the count at each restart. Shorter runs reached 1.95%.
+
+## A missing file
+
+No file meant "no agent has run here", so deleting it after a stop skipped the wait, and 2.03% were held. Always waiting
+would cost every first start a minute. The trace has to be in the kernel, last as long as the namespace and affect no traffic, so the agent
+gives loopback an alternative name. No file, with that name present, now means a minute's wait.
+
+## No aiming
+
+Reply holds single out one client. In 0.2.0 a quiet service that called a busy database was delayed on 33% of its requests.
+Each client address now has a credit in the kernel, which earns a fiftieth of a hold for each request. In a toy model, this cost one point of recall after a day
+(96% against 97%) and seven after 15 minutes; holds on calls, from the caller's own budget, are there to win some of that back.

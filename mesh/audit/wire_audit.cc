@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 #include <set>
 #include <utility>
 
@@ -138,8 +137,8 @@ void WireAudit::AddDetour(const Segment& segment) {
 const WireAudit::Connection* WireAudit::ConnectionAt(const Ends& ends, Micros time) const {
   const auto found = connections_.find(ends);
   if (found == connections_.end()) return nullptr;
-  for (const Connection& connection : std::views::reverse(found->second)) {
-    if (!connection.sightings.empty() && connection.sightings.front().time <= time) return &connection;
+  for (auto connection = found->second.rbegin(); connection != found->second.rend(); ++connection) {
+    if (!connection->sightings.empty() && connection->sightings.front().time <= time) return &*connection;
   }
   return &found->second.front();
 }
@@ -205,7 +204,7 @@ void WireAudit::CheckBudgets(WireReport& report) const {
   using Account = std::optional<SocketName>;
   constexpr int64_t kAnyMinute = -1;
   std::map<std::pair<Account, int64_t>, Times> by_minute;
-  for (const Connection& connection : connections_ | std::views::values | std::views::join) {
+  const auto count = [&](const Connection& connection) {
     for (const Sighting& seen : connection.sightings) {
       report.requests += seen.requests;
       for (const Account& account : {Account(connection.server), Account()}) {
@@ -216,7 +215,8 @@ void WireAudit::CheckBudgets(WireReport& report) const {
       }
     }
     report.unfinished += !connection.syn || (connection.answered && connection.ended) ? 0 : 1;
-  }
+  };
+  for (const auto& [ends, all] : connections_) std::ranges::for_each(all, count);
   for (auto& [key, times] : by_minute) std::ranges::sort(times.seen);
   for (WireHold& hold : report.holds) {
     bool over = false;

@@ -39,8 +39,8 @@ TEST(TurnsTest, PlainRequestsEarnAllButTheMargin) {
 }
 
 TEST(TurnsTest, RequestsOfSeveralTurnsEarnNoMoreThanOneEach) {
-  EXPECT_NEAR(Earnings({After(kPromptUs - 1)}), kEarned / 3, 10);
-  EXPECT_NEAR(Earnings({kFresh, After(100)}), kEarned * 2 / 3, 10);
+  EXPECT_NEAR(Earnings({After(kPromptUs - 1)}), kEarned / 3.0, 10);
+  EXPECT_NEAR(Earnings({kFresh, After(100)}), kEarned * 2 / 3.0, 10);
   EXPECT_NEAR(Earnings({kFresh, After(100), After(100)}), kEarned, 10);
 }
 

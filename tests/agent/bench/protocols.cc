@@ -15,7 +15,8 @@ namespace ripplemap {
 namespace {
 
 // Both ends run at real-time priority, so that a request is seldom late for any reason but a hold.
-constexpr const char* kPromptly = "chrt -f 2";
+constexpr const char* kPromptly = "chrt -r 2";
+constexpr int kSpareSeconds = 15;
 constexpr int kCpus = 2;
 constexpr uint32_t kOdds = 16384;
 
@@ -119,10 +120,12 @@ bool Measure(const Case& test, const ProtocolOptions& options, const std::filesy
 
   std::map<uint64_t, Hold> holds;
   uint64_t messages = 0;
+  const Micros deadline = MonotonicNow() + (options.seconds + kSpareSeconds) * kSecond;
   const Micros wall_offset = ReadClocks().wall_offset;
   for (bool replies = false, ended = false; !ended; replies = !replies) {
     path.Plan(replies ? 0 : kOdds, replies ? kOdds : 0);
     ended = client.Wait(kSecond).has_value();
+    if (MonotonicNow() > deadline) throw Error("{}: the client could not keep up", test.name);
     for (const Event& event : path.Events()) {
       messages += event.kind == kEventRequest ? 1 : 0;
       if (event.marked != 0) {
@@ -153,7 +156,7 @@ bool Measure(const Case& test, const ProtocolOptions& options, const std::filesy
 bool MeasureProtocols(const ProtocolOptions& options) {
   const TemporaryFolder folder;
   RunProgram({"env", "GO111MODULE=off", "GOPATH=/usr/share/gocode", "CGO_ENABLED=0", "go", "build", "-o",
-              folder.path() / "protocols", BENCH_DIR "/protocols.go"});
+              folder.path() / "protocols", std::filesystem::path(BENCH_DIR) / "protocols.go"});
   fmt::print(
       "| case | requests | messages each | earned each | holds on requests + replies | delayed | at the "
       "worst "
