@@ -71,3 +71,19 @@ def leftover_work(s: Scene) -> None:
     s.service("g", "1", endpoints={"first": [REPLY, work(3), call("c")], "second": [call("b")]}, workers=1)
     s.service("c", "2", work(5))
     s.service("b", "2")
+
+
+def chore_in_step(s: Scene) -> None:
+    """a reaches b: a timer in a's process does, and always during one of a's requests."""
+    s.client(call("a"), arrivals="periodic", rate=10)
+    s.client(call("g/now", reuse=1), on="1", process="a", arrivals="periodic", rate=10, phase_ms=1)
+    _gateway(s, work(10))
+
+
+def leftover_work_in_step(s: Scene) -> None:
+    """c precedes b: g keeps its only worker after it answers, and a request for b always comes then."""
+    s.client(call("g/first"), arrivals="periodic")
+    s.client(call("g/second"), arrivals="periodic", phase_ms=8)
+    s.service("g", "1", endpoints={"first": [REPLY, call("c")], "second": [call("b")]}, workers=1)
+    s.service("c", "2", work(10, sigma=0.05))
+    s.service("b", "2")

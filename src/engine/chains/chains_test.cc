@@ -16,8 +16,8 @@ using testing::IsEmpty;
 constexpr double kProof = 20;
 constexpr double kNoProof = 5;
 
-// The highest statistic of a test that rehearsed on calls 300 µs after each input. In the trials, a mark moves
-// the call by `shift` with the chance `moved`.
+// The highest statistic of a test that rehearsed on calls 300 µs after each input. In the trials, a mark
+// moves the call by `shift` with the chance `moved`.
 double HighestStatistic(Offset shift, double moved, double doubt) {
   constexpr Offset kLag = 300;
   constexpr Window kWindow = {.start = 10'000, .end = 20'000};
@@ -50,14 +50,27 @@ TEST(DeadlineTester, TheDoubtfulShareProvesNothing) { EXPECT_LT(HighestStatistic
 
 TEST(OwnerSpan, ARequestOnAnothersHeelsIsNotLone) {
   const Channel channel{.inbound = true,
+                        .service = kFront,
                         .peers = {{.host = kEdge}},
                         .requests = {{.at = 2'000'000}, {.at = 2'000'600}},
                         .replies = {{.at = 1000, .connection = 7}, {.at = 2'000'500}, {.at = 2'009'000}}};
   HostSpan span;
-  const OwnerSpan owner(std::array{&channel}, StreamMaker(span, 1), pb::Briefing());
+  TimerWatch timers;
+  EXPECT_THAT(timers.Add(kFirstSpan - 1, TestTraffic().Next().channels[0]), ElementsAre(false));
+  const OwnerSpan owner(kFirstSpan, std::array{&channel}, StreamMaker(span, 1), pb::Briefing(), timers);
   EXPECT_THAT(owner.idle().list(), ElementsAre(FieldsAre(1000, 2'000'000), FieldsAre(2'000'500, 2'000'600),
                                                FieldsAre(2'009'000, kWholeSpan)));
   EXPECT_THAT(owner.LoneRequests(), ElementsAre(FieldsAre(FieldsAre(2'000'000, 2'000'500), nullptr)));
+}
+
+TEST(TimerWatch, FindsTwoTimersOnOneHost) {
+  Channel channel = TestTraffic().Next().channels[0];
+  TimerWatch timers;
+  EXPECT_THAT(timers.Add(kFirstSpan, channel), ElementsAre(false));
+  channel.requests.clear();
+  for (Offset at = 0; at < kWholeSpan; at += 100'000)
+    channel.requests.insert(channel.requests.end(), {{.at = at}, {.at = at + 7000}});
+  EXPECT_THAT(timers.Add(kFirstSpan + 1, channel), ElementsAre(true));
 }
 
 class Chaining : public testing::Test {

@@ -20,7 +20,7 @@ void HostChains::Analyze(const HostSpan& span, const StreamMaker& maker, const p
     if (std::ranges::all_of(tests.history.entries(),
                             [](const auto& entry) { return IsInbound(entry.first); }))
       continue;
-    const OwnerSpan owner(own, maker, briefing);
+    const OwnerSpan owner(span.span, own, maker, briefing, tests.timers);
     tests.replies.Analyze(owner, briefing, report);
     tests.requests.Analyze(span.span, owner, briefing, report);
     if (key.first.size() != 1) continue;

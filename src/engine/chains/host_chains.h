@@ -24,6 +24,7 @@ class HostChains {
     ReplyTests replies;
     RequestTests requests;
     OriginWatch origins;
+    TimerWatch timers;
   };
 
   std::map<std::pair<std::vector<ServiceId>, std::string>, Tests> owners_;

@@ -10,8 +10,8 @@ namespace ripplemap {
 // A server sees only which host a request came from. This finds, on that host, the callees whose calls are
 // nearly all made by one service for its requests, and bounds the share that are not: the doubt.
 //
-// Other owners' calls are counted. The service's own background calls go on while it has no request in
-// flight, so their rate is measured then.
+// Other owners' calls are counted, and so are all that it makes during requests that come on a timer. The
+// service's own background calls go on while it has no request in flight, so their rate is measured then.
 class OriginWatch {
  public:
   // `calls_of_host` has the span's calls to each service, from all owners.

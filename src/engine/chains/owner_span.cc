@@ -4,9 +4,9 @@
 
 namespace ripplemap {
 
-bool Periods::Contain(Offset at) const {
-  const auto period = std::ranges::upper_bound(list_, at, {}, &Window::end);
-  return period != list_.end() && period->start < at;
+bool Periods::Contain(Offset first, Offset last) const {
+  const auto period = std::ranges::upper_bound(list_, last, {}, &Window::end);
+  return period != list_.end() && period->start < first;
 }
 
 double Periods::Length(Offset until) const {
@@ -26,8 +26,8 @@ std::vector<uint32_t> Periods::Select(std::span<const Message> messages, Offset 
   return places;
 }
 
-OwnerSpan::OwnerSpan(std::span<const Channel* const> channels, const StreamMaker& maker,
-                     const pb::Briefing& briefing)
+OwnerSpan::OwnerSpan(SpanId span, std::span<const Channel* const> channels, const StreamMaker& maker,
+                     const pb::Briefing& briefing, TimerWatch& timers)
     : tick_(maker.tick()) {
   for (const Channel* channel : channels) {
     until_ = std::min(until_, channel->recorded_until);
@@ -35,7 +35,8 @@ OwnerSpan::OwnerSpan(std::span<const Channel* const> channels, const StreamMaker
       called_[channel->service] = maker.Make(*channel);
       continue;
     }
-    Served& served = served_.emplace_back(Served{.stream = maker.Make(*channel)});
+    Served& served =
+        served_.emplace_back(Served{.stream = maker.Make(*channel), .timed = timers.Add(span, *channel)});
     served.origins.resize(channel->peers.size());
     for (const pb::Origin& origin : briefing.origins()) {
       if (origin.service() != channel->service) continue;
@@ -50,7 +51,7 @@ OwnerSpan::OwnerSpan(std::span<const Channel* const> channels, const StreamMaker
 // raised until it is never below 0, which errs towards too little idle time.
 void OwnerSpan::FindIdle() {
   ptrdiff_t at_start = 0;
-  for (const auto& [stream, origins] : served_) {
+  for (const auto& [stream, origins, timed] : served_) {
     served_until_ = std::min(served_until_, stream.until);
     at_start += std::ranges::count(stream.asked, std::numeric_limits<Offset>::min());
     for (const Message& request : stream.channel->requests) requests_.push_back(request.at);
@@ -97,17 +98,33 @@ std::vector<OwnerSpan::LoneRequest> OwnerSpan::LoneRequests() const {
     const size_t answer = CountBefore(answers_, pause.end);
     const Offset end = std::min(next < requests_.size() ? requests_[next] : until_,
                                 answer < answers_.size() ? answers_[answer] : until_);
-    lone.push_back({.period = {.start = pause.end, .end = end}, .origin = OriginOfRequest(pause.end)});
+    for (const auto& [stream, origins, timed] : served_) {
+      const auto request = std::ranges::lower_bound(stream.channel->requests, pause.end, {}, &Message::at);
+      if (request == stream.channel->requests.end() || request->at != pause.end) continue;
+      if (!timed[request->peer])
+        lone.push_back({.period = {.start = pause.end, .end = end}, .origin = origins[request->peer]});
+      break;
+    }
   }
   return lone;
 }
 
-const pb::Origin* OwnerSpan::OriginOfRequest(Offset at) const {
-  for (const auto& [stream, origins] : served_) {
-    const auto request = std::ranges::lower_bound(stream.channel->requests, at, {}, &Message::at);
-    if (request != stream.channel->requests.end() && request->at == at) return origins[request->peer];
+Periods OwnerSpan::Timed() const {
+  std::vector<Window> flights;
+  for (const auto& [stream, origins, timed] : served_) {
+    for (const Message& request : stream.channel->requests) {
+      if (timed[request.peer])
+        flights.push_back({.start = request.at, .end = AnswerTo(request, *stream.channel, kWholeSpan)});
+    }
   }
-  return nullptr;
+  std::ranges::sort(flights, {}, &Window::start);
+  Periods periods;
+  Offset covered = std::numeric_limits<Offset>::min();
+  for (const Window& flight : flights) {
+    if (flight.end > covered) periods.Add({.start = std::max(flight.start, covered), .end = flight.end});
+    covered = std::max(covered, flight.end);
+  }
+  return periods;
 }
 
 Offset OwnerSpan::Next(std::span<const Offset> times, Offset start) const {
@@ -129,6 +146,14 @@ Offset OwnerSpan::NextReply(Offset start, const Message* other_than) const {
 Window OwnerSpan::Undisturbed(Offset start, const Message* own) const {
   return {.start = start,
           .end = std::min({Next(requests_, start), Next(answers_, start), NextReply(start, own)})};
+}
+
+Offset AnswerTo(const Message& request, const Channel& channel, Offset latest) {
+  for (auto answer = std::ranges::lower_bound(channel.replies, request.at, {}, &Message::at);
+       answer != channel.replies.end() && answer->at < latest; ++answer) {
+    if (answer->connection == request.connection && answer->peer == request.peer) return answer->at;
+  }
+  return latest;
 }
 
 }  // namespace ripplemap

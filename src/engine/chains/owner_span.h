@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/chains/deadline_tester.h"
+#include "engine/chains/timer_watch.h"
 #include "engine/core/stream.h"
 
 namespace ripplemap {
@@ -15,7 +16,9 @@ class Periods {
  public:
   void Add(Window period) { list_.push_back(period); }
   const std::vector<Window>& list() const { return list_; }
-  bool Contain(Offset at) const;
+  // Whether one period has all of this time.
+  bool Contain(Offset first, Offset last) const;
+  bool Contain(Offset at) const { return Contain(at, at); }
   double Length(Offset until) const;
   // The places of those of the sorted `messages` that lie in one.
   std::vector<uint32_t> Select(std::span<const Message> messages, Offset until) const;
@@ -30,15 +33,17 @@ class OwnerSpan {
   struct Served {
     Stream stream;
     std::vector<const pb::Origin*> origins;  // for each of the channel's peers; null if there is none
+    std::vector<bool> timed;                 // likewise: whether its requests may come on a timer
   };
-  // A request that came after a pause, until it is answered or another comes.
+  // A request that came at random and after a pause, until it is answered or another comes.
   struct LoneRequest {
     Window period;
     const pb::Origin* origin = nullptr;
   };
 
-  // The arguments must outlive it.
-  OwnerSpan(std::span<const Channel* const> channels, const StreamMaker& maker, const pb::Briefing& briefing);
+  // The channels and the briefing must outlive it.
+  OwnerSpan(SpanId span, std::span<const Channel* const> channels, const StreamMaker& maker,
+            const pb::Briefing& briefing, TimerWatch& timers);
 
   const std::vector<Served>& served() const { return served_; }
   const absl::btree_map<ServiceId, Stream>& called() const { return called_; }
@@ -52,6 +57,8 @@ class OwnerSpan {
   // With no request in flight, not even one that waits for a worker.
   const Periods& idle() const { return idle_; }
   std::vector<LoneRequest> LoneRequests() const;
+  // With a request in flight that may have come on a timer.
+  Periods Timed() const;
   // Each gives the first at or after `start`, less the clock's step, or about the span's end if there is
   // none.
   Offset NextRequest(Offset start) const { return Next(requests_, start); }
@@ -62,7 +69,6 @@ class OwnerSpan {
  private:
   void FindIdle();
   Offset Next(std::span<const Offset> times, Offset start) const;
-  const pb::Origin* OriginOfRequest(Offset at) const;
 
   std::vector<Served> served_;
   absl::btree_map<ServiceId, Stream> called_;
@@ -73,5 +79,9 @@ class OwnerSpan {
   std::vector<Offset> answers_;
   Periods idle_;
 };
+
+// When the request was answered, or `latest` if that is sooner. On a multiplexed connection this may be an
+// earlier request's answer.
+Offset AnswerTo(const Message& request, const Channel& channel, Offset latest);
 
 }  // namespace ripplemap

@@ -11,9 +11,12 @@ namespace {
 // A few calls can still be moved in roundabout ways, and must not add up to a proof.
 constexpr double kLeastDoubt = 1.0 / 64;
 
+constexpr ServiceId kAnyCaller = kNoService;
+constexpr ServiceId kIdle = kNoService - 1;
+
 ClaimKey ClaimOfTest(ServiceId caller, ServiceId callee, ServiceId next) {
-  return caller == kNoService ? ClaimOf(callee, ClaimKind::kPrecedes, next)
-                              : ClaimOf(caller, ClaimKind::kReaches, next);
+  return caller >= kIdle ? ClaimOf(callee, ClaimKind::kPrecedes, next)
+                         : ClaimOf(caller, ClaimKind::kReaches, next);
 }
 
 }  // namespace
@@ -30,19 +33,16 @@ class ReplyTests::Pass {
         replies_(replies),
         input_(input) {}
 
-  // `idle` and `lone` are the places of the replies that came at such times.
-  void Run(std::span<const uint32_t> idle, std::vector<uint32_t> lone, pb::HostReport& report) {
-    const double strays = static_cast<double>(idle.size()) * scene_.lone.Length(owner_.until()) /
-                          std::max(owner_.idle().Length(owner_.until()), 1.0);
-    std::vector<uint32_t> used = std::move(lone);
-    if (caller_ == kNoService) used.insert(used.end(), idle.begin(), idle.end());
-    input_.doubtful.Add(strays + scene_.doubtful_requests, static_cast<double>(used.size()));
+  // `used` are the places of the replies that came in the scene's periods.
+  void Run(std::span<const uint32_t> used, size_t idle_replies, pb::HostReport& report) {
+    input_.doubtful.Add(Strays(idle_replies) + scene_.doubtful_requests, static_cast<double>(used.size()));
     input_.used += static_cast<double>(used.size());
     const double doubt = kLeastDoubt + input_.doubtful.Bound();
 
     absl::erase_if(input_.next_callees, [&](const auto& next) { return !IsOpen(next.first); });
     Bet(doubt);
-    for (size_t i = 0; i < used.size(); i += RehearsalStride(used.size())) Rehearse(Reply(used[i]));
+    for (size_t i = 0; i < used.size(); i += RehearsalStride(used.size()))
+      Rehearse(replies_.FlipOn(used[i], Reply(used[i]).at, {}));
     for (const auto& [next, tester] : input_.next_callees) {
       ReportBets(tester->TakeBets(), ClaimFor(next), replies_.key, next, scene_.origins, report);
       tester->Choose(doubt);
@@ -51,6 +51,23 @@ class ReplyTests::Pass {
 
  private:
   const Message& Reply(uint32_t place) const { return replies_.channel->replies[place]; }
+
+  // About how many of the scene's replies belong to other work than its requests. A request that waits for
+  // such work's worker stays in flight until the reply, so for `precedes` their rate in idle time is too low
+  // a guess.
+  double Strays(size_t idle_replies) const {
+    if (caller_ == kIdle) return 0;
+    if (caller_ == kAnyCaller) return static_cast<double>(idle_replies);
+    return static_cast<double>(idle_replies) * scene_.periods.Length(owner_.until()) /
+           std::max(owner_.idle().Length(owner_.until()), 1.0);
+  }
+
+  // A lone request's own call went out after it came.
+  bool IsUsable(const Flip& flip) const {
+    const Offset at = flip.ready - replies_.lead;
+    return flip.message != kUnrecorded && DeadlineTester::Covers(at, owner_.until()) &&
+           scene_.periods.Contain(caller_ == kIdle ? at : flip.called - replies_.lead, at);
+  }
 
   bool IsOpen(ServiceId next) const {
     return next != caller_ && next != ServiceOf(replies_.key) && !IsSettled(briefing_, ClaimFor(next));
@@ -62,8 +79,7 @@ class ReplyTests::Pass {
     if (std::ranges::none_of(input_.next_callees, promising)) return;
     for (const Flip& flip : replies_.flips) {
       const Offset at = flip.ready - replies_.lead;
-      const bool usable = scene_.lone.Contain(at) || (caller_ == kNoService && owner_.idle().Contain(at));
-      if (!usable || flip.message == kUnrecorded || !DeadlineTester::Covers(at, owner_.until())) continue;
+      if (!IsUsable(flip)) continue;
       const Message& reply = Reply(flip.message);
       const Window window = owner_.Undisturbed(at, &reply);
       for (const auto& [next, tester] : input_.next_callees) {
@@ -73,9 +89,10 @@ class ReplyTests::Pass {
   }
 
   // A pair of callees gets a test once one is seen to follow the other.
-  void Rehearse(const Message& reply) {
-    const Offset at = reply.at - replies_.lead;
-    if (!DeadlineTester::Covers(at, owner_.until())) return;
+  void Rehearse(const Flip& flip) {
+    if (!IsUsable(flip)) return;
+    const Message& reply = Reply(flip.message);
+    const Offset at = flip.ready - replies_.lead;
     const Window sham = owner_.Undisturbed(at, &reply);
     if (!input_.next_callees.empty()) {
       const std::array held = {owner_.Undisturbed(at - DeadlineTester::kHolds[0], &reply),
@@ -99,12 +116,12 @@ class ReplyTests::Pass {
 };
 
 void ReplyTests::Analyze(const OwnerSpan& owner, const pb::Briefing& briefing, pb::HostReport& report) {
-  std::map<ServiceId, Scene> scenes = {{kNoService, {}}};
+  std::map<ServiceId, Scene> scenes = {{kIdle, {.periods = owner.idle()}}, {kAnyCaller, {}}};
   for (const auto& [period, origin] : owner.LoneRequests()) {
-    scenes[kNoService].lone.Add(period);
+    scenes[kAnyCaller].periods.Add(period);
     if (origin == nullptr) continue;
     Scene& scene = scenes[origin->caller()];
-    scene.lone.Add(period);
+    scene.periods.Add(period);
     scene.doubtful_requests += origin->doubt();
     if (std::ranges::count(scene.origins, origin) == 0) scene.origins.push_back(origin);
   }
@@ -119,12 +136,12 @@ void ReplyTests::Analyze(const OwnerSpan& owner, const pb::Briefing& briefing, p
     }
   }
   for (const auto& [callee, replies] : owner.called()) {
-    const std::vector<uint32_t> idle = owner.idle().Select(replies.channel->replies, owner.until());
+    const size_t idle_replies = owner.idle().Select(replies.channel->replies, owner.until()).size();
     for (const auto& [caller, scene] : scenes) {
-      std::vector<uint32_t> lone = scene.lone.Select(replies.channel->replies, owner.until());
-      if (lone.empty() && caller != kNoService && !inputs_.contains({caller, callee})) continue;
+      const std::vector<uint32_t> used = scene.periods.Select(replies.channel->replies, owner.until());
+      if (used.empty() && !inputs_.contains({caller, callee})) continue;
       Pass(owner, briefing, scene, caller, replies, inputs_[{caller, callee}])
-          .Run(idle, std::move(lone), report);
+          .Run(used, idle_replies, report);
     }
   }
 }

@@ -20,7 +20,8 @@ class ReplyTests {
   void AddWishes(const ChannelHistory& history, pb::Wishes& wishes) const;
 
  private:
-  // The replies of one callee, during one caller's requests. kNoService stands for any caller or none.
+  // The replies of one callee, during one caller's requests. kAnyCaller and kIdle stand for the two cases of
+  // `precedes`.
   using Key = std::pair<ServiceId, ServiceId>;  // the caller and the callee
   struct Input {
     RecentShare doubtful;  // may belong to other work than the request in flight, or to another caller
@@ -30,7 +31,7 @@ class ReplyTests {
   };
   // One caller's part of a span.
   struct Scene {
-    Periods lone;
+    Periods periods;  // its lone requests, or the idle time
     double doubtful_requests = 0;
     std::vector<const pb::Origin*> origins;
   };

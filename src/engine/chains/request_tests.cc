@@ -11,21 +11,11 @@
 namespace ripplemap {
 namespace {
 
-// On a multiplexed connection this may be an earlier request's answer, which only shortens the window.
-Offset AnswerTo(const Message& request, const Channel& channel) {
-  const Offset latest = request.at + DeadlineTester::kLongestDeadline;
-  for (auto answer = std::ranges::lower_bound(channel.replies, request.at, {}, &Message::at);
-       answer != channel.replies.end() && answer->at < latest; ++answer) {
-    if (answer->connection == request.connection && answer->peer == request.peer) return answer->at;
-  }
-  return latest;
-}
-
 // Another request can be pushed back by the held one's calls, where both use a callee, but that shows only
 // once a reply has come. So the window ends there, unless the request has the owner to itself for longer.
 Window WindowOf(const Message& request, Offset start, const Channel& channel, const OwnerSpan& owner) {
   const Offset alone_until = owner.idle().Contain(start - 1) ? owner.NextRequest(request.at + 1) : start;
-  const Offset answer = AnswerTo(request, channel);
+  const Offset answer = AnswerTo(request, channel, request.at + DeadlineTester::kLongestDeadline);
   if (answer <= alone_until) return {.start = start, .end = answer};
   return {.start = start, .end = std::min(answer, std::max(alone_until, owner.NextReply(start)))};
 }
@@ -43,7 +33,7 @@ void RequestTests::Analyze(SpanId span, const OwnerSpan& owner, const pb::Briefi
                            pb::HostReport& report) {
   absl::erase_if(links_, [&](const auto& link) { return link.second.last_seen < span - kDay / kSpanLength; });
   if (links_.empty() && owner.called().empty()) return;
-  for (const auto& [stream, origins] : owner.served()) {
+  for (const auto& [stream, origins, timed] : owner.served()) {
     const Channel& channel = *stream.channel;
     const ServiceId service = channel.service;
     std::map<ServiceId, Requests> by_caller;
