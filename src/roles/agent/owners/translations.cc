@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <thread>
 
 #include "plumbing/base/kernel_clocks.h"
 #include "roles/agent/kernel/plan_sockets.h"
@@ -11,6 +12,7 @@ namespace ripplemap {
 namespace {
 
 constexpr uint64_t kCacheNs = kSecond * kNanosPerMicro;
+constexpr Micros kTimeToTranslate = 2 * kMillisecond;
 constexpr size_t kMaxPublished = 4096;
 
 bool Same(const Tuple& a, const Tuple& b) { return std::memcmp(&a, &b, sizeof a) == 0; }
@@ -43,7 +45,10 @@ std::optional<Translation> Translations::Find(const Tuple& tuple, const Event& e
     cached_ns_ = event.time_ns;
   }
   if (event.kind == kEventStart) {
-    // The tuple may be an earlier connection's, and this one's SYN may not have been translated yet.
+    // The tuple may be an earlier connection's, and this one's SYN may not have been translated yet. Events
+    // are read only up to a fixed time, so one read waits this long at most.
+    const auto translated_at = static_cast<Micros>(event.time_ns / kNanosPerMicro) + kTimeToTranslate;
+    std::this_thread::sleep_for(std::chrono::microseconds(translated_at - MonotonicNow()));
     cache_.erase(std::bit_cast<Key>(key));
     return translations_.Find(key);
   }

@@ -7,7 +7,7 @@
 #include "roles/agent/kernel/bpf/packet.h"
 
 // From the kernel's connection tracker.
-enum { kTrackingStateBits = 7, kFirstReplyState = 3, kTranslatedBits = 0x30 };
+enum { kTrackingStateBits = 7, kNewState = 2, kFirstReplyState = 3, kTranslatedBits = 0x30 };
 
 struct TranslationScratch {
   struct TranslationKey key;
@@ -97,7 +97,9 @@ __noinline int NoteTranslation(struct __sk_buff* skb, bool into_container) {
 
   scratch->key.udp = protocol == IPPROTO_UDP;
   scratch->key.tuple = now->original;
-  const struct Translation* known = bpf_map_lookup_elem(&translations, &scratch->key);
+  // An earlier connection with these ports may have left only one of its two entries.
+  const bool opens = protocol == IPPROTO_TCP && (tracking & kTrackingStateBits) == kNewState;
+  const struct Translation* known = opens ? 0 : bpf_map_lookup_elem(&translations, &scratch->key);
   if (known && SameTuple(&known->translated, &now->translated) &&
       (now->server_link == 0 || now->server_link == known->server_link))
     return 0;
