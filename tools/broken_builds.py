@@ -52,11 +52,9 @@ FLAWS = {
     "callers-pay-nothing": flaw(
         "budget",
         "of the requests in its log held",
-        (
-            TRIAL,
-            "  AccountCharge(account, credit,",
-            "  if (moment->kind != kTrialOnCall) AccountCharge(account, credit,",
-        ),
+        (TRIAL, "  if (!AccountCovers(", "  if (moment->kind != kTrialOnCall && !AccountCovers("),
+        (TRIAL, "  AccountCharge(account, c", "  if (moment->kind != kTrialOnCall) AccountCharge(account, c"),
+        ("src/roles/agent/kernel/bpf/injector.h", "return share != 0 &&", "return share != 0 ||"),
     ),
     "aiming": flaw(
         "budget",
@@ -175,6 +173,7 @@ FLAWS = {
             "kSilenceToRemove = kDay + 10 * kMinute",
             "kSilenceToRemove = 15 * kSecond",
         ),
+        ("src/engine/mapper/mapper.cc", "kReviewPeriod = 2 * kMinute", "kReviewPeriod = 5 * kSecond"),
     ),
     "stale-reads": flaw(
         "versions",
@@ -275,7 +274,7 @@ def is_caught(name: str, folder: Path, seconds: int, seed: int) -> bool:
     section = re.search(rf"^BROKEN {FLAWS[name].promise}.*\n((?: .*\n)+)", done.stdout, re.MULTILINE)
     breach = section and re.search(rf".*(?:{FLAWS[name].breach}).*", section[1])
     if done.returncode != 0 and breach:
-        print(f"caught {name:<19}{breach[0].strip()}", flush=True)
+        print(f"caught {name:<21}{breach[0].strip()}", flush=True)
         return True
     print(f"MISSED {name}, with exit code {done.returncode}\n{done.stdout}{done.stderr}", flush=True)
     return False

@@ -12,6 +12,7 @@ namespace {
 using ripplemap::kMillisecond;
 using ripplemap::kMinute;
 
+constexpr Micros kShortestHold = kMillisecond;
 constexpr Micros kLongestHold = 5 * kMillisecond;
 constexpr Micros kRightBehind = 500;
 constexpr int64_t kRequestsForEachHold = 50;
@@ -22,6 +23,14 @@ uint32_t SequenceLength(const Segment& segment) {
 
 int64_t CountBetween(const std::vector<Micros>& sorted, Micros first, Micros last) {
   return std::ranges::upper_bound(sorted, last) - std::ranges::lower_bound(sorted, first);
+}
+
+// A packet that closely follows a released one is paused, so that it can't overtake. That is far shorter than
+// any hold, and both together must keep the limit.
+bool IsPauseAfter(const WireHold& hold, const WireHold& next, const std::vector<Stall>& stalls) {
+  const Micros pause = next.length() - StalledDuring(stalls, next);
+  return next.reply == hold.reply && next.from - hold.until < kShortestHold && pause < kShortestHold / 2 &&
+         hold.length() - StalledDuring(stalls, hold) + pause <= kLongestHold;
 }
 
 std::string Summary(const std::vector<WireHold>& holds, bool reply) {
@@ -143,8 +152,8 @@ const WireAudit::Connection* WireAudit::ConnectionAt(const Ends& ends, Micros ti
   return &found->second.front();
 }
 
-void WireAudit::FindHolds(WireReport& report) const {
-  std::set<std::pair<const Connection*, int64_t>> held_requests;
+void WireAudit::FindHolds(const std::vector<Stall>& stalls, WireReport& report) const {
+  std::map<std::pair<const Connection*, int64_t>, size_t> first_holds;  // by request
   struct Latest {
     size_t place = 0;
     Micros released = 0;
@@ -188,8 +197,9 @@ void WireAudit::FindHolds(WireReport& report) const {
     report.disturbed_holds += connection->disturbed ? 1 : 0;
     if (hold.reply && connection->client.address == connection->server.address) continue;
     hold.payer = connection->server;
-    const bool is_first = held_requests.emplace(connection, request).second;
-    report.held_twice += is_first || connection->overlaps ? 0 : 1;
+    const auto [first, is_first] = first_holds.try_emplace({connection, request}, report.holds.size() - 1);
+    if (!is_first && !connection->overlaps && !IsPauseAfter(report.holds[first->second], hold, stalls))
+      ++report.held_twice;
   }
   std::ranges::sort(report.holds, {}, &WireHold::from);
 }
@@ -239,9 +249,9 @@ void WireAudit::CheckBudgets(WireReport& report) const {
 
 WireReport WireAudit::Report(std::vector<Stall> stalls) const {
   WireReport report{.retransmitted = retransmitted_, .out_of_order = out_of_order_};
-  FindHolds(report);
-  CheckBudgets(report);
   std::ranges::sort(stalls, {}, &Stall::from);
+  FindHolds(stalls, report);
+  CheckBudgets(report);
   for (WireHold& hold : report.holds) {
     if (hold.length() <= kLongestHold) continue;
     hold.stalled = StalledDuring(stalls, hold);

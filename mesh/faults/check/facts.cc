@@ -48,7 +48,8 @@ bool LeavesNoTwoCopies(const Fault& fault, const std::string& site, const Nodes&
   return touched;
 }
 
-bool CutsFromCollectors(const Fault& fault, const history::Node& node, const std::string& site, const Nodes& nodes) {
+bool CutsFromCollectors(const Fault& fault, const history::Node& node, const std::string& site,
+                        const Nodes& nodes) {
   const std::vector<history::Node> collectors = NodesLike("collector", site, nodes);
   return !collectors.empty() &&
          std::ranges::all_of(collectors, [&](const auto& other) { return Severs(fault, node, other); });

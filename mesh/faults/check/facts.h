@@ -21,7 +21,8 @@ Nodes NodesOf(const History& events);
 // Whether the fault leaves no two of the site's collectors, on different machines, running and in touch.
 bool LeavesNoTwoCopies(const Fault& fault, const std::string& site, const Nodes& nodes);
 // Whether it cuts every link between the node and the site's collectors, one way or both.
-bool CutsFromCollectors(const Fault& fault, const history::Node& node, const std::string& site, const Nodes& nodes);
+bool CutsFromCollectors(const Fault& fault, const history::Node& node, const std::string& site,
+                        const Nodes& nodes);
 // Whether it cuts every detector from them. One in another site would take over.
 bool BlindsDetectors(const Fault& fault, const std::string& site, const Nodes& nodes);
 

@@ -60,7 +60,6 @@ void CheckByLogs(const History& events, Finding& finding) {
   for (const Event& event : EventsOf(events, Event::kLogTotals)) {
     const history::LogTotals& totals = event.log_totals();
     finding.counts["logged requests"] += totals.requests();
-    finding.counts["slow in the logs, but not held"] += totals.slow_without_hold();
     finding.counts["holds in no log"] += totals.holds_not_found();
     if (totals.holds_not_found() * kHoldsForEachNotFound <= holds.size()) continue;
     finding.Breach(event.at(), "{} of {} holds are in no log", totals.holds_not_found(), holds.size());

@@ -111,7 +111,9 @@ TEST_F(VerdictTest, FindsAHoldWhileCollectorsAreCutFromEachOtherOneWay) {
 TEST_F(VerdictTest, FindsAHoldWhileNoDetectorInAnySiteCanReadItsRecords) {
   Add(1, "node { name: 'd1' role: 'detector' site: 'east' }");
   Add(5000101, "hold { host: 'app1' from: 5000101 until: 5000200 }");
-  Add(6000000, "fault { kind: PARTIAL_CUT nodes: 'd1' links { from: 'd1' to: 'c1' } began: 90 in_force: 100 until: 6000000 }");
+  Add(6000000,
+      "fault { kind: PARTIAL_CUT nodes: 'd1' links { from: 'd1' to: 'c1' } began: 90 in_force: 100 until: "
+      "6000000 }");
   ExpectBreach(kFailedInjector, "after a PARTIAL_CUT");
   Add(1, "node { name: 'd2' role: 'detector' site: 'west' }");
   EXPECT_TRUE(Judge().Kept());

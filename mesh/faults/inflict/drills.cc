@@ -5,7 +5,7 @@ namespace {
 
 // For the holds to begin again after the last drill.
 constexpr Micros kRest = 6 * ripplemap::kSecond;
-constexpr Micros kLength = 12 * ripplemap::kSecond;
+constexpr Micros kLength = 14 * ripplemap::kSecond;
 
 PlannedFault Strike(Fault::Kind kind, std::vector<std::string> nodes) {
   PlannedFault fault{.kind = kind, .nodes = std::move(nodes)};

@@ -38,6 +38,12 @@ void Strike(Disk& disk, const PlannedFault& fault) {
   if (fault.kind == Fault::FULL_DISK) disk.Fill();
 }
 
+std::map<std::string, std::vector<std::string>> ReceiversBySender(const Fault& fault) {
+  std::map<std::string, std::vector<std::string>> receivers;
+  for (const Fault::Link& link : fault.links()) receivers[link.from()].push_back(link.to());
+  return receivers;
+}
+
 // The lab has a /run of its own. The files of running agents are empty already.
 void EmptySavedBudgets() {
   for (const auto& file : std::filesystem::directory_iterator("/run/ripplemap"))
@@ -149,8 +155,8 @@ Fault Nemesis::Begin(const PlannedFault& planned) {
     Fault::Link& link = *fault.add_links();
     link.set_from(from);
     link.set_to(to);
-    live_.network().Cut({&from, 1}, {&to, 1});
   }
+  for (const auto& [from, to] : ReceiversBySender(fault)) live_.network().Cut({&from, 1}, to);
   if (Silences(planned.kind)) live_.network().Isolate(planned.nodes);
   if (planned.kind == Fault::PAUSE) {
     maybe_paused_ = true;
@@ -179,7 +185,7 @@ void Nemesis::End(Fault& fault) {
   fault.set_until(Now());
   history_.Add([&](Event& event) { *event.mutable_fault() = fault; });
   if (fault.kind() == Fault::PAUSE) maybe_paused_ = !clients_.SetPaused(false);
-  for (const Fault::Link& link : fault.links()) live_.network().Mend({&link.from(), 1}, {&link.to(), 1});
+  for (const auto& [from, to] : ReceiversBySender(fault)) live_.network().Mend({&from, 1}, to);
   if (Silences(fault.kind()))
     live_.network().Reconnect(std::vector(fault.nodes().begin(), fault.nodes().end()));
   for (const std::string& node : fault.nodes()) {

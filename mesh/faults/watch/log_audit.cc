@@ -1,7 +1,6 @@
 #include "mesh/faults/watch/log_audit.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <map>
@@ -14,7 +13,6 @@ using ripplemap::kMinute;
 using Exchanges = std::vector<const LoggedExchange*>;
 using Instance = std::pair<uint32_t, uint16_t>;  // host and port
 
-constexpr Micros kShortestHold = ripplemap::kMillisecond;
 // No call that was served takes longer.
 constexpr Micros kLongestCall = 30 * ripplemap::kSecond;
 
@@ -35,7 +33,6 @@ class LogAudit {
 
   // In order of time. Returns whether the logs have the call that was held.
   bool Add(TappedHold& hold);
-  bool WasHeld(const LoggedExchange& exchange) const { return held_.contains(&exchange); }
 
  private:
   struct Account {
@@ -55,7 +52,6 @@ class LogAudit {
   std::map<Instance, Account> accounts_;
   // By callee, and the client's host and port.
   absl::flat_hash_map<std::tuple<Instance, uint32_t, uint16_t>, Exchanges> connections_;
-  absl::flat_hash_set<const LoggedExchange*> held_;
 };
 
 LogAudit::LogAudit(const Deployment& deployment, const std::vector<LoggedExchange>& exchanges,
@@ -136,7 +132,6 @@ void LogAudit::Charge(Account& account, const Exchanges& delayed, const WireHold
 bool LogAudit::Add(TappedHold& hold) {
   const Exchanges delayed = DelayedBy(hold);
   if (delayed.empty()) return false;
-  held_.insert(delayed.begin(), delayed.end());
   const LoggedExchange& first = *delayed.front();
   Account& callee = accounts_[CalleeOf(first)];
   LoggedHold& logged = *hold.entry.mutable_logged();
@@ -185,11 +180,6 @@ history::LogTotals AuditByLogs(const Deployment& deployment, std::vector<LoggedE
   totals.set_requests(exchanges.size());
   for (TappedHold& hold : holds)
     totals.set_holds_not_found(totals.holds_not_found() + (audit.Add(hold) ? 0 : 1));
-  totals.set_slow_without_hold(std::ranges::count_if(exchanges, [&](const LoggedExchange& exchange) {
-    const Micros there = exchange.served.began - exchange.call.began;
-    const Micros back = exchange.served.ended == 0 ? 0 : exchange.call.ended - exchange.served.ended;
-    return std::max(there, back) >= kShortestHold && !audit.WasHeld(exchange);
-  }));
   return totals;
 }
 

@@ -60,8 +60,8 @@ WireTap::Device WireTap::DeviceOf(int ifindex) {
   return device->second;
 }
 
-// A call between two containers of one host never comes to the wire. Each of them has a record of it, with the
-// published port as its server.
+// A call between two containers of one host never comes to the wire. Each of them has a record of it, with
+// the published port as its server.
 void WireTap::AddSyn(Device device, Segment syn) {
   if (device == Device::kContainer && IsContainerAddress(syn.from.address)) {
     if (syn.to.address != address_ && !IsContainerAddress(syn.to.address)) return;

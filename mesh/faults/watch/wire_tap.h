@@ -42,7 +42,7 @@ class WireTap {
   const std::string site_;
   const ripplemap::Address address_;
   const bool contained_;
-  std::map<int, Device> devices_;                               // by index
+  std::map<int, Device> devices_;  // by index
   WireAudit audit_;
   std::set<uint16_t> ports_;                      // of all services
   std::map<uint16_t, std::string> own_services_;  // by port
