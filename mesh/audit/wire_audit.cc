@@ -146,10 +146,11 @@ void WireAudit::AddDetour(const Segment& segment) {
 const WireAudit::Connection* WireAudit::ConnectionAt(const Ends& ends, Micros time) const {
   const auto found = connections_.find(ends);
   if (found == connections_.end()) return nullptr;
-  for (auto connection = found->second.rbegin(); connection != found->second.rend(); ++connection) {
-    if (!connection->sightings.empty() && connection->sightings.front().time <= time) return &*connection;
-  }
-  return &found->second.front();
+  const std::list<Connection>& all = found->second;
+  const auto latest = std::find_if(all.rbegin(), all.rend(), [&](const Connection& connection) {
+    return !connection.sightings.empty() && connection.sightings.front().time <= time;
+  });
+  return latest == all.rend() ? &all.front() : &*latest;
 }
 
 void WireAudit::FindHolds(const std::vector<Stall>& stalls, WireReport& report) const {
