@@ -123,8 +123,16 @@ TEST_F(TrialTest, NoClientIsAimedAt) {
       Earn({.requests = 1});
       held += Run(kNow).outcome == kTrialMarked ? 1 : 0;
     }
-    EXPECT_EQ(held, kind == kTrialOnReply ? 10 : 11);
+    EXPECT_EQ(held, 11) << "one in 50, and the first in advance";
   }
+}
+
+TEST_F(TrialTest, AReplyThatIsNotYetEarnedHasNoBetterOddsThanTheBudget) {
+  moment_.kind = kTrialOnReply;
+  credit_ = kCreditPerHold - 1;
+  EXPECT_EQ(Run(kNow, kSham).odds, int{kTrialChanceScale} / kCreditPerHold);
+  credit_ = kCreditPerHold;
+  EXPECT_EQ(Run(kNow, kSham).odds, moment_.rule.odds);
 }
 
 TEST_F(TrialTest, BudgetMustCoverTheReserveInBothUnits) {
