@@ -19,8 +19,6 @@
 namespace ripplemap {
 namespace {
 
-// With the default of 16 KiB, a batch is many frames, and each costs allocations at both ends.
-constexpr int kFrameBytes = 256 << 10;
 constexpr int kClientPingMs = 1000;
 constexpr int kServerPingMs = 10000;
 constexpr int kServerPingTimeoutMs = 10000;
@@ -92,7 +90,6 @@ RpcServer::RpcServer(const std::string& listen, const Credentials& credentials,
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kStreamWindowBytes);
-  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kFrameBytes);
   for (grpc::Service* service : services) builder.RegisterService(service);
   if (customize) customize(builder);
   server_ = builder.BuildAndStart();
@@ -125,7 +122,6 @@ std::shared_ptr<grpc::Channel> Dial(const std::string& address, const Identity& 
   arguments.SetSslTargetNameOverride(server.ServerName());
   arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
   arguments.SetMaxSendMessageSize(kMaxMessageBytes);
-  arguments.SetInt(GRPC_ARG_HTTP2_MAX_FRAME_SIZE, kFrameBytes);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   // The retry filter aborts the process if a stream ends with no status, as when etcd stops. Callers retry.
