@@ -87,4 +87,4 @@ their own account, but at a load of 185 the sender fell far behind, and we stopp
 `bench ingest` at 3 million a second with a collector killed **failed its read back**, as the load rose from 120 to 350: a batch
 was listed on two collectors, and neither returned it. The likely cause is the 2 s limit on a read, which the benchmark doesn't retry as
 a detector does. The data was deleted with the run, so that is not proved. The same command passed at a load of 16 to 20,
-and so did the pipeline with its kills at 13 to 31: see [the figures](../docs/scale.md#the-whole-cluster).
+and so did the pipeline with its kills at 13 to 31: see [the figures](request-records.md#020s-figures-for-comparison).

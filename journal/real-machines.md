@@ -227,4 +227,4 @@ The first two rows were measured on 210 machines. The others follow from the des
 | plans | Each collector is sent all of its site's plans whenever any changes |
 | the map | Each version is sent whole |
 | collectors | Each agent keeps a stream open, and each host's span is a separate piece to list and read: 3,000 pieces a second. Each collector also asks every peer in its site for its state three times a second |
-| overload | Collectors that are short of CPU acknowledge late. Agents move only to a quicker one, which is [measured on one machine](../docs/scale.md#overload) alone |
+| overload | Collectors that are short of CPU acknowledge late. Agents move only to a quicker one, which is [measured on one machine](request-records.md#020s-figures-for-comparison) alone |

@@ -98,7 +98,7 @@ The memory is probably the maps: each unexplained channel lists every service on
 Two clusters that ran at once had acknowledged their slowest 1% in 758 and 921 ms, and we blamed the shared disk. But a second benchmark on the disk changes nothing.
 The agent's benchmark had been running too, with real-time clients, and Linux can leave ordinary tasks waiting 950 ms behind those. This disk has one queue, whose interrupts
 go to one core. With that benchmark on four cores including that one, a bare `fdatasync` took up to 909 ms and acknowledgements 973 ms. On four others, nothing changed
-([the table](../docs/scale.md#what-slows-acknowledgements)). We didn't record which cores the original runs used, so this reproduces them without proving their cause. It
+([the table](request-records.md#020s-figures-for-comparison)). We didn't record which cores the original runs used, so this reproduces them without proving their cause. It
 doesn't explain the slow acknowledgements at 24 collectors on separate machines.
 
 ## Overload fed on itself
