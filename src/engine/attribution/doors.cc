@@ -29,11 +29,9 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
       replies_.Add(-kNever, until, 0);
     }
   }
-  // Calls that leave the catalog are counted, but not timed.
-  const auto untimed = [&](const OtherTraffic& other) {
-    return !other.inbound && other.service == kNoService && may_be_its(other.owner);
-  };
-  if (std::ranges::any_of(span.other, untimed)) calls_.Add(-kNever, kNever, 0);
+  for (const OtherTraffic& other : span.other) {
+    if (other.service == kNoService && may_be_its(other.owner)) AddUntimed(other);
+  }
   if (!blind_spots.known()) until_ = 0;
   calls_.Sort();
   replies_.Sort();
@@ -53,6 +51,16 @@ void Doors::AddChannel(const Channel& channel, const BlindSpots& blind_spots) {
   };
   add(false, channel.inbound ? servers_[channel.service].requests : calls_);
   add(true, channel.inbound ? servers_[channel.service].answers : replies_);
+}
+
+// Traffic to servers outside the catalog is counted, but not timed.
+void Doors::AddUntimed(const OtherTraffic& other) {
+  const bool open = other.kind == OtherTraffic::Kind::kOpen;
+  if (alone_ || (open && sensor_ != Sensor::kConnections)) return;
+  if (!other.inbound) calls_.Add(-kNever, kNever, 0);
+  // Nothing counts the messages on a pool, or those that are pushed with no request.
+  const bool counted = !open && other.count > 0;
+  untimed_inputs_ += counted ? other.count : std::numeric_limits<double>::infinity();
 }
 
 Offset Doors::FirstOfNeighbours(Passages Server::*list, ServiceId service, Offset from) const {

@@ -30,6 +30,8 @@ class Doors {
   }
 
   Sensor sensor() const { return sensor_; }
+  // How many messages may have come in at unknown times, and so end no race.
+  double untimed_inputs() const { return untimed_inputs_; }
   // Not all doors are recorded from here on.
   Offset until() const { return until_; }
 
@@ -40,6 +42,7 @@ class Doors {
   };
 
   void AddChannel(const Channel& channel, const BlindSpots& blind_spots);
+  void AddUntimed(const OtherTraffic& other);
   Offset FirstOfNeighbours(Passages Server::*list, ServiceId service, Offset from) const;
 
   HostId host_;
@@ -47,6 +50,7 @@ class Doors {
   Offset blur_;  // by which two times may be in the wrong order
   bool alone_;
   Offset until_ = kWholeSpan;
+  double untimed_inputs_ = 0;
   Passages calls_;
   Passages replies_;
   absl::btree_map<ServiceId, Server> servers_;

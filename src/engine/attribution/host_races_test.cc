@@ -94,6 +94,17 @@ TEST_F(HostRacesTest, AFewUnrecordedDoorsNeverAddUp) {
   EXPECT_LT(Run(2000, [](HostSpan& span) { CallThroughSide(span, 100); })[kCall], kNoProof);
 }
 
+TEST_F(HostRacesTest, ABrokerOutsideTheCatalogStopsTheRaceButARareLookupDoesNot) {
+  const auto with_outside_calls = [](uint32_t count) {
+    return [count](HostSpan& span) {
+      span.other.push_back({.kind = OtherTraffic::Kind::kOutside, .count = count, .owner = 1});
+    };
+  };
+  EXPECT_THAT(Run(8, with_outside_calls(200)), IsEmpty());
+  EXPECT_THAT(Run(8, with_outside_calls(0)), IsEmpty());
+  EXPECT_GT(Run(8, with_outside_calls(2))[kCall], kProof);
+}
+
 TEST_F(HostRacesTest, NothingIsProvedIfMarksHoldNothing) {
   traffic_.server_flips = true;
   traffic_.holds_work = false;

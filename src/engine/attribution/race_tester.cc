@@ -73,7 +73,7 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
 Tally RaceTester::Bet(const Race& race) {
   if (!pair_.promising()) return {};
   Tally tally;
-  if (Information() > 0) {
+  if (Information() > 0 && race.doors.untimed_inputs() * kHandicap <= ExpectedWinners(race)) {
     const double neutral = NeutralCount();
     for (const Flip& flip : race.input.flips) {
       if (flip.message == kUnrecorded) continue;
@@ -143,6 +143,12 @@ void RaceTester::Rehearse(const Race& race) {
     rehearsals_.squared_fall += fall * fall;
     rehearsals_.unraced_fall += sham->all - held->all;
   }
+}
+
+// In this span, above chance.
+double RaceTester::ExpectedWinners(const Race& race) const {
+  const double winning = rehearsals_.fall / std::max(rehearsals_.unraced_fall, rehearsals_.fall);
+  return winning * rehearsed_law_ * static_cast<double>(race.input.inputs.size());
 }
 
 // The count that makes the score a log likelihood ratio. One more empty race keeps it modest at first.

@@ -18,7 +18,7 @@ struct Race {
 // a fall alone. For each span, call Bet() and then Learn().
 class RaceTester {
  public:
-  // The tally of the race. It is empty while Information() is 0.
+  // The tally of the race. It is empty while Information() is 0, or if untimed messages could explain a fall.
   Tally Bet(const Race& race);
   // `work` is as in LagHistogram::Add().
   void Learn(const Race& race, size_t work);
@@ -58,6 +58,7 @@ class RaceTester {
 
   std::optional<Counts> Count(const Race& race, const Flip& flip) const;
   void Rehearse(const Race& race);
+  double ExpectedWinners(const Race& race) const;
   double NeutralCount() const;
 
   PairTester pair_;
