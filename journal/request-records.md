@@ -74,7 +74,8 @@ no trials, which costs power and biases nothing. Each detector still lists every
 ## A hot host
 
 Services, streams, bets and learning run in parallel once a span has 200,000 messages, and a test checks that the report is the same byte for byte.
-We did not split a host between detectors: three hosts with 710,000 requests a second took 0.18 cores, though with few trials. Bets cost trials
+We did not split a host between detectors: three hosts with a million requests a second between them took 0.6 cores. A first try with only 10
+services took 0.18, but it made almost no trials and proved nothing, so it was no fair test. Bets cost trials
 times outputs in the law's window. With a trial on each of 12,000 requests a second a span took 0.7 CPU seconds, so the cap on trials matters.
 
 ## What the benchmark can't do

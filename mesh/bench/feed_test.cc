@@ -45,8 +45,9 @@ TEST(Feed, SimulatedTrafficComesBackWithItsOwnersAndWithEachTrialOnItsMessage) {
       EXPECT_EQ(std::ranges::count(span.owners.at(channel.owner).services, channel.service), 1);
       requests += channel.requests.size();
       for (const Trial& trial : channel.trials) {
-        const auto same_time = std::ranges::equal_range(channel.requests, trial.at, {}, &Message::at);
-        trials += std::ranges::count(same_time, trial.name, &Message::name);
+        trials += std::ranges::any_of(channel.requests, [&](const Message& request) {
+          return request.at == trial.at && request.name == trial.name;
+        });
       }
     }
   }
