@@ -22,6 +22,10 @@ TEST(EngineTest, FallsIntoNoHardTrap) {
   EXPECT_GT(MapTruthfully(Load("meshes/hard-traps.json"), 20 * kMinute).map.edges_size(), 0);
 }
 
+TEST(EngineTest, FallsIntoNoTrapForChains) {
+  EXPECT_GT(MapTruthfully(Load("meshes/chain-traps.json"), 15 * kMinute).map.edges_size(), 0);
+}
+
 TEST(EngineTest, NoSmallLeakAddsUpToAProof) {
   const Mesh mesh = Load("meshes/long-traps.json");
   for (const uint64_t seed : {1, 3})

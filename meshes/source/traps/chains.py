@@ -1,12 +1,15 @@
 """Requests through a gateway g whose calls look like a's, and replies that only seem to come first."""
 
+from typing import Any
+
 from builder import REPLY, Json, Scene, call, to, together, work
 
 
-def _gateway(s: Scene, *plain: Json, **fields: int) -> None:
+def _gateway(s: Scene, *plain: Json, **fields: Any) -> None:
     """a's requests use the endpoint of g that never gets to b."""
     s.service("a", "1", call("g/plain", reuse=1))
-    s.service("g", "2", endpoints={"plain": plain, "on": [call("c"), call("b")], "now": [call("b")]}, **fields)
+    endpoints = {"plain": plain, "on": [call("c"), call("b")], "now": [call("b")]}
+    s.service("g", "2", endpoints=endpoints, **fields)
     s.service("b", "3")
     s.service("c", "3", work(1))
 

@@ -156,7 +156,7 @@ void ReplyTests::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) co
             tester->NeedOf(ClaimOfTest(caller, callee, next), input.used / std::max(input.all, input.used)));
     }
   }
-  WishForMarks(std::move(needs), history, wishes);
+  WishForMarks(needs, history, wishes);
 }
 
 }  // namespace ripplemap

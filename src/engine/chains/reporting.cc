@@ -13,15 +13,13 @@ void ReportBets(const Tally& bets, ClaimKey claim, ChannelKey input, ServiceId c
   for (const pb::Origin* origin : origins) *evidence.add_origins() = *origin;
 }
 
-void WishForMarks(absl::btree_map<ChannelKey, std::vector<Need>> needs, const ChannelHistory& history,
+void WishForMarks(const absl::btree_map<ChannelKey, std::vector<Need>>& needs, const ChannelHistory& history,
                   pb::Wishes& wishes) {
-  for (auto& [input, list] : needs) {
+  for (const auto& [input, list] : needs) {
     const auto channel = history.entries().find(input);
     if (channel == history.entries().end()) continue;
-    const Demand demand{.input = input,
-                        .per_s = channel->second.per_s,
-                        .servers = channel->second.servers,
-                        .needs = std::move(list)};
+    const Demand demand{
+        .input = input, .per_s = channel->second.per_s, .servers = channel->second.servers, .needs = list};
     AddWishes(ServiceOf(input), IsInbound(input) ? demand.per_s : 0, std::span(&demand, 1), wishes);
   }
 }

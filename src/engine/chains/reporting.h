@@ -12,7 +12,7 @@ void ReportBets(const Tally& bets, ClaimKey claim, ChannelKey input, ServiceId c
                 std::span<const pb::Origin* const> origins, pb::HostReport& report);
 
 // Asks for marks on each input, from the budget of the service whose requests or replies they are.
-void WishForMarks(absl::btree_map<ChannelKey, std::vector<Need>> needs, const ChannelHistory& history,
+void WishForMarks(const absl::btree_map<ChannelKey, std::vector<Need>>& needs, const ChannelHistory& history,
                   pb::Wishes& wishes);
 
 }  // namespace ripplemap

@@ -117,7 +117,7 @@ void RequestTests::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) 
           tester->NeedOf(ClaimOf(caller, ClaimKind::kReaches, callee), link.requests / link.all_requests));
     }
   }
-  WishForMarks(std::move(needs), history, wishes);
+  WishForMarks(needs, history, wishes);
 }
 
 }  // namespace ripplemap

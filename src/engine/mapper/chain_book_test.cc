@@ -9,7 +9,8 @@ using testing::IsEmpty;
 
 constexpr ClaimKey kFrontReachesNames = ClaimOf(kFront, ClaimKind::kReaches, kNames);
 
-// kFront, on kApp, calls kStore, whose host tests what those requests lead to. Reports are split as in a cluster.
+// kFront, on kApp, calls kStore, whose host tests what those requests lead to. Reports are split as in a
+// cluster.
 class Chains : public EstateTest {
  protected:
   static constexpr uint32_t kShards = 3;
