@@ -57,7 +57,9 @@ TEST(OwnerSpan, ARequestOnAnothersHeelsIsNotLone) {
   HostSpan span;
   TimerWatch timers;
   EXPECT_THAT(timers.Add(kFirstSpan - 1, TestTraffic().Next().channels[0]), ElementsAre(false));
-  const OwnerSpan owner(kFirstSpan, std::array{&channel}, StreamMaker(span, 1), pb::Briefing(), timers);
+  const StreamMaker maker(span, 1);
+  const pb::Briefing briefing;
+  const OwnerSpan owner(kFirstSpan, std::array{&channel}, maker, briefing, timers);
   EXPECT_THAT(owner.idle().list(), ElementsAre(FieldsAre(1000, 2'000'000), FieldsAre(2'000'500, 2'000'600),
                                                FieldsAre(2'009'000, kWholeSpan)));
   EXPECT_THAT(owner.LoneRequests(), ElementsAre(FieldsAre(FieldsAre(2'000'000, 2'000'500), nullptr)));

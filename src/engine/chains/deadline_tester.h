@@ -69,10 +69,11 @@ class DeadlineTester {
   uint32_t promising_spans_ = 0;
 };
 
-// The step that takes about as many of `inputs` as a test rehearses in one span.
-constexpr size_t RehearsalStride(size_t inputs) {
-  constexpr size_t kRehearsalsInSpan = 16;
-  return 1 + inputs / kRehearsalsInSpan;
+// The step through a span's `inputs` at which to rehearse. A test that has `seen` many needs fewer.
+constexpr size_t RehearsalStride(size_t inputs, double seen) {
+  constexpr double kMany = 2000;
+  const size_t rehearsals = seen < kMany ? 16 : 4;
+  return 1 + inputs / rehearsals;
 }
 
 }  // namespace ripplemap

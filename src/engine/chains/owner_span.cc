@@ -28,11 +28,11 @@ std::vector<uint32_t> Periods::Select(std::span<const Message> messages, Offset 
 
 OwnerSpan::OwnerSpan(SpanId span, std::span<const Channel* const> channels, const StreamMaker& maker,
                      const pb::Briefing& briefing, TimerWatch& timers)
-    : tick_(maker.tick()) {
+    : maker_(maker) {
   for (const Channel* channel : channels) {
     until_ = std::min(until_, channel->recorded_until);
     if (!channel->inbound) {
-      called_[channel->service] = maker.Make(*channel);
+      called_[channel->service] = maker.MakeOutputs(*channel);
       continue;
     }
     Served& served =
@@ -129,7 +129,7 @@ Periods OwnerSpan::Timed() const {
 
 Offset OwnerSpan::Next(std::span<const Offset> times, Offset start) const {
   const size_t next = CountBefore(times, start);
-  return next < times.size() ? times[next] - tick_ : kWholeSpan;
+  return next < times.size() ? times[next] - maker_.tick() : kWholeSpan;
 }
 
 Offset OwnerSpan::NextReply(Offset start, const Message* other_than) const {
@@ -138,7 +138,7 @@ Offset OwnerSpan::NextReply(Offset start, const Message* other_than) const {
     const std::vector<Message>& replies = stream.channel->replies;
     auto next = std::ranges::lower_bound(replies, start, {}, &Message::at);
     if (next != replies.end() && &*next == other_than) ++next;
-    if (next != replies.end()) first = std::min(first, next->at - tick_);
+    if (next != replies.end()) first = std::min(first, next->at - maker_.tick());
   }
   return first;
 }

@@ -41,12 +41,14 @@ class OwnerSpan {
     const pb::Origin* origin = nullptr;
   };
 
-  // The channels and the briefing must outlive it.
+  // The channels, the maker and the briefing must outlive it.
   OwnerSpan(SpanId span, std::span<const Channel* const> channels, const StreamMaker& maker,
             const pb::Briefing& briefing, TimerWatch& timers);
 
   const std::vector<Served>& served() const { return served_; }
+  // These have only their outputs, since most need no more.
   const absl::btree_map<ServiceId, Stream>& called() const { return called_; }
+  std::vector<Flip> FlipsOn(const Channel& channel) const { return maker_.Make(channel).flips; }
   // Empty if it made none.
   std::span<const Offset> CallsTo(ServiceId callee) const;
   // How far the calls to `callee`, and all requests and answers, are complete.
@@ -72,7 +74,7 @@ class OwnerSpan {
 
   std::vector<Served> served_;
   absl::btree_map<ServiceId, Stream> called_;
-  Offset tick_;
+  const StreamMaker& maker_;
   Offset served_until_ = kWholeSpan;
   Offset until_ = kWholeSpan;
   std::vector<Offset> requests_;

@@ -41,7 +41,7 @@ class ReplyTests::Pass {
 
     absl::erase_if(input_.next_callees, [&](const auto& next) { return !IsOpen(next.first); });
     Bet(doubt);
-    for (size_t i = 0; i < used.size(); i += RehearsalStride(used.size()))
+    for (size_t i = 0; i < used.size(); i += RehearsalStride(used.size(), input_.used))
       Rehearse(replies_.FlipOn(used[i], Reply(used[i]).at, {}));
     for (const auto& [next, tester] : input_.next_callees) {
       ReportBets(tester->TakeBets(), ClaimFor(next), replies_.key, next, scene_.origins, report);
@@ -76,8 +76,8 @@ class ReplyTests::Pass {
 
   void Bet(double doubt) {
     const auto promising = [](const auto& next) { return next.second->promising(); };
-    if (std::ranges::none_of(input_.next_callees, promising)) return;
-    for (const Flip& flip : replies_.flips) {
+    if (scene_.periods.list().empty() || std::ranges::none_of(input_.next_callees, promising)) return;
+    for (const Flip& flip : owner_.FlipsOn(*replies_.channel)) {
       const Offset at = flip.ready - replies_.lead;
       if (!IsUsable(flip)) continue;
       const Message& reply = Reply(flip.message);

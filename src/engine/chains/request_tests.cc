@@ -84,7 +84,8 @@ void RequestTests::Test(const OwnerSpan& owner, const Stream& stream, const Requ
     if (flip->coin.marked) held.insert(&request);
   }
   std::vector<std::pair<Window, std::array<Window, 2>>> rehearsals;
-  for (size_t i = 0; i < requests.messages.size(); i += RehearsalStride(requests.messages.size())) {
+  for (size_t i = 0; i < requests.messages.size();
+       i += RehearsalStride(requests.messages.size(), link.requests)) {
     const Message& request = *requests.messages[i];
     const auto window = [&](Offset hold) {
       return WindowOf(request, request.at - stream.lead - hold, channel, owner);

@@ -117,16 +117,21 @@ StreamMaker::StreamMaker(HostSpan& span, Offset tick)
   }
 }
 
-Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) const {
-  if (channel.inbound) calls = {};
+Stream StreamMaker::MakeOutputs(const Channel& channel) const {
   Stream stream{.channel = &channel,
                 .key = KeyOf(channel.service, channel.inbound),
                 .until = channel.recorded_until,
                 .lead = lead_};
-  const std::vector<Message>& coming = channel.inbound ? channel.requests : channel.replies;
   const std::vector<Message>& going = channel.inbound ? channel.replies : channel.requests;
   stream.outputs.resize(going.size());
   std::ranges::transform(going, stream.outputs.begin(), &Message::at);
+  return stream;
+}
+
+Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) const {
+  if (channel.inbound) calls = {};
+  Stream stream = MakeOutputs(channel);
+  const std::vector<Message>& coming = channel.inbound ? channel.requests : channel.replies;
   if (channel.inbound) stream.asked = WhenAsked(channel);
 
   constexpr Offset kLeftOut = std::numeric_limits<Offset>::min();
