@@ -36,9 +36,6 @@ struct Priority {
 Priority PriorityOf(ClaimKind kind) {
   if (kind == ClaimKind::kCalls)
     return {.weight = 1, .patience = 30 * kMinute, .least_marks_per_s = 0.2, .budget = kBudget};
-  // Only some of its marks fall on the right caller's requests.
-  if (kind == ClaimKind::kReaches)
-    return {.weight = 0.05, .patience = kHour, .least_marks_per_s = 0.03, .budget = kBudget / 2};
   return {.weight = 0.05, .patience = 10 * kMinute, .least_marks_per_s = 0.01, .budget = kBudget / 2};
 }
 
