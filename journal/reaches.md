@@ -1,32 +1,52 @@
-# `reaches`: join sampled requests by connection
+# `reaches` and `precedes`: one hop, and only what an argument allows
 
-A shared gateway must not make all of its callers reach all of its callees, so the closure of `calls` won't do.
+A shared gateway must not make all of its callers reach all of its callees, so the closure of `calls` won't do. The target was 60% of all
+`reaches` after a day. **It was missed.** [The design](../docs/internals/chains.md) follows a request through one service. All figures are simulated.
+
+## Where the claims are
+
+These are shares of all true `reaches`, counted from the mesh files. The small meshes are `generate --services 120 --hosts 45 --rate 20000`.
+
+| | full size | 400 services | small, seed 2 | small, seed 7 |
+| --- | --- | --- | --- | --- |
+| direct | 30.9 | 37.0 | 34.7 | 44.5 |
+| two calls | 36.5 | 35.7 | 39.3 | 38.4 |
+| … both callers have an owner to themselves | 33.2 | 31.7 | 35.0 | 32.0 |
+| … and on some host no other owner calls the middle service | 29.0 | 27.1 | 25.2 | 23.3 |
+| three calls | 21.7 | 18.9 | 20.9 | 14.6 |
+| more | 11.0 | 8.4 | 5.2 | 2.4 |
+
+So telling callers apart by host has a ceiling of 60% at full size, and needs no join. Most of these chains are quiet: on seed 2, 412 of the 588 two-call ones are used less than once a second, and 2% of that is few marks.
+
+## Options that were not built
 
 | option | why not |
 | --- | --- |
-| Ship trials to downstream hosts and look for the ripple there | Needs clock offsets, and the jitter adds up over hops |
-| Compare each client host's share of a gateway's requests with the share that goes on | Two callers on one host can't be told apart, and the shares are too rough for 1 in 10,000 |
-| Route each mark's connections to the next host's analyzer | Each hop takes a round, so analyzers would keep minutes of requests |
-| **Each host reports a sample of traced requests, and the mapper joins them** | Built |
+| 0.2.0's: the mapper joins sampled requests and decoys by name | It got 22% where `calls` got 45%. A wrong match at a middle hop moves with the mark just as the true path does, so its soundness rested on decoys, not coins. Small changes to them let in false edges. The join also crosses shards |
+| Send A's trials to downstream hosts | Exact, but the jitter adds up over hops, and the ripple also arrives by way of A's caller |
+| Hold B, trace upwards using only the past, and see if A's call lasts longer | A wrong trace costs only power. But every call on the way must be waited for, and only a third of `waits` are proved in an hour |
+| Pass the names of A's calls from host to host | The only sound way seen to go deeper, and to tell two callers on one host apart. A rough estimate is 240,000 names a second through the leader at full size, and analyzers would keep several spans. It is the next thing to try, for quiet links only |
+| A reaches all that X does, if A is X's only caller | Gains nothing: a monitor calls every service |
 
-The sample gives every client of every service an equal part, so a quiet caller is followed through a busy gateway. It
-is chosen by a hash of the connection. Taking the earliest in each span would keep chains whole, but a call and its
-decoy 4 ms later would then have different chances, which is a bias towards false claims.
+## What was built, in order
 
-A mistake at a middle hop moves with the mark just as the true path does. So each request also lists decoy calls, found
-4 ms earlier, with negative weight. Each reply on its trace gets decoys too, since the request's own decoy seldom gets that far:
-without them, two neighbours that use one gateway gave a false edge in 6 of 56 random variants of that scene, and with them in none.
+| step | indirect `reaches` at 15 minutes (seed 2, of 977) | what went wrong |
+| --- | --- | --- |
+| Hold only A's requests to X | 20 | A call late in a handler has too wide a lag for a 1.5 ms hold. Proved `calls` fell from 65.5% to 62.4%, probably because these rules displaced theirs |
+| Also hold replies during a lone request, and let the rule with more budget win | 35, with `calls` at 65.1% | the false claims below |
 
-I then broke it twice. A call that fits two requests of a quiet service may be the other's, so I left such calls out, decoys too. The traps passed
-on their usual seed. On 12 seeds, `worker-behind-door` failed on 7: a queued request's calls fit no lag, so they stayed while their decoys went.
-I blamed the newer decoys first, and only a run of each build on the same seeds showed which change it was. Now only real calls are left out, which errs
-towards too few edges. The `reaches` recall of 32 meshes fell from 25.8% to 24.9%. **A trap needs a dozen seeds.**
+After the second step the other 553 two-call claims were: 187 with no clear fall in rehearsals, 145 beside another caller, 100 in too much doubt about background calls (half of them under 0.01 a second),
+70 waiting for marks, and 51 in shared processes.
 
-Another wrong guess was that the false edges came from a client's port being used twice in a span. That was at most 7 of 33 trials, and is shut too.
+| false claim | the wrong assumption | mended by |
+| --- | --- | --- |
+| `precedes` in `background-worker`, 65 s | If no reply ever comes in idle time, a sole request owns the replies. A client that sends two requests together hides the first one's leftover work | A lone request must follow a pause of half the mean |
+| `reaches` in `gateway-chore-in-step`, 120 s | What happens during a lone request, and never in idle time, is its own | A reply counts only from a service that is already reached ("Follow a mark step by step") |
+| `reaches` in `bottleneck-behind-gateway`, 185 s | Competing work can only get ahead. It can at the gateway, but the held request's own call pushes it back at the next service | The window ends at the first reply |
+| 8 of 175 `reaches` and 4 of 12 `precedes`, on a mesh of periodic clients and single workers | Idle time is a fair sample of an owner's other work. That holds only if requests come at random, and don't wait for that work | Hosts with repeating gaps are not trusted, and a reply's call must go out during the lone request |
 
-On the demo mesh `reaches` recall at 3 minutes went from 50% (the direct calls) to 88%. On a 400-service mesh at 15
-minutes it went from 15% to 21%. The limit there is `calls` itself, since every hop must be published, and the quota of
-60,000 requests a span.
+On seed 7 at an hour, all `reaches` stood at 38.7% before the last three mends, 36.5% after two, and 36.2% after all. Direct calls gave 31.5 of those.
 
-`precedes` is published only for a call that directly follows a reply. Most true pairs are transitive, and the same join
-could find them.
+I expected sole callers to be certain labels. They aren't: three generated services in ten have a timer that calls some endpoint of a callee, which their requests may never use. Hence the doubt and its handicap.
+
+The bet doesn't use `LagLaw`. Its score must fall with the count of calls from the trial on, and a law's score rises and falls. A single deadline also needs no fit, which matters with a test for every caller and callee.
