@@ -39,10 +39,11 @@ void SortByInsertion(std::vector<Offset>& times) {
   }
 }
 
-// When the call went out that `reply` belongs to, or a later one on its connection.
-Offset WhenCalled(const Channel& channel, const Message& reply, Offset ready) {
+// The last call on the connection of `reply` that went out `before` it. That must be surely before: a call
+// that the reply sets off is moved by a mark, so counting it would let the score see the coin.
+Offset WhenCalled(const Channel& channel, const Message& reply, Offset before) {
   constexpr int kLongestSearch = 256;
-  auto call = std::ranges::upper_bound(channel.requests, ready, {}, &Message::at);
+  auto call = std::ranges::lower_bound(channel.requests, before, {}, &Message::at);
   for (int step = 1; call != channel.requests.begin(); ++step) {
     --call;
     if (step == kLongestSearch || (call->connection == reply.connection && call->peer == reply.peer))
@@ -102,7 +103,7 @@ Flip Stream::FlipOn(uint32_t message, Offset ready, Coin coin) const {
   if (channel->inbound) return flip;
   const Message& reply = channel->replies[message];
   flip.at = Blurred(flip.at, reply.name);
-  flip.called = WhenCalled(*channel, reply, ready);
+  flip.called = WhenCalled(*channel, reply, ready - lead);
   return flip;
 }
 
