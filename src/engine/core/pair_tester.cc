@@ -33,7 +33,7 @@ Tally PairTester::Bet(const Stream& input, const Stream& output) {
   for (const Flip& flip : input.flips) {
     const Offset hold = flip.coin.hold_us;
     const Offset end = flip.at + law_->end() + hold;
-    if (flip.at < 0 || end > output.until) continue;
+    if (flip.at < 0 || end > output.until || (flip.continued && output.channel->inbound)) continue;
     float score = 0;
     for (size_t i = CountBefore(output.outputs, flip.at + law_->first());
          i < output.outputs.size() && output.outputs[i] < end; ++i) {

@@ -78,6 +78,36 @@ std::vector<Offset> WhenAsked(const Channel& channel) {
   return asked;
 }
 
+// A program that goes straight on to its next call does so within this long.
+constexpr Offset kSequelGap = 300;
+// A hold is timed to within this.
+constexpr Offset kTimingError = 64;
+
+// Whether calls follow the channel's replies at once far more often than a little later.
+bool HasSequels(const Stream& stream) {
+  constexpr size_t kSample = 128;
+  const std::vector<Message>& replies = stream.channel->replies;
+  const Offset gap = kSequelGap + stream.lead;
+  int excess = 0;
+  for (const Message& reply : std::span(replies).first(std::min(replies.size(), kSample))) {
+    excess += Between(stream.outputs, reply.at - stream.lead, reply.at + gap).empty() ? 0 : 1;
+    excess -= Between(stream.outputs, reply.at + gap, reply.at + 2 * gap).empty() ? 0 : 2;
+  }
+  return excess > 0;
+}
+
+// It looks both where a sham's sequel would be and where a mark's would, so that the coin doesn't choose.
+void NoteSequels(Stream& stream) {
+  if (stream.flips.empty() || !HasSequels(stream)) return;
+  for (Flip& flip : stream.flips) {
+    const auto call_after = [&](Offset wait) {
+      const Offset at = flip.ready + wait;
+      return !Between(stream.outputs, at - kTimingError - stream.lead, at + 2 * kSequelGap + stream.lead).empty();
+    };
+    flip.continued = call_after(0) || call_after(flip.coin.hold_us);
+  }
+}
+
 uint32_t PlaceOf(const Trial& trial, const std::vector<Message>& messages) {
   const auto same_time = std::ranges::equal_range(messages, trial.at, {}, &Message::at);
   const auto found = std::ranges::find(same_time, trial.name, &Message::name);
@@ -158,6 +188,7 @@ Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) 
   if (channel.inbound) return stream;
   SortByInsertion(stream.inputs);
   JoinReplyTrials(calls, stream);
+  NoteSequels(stream);
   std::ranges::sort(stream.flips, {}, [](const Flip& flip) { return std::pair(flip.at, flip.message); });
   return stream;
 }

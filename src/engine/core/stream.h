@@ -18,6 +18,10 @@ struct Flip {
   // Its place among the channel's requests or replies, or kUnrecorded if it was thinned out.
   uint32_t message = 0;
   Offset called = 0;  // for a reply: when its call went out, or 0 if that is not in the records
+  // For a reply: whether it may have set off another call to the same callee, such as a repeat or the next
+  // turn of a handshake. It does that even if nobody waits for it, and the new call can get in an answer's
+  // way at a shared queue. An answer that does wait for the callee waits for the last reply too.
+  bool continued = false;
 };
 inline constexpr uint32_t kUnrecorded = UINT32_MAX;
 
