@@ -1,6 +1,7 @@
 // The whole engine in a closed loop with simulated traffic. Every version of the map is scored.
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <cmath>
 #include <set>
 #include <string>
@@ -14,12 +15,47 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+// The least shares of the true claims that a run must find. They are a few points under what it does find.
+struct Floors {
+  double due_calls = 0;
+  double waits = 0;
+  double indirect_reaches = 0;
+  double precedes = 0;
+};
+
+void ExpectRecall(const Mesh& mesh, double minutes, const Floors& floors) {
+  const MapScore score = MapTruthfully(mesh, minutes * kMinute).score;
+  EXPECT_GE(score.due_recall.value(), floors.due_calls);
+  EXPECT_GE(score.kinds[kWaits].recall.value(), floors.waits);
+  EXPECT_GE(score.indirect_recall.value(), floors.indirect_reaches);
+  EXPECT_GE(score.kinds[kPrecedes].recall.value(), floors.precedes);
+}
+
 TEST(EngineTest, FallsIntoNoTrap) {
-  EXPECT_GT(MapTruthfully(Load("meshes/traps.json"), 20 * kMinute).score.due_recall.value(), 0.7);
+  ExpectRecall(Load("meshes/traps.json"), 5,
+               {.due_calls = 0.92, .waits = 0.74, .indirect_reaches = 0.55, .precedes = 0.3});
 }
 
 TEST(EngineTest, FallsIntoNoHardTrap) {
-  EXPECT_GT(MapTruthfully(Load("meshes/hard-traps.json"), 20 * kMinute).map.edges_size(), 0);
+  ExpectRecall(Load("meshes/hard-traps.json"), 5,
+               {.due_calls = 0.92, .waits = 0.85, .indirect_reaches = 0.47});
+}
+
+TEST(EngineTest, FallsIntoNoTrapOfOwners) {
+  ExpectRecall(Load("meshes/owner-traps.json"), 30, {.due_calls = 0.96, .waits = 0.9});
+}
+
+TEST(EngineTest, FallsIntoNoTrapWithEachHostInOneProcess) {
+  ExpectRecall(Load("meshes/shared-traps.json"), 5, {.due_calls = 0.76, .waits = 0.53, .precedes = 0.12});
+}
+
+TEST(EngineTest, TakesNoOtherWorkForARequestsOwn) {
+  ExpectRecall(Load("meshes/chain-traps.json"), 30,
+               {.due_calls = 0.92, .waits = 0.72, .indirect_reaches = 0.6});
+}
+
+TEST(EngineTest, TakesNoCoincidenceForAWait) {
+  ExpectRecall(Load("meshes/wait-traps.json"), 120, {.due_calls = 1, .waits = 1});
 }
 
 TEST(EngineTest, FallsIntoNoTrapForChains) {
@@ -27,13 +63,12 @@ TEST(EngineTest, FallsIntoNoTrapForChains) {
 }
 
 TEST(EngineTest, NoSmallLeakAddsUpToAProof) {
-  const Mesh mesh = Load("meshes/long-traps.json");
-  for (const uint64_t seed : {1, 3})
-    EXPECT_GT(MapTruthfully(mesh, 100 * kMinute, {.seed = seed, .threads = 2}).map.edges_size(), 0);
+  ExpectRecall(Load("meshes/long-traps.json"), 60,
+               {.due_calls = 0.98, .waits = 0.88, .indirect_reaches = 0.68, .precedes = 0.23});
 }
 
 TEST(EngineTest, ClaimsNothingWithoutDependencies) {
-  const Outcome outcome = MapTruthfully(Load("meshes/no-dependencies.json"), 4 * kMinute);
+  const Outcome outcome = MapTruthfully(Load("meshes/no-dependencies.json"), 2 * kMinute);
   EXPECT_THAT(outcome.map.edges(), IsEmpty());
   EXPECT_THAT(outcome.map.unexplained(), testing::Not(IsEmpty()));
 }
@@ -45,7 +80,10 @@ TEST(EngineTest, FindsNothingIfMarksHoldNothing) {
 }
 
 TEST(EngineTest, MapsEveryCallOfTheDemo) {
-  EXPECT_EQ(MapTruthfully(Load("meshes/demo.json"), 10 * kMinute).score.kinds[kCalls].recall.value(), 1);
+  const MapScore score = MapTruthfully(Load("meshes/demo.json"), 5 * kMinute).score;
+  EXPECT_EQ(score.kinds[kCalls].recall.value(), 1);
+  EXPECT_GE(score.kinds[kWaits].recall.value(), 0.9);
+  EXPECT_GE(score.indirect_recall.value(), 0.6);
 }
 
 TEST(EngineTest, ALookupPrecedesTheCallAndDoesNotMakeIt) {
@@ -60,28 +98,47 @@ TEST(EngineTest, ASharedGatewayLeadsEachCallerOnlyToItsOwnBackend) {
                           "gateway reaches ledger", "search reaches gateway", "search reaches index"));
 }
 
-TEST(EngineTest, FollowsCallsThatAppearAndVanish) {
-  const Outcome outcome = MapTruthfully(Load("meshes/churn.json"), 120 * kMinute);
-  const std::set<std::string> calls = outcome.Edges("calls");
-  for (const std::string scene : {"appears", "returns"})
-    EXPECT_TRUE(calls.contains(scene + "-a calls " + scene + "-b")) << scene;
-  for (const std::string scene : {"vanishes", "vanishes-later", "taken-over"})
-    EXPECT_FALSE(calls.contains(scene + "-a calls " + scene + "-b")) << scene;
-  EXPECT_TRUE(calls.contains("taken-over-n calls taken-over-b"));
-  EXPECT_THAT(outcome.map.removed(), testing::SizeIs(testing::Ge(3)));
+TEST(EngineTest, AddsCallsThatAppearAndKeepsThoseThatStopAsStale) {
+  const Outcome outcome = MapTruthfully(Load("meshes/churn.json"), 45 * kMinute);
+  EXPECT_THAT(outcome.Edges("calls"),
+              testing::IsSupersetOf({"appears-a calls appears-b", "taken-over-n calls taken-over-b",
+                                     "moves-inward-n calls moves-inward-b"}));
+  std::set<std::string> stale;
+  for (const pb::Edge& edge : outcome.map.edges()) {
+    if (edge.kind() == "calls" && edge.stale()) stale.insert(edge.from());
+  }
+  EXPECT_THAT(stale, testing::IsSupersetOf({"vanishes-a", "vanishes-rare-a", "taken-over-a", "returns-a"}));
+  for (const std::string scene : {"slower", "later", "rarer", "behind", "pooled"})
+    EXPECT_FALSE(stale.contains("stays-" + scene + "-a")) << scene;
+  EXPECT_THAT(outcome.map.removed(), IsEmpty());
+}
+
+// After 20 minutes one call ends, one comes only every two hours or so, and one moves behind the reply.
+TEST(EngineTest, RemovesACallOnlyAfterADayOfSilence) {
+  const Outcome outcome = MapTruthfully(Load("tests/engine/day.json"), 25 * 60 * kMinute, {});
+  EXPECT_THAT(outcome.Edges("calls"), ElementsAre("front calls behind", "front calls rare"));
+  EXPECT_THAT(outcome.Edges("reaches"), ElementsAre("front reaches behind", "front reaches rare"));
+  const auto ended = std::ranges::find_if(outcome.history.changes, [](const sim::Change& change) {
+    return !change.appeared && change.was_in_map;
+  });
+  ASSERT_NE(ended, outcome.history.changes.end());
+  EXPECT_NEAR(ended->noticed_s.value_or(0) - ended->at_s, (24 * 60 + 5) * kMinute, 6 * kMinute);
+  ASSERT_THAT(outcome.map.removed(), testing::Not(IsEmpty()));
+  for (const pb::Removal& removal : outcome.map.removed())
+    EXPECT_EQ(outcome.tests.at(removal.experiment()).outcome(), "removed");
 }
 
 Mesh SmallGeneratedMesh() { return GenerateMesh({.services = 60, .hosts = 24, .rate = 10000}); }
 
 TEST(EngineTest, ClaimsNothingFalseOfAGeneratedMesh) {
-  EXPECT_GT(MapTruthfully(SmallGeneratedMesh(), 10 * kMinute).score.due_recall.value(), 0.6);
+  ExpectRecall(SmallGeneratedMesh(), 5, {.due_calls = 0.9, .waits = 0.22});
 }
 
 TEST(EngineTest, DrawsTheSameMapOnAnyNumberOfThreads) {
   const Mesh mesh = SmallGeneratedMesh();
-  const pb::Map alone = MapTruthfully(mesh, 2 * kMinute, {.threads = 1}).map;
-  EXPECT_GT(alone.edges_size(), 0);
-  EXPECT_EQ(MapTruthfully(mesh, 2 * kMinute, {.threads = 5}).map.DebugString(), alone.DebugString());
+  const pb::Map alone = MapTruthfully(mesh, kMinute, {.threads = 1}).map;
+  EXPECT_GT(alone.edges_size(), 100);
+  EXPECT_EQ(MapTruthfully(mesh, kMinute, {.threads = 5}).map.DebugString(), alone.DebugString());
 }
 
 TEST(EngineTest, ALowerFalseRateAsksForMoreEvidence) {

@@ -102,7 +102,8 @@ void NoteSequels(Stream& stream) {
   for (Flip& flip : stream.flips) {
     const auto call_after = [&](Offset wait) {
       const Offset at = flip.ready + wait;
-      return !Between(stream.outputs, at - kTimingError - stream.lead, at + 2 * kSequelGap + stream.lead).empty();
+      return !Between(stream.outputs, at - kTimingError - stream.lead, at + 2 * kSequelGap + stream.lead)
+                  .empty();
     };
     flip.continued = call_after(0) || call_after(flip.coin.hold_us);
   }
