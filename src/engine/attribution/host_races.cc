@@ -53,8 +53,6 @@ void AddPicture(const Race& race, const LagLaw& law, pb::Evidence& evidence) {
   evidence.set_lag_us(law.likeliest());
 }
 
-bool CanProve(const RaceTester& tester) { return tester.Information() > 0; }
-
 }  // namespace
 
 void HostRaces::Analyze(const Catalog& catalog, const HostSpan& span, const StreamMaker& maker,
@@ -157,11 +155,12 @@ void HostRaces::RunRaces(ClaimKey claim, Question& question, const Race& forward
       AddPicture(backwards, law, AddEvidence(WithKind(claim, ClaimKind::kWaits), backwards, tally, report));
     if (question.call_open) {
       pb::Evidence& evidence = AddEvidence(claim, backwards, tally, report);
-      if (!CanProve(question.forwards)) AddPicture(backwards, law, evidence);
-      const auto calls = static_cast<double>(backwards.input.inputs.size());
-      const auto answers = static_cast<double>(std::max<size_t>(backwards.output.outputs.size(), 1));
-      if (!CanProve(question.forwards))
+      if (question.forwards.Information() == 0) {
+        AddPicture(backwards, law, evidence);
+        const auto calls = static_cast<double>(backwards.input.inputs.size());
+        const auto answers = static_cast<double>(std::max<size_t>(backwards.output.outputs.size(), 1));
         evidence.set_calls_per_request(static_cast<float>(law.outputs_per_input() * calls / answers));
+      }
     }
   }
   question.backwards.Learn(backwards, work);
@@ -188,7 +187,7 @@ void HostRaces::AddWishes(pb::Wishes& wishes) const {
     if (!question->call_open) continue;
     need(requests, ClaimKind::kCalls, forwards.Information());
     if (sensor_ == Sensor::kConnections && forwards.NeedsHeldAnswers())
-      need(KeyOf(FromOf(claim), false), ClaimKind::kCalls, forwards.unraced().Information(kUsualHold));
+      need(KeyOf(FromOf(claim), false), ClaimKind::kCalls, forwards.Information());
     // A ripple alone only shows who could be the caller, which is as little urgent as a wait.
     if (forwards.unraced().promising() && forwards.ripple() < kClearRipple)
       need(requests, ClaimKind::kWaits, forwards.unraced().Information(kUsualHold));

@@ -50,7 +50,6 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
   const Offset horizon = at + law.end() + error;
   if (at < kMessageSilence || at + law.end() + kHoldLimitUs > race.doors.until()) return std::nullopt;
   const Channel& input = *race.input.channel;
-  if (race.doors.HidesAnswer(input, message) && calls_stayed_ < kVotesToStay) return std::nullopt;
   const Stream& output = race.output;
   std::optional<Offset> finish;
   Counts counts;
@@ -77,6 +76,9 @@ Tally RaceTester::Bet(const Race& race) {
     const double neutral = NeutralCount();
     for (const Flip& flip : race.input.flips) {
       if (flip.message == kUnrecorded) continue;
+      const Channel& input = *race.input.channel;
+      if (race.doors.HidesAnswer(input, Coming(input)[flip.message]) && calls_stayed_ < kVotesToStay)
+        continue;
       const auto counts = Count(race, flip);
       if (!counts) continue;
       const int level = LevelOf(neutral - (flip.coin.marked ? counts->winners : counts->kept));
@@ -110,7 +112,7 @@ void RaceTester::HoldAnswers(const Race& race, const Stream& local_calls) {
   }
 }
 
-bool RaceTester::NeedsHeldAnswers() const { return pair_.promising() && calls_stayed_ < kVotesToStay; }
+bool RaceTester::NeedsHeldAnswers() const { return Information() > 0 && calls_stayed_ < kVotesToStay; }
 
 void RaceTester::Rehearsals::Fade() {
   constexpr double kKept = 0.75;
