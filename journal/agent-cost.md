@@ -37,3 +37,20 @@ release in 200. We replayed two traces of 100 probes a second, as holds of 1.75 
 
 No rule met both 1% refused and one overrun in 10,000 on this machine. Stalls that come singly can't be foreseen, and in a bad
 stretch refusing is right. The shorter hold is what helps: at 4 ms the two traces would have had 381 and 59 overruns.
+
+## The budget on real protocols
+
+`agent_bench protocols --seconds 40` spends the whole budget on holds of up to 1.75 ms, and counts the delayed requests in each client's own log.
+No segment arrived out of order.
+
+| Traffic | Requests a second | Delayed | At the worst hold | Segments resent |
+| --- | --- | --- | --- | --- |
+| HTTP with keep-alive; PostgreSQL | 100 | 1.85% | 1.85% | 0 |
+| DNS | 100 | 1.85% | 2.00% | 0 |
+| NATS | 100 | 1.78% | 1.80% | 0 |
+| TLS, one request for each connection | 100 | 1.64% | 2.00% | 0 |
+| `100-continue` | 200 | 1.20% | 1.22% | 0 |
+| uploads in pieces | 50 | 1.63% | 1.65% | 4; none without holds |
+| Redis, pipelined | 50; 1,000; 10,000 | 1.48%; 0.86%; 1.06% | 1.68% | 0 |
+| Redis with Nagle's algorithm | 1,000; 10,000 | 1.32%; 1.48% | 1.79% | 0 |
+| gRPC over TLS | 50; 1,000; 10,000 | 1.36%; 0.84%; 1.01% | 1.50% | 2; 3 without holds |

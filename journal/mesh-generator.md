@@ -90,3 +90,15 @@ Beside other meshes, by `ripplemesh shape`:
 The independent mesh has far less traffic, so it is harder for recall over all calls, and easier in its lags. A toy study on the middle column found 79% of all calls in 15 minutes, and
 on an independent full-size mesh 82%, so with owners the two are about as hard. Small meshes vary much: seed 101 has 53% due. We never had the mesh that gave 57%, so
 whether the new sidecars close that gap without owners is not known. Only 2% of edges have all their hosts in common.
+
+## The generated estate beside Kestrel
+
+Kestrel's figures are assumptions, not measurements of a company. The generated ones are from `ripplemesh generate --seed N` for 101 to 103.
+
+| | Kestrel | Generated |
+| --- | --- | --- |
+| Connections a second | 2 million | 1.9–2.0 million |
+| Requests a second at the 10th percentile, the median and the busiest service | 1, 30, 40,000 or more | 0.7–1, 30–32, 190,000–240,000 |
+| `calls` edges, and the share that are due | 22,000, 67% | 22,300–22,500, 67–70% |
+| Edges into the top 1% of services | 48% | 47% |
+| Due edges whose lag has a deviation over 5 ms, and over 20 ms | 33%, 20% | 35–38%, 19–24% |

@@ -125,4 +125,11 @@ in 1,000 makes **was not found in that hour,** and `coverage` listed it as unexp
 The last two for 0.2.0 ran for 900 s on the earlier `agreement.json`. Real processes found 38 and 42 of 66 due edges, and three simulations each 39 to 42 and 44 to 47.
 
 With requests and owners, the mesh was generated again, and the delays were left as measured on connections. A pooled call probably costs its process less than
-the 55 µs of a connect; that was not measured. The one real run in the docs had a load average near 90, and trailed the simulations by 2 to 10 of 77 due calls.
+the 55 µs of a connect; that was not measured. The one real run had a load average near 90, and trailed the simulations by 2 to 10 of 77 due calls.
+
+That comparison ran `meshes/agreement.json` for 180 s, once with `ripplemesh run` on 32 virtual cores and with seeds 1 to 3 of `simulate`. No run had a false claim.
+
+| Due calls found, of 77 | 60 s | 120 s | 180 s |
+| --- | --- | --- | --- |
+| Real processes | 27 | 37 | 48 |
+| Simulated | 29, 34, 37 | 43, 46, 46 | 55, 52, 53 |
