@@ -90,3 +90,10 @@ def leftover_work_in_step(s: Scene) -> None:
     s.service("g", "1", endpoints={"first": [REPLY, call("c")], "second": [call("b")]}, workers=1)
     s.service("c", "2", work(10, sigma=0.05))
     s.service("b", "2")
+
+
+def chore_called_back(s: Scene) -> None:
+    """a reaches b: a job in a's process does, during a request to a that the job itself has set off."""
+    s.client(call("x", wait=False, reuse=1), work(2), call("g/now", reuse=1), on="1", process="a", rate=15)
+    s.service("x", "4", call("a", reuse=1))
+    _gateway(s, work(10))

@@ -12,7 +12,7 @@ constexpr double kMostDoubt = 0.25;
 
 void OriginWatch::Add(const OwnerSpan& owner, const absl::flat_hash_map<ServiceId, uint32_t>& calls_of_host) {
   for (const auto& [service, stream] : owner.called()) callees_.try_emplace(service);
-  const Periods timed = owner.Timed();
+  const Periods in_step = owner.InStep();
   for (auto& [service, callee] : callees_) {
     const auto all = calls_of_host.find(service);
     if (all == calls_of_host.end()) continue;
@@ -23,7 +23,7 @@ void OriginWatch::Add(const OwnerSpan& owner, const absl::flat_hash_map<ServiceI
       for (const Channel::Peer& peer : channel.peers) own += peer.requests;
       const Offset until = std::max(owner.Until(service), 1);
       const auto calls = static_cast<double>(CountBefore(stream->second.outputs, until));
-      own *= 1 - static_cast<double>(timed.Select(channel.requests, until).size()) / std::max(calls, 1.0);
+      own *= 1 - static_cast<double>(in_step.Select(channel.requests, until).size()) / std::max(calls, 1.0);
       callee.background.Add(static_cast<double>(owner.idle().Select(channel.requests, until).size()),
                             calls * owner.idle().Length(until) / until);
     }

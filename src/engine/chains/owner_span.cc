@@ -109,11 +109,27 @@ std::vector<OwnerSpan::LoneRequest> OwnerSpan::LoneRequests() const {
   return lone;
 }
 
-Periods OwnerSpan::Timed() const {
+// The ends of the pauses that were cut short while a call made in them was unanswered, in rising order.
+std::vector<Offset> OwnerSpan::PossibleCallBacks() const {
+  std::vector<Offset> times;
+  for (const auto& [service, stream] : called_) {
+    const Channel& channel = *stream.channel;
+    for (const uint32_t place : idle_.Select(channel.requests, served_until_)) {
+      const Message& call = channel.requests[place];
+      const Offset end = std::ranges::upper_bound(idle_.list(), call.at, {}, &Window::end)->end;
+      if (AnswerTo(call, channel, end) == end) times.push_back(end);
+    }
+  }
+  std::ranges::sort(times);
+  return times;
+}
+
+Periods OwnerSpan::InStep() const {
+  const std::vector<Offset> call_backs = PossibleCallBacks();
   std::vector<Window> flights;
   for (const auto& [stream, origins, timed] : served_) {
     for (const Message& request : stream.channel->requests) {
-      if (timed[request.peer])
+      if (timed[request.peer] || std::ranges::binary_search(call_backs, request.at))
         flights.push_back({.start = request.at, .end = AnswerTo(request, *stream.channel, kWholeSpan)});
     }
   }

@@ -59,8 +59,9 @@ class OwnerSpan {
   // With no request in flight, not even one that waits for a worker.
   const Periods& idle() const { return idle_; }
   std::vector<LoneRequest> LoneRequests() const;
-  // With a request in flight that may have come on a timer.
-  Periods Timed() const;
+  // With a request in flight that other work may be in step with: it may have come on a timer, or have been
+  // set off by a background call.
+  Periods InStep() const;
   // Each gives the first at or after `start`, less the clock's step, or about the span's end if there is
   // none.
   Offset NextRequest(Offset start) const { return Next(requests_, start); }
@@ -70,6 +71,7 @@ class OwnerSpan {
 
  private:
   void FindIdle();
+  std::vector<Offset> PossibleCallBacks() const;
   Offset Next(std::span<const Offset> times, Offset start) const;
 
   std::vector<Served> served_;
