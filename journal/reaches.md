@@ -50,3 +50,23 @@ On seed 7 at an hour, all `reaches` stood at 38.7% before the last three mends, 
 I expected sole callers to be certain labels. They aren't: three generated services in ten have a timer that calls some endpoint of a callee, which their requests may never use. Hence the doubt and its handicap.
 
 The bet doesn't use `LagLaw`. Its score must fall with the count of calls from the trial on, and a law's score rises and falls. A single deadline also needs no fit, which matters with a test for every caller and callee.
+
+## Results
+
+One run of the small mesh with seed 7. The 4-hour column is from before the last two changes, which cut CPU time and the marks' priority. No day was run.
+
+| | 15 minutes | 1 hour | 2 hours | 4 hours |
+| --- | --- | --- | --- | --- |
+| `reaches` | 30.5% | 36.2% | 38.3% | 41.5% |
+| … without this stage | 27.8% | 31.7% | | |
+| `precedes` | 0.7% | 2.0% | 2.5% | 3.1% |
+| `calls` | 63.5% | 70.7% | 73.6% | 77.8% |
+| … without this stage | 62.4% | 70.9% | | |
+| budget used | 49.7% | 39.2% | 37.2% | 35.2% |
+| … without this stage | 47.5% | 34.7% | | |
+
+No `reaches` or `precedes` claim was false there, or on the trap meshes and four seeds of the random traps, in runs of 15 minutes to 4 hours. That is about 5,000 `reaches` claims, most of them direct, and
+400 of `precedes`: too few to show a rate of 1 in 10,000. With `--placebo` there were none.
+
+The stage was to add at most a third to the CPU time of the analyzers and the mapper. By `perf`, it adds about three quarters after half an hour, since it goes on reading every owner's
+messages when the calls' tests have ended. It added 160% in the second hour before it stopped joining trials that no test needs, and rehearsed less in mature tests.
