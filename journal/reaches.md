@@ -53,16 +53,17 @@ The bet doesn't use `LagLaw`. Its score must fall with the count of calls from t
 
 ## Results
 
-One run of the small mesh with seed 7. The 4-hour column is from before the last two changes, which cut CPU time and the marks' priority. No day was run.
+One run of the small mesh with seed 7. No day was run. An earlier build, whose marks had more patience, had 41.5% of `reaches` at 4 hours and 43.0% at 8, with 32% of the budget still in use.
+All are from before a last mend, for a job that causes a request to its own service. With it, `reaches` is 30.0% at 15 minutes.
 
 | | 15 minutes | 1 hour | 2 hours | 4 hours |
 | --- | --- | --- | --- | --- |
-| `reaches` | 30.5% | 36.2% | 38.3% | 41.5% |
+| `reaches` | 30.5% | 36.2% | 38.3% | 40.4% |
 | … without this stage | 27.8% | 31.7% | | |
-| `precedes` | 0.7% | 2.0% | 2.5% | 3.1% |
-| `calls` | 63.5% | 70.7% | 73.6% | 77.8% |
+| `precedes` | 0.7% | 2.0% | 2.5% | 3.0% |
+| `calls` | 63.5% | 70.7% | 73.6% | 77.2% |
 | … without this stage | 62.4% | 70.9% | | |
-| budget used | 49.7% | 39.2% | 37.2% | 35.2% |
+| budget used | 49.7% | 39.2% | 37.2% | 33.8% |
 | … without this stage | 47.5% | 34.7% | | |
 
 No `reaches` or `precedes` claim was false there, or on the trap meshes and four seeds of the random traps, in runs of 15 minutes to 4 hours. That is about 5,000 `reaches` claims, most of them direct, and
