@@ -31,6 +31,7 @@ size_t LearningWork(size_t messages, size_t testers) {
 Tally PairTester::Bet(const Stream& input, const Stream& output) {
   Tally tally;
   for (const Flip& flip : input.flips) {
+    if (flip.at > scored_until_) break;
     const Offset hold = flip.coin.hold_us;
     const Offset end = flip.at + law_->end() + hold;
     if (flip.at < 0 || end > output.until || (flip.continued && output.channel->inbound)) continue;
@@ -41,6 +42,14 @@ Tally PairTester::Bet(const Stream& input, const Stream& output) {
     }
     if (const int level = LevelOf(score); level != 0) tally.Add(flip.coin, level);
   }
+  // A wide law on a busy channel has thousands of outputs for each trial. The next span then has only its
+  // first trials scored, which is settled before its coins.
+  constexpr double kMostOutputsRead = 500'000;
+  const double outputs_read = static_cast<double>(input.flips.size() * output.outputs.size()) *
+                              (law_->end() - law_->first()) / std::max(output.until, 1);
+  scored_until_ = outputs_read > kMostOutputsRead
+                      ? static_cast<Offset>(output.until * kMostOutputsRead / outputs_read)
+                      : kWholeSpan;
   Review(tally);
   return tally;
 }

@@ -39,6 +39,7 @@ class PairTester {
   std::array<float, 2> information_{};
   uint64_t pairs_at_fit_ = 0;
   uint32_t spans_ = 0;
+  Offset scored_until_ = kWholeSpan;
   Tally recent_;  // since its last rest
   float prior_ = 0;
   float wealth_ = 1;  // of those bets
