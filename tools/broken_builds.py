@@ -152,9 +152,14 @@ FLAWS = {
     ),
     "no-threshold": flaw(
         "evidence",
-        "it is false",
+        "it is below the threshold",
         (LEDGER, "question.statistic >= lowest_threshold", "question.statistic >= -lowest_threshold"),
         (LEDGER, "if (statistic < Threshold(KindOf(key), claims)) continue;", ""),
+    ),
+    "false-claims": flaw(
+        "evidence",
+        "it is false",
+        (LEDGER, "Confirm(WithKind(key, ClaimKind::kReaches)", "Confirm(WithKind(key, ClaimKind::kPrecedes)"),
     ),
     "borrowed-waits": flaw(
         "evidence",
