@@ -173,11 +173,7 @@ FLAWS = {
     "hasty-removal": flaw(
         "evidence",
         "before there was a day of records",
-        (
-            "src/engine/mapper/inventory.h",
-            "kSilenceToRemove = kDay + 10 * kMinute",
-            "kSilenceToRemove = 15 * kSecond",
-        ),
+        ("src/engine/mapper/review.cc", "silent = sighting.complete &&", "silent = true ||"),
         ("src/engine/mapper/mapper.cc", "kReviewPeriod = 2 * kMinute", "kReviewPeriod = 5 * kSecond"),
     ),
     "stale-reads": flaw(

@@ -89,6 +89,11 @@ void CheckEvidence(const History& events, const Mesh& mesh, Finding& finding) {
       ++finding.counts[outcome == "removed" ? "removals" : claim.kind()];
       if (!objection.empty()) report(claim, objection);
     };
+    for (const WrongClaim& wrong : scorer->Score(map).wrong) {
+      const pb::Edge& edge = wrong.edge;
+      if (!wrong.stale && checked.insert(edge.from() + edge.kind() + edge.to()).second)
+        report(edge, "it is false");
+    }
     ForEachClaim(map, [&](Kind kind, const pb::Edge& edge) { check(AsEdge(kind, edge), "confirmed"); });
     for (const pb::Removal& removal : map.removed()) {
       check(removal, "removed");
@@ -96,11 +101,6 @@ void CheckEvidence(const History& events, const Mesh& mesh, Finding& finding) {
       if (!start.empty() && event.at() < start.front().get().traffic_start() + ripplemap::kDay)
         report(removal, "it was removed before there was a day of records");
       if (IsTrue(removal, *scorer)) report(removal, "it was removed, and is true");
-    }
-    for (const WrongClaim& wrong : scorer->Score(map).wrong) {
-      const pb::Edge& edge = wrong.edge;
-      if (!wrong.stale && checked.insert(edge.from() + edge.kind() + edge.to()).second)
-        report(edge, "it is false");
     }
   }
 }
