@@ -11,6 +11,8 @@ namespace ripplemap {
 namespace {
 
 constexpr Micros kReadTimeout = 2 * kSecond;
+// For collectors that are only busy. One that is frozen or cut off misses its pings long before this.
+constexpr Micros kPatientReadTimeout = 20 * kSecond;
 constexpr Micros kReadTimeoutPerBatch = 2 * kMillisecond;
 
 void AddToRequest(const PieceId& id, uint32_t index, pb::ReadRequest& request) {
@@ -79,8 +81,7 @@ std::vector<size_t> Fleet::HoldersInOrder(std::vector<size_t> holders, SpanId sp
   return holders;
 }
 
-std::vector<std::string> Fleet::ReadFrom(size_t position, const pb::ReadRequest& request) {
-  Micros timeout = kReadTimeout;
+std::vector<std::string> Fleet::ReadFrom(size_t position, const pb::ReadRequest& request, Micros timeout) {
   for (const pb::Piece& piece : request.pieces()) timeout += piece.batches_size() * kReadTimeoutPerBatch;
   const auto context = Within(timeout);
   const auto reader = members_[position].stub->Read(context.get(), request);
@@ -92,26 +93,32 @@ std::vector<std::string> Fleet::ReadFrom(size_t position, const pb::ReadRequest&
   return batches;
 }
 
-Fleet::Fetched Fleet::Fetch(const PieceCopies& piece) {
+void Fleet::FetchMissing(const PieceCopies& piece, Micros timeout, Fetched& fetched) {
   const std::vector<bool> responsive = WhomToAwait();
-  Fetched fetched;
   for (size_t attempt = 0;; ++attempt) {
     std::map<size_t, pb::ReadRequest> requests;
     for (const auto& [index, holders] : piece.holders) {
       if (attempt >= holders.size() || fetched.contains(index)) continue;
       AddToRequest(piece.id, index, requests[HoldersInOrder(holders, piece.id.span, responsive)[attempt]]);
     }
-    if (requests.empty()) return fetched;
+    if (requests.empty()) return;
 
     const auto policy = requests.size() == 1 ? std::launch::deferred : std::launch::async;
     std::vector<std::future<std::vector<std::string>>> reads;
     for (auto& [position, request] : requests) {
-      reads.push_back(std::async(policy, &Fleet::ReadFrom, this, position, std::cref(request)));
+      reads.push_back(std::async(policy, &Fleet::ReadFrom, this, position, std::cref(request), timeout));
     }
     for (auto& read : reads) {
       for (std::string& bytes : read.get()) File(std::move(bytes), piece.id, fetched);
     }
   }
+}
+
+Fleet::Fetched Fleet::Fetch(const PieceCopies& piece) {
+  Fetched fetched;
+  FetchMissing(piece, kReadTimeout, fetched);
+  FetchMissing(piece, kPatientReadTimeout, fetched);
+  return fetched;
 }
 
 }  // namespace ripplemap

@@ -41,7 +41,8 @@ class Fleet {
   template <typename Request, typename Reply>
   std::vector<Answer<Reply>> AskAll(Method<Request, Reply> method, const Request& request);
 
-  // Reads the piece's batches, trying each holder in turn. Leaves out those it can't get.
+  // Reads the piece's batches, trying each holder in turn, and then more patiently if they were slow.
+  // Leaves out those it can't get.
   Fetched Fetch(const PieceCopies& piece);
 
  private:
@@ -72,7 +73,8 @@ class Fleet {
   std::vector<bool> WhomToAwait() const;
   std::vector<size_t> HoldersInOrder(std::vector<size_t> holders, SpanId span,
                                      const std::vector<bool>& responsive) const;
-  std::vector<std::string> ReadFrom(size_t position, const pb::ReadRequest& request);
+  std::vector<std::string> ReadFrom(size_t position, const pb::ReadRequest& request, Micros timeout);
+  void FetchMissing(const PieceCopies& piece, Micros timeout, Fetched& fetched);
 
   std::deque<Member> members_;
   CollectorClocks clocks_;
