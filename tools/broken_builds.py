@@ -111,7 +111,7 @@ FLAWS = {
     ),
     "no-sync": flaw(
         "durability",
-        "is missing",
+        "is missing|has 0 copies",
         ("src/roles/collector/store/disk.cc", "fdatasync(file_.get())", "0"),
         drill="no-collectors",
     ),
@@ -195,13 +195,13 @@ FLAWS = {
         ),
         drill="no-controllers",
     ),
-    "unsaved-settings": flaw(
+    "forgotten-settings": flaw(
         "versions",
         "but the last change was|of the settings after",
         (
-            "src/roles/controller/leader/publisher.cc",
-            "if (now.settings.value.settings().revision() > draft.head.settings().settings().revision())",
-            "draft.head.mutable_settings()->mutable_settings()->clear_policy(); if (false)",
+            "src/roles/controller/server/restore.cc",
+            "settings.mutable_policy()->MergeFrom(present.policy());",
+            "settings.clear_policy();",
         ),
     ),
     "eager-restore": flaw(

@@ -199,8 +199,12 @@ void WireAudit::FindHolds(const std::vector<Stall>& stalls, WireReport& report) 
     if (hold.reply && connection->client.address == connection->server.address) continue;
     hold.payer = connection->server;
     const auto [first, is_first] = first_holds.try_emplace({connection, request}, report.holds.size() - 1);
-    if (!is_first && !connection->overlaps && !IsPauseAfter(report.holds[first->second], hold, stalls))
+    if (is_first || connection->overlaps) continue;
+    if (IsPauseAfter(report.holds[first->second], hold, stalls)) {
+      --hold.requests;  // that one has been counted
+    } else {
       ++report.held_twice;
+    }
   }
   std::ranges::sort(report.holds, {}, &WireHold::from);
 }

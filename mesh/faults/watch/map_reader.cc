@@ -85,6 +85,7 @@ void MapReader::Step() {
 
 void MapReader::ReadAll() {
   ReadMap(0);
+  ReadSettings();
   for (const uint32_t version : seen_.versions()) ReadMap(version);
   ReadTests(seen_.experiments());
 }
