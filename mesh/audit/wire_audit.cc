@@ -12,7 +12,6 @@ namespace {
 using ripplemap::kMillisecond;
 using ripplemap::kMinute;
 
-constexpr Micros kShortestHold = kMillisecond;
 constexpr Micros kLongestHold = 5 * kMillisecond;
 constexpr Micros kRightBehind = 500;
 constexpr int64_t kRequestsForEachHold = 50;
@@ -23,14 +22,6 @@ uint32_t SequenceLength(const Segment& segment) {
 
 int64_t CountBetween(const std::vector<Micros>& sorted, Micros first, Micros last) {
   return std::ranges::upper_bound(sorted, last) - std::ranges::lower_bound(sorted, first);
-}
-
-// A packet that closely follows a released one is paused, so that it can't overtake. That is far shorter than
-// any hold, and both together must keep the limit.
-bool IsPauseAfter(const WireHold& hold, const WireHold& next, const std::vector<Stall>& stalls) {
-  const Micros pause = next.length() - StalledDuring(stalls, next);
-  return next.reply == hold.reply && next.from - hold.until < kShortestHold && pause < kShortestHold / 2 &&
-         hold.length() - StalledDuring(stalls, hold) + pause <= kLongestHold;
 }
 
 std::string Summary(const std::vector<WireHold>& holds, bool reply) {
@@ -153,8 +144,8 @@ const WireAudit::Connection* WireAudit::ConnectionAt(const Ends& ends, Micros ti
   return latest == all.rend() ? &all.front() : &*latest;
 }
 
-void WireAudit::FindHolds(const std::vector<Stall>& stalls, WireReport& report) const {
-  std::map<std::pair<const Connection*, int64_t>, size_t> first_holds;  // by request
+void WireAudit::FindHolds(WireReport& report) const {
+  std::set<std::pair<const Connection*, int64_t>> held_requests;
   struct Latest {
     size_t place = 0;
     Micros released = 0;
@@ -198,13 +189,8 @@ void WireAudit::FindHolds(const std::vector<Stall>& stalls, WireReport& report) 
     report.disturbed_holds += connection->disturbed ? 1 : 0;
     if (hold.reply && connection->client.address == connection->server.address) continue;
     hold.payer = connection->server;
-    const auto [first, is_first] = first_holds.try_emplace({connection, request}, report.holds.size() - 1);
-    if (is_first || connection->overlaps) continue;
-    if (IsPauseAfter(report.holds[first->second], hold, stalls)) {
-      --hold.requests;  // that one has been counted
-    } else {
-      ++report.held_twice;
-    }
+    const bool is_first = held_requests.emplace(connection, request).second;
+    report.held_twice += is_first || connection->overlaps ? 0 : 1;
   }
   std::ranges::sort(report.holds, {}, &WireHold::from);
 }
@@ -255,7 +241,7 @@ void WireAudit::CheckBudgets(WireReport& report) const {
 WireReport WireAudit::Report(std::vector<Stall> stalls) const {
   WireReport report{.retransmitted = retransmitted_, .out_of_order = out_of_order_};
   std::ranges::sort(stalls, {}, &Stall::from);
-  FindHolds(stalls, report);
+  FindHolds(report);
   CheckBudgets(report);
   for (WireHold& hold : report.holds) {
     if (hold.length() <= kLongestHold) continue;

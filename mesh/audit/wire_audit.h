@@ -107,7 +107,7 @@ class WireAudit {
   Connection& ConnectionOf(const Segment& segment, bool from_client);
   bool IsNew(const Segment& segment, Connection& connection, bool from_client);
   const Connection* ConnectionAt(const Ends& ends, Micros time) const;
-  void FindHolds(const std::vector<Stall>& stalls, WireReport& report) const;
+  void FindHolds(WireReport& report) const;
   void CheckBudgets(WireReport& report) const;
 
   std::map<uint16_t, Protocol> services_;

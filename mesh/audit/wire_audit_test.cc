@@ -167,17 +167,6 @@ TEST_F(WireAuditTest, CountsPooledRequestsAndThoseThatWaitBehindAHold) {
   EXPECT_EQ(report.over_budget, 1U);
 }
 
-TEST_F(WireAuditTest, AShortPauseRightAfterAHoldIsPartOfIt) {
-  Unheld(kSecond, 49);
-  Converse(2 * kSecond, {.start = 2000});
-  const Segment request{
-      .time = 2 * kSecond + 2100, .from = client_, .to = server_, .sequence = 101, .payload_bytes = 1};
-  Detour(request, 200);
-  EXPECT_EQ(audit_.Report({}).held_twice + audit_.Report({}).over_budget, 0U);
-  Detour(request, 1000);
-  EXPECT_EQ(audit_.Report({}).held_twice, 1U);
-}
-
 TEST_F(WireAuditTest, TellsTwoHoldsOnAPooledRequestFromHoldsOnTwo) {
   Ask(0, 1000);
   Answer(2000);

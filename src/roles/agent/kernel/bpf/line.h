@@ -97,6 +97,15 @@ RIPPLE_INLINE bool NeedsPause(const struct Visit* visit, const struct LaneRoute*
          route->exit_cpu != bpf_get_smp_processor_id();
 }
 
+// Whether this packet acknowledges all that has gone the held one's way. Nothing is then left to overtake,
+// and a pause would only delay the next request, which the budget has not covered.
+RIPPLE_INLINE bool ShowsDelivery(const struct Visit* visit, const struct Flow* flow) {
+  const bool request_held = flow->holding == kHoldingRequest;
+  const struct Stream* held = request_held ? &flow->requests : &flow->replies;
+  return !visit->udp && visit->from_client != request_held && visit->packet.tcp.ack && held->last_us != 0 &&
+         bpf_ntohl(visit->packet.tcp.ack_seq) == held->next;
+}
+
 // For each packet of a flow that is holding. Returns whether it could overtake the held one, and must follow
 // it. If so, it has a place in the lane.
 __noinline int JoinLane(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
@@ -107,7 +116,8 @@ __noinline int JoinLane(struct __sk_buff* skb, struct Visit* visit, struct Flow*
   struct LaneRoute* route = &line->routes[index];
   ReadClock(visit);
   const uint32_t age_us = Since(visit, flow->held_at_us);
-  if (lane->claimed_at != flow->held_at_us || age_us >= (lane->in_flight > 0 ? kLaneAbandonUs : kFollowUs)) {
+  if (lane->claimed_at != flow->held_at_us || age_us >= (lane->in_flight > 0 ? kLaneAbandonUs : kFollowUs) ||
+      (lane->in_flight == 0 && ShowsDelivery(visit, flow))) {
     flow->holding = kHoldingNothing;
     return false;
   }
