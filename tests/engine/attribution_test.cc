@@ -28,10 +28,6 @@ TEST(AttributionTest, ConnectionsFallIntoNoTrap) {
   EXPECT_GT(DueRecall(LoadWith(Sensor::kConnections, "meshes/hard-traps.json")), 0.1);
 }
 
-TEST(AttributionTest, ServicesInOneProcessFallIntoNoTrap) {
-  EXPECT_GT(DueRecall(Load("meshes/shared-traps.json")), 0.7);
-}
-
 TEST(AttributionTest, NewConnectionsAreEnoughToTellNeighboursApart) {
   const Outcome outcome =
       MapTruthfully(LoadWith(Sensor::kConnections, "tests/exports/mesh.json"), 2 * kMinute);

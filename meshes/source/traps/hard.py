@@ -182,3 +182,11 @@ def repeated_neighbour(s: Scene) -> None:
     s.service("a", "1", call("n", count=2))
     s.service("n", "1", work(0.3, 0), call("b"), work(1, 0), instant=True)
     s.service("b", "2", work(0.5, 0), instant=True)
+
+
+def job_queues_behind(s: Scene) -> None:
+    """a calls b: a job on its host does, after waiting behind a's call for q's only worker."""
+    s.client(call("a", wait=False), work(3.2, 0.05), call("q"), call("b"), on="1", rate=20)
+    s.service("a", "1", call("q"), work(20, 0.05))
+    s.service("q", "2", work(4, 0.05), workers=1)
+    s.service("b", "3")

@@ -85,7 +85,7 @@ Offset Doors::AfterRequest(const Channel& channel, const Message& request, Offse
   Offset back = connections ? answered : replies_.FirstFrom(answered);
   back = std::min(back, FirstOfNeighbours(&Server::requests, channel.service, out));
   // Any reply may be a message that a broker pushes to a neighbour, or the end of its wait in a shared queue.
-  if (!alone_) back = std::min(back, replies_.FirstFrom(out));
+  back = std::min(back, replies_.FirstFrom(out));
   return std::min(back - blur_, horizon);
 }
 

@@ -12,8 +12,8 @@ namespace ripplemap {
 // back ends the race: until then, only the service that was held can have been affected.
 class Doors {
  public:
-  // `tick` is the step of the host's record clock. `alone` says that the host has only one service, so that
-  // only its own clients could be mistaken for it.
+  // `tick` is the step of the host's record clock. `alone` says that the host has only one service. Its
+  // traffic with servers outside the catalog is then assumed to bring no mark back.
   Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots, Offset tick, bool alone);
 
   // The last moment of the race for a request that came in `at`, or `horizon` if that is earlier. Until
