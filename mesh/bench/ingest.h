@@ -21,8 +21,7 @@ struct IngestOptions {
 };
 
 // Replays a span of traffic through real collectors, at its own pace and then flat out, and reads it all
-// back. docs/internals/collector.md explains the figures. Progress goes to stderr. Throws Error on any wrong
-// answer.
+// back. docs/scale.md gives the figures. Progress goes to stderr. Throws Error on any wrong answer.
 nlohmann::ordered_json BenchIngest(const IngestOptions& options);
 
 }  // namespace ripplemesh::bench

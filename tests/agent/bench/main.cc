@@ -1,4 +1,4 @@
-// Measures the agent on this machine, for the figures in docs/agent.md. Needs root.
+// Measures the agent on this machine, for the figures in docs/scale.md. Needs root.
 #include <fmt/format.h>
 
 #include "plumbing/base/command_line.h"

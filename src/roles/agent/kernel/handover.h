@@ -11,7 +11,7 @@ namespace ripplemap {
 // network namespace, in a folder that lasts as long as the kernel runs, whatever happens to the agent's disk:
 //   no file        no agent has run here, unless the namespace bears the mark of one
 //   empty file     an agent is running or was killed; only the kernel knows its holds
-//   anything else  the state of one that stopped. docs/agent.md gives the format
+//   anything else  the state of one that stopped. handover.cc gives the format
 class Handover {
  public:
   // Creates the folder, and removes other namespaces' expired files. `route` must outlive this. Throws Error.

@@ -13,7 +13,7 @@ struct FlowLineOptions {
   bool everything = false;           // channels, reply trials and the census too
 };
 
-// A line of JSON for each record, with the fields that docs/internals/collector.md lists.
+// A line of JSON for each record, as `ripplemap flows query` prints them.
 std::string FlowLines(const Batch& batch, bool complete, const FlowLineOptions& options);
 
 }  // namespace ripplemap
