@@ -158,7 +158,7 @@ target's, at 4,000 services. The simulated runs have no faults.
 | longest hold, ms | 7 | 9 | 26 |
 
 With hosts of 2 cores, the first mesh gave 12 due calls and the second 28. In the largest run, agents refused to mark for 7% of their time.
-The journal has the other runs, [of the first mesh](uneven-round-trips.md) and [of the second](real-machines.md#from-10-machines-to-210).
+There are other runs [of the first mesh](uneven-round-trips.md) and [of the second](#from-10-machines-to-210).
 
 | fault | 30 machines | 210 machines |
 | --- | --- | --- |
@@ -214,7 +214,7 @@ The first two rows were measured on 210 machines. The others follow from the des
 
 | at 1,000 machines | why |
 | --- | --- |
-| the leading controller, on crowded hosts | The search for pooled paths grows with the instances on a host ([figures](../docs/scale.md#the-controllers)), and so does the map, of which a controller keeps up to eight versions in memory |
+| the leading controller, on crowded hosts | The search for pooled paths grows with the instances on a host, and so does the map, of which a controller keeps up to eight versions in memory |
 | the watcher | A map is 79 MB of JSON, and an old version takes 2 s to read. It pauses 0.5 ms for each service between reads, and 5 ms between changes of the catalog, so it skips versions and times publishing only roughly. Its last pass must end within 10 minutes |
 | copying the plan | It holds every host's keys (9 MB for 200 hosts), and each machine parses the whole mesh |
 | the cluster's shape | It is fixed at 3 collectors and 2 detectors a site, in `ClusterFor` |

@@ -114,7 +114,7 @@ Node.js was 20.20, not Debian's 18; the other servers were Debian 12's.
 False claims are of any kind, at any look. In both runs `coverage` listed all 18 kept-alive and UDP calls, and the perimeter cut none.
 One call is always missed: `search` makes it, and its requests all come over kept-alive connections. `payments` calls `mailer` after it has answered, which takes more marks to prove than
 some runs get. With the hogs, each step of a Python or Node.js application waits several milliseconds for a core, which hides most of a 4 ms hold.
-In that run the shop stalled once for about 20 s, for a reason that was not traced. [The journal](saturated-cores.md) has other runs, and why about 17 calls is the most that the budget allows.
+In that run the shop stalled once for about 20 s, for a reason that was not traced.
 
 The users' latency, from `--alternate --period 15` on an earlier engine with the same holds, in which no request failed:
 
