@@ -67,9 +67,12 @@ LogAudit::LogAudit(const Deployment& deployment, const std::vector<LoggedExchang
         &exchange);
     Account& account = accounts_[CalleeOf(exchange)];
     account.seen.push_back(exchange.served.began);
-    account.seen_by_client[exchange.client_host].push_back(exchange.call.began);
+    account.seen_by_client[exchange.client_host].push_back(exchange.served.began);
   }
-  for (auto& [instance, account] : accounts_) std::ranges::sort(account.seen);
+  for (auto& [instance, account] : accounts_) {
+    std::ranges::sort(account.seen);
+    for (auto& [client, seen] : account.seen_by_client) std::ranges::sort(seen);
+  }
 }
 
 // An address of no host is that of a container on the tapped one.
