@@ -182,7 +182,11 @@ class Agent {
       if (held > kHoldLimitUs) LogWarning("a hold overran", {{"asked_us", event.hold_us}, {"held_us", held}});
     }
     owners_.Attribute(event);
-    if (programs_.control().has_containers == 0 || translations_.Rename(event)) recorder_.Add(event, clocks_);
+    const Tuple sent = event.tuple;
+    if (programs_.control().has_containers != 0 && !translations_.Rename(event)) return;
+    if (event.kind == kEventEstablished && event.side == kSideOutbound)
+      recorder_.RenameCall(FromWire(sent), FromWire(event.tuple));
+    recorder_.Add(event, clocks_);
   }
 
   void TimeTheLine() {
