@@ -1,8 +1,9 @@
 #include "mesh/faults/trial/trial.h"
 
+#include <absl/strings/str_join.h>
+
 #include <algorithm>
 #include <iostream>
-#include <ranges>
 #include <span>
 
 #include "mesh/faults/inflict/drills.h"
@@ -40,11 +41,11 @@ constexpr double kSpareTrafficS = 600;
 
 std::vector<Round> DrillsNamed(const std::vector<std::string>& names, const Mesh& mesh) {
   const std::map<std::string, Round> known = Drills({.mesh = mesh, .nodes = ClusterFor(mesh)});
+  const auto add_name = [](std::string* text, const auto& drill) { *text += drill.first; };
   std::vector<Round> drills;
   for (const std::string& name : names) {
     if (!known.contains(name))
-      throw ripplemap::Error("--drills: \"{}\" is not one of {}", name,
-                             fmt::join(std::views::keys(known), ", "));
+      throw ripplemap::Error("--drills: \"{}\" is not one of {}", name, absl::StrJoin(known, ", ", add_name));
     drills.push_back(known.at(name));
   }
   return drills;
