@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 #include <string_view>
@@ -47,5 +48,7 @@ int main(int argc, char** argv) {
   ripplemesh::AddScoreCommand(app);
   ripplemesh::AddSweepCommand(app);
   ripplemesh::AddSimulateCommand(app);
-  return ripplemap::RunCommandLine(app, argc, argv);
+  const int exit_code = ripplemap::RunCommandLine(app, argc, argv);
+  std::fflush(nullptr);
+  std::quick_exit(exit_code);  // as ripplemap does, because gRPC's threads may still be using OpenSSL
 }
