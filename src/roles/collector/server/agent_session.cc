@@ -29,7 +29,7 @@ Batches CheckMessage(pb::AgentMessage& message, const std::string& host) {
 }  // namespace
 
 AgentSession::AgentSession(EventLoop& loop, Ingest& ingest, const PlanBoard& plans, AgentTable& agents,
-                           Ledger& ledger)
+                           SpanLedger& ledger)
     : loop_(loop), ingest_(ingest), plans_(plans), agents_(agents), ledger_(ledger) {}
 
 void AgentSession::Start() {

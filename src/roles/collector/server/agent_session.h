@@ -19,7 +19,8 @@ namespace ripplemap {
 // thread.
 class AgentSession : public std::enable_shared_from_this<AgentSession> {
  public:
-  AgentSession(EventLoop& loop, Ingest& ingest, const PlanBoard& plans, AgentTable& agents, Ledger& ledger);
+  AgentSession(EventLoop& loop, Ingest& ingest, const PlanBoard& plans, AgentTable& agents,
+               SpanLedger& ledger);
 
   // For accepting the call, before Start.
   grpc::ServerContext* context() { return &context_; }
@@ -44,7 +45,7 @@ class AgentSession : public std::enable_shared_from_this<AgentSession> {
   Ingest& ingest_;
   const PlanBoard& plans_;
   AgentTable& agents_;
-  Ledger& ledger_;
+  SpanLedger& ledger_;
   grpc::ServerContext context_;
   grpc::ServerAsyncReaderWriter<pb::CollectorMessage, pb::AgentMessage> stream_{&context_};
   pb::AgentMessage incoming_;

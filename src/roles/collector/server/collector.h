@@ -47,7 +47,7 @@ class Collector {
   const Clock& clock_;
   Metrics& metrics_;
   BatchStore store_;
-  Ledger ledger_;
+  SpanLedger ledger_;
   PlanBoard plans_;
   AgentTable agents_;
   SiteClient peers_;

@@ -17,18 +17,18 @@ constexpr size_t kOwnPosition = std::numeric_limits<size_t>::max();
 
 }  // namespace
 
-Ledger::Ledger(Disk& disk, const Clock& clock, Micros retention)
+SpanLedger::SpanLedger(Disk& disk, const Clock& clock, Micros retention)
     : disk_(disk), clock_(clock), retention_(retention) {
   pb::LedgerFile file;
   if (file.ParseFromString(LoadSmallFile(*disk.Open(kLedgerFile)).value_or("")) && file.format() == kFormat)
     batches_.insert(file.site_batches().begin(), file.site_batches().end());
 }
 
-SpanId Ledger::FirstVouched() const {
+SpanId SpanLedger::FirstVouched() const {
   return SpanOf(std::max<Micros>(clock_.Now() - retention_ + kExpiryMargin, 0));
 }
 
-void Ledger::Count(const pb::Inventory& own, Listing peers) {
+void SpanLedger::Count(const pb::Inventory& own, Listing peers) {
   peers.Merge(kOwnPosition, own);
   const auto counted = peers.CountBatches(/*least_copies=*/2);
   const std::scoped_lock lock(mutex_);
@@ -41,14 +41,14 @@ void Ledger::Count(const pb::Inventory& own, Listing peers) {
   }
 }
 
-void Ledger::NoteAcknowledged(const std::string& host, SpanId first, SpanId end) {
+void SpanLedger::NoteAcknowledged(const std::string& host, SpanId first, SpanId end) {
   end = std::min(end, SpanOf(clock_.Now()) + 1);
   if (first >= end) return;
   const std::scoped_lock lock(mutex_);
   acknowledged_[host] = {first, end};
 }
 
-void Ledger::Save() {
+void SpanLedger::Save() {
   const SpanId first = FirstVouched();
   std::unique_lock lock(mutex_);
   batches_.erase(batches_.begin(), batches_.lower_bound(first));
@@ -63,7 +63,7 @@ void Ledger::Save() {
   saved->Sync();
 }
 
-void Ledger::Describe(const pb::ListRequest& request, pb::Inventory& inventory) const {
+void SpanLedger::Describe(const pb::ListRequest& request, pb::Inventory& inventory) const {
   if (!request.host().empty()) return;
   const std::scoped_lock lock(mutex_);
   for (SpanId span = std::max(request.first_span(), FirstVouched()); span < request.end_span(); ++span) {
@@ -76,7 +76,7 @@ void Ledger::Describe(const pb::ListRequest& request, pb::Inventory& inventory) 
   }
 }
 
-void Ledger::Describe(pb::CollectorState& state) const {
+void SpanLedger::Describe(pb::CollectorState& state) const {
   const SpanId vouched = FirstVouched();
   const auto widen = [&](SpanId first, SpanId end) {
     first = std::max(first, vouched);

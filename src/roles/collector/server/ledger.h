@@ -12,10 +12,10 @@ namespace ripplemap {
 
 // How many batches the whole site is known to have stored for each span. Only retention deletes any, so a
 // reader that finds fewer knows that every copy of some is gone. Thread-safe.
-class Ledger {
+class SpanLedger {
  public:
   // The references must outlive it.
-  Ledger(Disk& disk, const Clock& clock, Micros retention);
+  SpanLedger(Disk& disk, const Clock& clock, Micros retention);
 
   // Counts the batches that have two copies, and learns what the peers have counted.
   void Count(const pb::Inventory& own, Listing peers);

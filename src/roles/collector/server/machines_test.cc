@@ -86,13 +86,13 @@ TEST_F(LostCopies, TheLedgerCountsBatchesWithTwoCopiesAndOutlivesARestart) {
   peers.host_spans.begin()->second.pieces[0].holders[1].resize(1);
   peers.site_batches = {{span_ + 1, 7}, {span_ - SpanOf(kDay), 7}};
   MemoryDisk disk;
-  Ledger ledger(disk, SystemClock(), kDay);
+  SpanLedger ledger(disk, SystemClock(), kDay);
   ledger.Count({}, peers);
   ledger.Save();
   pb::ListRequest request;
   request.set_end_span(span_ + 2);
   pb::Inventory inventory;
-  Ledger(disk, SystemClock(), kDay).Describe(request, inventory);
+  SpanLedger(disk, SystemClock(), kDay).Describe(request, inventory);
   EXPECT_EQ(inventory.site_batches().size(), 2);
   EXPECT_EQ(inventory.site_batches().at(span_), 2);
   EXPECT_EQ(inventory.site_batches().at(span_ + 1), 7);

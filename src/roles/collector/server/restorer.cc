@@ -28,7 +28,7 @@ bool HeldApart(const Listing& listing, const PieceId& id, uint32_t index, const 
 }  // namespace
 
 Restorer::Restorer(BatchStore& store, CollectorSet peers, SiteClient& client, const PeerView& view,
-                   Ledger& ledger)
+                   SpanLedger& ledger)
     : store_(store), peers_(std::move(peers)), client_(client), view_(view), ledger_(ledger) {}
 
 void Restorer::Pass(SpanId first_kept, const std::stop_token& stop) {

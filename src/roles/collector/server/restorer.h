@@ -21,7 +21,8 @@ namespace ripplemap {
 class Restorer {
  public:
   // `client` reaches `peers`, in the same order.
-  Restorer(BatchStore& store, CollectorSet peers, SiteClient& client, const PeerView& view, Ledger& ledger);
+  Restorer(BatchStore& store, CollectorSet peers, SiteClient& client, const PeerView& view,
+           SpanLedger& ledger);
 
   // Does what is due for the segments that have spans from `first_kept` on. One thread at a time.
   void Pass(SpanId first_kept, const std::stop_token& stop);
@@ -46,7 +47,7 @@ class Restorer {
   const CollectorSet peers_;
   SiteClient& client_;
   const PeerView& view_;
-  Ledger& ledger_;
+  SpanLedger& ledger_;
   std::map<SegmentId, Progress> progress_;
   std::string last_failure_;
   std::atomic<uint64_t> restored_ = 0;

@@ -24,7 +24,7 @@ grpc::Status ServeReader(const grpc::ServerContext& context, const std::function
 
 }  // namespace
 
-CollectorService::CollectorService(BatchStore& store, const Ledger& ledger, PlanBoard& plans,
+CollectorService::CollectorService(BatchStore& store, const SpanLedger& ledger, PlanBoard& plans,
                                    AgentTable& agents, Hooks hooks)
     : store_(store), ledger_(ledger), plans_(plans), agents_(agents), hooks_(std::move(hooks)) {}
 

@@ -22,7 +22,7 @@ class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
     std::function<void()> on_plans;
   };
 
-  CollectorService(BatchStore& store, const Ledger& ledger, PlanBoard& plans, AgentTable& agents,
+  CollectorService(BatchStore& store, const SpanLedger& ledger, PlanBoard& plans, AgentTable& agents,
                    Hooks hooks);
 
   grpc::Status GetState(grpc::ServerContext* context, const pb::StateRequest*,
@@ -42,7 +42,7 @@ class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
 
  private:
   BatchStore& store_;
-  const Ledger& ledger_;
+  const SpanLedger& ledger_;
   ReplyIndex replies_{store_};
   PlanBoard& plans_;
   AgentTable& agents_;

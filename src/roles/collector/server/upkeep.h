@@ -25,7 +25,7 @@ class Upkeep {
     SiteClient& peers;
     PeerView& view;
     Restorer& restorer;
-    Ledger& ledger;
+    SpanLedger& ledger;
   };
 
   // `report` is called after each look at the peers.

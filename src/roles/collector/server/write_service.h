@@ -24,7 +24,7 @@ class WriteService {
     BatchStore& store;
     const PlanBoard& plans;
     AgentTable& agents;
-    Ledger& ledger;
+    SpanLedger& ledger;
     const PeerView& view;
     Metrics& metrics;
   };
