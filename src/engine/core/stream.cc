@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "engine/budget/trial.h"
+#include "engine/core/equal_range.h"
 #include "engine/core/lag_bins.h"
 #include "engine/core/times.h"
 #include "engine/span/scatter.h"
@@ -110,9 +111,9 @@ void NoteSequels(Stream& stream) {
 }
 
 uint32_t PlaceOf(const Trial& trial, const std::vector<Message>& messages) {
-  const auto same_time = std::ranges::equal_range(messages, trial.at, {}, &Message::at);
+  const auto same_time = EqualRange(messages, trial.at, &Message::at);
   const auto found = std::ranges::find(same_time, trial.name, &Message::name);
-  return found == same_time.end() ? kUnrecorded : static_cast<uint32_t>(found - messages.begin());
+  return found == same_time.end() ? kUnrecorded : static_cast<uint32_t>(&*found - messages.data());
 }
 
 }  // namespace
@@ -199,7 +200,7 @@ Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) 
 // reply too.
 void StreamMaker::JoinReplyTrials(std::span<const Offset> calls, Stream& stream) const {
   const Channel& channel = *stream.channel;
-  const auto trials = std::ranges::equal_range(reply_trials_, channel.service, {}, &ReplyTrial::service);
+  const auto trials = EqualRange(reply_trials_, channel.service, &ReplyTrial::service);
   if (trials.empty()) return;
   struct Match {
     Coin coin;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/core/equal_range.h"
 #include "engine/mapper/rounding.h"
 #include "engine/mapper/timestamps.h"
 #include "engine/span/channel_key.h"
@@ -38,14 +39,15 @@ void StoreProgress(const std::vector<std::pair<Micros, double>>& progress,
 }  // namespace
 
 Ledger::Part& Ledger::PartFor(const pb::Evidence& evidence, Question& question) {
-  const auto same_input = std::ranges::equal_range(question.parts, evidence.input(), {}, &Part::input);
+  const auto same_input = EqualRange(question.parts, evidence.input(), &Part::input);
   const auto found = std::ranges::find(same_input, evidence.output(), &Part::output);
   if (found != same_input.end()) return *found;
   // One input's weights are at most 1/3, 1/6, 1/10 and so on, which add up to 1. A part that proves nothing
   // costs about its weight in nats, so the later ones of a question with many get less.
   const auto rank = static_cast<double>(same_input.size());
   const double weight = 2 / ((rank + 2) * (rank + 3)) / (1 + static_cast<double>(question.parts.size()) / 8);
-  return *question.parts.insert(found,
+  const auto after = std::ranges::upper_bound(question.parts, evidence.input(), {}, &Part::input);
+  return *question.parts.insert(after,
                                 {.input = evidence.input(), .output = evidence.output(), .weight = weight});
 }
 
