@@ -11,6 +11,8 @@ namespace {
 // Only overlapping messages can hide each other. So few are left to the race's own margin for missing doors.
 constexpr double kMostOverlapping = 1.0 / 512;
 constexpr double kKeptEachSpan = 1 - static_cast<double>(kSpanLength) / kHour;
+// Servers keep an idle connection for at least this long. One that ends sooner is taken for a single call.
+constexpr Offset kShortestKeepAlive = kSecond;
 
 bool SameConnection(const Message& a, const Message& b) {
   return a.connection == b.connection && a.peer == b.peer;
@@ -28,7 +30,8 @@ size_t CountOverlaps(const std::vector<Message>& messages, const std::vector<Mes
   return count;
 }
 
-std::vector<Offset> ConnectionEnds(const Channel& channel) {
+// For each connection, the last time at which it may have carried a request.
+std::vector<Offset> LastRequests(const Channel& channel) {
   absl::flat_hash_map<uint32_t, Offset> next_end;
   std::vector<Offset> ends(channel.requests.size());
   auto reply = channel.replies.rbegin();
@@ -38,6 +41,7 @@ std::vector<Offset> ConnectionEnds(const Channel& channel) {
       next_end[uint32_t{reply->peer} << 16 | reply->connection] = reply->at;
     const auto end = next_end.find(uint32_t{start.peer} << 16 | start.connection);
     ends[i] = end == next_end.end() ? kNever : end->second;
+    if (ends[i] - start.at < kShortestKeepAlive) ends[i] = start.at;
   }
   return ends;
 }
@@ -49,8 +53,10 @@ void BlindSpots::Add(const HostSpan& span) {
   sensor_ = span.sensor;
   span_ = span.span;
   older_ = std::exchange(left_open_, {});
+  older_ends_ = std::exchange(ends_left_, {});
   if (sensor_ != Sensor::kConnections) {
     older_.clear();
+    older_ends_.clear();
     for (const Channel& channel : span.channels) {
       Overlaps& overlaps = overlaps_[KeyOf(channel.service, channel.inbound)];
       const size_t count =
@@ -66,7 +72,10 @@ void BlindSpots::Add(const HostSpan& span) {
     older_[key] = left_open_[key] = kNever;
   }
   for (const Channel& channel : span.channels) {
-    for (const Offset end : ConnectionEnds(channel)) {
+    for (const Message& end : channel.replies) {
+      if (!channel.inbound && end.at >= kWholeSpan) ends_left_.push_back(end.at - kWholeSpan);
+    }
+    for (const Offset end : LastRequests(channel)) {
       if (end < kWholeSpan) continue;
       Offset& until = left_open_[KeyOf(channel.service, channel.inbound)];
       until = std::max(until, end - kWholeSpan);
@@ -75,7 +84,7 @@ void BlindSpots::Add(const HostSpan& span) {
 }
 
 std::vector<Offset> BlindSpots::HiddenUntil(const Channel& channel, bool replies) const {
-  if (sensor_ == Sensor::kConnections && !replies) return ConnectionEnds(channel);
+  if (sensor_ == Sensor::kConnections && !replies) return LastRequests(channel);
   const Overlaps overlaps =
       sensor_ == Sensor::kConnections ? Overlaps() : overlaps_.at(KeyOf(channel.service, channel.inbound));
   const Offset hidden = overlaps.count > kMostOverlapping * overlaps.messages ? kMessageSilence : 0;

@@ -17,10 +17,12 @@ class BlindSpots {
   void Add(const HostSpan& span);
 
   // For each of the channel's requests, or each of its replies, the last time at which another message could
-  // have followed it unrecorded. With Sensor::kConnections that is the connection's end.
+  // have followed it unrecorded. With Sensor::kConnections that is the end of a long connection.
   std::vector<Offset> HiddenUntil(const Channel& channel, bool replies) const;
-  // With Sensor::kConnections: until when each channel has connections from before this span.
+  // With Sensor::kConnections: until when each channel has long connections from before this span.
   const absl::btree_map<ChannelKey, Offset>& older_connections() const { return older_; }
+  // With Sensor::kConnections: when the calls end that the host made in the span before.
+  const std::vector<Offset>& older_ends() const { return older_ends_; }
   // False for a span of connections that doesn't follow another, since some may be left over from that one.
   bool known() const { return known_; }
 
@@ -36,6 +38,8 @@ class BlindSpots {
   absl::flat_hash_map<ChannelKey, Overlaps> overlaps_;
   absl::btree_map<ChannelKey, Offset> older_;
   absl::btree_map<ChannelKey, Offset> left_open_;  // `older_` for the next span
+  std::vector<Offset> older_ends_;
+  std::vector<Offset> ends_left_;  // `older_ends_` for the next span
 };
 
 }  // namespace ripplemap

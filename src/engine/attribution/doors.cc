@@ -3,6 +3,9 @@
 namespace ripplemap {
 namespace {
 
+// A client that has its answer may start its next call this long before its connection is seen to end.
+constexpr Offset kClosingTime = kMillisecond;
+
 // The same in both channels of a call within the host.
 uint64_t ConnectionOf(const Channel& channel, const Message& message) {
   return uint64_t{channel.service} << 40 ^ uint64_t { channel.peers[message.peer].host } << 16 ^
@@ -29,6 +32,7 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
       replies_.Add(-kNever, until, 0);
     }
   }
+  for (const Offset end : blind_spots.older_ends()) replies_.Add(end, end + blur_, 0);
   for (const OtherTraffic& other : span.other) {
     if (other.service == kNoService && may_be_its(other.owner)) AddUntimed(other);
   }
@@ -73,14 +77,16 @@ Offset Doors::FirstOfNeighbours(Passages Server::*list, ServiceId service, Offse
 
 Offset Doors::AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const {
   const uint64_t connection = ConnectionOf(channel, request);
+  const bool connections = sensor_ == Sensor::kConnections;
+  const Offset closing = connections ? kClosingTime : 0;
   Offset answered = kNever;
   for (auto reply = std::ranges::lower_bound(channel.replies, request.at - blur_, {}, &Message::at);
-       reply != channel.replies.end() && reply->at <= horizon + blur_ && answered == kNever; ++reply) {
+       reply != channel.replies.end() && reply->at <= horizon + blur_ + closing && answered == kNever;
+       ++reply) {
     if (ConnectionOf(channel, *reply) == connection) answered = reply->at;
   }
-  const bool connections = sensor_ == Sensor::kConnections;
-  const Offset out =
-      std::min(calls_.FirstFrom(at, connections ? connection : Passages::kNoConnection), answered);
+  const Offset out = std::min(calls_.FirstFrom(at, connections ? connection : Passages::kNoConnection),
+                              connections ? std::max(at, answered - closing) : answered);
   // A connection's end comes some time after its answer, so there the caller may go on at once.
   Offset back = connections ? answered : replies_.FirstFrom(answered);
   back = std::min(back, FirstOfNeighbours(&Server::requests, channel.service, out));
@@ -90,7 +96,9 @@ Offset Doors::AfterRequest(const Channel& channel, const Message& request, Offse
 }
 
 Offset Doors::AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const {
-  const Offset answered = FirstOfNeighbours(&Server::answers, service, at);
+  // A neighbour's answer leaves at an unknown time before its connection ends.
+  const Offset answered =
+      sensor_ == Sensor::kConnections ? at : FirstOfNeighbours(&Server::answers, service, at);
   const Offset out = std::min(calls_.FirstFrom(at), answered);
   const Offset back = std::min(replies_.FirstFrom(out, ConnectionOf(channel, reply)),
                                servers_.at(service).requests.FirstFrom(out));

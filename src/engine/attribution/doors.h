@@ -23,13 +23,12 @@ class Doors {
   // call.
   Offset AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const;
 
-  // Whether the answer to this request may go to a program on this host with nothing in the records to show
-  // when.
-  bool HidesAnswer(const Channel& channel, const Message& request) const {
-    return sensor_ == Sensor::kConnections && channel.peers[request.peer].host == host_;
+  // Whether the answer on this message's connection may go to a program on this host with nothing in the
+  // records to show when.
+  bool HidesAnswer(const Channel& channel, const Message& message) const {
+    return sensor_ == Sensor::kConnections && channel.peers[message.peer].host == host_;
   }
 
-  Sensor sensor() const { return sensor_; }
   // How many messages may have come in at unknown times, and so end no race.
   double untimed_inputs() const { return untimed_inputs_; }
   // Not all doors are recorded from here on.

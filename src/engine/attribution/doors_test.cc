@@ -101,9 +101,44 @@ TEST_F(DoorsTest, AConnectionsEndFinishesItsRace) {
   EXPECT_EQ(Finish(), kStart + 9000);
 }
 
-TEST_F(DoorsTest, AnOpenConnectionIsAnOpenDoor) {
+TEST_F(DoorsTest, AShortConnectionLetsAMarkInOnlyAtItsStart) {
   Request(kToSide, kStart - 5000, 2);
   Reply(kToSide, kStart + 5000, 2);
+  Request(kFromHere, kStart + 300, 3);
+  Reply(kFromHere, kStart + 2000, 3);
+  UseConnections();
+  EXPECT_EQ(Finish(), kStart + 2000);
+}
+
+TEST_F(DoorsTest, AClientMayCallANeighbourJustBeforeItCloses) {
+  Request(kToSide, kStart + 8500, 2);
+  Reply(kToSide, kStart + 12'000, 2);
+  UseConnections();
+  EXPECT_EQ(Finish(), kStart + 8500);
+}
+
+TEST_F(DoorsTest, TheEndOfACallFromTheSpanBeforeIsADoor) {
+  Request(kFromHere, kStart + 300, 3);
+  Reply(kFromHere, kStart + 2000, 3);
+  Request(kFromHere, kWholeSpan - 100, 4);
+  Reply(kFromHere, kWholeSpan + kStart + 700, 4);
+  UseConnections();
+  EXPECT_EQ(Finish(), kStart + 700);
+}
+
+TEST_F(DoorsTest, AHeldReplyMayLeaveAtOnceIfAnswersAreNotRecorded) {
+  Request(kFromHere, kStart - 900, 2);
+  Request(kFromHere, kStart - 800, 3);
+  Reply(kFromHere, kStart + 100, 2);
+  Reply(kFromHere, kStart + 400, 3);
+  UseConnections();
+  const Channel& calls = span_.channels[kFromHere];
+  EXPECT_EQ(Make().AfterReply(calls, calls.replies[0], kStart + 100, kFront), kStart + 400);
+}
+
+TEST_F(DoorsTest, ALongConnectionIsAnOpenDoor) {
+  Request(kToSide, kStart - 5000, 2);
+  Reply(kToSide, kStart + kSecond, 2);
   Request(kFromHere, kStart + 300, 3);
   Reply(kFromHere, kStart + 2000, 3);
   UseConnections();

@@ -147,7 +147,6 @@ void HostRaces::RunRaces(ClaimKey claim, Question& question, const Race& forward
     }
     question.forwards.Learn(forwards, work);
   }
-  if (forwards.doors.sensor() == Sensor::kConnections) return;
   const Tally tally = question.backwards.Bet(backwards);
   if (!tally.empty()) {
     const LagLaw& law = question.backwards.unraced().law();

@@ -81,6 +81,15 @@ TEST_F(HostRacesTest, HeldRepliesProveACallAndItsWait) {
   EXPECT_GT(highest[kWait], kProof);
 }
 
+TEST_F(HostRacesTest, HeldRepliesProveACallButNoWaitFromTheEndsOfRemoteConnections) {
+  traffic_.server_flips = true;
+  traffic_.calls_follow_requests = false;
+  EXPECT_THAT(Run(20, AsLocalConnections), IsEmpty());
+  auto highest = Run(20, [](HostSpan& span) { span.sensor = Sensor::kConnections; });
+  EXPECT_GT(highest[kCall], kProof);
+  EXPECT_FALSE(highest.contains(kWait));
+}
+
 TEST_F(HostRacesTest, ANeighboursCallStaysUnresolved) {
   EXPECT_LT(Run(100, [](HostSpan& span) { CallThroughSide(span, SIZE_MAX); })[kCall], kNoProof);
   pb::HostSummary summary;

@@ -57,6 +57,8 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
        i < output.outputs.size() && output.outputs[i] < horizon; ++i) {
     const double weight = WeightOf(law, output.outputs[i] - at, error);
     if (weight <= 0 || !output.MayWaitFor(flip, i)) continue;
+    // A local client may close its connection only after a call of its own.
+    if (!input.inbound && race.doors.HidesAnswer(*output.channel, output.channel->replies[i])) continue;
     counts.all += weight;
     if (!finish) {
       finish = input.inbound ? race.doors.AfterRequest(input, message, flip.ready, horizon)
