@@ -97,3 +97,16 @@ def chore_called_back(s: Scene) -> None:
     s.client(call("x", wait=False, reuse=1), work(2), call("g/now", reuse=1), on="1", process="a", rate=15)
     s.service("x", "4", call("a", reuse=1))
     _gateway(s, work(10))
+
+
+def gateway_chore_called_back(s: Scene) -> None:
+    """a reaches b: g's own job does, during a request from a that the job itself has set off."""
+    pause, rest = work(5, 0.1), work(15, 0.1)
+    s.client(call("a", wait=False), pause, call("n/job"), pause, call("b"), on="2", process="g", rate=8)
+    s.service("a", "1", call("g"))
+    s.service("g", "2", work(1, 0.1), call("n/plain"), pause, call("n/plain"), rest)
+    job = [work(2, 0.1), call("c"), call("q", count=2), rest]
+    s.service("n", "4", endpoints={"plain": [pause, call("q"), rest], "job": job})
+    s.service("q", "3", pause, workers=1)
+    s.service("c", "3")
+    s.service("b", "3", handshake_turns=1)

@@ -17,8 +17,6 @@ constexpr double kLeastShareWinning = 1.0 / 32;
 constexpr double kStandardErrors = 2;
 // The outputs are weighed for a hold of the middle length, whichever was drawn.
 constexpr Offset kHold = kUsualHold - kHoldStepUs;
-// A hold is timed to within this.
-constexpr Offset kTimingError = 64;
 constexpr size_t kRehearsalsInSpan = 64;
 // After this many spans' worth of rehearsals, only one span in this many has more.
 constexpr uint32_t kEnoughRehearsals = 16;
@@ -46,7 +44,7 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
   const Message& message = Coming(*race.input.channel)[flip.message];
   const LagLaw& law = pair_.law();
   // When a held reply would have come is known only roughly, and that error must not pass for a fall.
-  const Offset error = flip.coin.marked && !race.input.channel->inbound ? kTimingError : 0;
+  const Offset error = flip.coin.marked && !race.input.channel->inbound ? kHoldError : 0;
   const Offset horizon = at + law.end() + error;
   if (at < kMessageSilence || at + law.end() + kHoldLimitUs > race.doors.until()) return std::nullopt;
   const Channel& input = *race.input.channel;

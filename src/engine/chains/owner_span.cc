@@ -91,9 +91,11 @@ Offset OwnerSpan::Until(ServiceId callee) const {
 // pause like those that make up most of that time: one that always comes on another's heels would hide it.
 std::vector<OwnerSpan::LoneRequest> OwnerSpan::LoneRequests() const {
   std::vector<LoneRequest> lone;
+  const std::vector<Offset> call_backs = PossibleCallBacks();
   const double mean_pause = idle_.Length(served_until_) / static_cast<double>(idle_.list().size());
   for (const Window& pause : idle_.list()) {
     if (pause.end >= until_ || pause.end - pause.start < mean_pause / 2) continue;
+    if (std::ranges::binary_search(call_backs, pause.end)) continue;
     const size_t next = CountBefore(requests_, pause.end) + 1;
     const size_t answer = CountBefore(answers_, pause.end);
     const Offset end = std::min(next < requests_.size() ? requests_[next] : until_,

@@ -81,8 +81,6 @@ std::vector<Offset> WhenAsked(const Channel& channel) {
 
 // A program that goes straight on to its next call does so within this long.
 constexpr Offset kSequelGap = 300;
-// A hold is timed to within this.
-constexpr Offset kTimingError = 64;
 
 // Whether calls follow the channel's replies at once far more often than a little later.
 bool HasSequels(const Stream& stream) {
@@ -103,7 +101,7 @@ void NoteSequels(Stream& stream) {
   for (Flip& flip : stream.flips) {
     const auto call_after = [&](Offset wait) {
       const Offset at = flip.ready + wait;
-      return !Between(stream.outputs, at - kTimingError - stream.lead, at + 2 * kSequelGap + stream.lead)
+      return !Between(stream.outputs, at - kHoldError - stream.lead, at + 2 * kSequelGap + stream.lead)
                   .empty();
     };
     flip.continued = call_after(0) || call_after(flip.coin.hold_us);

@@ -10,6 +10,9 @@
 
 namespace ripplemap {
 
+// A hold is timed to within this.
+inline constexpr Offset kHoldError = 64;
+
 // A trial, by this host's clock.
 struct Flip {
   Offset at = 0;     // a little before `ready`; lags are counted from here
