@@ -73,7 +73,8 @@ void BlindSpots::Add(const HostSpan& span) {
   }
   for (const Channel& channel : span.channels) {
     for (const Message& end : channel.replies) {
-      if (!channel.inbound && end.at >= kWholeSpan) ends_left_.push_back(end.at - kWholeSpan);
+      if (end.at >= kWholeSpan)
+        ends_left_.emplace_back(KeyOf(channel.service, channel.inbound), end.at - kWholeSpan);
     }
     for (const Offset end : LastRequests(channel)) {
       if (end < kWholeSpan) continue;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <utility>
 #include <vector>
 
 #include "engine/span/channel_key.h"
@@ -21,8 +22,8 @@ class BlindSpots {
   std::vector<Offset> HiddenUntil(const Channel& channel, bool replies) const;
   // With Sensor::kConnections: until when each channel has long connections from before this span.
   const absl::btree_map<ChannelKey, Offset>& older_connections() const { return older_; }
-  // With Sensor::kConnections: when the calls end that the host made in the span before.
-  const std::vector<Offset>& older_ends() const { return older_ends_; }
+  // With Sensor::kConnections: when the connections end that began in the span before.
+  const std::vector<std::pair<ChannelKey, Offset>>& older_ends() const { return older_ends_; }
   // False for a span of connections that doesn't follow another, since some may be left over from that one.
   bool known() const { return known_; }
 
@@ -38,8 +39,8 @@ class BlindSpots {
   absl::flat_hash_map<ChannelKey, Overlaps> overlaps_;
   absl::btree_map<ChannelKey, Offset> older_;
   absl::btree_map<ChannelKey, Offset> left_open_;  // `older_` for the next span
-  std::vector<Offset> older_ends_;
-  std::vector<Offset> ends_left_;  // `older_ends_` for the next span
+  std::vector<std::pair<ChannelKey, Offset>> older_ends_;
+  std::vector<std::pair<ChannelKey, Offset>> ends_left_;  // `older_ends_` for the next span
 };
 
 }  // namespace ripplemap

@@ -15,7 +15,11 @@ uint64_t ConnectionOf(const Channel& channel, const Message& message) {
 }  // namespace
 
 Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots, Offset tick, bool alone)
-    : host_(span.host), sensor_(span.sensor), blur_(tick - 1), alone_(alone) {
+    : host_(span.host),
+      sensor_(span.sensor),
+      blur_(tick - 1),
+      closing_(span.sensor == Sensor::kConnections ? kClosingTime : 0),
+      alone_(alone) {
   const auto may_be_its = [owner](uint32_t other) {
     return owner == kUnknownOwner || other == kUnknownOwner || other == owner;
   };
@@ -27,12 +31,14 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
   for (const auto& [key, until] : blind_spots.older_connections()) {
     if (IsInbound(key)) {
       servers_[ServiceOf(key)].requests.Add(-kNever, until, 0);
+      servers_[ServiceOf(key)].answers.Add(-kNever, until, 0);
     } else {
       calls_.Add(-kNever, until, 0);
       replies_.Add(-kNever, until, 0);
     }
   }
-  for (const Offset end : blind_spots.older_ends()) replies_.Add(end, end + blur_, 0);
+  for (const auto& [key, end] : blind_spots.older_ends())
+    (IsInbound(key) ? servers_[ServiceOf(key)].answers : replies_).Add(end, end + blur_, 0);
   for (const OtherTraffic& other : span.other) {
     if (other.service == kNoService && may_be_its(other.owner)) AddUntimed(other);
   }
@@ -47,14 +53,21 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
 
 void Doors::AddChannel(const Channel& channel, const BlindSpots& blind_spots) {
   until_ = std::min(until_, channel.recorded_until);
+  Passages& back = channel.inbound ? servers_[channel.service].answers : replies_;
   const auto add = [&](bool replies, Passages& passages) {
     const std::vector<Message>& messages = replies ? channel.replies : channel.requests;
     const std::vector<Offset> last = blind_spots.HiddenUntil(channel, replies);
-    for (size_t i = 0; i < messages.size() && messages[i].at < until_; ++i)
-      passages.Add(messages[i].at, last[i] + blur_, ConnectionOf(channel, messages[i]));
+    for (size_t i = 0; i < messages.size() && messages[i].at < until_; ++i) {
+      const uint64_t connection = ConnectionOf(channel, messages[i]);
+      passages.Add(messages[i].at, last[i] + blur_, connection);
+      const bool kept_open = sensor_ == Sensor::kConnections && last[i] > messages[i].at;
+      if (!kept_open) continue;
+      back.Add(messages[i].at, last[i] + blur_, connection);
+      kept_open_.insert(connection);
+    }
   };
   add(false, channel.inbound ? servers_[channel.service].requests : calls_);
-  add(true, channel.inbound ? servers_[channel.service].answers : replies_);
+  add(true, back);
 }
 
 // Traffic to servers outside the catalog is counted, but not timed.
@@ -78,15 +91,16 @@ Offset Doors::FirstOfNeighbours(Passages Server::*list, ServiceId service, Offse
 Offset Doors::AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const {
   const uint64_t connection = ConnectionOf(channel, request);
   const bool connections = sensor_ == Sensor::kConnections;
-  const Offset closing = connections ? kClosingTime : 0;
   Offset answered = kNever;
   for (auto reply = std::ranges::lower_bound(channel.replies, request.at - blur_, {}, &Message::at);
-       reply != channel.replies.end() && reply->at <= horizon + blur_ + closing && answered == kNever;
+       reply != channel.replies.end() && reply->at <= horizon + blur_ + closing_ && answered == kNever;
        ++reply) {
     if (ConnectionOf(channel, *reply) == connection) answered = reply->at;
   }
-  const Offset out = std::min(calls_.FirstFrom(at, connections ? connection : Passages::kNoConnection),
-                              connections ? std::max(at, answered - closing) : answered);
+  Offset answer_left = connections ? std::max(at, answered - closing_) : answered;
+  if (kept_open_.contains(connection)) answer_left = at;
+  const Offset out =
+      std::min(calls_.FirstFrom(at, connections ? connection : Passages::kNoConnection), answer_left);
   // A connection's end comes some time after its answer, so there the caller may go on at once.
   Offset back = connections ? answered : replies_.FirstFrom(answered);
   back = std::min(back, FirstOfNeighbours(&Server::requests, channel.service, out));
@@ -96,9 +110,7 @@ Offset Doors::AfterRequest(const Channel& channel, const Message& request, Offse
 }
 
 Offset Doors::AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const {
-  // A neighbour's answer leaves at an unknown time before its connection ends.
-  const Offset answered =
-      sensor_ == Sensor::kConnections ? at : FirstOfNeighbours(&Server::answers, service, at);
+  const Offset answered = std::max(at, FirstOfNeighbours(&Server::answers, service, at) - closing_);
   const Offset out = std::min(calls_.FirstFrom(at), answered);
   const Offset back = std::min(replies_.FirstFrom(out, ConnectionOf(channel, reply)),
                                servers_.at(service).requests.FirstFrom(out));

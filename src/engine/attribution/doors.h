@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "engine/attribution/blind_spots.h"
 #include "engine/attribution/passages.h"
@@ -46,10 +47,12 @@ class Doors {
 
   HostId host_;
   Sensor sensor_;
-  Offset blur_;  // by which two times may be in the wrong order
+  Offset blur_;     // by which two times may be in the wrong order
+  Offset closing_;  // by which an answer may take effect before it is recorded
   bool alone_;
   Offset until_ = kWholeSpan;
   double untimed_inputs_ = 0;
+  absl::flat_hash_set<uint64_t> kept_open_;  // connections whose end says nothing of their first answer
   Passages calls_;
   Passages replies_;
   absl::btree_map<ServiceId, Server> servers_;

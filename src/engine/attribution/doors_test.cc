@@ -126,14 +126,32 @@ TEST_F(DoorsTest, TheEndOfACallFromTheSpanBeforeIsADoor) {
   EXPECT_EQ(Finish(), kStart + 700);
 }
 
-TEST_F(DoorsTest, AHeldReplyMayLeaveAtOnceIfAnswersAreNotRecorded) {
+TEST_F(DoorsTest, AHeldReplyMayLeaveJustBeforeANeighboursConnectionEnds) {
   Request(kFromHere, kStart - 900, 2);
   Request(kFromHere, kStart - 800, 3);
   Reply(kFromHere, kStart + 100, 2);
   Reply(kFromHere, kStart + 400, 3);
   UseConnections();
   const Channel& calls = span_.channels[kFromHere];
-  EXPECT_EQ(Make().AfterReply(calls, calls.replies[0], kStart + 100, kFront), kStart + 400);
+  const auto finish = [&] { return Make().AfterReply(calls, calls.replies[0], kStart + 100, kFront); };
+  EXPECT_EQ(finish(), kNever);
+  Request(kToSide, kStart - 1000, 4);
+  Reply(kToSide, kStart + 1200, 4);
+  EXPECT_EQ(finish(), kStart + 400);
+}
+
+TEST_F(DoorsTest, OnALongConnectionTheAnswerMayLeaveAtOnce) {
+  span_.sensor = Sensor::kConnections;
+  Request(kToSide, kStart + 700, 2);
+  Reply(kToSide, kStart + 3000, 2);
+  EXPECT_EQ(Finish(), kStart + 700);
+}
+
+TEST_F(DoorsTest, ALongCallMayBringRepliesAtAnyTime) {
+  Request(kFromHere, kStart - 5000, 2);
+  Reply(kFromHere, kStart + kSecond, 2);
+  UseConnections();
+  EXPECT_EQ(Finish(), kStart);
 }
 
 TEST_F(DoorsTest, ALongConnectionIsAnOpenDoor) {
