@@ -21,8 +21,13 @@ RollingUpgrade::RollingUpgrade(Crew& crew, double from_s) : crew_(crew), next_s_
 void RollingUpgrade::Step(double now_s, const ripplemap::pb::Map& map) {
   if (now_s < next_s_ || waiting_.empty()) return;
   if (!before_) before_ = map;
-  crew_.Upgrade(*waiting_.front());
-  waiting_.pop_front();
+  // The controllers go together, as the upgrade steps say: an older one refuses a newer one's map.
+  for (bool more = true; more;) {
+    Crew::Member& member = *waiting_.front();
+    crew_.Upgrade(member);
+    waiting_.pop_front();
+    more = member.role == "controller" && !waiting_.empty() && waiting_.front()->role == "controller";
+  }
   next_s_ = now_s + kPauseS;
 }
 
