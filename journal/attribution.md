@@ -17,8 +17,9 @@ fresh seeds of `ripplemesh generate`:
 | `--services 400 --hosts 150 --rate 100000 --seed 7101` | `requests` | 63.7 / 34.2% | 72.6 / 43.2% |
 | `--services 120 --hosts 45 --rate 30000 --seed 7102` | `requests` | 59.9 / 39.4% | 70.4 / 50.0% |
 | the same | `owners`, where 7 of the 10 due calls from shared processes were proved | 96.7 / 74.5% | not run |
-| the same with `--pooling 0.1` | `connections` | 3.0 / 1.9% | 3.3 / 2.0% |
-| the same with `--pooling 0` | `connections` | 18.0 / 11.2% | not run |
+| `--services 120 --hosts 45 --rate 30000 --seed 7203` | `requests` | 49.1 / 33.7% | not run |
+| the same with `--pooling 0.1` | `connections` | 0.9 / 0.6% | 1.2 / 1.0% |
+| the same with `--pooling 0` | `connections` | 42.8 / 29.1% | not run |
 
 With `requests`, the first mesh still lacked 8% of the due calls that come first in a request after an hour, and 53% of the later ones. It also lacked 97% of the calls of
 services under 50 requests a minute. With `connections`, a tenth of the links is enough to give nearly every host a pool, and a pool is a door that never shuts.
@@ -42,6 +43,31 @@ Due calls at 15 minutes with `requests`, on 120 services with seed 1, which I tu
 | No handicap, in place of 1 in 8 | 54.6% | Now 1 in 16, which gains 1.2 points over 1 in 8 |
 | No least share of winners, and no need to add outputs | 50.8% | Kept, as they cost nothing |
 | The reply to the only call that has left is no door | no gain | Sound, but removed: 56.9% with it, and 57.3% without, in the final version |
+
+## What stopped the races on `connections`
+
+The first version took every open connection for an open door, and raced only held requests. On seed 7102 it found 18.0 / 11.2% in 15 minutes with no pools, and
+3.3 / 2.0% in an hour with `--pooling 0.1`. A host with seven services nearly always has some connection open, so most races ended as they began.
+These are due calls at 15 minutes on 120 services with seed 1:
+
+| `--pooling` | rule | due | verdict |
+| --- | --- | --- | --- |
+| 0 | A connection under a second long is a request at its start and a reply at its end | 38.9% | Kept. It is an assumption, as flow records can't show a second call |
+| 0 | And held replies race the ends of the service's connections | 48.9% | Kept, for `calls` only |
+| 0 | And an answer may leave 1 ms before its connection ends, and local clients' ends are no answers | 48.1% | Kept. Without them, a client's next call could pass for the service's |
+| 0 | And a held reply leaves only in a call or near a neighbour's end, and long connections are open both ways | 50.0% | The final version |
+| 0 | The first two rules, and ends are no doors for a held request | 58.8% | Left out. A job that queues behind the service's call gets the mark in such an end: see the trap `job-queues-behind` |
+| 0.1 | The first two rules | 6.1% | |
+| 0.1 | And an outgoing pool lets no mark back in | 21.0% | Left out. Flow records can't tell a pool from a subscription, so a consumer's calls would pass for its publisher's |
+| 0.1 | And no pool lets a mark back in | 35.1% | Unsound. It shows that clearing every pool would still miss the target |
+
+With `--pooling 0.1`, 357 of that mesh's 498 calls have a pool into a neighbour on every host of the caller. Another 119 have an outgoing pool on every host that lacks one, and the
+other 22 are wholly pooled. No hold can clear such a door, because nothing that passes it is recorded.
+
+One might trust an outgoing pool once B's held replies also move A's answers. That was not built: a worker on A's host that takes jobs from a broker, and sends back results, would pass both tests.
+
+The final version made no false claim on `traps`, `hard-traps`, `long-traps`, `shared-traps` and three of the meshes that had fooled 0.2.0, in 15 minutes on each of two seeds.
+The third row's version made none in 30 minutes on each of three, one of them with `--cloud`. The simulator has no connection that is reused and yet ends within a second, so these runs don't test that assumption.
 
 ## Considered, and not built
 
