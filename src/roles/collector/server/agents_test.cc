@@ -32,6 +32,11 @@ class Agents : public SiteFixture {
  protected:
   void SetUp() override { ASSERT_TRUE(AllCaughtUp()); }
 
+  // A push that a busy collector doesn't answer in time is lost, so a leader too repeats it.
+  void Deliver(const pb::PlanPush& push) {
+    EXPECT_TRUE(Eventually([&] { return std::cmp_equal(controller_.PushPlans(push), site_.size()); }));
+  }
+
   bool Hears(uint32_t label) {
     return Eventually([&] { return agent_.heard().plan.value_or(pb::HostPlan()).host() == label; });
   }
@@ -96,7 +101,7 @@ TEST_F(Agents, HearTheShardsPlansAsOne) {
   share.add_instances()->add_on_calls();
   pb::PlanPush push = Push(1, 1, 10);
   (*push.mutable_plans())["h0"] += share.SerializeAsString() + share.SerializeAsString();
-  controller_.PushPlans(push);
+  Deliver(push);
   ASSERT_TRUE(Hears(10));
   const pb::HostPlan plan = agent_.heard().plan.value_or(pb::HostPlan());
   ASSERT_EQ(plan.instances_size(), 1);
@@ -104,7 +109,7 @@ TEST_F(Agents, HearTheShardsPlansAsOne) {
 }
 
 TEST_F(Agents, HearAPlanThatARenewalChanges) {
-  controller_.PushPlans(Push(1, 1, 10));
+  Deliver(Push(1, 1, 10));
   pb::PlanRenewal renewal = Renewal(1, 2, 1);
   *renewal.mutable_changed() = Push(1, 2, 20).plans();
   EXPECT_TRUE(controller_.RenewPlans(renewal));
@@ -114,7 +119,7 @@ TEST_F(Agents, HearAPlanThatARenewalChanges) {
 }
 
 TEST_F(Agents, ACollectorThatRestartsGetsThePlansAgain) {
-  controller_.PushPlans(Push(1, 1, 10));
+  Deliver(Push(1, 1, 10));
   site_.Crash(0);
   EXPECT_TRUE(controller_.RenewPlans(Renewal(1, 2, 1)));
   site_.Start(0);
@@ -123,25 +128,26 @@ TEST_F(Agents, ACollectorThatRestartsGetsThePlansAgain) {
 
 TEST_F(Agents, LoseTheirPlanWhenAPushLeavesThemOut) {
   pb::PlanPush push = Push(1, 1, 10);
-  controller_.PushPlans(push);
+  Deliver(push);
   ASSERT_TRUE(Eventually([&] { return agent_.heard().fresh_until > SystemClock().Steady(); }));
   push.clear_plans();
   push.set_serial(2);
-  controller_.PushPlans(push);
+  Deliver(push);
   EXPECT_TRUE(Eventually([&] { return agent_.heard().fresh_until <= SystemClock().Steady(); }));
 }
 
 TEST_F(Agents, AreSafeFromLatePushesAndDeposedControllersEvenAfterRestarts) {
-  controller_.PushPlans(Push(2, 5, 10));
+  Deliver(Push(2, 5, 10));
   EXPECT_EQ(controller_.PushPlans(Push(2, 4, 11)), 0);
   for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
   for (size_t i = 0; i < site_.size(); ++i) site_.Start(i);
   SiteClient deposed(site_.Dial({Role::kController, "deposed"}));
+  ASSERT_TRUE(Eventually([&] { return deposed.Collectors()[0].error.empty(); }));
   EXPECT_THAT([&] { deposed.PushPlans(Push(1, 9, 12)); }, FailsWith("replaced by 2"));
 }
 
 TEST_F(Agents, IgnoreAnOlderPlanFromTheirNextCollector) {
-  controller_.PushPlans(Push(1, 1, 10));
+  Deliver(Push(1, 1, 10));
   SiteClient({site_.Dial({Role::kController, "next"})[Choice(0)]}).PushPlans(Push(2, 1, 11));
   ASSERT_TRUE(Hears(11));
   site_.Crash(Choice(0));

@@ -12,7 +12,11 @@ namespace {
 class Term : public testing::Test {
  protected:
   Term() {
-    sites_.try_emplace("east", site_.Dial({Role::kController, "c0"}));
+    SiteClient& client = sites_.try_emplace("east", site_.Dial({Role::kController, "c0"})).first->second;
+    // A first term ends unless the collectors answer in time, and here no other term follows it.
+    EXPECT_TRUE(Eventually([&] {
+      return std::ranges::all_of(client.Collectors(), &std::string::empty, &CollectorStatus::error);
+    }));
     leader_.emplace(parts_, registry_.Campaign("c0").value_or(Claim()));
   }
 
