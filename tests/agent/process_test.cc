@@ -288,8 +288,11 @@ TEST(AgentProcessTest, KeepsItsPromisesOnTheWireThroughFaults) {
   EXPECT_GT(std::ranges::count(result.wire.holds, true, &ripplemesh::WireHold::reply), 10);
 }
 
+// One request a connection. On one that stays open, Linux resends the tail of a reply to such a client even
+// when nothing is held, so a retransmission there would prove nothing.
 TEST(AgentProcessTest, HoldsDrawNoRetransmissionFromClientsThatWaitForACpu) {
-  const FaultAuditResult result = RunFaultAudit({.faults = 10, .cpus = 1, .prompt_clients = false});
+  const FaultAuditResult result =
+      RunFaultAudit({.faults = 10, .cpus = 1, .prompt_clients = false, .sensor = "connections"});
   EXPECT_EQ(result.wire.disturbed_holds, 0U) << result.ToString();
   EXPECT_EQ(result.load.failed, 0U);
   EXPECT_GT(std::ranges::count(result.wire.holds, true, &ripplemesh::WireHold::reply), 10);
