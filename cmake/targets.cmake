@@ -82,6 +82,12 @@ function(ripple_system_test name)
   set_tests_properties(${name}_system PROPERTIES LABELS system)
 endfunction()
 
+# ripple_test_cores(TEST CORES): has ctest keep that many cores for a test that uses them, or whose deadlines
+# need them. On a machine with no more than that, the test runs alone.
+function(ripple_test_cores test cores)
+  set_tests_properties(${test} PROPERTIES PROCESSORS ${cores})
+endfunction()
+
 # ripple_fuzzer(NAME DEPS ...): builds fuzz/NAME.cc into the libFuzzer program NAME_fuzz, in a build with
 # RIPPLEMAP_SANITIZE. Its seed inputs, if any, are in fuzz/NAME/.
 function(ripple_fuzzer name)

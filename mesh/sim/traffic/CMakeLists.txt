@@ -3,3 +3,4 @@ ripple_library(sim_traffic DEPS budget mesh_arrivals mesh_model mesh_truth sim_m
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   target_compile_options(sim_traffic PRIVATE -mprfchw)  # or PrefetchToWrite is a plain prefetch
 endif()
+ripple_test_cores(sim_traffic 4)
