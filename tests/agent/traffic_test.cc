@@ -95,7 +95,9 @@ Findings RunUntilHeld(const Path& route, Sensor sensor, std::vector<Answer> answ
   EXPECT_GT(found.lengths.size(), 1U);
   EXPECT_EQ(path.programs().counters().failed_holds, 0U);
   for (const char* node : {TestNetwork::kServer, TestNetwork::kClient}) {
-    EXPECT_EQ(ShellIn(node, "awk '/^Tcp: [0-9]/ { printf $13 }' /proc/net/snmp"), "0") << "retransmissions";
+    EXPECT_EQ(ShellIn(node, "awk '/^Tcp: [0-9]/ { printf $13 }' /proc/net/snmp"), "0")
+        << "retransmissions on " << node << ":\n"
+        << ShellIn(node, "nstat -as");
   }
   return found;
 }
