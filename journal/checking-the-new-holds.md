@@ -68,7 +68,7 @@ All 28 are caught, but six were missed at first:
 | after the mend of the pause | 3 | 229 | one wrong name, and the wrong report of aiming |
 | final | 26 | 1,383 | 18 passed, with 946 faults. See below for the rest |
 
-The final runs met a load average of up to 350, and none was repeated.
+The final runs met a load average of up to 350, and no fault run was repeated.
 
 - Seeds 111, 112, 115, 116 and 119 failed because their captures lost from 1 to 21,116 packets a host. Seed 111 also reported 0.209% held under a
   budget of 0.2%, from the wire's short count; its logs gave 0.199%.
@@ -79,7 +79,7 @@ The final runs met a load average of up to 350, and none was repeated.
 - The upgrade failed on this build: a 0.2.0 controller answered a read with "the stored map is in format 3". The upgrade steps and the lab now replace
   all controllers together. That run kept all 6 edges and failed no call.
 - All 19 inputs that 0.2.0 got wrong passed at the start. On the final build 18 did. The one with a handshake before each request lacked one true edge
-  after 7 minutes, and had no false one. That is not traced.
+  after 7 minutes, and had no false one. A second try passed. The miss is not traced.
 
 Simulating `meshes/churn.json` for 25.5 hours with seed 7 removed five vanished calls, each after 87,010 s, and no true edge. The sixth came back.
 The first upgrade from 0.2.0 on the checker's mesh took 103 s, kept all 8 edges, and failed no call.
