@@ -21,7 +21,7 @@ class Planner {
   // Makes every host's plan due.
   void SetCatalog(const Catalog& catalog);
   // Replaces the host's wishes with those in `wishes` that are this shard's.
-  void SetWishes(HostId host, const pb::Wishes& wishes, const Catalog& catalog);
+  void SetWishes(HostId id, const pb::Wishes& wishes, const Catalog& catalog);
   void NoteHeard(HostId host) { hosts_[host].heard = true; }
   const pb::Wishes& wishes(HostId host) const { return hosts_[host].wishes; }
 
