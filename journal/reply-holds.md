@@ -65,3 +65,17 @@ One system test has ordinary clients again, and allows no retransmission on a he
 Real-time clients had not removed the fault either. On a loaded machine the traffic test over Ethernet saw a retransmission in
 11 of 216 runs before this change, and in none of 216 after it. It did fail once in a whole run of the suite, with one
 retransmission that we didn't trace; the remaining limit would explain it.
+
+## Connections that stay open
+
+When the audit with ordinary clients was given connections that stay open, it failed on a busy machine. It blamed a hold
+for any retransmission on its connection, even a hundred requests away. We then matched them by request, in eight audits on an
+overloaded machine. Linux resent 0.9 to 3.7 segments for every 100 requests, nearly all with no hold. So zero can't be required there,
+and that test has one request a connection again.
+
+Holds do add to it. Of 986 held requests, 49 had a retransmission, against about 24 at each of the four places before and
+after them. Fourteen of the 49 were replies of 15 to 50 KB among a connection's first eleven, probably before its window
+had grown. Only a connection's first reply is spared for its length. Sparing later ones is not built, and its cost in evidence is not measured.
+
+The traffic test saw a needless tail-loss probe over its TUN wire, which a thread relays: in 1 of 42 runs with nothing held, and in 3 of
+42 with replies held. That is too few to tell them apart. Probes are now off on that wire alone, and any other retransmission still fails it.

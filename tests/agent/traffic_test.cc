@@ -44,6 +44,11 @@ class TrafficTest : public testing::TestWithParam<Path> {
   TrafficTest() : network_(GetParam().wire) {
     VisitNode(TestNetwork::kServer, [&] { service_.emplace(Rig::kPort); });
     SetMtu(GetParam().mtu);
+    // A thread relays this wire, and Linux now and then sends a tail-loss probe on it with nothing held. A
+    // lost or reordered packet is still resent, and the other wires show whether a hold draws a probe.
+    if (GetParam().wire == Wire::kTun) {
+      ShellIn(TestNetwork::kServer, "echo 0 >/proc/sys/net/ipv4/tcp_early_retrans");
+    }
     // A firewall that lets in only what belongs to a connection, or opens one.
     ShellIn(
         TestNetwork::kServer,
