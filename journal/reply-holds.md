@@ -73,7 +73,7 @@ for any retransmission on its connection, even a hundred requests away. We then 
 overloaded machine. Linux resent 0.9 to 3.7 segments for every 100 requests, nearly all with no hold. So zero can't be required there,
 and that test has one request a connection again.
 
-Holds do add to it. Of 986 held requests, 49 had a retransmission, against about 24 at each of the four places before and
+Holds do add to it. Of 966 held requests, 49 had a retransmission, against about 24 at each of the four places before and
 after them. Fourteen of the 49 were replies of 15 to 50 KB among a connection's first eleven, probably before its window
 had grown. Only a connection's first reply is spared for its length. Sparing later ones is not built, and its cost in evidence is not measured.
 

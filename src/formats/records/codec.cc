@@ -269,7 +269,7 @@ std::string AssembleBatch(const BatchHeader& header, const EncodedRecords& recor
 EncodedRecords TakeApartBatch(std::string_view bytes) {
   const Head head = ReadWhole(bytes);
   std::string_view body = bytes.substr(head.summary.head_bytes);
-  return {.counts = head.summary,
+  return {.counts = static_cast<const RecordCounts&>(head.summary),
           .reply_tables = std::string(head.reply_tables),
           .flow_table = std::string(TakeBytes(body, head.flow_table_bytes)),
           .census_table = std::string(TakeBytes(body, head.census_table_bytes)),
