@@ -228,3 +228,20 @@ The first two rows were measured on 210 machines. The others follow from the des
 | the map | Each version is sent whole |
 | collectors | Each agent keeps a stream open, and each host's span is a separate piece to list and read: 3,000 pieces a second. Each collector also asks every peer in its site for its state three times a second |
 | overload | Collectors that are short of CPU acknowledge late. Agents move only to a quicker one, which is [measured on one machine](request-records.md#020s-figures-for-comparison) alone |
+
+## 0.3.0: 30 machines, then 1,000
+
+The figures are in [results.md](../docs/results.md#real-machines). 0.2.0 had found 14% of due calls on 22 machines where the simulator found 55%. It timed everything from a connection's first
+packet, so the network's jitter was in every lag. A request's own arrival has none of it, and the gap is now 6 points: 88% against 94%.
+
+- **The first rehearsal lost two hosts** because a generated service's port, 2024, was taken on those machines. All ports were moved up by 8,000.
+- **One core is too little at 750 requests a second.** Those hosts ran at 84 to 94%, and agents refused to hold for 10% of the time. In the large run, hosts over 600 a second got two cores and
+  the median host had 215. Refusals fell to 3.5%, and holds over 5 ms from 18 to 4.9 in 10,000. Both still miss their targets of 1% and 1 in 10,000. The longest was 42 ms, which no shorter hold would cure.
+- **Recall on 1,000 machines** was 26% of due calls after a minute, 76% after 5, 88% after 10 and 90% after 15; 94% for services with an owner of their own. The site's cut cost about a minute.
+- **The budget broke on one captured host of 30:** 5 holds beyond 2%, and one request held twice. It is not traced. That host ran no multiplexed service, but its agent counted 11 overdrafts, so the
+  best guess is replies that queued behind a hold on one of its own calls to a multiplexed callee. All agents together counted 2,662 overdrafts in 1.28 million holds, so uncaptured hosts probably
+  broke it too. The next step is to make no trial on an overlapping connection unless the budget covers the largest burst that it has ever had, or else none at all.
+- **Publishing took 13.9 s** to resume after one of the two power losses, of which the first hit the leader. The target is 5 s. At this size the checker changes the catalog only twice a minute, so the figure is rough.
+- **The map had 235,000 unexplained entries,** and was 71 MB of JSON. In the rehearsal, a third of such entries were the idle connections of the tunnels between the machines. Those grow with the square of the
+  machines, so they probably made most of this.
+- **Judging took 14 minutes** on a loaded machine. The checker's own statistics call `powl` for every cell.
