@@ -183,6 +183,24 @@ TEST_F(OwnersTest, ThePlanTurnsAroundAUdpFlowThatWasFirstSeenAtAReply) {
   EXPECT_THAT(Requests(kSideInbound), testing::ElementsAre("10.9.0.1 to 10.9.0.2:8000"));
 }
 
+TEST_F(OwnersTest, ADnsAnswerToAQueryOlderThanTheAgentIsNoCall) {
+  Descriptor server;
+  Descriptor client;
+  ripplemesh::VisitNode(kHost, [&] { server = Listen(53, SOCK_DGRAM); });
+  ripplemesh::VisitNode(kOtherHost, [&] { client = Connect(TestNetwork::kServerV4, 53, SOCK_DGRAM); });
+  ASSERT_EQ(send(client.get(), "ping", 4, 0), 4);
+  sockaddr_storage asker{};
+  socklen_t bytes = sizeof asker;
+  auto* address = reinterpret_cast<sockaddr*>(&asker);
+  ASSERT_EQ(recvfrom(server.get(), nullptr, 0, 0, address, &bytes), 0);
+  StartAgent();
+  ASSERT_EQ(sendto(server.get(), "ok", 2, 0, address, bytes), 2);
+  ASSERT_EQ(send(client.get(), "ping", 4, 0), 4);
+  ASSERT_TRUE(
+      WatchUntil([&] { return !Requests(kSideInbound).empty() || !Requests(kSideOutbound).empty(); }));
+  EXPECT_THAT(Requests(kSideOutbound), testing::IsEmpty());
+}
+
 TEST_F(OwnersTest, AReusedProcessIdGetsItsNewOwner) {
   Process& first = Start(kHost, "service 8001 7001");
   ASSERT_TRUE(IsCalledBy(7001, "python3:8001"));

@@ -7,6 +7,8 @@
 
 enum Role { kRoleNone, kRoleClient, kRoleServer };
 
+enum { kDnsPort = 53 };
+
 struct UdpServer {
   uint64_t network;
   uint64_t port;
@@ -103,6 +105,8 @@ __noinline int RoleOfSender(struct __sk_buff* skb, const struct Tuple* sent, boo
   if (!IsOpenToAll(sk)) return kRoleClient;
   // The request was for a port that the host redirects, so it seemed to be for no socket.
   if (BPF_CORE_READ(sk, __sk_common.skc_num) != sent->client_port) return kRoleServer;
+  // A DNS server answers a query that came just before the agent. Until there is a plan, only the ports tell.
+  if (sent->client_port == kDnsPort && sent->server_port != kDnsPort) return kRoleServer;
   // Resolvers and peers call from such sockets too, so whoever speaks first is the client.
   return kRoleClient;
 }
