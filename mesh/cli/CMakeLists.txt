@@ -1,3 +1,4 @@
+find_package(mimalloc REQUIRED)
 ripple_program(ripplemesh DEPS
   base
   faults_trial
@@ -9,5 +10,6 @@ ripple_program(ripplemesh DEPS
   mesh_machines
   mesh_run
   mesh_score
+  mimalloc
   sim_report
 )
