@@ -43,3 +43,22 @@ reply now takes its addresses from the tracker's entry.
 
 Such a call is never held. The delay line crosses a veth, which strips the entry, and on loopback the packet has the tracker still to pass. It would be taken
 for a new connection there. That is from reading the kernel, and was not provoked.
+
+## An event that is read before its translation
+
+A test failed once with a call named `172.17.0.2 to 10.96.0.10:80`. The wrong assumption was that a connection with no entry in the kernel's table is not
+translated. It may only be that none of its packets has reached an egress hook yet, and the process kept that "no" for a second. There were three ways in:
+
+- The first packet seen was a reply. Replies left no entry, since "its requests tell all", and the next request then met the remembered "no".
+- The process read the event in the microseconds between the container's veth and the uplink.
+- The packet was waiting for ARP, which takes as long as it likes.
+
+| design | result |
+| --- | --- |
+| sleep until 2 ms after each SYN, then look | One connection in a million was still misnamed. It did nothing for UDP, or for connections older than the agent |
+| and rename the connection's record when its handshake ends | It mended TCP starts only. This is the version that failed |
+| read all events a fixed time late | Not built. A busy host reuses ports, and pushes entries out of the table, within any delay that covers ARP |
+| **an event from an ingress hook waits for one of its flow from an egress hook** | chosen. That packet has passed NAT and left its entry, so the answer is final. The sleep and the renaming are gone |
+
+A flow that never passes such a hook, as one-way UDP doesn't, is looked up after 0.75 s, in time for its seal. A packet that is still on the host by then keeps the address that was dialled.
+Two tests force the first and the third order.

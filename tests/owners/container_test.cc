@@ -102,6 +102,31 @@ TEST_F(ContainerTest, CallsToAClusterIpNameTheRealServer) {
   EXPECT_EQ(open.begin()->second.ends.server_port, 7002);
 }
 
+TEST_F(ContainerTest, ACallWhoseReplyIsSeenFirstNamesTheRealServer) {
+  AddNatRule("prerouting", "ip daddr 10.96.0.10 tcp dport 80 dnat ip to 10.9.0.1:7010");
+  Start(kOtherHost, "publisher 7010");
+  ShellIn(kOtherHost, "until ss -Hltn | grep -q :7010; do sleep 0.02; done");
+  Start("box", "subscriber 81 80 10.96.0.10");
+  ShellIn(kOtherHost, "until ss -Htn state established | grep -q :7010; do sleep 0.02; done");
+  ShellIn(
+      kHost,
+      "nft 'table inet mute { chain c { type filter hook forward priority 0; iifname docker0 drop; }; }'");
+  ASSERT_TRUE(WatchUntil([&] { return Count(kEventReply, kSideOutbound) != 0; }));
+  for (const Event& event : events_) EXPECT_EQ(event.tuple.server_port, 7010);
+}
+
+TEST_F(ContainerTest, ADatagramThatWaitsForItsNextHopNamesTheRealServer) {
+  AddNatRule("prerouting", "ip daddr 10.96.0.10 udp dport 53 dnat ip to 10.9.0.77:7010");
+  ShellIn(kHost, "echo 100 >/proc/sys/net/ipv4/neigh/wire/mcast_solicit");
+  StartAgent();
+  ShellIn("box", "bash -c 'echo ping >/dev/udp/10.96.0.10/53'");
+  ShellIn(kHost, "until ip neighbour | grep -q 10.9.0.77; do sleep 0.02; done");
+  ReadEvents();
+  ShellIn(kHost, "ip neighbour replace 10.9.0.77 lladdr 02:00:00:00:00:77 dev wire");
+  ASSERT_TRUE(WatchUntil([&] { return !events_.empty(); }));
+  EXPECT_THAT(Requests(kSideOutbound), ElementsAre("10.9.0.2 to 10.9.0.77:7010"));
+}
+
 TEST_F(ContainerTest, ACallBetweenContainersHasBothEnds) {
   AddContainer("next", "172.17.0.3");
   Start("box", "echo 80");

@@ -31,7 +31,12 @@ Process& OwnersTest::Start(const std::string& node, const std::string& arguments
 
 void OwnersTest::StartAgent(const Datapath::Options& options) {
   datapath_.emplace(options);
-  translations_.emplace(programs().object());
+  translations_.emplace(programs().object(), [this](const Event& event) {
+    events_.push_back(event);
+    if (event.kind == kEventRequest && event.side == kSideOutbound) {
+      calls_[event.tuple.server_port].push_back(event.detail);
+    }
+  });
   owners_.emplace(programs().object(), *translations_);
 }
 
@@ -77,17 +82,18 @@ size_t OwnersTest::Count(EventKind kind, Side side) const {
                                [&](const Event& event) { return event.kind == kind && event.side == side; });
 }
 
+void OwnersTest::ReadEvents() {
+  for (Event event : datapath_->Events()) {
+    owners_->Attribute(event);
+    translations_->Add(event);
+  }
+}
+
 bool OwnersTest::WatchUntil(const std::function<bool()>& done) {
   if (!datapath_) StartAgent();
   for (const Micros end = MonotonicNow() + 20 * kSecond; MonotonicNow() < end; SleepFor(10 * kMillisecond)) {
-    for (Event event : datapath_->Events()) {
-      owners_->Attribute(event);
-      if (!translations_->Rename(event)) continue;
-      events_.push_back(event);
-      if (event.kind == kEventRequest && event.side == kSideOutbound) {
-        calls_[event.tuple.server_port].push_back(event.detail);
-      }
-    }
+    ReadEvents();
+    translations_->Poll(MonotonicNow());
     owners_->Poll();
     if (done()) return true;
   }
@@ -96,6 +102,8 @@ bool OwnersTest::WatchUntil(const std::function<bool()>& done) {
 
 void OwnersTest::WatchFor(Micros duration) {
   WatchUntil([end = MonotonicNow() + duration] { return MonotonicNow() > end; });
+  ReadEvents();
+  translations_->Flush();
 }
 
 std::string OwnersTest::Describe(const OwnerRecord* owner) {

@@ -33,6 +33,7 @@ class OwnersTest : public testing::Test {
   void AddContainer(const std::string& name, const std::string& address, bool bridged = true);
   void RemoveContainer(const std::string& name);
   static void AddNatRule(const std::string& hook, const std::string& rule);
+  void ReadEvents();
   // Returns false if `done` is still false after 20 s.
   bool WatchUntil(const std::function<bool()>& done);
   void WatchFor(Micros duration);

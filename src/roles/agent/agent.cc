@@ -69,7 +69,7 @@ class Agent {
         programs_(datapath_.programs()),
         clocks_(ReadClocks()),
         capture_(programs_, datapath_.interfaces()),
-        translations_(programs_.object()),
+        translations_(programs_.object(), [this](const Event& event) { recorder_.Add(event, clocks_); }),
         owners_(programs_.object(), translations_),
         recorder_(
             {.first = {SpanOf(clocks_.Wall()), node.config.name(), NewBoot()},
@@ -97,6 +97,7 @@ class Agent {
     datapath_.RenewLease(0);
     FollowClocks();
     Record();
+    translations_.Flush();
     recorder_.Restart(NewBoot(), SpanOf(clocks_.Wall()));
     if (!spool_.WaitUntilEmpty(kLastWords)) {
       LogWarning("stopping with unacknowledged batches", {{"bytes", spool_.bytes()}});
@@ -141,6 +142,7 @@ class Agent {
     datapath_.interfaces().Poll();
     owners_.Poll();
     programs_.events().Read([this](const Event& event) { OnEvent(event); });
+    translations_.Poll(clocks_.monotonic);
     const uint64_t lost = programs_.counters().dropped_events;
     if (lost != lost_events_) recorder_.AddLoss(lost - std::exchange(lost_events_, lost), clocks_);
 
@@ -182,10 +184,7 @@ class Agent {
       if (held > kHoldLimitUs) LogWarning("a hold overran", {{"asked_us", event.hold_us}, {"held_us", held}});
     }
     owners_.Attribute(event);
-    const Tuple sent = event.tuple;
-    if (programs_.control().has_containers != 0 && !translations_.Rename(event)) return;
-    if (event.kind == kEventEstablished && event.side == kSideOutbound)
-      recorder_.RenameCall(FromWire(sent), FromWire(event.tuple));
+    if (programs_.control().has_containers != 0) return translations_.Add(event);
     recorder_.Add(event, clocks_);
   }
 

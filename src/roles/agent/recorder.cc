@@ -108,16 +108,6 @@ void Recorder::AddStart(const Event& event, const ClockReading& clocks) {
   }
 }
 
-void Recorder::RenameCall(const Endpoints& sent, const Endpoints& translated) {
-  if (sent == translated || flows_.contains(translated)) return;
-  const auto found = flows_.find(sent);
-  if (found == flows_.end() || found->second.record.direction != Direction::kOutbound) return;
-  OpenFlow flow = found->second;
-  flows_.erase(found);
-  flow.record.ends = translated;
-  flows_.emplace(translated, flow);
-}
-
 void Recorder::AddEnd(const Event& event, const ClockReading& clocks) {
   const Endpoints sent = FromWire(event.tuple);
   auto found = flows_.find(sent);

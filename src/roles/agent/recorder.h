@@ -46,8 +46,6 @@ class Recorder {
   void SetPlan(const pb::HostPlan& plan);
   // `clocks` should be recent.
   void Add(const Event& event, const ClockReading& clocks);
-  // For an open connection whose SYN was added before NAT had translated it. Does nothing to any other.
-  void RenameCall(const Endpoints& sent, const Endpoints& translated);
   // Takes the connections that are open now. A span's census is those that were open at both its ends, so
   // call it as each span begins.
   void AddCensus(OpenConnections open, const ClockReading& clocks);

@@ -87,18 +87,6 @@ TEST_F(RecorderTest, AConnectionIsRefusedUnlessItsHandshakeEnds) {
   for (const FlowRecord& flow : batch.flows) EXPECT_EQ(flow.refused, flow.start == kStart + 100);
 }
 
-TEST_F(RecorderTest, ACallWhoseSynWasReadBeforeNatGetsItsTranslatedName) {
-  const Tuple masqueraded = {ToWire(Address::FromV4(9)), kTuple.server, 40001, kTuple.server_port};
-  recorder_.Add({.time_ns = Stamp(100), .tuple = kTuple, .kind = kEventStart, .side = kSideOutbound},
-                clocks_);
-  recorder_.RenameCall(FromWire(kTuple), FromWire(masqueraded));
-  recorder_.Add({.time_ns = Stamp(200), .tuple = masqueraded, .kind = kEventEstablished}, clocks_);
-  const Batch batch = Sealed();
-  ASSERT_EQ(batch.flows.size(), 1U);
-  EXPECT_EQ(batch.flows[0].ends, FromWire(masqueraded));
-  EXPECT_FALSE(batch.flows[0].refused);
-}
-
 TEST_F(RecorderTest, CallsHaveTheirOwnerAndTheAgentsAreLeftOut) {
   clocks_.record_offset_ns = 20 * kSecond * kNanosPerMicro;
   Call(900);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <bit>
-#include <thread>
+#include <limits>
 
 #include "plumbing/base/kernel_clocks.h"
 #include "roles/agent/kernel/plan_sockets.h"
@@ -11,8 +11,10 @@
 namespace ripplemap {
 namespace {
 
-constexpr uint64_t kCacheNs = kSecond * kNanosPerMicro;
-constexpr Micros kTimeToTranslate = 2 * kMillisecond;
+// A flow's events wait this long at most, and then the kernel is asked about it afresh.
+constexpr Micros kFlowMemory = kSealGrace * 3 / 4;
+constexpr Micros kSweepPeriod = kSealGrace / 5;
+static_assert(kFlowMemory + kSweepPeriod < kSealGrace);
 constexpr size_t kMaxPublished = 4096;
 
 bool Same(const Tuple& a, const Tuple& b) { return std::memcmp(&a, &b, sizeof a) == 0; }
@@ -23,10 +25,11 @@ ListenerRecord ServerOf(const Tuple& tuple, bool udp) {
 
 }  // namespace
 
-Translations::Translations(const bpf_object* programs)
+Translations::Translations(const bpf_object* programs, Sink sink)
     : translations_(programs, "translations"),
       local_addresses_(programs, "local_addresses"),
-      container_links_(programs, "container_links") {}
+      container_links_(programs, "container_links"),
+      sink_(std::move(sink)) {}
 
 void Translations::SetPlan(const pb::HostPlan& plan) {
   std::set<ListenerRecord> planned;
@@ -37,35 +40,76 @@ void Translations::SetPlan(const pb::HostPlan& plan) {
   plan_ = plan;
 }
 
-std::optional<Translation> Translations::Find(const Tuple& tuple, const Event& event) {
-  const TranslationKey key{.tuple = tuple, .udp = event.udp};
-  if (event.time_ns > cached_ns_ + kCacheNs) {
-    cache_.clear();
-    ForgetEndedContainers();
-    cached_ns_ = event.time_ns;
-  }
-  if (event.kind == kEventStart) {
-    // The tuple may be an earlier connection's, and this one's SYN may not have been translated yet. Events
-    // are read only up to a fixed time, so one read waits this long at most.
-    const auto translated_at = static_cast<Micros>(event.time_ns / kNanosPerMicro) + kTimeToTranslate;
-    std::this_thread::sleep_for(std::chrono::microseconds(translated_at - MonotonicNow()));
-    cache_.erase(std::bit_cast<Key>(key));
-    return translations_.Find(key);
-  }
-  const auto [cached, added] = cache_.try_emplace(std::bit_cast<Key>(key));
-  if (added) cached->second = translations_.Find(key);
-  return cached->second;
+Translations::Key Translations::KeyOf(const Tuple& tuple, bool udp) {
+  return std::bit_cast<Key>(TranslationKey{.tuple = tuple, .udp = udp});
 }
 
-bool Translations::Rename(Event& event) {
-  if (event.side == kSideLocal || event.kind == kEventRelease) return true;
-  const Tuple sent = event.tuple;
-  if (!RenameFromClient(event)) return false;
-  if (event.kind != kEventEnd || !Same(event.tuple, sent)) return true;
-  // Either end may have sent it.
-  event.tuple = {sent.server, sent.client, sent.server_port, sent.client_port};
-  event.side = event.side == kSideInbound ? kSideOutbound : kSideInbound;
-  return RenameFromClient(event);
+std::optional<Translation> Translations::Find(const Key& key) const {
+  return translations_.Find(std::bit_cast<TranslationKey>(key));
+}
+
+void Translations::Add(Event event) {
+  if (event.side == kSideLocal || event.kind == kEventRelease) return sink_(event);
+  if (event.kind == kEventEnd) return AddEnd(event);
+  const Key key = KeyOf(event.tuple, event.udp);
+  RecentFlow& flow = flows_[key];
+  // A SYN's addresses and ports may have been an earlier connection's.
+  if (event.kind == kEventStart) flow.settled = false;
+  if (flow.settled) return Deliver(event, flow.translation);
+  if (flow.waiting.empty()) flow.since = static_cast<Micros>(event.time_ns / kNanosPerMicro);
+  flow.waiting.push_back(event);
+  // A first reply's handshake has passed, and its span may be about to be sealed.
+  if (event.before_nat && event.kind != kEventFirstReply) return;
+
+  const std::optional<Translation> found = Find(key);
+  if (found && !Same(found->original, event.tuple)) {
+    const auto before = flows_.find(KeyOf(found->original, event.udp));
+    if (before != flows_.end()) Settle(before->second, found);
+  }
+  Settle(flow, found);
+}
+
+// Either end may have sent it.
+void Translations::AddEnd(Event event) {
+  Event turned = event;
+  turned.tuple = {event.tuple.server, event.tuple.client, event.tuple.server_port, event.tuple.client_port};
+  turned.side = event.side == kSideInbound ? kSideOutbound : kSideInbound;
+  for (const Event& end : {event, turned}) {
+    const auto known = flows_.find(KeyOf(end.tuple, false));
+    if (known == flows_.end()) continue;
+    RecentFlow& flow = known->second;
+    if (flow.settled) return Deliver(end, flow.translation);
+    flow.waiting.push_back(end);
+    if (!end.before_nat) Settle(flow, Find(known->first));
+    return;
+  }
+  if (const auto found = Find(KeyOf(event.tuple, false))) return Deliver(event, found);
+  Deliver(turned, Find(KeyOf(turned.tuple, false)));
+}
+
+void Translations::Settle(RecentFlow& flow, const std::optional<Translation>& translation) {
+  flow.settled = true;
+  flow.translation = translation;
+  for (const Event& event : std::exchange(flow.waiting, {})) Deliver(event, translation);
+}
+
+void Translations::Poll(Micros now) {
+  if (now < next_sweep_) return;
+  next_sweep_ = now + kSweepPeriod;
+  ForgetEndedContainers();
+  ForgetFlowsBefore(now - kFlowMemory);
+}
+
+void Translations::Flush() { ForgetFlowsBefore(std::numeric_limits<Micros>::max()); }
+
+void Translations::ForgetFlowsBefore(Micros time) {
+  for (auto next = flows_.begin(); next != flows_.end();) {
+    const auto current = next++;
+    auto& [key, flow] = *current;
+    if (flow.since >= time) continue;
+    if (!flow.settled) Settle(flow, Find(key));
+    flows_.erase(current);
+  }
 }
 
 void Translations::Rename(OpenConnections& open) {
@@ -74,28 +118,27 @@ void Translations::Rename(OpenConnections& open) {
     if (connection.direction != Direction::kOutbound) continue;
     if (const auto known = open_.find(cookie); known != open_.end()) {
       connection.ends = known->second;
-    } else if (const auto found = translations_.Find({.tuple = ToWire(connection.ends)})) {
+    } else if (const auto found = Find(KeyOf(ToWire(connection.ends), false))) {
       connection.ends = open_[cookie] = FromWire(found->translated);
     }
   }
 }
 
-bool Translations::RenameFromClient(Event& event) {
+void Translations::Deliver(Event event, const std::optional<Translation>& found) {
   const bool udp = event.udp != 0;
   Tuple& tuple = event.tuple;
-  const std::optional<Translation> found = Find(tuple, event);
   ListenerRecord server = ServerOf(found ? found->translated : tuple, udp);
   if (found) {
     const ListenerRecord dialed = ServerOf(found->original, udp);
     if (found->server_link != 0) Learn({server, dialed}, found->server_link);
-    if (event.side == kSideInbound && found->forwarded != 0 && Same(tuple, found->original)) return false;
+    if (event.side == kSideInbound && found->forwarded != 0 && Same(tuple, found->original)) return;
     tuple = event.side == kSideInbound ? found->original : found->translated;
     if (!planned_.contains(server) && planned_.contains(dialed) && found->server_link != 0) server = dialed;
   }
   server = CatalogName(server);
   tuple.server = ToWire(server.address);
   tuple.server_port = server.port;
-  return true;
+  sink_(event);
 }
 
 void Translations::Learn(const Alias& alias, uint32_t link) {

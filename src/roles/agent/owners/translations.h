@@ -3,9 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "formats/records/batch.h"
 #include "proto/plan.pb.h"
@@ -22,15 +24,23 @@ using Alias = std::pair<ListenerRecord, ListenerRecord>;
 // know them. It learns from traffic, and never reads the rules. Not thread-safe.
 class Translations {
  public:
-  // `programs` must be loaded, and outlive this.
-  explicit Translations(const bpf_object* programs);
+  using Sink = std::function<void(const Event&)>;
+
+  // `programs` must be loaded, and outlive this. `sink` gets the renamed events.
+  Translations(const bpf_object* programs, Sink sink);
 
   // Tells which names the catalog has. Throws Error if a socket in it is malformed.
   void SetPlan(const pb::HostPlan& plan);
   const pb::HostPlan& plan() const { return plan_; }
 
-  // Returns false for a packet that was only passing through the host: it is some other end's to report.
-  bool Rename(Event& event);
+  // Renames an event, or drops it if its packet was only passing through the host. Until a packet has passed
+  // NAT, nobody knows what will become of it. So such an event waits for one of its flow that has passed.
+  // Each flow's events keep their order.
+  void Add(Event event);
+  // Ends the waits that could make an event miss its span's seal. Call it before each seal, at the least.
+  void Poll(Micros now);
+  // Ends all waits.
+  void Flush();
   // Gives the host's own calls the servers that they really reach.
   void Rename(OpenConnections& open);
 
@@ -44,8 +54,19 @@ class Translations {
  private:
   using Key = std::array<uint32_t, sizeof(TranslationKey) / sizeof(uint32_t)>;
 
-  bool RenameFromClient(Event& event);
-  std::optional<Translation> Find(const Tuple& tuple, const Event& event);
+  struct RecentFlow {
+    Micros since = 0;  // the time of its first event
+    bool settled = false;
+    std::optional<Translation> translation;  // once it is settled
+    std::vector<Event> waiting;
+  };
+
+  static Key KeyOf(const Tuple& tuple, bool udp);
+  std::optional<Translation> Find(const Key& key) const;
+  void AddEnd(Event event);
+  void Settle(RecentFlow& flow, const std::optional<Translation>& translation);
+  void Deliver(Event event, const std::optional<Translation>& found);
+  void ForgetFlowsBefore(Micros time);
   void Learn(const Alias& alias, uint32_t link);
   void ForgetEndedContainers();
   ListenerRecord CatalogName(const ListenerRecord& socket) const;
@@ -53,8 +74,9 @@ class Translations {
   BpfMap<TranslationKey, Translation> translations_;
   BpfMap<WireAddress, bool> local_addresses_;
   BpfMap<uint32_t, ContainerLink> container_links_;
-  absl::flat_hash_map<Key, std::optional<Translation>> cache_;
-  uint64_t cached_ns_ = 0;
+  Sink sink_;
+  absl::flat_hash_map<Key, RecentFlow> flows_;
+  Micros next_sweep_ = 0;
   std::map<uint64_t, Endpoints> open_;  // by socket cookie; the kernel soon forgets an idle one
   pb::HostPlan plan_;
   std::set<ListenerRecord> planned_;

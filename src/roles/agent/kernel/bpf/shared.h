@@ -82,7 +82,8 @@ struct Event {
   uint8_t kind;
   uint8_t side;
   uint8_t marked;
-  uint8_t udp;
+  uint8_t udp : 1;
+  uint8_t before_nat : 1;  // its packet had the host's NAT rules still to pass
   uint32_t turn;  // 1 + its position in its ring. It is written last, and shows that the rest is there
 };
 

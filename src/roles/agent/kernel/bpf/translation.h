@@ -77,7 +77,7 @@ __noinline int NoteTranslation(struct __sk_buff* skb, bool into_container) {
   const struct nf_conn* entry = EntryIn(tracking);
   const bool reply = IsReply(tracking);
   const bool forwarded = skb->ingress_ifindex != 0;
-  if (reply && forwarded) return 0;  // its requests tell all
+  if (reply && forwarded && !into_container) return 0;  // its server is in a container, or elsewhere
   const uint32_t only = 0;
   struct TranslationScratch* scratch = bpf_map_lookup_elem(&translation_scratch, &only);
   if (!scratch) return 0;

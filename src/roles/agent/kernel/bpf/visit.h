@@ -83,6 +83,7 @@ RIPPLE_INLINE void Describe(const struct Visit* visit, enum EventKind kind, stru
   event->kind = kind;
   event->side = visit->leaving == visit->from_client ? kSideOutbound : kSideInbound;
   event->udp = visit->udp;
+  event->before_nat = visit->hook.ingress;
   event->name = visit->name;
   event->odds = visit->trial.odds;
   event->hold_us = visit->trial.hold_us;
