@@ -1,7 +1,10 @@
 #include "mesh/bench/rounds.h"
 
+#include <google/protobuf/util/delimited_message_util.h>
 #include <tbb/info.h>
 #include <tbb/parallel_for.h>
+
+#include <fstream>
 
 #include "formats/records/seal_time.h"
 #include "mesh/bench/cluster_watch.h"
@@ -13,6 +16,7 @@
 #include "plumbing/base/stop_signal.h"
 #include "proto/leader.grpc.pb.h"
 #include "questions/client/failover.h"
+#include "questions/source/packing.h"
 #include "roles/detector/divide_report.h"
 
 namespace ripplemesh::bench {
@@ -20,7 +24,7 @@ namespace {
 
 using namespace ripplemap;
 using Json = nlohmann::ordered_json;
-using SpanReports = std::vector<pb::HostReport>;
+using SpanReports = pb::ReportBatch;
 
 constexpr Micros kSyncPause = 250 * kMillisecond;
 // For the leader to publish what the last reports showed.
@@ -33,7 +37,8 @@ class ReportKeeper final : public Method {
 
   void Analyze(HostSpan span) override { engine_.Analyze(std::move(span)); }
   RoundResult Round(Micros now) override {
-    spans.push_back(engine_.Reports());
+    SpanReports& span = spans.emplace_back();
+    for (const pb::HostReport& report : engine_.Reports()) span.add_reports(report.SerializeAsString());
     return engine_.Round(now);
   }
 
@@ -55,6 +60,24 @@ std::vector<SpanReports> SimulateReports(const Mesh& mesh, const RoundsOptions& 
                                round.map->edges_size());
                 });
   return std::move(keeper.spans);
+}
+
+std::vector<SpanReports> ReadOrSimulateReports(const Mesh& mesh, const RoundsOptions& options) {
+  std::vector<SpanReports> spans;
+  if (std::ifstream file{options.reports, std::ios::binary}) {
+    google::protobuf::io::IstreamInputStream input(&file);
+    while (std::ssize(spans) < options.seconds * kSecond / kSpanLength) {
+      if (!google::protobuf::util::ParseDelimitedFromZeroCopyStream(&spans.emplace_back(), &input, nullptr))
+        throw Error("{} has less than {} s of reports", options.reports, options.seconds);
+    }
+    return spans;
+  }
+  spans = SimulateReports(mesh, options);
+  if (options.reports.empty()) return spans;
+  std::ofstream file(options.reports, std::ios::binary);
+  for (const SpanReports& span : spans) google::protobuf::util::SerializeDelimitedToOstream(span, &file);
+  if (!file.flush()) throw Error("can't write {}", options.reports);
+  return spans;
 }
 
 class RoundsRun {
@@ -93,8 +116,8 @@ class RoundsRun {
   std::vector<pb::SyncRequest> RequestsFor(const SpanReports& reports, SpanId span) const {
     std::vector<pb::SyncRequest> requests(copies_.count());
     tbb::parallel_for(uint32_t{0}, copies_.count(), [&](uint32_t copy) {
-      for (const pb::HostReport& report : reports) {
-        pb::HostReport copied = copies_.ReportIn(copy, report);
+      for (const std::string& report : reports.reports()) {
+        pb::HostReport copied = copies_.ReportIn(copy, ParseMessage<pb::HostReport>(report));
         copied.set_span(span);
         *requests[copy].add_reports() = detector::DivideReport(copied, shards_);
       }
@@ -154,7 +177,7 @@ Json BenchRounds(const RoundsOptions& options) {
   fmt::print(stderr, "Mapping {} services in simulated time, with seed {}\n", options.traffic.services,
              options.traffic.seed);
   const Mesh mesh = options.traffic.Generate();
-  const std::vector<SpanReports> spans = SimulateReports(mesh, options);
+  const std::vector<SpanReports> spans = ReadOrSimulateReports(mesh, options);
   Json result = {{"seed", options.traffic.seed}};
   for (const uint32_t count : options.copies) {
     fmt::print(stderr, "Handing in the reports of {} copies\n", count);

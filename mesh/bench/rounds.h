@@ -1,6 +1,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <string>
 #include <vector>
 
 #include "mesh/bench/traffic.h"
@@ -16,6 +17,7 @@ struct RoundsOptions {
   std::vector<int> controllers = {3};
   std::vector<uint32_t> shards = {0};  // 0 for the default
   int cores = 0;                       // see Cores
+  std::string reports;                 // a file that keeps the simulated reports for later runs, if any
 };
 
 // Measures the controllers on estates too large to simulate. It maps one mesh in simulated time and keeps the

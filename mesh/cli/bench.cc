@@ -102,6 +102,8 @@ void AddRounds(CLI::App& parent) {
       ->check(CLI::Range(1, 30));
   command.add_option("--shards", options->shards, "The numbers of shards to measure; 0 for the default")
       ->delimiter(',');
+  command.add_option("--reports", options->reports,
+                     "Keep the simulated reports in this file, or read them from it. Use the same mesh options");
   AddCoresOption(command, options->cores);
   command.callback([options] { fmt::print("{}\n", bench::BenchRounds(*options).dump()); });
 }
