@@ -11,19 +11,19 @@ namespace {
 using Test = ripplemap::pb::TestRecord;
 
 struct Trial {
-  long double odds;
-  long double score;
+  double odds;
+  double score;
   bool marked;
 };
 
 // A cell is odds << 8 | (level + 20) << 1 | marked. Level 20 scores 8, and two levels less half as much.
 Trial TrialIn(uint32_t cell) {
   const int level = static_cast<int>(cell % 256 / 2) - 20;
-  const long double size = level == 0 ? 0 : 8 * std::pow(2.0L, (std::abs(level) - 20) / 2.0L);
-  return {(cell >> 8) / 65536.0L, level < 0 ? -size : size, cell % 2 == 1};
+  const double size = level == 0 ? 0 : 8 * std::exp2((std::abs(level) - 20) / 2.0);
+  return {(cell >> 8) / 65536.0, level < 0 ? -size : size, cell % 2 == 1};
 }
 
-std::vector<long double> StakesOf(Test::Bet bet) {
+std::vector<double> StakesOf(Test::Bet bet) {
   switch (bet) {
     case Test::RIPPLE:
       return {0.25, 0.5, 1, 2};
@@ -38,10 +38,10 @@ std::vector<long double> StakesOf(Test::Bet bet) {
 }
 
 // What one trial multiplies a bettor's wealth by.
-long double Payoff(const Test::Part& part, long double stake, const Trial& trial) {
+double Payoff(const Test::Part& part, double stake, const Trial& trial) {
   switch (part.bet()) {
     case Test::RIPPLE: {
-      const long double gain = std::exp(stake * trial.score);
+      const double gain = std::exp(stake * trial.score);
       return (trial.marked ? gain : 1) / (1 - trial.odds + trial.odds * gain);
     }
     case Test::MOVED:
@@ -50,13 +50,13 @@ long double Payoff(const Test::Part& part, long double stake, const Trial& trial
     case Test::ABSENT:
       return 1 + stake * (part.margin() - trial.score);
     case Test::SILENT:
-      return 1 / (1.0L - part.margin());
+      return 1 / (1.0 - part.margin());
     default:
       return NAN;
   }
 }
 
-long double LogOfSum(long double log_a, long double log_b) {
+double LogOfSum(double log_a, double log_b) {
   return std::max(log_a, log_b) + std::log1p(std::exp(-std::abs(log_a - log_b)));
 }
 
@@ -65,24 +65,24 @@ long double LogOfSum(long double log_a, long double log_b) {
 double Recompute(const Test::Part& part) {
   const ripplemap::pb::Tally& tally = part.tally();
   if (tally.cells_size() != tally.counts_size()) return NAN;
-  const std::vector<long double> stakes = StakesOf(part.bet());
-  long double log_total = -INFINITY;
-  for (const long double stake : stakes) {
-    long double log_wealth = 0;
+  const std::vector<double> stakes = StakesOf(part.bet());
+  double log_total = -INFINITY;
+  for (const double stake : stakes) {
+    double log_wealth = 0;
     for (int i = 0; i < tally.cells_size(); ++i) {
       log_wealth += tally.counts(i) * std::log(Payoff(part, stake, TrialIn(tally.cells(i))));
     }
     log_total = LogOfSum(log_wealth, log_total);
   }
-  return static_cast<double>(log_total - std::log(stakes.size()));
+  return log_total - std::log(stakes.size());
 }
 
 // Each input's parts share one unit of wealth, and what is not given out is kept. The inputs multiply.
 double Recompute(const Test& test) {
-  constexpr long double kRounding = 1e-6;
+  constexpr double kRounding = 1e-6;
   struct Input {
-    long double weight = 0;
-    long double log_wealth = -INFINITY;
+    double weight = 0;
+    double log_wealth = -INFINITY;
   };
   std::map<uint32_t, Input> inputs;
   for (const Test::Part& part : test.parts()) {
@@ -92,12 +92,12 @@ double Recompute(const Test& test) {
     input.log_wealth = LogOfSum(std::log(part.weight()) + Recompute(part), input.log_wealth);
   }
   if (inputs.empty()) return test.parts().empty() ? NAN : Recompute(test.parts(0));
-  long double total = 0;
+  double total = 0;
   for (const auto& [id, input] : inputs) {
     if (input.weight > 1 + kRounding) return NAN;
-    total += LogOfSum(input.log_wealth, std::log(std::max(1 - input.weight, 0.0L)));
+    total += LogOfSum(input.log_wealth, std::log(std::max(1 - input.weight, 0.0)));
   }
-  return static_cast<double>(total);
+  return total;
 }
 
 }  // namespace ripplemesh
