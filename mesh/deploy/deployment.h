@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,7 @@ struct Deployment {
   std::filesystem::path older_program;  // a `ripplemap` to start with, in place of this build's
   // If set, each process leaves a request log here, in a folder named by its host's position.
   std::filesystem::path request_logs;
+  std::set<std::string> udp_services;  // these take their requests in datagrams
 
   std::filesystem::path FirstProgram() const;
   // They are evenly spread over the mesh's list.

@@ -36,8 +36,10 @@ class ScriptWriter {
     for (const uint32_t host : service.hosts) {
       Script& script =
           Join(ProcessName(service), host, calls_per_s / static_cast<double>(service.hosts.size()));
-      script.instances.push_back(
-          {.port = service.port, .workers = service.workers, .endpoints = service.endpoints});
+      script.instances.push_back({.port = service.port,
+                                  .workers = service.workers,
+                                  .endpoints = service.endpoints,
+                                  .udp = deployment_.udp_services.contains(service.name)});
       for (const Endpoint& endpoint : service.endpoints) AddTargets(endpoint.steps, host, script);
     }
   }
@@ -80,8 +82,10 @@ class ScriptWriter {
   void AddTargets(const std::vector<Step>& steps, uint32_t caller_host, Script& script) const {
     ForEachCall(steps, [&](const Call& call) {
       const Service& callee = mesh_.services[call.service];
-      ScriptTarget target{
-          .port = callee.port, .multiplex = callee.multiplex, .handshake_turns = callee.handshake_turns};
+      ScriptTarget target{.port = callee.port,
+                          .multiplex = callee.multiplex,
+                          .handshake_turns = callee.handshake_turns,
+                          .udp = deployment_.udp_services.contains(callee.name)};
       for (const uint32_t host : EligibleHosts(mesh_, callee, mesh_.hosts[caller_host].site)) {
         target.addresses.push_back(deployment_.host_addresses[host]);
       }

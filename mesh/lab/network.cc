@@ -72,7 +72,8 @@ void SetUpInterfaces(const std::string& address, std::string_view gateway, std::
 void AddContainerBridge() {
   SetKernelOption("ipv4/ip_forward", "1");
   Ip(fmt::format("link add docker0 up type bridge\naddress add {}/16 dev docker0\n", ContainerAddress(0)));
-  constexpr std::string_view kPublish = "fib daddr type local dnat to tcp dport map @published";
+  constexpr std::string_view kPublish =
+      "fib daddr type local meta l4proto { tcp, udp } dnat to th dport map @published";
   ripplemap::RunProgram(
       {"nft",
        fmt::format(

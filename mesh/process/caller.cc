@@ -13,7 +13,8 @@ Caller::Caller(Loop& loop, const std::map<uint32_t, ScriptTarget>& targets) : lo
     for (const std::string& address : target.addresses) {
       Pool& pool = pools_[service].emplace_back();
       pool.peer = {.address = {asio::ip::make_address(address), target.port},
-                   .handshake_turns = target.handshake_turns};
+                   .handshake_turns = target.handshake_turns,
+                   .udp = target.udp};
       if (target.multiplex) pool.multiplexed.emplace(loop, pool.peer, tally_[service]);
     }
   }
@@ -27,9 +28,7 @@ Task<> Caller::Make(const Call& call, RequestName cause) {
   const bool pooled = loop_.Chance(call.reuse);
   const Request request{.endpoint = call.endpoint, .id = loop_.NextRequestId()};
   LogEntry* entry = loop_.BeginEntry({.request = {request.id, pool.peer.address.port()}, .cause = cause});
-  Task<bool> exchange = pooled && pool.multiplexed ? pool.multiplexed->Exchange(request)
-                                                   : ExchangeAlone(pool, counts, request, pooled);
-  const bool answered = co_await std::move(exchange);
+  const bool answered = co_await Send(pool, counts, request, pooled);
   loop_.EndEntry(entry);
   if (answered) {
     ++counts.answered;
@@ -40,17 +39,25 @@ Task<> Caller::Make(const Call& call, RequestName cause) {
   }
 }
 
-Task<bool> Caller::ExchangeAlone(Pool& pool, CallCounts& counts, Request request, bool pooled) {
-  Socket socket(loop_.executor());
+Task<bool> Caller::Send(Pool& pool, CallCounts& counts, Request request, bool pooled) {
+  if (pool.peer.udp) return ExchangeAlone(pool.peer, pooled ? &pool.idle_udp : nullptr, counts, request);
+  if (pooled && pool.multiplexed) return pool.multiplexed->Exchange(request);
+  return ExchangeAlone(pool.peer, pooled ? &pool.idle : nullptr, counts, request);
+}
+
+template <typename AnySocket>
+Task<bool> Caller::ExchangeAlone(const Peer& peer, std::vector<AnySocket>* idle, CallCounts& counts,
+                                 Request request) {
+  AnySocket socket(loop_.executor());
   bool well = true;
-  if (pooled && !pool.idle.empty()) {
-    socket = std::move(pool.idle.back());
-    pool.idle.pop_back();
+  if (idle != nullptr && !idle->empty()) {
+    socket = std::move(idle->back());
+    idle->pop_back();
   } else {
-    well = co_await Connect(socket, pool.peer, counts);
+    well = co_await Connect(socket, peer, counts);
   }
   if (well) well = co_await Exchange(socket, request);
-  if (well && pooled) pool.idle.push_back(std::move(socket));
+  if (well && idle != nullptr) idle->push_back(std::move(socket));
   co_return well;
 }
 

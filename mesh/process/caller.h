@@ -27,10 +27,15 @@ class Caller {
   struct Pool {
     Peer peer;
     std::vector<Socket> idle;
+    std::vector<UdpSocket> idle_udp;
     std::optional<MultiplexedConnection> multiplexed;
   };
 
-  Task<bool> ExchangeAlone(Pool& pool, CallCounts& counts, Request request, bool pooled);
+  Task<bool> Send(Pool& pool, CallCounts& counts, Request request, bool pooled);
+  // Takes its socket from `idle`, and leaves it there, unless that is null.
+  template <typename AnySocket>
+  Task<bool> ExchangeAlone(const Peer& peer, std::vector<AnySocket>* idle, CallCounts& counts,
+                           Request request);
 
   Loop& loop_;
   std::map<uint32_t, std::deque<Pool>> pools_;  // by Call::service, one for each instance

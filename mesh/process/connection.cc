@@ -49,6 +49,26 @@ Task<bool> Exchange(Socket& socket, Request request) {
   co_return !error;
 }
 
+Task<bool> Connect(UdpSocket& socket, const Peer& peer, CallCounts& /*counts*/) {
+  asio::error_code error;
+  socket.connect({peer.address.address(), peer.address.port()}, error);
+  co_return !error;
+}
+
+Task<bool> Exchange(UdpSocket& socket, Request request) {
+  Datagram datagram{.id = request.id, .endpoint = request.endpoint};
+  asio::error_code error;
+  socket.send(asio::buffer(&datagram, sizeof datagram), 0, error);
+  // The timer may have fired just before the reply came, and its handler then runs after this has returned.
+  const auto waiting = std::make_shared<UdpSocket*>(&socket);
+  Timer patience(socket.get_executor(), std::chrono::milliseconds(kUnacknowledgedLimitMs));
+  patience.async_wait([still_waiting = std::weak_ptr(waiting)](const asio::error_code& cancelled) {
+    if (!cancelled && !still_waiting.expired()) (*still_waiting.lock())->cancel();
+  });
+  if (!error) co_await socket.async_receive(asio::buffer(&datagram, sizeof datagram), AwaitInto(error));
+  co_return !error && datagram.id == request.id;
+}
+
 Task<bool> MultiplexedConnection::Exchange(Request request) {
   Pending pending{.request = request, .end = WaitGroup(loop_)};
   pending.end.Add();

@@ -22,6 +22,7 @@ struct CallCounts {
 struct Peer {
   asio::ip::tcp::endpoint address;
   uint32_t handshake_turns = 0;
+  bool udp = false;
 };
 
 // Opens `socket`, connects it and goes through the handshake. Returns whether all went well.
@@ -29,6 +30,10 @@ Task<bool> Connect(Socket& socket, const Peer& peer, CallCounts& counts);
 
 // Sends a request on a connection that has no other, and returns whether it was answered.
 Task<bool> Exchange(Socket& socket, Request request);
+
+// The same two for UDP. A lost datagram is not sent again.
+Task<bool> Connect(UdpSocket& socket, const Peer& peer, CallCounts& counts);
+Task<bool> Exchange(UdpSocket& socket, Request request);
 
 // One connection on which any number of requests overlap, as in HTTP/2. It opens when it is first needed, and
 // again after it has broken.

@@ -27,9 +27,9 @@ void serialize(auto& io, Client& client) {
   io(client.hosts, client.steps, client.arrivals, client.rate, client.phase_ms, client.users);
 }
 void serialize(auto& io, ScriptTarget& target) {
-  io(target.port, target.addresses, target.multiplex, target.handshake_turns);
+  io(target.port, target.addresses, target.multiplex, target.handshake_turns, target.udp);
 }
-void serialize(auto& io, ScriptInstance& role) { io(role.port, role.workers, role.endpoints); }
+void serialize(auto& io, ScriptInstance& role) { io(role.port, role.workers, role.endpoints, role.udp); }
 void serialize(auto& io, ScriptSource& role) {
   io(role.client, role.position, role.signal, role.signal_seed, role.until_s);
 }

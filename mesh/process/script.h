@@ -19,12 +19,14 @@ struct ScriptTarget {
   std::vector<std::string> addresses;
   bool multiplex = false;
   uint32_t handshake_turns = 0;
+  bool udp = false;
 };
 
 struct ScriptInstance {
   uint16_t port = 0;
   std::optional<uint32_t> workers;
   std::vector<Endpoint> endpoints;
+  bool udp = false;
 };
 
 // The part of `client` that runs on the host at `position` in its list of hosts.

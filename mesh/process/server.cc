@@ -50,8 +50,17 @@ Server::Server(Loop& loop, StepRunner& runner, const ScriptInstance& instance, W
       runner_(runner),
       instance_(instance),
       workers_(workers),
-      acceptor_(loop.executor(), asio::ip::tcp::v4()) {
+      acceptor_(loop.executor()),
+      datagrams_(loop.executor()) {
   const int on = 1;
+  if (instance.udp) {
+    datagrams_.open(asio::ip::udp::v4());
+    setsockopt(datagrams_.native_handle(), SOL_SOCKET, SO_REUSEPORT, &on, sizeof on);
+    datagrams_.bind({asio::ip::udp::v4(), instance.port});
+    loop_.Spawn(Receive());
+    return;
+  }
+  acceptor_.open(asio::ip::tcp::v4());
   setsockopt(acceptor_.native_handle(), SOL_SOCKET, SO_REUSEPORT, &on, sizeof on);
   setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   // The process is woken once, by the request, and not by the caller's connect as well.
@@ -83,21 +92,37 @@ Task<> Server::Read(std::shared_ptr<Socket> socket) {
     if (error) co_return;
     if (request.endpoint == Request::kHandshake) {
       Answer(*socket, request);
-    } else if (request.endpoint < instance_.endpoints.size()) {
-      ++requests_;
-      loop_.Spawn(Handle(socket, request));
+    } else {
+      const uint16_t client_port = loop_.logs() ? socket->remote_endpoint(error).port() : 0;
+      Begin(request, client_port, [socket, request] { Answer(*socket, request); });
     }
   }
 }
 
-Task<> Server::Handle(std::shared_ptr<Socket> socket, Request request) {
+Task<> Server::Receive() {
+  while (true) {
+    Datagram datagram;
+    asio::ip::udp::endpoint client;
+    co_await datagrams_.async_receive_from(asio::buffer(&datagram, sizeof datagram), client, kAwait);
+    Begin({.endpoint = datagram.endpoint, .id = datagram.id}, client.port(), [this, datagram, client] {
+      asio::error_code lost;
+      datagrams_.send_to(asio::buffer(&datagram, sizeof datagram), client, 0, lost);
+    });
+  }
+}
+
+void Server::Begin(Request request, uint16_t client_port, std::function<void()> answer) {
+  if (request.endpoint >= instance_.endpoints.size()) return;
+  ++requests_;
+  loop_.Spawn(Handle(request, client_port, std::move(answer)));
+}
+
+Task<> Server::Handle(Request request, uint16_t client_port, std::function<void()> answer) {
   const RequestName name{request.id, instance_.port};
-  asio::error_code caller_has_gone;
-  const uint16_t client_port = loop_.logs() ? socket->remote_endpoint(caller_has_gone).port() : 0;
   LogEntry* entry = loop_.BeginEntry({.request = name, .served = true, .client_port = client_port});
   const auto send_reply = [&] {
     loop_.EndEntry(entry);
-    Answer(*std::exchange(socket, nullptr), request);
+    std::exchange(answer, nullptr)();
   };
   co_await workers_.Acquire(loop_);
   co_await runner_.Run(instance_.endpoints[request.endpoint].steps, send_reply, name);

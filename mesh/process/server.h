@@ -41,13 +41,16 @@ class Server {
  private:
   Task<> Accept();
   Task<> Read(std::shared_ptr<Socket> socket);
-  Task<> Handle(std::shared_ptr<Socket> socket, Request request);
+  Task<> Receive();
+  void Begin(Request request, uint16_t client_port, std::function<void()> answer);
+  Task<> Handle(Request request, uint16_t client_port, std::function<void()> answer);
 
   Loop& loop_;
   StepRunner& runner_;
   const ScriptInstance& instance_;
   WorkerPool& workers_;
   asio::basic_socket_acceptor<asio::ip::tcp, Executor> acceptor_;
+  UdpSocket datagrams_;
   uint64_t requests_ = 0;
 };
 

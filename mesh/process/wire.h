@@ -16,4 +16,11 @@ struct Request {
 // The ID of its request.
 using Reply = uint32_t;
 
+// A request over UDP, which is sent back as its own reply.
+struct Datagram {
+  uint32_t id = 0;
+  uint32_t endpoint = 0;
+  uint64_t padding = 0;  // agents don't hold shorter ones
+};
+
 }  // namespace ripplemesh

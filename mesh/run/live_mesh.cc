@@ -55,7 +55,8 @@ LiveMesh::LiveMesh(Mesh mesh, uint64_t seed, const fs::path& out, const Prepare&
     : deployment_{.mesh = std::move(mesh),
                   .seed = seed,
                   .older_program = options.older_program,
-                  .request_logs = options.request_logs},
+                  .request_logs = options.request_logs,
+                  .udp_services = options.udp_services},
       cluster_(fs::absolute(out) / "cluster") {
   BuildNetwork();
   InitCluster(deployment_, cluster_);

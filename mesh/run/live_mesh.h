@@ -16,6 +16,7 @@ struct LabOptions {
   // As in Deployment.
   std::filesystem::path older_program;
   std::filesystem::path request_logs;
+  std::set<std::string> udp_services;
 };
 
 // A mesh and a whole cluster on this machine, each host and each node in a network namespace of its own.
