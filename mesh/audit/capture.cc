@@ -17,7 +17,10 @@ using ripplemap::kMillisecond;
 
 constexpr int kHeaderBytes = 128;
 constexpr int kBufferBytes = 64 << 20;
-constexpr Micros kPoll = 20 * kMillisecond;  // the kernel hands over a part-filled block this often
+constexpr Micros kPoll = 20 * kMillisecond;
+// The kernel hands over a part-filled block this often. The buffer has only 256, so this sets how long the
+// reader may be kept waiting.
+constexpr Micros kBlockLife = 250 * kMillisecond;
 constexpr sched_param kPriority = {.sched_priority = 3};  // above the stand-in processes
 
 pcap* Open(const std::string& filter) {
@@ -26,7 +29,7 @@ pcap* Open(const std::string& filter) {
   if (!handle) throw Error("cannot capture: {}", problem.data());
   pcap_set_snaplen(handle.get(), kHeaderBytes);
   pcap_set_buffer_size(handle.get(), kBufferBytes);
-  pcap_set_timeout(handle.get(), kPoll / kMillisecond);
+  pcap_set_timeout(handle.get(), kBlockLife / kMillisecond);
   bpf_program program{};
   const bool ready = pcap_activate(handle.get()) >= 0 &&
                      pcap_set_datalink(handle.get(), DLT_LINUX_SLL2) == 0 &&
@@ -69,7 +72,7 @@ void Capture::Read() {
 }
 
 uint64_t Capture::Finish() {
-  ripplemap::SleepFor(5 * kPoll);
+  ripplemap::SleepFor(3 * kBlockLife);
   thread_ = {};
   Read();
   pcap_stat statistics{};

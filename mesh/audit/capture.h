@@ -13,7 +13,8 @@ struct pcap;
 
 namespace ripplemesh {
 
-// Captures TCP headers on all interfaces of the calling thread's network namespace, present and future.
+// Captures TCP and UDP headers on all interfaces of the calling thread's network namespace, present and
+// future.
 class Capture {
  public:
   using Sink = std::function<void(const Segment&)>;

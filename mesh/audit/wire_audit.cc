@@ -14,6 +14,7 @@ using ripplemap::kMinute;
 
 constexpr Micros kLongestHold = 5 * kMillisecond;
 constexpr Micros kRightBehind = 500;
+constexpr Micros kLongestPause = 2 * kMillisecond;  // what the longest hold leaves of the limit
 constexpr int64_t kRequestsForEachHold = 50;
 
 uint32_t SequenceLength(const Segment& segment) {
@@ -79,6 +80,7 @@ WireAudit::Connection& WireAudit::ConnectionOf(const Segment& segment, bool from
 
 bool WireAudit::IsNew(const Segment& segment, Connection& connection, bool from_client) {
   std::optional<uint32_t>& next = from_client ? connection.next_from_client : connection.next_from_server;
+  if (segment.udp) return std::exchange(next, segment.sequence) != segment.sequence;
   const auto ahead = static_cast<int32_t>(segment.sequence - next.value_or(segment.sequence));
   connection.disturbed |= ahead != 0;
   retransmitted_ += ahead < 0 ? 1 : 0;
@@ -89,6 +91,7 @@ bool WireAudit::IsNew(const Segment& segment, Connection& connection, bool from_
 
 // A new connection's first request counts from its SYN.
 void WireAudit::AddFromWire(const Segment& segment) {
+  latest_packet_ = segment.time;
   const bool from_client = services_.contains(segment.to.port);
   Connection& connection = ConnectionOf(segment, from_client);
   connection.ended |= segment.fin || segment.rst;
@@ -152,18 +155,26 @@ void WireAudit::FindHolds(WireReport& report) const {
   };
   std::map<Ends, Latest> latest_holds;
   for (const auto& [copy, released] : detours_) {
-    if (!released) continue;  // the capture ended first
+    if (!released) {
+      report.stranded +=
+          copy.time < latest_packet_ - ripplemap::kSecond ? 1 : 0;  // or the capture ended first
+      continue;
+    }
     // What comes right behind a released packet may be made to wait for it. That prolongs the same hold.
     const auto [latest, is_first_hold] = latest_holds.try_emplace({copy.from, copy.to});
-    if (!is_first_hold && copy.time < latest->second.released + kRightBehind) {
+    if (!is_first_hold && copy.time < latest->second.released + kRightBehind &&
+        *released - copy.time < kLongestPause) {
       WireHold& prolonged = report.holds[latest->second.place];
       prolonged.requests += !prolonged.reply && copy.payload_bytes > 0 ? 1 : 0;
       latest->second.released = *released;
       continue;
     }
     latest->second = {.place = report.holds.size(), .released = *released};
-    WireHold& hold = report.holds.emplace_back(
-        WireHold{.reply = true, .from = copy.time, .until = *released, .clock_step = copy.clock_step});
+    WireHold& hold = report.holds.emplace_back(WireHold{.reply = true,
+                                                        .udp = copy.udp,
+                                                        .from = copy.time,
+                                                        .until = *released,
+                                                        .clock_step = copy.clock_step});
     const Micros known_by = *released + (copy.syn ? kLongestHold : 0);
     const Connection* connection = ConnectionAt({copy.from, copy.to}, known_by);
     hold.reply = connection == nullptr;

@@ -20,6 +20,7 @@ struct WireHold {
   SocketName client;
   SocketName server;
   bool reply = false;
+  bool udp = false;
   Micros from = 0;        // when it entered the line
   Micros until = 0;       // when it was next seen after the line or, for a SYN, when it was answered
   Micros requested = 0;   // when its request came, if that was seen
@@ -43,6 +44,7 @@ struct WireReport {
   // Holds that took an instance, or all of them together, over 2% of the clock minute or of the last 60 s.
   uint64_t over_budget = 0;
   double highest_share = 0;      // of an instance's requests, by either count, at any hold
+  uint64_t stranded = 0;         // held packets that never left the delay line
   uint64_t retransmitted = 0;    // segments
   uint64_t out_of_order = 0;     // segments that came after a gap
   uint64_t disturbed_holds = 0;  // holds whose connections had either
@@ -114,6 +116,7 @@ class WireAudit {
   std::map<Ends, std::list<Connection>> connections_;  // by client and server, oldest first
   std::vector<Detour> detours_;
   std::map<std::pair<Ends, uint32_t>, size_t> in_line_;
+  Micros latest_packet_ = 0;
   uint64_t retransmitted_ = 0;
   uint64_t out_of_order_ = 0;
 };

@@ -167,6 +167,31 @@ TEST_F(WireAuditTest, CountsPooledRequestsAndThoseThatWaitBehindAHold) {
   EXPECT_EQ(report.over_budget, 1U);
 }
 
+TEST_F(WireAuditTest, CountsEachDatagramOnceAndFindsOneThatIsStranded) {
+  const auto datagram = [&](Micros at, uint32_t id) {
+    return Segment{
+        .time = at, .from = client_, .to = server_, .sequence = id, .payload_bytes = 1, .udp = true};
+  };
+  Send(datagram(0, 9), 1000);
+  Send(datagram(1000, 9));  // as it comes out of the line
+  Segment primer = datagram(2000, 4);
+  Send(primer);
+  primer.cut = true;
+  audit_.AddDetour(primer);
+  EXPECT_EQ(audit_.Report({}).stranded, 0U);
+  Send(datagram(2 * kSecond, 5));
+  const WireReport report = audit_.Report({});
+  EXPECT_EQ(report.requests, 3U);
+  EXPECT_EQ(report.holds.size(), 1U);
+  EXPECT_EQ(report.stranded, 1U);
+}
+
+TEST_F(WireAuditTest, JudgesALongHoldThatComesRightBehindAnother) {
+  Ask(0, 1000);
+  Ask(1100, 6000);
+  EXPECT_EQ(audit_.Report({}).unexplained_overruns, 1U);
+}
+
 TEST_F(WireAuditTest, TellsTwoHoldsOnAPooledRequestFromHoldsOnTwo) {
   Ask(0, 1000);
   Answer(2000);
