@@ -5,6 +5,9 @@ It needs root, and scripts/build first.
 
 Each flaw below is put into a scratch copy of the sources, and `ripplemap` is built from it. The real checker
 then runs that build, and must fail with the right breach. Exits 0 only if it catches them all.
+
+No run lasts a day, so `short-day` is a build that removes an edge after a minute's silence. It has no flaw:
+it must keep every promise, and remove the call that vanishes.
 """
 
 import argparse
@@ -33,28 +36,53 @@ class Flaw:
     breach: str  # a pattern for the verdict's words
     edits: tuple[Edit, ...]
     drill: str  # the fault that this flaw needs, if the random ones may not do
+    option: str  # one more for `ripplemesh faults`
+    seconds: int  # if it needs a long run
 
 
-def flaw(promise: str, breach: str, *edits: tuple[str, str, str], drill: str = "") -> Flaw:
-    return Flaw(promise, breach, tuple(Edit(*edit) for edit in edits), drill)
+def flaw(
+    promise: str,
+    breach: str,
+    *edits: tuple[str, str, str],
+    drill: str = "",
+    option: str = "",
+    seconds: int = 0,
+) -> Flaw:
+    return Flaw(promise, breach, tuple(Edit(*edit) for edit in edits), drill, option, seconds)
 
 
+DISPATCHER = "src/roles/controller/leader/dispatcher.cc"
 TRIAL = "src/engine/budget/trial.h"
+INJECTOR = "src/roles/agent/kernel/bpf/injector.h"
 LEDGER = "src/engine/mapper/ledger.cc"
 LIMITS = "src/roles/controller/leader/plan_limits.cc"
+SHORT_DAY = (
+    ("src/engine/mapper/inventory.h", "ToRemove = kDay + 10 * kMinute", "ToRemove = 80 * kSecond"),
+    ("src/engine/mapper/mapper.cc", "kReviewPeriod = 2 * kMinute", "kReviewPeriod = 5 * kSecond"),
+)
+UPGRADE_FLAW = "old-records-lost"
 
 FLAWS = {
+    "short-day": flaw("", "", *SHORT_DAY, option="--removal-seconds=60", seconds=420),
     "no-budget": flaw(
         "budget",
         r"[1-9]\d* holds over 2%",
         (TRIAL, " || !MomentIsAffordable(account, *credit, now, moment)", ""),
+    ),
+    "free-datagrams": flaw(
+        "budget",
+        r"(names|counters) on .* of the requests in its log held",
+        (INJECTOR, "= TurnsEarn(", "= visit->udp ? 9 : TurnsEarn("),
+        (INJECTOR, "= is_new;", "= visit->udp ? 9 : is_new;"),
+        (INJECTOR, "{.bytes = BytesEarned(", "{.bytes = (visit->udp ? 9 : 1) * BytesEarned("),
+        (INJECTOR, "return share != 0 &&", "return share != 0 ||"),
     ),
     "callers-pay-nothing": flaw(
         "budget",
         "of the requests in its log held",
         (TRIAL, "  if (!AccountCovers(", "  if (moment->kind != kTrialOnCall && !AccountCovers("),
         (TRIAL, "  AccountCharge(account, c", "  if (moment->kind != kTrialOnCall) AccountCharge(account, c"),
-        ("src/roles/agent/kernel/bpf/injector.h", "return share != 0 &&", "return share != 0 ||"),
+        (INJECTOR, "return share != 0 &&", "return share != 0 ||"),
     ),
     "aiming": flaw(
         "budget",
@@ -90,6 +118,15 @@ FLAWS = {
         ("src/roles/agent/kernel/datapath.cc", "MonotonicNow() + kLease)", "MonotonicNow() + 20 * kLease)"),
         drill="frozen-agents",
     ),
+    "stranded-packets": flaw(
+        "failed injector",
+        "never released",
+        (
+            "src/roles/agent/kernel/bpf/agent.bpf.c",
+            "return IsFromLine(skb) || ",
+            "return (IsFromLine(skb) && bpf_get_prandom_u32() % 50) || ",
+        ),
+    ),
     "no-pause": flaw(
         "failed injector",
         "after a PAUSE",
@@ -102,6 +139,13 @@ FLAWS = {
         "after a PARTIAL_CUT",
         ("src/roles/detector/site_watch.cc", "reached > 0 && reached + 1 >= all.size()", "true"),
         drill="blind-detectors",
+    ),
+    "unread-site": flaw(
+        "failed injector",
+        "none had taken over",
+        (DISPATCHER, "unfit[site].push_back(names.size());", "unfit[site].clear();"),
+        (DISPATCHER, "if (hosts_[id].detector == name && ", "if (hosts_[id].detector.empty() && "),
+        drill="blind-site",
     ),
     "long-plans": flaw(
         "failed injector",
@@ -134,6 +178,12 @@ FLAWS = {
             "if (peer < peers_.size()) return true;",
         ),
         drill="lost-machine",
+    ),
+    UPGRADE_FLAW: flaw(
+        "durability",
+        "was complete, and is no longer",
+        ("src/formats/records/codec.cc", "prefix.version == '1' || ", ""),
+        option="--upgrade-from={older}",
     ),
     "blind-heartbeats": flaw(
         "failed injector",
@@ -172,9 +222,17 @@ FLAWS = {
     ),
     "hasty-removal": flaw(
         "evidence",
-        "before there was a day of records",
+        "before there was a day of complete records",
         ("src/engine/mapper/review.cc", "silent = sighting.complete &&", "silent = true ||"),
         ("src/engine/mapper/mapper.cc", "kReviewPeriod = 2 * kMinute", "kReviewPeriod = 5 * kSecond"),
+    ),
+    "gaps-count-as-silence": flaw(
+        "evidence",
+        "legacy .*before there was a day of complete records",
+        *SHORT_DAY,
+        ("src/engine/mapper/inventory.cc", "host.spans += summary", "host.spans += 2 * summary"),
+        option="--removal-seconds=60",
+        seconds=420,
     ),
     "stale-reads": flaw(
         "versions",
@@ -229,6 +287,15 @@ FLAWS = {
         ("src/roles/agent/recorder.cc", ".seal.gap = true;", ".seal.gap = false;"),
         drill="forgotten-budgets",
     ),
+    "requests-lost": flaw(
+        "no partial data",
+        "requests, where the wire had",
+        (
+            "src/roles/agent/recorder.cc",
+            "  if (spool_full_ || !SpanFor(span).channels",
+            "  if (at % 10 == 0) return;\n  if (spool_full_ || !SpanFor(span).channels",
+        ),
+    ),
     "silent-status": flaw(
         "no partial data",
         "the status did not show",
@@ -259,19 +326,26 @@ def build(sources: Path, broken: Flaw, programs: Path) -> None:
     done = subprocess.run(ninja, cwd=sources, check=False, capture_output=True, text=True)
     if done.returncode != 0:
         sys.exit(done.stdout)
-    shutil.copytree(ROOT / "build/bin", programs)
+    shutil.copytree(sources.parent / "bin", programs)
     shutil.copy(sources / "build/bin/ripplemap", programs)
     for path, text in originals.items():
         path.write_text(text)
 
 
-def is_caught(name: str, folder: Path, seconds: int, seed: int) -> bool:
-    options = [f"--seconds={seconds}", f"--seed={seed}", f"--out={folder}/out"]
+def is_caught(name: str, folder: Path, given: argparse.Namespace) -> bool:
+    seconds = FLAWS[name].seconds or given.seconds
+    options = [f"--seconds={seconds}", f"--seed={given.seed}", f"--out={folder}/out"]
+    if FLAWS[name].option:
+        options.append(FLAWS[name].option.format(older=given.upgrade_from))
     if FLAWS[name].drill:
         options.append(f"--drills={FLAWS[name].drill}")
     command = [f"{folder}/bin/ripplemesh", "faults", *options]
     done = subprocess.run(command, check=False, capture_output=True, text=True)
     shutil.rmtree(folder)
+    if not FLAWS[name].promise:
+        kept = done.returncode == 0 and "removals: " in done.stdout
+        print(f"{'passed' if kept else 'FAILED'} {name}\n{done.stdout}{done.stderr}", flush=True)
+        return kept
     section = re.search(rf"^BROKEN {FLAWS[name].promise}.*\n((?: .*\n)+)", done.stdout, re.MULTILINE)
     breach = section and re.search(rf".*(?:{FLAWS[name].breach}).*", section[1])
     if done.returncode != 0 and breach:
@@ -287,19 +361,25 @@ def main() -> int:
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=4, help="labs at once")
+    parser.add_argument("--upgrade-from", type=Path, help="0.2.0's ripplemap, for the flaw in an upgrade")
     options = parser.parse_args()
     if unknown := set(options.flaws) - set(FLAWS):
         parser.error(f"no such flaw: {', '.join(unknown)}")
-    with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(options.jobs) as labs:
+    names = options.flaws or list(FLAWS)
+    if not options.upgrade_from and UPGRADE_FLAW in names:
+        print(f"skipping {UPGRADE_FLAW}, which needs --upgrade-from")
+        names.remove(UPGRADE_FLAW)
+    with tempfile.TemporaryDirectory(dir=ROOT / "build") as scratch, ThreadPoolExecutor(options.jobs) as labs:
+        shutil.copytree(ROOT / "build/bin", Path(scratch) / "bin")
         sources = Path(scratch) / "sources"
         copy_sources(sources)
         results = []
-        for name in options.flaws or FLAWS:
+        for name in names:
             folder = Path(scratch) / name
             build(sources, FLAWS[name], folder / "bin")
-            results.append(labs.submit(is_caught, name, folder, options.seconds, options.seed))
+            results.append(labs.submit(is_caught, name, folder, options))
         caught = sum(result.result() for result in results)
-    print(f"{caught} of {len(results)} broken builds were caught")
+    print(f"{caught} of {len(results)} builds were judged rightly")
     return 0 if caught == len(results) else 1
 
 

@@ -75,6 +75,12 @@ void AddFaultsCommand(CLI::App& app) {
       ->check(CLI::PositiveNumber);
   faults->add_option("--drills", options->drills, "Faults to play first, each by itself, such as pause")
       ->delimiter(',');
+  faults
+      ->add_option("--upgrade-from", options->older_program,
+                   "Start with this older ripplemap, and upgrade under faults")
+      ->check(CLI::ExistingFile);
+  faults->add_option("--removal-seconds", options->removal_seconds,
+                     "The silence after which an edge may go, for a build in which that is not a day");
   AddIsolationOption(*faults, options->isolation);
   AddCheck(*faults);
   AddRecorders(*faults);
@@ -83,6 +89,7 @@ void AddFaultsCommand(CLI::App& app) {
     if (options->seconds == 0 || options->out.empty())
       throw ripplemap::Error("--seconds and --out are required");
     const Mesh mesh = options->mesh.empty() ? FaultWorkload(options->seconds) : LoadMesh(options->mesh);
+    if (options->mesh.empty()) options->udp_services = UdpServicesOfWorkload();
     RunUnderFaults(mesh, *options);
     const Verdict verdict = CheckFolder(options->out);
     ripplemap::WriteFile(options->out / "verdict.txt", verdict.ToString());

@@ -78,11 +78,26 @@ void CheckExpired(const Event& event, Micros retention, Finding& finding) {
   }
 }
 
+// The agents' own records, which an older program may have stored.
+void CheckEarlySpans(const History& events, Micros retention, Finding& finding) {
+  std::set<std::pair<std::string, int64_t>> kept;
+  for (const Event& event : EventsOf(events, Event::kCompleteSpan))
+    kept.emplace(event.complete_span().host(), event.complete_span().span());
+  for (const Event& event : EventsOf(events, Event::kEarlySpan)) {
+    const history::CompleteSpan& span = event.early_span();
+    if (SpanStart(span.span() + 1) + retention <= events.back().at()) continue;
+    ++finding.counts["agents' spans from before the faults"];
+    if (kept.contains({span.host(), span.span()})) continue;
+    finding.Breach(event.at(), "{}: span {} was complete, and is no longer", span.host(), span.span());
+  }
+}
+
 }  // namespace
 
 void CheckDurability(const History& events, Finding& finding) {
   const Micros retention = RetentionOf(events);
   for (const Event& event : EventsOf(events, Event::kHolding)) CheckExpired(event, retention, finding);
+  CheckEarlySpans(events, retention, finding);
   auto sent = SentBatches(events);
   for (const Event& event : EventsOf(events, Event::kQuery)) {
     ++finding.counts["queries"];

@@ -66,6 +66,32 @@ bool IsTrue(const pb::Removal& removal, const Scorer& scorer) {
   return scorer.Score(map).wrong.empty();
 }
 
+double SecondsFrom(Micros from, Micros until) {
+  return static_cast<double>(until - from) / ripplemap::kSecond;
+}
+
+// The latest time from which each of the caller's hosts has a day of complete spans until `end`, or 0. A
+// claim that is no call may rest on other hosts' records, so only the time is counted for it.
+Micros StartOfSilence(const History& events, const Mesh& mesh, const pb::Removal& removal, Micros end) {
+  const auto stated = EventsOf(events, Event::kRemovalSilence);
+  const Micros day = stated.empty() ? ripplemap::kDay : stated.front().get().removal_silence();
+  Micros start = std::max<Micros>(0, end - day);
+  const auto caller = std::ranges::find(mesh.services, removal.from(), &Service::name);
+  if (removal.kind() != "calls" || caller == mesh.services.end()) return start;
+  for (const uint32_t host : caller->hosts) {
+    std::set<ripplemap::SpanId, std::greater<>> spans;
+    for (const Event& event : EventsOf(events, Event::kCompleteSpan)) {
+      const history::CompleteSpan& span = event.complete_span();
+      if (span.host() == mesh.hosts[host].name && span.span() < ripplemap::SpanOf(end))
+        spans.insert(span.span());
+    }
+    const int64_t needed = std::max<int64_t>(1, day / ripplemap::kSpanLength);
+    if (std::ssize(spans) < needed) return 0;
+    start = std::min(start, ripplemap::SpanStart(*std::next(spans.begin(), needed - 1)));
+  }
+  return start;
+}
+
 }  // namespace
 
 void CheckEvidence(const History& events, const Mesh& mesh, Finding& finding) {
@@ -76,17 +102,19 @@ void CheckEvidence(const History& events, const Mesh& mesh, Finding& finding) {
   std::set<std::string> checked;
   for (const Event& event : EventsOf(events, Event::kMap)) {
     const pb::Map& map = event.map();
-    if (!start.empty())
-      scorer.emplace(
-          mesh, static_cast<double>(event.at() - start.front().get().traffic_start()) / ripplemap::kSecond);
+    if (!start.empty()) scorer.emplace(mesh, SecondsFrom(start.front().get().traffic_start(), event.at()));
     const auto report = [&](const auto& claim, const std::string& objection) {
       finding.Breach(event.at(), "version {}: {} {} {} ({}): {}", map.version(), claim.from(), claim.kind(),
                      claim.to(), claim.experiment(), objection);
     };
     const auto check = [&](const auto& claim, const std::string& outcome) {
-      const std::string objection = Objection(claim, outcome, tests, map.false_rate());
-      if (!checked.insert(claim.experiment() + claim.kind() + objection).second) return;
+      // Most claims are the same in every version.
+      const std::string all_that_is_judged =
+          fmt::format("{} {} {} {} {} {} {} {}", claim.from(), claim.kind(), claim.to(), outcome,
+                      claim.experiment(), claim.statistic(), claim.threshold(), map.false_rate());
+      if (!checked.insert(all_that_is_judged).second) return;
       ++finding.counts[outcome == "removed" ? "removals" : claim.kind()];
+      const std::string objection = Objection(claim, outcome, tests, map.false_rate());
       if (!objection.empty()) report(claim, objection);
     };
     for (const WrongClaim& wrong : scorer->Score(map).wrong) {
@@ -98,9 +126,12 @@ void CheckEvidence(const History& events, const Mesh& mesh, Finding& finding) {
     for (const pb::Removal& removal : map.removed()) {
       check(removal, "removed");
       if (!checked.insert("removed " + removal.experiment() + removal.kind()).second) continue;
-      if (!start.empty() && event.at() < start.front().get().traffic_start() + ripplemap::kDay)
-        report(removal, "it was removed before there was a day of records");
       if (IsTrue(removal, *scorer)) report(removal, "it was removed, and is true");
+      if (start.empty()) continue;
+      const Micros began = start.front().get().traffic_start();
+      const Micros silent_since = StartOfSilence(events, mesh, removal, event.at());
+      if (silent_since < began || IsTrue(removal, Scorer(mesh, SecondsFrom(began, silent_since))))
+        report(removal, "it was removed before there was a day of complete records without it");
     }
   }
 }

@@ -65,6 +65,20 @@ bool BlindsDetectors(const Fault& fault, const std::string& site, const Nodes& n
   return any;
 }
 
+bool BlindsOwnDetectors(const Fault& fault, const std::string& site, const Nodes& nodes) {
+  Nodes of_site = nodes;
+  std::erase_if(of_site, [&](const auto& node) { return node.second.site() != site; });
+  return BlindsDetectors(fault, site, of_site);
+}
+
+bool ShowsTakeover(const ripplemap::pb::ClusterStatus& status, const std::string& site) {
+  std::map<std::string, uint32_t> analysed;
+  for (const auto& detector : status.detectors()) analysed[detector.site()] += detector.hosts();
+  return std::ranges::any_of(status.sites(), [&](const auto& other) {
+    return other.name() != site && analysed[other.name()] > other.hosts();
+  });
+}
+
 std::string PayerOf(const history::LoggedHold& hold) {
   if (hold.payer() == history::LoggedHold::UNKNOWN) return "";
   return hold.payer() == history::LoggedHold::CALLEE ? hold.callee() : hold.caller();

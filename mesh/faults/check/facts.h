@@ -25,6 +25,10 @@ bool CutsFromCollectors(const Fault& fault, const history::Node& node, const std
                         const Nodes& nodes);
 // Whether it cuts every detector from them. One in another site would take over.
 bool BlindsDetectors(const Fault& fault, const std::string& site, const Nodes& nodes);
+// Whether it cuts at least those of that site.
+bool BlindsOwnDetectors(const Fault& fault, const std::string& site, const Nodes& nodes);
+// Whether the detectors of some other site have more hosts than that one has.
+bool ShowsTakeover(const ripplemap::pb::ClusterStatus& status, const std::string& site);
 
 // The service whose budget the hold came from, by the logs. Empty if they don't tell.
 std::string PayerOf(const history::LoggedHold& hold);

@@ -53,6 +53,35 @@ std::optional<Micros> TimeToStop(const Fault& fault, const history::Node& host, 
   return std::nullopt;
 }
 
+// A site that its own detectors can't read may hold again only once those of another have taken over. The
+// statuses on both sides of each later hold are asked.
+void CheckUnreadSites(const History& events, const Nodes& nodes, Finding& finding) {
+  const auto statuses = EventsOf(events, Event::kStatus);
+  const auto holds = EventsOf(events, Event::kHold);
+  for (const Event& event : EventsOf(events, Event::kFault)) {
+    const Fault& fault = event.fault();
+    if (fault.links().empty()) continue;
+    for (const Event& held : holds) {
+      if (held.at() <= fault.in_force() + kTimeToMissDetectors || held.at() >= fault.until()) continue;
+      const std::string& site = nodes.at(held.hold().host()).site();
+      if (!BlindsOwnDetectors(fault, site, nodes)) continue;
+      ++finding.counts["holds while another site's detectors had to read"];
+      // The first to end after the hold may have been made before it.
+      const auto next = std::ranges::upper_bound(statuses, held.at(), {}, &Event::at);
+      if (next == statuses.begin() || statuses.end() - next < 2) continue;
+      const auto is_no_takeover = [&](const Event& status) {
+        return std::abs(status.at() - held.at()) < kTimeToMissDetectors &&
+               !ShowsTakeover(status.status(), site);
+      };
+      if (!std::all_of(next - 1, next + 2, is_no_takeover)) continue;
+      finding.Breach(held.at(),
+                     "{} began a hold {} ms after its site's detectors were cut off, and none had taken over",
+                     held.hold().host(), (held.at() - fault.in_force()) / kMillisecond);
+      break;
+    }
+  }
+}
+
 }  // namespace
 
 void CheckBudget(const History& events, Finding& finding) {
@@ -61,6 +90,7 @@ void CheckBudget(const History& events, Finding& finding) {
     const history::Hold& hold = event.hold();
     const Micros length = hold.until() - hold.from();
     ++finding.counts[hold.reply() ? "replies held" : "requests held"];
+    finding.counts["datagrams held"] += hold.udp();
     finding.counts["holds over 5 ms on a stalled machine"] +=
         length > kLongestHold && length - hold.stalled() <= kLongestHold;
     if (length - hold.stalled() <= kLongestHold) continue;
@@ -78,7 +108,13 @@ void CheckBudget(const History& events, Finding& finding) {
 }
 
 void CheckFailedInjectors(const History& events, Finding& finding) {
+  for (const Event& event : EventsOf(events, Event::kWireTotals)) {
+    const history::WireTotals& totals = event.wire_totals();
+    if (totals.stranded() > 0)
+      finding.Breach(event.at(), "{} never released {} held packets", totals.host(), totals.stranded());
+  }
   const Nodes nodes = NodesOf(events);
+  CheckUnreadSites(events, nodes, finding);
   std::map<std::string, std::vector<Micros>> holds;
   for (const Event& event : EventsOf(events, Event::kHold))
     holds[event.hold().host()].push_back(event.hold().from());

@@ -43,8 +43,12 @@ std::string Difference(const history::CompleteSpan& span, const history::WireSpa
   const auto missing =
       std::ranges::count_if(wire.sure(), [&](uint32_t key) { return !recorded.extract(key); });
   for (const uint32_t key : wire.maybe()) recorded.extract(key);
-  if (missing == 0 && recorded.empty()) return "";
-  return fmt::format("lacks {} connections and has {} too many", missing, recorded.size());
+  if (missing > 0 || !recorded.empty())
+    return fmt::format("lacks {} connections and has {} too many", missing, recorded.size());
+  const uint32_t most = wire.sure_requests() + wire.maybe_requests();
+  if (!span.has_requests() || (span.requests() >= wire.sure_requests() && span.requests() <= most)) return "";
+  return fmt::format("has {} requests, where the wire had {} to {}", span.requests(), wire.sure_requests(),
+                     most);
 }
 
 // A clock that is set back passes through a span again. Each piece must be all of a pass of its own.
@@ -52,6 +56,7 @@ void CompareWithWire(const Event& event, std::vector<const history::WireSpan*>& 
   const history::CompleteSpan& span = event.complete_span();
   ++finding.counts["complete spans"];
   finding.counts["connections matched to the wire"] += span.connections_size() + span.matched();
+  finding.counts["requests matched to the wire"] += span.requests();
   const auto same =
       std::ranges::find_if(passes, [&](const auto* pass) { return Difference(span, *pass).empty(); });
   if (same != passes.end()) {

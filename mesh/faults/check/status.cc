@@ -22,8 +22,11 @@ bool Names(const Status& status, const std::string& subject) {
 bool Shows(const Status& status, const Fault& fault, const Nodes& nodes) {
   if (fault.kind() == Fault::PAUSE) return status.policy().paused();
   for (const auto& [name, node] : nodes) {
-    const bool site_stops = LeavesNoTwoCopies(fault, node.site(), nodes) ||
-                            (BlindsDetectors(fault, node.site(), nodes) && !status.detectors().empty());
+    const bool unread =
+        BlindsDetectors(fault, node.site(), nodes) ||
+        (BlindsOwnDetectors(fault, node.site(), nodes) && !ShowsTakeover(status, node.site()));
+    const bool site_stops =
+        LeavesNoTwoCopies(fault, node.site(), nodes) || (unread && !status.detectors().empty());
     if (site_stops && !Names(status, "site " + node.site())) return false;
     if (node.role() == "agent" && CutsFromCollectors(fault, node, node.site(), nodes) && !Names(status, name))
       return false;

@@ -12,6 +12,7 @@ namespace {
 
 using testing::Contains;
 using testing::HasSubstr;
+using testing::Not;
 
 // Forty marked trials at even odds with a score of 1, which is level 14.
 constexpr std::string_view kPart = "parts { tally { cells: 8388677 counts: 40 } threshold: 12 }";
@@ -116,6 +117,24 @@ TEST_F(VerdictTest, FindsAHoldWhileNoDetectorInAnySiteCanReadItsRecords) {
       "6000000 }");
   ExpectBreach(kFailedInjector, "after a PARTIAL_CUT");
   Add(1, "node { name: 'd2' role: 'detector' site: 'west' }");
+  EXPECT_TRUE(Judge().Kept());
+}
+
+TEST_F(VerdictTest, ASiteThatItsOwnDetectorsCannotReadHoldsOnlyAfterATakeover) {
+  const auto add_status = [&](Micros at, int hosts_of_d2) {
+    Add(at,
+        fmt::format("status {{ sites {{ name: 'west' hosts: 1 }} detectors {{ site: 'west' hosts: {} }} }}",
+                    hosts_of_d2));
+  };
+  Add(1, "node { name: 'd1' role: 'detector' site: 'east' }");
+  Add(1, "node { name: 'd2' role: 'detector' site: 'west' }");
+  Add(5000101, "hold { host: 'app1' from: 5000101 until: 5000200 }");
+  Add(7000000,
+      "fault { kind: PARTIAL_CUT nodes: 'd1' links { from: 'd1' to: 'c1' } began: 90 in_force: 100 until: "
+      "7000000 }");
+  for (const Micros at : {4500000, 5500000, 6500000}) add_status(at, 1);
+  ExpectBreach(kFailedInjector, "none had taken over");
+  add_status(4900000, 2);
   EXPECT_TRUE(Judge().Kept());
 }
 
@@ -270,9 +289,48 @@ TEST_F(VerdictTest, JudgesEachVersionByTheTruthOfItsTime) {
   EXPECT_TRUE(Judge().Kept());
   Add(60, "map { version: 3 removed { from: 'orders' to: 'auth' kind: 'calls' experiment: 'gone' } }");
   ExpectBreach(kEvidence, "it was removed, and is true");
-  ExpectBreach(kEvidence, "before there was a day of records");
+  ExpectBreach(kEvidence, "before there was a day of complete records");
   Add(70, MapWithEdge(4, "mail"));
   ExpectBreach(kEvidence, "it is false");
+}
+
+TEST_F(VerdictTest, CountsOnlyCompleteSpansTowardsARemoval) {
+  mesh_ = ParseMesh(R"({"format": 1, "name": "m", "sites": ["east"], "hosts": [{"name": "h", "site": "east"}],
+    "services": [
+      {"name": "orders", "port": 1, "hosts": ["h"], "endpoints": {"get": [
+        {"calls": [{"to": "auth/get", "until_s": 12}]}]}},
+      {"name": "auth", "port": 2, "hosts": ["h"], "endpoints": {"get": []}}],
+    "clients": [{"name": "c", "hosts": ["h"], "rate": 1, "steps": [{"calls": [{"to": "orders/get"}]}]}]})");
+  Add(1, "traffic_start: 1");
+  Add(1, "removal_silence: 10000000");
+  Add(60000000, "map { version: 3 removed { from: 'orders' to: 'auth' kind: 'calls' experiment: 'gone' } }");
+  for (const int span : {1, 2, 9}) Add(70000000, fmt::format("complete_span {{ host: 'h' span: {} }}", span));
+  ExpectBreach(kEvidence, "before there was a day");
+  Add(70000000, "complete_span { host: 'h' span: 3 }");
+  EXPECT_THAT(Judge().findings[kEvidence].breaches, Not(Contains(HasSubstr("before there was a day"))));
+}
+
+TEST_F(VerdictTest, FindsACompleteSpanWithTooFewOrTooManyRequests) {
+  Add(50, "wire_span { host: 'app1' span: 2 sure_requests: 5 maybe_requests: 1 }");
+  Add(50, "wire_span { host: 'app1' span: 3 sure_requests: 5 maybe_requests: 1 }");
+  Add(60, "complete_span { host: 'app1' span: 1 connections: [1, 2] requests: 0 }");
+  EXPECT_TRUE(Judge().Kept());
+  Add(60, "complete_span { host: 'app1' span: 2 requests: 4 }");
+  ExpectBreach(kNoPartialData, "has 4 requests, where the wire had 5 to 6");
+  Add(60, "complete_span { host: 'app1' span: 3 requests: 7 }");
+  ExpectBreach(kNoPartialData, "has 7 requests");
+}
+
+TEST_F(VerdictTest, FindsALostSpanOfAnAgent) {
+  Add(5, "early_span { host: 'app1' span: 1 }");
+  ExpectBreach(kDurability, "is no longer");
+  Add(60, "complete_span { host: 'app1' span: 1 connections: [1, 2] }");
+  EXPECT_TRUE(Judge().Kept());
+}
+
+TEST_F(VerdictTest, FindsAStrandedPacket) {
+  Add(60, "wire_totals { host: 'app1' stranded: 1 }");
+  ExpectBreach(kFailedInjector, "never released 1");
 }
 
 TEST_F(VerdictTest, FindsPartialData) {

@@ -24,7 +24,9 @@ inline constexpr const char* kCanaryService = "canary";
 inline bool LosesData(Fault::Kind kind) {
   return kind == Fault::OLD_DISK || kind == Fault::EMPTY_DISK || kind == Fault::DAMAGED_DISK;
 }
-inline bool StopsCleanly(Fault::Kind kind) { return kind == Fault::STOP || kind == Fault::FORGET; }
+inline bool StopsCleanly(Fault::Kind kind) {
+  return kind == Fault::STOP || kind == Fault::FORGET || kind == Fault::UPGRADE;
+}
 // Whether a node's process is gone while the fault lasts.
 inline bool Stops(Fault::Kind kind) {
   return kind == Fault::KILL || kind == Fault::POWER_LOSS || LosesData(kind) || StopsCleanly(kind);

@@ -28,6 +28,14 @@ Round Cut(const Deployment& deployment, const std::string& senders, const std::s
   return {.faults = {fault}};
 }
 
+// In one site only, so that the detectors of another can take over.
+Round CutOwnDetectors(const Deployment& deployment) {
+  Deployment site = deployment;
+  std::erase_if(site.nodes,
+                [&](const ClusterNode& node) { return node.site != site.mesh.hosts.back().site; });
+  return Cut(site, "detector", "collector");
+}
+
 Round OnEachAgent(const Deployment& deployment, Fault::Kind kind) {
   Round round;
   for (const Host& host : deployment.mesh.hosts) round.faults.push_back(Strike(kind, {host.name}));
@@ -52,6 +60,7 @@ std::map<std::string, Round> Drills(const Deployment& deployment) {
           {"no-controllers", PowerLoss(deployment, "controller")},
           {"split-collectors", Cut(deployment, "collector", "collector")},
           {"blind-detectors", Cut(deployment, "detector", "collector")},
+          {"blind-site", CutOwnDetectors(deployment)},
           {"lost-machine", {.faults = {Strike(Fault::EMPTY_DISK, ShareMachines(deployment).front())}}}};
 }
 

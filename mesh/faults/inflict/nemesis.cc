@@ -79,6 +79,7 @@ Disks MakeDisks(const Deployment& deployment, const std::filesystem::path& clust
 
 void DeclareMachines(const Deployment& deployment, const std::filesystem::path& cluster,
                      HistoryWriter& history) {
+  if (ShareMachines(deployment).empty()) return;
   ripplemap::pb::Cluster layout = ripplemap::LoadCluster(ripplemap::ClusterFile(cluster));
   for (const std::vector<std::string>& machine : ShareMachines(deployment)) {
     history.Add(
@@ -171,7 +172,8 @@ Fault Nemesis::Begin(const PlannedFault& planned) {
     }
   }
   // An agent that was too slow to stop has been killed, and has left its counts in the kernel.
-  if (StopsCleanly(planned.kind) && Now() - fault.began() >= ripplemap::Process::kDefaultGrace)
+  if (planned.kind != Fault::UPGRADE && StopsCleanly(planned.kind) &&
+      Now() - fault.began() >= ripplemap::Process::kDefaultGrace)
     fault.set_kind(Fault::KILL);
   if (fault.kind() == Fault::FORGET) EmptySavedBudgets();
   fault.set_in_force(Now());
@@ -191,6 +193,7 @@ void Nemesis::End(Fault& fault) {
   for (const std::string& node : fault.nodes()) {
     if (fault.kind() == Fault::FREEZE) ProgramOf(node).Thaw();
     if (fault.kind() == Fault::FULL_DISK) disks_.at(node).Unfill();
+    if (fault.kind() == Fault::UPGRADE) live_.crew().Upgrade(live_.crew().Find(node));
     if (Stops(fault.kind())) ProgramOf(node).Start();
   }
 }

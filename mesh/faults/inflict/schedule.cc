@@ -43,6 +43,7 @@ bool KeepSameData(const ClusterNode& a, const ClusterNode& b) {
 }  // namespace
 
 SharedMachines ShareMachines(const Deployment& deployment) {
+  if (!deployment.older_program.empty()) return {};
   std::map<uint32_t, std::map<std::string, std::string>> last;  // by site, then role
   std::vector<std::string> collectors;
   for (const ClusterNode& node : deployment.nodes) {
@@ -60,10 +61,28 @@ SharedMachines ShareMachines(const Deployment& deployment) {
 Schedule::Schedule(const Deployment& deployment, uint64_t seed)
     : nodes_(deployment.nodes), machines_(ShareMachines(deployment)), random_(seed) {
   for (const Host& host : deployment.mesh.hosts) nodes_.push_back({host.name, "agent", host.site});
+  if (deployment.older_program.empty()) return;
+  for (const std::string role : {"etcd", "collector", "controller", "detector", "agent"}) {
+    std::vector<std::string> all = NodesLike(role, std::nullopt);
+    std::ranges::shuffle(all, random_);
+    const auto second_half = role == "controller" ? all.end() : all.begin() + std::ssize(all) / 2;
+    upgrades_.push_back({.kind = Fault::UPGRADE, .nodes = {all.begin(), second_half}});
+    if (second_half != all.end())
+      upgrades_.push_back({.kind = Fault::UPGRADE, .nodes = {second_half, all.end()}});
+  }
 }
 
 Round Schedule::Next() {
-  if (rounds_++ % 2 == 1) return {.faults = {DrawAlone()}, .alone = true};
+  if (!upgrading() && rounds_++ % 2 == 1) return {.faults = {DrawAlone()}, .alone = true};
+  Round storm = DrawStorm();
+  if (!upgrading()) return storm;
+  // It takes no time, so the storm's faults strike those nodes too, in their first seconds.
+  storm.faults.insert(storm.faults.begin(), upgrades_.front());
+  upgrades_.pop_front();
+  return storm;
+}
+
+Round Schedule::DrawStorm() {
   Round round;
   while (round.faults.size() < kFaultsInStorm) {
     PlannedFault fault = random_() % kFaultsForEachWideOne == 0 ? DrawForMany() : DrawForOneMachine();
@@ -92,7 +111,8 @@ PlannedFault Schedule::DrawForOneMachine() {
 
 // A site whose collectors have only two machines must stop when one fails, so it has no recovery to time.
 PlannedFault Schedule::DrawAlone() {
-  const std::vector<std::string> spared = NodesLike("collector", Find(machines_[0][0]).site);
+  std::vector<std::string> spared;
+  if (!machines_.empty()) spared = NodesLike("collector", Find(machines_[0][0]).site);
   while (true) {
     PlannedFault fault = DrawForOneMachine();
     if (std::ranges::find_first_of(fault.nodes, spared) == fault.nodes.end()) return fault;
@@ -116,8 +136,10 @@ PlannedFault Schedule::DrawPartialCut() {
       Roles{"controller", "controller"}, Roles{"controller", "etcd"},      Roles{"etcd", "etcd"}};
   const auto [caller, callee] = Pick(kTalkers, random_);
   const uint32_t site = Pick(nodes_, random_).site;
+  const bool own_detectors = random_() % 2 == 0;
   const auto nodes_of = [&](const std::string& role) {
-    return NodesLike(role, role == "agent" || role == "collector" ? std::optional(site) : std::nullopt);
+    const bool of_site = role == "agent" || role == "collector" || (role == "detector" && own_detectors);
+    return NodesLike(role, of_site ? std::optional(site) : std::nullopt);
   };
   const bool all = random_() % 2 == 0;
   const bool one_way = random_() % 2 == 0;

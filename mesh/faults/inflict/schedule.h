@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <random>
 #include <string>
@@ -30,7 +31,7 @@ struct Round {
 bool HasDisk(const std::string& role);
 
 // The lab's nodes that share a machine: in the first site two collectors, and in each site its last collector
-// with one node of each other role.
+// with one node of each other role. An older program can't be told of that, so it gets none.
 using SharedMachines = std::vector<std::vector<std::string>>;
 SharedMachines ShareMachines(const Deployment& deployment);
 
@@ -38,11 +39,15 @@ SharedMachines ShareMachines(const Deployment& deployment);
 // only one of the machines that keep copies of the same data loses what is on its disks.
 class Schedule {
  public:
+  // If the deployment starts with an older program, the first storms each begin by upgrading some nodes, in
+  // the changelog's order.
   Schedule(const Deployment& deployment, uint64_t seed);
 
   Round Next();
+  bool upgrading() const { return !upgrades_.empty(); }
 
  private:
+  Round DrawStorm();
   PlannedFault DrawForOneMachine();
   PlannedFault DrawAlone();
   PlannedFault DrawForMany();
@@ -53,6 +58,7 @@ class Schedule {
 
   std::vector<ClusterNode> nodes_;  // agents too
   SharedMachines machines_;
+  std::deque<PlannedFault> upgrades_;
   std::mt19937_64 random_;
   uint64_t rounds_ = 0;
 };

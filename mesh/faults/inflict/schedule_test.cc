@@ -46,7 +46,22 @@ TEST(Schedule, DrawsEveryKindButNeverLosesTwoMachinesCopiesInARound) {
     }
   }
   kinds.insert(Fault::CLOCK_JUMP);  // only real machines have clocks of their own
+  kinds.insert(Fault::UPGRADE);
   EXPECT_EQ(kinds.size(), Fault::Kind_ARRAYSIZE);
+}
+
+TEST(Schedule, UpgradesEachNodeOnceWithTheAgentsLast) {
+  Deployment deployment = TwoSites();
+  deployment.older_program = "older";
+  std::vector<std::string> upgraded;
+  for (Schedule schedule(deployment, 1); schedule.upgrading();) {
+    const PlannedFault first = schedule.Next().faults.front();
+    ASSERT_EQ(first.kind, Fault::UPGRADE);
+    std::ranges::copy(first.nodes, std::back_inserter(upgraded));
+  }
+  ASSERT_EQ(upgraded.size(), deployment.nodes.size() + deployment.mesh.hosts.size());
+  EXPECT_EQ(std::set(upgraded.begin(), upgraded.end()).size(), upgraded.size());
+  for (size_t i = 0; i < deployment.nodes.size(); ++i) EXPECT_TRUE(upgraded[i].starts_with("rm-"));
 }
 
 }  // namespace

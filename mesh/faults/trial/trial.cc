@@ -1,10 +1,12 @@
 #include "mesh/faults/trial/trial.h"
 
 #include <absl/strings/str_join.h>
+#include <grpc/grpc.h>
 
 #include <algorithm>
 #include <iostream>
 #include <span>
+#include <thread>
 
 #include "mesh/faults/inflict/drills.h"
 #include "mesh/faults/inflict/nemesis.h"
@@ -12,6 +14,7 @@
 #include "mesh/faults/watch/backups.h"
 #include "mesh/faults/watch/budget_changer.h"
 #include "mesh/faults/watch/log_audit.h"
+#include "mesh/faults/watch/read_back.h"
 #include "mesh/faults/watch/recovery.h"
 #include "mesh/faults/watch/wire_tap.h"
 #include "mesh/lab/sandbox.h"
@@ -36,6 +39,7 @@ constexpr Micros kLabPublishPeriod = 20 * kSecond;
 constexpr Micros kPauseForEachService = 5 * ripplemap::kMillisecond;
 // Without faults, for the first experiments to start.
 constexpr Micros kWarmUp = 10 * kSecond;
+constexpr Micros kTimeForOlderEdges = 45 * kSecond;
 // The traffic outlasts the last round and any recovery.
 constexpr double kSpareTrafficS = 600;
 
@@ -51,7 +55,7 @@ std::vector<Round> DrillsNamed(const std::vector<std::string>& names, const Mesh
   return drills;
 }
 
-void PlayRounds(Nemesis& nemesis, std::span<const Round> drills, Schedule schedule, Micros end) {
+void PlayRounds(Nemesis& nemesis, std::span<const Round> drills, Schedule& schedule, Micros end) {
   size_t faults = 0;
   for (size_t i = 0; i < drills.size() || Now() < end; ++i) {
     const Round round = i < drills.size() ? drills[i] : schedule.Next();
@@ -81,6 +85,16 @@ void RestoreAfterLosingAll(Nemesis& nemesis, Clients& clients, Backups& backups,
   if (AwaitRecovery(history, [&] { backups.Replace(); }) && nemesis.AwaitWell()) clients.ReadAllVersions();
 }
 
+// gRPC 1.51 can crash if its timer thread waits for a CPU for longer than from one keepalive ping to the next
+// (journal/reviewing-the-checker.md). Its threads inherit the priority of the one that starts it.
+void StartGrpcAheadOfOtherWork() {
+  const std::jthread starter([] {
+    constexpr sched_param kPriority = {.sched_priority = 2};
+    pthread_setschedparam(pthread_self(), SCHED_RR, &kPriority);
+    grpc_init();
+  });
+}
+
 void AwaitStop(const std::stop_token& stop) {
   while (ripplemap::SleepFor(ripplemap::kHour, stop)) continue;
 }
@@ -91,6 +105,7 @@ void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
   const fs::path& out = options.out;
   const std::vector<Round> drills = DrillsNamed(options.drills, mesh);
   EnterLab(out);
+  StartGrpcAheadOfOtherWork();
   ripplemap::WriteFile(out / kMeshFile, FormatMesh(mesh));
   HistoryWriter history(out / "lab.history");
   Disks disks;
@@ -100,8 +115,12 @@ void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
     SetRetention(deployment, cluster, options.retention_minutes);
   };
   LiveMesh live(mesh, options.seed, out, prepare,
-                {.isolation = options.isolation, .request_logs = "/run/requests"});
+                {.isolation = options.isolation,
+                 .older_program = options.older_program,
+                 .request_logs = "/run/requests",
+                 .udp_services = options.udp_services});
   history.Add([&](Event& event) { event.set_retention(options.retention_minutes * ripplemap::kMinute); });
+  history.Add([&](Event& event) { event.set_removal_silence(options.removal_seconds * kSecond); });
   TimerProbe probe;
   std::list<WireTap> taps;
   for (size_t host = 0; host < mesh.hosts.size(); ++host) {
@@ -112,16 +131,24 @@ void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
   Clients clients(live.deployment(), live.cluster(), kLabPublishPeriod, history);
   const Micros start = live.StartTraffic(options.seconds + kSpareTrafficS);
   history.Add([&](Event& event) { event.set_traffic_start(start); });
-  ripplemap::SleepFor(kWarmUp);
-  Nemesis nemesis(live, disks, clients, history);
-  Backups backups(live.OperatorConfig(), live.cluster() / "backup", history);
+  Schedule schedule(live.deployment(), options.seed);
+  const bool upgrades = schedule.upgrading();
+  if (!upgrades) clients.StartWitnesses();
+  ripplemap::SleepFor(upgrades ? kTimeForOlderEdges : kWarmUp);
   const Access access(live.cluster());
+  RecordEarlySpans(access, mesh, start, history);
+  Nemesis nemesis(live, disks, clients, history);
   std::list<ApiReader> api_readers;
   for (const auto& controller : access.config.controllers())
     api_readers.emplace_back(access, controller, history);
+  while (schedule.upgrading()) {
+    if (!nemesis.Play(schedule.Next())) return;
+  }
+  if (upgrades) clients.StartWitnesses();
+  Backups backups(live.OperatorConfig(), live.cluster() / "backup", history);
   {
     const BudgetChanger budgets(access, history);
-    PlayRounds(nemesis, drills, Schedule(live.deployment(), options.seed), start + options.seconds * kSecond);
+    PlayRounds(nemesis, drills, schedule, start + options.seconds * kSecond);
   }
   backups.Stop();
   clients.Finish();
@@ -143,6 +170,7 @@ void WatchCluster(const fs::path& plan, const fs::path& out, const std::stop_tok
   // It isn't told when a fault begins, so in a small mesh it always has a change under way.
   Clients clients(deployment, PlanCluster(plan), std::ssize(deployment.mesh.services) * kPauseForEachService,
                   history);
+  clients.StartWitnesses();
   AwaitStop(stop);
   clients.Finish();
 }

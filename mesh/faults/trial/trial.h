@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -16,8 +17,11 @@ struct TrialOptions {
   uint32_t seconds = 0;
   uint64_t seed = 1;
   uint32_t retention_minutes = ripplemap::kDay / ripplemap::kMinute;
+  uint32_t removal_seconds = ripplemap::kDay / ripplemap::kSecond;
   Isolation isolation = Isolation::kNone;
   std::vector<std::string> drills;  // to play before the random faults
+  std::set<std::string> udp_services;
+  std::filesystem::path older_program;  // to start with, and to upgrade from under faults
   std::filesystem::path out;
 };
 

@@ -10,7 +10,7 @@ namespace {
 // {0} to {3} are the times at which the later calls appear, and at {1} one vanishes. A mark on orders comes
 // back to its host in reports, and moves the calls to mail: a ripple that is no call. The calls of feed are
 // pooled, multiplexed, and within its host. Admin is a quiet caller of a busy service, which must not aim at
-// it.
+// it. Calls to names each have a UDP socket of their own, as in DNS, and those to counters share a few.
 constexpr std::string_view kMesh = R"({{
   "format": 1, "name": "faults", "sites": ["east", "west", "north"],
   "hosts": [
@@ -30,6 +30,7 @@ constexpr std::string_view kMesh = R"({{
       {{"calls": [{{"to": "reports/get", "probability": 0.5}},
                  {{"to": "mail/get", "probability": 0.3, "from_s": {3}}}]}}]}}}},
     {{"name": "search", "port": 8004, "hosts": ["app-west"], "endpoints": {{"get": [
+      {{"calls": [{{"to": "names/get", "probability": 0.7}}]}},
       {{"work": {{"median_ms": 1, "sigma": 1}}}},
       {{"calls": [{{"to": "ledger/get", "probability": 0.3}},
                  {{"to": "reports/get", "probability": 0.3, "from_s": {1}}}]}}]}}}},
@@ -48,6 +49,10 @@ constexpr std::string_view kMesh = R"({{
       {{"calls": [{{"to": "ledger/get", "reuse": 1, "probability": 0.3}}]}}]}}}},
     {{"name": "admin", "port": 8013, "hosts": ["edge"], "endpoints": {{"get": [
       {{"calls": [{{"to": "ledger/get", "reuse": 1}}]}}]}}}},
+    {{"name": "names", "port": 8014, "hosts": ["app-north"], "endpoints": {{"get": [
+      {{"calls": [{{"to": "counters/get", "reuse": 1, "probability": 0.7}}]}}]}}}},
+    {{"name": "counters", "port": 8015, "hosts": ["app-east", "app-north"], "prefer_local_site": false,
+     "endpoints": {{"get": []}}}},
     {{"name": "legacy", "port": 8009, "hosts": ["app-west"], "endpoints": {{"get": []}}}},
     {{"name": "audit", "port": 8008, "hosts": ["app-west"], "endpoints": {{"get": []}}}}],
   "clients": [

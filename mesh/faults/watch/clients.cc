@@ -62,8 +62,11 @@ Clients::Clients(const Deployment& deployment, const std::filesystem::path& clus
   const Micros map_period = MapPeriodFor(deployment.mesh, access_.config.controllers_size());
   for (const pb::Peer& peer : access_.config.controllers())
     readers_.emplace_back(access_, peer, map_period, seen_, history);
+}
+
+void Clients::StartWitnesses() {
   for (const auto& [site, unused] : collectors_)
-    witnesses_.emplace_back(access_, site, witnesses_.size(), history);
+    witnesses_.emplace_back(access_, site, witnesses_.size(), history_);
 }
 
 std::unique_ptr<ripplemap::Control> Clients::Connect() const {

@@ -20,6 +20,8 @@ class Clients {
   Clients(const Deployment& deployment, const std::filesystem::path& cluster, Micros publish_period,
           HistoryWriter& history);
 
+  // The collectors must be of this build, to take their batches.
+  void StartWitnesses();
   // Changes a label in the catalog now, without waiting for the next period.
   void AskToPublish() { publisher_.Wake(); }
   // When the newest change that has been published was asked for.

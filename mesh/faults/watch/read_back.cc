@@ -48,14 +48,22 @@ bool IsSealedWhole(const Piece& piece) {
 }
 
 history::CompleteSpan Summarize(const ripplemap::PieceId& id, const Piece& piece,
-                                const std::set<uint16_t>& ports) {
+                                const ComparedPorts& ports) {
   history::CompleteSpan span;
   span.set_host(id.host);
   span.set_span(id.span);
   for (const auto& [index, batch] : piece) {
     for (const ripplemap::FlowRecord& flow : batch.flows) {
-      if (ports.contains(flow.ends.server_port)) span.add_connections(ConnectionKey(flow.ends));
+      if (ports.of_connections.contains(flow.ends.server_port))
+        span.add_connections(ConnectionKey(flow.ends));
     }
+    if (batch.header.sensor == ripplemap::Sensor::kConnections) continue;
+    uint32_t requests = span.requests();
+    for (const ripplemap::ChannelRecord& channel : batch.channels) {
+      if (channel.inbound && ports.of_requests.contains(channel.server_port))
+        requests += channel.request_count;
+    }
+    span.set_requests(requests);
   }
   return span;
 }
@@ -80,7 +88,7 @@ void ReadHoldings(const Access& access, SpanId first, HistoryWriter& history) {
 
 std::vector<history::CompleteSpan> ReadCompleteSpans(const ripplemap::CollectorSet& site,
                                                      const std::string& host, const std::set<SpanId>& spans,
-                                                     const std::set<uint16_t>& ports) {
+                                                     const ComparedPorts& ports) {
   std::vector<history::CompleteSpan> complete;
   for (auto first = spans.begin(); first != spans.end(); first = spans.lower_bound(*first + kSpansAtOnce)) {
     std::map<ripplemap::PieceId, Piece> pieces;
@@ -94,6 +102,17 @@ std::vector<history::CompleteSpan> ReadCompleteSpans(const ripplemap::CollectorS
     }
   }
   return complete;
+}
+
+void RecordEarlySpans(const Access& access, const Mesh& mesh, Micros start, HistoryWriter& history) {
+  std::set<SpanId> spans;
+  for (SpanId span = ripplemap::SpanOf(start); span < ripplemap::SpanOf(Now()) - 1; ++span)
+    spans.insert(span);
+  for (const Host& host : mesh.hosts) {
+    for (const auto& span :
+         ReadCompleteSpans(access.Collectors().at(mesh.sites[host.site]), host.name, spans, {}))
+      history.Add([&](Event& event) { *event.mutable_early_span() = span; });
+  }
 }
 
 void RequireCollectorsWell(const std::map<std::string, ripplemap::CollectorSet>& sites) {

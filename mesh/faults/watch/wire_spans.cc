@@ -39,6 +39,29 @@ void WireSpans::Add(const Segment& syn) {
   for (SpanId span = first; span <= last; ++span) spans_[{syn.clock_step, span}].add_maybe(key);
 }
 
+void WireSpans::AddRequest(const Segment& request) {
+  const auto [entry, is_first] = latest_requests_.try_emplace({request.from, request.to});
+  LatestRequest& latest = entry->second;
+  if (!is_first && latest.sequence == request.sequence) return;
+  latest = {.sequence = request.sequence};
+  const SpanId first = SpanOf(request.TimeOfDay() - kSpanEdge);
+  const SpanId last = SpanOf(request.TimeOfDay() + kSpanEdge);
+  for (SpanId number = first; number <= last; ++number) {
+    history::WireSpan& span = spans_[{request.clock_step, number}];
+    span.set_maybe_requests(span.maybe_requests() + 1);
+    if (first == last) latest.sure_once_answered = &span;
+  }
+}
+
+void WireSpans::AddReply(const Segment& reply) {
+  const auto latest = latest_requests_.find({reply.to, reply.from});
+  if (latest == latest_requests_.end()) return;
+  if (history::WireSpan* span = std::exchange(latest->second.sure_once_answered, nullptr)) {
+    span->set_maybe_requests(span->maybe_requests() - 1);
+    span->set_sure_requests(span->sure_requests() + 1);
+  }
+}
+
 std::vector<history::WireSpan> WireSpans::Take(const std::string& host, const std::vector<Stay>& stays) {
   std::vector<history::WireSpan> taken;
   const auto add = [&](SpanId span, history::WireSpan entry) {

@@ -27,6 +27,22 @@ TEST(WireSpansTest, MarksWhatAStepForwardSkips) {
               ElementsAre("1:1", "2!", "3!", "4!", "5:1"));
 }
 
+TEST(WireSpansTest, IsSureOnlyOfRequestsThatWereAnsweredAndFarFromTheEdge) {
+  WireSpans spans;
+  const auto ask = [&](Micros at, uint32_t sequence) {
+    spans.AddRequest({.time = at, .sequence = sequence});
+  };
+  ask(6 * kSecond, 1);
+  ask(6 * kSecond, 1);
+  spans.AddReply({});
+  ask(7 * kSecond, 2);
+  ask(10 * kSecond - 1, 3);
+  spans.AddReply({});
+  const history::WireSpan span = spans.Take("h", {{0, 12 * kSecond, 0}}).at(0);
+  EXPECT_EQ(span.sure_requests(), 1U);
+  EXPECT_EQ(span.maybe_requests(), 2U);
+}
+
 TEST(WireSpansTest, KeepsTwoPassesThroughASpanApart) {
   WireSpans spans;
   spans.Add({.time = 6 * kSecond, .sequence = 1});

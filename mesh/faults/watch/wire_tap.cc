@@ -8,6 +8,7 @@
 #include "mesh/faults/watch/read_back.h"
 #include "mesh/faults/watch/recovery.h"
 #include "mesh/lab/network.h"
+#include "mesh/process/wire.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemesh {
@@ -15,13 +16,14 @@ namespace {
 
 constexpr int kLoopback = 1;
 
-std::map<uint16_t, WireAudit::Protocol> ProtocolsOn(const Mesh& mesh, size_t host) {
-  constexpr uint32_t kRequestBytes = 8;  // of the stand-in
+std::map<uint16_t, WireAudit::Protocol> ProtocolsOn(const Deployment& deployment, size_t host) {
   std::map<uint16_t, WireAudit::Protocol> protocols;
-  for (const Service& service : mesh.services) {
+  for (const Service& service : deployment.mesh.services) {
     if (std::ranges::count(service.hosts, host) == 0) continue;
-    protocols[service.port] = {.request_bytes = kRequestBytes,
-                               .handshake_turns = static_cast<uint32_t>(service.handshake_turns)};
+    const bool udp = deployment.udp_services.contains(service.name);
+    protocols[service.port] = {
+        .request_bytes = static_cast<uint32_t>(udp ? sizeof(Datagram) : sizeof(Request)),
+        .handshake_turns = static_cast<uint32_t>(service.handshake_turns)};
   }
   return protocols;
 }
@@ -34,17 +36,19 @@ WireTap::WireTap(const Deployment& deployment, size_t host, const std::string& i
       site_(deployment.mesh.sites[deployment.mesh.hosts[host].site]),
       address_(ripplemap::Address::Parse(deployment.host_addresses[host]).value()),
       contained_(contained),
-      audit_(ProtocolsOn(deployment.mesh, host)) {
+      audit_(ProtocolsOn(deployment, host)) {
   const auto ifindex = static_cast<int>(if_nametoindex(interface.c_str()));
   if (ifindex == 0) throw ripplemap::Error("there is no interface {}", interface);
   devices_ = {{kLoopback, Device::kWire}, {ifindex, Device::kWire}};
   for (const Service& service : deployment.mesh.services) {
     ports_.insert(service.port);
-    if (std::ranges::count(service.hosts, host) > 0) own_services_[service.port] = service.name;
+    if (std::ranges::count(service.hosts, host) == 0) continue;
+    own_services_[service.port] = service.name;
+    if (!service.multiplex && service.handshake_turns == 0) counted_ports_.insert(service.port);
   }
   if (ports_.empty()) throw ripplemap::Error("the mesh has no service to watch");
   // A filter that named thousands of ports would not fit in the kernel.
-  capture_.emplace(fmt::format("tcp portrange {}-{}", *ports_.begin(), *ports_.rbegin()),
+  capture_.emplace(fmt::format("portrange {}-{}", *ports_.begin(), *ports_.rbegin()),
                    [this](const Segment& segment) { Add(segment); });
 }
 
@@ -83,6 +87,9 @@ void WireTap::Add(const Segment& segment) {
            own_services_.contains(end.port);
   };
   if (is_own(segment.from) || is_own(segment.to)) audit_.AddFromWire(segment);
+  if (segment.payload_bytes == 0) return;
+  if (is_own(segment.to) && counted_ports_.contains(segment.to.port)) spans_.AddRequest(segment);
+  if (is_own(segment.from)) spans_.AddReply(segment);
 }
 
 void WireTap::RecordSpans(const Access& access, HistoryWriter& history) {
@@ -90,8 +97,10 @@ void WireTap::RecordSpans(const Access& access, HistoryWriter& history) {
   std::set<ripplemap::SpanId> numbers;
   for (const history::WireSpan& span : wire) numbers.insert(span.span());
   std::vector<history::CompleteSpan> recorded;
-  AwaitRecovery(history,
-                [&] { recorded = ReadCompleteSpans(access.Collectors().at(site_), host_, numbers, ports_); });
+  AwaitRecovery(history, [&] {
+    recorded = ReadCompleteSpans(access.Collectors().at(site_), host_, numbers,
+                                 {.of_connections = ports_, .of_requests = counted_ports_});
+  });
   CancelMatches(wire, recorded);
   for (const auto& span : wire) history.Add([&](Event& event) { *event.mutable_wire_span() = span; });
   for (const auto& span : recorded) history.Add([&](Event& event) { *event.mutable_complete_span() = span; });
@@ -107,6 +116,7 @@ std::vector<TappedHold> WireTap::Finish(const std::vector<Stall>& stalls, const 
     history::Hold& entry = holds.emplace_back(TappedHold{.host = position_, .wire = hold}).entry;
     entry.set_host(host_);
     entry.set_reply(hold.reply);
+    entry.set_udp(hold.udp);
     entry.set_requested(hold.requested);
     entry.set_from(hold.from);
     entry.set_until(hold.until);
@@ -120,6 +130,7 @@ std::vector<TappedHold> WireTap::Finish(const std::vector<Stall>& stalls, const 
     totals.set_requests(report.requests);
     totals.set_over_budget(report.over_budget);
     totals.set_held_twice(report.held_twice);
+    totals.set_stranded(report.stranded);
     totals.set_dropped_by_capture(dropped);
   });
   return holds;

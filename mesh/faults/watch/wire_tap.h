@@ -46,6 +46,7 @@ class WireTap {
   WireAudit audit_;
   std::set<uint16_t> ports_;                      // of all services
   std::map<uint16_t, std::string> own_services_;  // by port
+  std::set<uint16_t> counted_ports_;              // of those whose packets each hold one request
   WireSpans spans_;
   std::optional<Capture> capture_;
 };
