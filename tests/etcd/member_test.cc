@@ -11,6 +11,7 @@
 #include "plumbing/base/endpoint.h"
 #include "plumbing/base/file.h"
 #include "plumbing/config/config.h"
+#include "plumbing/tasks/repeater.h"
 #include "roles/cluster/layout.h"
 #include "roles/cluster/local.h"
 #include "roles/cluster/setup.h"
@@ -147,23 +148,17 @@ PATH=${PATH#*:} exec etcd "$@")");
   std::optional<EtcdClient> client_;
 };
 
-TEST_F(EtcdMembers, ServeTransactionsAndLeasesToControllersOnly) {
-  const LeaseId lease = client_->GrantLease(60);
-  const std::optional<int64_t> fence =
-      client_->Commit(Transaction().IfAbsent("a/leader").Put("a/leader", "x", lease));
-  ASSERT_TRUE(fence);
+TEST_F(EtcdMembers, ServeTransactionsToControllersOnly) {
+  ASSERT_TRUE(client_->Commit(Transaction().IfAbsent("a/leader").Put("a/leader", "x")));
   EXPECT_FALSE(client_->Commit(Transaction().IfAbsent("a/leader").Put("a/leader", "y")));
-  EXPECT_TRUE(client_->Commit(Transaction()
-                                  .IfCreatedAt("a/leader", *fence)
-                                  .IfValue("a/leader", "x")
-                                  .Put("a/head", "1")
-                                  .Put("b", "2")));
-  EXPECT_FALSE(client_->Commit(Transaction().IfValue("b", "1").Delete("b")));
+  EXPECT_TRUE(client_->Commit(Transaction().IfValue("a/leader", "x").Put("a/head", "1").Put("b", "2")));
+  EXPECT_FALSE(client_->Commit(Transaction().IfValue("b", "1").Put("b", "3")));
   EXPECT_EQ(client_->List("a/").size(), 2);
-  EXPECT_TRUE(client_->RenewLease(lease));
-  client_->RevokeLease(lease);
-  EXPECT_FALSE(client_->RenewLease(lease));
-  EXPECT_FALSE(client_->Get("a/leader"));
+  const auto raise_to = [&](const std::string& value) {
+    return client_->ListThroughLog("b", Transaction().IfValueBelow("b", value).Put("b", value)).at(0).value();
+  };
+  EXPECT_EQ(raise_to("4"), "4");
+  EXPECT_EQ(raise_to("3"), "4");
 
   for (const fs::path& file :
        {ClientConfigFile(folder_.path(), "reader"), ClientConfigFile(folder_.path(), "operator"),
@@ -211,6 +206,7 @@ TEST_F(EtcdMembers, AMemberThatOnlyCrashedKeepsItsPlace) {
   const uint64_t id = IdOf(1);
   Kill({1});
   Put("head", "missed");
+  const Repeater renewals(0, [&](const std::stop_token&) { Put("renewal", "steady writes"); });
   const fs::path pid_file = folder_.path() / "pid";
   StartDoomed(1, fmt::format("echo $$ > '{}'", pid_file.native()));
   ExpectOnEveryMember("head", "missed");

@@ -14,7 +14,6 @@ namespace {
 namespace wire = etcdserverpb;
 
 constexpr std::chrono::milliseconds kLate(250);
-constexpr const char* kUnusedKey = "/ripplemap/unused";
 
 // The first key after all those with the prefix. To etcd, "\0" means no end.
 std::string EndOfPrefix(std::string prefix) {
@@ -86,8 +85,8 @@ wire::Compare& Transaction::AddCondition(const std::string& key, wire::Compare::
   return condition;
 }
 
-Transaction& Transaction::IfCreatedAt(const std::string& key, int64_t revision) {
-  AddCondition(key, wire::Compare::CREATE).set_create_revision(revision);
+Transaction& Transaction::IfAbsent(const std::string& key) {
+  AddCondition(key, wire::Compare::CREATE).set_create_revision(0);
   return *this;
 }
 
@@ -96,16 +95,17 @@ Transaction& Transaction::IfValue(const std::string& key, const std::string& val
   return *this;
 }
 
-Transaction& Transaction::Put(const std::string& key, const std::string& value, LeaseId lease) {
-  wire::PutRequest& put = *request_.add_success()->mutable_request_put();
-  put.set_key(key);
-  put.set_value(value);
-  put.set_lease(lease);
+Transaction& Transaction::IfValueBelow(const std::string& key, const std::string& value) {
+  wire::Compare& condition = AddCondition(key, wire::Compare::VALUE);
+  condition.set_result(wire::Compare::LESS);
+  condition.set_value(value);
   return *this;
 }
 
-Transaction& Transaction::Delete(const std::string& key) {
-  request_.add_success()->mutable_request_delete_range()->set_key(key);
+Transaction& Transaction::Put(const std::string& key, const std::string& value) {
+  wire::PutRequest& put = *request_.add_success()->mutable_request_put();
+  put.set_key(key);
+  put.set_value(value);
   return *this;
 }
 
@@ -165,35 +165,40 @@ Response EtcdClient::Race(const Start& start) {
   throw Error("etcd: {}", status.error_message());
 }
 
-std::vector<EtcdEntry> EtcdClient::Range(const std::string& key, const std::string& end) {
+wire::RangeResponse EtcdClient::Range(const std::string& key, const std::string& end, int64_t revision) {
   wire::RangeRequest request;
   request.set_key(key);
   request.set_range_end(end);
-  const auto response = Race<wire::RangeResponse>(
+  request.set_revision(revision);
+  return Race<wire::RangeResponse>(
       [&](auto& stub, auto* context, auto* queue) { return stub.AsyncRange(context, request, queue); });
-  return {response.kvs().begin(), response.kvs().end()};
 }
 
 std::optional<EtcdEntry> EtcdClient::Get(const std::string& key) {
-  std::vector<EtcdEntry> entries = Range(key, "");
-  if (entries.empty()) return std::nullopt;
-  return std::move(entries.front());
+  const wire::RangeResponse response = Range(key);
+  if (response.kvs().empty()) return std::nullopt;
+  return response.kvs(0);
 }
 
-std::vector<EtcdEntry> EtcdClient::List(const std::string& prefix) {
-  return Range(prefix.empty() ? std::string{'\0'} : prefix, EndOfPrefix(prefix));
+std::vector<EtcdEntry> EtcdClient::List(const std::string& prefix, int64_t revision) {
+  const wire::RangeResponse response =
+      Range(prefix.empty() ? std::string{'\0'} : prefix, EndOfPrefix(prefix), revision);
+  return {response.kvs().begin(), response.kvs().end()};
 }
 
-std::vector<EtcdEntry> EtcdClient::ListThroughLog(const std::string& prefix) {
-  wire::TxnRequest request;
-  wire::RangeRequest& range = *request.add_success()->mutable_request_range();
-  range.set_key(prefix);
-  range.set_range_end(EndOfPrefix(prefix));
-  request.add_success()->mutable_request_delete_range()->set_key(kUnusedKey);  // which makes it a write
+int64_t EtcdClient::Revision() { return Range("/").header().revision(); }
+
+std::vector<EtcdEntry> EtcdClient::ListThroughLog(const std::string& prefix, const Transaction& first) {
+  wire::TxnRequest request = first.request();
+  request.add_success()->mutable_request_delete_range()->set_key(kReadMarker);  // which makes it a write
+  for (wire::RequestOp* list : {request.add_success(), request.add_failure()}) {
+    list->mutable_request_range()->set_key(prefix);
+    list->mutable_request_range()->set_range_end(EndOfPrefix(prefix));
+  }
   const auto response = Race<wire::TxnResponse>(
       [&](auto& stub, auto* context, auto* queue) { return stub.AsyncTxn(context, request, queue); });
   if (response.responses().empty()) throw Error("etcd: a transaction's answer is empty");
-  const auto& entries = response.responses(0).response_range().kvs();
+  const auto& entries = response.responses().rbegin()->response_range().kvs();
   return {entries.begin(), entries.end()};
 }
 
@@ -204,42 +209,6 @@ std::optional<int64_t> EtcdClient::Commit(const Transaction& transaction) {
   });
   if (!response.succeeded()) return std::nullopt;
   return response.header().revision();
-}
-
-LeaseId EtcdClient::GrantLease(int64_t seconds) {
-  wire::LeaseGrantRequest request;
-  request.set_ttl(seconds);
-  wire::LeaseGrantResponse response;
-  Call(Repeat::kSafe, [&](const auto& channel, auto* context) {
-    return wire::Lease::Stub(channel).LeaseGrant(context, request, &response);
-  });
-  return response.id();
-}
-
-bool EtcdClient::RenewLease(LeaseId lease) {
-  wire::LeaseKeepAliveRequest request;
-  request.set_id(lease);
-  wire::LeaseKeepAliveResponse response;
-  Call(Repeat::kSafe, [&](const auto& channel, auto* context) {
-    wire::Lease::Stub stub(channel);
-    const auto stream = stub.LeaseKeepAlive(context);
-    const bool answered = stream->Write(request) && stream->Read(&response);
-    stream->WritesDone();
-    const grpc::Status status = stream->Finish();
-    if (answered) return grpc::Status::OK;
-    return status.ok() ? grpc::Status(grpc::UNAVAILABLE, "no answer") : status;
-  });
-  return response.ttl() > 0;
-}
-
-void EtcdClient::RevokeLease(LeaseId lease) {
-  wire::LeaseRevokeRequest request;
-  request.set_id(lease);
-  wire::LeaseRevokeResponse response;
-  Call(Repeat::kSafe, [&](const auto& channel, auto* context) {
-    const grpc::Status status = wire::Lease::Stub(channel).LeaseRevoke(context, request, &response);
-    return status.error_code() == grpc::NOT_FOUND ? grpc::Status::OK : status;
-  });
 }
 
 std::vector<EtcdMember> EtcdClient::Members() {

@@ -21,20 +21,19 @@ class Status;
 
 namespace ripplemap {
 
-using EtcdEntry = etcdserverpb::KeyValue;  // key, value, create_revision, mod_revision, lease
+using EtcdEntry = etcdserverpb::KeyValue;  // key, value, and revisions
 using EtcdMember = etcdserverpb::Member;
-using LeaseId = int64_t;
+
+// Every ListThroughLog deletes this key, which never exists. No text contains it, as it is not UTF-8.
+inline constexpr const char* kReadMarker = "/ripplemap/read\xff";
 
 // Changes that are made together, and only if all of the conditions hold. At most 128 of each.
 class Transaction {
  public:
-  // A key that doesn't exist has revision 0.
-  Transaction& IfCreatedAt(const std::string& key, int64_t revision);
-  Transaction& IfAbsent(const std::string& key) { return IfCreatedAt(key, 0); }
+  Transaction& IfAbsent(const std::string& key);
   Transaction& IfValue(const std::string& key, const std::string& value);
-  // A key with a lease is deleted when the lease ends.
-  Transaction& Put(const std::string& key, const std::string& value, LeaseId lease = 0);
-  Transaction& Delete(const std::string& key);
+  Transaction& IfValueBelow(const std::string& key, const std::string& value);
+  Transaction& Put(const std::string& key, const std::string& value);
 
   const etcdserverpb::TxnRequest& request() const { return request_; }
 
@@ -53,23 +52,19 @@ class EtcdClient {
   EtcdClient(const google::protobuf::RepeatedPtrField<pb::Peer>& members, const Credentials& credentials,
              Micros timeout = kSecond);
 
-  // These two are meant to be linearizable, but etcd 3.4 can answer from the past after one of its processes
+  // These three are meant to be linearizable, but etcd 3.4 can answer from the past after one of its processes
   // has been paused (etcd-io/etcd#20418). A list is in the order of its keys.
   std::optional<EtcdEntry> Get(const std::string& key);
-  std::vector<EtcdEntry> List(const std::string& prefix);
+  std::vector<EtcdEntry> List(const std::string& prefix, int64_t revision = 0);  // 0 for the newest
+  int64_t Revision();
   // A list that is sure to be current, because it takes its turn in etcd's log as a write does. It costs a
-  // sync of etcd's disks, but changes no key and no revision.
-  std::vector<EtcdEntry> ListThroughLog(const std::string& prefix);
+  // sync of etcd's disks. `first` is applied just before, in the same step, and is the only change. It may be
+  // applied again later, and the loss of a disk may undo it.
+  std::vector<EtcdEntry> ListThroughLog(const std::string& prefix, const Transaction& first = {});
 
   // The revision that the changes got, or nothing if a condition was false. It is sent at most once, and
   // after an Error it may or may not take effect, even later.
   std::optional<int64_t> Commit(const Transaction& transaction);
-
-  // etcd rounds a life of under 2 s up.
-  LeaseId GrantLease(int64_t seconds);
-  // False if the lease has ended.
-  bool RenewLease(LeaseId lease);
-  void RevokeLease(LeaseId lease);
 
   std::vector<EtcdMember> Members();
   // The name of the member that leads, or "".
@@ -86,7 +81,7 @@ class EtcdClient {
   void Call(Repeat repeat, const Attempt& attempt);
   template <typename Response, typename Start>
   Response Race(const Start& start);
-  std::vector<EtcdEntry> Range(const std::string& key, const std::string& end);
+  etcdserverpb::RangeResponse Range(const std::string& key, const std::string& end = "", int64_t revision = 0);
 
   std::vector<std::shared_ptr<grpc::Channel>> channels_;
   Micros timeout_;

@@ -5,10 +5,10 @@
 namespace ripplemap::controller {
 namespace {
 
-constexpr Micros kPollPause = 150 * kMillisecond;
-constexpr Micros kRenewalPeriod = 400 * kMillisecond;
+constexpr Micros kPollPause = 100 * kMillisecond;
+constexpr Micros kProbePause = 250 * kMillisecond;
 // After a term has failed here, the other controllers get their turn first.
-constexpr Micros kStandBack = 1500 * kMillisecond;
+constexpr Micros kStandBack = LeaseWatch::kLife + 500 * kMillisecond;
 
 prometheus::Gauge& LeadingGauge(Metrics& metrics) {
   return metrics.Gauge("controller_leading", "1 while this controller leads");
@@ -19,11 +19,14 @@ prometheus::Gauge& LeadingGauge(Metrics& metrics) {
 Elector::Elector(std::string name, LeaderParts parts) : name_(std::move(name)), parts_(std::move(parts)) {
   LeadingGauge(parts_.metrics).Set(0);
   thread_.emplace(kPollPause, [this](const std::stop_token&) { Step(); });
-  watcher_.emplace(kPollPause, [this](const std::stop_token&) { WatchLeader(); });
+  // The archive remembers who was silent, so that a takeover or a read doesn't wait for them.
+  prober_.emplace(kProbePause, [this](const std::stop_token& stop) {
+    for (size_t i = 0; i < parts_.archive.members().size() && !stop.stop_requested(); ++i)
+      parts_.archive.Describe(i);
+  });
 }
 
 Elector::~Elector() {
-  watcher_.reset();
   thread_.reset();
   StepDown();
 }
@@ -49,55 +52,42 @@ void Elector::NoteFailure(const std::string& failure) {
 // While etcd is silent a term goes on, but nothing vouches for its plans and its head can't move.
 void Elector::Step() {
   try {
-    const Micros asked_at = parts_.clock.Steady();
-    const Snapshot snapshot = claim_ ? parts_.registry.Read() : parts_.registry.Peek();
-    {
-      const std::scoped_lock lock(mutex_);
-      seen_token_ = snapshot.leader_token;
-    }
     if (claim_) {
-      Lead(*claim_, snapshot, asked_at);
+      Lead(*claim_);
     } else {
-      Follow(snapshot);
+      Follow();
     }
   } catch (const std::exception& error) {
     NoteFailure(error.what());
   }
 }
 
-void Elector::WatchLeader() {
-  std::unique_lock lock(mutex_);
-  const std::string token = seen_token_;
-  lock.unlock();
-  if (!challenger_.Step(token)) return;
-  LogWarning("deposed a silent leader", {{"leader", HolderOf(token)}});
-  thread_->Wake();
-}
-
-void Elector::Follow(const Snapshot& snapshot) {
-  if (!snapshot.leader_token.empty() || parts_.clock.Steady() < next_campaign_) return;
-  claim_ = parts_.registry.Campaign(name_);
+void Elector::Follow() {
+  const Snapshot seen = parts_.registry.Peek();
+  const Micros now = parts_.clock.Steady();
+  if (!lease_.HasRunOut(seen, now) || now < next_campaign_) return;
+  claim_ = parts_.registry.Campaign(name_, seen);
   if (!claim_) return;
-  LogInfo("elected");
+  LogInfo("elected", {{"after", seen.leader()}});
   parts_.metrics.Counter("controller_terms_total", "Elections that this controller has won").Increment();
   LeadingGauge(parts_.metrics).Set(1);
   const std::scoped_lock lock(mutex_);
   leader_ = std::make_shared<Leader>(parts_, *claim_);
 }
 
-void Elector::Lead(const Claim& claim, const Snapshot& snapshot, Micros asked_at) {
+void Elector::Lead(const Claim& claim) {
+  const Micros asked_at = parts_.clock.Steady();
+  const Snapshot snapshot = parts_.registry.Renew(claim, asked_at);
   try {
-    if (snapshot.leader_token != claim.token) throw Error("deposed: its claim in etcd has ended");
+    if (snapshot.leader_token != claim.token) throw Error("deposed: its lease in etcd ran out");
     leader()->Vouch(snapshot, asked_at);
   } catch (const Error& error) {
     NoteFailure(error.what());
     StepDown();
-    return;
   }
-  if (snapshot.challenged_token == claim.token) parts_.registry.AnswerChallenge(claim);
-  if (asked_at - renewed_at_ >= kRenewalPeriod && parts_.registry.Renew(claim)) renewed_at_ = asked_at;
 }
 
+// The lease is left to run out, as the plans that are already on their way do.
 void Elector::StepDown() {
   if (!claim_) return;
   std::shared_ptr<Leader> ended;
@@ -106,11 +96,6 @@ void Elector::StepDown() {
     ended = std::move(leader_);
   }
   LeadingGauge(parts_.metrics).Set(0);
-  try {
-    parts_.registry.Resign(*claim_);
-  } catch (const Unavailable& error) {
-    LogWarning("left the claim to run out", {{"error", error.what()}});
-  }
   claim_.reset();
   next_campaign_ = parts_.clock.Steady() + kStandBack;
 }

@@ -113,6 +113,7 @@ void Leader::Vouch(const Snapshot& snapshot, Micros asked_at) {
   if (asked_at > contact_due_) throw Error("it reaches no detector and no collector");
   if (!ready_) return;
   const Rounds::Progress progress = rounds_->progress();
+  if (snapshot.head.value.term() > progress.head.term()) throw Error("an operator has replaced the map");
   const bool may_predate_head = asked_at <= progress.head_moved_at;
   if (may_predate_head && snapshot.head.value.term() != progress.head.term()) return;
   const uint64_t revision = snapshot.settings.value.settings().revision();

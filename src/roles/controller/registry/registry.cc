@@ -1,5 +1,8 @@
 #include "roles/controller/registry/registry.h"
 
+#include <absl/random/random.h>
+#include <absl/strings/numbers.h>
+
 #include "questions/source/control.h"
 #include "questions/source/packing.h"
 #include "roles/controller/archive/replica.h"
@@ -9,10 +12,12 @@ namespace {
 
 constexpr const char* kPrefix = "/ripplemap/control/";
 constexpr const char* kLeaderKey = "/ripplemap/control/leader";
-constexpr const char* kChallengeKey = "/ripplemap/control/challenge";
+constexpr const char* kRenewalKey = "/ripplemap/control/renewal";
 constexpr const char* kHeadKey = "/ripplemap/control/head";
 constexpr const char* kSettingsKey = "/ripplemap/control/settings";
-constexpr int64_t kLeaseSeconds = 3;
+
+// Of one width, since etcd compares values as bytes.
+std::string RenewalAt(Micros time) { return fmt::format("{:020}", time); }
 
 template <typename Call>
 auto OrUnavailable(const Call& call) {
@@ -43,7 +48,7 @@ Snapshot SnapshotOf(const std::vector<EtcdEntry>& entries) {
   for (const EtcdEntry& entry : entries) {
     const std::string& bytes = entry.value();
     if (entry.key() == kLeaderKey) snapshot.leader_token = bytes;
-    if (entry.key() == kChallengeKey) snapshot.challenged_token = bytes;
+    if (entry.key() == kRenewalKey) snapshot.renewal = bytes;
     if (entry.key() == kHeadKey) snapshot.head = {ParseMessage<pb::Head>(bytes), bytes};
     if (entry.key() == kSettingsKey) snapshot.settings = {ParseMessage<pb::StoredSettings>(bytes), bytes};
   }
@@ -53,43 +58,33 @@ Snapshot SnapshotOf(const std::vector<EtcdEntry>& entries) {
 
 }  // namespace
 
+Micros Snapshot::renewed_at() const {
+  Micros time = 0;
+  return absl::SimpleAtoi(renewal, &time) ? time : 0;
+}
+
 Snapshot Registry::Read() {
-  return SnapshotOf(OrUnavailable([&] { return store_.ListThroughLog(kPrefix); }));
+  return SnapshotOf(OrUnavailable([&] { return store_.ListThroughLog(kPrefix, {}); }));
 }
 
 Snapshot Registry::Peek() {
   return SnapshotOf(OrUnavailable([&] { return store_.List(kPrefix); }));
 }
 
-std::optional<Claim> Registry::Campaign(const std::string& name) {
-  const LeaseId lease = OrUnavailable([&] { return store_.GrantLease(kLeaseSeconds); });
-  Claim claim{.token = fmt::format("{} {:x}", name, lease), .lease = lease};
-  if (!Commit(Transaction().IfAbsent(kLeaderKey).Put(kLeaderKey, claim.token, lease))) return std::nullopt;
+std::optional<Claim> Registry::Campaign(const std::string& name, const Snapshot& seen) {
+  Claim claim{.token = fmt::format("{} {:x}", name, absl::Uniform<uint64_t>(absl::BitGen()))};
+  Transaction transaction;
+  Require(transaction, kLeaderKey, seen.leader_token);
+  Require(transaction, kRenewalKey, seen.renewal);
+  if (!Commit(transaction.Put(kLeaderKey, claim.token).Put(kRenewalKey, RenewalAt(0)))) return std::nullopt;
   return claim;
 }
 
-bool Registry::Renew(const Claim& claim) {
-  return OrUnavailable([&] { return store_.RenewLease(claim.lease); });
-}
-
-void Registry::Resign(const Claim& claim) {
-  OrUnavailable([&] { store_.RevokeLease(claim.lease); });
-}
-
-bool Registry::Challenge(const std::string& token) {
-  return Commit(Transaction().IfValue(kLeaderKey, token).Put(kChallengeKey, token));
-}
-
-void Registry::AnswerChallenge(const Claim& claim) {
-  Commit(Transaction().IfValue(kChallengeKey, claim.token).Delete(kChallengeKey));
-}
-
-bool Registry::Depose(const std::string& token) {
-  return Commit(Transaction()
-                    .IfValue(kLeaderKey, token)
-                    .IfValue(kChallengeKey, token)
-                    .Delete(kLeaderKey)
-                    .Delete(kChallengeKey));
+Snapshot Registry::Renew(const Claim& claim, Micros asked_at) {
+  const std::string renewal = RenewalAt(asked_at);
+  Transaction transaction;
+  transaction.IfValue(kLeaderKey, claim.token).IfValueBelow(kRenewalKey, renewal).Put(kRenewalKey, renewal);
+  return SnapshotOf(OrUnavailable([&] { return store_.ListThroughLog(kPrefix, transaction); }));
 }
 
 bool Registry::MoveHead(const Claim& claim, const Registered<pb::Head>& from,
@@ -107,7 +102,7 @@ bool Registry::Install(const Snapshot& seen, const Registered<pb::Head>& head) {
 }
 
 bool Registry::Overthrow(const Snapshot& seen, const pb::Head& head) {
-  return Commit(Installation(seen, Registered<pb::Head>::Of(head)).Delete(kLeaderKey));
+  return Commit(Installation(seen, Registered<pb::Head>::Of(head)));
 }
 
 bool Registry::Commit(const Transaction& transaction) {

@@ -22,7 +22,6 @@ struct Registered {
 // One controller's claim to lead. No two claims have the same token.
 struct Claim {
   std::string token;
-  LeaseId lease = 0;
 };
 
 // The name of the controller that made a claim.
@@ -33,10 +32,12 @@ struct Snapshot {
   std::string leader_token;
   Registered<pb::Head> head;
   Registered<pb::StoredSettings> settings;
-  std::string challenged_token;
+  std::string renewal;  // the leader's last, as etcd holds it
 
   // The leading controller's name, or "".
   std::string leader() const { return HolderOf(leader_token); }
+  // When the leader asked for that renewal, by its own steady clock. 0 before the first.
+  Micros renewed_at() const;
 };
 
 // The controllers' keys in etcd. Thread-safe. Each method throws Unavailable if etcd doesn't answer; a
@@ -50,16 +51,12 @@ class Registry {
   // Cheaper, but it may be out of date, so no promise may rest on it.
   Snapshot Peek();
 
-  // Succeeds if nobody leads. The claim ends a few seconds after its last renewal.
-  std::optional<Claim> Campaign(const std::string& name);
-  bool Renew(const Claim& claim);
-  void Resign(const Claim& claim);
-
-  // A quicker end for the claim of a leader that has gone silent. Depose ends the claim if it has been
-  // challenged, and has not answered since. Challenge and Depose say whether they did anything.
-  bool Challenge(const std::string& token);
-  void AnswerChallenge(const Claim& claim);
-  bool Depose(const std::string& token);
+  // Succeeds if the leader and its last renewal are still as in `seen`. A claim ends in no other way, and
+  // LeaseWatch says when it may.
+  std::optional<Claim> Campaign(const std::string& name, const Snapshot& seen = {});
+  // A Read that also renews the claim, if the answer shows that it still leads. `asked_at` is by the steady
+  // clock.
+  Snapshot Renew(const Claim& claim, Micros asked_at);
 
   // If `claim` still leads and the head is still `from`.
   bool MoveHead(const Claim& claim, const Registered<pb::Head>& from, const Registered<pb::Head>& to);
@@ -67,7 +64,7 @@ class Registry {
   bool ChangeSettings(const Registered<pb::StoredSettings>& from, const pb::StoredSettings& to);
   // If the leader, the head and the settings are still as in `seen`: puts the head and its settings in force.
   bool Install(const Snapshot& seen, const Registered<pb::Head>& head);
-  // The same whoever leads, and it ends their claim.
+  // The same whoever leads. They can't move the head again, and end their term when they see it.
   bool Overthrow(const Snapshot& seen, const pb::Head& head);
 
  private:

@@ -88,9 +88,11 @@ std::vector<EtcdEntry> FakeEtcd::List(const std::string& prefix) {
   return EntriesUnder(prefix, stale_.value_or(contents_));
 }
 
-std::vector<EtcdEntry> FakeEtcd::ListThroughLog(const std::string& prefix) {
+std::vector<EtcdEntry> FakeEtcd::ListThroughLog(const std::string& prefix, const Transaction& first) {
   CheckUp();
-  return EntriesUnder(prefix, contents());
+  const std::scoped_lock lock(mutex_);
+  Apply(first);
+  return EntriesUnder(prefix, contents_);
 }
 
 void FakeEtcd::MakeListsStale() {
@@ -98,52 +100,37 @@ void FakeEtcd::MakeListsStale() {
   stale_ = contents_;
 }
 
-// Knows only the conditions IfValue and IfAbsent.
-bool FakeEtcd::Commit(const Transaction& transaction) {
-  CheckUp();
-  const std::scoped_lock lock(mutex_);
-  for (const etcdserverpb::Compare& condition : transaction.request().compare()) {
+bool FakeEtcd::Apply(const Transaction& transaction) {
+  using etcdserverpb::Compare;
+  const auto holds = [&](const Compare& condition) {
     const auto found = contents_.find(condition.key());
-    const bool holds = condition.target() == etcdserverpb::Compare::VALUE
-                           ? found != contents_.end() && found->second.value() == condition.value()
-                           : found == contents_.end();
-    if (!holds) return false;
-  }
+    if (found == contents_.end()) return condition.target() == Compare::CREATE;
+    const std::string& value = found->second.value();
+    return condition.target() == Compare::VALUE &&
+           (condition.result() == Compare::LESS ? value < condition.value() : value == condition.value());
+  };
+  if (!std::ranges::all_of(transaction.request().compare(), holds)) return false;
   for (const auto& change : transaction.request().success()) {
-    contents_.erase(change.request_delete_range().key());
-    if (!change.has_request_put()) continue;
     EtcdEntry& entry = contents_[change.request_put().key()];
     entry.set_key(change.request_put().key());
     entry.set_value(change.request_put().value());
-    entry.set_lease(change.request_put().lease());
   }
+  return true;
+}
+
+bool FakeEtcd::Commit(const Transaction& transaction) {
+  CheckUp();
+  const std::scoped_lock lock(mutex_);
+  if (!Apply(transaction)) return false;
   if (lose_next_answer.exchange(false)) throw Error("etcd: deadline exceeded");
   return true;
 }
 
-LeaseId FakeEtcd::GrantLease(int64_t /*seconds*/) {
-  CheckUp();
-  const std::scoped_lock lock(mutex_);
-  return *leases_.insert(++last_lease_).first;
-}
-
-bool FakeEtcd::RenewLease(LeaseId lease) {
-  CheckUp();
-  const std::scoped_lock lock(mutex_);
-  return leases_.contains(lease);
-}
-
-void FakeEtcd::RevokeLease(LeaseId lease) {
-  CheckUp();
-  const std::scoped_lock lock(mutex_);
-  leases_.erase(lease);
-  std::erase_if(contents_, [&](const auto& entry) { return entry.second.lease() == lease; });
-}
-
 void FakeEtcd::EndAllLeases() {
   const std::scoped_lock lock(mutex_);
-  leases_.clear();
-  std::erase_if(contents_, [](const auto& entry) { return entry.second.lease() != 0; });
+  std::erase_if(contents_, [](const auto& entry) {
+    return entry.first.ends_with("/leader") || entry.first.ends_with("/renewal");
+  });
 }
 
 FakeEtcd::Contents FakeEtcd::contents() const {

@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -72,18 +71,15 @@ struct FakeMachines {
   std::vector<ArchiveMember> members;
 };
 
-// Leases end only when told.
 class FakeEtcd final : public KeyStore {
  public:
   using Contents = std::map<std::string, EtcdEntry>;
 
   std::vector<EtcdEntry> List(const std::string& prefix) override;
-  std::vector<EtcdEntry> ListThroughLog(const std::string& prefix) override;
+  std::vector<EtcdEntry> ListThroughLog(const std::string& prefix, const Transaction& first) override;
   bool Commit(const Transaction& transaction) override;
-  LeaseId GrantLease(int64_t seconds) override;
-  bool RenewLease(LeaseId lease) override;
-  void RevokeLease(LeaseId lease) override;
 
+  // Leaves the leader's place vacant.
   void EndAllLeases();
   Contents contents() const;
   void Restore(Contents contents);
@@ -95,12 +91,11 @@ class FakeEtcd final : public KeyStore {
 
  private:
   void CheckUp() const;
+  bool Apply(const Transaction& transaction);  // needs the lock
 
   mutable std::mutex mutex_;
   Contents contents_;
   std::optional<Contents> stale_;
-  std::set<LeaseId> leases_;
-  LeaseId last_lease_ = 0;
 };
 
 // Hosts h0, h1 and so on, in site east, each with one service s0, s1 and so on.

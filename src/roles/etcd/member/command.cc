@@ -30,8 +30,11 @@ std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& 
       "--experimental-peer-skip-client-san-verification",  // a member may connect from any of its addresses
       "--enable-grpc-gateway=false",
       "--pre-vote",
+      // An election then takes 0.5 to 1 s, and ends within the lease of the leading controller.
+      "--heartbeat-interval=50",
+      "--election-timeout=500",
       "--grpc-keepalive-min-time=500ms",
-      "--auto-compaction-retention=1h",
+      "--auto-compaction-retention=5m",
       "--snapshot-count=10000",
       "--max-wals=2",
       "--logger=zap",

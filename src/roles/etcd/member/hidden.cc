@@ -13,8 +13,6 @@ namespace ripplemap {
 namespace {
 namespace fs = std::filesystem;
 
-constexpr int kComparisons = 3;  // a write can come between the two reads
-
 std::string Loopback(uint16_t port) { return fmt::format("127.0.0.1:{}", port); }
 
 bool SameEntry(const EtcdEntry& a, const EtcdEntry& b) {
@@ -35,13 +33,15 @@ HiddenEtcd::Keys HiddenEtcd::CompareWith(EtcdClient& others) {
   FindPorts();
   Process etcd({.arguments = EtcdCommand(config_, own_), .own_group = false});
   EtcdClient local = Client();
-  int differences = 0;
-  const auto decided = [&] {
-    const std::vector<EtcdEntry> own = local.List("");
-    return std::ranges::equal(own, others.List(""), SameEntry) || ++differences == kComparisons;
+  bool same = false;
+  const auto compare = [&] {
+    const int64_t revision = others.Revision();  // the leader's renewals keep raising it
+    same = local.Revision() >= revision &&
+           std::ranges::equal(local.List("", revision), others.List("", revision), SameEntry);
+    return true;
   };
-  if (!Await(etcd, decided)) return Keys::kUnknown;
-  return differences < kComparisons ? Keys::kSame : Keys::kDifferent;
+  if (!Await(etcd, compare)) return Keys::kUnknown;
+  return same ? Keys::kSame : Keys::kDifferent;
 }
 
 std::string HiddenEtcd::WhyDataMayBeSound() {

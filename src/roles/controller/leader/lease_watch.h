@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "roles/controller/leader/plan_board.h"
+#include "roles/controller/registry/registry.h"
+
+namespace ripplemap::controller {
+
+// Tells a follower when the leader may be replaced: once every plan that its last renewal allowed has gone
+// stale. It compares no two machines' clocks, and assumes only that they run at nearly the same rate. Not
+// thread-safe.
+class LeaseWatch {
+ public:
+  // From the moment when the leader asked for a renewal.
+  static constexpr Micros kLife = PlanBoard::kFreshness + 100 * kMillisecond;
+  // etcd must be seen to work this long before the end, or a sound leader would lose its place whenever etcd
+  // had been away.
+  static constexpr Micros kLastChance = 500 * kMillisecond;
+
+  // Call it many times a second. `now` is by the steady clock, from after `seen` was read. Even a vacant
+  // place is watched for a whole life, since etcd may have been emptied under a leader.
+  bool HasRunOut(const Snapshot& seen, Micros now);
+
+ private:
+  struct Sighting {
+    std::string token;
+    Micros renewal = 0;        // by the leader's clock
+    Micros first_seen_at = 0;  // this and the rest are by ours
+    Micros ends_by = 0;
+    std::optional<Micros> late_since;
+  };
+
+  std::optional<Sighting> last_;
+};
+
+}  // namespace ripplemap::controller
