@@ -257,6 +257,16 @@ TEST_F(EtcdMembers, AMemberWhoseEtcdFailsForAnotherCauseIsNotTakenForALostDisk) 
   ExpectOnEveryMember("head", "after");
 }
 
+// Here the supervisor is wholly fooled into blaming the data.
+TEST_F(EtcdMembers, AWrongVerdictOnTheOnlyLogWithAChangeLosesNothing) {
+  LeaveAnEntryOnTheFirstMemberAlone();
+  StartDoomed(1, R"([ -d "${2#*=}/member" ] && exit 2)");
+  Start({2, 3});
+  AwaitProblem(2, "has the last change");
+  SetDoom("");
+  ExpectOnEveryMember("head", "after");
+}
+
 TEST_F(EtcdMembers, AMemberWhoseEtcdCannotRunKeepsItsPlaceAndItsData) {
   const uint64_t id = IdOf(1);
   Kill({1});

@@ -25,12 +25,24 @@ std::string Stamp(const fs::path& anchor) {
 }  // namespace
 
 pb::EtcdDisk MemberDisk::Inspect() const {
-  const auto [term, index] = LastPosition(folder_ / kWalFolder);
+  const auto [term, index] = ReadLogEnd(folder_ / kWalFolder).last;
   pb::EtcdDisk disk;
   disk.set_term(term);
   disk.set_index(index);
   disk.set_voter(index > 0 && fs::exists(folder_ / kVoterFile));
   disk.set_continuous(disk.voter() && ReadFile(folder_ / kVoterFile) == Stamp(folder_ / kAnchorFile));
+  return disk;
+}
+
+pb::EtcdDisk MemberDisk::InspectRefused() const {
+  pb::EtcdDisk disk = Inspect();
+  if (disk.voter()) {
+    const auto [term, index] = ReadLogEnd(folder_ / kWalFolder).last_change;
+    disk.set_stranded_term(term);
+    disk.set_stranded_index(index);
+  }
+  disk.clear_voter();
+  disk.clear_continuous();
   return disk;
 }
 

@@ -15,6 +15,8 @@ class MemberDisk {
 
   // May be called while etcd runs.
   pb::EtcdDisk Inspect() const;
+  // The same for a disk on which etcd fails: its log can't vote, but may hold changes that no other has.
+  pb::EtcdDisk InspectRefused() const;
 
   // Records that the log is a voter's, and that these very files are up to date in this boot of the machine.
   void MarkAsVoter() const;

@@ -3,16 +3,26 @@
 #include <algorithm>
 #include <vector>
 
+#include "roles/etcd/member/wal.h"
+
 namespace ripplemap {
 namespace {
 constexpr uint64_t kFoundingTerm = 1;
 
 bool IsLostOneOfTwoVoters(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
-  const auto any = [&](bool (pb::EtcdDisk::*is)() const) {
-    return std::ranges::any_of(disks, [&](const auto& disk) { return ((*disk).*is)(); });
-  };
   return disks.size() == 3 && !disks[self]->voter() && !disks[self]->joining() &&
-         any(&pb::EtcdDisk::joining) && any(&pb::EtcdDisk::continuous);
+         std::ranges::any_of(disks, [](const auto& disk) { return disk->joining(); }) &&
+         std::ranges::any_of(disks, [](const auto& disk) { return disk->continuous() && disk->running(); });
+}
+
+bool HasStrandedChange(std::span<const std::optional<pb::EtcdDisk>> disks) {
+  LogPosition stranded;
+  LogPosition usable;
+  for (const auto& disk : disks) {
+    stranded = std::max(stranded, {disk->stranded_term(), disk->stranded_index()});
+    if (disk->voter()) usable = std::max(usable, {disk->term(), disk->index()});
+  }
+  return stranded > usable;
 }
 
 }  // namespace
@@ -23,6 +33,7 @@ Restart DecideRestart(std::span<const std::optional<pb::EtcdDisk>> disks, size_t
   if (std::ranges::all_of(disks, [](const auto& disk) { return disk->term() <= kFoundingTerm; })) {
     return Restart::kFound;
   }
+  if (HasStrandedChange(disks)) return Restart::kStranded;
   if (IsLostOneOfTwoVoters(disks, self)) return Restart::kRefill;
   std::vector<size_t> voters;
   for (size_t i = 0; i < disks.size(); ++i) {

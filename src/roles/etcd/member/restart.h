@@ -11,7 +11,7 @@
 
 namespace ripplemap {
 
-enum class Restart { kWait, kFound, kResume, kRefill };
+enum class Restart { kWait, kFound, kResume, kRefill, kStranded };
 
 // `disks` has every member's disk, or nothing where its supervisor didn't answer, in one order on all of
 // them.
@@ -22,6 +22,8 @@ enum class Restart { kWait, kFound, kResume, kRefill };
 //  - A continuous disk resumes at once.
 //  - Other disks wait until all answer. Then just enough resume to make a majority, with the longest log
 //    among them. No election can do without its vote, so the leader has every committed entry.
+//  - A log that etcd refuses is never left behind while it has a change that the others lack. The change is
+//    stranded, and they wait until that etcd runs again or an operator empties its folder.
 Restart DecideRestart(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self);
 
 }  // namespace ripplemap

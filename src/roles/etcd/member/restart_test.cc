@@ -23,6 +23,16 @@ Disk Doubtful(uint64_t term, uint64_t index) {
 Disk Continuous(uint64_t term, uint64_t index) {
   Disk disk = Doubtful(term, index);
   disk->set_continuous(true);
+  disk->set_running(true);
+  return disk;
+}
+
+// Its last change is at that position, and a few renewals follow.
+Disk Refused(uint64_t term, uint64_t index) {
+  Disk disk = Doubtful(term, index + 3);
+  disk->clear_voter();
+  disk->set_stranded_term(term);
+  disk->set_stranded_index(index);
   return disk;
 }
 
@@ -72,13 +82,23 @@ TEST(Restart, OnlyOneOfTwoVotersIsRefilledInItsSeat) {
   EXPECT_THAT(Decisions({Continuous(2, 9), Doubtful(2, 5), joining}), ElementsAre(kResume, kResume, kWait));
 }
 
-TEST(Restart, ARefusedDiskIsErasedOnlyIfASoundOneIsLeft) {
+TEST(Restart, ARefusedDiskIsErasedOnlyIfARunningOneHasItsChanges) {
   Disk joining = Empty();
   joining->set_joining(true);
-  Disk refused = Doubtful(3, 12);
-  refused->clear_voter();
-  EXPECT_THAT(Decisions({Continuous(2, 9), refused, joining}), ElementsAre(kResume, kRefill, kWait));
-  EXPECT_THAT(Decisions({refused, refused, joining}), ElementsAre(kWait, kWait, kWait));
+  EXPECT_THAT(Decisions({Continuous(2, 9), Refused(2, 9), joining}), ElementsAre(kResume, kRefill, kWait));
+  EXPECT_THAT(Decisions({Continuous(2, 9), Refused(2, 10), joining}),
+              ElementsAre(kResume, kStranded, kStranded));
+  EXPECT_THAT(Decisions({Refused(2, 9), Refused(2, 9), joining}), testing::Each(kStranded));
+  Disk starting = Continuous(2, 9);
+  starting->clear_running();
+  EXPECT_THAT(Decisions({starting, Refused(2, 9), joining}), ElementsAre(kResume, kWait, kWait));
+}
+
+TEST(Restart, ARefusedLogIsLeftBehindOnlyIfAnotherHasItsChanges) {
+  EXPECT_THAT(Decisions({Refused(2, 7), Doubtful(2, 7), Doubtful(2, 5)}),
+              ElementsAre(kWait, kResume, kResume));
+  EXPECT_THAT(Decisions({Refused(2, 7), Doubtful(2, 6), Continuous(2, 5)}),
+              ElementsAre(kStranded, kStranded, kResume));
 }
 
 TEST(Restart, ASingleMemberNeedsNobody) { EXPECT_THAT(Decisions({Doubtful(2, 9)}), ElementsAre(kResume)); }

@@ -81,7 +81,11 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     const Restart restart = Decide(disks);
     if (restart == Restart::kRefill) return Refill(disks);
     if (restart == Restart::kResume || disk_refused_) return Resume();
-    Report("there is no quorum, and this disk may be old or empty: waiting for the other members");
+    Report(
+        restart == Restart::kStranded
+            ? "there is no quorum, and only a member whose etcd refuses its data has the last change: mend "
+              "that member, or empty its data folder to give the change up"
+            : "there is no quorum, and this disk may be old or empty: waiting for the other members");
   }
 
   void StartBesideQuorum() {
@@ -100,12 +104,9 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   }
 
   pb::EtcdDisk OwnDisk() const {
-    pb::EtcdDisk disk = disk_.Inspect();
+    pb::EtcdDisk disk = disk_refused_ ? disk_.InspectRefused() : disk_.Inspect();
     disk.set_joining(joining_);
-    if (disk_refused_) {
-      disk.clear_voter();
-      disk.clear_continuous();
-    }
+    disk.set_running(running_);
     return disk;
   }
 
@@ -177,7 +178,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     if (failed_at_once) SleepFor(kSecond, node_.stop);
   }
 
-  // The others go on without a refused log, though it may be the only one with a confirmed write.
+  // The others may go on without a refused log, once they have all of its changes.
   bool DataIsBad() {
     const std::string doubt = hidden_->WhyDataMayBeSound();
     Report(doubt.empty() ? "etcd refuses its data" : "etcd can't start, but its data may be sound: " + doubt);
@@ -228,8 +229,10 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     Process etcd({.arguments = EtcdCommand(node_.config, start), .own_group = false});
     EtcdClient local({&self_, &self_ + 1}, node_.credentials);
     Report(catch_up ? "catching up" : "starting");
-    Micros last_in_step = SystemClock().Steady();
+    const Micros started = SystemClock().Steady();
+    Micros last_in_step = started;
     while (!etcd.Wait() && SleepFor(problem_.empty() ? kSecond : kPollPeriod, node_.stop)) {
+      running_ = SystemClock().Steady() - started >= kFailedStart;
       try {
         if (catch_up) catch_up(local);
         catch_up = nullptr;
@@ -243,6 +246,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
         if (SystemClock().Steady() - last_in_step > kStuck) break;
       }
     }
+    running_ = false;
     etcd_failed_ = !WasKilled(etcd.Wait().value_or(0));
     const int code = etcd.Stop(kStopGrace);
     if (!node_.stop.stop_requested()) Report(fmt::format("etcd ended with code {}", code));
@@ -275,6 +279,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   std::optional<HiddenEtcd> hidden_;
   std::atomic<bool> disk_refused_ = false;
   std::atomic<bool> joining_ = false;
+  std::atomic<bool> running_ = false;
   bool etcd_failed_ = false;
   bool lists_joiner_ = false;
   std::string problem_;

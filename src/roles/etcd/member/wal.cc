@@ -1,17 +1,23 @@
 #include "roles/etcd/member/wal.h"
 
+#include <absl/strings/match.h>
+
+#include <algorithm>
+#include <bitset>
 #include <fstream>
 #include <optional>
 #include <set>
 
 #include "plumbing/base/file.h"
 #include "proto/etcd_member.pb.h"
+#include "roles/etcd/client.h"
 
 namespace ripplemap {
 namespace {
 namespace fs = std::filesystem;
 
 constexpr int kEntryRecord = 2;
+constexpr int kChecksumRecord = 4;  // the first of a segment, with the checksum of those before
 constexpr int kSnapshotRecord = 5;
 // A record's length comes before it, with the count of its padding in the top byte.
 constexpr int kPaddingShift = 56;
@@ -50,25 +56,40 @@ std::optional<pb::EtcdWalRecord> ReadRecord(std::istream& segment) {
   return record;
 }
 
+// Boost takes the remainder with its bits in the opposite order.
+Crc32c ContinuedFrom(uint32_t checksum) {
+  std::string bits = std::bitset<32>(~checksum).to_string();
+  std::ranges::reverse(bits);
+  return Crc32c(std::bitset<32>(bits).to_ulong());
+}
+
 }  // namespace
 
-LogPosition LastPosition(const fs::path& wal) {
-  LogPosition last_entry;
+LogEnd ReadLogEnd(const fs::path& wal) {
+  LogEnd end;
   LogPosition last_snapshot;
   for (const fs::path& file : SegmentsIn(wal)) {
     std::ifstream segment(file, std::ios::binary);
     if (!segment) RequireMissing(file, errno);
+    Crc32c crc;
     while (const std::optional<pb::EtcdWalRecord> record = ReadRecord(segment)) {
+      if (record->type() == kChecksumRecord) crc = ContinuedFrom(record->crc());
+      crc.process_bytes(record->data().data(), record->data().size());
+      if (crc.checksum() != record->crc()) break;
       pb::EtcdWalRecord::Entry entry;
       pb::EtcdWalRecord::Snapshot snapshot;
       if (record->type() == kEntryRecord && entry.ParseFromString(record->data())) {
-        last_entry = {entry.term(), entry.index()};
+        const bool is_first = end.last == LogPosition();  // it stands for the segments that etcd has deleted
+        end.last = {entry.term(), entry.index()};
+        if (is_first || (!entry.data().empty() && !absl::StrContains(entry.data(), kReadMarker)))
+          end.last_change = end.last;
       } else if (record->type() == kSnapshotRecord && snapshot.ParseFromString(record->data())) {
         last_snapshot = {snapshot.term(), snapshot.index()};
       }
     }
   }
-  return std::max(last_entry, last_snapshot);
+  if (last_snapshot > end.last) return {.last = last_snapshot, .last_change = last_snapshot};
+  return end;
 }
 
 }  // namespace ripplemap
