@@ -31,7 +31,7 @@ std::string LastWords(const fs::path& config_file) {
 }  // namespace
 
 LocalNodes::~LocalNodes() {
-  for (const bool etcd : {false, true}) {  // etcd goes last, so that controllers can give up their leases
+  for (const bool etcd : {false, true}) {  // etcd goes last, so that controllers don't wait for it
     for (auto& [file, node] : nodes_) {
       if (node.is_etcd == etcd) node.process.Signal(SIGTERM);
     }

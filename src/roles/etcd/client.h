@@ -52,8 +52,8 @@ class EtcdClient {
   EtcdClient(const google::protobuf::RepeatedPtrField<pb::Peer>& members, const Credentials& credentials,
              Micros timeout = kSecond);
 
-  // These three are meant to be linearizable, but etcd 3.4 can answer from the past after one of its processes
-  // has been paused (etcd-io/etcd#20418). A list is in the order of its keys.
+  // These three are meant to be linearizable, but etcd 3.4 can answer from the past after one of its
+  // processes has been paused (etcd-io/etcd#20418). A list is in the order of its keys.
   std::optional<EtcdEntry> Get(const std::string& key);
   std::vector<EtcdEntry> List(const std::string& prefix, int64_t revision = 0);  // 0 for the newest
   int64_t Revision();
@@ -81,7 +81,8 @@ class EtcdClient {
   void Call(Repeat repeat, const Attempt& attempt);
   template <typename Response, typename Start>
   Response Race(const Start& start);
-  etcdserverpb::RangeResponse Range(const std::string& key, const std::string& end = "", int64_t revision = 0);
+  etcdserverpb::RangeResponse Range(const std::string& key, const std::string& end = "",
+                                    int64_t revision = 0);
 
   std::vector<std::shared_ptr<grpc::Channel>> channels_;
   Micros timeout_;

@@ -10,7 +10,8 @@
 
 namespace ripplemap::controller {
 
-// Stands for election whenever the leader's lease has run out, and starts and ends this controller's terms. Thread-safe.
+// Stands for election whenever the leader's lease has run out, and starts and ends this controller's terms.
+// Thread-safe.
 class Elector {
  public:
   Elector(std::string name, LeaderParts parts);

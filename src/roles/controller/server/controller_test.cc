@@ -28,7 +28,7 @@ class Controllers : public testing::Test {
                       .leader = {test.registry_,
                                  archive,
                                  sites,
-                                 SystemClock(),
+                                 test.clock_,
                                  metrics,
                                  {},
                                  [] {
@@ -68,6 +68,8 @@ class Controllers : public testing::Test {
       peer.set_name(machines_.members[i].name);
       peer.set_address(running_[i]->server.address());
     }
+    SleepFor(100 * kMillisecond);  // for a first look at the lease, whose wait is then cut short
+    clock_.ahead += LeaseWatch::kLife;
   }
 
   void LoseEverything() {
@@ -99,6 +101,7 @@ class Controllers : public testing::Test {
     return request;
   }
 
+  HurriedClock clock_;
   Authority authority_;
   TestSite site_{authority_, 3, "east"};
   FakeMachines machines_;
