@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
-#include <poll.h>
 
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/thread_pool.hpp>
@@ -61,6 +60,7 @@ HttpRequest Decode(const http::request<http::string_body>& message) {
 
 struct Workers {
   HttpServer::Handler handler;
+  const std::atomic<uint64_t>& counter;
   asio::thread_pool reading{kReadingThreads};
   asio::thread_pool changing{kChangingThreads};
 };
@@ -105,10 +105,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     HttpRequest request = Decode(parser_->get());
     ErrorCode unknown;
     request.client_address = Wire().socket().remote_endpoint(unknown).address().to_string();
-    request.has_hung_up = [descriptor = Wire().socket().native_handle()] {
-      pollfd socket{.fd = descriptor, .events = POLLRDHUP};
-      return poll(&socket, 1, 0) > 0;
-    };
+    request.counter_before = counter_before_;
     const bool reads = request.method == "GET" || request.method == "HEAD";
     asio::post(reads ? workers_.reading : workers_.changing,
                [self = this->shared_from_this(), request = std::move(request)]() mutable {
@@ -128,6 +125,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   }
 
   void Write() {
+    counter_before_ = workers_.counter;
     Wire().expires_after(kSendingTime);
     http::async_write(stream_, response_,
                       Then(response_.keep_alive() ? &Connection::Read : &Connection::End));
@@ -141,6 +139,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   }
 
   Workers& workers_;
+  uint64_t counter_before_ = workers_.counter;
   Stream stream_;
   beast::flat_buffer buffer_;
   std::optional<http::request_parser<http::string_body>> parser_;
@@ -164,8 +163,9 @@ std::optional<asio::ssl::context> MakeTlsContext(const std::optional<Credentials
 
 class HttpServer::Impl {
  public:
-  Impl(const Endpoint& listen, const std::optional<Credentials>& tls, Handler handler)
-      : tls_(MakeTlsContext(tls)), workers_{.handler = std::move(handler)} {
+  Impl(const Endpoint& listen, const std::optional<Credentials>& tls, Handler handler,
+       const std::atomic<uint64_t>& counter)
+      : tls_(MakeTlsContext(tls)), workers_{.handler = std::move(handler), .counter = counter} {
     try {
       acceptor_ = {io_, tcp::resolver(io_).resolve(listen.host, std::to_string(listen.port))->endpoint()};
     } catch (const boost::system::system_error& error) {
@@ -207,8 +207,9 @@ class HttpServer::Impl {
   std::jthread thread_;
 };
 
-HttpServer::HttpServer(const Endpoint& listen, const std::optional<Credentials>& tls, Handler handler)
-    : impl_(std::make_unique<Impl>(listen, tls, std::move(handler))) {}
+HttpServer::HttpServer(const Endpoint& listen, const std::optional<Credentials>& tls, Handler handler,
+                       const std::atomic<uint64_t>& counter)
+    : impl_(std::make_unique<Impl>(listen, tls, std::move(handler), counter)) {}
 HttpServer::~HttpServer() = default;
 uint16_t HttpServer::port() const { return impl_->port(); }
 

@@ -1,6 +1,8 @@
 // HTTP/1.1, with or without TLS, for requests that have no body.
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
@@ -18,7 +20,9 @@ struct HttpRequest {
   std::multimap<std::string, std::string> query;  // decoded
   std::string authorization;
   std::string client_address;
-  std::function<bool()> has_hung_up;
+  // The server's `counter` at a moment before the client can have sent this request, however long it then
+  // took to arrive: before the TLS handshake, or before the previous answer on the connection.
+  uint64_t counter_before = 0;
 };
 
 struct HttpResponse {
@@ -34,8 +38,9 @@ class HttpServer {
   // It may block, is called on many threads at once, and must not throw.
   using Handler = std::function<HttpResponse(const HttpRequest&)>;
 
-  // Throws Error if it can't listen, or can't use the certificate and key.
-  HttpServer(const Endpoint& listen, const std::optional<Credentials>& tls, Handler handler);
+  // `counter` must outlive the server. Throws Error if it can't listen, or can't use the certificate and key.
+  HttpServer(const Endpoint& listen, const std::optional<Credentials>& tls, Handler handler,
+             const std::atomic<uint64_t>& counter);
   // Waits for the handlers that have begun.
   ~HttpServer();
 

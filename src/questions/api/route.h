@@ -31,7 +31,13 @@ using Query = std::multimap<std::string, std::string>;
 
 struct Caller {
   Access access;
-  std::function<bool()> has_hung_up;
+  uint64_t revision_before = 0;  // the settings had reached this before the request was sent
+};
+
+// The request may be older than a change that it would undo. A caller that still wants it must send it again.
+class PossiblyLate : public Error {
+ public:
+  using Error::Error;
 };
 
 // One request's arguments, checked against its route's parameters.

@@ -81,15 +81,17 @@ Reply Export(const Arguments& in, const Graph& graph) {
   return {query::ToGraphMl(graph, kinds), "application/graphml+xml"};
 }
 
-// A request may have waited in a frozen server. A pause may name no revision. It is then for one that was in
-// force while its caller still waited, so it can't undo what that caller did after giving up.
+// A request may have waited in the network or in a frozen server. A pause need not name a revision, but must
+// then be known to have been sent after the last resume.
 pb::Settings ChangeUnlessLate(Control& control, const Arguments& in, const pb::SettingsChange& change) {
   if (in.Has("revision")) return control.ChangeSettingsAt(in.Number("revision", 0), change);
   while (true) {
-    const uint64_t revision = control.GetSettings().revision();
-    if (in.caller().has_hung_up()) throw Unavailable("the caller has closed its connection");
+    const pb::Settings settings = control.GetSettings();
+    if (settings.resumed_revision() > in.caller().revision_before)
+      throw PossiblyLate(
+          "not paused, as this request may have been sent before the last resume; send it again");
     try {
-      return control.ChangeSettingsAt(revision, change);
+      return control.ChangeSettingsAt(settings.revision(), change);
     } catch (const Outdated&) {
       // Another change came in between.
     }

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "plumbing/base/log.h"
+#include "plumbing/tasks/repeater.h"
 #include "questions/api/http_server.h"
 #include "questions/api/route.h"
 #include "questions/query/names.h"
@@ -45,10 +46,11 @@ ServerOptions Checked(ServerOptions options) {
   return options;
 }
 
-HttpResponse ResponseOf(Reply reply) {
+HttpResponse ResponseOf(const HttpRequest& request, Reply reply) {
   HttpResponse response{.status = reply.status, .headers = kHeaders, .body = std::move(reply.body)};
   response.headers["Content-Type"] = reply.type + "; charset=utf-8";
   if (reply.status == 401) response.headers["WWW-Authenticate"] = "Bearer";
+  if (reply.status == 307) response.headers["Location"] = request.path;
   return response;
 }
 
@@ -64,17 +66,31 @@ std::map<std::string, Reply> PublicFiles(const std::vector<Route>& routes) {
 class Server::Impl {
  public:
   Impl(Control& control, ServerOptions options)
-      : options_(Checked(std::move(options))),
+      : control_(control),
+        options_(Checked(std::move(options))),
         routes_(MakeRoutes(control, options_.live)),
         files_(PublicFiles(routes_)),
-        http_(options_.listen, options_.tls,
-              [this](const HttpRequest& request) { return ResponseOf(Answer(request)); }),
+        http_(
+            options_.listen, options_.tls,
+            [this](const HttpRequest& request) { return ResponseOf(request, Answer(request)); }, revision_),
         url_(fmt::format("{}://{}", options_.tls ? "https" : "http",
-                         Endpoint{options_.listen.host, http_.port()}.ToString())) {}
+                         Endpoint{options_.listen.host, http_.port()}.ToString())) {
+    if (options_.live) watcher_.emplace(kRevisionPoll, [this](const std::stop_token&) { NoteRevision(); });
+  }
 
   const std::string& url() const { return url_; }
 
  private:
+  void NoteRevision() {
+    try {
+      const uint64_t seen = control_.PeekRevision();
+      for (uint64_t known = revision_; known < seen && !revision_.compare_exchange_weak(known, seen);) {
+      }
+    } catch (const Error& error) {
+      LogDebug("the settings' revision is unknown", {{"cause", error.what()}});
+    }
+  }
+
   std::optional<Access> Authenticate(const HttpRequest& request) const {
     constexpr char kScheme[] = "Bearer ";
     const std::string& header = request.authorization;
@@ -88,7 +104,7 @@ class Server::Impl {
     return is(options_.reader_token) ? std::optional(Access::kReader) : std::nullopt;
   }
 
-  Reply Answer(const HttpRequest& request) const {
+  Reply Answer(const HttpRequest& request) {
     const bool reads = request.method == "GET" || request.method == "HEAD";
     if (const auto file = files_.find(request.path); reads && file != files_.end()) return file->second;
     const std::optional<Access> access = Authenticate(request);
@@ -99,16 +115,19 @@ class Server::Impl {
     if (operates ? request.method != "POST" : !reads) return Fail(405, operates ? "use POST" : "use GET");
     if (*access < route->access) return Fail(403, "this needs the operator's token");
     if (operates) LogInfo("operator request", {{"path", request.path}, {"from", request.client_address}});
-    return Run(*route, request.query, {*access, request.has_hung_up});
+    return Run(*route, request.query, {.access = *access, .revision_before = request.counter_before});
   }
 
-  static Reply Run(const Route& route, const Query& query, const Caller& caller) {
+  Reply Run(const Route& route, const Query& query, const Caller& caller) {
     try {
       return route.handle(Arguments(route.parameters, query, caller));
     } catch (const query::UnknownName& error) {
       return Fail(404, error.what(), error.suggestions());
     } catch (const NotFound& error) {
       return Fail(404, error.what());
+    } catch (const PossiblyLate& error) {
+      NoteRevision();
+      return Fail(307, error.what());  // most clients then send it again by themselves
     } catch (const Outdated& error) {
       return Fail(409, error.what());
     } catch (const Unavailable& error) {
@@ -121,11 +140,14 @@ class Server::Impl {
     }
   }
 
+  Control& control_;
+  std::atomic<uint64_t> revision_ = 0;  // the highest seen
   const ServerOptions options_;
   const std::vector<Route> routes_;
   const std::map<std::string, Reply> files_;  // the same for everyone, and so public
   const HttpServer http_;
   const std::string url_;
+  std::optional<Repeater> watcher_;
 };
 
 Server::Server(Control& control, ServerOptions options)

@@ -7,6 +7,7 @@
 #include <list>
 #include <nlohmann/json.hpp>
 
+#include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/process.h"
 #include "plumbing/pki/authority.h"
@@ -29,6 +30,10 @@ class PausableMaps : public query::SavedMaps {
     if (const auto hook = std::exchange(before_read, nullptr)) hook();
     return Settings();
   }
+  uint64_t PeekRevision() override {
+    ++peeks;
+    return revision_;
+  }
   pb::Settings ChangeSettingsAt(std::optional<uint64_t> expected, const pb::SettingsChange& change) override {
     if (const auto hook = std::exchange(before_change, nullptr)) hook();
     RequireRevision(Settings(), expected);
@@ -38,9 +43,11 @@ class PausableMaps : public query::SavedMaps {
   void Set(bool pause) {
     paused = pause;
     ++revision_;
+    if (!pause) resumed_revision_ = revision_.load();
   }
 
   std::atomic<bool> paused = false;
+  std::atomic<int> peeks = 0;
   // Each is run once, as the server's thread gets that far.
   std::function<void()> before_read;
   std::function<void()> before_change;
@@ -49,22 +56,13 @@ class PausableMaps : public query::SavedMaps {
   pb::Settings Settings() const {
     pb::Settings settings;
     settings.set_revision(revision_);
+    settings.set_resumed_revision(resumed_revision_);
     return settings;
   }
 
   std::atomic<uint64_t> revision_ = 0;
+  std::atomic<uint64_t> resumed_revision_ = 0;
 };
-
-// Returns once the other end's kernel has confirmed it.
-void HangUp(int connection) {
-  const Descriptor own(dup(connection));
-  shutdown(own.get(), SHUT_WR);
-  tcp_info info{};
-  for (socklen_t size = sizeof info; getsockopt(own.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0;) {
-    if (info.tcpi_state != TCP_FIN_WAIT1) break;
-    std::this_thread::yield();
-  }
-}
 
 class ServerTest : public testing::Test {
  protected:
@@ -83,6 +81,12 @@ class ServerTest : public testing::Test {
     const httplib::Result result = client_.send(request);
     if (!result) throw Error("{}: {}", path, to_string(result.error()));
     return *result;
+  }
+
+  // Returns once the server has seen it.
+  void ResumeElsewhere() {
+    control_.Set(false);
+    for (const int before = control_.peeks; control_.peeks < before + 2;) SleepFor(10 * kMillisecond);
   }
 
   TemporaryFolder folder_;
@@ -142,29 +146,37 @@ TEST_F(ServerTest, AThousandIdleReadersKeepNobodyWaiting) {
   EXPECT_EQ(connections, 1000);
 }
 
-TEST_F(ServerTest, ACallerThatStillWaitsIsServedDespiteAnotherChange) {
-  control_.before_change = [&] { control_.Set(false); };
+TEST_F(ServerTest, APauseIsServedDespiteAChangeThatIsNoResume) {
+  control_.before_change = [&] { control_.Set(true); };
   EXPECT_EQ(Ask("/api/v1/pause", kOperator, "POST").status, 200);
-  EXPECT_TRUE(control_.paused);
 }
 
-TEST_F(ServerTest, APauseWhoseCallerHasGivenUpUndoesNoLaterResume) {
+TEST_F(ServerTest, APauseThatWaitedInTheServerUndoesNoLaterResume) {
   for (std::function<void()>* frozen_at : {&control_.before_read, &control_.before_change}) {
-    std::optional<Server> server(std::in_place, control_, options_);
-    httplib::Client client(server->url());
-    client.set_ca_cert_path(folder_.path() / "ca.pem");
-    client.set_read_timeout(std::chrono::hours(1));
-    std::atomic<int> connection = -1;
-    client.set_socket_options([&](int socket) { connection = socket; });
-    *frozen_at = [&] {
-      HangUp(connection);
-      control_.Set(false);
-    };
-    client.Post("/api/v1/pause", {{"Authorization", "Bearer " + kOperator}}, "", "text/plain");
-    server.reset();  // waits for the request
+    *frozen_at = [&] { control_.Set(false); };
+    EXPECT_EQ(Ask("/api/v1/pause", kOperator, "POST").status, 307);
     EXPECT_EQ(*frozen_at, nullptr);
     EXPECT_FALSE(control_.paused);
   }
+}
+
+// To the server, a request that the network held back is one that comes late on an open connection.
+TEST_F(ServerTest, APauseThatWaitedInTheNetworkUndoesNoLaterResume) {
+  client_.set_keep_alive(true);
+  ASSERT_EQ(Ask("/api/v1/session").status, 200);
+  ResumeElsewhere();
+  EXPECT_EQ(Ask("/api/v1/pause", kOperator, "POST").status, 307);
+  EXPECT_FALSE(control_.paused);
+}
+
+TEST_F(ServerTest, APauseAfterAResumeNeedsNoRevision) {
+  ResumeElsewhere();
+  client_.set_keep_alive(true);
+  EXPECT_EQ(Ask("/api/v1/pause", kOperator, "POST").status, 200);
+  ResumeElsewhere();
+  client_.set_follow_location(true);
+  EXPECT_EQ(Ask("/api/v1/pause", kOperator, "POST").status, 200);
+  EXPECT_TRUE(control_.paused);
 }
 
 TEST_F(ServerTest, AnswersInEachFormat) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "plumbing/base/error.h"
+#include "plumbing/base/time.h"
 #include "proto/controller.pb.h"
 #include "proto/evidence.pb.h"
 #include "proto/map.pb.h"
@@ -42,6 +43,10 @@ inline void RequireRevision(const pb::Settings& settings, std::optional<uint64_t
 // has waited in a frozen controller could undo later changes.
 inline constexpr const char* kRevisionHeader = "ripplemap-revision";
 
+// Servers of the HTTP API look at the revision this often. A resume is confirmed only after twice that time,
+// so that they can tell a pause that follows it from one that was sent before.
+inline constexpr Micros kRevisionPoll = 200 * kMillisecond;
+
 inline constexpr uint32_t kNewestVersion = 0;
 inline constexpr uint32_t kFullBudgetPpm = 20'000;
 inline constexpr double kPpmPerPercent = 10'000;
@@ -67,6 +72,8 @@ class Control {
   virtual pb::ExperimentList GetExperiments() = 0;
   virtual pb::Settings GetSettings() = 0;
   virtual pb::Catalog GetCatalog() = 0;
+  // The settings' revision, or an earlier one if that is cheaper to learn.
+  virtual uint64_t PeekRevision() { return GetSettings().revision(); }
 
   // Durable once it returns. Throws Outdated if a revision is given, and the settings are at another.
   virtual pb::Settings ChangeSettingsAt(std::optional<uint64_t> revision,

@@ -67,6 +67,7 @@ void ApplyChange(const pb::SettingsChange& change, const Catalog& catalog, pb::S
   settings.set_revision(settings.revision() + 1);
   pb::Policy& policy = *settings.mutable_policy();
   if (change.has_paused()) policy.set_paused(change.paused());
+  if (change.has_paused() && !change.paused()) settings.set_resumed_revision(settings.revision());
   for (const auto& [service, ppm] : change.budget_ppm()) SetBudget(service, ppm, catalog, policy);
   if (policy.budget_ppm().size() > kMaxLimitedServices) {
     throw Error("budget: at most {} services can have a limit of their own", kMaxLimitedServices);

@@ -193,15 +193,15 @@ pb::StoredSettings Controller::EditSettings(std::optional<uint64_t> revision,
 
 pb::Settings Controller::ChangeSettingsAt(std::optional<uint64_t> revision,
                                           const pb::SettingsChange& change) {
-  return EditSettings(revision,
-                      [&](pb::StoredSettings& stored) {
-                        // A pause must work even when no catalog is in reach.
-                        const Catalog catalog(change.budget_ppm().empty()
-                                                  ? pb::Catalog()
-                                                  : ReadCatalog(archive_, stored.catalog()));
-                        ApplyChange(change, catalog, *stored.mutable_settings());
-                      })
-      .settings();
+  const pb::StoredSettings changed = EditSettings(revision, [&](pb::StoredSettings& stored) {
+    // A pause must work even when no catalog is in reach.
+    const Catalog catalog(change.budget_ppm().empty() ? pb::Catalog()
+                                                      : ReadCatalog(archive_, stored.catalog()));
+    ApplyChange(change, catalog, *stored.mutable_settings());
+  });
+  const pb::Settings& settings = changed.settings();
+  if (settings.resumed_revision() == settings.revision()) SleepFor(2 * kRevisionPoll);
+  return settings;
 }
 
 pb::Catalog Controller::ApplyCatalogAt(std::optional<uint64_t> revision, const pb::Catalog& wanted) {

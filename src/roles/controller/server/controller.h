@@ -43,6 +43,7 @@ class Controller final : public Control {
   pb::ExperimentList GetExperiments() override;
   pb::Settings GetSettings() override;
   pb::Catalog GetCatalog() override;
+  uint64_t PeekRevision() override { return registry_.Peek().settings.value.settings().revision(); }
   pb::Settings ChangeSettingsAt(std::optional<uint64_t> revision, const pb::SettingsChange& change) override;
   pb::Catalog ApplyCatalog(const pb::Catalog& wanted) override { return ApplyCatalogAt({}, wanted); }
 
