@@ -23,9 +23,14 @@ void CheckAiming(const History& events, Finding& finding) {
     double excess = 0;  // in the worst stretch that ends now
   };
   std::map<std::tuple<std::string, std::string, uint32_t>, Client> clients;
+  std::map<std::string, Micros> upgraded;  // 0.2.0 made no such promise
+  for (const Event& event : EventsOf(events, Event::kFault)) {
+    if (event.fault().kind() != Fault::UPGRADE) continue;
+    for (const std::string& node : event.fault().nodes()) upgraded[node] = event.fault().in_force();
+  }
   for (const Event& event : EventsOf(events, Event::kHold)) {
     const LoggedHold& hold = event.hold().logged();
-    if (hold.payer() != LoggedHold::CALLEE) continue;
+    if (hold.payer() != LoggedHold::CALLEE || event.at() < upgraded[event.hold().host()]) continue;
     Client& client = clients[{event.hold().host(), hold.callee(), hold.client_host()}];
     const uint64_t calls = std::max(client.calls, hold.client_calls());
     client.excess = std::max(0.0, client.excess - kBudgetShare * static_cast<double>(calls - client.calls));
