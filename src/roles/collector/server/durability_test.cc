@@ -163,9 +163,11 @@ TEST_F(Durability, TheAgentReturnsToItsFirstChoice) {
 TEST_F(Durability, RetentionIsEnforcedButNotByOneWrongClock) {
   site_.clock(Choice(0)).skew = 2 * kDay;
   site_.clock(Choice(1)).skew = -kMinute;
+  site_.Crash(Choice(2));  // or the agent could pass over the one with the fast clock, if that answers late
   agent_.SendSpan(span_ - SpanOf(kDay + kHour));
   agent_.SendSpan(span_);
   ASSERT_TRUE(Acknowledged());
+  site_.Start(Choice(2));
   const SpanId kept = FirstSpanOf(SegmentOf(span_));
   EXPECT_TRUE(Eventually([&] { return site_.collector(Choice(0)).State().first_span() == kept; }));
   EXPECT_GE(FewestCopies(), 2);
@@ -173,8 +175,10 @@ TEST_F(Durability, RetentionIsEnforcedButNotByOneWrongClock) {
 
 TEST_F(Durability, OneSlowClockDoesNotHoldUpTheRetention) {
   site_.clock(Choice(0)).skew = -2 * kDay;
+  site_.Crash(Choice(2));
   agent_.SendSpan(span_ - SpanOf(kDay + kHour));
   ASSERT_TRUE(Acknowledged());
+  site_.Start(Choice(2));
   EXPECT_TRUE(Eventually([&] { return site_.collector(Choice(0)).State().stored_bytes() == 0; }));
 }
 
