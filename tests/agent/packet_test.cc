@@ -126,6 +126,30 @@ TEST_F(PacketTest, EachKindOfPacketGivesItsEvent) {
   }
 }
 
+TEST_F(PacketTest, OnlyANewConnectionsPromptTurnsAreExtra) {
+  Frame request = NewRequest();
+  const auto is_extra = [&] {
+    path_.Receive(request);
+    const bool extra = path_.Events().back().extra_turn;
+    const Frame reply = request.Answer(kData, 100);
+    path_.Send(reply);
+    request = reply.Answer(kData, 100);
+    return extra;
+  };
+  // A stall of the test's own looks like a client's pause.
+  for (bool prompt = false; !prompt;) {
+    request = NewRequest();
+    const Micros began = MonotonicNow();
+    EXPECT_FALSE(is_extra());
+    const bool extra = is_extra();
+    prompt = MonotonicNow() - began < kOpeningPromptUs;
+    EXPECT_TRUE(extra || !prompt);
+  }
+  SleepFor(kOpeningPromptUs + kMillisecond);
+  EXPECT_FALSE(is_extra());
+  EXPECT_FALSE(is_extra());
+}
+
 TEST_F(PacketTest, ACutOffHeaderPassesUnseen) {
   const std::string frame = Frame{}.Bytes();
   EXPECT_EQ(path_.Receive(frame.substr(0, frame.size() - 1)).verdict, kPassed);

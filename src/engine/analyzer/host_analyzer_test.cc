@@ -106,14 +106,17 @@ TEST_F(Analyzing, ANewCallIsSummarizedAtOnce) {
   EXPECT_TRUE(Analyze(traffic_.Next()).has_summary());
   EXPECT_FALSE(Analyze(traffic_.Next()).has_summary());
   HostSpan span = traffic_.Next();
-  span.channels.push_back(
-      {.service = kNames, .owner = 1, .udp = true, .peers = {{.host = kData, .requests = 1}}});
+  span.channels.push_back({.service = kNames,
+                           .owner = 1,
+                           .udp = true,
+                           .peers = {{.host = kData, .requests = 4, .extra_turns = 3}}});
   const pb::HostSummary summary = Analyze(std::move(span)).summary();
   EXPECT_EQ(summary.spans(), 2);
   const auto flow = std::ranges::find(summary.flows(), kNames, &pb::HostSummary::Flow::service);
   ASSERT_NE(flow, summary.flows().end());
   EXPECT_THAT(flow->owner().services(), testing::ElementsAre(kFront));
   EXPECT_TRUE(flow->udp());
+  EXPECT_EQ(flow->requests(), 1);
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ void TrafficSummary::Add(const HostSpan& span) {
     counts.holds +=
         std::ranges::count(channel.trials, true, [](const Trial& trial) { return trial.coin.marked; });
     for (const Channel::Peer& peer : channel.peers) {
-      counts.requests += peer.requests;
+      counts.requests += peer.requests - peer.extra_turns;
       if (channel.inbound) AddClient(peer.host, counts.clients);
     }
   }

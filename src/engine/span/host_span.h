@@ -55,8 +55,9 @@ inline constexpr uint32_t kUnknownOwner = 0;
 // are named by ConnectionName().
 struct Channel {
   struct Peer {
-    HostId host = kNoHost;  // this host for a local call; kNoHost for all that the catalog doesn't place
-    uint32_t requests = 0;  // in the whole span, recorded or not
+    HostId host = kNoHost;     // this host for a local call; kNoHost for all that the catalog doesn't place
+    uint32_t requests = 0;     // in the whole span, recorded or not
+    uint32_t extra_turns = 0;  // those of them that only open or close a connection, as a handshake's do
   };
   bool inbound = false;
   ServiceId service = kNoService;

@@ -63,6 +63,7 @@ class ChannelWriter {
       columns_[kShapes].Put(value);
     }
     left_out_.push_back(channel.request_count - requests);
+    extra_turns_.push_back(channel.extra_turns);
     until_.push_back(static_cast<uint32_t>(channel.recorded_until));
   }
 
@@ -77,6 +78,7 @@ class ChannelWriter {
     ColumnWriter out;
     PutRoutes(routes, out);
     out.Put(left_out_);
+    out.Put(extra_turns_);
     out.Put(until_);
     coins_.Put(out);
     out.Put(lengths);
@@ -137,6 +139,7 @@ class ChannelWriter {
 
   std::array<PackedWriter, kPackedColumns> columns_;
   Column left_out_;
+  Column extra_turns_;
   Column until_;
   CoinCodes coins_;
   std::vector<ConnectionState> connections_;
@@ -246,6 +249,7 @@ std::vector<ChannelRecord> DecodeChannels(std::string_view bytes, size_t count, 
   const std::vector<Route> routes = GetRoutes(in, count);
   if (routes.size() != count) throw Error("a batch has fewer channels than its header says");
   const Column left_out = in.Get(count);
+  const Column extra_turns = in.Get(count);
   const Column until = in.Get(count);
   ChannelReader reader(in, messages);
   for (size_t i = 0; i < count; ++i) {
@@ -259,6 +263,7 @@ std::vector<ChannelRecord> DecodeChannels(std::string_view bytes, size_t count, 
     channel.recorded_until = static_cast<Offset>(until[i]);
     reader.GetChannel(channel);
     channel.request_count = channel.requests.size() + left_out[i];
+    channel.extra_turns = std::min<uint64_t>(extra_turns[i], channel.request_count);
   }
   if (reader.messages_left() != 0) throw Error("a batch has fewer messages than its header says");
   return channels;

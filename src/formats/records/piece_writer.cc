@@ -42,6 +42,10 @@ std::vector<ChannelRecord> CutUp(ChannelRecord channel) {
     parts[i].request_count = parts[i].requests.size();
   }
   parts[0].request_count += channel.request_count - requests.size();
+  for (ChannelRecord& part : parts) {
+    part.extra_turns = std::min(channel.extra_turns, part.request_count);
+    channel.extra_turns -= part.extra_turns;
+  }
   return parts;
 }
 

@@ -70,6 +70,7 @@ struct Draft {
     if (added) channel.peers.push_back({.host = peer});
     const uint16_t place = entry->second;
     channel.peers[place].requests += record.request_count;
+    channel.peers[place].extra_turns += record.extra_turns;
     channel.udp = record.udp && (channel.udp || requests.empty());
     channel.recorded_until = std::min(channel.recorded_until, record.recorded_until);
     requests.push_back({record.requests, place});
@@ -134,7 +135,7 @@ class SpanBuilder {
   void AddChannel(const ChannelRecord& record, const Path& path, const Parties& parties, uint32_t owner) {
     if (IsOutside(parties)) {
       const auto kind = path.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOutside;
-      AddOther(kind, path, parties, owner).count += record.request_count;
+      AddOther(kind, path, parties, owner).count += record.request_count - record.extra_turns;
     }
     if (parties.service == kNoService) return;
     if (path.inbound && owner == kUnknownOwner) owner = owners_.ServerOf(parties.service);

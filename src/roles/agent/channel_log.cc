@@ -44,6 +44,7 @@ bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
   if ((listed || has_trial) && ++messages_ > kMaxMessages) return false;
   if (request) {
     ++record.request_count;
+    record.extra_turns += event.extra_turn;
     ++*entry.group_requests;
   }
   if (listed) {

@@ -96,11 +96,26 @@ __noinline int SensePayload(struct Visit* visit, struct Flow* flow) {
   return 0;
 }
 
+// For the start of a client's message. A new connection's first exchanges are one request while each follows
+// the last at once, as those of a handshake, a login and a goodbye do.
+RIPPLE_INLINE bool IsExtraTurn(const struct Visit* visit, struct Flow* flow) {
+  if (visit->first) {
+    flow->extra_turns = visit->udp || flow->start_ns == 0 ? 0 : kOpeningTurns;
+    return false;
+  }
+  if (flow->extra_turns == 0) return false;
+  const uint32_t pause_us = Least(visit->silence_us, Since(visit, flow->replies.last_us));
+  const bool prompt = pause_us < kOpeningPromptUs + flow->round_trip_us;
+  flow->extra_turns = prompt ? flow->extra_turns - 1 : 0;
+  return prompt;
+}
+
 // For the start of a message, after any trial on it.
 __noinline int ReportMessage(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   struct Event event = {0};
   Describe(visit, visit->from_client ? kEventRequest : kEventReply, &event);
+  event.extra_turn = visit->from_client && IsExtraTurn(visit, flow);
   if (!record_messages) {
     event.kind = kEventFirstReply;
     event.detail = (visit->now_ns - flow->start_ns) / 1000;

@@ -84,6 +84,7 @@ struct Event {
   uint8_t marked;
   uint8_t udp : 1;
   uint8_t before_nat : 1;  // its packet had the host's NAT rules still to pass
+  uint8_t extra_turn : 1;  // it only looks like a request: see IsExtraTurn
   uint32_t turn;  // 1 + its position in its ring. It is written last, and shows that the rest is there
 };
 
@@ -203,6 +204,7 @@ struct Flow {
   uint8_t just_earned;  // by the client's latest message
   uint8_t answered;     // a reply has followed a request
   uint8_t owner_tries;
+  uint8_t extra_turns;  // how many more of the client's messages may belong to its first request
   uint8_t lane;
   uint8_t holding;       // the Holding that later packets must queue behind
   uint8_t await_waiter;  // the next request may have waited in the client for the latest hold
