@@ -225,6 +225,7 @@ TEST_F(OwnersTest, NamesAWorkerByItsUnit) {
   EXPECT_EQ(owner != nullptr ? owner->unit : "", unit);
   worker.Stop();
   std::filesystem::remove(root / unit);
+  umount(root.c_str());
 }
 
 TEST_F(OwnersTest, TellsTheKernelWhichSendersAreOneInstance) {
