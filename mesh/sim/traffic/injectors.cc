@@ -53,8 +53,8 @@ Injectors::Injectors(const Program& program, Links& links, size_t host_count, co
       physics_(options.physics),
       placebo_(options.placebo),
       schedule_(options.hold_schedule),
-      states_(links.size()),
-      payers_(links.size()),
+      gates_(links.size()),
+      queues_(links.size()),
       instances_(program.processes().size()),
       unearned_(instances_.size()),
       call_holds_(instances_.size()),
@@ -81,10 +81,12 @@ void Injectors::FindPayers() {
   for (LinkId id = 0; id < links_.size(); ++id) {
     const Link& link = links_[id];
     const HostId client = link.client.host;
-    payers_[id].server = link.instance;
-    payers_[id].credit = credits.try_emplace({link.instance, client}, credits.size()).first->second;
+    gates_[id][kRequestIn] = gates_[id][kReplyOut] = {
+        .payer = link.instance,
+        .credit = credits.try_emplace({link.instance, client}, credits.size()).first->second};
     const ripplemap::Owner& owner = links_.host(client).owners[links_.channels()[link.client.channel].owner];
-    if (owner.services.size() == 1) payers_[id].caller = instances.at({client, owner.services.front()});
+    if (owner.services.size() == 1)
+      gates_[id][kReplyIn].payer = instances.at({client, owner.services.front()});
     instances_[link.instance].multiplexed = link.shared_port != 0;
   }
   credits_.resize(credits.size());
@@ -105,7 +107,7 @@ void Injectors::ApplyTo(const ChannelLayout& channel, const pb::HostPlan& plan) 
               FindRule(own.on_replies(), links_[link].client.host, &pb::InstancePlan::ReplyRule::client_host,
                        own));
     }
-  } else if (const ProcessId caller = payers_[channel.links.front()].caller; caller != kNobody) {
+  } else if (const ProcessId caller = gates_[channel.links.front()][kReplyIn].payer; caller != kNobody) {
     const pb::InstancePlan& own = PlanOf(plan, program_.processes()[caller].service);
     const TrialRule rule =
         FindRule(own.on_calls(), channel.service, &pb::InstancePlan::CallRule::callee, own);
@@ -114,20 +116,21 @@ void Injectors::ApplyTo(const ChannelLayout& channel, const pb::HostPlan& plan) 
 }
 
 void Injectors::SetRule(LinkId link, Stop stop, TrialRule rule) {
-  states_[link].rules[stop] = rule;
+  gates_[link][stop].rule = rule;
   links_[link].shares[stop] = rule.share;
 }
 
 void Injectors::EarnNow(LinkId link, uint32_t requests, Nanos now) {
-  Instance& instance = instances_[payers_[link].server];
-  AccountEarn(&instance.account, &CreditOf(link), Advance(instance, now), {.requests = requests, .bytes = 0});
+  const Gate& gate = gates_[link][kRequestIn];
+  Instance& instance = instances_[gate.payer];
+  AccountEarn(&instance.account, &CreditOf(gate), Advance(instance, now), {.requests = requests, .bytes = 0});
 }
 
 Injectors::Verdict Injectors::Decide(const Passage& passage) {
   const bool chosen = passage.eligible && passage.draw < links_[passage.link].shares[passage.stop];
   if (!passage.multiplexed) return chosen ? Try(passage, {}) : Verdict();
 
-  Queue& queue = states_[passage.link].queues[passage.stop];
+  Queue& queue = queues_[passage.link][passage.stop];
   const Nanos silence = passage.now - std::exchange(queue.last_message, passage.now);
   const auto gap_us = static_cast<uint32_t>(std::min<Nanos>(silence / kNanosPerMicro, kLongestGapUs));
   PaceAdd(&queue.pace, InjectorTime(passage.now), gap_us, 0, silence < kClearSilence);
@@ -144,25 +147,26 @@ Injectors::Verdict Injectors::Decide(const Passage& passage) {
 }
 
 Injectors::Instance& Injectors::PayerOf(const Passage& passage) {
-  return instances_[passage.stop == kReplyIn ? payers_[passage.link].caller : payers_[passage.link].server];
+  return instances_[gates_[passage.link][passage.stop].payer];
 }
 
 int32_t* Injectors::CreditOf(const Passage& passage, int32_t& spare) {
-  return passage.stop == kReplyIn || schedule_ != nullptr ? &spare : &CreditOf(passage.link);
+  return passage.stop == kReplyIn || schedule_ != nullptr ? &spare
+                                                          : &CreditOf(gates_[passage.link][passage.stop]);
 }
 
 Injectors::Verdict Injectors::Try(const Passage& passage, Load reserve) {
   Instance& instance = PayerOf(passage);
   int32_t spare = kMaxCredit;
   Moment moment{.kind = static_cast<TrialKind>(passage.stop),
-                .rule = states_[passage.link].rules[passage.stop],
+                .rule = gates_[passage.link][passage.stop].rule,
                 .cost = kOneRequest,
                 .reserve = reserve,
                 .random = instance.random() / kTrialChanceScale * kTrialChanceScale + passage.draw};
   if (passage.multiplexed)
     moment.rule.longest_hold_us = std::min<uint32_t>(moment.rule.longest_hold_us, kOverlappedHoldUs);
   if (schedule_ != nullptr) {
-    const ServiceId service = program_.processes()[payers_[passage.link].server].service;
+    const ServiceId service = program_.processes()[links_[passage.link].instance].service;
     if (!schedule_->WantsHold(service, instance.host, InjectorTime(passage.now))) return {};
     moment.random = 0;
   }
@@ -173,7 +177,7 @@ Injectors::Verdict Injectors::Try(const Passage& passage, Load reserve) {
   Verdict verdict{.coin = {.odds = result.odds, .hold_us = result.hold_us}};
   if (result.outcome != kTrialMarked) return verdict;
   if (passage.stop == kReplyIn) {
-    call_holds_[payers_[passage.link].caller].at = passage.now;
+    call_holds_[gates_[passage.link][kReplyIn].payer].at = passage.now;
   }
   const Nanos untimed = physics_.untimed.Draw(instance.random);
   verdict.delay = placebo_ ? 0 : result.hold_us * kNanosPerMicro + physics_.DrawRelease(instance.random);
@@ -183,13 +187,14 @@ Injectors::Verdict Injectors::Try(const Passage& passage, Load reserve) {
 }
 
 Nanos Injectors::KeepReplyOrder(LinkId link, Nanos arrived) {
-  Nanos& last = states_[link].last_reply_arrived;
+  Nanos& last = queues_[link][kReplyOut].last_arrived;
   return last = std::max(arrived, last + kNanosPerMicro);
 }
 
 void Injectors::Earn(LinkId link, uint32_t requests) {
-  unearned_[payers_[link].server] += requests;
-  Credit& credit = credits_[payers_[link].credit];
+  const Gate& gate = gates_[link][kRequestIn];
+  unearned_[gate.payer] += requests;
+  Credit& credit = credits_[gate.credit];
   if (std::exchange(credit.tick, tick_) != tick_)
     CreditEarn(&credit.credit, std::exchange(credit.pending, 0));
   credit.pending += requests;
@@ -226,8 +231,8 @@ BudgetTime Injectors::Advance(Instance& instance, Nanos now) {
   return time;
 }
 
-int32_t& Injectors::CreditOf(LinkId link) {
-  Credit& credit = credits_[payers_[link].credit];
+int32_t& Injectors::CreditOf(const Gate& gate) {
+  Credit& credit = credits_[gate.credit];
   const uint32_t handed = std::min(credit.pending, static_cast<uint32_t>(kMaxCredit - credit.credit));
   credit.pending -= handed;
   CreditEarn(&credit.credit, handed);

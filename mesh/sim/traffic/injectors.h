@@ -61,15 +61,19 @@ class Injectors {
   void NoteUnanswered(ProcessId instance, Nanos arrived);
   void EndTick(Nanos end);
 
-  void WarmState(ProcessId server, LinkId link, Stop stop, Nanos now, bool multiplexed) const {
-    if (multiplexed) return Prefetch(&states_[link].queues[stop]);  // most likely there is no trial
-    Prefetch(&states_[link].rules);
-    const Account& account = instances_[server].account;
-    Prefetch(&instances_[server]);
-    Prefetch(&account.requests.ring[InjectorTime(now) / kBudgetTickUs % kBudgetRingSize]);
-    Prefetch(&account.bytes);
-    Prefetch(&account.unanswered);
-    Prefetch(&payers_[link]);
+  // Each fetches what Decide() will read. The second needs what the first has fetched.
+  void WarmGate(LinkId link, Stop stop, bool multiplexed) const {
+    Prefetch(&gates_[link][stop]);
+    if (multiplexed) PrefetchToWrite(&queues_[link][stop]);
+  }
+  void WarmPayer(LinkId link, Stop stop) const {
+    const Gate& gate = gates_[link][stop];
+    if (gate.payer == kNobody) return;
+    const Instance& payer = instances_[gate.payer];
+    PrefetchToWrite(&payer);
+    Prefetch(&payer.account.bytes);
+    Prefetch(&payer.account.unanswered);
+    Prefetch(&credits_[gate.credit]);
   }
 
  private:
@@ -79,18 +83,14 @@ class Injectors {
   struct alignas(64) Queue {
     Nanos last_message = -kNever;
     Nanos held_until = 0;
+    Nanos last_arrived = 0;  // at the far end
     Pace pace{};
   };
-  struct alignas(64) LinkState {
-    std::array<TrialRule, kStopCount> rules{};
-    Nanos last_reply_arrived = 0;
-    std::array<Queue, kStopCount> queues;
-  };
-  // What a link's holds are charged to.
-  struct Payers {
-    ProcessId server = 0;
+  // Where a link's messages pass one injector.
+  struct alignas(32) Gate {
+    TrialRule rule{};
+    ProcessId payer = kNobody;  // a caller pays only if its host knows that it makes the link's calls
     uint32_t credit = 0;
-    ProcessId caller = kNobody;  // the instance that the client's host knows to make the calls
   };
   // Of one client host at one instance.
   struct Credit {
@@ -122,15 +122,15 @@ class Injectors {
   // `spare` if no client's credit applies.
   int32_t* CreditOf(const Passage& passage, int32_t& spare);
   static BudgetTime Advance(Instance& instance, Nanos now);
-  int32_t& CreditOf(LinkId link);
+  int32_t& CreditOf(const Gate& gate);
 
   const Program& program_;
   Links& links_;
   const Physics physics_;
   const bool placebo_;
   const HoldSchedule* const schedule_;
-  std::vector<LinkState> states_;
-  std::vector<Payers> payers_;  // by link
+  std::vector<std::array<Gate, kStopCount>> gates_;  // by link, like the next
+  std::vector<std::array<Queue, kStopCount>> queues_;
   std::vector<Credit> credits_;
   std::vector<Instance> instances_;  // by process, like the next two
   std::vector<uint32_t> unearned_;

@@ -77,16 +77,17 @@ void Region::Warm(std::span<Task* const> due) const {
   for (const Task* task : due) {
     if (task->parent != nullptr && task->home == id_) task->parent->Warm();
     if (task->event == Task::Event::kAdmit) PrefetchToWrite(tally_.address(task->link));
-    if (task->event == Task::Event::kAdmit || task->event == Task::Event::kLeave)
-      injectors_.WarmState(task->process, task->link,
-                           task->event == Task::Event::kAdmit ? kRequestIn : kReplyOut, task->time,
-                           task->multiplexed());
+    if (task->at_injector()) injectors_.WarmGate(task->link, task->stop(), task->multiplexed());
     Prefetch(&program_.op(task->op));
     Prefetch(&links_[task->link]);
     Prefetch(&process(task->process));
     Prefetch(&workers_[task->process]);
   }
-  for (const Task* task : due) WarmCalls(program_.op(task->op));
+  for (const Task* task : due) {
+    if (task->at_injector() && task->draws[task->stop()] < links_[task->link].shares[task->stop()])
+      injectors_.WarmPayer(task->link, task->stop());
+    WarmCalls(program_.op(task->op));
+  }
 }
 
 void Region::Dispatch(Task* task) {

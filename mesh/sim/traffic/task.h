@@ -15,15 +15,15 @@ namespace ripplemesh::sim {
 // time: an event of its own, a worker, or its calls.
 struct alignas(64) Task {
   enum class Event : uint8_t {
-    kArrival,  // an open client's next run is due
-    kRun,      // a closed client's user starts again
-    kBorrow,   // a pooled call looks for an idle connection
-    kAdmit,    // the request reaches the server's injector
-    kWork,     // the request asks for a worker
-    kRelease,  // a worker becomes free
-    kLeave,    // the reply reaches the server's injector
-    kReceive,  // the reply reaches the caller's injector
-    kReturn,   // the caller has the reply, and must be told in its own region
+    kAdmit = kRequestIn,  // the request reaches the server's injector
+    kLeave = kReplyOut,   // the reply reaches the server's injector
+    kReceive = kReplyIn,  // the reply reaches the caller's injector
+    kArrival,             // an open client's next run is due
+    kRun,                 // a closed client's user starts again
+    kBorrow,              // a pooled call looks for an idle connection
+    kWork,                // the request asks for a worker
+    kRelease,             // a worker becomes free
+    kReturn,              // the caller has the reply, and must be told in its own region
   };
   enum class Role : uint8_t { kCall, kAfterReply, kOpenRun, kClosedRun, kTimer };
 
@@ -62,6 +62,8 @@ struct alignas(64) Task {
     PrefetchToWrite(&time);
     PrefetchToWrite(&port);
   }
+  bool at_injector() const { return event <= Event::kReceive; }
+  Stop stop() const { return static_cast<Stop>(event); }  // if it is at one
   bool multiplexed() const { return port >= kFirstSharedPort; }
 };
 
