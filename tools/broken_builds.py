@@ -80,14 +80,14 @@ FLAWS = {
     "callers-pay-nothing": flaw(
         "budget",
         "of the requests in its log held",
-        (TRIAL, "  if (!AccountCovers(", "  if (moment->kind != kTrialOnCall && !AccountCovers("),
-        (TRIAL, "  AccountCharge(account, c", "  if (moment->kind != kTrialOnCall) AccountCharge(account, c"),
+        (TRIAL, "!AccountCovers(account, now, m", "moment->kind != kTrialOnCall && !AccountCovers(account, now, m"),
+        (TRIAL, "AccountCharge(account, credit, m", "if (moment->kind != kTrialOnCall) AccountCharge(account, credit, m"),
         (INJECTOR, "return share != 0 &&", "return share != 0 ||"),
     ),
     "aiming": flaw(
         "budget",
         "aimed at",
-        (TRIAL, "return credit >= 0;", "return credit >= 0 || moment->kind == kTrialOnReply;"),
+        (TRIAL, "  return credit >= (", "  return moment->kind == kTrialOnReply || credit >= ("),
         (TRIAL, "credit < kCreditPerHold;", "credit > kMaxCredit;"),
     ),
     "exempt-callers-held": flaw(
@@ -100,8 +100,8 @@ FLAWS = {
         "held a request for",
         (
             "src/roles/agent/kernel/delay_line.cc",
-            "LaneClass(lane, hold), hold)",
-            "LaneClass(lane, hold), 6000)",
+            ": HoldOfLane(lane))",
+            ": 6000)",
         ),
         (TRIAL, "kHoldLimitUs = 5000", "kHoldLimitUs = 11000"),
     ),

@@ -14,6 +14,8 @@ using ripplemap::kMinute;
 
 constexpr Micros kLongestHold = 5 * kMillisecond;
 constexpr Micros kRightBehind = 500;
+// A packet that ends a hold has not waited, if the host takes no longer than this over it.
+constexpr Micros kTimeToEndHold = 250;
 constexpr Micros kLongestPause = 2 * kMillisecond;  // what the longest hold leaves of the limit
 constexpr int64_t kRequestsForEachHold = 50;
 
@@ -129,10 +131,28 @@ void WireAudit::AddDetour(const Segment& segment) {
   if (SequenceLength(segment) == 0) return;
   const std::pair id(Ends(segment.from, segment.to), segment.sequence);
   if (segment.cut) {
-    in_line_[id] = detours_.size();
-    detours_.push_back({.copy = segment});
+    if (in_line_.try_emplace(id, detours_.size()).second) detours_.push_back({.copy = segment});
   } else if (const auto held = in_line_.extract(id)) {
-    detours_[held.mapped()].released = segment.time;
+    Detour& detour = detours_[last_released_[id.first] = held.mapped()];
+    detour.released = segment.time;
+    detour.last = segment;
+    detour.bytes = segment.payload_bytes;
+  } else {
+    AddFollower(segment);
+  }
+}
+
+void WireAudit::AddFollower(const Segment& segment) {
+  const auto found = last_released_.find({segment.from, segment.to});
+  if (found == last_released_.end()) return;
+  Detour& detour = detours_[found->second];
+  if (detour.ended_by || segment.time > detour.last.time + kRightBehind) return;
+  if (segment.sequence == detour.last.sequence && segment.sequence != detour.copy.sequence) {
+    detour.ended_by = segment.sequence;
+    detour.bytes -= detour.last.payload_bytes;
+  } else {
+    detour.last = segment;
+    detour.bytes += segment.payload_bytes;
   }
 }
 
@@ -149,32 +169,20 @@ const WireAudit::Connection* WireAudit::ConnectionAt(const Ends& ends, Micros ti
 
 void WireAudit::FindHolds(WireReport& report) const {
   std::set<std::pair<const Connection*, int64_t>> held_requests;
-  struct Latest {
-    size_t place = 0;
-    Micros released = 0;
-  };
-  std::map<Ends, Latest> latest_holds;
-  for (const auto& [copy, released] : detours_) {
+  for (const Detour& detour : detours_) {
+    const Segment& copy = detour.copy;
+    const std::optional<Micros>& released = detour.released;
     if (!released) {
       report.stranded +=
           copy.time < latest_packet_ - ripplemap::kSecond ? 1 : 0;  // or the capture ended first
       continue;
     }
-    // What comes right behind a released packet may be made to wait for it. That prolongs the same hold.
-    const auto [latest, is_first_hold] = latest_holds.try_emplace({copy.from, copy.to});
-    if (!is_first_hold && copy.time < latest->second.released + kRightBehind &&
-        *released - copy.time < kLongestPause) {
-      WireHold& prolonged = report.holds[latest->second.place];
-      prolonged.requests += !prolonged.reply && copy.payload_bytes > 0 ? 1 : 0;
-      latest->second.released = *released;
-      continue;
-    }
-    latest->second = {.place = report.holds.size(), .released = *released};
     WireHold& hold = report.holds.emplace_back(WireHold{.reply = true,
                                                         .udp = copy.udp,
                                                         .from = copy.time,
                                                         .until = *released,
-                                                        .clock_step = copy.clock_step});
+                                                        .clock_step = copy.clock_step,
+                                                        .bytes = detour.bytes});
     const Micros known_by = *released + (copy.syn ? kLongestHold : 0);
     const Connection* connection = ConnectionAt({copy.from, copy.to}, known_by);
     hold.reply = connection == nullptr;
@@ -186,13 +194,16 @@ void WireAudit::FindHolds(WireReport& report) const {
     int64_t request = 0;
     int64_t requests = 0;
     bool is_out = false;
+    Micros waited_until = *released;
     for (const Sighting& seen : connection->sightings) {
       const bool is_it = seen.from_client != hold.reply && seen.sequence == copy.sequence;
       const bool ends_it = copy.syn ? !seen.from_client : is_it;
       if (ends_it && seen.time >= *released && !std::exchange(is_out, true)) hold.until = seen.time;
       if (is_it || (seen.from_client && seen.time <= hold.from)) request = seen.request;
       if (seen.from_client && seen.time <= hold.from) hold.requested = seen.time;
-      if (!hold.reply && (is_it || (seen.time > hold.from && seen.time < *released)))
+      if (seen.from_client && seen.sequence == detour.ended_by && seen.time + kTimeToEndHold > *released)
+        waited_until = std::min(waited_until, seen.time);
+      if (!hold.reply && (is_it || (seen.time > hold.from && seen.time < waited_until)))
         requests += seen.requests;
       if (is_out || seen.time > *released + ripplemap::kSecond) break;
     }

@@ -27,6 +27,7 @@ struct WireHold {
   Micros stalled = 0;     // how much of that time the probe found the machine stalled
   Micros clock_step = 0;  // of the held packet
   int64_t requests = 1;   // in it, and seen to wait behind it
+  uint32_t bytes = 0;     // of payload that can have waited: its own, and what left the line right behind it
   double share = 0;       // of the payer's requests that are held with this one, by the higher count
 
   Micros length() const { return until - from; }
@@ -71,8 +72,8 @@ class WireAudit {
   // Every packet to or from those services, in order, from a capture at either end of the wire. One at the
   // servers' end sees a held request twice, and so its count of retransmissions is void.
   void AddFromWire(const Segment& segment);
-  // Packets that the host sent through some device that is not on their route. A cut copy goes ahead of
-  // each held one.
+  // Packets that the host sent through some device that is not on their route. Cut copies go ahead of each
+  // held one. A packet that ends the hold early comes through several times.
   void AddDetour(const Segment& segment);
 
   WireReport Report(std::vector<Stall> stalls) const;
@@ -103,12 +104,16 @@ class WireAudit {
   struct Detour {
     Segment copy;
     std::optional<Micros> released;
+    Segment last;                      // to leave the line behind it
+    uint32_t bytes = 0;                // as in WireHold
+    std::optional<uint32_t> ended_by;  // the sequence number of the packet that ended it early
   };
   using Ends = std::pair<SocketName, SocketName>;
 
   Connection& ConnectionOf(const Segment& segment, bool from_client);
   bool IsNew(const Segment& segment, Connection& connection, bool from_client);
   const Connection* ConnectionAt(const Ends& ends, Micros time) const;
+  void AddFollower(const Segment& segment);
   void FindHolds(WireReport& report) const;
   void CheckBudgets(WireReport& report) const;
 
@@ -117,6 +122,7 @@ class WireAudit {
   std::vector<Detour> detours_;
   std::map<std::pair<Ends, uint32_t>, size_t> in_line_;
   Micros latest_packet_ = 0;
+  std::map<Ends, size_t> last_released_;
   uint64_t retransmitted_ = 0;
   uint64_t out_of_order_ = 0;
 };

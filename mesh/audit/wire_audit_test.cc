@@ -46,7 +46,8 @@ class WireAuditTest : public testing::Test {
     Segment copy = segment;
     copy.cut = true;
     audit_.AddDetour(copy);
-    segment.time += hold;
+    segment.time = copy.time += hold;
+    audit_.AddDetour(copy);
     audit_.AddDetour(segment);
   }
   // On a connection that is older than the capture.
@@ -203,12 +204,22 @@ TEST_F(WireAuditTest, TellsTwoHoldsOnAPooledRequestFromHoldsOnTwo) {
   EXPECT_EQ(audit_.Report({}).held_twice, 1U);
 }
 
-TEST_F(WireAuditTest, ABriefWaitRightBehindAHoldIsPartOfIt) {
-  Ask(0, 1000);
-  Ask(1100, 200);
+TEST_F(WireAuditTest, ARequestThatEndsAHoldHasNotWaitedUnlessThatTookLong) {
+  for (const Micros took : {20, 300}) {
+    const Micros at = took * kSecond;
+    Ask(at, 1000);
+    Ask(at + 500);
+    Ask(at + 1000 - took);
+    for (const uint32_t sequence : {asked_ - 2, asked_ - 1, asked_ - 1}) {
+      audit_.AddDetour(
+          {.time = at + 1000, .from = client_, .to = server_, .sequence = sequence, .payload_bytes = 1});
+    }
+  }
   const WireReport report = audit_.Report({});
-  ASSERT_EQ(report.holds.size(), 1U);
+  ASSERT_EQ(report.holds.size(), 2U);
   EXPECT_EQ(report.holds[0].requests, 2);
+  EXPECT_EQ(report.holds[0].bytes, 2U);
+  EXPECT_EQ(report.holds[1].requests, 3);
 }
 
 TEST_F(WireAuditTest, HandshakesAreNoRequests) {

@@ -111,7 +111,7 @@ void LiveMesh::NeutralizeInjectors() {
   for (const Host& host : deployment_.mesh.hosts) {
     const std::string listing = ripplemap::RunProgram(CommandInNode(host.name, {"tc", "-json", "qdisc"}));
     for (const Json& queue : Json::parse(listing)) {
-      if (queue["kind"] != "htb") continue;
+      if (queue["kind"] != "tbf") continue;
       ripplemap::RunProgram(
           CommandInNode(host.name, {"tc", "qdisc", "replace", "dev", queue["dev"], "root", "pfifo"}));
     }

@@ -225,13 +225,19 @@ TEST_F(PacketTest, AHeldRequestIsNotHeldAgainNorIsItsReply) {
   EXPECT_EQ(path_.instance().trials, before.trials);
 }
 
-TEST_F(PacketTest, WhatWaitsBehindAHeldRequestIsPaidFor) {
+TEST_F(PacketTest, WhatWaitsBehindAHeldRequestIsPaidForOrEndsTheHold) {
   AllowHolds(kEven, 0);
   const Frame request = HeldRequest();
   SleepFor(kMillisecond);
-  EXPECT_EQ(path_.Receive(request.Then(kData, 300)).verdict, kHeld);
+  const Frame follower = request.Then(kData, 300);
+  EXPECT_EQ(path_.Receive(follower).verdict, kHeld);
   EXPECT_EQ(path_.instance().account.requests.in_window.held, 2U);
   EXPECT_EQ(path_.instance().account.bytes.in_window.held, 400U);
+
+  Frame last = follower;
+  for (int i = 0; i < 10; ++i) path_.Receive(last = last.Then(kData, 300));
+  EXPECT_EQ(path_.instance().account.requests.in_window.held, 5U) << "all that one client can pay for";
+  EXPECT_EQ(path_.programs().counters().cut_holds, 1U);
 }
 
 TEST_F(PacketTest, AGreetingIsNoTrial) {
@@ -308,7 +314,7 @@ TEST_F(PacketTest, AnInstanceKeepsItsAccountWhileItKeepsAListener) {
 
 TEST_F(PacketTest, ALineThatIsDownLosesNoPacket) {
   AllowHolds(kEven, 0);
-  ShellIn(TestNetwork::kServer, "ip link set rmap-line down");
+  ShellIn(TestNetwork::kServer, "for lane in $(seq 0 7); do ip link set rmap-line$lane down; done");
   HeldRequest();  // redirected, but straight back to its interface
   EXPECT_EQ(path_.programs().counters().failed_holds, 1U);
 }

@@ -176,6 +176,38 @@ TEST(DelayLineTest, TimesAProbeAndGivesNoDelayAsAPlacebo) {
   EXPECT_LT(shortest_wait(), 100U);
 }
 
+// Each connection opens with a burst of more bytes than the budget has.
+TEST(DelayLineTest, AFollowerThatIsNotPaidForEndsTheHoldAndLosesNothing) {
+  constexpr size_t kWrites = 40;
+  const CpuLimit one_cpu(1);
+  const TestNetwork network;
+  Descriptor listener;
+  VisitNode(kServer, [&] { listener = Listen(Rig::kPort); });
+  BareDatapath path;
+  path.Plan(32768, 0);
+  uint32_t shortest = kSecond;
+  for (int round = 0; round < 200 && shortest >= kShortestHoldUs / 2; ++round) {
+    path.Earn(50);
+    VisitNode(kClient, [&] {
+      const Descriptor client = Connect(TestNetwork::kServerV4, Rig::kPort);
+      const Descriptor server(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+      const int on = 1;
+      setsockopt(client.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+      std::string bytes(kWrites * 1000, 'a');
+      for (size_t i = 0; i < kWrites; ++i) ASSERT_EQ(send(client.get(), bytes.data(), 1000, 0), 1000);
+      EXPECT_EQ(recv(server.get(), bytes.data(), bytes.size(), MSG_WAITALL), std::ssize(bytes));
+    });
+    const Budget budget = path.instance().account.bytes;
+    EXPECT_TRUE(BudgetCountsCover(budget.in_window, kBudgetMaxPpm, 0));
+    for (const Event& event : path.Events()) {
+      if (event.kind == kEventRelease) shortest = std::min(shortest, event.detail);
+    }
+  }
+  EXPECT_LT(shortest, kShortestHoldUs / 2);
+  EXPECT_GT(path.programs().counters().cut_holds, 0U);
+  EXPECT_EQ(ShellIn(kServer, "nstat -asz TcpExtTCPOFOQueue | awk 'END { printf $2 }'"), "0");
+}
+
 TEST(TranslatedLoopbackTest, IsCountedButNeverHeld) {
   const TestNetwork network;
   std::optional<LoadServer> service;

@@ -136,9 +136,14 @@ Injectors::Verdict Injectors::Decide(const Passage& passage) {
   PaceAdd(&queue.pace, InjectorTime(passage.now), gap_us, 0, silence < kClearSilence);
   if (passage.now < queue.held_until) {
     int32_t spare = kMaxCredit;
-    Advance(PayerOf(passage), passage.now);
-    AccountCharge(&PayerOf(passage).account, CreditOf(passage, spare), kOneRequest);
-    return {.delay = queue.held_until - passage.now, .waits_behind = true};
+    Instance& payer = PayerOf(passage);
+    if (FollowerPays(&payer.account, CreditOf(passage, spare), Advance(payer, passage.now),
+                     states_[passage.link].rules[passage.stop].budget_ppm, kOneRequest)) {
+      return {.delay = queue.held_until - passage.now, .waits_behind = true};
+    }
+    // The hold ends here. Those already in it keep their times, which the kernel would bring forward.
+    queue.held_until = passage.now;
+    return {};
   }
   if (!chosen || gap_us <= kSilenceUs || (silence < kClearSilence && passage.draw % 2 == 1)) return {};
   const Verdict verdict = Try(passage, PaceReserve(&queue.pace, 0));
@@ -169,6 +174,7 @@ Injectors::Verdict Injectors::Try(const Passage& passage, Load reserve) {
     const ServiceId service = program_.processes()[links_[passage.link].instance].service;
     if (!schedule_->WantsHold(service, instance.host, InjectorTime(passage.now))) return {};
     moment.random = 0;
+    std::ranges::fill(hosts_[instance.host].injector.lanes, Lane{});  // a schedule may hold many at once
   }
   // The requests in flight count as one, until a tick ends with all of them answered.
   instance.account.unanswered.current = 1;

@@ -4,7 +4,8 @@
 //   AccountEarn(&account, &credit, now, load);  // for a new request
 //   struct TrialResult result = TrialRun(&injector, &account, &credit, now, &moment);
 //
-// A reply is no moment if its request was held. AccountCharge pays for what queues behind a mark.
+// A reply is no moment if its request was held. Whatever comes behind a mark on its connection must get past
+// FollowerPays, or else end the hold at once. So nothing ever waits that the budget has not covered.
 #pragma once
 
 #include "engine/budget/account.h"
@@ -19,15 +20,13 @@ enum {
   kShortestHoldUs = 1000,
   kLongestHoldUs = 2750,  // any longer, and TCP would probe for a lost tail
   kHoldStepUs = 250,
-  kHoldLengths = (kLongestHoldUs - kShortestHoldUs) / kHoldStepUs + 1,
   kHoldChoices = 3,
   // A request may meet one hold of its own and one on a call that is made for it. So an instance with rules
   // for its calls holds nothing for longer than this.
   kPairedHoldUs = 1750,
 
-  // Each hold takes a lane. More releases at once than this would queue behind each other, and be late.
-  kLaneCount = 32,
-  kLaneReuseUs = 12000,
+  // Each length has one lane, which holds one message at a time. A lane rests for as long as it held.
+  kLaneCount = (kLongestHoldUs - kShortestHoldUs) / kHoldStepUs + 1,
   // A lane whose packets are still unaccounted for after this long has lost them.
   kLaneAbandonUs = 1000000,
 };
@@ -44,7 +43,6 @@ struct Lane {
 struct Injector {
   uint64_t lease_until;  // no trial at or after this
   uint64_t not_before;   // no trial before this, because earlier holds are unknown
-  uint64_t next_lane;
   struct Lane lanes[kLaneCount];
   uint32_t longest_hold_us;  // that this host's TCP can bear; at most kLongestHoldUs
   uint32_t room_us;          // what is left of kHoldLimitUs after the host's timers have run late
@@ -73,7 +71,7 @@ struct Moment {
   enum TrialKind kind;
   struct TrialRule rule;
   struct Load cost;     // of a mark
-  struct Load reserve;  // what may queue behind a mark; the budget must cover it too
+  struct Load reserve;  // what may queue behind a mark; without it the hold might be cut short, and wasted
   // Fresh, secret bits. The lowest 16 are drawn against the share, the next 16 are the coin, and the rest
   // choose the length.
   uint64_t random;
@@ -92,23 +90,26 @@ enum TrialOutcome {
 struct TrialResult {
   enum TrialOutcome outcome;
   uint16_t odds;     // what the coin was flipped with; 0 if there was no trial
-  uint16_t lane;     // for a mark
   uint16_t hold_us;  // for shams too
 };
+
+RIPPLE_INLINE uint32_t HoldOfLane(uint32_t lane) { return kShortestHoldUs + lane * kHoldStepUs; }
+RIPPLE_INLINE uint32_t LaneOfHold(uint32_t hold_us) {
+  return (hold_us - kShortestHoldUs) / kHoldStepUs % kLaneCount;
+}
 
 RIPPLE_INLINE bool LaneIsBusy(const struct Lane* lane, uint64_t now) {
   return now < lane->free_at || (lane->in_flight > 0 && now < lane->claimed_at + kLaneAbandonUs);
 }
 
 RIPPLE_INLINE struct TrialResult TrialRefused(enum TrialOutcome why) {
-  const struct TrialResult result = {why, 0, 0, 0};
+  const struct TrialResult result = {why, 0, 0};
   return result;
 }
 
 RIPPLE_INLINE uint32_t Least(uint32_t a, uint32_t b) { return a < b ? a : b; }
 
-// Returns 0 if even the shortest hold is too long.
-RIPPLE_INLINE uint32_t DrawHold(const struct Injector* injector, const struct Moment* moment) {
+RIPPLE_INLINE uint32_t LongestHoldFor(const struct Injector* injector, const struct Moment* moment) {
   uint32_t longest = Least(moment->rule.longest_hold_us, Least(injector->longest_hold_us, kLongestHoldUs));
   longest = Least(longest, injector->room_us);
   const uint32_t half = Least(injector->room_us / 2, kPairedHoldUs);
@@ -116,10 +117,23 @@ RIPPLE_INLINE uint32_t DrawHold(const struct Injector* injector, const struct Mo
   if (moment->kind == kTrialOnCall || (moment->rule.paired && half >= kShortestHoldUs)) {
     longest = Least(longest, half);
   }
-  if (longest < kShortestHoldUs) return 0;
-  const uint32_t steps = (longest - kShortestHoldUs) / kHoldStepUs;
-  const uint32_t back = (uint32_t)(moment->random >> 32) % Least(steps + 1, kHoldChoices);
-  return kShortestHoldUs + (steps - back) * kHoldStepUs;
+  return longest;
+}
+
+// Takes a free lane among the longest few up to `longest_us`. Returns its length, or 0 if all are busy.
+RIPPLE_INLINE uint32_t TakeLane(struct Injector* injector, uint32_t longest_us, uint32_t draw, uint64_t now) {
+  const uint32_t last = LaneOfHold(longest_us);
+  const uint32_t choices = Least(last + 1, kHoldChoices);
+  for (uint32_t i = 0; i < kHoldChoices; ++i) {
+    const uint32_t index = (last - (draw % choices + i) % choices) % kLaneCount;
+    struct Lane* lane = &injector->lanes[index];
+    const uint64_t free_at = lane->free_at;
+    if (now >= free_at && !LaneIsBusy(lane, now) &&
+        __sync_bool_compare_and_swap(&lane->free_at, free_at, now + 2 * (uint64_t)HoldOfLane(index))) {
+      return HoldOfLane(index);
+    }
+  }
+  return 0;
 }
 
 RIPPLE_INLINE bool MomentIsAffordable(const struct Account* account, int32_t credit, struct BudgetTime now,
@@ -128,7 +142,16 @@ RIPPLE_INLINE bool MomentIsAffordable(const struct Account* account, int32_t cre
                             moment->cost.bytes + moment->reserve.bytes};
   if (!AccountCovers(account, now, moment->rule.budget_ppm, load)) return false;
   if (moment->kind == kTrialOnCall) return UnansweredAllowCallHold(&account->unanswered, now.steady);
-  return credit >= 0;
+  // A reserve is about twice what is expected, and a client can save up for only a few holds.
+  return credit >= (int32_t)Least(moment->reserve.requests / 2 * kCreditPerHold, kMaxCredit - kCreditPerHold);
+}
+
+// For what comes behind a held message. Returns whether it may wait there, and if so charges for it.
+RIPPLE_INLINE bool FollowerPays(struct Account* account, int32_t* credit, struct BudgetTime now, uint32_t ppm,
+                                struct Load cost) {
+  if (!AccountCovers(account, now, ppm, cost) || (cost.requests != 0 && *credit < 0)) return false;
+  AccountCharge(account, credit, cost);
+  return true;
 }
 
 // A rule for replies singles out one client. Until that client has earned a whole hold, it gets no more than
@@ -148,30 +171,24 @@ RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Acco
   if (odds == 0 || moment->random % kTrialChanceScale >= moment->rule.share) {
     return TrialRefused(kTrialNotChosen);
   }
-  const uint32_t hold_us = DrawHold(injector, moment);
-  if (now.steady >= injector->lease_until || hold_us == 0) return TrialRefused(kTrialNoLease);
+  const uint32_t longest_us = LongestHoldFor(injector, moment);
+  if (now.steady >= injector->lease_until || longest_us < kShortestHoldUs) return TrialRefused(kTrialNoLease);
   if (now.steady < injector->not_before || !MomentIsAffordable(account, *credit, now, moment)) {
     return TrialRefused(kTrialNoBudget);
   }
-  // Lanes are taken in turn, so the next one is the one that has rested longest.
-  const uint16_t index = injector->next_lane % kLaneCount;
-  struct Lane* lane = &injector->lanes[index];
-  const uint64_t free_at = lane->free_at;
-  if (now.steady < free_at || LaneIsBusy(lane, now.steady) ||
-      !__sync_bool_compare_and_swap(&lane->free_at, free_at, now.steady + kLaneReuseUs)) {
-    return TrialRefused(kTrialNoLane);
-  }
+  const uint32_t hold_us = TakeLane(injector, longest_us, (uint32_t)(moment->random >> 32), now.steady);
+  if (hold_us == 0) return TrialRefused(kTrialNoLane);
 
-  struct TrialResult result = {kTrialSham, (uint16_t)odds, index, (uint16_t)hold_us};
+  struct Lane* lane = &injector->lanes[LaneOfHold(hold_us)];
+  struct TrialResult result = {kTrialSham, (uint16_t)odds, (uint16_t)hold_us};
   if (moment->random / kTrialChanceScale % kTrialChanceScale >= odds) {
-    lane->free_at = free_at;
+    lane->free_at = now.steady;
     return result;
   }
   AccountCharge(account, credit, moment->cost);
   if (moment->kind == kTrialOnCall) UnansweredNoteCallHold(&account->unanswered, now.steady);
   lane->claimed_at = now.steady;
   lane->in_flight = 0;
-  injector->next_lane += 1;
   result.outcome = kTrialMarked;
   return result;
 }

@@ -30,10 +30,12 @@ class TrialTest : public testing::Test {
     credit_ = kMaxCredit;
     return Run(at);
   }
-  void FillLanes() {
-    for (int lane = 0; lane < kLaneCount; ++lane) ASSERT_EQ(RunWithCredit(kNow).lane, lane);
-    credit_ = kMaxCredit;
+  // Leaves one length, of 1 ms, and so one lane.
+  void FillLane() {
+    injector_.room_us = kShortestHoldUs;
+    ASSERT_EQ(Run(kNow).outcome, kTrialMarked);
   }
+  bool Follows(Load cost) { return FollowerPays(&account_, &credit_, {kNow, kNow}, kBudgetMaxPpm, cost); }
   std::set<int> Lengths() {
     std::set<int> lengths;
     for (uint64_t draw = 0; draw < 12; ++draw) lengths.insert(Run(kNow, kSham | Bits(0, 0, draw)).hold_us);
@@ -121,6 +123,7 @@ TEST_F(TrialTest, NoClientIsAimedAt) {
     int held = 0;
     for (int request = 0; request < 500; ++request) {
       Earn({.requests = 1});
+      injector_.lanes[LaneOfHold(1750)] = {};
       held += Run(kNow).outcome == kTrialMarked ? 1 : 0;
     }
     EXPECT_EQ(held, 11) << "one in 50, and the first in advance";
@@ -163,17 +166,37 @@ TEST_F(TrialTest, UnknownHistoryBlocksTrials) {
   EXPECT_EQ(Run(kNow + 1).outcome, kTrialMarked);
 }
 
-TEST_F(TrialTest, LaneRestsForTheReuseTime) {
-  FillLanes();
-  EXPECT_EQ(Run(kNow + kLaneReuseUs - 1).outcome, kTrialNoLane);
-  EXPECT_EQ(Run(kNow + kLaneReuseUs).outcome, kTrialMarked);
+TEST_F(TrialTest, AHoldTakesAnotherLengthIfItsLaneIsBusy) {
+  for (const int hold_us : {1750, 1500, 1250, 0}) EXPECT_EQ(RunWithCredit(kNow).hold_us, hold_us);
+}
+
+TEST_F(TrialTest, LaneRestsForAsLongAsItHeld) {
+  FillLane();
+  EXPECT_EQ(Run(kNow + 1999).outcome, kTrialNoLane);
+  EXPECT_EQ(Run(kNow + 2000).outcome, kTrialMarked);
 }
 
 TEST_F(TrialTest, LaneWithAPacketInItIsNotReused) {
-  FillLanes();
+  FillLane();
   injector_.lanes[0].in_flight = 1;
   EXPECT_EQ(Run(kNow + kLaneAbandonUs - 1).outcome, kTrialNoLane);
   EXPECT_EQ(Run(kNow + kLaneAbandonUs).outcome, kTrialMarked);
+}
+
+TEST_F(TrialTest, AFollowerWaitsOnlyIfBothBudgetsCoverIt) {
+  BudgetCharge(&account_.requests, 1999);
+  EXPECT_FALSE(Follows({.requests = 1, .bytes = 20001}));
+  EXPECT_TRUE(Follows({.requests = 1, .bytes = 19999}));
+  EXPECT_FALSE(Follows({.requests = 1}));
+  EXPECT_TRUE(Follows({.bytes = 1}));
+  EXPECT_FALSE(Follows({.bytes = 1}));
+  EXPECT_EQ(account_.requests.in_window.held, 2000U);
+}
+
+TEST_F(TrialTest, FollowersCannotAimAtAClient) {
+  int waiting = 0;
+  while (Follows({.requests = 1})) ++waiting;
+  EXPECT_EQ(waiting, 5) << "four that were saved up, and one in advance";
 }
 
 TEST_F(TrialTest, NoShamIsLoggedWhereAMarkWasImpossible) {

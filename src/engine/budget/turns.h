@@ -15,7 +15,7 @@ enum {
   kChattyTurns = 12,
   kTurnsPerRequest = 3,
 
-  // Requests are earned in parts. The parts withheld are a margin for followers that were not foreseen.
+  // Requests are earned in parts. The parts withheld are a margin for those that wait in the client, unseen.
   kPartsInRequest = 48,
   kPartsEarned = 45,
 

@@ -63,7 +63,8 @@ void ExportMetrics(const pb::AgentHealth& health, const volatile Counters& count
   count("holds", "Requests held", health.holds());
   count("overruns", "Holds that lasted over 5 ms", health.overruns());
   count("failed_holds", "Marks that the delay line would not take", counters.failed_holds);
-  count("overdrafts", "Requests that waited behind a held one, beyond the budget", counters.overdrafts);
+  count("cut_holds", "Holds ended early, so that a later request would not wait beyond the budget",
+        counters.cut_holds);
   count("records", "Records put into batches", health.records());
   count("dropped_records", "Records and kernel events lost", health.dropped_records());
   count("incomplete_spans", "Spans sealed as incomplete", health.incomplete_spans());

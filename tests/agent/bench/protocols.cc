@@ -146,7 +146,7 @@ bool Measure(const Case& test, const ProtocolOptions& options, const std::filesy
   fmt::print("| {} | {} | {:.2f} | {:.2f} | {} + {} | {:.2f}% | {:.2f}% | {} | {} | {} |\n", test.name,
              requests.size(), each(messages), each(path.instance().requests), holds.size() - replies, replies,
              100 * each(std::ranges::count(requests, true, &LoggedRequest::delayed)), 100 * highest,
-             path.programs().counters().overdrafts, CountOf("TcpRetransSegs"), CountOf("TcpExtTCPOFOQueue"));
+             path.programs().counters().cut_holds, CountOf("TcpRetransSegs"), CountOf("TcpExtTCPOFOQueue"));
   std::fflush(stdout);
   return highest * int{kBudgetPpmScale} <= int{kBudgetMaxPpm};
 }
@@ -160,7 +160,7 @@ bool MeasureProtocols(const ProtocolOptions& options) {
   fmt::print(
       "| case | requests | messages each | earned each | holds on requests + replies | delayed | at the "
       "worst "
-      "hold | overdrafts | resent | out of order |\n");
+      "hold | cut short | resent | out of order |\n");
   bool kept = true;
   for (const Case& test : kCases) {
     if (options.cases.empty() || std::ranges::count(options.cases, test.name) > 0)

@@ -56,13 +56,13 @@ Datapath::Datapath(const Options& options)
       handover_(options.handover_folder, route_),
       line_(route_),
       predecessor_(line_.Watchers()),
-      programs_({.line_ifindex = line_.ifindex(),
+      programs_({.lane_ifindexes = line_.lanes(),
                  .record_flows = options.record_flows,
                  .sensor = options.sensor,
                  .predecessor = predecessor_.egress}),
       interfaces_(options.hooks, programs_, options.ignored_interfaces) {
   if (predecessor_.egress != 0) {
-    SleepFor(kLease + kLaneReuseUs);  // its programs hold until its lease ends
+    SleepFor(kLease + kHoldLimitUs);  // its programs hold until its lease ends
     WaitForEmptyLine();
     Interfaces::Detach(options.hooks, predecessor_);
   }
@@ -77,7 +77,7 @@ Datapath::Datapath(const Options& options)
 
 Datapath::~Datapath() {
   RenewLease(0);
-  SleepFor(kLaneReuseUs);
+  SleepFor(kHoldLimitUs);
   WaitForEmptyLine();
   try {
     handover_.Save(programs_);

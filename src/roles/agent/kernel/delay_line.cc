@@ -16,15 +16,22 @@ namespace ripplemap {
 namespace {
 
 constexpr uint32_t kMtu = 65535;  // takes any packet, loopback's too
-constexpr uint32_t kLanePackets = 4096;
-constexpr uint16_t kPrimerCharge = 32000;  // in bytes; a class's rate makes that one hold
-constexpr uint32_t kBurstTicks = 64;       // 4 us: lets followers out without a timer each
-constexpr uint8_t kCellLog = 20;           // one cell of the size table is longer than any packet
+constexpr const char* kLanePrefix = "rmap-line";
+constexpr uint32_t kBucketHandle = 0x30000;
+constexpr uint32_t kQueueHandle = 0x40000;
+// In bytes. A bucket takes one primer and a few packets. The kernel warns of one that is smaller than the
+// MTU.
+constexpr uint16_t kPrimerCharge = 65500;
+constexpr uint32_t kBucketBytes = kPrimerCharge + 100;
+constexpr uint8_t kCellLog = 20;  // one cell of the size table is longer than any packet
+
+std::string LaneName(size_t lane) {
+  return lane == kProbeLane ? kLanePrefix : fmt::format("{}{}", kLanePrefix, lane);
+}
 
 void Describe(NetlinkMessage& link, const char* name) {
   link.PutString(IFLA_IFNAME, name);
   link.Put(IFLA_MTU, kMtu);
-  link.Put(IFLA_TXQLEN, kLanePackets);
   link.Put(IFLA_NUM_TX_QUEUES, uint32_t{1});
   link.Put(IFLA_NUM_RX_QUEUES, uint32_t{1});
 }
@@ -35,10 +42,6 @@ int IndexOf(const char* name) {
   return static_cast<int>(ifindex);
 }
 
-NetlinkMessage RootQdisc(int type, int flags, int ifindex) {
-  return {type, flags, tcmsg{.tcm_ifindex = ifindex, .tcm_handle = kLineHandle, .tcm_parent = TC_H_ROOT}};
-}
-
 }  // namespace
 
 DelayLine::DelayLine(Netlink& route) : route_(route) {
@@ -47,8 +50,11 @@ DelayLine::DelayLine(Netlink& route) : route_(route) {
   exit_ = IndexOf(kExitName);
   peer_ = IndexOf(kPeerName);
   try {
-    if (if_nametoindex(kEntryName) == 0) CreateEntry();
-    entry_ = IndexOf(kEntryName);
+    for (size_t lane = 0; lane < lanes_.size(); ++lane) {
+      const std::string name = LaneName(lane);
+      if (if_nametoindex(name.c_str()) == 0) CreateLane(name.c_str());
+      lanes_[lane] = IndexOf(name.c_str());
+    }
   } catch (const Error&) {
     Remove();
     throw;
@@ -57,7 +63,11 @@ DelayLine::DelayLine(Netlink& route) : route_(route) {
 
 DelayLine::~DelayLine() { Remove(); }
 
-// The other two devices go with the exit.
+bool DelayLine::HasDevice(std::string_view name) {
+  return name.starts_with(kLanePrefix) || name == kExitName || name == kPeerName;
+}
+
+// The other devices go with the exit.
 void DelayLine::Remove() {
   if (!owned_) return;
   try {
@@ -71,9 +81,9 @@ WatcherIds DelayLine::Watchers() const {
   return {FilterHooks::Find(peer_, Hook::kIngress), FilterHooks::Find(peer_, Hook::kEgress)};
 }
 
-void DelayLine::CreateEntry() {
+void DelayLine::CreateLane(const char* name) {
   NetlinkMessage link(RTM_NEWLINK, NLM_F_CREATE | NLM_F_EXCL, ifinfomsg{});
-  Describe(link, kEntryName);
+  Describe(link, name);
   link.Put(IFLA_LINK, exit_);
   link.Nest(IFLA_LINKINFO, [&] { link.PutString(IFLA_INFO_KIND, "macvlan"); });
   route_.Execute(link, "creating the delay line (needs CONFIG_MACVLAN)");
@@ -96,23 +106,18 @@ void DelayLine::CreatePair() {
 
 void DelayLine::Open(const Programs::Entries& programs) {
   owned_ = true;
-  ResetQdisc();
-  for (uint32_t lane = 0; lane < kLaneCount; ++lane) {
-    for (uint32_t hold = kShortestHoldUs; hold <= kLongestHoldUs; hold += kHoldStepUs) {
-      AddClass(LaneClass(lane, hold), hold);
-    }
-    AddClass(kFirstPauseClass + lane, kPauseUs);
-  }
-  AddClass(kProbeClass, kProbeUs);
-  ChargePrimers();
   const FilterHooks filters;
-  filters.Attach(entry_, Hook::kEgress, programs.line_entry);
+  for (uint32_t lane = 0; lane < lanes_.size(); ++lane) {
+    AddQdiscs(lanes_[lane], lane == kProbeLane ? uint32_t{kProbeUs} : HoldOfLane(lane));
+    filters.Attach(lanes_[lane], Hook::kEgress, programs.line_entry);
+  }
   filters.Attach(exit_, Hook::kEgress, programs.line_exit);
   // No packet ever gets to these two. They only keep the programs' IDs, for the next agent.
   filters.Attach(peer_, Hook::kIngress, programs.ingress);
   filters.Attach(peer_, Hook::kEgress, programs.egress);
   // In this order each has a carrier when it comes up, so the qdisc starts at once.
-  for (const int ifindex : {peer_, exit_, entry_}) BringUp(ifindex);
+  for (const int ifindex : {peer_, exit_}) BringUp(ifindex);
+  for (const int ifindex : lanes_) BringUp(ifindex);
 }
 
 void DelayLine::BringUp(int ifindex) {
@@ -128,46 +133,34 @@ void DelayLine::BringUp(int ifindex) {
                  "starting the delay line");
 }
 
-void DelayLine::ResetQdisc() {
-  // HTB can't be replaced by itself, so another kind goes in between.
-  NetlinkMessage fifo(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_REPLACE,
-                      tcmsg{.tcm_ifindex = entry_, .tcm_handle = 2 * kLineHandle, .tcm_parent = TC_H_ROOT});
-  fifo.PutString(TCA_KIND, "pfifo");
-  route_.Execute(fifo, "clearing the delay line");
-
-  NetlinkMessage htb = RootQdisc(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_REPLACE, entry_);
-  htb.PutString(TCA_KIND, "htb");
-  htb.Nest(TCA_OPTIONS,
-           [&] { htb.Put(TCA_HTB_INIT, tc_htb_glob{.version = TC_HTB_PROTOVER, .rate2quantum = 1}); });
-  route_.Execute(htb, "adding the delay line's qdisc (needs CONFIG_NET_SCH_HTB)");
-}
-
-void DelayLine::AddClass(uint32_t id, Micros hold) {
-  const tc_ratespec rate{.linklayer = TC_LINKLAYER_ETHERNET,
-                         .rate = static_cast<uint32_t>(kPrimerCharge * kSecond / hold)};
-  NetlinkMessage lane(RTM_NEWTCLASS, NLM_F_CREATE | NLM_F_EXCL,
-                      tcmsg{.tcm_ifindex = entry_, .tcm_handle = id, .tcm_parent = kLineHandle});
-  lane.PutString(TCA_KIND, "htb");
-  lane.Nest(TCA_OPTIONS, [&] {
-    lane.Put(TCA_HTB_PARMS,
-             tc_htb_opt{
-                 .rate = rate, .ceil = rate, .buffer = kBurstTicks, .cbuffer = kBurstTicks, .quantum = kMtu});
+// The size table has two cells. Primers fall in the first, and every real packet falls in the second and is
+// charged one byte. The rate makes up in one hold what the second primer lacks.
+void DelayLine::AddQdiscs(int ifindex, Micros hold) {
+  constexpr int kFlags = NLM_F_CREATE | NLM_F_REPLACE;
+  constexpr std::array<uint16_t, 2> kCharges = {kPrimerCharge, 1};
+  const auto rate = static_cast<uint32_t>((2 * kPrimerCharge - kBucketBytes) * kSecond / hold);
+  NetlinkMessage bucket(RTM_NEWQDISC, kFlags,
+                        tcmsg{.tcm_ifindex = ifindex, .tcm_handle = kBucketHandle, .tcm_parent = TC_H_ROOT});
+  bucket.PutString(TCA_KIND, "tbf");
+  bucket.Nest(TCA_OPTIONS, [&] {
+    bucket.Put(TCA_TBF_PARMS, tc_tbf_qopt{.rate = {.linklayer = TC_LINKLAYER_ETHERNET, .rate = rate},
+                                          .limit = kLanePackets});
+    bucket.Put(TCA_TBF_BURST, kBucketBytes);
   });
-  route_.Execute(lane, "adding a lane to the delay line");
-}
-
-// The qdisc's size table has two cells. Primers fall in the first and are charged a whole hold; every real
-// packet falls in the second and is charged one byte.
-void DelayLine::ChargePrimers() {
-  const std::array<uint16_t, 2> charges = {kPrimerCharge, 1};
-  NetlinkMessage table = RootQdisc(RTM_NEWQDISC, 0, entry_);
-  table.Nest(TCA_STAB, [&] {
-    table.Put(TCA_STAB_BASE, tc_sizespec{.cell_log = kCellLog,
-                                         .overhead = (1 << kCellLog) - kShortestPacketBytes,
-                                         .tsize = charges.size()});
-    table.Put(TCA_STAB_DATA, charges);
+  bucket.Nest(TCA_STAB, [&] {
+    bucket.Put(TCA_STAB_BASE, tc_sizespec{.cell_log = kCellLog,
+                                          .overhead = (1 << kCellLog) - kShortestPacketBytes,
+                                          .tsize = kCharges.size()});
+    bucket.Put(TCA_STAB_DATA, kCharges);
   });
-  route_.Execute(table, "setting the length of holds");
+  route_.Execute(bucket, "adding a lane to the delay line (needs CONFIG_NET_SCH_TBF)");
+
+  NetlinkMessage queue(
+      RTM_NEWQDISC, kFlags,
+      tcmsg{.tcm_ifindex = ifindex, .tcm_handle = kQueueHandle, .tcm_parent = kBucketHandle + 1});
+  queue.PutString(TCA_KIND, "pfifo_head_drop");
+  queue.Put(TCA_OPTIONS, tc_fifo_qopt{.limit = kLanePackets});
+  route_.Execute(queue, "adding a lane's queue");
 }
 
 }  // namespace ripplemap

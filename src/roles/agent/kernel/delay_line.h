@@ -1,19 +1,22 @@
 #pragma once
 
+#include <array>
+#include <string_view>
+
 #include "plumbing/base/time.h"
 #include "roles/agent/kernel/netlink.h"
 #include "roles/agent/kernel/programs.h"
 
 namespace ripplemap {
 
-// A device whose HTB classes time the holds, so that no release waits for a process. Failures throw Error.
+// The devices whose token buckets time the holds, so that no release waits for a process. bpf/line.h says
+// how. Failures throw Error.
 //
-// It is a macvlan, because a macvlan hands each packet to its lower device's egress hook from within the
-// qdisc's own run. So packets return in order, with their socket, route and conntrack entry. The lower device
-// is one end of a veth pair that carries nothing.
+// Each lane is a macvlan, because a macvlan hands each packet to its lower device's egress hook from within
+// the qdisc's own run. So packets return in order, with their socket, route and conntrack entry. The lower
+// device is one end of a veth pair that carries nothing.
 class DelayLine {
  public:
-  static constexpr const char* kEntryName = "rmap-line";
   static constexpr const char* kExitName = "rmap-exit";
   static constexpr const char* kPeerName = "rmap-peer";
 
@@ -24,26 +27,27 @@ class DelayLine {
   // Removes the devices, unless they are still a killed agent's. Packets in the line are lost.
   ~DelayLine();
 
-  int ifindex() const { return entry_; }
+  static bool HasDevice(std::string_view name);
+
+  // The interface index of each lane, and last that of the probes.
+  const std::array<int, kLaneCount + 1>& lanes() const { return lanes_; }
 
   // The interface programs of the last agent that opened this line; zeros if there was none.
   WatcherIds Watchers() const;
 
-  // Builds the classes afresh, and starts the line. It must be empty.
+  // Sets up the qdiscs, and starts the line. It must be empty.
   void Open(const Programs::Entries& programs);
 
  private:
   void Remove();
   void CreatePair();
-  void CreateEntry();
+  void CreateLane(const char* name);
   void BringUp(int ifindex);
-  void ResetQdisc();
-  void AddClass(uint32_t id, Micros hold);
-  void ChargePrimers();
+  void AddQdiscs(int ifindex, Micros hold);
 
   Netlink& route_;
   bool owned_ = false;
-  int entry_ = 0;
+  std::array<int, kLaneCount + 1> lanes_{};
   int exit_ = 0;
   int peer_ = 0;
 };

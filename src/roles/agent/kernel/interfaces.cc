@@ -80,10 +80,7 @@ bool Interfaces::IsWanted(int ifindex, const Link& link) const {
   const auto master = links_.find(link.master);
   const bool ignored = ignored_.contains(link.name) || (link.to_container && master != links_.end() &&
                                                         ignored_.contains(master->second.name));
-  if (ignored || link.name == DelayLine::kEntryName || link.name == DelayLine::kExitName ||
-      link.name == DelayLine::kPeerName) {
-    return false;
-  }
+  if (ignored || DelayLine::HasDevice(link.name)) return false;
   // One that is down and has no address may be about to move into a container, with its programs.
   return link.to_container || !link.addresses.empty() || (link.up && link.master == 0);
 }

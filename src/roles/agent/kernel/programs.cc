@@ -77,7 +77,7 @@ void SendLibbpfToLog() { libbpf_set_print(LogLibbpf); }
 
 Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkeleton__destroy) {
   auto& constants = *skeleton_->rodata;
-  constants.line_ifindex = options.line_ifindex;
+  std::ranges::copy(options.lane_ifindexes, constants.lane_ifindexes);
   constants.record_flows = options.record_flows ? 1 : 0;
   constants.record_messages = options.sensor >= Sensor::kRequests ? 1 : 0;
   constants.record_owners = options.sensor >= Sensor::kOwners ? 1 : 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -24,7 +25,7 @@ void SendLibbpfToLog();
 class Programs {
  public:
   struct Options {
-    int line_ifindex = 0;
+    std::array<int, kLaneCount + 1> lane_ifindexes{};
     bool record_flows = true;  // or else only trials
     Sensor sensor = Sensor::kOwners;
     // A program that a dead agent left attached, whose accounts and lanes should be used; or 0.

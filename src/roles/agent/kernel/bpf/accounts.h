@@ -16,8 +16,9 @@ enum Change { kChangeNothing, kChangeAsked, kChangeAnswered, kChangeRefund };
 // What one packet does to an account.
 struct Entry {
   struct Load earned;
-  struct Load charged;
-  uint32_t pushes;  // they earn the client's credit alone
+  struct Load charged;  // for what may have waited in the client
+  struct Load waiting;  // what the packet would cost behind a held one
+  uint32_t pushes;      // they earn the client's credit alone
   enum Change change;
 };
 
@@ -92,7 +93,7 @@ RIPPLE_INLINE uint32_t SinceSettled(const struct Visit* visit, const struct Flow
 // packet. Returns false if the entry must be settled now.
 RIPPLE_INLINE bool Defer(const struct Visit* visit, struct Flow* flow, const struct Entry* entry) {
   if (flow->pace.gaps < kMeanGapMessages || flow->pace.mean_gap_us >= kBusyGapUs || flow->paired ||
-      flow->counted || SinceSettled(visit, flow) >= kDeferUs ||
+      flow->counted || visit->waits || SinceSettled(visit, flow) >= kDeferUs ||
       (entry->charged.requests | entry->charged.bytes | entry->pushes) != 0) {
     return false;
   }
@@ -114,7 +115,8 @@ __noinline int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entr
   struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(flow->instance));
   int32_t spare = 0;
   int32_t* credit = &spare;
-  if (flow->serves && (entry->earned.requests | entry->charged.requests | entry->pushes) != 0) {
+  if (flow->serves &&
+      (visit->waits || (entry->earned.requests | entry->charged.requests | entry->pushes) != 0)) {
     credit = CreditOf(visit, flow);
   }
   if (!instance || !credit) return 0;
@@ -131,8 +133,7 @@ __noinline int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entr
   AccountEarn(account, credit, now, entry->earned);
   CreditEarn(credit, entry->pushes);
   AccountCharge(account, credit, entry->charged);
-  const bool overdrawn =
-      entry->charged.requests != 0 && !BudgetCountsCover(account->requests.in_window, kBudgetMaxPpm, 0);
+  visit->covered = visit->waits && FollowerPays(account, credit, now, visit->budget_ppm, entry->waiting);
   if (entry->change == kChangeAsked) {
     flow->epoch = UnansweredAdd(&account->unanswered);
     flow->counted = true;
@@ -142,7 +143,6 @@ __noinline int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entr
     flow->unanswered = 0;
   }
   bpf_spin_unlock(&instance->lock);
-  if (overdrawn) __sync_fetch_and_add(&counters.overdrafts, 1);
   return 0;
 }
 
@@ -192,6 +192,7 @@ __noinline int RunTrial(struct Visit* visit, struct Flow* flow) {
 
   __sync_fetch_and_add(&counters.outcomes[result.outcome], 1);
   visit->trial = result;
+  visit->budget_ppm = moment.rule.budget_ppm;
   if (result.outcome == kTrialMarked && flow->serves) {
     TurnsNoteHold(&flow->turns);
     flow->await_waiter = true;

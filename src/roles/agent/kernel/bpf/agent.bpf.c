@@ -34,7 +34,10 @@ RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow*
 // Returns whether a trial is due.
 RIPPLE_INLINE bool CountPayload(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
   if (visit->from_client) return record_messages && flow->serves && OnRequestPayload(visit, flow);
-  if (!StartsMessage(visit)) return false;
+  if (!StartsMessage(visit)) {
+    if (record_messages && visit->waits) OnWaitingReply(visit, flow);
+    return false;
+  }
   if (!record_messages) {
     return flow->requests.last_us != 0 && !flow->answered && !visit->udp && OnFirstReply(visit, flow);
   }
@@ -69,6 +72,11 @@ RIPPLE_INLINE void OnFinOrReset(struct Visit* visit, struct Flow* flow) {
   }
 }
 
+// Where messages are not recorded, the whole connection is the request that was paid for.
+RIPPLE_INLINE bool MayWait(const struct Visit* visit) {
+  return !visit->waits || visit->covered || visit->payload == kPayloadNone || !record_messages;
+}
+
 // Deals with the packet for one end of its flow.
 __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   if (!visit) return kPass;
@@ -96,7 +104,7 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   const bool follows = flow->holding != kHoldingNothing && JoinLane(skb, visit, flow);
   if (has_payload) OnPayload(skb, visit, flow);
   const int verdict = visit->trial.outcome == kTrialMarked ? Hold(skb, visit, flow)
-                      : follows                            ? bpf_redirect(line_ifindex, 0)
+                      : follows                            ? Follow(skb, flow, MayWait(visit))
                                                            : kPass;
   if (ends) OnFinOrReset(visit, flow);
   return verdict;
@@ -150,27 +158,26 @@ SEC("tc") int on_line_entry(struct __sk_buff* skb) {
     if (skb->protocol == bpf_htons(ETH_P_IPV6)) bpf_skb_change_proto(skb, bpf_htons(ETH_P_IP), 0);
     return bpf_skb_change_tail(skb, kPrimerBytes, 0) == 0 ? kPass : TC_ACT_SHOT;
   }
-  return IsFromLine(skb) || TagOf(skb) == kTagProbe ? kPass : TC_ACT_SHOT;
+  return IsFromLine(skb) || TagOf(skb) == kTagFiller || TagOf(skb) == kTagProbe ? kPass : TC_ACT_SHOT;
 }
 
 // After the line's queue.
 SEC("tc") int on_line_exit(struct __sk_buff* skb) {
   if (TagOf(skb) == kTagProbe) EmitRelease(kEventProbe, &probe_route);
   struct LineState* state = GetLineState();
-  if (!IsFromLine(skb) || !state) return TC_ACT_STOLEN;
+  if (!state || !(IsFromLine(skb) || TagOf(skb) == kTagFiller)) return TC_ACT_STOLEN;
   struct LaneRoute* route = &state->routes[LaneOf(skb)];
-  route->exit_us = bpf_ktime_get_ns() / 1000;
-  route->exit_cpu = bpf_get_smp_processor_id();
-  return SendBack(skb, route);
+  if (route->exit_us == 0) route->exit_us = bpf_ktime_get_ns() / 1000;
+  __sync_fetch_and_add(&route->queued, -1);
+  return IsFromLine(skb) ? SendBack(skb, route) : TC_ACT_STOLEN;
 }
 
 // Never attached. The process runs it on a blank frame, to time the line without holding a request.
 SEC("tc") int send_probe(struct __sk_buff* skb) {
   probe_route.primed_ns = bpf_ktime_get_ns();
   probe_route.hold_us = kProbeUs;
-  if (!Prime(skb, kProbeClass)) return TC_ACT_SHOT;
-  skb->tc_index = kTagProbe;
-  return bpf_clone_redirect(skb, line_ifindex, 0) == 0 ? TC_ACT_OK : TC_ACT_SHOT;
+  const uint32_t ifindex = lane_ifindexes[kProbeLane];
+  return Prime(skb, ifindex) && SendClone(skb, kTagProbe, ifindex) ? TC_ACT_OK : TC_ACT_SHOT;
 }
 
 char LICENSE[] SEC("license") = "Dual BSD/GPL";

@@ -41,6 +41,11 @@ RIPPLE_INLINE void ChargeWaiter(const struct Visit* visit, struct Flow* flow, co
   entry->charged.bytes = visit->bytes;
 }
 
+// Where requests overlap, each write may be one, or the reply to one, however closely it follows the last.
+RIPPLE_INLINE bool MayBeAnotherRequest(const struct Visit* visit, const struct Flow* flow) {
+  return StartsMessage(visit) || (visit->new_write && flow->pace.overlap > 0);
+}
+
 // Returns whether the message may become a trial.
 RIPPLE_INLINE bool CountRequest(struct Visit* visit, struct Flow* flow, struct Entry* entry) {
   const bool clear = visit->payload == kPayloadTurn || visit->silence_us >= kClearSilenceUs;
@@ -85,10 +90,7 @@ __noinline int OnRequestPayload(struct Visit* visit, struct Flow* flow) {
   } else {
     flow->pace.in_window.bytes += visit->bytes;
   }
-  if (visit->waits) {
-    entry.charged.requests = StartsMessage(visit);
-    entry.charged.bytes = visit->bytes;
-  }
+  entry.waiting = (struct Load){MayBeAnotherRequest(visit, flow), visit->bytes};
   const bool chosen = eligible && CanBeHeld(visit, flow) && IsChosen(flow->request_share);
   if (chosen || !Defer(visit, flow, &entry)) Settle(visit, flow, &entry);
   return chosen;
@@ -99,8 +101,8 @@ __noinline int OnReply(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   const bool push = IsPush(visit);
   const uint32_t bytes = BytesDelayed(visit, flow);
-  struct Entry entry = {.pushes = push, .change = flow->unanswered ? kChangeAnswered : kChangeNothing};
-  if (visit->waits) entry.charged = (struct Load){1, bytes};
+  struct Entry entry = {
+      .waiting = {1, bytes}, .pushes = push, .change = flow->unanswered ? kChangeAnswered : kChangeNothing};
   if (push) flow->turns.held_turns = 0;
   if (!visit->first && (push || !flow->serves)) {
     PaceAdd(&flow->pace, visit->now_us, visit->silence_us, bytes, visit->payload != kPayloadTurn && !push);
@@ -109,6 +111,15 @@ __noinline int OnReply(struct Visit* visit, struct Flow* flow) {
                       !MayBeLong(visit, flow);
   if (chosen || visit->waits || (flow->serves && !Defer(visit, flow, &entry))) Settle(visit, flow, &entry);
   return chosen;
+}
+
+// For a later packet of a reply, behind a held one.
+__noinline int OnWaitingReply(struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow) return 0;
+  visit->covered = !MayBeAnotherRequest(visit, flow);
+  if (visit->covered) return 0;
+  struct Entry entry = {.waiting = {1, BytesDelayed(visit, flow)}};
+  return Settle(visit, flow, &entry);
 }
 
 // For a FIN or an RST. TLS and some databases say goodbye first, which looked like a request.

@@ -1,4 +1,6 @@
-// Moves packets into the delay line and back. docs/agent.md describes the line.
+// Moves packets into the delay line and back. Each lane is a token bucket in front of a short queue. Two
+// primers go ahead of a held packet: the first empties the bucket, and the second waits at the head of the
+// queue until it is full again. Overfilling the queue pushes that primer out, which ends the hold at once.
 #pragma once
 
 #include <linux/pkt_cls.h>
@@ -18,10 +20,11 @@ enum {
   kTagFollower = 0xd300,
   // On its path again. Lower interfaces and tunnels would otherwise take it for another packet.
   kTagLeft = 0xd400,
+  kTagFiller = 0xd500,
 };
 
-// Later packets follow a held one through its lane for this long, and for as long as any is still in it.
-enum { kFollowUs = kHoldLimitUs };
+// Later packets follow a held one through its lane while any is still in it, and for this long after it left.
+enum { kFollowUs = kShortestHoldUs / 2 };
 
 RIPPLE_INLINE uint32_t TagOf(const struct __sk_buff* skb) { return skb->tc_index & kTagMask; }
 RIPPLE_INLINE uint32_t LaneOf(const struct __sk_buff* skb) { return skb->tc_index % kLaneCount; }
@@ -34,11 +37,13 @@ RIPPLE_INLINE bool FitsLine(const struct Packet* packet) {
   return packet->ip_bytes == 0 || packet->ip_bytes + ETH_HLEN >= kShortestPacketBytes;
 }
 
-// Sends a clone ahead, which puts the class into debt for the length of one hold.
-RIPPLE_INLINE bool Prime(struct __sk_buff* skb, uint32_t class_id) {
-  skb->priority = class_id;
-  skb->tc_index = kTagPrimer;
-  return bpf_clone_redirect(skb, line_ifindex, 0) == 0;
+RIPPLE_INLINE bool SendClone(struct __sk_buff* skb, uint32_t tag, uint32_t ifindex) {
+  skb->tc_index = tag;
+  return bpf_clone_redirect(skb, ifindex, 0) == 0;
+}
+
+RIPPLE_INLINE bool Prime(struct __sk_buff* skb, uint32_t ifindex) {
+  return SendClone(skb, kTagPrimer, ifindex) && SendClone(skb, kTagPrimer, ifindex);
 }
 
 RIPPLE_INLINE bool IsBare(const struct __sk_buff* skb) {
@@ -59,15 +64,23 @@ RIPPLE_INLINE int SendBack(struct __sk_buff* skb, const struct LaneRoute* route)
   return bpf_redirect(route->ifindex, route->ingress ? BPF_F_INGRESS : 0);
 }
 
+// Counts one more packet into the lane's queue, unless that could push out anything but a primer.
+RIPPLE_INLINE bool TakePlace(struct LaneRoute* route) {
+  if (__sync_fetch_and_add(&route->queued, 1) < kLanePackets) return true;
+  __sync_fetch_and_add(&route->queued, -1);
+  return false;
+}
+
 // Holds the packet in the lane that its trial has claimed.
 __noinline int Hold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
   struct LineState* line = GetLineState();
   if (!visit || !flow || !line) return kPass;
-  const uint32_t lane = visit->trial.lane % kLaneCount;
+  const uint32_t lane = LaneOfHold(visit->trial.hold_us);
   struct LaneRoute* route = &line->routes[lane];
   *route = (struct LaneRoute){.primed_ns = visit->now_ns,
+                              .queued = 1,
                               .ifindex = skb->ifindex,
-                              .priority = skb->priority,
+                              .budget_ppm = visit->budget_ppm,
                               .hold_us = visit->trial.hold_us,
                               .ingress = visit->hook.ingress,
                               .leaving = visit->leaving};
@@ -76,48 +89,31 @@ __noinline int Hold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flo
     return kPass;
   }
   __sync_fetch_and_add(&line->injector.lanes[lane].in_flight, 1);
-  if (!Prime(skb, LaneClass(lane, visit->trial.hold_us))) {
+  if (!Prime(skb, lane_ifindexes[lane])) {
     // The line is down or gone, and would lose the packet.
     __sync_fetch_and_add(&counters.failed_holds, 1);
     skb->tc_index = kTagFollower | lane;
     return SendBack(skb, route);
   }
-  flow->lane = lane;
   flow->hold_us = visit->trial.hold_us;
   flow->held_at_us = visit->now_us;
   flow->holding = visit->from_client ? kHoldingRequest : kHoldingReply;
   skb->tc_index = kTagHeld | lane;
-  return bpf_redirect(line_ifindex, 0);
-}
-
-// Packets from the line may go on through a queue of the CPU that released them. Until that has had time to
-// empty, a packet on another CPU could overtake them.
-RIPPLE_INLINE bool NeedsPause(const struct Visit* visit, const struct LaneRoute* route) {
-  return route->exit_us > route->paused_us && Since(visit, route->exit_us) < kPauseUs &&
-         route->exit_cpu != bpf_get_smp_processor_id();
-}
-
-// Whether this packet acknowledges all that has gone the held one's way. Nothing is then left to overtake,
-// and a pause would only delay the next request, which the budget has not covered.
-RIPPLE_INLINE bool ShowsDelivery(const struct Visit* visit, const struct Flow* flow) {
-  const bool request_held = flow->holding == kHoldingRequest;
-  const struct Stream* held = request_held ? &flow->requests : &flow->replies;
-  return !visit->udp && visit->from_client != request_held && visit->packet.tcp.ack && held->last_us != 0 &&
-         bpf_ntohl(visit->packet.tcp.ack_seq) == held->next;
+  return bpf_redirect(lane_ifindexes[lane], 0);
 }
 
 // For each packet of a flow that is holding. Returns whether it could overtake the held one, and must follow
-// it. If so, it has a place in the lane.
+// it. If so, it has a place in the lane, and Follow is due.
 __noinline int JoinLane(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
   struct LineState* line = GetLineState();
   if (!visit || !flow || !line) return false;
-  const uint32_t index = flow->lane % kLaneCount;
+  const uint32_t index = LaneOfHold(flow->hold_us);
   volatile struct Lane* lane = &line->injector.lanes[index];
   struct LaneRoute* route = &line->routes[index];
   ReadClock(visit);
-  const uint32_t age_us = Since(visit, flow->held_at_us);
-  if (lane->claimed_at != flow->held_at_us || age_us >= (lane->in_flight > 0 ? kLaneAbandonUs : kFollowUs) ||
-      (lane->in_flight == 0 && ShowsDelivery(visit, flow))) {
+  const bool over = lane->in_flight > 0 ? Since(visit, flow->held_at_us) >= kLaneAbandonUs
+                                        : Since(visit, route->exit_us) >= kFollowUs;
+  if (over || lane->claimed_at != flow->held_at_us) {
     flow->holding = kHoldingNothing;
     return false;
   }
@@ -126,18 +122,37 @@ __noinline int JoinLane(struct __sk_buff* skb, struct Visit* visit, struct Flow*
     return false;
   }
   __sync_fetch_and_add(&lane->in_flight, 1);
-  // The lane may have gone to another flow since the check.
-  if (lane->claimed_at != flow->held_at_us || !EnsureEthernetHeader(skb)) {
+  // The queue is full only while another CPU empties it. Overtaking is then better than pushing a packet out.
+  if (!TakePlace(route)) {
     __sync_fetch_and_add(&lane->in_flight, -1);
     return false;
   }
-  if (age_us < kFollowUs && NeedsPause(visit, route) && Prime(skb, kFirstPauseClass + index)) {
-    route->paused_us = visit->now_us;
+  // The lane may have gone to another flow since the check.
+  if (lane->claimed_at != flow->held_at_us || !EnsureEthernetHeader(skb)) {
+    __sync_fetch_and_add(&route->queued, -1);
+    __sync_fetch_and_add(&lane->in_flight, -1);
+    return false;
   }
-  visit->waits = route->exit_us <= route->paused_us;
-  skb->priority = route->paused_us != 0 ? kFirstPauseClass + index : LaneClass(index, route->hold_us);
-  skb->tc_index = kTagFollower | index;
+  visit->waits = route->exit_us == 0;
+  visit->budget_ppm = route->budget_ppm;
   return true;
+}
+
+// Sends the packet into the place that JoinLane found. If it may not wait, fillers take all other places
+// first.
+__noinline int Follow(struct __sk_buff* skb, const struct Flow* flow, bool may_wait) {
+  struct LineState* line = GetLineState();
+  if (!flow || !line) return kPass;
+  const uint32_t lane = LaneOfHold(flow->hold_us);
+  struct LaneRoute* route = &line->routes[lane];
+  if (!may_wait) {
+    __sync_fetch_and_add(&counters.cut_holds, 1);
+    for (int i = 0; i < kLanePackets && route->exit_us == 0 && TakePlace(route); ++i) {
+      SendClone(skb, kTagFiller | lane, lane_ifindexes[lane]);
+    }
+  }
+  skb->tc_index = kTagFollower | lane;
+  return bpf_redirect(lane_ifindexes[lane], 0);
 }
 
 __noinline int EmitRelease(enum EventKind kind, struct LaneRoute* route) {
@@ -158,7 +173,8 @@ RIPPLE_INLINE bool Restore(struct __sk_buff* skb) {
     route->released = true;
     EmitRelease(kEventRelease, route);
   }
-  skb->priority = route->priority;
+  // The bucket must be full again for the next hold, however late this one has ended.
+  line->injector.lanes[lane].free_at = bpf_ktime_get_ns() / 1000 + route->hold_us;
   skb->tc_index = 0;
   const bool leaving = route->leaving;
   __sync_fetch_and_add(&line->injector.lanes[lane].in_flight, -1);

@@ -10,7 +10,7 @@
 #include "roles/agent/kernel/bpf/shared.h"
 
 // Fixed before loading.
-const volatile uint32_t line_ifindex;
+const volatile uint32_t lane_ifindexes[kLaneCount + 1];
 const volatile uint32_t record_flows;
 const volatile uint32_t record_messages;
 const volatile uint32_t record_owners;

@@ -74,6 +74,7 @@ __noinline int SensePayload(struct Visit* visit, struct Flow* flow) {
   visit->first = first;
   visit->silence_us = Since(visit, stream->last_us);
   visit->previous_bytes = stream->bytes;
+  visit->new_write = stream->ends_write;
   const uint32_t least_silence =
       stream->ends_write && stream->bytes < kBulkBytes ? kSilenceUs : kBulkSilenceUs;
   if (first || ack != stream->ack) {

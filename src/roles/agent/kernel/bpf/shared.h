@@ -28,22 +28,14 @@ enum {
 
   kLoopbackIndex = 1,  // in every network namespace
 
-  // The delay line's HTB classes: one for each lane and length of hold, one for each lane's pauses,
-  // and one for probes.
-  kLineHandle = 0x10000,
-  kFirstLaneClass = kLineHandle + 1,
-  kFirstPauseClass = kFirstLaneClass + kLaneCount * kHoldLengths,
-  kProbeClass = kFirstPauseClass + kLaneCount,
-  kPauseUs = 200,  // see NeedsPause in line.h
+  // The delay line has a device for each lane, and one more for probes.
+  kProbeLane = kLaneCount,
   kProbeUs = kShortestHoldUs,
+  kLanePackets = 16,  // that a device's queue takes; one more pushes out the first
   // The line charges a whole hold for a frame that is shorter than any TCP packet, and nothing for others.
   kPrimerBytes = 52,
   kShortestPacketBytes = 54,
 };
-
-RIPPLE_INLINE uint32_t LaneClass(uint32_t lane, uint32_t hold_us) {
-  return kFirstLaneClass + lane * kHoldLengths + (hold_us - kShortestHoldUs) / kHoldStepUs;
-}
 
 // In network order. IPv4 addresses are IPv4-mapped.
 struct WireAddress {
@@ -108,7 +100,7 @@ struct Control {
 struct Counters {
   uint64_t dropped_events;
   uint64_t failed_holds;  // marks that the line would not take; their packets went on at once
-  uint64_t overdrafts;    // followers that the budget did not cover
+  uint64_t cut_holds;     // those that ended early, for a follower that the budget did not cover
   uint64_t outcomes[kTrialOutcomeCount];
 };
 
@@ -205,7 +197,6 @@ struct Flow {
   uint8_t answered;     // a reply has followed a request
   uint8_t owner_tries;
   uint8_t extra_turns;  // how many more of the client's messages may belong to its first request
-  uint8_t lane;
   uint8_t holding;       // the Holding that later packets must queue behind
   uint8_t await_waiter;  // the next request may have waited in the client for the latest hold
 };
@@ -231,12 +222,11 @@ RIPPLE_INLINE uint64_t FlowKey(uint64_t local_end, uint64_t remote_end, bool udp
 // How the packets in a lane get back to where they were taken from.
 struct LaneRoute {
   uint64_t primed_ns;
-  uint64_t exit_us;    // when the latest packet left the line; 0 if none has
-  uint64_t paused_us;  // when the latest pause began; 0 if none has
-  uint32_t exit_cpu;
+  uint64_t exit_us;  // when the held packet left the line; 0 until then
+  int64_t queued;    // packets in the device's queue, not counting primers
   uint32_t ifindex;
-  uint32_t priority;
-  uint16_t hold_us;  // 0 if the line would not take the packet
+  uint32_t budget_ppm;  // of the rule that made the hold
+  uint16_t hold_us;
   uint8_t ingress;
   uint8_t leaving;
   uint8_t released;

@@ -37,7 +37,11 @@ struct Visit {
   uint32_t silence_us;
   uint32_t previous_bytes;  // of the message before it, in its direction
 
-  bool waits;  // behind a held packet
+  bool new_write;  // the payload before it, in its direction, ended a write
+
+  bool waits;           // behind a held packet
+  bool covered;         // and the budget has paid for that
+  uint32_t budget_ppm;  // of the rule behind its trial, or behind the hold that it waits for
   struct TrialResult trial;
 };
 
@@ -45,6 +49,7 @@ RIPPLE_INLINE void ForgetFindings(struct Visit* visit) {
   visit->payload = kPayloadNone;
   visit->in_stream = false;
   visit->waits = false;
+  visit->covered = false;
   visit->trial = TrialRefused(kTrialNotChosen);
 }
 
