@@ -231,8 +231,9 @@ FLAWS = {
         "legacy .*before there was a day of complete records",
         *SHORT_DAY,
         ("src/engine/mapper/inventory.cc", "host.spans += summary", "host.spans += 2 * summary"),
+        drill=",".join(7 * ["forgotten-budgets"]),
         option="--removal-seconds=60",
-        seconds=420,
+        seconds=230,
     ),
     "stale-reads": flaw(
         "versions",
