@@ -138,7 +138,7 @@ Injectors::Verdict Injectors::Decide(const Passage& passage) {
     int32_t spare = kMaxCredit;
     Instance& payer = PayerOf(passage);
     if (FollowerPays(&payer.account, CreditOf(passage, spare), Advance(payer, passage.now),
-                     states_[passage.link].rules[passage.stop].budget_ppm, kOneRequest)) {
+                     gates_[passage.link][passage.stop].rule.budget_ppm, kOneRequest)) {
       return {.delay = queue.held_until - passage.now, .waits_behind = true};
     }
     // The hold ends here. Those already in it keep their times, which the kernel would bring forward.
