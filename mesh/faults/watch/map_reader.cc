@@ -97,7 +97,7 @@ void MapReader::ReadMap(uint32_t version) {
   read.set_asked(version);
   pb::MapRequest request;
   request.set_version(version);
-  pb::Packed packed;
+  pb::MapReply packed;
   const grpc::Status status = stub_->GetMap(Within(kReadTimeout).get(), request, &packed);
   pb::Map map;
   if (status.error_code() != grpc::NOT_FOUND) {

@@ -25,6 +25,11 @@ bool Claims::Settled(ClaimKey key) const {
   return claim != nullptr && !claim->retest_due();
 }
 
+void Claims::Note(ClaimKey key, Change change) {
+  change_ = std::max(change_, change);
+  changed_.insert(key);
+}
+
 Claim& Claims::Confirm(ClaimKey key, const pb::TestRecord& record) {
   const bool added = Published(key) == nullptr;
   Claim& claim = claims_[key];
@@ -33,7 +38,7 @@ Claim& Claims::Confirm(ClaimKey key, const pb::TestRecord& record) {
     ++published_[static_cast<size_t>(KindOf(key))];
     *edge.mutable_first_confirmed() = record.concluded();
   }
-  Note(added ? Change::kUrgent : Change::kRoutine);
+  Note(key, added ? Change::kUrgent : Change::kRoutine);
   turned_.insert(key);
   claim.set_key(key);
   claim.clear_removal();
@@ -60,7 +65,7 @@ void Claims::Remove(ClaimKey key, const pb::TestRecord& record) {
   removal.set_threshold(record.threshold());
   *removal.mutable_at() = record.concluded();
   --published_[static_cast<size_t>(KindOf(key))];
-  Note(Change::kUrgent);
+  Note(key, Change::kUrgent);
   turned_.insert(key);
 }
 
@@ -69,19 +74,21 @@ void Claims::Review(ClaimKey key, Micros last_seen, bool stopped, Micros now) {
   claim.set_last_seen(last_seen);
   const Micros age = now - InstantOf(claim.edge().last_confirmed());
   const bool stale = stopped || age > kDay;
-  if (stale != claim.edge().stale()) Note(Change::kRoutine);
+  if (stale != claim.edge().stale()) Note(key, Change::kRoutine);
   claim.mutable_edge()->set_stale(stale);
   // One caller's claims fall due together, so that the same marks serve them all.
   const auto spread = static_cast<Micros>(Scatter(FromOf(key)) % kRetestSpread);
   if (claim.retest_due() || age < kSoonestRetest + spread) return;
   claim.set_retest_due(true);
+  Note(key, Change::kNone);
   turned_.insert(key);
 }
 
 void Claims::Load(Claim claim) {
   const ClaimKey key = claim.key();
+  if (Published(key) != nullptr) --published_[static_cast<size_t>(KindOf(key))];
   if (!claim.has_removal()) ++published_[static_cast<size_t>(KindOf(key))];
-  claims_.emplace(key, std::move(claim));
+  claims_[key] = std::move(claim);
 }
 
 void Conclude(pb::TestRecord& record, ClaimKey key, std::string_view outcome, const Catalog& catalog,

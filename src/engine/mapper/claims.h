@@ -35,15 +35,20 @@ class Claims {
   // Those that have become settled or unsettled since the last call.
   absl::btree_set<ClaimKey> TakeReopenedOrSettled() { return std::exchange(turned_, {}); }
 
+  // Those that have changed in more than `last_seen` since the last call.
+  absl::btree_set<ClaimKey> TakeChanged() { return std::exchange(changed_, {}); }
+
+  // Replaces any earlier one with its key.
   void Load(Claim claim);
 
  private:
-  void Note(Change change) { change_ = std::max(change_, change); }
+  void Note(ClaimKey key, Change change);
 
   absl::btree_map<ClaimKey, Claim> claims_;
   std::array<uint64_t, kClaimKindNames.size()> published_{};
   Change change_ = Change::kNone;
   absl::btree_set<ClaimKey> turned_;
+  absl::btree_set<ClaimKey> changed_;
 };
 
 // Completes a record that has its parts and threshold: names, outcome, statistic, and an ID that no other

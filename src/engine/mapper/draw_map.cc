@@ -5,14 +5,12 @@
 
 #include "engine/budget/budget.h"
 #include "engine/mapper/rounding.h"
-#include "engine/mapper/timestamps.h"
 #include "engine/mapper/unexplained.h"
 #include "engine/mapper/unresolved.h"
 
 namespace ripplemap {
 namespace {
 
-constexpr Micros kLongestUnheard = 5 * kMinute;
 // A record clock that ticks more slowly than this cannot tell a held request from one that was not.
 constexpr uint32_t kCoarsestTickUs = 2000;
 
@@ -32,7 +30,7 @@ std::optional<Diagnosis> WhyUntested(const MapSources& sources, ServiceId servic
   double busiest = 0;
   for (const HostId id : sources.catalog.HostsOf(service)) {
     const HostTraffic& host = sources.inventory.host(id);
-    if (host.summarized < sources.now - kLongestUnheard) continue;
+    if (host.summarized < sources.now - kLongestUnsummarized) continue;
     reporting = true;
     if (host.tick_us > kCoarsestTickUs) continue;
     timed = true;
@@ -63,17 +61,15 @@ double RequestsPerSecond(const MapSources& sources, ServiceId service) {
   return sum;
 }
 
-void ListServices(const MapSources& sources, pb::Map& map) {
-  for (ServiceId service = 0; service < sources.catalog.service_count(); ++service) {
-    if (!sources.shard.Has(service) || sources.catalog.service(service).retired()) continue;
-    const std::string& name = sources.catalog.service(service).name();
-    (*map.mutable_requests_per_s())[name] = Rounded(RequestsPerSecond(sources, service));
-    if (const std::optional<Diagnosis> why = WhyUntested(sources, service)) {
-      pb::Untested& untested = *map.add_untested();
-      untested.set_service(name);
-      untested.set_reason(why->reason);
-      untested.set_remedy(why->remedy);
-    }
+void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
+  if (sources.catalog.service(service).retired()) return;
+  const std::string& name = sources.catalog.service(service).name();
+  (*map.mutable_requests_per_s())[name] = Rounded(RequestsPerSecond(sources, service));
+  if (const std::optional<Diagnosis> why = WhyUntested(sources, service)) {
+    pb::Untested& untested = *map.add_untested();
+    untested.set_service(name);
+    untested.set_reason(why->reason);
+    untested.set_remedy(why->remedy);
   }
 }
 
@@ -104,8 +100,11 @@ void AddWaits(const pb::Edge& test, pb::Edge& call) {
   waits.set_stale(test.stale());
 }
 
-void ListClaims(const MapSources& sources, pb::Map& map) {
-  for (const auto& [key, claim] : sources.claims.all()) {
+void ListClaims(const MapSources& sources, ServiceId service, pb::Map& map) {
+  const auto& all = sources.claims.all();
+  for (auto entry = all.lower_bound(ClaimOf(service, ClaimKind::kCalls, 0));
+       entry != all.end() && FromOf(entry->first) == service; ++entry) {
+    const auto& [key, claim] = *entry;
     if (KindOf(key) == ClaimKind::kWaits) continue;
     if (claim.has_removal()) {
       *map.add_removed() = claim.removal();
@@ -121,22 +120,20 @@ void ListClaims(const MapSources& sources, pb::Map& map) {
 
 }  // namespace
 
-pb::Map DrawMap(const MapSources& sources) {
-  pb::Map map;
-  map.set_format(kMapFormat);
-  *map.mutable_published() = StampOf(sources.now);
-  map.set_false_rate(sources.false_rate);
-  *map.mutable_catalog() = sources.catalog.data();
-  ListClaims(sources, map);
-  ListUnresolved(sources, map);
-  ListUnexplained(sources, map);
-  ListServices(sources, map);
-  for (HostId host = 0; host < sources.catalog.host_count(); ++host) {
-    const pb::Catalog::Host& entry = sources.catalog.host(host);
-    if (sources.shard.Has(host) && !entry.retired() && IsUnheard(sources, host))
-      map.add_unheard_hosts(entry.name());
+void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map) {
+  const uint32_t id = IdOf(section);
+  if (section == kHeaderSection) {
+    map.set_format(kMapFormat);
+    map.set_false_rate(sources.false_rate);
+  } else if (section == SectionOfService(id)) {
+    ListClaims(sources, id, map);
+    ListUnresolved(sources, id, map);
+    ListUnexplainedOfService(sources, id, map);
+    ListService(sources, id, map);
+  } else if (const pb::Catalog::Host& host = sources.catalog.host(id); !host.retired()) {
+    if (IsUnheard(sources, id)) map.add_unheard_hosts(host.name());
+    ListUnexplainedOfHost(sources, id, map);
   }
-  return map;
 }
 
 }  // namespace ripplemap

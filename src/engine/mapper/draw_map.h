@@ -8,6 +8,8 @@
 namespace ripplemap {
 
 inline constexpr uint32_t kMapFormat = 2;
+// A host that has sent no summary for this long counts as not reporting.
+inline constexpr Micros kLongestUnsummarized = 5 * kMinute;
 
 // All that a map is drawn from.
 struct MapSources {
@@ -15,12 +17,11 @@ struct MapSources {
   const pb::Policy& policy;
   const Inventory& inventory;
   const Claims& claims;
-  Shard shard;
   double false_rate;
   Micros now;
 };
 
-// The shard's part of the map. Its `version` is 0.
-pb::Map DrawMap(const MapSources& sources);
+// Adds one of the shard's sections to `map`.
+void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map);
 
 }  // namespace ripplemap

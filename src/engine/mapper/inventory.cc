@@ -97,10 +97,11 @@ bool HostTraffic::Add(FlowKey key, const Flow& counts) {
   return false;
 }
 
-void HostTraffic::ForgetOld() {
-  absl::erase_if(flows_, [this](const auto& entry) {
+bool HostTraffic::ForgetOld() {
+  const auto is_old = [this](const auto& entry) {
     return static_cast<Micros>(spans - entry.second.sign_spans) * kSpanLength >= kSilenceToRemove;
-  });
+  };
+  return absl::erase_if(flows_, is_old) > 0;
 }
 
 bool Inventory::RecordsCalls(HostId client, ServiceId service) const {
@@ -109,21 +110,48 @@ bool Inventory::RecordsCalls(HostId client, ServiceId service) const {
   return found;
 }
 
+std::vector<HostId> Inventory::HostsOfCalls(ServiceId caller) const {
+  std::vector<HostId> hosts;
+  for (auto entry = callers_.lower_bound({caller, 0}); entry != callers_.end() && entry->first == caller;
+       ++entry)
+    hosts.push_back(entry->second);
+  return hosts;
+}
+
+void Inventory::Note(SectionKey section) {
+  if (shard_.Has(IdOf(section))) news_.insert(section);
+}
+
+void Inventory::AddFlow(HostId id, const FlowKey& key, const HostTraffic::Flow& counts) {
+  if (!hosts_[id].Add(key, counts)) return;
+  if (key.inbound || silent_clients_.erase({key.service, id}) > 0) Note(SectionOfService(key.service));
+  if (key.inbound) return;
+  const ServiceId caller = key.caller();
+  Note(caller == kNoService ? SectionOfHost(id) : SectionOfService(caller));
+  if (caller != kNoService && shard_.Has(caller)) callers_.emplace(caller, id);
+}
+
+void Inventory::ReplaceRipples(const pb::HostSummary& summary, HostTraffic& host) {
+  const std::vector<pb::HostSummary::Ripple> before = std::exchange(host.ripples, {});
+  AddRipples(summary.ripples(), shard_, host);
+  for (const pb::HostSummary::Ripple& ripple : host.ripples) {
+    if (std::ranges::count(before, ripple.claim(), &pb::HostSummary::Ripple::claim) == 0)
+      Note(SectionOfService(FromOf(ripple.claim())));
+  }
+}
+
 void Inventory::AddOutsideClient(ServiceId service, bool udp, const Address& address,
                                  const OutsideClients::Entry& entry) {
-  news_ |= outside_clients_[{service, udp, address.IsV4()}].Add(address, entry);
+  if (outside_clients_[{service, udp, address.IsV4()}].Add(address, entry)) Note(SectionOfService(service));
 }
 
 void Inventory::Absorb(HostId id, const pb::HostSummary& summary, Micros at) {
   HostTraffic& host = hosts_[id];
-  news_ |= host.summarized < at - kDay;
   host.summarized = at;
   host.tick_us = summary.tick_us();
   host.sensor = static_cast<Sensor>(summary.sensor());
   host.spans += summary.spans();
-  const size_t ripples = std::exchange(host.ripples, {}).size();
-  AddRipples(summary.ripples(), shard_, host);
-  news_ |= host.ripples.size() > ripples;
+  ReplaceRipples(summary, host);
   for (const pb::HostSummary::Flow& flow : summary.flows()) {
     if (!Concerns(flow, id, shard_)) continue;
     const auto requests = static_cast<float>(flow.requests());
@@ -135,23 +163,28 @@ void Inventory::Absorb(HostId id, const pb::HostSummary& summary, Micros at) {
                         .last_seen = at});
       continue;
     }
-    news_ |= host.Add(KeyIn(flow), {.requests = requests,
-                                    .holds = static_cast<float>(flow.holds()),
-                                    .open_connections = flow.open_connections(),
-                                    .spans = host.spans,
-                                    .sign_spans = host.spans});
+    AddFlow(id, KeyIn(flow),
+            {.requests = requests,
+             .holds = static_cast<float>(flow.holds()),
+             .open_connections = flow.open_connections(),
+             .spans = host.spans,
+             .sign_spans = host.spans});
     for (const HostId client : flow.clients()) {
-      if (!RecordsCalls(client, flow.service()))
-        news_ |= silent_clients_.insert_or_assign({flow.service(), client}, at).second;
+      if (RecordsCalls(client, flow.service())) continue;
+      if (silent_clients_.insert_or_assign({flow.service(), client}, at).second)
+        Note(SectionOfService(flow.service()));
     }
   }
 }
 
 void Inventory::ForgetOld(Micros now) {
-  for (HostTraffic& host : hosts_) host.ForgetOld();
-  absl::erase_if(silent_clients_, [&](const auto& entry) {
-    return entry.second < now - kDay || RecordsCalls(entry.first.second, entry.first.first);
+  std::vector<bool> forgot;
+  for (HostTraffic& host : hosts_) forgot.push_back(host.ForgetOld());
+  absl::erase_if(callers_, [&](const auto& entry) {
+    const auto is_its = [&](const auto& flow) { return flow.first.caller() == entry.first; };
+    return forgot[entry.second] && std::ranges::none_of(hosts_[entry.second].flows(), is_its);
   });
+  absl::erase_if(silent_clients_, [&](const auto& entry) { return entry.second < now - kDay; });
   for (auto& [key, clients] : outside_clients_) clients.ForgetBefore(now - kDay);
   absl::erase_if(outside_clients_, [](const auto& entry) { return entry.second.empty(); });
 }
@@ -216,15 +249,17 @@ void Inventory::Load(const pb::MapperState& state) {
       const auto ago = [&](uint64_t spans) {
         return host.spans - std::min(host.spans, stored.spans() - spans);
       };
-      host.Add(key, {.requests = flow.rate().requests(),
-                     .holds = flow.rate().holds(),
-                     .open_connections = flow.rate().open_connections(),
-                     .spans = ago(flow.rate().spans()),
-                     .sign_spans = ago(flow.rate().sign_spans())});
+      AddFlow(id, key,
+              {.requests = flow.rate().requests(),
+               .holds = flow.rate().holds(),
+               .open_connections = flow.rate().open_connections(),
+               .spans = ago(flow.rate().spans()),
+               .sign_spans = ago(flow.rate().sign_spans())});
     }
   }
   for (const auto& client : state.silent_clients()) {
-    if (shard_.Has(client.service())) silent_clients_[{client.service(), client.host()}] = client.last_seen();
+    if (shard_.Has(client.service()) && !RecordsCalls(client.host(), client.service()))
+      silent_clients_[{client.service(), client.host()}] = client.last_seen();
   }
   for (const auto& client : state.outside_clients()) {
     if (!shard_.Has(client.service())) continue;
@@ -234,6 +269,7 @@ void Inventory::Load(const pb::MapperState& state) {
                       .open_connections = client.open_connections(),
                       .last_seen = client.last_seen()});
   }
+  news_.clear();
 }
 
 }  // namespace ripplemap

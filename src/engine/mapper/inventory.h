@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
@@ -11,6 +12,7 @@
 #include <vector>
 
 #include "engine/mapper/outside_clients.h"
+#include "engine/mapper/section.h"
 #include "engine/mapper/shard.h"
 #include "engine/span/claim_key.h"
 #include "engine/span/message.h"
@@ -74,7 +76,8 @@ class HostTraffic {
 
   // Returns whether the flow is new.
   bool Add(FlowKey key, const Flow& counts);
-  void ForgetOld();
+  // Returns whether any flow went.
+  bool ForgetOld();
 
   SpanId last_span = -1;
   Micros summarized = 0;
@@ -106,11 +109,13 @@ class Inventory {
   }
   const absl::btree_map<OutsideKey, OutsideClients>& outside_clients() const { return outside_clients_; }
   bool RecordsCalls(HostId client, ServiceId service) const;
+  // The hosts that have recorded calls by one of this shard's services, even if it has left them.
+  std::vector<HostId> HostsOfCalls(ServiceId caller) const;
 
   void Absorb(HostId id, const pb::HostSummary& summary, Micros at);
   void ForgetOld(Micros now);
-  // Whether a caller or a client has appeared since the last call.
-  bool TakeNews() { return std::exchange(news_, false); }
+  // This shard's sections in which a call, a client or a ripple has appeared since the last call.
+  absl::btree_set<SectionKey> TakeNews() { return std::exchange(news_, {}); }
 
   // The state must have an entry for each host.
   void Store(pb::MapperState& state) const;
@@ -118,6 +123,9 @@ class Inventory {
   void Load(const pb::MapperState& state);
 
  private:
+  void Note(SectionKey section);
+  void AddFlow(HostId id, const FlowKey& key, const HostTraffic::Flow& counts);
+  void ReplaceRipples(const pb::HostSummary& summary, HostTraffic& host);
   void AddOutsideClient(ServiceId service, bool udp, const Address& address,
                         const OutsideClients::Entry& entry);
 
@@ -125,7 +133,8 @@ class Inventory {
   std::vector<HostTraffic> hosts_;
   absl::btree_map<std::pair<ServiceId, HostId>, Micros> silent_clients_;
   absl::btree_map<OutsideKey, OutsideClients> outside_clients_;
-  bool news_ = false;
+  absl::btree_set<std::pair<ServiceId, HostId>> callers_;
+  absl::btree_set<SectionKey> news_;
 };
 
 // Whether the shard needs to know of a flow that `host` reported.

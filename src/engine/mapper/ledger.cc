@@ -168,7 +168,6 @@ absl::btree_map<ServiceId, uint32_t> Ledger::QuestionsByService() const {
 }
 
 void Ledger::Store(pb::MapperState& state) const {
-  state.mutable_tests_opened()->Assign(opened_.begin(), opened_.end());
   for (const auto& [key, question] : questions_) {
     pb::MapperState::Question& stored = *state.add_questions();
     stored.set_claim(key);

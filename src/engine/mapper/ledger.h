@@ -30,6 +30,9 @@ class Ledger {
   absl::btree_map<ServiceId, uint32_t> QuestionsByService() const;
 
   void Store(pb::MapperState& state) const;
+  void StoreTestsOpened(pb::MapperState& state) const {
+    state.mutable_tests_opened()->Assign(opened_.begin(), opened_.end());
+  }
   void Load(const pb::MapperState::Question& stored);
   void AddTestsOpened(ClaimKind kind, uint64_t count) { opened_[static_cast<size_t>(kind)] += count; }
 

@@ -11,6 +11,8 @@
 #include "engine/mapper/report_check.h"
 #include "engine/mapper/review.h"
 #include "engine/mapper/saved_state.h"
+#include "engine/mapper/sections_due.h"
+#include "engine/mapper/timestamps.h"
 #include "engine/mapper/version_pace.h"
 #include "plumbing/base/error.h"
 
@@ -44,6 +46,8 @@ struct Mapper::State {
 
   ChainBook chains{shard};
   VersionPace pace;
+  SectionsDue sections{shard};
+  absl::btree_set<ClaimKey> unsaved;
   std::optional<Micros> last_round;
   std::optional<Micros> last_review;
   absl::btree_set<HostId> briefings_due;
@@ -53,7 +57,30 @@ struct Mapper::State {
     inventory.Resize(catalog->host_count());
     planner.SetCatalog(*catalog);
     for (HostId host = 0; host < catalog->host_count(); ++host) briefings_due.insert(host);
+    sections.SetCatalog(*catalog);
     pace.Ask(VersionPace::kAtOnce);
+  }
+
+  void SetPolicy(const pb::Policy& next) {
+    const pb::Policy old = std::exchange(policy, next);
+    for (const auto& [one, other] : {std::pair(&old, &next), std::pair(&next, &old)}) {
+      for (const auto& [name, ppm] : one->budget_ppm()) {
+        const auto same = other->budget_ppm().find(name);
+        const ServiceId service = catalog->FindService(name);
+        if (service != kNoService && (same == other->budget_ppm().end() || same->second != ppm))
+          sections.Add(SectionOfService(service));
+      }
+    }
+    pace.Ask(VersionPace::kSoon);
+  }
+
+  void Summarize(HostId host, const pb::HostSummary& summary, Micros at) {
+    if (inventory.host(host).summarized < at - kLongestUnsummarized) {
+      sections.Add(SectionOfHost(host));
+      for (const ServiceId service : catalog->ServicesOn(host)) sections.Add(SectionOfService(service));
+      pace.Ask(VersionPace::kSoon);
+    }
+    inventory.Absorb(host, summary, at);
   }
 
   bool Absorb(const pb::HostReport& report) {
@@ -73,7 +100,7 @@ struct Mapper::State {
       }
     }
     if (report.has_origins()) chains.SetOrigins(host, report.origins(), *catalog);
-    if (report.has_summary()) inventory.Absorb(host, report.summary(), at);
+    if (report.has_summary()) Summarize(host, report.summary(), at);
     if (report.has_wishes()) planner.SetWishes(host, report.wishes(), *catalog);
     planner.NoteHeard(host);
     return true;
@@ -113,28 +140,47 @@ struct Mapper::State {
     return briefings;
   }
 
-  std::optional<pb::Map> MapIfDue(Micros now) {
+  bool VersionIsDue(Micros now) {
     const Claims::Change change = claims.TakeChange();
     if (change == Claims::Change::kUrgent) pace.Ask(VersionPace::kAtOnce);
     if (change == Claims::Change::kRoutine) pace.Ask(VersionPace::kLater);
-    if (inventory.TakeNews()) pace.Ask(VersionPace::kSoon);
-    if (!pace.Due(now)) return std::nullopt;
-    return DrawMap({.catalog = *catalog,
-                    .policy = policy,
-                    .inventory = inventory,
-                    .claims = claims,
-                    .shard = shard,
-                    .false_rate = options.false_rate,
-                    .now = now});
+    for (const ClaimKey key : claims.TakeChanged()) {
+      unsaved.insert(key);
+      sections.Add(SectionOfService(FromOf(key)));
+      if (KindOf(key) != ClaimKind::kCalls) continue;
+      for (const HostId host : catalog->HostsOf(FromOf(key))) sections.Add(SectionOfHost(host));
+    }
+    for (const SectionKey section : inventory.TakeNews()) {
+      sections.Add(section);
+      pace.Ask(VersionPace::kSoon);
+    }
+    return pace.Due(now);
+  }
+
+  MapSources Sources() const {
+    return {.catalog = *catalog,
+            .policy = policy,
+            .inventory = inventory,
+            .claims = claims,
+            .false_rate = options.false_rate,
+            .now = last_round.value_or(0)};
+  }
+
+  // What a whole state and its changes both have.
+  void StoreCommon(pb::MapperState& stored) const {
+    stored.set_shards(shard.count);
+    *stored.mutable_policy() = policy;
+    ledger.StoreTestsOpened(stored);
   }
 
   void Load(const pb::MapperState& stored, bool alone) {
+    policy = stored.policy();
     inventory.Load(stored);
     for (const Claim& claim : stored.claims()) {
       if (shard.Has(FromOf(claim.key()))) claims.Load(claim);
     }
     for (const pb::MapperState::Question& question : stored.questions()) {
-      if (shard.Has(FromOf(question.claim()))) ledger.Load(question);
+      if (shard.Has(FromOf(question.claim())) && !claims.Settled(question.claim())) ledger.Load(question);
     }
     // After a change of the split, each shard takes its share of all the tests that were opened.
     const uint32_t sharers = alone && stored.shards() == shard.count ? 1 : shard.count;
@@ -163,10 +209,7 @@ void Mapper::SetCatalog(std::shared_ptr<const Catalog> catalog) {
   if (catalog->data().version() != state_->catalog->data().version()) state_->SetCatalog(std::move(catalog));
 }
 
-void Mapper::SetPolicy(const pb::Policy& policy) {
-  state_->policy = policy;
-  state_->pace.Ask(VersionPace::kSoon);
-}
+void Mapper::SetPolicy(const pb::Policy& policy) { state_->SetPolicy(policy); }
 
 bool Mapper::Absorb(const pb::HostReport& report) { return state_->Absorb(report); }
 
@@ -186,7 +229,7 @@ SpanId Mapper::LastAbsorbed(HostId host) const {
   return host < state_->inventory.host_count() ? state_->inventory.host(host).last_span : -1;
 }
 
-RoundResult Mapper::Round(Micros now) {
+RoundResult Mapper::Decide(Micros now) {
   State& state = *state_;
   state.last_round = now;
   RoundResult result;
@@ -195,9 +238,30 @@ RoundResult Mapper::Round(Micros now) {
   state.ReviewIfDue(now, result.tests);
   result.plans = state.planner.TakePlans(*state.catalog, now);
   result.briefings = state.TakeBriefings();
-  result.map = state.MapIfDue(now);
+  result.version_due = state.VersionIsDue(now);
   return result;
 }
+
+RoundResult Mapper::Round(Micros now) {
+  RoundResult result = Decide(now);
+  if (!result.version_due) return result;
+  pb::Map& map = result.map.emplace();
+  *map.mutable_published() = StampOf(now);
+  *map.mutable_catalog() = state_->catalog->data();
+  for (const SectionKey section : state_->sections.all()) DrawSection(state_->Sources(), section, map);
+  return result;
+}
+
+void Mapper::DrawChanges(const std::function<void(SectionKey, pb::Map&)>& take) {
+  pb::Map map;
+  for (const SectionKey section : state_->sections.Take(state_->pace.TakeShareToRefresh())) {
+    map.Clear();
+    DrawSection(state_->Sources(), section, map);
+    take(section, map);
+  }
+}
+
+void Mapper::KeepDrawnMap() { state_->sections.Take(0); }
 
 std::vector<ExperimentStatus> Mapper::Experiments() const {
   const State& state = *state_;
@@ -220,7 +284,7 @@ std::string Mapper::Save() const {
   const State& state = *state_;
   google::protobuf::Arena arena;
   auto& stored = *google::protobuf::Arena::CreateMessage<pb::MapperState>(&arena);
-  stored.set_shards(state.shard.count);
+  state.StoreCommon(stored);
   for (HostId host = 0; host < state.inventory.host_count(); ++host)
     *stored.add_hosts()->mutable_wishes() = state.planner.wishes(host);
   state.inventory.Store(stored);
@@ -229,15 +293,20 @@ std::string Mapper::Save() const {
   return EncodeState(stored, *state.catalog);
 }
 
+std::string Mapper::SaveChanges() {
+  pb::MapperState stored;
+  stored.set_only_changes(true);
+  state_->StoreCommon(stored);
+  for (const ClaimKey key : std::exchange(state_->unsaved, {}))
+    *stored.add_claims() = state_->claims.all().at(key);
+  return EncodeState(stored, *state_->catalog);
+}
+
 void Mapper::Restore(std::span<const std::string_view> saved) {
   auto state = std::make_unique<State>(state_->catalog, state_->options);
-  state->policy = state_->policy;
-  for (const std::string_view bytes : saved) {
-    google::protobuf::Arena arena;
-    auto& stored = *google::protobuf::Arena::CreateMessage<pb::MapperState>(&arena);
-    DecodeState(bytes, *state->catalog, stored);
-    state->Load(stored, saved.size() == 1);
-  }
+  google::protobuf::Arena arena;
+  const std::vector<pb::MapperState*> shards = DecodeStates(saved, *state->catalog, arena);
+  for (const pb::MapperState* stored : shards) state->Load(*stored, shards.size() == 1);
   state_ = std::move(state);
 }
 

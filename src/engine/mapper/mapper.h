@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "engine/catalog/catalog.h"
+#include "engine/mapper/section.h"
 #include "plumbing/base/time.h"
 #include "proto/analysis.pb.h"
 #include "proto/evidence.pb.h"
@@ -26,7 +28,8 @@ struct MapperOptions {
 
 // What one round decided.
 struct RoundResult {
-  // Set when a new version is due. Its `version` is 0: the publisher numbers it.
+  bool version_due = false;
+  // Round() then sets this. Its `version` is 0: the publisher numbers it.
   std::optional<pb::Map> map;
   // Tests that finished this round. Store them before publishing any map from this round or a later one.
   std::vector<pb::TestRecord> tests;
@@ -70,14 +73,27 @@ class Mapper {
   // -1 if nothing of this host has been counted.
   SpanId LastAbsorbed(HostId host) const;
 
+  // Draws conclusions, and schedules.
+  RoundResult Decide(Micros now);
+  // The same, with this shard's whole part of the map if a version is due.
   RoundResult Round(Micros now);
+  // Draws the sections that have changed since the last call, in order, as of the last round. At first that
+  // is all of them. `take` may alter each, but must not keep it.
+  void DrawChanges(const std::function<void(SectionKey, pb::Map&)>& take);
+  // Says that the part of the map which was drawn before the state was saved is still at hand, under the same
+  // catalog. Call it after Restore().
+  void KeepDrawnMap();
   std::vector<ExperimentStatus> Experiments() const;
 
   // All evidence and conclusions, in a versioned format.
   std::string Save() const;
+  // The conclusions that have changed since the last call. Restore() needs no more beside an earlier Save(),
+  // but then must be given the reports since that one again.
+  std::string SaveChanges();
   // Replaces them with saved ones. Throws Error if `saved` is damaged or in a newer format.
   void Restore(std::string_view saved) { Restore(std::span(&saved, 1)); }
-  // The same from this shard's own state alone, or from the states of all shards of another split.
+  // The same from this shard's own state alone, or from the states of all shards of another split. Each is
+  // followed by the changes that were saved after it.
   void Restore(std::span<const std::string_view> saved);
 
  private:

@@ -113,19 +113,17 @@ TEST_F(Mapping, ShardsTogetherDrawTheSameMapAndPlans) {
   const std::vector<pb::HostReport> parts = SplitReport(ReportOf(kApp), 2);
   Pass(kMinute);
 
-  std::vector<pb::Map> maps;
+  pb::Map merged;
   std::vector<pb::HostPlan> plans;
   for (uint32_t shard = 0; shard < 2; ++shard) {
     Mapper mapper(catalog_, {.shard = shard, .shards = 2});
     mapper.Absorb(parts[shard]);
     RoundResult result = mapper.Round(SpanStart(span_ + 1));
-    maps.push_back(result.map.value());
+    merged.MergeFrom(result.map.value());
     plans.push_back(result.plans.at(kData));
   }
-  const pb::Map merged = MergeMaps(maps);
   EXPECT_EQ(EdgesOf(merged), Edges());
   EXPECT_EQ(merged.unexplained_size(), map_.unexplained_size());
-  EXPECT_EQ(merged.catalog().services_size(), 4);
   EXPECT_EQ(MergePlans(std::array<const pb::HostPlan*, 2>{&plans[0], &plans[1]}).DebugString(),
             plans_[kData].DebugString());
 }

@@ -77,15 +77,6 @@ void CarryOver(const pb::MapperStateFormat1& old, pb::MapperState& state) {
   }
 }
 
-}  // namespace
-
-std::string EncodeState(pb::MapperState& state, const Catalog& catalog) {
-  state.set_format(kStateFormat);
-  state.set_services(static_cast<uint32_t>(catalog.service_count()));
-  std::string bytes = state.SerializeAsString();
-  return bytes += ChecksumOf(bytes);
-}
-
 void DecodeState(std::string_view saved, const Catalog& catalog, pb::MapperState& state) {
   const std::string_view checksum =
       saved.substr(saved.size() - std::min(saved.size(), sizeof(XXH64_canonical_t)));
@@ -107,6 +98,34 @@ void DecodeState(std::string_view saved, const Catalog& catalog, pb::MapperState
   if (state.services() > catalog.service_count() ||
       static_cast<size_t>(state.hosts_size()) > catalog.host_count())
     throw Error("saved evidence was made with a newer catalog than version {}", catalog.data().version());
+}
+
+}  // namespace
+
+std::string EncodeState(pb::MapperState& state, const Catalog& catalog) {
+  state.set_format(kStateFormat);
+  state.set_services(static_cast<uint32_t>(catalog.service_count()));
+  std::string bytes = state.SerializeAsString();
+  return bytes += ChecksumOf(bytes);
+}
+
+std::vector<pb::MapperState*> DecodeStates(std::span<const std::string_view> saved, const Catalog& catalog,
+                                           google::protobuf::Arena& arena) {
+  std::vector<pb::MapperState*> states;
+  for (const std::string_view bytes : saved) {
+    auto* next = google::protobuf::Arena::CreateMessage<pb::MapperState>(&arena);
+    DecodeState(bytes, catalog, *next);
+    if (!next->only_changes()) {
+      states.push_back(next);
+      continue;
+    }
+    if (states.empty()) throw Error("saved evidence lacks the state that its changes follow");
+    pb::MapperState& state = *states.back();
+    state.mutable_claims()->MergeFrom(next->claims());
+    *state.mutable_tests_opened() = next->tests_opened();
+    *state.mutable_policy() = next->policy();
+  }
+  return states;
 }
 
 }  // namespace ripplemap

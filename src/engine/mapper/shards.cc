@@ -4,7 +4,6 @@
 
 #include "engine/mapper/inventory.h"
 #include "engine/mapper/planner.h"
-#include "engine/mapper/timestamps.h"
 
 namespace ripplemap {
 namespace {
@@ -21,12 +20,6 @@ void MergeInstance(const pb::InstancePlan& part, pb::InstancePlan& whole) {
       KeepKeener(rule.rule(), *same->mutable_rule());
     }
   }
-}
-
-template <typename List>
-void MoveAll(List& from, List& to) {
-  for (auto& entry : from) to.Add(std::move(entry));
-  from.Clear();
 }
 
 }  // namespace
@@ -80,26 +73,6 @@ pb::Briefing MergeBriefings(std::span<const pb::Briefing* const> parts) {
   pb::Briefing whole;
   for (const pb::Briefing* part : parts) whole.MergeFrom(*part);
   std::sort(whole.mutable_settled()->begin(), whole.mutable_settled()->end());
-  return whole;
-}
-
-pb::Map MergeMaps(std::vector<pb::Map> parts) {
-  std::vector<pb::Map*> by_age;
-  pb::Map whole;
-  for (pb::Map& part : parts) {
-    MoveAll(*part.mutable_edges(), *whole.mutable_edges());
-    MoveAll(*part.mutable_unresolved(), *whole.mutable_unresolved());
-    MoveAll(*part.mutable_unexplained(), *whole.mutable_unexplained());
-    MoveAll(*part.mutable_untested(), *whole.mutable_untested());
-    MoveAll(*part.mutable_removed(), *whole.mutable_removed());
-    by_age.push_back(&part);
-  }
-  std::ranges::stable_sort(by_age, {}, [](const pb::Map* part) { return InstantOf(part->published()); });
-  for (const pb::Map* part : by_age) {
-    if (part->has_catalog()) whole.clear_catalog();
-    whole.clear_published();
-    whole.MergeFrom(*part);
-  }
   return whole;
 }
 

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "proto/analysis.pb.h"
-#include "proto/map.pb.h"
 #include "proto/plan.pb.h"
 
 namespace ripplemap {
@@ -17,8 +16,5 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
 // Each takes the newest parts for one host, of which there must be at least one. Any shard may be missing.
 pb::HostPlan MergePlans(std::span<const pb::HostPlan* const> parts);
 pb::Briefing MergeBriefings(std::span<const pb::Briefing* const> parts);
-
-// No entry is in two parts. What is not a list comes from the newest part that has it.
-pb::Map MergeMaps(std::vector<pb::Map> parts);
 
 }  // namespace ripplemap

@@ -58,7 +58,6 @@ void ListCalls(const MapSources& sources, HostId id, const FlowKey& key, const H
   const Catalog& catalog = sources.catalog;
   const HostTraffic& host = sources.inventory.host(id);
   const ServiceId caller = key.caller();
-  if (!sources.shard.Has(caller == kNoService ? id : caller)) return;
   if (key.service != kNoService && catalog.service(key.service).retired()) return;
   std::vector<ServiceId> callers(key.owner_services.begin(), key.owner_services.end());
   if (key.owner_unknown()) callers.assign(catalog.ServicesOn(id).begin(), catalog.ServicesOn(id).end());
@@ -83,12 +82,21 @@ void ListCalls(const MapSources& sources, HostId id, const FlowKey& key, const H
   entry.set_port(key.port);
 }
 
-void ListClientsThatOnlyServersSaw(const MapSources& sources, pb::Map& map) {
+// `caller` is kNoService for the calls whose owner is not one service.
+void ListCallsBy(const MapSources& sources, ServiceId caller, HostId host, pb::Map& map) {
+  if (IsUnheard(sources, host) || sources.catalog.host(host).retired()) return;
+  for (const auto& [key, flow] : sources.inventory.host(host).flows()) {
+    if (!key.inbound && key.caller() == caller) ListCalls(sources, host, key, flow, map);
+  }
+}
+
+void ListSilentClients(const MapSources& sources, ServiceId service, pb::Map& map) {
   const Catalog& catalog = sources.catalog;
-  for (const auto& [key, last_seen] : sources.inventory.silent_clients()) {
-    const auto [service, client] = key;
-    const bool recorded = sources.inventory.RecordsCalls(client, service) && !IsUnheard(sources, client);
-    if (recorded || catalog.service(service).retired() || catalog.host(client).retired()) continue;
+  const auto& clients = sources.inventory.silent_clients();
+  for (auto seen = clients.lower_bound({service, 0}); seen != clients.end() && seen->first.first == service;
+       ++seen) {
+    const HostId client = seen->first.second;
+    if (catalog.host(client).retired()) continue;
     pb::Unexplained& entry = AddEntry(catalog, service, false, 0, 0, map);
     entry.set_host(catalog.host(client).name());
     for (const ServiceId candidate : catalog.ServicesOn(client)) {
@@ -96,12 +104,15 @@ void ListClientsThatOnlyServersSaw(const MapSources& sources, pb::Map& map) {
     }
     entry.set_remedy("Only the server recorded these calls. Check the agent on the client's host.");
   }
-  for (const auto& clients : sources.inventory.outside_clients()) {
-    const ServiceId service = std::get<0>(clients.first);
-    if (catalog.service(service).retired()) continue;
-    clients.second.ForEach([&](const Address& address, const OutsideClients::Entry& client) {
-      pb::Unexplained& entry = AddEntry(catalog, service, std::get<1>(clients.first), client.open_connections,
-                                        client.requests_per_s, map);
+}
+
+void ListOutsideClients(const MapSources& sources, ServiceId service, pb::Map& map) {
+  const auto& all = sources.inventory.outside_clients();
+  for (auto clients = all.lower_bound({service, false, false});
+       clients != all.end() && std::get<0>(clients->first) == service; ++clients) {
+    clients->second.ForEach([&](const Address& address, const OutsideClients::Entry& client) {
+      pb::Unexplained& entry = AddEntry(sources.catalog, service, std::get<1>(clients->first),
+                                        client.open_connections, client.requests_per_s, map);
       entry.set_client_address(RangeToString(address, client.free_bits));
       entry.set_remedy("Add the client to the catalog.");
     });
@@ -115,14 +126,15 @@ bool IsUnheard(const MapSources& sources, HostId host) {
   return summarized == 0 || summarized < sources.now - kDay;
 }
 
-void ListUnexplained(const MapSources& sources, pb::Map& map) {
-  for (HostId id = 0; id < sources.catalog.host_count(); ++id) {
-    if (IsUnheard(sources, id) || sources.catalog.host(id).retired()) continue;
-    for (const auto& [key, flow] : sources.inventory.host(id).flows()) {
-      if (!key.inbound) ListCalls(sources, id, key, flow, map);
-    }
-  }
-  ListClientsThatOnlyServersSaw(sources, map);
+void ListUnexplainedOfService(const MapSources& sources, ServiceId service, pb::Map& map) {
+  for (const HostId host : sources.inventory.HostsOfCalls(service)) ListCallsBy(sources, service, host, map);
+  if (sources.catalog.service(service).retired()) return;
+  ListSilentClients(sources, service, map);
+  ListOutsideClients(sources, service, map);
+}
+
+void ListUnexplainedOfHost(const MapSources& sources, HostId host, pb::Map& map) {
+  ListCallsBy(sources, kNoService, host, map);
 }
 
 }  // namespace ripplemap

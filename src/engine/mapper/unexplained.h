@@ -4,8 +4,9 @@
 
 namespace ripplemap {
 
-// Lists the traffic that is seen, and that no edge accounts for.
-void ListUnexplained(const MapSources& sources, pb::Map& map);
+// Each lists one section's traffic that is seen, and that no edge accounts for.
+void ListUnexplainedOfService(const MapSources& sources, ServiceId service, pb::Map& map);
+void ListUnexplainedOfHost(const MapSources& sources, HostId host, pb::Map& map);
 
 // Whether the host has had no records in the last day.
 bool IsUnheard(const MapSources& sources, HostId host);

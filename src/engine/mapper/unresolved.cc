@@ -25,18 +25,18 @@ void Explain(const pb::HostSummary::Ripple& ripple, Sensor sensor, pb::Unresolve
 
 }  // namespace
 
-void ListUnresolved(const MapSources& sources, pb::Map& map) {
+void ListUnresolved(const MapSources& sources, ServiceId caller, pb::Map& map) {
   const Catalog& catalog = sources.catalog;
   struct Pair {
     pb::Unresolved entry;
     absl::btree_set<ServiceId> suspects;
   };
   absl::btree_map<ClaimKey, Pair> pairs;
-  for (HostId id = 0; id < catalog.host_count(); ++id) {
-    if (IsUnheard(sources, id) || catalog.host(id).retired()) continue;
+  for (const HostId id : catalog.HostsOf(caller)) {
+    if (IsUnheard(sources, id)) continue;
     const HostTraffic& host = sources.inventory.host(id);
     for (const pb::HostSummary::Ripple& ripple : host.ripples) {
-      if (sources.claims.Published(ripple.claim()) != nullptr) continue;
+      if (FromOf(ripple.claim()) != caller || sources.claims.Published(ripple.claim()) != nullptr) continue;
       Pair& pair = pairs[ripple.claim()];
       pair.suspects.insert(ripple.sharers().begin(), ripple.sharers().end());
       if (ripple.sharers().empty())

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <optional>
+#include <utility>
 
 #include "plumbing/base/time.h"
 
@@ -23,16 +24,23 @@ class VersionPace {
   bool Due(Micros now) {
     if (!first_) first_ = now;
     const Micros refresh = std::clamp((now - *first_) / 4, kMinute, kHour);
-    if (last_ && std::abs(now - *last_) + kSpanLength / 2 < std::min(gap_, refresh)) return false;
+    const Micros since = last_ ? std::abs(now - *last_) : 0;
+    if (last_ && since + kSpanLength / 2 < std::min(gap_, refresh)) return false;
+    share_to_refresh_ +=
+        since + kSpanLength / 2 >= refresh ? 1 : static_cast<double>(since) / static_cast<double>(refresh);
     last_ = now;
     gap_ = kDay;
     return true;
   }
 
+  // The share of the map whose rates have fallen due since the last call.
+  double TakeShareToRefresh() { return std::min(std::exchange(share_to_refresh_, 0), 1.0); }
+
  private:
   std::optional<Micros> first_;
   std::optional<Micros> last_;
   Micros gap_ = kDay;
+  double share_to_refresh_ = 0;
 };
 
 }  // namespace ripplemap

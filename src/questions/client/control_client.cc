@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <cstdlib>
 #include <functional>
+#include <mutex>
 
 #include "plumbing/config/config.h"
 #include "proto/controller.grpc.pb.h"
 #include "questions/client/failover.h"
 #include "questions/client/highest_version.h"
+#include "questions/client/map_files.h"
 #include "questions/source/packing.h"
 
 namespace ripplemap {
@@ -31,15 +33,16 @@ class ControlClient final : public Control {
         highest_(options.highest_version_file) {}
 
   std::shared_ptr<const pb::Map> GetMap(uint32_t version) override {
-    pb::MapRequest request;
-    request.set_version(version);
     const uint32_t highest = highest_.Get();
-    auto map = std::make_shared<pb::Map>();
+    std::shared_ptr<const pb::Map> map;
     failover_.Call([&](const auto& channel, auto* context) {
-      pb::Packed packed;
-      grpc::Status status = Stub(channel).GetMap(context, request, &packed);
+      MapFiles files = CopyOfFiles();
+      pb::MapReply reply;
+      grpc::Status status = Stub(channel).GetMap(context, files.RequestFor(version), &reply);
       if (!status.ok()) return status;
-      *map = UnpackMessage<pb::Map>(packed.data());
+      map = files.Take(std::move(reply));
+      const std::scoped_lock lock(mutex_);
+      files_ = std::move(files);
       return version == kNewestVersion && map->version() < highest ? WentBack(map->version()) : status;
     });
     highest_.Raise(map->version());
@@ -84,6 +87,11 @@ class ControlClient final : public Control {
   pb::Catalog ApplyCatalog(const pb::Catalog& wanted) override { return Change(&Stub::ApplyCatalog, wanted); }
 
  private:
+  MapFiles CopyOfFiles() {
+    const std::scoped_lock lock(mutex_);
+    return files_;
+  }
+
   template <typename Request, typename Reply>
   Reply Ask(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
             const Request& request) {
@@ -120,6 +128,8 @@ class ControlClient final : public Control {
 
   Failover failover_;
   HighestVersion highest_;
+  std::mutex mutex_;
+  MapFiles files_;
 };
 
 // A cluster is known by its certificate authority.

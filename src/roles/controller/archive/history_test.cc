@@ -5,6 +5,7 @@
 #include "roles/controller/archive/backup.h"
 #include "roles/controller/archive/blob.h"
 #include "roles/controller/archive/keeper.h"
+#include "roles/controller/archive/map_writer.h"
 #include "roles/controller/archive/release.h"
 #include "roles/controller/testing/fakes.h"
 
@@ -19,8 +20,11 @@ class Chain : public testing::Test {
     draft.head.set_sequence(head_.sequence() + 1);
     std::optional<pb::VersionSummary> changes;
     if (map) {
-      changes = edges_.Advance(*map);
-      *draft.head.mutable_map() = writer_.Add(*std::move(map), draft.blobs);
+      writer_.Set(0, *map);
+      changes = writer_.Commit(draft.blobs);
+      draft.head.clear_map();
+      *draft.head.mutable_map()->add_parts() = writer_.part();
+      draft.head.mutable_map()->set_catalog(draft.blobs.emplace_back(MakeBlob(kMapBlob, "")).id());
     }
     AppendRelease(changes, AddTests(std::move(tests), draft.blobs), draft);
     // As formats 1 and 2 had it.
@@ -49,28 +53,24 @@ class Chain : public testing::Test {
   void ExpectWhole(size_t machine) {
     Archive alone({}, &machines_[machine]);
     for (const std::string& id : History(alone).Blobs(head_)) EXPECT_NO_THROW(alone.Read(id));
-    EXPECT_EQ(ReadState(alone, ShardsOf(head_).at(0)), fmt::format("state {}", head_.sequence()));
+    EXPECT_EQ(ReadState(alone, ShardsOf(head_).at(0)).at(0), fmt::format("state {}", head_.sequence()));
   }
 
   FakeMachines machines_;
   Archive archive_{machines_.members, &machines_[0]};
   History history_{archive_};
   MapWriter writer_;
-  EdgeCounter edges_{pb::Map()};
   pb::Head head_;
 };
 
 TEST_F(Chain, EveryVersionStaysReadable) {
   ReleaseVersions(40);
-  int whole_maps = 0;
   for (uint32_t version = 1; version <= 40; ++version) {
     const pb::StoredMap stored = history_.FindVersion(head_, version).value_or(pb::StoredMap());
     const pb::Map map = ReadMap(archive_, stored);
     EXPECT_EQ(map.version(), version);
     EXPECT_EQ(map.edges_size(), version);
-    whole_maps += stored.base().empty() ? 1 : 0;
   }
-  EXPECT_THAT(whole_maps, testing::AllOf(testing::Gt(1), testing::Lt(20)));
   EXPECT_FALSE(history_.FindVersion(head_, 41));
 }
 
@@ -100,12 +100,15 @@ TEST_F(Chain, MapsInFormatOneStayReadable) {
   EXPECT_EQ(ReadMap(archive_, stored).SerializeAsString(), second);
 }
 
-TEST_F(Chain, AVersionMayBeMadeOfPartsWhoseBasesNoEarlierOneLists) {
+TEST_F(Chain, AVersionMayHaveLayersThatNoEarlierOneLists) {
   Draft draft;
-  writer_.Add(MapOfCalls({"never published"}), draft.blobs);
+  writer_.Set(0, MapOfCalls({"b", "c"}));
+  writer_.Commit(draft.blobs);
+  writer_.Set(1, MapOfCalls({"d"}));
+  writer_.Commit(draft.blobs);
   pb::StoredMap& stored = *draft.head.mutable_map();
-  *stored.add_parts() = writer_.Add(MapOfCalls({"b"}), draft.blobs);
-  *stored.add_parts() = MapWriter().Add(MapOfCalls({"c", "d"}), draft.blobs);
+  *stored.add_parts() = writer_.part();
+  ASSERT_EQ(stored.parts(0).layers_size(), 2);
   stored.set_catalog(draft.blobs.emplace_back(MakeBlob(kMapBlob, SmallCatalog(2).SerializeAsString())).id());
   AppendRelease(pb::VersionSummary(), {}, draft);
   archive_.Write(draft.blobs);
@@ -168,12 +171,12 @@ TEST_F(Chain, ADamagedDiskIsRepaired) {
 
 TEST_F(Chain, ALostBlobIsReportedAndHoldsUpNoOther) {
   ReleaseVersions(5);
-  for (size_t i = 0; i < 3; ++i) machines_[i].disk.Remove(head_.map().blob());
+  for (size_t i = 0; i < 3; ++i) machines_[i].disk.Remove(head_.map().parts(0).layers(0));
   machines_[1].Wipe();
   const Keeper::Progress progress = Repair(1);
   EXPECT_EQ(progress.missing, 1);
   EXPECT_EQ(progress.unchecked, 0);
-  EXPECT_THAT(progress.why_missing, testing::HasSubstr(head_.map().blob()));
+  EXPECT_THAT(progress.why_missing, testing::HasSubstr(head_.map().parts(0).layers(0)));
 }
 
 TEST_F(Chain, ACatalogGoesAnHourAfterNothingUsesIt) {
@@ -217,7 +220,7 @@ TEST_F(Chain, ABadBackupIsRefused) {
   EXPECT_THAT([&] { UploadBackup(backup, machines_.members); }, FailsWith("no finished backup"));
   ReleaseVersions(2);
   WriteBackup(head_, machines_.members, backup);
-  backup.Write(head_.map().blob(), "damaged");
+  backup.Write(head_.map().parts(0).layers(0), "damaged");
   EXPECT_THAT([&] { UploadBackup(backup, machines_.members); }, FailsWith("no intact copy"));
   head_.set_lineage(9);
   EXPECT_THAT([&] { WriteBackup(head_, machines_.members, backup); }, FailsWith("another cluster"));

@@ -1,15 +1,13 @@
-// The bytes in which a map is stored, before compression. Two versions' bytes differ little.
+// The bytes in which 0.2.0 stored a map, before compression.
 #pragma once
 
-#include <string>
 #include <string_view>
 
 #include "proto/map.pb.h"
 
 namespace ripplemap::controller {
 
-std::string EncodeMap(pb::Map map);
-// Also reads format 1, which is a plain Map. Throws Error if the bytes are damaged.
+// Format 1 is a plain Map, and format 2 a MapParts. Throws Error if the bytes are damaged.
 pb::Map DecodeMap(std::string_view bytes);
 
 }  // namespace ripplemap::controller

@@ -1,52 +1,36 @@
 #include "roles/controller/archive/map_codec.h"
 
-#include <google/protobuf/util/message_differencer.h>
-
-#include <random>
+#include <google/protobuf/text_format.h>
 
 #include "plumbing/base/testing.h"
-#include "questions/source/packing.h"
+#include "proto/archive.pb.h"
 
 namespace ripplemap::controller {
 namespace {
 
-constexpr int kEntries = 5000;
-
-// The same entries each time, with other figures.
-pb::Map MapWithTraffic(uint64_t seed) {
-  std::mt19937_64 random(seed);
-  const auto figure = [&] { return static_cast<double>(random() % 100) / 10; };
-  pb::Map map;
-  for (int i = 0; i < kEntries; ++i) {
-    pb::Unexplained& entry = *map.add_unexplained();
-    entry.set_host(fmt::format("host-{}", i * i % 1499));
-    entry.set_to(fmt::format("service-{}", i * i % 3989));
-    entry.set_connections_per_s(figure());
-    entry.set_share(i % 10 == 0 ? figure() : 1);
-    if (i % 10 != 0) continue;
-    map.add_unresolved()->set_statistic(figure());
-    (*map.mutable_requests_per_s())[entry.to()] = figure();
-  }
-  return map;
+std::string InFormatTwo(const std::string& text) {
+  pb::MapParts parts;
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &parts));
+  return std::string("\0\2", 2) + parts.SerializeAsString();
 }
 
-TEST(MapCodec, GivesBackTheSameMap) {
-  for (const pb::Map& map : {pb::Map(), MapWithTraffic(1)})
-    EXPECT_TRUE(google::protobuf::util::MessageDifferencer::Equals(DecodeMap(EncodeMap(map)), map));
-}
-
-TEST(MapCodec, NewFiguresCostUnderTwoBytesAnEntry) {
-  EXPECT_LT(Pack(EncodeMap(MapWithTraffic(2)), EncodeMap(MapWithTraffic(1))).size(), 2 * kEntries);
-}
-
-TEST(MapCodec, AReaderOfFormatOneFails) {
-  EXPECT_FALSE(pb::Map().ParseFromString(EncodeMap(MapWithTraffic(1))));
+TEST(MapCodec, PutsTheFiguresOfFormatTwoBack) {
+  const pb::Map map = DecodeMap(InFormatTwo(R"(
+      map { unexplained { to: "x" } unexplained { to: "y" } unresolved {}
+            requests_per_s { key: "y" } requests_per_s { key: "x" } }
+      values: [1, 20, 30, 0.5, 40, 50, 60]
+      picks: [1, 2, 0, 3, 4, 5, 6])"));
+  EXPECT_EQ(map.unexplained(0).connections_per_s(), 20);
+  EXPECT_EQ(map.unexplained(1).connections_per_s(), 30);
+  EXPECT_EQ(map.unexplained(0).share(), 1);
+  EXPECT_EQ(map.unexplained(1).share(), 0.5);
+  EXPECT_EQ(map.unresolved(0).statistic(), 40);
+  EXPECT_EQ(map.requests_per_s().at("x"), 50);
+  EXPECT_EQ(map.requests_per_s().at("y"), 60);
 }
 
 TEST(MapCodec, RefusesAMapWithoutItsFigures) {
-  const std::string tag = EncodeMap({}).substr(0, 2);
-  const std::string one_entry_and_no_figures("\x0a\x02\x22\x00", 4);
-  EXPECT_THAT([&] { DecodeMap(tag + one_entry_and_no_figures); }, FailsWith("lacks some"));
+  EXPECT_THAT([&] { DecodeMap(InFormatTwo("map { unexplained {} }")); }, FailsWith("lacks some"));
 }
 
 }  // namespace

@@ -1,12 +1,14 @@
 #include "roles/controller/archive/release.h"
 
-#include <absl/hash/hash.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <tuple>
 
-#include "engine/mapper/shards.h"
 #include "plumbing/base/file.h"
 #include "plumbing/tasks/in_parallel.h"
+#include "questions/source/map_layers.h"
 #include "questions/source/packing.h"
 #include "roles/controller/archive/blob.h"
 #include "roles/controller/archive/map_codec.h"
@@ -17,63 +19,26 @@ namespace {
 constexpr size_t kTestsPerPack = 256;
 constexpr size_t kStatePieceBytes = 4 * kMebibyte;
 constexpr size_t kPackingThreads = 4;
-// A new whole map is stored once the differences from the last add up to this many times its size.
-constexpr size_t kDifferencesPerBase = 4;
 
-auto EdgesOf(const pb::Map& map) {
-  absl::flat_hash_set<std::pair<size_t, size_t>> edges;
-  edges.reserve(map.edges_size());
-  for (const pb::Edge& edge : map.edges())
-    edges.emplace(absl::HashOf(edge.from(), edge.kind()), absl::HashOf(edge.to()));
-  return edges;
-}
+using EdgeName = std::tuple<std::string_view, std::string_view, std::string_view>;
+
+EdgeName NameOf(const pb::Edge& edge) { return {edge.from(), edge.kind(), edge.to()}; }
 
 std::string AddBlob(pb::Blob blob, std::vector<pb::Blob>& blobs) {
   return blobs.emplace_back(std::move(blob)).id();
 }
 
-pb::Map ReadOneMap(Archive& archive, const pb::StoredMap& stored) {
-  const std::string base = stored.base().empty() ? "" : Unpack(archive.Read(stored.base()).data());
-  return DecodeMap(Unpack(archive.Read(stored.blob()).data(), base));
-}
-
-pb::Map ReadParts(Archive& archive, const pb::StoredMap& stored) {
-  std::vector<pb::Map> parts(stored.parts_size());
-  InParallel(parts.size(), kPackingThreads,
-             [&](size_t i) { parts[i] = ReadOneMap(archive, stored.parts(static_cast<int>(i))); });
-  pb::Map map = MergeMaps(std::move(parts));
-  *map.mutable_catalog() = ReadCatalog(archive, stored.catalog());
-  return map;
-}
-
 }  // namespace
 
-EdgeCounter::EdgeCounter(const pb::Map& map) : edges_(EdgesOf(map)) {}
-
-pb::VersionSummary EdgeCounter::Advance(const pb::Map& next) {
-  const auto before = std::exchange(edges_, EdgesOf(next));
-  const size_t kept = std::ranges::count_if(edges_, [&](const auto& edge) { return before.contains(edge); });
+pb::VersionSummary CompareEdges(const pb::Map& before, const pb::Map& after) {
+  absl::flat_hash_set<EdgeName> old;
+  for (const pb::Edge& edge : before.edges()) old.insert(NameOf(edge));
+  const auto kept =
+      std::ranges::count_if(after.edges(), [&](const auto& edge) { return old.contains(NameOf(edge)); });
   pb::VersionSummary changes;
-  changes.set_added(edges_.size() - kept);
-  changes.set_removed(before.size() - kept);
+  changes.set_added(after.edges_size() - kept);
+  changes.set_removed(before.edges_size() - kept);
   return changes;
-}
-
-pb::StoredMap MapWriter::Add(pb::Map map, std::vector<pb::Blob>& blobs) {
-  std::string plain = EncodeMap(std::move(map));
-  pb::StoredMap stored;
-  if (bytes_since_base_ < kDifferencesPerBase * base_bytes_) {
-    stored.set_base(base_id_);
-    stored.set_blob(AddBlob(MakeBlob(kMapBlob, plain, base_plain_), blobs));
-    bytes_since_base_ += blobs.back().data().size();
-    return stored;
-  }
-  base_id_ = AddBlob(MakeBlob(kMapBlob, plain), blobs);
-  base_plain_ = std::move(plain);
-  base_bytes_ = blobs.back().data().size();
-  bytes_since_base_ = 0;
-  stored.set_blob(base_id_);
-  return stored;
 }
 
 Packs AddTests(std::vector<pb::TestRecord> tests, std::vector<pb::Blob>& blobs) {
@@ -126,14 +91,24 @@ void AppendRelease(const std::optional<pb::VersionSummary>& changes, Packs packs
   head.set_release(AddBlob(MakeBlob(kReleaseBlob, release.SerializeAsString()), draft.blobs));
 }
 
-std::string ReadState(Archive& archive, const pb::SavedShard& shard) {
-  std::string state;
-  for (const std::string& id : shard.state()) state += Unpack(archive.Read(id).data());
-  return state;
+std::vector<std::string> ReadState(Archive& archive, const pb::SavedShard& shard) {
+  std::vector<std::string> pieces(shard.state_size());
+  InParallel(pieces.size(), kPackingThreads,
+             [&](size_t i) { pieces[i] = Unpack(archive.Read(shard.state(static_cast<int>(i))).data()); });
+  std::vector<std::string> all = {absl::StrJoin(pieces, "")};
+  for (const std::string& id : shard.changes()) all.push_back(Unpack(archive.Read(id).data()));
+  return all;
 }
 
 pb::Map ReadMap(Archive& archive, const pb::StoredMap& stored) {
-  pb::Map map = stored.parts().empty() ? ReadOneMap(archive, stored) : ReadParts(archive, stored);
+  pb::Map map;
+  if (!stored.parts().empty()) {
+    AssembleMap(
+        stored, [&](const std::string& id) { return archive.Read(id).data(); }, map);
+    return map;
+  }
+  const std::string base = stored.base().empty() ? "" : Unpack(archive.Read(stored.base()).data());
+  map = DecodeMap(Unpack(archive.Read(stored.blob()).data(), base));
   if (stored.version() > 0) {
     map.set_version(stored.version());
     *map.mutable_published() = stored.published();
@@ -154,14 +129,7 @@ pb::Catalog ReadCatalog(Archive& archive, const std::string& id) {
 }
 
 std::vector<std::string> BlobsOf(const pb::Release& release) {
-  std::vector<std::string> ids;
-  const auto add = [&](const pb::StoredMap& map) {
-    for (const std::string& id : {map.base(), map.blob(), map.catalog()}) {
-      if (!id.empty()) ids.push_back(id);
-    }
-  };
-  add(release.map());
-  for (const pb::StoredMap& part : release.map().parts()) add(part);
+  std::vector<std::string> ids = FilesOf(release.map());
   for (const pb::Release::Pack& pack : release.packs()) ids.push_back(pack.blob());
   return ids;
 }

@@ -1,8 +1,6 @@
 // How maps, tests and the mapper's state become blobs, and back.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <optional>
 #include <string>
 #include <string_view>
@@ -19,29 +17,8 @@ struct Draft {
   std::vector<pb::Blob> blobs;
 };
 
-// Remembers a map's edges, to count how many the next one adds and removes.
-class EdgeCounter {
- public:
-  explicit EdgeCounter(const pb::Map& map);
-  // Sets only `added` and `removed`, and then remembers `next`.
-  pb::VersionSummary Advance(const pb::Map& next);
-
- private:
-  absl::flat_hash_set<std::pair<size_t, size_t>> edges_;
-};
-
-// Stores one map after another, most as their difference from an earlier, whole one. So reading any takes at
-// most two blobs. Not thread-safe.
-class MapWriter {
- public:
-  pb::StoredMap Add(pb::Map map, std::vector<pb::Blob>& blobs);
-
- private:
-  std::string base_plain_;
-  std::string base_id_;
-  size_t base_bytes_ = 0;
-  size_t bytes_since_base_ = 0;
-};
+// Sets only `added` and `removed`.
+pb::VersionSummary CompareEdges(const pb::Map& before, const pb::Map& after);
 
 using Packs = google::protobuf::RepeatedPtrField<pb::Release::Pack>;
 
@@ -55,7 +32,8 @@ google::protobuf::RepeatedPtrField<std::string> AddState(std::string_view state,
 void AppendRelease(const std::optional<pb::VersionSummary>& changes, Packs packs, Draft& draft);
 
 // Each throws as Archive::Read does.
-std::string ReadState(Archive& archive, const pb::SavedShard& shard);
+// The mapper's state, and then each of its changes.
+std::vector<std::string> ReadState(Archive& archive, const pb::SavedShard& shard);
 pb::Map ReadMap(Archive& archive, const pb::StoredMap& stored);
 // An empty map if the head has no version yet.
 pb::Map ReadNewestMap(Archive& archive, const pb::Head& head);

@@ -138,7 +138,7 @@ void Publisher::Publish(Edition edition) {
     // Shards of a new split have no earlier parts to compare theirs with.
     pb::StoredMap parts = draft.head.map();
     parts.set_catalog(draft.head.settings().catalog());
-    edition.changes = EdgeCounter(ReadNewestMap(archive_, head())).Advance(ReadMap(archive_, parts));
+    edition.changes = CompareEdges(ReadNewestMap(archive_, head()), ReadMap(archive_, parts));
   }
   if (edition.changes || !edition.packs.empty())
     AppendRelease(edition.changes, std::move(edition.packs), draft);

@@ -4,6 +4,7 @@
 
 #include "plumbing/base/testing.h"
 #include "roles/controller/archive/keeper.h"
+#include "roles/controller/archive/map_writer.h"
 #include "roles/controller/testing/fakes.h"
 
 namespace ripplemap::controller {
@@ -21,7 +22,10 @@ class Succession : public testing::Test {
       Edition edition{.changes = pb::VersionSummary(), .settings = publisher->head().settings()};
       std::vector<pb::Blob> blobs;
       pb::SavedShard& shard = edition.shards.emplace_back();
-      *shard.mutable_map() = MapWriter().Add(MapOfCalls({"b"}), blobs);
+      MapWriter writer;
+      writer.Set(0, MapOfCalls({"b"}));
+      writer.Commit(blobs);
+      *shard.mutable_map() = writer.part();
       *shard.mutable_state() = AddState(fmt::format("v{}", publisher->head().version() + 1), blobs);
       shard.set_state_catalog(edition.settings.catalog());
       archive->Write(std::move(blobs));
@@ -36,7 +40,7 @@ class Succession : public testing::Test {
                                                  registry_.Campaign("c").value_or(Claim()));
     term.publisher->TakeOver([] { return Founding{SmallCatalog(2), 1e-4}; });
     for (const pb::SavedShard& shard : ShardsOf(term.publisher->head()))
-      term.state = ReadState(*term.archive, shard);
+      term.state = ReadState(*term.archive, shard).at(0);
     return term;
   }
 

@@ -78,7 +78,7 @@ void Rounds::StartShards(uint32_t count, const std::string& leader) {
     opening.set_shards(count);
     if (same_split) {
       *opening.add_from() = old[shard];
-      *opening.mutable_map() = old[shard].map();
+      opening.set_own(true);
     } else {
       opening.mutable_from()->Assign(old.begin(), old.end());
     }

@@ -191,7 +191,7 @@ TEST_F(Sharding, EachControllerRunsOneAndOnlyAChangedPartIsStoredAgain) {
   const pb::StoredMap after = head().map();
   for (int i = 0; i < 3; ++i) {
     EXPECT_EQ(link(i).openings, 1);
-    EXPECT_EQ(after.parts(i).blob() == before.parts(i).blob(), i != 0);
+    EXPECT_EQ(after.parts(i).SerializeAsString() == before.parts(i).SerializeAsString(), i != 0);
   }
 }
 

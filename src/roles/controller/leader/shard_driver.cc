@@ -11,6 +11,8 @@ namespace {
 
 // It calls this often even with nothing to send, so as to notice a failure before the next round.
 constexpr Micros kPause = 300 * kMillisecond;
+// Soon, so that the reports to send again stay few even if no grant lasts long.
+constexpr Micros kFirstCheckpoint = 2 * kSpanLength;
 constexpr size_t kBytesPerRequest = 16 * kMebibyte;
 
 }  // namespace
@@ -72,9 +74,12 @@ void ShardDriver::Work(const std::stop_token& stop) {
   for (size_t tried = 0; !grant_; ++tried) {
     if (tried == parts_.links.size()) return;
     const std::string controller = parts_.placement.Place(parts_.shard);
-    if (Answers(controller, stop)) grant_ = Grant{.controller = controller, .number = ++grants_};
+    if (Answers(controller, stop))
+      grant_ = Grant{.controller = controller,
+                     .number = ++grants_,
+                     .next_checkpoint = parts_.clock.Steady() + kFirstCheckpoint};
   }
-  const std::optional<Micros> saved_before = grant_->saved_at;
+  const Micros next_checkpoint = grant_->next_checkpoint;
   try {
     while (!stop.stop_requested() && Exchange(*grant_, stop)) {
     }
@@ -88,7 +93,8 @@ void ShardDriver::Work(const std::stop_token& stop) {
     status_ = {.failure = failure, .experiments = status_.experiments};
     return;
   }
-  if (grant_->saved_at == saved_before) return;  // just after a save, a move repeats the least work
+  // Just after a checkpoint, a move repeats the least work.
+  if (grant_->next_checkpoint == next_checkpoint) return;
   const std::string home = parts_.placement.HomeToReturnTo(parts_.shard);
   if (!home.empty() && Answers(home, stop)) grant_.reset();
 }
@@ -110,8 +116,9 @@ pb::ShardRequest ShardDriver::MakeRequest(Grant& grant) {
   request.set_grant(grant.number);
   const Micros now = parts_.time_of_day();
   const absl::MutexLock lock(&mutex_);
-  if (status_.saving) {
+  if (status_.saving || grant.checkpoint_wanted) {
     request.set_save(true);
+    request.set_checkpoint(!status_.saving);  // a version does not wait for one
     return request;
   }
   if (std::exchange(grant.revision, settings_.settings().revision()) != settings_.settings().revision())
@@ -139,29 +146,35 @@ pb::ShardRequest ShardDriver::MakeRequest(Grant& grant) {
 }
 
 bool ShardDriver::TakeReply(Grant& grant, pb::ShardReply reply, Micros asked_at) {
-  if (reply.has_release()) Forget(grant.last_batch);
+  const bool checkpoint = reply.has_release() && reply.release().saved().changes().empty();
+  if (checkpoint) Forget(grant.last_batch);
   const Micros now = parts_.clock.Steady();
   const absl::MutexLock lock(&mutex_);
+  if (checkpoint) {
+    grant.next_checkpoint = now + kCheckpointPeriod;
+    grant.checkpoint_wanted = false;
+  }
   if (reply.has_release()) {
-    grant.saved_at = now;
+    grant.has_saved = true;
     opening_.clear_from();
-    const pb::SavedShard& saved = *opening_.add_from() = reply.release().saved();
-    if (saved.has_map()) *opening_.mutable_map() = saved.map();
+    *opening_.add_from() = reply.release().saved();
+    opening_.set_own(true);
     saves_.push_back({.release = std::move(*reply.mutable_release()),
-                      .last_batch = grant.last_batch,
+                      .last_batch = checkpoint ? grant.last_batch : 0,
                       .asked_at = asked_at});
     status_.saving = false;
   }
   if (reply.has_experiments()) {
     status_.experiments = std::make_shared<const std::string>(std::move(*reply.mutable_experiments()));
-    status_.saving = reply.has_map() || !grant.saved_at || now - *grant.saved_at >= kSavePeriod;
+    status_.saving = reply.has_map() || !grant.has_saved;
+    grant.checkpoint_wanted = now >= grant.next_checkpoint;
   }
-  if (grant.saved_at) {  // one that runs rounds but can't save is not working
+  if (grant.has_saved) {  // one that runs rounds but can't save is not working
     worked_at_ = now;
     status_.failure.clear();
   }
   status_.concluding = reply.more();
-  const bool more = reply.more() || status_.saving || round_wanted_ ||
+  const bool more = reply.more() || status_.saving || grant.checkpoint_wanted || round_wanted_ ||
                     (!batches_.empty() && batches_.back().number > grant.last_batch);
   if (!reply.plans().empty() || !reply.briefings().empty()) replies_.push_back(std::move(reply));
   return more;

@@ -21,12 +21,13 @@ using ShardLinks = std::map<std::string, std::shared_ptr<ShardLink>>;  // by con
 
 // Keeps one shard running on some controller, from a thread of its own. It alone hears that shard's answers,
 // and only those of its newest grant. When a call fails it grants the shard afresh, from the last save that
-// it heard of, and sends the later reports again. Thread-safe, and no method blocks.
+// it heard of, and sends the reports since the last checkpoint again. Thread-safe, and no method blocks.
 class ShardDriver {
  public:
   // A shard that has not worked for this long is stopped: its experiments must pause.
   static constexpr Micros kLongestSilence = 10 * kSecond;
-  static constexpr Micros kSavePeriod = 30 * kSecond;
+  // A version needs only the changed conclusions. All the evidence is saved this often.
+  static constexpr Micros kCheckpointPeriod = 30 * kSecond;
 
   // The references must outlive the driver.
   struct Parts {
@@ -40,7 +41,7 @@ class ShardDriver {
   };
   struct Saved {
     pb::ShardRelease release;
-    uint64_t last_batch = 0;  // that the state includes
+    uint64_t last_batch = 0;  // that the state includes, or 0 if only its changes were saved
     Micros asked_at = 0;      // by the steady clock
   };
   struct Status {
@@ -78,7 +79,9 @@ class ShardDriver {
     bool opened = false;
     uint64_t last_batch = 0;
     std::optional<uint64_t> revision;  // of the settings that it has
-    std::optional<Micros> saved_at;
+    bool has_saved = false;
+    Micros next_checkpoint = 0;
+    bool checkpoint_wanted = false;
   };
 
   void Work(const std::stop_token& stop);
@@ -95,7 +98,7 @@ class ShardDriver {
   uint64_t grants_ = 0;
 
   mutable absl::Mutex mutex_;
-  std::deque<Batch> batches_ ABSL_GUARDED_BY(mutex_);  // since the last save
+  std::deque<Batch> batches_ ABSL_GUARDED_BY(mutex_);  // since the last checkpoint
   pb::StoredSettings settings_ ABSL_GUARDED_BY(mutex_);
   bool round_wanted_ ABSL_GUARDED_BY(mutex_) = true;
   Status status_ ABSL_GUARDED_BY(mutex_);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "questions/source/map_layers.h"
 #include "questions/source/packing.h"
 #include "roles/controller/archive/release.h"
 
@@ -29,6 +30,20 @@ std::string ServedMap::Packed() {
   const absl::MutexLock lock(&mutex_);
   if (packed_.empty()) packed_ = Pack(ParsedLocked()->SerializeAsString());
   return packed_;
+}
+
+pb::MapReply ServedMap::ReplyTo(const pb::MapRequest& request) {
+  pb::MapReply reply;
+  if (!request.takes_files() || stored_.parts().empty()) {
+    reply.set_data(Packed());
+    return reply;
+  }
+  *reply.mutable_stored() = stored_;
+  for (const std::string& id : FilesOf(stored_)) {
+    if (std::ranges::count(request.files_held(), id) == 0)
+      (*reply.mutable_files())[id] = std::move(*archive_.Read(id).mutable_data());
+  }
+  return reply;
 }
 
 std::shared_ptr<ServedMap> MapCache::Get(const pb::StoredMap& stored) {

@@ -21,9 +21,10 @@ class ServedMap {
   const pb::StoredMap& stored() const { return stored_; }
   // Both throw as Archive::Read does.
   std::shared_ptr<const pb::Map> Parsed();
-  std::string Packed();
+  pb::MapReply ReplyTo(const pb::MapRequest& request);
 
  private:
+  std::string Packed();
   std::shared_ptr<const pb::Map> ParsedLocked() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Archive& archive_;

@@ -68,9 +68,9 @@ class ControlService final : public pb::Controller::Service {
  public:
   explicit ControlService(Controller& controller) : controller_(controller) {}
 
-  Status GetMap(ServerContext* context, const pb::MapRequest* request, pb::Packed* reply) override {
+  Status GetMap(ServerContext* context, const pb::MapRequest* request, pb::MapReply* reply) override {
     return Serve(context, kReaders, reply,
-                 [&] { return AsPacked(controller_.FindMap(request->version())->Packed()); });
+                 [&] { return controller_.FindMap(request->version())->ReplyTo(*request); });
   }
   Status ListVersions(ServerContext* context, const pb::VersionsRequest* request,
                       pb::VersionList* reply) override {

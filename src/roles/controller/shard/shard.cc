@@ -8,8 +8,8 @@
 #include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
-#include "questions/source/map_summary.h"
 #include "questions/source/packing.h"
+#include "roles/controller/archive/blob.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -26,16 +26,20 @@ Shard::Shard(Archive& archive, Metrics& metrics, const OwnTraffic& own_traffic, 
       own_traffic_(own_traffic),
       options_{.false_rate = first.settings().settings().false_rate(),
                .shard = first.shard(),
-               .shards = first.opening().shards()},
-      edges_(first.opening().has_map() ? ReadMap(archive, first.opening().map()) : pb::Map()) {
+               .shards = first.opening().shards()} {
   if (options_.shard >= options_.shards) throw Error("there is no shard {}", options_.shard);
   const auto& from = first.opening().from();
-  if (first.opening().has_map() && !from.empty()) saved_ = from[0];
+  if (first.opening().own() && !from.empty()) saved_ = from[0];
+  std::future<MapWriter> reading =
+      std::async(std::launch::async, [&archive, part = saved_.map()] { return MapWriter(archive, part); });
   saved_.set_state_catalog(from.empty() ? first.settings().catalog() : from[0].state_catalog());
   catalog_ = std::make_shared<const Catalog>(ReadCatalog(archive_, saved_.state_catalog()));
   std::vector<std::string> states;
-  for (const pb::SavedShard& shard : from) states.push_back(ReadState(archive_, shard));
+  for (const pb::SavedShard& shard : from)
+    std::ranges::move(ReadState(archive_, shard), std::back_inserter(states));
   StartMapper(states);
+  writer_ = reading.get();
+  if (saved_.has_map()) mapper_->KeepDrawnMap();
 }
 
 void Shard::StartMapper(const std::vector<std::string>& states) {
@@ -48,7 +52,7 @@ pb::ShardReply Shard::Step(const pb::ShardRequest& request) {
   if (request.has_settings()) Adopt(request.settings());
   if (!request.batches().empty()) Absorb(request.batches());
   if (request.has_round_at_us()) RunRound(request.round_at_us(), reply);
-  if (request.save()) *reply.mutable_release() = Save();
+  if (request.save()) *reply.mutable_release() = Save(request.checkpoint());
   HandOver(reply);
   return reply;
 }
@@ -62,6 +66,7 @@ void Shard::Adopt(const pb::StoredSettings& settings) {
   if (settings.settings().false_rate() != options_.false_rate) {
     options_.false_rate = settings.settings().false_rate();
     StartMapper({mapper_->Save()});
+    saved_.clear_state();
   }
   mapper_->SetPolicy(settings.settings().policy());
 }
@@ -85,8 +90,8 @@ void Shard::Absorb(const google::protobuf::RepeatedPtrField<std::string>& batche
 
 void Shard::RunRound(Micros now, pb::ShardReply& reply) {
   const Micros start = SystemClock().Steady();
-  RoundResult result = mapper_->Round(now);
-  if (result.map) map_ = std::move(result.map);
+  RoundResult result = mapper_->Decide(now);
+  version_due_ |= result.version_due;
   std::ranges::move(result.tests, std::back_inserter(tests_));
   for (const pb::HostPlan& plan : result.plans) plans_[plan.host()] = plan.SerializeAsString();
   for (pb::Briefing& briefing : result.briefings) briefings_[briefing.host()].Swap(&briefing);
@@ -103,24 +108,35 @@ void Shard::RunRound(Micros now, pb::ShardReply& reply) {
       .Observe(static_cast<double>(SystemClock().Steady() - start) / kSecond);
 }
 
-pb::ShardRelease Shard::Save() {
-  std::future<std::string> saving = std::async(std::launch::async, [this] { return mapper_->Save(); });
+pb::ShardRelease Shard::Save(bool checkpoint) {
   pb::ShardRelease release;
   std::vector<pb::Blob> blobs;
-  if (std::optional<pb::Map> map = std::exchange(map_, std::nullopt)) {
-    own_traffic_.RemoveFrom(*map);
-    *saved_.mutable_summary() = SummarizeMap(*map);
-    *release.mutable_changes() = edges_.Advance(*map);
-    map->clear_catalog();
-    *saved_.mutable_map() = writer_.Add(*std::move(map), blobs);
+  if (std::exchange(version_due_, false)) {
+    mapper_->DrawChanges([this](SectionKey key, pb::Map& section) {
+      own_traffic_.RemoveFrom(section);
+      writer_.Set(key, section);
+    });
+    *release.mutable_changes() = writer_.Commit(blobs);
+    *saved_.mutable_map() = writer_.part();
+    *saved_.mutable_summary() = writer_.Summary();
   }
   *release.mutable_packs() = AddTests(std::exchange(tests_, {}), blobs);
-  const std::string state = saving.get();
-  state_bytes_ = state.size();
-  *saved_.mutable_state() = AddState(state, blobs);
+  SaveEvidence(checkpoint, blobs);
   archive_.Write(std::move(blobs));
   *release.mutable_saved() = saved_;
   return release;
+}
+
+void Shard::SaveEvidence(bool checkpoint, std::vector<pb::Blob>& blobs) {
+  const std::string changes = mapper_->SaveChanges();
+  if (!checkpoint && !saved_.state().empty()) {
+    saved_.add_changes(blobs.emplace_back(MakeBlob(kStateBlob, changes)).id());
+    return;
+  }
+  const std::string state = mapper_->Save();
+  state_bytes_ = state.size();
+  *saved_.mutable_state() = AddState(state, blobs);
+  saved_.clear_changes();
 }
 
 void Shard::HandOver(pb::ShardReply& reply) {
@@ -132,7 +148,7 @@ void Shard::HandOver(pb::ShardReply& reply) {
   for (size_t bytes = 0; !briefings_.empty() && bytes < kBytesPerList; briefings_.erase(briefings_.begin()))
     bytes += (*reply.add_briefings() = std::move(briefings_.begin()->second)).ByteSizeLong();
   reply.set_more(!plans_.empty() || !briefings_.empty());
-  reply.set_has_map(map_.has_value());
+  reply.set_has_map(version_due_);
 }
 
 }  // namespace ripplemap::controller

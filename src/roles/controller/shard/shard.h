@@ -2,12 +2,12 @@
 
 #include <map>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "engine/mapper/mapper.h"
 #include "plumbing/metrics/metrics.h"
 #include "proto/leader.pb.h"
+#include "roles/controller/archive/map_writer.h"
 #include "roles/controller/archive/release.h"
 #include "roles/controller/shard/own_traffic.h"
 
@@ -21,7 +21,7 @@ class Shard {
   Shard(Archive& archive, Metrics& metrics, const OwnTraffic& own_traffic, const pb::ShardRequest& first);
 
   pb::ShardReply Step(const pb::ShardRequest& request);
-  // Of its last save, before compression.
+  // Of its last checkpoint, before compression.
   size_t state_bytes() const { return state_bytes_; }
 
  private:
@@ -29,7 +29,8 @@ class Shard {
   void Adopt(const pb::StoredSettings& settings);
   void Absorb(const google::protobuf::RepeatedPtrField<std::string>& batches);
   void RunRound(Micros now, pb::ShardReply& reply);
-  pb::ShardRelease Save();
+  pb::ShardRelease Save(bool checkpoint);
+  void SaveEvidence(bool checkpoint, std::vector<pb::Blob>& blobs);
   void HandOver(pb::ShardReply& reply);
 
   Archive& archive_;
@@ -39,11 +40,10 @@ class Shard {
   std::shared_ptr<const Catalog> catalog_;
   std::unique_ptr<Mapper> mapper_;
   pb::SavedShard saved_;  // but with the catalog now in use
-  EdgeCounter edges_;
   MapWriter writer_;
   size_t state_bytes_ = 0;
   // These are stored with the first state that rests on them.
-  std::optional<pb::Map> map_;
+  bool version_due_ = false;
   std::vector<pb::TestRecord> tests_;
   // Those that the leader has yet to get.
   std::map<HostId, std::string> plans_;

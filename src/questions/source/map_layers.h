@@ -1,0 +1,26 @@
+// Putting a version together from its stored files, in a controller or in a client.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "proto/controller.pb.h"
+#include "proto/map.pb.h"
+
+namespace ripplemap {
+
+inline constexpr uint32_t kLayerFormat = 1;
+
+// Returns the packed content of the file with that ID.
+using FileReader = std::function<std::string(const std::string& id)>;
+
+// Throws Error if it is damaged or in a newer format.
+pb::MapLayer UnpackLayer(std::string_view packed);
+
+std::vector<std::string> FilesOf(const pb::StoredMap& stored);
+
+// Fills an empty `map` from a version that is stored in parts. Throws Error if a file is damaged.
+void AssembleMap(const pb::StoredMap& stored, const FileReader& read, pb::Map& map);
+
+}  // namespace ripplemap
