@@ -31,7 +31,7 @@ std::vector<ripplemap::PieceCopies> ListPieces(SiteClient& site, SpanId first, S
   int64_t incomplete = last + 1 - first;
   for (SpanId from = first; from <= last; from += SiteClient::kMaxListedSpans) {
     const SpanId end = std::min(from + SiteClient::kMaxListedSpans, last + 1);
-    const ripplemap::Listing listing = site.List(from, end, agent["name"]);
+    const ripplemap::Listing listing = site.List(from, end, std::vector<std::string>{agent["name"]});
     for (const auto& [key, copies] : listing.host_spans) {
       if (copies.state() == ripplemap::SpanState::kComplete) --incomplete;
       pieces.insert(pieces.end(), copies.pieces.begin(), copies.pieces.end());

@@ -25,13 +25,15 @@ constexpr SpanId kSpansAtOnce = 12;
 std::vector<Batch> ReadSpans(const CollectorLink& collector, const std::string& host, SpanId first) {
   pb::Collector::Stub stub(collector.channel);
   pb::ListRequest list;
-  list.set_host(host);
+  list.mutable_only()->add_names(host);
   list.set_first_span(first);
   list.set_end_span(first + kSpansAtOnce);
   pb::Inventory inventory;
   CheckRpc(stub.List(Within(kReadTimeout).get(), list, &inventory), collector.name);
   pb::ReadRequest request;
-  *request.mutable_pieces() = inventory.pieces();
+  for (const pb::Piece& piece : inventory.pieces()) {
+    if (piece.host() == host) *request.add_pieces() = piece;  // 0.2.0 lists every host
+  }
   const auto context = Within(kReadTimeout);
   const auto stream = stub.Read(context.get(), request);
   std::vector<Batch> batches;

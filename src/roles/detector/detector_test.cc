@@ -23,13 +23,15 @@ struct ScriptedSite final : Site {
   explicit ScriptedSite(const Clock& time, std::vector<std::string> names)
       : clock(time), hosts(std::move(names)) {}
 
-  Listing List(SpanId first, SpanId end) override {
+  Listing List(SpanId first, SpanId end, const std::vector<std::string>& wanted) override {
     if (down) throw Error("no collector answers");
     EXPECT_LE(end - first, SiteClient::kMaxListedSpans);
     pb::Inventory inventory;
     for (SpanId span = std::max(first, kStart); span < std::min(end, SpanOf(clock.Now() - sealed_after));
          ++span) {
       for (const std::string& host : hosts) {
+        if (!unsealed.contains({host, span})) ++(*inventory.mutable_seals())[span];
+        if (std::ranges::count(wanted, host) == 0) continue;
         pb::Piece& piece = *inventory.add_pieces();
         piece.set_host(host);
         piece.set_span(span);
@@ -147,6 +149,15 @@ TEST_F(Detecting, ReportsASpanAsSoonAsItIsSealedEverywhere) {
 
 TEST_F(Detecting, WaitsBrieflyForAnotherSitesReplyTrials) {
   site("west").unsealed.insert({"h1", kStart + 2});
+  RunThrough(2, Scanner::kLongestWait - 250 * kMillisecond);
+  EXPECT_EQ(counted_[0], AllThrough(1));
+  RunThrough(2, Scanner::kLongestWait);
+  EXPECT_EQ(counted_[0], AllThrough(2));
+}
+
+TEST_F(Detecting, WaitsJustAsLongForAHostThatIsNotItsOwn) {
+  site("west").hosts.emplace_back("other");
+  site("west").unsealed.insert({"other", kStart + 2});
   RunThrough(2, Scanner::kLongestWait - 250 * kMillisecond);
   EXPECT_EQ(counted_[0], AllThrough(1));
   RunThrough(2, Scanner::kLongestWait);

@@ -48,7 +48,9 @@ void Pass::AddWindows(const std::string& name, Site& site, std::vector<Workload:
     } else if (!windows_.back().Covers(first)) {
       windows_.push_back({name, &site, first, first + kWindowSpans});
     }
-    hosts_.push_back({std::move(cursor), first >= LiveFrom() ? live : windows_.size() - 1});
+    const size_t window = first >= LiveFrom() ? live : windows_.size() - 1;
+    windows_[window].hosts.push_back(catalog_->host(cursor.host).name());
+    hosts_.push_back({std::move(cursor), window});
   }
 }
 

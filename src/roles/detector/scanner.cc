@@ -14,18 +14,27 @@ Scanner::Scanner(const Sites& sites, Workload& workload, const Clock& clock, Met
       metrics_(metrics),
       on_reports_(std::move(on_reports)) {}
 
-// Hosts that did not complete the span before are not waited for.
+// Hosts that did not complete the span before are not waited for. Those of other detectors are only counted.
 bool Scanner::IsSealedEverywhere(SpanId span) const {
+  const Workload::View view = workload_.view();
   std::vector<Window> windows;
-  for (const auto& [name, site] : sites_) windows.push_back({name, site.get(), span - 1, span + 1});
+  for (const auto& [name, site] : sites_) {
+    Window& window = windows.emplace_back(Window{name, site.get(), span - 1, span + 1});
+    for (const Workload::Cursor& cursor : view.cursors) {
+      const pb::Catalog::Host& host = view.catalog->host(cursor.host);
+      if (host.site() == name) window.hosts.push_back(host.name());
+    }
+  }
   ListAll(windows);
   bool any = false;
-  for (const Window& window : windows) {
+  for (Window& window : windows) {
     if (!window.listing) continue;
-    for (const auto& [key, copies] : window.listing->host_spans) {
-      if (copies.state() != SpanState::kComplete) continue;
-      if (window.listing->StateOf(span, key.second) == SpanState::kPending) return false;
-      any = true;
+    Listing& listing = *window.listing;
+    if (listing.seals[span] < listing.seals[span - 1]) return false;
+    any = any || listing.seals[span] > 0;
+    for (const auto& [key, copies] : listing.host_spans) {
+      if (copies.state() == SpanState::kComplete && listing.StateOf(span, key.second) == SpanState::kPending)
+        return false;
     }
   }
   return any;

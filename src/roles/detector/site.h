@@ -10,7 +10,7 @@ namespace ripplemap::detector {
 class Site {
  public:
   virtual ~Site() = default;
-  virtual Listing List(SpanId first, SpanId end) = 0;
+  virtual Listing List(SpanId first, SpanId end, const std::vector<std::string>& hosts) = 0;
   virtual HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) = 0;
   virtual ReplyTrialsByClient ReadReplyTrials(const Catalog& catalog, SpanId span,
                                               std::span<const HostId> clients) = 0;
@@ -19,7 +19,9 @@ class Site {
 class CollectorSite final : public Site {
  public:
   explicit CollectorSite(CollectorSet collectors) : client_(std::move(collectors)) {}
-  Listing List(SpanId first, SpanId end) override { return client_.List(first, end); }
+  Listing List(SpanId first, SpanId end, const std::vector<std::string>& hosts) override {
+    return client_.List(first, end, hosts);
+  }
   HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) override {
     return client_.ReadHostSpan(listing, catalog, host, span);
   }

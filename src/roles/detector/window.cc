@@ -8,7 +8,7 @@ namespace ripplemap::detector {
 void ListAll(std::span<Window> windows) {
   InParallel(windows.size(), windows.size(), [&](size_t i) {
     try {
-      windows[i].listing = windows[i].site->List(windows[i].first, windows[i].end);
+      windows[i].listing = windows[i].site->List(windows[i].first, windows[i].end, windows[i].hosts);
     } catch (const Error& error) {
       windows[i].failure = error.what();
     }

@@ -48,6 +48,7 @@ SpanState HostSpanCopies::state() const {
 void Listing::Merge(size_t position, const pb::Inventory& inventory) {
   for (const auto& [span, count] : inventory.site_batches())
     site_batches[span] = std::max(site_batches[span], count);
+  for (const auto& [span, count] : inventory.seals()) seals[span] += count;
   for (const pb::Piece& piece : inventory.pieces()) {
     PieceCopies& copies = FindOrAdd(host_spans[{piece.span(), piece.host()}].pieces, piece);
     copies.sealed_batches = std::max(copies.sealed_batches, piece.sealed_batches());

@@ -80,11 +80,11 @@ SiteClient::SiteClient(CollectorSet collectors) : fleet_(std::make_unique<Fleet>
 
 SiteClient::~SiteClient() = default;
 
-Listing SiteClient::List(SpanId first, SpanId end, const std::string& host) {
+Listing SiteClient::List(SpanId first, SpanId end, const std::optional<std::vector<std::string>>& hosts) {
   pb::ListRequest request;
   request.set_first_span(first);
   request.set_end_span(end);
-  request.set_host(host);
+  if (hosts) request.mutable_only()->mutable_names()->Assign(hosts->begin(), hosts->end());
   const auto answers = fleet_->AskAll(&Stub::AsyncList, request);
   Listing listing;
   for (size_t i = 0; i < answers.size(); ++i) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -37,8 +38,9 @@ class SiteClient {
   explicit SiteClient(CollectorSet collectors);
   ~SiteClient();
 
-  // What is stored for spans first to end - 1, for one host or for all. Throws Error if no collector answers.
-  Listing List(SpanId first, SpanId end, const std::string& host = {});
+  // What is stored for spans first to end - 1, for some hosts or for all. Throws Error if no collector
+  // answers.
+  Listing List(SpanId first, SpanId end, const std::optional<std::vector<std::string>>& hosts = {});
 
   // The host's complete records, resolved against the catalog, with `reply_trials` left empty. Throws Error
   // if the listing doesn't show the span complete, or if no copy of some batch can be read now.

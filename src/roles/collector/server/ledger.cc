@@ -64,7 +64,7 @@ void SpanLedger::Save() {
 }
 
 void SpanLedger::Describe(const pb::ListRequest& request, pb::Inventory& inventory) const {
-  if (!request.host().empty()) return;
+  if (request.has_only()) return;
   const std::scoped_lock lock(mutex_);
   for (SpanId span = std::max(request.first_span(), FirstVouched()); span < request.end_span(); ++span) {
     const auto counted = batches_.find(span);

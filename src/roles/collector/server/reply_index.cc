@@ -56,19 +56,30 @@ void ReplyIndex::Add(const pb::Piece& listed, Span& span) {
   span.pieces.emplace(id, std::move(piece));
 }
 
+// The span's pieces are listed again only while some seal is not accounted for.
+void ReplyIndex::CatchUp(SpanId id, Span& span) {
+  pb::ListRequest list;
+  list.set_first_span(id);
+  list.set_end_span(id + 1);
+  list.mutable_only();
+  if ((*store_.List(list).mutable_seals())[id] == span.seals_indexed) return;
+  list.clear_only();
+  const pb::Inventory inventory = store_.List(list);
+  span.seals_indexed = 0;
+  for (const pb::Piece& piece : inventory.pieces()) {
+    if (piece.has_replies() && IsWhole(piece)) Add(piece, span);
+    const bool indexed = !piece.has_replies() || span.pieces.contains({id, piece.host(), piece.boot()});
+    if (piece.lossy() || (IsWhole(piece) && indexed)) ++span.seals_indexed;
+  }
+}
+
 pb::ReplyTrials ReplyIndex::Find(const pb::ReplyTrialsRequest& request) {
   if (request.span() < 0 || request.span() >= kMaxSpan || request.addresses().size() % sizeof(Address) != 0) {
     throw Error("a request for reply trials is malformed");
   }
-  pb::ListRequest list;
-  list.set_first_span(request.span());
-  list.set_end_span(request.span() + 1);
-  const pb::Inventory inventory = store_.List(list);
   const std::shared_ptr<Span> span = Acquire(request.span());
   const std::scoped_lock lock(span->mutex);
-  for (const pb::Piece& piece : inventory.pieces()) {
-    if (piece.has_replies() && IsWhole(piece)) Add(piece, *span);
-  }
+  CatchUp(request.span(), *span);
 
   pb::ReplyTrials reply;
   absl::flat_hash_map<const Piece*, pb::ReplyTrials::Server*> servers;

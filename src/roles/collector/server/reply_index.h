@@ -43,10 +43,12 @@ class ReplyIndex {
     std::map<PieceId, std::unique_ptr<Piece>> pieces;
     absl::flat_hash_map<Address, std::vector<Entry>> by_client;
     absl::flat_hash_map<std::string, std::vector<Entry>> over_loopback;  // by host
+    uint32_t seals_indexed = 0;
     uint64_t last_used = 0;
   };
 
   std::shared_ptr<Span> Acquire(SpanId id);
+  void CatchUp(SpanId id, Span& span);
   void Add(const pb::Piece& listed, Span& span);
 
   BatchStore& store_;

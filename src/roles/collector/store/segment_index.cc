@@ -27,6 +27,7 @@ SegmentIndex::SegmentIndex(const pb::SegmentIndex& saved) {
       piece.entries.push_back({batch.offset(), batch.checksum(), batch.index(), batch.bytes(),
                                batch.head_bytes(), batch.records(), batch.has_replies(), batch.sealed(),
                                batch.lossy()});
+      seals_[saved_piece.span()] += batch.sealed() ? 1 : 0;
     }
   }
 }
@@ -65,6 +66,7 @@ void SegmentIndex::Add(const BatchSummary& batch, uint64_t offset) {
   piece.source = header.source;
   auto place = std::ranges::lower_bound(piece.entries, header.index, {}, &Entry::index);
   if (place == piece.entries.end() || place->index != header.index) place = piece.entries.emplace(place);
+  if (header.seal && !place->sealed) ++seals_[header.piece.span];
   *place = {.offset = offset,
             .checksum = batch.checksum,
             .index = header.index,
@@ -86,18 +88,29 @@ bool SegmentIndex::Remove(const PieceId& id, uint32_t index, uint64_t offset) {
   return removed > 0;
 }
 
+void SegmentIndex::List(const PieceId& id, const Piece& piece, pb::Inventory& inventory) {
+  pb::Piece& listed = Describe(id, piece.source, *inventory.add_pieces());
+  for (const Entry& entry : piece.entries) {
+    listed.add_batches(entry.index);
+    listed.set_records(listed.records() + entry.records);
+    if (entry.has_replies) listed.set_has_replies(true);
+    if (entry.sealed) listed.set_sealed_batches(entry.index + 1);
+    if (entry.lossy) listed.set_lossy(true);
+  }
+}
+
 void SegmentIndex::List(const pb::ListRequest& request, pb::Inventory& inventory) const {
-  for (auto item = pieces_.lower_bound({request.first_span()});
-       item != pieces_.end() && item->first.span < request.end_span(); ++item) {
-    if (!request.host().empty() && item->first.host != request.host()) continue;
-    pb::Piece& piece = Describe(item->first, item->second.source, *inventory.add_pieces());
-    for (const Entry& entry : item->second.entries) {
-      piece.add_batches(entry.index);
-      piece.set_records(piece.records() + entry.records);
-      if (entry.has_replies) piece.set_has_replies(true);
-      if (entry.sealed) piece.set_sealed_batches(entry.index + 1);
-      if (entry.lossy) piece.set_lossy(true);
-    }
+  for (SpanId span = request.first_span(); span < request.end_span(); ++span) {
+    if (const auto seals = seals_.find(span); seals != seals_.end())
+      (*inventory.mutable_seals())[span] = seals->second;
+    const auto list_from = [&](const std::string& host) {
+      for (auto item = pieces_.lower_bound({span, host}); item != pieces_.end() && item->first.span == span &&
+                                                          (!request.has_only() || item->first.host == host);
+           ++item)
+        List(item->first, item->second, inventory);
+    };
+    if (!request.has_only()) list_from("");
+    for (const std::string& host : request.only().names()) list_from(host);
   }
 }
 

@@ -38,7 +38,7 @@ class SegmentIndex {
   // Returns false if the batch isn't at that offset.
   bool Remove(const PieceId& id, uint32_t index, uint64_t offset);
 
-  // Adds the pieces that the request asks for.
+  // Adds the pieces that the request asks for, and the counts of seals.
   void List(const pb::ListRequest& request, pb::Inventory& inventory) const;
 
  private:
@@ -47,7 +47,10 @@ class SegmentIndex {
     std::vector<Entry> entries;  // by index
   };
 
+  static void List(const PieceId& id, const Piece& piece, pb::Inventory& inventory);
+
   absl::btree_map<PieceId, Piece> pieces_;
+  absl::btree_map<SpanId, uint32_t> seals_;  // that have ever been added
 };
 
 }  // namespace ripplemap
