@@ -11,12 +11,20 @@ constexpr double kSpansAveraged = 15.0 * kMinute / kSpanLength;
 // A host may call any number of addresses, under any number of names. Beyond this many flows, the new ones
 // lose their address and their owner's name, and so add up in a few entries.
 constexpr size_t kMostFlows = 4096;
+// Tunnels and gossip keep an idle connection open to every peer, which grows with the square of the estate.
+// So a host's idle connections to further addresses outside the catalog add up likewise, until they carry a
+// request.
+constexpr size_t kMostIdleAddresses = 32;
 constexpr Micros kShortestStop = 15 * kMinute;
 constexpr double kCallsMissed = 20;
 
 double Faded(uint64_t spans) { return std::exp(-static_cast<double>(spans) / kSpansAveraged); }
 // The seconds that a count of this many spans stands for, once the older ones have faded.
 double Seconds(uint64_t spans) { return std::max(kSpansAveraged * (1 - Faded(spans)), 1.0) * kSpanSeconds; }
+
+bool IsIdleOutside(const FlowKey& key, const HostTraffic::Flow& flow) {
+  return flow.requests == 0 && key.address != Address();
+}
 
 Address AddressIn(const std::string& bytes) {
   Address address;
@@ -77,14 +85,19 @@ bool HostTraffic::HasStopped(const Flow& flow) const {
 }
 
 bool HostTraffic::Add(FlowKey key, const Flow& counts) {
-  if (flows_.size() >= kMostFlows && !flows_.contains(key)) {
-    key.owner_name.clear();
+  const bool full = flows_.size() >= kMostFlows;
+  const bool too_idle =
+      idle_addresses_ >= kMostIdleAddresses && sensor != Sensor::kConnections && IsIdleOutside(key, counts);
+  if ((full || too_idle) && !flows_.contains(key)) {
+    if (full) key.owner_name.clear();
     key.address = {};
     key.port = 0;
   }
   const auto [entry, added] = flows_.try_emplace(std::move(key), counts);
   Flow& flow = entry->second;
+  if (added && IsIdleOutside(entry->first, flow)) ++idle_addresses_;
   if (added) return true;
+  if (counts.sign_spans == flow.sign_spans) flow.open_connections += counts.open_connections;
   if (counts.sign_spans > flow.sign_spans) {
     flow.open_connections = counts.open_connections;
     flow.sign_spans = counts.sign_spans;
@@ -101,7 +114,10 @@ bool HostTraffic::ForgetOld() {
   const auto is_old = [this](const auto& entry) {
     return static_cast<Micros>(spans - entry.second.sign_spans) * kSpanLength >= kSilenceToRemove;
   };
-  return absl::erase_if(flows_, is_old) > 0;
+  const bool any = absl::erase_if(flows_, is_old) > 0;
+  idle_addresses_ = std::ranges::count_if(
+      flows_, [](const auto& entry) { return IsIdleOutside(entry.first, entry.second); });
+  return any;
 }
 
 bool Inventory::RecordsCalls(HostId client, ServiceId service) const {

@@ -90,6 +90,7 @@ class HostTraffic {
   double PerSecond(const Flow& flow) const;
 
   Flows flows_;
+  size_t idle_addresses_ = 0;
 };
 
 class Inventory {

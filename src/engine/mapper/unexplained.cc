@@ -42,6 +42,8 @@ double ShareUnexplained(const MapSources& sources, const HostTraffic& host, Serv
 }
 
 const char* RemedyFor(const FlowKey& key, const HostTraffic& host) {
+  if (key.service == kNoService && key.port == 0)
+    return "This host has too many servers to list each. `ripplemap flows query` shows them.";
   if (key.service == kNoService) return "Add the server to the catalog.";
   if (key.caller() != kNoService)
     return "Testing goes on. A call needs a few delayed requests or replies to be proved.";

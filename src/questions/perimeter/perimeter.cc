@@ -43,10 +43,11 @@ query::ServiceSet Select(const Graph& graph, const Request& request) {
 Passage PassageOf(const Graph& graph, const query::Channel& channel) {
   const pb::Unexplained& traffic = *channel.traffic;
   Passage passage = {.from = channel.from, .host = channel.host, .to = channel.to};
-  // Maps of format 1 give "::" for all the clients beyond their limit.
+  // Maps of format 1 give "::" for all the clients beyond their limit, and all maps for such servers.
   if (traffic.client_address() != "::") passage.addresses = AddressRange::Parse(traffic.client_address());
-  const std::optional<Address> server =
-      channel.to == kNoService ? Address::Parse(traffic.server_address()) : std::nullopt;
+  const std::optional<Address> server = channel.to == kNoService && traffic.server_address() != "::"
+                                            ? Address::Parse(traffic.server_address())
+                                            : std::nullopt;
   if (server) {
     passage.server = {*server, static_cast<uint16_t>(traffic.port()), traffic.transport() == "udp"};
     passage.to = graph.catalog().FindServer(channel.host, *passage.server).service;
