@@ -29,6 +29,13 @@ class Renumbering {
     for (pb::Evidence& evidence : *report.mutable_evidence()) Apply(evidence);
     if (report.has_summary()) {
       for (pb::HostSummary::Flow& flow : *report.mutable_summary()->mutable_flows()) Apply(flow);
+      for (pb::HostSummary::Ripple& ripple : *report.mutable_summary()->mutable_ripples()) Apply(ripple);
+    }
+    if (report.has_origins()) {
+      for (pb::Origin& origin : *report.mutable_origins()->mutable_list()) {
+        origin.set_service(Moved(origin.service(), false));
+        origin.set_caller(Moved(origin.caller(), true));
+      }
     }
     if (report.has_wishes()) {
       for (pb::Wish& wish : *report.mutable_wishes()->mutable_list()) Apply(wish, host);
@@ -43,20 +50,36 @@ class Renumbering {
   HostId HostIn(uint32_t copy, HostId host) const {
     return host == kNoHost ? host : host + copy * original_.hosts_size();
   }
+  ServiceId ServiceIn(uint32_t copy, ServiceId service) const {
+    return service == kNoService ? service : service + copy * original_.services_size();
+  }
   ServiceId Moved(ServiceId service, bool own) const {
-    if (service == kNoService) return service;
-    return service + (own ? copy_ : CopyCalled(service)) * original_.services_size();
+    return ServiceIn(own ? copy_ : CopyCalled(service), service);
   }
   ChannelKey MovedKey(ChannelKey key) const {
     return KeyOf(Moved(ServiceOf(key), IsInbound(key)), IsInbound(key));
   }
 
   void Apply(pb::Evidence& evidence) const {
+    // A chain is tested at its middle service, for a caller in the copy that calls that one.
+    const uint32_t calling = evidence.origins().empty() ? copy_ : CopyCalling(evidence.origins(0).service());
     const ClaimKey claim = evidence.claim();
-    evidence.set_claim(ClaimOf(Moved(FromOf(claim), KindOf(claim) != ClaimKind::kPrecedes), KindOf(claim),
-                               Moved(ToOf(claim), false)));
+    const ServiceId from = KindOf(claim) == ClaimKind::kPrecedes ? Moved(FromOf(claim), false)
+                                                                 : ServiceIn(calling, FromOf(claim));
+    evidence.set_claim(ClaimOf(from, KindOf(claim), Moved(ToOf(claim), false)));
+    for (pb::Origin& origin : *evidence.mutable_origins()) {
+      origin.set_client(HostIn(calling, origin.client()));
+      origin.set_service(Moved(origin.service(), true));
+      origin.set_caller(ServiceIn(calling, origin.caller()));
+    }
     evidence.set_input(MovedKey(evidence.input()));
     evidence.set_output(MovedKey(evidence.output()));
+  }
+
+  void Apply(pb::HostSummary::Ripple& ripple) const {
+    const ClaimKey claim = ripple.claim();
+    ripple.set_claim(ClaimOf(Moved(FromOf(claim), true), KindOf(claim), Moved(ToOf(claim), false)));
+    for (ServiceId& service : *ripple.mutable_sharers()) service = Moved(service, true);
   }
 
   void Apply(pb::HostSummary::Flow& flow) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <deque>
 #include <future>
 
 #include "formats/records/seal_time.h"
@@ -9,6 +10,7 @@
 #include "mesh/bench/cluster_watch.h"
 #include "mesh/bench/observer.h"
 #include "mesh/score/score.h"
+#include "mesh/sim/method/engine_method.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/stop_signal.h"
 
@@ -33,12 +35,33 @@ double Imbalance(const pb::ClusterStatus& status) {
   return sum == 0 ? 0 : most * status.detectors_size() / sum;
 }
 
+// As in a cluster, a span's plans first apply to the span after the next.
+std::deque<SpanFeed> SimulateBeforehand(Traffic& traffic, int seconds) {
+  EngineMethod engine(std::make_shared<const Catalog>(traffic.catalog().data()), {});
+  std::deque<SpanFeed> feeds;
+  sim::SealedSpan next = traffic.NextSpan();
+  while (SpanStart(std::ssize(feeds)) < seconds * kSecond) {
+    auto round = std::async(std::launch::async, [&, span = std::move(next)]() mutable {
+      const Micros end = SpanStart(span.span() + 1);
+      feeds.push_back(EncodeFeed(
+          traffic.RecordsOf(std::move(span), [&](HostSpan host) { engine.Analyze(std::move(host)); })));
+      return engine.Round(end + kSealGrace);
+    });
+    next = traffic.NextSpan();
+    for (const pb::HostPlan& plan : round.get().plans) traffic.Apply(plan);
+    fmt::print(stderr, "{:4} s simulated\n", Seconds(SpanStart(std::ssize(feeds))));
+  }
+  return feeds;
+}
+
 class PipelineRun {
  public:
   explicit PipelineRun(const PipelineOptions& options)
       : options_(options),
         cores_(options.cores),
         traffic_(options.traffic),
+        prepared_(options.beforehand ? SimulateBeforehand(traffic_, options.seconds)
+                                     : std::deque<SpanFeed>()),
         testbed_({.roles = {"etcd", "collector", "detector", "controller"}}, traffic_.catalog(), cores_),
         observer_(testbed_),
         control_(testbed_.Connect()),
@@ -97,6 +120,12 @@ class PipelineRun {
 
   // Encodes one span while it simulates the next.
   SpanFeed Simulate() {
+    if (options_.beforehand) {
+      if (prepared_.empty()) return {};
+      SpanFeed feed = std::move(prepared_.front());
+      prepared_.pop_front();
+      return feed;
+    }
     if (!simulated_) simulated_.emplace(traffic_.NextSpan());
     std::future<SpanFeed> feed =
         std::async(std::launch::async, [this, span = *std::move(simulated_)]() mutable {
@@ -150,6 +179,7 @@ class PipelineRun {
   const std::stop_token stop_ = StopOnSignal();
   const Cores cores_;
   Traffic traffic_;
+  std::deque<SpanFeed> prepared_;
   std::optional<sim::SealedSpan> simulated_;
   Testbed testbed_;
   Observer observer_;

@@ -13,6 +13,9 @@ struct PipelineOptions {
   int seconds = 60;
   int cores = 0;      // see Cores
   bool kill = false;  // a collector and a detector, a third of the way through
+  // For traffic that can't be simulated in real time. It is all kept in memory, and its injectors follow the
+  // plans of an engine in this process.
+  bool beforehand = false;
 };
 
 // Runs a whole cluster on live simulated traffic, whose injectors follow the controllers' plans. Then it

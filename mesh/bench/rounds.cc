@@ -9,6 +9,7 @@
 #include "formats/records/seal_time.h"
 #include "mesh/bench/cluster_watch.h"
 #include "mesh/bench/copies.h"
+#include "mesh/bench/proof_watch.h"
 #include "mesh/model/mesh_catalog.h"
 #include "mesh/sim/loop/simulation.h"
 #include "mesh/sim/method/engine_method.h"
@@ -66,7 +67,7 @@ std::vector<SpanReports> ReadOrSimulateReports(const Mesh& mesh, const RoundsOpt
   std::vector<SpanReports> spans;
   if (std::ifstream file{options.reports, std::ios::binary}) {
     google::protobuf::io::IstreamInputStream input(&file);
-    while (std::ssize(spans) < options.seconds * kSecond / kSpanLength) {
+    while (std::ssize(spans) < (options.seconds - 1) * kSecond / kSpanLength) {
       if (!google::protobuf::util::ParseDelimitedFromZeroCopyStream(&spans.emplace_back(), &input, nullptr))
         throw Error("{} has less than {} s of reports", options.reports, options.seconds);
     }
@@ -80,6 +81,12 @@ std::vector<SpanReports> ReadOrSimulateReports(const Mesh& mesh, const RoundsOpt
   return spans;
 }
 
+// Beyond the spans that were simulated, their last minute repeats.
+SpanId PlaceOf(SpanId span, SpanId simulated) {
+  const SpanId repeated = std::min(kMinute / kSpanLength, simulated);
+  return span < simulated ? span : simulated - repeated + (span - simulated) % repeated;
+}
+
 class RoundsRun {
  public:
   RoundsRun(const Copies& copies, const Testbed::Options& layout, const Cores& cores)
@@ -90,13 +97,14 @@ class RoundsRun {
         leader_(testbed_.client_config().controllers(), testbed_.Issue({Role::kDetector, "bench"}), kMinute) {
   }
 
-  Json Run(const std::vector<SpanReports>& spans) {
+  Json Run(const std::vector<SpanReports>& spans, SpanId count) {
     while (Sync({}).assignments().empty()) Pause();
     ClusterWatch watch(testbed_);
+    ProofWatch proofs(testbed_.Connect());
     const SpanId first = SpanOf(SystemClock().Now());
-    for (SpanId i = 0; i < std::ssize(spans) + kLastSpans; ++i) {
+    for (SpanId i = 0; i < count + kLastSpans; ++i) {
       std::vector<pb::SyncRequest> requests;
-      if (i < std::ssize(spans)) requests = RequestsFor(spans[i], first + i);
+      if (i < count) requests = RequestsFor(spans[PlaceOf(i, std::ssize(spans))], first + i);
       while (SystemClock().Now() < SpanStart(first + i + 1) + kSealGrace + kSealSpread) {
         Sync({});
         watch.Look();
@@ -105,7 +113,7 @@ class RoundsRun {
       for (pb::SyncRequest& request : requests) HandIn(request);
       watch.Look();
     }
-    return Figures(watch);
+    return Figures(watch, proofs);
   }
 
  private:
@@ -147,11 +155,12 @@ class RoundsRun {
     return reply;
   }
 
-  Json Figures(ClusterWatch& watch) {
+  Json Figures(ClusterWatch& watch, ProofWatch& proofs) {
     if (testbed_.MetricsOf("controller")["ripplemap_reports_refused_total"] > 0)
       throw Error("the leader refused some reports");
     Json figures = {{"services", catalog_.service_count()}, {"hosts", catalog_.host_count()}};
     figures.update(watch.Figures());
+    figures["proofs_readable"] = proofs.Figures();
     const Micros start = SystemClock().Steady();
     figures["edges"] = control_->GetMap(kNewestVersion)->edges_size();
     figures["read_map_s"] = static_cast<double>(SystemClock().Steady() - start) / kSecond;
@@ -178,6 +187,7 @@ Json BenchRounds(const RoundsOptions& options) {
              options.traffic.seed);
   const Mesh mesh = options.traffic.Generate();
   const std::vector<SpanReports> spans = ReadOrSimulateReports(mesh, options);
+  const SpanId span_count = std::max(std::ssize(spans), options.repeat_until * kSecond / kSpanLength);
   Json result = {{"seed", options.traffic.seed}};
   for (const uint32_t count : options.copies) {
     fmt::print(stderr, "Handing in the reports of {} copies\n", count);
@@ -186,7 +196,7 @@ Json BenchRounds(const RoundsOptions& options) {
       for (const uint32_t shards : options.shards) {
         const Testbed::Options layout{
             .roles = {"etcd", "collector", "controller"}, .controllers = controllers, .shards = shards};
-        result["estates"].push_back(RoundsRun(copies, layout, cores).Run(spans));
+        result["estates"].push_back(RoundsRun(copies, layout, cores).Run(spans, span_count));
       }
     }
   }

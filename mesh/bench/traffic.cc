@@ -93,10 +93,14 @@ sim::SealedSpan Traffic::NextSpan() {
   return sealed;
 }
 
-std::vector<Batch> Traffic::RecordsOf(sim::SealedSpan sealed) const {
+std::vector<Batch> Traffic::RecordsOf(sim::SealedSpan sealed,
+                                      const std::function<void(HostSpan)>& then) const {
   const Unresolver unresolver(catalog_, connections_per_request_.value_or(0));
   std::vector<Unresolver::Records> records(catalog_.host_count());
-  sealed.ForEachHost([&](const HostSpan& span) { records[span.host] = unresolver.Unresolve(span); });
+  sealed.ForEachHost([&](HostSpan span) {
+    records[span.host] = unresolver.Unresolve(span);
+    if (then) then(std::move(span));
+  });
   std::vector<Batch> hosts;
   hosts.reserve(records.size());
   for (Unresolver::Records& host : records) hosts.push_back(std::move(host.own));

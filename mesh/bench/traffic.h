@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -39,9 +40,11 @@ class Traffic {
 
   // Each host's records of the next span, as one batch of any size.
   std::vector<ripplemap::Batch> NextRecords() { return RecordsOf(NextSpan()); }
-  // The two halves of that. The second may run beside the next call of the first.
+  // The two halves of that. The second may run beside the next call of the first. It passes each host
+  // on to `then`, from any thread.
   sim::SealedSpan NextSpan();
-  std::vector<ripplemap::Batch> RecordsOf(sim::SealedSpan sealed) const;
+  std::vector<ripplemap::Batch> RecordsOf(sim::SealedSpan sealed,
+                                          const std::function<void(ripplemap::HostSpan)>& then = {}) const;
 
  private:
   std::optional<uint32_t> channel_limit_;

@@ -83,6 +83,9 @@ void AddPipeline(CLI::App& parent) {
   AddTrafficOptions(command, options->traffic);
   command.add_option("--seconds", options->seconds, "How long to send")->check(CLI::Range(30, kMostSeconds));
   AddCoresOption(command, options->cores);
+  command.add_flag(
+      "--beforehand", options->beforehand,
+      "Simulate all the traffic first, under an engine of its own, so as to send it at full pace");
   command.add_flag("--kill", options->kill, "Kill a collector and a detector a third of the way through");
   command.callback([options] { fmt::print("{}\n", bench::BenchPipeline(*options).dump()); });
 }
@@ -102,8 +105,13 @@ void AddRounds(CLI::App& parent) {
       ->check(CLI::Range(1, 30));
   command.add_option("--shards", options->shards, "The numbers of shards to measure; 0 for the default")
       ->delimiter(',');
-  command.add_option("--reports", options->reports,
-                     "Keep the simulated reports in this file, or read them from it. Use the same mesh options");
+  command
+      .add_option("--repeat-until", options->repeat_until,
+                  "Then repeat the last minute's reports until this second")
+      ->check(CLI::Range(0, kMostSeconds));
+  command.add_option(
+      "--reports", options->reports,
+      "Keep the simulated reports in this file, or read them from it. Use the same mesh options");
   AddCoresOption(command, options->cores);
   command.callback([options] { fmt::print("{}\n", bench::BenchRounds(*options).dump()); });
 }
