@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "mesh/process/wire.h"
+
 namespace ripplemesh {
 namespace {
 
@@ -37,6 +39,7 @@ class LogAudit {
  private:
   struct Account {
     std::string service;
+    bool shakes_hands = false;
     std::vector<Micros> seen;
     std::map<uint32_t, std::vector<Micros>> seen_by_client;
     std::vector<Micros> held;
@@ -60,7 +63,9 @@ LogAudit::LogAudit(const Deployment& deployment, const std::vector<LoggedExchang
   for (uint32_t host = 0; host < deployment.host_addresses.size(); ++host)
     hosts_[ripplemap::Address::Parse(deployment.host_addresses[host]).value()] = host;
   for (const Service& service : deployment.mesh.services) {
-    for (const uint32_t host : service.hosts) accounts_[{host, service.port}].service = service.name;
+    for (const uint32_t host : service.hosts)
+      accounts_[{host, service.port}] = {.service = service.name,
+                                         .shakes_hands = service.handshake_turns > 0};
   }
   for (const LoggedExchange& exchange : exchanges) {
     connections_[{CalleeOf(exchange), exchange.client_host, exchange.served.client_port}].push_back(
@@ -102,6 +107,11 @@ Exchanges LogAudit::DelayedBy(const TappedHold& hold) const {
   if (held_sent == 0) return open;  // a reply in the handshake, for which they all wait
   std::erase_if(
       open, [&](const auto* exchange) { return sent(exchange) < held_sent || sent(exchange) >= wire.until; });
+  // A message that was sent in time may still have been on its way. Those that waited, in the line or at the
+  // sender, came out of the line together. But all wait for a handshake.
+  if (wire.bytes == 0 || wire.udp || accounts_.at(callee).shakes_hands) return open;
+  std::ranges::sort(open, {}, sent);
+  open.resize(std::min(open.size(), wire.bytes / (wire.reply ? sizeof(Reply) : sizeof(Request))));
   return open;
 }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "mesh/process/wire.h"
+
 namespace ripplemesh {
 namespace {
 
@@ -34,12 +36,13 @@ class LogAuditTest : public testing::Test {
                           .served = {.began = began + 10, .ended = answered, .client_port = kClientPort}});
   }
 
-  void HoldReply(uint32_t host, Micros from, Micros until) {
+  void HoldReply(uint32_t host, Micros from, Micros until, uint32_t bytes = 0) {
     WireHold wire{.client = {ripplemap::Address::Parse("10.0.0.1").value(), kClientPort},
                   .server = {ripplemap::Address::Parse("10.0.0.2").value(), kStore},
                   .reply = true,
                   .from = from,
-                  .until = until};
+                  .until = until,
+                  .bytes = bytes};
     if (host == 1) wire.payer = wire.server;
     holds_.push_back({.host = host, .wire = wire});
   }
@@ -77,6 +80,13 @@ TEST_F(LogAuditTest, RepliesThatQueueBehindAHeldOneAreHeldToo) {
   EXPECT_EQ(Logged(0).requests(), 2);
   EXPECT_EQ(Logged(0).client_calls(), 4);
   EXPECT_DOUBLE_EQ(Logged(0).share(), 0.5);
+}
+
+TEST_F(LogAuditTest, AReplyThatWasStillOnItsWayAtTheReleaseHasNotWaited) {
+  for (const Micros answered : {1000, 2000, 3000}) Call(1, 100, answered, 3100);
+  HoldReply(1, 1010, 3010, 2 * sizeof(Reply));
+  Audit();
+  EXPECT_EQ(Logged(0).requests(), 2);
 }
 
 }  // namespace
