@@ -188,6 +188,21 @@ TEST_F(PacketTest, ThePingsAroundGrpcCallsAreNoMessages) {
   EXPECT_EQ(Messages(), "request 139, reply 1198");
 }
 
+TEST_F(PacketTest, TheAnswerToAServersPingIsAnExtraTurn) {
+  Frame last = Open(NewSyn());
+  const auto exchange = [&](size_t request_bytes, size_t reply_bytes) {
+    path_.Receive(last = last.Answer(kData, request_bytes));
+    path_.Send(last = last.Answer(kData, reply_bytes));
+    const std::vector<Event> events = path_.Events();
+    return std::ranges::any_of(events, [](const Event& event) { return event.extra_turn; });
+  };
+  exchange(90, 120);
+  SleepFor(kOpeningPromptUs + kMillisecond);
+  EXPECT_FALSE(exchange(90, 30));
+  EXPECT_TRUE(exchange(17, 30));
+  EXPECT_FALSE(exchange(17, 30));
+}
+
 TEST_F(PacketTest, TheFiftiethRequestIsTheFirstTrial) {
   path_.Plan(1, 0);
   for (int i = 0; i < 49; ++i) path_.Receive(NewRequest());

@@ -37,6 +37,7 @@ RIPPLE_INLINE bool IsPing(const struct Visit* visit, struct Flow* flow, struct S
   const bool asks = AsksPing(bytes);
   if (answers && !visit->from_client && flow->asked_ping && flow->requests.varies) flow->http2 = true;
   if (visit->from_client) flow->asked_ping = asks;
+  if (!visit->from_client && asks) flow->server_pinged = true;
   if (!answers && !asks && !HasLength(bytes, kWindowUpdate)) {
     stream->pings = 0;
     stream->varies = true;
@@ -97,9 +98,16 @@ __noinline int SensePayload(struct Visit* visit, struct Flow* flow) {
   return 0;
 }
 
+RIPPLE_INLINE bool MayBePing(uint32_t bytes) { return HasLength(bytes, kPing) || AsksPing(bytes); }
+
 // For the start of a client's message. A new connection's first exchanges are one request while each follows
-// the last at once, as those of a handshake, a login and a goodbye do.
+// the last at once, as those of a handshake, a login and a goodbye do. Nor is the answer to a server's ping a
+// request.
 RIPPLE_INLINE bool IsExtraTurn(const struct Visit* visit, struct Flow* flow) {
+  if (flow->server_pinged) {
+    flow->server_pinged = false;
+    if (!visit->first && MayBePing(visit->bytes) && !MayBePing(visit->previous_bytes)) return true;
+  }
   if (visit->first) {
     flow->extra_turns = visit->udp || flow->start_ns == 0 ? 0 : kOpeningTurns;
     return false;

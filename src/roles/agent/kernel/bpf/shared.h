@@ -187,16 +187,17 @@ struct Flow {
   uint16_t hold_us;  // of its latest hold
   uint8_t serves;
   uint8_t phase;
-  uint8_t fins;         // a bit for each end that has sent one
-  uint8_t http2;        // it has been seen to exchange pings
-  uint8_t asked_ping;   // the client's latest payload may have
-  uint8_t unanswered;   // 2 if there may be several requests
-  uint8_t counted;      // that request is in the account
-  uint8_t paired;       // its instance has rules for its calls
-  uint8_t just_earned;  // by the client's latest message
-  uint8_t answered;     // a reply has followed a request
+  uint8_t fins;           // a bit for each end that has sent one
+  uint8_t http2;          // it has been seen to exchange pings
+  uint8_t asked_ping;     // the client's latest payload may have
+  uint8_t server_pinged;  // the same for the server, since the client's latest message
+  uint8_t unanswered;     // 2 if there may be several requests
+  uint8_t counted;        // that request is in the account
+  uint8_t paired;         // its instance has rules for its calls
+  uint8_t just_earned;    // by the client's latest message
+  uint8_t answered;       // a reply has followed a request
   uint8_t owner_tries;
-  uint8_t extra_turns;  // how many more of the client's messages may belong to its first request
+  uint8_t extra_turns;   // how many more of the client's messages may belong to its first request
   uint8_t holding;       // the Holding that later packets must queue behind
   uint8_t await_waiter;  // the next request may have waited in the client for the latest hold
 };
