@@ -1,5 +1,8 @@
 #include "roles/controller/archive/history.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 #include <chrono>
 
@@ -15,19 +18,20 @@ constexpr std::chrono::seconds kLongestWait(2);
 }  // namespace
 
 void History::Index::Add(const std::string& id, const pb::Release& release) {
-  if (release.has_map())
-    versions[release.summary().version()] = {release.summary(), release.map().SerializeAsString()};
   for (const std::string& blob : BlobsOf(release)) {
     if (positions.try_emplace(blob, blobs.size()).second) blobs.push_back(blob);
   }
   for (const pb::Release::Pack& pack : release.packs()) {
     Place place{.blob = positions.at(pack.blob())};
     for (const pb::Release::Test& test : pack.tests()) {
-      by_experiment.try_emplace(test.experiment(), place);
-      by_pair[{test.from(), test.to()}].push_back(place);
+      by_experiment.emplace(absl::HashOf(test.experiment()), place);
+      by_pair.emplace(absl::HashOf(test.from(), test.to()), place);
       ++place.position;
     }
   }
+  if (release.has_map())
+    versions[release.summary().version()] = {.summary = release.summary(),
+                                             .release = static_cast<uint32_t>(blobs.size())};
   positions.emplace(id, blobs.size());
   blobs.push_back(id);
   newest_release = id;
@@ -48,10 +52,12 @@ History::Lock History::CatchUp(const pb::Head& head) {
 }
 
 std::optional<pb::StoredMap> History::FindVersion(const pb::Head& head, uint32_t version) {
-  const Lock lock = CatchUp(head);
+  Lock lock = CatchUp(head);
   const auto found = index_.versions.find(version);
   if (found == index_.versions.end()) return std::nullopt;
-  return ParseMessage<pb::StoredMap>(found->second.map);
+  const std::string release = index_.blobs[found->second.release];
+  lock.unlock();
+  return ReadRelease(archive_, release).map();
 }
 
 pb::VersionList History::ListVersions(const pb::Head& head, uint32_t before, uint32_t limit) {
@@ -65,23 +71,33 @@ pb::VersionList History::ListVersions(const pb::Head& head, uint32_t before, uin
   return list;
 }
 
+void History::Find(const TestIndex& index, size_t hash, std::vector<Place>& places) {
+  for (auto entry = index.lower_bound({hash, {}}); entry != index.end() && entry->first == hash; ++entry)
+    places.push_back(entry->second);
+}
+
 std::vector<pb::TestRecord> History::GetTests(const pb::Head& head,
                                               std::span<const std::string> experiments) {
   Lock lock = CatchUp(head);
   std::vector<Place> places;
-  for (const std::string& experiment : experiments) {
-    const auto found = index_.by_experiment.find(experiment);
-    if (found != index_.by_experiment.end()) places.push_back(found->second);
+  for (const std::string& experiment : experiments)
+    Find(index_.by_experiment, absl::HashOf(experiment), places);
+  std::vector<pb::TestRecord> tests;
+  absl::flat_hash_set<std::string_view> wanted(experiments.begin(), experiments.end());
+  for (pb::TestRecord& test : ReadTests(std::move(places), std::move(lock))) {
+    if (wanted.erase(test.experiment()) > 0) tests.push_back(std::move(test));
   }
-  return ReadTests(std::move(places), std::move(lock));
+  return tests;
 }
 
 std::vector<pb::TestRecord> History::GetHistory(const pb::Head& head, const std::string& from,
                                                 const std::string& to) {
   Lock lock = CatchUp(head);
-  const auto found = index_.by_pair.find(std::pair(from, to));
-  if (found == index_.by_pair.end()) return {};
-  return ReadTests(found->second, std::move(lock));
+  std::vector<Place> places;
+  Find(index_.by_pair, absl::HashOf(from, to), places);
+  std::vector<pb::TestRecord> tests = ReadTests(std::move(places), std::move(lock));
+  std::erase_if(tests, [&](const pb::TestRecord& test) { return test.from() != from || test.to() != to; });
+  return tests;
 }
 
 std::vector<pb::TestRecord> History::ReadTests(std::vector<Place> places, Lock lock) {

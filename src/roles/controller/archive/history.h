@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
@@ -34,7 +35,7 @@ class History {
  private:
   struct Version {
     pb::VersionSummary summary;
-    std::string map;  // a StoredMap, which is smallest as bytes
+    uint32_t release = 0;  // in Index::blobs
   };
   // Where a test is stored.
   struct Place {
@@ -42,19 +43,22 @@ class History {
     uint32_t position = 0;
     friend auto operator<=>(const Place&, const Place&) = default;
   };
+  // Tests are kept for ever, so each has only a hash here, and must be checked once it is read.
+  using TestIndex = absl::btree_set<std::pair<size_t, Place>>;
   struct Index {
     std::string newest_release;
     std::vector<std::string> blobs;
     absl::flat_hash_map<std::string, uint32_t> positions;  // in `blobs`
     std::map<uint32_t, Version, std::greater<>> versions;
-    absl::flat_hash_map<std::string, Place> by_experiment;
-    absl::flat_hash_map<std::pair<std::string, std::string>, std::vector<Place>> by_pair;
+    TestIndex by_experiment;
+    TestIndex by_pair;
 
     void Add(const std::string& id, const pb::Release& release);
   };
   using Lock = std::unique_lock<std::timed_mutex>;
 
   [[nodiscard]] Lock CatchUp(const pb::Head& head);
+  static void Find(const TestIndex& index, size_t hash, std::vector<Place>& places);
   // Releases the lock before it reads.
   std::vector<pb::TestRecord> ReadTests(std::vector<Place> places, Lock lock);
 
