@@ -188,8 +188,9 @@ struct Mapper::State {
       ledger.AddTestsOpened(static_cast<ClaimKind>(kind),
                             (stored.tests_opened(kind) + sharers - 1) / sharers);
     for (HostId host = 0; host < static_cast<HostId>(stored.hosts_size()); ++host) {
-      pb::Wishes wishes = planner.wishes(host);
-      wishes.MergeFrom(stored.hosts(static_cast<int>(host)).wishes());
+      pb::Wishes wishes;
+      if (!wishes.ParseFromString(planner.wishes(host) + stored.hosts(static_cast<int>(host)).wishes()))
+        throw Error("saved evidence is damaged");
       planner.SetWishes(host, wishes, *catalog);
     }
   }
@@ -236,7 +237,7 @@ RoundResult Mapper::Decide(Micros now) {
   state.chains.Release(state.inventory, state.claims, now, state.ledger);
   state.ledger.Conclude(*state.catalog, now, state.claims, result.tests);
   state.ReviewIfDue(now, result.tests);
-  result.plans = state.planner.TakePlans(*state.catalog, now);
+  result.shares = state.planner.TakeShares(*state.catalog, now);
   result.briefings = state.TakeBriefings();
   result.version_due = state.VersionIsDue(now);
   return result;
@@ -244,6 +245,8 @@ RoundResult Mapper::Decide(Micros now) {
 
 RoundResult Mapper::Round(Micros now) {
   RoundResult result = Decide(now);
+  for (const PlanShare& share : result.shares)
+    result.plans.push_back(JoinShares(BarePlan(*state_->catalog, share.host) + share.bytes));
   if (!result.version_due) return result;
   pb::Map& map = result.map.emplace();
   *map.mutable_published() = StampOf(now);
@@ -286,7 +289,7 @@ std::string Mapper::Save() const {
   auto& stored = *google::protobuf::Arena::CreateMessage<pb::MapperState>(&arena);
   state.StoreCommon(stored);
   for (HostId host = 0; host < state.inventory.host_count(); ++host)
-    *stored.add_hosts()->mutable_wishes() = state.planner.wishes(host);
+    stored.add_hosts()->set_wishes(state.planner.wishes(host));
   state.inventory.Store(stored);
   state.ledger.Store(stored);
   for (const auto& [key, claim] : state.claims.all()) *stored.add_claims() = claim;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "engine/catalog/catalog.h"
+#include "engine/mapper/plan_shares.h"
 #include "engine/mapper/section.h"
 #include "plumbing/base/time.h"
 #include "proto/analysis.pb.h"
@@ -34,7 +35,8 @@ struct RoundResult {
   // Tests that finished this round. Store them before publishing any map from this round or a later one.
   std::vector<pb::TestRecord> tests;
   // Only those that changed. The first round after construction or Restore() has every host's.
-  std::vector<pb::HostPlan> plans;
+  std::vector<PlanShare> shares;
+  std::vector<pb::HostPlan> plans;  // Round() makes these of the shares
   std::vector<pb::Briefing> briefings;
 };
 
@@ -75,7 +77,7 @@ class Mapper {
 
   // Draws conclusions, and schedules.
   RoundResult Decide(Micros now);
-  // The same, with this shard's whole part of the map if a version is due.
+  // The same, with whole plans, and this shard's whole part of the map if a version is due.
   RoundResult Round(Micros now);
   // Draws the sections that have changed since the last call, in order, as of the last round. At first that
   // is all of them. `take` may alter each, but must not keep it.

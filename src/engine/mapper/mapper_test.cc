@@ -114,18 +114,17 @@ TEST_F(Mapping, ShardsTogetherDrawTheSameMapAndPlans) {
   Pass(kMinute);
 
   pb::Map merged;
-  std::vector<pb::HostPlan> plans;
+  std::string plan = BarePlan(*catalog_, kData);
   for (uint32_t shard = 0; shard < 2; ++shard) {
     Mapper mapper(catalog_, {.shard = shard, .shards = 2});
     mapper.Absorb(parts[shard]);
     RoundResult result = mapper.Round(SpanStart(span_ + 1));
     merged.MergeFrom(result.map.value());
-    plans.push_back(result.plans.at(kData));
+    plan += result.shares.at(kData).bytes;
   }
   EXPECT_EQ(EdgesOf(merged), Edges());
   EXPECT_EQ(merged.unexplained_size(), map_.unexplained_size());
-  EXPECT_EQ(MergePlans(std::array<const pb::HostPlan*, 2>{&plans[0], &plans[1]}).DebugString(),
-            plans_[kData].DebugString());
+  EXPECT_EQ(JoinShares(plan).DebugString(), plans_[kData].DebugString());
 }
 
 }  // namespace

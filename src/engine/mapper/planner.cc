@@ -1,11 +1,15 @@
 #include "engine/mapper/planner.h"
 
-#include <algorithm>
-#include <functional>
+#include <absl/container/btree_set.h>
+#include <google/protobuf/io/coded_stream.h>
 
-#include "engine/budget/budget.h"
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <map>
+
 #include "engine/catalog/plan_sockets.h"
-#include "engine/span/message.h"
+#include "engine/mapper/plan_shares.h"
 
 namespace ripplemap {
 namespace {
@@ -13,100 +17,149 @@ namespace {
 // Flow exporters report in bursts, up to a minute or so apart.
 constexpr Micros kLongestUnheard = 90 * kSecond;
 
-}  // namespace
-
-void KeepKeener(const pb::TrialRule& other, pb::TrialRule& rule) {
-  const auto keenness = [](const pb::TrialRule& one) {
-    return std::pair(one.budget_ppm(), uint64_t{one.share()} * one.odds());
-  };
-  if (keenness(other) > keenness(rule)) rule = other;
+// Adds a serialized message to a serialized one, as the field with that number.
+void AppendField(int number, std::string_view message, std::string& to) {
+  using google::protobuf::io::CodedOutputStream;
+  constexpr uint32_t kLengthDelimited = 2;
+  std::array<uint8_t, 10> start{};
+  uint8_t* end = CodedOutputStream::WriteTagToArray(number << 3 | kLengthDelimited, start.data());
+  end = CodedOutputStream::WriteVarint32ToArray(message.size(), end);
+  to.append(reinterpret_cast<const char*>(start.data()), end - start.data()).append(message);
 }
 
+}  // namespace
+
+// Addresses and instances may have changed, so every rule is made again.
 void Planner::SetCatalog(const Catalog& catalog) {
-  hosts_.resize(std::max(hosts_.size(), catalog.host_count()));
-  for (HostId id = 0; id < catalog.host_count(); ++id) due_.insert(id);
+  const std::vector<Host> old = std::exchange(hosts_, std::vector<Host>(catalog.host_count()));
+  pb::Wishes wishes;
+  for (HostId id = 0; id < old.size(); ++id) {
+    if (wishes.ParseFromString(old[id].wishes)) SetWishes(id, wishes, catalog);
+    hosts_[id].heard = old[id].heard;
+    hosts_[id].last_heard = old[id].last_heard;
+  }
 }
 
 void Planner::SetWishes(HostId id, const pb::Wishes& wishes, const Catalog& catalog) {
-  Host& host = hosts_[id];
-  pb::Wishes mine;
+  std::vector<const pb::Wish*> mine;
+  std::string bytes;
+  std::string one;
   for (const pb::Wish& wish : wishes.list()) {
-    if (shard_.Has(wish.caller())) *mine.add_list() = wish;
+    if (!shard_.Has(wish.caller())) continue;
+    mine.push_back(&wish);
+    wish.SerializeToString(&one);
+    AppendField(pb::Wishes::kListFieldNumber, one, bytes);
   }
-  if (mine.SerializeAsString() == host.wishes.SerializeAsString()) return;
-  host.wishes = std::move(mine);
-  due_.insert(id);
-
-  absl::btree_map<std::pair<HostId, ServiceId>, pb::TrialRule> rules;
-  for (const pb::Wish& wish : host.wishes.list()) {
-    if (wish.kind() != pb::Wish::ON_REPLIES) continue;
-    // Behind a shared address, any instance may answer.
-    const bool anywhere = std::ranges::count(wish.servers(), kNoHost) > 0;
-    const std::span<const HostId> named(wish.servers().data(), wish.servers_size());
-    for (const HostId server : anywhere ? catalog.HostsOf(wish.service()) : named)
-      KeepKeener(wish.rule(), rules[{server, wish.service()}]);
-  }
-  for (const auto& [server, service] : std::exchange(host.asked, {})) {
-    if (rules.contains({server, service})) continue;
-    hosts_[server].reply_rules.erase({service, id});
-    due_.insert(server);
-  }
-  for (const auto& [place, rule] : rules) {
-    host.asked.push_back(place);
-    pb::TrialRule& standing = hosts_[place.first].reply_rules[{place.second, id}];
-    if (standing.SerializeAsString() != rule.SerializeAsString()) due_.insert(place.first);
-    standing = rule;
-  }
+  if (bytes == hosts_[id].wishes) return;
+  hosts_[id].wishes = bytes;
+  SetOwnRules(id, mine, catalog);
+  SetReplyRules(id, RepliesAskedFor(mine, catalog), catalog);
 }
 
-pb::HostPlan Planner::PlanOf(HostId id, const Catalog& catalog) const {
-  const Host& host = hosts_[id];
-  pb::HostPlan plan;
-  plan.set_host(id);
-  plan.set_channel_limit(kChannelLimit);
-  for (const ServiceId service : catalog.ServicesOn(id)) {
-    pb::InstancePlan& instance = *plan.add_instances();
-    instance.set_service(service);
-    instance.set_budget_ppm(kBudgetMaxPpm);
-    AddSockets(catalog.InstanceSockets(service, id), *instance.mutable_listeners());
-    for (auto entry = host.reply_rules.lower_bound({service, 0});
-         entry != host.reply_rules.end() && entry->first.first == service; ++entry) {
-      pb::InstancePlan::ReplyRule& rule = *instance.add_on_replies();
-      SetClient(catalog, entry->first.second, id, rule);
-      *rule.mutable_rule() = entry->second;
-    }
-    for (const pb::Wish& wish : host.wishes.list()) {
-      if (wish.kind() == pb::Wish::ON_REQUESTS && wish.service() == service)
-        KeepKeener(wish.rule(), *instance.mutable_on_requests());
-      if (wish.kind() != pb::Wish::ON_CALLS || wish.caller() != service) continue;
-      pb::InstancePlan::CallRule& rule = *instance.add_on_calls();
-      rule.set_callee(wish.service());
-      AddSockets(catalog.ServerSockets(wish.service(), id), *rule.mutable_servers());
-      *rule.mutable_rule() = wish.rule();
-    }
-  }
+void Planner::SetOwnRules(HostId id, std::span<const pb::Wish* const> wishes, const Catalog& catalog) {
+  std::map<ServiceId, pb::InstancePlan> instances;
   absl::btree_set<uint32_t> ports;
-  for (const pb::Wish& wish : host.wishes.list()) {
-    if (wish.kind() != pb::Wish::WHOLE_RECORDS) continue;
-    for (const ServiceSocket& socket : catalog.ServerSockets(wish.service(), id)) ports.insert(socket.port);
+  for (const pb::Wish* wish : wishes) {
+    if (wish->kind() == pb::Wish::ON_REQUESTS) {
+      KeepKeener(wish->rule(), *instances[wish->service()].mutable_on_requests());
+    } else if (wish->kind() == pb::Wish::ON_CALLS) {
+      pb::InstancePlan::CallRule& rule = *instances[wish->caller()].add_on_calls();
+      rule.set_callee(wish->service());
+      AddSockets(catalog.ServerSockets(wish->service(), id), *rule.mutable_servers());
+      *rule.mutable_rule() = wish->rule();
+    } else if (wish->kind() == pb::Wish::WHOLE_RECORDS) {
+      for (const ServiceSocket& socket : catalog.ServerSockets(wish->service(), id))
+        ports.insert(socket.port);
+    }
   }
+  Host& host = hosts_[id];
+  host.own_rules.clear();
+  for (const auto& [service, instance] : instances) host.own_rules[service] = instance.SerializeAsString();
+  pb::HostPlan plan;
   plan.mutable_whole_ports()->Assign(ports.begin(), ports.end());
-  return plan;
+  host.whole_ports = plan.SerializeAsString();
+  host.due = true;
 }
 
-std::vector<pb::HostPlan> Planner::TakePlans(const Catalog& catalog, Micros now) {
+Planner::Asked Planner::RepliesAskedFor(std::span<const pb::Wish* const> wishes, const Catalog& catalog) {
+  absl::btree_map<std::pair<HostId, ServiceId>, const pb::TrialRule*> rules;
+  for (const pb::Wish* wish : wishes) {
+    if (wish->kind() != pb::Wish::ON_REPLIES) continue;
+    // Behind a shared address, any instance may answer.
+    const bool anywhere = std::ranges::count(wish->servers(), kNoHost) > 0;
+    const std::span<const HostId> named(wish->servers().data(), wish->servers_size());
+    for (const HostId server : anywhere ? catalog.HostsOf(wish->service()) : named) {
+      const pb::TrialRule*& rule = rules[{server, wish->service()}];
+      if (rule == nullptr || IsKeener(wish->rule(), *rule)) rule = &wish->rule();
+    }
+  }
+  Asked asked;
+  asked.reserve(rules.size());
+  for (const auto& [place, rule] : rules) asked.emplace_back(place, rule->SerializeAsString());
+  return asked;
+}
+
+void Planner::SetReplyRules(HostId client, Asked asked, const Catalog& catalog) {
+  Asked gone;
+  Asked come;
+  std::ranges::set_difference(hosts_[client].asked, asked, std::back_inserter(gone));
+  std::ranges::set_difference(asked, hosts_[client].asked, std::back_inserter(come));
+  hosts_[client].asked = std::move(asked);
+  for (const auto& [place, rule] : gone) {
+    hosts_[place.first].reply_rules.erase({place.second, client});
+    hosts_[place.first].due = true;
+  }
+  std::optional<std::vector<Address>> addresses;
+  std::string naming;  // a ReplyRule without its rule, which is the same for most servers
+  for (const auto& [place, rule] : come) {
+    const auto [server, service] = place;
+    if (std::vector<Address> seen = catalog.ClientAddresses(client, server); seen != addresses) {
+      addresses = std::move(seen);
+      pb::InstancePlan::ReplyRule bare;
+      SetClient(catalog, client, server, bare);
+      naming = bare.SerializeAsString();
+    }
+    std::string& bytes = hosts_[server].reply_rules[{service, client}];
+    bytes.reserve(naming.size() + rule.size() + 2);
+    AppendField(pb::InstancePlan::ReplyRule::kRuleFieldNumber, rule, bytes.assign(naming));
+    hosts_[server].due = true;
+  }
+}
+
+std::string Planner::ShareOf(HostId id, const Catalog& catalog) const {
+  const Host& host = hosts_[id];
+  std::string share = host.whole_ports;
+  std::string rules;
+  pb::InstancePlan name;
+  for (const ServiceId service : catalog.ServicesOn(id)) {
+    rules.clear();
+    if (const auto own = host.own_rules.find(service); own != host.own_rules.end()) rules = own->second;
+    for (auto entry = host.reply_rules.lower_bound({service, 0});
+         entry != host.reply_rules.end() && entry->first.first == service; ++entry)
+      AppendField(pb::InstancePlan::kOnRepliesFieldNumber, entry->second, rules);
+    if (rules.empty()) continue;
+    name.set_service(service);
+    name.AppendToString(&rules);
+    AppendField(pb::HostPlan::kInstancesFieldNumber, rules, share);
+  }
+  return share;
+}
+
+std::vector<PlanShare> Planner::TakeShares(const Catalog& catalog, Micros now) {
   for (HostId id = 0; id < hosts_.size(); ++id) {
     Host& host = hosts_[id];
     if (std::exchange(host.heard, false)) host.last_heard = now;
-    if (now - host.last_heard > kLongestUnheard && host.wishes.list_size() > 0) SetWishes(id, {}, catalog);
+    if (now - host.last_heard > kLongestUnheard && !host.wishes.empty()) SetWishes(id, {}, catalog);
   }
-  std::vector<pb::HostPlan> plans;
-  for (const HostId id : std::exchange(due_, {})) {
-    pb::HostPlan plan = PlanOf(id, catalog);
-    const size_t hash = std::hash<std::string>()(plan.SerializeAsString());
-    if (std::exchange(hosts_[id].plan_hash, hash) != hash) plans.push_back(std::move(plan));
+  std::vector<PlanShare> shares;
+  for (HostId id = 0; id < hosts_.size(); ++id) {
+    if (!std::exchange(hosts_[id].due, false)) continue;
+    std::string bytes = ShareOf(id, catalog);
+    const size_t hash = std::hash<std::string>()(bytes);
+    if (std::exchange(hosts_[id].share_hash, hash) != hash)
+      shares.push_back({.host = id, .bytes = std::move(bytes)});
   }
-  return plans;
+  return shares;
 }
 
 }  // namespace ripplemap

@@ -1,19 +1,24 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
+#include <optional>
+#include <span>
+#include <string>
 #include <vector>
 
 #include "engine/catalog/catalog.h"
+#include "engine/mapper/plan_shares.h"
 #include "engine/mapper/shard.h"
 #include "plumbing/base/time.h"
 #include "proto/analysis.pb.h"
 
 namespace ripplemap {
 
-// Turns the hosts' wishes into plans for the injectors. A wish for marks on replies goes into the plan of
+// Turns the hosts' wishes into rules for the injectors. A wish for marks on replies goes into the plan of
 // each server. Nothing needs weighing here, since the injectors hold no client's calls beyond its 2%.
+//
+// There are hundreds of rules for each service, and few change at a time. So each is serialized once.
 class Planner {
  public:
   explicit Planner(Shard shard) : shard_(shard) {}
@@ -23,30 +28,35 @@ class Planner {
   // Replaces the host's wishes with those in `wishes` that are this shard's.
   void SetWishes(HostId id, const pb::Wishes& wishes, const Catalog& catalog);
   void NoteHeard(HostId host) { hosts_[host].heard = true; }
-  const pb::Wishes& wishes(HostId host) const { return hosts_[host].wishes; }
+  // A serialized Wishes.
+  const std::string& wishes(HostId host) const { return hosts_[host].wishes; }
 
-  // Those that may have changed since the last call. A host that has stopped reporting loses its wishes,
+  // Those that have changed since the last call. A host that has stopped reporting loses its wishes,
   // since marks for it would be wasted.
-  std::vector<pb::HostPlan> TakePlans(const Catalog& catalog, Micros now);
+  std::vector<PlanShare> TakeShares(const Catalog& catalog, Micros now);
 
  private:
+  // Serialized TrialRules, in the order of their servers and services.
+  using Asked = std::vector<std::pair<std::pair<HostId, ServiceId>, std::string>>;
   struct Host {
-    pb::Wishes wishes;
-    absl::btree_map<std::pair<ServiceId, HostId>, pb::TrialRule> reply_rules;  // by service here, and client
-    std::vector<std::pair<HostId, ServiceId>> asked;  // where its own wishes are among those
+    std::string wishes;
+    Asked asked;
+    std::string whole_ports;                            // a HostPlan with these alone
+    absl::btree_map<ServiceId, std::string> own_rules;  // InstancePlans, from its own wishes
+    absl::btree_map<std::pair<ServiceId, HostId>, std::string> reply_rules;  // by service here, and client
     bool heard = true;
+    bool due = true;
     Micros last_heard = 0;
-    size_t plan_hash = 0;
+    std::optional<size_t> share_hash;
   };
 
-  pb::HostPlan PlanOf(HostId id, const Catalog& catalog) const;
+  static Asked RepliesAskedFor(std::span<const pb::Wish* const> wishes, const Catalog& catalog);
+  void SetOwnRules(HostId id, std::span<const pb::Wish* const> wishes, const Catalog& catalog);
+  void SetReplyRules(HostId client, Asked asked, const Catalog& catalog);
+  std::string ShareOf(HostId id, const Catalog& catalog) const;
 
   Shard shard_;
   std::vector<Host> hosts_;
-  absl::btree_set<HostId> due_;
 };
-
-// Of two rules for the same replies, keeps the one with more budget, or else the one that holds more.
-void KeepKeener(const pb::TrialRule& other, pb::TrialRule& rule);
 
 }  // namespace ripplemap

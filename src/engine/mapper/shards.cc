@@ -3,26 +3,8 @@
 #include <algorithm>
 
 #include "engine/mapper/inventory.h"
-#include "engine/mapper/planner.h"
 
 namespace ripplemap {
-namespace {
-
-void MergeInstance(const pb::InstancePlan& part, pb::InstancePlan& whole) {
-  if (part.has_on_requests()) KeepKeener(part.on_requests(), *whole.mutable_on_requests());
-  whole.mutable_on_calls()->MergeFrom(part.on_calls());
-  auto& rules = *whole.mutable_on_replies();
-  for (const pb::InstancePlan::ReplyRule& rule : part.on_replies()) {
-    const auto same = std::ranges::find(rules, rule.client_host(), &pb::InstancePlan::ReplyRule::client_host);
-    if (same == rules.end()) {
-      *rules.Add() = rule;
-    } else {
-      KeepKeener(rule.rule(), *same->mutable_rule());
-    }
-  }
-}
-
-}  // namespace
 
 std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t shards) {
   std::vector<pb::HostReport> parts(shards);
@@ -50,23 +32,6 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
   for (const pb::Origin& origin : report.origins().list())
     *parts[origin.caller() % shards].mutable_origins()->add_list() = origin;
   return parts;
-}
-
-pb::HostPlan MergePlans(std::span<const pb::HostPlan* const> parts) {
-  pb::HostPlan whole = *parts.front();
-  auto& instances = *whole.mutable_instances();
-  for (const pb::HostPlan* part : parts.subspan(1)) {
-    whole.mutable_whole_ports()->MergeFrom(part->whole_ports());
-    for (const pb::InstancePlan& instance : part->instances()) {
-      const auto same = std::ranges::find(instances, instance.service(), &pb::InstancePlan::service);
-      if (same == instances.end()) {
-        *instances.Add() = instance;
-      } else {
-        MergeInstance(instance, *same);
-      }
-    }
-  }
-  return whole;
 }
 
 pb::Briefing MergeBriefings(std::span<const pb::Briefing* const> parts) {

@@ -6,15 +6,13 @@
 #include <vector>
 
 #include "proto/analysis.pb.h"
-#include "proto/plan.pb.h"
 
 namespace ripplemap {
 
 // What each shard needs of a report. Every part has the host and the span, and every shard must get its part.
 std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t shards);
 
-// Each takes the newest parts for one host, of which there must be at least one. Any shard may be missing.
-pb::HostPlan MergePlans(std::span<const pb::HostPlan* const> parts);
+// Takes the newest parts for one host, of which there must be at least one. Any shard may be missing.
 pb::Briefing MergeBriefings(std::span<const pb::Briefing* const> parts);
 
 }  // namespace ripplemap

@@ -3,10 +3,9 @@
 #include <absl/random/random.h>
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
-#include "engine/mapper/shards.h"
+#include "engine/mapper/plan_shares.h"
 #include "plumbing/base/log.h"
 #include "roles/collector/store/small_file.h"
 
@@ -14,16 +13,6 @@ namespace ripplemap {
 namespace {
 
 constexpr const char* kFenceFile = "fence";
-
-// A malformed plan becomes one that holds nothing.
-std::shared_ptr<const pb::HostPlan> JoinShares(const std::string& bytes) {
-  pb::HostPlan shares;
-  if (!shares.ParseFromString(bytes)) shares.Clear();
-  pb::HostPlan instances;
-  instances.mutable_instances()->Swap(shares.mutable_instances());
-  return std::make_shared<const pb::HostPlan>(
-      MergePlans(std::array<const pb::HostPlan*, 2>{&shares, &instances}));
-}
 
 }  // namespace
 
@@ -58,7 +47,7 @@ pb::PlanPushReply PlanBoard::Push(const pb::PlanPush& push) {
 
   Plans plans;
   for (const auto& [host, bytes] : push.plans()) {
-    const auto plan = JoinShares(bytes);
+    const auto plan = std::make_shared<const pb::HostPlan>(JoinShares(bytes));
     const auto old = plans_.find(host);
     const bool unchanged =
         old != plans_.end() && old->second->SerializeAsString() == plan->SerializeAsString();
@@ -81,7 +70,8 @@ pb::PlanPushReply PlanBoard::Renew(const pb::PlanRenewal& renewal) {
   if (renewal.fence() != fence_ || renewal.renewed_serial() != plans_serial_) reply.set_accepted(false);
   if (!reply.accepted()) return reply;
   Plans changed;  // then the plans that they replace, which are freed once the lock is gone
-  for (const auto& [host, bytes] : renewal.changed()) changed[host] = JoinShares(bytes);
+  for (const auto& [host, bytes] : renewal.changed())
+    changed[host] = std::make_shared<const pb::HostPlan>(JoinShares(bytes));
   const std::scoped_lock lock(mutex_);
   for (auto& [host, plan] : changed) {
     plans_[host].swap(plan);

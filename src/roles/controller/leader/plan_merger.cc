@@ -2,11 +2,18 @@
 
 #include <utility>
 
+#include "engine/mapper/plan_shares.h"
 #include "engine/mapper/shards.h"
-#include "questions/source/packing.h"
-#include "roles/controller/leader/plan_limits.h"
 
 namespace ripplemap::controller {
+
+void PlanMerger::SetCatalog(const Catalog& catalog) {
+  bare_plans_.clear();
+  for (HostId host = 0; host < catalog.host_count(); ++host) {
+    bare_plans_.push_back(BarePlan(catalog, host));
+    new_plans_.insert(new_plans_.end(), host);
+  }
+}
 
 void PlanMerger::Add(uint32_t shard, pb::ShardReply reply) {
   Shares& shares = shards_.at(shard);
@@ -26,17 +33,10 @@ void PlanMerger::SetStopped(uint32_t shard, bool stopped) {
 }
 
 std::string PlanMerger::PlanOf(HostId host) const {
-  std::string joined;
+  std::string joined = bare_plans_.at(host);
   for (const Shares& shares : shards_) {
     const auto found = shares.plans.find(host);
-    if (found == shares.plans.end()) continue;
-    if (!shares.stopped) {
-      joined += found->second;
-      continue;
-    }
-    auto plan = ParseMessage<pb::HostPlan>(found->second);
-    for (pb::InstancePlan& instance : *plan.mutable_instances()) ClearRules(instance);
-    plan.AppendToString(&joined);
+    if (found != shares.plans.end() && !shares.stopped) joined += found->second;
   }
   return joined;
 }

@@ -15,6 +15,8 @@ class PlanMerger {
  public:
   explicit PlanMerger(uint32_t shards) : shards_(shards) {}
 
+  // Makes every host's plan new.
+  void SetCatalog(const Catalog& catalog);
   void Add(uint32_t shard, pb::ShardReply reply);
   // A stopped shard's rules are left out.
   void SetStopped(uint32_t shard, bool stopped);
@@ -32,6 +34,7 @@ class PlanMerger {
 
   std::string PlanOf(HostId host) const;
 
+  std::vector<std::string> bare_plans_;  // by host
   std::vector<Shares> shards_;
   std::set<HostId> new_plans_;
   std::set<HostId> new_briefings_;

@@ -65,7 +65,6 @@ void Rounds::StartShards(uint32_t count, const std::string& leader) {
   const bool same_split = std::cmp_equal(head.shards_size(), count);
   next_.shards = same_split ? old : std::vector<pb::SavedShard>(count);
   saved_batches_.resize(count);
-  merger_.emplace(count);
 
   std::vector<std::string> controllers;
   for (const auto& [name, link] : parts_.links) controllers.push_back(name);
@@ -91,6 +90,7 @@ void Rounds::StartShards(uint32_t count, const std::string& leader) {
                                    .shard = shard};
     drivers_.push_back(std::make_unique<ShardDriver>(parts, std::move(opening), next_.settings));
   }
+  merger_.emplace(count).SetCatalog(*catalog_);
 }
 
 void Rounds::Step(const pb::StoredSettings& settings) {
@@ -123,6 +123,7 @@ void Rounds::Adopt(const pb::StoredSettings& settings) {
   if (std::exchange(next_.settings, settings).catalog() != settings.catalog()) {
     catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, settings.catalog()));
     dispatcher_->SetCatalog(catalog_);
+    merger_->SetCatalog(*catalog_);
   }
   if (!unpublished_since_) unpublished_since_ = parts_.clock.Steady();
 }
@@ -153,9 +154,6 @@ void Rounds::PostPlans(std::span<const ShardDriver::Status> shards) {
   const bool concluding =
       std::ranges::any_of(shards, [](const auto& shard) { return shard.concluding && !shard.stopped; });
   if (concluding && parts_.clock.Steady() - last_round_at_ < kLongestWait) return;
-  // A plan with no instances would make an agent drop the budget that they have earned.
-  const auto has_planned = [](const auto& shard) { return shard.experiments && !shard.concluding; };
-  if (!parts_.board.catalog() && std::ranges::none_of(shards, has_planned)) return;
   for (uint32_t shard = 0; shard < drivers_.size(); ++shard) {
     merger_->SetStopped(shard, shards[shard].stopped);
     for (pb::ShardReply& reply : drivers_[shard]->TakeReplies()) merger_->Add(shard, std::move(reply));

@@ -93,7 +93,7 @@ void Shard::RunRound(Micros now, pb::ShardReply& reply) {
   RoundResult result = mapper_->Decide(now);
   version_due_ |= result.version_due;
   std::ranges::move(result.tests, std::back_inserter(tests_));
-  for (const pb::HostPlan& plan : result.plans) plans_[plan.host()] = plan.SerializeAsString();
+  for (PlanShare& share : result.shares) plans_[share.host] = std::move(share.bytes);
   for (pb::Briefing& briefing : result.briefings) briefings_[briefing.host()].Swap(&briefing);
   pb::ShardExperiments list;
   for (const ExperimentStatus& experiment : mapper_->Experiments()) {

@@ -1,0 +1,71 @@
+#include "engine/mapper/plan_shares.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "engine/budget/budget.h"
+#include "engine/catalog/plan_sockets.h"
+#include "engine/span/message.h"
+
+namespace ripplemap {
+namespace {
+
+void MergeInstance(pb::InstancePlan& part, pb::InstancePlan& whole) {
+  if (part.has_on_requests()) KeepKeener(part.on_requests(), *whole.mutable_on_requests());
+  for (pb::InstancePlan::CallRule& rule : *part.mutable_on_calls()) whole.add_on_calls()->Swap(&rule);
+  if (whole.on_replies().empty()) return whole.mutable_on_replies()->Swap(part.mutable_on_replies());
+  absl::flat_hash_map<HostId, pb::InstancePlan::ReplyRule*> by_client;
+  for (pb::InstancePlan::ReplyRule& rule : *whole.mutable_on_replies()) by_client[rule.client_host()] = &rule;
+  for (pb::InstancePlan::ReplyRule& rule : *part.mutable_on_replies()) {
+    if (const auto same = by_client.find(rule.client_host()); same != by_client.end()) {
+      KeepKeener(rule.rule(), *same->second->mutable_rule());
+    } else {
+      whole.add_on_replies()->Swap(&rule);
+    }
+  }
+}
+
+}  // namespace
+
+std::string BarePlan(const Catalog& catalog, HostId host) {
+  pb::HostPlan plan;
+  plan.set_host(host);
+  plan.set_channel_limit(kChannelLimit);
+  for (const ServiceId service : catalog.ServicesOn(host)) {
+    pb::InstancePlan& instance = *plan.add_instances();
+    instance.set_service(service);
+    instance.set_budget_ppm(kBudgetMaxPpm);
+    AddSockets(catalog.InstanceSockets(service, host), *instance.mutable_listeners());
+  }
+  return plan.SerializeAsString();
+}
+
+// A share from an older catalog may name an instance that has gone. That one gets no sockets and no budget.
+pb::HostPlan JoinShares(const std::string& bytes) {
+  pb::HostPlan plan;
+  if (!plan.ParseFromString(bytes)) return {};
+  google::protobuf::RepeatedPtrField<pb::InstancePlan> parts;
+  parts.Swap(plan.mutable_instances());
+  absl::flat_hash_map<ServiceId, pb::InstancePlan*> by_service;
+  for (pb::InstancePlan& part : parts) {
+    if (pb::InstancePlan*& whole = by_service[part.service()]; whole != nullptr) {
+      MergeInstance(part, *whole);
+    } else {
+      whole = plan.add_instances();
+      whole->Swap(&part);
+    }
+  }
+  return plan;
+}
+
+bool IsKeener(const pb::TrialRule& one, const pb::TrialRule& other) {
+  const auto keenness = [](const pb::TrialRule& rule) {
+    return std::pair(rule.budget_ppm(), uint64_t{rule.share()} * rule.odds());
+  };
+  return keenness(one) > keenness(other);
+}
+
+void KeepKeener(const pb::TrialRule& other, pb::TrialRule& rule) {
+  if (IsKeener(other, rule)) rule = other;
+}
+
+}  // namespace ripplemap
