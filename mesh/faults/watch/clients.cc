@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mesh/faults/watch/digests.h"
 #include "mesh/faults/watch/read_back.h"
 #include "mesh/faults/watch/recovery.h"
 #include "plumbing/base/clock.h"
@@ -107,10 +108,22 @@ void Clients::Publish(const std::stop_token& stop) {
   }
 }
 
+// As the commands do. They put a map together from its changes, where the readers ask for it whole.
+void Clients::ReadMap() {
+  history::Read read;
+  read.set_controller("the operator's client");
+  read.set_began(Now());
+  const auto map = control_->GetMap(ripplemap::kNewestVersion);
+  read.set_version(map->version());
+  read.set_digest(DigestOf(*map));
+  history_.Add([&](Event& event) { *event.mutable_read() = read; });
+}
+
 void Clients::ReadStatus() {
   try {
     const pb::ClusterStatus status = control_->GetStatus();
     history_.Add([&](Event& event) { *event.mutable_status() = status; });
+    if (std::exchange(version_in_status_, status.map().version()) != status.map().version()) ReadMap();
   } catch (const Error&) {
     return;  // a refusal promises nothing
   }

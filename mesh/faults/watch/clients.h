@@ -42,6 +42,7 @@ class Clients {
   std::unique_ptr<ripplemap::Control> Connect() const;
   ripplemap::pb::Catalog Enrol();
   void Publish(const std::stop_token& stop);
+  void ReadMap();
   void ReadStatus();
 
   HistoryWriter& history_;
@@ -54,6 +55,7 @@ class Clients {
   std::list<Witness> witnesses_;
   ripplemap::pb::Catalog catalog_;
   std::atomic<Micros> published_until_ = 0;
+  uint32_t version_in_status_ = 0;
   ripplemap::Repeater status_reader_;
   ripplemap::Repeater publisher_;
 };
