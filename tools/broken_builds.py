@@ -306,6 +306,17 @@ FLAWS = {
 }
 
 
+def require_up_to_date(names: list[str]) -> None:
+    stale = [
+        f"{name}: {edit.file} no longer has {edit.old!r}"
+        for name in names
+        for edit in FLAWS[name].edits
+        if not (ROOT / edit.file).exists() or edit.old not in (ROOT / edit.file).read_text()
+    ]
+    if stale:
+        sys.exit("\n".join(["Bring these flaws up to date:", *stale]))
+
+
 def copy_sources(sources: Path) -> None:
     names = subprocess.check_output(["git", "ls-files", "-z"], cwd=ROOT, text=True).split("\0")[:-1]
     for name in names:
@@ -320,8 +331,6 @@ def build(sources: Path, broken: Flaw, programs: Path) -> None:
     originals = {sources / edit.file: (sources / edit.file).read_text() for edit in broken.edits}
     for edit in broken.edits:
         text = (sources / edit.file).read_text()
-        if edit.old not in text:
-            sys.exit(f"{edit.file} no longer has {edit.old!r}; bring this flaw up to date")
         (sources / edit.file).write_text(text.replace(edit.old, edit.new))
     ninja = ["ninja", "-Cbuild", "ripplemap"]
     done = subprocess.run(ninja, cwd=sources, check=False, capture_output=True, text=True)
@@ -370,6 +379,7 @@ def main() -> int:
     if not options.upgrade_from and UPGRADE_FLAW in names:
         print(f"skipping {UPGRADE_FLAW}, which needs --upgrade-from")
         names.remove(UPGRADE_FLAW)
+    require_up_to_date(names)
     with tempfile.TemporaryDirectory(dir=ROOT / "build") as scratch, ThreadPoolExecutor(options.jobs) as labs:
         shutil.copytree(ROOT / "build/bin", Path(scratch) / "bin")
         sources = Path(scratch) / "sources"
