@@ -31,12 +31,7 @@ class Renumbering {
       for (pb::HostSummary::Flow& flow : *report.mutable_summary()->mutable_flows()) Apply(flow);
       for (pb::HostSummary::Ripple& ripple : *report.mutable_summary()->mutable_ripples()) Apply(ripple);
     }
-    if (report.has_origins()) {
-      for (pb::Origin& origin : *report.mutable_origins()->mutable_list()) {
-        origin.set_service(Moved(origin.service(), false));
-        origin.set_caller(Moved(origin.caller(), true));
-      }
-    }
+    for (pb::Probe& probe : *report.mutable_probes()) Apply(probe);
     if (report.has_wishes()) {
       for (pb::Wish& wish : *report.mutable_wishes()->mutable_list()) Apply(wish, host);
     }
@@ -61,19 +56,17 @@ class Renumbering {
   }
 
   void Apply(pb::Evidence& evidence) const {
-    // A chain is tested at its middle service, for a caller in the copy that calls that one.
-    const uint32_t calling = evidence.origins().empty() ? copy_ : CopyCalling(evidence.origins(0).service());
     const ClaimKey claim = evidence.claim();
-    const ServiceId from = KindOf(claim) == ClaimKind::kPrecedes ? Moved(FromOf(claim), false)
-                                                                 : ServiceIn(calling, FromOf(claim));
+    const ServiceId from = Moved(FromOf(claim), KindOf(claim) != ClaimKind::kPrecedes);
     evidence.set_claim(ClaimOf(from, KindOf(claim), Moved(ToOf(claim), false)));
-    for (pb::Origin& origin : *evidence.mutable_origins()) {
-      origin.set_client(HostIn(calling, origin.client()));
-      origin.set_service(Moved(origin.service(), true));
-      origin.set_caller(ServiceIn(calling, origin.caller()));
-    }
     evidence.set_input(MovedKey(evidence.input()));
     evidence.set_output(MovedKey(evidence.output()));
+  }
+
+  void Apply(pb::Probe& probe) const {
+    Apply(*probe.mutable_bet());
+    probe.set_client(HostIn(CopyCalling(*probe.path().rbegin()), probe.client()));
+    for (ServiceId& service : *probe.mutable_path()) service = Moved(service, true);
   }
 
   void Apply(pb::HostSummary::Ripple& ripple) const {

@@ -126,6 +126,7 @@ class RoundsRun {
     tbb::parallel_for(uint32_t{0}, copies_.count(), [&](uint32_t copy) {
       for (const std::string& report : reports.reports()) {
         pb::HostReport copied = copies_.ReportIn(copy, ParseMessage<pb::HostReport>(report));
+        for (pb::Probe& probe : *copied.mutable_probes()) probe.set_span(probe.span() + span - copied.span());
         copied.set_span(span);
         *requests[copy].add_reports() = detector::DivideReport(copied, shards_);
       }

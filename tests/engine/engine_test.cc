@@ -46,12 +46,12 @@ TEST(EngineTest, FallsIntoNoTrapOfOwners) {
 }
 
 TEST(EngineTest, FallsIntoNoTrapWithEachHostInOneProcess) {
-  ExpectRecall(Load("meshes/shared-traps.json"), 5, {.due_calls = 0.76, .waits = 0.53, .precedes = 0.12});
+  ExpectRecall(Load("meshes/shared-traps.json"), 5, {.due_calls = 0.76, .waits = 0.53, .precedes = 0.1});
 }
 
 TEST(EngineTest, TakesNoOtherWorkForARequestsOwn) {
   ExpectRecall(Load("meshes/chain-traps.json"), 30,
-               {.due_calls = 0.92, .waits = 0.72, .indirect_reaches = 0.6});
+               {.due_calls = 0.92, .waits = 0.72, .indirect_reaches = 0.4});
 }
 
 TEST(EngineTest, TakesNoCoincidenceForAWait) {

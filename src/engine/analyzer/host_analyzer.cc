@@ -36,7 +36,7 @@ struct HostAnalyzer::State {
     for (const ServiceId service : here) services.try_emplace(service, service);
     size_t messages = 0;
     for (const Channel& channel : span.channels) messages += MessagesIn(channel);
-    chains.Analyze(span, maker, briefing, report);
+    chains.Analyze(catalog, span, maker, briefing, report);
     std::vector<pb::HostReport> parts(here.size());
     SplitWork(here.size(), messages, [&](size_t i) {
       std::vector<const Channel*> channels;

@@ -1,44 +1,108 @@
 #include "engine/chains/host_chains.h"
 
+#include "engine/core/settled.h"
+#include "engine/span/probe.h"
+
 namespace ripplemap {
 
-void HostChains::Analyze(const HostSpan& span, const StreamMaker& maker, const pb::Briefing& briefing,
-                         pb::HostReport& report) {
-  absl::flat_hash_map<ServiceId, uint32_t> calls;
-  absl::flat_hash_map<const Tests*, std::vector<const Channel*>> channels;
+// The work of one span.
+class HostChains::Pass {
+ public:
+  const Catalog& catalog;
+  const SpanId span;
+  const StreamMaker& maker;
+  const pb::Briefing& briefing;
+  pb::HostReport& report;
+
+  void Test(OwnerChains& owner, bool job, std::span<const Channel* const> channels) {
+    std::vector<Stream> served;
+    for (const Channel* channel : channels) {
+      if (!channel->inbound) continue;
+      served.push_back(maker.Make(*channel));
+      for (const Channel::Peer& peer : channel->peers) owner.has_callers |= HasServices(peer.host);
+    }
+    const double busy_share = owner.timelines.busy_share();
+    owner.tracer.Add(span, owner.timelines.Make(span, channels, served), busy_share, channels);
+    const Timeline& timeline = owner.tracer.timeline();
+    for (const StepBet& bet : owner.steps.Analyze({.id = span,
+                              .channels = channels,
+                              .served = served,
+                              .timeline = timeline,
+                              .maker = maker,
+                              .briefing = briefing,
+                              .has_callers = owner.has_callers,
+                              .job = job})) {
+      pb::Probe probe;
+      probe.set_span(span);
+      probe.mutable_bet()->set_input(bet.input);
+      probe.mutable_bet()->set_output(KeyOf(bet.callee, false));
+      bet.tally.Store(*probe.mutable_bet()->mutable_tally());
+      if (bet.precedes) Count(probe, ServiceOf(bet.input), ClaimKind::kPrecedes);
+      Forward(std::move(probe),
+              IsInbound(bet.input) ? PeriodAt(timeline.lone, bet.began + 1)
+                                   : owner.tracer.Trace(bet.began, ServiceOf(bet.input), bet.callee).request);
+    }
+  }
+
+  void Follow(const pb::Probe& probe, OwnerChains& owner, std::span<const ServiceId> services) {
+    const Tracer::Cause cause = owner.tracer.Trace(probe.span(), probe.name(), *probe.path().rbegin(),
+                                                   ServiceOf(probe.bet().output()));
+    if (!cause.requests || (cause.request == nullptr && services.size() != 1)) return;
+    const ServiceId caller = cause.request == nullptr ? services.front() : cause.request->service;
+    // One bet must not count twice for a claim.
+    if (std::ranges::count(probe.path(), caller) > 0) return;
+    Count(probe, caller, ClaimKind::kReaches);
+    if (probe.path_size() < Tracer::kMostHops) Forward(probe, cause.request);
+  }
+
+ private:
+  bool HasServices(HostId host) const { return host != kNoHost && !catalog.ServicesOn(host).empty(); }
+
+  void Count(const pb::Probe& probe, ServiceId from, ClaimKind kind) {
+    const ClaimKey claim = ClaimOf(from, kind, ServiceOf(probe.bet().output()));
+    if (from == ToOf(claim) || IsSettled(briefing, claim)) return;
+    (*report.add_evidence() = probe.bet()).set_claim(claim);
+  }
+
+  void Forward(pb::Probe probe, const LoneRequest* request) {
+    if (request == nullptr || !HasServices(request->client)) return;
+    probe.set_client(request->client);
+    probe.set_name(request->name);
+    probe.add_path(request->service);
+    *report.add_probes() = std::move(probe);
+  }
+};
+
+void HostChains::Analyze(const Catalog& catalog, const HostSpan& span, const StreamMaker& maker,
+                         const pb::Briefing& briefing, pb::HostReport& report) {
+  // A coarse clock can't put an owner's messages in order.
+  if (maker.tick() > kHoldError) return;
+  absl::flat_hash_map<const OwnerChains*, std::vector<const Channel*>> channels;
   for (const Channel& channel : span.channels) {
-    for (const Channel::Peer& peer : channel.peers)
-      calls[channel.service] += channel.inbound ? 0 : peer.requests;
     const Owner& owner = span.owners[channel.owner];
     if (channel.owner != kUnknownOwner) channels[&owners_[{owner.services, owner.name}]].push_back(&channel);
   }
-  pb::Origins origins;
-  for (auto& [key, tests] : owners_) {
-    const std::vector<const Channel*>& own = channels[&tests];
-    tests.history.Add(span.span, own);
+  Pass pass{.catalog = catalog, .span = span.span, .maker = maker, .briefing = briefing, .report = report};
+  for (auto& [key, owner] : owners_) {
+    owner.history.Add(span.span, channels[&owner]);
     // A service that calls nothing is no link in a chain.
-    if (std::ranges::all_of(tests.history.entries(),
-                            [](const auto& entry) { return IsInbound(entry.first); }))
-      continue;
-    const OwnerSpan owner(span.span, own, maker, briefing, tests.timers);
-    tests.replies.Analyze(owner, briefing, report);
-    tests.requests.Analyze(span.span, owner, briefing, report);
-    if (key.first.size() != 1) continue;
-    tests.origins.Add(owner, calls);
-    tests.origins.List(key.first.front(), origins);
+    if (!std::ranges::all_of(owner.history.entries(),
+                             [](const auto& entry) { return IsInbound(entry.first); }))
+      pass.Test(owner, key.first.empty(), channels[&owner]);
   }
   std::erase_if(owners_, [](const auto& owner) { return owner.second.history.entries().empty(); });
 
-  std::string bytes = origins.SerializeAsString();
-  if (bytes != sent_origins_ || report.has_summary()) *report.mutable_origins() = std::move(origins);
-  sent_origins_ = std::move(bytes);
+  for (const pb::Probe& probe : briefing.probes()) {
+    if (DueSpan(probe) != span.span) continue;
+    for (auto& [key, owner] : owners_) {
+      if (owner.history.entries().contains(KeyOf(*probe.path().rbegin(), false)))
+        pass.Follow(probe, owner, key.first);
+    }
+  }
 }
 
 void HostChains::AddWishes(pb::Wishes& wishes) const {
-  for (const auto& [key, tests] : owners_) {
-    tests.replies.AddWishes(tests.history, wishes);
-    tests.requests.AddWishes(tests.history, wishes);
-  }
+  for (const auto& [key, owner] : owners_) owner.steps.AddWishes(owner.history, wishes);
 }
 
 }  // namespace ripplemap

@@ -3,32 +3,31 @@
 #include <map>
 #include <string>
 
-#include "engine/chains/origin_watch.h"
-#include "engine/chains/reply_tests.h"
-#include "engine/chains/request_tests.h"
+#include "engine/chains/step_tests.h"
+#include "engine/chains/tracer.h"
 
 namespace ripplemap {
 
-// One host's tests of `precedes` and of indirect `reaches`, for each of its known owners.
+// One host's part in `precedes` and indirect `reaches`, for each of its known owners. A bet on a chain's last
+// step goes back along the chain as a probe, one host a span, and counts for each service that it passes.
 // docs/internals/chains.md has the argument.
 class HostChains {
  public:
-  // Call it once `report` has its summary, if one is due.
-  void Analyze(const HostSpan& span, const StreamMaker& maker, const pb::Briefing& briefing,
-               pb::HostReport& report);
+  void Analyze(const Catalog& catalog, const HostSpan& span, const StreamMaker& maker,
+               const pb::Briefing& briefing, pb::HostReport& report);
   void AddWishes(pb::Wishes& wishes) const;
 
  private:
-  struct Tests {
+  struct OwnerChains {
     ChannelHistory history;
-    ReplyTests replies;
-    RequestTests requests;
-    OriginWatch origins;
-    TimerWatch timers;
+    TimelineMaker timelines;
+    StepTests steps;
+    Tracer tracer;
+    bool has_callers = false;
   };
+  class Pass;
 
-  std::map<std::pair<std::vector<ServiceId>, std::string>, Tests> owners_;
-  std::string sent_origins_;
+  std::map<std::pair<std::vector<ServiceId>, std::string>, OwnerChains> owners_;
 };
 
 }  // namespace ripplemap

@@ -1,49 +1,33 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
-#include <tuple>
+#include <utility>
 #include <vector>
 
-#include "engine/mapper/inventory.h"
-#include "engine/mapper/ledger.h"
+#include "engine/mapper/claims.h"
+#include "proto/analysis.pb.h"
 
 namespace ripplemap {
 
-// The mapper's part in `precedes` and indirect `reaches`, which are tested away from their first service's
-// hosts. It tells servers whose requests come from where, and tells each host which of its claims are
-// settled. Nothing here is saved: the hosts' next reports restore it.
+// The mapper's part in `precedes` and indirect `reaches`. It passes probes on to their hosts, and tells each
+// host which of the claims that it has had evidence for are settled. Nothing here is saved: a lost probe is
+// a bet that was never made.
 class ChainBook {
  public:
-  explicit ChainBook(Shard shard) : shard_(shard) {}
-
-  // Replaces all of the client's.
-  void SetOrigins(HostId client, const pb::Origins& origins, const Catalog& catalog);
-  void Add(const pb::Evidence& evidence, HostId host, SpanId span, const Claims& claims);
-  // Passes evidence to the ledger once its clients have reported on the same span. It is dropped if one of
-  // them is then in more doubt than the test allowed for.
-  void Release(const Inventory& inventory, const Claims& claims, Micros now, Ledger& ledger);
+  void Add(const pb::Probe& probe);
+  void NoteEvidence(ClaimKey claim, HostId host, const Claims& claims);
   // The claim has become settled or unsettled.
   void NoteTurned(ClaimKey claim);
 
   absl::btree_set<HostId> TakeBriefingsDue() { return std::exchange(due_, {}); }
-  void Brief(const Claims& claims, pb::Briefing& briefing) const;
+  void Brief(const Claims& claims, Micros now, pb::Briefing& briefing);
 
  private:
-  struct Waiting {
-    pb::Evidence evidence;
-    HostId host = kNoHost;
-    SpanId span = 0;
-  };
-  using Link = std::tuple<HostId, ServiceId, ServiceId>;  // the other host, the service and its caller
-
-  Shard shard_;
-  absl::btree_map<HostId, absl::btree_map<Link, float>> by_client_;  // the doubts
-  absl::btree_map<HostId, absl::btree_map<Link, float>> by_server_;
+  absl::flat_hash_map<HostId, std::vector<pb::Probe>> probes_;
   absl::btree_set<std::pair<HostId, ClaimKey>> claims_of_hosts_;
   absl::btree_set<std::pair<ClaimKey, HostId>> hosts_of_claims_;
-  std::vector<Waiting> waiting_;
   absl::btree_set<HostId> due_;
 };
 

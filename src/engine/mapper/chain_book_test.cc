@@ -1,78 +1,57 @@
 #include "engine/mapper/shards.h"
 #include "engine/mapper/test_estate.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemap {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
 
 constexpr ClaimKey kFrontReachesNames = ClaimOf(kFront, ClaimKind::kReaches, kNames);
 
-// kFront, on kApp, calls kStore, whose host tests what those requests lead to. Reports are split as in a
-// cluster.
 class Chains : public EstateTest {
  protected:
-  static constexpr uint32_t kShards = 3;
-  static constexpr float kDoubt = 1.0 / 64;
-
-  Chains() {
-    mapper_ = std::make_unique<Mapper>(catalog_, MapperOptions{.shard = kFront % kShards, .shards = kShards});
-    flows_[kApp].clear();
-    ReportOrigin(kDoubt);
-    ++span_;
-  }
-
-  static pb::Origin OriginWith(float doubt) {
-    pb::Origin origin;
-    origin.set_client(kApp);
-    origin.set_service(kStore);
-    origin.set_caller(kFront);
-    origin.set_doubt(doubt);
-    return origin;
-  }
   void Send(const pb::HostReport& report) {
-    mapper_->Absorb(SplitReport(report, kShards)[kFront % kShards]);
-    RoundResult result = mapper_->Round(SpanStart(span_ + 1));
-    tests_.insert(tests_.end(), result.tests.begin(), result.tests.end());
-    for (const pb::Briefing& briefing : result.briefings) briefings_[briefing.host()] = briefing;
+    mapper_->Absorb(report);
+    for (const pb::Briefing& briefing : mapper_->Round(SpanStart(++span_)).briefings)
+      briefings_[briefing.host()] = briefing;
   }
-  void ReportOrigin(float doubt) {
-    pb::HostReport report = ReportOf(kApp);
-    *report.mutable_origins()->add_list() = OriginWith(doubt);
-    Send(report);
-  }
-  void ReportProof(ChannelKey input = KeyOf(kStore, true)) {
+  // From kStore's host, about a request that came from kApp.
+  pb::HostReport ReportOfProbe() {
     pb::HostReport report = ReportOf(kData);
-    pb::Evidence& evidence = *report.add_evidence() = MarksFor(kFrontReachesNames, 10);
-    evidence.set_input(input);
-    *evidence.add_origins() = OriginWith(kDoubt);
-    Send(report);
+    pb::Probe& probe = *report.add_probes();
+    *probe.mutable_bet() = MarksFor(kFrontReachesNames, 1);
+    probe.set_span(span_);
+    probe.add_path(kStore);
+    probe.set_client(kApp);
+    return report;
   }
 };
 
-TEST_F(Chains, EvidenceWaitsForItsClientsReport) {
-  ASSERT_EQ(briefings_[kData].origins_size(), 1);
-  EXPECT_EQ(briefings_[kData].origins(0).caller(), kFront);
-  ReportProof();
-  EXPECT_THAT(tests_, IsEmpty());
-  ReportOrigin(kDoubt);
-  ASSERT_EQ(tests_.size(), 1);
-  EXPECT_EQ(tests_[0].kind(), "reaches");
-  EXPECT_THAT(briefings_[kData].settled(), ElementsAre(kFrontReachesNames));
+TEST_F(Chains, AProbeStaysInItsClientsBriefingOnlyWhileItIsDue) {
+  Send(ReportOfProbe());
+  Send(ReportOfProbe());
+  ASSERT_EQ(briefings_[kApp].probes_size(), 1);
+  EXPECT_EQ(briefings_[kApp].probes(0).span(), span_ - 1);
 }
 
-TEST_F(Chains, EvidenceIsDroppedIfTheDoubtHasRisen) {
-  ReportProof();
-  ReportOrigin(2 * kDoubt);
-  EXPECT_THAT(tests_, IsEmpty());
-  EXPECT_EQ(briefings_[kData].origins(0).doubt(), 2 * kDoubt);
+TEST_F(Chains, OneShardPassesAProbeOn) {
+  int probes = 0;
+  for (const pb::HostReport& part : SplitReport(ReportOfProbe(), 3)) probes += part.probes_size();
+  EXPECT_EQ(probes, 1);
 }
 
-TEST_F(Chains, HeldRepliesCountOnlyFromAServiceThatIsReached) {
-  ReportProof(KeyOf(kSide, false));
-  ReportOrigin(kDoubt);
-  EXPECT_THAT(tests_, IsEmpty());
+TEST_F(Chains, AProbeWithNoPathIsRefused) {
+  pb::HostReport report = ReportOfProbe();
+  report.mutable_probes(0)->clear_path();
+  EXPECT_THROW(mapper_->Absorb(report), Error);
+}
+
+TEST_F(Chains, AHostHearsThatItsClaimIsSettled) {
+  pb::HostReport report = ReportOf(kApp);
+  *report.add_evidence() = MarksFor(kFrontReachesNames, 10);
+  Send(report);
+  EXPECT_THAT(briefings_[kApp].settled(), ElementsAre(kFrontReachesNames));
 }
 
 }  // namespace

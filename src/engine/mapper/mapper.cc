@@ -44,7 +44,7 @@ struct Mapper::State {
   Claims claims;
   Planner planner{shard};
 
-  ChainBook chains{shard};
+  ChainBook chains;
   VersionPace pace;
   SectionsDue sections{shard};
   absl::btree_set<ClaimKey> unsaved;
@@ -93,14 +93,11 @@ struct Mapper::State {
     const Micros at = SpanStart(report.span() + 1);
     for (const pb::Evidence& evidence : report.evidence()) {
       if (!shard.Has(FromOf(evidence.claim()))) continue;
-      if (IsTestedAtCaller(evidence.claim())) {
-        ledger.Add(evidence, host, at, claims);
-      } else {
-        chains.Add(evidence, host, report.span(), claims);
-      }
+      ledger.Add(evidence, host, at, claims);
+      if (!IsTestedAtCaller(evidence.claim())) chains.NoteEvidence(evidence.claim(), host, claims);
     }
-    if (report.has_origins()) chains.SetOrigins(host, report.origins(), *catalog);
     if (report.has_summary()) Summarize(host, report.summary(), at);
+    for (const pb::Probe& probe : report.probes()) chains.Add(probe);
     if (report.has_wishes()) planner.SetWishes(host, report.wishes(), *catalog);
     planner.NoteHeard(host);
     return true;
@@ -116,7 +113,7 @@ struct Mapper::State {
   }
 
   // A host is told which of its services' calls and waits are settled, and what its chains' tests need.
-  std::vector<pb::Briefing> TakeBriefings() {
+  std::vector<pb::Briefing> TakeBriefings(Micros now) {
     for (const ClaimKey key : claims.TakeReopenedOrSettled()) {
       const std::span<const HostId> hosts = catalog->HostsOf(FromOf(key));
       if (IsTestedAtCaller(key)) briefings_due.insert(hosts.begin(), hosts.end());
@@ -134,7 +131,7 @@ struct Mapper::State {
           if (IsTestedAtCaller(key) && !claim.has_removal() && !claim.retest_due()) briefing.add_settled(key);
         }
       }
-      chains.Brief(claims, briefing);
+      chains.Brief(claims, now, briefing);
       std::sort(briefing.mutable_settled()->begin(), briefing.mutable_settled()->end());
     }
     return briefings;
@@ -234,12 +231,11 @@ RoundResult Mapper::Decide(Micros now) {
   State& state = *state_;
   state.last_round = now;
   RoundResult result;
-  state.chains.Release(state.inventory, state.claims, now, state.ledger);
   state.ledger.Conclude(*state.catalog, now, state.claims, result.tests);
   state.ReviewIfDue(now, result.tests);
   result.shares = state.planner.TakeShares(*state.catalog, now);
-  result.briefings = state.TakeBriefings();
   result.version_due = state.VersionIsDue(now);
+  result.briefings = state.TakeBriefings(now);
   return result;
 }
 

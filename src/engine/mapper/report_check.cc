@@ -17,17 +17,16 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
     if (id >= catalog.service_count())
       throw Error("a report names service {}, which is not in the catalog", id);
   };
-  const auto origins = [&](const auto& list) {
-    for (const pb::Origin& origin : list) {
-      host(origin.client());
-      service(origin.service());
-      service(origin.caller());
-      if (!(origin.doubt() > 0 && origin.doubt() < 1))
-        throw Error("a report has a doubt that is not a share");
-    }
-  };
   host(report.host());
-  origins(report.origins().list());
+  for (const pb::Probe& probe : report.probes()) {
+    const pb::Evidence& bet = probe.bet();
+    host(probe.client());
+    for (const ServiceId id : {ServiceOf(bet.input()), ServiceOf(bet.output())}) service(id);
+    for (const ServiceId id : probe.path()) service(id);
+    if (probe.path().empty() || probe.span() != report.span() + 1 - probe.path_size())
+      throw Error("a report has a probe that is not due in the next span");
+    Tally::Check(bet.tally());
+  }
   for (const pb::Evidence& evidence : report.evidence()) {
     const ClaimKey claim = evidence.claim();
     for (const ServiceId id :
@@ -35,7 +34,6 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
       service(id);
     if (FromOf(claim) == ToOf(claim)) throw Error("a report has evidence that a service calls itself");
     if (!std::isfinite(evidence.calls_per_request())) throw Error("a report has a rate that is not a number");
-    origins(evidence.origins());
     Tally::Check(evidence.tally());
     Tally::Check(evidence.timing());
   }

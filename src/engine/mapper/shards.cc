@@ -13,7 +13,6 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
     part.set_host(report.host());
     part.set_span(report.span());
     if (report.has_wishes()) part.mutable_wishes();
-    if (report.has_origins()) part.mutable_origins();
     if (!report.has_summary()) continue;
     pb::HostSummary& summary = *part.mutable_summary();
     summary.set_spans(report.summary().spans());
@@ -29,8 +28,7 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
     *parts[FromOf(ripple.claim()) % shards].mutable_summary()->add_ripples() = ripple;
   for (const pb::Wish& wish : report.wishes().list())
     *parts[wish.caller() % shards].mutable_wishes()->add_list() = wish;
-  for (const pb::Origin& origin : report.origins().list())
-    *parts[origin.caller() % shards].mutable_origins()->add_list() = origin;
+  for (const pb::Probe& probe : report.probes()) *parts[probe.client() % shards].add_probes() = probe;
   return parts;
 }
 

@@ -1,0 +1,208 @@
+#include "engine/chains/step_tests.h"
+
+#include <algorithm>
+
+#include "engine/core/market.h"
+#include "engine/core/settled.h"
+#include "engine/core/times.h"
+
+namespace ripplemap {
+namespace {
+
+// A call that comes later than this after an input is no step from it.
+constexpr Offset kLongestStep = 32 * kMillisecond;
+// Each bet travels from host to host, so one input makes few in a span.
+constexpr size_t kMostTrials = 32;
+// A monitor calls every service, so any two of its calls may meet.
+constexpr size_t kMostTestsOfJob = 8;
+// After this many calls, a test learns from few spans.
+constexpr size_t kEnoughCalls = 128;
+constexpr uint32_t kSpansForEachLesson = 32;
+// A host can't tell whose chains are still unproved. It asks for this many proofs' worth of marks, so that a
+// rare caller gets its share, and starts again as often as claims are tested again.
+constexpr uint32_t kProofsWanted = 32;
+constexpr uint32_t kSpansUntilRetest = 12 * kHour / kSpanLength;
+// A request may wait for a worker that background work is using. So a reply during a request is taken to
+// precede nothing if more than this share of such replies come in idle time.
+constexpr double kMostIdleReplies = 1.0 / 64;
+
+bool IsOpen(const StepTests::Span& span, ChannelKey input, ServiceId callee) {
+  if (ServiceOf(input) == callee) return false;
+  return span.has_callers ||
+         (!IsInbound(input) &&
+          !IsSettled(span.briefing, ClaimOf(ServiceOf(input), ClaimKind::kPrecedes, callee)));
+}
+
+// The first input after the trial that may make calls for other work: a request, or any reply to a job.
+Offset NextInput(const StepTests::Span& span, const Flip& flip, const Channel& own) {
+  Offset first = span.timeline.until;
+  for (const Channel* channel : span.channels) {
+    if (!channel->inbound && !span.job) continue;
+    const std::vector<Message>& inputs = channel->inbound ? channel->requests : channel->replies;
+    auto next = std::ranges::upper_bound(inputs, flip.at, {}, &Message::at);
+    if (channel == &own && next - inputs.begin() == flip.message) ++next;
+    first = std::min(first, next == inputs.end() ? channel->recorded_until : next->at);
+  }
+  return first;
+}
+
+// The calls that a bet may read. A mark may put the next input later, and must gain nothing by that. So the
+// calls that speak for a mark end sooner, by as long as the hold lasted.
+Stream CallsAfter(const Flip& flip, const Channel& channel, const LagLaw& law, Offset next_input) {
+  Stream calls{.channel = &channel, .key = KeyOf(channel.service, false), .until = channel.recorded_until};
+  const Offset hold = flip.coin.hold_us;
+  const Offset end = std::min(next_input, flip.at + law.end() + hold);
+  for (auto call = std::ranges::lower_bound(channel.requests, flip.at, {}, &Message::at);
+       call != channel.requests.end() && call->at < end; ++call) {
+    if (call->at + flip.coin.held_us < next_input || law.Score(call->at - flip.at, hold) < 0)
+      calls.outputs.push_back(call->at);
+  }
+  return calls;
+}
+
+}  // namespace
+
+std::vector<StepBet> StepTests::Analyze(const Span& span) {
+  newest_span_ = span.id;
+  std::vector<StepBet> bets;
+  const std::vector<Wait> waits = FollowSteps(span);
+  for (const Stream& stream : span.served) {
+    if (inputs_.contains(stream.key)) Run(span, stream, waits, bets);
+  }
+  for (const Channel* channel : span.channels) {
+    if (!channel->inbound && !waits.empty() && inputs_.contains(KeyOf(channel->service, false)))
+      Run(span, span.maker.Make(*channel), waits, bets);
+  }
+  return bets;
+}
+
+// A step begins with a lone request, with a reply that leaves no call unanswered, or with any reply to a job.
+std::vector<StepTests::Wait> StepTests::FollowSteps(const Span& span) {
+  struct Event {
+    Offset at;
+    ServiceId callee;
+    bool reply;
+  };
+  const Timeline& timeline = span.timeline;
+  std::vector<Event> events;
+  Offset until = timeline.until;
+  for (const Channel* channel : span.channels) until = std::min(until, channel->recorded_until);
+  for (const Channel* channel : span.channels) {
+    if (channel->inbound || timeline.idle.empty()) continue;
+    for (const Message& call : channel->requests) events.push_back({call.at, channel->service, false});
+    for (const Message& reply : channel->replies) events.push_back({reply.at, channel->service, true});
+  }
+  std::ranges::stable_sort(events, {}, &Event::at);
+
+  std::vector<Wait> waits;
+  auto event = events.begin();
+  const auto follow = [&](Period period, std::optional<ChannelKey> input) {
+    period.end = std::min(period.end, until);
+    while (event != events.end() && event->at <= period.start) ++event;
+    Offset input_at = period.start;
+    for (int unanswered = 0; event != events.end() && event->at < period.end; ++event) {
+      if (unanswered == 1) waits.back().end = event->at;
+      if (!event->reply && input && event->at - input_at < kLongestStep)
+        NoteStep(span, *input, event->callee, event->at);
+      if (event->reply && (unanswered == 1 || span.job)) {
+        input = KeyOf(event->callee, false);
+        input_at = event->at;
+      }
+      unanswered = std::max(0, unanswered + (event->reply ? -1 : 1));
+      if (unanswered == 1) waits.push_back({{.start = event->at, .end = period.end}, period.start});
+    }
+  };
+  auto lone = timeline.lone.begin();
+  for (const Period& pause : timeline.idle) {
+    follow(pause, std::nullopt);
+    if (lone == timeline.lone.end() || lone->start != pause.end) continue;
+    follow(*lone, KeyOf(lone->service, true));
+    ++lone;
+  }
+  if (span.job) return {{{.start = 0, .end = until}}};
+  return waits;
+}
+
+void StepTests::NoteStep(const Span& span, ChannelKey input, ServiceId callee, Offset at) {
+  if (!IsOpen(span, input, callee)) return;
+  auto& tests = inputs_[input].tests;
+  if (span.job && tests.size() == kMostTestsOfJob && !tests.contains(callee)) return;
+  std::unique_ptr<Test>& test = tests[callee];
+  if (!test) test = std::make_unique<Test>(Test{.opened = span.id});
+  test->calls.push_back(at);
+}
+
+void StepTests::Run(const Span& span, Stream stream, const std::vector<Wait>& waits,
+                    std::vector<StepBet>& bets) {
+  const Timeline& timeline = span.timeline;
+  const bool requests = IsInbound(stream.key);
+  Input& input = inputs_.at(stream.key);
+  absl::erase_if(input.tests, [&](const auto& entry) {
+    const auto& [callee, test] = entry;
+    return !IsOpen(span, stream.key, callee) ||
+           (!test->tester.promising() && span.id - test->opened > kSpansUntilRetest);
+  });
+  input.all += static_cast<double>(stream.inputs.size());
+  const auto is_usable = [&](Offset at) {
+    return requests ? std::ranges::binary_search(timeline.lone, at, {}, &Period::start)
+                    : PeriodAt(waits, at) != nullptr;
+  };
+  std::erase_if(stream.inputs, std::not_fn(is_usable));
+  std::erase_if(stream.flips, [&](const Flip& flip) {
+    return flip.message == kUnrecorded || !is_usable(flip.at) ||
+           (!requests && flip.called <= PeriodAt(waits, flip.at)->earliest_call);
+  });
+  const std::vector<Flip> flips = std::exchange(stream.flips, {});
+  const auto is_idle = [&](Offset at) { return PeriodAt(timeline.idle, at) != nullptr; };
+  input.usable += static_cast<double>(stream.inputs.size());
+  input.idle += static_cast<double>(std::ranges::count_if(stream.inputs, is_idle));
+
+  Stream one_trial{.channel = stream.channel, .key = stream.key, .until = stream.until};
+  for (const Flip& flip : std::span(flips).first(std::min(flips.size(), kMostTrials))) {
+    one_trial.flips = {flip};
+    const Offset next_input = NextInput(span, flip, *stream.channel);
+    for (const Channel* channel : span.channels) {
+      const auto test = channel->inbound ? input.tests.end() : input.tests.find(channel->service);
+      if (test == input.tests.end() || !test->second->tester.promising()) continue;
+      PairTester& tester = test->second->tester;
+      const Stream calls = CallsAfter(flip, *channel, tester.law(), next_input);
+      if (calls.outputs.empty()) continue;
+      StepBet bet{
+          .input = stream.key,
+          .callee = channel->service,
+          .began = requests ? flip.at : flip.called,
+          .precedes = !requests && (is_idle(flip.at) || input.idle <= kMostIdleReplies * input.usable),
+          .tally = tester.Bet(one_trial, calls)};
+      if (!bet.tally.empty()) bets.push_back(std::move(bet));
+    }
+  }
+
+  for (const auto& [callee, test] : input.tests) {
+    const Stream calls{.until = stream.until, .outputs = std::exchange(test->calls, {})};
+    const bool mature = test->calls_seen > kEnoughCalls;
+    if ((mature && span.id % kSpansForEachLesson != 0) || stream.inputs.empty()) continue;
+    test->calls_seen += calls.outputs.size();
+    test->tester.Learn(stream, &calls, LearningWork(0, input.tests.size()));
+  }
+}
+
+void StepTests::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) const {
+  for (const auto& [key, input] : inputs_) {
+    const auto channel = history.entries().find(key);
+    if (channel == history.entries().end()) continue;
+    Demand demand{.input = key, .per_s = channel->second.per_s, .servers = channel->second.servers};
+    const double share = input.usable / std::max(input.all, 1.0);
+    for (const auto& [callee, test] : input.tests) {
+      if (!test->tester.promising()) continue;
+      demand.needs.push_back(
+          {.claim = ClaimOf(ServiceOf(key), ClaimKind::kReaches, callee),
+           .information = share * test->tester.Information(kUsualHold),
+           .long_information = share * test->tester.Information(kLongHold),
+           .age = (newest_span_ - test->opened) % kSpansUntilRetest * kSpanLength / kProofsWanted});
+    }
+    // The marks come from the budget of the service whose requests or replies they are.
+    ripplemap::AddWishes(ServiceOf(key), IsInbound(key) ? demand.per_s : 0, std::span(&demand, 1), wishes);
+  }
+}
+
+}  // namespace ripplemap

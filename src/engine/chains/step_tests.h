@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+
+#include "engine/chains/timeline.h"
+#include "engine/core/channel_history.h"
+#include "engine/core/pair_tester.h"
+#include "proto/analysis.pb.h"
+
+namespace ripplemap {
+
+// One trial's bet on whether holding `input` moves the calls to `callee`.
+struct StepBet {
+  ChannelKey input = 0;
+  ServiceId callee = kNoService;
+  Offset began = 0;       // when the request came, or when the call went out whose reply was the input
+  bool precedes = false;  // the input is a reply, and no request can have been waiting for a worker
+  Tally tally;
+};
+
+// One owner's tests of the last step of a chain. They hold an input that is all that the owner is waiting
+// for: a lone request, or the reply to its only unanswered call, while it is idle or serves a lone request.
+// A job has no requests, and all of its replies are tested.
+class StepTests {
+ public:
+  struct Span {
+    SpanId id = 0;
+    std::span<const Channel* const> channels;
+    std::span<const Stream> served;
+    const Timeline& timeline;
+    const StreamMaker& maker;
+    const pb::Briefing& briefing;
+    bool has_callers = false;  // services may have sent its requests
+    bool job = false;          // the owner is no service
+  };
+
+  // Leaves out the bets that scored 0.
+  std::vector<StepBet> Analyze(const Span& span);
+  void AddWishes(const ChannelHistory& history, pb::Wishes& wishes) const;
+
+ private:
+  struct Test {
+    SpanId opened = 0;
+    PairTester tester;
+    size_t calls_seen = 0;
+    std::vector<Offset> calls;  // this span's that directly followed the input
+  };
+  struct Input {
+    absl::btree_map<ServiceId, std::unique_ptr<Test>> tests;  // by callee
+    double all = 0;                                           // messages so far
+    double usable = 0;
+    double idle = 0;  // of the usable ones
+  };
+  // The owner had just one call unanswered.
+  struct Wait : Period {
+    Offset earliest_call = 0;  // one from before this belongs to other work
+  };
+
+  std::vector<Wait> FollowSteps(const Span& span);
+  void NoteStep(const Span& span, ChannelKey input, ServiceId callee, Offset at);
+  void Run(const Span& span, Stream stream, const std::vector<Wait>& waits, std::vector<StepBet>& bets);
+
+  absl::btree_map<ChannelKey, Input> inputs_;
+  SpanId newest_span_ = 0;
+};
+
+}  // namespace ripplemap

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
+#include "engine/chains/timeline.h"
+
+namespace ripplemap {
+
+// Tells for which request an owner made a call. That is plain if only one was in flight, unless the call was
+// background work. Such work goes on while the owner is idle, so the tracer gives no answer for a kind of
+// call that it has met then, or that has had too little chance to be met.
+class Tracer {
+ public:
+  // A probe passes this many hosts at most, after its own.
+  static constexpr int kMostHops = 4;
+
+  struct Cause {
+    bool requests = false;                 // the call was made for some request
+    const LoneRequest* request = nullptr;  // which one, if that is known; valid until the next Add()
+  };
+
+  // Call it once for each span, in order.
+  void Add(SpanId span, Timeline timeline, double busy_share, std::span<const Channel* const> channels);
+  const Timeline& timeline() const { return spans_.back().timeline; }
+
+  // The call went to `callee` at this time of the newest span, and has led to one to `target`.
+  Cause Trace(Offset at, ServiceId callee, ServiceId target) {
+    return Trace(spans_.back(), at, callee, target);
+  }
+  // The same for the call with this name in a recent span. Calls to a callee are kept only once one of them
+  // has been asked for, because most go to services that call nothing.
+  Cause Trace(SpanId span, uint32_t name, ServiceId callee, ServiceId target);
+
+ private:
+  struct Past {
+    SpanId span = 0;
+    Timeline timeline;
+    double busy_share = 0;
+    absl::flat_hash_map<ServiceId, std::vector<Message>> calls;
+  };
+  // Of the calls to one callee that lead to one target.
+  struct Record {
+    double evidence = 0;  // in nats, that they don't come regardless of requests
+    double strays = 0;    // background calls that may have been taken for a request's
+    SpanId last_stray = 0;
+  };
+
+  Cause Trace(const Past& past, Offset at, ServiceId callee, ServiceId target);
+
+  std::deque<Past> spans_;
+  absl::flat_hash_map<ServiceId, absl::flat_hash_map<ServiceId, Record>> records_;  // by callee and target
+  absl::flat_hash_set<ServiceId> asked_for_;
+};
+
+}  // namespace ripplemap
