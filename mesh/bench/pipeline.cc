@@ -62,7 +62,7 @@ class PipelineRun {
         traffic_(options.traffic),
         prepared_(options.beforehand ? SimulateBeforehand(traffic_, options.seconds)
                                      : std::deque<SpanFeed>()),
-        testbed_({.roles = {"etcd", "collector", "detector", "controller"}}, traffic_.catalog(), cores_),
+        testbed_(options.cluster, traffic_.catalog(), cores_),
         observer_(testbed_),
         control_(testbed_.Connect()),
         agents_(testbed_, traffic_.catalog(), "") {}

@@ -10,6 +10,7 @@ namespace ripplemesh::bench {
 
 struct PipelineOptions {
   Traffic::Options traffic;
+  Testbed::Options cluster = {.roles = {"etcd", "collector", "detector", "controller"}};
   int seconds = 60;
   int cores = 0;      // see Cores
   bool kill = false;  // a collector and a detector, a third of the way through

@@ -88,20 +88,23 @@ Testbed::Usage UsageOf(pid_t process) {
 
 Testbed::Testbed(const Options& options, const Catalog& catalog, const Cores& cores)
     : folder_(options.folder.empty() ? scratch_.path() : std::filesystem::path(options.folder)),
-      nodes_(OwnProgram().parent_path() / "ripplemap") {
+      nodes_(OwnProgram().parent_path() / "ripplemap", options.wrap) {
   if (options.folder.empty()) cores.ForCluster([&] { Start(options, catalog); });
   client_ = LoadConfig(ClientConfigFile(folder_, "operator"));
   authority_.emplace(ReadFile(folder_ / "authority/ripplemap.pem"),
                      ReadFile(folder_ / "authority/ripplemap.key"));
-  AssignSites(catalog);
+  if (!options.folder.empty()) AssignSites(catalog);
 }
 
 void Testbed::Start(const Options& options, const Catalog& catalog) {
   pb::Catalog data = catalog.data();
-  if (options.sites == 1) {
-    for (pb::Catalog::Host& host : *data.mutable_hosts()) host.set_site("local");
+  std::set<std::string> sites;
+  for (pb::Catalog::Host& host : *data.mutable_hosts()) {
+    if (std::ssize(sites) < options.sites) sites.insert(host.site());
+    if (!sites.contains(host.site())) host.set_site(*sites.rbegin());
   }
   const pb::Catalog few = OneHostEachSite(data);
+  for (const pb::Catalog::Host& host : data.hosts()) site_of_.push_back(host.site());
   WriteCluster(Layout(few, options), few, folder_);
   const pb::Cluster cluster = LoadCluster(ClusterFile(folder_));
   for (const pb::Cluster::Node& node : cluster.nodes()) {

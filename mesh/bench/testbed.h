@@ -25,11 +25,12 @@ class Testbed {
  public:
   struct Options {
     std::string folder;  // of a running cluster, from `ripplemap init`; empty to start one
-    int sites = 3;       // 1 puts all the collectors in one site
+    int sites = 3;       // with fewer than the catalog's, the last takes the hosts of the rest
     int collectors = 3;  // in each site
     std::set<std::string> roles = {"collector"};  // to start
     int controllers = 3;
     uint32_t shards = 0;  // 0 for the default
+    ripplemap::LocalNodes::Wrapper wrap;
   };
 
   // What one role's processes have used. Only for a cluster that it started.

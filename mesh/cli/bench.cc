@@ -135,6 +135,11 @@ void AddFailover(CLI::App& parent) {
   command.add_option("--faults", options->faults, "How many")
       ->check(CLI::Range(1, 10'000))
       ->capture_default_str();
+  command.add_option("--sites", options->pipeline.cluster.sites, "Number of sites")->check(CLI::Range(1, 3));
+  command.add_option("--controllers", options->pipeline.cluster.controllers, "Number of controllers")
+      ->check(CLI::Range(3, 64));
+  command.add_flag("--cuts", options->cuts,
+                   "Cut machines off as well as killing and freezing them; needs root");
   command.callback([options] { fmt::print("{}\n", bench::BenchFailover(*options).dump()); });
 }
 

@@ -9,12 +9,13 @@ namespace ripplemesh::bench {
 struct FailoverOptions {
   PipelineOptions pipeline;
   int faults = 30;
+  bool cuts = false;
 };
 
-// Runs a whole cluster on live simulated traffic, and kills or freezes one machine at a time: a collector, a
-// detector, or a controller with etcd's leader. After each fault it changes the catalog, and times how long
-// it takes until a client reads a version with that change, and the longest wait of any batch. Throws Error
-// if a version goes back, or a record is lost.
+// Runs a whole cluster on live simulated traffic, and kills, freezes or cuts off one machine at a time. Each
+// has a collector and a detector, and most have a controller and etcd's leader too. After each fault it
+// changes the catalog, and times how long it takes until a client reads a version with that change, and the
+// longest wait of any batch. Throws Error if a version goes back, or a record is lost.
 nlohmann::ordered_json BenchFailover(const FailoverOptions& options);
 
 }  // namespace ripplemesh::bench

@@ -135,11 +135,12 @@ TEST_F(ServerTest, AThousandIdleReadersKeepNobodyWaiting) {
   int connections = 0;
   for (int i = 0; i < 1000; ++i) {
     httplib::Client& reader = readers.emplace_back(server_.url());
-    reader.set_ca_cert_path(folder_.path() / "ca.pem");
+    reader.enable_server_certificate_verification(false);  // which is most of the cost
     reader.set_keep_alive(true);
     reader.set_tcp_nodelay(true);
     reader.set_socket_options([&](int) { ++connections; });
     ASSERT_TRUE(reader.Head("/")) << i;
+    ASSERT_TRUE(readers.front().Head("/"));  // or on a slow machine it would be closed for idling
   }
   EXPECT_EQ(Ask("/api/v1/pause", kOperator, "POST").status, 200);
   EXPECT_TRUE(readers.front().Head("/"));

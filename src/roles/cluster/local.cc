@@ -42,7 +42,8 @@ LocalNodes::~LocalNodes() {
 void LocalNodes::Start(const fs::path& config_file) {
   nodes_.erase(config_file);
   const pb::Config config = LoadConfig(config_file);
-  Process process({.arguments = {program_, "serve", config_file}, .log = LogOf(config_file)});
+  const Command command = {program_, "serve", config_file};
+  Process process({.arguments = wrap_ ? wrap_(config.name(), command) : command, .log = LogOf(config_file)});
   nodes_.emplace(config_file, Running{std::move(process), config.metrics_listen(), config.has_etcd()});
 }
 

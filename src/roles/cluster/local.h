@@ -1,9 +1,11 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <stop_token>
 #include <string>
+#include <vector>
 
 #include "plumbing/base/process.h"
 
@@ -12,8 +14,13 @@ namespace ripplemap {
 // Nodes that run as children of this process. Destruction stops them. Not thread safe.
 class LocalNodes {
  public:
+  using Command = std::vector<std::string>;
+  // Changes the command that starts a node.
+  using Wrapper = std::function<Command(const std::string& node, Command command)>;
+
   // `program` is the ripplemap program.
-  explicit LocalNodes(std::filesystem::path program) : program_(std::move(program)) {}
+  explicit LocalNodes(std::filesystem::path program, Wrapper wrap = nullptr)
+      : program_(std::move(program)), wrap_(std::move(wrap)) {}
   ~LocalNodes();
 
   // Starts the node, which logs to node.log beside its config. An earlier process of it is stopped first.
@@ -35,6 +42,7 @@ class LocalNodes {
   };
 
   std::filesystem::path program_;
+  Wrapper wrap_;
   std::map<std::filesystem::path, Running> nodes_;
 };
 
