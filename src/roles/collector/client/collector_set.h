@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "plumbing/base/time.h"
 #include "plumbing/pki/identity.h"
 #include "proto/config.pb.h"
 
@@ -16,7 +17,8 @@ namespace ripplemap {
 struct CollectorLink {
   std::string name;
   std::shared_ptr<grpc::Channel> channel;
-  std::string machine;  // as the config gives it
+  std::string machine;        // as the config gives it
+  Micros patience = kSecond;  // a reader or a controller waits this long for an answer
 };
 
 // All the collectors of one site, in any order.

@@ -46,18 +46,17 @@ class Fleet {
   Fetched Fetch(const PieceCopies& piece);
 
  private:
-  static constexpr Micros kAskTimeout = kSecond;
-
   struct Member {
     std::string name;
     std::unique_ptr<pb::Collector::Stub> stub;
+    Micros patience = 0;
     std::atomic<bool> silent = false;
   };
 
   struct Call {
     virtual ~Call() = default;
     size_t position = 0;
-    std::unique_ptr<grpc::ClientContext> context = Within(kAskTimeout);
+    std::unique_ptr<grpc::ClientContext> context;
     grpc::Status status;
   };
 
@@ -91,6 +90,7 @@ std::vector<Fleet::Answer<Reply>> Fleet::AskAll(Method<Request, Reply> method, c
   for (size_t i = 0; i < members_.size(); ++i) {
     auto* call = new CallFor<Reply>;
     call->position = i;
+    call->context = Within(members_[i].patience);
     call->reader =
         (*members_[i].stub.*method)(call->context.get(), request, awaited[i] ? &queue : &stragglers_);
     call->reader->Finish(&call->reply, &call->status, static_cast<Call*>(call));

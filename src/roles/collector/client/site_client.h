@@ -26,8 +26,8 @@ struct CollectorStatus {
 };
 
 // One site's collectors, as detectors, controllers and operators use them. Thread-safe. Every call blocks,
-// asks the collectors in parallel, and gives up on a silent one after a second or so. Once a collector has
-// been silent, calls stop waiting for it until it answers again.
+// asks the collectors in parallel, and gives up on a silent one after its link's patience. Once a collector
+// has been silent, calls stop waiting for it until it answers again.
 //
 // A detector lists a span, asks every site once for the reply trials of its own hosts, and then calls
 // ReadHostSpan for each of those hosts that is complete.

@@ -1,3 +1,5 @@
+#include <absl/strings/match.h>
+
 #include <random>
 
 #include "plumbing/base/testing.h"
@@ -21,6 +23,7 @@ TEST_F(Durability, AcknowledgedBatchesSurviveAPowerLossEverywhereAndOneLostDisk)
 }
 
 TEST_F(Durability, OneSyncedCopyIsNeverAcknowledged) {
+  ASSERT_TRUE(AllCaughtUp());
   site_.disk(Choice(1)).StallSyncs(true);
   site_.disk(Choice(2)).StallSyncs(true);
   agent_.SendSpan(span_);
@@ -57,16 +60,22 @@ TEST_F(Durability, ACloneOfTheSameDiskIsNoSecondCopy) {
 
 class OneFailure : public SiteFixture, public testing::WithParamInterface<size_t> {
  protected:
-  void SetUp() override {
-    agent_.SendSpan(span_);
-    ASSERT_TRUE(Acknowledged());
-    ASSERT_TRUE(AllCaughtUp());
-  }
+  void SetUp() override { ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_})); }
 
   void ExpectToGoOn() {
-    agent_.SendSpan(span_ + 1);
+    agent_.SendSpan(next_span_++);
     EXPECT_TRUE(Acknowledged());
     EXPECT_TRUE(ReadsBackAllSent());
+  }
+
+  // The victim learns of its fault from a write, but may be passed over for a while.
+  void ExpectToGoOnUntilTheVictimSays(const std::string& refusal) {
+    for (int tries = 0; !absl::StrContains(site_.collector(victim_).State().refusal(), refusal); ++tries) {
+      ASSERT_LT(tries, 500);
+      agent_.SendSpan(next_span_++);
+      ASSERT_TRUE(Acknowledged());
+      SleepFor(200 * kMillisecond);
+    }
   }
 
   void ExpectToCatchUp() {
@@ -76,6 +85,7 @@ class OneFailure : public SiteFixture, public testing::WithParamInterface<size_t
     EXPECT_TRUE(ReadsBackAllSent());
   }
 
+  SpanId next_span_ = span_ + 1;
   const size_t victim_ = Choice(GetParam());
   const std::string log_ = Segment::LogName(SegmentOf(span_));
 };
@@ -90,24 +100,21 @@ TEST_P(OneFailure, CopiesOfADeadCollectorAreMadeAgain) {
 
 TEST_P(OneFailure, StalledDiskIsLeftBehind) {
   site_.disk(victim_).StallSyncs(true);
-  agent_.SendSpan(span_ + 1);
-  EXPECT_TRUE(Acknowledged());
-  EXPECT_TRUE(
-      Eventually([&] { return site_.collector(victim_).State().refusal() == "the disk is stalled"; }));
+  ExpectToGoOnUntilTheVictimSays("the disk is stalled");
   site_.disk(victim_).StallSyncs(false);
   EXPECT_TRUE(ReadsBackAllSent());
 }
 
 TEST_P(OneFailure, FullDiskIsLeftBehind) {
   site_.disk(victim_).SetCapacity(0);
+  ExpectToGoOnUntilTheVictimSays("full");
   ExpectToGoOn();
-  EXPECT_THAT(site_.collector(victim_).State().refusal(), testing::HasSubstr("full"));
 }
 
 TEST_P(OneFailure, FailedSyncIsLeftBehind) {
   site_.disk(victim_).FailSyncs(true);
+  ExpectToGoOnUntilTheVictimSays("the disk failed");
   ExpectToGoOn();
-  EXPECT_THAT(site_.collector(victim_).State().refusal(), testing::HasSubstr("the disk failed"));
 }
 
 TEST_P(OneFailure, OldDiskCatchesUp) {
@@ -163,11 +170,7 @@ TEST_F(Durability, TheAgentReturnsToItsFirstChoice) {
 TEST_F(Durability, RetentionIsEnforcedButNotByOneWrongClock) {
   site_.clock(Choice(0)).skew = 2 * kDay;
   site_.clock(Choice(1)).skew = -kMinute;
-  site_.Crash(Choice(2));  // or the agent could pass over the one with the fast clock, if that answers late
-  agent_.SendSpan(span_ - SpanOf(kDay + kHour));
-  agent_.SendSpan(span_);
-  ASSERT_TRUE(Acknowledged());
-  site_.Start(Choice(2));
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_ - SpanOf(kDay + kHour), span_}));
   const SpanId kept = FirstSpanOf(SegmentOf(span_));
   EXPECT_TRUE(Eventually([&] { return site_.collector(Choice(0)).State().first_span() == kept; }));
   EXPECT_GE(FewestCopies(), 2);
@@ -175,10 +178,7 @@ TEST_F(Durability, RetentionIsEnforcedButNotByOneWrongClock) {
 
 TEST_F(Durability, OneSlowClockDoesNotHoldUpTheRetention) {
   site_.clock(Choice(0)).skew = -2 * kDay;
-  site_.Crash(Choice(2));
-  agent_.SendSpan(span_ - SpanOf(kDay + kHour));
-  ASSERT_TRUE(Acknowledged());
-  site_.Start(Choice(2));
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_ - SpanOf(kDay + kHour)}));
   EXPECT_TRUE(Eventually([&] { return site_.collector(Choice(0)).State().stored_bytes() == 0; }));
 }
 

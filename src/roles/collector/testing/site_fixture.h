@@ -31,6 +31,16 @@ class SiteFixture : public testing::Test {
     return Eventually([&] { return std::ranges::all_of(client_.Collectors(), caught_up); });
   }
 
+  // A slow machine can make the agent or a collector pass over its first choice. With the third one down they
+  // can't, so the copies are sure to be on the first two.
+  bool AcknowledgedByTheFirstTwo(const std::vector<SpanId>& spans) {
+    site_.Crash(Choice(2));
+    for (const SpanId span : spans) agent_.SendSpan(span);
+    const bool acknowledged = Acknowledged();
+    site_.Start(Choice(2));
+    return acknowledged && AllCaughtUp();
+  }
+
   Listing ListAll() { return client_.List(span_, span_ + SiteClient::kMaxListedSpans); }
 
   size_t FewestCopies() {

@@ -1,11 +1,18 @@
 #include "roles/collector/testing/test_site.h"
 
 #include "plumbing/base/endpoint.h"
+#include "plumbing/rpc/rpc.h"
 
 namespace ripplemap {
+namespace {
+
+// A crashed collector refuses at once, so no passing test waits this long, and a slow machine fails none.
+constexpr Micros kPatience = 2 * kMinute;
+
+}  // namespace
 
 bool Eventually(const std::function<bool()>& condition) {
-  const Micros deadline = SystemClock().Steady() + 30 * kSecond;
+  const Micros deadline = SystemClock().Steady() + kPatience;
   while (!condition()) {
     if (SystemClock().Steady() > deadline) return false;
     SleepFor(10 * kMillisecond);
@@ -37,9 +44,17 @@ void TestSite::Describe(pb::Config& config) const {
 }
 
 CollectorSet TestSite::Dial(const Identity& caller) const {
-  pb::Config config;
-  Describe(config);
-  return DialCollectors(config, authority_.Issue(caller)).begin()->second;
+  const Credentials credentials = authority_.Issue(caller);
+  CollectorSet links;
+  for (const Member& member : members_) {
+    const pb::Peer& peer = member.peer;
+    links.push_back(
+        {.name = peer.name(),
+         .channel = ripplemap::Dial(peer.address(), {Role::kCollector, peer.name()}, credentials, kPatience),
+         .machine = peer.machine(),
+         .patience = kPatience});
+  }
+  return links;
 }
 
 void TestSite::Crash(size_t position) {

@@ -9,6 +9,21 @@
 namespace ripplemap::controller {
 namespace {
 
+struct CountingLink final : ShardLink {
+  CountingLink(Archive& archive, const Clock& clock, Metrics& metrics) : shards(archive, clock, metrics) {}
+
+  pb::ShardReply Step(const pb::ShardRequest& request, const std::stop_token& stop) override try {
+    return shards.Step(request, stop);
+  } catch (const Error&) {
+    ++failures;
+    throw;
+  }
+
+  LocalShards shards;
+  std::atomic<int> failures = 0;
+};
+
+// The leader's clock moves only when a test says, so no limit runs out on a slow machine.
 class Term : public testing::Test {
  protected:
   Term() {
@@ -53,7 +68,8 @@ class Term : public testing::Test {
     return why;
   }
 
-  HurriedClock clock_;
+  ManualClock clock_{SpanStart(SpanOf(SystemClock().Now())) -
+                     1};  // late in a span, when rounds wait no longer
   Authority authority_;
   TestSite site_{authority_, 3, "east"};
   TestAgent agent_{site_, "h0"};
@@ -63,6 +79,7 @@ class Term : public testing::Test {
   Registry registry_{etcd_};
   std::map<std::string, SiteClient> sites_;
   Metrics metrics_;
+  std::shared_ptr<CountingLink> link_ = std::make_shared<CountingLink>(archive_, clock_, metrics_);
   LeaderParts parts_{.registry = registry_,
                      .archive = archive_,
                      .sites = sites_,
@@ -73,7 +90,7 @@ class Term : public testing::Test {
                          [] {
                            return Founding{SmallCatalog(1), 1e-4};
                          },
-                     .links = {{"c0", std::make_shared<LocalShards>(archive_, clock_, metrics_)}}};
+                     .links = {{"c0", link_}}};
   std::optional<Leader> leader_;
 };
 
@@ -82,6 +99,7 @@ TEST_F(Term, PlansGoStaleOnceEtcdStopsVouching) {
     Vouch();
     return PlanIsFresh();
   }));
+  clock_.Advance(PlanBoard::kFreshness);
   EXPECT_TRUE(Eventually([&] { return !PlanIsFresh(); }));
   EXPECT_TRUE(Eventually([&] { return !leader_->GetStatus().sites(0).running(); }));
 }
@@ -95,7 +113,7 @@ TEST_F(Term, SaysThatASiteLacksCollectors) {
 
 TEST_F(Term, SaysThatNoDetectorIsRunning) {
   ASSERT_TRUE(ComesToSay("detector d1"));
-  clock_.ahead = Dispatcher::kRollCall;
+  clock_.Advance(Dispatcher::kRollCall + 1);
   EXPECT_TRUE(ComesToSay("experiments paused: no detector is running"));
 }
 
@@ -108,7 +126,7 @@ TEST_F(Term, PausesASiteThatItsDetectorCannotReadUntilAnotherTakesOver) {
   (*cut_off.mutable_unreadable_sites())["east"] = "reaches 0 of its 3 collectors";
   leader_->Sync("d1", cut_off);
   EXPECT_TRUE(ComesToSay("experiments paused: detector d1 reaches 0 of its 3 collectors"));
-  clock_.ahead = Dispatcher::kDetectorTimeout;
+  clock_.Advance(Dispatcher::kDetectorTimeout + 1);
   EXPECT_TRUE(Eventually([&] {
     Vouch();
     leader_->Sync("d1", cut_off);
@@ -120,7 +138,9 @@ TEST_F(Term, EndsWhenTheEvidenceCannotBeSaved) {
   ASSERT_TRUE(ComesToSay("detector d1"));
   ASSERT_TRUE(Eventually([&] { return metrics_.Text().find("publish_seconds") != std::string::npos; }));
   machines_[1].down = machines_[2].down = true;
-  clock_.ahead = 40 * kSecond;
+  clock_.Advance(ShardDriver::kSavePeriod + kSpanLength);
+  ASSERT_TRUE(Eventually([&] { return link_->failures > 0; }));
+  clock_.Advance(ShardDriver::kLongestSilence + 1);
   EXPECT_THAT(WhyItEnds(), testing::HasSubstr("second copy"));
 }
 
@@ -129,11 +149,11 @@ TEST_F(Term, EndsWhenItLosesEveryDetectorAndCollector) {
   site_.Crash(0);
   site_.Crash(1);
   ASSERT_TRUE(ComesToSay("1 of its 3 collectors"));
-  clock_.ahead = 20 * kSecond;
+  clock_.Advance(20 * kSecond);
   EXPECT_NO_THROW(Vouch());
   site_.Crash(2);
   ASSERT_TRUE(ComesToSay("0 of its 3 collectors"));
-  clock_.ahead = 40 * kSecond;
+  clock_.Advance(20 * kSecond);
   EXPECT_THAT(WhyItEnds(), testing::HasSubstr("no detector and no collector"));
 }
 
