@@ -128,6 +128,7 @@ void Agents::Send(const SpanFeed& feed, SpanId span, const std::function<Micros(
     {
       const std::scoped_lock lock(mutex_);
       agents_[part.host].in_flight.push_back({due, part.records.counts.records()});
+      tally_.sender_late = std::max(tally_.sender_late, SystemClock().Steady() - due);
       load_in_flight_ += part.records.counts.records() + 1;
     }
     uplinks_[part.host]->Send(AssembleBatch(header, part.records));

@@ -30,7 +30,8 @@ class Agents {
   struct Tally {
     uint64_t records = 0;
     std::vector<ripplemap::Micros>
-        latencies;  // of each batch, from being handed over until acknowledged; sorted
+        latencies;                      // of each batch, from being handed over until acknowledged; sorted
+    ripplemap::Micros sender_late = 0;  // the most that any of them owes to the benchmark itself
     uint64_t failovers = 0;
     std::map<std::string, uint64_t> failovers_by_cause;
 

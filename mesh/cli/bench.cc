@@ -140,6 +140,8 @@ void AddFailover(CLI::App& parent) {
       ->check(CLI::Range(3, 64));
   command.add_flag("--cuts", options->cuts,
                    "Cut machines off as well as killing and freezing them; needs root");
+  command.add_flag("--collectors-only", options->collectors_only,
+                   "Time only acknowledgements, on one span of traffic that is sent again and again");
   command.callback([options] { fmt::print("{}\n", bench::BenchFailover(*options).dump()); });
 }
 

@@ -1,12 +1,16 @@
 #include "mesh/failover/failover.h"
 
+#include <absl/time/time.h>
 #include <algorithm>
 #include <array>
 #include <csignal>
 #include <functional>
 #include <map>
 #include <random>
+#include <thread>
 
+#include "formats/records/seal_time.h"
+#include "mesh/bench/observer.h"
 #include "mesh/failover/firewall.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/config/config.h"
@@ -23,7 +27,6 @@ constexpr Micros kWarmUp = 40 * kSecond;  // for the mapper's state to grow
 constexpr Micros kPollPause = 50 * kMillisecond;
 // Every agent sends some batch in this time.
 constexpr Micros kShortestFault = kSpanLength + kSecond;
-constexpr Micros kShortestRest = kSecond;
 constexpr const char* kLabel = "fault";
 // Each in turn suffers each harm.
 constexpr std::array<std::string_view, 4> kVictims = {"leader", "follower", "leader", "collector"};
@@ -45,31 +48,45 @@ Json Summarize(std::vector<double> seconds) {
 class Failovers {
  public:
   // Without a firewall there are no cuts.
-  Failovers(Testbed& testbed, Agents& agents, Firewall* firewall, uint64_t seed)
-      : testbed_(testbed),
+  Failovers(const FailoverOptions& options, Testbed& testbed, Agents& agents, Firewall* firewall)
+      : options_(options),
+        testbed_(testbed),
         agents_(agents),
         firewall_(firewall),
-        random_(seed),
-        catalog_(testbed.Connect()->GetCatalog()) {}
+        random_(options.pipeline.traffic.seed) {}
 
-  Json Run(int faults) {
-    SleepFor(kWarmUp);
-    const size_t harms = kHarms.size() - (firewall_ == nullptr ? 1 : 0);
-    for (int fault = 0; fault < faults; ++fault) {
-      agents_.TakeTally();
-      SleepFor(kShortestRest + static_cast<Micros>(random_() % kSpanLength));
-      acknowledgements_["no_fault"].push_back(LongestWait());
-      Inflict(kVictims[fault / harms % kVictims.size()], kHarms[fault % harms]);
+  Json Run() {
+    if (!options_.collectors_only) {
+      catalog_ = testbed_.Connect()->GetCatalog();
+      SleepFor(kWarmUp);
     }
-    Json result = {{"no_fault", {{"acknowledgements", Summarize(acknowledgements_["no_fault"])}}}};
-    for (const auto& [kind, seconds] : publishing_)
-      result[kind] = {{"acknowledgements", Summarize(acknowledgements_[kind])},
-                      {"publishing", Summarize(seconds)}};
+    const size_t harms = kHarms.size() - (firewall_ == nullptr ? 1 : 0);
+    for (int fault = 0; fault < options_.faults; ++fault) {
+      Inflict(options_.collectors_only ? "collector" : kVictims[fault / harms % kVictims.size()],
+              kHarms[fault % harms]);
+    }
+    Json result;
+    for (const auto& [kind, seconds] : acknowledgements_)
+      result[kind]["acknowledgements"] = Summarize(seconds);
+    for (const auto& [kind, seconds] : publishing_) result[kind]["publishing"] = Summarize(seconds);
     return result;
   }
 
  private:
-  double LongestWait() { return agents_.TakeTally().Milliseconds(1) * kMillisecond / kSecond; }
+  static double LongestWait(const Agents::Tally& tally) {
+    return tally.Milliseconds(1) * kMillisecond / kSecond;
+  }
+
+  // Most batches are sent together at the end of a span, which is the worst moment for a fault.
+  void RestUntilBatchesFlow() {
+    agents_.TakeTally();
+    SleepFor(kSpanLength);
+    acknowledgements_["no_fault"].push_back(LongestWait(agents_.TakeTally()));
+    SleepFor(kSealSpread);
+    agents_.TakeTally();
+    while (agents_.TakeTally().latencies.empty()) SleepFor(kMillisecond);
+    SleepFor(static_cast<Micros>(random_() % (kSealSpread / 2)));
+  }
 
   const pb::Cluster::Node& Pick(const std::function<bool(const pb::Cluster::Node&)>& fits) {
     std::vector<const pb::Cluster::Node*> nodes;
@@ -81,6 +98,7 @@ class Failovers {
   }
 
   std::vector<std::string> PickMachine(std::string_view victim) {
+    if (options_.collectors_only) return {Pick([](const auto&) { return true; }).name()};
     const std::string leader = testbed_.Connect()->GetStatus().leader();
     const pb::Cluster::Node& controller = Pick([&](const auto& node) {
       return node.role() == "controller" && (node.name() == leader) == (victim == "leader");
@@ -102,11 +120,13 @@ class Failovers {
   }
 
   // A new client knows nothing of earlier versions, or of which controller is down.
-  void Publish() {
+  // Returns when its change was confirmed.
+  Micros Publish() {
     const std::string value = std::to_string(random_());
     (*catalog_.mutable_services(0)->mutable_labels())[kLabel] = value;
     const std::unique_ptr<Control> client = testbed_.Connect();
     client->ApplyCatalog(catalog_);
+    const Micros applied_at = SystemClock().Steady();
     for (const Micros deadline = SystemClock().Steady() + kMinute; SystemClock().Steady() < deadline;
          SleepFor(kPollPause)) {
       if (client->ListVersions(kNewestVersion, 1).versions(0).version() == highest_) continue;
@@ -115,14 +135,14 @@ class Failovers {
         throw Error("version {} was read after version {}", map->version(), highest_);
       highest_ = map->version();
       const auto& labels = map->catalog().services(0).labels();
-      if (labels.contains(kLabel) && labels.at(kLabel) == value) return;
+      if (labels.contains(kLabel) && labels.at(kLabel) == value) return applied_at;
     }
     throw Error("nothing was published for a minute");
   }
 
   void Inflict(std::string_view victim, std::string_view harm) {
     const std::vector<std::string> machine = PickMachine(victim);
-    agents_.TakeTally();
+    RestUntilBatchesFlow();
     const Micros start = SystemClock().Steady();
     if (harm == "cut") {
       firewall_->Cut(machine);
@@ -130,23 +150,28 @@ class Failovers {
       for (const std::string& node : machine)
         testbed_.SignalMachine(node, harm == "killed" ? SIGKILL : SIGSTOP);
     }
-    Publish();
-    const double publishing = Seconds(SystemClock().Steady() - start);
+    const std::string kind = fmt::format("{}_{}", victim, harm);
+    fmt::print(stderr, "{} ({})\n", kind, fmt::join(machine, " "));
+    if (std::getenv("FO_TIME")) fmt::print(stderr, "  at {}\n", absl::FormatTime(absl::Now()));
+    if (!options_.collectors_only) {
+      const double applying = Seconds(Publish() - start);
+      const double publishing = Seconds(SystemClock().Steady() - start);
+      fmt::print(stderr, "  a change was confirmed after {:.2f} s, and read after {:.2f} s\n", applying,
+                 publishing);
+      for (const std::string& key : {kind, std::string("all")}) publishing_[key].push_back(publishing);
+    }
     SleepFor(start + kShortestFault - SystemClock().Steady());
     // A batch that is still waiting now is acknowledged after the revival, so that is timed too.
     if (harm == "cut") Firewall::Heal();
     testbed_.Revive(machine);
-    const double acknowledgements = LongestWait();
-
-    const std::string kind = fmt::format("{}_{}", victim, harm);
-    fmt::print(stderr, "{} ({}): longest wait of a batch {:.2f} s, published after {:.2f} s\n", kind,
-               fmt::join(machine, " "), acknowledgements, publishing);
-    for (const std::string& key : {kind, std::string("all")}) {
-      acknowledgements_[key].push_back(acknowledgements);
-      publishing_[key].push_back(publishing);
-    }
+    const Agents::Tally tally = agents_.TakeTally();
+    fmt::print(stderr, "  a batch waited {:.2f} s; the sender was {:.2f} s late, and agents moved {} times\n",
+               LongestWait(tally), Seconds(tally.sender_late), tally.failovers);
+    for (const std::string& key : {kind, std::string("all")})
+      acknowledgements_[key].push_back(LongestWait(tally));
   }
 
+  const FailoverOptions& options_;
   Testbed& testbed_;
   Agents& agents_;
   Firewall* firewall_;
@@ -157,15 +182,41 @@ class Failovers {
   std::map<std::string, std::vector<double>> publishing_;
 };
 
+Json RunBesideReplay(PipelineOptions options, const Meanwhile& meanwhile) {
+  const Cores cores(options.cores);
+  Traffic traffic(options.traffic);
+  traffic.StartTrialsEverywhere();
+  const SpanFeed feed = EncodeFeed(traffic.NextRecords());
+  options.cluster.roles = {"collector"};
+  Testbed testbed(options.cluster, traffic.catalog(), cores);
+  Agents agents(testbed, traffic.catalog(), "");
+  Json result = {{"seed", options.traffic.seed},
+                 {"requests_per_s", feed.requests / Seconds(kSpanLength)},
+                 {"connections_per_s", feed.connections / Seconds(kSpanLength)},
+                 {"records_per_s", feed.records / Seconds(kSpanLength)}};
+  {
+    const std::jthread sender([&](const std::stop_token& stop) {
+      const Micros offset = SystemClock().Steady() - SystemClock().Now();
+      for (SpanId span = SpanOf(SystemClock().Now()) + 1; !stop.stop_requested(); ++span)
+        agents.SendPaced(feed, span, SpanStart(span) + offset, kSpanLength);
+    });
+    result.update(meanwhile(testbed, agents));
+  }
+  agents.Drain();
+  result["records_verified"] = Observer(testbed).Verify(agents);
+  return result;
+}
+
 }  // namespace
 
 Json BenchFailover(const FailoverOptions& options) {
   PipelineOptions pipeline = options.pipeline;
   const auto firewall = options.cuts ? std::make_unique<Firewall>() : nullptr;
   if (firewall) pipeline.cluster.wrap = std::bind_front(&Firewall::CommandAs, firewall.get());
-  return RunBesidePipeline(pipeline, [&](Testbed& testbed, Agents& agents) {
-    return Failovers(testbed, agents, firewall.get(), pipeline.traffic.seed).Run(options.faults);
-  });
+  const Meanwhile faults = [&](Testbed& testbed, Agents& agents) {
+    return Failovers(options, testbed, agents, firewall.get()).Run();
+  };
+  return options.collectors_only ? RunBesideReplay(pipeline, faults) : RunBesidePipeline(pipeline, faults);
 }
 
 }  // namespace ripplemesh::bench

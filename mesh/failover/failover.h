@@ -10,6 +10,8 @@ struct FailoverOptions {
   PipelineOptions pipeline;
   int faults = 30;
   bool cuts = false;
+  // Repeats one span of traffic, which costs far less than simulating it, and times only the batches.
+  bool collectors_only = false;
 };
 
 // Runs a whole cluster on live simulated traffic, and kills, freezes or cuts off one machine at a time. Each

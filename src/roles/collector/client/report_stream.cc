@@ -1,5 +1,6 @@
 #include "roles/collector/client/report_stream.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "plumbing/base/clock.h"
@@ -45,6 +46,10 @@ void ReportStream::Close() {
 
 Micros ReportStream::Silence(Micros now) const { return idle() && serial_ > 0 ? 0 : now - owed_since_; }
 
+Micros ReportStream::Absence(Micros now) const {
+  return showed_life_at_ ? std::min(Silence(now), now - *showed_life_at_) : 0;
+}
+
 void ReportStream::Read() {
   call_->Read(&incoming_, loop_.Tag([self = shared_from_this()](bool ok) {
     if (!ok) return self->Finish();
@@ -54,6 +59,7 @@ void ReportStream::Read() {
 }
 
 void ReportStream::OnMessage() {
+  if (incoming_.shows_life()) showed_life_at_ = SystemClock().Steady();
   std::optional<Receipt> receipt;
   while (!idle() && unanswered_.front().serial <= incoming_.acknowledged()) {
     receipt = unanswered_.front().receipt;

@@ -41,6 +41,8 @@ class ReportStream : public std::enable_shared_from_this<ReportStream> {
   Micros answered_sent_at() const { return answered_sent_at_; }
   // How long the collector has owed an answer without giving any.
   Micros Silence(Micros now) const;
+  // How much of that it has sent nothing at all, though it had said that it would.
+  Micros Absence(Micros now) const;
 
  private:
   struct Sent {
@@ -68,6 +70,7 @@ class ReportStream : public std::enable_shared_from_this<ReportStream> {
   Micros last_sent_at_ = 0;
   Micros answered_sent_at_;
   Micros owed_since_;
+  std::optional<Micros> showed_life_at_;
 };
 
 }  // namespace ripplemap

@@ -15,7 +15,8 @@ void Scout::Ask(const std::shared_ptr<grpc::Channel>& collector, pb::AgentMessag
   if (stream_) return Send();
   const auto on_message = [this](const pb::CollectorMessage& message, const auto& receipt) {
     if (!receipt) return;
-    Finish(SystemClock().Steady() - asked_at_ + std::clamp<Micros>(message.backlog_us(), 0, kHour));
+    const Micros took = SystemClock().Steady() - asked_at_;
+    Finish(Answer{.took = took, .delay = took + std::clamp<Micros>(message.backlog_us(), 0, kHour)});
   };
   const auto on_end = [this](const std::string&) {
     stream_.reset();
@@ -36,8 +37,8 @@ void Scout::Send() {
   unsent_.reset();
 }
 
-void Scout::Finish(std::optional<Micros> delay) {
-  if (tell_) std::exchange(tell_, nullptr)(delay);
+void Scout::Finish(std::optional<Answer> answer) {
+  if (tell_) std::exchange(tell_, nullptr)(answer);
 }
 
 }  // namespace ripplemap

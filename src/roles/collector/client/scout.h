@@ -12,8 +12,12 @@ namespace ripplemap {
 // the loop's thread, and Close it before it is destroyed.
 class Scout {
  public:
-  // The time that the answer took, plus the backlog that it reported. Nothing if the collector refused.
-  using Tell = std::function<void(std::optional<Micros> delay)>;
+  struct Answer {
+    Micros took = 0;
+    Micros delay = 0;  // that, plus the backlog that it reported
+  };
+  // Nothing if the collector refused.
+  using Tell = std::function<void(std::optional<Answer> answer)>;
 
   explicit Scout(EventLoop& loop) : loop_(loop) {}
 
@@ -24,7 +28,7 @@ class Scout {
 
  private:
   void Send();
-  void Finish(std::optional<Micros> delay);
+  void Finish(std::optional<Answer> answer);
 
   EventLoop& loop_;
   std::shared_ptr<grpc::Channel> collector_;

@@ -54,7 +54,8 @@ class Uplink::Sender {
     if (!stream_ && now >= connect_at_) Connect();
     if (!stream_) return true;
     if (stream_->Silence(now) > kPatience) {
-      if (now >= scout_at_) LookForQuicker();
+      const bool absent = stream_->Absence(now) > kPatience && !scout_.waiting();
+      if (now >= scout_at_ || (absent && now >= scouted_at_ + kLeastScoutPause)) LookForQuicker();
     } else if (may_return_ && sent_ == acknowledged_) {
       rank_ = 0;
       Connect();
@@ -123,28 +124,30 @@ class Uplink::Sender {
     look_ahead_at_ = Now() + kLookAheadInterval;
     ranked_[(rank_ + 1) % ranked_.size()].channel->GetState(/*try_to_connect=*/true);
     if (rank_ == 0) return;
-    scout_.Ask(ranked_[0].channel, Heartbeat(), [this](std::optional<Micros> delay) {
-      may_return_ = delay && *delay < kPromptAnswer;
+    scout_.Ask(ranked_[0].channel, Heartbeat(), [this](std::optional<Scout::Answer> answer) {
+      may_return_ = answer && answer->delay < kPromptAnswer;
       scout_.Close();
     });
   }
 
   // Leaving means sending the batches again, which would add to an overload. So it is only for a collector
-  // that is twice as quick. The next one is asked for as long as it answers, since any other needs a
-  // handshake. A lone collector is asked on a second stream.
+  // that is twice as quick, whose backlog counts unless this one shows no life at all. The next one is asked
+  // for as long as it answers, since any other needs a handshake. A lone collector is asked on a second
+  // stream.
   void LookForQuicker() {
     if (scout_at_ != 0 && scout_.waiting()) ++passed_over_;
     const size_t rank = (rank_ + 1 + passed_over_ % std::max<size_t>(ranked_.size() - 1, 1)) % ranked_.size();
-    scout_at_ = Now() + kScoutPatience;
-    scout_.Ask(ranked_[rank].channel, Heartbeat(), [this, rank](std::optional<Micros> delay) {
+    scouted_at_ = Now();
+    scout_at_ = scouted_at_ + kScoutPatience;
+    scout_.Ask(ranked_[rank].channel, Heartbeat(), [this, rank](std::optional<Scout::Answer> answer) {
       const Micros silence = stream_->Silence(Now());
-      const Micros too_soon_by = delay ? 2 * *delay - silence : 0;
-      if (delay && too_soon_by < 0) {
+      const Micros too_soon_by = answer ? 2 * answer->delay - silence : 0;
+      if (answer && (too_soon_by < 0 || stream_->Absence(Now()) > std::max(kPatience, 2 * answer->took))) {
         listener_.on_failure(ranked_[rank_].name, "it stopped answering");
         rank_ = rank;
         return Connect();
       }
-      passed_over_ += delay ? 0 : 1;
+      passed_over_ += answer ? 0 : 1;
       scout_at_ = Now() + std::clamp(std::min(too_soon_by, silence / 2), kLeastScoutPause, kScoutPatience);
     });
   }
@@ -225,6 +228,7 @@ class Uplink::Sender {
   size_t failures_ = 0;  // since the last progress
   Scout scout_{loop};    // asks only while there is a `stream_`
   Micros scout_at_ = 0;  // when to ask again for a quicker collector; 0 until the first time
+  Micros scouted_at_ = 0;
   size_t passed_over_ = 0;
   Micros look_ahead_at_ = 0;
   bool may_return_ = false;  // to the preferred collector, once no batch is in flight

@@ -20,6 +20,7 @@ class ScriptedCollector final : public pb::Collector::Service {
  public:
   enum class State {
     kOverloaded,  // answers heartbeats, with a long backlog, but no batch
+    kDying,       // promises to show life, and then says nothing
     kRefusing,
     kWell,
   };
@@ -34,8 +35,10 @@ class ScriptedCollector final : public pb::Collector::Service {
       if (now == State::kRefusing) return {grpc::UNAVAILABLE, "refused"};
       stuck |= now == State::kOverloaded && message.batches_size() > 0;
       if (stuck) continue;
+      stuck = now == State::kDying;
       pb::CollectorMessage answer;
-      answer.set_acknowledged(message.serial());
+      answer.set_shows_life(stuck);
+      answer.set_acknowledged(stuck ? 0 : message.serial());
       answer.set_backlog_us(now == State::kWell ? 0 : kHour);
       stream->Write(answer);
     }
@@ -95,6 +98,12 @@ TEST_F(UplinkTest, PassesOverACollectorThatRefusesForAQuickerOne) {
   choice(2).state = State::kWell;
   ASSERT_TRUE(Acknowledged());
   EXPECT_EQ(choice(1).batches, 0);
+}
+
+TEST_F(UplinkTest, LeavesADeadCollectorHoweverLongTheBacklogElsewhere) {
+  SendOneBatch(State::kDying);
+  choice(1).state = choice(2).state = State::kOverloaded;
+  EXPECT_TRUE(Eventually([&] { return choice(1).batches + choice(2).batches > 0; }));
 }
 
 TEST_F(UplinkTest, SparesCollectorsThatRefuse) {

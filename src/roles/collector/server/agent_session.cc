@@ -1,5 +1,6 @@
 #include "roles/collector/server/agent_session.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "plumbing/rpc/rpc.h"
@@ -9,6 +10,7 @@ namespace ripplemap {
 namespace {
 
 constexpr size_t kMaxHealthBytes = 256 << 10;
+constexpr Micros kLifeSignPause = 100 * kMillisecond;
 
 // Throws Error unless the message is within the limits, and has only intact batches of `host`.
 Batches CheckMessage(pb::AgentMessage& message, const std::string& host) {
@@ -56,7 +58,7 @@ grpc::Status AgentSession::OnMessage() try {
   agents_.Note(host_, incoming_.has_health() ? &incoming_.health() : nullptr, batches);
   if (serial == 1)
     ledger_.NoteAcknowledged(host_, incoming_.first_acknowledged_span(), incoming_.end_acknowledged_span());
-  pending_.push_back({serial});
+  pending_.push_back({.serial = serial, .received_at = SystemClock().Steady()});
   ingest_.Write(batches, [weak = weak_from_this(), serial](const std::string& error) {
     if (const auto self = weak.lock()) self->OnWritten(serial, error);
   });
@@ -80,8 +82,17 @@ void AgentSession::Update() {
     return stream_.Finish(*ending_, loop_.Tag([self = shared_from_this()](bool) {}));
   }
   const PlanBoard::Posting posting = plans_.For(host_);
-  if (acknowledged_ == told_acknowledged_ && posting.plan == told_plan_) return;
+  if (acknowledged_ != told_acknowledged_ || posting.plan != told_plan_) Tell(posting);
+}
+
+void AgentSession::ShowLife(Micros now) {
+  if (pending_.empty() || writing_ || ending_) return;
+  if (now - std::max(told_at_, pending_.front().received_at) >= kLifeSignPause) Tell(plans_.For(host_));
+}
+
+void AgentSession::Tell(const PlanBoard::Posting& posting) {
   pb::CollectorMessage message;
+  message.set_shows_life(true);
   message.set_acknowledged(acknowledged_);
   if (posting.plan && posting.plan != told_plan_) *message.mutable_plan() = *posting.plan;
   message.set_fence(posting.fence);
@@ -90,6 +101,7 @@ void AgentSession::Update() {
   message.set_backlog_us(ingest_.Backlog());
   told_acknowledged_ = acknowledged_;
   told_plan_ = posting.plan;
+  told_at_ = SystemClock().Steady();
   writing_ = true;
   stream_.Write(message, loop_.Tag([self = shared_from_this()](bool ok) {
     self->writing_ = false;

@@ -29,16 +29,20 @@ class AgentSession : public std::enable_shared_from_this<AgentSession> {
   void Start();
   // Tells the agent what is new, if anything is: an acknowledgement, or a changed or withdrawn plan.
   void Update();
+  // Call it often. While the agent waits, this lets it tell a slow disk from a dead machine.
+  void ShowLife(Micros now);
 
  private:
   struct Pending {
     uint64_t serial = 0;
+    Micros received_at = 0;
     bool durable = false;
   };
 
   void Read();
   grpc::Status OnMessage();
   void OnWritten(uint64_t serial, const std::string& error);
+  void Tell(const PlanBoard::Posting& posting);
   void End(grpc::Status status);
 
   EventLoop& loop_;
@@ -55,6 +59,7 @@ class AgentSession : public std::enable_shared_from_this<AgentSession> {
   uint64_t acknowledged_ = 0;
   uint64_t told_acknowledged_ = 0;
   std::shared_ptr<const pb::HostPlan> told_plan_;
+  Micros told_at_ = 0;
   bool writing_ = false;  // stays true once the call is being finished
   std::optional<grpc::Status> ending_;
 };

@@ -9,6 +9,7 @@
 namespace ripplemap {
 namespace {
 
+constexpr Micros kProbeAfter = 50 * kMillisecond;
 constexpr Micros kSlowAfter = 150 * kMillisecond;
 // A heartbeat's answer lets its agent go on holding, so it must rest on a call no older than this.
 constexpr Micros kConfirmationLife = 100 * kMillisecond;
@@ -59,7 +60,13 @@ Micros Forwarder::QuickestPace(Micros now) const {
 void Forwarder::Tick() {
   const Micros now = SystemClock().Steady();
   const Micros slow_after = std::max(kSlowAfter, 2 * QuickestPace(now));
-  for (Lane& lane : lanes_) lane.slow = lane.call && now - lane.call->started_at > slow_after;
+  const auto age = [now](const std::unique_ptr<Call>& call) { return call ? now - call->started_at : 0; };
+  for (size_t peer = 0; peer < lanes_.size(); ++peer) {
+    Lane& lane = lanes_[peer];
+    lane.slow = lane.call && (age(lane.call) > slow_after || age(lane.probe) > kSlowAfter);
+    if (age(lane.call) > kProbeAfter && !lane.probe && !stopped_)
+      lane.probe = Start(peer, {}, &Forwarder::OnProbed);
+  }
   for (Lane& lane : lanes_) {
     if (!lane.slow) continue;
     std::erase_if(lane.waiting, [](const auto& job) { return !job->done; });
@@ -75,6 +82,22 @@ void Forwarder::Hedge(const Jobs& jobs) {
   }
 }
 
+std::unique_ptr<Forwarder::Call> Forwarder::Start(size_t peer, const pb::StoreRequest& request,
+                                                  void (Forwarder::*on_reply)(size_t)) {
+  auto call =
+      std::make_unique<Call>(Call{.context = Within(kCallTimeout), .started_at = SystemClock().Steady()});
+  call->reader = lanes_[peer].stub->AsyncStore(call->context.get(), request, loop_.queue());
+  call->reader->Finish(&call->reply, &call->status,
+                       loop_.Tag([this, peer, on_reply](bool) { (this->*on_reply)(peer); }));
+  return call;
+}
+
+void Forwarder::Check(Call& call) {
+  if (call.status.ok() && call.reply.disk() == own_disk_)
+    call.status = {grpc::FAILED_PRECONDITION, "its data folder is a copy of this collector's"};
+  if (call.status.ok()) confirmed_at_ = std::max(confirmed_at_, call.started_at);
+}
+
 void Forwarder::Pump(size_t peer) {
   Lane& lane = lanes_[peer];
   if (lane.call || stopped_) return;
@@ -88,11 +111,18 @@ void Forwarder::Pump(size_t peer) {
     jobs.push_back(job);
   }
   if (jobs.empty()) return;
-  lane.call = std::make_unique<Call>(
-      Call{.context = Within(kCallTimeout), .started_at = SystemClock().Steady(), .jobs = std::move(jobs)});
-  Call& call = *lane.call;
-  call.reader = lane.stub->AsyncStore(call.context.get(), request, loop_.queue());
-  call.reader->Finish(&call.reply, &call.status, loop_.Tag([this, peer](bool) { OnReply(peer); }));
+  lane.call = Start(peer, request, &Forwarder::OnReply);
+  lane.call->jobs = std::move(jobs);
+}
+
+void Forwarder::OnProbed(size_t peer) {
+  const std::unique_ptr<Call> probe = std::move(lanes_[peer].probe);
+  if (stopped_) return;
+  Check(*probe);
+  if (SystemClock().Steady() - confirmed_at_ >= kConfirmationLife) return;
+  for (const std::shared_ptr<Job>& job : Jobs(lanes_[peer].waiting)) {
+    if (job->done && job->batches->empty()) std::exchange(job->done, nullptr)("");
+  }
 }
 
 void Forwarder::OnReply(size_t peer) {
@@ -102,10 +132,7 @@ void Forwarder::OnReply(size_t peer) {
   lane.last_ended = SystemClock().Steady();
   lane.last_took = lane.last_ended - call->started_at;
   if (stopped_) return;
-  if (call->status.ok() && call->reply.disk() == own_disk_) {
-    call->status = {grpc::FAILED_PRECONDITION, "its data folder is a copy of this collector's"};
-  }
-  if (call->status.ok()) confirmed_at_ = std::max(confirmed_at_, call->started_at);
+  Check(*call);
   for (const std::shared_ptr<Job>& job : call->jobs) {
     --job->attempts;
     if (!job->done) continue;
@@ -125,6 +152,7 @@ void Forwarder::Stop() {
   stopped_ = true;
   for (Lane& lane : lanes_) {
     if (lane.call) lane.call->context->TryCancel();
+    if (lane.probe) lane.probe->context->TryCancel();
   }
 }
 

@@ -14,8 +14,9 @@
 namespace ripplemap {
 
 // Gets the second copy of batches onto another machine's disk. Each peer has one call in flight, and what
-// arrives meanwhile forms the next. When a peer is slow, and another is twice as quick, its batches go there
-// as well, and the first sync counts. Use it only on the loop's thread, and Stop it before the loop ends.
+// arrives meanwhile forms the next. When a peer shows no life, or another is twice as quick, its batches go
+// there as well, and the first sync counts. Use it only on the loop's thread, and Stop it before the loop
+// ends.
 class Forwarder {
  public:
   Forwarder(EventLoop& loop, CollectorSet peers, const PeerView& view, uint64_t own_disk);
@@ -48,6 +49,7 @@ class Forwarder {
     std::unique_ptr<pb::Collector::Stub> stub;
     Jobs waiting;
     std::unique_ptr<Call> call;
+    std::unique_ptr<Call> probe;  // an empty call beside a long one, which waits for no disk
     Micros last_took = 0;
     Micros last_ended = 0;
     bool slow = false;
@@ -57,7 +59,11 @@ class Forwarder {
   Micros QuickestPace(Micros now) const;
   void Route(const std::shared_ptr<Job>& job);
   void Hedge(const Jobs& jobs);
+  std::unique_ptr<Call> Start(size_t peer, const pb::StoreRequest& request,
+                              void (Forwarder::*on_reply)(size_t));
+  void Check(Call& call);
   void Pump(size_t peer);
+  void OnProbed(size_t peer);
   void OnReply(size_t peer);
 
   EventLoop& loop_;

@@ -42,6 +42,10 @@ void WriteService::Start() {
   });
   loop_->Repeat([this] {
     forwarder_.Tick();
+    const Micros now = SystemClock().Steady();
+    for (const std::weak_ptr<AgentSession>& weak : sessions_) {
+      if (const auto session = weak.lock()) session->ShowLife(now);
+    }
     return true;
   });
 }
