@@ -9,7 +9,9 @@
 namespace ripplemap {
 namespace {
 
-constexpr Micros kProbeAfter = 50 * kMillisecond;
+// A call this old waits for a slow disk or a dead peer. The next one starts, and a heartbeat tells which.
+constexpr Micros kLateAfter = 50 * kMillisecond;
+constexpr size_t kMostCalls = 8;
 constexpr Micros kSlowAfter = 150 * kMillisecond;
 // A heartbeat's answer lets its agent go on holding, so it must rest on a call no older than this.
 constexpr Micros kConfirmationLife = 100 * kMillisecond;
@@ -20,14 +22,17 @@ constexpr size_t kCallBytes = 8 << 20;
 }  // namespace
 
 Forwarder::Forwarder(EventLoop& loop, CollectorSet peers, const PeerView& view, uint64_t own_disk)
-    : loop_(loop), peers_(std::move(peers)), view_(view), own_disk_(own_disk), lanes_(peers_.size()) {
-  for (size_t i = 0; i < peers_.size(); ++i) lanes_[i].stub = pb::Collector::NewStub(peers_[i].channel);
+    : loop_(loop), links_(std::move(peers)), view_(view), own_disk_(own_disk), peers_(links_.size()) {
+  for (size_t i = 0; i < links_.size(); ++i) {
+    peers_[i].name = links_[i].name;
+    peers_[i].stub = pb::Collector::NewStub(links_[i].channel);
+  }
 }
 
 void Forwarder::Copy(Batches batches, Done done) {
   if (batches->empty() && SystemClock().Steady() - confirmed_at_ < kConfirmationLife) return done("");
   std::vector<size_t> order =
-      RankCollectors(peers_, batches->empty() ? "" : batches->front().summary.header.piece.host);
+      RankCollectors(links_, batches->empty() ? "" : batches->front().summary.header.piece.host);
   std::erase_if(order, [this](size_t peer) { return !view_.Apart(peer); });
   if (order.empty()) return done(kNoSecondCopy);
   Route(std::make_shared<Job>(Job{std::move(batches), std::move(done), std::move(order)}));
@@ -37,122 +42,113 @@ void Forwarder::Copy(Batches batches, Done done) {
 void Forwarder::Route(const std::shared_ptr<Job>& job) {
   auto choice = std::ranges::find_if(job->untried, [this](size_t peer) { return Promising(peer); });
   if (choice == job->untried.end()) choice = job->untried.begin();
-  const size_t peer = *choice;
+  Peer& peer = peers_[*choice];
   job->untried.erase(choice);
   ++job->attempts;
-  lanes_[peer].waiting.push_back(job);
-  Pump(peer);
+  Lane& lane = job->batches->empty() ? peer.heartbeats : peer.batches;
+  lane.waiting.push_back(job);
+  Pump(peer, lane);
 }
 
 // How long a call takes at the quickest peer that can store.
 Micros Forwarder::QuickestPace(Micros now) const {
   Micros quickest = kCallTimeout;
-  for (size_t peer = 0; peer < lanes_.size(); ++peer) {
-    if (!view_.CanStore(peer)) continue;
-    const Lane& lane = lanes_[peer];
-    const Micros recent = now - lane.last_ended < kPaceMemory ? lane.last_took : 0;
-    quickest = std::min(quickest, std::max(recent, lane.call ? now - lane.call->started_at : 0));
+  for (size_t i = 0; i < peers_.size(); ++i) {
+    if (!view_.CanStore(i)) continue;
+    const Peer& peer = peers_[i];
+    const Micros recent = now - peer.last_ended < kPaceMemory ? peer.last_took : 0;
+    quickest = std::min(quickest, std::max(recent, peer.batches.Age(now)));
   }
   return quickest;
 }
 
 // When all peers are slow, third copies would only add to their load.
 void Forwarder::Tick() {
+  if (stopped_) return;
   const Micros now = SystemClock().Steady();
   const Micros slow_after = std::max(kSlowAfter, 2 * QuickestPace(now));
-  const auto age = [now](const std::unique_ptr<Call>& call) { return call ? now - call->started_at : 0; };
-  for (size_t peer = 0; peer < lanes_.size(); ++peer) {
-    Lane& lane = lanes_[peer];
-    lane.slow = lane.call && (age(lane.call) > slow_after || age(lane.probe) > kSlowAfter);
-    if (age(lane.call) > kProbeAfter && !lane.probe && !stopped_)
-      lane.probe = Start(peer, {}, &Forwarder::OnProbed);
+  for (Peer& peer : peers_) {
+    peer.slow = peer.batches.Age(now) > slow_after || peer.heartbeats.Age(now) > kSlowAfter;
+    if (peer.batches.Age(now) > kLateAfter && peer.heartbeats.calls.empty()) Start(peer, peer.heartbeats, {});
   }
-  for (Lane& lane : lanes_) {
-    if (!lane.slow) continue;
-    std::erase_if(lane.waiting, [](const auto& job) { return !job->done; });
-    Hedge(lane.call->jobs);
-    Hedge(lane.waiting);
+  for (Peer& peer : peers_) {
+    for (Lane* lane : {&peer.batches, &peer.heartbeats}) {
+      if (peer.slow) Hedge(*lane);
+      Pump(peer, *lane);
+    }
   }
 }
 
-void Forwarder::Hedge(const Jobs& jobs) {
+void Forwarder::Hedge(Lane& lane) {
   const auto promising = [this](size_t peer) { return Promising(peer); };
-  for (const std::shared_ptr<Job>& job : jobs) {
+  const auto hedge = [&](const std::shared_ptr<Job>& job) {
     if (job->done && job->attempts == 1 && std::ranges::any_of(job->untried, promising)) Route(job);
-  }
+  };
+  std::erase_if(lane.waiting, [](const auto& job) { return !job->done; });
+  for (const Call& call : lane.calls) std::ranges::for_each(call.jobs, hedge);
+  std::ranges::for_each(lane.waiting, hedge);
 }
 
-std::unique_ptr<Forwarder::Call> Forwarder::Start(size_t peer, const pb::StoreRequest& request,
-                                                  void (Forwarder::*on_reply)(size_t)) {
-  auto call =
-      std::make_unique<Call>(Call{.context = Within(kCallTimeout), .started_at = SystemClock().Steady()});
-  call->reader = lanes_[peer].stub->AsyncStore(call->context.get(), request, loop_.queue());
-  call->reader->Finish(&call->reply, &call->status,
-                       loop_.Tag([this, peer, on_reply](bool) { (this->*on_reply)(peer); }));
-  return call;
-}
-
-void Forwarder::Check(Call& call) {
-  if (call.status.ok() && call.reply.disk() == own_disk_)
-    call.status = {grpc::FAILED_PRECONDITION, "its data folder is a copy of this collector's"};
-  if (call.status.ok()) confirmed_at_ = std::max(confirmed_at_, call.started_at);
-}
-
-void Forwarder::Pump(size_t peer) {
-  Lane& lane = lanes_[peer];
-  if (lane.call || stopped_) return;
-  pb::StoreRequest request;
+void Forwarder::Pump(Peer& peer, Lane& lane) {
+  const bool may_start =
+      lane.calls.empty() || (!peer.slow && lane.calls.size() < kMostCalls &&
+                             SystemClock().Steady() - lane.calls.back().started_at > kLateAfter);
+  if (stopped_ || !may_start) return;
   Jobs jobs;
   for (size_t bytes = 0; !lane.waiting.empty() && bytes < kCallBytes; lane.waiting.pop_front()) {
     const std::shared_ptr<Job>& job = lane.waiting.front();
     if (!job->done) continue;
-    for (const CheckedBatch& batch : *job->batches) request.add_batches(batch.bytes);
     bytes += BytesOf(job->batches);
     jobs.push_back(job);
   }
-  if (jobs.empty()) return;
-  lane.call = Start(peer, request, &Forwarder::OnReply);
-  lane.call->jobs = std::move(jobs);
+  if (!jobs.empty()) Start(peer, lane, std::move(jobs));
 }
 
-void Forwarder::OnProbed(size_t peer) {
-  const std::unique_ptr<Call> probe = std::move(lanes_[peer].probe);
-  if (stopped_) return;
-  Check(*probe);
-  if (SystemClock().Steady() - confirmed_at_ >= kConfirmationLife) return;
-  for (const std::shared_ptr<Job>& job : Jobs(lanes_[peer].waiting)) {
-    if (job->done && job->batches->empty()) std::exchange(job->done, nullptr)("");
+void Forwarder::Start(Peer& peer, Lane& lane, Jobs jobs) {
+  pb::StoreRequest request;
+  for (const std::shared_ptr<Job>& job : jobs) {
+    for (const CheckedBatch& batch : *job->batches) request.add_batches(batch.bytes);
   }
+  const auto call = lane.calls.insert(
+      lane.calls.end(), {.context = Within(kCallTimeout), .started_at = SystemClock().Steady(), .jobs = std::move(jobs)});
+  call->reader = peer.stub->AsyncStore(call->context.get(), request, loop_.queue());
+  call->reader->Finish(&call->reply, &call->status, loop_.Tag([this, &peer, &lane, call](bool) { OnReply(peer, lane, call); }));
 }
 
-void Forwarder::OnReply(size_t peer) {
-  const std::unique_ptr<Call> call = std::move(lanes_[peer].call);
-  Lane& lane = lanes_[peer];
-  lane.slow = false;
-  lane.last_ended = SystemClock().Steady();
-  lane.last_took = lane.last_ended - call->started_at;
+void Forwarder::OnReply(Peer& peer, Lane& lane, std::list<Call>::iterator place) {
+  std::list<Call> ended;
+  ended.splice(ended.end(), lane.calls, place);
+  Call& call = ended.front();
+  if (&lane == &peer.batches) {
+    peer.last_ended = SystemClock().Steady();
+    peer.last_took = peer.last_ended - call.started_at;
+  }
   if (stopped_) return;
-  Check(*call);
-  for (const std::shared_ptr<Job>& job : call->jobs) {
+  if (call.status.ok() && call.reply.disk() == own_disk_) {
+    call.status = {grpc::FAILED_PRECONDITION, "its data folder is a copy of this collector's"};
+  }
+  if (call.status.ok()) confirmed_at_ = std::max(confirmed_at_, call.started_at);
+  for (const std::shared_ptr<Job>& job : call.jobs) {
     --job->attempts;
     if (!job->done) continue;
-    if (call->status.ok()) {
+    if (call.status.ok()) {
       std::exchange(job->done, nullptr)("");
     } else if (job->attempts == 0 && !job->untried.empty()) {
       Route(job);
     } else if (job->attempts == 0) {
       std::exchange(job->done, nullptr)(
-          fmt::format("{}; {}: {}", kNoSecondCopy, peers_[peer].name, call->status.error_message()));
+          fmt::format("{}; {}: {}", kNoSecondCopy, peer.name, call.status.error_message()));
     }
   }
-  Pump(peer);
+  Pump(peer, lane);
 }
 
 void Forwarder::Stop() {
   stopped_ = true;
-  for (Lane& lane : lanes_) {
-    if (lane.call) lane.call->context->TryCancel();
-    if (lane.probe) lane.probe->context->TryCancel();
+  for (Peer& peer : peers_) {
+    for (const Lane* lane : {&peer.batches, &peer.heartbeats}) {
+      for (const Call& call : lane->calls) call.context->TryCancel();
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <memory>
 #include <string>
 #include <vector>
@@ -13,10 +14,10 @@
 
 namespace ripplemap {
 
-// Gets the second copy of batches onto another machine's disk. Each peer has one call in flight, and what
-// arrives meanwhile forms the next. When a peer shows no life, or another is twice as quick, its batches go
-// there as well, and the first sync counts. Use it only on the loop's thread, and Stop it before the loop
-// ends.
+// Gets the second copy of batches onto another machine's disk. What arrives during a call to a peer forms the
+// next, which waits for the first only briefly. When a peer shows no life, or another is twice as quick, its
+// batches go there as well, and the first sync counts. Use it only on the loop's thread, and Stop it before the
+// loop ends.
 class Forwarder {
  public:
   Forwarder(EventLoop& loop, CollectorSet peers, const PeerView& view, uint64_t own_disk);
@@ -46,31 +47,35 @@ class Forwarder {
   };
 
   struct Lane {
-    std::unique_ptr<pb::Collector::Stub> stub;
     Jobs waiting;
-    std::unique_ptr<Call> call;
-    std::unique_ptr<Call> probe;  // an empty call beside a long one, which waits for no disk
+    std::list<Call> calls;  // oldest first
+
+    Micros Age(Micros now) const { return calls.empty() ? 0 : now - calls.front().started_at; }
+  };
+
+  struct Peer {
+    std::string name;
+    std::unique_ptr<pb::Collector::Stub> stub;
+    Lane batches;
+    Lane heartbeats;  // empty calls, which wait for no disk
     Micros last_took = 0;
     Micros last_ended = 0;
     bool slow = false;
   };
 
-  bool Promising(size_t peer) const { return !lanes_[peer].slow && view_.CanStore(peer); }
+  bool Promising(size_t peer) const { return !peers_[peer].slow && view_.CanStore(peer); }
   Micros QuickestPace(Micros now) const;
   void Route(const std::shared_ptr<Job>& job);
-  void Hedge(const Jobs& jobs);
-  std::unique_ptr<Call> Start(size_t peer, const pb::StoreRequest& request,
-                              void (Forwarder::*on_reply)(size_t));
-  void Check(Call& call);
-  void Pump(size_t peer);
-  void OnProbed(size_t peer);
-  void OnReply(size_t peer);
+  void Hedge(Lane& lane);
+  void Pump(Peer& peer, Lane& lane);
+  void Start(Peer& peer, Lane& lane, Jobs jobs);
+  void OnReply(Peer& peer, Lane& lane, std::list<Call>::iterator place);
 
   EventLoop& loop_;
-  const CollectorSet peers_;
+  const CollectorSet links_;
   const PeerView& view_;
   const uint64_t own_disk_;
-  std::vector<Lane> lanes_;
+  std::vector<Peer> peers_;
   Micros confirmed_at_ = 0;  // when the latest call that succeeded began
   bool stopped_ = false;
 };

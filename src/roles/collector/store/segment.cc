@@ -28,7 +28,7 @@ Segment::Segment(Disk& disk, SegmentId id, uint64_t marker, std::function<void()
   const uint64_t size = log_->Size();
   if (size > 0 && size == end_) return;
   // A process that was killed may have left the log or its name unsynced.
-  log_->Sync();
+  if (size > 0) log_->Sync();
   disk_.SyncNames();
   log_->DropCache();
   const int damaged = ScanLog(*log_, end_, marker_, [this](const BatchSummary& batch, uint64_t offset) {

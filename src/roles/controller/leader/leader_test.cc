@@ -54,6 +54,10 @@ class Term : public testing::Test {
     });
   }
 
+  bool ComesToReach(uint32_t collectors) {
+    return Eventually([&] { return leader_->GetStatus().sites(0).collectors_reachable() == collectors; });
+  }
+
   // Keeps vouching until the term ends, and returns why it did.
   std::string WhyItEnds() {
     std::string why;
@@ -108,7 +112,7 @@ TEST_F(Term, SaysThatASiteLacksCollectors) {
   ASSERT_TRUE(ComesToSay("detector d1"));
   site_.Crash(0);
   site_.Crash(1);
-  EXPECT_TRUE(ComesToSay("experiments paused: 1 of its 3 collectors"));
+  EXPECT_TRUE(ComesToSay("of its 3 collectors take records, too few"));
 }
 
 TEST_F(Term, SaysThatNoDetectorIsRunning) {
@@ -148,11 +152,11 @@ TEST_F(Term, EndsWhenItLosesEveryDetectorAndCollector) {
   ASSERT_TRUE(ComesToSay("detector d1"));
   site_.Crash(0);
   site_.Crash(1);
-  ASSERT_TRUE(ComesToSay("1 of its 3 collectors"));
+  ASSERT_TRUE(ComesToReach(1));
   clock_.Advance(20 * kSecond);
   EXPECT_NO_THROW(Vouch());
   site_.Crash(2);
-  ASSERT_TRUE(ComesToSay("0 of its 3 collectors"));
+  ASSERT_TRUE(ComesToReach(0));
   clock_.Advance(20 * kSecond);
   EXPECT_THAT(WhyItEnds(), testing::HasSubstr("no detector and no collector"));
 }
