@@ -1,6 +1,5 @@
 #include "mesh/failover/failover.h"
 
-#include <absl/time/time.h>
 #include <algorithm>
 #include <array>
 #include <csignal>
@@ -13,6 +12,7 @@
 #include "mesh/bench/observer.h"
 #include "mesh/failover/firewall.h"
 #include "plumbing/base/clock.h"
+#include "plumbing/base/stop_signal.h"
 #include "plumbing/config/config.h"
 #include "roles/cluster/setup.h"
 #include "roles/etcd/client.h"
@@ -84,7 +84,9 @@ class Failovers {
     acknowledgements_["no_fault"].push_back(LongestWait(agents_.TakeTally()));
     SleepFor(kSealSpread);
     agents_.TakeTally();
-    while (agents_.TakeTally().latencies.empty()) SleepFor(kMillisecond);
+    do {
+      if (!SleepFor(kMillisecond, stop_)) throw Error("interrupted");
+    } while (agents_.TakeTally().latencies.empty());
     SleepFor(static_cast<Micros>(random_() % (kSealSpread / 2)));
   }
 
@@ -152,7 +154,6 @@ class Failovers {
     }
     const std::string kind = fmt::format("{}_{}", victim, harm);
     fmt::print(stderr, "{} ({})\n", kind, fmt::join(machine, " "));
-    if (std::getenv("FO_TIME")) fmt::print(stderr, "  at {}\n", absl::FormatTime(absl::Now()));
     if (!options_.collectors_only) {
       const double applying = Seconds(Publish() - start);
       const double publishing = Seconds(SystemClock().Steady() - start);
@@ -175,6 +176,7 @@ class Failovers {
   Testbed& testbed_;
   Agents& agents_;
   Firewall* firewall_;
+  const std::stop_token stop_ = StopOnSignal();
   std::mt19937_64 random_;
   pb::Catalog catalog_;
   uint32_t highest_ = 0;

@@ -110,9 +110,11 @@ void Forwarder::Start(Peer& peer, Lane& lane, Jobs jobs) {
     for (const CheckedBatch& batch : *job->batches) request.add_batches(batch.bytes);
   }
   const auto call = lane.calls.insert(
-      lane.calls.end(), {.context = Within(kCallTimeout), .started_at = SystemClock().Steady(), .jobs = std::move(jobs)});
+      lane.calls.end(),
+      {.context = Within(kCallTimeout), .started_at = SystemClock().Steady(), .jobs = std::move(jobs)});
   call->reader = peer.stub->AsyncStore(call->context.get(), request, loop_.queue());
-  call->reader->Finish(&call->reply, &call->status, loop_.Tag([this, &peer, &lane, call](bool) { OnReply(peer, lane, call); }));
+  call->reader->Finish(&call->reply, &call->status,
+                       loop_.Tag([this, &peer, &lane, call](bool) { OnReply(peer, lane, call); }));
 }
 
 void Forwarder::OnReply(Peer& peer, Lane& lane, std::list<Call>::iterator place) {

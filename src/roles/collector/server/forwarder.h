@@ -16,8 +16,8 @@ namespace ripplemap {
 
 // Gets the second copy of batches onto another machine's disk. What arrives during a call to a peer forms the
 // next, which waits for the first only briefly. When a peer shows no life, or another is twice as quick, its
-// batches go there as well, and the first sync counts. Use it only on the loop's thread, and Stop it before the
-// loop ends.
+// batches go there as well, and the first sync counts. Use it only on the loop's thread, and Stop it before
+// the loop ends.
 class Forwarder {
  public:
   Forwarder(EventLoop& loop, CollectorSet peers, const PeerView& view, uint64_t own_disk);

@@ -142,7 +142,7 @@ TEST_F(Term, EndsWhenTheEvidenceCannotBeSaved) {
   ASSERT_TRUE(ComesToSay("detector d1"));
   ASSERT_TRUE(Eventually([&] { return metrics_.Text().find("publish_seconds") != std::string::npos; }));
   machines_[1].down = machines_[2].down = true;
-  clock_.Advance(ShardDriver::kSavePeriod + kSpanLength);
+  clock_.Advance(ShardDriver::kCheckpointPeriod + kSpanLength);
   ASSERT_TRUE(Eventually([&] { return link_->failures > 0; }));
   clock_.Advance(ShardDriver::kLongestSilence + 1);
   EXPECT_THAT(WhyItEnds(), testing::HasSubstr("second copy"));

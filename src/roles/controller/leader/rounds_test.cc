@@ -26,7 +26,10 @@ struct FaultyLink final : ShardLink {
   pb::ShardReply Step(const pb::ShardRequest& request, const std::stop_token& stop) override {
     if (down) throw Error("connection refused");
     if (request.grant() > 0 && request.shard() == broken_shard) throw Error("the mapper failed");
-    while (frozen && !stop.stop_requested()) SleepFor(kMillisecond);
+    for (; frozen && !stop.stop_requested(); --stuck_calls) {
+      ++stuck_calls;
+      SleepFor(10 * kMillisecond);
+    }
     pb::ShardReply reply = shards.Step(request, stop);
     if (request.save() && lose_next_save.exchange(false)) throw Error("deadline exceeded");
     if (request.has_opening()) ++openings;
@@ -40,6 +43,7 @@ struct FaultyLink final : ShardLink {
   std::atomic<bool> lose_next_save = false;
   std::atomic<uint32_t> broken_shard = kNoShard;
   std::atomic<int> openings = 0;
+  std::atomic<int> stuck_calls = 0;
 };
 
 // Service N calls the next. Each report has one trial that tells nothing, so a test shows how many it
@@ -112,9 +116,18 @@ class Sharding : public testing::Test {
     EXPECT_GE(calls, std::exchange(calls_, calls));
   }
 
+  bool ShardsKeepUp() {
+    const auto busy = [](const auto& shard) {
+      return (shard.concluding || shard.saving) && shard.failure.empty();
+    };
+    return std::ranges::count_if(rounds_->shards(), busy) <=
+           link(0).stuck_calls + link(1).stuck_calls + link(2).stuck_calls;
+  }
+
+  // Time stands still while a shard works, so no limit runs out on a slow machine.
   bool ComesTo(const std::function<bool()>& condition) {
     return Eventually([&] {
-      clock_.ahead += 100 * kMillisecond;
+      if (ShardsKeepUp()) clock_.Advance(200 * kMillisecond);
       Step();
       return condition();
     });
@@ -166,7 +179,7 @@ class Sharding : public testing::Test {
   }
 
   const std::set<HostId> all_ = {0, 1, 2, 3, 4, 5};
-  HurriedClock clock_;
+  ManualClock clock_{SpanStart(SpanOf(SystemClock().Now()))};
   FakeMachines machines_;
   Archive archive_{machines_.members, &machines_[0]};
   FakeEtcd etcd_;
@@ -275,7 +288,7 @@ TEST_F(Sharding, AControllerServesOnlyTheNewestGrant) {
   EXPECT_THAT([&] { ask(1, 5, /*opening=*/false); }, FailsWith("has ended"));
   EXPECT_THAT([&] { ask(1, 6, /*opening=*/true); }, FailsWith("has ended"));
   EXPECT_NO_THROW(ask(2, 1, /*opening=*/false));
-  clock_.ahead += LocalShards::kIdleLife;
+  clock_.Advance(LocalShards::kIdleLife);
   shards.Sweep();
   EXPECT_THAT([&] { ask(2, 1, /*opening=*/false); }, FailsWith("has ended"));
 }
