@@ -85,7 +85,13 @@ One rule file serves every host, and nftables can't ask which host it is on. So 
 
 - Guarding that port on every unlisted local address would cut another service that has the port on another host.
 - Guessing that an unlisted address is the service's, and admitting its callers, would let in whoever calls any server on that port.
-- **Chosen:** the rules name the address as `NOT GUARDED`, and guard it once the catalog has it as a shared listener.
+- The first answer was to name the address as `NOT GUARDED`, until the catalog had it. A stranger still got in there.
+- Joining the client's "called 10.9.0.100" to the server's "this client called me" needs no new data. It fails for a client that also uses a fixed address, or calls two such servers.
+- **Chosen:** no guess is needed, because the server's agent sees which program's socket answered at that address. The map lists it in `unlisted_listeners`, and questions
+  treat it as a shared listener. The rule applies only where the address is local, so it follows a failover. In `shared/cases/floating-address` the stranger is now refused on both addresses.
+
+Three kinds of address are left out, since they mean different things on different hosts: a container's own, one that only the host's own programs call (such as a bridge's),
+and one at which two services have answered. The warning remains for those, and for servers without an agent.
 
 ## Reviewed lists, and the rules in force
 

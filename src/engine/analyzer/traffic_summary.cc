@@ -52,6 +52,8 @@ void TrafficSummary::Add(const HostSpan& span) {
   }
   for (const OtherTraffic& other : span.other)
     AddOther(other, owners[other.inbound ? kUnknownOwner : other.owner]);
+  for (const auto& [service, socket] : span.unlisted_listeners)
+    At({true, service, owners[kUnknownOwner], socket.address, socket.port, socket.udp}).tcp = !socket.udp;
   for (auto& [key, counts] : flows_)
     counts.open_connections = std::max(counts.open_connections, std::exchange(counts.open_now, 0));
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 #include "engine/budget/budget.h"
 #include "engine/mapper/rounding.h"
@@ -61,10 +62,28 @@ double RequestsPerSecond(const MapSources& sources, ServiceId service) {
   return sum;
 }
 
+void ListUnlistedListeners(const MapSources& sources, ServiceId service, pb::Map& map) {
+  std::set<Destination> sockets;
+  for (const HostId host : sources.catalog.HostsOf(service)) {
+    sources.inventory.host(host).ForEachFlow(
+        true, service, [&](const FlowKey& key, const HostTraffic::Flow&) {
+          if (key.port != 0) sockets.insert({key.address, static_cast<uint16_t>(key.port), key.udp});
+        });
+  }
+  for (const Destination& socket : sockets) {
+    pb::UnlistedListener& listener = *map.add_unlisted_listeners();
+    listener.set_service(sources.catalog.service(service).name());
+    listener.set_address(socket.address.ToString());
+    listener.set_port(socket.port);
+    listener.set_udp(socket.udp);
+  }
+}
+
 void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
   if (sources.catalog.service(service).retired()) return;
   const std::string& name = sources.catalog.service(service).name();
   (*map.mutable_requests_per_s())[name] = Rounded(RequestsPerSecond(sources, service));
+  ListUnlistedListeners(sources, service, map);
   if (const std::optional<Diagnosis> why = WhyUntested(sources, service)) {
     pb::Untested& untested = *map.add_untested();
     untested.set_service(name);

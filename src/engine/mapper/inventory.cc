@@ -23,7 +23,7 @@ double Faded(uint64_t spans) { return std::exp(-static_cast<double>(spans) / kSp
 double Seconds(uint64_t spans) { return std::max(kSpansAveraged * (1 - Faded(spans)), 1.0) * kSpanSeconds; }
 
 bool IsIdleOutside(const FlowKey& key, const HostTraffic::Flow& flow) {
-  return flow.requests == 0 && key.address != Address();
+  return !key.inbound && flow.requests == 0 && key.address != Address();
 }
 
 Address AddressIn(const std::string& bytes) {
@@ -171,7 +171,7 @@ void Inventory::Absorb(HostId id, const pb::HostSummary& summary, Micros at) {
   for (const pb::HostSummary::Flow& flow : summary.flows()) {
     if (!Concerns(flow, id, shard_)) continue;
     const auto requests = static_cast<float>(flow.requests());
-    if (flow.inbound() && !flow.address().empty()) {
+    if (flow.inbound() && !flow.address().empty() && flow.port() == 0) {
       const auto seconds = static_cast<float>(std::max(summary.spans(), 1U) * kSpanSeconds);
       AddOutsideClient(flow.service(), flow.udp(), AddressIn(flow.address()),
                        {.requests_per_s = requests / seconds,

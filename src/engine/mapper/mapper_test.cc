@@ -35,6 +35,21 @@ TEST_F(Mapping, ASeenCallIsListedUntilItIsProved) {
   EXPECT_EQ(RecomputeStatistic(tests_.at(0)), map_.edges(0).statistic());
 }
 
+TEST_F(Mapping, AnUnlistedListenerIsListedForADay) {
+  pb::HostSummary::Flow& flow = flows_[kData].emplace_back();
+  flow.set_inbound(true);
+  flow.set_service(kStore);
+  flow.set_address(Address::FromV4(0x0a000064).bytes.data(), sizeof(Address));
+  flow.set_port(5432);
+  Pass(kMinute);
+  ASSERT_EQ(map_.unlisted_listeners_size(), 1);
+  EXPECT_EQ(map_.unlisted_listeners(0).address(), "10.0.0.100");
+  EXPECT_EQ(map_.unexplained_size(), 1);
+  flows_[kData].clear();
+  Pass(kDay + 2 * kHour);
+  EXPECT_THAT(map_.unlisted_listeners(), IsEmpty());
+}
+
 TEST_F(Mapping, EvidenceAddsUpButNoSpanCountsTwice) {
   evidence_ = {MarksFor(kFrontCallsStore, 2)};
   const pb::HostReport report = ReportOf(kApp);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,15 @@ struct OtherTraffic {
   uint16_t server_port = 0;
   uint32_t count = 0;
   uint32_t owner = 0;  // of outgoing traffic: a place in HostSpan::owners
+};
+
+// A socket of the host's, such as one on a floating address, that the catalog lacks. A service answered other
+// machines there.
+struct UnlistedListener {
+  ServiceId service = kNoService;
+  Destination socket;
+
+  friend auto operator<=>(const UnlistedListener&, const UnlistedListener&) = default;
 };
 
 // The smallest group of a host's programs whose calls can be told from the others'.
@@ -86,6 +96,7 @@ struct HostSpan {
   // (because its span is incomplete, say) costs power and biases nothing.
   std::vector<ReplyTrial> reply_trials;
   std::vector<OtherTraffic> other;
+  std::set<UnlistedListener> unlisted_listeners;
 };
 
 }  // namespace ripplemap

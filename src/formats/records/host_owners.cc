@@ -73,7 +73,9 @@ void HostOwners::Collect(std::span<const Batch> batches) {
       found_.push_back({.record = &record});
       for (const ListenerRecord& listener : record.listeners) {
         service_by_listener_[listener] = kNoService;
-        if (listener.address != Address()) local_addresses_.insert(listener.address);
+        if (listener.address == Address()) continue;
+        local_addresses_.insert(listener.address);
+        if (!record.container.empty()) container_addresses_.insert(listener.address);
       }
     }
   }

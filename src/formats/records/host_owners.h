@@ -37,6 +37,8 @@ class HostOwners {
   ServiceId ServiceAt(const Destination& to) const;
   // Whether some owner listens on this very address.
   bool IsLocal(const Address& address) const { return local_addresses_.contains(address); }
+  // Whether that owner is in a container, so that the address may not be the host's.
+  bool IsContainers(const Address& address) const { return container_addresses_.contains(address); }
 
  private:
   struct Found {
@@ -58,6 +60,7 @@ class HostOwners {
   std::vector<Found> found_;                     // each distinct record
   std::vector<std::vector<uint32_t>> by_batch_;  // places in `found_`
   absl::flat_hash_set<Address> local_addresses_;
+  absl::flat_hash_set<Address> container_addresses_;
   // For each socket of an owner, the one catalogued service that the owner has on the same port, or
   // kNoService.
   absl::flat_hash_map<Destination, ServiceId> service_by_listener_;

@@ -155,12 +155,25 @@ class SpanBuilder {
         AddChannel(record, path, PartiesOf(path), owners_.Find(batch, record.owner));
       }
     }
+    for (const Path& path : with_messages_) AddIfUnlisted(path);
     for (const Batch& batch : batches_) {
       for (const CensusRecord& entry : batch.counted_flows) AddSilent(entry, entry.direction, entry.count);
       for (const FlowRecord& flow : batch.flows) {
         if (flow.kind == StartKind::kConnection && !flow.refused) AddSilent(flow.ends, flow.direction, 1);
       }
     }
+  }
+
+  // An address that only this host's own programs call, such as a bridge's, means nothing on other hosts.
+  void AddIfUnlisted(const Path& path) {
+    if (!path.inbound || catalog_.FindHost(path.server, result_.host) != kNoHost) return;
+    Path call = path;
+    call.inbound = false;
+    if (with_messages_.contains(call) || owners_.IsContainers(path.server)) return;
+    const Destination to = {.address = path.server, .port = path.server_port, .udp = path.udp};
+    const ServiceId service = owners_.ServiceAt(to);
+    if (service != kNoService && catalog_.FindService(result_.host, to) == kNoService)
+      result_.unlisted_listeners.insert({.service = service, .socket = to});
   }
 
   // New connections that carried no message, such as a load balancer's probes, matter to perimeters. Their

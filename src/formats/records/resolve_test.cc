@@ -192,6 +192,21 @@ TEST(Resolve, AnUnlistedAddressIsAServicesOnlyIfItsOwnSocketServesIt) {
   EXPECT_EQ(span.channels[0].requests.size(), 1);
   EXPECT_EQ(OwnerOf(span, 0).name, "db");
   EXPECT_EQ(span.other.at(0).service, kNoService);
+  const UnlistedListener floating = {span.channels[0].service, {At("10.9.9.1"), 8000}};
+  EXPECT_EQ(span.unlisted_listeners, std::set{floating});
+}
+
+TEST(Resolve, AContainersAddressOrOneThatIsOnlyCalledLocallyIsNoUnlistedListener) {
+  const OwnerRecord everywhere = {.command = "db", .listeners = {{.port = 8000}}};
+  ChannelRecord call = Request("172.17.0.1", 8000, 0);
+  call.inbound = false;
+  EXPECT_TRUE(
+      Resolve({WithOwners({everywhere}, {Request("172.17.0.1", 8000, 1), call})}).unlisted_listeners.empty());
+  const OwnerRecord box = {.container = "db",
+                           .listeners = {{At("10.0.0.1"), 8000}, {At("172.17.0.2"), 8000}}};
+  const HostSpan span = Resolve({WithOwners({box}, {Request("172.17.0.2", 8000, 1)})});
+  EXPECT_EQ(span.channels.size(), 1);
+  EXPECT_TRUE(span.unlisted_listeners.empty());
 }
 
 TEST(Resolve, ListsUncataloguedServersAndIdlePoolsWithTheirOwner) {

@@ -40,7 +40,7 @@ query::ServiceSet Select(const Graph& graph, const Request& request) {
   return inside;
 }
 
-Passage PassageOf(const Graph& graph, const query::Channel& channel) {
+Passage PassageOf(const query::Channel& channel) {
   const pb::Unexplained& traffic = *channel.traffic;
   Passage passage = {.from = channel.from, .host = channel.host, .to = channel.to};
   // Maps of format 1 give "::" for all the clients beyond their limit, and all maps for such servers.
@@ -48,10 +48,7 @@ Passage PassageOf(const Graph& graph, const query::Channel& channel) {
   const std::optional<Address> server = channel.to == kNoService && traffic.server_address() != "::"
                                             ? Address::Parse(traffic.server_address())
                                             : std::nullopt;
-  if (server) {
-    passage.server = {*server, static_cast<uint16_t>(traffic.port()), traffic.transport() == "udp"};
-    passage.to = graph.catalog().FindServer(channel.host, *passage.server).service;
-  }
+  if (server) passage.server = {*server, static_cast<uint16_t>(traffic.port()), traffic.transport() == "udp"};
   return passage;
 }
 
@@ -176,7 +173,7 @@ void Perimeter::Settle(Doubt doubt, std::span<const ServiceId> candidates) {
 void Perimeter::AddUnexplained(const query::Channel& channel) {
   const bool outward = channel.from != kNoService ? inside_[channel.from] : HostsAMember(channel.host);
   if (channel.to != kNoService && !inside_[channel.to] && !outward) return;
-  const Passage passage = PassageOf(graph_, channel);
+  const Passage passage = PassageOf(channel);
   const bool inward = passage.to != kNoService && inside_[passage.to];
   if (!inward && !outward) return;
   if (inward && outward && channel.from != kNoService) return Open(passage);

@@ -176,6 +176,33 @@ TEST_F(PerimeterTest, GuardsEveryListenerAndWarnsOfAnUnlistedAddress) {
   EXPECT_EQ(YAML::LoadAll(ToNetworkPolicies(perimeter, "p", "app")).size(), 1u);
 }
 
+TEST_F(PerimeterTest, AnAddressAtWhichOnlyThatServiceAnsweredIsGuardedAndItsCallersAdmitted) {
+  pb::Map map = ShopMap();
+  const auto answered = [&](const std::string& service, const std::string& address) {
+    pb::UnlistedListener& listener = *map.add_unlisted_listeners();
+    listener.set_service(service);
+    listener.set_address(address);
+    listener.set_port(5432);
+  };
+  answered("ledger", "10.0.1.200");
+  answered("ledger", "10.0.1.201");
+  answered("auth", "10.0.1.201");
+  answered("ledger", "10.0.0.1");  // a host's, by now
+  graph_ = GraphOf(map);
+  EXPECT_TRUE(Blocks({.services = {"ledger"}}, "10.0.0.1", "10.0.1.200", 5432));
+  EXPECT_FALSE(Blocks({.services = {"ledger"}}, "10.0.0.1", "10.0.1.201", 5432));
+  pb::Unexplained& call = *map.add_unexplained();
+  call.set_host("edge1");
+  call.set_server_address("10.0.1.200");
+  call.set_port(5432);
+  graph_ = GraphOf(map);
+  EXPECT_FALSE(Blocks({.services = {"ledger"}}, "10.0.0.1", "10.0.1.200", 5432));
+  EXPECT_THAT(
+      Firewall(Perimeter(graph_, {.services = {"ledger"}})).ToNftables("p"),
+      testing::AllOf(HasSubstr("10.0.1.200 . 5432 : jump"), testing::Not(HasSubstr("10.0.0.1 . 5432")),
+                     testing::Not(HasSubstr("NOT GUARDED"))));
+}
+
 TEST_F(PerimeterTest, AnUnheardHostIsNeverAdmittedButNamedIfItsCallsCouldBeMissing) {
   pb::Map map = ShopMap();
   map.set_format(2);

@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "questions/query/names.h"
+#include "questions/query/observed_catalog.h"
 #include "questions/source/map_summary.h"
 
 namespace ripplemap::query {
@@ -21,9 +22,19 @@ bool IsPrivate(const Address& address) {
   return bits >> 24 == 0x0a || bits >> 20 == 0xac1 || bits >> 16 == 0xc0a8 || bits >> 22 == 0x191;
 }
 
+ServiceId ServiceCalled(const Catalog& catalog, const Channel& channel) {
+  const pb::Unexplained& traffic = *channel.traffic;
+  const std::optional<Address> server = Address::Parse(traffic.server_address());
+  if (!server) return kNoService;
+  return catalog
+      .FindServer(channel.host,
+                  {*server, static_cast<uint16_t>(traffic.port()), traffic.transport() == "udp"})
+      .service;
+}
+
 }  // namespace
 
-Graph::Graph(std::shared_ptr<const pb::Map> map) : map_(std::move(map)), catalog_(map_->catalog()) {
+Graph::Graph(std::shared_ptr<const pb::Map> map) : map_(std::move(map)), catalog_(ObservedCatalog(*map_)) {
   for (const pb::Catalog::Service& service : map_->catalog().services()) {
     if (!service.retired()) by_name_.emplace(service.name(), nodes_.size());
     nodes_.push_back({&service});
@@ -69,6 +80,7 @@ void Graph::IndexUnexplained() {
                         .from = Intern(traffic.from())});
   }
   for (Channel& channel : channels) {
+    if (channel.to == kNoService) channel.to = ServiceCalled(catalog_, channel);
     if (channel.from != kNoService) {
       channel.clients = {channel.from};
       continue;

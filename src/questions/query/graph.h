@@ -61,6 +61,7 @@ class Graph {
   explicit Graph(std::shared_ptr<const pb::Map> map);
 
   const pb::Map& map() const { return *map_; }
+  // With the listeners that only traffic has shown.
   const Catalog& catalog() const { return catalog_; }
   // Computed on first use.
   const pb::ClusterStatus::MapSummary& summary() const;
