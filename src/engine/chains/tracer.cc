@@ -30,9 +30,8 @@ Tracer::Cause Tracer::Trace(SpanId span, uint32_t name, ServiceId callee, Servic
   const auto past = std::ranges::find(spans_, span, &Past::span);
   if (past == spans_.end()) return {};
   const auto calls = past->calls.find(callee);
-  if (calls == past->calls.end()) return {};
-  const auto call = std::ranges::find(calls->second, name, &Message::name);
-  return call == calls->second.end() ? Cause() : Trace(*past, call->at, callee, target);
+  if (calls == past->calls.end() || std::ranges::count(calls->second, name, &Message::name) != 1) return {};
+  return Trace(*past, std::ranges::find(calls->second, name, &Message::name)->at, callee, target);
 }
 
 // The answer rests on earlier calls alone. Whether this one was asked about may depend on its coin.
