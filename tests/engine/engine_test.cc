@@ -92,6 +92,14 @@ TEST(EngineTest, ALookupPrecedesTheCallAndDoesNotMakeIt) {
   EXPECT_THAT(outcome.Edges("precedes"), ElementsAre("names precedes store"));
 }
 
+// It gets 24 requests a minute and waits for nothing, so no hold of its own or of a reply can show its call.
+TEST(EngineTest, ProvesAQuietServicesCallByItsCallersHolds) {
+  const Mesh mesh = Load("tests/engine/quiet.json");
+  EXPECT_THAT(MapTruthfully(mesh, 90 * kMinute).Edges("calls"),
+              ElementsAre("front calls quiet", "quiet calls log"));
+  EXPECT_THAT(MapTruthfully(mesh, 600 * kMinute, {.placebo = true}).tests, IsEmpty());
+}
+
 TEST(EngineTest, ASharedGatewayLeadsEachCallerOnlyToItsOwnBackend) {
   EXPECT_THAT(MapTruthfully(Load("tests/engine/gateway.json"), 15 * kMinute).Edges("reaches"),
               ElementsAre("billing reaches gateway", "billing reaches ledger", "gateway reaches index",

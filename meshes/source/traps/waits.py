@@ -24,3 +24,41 @@ def reply_with_answer(s: Scene) -> None:
     s.client(call("a", reuse=1), rate=50)
     s.service("a", "1", call("b", wait=False, reuse=1), work(1.25, 0), instant=True)
     s.service("b", "2", work(1, 0), instant=True)
+
+
+def _queue_behind_job(s: Scene) -> None:
+    s.service("a", "1", work(5.4, 0.05), call("q", reuse=1))
+    s.service("b", "2")
+    s.service("q", "2", work(4, 0.05), workers=1)
+
+
+def job_ahead_in_queue(s: Scene) -> None:
+    """a waits for b: a job in its process does. It sets off a's request, and gets to q's worker first."""
+    poke = call("x", wait=False, reuse=1)
+    s.client(poke, work(2, 0.05), call("b", reuse=1), call("q", reuse=1), on="1", process="a", rate=10)
+    s.service("x", "3", call("a", reuse=1))
+    _queue_behind_job(s)
+
+
+def job_goes_on_from_poke(s: Scene) -> None:
+    """a waits for b: the same, but the job's call to b follows a reply, as a handler's second call would."""
+    poke = call("x", reuse=1)
+    s.client(poke, work(1.2, 0.05), call("b", reuse=1), call("q", reuse=1), on="1", process="a", rate=10)
+    s.service("x", "3", call("a", wait=False, reuse=1), work(0.2, 0.05))
+    _queue_behind_job(s)
+
+
+def job_on_same_timer(s: Scene) -> None:
+    """a waits for b: the same, but a timer with the requests' period starts the job."""
+    job = (work(1.8, 0.05), call("b", reuse=1), call("q", reuse=1))
+    s.client(*job, on="1", process="a", rate=3, arrivals="periodic")
+    s.client(call("a", reuse=1), rate=3, arrivals="periodic")
+    _queue_behind_job(s)
+
+
+def slow_steps_between_calls(s: Scene) -> None:
+    """No trap: a does wait for b and c, though slow steps hide its requests and its answers from c."""
+    s.client(call("a", reuse=1), rate=30)
+    s.service("a", "1", call("b", reuse=1), call("c", reuse=1), work(6, 0.1))
+    s.service("b", "2", work(40, 0.8))
+    s.service("c", "2")

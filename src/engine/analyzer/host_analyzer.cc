@@ -47,6 +47,7 @@ struct HostAnalyzer::State {
       services.at(here[i]).Analyze(span.span, channels, maker, briefing, parts[i]);
     });
     for (pb::HostReport& part : parts) {
+      for (pb::Relay& relay : *part.mutable_relays()) *report.add_relays() = std::move(relay);
       for (pb::Evidence& evidence : *part.mutable_evidence()) *report.add_evidence() = std::move(evidence);
     }
     races.Analyze(catalog, span, maker, briefing, report);

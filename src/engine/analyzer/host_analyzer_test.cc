@@ -23,13 +23,13 @@ class Analyzing : public testing::Test {
 
   // The highest statistic that any one test of each claim reaches.
   std::map<ClaimKey, double> Run(int spans) {
-    std::map<std::tuple<ClaimKey, uint32_t, uint32_t>, Tally> tallies;
+    std::map<std::tuple<ClaimKey, uint32_t, uint32_t, pb::Reading>, Tally> tallies;
     std::map<ClaimKey, double> highest;
     for (int i = 0; i < spans; ++i) {
       const pb::HostReport report = Analyze(traffic_.Next());
       if (report.has_wishes()) wishes_ = report.wishes();
       for (const pb::Evidence& evidence : report.evidence()) {
-        Tally& tally = tallies[{evidence.claim(), evidence.input(), evidence.output()}];
+        Tally& tally = tallies[{evidence.claim(), evidence.input(), evidence.output(), evidence.reading()}];
         tally.Add(evidence.tally());
         highest[evidence.claim()] = std::max(highest[evidence.claim()], RippleStatistic(tally));
       }

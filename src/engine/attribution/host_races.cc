@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <map>
 
+#include "engine/core/evidence.h"
 #include "engine/core/market.h"
 #include "engine/core/settled.h"
 #include "engine/core/split_work.h"
-#include "engine/core/timing_picture.h"
 
 namespace ripplemap {
 namespace {
@@ -49,8 +49,7 @@ pb::Evidence& AddEvidence(ClaimKey claim, const Race& race, const Tally& tally, 
 }
 
 void AddPicture(const Race& race, const LagLaw& law, pb::Evidence& evidence) {
-  DrawTimingPicture(race.input, race.output, *evidence.mutable_timing());
-  evidence.set_lag_us(law.likeliest());
+  DescribeTest(race.input, race.output, law.likeliest(), evidence);
 }
 
 }  // namespace

@@ -15,7 +15,6 @@ void ChannelHistory::Add(SpanId span, std::span<const Channel* const> channels) 
         static_cast<double>(channel->inbound ? channel->requests.size() : channel->replies.size());
     entry.per_s += weight * recorded * kSecond / std::max(channel->recorded_until, 1) + kLeastPerSecond;
     entry.last_seen = span;
-    if (channel->inbound) continue;
     for (const Channel::Peer& peer : channel->peers) {
       const auto place = std::ranges::lower_bound(entry.servers, peer.host);
       if (place == entry.servers.end() || *place != peer.host) entry.servers.insert(place, peer.host);

@@ -15,7 +15,7 @@ class ChannelHistory {
  public:
   struct Entry {
     double per_s = 0;             // messages that come in
-    std::vector<HostId> servers;  // of an outbound channel, in rising order
+    std::vector<HostId> servers;  // or the clients of an inbound channel, in rising order
     SpanId last_seen = 0;
 
     // Whether its records may be thinned.
@@ -25,6 +25,10 @@ class ChannelHistory {
   // Call it for every span that is analysed, with or without channels.
   void Add(SpanId span, std::span<const Channel* const> channels);
   const absl::btree_map<ChannelKey, Entry>& entries() const { return entries_; }
+  double PerSecond(ChannelKey key) const {
+    const auto found = entries_.find(key);
+    return found == entries_.end() ? 0 : found->second.per_s;
+  }
 
  private:
   absl::btree_map<ChannelKey, Entry> entries_;

@@ -135,29 +135,18 @@ std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
   return law;
 }
 
-LagLaw LagLaw::Prompt() const {
-  constexpr int kPromptBins = BinOf(3000);
-  LagLaw prompt = *this;
-  const float floor = log_ratios_[kPromptBins + 1];
-  for (int place = 0; place < kLagBins + 2; ++place)
-    prompt.log_ratios_[place] = place <= kPromptBins ? std::max(0.0F, log_ratios_[place] - floor) : 0;
-  prompt.usual_per_us_ *= std::exp(floor);
-  prompt.end_ = std::min(end_, BinStart(kPromptBins + 1));
-  return prompt;
-}
-
 // Twice the squared Hellinger distance between the held and the usual Poisson process. For a weak signal that
 // is the expected score, and for a perfect one it is about what the odds let a mark win.
-double LagLaw::Information(Offset hold) const {
-  const auto root = [this](Offset lag) { return std::exp(LogRatio(lag) / 2); };
+double LagLaw::Information(Offset hold, Offset cut) const {
+  const auto root = [&](Offset lag) { return std::exp(Before(cut, lag) / 2); };
   double sum = 0;
-  for (int bin = 0; BinStart(bin) < end_; ++bin) {
+  for (int bin = 0; BinStart(bin) < std::min(end_, cut); ++bin) {
     const Offset lag = BinMiddle(bin);
     const double here = root(lag);
     sum += BinWidth(bin) * std::pow(here - root(lag + hold), 2);
     if (lag < hold) sum += BinWidth(bin) * std::pow(here - 1, 2);
   }
-  return 2 * usual_per_us_ * sum;
+  return 2 * usual_per_us_ * std::exp(LogRatio(cut)) * sum;
 }
 
 }  // namespace ripplemap

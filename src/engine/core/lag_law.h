@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -11,13 +12,10 @@ namespace ripplemap {
 // makes a test slower, and can't make it pass.
 class LagLaw {
  public:
+  static constexpr Offset kUncut = BinStart(kLagBins);
+
   // Nothing if no lag stands out from chance.
   static std::optional<LagLaw> Fit(const LagHistogram& histogram);
-
-  // The part of the law that stands out within a few milliseconds. Of several calls that run side by side,
-  // only the last reply moves what follows, and promptly. The others precede it by a wide range of lags, and
-  // move nothing.
-  LagLaw Prompt() const;
 
   // The log of that ratio. It is 0 before first() and from end() on.
   float LogRatio(Offset lag) const {
@@ -28,10 +26,13 @@ class LagLaw {
            (position - static_cast<float>(bin)) * (log_ratios_[bin + 1] - log_ratios_[bin]);
   }
   // What one output at this lag adds to a trial's score: the log likelihood ratio of "held" to "not held".
-  float Score(Offset lag, Offset hold) const { return LogRatio(lag - hold) - LogRatio(lag); }
+  // Only the part of the law that stands out before `cut` is taken to move.
+  float Score(Offset lag, Offset hold, Offset cut = kUncut) const {
+    return Before(cut, lag - hold) - Before(cut, lag);
+  }
 
   // About how much evidence one mark gives, in nats, if the input does cause the outputs.
-  double Information(Offset hold) const;
+  double Information(Offset hold, Offset cut = kUncut) const;
 
   Offset first() const { return first_; }
   Offset end() const { return end_; }
@@ -42,6 +43,10 @@ class LagLaw {
   bool adds_outputs() const { return adds_outputs_; }
 
  private:
+  float Before(Offset cut, Offset lag) const {
+    return lag < cut ? std::max(0.0F, LogRatio(lag) - LogRatio(cut)) : 0;
+  }
+
   // At the middle of each bin, with one more at each end to interpolate towards.
   std::array<float, kLagBins + 2> log_ratios_{};
   Offset first_ = 0;

@@ -31,6 +31,15 @@ struct Demand {
 // holds on its own calls.
 void AddWishes(ServiceId caller, double requests_per_s, std::span<const Demand> demands, pb::Wishes& wishes);
 
+// Whether the budget can finish a test in good time. `nats_per_s` is its gain if every input were marked.
+bool CanFinish(ClaimKind kind, double nats_per_s);
+
+// Whether an instance is likely to have minutes with the 50 requests that a hold needs.
+constexpr bool MayEarnHolds(double requests_per_s) { return requests_per_s * 60 > 30; }
+
+// Asks the service's clients to relay their trials.
+void WishForRelays(ServiceId service, std::span<const HostId> clients, pb::Wishes& wishes);
+
 // A thinned channel is recorded whole if one of its calls takes a while to prove, until that seems hopeless.
 constexpr bool NeedsWholeRecords(Micros age) { return age >= kMinute && age <= 2 * kHour; }
 // Asks for them, on the host's channels to or from `service`.

@@ -1,24 +1,22 @@
 #include "engine/core/pair_tester.h"
 
-#include <cmath>
+#include <algorithm>
 
 #include "engine/core/times.h"
-#include "engine/stats/bets.h"
 
 namespace ripplemap {
 namespace {
 
-// A right law loses this many nats in about 1 test of 20.
-constexpr double kMostLoss = 3;
-// The chance that a law is cause and effect, before any bet. It only steers the marks.
+// The chance that a law is cause and effect, before any bet. It only steers the marks. Of several calls that
+// run side by side, every reply comes before what follows, but only the last one moves it, and promptly.
 constexpr float kLikely = 0.8F;
 constexpr float kUnlikely = 0.25F;
-constexpr uint32_t kFirstRestSpans = kMinute / kSpanLength;
-constexpr uint32_t kMostDoublings = 8;
 // A law that rests on this many pairs changes slowly, so it learns from fewer spans.
 constexpr uint64_t kManyPairs = 200'000;
 constexpr uint32_t kSpansForEachLesson = 8;
 constexpr uint32_t kHalfLifeSpans = 6 * kHour / kSpanLength;
+
+Offset CutOf(pb::Reading reading, Offset hold) { return reading == pb::PROMPT ? hold : LagLaw::kUncut; }
 
 }  // namespace
 
@@ -28,46 +26,37 @@ size_t LearningWork(size_t messages, size_t testers) {
   return std::max(kLeastWork, kWorkForEachMessage * messages / std::max<size_t>(testers, 1));
 }
 
-Tally PairTester::Bet(const Stream& input, const Stream& output) {
+Tally PairTester::Bet(const Stream& input, const Stream& output, pb::Reading reading) {
+  Bets& bets = bets_[reading];
   Tally tally;
+  double outputs_read = 0;
   for (const Flip& flip : input.flips) {
-    if (flip.at > scored_until_) break;
     const Offset hold = flip.coin.hold_us;
-    const Offset end = flip.at + law_->end() + hold;
-    if (flip.at < 0 || end > output.until || (flip.continued && output.channel->inbound)) continue;
+    const Offset cut = CutOf(reading, hold);
+    const Offset end = flip.at + std::min(law_->end(), cut) + hold;
+    if (flip.at < 0 || end > output.until || (flip.continued && reading == pb::LAST_REPLIES)) continue;
+    outputs_read += static_cast<double>(output.outputs.size()) * (end - flip.at) / output.until;
+    if (flip.at > bets.scored_until) continue;
     float score = 0;
     for (size_t i = CountBefore(output.outputs, flip.at + law_->first());
          i < output.outputs.size() && output.outputs[i] < end; ++i) {
-      if (output.MayWaitFor(flip, i)) score += law_->Score(output.outputs[i] - flip.at, hold);
+      if (output.MayWaitFor(flip, i)) score += law_->Score(output.outputs[i] - flip.at, hold, cut);
     }
     if (const int level = LevelOf(score); level != 0) tally.Add(flip.coin, level);
   }
   // A wide law on a busy channel has thousands of outputs for each trial. The next span then has only its
   // first trials scored, which is settled before its coins.
   constexpr double kMostOutputsRead = 500'000;
-  const double outputs_read = static_cast<double>(input.flips.size() * output.outputs.size()) *
-                              (law_->end() - law_->first()) / std::max(output.until, 1);
-  scored_until_ = outputs_read > kMostOutputsRead
-                      ? static_cast<Offset>(output.until * kMostOutputsRead / outputs_read)
-                      : kWholeSpan;
-  Review(tally);
+  bets.scored_until = outputs_read > kMostOutputsRead
+                          ? static_cast<Offset>(output.until * kMostOutputsRead / outputs_read)
+                          : kWholeSpan;
+  if (tally.empty()) return tally;
+  bets.belief.Add(tally);
+  bets.strength = static_cast<float>(bets.belief.Strength(bets.prior));
   return tally;
 }
 
-void PairTester::Review(const Tally& tally) {
-  if (tally.empty()) return;
-  recent_.Add(tally);
-  const double statistic = RippleStatistic(recent_);
-  wealth_ = static_cast<float>(std::exp(std::min(statistic, 2 * kMostLoss)));
-  if (statistic > -kMostLoss) return;
-  recent_ = {};
-  wealth_ = 1;
-  pairs_at_fit_ = 0;
-  resting_spans_ = kFirstRestSpans << std::min(rests_++, kMostDoublings);
-}
-
 void PairTester::Learn(const Stream& input, const Stream* output, size_t work) {
-  if (resting_spans_ > 0) --resting_spans_;
   if (++spans_ % kHalfLifeSpans == 0) {
     histogram_.Fade();
     pairs_at_fit_ = 0;
@@ -76,35 +65,30 @@ void PairTester::Learn(const Stream& input, const Stream* output, size_t work) {
   if (output == nullptr) return histogram_.Add(input.inputs, {}, input.until, work);
   histogram_.Add(input.inputs, output->outputs, std::min(input.until, output->until), work);
 
-  if (histogram_.pairs() > pairs_at_fit_ + pairs_at_fit_ / 2) Fit(!input.channel->inbound);
+  if (histogram_.pairs() > pairs_at_fit_ + pairs_at_fit_ / 2) Fit(!IsInbound(input.key));
 }
 
+// Bets that were made with an older law count for less, so a test that lost is tried again now and then.
 void PairTester::Fit(bool on_replies) {
   pairs_at_fit_ = histogram_.pairs();
-  std::optional<LagLaw> law = LagLaw::Fit(histogram_);
-  law_ = nullptr;
+  const std::optional<LagLaw> law = LagLaw::Fit(histogram_);
+  law_ = law ? std::make_unique<const LagLaw>(*law) : nullptr;
   if (!law) return;
-  double information = law->Information(kUsualHold);
-  prior_ = kLikely;
-  if (on_replies) {
-    // After each rest it tries the other reading of the law.
-    const LagLaw prompt = law->Prompt();
-    const double prompt_information = prompt.Information(kUsualHold);
-    const bool likelier = prompt_information * kLikely > information * kUnlikely;
-    if (prompt_information > 0 && likelier == (rests_ % 2 == 0)) {
-      law = prompt;
-      information = prompt_information;
-    } else {
-      prior_ = kUnlikely;
-    }
+  for (const pb::Reading reading : {pb::WHOLE, pb::PROMPT, pb::LAST_REPLIES}) {
+    Bets& bets = bets_[reading];
+    const auto information = [&](Offset hold) {
+      return static_cast<float>(law->Information(hold, CutOf(reading, hold)));
+    };
+    bets.belief.Fade();
+    bets.prior = on_replies && reading != pb::PROMPT ? kUnlikely : kLikely;
+    bets.strength = static_cast<float>(bets.belief.Strength(bets.prior));
+    bets.information = {information(kUsualHold), information(kLongHold)};
+    if (!on_replies) break;
   }
-  information_ = {static_cast<float>(information), static_cast<float>(law->Information(kLongHold))};
-  law_ = std::make_unique<const LagLaw>(*law);
 }
 
-double PairTester::Information(Offset hold) const {
-  const double odds = prior_ / (1 - prior_) * wealth_ / (1 + rests_);
-  return information_[hold == kLongHold] * odds / (1 + odds);
+double PairTester::Information(Offset hold, pb::Reading reading) const {
+  return bets_[reading].information[hold == kLongHold] * bets_[reading].strength;
 }
 
 }  // namespace ripplemap

@@ -20,11 +20,14 @@ constexpr double kShareForChance = 0.1;
 constexpr size_t kMostProgressPoints = 32;
 constexpr Micros kLongestLosingTest = 4 * kHour;
 
-std::string Describe(ChannelKey input, ChannelKey output, const Catalog& catalog) {
-  return fmt::format("holding {} {} moves {} {}", IsInbound(input) ? "requests to" : "replies from",
+std::string Describe(ClaimKey claim, ChannelKey input, ChannelKey output, pb::Reading reading,
+                     const Catalog& catalog) {
+  const bool relayed = input == RelayKey(FromOf(claim)) && KindOf(claim) == ClaimKind::kCalls;
+  const char* held = IsInbound(input) ? "requests to" : "replies from";
+  return fmt::format("holding {} {} moves {} {}{}", relayed ? "the work that sends requests to" : held,
                      catalog.service(ServiceOf(input)).name(),
                      IsInbound(output) ? "the answers of" : "calls to",
-                     catalog.service(ServiceOf(output)).name());
+                     catalog.service(ServiceOf(output)).name(), reading == pb::PROMPT ? " at once" : "");
 }
 
 void StoreProgress(const std::vector<std::pair<Micros, double>>& progress,
@@ -40,15 +43,19 @@ void StoreProgress(const std::vector<std::pair<Micros, double>>& progress,
 
 Ledger::Part& Ledger::PartFor(const pb::Evidence& evidence, Question& question) {
   const auto same_input = EqualRange(question.parts, evidence.input(), &Part::input);
-  const auto found = std::ranges::find(same_input, evidence.output(), &Part::output);
+  const auto found = std::ranges::find_if(same_input, [&](const Part& part) {
+    return part.output == evidence.output() && part.reading == evidence.reading();
+  });
   if (found != same_input.end()) return *found;
   // One input's weights are at most 1/3, 1/6, 1/10 and so on, which add up to 1. A part that proves nothing
   // costs about its weight in nats, so the later ones of a question with many get less.
   const auto rank = static_cast<double>(same_input.size());
   const double weight = 2 / ((rank + 2) * (rank + 3)) / (1 + static_cast<double>(question.parts.size()) / 8);
   const auto after = std::ranges::upper_bound(question.parts, evidence.input(), {}, &Part::input);
-  return *question.parts.insert(after,
-                                {.input = evidence.input(), .output = evidence.output(), .weight = weight});
+  return *question.parts.insert(after, {.input = evidence.input(),
+                                        .output = evidence.output(),
+                                        .reading = evidence.reading(),
+                                        .weight = weight});
 }
 
 void Ledger::Add(const pb::Evidence& evidence, HostId host, Micros at, const Claims& claims) {
@@ -120,7 +127,7 @@ void Ledger::Publish(ClaimKey key, const Catalog& catalog, Micros now, Claims& c
   const auto node = questions_.extract(key);
   if (node.empty()) return;
   const Question& question = node.mapped();
-  pb::TestRecord& record = records.emplace_back(RecordOf(question, catalog));
+  pb::TestRecord& record = records.emplace_back(RecordOf(key, question, catalog));
   record.set_threshold(Threshold(KindOf(key), claims));
   ripplemap::Conclude(record, key, "confirmed", catalog, now);
   Claim& claim = claims.Confirm(key, record);
@@ -133,7 +140,7 @@ void Ledger::Publish(ClaimKey key, const Catalog& catalog, Micros now, Claims& c
   questions_.erase(WithKind(key, ClaimKind::kReaches));
 }
 
-pb::TestRecord Ledger::RecordOf(const Question& question, const Catalog& catalog) {
+pb::TestRecord Ledger::RecordOf(ClaimKey key, const Question& question, const Catalog& catalog) {
   pb::TestRecord record;
   *record.mutable_opened() = StampOf(question.opened);
   std::vector<const Part*> parts;
@@ -141,7 +148,7 @@ pb::TestRecord Ledger::RecordOf(const Question& question, const Catalog& catalog
   std::ranges::stable_sort(parts, std::greater<>(), &Part::statistic);
   for (const Part* part : parts) {
     pb::TestRecord::Part& stored = *record.add_parts();
-    stored.set_name(Describe(part->input, part->output, catalog));
+    stored.set_name(Describe(key, part->input, part->output, part->reading, catalog));
     part->tally.Store(*stored.mutable_tally());
     stored.set_statistic(part->statistic);
     stored.set_weight(part->weight);
@@ -177,6 +184,7 @@ void Ledger::Store(pb::MapperState& state) const {
       pb::MapperState::Question::Part& out = *stored.add_parts();
       out.set_input(part.input);
       out.set_output(part.output);
+      out.set_reading(part.reading);
       out.set_weight(part.weight);
       part.tally.Store(*out.mutable_tally());
     }
@@ -198,6 +206,7 @@ void Ledger::Load(const pb::MapperState::Question& stored) {
   for (const auto& part : stored.parts()) {
     question.parts.push_back({.input = part.input(),
                               .output = part.output(),
+                              .reading = part.reading(),
                               .weight = part.weight(),
                               .tally = Tally(part.tally())});
   }

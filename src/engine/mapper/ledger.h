@@ -17,7 +17,7 @@ class Ledger {
   // It is one of `shards` ledgers, which keep `false_rate` together.
   Ledger(double false_rate, uint32_t shards) : false_rate_(false_rate), shards_(shards) {}
 
-  // `host` may be kNoHost. No trial may be added twice to the same claim, input and output.
+  // `host` may be kNoHost. No trial may be added twice to the same claim, input, output and reading.
   void Add(const pb::Evidence& evidence, HostId host, Micros at, const Claims& claims);
   void Conclude(const Catalog& catalog, Micros now, Claims& claims, std::vector<pb::TestRecord>& records);
   // Drops the questions that have had no evidence for a day, and those that have only lost for hours. If they
@@ -40,6 +40,7 @@ class Ledger {
   struct Part {
     uint32_t input = 0;
     uint32_t output = 0;
+    pb::Reading reading = pb::WHOLE;
     double weight = 0;
     Tally tally;
     double statistic = 0;
@@ -60,7 +61,7 @@ class Ledger {
 
   static Part& PartFor(const pb::Evidence& evidence, Question& question);
   static void Update(Question& question, Micros now);
-  static pb::TestRecord RecordOf(const Question& question, const Catalog& catalog);
+  static pb::TestRecord RecordOf(ClaimKey key, const Question& question, const Catalog& catalog);
   void Publish(ClaimKey key, const Catalog& catalog, Micros now, Claims& claims,
                std::vector<pb::TestRecord>& records);
 

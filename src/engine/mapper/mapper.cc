@@ -8,6 +8,7 @@
 #include "engine/mapper/draw_map.h"
 #include "engine/mapper/ledger.h"
 #include "engine/mapper/planner.h"
+#include "engine/mapper/relay_book.h"
 #include "engine/mapper/report_check.h"
 #include "engine/mapper/review.h"
 #include "engine/mapper/saved_state.h"
@@ -45,6 +46,7 @@ struct Mapper::State {
   Planner planner{shard};
 
   ChainBook chains;
+  RelayBook relays{shard};
   VersionPace pace;
   SectionsDue sections{shard};
   absl::btree_set<ClaimKey> unsaved;
@@ -99,6 +101,7 @@ struct Mapper::State {
     if (report.has_summary()) Summarize(host, report.summary(), at);
     for (const pb::Probe& probe : report.probes()) chains.Add(probe);
     if (report.has_wishes()) planner.SetWishes(host, report.wishes(), *catalog);
+    relays.Add(report);
     planner.NoteHeard(host);
     return true;
   }
@@ -120,6 +123,7 @@ struct Mapper::State {
       chains.NoteTurned(key);
     }
     briefings_due.merge(chains.TakeBriefingsDue());
+    briefings_due.merge(relays.TakeBriefingsDue(now));
     std::vector<pb::Briefing> briefings;
     for (const HostId host : std::exchange(briefings_due, {})) {
       pb::Briefing& briefing = briefings.emplace_back();
@@ -132,6 +136,7 @@ struct Mapper::State {
         }
       }
       chains.Brief(claims, now, briefing);
+      relays.Brief(briefing);
       std::sort(briefing.mutable_settled()->begin(), briefing.mutable_settled()->end());
     }
     return briefings;

@@ -34,6 +34,7 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
       service(id);
     if (FromOf(claim) == ToOf(claim)) throw Error("a report has evidence that a service calls itself");
     if (!std::isfinite(evidence.calls_per_request())) throw Error("a report has a rate that is not a number");
+    if (!pb::Reading_IsValid(evidence.reading())) throw Error("a report has an unknown kind of test");
     Tally::Check(evidence.tally());
     Tally::Check(evidence.timing());
   }
@@ -46,6 +47,11 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
     for (const ServiceId id : {FromOf(ripple.claim()), ToOf(ripple.claim())}) service(id);
     for (const ServiceId id : ripple.sharers()) service(id);
     if (!std::isfinite(ripple.statistic())) throw Error("a report has a statistic that is not a number");
+  }
+  for (const pb::Relay& relay : report.relays()) {
+    service(relay.service());
+    host(relay.server());
+    if (relay.span() != report.span()) throw Error("a report relays the trials of another span");
   }
   for (const pb::Wish& wish : report.wishes().list()) {
     service(wish.caller());

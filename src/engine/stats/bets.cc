@@ -11,10 +11,16 @@
 namespace ripplemap {
 namespace {
 
-constexpr std::array kRippleScales = {0.25, 0.5, 1.0, 2.0};
 constexpr std::array kSideStakes = {0.15, 0.4, 0.8, 1.0};
 constexpr std::array kAbsenceStakes = {0.12, 0.04, 0.012, 0.004, 0.0012};
 static_assert(kAbsenceStakes[0] * kTopScore < 1, "a bet must never lose all of its wealth");
+
+double LogOfMean(std::span<const double> logs) {
+  const double most = std::ranges::max(logs);
+  double sum = 0;
+  for (const double one : logs) sum += std::exp(one - most);
+  return most + std::log(sum / static_cast<double>(logs.size()));
+}
 
 // The log of the mean wealth of N bettors. `log_factor(i, entry)` is what one trial does to bettor i.
 template <size_t N, typename LogFactor>
@@ -23,10 +29,7 @@ double Mixture(const Tally& tally, LogFactor log_factor) {
   for (const Tally::Entry& entry : tally.entries()) {
     for (size_t i = 0; i < N; ++i) wealth[i] += static_cast<double>(entry.count) * log_factor(i, entry);
   }
-  const double most = *std::ranges::max_element(wealth);
-  double sum = 0;
-  for (const double one : wealth) sum += std::exp(one - most);
-  return most + std::log(sum / N);
+  return LogOfMean(wealth);
 }
 
 // Only test records of format 1 have the next two bets. This one reads marked trials alone.
@@ -46,17 +49,17 @@ double AbsentStatistic(const Tally& tally, double margin) {
 }
 
 // The log of what one trial does to each bettor on a ripple. Plans use few odds, so the same cells recur.
-const std::array<double, kRippleScales.size()>& RippleFactors(const Tally::Entry& entry) {
+const std::array<double, kRippleStakes.size()>& RippleFactors(const Tally::Entry& entry) {
   constexpr size_t kRemembered = 1021;
   struct Known {
     uint32_t cell = 0;  // one with no coin, which moves no wealth
-    std::array<double, kRippleScales.size()> factors{};
+    std::array<double, kRippleStakes.size()> factors{};
   };
   thread_local std::vector<Known> memory(kRemembered);
   Known& known = memory[entry.cell % kRemembered];
   if (std::exchange(known.cell, entry.cell) == entry.cell) return known.factors;
-  for (size_t i = 0; i < kRippleScales.size(); ++i) {
-    const double score = entry.odds() == 0 ? 0 : kRippleScales[i] * ScoreOf(entry.level());
+  for (size_t i = 0; i < kRippleStakes.size(); ++i) {
+    const double score = entry.odds() == 0 ? 0 : kRippleStakes[i] * ScoreOf(entry.level());
     known.factors[i] = (entry.marked() ? score : 0.0) - std::log1p(entry.odds() * std::expm1(score));
   }
   return known.factors;
@@ -65,8 +68,35 @@ const std::array<double, kRippleScales.size()>& RippleFactors(const Tally::Entry
 }  // namespace
 
 double RippleStatistic(const Tally& tally) {
-  return Mixture<kRippleScales.size()>(
-      tally, [](size_t i, const Tally::Entry& entry) { return RippleFactors(entry)[i]; });
+  RippleBelief belief;
+  belief.Add(tally);
+  return belief.Statistic();
+}
+
+void RippleBelief::Add(const Tally& tally) {
+  for (const Tally::Entry& entry : tally.entries()) {
+    const auto& factors = RippleFactors(entry);
+    for (size_t i = 0; i < wealth_.size(); ++i) wealth_[i] += static_cast<double>(entry.count) * factors[i];
+  }
+}
+
+void RippleBelief::Fade() {
+  for (double& wealth : wealth_) wealth /= 2;
+}
+
+double RippleBelief::Statistic() const { return LogOfMean(wealth_); }
+
+// Each stake's wealth is the likelihood of a ripple of that size, whose evidence grows with its square.
+double RippleBelief::Strength(double prior) const {
+  const double most = std::max(0.0, std::ranges::max(wealth_));
+  double all = (1 - prior) * std::exp(-most);
+  double strength = 0;
+  for (size_t i = 0; i < wealth_.size(); ++i) {
+    const double chance = prior / kRippleStakes.size() * std::exp(wealth_[i] - most);
+    all += chance;
+    strength += chance * std::min(1.0, kRippleStakes[i] * kRippleStakes[i]);
+  }
+  return strength / all;
 }
 
 double SilentStatistic(const Tally& tally, double margin) {

@@ -3,14 +3,33 @@
 // of a few fixed stakes, so scores need only be right up to a factor.
 #pragma once
 
+#include <array>
 #include <span>
 
 #include "engine/stats/tally.h"
 
 namespace ripplemap {
 
+inline constexpr std::array kRippleStakes = {0.25, 0.5, 1.0, 2.0};
+
 // Null: the marks don't affect the scores. A positive score is a guess that the trial was marked.
 double RippleStatistic(const Tally& tally);
+
+// What the bets so far suggest about a ripple's strength. It steers the marks, and proves nothing.
+class RippleBelief {
+ public:
+  void Add(const Tally& tally);
+  // Halves the weight of all that was added.
+  void Fade();
+
+  // As RippleStatistic(), but for the fading.
+  double Statistic() const;
+  // The share of a full ripple's evidence to expect from the next mark. `prior` is the chance of any ripple.
+  double Strength(double prior) const;
+
+ private:
+  std::array<double, kRippleStakes.size()> wealth_{};  // logs
+};
 
 // Counts complete spans with no call, and none in between.
 // Null: each span has a call with a chance of at least `margin`.

@@ -1,4 +1,4 @@
-#include "engine/core/timing_picture.h"
+#include "engine/core/evidence.h"
 
 #include <algorithm>
 
@@ -7,7 +7,18 @@
 
 namespace ripplemap {
 
-void DrawTimingPicture(const Stream& input, const Stream& output, pb::Tally& out) {
+pb::Evidence* AddEvidence(ClaimKey claim, ChannelKey input, ChannelKey output, const Tally& tally,
+                          pb::HostReport& report) {
+  if (tally.empty()) return nullptr;
+  pb::Evidence* evidence = report.add_evidence();
+  evidence->set_claim(claim);
+  evidence->set_input(input);
+  evidence->set_output(output);
+  tally.Store(*evidence->mutable_tally());
+  return evidence;
+}
+
+void DescribeTest(const Stream& input, const Stream& output, Offset lag, pb::Evidence& evidence) {
   constexpr size_t kMostTrials = 64;
   constexpr Offset kLongest = kTimingBins * kTimingBinUs;
   Tally tally;
@@ -18,7 +29,8 @@ void DrawTimingPicture(const Stream& input, const Stream& output, pb::Tally& out
     for (const Offset at : Between(output.outputs, flip.at, flip.at + kLongest))
       tally.Add(arm, (at - flip.at) / kTimingBinUs);
   }
-  tally.Store(out);
+  tally.Store(*evidence.mutable_timing());
+  evidence.set_lag_us(lag);
 }
 
 }  // namespace ripplemap

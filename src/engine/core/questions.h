@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include "engine/core/channel_history.h"
+#include "engine/core/pair_tester.h"
+
+namespace ripplemap {
+
+// What can be asked about a service and one callee B. Each pair of an input and an output is a test:
+enum class Ask : uint8_t {
+  kCalls,        // does any other input move the calls to B, or do B's replies move any other output?
+  kWaits,        // do B's replies move the answers?
+  kForRequests,  // do requests move the calls to B, or the replies to another call that they move?
+  kRelay,        // which input moves the calls to B? Its trials are worth relaying.
+};
+
+// The open questions of one service on one host, and the tests that answer them best.
+//
+// Answers that move long after a reply may only be queuing behind a background job that made the call. So
+// such a test of a wait is used only once the call is shown to be made for requests.
+class Questions {
+ public:
+  using Pair = std::pair<ChannelKey, ChannelKey>;  // the input and the output
+  using Streams = absl::btree_map<ChannelKey, Stream>;
+  struct Test {
+    Pair pair;
+    pb::Reading reading = pb::WHOLE;
+    PairTester* tester = nullptr;
+    Tally tally;  // from Bet(), until Learn()
+  };
+  struct Question {
+    Micros age = 0;
+    std::vector<Test> best;  // the most telling first
+  };
+  using Key = std::pair<ServiceId, Ask>;  // with the callee
+
+  explicit Questions(ServiceId service) : service_(service) {}
+
+  // Call it for every span. It opens those that are `wanted` of the callees in `history`, and closes the
+  // rest.
+  void Update(SpanId span, const ChannelHistory& history, absl::FunctionRef<bool(ServiceId, Ask)> wanted);
+  // These two follow, in this order, if the span has traffic. `messages` is how many the streams have.
+  void Bet(SpanId span, const Streams& streams, size_t messages);
+  void Learn(const Streams& streams, size_t messages, const ChannelHistory& history);
+
+  const absl::btree_map<Key, Question>& open() const { return open_; }
+  // Null unless the pair serves an open question, and has a law.
+  const PairTester* Promising(Pair pair) const;
+
+ private:
+  absl::InlinedVector<Key, 4> ServedBy(Pair pair) const;
+  void ChooseTests(const ChannelHistory& history);
+
+  ServiceId service_;
+  absl::btree_map<Key, Question> open_;
+  absl::btree_map<Pair, std::unique_ptr<PairTester>> testers_;
+  absl::btree_map<ServiceId, SpanId> for_requests_;  // callees, and when that was shown
+  bool wait_blocked_ = false;                        // a test of a wait lacks only that
+};
+
+}  // namespace ripplemap
