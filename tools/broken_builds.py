@@ -198,7 +198,7 @@ FLAWS = {
     "wrong-statistic": flaw(
         "evidence",
         "but its evidence gives",
-        ("src/engine/stats/bets.cc", "std::log(sum / N)", "std::log(sum)"),
+        ("src/engine/stats/bets.cc", "(sum / static_cast<double>(logs.size()))", "(sum)"),
     ),
     "no-threshold": flaw(
         "evidence",
