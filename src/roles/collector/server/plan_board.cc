@@ -47,11 +47,9 @@ pb::PlanPushReply PlanBoard::Push(const pb::PlanPush& push) {
 
   Plans plans;
   for (const auto& [host, bytes] : push.plans()) {
-    const auto plan = std::make_shared<const pb::HostPlan>(JoinShares(bytes));
     const auto old = plans_.find(host);
-    const bool unchanged =
-        old != plans_.end() && old->second->SerializeAsString() == plan->SerializeAsString();
-    plans[host] = unchanged ? old->second : plan;
+    const bool unchanged = old != plans_.end() && old->second->shares == bytes;
+    plans[host] = unchanged ? old->second : std::make_shared<Plan>(bytes);
   }
   if (push.fence() > fence_) SaveFence(push.fence());
   const std::scoped_lock lock(mutex_);
@@ -70,8 +68,7 @@ pb::PlanPushReply PlanBoard::Renew(const pb::PlanRenewal& renewal) {
   if (renewal.fence() != fence_ || renewal.renewed_serial() != plans_serial_) reply.set_accepted(false);
   if (!reply.accepted()) return reply;
   Plans changed;  // then the plans that they replace, which are freed once the lock is gone
-  for (const auto& [host, bytes] : renewal.changed())
-    changed[host] = std::make_shared<const pb::HostPlan>(JoinShares(bytes));
+  for (const auto& [host, bytes] : renewal.changed()) changed[host] = std::make_shared<Plan>(bytes);
   const std::scoped_lock lock(mutex_);
   for (auto& [host, plan] : changed) {
     plans_[host].swap(plan);
@@ -92,10 +89,16 @@ void PlanBoard::SaveFence(uint64_t fence) {
 }
 
 PlanBoard::Posting PlanBoard::For(const std::string& host) const {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   const auto found = plans_.find(host);
   if (found == plans_.end()) return {nullptr, fence_, serial_, 0};
-  return {found->second, fence_, serial_, std::max<Micros>(fresh_until_ - clock_.Steady(), 0)};
+  const std::shared_ptr<Plan> plan = found->second;
+  Posting posting{.plan = {plan, &plan->joined}, .fence = fence_, .serial = serial_};
+  const Micros fresh_until = fresh_until_;
+  lock.unlock();
+  std::call_once(plan->once, [&] { plan->joined = JoinShares(plan->shares); });
+  posting.fresh_for = std::max<Micros>(fresh_until - clock_.Steady(), 0);
+  return posting;
 }
 
 }  // namespace ripplemap

@@ -37,7 +37,15 @@ class PlanBoard {
   uint64_t fence() const { return For({}).fence; }
 
  private:
-  using Plans = absl::flat_hash_map<std::string, std::shared_ptr<const pb::HostPlan>>;
+  // Most hosts report to another collector, so a plan is parsed only when it is asked for.
+  struct Plan {
+    explicit Plan(std::string bytes) : shares(std::move(bytes)) {}
+
+    std::string shares;
+    std::once_flag once;
+    pb::HostPlan joined;
+  };
+  using Plans = absl::flat_hash_map<std::string, std::shared_ptr<Plan>>;
 
   using Deadlines = google::protobuf::RepeatedPtrField<pb::CollectorTime>;
 
