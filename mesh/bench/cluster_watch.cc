@@ -19,7 +19,12 @@ void ClusterWatch::Durations::Follow(std::map<std::string, double>& metrics) {
 
 Json ClusterWatch::Durations::Figures() const {
   if (seconds.empty()) return {{"count", 0}};
-  return {{"count", count}, {"mean_s", sum / count}, {"max_s", std::ranges::max(seconds)}};
+  std::vector<double> sorted = seconds;
+  std::ranges::sort(sorted);
+  return {{"count", count},
+          {"mean_s", sum / count},
+          {"p90_s", sorted[sorted.size() * 9 / 10]},
+          {"max_s", sorted.back()}};
 }
 
 ClusterWatch::ClusterWatch(Testbed& testbed)

@@ -99,6 +99,10 @@ class RoundsRun {
 
   Json Run(const std::vector<SpanReports>& spans, SpanId count) {
     while (Sync({}).assignments().empty()) Pause();
+    while (control_->ListVersions(kNewestVersion, 1).versions().empty()) {
+      Sync({});
+      Pause();
+    }
     ClusterWatch watch(testbed_);
     ProofWatch proofs(testbed_.Connect());
     const SpanId first = SpanOf(SystemClock().Now());
@@ -161,6 +165,7 @@ class RoundsRun {
       throw Error("the leader refused some reports");
     Json figures = {{"services", catalog_.service_count()}, {"hosts", catalog_.host_count()}};
     figures.update(watch.Figures());
+    figures["shards"] = shards_;
     figures["proofs_readable"] = proofs.Figures();
     const Micros start = SystemClock().Steady();
     figures["edges"] = control_->GetMap(kNewestVersion)->edges_size();

@@ -1,6 +1,7 @@
 #include "engine/mapper/planner.h"
 
 #include <absl/container/btree_set.h>
+#include <absl/hash/hash.h>
 #include <google/protobuf/io/coded_stream.h>
 
 #include <algorithm>
@@ -44,15 +45,17 @@ void Planner::SetWishes(HostId id, const pb::Wishes& wishes, const Catalog& cata
   std::vector<const pb::Wish*> mine;
   std::string bytes;
   std::string one;
+  size_t own_hash = 0;
   for (const pb::Wish& wish : wishes.list()) {
     if (!shard_.Has(wish.caller())) continue;
     mine.push_back(&wish);
     wish.SerializeToString(&one);
     AppendField(pb::Wishes::kListFieldNumber, one, bytes);
+    if (wish.kind() != pb::Wish::ON_REPLIES) own_hash = absl::HashOf(own_hash, one);
   }
   if (bytes == hosts_[id].wishes) return;
   hosts_[id].wishes = bytes;
-  SetOwnRules(id, mine, catalog);
+  if (std::exchange(hosts_[id].own_hash, own_hash) != own_hash) SetOwnRules(id, mine, catalog);
   SetReplyRules(id, RepliesAskedFor(mine, catalog), catalog);
 }
 

@@ -41,6 +41,7 @@ class Planner {
   struct Host {
     std::string wishes;
     Asked asked;
+    size_t own_hash = 0;                                // of the wishes that are not for replies
     std::string whole_ports;                            // a HostPlan with these alone
     absl::btree_map<ServiceId, std::string> own_rules;  // InstancePlans, from its own wishes
     absl::btree_map<std::pair<ServiceId, HostId>, std::string> reply_rules;  // by service here, and client

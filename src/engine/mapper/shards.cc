@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/mapper/inventory.h"
+#include "plumbing/base/error.h"
 
 namespace ripplemap {
 
@@ -33,9 +34,9 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
   return parts;
 }
 
-pb::Briefing MergeBriefings(std::span<const pb::Briefing* const> parts) {
+pb::Briefing JoinBriefings(const std::string& bytes) {
   pb::Briefing whole;
-  for (const pb::Briefing* part : parts) whole.MergeFrom(*part);
+  if (!whole.ParseFromString(bytes)) throw Error("a briefing is malformed");
   std::sort(whole.mutable_settled()->begin(), whole.mutable_settled()->end());
   return whole;
 }

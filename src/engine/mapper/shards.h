@@ -2,7 +2,7 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
+#include <string>
 #include <vector>
 
 #include "proto/analysis.pb.h"
@@ -12,7 +12,7 @@ namespace ripplemap {
 // What each shard needs of a report. Every part has the host and the span, and every shard must get its part.
 std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t shards);
 
-// Takes the newest parts for one host, of which there must be at least one. Any shard may be missing.
-pb::Briefing MergeBriefings(std::span<const pb::Briefing* const> parts);
+// From the shards' newest Briefings for one host, serialized end to end. Throws Error if they are malformed.
+pb::Briefing JoinBriefings(const std::string& bytes);
 
 }  // namespace ripplemap

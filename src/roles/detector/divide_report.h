@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "proto/analysis.pb.h"
 #include "proto/leader.pb.h"
 
 namespace ripplemap::detector {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/mapper/shards.h"
 #include "plumbing/base/file.h"
 #include "roles/detector/divide_report.h"
 
@@ -60,6 +61,8 @@ pb::SyncRequest Workload::MakeRequest() const {
 void Workload::TakeReply(pb::SyncReply reply) {
   std::shared_ptr<const Catalog> catalog;
   if (reply.has_catalog()) catalog = std::make_shared<const Catalog>(std::move(*reply.mutable_catalog()));
+  std::vector<pb::Briefing> briefings;
+  for (const std::string& bytes : reply.briefings()) briefings.push_back(JoinBriefings(bytes));
   const std::scoped_lock lock(mutex_);
   if (reply.lineage() != lineage_) hosts_.clear();
   if (catalog) catalog_ = std::move(catalog);
@@ -70,7 +73,7 @@ void Workload::TakeReply(pb::SyncReply reply) {
     host.Follow(assignment);
   }
   hosts_ = std::move(assigned);
-  for (pb::Briefing& briefing : *reply.mutable_briefings()) {
+  for (pb::Briefing& briefing : briefings) {
     const auto found = hosts_.find(briefing.host());
     if (found != hosts_.end())
       found->second.briefing = std::make_shared<const pb::Briefing>(std::move(briefing));

@@ -17,8 +17,8 @@ namespace {
 constexpr size_t kCopies = 2;
 constexpr size_t kBytesPerWrite = 16 * kMebibyte;
 constexpr std::chrono::milliseconds kWaitForSecondSite(500);
-// A member that is further behind is left to repair itself.
-constexpr int kMaxWritesInFlight = 4;
+// Enough for all of a controller's shards at once. A member that is further behind is left to repair itself.
+constexpr int kMaxWritesInFlight = 32;
 
 std::vector<pb::ReplicaWrite> SplitIntoWrites(std::vector<pb::Blob> blobs,
                                               const std::optional<pb::ReplicaRecord>& proposal) {

@@ -123,7 +123,7 @@ void Dispatcher::Brief(const std::string& detector, pb::SyncReply& reply) const 
   for (const Host* host : due) {
     *reply.add_briefings() = host->briefing;
     reply.set_briefing_serial(host->briefing_serial);
-    bytes += host->briefing.ByteSizeLong();
+    bytes += host->briefing.size();
     if (bytes >= kBriefingBytesPerReply) break;
   }
 }
@@ -176,10 +176,10 @@ void Dispatcher::SetCatalog(std::shared_ptr<const Catalog> catalog) {
   }
 }
 
-void Dispatcher::AddBriefings(std::vector<pb::Briefing> briefings) {
+void Dispatcher::AddBriefings(std::map<HostId, std::string> briefings) {
   const std::scoped_lock lock(mutex_);
-  for (pb::Briefing& briefing : briefings) {
-    Host& host = hosts_.at(briefing.host());
+  for (auto& [id, briefing] : briefings) {
+    Host& host = hosts_.at(id);
     host.briefing = std::move(briefing);
     host.briefing_serial = ++last_serial_;
   }

@@ -30,7 +30,7 @@ class Dispatcher {
   // Gives out the hosts of detectors that are silent or can't read them, and evens out the load.
   void Rebalance();
   void SetCatalog(std::shared_ptr<const Catalog> catalog);
-  void AddBriefings(std::vector<pb::Briefing> briefings);
+  void AddBriefings(std::map<HostId, std::string> briefings);
   void SetSaved(const std::vector<SpanId>& saved);
 
   // Each host's come in the order of their spans.
@@ -51,7 +51,7 @@ class Dispatcher {
     double records_per_s = 0;
     SpanId received = -1;
     SpanId saved = -1;
-    pb::Briefing briefing;
+    std::string briefing;
     uint64_t briefing_serial = 0;  // unique; 0 while there is no briefing
   };
   struct Outage {

@@ -62,9 +62,7 @@ TEST_F(Dispatching, ReportsMeantForAnotherLeaderWait) {
 }
 
 TEST_F(Dispatching, ASilentDetectorsHostsMoveWithTheirBriefings) {
-  std::vector<pb::Briefing> briefings(2);
-  briefings[1].set_host(1);
-  dispatcher_.AddBriefings(briefings);
+  dispatcher_.AddBriefings({{0, "first"}, {1, "second"}});
   dispatcher_.Sync("d1", Holding({0}, {11}));
   pb::SyncRequest request = Holding({1});
   request.set_briefing_serial(dispatcher_.Sync("d2", request).briefing_serial());
@@ -76,7 +74,7 @@ TEST_F(Dispatching, ASilentDetectorsHostsMoveWithTheirBriefings) {
   EXPECT_EQ(reply.assignments(0).received(), 11);
   EXPECT_EQ(reply.assignments(0).saved(), 10);
   ASSERT_EQ(reply.briefings_size(), 1);
-  EXPECT_EQ(reply.briefings(0).host(), 0);
+  EXPECT_EQ(reply.briefings(0), "first");
 }
 
 TEST_F(Dispatching, ASpanIsWholeWithoutAHostThatHasFallenSilent) {

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "engine/mapper/plan_shares.h"
-#include "engine/mapper/shards.h"
 
 namespace ripplemap::controller {
 
@@ -21,9 +20,9 @@ void PlanMerger::Add(uint32_t shard, pb::ShardReply reply) {
     new_plans_.insert(host);
     shares.plans[host] = std::move(plan);
   }
-  for (pb::Briefing& briefing : *reply.mutable_briefings()) {
-    new_briefings_.insert(briefing.host());
-    shares.briefings[briefing.host()].Swap(&briefing);
+  for (auto& [host, briefing] : *reply.mutable_briefings()) {
+    new_briefings_.insert(host);
+    shares.briefings[host] = std::move(briefing);
   }
 }
 
@@ -47,15 +46,14 @@ PlanBoard::Plans PlanMerger::TakePlans() {
   return plans;
 }
 
-std::vector<pb::Briefing> PlanMerger::TakeBriefings() {
-  std::vector<pb::Briefing> briefings;
+std::map<HostId, std::string> PlanMerger::TakeBriefings() {
+  std::map<HostId, std::string> briefings;
   for (const HostId host : std::exchange(new_briefings_, {})) {
-    std::vector<const pb::Briefing*> parts;
+    std::string& joined = briefings[host];
     for (const Shares& shares : shards_) {
-      const auto found = shares.briefings.find(host);
-      if (found != shares.briefings.end()) parts.push_back(&found->second);
+      if (const auto found = shares.briefings.find(host); found != shares.briefings.end())
+        joined += found->second;
     }
-    briefings.push_back(MergeBriefings(parts));
   }
   return briefings;
 }

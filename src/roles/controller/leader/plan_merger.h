@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "engine/catalog/catalog.h"
@@ -9,7 +11,7 @@
 
 namespace ripplemap::controller {
 
-// Keeps each shard's share of each host's plan and briefing, and joins those that change. Plans stay as
+// Keeps each shard's share of each host's plan and briefing, and joins those that change. Both stay as
 // bytes, which take a fraction of the memory and the time. Not thread-safe.
 class PlanMerger {
  public:
@@ -23,12 +25,12 @@ class PlanMerger {
 
   // Of the hosts for which something has changed since the last call.
   PlanBoard::Plans TakePlans();
-  std::vector<pb::Briefing> TakeBriefings();
+  std::map<HostId, std::string> TakeBriefings();
 
  private:
   struct Shares {
     absl::flat_hash_map<HostId, std::string> plans;
-    absl::flat_hash_map<HostId, pb::Briefing> briefings;
+    absl::flat_hash_map<HostId, std::string> briefings;
     bool stopped = false;
   };
 

@@ -47,14 +47,15 @@ Rounds::Rounds(Parts parts, const Claim& claim, const std::function<Founding()>&
   next_.settings = head.settings();
   next_.saved_spans = publisher_.ReadSavedSpans();
   catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, head.settings().catalog()));
-  const uint32_t shards =
-      CountShards(head, parts_.shards > 0 ? parts_.shards : ShardsFor(parts_.archive.members().size()));
+  const uint32_t shards = CountShards(
+      head, parts_.shards > 0 ? parts_.shards
+                              : ShardsFor(parts_.archive.members().size(), catalog_->service_count()));
   dispatcher_ = std::make_unique<Dispatcher>(parts_.clock, head.term(), head.lineage(), catalog_,
                                              next_.saved_spans, shards);
   NoteHead();
   last_span_ = SpanOf(dispatcher_->Now()) - 1;
   round_revision_ = RevisionOf(next_.settings);
-  last_round_at_ = parts_.clock.Steady();
+  round_opened_at_ = last_round_at_ = parts_.clock.Steady();
   StartShards(shards, HolderOf(claim.token));
   LogInfo("took over", {{"term", head.term()}, {"version", head.version()}, {"shards", drivers_.size()}});
 }
@@ -108,7 +109,7 @@ void Rounds::Step(const pb::StoredSettings& settings) {
     last_span_ = span;
     last_round_at_ = parts_.clock.Steady();
     round_revision_ = RevisionOf(next_.settings);
-    round_open_ = true;
+    if (!round_opened_at_) round_opened_at_ = last_round_at_;
     for (const auto& driver : drivers_) driver->RequestRound(next_.settings);
   }
   const std::vector<ShardDriver::Status> statuses = shards();
@@ -163,9 +164,10 @@ void Rounds::PostPlans(std::span<const ShardDriver::Status> shards) {
   const bool changed = !plans.empty();
   parts_.board.Post(publisher_.head().term(), catalog_, std::move(plans));
   if (changed) parts_.on_new_plans();
-  if (!concluding && std::exchange(round_open_, false)) {
+  if (!concluding && round_opened_at_) {
     parts_.metrics.Durations("round_seconds", "From a round's start until all shards' plans are joined")
-        .Observe(Seconds(parts_.clock.Steady() - last_round_at_));
+        .Observe(Seconds(parts_.clock.Steady() - *round_opened_at_));
+    round_opened_at_.reset();
   }
 }
 

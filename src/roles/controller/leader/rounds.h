@@ -87,7 +87,7 @@ class Rounds {
   uint64_t round_revision_ = 0;
   Micros last_round_at_ = 0;
   Micros next_rebalance_ = 0;
-  bool round_open_ = true;
+  std::optional<Micros> round_opened_at_;  // rounds that run into each other count as one
   mutable absl::Mutex mutex_;
   Progress progress_ ABSL_GUARDED_BY(mutex_);
   std::optional<ShardPlacement> placement_;

@@ -293,5 +293,17 @@ TEST_F(Sharding, AControllerServesOnlyTheNewestGrant) {
   EXPECT_THAT([&] { ask(2, 1, /*opening=*/false); }, FailsWith("has ended"));
 }
 
+TEST(ShardPlacement, ALargeEstateGivesEachHomeSeveralShards) {
+  EXPECT_EQ(ShardsFor(3, 0), 3);
+  EXPECT_EQ(ShardsFor(3, 15'000), 3);
+  EXPECT_EQ(ShardsFor(3, 40'000), 9);
+  ASSERT_EQ(ShardsFor(5, 40'000), 8);
+  const HurriedClock clock;
+  ShardPlacement placement(clock, {"a", "b", "c", "d", "e"}, /*leader=*/"b", 8);
+  std::string homes;
+  for (uint32_t shard = 0; shard < 8; ++shard) homes += placement.Place(shard);
+  EXPECT_EQ(homes, "acdeacde");
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

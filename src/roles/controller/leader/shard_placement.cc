@@ -5,10 +5,19 @@
 #include <utility>
 
 namespace ripplemap::controller {
+namespace {
 
-uint32_t ShardsFor(size_t controllers) {
+size_t HomesAmong(size_t controllers) {
   constexpr size_t kEnoughToSpareOne = 5;
   return controllers < kEnoughToSpareOne ? controllers : controllers - 1;
+}
+
+}  // namespace
+
+uint32_t ShardsFor(size_t controllers, size_t services) {
+  constexpr size_t kMostServices = 5000;
+  const size_t homes = HomesAmong(controllers);
+  return homes * (1 + (std::max<size_t>(services, 1) - 1) / (homes * kMostServices));
 }
 
 ShardPlacement::ShardPlacement(const Clock& clock, std::vector<std::string> controllers,
@@ -17,6 +26,10 @@ ShardPlacement::ShardPlacement(const Clock& clock, std::vector<std::string> cont
   std::stable_partition(controllers_.begin(), controllers_.end(),
                         [&](const std::string& name) { return name != leader; });
   for (uint32_t shard = 0; shard < shards; ++shard) places_[shard] = HomeOf(shard);
+}
+
+const std::string& ShardPlacement::HomeOf(uint32_t shard) const {
+  return controllers_[shard % HomesAmong(controllers_.size())];
 }
 
 Micros ShardPlacement::DistrustOf(const std::string& controller) const {

@@ -12,8 +12,9 @@
 
 namespace ripplemap::controller {
 
-// The default. From five controllers on, the leader is left to pass on reports and plans.
-uint32_t ShardsFor(size_t controllers);
+// The default: the same number for each controller that runs any, and enough that none has over 5,000
+// services. A shard uses one thread, so this keeps rounds short.
+uint32_t ShardsFor(size_t controllers, size_t services);
 
 // Which controller should run each shard: its home, or while that has lately failed, the least busy other
 // one. Thread-safe.
@@ -21,7 +22,8 @@ class ShardPlacement {
  public:
   static constexpr Micros kDistrust = 30 * kSecond;
 
-  // Homes are given out in the order of `controllers`, but the leader's last.
+  // Homes are given out in the order of `controllers`, but the leader's last. From five controllers on, the
+  // leader is left to pass on reports and plans.
   ShardPlacement(const Clock& clock, std::vector<std::string> controllers, const std::string& leader,
                  uint32_t shards);
 
@@ -34,7 +36,7 @@ class ShardPlacement {
  private:
   // 0 once it is trusted again.
   Micros DistrustOf(const std::string& controller) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  const std::string& HomeOf(uint32_t shard) const { return controllers_[shard % controllers_.size()]; }
+  const std::string& HomeOf(uint32_t shard) const;
 
   const Clock& clock_;
   std::vector<std::string> controllers_;

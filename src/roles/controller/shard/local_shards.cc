@@ -19,7 +19,7 @@ pb::ShardReply LocalShards::Step(const pb::ShardRequest& request, const std::sto
   std::unique_ptr<Shard> shard = Borrow(request);
   if (request.has_opening()) {
     shard.reset();  // first, so that two are never in memory
-    shard = std::make_unique<Shard>(archive_, metrics_, own_traffic_, request);
+    shard = std::make_unique<Shard>(archive_, catalogs_, metrics_, own_traffic_, request);
   }
   pb::ShardReply reply = shard->Step(request);
   const absl::MutexLock lock(&mutex_);

@@ -39,6 +39,7 @@ class LocalShards final : public ShardLink {
   std::unique_ptr<Shard> Borrow(const pb::ShardRequest& request);
 
   Archive& archive_;
+  CatalogCache catalogs_{archive_};
   const Clock& clock_;
   Metrics& metrics_;
   const OwnTraffic own_traffic_;

@@ -1,5 +1,7 @@
 #include "roles/controller/shard/shard.h"
 
+#include <google/protobuf/arena.h>
+
 #include <algorithm>
 #include <future>
 #include <iterator>
@@ -15,13 +17,22 @@ namespace ripplemap::controller {
 namespace {
 
 constexpr size_t kBytesPerList = 16 * kMebibyte;
+// Enough for most, once parsed, which then need no allocation.
+constexpr size_t kBytesPerReport = kMebibyte / 4;
+
+void MoveSome(std::map<HostId, std::string>& from, google::protobuf::Map<uint32_t, std::string>& to) {
+  for (size_t bytes = 0; !from.empty() && bytes < kBytesPerList; from.erase(from.begin()))
+    bytes += (to[from.begin()->first] = std::move(from.begin()->second)).size();
+}
 
 }  // namespace
 
 // The state is loaded under the catalog that it was saved with. Adopt then shows the mapper which placements
 // have changed since.
-Shard::Shard(Archive& archive, Metrics& metrics, const OwnTraffic& own_traffic, const pb::ShardRequest& first)
+Shard::Shard(Archive& archive, CatalogCache& catalogs, Metrics& metrics, const OwnTraffic& own_traffic,
+             const pb::ShardRequest& first)
     : archive_(archive),
+      catalogs_(catalogs),
       metrics_(metrics),
       own_traffic_(own_traffic),
       options_{.false_rate = first.settings().settings().false_rate(),
@@ -33,7 +44,7 @@ Shard::Shard(Archive& archive, Metrics& metrics, const OwnTraffic& own_traffic, 
   std::future<MapWriter> reading =
       std::async(std::launch::async, [&archive, part = saved_.map()] { return MapWriter(archive, part); });
   saved_.set_state_catalog(from.empty() ? first.settings().catalog() : from[0].state_catalog());
-  catalog_ = std::make_shared<const Catalog>(ReadCatalog(archive_, saved_.state_catalog()));
+  catalog_ = catalogs_.Get(saved_.state_catalog());
   std::vector<std::string> states;
   for (const pb::SavedShard& shard : from)
     std::ranges::move(ReadState(archive_, shard), std::back_inserter(states));
@@ -59,7 +70,7 @@ pb::ShardReply Shard::Step(const pb::ShardRequest& request) {
 
 void Shard::Adopt(const pb::StoredSettings& settings) {
   if (settings.catalog() != saved_.state_catalog()) {
-    catalog_ = std::make_shared<const Catalog>(ReadCatalog(archive_, settings.catalog()));
+    catalog_ = catalogs_.Get(settings.catalog());
     saved_.set_state_catalog(settings.catalog());
     mapper_->SetCatalog(catalog_);
   }
@@ -72,10 +83,12 @@ void Shard::Adopt(const pb::StoredSettings& settings) {
 }
 
 void Shard::Absorb(const google::protobuf::RepeatedPtrField<std::string>& batches) {
-  pb::HostReport report;  // one for all, which saves allocating its parts again
+  std::vector<char> room(kBytesPerReport);
   for (const std::string& bytes : batches) {
     const auto batch = ParseMessage<pb::ReportBatch>(bytes);
     for (const std::string& share : batch.reports()) {
+      google::protobuf::Arena arena(room.data(), room.size());
+      pb::HostReport& report = *google::protobuf::Arena::CreateMessage<pb::HostReport>(&arena);
       try {
         if (!report.ParseFromString(share)) throw Error("it is malformed");
         mapper_->Absorb(report);
@@ -94,7 +107,8 @@ void Shard::RunRound(Micros now, pb::ShardReply& reply) {
   version_due_ |= result.version_due;
   std::ranges::move(result.tests, std::back_inserter(tests_));
   for (PlanShare& share : result.shares) plans_[share.host] = std::move(share.bytes);
-  for (pb::Briefing& briefing : result.briefings) briefings_[briefing.host()].Swap(&briefing);
+  for (const pb::Briefing& briefing : result.briefings)
+    briefings_[briefing.host()] = briefing.SerializeAsString();
   pb::ShardExperiments list;
   for (const ExperimentStatus& experiment : mapper_->Experiments()) {
     pb::ShardExperiments::Experiment& entry = *list.add_experiments();
@@ -140,13 +154,8 @@ void Shard::SaveEvidence(bool checkpoint, std::vector<pb::Blob>& blobs) {
 }
 
 void Shard::HandOver(pb::ShardReply& reply) {
-  for (size_t bytes = 0; !plans_.empty() && bytes < kBytesPerList; plans_.erase(plans_.begin())) {
-    auto& [host, plan] = *plans_.begin();
-    bytes += plan.size();
-    (*reply.mutable_plans())[host] = std::move(plan);
-  }
-  for (size_t bytes = 0; !briefings_.empty() && bytes < kBytesPerList; briefings_.erase(briefings_.begin()))
-    bytes += (*reply.add_briefings() = std::move(briefings_.begin()->second)).ByteSizeLong();
+  MoveSome(plans_, *reply.mutable_plans());
+  MoveSome(briefings_, *reply.mutable_briefings());
   reply.set_more(!plans_.empty() || !briefings_.empty());
   reply.set_has_map(version_due_);
 }

@@ -9,6 +9,7 @@
 #include "proto/leader.pb.h"
 #include "roles/controller/archive/map_writer.h"
 #include "roles/controller/archive/release.h"
+#include "roles/controller/shard/catalog_cache.h"
 #include "roles/controller/shard/own_traffic.h"
 
 namespace ripplemap::controller {
@@ -18,7 +19,8 @@ namespace ripplemap::controller {
 class Shard {
  public:
   // Loads the state that the grant's first request names. The references must outlive the shard.
-  Shard(Archive& archive, Metrics& metrics, const OwnTraffic& own_traffic, const pb::ShardRequest& first);
+  Shard(Archive& archive, CatalogCache& catalogs, Metrics& metrics, const OwnTraffic& own_traffic,
+        const pb::ShardRequest& first);
 
   pb::ShardReply Step(const pb::ShardRequest& request);
   // Of its last checkpoint, before compression.
@@ -34,6 +36,7 @@ class Shard {
   void HandOver(pb::ShardReply& reply);
 
   Archive& archive_;
+  CatalogCache& catalogs_;
   Metrics& metrics_;
   const OwnTraffic& own_traffic_;
   MapperOptions options_;
@@ -47,7 +50,7 @@ class Shard {
   std::vector<pb::TestRecord> tests_;
   // Those that the leader has yet to get.
   std::map<HostId, std::string> plans_;
-  std::map<HostId, pb::Briefing> briefings_;
+  std::map<HostId, std::string> briefings_;
 };
 
 }  // namespace ripplemap::controller
