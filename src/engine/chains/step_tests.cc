@@ -15,8 +15,8 @@ constexpr Offset kLongestStep = 32 * kMillisecond;
 constexpr size_t kMostTrials = 32;
 // A monitor calls every service, so any two of its calls may meet.
 constexpr size_t kMostTestsOfJob = 8;
-// After this many calls, a test learns from few spans.
-constexpr size_t kEnoughCalls = 128;
+// After this many steps, a test learns from few spans.
+constexpr size_t kEnoughSteps = 128;
 constexpr uint32_t kSpansForEachLesson = 32;
 // A host can't tell whose chains are still unproved. It asks for this many proofs' worth of marks, so that a
 // rare caller gets its share, and starts again as often as claims are tested again.
@@ -48,14 +48,11 @@ Offset NextInput(const StepTests::Span& span, const Flip& flip, const Channel& o
 
 // The calls that a bet may read. A mark may put the next input later, and must gain nothing by that. So the
 // calls that speak for a mark end sooner, by as long as the hold lasted.
-Stream CallsAfter(const Flip& flip, const Channel& channel, const LagLaw& law, Offset next_input) {
-  Stream calls{.channel = &channel, .key = KeyOf(channel.service, false), .until = channel.recorded_until};
+Stream CallsAfter(const Flip& flip, const Stream& all, const LagLaw& law, Offset next_input) {
+  Stream calls{.channel = all.channel, .key = all.key, .until = all.until};
   const Offset hold = flip.coin.hold_us;
-  const Offset end = std::min(next_input, flip.at + law.end() + hold);
-  for (auto call = std::ranges::lower_bound(channel.requests, flip.at, {}, &Message::at);
-       call != channel.requests.end() && call->at < end; ++call) {
-    if (call->at + flip.coin.held_us < next_input || law.Score(call->at - flip.at, hold) < 0)
-      calls.outputs.push_back(call->at);
+  for (const Offset at : Between(all.outputs, flip.at, std::min(next_input, flip.at + law.end() + hold))) {
+    if (at + flip.coin.held_us < next_input || law.Score(at - flip.at, hold) < 0) calls.outputs.push_back(at);
   }
   return calls;
 }
@@ -64,14 +61,23 @@ Stream CallsAfter(const Flip& flip, const Channel& channel, const LagLaw& law, O
 
 std::vector<StepBet> StepTests::Analyze(const Span& span) {
   newest_span_ = span.id;
-  std::vector<StepBet> bets;
+  if (span.timeline.idle.empty()) return {};
   const std::vector<Wait> waits = FollowSteps(span);
-  for (const Stream& stream : span.served) {
-    if (inputs_.contains(stream.key)) Run(span, stream, waits, bets);
-  }
+  Called called;
+  std::vector<Stream> streams(span.served.begin(), span.served.end());
   for (const Channel* channel : span.channels) {
-    if (!channel->inbound && !waits.empty() && inputs_.contains(KeyOf(channel->service, false)))
-      Run(span, span.maker.Make(*channel), waits, bets);
+    if (channel->inbound) continue;
+    called[channel->service] = span.maker.MakeOutputs(*channel);
+    if (!waits.empty() && inputs_.contains(KeyOf(channel->service, false)))
+      streams.push_back(span.maker.Make(*channel));
+  }
+  std::vector<StepBet> bets;
+  for (Stream& stream : streams) {
+    const auto input = inputs_.find(stream.key);
+    if (input == inputs_.end()) continue;
+    input->second.KeepUsable(span.timeline, waits, stream);
+    input->second.Bet(span, stream, called, bets);
+    input->second.Learn(span, stream, called);
   }
   return bets;
 }
@@ -103,7 +109,7 @@ std::vector<StepTests::Wait> StepTests::FollowSteps(const Span& span) {
     for (int unanswered = 0; event != events.end() && event->at < period.end; ++event) {
       if (unanswered == 1) waits.back().end = event->at;
       if (!event->reply && input && event->at - input_at < kLongestStep)
-        NoteStep(span, *input, event->callee, event->at);
+        NoteStep(span, *input, event->callee);
       if (event->reply && (unanswered == 1 || span.job)) {
         input = KeyOf(event->callee, false);
         input_at = event->at;
@@ -123,66 +129,69 @@ std::vector<StepTests::Wait> StepTests::FollowSteps(const Span& span) {
   return waits;
 }
 
-void StepTests::NoteStep(const Span& span, ChannelKey input, ServiceId callee, Offset at) {
+void StepTests::NoteStep(const Span& span, ChannelKey input, ServiceId callee) {
   if (!IsOpen(span, input, callee)) return;
   auto& tests = inputs_[input].tests;
   if (span.job && tests.size() == kMostTestsOfJob && !tests.contains(callee)) return;
   std::unique_ptr<Test>& test = tests[callee];
   if (!test) test = std::make_unique<Test>(Test{.opened = span.id});
-  test->calls.push_back(at);
+  ++test->steps;
 }
 
-void StepTests::Run(const Span& span, Stream stream, const std::vector<Wait>& waits,
-                    std::vector<StepBet>& bets) {
-  const Timeline& timeline = span.timeline;
+void StepTests::Input::KeepUsable(const Timeline& timeline, const std::vector<Wait>& waits, Stream& stream) {
   const bool requests = IsInbound(stream.key);
-  Input& input = inputs_.at(stream.key);
-  absl::erase_if(input.tests, [&](const auto& entry) {
-    const auto& [callee, test] = entry;
-    return !IsOpen(span, stream.key, callee) ||
-           (!test->tester.promising() && span.id - test->opened > kSpansUntilRetest);
-  });
-  input.all += static_cast<double>(stream.inputs.size());
   const auto is_usable = [&](Offset at) {
     return requests ? std::ranges::binary_search(timeline.lone, at, {}, &Period::start)
                     : PeriodAt(waits, at) != nullptr;
   };
+  all += static_cast<double>(stream.inputs.size());
   std::erase_if(stream.inputs, std::not_fn(is_usable));
+  usable += static_cast<double>(stream.inputs.size());
+  for (const Offset at : stream.inputs) idle += PeriodAt(timeline.idle, at) != nullptr ? 1 : 0;
   std::erase_if(stream.flips, [&](const Flip& flip) {
     return flip.message == kUnrecorded || !is_usable(flip.at) ||
            (!requests && flip.called <= PeriodAt(waits, flip.at)->earliest_call);
   });
-  const std::vector<Flip> flips = std::exchange(stream.flips, {});
-  const auto is_idle = [&](Offset at) { return PeriodAt(timeline.idle, at) != nullptr; };
-  input.usable += static_cast<double>(stream.inputs.size());
-  input.idle += static_cast<double>(std::ranges::count_if(stream.inputs, is_idle));
+  stream.flips.resize(std::min(stream.flips.size(), kMostTrials));
+}
 
+void StepTests::Input::Bet(const Span& span, const Stream& stream, const Called& called,
+                           std::vector<StepBet>& bets) {
+  const bool requests = IsInbound(stream.key);
   Stream one_trial{.channel = stream.channel, .key = stream.key, .until = stream.until};
-  for (const Flip& flip : std::span(flips).first(std::min(flips.size(), kMostTrials))) {
+  for (const Flip& flip : stream.flips) {
     one_trial.flips = {flip};
     const Offset next_input = NextInput(span, flip, *stream.channel);
-    for (const Channel* channel : span.channels) {
-      const auto test = channel->inbound ? input.tests.end() : input.tests.find(channel->service);
-      if (test == input.tests.end() || !test->second->tester.promising()) continue;
-      PairTester& tester = test->second->tester;
-      const Stream calls = CallsAfter(flip, *channel, tester.law(), next_input);
-      if (calls.outputs.empty()) continue;
-      StepBet bet{
-          .input = stream.key,
-          .callee = channel->service,
-          .began = requests ? flip.at : flip.called,
-          .precedes = !requests && (is_idle(flip.at) || input.idle <= kMostIdleReplies * input.usable),
-          .tally = tester.Bet(one_trial, calls)};
-      if (!bet.tally.empty()) bets.push_back(std::move(bet));
+    const bool precedes =
+        !requests && (PeriodAt(span.timeline.idle, flip.at) != nullptr || idle <= kMostIdleReplies * usable);
+    for (const auto& [callee, test] : tests) {
+      const auto all_calls = called.find(callee);
+      if (all_calls == called.end() || !test->tester.promising()) continue;
+      const Stream calls = CallsAfter(flip, all_calls->second, test->tester.law(), next_input);
+      Tally tally = calls.outputs.empty() ? Tally() : test->tester.Bet(one_trial, calls);
+      if (tally.empty()) continue;
+      bets.push_back({.input = stream.key,
+                      .callee = callee,
+                      .began = requests ? flip.at : flip.called,
+                      .precedes = precedes,
+                      .tally = std::move(tally)});
     }
   }
+}
 
-  for (const auto& [callee, test] : input.tests) {
-    const Stream calls{.until = stream.until, .outputs = std::exchange(test->calls, {})};
-    const bool mature = test->calls_seen > kEnoughCalls;
-    if ((mature && span.id % kSpansForEachLesson != 0) || stream.inputs.empty()) continue;
-    test->calls_seen += calls.outputs.size();
-    test->tester.Learn(stream, &calls, LearningWork(0, input.tests.size()));
+void StepTests::Input::Learn(const Span& span, const Stream& stream, const Called& called) {
+  absl::erase_if(tests, [&](const auto& entry) {
+    const auto& [callee, test] = entry;
+    return !IsOpen(span, stream.key, callee) ||
+           (!test->tester.promising() && span.id - test->opened > kSpansUntilRetest);
+  });
+  for (const auto& [callee, test] : tests) {
+    if (stream.inputs.empty() || (test->learned_steps > kEnoughSteps && span.id % kSpansForEachLesson != 0))
+      continue;
+    test->learned_steps = test->steps;
+    const auto calls = called.find(callee);
+    test->tester.Learn(stream, calls == called.end() ? nullptr : &calls->second,
+                       LearningWork(0, tests.size()));
   }
 }
 

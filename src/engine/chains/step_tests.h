@@ -41,26 +41,30 @@ class StepTests {
   void AddWishes(const ChannelHistory& history, pb::Wishes& wishes) const;
 
  private:
+  using Called = absl::btree_map<ServiceId, Stream>;  // with only their outputs
+  // The owner had just one call unanswered.
+  struct Wait : Period {
+    Offset earliest_call = 0;  // one from before this belongs to other work
+  };
   struct Test {
     SpanId opened = 0;
     PairTester tester;
-    size_t calls_seen = 0;
-    std::vector<Offset> calls;  // this span's that directly followed the input
+    size_t steps = 0;  // calls that directly followed the input
+    size_t learned_steps = 0;
   };
   struct Input {
     absl::btree_map<ServiceId, std::unique_ptr<Test>> tests;  // by callee
     double all = 0;                                           // messages so far
     double usable = 0;
     double idle = 0;  // of the usable ones
-  };
-  // The owner had just one call unanswered.
-  struct Wait : Period {
-    Offset earliest_call = 0;  // one from before this belongs to other work
+
+    void KeepUsable(const Timeline& timeline, const std::vector<Wait>& waits, Stream& stream);
+    void Bet(const Span& span, const Stream& stream, const Called& called, std::vector<StepBet>& bets);
+    void Learn(const Span& span, const Stream& stream, const Called& called);
   };
 
   std::vector<Wait> FollowSteps(const Span& span);
-  void NoteStep(const Span& span, ChannelKey input, ServiceId callee, Offset at);
-  void Run(const Span& span, Stream stream, const std::vector<Wait>& waits, std::vector<StepBet>& bets);
+  void NoteStep(const Span& span, ChannelKey input, ServiceId callee);
 
   absl::btree_map<ChannelKey, Input> inputs_;
   SpanId newest_span_ = 0;
