@@ -6,6 +6,7 @@
 #include "mesh/lab/sandbox.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/kernel_clocks.h"
+#include "plumbing/base/packed_addresses.h"
 #include "roles/agent/kernel/plan_loader.h"
 #include "roles/agent/kernel/wire_address.h"
 #include "tests/agent/rig/bare_datapath.h"
@@ -306,7 +307,7 @@ TEST_F(PacketTest, NoTrialWithoutALeaseOrARuleOrForAnOddPacketOrASparedClient) {
   EXPECT_LE(path_.programs().control().lease_until_us, MonotonicNow() + Datapath::kLease);
   path_.programs().control().lease_until_us = MonotonicNow() + kHour;
   pb::HostPlan sparing = Rig::Plan(kEven, kEven);
-  sparing.add_spared_clients(TestNetwork::kClientV4);
+  sparing.set_spared_clients(PackAddresses({Address::Parse(TestNetwork::kClientV4).value()}));
   path_.Plan(sparing);
   const Frame spared = NewRequest();
   path_.Receive(spared);

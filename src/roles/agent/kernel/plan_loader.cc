@@ -6,6 +6,7 @@
 #include <set>
 
 #include "plumbing/base/kernel_clocks.h"
+#include "plumbing/base/packed_addresses.h"
 #include "roles/agent/kernel/plan_sockets.h"
 #include "roles/agent/kernel/wire_address.h"
 
@@ -113,7 +114,7 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, Programs& programs) {
     if (!sockets.empty()) AddRules(instance, ids.back(), rules);
   }
   Table<WireAddress, bool> spared;
-  for (const std::string& client : plan.spared_clients()) spared[ParseAddress(client)] = true;
+  for (const Address& client : UnpackAddresses(plan.spared_clients())) spared[ToWire(client)] = true;
   if (listeners.size() > kMaxListeners || rules.size() > kMaxRules || spared.size() > kMaxSparedClients) {
     throw Error("it has over {} listeners, {} rules or {} spared addresses", int{kMaxListeners},
                 int{kMaxRules}, int{kMaxSparedClients});

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "plumbing/base/packed_addresses.h"
 #include "questions/source/packing.h"
 #include "roles/controller/testing/fakes.h"
 
@@ -84,15 +85,25 @@ TEST_F(Plans, AnExemptServiceIsDelayedNeitherOnItsRequestsNorOnItsCalls) {
   EXPECT_EQ(RulesOf("h0"), "");
   EXPECT_EQ(RulesOf("h1"), "requests to-h2 from-s2");
   EXPECT_EQ(Pushed("h1").instances(0).budget_ppm(), 500);
-  EXPECT_THAT(Pushed("h1").spared_clients(), testing::ElementsAre("10.0.0.1"));
+  EXPECT_THAT(UnpackAddresses(Pushed("h1").spared_clients()),
+              testing::ElementsAre(Address::Parse("10.0.0.1")));
+  EXPECT_THAT(UnpackAddresses(Pushed("h0").spared_clients()), testing::Contains(Address::Parse("127.0.0.1")));
 }
 
-TEST_F(Plans, WithTooManyExemptHostsToListNoRequestIsHeld) {
-  constexpr int kHosts = PlanLimits::kMostSparedHosts + 4;
-  board_.Post(7, std::make_shared<const Catalog>(SmallCatalog(kHosts)), {});
-  for (int i = 3; i < kHosts; ++i) (*policy_.mutable_budget_ppm())[fmt::format("s{}", i)] = 0;
-  board_.Vouch(policy_, clock_.Steady());
-  EXPECT_EQ(RulesOf("h0"), " to-h1 to-h2 from-s1 from-s2");
+TEST_F(Plans, RequestsAreHeldUnlessThereAreMoreExemptHostsThanAnAgentCanList) {
+  constexpr int kMost = PlanLimits::kMostSparedAddresses;
+  const Catalog catalog(SmallCatalog(kMost + 2));
+  const auto limited = [&](int exempt) {
+    for (int i = 1; i <= exempt; ++i) (*policy_.mutable_budget_ppm())[fmt::format("s{}", i)] = 0;
+    auto plan = ParseMessage<pb::HostPlan>(PlanOf(0).second);
+    PlanLimits(catalog, policy_, {}).Apply(plan);
+    return plan;
+  };
+  const pb::HostPlan plan = limited(kMost);
+  EXPECT_TRUE(plan.instances(0).has_on_requests());
+  EXPECT_EQ(UnpackAddresses(plan.spared_clients()).size(), kMost);
+  EXPECT_LT(plan.ByteSizeLong(), 3 * kMost);
+  EXPECT_FALSE(limited(kMost + 1).instances(0).has_on_requests());
 }
 
 TEST_F(Plans, ARenewalCarriesOnlyThePlansThatChanged) {
@@ -111,7 +122,7 @@ TEST_F(Plans, ARenewalCarriesOnlyThePlansThatChanged) {
 
 TEST_F(Plans, ThoseThatDoNotFitInAPushFollowInRenewals) {
   pb::HostPlan large;
-  large.add_spared_clients(std::string(PlanBoard::kBytesPerMessage, '1'));
+  large.set_spared_clients(std::string(PlanBoard::kBytesPerMessage, '1'));
   board_.Post(7, board_.catalog(), {{0, large.SerializeAsString()}});
   board_.Vouch(policy_, clock_.Steady());
   EXPECT_EQ(Push().plans_size(), 1);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plumbing/base/packed_addresses.h"
 #include "roles/controller/registry/settings.h"
 
 namespace ripplemap::controller {
@@ -32,6 +33,12 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
     if (budget_ppm_.emplace_back(BudgetOf(policy, catalog.service(id).name())) > 0) continue;
     for (const HostId host : catalog.HostsOf(id)) spared_.insert(host);
   }
+  std::vector<Address> addresses;
+  for (const HostId client : spared_)
+    std::ranges::copy(catalog.ClientAddresses(client, kNoHost), std::back_inserter(addresses));
+  std::ranges::sort(addresses);
+  spared_addresses_ = PackAddresses(addresses);
+  if (addresses.size() > kMostSparedAddresses) spared_addresses_.reset();
 }
 
 void PlanLimits::Apply(pb::HostPlan& plan) const {
@@ -50,14 +57,14 @@ void PlanLimits::Apply(pb::HostPlan& plan) const {
 }
 
 void PlanLimits::SpareExemptCallers(pb::HostPlan& plan) const {
-  if (spared_.size() > kMostSparedHosts) {
+  if (!spared_addresses_) {
     for (pb::InstancePlan& instance : *plan.mutable_instances()) instance.clear_on_requests();
     return;
   }
-  for (const HostId client : spared_) {
-    for (const Address& address : catalog_->ClientAddresses(client, plan.host()))
-      plan.add_spared_clients(address.ToString());
-  }
+  plan.set_spared_clients(*spared_addresses_);
+  // A host has more addresses for calls within itself.
+  if (spared_.contains(plan.host()))
+    *plan.mutable_spared_clients() += PackAddresses(catalog_->ClientAddresses(plan.host(), plan.host()));
 }
 
 }  // namespace ripplemap::controller

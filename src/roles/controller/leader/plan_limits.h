@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -13,9 +14,9 @@ namespace ripplemap::controller {
 // What the policy and the paused sites allow, by ID.
 class PlanLimits {
  public:
-  // Each plan lists the addresses of all hosts with an exempt service. With more of them, it holds no
-  // request.
-  static constexpr size_t kMostSparedHosts = 200;
+  // Each plan lists the addresses of all hosts with an exempt service. If there are more than an agent can
+  // keep, it holds no request.
+  static constexpr size_t kMostSparedAddresses = 16000;
 
   PlanLimits() = default;
   // `catalog` must outlive the limits.
@@ -32,9 +33,10 @@ class PlanLimits {
 
   const Catalog* catalog_ = nullptr;
   bool allow_all_ = true;
-  std::vector<uint32_t> budget_ppm_;  // by service
-  std::vector<bool> paused_;          // by host
-  std::set<HostId> spared_;           // where an exempt service runs
+  std::vector<uint32_t> budget_ppm_;                  // by service
+  std::vector<bool> paused_;                          // by host
+  std::set<HostId> spared_;                           // where an exempt service runs
+  std::optional<std::string> spared_addresses_ = "";  // theirs, packed; nothing if there are too many
 };
 
 // Leaves an instance that holds nothing, but still earns budget.

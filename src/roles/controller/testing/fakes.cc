@@ -150,7 +150,7 @@ pb::Catalog SmallCatalog(int hosts) {
     pb::Catalog::Host& host = *catalog.add_hosts();
     host.set_name(fmt::format("h{}", i));
     host.set_site("east");
-    host.add_addresses(fmt::format("10.0.0.{}", i + 1));
+    host.add_addresses(fmt::format("10.0.{}.{}", (i + 1) / 256, (i + 1) % 256));
     pb::Catalog::Service& service = *catalog.add_services();
     service.set_name(fmt::format("s{}", i));
     service.set_port(kPort);
