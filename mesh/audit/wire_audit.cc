@@ -84,7 +84,7 @@ bool WireAudit::IsNew(const Segment& segment, Connection& connection, bool from_
   std::optional<uint32_t>& next = from_client ? connection.next_from_client : connection.next_from_server;
   if (segment.udp) return std::exchange(next, segment.sequence) != segment.sequence;
   const auto ahead = static_cast<int32_t>(segment.sequence - next.value_or(segment.sequence));
-  connection.disturbed |= ahead != 0;
+  if (ahead != 0) connection.disturbed.insert(connection.sightings.back().request);
   retransmitted_ += ahead < 0 ? 1 : 0;
   out_of_order_ += ahead > 0 ? 1 : 0;
   if (ahead >= 0) next = segment.sequence + SequenceLength(segment);
@@ -208,7 +208,7 @@ void WireAudit::FindHolds(WireReport& report) const {
       if (is_out || seen.time > *released + ripplemap::kSecond) break;
     }
     hold.requests = std::max<int64_t>(requests, 1);
-    report.disturbed_holds += connection->disturbed ? 1 : 0;
+    report.disturbed_holds += connection->disturbed.contains(request) ? 1 : 0;
     if (hold.reply && connection->client.address == connection->server.address) continue;
     hold.payer = connection->server;
     const bool is_first = held_requests.emplace(connection, request).second;

@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,7 +49,7 @@ struct WireReport {
   uint64_t stranded = 0;         // held packets that never left the delay line
   uint64_t retransmitted = 0;    // segments
   uint64_t out_of_order = 0;     // segments that came after a gap
-  uint64_t disturbed_holds = 0;  // holds whose connections had either
+  uint64_t disturbed_holds = 0;  // holds whose requests had either
   uint64_t unfinished = 0;       // connections with no answer, or no FIN or RST
 
   bool PromisesKept() const;
@@ -99,7 +100,7 @@ class WireAudit {
     bool overlaps = false;  // then replies can't be matched with requests
     bool answered = false;
     bool ended = false;
-    bool disturbed = false;
+    std::set<int64_t> disturbed;  // the requests during which a segment came again, or out of order
   };
   struct Detour {
     Segment copy;

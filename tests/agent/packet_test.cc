@@ -256,6 +256,19 @@ TEST_F(PacketTest, WhatWaitsBehindAHeldRequestIsPaidForOrEndsTheHold) {
   EXPECT_EQ(path_.programs().counters().cut_holds, 1U);
 }
 
+TEST_F(PacketTest, AClientWhoseReplyWasSentAgainIsLeftAloneForAWhile) {
+  AllowHolds(0, 0);
+  const Frame request = NewRequest();
+  path_.Receive(request);
+  for (int sending = 0; sending < 2; ++sending) path_.Send(request.Answer(kData, 1400));
+  path_.Plan(1, 0);
+  path_.Earn(kMaxCredit - 2);
+  path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().trials, 0U);
+  path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().trials, 1U);
+}
+
 TEST_F(PacketTest, AGreetingIsNoTrial) {
   AllowHolds(0, 1);
   const Frame greeting = Open(NewSyn()).Then(kData, 70);

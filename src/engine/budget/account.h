@@ -53,6 +53,12 @@ RIPPLE_INLINE void CreditEarn(int32_t* credit, uint32_t requests) {
   *credit = sum < kMaxCredit ? (int32_t)sum : (int32_t)kMaxCredit;
 }
 
+// For a reply whose last packet had to be sent again. Its client acknowledges late, as one that is short of
+// CPU does, and any hold would make that likelier. So it is left alone for its next 200 requests.
+RIPPLE_INLINE void CreditNoteResend(int32_t* credit) {
+  if (*credit > -kMaxCredit) *credit = -kMaxCredit;
+}
+
 // For new requests from the client address whose credit is given.
 RIPPLE_INLINE void AccountEarn(struct Account* account, int32_t* credit, struct BudgetTime now,
                                struct Load load) {

@@ -49,6 +49,7 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
   ReadClock(visit);
   if (visit->udp && !record_messages) ReportUdpFlow(visit, flow);
   SensePayload(visit, flow);
+  if (visit->repeats_tail) OnResend(visit, flow);
   if (visit->payload == kPayloadNone) return;
   if (StartsMessage(visit)) LearnOwner(skb, visit, flow);
   FollowPlan(visit, flow);

@@ -122,6 +122,17 @@ __noinline int OnWaitingReply(struct Visit* visit, struct Flow* flow) {
   return Settle(visit, flow, &entry);
 }
 
+// For a packet that is sent again. Short replies are left out: where they overlap, TCP probes even with a
+// prompt client.
+__noinline int OnResend(const struct Visit* visit, const struct Flow* flow) {
+  enum { kShortReplyBytes = 1024 };
+  if (!visit || !flow || !record_messages || !flow->serves || flow->instance == 0) return 0;
+  if (visit->from_client || flow->replies.bytes <= kShortReplyBytes) return 0;
+  int32_t* credit = CreditOf(visit, flow);
+  if (credit) CreditNoteResend(credit);
+  return 0;
+}
+
 // For a FIN or an RST. TLS and some databases say goodbye first, which looked like a request.
 __noinline int OnClosing(struct Visit* visit, struct Flow* flow) {
   enum { kTlsAlert = 2 };

@@ -65,6 +65,7 @@ __noinline int SensePayload(struct Visit* visit, struct Flow* flow) {
   const uint32_t ack = visit->udp ? other->next : tcp->ack_seq;
   const uint32_t end = sequence + visit->bytes;
   const bool first = stream->last_us == 0;
+  visit->repeats_tail = !first && end == stream->next;
   if (!first && (int32_t)(end - stream->next) <= 0) return 0;
 
   // If the message's first packet was lost, it still gives the name.

@@ -37,7 +37,8 @@ struct Visit {
   uint32_t silence_us;
   uint32_t previous_bytes;  // of the message before it, in its direction
 
-  bool new_write;  // the payload before it, in its direction, ended a write
+  bool repeats_tail;  // it ends where the latest payload did
+  bool new_write;     // the payload before it, in its direction, ended a write
 
   bool waits;           // behind a held packet
   bool covered;         // and the budget has paid for that
