@@ -191,6 +191,7 @@ class Agent {
   void TimeTheLine() {
     governor_.EndPeriod();
     datapath_.SetRoom(governor_.verdict().room);
+    datapath_.SetShareOfTrials(governor_.verdict().share);
     programs_.SendProbe();
   }
 

@@ -68,9 +68,9 @@ void ExportMetrics(const pb::AgentHealth& health, const volatile Counters& count
   count("records", "Records put into batches", health.records());
   count("dropped_records", "Records and kernel events lost", health.dropped_records());
   count("incomplete_spans", "Spans sealed as incomplete", health.incomplete_spans());
-  constexpr std::array<const char*, kTrialOutcomeCount> kOutcomes = {"not_chosen", "no_lease", "no_budget",
-                                                                     "no_lane",    "sham",     "marked"};
-  for (size_t outcome = kTrialNoLease; outcome < kOutcomes.size(); ++outcome) {
+  constexpr std::array<const char*, kTrialOutcomeCount> kOutcomes = {"late_timers", "no_lease", "no_budget",
+                                                                     "no_lane",     "sham",     "marked"};
+  for (size_t outcome = 0; outcome < kOutcomes.size(); ++outcome) {
     count("decisions", "Moments that were drawn for a trial, by outcome", counters.outcomes[outcome],
           {{"outcome", kOutcomes[outcome]}});
   }

@@ -28,6 +28,7 @@ void HoldGovernor::EndPeriod() {
   std::array<Period, kForgivenPeriods + 1> worst;
   std::ranges::partial_sort_copy(periods_, worst, std::greater(), &Period::worst, &Period::worst);
   verdict_.room = std::max<Micros>(kHoldLimitUs - kSpare - worst.back().worst, kShortestHoldUs);
+  verdict_.share = ShareOfTrials();
   if (silent_periods_ == kSilentPeriods) {
     verdict_.state = State::kLineSilent;
   } else if (periods_.size() < kWarmUpPeriods) {
@@ -47,6 +48,17 @@ bool HoldGovernor::StallsTooOften() const {
     if (age < kBurstPeriods && stalls > kForgivenPeriods) return true;
   }
   return stalls > kForgivenPeriods && stalls * kReleasesForEachStall >= releases;
+}
+
+double HoldGovernor::ShareOfTrials() const {
+  double releases = 0;
+  double late = 0;
+  for (const Period& period : periods_) {
+    releases += static_cast<double>(period.releases);
+    late += period.worst > kLate ? 1 : 0;
+  }
+  const double forgiven = std::max(1.0, releases / kReleasesForEachLate);
+  return late <= forgiven ? 1 : std::max(forgiven / late, kLeastShare);
 }
 
 }  // namespace ripplemap

@@ -14,6 +14,9 @@ namespace ripplemap {
 // room for the third worst of the last 300 periods; two stalls say little about the next hold. If that leaves
 // no room, holds are as short as can be. The host is refused only while such stalls come close together, or
 // catch a real share of what crosses the line.
+//
+// Stalls are too rare to be foreseen from other stalls, but a host that has them is far more often a little
+// late. Such a host makes fewer trials, in proportion.
 class HoldGovernor {
  public:
   // The caller sends a probe and ends a period this often.
@@ -22,6 +25,9 @@ class HoldGovernor {
   static constexpr size_t kForgivenPeriods = 2;
   static constexpr size_t kBurstPeriods = 10;
   static constexpr uint64_t kReleasesForEachStall = 200;
+  static constexpr Micros kLate = kMillisecond;
+  static constexpr double kReleasesForEachLate = 360;
+  static constexpr double kLeastShare = 1.0 / 8;
   static constexpr size_t kWarmUpPeriods = 10;
   static constexpr int kSilentPeriods = 5;  // with no release for this many, the line is broken
   static constexpr Micros kSpare = 250;     // for the stack's queues after the line
@@ -29,7 +35,8 @@ class HoldGovernor {
   enum class State { kMeasuring, kReady, kTooLate, kLineSilent };
   struct Verdict {
     State state = State::kMeasuring;
-    Micros room = 0;  // as Injector::room_us
+    Micros room = 0;   // as Injector::room_us
+    double share = 1;  // of the trials that the plan asks for
   };
   struct Totals {
     uint64_t overruns = 0;
@@ -49,6 +56,7 @@ class HoldGovernor {
     uint64_t releases = 0;
   };
   bool StallsTooOften() const;
+  double ShareOfTrials() const;
 
   Period current_;
   std::deque<Period> periods_;

@@ -58,6 +58,14 @@ TEST_F(HoldGovernorTest, ABusyHostsRareStallsShortenItsHoldsAndRefuseItOnlyBrief
   EXPECT_EQ(governor_.verdict().room, 1000);
 }
 
+TEST_F(HoldGovernorTest, AHostThatIsOftenALittleLateMakesFewerTrials) {
+  Periods(100, HoldGovernor::kLate);
+  EXPECT_EQ(Periods(1, 1500).share, 1);
+  EXPECT_EQ(Periods(3, 1500).share, 0.25);
+  EXPECT_EQ(Periods(50, 1500).share, HoldGovernor::kLeastShare);
+  EXPECT_EQ(Periods(HoldGovernor::kWindowPeriods, 50).share, 1);
+}
+
 TEST_F(HoldGovernorTest, EarlyReleasesAreNoFault) {
   EXPECT_EQ(Periods(100, -990).state, State::kReady);
   EXPECT_EQ(governor_.verdict().room, 4750);

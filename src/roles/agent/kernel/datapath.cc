@@ -70,6 +70,7 @@ Datapath::Datapath(const Options& options)
   programs_.control().wall_offset_us = ReadClocks().wall_offset;
   line_.Open(programs_.entries());
   programs_.control().longest_hold_us = LongestBearableHold();
+  SetShareOfTrials(1);
   programs_.control().attached_us = MonotonicNow();
   interfaces_.Refresh();
   handover_.MarkRunning();

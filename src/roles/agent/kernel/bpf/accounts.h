@@ -152,8 +152,8 @@ RIPPLE_INLINE uint32_t BytesDelayed(const struct Visit* visit, const struct Flow
   return visit->from_client ? visit->bytes : Least(flow->requests.bytes, kBulkBytes);
 }
 
-// Runs the shared decision, with the share already drawn, and sets the visit's trial. The account must have
-// been settled for this visit.
+// Runs the shared decision, with the rule's share already drawn, and sets the visit's trial. The account must
+// have been settled for this visit.
 __noinline int RunTrial(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   const enum TrialKind kind = !flow->serves        ? kTrialOnCall
@@ -174,7 +174,7 @@ __noinline int RunTrial(struct Visit* visit, struct Flow* flow) {
                           .cost = {1, bytes},
                           .reserve = PaceReserve(&flow->pace, bytes),
                           .random = random};
-  moment.rule.share = kTrialChanceScale;
+  moment.rule.share = control.trial_share;
   if (flow->pace.overlap > 0 || flow->http2) {
     moment.rule.longest_hold_us = Least(moment.rule.longest_hold_us, kOverlappedHoldUs);
   }

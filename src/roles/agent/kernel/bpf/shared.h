@@ -93,6 +93,7 @@ struct Control {
   uint64_t wall_offset_us;   // the injector's clock minus CLOCK_MONOTONIC
   uint32_t longest_hold_us;  // as in Injector, like the next
   uint32_t room_us;
+  uint32_t trial_share;  // of the chosen moments that the host can afford, in 1/65536
   uint32_t has_containers;
   uint32_t rules_version;  // flows look up their instance and rules again when it changes
 };
