@@ -9,18 +9,18 @@
 namespace ripplemap::controller {
 namespace {
 
-struct CountingLink final : ShardLink {
-  CountingLink(Archive& archive, const Clock& clock, Metrics& metrics) : shards(archive, clock, metrics) {}
+struct WatchedLink final : ShardLink {
+  WatchedLink(Archive& archive, const Clock& clock, Metrics& metrics) : shards(archive, clock, metrics) {}
 
   pb::ShardReply Step(const pb::ShardRequest& request, const std::stop_token& stop) override try {
     return shards.Step(request, stop);
   } catch (const Error&) {
-    ++failures;
+    failed_shards |= 1 << request.shard();
     throw;
   }
 
   LocalShards shards;
-  std::atomic<int> failures = 0;
+  std::atomic<int> failed_shards = 0;  // a bit for each
 };
 
 // The leader's clock moves only when a test says, so no limit runs out on a slow machine.
@@ -83,7 +83,7 @@ class Term : public testing::Test {
   Registry registry_{etcd_};
   std::map<std::string, SiteClient> sites_;
   Metrics metrics_;
-  std::shared_ptr<CountingLink> link_ = std::make_shared<CountingLink>(archive_, clock_, metrics_);
+  std::shared_ptr<WatchedLink> link_ = std::make_shared<WatchedLink>(archive_, clock_, metrics_);
   LeaderParts parts_{.registry = registry_,
                      .archive = archive_,
                      .sites = sites_,
@@ -143,7 +143,7 @@ TEST_F(Term, EndsWhenTheEvidenceCannotBeSaved) {
   ASSERT_TRUE(Eventually([&] { return metrics_.Text().find("publish_seconds") != std::string::npos; }));
   machines_[1].down = machines_[2].down = true;
   clock_.Advance(ShardDriver::kCheckpointPeriod + kSpanLength);
-  ASSERT_TRUE(Eventually([&] { return link_->failures > 0; }));
+  ASSERT_TRUE(Eventually([&] { return link_->failed_shards == 0b111; }));
   clock_.Advance(ShardDriver::kLongestSilence + 1);
   EXPECT_THAT(WhyItEnds(), testing::HasSubstr("second copy"));
 }
