@@ -27,7 +27,8 @@ std::vector<std::string> Summarize(const Status& status) {
                       ? fmt::format(" Proved calls carry {} of the traffic between services.",
                                     report::Percent(map.proved_share()).text)
                       : ""),
-      fmt::format("Not claimed: {} unresolved ripples, {} unexplained flows, {} untested services.",
+      fmt::format("Gaps: {} unresolved calls, {} unexplained flows, {} untested services. `ripplemap "
+                  "coverage` lists them.",
                   map.unresolved(), map.unexplained(), map.untested())};
   if (status.term() == 0) return lines;
   lines.push_back(fmt::format("Leader: {}. Evidence saved at {}. False rate: {}.",

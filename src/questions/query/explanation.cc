@@ -19,18 +19,17 @@ std::string_view Finding(const std::string& kind) {
     return "When requests to {0} were held, calls to {1} came later, so they lead there.";
   if (kind == "precedes")
     return "When replies from {0} were held, calls to {1} came later, so they wait for those replies.";
-  return "The delay showed again in later traffic, in a way that needs a call from {0} to {1}.";
+  return "Holding messages to {0} delayed what it sent next, in a way that only calls from {0} to {1} "
+         "explain.";
 }
 
 std::string Inputs(const pb::TestRecord& test) {
   if (test.parts().empty()) return "";
   if (test.format() < kInputsFormat) return " Each part of the test had to pass a threshold of its own.";
   const auto strongest = std::ranges::max_element(test.parts(), {}, &pb::TestRecord::Part::statistic);
-  if (test.parts_size() == 1) return fmt::format(" The evidence is that {}.", strongest->name());
-  return fmt::format(
-      " The statistic combines {} parts, each a test of one input that was held. The strongest evidence is "
-      "that {}.",
-      test.parts_size(), strongest->name());
+  if (test.parts_size() == 1) return fmt::format(" It found that {}.", strongest->name());
+  return fmt::format(" The clearest of the {} effects that it looked for is that {}.", test.parts_size(),
+                     strongest->name());
 }
 
 }  // namespace
@@ -47,8 +46,7 @@ std::string ExplainTest(const pb::TestRecord& test) {
   }
   // Ville's inequality: without the effect, a statistic ever reaches s with a probability of at most e^-s.
   return fmt::format(
-      "A secret coin chose which messages to hold for a few milliseconds. {}{} Chance alone gives evidence "
-      "this "
+      "Messages were chosen at random and held for a few milliseconds. {}{} Chance alone gives evidence this "
       "strong in at most 1 of 10^{:.0f} tests.",
       fmt::format(fmt::runtime(Finding(test.kind())), test.from(), test.to()), Inputs(test),
       std::floor(test.statistic() / std::numbers::ln10));

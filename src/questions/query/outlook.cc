@@ -23,7 +23,7 @@ Outlook OutlookOf(const Graph& graph, const Channel& channel) {
   if (channel.host != kNoHost && graph.IsUnheard(channel.host))
     return {"the client's host sends no records", "run an agent on the client's host"};
   if (channel.IsFromNoService())
-    return {"the client is no service", "if it should be one, add it with `ripplemap catalog discover`"};
+    return {"the client is not a service", "if it should be one, add it with `ripplemap catalog discover`"};
   const auto can_hold = [&](ServiceId id) { return CanHold(graph, id); };
   if (!can_hold(channel.to) && std::ranges::none_of(channel.clients, can_hold)) {
     return {"neither end can be tested",

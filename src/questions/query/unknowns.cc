@@ -40,9 +40,11 @@ void AddNotes(const Graph& graph, pb::Unknowns& unknowns) {
     if (count > 0) unknowns.add_notes(fmt::format("{}: {}.", Count(count, noun), consequence));
   };
   note(unknowns.untested_count(), "untested service", "calls from there may be missing");
-  note(unknowns.unresolved_count(), "unresolved ripple", "a real effect whose cause isn't yet proved");
-  note(unknowns.unexplained_count(), "unexplained channel", "traffic that is seen, but not proved");
-  note(graph.map().unheard_hosts_size(), "unheard host", "no records for a day, so any call may be missing");
+  note(unknowns.unresolved_count(), "unresolved call",
+       "holds delay it, but another program on the host may be the caller");
+  note(unknowns.unexplained_count(), "unexplained flow",
+       "traffic that is seen, but that no proved call accounts for");
+  note(graph.map().unheard_hosts_size(), "silent host", "no records for a day, so any call may be missing");
   if (graph.catalog().service_count() == 0) {
     unknowns.add_notes("This map has no catalog, so hosts, sites and labels are unknown.");
   }

@@ -85,7 +85,7 @@ std::vector<std::string> Summary(const pb::BlastRadius& answer) {
   add(answer.calls_count(), "service", "proved to call it or its callers, but not shown to wait (calls)");
   add(answer.seen_count(), "service", "seen to call it or its callers, without proof yet (seen)");
   add(answer.suspect_count(), "service",
-      "that may be behind traffic of unknown origin: " + Names(answer.suspects()).text);
+      "that may be hit too, through traffic whose caller is in doubt: " + Names(answer.suspects()).text);
   std::vector<std::string> others;
   for (const auto& other : answer.other_clients())
     others.push_back(other.owner().empty() ? other.client() : other.owner() + " on " + other.client());
@@ -109,16 +109,17 @@ std::vector<std::string> Summary(const pb::Coverage& answer) {
                                 Percent(answer.explained_share()).text));
   }
   if (answer.unexplained_count() > 0) {
-    lines.push_back(fmt::format("More time may prove {} of {}.", answer.provable_count(),
-                                Count(answer.unexplained_count(), "unexplained channel")));
+    lines.push_back(fmt::format("No proved call accounts for {}. More time may prove {} of them.",
+                                Count(answer.unexplained_count(), "flow"), answer.provable_count()));
   }
   const bool cut = std::cmp_less(answer.unexplained_size(), answer.unexplained_count()) ||
                    std::cmp_less(answer.unresolved_size(), answer.unresolved_count()) ||
                    std::cmp_less(answer.untested_size(), answer.untested_count());
-  if (cut) lines.emplace_back("The tables have only the weightiest entries. JSON and CSV have them all.");
+  if (cut) lines.emplace_back("The tables have only the largest entries. JSON and CSV have them all.");
   for (const auto& obstacle : answer.obstacles()) {
-    lines.push_back(fmt::format("More time won't help with {}, such as {}: {}. To settle it: {}.",
-                                obstacle.count(), obstacle.example(), obstacle.reason(), obstacle.remedy()));
+    lines.push_back(
+        fmt::format("More time won't help with {}, because {}. One example is {}. To settle it: {}.",
+                    obstacle.count(), obstacle.reason(), obstacle.example(), obstacle.remedy()));
   }
   return lines;
 }
