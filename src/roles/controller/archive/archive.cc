@@ -231,7 +231,9 @@ bool Archive::EnoughAgree(const std::function<bool(const pb::ReplicaRecord&)>& t
     for (const auto& [member, record] : poll->answers) {
       if (record && test(*record)) std::erase(others, member);
     }
-    return !IsSafe(others) || poll->answers.size() == members_.size();
+    return !IsSafe(others) || std::ranges::all_of(others, [&](size_t member) {
+      return poll->answers.contains(member) || IsFailing(member);
+    });
   });
   return !IsSafe(others);
 }

@@ -57,7 +57,7 @@ class Archive {
   // Members whose last call failed are asked only if the rest are too few.
   std::vector<pb::ReplicaRecord> SurveyEnough();
   // Whether the members whose records pass the test include a copy of every safe write. Returns as soon as
-  // they do, so that a silent member costs no time.
+  // they do, or only failing members have yet to answer, so that a silent member costs no time.
   bool EnoughAgree(const std::function<bool(const pb::ReplicaRecord&)>& test);
 
   const std::vector<ArchiveMember>& members() const { return members_; }
