@@ -56,3 +56,20 @@ Its holds are now 2.75 ms, the longest that the injector makes, where they were 
 The passive list by owner is the rival that matters. In 15 minutes on seed 101 it had 97 / 96% of due / all calls with none false, against 95 / 64% proved by the first engine with owners. Its first
 sweep showed 80 false edges and a strict recall of 49% of all calls. All 80 were background calls, which the scorer leaves out and the sweep had not. Giving a shared owner's calls to each of its services
 lifts it to 100 / 99%, with 68 false claims in 2,047.
+
+## The sweep with request records
+
+```
+ripplemesh generate --services 400 --hosts 150 --rate 100000 --seed 101 > mesh.json
+ripplemesh sweep mesh.json --seconds 900 --seed 101 --windows-ms 5,20
+```
+
+`sweep` tries every setting and threshold with the truth in hand, which favours the baselines. These are the best of that one run.
+
+| Method | Due / all calls at under 1 false in 10,000 | Precision at 60% of due calls | At 85% |
+| --- | --- | --- | --- |
+| `windows` | 16 / 8% | 30% | 13% |
+| `nsdminer` | 0 / 0% | 64% | 53% |
+| `orion` | 0 / 0% | 73% | 54% |
+| `placement` | 0 / 0% | 39% | 39% |
+| `owners` | 97 / 96% | 100% | 100% |

@@ -86,3 +86,26 @@ The first upgrade from 0.2.0 on the checker's mesh took 103 s, kept all 8 edges,
 
 Not done: UDP under cluster faults, and faults during an upgrade. `HoldsDrawNoRetransmissionFromClientsThatWaitForACpu` in `tests/agent`
 failed 4 times of 6 with the mend of the pause and 5 of 6 without it, with four copies running at once. That is not traced.
+
+## What the first 24 runs looked at
+
+These are from 24 runs of 120 to 300 s on one build, up to nine at once on a virtual machine with 32 AMD EPYC cores and Linux 7.3. Each has about
+1,400 requests a second. Together they had 1,383 faults.
+
+- 18 runs, with 946 faults, kept every promise. The table counts only those.
+- Five runs failed because their packet captures lost packets. Two more, not counted, ended when the checker itself crashed in gRPC.
+- One run reported aiming on a multiplexed connection, by 8.1 holds against a limit of 8. The logs counted six calls in one hold, and the
+  wire at most two. This is not resolved.
+
+| checked | count |
+| --- | --- |
+| requests in the services' logs | 5,929,485 |
+| holds, and those that a caller paid for | 20,520 and 2,051 |
+| holds over 5 ms, each during a stall of the machine | 72 |
+| times that an agent had to stop holding | 487 |
+| acknowledged records read back | 1,483,820 |
+| claims recomputed; none was false | 785 |
+| versions, and reads of them | 713 and 46,319 |
+| complete spans matched to the wire | 3,220 |
+
+Each of the 28 flaws in `tools/broken_builds.py` has been caught.

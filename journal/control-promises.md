@@ -53,3 +53,45 @@ That list is in every plan, so past 200 hosts no request is held at all.
 Thirty reads of old versions took a controller from 0.9 to 6.6 GB, which malloc's arenas then kept. A controller now returns free memory every 5 s, holds a parsed map only while a question needs it, and indexes
 new versions ahead only while questions keep coming. At 8,000 services, thirty reads in turn of seven versions took one from 258 to 812 MiB, which is its four cached indexes and its shard's growth.
 Four would be too many at 40,000 services, so only two large ones are kept, and old versions load one at a time. That size was not measured.
+
+## Three breaches that we had accepted
+
+The list of known breaches still had three that software could prevent. None had broken a promise in a run, and each rested on a guess.
+
+### A deposed leader's plans
+
+A follower could end a claim 1 s after challenging it, but plans stay fresh for 1.9 s. The guess was that they did no harm.
+
+| option | verdict |
+| --- | --- |
+| The successor sends no plans for 1.9 s | Not built. Two leaders' plans would never overlap, but the old ones would still outlive their leader |
+| Give the leader 1.9 s to answer a challenge | Not built. The wait starts only after a probe has failed and etcd has a leader again, which is 1 to 2 s late. etcd's own lease and a resignation would each need the same care |
+| Shorter freshness | Not built. A vouch, a push and a heartbeat can already be 0.95 s old between them |
+| **Each vouch is the renewal** | Chosen. The leader already went through etcd's log to vouch, and now writes its clock there. A follower that sees no renewal for 2 s takes over by compare-and-swap |
+
+That replaced both etcd's lease and the challenge, and the wait overlaps etcd's election. [We had rejected it](failover.md) because steady writes upset a restarted member's comparison of keys.
+Comparing at one revision cured that in three lines. Two details were found by thinking about the worst case:
+
+- If etcd's leader dies with ours, the last renewal may show only after etcd's election, and the 2 s would start then. The stamp before it tells when it was made.
+- A renewal is sent to several members, and a late copy could hide a newer one. So the stamp may only rise.
+
+The price is that a clean stop, a failed term and a new cluster all wait the same 2 s. A restore no longer deletes the claim. The leader sees the new head and stops renewing.
+
+### A late pause
+
+A `pause` without a revision looks the same whether it is fresh or was stuck in the network, so we first thought that only a required revision would do.
+
+| option | verdict |
+| --- | --- |
+| Require the revision | Breaks every script that follows 0.2.0's page, in an emergency |
+| Always redirect to a URL with the revision | `curl` without `-L` would exit 0 and pause nothing |
+| Refuse it for some minutes after a resume | Just after a resume is when a pause is most likely to be urgent |
+| See whether the caller has hung up | What we had. Across a cut, the hang-up never arrives |
+| **Date the request by its connection** | Chosen. It can't have been sent before the TLS handshake, or before the previous answer. The server notes the revision then, and redirects only if a resume has come since |
+
+A new connection is never redirected unless it races with the resume. For that, servers look at the revision every 0.2 s and a resume is confirmed only after 0.4 s.
+Safety rests on neither time, as an old revision only causes a needless redirect. A proxy that terminates TLS is itself the caller, and its delays can't be seen.
+
+### The verdict on etcd's data
+
+See [etcd-members.md](etcd-members.md#making-the-verdict-harmless).

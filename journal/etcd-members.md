@@ -114,3 +114,18 @@ A doubt costs only waiting, and only while there is no quorum. The same review f
 - The supervisor reads the last position in etcd's write-ahead log, a format that etcd could change.
 
 `tests/etcd` runs these sequences against the supervisors, and the key survives.
+
+## Making the verdict harmless
+
+Three reviews had each found one more way to misjudge a sound log, and a fourth was easy to write: an etcd that exits only when its folder is not empty. So we stopped
+improving the verdict, and took away its power to lose anything.
+
+| option | verdict |
+| --- | --- |
+| Always ask an operator | Not built. One damaged disk after a power cut would stop the cluster |
+| Copy each change of settings to two controllers before confirming it | Not built. A pause would then need more than etcd |
+| Go on only if another log is as long as the refused one | Not built. With ten renewals a second, the last leader's log is often an entry longer, so it would often wait for nothing |
+| **Go on only if another log has the refused one's last change** | Chosen. Reads and renewals carry a marker, and don't count |
+
+The position of a damaged log must not be believed either, as one flipped bit in a term would block the cluster for good. So the reader now checks etcd's checksums, and stops at the first bad one.
+An operator is needed only if a real write is in the refused log alone. A refused disk is also no longer erased until the other voter's etcd has run for 5 s.

@@ -111,3 +111,11 @@ complete but untimed. An empty one would count towards a day without calls, and 
 
 **The lower port is no longer the server.** The order of evidence is the handshake, the catalog, which direction started first, servers found earlier, and a socket with three or more
 partners. The last three are needed only for servers outside the catalog, so those flows wait in a side buffer and the usual path stays short.
+
+## How records are read in 0.3.0
+
+- The client is the end that sent the first SYN. Failing that, the catalog or the traffic decides, but never the port numbers. A flow with no known client
+  is counted in `ripplemap_export_unoriented_flows_total`, and makes its span incomplete if it is a new TCP connection.
+- A failed handshake, or a flow that a firewall denied, is stored as `refused`. Without TCP flags, every other attempt counts as a connection.
+- The two directions may come in one record (RFC 5103) or in two. Addresses are the source before NAT and the destination after it.
+- Experiments need the start times of the client's direction, in steps of 1 ms or less. With a coarser clock, such as NetFlow v9's uptimes, connections are only counted.

@@ -76,3 +76,14 @@ calls failed. They have their own sessions again.
 The start of the traffic was first guessed at 25 ms for each process. On a loaded machine half of 12,000 processes were
 running when most of that time had gone. Now each says when it listens, and waits on a file lock for the start. All 4,000 services
 of a Kestrel-shaped mesh have not been run on one machine: beside other work, they used up its 32,768 process IDs.
+
+## Runs with the first build of 0.3.0
+
+Each is one run on a loaded 32-core AMD EPYC virtual machine, so the times are upper bounds. None had a failed call or a false claim.
+
+| run | result |
+| --- | --- |
+| `scripts/demo`, whose calls are mostly pooled | All 21 calls in 42 s, and 19 of 20 waits in 120 s |
+| `demo.json --seconds 120 --placebo` | No claim, from 1,632 marks |
+| `hot.json`, with a service at 40,000 new connections a second | The call that 1 request in 1,000 makes was proved in 102 s. The processes took 17 cores, and Ripplemap 0.9 |
+| `demo.json` without its pools, `--seconds 170 --upgrade-from` 0.2.0 | All 36 edges were kept, and no version went back. The 8 agents' restarts left 15 spans marked incomplete |

@@ -55,3 +55,30 @@ counted as six requests. Proofs don't depend on these rates, but `calls_per_requ
 - An agent reports to its collectors before its delay line is built. With hundreds of classes to add, that became long enough for the placebo to replace the queue under it, and the agent exited.
   The lab now waits for each agent's own metrics.
 - The first kill test never recovered, because it ran behind a strict perimeter from a map with no edges. The perimeter is now lifted first.
+
+## The shop, and the first build of 0.3.0 in full
+
+| host | runs |
+| --- | --- |
+| `edge` | nginx with TLS, and HAProxy behind it on loopback |
+| `app1` | Four Flask applications under gunicorn, a Go consumer of the queue with no port, and a cron job as a decoy |
+| `app2` | Flask, three Express applications, and a Go server in a container behind a bridge and NAT |
+| `app3` | Three Flask and two Express applications, and a Go gRPC server with TLS, all in one cgroup |
+| `data1` | Two PostgreSQL servers with TLS, Redis and NATS |
+| `data2` | PostgreSQL, pgbouncer, Redis and dnsmasq, all in one cgroup |
+
+Each is one run of 900 s on a 32-core AMD EPYC virtual machine, with Node.js 20 and Debian 12's other servers. The machine was loaded, so the latencies are upper bounds.
+
+| run | calls proved, of 41, at 5, 10 and 15 minutes | waits, of 36 | false claims | failed requests | users' median latency | holds over 5 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| defaults | 29, 36, **39 (95%)** | 19 | 0 | 0 of 37,160 | 65 ms | 2 of 6,409 |
+| `--hogs 4`, under `nice -n -12 taskset` on 4 cores | 26, 30, **34 (83%)** | 13 | 0 | 0 of 27,784 | 175 ms | 0 of 5,587 |
+
+In both, every call that was not proved was listed as seen, with the right caller, and the perimeter cut no real call. None of the nine lookups on reconnecting was proved.
+The 25 kills of the first run made another service fail 94 times, and `blast-radius` had named it every time. It had named 35 as waiting, and all of those failed.
+
+DeathStarBench's hotelReservation was built from its unmodified source and run in the same lab: ten Go services on three hosts, and eight MongoDB servers, four memcached servers and Consul on two.
+A sink stood in for Jaeger. The catalog gave only names and ports. The load was the benchmark's own mix of requests, at 100 a second on kept-alive connections.
+
+With warm caches that load causes 11 calls. **Ripplemap proved 10 of them (91%) within 210 s,** and 9 waits within 15 minutes, with no false call. The last, from `reservation` to its database, was listed as seen.
+Calls that run on timers, such as heartbeats and traces, were only seen. None of the benchmark's code is in this repository.
