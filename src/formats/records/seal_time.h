@@ -7,8 +7,8 @@
 namespace ripplemap {
 
 // Most of a host's records leave with its seal. Hosts take their turns over this long, or a whole span of the
-// site's records would reach the collectors in one instant.
-inline constexpr Micros kSealSpread = 400 * kMillisecond;
+// site's records would reach the collectors in one instant. A longer time would put off every proof.
+inline constexpr Micros kSealSpread = 1500 * kMillisecond;
 
 // From a span's end until that host seals it: kSealGrace, and less than kSealSpread more.
 Micros SealDelay(std::string_view host);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <stop_token>
 
+#include "formats/records/seal_time.h"
 #include "plumbing/base/clock.h"
 #include "roles/detector/pass.h"
 
@@ -15,7 +16,7 @@ namespace ripplemap::detector {
 class Scanner {
  public:
   // No host is waited for longer than this after a span's end.
-  static constexpr Micros kLongestWait = 2500 * kMillisecond;
+  static constexpr Micros kLongestWait = kSealGrace + kSealSpread + kSecond;
 
   // All references must outlive the scanner. `on_reports` is called when the workload has new ones.
   Scanner(const Sites& sites, Workload& workload, const Clock& clock, Metrics& metrics,

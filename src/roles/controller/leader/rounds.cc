@@ -9,7 +9,7 @@ namespace ripplemap::controller {
 namespace {
 
 // A round starts as soon as a span's reports are in, or else this long after the span's end.
-constexpr Micros kLatestRound = 4 * kSecond;
+constexpr Micros kLatestRound = 4700 * kMillisecond;
 constexpr Micros kShortestRoundGap = 500 * kMillisecond;
 // A restore relies on there being at most two versions a second.
 constexpr Micros kShortestHeadGap = 500 * kMillisecond;
