@@ -196,8 +196,12 @@ TEST_F(EtcdMembers, ReplaceAnOldAnEmptyAndADamagedDisk) {
   come_back_after(2, "empty", [&] { fs::remove_all(Data(2)); });
   come_back_after(3, "damaged",
                   [&] { WriteFile(Data(3) / "etcd/member/snap/db", std::string(kMebibyte, 'x')); });
-  come_back_after(1, "one-flipped-letter", [&] {
-    const fs::path file = Data(1) / "etcd/member/snap/db";
+  // The others then have no leader when it starts.
+  std::string leading;
+  Await("a leader", [&] { return !(leading = client_->LeadingMember()).empty(); });
+  const int leader = leading.back() - '0';
+  come_back_after(leader, "one-flipped-letter", [&] {
+    const fs::path file = Data(leader) / "etcd/member/snap/db";
     WriteFile(file, absl::StrReplaceAll(ReadFile(file), {{"one-flipped", "one-flopped"}}));
   });
 }

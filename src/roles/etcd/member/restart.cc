@@ -27,6 +27,14 @@ bool HasStrandedChange(std::span<const std::optional<pb::EtcdDisk>> disks) {
 
 }  // namespace
 
+bool OthersCanElect(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
+  size_t voters = 0;
+  for (size_t i = 0; i < disks.size(); ++i) {
+    if (i != self && disks[i] && disks[i]->voter() && disks[i]->started()) ++voters;
+  }
+  return voters > disks.size() / 2;
+}
+
 Restart DecideRestart(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
   if (disks[self] && disks[self]->continuous()) return Restart::kResume;
   if (std::ranges::any_of(disks, [](const auto& disk) { return !disk; })) return Restart::kWait;

@@ -26,4 +26,7 @@ enum class Restart { kWait, kFound, kResume, kRefill, kStranded };
 //    stranded, and they wait until that etcd runs again or an operator empties its folder.
 Restart DecideRestart(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self);
 
+// Whether the other members' etcds are enough for a quorum, as they are during an election.
+bool OthersCanElect(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self);
+
 }  // namespace ripplemap

@@ -23,6 +23,7 @@ Disk Doubtful(uint64_t term, uint64_t index) {
 Disk Continuous(uint64_t term, uint64_t index) {
   Disk disk = Doubtful(term, index);
   disk->set_continuous(true);
+  disk->set_started(true);
   disk->set_running(true);
   return disk;
 }
@@ -99,6 +100,13 @@ TEST(Restart, ARefusedLogIsLeftBehindOnlyIfAnotherHasItsChanges) {
               ElementsAre(kWait, kResume, kResume));
   EXPECT_THAT(Decisions({Refused(2, 7), Doubtful(2, 6), Continuous(2, 5)}),
               ElementsAre(kStranded, kStranded, kResume));
+}
+
+TEST(Restart, TheOthersCanElectOnlyIfAMajorityHasStarted) {
+  const Disk up = Continuous(2, 9);
+  EXPECT_TRUE(OthersCanElect(std::vector{Doubtful(2, 9), up, up}, 0));
+  EXPECT_FALSE(OthersCanElect(std::vector{up, up, Doubtful(2, 9)}, 0));
+  EXPECT_FALSE(OthersCanElect(std::vector{up, up, Disk()}, 0));
 }
 
 TEST(Restart, ASingleMemberNeedsNobody) { EXPECT_THAT(Decisions({Doubtful(2, 9)}), ElementsAre(kResume)); }

@@ -23,6 +23,8 @@ using Keys = HiddenEtcd::Keys;
 using Disks = std::vector<std::optional<pb::EtcdDisk>>;  // in the order of the members' names
 
 constexpr Micros kCallTimeout = 2 * kSecond;
+// After this long, the others are taken to be cut from each other.
+constexpr Micros kLongestElection = 20 * kSecond;
 constexpr const char* kPromotedKey = "/ripplemap/etcd/promoted";
 constexpr Micros kStopGrace = 2 * kSecond;
 
@@ -76,7 +78,8 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   void StartOnce() {
     // Founding comes first, so that all founders start before any of them can answer as a cluster.
     if (Decide(Survey()) == Restart::kFound) return Found();
-    if (OthersHaveQuorum()) return StartBesideQuorum();
+    if (AwaitQuorumOfOthers()) return StartBesideQuorum();
+    if (node_.stop.stop_requested()) return;
     const Disks disks = Survey();
     const Restart restart = Decide(disks);
     if (restart == Restart::kRefill) return Refill(disks);
@@ -106,7 +109,9 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   pb::EtcdDisk OwnDisk() const {
     pb::EtcdDisk disk = disk_refused_ ? disk_.InspectRefused() : disk_.Inspect();
     disk.set_joining(joining_);
-    disk.set_running(running_);
+    const Micros started_at = started_at_;
+    disk.set_started(started_at != 0);
+    disk.set_running(started_at != 0 && SystemClock().Steady() - started_at >= kFailedStart);
     return disk;
   }
 
@@ -151,6 +156,16 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       LogDebug("no quorum", {{"cause", error.what()}});
       return false;
     }
+  }
+
+  // This member's own end may have caused an election. To resume meanwhile would skip the comparison of keys.
+  bool AwaitQuorumOfOthers() {
+    const Micros deadline = SystemClock().Steady() + kLongestElection;
+    while (!OthersHaveQuorum()) {
+      if (!OthersCanElect(Survey(), PlaceOf(self_)) || SystemClock().Steady() > deadline) return false;
+      if (!SleepFor(kPollPeriod, node_.stop)) return false;
+    }
+    return true;
   }
 
   void Found() {
@@ -229,10 +244,8 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     Process etcd({.arguments = EtcdCommand(node_.config, start), .own_group = false});
     EtcdClient local({&self_, &self_ + 1}, node_.credentials);
     Report(catch_up ? "catching up" : "starting");
-    const Micros started = SystemClock().Steady();
-    Micros last_in_step = started;
+    Micros last_in_step = started_at_ = SystemClock().Steady();
     while (!etcd.Wait() && SleepFor(problem_.empty() ? kSecond : kPollPeriod, node_.stop)) {
-      running_ = SystemClock().Steady() - started >= kFailedStart;
       try {
         if (catch_up) catch_up(local);
         catch_up = nullptr;
@@ -246,7 +259,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
         if (SystemClock().Steady() - last_in_step > kStuck) break;
       }
     }
-    running_ = false;
+    started_at_ = 0;
     etcd_failed_ = !WasKilled(etcd.Wait().value_or(0));
     const int code = etcd.Stop(kStopGrace);
     if (!node_.stop.stop_requested()) Report(fmt::format("etcd ended with code {}", code));
@@ -279,7 +292,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   std::optional<HiddenEtcd> hidden_;
   std::atomic<bool> disk_refused_ = false;
   std::atomic<bool> joining_ = false;
-  std::atomic<bool> running_ = false;
+  std::atomic<Micros> started_at_ = 0;  // of its etcd; 0 while there is none
   bool etcd_failed_ = false;
   bool lists_joiner_ = false;
   std::string problem_;
