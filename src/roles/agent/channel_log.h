@@ -3,7 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <array>
+#include <bit>
 #include <cstdint>
+#include <cstring>
 #include <functional>
 #include <string>
 #include <vector>
@@ -58,11 +61,12 @@ class ChannelLog {
     uint8_t side;
     uint8_t udp;
 
-    std::string_view bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
-    friend bool operator==(const Key& a, const Key& b) { return a.bytes() == b.bytes(); }
+    using Words = std::array<uint64_t, 5>;
+    friend bool operator==(const Key& a, const Key& b) { return std::memcmp(&a, &b, sizeof a) == 0; }
     template <typename H>
     friend H AbslHashValue(H state, const Key& key) {
-      return H::combine(std::move(state), key.bytes());
+      const auto words = std::bit_cast<Words>(key);
+      return H::combine(std::move(state), words[0], words[1], words[2], words[3], words[4]);
     }
   };
 

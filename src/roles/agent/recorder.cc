@@ -140,10 +140,11 @@ void Recorder::AddMessage(const Event& event, const ClockReading& clocks) {
   const SpanId span = clocks.SpanAt(event.time_ns);
   if (span < next_seal_.span) return;
   const Micros time = clocks.RecordTime(event.time_ns);
-  const auto at =
-      static_cast<Offset>(std::clamp<Micros>(time - OriginOf(span, clocks), -kFarthest, kFarthest));
+  OpenSpan& open = SpanFor(span);
+  const Micros origin = open.origin ? *open.origin : OriginOf(span, clocks);
+  const auto at = static_cast<Offset>(std::clamp<Micros>(time - origin, -kFarthest, kFarthest));
   const auto place = [this, span](const Event& first) { return Place(first, span); };
-  if (spool_full_ || !SpanFor(span).channels.Add(event, at, place)) return Drop(span, 1);
+  if (spool_full_ || !open.channels.Add(event, at, place)) return Drop(span, 1);
   if (event.odds != 0 && event.kind == kEventReply && event.side == kSideInbound) {
     WriteReply(span,
                {.ends = FromWire(event.tuple), .start = time, .coin = CoinOf(event), .name = event.name},
