@@ -62,3 +62,8 @@ translated. It may only be that none of its packets has reached an egress hook y
 
 A flow that never passes such a hook, as one-way UDP doesn't, is looked up after 0.75 s, in time for its seal. A packet that is still on the host by then keeps the address that was dialled.
 Two tests force the first and the third order.
+The old code failed the original test once in 450 runs, three at a time on two cores.
+
+The opposite race showed in a fault run. An agent that had been frozen for 1.75 s gave 3 of 2,569 masqueraded connections the port of a later connection with the same tuple.
+Marking such spans incomplete was rejected: with ports drawn at random, 1,000 short connections a second would by our estimate spoil most spans, even when read within 10 ms.
+So an entry keeps the translation before it, and the time of the change. Only a tuple that is used three times before its first event is read can still be misnamed.

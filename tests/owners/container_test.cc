@@ -127,6 +127,16 @@ TEST_F(ContainerTest, ADatagramThatWaitsForItsNextHopNamesTheRealServer) {
   EXPECT_THAT(Requests(kSideOutbound), ElementsAre("10.9.0.2 to 10.9.0.77:7010"));
 }
 
+TEST_F(ContainerTest, ACallThatIsReadAfterItsPortWasReusedKeepsItsOwnServer) {
+  AddNatRule(
+      "prerouting",
+      "ip daddr 10.96.0.10 tcp dport 80 dnat ip to 10.9.0.1 : numgen inc mod 2 map { 0 : 7001, 1 : 7002 }");
+  StartAgent();
+  EXPECT_EQ(Start("box", "call_twice_from_one_port 80 10.96.0.10").Wait(kMinute), 0);
+  WatchFor(0);
+  EXPECT_THAT(Requests(kSideOutbound), ElementsAre("10.9.0.2 to 10.9.0.1:7001", "10.9.0.2 to 10.9.0.1:7002"));
+}
+
 TEST_F(ContainerTest, ACallBetweenContainersHasBothEnds) {
   AddContainer("next", "172.17.0.3");
   Start("box", "echo 80");

@@ -7,6 +7,7 @@ import ctypes
 import os
 import select
 import socket
+import struct
 import subprocess
 import sys
 import threading
@@ -213,6 +214,14 @@ def ask_times(count: str, port: str, address: str) -> None:
             time.sleep(0.002)
             connection.sendall(b"ping" * 4)
             assert connection.recv(16) == b"ok"
+
+
+def call_twice_from_one_port(port: str, address: str) -> None:
+    for _ in range(2):
+        with socket.create_connection((address, int(port)), source_address=("", 20000)) as connection:
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            connection.sendall(b"ping")
+            connection.recv(16)
 
 
 def noise() -> None:

@@ -44,8 +44,10 @@ Translations::Key Translations::KeyOf(const Tuple& tuple, bool udp) {
   return std::bit_cast<Key>(TranslationKey{.tuple = tuple, .udp = udp});
 }
 
-std::optional<Translation> Translations::Find(const Key& key) const {
-  return translations_.Find(std::bit_cast<TranslationKey>(key));
+std::optional<Translation> Translations::Find(const Key& key, uint64_t at_ns) const {
+  const std::optional<TranslationHistory> history = translations_.Find(std::bit_cast<TranslationKey>(key));
+  if (!history) return std::nullopt;
+  return at_ns < history->changed_ns ? history->earlier : history->latest;
 }
 
 void Translations::Add(Event event) {
@@ -61,7 +63,7 @@ void Translations::Add(Event event) {
   // A first reply's handshake has passed, and its span may be about to be sealed.
   if (event.before_nat && event.kind != kEventFirstReply) return;
 
-  const std::optional<Translation> found = Find(key);
+  const std::optional<Translation> found = Find(key, event.time_ns);
   if (found && !Same(found->original, event.tuple)) {
     const auto before = flows_.find(KeyOf(found->original, event.udp));
     if (before != flows_.end()) Settle(before->second, found);
@@ -80,11 +82,11 @@ void Translations::AddEnd(Event event) {
     RecentFlow& flow = known->second;
     if (flow.settled) return Deliver(end, flow.translation);
     flow.waiting.push_back(end);
-    if (!end.before_nat) Settle(flow, Find(known->first));
+    if (!end.before_nat) Settle(flow, Find(known->first, end.time_ns));
     return;
   }
-  if (const auto found = Find(KeyOf(event.tuple, false))) return Deliver(event, found);
-  Deliver(turned, Find(KeyOf(turned.tuple, false)));
+  if (const auto found = Find(KeyOf(event.tuple, false), event.time_ns)) return Deliver(event, found);
+  Deliver(turned, Find(KeyOf(turned.tuple, false), event.time_ns));
 }
 
 void Translations::Settle(RecentFlow& flow, const std::optional<Translation>& translation) {

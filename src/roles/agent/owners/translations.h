@@ -62,7 +62,7 @@ class Translations {
   };
 
   static Key KeyOf(const Tuple& tuple, bool udp);
-  std::optional<Translation> Find(const Key& key) const;
+  std::optional<Translation> Find(const Key& key, uint64_t at_ns = UINT64_MAX) const;
   void AddEnd(Event event);
   void Settle(RecentFlow& flow, const std::optional<Translation>& translation);
   void Deliver(Event event, const std::optional<Translation>& found);
@@ -71,7 +71,7 @@ class Translations {
   void ForgetEndedContainers();
   ListenerRecord CatalogName(const ListenerRecord& socket) const;
 
-  BpfMap<TranslationKey, Translation> translations_;
+  BpfMap<TranslationKey, TranslationHistory> translations_;
   BpfMap<WireAddress, bool> local_addresses_;
   BpfMap<uint32_t, ContainerLink> container_links_;
   Sink sink_;

@@ -40,6 +40,13 @@ struct Translation {
   uint32_t server_link;  // the interface to its server's container, or 0
 };
 
+// The process may read a connection's events after the next connection has taken its tuple.
+struct TranslationHistory {
+  struct Translation latest;
+  struct Translation earlier;
+  uint64_t changed_ns;  // 0 if there is no earlier one
+};
+
 // One process, while it runs one program in one cgroup. Unlike a PID, it is never reused.
 struct ProcessId {
   uint64_t task;  // the kernel's address of its main thread

@@ -7,15 +7,15 @@
 #include "roles/agent/kernel/bpf/packet.h"
 
 // From the kernel's connection tracker.
-enum { kTrackingStateBits = 7, kNewState = 2, kFirstReplyState = 3, kTranslatedBits = 0x30 };
+enum { kTrackingStateBits = 7, kFirstReplyState = 3, kTranslatedBits = 0x30 };
 
 struct TranslationScratch {
   struct TranslationKey key;
-  struct Translation value;
+  struct TranslationHistory value;
 };
 
 DEFINE_MAP(translations, BPF_MAP_TYPE_LRU_HASH, 0, kMaxTranslations, struct TranslationKey,
-           struct Translation);
+           struct TranslationHistory);
 DEFINE_MAP(translation_scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct TranslationScratch);
 
 RIPPLE_INLINE const struct nf_conn* EntryIn(unsigned long tracking) {
@@ -70,6 +70,22 @@ __noinline int MatchLoopbackReply(struct __sk_buff* skb, struct Tuple* sent) {
   return true;
 }
 
+RIPPLE_INLINE void StoreTranslation(struct TranslationScratch* scratch) {
+  const struct Translation* now = &scratch->value.latest;
+  struct TranslationHistory* known = bpf_map_lookup_elem(&translations, &scratch->key);
+  scratch->value.changed_ns = 0;
+  if (known && SameTuple(&known->latest.original, &now->original) &&
+      SameTuple(&known->latest.translated, &now->translated)) {
+    if (now->server_link != 0) known->latest.server_link = now->server_link;
+    return;
+  }
+  if (known) {
+    scratch->value.earlier = known->latest;
+    scratch->value.changed_ns = bpf_ktime_get_ns();
+  }
+  bpf_map_update_elem(&translations, &scratch->key, &scratch->value, BPF_ANY);
+}
+
 // For a packet that the host is sending or forwarding. The tracker's entry is still on it.
 __noinline int NoteTranslation(struct __sk_buff* skb, bool into_container) {
   const unsigned long tracking = TrackingOf(skb);
@@ -87,7 +103,7 @@ __noinline int NoteTranslation(struct __sk_buff* skb, bool into_container) {
   const uint8_t protocol = BPF_CORE_READ(there, dst.protonum);
   if (protocol != IPPROTO_TCP && protocol != IPPROTO_UDP) return 0;
   const bool v4 = skb->protocol == bpf_htons(ETH_P_IP);
-  struct Translation* now = &scratch->value;
+  struct Translation* now = &scratch->value.latest;
   now->original.client_port = ReadSource(there, v4, &now->original.client);
   now->original.server_port = ReadDestination(there, v4, &now->original.server);
   now->translated.server_port = ReadSource(back, v4, &now->translated.server);
@@ -97,14 +113,8 @@ __noinline int NoteTranslation(struct __sk_buff* skb, bool into_container) {
 
   scratch->key.udp = protocol == IPPROTO_UDP;
   scratch->key.tuple = now->original;
-  // An earlier connection with these ports may have left only one of its two entries.
-  const bool opens = protocol == IPPROTO_TCP && (tracking & kTrackingStateBits) == kNewState;
-  const struct Translation* known = opens ? 0 : bpf_map_lookup_elem(&translations, &scratch->key);
-  if (known && SameTuple(&known->translated, &now->translated) &&
-      (now->server_link == 0 || now->server_link == known->server_link))
-    return 0;
-  bpf_map_update_elem(&translations, &scratch->key, now, BPF_ANY);
+  StoreTranslation(scratch);
   scratch->key.tuple = now->translated;
-  if (now->server_link != 0) bpf_map_update_elem(&translations, &scratch->key, now, BPF_ANY);
+  if (now->server_link != 0) StoreTranslation(scratch);
   return 0;
 }
