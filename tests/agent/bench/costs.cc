@@ -1,5 +1,6 @@
 #include "tests/agent/bench/costs.h"
 
+#include <bpf/bpf.h>
 #include <net/if.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 
 #include "mesh/lab/sandbox.h"
 #include "plumbing/base/clock.h"
+#include "plumbing/base/descriptor.h"
 #include "plumbing/base/kernel_clocks.h"
 #include "roles/agent/hold_governor.h"
 #include "tests/agent/rig/bare_datapath.h"
@@ -43,6 +45,14 @@ Micros CpuTime(pid_t process) {
 
 std::string Memory(pid_t process) {
   return RunProgram({"grep", "-E", "VmHWM|Rss", fmt::format("/proc/{}/status", process)});
+}
+
+// The kernel's count, summed over the process's BPF programs.
+double ProgramTotal(pid_t process, std::string_view field) {
+  return std::stod(RunProgram(
+      {"sh", "-c",
+       fmt::format("cat /proc/{}/fdinfo/* 2>/dev/null | awk '/^{}:/ {{ sum += $2 }} END {{ print sum }}'",
+                   process, field)}));
 }
 
 }  // namespace
@@ -162,6 +172,14 @@ void MeasureRedis(int rounds) {
       "alone: {:.0f} requests a second of CPU\nlost with the agent: median {:.1f}%, quartiles {:.1f}% and "
       "{:.1f}%\n",
       1e9 / Median(alone), Median(losses), losses[losses.size() / 4], losses[losses.size() * 3 / 4]);
+
+  // The counting itself adds a reading of the clock to each packet's time.
+  rig.StartAgent();
+  const Descriptor counting(CheckSystem(bpf_enable_stats(BPF_STATS_RUN_TIME), "timing BPF programs"));
+  nanos_each();
+  const pid_t agent = rig.agent().pid();
+  fmt::print("by the kernel's counters: {:.0f} ns a packet\n",
+             ProgramTotal(agent, "run_time_ns") / ProgramTotal(agent, "run_cnt"));
 }
 
 // Probes stand in for holds, at a hundred a second.
