@@ -57,15 +57,11 @@ pb::HostPlan JoinShares(const std::string& bytes) {
   return plan;
 }
 
-bool IsKeener(const pb::TrialRule& one, const pb::TrialRule& other) {
-  const auto keenness = [](const pb::TrialRule& rule) {
-    return std::pair(rule.budget_ppm(), uint64_t{rule.share()} * rule.odds());
-  };
-  return keenness(one) > keenness(other);
-}
-
 void KeepKeener(const pb::TrialRule& other, pb::TrialRule& rule) {
-  if (IsKeener(other, rule)) rule = other;
+  const auto holds = [](const pb::TrialRule& one) { return uint64_t{one.share()} * one.odds(); };
+  const uint32_t budget_ppm = std::max(other.budget_ppm(), rule.budget_ppm());
+  if (holds(other) > holds(rule)) rule = other;
+  rule.set_budget_ppm(budget_ppm);
 }
 
 }  // namespace ripplemap

@@ -21,8 +21,7 @@ std::string BarePlan(const Catalog& catalog, HostId host);
 // Gives each instance one entry. Malformed bytes give a plan that holds nothing.
 pb::HostPlan JoinShares(const std::string& bytes);
 
-// Of two rules for the same messages, the keener has more budget, or else holds more.
-bool IsKeener(const pb::TrialRule& one, const pb::TrialRule& other);
+// Of two rules for the same messages, keeps the one that holds more, with the larger of their budgets.
 void KeepKeener(const pb::TrialRule& other, pb::TrialRule& rule);
 
 }  // namespace ripplemap

@@ -85,20 +85,18 @@ void Planner::SetOwnRules(HostId id, std::span<const pb::Wish* const> wishes, co
 }
 
 Planner::Asked Planner::RepliesAskedFor(std::span<const pb::Wish* const> wishes, const Catalog& catalog) {
-  absl::btree_map<std::pair<HostId, ServiceId>, const pb::TrialRule*> rules;
+  absl::btree_map<std::pair<HostId, ServiceId>, pb::TrialRule> rules;
   for (const pb::Wish* wish : wishes) {
     if (wish->kind() != pb::Wish::ON_REPLIES) continue;
     // Behind a shared address, any instance may answer.
     const bool anywhere = std::ranges::count(wish->servers(), kNoHost) > 0;
     const std::span<const HostId> named(wish->servers().data(), wish->servers_size());
-    for (const HostId server : anywhere ? catalog.HostsOf(wish->service()) : named) {
-      const pb::TrialRule*& rule = rules[{server, wish->service()}];
-      if (rule == nullptr || IsKeener(wish->rule(), *rule)) rule = &wish->rule();
-    }
+    for (const HostId server : anywhere ? catalog.HostsOf(wish->service()) : named)
+      KeepKeener(wish->rule(), rules[{server, wish->service()}]);
   }
   Asked asked;
   asked.reserve(rules.size());
-  for (const auto& [place, rule] : rules) asked.emplace_back(place, rule->SerializeAsString());
+  for (const auto& [place, rule] : rules) asked.emplace_back(place, rule.SerializeAsString());
   return asked;
 }
 
