@@ -1,7 +1,7 @@
 #include "engine/chains/host_chains.h"
 
 #include "engine/core/settled.h"
-#include "engine/span/probe.h"
+#include "engine/span/due_span.h"
 
 namespace ripplemap {
 

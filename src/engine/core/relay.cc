@@ -4,14 +4,9 @@
 
 #include "engine/core/evidence.h"
 #include "engine/core/times.h"
+#include "engine/span/due_span.h"
 
 namespace ripplemap {
-namespace {
-
-// A relay has this long to get from one analyzer to the other.
-constexpr SpanId kSpansToArrive = 3;
-
-}  // namespace
 
 void AddRelays(SpanId span, const Stream& input, const Stream& output, const LagLaw& law,
                pb::HostReport& report) {
@@ -67,10 +62,10 @@ Stream RelayTests::Join(const Kept& kept, const pb::Briefing& briefing) const {
 }
 
 void RelayTests::Analyze(SpanId span, const pb::Briefing& briefing, pb::HostReport& report) {
-  for (; !kept_.empty() && kept_.front().span <= span - kSpansToArrive; kept_.pop_front()) {
+  for (; !kept_.empty() && kept_.front().span <= span - kSpansToRelay; kept_.pop_front()) {
     const Kept& kept = kept_.front();
     const Stream input = Join(kept, briefing);
-    if (kept.span != span - kSpansToArrive || input.flips.empty()) continue;
+    if (kept.span != span - kSpansToRelay || input.flips.empty()) continue;
     for (const Stream& calls : kept.calls) testers_.try_emplace(ServiceOf(calls.key));
     for (auto& [callee, tester] : testers_) {
       const auto calls = std::ranges::find(kept.calls, KeyOf(callee, false), &Stream::key);

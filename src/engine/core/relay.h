@@ -26,8 +26,7 @@ class RelayTests {
 
   // Keeps a span's requests and open calls until its relays have come. `calls` need only their outputs.
   void Keep(SpanId span, const Channel& requests, std::vector<Stream> calls);
-  // Call it for every span. Each tests one fixed earlier span, so no trial is counted twice, even if the host
-  // moves to another analyzer.
+  // Call it for every span. It tests the relays that are due.
   void Analyze(SpanId span, const pb::Briefing& briefing, pb::HostReport& report);
   // Evidence to expect from one relayed mark on the calls to `callee`, or 0 if they show no lag.
   double Information(ServiceId callee) const;

@@ -4,11 +4,10 @@
 
 #include <cstdlib>
 
-#include "engine/mapper/chain_book.h"
+#include "engine/mapper/briefer.h"
 #include "engine/mapper/draw_map.h"
 #include "engine/mapper/ledger.h"
 #include "engine/mapper/planner.h"
-#include "engine/mapper/relay_book.h"
 #include "engine/mapper/report_check.h"
 #include "engine/mapper/review.h"
 #include "engine/mapper/saved_state.h"
@@ -23,8 +22,6 @@ namespace {
 // A report from further ahead comes from a wrong clock, and would shut out all of its host's later ones.
 constexpr Micros kFurthestAhead = 10 * kMinute;
 constexpr Micros kReviewPeriod = 2 * kMinute;
-
-bool IsTestedAtCaller(ClaimKey key) { return KindOf(key) <= ClaimKind::kWaits; }
 
 }  // namespace
 
@@ -45,20 +42,18 @@ struct Mapper::State {
   Claims claims;
   Planner planner{shard};
 
-  ChainBook chains;
-  RelayBook relays{shard};
+  Briefer briefer{shard};
   VersionPace pace;
   SectionsDue sections{shard};
   absl::btree_set<ClaimKey> unsaved;
   std::optional<Micros> last_round;
   std::optional<Micros> last_review;
-  absl::btree_set<HostId> briefings_due;
 
   void SetCatalog(std::shared_ptr<const Catalog> next) {
     catalog = std::move(next);
     inventory.Resize(catalog->host_count());
     planner.SetCatalog(*catalog);
-    for (HostId host = 0; host < catalog->host_count(); ++host) briefings_due.insert(host);
+    briefer.SetCatalog(*catalog);
     sections.SetCatalog(*catalog);
     pace.Ask(VersionPace::kAtOnce);
   }
@@ -94,14 +89,11 @@ struct Mapper::State {
     last_span = report.span();
     const Micros at = SpanStart(report.span() + 1);
     for (const pb::Evidence& evidence : report.evidence()) {
-      if (!shard.Has(FromOf(evidence.claim()))) continue;
-      ledger.Add(evidence, host, at, claims);
-      if (!IsTestedAtCaller(evidence.claim())) chains.NoteEvidence(evidence.claim(), host, claims);
+      if (shard.Has(FromOf(evidence.claim()))) ledger.Add(evidence, host, at, claims);
     }
     if (report.has_summary()) Summarize(host, report.summary(), at);
-    for (const pb::Probe& probe : report.probes()) chains.Add(probe);
     if (report.has_wishes()) planner.SetWishes(host, report.wishes(), *catalog);
-    relays.Add(report);
+    briefer.Add(report, claims);
     planner.NoteHeard(host);
     return true;
   }
@@ -113,33 +105,6 @@ struct Mapper::State {
     ledger.DropFruitless(now);
     ReviewClaims(*catalog, inventory, shard, ledger.Threshold(ClaimKind::kCalls, claims), now, claims,
                  records);
-  }
-
-  // A host is told which of its services' calls and waits are settled, and what its chains' tests need.
-  std::vector<pb::Briefing> TakeBriefings(Micros now) {
-    for (const ClaimKey key : claims.TakeReopenedOrSettled()) {
-      const std::span<const HostId> hosts = catalog->HostsOf(FromOf(key));
-      if (IsTestedAtCaller(key)) briefings_due.insert(hosts.begin(), hosts.end());
-      chains.NoteTurned(key);
-    }
-    briefings_due.merge(chains.TakeBriefingsDue());
-    briefings_due.merge(relays.TakeBriefingsDue(now));
-    std::vector<pb::Briefing> briefings;
-    for (const HostId host : std::exchange(briefings_due, {})) {
-      pb::Briefing& briefing = briefings.emplace_back();
-      briefing.set_host(host);
-      for (const ServiceId service : catalog->ServicesOn(host)) {
-        for (auto entry = claims.all().lower_bound(ClaimOf(service, ClaimKind::kCalls, 0));
-             entry != claims.all().end() && FromOf(entry->first) == service; ++entry) {
-          const auto& [key, claim] = *entry;
-          if (IsTestedAtCaller(key) && !claim.has_removal() && !claim.retest_due()) briefing.add_settled(key);
-        }
-      }
-      chains.Brief(claims, now, briefing);
-      relays.Brief(briefing);
-      std::sort(briefing.mutable_settled()->begin(), briefing.mutable_settled()->end());
-    }
-    return briefings;
   }
 
   bool VersionIsDue(Micros now) {
@@ -240,7 +205,7 @@ RoundResult Mapper::Decide(Micros now) {
   state.ReviewIfDue(now, result.tests);
   result.shares = state.planner.TakeShares(*state.catalog, now);
   result.version_due = state.VersionIsDue(now);
-  result.briefings = state.TakeBriefings(now);
+  result.briefings = state.briefer.TakeBriefings(*state.catalog, now, state.claims);
   return result;
 }
 

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <vector>
+
+#include "engine/mapper/claims.h"
+#include "engine/mapper/shard.h"
+#include "proto/analysis.pb.h"
+
+namespace ripplemap {
+
+// Tells each host's analyzer which of its claims are settled, and carries probes and relays from one analyzer
+// to another. Nothing here is saved: wishes are repeated, and what is lost on the way costs only time.
+class Briefer {
+ public:
+  explicit Briefer(Shard shard) : shard_(shard) {}
+
+  // Makes every host's briefing due.
+  void SetCatalog(const Catalog& catalog);
+  void Add(const pb::HostReport& report, const Claims& claims);
+  // Those that have changed since the last call.
+  std::vector<pb::Briefing> TakeBriefings(const Catalog& catalog, Micros now, Claims& claims);
+
+ private:
+  struct Host {
+    SpanId last_span = 0;              // that it has reported on
+    absl::btree_set<ClaimKey> chains;  // the claims of chains that it has had evidence for
+    std::vector<pb::Probe> probes;
+    std::vector<pb::Relay> relays;
+  };
+
+  pb::Briefing BriefingOf(HostId id, const Catalog& catalog, Micros now, const Claims& claims);
+
+  Shard shard_;
+  std::vector<Host> hosts_;
+  absl::btree_set<std::pair<ClaimKey, HostId>> hosts_of_chains_;
+  // Which hosts are to relay their trials to which services, and when that was last asked for.
+  absl::btree_map<std::pair<HostId, ServiceId>, SpanId> relays_wanted_;
+  absl::btree_set<HostId> due_;
+};
+
+}  // namespace ripplemap
