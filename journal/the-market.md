@@ -34,3 +34,26 @@ is worth up to 0.69 nats, against 0.098 at 2%. A request must not meet two such 
 
 Each shard first got `α / shards`. That added `ln 3` to every threshold, and a replayed run published 10,670 edges with three shards against 12,740 with one. The threshold is already a
 rate for each claim that the shard publishes, so only the "+1" needs dividing.
+
+## The second market
+
+The first one left `waits` 6 points behind the study after an hour. Figures here are means of four runs on the two capped meshes of [quiet-services.md](quiet-services.md), for all calls of services with an owner of their own. Their standard error is about 0.4.
+
+| change, each on top of the last one kept | calls, 15 minutes | `waits`, 15 minutes | calls, 1 hour | `waits`, 1 hour |
+| --- | --- | --- | --- | --- |
+| the first market | 72.8% | 32.3% | | |
+| a belief in place of rests; only tests that can finish; the first check of [late waits](late-waits.md) | 72.9% | 28.3% | | |
+| *asking to finish in a 32nd of the age, not an eighth* | *72.8%* | *28.4%* | | |
+| *and odds of 1/32 in place of 1/16 on busy inputs, and 1/8 on quiet ones* | *73.0%* | *28.3%* | | |
+| relays, and the second check of late waits | 72.7% | 29.0% | 82.0% | 39.1% |
+| **a limit from each rule's value** | 74.1% | 33.8% | 82.5% | 42.2% |
+| *no filter for bursts of calls, and no check of late waits* | *72.8%* | *35.4%* | *82.0%* | *43.6%* |
+| chains by probes, ranked with the waits | 72.9% | 32.2% | 81.2% | 40.4% |
+| **chains limited to half of the budget** | 73.4% | 33.9% | 82.8% | 42.1% |
+
+- **Rests were slow.** A test rested after losing 3 nats, but the smallest stake loses 16 times slower than a true ripple wins, so a false lead cost more marks than a proof. Each stake's wealth is also the likelihood of a ripple of that size.
+  So the marks now follow the posterior, and a false lead fades by itself.
+- **Fixed priorities starved the waits.** A rare call keeps a callee's requests held at 2% all day, which leaves nothing for rules that are limited to 1%. One wait that needed about 40 marks was still unproved after four hours. Each rule's limit now falls by a twentieth for each quartering of a mark's value, down to three
+  quarters. A rule that is alone loses little, and the kernel's one count does the ranking across hosts.
+- **The odds were a wrong guess.** By arithmetic a sharp mark is worth 4.4 nats at 1/32 and 3.7 at 1/16, which should have been a point. It was not measurable.
+- Limiting chains cost 3.3 points of `reaches` after an hour, and won back 1.6 of calls and 1.7 of waits. Calls are the main job.
