@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/core/insert_once.h"
+
 namespace ripplemap {
 namespace {
 
@@ -11,8 +13,7 @@ constexpr size_t kMostFlows = 20000;
 constexpr uint32_t kSummariesRemembered = 60;
 
 void AddClient(HostId host, std::vector<HostId>& clients) {
-  const auto place = std::ranges::lower_bound(clients, host);
-  if (host != kNoHost && (place == clients.end() || *place != host)) clients.insert(place, host);
+  if (host != kNoHost) InsertOnce(host, clients);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/core/insert_once.h"
+
 namespace ripplemap {
 
 void ChannelHistory::Add(SpanId span, std::span<const Channel* const> channels) {
@@ -15,10 +17,7 @@ void ChannelHistory::Add(SpanId span, std::span<const Channel* const> channels) 
         static_cast<double>(channel->inbound ? channel->requests.size() : channel->replies.size());
     entry.per_s += weight * recorded * kSecond / std::max(channel->recorded_until, 1) + kLeastPerSecond;
     entry.last_seen = span;
-    for (const Channel::Peer& peer : channel->peers) {
-      const auto place = std::ranges::lower_bound(entry.servers, peer.host);
-      if (place == entry.servers.end() || *place != peer.host) entry.servers.insert(place, peer.host);
-    }
+    for (const Channel::Peer& peer : channel->peers) InsertOnce(peer.host, entry.servers);
   }
   if (spans_ % kSpansAveraged == 0)
     absl::erase_if(entries_,

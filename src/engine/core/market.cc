@@ -25,9 +25,16 @@ constexpr double kWorthLongHolds = 1.5;
 // Values are compared in steps of this factor.
 constexpr double kValueStep = 4;
 
-// Calls come before all else, and may take longer.
-double WeightOf(ClaimKind kind) { return kind == ClaimKind::kCalls ? 1 : 1.0 / 16; }
-double HorizonSeconds(ClaimKind kind) { return kind == ClaimKind::kCalls ? 8 * 86400 : 86400; }
+struct Priority {
+  double weight;      // of its evidence
+  double days;        // a test that one instance can't finish in this long gets no marks,
+  double most_marks;  // nor does one that needs more than this
+};
+// Calls come first, and chains last.
+Priority PriorityOf(ClaimKind kind) {
+  if (kind == ClaimKind::kCalls) return {.weight = 1, .days = 4, .most_marks = 1e7};
+  return {.weight = kind == ClaimKind::kWaits ? 1.0 / 16 : 0, .days = 1, .most_marks = 5000};
+}
 
 struct Bid {
   const Demand* demand = nullptr;
@@ -45,9 +52,12 @@ Bid BidFor(const Demand& demand, double supply) {
         need.age > kPatienceForShortHolds && need.long_information > kWorthLongHolds * need.information;
     const double information =
         std::min(long_holds ? need.long_information : need.information, kMostInformation);
-    if (!CanFinish(KindOf(need.claim), information * supply / kBudget)) continue;
+    const Priority priority = PriorityOf(KindOf(need.claim));
+    if (information * priority.most_marks < kNatsForProof ||
+        !CanFinish(KindOf(need.claim), information * supply / kBudget))
+      continue;
     const double seconds = std::max(10.0, static_cast<double>(need.age) / kSecond / 8);
-    bid.value += WeightOf(KindOf(need.claim)) * information;
+    bid.value += priority.weight * information;
     bid.marks_per_s = std::max(bid.marks_per_s, std::min(kNatsForProof / information / seconds, supply));
     bid.long_holds |= long_holds;
   }
@@ -56,8 +66,9 @@ Bid BidFor(const Demand& demand, double supply) {
 
 // A mark is made only while the instance has spent less than this. Each step down in value takes off a
 // twentieth, so the injector's one count serves the most useful marks first, whichever host asks. The limit
-// always allows two holds a minute, if `per_s` messages earn them.
+// always allows two holds a minute, if `per_s` messages earn them. Marks with no value get half of the budget.
 uint32_t LimitPpm(double value, double per_s) {
+  if (value == 0) return kBudgetMaxPpm / 2;
   const double steps = std::clamp(std::floor(-std::log(value) / std::log(kValueStep)) - 1, 0.0, 5.0);
   const double spare = std::floor(20 * (1 - 2 / (60 * per_s * kBudget)));
   return kBudgetMaxPpm / 20 * static_cast<uint32_t>(20 - std::clamp(spare, 0.0, steps));
@@ -119,7 +130,7 @@ void ShareOwnBudget(ServiceId caller, double requests_per_s, std::vector<Bid>& b
 }  // namespace
 
 bool CanFinish(ClaimKind kind, double nats_per_s) {
-  return nats_per_s * kBudget * HorizonSeconds(kind) >= kNatsForProof;
+  return nats_per_s * kBudget * PriorityOf(kind).days * kDay / kSecond >= kNatsForProof;
 }
 
 void WishForRelays(ServiceId service, std::span<const HostId> clients, pb::Wishes& wishes) {
@@ -139,10 +150,10 @@ void AddWishes(ServiceId caller, double requests_per_s, std::span<const Demand> 
     const double supply = kBudget * demand.per_s;
     const Bid bid = BidFor(demand, supply);
     if (IsInbound(demand.input)) {
-      if (bid.value > 0) own.push_back(bid);
+      if (bid.marks_per_s > 0) own.push_back(bid);
       continue;
     }
-    if (bid.value > 0) WishForMarks(pb::Wish::ON_REPLIES, caller, bid, demand.per_s, wishes);
+    if (bid.marks_per_s > 0) WishForMarks(pb::Wish::ON_REPLIES, caller, bid, demand.per_s, wishes);
     // The caller pays for what the callee can't, if it earns a hold a minute.
     Bid unmet = BidFor(demand, std::min(own_supply, kMostOdds * demand.per_s));
     unmet.marks_per_s -= supply;

@@ -20,9 +20,12 @@ namespace {
 // every reply is moved back by a random time that is far larger, with a triangular law of up to twice this.
 constexpr Offset kBlur = 256;
 
-Offset Blurred(Offset at, uint32_t name) {
+// Where an input's lags are counted from.
+Offset Anchor(const Stream& stream, Offset at, uint32_t name) {
+  if (IsInbound(stream.key)) return at - stream.lead;
   const uint64_t random = Scatter(~uint64_t{name});
-  return at - static_cast<Offset>((random & 0xffff) * kBlur / 0x10000 + (random >> 48) * kBlur / 0x10000);
+  return at - stream.lead -
+         static_cast<Offset>((random & 0xffff) * kBlur / 0x10000 + (random >> 48) * kBlur / 0x10000);
 }
 
 // One thread sends the calls of a burst at most about this far apart.
@@ -132,7 +135,7 @@ Flip Stream::FlipOn(uint32_t message, Offset ready, Coin coin) const {
   Flip flip{.at = ready - lead, .ready = ready, .coin = coin, .message = message};
   if (channel->inbound) return flip;
   const Message& reply = channel->replies[message];
-  flip.at = Blurred(flip.at, reply.name);
+  flip.at = Anchor(*this, ready, reply.name);
   flip.called = WhenCalled(*channel, reply, ready - lead);
   return flip;
 }
@@ -167,18 +170,15 @@ Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) 
 
   constexpr Offset kLeftOut = std::numeric_limits<Offset>::min();
   stream.inputs.resize(coming.size());
-  const auto anchor = [&](Offset at, uint32_t name) {
-    return (channel.inbound ? at : Blurred(at, name)) - lead_;
-  };
   std::ranges::transform(coming, stream.inputs.begin(), [&](const Message& in) {
-    return InBurst(in.at, calls) ? kLeftOut : anchor(in.at, in.name);
+    return InBurst(in.at, calls) ? kLeftOut : Anchor(stream, in.at, in.name);
   });
   for (const Trial& trial : channel.trials) {
     if (InBurst(trial.at, calls)) continue;
     const uint32_t message = PlaceOf(trial, coming);
     if (message == kUnrecorded) {
       stream.flips.push_back(
-          {.at = anchor(trial.at, trial.name), .ready = trial.at, .coin = trial.coin, .message = message});
+          {.at = Anchor(stream, trial.at, trial.name), .ready = trial.at, .coin = trial.coin, .message = message});
       continue;
     }
     stream.flips.push_back(stream.FlipOn(message, trial.at, trial.coin));
