@@ -66,6 +66,10 @@ That is wrong if the agent starts between a request and its reply. The first cur
 second. It made things worse: a client on port 123 then had its *reply* seen first, and stayed a server for good. Now first sight decides,
 and the plan turns around a flow from the first two seconds if its port is a catalogued one.
 
+That left out a container's published port, which the plan gets only once a request for it has been seen. A fault run with containers had a
+complete span, just after a restart, that lacked about as many requests as its one UDP server gets. The records were gone by then, so the link is unproved,
+but a test showed that such a flow stayed reversed for good. Now the connection tracker's direction turns it around.
+
 ## Checking it on real servers
 
 `tests/stack/owners.py` needs a truth for each call that owes nothing to the agent. Each service runs with its own group ID, and the firewall

@@ -1,6 +1,7 @@
 #include "mesh/lab/sandbox.h"
 #include "roles/agent/kernel/open_connections.h"
 #include "tests/agent/rig/rig.h"
+#include "tests/agent/rig/sockets.h"
 #include "tests/owners/fixture.h"
 
 namespace ripplemap {
@@ -75,6 +76,26 @@ TEST_F(ContainerTest, ADatagramForAPublishedPortIsRecordedOnce) {
   EXPECT_EQ(Count(kEventReply, kSideInbound), 1);
 }
 
+TEST_F(ContainerTest, AUdpFlowThatWasFirstSeenAtAReplyIsTurnedAround) {
+  Descriptor server;
+  Descriptor client;
+  ripplemesh::VisitNode("box", [&] { server = Listen(80, SOCK_DGRAM); });
+  ripplemesh::VisitNode(kOtherHost, [&] { client = Connect(TestNetwork::kServerV4, 8080, SOCK_DGRAM); });
+  sockaddr_storage asker{};
+  socklen_t bytes = sizeof asker;
+  auto* address = reinterpret_cast<sockaddr*>(&asker);
+  const auto ask = [&] {
+    ASSERT_EQ(send(client.get(), "ping", 4, 0), 4);
+    ASSERT_EQ(recvfrom(server.get(), nullptr, 0, 0, address, &bytes), 0);
+  };
+  ask();
+  StartAgent();
+  ASSERT_EQ(sendto(server.get(), "ok", 2, 0, address, bytes), 2);
+  ask();
+  WatchFor(0);
+  EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:8080"));
+}
+
 TEST_F(ContainerTest, AContainerThatIsCataloguedByItsOwnAddressKeepsIt) {
   StartAgent();
   translations().SetPlan(PlanFor("172.17.0.2", 80));
@@ -104,13 +125,16 @@ TEST_F(ContainerTest, CallsToAClusterIpNameTheRealServer) {
 
 TEST_F(ContainerTest, ACallWhoseReplyIsSeenFirstNamesTheRealServer) {
   AddNatRule("prerouting", "ip daddr 10.96.0.10 tcp dport 80 dnat ip to 10.9.0.1:7010");
-  Start(kOtherHost, "publisher 7010");
-  ShellIn(kOtherHost, "until ss -Hltn | grep -q :7010; do sleep 0.02; done");
-  Start("box", "subscriber 81 80 10.96.0.10");
-  ShellIn(kOtherHost, "until ss -Htn state established | grep -q :7010; do sleep 0.02; done");
-  ShellIn(
-      kHost,
-      "nft 'table inet mute { chain c { type filter hook forward priority 0; iifname docker0 drop; }; }'");
+  Descriptor listener;
+  Descriptor client;
+  ripplemesh::VisitNode(kOtherHost, [&] { listener = Listen(7010, SOCK_STREAM); });
+  ripplemesh::VisitNode("box", [&] { client = Connect("10.96.0.10", 80, SOCK_STREAM); });
+  const Descriptor server(CheckSystem(accept(listener.get(), nullptr, nullptr), "accept"));
+  // So that not even an ACK leaves the host.
+  ShellIn(kHost,
+          "nft 'table inet mute { chain c { type filter hook forward priority 0; iifname docker0 drop; }; }'");
+  StartAgent();
+  ASSERT_EQ(send(server.get(), "news", 4, 0), 4);
   ASSERT_TRUE(WatchUntil([&] { return Count(kEventReply, kSideOutbound) != 0; }));
   for (const Event& event : events_) EXPECT_EQ(event.tuple.server_port, 7010);
 }

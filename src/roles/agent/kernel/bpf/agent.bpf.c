@@ -88,7 +88,7 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   if (tcp->syn && !tcp->ack) return ends ? kPass : OnSyn(skb, visit, flow);
 
   if (flow && visit->udp && visit->leaving) flow = CheckUdpSocket(skb, flow);
-  if (flow && visit->udp && visit->leaving) flow = CheckUdpRole(visit, flow);
+  if (flow && visit->udp) flow = CheckUdpRole(skb, visit, flow);
   if (flow) {
     visit->from_client = flow->serves != visit->leaving;
     if (flow->phase != kFlowEstablished) FollowHandshake(visit, flow);

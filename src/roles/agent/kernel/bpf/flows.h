@@ -117,14 +117,23 @@ RIPPLE_INLINE struct Flow* CheckUdpSocket(struct __sk_buff* skb, struct Flow* fl
   return flow;
 }
 
-// The first datagram that the programs see of a flow may be a reply to one that came before them. The plan
-// tells, once there is one, unless both ends have the same port and so are peers.
-RIPPLE_INLINE struct Flow* CheckUdpRole(struct Visit* visit, struct Flow* flow) {
+// The plan tells, once there is one, unless both ends have the same port and so are peers.
+RIPPLE_INLINE bool IsPlannedReply(const struct Visit* visit, const struct Flow* flow) {
   const struct Tuple* sent = &visit->packet.tuple;
-  if (flow->serves || flow->since_us > control.attached_us + kFirstRepliesUs ||
-      sent->client_port == sent->server_port || !IsPlannedSender(visit)) {
+  return flow->since_us <= control.attached_us + kFirstRepliesUs && sent->client_port != sent->server_port &&
+         IsPlannedSender(visit);
+}
+
+// The plan doesn't have a published port's container until a request has shown it, but the tracker knows.
+RIPPLE_INLINE bool IsTranslatedRequest(struct __sk_buff* skb, const struct Visit* visit) {
+  const unsigned long tracking = visit->hook.container ? TrackingOf(skb) : 0;
+  return tracking != 0 && !IsReply(tracking);
+}
+
+// The first datagram that the programs see of a flow may be a reply to one that came before them.
+RIPPLE_INLINE struct Flow* CheckUdpRole(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
+  if (flow->serves || !(visit->leaving ? IsPlannedReply(visit, flow) : IsTranslatedRequest(skb, visit)))
     return flow;
-  }
   flow = NewFlow(visit, true);
   if (flow) Establish(visit, flow);
   return flow;
