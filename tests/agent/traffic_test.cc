@@ -3,6 +3,7 @@
 #include <net/if.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 
@@ -206,6 +207,32 @@ TEST(DelayLineTest, AFollowerThatIsNotPaidForEndsTheHoldAndLosesNothing) {
   EXPECT_LT(shortest, kShortestHoldUs / 2);
   EXPECT_GT(path.programs().counters().cut_holds, 0U);
   EXPECT_EQ(ShellIn(kServer, "nstat -asz TcpExtTCPOFOQueue | awk 'END { printf $2 }'"), "0");
+}
+
+// TCP would cork them behind a packet that still belonged to their socket.
+TEST(DelayLineTest, SmallWritesBehindAHeldReplyDoNotWaitInTheirSocket) {
+  const CpuLimit one_cpu(1);
+  const TestNetwork network;
+  Descriptor listener;
+  VisitNode(kServer, [&] { listener = Listen(Rig::kPort); });
+  BareDatapath path;
+  path.Plan(0, 32768);
+  for (int round = 0; round < 400 && path.instance().holds < 3; ++round) {
+    path.Earn(1000);
+    VisitNode(kClient, [&] {
+      const Descriptor client = Connect(TestNetwork::kServerV4, Rig::kPort);
+      const Descriptor server(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+      const int on = 1;
+      setsockopt(server.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+      std::array<char, 3> bytes{};
+      ASSERT_EQ(send(client.get(), bytes.data(), 1, 0), 1);
+      ASSERT_EQ(recv(server.get(), bytes.data(), 1, 0), 1);
+      for (const char byte : bytes) ASSERT_EQ(send(server.get(), &byte, 1, 0), 1);
+      EXPECT_EQ(recv(client.get(), bytes.data(), bytes.size(), MSG_WAITALL), std::ssize(bytes));
+    });
+  }
+  EXPECT_GE(path.instance().holds, 3U);
+  EXPECT_EQ(ShellIn(kServer, "nstat -asz TcpExtTCPAutoCorking | awk 'END { printf $2 }'"), "0");
 }
 
 TEST(TranslatedLoopbackTest, IsCountedButNeverHeld) {

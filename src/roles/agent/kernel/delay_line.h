@@ -13,7 +13,7 @@ namespace ripplemap {
 // how. Failures throw Error.
 //
 // Each lane is a macvlan, because a macvlan hands each packet to its lower device's egress hook from within
-// the qdisc's own run. So packets return in order, with their socket, route and conntrack entry. The lower
+// the qdisc's own run. So packets return in order, with their route and conntrack entry. The lower
 // device is one end of a veth pair that carries nothing.
 class DelayLine {
  public:

@@ -152,13 +152,17 @@ SEC("tc") int on_ingress(struct __sk_buff* skb) { return OnPacket(skb, true); }
 // On every watched interface. Loopback traffic is seen here only.
 SEC("tc") int on_egress(struct __sk_buff* skb) { return OnPacket(skb, false); }
 
-// Before the line's queue: cuts a primer down to the length that the line charges for.
+// Before a lane's queue: cuts a primer down to the length that the line charges for, and parts a packet from
+// its socket.
 SEC("tc") int on_line_entry(struct __sk_buff* skb) {
   if (TagOf(skb) == kTagPrimer) {
     // The kernel won't cut into a TCP header, so an IPv6 header has to make room first.
     if (skb->protocol == bpf_htons(ETH_P_IPV6)) bpf_skb_change_proto(skb, bpf_htons(ETH_P_IP), 0);
     return bpf_skb_change_tail(skb, kPrimerBytes, 0) == 0 ? kPass : TC_ACT_SHOT;
   }
+  // While a socket owns a queued packet, TCP keeps its later writes back, where they would wait unseen and
+  // unpaid. A clone has no socket.
+  if (IsFromLine(skb) && skb->sk && bpf_clone_redirect(skb, skb->ifindex, 0) >= 0) return TC_ACT_STOLEN;
   return IsFromLine(skb) || TagOf(skb) == kTagFiller || TagOf(skb) == kTagProbe ? kPass : TC_ACT_SHOT;
 }
 
