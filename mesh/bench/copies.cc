@@ -32,6 +32,10 @@ class Renumbering {
       for (pb::HostSummary::Ripple& ripple : *report.mutable_summary()->mutable_ripples()) Apply(ripple);
     }
     for (pb::Probe& probe : *report.mutable_probes()) Apply(probe);
+    for (pb::Relay& relay : *report.mutable_relays()) {
+      relay.set_server(HostIn(CopyCalled(relay.service()), relay.server()));
+      relay.set_service(Moved(relay.service(), false));
+    }
     if (report.has_wishes()) {
       for (pb::Wish& wish : *report.mutable_wishes()->mutable_list()) Apply(wish, host);
     }
@@ -84,9 +88,11 @@ class Renumbering {
 
   void Apply(pb::Wish& wish, const std::string& host) const {
     const auto& hosts = original_.services(static_cast<int>(wish.service())).hosts();
-    const bool own = wish.kind() == pb::Wish::ON_REQUESTS ||
+    const bool relays = wish.kind() == pb::Wish::RELAYS;
+    const bool own = relays || wish.kind() == pb::Wish::ON_REQUESTS ||
                      (wish.kind() == pb::Wish::WHOLE_RECORDS && std::ranges::count(hosts, host) > 0);
-    for (HostId& server : *wish.mutable_servers()) server = HostIn(CopyCalled(wish.service()), server);
+    for (HostId& server : *wish.mutable_servers())
+      server = HostIn(relays ? CopyCalling(wish.service()) : CopyCalled(wish.service()), server);
     wish.set_service(Moved(wish.service(), own));
     wish.set_caller(Moved(wish.caller(), true));
   }

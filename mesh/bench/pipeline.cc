@@ -141,6 +141,7 @@ class PipelineRun {
     SpanFeed feed = Simulate();
     const SpanId first = SpanOf(SystemClock().Now()) + 1;
     const Micros start = SystemClock().Steady() + SpanStart(first) - SystemClock().Now();
+    std::future<void> look;  // a slow answer must not hold up the sending
     for (SpanId i = 0; goes_on(i); ++i) {
       if (stop_.stop_requested()) throw Error("interrupted");
       if (options_.kill && i == Spans() / 3) {
@@ -148,9 +149,10 @@ class PipelineRun {
         testbed_.Signal("detector", SIGKILL);
       }
       std::future<SpanFeed> next = std::async(std::launch::async, [this] { return Simulate(); });
-      std::future<void> look = std::async(std::launch::async, [this, i] {
-        if (watch_) Look(i);
-      });
+      if (watch_ && (!look.valid() || look.wait_for(std::chrono::seconds(0)) == std::future_status::ready)) {
+        if (look.valid()) look.get();
+        look = std::async(std::launch::async, [this, i] { Look(i); });
+      }
       const Micros due = start + SpanStart(i);
       late_ = std::max(late_, SystemClock().Steady() - due - kSealGrace - kSealSpread);
       agents_.SendPaced(feed, first + i, due + late_, kSpanLength);
@@ -158,8 +160,8 @@ class PipelineRun {
       requests_ += feed.requests;
       connections_ += feed.connections;
       feed = next.get();
-      look.get();
     }
+    if (look.valid()) look.get();
     agents_.Drain();
   }
 

@@ -18,6 +18,7 @@
 #include "proto/leader.grpc.pb.h"
 #include "questions/client/failover.h"
 #include "questions/source/packing.h"
+#include "roles/controller/shard/pieces.h"
 #include "roles/detector/divide_report.h"
 
 namespace ripplemesh::bench {
@@ -25,7 +26,7 @@ namespace {
 
 using namespace ripplemap;
 using Json = nlohmann::ordered_json;
-using SpanReports = pb::ReportBatch;
+using SpanReports = pb::Pieces;
 
 constexpr Micros kSyncPause = 250 * kMillisecond;
 // For the leader to publish what the last reports showed.
@@ -39,7 +40,7 @@ class ReportKeeper final : public Method {
   void Analyze(HostSpan span) override { engine_.Analyze(std::move(span)); }
   RoundResult Round(Micros now) override {
     SpanReports& span = spans.emplace_back();
-    for (const pb::HostReport& report : engine_.Reports()) span.add_reports(report.SerializeAsString());
+    for (const pb::HostReport& report : engine_.Reports()) AddPiece(report.SerializeAsString(), span);
     return engine_.Round(now);
   }
 
@@ -128,7 +129,7 @@ class RoundsRun {
   std::vector<pb::SyncRequest> RequestsFor(const SpanReports& reports, SpanId span) const {
     std::vector<pb::SyncRequest> requests(copies_.count());
     tbb::parallel_for(uint32_t{0}, copies_.count(), [&](uint32_t copy) {
-      for (const std::string& report : reports.reports()) {
+      for (const std::string_view report : Split(reports)) {
         pb::HostReport copied = copies_.ReportIn(copy, ParseMessage<pb::HostReport>(report));
         for (pb::Probe& probe : *copied.mutable_probes()) probe.set_span(probe.span() + span - copied.span());
         copied.set_span(span);

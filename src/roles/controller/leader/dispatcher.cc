@@ -8,6 +8,7 @@
 
 #include "plumbing/base/file.h"
 #include "roles/controller/leader/balance.h"
+#include "roles/controller/shard/pieces.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -105,7 +106,7 @@ void Dispatcher::Receive(const std::string& detector, pb::SyncRequest& request) 
   const SpanId last_believed = SpanOf(AgreedTime() + kFurthestAhead);
   for (pb::DividedReport& report : *request.mutable_reports()) {
     if (report.host() >= hosts_.size() || report.span() > last_believed) continue;
-    if (std::cmp_not_equal(report.shares_size(), shards_)) continue;
+    if (std::cmp_not_equal(report.shares().sizes_size(), shards_) || !IsWellFormed(report.shares())) continue;
     Host& host = hosts_[report.host()];
     if (host.detector != detector || report.span() <= host.received) continue;
     host.received = report.span();

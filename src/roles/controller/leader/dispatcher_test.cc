@@ -21,7 +21,7 @@ class Dispatching : public testing::Test {
         pb::DividedReport& report = *request.add_reports();
         report.set_host(host);
         report.set_span(span);
-        report.add_shares();
+        report.mutable_shares()->add_sizes(0);
       }
     }
     return request;

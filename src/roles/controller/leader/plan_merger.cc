@@ -1,59 +1,86 @@
 #include "roles/controller/leader/plan_merger.h"
 
+#include <span>
 #include <utility>
 
 #include "engine/mapper/plan_shares.h"
+#include "roles/controller/shard/pieces.h"
 
 namespace ripplemap::controller {
 
+void PlanMerger::Shares::Resize(size_t hosts) {
+  shares_.resize(hosts * shards_);
+  kept_.resize(hosts);
+  changed_.resize(hosts);
+}
+
+void PlanMerger::Shares::Add(uint32_t shard, pb::PiecesByHost news) {
+  const pb::PiecesByHost& kept = news_.emplace_back(std::move(news));
+  if (kept.hosts_size() != kept.pieces().sizes_size()) throw Error("shard {} sent a malformed list", shard);
+  auto host = kept.hosts().begin();
+  for (const std::string_view share : Split(kept.pieces())) {
+    changed_.at(*host) = true;
+    shares_[*host++ * shards_ + shard] = share;
+  }
+}
+
+std::vector<HostId> PlanMerger::Shares::TakeChanged() {
+  std::vector<HostId> hosts;
+  for (HostId host = 0; host < changed_.size(); ++host) {
+    if (!changed_[host]) continue;
+    changed_[host] = false;
+    hosts.push_back(host);
+    const auto shares = std::span(shares_).subspan(host * shards_, shards_);
+    size_t bytes = 0;
+    for (const std::string_view share : shares) bytes += share.size();
+    std::vector<char> all;
+    all.reserve(bytes);
+    for (std::string_view& share : shares)
+      share = {std::to_address(all.insert(all.end(), share.begin(), share.end())), share.size()};
+    kept_[host] = std::move(all);
+  }
+  news_.clear();
+  return hosts;
+}
+
 void PlanMerger::SetCatalog(const Catalog& catalog) {
   bare_plans_.clear();
-  for (HostId host = 0; host < catalog.host_count(); ++host) {
-    bare_plans_.push_back(BarePlan(catalog, host));
-    new_plans_.insert(new_plans_.end(), host);
-  }
+  for (HostId host = 0; host < catalog.host_count(); ++host) bare_plans_.push_back(BarePlan(catalog, host));
+  plans_.Resize(catalog.host_count());
+  briefings_.Resize(catalog.host_count());
+  plans_.TouchAll();
 }
 
 void PlanMerger::Add(uint32_t shard, pb::ShardReply reply) {
-  Shares& shares = shards_.at(shard);
-  for (auto& [host, plan] : *reply.mutable_plans()) {
-    new_plans_.insert(host);
-    shares.plans[host] = std::move(plan);
-  }
-  for (auto& [host, briefing] : *reply.mutable_briefings()) {
-    new_briefings_.insert(host);
-    shares.briefings[host] = std::move(briefing);
-  }
+  plans_.Add(shard, std::move(*reply.mutable_plans()));
+  briefings_.Add(shard, std::move(*reply.mutable_briefings()));
 }
 
 void PlanMerger::SetStopped(uint32_t shard, bool stopped) {
-  if (std::exchange(shards_.at(shard).stopped, stopped) == stopped) return;
-  for (const auto& [host, plan] : shards_[shard].plans) new_plans_.insert(host);
+  if (stopped_.at(shard) != stopped) plans_.TouchAll();
+  stopped_[shard] = stopped;
 }
 
-std::string PlanMerger::PlanOf(HostId host) const {
-  std::string joined = bare_plans_.at(host);
-  for (const Shares& shares : shards_) {
-    const auto found = shares.plans.find(host);
-    if (found != shares.plans.end() && !shares.stopped) joined += found->second;
+PlanMerger::ByHost PlanMerger::TakePlans() {
+  ByHost plans;
+  std::string joined;
+  for (const HostId host : plans_.TakeChanged()) {
+    joined = bare_plans_[host];
+    for (uint32_t shard = 0; shard < stopped_.size(); ++shard) {
+      if (!stopped_[shard]) joined += plans_.Of(host, shard);
+    }
+    plans.emplace_hint(plans.end(), host, joined);
   }
-  return joined;
-}
-
-PlanBoard::Plans PlanMerger::TakePlans() {
-  PlanBoard::Plans plans;
-  for (const HostId host : std::exchange(new_plans_, {})) plans[host] = PlanOf(host);
   return plans;
 }
 
-std::map<HostId, std::string> PlanMerger::TakeBriefings() {
-  std::map<HostId, std::string> briefings;
-  for (const HostId host : std::exchange(new_briefings_, {})) {
-    std::string& joined = briefings[host];
-    for (const Shares& shares : shards_) {
-      if (const auto found = shares.briefings.find(host); found != shares.briefings.end())
-        joined += found->second;
-    }
+PlanMerger::ByHost PlanMerger::TakeBriefings() {
+  ByHost briefings;
+  std::string joined;
+  for (const HostId host : briefings_.TakeChanged()) {
+    joined.clear();
+    for (uint32_t shard = 0; shard < stopped_.size(); ++shard) joined += briefings_.Of(host, shard);
+    briefings.emplace_hint(briefings.end(), host, joined);
   }
   return briefings;
 }

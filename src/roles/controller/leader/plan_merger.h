@@ -1,13 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <map>
-#include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "engine/catalog/catalog.h"
 #include "proto/leader.pb.h"
-#include "roles/controller/leader/plan_board.h"
 
 namespace ripplemap::controller {
 
@@ -15,31 +15,45 @@ namespace ripplemap::controller {
 // bytes, which take a fraction of the memory and the time. Not thread-safe.
 class PlanMerger {
  public:
-  explicit PlanMerger(uint32_t shards) : shards_(shards) {}
+  using ByHost = std::map<HostId, std::string>;
+
+  explicit PlanMerger(uint32_t shards) : stopped_(shards), plans_(shards), briefings_(shards) {}
 
   // Makes every host's plan new.
   void SetCatalog(const Catalog& catalog);
+  // Throws Error if the reply is malformed.
   void Add(uint32_t shard, pb::ShardReply reply);
   // A stopped shard's rules are left out.
   void SetStopped(uint32_t shard, bool stopped);
 
   // Of the hosts for which something has changed since the last call.
-  PlanBoard::Plans TakePlans();
-  std::map<HostId, std::string> TakeBriefings();
+  ByHost TakePlans();
+  ByHost TakeBriefings();
 
  private:
-  struct Shares {
-    absl::flat_hash_map<HostId, std::string> plans;
-    absl::flat_hash_map<HostId, std::string> briefings;
-    bool stopped = false;
+  class Shares {
+   public:
+    explicit Shares(uint32_t shards) : shards_(shards) {}
+
+    void Resize(size_t hosts);
+    void Add(uint32_t shard, pb::PiecesByHost news);
+    void TouchAll() { changed_.assign(changed_.size(), true); }
+    // The hosts that have changed since the last call.
+    std::vector<HostId> TakeChanged();
+    std::string_view Of(HostId host, uint32_t shard) const { return shares_[size_t{host} * shards_ + shard]; }
+
+   private:
+    size_t shards_;
+    std::vector<std::string_view> shares_;  // into `kept_`, or since the last TakeChanged into `news_`
+    std::vector<std::vector<char>> kept_;   // by host
+    std::deque<pb::PiecesByHost> news_;
+    std::vector<bool> changed_;
   };
 
-  std::string PlanOf(HostId host) const;
-
   std::vector<std::string> bare_plans_;  // by host
-  std::vector<Shares> shards_;
-  std::set<HostId> new_plans_;
-  std::set<HostId> new_briefings_;
+  std::vector<bool> stopped_;
+  Shares plans_;
+  Shares briefings_;
 };
 
 }  // namespace ripplemap::controller

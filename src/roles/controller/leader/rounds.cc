@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "plumbing/base/log.h"
+#include "roles/controller/shard/pieces.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -140,12 +141,12 @@ void Rounds::DealOut(std::span<pb::DividedReport> reports) {
                                          "From a span's end until the leader passes on its report");
   const Micros now = dispatcher_->Now();
   Batch& batch = batches_.emplace_back(Batch{.number = ++last_batch_, .sent_at = parts_.clock.Steady()});
-  std::vector<pb::ReportBatch> by_shard(drivers_.size());
+  std::vector<pb::Pieces> by_shard(drivers_.size());
   for (pb::DividedReport& report : reports) {
     delay.Observe(Seconds(now - SpanStart(report.span() + 1)));
     batch.spans.emplace_back(report.host(), report.span());
-    for (int shard = 0; shard < report.shares_size(); ++shard)
-      by_shard[shard].add_reports(std::move(*report.mutable_shares(shard)));
+    size_t shard = 0;
+    for (const std::string_view share : Split(report.shares())) AddPiece(share, by_shard[shard++]);
   }
   for (size_t shard = 0; shard < drivers_.size(); ++shard)
     drivers_[shard]->Send(batch.number, by_shard[shard].SerializeAsString());

@@ -176,7 +176,7 @@ bool ShardDriver::TakeReply(Grant& grant, pb::ShardReply reply, Micros asked_at)
   status_.concluding = reply.more();
   const bool more = reply.more() || status_.saving || grant.checkpoint_wanted || round_wanted_ ||
                     (!batches_.empty() && batches_.back().number > grant.last_batch);
-  if (!reply.plans().empty() || !reply.briefings().empty()) replies_.push_back(std::move(reply));
+  if (reply.has_plans() || reply.has_briefings()) replies_.push_back(std::move(reply));
   return more;
 }
 

@@ -55,7 +55,7 @@ class ShardDriver {
   // Starts with a round.
   ShardDriver(Parts parts, pb::ShardRequest::Opening opening, pb::StoredSettings settings);
 
-  // `number` rises by one from 1. `batch` is a serialized ReportBatch.
+  // `number` rises by one from 1. `batch` is a serialized Pieces.
   void Send(uint64_t number, std::string batch);
   // Gives up the batches up to that one, whether or not they have been saved.
   void Forget(uint64_t number);

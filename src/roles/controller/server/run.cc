@@ -18,7 +18,7 @@ namespace controller {
 namespace {
 
 constexpr uint32_t kMostShards = 64;
-constexpr Micros kTrimPause = 5 * kSecond;
+constexpr Micros kTrimPause = 30 * kSecond;
 
 Founding Found(const pb::ControllerConfig& config) {
   return {config.catalog().empty() ? pb::Catalog() : LoadCatalogFile(config.catalog()),

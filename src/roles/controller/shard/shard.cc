@@ -12,6 +12,7 @@
 #include "plumbing/base/log.h"
 #include "questions/source/packing.h"
 #include "roles/controller/archive/blob.h"
+#include "roles/controller/shard/pieces.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -20,9 +21,11 @@ constexpr size_t kBytesPerList = 16 * kMebibyte;
 // Enough for most, once parsed, which then need no allocation.
 constexpr size_t kBytesPerReport = kMebibyte / 4;
 
-void MoveSome(std::map<HostId, std::string>& from, google::protobuf::Map<uint32_t, std::string>& to) {
-  for (size_t bytes = 0; !from.empty() && bytes < kBytesPerList; from.erase(from.begin()))
-    bytes += (to[from.begin()->first] = std::move(from.begin()->second)).size();
+void MoveSome(std::map<HostId, std::string>& from, pb::PiecesByHost& to) {
+  for (; !from.empty() && to.pieces().data().size() < kBytesPerList; from.erase(from.begin())) {
+    to.add_hosts(from.begin()->first);
+    AddPiece(from.begin()->second, *to.mutable_pieces());
+  }
 }
 
 }  // namespace
@@ -85,12 +88,13 @@ void Shard::Adopt(const pb::StoredSettings& settings) {
 void Shard::Absorb(const google::protobuf::RepeatedPtrField<std::string>& batches) {
   std::vector<char> room(kBytesPerReport);
   for (const std::string& bytes : batches) {
-    const auto batch = ParseMessage<pb::ReportBatch>(bytes);
-    for (const std::string& share : batch.reports()) {
+    const auto batch = ParseMessage<pb::Pieces>(bytes);
+    for (const std::string_view share : Split(batch)) {
       google::protobuf::Arena arena(room.data(), room.size());
       pb::HostReport& report = *google::protobuf::Arena::CreateMessage<pb::HostReport>(&arena);
       try {
-        if (!report.ParseFromString(share)) throw Error("it is malformed");
+        if (!report.ParseFromArray(share.data(), static_cast<int>(share.size())))
+          throw Error("it is malformed");
         mapper_->Absorb(report);
       } catch (const Error& error) {
         metrics_.Counter("reports_refused_total", "Reports that the mapper found malformed").Increment();
@@ -154,8 +158,8 @@ void Shard::SaveEvidence(bool checkpoint, std::vector<pb::Blob>& blobs) {
 }
 
 void Shard::HandOver(pb::ShardReply& reply) {
-  MoveSome(plans_, *reply.mutable_plans());
-  MoveSome(briefings_, *reply.mutable_briefings());
+  if (!plans_.empty()) MoveSome(plans_, *reply.mutable_plans());
+  if (!briefings_.empty()) MoveSome(briefings_, *reply.mutable_briefings());
   reply.set_more(!plans_.empty() || !briefings_.empty());
   reply.set_has_map(version_due_);
 }
