@@ -1,10 +1,14 @@
 #include "engine/attribution/doors.h"
 
+#include "engine/attribution/race_rules.h"
+#include "engine/core/times.h"
+
 namespace ripplemap {
 namespace {
 
 // A client that has its answer may start its next call this long before its connection is seen to end.
 constexpr Offset kClosingTime = kMillisecond;
+constexpr Offset kLulls = 128;
 
 // The same in both channels of a call within the host.
 uint64_t ConnectionOf(const Channel& channel, const Message& message) {
@@ -49,6 +53,32 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
     server.requests.Sort();
     server.answers.Sort();
   }
+  remote_requests_.Sort();
+  std::ranges::sort(held_doors_, {}, &HeldDoor::at);
+  for (Offset lull = 0; lull < kLulls; ++lull) {
+    const Offset at = until_ / kLulls * lull;
+    lulls_.push_back(std::min(replies_.FirstFrom(at), remote_requests_.FirstFrom(at)) - at - blur_);
+  }
+  std::ranges::sort(lulls_);
+}
+
+// One more mark than expected keeps the weights fair, though a mark may use up the budget for later trials.
+void Doors::AddLocalRequests(const Channel& channel, std::vector<Offset>& delays) {
+  absl::flat_hash_map<uint32_t, Coin> coins;
+  for (const Trial& trial : channel.trials) coins.emplace(trial.name, trial.coin);
+  const size_t first = held_doors_.size();
+  double requests = 0;
+  double marks = 1;
+  for (size_t i = 0; i < channel.requests.size(); ++i) {
+    const Message& request = channel.requests[i];
+    if (channel.peers[request.peer].host != host_) continue;
+    const Coin coin = coins[request.name];
+    ++requests;
+    marks += OddsOf(coin);
+    delays[i] = coin.held_us;
+    if (coin.held_us > 0) held_doors_.push_back({.at = request.at});
+  }
+  for (HeldDoor& door : std::span(held_doors_).subspan(first)) door.weight = requests / marks;
 }
 
 void Doors::AddChannel(const Channel& channel, const BlindSpots& blind_spots) {
@@ -57,9 +87,13 @@ void Doors::AddChannel(const Channel& channel, const BlindSpots& blind_spots) {
   const auto add = [&](bool replies, Passages& passages) {
     const std::vector<Message>& messages = replies ? channel.replies : channel.requests;
     const std::vector<Offset> last = blind_spots.HiddenUntil(channel, replies);
+    std::vector<Offset> delays(messages.size());
+    if (channel.inbound && !replies) AddLocalRequests(channel, delays);
     for (size_t i = 0; i < messages.size() && messages[i].at < until_; ++i) {
       const uint64_t connection = ConnectionOf(channel, messages[i]);
-      passages.Add(messages[i].at, last[i] + blur_, connection);
+      passages.Add(messages[i].at + delays[i], last[i] + delays[i] + blur_, connection);
+      if (channel.inbound && !replies && channel.peers[messages[i].peer].host != host_)
+        remote_requests_.Add(messages[i].at, last[i] + blur_, connection);
       const bool kept_open = sensor_ == Sensor::kConnections && last[i] > messages[i].at;
       if (!kept_open) continue;
       back.Add(messages[i].at, last[i] + blur_, connection);
@@ -88,7 +122,26 @@ Offset Doors::FirstOfNeighbours(Passages Server::*list, ServiceId service, Offse
   return first;
 }
 
-Offset Doors::AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const {
+Doors::Trip Doors::TripOf(const Channel& channel, const Message& input, Offset at, Offset horizon,
+                          ServiceId service) const {
+  const Trip trip =
+      channel.inbound ? AfterRequest(channel, input, at, horizon) : AfterReply(channel, input, at, service);
+  return {.out = trip.out, .back = std::min(trip.back - blur_, horizon)};
+}
+
+double Doors::WeightOfWin(const Channel& channel, const Flip& input, Offset output) const {
+  const Trip trip = TripOf(channel, Coming(channel)[input.message], input.ready, output, kNoService);
+  if (output > trip.back) return 0;
+  if (output <= trip.out) return 1;
+  const double stopped = static_cast<double>(CountBefore(lulls_, output - trip.out)) / kLulls;
+  double weight = 1 / (1 - stopped * (1 - kLeastShareWinning));
+  for (auto door = std::ranges::lower_bound(held_doors_, trip.out, {}, &HeldDoor::at);
+       door != held_doors_.end() && door->at < output; ++door)
+    weight *= door->weight;
+  return weight;
+}
+
+Doors::Trip Doors::AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const {
   const uint64_t connection = ConnectionOf(channel, request);
   const bool connections = sensor_ == Sensor::kConnections;
   Offset answered = kNever;
@@ -105,16 +158,16 @@ Offset Doors::AfterRequest(const Channel& channel, const Message& request, Offse
   Offset back = connections ? answered : replies_.FirstFrom(answered);
   back = std::min(back, FirstOfNeighbours(&Server::requests, channel.service, out));
   // Any reply may be a message that a broker pushes to a neighbour, or the end of its wait in a shared queue.
-  back = std::min(back, replies_.FirstFrom(out));
-  return std::min(back - blur_, horizon);
+  return {.out = out, .back = std::min(back, replies_.FirstFrom(out))};
 }
 
-Offset Doors::AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const {
-  const Offset answered = std::max(at, FirstOfNeighbours(&Server::answers, service, at) - closing_);
-  const Offset out = std::min(calls_.FirstFrom(at), answered);
-  const Offset back = std::min(replies_.FirstFrom(out, ConnectionOf(channel, reply)),
-                               servers_.at(service).requests.FirstFrom(out));
-  return back - blur_;
+Doors::Trip Doors::AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const {
+  const Offset answered = FirstOfNeighbours(&Server::answers, service, at);
+  const Offset out = std::min(calls_.FirstFrom(at), std::max(at, answered - closing_));
+  const Offset back = replies_.FirstFrom(out, ConnectionOf(channel, reply));
+  if (service != kNoService) return {.out = out, .back = std::min(back, servers_.at(service).requests.FirstFrom(out))};
+  const Offset caller_goes_on = sensor_ == Sensor::kConnections ? answered : kNever;
+  return {.out = out, .back = std::min({back, caller_goes_on, FirstOfNeighbours(&Server::requests, kNoService, out)})};
 }
 
 }  // namespace ripplemap

@@ -5,6 +5,7 @@
 
 #include "engine/attribution/blind_spots.h"
 #include "engine/attribution/passages.h"
+#include "engine/core/stream.h"
 
 namespace ripplemap {
 
@@ -17,12 +18,17 @@ class Doors {
   // traffic with servers outside the catalog is then assumed to bring no mark back.
   Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots, Offset tick, bool alone);
 
-  // The last moment of the race for a request that came in `at`, or `horizon` if that is earlier. Until
-  // then, a hold on the request can move only its own service's calls.
-  Offset AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const;
-  // The same for a reply. Until then, a hold on it can move the answers of `service` only if it made the
-  // call.
-  Offset AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const;
+  struct Trip {
+    Offset out = 0;   // when the mark could first have left
+    Offset back = 0;  // the last moment of the race
+  };
+  // The race for an input that came in `at`, followed no further than `horizon`. Until it ends, a hold can
+  // move only the outputs of the program that got the input. If the input is a reply, and the outputs are the
+  // answers of one `service`, requests to the others don't end it; otherwise give kNoService.
+  Trip TripOf(const Channel& channel, const Message& input, Offset at, Offset horizon, ServiceId service) const;
+  // 0 if a call at `output` loses the input's race. Otherwise how many such calls it stands for, counting
+  // those that unrelated doors would have stopped.
+  double WeightOfWin(const Channel& channel, const Flip& input, Offset output) const;
 
   // Whether the answer on this message's connection may go to a program on this host with nothing in the
   // records to show when.
@@ -41,6 +47,15 @@ class Doors {
     Passages answers;
   };
 
+  // A request from this host that was held, so that its door stayed shut.
+  struct HeldDoor {
+    Offset at = 0;
+    double weight = 0;  // one over the chance of that
+  };
+
+  void AddLocalRequests(const Channel& channel, std::vector<Offset>& delays);
+  Trip AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const;
+  Trip AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const;
   void AddChannel(const Channel& channel, const BlindSpots& blind_spots);
   void AddUntimed(const OtherTraffic& other);
   Offset FirstOfNeighbours(Passages Server::*list, ServiceId service, Offset from) const;
@@ -56,6 +71,9 @@ class Doors {
   Passages calls_;
   Passages replies_;
   absl::btree_map<ServiceId, Server> servers_;
+  Passages remote_requests_;
+  std::vector<HeldDoor> held_doors_;
+  std::vector<Offset> lulls_;  // from evenly spread moments to the next door, in rising order
 };
 
 }  // namespace ripplemap

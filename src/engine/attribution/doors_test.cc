@@ -30,7 +30,7 @@ class DoorsTest : public testing::Test {
   }
   Offset Finish(Offset tick = 1) {
     const Channel& front = span_.channels[kToFront];
-    return Make(tick).AfterRequest(front, front.requests[0], kStart, kHorizon);
+    return Make(tick).TripOf(front, front.requests[0], kStart, kHorizon, kNoService).back;
   }
   // The first span of connections is not used, as it can't tell which ones are left from before.
   void UseConnections() {
@@ -93,7 +93,7 @@ TEST_F(DoorsTest, AHeldReplyIsNotItsOwnDoor) {
   Reply(kFromHere, kStart + 1750, 2);
   Reply(kFromHere, kStart + 4000, 3);
   const Channel& calls = span_.channels[kFromHere];
-  EXPECT_EQ(Make().AfterReply(calls, calls.replies[0], kStart, kFront), kStart + 4000);
+  EXPECT_EQ(Make().TripOf(calls, calls.replies[0], kStart, kHorizon, kFront).back, kStart + 4000);
 }
 
 TEST_F(DoorsTest, AConnectionsEndFinishesItsRace) {
@@ -133,8 +133,8 @@ TEST_F(DoorsTest, AHeldReplyMayLeaveJustBeforeANeighboursConnectionEnds) {
   Reply(kFromHere, kStart + 400, 3);
   UseConnections();
   const Channel& calls = span_.channels[kFromHere];
-  const auto finish = [&] { return Make().AfterReply(calls, calls.replies[0], kStart + 100, kFront); };
-  EXPECT_EQ(finish(), kNever);
+  const auto finish = [&] { return Make().TripOf(calls, calls.replies[0], kStart + 100, kHorizon, kFront).back; };
+  EXPECT_EQ(finish(), kHorizon);
   Request(kToSide, kStart - 1000, 4);
   Reply(kToSide, kStart + 1200, 4);
   EXPECT_EQ(finish(), kStart + 400);

@@ -1,24 +1,14 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <map>
 
-#include <memory>
-
-#include "engine/attribution/race_tester.h"
+#include "engine/attribution/caller_races.h"
 #include "engine/core/channel_history.h"
-#include "engine/span/claim_key.h"
-#include "proto/analysis.pb.h"
 
 namespace ripplemap {
 
-// The tests of one host's calls whose owner is unknown or has several services. Each service that could have
-// made calls to B has two races:
-//
-//   input held    output that moves first   proves
-//   its requests  the calls to B            it calls B
-//   B's replies   its answers               it calls B, and waits for it
-//
-// Each trial is judged by its own span, so evidence stays valid when services come and go.
+// The tests of one host's calls whose owner is unknown or has several services. Each trial is judged by its
+// own span, so evidence stays valid when services come and go.
 class HostRaces {
  public:
   void Analyze(const Catalog& catalog, const HostSpan& span, const StreamMaker& maker,
@@ -28,24 +18,9 @@ class HostRaces {
   void AddUnresolved(pb::HostSummary& summary) const;
 
  private:
-  // Whether one service makes the calls to another.
-  struct Question {
-    RaceTester forwards;
-    RaceTester backwards;
-    bool call_open = true;
-    bool wait_open = true;
-    uint32_t spans = 0;              // for which it has been open
-    std::vector<ServiceId> sharers;  // the services of the calls' owner; none if that is unknown
-  };
-
-  void UpdateQuestions(std::span<const ServiceId> here, const pb::Briefing& briefing);
-  static void RunRaces(ClaimKey claim, Question& question, const Race& forwards, size_t work,
-                       pb::HostReport& report);
-
-  Sensor sensor_ = Sensor::kConnections;
   BlindSpots blind_spots_;
   ChannelHistory history_;
-  absl::btree_map<ClaimKey, std::unique_ptr<Question>> questions_;  // by the claim of a call
+  std::map<ServiceId, CallerRaces> callers_;
 };
 
 }  // namespace ripplemap

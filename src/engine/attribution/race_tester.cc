@@ -2,39 +2,18 @@
 
 #include <cmath>
 
-#include "engine/budget/trial.h"
+#include "engine/attribution/race_rules.h"
 #include "engine/core/times.h"
 #include "engine/span/scatter.h"
 
 namespace ripplemap {
 namespace {
 
-// A sham leaves out one winner in this many, so marks must move more than that share of them. Queues and
-// shared processors move a few of a neighbour's outputs without any door, and would otherwise add up.
-constexpr uint64_t kHandicap = 16;
-// If fewer of the outputs than this win the race, they may be those whose door went unrecorded.
-constexpr double kLeastShareWinning = 1.0 / 32;
-constexpr double kStandardErrors = 2;
-// The outputs are weighed for a hold of the middle length, whichever was drawn.
-constexpr Offset kHold = kUsualHold - kHoldStepUs;
 constexpr size_t kRehearsalsInSpan = 64;
 // After this many spans' worth of rehearsals, only one span in this many has more.
 constexpr uint32_t kEnoughRehearsals = 16;
 // Each held answer gives one vote at most. If a client made the calls, its votes would sink and not rise.
 constexpr double kVotesToStay = 12;
-
-const std::vector<Message>& Coming(const Channel& channel) {
-  return channel.inbound ? channel.requests : channel.replies;
-}
-
-// How much an output at this lag speaks against a hold, at most, if the lag may be wrong by `error`.
-double WeightOf(const LagLaw& law, Offset lag, Offset error) {
-  float weight = -law.Score(lag, kHold);
-  if (error == 0) return weight;
-  for (const Offset shift : {-error, -error / 2, error / 2, error})
-    weight = std::max(weight, -law.Score(lag + shift, kHold));
-  return weight;
-}
 
 }  // namespace
 
@@ -58,10 +37,7 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
     // A local client may close its connection only after a call of its own.
     if (!input.inbound && race.doors.HidesAnswer(*output.channel, output.channel->replies[i])) continue;
     counts.all += weight;
-    if (!finish) {
-      finish = input.inbound ? race.doors.AfterRequest(input, message, flip.ready, horizon)
-                             : race.doors.AfterReply(input, message, flip.ready, output.channel->service);
-    }
+    if (!finish) finish = race.doors.TripOf(input, message, flip.ready, horizon, output.channel->service).back;
     if (output.outputs[i] > *finish) continue;
     counts.winners += weight;
     if (Scatter(uint64_t{message.name} << 32 | i) % kHandicap != 0) counts.kept += weight;

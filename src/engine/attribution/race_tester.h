@@ -11,6 +11,8 @@ struct Race {
   const Stream& input;
   const Stream& output;
   const Doors& doors;
+
+  Race Reversed() const { return {.input = output, .output = input, .doors = doors}; }
 };
 
 // Does holding this input move that output before any door opens? It counts the outputs that come at their

@@ -22,6 +22,10 @@ constexpr Micros kLongestLosingTest = 4 * kHour;
 
 std::string Describe(ClaimKey claim, ChannelKey input, ChannelKey output, pb::Reading reading,
                      const Catalog& catalog) {
+  if (reading == pb::ROUTES) {
+    return fmt::format("holding each message on the way from a request to {} to a call to {} moves the next",
+                       catalog.service(ServiceOf(input)).name(), catalog.service(ServiceOf(output)).name());
+  }
   const bool relayed = input == RelayKey(FromOf(claim)) && KindOf(claim) == ClaimKind::kCalls;
   const char* held = IsInbound(input) ? "requests to" : "replies from";
   return fmt::format("holding {} {} moves {} {}{}", relayed ? "the work that sends requests to" : held,

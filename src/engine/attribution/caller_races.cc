@@ -1,0 +1,139 @@
+#include "engine/attribution/caller_races.h"
+
+#include <algorithm>
+
+#include "engine/core/evidence.h"
+#include "engine/core/market.h"
+#include "engine/core/settled.h"
+
+namespace ripplemap {
+namespace {
+
+// Chance would list one pair of services in 500 million as unresolved.
+constexpr double kClearRipple = 20;
+
+// `scale` turns outputs for each input into calls for each request.
+void Describe(const Race& race, const RaceTester& tester, double scale, pb::Evidence* evidence) {
+  if (evidence == nullptr || !tester.unraced().promising()) return;
+  const LagLaw& law = tester.unraced().law();
+  DescribeTest(race.input, race.output, law.likeliest(), *evidence);
+  evidence->set_calls_per_request(static_cast<float>(law.outputs_per_input() * scale));
+}
+
+}  // namespace
+
+void CallerRaces::Ask(ServiceId callee, const std::vector<ServiceId>& sharers, const pb::Briefing& briefing) {
+  if (!IsSettled(briefing, Claim(ClaimKind::kCalls, callee)) || !IsSettled(briefing, Claim(ClaimKind::kWaits, callee)))
+    questions_[callee].sharers = sharers;
+}
+
+bool CallerRaces::UpdateQuestions(const pb::Briefing& briefing, const ChannelHistory& history, Sensor sensor) {
+  sensor_ = sensor;
+  for (auto& [callee, question] : questions_) {
+    ++question.spans;
+    const bool seen = history.entries().contains(KeyOf(callee, false));
+    question.call_open = seen && !IsSettled(briefing, Claim(ClaimKind::kCalls, callee));
+    // The end of a connection doesn't tell when it was answered.
+    question.wait_open =
+        seen && sensor != Sensor::kConnections && !IsSettled(briefing, Claim(ClaimKind::kWaits, callee));
+  }
+  std::erase_if(questions_, [](const auto& entry) { return !entry.second.call_open && !entry.second.wait_open; });
+  calls_open_ = std::ranges::any_of(questions_, [](const auto& entry) { return entry.second.call_open; });
+  return !questions_.empty();
+}
+
+void CallerRaces::Analyze(const Span& span, size_t work, pb::HostReport& report) {
+  RouteTester::Tallies routes;
+  if (calls_open_ && span.doors != nullptr) routes = routes_.Run(*span.requests, span.calls, *span.doors, work);
+  const Stream& requests = span.requests->stream;
+  for (auto& [callee, question] : questions_) {
+    const auto calls = span.calls.find(KeyOf(callee, false));
+    if (calls == span.calls.end()) {
+      question.forwards.LearnSilence(requests, work);
+      continue;
+    }
+    const Race forwards{.input = requests, .output = calls->second->stream, .doors = *span.doors};
+    Bet(question, forwards, routes[calls->first], report);
+    if (question.call_open) question.forwards.Learn(forwards, work);
+    question.backwards.Learn(forwards.Reversed(), work);
+    if (span.local_calls != nullptr) question.forwards.HoldAnswers(forwards, span.local_calls->stream);
+  }
+}
+
+void CallerRaces::Bet(Question& question, const Race& forwards, const Tally& routes, pb::HostReport& report) const {
+  const auto add = [&](ClaimKind kind, const Race& race, pb::Reading reading, const Tally& tally) {
+    pb::Evidence* evidence =
+        AddEvidence(Claim(kind, ServiceOf(forwards.output.key)), race.input.key, race.output.key, tally, report);
+    if (evidence != nullptr) evidence->set_reading(reading);
+    return evidence;
+  };
+  // An answer that wins its race has not queued behind anything that the hold moved, so it counts as prompt.
+  const Race backwards = forwards.Reversed();
+  const Tally answers = question.backwards.Bet(backwards);
+  if (question.wait_open) Describe(backwards, question.backwards, 0, add(ClaimKind::kWaits, backwards, pb::PROMPT, answers));
+  if (!question.call_open) return;
+
+  pb::Evidence* first = add(ClaimKind::kCalls, forwards, pb::WHOLE, question.forwards.Bet(forwards));
+  pb::Evidence* later = add(ClaimKind::kCalls, forwards, pb::ROUTES, routes);
+  pb::Evidence* last = add(ClaimKind::kCalls, backwards, pb::PROMPT, answers);
+  if (question.forwards.unraced().promising() && (first != nullptr || later != nullptr))
+    return Describe(forwards, question.forwards, 1, first != nullptr ? first : later);
+  const auto calls = static_cast<double>(backwards.input.inputs.size());
+  const auto requests = static_cast<double>(std::max<size_t>(backwards.output.outputs.size(), 1));
+  if (question.forwards.Information() == 0) Describe(backwards, question.backwards, calls / requests, last);
+}
+
+bool CallerRaces::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) const {
+  absl::btree_map<ChannelKey, std::vector<Need>> needs;
+  bool slow = false;
+  const auto need = [&](ChannelKey input, ClaimKind kind, ServiceId callee, double information) {
+    if (information == 0) return;
+    const Micros age = questions_.at(callee).spans * kSpanLength;
+    needs[input].push_back(
+        {.claim = Claim(kind, callee), .information = information, .long_information = information, .age = age});
+    slow |= kind == ClaimKind::kCalls && NeedsWholeRecords(age);
+  };
+  const ChannelKey requests = KeyOf(service_, true);
+  for (const auto& [callee, question] : questions_) {
+    need(KeyOf(callee, false), question.call_open ? ClaimKind::kCalls : ClaimKind::kWaits, callee,
+         question.backwards.Information());
+    if (!question.call_open) continue;
+    const RaceTester& forwards = question.forwards;
+    need(requests, ClaimKind::kCalls, callee, forwards.Information());
+    if (sensor_ == Sensor::kConnections && forwards.NeedsHeldAnswers())
+      need(KeyOf(service_, false), ClaimKind::kCalls, callee, forwards.Information());
+    // A ripple alone only shows who could be the caller, which is as little urgent as a wait.
+    if (forwards.unraced().promising() && forwards.ripple() < kClearRipple)
+      need(requests, ClaimKind::kWaits, callee, forwards.unraced().Information(kUsualHold));
+  }
+  for (const auto& [keys, worth] : routes_.Worth()) {
+    const auto [output, input] = keys;
+    const auto question = questions_.find(ServiceOf(output));
+    if (question != questions_.end() && question->second.call_open && history.PerSecond(input) > 0)
+      need(input, ClaimKind::kCalls, question->first, worth / history.PerSecond(input));
+  }
+
+  std::vector<Demand> demands;
+  for (auto& [input, list] : needs) {
+    const auto channel = history.entries().find(input);
+    if (channel == history.entries().end()) continue;
+    demands.push_back(
+        {.input = input, .per_s = channel->second.per_s, .servers = channel->second.servers, .needs = std::move(list)});
+  }
+  // No injector knows whose call a reply answers, so none can be held at the caller's cost.
+  ripplemap::AddWishes(service_, 0, demands, wishes);
+  return slow;
+}
+
+void CallerRaces::AddUnresolved(pb::HostSummary& summary) const {
+  for (const auto& [callee, question] : questions_) {
+    const double ripple = std::max(question.forwards.ripple(), question.backwards.ripple());
+    if (!question.call_open || ripple < kClearRipple) continue;
+    pb::HostSummary::Ripple& entry = *summary.add_ripples();
+    entry.set_claim(Claim(ClaimKind::kCalls, callee));
+    entry.set_statistic(static_cast<float>(ripple));
+    entry.mutable_sharers()->Assign(question.sharers.begin(), question.sharers.end());
+  }
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "engine/attribution/race_tester.h"
+#include "engine/attribution/route_tester.h"
+#include "engine/core/channel_history.h"
+#include "engine/span/claim_key.h"
+#include "proto/analysis.pb.h"
+
+namespace ripplemap {
+
+// The tests of whether one service makes its host's calls to B, for each B that is in doubt:
+//
+//   input held                         output that moves first   proves
+//   its requests                       the calls to B            it calls B
+//   each leg from a request to B       the next call             it calls B
+//   B's replies                        its answers               it calls B, and waits for it
+class CallerRaces {
+ public:
+  struct Span {
+    const Exchanges* requests = nullptr;
+    RouteTester::Calls calls;                // those that it Reads()
+    const Exchanges* local_calls = nullptr;  // the host's own, to the service; only with Sensor::kConnections
+    const Doors* doors = nullptr;            // null if there are no calls in doubt
+  };
+
+  explicit CallerRaces(ServiceId service) : service_(service) {}
+
+  // For each span, call these in order. `sharers` are the services of the calls' owner, if that is known.
+  void Ask(ServiceId callee, const std::vector<ServiceId>& sharers, const pb::Briefing& briefing);
+  // Returns whether any is still open.
+  bool UpdateQuestions(const pb::Briefing& briefing, const ChannelHistory& history, Sensor sensor);
+  bool Reads(ServiceId callee) const { return calls_open_ || questions_.contains(callee); }
+  // `work` is as in LagHistogram::Add().
+  void Analyze(const Span& span, size_t work, pb::HostReport& report);
+
+  // Returns whether a test is slow enough to need whole records.
+  bool AddWishes(const ChannelHistory& history, pb::Wishes& wishes) const;
+  void AddUnresolved(pb::HostSummary& summary) const;
+
+ private:
+  struct Question {
+    RaceTester forwards;
+    RaceTester backwards;
+    bool call_open = true;
+    bool wait_open = true;
+    uint32_t spans = 0;  // for which it has been open
+    std::vector<ServiceId> sharers;
+  };
+
+  ClaimKey Claim(ClaimKind kind, ServiceId callee) const { return ClaimOf(service_, kind, callee); }
+  void Bet(Question& question, const Race& forwards, const Tally& routes, pb::HostReport& report) const;
+
+  ServiceId service_;
+  Sensor sensor_ = Sensor::kConnections;
+  bool calls_open_ = false;
+  std::map<ServiceId, Question> questions_;  // by callee
+  RouteTester routes_;
+};
+
+}  // namespace ripplemap

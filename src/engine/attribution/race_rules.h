@@ -1,0 +1,34 @@
+// What the single races and the routes have in common.
+#pragma once
+
+#include <algorithm>
+
+#include "engine/budget/trial.h"
+#include "engine/core/pair_tester.h"
+
+namespace ripplemap {
+
+// A sham leaves out one winner in this many, so marks must move more than that share of them. Queues and
+// shared processors move a few of a neighbour's outputs without any door, and would otherwise add up.
+inline constexpr int kHandicap = 16;
+// If fewer of the outputs than this win the race, they may be those whose door went unrecorded.
+inline constexpr double kLeastShareWinning = 1.0 / 32;
+inline constexpr double kStandardErrors = 2;
+// The outputs are weighed for a hold of the middle length, whichever was drawn.
+inline constexpr Offset kHold = kUsualHold - kHoldStepUs;
+
+inline const std::vector<Message>& Coming(const Channel& channel) {
+  return channel.inbound ? channel.requests : channel.replies;
+}
+inline double OddsOf(const Coin& coin) { return coin.odds / double{kTrialChanceScale}; }
+
+// How much an output at this lag speaks against a hold, at most, if the lag may be wrong by `error`.
+inline double WeightOf(const LagLaw& law, Offset lag, Offset error) {
+  float weight = -law.Score(lag, kHold);
+  if (error == 0) return weight;
+  for (const Offset shift : {-error, -error / 2, error / 2, error})
+    weight = std::max(weight, -law.Score(lag + shift, kHold));
+  return weight;
+}
+
+}  // namespace ripplemap
