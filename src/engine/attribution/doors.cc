@@ -53,32 +53,11 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
     server.requests.Sort();
     server.answers.Sort();
   }
-  remote_requests_.Sort();
-  std::ranges::sort(held_doors_, {}, &HeldDoor::at);
   for (Offset lull = 0; lull < kLulls; ++lull) {
     const Offset at = until_ / kLulls * lull;
-    lulls_.push_back(std::min(replies_.FirstFrom(at), remote_requests_.FirstFrom(at)) - at - blur_);
+    lulls_.push_back(std::min(replies_.FirstFrom(at), FirstOfNeighbours(&Server::requests, kNoService, at)) - at - blur_);
   }
   std::ranges::sort(lulls_);
-}
-
-// One more mark than expected keeps the weights fair, though a mark may use up the budget for later trials.
-void Doors::AddLocalRequests(const Channel& channel, std::vector<Offset>& delays) {
-  absl::flat_hash_map<uint32_t, Coin> coins;
-  for (const Trial& trial : channel.trials) coins.emplace(trial.name, trial.coin);
-  const size_t first = held_doors_.size();
-  double requests = 0;
-  double marks = 1;
-  for (size_t i = 0; i < channel.requests.size(); ++i) {
-    const Message& request = channel.requests[i];
-    if (channel.peers[request.peer].host != host_) continue;
-    const Coin coin = coins[request.name];
-    ++requests;
-    marks += OddsOf(coin);
-    delays[i] = coin.held_us;
-    if (coin.held_us > 0) held_doors_.push_back({.at = request.at});
-  }
-  for (HeldDoor& door : std::span(held_doors_).subspan(first)) door.weight = requests / marks;
 }
 
 void Doors::AddChannel(const Channel& channel, const BlindSpots& blind_spots) {
@@ -87,13 +66,9 @@ void Doors::AddChannel(const Channel& channel, const BlindSpots& blind_spots) {
   const auto add = [&](bool replies, Passages& passages) {
     const std::vector<Message>& messages = replies ? channel.replies : channel.requests;
     const std::vector<Offset> last = blind_spots.HiddenUntil(channel, replies);
-    std::vector<Offset> delays(messages.size());
-    if (channel.inbound && !replies) AddLocalRequests(channel, delays);
     for (size_t i = 0; i < messages.size() && messages[i].at < until_; ++i) {
       const uint64_t connection = ConnectionOf(channel, messages[i]);
-      passages.Add(messages[i].at + delays[i], last[i] + delays[i] + blur_, connection);
-      if (channel.inbound && !replies && channel.peers[messages[i].peer].host != host_)
-        remote_requests_.Add(messages[i].at, last[i] + blur_, connection);
+      passages.Add(messages[i].at, last[i] + blur_, connection);
       const bool kept_open = sensor_ == Sensor::kConnections && last[i] > messages[i].at;
       if (!kept_open) continue;
       back.Add(messages[i].at, last[i] + blur_, connection);
@@ -134,11 +109,7 @@ double Doors::WeightOfWin(const Channel& channel, const Flip& input, Offset outp
   if (output > trip.back) return 0;
   if (output <= trip.out) return 1;
   const double stopped = static_cast<double>(CountBefore(lulls_, output - trip.out)) / kLulls;
-  double weight = 1 / (1 - stopped * (1 - kLeastShareWinning));
-  for (auto door = std::ranges::lower_bound(held_doors_, trip.out, {}, &HeldDoor::at);
-       door != held_doors_.end() && door->at < output; ++door)
-    weight *= door->weight;
-  return weight;
+  return 1 / (1 - stopped * (1 - kLeastShareWinning));
 }
 
 Doors::Trip Doors::AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const {

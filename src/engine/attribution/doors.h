@@ -47,13 +47,6 @@ class Doors {
     Passages answers;
   };
 
-  // A request from this host that was held, so that its door stayed shut.
-  struct HeldDoor {
-    Offset at = 0;
-    double weight = 0;  // one over the chance of that
-  };
-
-  void AddLocalRequests(const Channel& channel, std::vector<Offset>& delays);
   Trip AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const;
   Trip AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const;
   void AddChannel(const Channel& channel, const BlindSpots& blind_spots);
@@ -71,8 +64,6 @@ class Doors {
   Passages calls_;
   Passages replies_;
   absl::btree_map<ServiceId, Server> servers_;
-  Passages remote_requests_;
-  std::vector<HeldDoor> held_doors_;
   std::vector<Offset> lulls_;  // from evenly spread moments to the next door, in rising order
 };
 

@@ -20,7 +20,6 @@ inline constexpr Offset kHold = kUsualHold - kHoldStepUs;
 inline const std::vector<Message>& Coming(const Channel& channel) {
   return channel.inbound ? channel.requests : channel.replies;
 }
-inline double OddsOf(const Coin& coin) { return coin.odds / double{kTrialChanceScale}; }
 
 // How much an output at this lag speaks against a hold, at most, if the lag may be wrong by `error`.
 inline double WeightOf(const LagLaw& law, Offset lag, Offset error) {

@@ -69,7 +69,7 @@ class RouteTester::Walker {
     if (leg == kMostLegs || input.ready + kHoldLimitUs > doors_.until()) return;
     const Channel& channel = *from.stream.channel;
     const Offset at = input.ready - from.stream.lead;
-    odds_[leg] = OddsOf(input.coin);
+    odds_[leg] = input.coin.odds / double{kTrialChanceScale};
     if (walk.held == kNoLeg && input.coin.marked) walk = {.doubt = walk.doubt, .weight = 0, .held = leg};
     if (walk.held == kNoLeg) reached[from.stream.key].inputs.push_back(at);
     const Offset error = walk.held == leg && !channel.inbound ? kHoldError + from.stream.lead : 0;

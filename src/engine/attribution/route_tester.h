@@ -1,9 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include <deque>
+#include <vector>
 
 #include "engine/attribution/doors.h"
 #include "engine/attribution/exchanges.h"
@@ -42,7 +42,7 @@ class RouteTester {
     double credit = 0;  // marks that it is expected to have had, and that no round has used yet
   };
   struct Route {
-    absl::InlinedVector<Leg, 4> legs;
+    std::vector<Leg> legs;
     ChannelKey output = 0;
     absl::btree_map<ChannelKey, Route*> longer;  // by output
     // A run is a request that was followed to the end with no hold, and a win is one that won every race.
