@@ -14,8 +14,8 @@ inline constexpr int kHandicap = 16;
 // If fewer of the outputs than this win the race, they may be those whose door went unrecorded.
 inline constexpr double kLeastShareWinning = 1.0 / 32;
 inline constexpr double kStandardErrors = 2;
-// The outputs are weighed for a hold of the middle length, whichever was drawn.
-inline constexpr Offset kHold = kUsualHold - kHoldStepUs;
+// The outputs are weighed for the shortest hold that may have been drawn.
+inline constexpr Offset kHold = kUsualHold - (kHoldChoices - 1) * kHoldStepUs;
 
 inline const std::vector<Message>& Coming(const Channel& channel) {
   return channel.inbound ? channel.requests : channel.replies;
