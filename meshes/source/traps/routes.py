@@ -1,0 +1,60 @@
+"""Following a request from reply to call, where no owner is known."""
+
+from builder import Scene, call, to, together, work
+
+
+def _leaves(s: Scene, **fields: bool) -> None:
+    s.service("c", "2", work(2), **fields)
+    s.service("b", "2")
+
+
+def _crowd(s: Scene, **pace: float) -> None:
+    s.client(call("x", reuse=1), **pace)
+    s.service("x", "1", instant=True)
+
+
+def called_as_the_reply_leaves(s: Scene) -> None:
+    """a calls b: its neighbour does, which c calls so that the call to b comes just after c's reply."""
+    s.client(call("a"))
+    s.service("a", "1", call("c", reuse=1))
+    s.service("c", "2", work(2), call("n", wait=False, reuse=1), work(1, 0))
+    s.service("n", "1", work(1.2, 0), call("b"), instant=True)
+    s.service("b", "2")
+
+
+def half_behind_a_door(s: Scene) -> None:
+    """a calls b: on a busy host, one neighbour does when a calls it, and another in step with a."""
+    s.client(together(to("a"), to("m", probability=0.3)))
+    s.service("a", "1", call("n", probability=0.7, reuse=1))
+    s.service("n", "1", call("c"), call("b"), instant=True)
+    s.service("m", "1", call("c"), call("b"))
+    _leaves(s)
+    _crowd(s, rate=1500)
+
+
+def doors_take_turns(s: Scene) -> None:
+    """a calls b: its neighbour does, in step, and one user's loop opens many doors, but never during a race."""
+    s.client(together(to("a", reuse=1), to("n", reuse=1)), call("x", reuse=1, count=30), users=1)
+    s.service("a", "1", call("c", reuse=1))
+    s.service("n", "1", call("c", reuse=1), call("b", reuse=1))
+    s.service("x", "1", instant=True)
+    _leaves(s)
+
+
+def reply_of_a_housemate(s: Scene) -> None:
+    """a calls b: the other service of its process does, and their calls overlap on one connection to c."""
+    s.client(call("a"), rate=60)
+    s.client(call("n"), rate=200)
+    s.service("a", "1", call("c", reuse=1))
+    s.service("n", "1", call("c", reuse=1), call("b"), process="a")
+    _leaves(s, multiplex=True)
+
+
+def replies_one_behind(s: Scene) -> None:
+    """a calls b: as in reply-of-a-housemate, and each call is always followed by the other's reply."""
+    s.client(call("a"), arrivals="periodic", rate=50)
+    s.client(call("n"), arrivals="periodic", rate=50, phase_ms=10)
+    s.service("a", "1", call("c", reuse=1))
+    s.service("n", "1", call("c", reuse=1), call("b"), process="a")
+    s.service("c", "2", work(14, 0), multiplex=True)
+    s.service("b", "2")
