@@ -83,11 +83,12 @@ class RouteTester::Walker {
            i < outputs.size() && outputs[i] < at + link.end + error; ++i) {
         Walk next = walk;
         next.doubt += std::exp(-WeightOf(link.pair.law(), outputs[i] - at, error));
-        if (next.doubt > kMostDoubt) continue;
+        if (next.doubt > kMostDoubt || followed_.contains({key, i})) continue;
         if (next.weight > 0) next.weight *= doors_.WeightOfWin(channel, input, outputs[i]);
         if (next.weight > 0 && !route.longer.contains(key)) Branch(route, from.stream.key, key);
         const auto longer = route.longer.find(key);
-        if (longer == route.longer.end() || (walk.held == kNoLeg && !followed_.emplace(key, i).second)) continue;
+        if (longer == route.longer.end()) continue;
+        if (walk.held == kNoLeg) followed_.emplace(key, i);
         Count(*longer->second, next);
         if (const uint32_t reply = to->second->replies[i]; reply != kUnrecorded)
           Follow(*longer->second, *to->second, to->second->inputs[reply], next);
