@@ -12,7 +12,7 @@ import scenarios
 from builder import Mesh, Scene, work
 from traps import (
     bursts, chains, clocks, correlation, doors, early_answers, hard, haste, hops, leaks, owners, placement,
-    twins, waits,
+    routes, twins, waits,
 )
 
 Trap = Callable[[Scene], None]
@@ -32,6 +32,7 @@ HARD_TRAPS = traps_in(hard, bursts, twins)
 LONG_TRAPS = traps_in(leaks)
 OWNER_TRAPS = traps_in(owners)
 CHAIN_TRAPS = traps_in(chains)
+ROUTE_TRAPS = traps_in(routes)
 WAIT_TRAPS = traps_in(waits)
 
 
@@ -69,6 +70,7 @@ def all_meshes() -> Iterable[Mesh]:
     yield trap_mesh(LONG_TRAPS, "long-traps")
     yield trap_mesh(OWNER_TRAPS, "owner-traps")
     yield trap_mesh(CHAIN_TRAPS, "chain-traps")
+    yield trap_mesh(ROUTE_TRAPS, "route-traps")
     yield trap_mesh(WAIT_TRAPS, "wait-traps")
     yield in_one_process(trap_mesh(TRAPS, "shared-traps"))
     yield starved(trap_mesh(TRAPS + HARD_TRAPS, "slow-traps"))
@@ -79,7 +81,7 @@ def all_meshes() -> Iterable[Mesh]:
 
 
 def main() -> None:
-    every = TRAPS + HARD_TRAPS + LONG_TRAPS + OWNER_TRAPS + CHAIN_TRAPS + WAIT_TRAPS
+    every = TRAPS + HARD_TRAPS + LONG_TRAPS + OWNER_TRAPS + CHAIN_TRAPS + ROUTE_TRAPS + WAIT_TRAPS
     traps = {name_of(trap): trap for trap in every}
     parser = argparse.ArgumentParser(description=__doc__)
     action = parser.add_mutually_exclusive_group()

@@ -21,6 +21,7 @@ double DueRecall(const Mesh& mesh) { return MapTruthfully(mesh, 5 * kMinute).sco
 TEST(AttributionTest, RequestsFallIntoNoTrap) {
   EXPECT_GT(DueRecall(LoadWith(Sensor::kRequests, "meshes/traps.json")), 0.7);
   EXPECT_GT(DueRecall(LoadWith(Sensor::kRequests, "meshes/hard-traps.json")), 0.7);
+  EXPECT_GT(DueRecall(LoadWith(Sensor::kRequests, "meshes/route-traps.json")), 0.4);
 }
 
 TEST(AttributionTest, ConnectionsFallIntoNoTrap) {

@@ -8,11 +8,6 @@ def _leaves(s: Scene, **fields: bool) -> None:
     s.service("b", "2")
 
 
-def _crowd(s: Scene, **pace: float) -> None:
-    s.client(call("x", reuse=1), **pace)
-    s.service("x", "1", instant=True)
-
-
 def called_as_the_reply_leaves(s: Scene) -> None:
     """a calls b: its neighbour does, which c calls so that the call to b comes just after c's reply."""
     s.client(call("a"))
@@ -28,12 +23,13 @@ def half_behind_a_door(s: Scene) -> None:
     s.service("a", "1", call("n", probability=0.7, reuse=1))
     s.service("n", "1", call("c"), call("b"), instant=True)
     s.service("m", "1", call("c"), call("b"))
+    s.client(call("x", reuse=1), rate=1500)
+    s.service("x", "1", instant=True)
     _leaves(s)
-    _crowd(s, rate=1500)
 
 
 def doors_take_turns(s: Scene) -> None:
-    """a calls b: its neighbour does, in step, and one user's loop opens many doors, but never during a race."""
+    """a calls b: a neighbour in step does, and one user's loop opens many doors, but never in a race."""
     s.client(together(to("a", reuse=1), to("n", reuse=1)), call("x", reuse=1, count=30), users=1)
     s.service("a", "1", call("c", reuse=1))
     s.service("n", "1", call("c", reuse=1), call("b", reuse=1))
@@ -42,7 +38,7 @@ def doors_take_turns(s: Scene) -> None:
 
 
 def reply_of_a_housemate(s: Scene) -> None:
-    """a calls b: the other service of its process does, and their calls overlap on one connection to c."""
+    """a calls b: the other service of its process does, and their calls to c overlap on one connection."""
     s.client(call("a"), rate=60)
     s.client(call("n"), rate=200)
     s.service("a", "1", call("c", reuse=1))

@@ -23,11 +23,13 @@ void Describe(const Race& race, const RaceTester& tester, double scale, pb::Evid
 }  // namespace
 
 void CallerRaces::Ask(ServiceId callee, const std::vector<ServiceId>& sharers, const pb::Briefing& briefing) {
-  if (!IsSettled(briefing, Claim(ClaimKind::kCalls, callee)) || !IsSettled(briefing, Claim(ClaimKind::kWaits, callee)))
+  if (!IsSettled(briefing, Claim(ClaimKind::kCalls, callee)) ||
+      !IsSettled(briefing, Claim(ClaimKind::kWaits, callee)))
     questions_[callee].sharers = sharers;
 }
 
-bool CallerRaces::UpdateQuestions(const pb::Briefing& briefing, const ChannelHistory& history, Sensor sensor) {
+bool CallerRaces::UpdateQuestions(const pb::Briefing& briefing, const ChannelHistory& history,
+                                  Sensor sensor) {
   sensor_ = sensor;
   for (auto& [callee, question] : questions_) {
     ++question.spans;
@@ -37,14 +39,16 @@ bool CallerRaces::UpdateQuestions(const pb::Briefing& briefing, const ChannelHis
     question.wait_open =
         seen && sensor != Sensor::kConnections && !IsSettled(briefing, Claim(ClaimKind::kWaits, callee));
   }
-  std::erase_if(questions_, [](const auto& entry) { return !entry.second.call_open && !entry.second.wait_open; });
+  std::erase_if(questions_,
+                [](const auto& entry) { return !entry.second.call_open && !entry.second.wait_open; });
   calls_open_ = std::ranges::any_of(questions_, [](const auto& entry) { return entry.second.call_open; });
   return !questions_.empty();
 }
 
 void CallerRaces::Analyze(const Span& span, size_t work, pb::HostReport& report) {
   RouteTester::Tallies routes;
-  if (calls_open_ && span.doors != nullptr) routes = routes_.Run(*span.requests, span.calls, *span.doors, work);
+  if (calls_open_ && span.doors != nullptr)
+    routes = routes_.Run(*span.requests, span.calls, *span.doors, work);
   const Stream& requests = span.requests->stream;
   for (auto& [callee, question] : questions_) {
     const auto calls = span.calls.find(KeyOf(callee, false));
@@ -60,17 +64,19 @@ void CallerRaces::Analyze(const Span& span, size_t work, pb::HostReport& report)
   }
 }
 
-void CallerRaces::Bet(Question& question, const Race& forwards, const Tally& routes, pb::HostReport& report) const {
+void CallerRaces::Bet(Question& question, const Race& forwards, const Tally& routes,
+                      pb::HostReport& report) const {
   const auto add = [&](ClaimKind kind, const Race& race, pb::Reading reading, const Tally& tally) {
-    pb::Evidence* evidence =
-        AddEvidence(Claim(kind, ServiceOf(forwards.output.key)), race.input.key, race.output.key, tally, report);
+    pb::Evidence* evidence = AddEvidence(Claim(kind, ServiceOf(forwards.output.key)), race.input.key,
+                                         race.output.key, tally, report);
     if (evidence != nullptr) evidence->set_reading(reading);
     return evidence;
   };
   // An answer that wins its race has not queued behind anything that the hold moved, so it counts as prompt.
   const Race backwards = forwards.Reversed();
   const Tally answers = question.backwards.Bet(backwards);
-  if (question.wait_open) Describe(backwards, question.backwards, 0, add(ClaimKind::kWaits, backwards, pb::PROMPT, answers));
+  if (question.wait_open)
+    Describe(backwards, question.backwards, 0, add(ClaimKind::kWaits, backwards, pb::PROMPT, answers));
   if (!question.call_open) return;
 
   pb::Evidence* first = add(ClaimKind::kCalls, forwards, pb::WHOLE, question.forwards.Bet(forwards));
@@ -89,8 +95,10 @@ bool CallerRaces::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) c
   const auto need = [&](ChannelKey input, ClaimKind kind, ServiceId callee, double information) {
     if (information == 0) return;
     const Micros age = questions_.at(callee).spans * kSpanLength;
-    needs[input].push_back(
-        {.claim = Claim(kind, callee), .information = information, .long_information = information, .age = age});
+    needs[input].push_back({.claim = Claim(kind, callee),
+                            .information = information,
+                            .long_information = information,
+                            .age = age});
     slow |= kind == ClaimKind::kCalls && NeedsWholeRecords(age);
   };
   const ChannelKey requests = KeyOf(service_, true);
@@ -117,8 +125,10 @@ bool CallerRaces::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) c
   for (auto& [input, list] : needs) {
     const auto channel = history.entries().find(input);
     if (channel == history.entries().end()) continue;
-    demands.push_back(
-        {.input = input, .per_s = channel->second.per_s, .servers = channel->second.servers, .needs = std::move(list)});
+    demands.push_back({.input = input,
+                       .per_s = channel->second.per_s,
+                       .servers = channel->second.servers,
+                       .needs = std::move(list)});
   }
   // No injector knows whose call a reply answers, so none can be held at the caller's cost.
   ripplemap::AddWishes(service_, 0, demands, wishes);

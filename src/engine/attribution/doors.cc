@@ -55,7 +55,8 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
   }
   for (Offset lull = 0; lull < kLulls; ++lull) {
     const Offset at = until_ / kLulls * lull;
-    lulls_.push_back(std::min(replies_.FirstFrom(at), FirstOfNeighbours(&Server::requests, kNoService, at)) - at - blur_);
+    lulls_.push_back(std::min(replies_.FirstFrom(at), FirstOfNeighbours(&Server::requests, kNoService, at)) -
+                     at - blur_);
   }
   std::ranges::sort(lulls_);
 }
@@ -112,7 +113,8 @@ double Doors::WeightOfWin(const Channel& channel, const Flip& input, Offset outp
   return 1 / (1 - stopped * (1 - kLeastShareWinning));
 }
 
-Doors::Trip Doors::AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const {
+Doors::Trip Doors::AfterRequest(const Channel& channel, const Message& request, Offset at,
+                                Offset horizon) const {
   const uint64_t connection = ConnectionOf(channel, request);
   const bool connections = sensor_ == Sensor::kConnections;
   Offset answered = kNever;
@@ -132,13 +134,16 @@ Doors::Trip Doors::AfterRequest(const Channel& channel, const Message& request, 
   return {.out = out, .back = std::min(back, replies_.FirstFrom(out))};
 }
 
-Doors::Trip Doors::AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const {
+Doors::Trip Doors::AfterReply(const Channel& channel, const Message& reply, Offset at,
+                              ServiceId service) const {
   const Offset answered = FirstOfNeighbours(&Server::answers, service, at);
   const Offset out = std::min(calls_.FirstFrom(at), std::max(at, answered - closing_));
   const Offset back = replies_.FirstFrom(out, ConnectionOf(channel, reply));
-  if (service != kNoService) return {.out = out, .back = std::min(back, servers_.at(service).requests.FirstFrom(out))};
+  if (service != kNoService)
+    return {.out = out, .back = std::min(back, servers_.at(service).requests.FirstFrom(out))};
   const Offset caller_goes_on = sensor_ == Sensor::kConnections ? answered : kNever;
-  return {.out = out, .back = std::min({back, caller_goes_on, FirstOfNeighbours(&Server::requests, kNoService, out)})};
+  return {.out = out,
+          .back = std::min({back, caller_goes_on, FirstOfNeighbours(&Server::requests, kNoService, out)})};
 }
 
 }  // namespace ripplemap

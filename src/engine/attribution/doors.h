@@ -25,7 +25,8 @@ class Doors {
   // The race for an input that came in `at`, followed no further than `horizon`. Until it ends, a hold can
   // move only the outputs of the program that got the input. If the input is a reply, and the outputs are the
   // answers of one `service`, requests to the others don't end it; otherwise give kNoService.
-  Trip TripOf(const Channel& channel, const Message& input, Offset at, Offset horizon, ServiceId service) const;
+  Trip TripOf(const Channel& channel, const Message& input, Offset at, Offset horizon,
+              ServiceId service) const;
   // 0 if a call at `output` loses the input's race. Otherwise how many such calls it stands for, counting
   // those that unrelated doors would have stopped.
   double WeightOfWin(const Channel& channel, const Flip& input, Offset output) const;

@@ -133,7 +133,9 @@ TEST_F(DoorsTest, AHeldReplyMayLeaveJustBeforeANeighboursConnectionEnds) {
   Reply(kFromHere, kStart + 400, 3);
   UseConnections();
   const Channel& calls = span_.channels[kFromHere];
-  const auto finish = [&] { return Make().TripOf(calls, calls.replies[0], kStart + 100, kHorizon, kFront).back; };
+  const auto finish = [&] {
+    return Make().TripOf(calls, calls.replies[0], kStart + 100, kHorizon, kFront).back;
+  };
   EXPECT_EQ(finish(), kHorizon);
   Request(kToSide, kStart - 1000, 4);
   Reply(kToSide, kStart + 1200, 4);

@@ -10,7 +10,8 @@ namespace ripplemap {
 namespace {
 
 // A reply is surely a call's own only if nothing else was unanswered on their connection. A reply that nobody
-// asked for shows that the count is off. Replies are taken in the order that they would have had with no holds.
+// asked for shows that the count is off. Replies are taken in the order that they would have had with no
+// holds.
 std::vector<uint32_t> PairCalls(const Channel& channel, std::vector<Flip> replies) {
   struct Connection {
     int unanswered = 0;

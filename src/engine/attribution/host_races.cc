@@ -9,8 +9,8 @@
 namespace ripplemap {
 namespace {
 
-// For each callee, the channel that may hold the service's calls to it. There is none if the service has calls
-// that are known to be its own: the core tests those, and no trial may count twice.
+// For each callee, the channel that may hold the service's calls to it. There is none if the service has
+// calls that are known to be its own: the core tests those, and no trial may count twice.
 absl::btree_map<ServiceId, const Channel*> CallsInDoubt(const HostSpan& span, ServiceId caller) {
   absl::btree_map<ServiceId, const Channel*> in_doubt;
   std::vector<ServiceId> known;
@@ -27,8 +27,8 @@ absl::btree_map<ServiceId, const Channel*> CallsInDoubt(const HostSpan& span, Se
 }
 
 const Channel* ChannelOf(const HostSpan& span, ChannelKey key) {
-  const auto found = std::ranges::find(span.channels, key,
-                                       [](const Channel& channel) { return KeyOf(channel.service, channel.inbound); });
+  const auto found = std::ranges::find(
+      span.channels, key, [](const Channel& channel) { return KeyOf(channel.service, channel.inbound); });
   return found == span.channels.end() ? nullptr : &*found;
 }
 
@@ -39,7 +39,8 @@ void HostRaces::Analyze(const Catalog& catalog, const HostSpan& span, const Stre
   const std::span<const ServiceId> here = catalog.ServicesOn(span.host);
   std::erase_if(callers_, [&](const auto& caller) { return std::ranges::count(here, caller.first) == 0; });
   const bool all_known = std::ranges::all_of(span.channels, [&](const Channel& channel) {
-    return channel.inbound || (channel.owner != kUnknownOwner && span.owners[channel.owner].services.size() < 2);
+    return channel.inbound ||
+           (channel.owner != kUnknownOwner && span.owners[channel.owner].services.size() < 2);
   });
   if (all_known && callers_.empty() && span.sensor == Sensor::kOwners) return;
   blind_spots_.Add(span);
@@ -69,7 +70,8 @@ void HostRaces::Analyze(const Catalog& catalog, const HostSpan& span, const Stre
     if (!caller.UpdateQuestions(briefing, history_, span.sensor)) callers_.erase(service);
     if (!callers_.contains(service) || requests == nullptr) continue;
 
-    CallerRaces::Span& job = jobs.emplace_back(&caller, CallerRaces::Span{.requests = exchanges_of(requests)}).second;
+    CallerRaces::Span& job =
+        jobs.emplace_back(&caller, CallerRaces::Span{.requests = exchanges_of(requests)}).second;
     if (in_doubt.empty()) continue;
     // An unknown owner's doors are those of the whole host.
     uint32_t owner = in_doubt.begin()->second->owner;
@@ -77,8 +79,10 @@ void HostRaces::Analyze(const Catalog& catalog, const HostSpan& span, const Stre
       if (channel->owner != owner) owner = kUnknownOwner;
       if (caller.Reads(callee)) job.calls[KeyOf(callee, false)] = exchanges_of(channel);
     }
-    job.doors = &doors.try_emplace(owner, span, owner, blind_spots_, maker.tick(), here.size() == 1).first->second;
-    if (span.sensor == Sensor::kConnections) job.local_calls = exchanges_of(ChannelOf(span, KeyOf(service, false)));
+    job.doors =
+        &doors.try_emplace(owner, span, owner, blind_spots_, maker.tick(), here.size() == 1).first->second;
+    if (span.sensor == Sensor::kConnections)
+      job.local_calls = exchanges_of(ChannelOf(span, KeyOf(service, false)));
     pairs += 2 * job.calls.size();
   }
   const size_t work = LearningWork(messages, pairs);

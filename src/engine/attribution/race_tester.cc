@@ -37,7 +37,8 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
     // A local client may close its connection only after a call of its own.
     if (!input.inbound && race.doors.HidesAnswer(*output.channel, output.channel->replies[i])) continue;
     counts.all += weight;
-    if (!finish) finish = race.doors.TripOf(input, message, flip.ready, horizon, output.channel->service).back;
+    if (!finish)
+      finish = race.doors.TripOf(input, message, flip.ready, horizon, output.channel->service).back;
     if (output.outputs[i] > *finish) continue;
     counts.winners += weight;
     if (Scatter(uint64_t{message.name} << 32 | i) % kHandicap != 0) counts.kept += weight;

@@ -36,7 +36,8 @@ bool IsCrowded(const Exchanges& requests, size_t i) {
   if (i == 0 || all[i].ready - all[i - 1].ready >= kShortestHoldUs) return false;
   const Stream& stream = requests.stream;
   const std::span asked = std::span(stream.asked).first(CountBefore(stream.outputs, all[i].ready));
-  return std::ranges::count(asked.subspan(CountBefore(stream.outputs, all[i - 1].ready)), all[i - 1].ready) == 0;
+  return std::ranges::count(asked.subspan(CountBefore(stream.outputs, all[i - 1].ready)), all[i - 1].ready) ==
+         0;
 }
 
 }  // namespace
@@ -106,7 +107,9 @@ class RouteTester::Walker {
   // A request's coins count once for each callee. A callee's own replies are left to its other race.
   void Count(Route& route, const Walk& walk) {
     if (std::ranges::count(route.legs, route.output, &Leg::input) > 0) return;
-    const auto first_for = [&](const Route* one) { return counted_.emplace(one, route.output, walk.held).second; };
+    const auto first_for = [&](const Route* one) {
+      return counted_.emplace(one, route.output, walk.held).second;
+    };
     if (walk.held != kNoLeg) {
       if (route.legs[walk.held].credit >= kMostCredit) return;
       route.stays += first_for(&route) ? 1 : 0;
@@ -150,7 +153,8 @@ RouteTester::Tallies RouteTester::Run(const Exchanges& requests, const Calls& ca
 // and a round is paid when all have enough. The logarithm makes a heavy win as safe as many light ones.
 void RouteTester::CountRounds(Route& route, Tallies& tallies) {
   constexpr double kKeptEachSpan = 1 - static_cast<double>(kSpanLength) / (6 * kHour);
-  for (double* sum : {&route.spans, &route.runs, &route.wins, &route.rounds, &route.stays}) *sum *= kKeptEachSpan;
+  for (double* sum : {&route.spans, &route.runs, &route.wins, &route.rounds, &route.stays})
+    *sum *= kKeptEachSpan;
   ++route.spans;
   const double runs = std::exchange(route.new_runs, 0);
   if (runs == 0) return;
@@ -208,7 +212,8 @@ absl::btree_map<std::pair<ChannelKey, ChannelKey>, double> RouteTester::Worth() 
   for (const Route& route : routes_) {
     if (!route.wanted) continue;
     const double stays = std::min((route.stays + kMostDoubt) / (route.rounds + 1), kMostStays);
-    const double nats = (1 - stays + stays * std::log(stays)) * route.wins / route.spans * kSecond / kSpanLength;
+    const double nats =
+        (1 - stays + stays * std::log(stays)) * route.wins / route.spans * kSecond / kSpanLength;
     for (const Leg& leg : route.legs) worth[{route.output, leg.input}] += nats;
   }
   return worth;

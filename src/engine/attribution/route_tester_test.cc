@@ -14,8 +14,8 @@ constexpr ServiceId kLast = kSide + 10;
 constexpr double kProof = 20;
 constexpr double kNoProof = 5;
 
-// A request to kFront is followed by a call to kStore, and that call's reply by a call to kLast. Each of the two
-// legs either waits for its input, or only runs in step with it.
+// A request to kFront is followed by a call to kStore, and that call's reply by a call to kLast. Each of the
+// two legs either waits for its input, or only runs in step with it.
 class RouteTesterTest : public testing::Test {
  protected:
   // The highest statistic of the claim that kFront calls kLast.
@@ -28,7 +28,8 @@ class RouteTesterTest : public testing::Test {
       blind_spots_.Add(span);
       const Exchanges store(span.channels[kToStore], maker);
       const Exchanges last(span.channels[kToLast], maker);
-      tally.Add(tester_.Run({span.channels[kToFront], maker}, {{store.stream.key, &store}, {last.stream.key, &last}},
+      tally.Add(tester_.Run({span.channels[kToFront], maker},
+                            {{store.stream.key, &store}, {last.stream.key, &last}},
                             {span, kUnknownOwner, blind_spots_, 1, false}, 100'000)[last.stream.key]);
       highest = std::max(highest, RippleStatistic(tally));
     }
@@ -50,7 +51,10 @@ class RouteTesterTest : public testing::Test {
   Offset Within(Offset least, Offset most) { return std::uniform_int_distribution(least, most)(random_); }
   Coin Flip() {
     const bool marked = random_() % 32 == 0;
-    return {.odds = 2048, .hold_us = kUsualHold, .marked = marked, .held_us = marked ? uint16_t{kUsualHold} : uint16_t{}};
+    return {.odds = 2048,
+            .hold_us = kUsualHold,
+            .marked = marked,
+            .held_us = marked ? uint16_t{kUsualHold} : uint16_t{}};
   }
   Message At(Offset at) { return {.at = at, .name = ++names_, .connection = static_cast<uint16_t>(names_)}; }
 
@@ -70,7 +74,8 @@ class RouteTesterTest : public testing::Test {
   }
 
   void AddRequest(HostSpan& span) {
-    const Message request = span.channels[kToFront].requests.emplace_back(At(Within(0, kWholeSpan - kPeriod)));
+    const Message request =
+        span.channels[kToFront].requests.emplace_back(At(Within(0, kWholeSpan - kPeriod)));
     const Coin coin = Flip();
     span.channels[kToFront].trials.push_back({.at = request.at, .name = request.name, .coin = coin});
     const bool first_stays = Chance(first_leg_stays_);
@@ -81,7 +86,8 @@ class RouteTesterTest : public testing::Test {
     Message& reply = span.channels[kToStore].replies.emplace_back(At(ready + reply_coin.held_us));
     reply.connection = call.connection;
     if (reply_coin.flipped())
-      span.reply_trials.push_back({.service = kStore, .server = kData, .coin = reply_coin, .name = reply.name});
+      span.reply_trials.push_back(
+          {.service = kStore, .server = kData, .coin = reply_coin, .name = reply.name});
     const bool second_stays = !first_stays && Chance(second_leg_stays_);
     const Offset last = (second_stays ? ready : reply.at) + Within(300, 500);
     span.channels[kToLast].requests.push_back(At(last));
@@ -142,7 +148,8 @@ TEST(ExchangesTest, AReplyIsPairedOnlyWithALoneCall) {
     const Channel channel{.service = kStore, .requests = std::move(calls), .replies = std::move(replies)};
     return Exchanges(channel, StreamMaker(span, 1)).replies;
   };
-  EXPECT_EQ(pairs(at({10, 30, 40, 70}), at({20, 50, 60, 80})), (std::vector<uint32_t>{0, kUnrecorded, kUnrecorded, 3}));
+  EXPECT_EQ(pairs(at({10, 30, 40, 70}), at({20, 50, 60, 80})),
+            (std::vector<uint32_t>{0, kUnrecorded, kUnrecorded, 3}));
   EXPECT_EQ(pairs(at({10}), at({5, 20})), std::vector<uint32_t>{kUnrecorded});
 }
 

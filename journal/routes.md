@@ -1,0 +1,73 @@
+# Reaching a request's later calls without an owner
+
+## Problem
+
+[The race](attribution.md) ends at the first reply, so it proved a call only if it came in a request's first group, or was the last that the answer waited for.
+On `generate --services 120 --hosts 45 --rate 30000 --seed 1` with `--sensor requests`, these due calls were missing after 15 minutes:
+
+| class | missing |
+| --- | --- |
+| first in their request | 47 of 163 |
+| second or later | 65 of 99 |
+| made in 1% to 10% of requests | 38 of 65 |
+| from a process with two services | 28 of 36 |
+
+Of the other calls, all 162 whose caller had under 100 requests a minute were missing. Half of the due calls come later, so I began there.
+
+## Designs on paper
+
+| design | why not |
+| --- | --- |
+| A reply is no door if its call was the service's own | A callee that calls a neighbour just before it replies gives the same records. Only a hold on that reply tells them apart |
+| Prove that the calls to C are nearly all A's, and then use C's replies as A's | Bounding the strangers' share by ε takes about 13/ε marks. A call that follows 1 reply in 20 needs ε far under that, since it may follow just the strangers' |
+| Hold the request and the reply of one run together | 2% of 2% |
+| Trace each call back to its likeliest cause, and check the trace with one coin | That is 0.2.0, which was fooled in 44 ways |
+| Give each pooled connection an owner for life | Two services in one process share their pools, and `requests` can't tell that they do |
+| Clear a door because its service is proved not to call B | No test shows that. The door may lead to an endpoint that only A uses |
+| Ignore a door if the call follows it too soon | A neighbour with no work to do calls within 45 µs, and the calls of one group are 55 µs apart. A limit would be a fitted constant |
+
+## The design: count the runs that stay
+
+Take the runs that really end in a call to B: request, call, its reply, and so on. If A does not call B, each run has a leg that passes between programs, and a hold on
+that leg leaves the run in place. So the shares of runs that stay add up to at least 1 over the legs, whichever leg is false in which run. That needs no bound on strangers, and it
+holds for a rare call as for a common one. Testing the sum gives up to 1 nat for each round of marks, however many legs there are. Testing each of k legs against 1/k would give 1/k.
+
+Asking for a trial on every leg of one run would be an exact martingale. But budgets put only a third to a half of messages on trial, so three legs would lose nine runs in ten. Each leg
+therefore saves up its odds, which assumes that on one route a trial doesn't depend on whose message it is. Pooling the odds over a whole channel would be simpler and wrong: an exempt client's
+requests are never held, and may be just those that run in step with a neighbour.
+
+After a mark the walk ignores doors, because the held work comes late and might open doors only in marked runs. That makes chance stays count more than wins. So each win is weighted by how often unrelated doors
+stop a race of its length, up to the number of runs. This is the one estimate in the test. A false route passes only if it is over twice too high, while doors carry half of the calls and a neighbour in step makes the rest.
+
+## Steps
+
+Mean due / all `calls` at 15 minutes on seeds 1 to 3 of that mesh, which I tuned on. Differences under a point mean nothing. No row had a false claim but the one that says so.
+
+| step | due / all | verdict |
+| --- | --- | --- |
+| the race alone | 52.5 / 32.0 | |
+| routes, each bet on until it had lost | 50.3 / 30.3 | Worse. Most reply legs got no marks, since the callee's own tests took its budget, and dozens of rare routes each lost a few nats |
+| and callees keep a fifth of their budget for replies | 51.5 / 31.5 | 52.1 / 32.0 without routes |
+| and no doors at all | 58.2 / 35.5, with 16 false | A ceiling. It showed that doors were not the main loss |
+| doors again; replies share the budget evenly; only the busier routes, and only while their record is clean | 55.0 / 33.1 | Not measured apart |
+| and wins are weighted | 55.7 / 33.9 | Kept. On hosts with 8,000 messages a second only a tenth of races are won. It was not measured again after the next row, which it should help |
+| and requests within 0.5 ms of another are skipped | 59.2 / 35.7 | The largest step. A busy service's other requests were most of the stays. 0.9 ms did as well, so it is now the shortest hold |
+| and a claim's race and routes are averaged, in place of choosing one; a stricter limit on doubt | 61.3 / 37.0 | Limits of 0.25 to 0.5 differ by under a point |
+| and a handshake's turns don't crowd the request; a reply's whole law | 61.9 / 37.6 | |
+| *and a run also wins if a local door's request was held ("Follow a request from reply to call, where the owner is in doubt")* | *60.8 / 36.6* | Removed. It is sound, and reached calls that follow a call to a sidecar. But 1 door in 50 is held, two such legs never are, and the marks came out of other legs |
+| the market without rests | 61.5 / 37.3 | |
+| and lags are judged for the shortest hold, not the middle one | 62.9 / 38.4 | A 1.25 ms hold moved a wide peak into the tail of its own window |
+| *and a one-leg route from B's reply to the answer* | *61.7 / 37.6* | Not kept. The race that it duplicates gets more from each mark |
+| and a call of another request's run is no stay | 63.1 / 38.3 | Kept, as it is simpler |
+
+## Pools under `connections`
+
+Take a host with a pool into its service N, and an outgoing pool. In one estate A calls N over a pool, perhaps by way of another host, and N calls B. In another A calls B after as much work of its own,
+and the pools belong to other programs. The records are the same, and so is the effect of every hold, since nothing on a pool can be seen or held. So no test can publish the second edge and not the first. Three designs,
+on seed 1 with `--pooling 0.1`:
+
+| doors | due / all at an hour | false on the trap meshes |
+| --- | --- | --- |
+POOLROWS
+
+Only the last meets the target of 65% for due calls. The first is what runs. An exporter's packet counts could show that a pool was too quiet to carry a call, but the simulator has none, and most hosts have a pool that is busier than most calls.
