@@ -54,3 +54,15 @@ def replies_one_behind(s: Scene) -> None:
     s.service("n", "1", call("c", reuse=1), call("b"), process="a")
     s.service("c", "2", work(14, 0), multiplex=True)
     s.service("b", "2")
+
+
+def overlap_when_held(s: Scene) -> None:
+    """a calls b: its housemate does, in step, and a hold makes their calls to c overlap on one connection."""
+    s.client(together(to("a", reuse=1), to("n", reuse=1)), rate=30)
+    s.service("a", "1", work(3, 0.02), call("c/fast", reuse=1), instant=True)
+    steps = [work(0.3, 0.05), call("x", reuse=1), work(0.1, 0.05), call("c/slow", reuse=1), call("b")]
+    s.service("n", "1", *steps, process="a", instant=True)
+    s.service("x", "2", work(3.4, 0.02), instant=True)
+    endpoints = {"fast": [work(0.1, 0.02)], "slow": [work(4, 0.1)]}
+    s.service("c", "2", endpoints=endpoints, multiplex=True, instant=True)
+    s.service("b", "2")

@@ -66,22 +66,20 @@ void CallerRaces::Analyze(const Span& span, size_t work, pb::HostReport& report)
 
 void CallerRaces::Bet(Question& question, const Race& forwards, const Tally& routes,
                       pb::HostReport& report) const {
-  const auto add = [&](ClaimKind kind, const Race& race, pb::Reading reading, const Tally& tally) {
-    pb::Evidence* evidence = AddEvidence(Claim(kind, ServiceOf(forwards.output.key)), race.input.key,
-                                         race.output.key, tally, report);
-    if (evidence != nullptr) evidence->set_reading(reading);
-    return evidence;
+  const auto add = [&](ClaimKind kind, const Race& race, const Tally& tally) {
+    return AddEvidence(Claim(kind, ServiceOf(forwards.output.key)), race.input.key, race.output.key, tally,
+                       report);
   };
-  // An answer that wins its race has not queued behind anything that the hold moved, so it counts as prompt.
   const Race backwards = forwards.Reversed();
   const Tally answers = question.backwards.Bet(backwards);
   if (question.wait_open)
-    Describe(backwards, question.backwards, 0, add(ClaimKind::kWaits, backwards, pb::PROMPT, answers));
+    Describe(backwards, question.backwards, 0, add(ClaimKind::kWaits, backwards, answers));
   if (!question.call_open) return;
 
-  pb::Evidence* first = add(ClaimKind::kCalls, forwards, pb::WHOLE, question.forwards.Bet(forwards));
-  pb::Evidence* later = add(ClaimKind::kCalls, forwards, pb::ROUTES, routes);
-  pb::Evidence* last = add(ClaimKind::kCalls, backwards, pb::PROMPT, answers);
+  pb::Evidence* first = add(ClaimKind::kCalls, forwards, question.forwards.Bet(forwards));
+  pb::Evidence* later = add(ClaimKind::kCalls, forwards, routes);
+  if (later != nullptr) later->set_reading(pb::ROUTES);
+  pb::Evidence* last = add(ClaimKind::kCalls, backwards, answers);
   if (question.forwards.unraced().promising() && (first != nullptr || later != nullptr))
     return Describe(forwards, question.forwards, 1, first != nullptr ? first : later);
   const auto calls = static_cast<double>(backwards.input.inputs.size());

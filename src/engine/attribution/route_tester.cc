@@ -84,17 +84,23 @@ class RouteTester::Walker {
            i < outputs.size() && outputs[i] < at + link.end + error; ++i) {
         Walk next = walk;
         next.doubt += std::exp(-WeightOf(link.pair.law(), outputs[i] - at, error));
-        if (next.doubt > kMostDoubt || followed_.contains({key, i})) continue;
+        if (next.doubt > kMostDoubt) continue;
         if (next.weight > 0) next.weight *= doors_.WeightOfWin(channel, input, outputs[i]);
         if (next.weight > 0 && !route.longer.contains(key)) Branch(route, from.stream.key, key);
         const auto longer = route.longer.find(key);
-        if (longer == route.longer.end()) continue;
-        if (walk.held == kNoLeg) followed_.emplace(key, i);
+        if (longer == route.longer.end() || (walk.held == kNoLeg && !followed_.emplace(key, i).second))
+          continue;
         Count(*longer->second, next);
-        if (const uint32_t reply = to->second->replies[i]; reply != kUnrecorded)
-          Follow(*longer->second, *to->second, to->second->inputs[reply], next);
+        FollowReplies(*longer->second, *to->second, to->second->calls[i], next);
       }
     }
+  }
+
+  // A mark can make calls overlap that otherwise wouldn't, so after one every possible reply is followed.
+  void FollowReplies(Route& route, const Exchanges& callee, Exchanges::Call call, const Walk& walk) {
+    size_t left = walk.held == kNoLeg ? static_cast<size_t>(call.sure) : kMostLegs;
+    for (uint32_t reply = call.reply; reply != kUnrecorded && left-- > 0; reply = callee.next_replies[reply])
+      Follow(route, callee, callee.inputs[reply], walk);
   }
 
   void Branch(Route& route, ChannelKey input, ChannelKey output) {

@@ -1,6 +1,6 @@
 #include "engine/attribution/route_tester.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <random>
 
@@ -9,6 +9,8 @@
 
 namespace ripplemap {
 namespace {
+
+using testing::ElementsAre;
 
 constexpr ServiceId kLast = kSide + 10;
 constexpr double kProof = 20;
@@ -137,20 +139,27 @@ TEST_F(RouteTesterTest, AFewUnrecordedDoorsProveNothing) {
   EXPECT_EQ(Run(100), 0);
 }
 
-TEST(ExchangesTest, AReplyIsPairedOnlyWithALoneCall) {
-  const auto at = [](std::initializer_list<Offset> times) {
-    std::vector<Message> messages;
-    for (const Offset time : times) messages.push_back({.at = time});
-    return messages;
-  };
+Exchanges OnOneConnection(Channel& channel, const std::vector<Offset>& calls,
+                          const std::vector<Offset>& replies) {
+  for (const Offset at : calls) channel.requests.push_back({.at = at});
+  for (const Offset at : replies) channel.replies.push_back({.at = at});
   HostSpan span;
-  const auto pairs = [&](std::vector<Message> calls, std::vector<Message> replies) {
-    const Channel channel{.service = kStore, .requests = std::move(calls), .replies = std::move(replies)};
-    return Exchanges(channel, StreamMaker(span, 1)).replies;
-  };
-  EXPECT_EQ(pairs(at({10, 30, 40, 70}), at({20, 50, 60, 80})),
-            (std::vector<uint32_t>{0, kUnrecorded, kUnrecorded, 3}));
-  EXPECT_EQ(pairs(at({10}), at({5, 20})), std::vector<uint32_t>{kUnrecorded});
+  return {channel, StreamMaker(span, 1)};
+}
+
+auto IsCall(uint32_t reply, bool sure) { return testing::FieldsAre(reply, sure); }
+
+TEST(ExchangesTest, CallsThatOverlapMayHaveEitherReply) {
+  Channel channel;
+  const Exchanges exchanges = OnOneConnection(channel, {10, 30, 40, 70}, {20, 50, 60, 80});
+  EXPECT_THAT(exchanges.calls,
+              ElementsAre(IsCall(0, true), IsCall(1, false), IsCall(1, false), IsCall(3, true)));
+  EXPECT_THAT(exchanges.next_replies, ElementsAre(kUnrecorded, 2, kUnrecorded, kUnrecorded));
+}
+
+TEST(ExchangesTest, AReplyWithNoCallPutsTheLaterOnesInDoubt) {
+  Channel channel;
+  EXPECT_THAT(OnOneConnection(channel, {10}, {5, 20}).calls, ElementsAre(IsCall(1, false)));
 }
 
 }  // namespace
