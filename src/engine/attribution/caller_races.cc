@@ -11,6 +11,8 @@ namespace {
 
 // Chance would list one pair of services in 500 million as unresolved.
 constexpr double kClearRipple = 20;
+constexpr uint32_t kEagerSpans = 10 * kMinute / kSpanLength;
+constexpr SpanId kSpansForEachSearch = 8;
 
 // `scale` turns outputs for each input into calls for each request.
 void Describe(const Race& race, const RaceTester& tester, double scale, pb::Evidence* evidence) {
@@ -29,25 +31,32 @@ void CallerRaces::Ask(ServiceId callee, const std::vector<ServiceId>& sharers, c
 }
 
 bool CallerRaces::UpdateQuestions(const pb::Briefing& briefing, const ChannelHistory& history,
-                                  Sensor sensor) {
-  sensor_ = sensor;
+                                  const HostSpan& span) {
+  sensor_ = span.sensor;
   for (auto& [callee, question] : questions_) {
     ++question.spans;
     const bool seen = history.entries().contains(KeyOf(callee, false));
     question.call_open = seen && !IsSettled(briefing, Claim(ClaimKind::kCalls, callee));
     // The end of a connection doesn't tell when it was answered.
     question.wait_open =
-        seen && sensor != Sensor::kConnections && !IsSettled(briefing, Claim(ClaimKind::kWaits, callee));
+        seen && sensor_ != Sensor::kConnections && !IsSettled(briefing, Claim(ClaimKind::kWaits, callee));
   }
   std::erase_if(questions_,
                 [](const auto& entry) { return !entry.second.call_open && !entry.second.wait_open; });
-  calls_open_ = std::ranges::any_of(questions_, [](const auto& entry) { return entry.second.call_open; });
+  // A neighbour's call stays in doubt for ever, so old questions that have no route look for one only now and
+  // then.
+  const auto worth = routes_.Worth();
+  follows_routes_ = std::ranges::any_of(questions_, [&](const auto& entry) {
+    const auto& [callee, question] = entry;
+    return question.call_open && (question.spans < kEagerSpans || span.span % kSpansForEachSearch == 0 ||
+                                  worth.contains({KeyOf(callee, false), KeyOf(service_, true)}));
+  });
   return !questions_.empty();
 }
 
 void CallerRaces::Analyze(const Span& span, size_t work, pb::HostReport& report) {
   RouteTester::Tallies routes;
-  if (calls_open_ && span.doors != nullptr)
+  if (follows_routes_ && span.doors != nullptr)
     routes = routes_.Run(*span.requests, span.calls, *span.doors, work);
   const Stream& requests = span.requests->stream;
   for (auto& [callee, question] : questions_) {

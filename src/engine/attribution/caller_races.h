@@ -30,8 +30,8 @@ class CallerRaces {
   // For each span, call these in order. `sharers` are the services of the calls' owner, if that is known.
   void Ask(ServiceId callee, const std::vector<ServiceId>& sharers, const pb::Briefing& briefing);
   // Returns whether any is still open.
-  bool UpdateQuestions(const pb::Briefing& briefing, const ChannelHistory& history, Sensor sensor);
-  bool Reads(ServiceId callee) const { return calls_open_ || questions_.contains(callee); }
+  bool UpdateQuestions(const pb::Briefing& briefing, const ChannelHistory& history, const HostSpan& span);
+  bool Reads(ServiceId callee) const { return follows_routes_ || questions_.contains(callee); }
   // `work` is as in LagHistogram::Add().
   void Analyze(const Span& span, size_t work, pb::HostReport& report);
 
@@ -54,7 +54,7 @@ class CallerRaces {
 
   ServiceId service_;
   Sensor sensor_ = Sensor::kConnections;
-  bool calls_open_ = false;
+  bool follows_routes_ = false;
   std::map<ServiceId, Question> questions_;  // by callee
   RouteTester routes_;
 };

@@ -67,7 +67,7 @@ void HostRaces::Analyze(const Catalog& catalog, const HostSpan& span, const Stre
     for (const auto& [callee, channel] : in_doubt) {
       if (requests != nullptr) caller.Ask(callee, span.owners[channel->owner].services, briefing);
     }
-    if (!caller.UpdateQuestions(briefing, history_, span.sensor)) callers_.erase(service);
+    if (!caller.UpdateQuestions(briefing, history_, span)) callers_.erase(service);
     if (!callers_.contains(service) || requests == nullptr) continue;
 
     CallerRaces::Span& job =
