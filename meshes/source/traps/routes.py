@@ -66,3 +66,12 @@ def overlap_when_held(s: Scene) -> None:
     endpoints = {"fast": [work(0.1, 0.02)], "slow": [work(4, 0.1)]}
     s.service("c", "2", endpoints=endpoints, multiplex=True, instant=True)
     s.service("b", "2")
+
+
+def overtakes_when_held(s: Scene) -> None:
+    """a calls b: its neighbour does, whose earlier call is answered sooner when a's is held back."""
+    s.client(together(to("a"), to("n")), rate=20)
+    s.service("a", "1", call("q/slow"))
+    s.service("n", "1", work(0.5, 0.1), call("q/fast", wait=False), work(2, 0.1), call("b"))
+    s.service("q", "2", endpoints={"slow": [work(10, 0.1)], "fast": []}, workers=1)
+    s.service("b", "2")

@@ -37,11 +37,11 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
     // A local client may close its connection only after a call of its own.
     if (!input.inbound && race.doors.HidesAnswer(*output.channel, output.channel->replies[i])) continue;
     counts.all += weight;
+    if (flip.coin.marked) continue;
     if (!finish)
       finish = race.doors.TripOf(input, message, flip.ready, horizon, output.channel->service).back;
-    if (output.outputs[i] > *finish) continue;
-    counts.winners += weight;
-    if (Scatter(uint64_t{message.name} << 32 | i) % kHandicap != 0) counts.kept += weight;
+    if (output.outputs[i] <= *finish && Scatter(uint64_t{message.name} << 32 | i) % kHandicap != 0)
+      counts.kept += weight;
   }
   return counts;
 }
@@ -58,7 +58,7 @@ Tally RaceTester::Bet(const Race& race) {
         continue;
       const auto counts = Count(race, flip);
       if (!counts) continue;
-      const int level = LevelOf(neutral - (flip.coin.marked ? counts->winners : counts->kept));
+      const int level = LevelOf(neutral - (flip.coin.marked ? counts->all : counts->kept));
       if (level != 0) tally.Add(flip.coin, level);
     }
   }
@@ -93,8 +93,7 @@ bool RaceTester::NeedsHeldAnswers() const { return Information() > 0 && calls_st
 
 void RaceTester::Rehearsals::Fade() {
   constexpr double kKept = 0.75;
-  for (double* sum : {&inputs, &sham_wealth, &held_winners, &fall, &squared_fall, &unraced_fall})
-    *sum *= kKept;
+  for (double* sum : {&inputs, &sham_wealth, &held, &fall, &squared_fall, &unraced_fall}) *sum *= kKept;
 }
 
 // An input that came on time looks like one that came a hold earlier, and was held.
@@ -114,10 +113,10 @@ void RaceTester::Rehearse(const Race& race) {
     flip.coin.marked = true;
     const auto held = Count(race, flip);
     if (!sham || !held) continue;
-    const double fall = sham->kept - held->winners;
+    const double fall = sham->kept - held->all;
     rehearsals_.inputs += 1;
     rehearsals_.sham_wealth += std::exp(-sham->kept);
-    rehearsals_.held_winners += held->winners;
+    rehearsals_.held += held->all;
     rehearsals_.fall += fall;
     rehearsals_.squared_fall += fall * fall;
     rehearsals_.unraced_fall += sham->all - held->all;
@@ -141,7 +140,7 @@ double RaceTester::Information() const {
   if (sums.fall <= kStandardErrors * std::sqrt(sums.squared_fall)) return 0;
   if (sums.fall < kLeastShareWinning * sums.unraced_fall) return 0;
   const double best_stake = sums.fall * sums.fall / sums.squared_fall / sums.inputs / 2;
-  return std::max(NeutralCount() - sums.held_winners / sums.inputs, best_stake / 2);
+  return std::max(NeutralCount() - sums.held / sums.inputs, best_stake / 2);
 }
 
 }  // namespace ripplemap

@@ -16,8 +16,9 @@ struct Race {
 };
 
 // Does holding this input move that output before any door opens? It counts the outputs that come at their
-// usual lag and win the race. If another program makes them, a mark can only raise that count, so it bets on
-// a fall alone. For each span, call Bet() and then Learn().
+// usual lag: for a sham those that win the race, and for a mark all, since a hold can also bring a door
+// forward. If another program makes them, a mark can only raise that count, so it bets on a fall alone. For
+// each span, call Bet() and then Learn().
 class RaceTester {
  public:
   // The tally of the race. It is empty while Information() is 0, or if untimed messages could explain a fall.
@@ -43,15 +44,14 @@ class RaceTester {
   // Weighted counts of the outputs after one input.
   struct Counts {
     double all = 0;
-    double winners = 0;
-    double kept = 0;  // winners that the handicap leaves
+    double kept = 0;  // a sham's winners that the handicap leaves
   };
   // Sums over ordinary inputs, each counted as it was and as if it had been held.
   struct Rehearsals {
     double inputs = 0;
     double sham_wealth = 0;  // exp(-kept)
-    double held_winners = 0;
-    double fall = 0;  // from `kept` to the winners if held
+    double held = 0;
+    double fall = 0;  // from `kept` to `all` if held
     double squared_fall = 0;
     double unraced_fall = 0;
 
