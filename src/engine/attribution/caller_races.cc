@@ -86,8 +86,9 @@ void CallerRaces::Bet(Question& question, const Race& forwards, const Tally& rou
   if (!question.call_open) return;
 
   pb::Evidence* first = add(ClaimKind::kCalls, forwards, question.forwards.Bet(forwards));
-  pb::Evidence* later = add(ClaimKind::kCalls, forwards, routes);
-  if (later != nullptr) later->set_reading(pb::ROUTES);
+  // The routes share the requests' coins with that race. Their test is the one whose output is its input.
+  pb::Evidence* later = AddEvidence(Claim(ClaimKind::kCalls, ServiceOf(forwards.output.key)),
+                                    forwards.input.key, forwards.input.key, routes, report);
   pb::Evidence* last = add(ClaimKind::kCalls, backwards, answers);
   if (question.forwards.unraced().promising() && (first != nullptr || later != nullptr))
     return Describe(forwards, question.forwards, 1, first != nullptr ? first : later);

@@ -44,7 +44,7 @@ class PairTester {
 
   LagHistogram histogram_;
   std::unique_ptr<const LagLaw> law_;
-  std::array<Bets, pb::LAST_REPLIES + 1> bets_;
+  std::array<Bets, pb::Reading_ARRAYSIZE> bets_;
   uint64_t pairs_at_fit_ = 0;
   uint32_t spans_ = 0;
 };

@@ -22,9 +22,9 @@ constexpr Micros kLongestLosingTest = 4 * kHour;
 
 std::string Describe(ClaimKey claim, ChannelKey input, ChannelKey output, pb::Reading reading,
                      const Catalog& catalog) {
-  if (reading == pb::ROUTES) {
+  if (input == output) {
     return fmt::format("holding each message on the way from a request to {} to a call to {} moves the next",
-                       catalog.service(ServiceOf(input)).name(), catalog.service(ServiceOf(output)).name());
+                       catalog.service(FromOf(claim)).name(), catalog.service(ToOf(claim)).name());
   }
   const bool relayed = input == RelayKey(FromOf(claim)) && KindOf(claim) == ClaimKind::kCalls;
   const char* held = IsInbound(input) ? "requests to" : "replies from";
