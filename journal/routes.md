@@ -58,7 +58,18 @@ Mean due / all `calls` at 15 minutes on seeds 1 to 3 of that mesh, which I tuned
 | the market without rests | 61.5 / 37.3 | |
 | and lags are judged for the shortest hold, not the middle one | 62.9 / 38.4 | A 1.25 ms hold moved a wide peak into the tail of its own window |
 | *and a one-leg route from B's reply to the answer* | *61.7 / 37.6* | Not kept. The race that it duplicates gets more from each mark |
-| and a call of another request's run is no stay | 63.1 / 38.3 | Kept, as it is simpler |
+| and a call of another request's run is no stay | 63.1 / 38.3 | Removed again: no gain, and it could hide a stay |
+
+## What fooled it
+
+An independent attempt found two faults, and both were a mark hiding the evidence against the claim. Each is now a trap in `route-traps.json`.
+
+| scene | fooled | the wrong assumption | the mend |
+| --- | --- | --- | --- |
+| `overlap-when-held` | routes, 6 of 6 variants from 310 s | A mark leaves the rest of a false route as it was. But A's late call overlapped its housemate's on one connection, so the reply was in doubt and the walk stopped | After a mark, every reply that may be the call's own is followed |
+| `overtakes-when-held` | the plain race, every variant within 105 s, with each sensor | A hold can only postpone doors. But a neighbour's call overtakes the held one in a queue, and its reply comes sooner. The absence of a call is a message too | A mark's outputs are counted whatever the doors do |
+
+The second had been in the race from the start, and the trap meshes had not found it.
 
 ## Pools under `connections`
 
@@ -68,6 +79,8 @@ on seed 1 with `--pooling 0.1`:
 
 | doors | due / all at an hour | false on the trap meshes |
 | --- | --- | --- |
-POOLROWS
+| every pool | CONN1H | none |
+| only pools within the host | 51.5 / 29.5 | 1 of 100 on `traps`, and 4 of 35 on `hard-traps`, in 15 minutes |
+| no pool | 70.6 / 42.6 | 7 of 115, and 21 of 54 |
 
 Only the last meets the target of 65% for due calls. The first is what runs. An exporter's packet counts could show that a pool was too quiet to carry a call, but the simulator has none, and most hosts have a pool that is busier than most calls.
