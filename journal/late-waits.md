@@ -8,7 +8,7 @@ The wrong assumption was that **a call that goes out during a request is that re
 ## One case needs no assumption
 
 Until a hold is over, the held work has done nothing, so it can't have got in anyone's way. An answer that would have come within that time moves only if it waits for the reply. That is the *prompt* reading of a law: the part of it that
-stands out before the hold's length. It also needs none of the guards for repeated calls.
+stands out before the hold's length.
 
 ## Options for the later answers
 
@@ -35,6 +35,18 @@ Others were thought through and not built:
 | Check passively that requests come at random | It must tell a job's call-back from a client's repeats, and on a busy service it loses the race with the false proof |
 
 All three scenes (`job-ahead-in-queue`, `job-goes-on-from-poke`, `job-on-same-timer`) get a false `waits` within 160 s without the check, and none in an hour with it.
+
+## The second attempt
+
+An independent attempt fooled that design in four more scenes.
+
+| scene | the wrong assumption | the mend |
+| --- | --- | --- |
+| Handlers log to b without waiting, and a job calls b and then takes the worker. Independent traffic, false after 3,205 s; in step, after 375 s | Some calls that are made for requests vouch for all | Both tests must show that *most* move. If most calls are made for requests, and most replies move an answer, then some request waits |
+| The first scene with lags under 1.5 ms | An answer that is missing from its usual place was held. It may have overtaken the job, and come early | The prompt law is flat up to its peak |
+| An unwaited call's next handshake turn takes the worker, all within 1 ms | The same | Replies with a sequel are left out of prompt waits too |
+
+"Most" is a bet without the two small stakes. Scaling the scores by four instead looked the same and was not: scores are clipped at 8, so a sharp test then passed with a third of the answers moving, and one scene stayed false.
 
 ## What is left
 

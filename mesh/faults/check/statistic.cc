@@ -65,7 +65,9 @@ double LogOfSum(double log_a, double log_b) {
 double Recompute(const Test::Part& part) {
   const ripplemap::pb::Tally& tally = part.tally();
   if (tally.cells_size() != tally.counts_size()) return NAN;
-  const std::vector<double> stakes = StakesOf(part.bet());
+  std::vector<double> stakes = StakesOf(part.bet());
+  if (part.bet() == Test::RIPPLE)
+    std::erase_if(stakes, [&](double stake) { return stake < 2 * part.margin(); });
   double log_total = -INFINITY;
   for (const double stake : stakes) {
     double log_wealth = 0;

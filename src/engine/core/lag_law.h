@@ -26,7 +26,8 @@ class LagLaw {
            (position - static_cast<float>(bin)) * (log_ratios_[bin + 1] - log_ratios_[bin]);
   }
   // What one output at this lag adds to a trial's score: the log likelihood ratio of "held" to "not held".
-  // Only the part of the law that stands out before `cut` is taken to move.
+  // Only the part of the law that stands out before `cut` is taken to move, and it is flat up to its peak,
+  // so that an output that comes early doesn't count as one that was held.
   float Score(Offset lag, Offset hold, Offset cut = kUncut) const {
     return Before(cut, lag - hold) - Before(cut, lag);
   }
@@ -44,6 +45,7 @@ class LagLaw {
 
  private:
   float Before(Offset cut, Offset lag) const {
+    if (cut != kUncut && lag >= 0 && likeliest_ < cut) lag = std::max(lag, likeliest_);
     return lag < cut ? std::max(0.0F, LogRatio(lag) - LogRatio(cut)) : 0;
   }
 

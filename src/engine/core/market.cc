@@ -66,7 +66,8 @@ Bid BidFor(const Demand& demand, double supply) {
 
 // A mark is made only while the instance has spent less than this. Each step down in value takes off a
 // twentieth, so the injector's one count serves the most useful marks first, whichever host asks. The limit
-// always allows two holds a minute, if `per_s` messages earn them. Marks with no value get half of the budget.
+// always allows two holds a minute, if `per_s` messages earn them. Marks with no value get half of the
+// budget.
 uint32_t LimitPpm(double value, double per_s) {
   if (value == 0) return kBudgetMaxPpm / 2;
   const double steps = std::clamp(std::floor(-std::log(value) / std::log(kValueStep)) - 1, 0.0, 5.0);

@@ -28,17 +28,18 @@ size_t LearningWork(size_t messages, size_t testers) {
 
 Tally PairTester::Bet(const Stream& input, const Stream& output, pb::Reading reading) {
   Bets& bets = bets_[reading];
+  const bool may_prove_wait = reading != pb::WHOLE && IsInbound(output.key);
   Tally tally;
   double outputs_read = 0;
   for (const Flip& flip : input.flips) {
     const Offset hold = flip.coin.hold_us;
     const Offset cut = CutOf(reading, hold);
     const Offset end = flip.at + std::min(law_->end(), cut) + hold;
-    if (flip.at < 0 || end > output.until || (flip.continued && reading == pb::LAST_REPLIES)) continue;
+    if (flip.at < 0 || end > output.until || (flip.continued && may_prove_wait)) continue;
     outputs_read += static_cast<double>(output.outputs.size()) * (end - flip.at) / output.until;
     if (flip.at > bets.scored_until) continue;
     float score = 0;
-    for (size_t i = CountBefore(output.outputs, flip.at + law_->first());
+    for (size_t i = CountBefore(output.outputs, flip.at + (reading == pb::PROMPT ? 0 : law_->first()));
          i < output.outputs.size() && output.outputs[i] < end; ++i) {
       if (output.MayWaitFor(flip, i)) score += law_->Score(output.outputs[i] - flip.at, hold, cut);
     }

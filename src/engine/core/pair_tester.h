@@ -28,8 +28,8 @@ class PairTester {
   const LagLaw& law() const { return *law_; }
   // Evidence to expect from one mark, in nats, given how its bets have gone.
   double Information(Offset hold, pb::Reading reading = pb::WHOLE) const;
-  // What its recent bets have won, in nats.
-  double Winnings(pb::Reading reading) const { return bets_[reading].belief.Statistic(); }
+  // What its recent bets have won on most outputs moving, in nats.
+  double Winnings(pb::Reading reading) const { return bets_[reading].belief.Statistic(kMostMove); }
 
  private:
   struct Bets {

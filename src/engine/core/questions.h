@@ -20,7 +20,8 @@ enum class Ask : uint8_t {
 // The open questions of one service on one host, and the tests that answer them best.
 //
 // Answers that move long after a reply may only be queuing behind a background job that made the call. So
-// such a test of a wait is used only once the call is shown to be made for requests.
+// such a test of a wait is used only once most of the calls are shown to be made for requests, and it passes
+// only if most of their replies move an answer.
 class Questions {
  public:
   using Pair = std::pair<ChannelKey, ChannelKey>;  // the input and the output

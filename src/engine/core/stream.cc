@@ -177,8 +177,10 @@ Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) 
     if (InBurst(trial.at, calls)) continue;
     const uint32_t message = PlaceOf(trial, coming);
     if (message == kUnrecorded) {
-      stream.flips.push_back(
-          {.at = Anchor(stream, trial.at, trial.name), .ready = trial.at, .coin = trial.coin, .message = message});
+      stream.flips.push_back({.at = Anchor(stream, trial.at, trial.name),
+                              .ready = trial.at,
+                              .coin = trial.coin,
+                              .message = message});
       continue;
     }
     stream.flips.push_back(stream.FlipOn(message, trial.at, trial.coin));

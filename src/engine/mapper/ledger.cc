@@ -20,6 +20,9 @@ constexpr double kShareForChance = 0.1;
 constexpr size_t kMostProgressPoints = 32;
 constexpr Micros kLongestLosingTest = 4 * kHour;
 
+// A late wait must move most of the answers. A few could be queuing behind a background job.
+double MarginOf(pb::Reading reading) { return reading == pb::LAST_REPLIES ? kMostMove : 0; }
+
 std::string Describe(ClaimKey claim, ChannelKey input, ChannelKey output, pb::Reading reading,
                      const Catalog& catalog) {
   if (input == output) {
@@ -85,7 +88,8 @@ void Ledger::Update(Question& question, Micros now) {
   if (!std::exchange(question.changed, false)) return;
   std::vector<WeightedStatistic> parts;
   for (Part& part : question.parts) {
-    if (std::exchange(part.changed, false)) part.statistic = RippleStatistic(part.tally);
+    if (std::exchange(part.changed, false))
+      part.statistic = RippleStatistic(part.tally, MarginOf(part.reading));
     parts.push_back({.input = part.input, .weight = part.weight, .statistic = part.statistic});
   }
   question.statistic = CombinedStatistic(parts);
@@ -155,6 +159,7 @@ pb::TestRecord Ledger::RecordOf(ClaimKey key, const Question& question, const Ca
     stored.set_name(Describe(key, part->input, part->output, part->reading, catalog));
     part->tally.Store(*stored.mutable_tally());
     stored.set_statistic(part->statistic);
+    stored.set_margin(MarginOf(part->reading));
     stored.set_weight(part->weight);
     stored.set_input(part->input);
   }

@@ -67,10 +67,10 @@ const std::array<double, kRippleStakes.size()>& RippleFactors(const Tally::Entry
 
 }  // namespace
 
-double RippleStatistic(const Tally& tally) {
+double RippleStatistic(const Tally& tally, double margin) {
   RippleBelief belief;
   belief.Add(tally);
-  return belief.Statistic();
+  return belief.Statistic(margin);
 }
 
 void RippleBelief::Add(const Tally& tally) {
@@ -84,7 +84,10 @@ void RippleBelief::Fade() {
   for (double& wealth : wealth_) wealth /= 2;
 }
 
-double RippleBelief::Statistic() const { return LogOfMean(wealth_); }
+double RippleBelief::Statistic(double margin) const {
+  return LogOfMean(std::span(wealth_).subspan(std::ranges::lower_bound(kRippleStakes, 2 * margin) -
+                                              kRippleStakes.begin()));
+}
 
 // Each stake's wealth is the likelihood of a ripple of that size, whose evidence grows with its square.
 double RippleBelief::Strength(double prior) const {
@@ -125,7 +128,7 @@ double StatisticOf(const pb::TestRecord::Part& part) {
   if (!(part.margin() >= 0 && part.margin() < 1)) throw Error("margin: {} is not below 1", part.margin());
   switch (part.bet()) {
     case pb::TestRecord::RIPPLE:
-      return RippleStatistic(tally);
+      return RippleStatistic(tally, part.margin());
     case pb::TestRecord::MOVED:
     case pb::TestRecord::TOGETHER:
       return MovedStatistic(tally);

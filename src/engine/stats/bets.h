@@ -13,7 +13,10 @@ namespace ripplemap {
 inline constexpr std::array kRippleStakes = {0.25, 0.5, 1.0, 2.0};
 
 // Null: the marks don't affect the scores. A positive score is a guess that the trial was marked.
-double RippleStatistic(const Tally& tally);
+// A stake gains only if over about half as large a share of the outputs move. So only the stakes of at least
+// twice `margin` are used, which must be below 1.
+double RippleStatistic(const Tally& tally, double margin = 0);
+inline constexpr double kMostMove = 0.5;  // a margin
 
 // What the bets so far suggest about a ripple's strength. It steers the marks, and proves nothing.
 class RippleBelief {
@@ -23,7 +26,7 @@ class RippleBelief {
   void Fade();
 
   // As RippleStatistic(), but for the fading.
-  double Statistic() const;
+  double Statistic(double margin) const;
   // The share of a full ripple's evidence to expect from the next mark. `prior` is the chance of any ripple.
   double Strength(double prior) const;
 

@@ -65,6 +65,18 @@ TEST(BetsTest, MatchValuesWorkedOutByHand) {
   EXPECT_NEAR(SilentStatistic(Of({}, 0, 10), 0.5), std::log(1024), kExact);
 }
 
+TEST(BetsTest, AMarginAsksThatMostMarksMoveTheirOutput) {
+  const auto with_moved = [](uint64_t moved) {
+    Tally tally = Of(kSham, -4, 300);
+    tally.Add(Of(kMark, 4, moved));
+    tally.Add(Of(kMark, -4, 100 - moved));
+    return tally;
+  };
+  EXPECT_GT(RippleStatistic(with_moved(50)), 20);
+  EXPECT_LT(RippleStatistic(with_moved(50), kMostMove), 0);
+  EXPECT_GT(RippleStatistic(with_moved(90), kMostMove), 20);
+}
+
 TEST(BetsTest, StartFromZero) {
   EXPECT_EQ(RippleStatistic({}), 0);
   EXPECT_EQ(MovedStatistic({}), 0);
@@ -104,8 +116,9 @@ TEST(RippleBetTest, PassesOnlyIfScoresFollowTheCoin) {
       return Of(marked ? kMark : kSham, guess ? 1 : -1);
     };
   };
-  EXPECT_LE(ShareThatPass(RippleStatistic, guessing(0)), kAlpha);
-  EXPECT_GE(ShareThatPass(RippleStatistic, guessing(0.8)), 0.99);
+  const Statistic ripple = [](const Tally& tally) { return RippleStatistic(tally); };
+  EXPECT_LE(ShareThatPass(ripple, guessing(0)), kAlpha);
+  EXPECT_GE(ShareThatPass(ripple, guessing(0.8)), 0.99);
 }
 
 TEST(CombinedTest, AveragesOneInputsPartsAndMultipliesInputs) {
