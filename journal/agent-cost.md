@@ -20,6 +20,50 @@ direction would not end that, since each direction reads the other's time and le
 Kernels before 6.9 round each BPF stack frame up to 32 bytes. The first version needed 576 of the 512 allowed there, though it
 loaded on 7.3. Running the trial from the top of the chain, not from inside the count, made it fit.
 
+## The floor, and five more designs
+
+Small BPF programs that each do one step give the floor. They were timed as `agent_bench packets` does, one packet at a time on one pinned core at real-time priority,
+in 15 alternating rounds. The machine's load average was about 140. Medians, less an empty program:
+
+| Step | 1 connection | 1,000 |
+| --- | --- | --- |
+| read the clock | 44 ns | 32 ns |
+| change one cache line of a flow, in an array | 10 | 130 |
+| change four lines, in an array; behind a small index; in a hash; in the LRU hash that we use | 5; 14; 24; 32 | 208; 204; 272; 301 |
+| write an event to our ring; to a ring for each CPU; to the kernel's ring buffer | 11; 7; 78 | 5; 4; 77 |
+| look an instance up, and take its lock | 85 | 82 |
+| **the least that any design needs:** the clock, one line in an array, and an event | 39 | **216** |
+| the same with our table and ring | 64 | 405 |
+
+So on this machine 150 ns is below the floor. A thousand flows would fit in the L2 cache, but they are not there when their next packet comes, and one miss takes nearly all of the target.
+The table also rules out batching events or a ring for each CPU, which could save 5 ns.
+
+We then built each design in its cheapest form, with none of the care that it would need, to get a bound on its gain. The first three columns are medians of nine alternating runs of
+`agent_bench packets`. The last is the median of five of `agent_bench redis`, by the kernel's own counters, which add a reading of the clock. Runs of one build differed by up to 20%.
+
+| Design | Request | Reply | Bare ACK | A packet under Redis | Why it was not kept |
+| --- | --- | --- | --- | --- | --- |
+| as it is | 858 ns | 417 | 315 | 1,457 | |
+| flows in a plain array, with collisions ignored | 861 | 389 | 271 | 1,225 | The miss moves from the lookup to the first field. What is left doesn't pay for a table of our own, with eviction and races |
+| fetching all of a flow's lines at once; the same in the array | | | | 1,385; 1,291 | No gain beyond the noise |
+| every flow keeps its earnings for 100 ms, and so seldom takes the lock | 722 | 324 | 318 | | Open requests would go uncounted, so one could meet two holds on its calls |
+| bare ACKs return before the lookup | 881 | 410 | 29 | | They end handshakes, show data that went past the agent, find subscribers, and must not overtake a held packet |
+| the array, kept earnings and the early return together | 741 | 306 | 33 | | Still five times the target |
+| no event for a message without a trial, as a bound on thinning in the kernel | | | | 1,298 | The counts would be lost, for a tenth |
+| the four hot functions inlined | | | | | It needs over 512 bytes of stack, and doesn't load |
+
+Socket storage was not built. An arriving packet has no socket yet at this hook, so it would add a socket lookup, which is itself a hash table with a cold entry.
+
+Under Redis, `perf` put about 40% of the programs' samples on two instructions of the flow's lookup, with only 50 connections: the entry was last written by the other direction's CPU.
+Redis lost a median of 7.8% (quartiles 5.7 and 10.6, 15 rounds), so the earlier 5% was too low. At 20 µs a request, 2% is 400 ns, and that one transfer takes more.
+The only way out that we see is to keep no state in the kernel and find turns in the process, but the kernel could then not count the budget.
+
+## The process
+
+Under `perf`, a third of its samples were in waking up, and no step for each event took over 6%. Hashing a channel's key by words, and finding the span once, took it from 1.56 and 1.12% of a core
+to 1.38 and 1.01%, in two runs side by side. (Those builds also inserted messages in order in place of a sort. That was dropped, as events that wait for NAT would make it quadratic.)
+Waking every 20 ms in place of 10 measured 2.0%, which shows that the core it lands on matters more. At load 140, under `perf`, the old code took 4.3%.
+
 ## Refusing a host
 
 Version 0.2.0 refused a host for up to 30 s after three late periods. A busy host sees every stall, so it was refused far more than

@@ -1,27 +1,30 @@
 #!/usr/bin/python3
-"""Times the commands, the API's queries and the page's views on a large made-up map."""
+"""Times the commands, the API's queries and the page's views on a large made-up map, or on a running cluster."""
 
 import argparse
 import http.client
 import json
-import os
 import random
+import ssl
 import statistics
 import subprocess
 import tempfile
 import time
 import urllib.parse
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import large_map
 from page import Page, serve
 from programs import RIPPLEMAP
 
-COMMAND_RUNS = 1
+COMMAND_RUNS = 3
 QUERY_RUNS = 20
 VIEW_RUNS = 5
 AFTER_PAINT = "requestAnimationFrame(() => setTimeout(() => arguments[0](performance.now())))"
+Fill = Callable[[str], str]
 
 
 def report(name: str, runs: int, measure: Callable[[], float]) -> None:
@@ -29,34 +32,27 @@ def report(name: str, runs: int, measure: Callable[[], float]) -> None:
     print(f"{name:<66} median {statistics.median(times):6.1f} ms   worst {max(times):6.1f} ms", flush=True)
 
 
-def time_commands(older: Path, newer: Path, fill: Callable[[str], str]) -> None:
-    """Gives CPU time, which other work on the machine changes less than it does the time that passes."""
-
-    def used() -> float:
-        return os.times().children_user + os.times().children_system
-
+def time_commands(source: str, versions: list[str], fill: Fill) -> None:
     def run(*arguments: str) -> float:
-        start = used()
+        start = time.perf_counter()
         subprocess.run([RIPPLEMAP, *arguments], stdout=subprocess.DEVNULL, check=True)
-        return (used() - start) * 1000
+        return (time.perf_counter() - start) * 1000
 
     for command in [
         "status",
-        "blast-radius service-{n}",
-        "blast-radius service-{n} --format=json",
-        "why service-{n} service-0",
+        "blast-radius {service}",
+        "blast-radius {service} --format=json",
+        "why {service} {popular}",
         "coverage",
         "perimeter",
-        "perimeter --label=team=team-{team} --format=nftables",
-        "perimeter --label=team=team-{team} --format=kubernetes",
+        "perimeter {service} --format=nftables",
+        "perimeter {service} --format=kubernetes",
     ]:
-        report(f"ripplemap {command}", COMMAND_RUNS, lambda: run(*fill(command).split(), f"--map={newer}"))
-    report("ripplemap diff", COMMAND_RUNS, lambda: run("diff", str(older), str(newer)))
+        report(f"ripplemap {command}", COMMAND_RUNS, lambda: run(*fill(command).split(), source))
+    report("ripplemap diff", COMMAND_RUNS, lambda: run("diff", *versions))
 
 
-def time_queries(url: str, token: str, fill: Callable[[str], str]) -> None:
-    connection = http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc)
-
+def time_queries(connection: http.client.HTTPConnection, token: str, newest: int, fill: Fill) -> None:
     def ask(query: str) -> float:
         start = time.perf_counter()
         connection.request("GET", f"/api/v1/{fill(query)}", headers={"Authorization": f"Bearer {token}"})
@@ -65,29 +61,29 @@ def time_queries(url: str, token: str, fill: Callable[[str], str]) -> None:
         assert response.status == 200, body
         return (time.perf_counter() - start) * 1000
 
-    for version in (1, 2):
+    for version in (newest - 1, newest):
         report(f"the first query of version {version}", 1, lambda: ask(f"coverage?limit=0&version={version}"))
     for query in [
-        "search?q=srevice-{n}",
-        "service?name=service-{n}",
-        "service?name=service-0",
-        "blast-radius?name=service-{n}",
-        "blast-radius?name=service-{n}&limit=100000",
-        "blast-radius?name=east",
-        "why?from=service-{n}&to=service-0",
-        "diff?since=1",
+        "search?q={misspelt}",
+        "service?name={service}",
+        "service?name={popular}",
+        "blast-radius?name={service}",
+        "blast-radius?name={service}&limit=100000",
+        "blast-radius?name={site}",
+        "why?from={service}&to={popular}",
+        f"diff?since={newest - 1}",
         "coverage",
         "overview",
         "overview?by=community",
-        "perimeter?label=team%3Dteam-{team}",
-        "perimeter?label=team%3Dteam-0",
-        "perimeter?label=team%3Dteam-{team}&format=nftables",
+        "perimeter?service={service}",
+        "perimeter?service={popular}",
+        "perimeter?service={service}&format=nftables",
         "suggested-perimeters",
     ]:
         report(query, QUERY_RUNS, lambda: ask(query))
 
 
-def time_views(url: str, token: str, fill: Callable[[str], str]) -> None:
+def time_views(url: str, token: str, fill: Fill) -> None:
     with Page(url) as page:
 
         def show(view: str) -> float:
@@ -99,40 +95,74 @@ def time_views(url: str, token: str, fill: Callable[[str], str]) -> None:
         page.open(f"token={token}")
         for view in [
             "/",
-            "/service?name=service-{n}",
-            "/service?name=service-0",
-            "/blast-radius?name=east",
-            "/why?from=service-{n}&to=service-0",
+            "/service?name={service}",
+            "/service?name={popular}",
+            "/blast-radius?name={site}",
+            "/why?from={service}&to={popular}",
             "/changes",
             "/coverage",
             "/perimeter",
-            "/perimeter?label=team%3Dteam-0",
+            "/perimeter?service={popular}",
         ]:
             report(f"page #{view}", VIEW_RUNS, lambda: show(view))
+
+
+def filler(content: Any, rng: random.Random) -> Fill:
+    """Fills a question in with a random service, or with the one that most others call."""
+    services = {service["name"] for service in content["catalog"]["services"]}
+    popular = Counter(edge["to"] for edge in content["edges"]).most_common(1)[0][0]
+    others = sorted(services - {popular})
+    site = content["catalog"]["hosts"][0]["site"]
+
+    def fill(template: str) -> str:
+        service = rng.choice(others)
+        return template.format(
+            service=service,
+            misspelt=service[1] + service[0] + service[2:],
+            popular=popular,
+            site=site,
+        )
+
+    return fill
+
+
+def time_made_up_map(options: argparse.Namespace) -> None:
+    with tempfile.TemporaryDirectory() as folder:
+        older, newer = files = [Path(folder, "older.json"), Path(folder, "newer.json")]
+        versions = large_map.make_versions(options.seed, options.services, options.edges)
+        for file, content in zip(files, versions):
+            file.write_text(json.dumps(content))
+        fill = filler(content, random.Random(options.seed))
+        time_commands(f"--map={newer}", [str(older), str(newer)], fill)
+        with serve(f"--map={older}", f"--map={newer}") as (url, token):
+            time_queries(http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc), token, 2, fill)
+            time_views(url, token, fill)
+
+
+def time_cluster(options: argparse.Namespace) -> None:
+    client = options.cluster / "clients/reader"
+    source = f"--config={client}/config.yaml"
+    content = json.loads(subprocess.run([RIPPLEMAP, "map", source], stdout=subprocess.PIPE, check=True).stdout)
+    newest = content["version"]
+    print(f"version {newest}: {len(content['edges'])} edges, {len(content['unexplained'])} unexplained")
+    fill = filler(content, random.Random(options.seed))
+    time_commands(source, [str(newest - 1), str(newest), source], fill)
+    trust = ssl.create_default_context(cafile=client / "authority.pem")
+    token = (client / "reader.token").read_text().strip()
+    time_queries(http.client.HTTPSConnection(options.api, context=trust), token, newest, fill)
+    time_views(f"https://{options.api}/", token, fill)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--services", type=int, default=4000)
     parser.add_argument("--edges", type=int, default=60000)
+    parser.add_argument("--cluster", type=Path, help="the `init` folder of a running cluster")
+    parser.add_argument("--api", default="127.0.0.1:7442", help="one of that cluster's controllers")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     options = parser.parse_args()
     print(options)
-    rng = random.Random(options.seed)
-
-    def fill(template: str) -> str:
-        n = rng.randrange(large_map.TEAM_SIZE, options.services)
-        return template.format(n=n, team=n // large_map.TEAM_SIZE)
-
-    with tempfile.TemporaryDirectory() as folder:
-        older, newer = files = [Path(folder, "older.json"), Path(folder, "newer.json")]
-        versions = large_map.make_versions(options.seed, options.services, options.edges)
-        for file, content in zip(files, versions):
-            file.write_text(json.dumps(content))
-        time_commands(older, newer, fill)
-        with serve(f"--map={older}", f"--map={newer}") as (url, token):
-            time_queries(url, token, fill)
-            time_views(url, token, fill)
+    (time_cluster if options.cluster else time_made_up_map)(options)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,23 @@
+# Request rates, without handshakes
+
+**Problem.** The sensor sees turns, not requests. The real stack's gateway takes one request on each TLS connection, and the page showed 180 a second for 43.
+Every `calls_per_request` behind it, and so every share in a blast radius, was a quarter of the truth.
+
+| option | verdict |
+| --- | --- |
+| report the budget's count | It errs low on purpose: a third for a busy connection, and nothing for a prompt turn. It is also kept only at servers, and an edge's rate comes from the caller |
+| work it out in the detector | A thinned channel lists only some messages, and a record doesn't say which connections are new or how long a message was |
+| drop those turns in the sensor | The engine needs them, since holding a handshake's turn delays its request too |
+| **the kernel flags extra turns, and a channel's record counts them** | chosen. Only the traffic summary subtracts them, so no test changes |
+
+A turn is extra if it is among the 12 after a new connection's first, and each so far followed the last message within 50 ms. That covers TLS, PostgreSQL's login and their goodbyes, without knowing any of them.
+
+On the real stack, the gateway then showed 46 a second, and 20 of the 24 servers were within 6% of what `stack.json` and the users' log give. The other four:
+
+- The DNS server showed 2.2 times the file's lookups. A lookup is two queries, for A and AAAA, so we take that as right.
+- The pooler showed 63 for 94. The programs make 61 queries a second, and the file counts two exchanges on each new connection.
+- The database behind it showed 110 for 94. We did not trace that; the pooler sends statements of its own.
+- The gRPC server showed 51 for 28. Its packets showed why: the sensor knew a client's pings, but Python's client only answers the server's. Treating such a connection as HTTP/2 would
+  double the chance of passing over another protocol's real messages, so the answer is only flagged as extra.
+
+Still wrong: a client that sends several real requests back to back on a new connection counts once for the first 13, and the goodbye of a long-lived TLS connection counts as one more.
