@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times the commands, the API's queries and the page's views on a large made-up map, or on a running cluster."""
+"""Times the commands, the API's queries and the page's views, on a made-up map or a running cluster."""
 
 import argparse
 import http.client
@@ -142,7 +142,7 @@ def time_made_up_map(options: argparse.Namespace) -> None:
 def time_cluster(options: argparse.Namespace) -> None:
     client = options.cluster / "clients/reader"
     source = f"--config={client}/config.yaml"
-    content = json.loads(subprocess.run([RIPPLEMAP, "map", source], stdout=subprocess.PIPE, check=True).stdout)
+    content = json.loads(subprocess.check_output([RIPPLEMAP, "map", source]))
     newest = content["version"]
     print(f"version {newest}: {len(content['edges'])} edges, {len(content['unexplained'])} unexplained")
     fill = filler(content, random.Random(options.seed))

@@ -131,8 +131,9 @@ TEST_F(ContainerTest, ACallWhoseReplyIsSeenFirstNamesTheRealServer) {
   ripplemesh::VisitNode("box", [&] { client = Connect("10.96.0.10", 80, SOCK_STREAM); });
   const Descriptor server(CheckSystem(accept(listener.get(), nullptr, nullptr), "accept"));
   // So that not even an ACK leaves the host.
-  ShellIn(kHost,
-          "nft 'table inet mute { chain c { type filter hook forward priority 0; iifname docker0 drop; }; }'");
+  ShellIn(
+      kHost,
+      "nft 'table inet mute { chain c { type filter hook forward priority 0; iifname docker0 drop; }; }'");
   StartAgent();
   ASSERT_EQ(send(server.get(), "news", 4, 0), 4);
   ASSERT_TRUE(WatchUntil([&] { return Count(kEventReply, kSideOutbound) != 0; }));
