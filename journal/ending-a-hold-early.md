@@ -15,6 +15,8 @@ We had blamed bursts on multiplexed connections. The host's capture says otherwi
 No hold is that short. It was the 200 µs pause that kept a packet from overtaking a released one on another CPU, and it fell on each later turn of the handshake. The run had begun
 eleven minutes before "Stop following a held packet once it is acknowledged" mended most of that.
 
+To check, we ran five such services under `ripplemesh faults` for 150 s. With that mend taken out, the checker found 9 holds over 2% and 2 requests held twice. With it, or with no pause at all, it found none.
+
 The overdrafts were a second fault, with the same wrong assumption behind it: that a packet may be delayed first and paid for later. 23 of the 30 captured hosts had some. The other 22 stayed
 under 2%, since the agent counts fewer requests than there are.
 
@@ -45,6 +47,13 @@ and the length that is recorded is the real one.
 | Several lengths | A size table can single out only one kind of frame, so a lane has one length, or else a hold needs up to 22 primers | Eight lanes, one for each length. A trial takes the next allowed length if its lane is busy |
 | The pause | Pay for it in advance, or delete it | Deleted. Each lane has its own timer, which fires on the CPU that took the packet, so the pause had little left to do |
 
+## Followers that never reached the hook
+
+We thought that was the end of it. Then the checker's workload was given bursts on one connection, and one hold on a reply delayed 62 others. They had waited in the server's own socket. TCP corks small writes
+while an earlier packet of the socket is still in a local queue, and the line was such a queue. We had kept packets with their sockets on purpose, because that also stops tail-loss probes. But the holds are short enough without it.
+
+A clone has no socket, so the lane now takes a clone and frees the original. Seeds 209 and 211 had both broken the budget. Each then kept it, with 43 and 45 requests that waited behind a held one.
+
 ## What it cost
 
 A host can now make about 1,000 holds a second, where it could make 2,700. Simulating 400 services on 40 hosts at 100,000 requests a second for 600 s (`generate --seed 5`):
@@ -65,4 +74,4 @@ counted six calls in one hold and the wire saw two arrive. The checker counted a
 
 ## What is still not a count
 
-Requests can wait inside a client, behind Nagle's algorithm or a handshake that they share, and one packet can carry the replies to several. The agent sees none of that in time. It charges for a likely waiter afterwards, from the margin that it withholds.
+Messages can wait inside their sender, behind Nagle's algorithm or a handshake that they share, and one packet can carry the replies to several. The agent sees none of that in time. It charges for a likely waiter afterwards, from the margin that it withholds.

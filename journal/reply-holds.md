@@ -79,3 +79,19 @@ had grown. Only a connection's first reply is spared for its length. Sparing lat
 
 The traffic test saw a needless tail-loss probe over its TUN wire, which a thread relays: in 1 of 42 runs with nothing held, and in 3 of
 42 with replies held. That is too few to tell them apart. Probes are now off on that wire alone, and any other retransmission still fails it.
+
+## Leaving a starved client alone
+
+Busy loops beside the client no longer showed the fault: under 0.05% of requests had a resend. So we stopped the client's process for 2 to 14 ms at a time, with 1 to 6 ms between, during
+`agent_bench audit --faults 40 --cpus 1 --prompt-clients false`. The audit now matches resends with requests.
+
+| design | resends for each 100 requests | held requests | of those, with a resend |
+| --- | --- | --- | --- |
+| as before | 1.7 | 290 | 9 |
+| no hold on a reply of several packets: the second one [ends the hold](ending-a-hold-early.md) | 1.9 | 282 | 7 |
+| after a resend of a reply's last packet, its client gets no hold for 200 requests | 2.0 | 23 | 1 |
+
+The second design gives up most reply marks on real servers, even where nothing is ever resent, and we could not see that it helped. We chose the third. A starved client shows itself by the probes that it draws with no hold, and
+a healthy one loses nothing. One held request is still likelier to draw a probe than another, but there are a twelfth as many. The price is that a service whose clients are all starved is mapped more slowly.
+
+The two tests stay as they are. Linux resends in both with nothing held, so a test that allows no resend would fail now and then. A packet test covers the new rule.
