@@ -48,7 +48,13 @@ An independent attempt fooled that design in four more scenes.
 
 "Most" is a bet without the two small stakes. Scaling the scores by four instead looked the same and was not: scores are clipped at 8, so a sharp test then passed with a third of the answers moving, and one scene stayed false.
 
+A third attempt showed that a trial with no output in the law's window loses nothing, so the two tests could pass on different halves of the calls. Each law must now cover three quarters of them; 0.6 left one scene with independent traffic false.
+The share of `waits` at 15 minutes went from 33.9% to 33.0% with "most", and to 32.3% with the cover.
+
 ## What is left
+
+"Most" is a drift and not a bound. Where a job in step makes half of the calls, and the handlers make the other half without waiting, four marks in a row on the job's replies pass the test. That happens in about one such scene in eight.
+A valid bet against "half move" gains at most 0.69 nats a mark, and a quarter as fast on wide lags. It is the next thing to try.
 
 A service that is too quiet to be held gets only prompt waits. A handler that starts background work of its own, which then always gets ahead of it in a queue, still looks like a wait; the stand-in can express that only as a repeated
 call, which is handled. Killing the callee would not fail such a request.

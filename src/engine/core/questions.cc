@@ -11,6 +11,9 @@ namespace {
 constexpr size_t kTestsForEachQuestion = 8;
 // It only checks an assumption, so it needs less than a claim.
 constexpr double kNatsForRequests = 8;
+// A trial with no output where its law expects one loses nothing. So a law must cover this share of the
+// replies, or of the calls, to say anything about most of them.
+constexpr double kMostOfThem = 0.75;
 
 bool Suits(pb::Reading reading, Ask ask, ChannelKey input, const LagLaw& law) {
   if (IsInbound(input)) return reading == pb::WHOLE;
@@ -120,10 +123,14 @@ void Questions::ChooseTests(const ChannelHistory& history) {
   for (const auto& [pair, tester] : testers_) {
     if (!tester->promising()) continue;
     const double per_s = history.PerSecond(pair.first);
+    const double followed = tester->law().outputs_per_input();
     for (const auto& [callee, ask] : ServedBy(pair)) {
       for (const pb::Reading reading : {pb::WHOLE, pb::PROMPT, pb::LAST_REPLIES}) {
         const double nats_per_s = per_s * tester->Information(kLongHold, reading);
         if (nats_per_s == 0 || !Suits(reading, ask, pair.first, tester->law())) continue;
+        if (reading == pb::LAST_REPLIES && followed < kMostOfThem) continue;
+        if (ask == Ask::kForRequests && followed * per_s < kMostOfThem * history.PerSecond(pair.second))
+          continue;
         if (reading == pb::LAST_REPLIES && !for_requests_.contains(callee)) {
           wait_blocked_ |= CanFinish(ClaimKind::kWaits, nats_per_s);
         } else {
