@@ -80,8 +80,12 @@ FLAWS = {
     "callers-pay-nothing": flaw(
         "budget",
         "of the requests in its log held",
-        (TRIAL, "!AccountCovers(account, now, m", "moment->kind != kTrialOnCall && !AccountCovers(account, now, m"),
-        (TRIAL, "AccountCharge(account, credit, m", "if (moment->kind != kTrialOnCall) AccountCharge(account, credit, m"),
+        (TRIAL, "budget_ppm, load))", "budget_ppm, load) && moment->kind != kTrialOnCall)"),
+        (
+            TRIAL,
+            "AccountCharge(account, credit, m",
+            "if (moment->kind != kTrialOnCall) AccountCharge(account, credit, m",
+        ),
         (INJECTOR, "return share != 0 &&", "return share != 0 ||"),
     ),
     "aiming": flaw(

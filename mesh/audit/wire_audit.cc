@@ -16,7 +16,6 @@ constexpr Micros kLongestHold = 5 * kMillisecond;
 constexpr Micros kRightBehind = 500;
 // A packet that ends a hold has not waited, if the host takes no longer than this over it.
 constexpr Micros kTimeToEndHold = 250;
-constexpr Micros kLongestPause = 2 * kMillisecond;  // what the longest hold leaves of the limit
 constexpr int64_t kRequestsForEachHold = 50;
 
 uint32_t SequenceLength(const Segment& segment) {
