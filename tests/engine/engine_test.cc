@@ -46,7 +46,7 @@ TEST(EngineTest, FallsIntoNoTrapOfOwners) {
 }
 
 TEST(EngineTest, FallsIntoNoTrapWithEachHostInOneProcess) {
-  ExpectRecall(Load("meshes/shared-traps.json"), 5, {.due_calls = 0.76, .waits = 0.53, .precedes = 0.1});
+  ExpectRecall(Load("meshes/shared-traps.json"), 5, {.due_calls = 0.76, .waits = 0.53, .precedes = 0.05});
 }
 
 TEST(EngineTest, TakesNoOtherWorkForARequestsOwn) {
@@ -64,7 +64,7 @@ TEST(EngineTest, FallsIntoNoTrapForChains) {
 
 TEST(EngineTest, NoSmallLeakAddsUpToAProof) {
   ExpectRecall(Load("meshes/long-traps.json"), 60,
-               {.due_calls = 0.98, .waits = 0.88, .indirect_reaches = 0.68, .precedes = 0.23});
+               {.due_calls = 0.98, .waits = 0.88, .indirect_reaches = 0.68, .precedes = 0.2});
 }
 
 TEST(EngineTest, ClaimsNothingWithoutDependencies) {

@@ -110,3 +110,55 @@ def gateway_chore_called_back(s: Scene) -> None:
     s.service("q", "3", pause, workers=1)
     s.service("c", "3")
     s.service("b", "3", handshake_turns=1)
+
+
+def _job_behind_lock(s: Scene, *first: Json) -> None:
+    """g's job calls q and then b, and waits at q for g's requests."""
+    s.service("g", "2", *first, together(to("q/slow", reuse=1), to("y", reuse=1)))
+    s.client(call("q/fast", reuse=1), call("b", reuse=1), on="2", process="g", rate=60)
+    s.service("q", "3", endpoints={"slow": [work(3, 0.1)], "fast": []}, workers=1)
+    s.service("y", "3", work(8, 0.1))
+    s.service("b", "3")
+
+
+def job_behind_request(s: Scene) -> None:
+    """a reaches b: g's job does, and a hold on a's request moves it by way of q."""
+    s.client(call("a"), rate=20)
+    s.service("a", "1", call("g", reuse=1))
+    _job_behind_lock(s)
+
+
+def job_behind_reply(s: Scene) -> None:
+    """c precedes b: a hold on c's reply moves g's job by way of q."""
+    s.client(call("g"), rate=20)
+    s.service("c", "3")
+    _job_behind_lock(s, call("c", reuse=1))
+
+
+def submit_and_poll(s: Scene) -> None:
+    """a reaches b: work that is left over from an earlier request does, and always during a's."""
+    s.client(call("g/submit"), work(60, 0.05), call("a"), rate=5)
+    s.service("a", "1", call("g/poll", reuse=1))
+    submit = [REPLY, work(75, 0.05), call("c", reuse=1), call("b", reuse=1)]
+    s.service("g", "2", endpoints={"submit": submit, "poll": [call("c", reuse=1), work(40, 0.1)]})
+    s.service("c", "3")
+    s.service("b", "3")
+
+
+def timer_behind_balancer(s: Scene) -> None:
+    """a reaches b: g's timer does, in step with requests whose gaps on each of a's hosts are uneven."""
+    s.client(call("a"), arrivals="periodic", rate=10)
+    s.service("a", "145", call("g", reuse=1))
+    s.client(call("c", reuse=1), call("b", reuse=1), on="2", process="g", arrivals="periodic", rate=10, phase_ms=3)
+    s.service("g", "2", work(10))
+    s.service("c", "3")
+    s.service("b", "3")
+
+
+def chore_called_back_later(s: Scene) -> None:
+    """a reaches b: a job in a's process does, during a request that its answered call has set off."""
+    s.client(call("x", reuse=1), work(6, 0.1), call("g/now", reuse=1), on="1", process="a", rate=15)
+    s.service("x", "4", REPLY, work(2), call("a", reuse=1))
+    s.service("a", "1", work(10))
+    s.service("g", "2", endpoints={"now": [call("b", reuse=1)]})
+    s.service("b", "3")

@@ -43,16 +43,16 @@ TEST(TimerWatch, FindsTwoTimersOnOneHost) {
   EXPECT_THAT(timers.Add(kFirstSpan + 1, channel), ElementsAre(true));
 }
 
-// The owner is idle, then serves one request, and then several.
+// The owner is idle for 1 ms, then serves one request, and then several.
 class Tracing : public testing::Test {
  protected:
   static constexpr Offset kIdle = 500;
   static constexpr Offset kLone = 1500;
   static constexpr Offset kCrowded = 2500;
 
-  void Begin(double busy_share) {
+  Tracing() {
     tracer_.Add(kFirstSpan, {.idle = {{.start = 0, .end = 1000}}, .lone = {{{.start = 1000, .end = 2000}}}},
-                busy_share, {});
+                {});
   }
   Tracer::Cause Repeat(int times, Offset at, ServiceId target = kNames) {
     for (; times > 1; --times) tracer_.Trace(at, kStore, target);
@@ -62,23 +62,17 @@ class Tracing : public testing::Test {
   Tracer tracer_;
 };
 
-TEST_F(Tracing, NamesARequestOnlyIfItWasLone) {
-  Begin(0.1);
-  EXPECT_NE(Repeat(10, kLone).request, nullptr);
-  EXPECT_THAT(Repeat(1, kCrowded), FieldsAre(true, nullptr));
-}
-
-TEST_F(Tracing, WaitsUntilBackgroundCallsWouldHaveShown) {
-  Begin(0.99);
-  EXPECT_FALSE(Repeat(1000, kCrowded).requests);
-  EXPECT_TRUE(Repeat(1000, kCrowded).requests);
+TEST_F(Tracing, TrustsACallInACrowdOnlyOnceBackgroundCallsWouldHaveShown) {
+  EXPECT_FALSE(Repeat(2000, kCrowded).requests);
+  EXPECT_THAT(Repeat(2000, kCrowded), FieldsAre(true, nullptr));
+  EXPECT_FALSE(Repeat(10'000, kSecond, kSide).requests);
 }
 
 TEST_F(Tracing, GivesUpOnAKindOfCallThatIsMadeWhileIdle) {
-  Begin(0.1);
+  EXPECT_NE(Repeat(1, kLone).request, nullptr);
   EXPECT_FALSE(Repeat(8, kIdle).requests);
-  EXPECT_FALSE(Repeat(1000, kLone).requests);
-  EXPECT_TRUE(Repeat(10, kLone, kSide).requests);
+  EXPECT_FALSE(Repeat(1, kLone).requests);
+  EXPECT_TRUE(Repeat(1, kLone, kSide).requests);
 }
 
 // One host's kFront takes requests from kData's host, and calls kStore.
@@ -128,6 +122,7 @@ TEST_F(Chaining, ProvesNothingIfMarksHoldNothing) {
 }
 
 TEST_F(Chaining, CountsAProbeOnceAndPassesItOn) {
+  StatisticOfProbes(10);
   AskAboutCalls({kStore});
   const pb::HostReport report = AskAboutCalls({kStore});
   ASSERT_GT(report.evidence_size(), briefing_.probes_size() / 2);
@@ -136,7 +131,15 @@ TEST_F(Chaining, CountsAProbeOnceAndPassesItOn) {
   EXPECT_THAT(Analyze(traffic_.Next()).evidence(), IsEmpty());
 }
 
+TEST_F(Chaining, DropsAProbeIfHoldsOnRequestsDoNotMoveItsCallee) {
+  traffic_.calls_follow_requests = false;
+  StatisticOfProbes(10);
+  AskAboutCalls({kStore});
+  EXPECT_THAT(AskAboutCalls({kStore}).evidence(), IsEmpty());
+}
+
 TEST_F(Chaining, DropsAProbeThatHasPassedTheSameService) {
+  StatisticOfProbes(10);
   AskAboutCalls({kSide, kStore});
   EXPECT_THAT(AskAboutCalls({kSide, kStore}).evidence(), testing::Not(IsEmpty()));
   EXPECT_THAT(AskAboutCalls({kFront, kStore}).evidence(), IsEmpty());

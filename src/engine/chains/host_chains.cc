@@ -14,45 +14,50 @@ class HostChains::Pass {
   const pb::Briefing& briefing;
   pb::HostReport& report;
 
-  void Test(OwnerChains& owner, bool job, std::span<const Channel* const> channels) {
+  void Test(OwnerChains& owner, std::span<const ServiceId> services,
+            std::span<const Channel* const> channels) {
     std::vector<Stream> served;
     for (const Channel* channel : channels) {
       if (!channel->inbound) continue;
       served.push_back(maker.Make(*channel));
       for (const Channel::Peer& peer : channel->peers) owner.has_callers |= HasServices(peer.host);
     }
-    const double busy_share = owner.timelines.busy_share();
-    owner.tracer.Add(span, owner.timelines.Make(span, channels, served), busy_share, channels);
-    const Timeline& timeline = owner.tracer.timeline();
-    for (const StepBet& bet : owner.steps.Analyze({.id = span,
-                              .channels = channels,
-                              .served = served,
-                              .timeline = timeline,
-                              .maker = maker,
-                              .briefing = briefing,
-                              .has_callers = owner.has_callers,
-                              .job = job})) {
+    Timeline timeline = owner.timelines.Make(span, channels, served);
+    const std::vector<StepBet> bets = owner.steps.Analyze({.id = span,
+                                                           .services = services,
+                                                           .channels = channels,
+                                                           .served = served,
+                                                           .timeline = timeline,
+                                                           .maker = maker,
+                                                           .briefing = briefing,
+                                                           .has_callers = owner.has_callers});
+    owner.tracer.Add(span, std::move(timeline), channels);
+    for (const StepBet& bet : bets) {
       pb::Probe probe;
       probe.set_span(span);
       probe.mutable_bet()->set_input(bet.input);
       probe.mutable_bet()->set_output(KeyOf(bet.callee, false));
       bet.tally.Store(*probe.mutable_bet()->mutable_tally());
       if (bet.precedes) Count(probe, ServiceOf(bet.input), ClaimKind::kPrecedes);
-      Forward(std::move(probe),
-              IsInbound(bet.input) ? PeriodAt(timeline.lone, bet.began + 1)
-                                   : owner.tracer.Trace(bet.began, ServiceOf(bet.input), bet.callee).request);
+      const LoneRequest* request =
+          IsInbound(bet.input) ? PeriodAt(owner.tracer.timeline().lone, bet.began + 1)
+                               : owner.tracer.Trace(bet.began, ServiceOf(bet.input), bet.callee).request;
+      if (request != nullptr && owner.steps.Follows(bet.input)) Forward(std::move(probe), *request);
     }
   }
 
   void Follow(const pb::Probe& probe, OwnerChains& owner, std::span<const ServiceId> services) {
-    const Tracer::Cause cause = owner.tracer.Trace(probe.span(), probe.name(), *probe.path().rbegin(),
-                                                   ServiceOf(probe.bet().output()));
-    if (!cause.requests || (cause.request == nullptr && services.size() != 1)) return;
-    const ServiceId caller = cause.request == nullptr ? services.front() : cause.request->service;
+    const ServiceId callee = *probe.path().rbegin();
+    const auto [for_requests, request] =
+        owner.tracer.Trace(probe.span(), probe.name(), callee, ServiceOf(probe.bet().output()));
+    if (!for_requests || !owner.steps.Follows(KeyOf(callee, false)) ||
+        (request == nullptr && services.size() != 1))
+      return;
+    const ServiceId caller = request == nullptr ? services.front() : request->service;
     // One bet must not count twice for a claim.
     if (std::ranges::count(probe.path(), caller) > 0) return;
     Count(probe, caller, ClaimKind::kReaches);
-    if (probe.path_size() < Tracer::kMostHops) Forward(probe, cause.request);
+    if (request != nullptr && probe.path_size() < Tracer::kMostHops) Forward(probe, *request);
   }
 
  private:
@@ -64,11 +69,11 @@ class HostChains::Pass {
     (*report.add_evidence() = probe.bet()).set_claim(claim);
   }
 
-  void Forward(pb::Probe probe, const LoneRequest* request) {
-    if (request == nullptr || !HasServices(request->client)) return;
-    probe.set_client(request->client);
-    probe.set_name(request->name);
-    probe.add_path(request->service);
+  void Forward(pb::Probe probe, const LoneRequest& request) {
+    if (!HasServices(request.client)) return;
+    probe.set_client(request.client);
+    probe.set_name(request.name);
+    probe.add_path(request.service);
     *report.add_probes() = std::move(probe);
   }
 };
@@ -88,7 +93,7 @@ void HostChains::Analyze(const Catalog& catalog, const HostSpan& span, const Str
     // A service that calls nothing is no link in a chain.
     if (!std::ranges::all_of(owner.history.entries(),
                              [](const auto& entry) { return IsInbound(entry.first); }))
-      pass.Test(owner, key.first.empty(), channels[&owner]);
+      pass.Test(owner, key.first, channels[&owner]);
   }
   std::erase_if(owners_, [](const auto& owner) { return owner.second.history.entries().empty(); });
 

@@ -9,8 +9,11 @@
 namespace ripplemap {
 namespace {
 
-// A call that comes later than this after an input is no step from it.
-constexpr Offset kLongestStep = 32 * kMillisecond;
+// A call that comes later than this after an input is no step from it. It may be other work's, so a lone
+// request ends there.
+constexpr Offset kLongestStep = 5 * kMillisecond;
+// A step's bets must have won this many nats before probes may rely on it.
+constexpr double kProvedStep = 7;
 // Each bet travels from host to host, so one input makes few in a span.
 constexpr size_t kMostTrials = 32;
 // A monitor calls every service, so any two of its calls may meet.
@@ -20,39 +23,41 @@ constexpr size_t kEnoughSteps = 128;
 constexpr uint32_t kSpansForEachLesson = 32;
 // A host can't tell whose chains are still unproved. It asks for this many proofs' worth of marks, so that a
 // rare caller gets its share, and starts again as often as claims are tested again.
-constexpr uint32_t kProofsWanted = 32;
+constexpr uint32_t kProofsWanted = 2;
 constexpr uint32_t kSpansUntilRetest = 12 * kHour / kSpanLength;
 // A request may wait for a worker that background work is using. So a reply during a request is taken to
 // precede nothing if more than this share of such replies come in idle time.
 constexpr double kMostIdleReplies = 1.0 / 64;
 
-bool IsOpen(const StepTests::Span& span, ChannelKey input, ServiceId callee) {
-  if (ServiceOf(input) == callee) return false;
-  return span.has_callers ||
-         (!IsInbound(input) &&
-          !IsSettled(span.briefing, ClaimOf(ServiceOf(input), ClaimKind::kPrecedes, callee)));
-}
+// The first of each after a trial. Either may bring the mark back to other work, and a mark can move them.
+struct NextInputs {
+  Offset request = 0;
+  Offset reply = 0;
+};
 
-// The first input after the trial that may make calls for other work: a request, or any reply to a job.
-Offset NextInput(const StepTests::Span& span, const Flip& flip, const Channel& own) {
-  Offset first = span.timeline.until;
+NextInputs InputsAfter(const Flip& flip, const Channel& own, const StepTests::Span& span) {
+  NextInputs first{.request = span.timeline.until, .reply = kWholeSpan};
   for (const Channel* channel : span.channels) {
-    if (!channel->inbound && !span.job) continue;
     const std::vector<Message>& inputs = channel->inbound ? channel->requests : channel->replies;
     auto next = std::ranges::upper_bound(inputs, flip.at, {}, &Message::at);
     if (channel == &own && next - inputs.begin() == flip.message) ++next;
-    first = std::min(first, next == inputs.end() ? channel->recorded_until : next->at);
+    Offset& at = channel->inbound ? first.request : first.reply;
+    at = std::min(at, next == inputs.end() ? channel->recorded_until : next->at);
   }
   return first;
 }
 
-// The calls that a bet may read. A mark may put the next input later, and must gain nothing by that. So the
-// calls that speak for a mark end sooner, by as long as the hold lasted.
-Stream CallsAfter(const Flip& flip, const Stream& all, const LagLaw& law, Offset next_input) {
+// The calls that a bet reads. One that makes it win must come before the next inputs, and one that makes it
+// lose need not. Only a sham is spared the next request's calls, so a mark must beat that request by its
+// hold.
+Stream CallsAfter(const Flip& flip, const Stream& all, const LagLaw& law, NextInputs next) {
   Stream calls{.channel = all.channel, .key = all.key, .until = all.until};
   const Offset hold = flip.coin.hold_us;
-  for (const Offset at : Between(all.outputs, flip.at, std::min(next_input, flip.at + law.end() + hold))) {
-    if (at + flip.coin.held_us < next_input || law.Score(at - flip.at, hold) < 0) calls.outputs.push_back(at);
+  for (const Offset at : Between(all.outputs, flip.at, flip.at + law.end() + hold)) {
+    const bool wins = (law.Score(at - flip.at, hold) > 0) == flip.coin.marked;
+    if (wins ? at < std::min(next.reply, next.request - flip.coin.held_us)
+             : flip.coin.marked || at < next.request)
+      calls.outputs.push_back(at);
   }
   return calls;
 }
@@ -68,6 +73,9 @@ std::vector<StepBet> StepTests::Analyze(const Span& span) {
   for (const Channel* channel : span.channels) {
     if (channel->inbound) continue;
     called[channel->service] = span.maker.MakeOutputs(*channel);
+    if (span.services.size() == 1 &&
+        IsSettled(span.briefing, ClaimOf(span.services.front(), ClaimKind::kWaits, channel->service)))
+      for_requests_.insert(channel->service);
     if (!waits.empty() && inputs_.contains(KeyOf(channel->service, false)))
       streams.push_back(span.maker.Make(*channel));
   }
@@ -76,7 +84,8 @@ std::vector<StepBet> StepTests::Analyze(const Span& span) {
     const auto input = inputs_.find(stream.key);
     if (input == inputs_.end()) continue;
     input->second.KeepUsable(span.timeline, waits, stream);
-    input->second.Bet(span, stream, called, bets);
+    input->second.Bet(span, stream, called, Follows(stream.key), bets);
+    Review(span, stream.key, input->second);
     input->second.Learn(span, stream, called);
   }
   return bets;
@@ -89,7 +98,7 @@ std::vector<StepTests::Wait> StepTests::FollowSteps(const Span& span) {
     ServiceId callee;
     bool reply;
   };
-  const Timeline& timeline = span.timeline;
+  Timeline& timeline = span.timeline;
   std::vector<Event> events;
   Offset until = timeline.until;
   for (const Channel* channel : span.channels) until = std::min(until, channel->recorded_until);
@@ -105,34 +114,55 @@ std::vector<StepTests::Wait> StepTests::FollowSteps(const Span& span) {
   const auto follow = [&](Period period, std::optional<ChannelKey> input) {
     period.end = std::min(period.end, until);
     while (event != events.end() && event->at <= period.start) ++event;
+    const bool serving = input.has_value();
     Offset input_at = period.start;
+    Offset last_heard = period.start;
     for (int unanswered = 0; event != events.end() && event->at < period.end; ++event) {
       if (unanswered == 1) waits.back().end = event->at;
+      if (event->reply) last_heard = event->at;
+      if (serving && event->at - last_heard > kLongestStep) return event->at;
       if (!event->reply && input && event->at - input_at < kLongestStep)
         NoteStep(span, *input, event->callee);
-      if (event->reply && (unanswered == 1 || span.job)) {
+      if (event->reply && (unanswered == 1 || span.services.empty())) {
         input = KeyOf(event->callee, false);
         input_at = event->at;
       }
       unanswered = std::max(0, unanswered + (event->reply ? -1 : 1));
       if (unanswered == 1) waits.push_back({{.start = event->at, .end = period.end}, period.start});
     }
+    return period.end;
   };
   auto lone = timeline.lone.begin();
   for (const Period& pause : timeline.idle) {
     follow(pause, std::nullopt);
     if (lone == timeline.lone.end() || lone->start != pause.end) continue;
-    follow(*lone, KeyOf(lone->service, true));
+    lone->end = follow(*lone, KeyOf(lone->service, true));
     ++lone;
   }
-  if (span.job) return {{{.start = 0, .end = until}}};
+  if (span.services.empty()) return {{{.start = 0, .end = until}}};
   return waits;
+}
+
+bool StepTests::IsOpen(const Span& span, ChannelKey input, ServiceId callee) const {
+  if (ServiceOf(input) == callee) return false;
+  if (span.has_callers || (!span.services.empty() && !for_requests_.contains(callee))) return true;
+  return !IsInbound(input) &&
+         !IsSettled(span.briefing, ClaimOf(ServiceOf(input), ClaimKind::kPrecedes, callee));
+}
+
+void StepTests::Review(const Span& span, ChannelKey key, Input& input) {
+  absl::erase_if(input.tests, [&](const auto& entry) {
+    const auto& [callee, test] = entry;
+    if (Follows(key) && test->tester.Winnings(pb::WHOLE) > kProvedStep) for_requests_.insert(callee);
+    return !IsOpen(span, key, callee) ||
+           (!test->tester.promising() && span.id - test->opened > kSpansUntilRetest);
+  });
 }
 
 void StepTests::NoteStep(const Span& span, ChannelKey input, ServiceId callee) {
   if (!IsOpen(span, input, callee)) return;
   auto& tests = inputs_[input].tests;
-  if (span.job && tests.size() == kMostTestsOfJob && !tests.contains(callee)) return;
+  if (span.services.empty() && tests.size() == kMostTestsOfJob && !tests.contains(callee)) return;
   std::unique_ptr<Test>& test = tests[callee];
   if (!test) test = std::make_unique<Test>(Test{.opened = span.id});
   ++test->steps;
@@ -156,18 +186,18 @@ void StepTests::Input::KeepUsable(const Timeline& timeline, const std::vector<Wa
 }
 
 void StepTests::Input::Bet(const Span& span, const Stream& stream, const Called& called,
-                           std::vector<StepBet>& bets) {
+                           bool follows_requests, std::vector<StepBet>& bets) {
   const bool requests = IsInbound(stream.key);
   Stream one_trial{.channel = stream.channel, .key = stream.key, .until = stream.until};
   for (const Flip& flip : stream.flips) {
     one_trial.flips = {flip};
-    const Offset next_input = NextInput(span, flip, *stream.channel);
-    const bool precedes =
-        !requests && (PeriodAt(span.timeline.idle, flip.at) != nullptr || idle <= kMostIdleReplies * usable);
+    const NextInputs next = InputsAfter(flip, *stream.channel, span);
+    const bool precedes = !requests && (PeriodAt(span.timeline.idle, flip.at) != nullptr ||
+                                        (follows_requests && idle <= kMostIdleReplies * usable));
     for (const auto& [callee, test] : tests) {
       const auto all_calls = called.find(callee);
       if (all_calls == called.end() || !test->tester.promising()) continue;
-      const Stream calls = CallsAfter(flip, all_calls->second, test->tester.law(), next_input);
+      const Stream calls = CallsAfter(flip, all_calls->second, test->tester.law(), next);
       Tally tally = calls.outputs.empty() ? Tally() : test->tester.Bet(one_trial, calls);
       if (tally.empty()) continue;
       bets.push_back({.input = stream.key,
@@ -180,11 +210,6 @@ void StepTests::Input::Bet(const Span& span, const Stream& stream, const Called&
 }
 
 void StepTests::Input::Learn(const Span& span, const Stream& stream, const Called& called) {
-  absl::erase_if(tests, [&](const auto& entry) {
-    const auto& [callee, test] = entry;
-    return !IsOpen(span, stream.key, callee) ||
-           (!test->tester.promising() && span.id - test->opened > kSpansUntilRetest);
-  });
   for (const auto& [callee, test] : tests) {
     if (stream.inputs.empty() || (test->learned_steps > kEnoughSteps && span.id % kSpansForEachLesson != 0))
       continue;

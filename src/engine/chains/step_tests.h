@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 
@@ -27,17 +28,19 @@ class StepTests {
  public:
   struct Span {
     SpanId id = 0;
+    std::span<const ServiceId> services;  // the owner's; a job has none
     std::span<const Channel* const> channels;
     std::span<const Stream> served;
-    const Timeline& timeline;
+    Timeline& timeline;  // a lone request is cut short at a call that follows no input
     const StreamMaker& maker;
     const pb::Briefing& briefing;
     bool has_callers = false;  // services may have sent its requests
-    bool job = false;          // the owner is no service
   };
 
   // Leaves out the bets that scored 0.
   std::vector<StepBet> Analyze(const Span& span);
+  // Whether holds have shown that some of the channel's messages are requests, or are exchanged for them.
+  bool Follows(ChannelKey key) const { return IsInbound(key) || for_requests_.contains(ServiceOf(key)); }
   void AddWishes(const ChannelHistory& history, pb::Wishes& wishes) const;
 
  private:
@@ -59,14 +62,18 @@ class StepTests {
     double idle = 0;  // of the usable ones
 
     void KeepUsable(const Timeline& timeline, const std::vector<Wait>& waits, Stream& stream);
-    void Bet(const Span& span, const Stream& stream, const Called& called, std::vector<StepBet>& bets);
+    void Bet(const Span& span, const Stream& stream, const Called& called, bool follows_requests,
+             std::vector<StepBet>& bets);
     void Learn(const Span& span, const Stream& stream, const Called& called);
   };
 
   std::vector<Wait> FollowSteps(const Span& span);
+  bool IsOpen(const Span& span, ChannelKey input, ServiceId callee) const;
+  void Review(const Span& span, ChannelKey key, Input& input);
   void NoteStep(const Span& span, ChannelKey input, ServiceId callee);
 
   absl::btree_map<ChannelKey, Input> inputs_;
+  absl::flat_hash_set<ServiceId> for_requests_;
   SpanId newest_span_ = 0;
 };
 

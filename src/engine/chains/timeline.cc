@@ -110,22 +110,22 @@ Timeline TimelineMaker::Make(SpanId span, std::span<const Channel* const> channe
       while (pause != timeline.idle.end() && pause->end < request.at) ++pause;
       if (timed[request.peer] || std::ranges::binary_search(call_backs, request.at)) {
         timeline.in_step.push_back({.start = request.at, .end = AnswerTo(request, channel, kWholeSpan)});
-      } else if (pause != timeline.idle.end() && pause->end == request.at &&
-                 pause->end - pause->start >= least_pause) {
-        const Offset end = std::min(next(requests, CountBefore(requests, request.at) + 1),
-                                    next(answers, CountBefore(answers, request.at)));
-        if (end <= request.at) continue;
-        timeline.lone.push_back({{.start = request.at, .end = end},
-                                 channel.service,
-                                 channel.peers[request.peer].host,
-                                 request.name});
+        continue;
       }
+      if (pause == timeline.idle.end() || pause->end != request.at || pause->end - pause->start < least_pause)
+        continue;
+      const Offset end = std::min(next(requests, CountBefore(requests, request.at) + 1),
+                                  next(answers, CountBefore(answers, request.at)));
+      if (end <= request.at) continue;
+      timeline.lone.push_back({{.start = request.at, .end = end},
+                               channel.service,
+                               channel.peers[request.peer].host,
+                               request.name});
     }
   }
   std::ranges::sort(timeline.lone, {}, &Period::start);
   timeline.in_step = Union(std::move(timeline.in_step));
 
-  time_ = time_ * kKeptEachSpan + timeline.until;
   pauses_ = pauses_ * kKeptEachSpan + static_cast<double>(timeline.idle.size());
   idle_time_ *= kKeptEachSpan;
   for (const Period& pause : timeline.idle) idle_time_ += pause.end - pause.start;

@@ -43,13 +43,10 @@ class TimelineMaker {
  public:
   // `served` has the streams of the inbound ones among `channels`.
   Timeline Make(SpanId span, std::span<const Channel* const> channels, std::span<const Stream> served);
-  // Of the last few minutes.
-  double busy_share() const { return 1 - idle_time_ / time_; }
 
  private:
   TimerWatch timers_;
-  double time_ = 1;
-  double idle_time_ = 0;
+  double idle_time_ = 0;  // of the last minute or so, like the next
   double pauses_ = 1;
 };
 

@@ -6,21 +6,28 @@
 namespace ripplemap {
 namespace {
 
-// Background calls would all miss the idle time with a chance of exp(-this).
+// A proof takes dozens of trials. So many background calls almost never get through before this many are met.
+constexpr uint64_t kMostIdleCalls = 8;
+// Background calls would all have missed the idle time with a chance of exp(-this).
 constexpr double kLeastEvidence = 12;
-// An owner may be busier around its background work than on average, so each idle call counts for this many
-// strays at least.
-constexpr double kLeastOdds = 1.0 / 8;
+
+// Of the time near `at`, since background work may come in the same bursts as requests. It errs high.
+double BusyShare(const Timeline& timeline, Offset at) {
+  constexpr Offset kNear = 100 * kMillisecond;
+  double idle = 0;
+  for (auto pause = std::ranges::upper_bound(timeline.idle, at - kNear, {}, &Period::end);
+       pause != timeline.idle.end() && pause->start < at + kNear; ++pause)
+    idle += std::min(pause->end, at + kNear) - std::max(pause->start, at - kNear);
+  return 1 - idle / (3 * kNear);
+}
 
 }  // namespace
 
-void Tracer::Add(SpanId span, Timeline timeline, double busy_share,
-                 std::span<const Channel* const> channels) {
+void Tracer::Add(SpanId span, Timeline timeline, std::span<const Channel* const> channels) {
   if (spans_.size() > kMostHops) spans_.pop_front();
-  Past& past =
-      spans_.emplace_back(Past{.span = span, .timeline = std::move(timeline), .busy_share = busy_share});
+  Past& past = spans_.emplace_back(Past{.span = span, .timeline = std::move(timeline)});
   for (const Channel* channel : channels) {
-    if (!channel->inbound && asked_for_.contains(channel->service))
+    if (!channel->inbound && !past.timeline.idle.empty() && asked_for_.contains(channel->service))
       past.calls[channel->service] = channel->requests;
   }
 }
@@ -34,20 +41,21 @@ Tracer::Cause Tracer::Trace(SpanId span, uint32_t name, ServiceId callee, Servic
   return Trace(*past, std::ranges::find(calls->second, name, &Message::name)->at, callee, target);
 }
 
-// The answer rests on earlier calls alone. Whether this one was asked about may depend on its coin.
 Tracer::Cause Tracer::Trace(const Past& past, Offset at, ServiceId callee, ServiceId target) {
   const Timeline& timeline = past.timeline;
   if (at <= 0 || at >= timeline.until || PeriodAt(timeline.in_step, at) != nullptr) return {};
-  Record& record = records_[callee][target];
-  if (record.strays > 0 && past.span - record.last_stray > kDay / kSpanLength) record = {};
+  Record& record = records_[{callee, target}];
+  if (past.span - record.last_idle_call > kDay / kSpanLength) record.idle_calls = 0;
   if (PeriodAt(timeline.idle, at) != nullptr) {
-    record.strays += std::max(kLeastOdds, past.busy_share / (1 - past.busy_share));
-    record.last_stray = past.span;
+    record = {.idle_calls = record.idle_calls + 1, .last_idle_call = past.span};
     return {};
   }
-  const bool trusted = record.evidence >= kLeastEvidence && record.strays < 1;
-  record.evidence -= std::log(std::max(past.busy_share, kLeastOdds));
-  return trusted ? Cause{.requests = true, .request = PeriodAt(timeline.lone, at)} : Cause();
+  if (record.idle_calls >= kMostIdleCalls) return {};
+  // The answer rests on earlier calls alone, since this one's coin may be why it is asked about.
+  const LoneRequest* request = PeriodAt(timeline.lone, at);
+  const Cause cause{.requests = request != nullptr || record.evidence >= kLeastEvidence, .request = request};
+  record.evidence -= std::log(BusyShare(timeline, at));
+  return cause;
 }
 
 }  // namespace ripplemap

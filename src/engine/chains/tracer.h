@@ -9,9 +9,9 @@
 
 namespace ripplemap {
 
-// Tells for which request an owner made a call. That is plain if only one was in flight, unless the call was
-// background work. Such work goes on while the owner is idle, so the tracer gives no answer for a kind of
-// call that it has met then, or that has had too little chance to be met.
+// Tells for which request an owner made a call: the lone one that it was serving, unless the call was
+// background work. Such work falls in idle time at least as often, so the tracer gives up on a kind of call
+// that it has met there a few times.
 class Tracer {
  public:
   // A probe passes this many hosts at most, after its own.
@@ -23,7 +23,7 @@ class Tracer {
   };
 
   // Call it once for each span, in order.
-  void Add(SpanId span, Timeline timeline, double busy_share, std::span<const Channel* const> channels);
+  void Add(SpanId span, Timeline timeline, std::span<const Channel* const> channels);
   const Timeline& timeline() const { return spans_.back().timeline; }
 
   // The call went to `callee` at this time of the newest span, and has led to one to `target`.
@@ -38,20 +38,18 @@ class Tracer {
   struct Past {
     SpanId span = 0;
     Timeline timeline;
-    double busy_share = 0;
     absl::flat_hash_map<ServiceId, std::vector<Message>> calls;
   };
-  // Of the calls to one callee that lead to one target.
   struct Record {
-    double evidence = 0;  // in nats, that they don't come regardless of requests
-    double strays = 0;    // background calls that may have been taken for a request's
-    SpanId last_stray = 0;
+    uint64_t idle_calls = 0;
+    SpanId last_idle_call = 0;
+    double evidence = 0;  // since then, in nats, that they don't come regardless of requests
   };
 
   Cause Trace(const Past& past, Offset at, ServiceId callee, ServiceId target);
 
   std::deque<Past> spans_;
-  absl::flat_hash_map<ServiceId, absl::flat_hash_map<ServiceId, Record>> records_;  // by callee and target
+  absl::flat_hash_map<std::pair<ServiceId, ServiceId>, Record> records_;  // by callee and target
   absl::flat_hash_set<ServiceId> asked_for_;
 };
 
