@@ -18,7 +18,7 @@ constexpr double kVotesToStay = 12;
 }  // namespace
 
 // Nothing if the records don't cover the race.
-std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip& flip) const {
+std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip& flip) {
   const Offset at = flip.at;
   const Message& message = Coming(*race.input.channel)[flip.message];
   const LagLaw& law = pair_.law();
@@ -36,12 +36,17 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
     if (weight <= 0 || !output.MayWaitFor(flip, i)) continue;
     // A local client may close its connection only after a call of its own.
     if (!input.inbound && race.doors.HidesAnswer(*output.channel, output.channel->replies[i])) continue;
-    counts.all += weight;
+    // Only winners can fall, so an output tells less at a lag where few win. Rehearsals, which have no coin,
+    // teach how few.
+    Wins& wins = wins_[BinOf(std::clamp(output.outputs[i] - at, 0, law.end() - 1)) / kBinsForWins];
+    const double worth = std::max(0.0, weight + std::log(wins.won / wins.raced));
+    counts.all += worth;
     if (flip.coin.marked) continue;
     if (!finish)
       finish = race.doors.TripOf(input, message, flip.ready, horizon, output.channel->service).back;
-    if (output.outputs[i] <= *finish && Scatter(uint64_t{message.name} << 32 | i) % kHandicap != 0)
-      counts.kept += weight;
+    const bool won = output.outputs[i] <= *finish;
+    if (won && Scatter(uint64_t{message.name} << 32 | i) % kHandicap != 0) counts.kept += worth;
+    if (!flip.coin.flipped()) wins = {.raced = wins.raced + 1, .won = wins.won + (won ? 1.0F : 0.0F)};
   }
   return counts;
 }
@@ -70,7 +75,10 @@ void RaceTester::Learn(const Race& race, size_t work) {
   pair_.Learn(race.input, &race.output, work);
   if (!pair_.promising() || !pair_.law().adds_outputs()) return;
   const double law = pair_.law().outputs_per_input();
-  if (std::exchange(rehearsed_law_, law) != law) rehearsals_.Fade();
+  if (std::exchange(rehearsed_law_, law) != law) {
+    rehearsals_.Fade();
+    for (Wins& wins : wins_) wins = {.raced = (wins.raced + 1) / 2, .won = (wins.won + 1) / 2};
+  }
   Rehearse(race);
 }
 

@@ -58,7 +58,14 @@ class RaceTester {
     void Fade();
   };
 
-  std::optional<Counts> Count(const Race& race, const Flip& flip) const;
+  // Of the outputs at some lags.
+  struct Wins {
+    float raced = 1;
+    float won = 1;
+  };
+  static constexpr int kBinsForWins = kBinsPerOctave / 2;
+
+  std::optional<Counts> Count(const Race& race, const Flip& flip);
   void Rehearse(const Race& race);
   double ExpectedWinners(const Race& race) const;
   double NeutralCount() const;
@@ -66,6 +73,7 @@ class RaceTester {
   PairTester pair_;
   Tally ripple_;
   Rehearsals rehearsals_;
+  std::array<Wins, kLagBins / kBinsForWins> wins_;
   uint32_t spans_ = 0;
   double calls_stayed_ = 0;   // under held answers, less those that moved
   double rehearsed_law_ = 0;  // its outputs for each input, which tells one fit from the next
