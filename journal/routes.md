@@ -69,7 +69,11 @@ An independent attempt found two faults, and both were a mark hiding the evidenc
 | `overlap-when-held` | routes, 6 of 6 variants from 310 s | A mark leaves the rest of a false route as it was. But A's late call overlapped its housemate's on one connection, so the reply was in doubt and the walk stopped | After a mark, every reply that may be the call's own is followed |
 | `overtakes-when-held` | the plain race, every variant within 105 s, with each sensor | A hold can only postpone doors. But a neighbour's call overtakes the held one in a queue, and its reply comes sooner. The absence of a call is a message too | A mark's outputs are counted whatever the doors do |
 
-The second had been in the race from the start, and the trap meshes had not found it.
+The second had been in the race from the start, and the trap meshes had not found it. Its mend first cost 6 points of due calls at 5 minutes (39.4% to 33.0%, on seeds 1 and 2), because
+marks now counted outputs at long lags, where no sham ever wins. Weighing each output by how often its lag wins brought that back to 38.8%. Asking for no marks for `waits` changed nothing (38.7%).
+
+Two cheaper mends were set aside. Requiring a ripple without doors as well would fail on a host that has both a door and an overtaking neighbour. Stopping a mark's outputs with the doors of
+another moment would lose the race's proof, which needs no estimate.
 
 ## Pools under `connections`
 

@@ -3,8 +3,8 @@
 from builder import Scene, call, to, together, work
 
 
-def _leaves(s: Scene, **fields: bool) -> None:
-    s.service("c", "2", work(2), **fields)
+def _leaves(s: Scene, multiplex: bool = False) -> None:
+    s.service("c", "2", work(2), multiplex=multiplex)
     s.service("b", "2")
 
 
