@@ -32,10 +32,14 @@ def _queue_behind_job(s: Scene) -> None:
     s.service("q", "2", work(4, 0.05), workers=1)
 
 
+def _job_pokes_and_queues(s: Scene, rate: float) -> None:
+    poke = call("x", wait=False, reuse=1)
+    s.client(poke, work(2, 0.05), call("b", reuse=1), call("q", reuse=1), on="1", process="a", rate=rate)
+
+
 def job_ahead_in_queue(s: Scene) -> None:
     """a waits for b: a job in its process does. It sets off a's request, and gets to q's worker first."""
-    poke = call("x", wait=False, reuse=1)
-    s.client(poke, work(2, 0.05), call("b", reuse=1), call("q", reuse=1), on="1", process="a", rate=10)
+    _job_pokes_and_queues(s, rate=10)
     s.service("x", "3", call("a", reuse=1))
     _queue_behind_job(s)
 
@@ -62,3 +66,29 @@ def slow_steps_between_calls(s: Scene) -> None:
     s.service("a", "1", call("b", reuse=1), call("c", reuse=1), work(6, 0.1))
     s.service("b", "2", work(40, 0.8))
     s.service("c", "2")
+
+
+def answer_overtakes_job(s: Scene) -> None:
+    """a waits for b: a job does. The whole trip through q fits in a hold, and a mark lets a go first."""
+    _job_pokes_and_queues(s, rate=20)
+    s.service("x", "3", call("a", reuse=1), instant=True)
+    s.service("a", "1", work(2.3, 0.02), call("q", reuse=1), instant=True)
+    s.service("b", "2", instant=True)
+    s.service("q", "2", work(0.8, 0.05), workers=1, instant=True)
+
+
+def handshake_ahead_in_queue(s: Scene) -> None:
+    """a waits for b: the turn after their handshake takes q's only worker, all within a millisecond."""
+    s.client(call("a", reuse=1), rate=30)
+    s.service("a", "1", call("b", wait=False), work(0.8, 0.03), call("q", reuse=1), instant=True)
+    s.service("b", "2", call("q", reuse=1), work(5), handshake_turns=1, instant=True)
+    s.service("q", "3", work(0.6, 0.05), workers=1, instant=True)
+
+
+def job_among_log_calls(s: Scene) -> None:
+    """a waits for b: its handlers only log to b, and a job that does wait then takes q's only worker."""
+    s.client(call("a", reuse=1), rate=40)
+    s.client(call("b", reuse=1), call("q/slow", reuse=1), on="1", process="a", rate=25)
+    s.service("a", "1", call("b", wait=False, reuse=1), work(10, 0.6), call("q/fast", reuse=1))
+    s.service("b", "2", work(4, 0.6))
+    s.service("q", "2", endpoints={"slow": [work(8, 0.02)], "fast": []}, workers=1)
