@@ -4,6 +4,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,13 +18,15 @@ inline constexpr std::array kPromiseNames = {"budget",   "failed injector", "dur
                                              "versions", "no partial data", "recovery"};
 
 struct Finding {
-  std::vector<std::string> breaches;
+  std::vector<std::string> breaches;  // the first of each kind, and then the rest
+  std::set<std::string> kinds;
   std::map<std::string, uint64_t> counts;  // of what was looked at, so that a pass on nothing shows
 
   template <typename... Arguments>
   void Breach(Micros at, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    breaches.push_back(
-        fmt::format("at {}: {}", at, fmt::format(format, std::forward<Arguments>(arguments)...)));
+    const bool is_new = kinds.emplace(fmt::string_view(format).data()).second;
+    breaches.insert(is_new ? breaches.begin() + std::ssize(kinds) - 1 : breaches.end(),
+                    fmt::format("at {}: {}", at, fmt::format(format, std::forward<Arguments>(arguments)...)));
   }
 };
 
