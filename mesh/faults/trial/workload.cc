@@ -11,6 +11,7 @@ namespace {
 // back to its host in reports, and moves the calls to mail: a ripple that is no call. The calls of feed are
 // pooled, multiplexed, and within its host. Admin is a quiet caller of a busy service, which must not aim at
 // it. Calls to names each have a UDP socket of their own, as in DNS, and those to counters share a few.
+// Features gets bursts on one multiplexed connection, and vault gets handshakes from within its host.
 constexpr std::string_view kMesh = R"({{
   "format": 1, "name": "faults", "sites": ["east", "west", "north"],
   "hosts": [
@@ -46,7 +47,15 @@ constexpr std::string_view kMesh = R"({{
     {{"name": "cache", "port": 8011, "hosts": ["app-east", "app-west"], "endpoints": {{"get": []}}}},
     {{"name": "ranker", "port": 8012, "hosts": ["app-west"], "multiplex": true, "endpoints": {{"get": [
       {{"work": {{"median_ms": 2, "sigma": 0.5}}}},
-      {{"calls": [{{"to": "ledger/get", "reuse": 1, "probability": 0.3}}]}}]}}}},
+      {{"calls": [{{"to": "ledger/get", "reuse": 1, "probability": 0.3}},
+                 {{"to": "features/get", "reuse": 1, "count": 2}},
+                 {{"to": "features/get", "reuse": 1, "probability": 0.4}},
+                 {{"to": "features/get", "reuse": 1, "probability": 0.4}}]}}]}}}},
+    {{"name": "features", "port": 8016, "hosts": ["app-east"], "multiplex": true, "endpoints": {{"get": [
+      {{"work": {{"median_ms": 0.5, "sigma": 1}}}},
+      {{"calls": [{{"to": "vault/get", "reuse": 0.5, "probability": 0.2}}]}}]}}}},
+    {{"name": "vault", "port": 8017, "hosts": ["app-east"], "handshake_turns": 2, "endpoints": {{"get": [
+      {{"calls": [{{"to": "mail/get", "reuse": 1, "probability": 0.5}}]}}]}}}},
     {{"name": "admin", "port": 8013, "hosts": ["edge"], "endpoints": {{"get": [
       {{"calls": [{{"to": "ledger/get", "reuse": 1}}]}}]}}}},
     {{"name": "names", "port": 8014, "hosts": ["app-north"], "endpoints": {{"get": [
