@@ -297,8 +297,8 @@ FLAWS = {
         "requests, where the wire had",
         (
             "src/roles/agent/recorder.cc",
-            "  if (spool_full_ || !SpanFor(span).channels",
-            "  if (at % 10 == 0) return;\n  if (spool_full_ || !SpanFor(span).channels",
+            "  if (spool_full_ || !open.channels",
+            "  if (at % 10 == 0) return;\n  if (spool_full_ || !open.channels",
         ),
     ),
     "silent-status": flaw(

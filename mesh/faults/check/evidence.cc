@@ -119,8 +119,9 @@ void CheckEvidence(const History& events, const Mesh& mesh, Finding& finding) {
     };
     for (const WrongClaim& wrong : scorer->Score(map).wrong) {
       const pb::Edge& edge = wrong.edge;
-      if (!wrong.stale && checked.insert(edge.from() + edge.kind() + edge.to()).second)
-        report(edge, "it is false");
+      if (wrong.stale || !checked.insert(edge.from() + edge.kind() + edge.to()).second) continue;
+      finding.Breach(event.at(), "version {}: {} {} {}: it is false", map.version(), edge.from(), edge.kind(),
+                     edge.to());
     }
     ForEachClaim(map, [&](Kind kind, const pb::Edge& edge) { check(AsEdge(kind, edge), "confirmed"); });
     for (const pb::Removal& removal : map.removed()) {
