@@ -234,8 +234,8 @@ FLAWS = {
         "evidence",
         "legacy .*before there was a day of complete records",
         *SHORT_DAY,
-        ("src/engine/mapper/inventory.cc", "host.spans += summary", "host.spans += 2 * summary"),
-        drill=",".join(7 * ["forgotten-budgets"]),
+        ("src/engine/mapper/review.cc", "sighting.complete && sighting.last_seen == 0 && ", ""),
+        drill=",".join(3 * ["blind-site"] + 7 * ["forgotten-budgets"]),  # time for a proof, and then gaps
         option="--removal-seconds=60",
         seconds=230,
     ),
