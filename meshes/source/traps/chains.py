@@ -157,8 +157,8 @@ def timer_behind_balancer(s: Scene) -> None:
 
 def chore_called_back_later(s: Scene) -> None:
     """a reaches b: a job in a's process does, during a request that its answered call has set off."""
-    s.client(call("x", reuse=1), work(6, 0.1), call("g/now", reuse=1), on="1", process="a", rate=15)
+    s.client(call("x", reuse=1), work(15, 0.2), call("g/now", reuse=1), on="1", process="a", rate=15)
     s.service("x", "4", REPLY, work(2), call("a", reuse=1))
-    s.service("a", "1", work(10))
-    s.service("g", "2", endpoints={"now": [call("b", reuse=1)]})
+    s.service("a", "1", call("g/plain", reuse=1, probability=0.3), work(40))
+    s.service("g", "2", endpoints={"plain": [], "now": [call("b", reuse=1)]})
     s.service("b", "3")

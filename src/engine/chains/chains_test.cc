@@ -43,36 +43,17 @@ TEST(TimerWatch, FindsTwoTimersOnOneHost) {
   EXPECT_THAT(timers.Add(kFirstSpan + 1, channel), ElementsAre(true));
 }
 
-// The owner is idle for 1 ms, then serves one request, and then several.
-class Tracing : public testing::Test {
- protected:
-  static constexpr Offset kIdle = 500;
-  static constexpr Offset kLone = 1500;
-  static constexpr Offset kCrowded = 2500;
-
-  Tracing() {
-    tracer_.Add(kFirstSpan, {.idle = {{.start = 0, .end = 1000}}, .lone = {{{.start = 1000, .end = 2000}}}},
-                {});
-  }
-  Tracer::Cause Repeat(int times, Offset at, ServiceId target = kNames) {
-    for (; times > 1; --times) tracer_.Trace(at, kStore, target);
-    return tracer_.Trace(at, kStore, target);
-  }
-
-  Tracer tracer_;
-};
-
-TEST_F(Tracing, TrustsACallInACrowdOnlyOnceBackgroundCallsWouldHaveShown) {
-  EXPECT_FALSE(Repeat(2000, kCrowded).requests);
-  EXPECT_THAT(Repeat(2000, kCrowded), FieldsAre(true, nullptr));
-  EXPECT_FALSE(Repeat(10'000, kSecond, kSide).requests);
-}
-
-TEST_F(Tracing, GivesUpOnAKindOfCallThatIsMadeWhileIdle) {
-  EXPECT_NE(Repeat(1, kLone).request, nullptr);
-  EXPECT_FALSE(Repeat(8, kIdle).requests);
-  EXPECT_FALSE(Repeat(1, kLone).requests);
-  EXPECT_TRUE(Repeat(1, kLone, kSide).requests);
+TEST(Tracer, GivesUpOnAKindOfCallThatIsMadeWhileIdle) {
+  constexpr Offset kIdle = 500;
+  constexpr Offset kLone = 1500;
+  constexpr Offset kCrowded = 2500;
+  Tracer tracer;
+  tracer.Add(kFirstSpan, {.idle = {{.start = 0, .end = 1000}}, .lone = {{{.start = 1000, .end = 2000}}}}, {});
+  EXPECT_NE(tracer.Trace(kLone, kStore, kNames), nullptr);
+  EXPECT_EQ(tracer.Trace(kCrowded, kStore, kNames), nullptr);
+  for (int i = 0; i < 8; ++i) EXPECT_EQ(tracer.Trace(kIdle, kStore, kNames), nullptr);
+  EXPECT_EQ(tracer.Trace(kLone, kStore, kNames), nullptr);
+  EXPECT_NE(tracer.Trace(kLone, kStore, kSide), nullptr);
 }
 
 // One host's kFront takes requests from kData's host, and calls kStore.

@@ -39,25 +39,22 @@ class HostChains::Pass {
       probe.mutable_bet()->set_output(KeyOf(bet.callee, false));
       bet.tally.Store(*probe.mutable_bet()->mutable_tally());
       if (bet.precedes) Count(probe, ServiceOf(bet.input), ClaimKind::kPrecedes);
-      const LoneRequest* request =
-          IsInbound(bet.input) ? PeriodAt(owner.tracer.timeline().lone, bet.began + 1)
-                               : owner.tracer.Trace(bet.began, ServiceOf(bet.input), bet.callee).request;
+      const LoneRequest* request = IsInbound(bet.input)
+                                       ? PeriodAt(owner.tracer.timeline().lone, bet.began + 1)
+                                       : owner.tracer.Trace(bet.began, ServiceOf(bet.input), bet.callee);
       if (request != nullptr && owner.steps.Follows(bet.input)) Forward(std::move(probe), *request);
     }
   }
 
-  void Follow(const pb::Probe& probe, OwnerChains& owner, std::span<const ServiceId> services) {
+  void Follow(const pb::Probe& probe, OwnerChains& owner) {
     const ServiceId callee = *probe.path().rbegin();
-    const auto [for_requests, request] =
+    const LoneRequest* request =
         owner.tracer.Trace(probe.span(), probe.name(), callee, ServiceOf(probe.bet().output()));
-    if (!for_requests || !owner.steps.Follows(KeyOf(callee, false)) ||
-        (request == nullptr && services.size() != 1))
-      return;
-    const ServiceId caller = request == nullptr ? services.front() : request->service;
+    if (request == nullptr || !owner.steps.Follows(KeyOf(callee, false))) return;
     // One bet must not count twice for a claim.
-    if (std::ranges::count(probe.path(), caller) > 0) return;
-    Count(probe, caller, ClaimKind::kReaches);
-    if (request != nullptr && probe.path_size() < Tracer::kMostHops) Forward(probe, *request);
+    if (std::ranges::count(probe.path(), request->service) > 0) return;
+    Count(probe, request->service, ClaimKind::kReaches);
+    if (probe.path_size() < Tracer::kMostHops) Forward(probe, *request);
   }
 
  private:
@@ -100,8 +97,7 @@ void HostChains::Analyze(const Catalog& catalog, const HostSpan& span, const Str
   for (const pb::Probe& probe : briefing.probes()) {
     if (DueSpan(probe) != span.span) continue;
     for (auto& [key, owner] : owners_) {
-      if (owner.history.entries().contains(KeyOf(*probe.path().rbegin(), false)))
-        pass.Follow(probe, owner, key.first);
+      if (owner.history.entries().contains(KeyOf(*probe.path().rbegin(), false))) pass.Follow(probe, owner);
     }
   }
 }

@@ -63,16 +63,6 @@ std::vector<Offset> PossibleCallBacks(std::span<const Channel* const> channels,
   return times;
 }
 
-std::vector<Period> Union(std::vector<Period> periods) {
-  std::ranges::sort(periods, {}, &Period::start);
-  std::vector<Period> apart;
-  for (const Period& period : periods) {
-    if (apart.empty() || period.start > apart.back().end) apart.push_back(period);
-    apart.back().end = std::max(apart.back().end, period.end);
-  }
-  return apart;
-}
-
 std::vector<Offset> TimesOf(std::span<const Stream> served, std::vector<Message> Channel::*messages) {
   std::vector<Offset> times;
   for (const Stream& stream : served) {
@@ -108,11 +98,9 @@ Timeline TimelineMaker::Make(SpanId span, std::span<const Channel* const> channe
     auto pause = timeline.idle.begin();
     for (const Message& request : channel.requests) {
       while (pause != timeline.idle.end() && pause->end < request.at) ++pause;
-      if (timed[request.peer] || std::ranges::binary_search(call_backs, request.at)) {
-        timeline.in_step.push_back({.start = request.at, .end = AnswerTo(request, channel, kWholeSpan)});
-        continue;
-      }
-      if (pause == timeline.idle.end() || pause->end != request.at || pause->end - pause->start < least_pause)
+      if (pause == timeline.idle.end()) break;
+      if (pause->end != request.at || pause->end - pause->start < least_pause || timed[request.peer] ||
+          std::ranges::binary_search(call_backs, request.at))
         continue;
       const Offset end = std::min(next(requests, CountBefore(requests, request.at) + 1),
                                   next(answers, CountBefore(answers, request.at)));
@@ -124,7 +112,6 @@ Timeline TimelineMaker::Make(SpanId span, std::span<const Channel* const> channe
     }
   }
   std::ranges::sort(timeline.lone, {}, &Period::start);
-  timeline.in_step = Union(std::move(timeline.in_step));
 
   pauses_ = pauses_ * kKeptEachSpan + static_cast<double>(timeline.idle.size());
   idle_time_ *= kKeptEachSpan;

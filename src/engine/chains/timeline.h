@@ -21,7 +21,8 @@ const Timed* PeriodAt(const std::vector<Timed>& periods, Offset at) {
   return period != periods.end() && period->start < at ? &*period : nullptr;
 }
 
-// A request that came at random and after a pause, until it is answered or another comes.
+// A request that came after a pause, until it is answered or another comes. It came neither on a timer nor
+// while a background call was unanswered, since other work may be in step with those.
 struct LoneRequest : Period {
   ServiceId service = kNoService;
   HostId client = kNoHost;
@@ -33,9 +34,6 @@ struct Timeline {
   Offset until = kWholeSpan;  // it is known up to here
   std::vector<Period> idle;   // with no request in flight, not even one that waits for a worker
   std::vector<LoneRequest> lone;
-  // With a request in flight that other work may be in step with: it may have come on a timer, or have been
-  // set off by a background call.
-  std::vector<Period> in_step;
 };
 
 // Draws one owner's timelines, span after span.

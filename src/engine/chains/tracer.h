@@ -17,22 +17,18 @@ class Tracer {
   // A probe passes this many hosts at most, after its own.
   static constexpr int kMostHops = 4;
 
-  struct Cause {
-    bool requests = false;                 // the call was made for some request
-    const LoneRequest* request = nullptr;  // which one, if that is known; valid until the next Add()
-  };
-
   // Call it once for each span, in order.
   void Add(SpanId span, Timeline timeline, std::span<const Channel* const> channels);
   const Timeline& timeline() const { return spans_.back().timeline; }
 
-  // The call went to `callee` at this time of the newest span, and has led to one to `target`.
-  Cause Trace(Offset at, ServiceId callee, ServiceId target) {
+  // The call went to `callee` at this time of the newest span, and has led to one to `target`. The result is
+  // null if the request is unknown, and is valid until the next Add().
+  const LoneRequest* Trace(Offset at, ServiceId callee, ServiceId target) {
     return Trace(spans_.back(), at, callee, target);
   }
   // The same for the call with this name in a recent span. Calls to a callee are kept only once one of them
   // has been asked for, because most go to services that call nothing.
-  Cause Trace(SpanId span, uint32_t name, ServiceId callee, ServiceId target);
+  const LoneRequest* Trace(SpanId span, uint32_t name, ServiceId callee, ServiceId target);
 
  private:
   struct Past {
@@ -40,16 +36,15 @@ class Tracer {
     Timeline timeline;
     absl::flat_hash_map<ServiceId, std::vector<Message>> calls;
   };
-  struct Record {
-    uint64_t idle_calls = 0;
-    SpanId last_idle_call = 0;
-    double evidence = 0;  // since then, in nats, that they don't come regardless of requests
+  struct IdleCalls {
+    uint64_t count = 0;
+    SpanId last = 0;
   };
 
-  Cause Trace(const Past& past, Offset at, ServiceId callee, ServiceId target);
+  const LoneRequest* Trace(const Past& past, Offset at, ServiceId callee, ServiceId target);
 
   std::deque<Past> spans_;
-  absl::flat_hash_map<std::pair<ServiceId, ServiceId>, Record> records_;  // by callee and target
+  absl::flat_hash_map<std::pair<ServiceId, ServiceId>, IdleCalls> idle_calls_;  // by callee and target
   absl::flat_hash_set<ServiceId> asked_for_;
 };
 
