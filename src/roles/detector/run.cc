@@ -1,5 +1,7 @@
 #include "roles/detector/run.h"
 
+#include <malloc.h>
+
 #include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
 #include "plumbing/base/stop_signal.h"
@@ -100,6 +102,8 @@ class Detector {
 void RunDetector(const Node& node) {
   node.metrics.SetProblem(kLeaderPart, "not found yet");
   const Detector detector(node);
+  // Each thread's arena would otherwise keep the room of the largest span that it ever analysed.
+  const Repeater trimmer(kMinute, [](const std::stop_token&) { malloc_trim(0); });
   node.Started();
   WaitForStop(node.stop);
 }
