@@ -151,6 +151,15 @@ TEST_F(PacketTest, OnlyANewConnectionsPromptTurnsAreExtra) {
   EXPECT_FALSE(is_extra());
 }
 
+TEST_F(PacketTest, ALateEndOfATlsHandshakeIsExtra) {
+  const Frame hello = NewRequest();
+  path_.Receive(hello);
+  path_.Send(hello.Answer(kData, 1000));
+  SleepFor(kOpeningPromptUs + kMillisecond);
+  path_.Receive(hello.Answer(kData, 1000).Answer(kData, 80));
+  EXPECT_TRUE(path_.Events().back().extra_turn);
+}
+
 TEST_F(PacketTest, ACutOffHeaderPassesUnseen) {
   const std::string frame = Frame{}.Bytes();
   EXPECT_EQ(path_.Receive(frame.substr(0, frame.size() - 1)).verdict, kPassed);

@@ -135,7 +135,6 @@ __noinline int OnResend(const struct Visit* visit, const struct Flow* flow) {
 
 // For a FIN or an RST. TLS and some databases say goodbye first, which looked like a request.
 __noinline int OnClosing(struct Visit* visit, struct Flow* flow) {
-  enum { kTlsAlert = 2 };
   if (!visit || !flow) return 0;
   if (visit->from_client && !visit->packet.tcp.rst) return 0;  // a request may still be answered
   const bool farewell = flow->just_earned && (flow->unanswered || IsInTls(flow->requests.bytes, kTlsAlert));

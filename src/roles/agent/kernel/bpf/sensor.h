@@ -18,6 +18,7 @@ enum {
 
 // gRPC exchanges HTTP/2 pings around each call, with window updates. They would look like requests.
 enum { kPing = 17, kWindowUpdate = 13, kTls13Record = 22, kTls12Record = 29 };
+enum { kTlsAlert = 2 };
 
 RIPPLE_INLINE bool IsInTls(uint32_t bytes, uint32_t content) {
   return bytes == content + kTls13Record || bytes == content + kTls12Record;
@@ -101,6 +102,11 @@ __noinline int SensePayload(struct Visit* visit, struct Flow* flow) {
 
 RIPPLE_INLINE bool MayBePing(uint32_t bytes) { return HasLength(bytes, kPing) || AsksPing(bytes); }
 
+// The end of a client's TLS 1.3 handshake with either hash, or its goodbye. A busy client sends them late.
+RIPPLE_INLINE bool MayBeTlsTurn(uint32_t bytes) {
+  return bytes == 64 || bytes == 80 || IsInTls(bytes, kTlsAlert);
+}
+
 // For the start of a client's message. A new connection's first exchanges are one request while each follows
 // the last at once, as those of a handshake, a login and a goodbye do. Nor is the answer to a server's ping a
 // request.
@@ -115,7 +121,7 @@ RIPPLE_INLINE bool IsExtraTurn(const struct Visit* visit, struct Flow* flow) {
   }
   if (flow->extra_turns == 0) return false;
   const uint32_t pause_us = Least(visit->silence_us, Since(visit, flow->replies.last_us));
-  const bool prompt = pause_us < kOpeningPromptUs + flow->round_trip_us;
+  const bool prompt = pause_us < kOpeningPromptUs + flow->round_trip_us || MayBeTlsTurn(visit->bytes);
   flow->extra_turns = prompt ? flow->extra_turns - 1 : 0;
   return prompt;
 }
