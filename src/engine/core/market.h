@@ -10,6 +10,9 @@
 
 namespace ripplemap {
 
+// Questions rank differently once they are this old.
+inline constexpr Micros kYouth = 30 * kMinute;
+
 // What one test would gain from marks on its input.
 struct Need {
   ClaimKey claim = 0;

@@ -21,8 +21,8 @@ Offset CutOf(pb::Reading reading, Offset hold) { return reading == pb::PROMPT ? 
 }  // namespace
 
 size_t LearningWork(size_t messages, size_t testers) {
-  constexpr size_t kWorkForEachMessage = 32;
-  constexpr size_t kLeastWork = 2000;
+  constexpr size_t kWorkForEachMessage = 12;
+  constexpr size_t kLeastWork = 750;
   return std::max(kLeastWork, kWorkForEachMessage * messages / std::max<size_t>(testers, 1));
 }
 
@@ -83,7 +83,9 @@ void PairTester::Fit(bool on_replies) {
     bets.belief.Fade();
     bets.prior = on_replies && reading != pb::PROMPT ? kUnlikely : kLikely;
     bets.strength = static_cast<float>(bets.belief.Strength(bets.prior));
-    bets.information = {information(kUsualHold), information(kLongHold)};
+    bets.information = reading == pb::LAST_REPLIES
+                           ? bets_[pb::WHOLE].information
+                           : std::array{information(kUsualHold), information(kLongHold)};
     if (!on_replies) break;
   }
 }

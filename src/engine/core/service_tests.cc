@@ -110,7 +110,7 @@ void ServiceTests::AddWishes(pb::Wishes& wishes) const {
       const Need need{.claim = ClaimFor(service_, key),
                       .information = test.tester->Information(kUsualHold, test.reading),
                       .long_information = test.tester->Information(kLongHold, test.reading),
-                      .age = ask == Ask::kRelay ? std::min(question.age, 3 * kMinute) : question.age};
+                      .age = ask == Ask::kRelay ? kYouth : question.age};
       if (ask == Ask::kRelay && need.long_information < kLeastInformationToRelay) continue;
       Demand& demand = demands[channel->first];
       demand.input = channel->first;
