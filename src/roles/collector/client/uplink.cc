@@ -19,6 +19,9 @@ namespace {
 
 constexpr Micros kHeartbeat = 500 * kMillisecond;
 constexpr Micros kPatience = 350 * kMillisecond;
+// Collectors that are short of CPU fall silent too, so one is taken for dead only beside one this much
+// quicker.
+constexpr int kSureSign = 10;
 constexpr Micros kPromptAnswer = 200 * kMillisecond;
 constexpr Micros kScoutPatience = 3 * kSecond;
 constexpr Micros kLeastScoutPause = 100 * kMillisecond;
@@ -142,7 +145,8 @@ class Uplink::Sender {
     scout_.Ask(ranked_[rank].channel, Heartbeat(), [this, rank](std::optional<Scout::Answer> answer) {
       const Micros silence = stream_->Silence(Now());
       const Micros too_soon_by = answer ? 2 * answer->delay - silence : 0;
-      if (answer && (too_soon_by < 0 || stream_->Absence(Now()) > std::max(kPatience, 2 * answer->took))) {
+      if (answer &&
+          (too_soon_by < 0 || stream_->Absence(Now()) > std::max(kPatience, kSureSign * answer->took))) {
         listener_.on_failure(ranked_[rank_].name, "it stopped answering");
         rank_ = rank;
         return Connect();

@@ -12,6 +12,7 @@ namespace {
 // A call this old waits for a slow disk or a dead peer. The next one starts, and a heartbeat tells which.
 constexpr Micros kLateAfter = 50 * kMillisecond;
 constexpr size_t kMostCalls = 8;
+constexpr int kSureSign = 10;
 constexpr Micros kSlowAfter = 150 * kMillisecond;
 // A heartbeat's answer lets its agent go on holding, so it must rest on a call no older than this.
 constexpr Micros kConfirmationLife = 100 * kMillisecond;
@@ -67,8 +68,12 @@ void Forwarder::Tick() {
   if (stopped_) return;
   const Micros now = SystemClock().Steady();
   const Micros slow_after = std::max(kSlowAfter, 2 * QuickestPace(now));
+  // Where CPU is short, heartbeats are late too, and silence says little.
+  const Micros dead_after = std::max(kSlowAfter, kSureSign * slowest_heartbeat_);
+  slowest_heartbeat_ -= slowest_heartbeat_ * EventLoop::kTick / kPaceMemory;
   for (Peer& peer : peers_) {
-    peer.slow = peer.batches.Age(now) > slow_after || peer.heartbeats.Age(now) > kSlowAfter;
+    peer.slow = peer.batches.Age(now) > slow_after ||
+                peer.heartbeats.Age(now) > (peer.batches.calls.empty() ? kSlowAfter : dead_after);
     if (peer.batches.Age(now) > kLateAfter && peer.heartbeats.calls.empty()) Start(peer, peer.heartbeats, {});
   }
   for (Peer& peer : peers_) {
@@ -124,6 +129,9 @@ void Forwarder::OnReply(Peer& peer, Lane& lane, std::list<Call>::iterator place)
   if (&lane == &peer.batches) {
     peer.last_ended = SystemClock().Steady();
     peer.last_took = peer.last_ended - call.started_at;
+  } else if (call.status.ok()) {
+    slowest_heartbeat_ =
+        std::max(slowest_heartbeat_, std::min(SystemClock().Steady() - call.started_at, kSlowAfter));
   }
   if (stopped_) return;
   if (call.status.ok() && call.reply.disk() == own_disk_) {

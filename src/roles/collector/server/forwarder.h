@@ -76,7 +76,8 @@ class Forwarder {
   const PeerView& view_;
   const uint64_t own_disk_;
   std::vector<Peer> peers_;
-  Micros confirmed_at_ = 0;  // when the latest call that succeeded began
+  Micros confirmed_at_ = 0;       // when the latest call that succeeded began
+  Micros slowest_heartbeat_ = 0;  // lately; it fades
   bool stopped_ = false;
 };
 
