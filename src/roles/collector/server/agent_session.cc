@@ -10,7 +10,7 @@ namespace ripplemap {
 namespace {
 
 constexpr size_t kMaxHealthBytes = 256 << 10;
-constexpr Micros kLifeSignPause = 100 * kMillisecond;
+constexpr Micros kLifeSignPause = 200 * kMillisecond;
 
 // Throws Error unless the message is within the limits, and has only intact batches of `host`.
 Batches CheckMessage(pb::AgentMessage& message, const std::string& host) {

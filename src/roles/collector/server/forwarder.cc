@@ -95,8 +95,10 @@ void Forwarder::Hedge(Lane& lane) {
 }
 
 void Forwarder::Pump(Peer& peer, Lane& lane) {
+  // Overlapping calls hide a wait for the peer's disk, but only add to a shortage of CPU.
+  const bool has_cpu = kSureSign * slowest_heartbeat_ <= kSlowAfter;
   const bool may_start =
-      lane.calls.empty() || (!peer.slow && lane.calls.size() < kMostCalls &&
+      lane.calls.empty() || (has_cpu && !peer.slow && lane.calls.size() < kMostCalls &&
                              SystemClock().Steady() - lane.calls.back().started_at > kLateAfter);
   if (stopped_ || !may_start) return;
   Jobs jobs;
