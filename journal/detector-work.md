@@ -40,3 +40,9 @@ them all, and then gained one span for each pass. Only reports that the leader l
 A pause must hold within 2 s even if the leader is frozen or cut off just then. Pushing it quickly can't promise that. So
 plans expire 1.9 s after the leader last read the policy from etcd. The price is that an election in etcd stops marking
 for a second or two.
+
+## Listing only its own hosts
+
+Each detector listed every site's pieces, ten times a second until all had sealed, so its work grew with the estate. It needs the other hosts only to know when their reply
+trials are in. Waiting for its own hosts alone would always miss the same late sealers. So it now names its hosts, and each collector adds how many seals it holds for each span. The detector
+starts when a site's sum is as high as for the span before. That sum doesn't depend on which collectors hold the copies. A detector still holds the whole catalog.

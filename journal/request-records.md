@@ -69,7 +69,7 @@ Every detector read and decoded every server's reply trials, so that work grew w
 that its hosts call does not help, since a few hundred hosts call nearly all of them. Having collectors decode and filter would put the decoder on
 their path. Instead the agent writes a table for each client address, and a collector indexes those once and hands out the bytes. Each trial
 crosses the network twice, once from each copy, however many detectors there are. The price is that a piece which no single collector holds whole gives
-no trials, which costs power and biases nothing. Each detector still lists every site's pieces.
+no trials, which costs power and biases nothing.
 
 ## A hot host
 
@@ -82,6 +82,19 @@ times outputs in the law's window. With a trial on each of 12,000 requests a sec
 
 The simulator does not make 11 million requests a second in real time, even when encoding runs beside it. A run of 150 s did not end within its time limit.
 Before the two fixes, on cold memory, a run of 90 s took 11.4 cores and found 71% of due calls with none false.
+
+## At full pace
+
+`bench pipeline --beforehand` simulates first, under an engine of its own, and then sends in real time. That showed what the slow sender had hidden.
+
+| cores, in single runs on a quiet machine | collectors | detectors | all | the detectors' lag at the end |
+| --- | --- | --- | --- | --- |
+| "Give a large estate several shards on each controller", 12 cores, 60 s | 2.9 | 5.2 | 8.8 | 4.9 s |
+| "Pass shares through the leader in runs of bytes", which has the second market, 10 cores, 75 s | 2.3 | 5.9 | 8.7 | 46 s and rising |
+| The same, with 2 million connection records a second and nothing else, 45 s | 1.2 | 3.1 | 4.8 | 5.7 s |
+| 0.2.0 on as many records | 0.9 | 1.5 | 3.0 | 3.2 s |
+
+In the second run the detectors finished three quarters of the spans, so they needed about 8 cores. In the first, filling lag histograms had 22% of their samples, `malloc` 9%, fitting 8% and betting 6%.
 
 ## 0.2.0's figures, for comparison
 

@@ -54,6 +54,8 @@ only the one claim that it counts in advance needs dividing, and that is what th
 
 ## Storing what changed
 
+This was the first design. [what-changed.md](what-changed.md) has the one that replaced it.
+
 A version is now a list of parts and one shared catalog, and a shard with no news stores nothing. Each part is still compressed against an earlier whole one, so a read takes at most two
 files for each shard. State is still written whole for a shard at each of its saves. Differences were not tried: while edges are being found, every open test changes in every span.
 
