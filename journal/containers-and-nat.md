@@ -67,3 +67,7 @@ The old code failed the original test once in 450 runs, three at a time on two c
 The opposite race showed in a fault run. An agent that had been frozen for 1.75 s gave 3 of 2,569 masqueraded connections the port of a later connection with the same tuple.
 Marking such spans incomplete was rejected: with ports drawn at random, 1,000 short connections a second would by our estimate spoil most spans, even when read within 10 ms.
 So an entry keeps the translation before it, and the time of the change. Only a tuple that is used three times before its first event is read can still be misnamed.
+
+That change made unanswered calls keep their container's address, about 190 in one fault run. Every entry was now looked up by its connection's later packets. That drains the kernel's list
+of unused entries, so the next unused one goes at once: an unanswered SYN's. A small program showed it. In a full table of 16,384 with 499 busy entries, all 1,999 that were never looked up had gone
+1,000 insertions later, and none if each was looked up once. Without busy entries none went, so our first try at this showed nothing. A new entry is now looked up as soon as it is stored.

@@ -84,6 +84,8 @@ RIPPLE_INLINE void StoreTranslation(struct TranslationScratch* scratch) {
     scratch->value.changed_ns = bpf_ktime_get_ns();
   }
   bpf_map_update_elem(&translations, &scratch->key, &scratch->value, BPF_ANY);
+  // A full table drops an entry that was never looked up at once, and an unanswered SYN's would be one.
+  bpf_map_lookup_elem(&translations, &scratch->key);
 }
 
 // For a packet that the host is sending or forwarding. The tracker's entry is still on it.
