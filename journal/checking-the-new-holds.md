@@ -109,3 +109,11 @@ These are from 24 runs of 120 to 300 s on one build, up to nine at once on a vir
 | complete spans matched to the wire | 3,220 |
 
 Each of the 28 flaws in `tools/broken_builds.py` has been caught.
+
+## The input with a handshake before each request
+
+It once gave no verdict in seven minutes, and once lacked a true edge. The first is how it works: it waits 420 s for a false edge before it judges, so any limit of seven minutes ends it first.
+In ten runs that we watched, the two true edges took 39 to 64 s and 73 to 133 s, and two more runs of the whole input passed.
+
+The miss comes back when the lab shares one core with six busy loops, much as it did at a load average of 350. Its one client waits for each answer, so the traffic fell to 10 requests a second. That earns a hold every 5 s,
+while the waits for the core are longer than a hold. Nothing was proved in 300 s, and both calls were listed as seen. We changed nothing, since the budget is the limit.
