@@ -363,7 +363,7 @@ def is_caught(name: str, folder: Path, given: argparse.Namespace) -> bool:
     section = re.search(rf"^BROKEN {FLAWS[name].promise}.*\n((?: .*\n)+)", done.stdout, re.MULTILINE)
     breach = section and re.search(rf".*(?:{FLAWS[name].breach}).*", section[1])
     if done.returncode != 0 and breach:
-        print(f"caught {name:<21}{breach[0].strip()}", flush=True)
+        print(f"caught {name:<22}{breach[0].strip()}", flush=True)
         return True
     print(f"MISSED {name}, with exit code {done.returncode}\n{done.stdout}{done.stderr}", flush=True)
     return False
