@@ -71,3 +71,67 @@ No `reaches` or `precedes` claim was false there, or on the trap meshes and four
 
 The stage was to add at most a third to the CPU time of the analyzers and the mapper. By `perf`, it adds about three quarters after half an hour, since it goes on reading every owner's
 messages when the calls' tests have ended. It added 160% in the second hour before it stopped joining trials that no test needs, and rehearsed less in mature tests.
+
+## Second design: probes
+
+Everything above describes the first design, which "Follow a bet back along its chain, by the names of the requests" replaced. Its tests of "origins" are in that commit's parent.
+
+### What was missing
+
+These are shares of all 5,872 true `reaches` of `generate --services 400 --hosts 150 --rate 100000 --seed 101`, counted from the mesh file.
+
+| class | share |
+| --- | --- |
+| direct | 34.1% |
+| used less than once in 50 s, which a day's marks can hardly prove | 10.8% |
+| three calls or more | 22.3% |
+| two calls, and the caller shares each of its hosts with another caller | 8.2% |
+| two calls, and over 3% of the link's calls are background calls | 4.2% |
+| through a shared process | 1.8% |
+| other chains of two calls: all that the first design could see | 18.7% |
+
+So no tuning of the first design could reach 60%. Only names tell two callers on one host apart, or go deeper.
+
+### Options
+
+| option | verdict |
+| --- | --- |
+| Send labels forwards with every request | Not built. It costs about 4 MB a round at full size for ever, and most marks fall on requests with no open question |
+| Join sampled hops in the mapper | Not built. A sample that suits a busy link misses a rare caller, and the join crosses shards |
+| Trace passively, and flip coins only for show | Not built. The claim would not rest on its coins |
+| Trace by the last input within a millisecond or two | Not built. It would suit busy services, but each slow step mislabels a call, and those add up within a day |
+| **Send each bet backwards** | Built. Only bets that scored travel, and a probe is due in just one span, so nothing needs to remember which have been counted |
+
+The bets are now the core's, so the chains' own tester went.
+
+### What it gained, and what soundness took back
+
+Indirect `reaches` found on `generate --services 120 --hosts 45 --rate 30000 --seed 2`, of 977. The market changed between the groups of rows.
+
+| design | 15 minutes | 30 minutes | 2 hours | 4 hours |
+| --- | --- | --- | --- | --- |
+| origins | 20 | | | 60 |
+| probes, trusting any call that is never seen in idle time | 19 | | 145 | |
+| the same with the new market | | 92 | | |
+| … learning from all calls / scoring only the first call / both | | 97 / 96 / 99 | | |
+| … with all three mends below, and no crowds | about 10 | 18 | | |
+| … without the cut at 5 ms / the rule on replies / the vouching / all three | 11 / 12 / 23 / 41 | | | |
+| … with crowds, and chains held to half of the budget | | about 20 | | |
+
+The unmended probes had 60.9% of all `reaches` after 2 hours on seed 1, where origins had 54.6% after 4. On seed 2 they had 47% with the new market, against 35.8%.
+Asking for 32, 4 or 1 proofs' worth of marks gave 47.0, 46.4 and 46.3% there. The first took a fifth of a settled mesh's budget, so it is now 2.
+
+No trap, random trap or generated mesh had fooled that version. An independent attempt did so within half an hour, with ordinary set-ups.
+
+| scene | the wrong assumption | mended by |
+| --- | --- | --- |
+| `job-behind-request`, `job-behind-reply` | Only a request brings other work. But the held request's own call moves a job at a shared queue, and the job's reply comes back | A call after any next input can only lose |
+| `submit-and-poll` | Leftover work shows in idle time. It may always fall in the next request | A lone request ends at a call that follows no input within 5 ms |
+| `timer-behind-balancer` | A timer's gaps repeat. Behind a balancer they are multiples | Holds must vouch that requests lead to the callee |
+| `chore-called-back-later` | A call during any request is some request's, if such calls never come in idle time | Calls in a crowd of requests are not traced, even to their own service. On the demo that cost 9 of 18 chains at 5 minutes |
+
+Counting a sham's losing calls after the next request too was tried first. It gave 20 chains at 30 minutes against 18, which is no difference, though we had expected it to be the main loss.
+
+**Still unsolved:** other work that calls one of the handler's own callees within 5 ms of a request, nearly every time. Three such scenes gave a false `reaches` or `precedes` in 7 to 26 minutes.
+A call made while the lone request is still being held is surely not its own, and that is the check to try next. The vouching costs most, and it is done on each host apart, from lone requests alone. Sharing it
+between a service's hosts, or taking it from the core's test of the same thing, should win much of the loss back.

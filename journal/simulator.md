@@ -150,3 +150,31 @@ average was 50 to 90, so only figures in one cell's row were taken side by side,
 **Both targets are out of reach.** A full-size hour is 36 billion requests at 0.6 µs or more for the traffic alone, which is 11 minutes on 32 cores if they scaled perfectly,
 and they never have. A day of the twentieth is 8.6 billion at 0.3 to 0.4 µs on three threads, or 15 to 20 minutes if the sites were even. Neither was run. Going further means giving
 up exact queues, as rejected above. In the first 180 s the engine took about 60% of all CPU time, a third of it in fitting lag laws.
+
+## Another try at speed
+
+The aims were again a day of the twentieth, and a full-size hour, in 15 minutes each. **Both were missed.** The machine's load average was 40 to 260, so only CPU times mean anything.
+
+The first 300 s of the twentieth took 57 CPU seconds: 17.5 for the traffic, 4.6 for making the hosts' input, 20.6 for the engine, 6.6 for the allocator and 2.1 for protobuf. The first 15 s at full size took 250.
+
+| | allowed | measured |
+| --- | --- | --- |
+| the twentieth, traffic on three even threads | 310 ns a request | 580 to 780 ns |
+| the twentieth, the mapper's one thread | 10.4 ms a simulated second | 8 ms |
+| full size, everything on 32 cores | 800 ns a request | 1,600 ns |
+
+Even the demo mesh, which fits in the cache, needs 190 ns a request. So no tuning gives more than a factor of three on a third of the time. Each change below ran beside its rival, replaying the same plans.
+
+| change | result |
+| --- | --- |
+| mimalloc with huge pages, for the whole run | 24.5 CPU seconds against 27.8, and 12.4 against 13.8. Kept, and the program no longer restarts itself |
+| jemalloc with huge pages / mimalloc without / the C library with larger caches | 25.2 / 26.5 against 27.8; 13.2 against 13.8 |
+| a link's rule, payer and credit in one cache line, fetched ahead | 582 and 651 ns against 787 and 842, with the same records. Kept |
+| writing the log past the cache, by streaming stores | 777 and 777 ns against 741 and 785. We had guessed that the log's 6 MB a second was flushing everything else |
+| prefetching the log as non-temporal | 689 and 786 ns against 582 and 651 |
+| `-O3` with the hot files compiled as one | 767 and 769 ns against 741 and 785 |
+
+Two larger designs were worked out and not built. Drawing each call tree ahead on other threads would leave about 80 ns a request in order of time, which just fits the day, but it saves no CPU time where cores are shared.
+Deciding shams afterwards would spare an event for a fifth of the requests, but needs a second copy of every budget, and a slip there would bias the coins.
+
+Most of the engine's cost is for each channel and span, not for each request. A fifth of the rate costs over half as much, so quiet meshes are no cheap source of long runs.

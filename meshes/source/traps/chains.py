@@ -149,7 +149,8 @@ def timer_behind_balancer(s: Scene) -> None:
     """a reaches b: g's timer does, in step with requests whose gaps on each of a's hosts are uneven."""
     s.client(call("a"), arrivals="periodic", rate=10)
     s.service("a", "145", call("g", reuse=1))
-    s.client(call("c", reuse=1), call("b", reuse=1), on="2", process="g", arrivals="periodic", rate=10, phase_ms=3)
+    chore = [call("c", reuse=1), call("b", reuse=1)]
+    s.client(*chore, on="2", process="g", arrivals="periodic", rate=10, phase_ms=3)
     s.service("g", "2", work(10))
     s.service("c", "3")
     s.service("b", "3")
