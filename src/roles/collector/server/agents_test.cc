@@ -160,14 +160,17 @@ TEST_F(Agents, ShowTheirHealthAndLoad) {
   pb::AgentHealth health;
   health.set_overruns(3);
   agent_.uplink().SetHealth(health);
-  agent_.SendSpan(span_);
-  ASSERT_TRUE(Acknowledged());
-  const std::vector<pb::AgentState> agents = controller_.Agents();
+  // Only the collector that the agent is with counts, and it may have moved there after its last span.
+  std::vector<pb::AgentState> agents;
+  SpanId span = span_;
+  ASSERT_TRUE(Eventually([&] {
+    agent_.SendSpan(++span);
+    if (Acknowledged()) agents = controller_.Agents();
+    return !agents.empty() && agents[0].last_sealed_span() == span && agents[0].records_per_s() == 12;
+  }));
   ASSERT_EQ(agents.size(), 1);
   EXPECT_EQ(agents[0].host(), "h0");
   EXPECT_EQ(agents[0].health().overruns(), 3);
-  EXPECT_EQ(agents[0].last_sealed_span(), span_);
-  EXPECT_EQ(agents[0].records_per_s(), 12);
 }
 
 TEST_F(Agents, ReportOnlyForTheHostInTheirCertificate) {
