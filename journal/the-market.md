@@ -57,8 +57,8 @@ The first one left `waits` 6 points behind the study after an hour. Figures here
   quarters. A rule that is alone loses little, and the kernel's one count does the ranking across hosts.
 - **The odds were a wrong guess.** By arithmetic a sharp mark is worth 4.4 nats at 1/32 and 3.7 at 1/16, which should have been a point. It was not measurable.
 - Limiting chains cost 3.3 points of `reaches` after an hour, and won back 1.6 of calls and 1.7 of waits. Calls are the main job.
-- **Ranking by value alone failed on real software.** On a crowded machine the real stack stuck at 34 of 41 calls, where the first market had reached 37 in three minutes on a less crowded one. The missing calls all came from services with six marks a
-  minute, which were being spent in full while 15 waits were proved. The likely cause is that noise makes a call's test weak, so that a sharp wait outranks it. For its first half hour a call now outranks every wait, and a wait gets half of the budget.
+- **A wrong guess about real software.** On a crowded machine the real stack stuck at 34 of 41 calls, while its quiet services spent their whole budgets and 15 waits were proved. Noise makes a call's test weak, so a sharp wait outranked it, and
+  that looked like the cause. It was the load: side by side, the first market gave 26 calls and this one 27. The change was kept, since calls are the main job: for its first half hour a call outranks every wait, and a wait gets half of the budget.
   In the simulator that changed calls at 15 minutes from 73.3% to 73.5%, and waits from 32.3% to 27.5%. Raising the calls alone gave 73.6% and 32.0%, but on a quiet instance limits of 95% and 100% hardly differ.
 - **Weak waits on hot channels used a third of the whole budget.** On `generate --services 100 --hosts 38 --rate 50000 --seed 21`, in the second hour, waits asked for about 350 of its 1,000 marks a second. With no test of over 30,000 marks that fell to 50, and
   with none over 5,000 to 8. Waits after two hours were 50.4%, 51.9% and 51.7%.

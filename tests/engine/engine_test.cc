@@ -51,7 +51,7 @@ TEST(EngineTest, FallsIntoNoTrapWithEachHostInOneProcess) {
 
 TEST(EngineTest, TakesNoOtherWorkForARequestsOwn) {
   ExpectRecall(Load("meshes/chain-traps.json"), 30,
-               {.due_calls = 0.92, .waits = 0.72, .indirect_reaches = 0.4});
+               {.due_calls = 0.92, .waits = 0.68, .indirect_reaches = 0.4});
 }
 
 TEST(EngineTest, TakesNoCoincidenceForAWait) {
