@@ -46,14 +46,69 @@ the five meshes that fooled 0.2.0, seven random meshes, `--cloud`, and 12 seeds 
 | `requests` | 35 | 92 | 0 of 2,590 | 0 of 1,424 | 0 of 2,590 | none | 0 |
 | `connections` | 23 | 68 | 0 of 489 | none | 0 of 489 | none | 0 |
 
-The false `reaches` is the one above, and the false `waits` is the one below. Six runs with `--placebo` published nothing.
+The false `reaches` is the one above. The false `waits` came within a minute, from a job that gets ahead of a request in a queue. That is mended
+([late-waits.md](late-waits.md)), and its three scenes are in `meshes/source/traps/waits.py`. Six runs with `--placebo` published nothing.
 These counts are too small to show a rate of 1 in 10,000, and only 758 of the claims come from runs of 6 hours or more.
+
+## The second attempt
+
+This one was aimed at the parts that were new: probes along chains, routes, prompt and late waits, and relays. Each mend was attacked again.
+
+**Independent traffic at a shared queue did fool it this time**, for `waits`, `reaches` and `precedes`. And the plain race, which had passed the first attempt, gave false `calls` within a minute with every sensor.
+
+| false claim | scene | first seen after | the wrong assumption | the mend |
+| --- | --- | --- | --- | --- |
+| `calls`, `waits` | `overtakes-when-held`: neighbours get requests together, and share a database with one worker | 55 s | A hold can only postpone a door. But the neighbour's call overtakes the held one, and its reply comes early | A mark's outputs count whatever the doors do |
+| `calls` | `overlap-when-held`: housemates share a multiplexed connection | 310 s, 6 of 6 variants | A mark can't hide a stay. It made two calls overlap, so the reply was dropped as doubtful | After a mark, every possible reply is followed |
+| `reaches`, `precedes` | `job-behind-request`, `job-behind-reply`: a job queues behind a handler's call, with independent traffic | 425 s, 7 of 8 variants | Only a request can bring the mark back to other work | Any reply ends a step too |
+| `precedes` | two timers in one job | 90 s | A mark can only put the next input later | A call after that input can still make a bet lose |
+| `reaches`, `precedes` | `submit-and-poll`, `timer-behind-balancer`, `chore-called-back-later`, and a job in the same bursts as the requests | 55 to 1,625 s | Work that is never seen in idle time belongs to the request. A balancer also hides a timer, by making its gaps multiples of the period | Holds must show that requests lead to that callee, and a call must come within 5 ms of an input. No call is traced in a crowd of requests |
+| `waits` | `job-among-log-calls`: handlers log to b, and a job calls b and takes the worker, with independent traffic | 890 s | Some calls that are made for requests vouch for all. The first mend asked that most replies move an answer, but a reply that the law doesn't fit scores 0 and never loses | Both laws must cover most of the calls |
+| `waits` | `answer-overtakes-job`, `handshake-ahead-in-queue` | 355 s, 905 s | An answer that is missing from its place was held. It came early | The prompt law is flat up to its peak, and replies with a sequel are left out |
+
+Two mistakes recur. One is to forget that **the absence of a held message is a signal too**: it lets other work go sooner. The other is to check something for a callee as a whole, and then trust it of each call.
+
+### What did not
+
+- Relays, with handshakes, neighbours and a job in the quiet service's process. This is a weak test: the owner has one service, so none of its calls can be false as `calls`.
+- The weights that routes give to wins, against doors that come in storms or take turns with the requests (16 variants).
+- With `connections`, a local client that calls b both beside a and after it (16 variants, which published nothing at all).
+- A job that starts during a request of a minute, and leftover work that is rare among a handler's calls to the same callee.
+- Removal: 6 scenes for 100,000 s with each sensor, whose calls turn pooled or rare, move to a housemate, or cross clock jumps. No true edge went. These ran before the mends.
+- `--placebo`: 15 runs of 14 hours in all, with each sensor, published nothing.
+
+### Counts
+
+These are false claims of published ones, over all the builds from before the first mend to after the last. Scenes recur, so the claims are not independent, and they are too few to show a rate of 1 in 10,000.
+The random scenes came from two throwaway generators, which favour single workers, jobs in a service's process, steady lags and requests in step. They ran for 20 to 60 minutes each.
+
+| scenes | sensor | runs | `calls` | `waits` | `reaches` | `precedes` |
+| --- | --- | --- | --- | --- | --- | --- |
+| random | `owners` | 55 | 0 of 5,738 | 0 of 2,805 | 4 of 6,256 | 0 of 1,628 |
+| random | `requests` | 15 | 0 of 978 | 0 of 522 | 0 of 978 | none |
+| random | `connections` | 11 | 0 of 171 | none | 0 of 171 | none |
+| written to fool it | `owners` | 142 | 14 of 1,464 | 40 of 938 | 72 of 1,591 | 26 of 193 |
+| written to fool it | `requests` | 17 | 30 of 342 | 8 of 192 | 30 of 342 | none |
+| written to fool it | `connections` | 7 | 4 of 40 | none | 4 of 40 | none |
+
+Every fault was found by reading the code. The random scenes found none that was new, and missed the false `calls` even before it was mended. So a clean random run says little.
+After the mends, no run gave a false `calls`.
 
 ## What remains
 
-- **`meshes/unsolved-traps.json` gets a false `waits` within a minute.** A job in a's process sets off a request to a, calls b, and then takes q's only worker just before
-  that request needs it. Holding b's reply really does delay a's answer, and the records look like those of a handler that calls b and then q. It fooled 6 of 8 variants.
-  A sound test would race each hop, from b's reply to the call to q and from that same call's reply to the answer. It would lose many waits in the middle of a handler.
+These four scenes **still get a false claim**, in an hour with the default sensor. In each, other work is locked in step with the requests, to within a few milliseconds, and calls one of the handlers' own callees.
+
+| false claim | scene | seeds of 3 |
+| --- | --- | --- |
+| a `reaches` b | A user submits work to g, and polls through a 60 ms later, at 2 or 5 a second. g answers the first at once, and calls c and then b after 65 ms. The poll calls c too, and takes 20 ms | 3 |
+| c `precedes` b | g has one worker, which it keeps for 62 ms after answering and then for a call to c. The user's next request comes after 60 ms, waits for that worker, and calls b. Other requests call c | 3 |
+| a `reaches` b | `timer-behind-balancer` with a on five hosts, g's timer at a phase of 4 ms, and a handler in g that calls c too | 3 |
+| a `waits` for b | `job-ahead-in-queue`, with a handler that first calls b and doesn't wait. The job makes half of the calls | 1, or 2 if that call takes 1 ms more |
+
+They have one root: holds show that *some* calls to a callee are made for requests, and the engine then trusts each call that comes at a likely time. A sound rule would have to test each hop of the one chain, as routes do.
+
+These were not mended either, or can't be tested here:
+
 - A sequel is noticed only if it follows its reply within 300 µs, and only on a channel that is quiet enough for that to stand out. A retry after a pause could still pass for a wait.
-- A job that is called back after its own call was answered, as through a broker, is not recognised.
 - On a host with one service, traffic with servers outside the catalog is assumed to bring no mark back. The simulator can't test that.
+- The simulator has no shared processor, lock or connection pool within a host, so nothing here tests a mark that passes through one.
