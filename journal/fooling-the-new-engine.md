@@ -96,7 +96,7 @@ After the mends, no run gave a false `calls`.
 
 ## What remains
 
-These four scenes **still get a false claim**, in an hour with the default sensor. In each, other work is locked in step with the requests, to within a few milliseconds, and calls one of the handlers' own callees.
+These four scenes, in `meshes/unsolved-traps.json`, **still get a false claim** in an hour with the default sensor. In each, other work is locked in step with the requests, to within a few milliseconds, and calls one of the handlers' own callees.
 
 | false claim | scene | seeds of 3 |
 | --- | --- | --- |
