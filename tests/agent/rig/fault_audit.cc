@@ -2,6 +2,7 @@
 
 #include <net/if.h>
 
+#include <atomic>
 #include <csignal>
 #include <random>
 
@@ -22,6 +23,7 @@ using ripplemesh::VisitNode;
 // Requests take under half of the budget, since they would take each credit before a reply could.
 constexpr uint32_t kRequestOdds = 300;
 constexpr uint32_t kReplyOdds = 6000;
+constexpr int kEnoughPrimers = 22;  // two go ahead of each held packet
 constexpr Micros kLease = 50 * kMillisecond;
 constexpr int kKeepAliveWeight = 100;  // a connection then has 50 requests, on average
 constexpr Micros kDowntime = 120 * kMillisecond;
@@ -87,13 +89,16 @@ FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
   ripplemesh::WireAudit audit(
       {{Rig::kPort, ripplemesh::WireAudit::Protocol{.request_bytes = kLoadRequestBytes}}});
   const std::string filter = fmt::format("tcp port {}", Rig::kPort);
+  std::atomic<int> request_primers = 0;
+  std::atomic<int> reply_primers = 0;
   std::optional<Capture> client_side;
   std::optional<Capture> detours;
   VisitNode(TestNetwork::kClient,
             [&] { client_side.emplace(filter, [&](const Segment& seen) { audit.AddFromWire(seen); }); });
   VisitNode(TestNetwork::kServer, [&] {
-    detours.emplace(filter, [&audit, wire = static_cast<int>(if_nametoindex("wire"))](const Segment& seen) {
+    detours.emplace(filter, [&, wire = static_cast<int>(if_nametoindex("wire"))](const Segment& seen) {
       if (seen.ifindex != wire) audit.AddDetour(seen);
+      if (seen.cut) ++(seen.to.port == Rig::kPort ? request_primers : reply_primers);
     });
   });
   ripplemesh::TimerProbe probe;
@@ -112,6 +117,10 @@ FaultAuditResult RunFaultAudit(const FaultAuditOptions& options) {
     faults.push_back(Inflict(rig, kSignals[i % kSignals.size()]));
   }
   SleepFor(kSecond);
+  // How many holds the faults left time for depends on the coins, and on how late the machine's timers run.
+  rig.Await("enough holds to audit", [&] {
+    return reply_primers >= kEnoughPrimers && (request_primers >= kEnoughPrimers || !options.prompt_clients);
+  });
 
   FaultAuditResult result{.load = load.Finish()};
   result.capture_drops = client_side->Finish() + detours->Finish();
