@@ -42,3 +42,8 @@ Stalls are too rare to predict each other: three in 30 s of probes is already a 
 We chose the last rule. One release in 360 may be over 1 ms late, and beyond that a host makes fewer trials, down to an eighth. It is a refusal by degrees, and gives up a fifth of the holds on these machines, which the
 figure for refused time doesn't show. We prefer it to refusing outright because every host goes on finding its edges. The skipped trials are counted as `late_timers` in `ripplemap_agent_decisions_total`.
 The constants were chosen on this one trace.
+
+## The check
+
+A later run on 30 other machines, with that rule, refused for 0.66% of the time. But 16 of 32,455 holds passed 5 ms, which is 4.9 in 10,000, so **the target is still missed.** Five of the 20 hosts had all of them, and eight lasted
+over 10 ms. A run without the rule had 4 in 14,990, on different machines, so we can't say that it helped. We keep it on the strength of the replay alone. On machines that share their cores, we know of no way to meet both targets.

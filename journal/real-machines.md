@@ -245,3 +245,20 @@ packet, so the network's jitter was in every lag. A request's own arrival has no
 - **The map had 235,000 unexplained entries,** and was 71 MB of JSON. In the rehearsal, a third of such entries were the idle connections of the tunnels between the machines. Those grow with the square of the
   machines, so they probably made most of this.
 - **Judging took 14 minutes** on a loaded machine. The checker's own statistics call `powl` for every cell.
+
+## 30 machines, with holds that can end early
+
+The breach above is [traced and mended](ending-a-hold-early.md). This run had 120 services, 22 of them multiplexed, on 20 one-core hosts at 3,000 requests a second (`--seed 101`), for 900 s. Every host was captured. Four servers lost power in turn,
+among them each controller's, and a site was cut off for 45 s.
+
+| | |
+| --- | --- |
+| promises | all kept, over 2.6 million requests and 32,455 holds |
+| holds that ended early for a follower | 3 |
+| holds over 5 ms | 16, each [in a stall of the machine](late-releases.md) |
+| time that agents refused to hold | 0.66% |
+| due / all calls | 89.8 / 33.4%, and none false |
+| the same, simulated with `--cloud --jitter-ms 3.5` and no faults | 95.4 / 38.9% |
+| acknowledgements and publishing resumed within | 0.4 and 4.0 s |
+
+The whole gap in due calls is the seven whose callers share a process. The simulator proved all seven and the real run none, and we did not trace why. Services with an owner of their own had 96.0%, against 95.0% simulated.
