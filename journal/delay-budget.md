@@ -49,3 +49,9 @@ gives loopback an alternative name. No file, with that name present, now means a
 Reply holds single out one client. In 0.2.0 a quiet service that called a busy database was delayed on 33% of its requests.
 Each client address now has a credit in the kernel, which earns a fiftieth of a hold for each request. In a toy model, this cost one point of recall after a day
 (96% against 97%) and seven after 15 minutes; holds on calls, from the caller's own budget, are there to win some of that back.
+
+## Two accounts for one container
+
+In a fault run with containers (seed 213), a restarted agent held a request of a service whose lowered budget was long spent. It did so just when an empty account would first have allowed it. An account was named after a listener in the
+kernel's plan. That is the published port until the agent has seen it translated, and the container's own socket afterwards, so one instance had two accounts and a restart could change between them. Accounts are now named after the catalog's listeners.
+We found this by reading the code, and a packet test covers it.

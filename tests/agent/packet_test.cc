@@ -350,6 +350,17 @@ TEST_F(PacketTest, AnInstanceKeepsItsAccountWhileItKeepsAListener) {
   EXPECT_EQ(path_.instance().account.requests.in_window.seen, 1000000U);
 }
 
+TEST_F(PacketTest, AnInstanceHasOneAccountWhetherOrNotItsContainerIsKnown) {
+  pb::HostPlan listed = Rig::Plan(0, 0);
+  listed.mutable_instances(0)->mutable_listeners(0)->set_address(TestNetwork::kServerV4);
+  pb::HostPlan inside = listed;
+  inside.mutable_instances(0)->mutable_listeners(0)->set_address("172.17.0.2");
+  const std::vector<uint32_t> account = LoadPlan(inside, listed, path_.programs());
+  LoadPlan({}, path_.programs());  // as after a restart
+  EXPECT_EQ(LoadPlan(listed, path_.programs()), account);
+  EXPECT_EQ(LoadPlan(inside, listed, path_.programs()), account);
+}
+
 TEST_F(PacketTest, ALineThatIsDownLosesNoPacket) {
   AllowHolds(kEven, 0);
   ShellIn(TestNetwork::kServer, "for lane in $(seq 0 7); do ip link set rmap-line$lane down; done");

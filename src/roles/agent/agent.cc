@@ -203,7 +203,7 @@ class Agent {
 
   void LoadPlanForKernel() {
     const pb::HostPlan plan = translations_.ForKernel();
-    instance_counts_.SetPlan(translations_.plan(), LoadPlan(plan, programs_));
+    instance_counts_.SetPlan(translations_.plan(), LoadPlan(plan, translations_.plan(), programs_));
     owners_.SetPlan(plan);
   }
 

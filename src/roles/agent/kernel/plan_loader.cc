@@ -102,14 +102,16 @@ class Accounts {
 
 }  // namespace
 
-std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, Programs& programs) {
+std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& listed, Programs& programs) {
   Accounts accounts(programs);
   std::vector<uint32_t> ids;
   Table<Listener, uint32_t> listeners;
   Table<RuleKey, TrialRule> rules;
   for (const pb::InstancePlan& instance : plan.instances()) {
     const std::vector<Listener> sockets = ParseSockets(instance.listeners());
-    ids.push_back(sockets.empty() ? 0 : accounts.Take(sockets));
+    std::vector<Listener> names = ParseSockets(listed.instances(static_cast<int>(ids.size())).listeners());
+    names.insert(names.end(), sockets.begin(), sockets.end());
+    ids.push_back(sockets.empty() ? 0 : accounts.Take(names));
     for (const Listener& socket : sockets) listeners[socket] = ids.back();
     if (!sockets.empty()) AddRules(instance, ids.back(), rules);
   }
