@@ -129,3 +129,9 @@ improving the verdict, and took away its power to lose anything.
 
 The position of a damaged log must not be believed either, as one flipped bit in a term would block the cluster for good. So the reader now checks etcd's checksums, and stops at the first bad one.
 An operator is needed only if a real write is in the refused log alone. A refused disk is also no longer erased until the other voter's etcd has run for 5 s.
+
+## A restart during the others' election
+
+The test of a flipped letter failed once: the member served the damaged value. It had been etcd's leader, so at its restart the others had no quorum yet, and it resumed without comparing keys.
+It now waits up to 20 s while enough other members are up to elect a leader. The test always damages the leader, and passed 12 times in 12. Comparing later, once it serves, was not built:
+two members that had both resumed could each take itself for the damaged one.

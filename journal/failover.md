@@ -52,3 +52,27 @@ The HTTPS API could have demanded a revision too, which would break every script
 that agree. So `revision` is optional, and without it the server reads the revision first, then checks that the caller has not hung up, and commits only at that
 revision. In that order there is no gap: a change that the caller made after giving up either precedes the read, and then so does the hang-up, or fails the commit. A hang-up that
 never arrives defeats it. The page sends the revision that it shows, and not one fetched on the click, since that fetch could be the request that waits.
+
+## One lease in place of the challenge
+
+The challenge is gone: [control-promises.md](control-promises.md#a-deposed-leaders-plans) says why. A successor is now elected 2.0 to 2.3 s after most faults, whatever their kind. etcd's election timeout went from 1 s to 0.5 s, so that its
+election fits inside that wait.
+
+The benchmark now also cuts machines off, and a leader's machine has a collector, a detector and etcd's leader too. These have `--cuts --services 1000 --hosts 200 --rate 3e4 --faults 48`, at a load of 80 to 200, with data in memory:
+
+| seconds until a change was read: median, worst | two sites | three sites |
+| --- | --- | --- |
+| leader killed, 8 times | 3.0, 3.9 | 3.1, 4.0 |
+| leader frozen, 8 | 3.3, 4.1 | 3.1, 4.1 |
+| leader cut off, 8 | 3.3, 3.8 | 3.4, 3.9 |
+| another controller, 12 | worst 2.9 | worst 2.9 |
+| a collector and a detector, 12 | worst 1.2 | worst 1.2 |
+| longest wait for an acknowledgement, all 48 | 0.41, 0.60 | 0.41, 0.75 |
+
+The old code, with 500 hosts and two sites, took 3.0 s at the median and 4.0 s at worst in 24 faults. So closing the breach cost no time, and gained none.
+
+- **A read could wait a second for a silent controller.** If it met a version that was on the replicas but not yet in etcd, it waited for every answer. It no longer waits for one that is known to be failing.
+- **An earlier run of 36 faults had two of 11 s.** Both fell in a stall of the whole machine, which hit another benchmark at the same time.
+- **The 13.9 s on 1,000 machines does not time the failover.** The checker counts until a change that began after the fault is read, and at 4,000 services it pauses 20 s between changes. The true figure is unknown, but no higher.
+- **At 4,000 services on 1,000 hosts with 6 controllers,** nine losses of the leader took 3.4 to 6.6 s, and four of them over 5 s. Acknowledgements took up to 5.1 s. The load was 170 to 240, and threads waited for a CPU up to ten times as long as they ran.
+  The election still took 2.2 s, and the rest was loading, a round and a save. Keeping shards loaded across a change of leader would remove most of that, and was not built.
