@@ -76,3 +76,4 @@ The old code, with 500 hosts and two sites, took 3.0 s at the median and 4.0 s a
 - **The 13.9 s on 1,000 machines does not time the failover.** The checker counts until a change that began after the fault is read, and at 4,000 services it pauses 20 s between changes. The true figure is unknown, but no higher.
 - **At 4,000 services on 1,000 hosts with 6 controllers,** nine losses of the leader took 3.4 to 6.6 s, and four of them over 5 s. Acknowledgements took up to 5.1 s. The load was 170 to 240, and threads waited for a CPU up to ten times as long as they ran.
   The election still took 2.2 s, and the rest was loading, a round and a save. Keeping shards loaded across a change of leader would remove most of that, and was not built.
+  A second try with two sites, and the detectors at a low priority, met a load of 730. We stopped it after one fault, which took 13.8 s.
