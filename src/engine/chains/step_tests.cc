@@ -136,7 +136,7 @@ std::vector<StepTests::Wait> StepTests::FollowSteps(const Span& span) {
   for (const Period& pause : timeline.idle) {
     follow(pause, std::nullopt);
     if (lone == timeline.lone.end() || lone->start != pause.end) continue;
-    lone->end = follow(*lone, KeyOf(lone->service, true));
+    lone->end = follow({.start = lone->start, .end = lone->end}, KeyOf(lone->service, true));
     ++lone;
   }
   if (span.services.empty()) return {{{.start = 0, .end = until}}};
