@@ -62,3 +62,8 @@ On-demand parsing doesn't check what it skips, so a test cuts a map at every byt
 
 What remains is building 600,000 edges and 440,000 channels as messages. An arena or a stored index would cut that, and neither was tried:
 the API already answers from an indexed map, in 5 to 990 ms at that size.
+
+## On a running cluster
+
+Saved maps hid one cost. While a map is young a new version comes every few seconds, and a question about the newest waits until it is indexed. At 40,000 services (125,000 edges and 436,000 unexplained entries),
+the API's medians were 27 to 360 ms, but the worst of 20 was 3 to 12 s for most questions. Answering from the last indexed version would hide that, but a client that has seen a newer one elsewhere would go back. Indexing only the changed sections was not tried.

@@ -71,3 +71,6 @@ So an entry keeps the translation before it, and the time of the change. Only a 
 That change made unanswered calls keep their container's address, about 190 in one fault run. Every entry was now looked up by its connection's later packets. That drains the kernel's list
 of unused entries, so the next unused one goes at once: an unanswered SYN's. A small program showed it. In a full table of 16,384 with 499 busy entries, all 1,999 that were never looked up had gone
 1,000 insertions later, and none if each was looked up once. Without busy entries none went, so our first try at this showed nothing. A new entry is now looked up as soon as it is stored.
+
+With two busy loops and four copies of the tests on two cores, the whole suite then passed eight times, and the four tests of cluster IPs over 110 times each. Two runs failed for another reason: their helper script was swapped under them.
+A first version of the reply test failed once, after a stall of 50 s let TCP's retransmissions back off, so it now sends its reply by hand.

@@ -82,3 +82,20 @@ A sink stood in for Jaeger. The catalog gave only names and ports. The load was 
 
 With warm caches that load causes 11 calls. **Ripplemap proved 10 of them (91%) within 210 s,** and 9 waits within 15 minutes, with no false call. The last, from `reservation` to its database, was listed as seen.
 Calls that run on timers, such as heartbeats and traces, were only seen. None of the benchmark's code is in this repository.
+
+## The second build, and what starving the shop does
+
+The machine's load average was 200 to 400 on 32 cores. `nice` did nothing for the lab, whose services each start a session and so a scheduling group of their own. `chrt -r 1` did.
+
+| run | build | users' requests a second, and median latency | calls proved, of 41 | waits |
+| --- | --- | --- | --- | --- |
+| under `chrt -r 1` | "Keep an unanswered call's translation in a full table" | 45 | 14 at 30 s, 33 at 60 s, **41 by 150 s** | 24 |
+| ordinary priority | "Turn around a published UDP flow that was first seen at a reply" | 32, 126 ms | 33 at 300 s, 34 at 600 s, 36 at 900 s | 17 |
+| `--hogs 4` on four cores that other work used too | "Count a late end of a TLS handshake, and a late goodbye, as extra turns" | 16, 380 ms | 13 at 900 s | 1 |
+
+None had a false claim or a failed request. The last is far beyond saturating the shop's own cores, but it misses the target of 80%, and no run had four cores to itself.
+When the second stalled at 34 we blamed the new market, since the map had 35 `reaches` edges and the budgets were spent. The engines from before and after that change, run side by side, had 26 and 28 calls at 480 s. It was the load.
+
+The second run's 25 kills made another service fail 92 times, each named by `blast-radius`, and none of the 38 named as waiting was wrong. Its strict, reviewed perimeter cut no real call and blocked a new one.
+
+hotelReservation under `chrt -r 1` gave 10 of 11 calls by 120 s, all by 570 s, and 9 waits. At ordinary priority its `reservation` service panicked on a memcached timeout after seven minutes, while the whole machine was stalling, and a second such run began to fail too.

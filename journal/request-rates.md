@@ -20,4 +20,9 @@ On the real stack, the gateway then showed 46 a second, and 20 of the 24 servers
 - The gRPC server showed 51 for 28. Its packets showed why: the sensor knew a client's pings, but Python's client only answers the server's. Treating such a connection as HTTP/2 would
   double the chance of passing over another protocol's real messages, so the answer is only flagged as extra.
 
+A starved client takes over 50 ms between turns: at a median latency of 126 ms the gateway showed 40 for 32. So turns with the length of TLS 1.3's last handshake message, or of a goodbye, are extra
+however late. That is not enough at 380 ms, where it still showed 37 for 16.
+
+Unstarved, Chromium showed 46 a second for the gateway (44.6 in the users' log) and 30 for the gRPC server (29 calls). On hotelReservation, all Go and gRPC, the map gave 100, 97, 59 and 39 for services that get 100, 99, 60 and 39.
+
 Still wrong: a client that sends several real requests back to back on a new connection counts once for the first 13, and the goodbye of a long-lived TLS connection counts as one more.
