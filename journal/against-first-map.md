@@ -82,3 +82,15 @@ That points to a real effect credited to the wrong service, not to chance.
 - At 30 s, a95c445 is 0.4 points behind.
 - It uses more of the delay budget (81-83% against 74-77%), and holds more user requests more than once. Some of its gain may come from that.
 - Its false claims come earlier: six of its seven false `calls` by 470 s, against two of twelve.
+
+## 0.3.0 with probes, against 0.2.0 and the passive list
+
+These are single runs, side by side, of "Trace no call that is made in a crowd of requests" and a0a1b8f. The mesh has 200 services with health checks beside their pools, and the seed is 1461. `first-map` was not run.
+
+| due / all calls | 60 s | 120 s | 300 s | 900 s | false `calls` |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 14 / 4% | 26 / 7% | 46 / 13% | 71 / 23% | 7 of 219 |
+| 0.3.0 | 53 / 22% | 73 / 32% | 91 / 45% | 98 / 59% | 0 of 538 |
+| the passive list by owner, which has no evidence and no `waits` | 100 / 92% | 100 / 94% | 100 / 96% | 100 / 98% | 0 of 902 |
+
+So 0.3.0 passes 0.2.0's 15 minutes within 120 s, or 7.5 times sooner.

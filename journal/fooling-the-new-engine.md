@@ -112,3 +112,17 @@ These were not mended either, or can't be tested here:
 - A sequel is noticed only if it follows its reply within 300 µs, and only on a channel that is quiet enough for that to stand out. A retry after a pause could still pass for a wait.
 - On a host with one service, traffic with servers outside the catalog is assumed to bring no mark back. The simulator can't test that.
 - The simulator has no shared processor, lock or connection pool within a host, so nothing here tests a mark that passes through one.
+
+## Checks of the build with probes
+
+The build is "Trace no call that is made in a crowd of requests". None of these runs had a false claim. **The 30,000 claims from long runs were not collected,** for want of CPU time.
+
+| run | result |
+| --- | --- |
+| the four small meshes that had fooled 0.2.0, for 6 hours with each sensor | 76 claims |
+| the 200-service one, for 15 minutes with owners | 1,479 claims |
+| random traps for 15 minutes: seed 3 with owners, 4 with requests, 5 with connections | 1,245, 410 and 80 claims |
+| `generate --services 120 --hosts 45 --rate 30000 --seed 1451`, for 15 minutes | 98.5 / 71.8% of due / all calls |
+| … with `--cloud --jitter-ms 3.5` | 98.5 / 69.5% |
+| … with clocks up to 5 s wrong, drifts of 2,000 ppm and jumps of 2 s | 98.5 / 71.2% |
+| … with `--placebo` | nothing published |

@@ -132,6 +132,8 @@ No trap, random trap or generated mesh had fooled that version. An independent a
 
 Counting a sham's losing calls after the next request too was tried first. It gave 20 chains at 30 minutes against 18, which is no difference, though we had expected it to be the main loss.
 
+With every mend, seed 1 had 49.5% of all `reaches` after an hour, against 49.4% for origins. So the mends took back all of the first hour's gain. No longer run of it was finished, and the stage is 460 lines shorter.
+
 **Still unsolved:** other work that calls one of the handler's own callees within 5 ms of a request, nearly every time. Three such scenes gave a false `reaches` or `precedes` in 7 to 26 minutes.
 A call made while the lone request is still being held is surely not its own, and that is the check to try next. The vouching costs most, and it is done on each host apart, from lone requests alone. Sharing it
 between a service's hosts, or taking it from the core's test of the same thing, should win much of the loss back.

@@ -133,3 +133,5 @@ That comparison ran `meshes/agreement.json` for 180 s, once with `ripplemesh run
 | --- | --- | --- | --- |
 | Real processes | 27 | 37 | 48 |
 | Simulated | 29, 34, 37 | 43, 46, 46 | 55, 52, 53 |
+
+In 180 s of `meshes/agreement.json` on an early build of 0.3.0, `ripplemesh run` found 48 of the 77 due calls on a loaded machine, and three simulations found 52 to 55. None had a false claim.

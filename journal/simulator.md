@@ -177,4 +177,4 @@ Even the demo mesh, which fits in the cache, needs 190 ns a request. So no tunin
 Two larger designs were worked out and not built. Drawing each call tree ahead on other threads would leave about 80 ns a request in order of time, which just fits the day, but it saves no CPU time where cores are shared.
 Deciding shams afterwards would spare an event for a fifth of the requests, but needs a second copy of every budget, and a slip there would bias the coins.
 
-Most of the engine's cost is for each channel and span, not for each request. A fifth of the rate costs over half as much, so quiet meshes are no cheap source of long runs.
+Much of the engine's cost is for each channel and span, not for each request. Early in a run, 400 services at a tenth of the rate still cost about half as much, so quiet meshes are no cheap source of long runs.
