@@ -96,6 +96,6 @@ The machine's load average was 200 to 400 on 32 cores. `nice` did nothing for th
 None had a false claim or a failed request. The last is far beyond saturating the shop's own cores, but it misses the target of 80%, and no run had four cores to itself.
 When the second stalled at 34 we blamed the new market, since the map had 35 `reaches` edges and the budgets were spent. The engines from before and after that change, run side by side, had 26 and 28 calls at 480 s. It was the load.
 
-The second run's 25 kills made another service fail 92 times, each named by `blast-radius`, and none of the 38 named as waiting was wrong. Its strict, reviewed perimeter cut no real call and blocked a new one.
+The second run's 25 kills made another service fail 92 times, each named by `blast-radius`, and none of the 38 named as waiting was wrong. Its strict, reviewed perimeter cut no real call and blocked a new one. The first run gave the same, with 49 named as waiting.
 
 hotelReservation under `chrt -r 1` gave 10 of 11 calls by 120 s, all by 570 s, and 9 waits. At ordinary priority its `reservation` service panicked on a memcached timeout after seven minutes, while the whole machine was stalling, and a second such run began to fail too.
