@@ -75,6 +75,33 @@ marks now counted outputs at long lags, where no sham ever wins. Weighing each o
 Two cheaper mends were set aside. Requiring a ripple without doors as well would fail on a host that has both a door and an overtaking neighbour. Stopping a mark's outputs with the doors of
 another moment would lose the race's proof, which needs no estimate.
 
+## Result
+
+On fresh seeds at "Record what the race's mend cost", one run each, with `generate --services 120 --hosts 45 --rate 30000 --seed 9102`:
+
+| sensor | 15 minutes | 1 hour | target |
+| --- | --- | --- | --- |
+| `requests` | 68.1 / 41.7% | not finished; 78.6 / 48.8% at 30 minutes | 70 / 50% and 80 / 62% |
+| `connections`, `--pooling 0` | 55.3 / 33.8% | not finished | |
+| `connections`, `--pooling 0.1` | 4.5 / 2.9% | not finished | 65 / 45% in an hour |
+
+**The 15-minute targets are missed.** The old build was not run on this seed, and the table of steps predates both mends, so the gain of the final build is not known exactly. With `owners`, on seed 1, 29 of the 36 due
+calls from shared processes were proved in 15 minutes, against 26 before; other parts of the engine changed in between too. The code grew from about 850 lines to 1,420.
+
+No run above had a false claim. Nor did that build in 10 to 15 minutes of `traps`, `hard-traps`, `long-traps` and the five meshes that had fooled 0.2.0, with `requests` and with `connections`; of four of
+those five with `owners` too; of `route-traps` with each sensor; of `shared-traps` with `owners`; or of one random trap with `requests`. The traps had 1,201 `calls`, which is far too few to show 1 in 10,000, and no long run was made.
+
+On 30 real machines with one core each, none of the 7 due calls from shared processes was proved in 15 minutes, where the simulator proved all 7. That was not traced.
+
+What is still missing, from the tuning meshes:
+
+| class | why |
+| --- | --- |
+| Callers under 100 requests a minute: a third of all calls on seed 1 | They get two marks a minute or none, and without an owner no reply can be held at their cost. This is the largest obstacle to 50% and 62% of all calls |
+| Later calls made under about 5 times a second | A round takes 100 to 200 runs, so these need more than 15 minutes |
+| Calls behind a call to a neighbour in the same group, and all that follow them | The door always opens first. Clearing it once for each route, by holds on the neighbour, is the next thing to try |
+| Calls after slow work, or after a busy multiplexed callee | No leg is sharp, or no reply is sure |
+
 ## Pools under `connections`
 
 Take a host with a pool into its service N, and an outgoing pool. In one estate A calls N over a pool, perhaps by way of another host, and N calls B. In another A calls B after as much work of its own,
@@ -83,7 +110,7 @@ on seed 1 with `--pooling 0.1`:
 
 | doors | due / all at an hour | false on the trap meshes |
 | --- | --- | --- |
-| every pool | CONN1H | none |
+| every pool | 6.1 / 3.2 at 15 minutes; the hour was not run | none |
 | only pools within the host | 51.5 / 29.5 | 1 of 100 on `traps`, and 4 of 35 on `hard-traps`, in 15 minutes |
 | no pool | 70.6 / 42.6 | 7 of 115, and 21 of 54 |
 
