@@ -67,7 +67,7 @@ with `--services 1333 --hosts 500 --rate 5e6 --sites 1 --faults 18`:
 | 0.4 s | 1.34 s | 1.63 s | 3.46 s |
 | **1.5 s** | 0.18 s | 0.56 s | 0.88 s in 16 faults, then 1.57 s and 21.9 s |
 
-In the last, the sender itself was 7.8 s late, the load reached 213, and a separate run stalled at the same time. The final build, at a load that fell from 510 to 54, gave 1.40 and 1.41 s in its first two faults, and 0.42 to 0.83 s in the next six. The price is that every proof comes 1.1 s later. Sending channels before the seal would avoid that, and was not tried.
+In the last, the sender itself was 7.8 s late, the load reached 213, and a separate run stalled at the same time. The final build, at a load that fell from 510 to 54, gave 1.40 and 1.41 s in its first two faults, 0.42 to 0.83 s in the next six, and 1.11 s in the ninth. The price is that every proof comes 1.1 s later. Sending channels before the seal would avoid that, and was not tried.
 
 One of two sites at peak, 7.5 million requests a second, collapsed at a load of 150 to 460: waits grew from 5 to 112 s. That was the second row's build with far too little CPU, and shows again that overload feeds on itself.
 
