@@ -136,7 +136,7 @@ void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
   if (!upgrades) clients.StartWitnesses();
   ripplemap::SleepFor(upgrades ? kTimeForOlderEdges : kWarmUp);
   const Access access(live.cluster());
-  RecordEarlySpans(access, mesh, start, history);
+  AwaitRecovery(history, [&] { RecordEarlySpans(access, mesh, start, history); });
   Nemesis nemesis(live, disks, clients, history);
   std::list<ApiReader> api_readers;
   for (const auto& controller : access.config.controllers())
