@@ -63,3 +63,57 @@ Turning pings off was no option, since the witnesses time a failover with the pr
 
 **Slow judging.** `powl` was blamed, but the larger waste was that each claim was computed again in each version. With doubles, and each claim once, 30 versions of
 5,000 claims take 3.0 s of CPU instead of 36.6 s. The two changes were not timed apart, and the full-size run was not judged again.
+
+## What it found in the system
+
+The workload first had only 3 to 11 requests a run that waited behind a held one. With bursts on a multiplexed connection, and handshakes within a host, it has about 80.
+
+| found by | fault | outcome |
+| --- | --- | --- |
+| seeds 209 and 211 | One hold of 1 ms delayed 62 replies, 2.6% of the service's log. The held packet still counted against its socket, so Linux corked the later ones where the agent could not see them | Mended: a held packet is parted from its socket |
+| seed 210, containers | After a freeze of the agent, 3 connections in a complete span had the port from before NAT | Mended |
+| seed 213, containers | About 190 unanswered calls to a host that was cut off kept their containers' addresses | Mended |
+| seed 213, containers | After a kill, an instance began with an empty account, and passed its lower budget | Mended: it had had two accounts |
+| the test suite | An etcd member with one letter changed on its disk served the wrong value, if it came back during an election | Mended |
+
+## Tests that failed now and then
+
+The whole suite ran four times, at load averages of 60 to 350. Three of those were in a minimal Debian 12 with only the listed packages, where `scripts/demo` passed too,
+and so did the linters for scripts, Python and JavaScript.
+
+| test | cause | outcome |
+| --- | --- | --- |
+| the etcd test above | The product | Mended there |
+| the collectors' retention | By reading: an agent may pass over a slow collector, which then has nothing to expire | The records are made to reach it |
+| the agent's audit under faults | It wanted 11 holds on requests after a fixed sleep, and once had 9 | It waits for them |
+| the real stack | It found 28 of the 31 calls wanted at a load of 300, and 13 on two cores that other work shared. Less traffic did not help there, and a request then took 230 ms | **Not mended.** It needs cores of its own. Two idle cores were not tried. The other 76 tests passed on the shared two |
+
+## Broken builds
+
+32 of the 35 builds were judged rightly at once. In two more the breach was found, but others pushed it out of the verdict, which now lists the first of each kind.
+The third was `gaps-count-as-silence`, whose edge had not been proved before the gaps began. All three were then caught.
+
+## The runs
+
+No seed was run twice on one build. The load average was 60 to 500.
+
+| build | seeds | faults | outcome |
+| --- | --- | --- | --- |
+| before the review | 201, 202 | 130 | Kept |
+| with the new checks | 203 to 205 | 240 | Kept, but for 0.2.0's aiming in the upgrade |
+| with holds that end early | 206 to 208 | 405 | Kept. A first start of these, on a stale program, was stopped at once |
+| with bursts in the workload | 209 to 211 | 295 | All three broke a promise: see above |
+| "Part a held packet from its socket" | 212 to 215 | 316 | Seed 213 broke two: see above |
+| just before the freeze | 301 to 303 | 474 | Kept, with drills and an upgrade |
+| `short-day`, on two early builds | 1 | 383 | Kept, and each removed the vanished call |
+| **after the freeze,** "Leave room for the longest flaw's name" | 402, 405 | 603 | Kept, with an upgrade |
+| the same | 401, 403 | 109 | **No recovery in a minute.** The six promises were kept |
+| the same | 404 | 0 | The checker gave up on one late answer before the first fault. It now asks again |
+| **the last,** "Ask a collector again for the early spans" | 501 to 504 | 492 | Kept. Two ran in containers |
+
+Seeds 401 and 403 failed in the same minute, at a load of 450. Members of etcd that no fault had touched kept timing out, and a replaced one took about 65 s to join.
+We infer starvation, and did not prove it. The election timeout had been shortened that day, which may have added to it.
+
+The eight runs after the freeze checked 5,550,832 logged requests, 22,349 holds (1,455 on UDP, and 979 paid for by a caller), 479 times that an agent had to stop,
+1,533,780 acknowledged records, 413 claims, 475 versions and 2,288 complete spans. After one machine failed, acknowledgements resumed in 0.03 s at the median and 2.5 s at
+the worst. Publishing took 0.7 s and 12 s, or 4.9 s at the worst without the two failed runs.
