@@ -7,7 +7,7 @@
 namespace ripplemap::api {
 
 Arguments::Arguments(const std::vector<Parameter>& parameters, Query query, Caller caller)
-    : query_(std::move(query)), caller_(std::move(caller)) {
+    : query_(std::move(query)), caller_(caller) {
   for (const auto& entry : query_) {
     if (std::ranges::count(parameters, entry.first, &Parameter::name) == 0) {
       throw Error("there is no parameter \"{}\"", entry.first);

@@ -179,9 +179,10 @@ void Dispatcher::SetCatalog(std::shared_ptr<const Catalog> catalog) {
 
 void Dispatcher::AddBriefings(std::map<HostId, std::string> briefings) {
   const std::scoped_lock lock(mutex_);
-  for (auto& [id, briefing] : briefings) {
-    Host& host = hosts_.at(id);
-    host.briefing = std::move(briefing);
+  while (!briefings.empty()) {
+    auto briefing = briefings.extract(briefings.begin());
+    Host& host = hosts_.at(briefing.key());
+    host.briefing = std::move(briefing.mapped());
     host.briefing_serial = ++last_serial_;
   }
 }
