@@ -41,10 +41,13 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
     Wins& wins = wins_[BinOf(std::clamp(output.outputs[i] - at, 0, law.end() - 1)) / kBinsForWins];
     const double worth = std::max(0.0, weight + std::log(wins.won / wins.raced));
     counts.all += worth;
-    if (flip.coin.marked) continue;
+    counts.plain_all += weight;
+    if (flip.coin.marked && flip.coin.flipped()) continue;
     if (!finish)
       finish = race.doors.TripOf(input, message, flip.ready, horizon, output.channel->service).back;
     const bool won = output.outputs[i] <= *finish;
+    counts.plain_won += won ? weight : 0;
+    if (flip.coin.marked) continue;
     if (won && Scatter(uint64_t{message.name} << 32 | i) % kHandicap != 0) counts.kept += worth;
     if (!flip.coin.flipped()) wins = {.raced = wins.raced + 1, .won = wins.won + (won ? 1.0F : 0.0F)};
   }
@@ -101,7 +104,8 @@ bool RaceTester::NeedsHeldAnswers() const { return Information() > 0 && calls_st
 
 void RaceTester::Rehearsals::Fade() {
   constexpr double kKept = 0.75;
-  for (double* sum : {&inputs, &sham_wealth, &held, &fall, &squared_fall, &unraced_fall}) *sum *= kKept;
+  for (double* sum : {&inputs, &sham_wealth, &held, &fall, &squared_fall, &raced_fall, &unraced_fall})
+    *sum *= kKept;
 }
 
 // An input that came on time looks like one that came a hold earlier, and was held.
@@ -127,13 +131,14 @@ void RaceTester::Rehearse(const Race& race) {
     rehearsals_.held += held->all;
     rehearsals_.fall += fall;
     rehearsals_.squared_fall += fall * fall;
-    rehearsals_.unraced_fall += sham->all - held->all;
+    rehearsals_.raced_fall += sham->plain_won - held->plain_won;
+    rehearsals_.unraced_fall += sham->plain_all - held->plain_all;
   }
 }
 
 // In this span, above chance.
 double RaceTester::ExpectedWinners(const Race& race) const {
-  const double winning = rehearsals_.fall / std::max(rehearsals_.unraced_fall, rehearsals_.fall);
+  const double winning = rehearsals_.raced_fall / std::max(rehearsals_.unraced_fall, rehearsals_.raced_fall);
   return winning * rehearsed_law_ * static_cast<double>(race.input.inputs.size());
 }
 
@@ -146,7 +151,7 @@ double RaceTester::Information() const {
   const Rehearsals& sums = rehearsals_;
   if (!pair_.promising() || !pair_.law().adds_outputs()) return 0;
   if (sums.fall <= kStandardErrors * std::sqrt(sums.squared_fall)) return 0;
-  if (sums.fall < kLeastShareWinning * sums.unraced_fall) return 0;
+  if (sums.raced_fall <= std::max(0.0, kLeastShareWinning * sums.unraced_fall)) return 0;
   const double best_stake = sums.fall * sums.fall / sums.squared_fall / sums.inputs / 2;
   return std::max(NeutralCount() - sums.held / sums.inputs, best_stake / 2);
 }

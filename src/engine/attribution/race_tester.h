@@ -45,6 +45,9 @@ class RaceTester {
   struct Counts {
     double all = 0;
     double kept = 0;  // a sham's winners that the handicap leaves
+    // All, and the winners, whatever share wins at their lag.
+    double plain_all = 0;
+    double plain_won = 0;
   };
   // Sums over ordinary inputs, each counted as it was and as if it had been held.
   struct Rehearsals {
@@ -53,6 +56,8 @@ class RaceTester {
     double held = 0;
     double fall = 0;  // from `kept` to `all` if held
     double squared_fall = 0;
+    // The fall of the plain counts, with doors and without.
+    double raced_fall = 0;
     double unraced_fall = 0;
 
     void Fade();
