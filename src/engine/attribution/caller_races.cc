@@ -47,6 +47,8 @@ bool CallerRaces::UpdateQuestions(const pb::Briefing& briefing, const ChannelHis
   // then.
   const auto worth = routes_.Worth();
   follows_routes_ = std::ranges::any_of(questions_, [&](const auto& entry) {
+    // Exporters miss a few doors, and a route weighs each win for the many that were stopped.
+    if (sensor_ == Sensor::kConnections) return false;
     const auto& [callee, question] = entry;
     return question.call_open && (question.spans < kEagerSpans || span.span % kSpansForEachSearch == 0 ||
                                   worth.contains({KeyOf(callee, false), KeyOf(service_, true)}));
