@@ -25,7 +25,7 @@ struct Finding {
   template <typename... Arguments>
   void Breach(Micros at, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     const bool is_new = kinds.emplace(fmt::string_view(format).data()).second;
-    breaches.insert(is_new ? breaches.begin() + std::ssize(kinds) - 1 : breaches.end(),
+    breaches.insert(is_new ? breaches.begin() + (std::ssize(kinds) - 1) : breaches.end(),
                     fmt::format("at {}: {}", at, fmt::format(format, std::forward<Arguments>(arguments)...)));
   }
 };
