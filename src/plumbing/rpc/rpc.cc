@@ -1,7 +1,6 @@
 #include "plumbing/rpc/rpc.h"
 
 #include <absl/synchronization/mutex.h>
-#include <grpc/grpc.h>
 #include <grpc/support/log.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/security/credentials.h>
@@ -9,7 +8,6 @@
 #include <openssl/crypto.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <map>
 #include <mutex>
 #include <shared_mutex>
@@ -39,14 +37,7 @@ constexpr int kStreamWindowBytes = 4 << 20;
 // comes before any other use of OpenSSL.
 [[maybe_unused]] const int kOpenSslKept = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 
-// When its last object goes, gRPC may shut down on a thread of its own, which must not race with the static
-// destructors. Asking waits for a shutdown that has begun, and a new reference calls off one that has not.
-void SettleGrpc() {
-  if (grpc_is_initialized() != 0) grpc_init();
-}
-
 void PrepareGrpc() {
-  [[maybe_unused]] static const int kSettlesAtExit = std::atexit(SettleGrpc);
   // Debian builds Abseil with its deadlock detector on, which makes every lock in gRPC take a global one.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   // gRPC logs each refused handshake and broken connection as an error. Callers learn both from a status.
