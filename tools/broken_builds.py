@@ -77,17 +77,6 @@ FLAWS = {
         (INJECTOR, "{.bytes = BytesEarned(", "{.bytes = (visit->udp ? 9 : 1) * BytesEarned("),
         (INJECTOR, "return share != 0 &&", "return share != 0 ||"),
     ),
-    "callers-pay-nothing": flaw(
-        "budget",
-        "of the requests in its log held",
-        (TRIAL, "budget_ppm, load))", "budget_ppm, load) && moment->kind != kTrialOnCall)"),
-        (
-            TRIAL,
-            "AccountCharge(account, credit, m",
-            "if (moment->kind != kTrialOnCall) AccountCharge(account, credit, m",
-        ),
-        (INJECTOR, "return share != 0 &&", "return share != 0 ||"),
-    ),
     "aiming": flaw(
         "budget",
         "aimed at",

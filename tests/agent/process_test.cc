@@ -120,38 +120,6 @@ TEST(AgentProcessTest, ReportsEveryMessageWithItsOwnerItsNameAndItsTrial) {
   EXPECT_EQ(marks, rig.collector().health().holds());
 }
 
-// This process is the instance, and also calls a server on the client's node.
-TEST(AgentProcessTest, HoldsRepliesToAnInstancesOwnCallsFromItsBudget) {
-  Rig rig;
-  std::optional<LoadServer> callee;
-  VisitNode(kClient, [&] { callee.emplace(Rig::kPort); });
-  pb::HostPlan plan = Rig::Plan(0, 0);
-  pb::InstancePlan::CallRule& call = *plan.mutable_instances(0)->add_on_calls();
-  call.add_servers()->set_address(TestNetwork::kClientV4);
-  call.mutable_servers(0)->set_port(Rig::kPort);
-  *call.mutable_rule() = Rig::Plan(kTrialMaxOdds, 0).instances(0).on_requests();
-  rig.collector().SetPlan(plan);
-  rig.StartAgent();
-  const auto calls = StartLoad(kServer, {TestNetwork::kClientV4, Rig::kPort, 200, {Answer::kShort}});
-  SleepFor(2 * kSecond);
-  EXPECT_EQ(rig.collector().health().trials(), 0U) << "it has earned nothing";
-  const auto requests = StartLoad(kClient, {TestNetwork::kServerV4, Rig::kPort, 1000, {Answer::kShort}});
-  rig.Await("several holds", [&] { return rig.collector().health().holds() >= 5; });
-  EXPECT_EQ(calls->Finish().failed + requests->Finish().failed, 0U);
-  rig.AwaitSeal();
-
-  int marks = 0;
-  for (const ChannelRecord& channel : Reported(rig).channels) {
-    for (const Trial& trial : channel.trials) {
-      EXPECT_FALSE(channel.inbound);
-      EXPECT_LE(trial.coin.hold_us, kPairedHoldUs);
-      EXPECT_EQ(std::ranges::count(channel.replies, trial.name, &Message::name), 1);
-      marks += trial.coin.held_us > 0 ? 1 : 0;
-    }
-  }
-  EXPECT_GE(marks, 5);
-}
-
 TEST(AgentProcessTest, TellsRefusedConnectionsFromCompletedOnes) {
   Rig rig;
   rig.StartAgent();

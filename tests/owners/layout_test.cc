@@ -228,22 +228,5 @@ TEST_F(OwnersTest, NamesAWorkerByItsUnit) {
   umount(root.c_str());
 }
 
-TEST_F(OwnersTest, TellsTheKernelWhichSendersAreOneInstance) {
-  Start(kHost, "service 8001 7001");
-  Start(kHost, "two_ports 8002 8003 7002");
-  ASSERT_TRUE(IsCalledBy(7001, "python3:8001"));
-  ASSERT_TRUE(IsCalledBy(7002, "python3:8002,8003"));
-  pb::HostPlan plan;
-  for (const uint32_t port : {8001, 8002, 8003}) {
-    pb::InstancePlan::Socket& socket = *plan.add_instances()->add_listeners();
-    socket.set_address(TestNetwork::kServerV4);
-    socket.set_port(port);
-  }
-  owners().SetPlan(plan);
-  const BpfMap<uint32_t, Listener> ports(programs().object(), "owner_ports");
-  EXPECT_EQ(ports.Find(calls_[7001].back()).value_or(Listener{}).port, 8001);
-  EXPECT_FALSE(ports.Find(calls_[7002].back()));
-}
-
 }  // namespace
 }  // namespace ripplemap

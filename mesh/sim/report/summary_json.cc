@@ -74,8 +74,6 @@ Json DescribeHolds(const TrafficCounters& counters) {
           {"request_holds", counters.marks[kRequestIn]},
           {"reply_trials", counters.trials[kReplyOut]},
           {"reply_holds", counters.marks[kReplyOut]},
-          {"call_trials", counters.trials[kReplyIn]},
-          {"call_holds", counters.marks[kReplyIn]},
           {"waited_behind", counters.waited_behind},
           {"user_requests", counters.runs()},
           {"user_requests_held_once", counters.runs_held_once},

@@ -55,10 +55,10 @@ std::string FormatChanges(const std::vector<Change>& changes, bool appeared) {
 std::string FormatTraffic(const TrafficCounters& counters, double seconds) {
   return fmt::format(
       "Traffic: {:.0f} requests and {:.0f} connections a second\n"
-      "Holds: {} on requests, {} on replies, {} on calls, {} behind those; {:.1f}% of the budget\n"
+      "Holds: {} on requests, {} on replies, {} behind those; {:.1f}% of the budget\n"
       "User requests: {:.3f}% held once, {:.3f}% more than once\n",
       static_cast<double>(counters.calls) / seconds, static_cast<double>(counters.connections) / seconds,
-      counters.marks[kRequestIn], counters.marks[kReplyOut], counters.marks[kReplyIn], counters.waited_behind,
+      counters.marks[kRequestIn], counters.marks[kReplyOut], counters.waited_behind,
       100 * BudgetUsed({}, counters), Percent({counters.runs_held_once, counters.runs()}),
       Percent({counters.runs_held_more, counters.runs()}));
 }

@@ -22,7 +22,7 @@ struct TrafficCounters {
   uint64_t runs_held_once = 0;
   uint64_t runs_held_more = 0;
 
-  uint64_t holds() const { return marks[kRequestIn] + marks[kReplyOut] + marks[kReplyIn] + waited_behind; }
+  uint64_t holds() const { return marks[kRequestIn] + marks[kReplyOut] + waited_behind; }
   uint64_t runs() const { return runs_unheld + runs_held_once + runs_held_more; }
 
   TrafficCounters& operator+=(const TrafficCounters& other) {

@@ -13,8 +13,7 @@ namespace pb = ripplemap::pb;
 using ripplemap::HostId;
 using ripplemap::ServiceId;
 
-static_assert(int{kRequestIn} == kTrialOnRequest && int{kReplyOut} == kTrialOnReply &&
-              int{kReplyIn} == kTrialOnCall);
+static_assert(int{kRequestIn} == kTrialOnRequest && int{kReplyOut} == kTrialOnReply);
 
 // Sooner than this after the last message in its direction, one is a trial only if the other side has spoken
 // in between. Where messages overlap, that is so for about half of them.
@@ -27,11 +26,10 @@ constexpr TrialRule kScheduled{.share = kTrialChanceScale,
                                .longest_hold_us = kLongestHoldUs};
 
 TrialRule ToRule(const pb::TrialRule& rule, const pb::InstancePlan& plan) {
-  const uint32_t longest = plan.on_calls().empty() ? uint32_t{kLongestHoldUs} : uint32_t{kPairedHoldUs};
   return {.share = rule.odds() == 0 ? 0 : rule.share(),
           .odds = rule.odds(),
           .budget_ppm = RuleBudgetPpm(plan.budget_ppm(), rule.budget_ppm()),
-          .longest_hold_us = std::min(rule.longest_hold_us(), longest)};
+          .longest_hold_us = rule.longest_hold_us()};
 }
 
 const pb::InstancePlan& PlanOf(const pb::HostPlan& plan, ServiceId service) {
@@ -39,9 +37,10 @@ const pb::InstancePlan& PlanOf(const pb::HostPlan& plan, ServiceId service) {
   return found == plan.instances().end() ? pb::InstancePlan::default_instance() : *found;
 }
 
-// The rule whose `key` is `value`, or one that never holds.
-TrialRule FindRule(const auto& rules, uint32_t value, auto key, const pb::InstancePlan& plan) {
-  const auto found = std::ranges::find(rules, value, key);
+// One that never holds, if the client has none.
+TrialRule ReplyRuleFor(HostId client, const pb::InstancePlan& plan) {
+  const auto& rules = plan.on_replies();
+  const auto found = std::ranges::find(rules, client, &pb::InstancePlan::ReplyRule::client_host);
   return found == rules.end() ? TrialRule{} : ToRule(found->rule(), plan);
 }
 
@@ -57,7 +56,6 @@ Injectors::Injectors(const Program& program, Links& links, size_t host_count, co
       queues_(links.size()),
       instances_(program.processes().size()),
       unearned_(instances_.size()),
-      call_holds_(instances_.size()),
       hosts_(host_count) {
   for (HostState& host : hosts_) {
     host.injector.lease_until = std::numeric_limits<uint64_t>::max();
@@ -74,9 +72,6 @@ Injectors::Injectors(const Program& program, Links& links, size_t host_count, co
 }
 
 void Injectors::FindPayers() {
-  absl::flat_hash_map<std::pair<HostId, ServiceId>, ProcessId> instances;
-  for (ProcessId id = 0; id < instances_.size(); ++id)
-    instances[{instances_[id].host, program_.processes()[id].service}] = id;
   absl::flat_hash_map<std::pair<ProcessId, HostId>, uint32_t> credits;
   for (LinkId id = 0; id < links_.size(); ++id) {
     const Link& link = links_[id];
@@ -84,10 +79,6 @@ void Injectors::FindPayers() {
     gates_[id][kRequestIn] = gates_[id][kReplyOut] = {
         .payer = link.instance,
         .credit = credits.try_emplace({link.instance, client}, credits.size()).first->second};
-    const ripplemap::Owner& owner = links_.host(client).owners[links_.channels()[link.client.channel].owner];
-    if (owner.services.size() == 1)
-      gates_[id][kReplyIn].payer = instances.at({client, owner.services.front()});
-    instances_[link.instance].multiplexed = link.shared_port != 0;
   }
   credits_.resize(credits.size());
 }
@@ -98,20 +89,12 @@ void Injectors::Apply(const pb::HostPlan& plan) {
 }
 
 void Injectors::ApplyTo(const ChannelLayout& channel, const pb::HostPlan& plan) {
-  if (channel.inbound) {
-    const pb::InstancePlan& own = PlanOf(plan, channel.service);
-    const TrialRule on_requests = ToRule(own.on_requests(), own);
-    for (const LinkId link : channel.links) {
-      SetRule(link, kRequestIn, on_requests);
-      SetRule(link, kReplyOut,
-              FindRule(own.on_replies(), links_[link].client.host, &pb::InstancePlan::ReplyRule::client_host,
-                       own));
-    }
-  } else if (const ProcessId caller = gates_[channel.links.front()][kReplyIn].payer; caller != kNobody) {
-    const pb::InstancePlan& own = PlanOf(plan, program_.processes()[caller].service);
-    const TrialRule rule =
-        FindRule(own.on_calls(), channel.service, &pb::InstancePlan::CallRule::callee, own);
-    for (const LinkId link : channel.links) SetRule(link, kReplyIn, rule);
+  if (!channel.inbound) return;
+  const pb::InstancePlan& own = PlanOf(plan, channel.service);
+  const TrialRule on_requests = ToRule(own.on_requests(), own);
+  for (const LinkId link : channel.links) {
+    SetRule(link, kRequestIn, on_requests);
+    SetRule(link, kReplyOut, ReplyRuleFor(links_[link].client.host, own));
   }
 }
 
@@ -156,8 +139,7 @@ Injectors::Instance& Injectors::PayerOf(const Passage& passage) {
 }
 
 int32_t* Injectors::CreditOf(const Passage& passage, int32_t& spare) {
-  return passage.stop == kReplyIn || schedule_ != nullptr ? &spare
-                                                          : &CreditOf(gates_[passage.link][passage.stop]);
+  return schedule_ != nullptr ? &spare : &CreditOf(gates_[passage.link][passage.stop]);
 }
 
 Injectors::Verdict Injectors::Try(const Passage& passage, Load reserve) {
@@ -176,15 +158,10 @@ Injectors::Verdict Injectors::Try(const Passage& passage, Load reserve) {
     moment.random = 0;
     std::ranges::fill(hosts_[instance.host].injector.lanes, Lane{});  // a schedule may hold many at once
   }
-  // The requests in flight count as one, until a tick ends with all of them answered.
-  instance.account.unanswered.current = 1;
   const TrialResult result = TrialRun(&hosts_[instance.host].injector, &instance.account,
                                       CreditOf(passage, spare), Advance(instance, passage.now), &moment);
   Verdict verdict{.coin = {.odds = result.odds, .hold_us = result.hold_us}};
   if (result.outcome != kTrialMarked) return verdict;
-  if (passage.stop == kReplyIn) {
-    call_holds_[gates_[passage.link][kReplyIn].payer].at = passage.now;
-  }
   const Nanos untimed = physics_.untimed.Draw(instance.random);
   verdict.delay = placebo_ ? 0 : result.hold_us * kNanosPerMicro + physics_.DrawRelease(instance.random);
   verdict.coin.marked = true;
@@ -206,14 +183,6 @@ void Injectors::Earn(LinkId link, uint32_t requests) {
   credit.pending += requests;
 }
 
-bool Injectors::AwaitAnswers() const {
-  return std::ranges::any_of(call_holds_, [](const CallHold& hold) { return hold.at >= 0; });
-}
-
-void Injectors::NoteUnanswered(ProcessId instance, Nanos arrived) {
-  call_holds_[instance].blocks |= arrived <= call_holds_[instance].at;
-}
-
 void Injectors::EndTick(Nanos end) {
   for (ProcessId id = 0; id < instances_.size(); ++id) {
     Instance& instance = instances_[id];
@@ -221,11 +190,6 @@ void Injectors::EndTick(Nanos end) {
       const BudgetTime time = Advance(instance, end - 1);
       BudgetEarn(&instance.account.requests, time, requests);
     }
-    CallHold& hold = call_holds_[id];
-    if (hold.at < 0 || std::exchange(hold.blocks, false)) continue;
-    Unanswered& unanswered = instance.account.unanswered;
-    UnansweredRemove(&unanswered, unanswered.epoch - 1, instance.multiplexed);
-    hold = {};
   }
   ++tick_;
 }

@@ -56,9 +56,6 @@ class Injectors {
 
   // For the tick's requests that were not considered.
   void Earn(LinkId link, uint32_t requests);
-  // Whether any instance has held a call, and must hear of the requests that it has yet to answer.
-  bool AwaitAnswers() const;
-  void NoteUnanswered(ProcessId instance, Nanos arrived);
   void EndTick(Nanos end);
 
   // Each fetches what Decide() will read. The second needs what the first has fetched.
@@ -68,17 +65,13 @@ class Injectors {
   }
   void WarmPayer(LinkId link, Stop stop) const {
     const Gate& gate = gates_[link][stop];
-    if (gate.payer == kNobody) return;
     const Instance& payer = instances_[gate.payer];
     PrefetchToWrite(&payer);
     Prefetch(&payer.account.bytes);
-    Prefetch(&payer.account.unanswered);
     Prefetch(&credits_[gate.credit]);
   }
 
  private:
-  static constexpr ProcessId kNobody = UINT32_MAX;
-
   // One direction of a multiplexed connection, where it passes one injector.
   struct alignas(64) Queue {
     Nanos last_message = -kNever;
@@ -89,7 +82,7 @@ class Injectors {
   // Where a link's messages pass one injector.
   struct alignas(32) Gate {
     TrialRule rule{};
-    ProcessId payer = kNobody;  // a caller pays only if its host knows that it makes the link's calls
+    ProcessId payer = 0;
     uint32_t credit = 0;
   };
   // Of one client host at one instance.
@@ -102,13 +95,7 @@ class Injectors {
   struct alignas(64) Instance {
     Random random;
     ripplemap::HostId host = 0;
-    bool multiplexed = false;
     Account account{};
-  };
-  // The last hold on one of an instance's calls, until all requests from before it are answered.
-  struct CallHold {
-    Nanos at = -kNever;
-    bool blocks = false;
   };
   struct alignas(64) HostState {
     Injector injector{};
@@ -119,7 +106,7 @@ class Injectors {
   void SetRule(LinkId link, Stop stop, TrialRule rule);
   Verdict Try(const Passage& passage, Load reserve);
   Instance& PayerOf(const Passage& passage);
-  // `spare` if no client's credit applies.
+  // `spare` under a schedule, which aims at no client.
   int32_t* CreditOf(const Passage& passage, int32_t& spare);
   static BudgetTime Advance(Instance& instance, Nanos now);
   int32_t& CreditOf(const Gate& gate);
@@ -132,9 +119,8 @@ class Injectors {
   std::vector<std::array<Gate, kStopCount>> gates_;  // by link, like the next
   std::vector<std::array<Queue, kStopCount>> queues_;
   std::vector<Credit> credits_;
-  std::vector<Instance> instances_;  // by process, like the next two
+  std::vector<Instance> instances_;  // by process, like the next
   std::vector<uint32_t> unearned_;
-  std::vector<CallHold> call_holds_;
   std::vector<HostState> hosts_;
   uint32_t tick_ = 0;
 };

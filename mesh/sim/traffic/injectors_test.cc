@@ -24,13 +24,6 @@ Mesh OneService(double rate, std::string_view more = "") {
   return TestMesh(OneEndpoint('a', "h1", "", more), CallsA(rate));
 }
 
-// a calls b over a pool, and then works for this long.
-Mesh CallThenWork(double work_ms) {
-  const std::string steps =
-      fmt::format(R"({{"calls": [{{"to": "b/e", "reuse": 1}}]}}, {{"work": {{"median_ms": {}}}}})", work_ms);
-  return TestMesh(OneEndpoint('a', "h1", steps) + "," + OneEndpoint('b', "h2", ""), CallsA(200));
-}
-
 // Leaves out the calls that the end of the records cut short.
 std::vector<HostRecords> RecordTrials(const Mesh& mesh, const TestRules& rules, int spans = 4,
                                       const TrafficOptions& options = IdealMachines()) {
@@ -80,26 +73,6 @@ TEST(Injectors, AHeldReplyDelaysOnlyWhatTheClientSees) {
     }
     EXPECT_GT(delayed, 30);
   }
-}
-
-TEST(Injectors, ACallerHoldsItsOwnCallsOnlyIfItsOwnerIsKnownAndOneService) {
-  const auto hosts = RecordTrials(CallThenWork(1), {.on_calls = 0.5});
-  EXPECT_GT(Marks(hosts[1].outbound).size(), 50);
-  for (size_t i = 0; i < hosts[1].inbound.size(); ++i) {
-    ASSERT_EQ(hosts[1].outbound[i].duration_us, 200);
-    ASSERT_EQ(hosts[1].inbound[i].duration_us, 1200 + hosts[1].outbound[i].coin.held_us);
-  }
-  Mesh shared = CallThenWork(1);
-  shared.services[1].hosts = {1};
-  shared.services[1].process = "a";
-  for (const Mesh& mesh : {shared, WithSensor(Sensor::kRequests, CallThenWork(1))})
-    EXPECT_EQ(Marks(RecordTrials(mesh, {.on_calls = 0.5})[1].outbound).size(), 0);
-}
-
-TEST(Injectors, NoRequestMeetsTwoHoldsOnCalls) {
-  const std::vector<Micros> marks = Marks(RecordTrials(CallThenWork(900), {.on_calls = 0.5})[1].outbound);
-  ASSERT_GT(marks.size(), 10);
-  for (size_t i = 1; i < marks.size(); ++i) ASSERT_GT(marks[i] - marks[i - 1], 900'000);
 }
 
 TEST(Injectors, RequestsBehindAHeldOneWaitAndArePaidFor) {
@@ -194,7 +167,7 @@ TEST(Injectors, APlaceboLogsMarksAndLeavesTheTrafficAsItWas) {
 TEST(Injectors, ANewPlanReplacesEveryRule) {
   const Mesh mesh = ReplyThenCall(1000);
   Network network(mesh, IdealMachines());
-  PlanTrials(mesh, network, {.on_requests = 0.005, .on_replies = 0.005, .on_calls = 0.005});
+  PlanTrials(mesh, network, {.on_requests = 0.005, .on_replies = 0.005});
   network.AdvanceTo(FromSeconds(2));
   ripplemap::pb::HostPlan empty;
   empty.set_host(1);

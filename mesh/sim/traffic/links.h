@@ -23,7 +23,7 @@ inline constexpr uint32_t kFirstSharedPort = 61000;
 inline constexpr ripplemap::Micros kSilenceUs = 100;
 
 // The three places where a call's messages meet an injector, in the order of TrialKind.
-enum Stop : uint8_t { kRequestIn, kReplyOut, kReplyIn, kStopCount };
+enum Stop : uint8_t { kRequestIn, kReplyOut, kStopCount };
 
 // From one process to one instance. All that a call needs to know of its way is in this one cache line.
 struct alignas(64) Link {

@@ -89,13 +89,6 @@ void Network::State::EndTick() {
   const auto earlier = static_cast<ptrdiff_t>(opened.size());
   for (const auto& region : regions) Collect(*region);
   std::sort(opened.begin() + earlier, opened.end());  // so that the regions leave no trace in the census
-  if (commons.injectors.AwaitAnswers()) {
-    for (const auto& region : regions) {
-      for (const Task& task : region->tasks().all()) {
-        if (task.unanswered) commons.injectors.NoteUnanswered(task.process, task.server_start);
-      }
-    }
-  }
   commons.injectors.EndTick(now);
   if (now % kNanosPerSpan != 0) return;
   meter.BeginSpan();

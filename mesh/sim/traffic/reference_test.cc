@@ -161,7 +161,7 @@ TEST(Reference, AgreesOnEveryCallUnderContentionAndHolds) {
     TrafficOptions options = IdealMachines();
     options.regions = {0, 1, 1, 2, 3};
     Network network(mesh, options);
-    PlanTrials(mesh, network, {.on_requests = 0.007, .on_replies = 0.007, .on_calls = 0.007});
+    PlanTrials(mesh, network, {.on_requests = 0.007, .on_replies = 0.007});
     Held starts;
     Held replies;
     std::multiset<Flow> flows;
@@ -208,7 +208,7 @@ TEST(Regions, ChangeNoTimeAndNoCoin) {
   const auto record = [&](uint64_t seed, const std::vector<uint32_t>& regions, unsigned threads) {
     Network network(mesh, {.seed = seed, .threads = threads, .regions = regions});
     EXPECT_EQ(network.threads_used(), threads);
-    PlanTrials(mesh, network, {.on_requests = 0.01, .on_replies = 0.02, .on_calls = 0.02, .share = 0.5});
+    PlanTrials(mesh, network, {.on_requests = 0.01, .on_replies = 0.02, .share = 0.5});
     std::multiset<std::tuple<Micros, uint32_t, uint32_t, uint32_t, uint16_t, bool>> all;
     for (const HostRecords& host : Record(mesh, network, 3)) {
       for (const auto& list : {host.inbound, host.outbound}) {

@@ -147,7 +147,6 @@ void Region::Ask(Task* call, Nanos now) {
   const Link& link = links_[call->link];
   const Nanos read = now + physics_.wake_up.Draw(call->random);
   if (call->turns_left > 0) return Reply(call, read);
-  call->unanswered = true;
   if (!link.limited_workers) return RunSteps(call, read);
   Send(call, Task::Event::kWork, read, link.server.region);
 }
@@ -159,7 +158,6 @@ void Region::Reply(Task* call, Nanos now) {
 
 void Region::Leave(Task* call, Nanos now) {
   const Link& link = links_[call->link];
-  call->unanswered = false;
   if (link.server_sees_messages) Note(call, link.server, true, now);
   const bool considered =
       IsConsidered(call, kReplyOut) &&
@@ -169,7 +167,7 @@ void Region::Leave(Task* call, Nanos now) {
     arrived += Inject(call, kReplyOut, now);
     if (call->multiplexed()) arrived = injectors_.KeepReplyOrder(call->link, arrived);
   }
-  if (arrived < horizon_ && !IsConsidered(call, kReplyIn)) return Receive(call, arrived);
+  if (arrived < horizon_) return Receive(call, arrived);
   Send(call, Task::Event::kReceive, arrived, call->home);
 }
 
@@ -177,7 +175,6 @@ void Region::Leave(Task* call, Nanos now) {
 void Region::Receive(Task* call, Nanos now) {
   const Link& link = links_[call->link];
   if (link.client_sees_messages) Note(call, link.client, true, now);
-  if (IsConsidered(call, kReplyIn)) now += Inject(call, kReplyIn, now);
   const Nanos read = now + physics_.wake_up.Draw(call->random);
   if (call->turns_left > 0) {
     --call->turns_left;
@@ -210,21 +207,20 @@ void Region::Return(Task* call, Nanos now) {
 // Logs the trial, if there is one, and returns how long the message waits.
 Nanos Region::Inject(Task* call, Stop stop, Nanos now) {
   const Link& link = links_[call->link];
-  const auto [coin, delay, waits_behind] =
-      injectors_.Decide({.link = call->link,
-                         .stop = stop,
-                         .now = now,
-                         .draw = call->draws[stop],
-                         .multiplexed = call->multiplexed(),
-                         .eligible = stop == kReplyIn || !call->held_by_server});
+  const auto [coin, delay, waits_behind] = injectors_.Decide({.link = call->link,
+                                                              .stop = stop,
+                                                              .now = now,
+                                                              .draw = call->draws[stop],
+                                                              .multiplexed = call->multiplexed(),
+                                                              .eligible = !call->held_by_server});
   const bool held = coin.marked || waits_behind;
   call->holds += held ? 1 : 0;
-  call->held_by_server |= held && stop != kReplyIn;
+  call->held_by_server |= held;
   counters_.waited_behind += waits_behind ? 1 : 0;
   if (!coin.flipped()) return delay;
   ++counters_.trials[stop];
   counters_.marks[stop] += coin.marked ? 1 : 0;
-  const bool by_connection = stop != kReplyIn && !link.server_sees_messages;
+  const bool by_connection = !link.server_sees_messages;
   const uint32_t name = by_connection ? ripplemap::ConnectionName(link.server.host, call->port)
                                       : NameOf(call, stop != kRequestIn);
   SpanLog& log = log_.At(by_connection ? call->server_start : now);
@@ -236,7 +232,7 @@ Nanos Region::Inject(Task* call, Stop stop, Nanos now) {
                    .name = name},
          .client = link.client.host});
   } else {
-    const Link::End& end = stop == kRequestIn ? link.server : link.client;
+    const Link::End& end = link.server;
     log.trials[end.host % kLogShards].push_back(
         {.trial = {.at = OffsetIn(now, now), .name = name, .coin = coin}, .channel = end.channel});
   }

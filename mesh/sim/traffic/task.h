@@ -17,7 +17,7 @@ struct alignas(64) Task {
   enum class Event : uint8_t {
     kAdmit = kRequestIn,  // the request reaches the server's injector
     kLeave = kReplyOut,   // the reply reaches the server's injector
-    kReceive = kReplyIn,  // the reply reaches the caller's injector
+    kReceive,             // the reply reaches the caller's host
     kArrival,             // an open client's next run is due
     kRun,                 // a closed client's user starts again
     kBorrow,              // a pooled call looks for an idle connection
@@ -56,13 +56,12 @@ struct alignas(64) Task {
   bool first_exchange = false;  // on a new connection
   bool uncounted = false;       // a call earns budget once at most, however many turns it takes
   bool held_by_server = false;
-  bool unanswered = false;  // its server is working on it
 
   void Warm() const {
     PrefetchToWrite(&time);
     PrefetchToWrite(&port);
   }
-  bool at_injector() const { return event <= Event::kReceive; }
+  bool at_injector() const { return event <= Event::kLeave; }
   Stop stop() const { return static_cast<Stop>(event); }  // if it is at one
   bool multiplexed() const { return port >= kFirstSharedPort; }
 };

@@ -147,13 +147,12 @@ inline std::vector<HostRecords> Record(const Mesh& mesh, int spans = 1,
 struct TestRules {
   double on_requests = 0;
   double on_replies = 0;
-  double on_calls = 0;
   double share = 1;
   uint32_t longest_hold_us = 1750;
   uint32_t budget_ppm = 0;
 };
 
-// Gives every instance the same rules, for every client and callee.
+// Gives every instance the same rules, for every client.
 inline void PlanTrials(const Mesh& mesh, Network& network, const TestRules& rules) {
   const auto set = [&](double odds, ripplemap::pb::TrialRule& rule) {
     constexpr uint32_t kScale = 65536;
@@ -171,10 +170,6 @@ inline void PlanTrials(const Mesh& mesh, Network& network, const TestRules& rule
     for (ripplemap::HostId client = 0; client < mesh.hosts.size(); ++client) {
       instance.add_on_replies()->set_client_host(client);
       set(rules.on_replies, *instance.mutable_on_replies()->rbegin()->mutable_rule());
-    }
-    for (ripplemap::ServiceId callee = 0; rules.on_calls > 0 && callee < mesh.services.size(); ++callee) {
-      instance.add_on_calls()->set_callee(callee);
-      set(rules.on_calls, *instance.mutable_on_calls()->rbegin()->mutable_rule());
     }
   }
   for (ripplemap::HostId host = 0; host < mesh.hosts.size(); ++host) {

@@ -140,8 +140,7 @@ bool CallerRaces::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) c
                        .servers = channel->second.servers,
                        .needs = std::move(list)});
   }
-  // No injector knows whose call a reply answers, so none can be held at the caller's cost.
-  ripplemap::AddWishes(service_, 0, demands, wishes);
+  ripplemap::AddWishes(service_, demands, wishes);
   return slow;
 }
 

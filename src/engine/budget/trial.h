@@ -4,6 +4,7 @@
 //   AccountEarn(&account, &credit, now, load);  // for a new request
 //   struct TrialResult result = TrialRun(&injector, &account, &credit, now, &moment);
 //
+// Only the instance that serves an exchange holds it, so one account pays for all that delays its requests.
 // A reply is no moment if its request was held. Whatever comes behind a mark on its connection must get past
 // FollowerPays, or else end the hold at once. So nothing ever waits that the budget has not covered.
 #pragma once
@@ -21,9 +22,6 @@ enum {
   kLongestHoldUs = 2750,  // any longer, and TCP would probe for a lost tail
   kHoldStepUs = 250,
   kHoldChoices = 3,
-  // A request may meet one hold of its own and one on a call that is made for it. So an instance with rules
-  // for its calls holds nothing for longer than this.
-  kPairedHoldUs = 1750,
 
   // Each length has one lane, which holds one message at a time. A lane rests for as long as it held.
   kLaneCount = (kLongestHoldUs - kShortestHoldUs) / kHoldStepUs + 1,
@@ -53,7 +51,6 @@ struct TrialRule {
   uint32_t odds;        // chance that a trial marks, in 1/65536
   uint32_t budget_ppm;  // see RuleBudgetPpm
   uint32_t longest_hold_us;
-  uint32_t paired;  // 1 if the instance has rules for its calls
 };
 
 // A rule's limit, from the two that a plan gives.
@@ -64,7 +61,6 @@ RIPPLE_INLINE uint32_t RuleBudgetPpm(uint32_t instance_ppm, uint32_t rule_ppm) {
 enum TrialKind {
   kTrialOnRequest,
   kTrialOnReply,  // as it leaves the instance
-  kTrialOnCall,   // on a reply that comes in to the instance
 };
 
 struct Moment {
@@ -110,14 +106,8 @@ RIPPLE_INLINE struct TrialResult TrialRefused(enum TrialOutcome why) {
 RIPPLE_INLINE uint32_t Least(uint32_t a, uint32_t b) { return a < b ? a : b; }
 
 RIPPLE_INLINE uint32_t LongestHoldFor(const struct Injector* injector, const struct Moment* moment) {
-  uint32_t longest = Least(moment->rule.longest_hold_us, Least(injector->longest_hold_us, kLongestHoldUs));
-  longest = Least(longest, injector->room_us);
-  const uint32_t half = Least(injector->room_us / 2, kPairedHoldUs);
-  // If half is too short for any hold, there are none on calls.
-  if (moment->kind == kTrialOnCall || (moment->rule.paired && half >= kShortestHoldUs)) {
-    longest = Least(longest, half);
-  }
-  return longest;
+  return Least(Least(moment->rule.longest_hold_us, injector->room_us),
+               Least(injector->longest_hold_us, kLongestHoldUs));
 }
 
 // Takes a free lane among the longest few up to `longest_us`. Returns its length, or 0 if all are busy.
@@ -141,7 +131,6 @@ RIPPLE_INLINE bool MomentIsAffordable(const struct Account* account, int32_t cre
   const struct Load load = {moment->cost.requests + moment->reserve.requests,
                             moment->cost.bytes + moment->reserve.bytes};
   if (!AccountCovers(account, now, moment->rule.budget_ppm, load)) return false;
-  if (moment->kind == kTrialOnCall) return UnansweredAllowCallHold(&account->unanswered, now.steady);
   // A reserve is about twice what is expected, and a client can save up for only a few holds.
   return credit >= (int32_t)Least(moment->reserve.requests / 2 * kCreditPerHold, kMaxCredit - kCreditPerHold);
 }
@@ -163,8 +152,8 @@ RIPPLE_INLINE uint32_t OddsOf(const struct Moment* moment, int32_t credit) {
 }
 
 // The coin is read only once nothing can stop a hold, so neither the trial nor its length depends on it. A
-// mark is charged, and takes a lane. `credit` is the client's; for kTrialOnCall, pass any spare one. Accounts
-// that share an injector may run at the same time.
+// mark is charged, and takes a lane. `credit` is the client's. Accounts that share an injector may run at the
+// same time.
 RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Account* account, int32_t* credit,
                                           struct BudgetTime now, const struct Moment* moment) {
   const uint32_t odds = OddsOf(moment, *credit);
@@ -186,7 +175,6 @@ RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Acco
     return result;
   }
   AccountCharge(account, credit, moment->cost);
-  if (moment->kind == kTrialOnCall) UnansweredNoteCallHold(&account->unanswered, now.steady);
   lane->claimed_at = now.steady;
   lane->in_flight = 0;
   result.outcome = kTrialMarked;

@@ -82,40 +82,6 @@ TEST_F(TrialTest, LengthDoesNotDependOnTheCoin) {
   }
 }
 
-TEST_F(TrialTest, ACallsHoldAndTheRequestsOwnShareTheRoom) {
-  moment_.rule.paired = 1;
-  moment_.rule.longest_hold_us = kLongestHoldUs;
-  for (const TrialKind kind : {kTrialOnRequest, kTrialOnCall}) {
-    moment_.kind = kind;
-    injector_.room_us = 4750;
-    EXPECT_EQ(Lengths(), (std::set{1250, 1500, 1750}));
-    injector_.room_us = 2000;
-    EXPECT_EQ(Lengths(), (std::set{1000}));
-    injector_.room_us = 1999;
-    EXPECT_EQ(Run(kNow, kSham).odds == 0, kind == kTrialOnCall);
-  }
-}
-
-TEST_F(TrialTest, CallHoldWaitsForEveryRequestThatMetTheLast) {
-  moment_.kind = kTrialOnCall;
-  const uint32_t met = UnansweredAdd(&account_.unanswered);
-  ASSERT_EQ(Run(kNow).outcome, kTrialMarked);
-  const uint32_t later = UnansweredAdd(&account_.unanswered);
-  UnansweredRemove(&account_.unanswered, later, false);
-  EXPECT_EQ(Run(kNow + 9000000).outcome, kTrialNoBudget);
-  UnansweredRemove(&account_.unanswered, met, false);
-  EXPECT_EQ(Run(kNow + 9000000).outcome, kTrialMarked);
-}
-
-TEST_F(TrialTest, CallHoldWaitsLongerAfterADoubtfulAnswer) {
-  moment_.kind = kTrialOnCall;
-  const uint32_t met = UnansweredAdd(&account_.unanswered);
-  ASSERT_EQ(Run(kNow).outcome, kTrialMarked);
-  UnansweredRemove(&account_.unanswered, met, true);
-  EXPECT_EQ(Run(kNow + kCallDoubtUs - 1).outcome, kTrialNoBudget);
-  EXPECT_EQ(Run(kNow + kCallDoubtUs).outcome, kTrialMarked);
-}
-
 TEST_F(TrialTest, NoClientIsAimedAt) {
   for (const TrialKind kind : {kTrialOnRequest, kTrialOnReply}) {
     moment_.kind = kind;

@@ -25,7 +25,7 @@ enum {
   kStreamUs = 5000000,
 
   kOverlapMemoryTurns = 32,
-  // Where requests overlap, one of them may meet a hold each way, and another on a call.
+  // Where requests overlap, one of them may meet a hold each way, and wait behind another.
   kOverlappedHoldUs = 1500,
   kBurstWindowUs = 4096,
   // Followers are not expected on a connection whose messages are this far apart, and never overlap.

@@ -8,7 +8,7 @@
 
 namespace ripplemap {
 
-// For InstancePlan.listeners and CallRule.servers.
+// For InstancePlan.listeners.
 inline void AddSockets(std::span<const ServiceSocket> sockets,
                        google::protobuf::RepeatedPtrField<pb::InstancePlan::Socket>& list) {
   for (const ServiceSocket& socket : sockets) {

@@ -234,8 +234,7 @@ void StepTests::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) con
            .long_information = share * test->tester.Information(kLongHold),
            .age = (newest_span_ - test->opened) % kSpansUntilRetest * kSpanLength / kProofsWanted});
     }
-    // The marks come from the budget of the service whose requests or replies they are.
-    ripplemap::AddWishes(ServiceOf(key), IsInbound(key) ? demand.per_s : 0, std::span(&demand, 1), wishes);
+    ripplemap::AddWishes(ServiceOf(key), std::span(&demand, 1), wishes);
   }
 }
 

@@ -45,9 +45,10 @@ struct Bid {
   bool long_holds = false;
 };
 
-// What the input's tests would take, if at most `supply` marks a second can be made. Each asks for the marks
-// that would finish it in an eighth of its age, or in 10 s at first. One that can't finish gets none.
-Bid BidFor(const Demand& demand, double supply) {
+// What the input's tests would take of its budget. Each asks for the marks that would finish it in an eighth
+// of its age, or in 10 s at first. One that can't finish gets none.
+Bid BidFor(const Demand& demand) {
+  const double supply = kBudget * demand.per_s;
   Bid bid{.demand = &demand};
   for (const Need& need : demand.needs) {
     const bool long_holds =
@@ -56,7 +57,7 @@ Bid BidFor(const Demand& demand, double supply) {
         std::min(long_holds ? need.long_information : need.information, kMostInformation);
     const Priority priority = PriorityOf(KindOf(need.claim), need.age);
     if (information * priority.most_marks < kNatsForProof ||
-        !CanFinish(KindOf(need.claim), information * supply / kBudget))
+        !CanFinish(KindOf(need.claim), information * demand.per_s))
       continue;
     const double seconds = std::max(10.0, static_cast<double>(need.age) / kSecond / 8);
     bid.value += priority.weight * information;
@@ -88,16 +89,14 @@ pb::Wish& AddWish(pb::Wish::Kind kind, ServiceId caller, ServiceId service, pb::
   return wish;
 }
 
-// `payer_per_s` is the rate of the messages that earn the budget for it.
-void WishForMarks(pb::Wish::Kind kind, ServiceId caller, const Bid& bid, double payer_per_s,
-                  pb::Wishes& wishes) {
+void WishForMarks(pb::Wish::Kind kind, ServiceId caller, const Bid& bid, pb::Wishes& wishes) {
   const Demand& demand = *bid.demand;
   pb::Wish& wish = AddWish(kind, caller, ServiceOf(demand.input), wishes);
   if (kind == pb::Wish::ON_REPLIES)
     wish.mutable_servers()->Assign(demand.servers.begin(), demand.servers.end());
   // A bid for the whole budget asks for more, and the injector's count is the limit: on a quiet input, a hold
   // that is allowed must be made before the minute ends.
-  const bool whole = bid.marks_per_s >= kBudget * demand.per_s && kind != pb::Wish::ON_CALLS;
+  const bool whole = bid.marks_per_s >= kBudget * demand.per_s;
   const double held = std::min(RoundUp(whole ? 2 * kBudget : bid.marks_per_s / demand.per_s), kMostOdds);
   const double odds = std::clamp(RoundUp(held * std::max(1.0, demand.per_s / kMostTrialsPerSecond)),
                                  kLeastOdds, std::max(kMostOdds / 2, held));
@@ -105,29 +104,7 @@ void WishForMarks(pb::Wish::Kind kind, ServiceId caller, const Bid& bid, double 
   rule.set_odds(static_cast<uint32_t>(odds * kChances));
   rule.set_share(static_cast<uint32_t>(std::ceil(held / odds * kChances)));
   rule.set_longest_hold_us(bid.long_holds ? kLongHold : kUsualHold);
-  rule.set_budget_ppm(LimitPpm(bid.value, payer_per_s));
-}
-
-// A quiet instance's limits are all alike. So once its budget is taken, only bids that are nearly as useful
-// as the last are kept.
-void ShareOwnBudget(ServiceId caller, double requests_per_s, std::vector<Bid>& bids, pb::Wishes& wishes) {
-  constexpr double kRareMarksPerSecond = 1.0 / 300;
-  std::ranges::stable_sort(bids, std::greater<>(), &Bid::value);
-  double left = kBudget * requests_per_s;
-  double last_funded = 0;
-  double best_on_calls = 0;
-  for (Bid& bid : bids) {
-    if (left > 0) last_funded = bid.value;
-    if (bid.value * kValueStep < last_funded) break;
-    const bool on_requests = IsInbound(bid.demand->input);
-    // An injector keeps holds on calls apart, by as much as half a minute, so a less useful one must be rare.
-    if (!on_requests) best_on_calls = std::max(best_on_calls, bid.value);
-    if (!on_requests && bid.value * kValueStep < best_on_calls)
-      bid.marks_per_s = std::min(bid.marks_per_s, kRareMarksPerSecond);
-    WishForMarks(on_requests ? pb::Wish::ON_REQUESTS : pb::Wish::ON_CALLS, caller, bid, requests_per_s,
-                 wishes);
-    left -= bid.marks_per_s;
-  }
+  rule.set_budget_ppm(LimitPpm(bid.value, demand.per_s));
 }
 
 }  // namespace
@@ -146,23 +123,13 @@ void WishForWholeRecords(ServiceId caller, ServiceId service, pb::Wishes& wishes
   AddWish(pb::Wish::WHOLE_RECORDS, caller, service, wishes);
 }
 
-void AddWishes(ServiceId caller, double requests_per_s, std::span<const Demand> demands, pb::Wishes& wishes) {
-  const double own_supply = kBudget * requests_per_s;
-  std::vector<Bid> own;
+void AddWishes(ServiceId caller, std::span<const Demand> demands, pb::Wishes& wishes) {
   for (const Demand& demand : demands) {
-    const double supply = kBudget * demand.per_s;
-    const Bid bid = BidFor(demand, supply);
-    if (IsInbound(demand.input)) {
-      if (bid.marks_per_s > 0) own.push_back(bid);
-      continue;
-    }
-    if (bid.marks_per_s > 0) WishForMarks(pb::Wish::ON_REPLIES, caller, bid, demand.per_s, wishes);
-    // The caller pays for what the callee can't, if it earns a hold a minute.
-    Bid unmet = BidFor(demand, std::min(own_supply, kMostOdds * demand.per_s));
-    unmet.marks_per_s -= supply;
-    if (unmet.marks_per_s > 0 && own_supply * 60 >= 1) own.push_back(unmet);
+    const Bid bid = BidFor(demand);
+    if (bid.marks_per_s > 0)
+      WishForMarks(IsInbound(demand.input) ? pb::Wish::ON_REQUESTS : pb::Wish::ON_REPLIES, caller, bid,
+                   wishes);
   }
-  ShareOwnBudget(caller, requests_per_s, own, wishes);
 }
 
 }  // namespace ripplemap

@@ -29,10 +29,9 @@ struct Demand {
   std::vector<Need> needs;
 };
 
-// Shares out one instance's budget among the inputs of `caller`, most useful first, and asks its callees for
-// marks on their replies. `requests_per_s` is what earns the instance its budget; give 0 if it can't pay for
-// holds on its own calls.
-void AddWishes(ServiceId caller, double requests_per_s, std::span<const Demand> demands, pb::Wishes& wishes);
+// Asks for marks on the inputs of `caller`. The service whose requests or replies they are makes them, and
+// pays.
+void AddWishes(ServiceId caller, std::span<const Demand> demands, pb::Wishes& wishes);
 
 // Whether the budget can finish a test in good time. `nats_per_s` is its gain if every input were marked.
 bool CanFinish(ClaimKind kind, double nats_per_s);

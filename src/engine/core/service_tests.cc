@@ -124,7 +124,7 @@ void ServiceTests::AddWishes(pb::Wishes& wishes) const {
   }
   std::vector<Demand> list;
   for (auto& [input, demand] : demands) list.push_back(std::move(demand));
-  ripplemap::AddWishes(service_, requests_per_s(), list, wishes);
+  ripplemap::AddWishes(service_, list, wishes);
   if (relays) WishForRelays(service_, channels.at(KeyOf(service_, true)).servers, wishes);
   for (const ServiceId service : whole_records) {
     const auto channel = channels.find(KeyOf(service, service == service_));

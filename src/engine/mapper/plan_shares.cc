@@ -11,7 +11,6 @@ namespace {
 
 void MergeInstance(pb::InstancePlan& part, pb::InstancePlan& whole) {
   if (part.has_on_requests()) KeepKeener(part.on_requests(), *whole.mutable_on_requests());
-  for (pb::InstancePlan::CallRule& rule : *part.mutable_on_calls()) whole.add_on_calls()->Swap(&rule);
   if (whole.on_replies().empty()) return whole.mutable_on_replies()->Swap(part.mutable_on_replies());
   absl::flat_hash_map<HostId, pb::InstancePlan::ReplyRule*> by_client;
   for (pb::InstancePlan::ReplyRule& rule : *whole.mutable_on_replies()) by_client[rule.client_host()] = &rule;

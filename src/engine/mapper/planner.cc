@@ -65,11 +65,6 @@ void Planner::SetOwnRules(HostId id, std::span<const pb::Wish* const> wishes, co
   for (const pb::Wish* wish : wishes) {
     if (wish->kind() == pb::Wish::ON_REQUESTS) {
       KeepKeener(wish->rule(), *instances[wish->service()].mutable_on_requests());
-    } else if (wish->kind() == pb::Wish::ON_CALLS) {
-      pb::InstancePlan::CallRule& rule = *instances[wish->caller()].add_on_calls();
-      rule.set_callee(wish->service());
-      AddSockets(catalog.ServerSockets(wish->service(), id), *rule.mutable_servers());
-      *rule.mutable_rule() = wish->rule();
     } else if (wish->kind() == pb::Wish::WHOLE_RECORDS) {
       for (const ServiceSocket& socket : catalog.ServerSockets(wish->service(), id))
         ports.insert(socket.port);

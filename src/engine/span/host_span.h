@@ -78,8 +78,7 @@ struct Channel {
   std::vector<Peer> peers;
   std::vector<Message> requests;  // by rising time, like the next two
   std::vector<Message> replies;
-  // On the requests of an inbound channel. On the replies of an outbound one, paid for by the caller's
-  // budget.
+  // On the requests of an inbound channel. In 0.3.0's batches, also on the replies of an outbound one.
   std::vector<Trial> trials;
 };
 

@@ -88,8 +88,6 @@ class Agent {
     Record();
     if (IsDue(next_probe_, HoldGovernor::kPeriod)) TimeTheLine();
     RenewLease();
-    // Flows may have learned since then which instance makes their calls.
-    if (IsDue(next_refresh_, kSecond)) programs_.RefreshRules();
     if (IsDue(next_health_, kHealthPeriod)) ReportHealth();
   }
 
@@ -269,7 +267,6 @@ class Agent {
   uint64_t lost_events_ = 0;
   SpanId census_span_ = 0;
   Micros next_probe_ = 0;
-  Micros next_refresh_ = 0;
   Micros next_health_ = 0;
 };
 

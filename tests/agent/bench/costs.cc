@@ -200,7 +200,7 @@ void MeasureTimers(Micros duration) {
       fmt::print(stderr, "{} {}\n", event.time_ns / 1000, event.detail);
       if (verdict.state != HoldGovernor::State::kReady) continue;
       ++allowed;
-      const Micros hold = std::min<Micros>(verdict.room, kPairedHoldUs);
+      const Micros hold = std::min<Micros>(verdict.room, kLongestHoldUs);
       overruns += hold + event.detail - event.hold_us > kHoldLimitUs ? 1 : 0;
     }
     if (time % HoldGovernor::kPeriod != 0) continue;

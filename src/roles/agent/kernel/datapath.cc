@@ -95,14 +95,6 @@ void Datapath::InheritBudgets() {
     LogWarning("earlier holds are unknown, so nothing is held for a minute");
   }
   not_before_ = static_cast<Micros>(programs_.line_state().Find(0).value().injector.not_before);
-  // The flows that these requests came on are not taken over, so their answers won't be counted.
-  for (const uint32_t id : programs_.instances().Keys(kMaxInstances)) {
-    Instance instance = programs_.instances().Find(id).value();
-    Unanswered& unanswered = instance.state.account.unanswered;
-    unanswered = {.doubts = 1,
-                  .next_call_at = unanswered.epoch == 0 ? 0 : unanswered.call_held_at + kCallDoubtUs};
-    programs_.instances().Set(id, instance);
-  }
 }
 
 void Datapath::WaitForEmptyLine() const {

@@ -43,6 +43,18 @@ struct FirstSyn {
   uint32_t state;
 };
 
+// An instance in 0.3.0's file.
+constexpr uint64_t kSecondLayout = 2;
+struct SecondInstance {
+  uint64_t lock;
+  Listener name;
+  uint32_t refunds;
+  uint64_t totals[4];
+  Budget requests;
+  Budget bytes;
+  uint64_t unanswered[4];
+};
+
 // Unlike its inode number, a namespace's cookie is never reused.
 uint64_t NamespaceCookie() {
   const Descriptor any(CheckSystem(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
@@ -100,6 +112,16 @@ void TakeFirstLayout(std::string_view bytes, const Header& header, Programs& pro
   }
 }
 
+void TakeSecondInstances(std::string_view& bytes, uint32_t count, Programs& programs) {
+  for (uint32_t i = 0; i < count; ++i) {
+    const auto id = Take<uint32_t>(bytes);
+    const auto old = Take<SecondInstance>(bytes);
+    programs.instances().Set(id, {.state = {.name = old.name,
+                                            .refunds = old.refunds,
+                                            .account = {.requests = old.requests, .bytes = old.bytes}}});
+  }
+}
+
 uint64_t Checksum(std::string_view file) {
   file.remove_prefix(sizeof(Header::checksum));
   return XXH3_64bits(file.data(), file.size());
@@ -128,8 +150,12 @@ bool Handover::Restore(Programs& programs) const {
   if (bytes.size() < sizeof(Header)) return false;
   const auto header = Take<Header>(bytes);
   if (header.checksum != Checksum(content)) return false;
-  if (header.layout == kStateLayout) {
-    TakeEntries(bytes, programs.instances(), header.instances);
+  if (header.layout == kStateLayout || header.layout == kSecondLayout) {
+    if (header.layout == kSecondLayout) {
+      TakeSecondInstances(bytes, header.instances, programs);
+    } else {
+      TakeEntries(bytes, programs.instances(), header.instances);
+    }
     TakeEntries(bytes, programs.syns(), header.syns);
     TakeEntries(bytes, programs.credits(), bytes.size() / (sizeof(CreditKey) + sizeof(int32_t)));
   } else if (header.layout == kFirstLayout) {

@@ -32,24 +32,19 @@ std::vector<Listener> ParseSockets(const PlanSockets& sockets) {
 }
 
 void AddRules(const pb::InstancePlan& instance, uint32_t id, Table<RuleKey, TrialRule>& rules) {
-  const auto add = [&](TrialKind kind, const Listener& peer, const pb::TrialRule& rule) {
+  const auto add = [&](TrialKind kind, const WireAddress& client, const pb::TrialRule& rule) {
     if (rule.share() == 0 || rule.odds() == 0) return;
-    rules[{.peer = peer, .instance = id, .kind = kind}] = {
+    rules[{.client = client, .instance = id, .kind = kind}] = {
         .share = rule.share(),
         .odds = rule.odds(),
         .budget_ppm = RuleBudgetPpm(instance.budget_ppm(), rule.budget_ppm()),
-        .longest_hold_us = rule.longest_hold_us(),
-        .paired = instance.on_calls().empty() ? 0U : 1U};
+        .longest_hold_us = rule.longest_hold_us()};
   };
   add(kTrialOnRequest, {}, instance.on_requests());
-  if (!instance.on_calls().empty()) rules[{.instance = id, .kind = kTrialOnCall}] = {};
   for (const pb::InstancePlan::ReplyRule& reply : instance.on_replies()) {
     for (const std::string& client : reply.client_addresses()) {
-      add(kTrialOnReply, {.address = ParseAddress(client)}, reply.rule());
+      add(kTrialOnReply, ParseAddress(client), reply.rule());
     }
-  }
-  for (const pb::InstancePlan::CallRule& call : instance.on_calls()) {
-    for (const Listener& server : ParseSockets(call.servers())) add(kTrialOnCall, server, call.rule());
   }
 }
 

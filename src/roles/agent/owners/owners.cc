@@ -34,7 +34,6 @@ Owners::Owners(const bpf_object* programs, const Translations& translations)
     : translations_(translations),
       inspector_(programs),
       tree_([this](const ProcessId& id, uint64_t network) { return inspector_.Inspect(id, network); }),
-      owner_ports_(programs, "owner_ports"),
       local_addresses_(programs, "local_addresses"),
       sightings_(nullptr, ring_buffer__free) {
   const auto add = [](void* owners, void* sighting, size_t /*bytes*/) {
@@ -56,15 +55,14 @@ void Owners::Poll() {
 }
 
 void Owners::SetPlan(const pb::HostPlan& plan) {
-  std::vector<std::vector<ListenerRecord>> instances;
   std::set<uint16_t> udp_ports;
   for (const pb::InstancePlan& instance : plan.instances()) {
-    for (const ListenerRecord& socket : instances.emplace_back(ReadSockets(instance.listeners()))) {
+    for (const ListenerRecord& socket : ReadSockets(instance.listeners())) {
       if (socket.udp) udp_ports.insert(socket.port);
     }
   }
-  if (instances == instances_) return;
-  instances_ = std::move(instances);
+  if (udp_ports == udp_ports_) return;
+  udp_ports_ = udp_ports;
   inspector_.set_udp_ports(std::move(udp_ports));
   ResolveAllIfOlderThan(0);
 }
@@ -87,10 +85,10 @@ void Owners::Add(const Sighting& sighting) {
       entries_[sighting.owner] = {.sender = sender,
                                   .process = tree_.Add(sighting.lineage, sender.network, answered, seen),
                                   .place = PlaceIn(sighting)};
-  Resolve(sighting.owner, entry, seen);
+  Resolve(entry, seen);
 }
 
-void Owners::Resolve(uint32_t id, Entry& entry, Micros now) {
+void Owners::Resolve(Entry& entry, Micros now) {
   entry.resolved_at = now;
   entry.owner = nullptr;
   if (const auto owner = tree_.OwnerOf(entry.process, now)) {
@@ -104,15 +102,6 @@ void Owners::Resolve(uint32_t id, Entry& entry, Micros now) {
     if (lately && !entry.owner->listeners.empty() && servers_.insert(entry.owner).second)
       server_cache_.clear();
   }
-  const std::optional<ListenerRecord> instance =
-      entry.owner != nullptr ? InstanceOf(*entry.owner) : std::nullopt;
-  if (instance == entry.instance) return;
-  entry.instance = instance;
-  if (instance) {
-    owner_ports_.Set(id, ToWire(*instance));
-  } else {
-    owner_ports_.Erase(id);
-  }
 }
 
 void Owners::ResolveAllIfOlderThan(Micros age) {
@@ -121,7 +110,7 @@ void Owners::ResolveAllIfOlderThan(Micros age) {
   resolved_at_ = now;
   servers_.clear();
   server_cache_.clear();
-  for (auto& [id, entry] : entries_) Resolve(id, entry, now);
+  for (auto& [id, entry] : entries_) Resolve(entry, now);
 }
 
 void Owners::Forget(Micros now) {
@@ -133,7 +122,6 @@ void Owners::Forget(Micros now) {
     const auto& [id, entry] = *current;
     if (ProcessTree::HasEnded(entry.process) &&
         std::max(ProcessTree::LastAlive(entry.process), entry.last_asked) < now - kMemory) {
-      if (entry.instance) owner_ports_.Erase(id);
       entries_.erase(current);
       continue;
     }
@@ -177,24 +165,12 @@ bool Owners::Takes(const OwnerRecord& owner, const ListenerRecord& socket) const
   });
 }
 
-std::optional<ListenerRecord> Owners::InstanceOf(const OwnerRecord& owner) const {
-  std::optional<ListenerRecord> only;
-  for (const std::vector<ListenerRecord>& sockets : instances_) {
-    const auto socket =
-        std::ranges::find_if(sockets, [&](const ListenerRecord& one) { return Takes(owner, one); });
-    if (socket == sockets.end()) continue;
-    if (only) return std::nullopt;
-    only = *socket;
-  }
-  return only;
-}
-
 const OwnerRecord* Owners::Caller(uint32_t id) {
   const auto found = entries_.find(id);
   if (found == entries_.end()) return nullptr;
   Entry& entry = found->second;
   entry.last_asked = MonotonicNow();
-  if (entry.last_asked >= entry.resolved_at + kFresh) Resolve(id, entry, entry.last_asked);
+  if (entry.last_asked >= entry.resolved_at + kFresh) Resolve(entry, entry.last_asked);
   return entry.owner;
 }
 

@@ -32,7 +32,7 @@ class Owners {
 
   // Learns of new senders. Call it every few milliseconds, so that it sees them before they end.
   void Poll();
-  // Tells which UDP ports are services', and lets the kernel know which IDs are instances'.
+  // Tells which UDP ports are services'.
   void SetPlan(const pb::HostPlan& plan);
 
   // Null if the owner is unknown.
@@ -54,21 +54,18 @@ class Owners {
     Micros last_asked = 0;
     Micros resolved_at = 0;
     const OwnerRecord* owner = nullptr;
-    std::optional<ListenerRecord> instance;  // as it is in the map `owner_ports`
   };
 
   void Add(const Sighting& sighting);
-  void Resolve(uint32_t id, Entry& entry, Micros now);
+  void Resolve(Entry& entry, Micros now);
   void ResolveAllIfOlderThan(Micros age);
   void Forget(Micros now);
   std::vector<ListenerRecord> AsNamedOnHost(const Listeners& listeners, const Sender& sender) const;
   bool Takes(const OwnerRecord& owner, const ListenerRecord& socket) const;
-  std::optional<ListenerRecord> InstanceOf(const OwnerRecord& owner) const;
 
   const Translations& translations_;
   Inspector inspector_;
   ProcessTree tree_;
-  BpfMap<uint32_t, Listener> owner_ports_;
   BpfMap<WireAddress, bool> local_addresses_;
   std::unique_ptr<ring_buffer, void (*)(ring_buffer*)> sightings_;
   absl::flat_hash_map<uint32_t, Entry> entries_;
@@ -77,7 +74,7 @@ class Owners {
   std::map<ListenerRecord, const OwnerRecord*> server_cache_;  // both since the last ResolveAllIfOlderThan()
   std::map<uint64_t, std::set<Address>> container_addresses_;  // by network
   std::set<Alias> redirects_;                                  // of the host's own sockets
-  std::vector<std::vector<ListenerRecord>> instances_;
+  std::set<uint16_t> udp_ports_;
   std::map<Endpoints, uint32_t> idle_calls_;
   Micros resolved_at_ = 0;
   Micros pruned_at_ = 0;

@@ -202,10 +202,6 @@ pb::HostPlan Translations::ForKernel() const {
     }
     for (const ListenerRecord& socket : own) AddSocket(socket, listeners);
     if (!own.empty()) *instance.mutable_listeners() = std::move(listeners);
-
-    for (pb::InstancePlan::CallRule& rule : *instance.mutable_on_calls()) {
-      for (const ListenerRecord& socket : inside(rule.servers())) AddSocket(socket, *rule.mutable_servers());
-    }
   }
   return plan;
 }

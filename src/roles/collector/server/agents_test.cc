@@ -98,14 +98,16 @@ TEST_F(Agents, HaveTheirPlanRenewedOnlyIfItIsTheOneMeant) {
 
 TEST_F(Agents, HearTheShardsPlansAsOne) {
   pb::HostPlan share;
-  share.add_instances()->add_on_calls();
+  share.add_instances()->add_on_replies()->set_client_host(1);
+  const std::string first = share.SerializeAsString();
+  share.mutable_instances(0)->mutable_on_replies(0)->set_client_host(2);
   pb::PlanPush push = Push(1, 1, 10);
-  (*push.mutable_plans())["h0"] += share.SerializeAsString() + share.SerializeAsString();
+  (*push.mutable_plans())["h0"] += first + share.SerializeAsString();
   Deliver(push);
   ASSERT_TRUE(Hears(10));
   const pb::HostPlan plan = agent_.heard().plan.value_or(pb::HostPlan());
   ASSERT_EQ(plan.instances_size(), 1);
-  EXPECT_EQ(plan.instances(0).on_calls_size(), 2);
+  EXPECT_EQ(plan.instances(0).on_replies_size(), 2);
 }
 
 TEST_F(Agents, HearAPlanThatARenewalChanges) {

@@ -28,7 +28,6 @@ class Plans : public testing::Test {
     instance.mutable_on_requests()->set_odds(1);
     for (const HostId other : {(host + 1) % 3, (host + 2) % 3}) {
       instance.add_on_replies()->set_client_host(other);
-      instance.add_on_calls()->set_callee(other);
     }
     return {host, plan.SerializeAsString()};
   }
@@ -41,7 +40,6 @@ class Plans : public testing::Test {
     EXPECT_EQ(instance.listeners_size(), 1);
     std::string rules = instance.has_on_requests() ? "requests" : "";
     for (const auto& rule : instance.on_replies()) rules += fmt::format(" to-h{}", rule.client_host());
-    for (const auto& rule : instance.on_calls()) rules += fmt::format(" from-s{}", rule.callee());
     return rules;
   }
 
@@ -67,7 +65,7 @@ TEST_F(Plans, APauseRemovesEveryRuleAndResumingBringsThemBack) {
   board_.Vouch(policy_, clock_.Steady());
   EXPECT_EQ(RulesOf("h0"), "");
   board_.Vouch({}, clock_.Steady());
-  EXPECT_EQ(RulesOf("h0"), "requests to-h1 to-h2 from-s1 from-s2");
+  EXPECT_EQ(RulesOf("h0"), "requests to-h1 to-h2");
   board_.SetPaused("east", true);
   EXPECT_EQ(RulesOf("h0"), "");
 }
@@ -75,7 +73,7 @@ TEST_F(Plans, APauseRemovesEveryRuleAndResumingBringsThemBack) {
 TEST_F(Plans, NoReplyIsHeldForAClientInAPausedSite) {
   board_.Vouch(policy_, clock_.Steady());
   board_.SetPaused("west", true);
-  EXPECT_EQ(RulesOf("h0"), "requests to-h1 from-s1 from-s2");
+  EXPECT_EQ(RulesOf("h0"), "requests to-h1");
 }
 
 TEST_F(Plans, AnExemptServiceIsDelayedNeitherOnItsRequestsNorOnItsCalls) {
@@ -83,7 +81,7 @@ TEST_F(Plans, AnExemptServiceIsDelayedNeitherOnItsRequestsNorOnItsCalls) {
   (*policy_.mutable_budget_ppm())["s1"] = 500;
   board_.Vouch(policy_, clock_.Steady());
   EXPECT_EQ(RulesOf("h0"), "");
-  EXPECT_EQ(RulesOf("h1"), "requests to-h2 from-s2");
+  EXPECT_EQ(RulesOf("h1"), "requests to-h2");
   EXPECT_EQ(Pushed("h1").instances(0).budget_ppm(), 500);
   EXPECT_THAT(UnpackAddresses(Pushed("h1").spared_clients()),
               testing::ElementsAre(Address::Parse("10.0.0.1")));

@@ -49,9 +49,6 @@ void PlanLimits::Apply(pb::HostPlan& plan) const {
     RemoveIf(*instance.mutable_on_replies(), [&](const pb::InstancePlan::ReplyRule& rule) {
       return spared_.contains(rule.client_host()) || paused_.at(rule.client_host());
     });
-    RemoveIf(*instance.mutable_on_calls(), [&](const pb::InstancePlan::CallRule& rule) {
-      return rule.callee() < budget_ppm_.size() && budget_ppm_[rule.callee()] == 0;
-    });
   }
   SpareExemptCallers(plan);
 }

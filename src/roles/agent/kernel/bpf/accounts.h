@@ -1,7 +1,6 @@
 // Finds a flow's instance and rules, and keeps that instance's account. Each instance has its own lock.
 #pragma once
 
-#include "roles/agent/kernel/bpf/owner.h"
 #include "roles/agent/kernel/bpf/siphash.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
@@ -11,15 +10,13 @@ enum {
   kDeferredExpiryUs = kBudgetTickUs / 2,  // any later, and they would seem newer than they are
 };
 
-enum Change { kChangeNothing, kChangeAsked, kChangeAnswered, kChangeRefund };
-
 // What one packet does to an account.
 struct Entry {
   struct Load earned;
   struct Load charged;  // for what may have waited in the client
   struct Load waiting;  // what the packet would cost behind a held one
   uint32_t pushes;      // they earn the client's credit alone
-  enum Change change;
+  bool refund;          // what last earned was no request
 };
 
 RIPPLE_INLINE uint32_t InstanceAt(struct Listener socket) {
@@ -30,22 +27,11 @@ RIPPLE_INLINE uint32_t InstanceAt(struct Listener socket) {
   return instance ? *instance : 0;
 }
 
-RIPPLE_INLINE uint32_t InstanceOfOwner(uint32_t owner) {
-  const struct Listener* socket = record_owners ? bpf_map_lookup_elem(&owner_ports, &owner) : 0;
-  return socket ? InstanceAt(*socket) : 0;
-}
-
 RIPPLE_INLINE const struct TrialRule* FindRule(const struct Visit* visit, uint32_t instance,
                                                enum TrialKind kind) {
   struct RuleKey key = {.instance = instance, .kind = kind};
-  if (kind == kTrialOnReply) key.peer.address = ClientAddress(visit);
-  if (kind == kTrialOnCall) key.peer = ServerSocket(visit);
+  if (kind == kTrialOnReply) key.client = ClientAddress(visit);
   return bpf_map_lookup_elem(&rules, &key);
-}
-
-RIPPLE_INLINE bool HasCallRules(uint32_t instance) {
-  const struct RuleKey key = {.instance = instance, .kind = kTrialOnCall};
-  return bpf_map_lookup_elem(&rules, &key) != 0;
 }
 
 RIPPLE_INLINE uint32_t ShareOf(const struct TrialRule* rule) { return rule ? rule->share : 0; }
@@ -54,20 +40,15 @@ RIPPLE_INLINE uint32_t ShareOf(const struct TrialRule* rule) { return rule ? rul
 __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   flow->rules_version = control.rules_version;
-  const uint32_t instance = flow->serves ? InstanceAt(ServerSocket(visit)) : InstanceOfOwner(flow->owner);
-  if (instance != flow->instance) {
-    flow->counted = false;
-    flow->deferred = (struct Load){0, 0};
-  }
+  const uint32_t instance = flow->serves ? InstanceAt(ServerSocket(visit)) : 0;
+  if (instance != flow->instance) flow->deferred = (struct Load){0, 0};
   flow->instance = instance;
   flow->request_share = 0;
   flow->reply_share = 0;
-  flow->paired = instance != 0 && HasCallRules(instance);
-  const struct Tuple* sent = &visit->packet.tuple;
-  const struct WireAddress peer = visit->leaving ? sent->server : sent->client;
-  if (instance == 0 || visit->spared || bpf_map_lookup_elem(&spared_clients, &peer)) return 0;
-  if (flow->serves) flow->request_share = ShareOf(FindRule(visit, instance, kTrialOnRequest));
-  flow->reply_share = ShareOf(FindRule(visit, instance, flow->serves ? kTrialOnReply : kTrialOnCall));
+  if (instance == 0 || visit->spared || bpf_map_lookup_elem(&spared_clients, COPY(ClientAddress(visit))))
+    return 0;
+  flow->request_share = ShareOf(FindRule(visit, instance, kTrialOnRequest));
+  flow->reply_share = ShareOf(FindRule(visit, instance, kTrialOnReply));
   return 0;
 }
 
@@ -92,14 +73,13 @@ RIPPLE_INLINE uint32_t SinceSettled(const struct Visit* visit, const struct Flow
 // A busy flow keeps its earnings for a while, so that CPUs don't pass the account between them for each
 // packet. Returns false if the entry must be settled now.
 RIPPLE_INLINE bool Defer(const struct Visit* visit, struct Flow* flow, const struct Entry* entry) {
-  if (flow->pace.gaps < kMeanGapMessages || flow->pace.mean_gap_us >= kBusyGapUs || flow->paired ||
-      flow->counted || visit->waits || SinceSettled(visit, flow) >= kDeferUs ||
+  if (flow->pace.gaps < kMeanGapMessages || flow->pace.mean_gap_us >= kBusyGapUs || visit->waits ||
+      SinceSettled(visit, flow) >= kDeferUs ||
       (entry->charged.requests | entry->charged.bytes | entry->pushes) != 0) {
     return false;
   }
   flow->deferred.requests += entry->earned.requests;
   flow->deferred.bytes += entry->earned.bytes;
-  if (entry->change == kChangeAnswered) flow->unanswered = 0;
   return true;
 }
 
@@ -115,8 +95,7 @@ __noinline int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entr
   struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(flow->instance));
   int32_t spare = 0;
   int32_t* credit = &spare;
-  if (flow->serves &&
-      (visit->waits || (entry->earned.requests | entry->charged.requests | entry->pushes) != 0)) {
+  if (visit->waits || (entry->earned.requests | entry->charged.requests | entry->pushes) != 0) {
     credit = CreditOf(visit, flow);
   }
   if (!instance || !credit) return 0;
@@ -127,28 +106,20 @@ __noinline int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entr
   bpf_spin_lock(&instance->lock);
   AccountAdvance(account, now);
   const uint32_t refunded = Least(state->refunds, entry->earned.requests);
-  state->refunds += (entry->change == kChangeRefund) - refunded;
+  state->refunds += entry->refund - refunded;
   entry->earned.requests -= refunded;
   state->requests += entry->earned.requests;
   AccountEarn(account, credit, now, entry->earned);
   CreditEarn(credit, entry->pushes);
   AccountCharge(account, credit, entry->charged);
   visit->covered = visit->waits && FollowerPays(account, credit, now, visit->budget_ppm, entry->waiting);
-  if (entry->change == kChangeAsked) {
-    flow->epoch = UnansweredAdd(&account->unanswered);
-    flow->counted = true;
-  } else if (entry->change != kChangeNothing) {
-    if (flow->counted) UnansweredRemove(&account->unanswered, flow->epoch, flow->unanswered > 1);
-    flow->counted = false;
-    flow->unanswered = 0;
-  }
   bpf_spin_unlock(&instance->lock);
   return 0;
 }
 
 // The byte budget is in bytes of requests.
 RIPPLE_INLINE uint32_t BytesDelayed(const struct Visit* visit, const struct Flow* flow) {
-  if (!record_messages || !flow->serves || IsPush(visit)) return 0;
+  if (!record_messages || IsPush(visit)) return 0;
   return visit->from_client ? visit->bytes : Least(flow->requests.bytes, kBulkBytes);
 }
 
@@ -156,15 +127,12 @@ RIPPLE_INLINE uint32_t BytesDelayed(const struct Visit* visit, const struct Flow
 // have been settled for this visit.
 __noinline int RunTrial(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
-  const enum TrialKind kind = !flow->serves        ? kTrialOnCall
-                              : visit->from_client ? kTrialOnRequest
-                                                   : kTrialOnReply;
+  const enum TrialKind kind = visit->from_client ? kTrialOnRequest : kTrialOnReply;
   const uint32_t id = flow->instance;
   struct Instance* instance = bpf_map_lookup_elem(&instances, &id);
   const struct TrialRule* rule = FindRule(visit, id, kind);
   struct LineState* line = GetLineState();
-  int32_t spare = 0;
-  int32_t* credit = flow->serves ? CreditOf(visit, flow) : &spare;
+  int32_t* credit = CreditOf(visit, flow);
   if (!instance || !rule || !line || !credit) return 0;
   const uint64_t random =
       SipHash(coin_key[0], coin_key[1] ^ id, __sync_fetch_and_add(&instance->state.draws, 1));
@@ -193,7 +161,7 @@ __noinline int RunTrial(struct Visit* visit, struct Flow* flow) {
   __sync_fetch_and_add(&counters.outcomes[result.outcome], 1);
   visit->trial = result;
   visit->budget_ppm = moment.rule.budget_ppm;
-  if (result.outcome == kTrialMarked && flow->serves) {
+  if (result.outcome == kTrialMarked) {
     TurnsNoteHold(&flow->turns);
     flow->await_waiter = true;
   }

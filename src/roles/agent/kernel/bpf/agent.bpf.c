@@ -33,7 +33,7 @@ RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow*
 
 // Returns whether a trial is due.
 RIPPLE_INLINE bool CountPayload(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
-  if (visit->from_client) return record_messages && flow->serves && OnRequestPayload(visit, flow);
+  if (visit->from_client) return record_messages && OnRequestPayload(visit, flow);
   if (!StartsMessage(visit)) {
     if (record_messages && visit->waits) OnWaitingReply(visit, flow);
     return false;
@@ -41,7 +41,7 @@ RIPPLE_INLINE bool CountPayload(struct __sk_buff* skb, struct Visit* visit, stru
   if (!record_messages) {
     return flow->requests.last_us != 0 && !flow->answered && !visit->udp && OnFirstReply(visit, flow);
   }
-  if (flow->serves && flow->round_trip_us == 0) LearnRoundTrip(skb, flow);
+  if (flow->round_trip_us == 0) LearnRoundTrip(skb, flow);
   return OnReply(visit, flow);
 }
 

@@ -156,7 +156,6 @@ RIPPLE_INLINE void LearnOwner(struct __sk_buff* skb, const struct Visit* visit, 
   if (flow->serves && flow->owner_tries == kMaxOwnerTries) return;
   flow->owner_tries += flow->serves;
   flow->owner = OwnerOfSender(skb, &visit->packet.tuple);
-  if (flow->owner != 0 && !flow->serves) flow->rules_version = 0;
 }
 
 RIPPLE_INLINE void LearnRoundTrip(struct __sk_buff* skb, struct Flow* flow) {

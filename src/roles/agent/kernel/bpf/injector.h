@@ -49,12 +49,8 @@ RIPPLE_INLINE bool MayBeAnotherRequest(const struct Visit* visit, const struct F
 // Returns whether the message may become a trial.
 RIPPLE_INLINE bool CountRequest(struct Visit* visit, struct Flow* flow, struct Entry* entry) {
   const bool clear = visit->payload == kPayloadTurn || visit->silence_us >= kClearSilenceUs;
-  if (flow->unanswered == 0) {
-    entry->change = kChangeAsked;
-    flow->unanswered = 1;
-  } else if (clear || flow->http2) {
-    flow->unanswered = 2;
-  }
+  const bool overlaps = flow->unanswered;
+  flow->unanswered = true;
   if (visit->first) {
     // On an older connection, this may be the middle of a request, or a repeat.
     const bool is_new = flow->start_ns != 0;
@@ -72,7 +68,6 @@ RIPPLE_INLINE bool CountRequest(struct Visit* visit, struct Flow* flow, struct E
       .in_stream = visit->in_stream};
   if (flow->await_waiter && !visit->waits) ChargeWaiter(visit, flow, &arrival, entry);
   entry->earned.requests = TurnsEarn(&flow->turns, &arrival);
-  const bool overlaps = entry->change != kChangeAsked;
   if (flow->turns.opening_turns == 0 || overlaps) {
     PaceAdd(&flow->pace, visit->now_us, visit->silence_us, visit->bytes, overlaps);
   }
@@ -96,20 +91,18 @@ __noinline int OnRequestPayload(struct Visit* visit, struct Flow* flow) {
   return chosen;
 }
 
-// For the start of each reply that leaves an instance, or comes in to one.
+// For the start of each reply that leaves an instance.
 __noinline int OnReply(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   const bool push = IsPush(visit);
   const uint32_t bytes = BytesDelayed(visit, flow);
-  struct Entry entry = {
-      .waiting = {1, bytes}, .pushes = push, .change = flow->unanswered ? kChangeAnswered : kChangeNothing};
+  struct Entry entry = {.waiting = {1, bytes}, .pushes = push};
+  flow->unanswered = false;
   if (push) flow->turns.held_turns = 0;
-  if (!visit->first && (push || !flow->serves)) {
-    PaceAdd(&flow->pace, visit->now_us, visit->silence_us, bytes, visit->payload != kPayloadTurn && !push);
-  }
+  if (push && !visit->first) PaceAdd(&flow->pace, visit->now_us, visit->silence_us, bytes, false);
   const bool chosen = IsClearReply(visit, flow) && CanBeHeld(visit, flow) && IsChosen(flow->reply_share) &&
                       !MayBeLong(visit, flow);
-  if (chosen || visit->waits || (flow->serves && !Defer(visit, flow, &entry))) Settle(visit, flow, &entry);
+  if (chosen || !Defer(visit, flow, &entry)) Settle(visit, flow, &entry);
   return chosen;
 }
 
@@ -126,7 +119,7 @@ __noinline int OnWaitingReply(struct Visit* visit, struct Flow* flow) {
 // prompt client.
 __noinline int OnResend(const struct Visit* visit, const struct Flow* flow) {
   enum { kShortReplyBytes = 1024 };
-  if (!visit || !flow || !record_messages || !flow->serves || flow->instance == 0) return 0;
+  if (!visit || !flow || !record_messages || flow->instance == 0) return 0;
   if (visit->from_client || flow->replies.bytes <= kShortReplyBytes) return 0;
   int32_t* credit = CreditOf(visit, flow);
   if (credit) CreditNoteResend(credit);
@@ -138,10 +131,10 @@ __noinline int OnClosing(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   if (visit->from_client && !visit->packet.tcp.rst) return 0;  // a request may still be answered
   const bool farewell = flow->just_earned && (flow->unanswered || IsInTls(flow->requests.bytes, kTlsAlert));
-  if (!farewell && !flow->unanswered) return 0;
+  if (!farewell) return 0;
   flow->just_earned = false;
   ReadClock(visit);
-  struct Entry entry = {.change = farewell ? kChangeRefund : kChangeAnswered};
+  struct Entry entry = {.refund = true};
   return Settle(visit, flow, &entry);
 }
 

@@ -8,8 +8,6 @@
 DEFINE_MAP(sender_scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct Sender);
 // An entry that is pushed out only makes its sender get a second ID.
 DEFINE_MAP(senders, BPF_MAP_TYPE_LRU_HASH, 0, kMaxSenders, struct Sender, uint32_t);
-// For an owner ID whose owner is exactly one instance in the plan, one of that instance's sockets.
-DEFINE_HASH(owner_ports, kMaxOwnerIds, uint32_t, struct Listener);
 DEFINE_MAP(inspection, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, uint32_t, struct Inspection);
 
 struct {

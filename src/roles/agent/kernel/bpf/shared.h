@@ -9,7 +9,7 @@
 enum {
   // Raise when `instances`, `credits`, `syns` or `line_state` change: a new agent takes them over from the
   // last.
-  kStateLayout = 2,
+  kStateLayout = 3,
 
   kMaxInstances = 4096,
   kMaxListeners = 16384,
@@ -138,9 +138,7 @@ struct CreditKey {
 };
 
 struct RuleKey {
-  // Nothing for requests, the client's address for replies, the server for calls. A rule for calls to nothing
-  // says that the instance has others.
-  struct Listener peer;
+  struct WireAddress client;  // all zero for requests
   uint32_t instance;
   uint32_t kind;  // a TrialKind
 };
@@ -177,14 +175,13 @@ struct Flow {
   uint32_t round_trip_us;
   uint32_t owner;
   uint32_t rules_version;
-  uint32_t instance;  // that serves it or makes its calls; 0 if none is known
+  uint32_t instance;  // that serves it here; 0 if none does
   uint32_t request_share;
   uint32_t reply_share;
-  uint32_t epoch;        // of its unanswered request
   struct Load deferred;  // earned, and not yet in the account
   uint32_t settled_us;   // the low bits of the time at which the flow last went to the account
   struct Turns turns;
-  struct Pace pace;  // of requests at a server, and of replies at a client
+  struct Pace pace;  // of requests and pushes
   uint16_t hold_us;  // of its latest hold
   uint8_t serves;
   uint8_t phase;
@@ -192,9 +189,7 @@ struct Flow {
   uint8_t http2;          // it has been seen to exchange pings
   uint8_t asked_ping;     // the client's latest payload may have
   uint8_t server_pinged;  // the same for the server, since the client's latest message
-  uint8_t unanswered;     // 2 if there may be several requests
-  uint8_t counted;        // that request is in the account
-  uint8_t paired;         // its instance has rules for its calls
+  uint8_t unanswered;     // no reply has begun since the client's latest message
   uint8_t just_earned;    // by the client's latest message
   uint8_t answered;       // a reply has followed a request
   uint8_t owner_tries;
