@@ -92,18 +92,22 @@ void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
   }
 }
 
-// Calls are counted where their owner is the caller alone. Elsewhere the test's own estimate stands.
+// Calls are counted where their owner is the caller alone. Of those that may be another's, it has what the
+// test's own estimate leaves for them.
 void AddRates(const MapSources& sources, ClaimKey key, pb::Edge& edge) {
   double calls_per_s = 0;
   double requests_per_s = 0;
   for (const HostId id : sources.catalog.HostsOf(FromOf(key))) {
     const HostTraffic& host = sources.inventory.host(id);
     double counted = 0;
+    double in_doubt = 0;
     host.ForEachFlow(false, ToOf(key), [&](const FlowKey& flow_key, const HostTraffic::Flow& flow) {
-      if (flow_key.caller() == FromOf(key)) counted += host.RequestsPerSecond(flow);
+      if (!flow_key.CouldBeFrom(FromOf(key))) return;
+      (flow_key.caller() == FromOf(key) ? counted : in_doubt) += host.RequestsPerSecond(flow);
     });
     const double requests_here = host.RequestsPerSecondTo(FromOf(key));
-    calls_per_s += counted > 0 ? counted : edge.calls_per_request() * requests_here;
+    const double estimate = edge.calls_per_request() * requests_here;
+    calls_per_s += counted > 0 ? std::clamp(estimate, counted, counted + in_doubt) : estimate;
     requests_per_s += requests_here;
   }
   edge.set_calls_per_s(Rounded(calls_per_s));
