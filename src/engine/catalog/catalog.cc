@@ -172,6 +172,33 @@ void Catalog::IndexSocket(ServiceId id, HostId on, const ServiceSocket& socket) 
   if (const auto [entry, added] = host_by_container_.emplace(address, on); !added) entry->second = kNoHost;
 }
 
+Catalog Catalog::WithoutDisputed(const Catalog& other) const {
+  Catalog agreed = *this;
+  const auto erase_disputed = [](auto& ours, const auto& theirs) {
+    absl::erase_if(
+        ours, [&](const auto& entry) { return Lookup(theirs, entry.first, entry.second) != entry.second; });
+  };
+  erase_disputed(agreed.host_by_address_, other.host_by_address_);
+  erase_disputed(agreed.host_by_container_, other.host_by_container_);
+  erase_disputed(agreed.service_by_shared_, other.service_by_shared_);
+  for (const auto& [instance, sockets] : sockets_of_) {
+    const auto [id, on] = instance;
+    for (const ServiceSocket& socket : sockets) {
+      for (const Destination& to : DestinationsOf(socket)) {
+        const ServiceId theirs = other.FindService(on, to);
+        if (theirs != kNoService && theirs != id) agreed.disputed_.emplace(on, to);
+      }
+    }
+    if (!service(id).has_program()) continue;
+    const std::string program = service(id).program().SerializeAsString();
+    for (const ServiceId rival : other.ServicesOn(on)) {
+      if (rival != id && other.service(rival).program().SerializeAsString() == program)
+        agreed.data_.mutable_services(static_cast<int>(id))->clear_program();
+    }
+  }
+  return agreed;
+}
+
 HostId Catalog::FindHost(const std::string& name) const { return Lookup(host_by_name_, name, kNoHost); }
 
 ServiceId Catalog::FindService(const std::string& name) const {
@@ -190,6 +217,7 @@ HostId Catalog::FindHost(const Address& address, HostId seen_on) const {
 }
 
 ServiceId Catalog::FindService(HostId host, const Destination& to) const {
+  if (!disputed_.empty() && disputed_.contains({host, to})) return kNoService;
   const ServiceId named = Lookup(service_by_socket_, std::pair(host, to), kNoService);
   if (named != kNoService) return named;
   if (!to.address.IsLoopback() && Lookup(host_by_address_, to.address, kNoHost) != host) return kNoService;

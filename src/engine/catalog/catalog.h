@@ -61,6 +61,10 @@ class Catalog {
   // Throws Error if a name, an address or a socket is used twice, or a service can't be placed.
   explicit Catalog(pb::Catalog data);
 
+  // A copy that finds nothing at the addresses, sockets and programs that `other` gives to somebody else. The
+  // two must have the same IDs.
+  Catalog WithoutDisputed(const Catalog& other) const;
+
   const pb::Catalog& data() const { return data_; }
   size_t host_count() const { return services_on_.size(); }
   size_t service_count() const { return hosts_of_.size(); }
@@ -76,6 +80,8 @@ class Catalog {
   HostId FindHost(const Address& address) const;
   // The same, for an address that `seen_on` recorded. Loopback and its own containers stand for it.
   HostId FindHost(const Address& address, HostId seen_on) const;
+  // Whether the address is listed only as a container's, so that any host may have another there.
+  bool IsContainers(const Address& address) const { return host_by_container_.contains(address); }
   // The service on `host` that takes a request which has arrived there.
   ServiceId FindService(HostId host, const Destination& to) const;
   // Where a request from `caller` goes. `caller` may be kNoHost.
@@ -119,6 +125,7 @@ class Catalog {
   absl::flat_hash_set<std::pair<HostId, Address>> containers_;
   absl::flat_hash_map<std::pair<HostId, Destination>, ServiceId> service_by_socket_;
   absl::flat_hash_map<Destination, ServiceId> service_by_shared_;
+  absl::flat_hash_set<std::pair<HostId, Destination>> disputed_;
   absl::flat_hash_map<std::pair<ServiceId, HostId>, std::vector<ServiceSocket>> sockets_of_;
   std::vector<std::vector<ServiceSocket>> sockets_from_afar_;  // by service: those that any host can reach
 };

@@ -49,6 +49,7 @@ struct ScriptedSite final : Site {
     EXPECT_EQ(listing.StateOf(span, catalog.host(host).name()), SpanState::kComplete);
     if (unreadable.contains({catalog.host(host).name(), span})) throw Error("no copy can be read");
     ++reads;
+    if (host == 0) catalog_versions.push_back(catalog.data().version());
     return {
         .host = host,
         .span = span,
@@ -69,6 +70,7 @@ struct ScriptedSite final : Site {
   Micros sealed_after = kSealGrace;
   std::set<std::pair<std::string, SpanId>> unsealed, lossy, unreadable;
   std::atomic<int> reads = 0;
+  std::vector<uint32_t> catalog_versions;  // for each of host 0's spans
 };
 
 // Host 0 is in site east, and host 1 in west.
@@ -118,7 +120,7 @@ class Detecting : public testing::Test {
         if (!leader_up_) continue;
         pb::SyncRequest request = detector.workload.MakeRequest();
         request.set_clock_us(clock_.Now());
-        detector.workload.TakeReply(leader_->Sync(name, std::move(request)));
+        detector.workload.TakeReply(leader_->Sync(name, std::move(request)), clock_.Now());
       }
       leader_->Rebalance();
       for (const pb::DividedReport& report : leader_->TakeReports())
@@ -248,6 +250,19 @@ TEST_F(Detecting, AHostThatMovesIsCountedOnce) {
   EXPECT_EQ(detectors_.at("d2").workload.view().cursors.size(), 1);
   EXPECT_EQ(counted_[0], AllThrough(6));
   EXPECT_EQ(counted_[1], AllThrough(6));
+}
+
+TEST_F(Detecting, ABacklogIsReadWithTheCatalogOfItsTime) {
+  pb::Catalog before = controller::SmallCatalog(2);
+  before.mutable_hosts(1)->set_site("west");
+  before.set_version(7);
+  pb::Catalog after = before;
+  after.set_version(8);
+  after.mutable_applied()->set_seconds(SpanStart(kStart + 2) / kSecond + 1);
+  clock_.Advance(4 * kSpanLength);
+  leader_->SetCatalog(std::make_shared<const Catalog>(after), {before});
+  RunThrough(4);
+  EXPECT_THAT(site("east").catalog_versions, ElementsAre(7, 7, 7, 8, 8));
 }
 
 }  // namespace

@@ -18,6 +18,7 @@ constexpr size_t kShortestBacklog = 3;
 Pass::Pass(const Sites& sites, Workload& workload, Workload::View view, SpanId newest, Metrics& metrics)
     : workload_(workload),
       catalog_(std::move(view.catalog)),
+      timeline_(std::move(view.timeline)),
       newest_(newest),
       records_(metrics.Counter("detector_records_total", "Requests analysed, at either end")),
       failures_(
@@ -87,7 +88,7 @@ ReplyTrialsByClient Pass::GatherReplyTrials(SpanId span) const {
   std::vector<ReplyTrialsByClient> by_site(live_windows_.size());
   InParallel(by_site.size(), by_site.size(), [&](size_t i) {
     const Window& live = windows_[live_windows_[i]];
-    if (live.listing) by_site[i] = live.site->ReadReplyTrials(*catalog_, span, clients);
+    if (live.listing) by_site[i] = live.site->ReadReplyTrials(*timeline_->At(span), span, clients);
   });
   ReplyTrialsByClient all;
   for (const HostId client : clients) {

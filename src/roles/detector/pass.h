@@ -48,6 +48,7 @@ class Pass {
 
   Workload& workload_;
   std::shared_ptr<const Catalog> catalog_;
+  std::shared_ptr<const CatalogTimeline> timeline_;
   SpanId newest_;
   prometheus::Counter& records_;
   prometheus::Counter& failures_;

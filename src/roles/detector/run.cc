@@ -76,7 +76,7 @@ class Detector {
       clock_.correction = reply.clock_correction_us();
       node_.metrics.SetProblem(
           "clock", clock_.correction == 0 ? "" : fmt::format("{} s off", -clock_.correction / kSecond));
-      workload_.TakeReply(std::move(reply));
+      workload_.TakeReply(std::move(reply), clock_.Now());
     } catch (const Error& error) {
       problem = error.what();
     }

@@ -43,7 +43,7 @@ pb::SyncRequest Workload::MakeRequest() const {
   const std::scoped_lock lock(mutex_);
   pb::SyncRequest request;
   request.set_term(term_);
-  request.set_catalog_version(catalog_ ? catalog_->data().version() : 0);
+  request.set_catalog_version(timeline_ ? timeline_->newest()->data().version() : 0);
   request.set_briefing_serial(briefing_serial_);
   size_t bytes = 0;
   for (const auto& [id, host] : hosts_) {
@@ -58,14 +58,18 @@ pb::SyncRequest Workload::MakeRequest() const {
   return request;
 }
 
-void Workload::TakeReply(pb::SyncReply reply) {
-  std::shared_ptr<const Catalog> catalog;
-  if (reply.has_catalog()) catalog = std::make_shared<const Catalog>(std::move(*reply.mutable_catalog()));
+void Workload::TakeReply(pb::SyncReply reply, Micros now) {
+  std::shared_ptr<const CatalogTimeline> timeline;
+  if (reply.has_catalog()) {
+    std::vector<pb::Catalog> catalogs(reply.earlier_catalogs().begin(), reply.earlier_catalogs().end());
+    catalogs.push_back(std::move(*reply.mutable_catalog()));
+    timeline = std::make_shared<const CatalogTimeline>(std::move(catalogs), now);
+  }
   std::vector<pb::Briefing> briefings;
   for (const std::string& bytes : reply.briefings()) briefings.push_back(JoinBriefings(bytes));
   const std::scoped_lock lock(mutex_);
   if (reply.lineage() != lineage_) hosts_.clear();
-  if (catalog) catalog_ = std::move(catalog);
+  if (timeline) timeline_ = std::move(timeline);
   std::map<HostId, Host> assigned;
   for (const pb::SyncReply::Assignment& assignment : reply.assignments()) {
     Host& host = assigned[assignment.host()] = std::move(hosts_[assignment.host()]);
@@ -86,7 +90,7 @@ void Workload::TakeReply(pb::SyncReply reply) {
 
 Workload::View Workload::view() const {
   const std::scoped_lock lock(mutex_);
-  View view{.catalog = catalog_};
+  View view{.catalog = timeline_ ? timeline_->newest() : nullptr, .timeline = timeline_};
   for (const auto& [id, host] : hosts_) {
     if (!host.Backlogged())
       view.cursors.push_back({id, host.analyzer, host.next, host.searched, host.records_per_s.value_or(0)});
@@ -100,7 +104,7 @@ std::optional<Workload::Job> Workload::Begin(const Cursor& cursor, SpanId span) 
   if (found == hosts_.end()) return std::nullopt;
   const Host& host = found->second;
   if (host.analyzer != cursor.analyzer || span < host.next || host.Backlogged()) return std::nullopt;
-  return Job{host.briefing, catalog_};
+  return Job{host.briefing, timeline_->At(span, cursor.host)};
 }
 
 void Workload::Finish(const Cursor& cursor, pb::HostReport report, size_t records) {

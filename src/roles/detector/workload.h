@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "engine/analyzer/host_analyzer.h"
+#include "engine/catalog/timeline.h"
 #include "proto/leader.pb.h"
 
 namespace ripplemap::detector {
@@ -17,7 +18,7 @@ namespace ripplemap::detector {
 // the leader has saved it, so a new leader gets the very same reports again. Thread-safe.
 class Workload {
  public:
-  // The newest of what an analyzer is given besides the records.
+  // What an analyzer is given besides the records: the newest briefing, and the catalog of the span's time.
   struct Job {
     std::shared_ptr<const pb::Briefing> briefing;
     std::shared_ptr<const Catalog> catalog;
@@ -31,13 +32,14 @@ class Workload {
     double records_per_s = 0;
   };
   struct View {
-    std::shared_ptr<const Catalog> catalog;  // null until a leader has answered
+    std::shared_ptr<const Catalog> catalog;  // the newest; null until a leader has answered
+    std::shared_ptr<const CatalogTimeline> timeline;
     std::vector<Cursor> cursors;
   };
 
   // The two halves of one exchange with the leader. A request that gets no reply is simply dropped.
   pb::SyncRequest MakeRequest() const;
-  void TakeReply(pb::SyncReply reply);
+  void TakeReply(pb::SyncReply reply, Micros now);
 
   View view() const;
   // Nothing if the cursor is void, or the host is past `span` or has too many reports waiting.
@@ -67,7 +69,7 @@ class Workload {
   uint32_t shards_ = 1;
   uint64_t lineage_ = 0;
   uint64_t briefing_serial_ = 0;
-  std::shared_ptr<const Catalog> catalog_;
+  std::shared_ptr<const CatalogTimeline> timeline_;
   std::map<HostId, Host> hosts_;
 };
 

@@ -61,6 +61,7 @@ pb::SyncReply Dispatcher::Sync(const std::string& detector, pb::SyncRequest requ
   reply.set_clock_correction_us(CorrectionFor(clock_ahead));
   if (!same_term || request.catalog_version() != catalog_->data().version()) {
     *reply.mutable_catalog() = catalog_->data();
+    reply.mutable_earlier_catalogs()->Assign(earlier_catalogs_.begin(), earlier_catalogs_.end());
   }
   for (HostId id = 0; id < hosts_.size(); ++id) {
     if (hosts_[id].detector != detector) continue;
@@ -168,9 +169,10 @@ void Dispatcher::Rebalance() {
   for (size_t i = 0; i < active.size(); ++i) Assign(*active[i], names[placements[i].detector]);
 }
 
-void Dispatcher::SetCatalog(std::shared_ptr<const Catalog> catalog) {
+void Dispatcher::SetCatalog(std::shared_ptr<const Catalog> catalog, std::vector<pb::Catalog> earlier) {
   const std::scoped_lock lock(mutex_);
   catalog_ = std::move(catalog);
+  earlier_catalogs_ = std::move(earlier);
   hosts_.resize(catalog_->host_count());
   for (HostId id = 0; id < hosts_.size(); ++id) {
     if (catalog_->host(id).retired()) hosts_[id].detector.clear();

@@ -29,7 +29,8 @@ class Dispatcher {
 
   // Gives out the hosts of detectors that are silent or can't read them, and evens out the load.
   void Rebalance();
-  void SetCatalog(std::shared_ptr<const Catalog> catalog);
+  // `earlier` is as in pb::SyncReply.
+  void SetCatalog(std::shared_ptr<const Catalog> catalog, std::vector<pb::Catalog> earlier = {});
   void AddBriefings(std::map<HostId, std::string> briefings);
   void SetSaved(const std::vector<SpanId>& saved);
 
@@ -80,6 +81,7 @@ class Dispatcher {
   const Micros roll_call_end_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Catalog> catalog_;
+  std::vector<pb::Catalog> earlier_catalogs_;
   std::vector<Host> hosts_;
   std::map<std::string, Detector> detectors_;
   std::vector<pb::DividedReport> reports_;

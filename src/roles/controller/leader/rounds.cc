@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "plumbing/base/log.h"
+#include "roles/controller/leader/earlier_catalogs.h"
 #include "roles/controller/shard/pieces.h"
 
 namespace ripplemap::controller {
@@ -53,6 +54,8 @@ Rounds::Rounds(Parts parts, const Claim& claim, const std::function<Founding()>&
                               : ShardsFor(parts_.archive.members().size(), catalog_->service_count()));
   dispatcher_ = std::make_unique<Dispatcher>(parts_.clock, head.term(), head.lineage(), catalog_,
                                              next_.saved_spans, shards);
+  dispatcher_->SetCatalog(
+      catalog_, ReadEarlierCatalogs(parts_.archive, head.settings(), *catalog_, dispatcher_->Now()));
   NoteHead();
   last_span_ = SpanOf(dispatcher_->Now()) - 1;
   round_revision_ = RevisionOf(next_.settings);
@@ -124,7 +127,8 @@ void Rounds::Step(const pb::StoredSettings& settings) {
 void Rounds::Adopt(const pb::StoredSettings& settings) {
   if (std::exchange(next_.settings, settings).catalog() != settings.catalog()) {
     catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, settings.catalog()));
-    dispatcher_->SetCatalog(catalog_);
+    dispatcher_->SetCatalog(catalog_,
+                            ReadEarlierCatalogs(parts_.archive, settings, *catalog_, dispatcher_->Now()));
     merger_->SetCatalog(*catalog_);
   }
   if (!unpublished_since_) unpublished_since_ = parts_.clock.Steady();

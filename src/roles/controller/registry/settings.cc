@@ -9,6 +9,7 @@
 namespace ripplemap::controller {
 namespace {
 
+constexpr int kEarlierCatalogs = 16;
 constexpr double kLowestFalseRate = 1e-12;
 constexpr double kHighestFalseRate = 0.1;
 // The policy lives in etcd, whose requests are limited to 1.5 MiB.
@@ -57,6 +58,9 @@ pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted) 
 
 pb::Blob SetCatalog(const pb::Catalog& catalog, pb::StoredSettings& stored) {
   pb::Blob blob = MakeBlob(kCatalogBlob, catalog.SerializeAsString());
+  auto& earlier = *stored.mutable_earlier_catalogs();
+  if (!stored.catalog().empty()) stored.add_earlier_catalogs(stored.catalog());
+  if (earlier.size() > kEarlierCatalogs) earlier.erase(earlier.begin());
   stored.set_catalog(blob.id());
   stored.mutable_settings()->set_catalog_version(catalog.version());
   stored.mutable_settings()->set_revision(stored.settings().revision() + 1);

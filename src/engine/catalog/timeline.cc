@@ -1,0 +1,48 @@
+#include "engine/catalog/timeline.h"
+
+#include <google/protobuf/util/time_util.h>
+
+#include <algorithm>
+
+namespace ripplemap {
+namespace {
+
+template <typename Entries>
+void AddRetired(const Entries& newest, Entries& earlier) {
+  for (int id = earlier.size(); id < newest.size(); ++id) {
+    auto& entry = *earlier.Add();
+    entry.set_name(newest[id].name());
+    entry.set_retired(true);
+  }
+}
+
+}  // namespace
+
+CatalogTimeline::CatalogTimeline(std::vector<pb::Catalog> catalogs, Micros now) {
+  for (pb::Catalog& data : catalogs) {
+    AddRetired(catalogs.back().hosts(), *data.mutable_hosts());
+    AddRetired(catalogs.back().services(), *data.mutable_services());
+  }
+  for (pb::Catalog& data : catalogs) {
+    const Micros applied = google::protobuf::util::TimeUtil::TimestampToMicroseconds(data.applied());
+    auto catalog = std::make_shared<const Catalog>(std::move(data));
+    if (by_first_span_.empty()) {
+      by_first_span_[0] = std::move(catalog);
+      continue;
+    }
+    const SpanId changed =
+        std::max(SpanOf(std::min(applied, now)), std::max<SpanId>(by_first_span_.rbegin()->first - 1, 0));
+    auto between = std::make_shared<const Catalog>(At(changed)->WithoutDisputed(*catalog));
+    by_first_span_[changed] = std::move(between);
+    by_first_span_[changed + 1] = std::move(catalog);
+  }
+}
+
+const std::shared_ptr<const Catalog>& CatalogTimeline::At(SpanId span, HostId host) const {
+  const auto found = std::find_if(
+      std::prev(by_first_span_.upper_bound(std::max<SpanId>(span, 0))), by_first_span_.end(),
+      [&](const auto& period) { return host == kNoHost || !period.second->host(host).retired(); });
+  return found == by_first_span_.end() ? newest() : found->second;
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "engine/catalog/catalog.h"
+#include "plumbing/base/time.h"
+
+namespace ripplemap {
+
+// The newest catalog and those just before it, so that a span gets the names of its own time. Each has all of
+// the newest one's IDs, with those that came later retired. Immutable.
+class CatalogTimeline {
+ public:
+  // `catalogs` are at least one, oldest first. None counts as applied after `now`. Throws as Catalog does.
+  CatalogTimeline(std::vector<pb::Catalog> catalogs, Micros now);
+
+  const std::shared_ptr<const Catalog>& newest() const { return by_first_span_.rbegin()->second; }
+  // While the catalog changed, it names only what the versions don't dispute. A span that is older than a
+  // host's entry gets the first catalog that has the host.
+  const std::shared_ptr<const Catalog>& At(SpanId span, HostId host = kNoHost) const;
+
+ private:
+  std::map<SpanId, std::shared_ptr<const Catalog>> by_first_span_;
+};
+
+}  // namespace ripplemap
