@@ -44,6 +44,8 @@ void TrafficSummary::Add(const HostSpan& span) {
                          0,
                          false});
     counts.tcp |= !channel.udp;
+    counts.datagrams |= channel.datagrams;
+    counts.answered |= channel.answered;
     counts.holds +=
         std::ranges::count(channel.trials, true, [](const Trial& trial) { return trial.coin.marked; });
     for (const Channel::Peer& peer : channel.peers) {
@@ -70,6 +72,8 @@ void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {
                                  other.inbound ? 0 : other.server_port, udp})
                            : At({other.inbound, other.service, owner, {}, 0, false});
   counts.tcp |= !udp;
+  counts.datagrams |= udp;
+  counts.answered |= !udp;
   if (other.inbound) AddClient(other.peer, counts.clients);
   if (open) counts.open_now += other.count;
   if (!open && (outside || sensor_ == Sensor::kConnections)) counts.requests += other.count;
@@ -102,6 +106,7 @@ pb::HostSummary TrafficSummary::Take() {
     if (address != Address()) flow.set_address(address.bytes.data(), address.bytes.size());
     flow.set_port(port);
     flow.set_udp(!counts.tcp);
+    flow.set_datagrams(service != kNoService && counts.datagrams && (inbound || !counts.answered));
     flow.set_requests(counts.requests);
     flow.set_holds(counts.holds);
     flow.set_open_connections(counts.open_connections);

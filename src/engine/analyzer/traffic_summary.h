@@ -29,6 +29,8 @@ class TrafficSummary {
     uint32_t open_connections = 0;
     uint32_t open_now = 0;
     bool tcp = false;
+    bool datagrams = false;
+    bool answered = false;
     bool seen = false;            // since the last summary
     std::vector<HostId> clients;  // in rising order
   };

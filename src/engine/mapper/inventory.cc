@@ -63,7 +63,7 @@ void AddRipples(const google::protobuf::RepeatedPtrField<pb::HostSummary::Ripple
 
 bool Concerns(const pb::HostSummary::Flow& flow, HostId host, Shard shard) {
   if (flow.service() != kNoService && shard.Has(flow.service())) return true;
-  if (flow.inbound()) return false;
+  if (flow.inbound()) return flow.datagrams() && !flow.clients().empty();
   const pb::HostSummary::Owner& owner = flow.owner();
   if (std::ranges::any_of(owner.services(), [&](ServiceId id) { return shard.Has(id); })) return true;
   const bool unknown = owner.services().empty() && owner.name().empty();
@@ -97,17 +97,27 @@ bool HostTraffic::Add(FlowKey key, const Flow& counts) {
   Flow& flow = entry->second;
   if (added && IsIdleOutside(entry->first, flow)) ++idle_addresses_;
   if (added) return true;
+  const bool confirmed = !counts.unconfirmed && std::exchange(flow.unconfirmed, false);
   if (counts.sign_spans == flow.sign_spans) flow.open_connections += counts.open_connections;
   if (counts.sign_spans > flow.sign_spans) {
     flow.open_connections = counts.open_connections;
     flow.sign_spans = counts.sign_spans;
   }
-  if (counts.requests == 0 && sensor != Sensor::kConnections) return false;
+  if (counts.requests == 0 && sensor != Sensor::kConnections) return confirmed;
   const auto faded = static_cast<float>(Faded(counts.spans - flow.spans));
   flow.requests = flow.requests * faded + counts.requests;
   flow.holds = flow.holds * faded + counts.holds;
   flow.spans = counts.spans;
-  return false;
+  return confirmed;
+}
+
+std::vector<FlowKey> HostTraffic::Confirm(ServiceId service) {
+  std::vector<FlowKey> keys;
+  ForEachFlow(false, service, [&](const FlowKey& key, const Flow& flow) {
+    if (flow.unconfirmed) keys.push_back(key);
+  });
+  for (const FlowKey& key : keys) flows_.at(key).unconfirmed = false;
+  return keys;
 }
 
 bool HostTraffic::ForgetOld() {
@@ -122,7 +132,8 @@ bool HostTraffic::ForgetOld() {
 
 bool Inventory::RecordsCalls(HostId client, ServiceId service) const {
   bool found = false;
-  hosts_[client].ForEachFlow(false, service, [&](const FlowKey&, const HostTraffic::Flow&) { found = true; });
+  hosts_[client].ForEachFlow(
+      false, service, [&](const FlowKey&, const HostTraffic::Flow& flow) { found |= !flow.unconfirmed; });
   return found;
 }
 
@@ -140,8 +151,13 @@ void Inventory::Note(SectionKey section) {
 
 void Inventory::AddFlow(HostId id, const FlowKey& key, const HostTraffic::Flow& counts) {
   if (!hosts_[id].Add(key, counts)) return;
-  if (key.inbound || silent_clients_.erase({key.service, id}) > 0) Note(SectionOfService(key.service));
-  if (key.inbound) return;
+  if (key.inbound) return Note(SectionOfService(key.service));
+  NoteCalls(id, key);
+}
+
+void Inventory::NoteCalls(HostId id, const FlowKey& key) {
+  if (RecordsCalls(id, key.service) && silent_clients_.erase({key.service, id}) > 0)
+    Note(SectionOfService(key.service));
   const ServiceId caller = key.caller();
   Note(caller == kNoService ? SectionOfHost(id) : SectionOfService(caller));
   if (caller != kNoService && shard_.Has(caller)) callers_.emplace(caller, id);
@@ -170,6 +186,12 @@ void Inventory::Absorb(HostId id, const pb::HostSummary& summary, Micros at) {
   ReplaceRipples(summary, host);
   for (const pb::HostSummary::Flow& flow : summary.flows()) {
     if (!Concerns(flow, id, shard_)) continue;
+    if (flow.inbound() && flow.datagrams()) {
+      for (const HostId client : flow.clients()) {
+        for (const FlowKey& key : hosts_[client].Confirm(flow.service())) NoteCalls(client, key);
+      }
+      if (!shard_.Has(flow.service())) continue;
+    }
     const auto requests = static_cast<float>(flow.requests());
     if (flow.inbound() && !flow.address().empty() && flow.port() == 0) {
       const auto seconds = static_cast<float>(std::max(summary.spans(), 1U) * kSpanSeconds);
@@ -184,7 +206,8 @@ void Inventory::Absorb(HostId id, const pb::HostSummary& summary, Micros at) {
              .holds = static_cast<float>(flow.holds()),
              .open_connections = flow.open_connections(),
              .spans = host.spans,
-             .sign_spans = host.spans});
+             .sign_spans = host.spans,
+             .unconfirmed = !flow.inbound() && flow.datagrams()});
     for (const HostId client : flow.clients()) {
       if (RecordsCalls(client, flow.service())) continue;
       if (silent_clients_.insert_or_assign({flow.service(), client}, at).second)
@@ -218,6 +241,7 @@ void Inventory::Store(pb::MapperState& state) const {
     for (const auto& [key, flow] : host.flows()) {
       pb::MapperState::Flow& out = *stored.add_flows();
       StoreKey(key, *out.mutable_what());
+      out.mutable_what()->set_datagrams(flow.unconfirmed);
       out.mutable_rate()->set_requests(flow.requests);
       out.mutable_rate()->set_holds(flow.holds);
       out.mutable_rate()->set_open_connections(flow.open_connections);
@@ -270,7 +294,8 @@ void Inventory::Load(const pb::MapperState& state) {
                .holds = flow.rate().holds(),
                .open_connections = flow.rate().open_connections(),
                .spans = ago(flow.rate().spans()),
-               .sign_spans = ago(flow.rate().sign_spans())});
+               .sign_spans = ago(flow.rate().sign_spans()),
+               .unconfirmed = flow.what().datagrams()});
     }
   }
   for (const auto& client : state.silent_clients()) {

@@ -53,8 +53,9 @@ class HostTraffic {
     float requests = 0;  // older ones weigh less
     float holds = 0;
     uint32_t open_connections = 0;
-    uint64_t spans = 0;       // the host's, when it last had a request, or a connection that could hide one
-    uint64_t sign_spans = 0;  // the same for any sign of it, an idle connection too
+    uint64_t spans = 0;        // the host's, when it last had a request, or a connection that could hide one
+    uint64_t sign_spans = 0;   // the same for any sign of it, an idle connection too
+    bool unconfirmed = false;  // only datagrams, which were never answered, nor reported by the server
   };
   using Flows = absl::btree_map<FlowKey, Flow>;
 
@@ -74,8 +75,10 @@ class HostTraffic {
   // Whether that is much longer than the flow's rate would explain.
   bool HasStopped(const Flow& flow) const;
 
-  // Returns whether the flow is new.
+  // Returns whether the flow is new, or newly confirmed.
   bool Add(FlowKey key, const Flow& counts);
+  // Notes that its datagrams reach the service. Returns the flows that were unconfirmed.
+  std::vector<FlowKey> Confirm(ServiceId service);
   // Returns whether any flow went.
   bool ForgetOld();
 
@@ -126,6 +129,7 @@ class Inventory {
  private:
   void Note(SectionKey section);
   void AddFlow(HostId id, const FlowKey& key, const HostTraffic::Flow& counts);
+  void NoteCalls(HostId id, const FlowKey& key);
   void ReplaceRipples(const pb::HostSummary& summary, HostTraffic& host);
   void AddOutsideClient(ServiceId service, bool udp, const Address& address,
                         const OutsideClients::Entry& entry);

@@ -1,3 +1,5 @@
+#include "engine/mapper/inventory.h"
+
 #include "engine/mapper/test_estate.h"
 
 namespace ripplemap {
@@ -27,6 +29,50 @@ TEST_F(Tunnels, IdleConnectionsToManyAddressesAddUpUntilTheyCarryARequest) {
   flows_[kApp].back().set_requests(1);
   Pass(kMinute);
   EXPECT_EQ(map_.unexplained_size(), 34);
+}
+
+class Datagrams : public EstateTest {
+ protected:
+  Datagrams() { flows_[kApp][0].set_datagrams(true); }
+};
+
+TEST_F(Datagrams, ThatNeverArriveAreNoCall) {
+  Pass(2 * kMinute);
+  EXPECT_THAT(map_.unexplained(), testing::IsEmpty());
+}
+
+TEST_F(Datagrams, ThatTheServerGetsAreListedWithTheirOwner) {
+  Pass(kMinute);
+  pb::HostSummary::Flow& arrived = flows_[kData].emplace_back(CallsBy({}, kStore));
+  arrived.set_inbound(true);
+  arrived.set_datagrams(true);
+  arrived.add_clients(kApp);
+  Pass(2 * kMinute);
+  ASSERT_EQ(map_.unexplained_size(), 1);
+  EXPECT_EQ(map_.unexplained(0).from(), "front");
+  EXPECT_TRUE(Concerns(arrived, kData, {.index = (kStore + 1) % 2, .count = 2}));
+}
+
+TEST_F(Datagrams, ToAServerWithNoAgentAreListed) {
+  flows_.erase(kData);
+  Pass(2 * kMinute);
+  EXPECT_EQ(map_.unexplained_size(), 1);
+}
+
+using Rates = EstateTest;
+
+TEST_F(Rates, CallsFromBeforeOwnersWereKnownStillCount) {
+  flows_[kApp] = {CallsBy({}, kStore), CallsBy({}, kFront)};
+  flows_[kApp][1].set_inbound(true);
+  Pass(15 * kMinute);
+  evidence_.push_back(MarksFor(kFrontCallsStore, 10));
+  evidence_.back().set_calls_per_request(1);
+  Pass(kMinute);
+  flows_[kApp][0] = CallsBy({kFront}, kStore);
+  for (int minute = 0; minute < 20; ++minute) {
+    Pass(kMinute);
+    EXPECT_NEAR(map_.edges(0).calls_per_request(), 1, 0.1) << minute;
+  }
 }
 
 }  // namespace

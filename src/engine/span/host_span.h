@@ -73,6 +73,8 @@ struct Channel {
   ServiceId service = kNoService;
   uint32_t owner = kUnknownOwner;  // a place in HostSpan::owners: who serves it if inbound, or else who calls
   bool udp = false;                // all of its traffic is
+  bool datagrams = false;          // some of it is
+  bool answered = false;           // some of it had a handshake or a reply
   // Both lists of messages are complete before this, and have nothing later. Trials go on through the span.
   Offset recorded_until = kWholeSpan;
   std::vector<Peer> peers;

@@ -65,6 +65,7 @@ void HostOwners::Collect(std::span<const Batch> batches) {
   const auto by_value = [](const OwnerRecord* a, const OwnerRecord* b) { return *a < *b; };
   std::map<const OwnerRecord*, uint32_t, decltype(by_value)> places;
   for (const Batch& batch : batches) {
+    CollectOwnEnds(batch);
     std::vector<uint32_t>& own = by_batch_.emplace_back();
     for (const OwnerRecord& record : batch.owners) {
       const auto [entry, added] = places.try_emplace(&record, found_.size());
@@ -79,6 +80,22 @@ void HostOwners::Collect(std::span<const Batch> batches) {
       }
     }
   }
+}
+
+void HostOwners::CollectOwnEnds(const Batch& batch) {
+  // A flow exporter's records were given to this host by the catalog, so they tell nothing more.
+  if (batch.header.source != Source::kAgent) return;
+  Address last;
+  const auto add = [&](const auto& ends, Direction direction) {
+    const Address& own = direction == Direction::kOutbound ? ends.client : ends.server;
+    if (std::exchange(last, own) != own) local_addresses_.insert(own);
+    if (direction == Direction::kLocal) local_addresses_.insert(ends.client);
+  };
+  for (const ChannelRecord& channel : batch.channels)
+    add(channel, channel.inbound ? Direction::kInbound : Direction::kOutbound);
+  for (const FlowRecord& flow : batch.flows) add(flow.ends, flow.direction);
+  for (const CensusRecord& entry : batch.census) add(entry, entry.direction);
+  for (const CensusRecord& entry : batch.counted_flows) add(entry, entry.direction);
 }
 
 // A socket bound to every address gets what no other socket has asked for by address.
@@ -98,6 +115,7 @@ std::vector<ServiceId> HostOwners::ServicesBehind(const ListenerRecord& listener
 // for services that nobody serves on TCP.
 void HostOwners::MatchListeners() {
   absl::flat_hash_set<ServiceId> on_tcp;
+  absl::flat_hash_set<Destination> named;
   for (const bool udp : {false, true}) {
     for (Found& owner : found_) {
       absl::flat_hash_map<uint16_t, ServiceId> by_port;
@@ -113,7 +131,9 @@ void HostOwners::MatchListeners() {
       }
       for (const ListenerRecord& listener : owner.record->listeners) {
         const auto only = by_port.find(listener.port);
-        if (listener.udp == udp && only != by_port.end()) service_by_listener_[listener] = only->second;
+        if (listener.udp != udp || only == by_port.end()) continue;
+        ServiceId& service = service_by_listener_[listener];
+        service = named.insert(listener).second || service == only->second ? only->second : kNoService;
       }
     }
   }
@@ -184,8 +204,13 @@ uint32_t HostOwners::ServerOf(ServiceId service) const {
 
 ServiceId HostOwners::ServiceAt(const Destination& to) const {
   const ServiceId listed = catalog_.FindService(host_, to);
-  if (listed != kNoService || found_.empty() || catalog_.FindHost(to.address, host_) != kNoHost)
-    return listed;
+  const Catalog::Server elsewhere = listed == kNoService ? catalog_.FindServer(host_, to) : Catalog::Server();
+  if (listed != kNoService || elsewhere.host == host_) return listed;
+  // A floating address has moved from one instance to another.
+  if (elsewhere.service != kNoService && !catalog_.IsContainers(to.address) &&
+      std::ranges::count(catalog_.ServicesOn(host_), elsewhere.service) > 0) {
+    return elsewhere.service;
+  }
   auto socket = service_by_listener_.find(to);
   if (socket == service_by_listener_.end())
     socket = service_by_listener_.find({.port = to.port, .udp = to.udp});

@@ -32,10 +32,10 @@ class HostOwners {
   uint32_t ServerOf(ServiceId service) const;
 
   // The service that takes a request on this host. Beyond the catalog's sockets, this knows that a socket
-  // bound to every address also serves those that the catalog lacks, and that a container serves its
-  // published port.
+  // bound to every address also serves those that the catalog lacks or has on another host, and that a
+  // container serves its published port.
   ServiceId ServiceAt(const Destination& to) const;
-  // Whether some owner listens on this very address.
+  // Whether some owner listens on this very address, or it is this host's end of some record.
   bool IsLocal(const Address& address) const { return local_addresses_.contains(address); }
   // Whether that owner is in a container, so that the address may not be the host's.
   bool IsContainers(const Address& address) const { return container_addresses_.contains(address); }
@@ -48,6 +48,7 @@ class HostOwners {
   };
 
   void Collect(std::span<const Batch> batches);
+  void CollectOwnEnds(const Batch& batch);
   std::vector<ServiceId> ServicesBehind(const ListenerRecord& listener) const;
   void MatchListeners();
   void MatchPrograms();
@@ -61,7 +62,7 @@ class HostOwners {
   std::vector<std::vector<uint32_t>> by_batch_;  // places in `found_`
   absl::flat_hash_set<Address> local_addresses_;
   absl::flat_hash_set<Address> container_addresses_;
-  // For each socket of an owner, the one catalogued service that the owner has on the same port, or
+  // For each socket of an owner, the one catalogued service that its owners have on the same port, or
   // kNoService.
   absl::flat_hash_map<Destination, ServiceId> service_by_listener_;
   absl::flat_hash_map<ServiceId, uint32_t> server_of_;

@@ -71,6 +71,8 @@ struct Draft {
     const uint16_t place = entry->second;
     channel.peers[place].requests += record.request_count;
     channel.peers[place].extra_turns += record.extra_turns;
+    channel.datagrams |= record.udp;
+    channel.answered |= !record.udp || !record.replies.empty();
     channel.udp = record.udp && (channel.udp || requests.empty());
     channel.recorded_until = std::min(channel.recorded_until, record.recorded_until);
     requests.push_back({record.requests, place});
@@ -111,17 +113,32 @@ class SpanBuilder {
   }
 
  private:
+  // Whether the records show the address on this host, though the catalog has it nowhere or as a container's.
+  bool IsHere(const Address& address, HostId listed_on) const {
+    return (listed_on == kNoHost || catalog_.IsContainers(address)) && owners_.IsLocal(address);
+  }
+
+  // Questions name an unlisted server by its address, so one that would stand for another host's container is
+  // left out.
+  Address ServerAddress(const Path& path, const Parties& parties) const {
+    const bool misleads = parties.service == kNoService && parties.server == result_.host &&
+                          catalog_.IsContainers(path.server) &&
+                          catalog_.FindHost(path.server, result_.host) != result_.host;
+    return misleads ? Address() : path.server;
+  }
+
   Parties PartiesOf(const Path& path) const {
     const Destination to = {.address = path.server, .port = path.server_port, .udp = path.udp};
     const HostId host = result_.host;
     if (path.inbound) {
       const HostId client = catalog_.FindHost(path.client, host);
-      return {.client = client == kNoHost && owners_.IsLocal(path.client) ? host : client,
+      return {.client = IsHere(path.client, client) ? host : client,
               .server = host,
               .service = owners_.ServiceAt(to)};
     }
     const Catalog::Server server = catalog_.FindServer(host, to);
-    if (server.host == kNoHost && server.service == kNoService && owners_.IsLocal(path.server)) {
+    const bool shared = server.service != kNoService && !catalog_.IsContainers(path.server);
+    if (server.host != host && !shared && IsHere(path.server, server.host)) {
       return {.client = host, .server = host, .service = owners_.ServiceAt(to)};
     }
     return {.client = host, .server = server.host, .service = server.service};
@@ -257,7 +274,7 @@ class SpanBuilder {
                                   .inbound = path.inbound,
                                   .service = parties.service,
                                   .peer = path.inbound ? parties.client : parties.server,
-                                  .peer_address = path.inbound ? path.client : path.server,
+                                  .peer_address = path.inbound ? path.client : ServerAddress(path, parties),
                                   .server_port = path.server_port,
                                   .owner = path.inbound ? kUnknownOwner : owner};
     Path without_own_address = path;

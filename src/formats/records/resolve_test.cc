@@ -257,5 +257,56 @@ TEST(MergeByTime, AgreesWithAStableSortOnBurstsAndOnTimesOutsideTheSpan) {
   }
 }
 
+// `cache` is in a container on h1.
+HostSpan ResolveBesideAContainer(std::vector<ChannelRecord> channels) {
+  pb::Catalog data = SampleCatalog().data();
+  google::protobuf::TextFormat::MergeFromString(
+      R"(services { name: "cache" hosts: "h1" listeners { address: "172.17.0.2" port: 6379 } })", &data);
+  return ResolveHostSpan(Catalog(data), 0, kSpan, std::vector{WithOwners({}, std::move(channels))});
+}
+
+TEST(Resolve, AContainerHereIsNotTheOneThatAnotherHostHasAtItsAddress) {
+  const ChannelRecord call = Call("172.17.0.2", 6379, 0);
+  EXPECT_EQ(ResolveBesideAContainer({call}).channels.size(), 1) << "other hosts may have a route to it";
+  ChannelRecord arrival = call;
+  arrival.inbound = true;
+  const HostSpan span = ResolveBesideAContainer({call, arrival});
+  EXPECT_THAT(span.channels, IsEmpty());
+  EXPECT_EQ(span.other.at(0).peer_address, Address());
+  EXPECT_EQ(span.other.at(0).server_port, 6379);
+}
+
+TEST(Resolve, NorAreItsCallsThatHosts) {
+  ChannelRecord call = Call("10.0.0.1", 8000, 0);
+  call.client = At("172.17.0.2");
+  ChannelRecord arrival = call;
+  arrival.inbound = true;
+  for (const Channel& channel : ResolveBesideAContainer({call, arrival}).channels)
+    EXPECT_EQ(channel.peers.at(0).host, 0);
+}
+
+TEST(Resolve, AnAddressThatHasFloatedFromAnotherInstanceStillLeadsToTheService) {
+  const HostSpan span = Resolve({WithOwners({}, {Request("10.0.0.2", 8001, 0)})});
+  EXPECT_EQ(span.channels.at(0).service, 1);
+}
+
+TEST(Resolve, AContainersAddressThatTwoServicesHadInOneSpanNamesNeither) {
+  const ListenerRecord inside = {At("172.17.0.2"), 80};
+  const auto published = [&](const char* name, uint16_t port) {
+    return OwnerRecord{.container = name, .listeners = {{At("10.0.0.1"), port}, inside}};
+  };
+  pb::Catalog data = SampleCatalog().data();
+  for (const int id : {0, 1}) {
+    pb::Catalog::Listener& listener = *data.mutable_services(id)->add_listeners();
+    listener.set_address(id == 0 ? "10.0.0.1" : "127.0.0.1");
+    listener.set_port(80);
+  }
+  OwnerRecord first = published("a", 80);
+  OwnerRecord second = published("b", 80);
+  second.listeners[0].address = At("127.0.0.1");
+  const std::vector batches = {WithOwners({first, second}, {Request("172.17.0.2", 80, 0)})};
+  EXPECT_THAT(ResolveHostSpan(Catalog(data), 0, kSpan, batches).channels, IsEmpty());
+}
+
 }  // namespace
 }  // namespace ripplemap
