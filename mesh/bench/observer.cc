@@ -35,7 +35,7 @@ bool HasTwoCopies(const Listing& listing) {
 
 Observer::Observer(const Testbed& testbed) : testbed_(testbed) {
   const pb::Config& config = testbed.client_config();
-  for (const auto& [site, links] : DialCollectors(config, testbed.Issue({Role::kReader, "bench"}))) {
+  for (const auto& [site, links] : DialCollectors(config, testbed.Issue({Role::kOperator, "bench"}))) {
     sites_.try_emplace(site, links);
   }
 }

@@ -52,6 +52,7 @@ void Apply(const Options& options) {
   const pb::Catalog data = LoadCatalogFile(options.file);
   const Catalog wanted(data);
   const std::unique_ptr<Control> control = ConnectToCluster(options.config);
+  const pb::Settings seen = control->GetSettings();  // first, so that the catalog is no older
   const pb::Catalog current = control->GetCatalog();
   std::vector<std::string> dropped;
   for (const auto& host : current.hosts()) {
@@ -64,7 +65,13 @@ void Apply(const Options& options) {
   if (!dropped.empty() && !options.retire) {
     throw Error("{} lacks {}; add --retire to retire them", options.file, fmt::join(dropped, ", "));
   }
-  std::cout << fmt::format("Catalog version {}: {}\n", control->ApplyCatalog(data).version(), Size(data));
+  const pb::Catalog applied = control->ApplyCatalogOn({.revision = seen.revision()}, data);
+  std::cout << fmt::format("Catalog version {}: {}\n", applied.version(), Size(data));
+  // Those whose limit may have passed to a successor.
+  std::erase_if(dropped, [&](const std::string& name) { return !seen.policy().budget_ppm().contains(name); });
+  if (dropped.empty()) return;
+  std::cerr << fmt::format("The budget of {} passes to any service that took over a port or a program.\n",
+                           report::Names(dropped).text);
 }
 
 void Discover(const Options& options) {

@@ -32,14 +32,18 @@ void SetBudget(const SettingsOptions& options) {
   const uint32_t ppm = ParseShare(options.share);
   pb::SettingsChange change;
   (*change.mutable_budget_ppm())[options.service] = ppm;
-  ConnectToCluster(options.config)->ChangeSettings(change);
+  const pb::Settings settings = ConnectToCluster(options.config)->ChangeSettings(change);
+  const auto& budgets = settings.policy().budget_ppm();
+  if ((budgets.contains(options.service) ? budgets.at(options.service) : kFullBudgetPpm) != ppm)
+    throw Error("this took effect, but someone has set the budget of {} again since", options.service);
   fmt::print("{}: at most {}% of its requests are held.\n", options.service, ppm / kPpmPerPercent);
 }
 
 void SetPaused(const SettingsOptions& options, bool paused) {
   pb::SettingsChange change;
   change.set_paused(paused);
-  ConnectToCluster(options.config)->ChangeSettings(change);
+  if (ConnectToCluster(options.config)->ChangeSettings(change).policy().paused() != paused)
+    throw Error("this took effect, but someone has {} again since", paused ? "resumed" : "paused");
   fmt::print("{}\n", paused ? "Paused. Every injector stops within 2 seconds." : "Resumed.");
 }
 

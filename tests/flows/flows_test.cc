@@ -22,7 +22,7 @@ class Flows : public testing::Test {
  protected:
   std::string Query(std::vector<std::string> options) {
     options.insert(options.begin(), {OwnProgram().parent_path() / "ripplemap", "flows", "query", "--config",
-                                     ClientConfigFile(testbed_.folder(), "reader")});
+                                     ClientConfigFile(testbed_.folder(), "operator")});
     return RunProgram(options);
   }
 

@@ -2,15 +2,12 @@
 
 #include <memory>
 #include <string>
-#include <thread>
 
 #include "plumbing/metrics/metrics.h"
 
-namespace httplib {
-class Server;
-}
-
 namespace ripplemap {
+
+class HttpServer;
 
 // Serves /metrics, and /healthz (200, or 503 with a line for each problem), in plain HTTP until destroyed.
 class MetricsServer {
@@ -20,8 +17,7 @@ class MetricsServer {
   ~MetricsServer();
 
  private:
-  std::unique_ptr<httplib::Server> server_;
-  std::jthread thread_;
+  std::unique_ptr<HttpServer> server_;
 };
 
 }  // namespace ripplemap

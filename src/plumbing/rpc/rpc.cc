@@ -5,13 +5,17 @@
 #include <grpcpp/create_channel.h>
 #include <grpcpp/security/credentials.h>
 #include <grpcpp/security/server_credentials.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <openssl/crypto.h>
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <mutex>
 #include <shared_mutex>
 
+#include "plumbing/base/acceptor.h"
 #include "plumbing/base/endpoint.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
@@ -20,9 +24,11 @@
 namespace ripplemap {
 namespace {
 
-constexpr int kClientPingMs = 1000;
-constexpr int kServerPingMs = 10000;
-constexpr int kServerPingTimeoutMs = 10000;
+// gRPC 1.51 crashes if one of its threads stalls from one keepalive ping to the next, so none is ever due. It
+// sets TCP_USER_TIMEOUT only while they are on.
+constexpr int kNeverMs = std::numeric_limits<int>::max() - 1;
+constexpr int kClientSilenceSeconds = 20;
+constexpr int kKeepaliveSeconds = 5;
 constexpr int kFirstReconnectMs = 100;
 constexpr int kSlowestReconnectMs = 250;
 // Fixed, because gRPC's own tuning of the window answers most messages with a ping.
@@ -72,6 +78,17 @@ std::chrono::system_clock::time_point After(Micros duration) {
   return std::chrono::system_clock::now() + std::chrono::microseconds(duration);
 }
 
+// Has the kernel end the connection once the client's machine is gone.
+void WatchClient(int socket) {
+  const auto set = [&](int level, int option, int value) {
+    setsockopt(socket, level, option, &value, sizeof value);
+  };
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveSeconds);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveSeconds);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, kClientSilenceSeconds * 1000);
+}
+
 }  // namespace
 
 RpcServer::RpcServer(const std::string& listen, const Credentials& credentials,
@@ -85,27 +102,36 @@ RpcServer::RpcServer(const std::string& listen, const Credentials& credentials,
   tls.pem_key_cert_pairs.push_back({credentials.key, credentials.certificate});
 
   grpc::ServerBuilder builder;
-  int port = 0;
-  builder.AddListeningPort(listen, grpc::SslServerCredentials(tls), &port);
+  // gRPC's own listener stops for good the first time that it runs out of descriptors.
+  acceptor_ = std::make_unique<Acceptor>(*endpoint);
+  const std::shared_ptr handover = builder.experimental().AddExternalConnectionAcceptor(
+      grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,
+      grpc::SslServerCredentials(tls));
   builder.SetMaxReceiveMessageSize(kMaxMessageBytes).SetMaxSendMessageSize(kMaxMessageBytes);
-  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
-  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kServerPingMs);
-  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kServerPingTimeoutMs);
-  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, kNeverMs);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kStreamWindowBytes);
   for (grpc::Service* service : services) builder.RegisterService(service);
   if (customize) customize(builder);
   server_ = builder.BuildAndStart();
-  if (!server_ || port == 0) throw Error("can't listen on {}: it is in use, or not this machine's", listen);
-  endpoint->port = static_cast<uint16_t>(port);
+  if (!server_) throw Error("can't serve on {}", listen);
+  acceptor_->Start([handover](int socket) {
+    WatchClient(socket);
+    grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters connection;
+    connection.fd = socket;
+    handover->HandleNewConnection(&connection);
+  });
+  endpoint->port = acceptor_->port();
   address_ = endpoint->ToString();
 }
 
 RpcServer::~RpcServer() { Shutdown(); }
 
-void RpcServer::Shutdown() { server_->Shutdown(After(0)); }
+void RpcServer::Shutdown() {
+  acceptor_.reset();
+  server_->Shutdown(After(0));
+}
 
 grpc::Status Authorize(const grpc::ServerContextBase& context, std::initializer_list<Role> roles,
                        Identity* caller) {
@@ -131,9 +157,8 @@ std::shared_ptr<grpc::Channel> Dial(const std::string& address, const Identity& 
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   // The retry filter aborts the process if a stream ends with no status, as when etcd stops. Callers retry.
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kClientPingMs);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, patience_ms - kClientPingMs);
-  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kNeverMs);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, patience_ms);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, kFirstReconnectMs);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kSlowestReconnectMs);
   // Despite its name, this is the time limit of one attempt.

@@ -23,10 +23,13 @@
 
 namespace ripplemap {
 
+class Acceptor;
+
 // Neither end sends or takes a longer message.
 inline constexpr int kMaxMessageBytes = 64 << 20;
 
-// A connection is begun afresh if its handshake takes this long, or its server is silent for this long.
+// A connection is begun afresh if its handshake takes this long, or its server's machine acknowledges nothing
+// for this long.
 inline constexpr Micros kDialPatience = 3 * kSecond;
 
 // Serves until it is destroyed, which cancels the calls in flight and waits for their handlers.
@@ -48,20 +51,25 @@ class RpcServer {
  private:
   std::string address_;
   std::unique_ptr<grpc::Server> server_;
+  std::unique_ptr<Acceptor> acceptor_;
 };
 
 // OK if the caller's certificate has one of the roles, or else PERMISSION_DENIED. Fills `caller` if given.
 grpc::Status Authorize(const grpc::ServerContextBase& context, std::initializer_list<Role> roles,
                        Identity* caller = nullptr);
 
-// A channel with a connection of its own, made on first use, which only `server` can answer. While a call
-// is open, a silent server is noticed within `patience`. A broken connection is tried again every 250 ms.
+// A channel with a connection of its own, made on first use, which only `server` can answer. A broken
+// connection is tried again every 250 ms. A frozen server is noticed only by a call's deadline, or by a
+// WatchedChannel.
 std::shared_ptr<grpc::Channel> Dial(const std::string& address, const Identity& server,
                                     const Credentials& credentials, Micros patience = kDialPatience);
 std::shared_ptr<grpc::Channel> Dial(const pb::Peer& peer, Role role, const Credentials& credentials);
 
 // A context for one call, which fails after `timeout`:  stub->Get(Within(kSecond).get(), request, &reply)
 std::unique_ptr<grpc::ClientContext> Within(Micros timeout);
+
+// How long a message takes to send over the slowest link that we allow for, of 256 kbit/s.
+constexpr Micros UploadTime(size_t bytes) { return static_cast<Micros>(bytes) * kSecond / 32'000; }
 
 // Throws Error("<what>: <the status's message>") unless the status is OK.
 void CheckRpc(const grpc::Status& status, std::string_view what);

@@ -1,12 +1,20 @@
 #include "plumbing/rpc/rpc.h"
 
+#include <sys/resource.h>
+
+#include <boost/asio/ip/tcp.hpp>
+
+#include "plumbing/base/acceptor.h"
+#include "plumbing/base/clock.h"
 #include "plumbing/base/testing.h"
 #include "plumbing/pki/authority.h"
+#include "plumbing/rpc/watched_channel.h"
 #include "proto/etcd.grpc.pb.h"
 
 namespace ripplemap {
 namespace {
 namespace wire = etcdserverpb;
+using boost::asio::ip::tcp;
 
 // Tells agents their own name.
 class Mirror final : public wire::KV::Service {
@@ -59,6 +67,47 @@ TEST_F(Rpc, OnlyTheNamedServerCanAnswer) {
 
 TEST_F(Rpc, RefusesAMessageOverTheLimit) {
   EXPECT_EQ(Call(Dial(server_.address(), collector_, agent_), kMaxMessageBytes), grpc::RESOURCE_EXHAUSTED);
+}
+
+TEST_F(Rpc, TakesConnectionsAgainAfterRunningOutOfDescriptors) {
+  boost::asio::io_context io;
+  tcp::socket client(io, tcp::v4());
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none = {.rlim_cur = 3, .rlim_max = usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  client.connect({boost::asio::ip::address_v4::loopback(), Endpoint::Parse(server_.address())->port});
+  SleepFor(200 * kMillisecond);
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_EQ(Call(Dial(server_.address(), collector_, agent_)), grpc::OK);
+}
+
+class Watched : public Rpc {
+ protected:
+  // Makes a call that lasts until it is cancelled, or well longer than a server may be silent.
+  grpc::StatusCode LongCall(const std::string& address) const {
+    pb::Peer peer;
+    peer.set_name(collector_.name);
+    peer.set_address(address);
+    return WatchedChannel(peer, Role::kCollector, agent_)
+        .Call(*Within(kDialPatience + 2 * kSecond),
+              [&](const auto&, auto* context) {
+                context->set_wait_for_ready(true);
+                wire::RangeResponse response;
+                return wire::KV::Stub(Dial(mute_address_, collector_, agent_)).Range(context, {}, &response);
+              })
+        .error_code();
+  }
+
+  // As a frozen server's does, its kernel takes connections.
+  const Acceptor mute_{{"127.0.0.1", 0}};
+  const std::string mute_address_ = fmt::format("127.0.0.1:{}", mute_.port());
+};
+
+TEST_F(Watched, ACallEndsWhenItsServerIsSilent) { EXPECT_EQ(LongCall(mute_address_), grpc::UNAVAILABLE); }
+
+TEST_F(Watched, ACallGoesOnWhileItsServerLivesThoughItsOwnConnectionIsBlocked) {
+  EXPECT_EQ(LongCall(server_.address()), grpc::DEADLINE_EXCEEDED);
 }
 
 TEST_F(Rpc, TwoServersCannotShareAPort) {

@@ -1,3 +1,2 @@
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
-find_package(OpenSSL REQUIRED)
-ripple_library(api DEPS perimeter report pki tasks web_page OpenSSL::SSL TEST_DEPS PkgConfig::httplib)
+ripple_library(api DEPS http perimeter report pki tasks web_page TEST_DEPS PkgConfig::httplib)

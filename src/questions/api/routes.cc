@@ -31,9 +31,10 @@ const Parameter kRows = {
 const Parameter kMatches = {"limit", fmt::format("The most results; {} by default.", kDefaultMatches),
                             kNumber};
 const Parameter kFormat = {"format", "CSV holds only the answer's tables.", kText, false, {"json", "csv"}};
-const Parameter kRevision = {
-    "revision", "The status's settings_revision. If the settings have changed since, the answer is 409.",
-    kNumber};
+const Parameter kRevision = {"revision",
+                             "The status's settings_revision. A resume gets 409 if the settings have changed "
+                             "since, and a pause if someone has resumed.",
+                             kNumber};
 
 Parameter Required(std::string name, std::string description, Parameter::Type type = kText) {
   return {std::move(name), std::move(description), type, true};
@@ -84,18 +85,19 @@ Reply Export(const Arguments& in, const Graph& graph) {
 // A request may have waited in the network or in a frozen server. A pause need not name a revision, but must
 // then be known to have been sent after the last resume.
 pb::Settings ChangeUnlessLate(Control& control, const Arguments& in, const pb::SettingsChange& change) {
-  if (in.Has("revision")) return control.ChangeSettingsAt(in.Number("revision", 0), change);
-  while (true) {
-    const pb::Settings settings = control.GetSettings();
-    if (settings.resumed_revision() > in.caller().revision_before)
-      throw PossiblyLate(
-          "not paused, as this request may have been sent before the last resume; send it again");
-    try {
-      return control.ChangeSettingsAt(settings.revision(), change);
-    } catch (const Outdated&) {
-      // Another change came in between.
-    }
+  if (in.Has("revision"))
+    return control.ChangeSettingsOn({.revision = in.Number("revision", 0), .exact = true}, change);
+  try {
+    return control.ChangeSettingsOn({.revision = in.caller().revision_before}, change);
+  } catch (const Outdated&) {
+    throw PossiblyLate(
+        "not paused, as this request may have been sent before the last resume; send it again");
   }
+}
+
+void RequireNoOlder(uint32_t newest, const Arguments& in) {
+  if (newest >= in.Number("min_version", 0)) return;
+  throw Unavailable("this server's newest version is {}, older than one that you have seen", newest);
 }
 
 class RouteTable {
@@ -121,6 +123,7 @@ class RouteTable {
     Ask("diff", "What changed from another version to this one.",
         {Required("since", "The other version.", kNumber), kRows, kFormat}, pb::Diff::descriptor(),
         [graphs = graphs_](const Arguments& in, const Graph& graph) {
+          if (in.Number("since", 0) == kNewestVersion) throw NotFound("since: there is no version 0");
           return JsonOrCsv(in, query::FindDiff(*graphs->Get(in.Number("since", 0)), graph,
                                                in.Number("limit", kDefaultRows)));
         });
@@ -179,9 +182,14 @@ class RouteTable {
   void AddRecords() {
     Control& control = control_;
     Read("versions", "Published versions, newest first.",
-         {{"before", "List only lower versions.", kNumber}, kRows}, [&control](const Arguments& in) {
-           return control.ListVersions(in.Number("before", kNewestVersion),
-                                       std::min(in.Number("limit", kDefaultRows), kMaxVersionsListed));
+         {{"before", "List only lower versions.", kNumber}, kRows, kMinVersion},
+         [&control](const Arguments& in) {
+           const uint32_t before = in.Number("before", kNewestVersion);
+           pb::VersionList list =
+               control.ListVersions(before, std::min(in.Number("limit", kDefaultRows), kMaxVersionsListed));
+           if (before == kNewestVersion && !list.versions().empty())
+             RequireNoOlder(list.versions(0).version(), in);
+           return list;
          });
     Read("test", "One stored test.", {Required("experiment", "Its ID.")},
          [&control](const Arguments& in) { return control.GetTest(in.Text("experiment")); });
@@ -195,7 +203,11 @@ class RouteTable {
       session.set_live(live);
       return session;
     });
-    Read("status", "The cluster's health.", {}, [&control](const Arguments&) { return control.GetStatus(); });
+    Read("status", "The cluster's health.", {kMinVersion}, [&control](const Arguments& in) {
+      pb::ClusterStatus status = control.GetStatus();
+      RequireNoOlder(status.map().version(), in);
+      return status;
+    });
     Read("experiments", "Each service's experiment and its use of the budget.", {},
          [&control](const Arguments&) { return control.GetExperiments(); });
     for (const bool paused : {true, false}) {
@@ -229,10 +241,7 @@ class RouteTable {
     const auto handle = [graphs = graphs_, reply](const Arguments& in) {
       const uint32_t wanted = in.Number("version", kNewestVersion);
       const auto graph = graphs->Get(wanted);
-      if (wanted == kNewestVersion && graph->map().version() < in.Number("min_version", 0)) {
-        throw Unavailable("this server's newest version is {}, older than one that you have seen",
-                          graph->map().version());
-      }
+      if (wanted == kNewestVersion) RequireNoOlder(graph->map().version(), in);
       return reply(in, *graph);
     };
     routes_.push_back({"/api/v1/" + name, std::move(summary), std::move(parameters), answer, handle});

@@ -4,18 +4,22 @@
 #include <absl/strings/match.h>
 #include <openssl/crypto.h>
 
+#include <atomic>
 #include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "plumbing/base/log.h"
+#include "plumbing/http/http_server.h"
 #include "plumbing/tasks/repeater.h"
-#include "questions/api/http_server.h"
 #include "questions/api/route.h"
 #include "questions/query/names.h"
 #include "questions/web/page.h"
 
 namespace ripplemap::api {
 namespace {
+
+constexpr size_t kReadingThreads = 16;
+constexpr size_t kChangingThreads = 4;
 
 const std::map<std::string, std::string> kHeaders = {
     {"Content-Security-Policy",
@@ -54,6 +58,20 @@ HttpResponse ResponseOf(const HttpRequest& request, Reply reply) {
   return response;
 }
 
+// A client may put the revision in a JSON or a form body. Ignoring it there would drop its guard.
+Query WithBodysRevision(const HttpRequest& request) {
+  constexpr const char* kName = "revision";
+  Query query = request.query;
+  if (query.contains(kName)) return query;
+  const nlohmann::json body = nlohmann::json::parse(request.body, nullptr, /*allow_exceptions=*/false);
+  if (body.contains(kName)) {
+    query.emplace(kName, body[kName].is_string() ? body[kName].get<std::string>() : body[kName].dump());
+  } else if (const Query form = ParseQuery(request.body); form.contains(kName)) {
+    query.insert(*form.find(kName));
+  }
+  return query;
+}
+
 std::map<std::string, Reply> PublicFiles(const std::vector<Route>& routes) {
   std::map<std::string, Reply> files = {{"/api/v1/openapi.json", {DescribeAsOpenApi(routes)}}};
   for (const web::Asset& asset : web::Assets())
@@ -70,9 +88,12 @@ class Server::Impl {
         options_(Checked(std::move(options))),
         routes_(MakeRoutes(control, options_.live)),
         files_(PublicFiles(routes_)),
-        http_(
-            options_.listen, options_.tls,
-            [this](const HttpRequest& request) { return ResponseOf(request, Answer(request)); }, revision_),
+        http_({.listen = options_.listen,
+               .tls = options_.tls,
+               .reading_threads = kReadingThreads,
+               .changing_threads = kChangingThreads,
+               .counter = [this] { return revision_.load(); }},
+              [this](const HttpRequest& request) { return ResponseOf(request, Answer(request)); }),
         url_(fmt::format("{}://{}", options_.tls ? "https" : "http",
                          Endpoint{options_.listen.host, http_.port()}.ToString())) {
     if (options_.live) watcher_.emplace(kRevisionPoll, [this](const std::stop_token&) { NoteRevision(); });
@@ -115,7 +136,8 @@ class Server::Impl {
     if (operates ? request.method != "POST" : !reads) return Fail(405, operates ? "use POST" : "use GET");
     if (*access < route->access) return Fail(403, "this needs the operator's token");
     if (operates) LogInfo("operator request", {{"path", request.path}, {"from", request.client_address}});
-    return Run(*route, request.query, {.access = *access, .revision_before = request.counter_before});
+    return Run(*route, operates ? WithBodysRevision(request) : request.query,
+               {.access = *access, .revision_before = request.counter_before});
   }
 
   Reply Run(const Route& route, const Query& query, const Caller& caller) {

@@ -26,17 +26,14 @@ const std::string kOperator = "a-token-for-operators";
 class PausableMaps : public query::SavedMaps {
  public:
   PausableMaps() : SavedMaps({query::ShopMap()}, {}) {}
-  pb::Settings GetSettings() override {
-    if (const auto hook = std::exchange(before_read, nullptr)) hook();
-    return Settings();
-  }
   uint64_t PeekRevision() override {
     ++peeks;
     return revision_;
   }
-  pb::Settings ChangeSettingsAt(std::optional<uint64_t> expected, const pb::SettingsChange& change) override {
+  pb::Settings ChangeSettingsOn(const Basis& basis, const pb::SettingsChange& change) override {
     if (const auto hook = std::exchange(before_change, nullptr)) hook();
-    RequireRevision(Settings(), expected);
+    if (!change.paused()) RequireRevision(Settings(), basis.revision);
+    if (resumed_revision_ > basis.revision) throw Outdated("someone has resumed");
     Set(change.paused());
     return Settings();
   }
@@ -48,8 +45,7 @@ class PausableMaps : public query::SavedMaps {
 
   std::atomic<bool> paused = false;
   std::atomic<int> peeks = 0;
-  // Each is run once, as the server's thread gets that far.
-  std::function<void()> before_read;
+  // It is run once, as the server's thread gets that far.
   std::function<void()> before_change;
 
  private:
@@ -153,12 +149,20 @@ TEST_F(ServerTest, APauseIsServedDespiteAChangeThatIsNoResume) {
 }
 
 TEST_F(ServerTest, APauseThatWaitedInTheServerUndoesNoLaterResume) {
-  for (std::function<void()>* frozen_at : {&control_.before_read, &control_.before_change}) {
-    *frozen_at = [&] { control_.Set(false); };
-    EXPECT_EQ(Ask("/api/v1/pause", kOperator, "POST").status, 307);
-    EXPECT_EQ(*frozen_at, nullptr);
-    EXPECT_FALSE(control_.paused);
+  control_.before_change = [&] { control_.Set(false); };
+  EXPECT_EQ(Ask("/api/v1/pause", kOperator, "POST").status, 307);
+  EXPECT_EQ(control_.before_change, nullptr);
+  EXPECT_FALSE(control_.paused);
+}
+
+TEST_F(ServerTest, ARevisionCountsInTheBodyToo) {
+  ResumeElsewhere();
+  const httplib::Headers token = {{"Authorization", "Bearer " + kOperator}};
+  for (const char* body : {R"({"revision": 0})", R"({"revision": "0"})", "why=test&revision=0"}) {
+    EXPECT_EQ(client_.Post("/api/v1/pause", token, body, "text/plain")->status, 409) << body;
   }
+  EXPECT_FALSE(control_.paused);
+  EXPECT_EQ(client_.Post("/api/v1/pause", token, "{}", "text/plain")->status, 200);
 }
 
 // To the server, a request that the network held back is one that comes late on an open connection.
@@ -202,6 +206,8 @@ TEST_F(ServerTest, FailuresNameTheirCause) {
 TEST_F(ServerTest, RefusesToGoBack) {
   EXPECT_EQ(Ask("/api/v1/map?min_version=7").status, 200);
   EXPECT_EQ(Ask("/api/v1/map?min_version=8").status, 503);
+  EXPECT_EQ(Ask("/api/v1/versions?min_version=8").status, 503);
+  EXPECT_EQ(Ask("/api/v1/diff?since=0").status, 404);
 }
 
 TEST_F(ServerTest, ThePublishedDescriptionIsCurrent) {
@@ -216,7 +222,7 @@ TEST_F(ServerTest, RefusesOptionsThatWouldExposeTheMap) {
   refused({.listen = {"192.0.2.1", 0}, .reader_token = kReader}, "needs a certificate");
   refused({.listen = {"127.0.0.1", 0}}, "must differ");
   refused({.listen = {"127.0.0.1", 0}, .reader_token = "short"}, "at least");
-  refused({.listen = *Endpoint::Parse(server_.url().substr(8)), .reader_token = kReader}, "cannot listen");
+  refused({.listen = *Endpoint::Parse(server_.url().substr(8)), .reader_token = kReader}, "can't listen");
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "questions/client/control_client.h"
 
+#include <absl/random/random.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <functional>
@@ -16,6 +18,8 @@ namespace ripplemap {
 namespace {
 
 constexpr Micros kCommandPatience = 3 * kSecond;
+// For the two calls of a pause, which no stuck controller may hold up.
+constexpr Micros kQuickTimeout = 500 * kMillisecond;
 constexpr size_t kTestsPerCall = 1000;
 
 using google::protobuf::Empty;
@@ -53,7 +57,10 @@ class ControlClient final : public Control {
     pb::VersionsRequest request;
     request.set_before(before);
     request.set_limit(limit);
-    return Ask(&Stub::ListVersions, request);
+    if (before != kNewestVersion || limit == 0) return Ask(&Stub::ListVersions, request);
+    return AskNoOlder(&Stub::ListVersions, request, [](const pb::VersionList& list) {
+      return list.versions().empty() ? 0 : list.versions(0).version();
+    });
   }
 
   std::vector<pb::TestRecord> GetTests(std::span<const std::string> experiments) override {
@@ -77,14 +84,31 @@ class ControlClient final : public Control {
     return tests;
   }
 
-  pb::ClusterStatus GetStatus() override { return Ask(&Stub::GetStatus, Empty()); }
-  pb::ExperimentList GetExperiments() override { return Ask(&Stub::GetExperiments, Empty()); }
-  pb::Settings GetSettings() override { return Ask(&Stub::GetSettings, Empty()); }
-  pb::Catalog GetCatalog() override { return Ask(&Stub::GetCatalog, Empty()); }
-  pb::Settings ChangeSettingsAt(std::optional<uint64_t> revision, const pb::SettingsChange& change) override {
-    return Change(&Stub::ChangeSettings, change, revision);
+  pb::ClusterStatus GetStatus() override {
+    return AskNoOlder(&Stub::GetStatus, Empty(),
+                      [](const pb::ClusterStatus& status) { return status.map().version(); });
   }
-  pb::Catalog ApplyCatalog(const pb::Catalog& wanted) override { return Change(&Stub::ApplyCatalog, wanted); }
+  pb::ExperimentList GetExperiments() override { return Ask(&Stub::GetExperiments, Empty()); }
+  pb::Settings GetSettings() override { return Ask(&Stub::GetSettings, Empty(), kQuickTimeout); }
+  pb::Catalog GetCatalog() override { return Ask(&Stub::GetCatalog, Empty()); }
+
+  pb::Settings ChangeSettingsOn(const Basis& basis, const pb::SettingsChange& change) override {
+    if (!change.paused()) return Change(&Stub::ChangeSettings, basis, change, Failover::kCallTimeout);
+    while (true) {
+      try {
+        return Change(&Stub::ChangeSettings, basis, change, kQuickTimeout);
+      } catch (const Outdated&) {
+        if (basis.revision) throw;
+        // Someone resumed a moment ago. The caller is still waiting, so its pause is the later wish.
+      }
+    }
+  }
+
+  pb::Catalog ApplyCatalogOn(const Basis& basis, const pb::Catalog& wanted) override {
+    // The answer is as long as the request.
+    return Change(&Stub::ApplyCatalog, basis, wanted,
+                  Failover::kCallTimeout + 2 * UploadTime(wanted.ByteSizeLong()));
+  }
 
  private:
   MapFiles CopyOfFiles() {
@@ -94,29 +118,50 @@ class ControlClient final : public Control {
 
   template <typename Request, typename Reply>
   Reply Ask(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
-            const Request& request) {
+            const Request& request, Micros timeout = Failover::kCallTimeout) {
     Reply reply;
-    failover_.Call([&](const auto& channel, auto* context) {
-      return (Stub(channel).*method)(context, request, &reply);
-    });
+    failover_.Call(
+        [&](const auto& channel, auto* context) { return (Stub(channel).*method)(context, request, &reply); },
+        timeout);
     return reply;
   }
 
-  // Each attempt names the revision that it found, so it can't take effect after any other change.
-  template <typename Request, typename Reply>
-  Reply Change(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
-               const Request& request, std::optional<uint64_t> revision = {}) {
+  // For an answer that names the newest version.
+  template <typename Request, typename Reply, typename VersionIn>
+  Reply AskNoOlder(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*),
+                   const Request& request, const VersionIn& version_in) {
+    const uint32_t highest = highest_.Get();
     Reply reply;
     failover_.Call([&](const auto& channel, auto* context) {
-      grpc::ClientContext reading;
-      reading.set_deadline(context->deadline());
-      pb::Settings settings;
-      grpc::Status status = Stub(channel).GetSettings(&reading, {}, &settings);
-      if (!status.ok()) return status;
-      RequireRevision(settings, revision);
-      context->AddMetadata(kRevisionHeader, std::to_string(settings.revision()));
-      return (Stub(channel).*method)(context, request, &reply);
+      const grpc::Status status = (Stub(channel).*method)(context, request, &reply);
+      return status.ok() && version_in(reply) < highest ? WentBack(version_in(reply)) : status;
     });
+    highest_.Raise(version_in(reply));
+    return reply;
+  }
+
+  // All attempts have one basis, so that a late one undoes nothing.
+  template <typename Request, typename Reply>
+  Reply Change(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*), const Basis& basis,
+               const Request& request, Micros timeout) {
+    const uint64_t revision = basis.revision ? *basis.revision : GetSettings().revision();
+    const uint64_t command = absl::Uniform<uint64_t>(absl::BitGen());
+    Reply reply;
+    try {
+      failover_.Call(
+          [&](const auto& channel, auto* context) {
+            context->AddMetadata(kRevisionHeader, std::to_string(revision));
+            context->AddMetadata(kCommandHeader, std::to_string(command));
+            context->AddMetadata(kAllowsOthersHeader, basis.exact ? "0" : "1");
+            return (Stub(channel).*method)(context, request, &reply);
+          },
+          timeout);
+    } catch (const Outdated&) {
+      throw;
+    } catch (const Unavailable& error) {
+      throw Unavailable("the change may or may not have been made, so check and run this again: {}",
+                        error.what());
+    }
     return reply;
   }
 

@@ -9,8 +9,7 @@
 namespace ripplemap {
 namespace {
 
-// For a controller that is alive but stuck. One that is dead or frozen is noticed sooner.
-constexpr Micros kCallTimeout = 20 * kSecond;
+constexpr int kTimeoutGrowth = 5;
 constexpr Micros kHeadStart = 200 * kMillisecond;  // for the preferred one to connect
 constexpr std::chrono::milliseconds kConnectionPoll(20);
 constexpr Micros kPauseBetweenRounds = 200 * kMillisecond;
@@ -22,7 +21,7 @@ Failover::Failover(const google::protobuf::RepeatedPtrField<pb::Peer>& controlle
     : patience_(patience) {
   if (controllers.empty()) throw Error("the config lists no controllers");
   for (const pb::Peer& peer : controllers) {
-    targets_.push_back({peer.name(), Dial(peer, Role::kController, credentials)});
+    targets_.push_back({peer.name(), std::make_unique<WatchedChannel>(peer, Role::kController, credentials)});
   }
 }
 
@@ -37,47 +36,55 @@ size_t Failover::NextToTry(std::vector<size_t>& left) {
        waited = SystemClock().Steady() - start) {
     bool connecting = false;
     for (const size_t position : std::span(left).first(waited < kHeadStart ? 1 : left.size())) {
-      grpc::Channel& channel = *targets_[position].channel;
-      const grpc_connectivity_state state = channel.GetState(/*try_to_connect=*/true);
+      const std::shared_ptr<grpc::Channel> channel = targets_[position].link->channel();
+      const grpc_connectivity_state state = channel->GetState(/*try_to_connect=*/true);
       if (state == GRPC_CHANNEL_READY) return take(position);
       if (state == GRPC_CHANNEL_TRANSIENT_FAILURE) continue;
       connecting = true;
-      channel.WaitForStateChange(state, std::chrono::system_clock::now() + kConnectionPoll);
+      channel->WaitForStateChange(state, std::chrono::system_clock::now() + kConnectionPoll);
     }
     if (!connecting) break;
   }
   return take(left.front());
 }
 
-std::string Failover::GoRound(const Attempt& attempt) {
-  std::string reasons;
+Failover::Refusals Failover::GoRound(const Attempt& attempt, Micros timeout) {
+  Refusals refusals;
   const size_t first = preferred_;
   std::vector<size_t> left(targets_.size());
   for (size_t i = 0; i < left.size(); ++i) left[i] = (first + i) % left.size();
   for (size_t i = 0; !left.empty(); ++i) {
     const size_t position = NextToTry(left);
-    const grpc::Status status = attempt(targets_[position].channel, Within(kCallTimeout).get());
+    const grpc::Status status = targets_[position].link->Call(*Within(timeout), attempt);
+    refusals.timed_out |= status.error_code() == grpc::DEADLINE_EXCEEDED;
     switch (status.error_code()) {
       case grpc::OK:
         preferred_ = position;
         return {};
       case grpc::NOT_FOUND:
         throw NotFound("{}", status.error_message());
+      case grpc::ABORTED:
+        throw Outdated("{}", status.error_message());
       case grpc::INVALID_ARGUMENT:
       case grpc::PERMISSION_DENIED:
         throw Error("{}", status.error_message());
       default:
-        reasons +=
+        refusals.reasons +=
             fmt::format("{}{}: {}", i == 0 ? "" : "; ", targets_[position].name, status.error_message());
     }
   }
-  return reasons;
+  return refusals;
 }
 
-void Failover::Call(const Attempt& attempt) {
+void Failover::Call(const Attempt& attempt, Micros timeout) {
   const Micros deadline = SystemClock().Steady() + patience_;
-  for (std::string reasons = GoRound(attempt); !reasons.empty(); reasons = GoRound(attempt)) {
-    if (SystemClock().Steady() >= deadline) throw Unavailable("no controller can answer ({})", reasons);
+  for (Refusals refusals = GoRound(attempt, timeout); !refusals.reasons.empty();
+       refusals = GoRound(attempt, timeout)) {
+    if (refusals.timed_out && timeout < kCallTimeout) {
+      timeout = std::min(timeout * kTimeoutGrowth, kCallTimeout);
+    } else if (SystemClock().Steady() >= deadline) {
+      throw Unavailable("no controller can answer ({})", refusals.reasons);
+    }
     SleepFor(kPauseBetweenRounds);
   }
 }

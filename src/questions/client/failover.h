@@ -1,16 +1,13 @@
 #pragma once
 
-#include <grpcpp/channel.h>
-#include <grpcpp/client_context.h>
-
 #include <atomic>
-#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "plumbing/base/time.h"
 #include "plumbing/pki/identity.h"
+#include "plumbing/rpc/watched_channel.h"
 #include "proto/config.pb.h"
 
 namespace ripplemap {
@@ -18,24 +15,31 @@ namespace ripplemap {
 // Sends a call to whichever controller can answer it, beginning with the last that did. Thread-safe.
 class Failover {
  public:
-  using Attempt = std::function<grpc::Status(const std::shared_ptr<grpc::Channel>&, grpc::ClientContext*)>;
+  using Attempt = WatchedChannel::Attempt;
+
+  // For a controller that is alive but stuck. One that is dead or frozen is noticed sooner.
+  static constexpr Micros kCallTimeout = 20 * kSecond;
 
   // A call goes round the controllers once, and then again and again until `patience` has passed.
   Failover(const google::protobuf::RepeatedPtrField<pb::Peer>& controllers, const Credentials& credentials,
            Micros patience);
 
-  // Throws Unavailable, with each controller's reason, if none can answer; NotFound or Error if one says no.
-  void Call(const Attempt& attempt);
+  // Throws Unavailable, with each controller's reason, if none can answer; NotFound, Outdated or Error if
+  // one says no. A `timeout` under kCallTimeout leaves a stuck controller sooner, and grows if all are slow.
+  void Call(const Attempt& attempt, Micros timeout = kCallTimeout);
 
  private:
   // Removes it from `left`, which is in order of preference.
   size_t NextToTry(std::vector<size_t>& left);
-  // Returns why no controller answered, or nothing.
-  std::string GoRound(const Attempt& attempt);
+  struct Refusals {
+    std::string reasons;  // empty if one answered
+    bool timed_out = false;
+  };
+  Refusals GoRound(const Attempt& attempt, Micros timeout);
 
   struct Target {
     std::string name;
-    std::shared_ptr<grpc::Channel> channel;
+    std::unique_ptr<WatchedChannel> link;
   };
   std::vector<Target> targets_;
   Micros patience_;

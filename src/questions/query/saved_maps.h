@@ -26,10 +26,8 @@ class SavedMaps : public Control {
   pb::ClusterStatus GetStatus() override { throw NoCluster(); }
   pb::ExperimentList GetExperiments() override { throw NoCluster(); }
   pb::Settings GetSettings() override { throw NoCluster(); }
-  pb::Settings ChangeSettingsAt(std::optional<uint64_t>, const pb::SettingsChange&) override {
-    throw NoCluster();
-  }
-  pb::Catalog ApplyCatalog(const pb::Catalog&) override { throw NoCluster(); }
+  pb::Settings ChangeSettingsOn(const Basis&, const pb::SettingsChange&) override { throw NoCluster(); }
+  pb::Catalog ApplyCatalogOn(const Basis&, const pb::Catalog&) override { throw NoCluster(); }
 
  private:
   static NotFound NoCluster() { return NotFound("this is a saved map, with no cluster behind it"); }

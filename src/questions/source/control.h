@@ -39,9 +39,20 @@ inline void RequireRevision(const pb::Settings& settings, std::optional<uint64_t
     throw Outdated("the settings have changed since revision {}, which this request was for", *revision);
 }
 
-// The gRPC header with the revision of the settings that a change is meant for. Without it, a request that
-// has waited in a frozen controller could undo later changes.
+// What a change was decided on. With it, a request that is sent twice, or that has waited in a frozen
+// controller, can't undo later changes.
+struct Basis {
+  // Of the settings that its author saw. It is refused if the same thing has been changed since, and a pause
+  // only if someone has resumed.
+  std::optional<uint64_t> revision;
+  bool exact = false;    // but for a pause, it is refused after any change at all
+  uint64_t command = 0;  // the same in each attempt, so that only one takes effect; 0 for none
+};
+
+// The gRPC headers that carry a Basis. It is exact unless the last is 1.
 inline constexpr const char* kRevisionHeader = "ripplemap-revision";
+inline constexpr const char* kCommandHeader = "ripplemap-command";
+inline constexpr const char* kAllowsOthersHeader = "ripplemap-allows-others";
 
 // Servers of the HTTP API look at the revision this often. A resume is confirmed only after twice that time,
 // so that they can tell a pause that follows it from one that was sent before.
@@ -75,13 +86,15 @@ class Control {
   // The settings' revision, or an earlier one if that is cheaper to learn.
   virtual uint64_t PeekRevision() { return GetSettings().revision(); }
 
-  // Durable once it returns. Throws Outdated if a revision is given, and the settings are at another.
-  virtual pb::Settings ChangeSettingsAt(std::optional<uint64_t> revision,
-                                        const pb::SettingsChange& change) = 0;
-  pb::Settings ChangeSettings(const pb::SettingsChange& change) { return ChangeSettingsAt({}, change); }
+  // These are durable once they return, and return what is then in force. They throw Outdated as Basis says.
+  // After Unavailable, the change may still take effect.
+  virtual pb::Settings ChangeSettingsOn(const Basis& basis, const pb::SettingsChange& change) = 0;
   // Makes `wanted` the catalog. Its order does not matter: entries keep their IDs by name, and those
-  // that it lacks are retired. Returns the catalog now in force.
-  virtual pb::Catalog ApplyCatalog(const pb::Catalog& wanted) = 0;
+  // that it lacks are retired.
+  virtual pb::Catalog ApplyCatalogOn(const Basis& basis, const pb::Catalog& wanted) = 0;
+
+  pb::Settings ChangeSettings(const pb::SettingsChange& change) { return ChangeSettingsOn({}, change); }
+  pb::Catalog ApplyCatalog(const pb::Catalog& wanted) { return ApplyCatalogOn({}, wanted); }
 
   // Throws NotFound.
   pb::TestRecord GetTest(const std::string& experiment) {

@@ -3,7 +3,8 @@ import { Answers } from "./types";
 
 const TOKEN = "ripplemap.token";
 const HIGHEST = "ripplemap.highest-version";
-const UNVERSIONED = new Set(["session", "versions", "status", "experiments"]);
+const UNVERSIONED = new Set(["session", "experiments"]);
+const ALWAYS_NEWEST = new Set(["versions", "status"]);
 
 export class Failure extends Error {
   constructor(readonly status: number, message: string, readonly suggestions: string[]) {
@@ -34,7 +35,8 @@ function withVersion(params: Params): Params {
 
 /** Asks about the version in the address, or else the newest, which may not be older than any seen before. */
 export async function get<Path extends keyof Answers>(path: Path, params: Params = {}): Promise<Answers[Path]> {
-  const response = await send(path, UNVERSIONED.has(path) ? params : withVersion(params));
+  const versioned = withVersion(ALWAYS_NEWEST.has(path) ? { ...params, version: null } : params);
+  const response = await send(path, UNVERSIONED.has(path) ? params : versioned);
   const answer = (await response.json()) as Answers[Path] & { version?: number };
   if ((answer.version ?? 0) > Number(localStorage.getItem(HIGHEST))) localStorage.setItem(HIGHEST, String(answer.version));
   return answer;

@@ -10,10 +10,12 @@ namespace {
 
 constexpr size_t kReplyBytes = 1 << 20;
 
-// Runs `answer` for any caller but an agent, which may not learn about other hosts.
-grpc::Status ServeReader(const grpc::ServerContext& context, const std::function<void()>& answer) {
-  grpc::Status status = Authorize(
-      context, {Role::kCollector, Role::kDetector, Role::kController, Role::kReader, Role::kOperator});
+using Roles = std::initializer_list<Role>;
+constexpr Roles kRecordReaders = {Role::kCollector, Role::kDetector, Role::kOperator};
+constexpr Roles kStateReaders = {Role::kCollector, Role::kDetector, Role::kController, Role::kOperator};
+
+grpc::Status Serve(const grpc::ServerContext& context, Roles roles, const std::function<void()>& answer) {
+  grpc::Status status = Authorize(context, roles);
   try {
     if (status.ok()) answer();
     return status;
@@ -30,7 +32,7 @@ CollectorService::CollectorService(BatchStore& store, const SpanLedger& ledger, 
 
 grpc::Status CollectorService::GetState(grpc::ServerContext* context, const pb::StateRequest*,
                                         pb::CollectorState* reply) {
-  return ServeReader(*context, [&] {
+  return Serve(*context, kStateReaders, [&] {
     *reply = hooks_.state();
     reply->set_fence(plans_.fence());
   });
@@ -38,7 +40,7 @@ grpc::Status CollectorService::GetState(grpc::ServerContext* context, const pb::
 
 grpc::Status CollectorService::List(grpc::ServerContext* context, const pb::ListRequest* request,
                                     pb::Inventory* reply) {
-  return ServeReader(*context, [&] {
+  return Serve(*context, kRecordReaders, [&] {
     if (request->first_span() < 0 || request->first_span() > kMaxSpan ||
         request->end_span() > request->first_span() + SiteClient::kMaxListedSpans) {
       throw Error("spans {} to {} can't be listed: at most {} at a time, from 0 on", request->first_span(),
@@ -53,7 +55,7 @@ grpc::Status CollectorService::List(grpc::ServerContext* context, const pb::List
 
 grpc::Status CollectorService::Read(grpc::ServerContext* context, const pb::ReadRequest* request,
                                     grpc::ServerWriter<pb::ReadReply>* writer) {
-  return ServeReader(*context, [&] {
+  return Serve(*context, kRecordReaders, [&] {
     pb::ReadReply reply;
     size_t size = 0;
     for (const pb::Piece& piece : request->pieces()) {
@@ -76,12 +78,12 @@ grpc::Status CollectorService::Read(grpc::ServerContext* context, const pb::Read
 grpc::Status CollectorService::ReadReplyTrials(grpc::ServerContext* context,
                                                const pb::ReplyTrialsRequest* request,
                                                pb::ReplyTrials* reply) {
-  return ServeReader(*context, [&] { *reply = replies_.Find(*request); });
+  return Serve(*context, kRecordReaders, [&] { *reply = replies_.Find(*request); });
 }
 
 grpc::Status CollectorService::GetAgents(grpc::ServerContext* context, const pb::AgentsRequest*,
                                          pb::AgentsReply* reply) {
-  return ServeReader(*context, [&] { *reply = agents_.List(); });
+  return Serve(*context, kStateReaders, [&] { *reply = agents_.List(); });
 }
 
 grpc::Status CollectorService::PushPlans(grpc::ServerContext* context, const pb::PlanPush* push,

@@ -1,7 +1,7 @@
 #include "roles/controller/archive/remote_replica.h"
 
 #include "plumbing/base/error.h"
-#include "plumbing/rpc/rpc.h"
+#include "plumbing/rpc/watched_channel.h"
 #include "proto/archive.grpc.pb.h"
 #include "roles/controller/archive/blob.h"
 
@@ -17,30 +17,36 @@ void Check(const grpc::Status& status) {
 
 class RemoteReplica final : public ReplicaLink {
  public:
-  explicit RemoteReplica(const std::shared_ptr<grpc::Channel>& channel) : stub_(channel) {}
+  RemoteReplica(const pb::Peer& peer, const Credentials& credentials)
+      : link_(peer, Role::kController, credentials) {}
 
   void Store(const pb::ReplicaWrite& write) override {
     google::protobuf::Empty reply;
-    Check(stub_.Store(Within(kTransferTimeout).get(), write, &reply));
+    Check(link_.Call(*Within(kTransferTimeout + UploadTime(write.ByteSizeLong())),
+                     [&](const auto& channel, auto* context) {
+                       return pb::Replica::Stub(channel).Store(context, write, &reply);
+                     }));
   }
 
   std::optional<pb::Blob> Fetch(const std::string& id) override {
     pb::BlobRequest request;
     request.set_id(id);
     pb::Blob blob;
-    Check(stub_.Fetch(Within(kTransferTimeout).get(), request, &blob));
+    Check(link_.Call(*Within(kTransferTimeout), [&](const auto& channel, auto* context) {
+      return pb::Replica::Stub(channel).Fetch(context, request, &blob);
+    }));
     if (blob.id() != id || !IsIntact(blob)) return std::nullopt;
     return blob;
   }
 
   pb::ReplicaRecord Describe() override {
     pb::ReplicaRecord record;
-    Check(stub_.Describe(Within(kDescribeTimeout).get(), {}, &record));
+    Check(pb::Replica::Stub(link_.channel()).Describe(Within(kDescribeTimeout).get(), {}, &record));
     return record;
   }
 
  private:
-  pb::Replica::Stub stub_;
+  WatchedChannel link_;
 };
 
 }  // namespace
@@ -48,8 +54,7 @@ class RemoteReplica final : public ReplicaLink {
 std::vector<ArchiveMember> DialReplicas(const pb::Config& config, const Credentials& credentials) {
   std::vector<ArchiveMember> members;
   for (const pb::Peer& peer : config.controllers()) {
-    members.push_back({peer.name(), peer.site(),
-                       std::make_shared<RemoteReplica>(Dial(peer, Role::kController, credentials))});
+    members.push_back({peer.name(), peer.site(), std::make_shared<RemoteReplica>(peer, credentials)});
   }
   return members;
 }

@@ -57,9 +57,10 @@ LocalReplica::LocalReplica(Disk& disk) : disk_(disk) {
 void LocalReplica::Store(const pb::ReplicaWrite& write) {
   for (const pb::Blob& blob : write.blobs()) {
     if (!IsIntact(blob)) throw Error("a blob does not match its ID");
+    std::unique_lock lock(unused_mutex_);
+    unused_since_.erase(blob.id());  // first, so that it isn't removed once written
+    lock.unlock();
     disk_.Write(blob.id(), blob.data());
-    const std::scoped_lock lock(mutex_);
-    unused_since_.erase(blob.id());
   }
   if (!write.has_proposal()) return;
   const std::scoped_lock lock(write_mutex_);
@@ -105,8 +106,8 @@ void LocalReplica::Merge(const pb::ReplicaRecord& news) {
 void LocalReplica::DropUnused(std::string_view kind, const std::vector<std::string>& in_use, Micros now,
                               Micros grace) {
   const std::vector<std::string> stored = disk_.List(kind);
-  const std::scoped_lock lock(mutex_);
-  const std::vector<std::string> newest = WorkingBlobsOf(record_.newest());
+  const std::scoped_lock lock(unused_mutex_);
+  const std::vector<std::string> newest = WorkingBlobsOf(Describe().newest());
   for (const std::string& id : stored) {
     if (std::ranges::count(in_use, id) + std::ranges::count(newest, id) > 0) {
       unused_since_.erase(id);

@@ -57,6 +57,7 @@ class LocalReplica final : public ReplicaLink {
   std::mutex write_mutex_;  // held while the record is written, so that Describe need not wait
   std::mutex mutex_;
   pb::ReplicaRecord record_;
+  std::mutex unused_mutex_;  // held while a blob is removed
   std::map<std::string, Micros> unused_since_;
 };
 

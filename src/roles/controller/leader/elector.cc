@@ -60,6 +60,7 @@ void Elector::Step() {
   } catch (const std::exception& error) {
     NoteFailure(error.what());
   }
+  LeadingGauge(parts_.metrics).Set(claim_ && parts_.clock.Steady() - renewed_at_ < LeaseWatch::kLife ? 1 : 0);
 }
 
 void Elector::Follow() {
@@ -70,7 +71,7 @@ void Elector::Follow() {
   if (!claim_) return;
   LogInfo("elected", {{"after", seen.leader()}});
   parts_.metrics.Counter("controller_terms_total", "Elections that this controller has won").Increment();
-  LeadingGauge(parts_.metrics).Set(1);
+  renewed_at_ = now;
   const std::scoped_lock lock(mutex_);
   leader_ = std::make_shared<Leader>(parts_, *claim_);
 }
@@ -81,6 +82,7 @@ void Elector::Lead(const Claim& claim) {
   try {
     if (snapshot.leader_token != claim.token) throw Error("deposed: its lease in etcd ran out");
     leader()->Vouch(snapshot, asked_at);
+    renewed_at_ = asked_at;
   } catch (const Error& error) {
     NoteFailure(error.what());
     StepDown();

@@ -34,6 +34,7 @@ class Elector {
   std::optional<Claim> claim_;
   LeaseWatch lease_;
   Micros next_campaign_ = 0;
+  Micros renewed_at_ = 0;
   mutable std::mutex mutex_;
   std::shared_ptr<Leader> leader_;
   std::string failure_;

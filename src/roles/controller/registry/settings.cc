@@ -1,8 +1,10 @@
 #include "roles/controller/registry/settings.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <google/protobuf/util/message_differencer.h>
 
+#include "plumbing/rpc/rpc.h"
 #include "questions/source/control.h"
 #include "roles/controller/archive/blob.h"
 
@@ -12,8 +14,10 @@ namespace {
 constexpr int kEarlierCatalogs = 16;
 constexpr double kLowestFalseRate = 1e-12;
 constexpr double kHighestFalseRate = 0.1;
-// The policy lives in etcd, whose requests are limited to 1.5 MiB.
-constexpr size_t kMaxLimitedServices = 4000;
+// etcd's requests are limited to 1.5 MiB, and a takeover's holds the policy four times.
+constexpr size_t kMaxPolicyBytes = 256 << 10;
+// A detector gets the catalog in one message with its briefings.
+constexpr size_t kMaxCatalogBytes = kMaxMessageBytes - (16 << 20);
 
 template <typename Entry>
 void MergeEntries(const google::protobuf::RepeatedPtrField<Entry>& wanted,
@@ -43,6 +47,27 @@ void SetBudget(const std::string& service, uint32_t ppm, const Catalog& catalog,
   }
 }
 
+void RequireRoom(const pb::Policy& policy) {
+  if (policy.ByteSizeLong() <= kMaxPolicyBytes) return;
+  throw Error(
+      "budget: the names of the services with a limit of their own may take at most {} KiB; set some to full",
+      kMaxPolicyBytes >> 10);
+}
+
+// What tells the service's programs from others: each of its hosts, with each port or the program's name.
+std::vector<std::string> PlacesOf(const pb::Catalog::Service& service) {
+  std::vector<std::string> places;
+  for (const std::string& host : service.hosts()) {
+    if (service.port() != 0) places.push_back(fmt::format("{} port {}", host, service.port()));
+    if (service.has_program()) places.push_back(host + " runs " + service.program().SerializeAsString());
+    for (const pb::Catalog::Listener& listener : service.listeners()) {
+      if (listener.host().empty() || listener.host() == host)
+        places.push_back(fmt::format("{} port {}", host, listener.port()));
+    }
+  }
+  return places;
+}
+
 }  // namespace
 
 pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted) {
@@ -50,32 +75,71 @@ pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted) 
   pb::Catalog merged = current;
   MergeEntries(checked.data().hosts(), *merged.mutable_hosts());
   MergeEntries(checked.data().services(), *merged.mutable_services());
+  for (pb::Catalog::Service& service : *merged.mutable_services()) {
+    if (service.retired()) service.clear_labels();
+  }
+  if (merged.ByteSizeLong() > kMaxCatalogBytes) {
+    throw Error("with its retired entries the catalog would take {} MiB, and the limit is {}",
+                (merged.ByteSizeLong() >> 20) + 1, kMaxCatalogBytes >> 20);
+  }
   if (current.version() == 0 || !google::protobuf::util::MessageDifferencer::Equals(merged, current)) {
     merged.set_version(current.version() + 1);
   }
   return merged;
 }
 
-pb::Blob SetCatalog(const pb::Catalog& catalog, pb::StoredSettings& stored) {
-  pb::Blob blob = MakeBlob(kCatalogBlob, catalog.SerializeAsString());
+void CarryBudgets(const pb::Catalog& before, const pb::Catalog& after, pb::Policy& policy) {
+  absl::flat_hash_map<std::string, uint32_t> given_up;  // the lowest budget, by place
+  absl::flat_hash_set<std::pair<std::string, std::string>> had;
+  for (int id = 0; id < before.services_size(); ++id) {
+    const pb::Catalog::Service& service = before.services(id);
+    if (service.retired()) continue;
+    const uint32_t budget = BudgetOf(policy, service.name());
+    const std::vector<std::string> kept =
+        after.services(id).retired() ? std::vector<std::string>() : PlacesOf(after.services(id));
+    for (const std::string& place : PlacesOf(service)) {
+      had.emplace(service.name(), place);
+      if (budget == kFullBudgetPpm || std::ranges::count(kept, place) > 0) continue;
+      uint32_t& lowest = given_up.try_emplace(place, budget).first->second;
+      lowest = std::min(lowest, budget);
+    }
+  }
+  const size_t limited = policy.budget_ppm().size();
+  for (const pb::Catalog::Service& service : after.services()) {
+    if (service.retired()) continue;
+    for (const std::string& place : PlacesOf(service)) {
+      const auto found = given_up.find(place);
+      if (found == given_up.end() || had.contains(std::pair(service.name(), place))) continue;
+      const uint32_t budget = std::min(found->second, BudgetOf(policy, service.name()));
+      (*policy.mutable_budget_ppm())[service.name()] = budget;
+    }
+  }
+  if (policy.budget_ppm().size() > limited) RequireRoom(policy);
+}
+
+void PointAtCatalog(const std::string& blob, uint32_t version, pb::StoredSettings& stored) {
   auto& earlier = *stored.mutable_earlier_catalogs();
   if (!stored.catalog().empty()) stored.add_earlier_catalogs(stored.catalog());
   if (earlier.size() > kEarlierCatalogs) earlier.erase(earlier.begin());
-  stored.set_catalog(blob.id());
-  stored.mutable_settings()->set_catalog_version(catalog.version());
+  stored.set_catalog(blob);
+  stored.mutable_settings()->set_catalog_version(version);
   stored.mutable_settings()->set_revision(stored.settings().revision() + 1);
+}
+
+pb::Blob SetCatalog(const pb::Catalog& catalog, pb::StoredSettings& stored) {
+  pb::Blob blob = MakeBlob(kCatalogBlob, catalog.SerializeAsString());
+  PointAtCatalog(blob.id(), catalog.version(), stored);
   return blob;
 }
 
 void ApplyChange(const pb::SettingsChange& change, const Catalog& catalog, pb::Settings& settings) {
   settings.set_revision(settings.revision() + 1);
   pb::Policy& policy = *settings.mutable_policy();
+  const size_t limited = policy.budget_ppm().size();
   if (change.has_paused()) policy.set_paused(change.paused());
   if (change.has_paused() && !change.paused()) settings.set_resumed_revision(settings.revision());
   for (const auto& [service, ppm] : change.budget_ppm()) SetBudget(service, ppm, catalog, policy);
-  if (policy.budget_ppm().size() > kMaxLimitedServices) {
-    throw Error("budget: at most {} services can have a limit of their own", kMaxLimitedServices);
-  }
+  if (policy.budget_ppm().size() > limited) RequireRoom(policy);
   if (!change.has_false_rate()) return;
   const bool in_range = change.false_rate() >= kLowestFalseRate && change.false_rate() <= kHighestFalseRate;
   if (!in_range) {

@@ -10,10 +10,17 @@
 namespace ripplemap::controller {
 
 // The catalog after `current` that lists `wanted`'s entries. Those in both keep their IDs, by name; those
-// only in `current` are retired. It has the next version, or is `current` if nothing changes.
+// only in `current` are retired, and lose their labels. It has the next version, or is `current` if nothing
+// changes.
 pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted);
 
-// Raises the revision, and points `stored` at `catalog`. Returns the blob that must be stored first.
+// A service that takes over another's port or program, as when that is renamed or split, gets its budget if
+// that is lower. `after` is merged from `before`.
+void CarryBudgets(const pb::Catalog& before, const pb::Catalog& after, pb::Policy& policy);
+
+// Raises the revision, and points `stored` at a catalog's blob.
+void PointAtCatalog(const std::string& blob, uint32_t version, pb::StoredSettings& stored);
+// The same for a new blob, which it returns, and which must be stored first.
 pb::Blob SetCatalog(const pb::Catalog& catalog, pb::StoredSettings& stored);
 
 // Raises the revision, and makes the change.

@@ -32,6 +32,28 @@ TEST(MergeCatalog, RefusesABadCatalog) {
   EXPECT_THAT([&] { MergeCatalog({}, wanted); }, FailsWith("listed twice"));
 }
 
+TEST(MergeCatalog, NeverGrowsPastWhatCanBeSent) {
+  pb::Catalog large = SmallCatalog(2);
+  (*large.mutable_services(1)->mutable_labels())["note"].assign(30 << 20, 'x');
+  const pb::Catalog first = MergeCatalog({}, large);
+  large.mutable_services(1)->set_name("renamed");
+  EXPECT_LT(MergeCatalog(first, large).ByteSizeLong(), 31 << 20);
+  *large.mutable_services(0)->mutable_labels() = large.services(1).labels();
+  EXPECT_THAT([&] { MergeCatalog(first, large); }, FailsWith("the limit is 48"));
+}
+
+TEST(CarryBudgets, ARenamedServiceStaysExempt) {
+  const pb::Catalog before = MergeCatalog({}, SmallCatalog(2));
+  pb::Catalog wanted = SmallCatalog(3);
+  wanted.mutable_services(0)->set_name("renamed");
+  pb::Policy policy;
+  (*policy.mutable_budget_ppm())["s0"] = 0;
+  CarryBudgets(before, MergeCatalog(before, wanted), policy);
+  EXPECT_EQ(BudgetOf(policy, "renamed"), 0);
+  EXPECT_EQ(BudgetOf(policy, "s1"), kFullBudgetPpm);
+  EXPECT_EQ(BudgetOf(policy, "s2"), kFullBudgetPpm);
+}
+
 class Change : public testing::Test {
  protected:
   void Apply() { ApplyChange(change_, Catalog(SmallCatalog(2)), settings_); }
@@ -58,6 +80,17 @@ TEST_F(Change, RefusesABudgetOverTheLimitOrForNoService) {
   change_.Clear();
   (*change_.mutable_budget_ppm())["typo"] = 0;
   EXPECT_THAT([&] { Apply(); }, FailsWith("no such service"));
+}
+
+TEST_F(Change, RefusesMoreBudgetsThanATakeoverCanCarry) {
+  auto& budgets = *settings_.mutable_policy()->mutable_budget_ppm();
+  for (int i = 0; i < 1600; ++i) budgets[fmt::format("{:0250}", i)] = 0;
+  change_.set_paused(true);
+  (*change_.mutable_budget_ppm())[budgets.begin()->first] = kFullBudgetPpm;
+  EXPECT_NO_THROW(Apply());
+  change_.Clear();
+  (*change_.mutable_budget_ppm())["s0"] = 0;
+  EXPECT_THAT([&] { Apply(); }, FailsWith("at most 256 KiB"));
 }
 
 TEST_F(Change, RefusesAnImpossibleFalseRate) {

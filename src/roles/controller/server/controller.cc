@@ -1,10 +1,7 @@
 #include "roles/controller/server/controller.h"
 
-#include <google/protobuf/util/time_util.h>
-#include "questions/source/map_summary.h"
-
 #include "plumbing/rpc/rpc.h"
-#include "roles/controller/registry/settings.h"
+#include "questions/source/map_summary.h"
 #include "roles/controller/server/current.h"
 #include "roles/controller/server/restore.h"
 
@@ -13,7 +10,6 @@ namespace {
 
 constexpr Micros kKeeperPause = 250 * kMillisecond;
 constexpr Micros kLeaderTimeout = 2 * kSecond;
-constexpr int kEditAttempts = 20;
 
 std::string ProblemOf(const Keeper::Progress& progress) {
   if (progress.missing > 0) return fmt::format("lacks {} files: {}", progress.missing, progress.why_missing);
@@ -35,6 +31,7 @@ Controller::Controller(Parts parts)
     : parts_(std::move(parts)),
       registry_(parts_.leader.registry),
       archive_(parts_.leader.archive),
+      editor_(registry_, archive_, parts_.leader.clock, [this] { return Current(); }),
       history_(archive_),
       maps_(archive_),
       keeper_(parts_.replica, archive_, history_, parts_.leader.clock),
@@ -99,7 +96,7 @@ Reply Controller::AskLeader(const Snapshot& snapshot, Reply (Leader::*here)() co
   if (peer == parts_.peers.end()) throw Unavailable("no controller leads");
   Reply reply;
   const grpc::Status status =
-      (pb::Leader::Stub(peer->second).*there)(Within(kLeaderTimeout).get(), {}, &reply);
+      (pb::Leader::Stub(peer->second->channel()).*there)(Within(kLeaderTimeout).get(), {}, &reply);
   if (!status.ok()) throw Unavailable("the leader, {}: {}", peer->first, status.error_message());
   return reply;
 }
@@ -125,6 +122,8 @@ void Controller::DescribeControllers(std::span<const std::optional<pb::ReplicaRe
 pb::ClusterStatus Controller::StatusWithoutLeader(const Snapshot& snapshot, const std::string& why) {
   pb::ClusterStatus status;
   AddProblem("all sites", "experiments paused: " + why, status);
+  if (snapshot.settings.value.settings().policy().paused())
+    AddProblem("all sites", "experiments paused: an operator has paused them", status);
   const std::string failure = elector_.RecentFailure();
   if (!failure.empty()) AddProblem("controller " + parts_.name, "could not lead: " + failure, status);
   pb::Catalog catalog;
@@ -178,43 +177,6 @@ pb::ExperimentList Controller::GetExperiments() {
 pb::Settings Controller::GetSettings() { return Current().settings.value.settings(); }
 
 pb::Catalog Controller::GetCatalog() { return ReadCatalog(archive_, Current().settings.value.catalog()); }
-
-pb::StoredSettings Controller::EditSettings(std::optional<uint64_t> revision,
-                                            const std::function<void(pb::StoredSettings&)>& edit) {
-  for (int attempt = 0; attempt < kEditAttempts; ++attempt) {
-    const Snapshot snapshot = Current();
-    pb::StoredSettings edited = snapshot.settings.value;
-    RequireRevision(edited.settings(), revision);
-    edit(edited);
-    if (registry_.ChangeSettings(snapshot.settings, edited)) return edited;
-  }
-  throw Unavailable("others kept changing the settings");
-}
-
-pb::Settings Controller::ChangeSettingsAt(std::optional<uint64_t> revision,
-                                          const pb::SettingsChange& change) {
-  const pb::StoredSettings changed = EditSettings(revision, [&](pb::StoredSettings& stored) {
-    // A pause must work even when no catalog is in reach.
-    const Catalog catalog(change.budget_ppm().empty() ? pb::Catalog()
-                                                      : ReadCatalog(archive_, stored.catalog()));
-    ApplyChange(change, catalog, *stored.mutable_settings());
-  });
-  const pb::Settings& settings = changed.settings();
-  if (settings.resumed_revision() == settings.revision()) SleepFor(2 * kRevisionPoll);
-  return settings;
-}
-
-pb::Catalog Controller::ApplyCatalogAt(std::optional<uint64_t> revision, const pb::Catalog& wanted) {
-  pb::Catalog merged;
-  EditSettings(revision, [&](pb::StoredSettings& stored) {
-    merged = MergeCatalog(ReadCatalog(archive_, stored.catalog()), wanted);
-    if (merged.version() == stored.settings().catalog_version()) return;
-    *merged.mutable_applied() =
-        google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(parts_.leader.clock.Now());
-    archive_.Write({SetCatalog(merged, stored)});
-  });
-  return merged;
-}
 
 pb::RestoreReply Controller::Restore(const pb::RestoreRequest& request) {
   return RestoreBackup(request, registry_, archive_, parts_.leader.clock);

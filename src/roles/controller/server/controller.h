@@ -12,6 +12,7 @@
 #include "roles/controller/archive/keeper.h"
 #include "roles/controller/leader/elector.h"
 #include "roles/controller/server/map_cache.h"
+#include "roles/controller/server/settings_editor.h"
 #include "roles/controller/shard/local_shards.h"
 
 namespace ripplemap::controller {
@@ -28,7 +29,7 @@ class Controller final : public Control {
     std::string name;
     LocalReplica& replica;
     LeaderParts leader;
-    std::map<std::string, std::shared_ptr<grpc::Channel>> peers;  // the controllers, by name
+    std::map<std::string, std::shared_ptr<WatchedChannel>> peers;  // the controllers, by name
     OwnTraffic own_traffic;
     Expiries certificates;
   };
@@ -44,11 +45,13 @@ class Controller final : public Control {
   pb::Settings GetSettings() override;
   pb::Catalog GetCatalog() override;
   uint64_t PeekRevision() override { return registry_.Peek().settings.value.settings().revision(); }
-  pb::Settings ChangeSettingsAt(std::optional<uint64_t> revision, const pb::SettingsChange& change) override;
-  pb::Catalog ApplyCatalog(const pb::Catalog& wanted) override { return ApplyCatalogAt({}, wanted); }
+  pb::Settings ChangeSettingsOn(const Basis& basis, const pb::SettingsChange& change) override {
+    return editor_.Change(basis, change);
+  }
+  pb::Catalog ApplyCatalogOn(const Basis& basis, const pb::Catalog& wanted) override {
+    return editor_.Apply(basis, wanted);
+  }
 
-  // Throws Outdated as ChangeSettingsAt does.
-  pb::Catalog ApplyCatalogAt(std::optional<uint64_t> revision, const pb::Catalog& wanted);
   std::shared_ptr<ServedMap> FindMap(uint32_t version);
   pb::Head GetHead();
   pb::RestoreReply Restore(const pb::RestoreRequest& request);
@@ -71,14 +74,12 @@ class Controller final : public Control {
   pb::ClusterStatus StatusWithoutLeader(const Snapshot& snapshot, const std::string& why);
   void DescribeControllers(std::span<const std::optional<pb::ReplicaRecord>> records,
                            pb::ClusterStatus& status);
-  // Runs `edit` on the settings in force until no other change has come in between.
-  pb::StoredSettings EditSettings(std::optional<uint64_t> revision,
-                                  const std::function<void(pb::StoredSettings&)>& edit);
   void KeepReplica();
 
   const Parts parts_;
   Registry& registry_;
   Archive& archive_;
+  SettingsEditor editor_;
   History history_;
   MapCache maps_;
   Keeper keeper_;

@@ -95,6 +95,12 @@ class Controllers : public testing::Test {
     return change;
   }
 
+  static pb::SettingsChange Resume() {
+    pb::SettingsChange change;
+    change.set_paused(false);
+    return change;
+  }
+
   pb::RestoreRequest Upload(MemoryDisk& backup) const {
     pb::RestoreRequest request;
     *request.mutable_head() = UploadBackup(backup, machines_.members);
@@ -111,43 +117,113 @@ class Controllers : public testing::Test {
   std::array<std::unique_ptr<Running>, 3> running_;
 };
 
+// As docs/security.md says. A service's row is for those of its calls that have none.
+const std::map<std::string, std::set<Role>> kAllowed = {
+    {"Collector.Report", {Role::kAgent}},
+    {"Collector.Store", {Role::kCollector}},
+    {"Collector.PushPlans", {Role::kController}},
+    {"Collector.RenewPlans", {Role::kController}},
+    {"Collector.GetState", {Role::kCollector, Role::kDetector, Role::kController, Role::kOperator}},
+    {"Collector.GetAgents", {Role::kCollector, Role::kDetector, Role::kController, Role::kOperator}},
+    {"Collector", {Role::kCollector, Role::kDetector, Role::kOperator}},
+    {"Controller.ChangeSettings", {Role::kOperator}},
+    {"Controller.ApplyCatalog", {Role::kOperator}},
+    {"Controller.GetCatalog", {Role::kReader, Role::kOperator, Role::kCollector}},
+    {"Controller", {Role::kReader, Role::kOperator}},
+    {"Leader.Sync", {Role::kDetector}},
+    {"Leader", {Role::kController}},
+    {"Shards", {Role::kController}},
+    {"Replica", {Role::kController, Role::kOperator}},
+    {"Backup", {Role::kOperator}}};
+
+// Makes the call with one empty message, whatever its kind.
+bool IsDenied(const std::shared_ptr<grpc::Channel>& channel,
+              const google::protobuf::MethodDescriptor& method) {
+  using google::protobuf::Empty;
+  const std::string path = fmt::format("/{}/{}", method.service()->full_name(), method.name());
+  const auto context = Within(kMinute);
+  const std::unique_ptr<grpc::ClientReader<Empty>> call(grpc::internal::ClientReaderFactory<Empty>::Create(
+      channel.get(), {path.c_str(), grpc::internal::RpcMethod::SERVER_STREAMING}, context.get(), Empty()));
+  for (Empty reply; call->Read(&reply);) {
+  }
+  return call->Finish().error_code() == grpc::PERMISSION_DENIED;
+}
+
 TEST_F(Controllers, EachRoleCanDoOnlyItsOwnWork) {
-  EXPECT_EQ(Client(Role::kReader)->GetMap(1)->version(), 1);
-  EXPECT_THAT([&] { Client(Role::kReader)->ChangeSettings(Pause()); }, FailsWith("may not"));
-  EXPECT_THAT([&] { Client(Role::kReader)->ApplyCatalog({}); }, FailsWith("may not"));
-  EXPECT_THAT([&] { Client(Role::kAgent)->GetMap(1); }, FailsWith("may not"));
-  pb::SyncReply assignments;
-  pb::RestoreReply restored;
+  for (const Role role : {Role::kAgent, Role::kCollector, Role::kDetector, Role::kController, Role::kEtcd,
+                          Role::kReader, Role::kOperator}) {
+    for (const std::string name : {"Collector", "Controller", "Leader", "Shards", "Replica", "Backup"}) {
+      const auto channel = name == "Collector" ? site_.Dial({role, "client"})[0].channel : Channel(role);
+      const auto& service =
+          *google::protobuf::DescriptorPool::generated_pool()->FindServiceByName("ripplemap.pb." + name);
+      for (int i = 0; i < service.method_count(); ++i) {
+        const std::string call = name + "." + service.method(i)->name();
+        EXPECT_EQ(IsDenied(channel, *service.method(i)),
+                  !kAllowed.at(kAllowed.contains(call) ? call : name).contains(role))
+            << RoleName(role) << " calls " << call;
+      }
+    }
+  }
   google::protobuf::Empty nothing;
   pb::ReplicaWrite proposal;
   proposal.mutable_proposal();
-  for (const Role role : {Role::kAgent, Role::kReader, Role::kCollector, Role::kOperator}) {
-    EXPECT_EQ(pb::Leader::Stub(Channel(role)).Sync(Within(kMinute).get(), {}, &assignments).error_code(),
-              grpc::PERMISSION_DENIED);
-    EXPECT_EQ(pb::Replica::Stub(Channel(role)).Store(Within(kMinute).get(), proposal, &nothing).error_code(),
-              grpc::PERMISSION_DENIED);
-  }
-  EXPECT_EQ(
-      pb::Backup::Stub(Channel(Role::kReader)).Restore(Within(kMinute).get(), {}, &restored).error_code(),
-      grpc::PERMISSION_DENIED);
+  EXPECT_EQ(pb::Replica::Stub(Channel(Role::kOperator))
+                .Store(Within(kMinute).get(), proposal, &nothing)
+                .error_code(),
+            grpc::PERMISSION_DENIED);
 }
 
 TEST_F(Controllers, ARequestThatArrivesLateUndoesNoLaterChange) {
   const uint64_t revision = Client(Role::kOperator)->GetSettings().revision();
   Client(Role::kOperator)->ChangeSettings(Pause());
-  pb::SettingsChange resume;
-  resume.set_paused(false);
-  const auto late = Within(kMinute);
-  late->AddMetadata(kRevisionHeader, std::to_string(revision));
-  pb::Settings reply;
-  EXPECT_EQ(
-      pb::Controller::Stub(Channel(Role::kOperator)).ChangeSettings(late.get(), resume, &reply).error_code(),
-      grpc::UNAVAILABLE);
-  EXPECT_THROW(Client(Role::kOperator)->ChangeSettingsAt(revision, resume), Outdated);
+  for (const bool exact : {true, false}) {
+    EXPECT_THROW(Client(Role::kOperator)->ChangeSettingsOn({.revision = revision, .exact = exact}, Resume()),
+                 Outdated);
+  }
   const pb::ClusterStatus status = Client(Role::kReader)->GetStatus();
   EXPECT_TRUE(status.policy().paused());
-  EXPECT_FALSE(
-      Client(Role::kOperator)->ChangeSettingsAt(status.settings_revision(), resume).policy().paused());
+  EXPECT_FALSE(Client(Role::kOperator)
+                   ->ChangeSettingsOn({.revision = status.settings_revision(), .exact = true}, Resume())
+                   .policy()
+                   .paused());
+}
+
+TEST_F(Controllers, ACommandThatIsSentAgainTakesEffectOnce) {
+  const Basis basis = {.revision = Client(Role::kOperator)->ChangeSettings(Pause()).revision(), .command = 7};
+  EXPECT_FALSE(running_[0]->controller.ChangeSettingsOn(basis, Resume()).policy().paused());
+  const uint64_t revision = Client(Role::kOperator)->ChangeSettings(Pause()).revision();
+  const pb::Settings after = running_[1]->controller.ChangeSettingsOn(basis, Resume());
+  EXPECT_TRUE(after.policy().paused());
+  EXPECT_EQ(after.revision(), revision);
+}
+
+TEST_F(Controllers, ACommandIsRefusedOnlyIfItsOwnSubjectHasChanged) {
+  const auto client = Client(Role::kOperator);
+  const Basis old = {.revision = client->GetSettings().revision()};
+  pb::SettingsChange budget;
+  (*budget.mutable_budget_ppm())["s0"] = 0;
+  client->ChangeSettings(budget);
+  client->ApplyCatalog(SmallCatalog(2));  // the one in force
+  EXPECT_TRUE(client->ChangeSettingsOn(old, Pause()).policy().paused());
+  EXPECT_NO_THROW(client->ChangeSettingsOn(old, budget));
+  (*budget.mutable_budget_ppm())["s0"] = kFullBudgetPpm;
+  EXPECT_THROW(client->ChangeSettingsOn(old, budget), Outdated);
+  EXPECT_THROW(client->ApplyCatalogOn(old, SmallCatalog(1)), Outdated);
+  budget.Clear();
+  (*budget.mutable_budget_ppm())["s1"] = 0;
+  EXPECT_EQ(client->ChangeSettingsOn(old, budget).policy().budget_ppm().size(), 2);
+  EXPECT_EQ(client->GetCatalog().version(), 1);
+}
+
+TEST_F(Controllers, ALeaderWithoutEtcdIsNotShownAsLeading) {
+  const auto shown = [&] {
+    return std::ranges::any_of(running_, [](const auto& running) {
+      return running->metrics.Text().find("\nripplemap_controller_leading 1") != std::string::npos;
+    });
+  };
+  EXPECT_TRUE(Eventually(shown));
+  etcd_.down = true;
+  EXPECT_TRUE(Eventually([&] { return !shown(); }));
 }
 
 TEST_F(Controllers, WithoutEtcdTheyRefuse) {

@@ -80,7 +80,7 @@ void Run(const Node& node) {
                           .own_traffic = OwnTraffic(config)};
   for (const pb::Peer& detector : config.detectors()) parts.leader.detectors.push_back(detector.name());
   for (const pb::Peer& peer : config.controllers()) {
-    parts.peers[peer.name()] = Dial(peer, Role::kController, node.credentials);
+    parts.peers[peer.name()] = std::make_shared<WatchedChannel>(peer, Role::kController, node.credentials);
   }
   parts.certificates = ReadExpiries(config);
   Controller controller(std::move(parts));

@@ -34,6 +34,8 @@ Status Serve(const ServerContext* context, Roles roles, Reply* reply, const Answ
     return Status::OK;
   } catch (const NotFound& error) {
     return {grpc::NOT_FOUND, error.what()};
+  } catch (const Outdated& error) {
+    return {grpc::ABORTED, error.what()};
   } catch (const Unavailable& error) {
     return {grpc::UNAVAILABLE, error.what()};
   } catch (const Error& error) {
@@ -43,13 +45,19 @@ Status Serve(const ServerContext* context, Roles roles, Reply* reply, const Answ
   }
 }
 
-std::optional<uint64_t> RevisionIn(const ServerContext& context) {
-  const auto found = context.client_metadata().find(kRevisionHeader);
+std::optional<uint64_t> NumberIn(const ServerContext& context, const char* header) {
+  const auto found = context.client_metadata().find(header);
   if (found == context.client_metadata().end()) return std::nullopt;
-  uint64_t revision = 0;
-  if (!absl::SimpleAtoi({found->second.data(), found->second.size()}, &revision))
-    throw Error("{}: expected a number", kRevisionHeader);
-  return revision;
+  uint64_t number = 0;
+  if (!absl::SimpleAtoi({found->second.data(), found->second.size()}, &number))
+    throw Error("{}: expected a number", header);
+  return number;
+}
+
+Basis BasisIn(const ServerContext& context) {
+  return {.revision = NumberIn(context, kRevisionHeader),
+          .exact = NumberIn(context, kAllowsOthersHeader) != 1,
+          .command = NumberIn(context, kCommandHeader).value_or(0)};
 }
 
 pb::Packed AsPacked(std::string data) {
@@ -106,11 +114,11 @@ class ControlService final : public pb::Controller::Service {
   Status ChangeSettings(ServerContext* context, const pb::SettingsChange* change,
                         pb::Settings* reply) override {
     return Serve(context, kOperators, reply,
-                 [&] { return controller_.ChangeSettingsAt(RevisionIn(*context), *change); });
+                 [&] { return controller_.ChangeSettingsOn(BasisIn(*context), *change); });
   }
   Status ApplyCatalog(ServerContext* context, const pb::Catalog* wanted, pb::Catalog* reply) override {
     return Serve(context, kOperators, reply,
-                 [&] { return controller_.ApplyCatalogAt(RevisionIn(*context), *wanted); });
+                 [&] { return controller_.ApplyCatalogOn(BasisIn(*context), *wanted); });
   }
 
  private:

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <grpcpp/channel.h>
-
 #include <memory>
 #include <stop_token>
 
+#include "plumbing/rpc/watched_channel.h"
 #include "proto/leader.pb.h"
 
 namespace ripplemap::controller {
@@ -17,6 +16,6 @@ class ShardLink {
   virtual pb::ShardReply Step(const pb::ShardRequest& request, const std::stop_token& stop) = 0;
 };
 
-std::shared_ptr<ShardLink> RemoteShards(const std::shared_ptr<grpc::Channel>& channel);
+std::shared_ptr<ShardLink> RemoteShards(std::shared_ptr<WatchedChannel> link);
 
 }  // namespace ripplemap::controller

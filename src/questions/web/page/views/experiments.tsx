@@ -28,9 +28,12 @@ function experimentTable(experiments: Experiment[]): HTMLElement {
 }
 
 async function snapshot(mayOperate: boolean, refresh: (notice?: string) => Promise<void>): Promise<HTMLElement> {
-  const [status, { experiments }] = await Promise.all([get("status"), get("experiments")]);
+  // Only a leader lists the experiments. The problems and the Pause button matter most when there is none.
+  const listing = get("experiments").then((answer) => answer.experiments, (failure: Failure) => failure);
+  const [status, listed] = await Promise.all([get("status"), listing]);
+  const experiments = Array.isArray(listed) ? listed : [];
   const paused = status.policy?.paused ?? false;
-  const sum = (of: (row: Experiment) => number) => number(experiments.reduce((total, row) => total + of(row), 0));
+  const sum = (of: (row: Experiment) => number) => (Array.isArray(listed) ? number(listed.reduce((total, row) => total + of(row), 0)) : "?");
   // A click is for the settings that are shown, so however late it arrives, it undoes no other change.
   const change = () => post(paused ? "resume" : "pause", { revision: status.settings_revision })
     .then(() => refresh(), (failure: Failure) => (failure.status === CONFLICT ? refresh(OUTDATED) : Promise.reject(failure)));
@@ -46,7 +49,8 @@ async function snapshot(mayOperate: boolean, refresh: (notice?: string) => Promi
         ["Holds over 5 ms", number(status.overruns)],
       )}
       {status.problems.length > 0 && card("Problems", null, table(status.problems, [["Where", (p) => p.subject], ["What", (p) => p.reason]]))}
-      {card("By service", <span class="more">As of {time(new Date().toISOString())}</span>, experimentTable(experiments))}
+      {card("By service", <span class="more">As of {time(new Date().toISOString())}</span>,
+        Array.isArray(listed) ? experimentTable(experiments) : <p class="error">{listed.message}</p>)}
     </>
   );
 }

@@ -1,4 +1,4 @@
-#include "questions/api/http_server.h"
+#include "plumbing/http/http_server.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
@@ -11,9 +11,11 @@
 #include <thread>
 #include <utility>
 
+#include "plumbing/base/acceptor.h"
 #include "plumbing/base/error.h"
+#include "plumbing/base/log.h"
 
-namespace ripplemap::api {
+namespace ripplemap {
 namespace {
 
 namespace asio = boost::asio;
@@ -21,15 +23,15 @@ namespace beast = boost::beast;
 namespace http = beast::http;
 using asio::ip::tcp;
 using ErrorCode = boost::system::error_code;
+using Halves = std::pair<std::string, std::string>;
 
-constexpr size_t kReadingThreads = 16;
-constexpr size_t kChangingThreads = 4;
 constexpr uint32_t kLongestHeader = 16 << 10;
-constexpr uint64_t kLongestBody = 1024;  // read, and ignored
+constexpr uint64_t kLongestBody = 1024;
+// Bounds what the two limits above leave out: a chunk's extensions, and trailers.
+constexpr size_t kLongestUnparsed = 2 * size_t{kLongestHeader};
 constexpr std::chrono::seconds kHandshakeTime(10);
 constexpr std::chrono::seconds kIdleTime(60);
 constexpr std::chrono::minutes kSendingTime(5);
-constexpr std::chrono::milliseconds kPauseAfterFailedAccept(100);
 
 std::string Unescape(absl::string_view text) {
   std::string plain;
@@ -46,24 +48,31 @@ std::string Unescape(absl::string_view text) {
 }
 
 HttpRequest Decode(const http::request<http::string_body>& message) {
-  using Halves = std::pair<std::string, std::string>;
   const Halves target = absl::StrSplit(std::string(message.target()), absl::MaxSplits('?', 1));
-  HttpRequest request{.method = std::string(message.method_string()),
-                      .path = Unescape(target.first),
-                      .authorization = std::string(message[http::field::authorization])};
-  for (const absl::string_view pair : absl::StrSplit(target.second, '&', absl::SkipEmpty())) {
-    const Halves parameter = absl::StrSplit(pair, absl::MaxSplits('=', 1));
-    request.query.emplace(Unescape(parameter.first), Unescape(parameter.second));
-  }
-  return request;
+  return {.method = std::string(message.method_string()),
+          .path = Unescape(target.first),
+          .query = ParseQuery(target.second),
+          .body = message.body(),
+          .authorization = std::string(message[http::field::authorization])};
 }
 
 struct Workers {
   HttpServer::Handler handler;
-  const std::atomic<uint64_t>& counter;
-  asio::thread_pool reading{kReadingThreads};
-  asio::thread_pool changing{kChangingThreads};
+  std::function<uint64_t()> counter;
+  asio::thread_pool reading;
+  asio::thread_pool changing;
 };
+
+// Returns whether the step ran to its end. If not, its connection closes for want of a next one.
+bool Contain(const std::function<void()>& step) {
+  try {
+    step();
+    return true;
+  } catch (const std::exception& error) {
+    LogWarning("an HTTP request failed", {{"error", error.what()}});
+    return false;
+  }
+}
 
 // Lives for as long as one of its operations is pending, and closes with the last.
 template <typename Stream>
@@ -109,9 +118,11 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
     const bool reads = request.method == "GET" || request.method == "HEAD";
     asio::post(reads ? workers_.reading : workers_.changing,
                [self = this->shared_from_this(), request = std::move(request)]() mutable {
-                 self->Encode(self->workers_.handler(request));
+                 const bool answered = Contain([&] { self->Encode(self->workers_.handler(request)); });
                  const auto executor = self->stream_.get_executor();
-                 asio::post(executor, [self = std::move(self)] { self->Write(); });
+                 asio::post(executor, [self = std::move(self), answered] {
+                   if (answered) self->Write();
+                 });
                });
   }
 
@@ -125,7 +136,7 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   }
 
   void Write() {
-    counter_before_ = workers_.counter;
+    counter_before_ = workers_.counter();
     Wire().expires_after(kSendingTime);
     http::async_write(stream_, response_,
                       Then(response_.keep_alive() ? &Connection::Read : &Connection::End));
@@ -139,9 +150,9 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   }
 
   Workers& workers_;
-  uint64_t counter_before_ = workers_.counter;
+  uint64_t counter_before_ = workers_.counter();
   Stream stream_;
-  beast::flat_buffer buffer_;
+  beast::flat_buffer buffer_{kLongestUnparsed};
   std::optional<http::request_parser<http::string_body>> parser_;
   http::response<http::string_body> response_;
 };
@@ -161,56 +172,57 @@ std::optional<asio::ssl::context> MakeTlsContext(const std::optional<Credentials
 
 }  // namespace
 
+std::multimap<std::string, std::string> ParseQuery(const std::string& text) {
+  std::multimap<std::string, std::string> query;
+  for (const absl::string_view pair : absl::StrSplit(text, '&', absl::SkipEmpty())) {
+    const Halves parameter = absl::StrSplit(pair, absl::MaxSplits('=', 1));
+    query.emplace(Unescape(parameter.first), Unescape(parameter.second));
+  }
+  return query;
+}
+
 class HttpServer::Impl {
  public:
-  Impl(const Endpoint& listen, const std::optional<Credentials>& tls, Handler handler,
-       const std::atomic<uint64_t>& counter)
-      : tls_(MakeTlsContext(tls)), workers_{.handler = std::move(handler), .counter = counter} {
-    try {
-      acceptor_ = {io_, tcp::resolver(io_).resolve(listen.host, std::to_string(listen.port))->endpoint()};
-    } catch (const boost::system::system_error& error) {
-      throw Error("cannot listen on {}: {}", listen.ToString(), error.code().message());
-    }
-    port_ = acceptor_.local_endpoint().port();
-    Accept();
-    thread_ = std::jthread([this] { io_.run(); });
+  Impl(const HttpOptions& options, Handler handler)
+      : tls_(MakeTlsContext(options.tls)),
+        workers_{.handler = std::move(handler),
+                 .counter = options.counter,
+                 .reading = asio::thread_pool(options.reading_threads),
+                 .changing = asio::thread_pool(options.changing_threads)},
+        acceptor_(options.listen) {
+    acceptor_.Start([this](int socket) { Contain([&] { Open(socket); }); });
+    thread_ = std::jthread([this] {
+      const auto busy = asio::make_work_guard(io_);
+      while (!io_.stopped()) Contain([&] { io_.run(); });
+    });
   }
   ~Impl() { io_.stop(); }
 
-  uint16_t port() const { return port_; }
+  uint16_t port() const { return acceptor_.port(); }
 
  private:
-  void Accept() {
-    acceptor_.async_accept([this](ErrorCode error, tcp::socket socket) {
-      if (error) {  // such as a want of descriptors
-        pause_.expires_after(kPauseAfterFailedAccept);
-        pause_.async_wait([this](ErrorCode) { Accept(); });
-        return;
-      }
-      socket.set_option(tcp::no_delay(true), error);
+  void Open(int descriptor) {
+    // The family is only a hint for calls that we don't make.
+    asio::post(io_, [this, socket = tcp::socket(io_, tcp::v6(), descriptor)]() mutable {
       if (tls_) {
         std::make_shared<Connection<asio::ssl::stream<beast::tcp_stream>>>(workers_, std::move(socket), *tls_)
             ->Start();
       } else {
         std::make_shared<Connection<beast::tcp_stream>>(workers_, std::move(socket))->Start();
       }
-      Accept();
     });
   }
 
   std::optional<asio::ssl::context> tls_;
   asio::io_context io_;
   Workers workers_;
-  tcp::acceptor acceptor_{io_};
-  asio::steady_timer pause_{io_};
-  uint16_t port_ = 0;
+  Acceptor acceptor_;
   std::jthread thread_;
 };
 
-HttpServer::HttpServer(const Endpoint& listen, const std::optional<Credentials>& tls, Handler handler,
-                       const std::atomic<uint64_t>& counter)
-    : impl_(std::make_unique<Impl>(listen, tls, std::move(handler), counter)) {}
+HttpServer::HttpServer(const HttpOptions& options, Handler handler)
+    : impl_(std::make_unique<Impl>(options, std::move(handler))) {}
 HttpServer::~HttpServer() = default;
 uint16_t HttpServer::port() const { return impl_->port(); }
 
-}  // namespace ripplemap::api
+}  // namespace ripplemap

@@ -1,7 +1,6 @@
-// HTTP/1.1, with or without TLS, for requests that have no body.
+// HTTP/1.1, with or without TLS, for short requests.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -12,15 +11,16 @@
 #include "plumbing/base/endpoint.h"
 #include "plumbing/pki/identity.h"
 
-namespace ripplemap::api {
+namespace ripplemap {
 
 struct HttpRequest {
   std::string method;
   std::string path;
   std::multimap<std::string, std::string> query;  // decoded
+  std::string body;
   std::string authorization;
   std::string client_address;
-  // The server's `counter` at a moment before the client can have sent this request, however long it then
+  // The options' `counter` at a moment before the client can have sent this request, however long it then
   // took to arrive: before the TLS handshake, or before the previous answer on the connection.
   uint64_t counter_before = 0;
 };
@@ -31,16 +31,24 @@ struct HttpResponse {
   std::string body;
 };
 
+struct HttpOptions {
+  Endpoint listen;
+  std::optional<Credentials> tls;
+  size_t reading_threads = 1;
+  size_t changing_threads = 1;
+  std::function<uint64_t()> counter = [] { return 0; };
+};
+
 // One thread waits on all connections, so an idle one costs only its memory. A pool of threads answers GET
-// and HEAD, and another the rest, so that no crowd of readers keeps a change waiting.
+// and HEAD, and another the rest, so that no crowd of readers keeps a change waiting. A connection is closed
+// if its request is too long or malformed.
 class HttpServer {
  public:
-  // It may block, is called on many threads at once, and must not throw.
+  // It may block, and is called on many threads at once. If it throws, the connection is closed.
   using Handler = std::function<HttpResponse(const HttpRequest&)>;
 
-  // `counter` must outlive the server. Throws Error if it can't listen, or can't use the certificate and key.
-  HttpServer(const Endpoint& listen, const std::optional<Credentials>& tls, Handler handler,
-             const std::atomic<uint64_t>& counter);
+  // Throws Error if it can't listen, or can't use the certificate and key.
+  HttpServer(const HttpOptions& options, Handler handler);
   // Waits for the handlers that have begun.
   ~HttpServer();
 
@@ -51,4 +59,7 @@ class HttpServer {
   std::unique_ptr<Impl> impl_;
 };
 
-}  // namespace ripplemap::api
+// Decodes "a=1&b=2".
+std::multimap<std::string, std::string> ParseQuery(const std::string& text);
+
+}  // namespace ripplemap

@@ -1,0 +1,2 @@
+find_package(OpenSSL REQUIRED)
+ripple_library(http DEPS base pki OpenSSL::SSL)

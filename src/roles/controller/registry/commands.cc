@@ -1,0 +1,79 @@
+#include "roles/controller/registry/commands.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace ripplemap::controller {
+namespace {
+
+// A command that more than this many others overtake is refused.
+constexpr int kCommandsKept = 500;
+
+// Returns what both touch, or null.
+const char* Overlap(const Command& a, const Command& b) {
+  if ((a.resumes() || a.pauses()) && (b.resumes() || b.pauses())) return "paused or resumed the experiments";
+  if (a.catalog() && b.catalog()) return "applied a catalog";
+  if (a.false_rate() && b.false_rate()) return "set the false rate";
+  if (!a.has_budget() || !b.has_budget()) return nullptr;
+  return a.budget() == b.budget() || a.budget() == 0 || b.budget() == 0 ? "set this budget" : nullptr;
+}
+
+bool OnlyPauses(const Command& command) {
+  return command.pauses() && !command.has_budget() && !command.false_rate();
+}
+
+}  // namespace
+
+Command CommandFor(const pb::SettingsChange& change) {
+  Command command;
+  command.set_pauses(change.has_paused() && change.paused());
+  command.set_resumes(change.has_paused() && !change.paused());
+  command.set_false_rate(change.has_false_rate());
+  for (const auto& [service, ppm] : change.budget_ppm()) {
+    command.set_budget(change.budget_ppm().size() == 1 ? XXH3_64bits(service.data(), service.size()) : 0);
+  }
+  return command;
+}
+
+Command CatalogCommand() {
+  Command command;
+  command.set_catalog(true);
+  return command;
+}
+
+bool WasCarriedOut(const pb::StoredSettings& stored, const Basis& basis) {
+  return basis.command != 0 && std::ranges::count(stored.commands(), basis.command, &Command::id) > 0;
+}
+
+void RequireNothingUndone(const pb::StoredSettings& stored, const Basis& basis, const Command& command) {
+  if (!basis.revision) return;
+  const uint64_t seen = *basis.revision;
+  if (OnlyPauses(command)) {
+    if (stored.settings().resumed_revision() <= seen) return;
+    throw Outdated("not paused: someone has resumed since revision {}, which this request was for", seen);
+  }
+  if (basis.exact) return RequireRevision(stored.settings(), seen);
+  uint64_t accounted_for = seen;
+  for (const Command& other : stored.commands()) {
+    if (other.revision() <= seen) continue;
+    ++accounted_for;
+    if (const char* what = Overlap(command, other)) {
+      throw Outdated("someone else has {} since this command began; check, and run it again", what);
+    }
+  }
+  if (accounted_for != stored.settings().revision()) {
+    throw Outdated("the settings have changed too much since this command began; check, and run it again");
+  }
+}
+
+void NoteCommand(const pb::StoredSettings& before, const Basis& basis, Command command,
+                 pb::StoredSettings& after) {
+  after.mutable_settings()->set_revision(before.settings().revision() + 1);
+  command.set_id(basis.command);
+  command.set_revision(after.settings().revision());
+  *after.add_commands() = std::move(command);
+  after.mutable_commands()->DeleteSubrange(0, std::max(0, after.commands_size() - kCommandsKept));
+}
+
+}  // namespace ripplemap::controller

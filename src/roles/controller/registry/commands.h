@@ -1,0 +1,26 @@
+// Makes each command take effect at most once, and never over a change that its author did not see.
+#pragma once
+
+#include "proto/archive.pb.h"
+#include "questions/source/control.h"
+
+namespace ripplemap::controller {
+
+using Command = pb::StoredSettings::Command;
+
+// What the change touches.
+Command CommandFor(const pb::SettingsChange& change);
+Command CatalogCommand();
+
+// Whether an earlier attempt of the basis's command has taken effect.
+bool WasCarriedOut(const pb::StoredSettings& stored, const Basis& basis);
+
+// Throws Outdated if `command` may undo a change that was made after its basis. Only a resume stands in a
+// pause's way.
+void RequireNothingUndone(const pb::StoredSettings& stored, const Basis& basis, const Command& command);
+
+// Raises the revision to one above `before`'s, and remembers the command under it.
+void NoteCommand(const pb::StoredSettings& before, const Basis& basis, Command command,
+                 pb::StoredSettings& after);
+
+}  // namespace ripplemap::controller

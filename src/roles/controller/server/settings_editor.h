@@ -1,0 +1,34 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "plumbing/base/clock.h"
+#include "roles/controller/archive/archive.h"
+#include "roles/controller/registry/commands.h"
+#include "roles/controller/registry/registry.h"
+
+namespace ripplemap::controller {
+
+// Carries out operators' commands, as Control describes them. Thread-safe.
+class SettingsEditor {
+ public:
+  // All must outlive the editor. `current` reads what is in force.
+  SettingsEditor(Registry& registry, Archive& archive, const Clock& clock, std::function<Snapshot()> current);
+
+  pb::Settings Change(const Basis& basis, const pb::SettingsChange& change);
+  pb::Catalog Apply(const Basis& basis, const pb::Catalog& wanted);
+
+ private:
+  // Runs `edit` on the settings in force until no other change has come in between. Returns those in force.
+  pb::StoredSettings Edit(const Basis& basis, const Command& command,
+                          const std::function<void(pb::StoredSettings&)>& edit);
+
+  Registry& registry_;
+  Archive& archive_;
+  const Clock& clock_;
+  const std::function<Snapshot()> current_;
+  std::atomic<int> pauses_ = 0;  // under way here, for which other commands wait
+};
+
+}  // namespace ripplemap::controller
