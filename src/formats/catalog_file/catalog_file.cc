@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include <map>
+#include <set>
 
 #include "engine/catalog/catalog.h"
 #include "formats/catalog_file/ports.h"
@@ -73,6 +74,46 @@ pb::Catalog ReadText(const std::string& text, CatalogFormat format) {
   }
 }
 
+// All that the catalog says, by subject, whatever its order and spelling.
+std::map<std::string, std::set<std::string>> FactsOf(pb::Catalog data) {
+  catalog_file::ShortenPorts(data);
+  const Catalog catalog(std::move(data));
+  std::map<std::string, std::set<std::string>> facts;
+  for (const pb::Catalog::Host& host : catalog.data().hosts()) {
+    if (host.retired()) continue;
+    auto& own = facts[fmt::format("host \"{}\"", host.name())];
+    own = {host.addresses().begin(), host.addresses().end()};
+    own.insert("site " + host.site());
+  }
+  for (ServiceId id = 0; id < catalog.service_count(); ++id) {
+    const pb::Catalog::Service& service = catalog.service(id);
+    if (service.retired()) continue;
+    auto& own = facts[fmt::format("service \"{}\"", service.name())];
+    own.insert("program " + service.program().SerializeAsString());
+    for (const auto& [key, value] : service.labels()) own.insert(fmt::format("label {}\n{}", key, value));
+    for (const HostId host : catalog.HostsOf(id)) {
+      own.insert(fmt::format("on {}", catalog.host(host).name()));
+      for (const std::string& port : catalog_file::PortsOn(catalog.host(host), service, catalog))
+        own.insert(fmt::format("on {}\n{}", catalog.host(host).name(), port));
+    }
+  }
+  return facts;
+}
+
+// A sheet's rows can't say everything that the other formats can.
+std::string WriteSheetExactly(const pb::Catalog& catalog) {
+  std::string text = catalog_file::WriteSheet(catalog);
+  const auto wanted = FactsOf(catalog);
+  if (wanted.empty()) return text;
+  catalog_file::Within("CSV can't hold this catalog, so use YAML or JSON", [&] {
+    auto read = FactsOf(ParseCatalog(text, CatalogFormat::kCsv));
+    for (const auto& [subject, facts] : wanted) {
+      if (read[subject] != facts) throw Error("{} would change", subject);
+    }
+  });
+  return text;
+}
+
 }  // namespace
 
 pb::Catalog LoadCatalogFile(const std::filesystem::path& file) {
@@ -92,7 +133,7 @@ pb::Catalog ParseCatalog(std::string_view bytes, CatalogFormat format) {
 
 std::string FormatCatalog(const pb::Catalog& catalog, CatalogFormat format) {
   using namespace catalog_file;
-  if (format == CatalogFormat::kCsv) return WriteSheet(catalog);
+  if (format == CatalogFormat::kCsv) return WriteSheetExactly(catalog);
   return format == CatalogFormat::kJson ? WriteTree(catalog).dump(2) + "\n" : EmitYaml(WriteTree(catalog));
 }
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "plumbing/base/error.h"
 
 namespace ripplemap {
@@ -50,6 +52,71 @@ TEST(CatalogFile, ReadsAnInventoryInExcelsWesternCodePage) {
             "service,port,host,address,site,label:notes\n"
             "größe,80,a,10.0.0.1,Zürich,primary\n"
             "größe,80,b,fd00::1,Zürich,primary\n");
+}
+
+std::string Ports(const std::string& cell) {
+  const pb::Catalog catalog = ParseCatalog(kHeader + "a,\"" + cell + "\",h,10.0.0.1,east\n", kCsv);
+  std::string ports = std::to_string(catalog.services(0).port());
+  for (const auto& listener : catalog.services(0).listeners()) ports += " " + std::to_string(listener.port());
+  return ports;
+}
+
+TEST(CatalogFile, TellsTwoPortsFromGroupedThousands) {
+  for (const char* two : {"25 587", "25, 587", "25;587"}) EXPECT_EQ(Ports(two), "25 587");
+  EXPECT_EQ(Ports("80,443"), "80 443");
+  for (const char* one : {"11,211", "11\u00A0211", "11\u202F211", "11.211"}) EXPECT_EQ(Ports(one), "11211");
+  EXPECT_EQ(Ports("8 001"), "8001");
+  EXPECT_EQ(Ports("8,001 8,443"), "8001 8443");
+  for (const char* unclear : {"22,443", "8 443"})
+    EXPECT_THAT([&] { Ports(unclear); }, ThrowsMessage<Error>(HasSubstr("one port or two")));
+  EXPECT_THROW(Ports("8,001,8,002"), Error);
+}
+
+TEST(CatalogFile, AnOpenQuoteSwallowsNothing) {
+  const auto sheet = [](const char* first, const char* second) {
+    return fmt::format("service,port,host,address,notes\na,1,h,10.0.0.1,{}\nb,2,h,,{}\nc,3,h,,\n", first,
+                       second);
+  };
+  for (const char* slip : {R"("old, slow)", R"("legacy" box)"}) {
+    for (const char* next : {"new", R"("new")"}) ExpectRefused(sheet(slip, next), kCsv, "row 2: a quote");
+  }
+  EXPECT_EQ(ParseCatalog(sheet(R"(5" disk)", "\"two\nlines\""), kCsv).services_size(), 3);
+  ExpectRefused("hosts: []\nx-note: \"open\nservices: []\n", kYaml, "line 2, column 9: this quote is never");
+}
+
+TEST(CatalogFile, SkipsAHashColumnWhateverItsTitle) {
+  EXPECT_EQ(Read("service,port,host,address,#server,#tags\na,1,h,10.0.0.1,x,y\n", kCsv),
+            Read("service,port,host,address\na,1,h,10.0.0.1\n", kCsv));
+}
+
+TEST(CatalogFile, ConvertingChangesNothingOrIsRefused) {
+  const std::vector<std::string> words = {"pci", "команда", "s",  "#1",  "'=x", "a;b",  "a=b", "null",
+                                          "~",   "<<",      "-1", "\"q", "a,b", "unit", "ip",  "1 000"};
+  std::mt19937 random(1);
+  const auto word = [&] { return words[random() % words.size()]; };
+  int refused = 0;
+  for (int round = 0; round < 300; ++round) {
+    pb::Catalog catalog = ParseCatalog(kClean, kYaml);
+    pb::Catalog::Service& service = *catalog.mutable_services(0);
+    service.set_name(word());
+    (*service.mutable_labels())[word()] = random() % 2 == 0 ? word() : "";
+    if (random() % 2 == 0) {
+      auto& listener = *service.add_listeners();
+      listener.set_port(53);
+      listener.set_host("app1");
+      if (random() % 4 == 0) service.clear_port();
+    }
+    const std::string before = FormatCatalog(catalog, kJson);
+    for (const CatalogFormat format : {kYaml, kJson, kCsv}) {
+      try {
+        EXPECT_EQ(Read(FormatCatalog(catalog, format), format), before);
+      } catch (const Error& error) {
+        EXPECT_THAT(error.what(), HasSubstr("CSV can't hold")) << before;
+        ++refused;
+      }
+    }
+  }
+  EXPECT_LT(refused, 120);
 }
 
 TEST(CatalogFile, EveryFormatRoundTripsAwkwardText) {

@@ -1,8 +1,11 @@
 #include "formats/catalog_file/csv.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <csv.h>
+
+#include <algorithm>
 
 namespace ripplemap {
 namespace {
@@ -23,18 +26,39 @@ void EndCell(void* data, size_t size, void* rows) {
 
 void EndRow(int, void* rows) { static_cast<std::vector<CsvRow>*>(rows)->emplace_back(); }
 
+Csv ParseWith(unsigned char options, std::string_view text, char delimiter) {
+  Csv csv{.rows = {{}}};
+  csv_parser parser;
+  csv_init(&parser, CSV_REPALL_NL | options);
+  csv_set_delim(&parser, delimiter);
+  const bool whole =
+      csv_parse(&parser, text.data(), text.size(), EndCell, EndRow, &csv.rows) == text.size() &&
+      csv_fini(&parser, EndCell, EndRow, &csv.rows) == 0;
+  csv_free(&parser);
+  if (!whole) csv.misquoted = csv.rows.size();
+  csv.rows.pop_back();
+  return csv;
+}
+
 }  // namespace
 
-std::vector<CsvRow> ParseCsv(std::string_view text, char delimiter) {
-  std::vector<CsvRow> rows(1);
-  csv_parser parser;
-  csv_init(&parser, CSV_REPALL_NL);
-  csv_set_delim(&parser, delimiter);
-  csv_parse(&parser, text.data(), text.size(), EndCell, EndRow, &rows);
-  csv_fini(&parser, EndCell, EndRow, &rows);
-  csv_free(&parser);
-  rows.pop_back();
-  return rows;
+Csv ParseCsv(std::string_view text, char delimiter) {
+  Csv csv = ParseWith(CSV_STRICT | CSV_STRICT_FINI, text, delimiter);
+  if (csv.misquoted == 0) return csv;
+  const size_t first_stray = csv.misquoted;
+  // With a line feed and a letter at the end, the last row is that letter unless a quote is still open.
+  csv = ParseWith(0, std::string(text) + "\nx", delimiter);
+  const bool closed = csv.rows.back() == CsvRow{"x"};
+  if (closed) csv.rows.pop_back();
+  const auto may_have_swallowed = [&](const std::string& cell) {
+    return absl::StrContains(cell, '"') && cell.find_first_of({delimiter, '\n'}) != std::string::npos;
+  };
+  const auto suspect =
+      std::find_if(csv.rows.begin() + static_cast<ptrdiff_t>(first_stray) - 1, csv.rows.end(),
+                   [&](const CsvRow& row) { return std::ranges::any_of(row, may_have_swallowed); });
+  if (!closed) csv.misquoted = csv.rows.size();
+  if (suspect != csv.rows.end()) csv.misquoted = suspect - csv.rows.begin() + 1;
+  return csv;
 }
 
 std::string FormatCsvRow(const CsvRow& row) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -21,7 +22,7 @@ std::optional<Listener> ParseOne(const std::string& text) {
   // Spreadsheets group thousands and add zero decimals. A port is whole, so "8.080" has one reading.
   static const std::regex kPort(
       "'?(?:(?:\\[([^\\]]+)\\]|(\\d+(?:\\.\\d+){3})|\\*):)?"
-      "(\\d{1,5}|\\d{1,2}(?:[,.' ]|\u2019)\\d{3})(?:[.,]00?)?(?:/(tcp|udp))?",
+      "(\\d{1,5}|\\d{1,2}(?:[,.' ]|\u2019|\u202F)\\d{3})(?:[.,]00?)?(?:/(tcp|udp))?",
       std::regex::icase);
   std::smatch match;
   if (text.size() > kLongestPort || !std::regex_match(text, match, kPort)) return std::nullopt;
@@ -35,22 +36,59 @@ std::optional<Listener> ParseOne(const std::string& text) {
   return listener;
 }
 
+// Spaces, semicolons and commas separate ports, but spreadsheets also group thousands with commas and spaces.
+std::vector<std::string> SplitPorts(const std::string& text) {
+  static const std::regex kOneBySpace(R"(\d{1,2} 0\d\d\D*)");  // no port begins with a zero
+  static const std::regex kUnclear(R"((\d) ([1-9]\d\d)\D*|(2[0-35]|53),([1-9]\d\d)\D*)");
+  const auto refuse_unclear = [](const std::string& part) {
+    std::smatch match;
+    if (part.size() > kLongestPort || !std::regex_match(part, match, kUnclear)) return;
+    throw Error(R"("{0}" may be one port or two; write {1}{2} or "{1}; {2}")", part,
+                match.str(1) + match.str(3), match.str(2) + match.str(4));
+  };
+  std::vector<std::string> words;
+  for (const auto item : absl::StrSplit(absl::StrReplaceAll(text, {{", ", ";"}}), absl::ByAnyChar(";\n"))) {
+    const std::string part(absl::StripAsciiWhitespace(item));
+    refuse_unclear(part);
+    if (part.size() <= kLongestPort && std::regex_match(part, kOneBySpace)) {
+      words.push_back(part);
+      continue;
+    }
+    for (const auto word : absl::StrSplit(part, ' ', absl::SkipEmpty())) {
+      refuse_unclear(std::string(word));
+      if (ParseOne(std::string(word))) {
+        words.emplace_back(word);
+        continue;
+      }
+      for (const auto piece : absl::StrSplit(word, ',', absl::SkipEmpty())) words.emplace_back(piece);
+    }
+  }
+  return words;
+}
+
+bool IsOn(const Listener& listener, const pb::Catalog::Host& host, const Catalog& catalog) {
+  if (!listener.host().empty()) return listener.host() == host.name();
+  const auto address = Address::Parse(listener.address());
+  const HostId owner = address && !listener.shared() ? catalog.FindHost(*address) : kNoHost;
+  return owner == kNoHost || catalog.host(owner).name() == host.name();
+}
+
 }  // namespace
 
 std::vector<Listener> ParsePorts(std::string_view text) {
-  const std::string whole(Trim(text));
-  if (const auto one = ParseOne(whole)) return {*one};
+  const std::vector<std::string> words = SplitPorts(std::string(text));
   std::vector<Listener> listeners;
   bool shared = false;
-  for (const auto word : absl::StrSplit(whole, absl::ByAnyChar(",; \n"), absl::SkipEmpty())) {
+  for (const std::string& word : words) {
     if (!shared && absl::EqualsIgnoreCase(word, "shared")) {
       shared = true;
       continue;
     }
-    const auto listener = ParseOne(std::string(word));
-    if (!listener) {
-      throw Error("\"{:.60}\" is not a port between 1 and {}; write 80, 53/udp or 10.0.0.1:80",
-                  std::string(word), kMaxPort);
+    const auto listener = ParseOne(word);
+    // In a list, "001" is the torn-off end of a number.
+    if (!listener || (words.size() > 1 && word.size() == 3 && word.starts_with('0'))) {
+      throw Error("\"{:.60}\" is not a port between 1 and {}; write 80, 53/udp or 10.0.0.1:80", word,
+                  kMaxPort);
     }
     listeners.emplace_back(*listener).set_shared(std::exchange(shared, false));
   }
@@ -77,6 +115,15 @@ std::vector<Listener> ListenersOf(const pb::Catalog::Service& service) {
   if (service.port() != 0) listeners.emplace_back().set_port(service.port());
   listeners.insert(listeners.end(), service.listeners().begin(), service.listeners().end());
   return listeners;
+}
+
+std::vector<std::string> PortsOn(const pb::Catalog::Host& host, const pb::Catalog::Service& service,
+                                 const Catalog& catalog) {
+  std::vector<std::string> ports;
+  for (const Listener& listener : ListenersOf(service)) {
+    if (IsOn(listener, host, catalog)) ports.push_back(FormatPort(listener));
+  }
+  return ports;
 }
 
 void AddListener(const Listener& listener, pb::Catalog::Service& service) {

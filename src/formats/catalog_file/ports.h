@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "proto/catalog.pb.h"
+#include "engine/catalog/catalog.h"
 
 namespace ripplemap::catalog_file {
 
@@ -26,5 +26,9 @@ void AddListener(const Listener& listener, pb::Catalog::Service& service);
 // Moves each service's first listener to its `port`, if it is nothing but a port. A lone TCP port is one too,
 // unless some service names the same number for UDP.
 void ShortenPorts(pb::Catalog& catalog);
+
+// The ports of the service's instance on `host`, as text.
+std::vector<std::string> PortsOn(const pb::Catalog::Host& host, const pb::Catalog::Service& service,
+                                 const Catalog& catalog);
 
 }  // namespace ripplemap::catalog_file

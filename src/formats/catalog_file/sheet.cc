@@ -46,16 +46,21 @@ bool IsFormulaError(const std::string& cell) {
   return kErrors.contains(cell);
 }
 
+// Titles that differ only in case or punctuation mean the same, unless they say how the column is to be read.
+std::string FoldTitle(const std::string& title) {
+  return title.starts_with('#') || title.starts_with(kLabelPrefix) ? "" : FoldKey(title);
+}
+
 std::optional<Column> ColumnOf(const std::string& title) {
   for (int column = 0; column < kColumnCount; ++column) {
-    if (std::ranges::count(kTitles[column], FoldKey(title)) > 0) return static_cast<Column>(column);
+    if (std::ranges::count(kTitles[column], FoldTitle(title)) > 0) return static_cast<Column>(column);
   }
   return std::nullopt;
 }
 
 bool IsHeader(const CsvRow& row) {
   std::set<std::optional<Column>> columns;
-  for (const std::string& cell : row) columns.insert(ColumnOf(cell));
+  for (const std::string& cell : Tidy(row)) columns.insert(ColumnOf(cell));
   columns.erase(std::nullopt);
   return columns.size() >= 3;
 }
@@ -88,7 +93,7 @@ class SheetReader {
       place_[*column] = i;
     }
     const bool names_programs = std::ranges::any_of(header_, [](const std::string& title) {
-      return title.starts_with(kProgramPrefix) || std::ranges::count(kProgramFields, FoldKey(title)) > 0;
+      return title.starts_with(kProgramPrefix) || std::ranges::count(kProgramFields, FoldTitle(title)) > 0;
     });
     for (const Column column : {kService, kPort, kHost, kAddress}) {
       if (column == kPort && names_programs) continue;
@@ -147,11 +152,9 @@ class SheetReader {
     AddAddresses(Cell(kAddress), given);
     if (given.addresses_size() == 1) row.address = given.addresses(0);
     // A column of protocols may also say "HTTP", which is only a label.
-    const auto title = std::ranges::find(header_, "protocol", FoldKey);
+    const auto title = std::ranges::find(header_, "protocol", FoldTitle);
     Listener::Protocol protocol = Listener::BOTH;
-    if (title == header_.end() || title->starts_with('#') ||
-        !ParseProtocol(row_[title - header_.begin()], protocol))
-      return row;
+    if (title == header_.end() || !ParseProtocol(row_[title - header_.begin()], protocol)) return row;
     for (Listener& listener : row.ports) {
       if (listener.protocol() == Listener::BOTH) listener.set_protocol(protocol);
     }
@@ -180,7 +183,7 @@ class SheetReader {
       if (title != std::string(kProgramPrefix) + field) continue;
       return Within(title, [&] { SetProgramField(field, row_[column], service); });
     }
-    if (kRemarkTitles.contains(FoldKey(title)) && service.labels().contains(LabelKey(title))) return;
+    if (kRemarkTitles.contains(FoldTitle(title)) && service.labels().contains(LabelKey(title))) return;
     try {
       AddLabel(LabelKey(title), row_[column], service);
     } catch (const Error& error) {
@@ -197,20 +200,19 @@ class SheetReader {
   std::map<std::string, pb::Catalog::Service*> services_;
 };
 
-bool IsOn(const Listener& listener, const pb::Catalog::Host& host, const Catalog& catalog) {
-  if (!listener.host().empty()) return listener.host() == host.name();
-  const auto address = Address::Parse(listener.address());
-  const HostId owner = address && !listener.shared() ? catalog.FindHost(*address) : kNoHost;
-  return owner == kNoHost || catalog.host(owner).name() == host.name();
-}
-
 }  // namespace
 
 pb::Catalog ReadSheet(const std::string& text) {
   for (const char delimiter : {',', ';', '\t', '|'}) {
-    const std::vector<CsvRow> rows = ParseCsv(text, delimiter);
+    const Csv csv = ParseCsv(text, delimiter);
+    const std::vector<CsvRow>& rows = csv.rows;
     const auto header = std::ranges::find_if(rows, IsHeader);
     if (header == rows.end()) continue;
+    if (csv.misquoted != 0) {
+      throw Error(
+          R"(row {}: a quote is not closed; put the whole cell in quotes, and write "" for one inside it)",
+          csv.misquoted);
+    }
     const auto place = [&](auto row) { return fmt::format("row {}", row - rows.begin() + 1); };
     SheetReader reader = Within(place(header), [&] { return SheetReader(Tidy(*header)); });
     for (auto row = header + 1; row != rows.end(); ++row)
@@ -223,27 +225,30 @@ pb::Catalog ReadSheet(const std::string& text) {
 std::string WriteSheet(const pb::Catalog& data) {
   const Catalog catalog(data);
   std::set<std::string> keys;
+  std::set<std::string> tags;  // labels with no value, which an empty cell would not show
   std::set<std::string> programs;
   for (const auto& service : data.services()) {
     for (const char* field : kProgramFields) {
       if (!ProgramField(service, field).empty()) programs.insert(field);
     }
-    for (const auto& label : service.labels()) keys.insert(label.first);
+    for (const auto& [key, value] : service.labels()) (value.empty() ? tags : keys).insert(key);
   }
   CsvRow header = {"service", "port", "host", "address", "site"};
   for (const std::string& field : programs) header.push_back(std::string(kProgramPrefix) + field);
   for (const std::string& key : keys) header.push_back(std::string(kLabelPrefix) + key);
+  if (!tags.empty()) header.push_back(kTitles[kLabels][0]);
   std::string text = FormatCsvRow(header);
   const auto add_row = [&](const pb::Catalog::Service& service, const pb::Catalog::Host& host) {
-    std::vector<std::string> ports;
-    for (const Listener& listener : ListenersOf(service)) {
-      if (IsOn(listener, host, catalog)) ports.push_back(FormatPort(listener));
-    }
-    CsvRow row = {service.name(), absl::StrJoin(ports, ", "), host.name(),
+    CsvRow row = {service.name(), absl::StrJoin(PortsOn(host, service, catalog), ", "), host.name(),
                   absl::StrJoin(host.addresses(), " "), host.site()};
     for (const std::string& field : programs) row.push_back(ProgramField(service, field));
     for (const std::string& key : keys)
       row.push_back(service.labels().contains(key) ? service.labels().at(key) : "");
+    std::set<std::string> own_tags;
+    for (const auto& [key, value] : service.labels()) {
+      if (value.empty()) own_tags.insert(key);
+    }
+    if (!tags.empty()) row.push_back(absl::StrJoin(own_tags, "; "));
     text += FormatCsvRow(row);
   };
   for (ServiceId id = 0; id < catalog.service_count(); ++id) {

@@ -29,13 +29,15 @@ class YamlConverter {
  private:
   Tree ConvertMap(const YAML::Node& node, int depth) {
     Tree map = Tree::object();
+    bool merges = false;
     for (const auto& entry : node) {
       const std::string& key = entry.first.Scalar();
+      merges |= key == "<<" && entry.first.Tag() != "!";  // in quotes it is only text
       if (!map.emplace(key, Convert(entry.second, depth + 1)).second) {
         throw Error("line {}: \"{}\" is given twice", entry.first.Mark().line + 1, key);
       }
     }
-    if (!map.contains("<<")) return map;
+    if (!merges) return map;
     const Tree defaults = map["<<"].is_array() ? map["<<"] : Tree::array({map["<<"]});
     map.erase("<<");
     for (const Tree& source : defaults) {
@@ -51,8 +53,10 @@ class YamlConverter {
 void Emit(const Tree& tree, YAML::Emitter& out) {
   if (tree.is_object()) {
     out << YAML::BeginMap;
-    for (const auto& entry : tree.items())
-      Emit(entry.value(), out << YAML::Key << entry.key() << YAML::Value);
+    for (const auto& entry : tree.items()) {
+      out << YAML::Key << (entry.key() == "<<" ? YAML::DoubleQuoted : YAML::Auto) << entry.key();
+      Emit(entry.value(), out << YAML::Value);
+    }
     out << YAML::EndMap;
   } else if (tree.is_array()) {
     out << (tree.empty() || tree[0].is_primitive() ? YAML::Flow : YAML::Block) << YAML::BeginSeq;

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <utility>
 
 #include "plumbing/base/address.h"
 
@@ -20,14 +21,30 @@ constexpr size_t kMaxNameBytes = 253;
 constexpr size_t kMostUtf8BytesAByte = 3;
 constexpr int kRunOfAnotherScript = 3;
 
+constexpr const char* kNoBreak = "\u202F";
+
+// A no-break space stays only where it groups thousands, since a plain one would part two ports.
+std::string WithPlainSpaces(const std::string& text) {
+  constexpr ptrdiff_t kGroup = 3;
+  std::string plain;
+  bool first = true;
+  for (const absl::string_view part : absl::StrSplit(text, kNoBreak)) {
+    const bool groups = !plain.empty() && absl::ascii_isdigit(plain.back()) &&
+                        std::ranges::find_if_not(part, absl::ascii_isdigit) - part.begin() == kGroup;
+    if (!std::exchange(first, false)) plain += groups ? kNoBreak : " ";
+    plain.append(part.begin(), part.end());
+  }
+  return plain;
+}
+
 // One spelling for what looks the same: composed accents, plain spaces and plain line ends.
 std::string Normalize(const std::string& text) {
   const std::unique_ptr<uint8_t, decltype(&free)> composed(
       utf8proc_NFC(reinterpret_cast<const uint8_t*>(text.c_str())), free);
   if (!composed) throw Error("this is not UTF-8 text");
-  return absl::StrReplaceAll(
+  return WithPlainSpaces(absl::StrReplaceAll(
       reinterpret_cast<const char*>(composed.get()),
-      {{"\r\n", "\n"}, {"\r", "\n"}, {"\u00A0", " "}, {"\u202F", " "}, {"\u200B", ""}, {"\uFEFF", ""}});
+      {{"\r\n", "\n"}, {"\r", "\n"}, {"\u00A0", kNoBreak}, {"\u200B", ""}, {"\uFEFF", ""}}));
 }
 
 // Stops at the first byte that is not of the encoding, and leaves the rest in `bytes`.

@@ -11,11 +11,14 @@ namespace {
 // At a stray comma, yaml-cpp reports empty documents for ever, and LoadAll would fill the memory with them.
 class ProgressCheck : public YAML::EventHandler {
  public:
-  static void Run(const std::string& text) {
+  // Returns where the last scalar begins.
+  static YAML::Mark Run(const std::string& text) {
     std::istringstream in(text);
     YAML::Parser parser(in);
-    for (ProgressCheck check; parser.HandleNextDocument(check);) {
+    ProgressCheck check;
+    while (parser.HandleNextDocument(check)) {
     }
+    return check.last_scalar_;
   }
 
  private:
@@ -26,7 +29,9 @@ class ProgressCheck : public YAML::EventHandler {
   void OnDocumentEnd() override {}
   void OnNull(const YAML::Mark&, YAML::anchor_t) override {}
   void OnAlias(const YAML::Mark&, YAML::anchor_t) override {}
-  void OnScalar(const YAML::Mark&, const std::string&, YAML::anchor_t, const std::string&) override {}
+  void OnScalar(const YAML::Mark& mark, const std::string&, YAML::anchor_t, const std::string&) override {
+    last_scalar_ = mark;
+  }
   void OnSequenceStart(const YAML::Mark&, const std::string&, YAML::anchor_t,
                        YAML::EmitterStyle::value) override {}
   void OnSequenceEnd() override {}
@@ -35,12 +40,19 @@ class ProgressCheck : public YAML::EventHandler {
   void OnMapEnd() override {}
 
   int position_ = -1;
+  YAML::Mark last_scalar_;
 };
 
 }  // namespace
 
 std::vector<YAML::Node> LoadYamlDocuments(const std::string& text) {
-  ProgressCheck::Run(text);
+  // yaml-cpp lets a quote stay open if only white space follows the last line.
+  try {
+    ProgressCheck::Run(text.substr(0, text.find_last_not_of(" \t\r\n") + 1));
+  } catch (const YAML::ParserException& error) {
+    if (error.msg != YAML::ErrorMsg::EOF_IN_SCALAR) throw;
+    throw YAML::ParserException(ProgressCheck::Run(text + "\n"), "this quote is never closed");
+  }
   return YAML::LoadAll(text);
 }
 
