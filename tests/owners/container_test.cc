@@ -1,4 +1,5 @@
 #include "mesh/lab/sandbox.h"
+#include "roles/agent/kernel/capture_check.h"
 #include "roles/agent/kernel/open_connections.h"
 #include "tests/agent/rig/rig.h"
 #include "tests/agent/rig/sockets.h"
@@ -157,7 +158,7 @@ TEST_F(ContainerTest, ACallThatIsReadAfterItsPortWasReusedKeepsItsOwnServer) {
       "prerouting",
       "ip daddr 10.96.0.10 tcp dport 80 dnat ip to 10.9.0.1 : numgen inc mod 2 map { 0 : 7001, 1 : 7002 }");
   StartAgent();
-  EXPECT_EQ(Start("box", "call_twice_from_one_port 80 10.96.0.10").Wait(kMinute), 0);
+  EXPECT_EQ(Start("box", "call_from_one_port 2 80 10.96.0.10").Wait(kMinute), 0);
   WatchFor(0);
   EXPECT_THAT(Requests(kSideOutbound), ElementsAre("10.9.0.2 to 10.9.0.1:7001", "10.9.0.2 to 10.9.0.1:7002"));
 }
@@ -228,6 +229,75 @@ TEST_F(ContainerTest, AReusedAddressDoesNotKeepItsOldPublishedPort) {
   ASSERT_TRUE(AwaitReplies(kSideInbound));
   EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:8081"));
   EXPECT_TRUE(IsCalledBy(7001, "python3:80,8081"));
+}
+
+TEST_F(ContainerTest, ACallThatIsReadAfterItsTranslationWasForgottenIsInDoubt) {
+  AddNatRule("prerouting",
+             "ip daddr 10.96.0.10 tcp dport 80 dnat ip to 10.9.0.1 : numgen inc mod 3 map { 0 : 7001, 1 : "
+             "7002, 2 : 7003 }");
+  StartAgent();
+  EXPECT_EQ(Start("box", "call_from_one_port 3 80 10.96.0.10").Wait(kMinute), 0);
+  WatchFor(0);
+  EXPECT_TRUE(translations().TakeDoubt());
+  EXPECT_EQ(calls_[7002].size(), 1);
+}
+
+TEST_F(ContainerTest, ATranslationEndsWithItsConnection) {
+  for (const char* hook : {"prerouting", "output"})
+    AddNatRule(hook, "meta l4proto { tcp, udp } th dport 7001 dnat ip to 10.9.0.1:7002");
+  StartAgent();
+  const auto call = [&] {
+    events_.clear();
+    EXPECT_EQ(Start(kHost, "call_from_one_port 1 7001 10.9.0.1").Wait(kMinute), 0);
+    EXPECT_EQ(Start("box", "call_from_one_port 1 7001 10.9.0.1").Wait(kMinute), 0);
+    EXPECT_EQ(Start("box", "send_udp 7001 10.9.0.1").Wait(kMinute), 0);
+    WatchFor(200 * kMillisecond);
+    std::set<uint16_t> ports;
+    for (const Event& event : events_) {
+      if (event.kind == kEventRequest) ports.insert(event.tuple.server_port);
+    }
+    EXPECT_EQ(Count(kEventRequest, kSideOutbound), 3);
+    return ports;
+  };
+  EXPECT_THAT(call(), ElementsAre(7002));
+  ShellIn(kHost,
+          "nft 'flush ruleset; table ip raw { chain in { type filter hook prerouting priority raw; notrack; "
+          "}; }'");
+  ShellIn(kOtherHost, "ip route add 172.17.0.0/16 via 10.9.0.2");
+  EXPECT_THAT(call(), ElementsAre(7001));
+}
+
+TEST_F(ContainerTest, AnEndedContainerDoesNotGetThePortOfTheNextAtItsAddress) {
+  Process& old_server = Start("box", "service 80 7001");
+  Process& old_client = Start(kOtherHost, "keep_calling 8080 10.9.0.2");
+  ASSERT_TRUE(IsCalledBy(7001, "python3:80,8080"));
+  old_client.Stop();
+  old_server.Stop();
+  RemoveContainer("box");
+  AddContainer("next", "172.17.0.2");
+  ShellIn(kHost, "ip neighbour flush all");
+  Publish(8081, "172.17.0.2:80");
+  Start("next", "service 80 7002");
+  Start(kOtherHost, "keep_calling 8081 10.9.0.2");
+  ASSERT_TRUE(IsCalledBy(7002, "python3:80,8081"));
+  WatchFor(kSecond);
+  EXPECT_THAT(CallersOf(7001), testing::Each(testing::Not(testing::HasSubstr("8081"))));
+}
+
+TEST_F(ContainerTest, ACallThatTheBridgeTranslatesBackIsOneFlow) {
+  ShellIn(kHost, "echo 1 >/proc/sys/net/bridge/bridge-nf-call-iptables && ip route add default via 10.9.0.1");
+  AddNatRule("output", "ip daddr 10.96.0.5 tcp dport 80 dnat ip to 172.17.0.2");
+  AddNatRule("postrouting", "ct original ip daddr 10.96.0.5 masquerade");
+  Start("box", "echo 80");
+  ShellIn("box", "until ss -Hltn | grep -q :80; do sleep 0.02; done");
+  StartAgent();
+  CaptureCheck check(programs(), interfaces());
+  ripplemesh::VisitNode(kHost, [&] { check.Run(); });
+  EXPECT_EQ(Start(kHost, "ask_times 10 80 10.96.0.5").Wait(kMinute), 0);
+  WatchFor(0);
+  ripplemesh::VisitNode(kHost, [&] { EXPECT_NO_THROW(check.Run()); });
+  EXPECT_EQ(Count(kEventReply, kSideOutbound), 10);
+  EXPECT_THAT(Requests(kSideOutbound), ElementsAre("172.17.0.1 to 172.17.0.2:80"));
 }
 
 }  // namespace

@@ -30,6 +30,8 @@ Process& OwnersTest::Start(const std::string& node, const std::string& arguments
 }
 
 void OwnersTest::StartAgent(const Datapath::Options& options) {
+  owners_.reset();
+  translations_.reset();
   datapath_.emplace(options);
   translations_.emplace(programs().object(), [this](const Event& event) {
     events_.push_back(event);

@@ -28,6 +28,7 @@ class OwnersTest : public testing::Test {
 
   // `arguments` are separated by spaces.
   Process& Start(const std::string& node, const std::string& arguments);
+  // Stops the last one first.
   void StartAgent(const Datapath::Options& options = {});
   // Makes a node behind kHost, whose gateway is 172.17.0.1.
   void AddContainer(const std::string& name, const std::string& address, bool bridged = true);

@@ -173,8 +173,8 @@ TEST_F(OwnersTest, ThePlanTurnsAroundAUdpFlowThatWasFirstSeenAtAReply) {
     ripplemesh::VisitNode(node, [&] { socket = Connect(peer, port, SOCK_DGRAM, from_port); });
     return socket;
   };
-  const Descriptor server = socket_in(kHost, TestNetwork::kClientV4, 4000, Rig::kPort);
-  const Descriptor client = socket_in(kOtherHost, TestNetwork::kServerV4, Rig::kPort, 4000);
+  const Descriptor server = socket_in(kHost, TestNetwork::kClientV4, 40000, Rig::kPort);
+  const Descriptor client = socket_in(kOtherHost, TestNetwork::kServerV4, Rig::kPort, 40000);
   ASSERT_EQ(send(server.get(), "ok", 2, 0), 2);
   datapath().Plan(0, 0);
   ASSERT_EQ(send(server.get(), "ok", 2, 0), 2);
@@ -226,6 +226,28 @@ TEST_F(OwnersTest, NamesAWorkerByItsUnit) {
   worker.Stop();
   std::filesystem::remove(root / unit);
   umount(root.c_str());
+}
+
+TEST_F(OwnersTest, AJobIsNotTheServerForWhichItsParentOpenedAListener) {
+  Start(kHost, "launcher 8001 7001");
+  EXPECT_TRUE(IsCalledBy(7001, "unknown"));
+  Start(kOtherHost, "keep_calling 8001 10.9.0.2");
+  EXPECT_TRUE(IsCalledBy(7001, "bash:"));
+}
+
+TEST_F(OwnersTest, AConnectionKeepsItsDirectionAfterItsListenerHasClosed) {
+  Start(kHost, "publisher 4222");
+  Start(kHost, "idle_pool 8001 7001");
+  ShellIn(kHost, "until ss -Hltn | grep -q :4222 && ss -Hltn | grep -q :8001; do sleep 0.02; done");
+  Start(kOtherHost, "subscriber 8002 4222 10.9.0.2");
+  ShellIn(kHost, "while ss -Hltn | grep -q :4222; do sleep 0.02; done");
+  std::set<std::pair<uint16_t, Direction>> servers;
+  ripplemesh::VisitNode(kHost, [&] {
+    for (const auto& [cookie, open] : ListOpenConnections())
+      servers.emplace(open.ends.server_port, open.direction);
+  });
+  EXPECT_THAT(servers, testing::ElementsAre(testing::Pair(4222, Direction::kInbound),
+                                            testing::Pair(7001, Direction::kOutbound)));
 }
 
 }  // namespace

@@ -144,6 +144,18 @@ def activated(descriptor: str, callee: str) -> None:
     keep_calling(callee)
 
 
+def launcher(port: str, job_callee: str) -> None:
+    """As supervisord with an fcgi-program and a job."""
+    listener = listen(port)
+    subprocess.Popen(command("take_over", listener.fileno()), pass_fds=[listener.fileno()])
+    time.sleep(1)
+    repeat(lambda: subprocess.run(shell_call(job_callee)))
+
+
+def take_over(descriptor: str) -> None:
+    answer(socket.socket(fileno=int(descriptor)))
+
+
 def leak_to_daemon(port: str, callee: str) -> None:
     listener = listen(port)
     loop = f"while sleep 0.05; do echo ping >/dev/tcp/{OTHER_HOST}/{callee}; done &"
@@ -216,8 +228,8 @@ def ask_times(count: str, port: str, address: str) -> None:
             assert connection.recv(16) == b"ok"
 
 
-def call_twice_from_one_port(port: str, address: str) -> None:
-    for _ in range(2):
+def call_from_one_port(count: str, port: str, address: str) -> None:
+    for _ in range(int(count)):
         with socket.create_connection((address, int(port)), source_address=("", 20000)) as connection:
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             connection.sendall(b"ping")
@@ -263,6 +275,11 @@ def ask_udp(port: str, address: str, from_port: int | str = 0) -> None:
 
 def keep_asking_udp(port: str, address: str, from_port: str = "0") -> None:
     repeat(lambda: ask_udp(port, address, from_port))
+
+
+def send_udp(port: str, address: str) -> None:
+    with udp_socket(20000) as client:
+        client.sendto(b"ping", (address, int(port)))
 
 
 def hold_port(port: str) -> None:

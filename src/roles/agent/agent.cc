@@ -141,6 +141,7 @@ class Agent {
     owners_.Poll();
     programs_.events().Read([this](const Event& event) { OnEvent(event); });
     translations_.Poll(clocks_.monotonic);
+    if (translations_.TakeDoubt()) recorder_.AddLoss(0, clocks_);
     const uint64_t lost = programs_.counters().dropped_events;
     if (lost != lost_events_) recorder_.AddLoss(lost - std::exchange(lost_events_, lost), clocks_);
 
@@ -153,6 +154,7 @@ class Agent {
       bool missed = true;
       Try("interfaces", [&] { missed = datapath_.interfaces().Refresh(); });
       missed |= !CheckCapture();
+      datapath_.udp_roles().Save();
       if (missed) recorder_.AddLoss(0, clocks_);
     }
     while (recorder_.SealIsDue(clocks_)) recorder_.SealNext();

@@ -19,9 +19,19 @@ Coin CoinOf(const Event& event) {
   return {.odds = event.odds, .hold_us = event.hold_us, .marked = event.marked != 0};
 }
 
+ChannelLog::Key ChannelLog::KeyOf(const Event& event) {
+  const Tuple& tuple = event.tuple;
+  return {tuple.client, tuple.server, event.detail, tuple.server_port, event.side, event.udp};
+}
+
+void ChannelLog::NoteDelivery(const Event& event) {
+  if (const auto found = channels_.find(KeyOf(event)); found != channels_.end())
+    found->second.delivered = true;
+}
+
 bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
   const Tuple& tuple = event.tuple;
-  const Key key{tuple.client, tuple.server, event.detail, tuple.server_port, event.side, event.udp};
+  const Key key = KeyOf(event);
   auto found = channels_.find(key);
   if (found == channels_.end()) {
     if (channels_.size() == kMaxChannels) return false;
@@ -39,6 +49,7 @@ bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
   Entry& entry = found->second;
   ChannelRecord& record = entry.record;
   const bool request = event.kind == kEventRequest;
+  entry.delivered |= !(record.udp && record.inbound && request && event.before_nat != 0);
   const bool listed = record.recorded_until == kWholeSpan || at < record.recorded_until;
   const bool has_trial = event.odds != 0 && request == record.inbound;
   if ((listed || has_trial) && ++messages_ > kMaxMessages) return false;
@@ -67,6 +78,7 @@ std::vector<ChannelRecord> ChannelLog::Take(const std::function<uint16_t(uint64_
   std::vector<ChannelRecord> records;
   records.reserve(channels_.size());
   for (auto& [key, entry] : channels_) {
+    if (!entry.delivered) continue;
     ChannelRecord& record = records.emplace_back(std::move(entry.record));
     for (const auto& [place, time_ns] : entry.marks) record.trials[place].coin.held_us = held_us(time_ns);
     SortByTime(record.requests);

@@ -40,16 +40,19 @@ class ChannelLog {
     ChannelRecord record;
     uint64_t* group_requests = nullptr;
     std::vector<std::pair<size_t, uint64_t>> marks;  // a place in record.trials, and that event's time
+    bool delivered = false;  // false while it has only datagrams that the host's firewall may have dropped
   };
   // Says, for a channel's first event, which group it is in and for how long it is recorded.
   using Placer = std::function<std::pair<Group, Offset>(const Event&)>;
 
   // Adds a request or a reply, and its trial if it came in to this host. Returns false if there is no room.
   bool Add(const Event& event, Offset at, const Placer& place);
+  // For a kEventDelivered.
+  void NoteDelivery(const Event& event);
   uint64_t RequestsOf(const Group& group) const;
 
-  // Gives up the channels, with their lists in order. `held_us` says how long the mark of a given time
-  // lasted.
+  // Gives up the channels that were delivered, with their lists in order. `held_us` says how long the mark of
+  // a given time lasted.
   std::vector<ChannelRecord> Take(const std::function<uint16_t(uint64_t time_ns)>& held_us);
 
  private:
@@ -69,6 +72,8 @@ class ChannelLog {
       return H::combine(std::move(state), words[0], words[1], words[2], words[3], words[4]);
     }
   };
+
+  static Key KeyOf(const Event& event);
 
   absl::flat_hash_map<Key, Entry> channels_;
   absl::node_hash_map<Group, uint64_t> requests_;

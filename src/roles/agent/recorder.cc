@@ -46,7 +46,12 @@ void Recorder::SetPlan(const pb::HostPlan& plan) {
 }
 
 void Recorder::Add(const Event& event, const ClockReading& clocks) {
+  if (event.doubted != 0) return doubted_.Add(event, clocks.SpanAt(event.time_ns));
   switch (event.kind) {
+    case kEventDelivered:
+      if (const SpanId span = clocks.SpanAt(event.time_ns); span >= next_seal_.span)
+        SpanFor(span).channels.NoteDelivery(event);
+      return;
     case kEventRequest:
     case kEventReply:
       return AddMessage(event, clocks);
@@ -208,16 +213,49 @@ void Recorder::WriteReply(SpanId span, const ReplyRecord& reply, uint64_t time_n
   SpanFor(span).marked_replies.push_back({reply, time_ns});
 }
 
+// Their messages are counted and not listed, so no test reads them.
+std::vector<ChannelRecord> Recorder::TakeDoubted(SpanId span, const OwnerNumbers& number_of) {
+  const DoubtedFlows::Span doubted = doubted_.Take(span);
+  Drop(span, doubted.left_out);
+  std::vector<ChannelRecord> channels;
+  for (const auto& [ends, inbound, count, owner_id] : doubted.calls) {
+    if (options_.sensor == Sensor::kConnections) {
+      Count(span, {.client = ends.client,
+                   .server = ends.server,
+                   .server_port = ends.server_port,
+                   .direction = inbound ? Direction::kInbound : Direction::kOutbound,
+                   .udp = true});
+      continue;
+    }
+    const Destination here = {inbound ? ends.server : ends.client,
+                              inbound ? ends.server_port : ends.client_port, true};
+    const OwnerRecord* owner = options_.sensor != Sensor::kOwners ? nullptr
+                               : owner_id != 0                    ? options_.caller(owner_id)
+                                                                  : options_.server(here);
+    channels.push_back({.client = ends.client,
+                        .server = ends.server,
+                        .server_port = ends.server_port,
+                        .inbound = inbound,
+                        .udp = true,
+                        .owner = number_of(owner),
+                        .request_count = count,
+                        .recorded_until = 0});
+  }
+  return channels;
+}
+
 // Owners are looked up last, because they get clearer while their processes run.
 void Recorder::WriteOwned(SpanId span) {
   OpenSpan& open = SpanFor(span);
   std::vector<OwnerRecord> owners;
   std::map<const OwnerRecord*, uint32_t> numbers = {{nullptr, 0}};
-  const auto number_of = [&](const auto& find, const auto& key) {
-    const OwnerRecord* owner = options_.sensor == Sensor::kOwners ? find(key) : nullptr;
+  const OwnerNumbers list = [&](const OwnerRecord* owner) {
     const auto [entry, is_new] = numbers.try_emplace(owner, owners.size() + 1);
     if (is_new) owners.push_back(*owner);
     return entry->second;
+  };
+  const auto number_of = [&](const auto& find, const auto& key) {
+    return list(options_.sensor == Sensor::kOwners ? find(key) : nullptr);
   };
 
   std::vector<ChannelRecord> channels =
@@ -228,6 +266,7 @@ void Recorder::WriteOwned(SpanId span) {
                                                 Destination{channel.server, channel.server_port, channel.udp})
                                     : number_of(options_.caller, channel.owner);
   }
+  std::ranges::move(TakeDoubted(span, list), std::back_inserter(channels));
   std::map<CensusRecord, uint32_t> census;
   for (const auto& [key, count] : open.census) {
     CensusRecord record = key;

@@ -12,6 +12,7 @@
 #include "plumbing/base/kernel_clocks.h"
 #include "proto/plan.pb.h"
 #include "roles/agent/channel_log.h"
+#include "roles/agent/doubted_flows.h"
 #include "roles/agent/kernel/bpf/shared.h"
 #include "roles/agent/kernel/open_connections.h"
 
@@ -104,6 +105,9 @@ class Recorder {
   void WriteFlow(const OpenFlow& flow);
   void WriteReply(SpanId span, const ReplyRecord& reply, uint64_t time_ns);
   void WriteOwned(SpanId span);
+  // Gives a listed owner's number.
+  using OwnerNumbers = std::function<uint32_t(const OwnerRecord*)>;
+  std::vector<ChannelRecord> TakeDoubted(SpanId span, const OwnerNumbers& number_of);
   template <typename Record>
   void Write(SpanId span, Record record, uint64_t count = 1);
   void Drop(SpanId span, uint64_t records);
@@ -115,6 +119,7 @@ class Recorder {
   PieceId next_seal_;
   Thinning thinning_;
   std::map<SpanId, OpenSpan> spans_;
+  DoubtedFlows doubted_;
   ChannelLog last_sealed_;  // for its counts
   absl::flat_hash_map<Endpoints, OpenFlow, EndsHash> flows_;
   struct Release {

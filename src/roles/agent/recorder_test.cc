@@ -248,5 +248,40 @@ TEST_F(InjectorRecorderTest, ReportsTrialsAlone) {
   EXPECT_EQ(trial.coin.hold_us, 4050);
 }
 
+TEST_F(RecorderTest, DatagramsAreRecordedOnlyIfTheyPassedTheFirewall) {
+  for (const uint16_t port : {53, 514, 999}) {
+    Event event = {.time_ns = Stamp(kSecond),
+                   .tuple = kTuple,
+                   .kind = kEventRequest,
+                   .side = kSideInbound,
+                   .udp = 1,
+                   .before_nat = 1};
+    event.tuple.server_port = port;
+    recorder_.Add(event, clocks_);
+    event.kind = port == 53 ? kEventReply : kEventDelivered;
+    if (port != 999) recorder_.Add(event, clocks_);
+  }
+  const Batch batch = Sealed();
+  ASSERT_EQ(batch.channels.size(), 2);
+  for (const ChannelRecord& channel : batch.channels) EXPECT_NE(channel.server_port, 999);
+}
+
+TEST_F(RecorderTest, AFlowWhoseDirectionIsInDoubtIsCountedWithItsOwnerButNotListed) {
+  for (Micros at = 0; at < 4 * kSecond; at += kSecond) {
+    recorder_.Add({.time_ns = Stamp(at),
+                   .tuple = kTuple,
+                   .detail = kWorker,
+                   .kind = kEventRequest,
+                   .udp = 1,
+                   .doubted = 1},
+                  clocks_);
+  }
+  const Batch batch = Sealed();
+  ASSERT_EQ(batch.channels.size(), 1);
+  EXPECT_EQ(batch.channels[0].request_count, 4);
+  EXPECT_EQ(batch.channels[0].recorded_until, 0);
+  EXPECT_EQ(batch.owners.at(batch.channels[0].owner - 1), kWeb);
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -60,6 +60,8 @@ Datapath::Datapath(const Options& options)
                  .record_flows = options.record_flows,
                  .sensor = options.sensor,
                  .predecessor = predecessor_.egress}),
+      udp_roles_(programs_, handover_.FileFor("udp")),
+      deliveries_(options.record_flows ? programs_.WatchDeliveries() : Descriptor()),
       interfaces_(options.hooks, programs_, options.ignored_interfaces) {
   if (predecessor_.egress != 0) {
     SleepFor(kLease + kHoldLimitUs);  // its programs hold until its lease ends
@@ -78,6 +80,7 @@ Datapath::Datapath(const Options& options)
 
 Datapath::~Datapath() {
   RenewLease(0);
+  udp_roles_.Save();
   SleepFor(kHoldLimitUs);
   WaitForEmptyLine();
   try {

@@ -8,6 +8,7 @@
 #include "roles/agent/kernel/interfaces.h"
 #include "roles/agent/kernel/netlink.h"
 #include "roles/agent/kernel/programs.h"
+#include "roles/agent/kernel/udp_roles.h"
 
 namespace ripplemap {
 
@@ -32,6 +33,7 @@ class Datapath {
   ~Datapath();
 
   Programs& programs() { return programs_; }
+  UdpRoles& udp_roles() { return udp_roles_; }
   Interfaces& interfaces() { return interfaces_; }
   // Holds before this monotonic time are ruled out, because earlier ones are unknown.
   Micros not_before() const { return not_before_; }
@@ -55,6 +57,8 @@ class Datapath {
   DelayLine line_;
   WatcherIds predecessor_;
   Programs programs_;
+  UdpRoles udp_roles_;
+  Descriptor deliveries_;
   Interfaces interfaces_;
   Micros not_before_ = 0;
 };

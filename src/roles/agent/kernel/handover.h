@@ -17,6 +17,8 @@ class Handover {
   // Creates the folder, and removes other namespaces' expired files. `route` must outlive this. Throws Error.
   Handover(const std::filesystem::path& folder, Netlink& route);
 
+  // For what else the namespace's next agent should know.
+  std::filesystem::path FileFor(const std::string& topic) const { return file_.string() + "." + topic; }
   // Fills new programs' maps. Returns false if there may have been holds that the file doesn't tell of.
   bool Restore(Programs& programs) const;
   // Must be called before the first hold.

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "roles/agent/kernel/netlink.h"
+#include "roles/agent/kernel/tcp_opener.h"
 
 namespace ripplemap {
 namespace {
@@ -26,7 +27,15 @@ struct Socket {
   uint64_t cookie = 0;
   uint32_t inode = 0;
   bool listening = false;
+  bool accepted = false;  // surely
 };
+
+bool ShowsAccepted(nlmsghdr& reply, const inet_diag_msg& socket) {
+  const nlattr* info = nlmsg_find_attr(&reply, sizeof socket, INET_DIAG_INFO);
+  return info != nullptr &&
+         WasAccepted({static_cast<const char*>(nla_data(info)), static_cast<size_t>(nla_len(info))},
+                     socket.idiag_wqueue);
+}
 
 SocketName NameOf(uint8_t family, const __be32 (&address)[4], __be16 port) {
   return {family == AF_INET ? Address::FromV4(ntohl(address[0])) : std::bit_cast<Address>(address),
@@ -37,7 +46,8 @@ std::vector<Socket> ListSockets() {
   std::vector<Socket> sockets;
   Netlink diagnostics(NETLINK_SOCK_DIAG);
   // The first version of the request covers both families in one walk of the kernel's table.
-  const inet_diag_req request{.idiag_states = 1 << TCP_ESTABLISHED | 1 << TCP_LISTEN};
+  const inet_diag_req request{.idiag_ext = 1 << (INET_DIAG_INFO - 1),
+                              .idiag_states = 1 << TCP_ESTABLISHED | 1 << TCP_LISTEN};
   diagnostics.Dump({TCPDIAG_GETSOCK, NLM_F_DUMP, request}, "listing sockets (needs CONFIG_INET_TCP_DIAG)",
                    [&](nlmsghdr& reply) {
                      const auto& socket = *static_cast<const inet_diag_msg*>(nlmsg_data(&reply));
@@ -46,7 +56,8 @@ std::vector<Socket> ListSockets() {
                                         .remote = NameOf(socket.idiag_family, id.idiag_dst, id.idiag_dport),
                                         .cookie = std::bit_cast<uint64_t>(id.idiag_cookie),
                                         .inode = socket.idiag_inode,
-                                        .listening = socket.idiag_state == TCP_LISTEN});
+                                        .listening = socket.idiag_state == TCP_LISTEN,
+                                        .accepted = ShowsAccepted(reply, socket)});
                    });
   return sockets;
 }
@@ -80,7 +91,7 @@ OpenConnections ListOpenConnections() {
   for (const Socket& socket : sockets) {
     if (socket.listening || own.contains(socket.inode)) continue;
     const bool local = connected.contains(std::pair(socket.remote, socket.local));
-    const bool server = accepted(socket.local);
+    const bool server = socket.accepted || accepted(socket.local);
     if (local && server) continue;  // its client's socket stands for it
     const SocketName& client_end = server ? socket.remote : socket.local;
     const SocketName& server_end = server ? socket.local : socket.remote;

@@ -3,6 +3,7 @@
 #include <absl/random/random.h>
 #include <absl/strings/ascii.h>
 #include <bpf/libbpf.h>
+#include <fcntl.h>
 #include <sys/random.h>
 
 #include <algorithm>
@@ -14,6 +15,7 @@
 #include <thread>
 
 #include "agent.skel.h"
+#include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
 
 namespace ripplemap {
@@ -161,6 +163,13 @@ uint32_t Programs::OwnerOfClient(const Tuple& ends) const {
                                HashEnd(seed, &ends.server, ends.server_port), false);
   const std::optional<Flow> flow = ViewOf<BpfMap<uint64_t, Flow>>(skeleton_->maps.flows).Find(key);
   return flow ? flow->owner : 0;
+}
+
+Descriptor Programs::WatchDeliveries() const {
+  const Descriptor network = OpenFile("/proc/thread-self/ns/net", O_RDONLY);
+  const int program = bpf_program__fd(skeleton_->progs.on_delivery);
+  return Descriptor(CheckSystem(bpf_link_create(program, network.get(), BPF_SK_LOOKUP, nullptr),
+                                "attaching to the network namespace's socket lookups"));
 }
 
 void Programs::SendProbe() {

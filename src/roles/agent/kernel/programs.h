@@ -66,6 +66,10 @@ class Programs {
   // Makes each flow look up its instance and its rules again, with its next payload.
   void RefreshRules() { control().rules_version = control().rules_version + 1; }
 
+  // Has the kernel report which datagrams pass the firewall of the calling thread's network namespace, until
+  // the result is closed.
+  Descriptor WatchDeliveries() const;
+
   EventRing& events() { return *ring_; }
   // A kEventProbe follows when the line lets it out.
   void SendProbe();

@@ -36,12 +36,16 @@ std::optional<ProcessView> Inspector::Inspect(const ProcessId& process, uint64_t
     bpf_prog_test_run_opts(program_, &run);
     if (page.running == 0) return std::nullopt;
     for (const HeldSocket& held : std::span(page.sockets, page.socket_count)) {
-      if (held.socket.udp == 0 || held.asked != 0 || udp_ports_.contains(held.socket.port)) {
+      if (held.use == kSocketAccepted) {
+        view.served.insert(FromWire(held.socket));
+      } else if (held.use == kSocketListens || udp_ports_.contains(held.socket.port)) {
         view.listeners.insert(FromWire(held.socket));
       }
     }
     view.connections.insert(view.connections.end(), page.connections,
                             page.connections + page.connection_count);
+    view.children.insert(view.children.end(), page.children, page.children + page.child_count);
+    view.listens_on_unix |= page.unix_listeners != 0;
     page.first_file += kFilesInPage;
   } while (page.first_file < page.file_count);
   view.command = ReadName(page.command);

@@ -68,17 +68,18 @@ void Owners::SetPlan(const pb::HostPlan& plan) {
 }
 
 void Owners::Add(const Sighting& sighting) {
-  if (entries_.size() >= kMaxOwnerIds) return;
+  if (entries_.size() >= kMaxOwnerIds && !entries_.contains(sighting.owner)) return;
   const Sender& sender = sighting.sender;
   const ListenerRecord wire = FromWire(sender.wire);
-  std::optional<ListenerRecord> answered;
+  std::optional<Alias> answered;
   if (wire.port != 0) {
-    answered = {.address = wire.address, .port = sender.socket_port, .udp = wire.udp};
-    if (*answered != wire && sender.in_container == 0) redirects_.emplace(*answered, wire);
+    const ListenerRecord socket = {.address = wire.address, .port = sender.socket_port, .udp = wire.udp};
+    answered = {socket, sender.in_container != 0 ? socket : wire};
   }
   if (sender.in_container != 0) {
-    std::set<Address>& addresses = container_addresses_[sender.network];
-    if (addresses.size() < kMaxContainerAddresses) addresses.insert(wire.address);
+    Container& container = containers_[sender.network];
+    if (container.addresses.size() < kMaxContainerAddresses) container.addresses.insert(wire.address);
+    container.links.insert(sender.link);
   }
   const auto seen = static_cast<Micros>(sighting.time_ns / kNanosPerMicro);
   Entry& entry =
@@ -116,7 +117,6 @@ void Owners::ResolveAllIfOlderThan(Micros age) {
 void Owners::Forget(Micros now) {
   std::set<const OwnerRecord*> used = servers_;
   std::set<uint64_t> networks;
-  std::set<ListenerRecord> answering;
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto current = next++;
     const auto& [id, entry] = *current;
@@ -127,31 +127,26 @@ void Owners::Forget(Micros now) {
     }
     used.insert(entry.owner);
     networks.insert(entry.sender.network);
-    answering.insert(FromWire(entry.sender.wire));
   }
   server_cache_.clear();
   std::erase_if(records_, [&](const OwnerRecord& record) { return !used.contains(&record); });
-  std::erase_if(container_addresses_, [&](const auto& entry) { return !networks.contains(entry.first); });
-  std::erase_if(redirects_, [&](const auto& redirect) { return !answering.contains(redirect.second); });
+  std::erase_if(containers_, [&](const auto& entry) { return !networks.contains(entry.first); });
   tree_.Prune();
 }
 
 std::vector<ListenerRecord> Owners::AsNamedOnHost(const Listeners& listeners, const Sender& sender) const {
+  if (sender.in_container == 0) return {listeners.begin(), listeners.end()};
+  const Container& container = containers_.at(sender.network);
   Listeners named;
-  for (ListenerRecord listener : listeners) {
-    const bool in_container = sender.in_container != 0;
-    if (in_container && listener.address == Address{}) {
-      for (const Address& address : container_addresses_.at(sender.network)) {
-        listener.address = address;
-        named.insert(listener);
-      }
-    } else if (!in_container || !listener.address.IsLoopback()) {
+  for (const ListenerRecord& listener : listeners) {
+    if (listener.address == Address{}) {
+      for (const Address& address : container.addresses) named.insert({address, listener.port, listener.udp});
+    } else if (!listener.address.IsLoopback()) {
       named.insert(listener);
     }
   }
-  OwnerRecord own{.listeners = {named.begin(), named.end()}};
-  for (const auto& [socket, alias] : sender.in_container != 0 ? translations_.Published() : redirects_) {
-    if (Takes(own, socket)) named.insert(alias);
+  for (const auto& [socket, alias] : translations_.PublishedBy(container.links)) {
+    if (named.contains(socket)) named.insert(alias);
   }
   return {named.begin(), named.end()};
 }

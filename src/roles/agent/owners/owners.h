@@ -56,6 +56,11 @@ class Owners {
     const OwnerRecord* owner = nullptr;
   };
 
+  struct Container {
+    std::set<Address> addresses;
+    std::set<uint32_t> links;
+  };
+
   void Add(const Sighting& sighting);
   void Resolve(Entry& entry, Micros now);
   void ResolveAllIfOlderThan(Micros age);
@@ -72,8 +77,7 @@ class Owners {
   std::set<OwnerRecord> records_;
   std::set<const OwnerRecord*> servers_;                       // the owners that had listeners lately
   std::map<ListenerRecord, const OwnerRecord*> server_cache_;  // both since the last ResolveAllIfOlderThan()
-  std::map<uint64_t, std::set<Address>> container_addresses_;  // by network
-  std::set<Alias> redirects_;                                  // of the host's own sockets
+  std::map<uint64_t, Container> containers_;                   // by network
   std::set<uint16_t> udp_ports_;
   std::map<Endpoints, uint32_t> idle_calls_;
   Micros resolved_at_ = 0;

@@ -1,6 +1,7 @@
 #include "roles/agent/owners/process_tree.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "plumbing/base/kernel_clocks.h"
 #include "roles/agent/owners/names.h"
@@ -9,9 +10,16 @@ namespace ripplemap {
 
 struct ProcessTree::Process {
   struct Use {
-    Micros last_held = 0;  // 0 for a socket that it has only answered from
+    Micros last_held = 0;    // 0 for a socket that it has only answered from
+    Micros last_served = 0;  // when it was last seen with a connection from it
+    Micros lent_for = 0;     // the greatest age at which a child that runs another program has had it too
     bool answered = false;
-    bool inherited = false;  // an ancestor had it too
+    bool answered_by_copy = false;   // by a descendant that was only forked
+    bool answered_by_other = false;  // by one that runs another program
+    bool inherited = false;          // an ancestor had it too
+    std::map<ListenerRecord, std::pair<ListenerRecord, Micros>> names;  // for each alias, its last answer
+
+    bool IsOwn() const { return answered || answered_by_copy; }
   };
 
   ProcessFacts facts{};
@@ -24,7 +32,8 @@ struct ProcessTree::Process {
   Micros last_look = 0;
   Micros next_look = 0;
   bool running = true;
-  bool supervisor = false;  // a descendant has opened a listener of its own
+  bool listens_on_unix = false;
+  bool supervisor = false;  // a descendant is a server of its own
 };
 
 namespace {
@@ -33,8 +42,6 @@ using Process = ProcessTree::Process;
 
 constexpr Micros kLookPeriod = kSecond / 2;
 constexpr Micros kRestPerFile = 100;  // about 300 times what it takes to look at one
-// A server that closes its listener still finishes its requests.
-constexpr Micros kDrainTime = 3 * kSpanLength;
 constexpr size_t kMaxListeners = 1024;
 
 // The parent, if the process was started by the program that the parent now runs, and in its cgroup.
@@ -48,6 +55,29 @@ Process* Starter(const Process& process) {
 // An orphan that the parent has only adopted may run the same interpreter, but has another stack.
 bool IsCopyOf(const Process& process, const Process& parent) {
   return process.facts.id.execs == process.facts.execs_at_fork && process.facts.stack == parent.facts.stack;
+}
+
+Micros AgeAt(Micros time, const ProcessId& id) {
+  return time - static_cast<Micros>(id.started_ns / kNanosPerMicro);
+}
+
+void MarkSupervisors(const Process& server) {
+  for (Process* older = server.parent.get(); older != nullptr; older = older->parent.get())
+    older->supervisor = true;
+}
+
+// How long a child has had a listener on which the process has yet to answer.
+Micros LentFor(const Process& process) {
+  Micros longest = 0;
+  for (const auto& [listener, use] : process.listeners) {
+    if (!use.IsOwn() && !use.inherited && !use.answered_by_other) longest = std::max(longest, use.lent_for);
+  }
+  return longest;
+}
+
+void AddListener(const ListenerRecord& listener, const Process::Use& use, Listeners& listeners) {
+  listeners.insert(listener);
+  for (const auto& [name, answer] : use.names) listeners.insert(name);
 }
 
 const ListenerRecord* FindHeld(const Process& process, const ListenerRecord& socket) {
@@ -66,7 +96,7 @@ bool Covers(const ListenerRecord& listener, const ListenerRecord& socket) {
 }
 
 ProcessTree::Handle ProcessTree::Add(std::span<const ProcessFacts> lineage, uint64_t network,
-                                     std::optional<ListenerRecord> answered, Micros now) {
+                                     const std::optional<Alias>& answered, Micros now) {
   Handle process;
   for (size_t generation = lineage.size(); generation-- > 0;) {
     const ProcessFacts& facts = lineage[generation];
@@ -83,18 +113,41 @@ ProcessTree::Handle ProcessTree::Add(std::span<const ProcessFacts> lineage, uint
   }
   Look(*process, now);
   if (process->parent) Look(*process->parent, now);
-  if (!answered) return process;
-
-  const ListenerRecord* held = FindHeld(*process, *answered);
-  if (held == nullptr && !process->listeners.contains(*answered)) {
-    process->next_look = 0;
-    Look(*process, now);
-    held = FindHeld(*process, *answered);
-    if (held == nullptr) NoteListener(*process, *answered, now);
-  }
-  process->listeners[held != nullptr ? *held : *answered].answered = true;
-  answers_[{network, answered->port}].emplace(*answered, process->facts.executable);
+  if (answered) NoteAnswer(*process, *answered, now);
   return process;
+}
+
+void ProcessTree::NoteAnswer(Process& process, const Alias& answered, Micros now) {
+  const ListenerRecord& socket = answered.first;
+  const ListenerRecord& name = answered.second;
+  const ListenerRecord* held = FindHeld(process, socket);
+  if (held == nullptr && !process.listeners.contains(socket)) {
+    process.next_look = 0;
+    Look(process, now);
+    held = FindHeld(process, socket);
+    if (held == nullptr) NoteListener(process, socket, now);
+  }
+  const auto note_name = [&](Process::Use& use) {
+    if (name != socket) use.names[name] = {socket, now};
+  };
+  Process::Use& own = process.listeners[held != nullptr ? *held : socket];
+  own.answered = true;
+  note_name(own);
+  answers_[{process.network, socket.port}].emplace(socket, process.facts.executable);
+  if (name != socket || sockets_by_name_.contains({process.network, name}))
+    sockets_by_name_[{process.network, name}] = socket;
+
+  bool copy = true;
+  for (const Process* younger = &process; younger->parent; younger = younger->parent.get()) {
+    Process& older = *younger->parent;
+    copy = copy && IsCopyOf(*younger, older);
+    const ListenerRecord* listener = FindHeld(older, socket);
+    if (listener == nullptr) continue;
+    Process::Use& use = older.listeners.at(*listener);
+    (copy ? use.answered_by_copy : use.answered_by_other) = true;
+    if (copy) note_name(use);
+    if (!copy && !use.IsOwn()) MarkSupervisors(*younger);
+  }
 }
 
 void ProcessTree::Look(Process& process, Micros now) {
@@ -103,7 +156,7 @@ void ProcessTree::Look(Process& process, Micros now) {
   process.running = view.has_value();
   if (!view) return;
   process.last_alive = process.last_look = now;
-  process.next_look = now + std::max(kLookPeriod, view->file_count * kRestPerFile);
+  process.listens_on_unix = view->listens_on_unix;
   process.command = view->command;
   process.connections = std::move(view->connections);
   std::ranges::sort(process.connections);
@@ -111,9 +164,46 @@ void ProcessTree::Look(Process& process, Micros now) {
     if (!process.listeners.contains(listener)) NoteListener(process, listener, now);
     process.listeners[listener].last_held = now;
   }
+  for (const ListenerRecord& socket : view->served) {
+    const ListenerRecord* held = FindHeld(process, socket);
+    const auto use = process.listeners.find(held != nullptr ? *held : socket);
+    if (use != process.listeners.end()) use->second.last_served = now;
+  }
   std::erase_if(process.listeners, [&](const auto& entry) {
-    return entry.second.last_held != 0 && entry.second.last_held < now - kDrainTime;
+    const Process::Use& use = entry.second;
+    return use.last_held != 0 && std::max(use.last_held, use.last_served) < now - kDrainTime;
   });
+  const uint32_t files = view->file_count + LookAtChildren(process, view->children, now);
+  process.next_look = now + std::max(kLookPeriod, files * kRestPerFile);
+}
+
+// A server that was given its listener sends nothing until its first request, so it is not in the tree.
+uint32_t ProcessTree::LookAtChildren(Process& process, std::span<const ProcessId> children, Micros now) {
+  const auto is_settled = [](const auto& entry) {
+    return entry.second.IsOwn() || entry.second.answered_by_other;
+  };
+  if (std::ranges::all_of(process.listeners, is_settled)) return 0;
+  uint32_t files = 0;
+  for (const ProcessId& child : children) {
+    const ProcessView view = inspect_(child, process.network).value_or(ProcessView());
+    files += view.file_count;
+    for (const ListenerRecord& listener : view.listeners) {
+      const auto use = process.listeners.find(listener);
+      if (use != process.listeners.end())
+        use->second.lent_for = std::max({use->second.lent_for, AgeAt(now, child), Micros{1}});
+    }
+  }
+  return files;
+}
+
+// A name is lost once another socket has answered under it, and this one no longer does.
+void ProcessTree::ForgetLostNames(Process& process, Micros now) const {
+  for (auto& [listener, use] : process.listeners) {
+    std::erase_if(use.names, [&](const auto& entry) {
+      const auto& [name, answer] = entry;
+      return answer.second < now - kDrainTime && sockets_by_name_.at({process.network, name}) != answer.first;
+    });
+  }
 }
 
 // Settles, once, whether the process opened the listener itself.
@@ -125,10 +215,7 @@ void ProcessTree::NoteListener(Process& process, const ListenerRecord& listener,
     Look(*older, now);
     inherited = FindHeld(*older, listener) != nullptr;
   }
-  if (inherited) return;
-  for (Process* older = process.parent.get(); older != nullptr; older = older->parent.get()) {
-    older->supervisor = true;
-  }
+  if (!inherited) MarkSupervisors(process);
 }
 
 bool ProcessTree::IsOnlyAnsweredByOthers(const Process& process, const ListenerRecord& listener) const {
@@ -146,30 +233,45 @@ bool ProcessTree::IsOnlyAnsweredByOthers(const Process& process, const ListenerR
 std::optional<ProcessTree::Owner> ProcessTree::Resolve(Process& process, Micros now) {
   Look(process, now);
   if (process.listeners.size() > kMaxListeners) return std::nullopt;
+  // It may be a supervisor that has opened the listener for a child.
+  if (LentFor(process) > kHelperLife) return std::nullopt;
+  ForgetLostNames(process, now);
   Owner owner{.command = process.command};
   bool opened = false;
   bool answered = false;
   for (const auto& [listener, use] : process.listeners) {
-    if (!use.answered && IsOnlyAnsweredByOthers(process, listener)) continue;
-    owner.listeners.insert(listener);
+    if (!use.IsOwn() && (use.answered_by_other || IsOnlyAnsweredByOthers(process, listener))) continue;
+    AddListener(listener, use, owner.listeners);
     opened |= !use.inherited;
-    answered |= use.answered;
+    answered |= use.answered || use.last_served != 0;
   }
   if (opened) return owner;
+  // Of a server with several pools of workers, this one's takes its requests on a Unix socket.
+  const bool serves_others = process.listens_on_unix && owner.listeners.empty();
   // A listener that it has inherited and never answered from may just have leaked.
   if (!answered) owner.listeners.clear();
 
   Process* starter = Starter(process);
-  if (starter == nullptr || (starter->supervisor && !answered)) return owner;
+  if (starter == nullptr || serves_others || (starter->supervisor && !answered)) return owner;
   const bool copy = IsCopyOf(process, *starter);
-  const Micros age = process.last_alive - static_cast<Micros>(process.facts.id.started_ns / kNanosPerMicro);
-  if (!copy && (answered || age > kHelperLife || process.facts.session != starter->facts.session))
+  if (!copy && (answered || AgeAt(process.last_alive, process.facts.id) > kHelperLife ||
+                process.facts.session != starter->facts.session)) {
     return owner;
+  }
 
   std::optional<Owner> above = Resolve(*starter, now);
-  if (above && above->listeners.empty()) return owner;
-  // It is too soon to tell a helper from a worker that has only just been started.
-  if (!copy && process.running) return std::nullopt;
+  if (!above) return std::nullopt;
+  if (above->listeners.empty()) return owner;
+  // It is too soon to tell a helper from a worker that has only just been started, or from a supervisor's
+  // job.
+  if (!copy) return process.running || LentFor(*starter) != 0 ? std::nullopt : above;
+  // A worker may have named itself, and may still serve a port that its server has given up.
+  if (process.command != starter->command) above->command = process.command;
+  for (const auto& [socket, use] : process.listeners) {
+    const auto covers = [&own = socket](const ListenerRecord& listener) { return Covers(listener, own); };
+    if ((use.answered || use.last_served != 0) && std::ranges::none_of(above->listeners, covers))
+      AddListener(socket, use, above->listeners);
+  }
   return above;
 }
 
@@ -187,9 +289,12 @@ bool ProcessTree::HasEnded(const Handle& process) { return !process->running; }
 void ProcessTree::Prune() {
   std::erase_if(processes_, [](const auto& entry) { return entry.second.expired(); });
   answers_.clear();
+  const auto sockets_by_name = std::exchange(sockets_by_name_, {});
   for (const auto& [key, weak] : processes_) {
     const Handle process = weak.lock();
     for (const auto& [listener, use] : process->listeners) {
+      for (const auto& [name, answer] : use.names)
+        sockets_by_name_.insert(*sockets_by_name.find({process->network, name}));
       if (use.answered && process->running) {
         answers_[{process->network, listener.port}].emplace(listener, process->facts.executable);
       }

@@ -17,6 +17,12 @@ namespace ripplemap {
 
 using Listeners = std::set<ListenerRecord>;
 
+// A socket, and another name by which clients reach it.
+using Alias = std::pair<ListenerRecord, ListenerRecord>;
+
+// A server that closes its listener, or loses a name to another, still finishes its requests.
+inline constexpr Micros kDrainTime = 3 * kSpanLength;
+
 // Whether a packet for `socket` could be for `listener`.
 bool Covers(const ListenerRecord& listener, const ListenerRecord& socket);
 
@@ -25,7 +31,10 @@ struct ProcessView {
   std::string command;
   uint32_t file_count = 0;
   Listeners listeners;
+  Listeners served;  // the local ends of the connections that it has accepted
+  bool listens_on_unix = false;
   std::vector<uint32_t> connections;  // the inode numbers of its sockets that have called
+  std::vector<ProcessId> children;    // those that run another program, in its cgroup
 };
 
 // The processes that have sent packets, with their ancestors, and the rules that say whose calls theirs are.
@@ -47,9 +56,9 @@ class ProcessTree {
 
   explicit ProcessTree(Inspect inspect) : inspect_(std::move(inspect)) {}
 
-  // `lineage` is a process, its parent and so on, as they were at `now`. `answered` is the socket from which
-  // it sent a reply, if it did.
-  Handle Add(std::span<const ProcessFacts> lineage, uint64_t network, std::optional<ListenerRecord> answered,
+  // `lineage` is a process, its parent and so on, as they were at `now`. If it sent a reply, `answered` is
+  // its socket and the name under which that left the host.
+  Handle Add(std::span<const ProcessFacts> lineage, uint64_t network, const std::optional<Alias>& answered,
              Micros now);
   // Nothing if it is in doubt. The answer can change as more becomes known.
   std::optional<Owner> OwnerOf(const Handle& process, Micros now) { return Resolve(*process, now); }
@@ -70,12 +79,18 @@ class ProcessTree {
   std::optional<Owner> Resolve(Process& process, Micros now);
   void Look(Process& process, Micros now);
   void NoteListener(Process& process, const ListenerRecord& listener, Micros now);
+  void NoteAnswer(Process& process, const Alias& answered, Micros now);
+  // Returns how many files it looked at.
+  uint32_t LookAtChildren(Process& process, std::span<const ProcessId> children, Micros now);
+  void ForgetLostNames(Process& process, Micros now) const;
   bool IsOnlyAnsweredByOthers(const Process& process, const ListenerRecord& listener) const;
 
   Inspect inspect_;
   std::map<Key, std::weak_ptr<Process>> processes_;
   // By network and port, the sockets that running processes have answered from, with their executables.
   std::map<std::pair<uint64_t, uint16_t>, std::set<std::pair<ListenerRecord, uint64_t>>> answers_;
+  // By network, each name that some process has as an alias, with the socket that last answered under it.
+  std::map<std::pair<uint64_t, ListenerRecord>, ListenerRecord> sockets_by_name_;
 };
 
 }  // namespace ripplemap

@@ -16,6 +16,12 @@ constexpr Micros kFlowMemory = kSealGrace * 3 / 4;
 constexpr Micros kSweepPeriod = kSealGrace / 5;
 static_assert(kFlowMemory + kSweepPeriod < kSealGrace);
 constexpr size_t kMaxPublished = 4096;
+constexpr Micros kEndedMemory = 2 * kDrainTime;
+// A datagram is reported within this long of being translated, and a container's reply of its request.
+constexpr uint64_t kNoteLagNs = 100 * kMillisecond * kNanosPerMicro;
+constexpr uint64_t kReplyLagNs = 30 * kSecond * kNanosPerMicro;
+
+Micros TimeOf(const Event& event) { return static_cast<Micros>(event.time_ns / kNanosPerMicro); }
 
 bool Same(const Tuple& a, const Tuple& b) { return std::memcmp(&a, &b, sizeof a) == 0; }
 
@@ -44,10 +50,21 @@ Translations::Key Translations::KeyOf(const Tuple& tuple, bool udp) {
   return std::bit_cast<Key>(TranslationKey{.tuple = tuple, .udp = udp});
 }
 
-std::optional<Translation> Translations::Find(const Key& key, uint64_t at_ns) const {
+std::optional<Translation> Translations::Find(const Key& key, uint64_t at_ns) {
   const std::optional<TranslationHistory> history = translations_.Find(std::bit_cast<TranslationKey>(key));
   if (!history) return std::nullopt;
-  return at_ns < history->changed_ns ? history->earlier : history->latest;
+  const Translation& then =
+      at_ns >= history->latest.from_ns || history->changes == 0 ? history->latest : history->earlier;
+  doubt_ |= at_ns < then.from_ns && history->changes > 1;
+  if (at_ns < then.from_ns || (then.until_ns != 0 && at_ns >= then.until_ns)) return std::nullopt;
+  return then;
+}
+
+// No SYN ends a UDP flow's translation, so it holds only while the host is seen to apply it.
+std::optional<Translation> Translations::FindFor(const Event& event, uint64_t at_ns) {
+  const std::optional<Translation> found = Find(KeyOf(event.tuple, event.udp), at_ns);
+  const uint64_t lag_ns = event.before_nat && event.kind == kEventReply ? kReplyLagNs : kNoteLagNs;
+  return found && event.udp && found->seen_ns + lag_ns < event.time_ns ? std::nullopt : found;
 }
 
 void Translations::Add(Event event) {
@@ -56,14 +73,18 @@ void Translations::Add(Event event) {
   const Key key = KeyOf(event.tuple, event.udp);
   RecentFlow& flow = flows_[key];
   // A SYN's addresses and ports may have been an earlier connection's.
-  if (event.kind == kEventStart) flow.settled = false;
+  if (event.kind == kEventStart) {
+    if (std::exchange(flow.sequence, event.name) != event.name && !flow.waiting.empty())
+      Settle(flow, Find(key, event.time_ns - 1));
+    flow.settled = false;
+  }
   if (flow.settled) return Deliver(event, flow.translation);
-  if (flow.waiting.empty()) flow.since = static_cast<Micros>(event.time_ns / kNanosPerMicro);
+  if (flow.waiting.empty()) flow.since = TimeOf(event);
   flow.waiting.push_back(event);
   // A first reply's handshake has passed, and its span may be about to be sealed.
   if (event.before_nat && event.kind != kEventFirstReply) return;
 
-  const std::optional<Translation> found = Find(key, event.time_ns);
+  const std::optional<Translation> found = FindFor(event, event.time_ns);
   if (found && !Same(found->original, event.tuple)) {
     const auto before = flows_.find(KeyOf(found->original, event.udp));
     if (before != flows_.end()) Settle(before->second, found);
@@ -98,7 +119,8 @@ void Translations::Settle(RecentFlow& flow, const std::optional<Translation>& tr
 void Translations::Poll(Micros now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepPeriod;
-  ForgetEndedContainers();
+  ForgetEndedContainers(now);
+  ForgetLostNames(now);
   ForgetFlowsBefore(now - kFlowMemory);
 }
 
@@ -109,7 +131,8 @@ void Translations::ForgetFlowsBefore(Micros time) {
     const auto current = next++;
     auto& [key, flow] = *current;
     if (flow.since >= time) continue;
-    if (!flow.settled) Settle(flow, Find(key));
+    if (!flow.waiting.empty())
+      Settle(flow, FindFor(flow.waiting.front(), (flow.since + kFlowMemory) * kNanosPerMicro));
     flows_.erase(current);
   }
 }
@@ -120,7 +143,7 @@ void Translations::Rename(OpenConnections& open) {
     if (connection.direction != Direction::kOutbound) continue;
     if (const auto known = open_.find(cookie); known != open_.end()) {
       connection.ends = known->second;
-    } else if (const auto found = Find(KeyOf(ToWire(connection.ends), false))) {
+    } else if (const auto found = Find(KeyOf(ToWire(connection.ends), false), UINT64_MAX)) {
       connection.ends = open_[cookie] = FromWire(found->translated);
     }
   }
@@ -132,7 +155,7 @@ void Translations::Deliver(Event event, const std::optional<Translation>& found)
   ListenerRecord server = ServerOf(found ? found->translated : tuple, udp);
   if (found) {
     const ListenerRecord dialed = ServerOf(found->original, udp);
-    if (found->server_link != 0) Learn({server, dialed}, found->server_link);
+    if (found->server_link != 0) Learn({server, dialed}, {found->server_link, TimeOf(event)});
     if (event.side == kSideInbound && found->forwarded != 0 && Same(tuple, found->original)) return;
     tuple = event.side == kSideInbound ? found->original : found->translated;
     if (!planned_.contains(server) && planned_.contains(dialed) && found->server_link != 0) server = dialed;
@@ -143,26 +166,56 @@ void Translations::Deliver(Event event, const std::optional<Translation>& found)
   sink_(event);
 }
 
-void Translations::Learn(const Alias& alias, uint32_t link) {
+bool Translations::IsOfHost(const Address& address) const {
+  return address.IsLoopback() || local_addresses_.Find(ToWire(address));
+}
+
+void Translations::Learn(const Alias& alias, const Publication& use) {
   const auto& [socket, name] = alias;
-  if (const auto known = published_.find(alias); known != published_.end() && known->second == link) return;
-  const bool of_host = name.address.IsLoopback() || local_addresses_.Find(ToWire(name.address));
-  if (socket == name || !(of_host || planned_.contains(name)) || !container_links_.Find(link)) return;
-  ForgetEndedContainers();
+  if (const auto known = published_.find(alias);
+      known != published_.end() && known->second.link == use.link) {
+    known->second.last_used = std::max(known->second.last_used, use.last_used);
+    return;
+  }
+  if (socket == name || !(IsOfHost(name.address) || planned_.contains(name)) ||
+      !container_links_.Find(use.link))
+    return;
+  ForgetEndedContainers(use.last_used);
   if (published_.size() == kMaxPublished) return;
-  published_[alias] = link;
+  published_[alias] = use;
   changed_ = true;
 }
 
 // A container's address soon goes to another.
-void Translations::ForgetEndedContainers() {
-  changed_ |=
-      std::erase_if(published_, [&](const auto& entry) { return !container_links_.Find(entry.second); }) != 0;
+void Translations::ForgetEndedContainers(Micros now) {
+  ended_.erase(ended_.begin(), ended_.lower_bound(now - kEndedMemory));
+  changed_ |= std::erase_if(published_, [&](const auto& entry) {
+                if (container_links_.Find(entry.second.link)) return false;
+                ended_.emplace(now, std::pair(entry.first, entry.second.link));
+                return true;
+              }) != 0;
 }
 
-std::set<Alias> Translations::Published() const {
+// A port of the host has been pointed at another container. A shared address may lead to several.
+void Translations::ForgetLostNames(Micros now) {
+  std::map<ListenerRecord, Micros> last_used;
+  for (const auto& [alias, use] : published_)
+    last_used[alias.second] = std::max(last_used[alias.second], use.last_used);
+  changed_ |=
+      std::erase_if(published_, [&](const auto& entry) {
+        const ListenerRecord& name = entry.first.second;
+        return entry.second.last_used < std::min(now - kDrainTime, last_used[name]) && IsOfHost(name.address);
+      }) != 0;
+}
+
+std::set<Alias> Translations::PublishedBy(const std::set<uint32_t>& links) const {
   std::set<Alias> aliases;
-  for (const auto& [alias, link] : published_) aliases.insert(alias);
+  for (const auto& [alias, use] : published_) {
+    if (links.contains(use.link)) aliases.insert(alias);
+  }
+  for (const auto& [time, ended] : ended_) {
+    if (links.contains(ended.second)) aliases.insert(ended.first);
+  }
   return aliases;
 }
 
@@ -179,7 +232,8 @@ ListenerRecord Translations::CatalogName(const ListenerRecord& socket) const {
 }
 
 pb::HostPlan Translations::ForKernel() const {
-  const std::set<Alias> aliases = Published();
+  std::set<Alias> aliases;
+  for (const auto& [alias, use] : published_) aliases.insert(alias);
   const auto inside = [&](const PlanSockets& sockets) {
     std::set<ListenerRecord> found;
     for (const ListenerRecord& listed : ReadSockets(sockets)) {

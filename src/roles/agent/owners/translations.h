@@ -14,11 +14,9 @@
 #include "roles/agent/kernel/bpf/owner_types.h"
 #include "roles/agent/kernel/bpf_map.h"
 #include "roles/agent/kernel/open_connections.h"
+#include "roles/agent/owners/process_tree.h"
 
 namespace ripplemap {
-
-// A socket, and another name by which clients reach it.
-using Alias = std::pair<ListenerRecord, ListenerRecord>;
 
 // Follows the host's NAT for its containers, so that records name both ends as the catalog and the other host
 // know them. It learns from traffic, and never reads the rules. Not thread-safe.
@@ -44,8 +42,11 @@ class Translations {
   // Gives the host's own calls the servers that they really reach.
   void Rename(OpenConnections& open);
 
-  // The containers' sockets that have been reached through an address of the host, or one in the plan.
-  std::set<Alias> Published() const;
+  // The sockets behind these interfaces that have been reached through an address of the host, or one in the
+  // plan. A container keeps them for a while after its end, for its last records.
+  std::set<Alias> PublishedBy(const std::set<uint32_t>& links) const;
+  // Whether, since the last call, an event was read so late that its translation had been forgotten.
+  bool TakeDoubt() { return std::exchange(doubt_, false); }
   // Whether ForKernel() has changed since the last call.
   bool TakeChange() { return std::exchange(changed_, false); }
   // The plan with the sockets that the programs see in place of the published ones.
@@ -55,20 +56,31 @@ class Translations {
   using Key = std::array<uint32_t, sizeof(TranslationKey) / sizeof(uint32_t)>;
 
   struct RecentFlow {
-    Micros since = 0;  // the time of its first event
+    Micros since = 0;                  // the time of its first event
+    std::optional<uint32_t> sequence;  // of its SYN
     bool settled = false;
     std::optional<Translation> translation;  // once it is settled
     std::vector<Event> waiting;
   };
 
+  struct Publication {
+    uint32_t link = 0;  // the interface to the container
+    Micros last_used = 0;
+  };
+
   static Key KeyOf(const Tuple& tuple, bool udp);
-  std::optional<Translation> Find(const Key& key, uint64_t at_ns = UINT64_MAX) const;
+  // The one in force at that time.
+  std::optional<Translation> Find(const Key& key, uint64_t at_ns);
+  // The same, for one of the flow's events. It must be no later than `at_ns`.
+  std::optional<Translation> FindFor(const Event& event, uint64_t at_ns);
   void AddEnd(Event event);
   void Settle(RecentFlow& flow, const std::optional<Translation>& translation);
   void Deliver(Event event, const std::optional<Translation>& found);
   void ForgetFlowsBefore(Micros time);
-  void Learn(const Alias& alias, uint32_t link);
-  void ForgetEndedContainers();
+  void Learn(const Alias& alias, const Publication& use);
+  void ForgetEndedContainers(Micros now);
+  void ForgetLostNames(Micros now);
+  bool IsOfHost(const Address& address) const;
   ListenerRecord CatalogName(const ListenerRecord& socket) const;
 
   BpfMap<TranslationKey, TranslationHistory> translations_;
@@ -80,7 +92,9 @@ class Translations {
   std::map<uint64_t, Endpoints> open_;  // by socket cookie; the kernel soon forgets an idle one
   pb::HostPlan plan_;
   std::set<ListenerRecord> planned_;
-  std::map<Alias, uint32_t> published_;  // with the interface to the container
+  std::map<Alias, Publication> published_;
+  std::multimap<Micros, std::pair<Alias, uint32_t>> ended_;  // by when its link went
+  bool doubt_ = false;
   bool changed_ = false;
 };
 

@@ -17,6 +17,7 @@ RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow*
   if (flow && flow->start_ns != 0 && flow->identity == visit->name) return kPass;
   flow = NewFlow(visit, !visit->leaving);
   ReadClock(visit);
+  EndTranslation(skb, &visit->packet.tuple, visit->now_ns);
   if (flow) {
     flow->start_ns = visit->now_ns;
     flow->identity = visit->name;
@@ -47,11 +48,15 @@ RIPPLE_INLINE bool CountPayload(struct __sk_buff* skb, struct Visit* visit, stru
 
 RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
   ReadClock(visit);
-  if (visit->udp && !record_messages) ReportUdpFlow(visit, flow);
+  if (visit->udp && !record_messages && !flow->doubted) ReportUdpFlow(visit, flow);
   SensePayload(visit, flow);
   if (visit->repeats_tail) OnResend(visit, flow);
   if (visit->payload == kPayloadNone) return;
   if (StartsMessage(visit)) LearnOwner(skb, visit, flow);
+  if (flow->doubted) {
+    ReportDoubted(visit, flow);
+    return;
+  }
   FollowPlan(visit, flow);
   if (flow->instance != 0) {
     NoteJumbo(skb, visit);
@@ -87,8 +92,7 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   struct Flow* flow = bpf_map_lookup_elem(&flows, COPY(visit->key));
   if (tcp->syn && !tcp->ack) return ends ? kPass : OnSyn(skb, visit, flow);
 
-  if (flow && visit->udp && visit->leaving) flow = CheckUdpSocket(skb, flow);
-  if (flow && visit->udp) flow = CheckUdpRole(skb, visit, flow);
+  if (flow && visit->udp) flow = CheckUdpFlow(skb, visit, flow);
   if (flow) {
     visit->from_client = flow->serves != visit->leaving;
     if (flow->phase != kFlowEstablished) FollowHandshake(visit, flow);
@@ -131,7 +135,7 @@ RIPPLE_INLINE int OnPacket(struct __sk_buff* skb, bool ingress) {
   visit.udp = visit.packet.protocol == IPPROTO_UDP;
   if (visit.udp && (passage & kMayComeAgain)) return kPass;  // TCP knows a repeat by its sequence number
   // The line would part it from the tracker's entry, and on loopback it has the tracker still to pass.
-  if (visit.hook.loopback) visit.spared = MatchLoopbackReply(skb, &visit.packet.tuple);
+  if (visit.hook.loopback || ingress) visit.spared = MatchTranslated(skb, &visit.packet.tuple, ingress);
   visit.bytes = PayloadBytes(skb, &visit.packet);
   if (passage & kLeaves) {
     visit.leaving = true;
@@ -151,6 +155,12 @@ SEC("tc") int on_ingress(struct __sk_buff* skb) { return OnPacket(skb, true); }
 
 // On every watched interface. Loopback traffic is seen here only.
 SEC("tc") int on_egress(struct __sk_buff* skb) { return OnPacket(skb, false); }
+
+// On the network namespace. It runs after the firewall, and chooses no socket.
+SEC("sk_lookup") int on_delivery(struct bpf_sk_lookup* lookup) {
+  if (lookup->protocol == IPPROTO_UDP) ReportDelivery(lookup);
+  return SK_PASS;
+}
 
 // Before a lane's queue: cuts a primer down to the length that the line charges for, and parts a packet from
 // its socket.

@@ -3,13 +3,14 @@
 
 #include "roles/agent/kernel/bpf/accounts.h"
 #include "roles/agent/kernel/bpf/capture.h"
+#include "roles/agent/kernel/bpf/datagrams.h"
 #include "roles/agent/kernel/bpf/events.h"
 #include "roles/agent/kernel/bpf/owner.h"
 #include "roles/agent/kernel/bpf/translation.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
 enum { kClientFin = 1, kServerFin = 2 };
-enum { kFirstRepliesUs = 2000000, kMaxOwnerTries = 8 };
+enum { kMaxOwnerTries = 8 };
 
 const struct Flow blank_flow;
 // Addresses from which the host answers though no interface has them, by a local route or a NAT rule.
@@ -90,8 +91,11 @@ RIPPLE_INLINE void NoteOwnCall(struct __sk_buff* skb, const struct Visit* visit,
 RIPPLE_INLINE struct Flow* FindFlow(struct __sk_buff* skb, struct Visit* visit, struct Flow* opening) {
   const enum Role role = RoleHere(skb, visit);
   if (role == kRoleNone) return 0;
-  struct Flow* flow = opening ? opening : NewFlow(visit, role == kRoleServer);
+  struct Flow* flow =
+      opening ? opening : NewFlow(visit, role == kRoleEither ? !visit->leaving : role == kRoleServer);
   if (!flow) return 0;
+  ReadClock(visit);
+  if (role == kRoleEither && !IsTranslatedRequest(skb, visit)) WeighFirstSpeaker(visit, flow);
   visit->from_client = flow->serves != visit->leaving;
   Establish(visit, flow);
   NoteOwnCall(skb, visit, flow);
@@ -100,38 +104,13 @@ RIPPLE_INLINE struct Flow* FindFlow(struct __sk_buff* skb, struct Visit* visit, 
   return flow;
 }
 
-__noinline int IsPlannedSender(const struct Visit* visit) {
-  if (!visit) return false;
-  const struct Listener sender = {visit->packet.tuple.client, visit->packet.tuple.client_port, visit->udp};
-  return InstanceAt(sender) != 0;
-}
-
-// A UDP port may pass to another program without a packet to say so. Returns null if the flow is over.
-RIPPLE_INLINE struct Flow* CheckUdpSocket(struct __sk_buff* skb, struct Flow* flow) {
-  const uint32_t cookie = bpf_get_socket_cookie(skb);
-  if (cookie == flow->identity) return flow;
-  if (!flow->serves) return 0;
-  flow->identity = cookie;
-  flow->owner = 0;
-  flow->owner_tries = 0;
-  return flow;
-}
-
-// The plan tells, once there is one, unless both ends have the same port and so are peers.
-RIPPLE_INLINE bool IsPlannedReply(const struct Visit* visit, const struct Flow* flow) {
-  const struct Tuple* sent = &visit->packet.tuple;
-  return flow->since_us <= control.attached_us + kFirstRepliesUs && sent->client_port != sent->server_port &&
-         IsPlannedSender(visit);
-}
-
-// The plan doesn't have a published port's container until a request has shown it, but the tracker knows.
-RIPPLE_INLINE bool IsTranslatedRequest(struct __sk_buff* skb, const struct Visit* visit) {
-  const unsigned long tracking = visit->hook.container ? TrackingOf(skb) : 0;
-  return tracking != 0 && !IsReply(tracking);
-}
-
-// The first datagram that the programs see of a flow may be a reply to one that came before them.
-RIPPLE_INLINE struct Flow* CheckUdpRole(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
+// Returns the flow of a datagram, given the last between its ports, or null if it begins a new one.
+RIPPLE_INLINE struct Flow* CheckUdpFlow(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
+  if (!GoesOn(skb, visit, flow)) {
+    bpf_map_delete_elem(&flows, COPY(visit->key));
+    return 0;
+  }
+  // The first datagram that the programs saw may have been a reply to one that came before them.
   if (flow->serves || !(visit->leaving ? IsPlannedReply(visit, flow) : IsTranslatedRequest(skb, visit)))
     return flow;
   flow = NewFlow(visit, true);
@@ -165,12 +144,10 @@ RIPPLE_INLINE void LearnRoundTrip(struct __sk_buff* skb, struct Flow* flow) {
   if (tcp && tcp->rtt_min != UINT32_MAX) flow->round_trip_us = tcp->rtt_min;
 }
 
-// Where messages are not recorded, a UDP flow is reported once in each span.
-RIPPLE_INLINE void ReportUdpFlow(struct Visit* visit, const struct Flow* flow) {
-  if (!record_flows) return;
-  const uint64_t last_us =
-      flow->requests.last_us > flow->replies.last_us ? flow->requests.last_us : flow->replies.last_us;
-  const uint64_t span = (visit->now_us + control.wall_offset_us) / span_us;
-  if (last_us != 0 && (last_us + control.wall_offset_us) / span_us == span) return;
-  if (!visit->hook.loopback || visit->from_client) ReportConnection(visit, kEventUdp);
+// Where messages are not recorded, a UDP flow is reported once in each span. ReportDelivery() does that for
+// requests that have the firewall still to pass.
+RIPPLE_INLINE void ReportUdpFlow(struct Visit* visit, struct Flow* flow) {
+  const bool later =
+      visit->hook.loopback ? !visit->from_client : visit->hook.ingress && !visit->leaving && flow->serves;
+  if (record_flows && !later && IsFirstReportInSpan(flow, visit->now_us)) ReportConnection(visit, kEventUdp);
 }

@@ -114,7 +114,13 @@ struct signal_struct {
   struct pid* pids[4];
 };
 
+struct list_head {
+  struct list_head* next;
+};
+
 struct task_struct {
+  struct list_head children;
+  struct list_head sibling;
   struct task_struct* group_leader;
   struct task_struct* real_parent;
   struct files_struct* files;
@@ -171,7 +177,14 @@ struct pt_regs___arm64 {
 
 #pragma clang attribute pop
 
-enum { kFamilyV4 = 2, kFamilyV6 = 10, kStreamSocket = 1, kDatagramSocket = 2, kBoundToChosenPort = 8 };
+enum {
+  kFamilyUnix = 1,
+  kFamilyV4 = 2,
+  kFamilyV6 = 10,
+  kStreamSocket = 1,
+  kDatagramSocket = 2,
+  kBoundToChosenPort = 8
+};
 
 // The packet as the kernel has it.
 RIPPLE_INLINE const struct sk_buff* KernelPacket(struct __sk_buff* skb) { return (const struct sk_buff*)skb; }

@@ -4,10 +4,17 @@
 
 #include "roles/agent/kernel/bpf/roles.h"
 
+enum { kResightingSeconds = 5 };
+
+struct KnownSender {
+  uint32_t owner;
+  uint32_t reported_s;
+};
+
 // In place of the stack, of which a program has only 512 bytes.
 DEFINE_MAP(sender_scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct Sender);
 // An entry that is pushed out only makes its sender get a second ID.
-DEFINE_MAP(senders, BPF_MAP_TYPE_LRU_HASH, 0, kMaxSenders, struct Sender, uint32_t);
+DEFINE_MAP(senders, BPF_MAP_TYPE_LRU_HASH, 0, kMaxSenders, struct Sender, struct KnownSender);
 DEFINE_MAP(inspection, BPF_MAP_TYPE_ARRAY, BPF_F_MMAPABLE, 1, uint32_t, struct Inspection);
 
 struct {
@@ -71,11 +78,13 @@ RIPPLE_INLINE void DescribeLineage(const struct task_struct* process, struct Pro
   }
 }
 
-// Returns the sender's new ID, or 0 if the ring is full.
-RIPPLE_INLINE uint32_t ReportSender(const struct Sender* sender) {
+RIPPLE_INLINE uint32_t Seconds(void) { return bpf_ktime_get_coarse_ns() / 1000000000; }
+
+// Returns the sender's ID, which is `owner` unless that is 0. A new sender gets none if the ring is full.
+RIPPLE_INLINE uint32_t ReportSender(const struct Sender* sender, uint32_t owner) {
   struct Sighting* sighting = bpf_ringbuf_reserve(&sightings, sizeof *sighting, 0);
-  if (!sighting) return 0;
-  const uint32_t owner = __sync_fetch_and_add(&last_owner, 1) + 1;
+  if (!sighting) return owner;
+  if (owner == 0) owner = __sync_fetch_and_add(&last_owner, 1) + 1;
   const struct task_struct* process = CurrentProcess();
   sighting->time_ns = bpf_ktime_get_ns();
   sighting->owner = owner;
@@ -88,7 +97,8 @@ RIPPLE_INLINE uint32_t ReportSender(const struct Sender* sender) {
   }
   BPF_CORE_READ_STR_INTO(&sighting->hostname, process, nsproxy, uts_ns, name.nodename);
   bpf_ringbuf_submit(sighting, BPF_RB_NO_WAKEUP);
-  bpf_map_update_elem(&senders, sender, &owner, BPF_ANY);
+  const struct KnownSender known = {owner, Seconds()};
+  bpf_map_update_elem(&senders, sender, &known, BPF_ANY);
   return owner;
 }
 
@@ -112,14 +122,17 @@ __noinline uint32_t OwnerOfSender(struct __sk_buff* skb, const struct Tuple* sen
   sender->in_container = IsInContainer(skb, sk);
   const bool udp = BPF_CORE_READ(sk, sk_type) == kDatagramSocket;
   const bool serves = udp ? IsUdpServer(sk) && IsOpenToAll(sk) : WasAccepted(sk);
+  if (sender->in_container) sender->link = skb->ifindex;
   if (serves || sender->in_container) sender->wire.address = sent->client;
   if (serves) {
     sender->wire.port = sent->client_port;
     sender->wire.udp = udp;
     sender->socket_port = BPF_CORE_READ(sk, __sk_common.skc_num);
   }
-  const uint32_t* known = bpf_map_lookup_elem(&senders, sender);
-  return known ? *known : ReportSender(sender);
+  const struct KnownSender* known = bpf_map_lookup_elem(&senders, sender);
+  const uint32_t owner = known ? known->owner : 0;
+  const bool due = !known || (serves && Seconds() - known->reported_s >= kResightingSeconds);
+  return due ? ReportSender(sender, owner) : owner;
 }
 
 RIPPLE_INLINE struct Inspection* GetInspection(void) {
@@ -135,17 +148,20 @@ __noinline int InspectFile(uint64_t address) {
   if (!answer || !socket || BPF_CORE_READ(socket, file) != file) return 0;
   const struct sock* sk = BPF_CORE_READ(socket, sk);
   const uint8_t state = BPF_CORE_READ(sk, __sk_common.skc_state);
-  if (state == BPF_TCP_ESTABLISHED && !WasAccepted(sk)) {
+  const bool accepted = state != BPF_TCP_LISTEN && state != BPF_TCP_CLOSE && WasAccepted(sk);
+  if (state == BPF_TCP_ESTABLISHED && !accepted) {
     answer->connections[answer->connection_count++ % kFilesInPage] = BPF_CORE_READ(file, f_inode, i_ino);
   }
-  if (state != BPF_TCP_LISTEN && state != BPF_TCP_CLOSE) return 0;
+  if (state != BPF_TCP_LISTEN && state != BPF_TCP_CLOSE && !accepted) return 0;
   const uint16_t family = BPF_CORE_READ(sk, __sk_common.skc_family);
-  if (BPF_CORE_READ(sk, sk_socket) != socket || (family != kFamilyV4 && family != kFamilyV6)) return 0;
+  if (BPF_CORE_READ(sk, sk_socket) != socket) return 0;
+  answer->unix_listeners += family == kFamilyUnix && state == BPF_TCP_LISTEN;
+  if (family != kFamilyV4 && family != kFamilyV6) return 0;
   const bool udp = BPF_CORE_READ(sk, sk_type) == kDatagramSocket;
-  if (!(udp ? IsOpenToAll(sk) : state == BPF_TCP_LISTEN) || NetworkOf(sk) != answer->network) return 0;
+  if (!(udp ? IsOpenToAll(sk) : state != BPF_TCP_CLOSE) || NetworkOf(sk) != answer->network) return 0;
 
   struct HeldSocket held = {.socket = {.port = BPF_CORE_READ(sk, __sk_common.skc_num), .udp = udp}};
-  held.asked = udp && IsUdpServer(sk);
+  held.use = accepted ? kSocketAccepted : udp && !IsUdpServer(sk) ? kSocketIsBound : kSocketListens;
   const uint32_t v4 = BPF_CORE_READ(sk, __sk_common.skc_rcv_saddr);
   if (family == kFamilyV4) {
     if (v4 != 0) held.socket.address = MapV4(v4);
@@ -156,6 +172,26 @@ __noinline int InspectFile(uint64_t address) {
   return 0;
 }
 
+__noinline int InspectChild(uint64_t address) {
+  struct Inspection* answer = GetInspection();
+  const struct task_struct* child = (const struct task_struct*)address;
+  if (!answer) return 0;
+  struct ProcessId* id = &answer->children[answer->child_count % kMaxChildren];
+  Identify(child, id);
+  answer->child_count +=
+      id->cgroup == answer->process.cgroup && id->execs != BPF_CORE_READ(child, parent_exec_id);
+  return 0;
+}
+
+RIPPLE_INLINE void InspectChildren(const struct task_struct* process) {
+  const uint64_t offset = (uint64_t)&process->sibling - (uint64_t)process;
+  const struct list_head* next = BPF_CORE_READ(process, children.next);
+  for (int i = 0; i < kMaxChildren && next && next != &process->children; ++i) {
+    InspectChild((uint64_t)next - offset);
+    next = BPF_CORE_READ(next, next);
+  }
+}
+
 // Never attached. The agent's process runs it, since it may not read other users' files in /proc. The task
 // may have been freed, which the reads survive, and which shows as another process or a dead one.
 SEC("tc") int inspect_process(struct __sk_buff* skb) {
@@ -164,6 +200,8 @@ SEC("tc") int inspect_process(struct __sk_buff* skb) {
   answer->asker = (uint64_t)CurrentProcess();
   answer->socket_count = 0;
   answer->connection_count = 0;
+  answer->unix_listeners = 0;
+  answer->child_count = 0;
   const struct task_struct* process = (const struct task_struct*)answer->process.task;
   const struct fdtable* table = BPF_CORE_READ(process, files, fdt);
   struct file** files = BPF_CORE_READ(table, fd);
@@ -173,6 +211,7 @@ SEC("tc") int inspect_process(struct __sk_buff* skb) {
     const struct file* file = FileAt(files, answer->first_file + i);
     if (file) InspectFile((uint64_t)file);
   }
+  if (answer->first_file == 0) InspectChildren(process);
   struct ProcessId now;
   Identify(process, &now);
   answer->running = BPF_CORE_READ(process, files) && now.started_ns == answer->process.started_ns &&

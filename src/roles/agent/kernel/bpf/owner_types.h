@@ -7,6 +7,7 @@ enum {
   kMaxSenders = 8192,
   kMaxOwnerIds = 32768,
   kMaxUdpServers = 1024,
+  kMaxUdpRoles = 4096,
   kMaxTranslations = 16384,
   kSightingRingBytes = 512 << 10,
   kLineageLength = 8,
@@ -14,6 +15,7 @@ enum {
   kNameBytes = 96,
   kCommandBytes = 16,
   kFilesInPage = 256,
+  kMaxChildren = 64,
 };
 
 // The host's end of a container's veth.
@@ -38,13 +40,16 @@ struct Translation {
   struct Tuple translated;
   uint32_t forwarded;    // its client is no socket of the host itself, and nor is its server
   uint32_t server_link;  // the interface to its server's container, or 0
+  uint64_t from_ns;
+  uint64_t until_ns;  // when another connection took the tuple, or 0
+  uint64_t seen_ns;   // for UDP, when it was last applied
 };
 
 // The process may read a connection's events after the next connection has taken its tuple.
 struct TranslationHistory {
   struct Translation latest;
   struct Translation earlier;
-  uint64_t changed_ns;  // 0 if there is no earlier one
+  uint64_t changes;  // `earlier` is set after the first, and after the second one has been forgotten
 };
 
 // One process, while it runs one program in one cgroup. Unlike a PID, it is never reused.
@@ -72,9 +77,10 @@ struct Sender {
   struct Listener wire;
   uint16_t socket_port;  // differs from wire.port if the host redirects that port
   uint16_t in_container;
+  uint64_t link;  // the interface to its container
 };
 
-// Reports a sender's first packet.
+// Reports a sender's first packet, and a server's again now and then.
 struct Sighting {
   uint64_t time_ns;
   uint64_t owner;
@@ -84,9 +90,15 @@ struct Sighting {
   char hostname[kNameBytes];
 };
 
+enum SocketUse {
+  kSocketListens,   // for UDP: a flow has begun with a datagram to it
+  kSocketIsBound,   // a UDP socket that could be a listener
+  kSocketAccepted,  // a TCP connection that the process serves
+};
+
 struct HeldSocket {
   struct Listener socket;
-  uint32_t asked;  // for UDP: whether a flow has begun with a datagram to it
+  uint32_t use;
 };
 
 // A question to the program `inspect_process` about a page of a process's open files, and its answer.
@@ -99,8 +111,11 @@ struct Inspection {
   uint32_t file_count;
   uint32_t socket_count;
   uint32_t connection_count;
+  uint32_t unix_listeners;
+  uint32_t child_count;
   uint64_t asker;  // the task of the process that asks
   char command[kCommandBytes];
-  struct HeldSocket sockets[kFilesInPage];  // TCP listeners, and UDP sockets that could be
-  uint32_t connections[kFilesInPage];       // the inode numbers of TCP sockets that were opened by a call
+  struct ProcessId children[kMaxChildren];  // of its main thread, that run other programs in its cgroup
+  struct HeldSocket sockets[kFilesInPage];
+  uint32_t connections[kFilesInPage];  // the inode numbers of TCP sockets that were opened by a call
 };

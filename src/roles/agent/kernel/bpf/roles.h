@@ -5,7 +5,13 @@
 #include "roles/agent/kernel/bpf/owner_types.h"
 #include "roles/agent/kernel/bpf/packet.h"
 
-enum Role { kRoleNone, kRoleClient, kRoleServer };
+enum Role {
+  kRoleNone,
+  kRoleClient,
+  kRoleServer,
+  kRoleEither,  // a UDP socket that takes datagrams from anyone. Resolvers and proxies call from such sockets
+                // too
+};
 
 enum { kDnsPort = 53 };
 
@@ -107,8 +113,7 @@ __noinline int RoleOfSender(struct __sk_buff* skb, const struct Tuple* sent, boo
   if (BPF_CORE_READ(sk, __sk_common.skc_num) != sent->client_port) return kRoleServer;
   // A DNS server answers a query that came just before the agent. Until there is a plan, only the ports tell.
   if (sent->client_port == kDnsPort && sent->server_port != kDnsPort) return kRoleServer;
-  // Resolvers and peers call from such sockets too, so whoever speaks first is the client.
-  return kRoleClient;
+  return kRoleEither;
 }
 
 // For a packet that comes to this host, or that goes into one of its containers. `sent->server` is the
@@ -124,5 +129,5 @@ __noinline int RoleOfReceiver(struct __sk_buff* skb, const struct Tuple* sent, b
   const struct UdpServer server = AsUdpServer(sk);
   const bool yes = true;
   if (!bpf_map_lookup_elem(&udp_servers, &server)) bpf_map_update_elem(&udp_servers, &server, &yes, BPF_ANY);
-  return kRoleServer;
+  return kRoleEither;
 }

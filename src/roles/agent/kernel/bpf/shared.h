@@ -59,6 +59,7 @@ enum EventKind {
   kEventUdp,          // a flow's first datagram in a span, where messages are not recorded
   kEventRelease,      // a held packet has left the line. time_ns: its trial's; detail: microseconds held
   kEventProbe,        // the same for a probe
+  kEventDelivered,    // in this span, a datagram of the flow has passed the host's firewall
 };
 
 // Which end of the connection this host is. Messages are reported once for each end, so never as kSideLocal.
@@ -77,6 +78,7 @@ struct Event {
   uint8_t udp : 1;
   uint8_t before_nat : 1;  // its packet had the host's NAT rules still to pass
   uint8_t extra_turn : 1;  // it only looks like a request: see IsExtraTurn
+  uint8_t doubted : 1;     // its UDP flow may run the other way
   uint32_t turn;  // 1 + its position in its ring. It is written last, and shows that the rest is there
 };
 
@@ -168,10 +170,11 @@ enum FlowPhase { kFlowSynSeen, kFlowSynAnswered, kFlowEstablished };
 struct Flow {
   struct Stream requests;
   struct Stream replies;
-  uint64_t start_ns;    // of its SYN; 0 if that was not seen
-  uint64_t since_us;    // when it was established
-  uint64_t held_at_us;  // of its latest hold
-  uint32_t identity;    // its SYN's sequence number, or its UDP socket's cookie
+  uint64_t start_ns;       // of its SYN; 0 if that was not seen
+  uint64_t since_us;       // when it was established
+  uint64_t held_at_us;     // of its latest hold
+  uint32_t identity;       // its SYN's sequence number, or its UDP socket's cookie
+  uint32_t reported_span;  // the low bits of the last in which its datagrams were said to arrive
   uint32_t round_trip_us;
   uint32_t owner;
   uint32_t rules_version;
@@ -184,6 +187,8 @@ struct Flow {
   struct Pace pace;  // of requests and pushes
   uint16_t hold_us;  // of its latest hold
   uint8_t serves;
+  uint8_t doubted;      // `serves` is a guess
+  uint8_t to_remember;  // `serves` is not yet in the map `udp_roles`
   uint8_t phase;
   uint8_t fins;           // a bit for each end that has sent one
   uint8_t http2;          // it has been seen to exchange pings

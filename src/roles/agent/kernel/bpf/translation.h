@@ -9,6 +9,11 @@
 // From the kernel's connection tracker.
 enum { kTrackingStateBits = 7, kFirstReplyState = 3, kTranslatedBits = 0x30 };
 
+enum {
+  kWayToContainerNs = 1000000,  // a call of the host's own is reported on the bridge, and noted on the veth
+  kWayThroughHostNs = 1000000000,
+};
+
 struct TranslationScratch {
   struct TranslationKey key;
   struct TranslationHistory value;
@@ -17,6 +22,8 @@ struct TranslationScratch {
 DEFINE_MAP(translations, BPF_MAP_TYPE_LRU_HASH, 0, kMaxTranslations, struct TranslationKey,
            struct TranslationHistory);
 DEFINE_MAP(translation_scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct TranslationScratch);
+
+bool has_translations;
 
 RIPPLE_INLINE const struct nf_conn* EntryIn(unsigned long tracking) {
   return (const struct nf_conn*)(tracking & ~(unsigned long)kTrackingStateBits);
@@ -57,35 +64,86 @@ RIPPLE_INLINE unsigned long TrackingOf(struct __sk_buff* skb) {
   return entry && (BPF_CORE_READ(entry, status) & kTranslatedBits) ? tracking : 0;
 }
 
-// On loopback a request has been translated and its reply translated back, so they seem to be of two flows.
-// This gives the reply the request's addresses. Returns whether the connection is translated at all.
-__noinline int MatchLoopbackReply(struct __sk_buff* skb, struct Tuple* sent) {
+// A translated connection's two directions seem to be of two flows where the hook comes after NAT one way and
+// before it the other. On loopback this gives a reply the addresses that its server sent. On a bridge,
+// br_netfilter translates ahead of the ingress hook, and this gives any packet those that it came in with.
+// Returns whether the packet has been translated.
+__noinline int MatchTranslated(struct __sk_buff* skb, struct Tuple* sent, bool ingress) {
   const unsigned long tracking = TrackingOf(skb);
   if (!sent || tracking == 0) return false;
-  if (!IsReply(tracking)) return true;
+  if (!IsReply(tracking) && !ingress) return true;
+  const struct nf_conntrack_tuple* there = &EntryIn(tracking)->tuplehash[0].tuple;
   const struct nf_conntrack_tuple* back = &EntryIn(tracking)->tuplehash[1].tuple;
+  const struct nf_conntrack_tuple* as_sent = IsReply(tracking) ? back : there;
   const bool v4 = skb->protocol == bpf_htons(ETH_P_IP);
-  sent->client_port = ReadSource(back, v4, &sent->client);
-  sent->server_port = ReadDestination(back, v4, &sent->server);
+  sent->client_port = ReadSource(as_sent, v4, &sent->client);
+  sent->server_port = ReadDestination(as_sent, v4, &sent->server);
   return true;
 }
 
-RIPPLE_INLINE void StoreTranslation(struct TranslationScratch* scratch) {
-  const struct Translation* now = &scratch->value.latest;
+RIPPLE_INLINE struct TranslationScratch* GetTranslationScratch(void) {
+  const uint32_t only = 0;
+  return bpf_map_lookup_elem(&translation_scratch, &only);
+}
+
+RIPPLE_INLINE bool SameTranslation(const struct Translation* a, const struct Translation* b) {
+  return SameTuple(&a->original, &b->original) && SameTuple(&a->translated, &b->translated);
+}
+
+RIPPLE_INLINE void ReadTranslation(struct __sk_buff* skb, const struct nf_conn* entry,
+                                   struct Translation* read) {
+  const struct nf_conntrack_tuple* there = &entry->tuplehash[0].tuple;
+  const struct nf_conntrack_tuple* back = &entry->tuplehash[1].tuple;
+  const bool v4 = skb->protocol == bpf_htons(ETH_P_IP);
+  read->original.client_port = ReadSource(there, v4, &read->original.client);
+  read->original.server_port = ReadDestination(there, v4, &read->original.server);
+  read->translated.server_port = ReadSource(back, v4, &read->translated.server);
+  read->translated.client_port = ReadDestination(back, v4, &read->translated.client);
+}
+
+// For a SYN. What was noted for its tuple belongs to an earlier connection, unless this very packet bears it.
+__noinline int EndTranslation(struct __sk_buff* skb, const struct Tuple* sent, uint64_t now_ns) {
+  struct TranslationScratch* scratch = has_translations ? GetTranslationScratch() : 0;
+  if (!scratch || !sent) return 0;
+  scratch->key.tuple = *sent;
+  scratch->key.udp = false;
   struct TranslationHistory* known = bpf_map_lookup_elem(&translations, &scratch->key);
-  scratch->value.changed_ns = 0;
-  if (known && SameTuple(&known->latest.original, &now->original) &&
-      SameTuple(&known->latest.translated, &now->translated)) {
+  if (!known || known->latest.until_ns != 0) return 0;
+  const unsigned long tracking = TrackingOf(skb);
+  if (tracking != 0) ReadTranslation(skb, EntryIn(tracking), &scratch->value.latest);
+  if (tracking == 0 || !SameTranslation(&known->latest, &scratch->value.latest))
+    known->latest.until_ns = now_ns;
+  return 0;
+}
+
+__noinline int StoreTranslation(void) {
+  struct TranslationScratch* scratch = GetTranslationScratch();
+  if (!scratch) return 0;
+  struct Translation* now = &scratch->value.latest;
+  struct TranslationHistory* known = bpf_map_lookup_elem(&translations, &scratch->key);
+  const uint64_t ended_ns = known ? known->latest.until_ns : 0;
+  // The SYN that ended it may have been given the same translation.
+  if (known && SameTranslation(&known->latest, now) &&
+      (ended_ns == 0 || now->seen_ns < ended_ns + kWayThroughHostNs)) {
     if (now->server_link != 0) known->latest.server_link = now->server_link;
-    return;
+    if (ended_ns != 0) known->latest.until_ns = 0;
+    if (scratch->key.udp) known->latest.seen_ns = now->seen_ns;
+    return 0;
   }
+  now->from_ns = now->seen_ns - kWayToContainerNs;
+  scratch->value.changes = 0;
   if (known) {
+    const uint64_t until_ns = ended_ns != 0 ? ended_ns : now->seen_ns;
     scratch->value.earlier = known->latest;
-    scratch->value.changed_ns = bpf_ktime_get_ns();
+    scratch->value.earlier.until_ns = until_ns;
+    scratch->value.changes = known->changes + 1;
+    if (now->from_ns < until_ns) now->from_ns = until_ns;
   }
+  has_translations = true;
   bpf_map_update_elem(&translations, &scratch->key, &scratch->value, BPF_ANY);
   // A full table drops an entry that was never looked up at once, and an unanswered SYN's would be one.
   bpf_map_lookup_elem(&translations, &scratch->key);
+  return 0;
 }
 
 // For a packet that the host is sending or forwarding. The tracker's entry is still on it.
@@ -96,27 +154,21 @@ __noinline int NoteTranslation(struct __sk_buff* skb, bool into_container) {
   const bool reply = IsReply(tracking);
   const bool forwarded = skb->ingress_ifindex != 0;
   if (reply && forwarded && !into_container) return 0;  // its server is in a container, or elsewhere
-  const uint32_t only = 0;
-  struct TranslationScratch* scratch = bpf_map_lookup_elem(&translation_scratch, &only);
+  struct TranslationScratch* scratch = GetTranslationScratch();
   if (!scratch) return 0;
 
-  const struct nf_conntrack_tuple* there = &entry->tuplehash[0].tuple;
-  const struct nf_conntrack_tuple* back = &entry->tuplehash[1].tuple;
-  const uint8_t protocol = BPF_CORE_READ(there, dst.protonum);
+  const uint8_t protocol = BPF_CORE_READ(&entry->tuplehash[0].tuple, dst.protonum);
   if (protocol != IPPROTO_TCP && protocol != IPPROTO_UDP) return 0;
-  const bool v4 = skb->protocol == bpf_htons(ETH_P_IP);
   struct Translation* now = &scratch->value.latest;
-  now->original.client_port = ReadSource(there, v4, &now->original.client);
-  now->original.server_port = ReadDestination(there, v4, &now->original.server);
-  now->translated.server_port = ReadSource(back, v4, &now->translated.server);
-  now->translated.client_port = ReadDestination(back, v4, &now->translated.client);
+  ReadTranslation(skb, entry, now);
+  now->seen_ns = bpf_ktime_get_ns();
   now->forwarded = forwarded;
   now->server_link = into_container && !reply ? skb->ifindex : 0;
 
   scratch->key.udp = protocol == IPPROTO_UDP;
   scratch->key.tuple = now->original;
-  StoreTranslation(scratch);
+  StoreTranslation();
   scratch->key.tuple = now->translated;
-  if (now->server_link != 0) StoreTranslation(scratch);
+  if (now->server_link != 0) StoreTranslation();
   return 0;
 }

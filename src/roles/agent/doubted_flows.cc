@@ -1,0 +1,57 @@
+#include "roles/agent/doubted_flows.h"
+
+#include <algorithm>
+
+#include "plumbing/base/kernel_clocks.h"
+#include "roles/agent/kernel/wire_address.h"
+
+namespace ripplemap {
+namespace {
+
+// An end is taken for the server alone if the other has broken this many times as much silence.
+constexpr int kClearRatio = 3;
+
+Endpoints Turned(const Endpoints& ends) {
+  return {ends.server, ends.client, ends.server_port, ends.client_port};
+}
+
+}  // namespace
+
+void DoubtedFlows::Add(const Event& event, SpanId span) {
+  const bool outbound = event.side == kSideOutbound;
+  Flow& flow = flows_[outbound ? FromWire(event.tuple) : Turned(FromWire(event.tuple))];
+  Counts& counts = flow.spans[span];
+  if (event.kind == kEventDelivered) {
+    counts.delivered = true;
+    return;
+  }
+  const Sender sender = outbound == (event.kind == kEventRequest) ? kHere : kThere;
+  ++counts.datagrams[sender];
+  counts.delivered |= sender == kHere || event.before_nat == 0;
+  if (event.detail != 0) flow.owner_id = event.detail;
+  const Micros time = std::max(flow.last, static_cast<Micros>(event.time_ns / kNanosPerMicro));
+  if (flow.last != 0) flow.silence_broken[sender] += time - flow.last;
+  flow.last = time;
+}
+
+DoubtedFlows::Span DoubtedFlows::Take(SpanId span) {
+  Span taken;
+  // A flow that is still in doubt has no long silence, so it has datagrams in every span.
+  std::erase_if(flows_, [](const auto& entry) { return entry.second.spans.empty(); });
+  for (auto& [ends, flow] : flows_) {
+    const Counts counts = flow.spans[span];
+    flow.spans.erase(flow.spans.begin(), flow.spans.upper_bound(span));
+    const auto [here, there] = flow.silence_broken;
+    if (here + there < kShortestLife) {
+      taken.left_out += counts.datagrams[kHere] + counts.datagrams[kThere];
+      continue;
+    }
+    if (counts.datagrams[kHere] != 0 && here * kClearRatio >= there)
+      taken.calls.push_back({.ends = ends, .count = counts.datagrams[kHere], .owner_id = flow.owner_id});
+    if (counts.datagrams[kThere] != 0 && there * kClearRatio >= here && counts.delivered)
+      taken.calls.push_back({.ends = Turned(ends), .inbound = true, .count = counts.datagrams[kThere]});
+  }
+  return taken;
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "formats/records/batch.h"
+#include "roles/agent/kernel/bpf/shared.h"
+
+namespace ripplemap {
+
+// UDP flows that were under way when the agent started, between sockets that could each be the server.
+// Nothing shows for sure which datagrams are the requests, so these flows are counted and never tested.
+//
+// A server answers promptly and a client pauses, so the end that breaks most of the silence is listed as the
+// client. If neither clearly does, both are. Not thread-safe.
+class DoubtedFlows {
+ public:
+  // A flow must have lasted this long to be listed.
+  static constexpr Micros kShortestLife = 2 * kSecond;
+
+  struct Calls {
+    Endpoints ends;
+    bool inbound = false;
+    uint32_t count = 0;
+    uint32_t owner_id = 0;  // of this host's end, if an event has told
+  };
+  struct Span {
+    std::vector<Calls> calls;
+    uint64_t left_out = 0;  // datagrams
+  };
+
+  // For a request, a reply or a delivery that is marked as doubted.
+  void Add(const Event& event, SpanId span);
+  // Spans must be taken in order.
+  Span Take(SpanId span);
+
+ private:
+  enum Sender : uint8_t { kHere, kThere };
+  struct Counts {
+    std::array<uint32_t, 2> datagrams{};  // by Sender
+    bool delivered = false;
+  };
+  struct Flow {
+    Micros last = 0;
+    std::array<Micros, 2> silence_broken{};  // by Sender
+    uint32_t owner_id = 0;
+    std::map<SpanId, Counts> spans;
+  };
+
+  std::map<Endpoints, Flow> flows_;  // with this host's end as the client
+};
+
+}  // namespace ripplemap

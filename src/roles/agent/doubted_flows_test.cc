@@ -1,0 +1,55 @@
+#include "roles/agent/doubted_flows.h"
+
+#include <gmock/gmock.h>
+
+#include "plumbing/base/kernel_clocks.h"
+
+namespace ripplemap {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// The kernel has taken port 5060 here for a client of port 5070 there.
+DoubtedFlows::Span TakeTurns(Micros before_leaving, Micros before_arriving, Micros duration = 4 * kSecond) {
+  DoubtedFlows flows;
+  const auto add = [&](Micros time, EventKind kind) {
+    flows.Add({.time_ns = static_cast<uint64_t>(time * kNanosPerMicro),
+               .tuple = {.client_port = 5060, .server_port = 5070},
+               .kind = static_cast<uint8_t>(kind),
+               .side = kSideOutbound},
+              0);
+  };
+  for (Micros time = 1; time < duration; time += before_leaving + before_arriving) {
+    add(time, kEventRequest);
+    add(time + before_arriving, kEventReply);
+  }
+  return flows.Take(0);
+}
+
+std::vector<uint16_t> ServersIn(const DoubtedFlows::Span& span) {
+  std::vector<uint16_t> ports;
+  for (const DoubtedFlows::Calls& calls : span.calls) {
+    EXPECT_EQ(calls.inbound, calls.ends.server_port == 5060);
+    ports.push_back(calls.ends.server_port);
+  }
+  return ports;
+}
+
+TEST(DoubtedFlows, TheEndThatPausesIsTheClientWhicheverSpokeFirst) {
+  EXPECT_THAT(ServersIn(TakeTurns(20000, 500)), ElementsAre(5070));
+  EXPECT_THAT(ServersIn(TakeTurns(500, 20000)), ElementsAre(5060));
+}
+
+TEST(DoubtedFlows, BothAreIfNeitherIsClearlyQuicker) {
+  EXPECT_THAT(ServersIn(TakeTurns(10000, 15000)), ElementsAre(5070, 5060));
+}
+
+TEST(DoubtedFlows, AShortFlowIsCountedAsLost) {
+  const DoubtedFlows::Span span = TakeTurns(20000, 500, /*duration=*/2);
+  EXPECT_THAT(span.calls, IsEmpty());
+  EXPECT_EQ(span.left_out, 2);
+}
+
+}  // namespace
+}  // namespace ripplemap
