@@ -7,6 +7,7 @@ find_package(fmt REQUIRED)
 find_package(absl REQUIRED)
 pkg_check_modules(grpc REQUIRED IMPORTED_TARGET GLOBAL grpc++)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 find_program(GRPC_PLUGIN grpc_cpp_plugin REQUIRED)
 add_custom_target(sanitized_tests)  # the unit tests and the fuzzers
 

@@ -4,6 +4,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 
+#include <atomic>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <boost/beast/core.hpp>
@@ -29,6 +30,7 @@ constexpr uint32_t kLongestHeader = 16 << 10;
 constexpr uint64_t kLongestBody = 1024;
 // Bounds what the two limits above leave out: a chunk's extensions, and trailers.
 constexpr size_t kLongestUnparsed = 2 * size_t{kLongestHeader};
+constexpr size_t kSmallAnswer = 64 << 10;
 constexpr std::chrono::seconds kHandshakeTime(10);
 constexpr std::chrono::seconds kIdleTime(60);
 constexpr std::chrono::minutes kSendingTime(5);
@@ -58,7 +60,9 @@ HttpRequest Decode(const http::request<http::string_body>& message) {
 
 struct Workers {
   HttpServer::Handler handler;
-  std::function<uint64_t()> counter;
+  HttpOptions options;
+  // Bytes of answers. Connections may outlive the workers.
+  std::shared_ptr<std::atomic<size_t>> unsent = std::make_shared<std::atomic<size_t>>(0);
   asio::thread_pool reading;
   asio::thread_pool changing;
 };
@@ -82,6 +86,8 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   explicit Connection(Workers& workers, StreamArguments&&... arguments)
       : workers_(workers), stream_(std::forward<StreamArguments>(arguments)...) {}
 
+  ~Connection() { DropAnswer(); }
+
   void Start() {
     if constexpr (std::is_same_v<Stream, beast::tcp_stream>) {
       Read();
@@ -102,12 +108,29 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   }
 
   void Read() {
-    response_ = {};
+    DropAnswer();
     parser_.emplace();
     parser_->header_limit(kLongestHeader);
     parser_->body_limit(kLongestBody);
     Wire().expires_after(kIdleTime);
-    http::async_read(stream_, buffer_, *parser_, Then(&Connection::Dispatch));
+    http::async_read(stream_, buffer_, *parser_, [self = this->shared_from_this()](ErrorCode error, size_t) {
+      if (!error) self->Dispatch();
+      if (error == http::error::header_limit) self->Refuse(431, "header or address", kLongestHeader);
+      if (error == http::error::body_limit) self->Refuse(413, "body", kLongestBody);
+    });
+  }
+
+  void Refuse(int status, const char* part, size_t limit) {
+    Encode(workers_.options.refusal(status, fmt::format("the request's {} is over {} bytes", part, limit)));
+    response_.version(11);
+    response_.keep_alive(false);
+    Write();
+  }
+
+  void DropAnswer() {
+    *unsent_ -= response_.body().size();
+    response_ = {};
+    response_.body().shrink_to_fit();
   }
 
   void Dispatch() {
@@ -127,16 +150,19 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   }
 
   void Encode(HttpResponse answer) {
+    if (answer.body.size() > kSmallAnswer && *unsent_ > workers_.options.most_unsent)
+      answer = workers_.options.refusal(503, "too many large answers are still being sent; ask again");
     response_.version(parser_->get().version());
     response_.keep_alive(parser_->get().keep_alive());
     response_.result(answer.status);
     for (const auto& [name, value] : answer.headers) response_.set(name, value);
     response_.content_length(answer.body.size());
     if (parser_->get().method() != http::verb::head) response_.body() = std::move(answer.body);
+    *unsent_ += response_.body().size();
   }
 
   void Write() {
-    counter_before_ = workers_.counter();
+    counter_before_ = workers_.options.counter();
     Wire().expires_after(kSendingTime);
     http::async_write(stream_, response_,
                       Then(response_.keep_alive() ? &Connection::Read : &Connection::End));
@@ -150,7 +176,8 @@ class Connection : public std::enable_shared_from_this<Connection<Stream>> {
   }
 
   Workers& workers_;
-  uint64_t counter_before_ = workers_.counter();
+  const std::shared_ptr<std::atomic<size_t>> unsent_ = workers_.unsent;
+  uint64_t counter_before_ = workers_.options.counter();
   Stream stream_;
   beast::flat_buffer buffer_{kLongestUnparsed};
   std::optional<http::request_parser<http::string_body>> parser_;
@@ -186,7 +213,7 @@ class HttpServer::Impl {
   Impl(const HttpOptions& options, Handler handler)
       : tls_(MakeTlsContext(options.tls)),
         workers_{.handler = std::move(handler),
-                 .counter = options.counter,
+                 .options = options,
                  .reading = asio::thread_pool(options.reading_threads),
                  .changing = asio::thread_pool(options.changing_threads)},
         acceptor_(options.listen) {

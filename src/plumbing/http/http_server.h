@@ -37,6 +37,11 @@ struct HttpOptions {
   size_t reading_threads = 1;
   size_t changing_threads = 1;
   std::function<uint64_t()> counter = [] { return 0; };
+  // Large answers are refused while slow readers leave this many bytes unsent.
+  size_t most_unsent = size_t{256} << 20;
+  // Words the server's own refusals.
+  std::function<HttpResponse(int status, const std::string& why)> refusal =
+      [](int status, const std::string& why) { return HttpResponse{.status = status, .body = why + "\n"}; };
 };
 
 // One thread waits on all connections, so an idle one costs only its memory. A pool of threads answers GET

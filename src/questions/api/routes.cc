@@ -95,6 +95,11 @@ pb::Settings ChangeUnlessLate(Control& control, const Arguments& in, const pb::S
   }
 }
 
+uint32_t NewestVersionOf(Control& control) {
+  const pb::VersionList list = control.ListVersions(kNewestVersion, 1);
+  return list.versions().empty() ? 0 : list.versions(0).version();
+}
+
 void RequireNoOlder(uint32_t newest, const Arguments& in) {
   if (newest >= in.Number("min_version", 0)) return;
   throw Unavailable("this server's newest version is {}, older than one that you have seen", newest);
@@ -121,11 +126,12 @@ class RouteTable {
                                                   control.GetHistory(in.Text("from"), in.Text("to"))));
         });
     Ask("diff", "What changed from another version to this one.",
-        {Required("since", "The other version.", kNumber), kRows, kFormat}, pb::Diff::descriptor(),
-        [graphs = graphs_](const Arguments& in, const Graph& graph) {
-          if (in.Number("since", 0) == kNewestVersion) throw NotFound("since: there is no version 0");
-          return JsonOrCsv(in, query::FindDiff(*graphs->Get(in.Number("since", 0)), graph,
-                                               in.Number("limit", kDefaultRows)));
+        {Required("since", "The other version. 0 is the empty map.", kNumber), kRows, kFormat},
+        pb::Diff::descriptor(), [graphs = graphs_](const Arguments& in, const Graph& graph) {
+          const uint32_t since = in.Number("since", 0);
+          const auto before =
+              since == 0 ? std::make_shared<const Graph>(std::make_shared<pb::Map>()) : graphs->Get(since);
+          return JsonOrCsv(in, query::FindDiff(*before, graph, in.Number("limit", kDefaultRows)));
         });
     Ask("coverage", "How much is proved, what is not, and what more time won't prove.", {kRows, kFormat},
         pb::Coverage::descriptor(), [](const Arguments& in, const Graph& graph) {
@@ -238,11 +244,16 @@ class RouteTable {
            const google::protobuf::Descriptor* answer,
            const std::function<Reply(const Arguments&, const Graph&)>& reply) {
     parameters.insert(parameters.end(), {kVersion, kMinVersion});
-    const auto handle = [graphs = graphs_, reply](const Arguments& in) {
+    const auto handle = [graphs = graphs_, &control = control_, reply](const Arguments& in) {
       const uint32_t wanted = in.Number("version", kNewestVersion);
-      const auto graph = graphs->Get(wanted);
-      if (wanted == kNewestVersion) RequireNoOlder(graph->map().version(), in);
-      return reply(in, *graph);
+      try {
+        const auto graph = graphs->Get(wanted);
+        if (wanted == kNewestVersion) RequireNoOlder(graph->map().version(), in);
+        return reply(in, *graph);
+      } catch (const NotFound&) {  // which a server that is behind can't tell
+        if (in.Has("min_version")) RequireNoOlder(NewestVersionOf(control), in);
+        throw;
+      }
     };
     routes_.push_back({"/api/v1/" + name, std::move(summary), std::move(parameters), answer, handle});
   }

@@ -88,12 +88,14 @@ class Server::Impl {
         options_(Checked(std::move(options))),
         routes_(MakeRoutes(control, options_.live)),
         files_(PublicFiles(routes_)),
-        http_({.listen = options_.listen,
-               .tls = options_.tls,
-               .reading_threads = kReadingThreads,
-               .changing_threads = kChangingThreads,
-               .counter = [this] { return revision_.load(); }},
-              [this](const HttpRequest& request) { return ResponseOf(request, Answer(request)); }),
+        http_(
+            {.listen = options_.listen,
+             .tls = options_.tls,
+             .reading_threads = kReadingThreads,
+             .changing_threads = kChangingThreads,
+             .counter = [this] { return revision_.load(); },
+             .refusal = [](int status, const std::string& why) { return ResponseOf({}, Fail(status, why)); }},
+            [this](const HttpRequest& request) { return ResponseOf(request, Answer(request)); }),
         url_(fmt::format("{}://{}", options_.tls ? "https" : "http",
                          Endpoint{options_.listen.host, http_.port()}.ToString())) {
     if (options_.live) watcher_.emplace(kRevisionPoll, [this](const std::stop_token&) { NoteRevision(); });

@@ -1,6 +1,7 @@
 #include "questions/api/server.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <httplib.h>
 
 #include <csignal>
@@ -174,6 +175,16 @@ TEST_F(ServerTest, APauseThatWaitedInTheNetworkUndoesNoLaterResume) {
   EXPECT_FALSE(control_.paused);
 }
 
+using KnownIssue = ServerTest;
+
+// A proxy that ends TLS passes an old request on over a new connection.
+TEST_F(KnownIssue, APauseThatWaitedInAProxyUndoesNoLaterResume) {
+  const auto sent_earlier = [&] { Ask("/api/v1/pause", kOperator, "POST"); };
+  ResumeElsewhere();
+  sent_earlier();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(control_.paused), "paused");
+}
+
 TEST_F(ServerTest, APauseAfterAResumeNeedsNoRevision) {
   ResumeElsewhere();
   client_.set_keep_alive(true);
@@ -207,7 +218,18 @@ TEST_F(ServerTest, RefusesToGoBack) {
   EXPECT_EQ(Ask("/api/v1/map?min_version=7").status, 200);
   EXPECT_EQ(Ask("/api/v1/map?min_version=8").status, 503);
   EXPECT_EQ(Ask("/api/v1/versions?min_version=8").status, 503);
-  EXPECT_EQ(Ask("/api/v1/diff?since=0").status, 404);
+  EXPECT_EQ(Ask("/api/v1/map?version=8&min_version=8").status, 503);
+  EXPECT_EQ(Ask("/api/v1/map?version=8&min_version=7").status, 404);
+}
+
+TEST_F(ServerTest, ADiffSinceZeroListsEveryEdge) {
+  EXPECT_GT(json::parse(Ask("/api/v1/diff?since=0").body)["change_count"], 0);
+}
+
+TEST_F(ServerTest, ALongRequestIsToldWhyItFails) {
+  const httplib::Response answer = Ask("/api/v1/search?q=" + std::string(17'000, 'a'));
+  EXPECT_EQ(answer.status, 431);
+  EXPECT_THAT(json::parse(answer.body)["error"], HasSubstr("over 16384 bytes"));
 }
 
 TEST_F(ServerTest, ThePublishedDescriptionIsCurrent) {

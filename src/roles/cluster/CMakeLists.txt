@@ -1,1 +1,1 @@
-ripple_library(cluster DEPS catalog_file config etcd_member cluster_proto PkgConfig::metrics_http)
+ripple_library(cluster DEPS catalog_file config etcd_member cluster_proto PkgConfig::httplib)

@@ -215,6 +215,23 @@ TEST_F(Controllers, ACommandIsRefusedOnlyIfItsOwnSubjectHasChanged) {
   EXPECT_EQ(client->GetCatalog().version(), 1);
 }
 
+TEST_F(Controllers, APausePassesAStuckController) {
+  struct Stuck final : pb::Controller::Service {
+    grpc::Status GetSettings(grpc::ServerContext* context, const google::protobuf::Empty*,
+                             pb::Settings*) override {
+      given = context->deadline() - std::chrono::system_clock::now();
+      while (!context->IsCancelled()) SleepFor(10 * kMillisecond);
+      return grpc::Status::CANCELLED;
+    }
+    std::atomic<std::chrono::nanoseconds> given{};
+  } stuck;
+  const RpcServer server("127.0.0.1:0", authority_.Issue({Role::kController, config_.controllers(0).name()}),
+                         {&stuck});
+  config_.mutable_controllers(0)->set_address(server.address());
+  EXPECT_TRUE(Client(Role::kOperator)->ChangeSettings(Pause()).policy().paused());
+  EXPECT_LT(stuck.given.load(), std::chrono::seconds(5));
+}
+
 TEST_F(Controllers, ALeaderWithoutEtcdIsNotShownAsLeading) {
   const auto shown = [&] {
     return std::ranges::any_of(running_, [](const auto& running) {

@@ -1,0 +1,21 @@
+# Catalogs were misread in silence
+
+State: fixed
+
+**Found by** an independent tester of the inputs (a model). Each case exited with 0.
+
+| what was written | what was read | cause |
+| --- | --- | --- |
+| `25 587`, as the guide says | port 25587 | A space was also taken to group thousands, and no-break spaces had been made plain before ports were parsed |
+| One open quote, in CSV or YAML | The rest of the file as one label | libcsv ran without its strict flags. yaml-cpp accepts an open quote if white space ends the file |
+| A column `#tags` | labels | Titles were compared without their punctuation |
+| `catalog show --format csv` | Lost tags, a Cyrillic key read as the column `label`, one instance's port on all | Nothing checked that rows can say it |
+
+**Fix.** A no-break space between digits is kept, so a spreadsheet's `11 211` is one port and a typed `25 587` is two. What people could mean either way (`22,443`, `8 443`) is refused. CSV is parsed strictly first;
+a file with a stray quote is still read if no cell can have swallowed another, so `5" disk` works as before. YAML is checked without its last white space. CSV output is read back, and refused unless it says the same.
+
+Looking for the same mistake found that `8,001 8,002` gave ports 8, 1 and 2. The property test then found that a label named `<<` came back from YAML as a merge.
+
+**Tests.** `CatalogFile.TellsTwoPortsFromGroupedThousands`, `AnOpenQuoteSwallowsNothing`, `SkipsAHashColumnWhateverItsTitle`, `ConvertingChangesNothingOrIsRefused`.
+
+**Cost.** Writing CSV also parses it. Two slips that make a valid file together, with one quote opening a cell and another ending a later row, can't be told from a note of several lines.

@@ -1,0 +1,12 @@
+# A pause without a revision, held back in a proxy, undoes a later resume
+
+State: open
+
+**Found by** a reading of the API's documents.
+
+**Cause.** The API dates a pause by its connection: it can't have been sent before the handshake or the previous answer. A proxy that ends TLS may keep a request for any time, and then open a new connection.
+
+**Why it stays.** Such a request is byte for byte a fresh one, on a fresh connection, so no server can tell them apart. The only cure is to refuse every pause that names no revision. That would break
+0.3.0's scripts for the emergency stop, to prevent an error on the safe side. A pause that does name a revision, in its address or its body, is refused only if someone has resumed since, so naming one costs nothing.
+
+**Test.** `KnownIssue.APauseThatWaitedInAProxyUndoesNoLaterResume`, in the API's tests.

@@ -1,0 +1,12 @@
+# Renaming an exempt service ended its exemption
+
+State: fixed
+
+**Found by** an independent tester (a model), once.
+
+**Cause.** Budgets are kept by name, and to the catalog a rename is one service retired and another added.
+
+**Fix.** When a catalog is applied, a service that takes over a host's port or program from one with a smaller budget inherits that budget, in the same write. This also covers a split. A port that is given to
+an unrelated service can't be told from a rename, so that service is spared too, which is the safe error; `status` lists it, and `budget NAME full` ends it.
+
+**Test.** `CarryBudgets.ARenamedServiceStaysExempt`.
