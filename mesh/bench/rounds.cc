@@ -151,6 +151,11 @@ class RoundsRun {
     request.set_catalog_version(catalog_.data().version());
     request.set_briefing_serial(briefing_serial_);
     request.set_clock_us(SystemClock().Now());
+    for (const pb::DividedReport& report : request.reports()) {
+      pb::SyncRequest::Held& held = *request.add_held();
+      held.set_host(report.host());
+      held.set_read_for_us(kMinute);
+    }
     pb::SyncReply reply;
     leader_.Call([&](const auto& channel, auto* context) {
       return pb::Leader::Stub(channel).Sync(context, request, &reply);

@@ -40,13 +40,18 @@ std::vector<std::string> Summarize(const Status& status) {
   return lines;
 }
 
+std::string StateOf(const Status::Site& site) {
+  if (site.running_unknown()) return "unknown";
+  return site.running() ? "running" : "paused";
+}
+
 report::Report Describe(const Status& status) {
   report::Table problems{"Problems", {"what", "why"}};
   for (const Status::Problem& problem : status.problems())
     problems.rows.push_back({problem.subject(), problem.reason()});
   report::Table sites{"Sites", {"site", "experiments", "collectors", "agents"}};
   for (const Status::Site& site : status.sites()) {
-    sites.rows.push_back({site.name(), site.running() ? "running" : "paused",
+    sites.rows.push_back({site.name(), StateOf(site),
                           fmt::format("{} of {}{}", site.collectors_reachable(), site.collectors(),
                                       site.one_machine() ? " (one-machine trial)" : ""),
                           fmt::format("{} of {}", site.hosts_reporting(), site.hosts())});

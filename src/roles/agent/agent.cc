@@ -236,6 +236,7 @@ class Agent {
   void ReportHealth() {
     pb::AgentHealth health;
     health.set_boot(recorder_.boot());
+    health.set_inject_only(!record_flows_);
     health.set_marking(why_not_marking_.empty());
     health.set_why_not_marking(why_not_marking_);
     health.set_refused(governor_.verdict().state == HoldGovernor::State::kTooLate);

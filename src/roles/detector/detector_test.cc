@@ -7,6 +7,7 @@
 
 #include "formats/records/seal_time.h"
 #include "roles/controller/leader/dispatcher.h"
+#include "roles/controller/leader/plan_board.h"
 #include "roles/controller/testing/fakes.h"
 #include "roles/detector/scanner.h"
 
@@ -49,6 +50,7 @@ struct ScriptedSite final : Site {
     EXPECT_EQ(listing.StateOf(span, catalog.host(host).name()), SpanState::kComplete);
     if (unreadable.contains({catalog.host(host).name(), span})) throw Error("no copy can be read");
     ++reads;
+    on_read();
     if (host == 0) catalog_versions.push_back(catalog.data().version());
     return {
         .host = host,
@@ -66,6 +68,7 @@ struct ScriptedSite final : Site {
   const Clock& clock;
   std::vector<std::string> hosts;
   bool down = false;
+  std::function<void()> on_read = [] {};
   size_t connections = 0;
   Micros sealed_after = kSealGrace;
   std::set<std::pair<std::string, SpanId>> unsealed, lossy, unreadable;
@@ -77,7 +80,8 @@ struct ScriptedSite final : Site {
 class Detecting : public testing::Test {
  protected:
   struct Detector {
-    Detector(const Sites& sites, const Clock& clock) : scanner(sites, workload, clock, metrics, [] {}) {}
+    Detector(const Sites& sites, const Clock& clock)
+        : workload(clock), scanner(sites, workload, clock, metrics, [] {}) {}
     Metrics metrics;
     Workload workload;
     Scanner scanner;
@@ -120,7 +124,7 @@ class Detecting : public testing::Test {
         if (!leader_up_) continue;
         pb::SyncRequest request = detector.workload.MakeRequest();
         request.set_clock_us(clock_.Now());
-        detector.workload.TakeReply(leader_->Sync(name, std::move(request)), clock_.Now());
+        detector.workload.TakeReply(leader_->Sync(name, std::move(request)));
       }
       leader_->Rebalance();
       for (const pb::DividedReport& report : leader_->TakeReports())
@@ -263,6 +267,53 @@ TEST_F(Detecting, ABacklogIsReadWithTheCatalogOfItsTime) {
   leader_->SetCatalog(std::make_shared<const Catalog>(after), {before});
   RunThrough(4);
   EXPECT_THAT(site("east").catalog_versions, ElementsAre(7, 7, 7, 8, 8));
+}
+
+TEST_F(Detecting, HoldsStopWhereRecordsCannotBeReadThoughTheDetectorLives) {
+  RunThrough(2);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre());
+  site("east").unreadable = {{"h0", kStart + 3}, {"h0", kStart + 4}, {"h0", kStart + 5}};
+  RunThrough(5);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre(0));
+  EXPECT_THAT(leader_->UnreadHosts("west"), ElementsAre());
+  EXPECT_EQ(detectors_.at("d1").metrics.Problems()["records"], "no copy can be read");
+  site("east").unreadable.clear();
+  RunThrough(6);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre());
+}
+
+TEST_F(Detecting, HoldsOutlastOneIncompleteSpanButNotTwo) {
+  site("east").lossy = {{"h0", kStart + 2}, {"h0", kStart + 3}};
+  RunThrough(3, kSealGrace + kSealSpread);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre());
+  RunThrough(3, kSealGrace + kSealSpread + 3 * kSecond);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre(0));
+}
+
+TEST_F(Detecting, ANewLeaderAllowsNoHoldUntilADetectorVouches) {
+  RunThrough(2, 3 * kSecond);
+  ChangeLeader();
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre(0));
+  RunThrough(2, 3 * kSecond + 1);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre());
+}
+
+TEST_F(Detecting, HoldsStopInTimeForThePlansToGetOutWithinFiveSeconds) {
+  RunThrough(2);
+  clock_.Advance(5 * kSecond - controller::PlanBoard::kFreshness);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre(0));
+  EXPECT_FALSE(leader_->HasDetectors());
+}
+
+TEST_F(Detecting, LagGrowsWhileAReadIsStuck) {
+  RunThrough(1);
+  Micros lag = 0;
+  site("east").on_read = [&] {
+    clock_.Advance(kMinute);
+    lag = detectors_.at("d1").scanner.lag();
+  };
+  RunThrough(2);
+  EXPECT_GE(lag, kMinute);
 }
 
 }  // namespace

@@ -13,6 +13,13 @@ namespace {
 constexpr size_t kAnalysisThreads = 16;
 constexpr size_t kShortestBacklog = 3;
 
+// Long enough to pass over one incomplete span. Flow exporters report in bursts, up to a minute or so apart.
+Micros ReadFor(const HostSpanCopies& copies) {
+  constexpr Micros kWithAgent = 2 * kSpanLength + 2 * kSecond;
+  constexpr Micros kWithExporter = 90 * kSecond;
+  return copies.flows()->source == Source::kAgent ? kWithAgent : kWithExporter;
+}
+
 }  // namespace
 
 Pass::Pass(const Sites& sites, Workload& workload, Workload::View view, SpanId newest, Metrics& metrics)
@@ -58,6 +65,7 @@ void Pass::AddWindows(const std::string& name, Site& site, std::vector<Workload:
 void Pass::FindWork(Host& host) {
   const Window& window = windows_[host.window];
   host.stopped = !window.listing;
+  host.failure = window.failure;
   if (!window.listing) return;
   for (SpanId span = FirstWanted(host.cursor); span < window.end; ++span) {
     if (window.listing->StateOf(span, catalog_->host(host.cursor.host).name()) != SpanState::kComplete)
@@ -79,6 +87,11 @@ SpanId Pass::OldestOwed() const {
     if (host.complete.size() >= kShortestBacklog) oldest = std::min(oldest, host.complete.front());
   }
   return oldest;
+}
+
+std::string Pass::Failure() const {
+  const auto failed = std::ranges::find_if(hosts_, [](const Host& host) { return !host.failure.empty(); });
+  return failed == hosts_.end() ? "" : failed->failure;
 }
 
 // A site that doesn't answer is left out, which costs power and biases nothing.
@@ -117,10 +130,12 @@ void Pass::AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_tr
     records.reply_trials = std::move(reply_trials);
     const size_t count = RequestCount(records);
     workload_.Finish(host.cursor,
-                     host.cursor.analyzer->Analyze(*job->catalog, *job->briefing, std::move(records)), count);
+                     host.cursor.analyzer->Analyze(*job->catalog, *job->briefing, std::move(records)), count,
+                     ReadFor(window.listing->host_spans.at({span, catalog_->host(host.cursor.host).name()})));
     records_.Increment(static_cast<double>(count));
   } catch (const Error& error) {
     failures_.Increment();
+    host.failure = error.what();
     LogWarning("a complete span was not analysed",
                {{"host", catalog_->host(host.cursor.host).name()}, {"span", span}, {"error", error.what()}});
     host.stopped = span > LiveFrom();

@@ -28,6 +28,8 @@ class Pass {
   // The first span of the longest backlog, or the newest span if no host has one.
   SpanId OldestOwed() const;
   void Analyze(SpanId span);
+  // Why some host's records could not be listed or read, or "".
+  std::string Failure() const;
   // Returns whether another pass should follow at once.
   bool Finish();
 
@@ -37,6 +39,7 @@ class Pass {
     size_t window = 0;
     std::vector<SpanId> complete;
     bool stopped = false;  // at a span that the next pass must try again
+    std::string failure;
   };
 
   SpanId LiveFrom() const { return newest_ + 1 - kWindowSpans; }

@@ -31,6 +31,7 @@ class Detector {
  public:
   explicit Detector(const Node& node)
       : node_(node),
+        place_(OwnPlace(node.config.detectors(), node.config.name())),
         controllers_(node.config.controllers(), node.credentials, /*patience=*/0),
         sites_(DialSites(node)),
         watches_(WatchSites(node)),
@@ -59,7 +60,11 @@ class Detector {
     try {
       pb::SyncRequest request = workload_.MakeRequest();
       request.set_site(node_.config.site());
+      request.set_machine(place_.machine);
+      request.set_kernel(place_.kernel);
       request.set_lag_s(static_cast<double>(scanner_.lag()) / kSecond);
+      node_.metrics.Gauge("detector_lag_seconds", "From a span's end until its reports were ready")
+          .Set(request.lag_s());
       for (const auto& [site, watch] : watches_) {
         if (const std::string why = watch.problem(); !why.empty())
           (*request.mutable_unreadable_sites())[site] = why;
@@ -76,7 +81,7 @@ class Detector {
       clock_.correction = reply.clock_correction_us();
       node_.metrics.SetProblem(
           "clock", clock_.correction == 0 ? "" : fmt::format("{} s off", -clock_.correction / kSecond));
-      workload_.TakeReply(std::move(reply), clock_.Now());
+      workload_.TakeReply(std::move(reply));
     } catch (const Error& error) {
       problem = error.what();
     }
@@ -86,11 +91,12 @@ class Detector {
   }
 
   const Node& node_;
+  const Place place_;
   CorrectedClock clock_;
   Failover controllers_;
   const detector::Sites sites_;
   const std::map<std::string, detector::SiteWatch> watches_;
-  detector::Workload workload_;
+  detector::Workload workload_{clock_};
   detector::Scanner scanner_;
   bool has_leader_ = false;
   Repeater sync_thread_;

@@ -40,7 +40,15 @@ bool Scanner::IsSealedEverywhere(SpanId span) const {
   return any;
 }
 
+Micros Scanner::lag() const { return std::max<Micros>(lag_, clock_.Steady() - busy_since_); }
+
 void Scanner::Step(const std::stop_token& stop) {
+  busy_since_ = clock_.Steady();
+  Scan(stop);
+  busy_since_ = kIdle;
+}
+
+void Scanner::Scan(const std::stop_token& stop) {
   const Micros now = clock_.Now();
   SpanId newest = SpanOf(now - kSealGrace - kSealSpread) - 1;
   if (newest != scanned_ && now - SpanStart(newest + 1) < kLongestWait && !IsSealedEverywhere(newest))
@@ -58,12 +66,12 @@ void Scanner::Step(const std::stop_token& stop) {
     if (stop.stop_requested()) return;
     pass.Analyze(span);
     if (span == owed) lag_ = clock_.Now() - SpanStart(span + 1);
+    busy_since_ = clock_.Steady();
     on_reports_();
   }
   if (owed == newest) lag_ = clock_.Now() - SpanStart(newest + 1);
   behind_ = pass.Finish();
-  metrics_.Gauge("detector_lag_seconds", "From a span's end until its reports were ready")
-      .Set(static_cast<double>(lag_) / kSecond);
+  metrics_.SetProblem("records", pass.Failure());
 }
 
 }  // namespace ripplemap::detector

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <limits>
 #include <stop_token>
 
 #include "formats/records/seal_time.h"
@@ -25,10 +26,14 @@ class Scanner {
   // Does what is due; call it about ten times a second.
   void Step(const std::stop_token& stop = {});
 
-  // From the end of the oldest span that the last pass owed until its reports were ready.
-  Micros lag() const { return lag_; }
+  // From the end of the oldest span that the last pass owed until its reports were ready, or how long
+  // the step at hand has been stuck on one span, if that is more.
+  Micros lag() const;
 
  private:
+  static constexpr Micros kIdle = std::numeric_limits<Micros>::max();
+
+  void Scan(const std::stop_token& stop);
   bool IsSealedEverywhere(SpanId span) const;
 
   const Sites& sites_;
@@ -39,6 +44,7 @@ class Scanner {
   SpanId scanned_ = -1;
   bool behind_ = false;
   std::atomic<Micros> lag_ = 0;
+  std::atomic<Micros> busy_since_ = kIdle;  // by the steady clock
 };
 
 }  // namespace ripplemap::detector

@@ -18,11 +18,14 @@ SiteWatch::SiteWatch(const std::string& site, CollectorSet collectors, Metrics& 
       metrics_(metrics),
       thread_(kPause, [this](const std::stop_token&) { Look(); }) {}
 
-// Every record is on two collectors, so one may be missing.
+// Every record is on two machines, so one may be missing.
 void SiteWatch::Look() {
-  const std::vector<CollectorStatus> all = collectors_.Collectors();
+  pb::StateRequest request;
+  request.set_padded(true);
+  const std::vector<CollectorStatus> all = collectors_.Collectors(request);
   const size_t reached = std::ranges::count(all, "", &CollectorStatus::error);
-  const bool enough = reached > 0 && reached + 1 >= all.size();
+  const auto missing = [](const CollectorStatus& collector) { return !collector.error.empty(); };
+  const bool enough = reached > 0 && CountMachines(all, missing) <= 1;
   metrics_.SetProblem(part_,
                       enough ? "" : fmt::format("reaches {} of its {} collectors", reached, all.size()));
 }

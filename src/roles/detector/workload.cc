@@ -49,6 +49,7 @@ pb::SyncRequest Workload::MakeRequest() const {
   for (const auto& [id, host] : hosts_) {
     pb::SyncRequest::Held& held = *request.add_held();
     held.set_host(id);
+    held.set_read_for_us(std::max<Micros>(host.read_until - clock_.Steady(), 0));
     if (host.records_per_s) held.set_records_per_s(*host.records_per_s);
     for (const pb::HostReport& report : host.reports) {
       if (report.span() <= host.received || bytes >= kReportBytesPerRequest) continue;
@@ -58,12 +59,12 @@ pb::SyncRequest Workload::MakeRequest() const {
   return request;
 }
 
-void Workload::TakeReply(pb::SyncReply reply, Micros now) {
+void Workload::TakeReply(pb::SyncReply reply) {
   std::shared_ptr<const CatalogTimeline> timeline;
   if (reply.has_catalog()) {
     std::vector<pb::Catalog> catalogs(reply.earlier_catalogs().begin(), reply.earlier_catalogs().end());
     catalogs.push_back(std::move(*reply.mutable_catalog()));
-    timeline = std::make_shared<const CatalogTimeline>(std::move(catalogs), now);
+    timeline = std::make_shared<const CatalogTimeline>(std::move(catalogs), clock_.Now());
   }
   std::vector<pb::Briefing> briefings;
   for (const std::string& bytes : reply.briefings()) briefings.push_back(JoinBriefings(bytes));
@@ -107,13 +108,14 @@ std::optional<Workload::Job> Workload::Begin(const Cursor& cursor, SpanId span) 
   return Job{host.briefing, timeline_->At(span, cursor.host)};
 }
 
-void Workload::Finish(const Cursor& cursor, pb::HostReport report, size_t records) {
+void Workload::Finish(const Cursor& cursor, pb::HostReport report, size_t records, Micros read_for) {
   const std::scoped_lock lock(mutex_);
   const auto found = hosts_.find(cursor.host);
   if (found == hosts_.end() || found->second.analyzer != cursor.analyzer) return;
   Host& host = found->second;
   const double rate = static_cast<double>(records) * kSecond / kSpanLength;
   host.records_per_s = std::lerp(host.records_per_s.value_or(rate), rate, kNewestLoadWeight);
+  host.read_until = clock_.Steady() + read_for;
   host.next = std::max(host.next, report.span() + 1);
   host.reports.push_back(std::move(report));
 }

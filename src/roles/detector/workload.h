@@ -10,6 +10,7 @@
 
 #include "engine/analyzer/host_analyzer.h"
 #include "engine/catalog/timeline.h"
+#include "plumbing/base/clock.h"
 #include "proto/leader.pb.h"
 
 namespace ripplemap::detector {
@@ -37,15 +38,19 @@ class Workload {
     std::vector<Cursor> cursors;
   };
 
+  // `clock` must outlive the workload.
+  explicit Workload(const Clock& clock) : clock_(clock) {}
+
   // The two halves of one exchange with the leader. A request that gets no reply is simply dropped.
   pb::SyncRequest MakeRequest() const;
-  void TakeReply(pb::SyncReply reply, Micros now);
+  void TakeReply(pb::SyncReply reply);
 
   View view() const;
   // Nothing if the cursor is void, or the host is past `span` or has too many reports waiting.
   std::optional<Job> Begin(const Cursor& cursor, SpanId span) const;
   // Both are ignored if the cursor is void.
-  void Finish(const Cursor& cursor, pb::HostReport report, size_t records);
+  // The host's holds may go on for `read_for`, by when its next complete span is due.
+  void Finish(const Cursor& cursor, pb::HostReport report, size_t records, Micros read_for);
   void NoteSearched(const Cursor& cursor, SpanId end);
   void ForgetSearches();
 
@@ -59,11 +64,13 @@ class Workload {
     SpanId forgotten = -1;  // the last span whose report this detector could not send again
     std::deque<pb::HostReport> reports;
     std::optional<double> records_per_s;
+    Micros read_until = 0;  // by the steady clock
 
     void Follow(const pb::SyncReply::Assignment& assignment);
     bool Backlogged() const;
   };
 
+  const Clock& clock_;
   mutable std::mutex mutex_;
   uint64_t term_ = 0;
   uint32_t shards_ = 1;

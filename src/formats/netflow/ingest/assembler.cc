@@ -292,6 +292,19 @@ void Assembler::Advance(Micros now) {
   }
 }
 
+std::vector<std::string> Assembler::ExportedHosts(Micros now) const {
+  std::vector<std::string> names;
+  if (eras_.empty()) return names;
+  const Placement& placement = eras_.back().placement;
+  const auto sending = [&](size_t exporter) { return exporters_[exporter].IsSending(now); };
+  for (HostId id = 0; id < placement.catalog().host_count(); ++id) {
+    const std::vector<size_t>& watchers = placement.WatchersOf(id);
+    if (!watchers.empty() && std::ranges::all_of(watchers, sending))
+      names.push_back(placement.catalog().host(id).name());
+  }
+  return names;
+}
+
 void Assembler::Maintain(Micros now) {
   orienter_.Decide(now, [&](const Orienter::Waiting& waiting, Initiator initiator) {
     AddOriented(waiting.exporter, waiting.flow, initiator, now);

@@ -39,6 +39,9 @@ class Assembler {
   // Call many times a second. Seals spans that are due, but few enough at a time that messages don't pile up.
   void Advance(Micros now);
 
+  // The names of the hosts that have exporters, all of which are sending.
+  std::vector<std::string> ExportedHosts(Micros now) const;
+
  private:
   struct Host {
     SpanId first_open = 0;

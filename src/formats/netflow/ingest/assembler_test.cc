@@ -321,5 +321,12 @@ TEST_F(Assembly, AnAddressMeansTheHostThatHadItWhenTheFlowStarted) {
   EXPECT_EQ(Sealed("b", kSpan).flows[0].start, kT + kSecond);
 }
 
+TEST_F(Assembly, AHostCountsAsExportedOnlyWhileAllItsExportersAreSending) {
+  EXPECT_EQ(assembler_->ExportedHosts(now_), (std::vector<std::string>{"a", "b"}));
+  now_ += kMinute;
+  for (const size_t exporter : {0, 2}) Send(exporter, {{.start = now_}});
+  EXPECT_EQ(assembler_->ExportedHosts(now_), std::vector<std::string>{"a"});
+}
+
 }  // namespace
 }  // namespace ripplemap::netflow

@@ -163,6 +163,11 @@ Progress Exporter::ProgressOf(SpanId span, Micros now) const {
   return all_past ? Progress::kWhole : Progress::kWaiting;
 }
 
+bool Exporter::IsSending(Micros now) const {
+  return std::ranges::any_of(
+      streams_, [&](const auto& stream) { return now - stream.second.heard <= delay_ + kSpanLength; });
+}
+
 std::string Exporter::Problem(Micros now) const {
   if (streams_.empty()) return now - watched_since_ > kLongestSilence ? "it is silent" : "";
   if (break_cause_ != kNewStream && now - last_break_ < delay_)

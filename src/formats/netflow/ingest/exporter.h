@@ -44,6 +44,9 @@ class Exporter {
   // Whole once every stream has run unbroken from before the span until `delay` after it.
   Progress ProgressOf(SpanId span, Micros now) const;
 
+  // Whether it has sent anything within the time in which traffic on its hosts would show.
+  bool IsSending(Micros now) const;
+
   // Call about once a second: forgets silent streams, saves the templates, and updates the metrics.
   void Maintain(Micros now);
 

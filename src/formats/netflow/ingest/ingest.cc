@@ -35,6 +35,11 @@ void Ingest::SetCatalog(std::shared_ptr<const Catalog> catalog) {
   new_catalog_ = std::move(catalog);
 }
 
+std::vector<std::string> Ingest::ExportedHosts() {
+  const std::scoped_lock lock(mutex_);
+  return exported_hosts_;
+}
+
 void Ingest::Run(const std::stop_token& stop) {
   Arrivals arrivals;
   while (SleepFor(kRoundPeriod, stop)) {
@@ -50,6 +55,8 @@ void Ingest::Run(const std::stop_token& stop) {
     assembler_.Advance(now);
     for (std::string& batch : sealed_) sink_(std::move(batch));
     sealed_.clear();
+    const std::scoped_lock lock(mutex_);
+    exported_hosts_ = assembler_.ExportedHosts(now);
   }
 }
 

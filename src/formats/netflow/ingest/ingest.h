@@ -19,8 +19,10 @@ class Ingest {
   Ingest(const pb::FlowExports& config, const std::filesystem::path& folder, const Clock& clock,
          Metrics& metrics, PieceWriter::Sink sink);
 
-  // Any thread may call it.
+  // Any thread may call these two.
   void SetCatalog(std::shared_ptr<const Catalog> catalog);
+  // As in Assembler.
+  std::vector<std::string> ExportedHosts();
 
  private:
   void Run(const std::stop_token& stop);
@@ -30,6 +32,7 @@ class Ingest {
   std::vector<std::string> sealed_;  // handed on together, so that they share calls and syncs
   std::mutex mutex_;
   std::shared_ptr<const Catalog> new_catalog_;  // guarded by mutex_
+  std::vector<std::string> exported_hosts_;     // likewise
   Assembler assembler_;
   Receiver receiver_;
   std::jthread thread_;

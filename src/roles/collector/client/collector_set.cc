@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "plumbing/base/endpoint.h"
 #include "plumbing/rpc/rpc.h"
+#include "roles/collector/client/places.h"
 
 namespace ripplemap {
 namespace {
@@ -14,11 +14,6 @@ namespace {
 // When a site's collectors restart, all its agents queue for handshakes. If they gave up and began again
 // sooner than the queue drains, none would ever finish. Uplinks notice silence sooner by themselves.
 constexpr Micros kAgentPatience = 14 * kSecond;
-
-std::string MachineOf(const pb::Peer& peer) {
-  if (!peer.machine().empty()) return peer.machine();
-  return Endpoint::Parse(peer.address()).value_or(Endpoint{peer.address()}).host;
-}
 
 }  // namespace
 
@@ -32,11 +27,6 @@ std::map<std::string, CollectorSet> DialCollectors(const pb::Config& config, con
          .machine = MachineOf(peer)});
   }
   return sites;
-}
-
-bool OnOneMachine(const CollectorSet& collectors) {
-  return std::ranges::adjacent_find(collectors, std::not_equal_to(), &CollectorLink::machine) ==
-         collectors.end();
 }
 
 std::vector<size_t> RankCollectors(const CollectorSet& collectors, const std::string& host) {

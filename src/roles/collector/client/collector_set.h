@@ -27,8 +27,6 @@ using CollectorSet = std::vector<CollectorLink>;
 // The config's collectors, by site.
 std::map<std::string, CollectorSet> DialCollectors(const pb::Config& config, const Credentials& credentials);
 
-bool OnOneMachine(const CollectorSet& collectors);
-
 // The positions in `collectors` in the order in which `host`'s batches should try them. Every process
 // computes the same order, and adding a collector moves only its share of the hosts. Every machine comes once
 // before any comes twice.

@@ -41,6 +41,7 @@ Fleet::Fleet(CollectorSet collectors) {
   for (CollectorLink& link : collectors) {
     Member& member = members_.emplace_back();
     member.name = std::move(link.name);
+    member.machine = std::move(link.machine);
     member.patience = link.patience;
     member.stub = pb::Collector::NewStub(link.channel);
   }

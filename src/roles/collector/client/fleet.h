@@ -34,6 +34,7 @@ class Fleet {
   ~Fleet();
 
   const std::string& name(size_t position) const { return members_[position].name; }
+  const std::string& machine(size_t position) const { return members_[position].machine; }
   CollectorClocks& clocks() { return clocks_; }
 
   // Returns an answer for each collector. Silent ones are asked too, but not waited for unless all are
@@ -48,6 +49,7 @@ class Fleet {
  private:
   struct Member {
     std::string name;
+    std::string machine;
     std::unique_ptr<pb::Collector::Stub> stub;
     Micros patience = 0;
     std::atomic<bool> silent = false;

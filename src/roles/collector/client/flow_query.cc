@@ -36,8 +36,8 @@ class SiteQuery {
   SiteQuery(const std::string& site, const CollectorSet& collectors, const FlowQuery& query,
             const Visitor& visit, FlowQueryReport& report)
       : site_(site),
-        collectors_(collectors),
         client_(collectors),
+        collectors_(client_.Collectors()),
         query_(query),
         visit_(visit),
         report_(report) {}
@@ -71,7 +71,7 @@ class SiteQuery {
     SpanId first = kMaxSpan;
     SpanId end = 0;
     std::vector<std::string> unreachable, catching_up;
-    for (const CollectorStatus& collector : client_.Collectors()) {
+    for (const CollectorStatus& collector : collectors_) {
       if (!collector.state.caught_up())
         (collector.error.empty() ? catching_up : unreachable).push_back(collector.name);
       if (collector.state.end_span() == 0) continue;
@@ -86,11 +86,12 @@ class SiteQuery {
   }
 
   void CheckWhole(const std::vector<std::string>& unreachable, const std::vector<std::string>& catching_up) {
-    CollectorSet absent = collectors_;
-    std::erase_if(absent, [&](const CollectorLink& link) {
-      return std::ranges::count(unreachable, link.name) + std::ranges::count(catching_up, link.name) == 0;
-    });
-    if (absent.size() < 2 || (OnOneMachine(absent) && !OnOneMachine(collectors_))) return;
+    const auto absent = [&](const CollectorStatus& collector) {
+      return std::ranges::count(unreachable, collector.name) +
+                 std::ranges::count(catching_up, collector.name) >
+             0;
+    };
+    if (CountMachines(collectors_, absent) < 2) return;
     Doubt(fmt::format("records may be missing: collectors out of reach: [{}]; catching up: [{}]",
                       fmt::join(unreachable, ", "), fmt::join(catching_up, ", ")));
   }
@@ -126,8 +127,8 @@ class SiteQuery {
   }
 
   const std::string& site_;
-  const CollectorSet& collectors_;
   SiteClient client_;
+  const std::vector<CollectorStatus> collectors_;
   const FlowQuery& query_;
   const Visitor& visit_;
   FlowQueryReport& report_;

@@ -76,6 +76,18 @@ auto AskWithDeadlines(Fleet& fleet, Fleet::Method<Request, pb::PlanPushReply> me
 
 }  // namespace
 
+size_t CountMachines(std::span<const CollectorStatus> site,
+                     const std::function<bool(const CollectorStatus&)>& counts) {
+  std::vector<Place> places;
+  for (const CollectorStatus& collector : site) places.push_back(collector.place);
+  const std::vector<size_t> numbers = NumberMachines(places);
+  std::set<size_t> machines;
+  for (size_t i = 0; i < site.size(); ++i) {
+    if (counts(site[i])) machines.insert(numbers[i]);
+  }
+  return machines.size();
+}
+
 SiteClient::SiteClient(CollectorSet collectors) : fleet_(std::make_unique<Fleet>(std::move(collectors))) {}
 
 SiteClient::~SiteClient() = default;
@@ -174,12 +186,17 @@ std::vector<pb::AgentState> SiteClient::Agents() {
   return agents;
 }
 
-std::vector<CollectorStatus> SiteClient::Collectors() {
+std::vector<CollectorStatus> SiteClient::Collectors(const pb::StateRequest& request) {
   std::vector<CollectorStatus> statuses;
-  for (auto& answer : fleet_->AskAll(&Stub::AsyncGetState, pb::StateRequest())) {
+  for (auto& answer : fleet_->AskAll(&Stub::AsyncGetState, request)) {
     std::string error = answer.status.error_message();
     if (!answer.status.ok() && error.empty()) error = "the call failed";
-    statuses.push_back({fleet_->name(statuses.size()), std::move(error), std::move(answer.reply)});
+    Place place{.machine = fleet_->machine(statuses.size()),
+                .kernel = answer.reply.one_machine() ? "" : answer.reply.kernel()};
+    statuses.push_back({.name = fleet_->name(statuses.size()),
+                        .error = std::move(error),
+                        .state = std::move(answer.reply),
+                        .place = std::move(place)});
   }
   return statuses;
 }

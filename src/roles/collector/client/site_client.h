@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -14,6 +15,7 @@
 #include "proto/collector.pb.h"
 #include "roles/collector/client/collector_set.h"
 #include "roles/collector/client/listing.h"
+#include "roles/collector/client/places.h"
 
 namespace ripplemap {
 
@@ -23,7 +25,12 @@ struct CollectorStatus {
   std::string name;
   std::string error;  // why it didn't answer; empty if it did
   pb::CollectorState state;
+  Place place;  // without the kernel if the whole site is on it
 };
+
+// On how many machines are those of a site's collectors that `counts` accepts.
+size_t CountMachines(std::span<const CollectorStatus> site,
+                     const std::function<bool(const CollectorStatus&)>& counts);
 
 // One site's collectors, as detectors, controllers and operators use them. Thread-safe. Every call blocks,
 // asks the collectors in parallel, and gives up on a silent one after its link's patience. Once a collector
@@ -65,7 +72,7 @@ class SiteClient {
   std::vector<pb::AgentState> Agents();
 
   // In the order given to the constructor.
-  std::vector<CollectorStatus> Collectors();
+  std::vector<CollectorStatus> Collectors(const pb::StateRequest& request = {});
 
  private:
   std::unique_ptr<Fleet> fleet_;

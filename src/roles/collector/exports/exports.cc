@@ -30,7 +30,8 @@ void FollowCatalog(const Node& node, netflow::Ingest& ingest) {
 
 }  // namespace
 
-void ServeFlowExports(const Node& node, const Outbox::Append& append) {
+void ServeFlowExports(const Node& node, const Outbox::Append& append,
+                      const std::function<void(std::vector<std::string>)>& on_hosts) {
   const auto outbox = std::make_shared<Outbox>(append, kMaxUnstoredBytes, node.metrics);
   std::optional<netflow::Ingest> ingest;
   try {
@@ -41,7 +42,10 @@ void ServeFlowExports(const Node& node, const Outbox::Append& append) {
     throw Error("collector.flow_exports.{}", error.what());
   }
   const std::jthread retries([&](const std::stop_token& stop) {
-    while (SleepFor(kRetryPeriod, stop)) outbox->RetryFailed();
+    while (SleepFor(kRetryPeriod, stop)) {
+      outbox->RetryFailed();
+      on_hosts(ingest->ExportedHosts());
+    }
   });
   FollowCatalog(node, *ingest);
 }

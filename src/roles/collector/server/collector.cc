@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <utility>
 
-#include "plumbing/base/file.h"
 #include "plumbing/base/stop_signal.h"
 #include "roles/collector/exports/exports.h"
 
 namespace ripplemap {
 namespace {
+
+constexpr size_t kPaddingBytes = 9000;  // fills a jumbo frame
 
 const CollectorSet& CheckPeers(const CollectorSet& peers) {
   if (peers.empty()) throw Error("collectors: a site needs at least two, as each record is stored twice");
@@ -23,9 +24,8 @@ Collector::Options OptionsFrom(const Node& node) {
   if (std::ranges::count(options.peers, config.name(), &CollectorLink::name) != 1) {
     throw Error("collectors: the list must have \"{}\" once, in site \"{}\"", config.name(), config.site());
   }
-  const auto self = std::ranges::find(options.peers, config.name(), &CollectorLink::name);
-  options.place = {.machine = self->machine, .kernel = ReadFile("/proc/sys/kernel/random/boot_id")};
-  options.peers.erase(self);
+  options.place = OwnPlace(config.collectors(), config.name());
+  options.peers.erase(std::ranges::find(options.peers, config.name(), &CollectorLink::name));
   const pb::CollectorConfig& own = config.collector();
   if (own.retention_minutes() > 0) options.retention = own.retention_minutes() * kMinute;
   if (own.restore_after_seconds() > 0) options.restore_after = own.restore_after_seconds() * kSecond;
@@ -49,7 +49,7 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
             clock.Steady()),
       restorer_(store_, options.peers, peers_, view_, ledger_),
       service_(store_, ledger_, plans_, agents_,
-               {.state = [this] { return State(); },
+               {.state = [this](const pb::StateRequest& request) { return State(request); },
                 .caught_up = [this] { return CaughtUp(); },
                 .on_plans = [this] { writes_->RelayPlans(); }}),
       server_(options.listen, credentials, {&service_}, [&](grpc::ServerBuilder& builder) {
@@ -87,8 +87,18 @@ void Collector::Append(std::string batch, const Done& done) {
   writes_->Write(batches, done);
 }
 
-pb::CollectorState Collector::State() const {
+void Collector::SetExportedHosts(std::vector<std::string> hosts) {
+  const std::scoped_lock lock(mutex_);
+  exported_hosts_ = std::move(hosts);
+}
+
+pb::CollectorState Collector::State(const pb::StateRequest& request) const {
   pb::CollectorState state;
+  if (request.padded()) state.mutable_padding()->resize(kPaddingBytes);
+  if (request.with_exported_hosts()) {
+    const std::scoped_lock lock(mutex_);
+    state.mutable_exported_hosts()->Assign(exported_hosts_.begin(), exported_hosts_.end());
+  }
   state.set_name(name_);
   state.set_disk(store_.disk_id());
   state.set_epoch(store_.epoch());
@@ -140,8 +150,9 @@ void RunCollector(const Node& node) {
   Collector collector(options, node.credentials, *disk, SystemClock(), node.metrics);
   node.Started();
   if (!node.config.collector().has_flow_exports()) return WaitForStop(node.stop);
-  ServeFlowExports(node,
-                   [&](std::string batch, const Done& done) { collector.Append(std::move(batch), done); });
+  ServeFlowExports(
+      node, [&](std::string batch, const Done& done) { collector.Append(std::move(batch), done); },
+      [&](std::vector<std::string> hosts) { collector.SetExportedHosts(std::move(hosts)); });
 }
 
 }  // namespace ripplemap

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "plumbing/base/clock.h"
 #include "plumbing/node/node.h"
@@ -18,7 +20,7 @@ class Collector {
   struct Options {
     std::string name;
     std::string listen;
-    Machines::Own place;
+    Place place;
     CollectorSet peers;  // the site's other collectors
     Micros retention = kDay;
     // A peer that is silent for this long counts as lost, and its copies are made again elsewhere.
@@ -36,7 +38,10 @@ class Collector {
   // batch.
   void Append(std::string batch, const Done& done);
 
-  pb::CollectorState State() const;
+  // Whose flow exports this process is taking.
+  void SetExportedHosts(std::vector<std::string> hosts);
+
+  pb::CollectorState State(const pb::StateRequest& request = {}) const;
 
  private:
   bool CaughtUp() const { return view_.RestoredFor(store_.epoch()); }
@@ -46,6 +51,8 @@ class Collector {
   const std::string kernel_;
   const Clock& clock_;
   Metrics& metrics_;
+  mutable std::mutex mutex_;
+  std::vector<std::string> exported_hosts_;  // guarded by mutex_
   BatchStore store_;
   SpanLedger ledger_;
   PlanBoard plans_;

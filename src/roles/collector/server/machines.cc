@@ -19,22 +19,34 @@ void WarnOfTrial() {
 
 }  // namespace
 
-Machines::Machines(Own own, const CollectorSet& peers, Disk& disk) : own_(std::move(own)), disk_(disk) {
+Machines::Machines(Place own, const CollectorSet& peers, Disk& disk) : disk_(disk) {
   for (const CollectorLink& peer : peers) {
-    peers_.push_back({.machine = peer.machine});
-    one_name_ &= peer.machine == own_.machine;
+    places_.push_back({.machine = peer.machine});
+    one_name_ &= peer.machine == own.machine;
     layout_ = XXH64(peer.machine.data(), peer.machine.size(), layout_);
   }
+  places_.push_back(std::move(own));
   one_kernel_ = !one_name_ && LoadNumber(disk, kOneKernelFile) == layout_;
   if (all_on_one()) WarnOfTrial();
+  Renumber();
+}
+
+void Machines::Renumber() {
+  std::vector<Place> places = places_;
+  if (one_kernel_) {
+    for (Place& place : places) place.kernel.clear();
+  }
+  numbers_ = NumberMachines(places);
 }
 
 void Machines::Note(size_t peer, const std::string& kernel) {
-  peers_[peer].heard = true;
-  peers_[peer].same_kernel = kernel == own_.kernel;
+  if (std::exchange(places_[peer].kernel, kernel) == kernel || one_name_) return;
+  const auto on_own_kernel = [this](const Place& place) { return place.kernel == places_.back().kernel; };
   const bool one_kernel =
-      peers_[peer].same_kernel && (one_kernel_ || std::ranges::all_of(peers_, &Peer::same_kernel));
-  if (one_name_ || std::exchange(one_kernel_, one_kernel) == one_kernel) return;
+      on_own_kernel(places_[peer]) && (one_kernel_ || std::ranges::all_of(places_, on_own_kernel));
+  const bool changed = std::exchange(one_kernel_, one_kernel) != one_kernel;
+  Renumber();
+  if (!changed) return;
   if (one_kernel) WarnOfTrial();
   try {
     SaveNumber(disk_, kOneKernelFile, one_kernel ? layout_ : 0);
@@ -44,9 +56,7 @@ void Machines::Note(size_t peer, const std::string& kernel) {
 }
 
 bool Machines::Apart(size_t peer) const {
-  if (one_name_) return true;
-  const Peer& other = peers_[peer];
-  return other.machine != own_.machine && (one_kernel_ || (other.heard && !other.same_kernel));
+  return NumberOf(peer) != own_number() && (all_on_one() || !places_[peer].kernel.empty());
 }
 
 }  // namespace ripplemap

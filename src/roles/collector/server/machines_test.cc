@@ -4,7 +4,7 @@
 namespace ripplemap {
 namespace {
 
-using Places = std::vector<Machines::Own>;
+using Places = std::vector<Place>;
 
 // Collectors 0 and 1 share a machine.
 class SharedMachine : public testing::TestWithParam<Places> {
@@ -47,7 +47,7 @@ INSTANTIATE_TEST_SUITE_P(ByConfigOrByKernel, SharedMachine,
 
 TEST(Machines, OneKernelIsATrialOnlyOnceEveryPeerHasShownIt) {
   MemoryDisk disk;
-  const Machines::Own own{.machine = "a", .kernel = "1"};
+  const Place own{.machine = "a", .kernel = "1"};
   const CollectorSet peers = {{.machine = "a"}, {.machine = "b"}, {.machine = "c"}};
   Machines machines(own, peers, disk);
   machines.Note(0, "1");
@@ -104,6 +104,31 @@ TEST_F(LostCopies, EvenACollectorWithNoCopyCountsThem) {
 }
 
 TEST_F(LostCopies, TheAgentsKnowWhenEveryDiskIsLost) { ExpectQueriesToFailAfterErasing({0, 1, 2}); }
+
+// Its first peer is on its own machine.
+class SharedClock : public testing::Test {
+ protected:
+  void Hear(Micros neighbour, Micros other) {
+    std::vector<CollectorStatus> peers(2);
+    peers[0].state.set_kernel("1");
+    peers[0].state.set_now(neighbour);
+    peers[1].state.set_kernel("2");
+    peers[1].state.set_now(other);
+    view_.Update(peers, 0);
+  }
+
+  MemoryDisk disk_;
+  PeerView view_{"own", 1, Machines({"a", "1"}, {{.machine = "b"}, {.machine = "c"}}, disk_), kSecond, 0};
+};
+
+TEST_F(SharedClock, OneMachineWithTwoCollectorsCannotHastenTheTime) {
+  Hear(kDay, 0);
+  EXPECT_EQ(view_.AgreedTime(kDay), 0);
+  Hear(0, kDay);
+  EXPECT_EQ(view_.AgreedTime(0), 0);
+  Hear(kDay, kDay);
+  EXPECT_EQ(view_.AgreedTime(kDay), kDay);
+}
 
 }  // namespace
 }  // namespace ripplemap

@@ -10,6 +10,12 @@ namespace {
 
 constexpr Micros kAloneAfter = 2 * kSecond;
 
+std::optional<Micros> ReachedByTwo(std::span<const Vote> votes) {
+  const std::vector<Micros> values = OnePerMachine(votes);
+  if (values.size() < 2) return std::nullopt;
+  return values[values.size() - 2];
+}
+
 }  // namespace
 
 PeerView::PeerView(std::string own_name, uint64_t own_disk, Machines machines, Micros gone_after, Micros now)
@@ -92,12 +98,11 @@ bool PeerView::RestoredFor(uint64_t epoch) const {
 
 Micros PeerView::AgreedTime(Micros own_clock) const {
   const std::scoped_lock lock(mutex_);
-  std::vector<Micros> clocks = {0, own_clock};
-  for (const Peer& peer : peers_) {
-    if (peer.answering) clocks.push_back(peer.state.now());
+  std::vector<Vote> votes = {{machines_.own_number(), own_clock}};
+  for (size_t i = 0; i < peers_.size(); ++i) {
+    if (peers_[i].answering) votes.push_back({machines_.NumberOf(i), peers_[i].state.now()});
   }
-  std::ranges::sort(clocks, std::greater());
-  return clocks[1];
+  return ReachedByTwo(votes).value_or(0);
 }
 
 }  // namespace ripplemap

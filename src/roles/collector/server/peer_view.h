@@ -37,8 +37,8 @@ class PeerView {
   // Every peer has restored what this collector may have lost before `epoch` began.
   bool RestoredFor(uint64_t epoch) const;
 
-  // The latest time of day that two clocks in the site have reached, or 0 if no peer answered last time. So
-  // one wrong clock can neither hasten it nor hold it back.
+  // The latest time of day that two of the site's machines have reached, or 0 if no other answered last time.
+  // So one wrong clock can neither hasten it nor hold it back.
   Micros AgreedTime(Micros own_clock) const;
 
  private:

@@ -30,10 +30,10 @@ CollectorService::CollectorService(BatchStore& store, const SpanLedger& ledger, 
                                    AgentTable& agents, Hooks hooks)
     : store_(store), ledger_(ledger), plans_(plans), agents_(agents), hooks_(std::move(hooks)) {}
 
-grpc::Status CollectorService::GetState(grpc::ServerContext* context, const pb::StateRequest*,
+grpc::Status CollectorService::GetState(grpc::ServerContext* context, const pb::StateRequest* request,
                                         pb::CollectorState* reply) {
   return Serve(*context, kStateReaders, [&] {
-    *reply = hooks_.state();
+    *reply = hooks_.state(*request);
     reply->set_fence(plans_.fence());
   });
 }

@@ -17,7 +17,7 @@ class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
                                    pb::Collector::WithAsyncMethod_Store<pb::Collector::Service>> {
  public:
   struct Hooks {
-    std::function<pb::CollectorState()> state;
+    std::function<pb::CollectorState(const pb::StateRequest&)> state;
     std::function<bool()> caught_up;
     std::function<void()> on_plans;
   };

@@ -31,8 +31,7 @@ class TestSite {
   explicit TestSite(const Authority& authority, size_t collectors = 3, const std::string& site = "site");
 
   // With one collector in each place.
-  TestSite(const Authority& authority, const std::vector<Machines::Own>& places,
-           const std::string& site = "site");
+  TestSite(const Authority& authority, const std::vector<Place>& places, const std::string& site = "site");
 
   // Adds the collectors to a node's config.
   void Describe(pb::Config& config) const;
@@ -50,7 +49,7 @@ class TestSite {
  private:
   struct Member {
     pb::Peer peer;
-    Machines::Own place;
+    Place place;
     MemoryDisk disk;
     SkewedClock clock;
     std::unique_ptr<Metrics> metrics;

@@ -15,7 +15,6 @@ namespace {
 
 // What a host costs a detector apart from its records, in records a second.
 constexpr double kIdleHostLoad = 100;
-constexpr Micros kClockTolerance = 10 * kSecond;
 // A report from further ahead comes from a wrong clock, and would shut out all of its host's later ones.
 constexpr Micros kFurthestAhead = 10 * kMinute;
 constexpr size_t kBriefingBytesPerReply = 16 * kMebibyte;
@@ -38,11 +37,9 @@ Dispatcher::Dispatcher(const Clock& clock, uint64_t term, uint64_t lineage,
 
 pb::SyncReply Dispatcher::Sync(const std::string& detector, pb::SyncRequest request) {
   const std::scoped_lock lock(mutex_);
-  const Micros clock_ahead = request.clock_us() - clock_.Steady();
-  Detector heard{.site = request.site(),
-                 .heard_at = clock_.Steady(),
-                 .lag_s = request.lag_s(),
-                 .clock_ahead = clock_ahead};
+  const Micros correction = clocks_.NoteDetector(
+      detector, {.machine = request.machine(), .kernel = request.kernel()}, request.clock_us());
+  Detector heard{.site = request.site(), .heard_at = clock_.Steady(), .lag_s = request.lag_s()};
   Detector& known = detectors_[detector];
   for (const auto& [site, reason] : request.unreadable_sites()) {
     const auto before = known.outages.find(site);
@@ -58,7 +55,7 @@ pb::SyncReply Dispatcher::Sync(const std::string& detector, pb::SyncRequest requ
   reply.set_term(term_);
   reply.set_shards(shards_);
   reply.set_lineage(lineage_);
-  reply.set_clock_correction_us(CorrectionFor(clock_ahead));
+  reply.set_clock_correction_us(correction);
   if (!same_term || request.catalog_version() != catalog_->data().version()) {
     *reply.mutable_catalog() = catalog_->data();
     reply.mutable_earlier_catalogs()->Assign(earlier_catalogs_.begin(), earlier_catalogs_.end());
@@ -75,36 +72,22 @@ pb::SyncReply Dispatcher::Sync(const std::string& detector, pb::SyncRequest requ
   return reply;
 }
 
-// Of two clocks, neither can be outvoted.
-Micros Dispatcher::CorrectionFor(Micros clock_ahead) const {
-  std::vector<Micros> clocks = {clock_.Now() - clock_.Steady()};
-  for (const auto& [name, detector] : detectors_) clocks.push_back(detector.clock_ahead);
-  std::ranges::sort(clocks);
-  const Micros median = std::clamp(clock_ahead, clocks[(clocks.size() - 1) / 2], clocks[clocks.size() / 2]);
-  return std::abs(median - clock_ahead) > kClockTolerance ? median - clock_ahead : 0;
-}
-
-Micros Dispatcher::AgreedTime() const { return clock_.Now() + CorrectionFor(clock_.Now() - clock_.Steady()); }
-
-Micros Dispatcher::Now() const {
-  const std::scoped_lock lock(mutex_);
-  return AgreedTime();
-}
-
 void Dispatcher::NoteHeld(const std::string& detector, const pb::SyncRequest& request) {
   for (const pb::SyncRequest::Held& held : request.held()) {
     if (held.host() >= hosts_.size() || catalog_->host(held.host()).retired()) continue;
     Host& host = hosts_[held.host()];
     if (host.detector.empty()) Assign(host, detector);
-    if (host.detector == detector && held.has_records_per_s() && std::isfinite(held.records_per_s())) {
+    if (host.detector != detector) continue;
+    host.read_until =
+        std::max(host.read_until, clock_.Steady() + std::min(held.read_for_us(), kFurthestAhead));
+    if (held.has_records_per_s() && std::isfinite(held.records_per_s()))
       host.records_per_s = std::max(0.0, held.records_per_s());
-    }
   }
 }
 
 void Dispatcher::Receive(const std::string& detector, pb::SyncRequest& request) {
   if (reports_.size() >= kWaitingReportsPerHost * hosts_.size()) return;
-  const SpanId last_believed = SpanOf(AgreedTime() + kFurthestAhead);
+  const SpanId last_believed = SpanOf(Now() + kFurthestAhead);
   for (pb::DividedReport& report : *request.mutable_reports()) {
     if (report.host() >= hosts_.size() || report.span() > last_believed) continue;
     if (std::cmp_not_equal(report.shares().sizes_size(), shards_) || !IsWellFormed(report.shares())) continue;
@@ -139,8 +122,11 @@ void Dispatcher::Assign(Host& host, const std::string& detector) {
 void Dispatcher::Rebalance() {
   const std::scoped_lock lock(mutex_);
   const Micros now = clock_.Steady();
-  std::erase_if(detectors_,
-                [&](const auto& entry) { return now - entry.second.heard_at > kDetectorTimeout; });
+  std::erase_if(detectors_, [&](const auto& entry) {
+    const bool gone = now - entry.second.heard_at > kDetectorTimeout;
+    if (gone) clocks_.ForgetDetector(entry.first);
+    return gone;
+  });
   if (now < roll_call_end_ || detectors_.empty()) return;
   std::vector<std::string> names;
   std::vector<std::string> sites;
@@ -211,7 +197,25 @@ bool Dispatcher::HasWholeSpan(SpanId span) const {
 
 bool Dispatcher::HasDetectors() const {
   const std::scoped_lock lock(mutex_);
-  return !detectors_.empty() || clock_.Steady() < roll_call_end_;
+  return clock_.Steady() < roll_call_end_ ||
+         std::ranges::any_of(detectors_, [this](const auto& entry) { return IsHeard(entry.second); });
+}
+
+bool Dispatcher::IsHeard(const Detector& detector) const {
+  return clock_.Steady() - detector.heard_at < kLongestSilence;
+}
+
+std::set<HostId> Dispatcher::UnreadHosts(const std::string& site) const {
+  const std::scoped_lock lock(mutex_);
+  std::set<HostId> unread;
+  for (HostId id = 0; id < hosts_.size(); ++id) {
+    if (catalog_->host(id).site() != site || catalog_->host(id).retired()) continue;
+    const auto detector = detectors_.find(hosts_[id].detector);
+    if (detector == detectors_.end() || !IsHeard(detector->second) ||
+        clock_.Steady() >= hosts_[id].read_until)
+      unread.insert(id);
+  }
+  return unread;
 }
 
 std::string Dispatcher::WhyUnread(const std::string& site) const {

@@ -4,12 +4,14 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "engine/catalog/catalog.h"
 #include "plumbing/base/clock.h"
 #include "proto/leader.pb.h"
+#include "roles/controller/leader/clock_vote.h"
 
 namespace ripplemap::controller {
 
@@ -18,6 +20,8 @@ namespace ripplemap::controller {
 class Dispatcher {
  public:
   static constexpr Micros kDetectorTimeout = 5 * kSecond;
+  // A detector that is silent for this long vouches for no host. That leaves 2 s for the plans to get out.
+  static constexpr Micros kLongestSilence = 3 * kSecond;
   // A new leader waits this long for the detectors to say which hosts they already have.
   static constexpr Micros kRollCall = 3 * kSecond;
 
@@ -38,13 +42,16 @@ class Dispatcher {
   std::vector<pb::DividedReport> TakeReports();
   // Whether the span has come in for some host, and for all those for which the one before did.
   bool HasWholeSpan(SpanId span) const;
-  // False once the roll call is over and no detector is left.
+  // False once the roll call is over and all detectors are silent.
   bool HasDetectors() const;
   // Why some of the site's hosts are with a detector that can't read their records, or "".
   std::string WhyUnread(const std::string& site) const;
+  // The site's hosts that may hold nothing, as no detector vouches that it is analysing their records.
+  std::set<HostId> UnreadHosts(const std::string& site) const;
   std::vector<pb::ClusterStatus::Detector> Detectors() const;
-  // The time of day: the leader's own, unless that is far from the median of its own and the detectors'.
-  Micros Now() const;
+  // The detectors' votes are entered as they come.
+  ClockVote& clocks() { return clocks_; }
+  Micros Now() const { return clocks_.Now(); }
 
  private:
   struct Host {
@@ -52,6 +59,7 @@ class Dispatcher {
     double records_per_s = 0;
     SpanId received = -1;
     SpanId saved = -1;
+    Micros read_until = 0;  // by the steady clock
     std::string briefing;
     uint64_t briefing_serial = 0;  // unique; 0 while there is no briefing
   };
@@ -63,12 +71,10 @@ class Dispatcher {
     std::string site;
     Micros heard_at = 0;
     double lag_s = 0;
-    Micros clock_ahead = 0;                 // its time of day less the leader's steady clock
     std::map<std::string, Outage> outages;  // by the site that it can't read
   };
 
-  Micros CorrectionFor(Micros clock_ahead) const;
-  Micros AgreedTime() const;
+  bool IsHeard(const Detector& detector) const;
   void NoteHeld(const std::string& detector, const pb::SyncRequest& request);
   void Receive(const std::string& detector, pb::SyncRequest& request);
   void Brief(const std::string& detector, pb::SyncReply& reply) const;
@@ -79,6 +85,7 @@ class Dispatcher {
   const uint64_t lineage_;
   const uint32_t shards_;
   const Micros roll_call_end_;
+  ClockVote clocks_{clock_};
   mutable std::mutex mutex_;
   std::shared_ptr<const Catalog> catalog_;
   std::vector<pb::Catalog> earlier_catalogs_;

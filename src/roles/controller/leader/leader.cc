@@ -17,11 +17,11 @@ constexpr Micros kLongestIsolation = 10 * kSecond;
 constexpr Micros kLongestWaitForContact = kMinute;
 constexpr double kLongLagSeconds = 30;
 
-auto MakeRelays(std::map<std::string, SiteClient>& sites, PlanBoard& board,
-                const std::function<std::string(const std::string&)>& why_paused) {
+auto MakeRelays(std::map<std::string, SiteClient>& sites, PlanBoard& board, const Clock& clock,
+                const std::function<SiteRelay::Limits(const std::string&)>& limits) {
   std::map<std::string, std::unique_ptr<SiteRelay>> relays;
   for (auto& [site, client] : sites)
-    relays[site] = std::make_unique<SiteRelay>(site, client, board, std::bind_front(why_paused, site));
+    relays[site] = std::make_unique<SiteRelay>(site, client, board, clock, std::bind_front(limits, site));
   return relays;
 }
 
@@ -61,8 +61,8 @@ Leader::Leader(const LeaderParts& parts, Claim claim)
       board_(parts.clock),
       worked_at_(parts.clock.Steady()),
       contact_due_(worked_at_ + kLongestWaitForContact),
-      relays_(MakeRelays(parts.sites, board_,
-                         [this](const std::string& site) { return WhyAllPaused() + WhyUnread(site); })),
+      relays_(MakeRelays(parts.sites, board_, parts.clock,
+                         [this](const std::string& site) { return LimitsOf(site); })),
       worker_(kWorkPause, [this](const std::stop_token&) { Work(); }) {}
 
 Leader::~Leader() {
@@ -90,7 +90,8 @@ void Leader::Work() {
                                 .links = parts_.links,
                                 .shards = parts_.shards,
                                 .on_new_plans = [this] { PushPlansNow(); },
-                                .wake = [this] { WakeWorker(); }};
+                                .wake = [this] { WakeWorker(); },
+                                .gather_clocks = [this](ClockVote& clocks) { GatherClocks(clocks); }};
       rounds_ = std::make_unique<Rounds>(parts, claim_, [this] {
         CheckNeverLed(parts_.sites);
         return parts_.found();
@@ -157,6 +158,17 @@ pb::SyncReply Leader::Sync(const std::string& detector, pb::SyncRequest request)
   return reply;
 }
 
+SiteRelay::Limits Leader::LimitsOf(const std::string& site) const {
+  if (!ready_) return {.paused = true};
+  return {.paused = !WhyAllPaused().empty() || !WhyUnread(site).empty(),
+          .unread = rounds_->dispatcher().UnreadHosts(site)};
+}
+
+void Leader::GatherClocks(ClockVote& clocks) const {
+  clocks.SetOwnPlace(parts_.place);
+  for (const auto& [site, relay] : relays_) relay->AddVotes(clocks);
+}
+
 std::string Leader::WhyAllPaused() const {
   if (settings().settings().policy().paused()) return "an operator has paused them";
   if (ready_ && !rounds_->dispatcher().HasDetectors()) return "no detector is running";
@@ -208,7 +220,8 @@ pb::ClusterStatus Leader::GetStatus() const {
   for (const std::string& site : sites) {
     const std::string paused = WhyPaused(site);
     if (!paused.empty()) AddProblem("site " + site, "experiments paused: " + paused, status);
-    (relays_.contains(site) ? relays_.at(site)->health() : SiteHealth()).Describe(site, *catalog, status);
+    (relays_.contains(site) ? relays_.at(site)->health() : SiteHealth())
+        .Describe(site, *catalog, status, board_.Unread(site));
     status.mutable_sites()->rbegin()->set_running(paused.empty() && all_paused.empty());
   }
   DescribeShards(status);
@@ -223,10 +236,14 @@ pb::ExperimentList Leader::GetExperiments() const {
   const pb::Policy policy = settings().settings().policy();
   const std::string all_paused = WhyAllPaused();
   std::map<std::string, std::string> paused;
-  for (const std::string& site : SitesOf(*catalog))
+  std::set<HostId> unread;
+  for (const std::string& site : SitesOf(*catalog)) {
     paused[site] = all_paused.empty() ? WhyPaused(site) : all_paused;
-  const auto why_paused = [&](HostId host) -> const std::string& {
-    return paused[catalog->host(host).site()];
+    unread.merge(board_.Unread(site));
+  }
+  const auto why_paused = [&](HostId host) -> std::string {
+    const std::string& reason = paused[catalog->host(host).site()];
+    return reason.empty() && unread.contains(host) ? "its hosts' records are not being analysed" : reason;
   };
 
   pb::ExperimentList list;

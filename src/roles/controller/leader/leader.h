@@ -25,6 +25,7 @@ struct LeaderParts {
   std::function<Founding()> found;
   ShardLinks links;     // to every controller, this one included
   uint32_t shards = 0;  // 0 for the default
+  Place place;
 };
 
 // One term as leader, from the takeover on, on threads of its own. Thread-safe.
@@ -50,6 +51,8 @@ class Leader {
   bool HasContact() const;
   void PushPlansNow();
   pb::StoredSettings settings() const;
+  SiteRelay::Limits LimitsOf(const std::string& site) const;
+  void GatherClocks(ClockVote& clocks) const;
   std::string WhyAllPaused() const;
   std::string WhyUnread(const std::string& site) const;
   std::string WhyPaused(const std::string& site) const;

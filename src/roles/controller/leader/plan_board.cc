@@ -2,6 +2,7 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "questions/source/packing.h"
@@ -42,6 +43,39 @@ void PlanBoard::SetPaused(const std::string& site, bool paused) {
   if (paused ? paused_sites_.insert(site).second : paused_sites_.erase(site) > 0) ResetLimits();
 }
 
+// The plans go out again as renewals, which unlike a push leave no host without one meanwhile.
+void PlanBoard::SetUnread(const std::string& site, std::set<HostId> hosts) {
+  const absl::MutexLock lock(&mutex_);
+  const auto known = unread_.find(site);
+  if (known == unread_.end() ? hosts.empty() : known->second == hosts) return;
+  unread_.erase(site);
+  if (!hosts.empty()) unread_[site] = std::move(hosts);
+  for (HostId id = 0; id < plans_.size(); ++id) {
+    const auto sent = sent_.find(catalog_->host(id).site());
+    if (sent != sent_.end()) sent->second.unsent.insert(id);
+  }
+}
+
+std::set<HostId> PlanBoard::Unread(const std::string& site) const {
+  const absl::MutexLock lock(&mutex_);
+  const auto found = unread_.find(site);
+  return found == unread_.end() ? std::set<HostId>() : found->second;
+}
+
+void PlanBoard::SpareUnread(pb::HostPlan& plan) const {
+  for (const auto& entry : unread_) {
+    const std::set<HostId>& hosts = entry.second;
+    for (pb::InstancePlan& instance : *plan.mutable_instances()) {
+      if (hosts.contains(plan.host())) ClearRules(instance);
+      auto& rules = *instance.mutable_on_replies();
+      const auto is_unread = [&](const pb::InstancePlan::ReplyRule& rule) {
+        return hosts.contains(rule.client_host());
+      };
+      rules.erase(std::remove_if(rules.begin(), rules.end(), is_unread), rules.end());
+    }
+  }
+}
+
 void PlanBoard::MoveSome(std::set<HostId>& hosts,
                          google::protobuf::Map<std::string, std::string>& plans) const {
   for (size_t bytes = 0; !hosts.empty() && bytes < kBytesPerMessage; hosts.erase(hosts.begin())) {
@@ -49,10 +83,11 @@ void PlanBoard::MoveSome(std::set<HostId>& hosts,
     if (catalog_->host(host).retired()) continue;
     std::string& sent = plans[catalog_->host(host).name()] = plans_[host];
     bytes += sent.size();
-    if (limits_.AllowAll() && !sent.empty()) continue;
+    if (limits_.AllowAll() && unread_.empty() && !sent.empty()) continue;
     auto plan = ParseMessage<pb::HostPlan>(sent);
     plan.set_host(host);
     limits_.Apply(plan);
+    SpareUnread(plan);
     sent = plan.SerializeAsString();
   }
 }

@@ -36,6 +36,9 @@ class PlanBoard {
   // `asked_at` is by the steady clock, from before etcd was asked.
   void Vouch(const pb::Policy& policy, Micros asked_at);
   void SetPaused(const std::string& site, bool paused);
+  // These of the site's hosts hold nothing, and no reply to them is held.
+  void SetUnread(const std::string& site, std::set<HostId> hosts);
+  std::set<HostId> Unread(const std::string& site) const;
 
   // The site's plans, cut down to the policy and the pauses at once, without waiting for the mapper. Nothing
   // if there are no fresh plans.
@@ -57,6 +60,7 @@ class PlanBoard {
   };
 
   void ResetLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void SpareUnread(pb::HostPlan& plan) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void MoveSome(std::set<HostId>& hosts, google::protobuf::Map<std::string, std::string>& plans) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -68,6 +72,7 @@ class PlanBoard {
   std::vector<std::string> plans_ ABSL_GUARDED_BY(mutex_);
   pb::Policy policy_ ABSL_GUARDED_BY(mutex_);
   std::set<std::string> paused_sites_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, std::set<HostId>> unread_ ABSL_GUARDED_BY(mutex_);  // by site; none is empty
   PlanLimits limits_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, Sent> sent_ ABSL_GUARDED_BY(mutex_);  // by site, since the limits last changed
   Micros fresh_until_ ABSL_GUARDED_BY(mutex_) = 0;

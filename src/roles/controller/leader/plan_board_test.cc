@@ -70,6 +70,18 @@ TEST_F(Plans, APauseRemovesEveryRuleAndResumingBringsThemBack) {
   EXPECT_EQ(RulesOf("h0"), "");
 }
 
+TEST_F(Plans, NothingIsHeldOnOrForAHostWhoseRecordsAreNotRead) {
+  board_.Vouch(policy_, clock_.Steady());
+  Push();
+  board_.SetUnread("west", {2});
+  EXPECT_EQ(Renewal().changed_size(), 2);
+  board_.SetUnread("east", {1});
+  EXPECT_EQ(RulesOf("h0"), "requests");
+  EXPECT_EQ(RulesOf("h1"), "");
+  board_.SetUnread("east", {});
+  EXPECT_EQ(RulesOf("h1"), "requests to-h0");
+}
+
 TEST_F(Plans, NoReplyIsHeldForAClientInAPausedSite) {
   board_.Vouch(policy_, clock_.Steady());
   board_.SetPaused("west", true);

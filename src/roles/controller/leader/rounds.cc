@@ -12,6 +12,8 @@ namespace {
 
 // A round starts as soon as a span's reports are in, or else this long after the span's end.
 constexpr Micros kLatestRound = 4700 * kMillisecond;
+// When the time leaps further, a round comes at once, since shards refuse reports from long after their last.
+constexpr SpanId kLongestRoundGap = 12;
 constexpr Micros kShortestRoundGap = 500 * kMillisecond;
 // A restore relies on there being at most two versions a second.
 constexpr Micros kShortestHeadGap = 500 * kMillisecond;
@@ -30,6 +32,12 @@ uint64_t RevisionOf(const pb::StoredSettings& stored) { return stored.settings()
 bool AllFailed(std::span<const ShardDriver::Status> shards) {
   return std::ranges::all_of(shards,
                              [](const auto& shard) { return shard.stopped && !shard.failure.empty(); });
+}
+
+Micros TimeReached(const pb::Head& head, std::span<const SpanId> saved_spans) {
+  Micros reached = head.summary().published().seconds() * kSecond;
+  for (const SpanId span : saved_spans) reached = std::max(reached, SpanStart(span + 1));
+  return reached;
 }
 
 // Under a new split every shard starts from all the old states, which must share one catalog.
@@ -54,6 +62,9 @@ Rounds::Rounds(Parts parts, const Claim& claim, const std::function<Founding()>&
                               : ShardsFor(parts_.archive.members().size(), catalog_->service_count()));
   dispatcher_ = std::make_unique<Dispatcher>(parts_.clock, head.term(), head.lineage(), catalog_,
                                              next_.saved_spans, shards);
+  if (const Micros reached = TimeReached(head, next_.saved_spans); reached > 0)
+    dispatcher_->clocks().NoteReached(reached);
+  parts_.gather_clocks(dispatcher_->clocks());
   dispatcher_->SetCatalog(
       catalog_, ReadEarlierCatalogs(parts_.archive, head.settings(), *catalog_, dispatcher_->Now()));
   NoteHead();
@@ -103,6 +114,7 @@ void Rounds::Step(const pb::StoredSettings& settings) {
   if (parts_.clock.Steady() >= next_rebalance_) {
     next_rebalance_ = parts_.clock.Steady() + kRebalancePeriod;
     dispatcher_->Rebalance();
+    parts_.gather_clocks(dispatcher_->clocks());
   }
   const SpanId span = SpanOf(dispatcher_->Now()) - 1;
   const bool due = RoundIsDue(span);
@@ -137,7 +149,8 @@ void Rounds::Adopt(const pb::StoredSettings& settings) {
 bool Rounds::RoundIsDue(SpanId span) const {
   if (RevisionOf(next_.settings) != round_revision_) return true;
   if (span == last_span_ || parts_.clock.Steady() - last_round_at_ < kShortestRoundGap) return false;
-  return dispatcher_->HasWholeSpan(span) || dispatcher_->Now() - SpanStart(span + 1) >= kLatestRound;
+  return span > last_span_ + kLongestRoundGap || dispatcher_->HasWholeSpan(span) ||
+         dispatcher_->Now() - SpanStart(span + 1) >= kLatestRound;
 }
 
 void Rounds::DealOut(std::span<pb::DividedReport> reports) {

@@ -34,6 +34,8 @@ class Rounds {
     uint32_t shards = 0;  // 0 for the default
     std::function<void()> on_new_plans;
     std::function<void()> wake;  // asks for a Step soon, from any thread
+    // Enters the leader's place and the collectors' clocks. It may wait until they have first been asked.
+    std::function<void(ClockVote&)> gather_clocks = [](ClockVote&) {};
   };
   struct Progress {
     pb::Head head;

@@ -6,8 +6,6 @@
 #include <future>
 #include <span>
 
-#include "plumbing/base/error.h"
-
 namespace ripplemap::controller {
 namespace {
 
@@ -20,6 +18,10 @@ std::string NameHosts(std::span<const std::string> hosts) {
   std::string text = fmt::format("host{} {}", hosts.size() == 1 ? "" : "s", fmt::join(named, ", "));
   if (hosts.size() > named.size()) text += fmt::format(" and {} more", hosts.size() - named.size());
   return text;
+}
+
+bool TakesRecords(const CollectorStatus& collector) {
+  return collector.error.empty() && collector.state.refusal().empty();
 }
 
 std::vector<std::string> ProblemsOf(const pb::AgentHealth& health) {
@@ -62,26 +64,45 @@ void AddProblem(const std::string& subject, const std::string& reason, pb::Clust
 }
 
 SiteHealth SiteHealth::Ask(SiteClient& collectors) {
-  SiteHealth health{.collectors = collectors.Collectors()};
-  try {
-    health.agents = collectors.Agents();
-  } catch (const Error&) {
-    health.agents.clear();  // the collectors' own entries say why
-  }
+  SiteHealth health{.collectors = AskCollectors(collectors)};
+  health.SetAgents(collectors.Agents());
   return health;
+}
+
+void SiteHealth::SetAgents(std::vector<pb::AgentState> heard) {
+  agents = std::move(heard);
+  for (const pb::AgentState& agent : agents) {
+    if (agent.has_health()) inject_only.erase(agent.host());
+    if (agent.health().inject_only()) inject_only.insert(agent.host());
+  }
+}
+
+std::vector<CollectorStatus> SiteHealth::AskCollectors(SiteClient& collectors) {
+  pb::StateRequest request;
+  request.set_with_exported_hosts(true);
+  return collectors.Collectors(request);
+}
+
+std::set<std::string> SiteHealth::UnexportedHosts() const {
+  std::set<std::string> hosts = inject_only;
+  for (const CollectorStatus& collector : collectors) {
+    if (!TakesRecords(collector)) continue;
+    for (const std::string& host : collector.state.exported_hosts()) hosts.erase(host);
+  }
+  return hosts;
 }
 
 std::string SiteHealth::WhyPaused() const {
   if (collectors.empty()) return "no collector is known there";
-  const size_t working = std::ranges::count_if(collectors, [](const CollectorStatus& collector) {
-    return collector.error.empty() && collector.state.refusal().empty();
-  });
-  if (working >= std::min(kCopies, collectors.size())) return {};
+  if (CountMachines(collectors, TakesRecords) >= std::min(kCopies, collectors.size())) return {};
+  const size_t working = std::ranges::count_if(collectors, TakesRecords);
+  if (working >= kCopies) return "the collectors that take records are all on one machine";
   return fmt::format("{} of its {} collectors take records, too few to keep two copies", working,
                      collectors.size());
 }
 
-void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::ClusterStatus& status) const {
+void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::ClusterStatus& status,
+                          const std::set<HostId>& unread) const {
   pb::ClusterStatus::Site& summary = *status.add_sites();
   summary.set_name(site);
   summary.set_collectors(collectors.size());
@@ -93,6 +114,7 @@ void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::C
   }
 
   std::map<std::string, std::vector<std::string>> hosts_by_problem;
+  const std::set<std::string> unexported = UnexportedHosts();
   std::vector<bool> reporting(catalog.host_count());
   for (const pb::AgentState& agent : agents) {
     status.set_overruns(status.overruns() + agent.health().overruns());
@@ -104,6 +126,12 @@ void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::C
       continue;
     }
     reporting[host] = true;
+    if (unexported.contains(agent.host())) {
+      hosts_by_problem["no holds: its flow exports reach no collector"].push_back(agent.host());
+    } else if (unread.contains(host)) {
+      hosts_by_problem["no holds: no complete span of its records has been analysed lately"].push_back(
+          agent.host());
+    }
     for (const std::string& problem : ProblemsOf(agent.health()))
       hosts_by_problem[problem].push_back(agent.host());
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,14 +15,22 @@ namespace ripplemap::controller {
 struct SiteHealth {
   std::vector<CollectorStatus> collectors;
   std::vector<pb::AgentState> agents;
+  // The hosts that need a flow exporter. They stay here while an agent is on its way to another collector.
+  std::set<std::string> inject_only;
 
   // Asks them now.
   static SiteHealth Ask(SiteClient& collectors);
+  static std::vector<CollectorStatus> AskCollectors(SiteClient& collectors);
+
+  void SetAgents(std::vector<pb::AgentState> heard);
 
   // Why records can't be stored twice there, or "".
   std::string WhyPaused() const;
-  // Adds the site, its overruns, and its collectors' and hosts' problems.
-  void Describe(const std::string& site, const Catalog& catalog, pb::ClusterStatus& status) const;
+  // The hosts that need a flow exporter, and whose exports reach no collector that takes records.
+  std::set<std::string> UnexportedHosts() const;
+  // Adds the site, its overruns, and its collectors' and hosts' problems. `unread` is as from the dispatcher.
+  void Describe(const std::string& site, const Catalog& catalog, pb::ClusterStatus& status,
+                const std::set<HostId>& unread = {}) const;
 };
 
 // Asks and describes every site at once, for a status that no leader gives.

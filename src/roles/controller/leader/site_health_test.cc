@@ -32,5 +32,27 @@ TEST(SiteHealth, GroupsHostsByTheirProblem) {
   EXPECT_EQ(status.problems(1).reason(), "refused: late timers");
 }
 
+TEST(SiteHealth, PausesIfTheWorkingCollectorsShareAMachine) {
+  const SiteHealth health{
+      .collectors = {{.place = {"a"}}, {.place = {"a"}}, {.error = "down", .place = {"b"}}}};
+  EXPECT_THAT(health.WhyPaused(), testing::HasSubstr("one machine"));
+}
+
+TEST(SiteHealth, AHostThatOnlyInjectsNeedsACollectorThatTakesItsExports) {
+  SiteHealth health{.collectors = {{"a"}, {"b"}}};
+  pb::AgentState agent;
+  agent.set_host("h0");
+  agent.mutable_health()->set_inject_only(true);
+  health.SetAgents({agent});
+  health.collectors[0].state.add_exported_hosts("h0");
+  EXPECT_THAT(health.UnexportedHosts(), testing::IsEmpty());
+  health.collectors[0] = {"a", "connection refused"};
+  pb::ClusterStatus status;
+  health.Describe("east", Catalog(SmallCatalog(1)), status);
+  EXPECT_EQ(status.problems().rbegin()->reason(), "no holds: its flow exports reach no collector");
+  health.SetAgents({});
+  EXPECT_THAT(health.UnexportedHosts(), testing::ElementsAre("h0"));
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

@@ -1,22 +1,27 @@
 #include "roles/controller/leader/site_relay.h"
 
+#include <utility>
+
 #include "plumbing/base/error.h"
 
 namespace ripplemap::controller {
 namespace {
 
 constexpr Micros kPushPause = 300 * kMillisecond;
-constexpr Micros kWatchPause = kSecond;
+constexpr Micros kCollectorsPause = 300 * kMillisecond;
+constexpr Micros kAgentsPause = kSecond;
 
 }  // namespace
 
-SiteRelay::SiteRelay(std::string site, SiteClient& collectors, PlanBoard& board,
-                     std::function<std::string()> why_paused)
+SiteRelay::SiteRelay(std::string site, SiteClient& collectors, PlanBoard& board, const Clock& clock,
+                     std::function<Limits()> limits)
     : site_(std::move(site)),
       collectors_(collectors),
       board_(board),
-      why_paused_(std::move(why_paused)),
-      watcher_(kWatchPause, [this](const std::stop_token&) { Watch(); }),
+      clock_(clock),
+      limits_(std::move(limits)),
+      collector_watcher_(kCollectorsPause, [this](const std::stop_token&) { WatchCollectors(); }),
+      agent_watcher_(kAgentsPause, [this](const std::stop_token&) { WatchAgents(); }),
       pusher_(kPushPause, [this](const std::stop_token& stop) {
         while (Push() && board_.HasUnsent(site_) && !stop.stop_requested()) {
         }
@@ -44,12 +49,17 @@ void SiteRelay::Refresh() {
 }
 
 bool SiteRelay::Push() {
-  bool paused = !why_paused_().empty();
+  Limits limits = limits_();
+  const std::shared_ptr<const Catalog> catalog = board_.catalog();
+  std::set<std::string> unexported;
   {
     const std::scoped_lock lock(mutex_);
-    paused = paused || !health_.WhyPaused().empty();
+    limits.paused = limits.paused || !catalog || !has_looked() || !health_.WhyPaused().empty();
+    if (catalog) unexported = health_.UnexportedHosts();
   }
-  board_.SetPaused(site_, paused);
+  for (const std::string& host : unexported) limits.unread.insert(catalog->FindHost(host));
+  board_.SetPaused(site_, limits.paused);
+  board_.SetUnread(site_, std::move(limits.unread));
   std::string failure;
   try {
     Refresh();
@@ -61,11 +71,26 @@ bool SiteRelay::Push() {
   return push_failure_.empty();
 }
 
-void SiteRelay::Watch() {
-  SiteHealth health = SiteHealth::Ask(collectors_);
+void SiteRelay::AddVotes(ClockVote& clocks) const {
+  asked_collectors_.WaitForNotification();
   const std::scoped_lock lock(mutex_);
-  health_ = std::move(health);
-  has_looked_ = true;
+  clocks.NoteCollectors(health_.collectors, asked_at_);
+}
+
+void SiteRelay::WatchCollectors() {
+  const Micros asked_at = clock_.Steady();
+  std::vector<CollectorStatus> collectors = SiteHealth::AskCollectors(collectors_);
+  const std::scoped_lock lock(mutex_);
+  health_.collectors = std::move(collectors);
+  asked_at_ = asked_at;
+  if (!asked_collectors_.HasBeenNotified()) asked_collectors_.Notify();
+}
+
+void SiteRelay::WatchAgents() {
+  std::vector<pb::AgentState> agents = collectors_.Agents();
+  const std::scoped_lock lock(mutex_);
+  health_.SetAgents(std::move(agents));
+  asked_agents_ = true;
 }
 
 }  // namespace ripplemap::controller

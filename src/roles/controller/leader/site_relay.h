@@ -1,11 +1,15 @@
 #pragma once
 
+#include <absl/synchronization/notification.h>
+
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "plumbing/tasks/repeater.h"
+#include "roles/controller/leader/clock_vote.h"
 #include "roles/controller/leader/plan_board.h"
 #include "roles/controller/leader/site_health.h"
 
@@ -15,14 +19,21 @@ namespace ripplemap::controller {
 // its own, so that one which is out of reach delays no other. Thread-safe.
 class SiteRelay {
  public:
-  // `why_paused` gives the reason why the site may run no experiments whatever its collectors say, or "". The
-  // collectors and the board must outlive the relay.
-  SiteRelay(std::string site, SiteClient& collectors, PlanBoard& board,
-            std::function<std::string()> why_paused);
+  // What keeps the site's hosts from holding, whatever its collectors say.
+  struct Limits {
+    bool paused = false;
+    std::set<HostId> unread;
+  };
+
+  // The references must outlive the relay.
+  SiteRelay(std::string site, SiteClient& collectors, PlanBoard& board, const Clock& clock,
+            std::function<Limits()> limits);
 
   void PushNow() { pusher_.Wake(); }
-  // Until then, health() is empty.
-  bool has_looked() const { return has_looked_; }
+  // Until then, health() is not whole.
+  bool has_looked() const { return asked_collectors_.HasBeenNotified() && asked_agents_; }
+  // Enters the collectors' clocks. It waits until they have been asked once.
+  void AddVotes(ClockVote& clocks) const;
   SiteHealth health() const;
   // Why its collectors can't support experiments, or "".
   std::string WhyPaused() const;
@@ -31,17 +42,22 @@ class SiteRelay {
   void Refresh();
   // Returns whether a collector took them.
   bool Push();
-  void Watch();
+  void WatchCollectors();
+  void WatchAgents();
 
   const std::string site_;
   SiteClient& collectors_;
   PlanBoard& board_;
-  const std::function<std::string()> why_paused_;
+  const Clock& clock_;
+  const std::function<Limits()> limits_;
   mutable std::mutex mutex_;
   SiteHealth health_;
+  Micros asked_at_ = 0;  // the collectors, by the steady clock
   std::string push_failure_;
-  std::atomic<bool> has_looked_ = false;
-  Repeater watcher_;
+  absl::Notification asked_collectors_;
+  std::atomic<bool> asked_agents_ = false;
+  Repeater collector_watcher_;
+  Repeater agent_watcher_;
   Repeater pusher_;
 };
 

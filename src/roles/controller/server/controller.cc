@@ -121,9 +121,12 @@ void Controller::DescribeControllers(std::span<const std::optional<pb::ReplicaRe
 
 pb::ClusterStatus Controller::StatusWithoutLeader(const Snapshot& snapshot, const std::string& why) {
   pb::ClusterStatus status;
-  AddProblem("all sites", "experiments paused: " + why, status);
-  if (snapshot.settings.value.settings().policy().paused())
-    AddProblem("all sites", "experiments paused: an operator has paused them", status);
+  // A leader that this controller can't ask may still be sending plans, for as long as etcd has its lease.
+  const bool operator_paused = snapshot.settings.value.settings().policy().paused();
+  const bool unknown = !operator_paused && !snapshot.leader().empty();
+  if (operator_paused) AddProblem("all sites", "experiments paused: an operator has paused them", status);
+  AddProblem("all sites", (unknown ? "can't tell whether experiments run: " : "experiments paused: ") + why,
+             status);
   const std::string failure = elector_.RecentFailure();
   if (!failure.empty()) AddProblem("controller " + parts_.name, "could not lead: " + failure, status);
   pb::Catalog catalog;
@@ -134,6 +137,7 @@ pb::ClusterStatus Controller::StatusWithoutLeader(const Snapshot& snapshot, cons
     return status;
   }
   DescribeSitesDirectly(parts_.leader.sites, Catalog(std::move(catalog)), status);
+  for (pb::ClusterStatus::Site& site : *status.mutable_sites()) site.set_running_unknown(unknown);
   return status;
 }
 

@@ -381,5 +381,13 @@ TEST_F(Controllers, ARestoreRevivesAClusterThatHasLostAllButEtcd) {
   EXPECT_TRUE(Eventually([&] { return client->GetMap(kNewestVersion)->version() > reply.version(); }));
 }
 
+// These controllers have no links to each other's status.
+TEST_F(Controllers, OneThatCannotAskTheLeaderDoesNotSayThatExperimentsArePaused) {
+  const size_t follower = registry_.Read().leader() == machines_.members[0].name ? 1 : 0;
+  const pb::ClusterStatus status = running_[follower]->controller.GetStatus();
+  EXPECT_THAT(status.DebugString(), testing::Not(testing::HasSubstr("experiments paused")));
+  EXPECT_TRUE(status.sites(0).running_unknown());
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

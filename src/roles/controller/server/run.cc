@@ -76,7 +76,8 @@ void Run(const Node& node) {
                                      .clock = SystemClock(),
                                      .metrics = node.metrics,
                                      .found = [&] { return Found(config.controller()); },
-                                     .shards = config.controller().shards()},
+                                     .shards = config.controller().shards(),
+                                     .place = OwnPlace(config.controllers(), config.name())},
                           .own_traffic = OwnTraffic(config)};
   for (const pb::Peer& detector : config.detectors()) parts.leader.detectors.push_back(detector.name());
   for (const pb::Peer& peer : config.controllers()) {

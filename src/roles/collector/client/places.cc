@@ -1,0 +1,59 @@
+#include "roles/collector/client/places.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "plumbing/base/endpoint.h"
+#include "plumbing/base/file.h"
+
+namespace ripplemap {
+namespace {
+
+bool ShareMachine(const Place& a, const Place& b) {
+  return a.machine == b.machine || (!a.kernel.empty() && a.kernel == b.kernel);
+}
+
+}  // namespace
+
+std::string MachineOf(const pb::Peer& peer) {
+  if (!peer.machine().empty()) return peer.machine();
+  return Endpoint::Parse(peer.address()).value_or(Endpoint{peer.address()}).host;
+}
+
+Place OwnPlace(const google::protobuf::RepeatedPtrField<pb::Peer>& peers, const std::string& name) {
+  const auto self = std::ranges::find(peers, name, &pb::Peer::name);
+  return {.machine = self == peers.end() ? name : MachineOf(*self),
+          .kernel = ReadFile("/proc/sys/kernel/random/boot_id")};
+}
+
+std::vector<size_t> NumberMachines(std::span<const Place> places) {
+  std::vector<size_t> numbers(places.size());
+  std::iota(numbers.begin(), numbers.end(), 0);
+  if (std::ranges::adjacent_find(places, std::not_equal_to(), &Place::machine) == places.end())
+    return numbers;
+  for (size_t i = 0; i < places.size(); ++i) {
+    for (size_t j = 0; j < i; ++j) {
+      if (numbers[i] == numbers[j] || !ShareMachine(places[i], places[j])) continue;
+      const size_t low = std::min(numbers[i], numbers[j]);
+      const size_t high = std::max(numbers[i], numbers[j]);
+      std::ranges::replace(numbers, high, low);
+    }
+  }
+  return numbers;
+}
+
+std::vector<Micros> OnePerMachine(std::span<const Vote> votes) {
+  std::map<size_t, Micros> lowest;
+  for (const Vote& vote : votes) {
+    Micros& value = lowest.try_emplace(vote.machine, vote.value).first->second;
+    value = std::min(value, vote.value);
+  }
+  std::vector<Micros> values;
+  values.reserve(lowest.size());
+  for (const auto& [machine, value] : lowest) values.push_back(value);
+  std::ranges::sort(values);
+  return values;
+}
+
+}  // namespace ripplemap
