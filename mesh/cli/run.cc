@@ -62,6 +62,7 @@ void Run(const RunOptions& options) {
   ripplemap::WriteFile(out / "report.json", report.dump(1) + "\n");
   std::cout << FormatSummary(report) << '\n' << FormatScore(watcher.score());
   live.crew().RequireNoCrash();
+  if (report["map"]["went_back"] != 0) throw ripplemap::Error("the map's version went back");
 }
 
 // An interruption during the start-up comes out of Run as an error, and a later one does not.

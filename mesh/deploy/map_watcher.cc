@@ -44,7 +44,6 @@ std::vector<pb::Edge> MapWatcher::Poll(double now_s) {
   try {
     const pb::VersionList list = control_.ListVersions(ripplemap::kNewestVersion, 1);
     const uint32_t newest = list.versions().empty() ? 0 : list.versions(0).version();
-    if (newest < std::exchange(newest_, newest)) Count("went_back");
     const ripplemap::Micros began = ripplemap::SystemClock().Steady();
     if (newest > map_->version() && began >= rest_until_) {
       Adopt(control_.GetMap(newest), now_s);
@@ -53,6 +52,7 @@ std::vector<pb::Edge> MapWatcher::Poll(double now_s) {
   } catch (const ripplemap::Unavailable&) {
     Count("unanswered");
   }
+  history_["went_back"] = control_.older_answers();
   return map_ == before ? std::vector<pb::Edge>() : AddedEdges(*before, *map_);
 }
 

@@ -58,7 +58,6 @@ class MapWatcher {
   std::optional<Scorer> scorer_;
   MapScore score_;
   ripplemap::Micros rest_until_ = 0;  // by the steady clock
-  uint32_t newest_ = 0;
   Json history_ = {{"reads", 0}, {"unanswered", 0}, {"went_back", 0}, {"versions", Json::array()}};
 };
 

@@ -18,6 +18,8 @@ TEST(Faults, EveryPromiseHoldsInAShortSeededRun) {
   EXPECT_FALSE(verdict.faults.empty());
   EXPECT_GT(verdict.findings[kBudget].counts["requests"], 0);
   EXPECT_GT(verdict.findings[kBudget].counts["logged requests"], 0);
+  EXPECT_GT(verdict.findings[kBudget].counts["requests held"], 0);
+  EXPECT_GT(verdict.findings[kEvidence].counts["calls"], 0);
   EXPECT_GT(verdict.findings[kDurability].counts["acknowledged records"], 0);
   EXPECT_GT(verdict.findings[kVersions].counts["versions"], 1);
   EXPECT_GT(verdict.findings[kVersions].counts["restores after losing all"], 0);

@@ -103,10 +103,8 @@ TEST(RunTest, FindsTheCallAndNothingFalseWhileAPlaceboBesideItFindsNothing) {
 
   EXPECT_THAT(real.Claims("map-1.json"), IsEmpty());
   Json report = real.Report();
-  if (report["map"]["unanswered"] == 0) {
-    EXPECT_NO_THROW(
-        ripplemap::RunProgram({BIN_DIR "/ripplemap", "verify", "--map", real.out() / "map.json"}));
-  }
+  EXPECT_NO_THROW(ripplemap::RunProgram({BIN_DIR "/ripplemap", "verify", "--map", real.out() / "map.json"}));
+  EXPECT_EQ(report["map"]["went_back"], 0);
   for (const Json& version : report["map"]["versions"]) EXPECT_EQ(version["false_claims"], 0);
   EXPECT_EQ(report["traffic"]["failed"], 0);
 
@@ -130,6 +128,7 @@ TEST(RunTest, FindsTheCallInCgroupsInContainersAndWithoutOwners) {
     ASSERT_EQ(run.process().Wait(kPatience), 128 + SIGINT);
     const Json report = run.Report();
     for (const Json& version : report["map"]["versions"]) EXPECT_EQ(version["false_claims"], 0);
+    EXPECT_EQ(report["map"]["went_back"], 0);
     EXPECT_EQ(report["traffic"]["failed"], 0);
   }
 }

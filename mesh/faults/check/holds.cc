@@ -91,6 +91,8 @@ void CheckBudget(const History& events, Finding& finding) {
     const Micros length = hold.until() - hold.from();
     ++finding.counts[hold.reply() ? "replies held" : "requests held"];
     finding.counts["datagrams held"] += hold.udp();
+    uint64_t& longest = finding.counts[kLongestHoldSeen];
+    longest = std::max(longest, static_cast<uint64_t>(length));
     finding.counts["holds over 5 ms on a stalled machine"] +=
         length > kLongestHold && length - hold.stalled() <= kLongestHold;
     if (length - hold.stalled() <= kLongestHold) continue;

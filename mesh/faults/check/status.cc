@@ -10,6 +10,8 @@ namespace {
 using Status = ripplemap::pb::ClusterStatus;
 
 constexpr Micros kTimeToNotice = 8 * ripplemap::kSecond;
+// The capture sees a packet a little before and after the agent times it.
+constexpr Micros kWireBeyondAgent = 500;
 
 bool Names(const Status& status, const std::string& subject) {
   return std::ranges::any_of(status.problems(), [&](const Status::Problem& problem) {
@@ -47,7 +49,51 @@ bool Shows(const Status& status, const Fault& fault, const Nodes& nodes) {
   });
 }
 
+bool ShowsOverrun(const Status& status, const std::string& host) {
+  return std::ranges::any_of(status.problems(), [&](const Status::Problem& problem) {
+    return std::ranges::count(problem.hosts(), host) > 0 &&
+           problem.reason().find("over 5 ms") != std::string::npos;
+  });
+}
+
+bool IsRunning(const Status& status, const std::string& site) {
+  const auto found = std::ranges::find(status.sites(), site, &Status::Site::name);
+  return found != status.sites().end() && found->running();
+}
+
+// When the agent next stops or is cut off, after which it may never report what it has counted.
+Micros NextFaultOf(const std::string& host, Micros after, const History& events) {
+  Micros next = kNever;
+  for (const Event& event : EventsOf(events, Event::kFault)) {
+    const Fault& fault = event.fault();
+    if (fault.until() > after && std::ranges::count(fault.nodes(), host) > 0)
+      next = std::min(next, fault.began());
+  }
+  return next;
+}
+
 }  // namespace
+
+void CheckOverrunsShown(const History& events, Finding& finding) {
+  const Nodes nodes = NodesOf(events);
+  for (const Event& event : EventsOf(events, Event::kHold)) {
+    const history::Hold& hold = event.hold();
+    if (hold.until() - hold.from() <= kLongestHold + kWireBeyondAgent) continue;
+    const Micros end = NextFaultOf(hold.host(), hold.from(), events);
+    int answers = 0;
+    bool shown = false;
+    for (const Event& later : EventsOf(events, Event::kStatus)) {
+      if (later.at() < hold.from() || later.at() >= end) continue;
+      shown = shown || ShowsOverrun(later.status(), hold.host());
+      answers +=
+          later.at() > hold.from() + kTimeToNotice && IsRunning(later.status(), nodes.at(hold.host()).site());
+    }
+    finding.counts["holds over 5 ms that the status showed"] += shown;
+    if (shown || answers < 2) continue;
+    finding.Breach(hold.from(), "the status never showed that {} held for {} us", hold.host(),
+                   hold.until() - hold.from());
+  }
+}
 
 void CheckStatus(const History& events, Finding& finding) {
   const Nodes nodes = NodesOf(events);

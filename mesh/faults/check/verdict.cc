@@ -40,7 +40,8 @@ std::string FormatOutages(const std::vector<Outage>& outages) {
 }
 
 void CheckRecovery(const History& events, Finding& finding) {
-  finding.counts["nodes that ended by themselves"] = std::ranges::distance(EventsOf(events, Event::kCrash));
+  for (const Event& event : EventsOf(events, Event::kCrash))
+    finding.Breach(event.at(), "a node ended by itself: {}", event.crash());
   for (const Event& event : EventsOf(events, Event::kNoRecovery)) {
     finding.Breach(event.at(), "a minute after the last fault: {}", event.no_recovery());
   }
@@ -55,7 +56,10 @@ bool Verdict::Kept() const {
 void Verdict::Add(const Verdict& other) {
   for (size_t i = 0; i < findings.size(); ++i) {
     std::ranges::copy(other.findings[i].breaches, std::back_inserter(findings[i].breaches));
-    for (const auto& [what, count] : other.findings[i].counts) findings[i].counts[what] += count;
+    for (const auto& [what, count] : other.findings[i].counts) {
+      uint64_t& pooled = findings[i].counts[what];
+      pooled = what == kLongestHoldSeen ? std::max(pooled, count) : pooled + count;
+    }
   }
   for (const auto& [kind, count] : other.faults) faults[kind] += count;
   std::ranges::copy(other.outages, std::back_inserter(outages));
@@ -81,6 +85,7 @@ std::string Verdict::ToString() const {
 Verdict Check(const History& events, const Mesh& mesh) {
   Verdict verdict;
   CheckBudget(events, verdict.findings[kBudget]);
+  CheckOverrunsShown(events, verdict.findings[kBudget]);
   CheckByLogs(events, verdict.findings[kBudget]);
   CheckLimits(events, verdict.findings[kBudget]);
   CheckFailedInjectors(events, verdict.findings[kFailedInjector]);

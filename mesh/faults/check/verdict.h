@@ -17,6 +17,9 @@ enum Promise { kBudget, kFailedInjector, kDurability, kEvidence, kVersions, kNoP
 inline constexpr std::array kPromiseNames = {"budget",   "failed injector", "durability", "evidence",
                                              "versions", "no partial data", "recovery"};
 
+// The one count that is pooled by its maximum.
+inline constexpr const char* kLongestHoldSeen = "longest hold, in us";
+
 struct Finding {
   std::vector<std::string> breaches;  // the first of each kind, and then the rest
   std::set<std::string> kinds;
@@ -52,6 +55,7 @@ Verdict Check(const History& events, const Mesh& mesh);
 
 // Its parts.
 void CheckBudget(const History& events, Finding& finding);
+void CheckOverrunsShown(const History& events, Finding& finding);
 void CheckByLogs(const History& events, Finding& finding);
 void CheckLimits(const History& events, Finding& finding);
 void CheckFailedInjectors(const History& events, Finding& finding);

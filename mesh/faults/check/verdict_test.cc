@@ -86,6 +86,20 @@ TEST_F(VerdictTest, FindsALongHold) {
   ExpectBreach(kBudget, "5001 us");
 }
 
+TEST_F(VerdictTest, AStallExcusesOnlyAHoldThatTheStatusShows) {
+  Add(100, "hold { host: 'app1' from: 100 until: 9100 stalled: 7000 }");
+  for (const Micros at : {9000000, 10000000}) Add(at, "status { sites { name: 'east' running: true } }");
+  ExpectBreach(kBudget, "never showed that app1 held for 9000 us");
+  Add(2000000, "status { problems { hosts: 'app1' reason: 'some holds have lasted over 5 ms' } }");
+  EXPECT_TRUE(Judge().Kept());
+  EXPECT_EQ(Judge().findings[kBudget].counts[kLongestHoldSeen], 9000);
+}
+
+TEST_F(VerdictTest, FindsANodeThatEndedByItself) {
+  Add(100, "crash: 'c1, with code 134'");
+  ExpectBreach(kRecovery, "c1, with code 134");
+}
+
 TEST_F(VerdictTest, FindsAHoldAfterTheLease) {
   Add(50101, "hold { host: 'app1' from: 50101 until: 52000 }");
   Add(900000, "fault { kind: FREEZE nodes: 'app1' began: 90 in_force: 100 until: 900000 }");

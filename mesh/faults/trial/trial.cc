@@ -1,12 +1,10 @@
 #include "mesh/faults/trial/trial.h"
 
 #include <absl/strings/str_join.h>
-#include <grpc/grpc.h>
 
 #include <algorithm>
 #include <iostream>
 #include <span>
-#include <thread>
 
 #include "mesh/faults/inflict/drills.h"
 #include "mesh/faults/inflict/nemesis.h"
@@ -85,16 +83,6 @@ void RestoreAfterLosingAll(Nemesis& nemesis, Clients& clients, Backups& backups,
   if (AwaitRecovery(history, [&] { backups.Replace(); }) && nemesis.AwaitWell()) clients.ReadAllVersions();
 }
 
-// gRPC 1.51 can crash if its timer thread waits for a CPU for longer than from one keepalive ping to the next
-// (journal/reviewing-the-checker.md). Its threads inherit the priority of the one that starts it.
-void StartGrpcAheadOfOtherWork() {
-  const std::jthread starter([] {
-    constexpr sched_param kPriority = {.sched_priority = 2};
-    pthread_setschedparam(pthread_self(), SCHED_RR, &kPriority);
-    grpc_init();
-  });
-}
-
 void AwaitStop(const std::stop_token& stop) {
   while (ripplemap::SleepFor(ripplemap::kHour, stop)) continue;
 }
@@ -105,7 +93,6 @@ void RunUnderFaults(const Mesh& mesh, const TrialOptions& options) {
   const fs::path& out = options.out;
   const std::vector<Round> drills = DrillsNamed(options.drills, mesh);
   EnterLab(out);
-  StartGrpcAheadOfOtherWork();
   ripplemap::WriteFile(out / kMeshFile, FormatMesh(mesh));
   HistoryWriter history(out / "lab.history");
   Disks disks;

@@ -90,6 +90,7 @@ class ControlClient final : public Control {
   }
   pb::ExperimentList GetExperiments() override { return Ask(&Stub::GetExperiments, Empty()); }
   pb::Settings GetSettings() override { return Ask(&Stub::GetSettings, Empty(), kQuickTimeout); }
+  uint64_t older_answers() const override { return older_answers_; }
   pb::Catalog GetCatalog() override { return Ask(&Stub::GetCatalog, Empty()); }
 
   pb::Settings ChangeSettingsOn(const Basis& basis, const pb::SettingsChange& change) override {
@@ -165,7 +166,8 @@ class ControlClient final : public Control {
     return reply;
   }
 
-  grpc::Status WentBack(uint32_t offered) const {
+  grpc::Status WentBack(uint32_t offered) {
+    ++older_answers_;
     const std::string where = highest_.file().empty() ? "" : ", as noted in " + highest_.file().string();
     return {grpc::UNAVAILABLE,
             fmt::format("offers version {}, but version {} has been seen{}", offered, highest_.Get(), where)};
@@ -173,6 +175,7 @@ class ControlClient final : public Control {
 
   Failover failover_;
   HighestVersion highest_;
+  std::atomic<uint64_t> older_answers_ = 0;
   std::mutex mutex_;
   MapFiles files_;
 };

@@ -83,6 +83,8 @@ class Control {
   virtual pb::ExperimentList GetExperiments() = 0;
   virtual pb::Settings GetSettings() = 0;
   virtual pb::Catalog GetCatalog() = 0;
+  // How many answers were passed over because they named an older version than had been seen.
+  virtual uint64_t older_answers() const { return 0; }
   // The settings' revision, or an earlier one if that is cheaper to learn.
   virtual uint64_t PeekRevision() { return GetSettings().revision(); }
 
