@@ -283,6 +283,40 @@ TEST_F(EtcdMembers, AMemberWhoseEtcdCannotRunKeepsItsPlaceAndItsData) {
   ExpectOnEveryMember("head", "missed");
 }
 
+// To its supervisor, an etcd that never answers looks like one that is cut from its leader.
+TEST_F(EtcdMembers, AMemberThatCannotCatchUpKeepsItsPlaceAndItsData) {
+  const uint64_t id = IdOf(1);
+  Kill({1});
+  Put("head", "missed");
+  const fs::path starts = folder_.path() / "starts";
+  StartDoomed(1, fmt::format(R"([ -d "${{2#*=}}/member" ] && echo >> '{}' && exec sleep 1000)", starts.native()));
+  Await("a second attempt", [&] { return ReadFile(starts).size() > 1 || IdOf(1) != id; });
+  EXPECT_EQ(IdOf(1), id);
+}
+
+TEST_F(EtcdMembers, AMemberThatMovesGivesUpItsFormerSeatAndTheOthersAskForTheNewConfig) {
+  Put("head", "before");
+  Kill({3});
+  fs::remove_all(Data(3));
+  const std::string former = LoadConfig(File(3)).etcd().raft_listen();
+  const std::string moved = fmt::format("127.0.0.1:{}", FreePorts(1)[0]);
+  const auto edit = [&](int member) {
+    WriteFile(File(member), absl::StrReplaceAll(ReadFile(File(member)), {{former, moved}}));
+  };
+  edit(3);
+  Start({3});
+  Await("the moved member", [&] { return nodes_.Problem(File(3)).empty(); });
+  EXPECT_EQ(client_->Members().size(), 3);
+  for (const int member : {1, 2}) {
+    AwaitProblem(member, "is not in this config");
+    Kill({member});
+    edit(member);
+    Start({member});
+    Await("the new config", [&] { return nodes_.Problem(File(member)).empty(); });
+  }
+  ExpectOnEveryMember("head", "before");
+}
+
 // Raft saves what is committed only along with its next entry, so a promotion could be forgotten.
 TEST_F(EtcdMembers, AMemberThatHasJustJoinedCountsTowardsAQuorumAfterACrashOfAll) {
   Put("head", "before");

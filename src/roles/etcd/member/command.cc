@@ -1,10 +1,15 @@
 #include "roles/etcd/member/command.h"
 
 #include <absl/strings/str_join.h>
+#include <absl/strings/strip.h>
 
 namespace ripplemap {
 
-std::string RaftUrl(const pb::Peer& member) { return "https://" + member.raft_address(); }
+constexpr const char* kScheme = "https://";
+
+std::string RaftUrl(const pb::Peer& member) { return kScheme + member.raft_address(); }
+
+std::string RaftAddress(const std::string& url) { return std::string(absl::StripPrefix(url, kScheme)); }
 
 std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& start) {
   const pb::TlsFiles& tls = config.etcd_tls();

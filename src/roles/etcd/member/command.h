@@ -20,6 +20,7 @@ struct EtcdStart {
 };
 
 std::string RaftUrl(const pb::Peer& member);
+std::string RaftAddress(const std::string& url);
 
 // Whether this is the exit code of an etcd that was killed, as for want of memory.
 inline bool WasKilled(int code) { return code > 128; }

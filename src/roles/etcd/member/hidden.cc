@@ -40,8 +40,9 @@ HiddenEtcd::Keys HiddenEtcd::CompareWith(EtcdClient& others) {
            std::ranges::equal(local.List("", revision), others.List("", revision), SameEntry);
     return true;
   };
-  if (!Await(etcd, compare)) return Keys::kUnknown;
-  return same ? Keys::kSame : Keys::kDifferent;
+  if (Await(etcd, compare)) return same ? Keys::kSame : Keys::kDifferent;
+  const std::optional<int> code = etcd.Wait();
+  return code && !WasKilled(*code) ? Keys::kRefused : Keys::kUnknown;
 }
 
 std::string HiddenEtcd::WhyDataMayBeSound() {

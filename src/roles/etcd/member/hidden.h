@@ -15,7 +15,8 @@ namespace ripplemap {
 // Runs a member's etcd where no client looks, to judge its data. Its own etcd must not be running.
 class HiddenEtcd {
  public:
-  enum class Keys { kSame, kDifferent, kUnknown };
+  // kRefused: etcd exited by itself. kUnknown says nothing about the data: the others may be out of reach.
+  enum class Keys { kSame, kDifferent, kRefused, kUnknown };
 
   // `own` starts it on the member's folder.
   HiddenEtcd(const Node& node, EtcdStart own);

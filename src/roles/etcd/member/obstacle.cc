@@ -18,9 +18,8 @@ namespace {
 
 constexpr uintmax_t kLogSegmentBytes = 64 * kMebibyte;  // etcd sets a whole one aside
 
-}  // namespace
-
-bool CanListen(const std::string& address) {
+// Whether `attempt`, which is bind or connect, works on a new socket.
+bool Probe(const std::string& address, Micros timeout, int (*attempt)(int, const sockaddr*, socklen_t)) {
   const std::optional<Endpoint> endpoint = Endpoint::Parse(address);
   const addrinfo wanted{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
@@ -31,9 +30,17 @@ bool CanListen(const std::string& address) {
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> name(found, freeaddrinfo);
   const Descriptor probe(CheckSystem(socket(name->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
   const int on = 1;
+  const timeval limit{.tv_sec = timeout / kSecond, .tv_usec = timeout % kSecond};
   CheckSystem(setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on), "setsockopt");
-  return bind(probe.get(), name->ai_addr, name->ai_addrlen) == 0;
+  CheckSystem(setsockopt(probe.get(), SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof limit), "setsockopt");
+  return attempt(probe.get(), name->ai_addr, name->ai_addrlen) == 0;
 }
+
+}  // namespace
+
+bool CanListen(const std::string& address) { return Probe(address, 0, bind); }
+
+bool TakesConnections(const std::string& address, Micros timeout) { return Probe(address, timeout, connect); }
 
 std::string FindObstacle(const pb::Config& config) {
   for (const std::string& address : {config.listen(), config.etcd().raft_listen()}) {

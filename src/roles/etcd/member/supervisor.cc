@@ -93,17 +93,29 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
 
   void StartBesideQuorum() {
     const pb::EtcdDisk disk = disk_.Inspect();
-    Keys keys = Keys::kUnknown;
+    Keys keys = etcd_failed_ ? Keys::kRefused : Keys::kUnknown;
     if (disk.continuous() && !etcd_failed_) {
       Report("comparing its keys with the others'");
       keys = hidden_->CompareWith(*others_);
     }
     if (node_.stop.stop_requested()) return;
     if (keys == Keys::kSame) return Resume();
+    // The hidden etcd votes, so a member that only tries again still counts towards a quorum.
+    if (disk.continuous() && keys == Keys::kUnknown && FindMember(others_->Members(), RaftUrl(self_)))
+      throw Error("it can't catch up with the others, and keeps its disk: check its link to their leader");
     if (disk.voter()) RequireNoObstacle();
-    if (disk.continuous() && keys == Keys::kUnknown && !hidden_->ServesFromEmptyFolder())
+    if (disk.continuous() && keys == Keys::kRefused && !hidden_->ServesFromEmptyFolder())
       GiveWayTo("etcd can't run here, even on an empty folder");
+    if (disk.voter()) RequireLeaderInReach();
     Rejoin(keys);
+  }
+
+  // Only the leader can refill a disk.
+  void RequireLeaderInReach() {
+    const std::string leader = others_->LeadingMember();
+    if (leader.empty()) throw Error("the others have no leader");
+    if (leader != self_.name() && supervisors_.contains(leader) && !AskForDisk(leader))
+      throw Error("it keeps its disk while the leader, {}, is out of reach", leader);
   }
 
   pb::EtcdDisk OwnDisk() const {
@@ -115,18 +127,17 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     return disk;
   }
 
+  std::optional<pb::EtcdDisk> AskForDisk(const std::string& member) const {
+    pb::EtcdDisk disk;
+    const grpc::Status status =
+        pb::EtcdSupervisor::Stub(supervisors_.at(member)).GetDisk(Within(kCallTimeout).get(), {}, &disk);
+    return status.ok() ? std::optional(disk) : std::nullopt;
+  }
+
   Disks Survey() const {
     Disks disks;
-    for (const auto& [name, channel] : supervisors_) {
-      pb::EtcdDisk disk;
-      if (name == self_.name()) {
-        disks.emplace_back(OwnDisk());
-      } else if (pb::EtcdSupervisor::Stub(channel).GetDisk(Within(kCallTimeout).get(), {}, &disk).ok()) {
-        disks.emplace_back(disk);
-      } else {
-        disks.emplace_back();
-      }
-    }
+    for (const auto& [name, channel] : supervisors_)
+      disks.push_back(name == self_.name() ? OwnDisk() : AskForDisk(name));
     return disks;
   }
 
@@ -225,6 +236,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     if (keys == Keys::kDifferent) disk_.Retire();
     if (const std::optional<EtcdMember> old = FindMember(members, RaftUrl(self_)))
       others_->RemoveMember(old->id());
+    VacateFormerSeat(members);
     disk_.Retire();
     joining_ = true;
     disk_.Erase();
@@ -238,6 +250,28 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     Serve(start, [&](EtcdClient& local) { Promote(id, local); });
   }
 
+  // A member that has moved still has a vote at its old address, and etcd admits nobody while that is silent.
+  void VacateFormerSeat(const std::vector<EtcdMember>& members) {
+    for (const EtcdMember& member : members) {
+      if (member.name() != self_.name() || member.peer_urls(0) == RaftUrl(self_)) continue;
+      if (TakesConnections(RaftAddress(member.peer_urls(0)), kCallTimeout))
+        throw Error("{} still runs at {}: stop it there", self_.name(), member.peer_urls(0));
+      others_->RemoveMember(member.id());
+    }
+  }
+
+  // Such a seat raises the quorum, so that the loss of one more machine may be one too many.
+  std::string DescribeStraySeat(const std::vector<EtcdMember>& members) const {
+    for (const EtcdMember& member : members) {
+      if (std::ranges::count(node_.config.etcd_members(), member.peer_urls(0), RaftUrl) > 0) continue;
+      return fmt::format(
+          "the member at {} is not in this config: restart this node with the new one, or if that member is "
+          "gone for good, run `etcdctl member remove {:x}`",
+          member.peer_urls(0), member.id());
+    }
+    return {};
+  }
+
   // Runs etcd until it ends, or is stuck while the others serve, or the node stops. `catch_up` is called
   // until it no longer throws.
   void Serve(const EtcdStart& start, std::function<void(EtcdClient&)> catch_up = nullptr) {
@@ -249,6 +283,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       try {
         if (catch_up) catch_up(local);
         catch_up = nullptr;
+        node_.metrics.SetProblem("etcd members", DescribeStraySeat(local.Members()));
         local.Get("/");
         Report("");
         disk_refused_ = false;
@@ -260,7 +295,8 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       }
     }
     started_at_ = 0;
-    etcd_failed_ = !WasKilled(etcd.Wait().value_or(0));
+    const std::optional<int> own_end = etcd.Wait();  // to be stuck is no sign of bad data
+    etcd_failed_ = own_end && !WasKilled(*own_end);
     const int code = etcd.Stop(kStopGrace);
     if (!node_.stop.stop_requested()) Report(fmt::format("etcd ended with code {}", code));
   }
