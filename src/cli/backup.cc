@@ -5,6 +5,7 @@
 #include <CLI/Validators.hpp>
 
 #include "cli/cluster_option.h"
+#include "plumbing/base/file.h"
 #include "plumbing/config/config.h"
 #include "proto/archive.grpc.pb.h"
 #include "questions/client/failover.h"
@@ -20,6 +21,7 @@ struct BackupOptions {
   std::string config;
   std::string folder;
   bool replace = false;
+  bool without_backup = false;
   uint32_t after_version = 0;
 };
 
@@ -56,6 +58,7 @@ auto InFolder(const std::string& folder, const Step& step) {
 
 void RunBackup(const BackupOptions& options) {
   Ends ends(options);
+  const Descriptor lock = LockFolder(options.folder);
   const pb::Head head = ends.GetHead();
   const size_t copied = InFolder(options.folder, [&] {
     return controller::WriteBackup(head, controller::DialReplicas(ends.config, ends.credentials), ends.disk);
@@ -64,19 +67,30 @@ void RunBackup(const BackupOptions& options) {
              copied);
 }
 
+void WarnOfLostCatalog(const pb::RestoreReply& reply) {
+  if (reply.catalog_lost()) fmt::print("The last catalog was lost: run `ripplemap catalog apply` with it.\n");
+}
+
 void RunRestore(const BackupOptions& options) {
   Ends ends(options);
   pb::RestoreRequest request;
   request.set_replace(options.replace);
-  *request.mutable_head() = InFolder(options.folder, [&] {
-    return controller::UploadBackup(ends.disk, controller::DialReplicas(ends.config, ends.credentials));
-  });
+  if (!options.without_backup) {
+    if (options.folder.empty()) throw Error("name the backup's folder, or add --without-backup");
+    const Descriptor lock = LockFolder(options.folder);
+    *request.mutable_head() = InFolder(options.folder, [&] {
+      return controller::UploadBackup(ends.disk, controller::DialReplicas(ends.config, ends.credentials));
+    });
+  }
   pb::RestoreReply reply;
   ends.controllers.Call([&](const auto& channel, auto* context) {
     return pb::Backup::Stub(channel).Restore(context, request, &reply);
   });
   if (reply.replaced()) {
-    fmt::print("Restored version {} as version {}.\n", request.head().version(), reply.version());
+    fmt::print("Restored version {} as version {}.\n", reply.restored_version(), reply.version());
+    WarnOfLostCatalog(reply);
+  } else if (options.without_backup) {
+    fmt::print("The cluster has lost nothing, and stays at version {}.\n", reply.version());
   } else {
     fmt::print("The cluster has all that the backup holds, and stays at version {}.\n", reply.version());
   }
@@ -90,6 +104,7 @@ void RunStartAfresh(const BackupOptions& options) {
     return pb::Backup::Stub(channel).StartAfresh(context, request, &reply);
   });
   fmt::print("Started an empty map, from version {}.\n", reply.version());
+  WarnOfLostCatalog(reply);
 }
 
 }  // namespace
@@ -104,7 +119,11 @@ void AddBackupCommands(CLI::App& app) {
   backup->callback([options] { RunBackup(*options); });
 
   CLI::App* restore = app.add_subcommand("restore", "Make a cluster carry on from a backup");
-  restore->add_option("folder", options->folder)->required()->check(CLI::ExistingDirectory);
+  CLI::Option* folder = restore->add_option("folder", options->folder)->check(CLI::ExistingDirectory);
+  restore
+      ->add_flag("--without-backup", options->without_backup,
+                 "Go on from the older map that the controllers have left")
+      ->excludes(folder);
   restore->add_flag("--replace", options->replace,
                     "Discard the edges that a new cluster has found meanwhile");
   AddClusterOption(*restore, options->config);

@@ -289,7 +289,8 @@ TEST_F(EtcdMembers, AMemberThatCannotCatchUpKeepsItsPlaceAndItsData) {
   Kill({1});
   Put("head", "missed");
   const fs::path starts = folder_.path() / "starts";
-  StartDoomed(1, fmt::format(R"([ -d "${{2#*=}}/member" ] && echo >> '{}' && exec sleep 1000)", starts.native()));
+  StartDoomed(
+      1, fmt::format(R"([ -d "${{2#*=}}/member" ] && echo >> '{}' && exec sleep 1000)", starts.native()));
   Await("a second attempt", [&] { return ReadFile(starts).size() > 1 || IdOf(1) != id; });
   EXPECT_EQ(IdOf(1), id);
 }

@@ -43,6 +43,7 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
       store_(disk),
       ledger_(disk, clock, options.retention),
       plans_(disk, clock),
+      watermark_(disk),
       agents_(clock),
       peers_(CheckPeers(options.peers)),
       view_(name_, store_.disk_id(), Machines(options.place, options.peers, disk), options.restore_after,
@@ -51,7 +52,8 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
       service_(store_, ledger_, plans_, agents_,
                {.state = [this](const pb::StateRequest& request) { return State(request); },
                 .caught_up = [this] { return CaughtUp(); },
-                .on_plans = [this] { writes_->RelayPlans(); }}),
+                .on_plans = [this] { writes_->RelayPlans(); },
+                .raise_watermark = [this](const pb::Watermark& news) { return watermark_.Raise(news); }}),
       server_(options.listen, credentials, {&service_}, [&](grpc::ServerBuilder& builder) {
         const WriteService::Parts parts{.service = service_,
                                         .clock = clock_,

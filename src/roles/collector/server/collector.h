@@ -10,6 +10,7 @@
 #include "plumbing/node/node.h"
 #include "plumbing/rpc/rpc.h"
 #include "roles/collector/server/upkeep.h"
+#include "roles/collector/server/watermark_file.h"
 #include "roles/collector/server/write_service.h"
 
 namespace ripplemap {
@@ -56,6 +57,7 @@ class Collector {
   BatchStore store_;
   SpanLedger ledger_;
   PlanBoard plans_;
+  WatermarkFile watermark_;
   AgentTable agents_;
   SiteClient peers_;
   PeerView view_;

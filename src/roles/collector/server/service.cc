@@ -35,6 +35,8 @@ grpc::Status CollectorService::GetState(grpc::ServerContext* context, const pb::
   return Serve(*context, kStateReaders, [&] {
     *reply = hooks_.state(*request);
     reply->set_fence(plans_.fence());
+    if (request->has_watermark() && Authorize(*context, {Role::kController}).ok())
+      *reply->mutable_watermark() = hooks_.raise_watermark(request->watermark());
   });
 }
 

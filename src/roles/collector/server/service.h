@@ -20,12 +20,13 @@ class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
     std::function<pb::CollectorState(const pb::StateRequest&)> state;
     std::function<bool()> caught_up;
     std::function<void()> on_plans;
+    std::function<pb::Watermark(const pb::Watermark&)> raise_watermark;
   };
 
   CollectorService(BatchStore& store, const SpanLedger& ledger, PlanBoard& plans, AgentTable& agents,
                    Hooks hooks);
 
-  grpc::Status GetState(grpc::ServerContext* context, const pb::StateRequest*,
+  grpc::Status GetState(grpc::ServerContext* context, const pb::StateRequest* request,
                         pb::CollectorState* reply) override;
   grpc::Status List(grpc::ServerContext* context, const pb::ListRequest* request,
                     pb::Inventory* reply) override;

@@ -200,21 +200,15 @@ bool Archive::AreEnough(const std::vector<std::optional<pb::ReplicaRecord>>& ans
   return !IsSafe(silent);
 }
 
-std::vector<pb::ReplicaRecord> Archive::SurveyEnough() {
+std::vector<std::optional<pb::ReplicaRecord>> Archive::SurveyEnough() {
   auto answers = Survey(/*even_the_failing=*/false);
   if (!AreEnough(answers)) answers = Survey();
-  std::vector<pb::ReplicaRecord> records;
+  if (AreEnough(answers)) return answers;
   std::vector<std::string> names;
   for (size_t member = 0; member < members_.size(); ++member) {
-    if (const auto& answer = answers[member]) {
-      records.push_back(*answer);
-    } else {
-      names.push_back(members_[member].name);
-    }
+    if (!answers[member]) names.push_back(members_[member].name);
   }
-  if (!AreEnough(answers))
-    throw Unavailable("too many controllers are out of reach: {}", fmt::join(names, ", "));
-  return records;
+  throw Unavailable("too many controllers are out of reach: {}", fmt::join(names, ", "));
 }
 
 bool Archive::EnoughAgree(const std::function<bool(const pb::ReplicaRecord&)>& test) {

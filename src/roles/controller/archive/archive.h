@@ -53,9 +53,9 @@ class Archive {
   std::vector<std::optional<pb::ReplicaRecord>> Survey() { return Survey(/*even_the_failing=*/true); }
   // Whether those that answered a survey include a copy of every safe write.
   bool AreEnough(const std::vector<std::optional<pb::ReplicaRecord>>& answers) const;
-  // The records of enough members to include a copy of every safe write. Throws Unavailable otherwise.
+  // A survey that enough members answer to include a copy of every safe write. Throws Unavailable otherwise.
   // Members whose last call failed are asked only if the rest are too few.
-  std::vector<pb::ReplicaRecord> SurveyEnough();
+  std::vector<std::optional<pb::ReplicaRecord>> SurveyEnough();
   // Whether the members whose records pass the test include a copy of every safe write. Returns as soon as
   // they do, or only failing members have yet to answer, so that a silent member costs no time.
   bool EnoughAgree(const std::function<bool(const pb::ReplicaRecord&)>& test);

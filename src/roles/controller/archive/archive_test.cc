@@ -59,7 +59,8 @@ TEST(Archive, ASurveyMustNotMissASafeWrite) {
   const FakeMachines machines;
   Archive archive(machines.members, &machines[0]);
   machines[1].down = true;
-  EXPECT_EQ(archive.SurveyEnough().size(), 2);
+  EXPECT_EQ(std::ranges::count_if(archive.SurveyEnough(), [](const auto& one) { return one.has_value(); }),
+            2);
   machines[2].down = true;
   EXPECT_THAT([&] { archive.SurveyEnough(); }, FailsWith("c1, c2"));
 }

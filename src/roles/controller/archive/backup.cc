@@ -30,15 +30,26 @@ void Upload(std::span<const std::string> ids, Archive& from, Archive& to) {
   }
 }
 
+void CheckReplaceable(const pb::Head& earlier, const pb::Head& head, Disk& backup) {
+  if (!earlier.has_map()) {
+    if (!backup.Read(kRecordFile)) return;
+    throw Error("its file `{}` is damaged, or is not a backup's; move it away, or use a new folder",
+                kRecordFile);
+  }
+  if (earlier.lineage() != head.lineage())
+    throw Error("holds a backup of another cluster, or of this one before a restore; use a new folder");
+  if (IsOlder(head, earlier) || head.version() < earlier.version() ||
+      head.settings().settings().revision() < earlier.settings().settings().revision()) {
+    throw Error("holds more than the cluster has, which must have lost it; restore it, or use a new folder");
+  }
+}
+
 }  // namespace
 
 size_t WriteBackup(const pb::Head& head, std::vector<ArchiveMember> controllers, Disk& backup) {
   if (!head.has_map()) throw Error("no version has been published yet");
   LocalReplica replica(backup);
-  const pb::Head earlier = replica.Describe().newest();
-  if (earlier.has_map() && earlier.lineage() != head.lineage()) {
-    throw Error("holds a backup of another cluster, or of this one before a restore; use a new folder");
-  }
+  CheckReplaceable(replica.Describe().newest(), head, backup);
   Archive archive(std::move(controllers), &replica);
   size_t copied = KeepAll(archive, WorkingBlobsOf(head));  // first, since controllers soon drop an old state
   copied += KeepAll(archive, History(archive).Blobs(head));

@@ -13,6 +13,11 @@ std::optional<std::string> FolderDisk::Read(const std::string& name) {
   }
 }
 
+bool FolderDisk::Has(const std::string& name) {
+  std::error_code same_as_missing;
+  return std::filesystem::exists(root_ / name, same_as_missing);
+}
+
 void FolderDisk::Write(const std::string& name, std::string_view content) {
   const std::filesystem::path path = root_ / name;
   CreateFolderDurably(path.parent_path());

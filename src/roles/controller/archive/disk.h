@@ -14,6 +14,7 @@ class Disk {
   virtual ~Disk() = default;
   // Nothing if the file is missing or can't be read.
   virtual std::optional<std::string> Read(const std::string& name) = 0;
+  virtual bool Has(const std::string& name) = 0;
   // Atomic, and durable once it returns. Throws Error.
   virtual void Write(const std::string& name, std::string_view content) = 0;
   virtual void Remove(const std::string& name) = 0;
@@ -26,6 +27,7 @@ class FolderDisk final : public Disk {
  public:
   explicit FolderDisk(std::filesystem::path root) : root_(std::move(root)) {}
   std::optional<std::string> Read(const std::string& name) override;
+  bool Has(const std::string& name) override;
   void Write(const std::string& name, std::string_view content) override;
   void Remove(const std::string& name) override;
   std::vector<std::string> List(std::string_view folder) override;

@@ -120,15 +120,21 @@ std::vector<pb::TestRecord> History::ReadTests(std::vector<Place> places, Lock l
   return tests;
 }
 
+pb::VersionSummary History::FirstVersion(const pb::Head& head) {
+  const Lock lock = CatchUp(head);
+  return index_.versions.empty() ? pb::VersionSummary() : index_.versions.rbegin()->second.summary;
+}
+
 bool History::HasRelease(const pb::Head& head, const std::string& release) {
   const Lock lock = CatchUp(head);
   return index_.positions.contains(release);
 }
 
-std::vector<std::string> History::Blobs(const pb::Head& head, size_t skip) {
+std::vector<std::string> History::Blobs(const pb::Head& head, size_t skip, size_t limit) {
   const Lock lock = CatchUp(head);
-  const auto first = static_cast<std::ptrdiff_t>(std::min(skip, index_.blobs.size()));
-  return {index_.blobs.begin() + first, index_.blobs.end()};
+  const auto rest = std::span(index_.blobs).subspan(std::min(skip, index_.blobs.size()));
+  const auto taken = rest.first(std::min(limit, rest.size()));
+  return {taken.begin(), taken.end()};
 }
 
 }  // namespace ripplemap::controller

@@ -176,7 +176,37 @@ TEST_F(Chain, ALostBlobIsReportedAndHoldsUpNoOther) {
   const Keeper::Progress progress = Repair(1);
   EXPECT_EQ(progress.missing, 1);
   EXPECT_EQ(progress.unchecked, 0);
-  EXPECT_THAT(progress.why_missing, testing::HasSubstr(head_.map().parts(0).layers(0)));
+  EXPECT_THAT(progress.problem, testing::HasSubstr(head_.map().parts(0).layers(0)));
+}
+
+TEST_F(Chain, FilesThatVanishUnderARunningControllerComeBackAtOnce) {
+  ReleaseVersions(5);
+  const auto replica = machines_[1].replica();
+  Archive archive(machines_.members, replica.get());
+  const ManualClock clock;
+  Keeper keeper(*replica, archive, history_, clock);
+  keeper.Step(head_, {});
+  machines_[1].disk.SetFiles({});
+  EXPECT_EQ(keeper.Step(head_, {}).problem, "");
+  machines_[1].Restart();
+  ExpectWhole(1);
+  EXPECT_EQ(machines_[1].Describe().published_version(), 5);
+}
+
+TEST_F(Chain, AReplicaIsNotHealthyUntilAllOfItIsChecked) {
+  struct SlowClock final : Clock {
+    Micros Now() const override { return 0; }
+    Micros Steady() const override { return time += 300 * kMillisecond; }
+    mutable Micros time = 0;
+  } const clock;
+  machines_[1].down = true;  // so that the writes wait for machine 0
+  ReleaseVersions(5);
+  machines_[0].disk.Remove(history_.Blobs(head_).front());
+  Keeper keeper(*machines_[0].replica(), archive_, history_, clock);
+  int steps = 1;
+  while (!keeper.Step(head_, {}).problem.empty()) ASSERT_LT(++steps, 100);
+  EXPECT_GT(steps, 1);
+  ExpectWhole(0);
 }
 
 TEST_F(Chain, ACatalogGoesAnHourAfterNothingUsesIt) {
@@ -213,6 +243,32 @@ TEST_F(Chain, ABackupCopiesOnlyWhatIsNewAndRefillsEmptyDisks) {
   EXPECT_EQ(UploadBackup(backup, machines_.members).version(), 21);
   Repair(2);
   ExpectWhole(2);
+}
+
+TEST_F(Chain, ABackupTakesNewSettingsThoughTheHeadHasNotMovedAndNeverOlderOnes) {
+  MemoryDisk backup;
+  ReleaseVersions(2);
+  head_.mutable_settings()->set_catalog(head_.state_catalog());
+  WriteBackup(head_, machines_.members, backup);
+  pb::Head paused = head_;
+  pb::Settings& settings = *paused.mutable_settings()->mutable_settings();
+  settings.set_revision(settings.revision() + 1);
+  settings.mutable_policy()->set_paused(true);
+  WriteBackup(paused, machines_.members, backup);
+  EXPECT_THAT([&] { WriteBackup(head_, machines_.members, backup); }, FailsWith("more than the cluster"));
+  EXPECT_TRUE(UploadBackup(backup, machines_.members).settings().settings().policy().paused());
+}
+
+TEST_F(Chain, ABackupLeavesOthersFilesAlone) {
+  MemoryDisk backup;
+  ReleaseVersions(2);
+  backup.SetFiles({{"catalog/estate.csv", "mine"}, {"state/notes", "mine"}, {"head", "mine"}});
+  EXPECT_THAT([&] { WriteBackup(head_, machines_.members, backup); }, FailsWith("not a backup's"));
+  EXPECT_EQ(backup.files().size(), 3);
+  backup.Remove("head");
+  WriteBackup(head_, machines_.members, backup);
+  EXPECT_EQ(backup.Read("catalog/estate.csv"), "mine");
+  EXPECT_EQ(backup.Read("state/notes"), "mine");
 }
 
 TEST_F(Chain, ABadBackupIsRefused) {

@@ -1,5 +1,7 @@
 #include "roles/controller/archive/keeper.h"
 
+#include <algorithm>
+
 #include "roles/controller/archive/blob.h"
 #include "roles/controller/archive/release.h"
 
@@ -8,26 +10,25 @@ namespace {
 
 constexpr Micros kFullCheckPeriod = 6 * kHour;
 constexpr Micros kStepLength = kSecond;
+constexpr size_t kGlancesPerStep = 256;
 constexpr Micros kStateGrace = kMinute;
 constexpr Micros kCatalogGrace = kHour;  // each map has a copy of its own
 
 }  // namespace
 
 Keeper::Progress Keeper::Step(const pb::Head& head, const pb::StoredSettings& settings) {
-  if (head.lineage() != lineage_ || clock_.Steady() >= next_full_check_) {
-    lineage_ = head.lineage();
-    next_full_check_ = clock_.Steady() + kFullCheckPeriod;
-    listed_ = 0;
-    working_.clear();
-    unchecked_.clear();
+  if (std::exchange(lineage_, head.lineage()) != head.lineage() || FindsVanishedFile(head)) {
+    BeginFullCheck(/*in_doubt=*/true);
+  } else if (clock_.Steady() >= next_full_check_) {
+    BeginFullCheck(in_doubt_);
   }
   Progress progress;
   // First, because it makes room on a full disk. The replica's own newest state stays.
   std::vector<std::string> in_use = WorkingBlobsOf(head);
-  in_use.push_back(settings.catalog());
+  if (!settings.catalog().empty()) in_use.push_back(settings.catalog());
   replica_.DropUnused(kStateBlob, in_use, clock_.Steady(), kStateGrace);
   replica_.DropUnused(kCatalogBlob, in_use, clock_.Steady(), kCatalogGrace);
-  KeepWorkingBlobs(head, progress);
+  KeepWorkingBlobs(in_use, progress);
   replica_.NoteInForce(head);
   for (std::string& id : history_.Blobs(head, listed_)) {
     unchecked_.push_front(std::move(id));
@@ -37,8 +38,25 @@ Keeper::Progress Keeper::Step(const pb::Head& head, const pb::StoredSettings& se
   return progress;
 }
 
-void Keeper::KeepWorkingBlobs(const pb::Head& head, Progress& progress) {
-  const std::vector<std::string> ids = WorkingBlobsOf(head);
+void Keeper::BeginFullCheck(bool in_doubt) {
+  next_full_check_ = clock_.Steady() + kFullCheckPeriod;
+  in_doubt_ = in_doubt;
+  listed_ = glanced_ = 0;
+  working_.clear();
+  unchecked_.clear();
+}
+
+bool Keeper::FindsVanishedFile(const pb::Head& head) {
+  if (in_doubt_) return false;
+  std::vector<std::string> ids =
+      history_.Blobs(head, glanced_, std::min(kGlancesPerStep, listed_ - glanced_));
+  glanced_ += ids.size();
+  if (glanced_ == listed_) glanced_ = 0;
+  ids.insert(ids.end(), working_.begin(), working_.end());
+  return !std::ranges::all_of(ids, [&](const std::string& id) { return replica_.Has(id); });
+}
+
+void Keeper::KeepWorkingBlobs(const std::vector<std::string>& ids, Progress& progress) {
   for (const std::string& id : ids) {
     if (!working_.contains(id) && archive_.Keep(id)) ++progress.fetched;
   }
@@ -53,11 +71,14 @@ void Keeper::CheckChain(Progress& progress) {
     } catch (const Unavailable& error) {
       unchecked_.push_back(unchecked_.front());
       ++progress.missing;
-      progress.why_missing = error.what();
+      progress.problem = fmt::format("lacks {} files: {}", progress.missing, error.what());
     }
     unchecked_.pop_front();
   }
   progress.unchecked = unchecked_.size() - progress.missing;
+  in_doubt_ = !unchecked_.empty() && (in_doubt_ || progress.fetched + progress.missing > 0);
+  if (in_doubt_ && progress.problem.empty())
+    progress.problem = fmt::format("catching up, with {} files to check", progress.unchecked);
 }
 
 }  // namespace ripplemap::controller

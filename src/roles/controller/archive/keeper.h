@@ -3,6 +3,7 @@
 #include <deque>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "plumbing/base/clock.h"
 #include "roles/controller/archive/history.h"
@@ -10,15 +11,15 @@
 namespace ripplemap::controller {
 
 // Keeps the local replica whole. It fetches what the replica missed while it was away, and reads every blob
-// at the start and every few hours, replacing the damaged ones. It deletes states and catalogs that nothing
-// uses any more. Not thread-safe.
+// at the start and every few hours, replacing the damaged ones. In between it looks for files that have
+// vanished. It deletes states and catalogs that nothing uses any more. Not thread-safe.
 class Keeper {
  public:
   struct Progress {
     size_t fetched = 0;    // in this step
     size_t unchecked = 0;  // left for later steps
     size_t missing = 0;    // could not be fetched; tried again at each step
-    std::string why_missing;
+    std::string problem;   // empty once the replica is known to hold everything, so that another may go
   };
 
   // `archive` must have `replica` as its local one. All must outlive the keeper.
@@ -30,7 +31,9 @@ class Keeper {
   Progress Step(const pb::Head& head, const pb::StoredSettings& settings);
 
  private:
-  void KeepWorkingBlobs(const pb::Head& head, Progress& progress);
+  void BeginFullCheck(bool in_doubt);
+  bool FindsVanishedFile(const pb::Head& head);
+  void KeepWorkingBlobs(const std::vector<std::string>& ids, Progress& progress);
   void CheckChain(Progress& progress);
 
   LocalReplica& replica_;
@@ -39,7 +42,9 @@ class Keeper {
   const Clock& clock_;
   Micros next_full_check_ = 0;
   uint64_t lineage_ = 0;
-  size_t listed_ = 0;  // how many of the chain's blobs have been put in unchecked_
+  bool in_doubt_ = true;  // the unchecked blobs may not all be here
+  size_t listed_ = 0;     // how many of the chain's blobs have been put in unchecked_
+  size_t glanced_ = 0;    // how many of those have been looked for again in this round
   std::set<std::string> working_;
   std::deque<std::string> unchecked_;
 };

@@ -1,6 +1,7 @@
 #include "roles/controller/archive/replica.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "plumbing/base/log.h"
@@ -10,7 +11,13 @@
 namespace ripplemap::controller {
 namespace {
 
-constexpr const char* kRecordFile = "head";
+// A backup's head carries the settings in force, which may change while the head stays.
+auto RankOf(const pb::Head& head) {
+  return std::tuple(head.term(), head.sequence(), head.settings().settings().revision());
+}
+
+// A blob, or what a failed write of one has left.
+bool IsOwnFile(std::string_view name) { return IsBlobId(name.substr(0, name.find(".tmp-"))); }
 
 }  // namespace
 
@@ -94,8 +101,8 @@ void LocalReplica::NoteInForce(const pb::Head& head) {
 
 void LocalReplica::Merge(const pb::ReplicaRecord& news) {
   pb::ReplicaRecord merged = Describe();
-  const bool newer = IsOlder(merged.newest(), news.newest());
-  if (!newer && news.published_version() <= merged.published_version()) return;
+  const bool newer = RankOf(merged.newest()) < RankOf(news.newest());
+  if (!newer && news.published_version() <= merged.published_version() && disk_.Has(kRecordFile)) return;
   if (newer) *merged.mutable_newest() = news.newest();
   merged.set_published_version(std::max(merged.published_version(), news.published_version()));
   disk_.Write(kRecordFile, Pack(merged.SerializeAsString()));
@@ -109,6 +116,7 @@ void LocalReplica::DropUnused(std::string_view kind, const std::vector<std::stri
   const std::scoped_lock lock(unused_mutex_);
   const std::vector<std::string> newest = WorkingBlobsOf(Describe().newest());
   for (const std::string& id : stored) {
+    if (!IsOwnFile(id)) continue;
     if (std::ranges::count(in_use, id) + std::ranges::count(newest, id) > 0) {
       unused_since_.erase(id);
     } else if (now - unused_since_.try_emplace(id, now).first->second >= grace) {

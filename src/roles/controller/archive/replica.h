@@ -13,6 +13,7 @@
 namespace ripplemap::controller {
 
 inline constexpr uint32_t kHeadFormat = 3;
+inline constexpr const char* kRecordFile = "head";
 
 // Whether `a` comes before `b`.
 bool IsOlder(const pb::Head& a, const pb::Head& b);
@@ -43,7 +44,9 @@ class LocalReplica final : public ReplicaLink {
   std::optional<pb::Blob> Fetch(const std::string& id) override;
   pb::ReplicaRecord Describe() override;
 
-  // Remembers that `head` has been in force.
+  // Quicker than Fetch, but blind to damage.
+  bool Has(const std::string& id) { return disk_.Has(id); }
+  // Remembers that `head` has been in force, also if the record's file has vanished.
   void NoteInForce(const pb::Head& head);
   // Deletes the states or the catalogs that are not `in_use`, nor the newest head's, and that were found
   // unused `grace` or longer before `now`. The grace covers those whose head or settings are still on their

@@ -66,21 +66,28 @@ void Elector::Step() {
 void Elector::Follow() {
   const Snapshot seen = parts_.registry.Peek();
   const Micros now = parts_.clock.Steady();
+  witnesses_.Note(seen);
   if (!lease_.HasRunOut(seen, now) || now < next_campaign_) return;
+  std::optional<Precedent> known = witnesses_.Find();
+  if (!known) return;
   claim_ = parts_.registry.Campaign(name_, seen);
   if (!claim_) return;
   LogInfo("elected", {{"after", seen.leader()}});
   parts_.metrics.Counter("controller_terms_total", "Elections that this controller has won").Increment();
   renewed_at_ = now;
   const std::scoped_lock lock(mutex_);
-  leader_ = std::make_shared<Leader>(parts_, *claim_);
+  leader_ = std::make_shared<Leader>(parts_, *claim_, std::move(*known));
 }
 
 void Elector::Lead(const Claim& claim) {
+  // Before the read, so that nothing in it is newer.
+  const Precedent known = leader()->has_taken_over() ? witnesses_.Require() : Precedent();
   const Micros asked_at = parts_.clock.Steady();
   const Snapshot snapshot = parts_.registry.Renew(claim, asked_at);
   try {
     if (snapshot.leader_token != claim.token) throw Error("deposed: its lease in etcd ran out");
+    CheckNotBehind(snapshot, known);
+    witnesses_.Note(snapshot);
     leader()->Vouch(snapshot, asked_at);
     renewed_at_ = asked_at;
   } catch (const Error& error) {

@@ -21,6 +21,7 @@ class Elector {
   std::shared_ptr<Leader> leader() const;
   // Why its last term ended or etcd last failed, if that was in the last minute; or "".
   std::string RecentFailure() const;
+  Witnesses& witnesses() { return witnesses_; }
 
  private:
   void Step();
@@ -31,6 +32,7 @@ class Elector {
 
   const std::string name_;
   const LeaderParts parts_;
+  Witnesses witnesses_{parts_.sites};
   std::optional<Claim> claim_;
   LeaseWatch lease_;
   Micros next_campaign_ = 0;

@@ -15,6 +15,7 @@ Draft DraftFounding(const Founding& founding) {
   Draft draft;
   draft.head.set_lineage(DrawLineage());
   pb::StoredSettings& stored = *draft.head.mutable_settings();
+  stored.set_origin(DrawLineage());
   stored.mutable_settings()->set_false_rate(founding.false_rate);
   draft.blobs.push_back(SetCatalog(MergeCatalog({}, founding.catalog), stored));
   return draft;

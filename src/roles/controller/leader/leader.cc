@@ -55,9 +55,10 @@ std::map<ServiceId, Experiment> ExperimentsOf(const std::vector<ShardDriver::Sta
 
 }  // namespace
 
-Leader::Leader(const LeaderParts& parts, Claim claim)
+Leader::Leader(const LeaderParts& parts, Claim claim, Precedent known)
     : parts_(parts),
       claim_(std::move(claim)),
+      known_(std::move(known)),
       board_(parts.clock),
       worked_at_(parts.clock.Steady()),
       contact_due_(worked_at_ + kLongestWaitForContact),
@@ -91,7 +92,8 @@ void Leader::Work() {
                                 .shards = parts_.shards,
                                 .on_new_plans = [this] { PushPlansNow(); },
                                 .wake = [this] { WakeWorker(); },
-                                .gather_clocks = [this](ClockVote& clocks) { GatherClocks(clocks); }};
+                                .gather_clocks = [this](ClockVote& clocks) { GatherClocks(clocks); },
+                                .known = known_};
       rounds_ = std::make_unique<Rounds>(parts, claim_, [this] {
         CheckNeverLed(parts_.sites);
         return parts_.found();

@@ -31,12 +31,14 @@ struct LeaderParts {
 // One term as leader, from the takeover on, on threads of its own. Thread-safe.
 class Leader {
  public:
-  Leader(const LeaderParts& parts, Claim claim);
+  Leader(const LeaderParts& parts, Claim claim, Precedent known = {});
   ~Leader();
 
   // Passes on a snapshot in which the claim still leads, which was asked for at `asked_at` by the steady
   // clock. Throws Error, with the reason, if the term must end. For one thread only.
   void Vouch(const Snapshot& snapshot, Micros asked_at);
+
+  bool has_taken_over() const { return ready_; }
 
   // Each throws Unavailable until the takeover is done.
   pb::SyncReply Sync(const std::string& detector, pb::SyncRequest request);
@@ -61,6 +63,7 @@ class Leader {
 
   const LeaderParts& parts_;
   const Claim claim_;
+  const Precedent known_;
   mutable std::mutex mutex_;
   pb::StoredSettings settings_;
   std::string failure_;

@@ -28,9 +28,13 @@ uint64_t NextTerm(uint64_t term, const Clock& clock) {
   return std::max<uint64_t>(term + 1, clock.Now() / kSecond);
 }
 
-void Publisher::TakeOver(const std::function<Founding()>& found) {
+void Publisher::TakeOver(const std::function<Founding()>& found, const Precedent& known) {
   const Snapshot before = registry_.Read();
-  const std::vector<pb::ReplicaRecord> records = archive_.SurveyEnough();
+  const auto answers = archive_.SurveyEnough();
+  std::vector<pb::ReplicaRecord> records;
+  for (const auto& answer : answers) {
+    if (answer) records.push_back(*answer);
+  }
   if (!before.head.exists() && records.size() < archive_.members().size()) {
     throw Unavailable("etcd is empty, and a controller that is out of reach may hold the map");
   }
@@ -43,6 +47,10 @@ void Publisher::TakeOver(const std::function<Founding()>& found) {
   } else {
     Inherit(records, before.head.value, draft);
   }
+  if (term > 0 || known.version > 0) {
+    const std::string doubt = WhyNotNewest(draft.head, before, known, archive_, answers);
+    if (!doubt.empty()) throw Unavailable("{}", doubt);
+  }
   if (!draft.blobs.empty()) archive_.Write(std::move(draft.blobs));
   draft.head.set_term(NextTerm(term, clock_));
   Stamp(clock_, draft.head);
@@ -51,10 +59,20 @@ void Publisher::TakeOver(const std::function<Founding()>& found) {
   if (now.settings.value.settings().revision() > draft.head.settings().settings().revision()) {
     *draft.head.mutable_settings() = now.settings.value;
   }
+  AdoptSettings(known, draft.head);
   head_ = Registered<pb::Head>::Of(draft.head);
   if (!registry_.Install({claim_.token, before.head, now.settings}, head_)) {
     throw Unavailable("etcd changed during the takeover");
   }
+}
+
+// A change that only etcd's lost disks and the collectors had.
+void Publisher::AdoptSettings(const Precedent& known, pb::Head& head) {
+  if (known.revision() <= head.settings().settings().revision()) return;
+  if (known.settings->origin() != head.settings().origin())
+    throw Unavailable("the collectors have the settings of an earlier cluster; run `ripplemap restore`");
+  archive_.Write({archive_.Read(known.settings->catalog())});
+  *head.mutable_settings() = LaterSettings(head.settings(), known);
 }
 
 // A replica's head is newer than etcd's if its leader failed just before moving the head, or if etcd has been

@@ -7,6 +7,7 @@
 
 #include "plumbing/base/clock.h"
 #include "roles/controller/leader/founding.h"
+#include "roles/controller/leader/witnesses.h"
 #include "roles/controller/registry/registry.h"
 
 namespace ripplemap::controller {
@@ -31,9 +32,9 @@ class Publisher {
   Publisher(Registry& registry, Archive& archive, const Clock& clock, Claim claim)
       : registry_(registry), archive_(archive), clock_(clock), claim_(std::move(claim)) {}
 
-  // Begins a term from the newest head that etcd or any replica has. Throws rather than start from less than
-  // has been published.
-  void TakeOver(const std::function<Founding()>& found);
+  // Begins a term from the newest head that etcd or any replica has, and the newest settings of all. Throws
+  // rather than start from less than may have been in force.
+  void TakeOver(const std::function<Founding()>& found, const Precedent& known);
 
   // Makes a head of the edition safe, and then puts it in force. It is a new version if it has `changes`.
   void Publish(Edition edition);
@@ -45,6 +46,7 @@ class Publisher {
  private:
   void Inherit(const std::vector<pb::ReplicaRecord>& records, const pb::Head& in_etcd, Draft& draft);
   void Load(const pb::Head& head, bool known_safe, Draft& draft);
+  void AdoptSettings(const Precedent& known, pb::Head& head);
   void AssembleMap(Draft& draft);
   void MoveHead(const Registered<pb::Head>& next);
 

@@ -38,7 +38,7 @@ class Succession : public testing::Test {
     Term term{std::make_unique<Archive>(machines_.members, &machines_[machine])};
     term.publisher = std::make_unique<Publisher>(registry_, *term.archive, clock_,
                                                  registry_.Campaign("c").value_or(Claim()));
-    term.publisher->TakeOver([] { return Founding{SmallCatalog(2), 1e-4}; });
+    term.publisher->TakeOver([] { return Founding{SmallCatalog(2), 1e-4}; }, known_);
     for (const pb::SavedShard& shard : ShardsOf(term.publisher->head()))
       term.state = ReadState(*term.archive, shard).at(0);
     return term;
@@ -55,6 +55,7 @@ class Succession : public testing::Test {
     }
   }
 
+  Precedent known_{.most_remember = true};
   ManualClock clock_{kDay};
   FakeMachines machines_;
   FakeEtcd etcd_;
@@ -86,7 +87,7 @@ TEST_F(Succession, ALeaderDeposedBeforeItsTakeoverCannotBegin) {
   Archive archive(machines_.members, &machines_[0]);
   Publisher late(registry_, archive, clock_, registry_.Campaign("late").value_or(Claim()));
   Elect(1).Publish();
-  EXPECT_THAT([&] { late.TakeOver({}); }, FailsWith("etcd changed"));
+  EXPECT_THAT([&] { late.TakeOver({}, known_); }, FailsWith("etcd changed"));
 }
 
 TEST_F(Succession, TheHeadDoesNotMoveWithOneCopy) {
@@ -174,6 +175,20 @@ TEST_F(Succession, EmptyDisksDoNotFoundANewClusterWhileTheLastCopyIsAway) {
   EXPECT_THAT([&] { Elect(0); }, FailsWith("may hold the map"));
   machines_[2].down = false;
   EXPECT_EQ(Elect(0).state, "v1");
+}
+
+TEST_F(Succession, TheOnlyReplicaLeftIsNotTrustedUnlessMostCollectorsBearItOut) {
+  Elect(0).Publish();
+  etcd_.Restore({});
+  machines_[0].Wipe();
+  machines_[1].Wipe();
+  known_ = {.version = 1, .most_remember = false};
+  EXPECT_THAT([&] { Elect(2); }, FailsWith("too few controllers and collectors"));
+  known_ = {.version = 2, .most_remember = true};
+  EXPECT_THAT([&] { Elect(2); }, FailsWith("gone back to version 1"));
+  EXPECT_FALSE(registry_.Read().head.exists());
+  known_.version = 1;
+  EXPECT_EQ(Elect(2).state, "v1");
 }
 
 TEST_F(Succession, SettingsChangedSinceTheLastHeadAreKept) {

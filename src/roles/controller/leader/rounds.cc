@@ -52,7 +52,7 @@ uint32_t CountShards(const pb::Head& head, uint32_t wanted) {
 
 Rounds::Rounds(Parts parts, const Claim& claim, const std::function<Founding()>& found)
     : parts_(std::move(parts)), publisher_(parts_.registry, parts_.archive, parts_.clock, claim) {
-  publisher_.TakeOver(found);
+  publisher_.TakeOver(found, parts_.known);
   const pb::Head& head = publisher_.head();
   next_.settings = head.settings();
   next_.saved_spans = publisher_.ReadSavedSpans();

@@ -36,6 +36,7 @@ class Rounds {
     std::function<void()> wake;  // asks for a Step soon, from any thread
     // Enters the leader's place and the collectors' clocks. It may wait until they have first been asked.
     std::function<void(ClockVote&)> gather_clocks = [](ClockVote&) {};
+    Precedent known;
   };
   struct Progress {
     pb::Head head;

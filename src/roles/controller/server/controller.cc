@@ -3,20 +3,12 @@
 #include "plumbing/rpc/rpc.h"
 #include "questions/source/map_summary.h"
 #include "roles/controller/server/current.h"
-#include "roles/controller/server/restore.h"
 
 namespace ripplemap::controller {
 namespace {
 
 constexpr Micros kKeeperPause = 250 * kMillisecond;
 constexpr Micros kLeaderTimeout = 2 * kSecond;
-
-std::string ProblemOf(const Keeper::Progress& progress) {
-  if (progress.missing > 0) return fmt::format("lacks {} files: {}", progress.missing, progress.why_missing);
-  if (progress.fetched > 0 && progress.unchecked > 0)
-    return fmt::format("catching up, with {} files to check", progress.unchecked);
-  return {};
-}
 
 LeaderParts WithLinks(const Controller::Parts& parts, std::shared_ptr<ShardLink> own) {
   LeaderParts leader = parts.leader;
@@ -31,7 +23,10 @@ Controller::Controller(Parts parts)
     : parts_(std::move(parts)),
       registry_(parts_.leader.registry),
       archive_(parts_.leader.archive),
-      editor_(registry_, archive_, parts_.leader.clock, [this] { return Current(); }),
+      editor_(
+          registry_, archive_, parts_.leader.clock,
+          {.current = [this](bool to_pause) { return Current(to_pause); },
+           .changed = [this](const pb::StoredSettings& stored) { elector_.witnesses().Announce(stored); }}),
       history_(archive_),
       maps_(archive_),
       keeper_(parts_.replica, archive_, history_, parts_.leader.clock),
@@ -40,17 +35,24 @@ Controller::Controller(Parts parts)
       elector_(parts_.name, WithLinks(parts_, shards_)),
       keeper_thread_(kKeeperPause, [this](const std::stop_token&) { KeepReplica(); }) {}
 
-Snapshot Controller::Explained(const std::function<Snapshot()>& read) const {
+Snapshot Controller::Explained(const std::function<Snapshot()>& read, bool to_pause) {
+  // First, so that nothing in it is newer than the read. An operator may have stopped the collectors in order
+  // to pause, so that needs none.
+  const Precedent known = elector_.witnesses().Require(/*needs_answer=*/!to_pause);
   try {
-    return read();
+    Snapshot snapshot = read();
+    CheckNotBehind(snapshot, known);
+    elector_.witnesses().Note(snapshot);
+    return snapshot;
   } catch (const NotFounded& error) {
     const std::string failure = elector_.RecentFailure();
+    if (failure.empty()) CheckNotBehind({}, known);
     throw Unavailable("{}", failure.empty() ? error.what() : failure);
   }
 }
 
-Snapshot Controller::Current() {
-  return Explained([&] { return ReadCurrent(registry_, parts_.replica); });
+Snapshot Controller::Current(bool to_pause) {
+  return Explained([&] { return ReadCurrent(registry_, parts_.replica); }, to_pause);
 }
 
 pb::Head Controller::ConfirmedHead() {
@@ -178,16 +180,21 @@ pb::ExperimentList Controller::GetExperiments() {
   return AskLeader(Current(), &Leader::GetExperiments, &pb::Leader::Stub::GetExperiments);
 }
 
-pb::Settings Controller::GetSettings() { return Current().settings.value.settings(); }
+// A pause begins with this.
+pb::Settings Controller::GetSettings() { return Current(/*to_pause=*/true).settings.value.settings(); }
 
 pb::Catalog Controller::GetCatalog() { return ReadCatalog(archive_, Current().settings.value.catalog()); }
 
+RestoreParts Controller::PartsForRestore() {
+  return {registry_, archive_, parts_.leader.clock, elector_.witnesses().Require()};
+}
+
 pb::RestoreReply Controller::Restore(const pb::RestoreRequest& request) {
-  return RestoreBackup(request, registry_, archive_, parts_.leader.clock);
+  return RestoreBackup(request, PartsForRestore());
 }
 
 pb::RestoreReply Controller::StartAfresh(const pb::AfreshRequest& request) {
-  return controller::StartAfresh(request, parts_.leader.found(), registry_, archive_, parts_.leader.clock);
+  return controller::StartAfresh(request, parts_.leader.found(), PartsForRestore());
 }
 
 void Controller::KeepReplica() {
@@ -206,7 +213,7 @@ void Controller::KeepReplica() {
         .Increment(static_cast<double>(progress.fetched));
     metrics.Gauge("archive_unchecked", "Blobs yet to be checked")
         .Set(static_cast<double>(progress.unchecked));
-    metrics.SetProblem(kArchivePart, ProblemOf(progress));
+    metrics.SetProblem(kArchivePart, progress.problem);
   } catch (const std::exception& error) {
     metrics.SetProblem(kArchivePart, error.what());
   }

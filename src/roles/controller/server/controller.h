@@ -12,6 +12,7 @@
 #include "roles/controller/archive/keeper.h"
 #include "roles/controller/leader/elector.h"
 #include "roles/controller/server/map_cache.h"
+#include "roles/controller/server/restore.h"
 #include "roles/controller/server/settings_editor.h"
 #include "roles/controller/shard/local_shards.h"
 
@@ -65,9 +66,11 @@ class Controller final : public Control {
   using LeaderCall = grpc::Status (pb::Leader::Stub::*)(grpc::ClientContext*, const google::protobuf::Empty&,
                                                         Reply*);
 
-  // Adds why no leader has founded the cluster, if that is why `read` fails.
-  Snapshot Explained(const std::function<Snapshot()>& read) const;
-  Snapshot Current();
+  // Checks what `read` gives against the collectors, and adds why no leader has founded the cluster, if
+  // none has.
+  Snapshot Explained(const std::function<Snapshot()>& read, bool to_pause = false);
+  RestoreParts PartsForRestore();
+  Snapshot Current(bool to_pause = false);
   pb::Head ConfirmedHead();
   template <typename Reply>
   Reply AskLeader(const Snapshot& snapshot, Reply (Leader::*here)() const, LeaderCall<Reply> there);

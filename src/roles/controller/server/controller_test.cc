@@ -60,7 +60,7 @@ class Controllers : public testing::Test {
     return sites;
   }
 
-  void Start() {
+  void Launch() {
     config_.Clear();
     for (size_t i = 0; i < running_.size(); ++i) {
       running_[i] = std::make_unique<Running>(*this, i);
@@ -72,11 +72,57 @@ class Controllers : public testing::Test {
     clock_.ahead += LeaseWatch::kLife;
   }
 
+  void Start() {
+    Launch();
+    for (auto& running : running_) {
+      EXPECT_TRUE(Eventually([&] {
+        return !testing::Value([&] { running->controller.GetHead(); }, FailsWith("just started"));
+      }));
+    }
+  }
+
   void LoseEverything() {
     for (auto& running : running_) running.reset();
     for (size_t i = 0; i < running_.size(); ++i) machines_[i].Wipe();
     etcd_.Restore({});
     Start();
+  }
+
+  // The disks of all controllers and of etcd.
+  struct Disks {
+    std::vector<std::map<std::string, std::string>> files;
+    FakeEtcd::Contents etcd;
+  };
+
+  Disks CopyDisks() {
+    for (auto& running : running_) running.reset();
+    Disks disks{.etcd = etcd_.contents()};
+    for (size_t i = 0; i < running_.size(); ++i) disks.files.push_back(machines_[i].disk.files());
+    Start();
+    return disks;
+  }
+
+  void RollBack(const Disks& disks) {
+    for (auto& running : running_) running.reset();
+    for (size_t i = 0; i < running_.size(); ++i) {
+      machines_[i].disk.SetFiles(disks.files[i]);
+      machines_[i].Restart();
+      site_.Crash(i);
+      site_.Start(i);
+    }
+    etcd_.Restore(disks.etcd);
+    Start();
+  }
+
+  // Waits until the version in force, and the settings, would outlive a collector's crash.
+  void AwaitWitnesses() {
+    const Snapshot now = registry_.Read();
+    ASSERT_TRUE(Eventually([&] {
+      const pb::Watermark mark = WatermarkFile(site_.disk(0)).Raise({});
+      return mark.version() >= now.head.value.version() &&
+             mark.revision() >= now.settings.value.settings().revision();
+    }));
+    SleepFor(100 * kMillisecond);  // for the sync
   }
 
   uint32_t Version() { return registry_.Read().head.value.version(); }
@@ -346,6 +392,8 @@ TEST_F(Controllers, AfterATotalLossTheyRefuseUntilToldToStartAfresh) {
   pb::AfreshRequest afresh;
   afresh.set_after_version(80);
   EXPECT_THAT([&] { running_[0]->controller.StartAfresh(afresh); }, FailsWith("has its map"));
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  AwaitWitnesses();
   LoseEverything();
   EXPECT_TRUE(Eventually([&] {
     return testing::Value([&] { Client(Role::kReader, {})->GetMap(kNewestVersion); },
@@ -355,6 +403,66 @@ TEST_F(Controllers, AfterATotalLossTheyRefuseUntilToldToStartAfresh) {
   EXPECT_EQ(running_[0]->controller.StartAfresh(afresh).version(), 81);
   ASSERT_TRUE(Eventually([&] { return Version() > 80; }));
   EXPECT_GT(Client(Role::kReader)->GetMap(kNewestVersion)->version(), 80);
+  EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
+}
+
+TEST_F(Controllers, OnDisksFromThePastTheyRefuseUntilToldToGoOn) {
+  const Disks old = CopyDisks();
+  for (const int services : {3, 4, 5}) {
+    const uint32_t before = Version();
+    Client(Role::kOperator)->ApplyCatalog(SmallCatalog(services));
+    ASSERT_TRUE(Eventually([&] { return Version() > before; }));
+  }
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  const uint32_t seen = Client(Role::kReader)->GetMap(kNewestVersion)->version();
+  AwaitWitnesses();
+  RollBack(old);
+  EXPECT_THAT([&] { Client(Role::kReader, {})->GetMap(kNewestVersion); }, FailsWith("--without-backup"));
+
+  EXPECT_TRUE(running_[0]->controller.Restore({}).catalog_lost());
+  EXPECT_GT(Client(Role::kReader)->GetMap(kNewestVersion)->version(), seen);
+  EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
+  EXPECT_FALSE(running_[0]->controller.Restore({}).replaced());
+}
+
+TEST_F(Controllers, StartedWithoutCollectorsTheyTakeAPauseButServeNoMap) {
+  for (auto& running : running_) running.reset();
+  for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
+  Launch();
+  EXPECT_TRUE(Client(Role::kOperator)->ChangeSettings(Pause()).policy().paused());
+  EXPECT_THAT([&] { Client(Role::kReader, {})->GetMap(kNewestVersion); }, FailsWith("collectors"));
+  for (size_t i = 0; i < site_.size(); ++i) site_.Start(i);
+  EXPECT_GT(Client(Role::kReader)->GetMap(kNewestVersion)->version(), 0);
+}
+
+TEST_F(Controllers, APauseThatOnlyEtcdHadOutlivesItsDisks) {
+  machines_[1].down = machines_[2].down = machines_[0].disk.full = true;
+  running_[1].reset();
+  running_[2].reset();
+  running_[0]->controller.ChangeSettings(Pause());
+  AwaitWitnesses();
+  running_[0].reset();
+  etcd_.Restore({});
+  machines_[1].down = machines_[2].down = machines_[0].disk.full = false;
+  Start();
+  EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
+}
+
+TEST_F(Controllers, ASecondRestoreIsNumberedAboveTheFirst) {
+  MemoryDisk older;
+  MemoryDisk newer;
+  WriteBackup(running_[0]->controller.GetHead(), machines_.members, older);
+  clock_.ahead += kDay;
+  const uint32_t before = Version();
+  Client(Role::kOperator)->ApplyCatalog(SmallCatalog(3));
+  ASSERT_TRUE(Eventually([&] { return Version() > before; }));
+  WriteBackup(running_[0]->controller.GetHead(), machines_.members, newer);
+  LoseEverything();
+  const uint32_t first = running_[0]->controller.Restore(Upload(older)).version();
+  AwaitWitnesses();
+  LoseEverything();
+  EXPECT_GT(running_[0]->controller.Restore(Upload(newer)).version(), first);
+  EXPECT_EQ(Client(Role::kReader)->GetCatalog().services_size(), 3);
 }
 
 TEST_F(Controllers, APauseTakesHoldEvenIfEtcdAnswersReadsFromThePast) {

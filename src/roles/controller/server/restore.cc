@@ -3,136 +3,171 @@
 #include <google/protobuf/util/time_util.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "questions/source/map_summary.h"
 #include "roles/controller/leader/publisher.h"
 #include "roles/controller/registry/settings.h"
+#include "roles/controller/server/recovered_settings.h"
 
 namespace ripplemap::controller {
 namespace {
 
 using google::protobuf::util::TimeUtil;
 
-// If all else is lost, only the time since the backup bounds how many versions followed it. A leader
-// publishes at most one a second; the margin is for wrong clocks and for changes of leader.
+// If all else is lost, only time bounds how many versions there have been. The margin is for wrong clocks and
+// for changes of leader.
 constexpr int64_t kVersionsPerSecond = 2;
 constexpr int64_t kVersionMargin = 1000;
+constexpr int64_t kVersionsKeptFree = 1 << 30;
 constexpr int kAttempts = 5;
 
-// The newest that etcd or any replica knows of. Every replica must answer.
-pb::Head NewestHead(const Snapshot& snapshot, Archive& archive) {
-  pb::Head newest = snapshot.head.value;
-  const auto records = archive.Survey();
-  for (size_t i = 0; i < records.size(); ++i) {
-    const auto& record = records[i];
-    if (!record)
-      throw Unavailable("this needs every controller, and {} is out of reach", archive.members()[i].name);
-    if (IsOlder(newest, record->newest())) newest = record->newest();
-  }
-  if (snapshot.settings.value.settings().revision() > newest.settings().settings().revision()) {
-    *newest.mutable_settings() = snapshot.settings.value;
-  }
-  return newest;
-}
+// What is left of the cluster.
+struct Remains {
+  Snapshot etcd;
+  pb::Head head;                // the newest in etcd or on any replica
+  pb::StoredSettings settings;  // the newest there or on any collector
+  bool has_map = false;         // all that a leader needs of `head` is there
+  bool sound = false;           // a leader can take over without an operator
+};
 
-bool CanLeadFrom(const pb::Head& head, Archive& archive) {
+uint64_t RevisionOf(const pb::StoredSettings& stored) { return stored.settings().revision(); }
+
+template <typename Read>
+bool IsWhole(const Read& read) {
   try {
-    for (const std::string& id : WorkingBlobsOf(head)) archive.Read(id);
-    ReadNewestMap(archive, head);
-    return head.term() > 0;
+    read();
+    return true;
   } catch (const BlobLost&) {
     return false;
   }
 }
 
-bool NeedsRestoring(const pb::RestoreRequest& request, const pb::Head& current, Archive& archive) {
-  if (!CanLeadFrom(current, archive)) return true;
-  try {
-    if (History(archive).HasRelease(current, request.head().release())) return false;
-  } catch (const BlobLost&) {
-    return true;
+// Every replica must answer.
+Remains Survey(const RestoreParts& parts) {
+  Archive& archive = parts.archive;
+  Remains remains{.etcd = parts.registry.Read()};
+  pb::Head& head = remains.head = remains.etcd.head.value;
+  const auto records = archive.Survey();
+  for (size_t i = 0; i < records.size(); ++i) {
+    const auto& record = records[i];
+    if (!record)
+      throw Unavailable("this needs every controller, and {} is out of reach", archive.members()[i].name);
+    if (IsOlder(head, record->newest())) head = record->newest();
   }
-  const int edges = ReadNewestMap(archive, current).edges_size();
-  if (edges > 0 && !request.replace())
+  remains.settings = LaterSettings(
+      std::ranges::max(head.settings(), remains.etcd.settings.value, {}, RevisionOf), parts.known);
+  remains.has_map = head.term() > 0 && IsWhole([&] {
+                      for (const std::string& id : WorkingBlobsOf(head)) archive.Read(id);
+                      ReadNewestMap(archive, head);
+                    });
+  remains.sound = remains.has_map && remains.settings.origin() == head.settings().origin() &&
+                  WhyNotNewest(head, remains.etcd, parts.known, archive, records).empty() &&
+                  IsWhole([&] { archive.Read(remains.settings.catalog()); });
+  return remains;
+}
+
+// False also if a part of the chain is lost.
+bool Descends(const pb::Head& head, const pb::Head& from, Archive& archive) {
+  bool found = false;
+  return IsWhole([&] { found = History(archive).HasRelease(head, from.release()); }) && found;
+}
+
+// Whether to go on from the cluster's own map, and not from the backup's.
+bool KeepsOwnMap(const pb::RestoreRequest& request, const Remains& remains, Archive& archive) {
+  if (!request.has_head()) {
+    if (remains.has_map && remains.head.has_map()) return true;
+    throw Error("the controllers have no map left; name a backup, or run `ripplemap start-afresh`");
+  }
+  const pb::Head& backup = request.head();
+  const pb::Head& own = remains.head;
+  if (!remains.has_map) return false;
+  const bool backup_is_later = backup.lineage() == own.lineage() && IsOlder(own, backup);
+  if (!backup_is_later && Descends(own, backup, archive)) return true;
+  const int edges = ReadNewestMap(archive, own).edges_size();
+  if (edges > 0 && !request.replace() && !Descends(backup, own, archive))
     throw Error("the cluster has a map of its own, with {} edges; add --replace to discard it", edges);
-  return true;
+  return false;
 }
 
-// The backup's IDs, with the cluster's present catalog and policy if it still has them.
-void MergeSettings(const pb::Head& current, Archive& archive, Draft& draft) {
-  pb::StoredSettings& stored = *draft.head.mutable_settings();
-  pb::Catalog catalog = ReadCatalog(archive, stored.catalog());
-  const pb::Settings& present = current.settings().settings();
-  try {
-    if (current.has_settings())
-      catalog = MergeCatalog(catalog, ReadCatalog(archive, current.settings().catalog()));
-  } catch (const BlobLost&) {
-    catalog.set_version(catalog.version() + 1);
-  }
-  catalog.set_version(std::max(catalog.version(), present.catalog_version() + 1));
-  pb::Settings& settings = *stored.mutable_settings();
-  settings.mutable_policy()->MergeFrom(present.policy());
-  settings.set_revision(std::max(settings.revision(), present.revision()));
-  draft.blobs.push_back(SetCatalog(catalog, stored));
+// Counted from the first version too, so that all of a cluster's backups give about the same number at one
+// time, and a second restore passes the first even if nothing remembers it.
+uint32_t HighestPossibleVersion(const pb::Head& saved, const Remains& remains, const RestoreParts& parts) {
+  const auto after = [&](uint32_t version, const google::protobuf::Timestamp& time) {
+    return version + std::max<int64_t>(0, parts.clock.Now() / kSecond - time.seconds()) * kVersionsPerSecond;
+  };
+  int64_t highest = std::max<int64_t>(
+      {remains.head.version(), parts.known.version, after(saved.version(), saved.written())});
+  IsWhole([&] {
+    const pb::VersionSummary first = History(parts.archive).FirstVersion(saved);
+    if (first.has_published()) highest = std::max(highest, after(first.version(), first.published()));
+  });
+  if (highest > std::numeric_limits<uint32_t>::max() - kVersionsKeptFree)
+    throw Error("by this controller's clock, too many years have passed since the map began");
+  return highest + kVersionMargin;
 }
 
-Draft DraftRestored(const pb::Head& backup, const pb::Head& current, Archive& archive, const Clock& clock) {
-  Draft draft{.head = backup};
-  const int64_t age = std::max<int64_t>(0, clock.Now() / kSecond - backup.written().seconds());
-  draft.head.set_version(std::max<int64_t>(current.version(), backup.version() + age * kVersionsPerSecond) +
-                         kVersionMargin);
-  if (!backup.has_summary()) *draft.head.mutable_summary() = SummarizeMap(ReadNewestMap(archive, backup));
+Draft DraftRestored(const pb::Head& saved, const Remains& remains, const RestoreParts& parts,
+                    pb::RestoreReply& reply) {
+  Archive& archive = parts.archive;
+  Draft draft{.head = saved};
+  draft.head.set_version(HighestPossibleVersion(saved, remains, parts));
+  if (!saved.has_summary()) *draft.head.mutable_summary() = SummarizeMap(ReadNewestMap(archive, saved));
   draft.head.set_format(kHeadFormat);
   draft.head.set_lineage(DrawLineage());
-  draft.head.set_term(NextTerm(std::max(backup.term(), current.term()), clock));
-  *draft.head.mutable_written() = TimeUtil::MicrosecondsToTimestamp(clock.Now());
-  MergeSettings(current, archive, draft);
+  draft.head.set_term(NextTerm(std::max(saved.term(), remains.head.term()), parts.clock));
+  *draft.head.mutable_written() = TimeUtil::MicrosecondsToTimestamp(parts.clock.Now());
+  reply.set_catalog_lost(
+      !RecoverSettings(remains.settings, archive, ReadCatalog(archive, saved.settings().catalog()), draft));
   // Written again, so that no replica takes them for unused before the head has moved.
-  for (const std::string& id : WorkingBlobsOf(backup)) draft.blobs.push_back(archive.Read(id));
+  for (const std::string& id : WorkingBlobsOf(saved)) draft.blobs.push_back(archive.Read(id));
   AppendRelease(pb::VersionSummary(), {}, draft);
+  reply.set_replaced(true);
+  reply.set_restored_version(saved.version());
+  reply.set_version(draft.head.version());
   return draft;
 }
 
 }  // namespace
 
-pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, Registry& registry, Archive& archive,
-                               const Clock& clock) {
-  CheckFormat(request.head());
-  if (!request.head().has_map() || !request.head().has_settings()) throw Error("the backup has no map");
-  pb::RestoreReply reply;
+pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreParts& parts) {
+  const pb::Head& backup = request.head();
+  CheckFormat(backup);
+  if (request.has_head() && (!backup.has_map() || !backup.has_settings()))
+    throw Error("the backup has no map");
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
-    const Snapshot snapshot = registry.Read();
-    const pb::Head current = NewestHead(snapshot, archive);
-    reply.set_version(current.version());
-    if (!NeedsRestoring(request, current, archive)) return reply;
-    Draft draft = DraftRestored(request.head(), current, archive, clock);
-    archive.Write(std::move(draft.blobs));
-    if (!registry.Overthrow(snapshot, draft.head)) continue;
-    reply.set_replaced(true);
-    reply.set_version(draft.head.version());
-    return reply;
+    Remains remains = Survey(parts);
+    const bool keeps_map = KeepsOwnMap(request, remains, parts.archive);
+    if (keeps_map && backup.settings().origin() == remains.settings.origin() &&
+        RevisionOf(backup.settings()) > RevisionOf(remains.settings)) {
+      remains.settings = backup.settings();
+      remains.sound = false;
+    }
+    pb::RestoreReply reply;
+    reply.set_version(remains.head.version());
+    if (keeps_map && remains.sound) return reply;
+    Draft draft = DraftRestored(keeps_map ? remains.head : backup, remains, parts, reply);
+    parts.archive.Write(std::move(draft.blobs));
+    if (parts.registry.Overthrow(remains.etcd, draft.head)) return reply;
   }
   throw Unavailable("the cluster kept changing during the restore");
 }
 
-pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const Founding& founding, Registry& registry,
-                             Archive& archive, const Clock& clock) {
-  const Snapshot snapshot = registry.Read();
-  const pb::Head current = NewestHead(snapshot, archive);
-  if (CanLeadFrom(current, archive))
-    throw Error("the cluster has its map, at version {}, so nothing was changed", current.version());
+pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const Founding& founding,
+                             const RestoreParts& parts) {
+  const Remains remains = Survey(parts);
+  if (remains.sound)
+    throw Error("the cluster has its map, at version {}, so nothing was changed", remains.head.version());
   Draft draft = DraftFounding(founding);
   draft.head.set_format(kHeadFormat);
-  draft.head.set_term(NextTerm(current.term(), clock));
-  draft.head.set_version(std::max(current.version(), request.after_version()));
-  const pb::Settings& present = current.settings().settings();
-  pb::Settings& settings = *draft.head.mutable_settings()->mutable_settings();
-  *settings.mutable_policy() = present.policy();
-  // Above any revision of the lost settings, so that no request that was meant for them can succeed.
-  settings.set_revision(std::max(present.revision() + 1, draft.head.term()));
-  archive.Write(std::move(draft.blobs));
-  if (!registry.Overthrow(snapshot, draft.head)) throw Unavailable("the cluster changed meanwhile");
+  draft.head.set_term(NextTerm(remains.head.term(), parts.clock));
+  draft.head.set_version(std::max({remains.head.version(), parts.known.version, request.after_version()}));
+  if (remains.settings.has_settings()) draft.head.mutable_settings()->set_origin(remains.settings.origin());
   pb::RestoreReply reply;
+  reply.set_catalog_lost(
+      !RecoverSettings(remains.settings, parts.archive, MergeCatalog({}, founding.catalog), draft));
+  parts.archive.Write(std::move(draft.blobs));
+  if (!parts.registry.Overthrow(remains.etcd, draft.head)) throw Unavailable("the cluster changed meanwhile");
   reply.set_replaced(true);
   reply.set_version(draft.head.version() + 1);
   return reply;

@@ -3,18 +3,25 @@
 #include "plumbing/base/clock.h"
 #include "roles/controller/archive/history.h"
 #include "roles/controller/leader/founding.h"
+#include "roles/controller/leader/witnesses.h"
 #include "roles/controller/registry/registry.h"
 
 namespace ripplemap::controller {
 
-// Makes the cluster carry on from a backup whose blobs are all in the archive, unless the cluster is intact
-// and already has all of it. The backup's newest map comes into force under a number above any that can have
-// been used since. Throws Error if that would discard edges and the request doesn't allow it.
-pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, Registry& registry, Archive& archive,
-                               const Clock& clock);
+struct RestoreParts {
+  Registry& registry;
+  Archive& archive;
+  const Clock& clock;
+  Precedent known;
+};
+
+// Makes the cluster carry on from a backup whose blobs are all in the archive, or from its own map if that is
+// later, under a number above any that can have been used. Changes nothing if the cluster has lost nothing
+// and has all of the backup. Throws Error if it would discard edges and the request doesn't allow that.
+pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreParts& parts);
 
 // Puts an empty map in force, unless the cluster can still lead from one of its own: then it throws Error.
-pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const Founding& founding, Registry& registry,
-                             Archive& archive, const Clock& clock);
+pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const Founding& founding,
+                             const RestoreParts& parts);
 
 }  // namespace ripplemap::controller

@@ -21,16 +21,15 @@ bool HaveSameEffect(const pb::Settings& a, const pb::Settings& b) {
 
 }  // namespace
 
-SettingsEditor::SettingsEditor(Registry& registry, Archive& archive, const Clock& clock,
-                               std::function<Snapshot()> current)
-    : registry_(registry), archive_(archive), clock_(clock), current_(std::move(current)) {}
+SettingsEditor::SettingsEditor(Registry& registry, Archive& archive, const Clock& clock, Hooks hooks)
+    : registry_(registry), archive_(archive), clock_(clock), hooks_(std::move(hooks)) {}
 
 pb::StoredSettings SettingsEditor::Edit(const Basis& basis, const Command& command,
                                         const std::function<void(pb::StoredSettings&)>& edit) {
   pauses_ += command.pauses() ? 1 : 0;
   const absl::Cleanup done = [&] { pauses_ -= command.pauses() ? 1 : 0; };
   for (int attempt = 1; attempt <= kAttempts; ++attempt) {
-    const Snapshot snapshot = current_();
+    const Snapshot snapshot = hooks_.current(command.pauses());
     const pb::StoredSettings& before = snapshot.settings.value;
     if (WasCarriedOut(before, basis)) return before;
     pb::StoredSettings after = before;
@@ -43,7 +42,10 @@ pb::StoredSettings SettingsEditor::Edit(const Basis& basis, const Command& comma
     }
     NoteCommand(before, basis, command, after);
     const bool may_try = command.pauses() || pauses_ == 0;
-    if (may_try && registry_.ChangeSettings(snapshot.settings, after)) return after;
+    if (may_try && registry_.ChangeSettings(snapshot.settings, after)) {
+      hooks_.changed(after);
+      return after;
+    }
     if (!command.pauses()) SleepFor(absl::Uniform<Micros>(absl::BitGen(), 0, attempt * kBackoffStep));
   }
   throw Unavailable("others kept changing the settings");

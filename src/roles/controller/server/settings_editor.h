@@ -13,8 +13,13 @@ namespace ripplemap::controller {
 // Carries out operators' commands, as Control describes them. Thread-safe.
 class SettingsEditor {
  public:
-  // All must outlive the editor. `current` reads what is in force.
-  SettingsEditor(Registry& registry, Archive& archive, const Clock& clock, std::function<Snapshot()> current);
+  struct Hooks {
+    std::function<Snapshot(bool to_pause)> current;          // reads what is in force
+    std::function<void(const pb::StoredSettings&)> changed;  // before the command is confirmed
+  };
+
+  // All must outlive the editor.
+  SettingsEditor(Registry& registry, Archive& archive, const Clock& clock, Hooks hooks);
 
   pb::Settings Change(const Basis& basis, const pb::SettingsChange& change);
   pb::Catalog Apply(const Basis& basis, const pb::Catalog& wanted);
@@ -27,7 +32,7 @@ class SettingsEditor {
   Registry& registry_;
   Archive& archive_;
   const Clock& clock_;
-  const std::function<Snapshot()> current_;
+  const Hooks hooks_;
   std::atomic<int> pauses_ = 0;  // under way here, for which other commands wait
 };
 

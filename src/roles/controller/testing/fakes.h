@@ -25,6 +25,7 @@ struct HurriedClock final : Clock {
 class MemoryDisk final : public Disk {
  public:
   std::optional<std::string> Read(const std::string& name) override;
+  bool Has(const std::string& name) override { return Read(name).has_value(); }
   void Write(const std::string& name, std::string_view content) override;
   void Remove(const std::string& name) override;
   std::vector<std::string> List(std::string_view folder) override;

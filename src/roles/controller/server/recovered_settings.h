@@ -1,0 +1,15 @@
+// Which settings and catalog a cluster has after a restore.
+#pragma once
+
+#include "roles/controller/archive/release.h"
+
+namespace ripplemap::controller {
+
+// `draft` has the settings that were saved with its map, and `present` are the newest that the cluster knows
+// of, if any. Later settings of the same cluster stay whole. Those of a cluster that began anew can only make
+// the saved ones stricter. The catalog keeps the saved IDs, and loses no entry that an operator has not
+// retired. The revision becomes at least the draft's term, so that no request meant for lost settings can
+// succeed. Returns false if the present catalog was a later one, and is lost.
+bool RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalog saved, Draft& draft);
+
+}  // namespace ripplemap::controller

@@ -1,0 +1,204 @@
+// Backups and restores of the settings and the catalog, with no leader but the test.
+#include "roles/controller/server/restore.h"
+
+#include <google/protobuf/text_format.h>
+
+#include <random>
+
+#include "plumbing/base/testing.h"
+#include "roles/controller/archive/backup.h"
+#include "roles/controller/archive/map_writer.h"
+#include "roles/controller/leader/publisher.h"
+#include "roles/controller/registry/settings.h"
+#include "roles/controller/testing/fakes.h"
+
+namespace ripplemap::controller {
+namespace {
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+
+// Gives every field a new value, so that one which is added later is covered too.
+void Scramble(Message& message, std::mt19937& random) {
+  const google::protobuf::Reflection& fields = *message.GetReflection();
+  for (int i = 0; i < message.GetDescriptor()->field_count(); ++i) {
+    const FieldDescriptor* field = message.GetDescriptor()->field(i);
+    const uint32_t value = random() % 1000 + 1;
+    if (field->cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE) {
+      if (field->is_repeated()) fields.ClearField(&message, field);
+      Scramble(field->is_repeated() ? *fields.AddMessage(&message, field)
+                                    : *fields.MutableMessage(&message, field),
+               random);
+      continue;
+    }
+    const std::string text = field->cpp_type() == FieldDescriptor::CPPTYPE_STRING
+                                 ? fmt::format("'s{}'", value)
+                             : field->cpp_type() == FieldDescriptor::CPPTYPE_BOOL ? std::to_string(value % 2)
+                                                                                  : std::to_string(value);
+    ASSERT_TRUE(google::protobuf::TextFormat::ParseFieldValueFromString(text, field, &message))
+        << field->name();
+  }
+}
+
+class Recovery : public testing::Test {
+ protected:
+  Recovery() { Found(); }
+
+  void Found() {
+    etcd_.Restore({});
+    for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].Wipe();
+    Publish({"b"});
+  }
+
+  // A new leader's first version.
+  void Publish(const std::vector<std::string>& callees) {
+    etcd_.EndAllLeases();
+    clock_.Advance(kSecond);
+    Archive archive(machines_.members, nullptr);
+    Publisher publisher(registry_, archive, clock_, registry_.Campaign("c").value_or(Claim()));
+    publisher.TakeOver([] { return Founding{SmallCatalog(1), 1e-4}; }, {});
+    Edition edition{.changes = pb::VersionSummary(), .settings = publisher.head().settings()};
+    std::vector<pb::Blob> blobs;
+    MapWriter writer;
+    writer.Set(0, MapOfCalls(callees));
+    writer.Commit(blobs);
+    *edition.shards.emplace_back().mutable_map() = writer.part();
+    edition.shards[0].set_state_catalog(edition.settings.catalog());
+    archive.Write(std::move(blobs));
+    publisher.Publish(std::move(edition));
+  }
+
+  pb::StoredSettings Stored() { return registry_.Read().settings.value; }
+
+  void Edit(const std::function<void(pb::Settings&)>& edit) {
+    const Snapshot snapshot = registry_.Read();
+    pb::StoredSettings stored = snapshot.settings.value;
+    edit(*stored.mutable_settings());
+    stored.mutable_settings()->set_revision(snapshot.settings.value.settings().revision() + 1);
+    stored.mutable_settings()->set_catalog_version(snapshot.settings.value.settings().catalog_version());
+    ASSERT_TRUE(registry_.ChangeSettings(snapshot.settings, stored));
+  }
+
+  void Apply(int services) {
+    const Snapshot snapshot = registry_.Read();
+    pb::StoredSettings stored = snapshot.settings.value;
+    Archive archive(machines_.members, nullptr);
+    pb::Catalog catalog = MergeCatalog(ReadCatalog(archive, stored.catalog()), SmallCatalog(services));
+    clock_.Advance(kSecond);
+    catalog.mutable_applied()->set_seconds(clock_.Now() / kSecond);
+    archive.Write({SetCatalog(catalog, stored)});
+    ASSERT_TRUE(registry_.ChangeSettings(snapshot.settings, stored));
+  }
+
+  void BackUp(MemoryDisk& folder) {
+    pb::Head head = registry_.Read().head.value;
+    *head.mutable_settings() = Stored();
+    WriteBackup(head, machines_.members, folder);
+  }
+
+  pb::RestoreReply Restore(MemoryDisk& folder, bool replace = true) {
+    pb::RestoreRequest request;
+    request.set_replace(replace);
+    *request.mutable_head() = UploadBackup(folder, machines_.members);
+    Archive archive(machines_.members, nullptr);
+    return RestoreBackup(request, {registry_, archive, clock_, {}});
+  }
+
+  // The settings and the services, without the numbers that must rise.
+  std::string Describe() {
+    pb::Settings settings = Stored().settings();
+    settings.clear_revision();
+    settings.clear_catalog_version();
+    Archive archive(machines_.members, nullptr);
+    pb::Catalog catalog = ReadCatalog(archive, Stored().catalog());
+    catalog.clear_version();
+    return settings.DebugString() + catalog.DebugString();
+  }
+
+  ManualClock clock_{kDay};
+  FakeMachines machines_;
+  FakeEtcd etcd_;
+  Registry registry_{etcd_};
+  MemoryDisk backup_;
+};
+
+TEST_F(Recovery, ANewClusterGetsExactlyWhatTheLastWholeBackupHad) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 20; ++round) {
+    MemoryDisk folder;
+    BackUp(folder);
+    std::string saved = Describe();
+    for (int step = 0; step < 10; ++step) {
+      const auto choice = random() % 5;
+      if (choice == 0) Edit([&](pb::Settings& settings) { Scramble(settings, random); });
+      if (choice == 1) Apply(static_cast<int>(random() % 5) + 1);
+      if (choice == 2) Publish({std::to_string(step)});
+      if (choice < 3) continue;
+      folder.full = choice == 3;
+      try {
+        BackUp(folder);
+        saved = Describe();
+      } catch (const Error&) {
+        ASSERT_TRUE(folder.full);
+      }
+    }
+    const uint64_t revision = Stored().settings().revision();
+    const uint32_t version = registry_.Read().head.value.version();
+    Found();
+    EXPECT_GT(Restore(folder).version(), version);
+    EXPECT_GT(Stored().settings().revision(), revision);
+    ASSERT_EQ(Describe(), saved) << round;
+    clock_.Advance(kHour);
+  }
+}
+
+TEST_F(Recovery, LaterSettingsThatEtcdStillHasAreKeptWhole) {
+  std::mt19937 random(1);
+  Edit([&](pb::Settings& settings) { Scramble(settings, random); });
+  BackUp(backup_);
+  Edit([&](pb::Settings& settings) { Scramble(settings, random); });
+  const std::string latest = Describe();
+  Publish({"c"});
+  for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].Wipe();
+  EXPECT_TRUE(Restore(backup_).replaced());
+  EXPECT_EQ(Describe(), latest);
+}
+
+TEST_F(Recovery, WhatWasSetOnANewClusterCanOnlyAddAndTighten) {
+  Apply(2);
+  Edit([](pb::Settings& settings) { (*settings.mutable_policy()->mutable_budget_ppm())["s0"] = 0; });
+  BackUp(backup_);
+  Found();
+  Apply(3);
+  Edit([](pb::Settings& settings) {
+    settings.mutable_policy()->set_paused(true);
+    (*settings.mutable_policy()->mutable_budget_ppm())["s0"] = 5;
+  });
+  Restore(backup_);
+  EXPECT_TRUE(Stored().settings().policy().paused());
+  EXPECT_EQ(Stored().settings().policy().budget_ppm().at("s0"), 0);
+  EXPECT_THAT(Describe(), testing::HasSubstr("\"s2\""));
+}
+
+TEST_F(Recovery, ALostReleaseDoesNotLetABackupReplaceALiveMap) {
+  BackUp(backup_);
+  Publish({"b", "c"});
+  const std::string release = registry_.Read().head.value.release();
+  Publish({"b", "c", "d"});
+  for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].disk.Remove(release);
+  EXPECT_THAT([&] { Restore(backup_, /*replace=*/false); }, FailsWith("--replace"));
+}
+
+TEST_F(Recovery, ASecondRestorePassesTheFirstThoughNothingRemembersIt) {
+  MemoryDisk newer;
+  BackUp(backup_);
+  clock_.Advance(kDay);
+  Publish({"c"});
+  BackUp(newer);
+  Found();
+  const uint32_t first = Restore(backup_).version();
+  Found();
+  EXPECT_GT(Restore(newer).version(), first);
+}
+
+}  // namespace
+}  // namespace ripplemap::controller
