@@ -12,8 +12,6 @@ namespace ripplemap {
 namespace {
 namespace fs = std::filesystem;
 
-constexpr size_t kMaxFoldersShown = 30;
-
 struct InitOptions {
   std::string catalog;
   std::string cluster;
@@ -68,9 +66,7 @@ void Init(const InitOptions& options) {
   fmt::print(
       "Wrote {} folders. Copy each to its machine, and run `ripplemap serve FOLDER/config.yaml` there.\n",
       changed.size());
-  for (size_t i = 0; i < std::min(changed.size(), kMaxFoldersShown); ++i)
-    fmt::print("  {}\n", changed[i].native());
-  if (changed.size() > kMaxFoldersShown) fmt::print("  and {} more\n", changed.size() - kMaxFoldersShown);
+  for (const fs::path& folder : changed) fmt::print("  {}\n", folder.native());
   fmt::print("Keep {} private: it can make any certificate.\n",
              (fs::path(options.folder) / "authority").native());
 }

@@ -117,8 +117,12 @@ std::string AlternativeNames(const Identity& identity, const std::vector<std::st
 
 }  // namespace
 
-Authority::Authority(const std::string& name)
-    : key_(NewKey()), certificate_(NewCertificate(key_.get(), name, kCertificateDays)) {
+Authority::Authority(const std::string& name, int days) : key_(NewKey()) { SignOwn(name, days); }
+
+void Authority::Renew() { SignOwn(SubjectField(*certificate_, NID_commonName), kCertificateDays); }
+
+void Authority::SignOwn(const std::string& name, int days) {
+  certificate_ = NewCertificate(key_.get(), name, days);
   X509* own = certificate_.get();
   AddExtension(own, own, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   AddExtension(own, own, NID_key_usage, "critical,keyCertSign");

@@ -22,7 +22,7 @@ inline constexpr Micros kRenewalNotice = 60 * kDay;
 class Authority {
  public:
   // Makes a new one.
-  explicit Authority(const std::string& name = "ripplemap");
+  explicit Authority(const std::string& name = "ripplemap", int days = kCertificateDays);
   // Takes an existing one, in PEM.
   Authority(const std::string& certificate, const std::string& key);
 
@@ -31,10 +31,16 @@ class Authority {
   Credentials Issue(const Identity& identity, const std::vector<std::string>& hosts = {},
                     int days = kCertificateDays) const;
 
+  // Gives it a new certificate with the same name and key, so that the old and the new each vouch for all
+  // that it has issued or will issue. No other thread may be using it.
+  void Renew();
+
   const std::string& certificate() const { return certificate_pem_; }
   std::string key() const;
 
  private:
+  void SignOwn(const std::string& name, int days);
+
   std::shared_ptr<EVP_PKEY> key_;
   std::shared_ptr<X509> certificate_;
   std::string certificate_pem_;

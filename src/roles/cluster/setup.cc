@@ -1,5 +1,10 @@
 #include "roles/cluster/setup.h"
 
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+
+#include <set>
+
 #include "formats/catalog_file/catalog_file.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
@@ -15,6 +20,11 @@ namespace fs = std::filesystem;
 
 constexpr const char* kConfigName = "config.yaml";
 constexpr const char* kCatalogName = "catalog.json";
+constexpr const char* kUnlistedName = "unlisted";
+
+bool IsDue(const std::string& certificate) {
+  return ExpiryOf(certificate) - SystemClock().Now() <= kRenewalNotice;
+}
 
 Authority OpenAuthority(const fs::path& folder, const std::string& name) {
   const fs::path certificate = folder / (name + ".pem");
@@ -24,7 +34,12 @@ Authority OpenAuthority(const fs::path& folder, const std::string& name) {
     WriteFileDurably(key, fresh.key(), kSecretFile);
     WriteFileDurably(certificate, fresh.certificate());
   }
-  return {ReadFile(certificate), ReadFile(key)};
+  Authority authority(ReadFile(certificate), ReadFile(key));
+  if (IsDue(authority.certificate())) {
+    authority.Renew();
+    WriteFileDurably(certificate, authority.certificate());
+  }
+  return authority;
 }
 
 std::string OpenToken(const fs::path& file) {
@@ -34,6 +49,60 @@ std::string OpenToken(const fs::path& file) {
 
 void CreatePrivateFolder(const fs::path& folder) {
   if (fs::create_directories(folder)) fs::permissions(folder, fs::perms::owner_all);
+}
+
+// A failure leaves what was there. Only what replaces a file is synced, as a new cluster has thousands.
+void WriteWhole(const fs::path& file, const std::string& content, mode_t mode) {
+  if (fs::exists(file)) return WriteFileDurably(file, content, mode);
+  const fs::path partial = file.native() + ".partial";
+  WriteFile(partial, content, mode);
+  fs::rename(partial, file);
+}
+
+// The folders that have changed. They are kept in a file until they are taken, so that after a failure the
+// next run lists them too.
+class ChangedFolders {
+ public:
+  explicit ChangedFolders(const fs::path& cluster) : cluster_(cluster), file_(cluster / kUnlistedName) {
+    if (fs::exists(file_)) names_ = absl::StrSplit(ReadFile(file_), '\0', absl::SkipEmpty());
+  }
+
+  // Before the change.
+  void Add(const fs::path& folder) {
+    const std::string name = folder.parent_path().filename() / folder.filename();
+    if (!names_.insert(name).second) return;
+    const std::string entry = '\0' + name;
+    if (write(OpenFile(file_, O_WRONLY | O_CREAT | O_APPEND).get(), entry.data(), entry.size()) !=
+        std::ssize(entry)) {
+      throw Error("{}: can't be written; is the disk full?", file_.native());
+    }
+  }
+
+  std::vector<fs::path> Take() {
+    std::vector<fs::path> folders;
+    for (const std::string& name : names_) {
+      if (fs::exists(cluster_ / name / kConfigName)) folders.push_back(cluster_ / name);
+    }
+    fs::remove(file_);
+    return folders;
+  }
+
+ private:
+  const fs::path cluster_;
+  const fs::path file_;
+  std::set<std::string> names_;
+};
+
+pb::Config ReadExisting(const fs::path& file) {
+  pb::Config config;
+  ParseYaml(ReadFile(file), file, config);
+  if (config.name().empty())
+    throw Error("{} has no name: put back its machine's copy, or delete it to get a new one", file.native());
+  return config;
+}
+
+void SetIfAbsent(const pb::TlsFiles& issued, pb::TlsFiles& setting) {
+  if (setting.ByteSizeLong() == 0) setting = issued;
 }
 
 class ClusterWriter {
@@ -51,19 +120,21 @@ class ClusterWriter {
     config.set_site(node.site());
     const Identity identity{*ParseRole(node.role()), node.name()};
     if (config.has_etcd()) {
-      *config.mutable_etcd_tls() =
-          Issue(etcd_authority_, "etcd-", identity, {node.address(), kEtcdMemberHost});
+      SetIfAbsent(Issue(etcd_authority_, "etcd-", identity, {node.address(), kEtcdMemberHost}),
+                  *config.mutable_etcd_tls());
     } else {
-      *config.mutable_tls() = Issue(authority_, "", identity, {node.address()});
+      SetIfAbsent(Issue(authority_, "", identity, {node.address()}), *config.mutable_tls());
     }
     if (config.has_controller()) {
-      *config.mutable_etcd_tls() = Issue(etcd_authority_, "etcd-", identity, {});
+      SetIfAbsent(Issue(etcd_authority_, "etcd-", identity, {}), *config.mutable_etcd_tls());
       pb::ControllerConfig& controller = *config.mutable_controller();
-      *controller.mutable_page_tls() =
-          Issue(authority_, "page-", identity, {node.address()}, kPageCertificateDays);
-      controller.set_catalog(Put(kCatalogName, catalog_));
-      controller.set_reader_token(PutToken(Role::kReader));
-      controller.set_operator_token(PutToken(Role::kOperator));
+      SetIfAbsent(Issue(authority_, "page-", identity, {node.address()}, kPageCertificateDays),
+                  *controller.mutable_page_tls());
+      pb::ControllerConfig files;
+      files.set_catalog(Put(kCatalogName, catalog_));
+      files.set_reader_token(PutToken(Role::kReader));
+      files.set_operator_token(PutToken(Role::kOperator));
+      if (!existing_.has_controller()) controller.MergeFrom(files);  // an operator may have taken one out
     }
     Finish(config);
   }
@@ -71,7 +142,7 @@ class ClusterWriter {
   void WriteAgent(const pb::Catalog::Host& host) {
     pb::Config config = Begin(AgentConfigFile(folder_, host.name()), NewAgentConfig(cluster_, host.name()));
     config.set_site(host.site());
-    *config.mutable_tls() = Issue(authority_, "", {Role::kAgent, host.name()}, {});
+    SetIfAbsent(Issue(authority_, "", {Role::kAgent, host.name()}, {}), *config.mutable_tls());
     Finish(config);
   }
 
@@ -79,12 +150,13 @@ class ClusterWriter {
     const std::string name(RoleName(role));
     pb::Config config = Begin(ClientConfigFile(folder_, name), {});
     config.set_name(name);
-    config.mutable_client()->set_token(PutToken(role));
-    *config.mutable_tls() = Issue(authority_, "", {role, name}, {});
+    const std::string token = PutToken(role);
+    if (config.client().token().empty()) config.mutable_client()->set_token(token);
+    SetIfAbsent(Issue(authority_, "", {role, name}, {}), *config.mutable_tls());
     Finish(config);
   }
 
-  const std::vector<fs::path>& changed() const { return changed_; }
+  std::vector<fs::path> TakeChanged() { return changed_.Take(); }
 
  private:
   // Moves on to the file's folder. Returns the file's config if it exists, or else `fresh`.
@@ -93,7 +165,7 @@ class ClusterWriter {
     CreatePrivateFolder(current_);
     existing_.Clear();
     if (!fs::exists(file)) return fresh;
-    ParseYaml(ReadFile(file), file, existing_);
+    existing_ = ReadExisting(file);
     return existing_;
   }
 
@@ -107,8 +179,8 @@ class ClusterWriter {
   std::string Put(const std::string& name, const std::string& content, mode_t mode = kPublicFile) {
     const fs::path file = current_ / name;
     if (fs::exists(file) && ReadFile(file) == content) return name;
-    WriteFile(file, content, mode);
-    if (changed_.empty() || changed_.back() != current_) changed_.push_back(current_);
+    changed_.Add(current_);
+    WriteWhole(file, content, mode);
     return name;
   }
 
@@ -125,8 +197,7 @@ class ClusterWriter {
     files.set_key(prefix + "key.pem");
     const fs::path trusted = current_ / files.authority();
     if (!fs::exists(current_ / files.certificate()) || !fs::exists(trusted) ||
-        ReadFile(trusted) != authority.certificate() ||
-        ExpiryOf(ReadFile(current_ / files.certificate())) - SystemClock().Now() <= kRenewalNotice) {
+        ReadFile(trusted) != authority.certificate() || IsDue(ReadFile(current_ / files.certificate()))) {
       const Credentials credentials = authority.Issue(identity, hosts, days);
       Put(files.key(), credentials.key, kSecretFile);
       Put(files.certificate(), credentials.certificate);
@@ -143,7 +214,7 @@ class ClusterWriter {
   const Authority etcd_authority_;
   fs::path current_;
   pb::Config existing_;
-  std::vector<fs::path> changed_;
+  ChangedFolders changed_{folder_};
 };
 
 // Where the config's lists say that its own node is.
@@ -161,8 +232,7 @@ void RefuseMovedNodes(const pb::Cluster& cluster, const fs::path& folder) {
   for (const pb::Cluster::Node& node : cluster.nodes()) {
     const fs::path file = NodeConfigFile(folder, node.name());
     if (!fs::exists(file)) continue;
-    pb::Config before;
-    ParseYaml(ReadFile(file), file, before);
+    const pb::Config before = ReadExisting(file);
     pb::Config after = before;
     SetPeers(cluster, after);
     if (OwnAddress(before) != OwnAddress(after)) {
@@ -180,6 +250,7 @@ std::vector<fs::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catal
   RefuseMovedNodes(cluster, folder);
 
   CreatePrivateFolder(folder / "authority");
+  const Descriptor lock = LockFolder(folder / "authority");
   const std::string catalog_text = FormatCatalog(catalog, CatalogFormat::kJson);
   ClusterWriter writer(cluster, catalog_text, folder);
   for (const pb::Cluster::Node& node : cluster.nodes()) writer.WriteNode(node);
@@ -190,7 +261,7 @@ std::vector<fs::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catal
   writer.WriteClient(Role::kOperator);
   WriteFileDurably(CatalogCopy(folder), catalog_text);
   WriteFileDurably(ClusterFile(folder), ToYaml(cluster));
-  return writer.changed();
+  return writer.TakeChanged();
 }
 
 pb::Cluster LoadCluster(const fs::path& file) {

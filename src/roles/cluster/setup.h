@@ -15,7 +15,8 @@
 namespace ripplemap {
 
 // Writes the folder, or brings it up to date: keys, and settings edited in the configs, are kept. Returns
-// the folders whose content changed. Throws Error; a bad description changes nothing.
+// the folders whose content changed, also in earlier runs that failed. Throws Error; a bad description
+// changes nothing.
 std::vector<std::filesystem::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catalog,
                                                 const std::filesystem::path& folder);
 

@@ -1,5 +1,9 @@
 #include "roles/cluster/setup.h"
 
+#include <sys/resource.h>
+
+#include <csignal>
+
 #include "plumbing/base/file.h"
 #include "plumbing/base/testing.h"
 #include "plumbing/config/config.h"
@@ -67,6 +71,59 @@ TEST_F(ClusterFolder, AddingANodeKeepsKeysAndEditedSettings) {
   EXPECT_EQ(agent.collectors_size(), 4);
   EXPECT_EQ(agent.log_level(), "debug");
   EXPECT_EQ(LoadCredentials(agent.tls()).key, key);
+}
+
+TEST_F(ClusterFolder, KeepsTheFilesThatAnOperatorHasNamedOrTakenOut) {
+  Write();
+  const fs::path file = NodeConfigFile(folder_.path(), "controller-1");
+  pb::Config config;
+  ParseYaml(ReadFile(file), file, config);
+  config.mutable_controller()->mutable_page_tls()->set_certificate("/etc/own.pem");
+  config.mutable_controller()->set_catalog("/etc/estate.csv");
+  config.mutable_controller()->clear_operator_token();
+  config.mutable_tls()->set_key("/keys/own.pem");
+  WriteFile(file, ToYaml(config));
+  EXPECT_THAT(Write(), testing::IsEmpty());
+  EXPECT_EQ(ReadFile(file), ToYaml(config));
+}
+
+TEST_F(ClusterFolder, AFailedWriteSpoilsNothingAndTheNextRunListsAllThatChanged) {
+  const size_t folders = Write().size();
+  const fs::path file = AgentConfigFile(folder_.path(), "a");
+  constexpr rlim_t kRoom = 20'000;
+  WriteFile(file, ReadFile(file) + fmt::format("data_dir: {}\n", std::string(kRoom, 'x')));
+  const std::string before = ReadFile(file);
+  Add("controller", "east", "10.0.0.8");
+  Add("collector", "east", "10.0.0.9");
+  const auto write_with_little_room = [&] {
+    const rlimit limit{kRoom, kRoom};
+    setrlimit(RLIMIT_FSIZE, &limit);
+    Write();
+  };
+  EXPECT_EXIT(write_with_little_room(), testing::KilledBySignal(SIGXFSZ), "");
+  EXPECT_EQ(ReadFile(file), before);
+  const std::vector<fs::path> changed = Write();
+  EXPECT_GE(changed.size(), folders);
+  EXPECT_THAT(changed, testing::Contains(NodeConfigFile(folder_.path(), "controller-1").parent_path()));
+  EXPECT_THAT(Write(), testing::IsEmpty());
+
+  WriteFile(file, "");
+  EXPECT_THAT([&] { Write(); }, FailsWith("has no name"));
+  EXPECT_EQ(ReadFile(file), "");
+}
+
+TEST_F(ClusterFolder, RenewsAnAuthoritySoThatOldAndNewNodesTrustEachOther) {
+  const Authority due("ripplemap", 30);
+  fs::create_directory(folder_.path() / "authority");
+  WriteFile(folder_.path() / "authority/ripplemap.pem", due.certificate());
+  WriteFile(folder_.path() / "authority/ripplemap.key", due.key());
+  Write();
+  Credentials renewed = LoadCredentials(LoadConfig(AgentConfigFile(folder_.path(), "a")).tls());
+  EXPECT_GT(ExpiryOf(renewed.authority), ExpiryOf(due.certificate()) + 3000 * kDay);
+  Credentials old = due.Issue({Role::kAgent, "b"});
+  std::swap(old.authority, renewed.authority);
+  EXPECT_NO_THROW(CheckCredentials(old));
+  EXPECT_NO_THROW(CheckCredentials(renewed));
 }
 
 TEST_F(ClusterFolder, RefusesToMoveANodeSilently) {
