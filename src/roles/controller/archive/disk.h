@@ -8,7 +8,8 @@
 
 namespace ripplemap::controller {
 
-// Whole files, named NAME or FOLDER/NAME. Thread-safe.
+// Whole files, named NAME or FOLDER/NAME. Thread-safe. Any method may throw Error if the disk as a whole is
+// out of use.
 class Disk {
  public:
   virtual ~Disk() = default;

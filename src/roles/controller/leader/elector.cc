@@ -1,6 +1,7 @@
 #include "roles/controller/leader/elector.h"
 
 #include "plumbing/base/log.h"
+#include "roles/controller/archive/watched_disk.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -70,6 +71,7 @@ void Elector::Follow() {
   if (!lease_.HasRunOut(seen, now) || now < next_campaign_) return;
   std::optional<Precedent> known = witnesses_.Find();
   if (!known) return;
+  RequireWorkingDisk(parts_.metrics);
   claim_ = parts_.registry.Campaign(name_, seen);
   if (!claim_) return;
   LogInfo("elected", {{"after", seen.leader()}});
@@ -87,6 +89,7 @@ void Elector::Lead(const Claim& claim) {
   try {
     if (snapshot.leader_token != claim.token) throw Error("deposed: its lease in etcd ran out");
     CheckNotBehind(snapshot, known);
+    RequireWorkingDisk(parts_.metrics);
     witnesses_.Note(snapshot);
     leader()->Vouch(snapshot, asked_at);
     renewed_at_ = asked_at;

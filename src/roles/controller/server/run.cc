@@ -11,6 +11,7 @@
 #include "plumbing/rpc/rpc.h"
 #include "questions/api/server.h"
 #include "roles/controller/archive/remote_replica.h"
+#include "roles/controller/archive/watched_disk.h"
 #include "roles/controller/server/services.h"
 
 namespace ripplemap {
@@ -58,7 +59,8 @@ void Run(const Node& node) {
   const pb::Config& config = node.config;
   if (config.controller().shards() > kMostShards) throw Error("controller.shards: at most {}", kMostShards);
   node.metrics.SetProblem(kArchivePart, "starting");
-  FolderDisk disk(std::filesystem::path(config.data_dir()) / "archive");
+  FolderDisk folder(std::filesystem::path(config.data_dir()) / "archive");
+  WatchedDisk disk(folder, SystemClock(), node.metrics);
   const auto replica = std::make_shared<LocalReplica>(disk);
   Archive archive(MembersOf(node, replica), replica.get());
   EtcdClient etcd(config.etcd_members(), LoadCredentials(config.etcd_tls()));

@@ -2,6 +2,8 @@
 
 #include <vector>
 
+#include "roles/controller/archive/watched_disk.h"
+
 namespace ripplemap::controller {
 
 std::unique_ptr<Shard> LocalShards::Borrow(const pb::ShardRequest& request) {
@@ -15,6 +17,7 @@ std::unique_ptr<Shard> LocalShards::Borrow(const pb::ShardRequest& request) {
 }
 
 pb::ShardReply LocalShards::Step(const pb::ShardRequest& request, const std::stop_token& /*stop*/) {
+  RequireWorkingDisk(metrics_);
   if (request.grant() == 0) return {};
   std::unique_ptr<Shard> shard = Borrow(request);
   if (request.has_opening()) {
