@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ip/v6_only.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -30,44 +31,61 @@ bool LeavesRoom(int socket) {
 
 class Acceptor::Impl {
  public:
-  explicit Impl(const Endpoint& listen) {
-    try {
-      const tcp::endpoint at =
-          tcp::resolver(io_).resolve(listen.host, std::to_string(listen.port))->endpoint();
-      acceptor_.open(at.protocol());
-      fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
-      acceptor_.set_option(tcp::acceptor::reuse_address(true));
-      if (at.address().is_v6()) acceptor_.set_option(asio::ip::v6_only(false));
-      acceptor_.bind(at);
-      acceptor_.listen(std::numeric_limits<int>::max());  // the kernel lowers it to its own limit
-      acceptor_.non_blocking(true);
-      port_ = acceptor_.local_endpoint().port();
-    } catch (const boost::system::system_error& error) {
-      throw Error("can't listen on {}: {}", listen.ToString(), error.code().message());
+  explicit Impl(const Endpoint& listen) : port_(listen.port) {
+    ErrorCode error;
+    for (const auto& found : tcp::resolver(io_).resolve(listen.host, "0", error)) {
+      try {
+        Listen({found.endpoint().address(), port_});
+      } catch (const boost::system::system_error& failure) {
+        error = failure.code();
+      }
     }
+    // A name may also stand for addresses that aren't this machine's.
+    if (listeners_.empty() || error == asio::error::address_in_use)
+      throw Error("can't listen on {}: {}", listen.ToString(), error.message());
   }
   ~Impl() { io_.stop(); }
 
   void Start(Take take) {
     take_ = std::move(take);
-    Accept();
+    for (Listener& listener : listeners_) Accept(listener);
     thread_ = std::jthread([this] { io_.run(); });
   }
 
   uint16_t port() const { return port_; }
 
  private:
+  struct Listener {
+    tcp::acceptor socket;
+    asio::steady_timer pause;
+  };
+
+  void Listen(const tcp::endpoint& at) {
+    const auto is_at = [&](const Listener& listener) { return listener.socket.local_endpoint() == at; };
+    if (std::ranges::any_of(listeners_, is_at)) return;
+    tcp::acceptor socket(io_, at.protocol());
+    fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+    socket.set_option(tcp::acceptor::reuse_address(true));
+    if (at.address().is_v6()) socket.set_option(asio::ip::v6_only(false));
+    socket.bind(at);
+    socket.listen(std::numeric_limits<int>::max());  // the kernel lowers it to its own limit
+    socket.non_blocking(true);
+    port_ = socket.local_endpoint().port();
+    listeners_.push_back({.socket = std::move(socket), .pause = asio::steady_timer(io_)});
+  }
+
   // asio's own accept would leave the socket open in the programs that this one starts.
-  void Accept() {
-    acceptor_.async_wait(tcp::acceptor::wait_read, [this](ErrorCode) {
-      const int socket = accept4(acceptor_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+  void Accept(Listener& listener) {
+    listener.socket.async_wait(tcp::acceptor::wait_read, [this, &listener](ErrorCode) {
+      const int socket =
+          accept4(listener.socket.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
       if (socket < 0 && errno != EAGAIN) {  // such as a want of descriptors
-        pause_.expires_after(kPauseAfterFailure);
-        pause_.async_wait([this](ErrorCode) { Accept(); });
+        listener.pause.expires_after(kPauseAfterFailure);
+        listener.pause.async_wait([this, &listener](ErrorCode) { Accept(listener); });
         return;
       }
       if (socket >= 0) Admit(socket);
-      Accept();
+      Accept(listener);
     });
   }
 
@@ -82,12 +100,19 @@ class Acceptor::Impl {
   }
 
   asio::io_context io_;
-  tcp::acceptor acceptor_{io_};
-  asio::steady_timer pause_{io_};
-  uint16_t port_ = 0;
+  std::vector<Listener> listeners_;
+  uint16_t port_;
   Take take_;
   std::jthread thread_;
 };
+
+Endpoint InBothFamilies(Endpoint listen) {
+  asio::io_context io;
+  ErrorCode no_ipv6;
+  tcp::socket(io).open(tcp::v6(), no_ipv6);
+  if (listen.host == "0.0.0.0" && !no_ipv6) listen.host = "::";
+  return listen;
+}
 
 Acceptor::Acceptor(const Endpoint& listen) : impl_(std::make_unique<Impl>(listen)) {}
 Acceptor::~Acceptor() = default;

@@ -103,7 +103,7 @@ RpcServer::RpcServer(const std::string& listen, const Credentials& credentials,
 
   grpc::ServerBuilder builder;
   // gRPC's own listener stops for good the first time that it runs out of descriptors.
-  acceptor_ = std::make_unique<Acceptor>(*endpoint);
+  acceptor_ = std::make_unique<Acceptor>(InBothFamilies(*endpoint));
   const std::shared_ptr handover = builder.experimental().AddExternalConnectionAcceptor(
       grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,
       grpc::SslServerCredentials(tls));

@@ -110,6 +110,15 @@ TEST_F(Watched, ACallGoesOnWhileItsServerLivesThoughItsOwnConnectionIsBlocked) {
   EXPECT_EQ(LongCall(server_.address()), grpc::DEADLINE_EXCEEDED);
 }
 
+TEST_F(Rpc, ListeningOnEveryAddressCoversBothFamilies) {
+  Mirror second;
+  const RpcServer server("0.0.0.0:0", authority_.Issue(collector_), {&second});
+  for (const char* host : {"127.0.0.1", "::1"}) {
+    const Endpoint at = {host, Endpoint::Parse(server.address())->port};
+    EXPECT_EQ(Call(Dial(at.ToString(), collector_, agent_)), grpc::OK) << host;
+  }
+}
+
 TEST_F(Rpc, TwoServersCannotShareAPort) {
   Mirror second;
   EXPECT_THAT([&] { const RpcServer server(server_.address(), authority_.Issue(collector_), {&second}); },

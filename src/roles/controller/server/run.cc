@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "formats/catalog_file/catalog_file.h"
+#include "plumbing/base/acceptor.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/stop_signal.h"
 #include "plumbing/config/config.h"
@@ -49,7 +50,7 @@ std::unique_ptr<api::Server> ServeHttp(Control& control, const Node& node) {
   if (!listen) throw Error("controller.http_listen: \"{}\" is not ADDRESS:PORT", config.http_listen());
   const auto token = [](const std::string& file) { return file.empty() ? "" : ReadFile(file); };
   return std::make_unique<api::Server>(control,
-                                       api::ServerOptions{.listen = *listen,
+                                       api::ServerOptions{.listen = InBothFamilies(*listen),
                                                           .tls = PageCredentials(node),
                                                           .reader_token = token(config.reader_token()),
                                                           .operator_token = token(config.operator_token())});
