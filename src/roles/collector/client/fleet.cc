@@ -11,7 +11,7 @@ namespace ripplemap {
 namespace {
 
 constexpr Micros kReadTimeout = 2 * kSecond;
-// For collectors that are only busy. One that is frozen or cut off misses its pings long before this.
+// For collectors that are only busy. It is waited out only if no holder has answered in the shorter time.
 constexpr Micros kPatientReadTimeout = 20 * kSecond;
 constexpr Micros kReadTimeoutPerBatch = 2 * kMillisecond;
 

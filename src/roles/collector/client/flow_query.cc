@@ -26,7 +26,7 @@ std::vector<SpanId> SpansShortOf(const std::map<SpanId, uint32_t>& stored, const
   std::map<SpanId, uint32_t> found = listing.CountBatches(/*least_copies=*/1);
   std::vector<SpanId> spans;
   for (const auto& [span, count] : stored) {
-    if (found[span] < count) spans.push_back(span);
+    if (span >= listing.first_kept_span && found[span] < count) spans.push_back(span);
   }
   return spans;
 }
@@ -46,6 +46,11 @@ class SiteQuery {
     const auto [first, end] = SpansToRead();
     for (SpanId span = first; span < end; span += SiteClient::kMaxListedSpans) {
       const Listing listing = List(span, std::min(span + SiteClient::kMaxListedSpans, end));
+      // A collector with a longer retention than the rest has only its share of such spans.
+      if (span == first && listing.first_kept_span > std::max(first, SpanOf(query_.from))) {
+        report_.notes.push_back(fmt::format("Some of site {}'s records from before {} have expired.", site_,
+                                            TimeOf(listing.first_kept_span)));
+      }
       for (const auto& [key, copies] : listing.host_spans) {
         if (query_.hosts && !query_.hosts(key.second)) continue;
         for (const PieceCopies& piece : copies.pieces) Visit(piece);

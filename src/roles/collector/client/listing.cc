@@ -46,6 +46,7 @@ SpanState HostSpanCopies::state() const {
 }
 
 void Listing::Merge(size_t position, const pb::Inventory& inventory) {
+  first_kept_span = std::max(first_kept_span, inventory.first_kept_span());
   for (const auto& [span, count] : inventory.site_batches())
     site_batches[span] = std::max(site_batches[span], count);
   for (const auto& [span, count] : inventory.seals()) seals[span] += count;

@@ -50,6 +50,7 @@ struct Listing {
   std::vector<std::string> catching_up;
   std::map<SpanId, uint32_t> site_batches;  // the most that any collector knows the site to have stored
   std::map<SpanId, uint32_t> seals;         // copies on all collectors, even of hosts that were not asked for
+  SpanId first_kept_span = 0;               // earlier ones have expired
 
   // Adds what the collector at `position` holds.
   void Merge(size_t position, const pb::Inventory& inventory);

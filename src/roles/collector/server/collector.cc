@@ -16,6 +16,13 @@ const CollectorSet& CheckPeers(const CollectorSet& peers) {
   return peers;
 }
 
+// While there is no reason, the loss of any one of the site's machines loses none of this collector's
+// records.
+std::string WhyCopiesMayBeFew(const pb::CollectorState& state) {
+  if (!state.caught_up()) return "catching up: its peers have yet to copy again what it may have lost";
+  return state.settled() ? "" : "a peer is silent or has changed, and some records may have no other copy";
+}
+
 Collector::Options OptionsFrom(const Node& node) {
   const pb::Config& config = node.config;
   Collector::Options options{.name = config.name(),
@@ -38,19 +45,22 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
                      Metrics& metrics)
     : name_(options.name),
       kernel_(options.place.kernel),
+      retention_(options.retention),
       clock_(clock),
       metrics_(metrics),
       store_(disk),
-      ledger_(disk, clock, options.retention),
+      ledger_(disk, clock),
       plans_(disk, clock),
       watermark_(disk),
       agents_(clock),
       peers_(CheckPeers(options.peers)),
-      view_(name_, store_.disk_id(), Machines(options.place, options.peers, disk), options.restore_after,
-            clock.Steady()),
-      restorer_(store_, options.peers, peers_, view_, ledger_),
+      view_({.name = name_, .disk = store_.disk_id(), .retention = retention_},
+            Machines(options.place, options.peers, disk), options.restore_after, clock.Steady()),
+      restorer_(
+          {.disk = disk, .clock = clock, .store = store_, .client = peers_, .view = view_, .ledger = ledger_},
+          options.peers),
       service_(store_, ledger_, plans_, agents_,
-               {.state = [this](const pb::StateRequest& request) { return State(request); },
+               {.state = [this](const pb::StateRequest& request) { return Answer(request); },
                 .caught_up = [this] { return CaughtUp(); },
                 .on_plans = [this] { writes_->RelayPlans(); },
                 .raise_watermark = [this](const pb::Watermark& news) { return watermark_.Raise(news); }}),
@@ -72,7 +82,8 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
                             .peers = peers_,
                             .view = view_,
                             .restorer = restorer_,
-                            .ledger = ledger_};
+                            .ledger = ledger_,
+                            .writes_are_stalled = [this] { return writes_->DiskRefusal() == kDiskStalled; }};
   upkeep_.emplace(parts, options.retention, [this] { PublishMetrics(); });
 }
 
@@ -104,13 +115,17 @@ pb::CollectorState Collector::State(const pb::StateRequest& request) const {
   state.set_name(name_);
   state.set_disk(store_.disk_id());
   state.set_epoch(store_.epoch());
+  state.set_unsound(!store_.sound());
+  state.set_retention_us(retention_);
+  if (request.with_ledger()) *state.mutable_ledger() = ledger_.Whole();
   state.set_refusal(writes_->DiskRefusal());
+  if (state.refusal().empty() && state.unsound()) state.set_refusal(kDiskStalled);
   state.set_alone(state.refusal().empty() && view_.Alone());
   if (state.alone()) state.set_refusal(kNoSecondCopy);
   state.set_kernel(kernel_);
   view_.Describe(state);
   state.set_caught_up(CaughtUp());
-  for (const auto& [peer, epoch] : restorer_.RestoredFor()) (*state.mutable_restored_for())[peer] = epoch;
+  restorer_.Describe(state);
   const std::map<SegmentId, uint64_t> segments = store_.Segments();
   for (const auto& [segment, bytes] : segments) {
     if (segment == segments.begin()->first) state.set_first_span(FirstSpanOf(segment));
@@ -121,10 +136,16 @@ pb::CollectorState Collector::State(const pb::StateRequest& request) const {
   state.set_stored_records(store_.counters().records);
   state.set_duplicate_batches(store_.counters().duplicates);
   state.set_damaged_batches(store_.counters().damage);
-  state.set_restored_batches(restorer_.restored_batches());
   state.set_agents(agents_.CountReporting());
   state.set_now(clock_.Now());
   state.set_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  return state;
+}
+
+// Agents and peers that hear of a refusal send nothing, so telling them is how most records are turned away.
+pb::CollectorState Collector::Answer(const pb::StateRequest& request) {
+  pb::CollectorState state = State(request);
+  if (!state.refusal().empty()) RefusalCounter(metrics_).Increment();
   return state;
 }
 
@@ -144,6 +165,7 @@ void Collector::PublishMetrics() {
       .Set(state.caught_up());
   metrics_.SetProblem("disk", state.alone() ? "" : state.refusal());
   metrics_.SetProblem("peers", view_.Alone() ? kNoSecondCopy : "");
+  metrics_.SetProblem("copies", WhyCopiesMayBeFew(state));
 }
 
 void RunCollector(const Node& node) {

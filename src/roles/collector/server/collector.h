@@ -46,10 +46,12 @@ class Collector {
 
  private:
   bool CaughtUp() const { return view_.RestoredFor(store_.epoch()); }
+  pb::CollectorState Answer(const pb::StateRequest& request);
   void PublishMetrics();
 
   const std::string name_;
   const std::string kernel_;
+  const Micros retention_;
   const Clock& clock_;
   Metrics& metrics_;
   mutable std::mutex mutex_;

@@ -40,9 +40,7 @@ void Committer::Submit(Batches batches, Done done) {
   submitted_.notify_one();
 }
 
-std::string Committer::Refusal() const {
-  return Busy() > kStalledAfter ? "the disk is stalled" : store_.refusal();
-}
+std::string Committer::Refusal() const { return Busy() > kStalledAfter ? kDiskStalled : store_.refusal(); }
 
 Micros Committer::Busy() const { return std::max<Micros>(clock_.Steady() - committing_since_, 0); }
 

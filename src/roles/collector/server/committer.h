@@ -19,6 +19,8 @@ using Batches = std::shared_ptr<const std::vector<CheckedBatch>>;
 // The error is empty on success.
 using Done = std::function<void(const std::string& error)>;
 
+inline constexpr const char* kDiskStalled = "the disk is stalled";
+
 // Takes the bytes out of `batches`. Throws Error if one isn't an intact batch.
 Batches CheckAll(google::protobuf::RepeatedPtrField<std::string>& batches);
 size_t BytesOf(const Batches& batches);

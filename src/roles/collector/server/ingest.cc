@@ -20,6 +20,10 @@ struct PendingWrite {
 
 }  // namespace
 
+prometheus::Counter& RefusalCounter(Metrics& metrics) {
+  return metrics.Counter("collector_refusals_total", "Times that it refused records, or said that it would");
+}
+
 Ingest::Ingest(EventLoop& loop, Committer& committer, Forwarder& forwarder, const PeerView& peers,
                Metrics& metrics)
     : loop_(loop),
@@ -27,7 +31,7 @@ Ingest::Ingest(EventLoop& loop, Committer& committer, Forwarder& forwarder, cons
       forwarder_(forwarder),
       peers_(peers),
       durations_(metrics.Durations("collector_write_seconds", "Time to sync batches on two collectors")),
-      refusals_(metrics.Counter("collector_refusals_total", "Messages from agents that were refused")) {}
+      refusals_(RefusalCounter(metrics)) {}
 
 std::string Ingest::Refusal() const {
   if (stopped_) return "the collector is stopping";

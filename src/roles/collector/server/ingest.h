@@ -9,6 +9,8 @@
 
 namespace ripplemap {
 
+prometheus::Counter& RefusalCounter(Metrics& metrics);
+
 // Makes batches durable: synced here and on one peer, both at once. Use it only on the loop's thread.
 class Ingest {
  public:

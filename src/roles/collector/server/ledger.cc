@@ -11,34 +11,59 @@ namespace {
 
 constexpr const char* kLedgerFile = "ledger";
 constexpr uint32_t kFormat = 1;
-// Collectors delete old records at slightly different times, which must not look like a loss.
-constexpr Micros kExpiryMargin = 2 * kMinute;
 constexpr size_t kOwnPosition = std::numeric_limits<size_t>::max();
 
 }  // namespace
 
-SpanLedger::SpanLedger(Disk& disk, const Clock& clock, Micros retention)
-    : disk_(disk), clock_(clock), retention_(retention) {
+SpanLedger::SpanLedger(Disk& disk, const Clock& clock) : disk_(disk), clock_(clock) {
   pb::LedgerFile file;
   if (file.ParseFromString(LoadSmallFile(*disk.Open(kLedgerFile)).value_or("")) && file.format() == kFormat)
-    batches_.insert(file.site_batches().begin(), file.site_batches().end());
+    Learn(file);
+  changed_ = false;
 }
 
-SpanId SpanLedger::FirstVouched() const {
-  return SpanOf(std::max<Micros>(clock_.Now() - retention_ + kExpiryMargin, 0));
+void SpanLedger::Raise(SpanId span, uint32_t count) {
+  if (span < first_kept_ || count == 0 || count <= batches_[span]) return;
+  batches_[span] = count;
+  changed_ = true;
+}
+
+void SpanLedger::RaiseFirstKept(SpanId span) {
+  if (span <= first_kept_) return;
+  first_kept_ = span;
+  batches_.erase(batches_.begin(), batches_.lower_bound(span));
+  std::erase_if(acknowledged_, [&](const auto& entry) { return entry.second.second <= span; });
+  changed_ = true;
 }
 
 void SpanLedger::Count(const pb::Inventory& own, Listing peers) {
   peers.Merge(kOwnPosition, own);
   const auto counted = peers.CountBatches(/*least_copies=*/2);
   const std::scoped_lock lock(mutex_);
+  RaiseFirstKept(peers.first_kept_span);
   for (const auto& counts : {counted, peers.site_batches}) {
-    for (const auto& [span, count] : counts) {
-      if (count <= batches_[span]) continue;
-      batches_[span] = count;
-      changed_ = true;
-    }
+    for (const auto& [span, count] : counts) Raise(span, count);
   }
+}
+
+void SpanLedger::Learn(const pb::LedgerFile& peer) {
+  const std::scoped_lock lock(mutex_);
+  RaiseFirstKept(peer.first_kept_span());
+  for (const auto& [span, count] : peer.site_batches()) Raise(span, count);
+}
+
+pb::LedgerFile SpanLedger::Whole() const {
+  pb::LedgerFile file;
+  file.set_format(kFormat);
+  const std::scoped_lock lock(mutex_);
+  file.set_first_kept_span(first_kept_);
+  file.mutable_site_batches()->insert(batches_.begin(), batches_.end());
+  return file;
+}
+
+void SpanLedger::NoteExpired(SpanId first_kept) {
+  const std::scoped_lock lock(mutex_);
+  RaiseFirstKept(first_kept);
 }
 
 void SpanLedger::NoteAcknowledged(const std::string& host, SpanId first, SpanId end) {
@@ -49,24 +74,18 @@ void SpanLedger::NoteAcknowledged(const std::string& host, SpanId first, SpanId 
 }
 
 void SpanLedger::Save() {
-  const SpanId first = FirstVouched();
-  std::unique_lock lock(mutex_);
-  batches_.erase(batches_.begin(), batches_.lower_bound(first));
-  std::erase_if(acknowledged_, [&](const auto& entry) { return entry.second.second <= first; });
-  if (!std::exchange(changed_, false)) return;
-  pb::LedgerFile file;
-  file.set_format(kFormat);
-  file.mutable_site_batches()->insert(batches_.begin(), batches_.end());
-  lock.unlock();
+  if (const std::scoped_lock lock(mutex_); !std::exchange(changed_, false)) return;
   const std::unique_ptr<DiskFile> saved = disk_.Open(kLedgerFile);
-  SaveSmallFile(*saved, file.SerializeAsString());
+  SaveSmallFile(*saved, Whole().SerializeAsString());
   saved->Sync();
+  disk_.SyncNames();
 }
 
 void SpanLedger::Describe(const pb::ListRequest& request, pb::Inventory& inventory) const {
   if (request.has_only()) return;
   const std::scoped_lock lock(mutex_);
-  for (SpanId span = std::max(request.first_span(), FirstVouched()); span < request.end_span(); ++span) {
+  inventory.set_first_kept_span(first_kept_);
+  for (SpanId span = std::max(request.first_span(), first_kept_); span < request.end_span(); ++span) {
     const auto counted = batches_.find(span);
     const uint32_t hosts = std::ranges::count_if(acknowledged_, [&](const auto& entry) {
       return entry.second.first <= span && span < entry.second.second;
@@ -77,9 +96,8 @@ void SpanLedger::Describe(const pb::ListRequest& request, pb::Inventory& invento
 }
 
 void SpanLedger::Describe(pb::CollectorState& state) const {
-  const SpanId vouched = FirstVouched();
   const auto widen = [&](SpanId first, SpanId end) {
-    first = std::max(first, vouched);
+    first = std::max(first, first_kept_);
     if (first >= end) return;
     state.set_first_span(state.end_span() == 0 ? first : std::min(first, state.first_span()));
     state.set_end_span(std::max(end, state.end_span()));

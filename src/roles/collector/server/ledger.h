@@ -15,30 +15,38 @@ namespace ripplemap {
 class SpanLedger {
  public:
   // The references must outlive it.
-  SpanLedger(Disk& disk, const Clock& clock, Micros retention);
+  SpanLedger(Disk& disk, const Clock& clock);
 
   // Counts the batches that have two copies, and learns what the peers have counted.
   void Count(const pb::Inventory& own, Listing peers);
   // The host's agent says that each span from `first` to `end` - 1 has a batch that was acknowledged. That
   // tells of a loss even when every collector has lost its disk.
   void NoteAcknowledged(const std::string& host, SpanId first, SpanId end);
-  // Forgets what is about to expire, and saves the counts if they have changed. Throws Error.
+  // Takes in a peer's whole ledger, which also covers the minutes that this collector missed.
+  void Learn(const pb::LedgerFile& peer);
+  pb::LedgerFile Whole() const;
+  // The site need not keep the spans before this one. Call it before deleting any. It never goes back, so a
+  // longer retention vouches for nothing that a shorter one let go.
+  void NoteExpired(SpanId first_kept);
+  // Saves the ledger if it has changed. Throws Error.
   void Save();
 
-  // Fills in `site_batches`.
+  // Fills in `site_batches` and `first_kept_span`. Call it after listing the store.
   void Describe(const pb::ListRequest& request, pb::Inventory& inventory) const;
   // Widens the state's bounds to take in the spans that it knows of.
   void Describe(pb::CollectorState& state) const;
 
  private:
-  SpanId FirstVouched() const;
+  // Both need the mutex.
+  void Raise(SpanId span, uint32_t count);
+  void RaiseFirstKept(SpanId span);
 
   Disk& disk_;
   const Clock& clock_;
-  const Micros retention_;
   mutable std::mutex mutex_;
   std::map<SpanId, uint32_t> batches_;
   std::map<std::string, std::pair<SpanId, SpanId>> acknowledged_;  // by host
+  SpanId first_kept_ = 0;
   bool changed_ = false;
 };
 

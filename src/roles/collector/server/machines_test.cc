@@ -86,13 +86,14 @@ TEST_F(LostCopies, TheLedgerCountsBatchesWithTwoCopiesAndOutlivesARestart) {
   peers.host_spans.begin()->second.pieces[0].holders[1].resize(1);
   peers.site_batches = {{span_ + 1, 7}, {span_ - SpanOf(kDay), 7}};
   MemoryDisk disk;
-  SpanLedger ledger(disk, SystemClock(), kDay);
+  SpanLedger ledger(disk, SystemClock());
+  ledger.NoteExpired(span_ - SpanOf(kDay) + 1);
   ledger.Count({}, peers);
   ledger.Save();
   pb::ListRequest request;
   request.set_end_span(span_ + 2);
   pb::Inventory inventory;
-  SpanLedger(disk, SystemClock(), kDay).Describe(request, inventory);
+  SpanLedger(disk, SystemClock()).Describe(request, inventory);
   EXPECT_EQ(inventory.site_batches().size(), 2);
   EXPECT_EQ(inventory.site_batches().at(span_), 2);
   EXPECT_EQ(inventory.site_batches().at(span_ + 1), 7);
@@ -114,11 +115,12 @@ class SharedClock : public testing::Test {
     peers[0].state.set_now(neighbour);
     peers[1].state.set_kernel("2");
     peers[1].state.set_now(other);
-    view_.Update(peers, 0);
+    view_.Update(peers, 1, 0);
   }
 
   MemoryDisk disk_;
-  PeerView view_{"own", 1, Machines({"a", "1"}, {{.machine = "b"}, {.machine = "c"}}, disk_), kSecond, 0};
+  PeerView view_{
+      {.name = "own"}, Machines({"a", "1"}, {{.machine = "b"}, {.machine = "c"}}, disk_), kSecond, 0};
 };
 
 TEST_F(SharedClock, OneMachineWithTwoCollectorsCannotHastenTheTime) {

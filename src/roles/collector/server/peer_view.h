@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,9 +18,25 @@ inline constexpr const char* kNoSecondCopy = "no collector on another machine ca
 // What one collector last heard from the others of its site. Times are steady ones. Thread-safe.
 class PeerView {
  public:
-  PeerView(std::string own_name, uint64_t own_disk, Machines machines, Micros gone_after, Micros now);
+  struct Own {
+    std::string name;
+    uint64_t disk = 0;
+    Micros retention = kDay;
+  };
+  // What decides where the site's copies must be.
+  struct Survey {
+    // By peer. 0 for one whose copies count as lost, as it has been silent for long or its disk is unsound.
+    std::vector<uint64_t> epochs;
+    std::vector<Micros> retentions;
+    Micros site_retention = 0;  // the longest that two machines with room are set to
 
-  void Update(const std::vector<CollectorStatus>& statuses, Micros now);
+    bool operator==(const Survey&) const = default;
+  };
+
+  PeerView(Own own, Machines machines, Micros gone_after, Micros now);
+
+  // `own_epoch` is from before the peers were asked.
+  void Update(const std::vector<CollectorStatus>& statuses, uint64_t own_epoch, Micros now);
 
   // It is known to be on another machine, as far as the site has several.
   bool Apart(size_t peer) const;
@@ -27,15 +44,21 @@ class PeerView {
   bool CanStore(size_t peer) const;
   // No peer has been able to store for a few seconds.
   bool Alone() const;
+  Micros gone_after() const { return gone_after_; }
   // Fills in `one_machine` and `unreached`.
   void Describe(pb::CollectorState& state) const;
 
-  // Each peer's epoch, or 0 for one that has been silent for so long that its copies count as lost. Nothing
-  // while some peer is silent but not yet gone.
-  std::optional<std::vector<uint64_t>> Epochs() const;
+  // Nothing while some peer is silent but not yet gone.
+  std::optional<Survey> TakeSurvey() const;
 
-  // Every peer has restored what this collector may have lost before `epoch` began.
+  // Every peer has restored what this collector may have lost before `epoch` began, or is written off.
   bool RestoredFor(uint64_t epoch) const;
+  // Says that no record on this disk relies on the peers that are lost in the survey. That is all the records
+  // that it shared with them only if they had restored this disk for `epoch`. Those are then written off
+  // until they return.
+  void NoteCopiedAgain(const Survey& survey, uint64_t epoch);
+  std::set<std::string> written_off() const;
+  void SetWrittenOff(std::set<std::string> names);
 
   // The latest time of day that two of the site's machines have reached, or 0 if no other answered last time.
   // So one wrong clock can neither hasten it nor hold it back.
@@ -52,12 +75,12 @@ class PeerView {
 
   bool CanStoreLocked(size_t peer) const;
 
-  const std::string own_name_;
-  const uint64_t own_disk_;
+  const Own own_;
   const Micros gone_after_;
   mutable std::mutex mutex_;
   Machines machines_;
   std::vector<Peer> peers_;
+  std::set<std::string> written_off_;
   Micros updated_at_;
   Micros accompanied_at_;
 };

@@ -41,6 +41,7 @@ pb::PlanPushReply PlanBoard::Admit(uint64_t fence, uint64_t serial) const {
 
 pb::PlanPushReply PlanBoard::Push(const pb::PlanPush& push) {
   const Micros fresh_until = FreshUntil(push.fresh_for_us(), push.deadlines());
+  CheckNotStuck();
   const std::scoped_lock pushing(pushing_);
   pb::PlanPushReply reply = Admit(push.fence(), push.serial());
   if (!reply.accepted()) return reply;
@@ -63,6 +64,7 @@ pb::PlanPushReply PlanBoard::Push(const pb::PlanPush& push) {
 
 pb::PlanPushReply PlanBoard::Renew(const pb::PlanRenewal& renewal) {
   const Micros fresh_until = FreshUntil(renewal.fresh_for_us(), renewal.deadlines());
+  CheckNotStuck();
   const std::scoped_lock pushing(pushing_);
   pb::PlanPushReply reply = Admit(renewal.fence(), renewal.serial());
   if (renewal.fence() != fence_ || renewal.renewed_serial() != plans_serial_) reply.set_accepted(false);
@@ -81,11 +83,18 @@ pb::PlanPushReply PlanBoard::Renew(const pb::PlanRenewal& renewal) {
 
 // A pause must get through even when the disk is full, and agents keep the number too.
 void PlanBoard::SaveFence(uint64_t fence) {
+  saving_ = true;
   try {
     SaveNumber(disk_, kFenceFile, fence);
   } catch (const Error& error) {
     LogWarning("the fencing number can't be saved", {{"cause", error.what()}});
   }
+  saving_ = false;
+}
+
+// Each call that waited would keep a thread for as long as the disk is stalled.
+void PlanBoard::CheckNotStuck() const {
+  if (saving_) throw Error("the fencing number is still being saved");
 }
 
 PlanBoard::Posting PlanBoard::For(const std::string& host) const {

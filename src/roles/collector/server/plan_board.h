@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -31,6 +32,7 @@ class PlanBoard {
 
   PlanBoard(Disk& disk, const Clock& clock);
 
+  // Both throw Error while an earlier call is stuck on the disk.
   pb::PlanPushReply Push(const pb::PlanPush& push);
   pb::PlanPushReply Renew(const pb::PlanRenewal& renewal);
   Posting For(const std::string& host) const;
@@ -51,12 +53,14 @@ class PlanBoard {
 
   Micros FreshUntil(Micros fresh_for, const Deadlines& deadlines) const;
   pb::PlanPushReply Admit(uint64_t fence, uint64_t serial) const;
+  void CheckNotStuck() const;
   void SaveFence(uint64_t fence);
 
   Disk& disk_;
   const Clock& clock_;
   const uint64_t run_;
   std::mutex pushing_;  // to change the fields below takes both locks
+  std::atomic<bool> saving_ = false;
   mutable std::mutex mutex_;
   Plans plans_;
   uint64_t fence_ = 0;

@@ -1,11 +1,15 @@
 #include "roles/collector/server/restorer.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "plumbing/base/log.h"
 #include "plumbing/rpc/rpc.h"
 #include "proto/collector.grpc.pb.h"
+#include "roles/collector/store/small_file.h"
 
 namespace ripplemap {
 namespace {
@@ -13,77 +17,124 @@ namespace {
 // Small enough not to hold up the agents' batches that share the peer's sync.
 constexpr size_t kRequestBytes = 2 << 20;
 constexpr Micros kStoreTimeout = 5 * kSecond;
+// A copy that a peer will delete early stops counting this long before.
+constexpr Micros kExpiryNotice = 10 * kMinute;
+constexpr const char* kWrittenOffFile = "written-off";
 static_assert(kSegmentSpans <= SiteClient::kMaxListedSpans);
 
-bool HeldApart(const Listing& listing, const PieceId& id, uint32_t index, const std::vector<bool>& apart) {
+bool HeldApart(const Listing& listing, const PieceId& id, uint32_t index,
+               const std::vector<uint64_t>& epochs) {
   const auto found = listing.host_spans.find({id.span, id.host});
   if (found == listing.host_spans.end()) return false;
   return std::ranges::any_of(found->second.pieces, [&](const PieceCopies& piece) {
     const auto holders = piece.holders.find(index);
     return piece.id.boot == id.boot && holders != piece.holders.end() &&
-           std::ranges::any_of(holders->second, [&](size_t peer) { return apart[peer]; });
+           std::ranges::any_of(holders->second, [&](size_t peer) { return epochs[peer] != 0; });
   });
 }
 
 }  // namespace
 
-Restorer::Restorer(BatchStore& store, CollectorSet peers, SiteClient& client, const PeerView& view,
-                   SpanLedger& ledger)
-    : store_(store), peers_(std::move(peers)), client_(client), view_(view), ledger_(ledger) {}
-
-void Restorer::Pass(SpanId first_kept, const std::stop_token& stop) {
-  const std::optional<std::vector<uint64_t>> epochs = view_.Epochs();
-  if (!epochs) return;
-  const std::map<SegmentId, uint64_t> segments = store_.Segments();
-  std::erase_if(progress_, [&](const auto& entry) { return !segments.contains(entry.first); });
-  try {
-    for (auto item = segments.rbegin(); item != segments.rend() && item->first >= SegmentOf(first_kept);
-         ++item) {
-      const auto [segment, bytes] = *item;
-      Progress& progress = progress_[segment];
-      const bool settled = std::exchange(progress.seen_bytes, bytes) == bytes;
-      if (progress.epochs == *epochs && (progress.compared_bytes == bytes || !settled)) continue;
-      Restore(segment, *epochs, stop);
-      progress = {*epochs, bytes, bytes};
-    }
-  } catch (const Error& error) {
-    if (last_failure_ != error.what()) LogWarning("copies can't be restored yet", {{"cause", error.what()}});
-    last_failure_ = error.what();
-    return;
-  }
-  last_failure_.clear();
-  const std::scoped_lock lock(mutex_);
-  for (size_t i = 0; i < peers_.size(); ++i) restored_for_[peers_[i].name] = (*epochs)[i];
+Restorer::Restorer(const Parts& parts, CollectorSet peers)
+    : parts_(parts),
+      peers_(std::move(peers)),
+      saved_written_off_(absl::StrSplit(LoadSmallFile(*parts.disk.Open(kWrittenOffFile)).value_or(""), '\n',
+                                        absl::SkipEmpty())) {
+  parts_.view.SetWrittenOff(saved_written_off_);
 }
 
-void Restorer::Restore(SegmentId segment, const std::vector<uint64_t>& epochs, const std::stop_token& stop) {
-  const pb::Inventory own = store_.List(segment);
-  Listing elsewhere = client_.List(FirstSpanOf(segment), FirstSpanOf(segment + 1));
-  std::vector<bool> apart;
+void Restorer::Pass(const std::stop_token& stop) try {
+  SaveWrittenOff();
+  const uint64_t own_epoch = parts_.store.epoch();
+  const std::optional<PeerView::Survey> survey = parts_.view.TakeSurvey();
+  if (!survey) return;
+  RestoreAll(*survey, stop);
+  if (parts_.store.epoch() == own_epoch) parts_.view.NoteCopiedAgain(*survey, own_epoch);
+  SaveWrittenOff();
+  last_failure_.clear();
+  const std::scoped_lock lock(mutex_);
+  finished_ = survey;
+} catch (const Error& error) {
+  if (last_failure_ != error.what()) LogWarning("copies can't be restored yet", {{"cause", error.what()}});
+  last_failure_ = error.what();
+}
+
+// A disk that can't be written must not keep its records from being copied.
+void Restorer::SaveWrittenOff() try {
+  const std::set<std::string> names = parts_.view.written_off();
+  if (names == saved_written_off_) return;
+  const std::unique_ptr<DiskFile> file = parts_.disk.Open(kWrittenOffFile);
+  SaveSmallFile(*file, absl::StrJoin(names, "\n"));
+  file->Sync();
+  parts_.disk.SyncNames();
+  saved_written_off_ = names;
+} catch (const Error& error) {
+  LogDebug("the lost peers' names can't be saved", {{"cause", error.what()}});
+}
+
+Restorer::Epochs Restorer::CountingFor(SegmentId segment, const PeerView::Survey& survey, Micros now) const {
+  const Micros age = now - SpanStart(FirstSpanOf(segment + 1));
+  Epochs epochs = survey.epochs;
   for (size_t i = 0; i < peers_.size(); ++i) {
-    apart.push_back(view_.Apart(i));
-    const bool missed = std::ranges::count(elsewhere.unreachable, peers_[i].name) > 0;
-    if (missed && epochs[i] != 0) throw Error("{} didn't list its batches", peers_[i].name);
+    const bool kept = survey.retentions[i] >= std::min(survey.site_retention, age + kExpiryNotice);
+    if (!kept || !parts_.view.Apart(i)) epochs[i] = 0;
   }
+  return epochs;
+}
+
+void Restorer::RestoreAll(const PeerView::Survey& survey, const std::stop_token& stop) {
+  const Micros now = parts_.view.AgreedTime(parts_.clock.Now());
+  const SegmentId first = FirstKeptSegment(now, survey.site_retention);
+  const std::map<SegmentId, uint64_t> segments = parts_.store.Segments();
+  std::erase_if(progress_, [&](const auto& entry) { return !segments.contains(entry.first); });
+  for (auto item = segments.rbegin(); item != segments.rend() && item->first >= first; ++item) {
+    const auto [segment, bytes] = *item;
+    const Epochs epochs = CountingFor(segment, survey, now);
+    Progress& progress = progress_[segment];
+    const bool growing = std::exchange(progress.seen_bytes, bytes) != bytes;
+    if (progress.epochs == epochs && (progress.compared_bytes == bytes || growing)) continue;
+    Restore(segment, epochs, stop);
+    progress = {epochs, bytes, bytes};
+  }
+}
+
+void Restorer::Restore(SegmentId segment, Epochs epochs, const std::stop_token& stop) {
+  const pb::Inventory own = parts_.store.List(segment);
+  Listing elsewhere = parts_.client.List(FirstSpanOf(segment), FirstSpanOf(segment + 1));
+  DropUnlisted(elsewhere, epochs);
   std::map<size_t, pb::StoreRequest> requests;
   for (const pb::Piece& piece : own.pieces()) {
     if (stop.stop_requested()) throw Error("the collector is stopping");
     const PieceId id = {piece.span(), piece.host(), piece.boot()};
     for (const uint32_t index : piece.batches()) {
-      if (HeldApart(elsewhere, id, index, apart)) continue;
-      const size_t peer = ChoosePeer(id.host);
-      if (std::optional<std::string> bytes = store_.Read(id, index))
+      if (HeldApart(elsewhere, id, index, epochs)) continue;
+      const size_t peer = ChoosePeer(id.host, epochs);
+      if (std::optional<std::string> bytes = parts_.store.Read(id, index))
         requests[peer].add_batches(*std::move(bytes));
       if (requests[peer].ByteSizeLong() >= kRequestBytes) Send(peer, requests[peer]);
     }
   }
   for (auto& [peer, request] : requests) Send(peer, request);
-  ledger_.Count(own, std::move(elsewhere));
+  parts_.ledger.Count(own, std::move(elsewhere));
 }
 
-size_t Restorer::ChoosePeer(const std::string& host) const {
+// A peer that answers but lists nothing is waited for as long as a silent one.
+void Restorer::DropUnlisted(const Listing& listing, Epochs& epochs) {
+  const Micros now = parts_.clock.Steady();
+  for (size_t i = 0; i < peers_.size(); ++i) {
+    if (epochs[i] == 0 || std::ranges::count(listing.unreachable, peers_[i].name) == 0) {
+      unlisted_since_.erase(i);
+    } else if (now - unlisted_since_.try_emplace(i, now).first->second < parts_.view.gone_after()) {
+      throw Error("{} didn't list its batches", peers_[i].name);
+    } else {
+      epochs[i] = 0;
+    }
+  }
+}
+
+size_t Restorer::ChoosePeer(const std::string& host, const Epochs& epochs) const {
   for (const size_t peer : RankCollectors(peers_, host)) {
-    if (view_.CanStore(peer)) return peer;
+    if (epochs[peer] != 0 && parts_.view.CanStore(peer)) return peer;
   }
   throw Error("{}", kNoSecondCopy);
 }
@@ -97,9 +148,18 @@ void Restorer::Send(size_t peer, pb::StoreRequest& request) {
   request.Clear();
 }
 
-std::map<std::string, uint64_t> Restorer::RestoredFor() const {
+bool Restorer::Settled() const {
   const std::scoped_lock lock(mutex_);
-  return restored_for_;
+  return finished_ && finished_ == parts_.view.TakeSurvey();
+}
+
+void Restorer::Describe(pb::CollectorState& state) const {
+  state.set_restored_batches(restored_);
+  const std::scoped_lock lock(mutex_);
+  if (!finished_) return;
+  state.set_settled(finished_ == parts_.view.TakeSurvey());
+  for (size_t i = 0; i < peers_.size(); ++i)
+    (*state.mutable_restored_for())[peers_[i].name] = finished_->epochs[i];
 }
 
 }  // namespace ripplemap

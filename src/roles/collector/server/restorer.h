@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <optional>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -15,45 +17,61 @@
 
 namespace ripplemap {
 
-// Finds the batches of which this machine has the only copy, and stores each on another. It compares a
-// segment with the peers' after it has grown, and compares all of them again when any peer's epoch changes or
-// a peer is gone. It keeps nothing on disk, so there is no record of placement to go stale.
+// Finds the batches of which this machine has the only copy that counts, and stores each on another. A copy
+// counts if its disk is sound and will keep it for the site's retention. It compares a segment with the
+// peers' after it has grown, and whenever a peer's copies of it may have changed or ceased to count. It keeps
+// no record of placement to go stale, but only the names of the peers that are written off.
 class Restorer {
  public:
-  // `client` reaches `peers`, in the same order.
-  Restorer(BatchStore& store, CollectorSet peers, SiteClient& client, const PeerView& view,
-           SpanLedger& ledger);
+  // All must outlive the restorer.
+  struct Parts {
+    Disk& disk;
+    const Clock& clock;
+    BatchStore& store;
+    SiteClient& client;
+    PeerView& view;
+    SpanLedger& ledger;
+  };
 
-  // Does what is due for the segments that have spans from `first_kept` on. One thread at a time.
-  void Pass(SpanId first_kept, const std::stop_token& stop);
+  // The client reaches `peers`, in the same order.
+  Restorer(const Parts& parts, CollectorSet peers);
 
-  // By peer name, the epoch that it had when the last finished pass began. Any thread may call these two.
-  std::map<std::string, uint64_t> RestoredFor() const;
-  uint64_t restored_batches() const { return restored_; }
+  // Does what is due. One thread at a time; any may call the rest.
+  void Pass(const std::stop_token& stop);
+
+  // Whether the last finished pass began with the peers as they are now.
+  bool Settled() const;
+  // Fills in `restored_for`, `settled` and `restored_batches`.
+  void Describe(pb::CollectorState& state) const;
 
  private:
+  using Epochs = std::vector<uint64_t>;  // by peer; 0 if its copies don't count
+
   struct Progress {
-    std::vector<uint64_t> epochs;  // at the last comparison
+    Epochs epochs;  // at the last comparison
     uint64_t compared_bytes = 0;
     uint64_t seen_bytes = 0;
   };
 
+  Epochs CountingFor(SegmentId segment, const PeerView::Survey& survey, Micros now) const;
   // Each throws Error if it can't finish.
-  void Restore(SegmentId segment, const std::vector<uint64_t>& epochs, const std::stop_token& stop);
-  size_t ChoosePeer(const std::string& host) const;
+  void RestoreAll(const PeerView::Survey& survey, const std::stop_token& stop);
+  void Restore(SegmentId segment, Epochs epochs, const std::stop_token& stop);
+  void DropUnlisted(const Listing& listing, Epochs& epochs);
+  size_t ChoosePeer(const std::string& host, const Epochs& epochs) const;
   void Send(size_t peer, pb::StoreRequest& request);
+  void SaveWrittenOff();
 
-  BatchStore& store_;
+  const Parts parts_;
   const CollectorSet peers_;
-  SiteClient& client_;
-  const PeerView& view_;
-  SpanLedger& ledger_;
   std::map<SegmentId, Progress> progress_;
+  std::map<size_t, Micros> unlisted_since_;  // by peer
+  std::set<std::string> saved_written_off_;
   std::string last_failure_;
   std::atomic<uint64_t> restored_ = 0;
 
   mutable std::mutex mutex_;
-  std::map<std::string, uint64_t> restored_for_;
+  std::optional<PeerView::Survey> finished_;
 };
 
 }  // namespace ripplemap

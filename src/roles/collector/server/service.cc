@@ -90,19 +90,18 @@ grpc::Status CollectorService::GetAgents(grpc::ServerContext* context, const pb:
 
 grpc::Status CollectorService::PushPlans(grpc::ServerContext* context, const pb::PlanPush* push,
                                          pb::PlanPushReply* reply) {
-  grpc::Status status = Authorize(*context, {Role::kController});
-  if (!status.ok()) return status;
-  *reply = plans_.Push(*push);
-  if (reply->accepted()) hooks_.on_plans();
-  return status;
+  return Serve(*context, {Role::kController}, [&] {
+    *reply = plans_.Push(*push);
+    if (reply->accepted()) hooks_.on_plans();
+  });
 }
 
 grpc::Status CollectorService::RenewPlans(grpc::ServerContext* context, const pb::PlanRenewal* renewal,
                                           pb::PlanPushReply* reply) {
-  grpc::Status status = Authorize(*context, {Role::kController});
-  if (status.ok()) *reply = plans_.Renew(*renewal);
-  if (reply->accepted() && !renewal->changed().empty()) hooks_.on_plans();
-  return status;
+  return Serve(*context, {Role::kController}, [&] {
+    *reply = plans_.Renew(*renewal);
+    if (reply->accepted() && !renewal->changed().empty()) hooks_.on_plans();
+  });
 }
 
 }  // namespace ripplemap

@@ -15,6 +15,7 @@ constexpr Micros kWatchPeriod = 300 * kMillisecond;
 constexpr Micros kRestorePeriod = 500 * kMillisecond;
 constexpr Micros kMaintainPeriod = 3 * kSecond;
 constexpr Micros kLedgerPeriod = 2 * kSecond;
+constexpr uint64_t kLooksPerWholeLedger = kMinute / kWatchPeriod;
 constexpr SpanId kNewSpans = 3;
 constexpr Micros kTrimPeriod = 10 * kSecond;
 constexpr Micros kScrubPeriod = kHour;
@@ -25,14 +26,14 @@ constexpr size_t kScrubBytesPerSecond = 64 * kMebibyte;
 Upkeep::Upkeep(const Parts& parts, Micros retention, const std::function<void()>& report)
     : parts_(parts), retention_(retention) {
   Every(kWatchPeriod, [this, report](const std::stop_token&) {
-    const std::vector<CollectorStatus> statuses = parts_.peers.Collectors();
-    parts_.view.Update(statuses, parts_.clock.Steady());
+    WatchPeers();
+    WatchDisk();
     report();
   });
-  Every(kRestorePeriod, [this](const std::stop_token& stop) { parts_.restorer.Pass(FirstKept(), stop); });
+  Every(kRestorePeriod, [this](const std::stop_token& stop) { parts_.restorer.Pass(stop); });
   Every(kMaintainPeriod, [this](const std::stop_token&) {
-    parts_.store.Expire(FirstKept());
     parts_.store.Maintain();
+    Expire();
   });
   Every(kLedgerPeriod, [this](const std::stop_token&) { CountNewBatches(); });
   // Otherwise malloc keeps what the largest backlog so far has needed.
@@ -50,9 +51,38 @@ void Upkeep::Every(Micros period, const Repeater::Step& task) {
   });
 }
 
-SpanId Upkeep::FirstKept() const {
+// The ledgers come first, so that a collector that has caught up knows of the minutes that it missed.
+void Upkeep::WatchPeers() {
+  const uint64_t epoch = parts_.store.epoch();
+  pb::StateRequest request;
+  request.set_with_ledger(looks_++ % kLooksPerWholeLedger == 0 || !parts_.view.RestoredFor(epoch));
+  std::vector<CollectorStatus> statuses = parts_.peers.Collectors(request);
+  for (CollectorStatus& peer : statuses) {
+    parts_.ledger.Learn(peer.state.ledger());
+    peer.state.clear_ledger();
+  }
+  parts_.view.Update(statuses, epoch, parts_.clock.Steady());
+}
+
+// It counts looks rather than time, so a process that was frozen doesn't blame its disk.
+void Upkeep::WatchDisk() {
+  const uint64_t steps = parts_.store.upkeep_steps();
+  looks_without_upkeep_ = std::exchange(upkeep_steps_, steps) == steps ? looks_without_upkeep_ + 1 : 0;
+  looks_while_stalled_ = parts_.writes_are_stalled() ? looks_while_stalled_ + 1 : 0;
+  const Micros stuck_for =
+      std::max(looks_without_upkeep_ * kWatchPeriod - kMaintainPeriod, looks_while_stalled_ * kWatchPeriod);
+  parts_.store.SetHung(stuck_for > parts_.view.gone_after());
+}
+
+// What the site keeps for longer than this collector does must first have two copies elsewhere.
+void Upkeep::Expire() {
+  const std::optional<PeerView::Survey> survey = parts_.view.TakeSurvey();
+  if (!survey) return;
   const Micros now = parts_.view.AgreedTime(parts_.clock.Now());
-  return SpanOf(std::max<Micros>(now - retention_, 0));
+  parts_.ledger.NoteExpired(FirstSpanOf(FirstKeptSegment(now, survey->site_retention)));
+  const bool handed_over = parts_.restorer.Settled() && parts_.view.RestoredFor(parts_.store.epoch());
+  const Micros kept = handed_over ? retention_ : std::max(retention_, survey->site_retention);
+  parts_.store.Expire(FirstSpanOf(FirstKeptSegment(now, kept)));
 }
 
 // The restorer counts the rest, once their minute has stopped growing.

@@ -13,9 +13,9 @@
 
 namespace ripplemap {
 
-// A collector's background work, each kind on its own thread until destruction: watching the peers, restoring
-// copies, keeping the ledger, saving indexes, enforcing the retention, and reading old segments to find
-// damage.
+// A collector's background work, each kind on its own thread until destruction: watching the peers and the
+// disk, restoring copies, keeping the ledger, saving indexes, enforcing the retention, and reading old
+// segments to find damage.
 class Upkeep {
  public:
   // All must outlive the upkeep.
@@ -26,6 +26,7 @@ class Upkeep {
     PeerView& view;
     Restorer& restorer;
     SpanLedger& ledger;
+    std::function<bool()> writes_are_stalled;
   };
 
   // `report` is called after each look at the peers.
@@ -33,12 +34,18 @@ class Upkeep {
 
  private:
   void Every(Micros period, const Repeater::Step& task);
-  SpanId FirstKept() const;
+  void WatchPeers();
+  void WatchDisk();
+  void Expire();
   void CountNewBatches();
   void Scrub(const std::stop_token& stop);
 
   const Parts parts_;
   const Micros retention_;
+  uint64_t looks_ = 0;  // these four are the watching thread's
+  uint64_t upkeep_steps_ = 0;
+  int64_t looks_without_upkeep_ = 0;
+  int64_t looks_while_stalled_ = 0;
   std::deque<Repeater> tasks_;
 };
 

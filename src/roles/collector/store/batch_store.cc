@@ -125,6 +125,17 @@ std::string BatchStore::refusal() const {
   return refusal_;
 }
 
+bool BatchStore::sound() const {
+  const std::scoped_lock lock(mutex_);
+  return !failed_ && !hung_ && !unreadable_;
+}
+
+void BatchStore::SetHung(bool hung) { SetFault(hung_, hung); }
+
+void BatchStore::SetFault(std::atomic<bool>& fault, bool present) {
+  if (fault.exchange(present) != present) epoch_ = RandomId();
+}
+
 void BatchStore::OnDamage(SegmentId id) {
   LogWarning("stored records are damaged; peers will restore them", {{"file", Segment::LogName(id)}});
   ++counters_.damage;
@@ -132,6 +143,7 @@ void BatchStore::OnDamage(SegmentId id) {
 }
 
 pb::Inventory BatchStore::List(const pb::ListRequest& request) {
+  if (hung_) throw Error("the disk hangs");
   pb::Inventory inventory;
   for (SegmentId id = SegmentOf(request.first_span()); FirstSpanOf(id) < request.end_span(); ++id) {
     if (const std::shared_ptr<Segment> segment = Acquire(id)) segment->List(request, inventory);
@@ -153,11 +165,15 @@ std::optional<std::string> BatchStore::Read(const PieceId& piece, uint32_t index
 
 void BatchStore::Maintain() {
   const std::scoped_lock maintaining(maintaining_);
+  ++upkeep_steps_;
   SaveIndexes();
   try {
     CheckLogSizes();
-    if (!disk_.HasRoom()) return Refuse(DiskFull().what(), false);
+    const bool has_room = disk_.HasRoom();
+    SetFault(unreadable_, false);
+    if (!has_room) return Refuse(DiskFull().what(), false);
   } catch (const Error& error) {
+    SetFault(unreadable_, true);
     return Refuse(error.what(), false);
   }
   const std::scoped_lock lock(mutex_);
@@ -209,6 +225,7 @@ void BatchStore::Expire(SpanId span) {
     }
     disk_.Remove(Segment::IndexName(id));
     disk_.Remove(Segment::LogName(id));
+    ++upkeep_steps_;
   }
 }
 

@@ -59,6 +59,12 @@ class BatchStore {
   uint64_t disk_id() const { return disk_id_; }
   // Changes whenever the store may have lost batches that it once listed.
   uint64_t epoch() const { return epoch_; }
+  // False while the disk fails or hangs. It may list batches all the same, but they must not count as copies.
+  bool sound() const;
+  // For whoever watches the store's calls from outside. While it is hung, List throws Error at once.
+  void SetHung(bool hung);
+  // Rises as Maintain and Expire get on.
+  uint64_t upkeep_steps() const { return upkeep_steps_; }
   const Counters& counters() const { return counters_; }
 
  private:
@@ -74,6 +80,7 @@ class BatchStore {
   void AppendTo(SegmentId id, std::span<const CheckedBatch* const> batches);
   void SaveIndexes();
   void CheckLogSizes();
+  void SetFault(std::atomic<bool>& fault, bool present);
   void OnDamage(SegmentId id);
   void Refuse(const std::string& why, bool for_good);
 
@@ -81,8 +88,11 @@ class BatchStore {
   const uint64_t disk_id_;
   std::atomic<uint64_t> epoch_;
   Counters counters_;
-  std::mutex writing_;      // held by whoever adds to the logs or removes them
-  std::mutex maintaining_;  // taken before writing_
+  std::atomic<uint64_t> upkeep_steps_ = 0;
+  std::atomic<bool> hung_ = false;
+  std::atomic<bool> unreadable_ = false;  // the folder, when Maintain last looked
+  std::mutex writing_;                    // held by whoever adds to the logs or removes them
+  std::mutex maintaining_;                // taken before writing_
 
   mutable std::mutex mutex_;
   std::map<SegmentId, uint64_t> sizes_;

@@ -21,6 +21,9 @@ using SegmentId = int64_t;
 inline constexpr SpanId kSegmentSpans = 12;
 constexpr SegmentId SegmentOf(SpanId span) { return span / kSegmentSpans; }
 constexpr SpanId FirstSpanOf(SegmentId segment) { return segment * kSegmentSpans; }
+constexpr SegmentId FirstKeptSegment(Micros now, Micros retention) {
+  return now > retention ? SegmentOf(SpanOf(now - retention)) : 0;
+}
 
 // A batch whose checksums have been checked.
 struct CheckedBatch {

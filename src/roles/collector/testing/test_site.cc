@@ -61,13 +61,14 @@ void TestSite::Crash(size_t position) {
   members_[position].disk.PowerOn();
 }
 
-void TestSite::Start(size_t position) {
+void TestSite::Start(size_t position, Micros retention) {
   Member& member = members_[position];
   const Identity identity = {Role::kCollector, member.peer.name()};
   Collector::Options options{.name = identity.name,
                              .listen = member.peer.address(),
                              .place = member.place,
                              .peers = Dial(identity),
+                             .retention = retention,
                              .restore_after = kSecond};
   options.peers.erase(options.peers.begin() + position);
   member.metrics = std::make_unique<Metrics>();

@@ -39,10 +39,11 @@ class TestSite {
 
   // Cuts the collector's power.
   void Crash(size_t position);
-  void Start(size_t position);
+  void Start(size_t position, Micros retention = kDay);
 
   size_t size() const { return members_.size(); }
   Collector& collector(size_t position) { return *members_[position].collector; }
+  Metrics& metrics(size_t position) { return *members_[position].metrics; }
   MemoryDisk& disk(size_t position) { return members_[position].disk; }
   SkewedClock& clock(size_t position) { return members_[position].clock; }
 

@@ -46,6 +46,18 @@ void DescribeCollector(const CollectorStatus& collector, pb::ClusterStatus& stat
   }
 }
 
+void DescribeRetention(const CollectorStatus& collector, std::span<const CollectorStatus> peers,
+                       pb::ClusterStatus& status) {
+  const Micros own = collector.state.retention_us();
+  if (own > 0 &&
+      std::ranges::any_of(peers, [&](const auto& peer) { return peer.state.retention_us() > own; })) {
+    AddProblem("collector " + collector.name,
+               fmt::format("retention_minutes is {}, less than a peer's, so the others hold its share",
+                           own / kMinute),
+               status);
+  }
+}
+
 // A peer that nobody reaches has a problem of its own.
 void DescribeCuts(const CollectorStatus& collector, std::span<const CollectorStatus> peers,
                   pb::ClusterStatus& status) {
@@ -110,6 +122,7 @@ void SiteHealth::Describe(const std::string& site, const Catalog& catalog, pb::C
   for (const CollectorStatus& collector : collectors) {
     DescribeCollector(collector, status);
     DescribeCuts(collector, collectors, status);
+    DescribeRetention(collector, collectors, status);
     if (collector.state.one_machine()) summary.set_one_machine(true);
   }
 

@@ -1,0 +1,203 @@
+// Which copies count, and what a collector and a query say while some may be missing.
+#include <gtest/gtest-spi.h>
+
+#include <future>
+
+#include "formats/records/codec.h"
+#include "plumbing/base/file.h"
+#include "plumbing/base/testing.h"
+#include "roles/collector/testing/site_fixture.h"
+
+namespace ripplemap {
+namespace {
+
+class Restoring : public SiteFixture {
+ protected:
+  bool IsHealthy(size_t rank) { return site_.metrics(Choice(rank)).Problems().empty(); }
+  pb::CollectorState StateOf(size_t rank) { return site_.collector(Choice(rank)).State(); }
+
+  bool ComesToHold(size_t rank, SpanId span) {
+    SiteClient one({links_[Choice(rank)]});
+    return Eventually([&] { return one.List(span, span + 1).StateOf(span, "h0") == SpanState::kComplete; });
+  }
+
+  void Restart(size_t rank, Micros retention = kDay) {
+    site_.Crash(Choice(rank));
+    site_.Start(Choice(rank), retention);
+  }
+
+  void RestartAll(Micros retention) {
+    for (size_t rank = 0; rank < site_.size(); ++rank) Restart(rank, retention);
+    ASSERT_TRUE(AllCaughtUp());
+  }
+
+  // Stores a batch with no agent to vouch for it.
+  void Append(size_t rank, const std::string& host, SpanId span) {
+    const std::string batch = EncodeBatch({.header = {{span, host, 1}, 0, Source::kExporter, Seal{}}});
+    EXPECT_TRUE(Eventually([&] {
+      std::promise<bool> stored;
+      site_.collector(Choice(rank)).Append(batch, [&](const std::string& error) {
+        stored.set_value(error.empty());
+      });
+      return stored.get_future().get();
+    }));
+  }
+
+  bool ComesToCount(size_t rank, SpanId span) {
+    SiteClient one({links_[Choice(rank)]});
+    return Eventually([&] { return one.List(span, span + 1).site_batches.contains(span); });
+  }
+
+  void EraseTheFirstTwo() {
+    for (const size_t rank : {0, 1}) site_.Crash(Choice(rank));
+    for (const size_t rank : {0, 1}) site_.disk(Choice(rank)).Restore({});
+    for (const size_t rank : {0, 1}) site_.Start(Choice(rank));
+    ASSERT_TRUE(AllCaughtUp());
+  }
+
+  std::string FailureOfQuery(SpanId span) {
+    try {
+      Query({.from = SpanStart(span), .until = SpanStart(span + 1)});
+      return "";
+    } catch (const Error& error) {
+      return error.what();
+    }
+  }
+
+  const SpanId old_ = span_ - SpanOf(kHour);
+};
+
+TEST_F(Restoring, ReplacingEachDiskAsSoonAsTheLastIsHealthyLosesNothing) {
+  agent_.SendSpan(span_);
+  ASSERT_TRUE(Acknowledged());
+  for (size_t rank = 0; rank < site_.size(); ++rank) {
+    site_.Crash(Choice(rank));
+    site_.disk(Choice(rank)).Restore({});
+    site_.Start(Choice(rank));
+    ASSERT_TRUE(Eventually([&] { return IsHealthy(rank); }));
+  }
+  EXPECT_TRUE(ReadsBackAllSent());
+}
+
+TEST_F(Restoring, NoneIsHealthyUntilALostPeersCopiesAreMadeAgain) {
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_}));
+  site_.disk(Choice(2)).SetCapacity(0);
+  site_.Crash(Choice(0));
+  EXPECT_TRUE(Eventually([&] { return site_.metrics(Choice(1)).Problems().contains("copies"); }));
+  site_.disk(Choice(2)).SetCapacity(kMebibyte);
+  ASSERT_TRUE(Eventually([&] { return IsHealthy(1); }));
+  EXPECT_EQ(FewestCopies(), 2);
+}
+
+TEST_F(Restoring, CopiesOnAFailedDiskAreMadeAgainThoughItStillListsThem) {
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_}));
+  site_.disk(Choice(0)).PowerOff();
+  EXPECT_TRUE(ComesToHold(2, span_));
+}
+
+TEST_F(Restoring, CopiesOnAHungDiskAreMadeAgain) {
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_}));
+  site_.disk(Choice(0)).StallSyncs(true);
+  site_.collector(Choice(0)).Append(EncodeBatch({.header = {{span_, "h1", 1}}}), [](const std::string&) {});
+  EXPECT_TRUE(ComesToHold(2, span_));
+  site_.disk(Choice(0)).StallSyncs(false);
+  EXPECT_TRUE(Eventually([&] { return IsHealthy(0); }));
+}
+
+TEST_F(Restoring, AShorterRetentionDeletesOnlyWhatHasTwoCopiesElsewhere) {
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({old_}));
+  Restart(0, kMinute);
+  ASSERT_TRUE(Eventually([&] { return StateOf(0).stored_bytes() == 0; }));
+  site_.Crash(Choice(1));
+  EXPECT_TRUE(ReadsBackAllSent());
+}
+
+TEST_F(Restoring, ALongerRetentionTakesNothingThatExpiredForLost) {
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({old_}));
+  RestartAll(kMinute);
+  ASSERT_TRUE(Eventually([&] { return client_.List(old_, old_ + 1).host_spans.empty(); }));
+  for (size_t rank = 0; rank < site_.size(); ++rank) {
+    Restart(rank);
+    ASSERT_TRUE(AllCaughtUp());
+  }
+  ASSERT_TRUE(
+      Eventually([&] { return StateOf(0).agents() + StateOf(1).agents() + StateOf(2).agents() > 0; }));
+  EXPECT_EQ(FailureOfQuery(old_), "");
+}
+
+TEST_F(Restoring, ARestartAfterAPeerWasWrittenOffCatchesUpWithoutIt) {
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_}));
+  site_.Crash(Choice(0));
+  ASSERT_TRUE(Eventually(
+      [&] { return site_.disk(Choice(1)).Snapshot()["written-off"].ends_with(links_[Choice(0)].name); }));
+  Restart(1);
+  ASSERT_TRUE(Eventually([&] { return IsHealthy(1); }));
+  EXPECT_TRUE(Eventually([&] { return FailureOfQuery(span_).empty(); }));
+}
+
+TEST_F(Restoring, AnEmptyDiskWritesOffNoPeerThatMayHaveItsRecords) {
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_}));
+  site_.Crash(Choice(0));
+  site_.Crash(Choice(1));
+  site_.disk(Choice(1)).Restore({});
+  site_.Start(Choice(1));
+  ASSERT_TRUE(Eventually([&] { return StateOf(1).settled() && StateOf(2).settled(); }));
+  EXPECT_FALSE(StateOf(1).caught_up());
+}
+
+TEST_F(Restoring, ACollectorLearnsTheCountsOfMinutesThatItMissed) {
+  site_.Crash(Choice(2));
+  Append(0, "h0", old_);
+  ASSERT_TRUE(ComesToCount(0, old_));
+  site_.Start(Choice(2));
+  ASSERT_TRUE(AllCaughtUp());
+  EraseTheFirstTwo();
+  EXPECT_THAT(FailureOfQuery(old_), testing::HasSubstr("records are missing"));
+}
+
+TEST_F(Restoring, ALossShowsUntilTheRecordsExpire) {
+  const SpanId oldest = span_ - SpanOf(kDay - kMinute);
+  site_.Crash(Choice(2));
+  Append(0, "h0", oldest);
+  ASSERT_TRUE(ComesToCount(0, oldest));
+  site_.Start(Choice(2));
+  ASSERT_TRUE(AllCaughtUp());
+  SiteClient third({links_[Choice(2)]});
+  const Listing listing = third.List(oldest, oldest + 1);
+  EXPECT_TRUE(listing.site_batches.contains(oldest) || listing.first_kept_span > oldest);
+}
+
+TEST_F(Restoring, AFullDiskKeepsCountingRefusalsThoughNobodySendsToIt) {
+  site_.disk(Choice(2)).SetCapacity(0);
+  constexpr int kMoreThanItsPeersSend = 10;
+  EXPECT_TRUE(
+      Eventually([&] { return RefusalCounter(site_.metrics(Choice(2))).Value() > kMoreThanItsPeersSend; }));
+}
+
+TEST(PlanBoard, NoCallWaitsBehindOneThatIsStuckOnTheDisk) {
+  MemoryDisk disk;
+  PlanBoard board(disk, SystemClock());
+  pb::PlanPush push;
+  push.set_fence(1);
+  disk.StallSyncs(true);
+  const std::jthread stuck([&] { board.Push(push); });
+  EXPECT_TRUE(Eventually([&] { return disk.Open("fence")->Size() > 0; }));
+  EXPECT_THAT([&] { board.Renew({}); }, FailsWith("still being saved"));
+  disk.StallSyncs(false);
+}
+
+using KnownIssue = Restoring;
+
+TEST_F(KnownIssue, ALateBatchDoesNotHideALostOne) {
+  site_.Crash(Choice(2));
+  Append(0, "h0", old_);
+  ASSERT_TRUE(ComesToCount(0, old_));
+  site_.Start(Choice(2));
+  ASSERT_TRUE(AllCaughtUp());
+  EraseTheFirstTwo();
+  Append(0, "h1", old_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(FailureOfQuery(old_), testing::HasSubstr("missing")), "missing");
+}
+
+}  // namespace
+}  // namespace ripplemap
