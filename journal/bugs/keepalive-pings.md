@@ -13,6 +13,7 @@ Most calls have short deadlines. The long ones (commands, a detector's exchange,
 Deadlines of uploads grow with their size.
 
 **Options that lost.** A gRPC interceptor would have covered every call with no change to callers, but it can't know when a stream's context is gone, so cancelling from outside would race.
+A first version gave every probe 2 s, and `restore` still failed at 200 kbit/s, where the probe's own handshake is lost in the full queue. So commands don't probe during an upload, or wait 20 s.
 Probing on the same connection has the pings' second fault.
 
 **Tests.** `Watched.ACallEndsWhenItsServerIsSilent`, `Watched.ACallGoesOnWhileItsServerLivesThoughItsOwnConnectionIsBlocked`. The crash itself has no test: the code that crashed never runs.

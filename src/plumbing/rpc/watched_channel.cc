@@ -2,8 +2,9 @@
 
 #include <grpcpp/generic/generic_stub.h>
 
-#include <condition_variable>
 #include <thread>
+
+#include "plumbing/base/clock.h"
 
 namespace ripplemap {
 namespace {
@@ -11,8 +12,8 @@ namespace {
 constexpr Micros kProbePause = kSecond;
 
 // Calls a method that no server has, since a refusal is a sign of life too.
-bool Answers(const std::shared_ptr<grpc::Channel>& channel, const std::stop_token& stop) {
-  const auto context = Within(kDialPatience - kProbePause);
+bool Answers(const std::shared_ptr<grpc::Channel>& channel, Micros timeout, const std::stop_token& stop) {
+  const auto context = Within(timeout);
   context->set_wait_for_ready(true);
   const std::stop_callback cancel(stop, [&] { context->TryCancel(); });
   grpc::CompletionQueue queue;
@@ -29,32 +30,24 @@ bool Answers(const std::shared_ptr<grpc::Channel>& channel, const std::stop_toke
   return status.error_code() != grpc::DEADLINE_EXCEEDED;
 }
 
-// Returns true when the server has gone silent, and false when asked to stop.
-bool AwaitSilence(const std::shared_ptr<grpc::Channel>& channel, const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any never;
-  while (!never.wait_for(lock, stop, std::chrono::microseconds(kProbePause),
-                         [&] { return stop.stop_requested(); })) {
-    if (!Answers(channel, stop)) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
-WatchedChannel::WatchedChannel(const pb::Peer& peer, Role role, const Credentials& credentials)
-    : dial_([=] { return Dial(peer, role, credentials); }) {}
+WatchedChannel::WatchedChannel(const pb::Peer& peer, Role role, const Credentials& credentials,
+                               Micros patience)
+    : patience_(patience), dial_([=] {
+        return Dial(peer.address(), {role, peer.name()}, credentials, patience);
+      }) {}
 
 std::shared_ptr<grpc::Channel> WatchedChannel::channel() const {
   const std::scoped_lock lock(mutex_);
   return channel_;
 }
 
-grpc::Status WatchedChannel::Call(grpc::ClientContext& context, const Attempt& attempt) {
+grpc::Status WatchedChannel::Call(grpc::ClientContext& context, const Attempt& attempt, Micros sending) {
   bool silent = false;
   std::jthread watcher([&](const std::stop_token& stop) {
-    silent = AwaitSilence(probes_, stop);
+    SleepFor(sending, stop);
+    while (!silent && SleepFor(kProbePause, stop)) silent = !Answers(probes_, patience_ - kProbePause, stop);
     if (silent) context.TryCancel();
   });
   grpc::Status status = attempt(channel(), &context);

@@ -15,15 +15,18 @@ class WatchedChannel {
  public:
   using Attempt = std::function<grpc::Status(const std::shared_ptr<grpc::Channel>&, grpc::ClientContext*)>;
 
-  WatchedChannel(const pb::Peer& peer, Role role, const Credentials& credentials);
+  WatchedChannel(const pb::Peer& peer, Role role, const Credentials& credentials,
+                 Micros patience = kDialPatience);
 
-  // Makes the attempt, and cancels its context once the server has been silent for kDialPatience. The
-  // connection is then begun afresh.
-  grpc::Status Call(grpc::ClientContext& context, const Attempt& attempt);
+  // Makes the attempt, and cancels its context once the server has been silent for `patience`. The
+  // connection is then begun afresh. The server is not asked during `sending`, in which an upload may choke
+  // the link.
+  grpc::Status Call(grpc::ClientContext& context, const Attempt& attempt, Micros sending = 0);
 
   std::shared_ptr<grpc::Channel> channel() const;
 
  private:
+  const Micros patience_;
   const std::function<std::shared_ptr<grpc::Channel>()> dial_;
   const std::shared_ptr<grpc::Channel> probes_ = dial_();
   mutable std::mutex mutex_;

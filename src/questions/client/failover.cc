@@ -55,7 +55,8 @@ Failover::Refusals Failover::GoRound(const Attempt& attempt, Micros timeout) {
   for (size_t i = 0; i < left.size(); ++i) left[i] = (first + i) % left.size();
   for (size_t i = 0; !left.empty(); ++i) {
     const size_t position = NextToTry(left);
-    const grpc::Status status = targets_[position].link->Call(*Within(timeout), attempt);
+    const grpc::Status status =
+        targets_[position].link->Call(*Within(timeout), attempt, std::max<Micros>(0, timeout - kCallTimeout));
     refusals.timed_out |= status.error_code() == grpc::DEADLINE_EXCEEDED;
     switch (status.error_code()) {
       case grpc::OK:

@@ -26,6 +26,7 @@ class Failover {
 
   // Throws Unavailable, with each controller's reason, if none can answer; NotFound, Outdated or Error if
   // one says no. A `timeout` under kCallTimeout leaves a stuck controller sooner, and grows if all are slow.
+  // What it has over that is for an upload.
   void Call(const Attempt& attempt, Micros timeout = kCallTimeout);
 
  private:

@@ -9,6 +9,8 @@ namespace ripplemap::controller {
 namespace {
 
 constexpr Micros kTransferTimeout = 30 * kSecond;
+// An operator's link may be so full of a backup that a sign of life takes long to get through.
+constexpr Micros kOperatorPatience = 20 * kSecond;
 constexpr Micros kDescribeTimeout = kSecond;
 
 void Check(const grpc::Status& status) {
@@ -17,8 +19,8 @@ void Check(const grpc::Status& status) {
 
 class RemoteReplica final : public ReplicaLink {
  public:
-  RemoteReplica(const pb::Peer& peer, const Credentials& credentials)
-      : link_(peer, Role::kController, credentials) {}
+  RemoteReplica(const pb::Peer& peer, const Credentials& credentials, Micros patience)
+      : link_(peer, Role::kController, credentials, patience) {}
 
   void Store(const pb::ReplicaWrite& write) override {
     google::protobuf::Empty reply;
@@ -54,7 +56,9 @@ class RemoteReplica final : public ReplicaLink {
 std::vector<ArchiveMember> DialReplicas(const pb::Config& config, const Credentials& credentials) {
   std::vector<ArchiveMember> members;
   for (const pb::Peer& peer : config.controllers()) {
-    members.push_back({peer.name(), peer.site(), std::make_shared<RemoteReplica>(peer, credentials)});
+    members.push_back({peer.name(), peer.site(),
+                       std::make_shared<RemoteReplica>(
+                           peer, credentials, config.has_client() ? kOperatorPatience : kDialPatience)});
   }
   return members;
 }
