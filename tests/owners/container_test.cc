@@ -1,6 +1,7 @@
 #include "mesh/lab/sandbox.h"
 #include "roles/agent/kernel/capture_check.h"
 #include "roles/agent/kernel/open_connections.h"
+#include "roles/agent/owners/container_routes.h"
 #include "tests/agent/rig/rig.h"
 #include "tests/agent/rig/sockets.h"
 #include "tests/owners/fixture.h"
@@ -298,6 +299,17 @@ TEST_F(ContainerTest, ACallThatTheBridgeTranslatesBackIsOneFlow) {
   ripplemesh::VisitNode(kHost, [&] { EXPECT_NO_THROW(check.Run()); });
   EXPECT_EQ(Count(kEventReply, kSideOutbound), 10);
   EXPECT_THAT(Requests(kSideOutbound), ElementsAre("172.17.0.1 to 172.17.0.2:80"));
+}
+
+TEST_F(ContainerTest, AnIdleConnectionToAContainerIsKnownToStayOnTheHost) {
+  AddContainer("pod", "172.17.5.5", /*bridged=*/false);
+  StartAgent();
+  OpenConnections open;
+  for (const char* server : {"172.17.0.2", "172.17.5.5", "10.9.0.1", "fd09::1", "198.51.100.1"})
+    open.emplace(open.size(), OpenConnection{.ends = {.server = *Address::Parse(server)}});
+  ripplemesh::VisitNode(kHost, [&] { MarkCallsToContainers(programs().object(), open); });
+  for (const auto& [place, connection] : open)
+    EXPECT_EQ(connection.direction, place < 2 ? Direction::kLocal : Direction::kOutbound) << place;
 }
 
 }  // namespace

@@ -250,5 +250,17 @@ TEST_F(OwnersTest, AConnectionKeepsItsDirectionAfterItsListenerHasClosed) {
                                             testing::Pair(7001, Direction::kOutbound)));
 }
 
+TEST_F(OwnersTest, AResolversCallingPortIsNotThatOfAnIdleService) {
+  StartAgent();
+  pb::HostPlan plan;
+  plan.add_instances()->add_listeners()->set_port(8001);
+  owners().SetPlan(plan);
+  Start(kOtherHost, "keep_asking_udp 53 10.9.0.2");
+  Start(kHost, "slow_resolver 53 7001 8001");
+  ASSERT_TRUE(IsCalledBy(7001, "python3:53/udp"));
+  WatchFor(kSecond);
+  EXPECT_THAT(CallersOf(7001), testing::ElementsAre("python3:53/udp"));
+}
+
 }  // namespace
 }  // namespace ripplemap

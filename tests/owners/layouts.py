@@ -293,6 +293,14 @@ def udp_echo(port: str) -> None:
     repeat(lambda: server.sendto(*server.recvfrom(16)))
 
 
+def slow_resolver(port: str, callee: str, calling_port: str) -> None:
+    """Waits for an answer on a port that it chose."""
+    thread(udp_echo, port)
+    time.sleep(1)
+    with udp_socket(calling_port):
+        keep_calling(callee)
+
+
 def resolver(port: str, callee: str) -> None:
     """Like dnsmasq, it binds a new port for each call."""
     thread(udp_echo, port)

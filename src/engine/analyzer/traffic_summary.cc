@@ -73,7 +73,7 @@ void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {
                            : At({other.inbound, other.service, owner, {}, 0, false});
   counts.tcp |= !udp;
   counts.datagrams |= udp;
-  counts.answered |= !udp;
+  counts.answered |= !udp && other.kind != OtherTraffic::Kind::kProbe;
   if (other.inbound) AddClient(other.peer, counts.clients);
   if (open) counts.open_now += other.count;
   if (!open && (outside || sensor_ == Sensor::kConnections)) counts.requests += other.count;
@@ -106,7 +106,8 @@ pb::HostSummary TrafficSummary::Take() {
     if (address != Address()) flow.set_address(address.bytes.data(), address.bytes.size());
     flow.set_port(port);
     flow.set_udp(!counts.tcp);
-    flow.set_datagrams(service != kNoService && counts.datagrams && (inbound || !counts.answered));
+    flow.set_datagrams(inbound && counts.datagrams);
+    flow.set_unconfirmed(!inbound && service != kNoService && !counts.answered);
     flow.set_requests(counts.requests);
     flow.set_holds(counts.holds);
     flow.set_open_connections(counts.open_connections);

@@ -82,7 +82,7 @@ void Doors::AddChannel(const Channel& channel, const BlindSpots& blind_spots) {
 
 // Traffic to servers outside the catalog is counted, but not timed.
 void Doors::AddUntimed(const OtherTraffic& other) {
-  const bool open = other.kind == OtherTraffic::Kind::kOpen;
+  const bool open = other.kind == OtherTraffic::Kind::kOpen || other.kind == OtherTraffic::Kind::kProbe;
   if (alone_ || (open && sensor_ != Sensor::kConnections)) return;
   if (!other.inbound) calls_.Add(-kNever, kNever, 0);
   // Nothing counts the messages on a pool, or those that are pushed with no request.

@@ -8,8 +8,6 @@
 namespace ripplemap {
 
 inline constexpr uint32_t kMapFormat = 2;
-// A host that has sent no summary for this long counts as not reporting.
-inline constexpr Micros kLongestUnsummarized = 5 * kMinute;
 
 // All that a map is drawn from.
 struct MapSources {

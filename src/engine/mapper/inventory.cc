@@ -137,6 +137,19 @@ bool Inventory::RecordsCalls(HostId client, ServiceId service) const {
   return found;
 }
 
+bool Inventory::IsWatched(std::span<const HostId> servers, Micros now) const {
+  return std::ranges::all_of(servers, [&](HostId id) {
+    return hosts_[id].sensor != Sensor::kConnections && hosts_[id].summarized >= now - kLongestUnsummarized;
+  });
+}
+
+bool Inventory::CallsInVain(const Catalog& catalog, HostId client, ServiceId service, Micros now) const {
+  bool calls = false;
+  hosts_[client].ForEachFlow(
+      false, service, [&](const FlowKey&, const HostTraffic::Flow& flow) { calls |= flow.requests > 0; });
+  return calls && !RecordsCalls(client, service) && IsWatched(catalog.HostsOf(service), now);
+}
+
 std::vector<HostId> Inventory::HostsOfCalls(ServiceId caller) const {
   std::vector<HostId> hosts;
   for (auto entry = callers_.lower_bound({caller, 0}); entry != callers_.end() && entry->first == caller;
@@ -186,7 +199,7 @@ void Inventory::Absorb(HostId id, const pb::HostSummary& summary, Micros at) {
   ReplaceRipples(summary, host);
   for (const pb::HostSummary::Flow& flow : summary.flows()) {
     if (!Concerns(flow, id, shard_)) continue;
-    if (flow.inbound() && flow.datagrams()) {
+    if (flow.datagrams()) {
       for (const HostId client : flow.clients()) {
         for (const FlowKey& key : hosts_[client].Confirm(flow.service())) NoteCalls(client, key);
       }
@@ -207,7 +220,7 @@ void Inventory::Absorb(HostId id, const pb::HostSummary& summary, Micros at) {
              .open_connections = flow.open_connections(),
              .spans = host.spans,
              .sign_spans = host.spans,
-             .unconfirmed = !flow.inbound() && flow.datagrams()});
+             .unconfirmed = flow.unconfirmed()});
     for (const HostId client : flow.clients()) {
       if (RecordsCalls(client, flow.service())) continue;
       if (silent_clients_.insert_or_assign({flow.service(), client}, at).second)
@@ -241,7 +254,7 @@ void Inventory::Store(pb::MapperState& state) const {
     for (const auto& [key, flow] : host.flows()) {
       pb::MapperState::Flow& out = *stored.add_flows();
       StoreKey(key, *out.mutable_what());
-      out.mutable_what()->set_datagrams(flow.unconfirmed);
+      out.mutable_what()->set_unconfirmed(flow.unconfirmed);
       out.mutable_rate()->set_requests(flow.requests);
       out.mutable_rate()->set_holds(flow.holds);
       out.mutable_rate()->set_open_connections(flow.open_connections);
@@ -295,7 +308,7 @@ void Inventory::Load(const pb::MapperState& state) {
                .open_connections = flow.rate().open_connections(),
                .spans = ago(flow.rate().spans()),
                .sign_spans = ago(flow.rate().sign_spans()),
-               .unconfirmed = flow.what().datagrams()});
+               .unconfirmed = flow.what().unconfirmed()});
     }
   }
   for (const auto& client : state.silent_clients()) {

@@ -23,6 +23,9 @@ namespace ripplemap {
 // A day, and enough more that a daily job which starts a little late is not missed.
 inline constexpr Micros kSilenceToRemove = kDay + 10 * kMinute;
 
+// A host that has sent no summary for this long counts as not reporting.
+inline constexpr Micros kLongestUnsummarized = 5 * kMinute;
+
 // pb::HostSummary::Flow, without its counts.
 struct FlowKey {
   bool inbound = false;
@@ -55,7 +58,7 @@ class HostTraffic {
     uint32_t open_connections = 0;
     uint64_t spans = 0;        // the host's, when it last had a request, or a connection that could hide one
     uint64_t sign_spans = 0;   // the same for any sign of it, an idle connection too
-    bool unconfirmed = false;  // only datagrams, which were never answered, nor reported by the server
+    bool unconfirmed = false;  // as in pb::HostSummary::Flow, and the server has not reported it
   };
   using Flows = absl::btree_map<FlowKey, Flow>;
 
@@ -112,7 +115,12 @@ class Inventory {
     return silent_clients_;
   }
   const absl::btree_map<OutsideKey, OutsideClients>& outside_clients() const { return outside_clients_; }
+  // Confirmed ones.
   bool RecordsCalls(HostId client, ServiceId service) const;
+  // Whether an agent on each of these hosts would tell of what reaches it.
+  bool IsWatched(std::span<const HostId> servers, Micros now) const;
+  // Whether the host sends the service datagrams, of which none is seen to arrive.
+  bool CallsInVain(const Catalog& catalog, HostId client, ServiceId service, Micros now) const;
   // The hosts that have recorded calls by one of this shard's services, even if it has left them.
   std::vector<HostId> HostsOfCalls(ServiceId caller) const;
 

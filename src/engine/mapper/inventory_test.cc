@@ -33,12 +33,14 @@ TEST_F(Tunnels, IdleConnectionsToManyAddressesAddUpUntilTheyCarryARequest) {
 
 class Datagrams : public EstateTest {
  protected:
-  Datagrams() { flows_[kApp][0].set_datagrams(true); }
+  Datagrams() { flows_[kApp][0].set_unconfirmed(true); }
 };
 
 TEST_F(Datagrams, ThatNeverArriveAreNoCall) {
   Pass(2 * kMinute);
+  Prove();
   EXPECT_THAT(map_.unexplained(), testing::IsEmpty());
+  EXPECT_THAT(Edges(), testing::IsEmpty());
 }
 
 TEST_F(Datagrams, ThatTheServerGetsAreListedWithTheirOwner) {

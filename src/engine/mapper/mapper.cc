@@ -89,6 +89,7 @@ struct Mapper::State {
     last_span = report.span();
     const Micros at = SpanStart(report.span() + 1);
     for (const pb::Evidence& evidence : report.evidence()) {
+      if (inventory.CallsInVain(*catalog, host, ToOf(evidence.claim()), at)) continue;
       if (shard.Has(FromOf(evidence.claim()))) ledger.Add(evidence, host, at, claims);
     }
     if (report.has_summary()) Summarize(host, report.summary(), at);

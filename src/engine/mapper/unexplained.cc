@@ -55,12 +55,11 @@ const char* RemedyFor(const FlowKey& key, const HostTraffic& host) {
   return "The agent could not tell which program makes these calls.";
 }
 
-// Whether an agent on each of the service's hosts would tell of the datagrams that reach it.
-bool IsWatched(const MapSources& sources, ServiceId service) {
-  return std::ranges::all_of(sources.catalog.HostsOf(service), [&](HostId id) {
-    const HostTraffic& host = sources.inventory.host(id);
-    return host.sensor != Sensor::kConnections && host.summarized >= sources.now - kLongestUnsummarized;
-  });
+// Unconfirmed calls are left to their server's agent, if it has one. Probes add nothing to a host's other
+// calls.
+bool IsLeftOut(const MapSources& sources, HostId id, ServiceId service, const HostTraffic::Flow& flow) {
+  return flow.unconfirmed && (sources.inventory.IsWatched(sources.catalog.HostsOf(service), sources.now) ||
+                              (flow.requests == 0 && sources.inventory.RecordsCalls(id, service)));
 }
 
 void ListCalls(const MapSources& sources, HostId id, const FlowKey& key, const HostTraffic::Flow& flow,
@@ -69,7 +68,7 @@ void ListCalls(const MapSources& sources, HostId id, const FlowKey& key, const H
   const HostTraffic& host = sources.inventory.host(id);
   const ServiceId caller = key.caller();
   if (key.service != kNoService && catalog.service(key.service).retired()) return;
-  if (flow.unconfirmed && IsWatched(sources, key.service)) return;
+  if (IsLeftOut(sources, id, key.service, flow)) return;
   std::vector<ServiceId> callers(key.owner_services.begin(), key.owner_services.end());
   if (key.owner_unknown()) callers.assign(catalog.ServicesOn(id).begin(), catalog.ServicesOn(id).end());
   std::erase(callers, key.service);

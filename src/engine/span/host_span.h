@@ -27,6 +27,7 @@ struct OtherTraffic {
     kOpen,     // TCP connections that were open through all of the span
     kUdp,      // UDP flows that were active in it
     kOutside,  // new TCP connections whose client host or whose service is not catalogued
+    kProbe,    // new ones from this host to a catalogued service, which carried no message
   };
   Kind kind = Kind::kOpen;
   bool inbound = false;
@@ -74,7 +75,7 @@ struct Channel {
   uint32_t owner = kUnknownOwner;  // a place in HostSpan::owners: who serves it if inbound, or else who calls
   bool udp = false;                // all of its traffic is
   bool datagrams = false;          // some of it is
-  bool answered = false;           // some of it had a handshake or a reply
+  bool answered = true;            // some of it had a handshake or a reply
   // Both lists of messages are complete before this, and have nothing later. Trials go on through the span.
   Offset recorded_until = kWholeSpan;
   std::vector<Peer> peers;

@@ -72,7 +72,8 @@ struct Draft {
     channel.peers[place].requests += record.request_count;
     channel.peers[place].extra_turns += record.extra_turns;
     channel.datagrams |= record.udp;
-    channel.answered |= !record.udp || !record.replies.empty() || record.recorded_until == 0;
+    channel.answered = (channel.answered && !requests.empty()) || !record.udp || !record.replies.empty() ||
+                       record.recorded_until == 0;
     channel.udp = record.udp && (channel.udp || requests.empty());
     channel.recorded_until = std::min(channel.recorded_until, record.recorded_until);
     requests.push_back({record.requests, place});
@@ -194,15 +195,17 @@ class SpanBuilder {
   }
 
   // New connections that carried no message, such as a load balancer's probes, matter to perimeters. Their
-  // owner is not recorded, so a call to a catalogued service is listed only at its server.
+  // owner is not recorded, so the map lists those to a catalogued service at its server, if that has an
+  // agent.
   template <typename Ends>
   void AddSilent(const Ends& ends, Direction direction, uint32_t count) {
     ForEachEnd(direction, [&](bool inbound) {
       const Path path = PathOf(ends, false, inbound);
       if (with_messages_.contains(path)) return;
       const Parties parties = PartiesOf(path);
-      if (!IsOutside(parties) && !inbound) return;
-      const auto kind = IsOutside(parties) ? OtherTraffic::Kind::kOutside : OtherTraffic::Kind::kOpen;
+      const auto kind = IsOutside(parties) ? OtherTraffic::Kind::kOutside
+                        : inbound          ? OtherTraffic::Kind::kOpen
+                                           : OtherTraffic::Kind::kProbe;
       AddOther(kind, path, parties, kUnknownOwner).count += count;
     });
   }

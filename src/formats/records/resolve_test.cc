@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -258,19 +259,20 @@ TEST(MergeByTime, AgreesWithAStableSortOnBurstsAndOnTimesOutsideTheSpan) {
 }
 
 // `cache` is in a container on h1.
-HostSpan ResolveBesideAContainer(std::vector<ChannelRecord> channels) {
+HostSpan ResolveBesideAContainer(const Batch& batch) {
   pb::Catalog data = SampleCatalog().data();
   google::protobuf::TextFormat::MergeFromString(
       R"(services { name: "cache" hosts: "h1" listeners { address: "172.17.0.2" port: 6379 } })", &data);
-  return ResolveHostSpan(Catalog(data), 0, kSpan, std::vector{WithOwners({}, std::move(channels))});
+  return ResolveHostSpan(Catalog(data), 0, kSpan, std::vector{batch});
 }
 
 TEST(Resolve, AContainerHereIsNotTheOneThatAnotherHostHasAtItsAddress) {
   const ChannelRecord call = Call("172.17.0.2", 6379, 0);
-  EXPECT_EQ(ResolveBesideAContainer({call}).channels.size(), 1) << "other hosts may have a route to it";
+  EXPECT_EQ(ResolveBesideAContainer(WithOwners({}, {call})).channels.size(), 1)
+      << "other hosts may have a route to it";
   ChannelRecord arrival = call;
   arrival.inbound = true;
-  const HostSpan span = ResolveBesideAContainer({call, arrival});
+  const HostSpan span = ResolveBesideAContainer(WithOwners({}, {call, arrival}));
   EXPECT_THAT(span.channels, IsEmpty());
   EXPECT_EQ(span.other.at(0).peer_address, Address());
   EXPECT_EQ(span.other.at(0).server_port, 6379);
@@ -281,7 +283,7 @@ TEST(Resolve, NorAreItsCallsThatHosts) {
   call.client = At("172.17.0.2");
   ChannelRecord arrival = call;
   arrival.inbound = true;
-  for (const Channel& channel : ResolveBesideAContainer({call, arrival}).channels)
+  for (const Channel& channel : ResolveBesideAContainer(WithOwners({}, {call, arrival})).channels)
     EXPECT_EQ(channel.peers.at(0).host, 0);
 }
 
@@ -306,6 +308,22 @@ TEST(Resolve, AContainersAddressThatTwoServicesHadInOneSpanNamesNeither) {
   second.listeners[0].address = At("127.0.0.1");
   const std::vector batches = {WithOwners({first, second}, {Request("172.17.0.2", 80, 0)})};
   EXPECT_THAT(ResolveHostSpan(Catalog(data), 0, kSpan, batches).channels, IsEmpty());
+}
+
+TEST(Resolve, AConnectionWithNoMessageIsAProbeAtItsClient) {
+  Batch batch = WithOwners({});
+  batch.flows = {{Ends("10.0.0.1", "10.0.0.2", 8001), kStart, 70, Direction::kOutbound}};
+  const HostSpan span = Resolve({batch});
+  ASSERT_EQ(span.other.size(), 1);
+  EXPECT_EQ(span.other[0].kind, OtherTraffic::Kind::kProbe);
+  EXPECT_EQ(span.other[0].service, 1);
+}
+
+TEST(KnownIssue, AnExporterCannotTellItsHostsContainerFromAnothers) {
+  const FlowRecord on_bridge = {Ends("172.17.0.1", "172.17.0.2", 6379), kStart, 70, Direction::kOutbound};
+  const HostSpan span =
+      ResolveBesideAContainer({.header = {.source = Source::kExporter}, .flows = {on_bridge}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(span.channels.size(), 0), "channels");
 }
 
 }  // namespace

@@ -15,6 +15,7 @@
 #include "roles/agent/kernel/datapath.h"
 #include "roles/agent/kernel/plan_loader.h"
 #include "roles/agent/kernel/wire_address.h"
+#include "roles/agent/owners/container_routes.h"
 #include "roles/agent/owners/owners.h"
 #include "roles/agent/permit.h"
 #include "roles/agent/recorder.h"
@@ -167,6 +168,7 @@ class Agent {
   OpenConnections TakeCensus() {
     OpenConnections open = ListOpenConnections();
     translations_.Rename(open);
+    if (programs_.control().has_containers != 0) MarkCallsToContainers(programs_.object(), open);
     for (auto& [cookie, connection] : open) {
       if (sensor_ == Sensor::kOwners && connection.direction != Direction::kInbound) {
         connection.owner_id = programs_.OwnerOfClient(ToWire(connection.ends));

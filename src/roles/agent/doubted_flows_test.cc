@@ -1,6 +1,7 @@
 #include "roles/agent/doubted_flows.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "plumbing/base/kernel_clocks.h"
 
@@ -49,6 +50,12 @@ TEST(DoubtedFlows, AShortFlowIsCountedAsLost) {
   const DoubtedFlows::Span span = TakeTurns(20000, 500, /*duration=*/2);
   EXPECT_THAT(span.calls, IsEmpty());
   EXPECT_EQ(span.left_out, 2);
+}
+
+TEST(KnownIssue, AClientThatNeverPausesIsTakenForTheServerOfAFlowOlderThanTheAgent) {
+  const std::vector<uint16_t> servers =
+      ServersIn(TakeTurns(/*before_leaving=*/100, /*before_arriving=*/5000));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(servers, testing::Contains(5070)), "5070");
 }
 
 }  // namespace

@@ -60,6 +60,7 @@ void Recorder::Add(const Event& event, const ClockReading& clocks) {
     case kEventEstablished:
       if (const auto flow = flows_.find(FromWire(event.tuple)); flow != flows_.end()) {
         flow->second.record.refused = false;
+        flow->second.record.duration_us = FlowRecord::kStillOpen;
       }
       return;
     case kEventEnd:
@@ -120,7 +121,9 @@ void Recorder::AddEnd(const Event& event, const ClockReading& clocks) {
     found = flows_.find({sent.server, sent.client, sent.server_port, sent.client_port});
   if (found == flows_.end()) return;
   OpenFlow& flow = found->second;
-  flow.record.duration_us = Elapsed(flow.start_ns, event.time_ns, clocks);
+  flow.record.duration_us = std::min(flow.record.duration_us, Elapsed(flow.start_ns, event.time_ns, clocks));
+  // A client resets what is left of an earlier connection at the server, and then sends the same SYN again.
+  if (flow.record.refused && flows_.size() < kMaxOpenConnections / 2) return;
   WriteFlow(flow);
   flows_.erase(found);
 }

@@ -283,5 +283,16 @@ TEST_F(RecorderTest, AFlowWhoseDirectionIsInDoubtIsCountedWithItsOwnerButNotList
   EXPECT_EQ(batch.owners.at(batch.channels[0].owner - 1), kWeb);
 }
 
+TEST_F(RecorderTest, ASynThatIsRepeatedAfterAResetIsOneCompletedConnection) {
+  Start(100);
+  End(200);
+  Start(300);
+  recorder_.Add({.time_ns = Stamp(400), .tuple = kTuple, .kind = kEventEstablished}, clocks_);
+  const Batch batch = Sealed();
+  ASSERT_EQ(batch.flows.size(), 1U);
+  EXPECT_FALSE(batch.flows[0].refused);
+  EXPECT_EQ(batch.flows[0].duration_us, FlowRecord::kStillOpen);
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -5,6 +5,7 @@
 #include <linux/if_ether.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <array>
 
 #include "plumbing/base/descriptor.h"
@@ -28,6 +29,7 @@ std::optional<ProcessView> Inspector::Inspect(const ProcessId& process, uint64_t
   page.network = network;
   page.first_file = 0;
   ProcessView view;
+  Listeners unasked;
   do {
     const std::array<uint8_t, ETH_ZLEN> frame{};
     bpf_test_run_opts run{.sz = sizeof run, .data_in = frame.data(), .data_size_in = frame.size()};
@@ -38,8 +40,10 @@ std::optional<ProcessView> Inspector::Inspect(const ProcessId& process, uint64_t
     for (const HeldSocket& held : std::span(page.sockets, page.socket_count)) {
       if (held.use == kSocketAccepted) {
         view.served.insert(FromWire(held.socket));
-      } else if (held.use == kSocketListens || udp_ports_.contains(held.socket.port)) {
+      } else if (held.use == kSocketListens) {
         view.listeners.insert(FromWire(held.socket));
+      } else if (udp_ports_.contains(held.socket.port)) {
+        unasked.insert(FromWire(held.socket));
       }
     }
     view.connections.insert(view.connections.end(), page.connections,
@@ -48,6 +52,8 @@ std::optional<ProcessView> Inspector::Inspect(const ProcessId& process, uint64_t
     view.listens_on_unix |= page.unix_listeners != 0;
     page.first_file += kFilesInPage;
   } while (page.first_file < page.file_count);
+  // A resolver binds a random port for each call, which may be an idle service's number.
+  if (std::ranges::none_of(view.listeners, &ListenerRecord::udp)) view.listeners.merge(unasked);
   view.command = ReadName(page.command);
   view.file_count = page.file_count;
   return view;

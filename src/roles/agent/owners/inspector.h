@@ -16,8 +16,8 @@ class Inspector {
   // `programs` must be loaded, and outlive this. Throws Error.
   explicit Inspector(const bpf_object* programs);
 
-  // A bound UDP socket may be a client's. It counts as a listener if it has one of these ports, or once a
-  // flow has begun with a datagram to it.
+  // A bound UDP socket may be a client's. It counts as a listener once a flow has begun with a datagram to
+  // it. Until one of the process's has, so do those with one of these ports.
   void set_udp_ports(std::set<uint16_t> ports) { udp_ports_ = std::move(ports); }
 
   // Nothing if the process has ended, runs another program or has moved to another cgroup.

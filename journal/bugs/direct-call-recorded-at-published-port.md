@@ -1,0 +1,13 @@
+# A call to a container's own address is recorded at its published port
+State: open
+
+**Found by** an independent tester of the clients (a model).
+
+**How it shows.** A stranger that the rules refuse at a published port has a route to the container's own address, and calls that. Its calls are recorded at the published port, and the next rules admit it there.
+
+**Cause.** The agent names a container's socket as the catalog does, whichever way a call came. That is how calls between a host's containers get their service.
+
+**Why it is open.** The stranger completed calls to the service, so it is a client by the perimeter's own rule, whatever address is recorded. With the true address and another port it would belong to no service, and a real client would be missing from
+the blast radius. The hole is that rules don't guard a container's address that the catalog lacks. Giving them that address through the map would make it mean this service on every host, which is [another bug](address-of-another-host.md).
+
+**Test.** `KnownIssue.ACallToAContainersOwnAddressIsRecordedUnderItsPublishedPort`.

@@ -1,0 +1,58 @@
+#include <gtest/gtest-spi.h>
+
+#include "mesh/lab/sandbox.h"
+#include "roles/agent/kernel/capture_check.h"
+#include "tests/owners/fixture.h"
+
+namespace ripplemap {
+namespace {
+
+using KnownIssue = OwnersTest;
+
+TEST_F(KnownIssue, AContainerBehindAVethWithAnAddressIsNeitherRecordedNorMissed) {
+  AddContainer("box", "172.17.5.5", /*bridged=*/false);
+  ShellIn(kHost, "ip address add 172.17.5.1/32 dev to-box");
+  AddNatRule("postrouting", "ip saddr 172.17.0.0/16 oifname wire masquerade");
+  StartAgent();
+  CaptureCheck check(programs(), interfaces());
+  bool missed = false;
+  const auto look = [&] {
+    missed = interfaces().Refresh();
+    check.Run();
+  };
+  ripplemesh::VisitNode(kHost, look);
+  ASSERT_EQ(Start("box", "ask_times 10 7001 10.9.0.1").Wait(kMinute), 0);
+  WatchFor(0);
+  ripplemesh::VisitNode(kHost, look);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(missed || !calls_[7001].empty()), "missed");
+}
+
+TEST_F(KnownIssue, ACallToAContainersOwnAddressIsRecordedUnderItsPublishedPort) {
+  AddContainer("box", "172.17.0.2");
+  AddNatRule("prerouting", "fib daddr type local tcp dport 8080 dnat ip to 172.17.0.2:80");
+  ShellIn(kOtherHost, "ip route add 172.17.0.0/16 via 10.9.0.2");
+  Start("box", "echo 80");
+  ShellIn("box", "until ss -Hltn | grep -q :80; do sleep 0.02; done");
+  StartAgent();
+  for (const char* server : {"8080 10.9.0.2", "80 172.17.0.2"}) {
+    events_.clear();
+    ASSERT_EQ(Start(kOtherHost, fmt::format("ask_times 1 {}", server)).Wait(kMinute), 0);
+    WatchFor(0);
+  }
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(Requests(kSideInbound), testing::ElementsAre("10.9.0.1 to 172.17.0.2:80")),
+      "10.9.0.2:8080");
+}
+
+TEST_F(KnownIssue, QuickRequestsOnANewConnectionCountAsOne) {
+  constexpr int kRequests = 10;
+  StartAgent();
+  ASSERT_EQ(Start(kHost, fmt::format("ask_times {} 7001 10.9.0.1", kRequests)).Wait(kMinute), 0);
+  WatchFor(0);
+  const auto counted = std::ranges::count_if(
+      events_, [](const Event& event) { return event.kind == kEventRequest && event.extra_turn == 0; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counted, kRequests), "counted");
+}
+
+}  // namespace
+}  // namespace ripplemap
