@@ -216,14 +216,15 @@ FLAWS = {
     "hasty-removal": flaw(
         "evidence",
         "before there was a day of complete records",
-        ("src/engine/mapper/review.cc", "silent = sighting.complete &&", "silent = true ||"),
+        ("src/engine/mapper/review.cc", "now - last_seen < kSilenceToRemove", "false"),
+        ("src/engine/mapper/review.cc", "sighting.complete && sighting.last_seen == 0", "true"),
         ("src/engine/mapper/mapper.cc", "kReviewPeriod = 2 * kMinute", "kReviewPeriod = 5 * kSecond"),
     ),
     "gaps-count-as-silence": flaw(
         "evidence",
         "legacy .*before there was a day of complete records",
         *SHORT_DAY,
-        ("src/engine/mapper/review.cc", "sighting.complete && sighting.last_seen == 0 && ", ""),
+        ("src/engine/mapper/review.cc", "sighting.complete && sighting.last_seen == 0", "true"),
         drill=",".join(3 * ["blind-site"] + 7 * ["forgotten-budgets"]),  # time for a proof, and then gaps
         option="--removal-seconds=60",
         seconds=230,

@@ -31,7 +31,6 @@ class Renumbering {
       for (pb::HostSummary::Flow& flow : *report.mutable_summary()->mutable_flows()) Apply(flow);
       for (pb::HostSummary::Ripple& ripple : *report.mutable_summary()->mutable_ripples()) Apply(ripple);
     }
-    for (pb::Probe& probe : *report.mutable_probes()) Apply(probe);
     for (pb::Relay& relay : *report.mutable_relays()) {
       relay.set_server(HostIn(CopyCalled(relay.service()), relay.server()));
       relay.set_service(Moved(relay.service(), false));
@@ -61,16 +60,10 @@ class Renumbering {
 
   void Apply(pb::Evidence& evidence) const {
     const ClaimKey claim = evidence.claim();
-    const ServiceId from = Moved(FromOf(claim), KindOf(claim) != ClaimKind::kPrecedes);
+    const ServiceId from = Moved(FromOf(claim), true);
     evidence.set_claim(ClaimOf(from, KindOf(claim), Moved(ToOf(claim), false)));
     evidence.set_input(MovedKey(evidence.input()));
     evidence.set_output(MovedKey(evidence.output()));
-  }
-
-  void Apply(pb::Probe& probe) const {
-    Apply(*probe.mutable_bet());
-    probe.set_client(HostIn(CopyCalling(*probe.path().rbegin()), probe.client()));
-    for (ServiceId& service : *probe.mutable_path()) service = Moved(service, true);
   }
 
   void Apply(pb::HostSummary::Ripple& ripple) const {

@@ -131,7 +131,6 @@ class RoundsRun {
     tbb::parallel_for(uint32_t{0}, copies_.count(), [&](uint32_t copy) {
       for (const std::string_view report : Split(reports)) {
         pb::HostReport copied = copies_.ReportIn(copy, ParseMessage<pb::HostReport>(report));
-        for (pb::Probe& probe : *copied.mutable_probes()) probe.set_span(probe.span() + span - copied.span());
         for (pb::Relay& relay : *copied.mutable_relays()) relay.set_span(span);
         copied.set_span(span);
         *requests[copy].add_reports() = detector::DivideReport(copied, shards_);

@@ -11,8 +11,8 @@ from types import ModuleType
 import scenarios
 from builder import Mesh, Scene, work
 from traps import (
-    bursts, chains, clocks, correlation, doors, early_answers, hard, haste, hops, leaks, owners, placement,
-    routes, twins, unsolved, waits,
+    bursts, chains, clocks, correlation, doors, early_answers, hard, haste, hops, leaks, lockstep, owners,
+    placement, routes, twins, waits,
 )
 
 Trap = Callable[[Scene], None]
@@ -72,7 +72,7 @@ def all_meshes() -> Iterable[Mesh]:
     yield trap_mesh(CHAIN_TRAPS, "chain-traps")
     yield trap_mesh(ROUTE_TRAPS, "route-traps")
     yield trap_mesh(WAIT_TRAPS, "wait-traps")
-    yield trap_mesh(traps_in(unsolved), "unsolved-traps")
+    yield trap_mesh(traps_in(lockstep), "lockstep-traps")
     yield in_one_process(trap_mesh(TRAPS, "shared-traps"))
     yield starved(trap_mesh(TRAPS + HARD_TRAPS, "slow-traps"))
     for scenario in (scenarios.no_dependencies, scenarios.hot, scenarios.churn):

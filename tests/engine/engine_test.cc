@@ -19,26 +19,20 @@ using testing::IsEmpty;
 struct Floors {
   double due_calls = 0;
   double waits = 0;
-  double indirect_reaches = 0;
-  double precedes = 0;
 };
 
 void ExpectRecall(const Mesh& mesh, double minutes, const Floors& floors) {
   const MapScore score = MapTruthfully(mesh, minutes * kMinute).score;
   EXPECT_GE(score.due_recall.value(), floors.due_calls);
   EXPECT_GE(score.kinds[kWaits].recall.value(), floors.waits);
-  EXPECT_GE(score.indirect_recall.value(), floors.indirect_reaches);
-  EXPECT_GE(score.kinds[kPrecedes].recall.value(), floors.precedes);
 }
 
 TEST(EngineTest, FallsIntoNoTrap) {
-  ExpectRecall(Load("meshes/traps.json"), 5,
-               {.due_calls = 0.92, .waits = 0.74, .indirect_reaches = 0.55, .precedes = 0.3});
+  ExpectRecall(Load("meshes/traps.json"), 5, {.due_calls = 0.92, .waits = 0.74});
 }
 
 TEST(EngineTest, FallsIntoNoHardTrap) {
-  ExpectRecall(Load("meshes/hard-traps.json"), 5,
-               {.due_calls = 0.92, .waits = 0.85, .indirect_reaches = 0.47});
+  ExpectRecall(Load("meshes/hard-traps.json"), 5, {.due_calls = 0.92, .waits = 0.85});
 }
 
 TEST(EngineTest, FallsIntoNoTrapOfOwners) {
@@ -46,25 +40,28 @@ TEST(EngineTest, FallsIntoNoTrapOfOwners) {
 }
 
 TEST(EngineTest, FallsIntoNoTrapWithEachHostInOneProcess) {
-  ExpectRecall(Load("meshes/shared-traps.json"), 5, {.due_calls = 0.76, .waits = 0.53, .precedes = 0.05});
+  ExpectRecall(Load("meshes/shared-traps.json"), 5, {.due_calls = 0.76, .waits = 0.53});
 }
 
 TEST(EngineTest, TakesNoOtherWorkForARequestsOwn) {
-  ExpectRecall(Load("meshes/chain-traps.json"), 30,
-               {.due_calls = 0.92, .waits = 0.68, .indirect_reaches = 0.4});
+  ExpectRecall(Load("meshes/chain-traps.json"), 30, {.due_calls = 0.92, .waits = 0.62});
 }
 
 TEST(EngineTest, TakesNoCoincidenceForAWait) {
-  ExpectRecall(Load("meshes/wait-traps.json"), 120, {.due_calls = 1, .waits = 1});
+  ExpectRecall(Load("meshes/wait-traps.json"), 120, {.due_calls = 1, .waits = 0.84});
 }
 
-TEST(EngineTest, FallsIntoNoTrapForChains) {
-  EXPECT_GT(MapTruthfully(Load("meshes/chain-traps.json"), 15 * kMinute).map.edges_size(), 0);
+// With less strict rules for waits and chains, these scenes gave false claims within 20 minutes.
+TEST(EngineTest, TakesNoWorkInStepWithTheRequestsForTheirOwn) {
+  ExpectRecall(Load("meshes/lockstep-traps.json"), 240, {.due_calls = 1, .waits = 0.6});
+}
+
+TEST(EngineTest, FallsIntoNoTrapOnStarvedHosts) {
+  ExpectRecall(Load("meshes/slow-traps.json"), 20, {.due_calls = 0.9, .waits = 0.5});
 }
 
 TEST(EngineTest, NoSmallLeakAddsUpToAProof) {
-  ExpectRecall(Load("meshes/long-traps.json"), 60,
-               {.due_calls = 0.98, .waits = 0.88, .indirect_reaches = 0.68, .precedes = 0.2});
+  ExpectRecall(Load("meshes/long-traps.json"), 60, {.due_calls = 0.98, .waits = 0.72});
 }
 
 TEST(EngineTest, ClaimsNothingWithoutDependencies) {
@@ -82,14 +79,12 @@ TEST(EngineTest, FindsNothingIfMarksHoldNothing) {
 TEST(EngineTest, MapsEveryCallOfTheDemo) {
   const MapScore score = MapTruthfully(Load("meshes/demo.json"), 5 * kMinute).score;
   EXPECT_EQ(score.kinds[kCalls].recall.value(), 1);
-  EXPECT_GE(score.kinds[kWaits].recall.value(), 0.9);
-  EXPECT_GE(score.indirect_recall.value(), 0.35);
+  EXPECT_GE(score.kinds[kWaits].recall.value(), 0.85);
 }
 
-TEST(EngineTest, ALookupPrecedesTheCallAndDoesNotMakeIt) {
+TEST(EngineTest, ALookupBeforeTheCallDoesNotMakeIt) {
   const Outcome outcome = MapTruthfully(Load("tests/engine/lookup.json"), 10 * kMinute);
   EXPECT_THAT(outcome.Edges("calls"), ElementsAre("front calls names", "front calls store"));
-  EXPECT_THAT(outcome.Edges("precedes"), ElementsAre("names precedes store"));
 }
 
 // It gets 24 requests a minute and waits for nothing, so no hold of its own or of a reply can show its call.
@@ -100,10 +95,10 @@ TEST(EngineTest, ProvesAQuietServicesCallByItsCallersHolds) {
   EXPECT_THAT(MapTruthfully(mesh, 600 * kMinute, {.placebo = true}).tests, IsEmpty());
 }
 
-TEST(EngineTest, ASharedGatewayLeadsEachCallerOnlyToItsOwnBackend) {
+TEST(EngineTest, OnlyACallIsPublishedAsAReach) {
   EXPECT_THAT(MapTruthfully(Load("tests/engine/gateway.json"), 15 * kMinute).Edges("reaches"),
-              ElementsAre("billing reaches gateway", "billing reaches ledger", "gateway reaches index",
-                          "gateway reaches ledger", "search reaches gateway", "search reaches index"));
+              ElementsAre("billing reaches gateway", "gateway reaches index", "gateway reaches ledger",
+                          "search reaches gateway"));
 }
 
 TEST(EngineTest, AddsCallsThatAppearAndKeepsThoseThatStopAsStale) {
@@ -139,7 +134,7 @@ TEST(EngineTest, RemovesACallOnlyAfterADayOfSilence) {
 Mesh SmallGeneratedMesh() { return GenerateMesh({.services = 60, .hosts = 24, .rate = 10000}); }
 
 TEST(EngineTest, ClaimsNothingFalseOfAGeneratedMesh) {
-  ExpectRecall(SmallGeneratedMesh(), 5, {.due_calls = 0.9, .waits = 0.22});
+  ExpectRecall(SmallGeneratedMesh(), 5, {.due_calls = 0.9, .waits = 0.17});
 }
 
 TEST(EngineTest, DrawsTheSameMapOnAnyNumberOfThreads) {

@@ -5,7 +5,6 @@
 #include "engine/analyzer/clock_tick.h"
 #include "engine/analyzer/traffic_summary.h"
 #include "engine/attribution/host_races.h"
-#include "engine/chains/host_chains.h"
 #include "engine/core/service_tests.h"
 #include "engine/core/split_work.h"
 
@@ -21,7 +20,6 @@ constexpr uint32_t kEagerSpans = 2 * kMinute / kSpanLength;
 struct HostAnalyzer::State {
   ClockTick tick;
   TrafficSummary traffic;
-  HostChains chains;
   std::map<ServiceId, ServiceTests> services;
   HostRaces races;
   uint32_t spans = 0;
@@ -36,7 +34,6 @@ struct HostAnalyzer::State {
     for (const ServiceId service : here) services.try_emplace(service, service);
     size_t messages = 0;
     for (const Channel& channel : span.channels) messages += MessagesIn(channel);
-    chains.Analyze(catalog, span, maker, briefing, report);
     std::vector<pb::HostReport> parts(here.size());
     SplitWork(here.size(), messages, [&](size_t i) {
       std::vector<const Channel*> channels;
@@ -57,7 +54,6 @@ struct HostAnalyzer::State {
   void AddWishes(pb::HostReport& report) {
     if (++spans > kEagerSpans && spans % kSpansBetweenWishes != 0 && !report.has_summary()) return;
     pb::Wishes wishes;
-    chains.AddWishes(wishes);
     for (const auto& [service, tests] : services) tests.AddWishes(wishes);
     races.AddWishes(wishes);
     std::string bytes = wishes.SerializeAsString();

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <tbb/task_arena.h>
 
+#include <functional>
 #include <map>
 
 #include "engine/core/test_traffic.h"
@@ -26,7 +27,7 @@ class Analyzing : public testing::Test {
     std::map<std::tuple<ClaimKey, uint32_t, uint32_t, pb::Reading>, Tally> tallies;
     std::map<ClaimKey, double> highest;
     for (int i = 0; i < spans; ++i) {
-      const pb::HostReport report = Analyze(traffic_.Next());
+      const pb::HostReport report = Analyze(change_(traffic_.Next()));
       if (report.has_wishes()) wishes_ = report.wishes();
       for (const pb::Evidence& evidence : report.evidence()) {
         Tally& tally = tallies[{evidence.claim(), evidence.input(), evidence.output(), evidence.reading()}];
@@ -38,6 +39,7 @@ class Analyzing : public testing::Test {
   }
 
   TestTraffic traffic_;
+  std::function<HostSpan(HostSpan)> change_ = std::identity();
   Catalog catalog_{TestCatalog()};
   pb::Briefing briefing_;
   pb::Wishes wishes_;
@@ -85,6 +87,51 @@ TEST_F(Analyzing, AnAnswerThatOnlyComesWhenTheReplyDoesIsNoWait) {
   traffic_.server_flips = true;
   traffic_.waits = false;
   EXPECT_LT(Run(200)[kWait], kNoProof);
+}
+
+TEST_F(Analyzing, AnAnswerBehindTheRepliesWorkOnAnEventLoopIsNoWait) {
+  for (const Offset timer : {300, 4000}) {
+    for (const double slow_share : {0.0, 0.02}) {
+      analyzer_ = {};
+      traffic_ = {.waits = false,
+                  .server_flips = true,
+                  .work = timer + 1500,
+                  .slow_share = slow_share,
+                  .timer = timer};
+      EXPECT_LT(Run(100)[kWait], kNoProof) << timer << " " << slow_share;
+    }
+  }
+}
+
+TEST_F(Analyzing, AnAnswerLongAfterTheReplyIsAWaitIfItWaitsForSlowRepliesToo) {
+  traffic_ = {.server_flips = true, .work = 5500, .slow_share = 0.02};
+  EXPECT_GT(Run(20)[kWait], kProof);
+}
+
+TEST_F(Analyzing, AGoodbyeIsNoAnswer) {
+  traffic_.server_flips = true;
+  change_ = [](HostSpan span) {
+    for (Message& reply : span.channels[0].replies) reply.name = kNameOfGoodbye;
+    return span;
+  };
+  EXPECT_LT(Run(20)[kWait], kNoProof);
+}
+
+// The server held the neighbour's replies, whose names are those of kFront's.
+TEST_F(Analyzing, ATrialIsNotJoinedToAnotherOwnersReply) {
+  traffic_ = {.waits = false, .server_flips = true};
+  change_ = [](HostSpan span) {
+    span.owners.push_back({.services = {kSide}});
+    span.channels.push_back(span.channels[1]);
+    span.channels.back().owner = 2;
+    for (Message& reply : span.channels[1].replies) {
+      const auto trial = std::ranges::find(span.reply_trials, reply.name, &ReplyTrial::name);
+      reply.at -= trial->coin.held_us;
+    }
+    std::ranges::stable_sort(span.channels[1].replies, {}, &Message::at);
+    return span;
+  };
+  EXPECT_LT(Run(20)[kWait], kNoProof);
 }
 
 TEST_F(Analyzing, NothingIsProvedIfMarksHoldNothing) {

@@ -50,8 +50,9 @@ bool CallerRaces::UpdateQuestions(const pb::Briefing& briefing, const ChannelHis
     // Exporters miss a few doors, and a route weighs each win for the many that were stopped.
     if (sensor_ == Sensor::kConnections) return false;
     const auto& [callee, question] = entry;
-    return question.call_open && (question.spans < kEagerSpans || span.span % kSpansForEachSearch == 0 ||
-                                  worth.contains({KeyOf(callee, false), KeyOf(service_, true)}));
+    return question.call_open && !question.in_company &&
+           (question.spans < kEagerSpans || span.span % kSpansForEachSearch == 0 ||
+            worth.contains({KeyOf(callee, false), KeyOf(service_, true)}));
   });
   return !questions_.empty();
 }
@@ -61,6 +62,7 @@ void CallerRaces::Analyze(const Span& span, size_t work, pb::HostReport& report)
   if (follows_routes_ && span.doors != nullptr)
     routes = routes_.Run(*span.requests, span.calls, *span.doors, work);
   const Stream& requests = span.requests->stream;
+  if (span.doors != nullptr) company_.Learn(requests, *span.doors);
   for (auto& [callee, question] : questions_) {
     const auto calls = span.calls.find(KeyOf(callee, false));
     if (calls == span.calls.end()) {
@@ -68,30 +70,48 @@ void CallerRaces::Analyze(const Span& span, size_t work, pb::HostReport& report)
       continue;
     }
     const Race forwards{.input = requests, .output = calls->second->stream, .doors = *span.doors};
-    Bet(question, forwards, routes[calls->first], report);
+    Bet(question, forwards, question.in_company ? Tally() : routes[calls->first], report);
+    ChooseReadings(question, forwards);
     if (question.call_open) question.forwards.Learn(forwards, work);
     question.backwards.Learn(forwards.Reversed(), work);
+    if (question.wait_open) question.backwards.WatchSlowReplies(forwards.Reversed());
     if (span.local_calls != nullptr) question.forwards.HoldAnswers(forwards, span.local_calls->stream);
   }
 }
 
+// The race of the replies serves the call first, and then its wait, which must meet more.
+void CallerRaces::ChooseReadings(Question& question, const Race& forwards) const {
+  const PairTester& unraced = question.forwards.unraced();
+  const auto requests = static_cast<double>(std::max<size_t>(forwards.input.inputs.size(), 1));
+  question.in_company = company_.CouldExplain(
+      unraced.promising() ? unraced.law().outputs_per_input()
+                          : static_cast<double>(forwards.output.outputs.size()) / requests);
+  question.forwards.ReadOnlyDuringHolds(question.in_company);
+  question.backwards.ReadOnlyDuringHolds(
+      question.in_company || (!question.call_open && !question.backwards.unraced().ProvesLateWaits()));
+}
+
 void CallerRaces::Bet(Question& question, const Race& forwards, const Tally& routes,
                       pb::HostReport& report) const {
-  const auto add = [&](ClaimKind kind, const Race& race, const Tally& tally) {
-    return AddEvidence(Claim(kind, ServiceOf(forwards.output.key)), race.input.key, race.output.key, tally,
-                       report);
+  const auto add = [&](ClaimKind kind, const Race& race, const RaceTester& tester, const Tally& tally) {
+    pb::Evidence* evidence = AddEvidence(Claim(kind, ServiceOf(forwards.output.key)), race.input.key,
+                                         race.output.key, tally, report);
+    if (evidence != nullptr) evidence->set_reading(tester.reading());
+    return evidence;
   };
   const Race backwards = forwards.Reversed();
   const Tally answers = question.backwards.Bet(backwards);
-  if (question.wait_open)
-    Describe(backwards, question.backwards, 0, add(ClaimKind::kWaits, backwards, answers));
+  if (question.wait_open &&
+      (question.backwards.reading() == pb::DURING_HOLD || question.backwards.unraced().ProvesLateWaits()))
+    Describe(backwards, question.backwards, 0,
+             add(ClaimKind::kWaits, backwards, question.backwards, answers));
   if (!question.call_open) return;
 
-  pb::Evidence* first = add(ClaimKind::kCalls, forwards, question.forwards.Bet(forwards));
+  pb::Evidence* first = add(ClaimKind::kCalls, forwards, question.forwards, question.forwards.Bet(forwards));
   // The routes share the requests' coins with that race. Their test is the one whose output is its input.
   pb::Evidence* later = AddEvidence(Claim(ClaimKind::kCalls, ServiceOf(forwards.output.key)),
                                     forwards.input.key, forwards.input.key, routes, report);
-  pb::Evidence* last = add(ClaimKind::kCalls, backwards, answers);
+  pb::Evidence* last = add(ClaimKind::kCalls, backwards, question.backwards, answers);
   if (question.forwards.unraced().promising() && (first != nullptr || later != nullptr))
     return Describe(forwards, question.forwards, 1, first != nullptr ? first : later);
   const auto calls = static_cast<double>(backwards.input.inputs.size());
@@ -127,7 +147,8 @@ bool CallerRaces::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) c
   for (const auto& [keys, worth] : routes_.Worth()) {
     const auto [output, input] = keys;
     const auto question = questions_.find(ServiceOf(output));
-    if (question != questions_.end() && question->second.call_open && history.PerSecond(input) > 0)
+    if (question != questions_.end() && question->second.call_open && !question->second.in_company &&
+        history.PerSecond(input) > 0)
       need(input, ClaimKind::kCalls, question->first, worth / history.PerSecond(input));
   }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "engine/attribution/company.h"
 #include "engine/attribution/race_tester.h"
 #include "engine/attribution/route_tester.h"
 #include "engine/core/channel_history.h"
@@ -45,11 +46,13 @@ class CallerRaces {
     RaceTester backwards;
     bool call_open = true;
     bool wait_open = true;
-    uint32_t spans = 0;  // for which it has been open
+    bool in_company = false;  // a neighbour's work in step with the requests could be making the calls
+    uint32_t spans = 0;       // for which it has been open
     std::vector<ServiceId> sharers;
   };
 
   ClaimKey Claim(ClaimKind kind, ServiceId callee) const { return ClaimOf(service_, kind, callee); }
+  void ChooseReadings(Question& question, const Race& forwards) const;
   void Bet(Question& question, const Race& forwards, const Tally& routes, pb::HostReport& report) const;
 
   ServiceId service_;
@@ -57,6 +60,7 @@ class CallerRaces {
   bool follows_routes_ = false;
   std::map<ServiceId, Question> questions_;  // by callee
   RouteTester routes_;
+  Company company_;
 };
 
 }  // namespace ripplemap

@@ -18,19 +18,23 @@ uint64_t ConnectionOf(const Channel& channel, const Message& message) {
 
 }  // namespace
 
-Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots, Offset tick, bool alone)
+Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots, Offset tick,
+             std::span<const ServiceId> here)
     : host_(span.host),
       sensor_(span.sensor),
       blur_(tick - 1),
       closing_(span.sensor == Sensor::kConnections ? kClosingTime : 0),
-      alone_(alone) {
+      alone_(here.size() == 1) {
   const auto may_be_its = [owner](uint32_t other) {
     return owner == kUnknownOwner || other == kUnknownOwner || other == owner;
   };
   for (const Channel& channel : span.channels) {
     const bool served =
         channel.inbound && std::ranges::count(span.owners[owner].services, channel.service) > 0;
-    if (served || may_be_its(channel.owner)) AddChannel(channel, blind_spots);
+    if (!served && !may_be_its(channel.owner)) continue;
+    AddChannel(channel, blind_spots);
+    const std::span<const ServiceId> neighbours = owner == kUnknownOwner ? here : span.owners[owner].services;
+    if (!channel.inbound && std::ranges::count(neighbours, channel.service) > 0) AddLocalCalls(channel);
   }
   for (const auto& [key, until] : blind_spots.older_connections()) {
     if (IsInbound(key)) {
@@ -80,6 +84,17 @@ void Doors::AddChannel(const Channel& channel, const BlindSpots& blind_spots) {
   add(true, back);
 }
 
+// A call to a neighbour is the mark's way out and its way back at once. Its record at the neighbour's end
+// can't be relied on to come later: that may have an injector's stamp, from before a hold that an exporter
+// saw the end of. And a call to a shared address may have no such record.
+void Doors::AddLocalCalls(const Channel& channel) {
+  for (const Message& call : channel.requests) {
+    const HostId server = channel.peers[call.peer].host;
+    if (server == kNoHost || (server == host_ && sensor_ == Sensor::kConnections))
+      servers_[channel.service].requests.Add(call.at, call.at + blur_, ConnectionOf(channel, call));
+  }
+}
+
 // Traffic to servers outside the catalog is counted, but not timed.
 void Doors::AddUntimed(const OtherTraffic& other) {
   const bool open = other.kind == OtherTraffic::Kind::kOpen || other.kind == OtherTraffic::Kind::kProbe;
@@ -96,6 +111,13 @@ Offset Doors::FirstOfNeighbours(Passages Server::*list, ServiceId service, Offse
     if (id != service) first = std::min(first, (server.*list).FirstFrom(from));
   }
   return first;
+}
+
+size_t Doors::RequestsToNeighbours(ServiceId service, Offset first, Offset end) const {
+  size_t count = 0;
+  for (const auto& [id, server] : servers_)
+    count += id == service ? 0 : server.requests.Beginning(first, end);
+  return count;
 }
 
 Doors::Trip Doors::TripOf(const Channel& channel, const Message& input, Offset at, Offset horizon,

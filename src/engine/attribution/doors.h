@@ -14,9 +14,10 @@ namespace ripplemap {
 // back ends the race: until then, only the service that was held can have been affected.
 class Doors {
  public:
-  // `tick` is the step of the host's record clock. `alone` says that the host has only one service. Its
-  // traffic with servers outside the catalog is then assumed to bring no mark back.
-  Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots, Offset tick, bool alone);
+  // `tick` is the step of the host's record clock, and `here` are its services. If it has only one, its
+  // traffic with servers outside the catalog is assumed to bring no mark back.
+  Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots, Offset tick,
+        std::span<const ServiceId> here);
 
   struct Trip {
     Offset out = 0;   // when the mark could first have left
@@ -37,6 +38,9 @@ class Doors {
     return sensor_ == Sensor::kConnections && channel.peers[message.peer].host == host_;
   }
 
+  // How many requests to the owner's other services come from `first` up to, but not including, `end`.
+  size_t RequestsToNeighbours(ServiceId service, Offset first, Offset end) const;
+
   // How many messages may have come in at unknown times, and so end no race.
   double untimed_inputs() const { return untimed_inputs_; }
   // Not all doors are recorded from here on.
@@ -51,6 +55,7 @@ class Doors {
   Trip AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const;
   Trip AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const;
   void AddChannel(const Channel& channel, const BlindSpots& blind_spots);
+  void AddLocalCalls(const Channel& channel);
   void AddUntimed(const OtherTraffic& other);
   Offset FirstOfNeighbours(Passages Server::*list, ServiceId service, Offset from) const;
 

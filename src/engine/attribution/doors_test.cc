@@ -26,7 +26,7 @@ class DoorsTest : public testing::Test {
   Doors Make(Offset tick = 1) {
     blind_spots_.Add(span_);
     ++span_.span;
-    return {span_, kUnknownOwner, blind_spots_, tick, false};
+    return {span_, kUnknownOwner, blind_spots_, tick, std::array<ServiceId, 2>{kFront, kSide}};
   }
   Offset Finish(Offset tick = 1) {
     const Channel& front = span_.channels[kToFront];

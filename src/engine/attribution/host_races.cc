@@ -79,8 +79,7 @@ void HostRaces::Analyze(const Catalog& catalog, const HostSpan& span, const Stre
       if (channel->owner != owner) owner = kUnknownOwner;
       if (caller.Reads(callee)) job.calls[KeyOf(callee, false)] = exchanges_of(channel);
     }
-    job.doors =
-        &doors.try_emplace(owner, span, owner, blind_spots_, maker.tick(), here.size() == 1).first->second;
+    job.doors = &doors.try_emplace(owner, span, owner, blind_spots_, maker.tick(), here).first->second;
     if (span.sensor == Sensor::kConnections)
       job.local_calls = exchanges_of(ChannelOf(span, KeyOf(service, false)));
     pairs += 2 * job.calls.size();

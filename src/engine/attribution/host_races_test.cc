@@ -103,6 +103,52 @@ TEST_F(HostRacesTest, AFewUnrecordedDoorsNeverAddUp) {
   EXPECT_LT(Run(2000, [](HostSpan& span) { CallThroughSide(span, 100); })[kCall], kNoProof);
 }
 
+// An exporter sees a held connection late, while the neighbour's end of it takes the injector's stamp.
+TEST_F(HostRacesTest, ALocalCallIsADoorThoughItsOtherEndIsStampedEarlierOrMissing) {
+  for (const HostId server : {HostId{kApp}, kNoHost}) {
+    races_ = {};
+    const auto through_side = [server](HostSpan& span) {
+      span.sensor = Sensor::kConnections;
+      CallThroughSide(span, SIZE_MAX);
+      for (Channel& side : std::span(span.channels).subspan(2)) {
+        side.replies = side.requests;
+        for (Message& end : side.replies) end.at += 2000;
+      }
+      span.channels[3].peers[0].host = server;
+      for (Message& request : span.channels[2].requests) request.at -= 20;
+      if (server == kNoHost) span.channels.erase(span.channels.begin() + 2);
+    };
+    EXPECT_LT(Run(40, through_side)[kCall], kNoProof) << server;
+  }
+}
+
+// kSide gets each request with kFront, and makes the call once it has had a lock that kFront takes first.
+TEST_F(HostRacesTest, ANeighbourInStepBehindALockIsNotTakenForTheCaller) {
+  for (const Offset needs_lock_after : {300, 4000}) {
+    races_ = {};
+    traffic_.lag = needs_lock_after + 1000;
+    const auto share_lock = [&](HostSpan& span) {
+      Channel side{.inbound = true, .service = kSide, .owner = 1, .peers = {{.host = kEdge}}};
+      side.requests = span.channels[0].requests;
+      for (Message& request : side.requests) request.at += 40;
+      Channel& calls = span.channels[1];
+      for (Message& call : calls.requests) {
+        const auto request = std::ranges::find(side.requests, call.connection, &Message::connection);
+        const Coin coin = span.channels[0].trials[request - side.requests.begin()].coin;
+        if (coin.held_us > needs_lock_after) call.at = request->at + needs_lock_after;
+      }
+      std::ranges::stable_sort(calls.requests, {}, &Message::at);
+      span.channels.push_back(side);
+    };
+    EXPECT_LT(Run(60, share_lock)[kCall], kNoProof) << needs_lock_after;
+  }
+}
+
+TEST_F(HostRacesTest, AnAnswerBehindTheRepliesWorkIsNoWait) {
+  traffic_ = {.waits = false, .server_flips = true, .work = 5500, .timer = 4000};
+  EXPECT_LT(Run(60)[kWait], kNoProof);
+}
+
 TEST_F(HostRacesTest, ABrokerOutsideTheCatalogStopsTheRaceButARareLookupDoesNot) {
   const auto with_outside_calls = [](uint32_t count) {
     return [count](HostSpan& span) {

@@ -35,6 +35,11 @@ class Passages {
     }
     return kNever;
   }
+  // How many begin from `from` up to, but not including, `end`.
+  size_t Beginning(Offset from, Offset end) const {
+    return std::ranges::lower_bound(list_, end, {}, &Passage::first) -
+           std::ranges::lower_bound(list_, from, {}, &Passage::first);
+  }
 
  private:
   struct Passage {

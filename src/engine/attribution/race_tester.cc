@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "engine/attribution/race_rules.h"
+#include "engine/core/hold_window.h"
 #include "engine/core/times.h"
 #include "engine/span/scatter.h"
 
@@ -17,6 +18,11 @@ constexpr double kVotesToStay = 12;
 
 }  // namespace
 
+void RaceTester::ReadOnlyDuringHolds(bool only) {
+  const pb::Reading reading = only ? pb::DURING_HOLD : pb::WHOLE;
+  if (std::exchange(reading_, reading) != reading) rehearsals_ = {};
+}
+
 // Nothing if the records don't cover the race.
 std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip& flip) {
   const Offset at = flip.at;
@@ -24,22 +30,26 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
   const LagLaw& law = pair_.law();
   // When a held reply would have come is known only roughly, and that error must not pass for a fall.
   const Offset error = flip.coin.marked && !race.input.channel->inbound ? kHoldError : 0;
-  const Offset horizon = at + law.end() + error;
+  const bool in_hold = reading_ == pb::DURING_HOLD;
+  const Offset first = (in_hold ? at : at + law.first()) - error;
+  const Offset horizon = at + (in_hold ? flip.coin.hold_us : law.end()) + error;
+  const HoldWindow window(law, flip.coin.hold_us);
+  const double flat_weight = in_hold ? window.Score(0) - window.Score(1) : 0;
   if (at < kMessageSilence || at + law.end() + kHoldLimitUs > race.doors.until()) return std::nullopt;
   const Channel& input = *race.input.channel;
   const Stream& output = race.output;
   std::optional<Offset> finish;
   Counts counts;
-  for (size_t i = CountBefore(output.outputs, at + law.first() - error);
+  for (size_t i = CountBefore(output.outputs, first);
        i < output.outputs.size() && output.outputs[i] < horizon; ++i) {
-    const double weight = WeightOf(law, output.outputs[i] - at, error);
+    const double weight = in_hold ? flat_weight : WeightOf(law, output.outputs[i] - at, error);
     if (weight <= 0 || !output.MayWaitFor(flip, i)) continue;
     // A local client may close its connection only after a call of its own.
     if (!input.inbound && race.doors.HidesAnswer(*output.channel, output.channel->replies[i])) continue;
     // Only winners can fall, so an output tells less at a lag where few win. Rehearsals, which have no coin,
     // teach how few.
     Wins& wins = wins_[BinOf(std::clamp(output.outputs[i] - at, 0, law.end() - 1)) / kBinsForWins];
-    const double worth = std::max(0.0, weight + std::log(wins.won / wins.raced));
+    const double worth = in_hold ? weight : std::max(0.0, weight + std::log(wins.won / wins.raced));
     counts.all += worth;
     counts.plain_all += weight;
     if (flip.coin.marked && flip.coin.flipped()) continue;
@@ -116,12 +126,13 @@ void RaceTester::Rehearse(const Race& race) {
   // A rare output needs more inputs, and each of them costs less.
   const double wanted = kRehearsalsInSpan / std::clamp(4 * rehearsed_law_, 1.0 / kRehearsalsInSpan, 1.0);
   if (++spans_ % kEnoughRehearsals != 0 && rehearsals_.inputs > kEnoughRehearsals * wanted) return;
+  const uint16_t hold = reading_ == pb::DURING_HOLD ? kUsualHold : kHold;
   const size_t stride = 1 + recorded / static_cast<size_t>(wanted);
   for (size_t i = 0; i < recorded; i += stride) {
-    Flip flip = race.input.FlipOn(i, inputs[i].at, {});
+    Flip flip = race.input.FlipOn(i, inputs[i].at, {.hold_us = hold});
     const auto sham = Count(race, flip);
-    flip.at -= kHold;
-    flip.ready -= kHold;
+    flip.at -= hold;
+    flip.ready -= hold;
     flip.coin.marked = true;
     const auto held = Count(race, flip);
     if (!sham || !held) continue;

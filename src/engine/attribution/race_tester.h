@@ -21,10 +21,16 @@ struct Race {
 // each span, call Bet() and then Learn().
 class RaceTester {
  public:
+  // From now on it counts only the outputs that come while a hold lasts, all alike, or else goes back to all.
+  // See HoldWindow.
+  void ReadOnlyDuringHolds(bool only);
+  pb::Reading reading() const { return reading_; }
+
   // The tally of the race. It is empty while Information() is 0, or if untimed messages could explain a fall.
   Tally Bet(const Race& race);
   // `work` is as in LagHistogram::Add().
   void Learn(const Race& race, size_t work);
+  void WatchSlowReplies(const Race& race) { pair_.WatchSlowReplies(race.input, race.output); }
   // For a span with none of the outputs.
   void LearnSilence(const Stream& input, size_t work) { pair_.Learn(input, nullptr, work); }
 
@@ -76,6 +82,7 @@ class RaceTester {
   double NeutralCount() const;
 
   PairTester pair_;
+  pb::Reading reading_ = pb::WHOLE;
   Tally ripple_;
   Rehearsals rehearsals_;
   std::array<Wins, kLagBins / kBinsForWins> wins_;

@@ -32,7 +32,8 @@ class RouteTesterTest : public testing::Test {
       const Exchanges last(span.channels[kToLast], maker);
       tally.Add(tester_.Run({span.channels[kToFront], maker},
                             {{store.stream.key, &store}, {last.stream.key, &last}},
-                            {span, kUnknownOwner, blind_spots_, 1, false}, 100'000)[last.stream.key]);
+                            {span, kUnknownOwner, blind_spots_, 1, std::array<ServiceId, 2>{kFront, kSide}},
+                            100'000)[last.stream.key]);
       highest = std::max(highest, RippleStatistic(tally));
     }
     return highest;

@@ -111,6 +111,7 @@ std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
   int end = 0;
   for (int bin = 0; bin < kLagBins; ++bin) {
     const double usual = law.usual_per_us_ * BinWidth(bin);
+    law.outputs_before_[bin] = static_cast<float>(law.outputs_per_input_);
     const Run own = sums.Of(bin, bin + 1);
     if (own.chance > 0) net_outputs += usual * (own.count / own.chance - 1);
     if (bounds[bin] <= kChanceExcess) continue;
@@ -133,6 +134,13 @@ std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
   const auto peak = std::max_element(law.log_ratios_.begin() + 1, law.log_ratios_.end());
   law.likeliest_ = BinMiddle(static_cast<int>(peak - law.log_ratios_.begin()) - 1);
   return law;
+}
+
+double LagLaw::OutputsBefore(Offset lag) const { return outputs_before_[BinOf(std::min(lag, kUncut - 1))]; }
+
+Offset LagLaw::Quantile(double share) const {
+  const auto after = std::ranges::lower_bound(outputs_before_, share * outputs_per_input_);
+  return BinStart(static_cast<int>(after - outputs_before_.begin()));
 }
 
 // Twice the squared Hellinger distance between the held and the usual Poisson process. For a weak signal that

@@ -35,6 +35,12 @@ class LagLaw {
   // About how much evidence one mark gives, in nats, if the input does cause the outputs.
   double Information(Offset hold, Offset cut = kUncut) const;
 
+  // Outputs for each input, above chance, at lags under `lag`.
+  double OutputsBefore(Offset lag) const;
+  // The lag within which this share of those outputs come.
+  Offset Quantile(double share) const;
+  double usual_per_us() const { return usual_per_us_; }
+
   Offset first() const { return first_; }
   Offset end() const { return end_; }
   Offset likeliest() const { return likeliest_; }
@@ -51,6 +57,7 @@ class LagLaw {
 
   // At the middle of each bin, with one more at each end to interpolate towards.
   std::array<float, kLagBins + 2> log_ratios_{};
+  std::array<float, kLagBins> outputs_before_{};  // the start of each bin
   Offset first_ = 0;
   Offset end_ = 0;
   Offset likeliest_ = 0;

@@ -30,12 +30,12 @@ struct Priority {
   double days;        // a test that one instance can't finish in this long gets no marks,
   double most_marks;  // nor does one that needs more than this
 };
-// Calls come first, and chains last. At first a call comes before any wait, however weak its test. Later it
+// Calls come first. At first a call comes before any wait, however weak its test. Later it
 // is likely to be a rare one, which must not shut the waits out all day.
 Priority PriorityOf(ClaimKind kind, Micros age = 0) {
   const bool young = age < kYouth;
   if (kind == ClaimKind::kCalls) return {.weight = young ? 64.0 : 1.0, .days = 4, .most_marks = 1e7};
-  return {.weight = kind == ClaimKind::kWaits && !young ? 1.0 / 16 : 0, .days = 1, .most_marks = 5000};
+  return {.weight = young ? 0 : 1.0 / 16, .days = 1, .most_marks = 5000};
 }
 
 struct Bid {

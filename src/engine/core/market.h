@@ -36,9 +36,6 @@ void AddWishes(ServiceId caller, std::span<const Demand> demands, pb::Wishes& wi
 // Whether the budget can finish a test in good time. `nats_per_s` is its gain if every input were marked.
 bool CanFinish(ClaimKind kind, double nats_per_s);
 
-// Whether an instance is likely to have minutes with the 50 requests that a hold needs.
-constexpr bool MayEarnHolds(double requests_per_s) { return requests_per_s * 60 > 30; }
-
 // Asks the service's clients to relay their trials.
 void WishForRelays(ServiceId service, std::span<const HostId> clients, pb::Wishes& wishes);
 

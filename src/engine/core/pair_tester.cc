@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/core/hold_window.h"
 #include "engine/core/times.h"
 
 namespace ripplemap {
@@ -16,7 +17,8 @@ constexpr uint64_t kManyPairs = 200'000;
 constexpr uint32_t kSpansForEachLesson = 8;
 constexpr uint32_t kHalfLifeSpans = 6 * kHour / kSpanLength;
 
-Offset CutOf(pb::Reading reading, Offset hold) { return reading == pb::PROMPT ? hold : LagLaw::kUncut; }
+bool IsPrompt(pb::Reading reading) { return reading == pb::PROMPT || reading == pb::DURING_HOLD; }
+Offset CutOf(pb::Reading reading, Offset hold) { return IsPrompt(reading) ? hold : LagLaw::kUncut; }
 
 }  // namespace
 
@@ -26,24 +28,32 @@ size_t LearningWork(size_t messages, size_t testers) {
   return std::max(kLeastWork, kWorkForEachMessage * messages / std::max<size_t>(testers, 1));
 }
 
+double PairTester::Score(const Flip& flip, const Stream& output, pb::Reading reading) const {
+  const Offset hold = flip.coin.hold_us;
+  if (reading == pb::DURING_HOLD)
+    return HoldWindow(*law_, hold).Score(output.CountWaiting(flip, flip.at, flip.at + hold));
+  const Offset cut = CutOf(reading, hold);
+  const Offset end = flip.at + std::min(law_->end(), cut) + hold;
+  float score = 0;
+  for (size_t i = CountBefore(output.outputs, flip.at + (reading == pb::PROMPT ? 0 : law_->first()));
+       i < output.outputs.size() && output.outputs[i] < end; ++i) {
+    if (output.MayWaitFor(flip, i)) score += law_->Score(output.outputs[i] - flip.at, hold, cut);
+  }
+  return score;
+}
+
 Tally PairTester::Bet(const Stream& input, const Stream& output, pb::Reading reading) {
   Bets& bets = bets_[reading];
-  const bool may_prove_wait = reading != pb::WHOLE && IsInbound(output.key);
   Tally tally;
   double outputs_read = 0;
   for (const Flip& flip : input.flips) {
     const Offset hold = flip.coin.hold_us;
     const Offset cut = CutOf(reading, hold);
     const Offset end = flip.at + std::min(law_->end(), cut) + hold;
-    if (flip.at < 0 || end > output.until || (flip.continued && may_prove_wait)) continue;
+    if (flip.at < 0 || end > output.until || (flip.continued && reading == pb::LAST_REPLIES)) continue;
     outputs_read += static_cast<double>(output.outputs.size()) * (end - flip.at) / output.until;
     if (flip.at > bets.scored_until) continue;
-    float score = 0;
-    for (size_t i = CountBefore(output.outputs, flip.at + (reading == pb::PROMPT ? 0 : law_->first()));
-         i < output.outputs.size() && output.outputs[i] < end; ++i) {
-      if (output.MayWaitFor(flip, i)) score += law_->Score(output.outputs[i] - flip.at, hold, cut);
-    }
-    if (const int level = LevelOf(score); level != 0) tally.Add(flip.coin, level);
+    if (const int level = LevelOf(Score(flip, output, reading)); level != 0) tally.Add(flip.coin, level);
   }
   // A wide law on a busy channel has thousands of outputs for each trial. The next span then has only its
   // first trials scored, which is settled before its coins.
@@ -60,6 +70,7 @@ Tally PairTester::Bet(const Stream& input, const Stream& output, pb::Reading rea
 void PairTester::Learn(const Stream& input, const Stream* output, size_t work) {
   if (++spans_ % kHalfLifeSpans == 0) {
     histogram_.Fade();
+    if (slow_replies_ != nullptr) slow_replies_->Fade();
     pairs_at_fit_ = 0;
   }
   if (histogram_.pairs() > kManyPairs && spans_ % kSpansForEachLesson != 0) return;
@@ -69,19 +80,26 @@ void PairTester::Learn(const Stream& input, const Stream* output, size_t work) {
   if (histogram_.pairs() > pairs_at_fit_ + pairs_at_fit_ / 2) Fit(!IsInbound(input.key));
 }
 
+void PairTester::WatchSlowReplies(const Stream& replies, const Stream& answers) {
+  if (!promising() || !law_->adds_outputs()) return;
+  if (slow_replies_ == nullptr) slow_replies_ = std::make_unique<SlowReplies>();
+  slow_replies_->Learn(replies, answers, *law_);
+}
+
 // Bets that were made with an older law count for less, so a test that lost is tried again now and then.
 void PairTester::Fit(bool on_replies) {
   pairs_at_fit_ = histogram_.pairs();
   const std::optional<LagLaw> law = LagLaw::Fit(histogram_);
   law_ = law ? std::make_unique<const LagLaw>(*law) : nullptr;
   if (!law) return;
-  for (const pb::Reading reading : {pb::WHOLE, pb::PROMPT, pb::LAST_REPLIES}) {
+  for (const pb::Reading reading : {pb::WHOLE, pb::PROMPT, pb::LAST_REPLIES, pb::DURING_HOLD}) {
     Bets& bets = bets_[reading];
     const auto information = [&](Offset hold) {
-      return static_cast<float>(law->Information(hold, CutOf(reading, hold)));
+      return static_cast<float>(reading == pb::DURING_HOLD ? HoldWindow(*law, hold).Information()
+                                                           : law->Information(hold, CutOf(reading, hold)));
     };
     bets.belief.Fade();
-    bets.prior = on_replies && reading != pb::PROMPT ? kUnlikely : kLikely;
+    bets.prior = on_replies && !IsPrompt(reading) ? kUnlikely : kLikely;
     bets.strength = static_cast<float>(bets.belief.Strength(bets.prior));
     bets.information = reading == pb::LAST_REPLIES
                            ? bets_[pb::WHOLE].information

@@ -2,36 +2,34 @@
 
 #include <algorithm>
 
-#include "engine/core/market.h"
 #include "engine/core/split_work.h"
 
 namespace ripplemap {
 namespace {
 
 constexpr size_t kTestsForEachQuestion = 8;
-// It only checks an assumption, so it needs less than a claim.
-constexpr double kNatsForRequests = 8;
 // A trial with no output where its law expects one loses nothing. So a law must cover this share of the
-// replies, or of the calls, to say anything about most of them.
+// replies to say anything about most of them.
 constexpr double kMostOfThem = 0.75;
 
-bool Suits(pb::Reading reading, Ask ask, ChannelKey input, const LagLaw& law) {
+bool Suits(pb::Reading reading, Ask ask, ChannelKey input, const PairTester& tester) {
+  const LagLaw& law = tester.law();
   if (IsInbound(input)) return reading == pb::WHOLE;
-  return law.adds_outputs() && reading != (ask == Ask::kWaits ? pb::WHOLE : pb::LAST_REPLIES);
+  const bool of_wait = reading == pb::DURING_HOLD || reading == pb::LAST_REPLIES;
+  if (!law.adds_outputs() || of_wait != (ask == Ask::kWaits)) return false;
+  return reading != pb::LAST_REPLIES || (law.outputs_per_input() >= kMostOfThem && tester.ProvesLateWaits());
 }
 
 }  // namespace
 
-void Questions::Update(SpanId span, const ChannelHistory& history,
-                       absl::FunctionRef<bool(ServiceId, Ask)> wanted) {
-  absl::erase_if(for_requests_, [&](const auto& shown) { return shown.second < span - kDay / kSpanLength; });
+void Questions::Update(const ChannelHistory& history, absl::FunctionRef<bool(ServiceId, Ask)> wanted) {
   size_t closed = absl::erase_if(
       open_, [&](const auto& open) { return !history.entries().contains(KeyOf(open.first.first, false)); });
   for (const auto& [key, entry] : history.entries()) {
     const ServiceId callee = ServiceOf(key);
     if (callee == service_) continue;
-    for (const Ask ask : {Ask::kCalls, Ask::kWaits, Ask::kForRequests, Ask::kRelay}) {
-      if (ask == Ask::kForRequests ? wait_blocked_ && !for_requests_.contains(callee) : wanted(callee, ask)) {
+    for (const Ask ask : {Ask::kCalls, Ask::kWaits, Ask::kRelay}) {
+      if (wanted(callee, ask)) {
         open_[{callee, ask}].age += kSpanLength;
       } else {
         closed += open_.erase({callee, ask});
@@ -51,7 +49,7 @@ absl::InlinedVector<Questions::Key, 4> Questions::ServedBy(Pair pair) const {
   };
   if (input == output) return keys;
   add(Ask::kCalls, input);
-  for (const Ask ask : {Ask::kCalls, Ask::kForRequests, Ask::kRelay}) add(ask, output);
+  for (const Ask ask : {Ask::kCalls, Ask::kRelay}) add(ask, output);
   if (IsInbound(output)) add(Ask::kWaits, input);
   return keys;
 }
@@ -62,7 +60,7 @@ const PairTester* Questions::Promising(Pair pair) const {
 }
 
 // Several questions may share a test, which must bet only once.
-void Questions::Bet(SpanId span, const Streams& streams, size_t messages) {
+void Questions::Bet(const Streams& streams, size_t messages) {
   absl::btree_map<std::pair<Pair, pb::Reading>, absl::InlinedVector<Test*, 4>> shared;
   for (auto& [key, question] : open_) {
     for (Test& test : question.best) {
@@ -79,15 +77,6 @@ void Questions::Bet(SpanId span, const Streams& streams, size_t messages) {
         first.tester->Bet(streams.at(first.pair.first), streams.at(first.pair.second), first.reading);
     for (Test* other : jobs[i].subspan(1)) other->tally = first.tally;
   });
-  for (const auto& [key, question] : open_) {
-    if (key.second != Ask::kForRequests) continue;
-    for (const Test& test : question.best) {
-      const ChannelKey input = test.pair.first;
-      if ((IsInbound(input) || for_requests_.contains(ServiceOf(input))) &&
-          test.tester->Winnings(test.reading) > kNatsForRequests)
-        for_requests_[key.first] = span;
-    }
-  }
 }
 
 void Questions::Learn(const Streams& streams, size_t messages, const ChannelHistory& history) {
@@ -108,6 +97,9 @@ void Questions::Learn(const Streams& streams, size_t messages, const ChannelHist
     const auto [pair, tester] = learners[i];
     const auto output = streams.find(pair.second);
     tester->Learn(streams.at(pair.first), output == streams.end() ? nullptr : &output->second, work);
+    if (output != streams.end() && IsInbound(pair.second) &&
+        open_.contains({ServiceOf(pair.first), Ask::kWaits}))
+      tester->WatchSlowReplies(streams.at(pair.first), output->second);
   });
   ChooseTests(history);
 }
@@ -119,28 +111,18 @@ void Questions::ChooseTests(const ChannelHistory& history) {
     Test test;
   };
   std::vector<Candidate> candidates;
-  wait_blocked_ = false;
   for (const auto& [pair, tester] : testers_) {
     if (!tester->promising()) continue;
     const double per_s = history.PerSecond(pair.first);
-    const double followed = tester->law().outputs_per_input();
     for (const auto& [callee, ask] : ServedBy(pair)) {
-      for (const pb::Reading reading : {pb::WHOLE, pb::PROMPT, pb::LAST_REPLIES}) {
+      for (const pb::Reading reading : {pb::WHOLE, pb::PROMPT, pb::LAST_REPLIES, pb::DURING_HOLD}) {
         const double nats_per_s = per_s * tester->Information(kLongHold, reading);
-        if (nats_per_s == 0 || !Suits(reading, ask, pair.first, tester->law())) continue;
-        if (reading == pb::LAST_REPLIES && followed < kMostOfThem) continue;
-        if (ask == Ask::kForRequests && followed * per_s < kMostOfThem * history.PerSecond(pair.second))
-          continue;
-        if (reading == pb::LAST_REPLIES && !for_requests_.contains(callee)) {
-          wait_blocked_ |= CanFinish(ClaimKind::kWaits, nats_per_s);
-        } else {
-          candidates.push_back(
-              {{callee, ask}, nats_per_s, {.pair = pair, .reading = reading, .tester = tester.get()}});
-        }
+        if (nats_per_s == 0 || !Suits(reading, ask, pair.first, *tester)) continue;
+        candidates.push_back(
+            {{callee, ask}, nats_per_s, {.pair = pair, .reading = reading, .tester = tester.get()}});
       }
     }
   }
-  wait_blocked_ &= MayEarnHolds(history.PerSecond(KeyOf(service_, true)));
   std::ranges::stable_sort(candidates, std::greater<>(), &Candidate::nats_per_s);
   for (auto& [key, question] : open_) question.best.clear();
   for (Candidate& candidate : candidates) {

@@ -11,17 +11,15 @@ namespace ripplemap {
 
 // What can be asked about a service and one callee B. Each pair of an input and an output is a test:
 enum class Ask : uint8_t {
-  kCalls,        // does any other input move the calls to B, or do B's replies move any other output?
-  kWaits,        // do B's replies move the answers?
-  kForRequests,  // do requests move the calls to B, or the replies to another call that they move?
-  kRelay,        // which input moves the calls to B? Its trials are worth relaying.
+  kCalls,  // does any other input move the calls to B, or do B's replies move any other output?
+  kWaits,  // do B's replies move the answers?
+  kRelay,  // which input moves the calls to B? Its trials are worth relaying.
 };
 
 // The open questions of one service on one host, and the tests that answer them best.
 //
-// Answers that move long after a reply may only be queuing behind a background job that made the call. So
-// such a test of a wait is used only once most of the calls are shown to be made for requests, and it passes
-// only if most of their replies move an answer.
+// A wait is proved by answers that are missing while a hold lasts. Later ones count only once SlowReplies
+// allows it, and then only if most of the replies move one.
 class Questions {
  public:
   using Pair = std::pair<ChannelKey, ChannelKey>;  // the input and the output
@@ -42,9 +40,9 @@ class Questions {
 
   // Call it for every span. It opens those that are `wanted` of the callees in `history`, and closes the
   // rest.
-  void Update(SpanId span, const ChannelHistory& history, absl::FunctionRef<bool(ServiceId, Ask)> wanted);
+  void Update(const ChannelHistory& history, absl::FunctionRef<bool(ServiceId, Ask)> wanted);
   // These two follow, in this order, if the span has traffic. `messages` is how many the streams have.
-  void Bet(SpanId span, const Streams& streams, size_t messages);
+  void Bet(const Streams& streams, size_t messages);
   void Learn(const Streams& streams, size_t messages, const ChannelHistory& history);
 
   const absl::btree_map<Key, Question>& open() const { return open_; }
@@ -58,8 +56,6 @@ class Questions {
   ServiceId service_;
   absl::btree_map<Key, Question> open_;
   absl::btree_map<Pair, std::unique_ptr<PairTester>> testers_;
-  absl::btree_map<ServiceId, SpanId> for_requests_;  // callees, and when that was shown
-  bool wait_blocked_ = false;                        // a test of a wait lacks only that
 };
 
 }  // namespace ripplemap

@@ -15,7 +15,7 @@ namespace {
 // A mark is made for a relay only if about one in a thousand would reach the callee.
 constexpr double kLeastInformationToRelay = 0.003;
 
-// The analyzer's own questions rank with the waits.
+// A relay ranks with the waits.
 ClaimKey ClaimFor(ServiceId service, Questions::Key key) {
   return ClaimOf(service, key.second == Ask::kCalls ? ClaimKind::kCalls : ClaimKind::kWaits, key.first);
 }
@@ -25,7 +25,7 @@ ClaimKey ClaimFor(ServiceId service, Questions::Key key) {
 void ServiceTests::Analyze(SpanId span, std::span<const Channel* const> channels, const StreamMaker& maker,
                            const pb::Briefing& briefing, pb::HostReport& report) {
   history_.Add(span, channels);
-  questions_.Update(span, history_, [&](ServiceId callee, Ask ask) {
+  questions_.Update(history_, [&](ServiceId callee, Ask ask) {
     return ask == Ask::kRelay ? std::ranges::count(briefing.relay_to(), callee) > 0
                               : !IsSettled(briefing, ClaimFor(service_, {callee, ask}));
   });
@@ -47,7 +47,7 @@ void ServiceTests::Analyze(SpanId span, std::span<const Channel* const> channels
   SplitWork(used.size(), messages, [&](size_t i) { made[i] = maker.Make(*used[i], calls); });
   Questions::Streams streams;
   for (Stream& stream : made) streams.emplace(stream.key, std::move(stream));
-  questions_.Bet(span, streams, messages);
+  questions_.Bet(streams, messages);
   Report(span, streams, report);
   KeepForRelays(span, streams);
   questions_.Learn(streams, messages, history_);
@@ -55,7 +55,6 @@ void ServiceTests::Analyze(SpanId span, std::span<const Channel* const> channels
 
 void ServiceTests::Report(SpanId span, const Questions::Streams& streams, pb::HostReport& report) const {
   for (const auto& [key, question] : questions_.open()) {
-    if (key.second == Ask::kForRequests) continue;
     for (const Questions::Test& test : question.best) {
       const auto input = streams.find(test.pair.first);
       const auto output = streams.find(test.pair.second);

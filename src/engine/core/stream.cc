@@ -64,24 +64,6 @@ void Dither(std::vector<Timed>& list, Offset tick) {
   std::ranges::stable_sort(list, {}, &Timed::at);
 }
 
-std::vector<Offset> WhenAsked(const Channel& channel) {
-  // Two connections that share a slot only make an answer seem to have been asked for later.
-  thread_local std::vector<Offset> latest(1 << 16);
-  const auto slot = [](const Message& message) -> Offset& {
-    return latest[static_cast<uint16_t>(message.connection + Scatter(message.peer))];
-  };
-  for (const Message& reply : channel.replies) slot(reply) = std::numeric_limits<Offset>::min();
-  std::vector<Offset> asked;
-  asked.reserve(channel.replies.size());
-  auto request = channel.requests.begin();
-  for (const Message& reply : channel.replies) {
-    for (; request != channel.requests.end() && request->at <= reply.at; ++request)
-      slot(*request) = request->at;
-    asked.push_back(slot(reply));
-  }
-  return asked;
-}
-
 // A program that goes straight on to its next call does so within this long.
 constexpr Offset kSequelGap = 300;
 
@@ -119,6 +101,31 @@ uint32_t PlaceOf(const Trial& trial, const std::vector<Message>& messages) {
 
 }  // namespace
 
+std::vector<Offset> WhenAsked(const Channel& channel) {
+  // Two connections that share a slot only make an answer seem to have been asked for later.
+  thread_local std::vector<Offset> latest(1 << 16);
+  const auto slot = [](const Message& message) -> Offset& {
+    return latest[static_cast<uint16_t>(message.connection + Scatter(message.peer))];
+  };
+  for (const Message& reply : channel.replies) slot(reply) = std::numeric_limits<Offset>::min();
+  std::vector<Offset> asked;
+  asked.reserve(channel.replies.size());
+  auto request = channel.requests.begin();
+  for (const Message& reply : channel.replies) {
+    for (; request != channel.requests.end() && request->at <= reply.at; ++request)
+      slot(*request) = request->at;
+    asked.push_back(slot(reply));
+  }
+  return asked;
+}
+
+size_t Stream::CountWaiting(const Flip& flip, Offset first, Offset end) const {
+  size_t count = 0;
+  for (size_t i = CountBefore(outputs, first); i < outputs.size() && outputs[i] < end; ++i)
+    count += MayWaitFor(flip, i) ? 1 : 0;
+  return count;
+}
+
 std::vector<Offset> CallTimes(std::span<const Channel* const> channels) {
   constexpr size_t kMostCalls = kSpanLength / kBurstGap / 4;
   std::vector<Offset> times;
@@ -141,7 +148,10 @@ Flip Stream::FlipOn(uint32_t message, Offset ready, Coin coin) const {
 }
 
 StreamMaker::StreamMaker(HostSpan& span, Offset tick)
-    : reply_trials_(span.reply_trials), tick_(tick), lead_(tick > BinWidth(0) ? tick : 0) {
+    : channels_(span.channels),
+      reply_trials_(span.reply_trials),
+      tick_(tick),
+      lead_(tick > BinWidth(0) ? tick : 0) {
   std::ranges::stable_sort(span.reply_trials, {}, &ReplyTrial::service);
   if (lead_ == 0) return;
   for (Channel& channel : span.channels) {
@@ -167,6 +177,9 @@ Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) 
   Stream stream = MakeOutputs(channel);
   const std::vector<Message>& coming = channel.inbound ? channel.requests : channel.replies;
   if (channel.inbound) stream.asked = WhenAsked(channel);
+  for (size_t i = 0; i < stream.asked.size(); ++i) {
+    if (channel.replies[i].name == kNameOfGoodbye) stream.asked[i] = std::numeric_limits<Offset>::max();
+  }
 
   constexpr Offset kLeftOut = std::numeric_limits<Offset>::min();
   stream.inputs.resize(coming.size());
@@ -196,8 +209,8 @@ Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) 
 }
 
 // The server made these trials. The reply's arrival here, less the time for which it was held, is when it
-// would have come. A trial is left out if its name fits two replies, or if this host flipped a coin for the
-// reply too.
+// would have come. A trial is left out if its name fits two replies, even of different owners. Datagrams'
+// names are often alike, so for them no reply may be missing from the records.
 void StreamMaker::JoinReplyTrials(std::span<const Offset> calls, Stream& stream) const {
   const Channel& channel = *stream.channel;
   const auto trials = EqualRange(reply_trials_, channel.service, &ReplyTrial::service);
@@ -215,12 +228,16 @@ void StreamMaker::JoinReplyTrials(std::span<const Offset> calls, Stream& stream)
     match->second.ambiguous = !added;
     maybe.set(bit(trial.name));
   }
-  for (uint32_t i = 0; i < channel.replies.size(); ++i) {
-    if (!maybe[bit(channel.replies[i].name)]) continue;
-    const auto match = matches.find(channel.replies[i].name);
-    if (match == matches.end()) continue;
-    match->second.ambiguous |= match->second.message != kUnrecorded;
-    match->second.message = i;
+  for (const Channel& any : channels_) {
+    if (any.inbound || any.service != channel.service) continue;
+    if (channel.udp && any.recorded_until < kWholeSpan) return;
+    for (uint32_t i = 0; i < any.replies.size(); ++i) {
+      if (!maybe[bit(any.replies[i].name)]) continue;
+      const auto match = matches.find(any.replies[i].name);
+      if (match == matches.end()) continue;
+      match->second.ambiguous |= &any != &channel || match->second.message != kUnrecorded;
+      match->second.message = i;
+    }
   }
   for (const Trial& own : channel.trials) matches.erase(own.name);
   for (const auto& [name, match] : matches) {

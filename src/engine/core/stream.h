@@ -35,7 +35,8 @@ struct Stream {
   Offset until = 0;             // `inputs` and `outputs` are complete up to here
   std::vector<Offset> inputs;   // requests to the owner, or replies to its calls; none that this host held
   std::vector<Offset> outputs;  // its answers, or its calls: one for each of the channel's messages
-  std::vector<Offset> asked;    // for each answer, when the last request on its connection came
+  std::vector<Offset>
+      asked;  // for each answer, when the last request on its connection came; never, for a goodbye
   std::vector<Flip> flips;
   Offset lead = 0;  // by which a coarse clock moves `inputs` and `flips` back
 
@@ -45,7 +46,13 @@ struct Stream {
   bool MayWaitFor(const Flip& flip, size_t output) const {
     return asked.empty() || asked[output] <= flip.called;
   }
+  // How many outputs that MayWaitFor() it come from `first` up to, but not including, `end`.
+  size_t CountWaiting(const Flip& flip, Offset first, Offset end) const;
 };
+
+// For each of the channel's replies, when the last request on its connection came. It is negative if that is
+// not in the records.
+std::vector<Offset> WhenAsked(const Channel& channel);
 
 // When all of one owner's calls went out, in order. Empty if they are too dense for bursts to show.
 std::vector<Offset> CallTimes(std::span<const Channel* const> channels);
@@ -67,6 +74,7 @@ class StreamMaker {
  private:
   void JoinReplyTrials(std::span<const Offset> calls, Stream& stream) const;
 
+  std::span<const Channel> channels_;
   std::span<const ReplyTrial> reply_trials_;  // by service
   Offset tick_;
   Offset lead_;

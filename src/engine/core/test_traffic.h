@@ -19,6 +19,11 @@ struct TestTraffic {
   bool calls_follow_requests = true;
   bool server_flips = false;  // kStore flips coins for its replies
   Offset tick = 1;
+  Offset work = 50;       // on a reply
+  double slow_share = 0;  // of the replies, which take 20 ms more
+  // If it doesn't wait: it answers this long after the reply usually comes, once any work on the reply is
+  // done.
+  Offset timer = 0;
 
   HostSpan Next() {
     HostSpan span{
@@ -64,13 +69,18 @@ struct TestTraffic {
     in.trials.push_back({.at = at, .name = in.requests.back().name, .coin = coin});
     const Offset called = at + About(lag) + (calls_follow_requests ? coin.held_us : 0);
     out.requests.push_back(At(called, connection));
-    const Offset ready = called + About(1000);
+    const Offset usual = called + About(1000);
+    const bool slow = slow_share > 0 && std::bernoulli_distribution(slow_share)(random);
+    const Offset ready = usual + (slow ? 20 * kMillisecond : 0);
     const Coin reply_coin = server_flips ? Flip() : Coin();
     out.replies.push_back(At(ready + reply_coin.held_us, connection));
     if (server_flips)
       span.reply_trials.push_back(
           {.service = kStore, .server = kData, .coin = reply_coin, .name = out.replies.back().name});
-    in.replies.push_back(At((waits ? out.replies.back().at : ready) + About(50), connection));
+    const Offset replied = out.replies.back().at;
+    const bool after_reply = waits || (timer > 0 && replied < usual + timer);
+    const Offset work_begins = after_reply ? replied : usual + timer;
+    in.replies.push_back(At(work_begins + About(after_reply || timer == 0 ? work : 0), connection));
   }
 };
 

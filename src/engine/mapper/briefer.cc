@@ -11,8 +11,6 @@ namespace {
 // An analyzer repeats its wishes once a minute.
 constexpr Micros kLifeOfWish = 3 * kMinute;
 
-bool IsTestedAtCaller(ClaimKey key) { return KindOf(key) <= ClaimKind::kWaits; }
-
 }  // namespace
 
 void Briefer::SetCatalog(const Catalog& catalog) {
@@ -20,20 +18,8 @@ void Briefer::SetCatalog(const Catalog& catalog) {
   for (HostId host = 0; host < catalog.host_count(); ++host) due_.insert(host);
 }
 
-void Briefer::Add(const pb::HostReport& report, const Claims& claims) {
+void Briefer::Add(const pb::HostReport& report) {
   hosts_[report.host()].last_span = report.span();
-  for (const pb::Evidence& evidence : report.evidence()) {
-    const ClaimKey claim = evidence.claim();
-    if (IsTestedAtCaller(claim) || !shard_.Has(FromOf(claim)) ||
-        !hosts_[report.host()].chains.insert(claim).second)
-      continue;
-    hosts_of_chains_.emplace(claim, report.host());
-    if (claims.Settled(claim)) due_.insert(report.host());
-  }
-  for (const pb::Probe& probe : report.probes()) {
-    hosts_[probe.client()].probes.push_back(probe);
-    due_.insert(probe.client());
-  }
   for (const pb::Relay& relay : report.relays()) {
     if (!shard_.Has(relay.service())) continue;
     hosts_[relay.server()].relays.push_back(relay);
@@ -52,10 +38,7 @@ void Briefer::Add(const pb::HostReport& report, const Claims& claims) {
 std::vector<pb::Briefing> Briefer::TakeBriefings(const Catalog& catalog, Micros now, Claims& claims) {
   for (const ClaimKey key : claims.TakeReopenedOrSettled()) {
     const std::span<const HostId> hosts = catalog.HostsOf(FromOf(key));
-    if (IsTestedAtCaller(key)) due_.insert(hosts.begin(), hosts.end());
-    for (auto entry = hosts_of_chains_.lower_bound({key, 0});
-         entry != hosts_of_chains_.end() && entry->first == key; ++entry)
-      due_.insert(entry->second);
+    due_.insert(hosts.begin(), hosts.end());
   }
   absl::erase_if(relays_wanted_, [&](const auto& wish) {
     const bool lapsed = wish.second < SpanOf(now - kLifeOfWish);
@@ -76,19 +59,13 @@ pb::Briefing Briefer::BriefingOf(HostId id, const Catalog& catalog, Micros now, 
     for (auto entry = claims.all().lower_bound(ClaimOf(service, ClaimKind::kCalls, 0));
          entry != claims.all().end() && FromOf(entry->first) == service; ++entry) {
       const auto& [key, claim] = *entry;
-      if (IsTestedAtCaller(key) && !claim.has_removal() && !claim.retest_due()) briefing.add_settled(key);
+      if (IsTested(KindOf(key)) && !claim.has_removal() && !claim.retest_due()) briefing.add_settled(key);
     }
-  }
-  for (const ClaimKey claim : host.chains) {
-    if (claims.Settled(claim)) briefing.add_settled(claim);
   }
   std::sort(briefing.mutable_settled()->begin(), briefing.mutable_settled()->end());
   // An analyzer runs some seconds behind the clock, or much longer if it has failed.
   const SpanId done = std::max(host.last_span, SpanOf(now - kMinute));
-  const auto past = [done](const auto& carried) { return DueSpan(carried) <= done; };
-  std::erase_if(host.probes, past);
-  std::erase_if(host.relays, past);
-  briefing.mutable_probes()->Add(host.probes.begin(), host.probes.end());
+  std::erase_if(host.relays, [done](const pb::Relay& relay) { return DueSpan(relay) <= done; });
   briefing.mutable_relays()->Add(host.relays.begin(), host.relays.end());
   for (auto wish = relays_wanted_.lower_bound({id, 0});
        wish != relays_wanted_.end() && wish->first.first == id; ++wish)

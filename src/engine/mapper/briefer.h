@@ -11,7 +11,7 @@
 
 namespace ripplemap {
 
-// Tells each host's analyzer which of its claims are settled, and carries probes and relays from one analyzer
+// Tells each host's analyzer which of its claims are settled, and carries relays from one analyzer
 // to another. Nothing here is saved: wishes are repeated, and what is lost on the way costs only time.
 class Briefer {
  public:
@@ -19,15 +19,13 @@ class Briefer {
 
   // Makes every host's briefing due.
   void SetCatalog(const Catalog& catalog);
-  void Add(const pb::HostReport& report, const Claims& claims);
+  void Add(const pb::HostReport& report);
   // Those that have changed since the last call.
   std::vector<pb::Briefing> TakeBriefings(const Catalog& catalog, Micros now, Claims& claims);
 
  private:
   struct Host {
-    SpanId last_span = 0;              // that it has reported on
-    absl::btree_set<ClaimKey> chains;  // the claims of chains that it has had evidence for
-    std::vector<pb::Probe> probes;
+    SpanId last_span = 0;  // that it has reported on
     std::vector<pb::Relay> relays;
   };
 
@@ -35,7 +33,6 @@ class Briefer {
 
   Shard shard_;
   std::vector<Host> hosts_;
-  absl::btree_set<std::pair<ClaimKey, HostId>> hosts_of_chains_;
   // Which hosts are to relay their trials to which services, and when that was last asked for.
   absl::btree_map<std::pair<HostId, ServiceId>, SpanId> relays_wanted_;
   absl::btree_set<HostId> due_;

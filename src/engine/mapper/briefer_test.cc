@@ -1,13 +1,9 @@
-#include "engine/mapper/shards.h"
 #include "engine/mapper/test_estate.h"
-#include "plumbing/base/error.h"
 
 namespace ripplemap {
 namespace {
 
 using testing::ElementsAre;
-
-constexpr ClaimKey kFrontReachesNames = ClaimOf(kFront, ClaimKind::kReaches, kNames);
 
 class Briefings : public EstateTest {
  protected:
@@ -16,39 +12,7 @@ class Briefings : public EstateTest {
     for (const pb::Briefing& briefing : mapper_->Round(SpanStart(++span_)).briefings)
       briefings_[briefing.host()] = briefing;
   }
-  // From kStore's host, about a request that came from kApp.
-  pb::HostReport ReportOfProbe() {
-    pb::HostReport report = ReportOf(kData);
-    pb::Probe& probe = *report.add_probes();
-    *probe.mutable_bet() = MarksFor(kFrontReachesNames, 1);
-    probe.set_span(span_);
-    probe.add_path(kStore);
-    probe.set_client(kApp);
-    return report;
-  }
 };
-
-TEST_F(Briefings, AProbeStaysInItsClientsBriefingUntilThatHostHasReadIt) {
-  Send(ReportOfProbe());
-  Send(ReportOfProbe());
-  EXPECT_EQ(briefings_[kApp].probes_size(), 2);
-  Send(ReportOf(kApp));
-  Send(ReportOfProbe());
-  ASSERT_EQ(briefings_[kApp].probes_size(), 1);
-  EXPECT_EQ(briefings_[kApp].probes(0).span(), span_ - 1);
-}
-
-TEST_F(Briefings, OneShardPassesAProbeOn) {
-  int probes = 0;
-  for (const pb::HostReport& part : SplitReport(ReportOfProbe(), 3)) probes += part.probes_size();
-  EXPECT_EQ(probes, 1);
-}
-
-TEST_F(Briefings, AProbeWithNoPathIsRefused) {
-  pb::HostReport report = ReportOfProbe();
-  report.mutable_probes(0)->clear_path();
-  EXPECT_THROW(mapper_->Absorb(report), Error);
-}
 
 TEST_F(Briefings, ClientsRelayTheirTrialsOnlyWhileTheyAreAskedTo) {
   pb::HostReport asking = ReportOf(kData);
@@ -75,9 +39,9 @@ TEST_F(Briefings, ClientsRelayTheirTrialsOnlyWhileTheyAreAskedTo) {
 
 TEST_F(Briefings, AHostHearsThatItsClaimIsSettled) {
   pb::HostReport report = ReportOf(kApp);
-  *report.add_evidence() = MarksFor(kFrontReachesNames, 10);
+  *report.add_evidence() = MarksFor(kFrontCallsStore, 10);
   Send(report);
-  EXPECT_THAT(briefings_[kApp].settled(), ElementsAre(kFrontReachesNames));
+  EXPECT_THAT(briefings_[kApp].settled(), ElementsAre(kFrontCallsStore));
 }
 
 }  // namespace

@@ -43,6 +43,8 @@ Claim& Claims::Confirm(ClaimKey key, const pb::TestRecord& record) {
   claim.set_key(key);
   claim.clear_removal();
   claim.set_retest_due(false);
+  claim.clear_doubted();
+  claim.clear_retested_for();
   claim.set_last_seen(InstantOf(record.concluded()));
   edge.set_from(record.from());
   edge.set_to(record.to());
@@ -63,17 +65,18 @@ void Claims::Remove(ClaimKey key, const pb::TestRecord& record) {
   removal.set_experiment(record.experiment());
   removal.set_statistic(record.statistic());
   removal.set_threshold(record.threshold());
+  removal.set_grounds(record.grounds());
   *removal.mutable_at() = record.concluded();
   --published_[static_cast<size_t>(KindOf(key))];
   Note(key, Change::kUrgent);
   turned_.insert(key);
 }
 
-void Claims::Review(ClaimKey key, Micros last_seen, bool stopped, Micros now) {
+void Claims::Review(ClaimKey key, Micros last_seen, bool suspect, Micros now) {
   Claim& claim = claims_.at(key);
   claim.set_last_seen(last_seen);
   const Micros age = now - InstantOf(claim.edge().last_confirmed());
-  const bool stale = stopped || age > kDay;
+  const bool stale = suspect || age > kDay;
   if (stale != claim.edge().stale()) Note(key, Change::kRoutine);
   claim.mutable_edge()->set_stale(stale);
   // One caller's claims fall due together, so that the same marks serve them all.
@@ -82,6 +85,12 @@ void Claims::Review(ClaimKey key, Micros last_seen, bool stopped, Micros now) {
   claim.set_retest_due(true);
   Note(key, Change::kNone);
   turned_.insert(key);
+}
+
+Micros Claims::AddRetestTime(ClaimKey key, Micros time) {
+  Claim& claim = claims_.at(key);
+  claim.set_retested_for(claim.retested_for() + time);
+  return claim.retested_for();
 }
 
 void Claims::Load(Claim claim) {

@@ -28,8 +28,10 @@ class Claims {
 
   Claim& Confirm(ClaimKey key, const pb::TestRecord& record);
   void Remove(ClaimKey key, const pb::TestRecord& record);
-  // Notes when a call that could be the claim's own was last seen, and whether such calls have stopped.
-  void Review(ClaimKey key, Micros last_seen, bool stopped, Micros now);
+  // Notes when a call that could be the claim's own was last seen, and whether it is stale whatever its age.
+  void Review(ClaimKey key, Micros last_seen, bool suspect, Micros now);
+  // For a doubted claim. Returns the sum so far.
+  Micros AddRetestTime(ClaimKey key, Micros time);
 
   Change TakeChange() { return std::exchange(change_, Change::kNone); }
   // Those that have become settled or unsettled since the last call.

@@ -128,16 +128,17 @@ void ListClaims(const MapSources& sources, ServiceId service, pb::Map& map) {
   for (auto entry = all.lower_bound(ClaimOf(service, ClaimKind::kCalls, 0));
        entry != all.end() && FromOf(entry->first) == service; ++entry) {
     const auto& [key, claim] = *entry;
-    if (KindOf(key) == ClaimKind::kWaits) continue;
-    if (claim.has_removal()) {
+    const bool waits = KindOf(key) == ClaimKind::kWaits;
+    // A wait that went with its call is covered by the call's removal.
+    if (claim.has_removal() &&
+        (!waits || sources.claims.Published(WithKind(key, ClaimKind::kCalls)) != nullptr))
       *map.add_removed() = claim.removal();
-      continue;
-    }
+    if (claim.has_removal() || waits) continue;
     pb::Edge& edge = *map.add_edges() = claim.edge();
     if (KindOf(key) != ClaimKind::kCalls) continue;
     AddRates(sources, key, edge);
-    if (const Claim* waits = sources.claims.Published(WithKind(key, ClaimKind::kWaits)))
-      AddWaits(waits->edge(), edge);
+    if (const Claim* wait = sources.claims.Published(WithKind(key, ClaimKind::kWaits)))
+      AddWaits(wait->edge(), edge);
   }
 }
 

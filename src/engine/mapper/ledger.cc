@@ -10,15 +10,15 @@
 #include "engine/mapper/timestamps.h"
 #include "engine/span/channel_key.h"
 #include "engine/stats/bets.h"
+#include "engine/stats/recompute.h"
 #include "engine/stats/timing.h"
 
 namespace ripplemap {
 namespace {
 
-// Chance gets this share of the false rate. The rest is for assumptions that fail.
-constexpr double kShareForChance = 0.1;
 constexpr size_t kMostProgressPoints = 32;
 constexpr Micros kLongestLosingTest = 4 * kHour;
+constexpr double kClearGain = 2;
 
 // A late wait must move most of the answers. A few could be queuing behind a background job.
 double MarginOf(pb::Reading reading) { return reading == pb::LAST_REPLIES ? kMostMove : 0; }
@@ -34,7 +34,8 @@ std::string Describe(ClaimKey claim, ChannelKey input, ChannelKey output, pb::Re
   return fmt::format("holding {} {} moves {} {}{}", relayed ? "the work that sends requests to" : held,
                      catalog.service(ServiceOf(input)).name(),
                      IsInbound(output) ? "the answers of" : "calls to",
-                     catalog.service(ServiceOf(output)).name(), reading == pb::PROMPT ? " at once" : "");
+                     catalog.service(ServiceOf(output)).name(),
+                     reading == pb::PROMPT || reading == pb::DURING_HOLD ? " at once" : "");
 }
 
 void StoreProgress(const std::vector<std::pair<Micros, double>>& progress,
@@ -108,12 +109,12 @@ void Ledger::Update(Question& question, Micros now) {
 double Ledger::Threshold(ClaimKind kind, const Claims& claims) const {
   const double tests_for_each_claim = static_cast<double>(opened_[static_cast<size_t>(kind)]) /
                                       (static_cast<double>(claims.published(kind)) + 1 / shards_);
-  return std::log(std::max(1.0, tests_for_each_claim) / (kShareForChance * false_rate_));
+  return LowestThreshold(false_rate_) + std::log(std::max(1.0, tests_for_each_claim));
 }
 
 void Ledger::Conclude(const Catalog& catalog, Micros now, Claims& claims,
                       std::vector<pb::TestRecord>& records) {
-  const double lowest_threshold = -std::log(kShareForChance * false_rate_);
+  const double lowest_threshold = LowestThreshold(false_rate_);
   std::vector<std::pair<ClaimKey, double>> candidates;
   for (auto& [key, question] : questions_) {
     Update(question, now);
@@ -145,7 +146,6 @@ void Ledger::Publish(ClaimKey key, const Catalog& catalog, Micros now, Claims& c
   if (KindOf(key) != ClaimKind::kCalls) return;
   // A caller reaches its callee.
   claims.Confirm(WithKind(key, ClaimKind::kReaches), record);
-  questions_.erase(WithKind(key, ClaimKind::kReaches));
 }
 
 pb::TestRecord Ledger::RecordOf(ClaimKey key, const Question& question, const Catalog& catalog) {
@@ -175,6 +175,18 @@ void Ledger::DropFruitless(Micros now) {
     const bool losing = now - question.opened > kLongestLosingTest && question.statistic < -1;
     return losing || now - question.last_heard > kDay;
   });
+}
+
+bool Ledger::IsWinning(ClaimKey key) const {
+  const auto found = questions_.find(key);
+  return found != questions_.end() && found->second.statistic > kClearGain;
+}
+
+pb::TestRecord Ledger::GiveUp(ClaimKey key, const Catalog& catalog, const Claims& claims) {
+  const auto node = questions_.extract(key);
+  pb::TestRecord record = node.empty() ? pb::TestRecord() : RecordOf(key, node.mapped(), catalog);
+  record.set_threshold(Threshold(KindOf(key), claims));
+  return record;
 }
 
 absl::btree_map<ServiceId, uint32_t> Ledger::QuestionsByService() const {

@@ -24,6 +24,11 @@ class Ledger {
   // are asked again, that counts as a new test.
   void DropFruitless(Micros now);
 
+  // Whether the claim's test has clearly gained so far.
+  bool IsWinning(ClaimKey key) const;
+  // Ends the claim's test, if there is one, and begins a record with what it had and what it needed.
+  pb::TestRecord GiveUp(ClaimKey key, const Catalog& catalog, const Claims& claims);
+
   // What a test of this kind must reach now.
   double Threshold(ClaimKind kind, const Claims& claims) const;
 

@@ -38,6 +38,7 @@ struct Mapper::State {
 
   // What is saved.
   Inventory inventory{shard};
+  Stays stays{shard};
   Ledger ledger{options.false_rate, shard.count};
   Claims claims;
   Planner planner{shard};
@@ -52,6 +53,7 @@ struct Mapper::State {
   void SetCatalog(std::shared_ptr<const Catalog> next) {
     catalog = std::move(next);
     inventory.Resize(catalog->host_count());
+    stays.SetCatalog(*catalog, inventory);
     planner.SetCatalog(*catalog);
     briefer.SetCatalog(*catalog);
     sections.SetCatalog(*catalog);
@@ -94,18 +96,24 @@ struct Mapper::State {
     }
     if (report.has_summary()) Summarize(host, report.summary(), at);
     if (report.has_wishes()) planner.SetWishes(host, report.wishes(), *catalog);
-    briefer.Add(report, claims);
+    briefer.Add(report);
     planner.NoteHeard(host);
     return true;
   }
 
   void ReviewIfDue(Micros now, std::vector<pb::TestRecord>& records) {
     if (last_review && std::abs(now - *last_review) < kReviewPeriod) return;
+    const Micros elapsed = last_review ? kReviewPeriod : 0;
     last_review = now;
     inventory.ForgetOld(now);
     ledger.DropFruitless(now);
-    ReviewClaims(*catalog, inventory, shard, ledger.Threshold(ClaimKind::kCalls, claims), now, claims,
-                 records);
+    ReviewClaims({.catalog = *catalog,
+                  .policy = policy,
+                  .inventory = inventory,
+                  .stays = stays,
+                  .now = now,
+                  .elapsed = elapsed},
+                 ledger, claims, records);
   }
 
   bool VersionIsDue(Micros now) {
@@ -144,6 +152,7 @@ struct Mapper::State {
   void Load(const pb::MapperState& stored, bool alone) {
     policy = stored.policy();
     inventory.Load(stored);
+    stays.Load(stored, inventory);
     for (const Claim& claim : stored.claims()) {
       if (shard.Has(FromOf(claim.key()))) claims.Load(claim);
     }
@@ -258,6 +267,7 @@ std::string Mapper::Save() const {
   for (HostId host = 0; host < state.inventory.host_count(); ++host)
     stored.add_hosts()->set_wishes(state.planner.wishes(host));
   state.inventory.Store(stored);
+  state.stays.Store(state.inventory, stored);
   state.ledger.Store(stored);
   for (const auto& [key, claim] : state.claims.all()) *stored.add_claims() = claim;
   return EncodeState(stored, *state.catalog);
@@ -276,7 +286,9 @@ void Mapper::Restore(std::span<const std::string_view> saved) {
   auto state = std::make_unique<State>(state_->catalog, state_->options);
   google::protobuf::Arena arena;
   const std::vector<pb::MapperState*> shards = DecodeStates(saved, *state->catalog, arena);
+  state->stays = Stays(state->shard);
   for (const pb::MapperState* stored : shards) state->Load(*stored, shards.size() == 1);
+  state->stays.SetCatalog(*state->catalog, state->inventory);
   state_ = std::move(state);
 }
 

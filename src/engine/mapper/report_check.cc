@@ -18,21 +18,13 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
       throw Error("a report names service {}, which is not in the catalog", id);
   };
   host(report.host());
-  for (const pb::Probe& probe : report.probes()) {
-    const pb::Evidence& bet = probe.bet();
-    host(probe.client());
-    for (const ServiceId id : {ServiceOf(bet.input()), ServiceOf(bet.output())}) service(id);
-    for (const ServiceId id : probe.path()) service(id);
-    if (probe.path().empty() || probe.span() != report.span() + 1 - probe.path_size())
-      throw Error("a report has a probe that is not due in the next span");
-    Tally::Check(bet.tally());
-  }
   for (const pb::Evidence& evidence : report.evidence()) {
     const ClaimKey claim = evidence.claim();
     for (const ServiceId id :
          {FromOf(claim), ToOf(claim), ServiceOf(evidence.input()), ServiceOf(evidence.output())})
       service(id);
     if (FromOf(claim) == ToOf(claim)) throw Error("a report has evidence that a service calls itself");
+    if (!IsTested(KindOf(claim))) throw Error("a report has evidence for `{}`", NameOf(KindOf(claim)));
     if (!std::isfinite(evidence.calls_per_request())) throw Error("a report has a rate that is not a number");
     if (!pb::Reading_IsValid(evidence.reading())) throw Error("a report has an unknown kind of test");
     Tally::Check(evidence.tally());

@@ -5,33 +5,47 @@
 
 #include <cmath>
 
+#include "engine/mapper/draw_map.h"
 #include "engine/mapper/timestamps.h"
 #include "engine/stats/bets.h"
+#include "engine/stats/recompute.h"
 
 namespace ripplemap {
 namespace {
 
 constexpr uint64_t kSilentSpans = kSilenceToRemove / kSpanLength;
 constexpr Micros kLongestUnseen = 15 * kMinute;
+// How long a doubted claim has to pass again. A call that must be attributed takes longer to prove.
+constexpr Micros kRetestOfWait = kHour;
+constexpr Micros kRetestOfCall = 6 * kHour;
 
-// What the records say of some traffic on all the hosts of one service.
+// What the records of all the hosts of one service say of calls that could be its own.
 struct Sighting {
   Micros last_seen = 0;  // 0 if no host has any in its last day of records
   bool stopped = true;
-  bool complete = true;  // each host has a day of records
+  bool complete = true;   // each host has a day of records since the service came there
+  bool going_on = false;  // on a host that is reporting
+  bool own = false;       // some have no other service for an owner
 };
 
 class Review {
  public:
-  Review(const Catalog& catalog, const Inventory& inventory, Shard shard)
-      : catalog_(catalog), inventory_(inventory), shard_(shard) {}
+  explicit Review(const ReviewSources& sources) : sources_(sources) {}
 
-  // Calls that could be `from`'s own.
   Sighting CallsOf(ServiceId from, ServiceId to) const {
-    return Look(from, false, to, [from](const FlowKey& key) { return key.CouldBeFrom(from); });
-  }
-  Sighting RequestsTo(ServiceId service) const {
-    return Look(service, true, service, [](const FlowKey&) { return true; });
+    Sighting sighting;
+    for (const HostId id : sources_.catalog.HostsOf(from)) {
+      const HostTraffic& host = sources_.inventory.host(id);
+      sighting.complete &= HasDayOfRecords(from, id);
+      host.ForEachFlow(false, to, [&](const FlowKey& key, const HostTraffic::Flow& flow) {
+        if (!key.CouldBeFrom(from) || host.Silence(flow) >= kSilenceToRemove) return;
+        sighting.last_seen = std::max({sighting.last_seen, host.summarized - host.Silence(flow), Micros{1}});
+        sighting.stopped &= host.HasStopped(flow);
+        sighting.going_on |= !host.HasStopped(flow) && host.summarized >= sources_.now - kLongestUnsummarized;
+        sighting.own |= key.caller() == from;
+      });
+    }
+    return sighting;
   }
 
   // Whether some chain of the last day's calls may lead from one service to the other.
@@ -42,19 +56,8 @@ class Review {
   }
 
  private:
-  template <typename Counts>
-  Sighting Look(ServiceId on_hosts_of, bool inbound, ServiceId service, const Counts& counts) const {
-    Sighting sighting;
-    for (const HostId id : catalog_.HostsOf(on_hosts_of)) {
-      const HostTraffic& host = inventory_.host(id);
-      sighting.complete &= host.spans >= kSilentSpans;
-      host.ForEachFlow(inbound, service, [&](const FlowKey& key, const HostTraffic::Flow& flow) {
-        if (!counts(key) || host.Silence(flow) >= kSilenceToRemove) return;
-        sighting.last_seen = std::max({sighting.last_seen, host.summarized - host.Silence(flow), Micros{1}});
-        sighting.stopped &= host.HasStopped(flow);
-      });
-    }
-    return sighting;
+  bool HasDayOfRecords(ServiceId service, HostId host) const {
+    return sources_.stays.RecordedFor(service, host, sources_.inventory) >= kSilenceToRemove;
   }
 
   // The set has kNoService if the chain leads where this shard can't follow it.
@@ -63,9 +66,9 @@ class Review {
     for (std::vector<ServiceId> callers = {from}; !callers.empty();) {
       const ServiceId caller = callers.back();
       callers.pop_back();
-      for (const HostId id : catalog_.HostsOf(caller)) {
-        const HostTraffic& host = inventory_.host(id);
-        if (!shard_.Has(caller) || host.spans < kSilentSpans) return {kNoService};
+      for (const HostId id : sources_.catalog.HostsOf(caller)) {
+        const HostTraffic& host = sources_.inventory.host(id);
+        if (!HasDayOfRecords(caller, id)) return {kNoService};
         for (const auto& [key, flow] : host.flows()) {
           const bool call = !key.inbound && key.service != kNoService && key.CouldBeFrom(caller) &&
                             host.Silence(flow) < kSilenceToRemove;
@@ -76,9 +79,7 @@ class Review {
     return reached;
   }
 
-  const Catalog& catalog_;
-  const Inventory& inventory_;
-  Shard shard_;
+  const ReviewSources& sources_;
   absl::flat_hash_map<ServiceId, absl::flat_hash_set<ServiceId>> reachable_;
 };
 
@@ -104,32 +105,77 @@ pb::TestRecord SilenceRecord(ClaimKey key, const Catalog& catalog, double thresh
   return record;
 }
 
+// Whether nothing but the test of a chain of calls stands behind the claim, or a call that has failed.
+bool IsUnsupported(ClaimKey key, const Claims& claims) {
+  if (KindOf(key) == ClaimKind::kPrecedes) return true;
+  const auto call = claims.all().find(WithKind(key, ClaimKind::kCalls));
+  if (call == claims.all().end()) return true;
+  if (!call->second.has_removal()) return false;
+  if (call->second.removal().grounds() == kUnconfirmed) return true;
+  return KindOf(key) == ClaimKind::kReaches &&
+         call->second.edge().experiment() != claims.all().at(key).edge().experiment();
+}
+
+bool IsRetired(ClaimKey key, const Catalog& catalog) {
+  return catalog.HostsOf(FromOf(key)).empty() || catalog.service(ToOf(key)).retired();
+}
+
+bool MayHold(ClaimKey key, const ReviewSources& sources) {
+  const auto& budgets = sources.policy.budget_ppm();
+  const auto exempt = [&](ServiceId service) {
+    const auto budget = budgets.find(sources.catalog.service(service).name());
+    return budget != budgets.end() && budget->second == 0;
+  };
+  return !sources.policy.paused() && !exempt(FromOf(key)) && !exempt(ToOf(key));
+}
+
 }  // namespace
 
-void ReviewClaims(const Catalog& catalog, const Inventory& inventory, Shard shard, double threshold,
-                  Micros now, Claims& claims, std::vector<pb::TestRecord>& records) {
-  Review review(catalog, inventory, shard);
-  // The claims on one pair of services follow each other, the call first.
-  ClaimKey call = ~ClaimKey{0};
-  Sighting call_sighting;
+void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
+                  std::vector<pb::TestRecord>& records) {
+  const Catalog& catalog = sources.catalog;
+  const Micros now = sources.now;
+  const double threshold = ledger.Threshold(ClaimKind::kCalls, claims);
+  Review review(sources);
+  const auto remove_on = [&](std::string_view grounds, ClaimKey key) {
+    pb::TestRecord& record = records.emplace_back(ledger.GiveUp(key, catalog, claims));
+    record.set_grounds(std::string(grounds));
+    if (grounds == kRetired) record.set_catalog(catalog.data().version());
+    Conclude(record, key, "removed", catalog, now);
+    claims.Remove(key, record);
+  };
+  // The claims on one pair of services follow each other, the call first, and are as fresh as the call.
+  std::optional<ClaimKey> call;
+  Sighting sighting;
+  bool call_in_doubt = false;
   for (const auto& [key, claim] : claims.all()) {
     if (claim.has_removal()) continue;
-    const ServiceId from = FromOf(key);
-    const ServiceId to = ToOf(key);
-    if (KindOf(key) == ClaimKind::kCalls) {
-      call = key;
-      call_sighting = review.CallsOf(from, to);
+    const ClaimKind kind = KindOf(key);
+    if (IsUnsupported(key, claims)) {
+      remove_on(kWithdrawn, key);
+      continue;
     }
-    // A claim that rests on a call is as fresh as the call. Any other needs requests into its first service.
-    const bool direct = KindOf(key) != ClaimKind::kPrecedes && WithKind(key, ClaimKind::kCalls) == call;
-    const Sighting sighting = direct ? call_sighting : review.RequestsTo(from);
+    if (std::exchange(call, WithKind(key, ClaimKind::kCalls)) != WithKind(key, ClaimKind::kCalls)) {
+      sighting = review.CallsOf(FromOf(key), ToOf(key));
+      // The rules that changed are those for shared owners, and for waits.
+      call_in_doubt = claims.all().at(*call).doubted() && !sighting.own;
+    }
+    const bool in_doubt = kind == ClaimKind::kWaits ? claim.doubted() : call_in_doubt;
     const Micros last_seen = std::max(claim.last_seen(), sighting.last_seen);
-    claims.Review(key, last_seen, sighting.stopped && now - last_seen > kLongestUnseen, now);
+    claims.Review(key, last_seen, in_doubt || (sighting.stopped && now - last_seen > kLongestUnseen), now);
 
-    const bool silent = sighting.complete && sighting.last_seen == 0 && now - last_seen >= kSilenceToRemove;
-    const bool unconfirmed = now - InstantOf(claim.edge().last_confirmed()) >= kSilenceToRemove;
-    const bool gone = KindOf(key) == ClaimKind::kReaches ? unconfirmed && !review.MayReach(from, to) : silent;
-    if (gone) claims.Remove(key, records.emplace_back(SilenceRecord(key, catalog, threshold, now)));
+    if (in_doubt && IsTested(kind) && sighting.going_on && MayHold(key, sources)) {
+      const Micros allowed = kind == ClaimKind::kWaits ? kRetestOfWait : kRetestOfCall;
+      if (claims.AddRetestTime(key, sources.elapsed) >= allowed && !ledger.IsWinning(key))
+        remove_on(kUnconfirmed, key);
+    } else if (now - last_seen < kSilenceToRemove) {
+      continue;
+    } else if (IsRetired(key, catalog)) {
+      remove_on(kRetired, key);
+    } else if (kind == ClaimKind::kReaches ? !review.MayReach(FromOf(key), ToOf(key))
+                                           : sighting.complete && sighting.last_seen == 0) {
+      claims.Remove(key, records.emplace_back(SilenceRecord(key, catalog, threshold, now)));
+    }
   }
 }
 

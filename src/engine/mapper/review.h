@@ -4,12 +4,24 @@
 
 #include "engine/mapper/claims.h"
 #include "engine/mapper/inventory.h"
+#include "engine/mapper/ledger.h"
+#include "engine/mapper/stays.h"
+#include "proto/plan.pb.h"
 
 namespace ripplemap {
 
-// Goes over all that is published. It marks claims as stale or due for another test, and removes those that a
-// day of complete records has shown to be gone. `threshold` is what a removal's statistic must reach.
-void ReviewClaims(const Catalog& catalog, const Inventory& inventory, Shard shard, double threshold,
-                  Micros now, Claims& claims, std::vector<pb::TestRecord>& records);
+struct ReviewSources {
+  const Catalog& catalog;
+  const pb::Policy& policy;
+  const Inventory& inventory;
+  const Stays& stays;
+  Micros now;
+  Micros elapsed;  // since the last review
+};
+
+// Goes over all that is published, and marks claims as stale or due for another test. It removes those that a
+// day of complete records has shown to be gone, and those for which TestRecord::grounds has a name.
+void ReviewClaims(const ReviewSources& sources, Ledger& ledger, Claims& claims,
+                  std::vector<pb::TestRecord>& records);
 
 }  // namespace ripplemap

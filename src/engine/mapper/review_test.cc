@@ -90,6 +90,29 @@ TEST_F(Removing, ARetiredCallersEdgesGoAfterADay) {
   EXPECT_TRUE(Kept());
   Pass(2 * kHour);
   EXPECT_THAT(Edges(), IsEmpty());
+  EXPECT_EQ(map_.removed(0).grounds(), kRetired);
+  EXPECT_EQ(tests_.back().catalog(), 2);
+}
+
+TEST_F(Removing, RecordsFromBeforeTheCallerCameToItsHostDoNotCount) {
+  flows_[kApp] = {CallsBy({kFront}, kStore)};
+  Pass(25 * kHour);
+  pb::Catalog next = TestCatalog();
+  next.set_version(2);
+  next.mutable_services(kFront)->set_hosts(0, "data");
+  catalog_ = std::make_shared<const Catalog>(next);
+  mapper_->SetCatalog(catalog_);
+  flows_.erase(kData);
+  Pass(25 * kHour);
+  EXPECT_TRUE(Kept());
+
+  flows_[kData] = {};
+  Pass(12 * kHour);
+  mapper_->Restore(mapper_->Save());
+  Pass(12 * kHour);
+  EXPECT_TRUE(Kept());
+  Pass(20 * kMinute);
+  EXPECT_THAT(Edges(), IsEmpty());
 }
 
 }  // namespace

@@ -12,7 +12,7 @@
 namespace ripplemap {
 namespace {
 
-constexpr uint32_t kStateFormat = 2;
+constexpr uint32_t kStateFormat = 3;
 
 std::string ChecksumOf(std::string_view bytes) {
   XXH64_canonical_t sum;
@@ -50,7 +50,6 @@ void CarryOver(const pb::MapperStateFormat1::Other& other, pb::MapperState::Host
   }
 }
 
-// Open tests are dropped, and every edge is due to be tested again.
 void CarryOver(const pb::MapperStateFormat1& old, pb::MapperState& state) {
   Micros saved_at = 0;
   for (const auto& old_host : old.hosts()) {
@@ -72,8 +71,17 @@ void CarryOver(const pb::MapperStateFormat1& old, pb::MapperState& state) {
                           static_cast<ServiceId>(old_claim.from_and_to())));
     *claim.mutable_edge() = old_claim.edge();
     if (old_claim.has_removal()) *claim.mutable_removal() = old_claim.removal();
-    claim.set_retest_due(true);
     claim.set_last_seen(std::max(saved_at, InstantOf(old_claim.edge().last_confirmed())));
+  }
+}
+
+// Formats 1 and 2 were written under rules that let false claims through. So their open tests are dropped,
+// and every claim is due to be tested again.
+void Doubt(pb::MapperState& state) {
+  state.clear_questions();
+  for (pb::MapperState::Claim& claim : *state.mutable_claims()) {
+    claim.set_retest_due(true);
+    claim.set_doubted(true);
   }
 }
 
@@ -95,6 +103,7 @@ void DecodeState(std::string_view saved, const Catalog& catalog, pb::MapperState
     parse(old);
     CarryOver(old, state);
   }
+  if (state.format() <= 2) Doubt(state);
   if (state.services() > catalog.service_count() ||
       static_cast<size_t>(state.hosts_size()) > catalog.host_count())
     throw Error("saved evidence was made with a newer catalog than version {}", catalog.data().version());

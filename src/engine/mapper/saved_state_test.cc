@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include "engine/mapper/test_estate.h"
@@ -12,6 +13,13 @@ namespace {
 using testing::ElementsAre;
 
 constexpr ClaimKey kSideCallsNames = ClaimOf(kSide, ClaimKind::kCalls, kNames);
+
+std::string WithChecksum(const pb::MapperState& state) {
+  std::string bytes = state.SerializeAsString();
+  XXH64_canonical_t sum;
+  XXH64_canonicalFromHash(&sum, XXH3_64bits(bytes.data(), bytes.size()));
+  return bytes.append(std::begin(sum.digest), std::end(sum.digest));
+}
 
 // One call is proved, and another half proved.
 class SavedStateTest : public EstateTest {
@@ -62,11 +70,7 @@ TEST_F(SavedStateTest, IsRefusedUnderAnOlderCatalog) {
 TEST_F(SavedStateTest, IsRefusedInANewerFormat) {
   pb::MapperState newer;
   newer.set_format(1000);
-  std::string bytes = newer.SerializeAsString();
-  XXH64_canonical_t sum;
-  XXH64_canonicalFromHash(&sum, XXH3_64bits(bytes.data(), bytes.size()));
-  bytes.append(std::begin(sum.digest), std::end(sum.digest));
-  EXPECT_THAT([&] { mapper_->Restore(bytes); }, FailsWith("format 1000"));
+  EXPECT_THAT([&] { mapper_->Restore(WithChecksum(newer)); }, FailsWith("format 1000"));
 }
 
 TEST_F(SavedStateTest, IsRefusedIfCutShortAnywhere) {
@@ -98,10 +102,82 @@ TEST_F(FormatOneStateTest, OpensWithItsEdgesWhichAreTestedAgainAndGoIfFalse) {
   EXPECT_EQ(span_, kFirstSpan + kHour / kSpanLength - 1);
   flows_[kApp] = {CallsBy({kSide}, kStore)};
   Pass(kMinute);
-  EXPECT_THAT(Edges(), ElementsAre("front calls store", "front reaches store"));
+  EXPECT_THAT(Edges(), ElementsAre("front calls store, stale", "front reaches store, stale"));
   EXPECT_THAT(briefings_[kApp].settled(), testing::IsEmpty());
   Pass(25 * kHour);
   EXPECT_THAT(Edges(), testing::IsEmpty());
+}
+
+// Format 2 differs only in what it lacks. Here kFront has an owner to itself, and kSide has not.
+class FormatTwoStateTest : public EstateTest {
+ protected:
+  static constexpr ClaimKey kWait = WithKind(kFrontCallsStore, ClaimKind::kWaits);
+
+  FormatTwoStateTest() {
+    flows_[kApp].push_back(CallsBy({}, kNames));
+    evidence_ = {MarksFor(kSideCallsNames, 10), MarksFor(kWait, 10)};
+    Prove();
+    const std::string saved = mapper_->Save();
+    pb::MapperState state;
+    EXPECT_TRUE(state.ParseFromString(saved.substr(0, saved.size() - sizeof(XXH64_canonical_t))));
+    state.set_format(2);
+    for (pb::MapperState::Host& host : *state.mutable_hosts()) host.clear_stays();
+    for (const ClaimKind kind : {ClaimKind::kReaches, ClaimKind::kPrecedes}) {
+      pb::MapperState::Claim& chain = *state.add_claims() = state.claims(0);
+      chain.set_key(ClaimOf(kFront, kind, kNames));
+    }
+    mapper_->Restore(WithChecksum(state));
+    tests_.clear();
+    Pass(kMinute);
+  }
+
+  // Each must have its record.
+  std::vector<std::string> Removals() const {
+    std::vector<std::string> removals;
+    for (const pb::Removal& removal : map_.removed()) {
+      const auto test = std::ranges::find(tests_, removal.experiment(), &pb::TestRecord::experiment);
+      EXPECT_TRUE(test != tests_.end() && test->grounds() == removal.grounds());
+      removals.push_back(
+          fmt::format("{} {} {}: {}", removal.from(), removal.kind(), removal.to(), removal.grounds()));
+    }
+    return removals;
+  }
+};
+
+TEST_F(FormatTwoStateTest, ChainsAreWithdrawnAndTheRestIsTestedAgainAtOnce) {
+  EXPECT_THAT(Removals(), ElementsAre("front reaches names: withdrawn", "front precedes names: withdrawn"));
+  EXPECT_THAT(briefings_[kApp].settled(), testing::IsEmpty());
+  EXPECT_THAT(Edges(), ElementsAre("front calls store and waits", "front reaches store",
+                                   "side calls names, stale", "side reaches names, stale"));
+  EXPECT_TRUE(map_.edges(0).waits().stale());
+}
+
+TEST_F(FormatTwoStateTest, WhatDoesNotPassAgainGoesByARecord) {
+  Pass(kHour + 5 * kMinute);
+  EXPECT_THAT(Removals(), testing::Contains("front waits store: unconfirmed"));
+  Pass(5 * kHour);
+  EXPECT_THAT(Removals(),
+              testing::IsSupersetOf({"side calls names: unconfirmed", "side reaches names: withdrawn"}));
+  EXPECT_THAT(Edges(), ElementsAre("front calls store", "front reaches store"));
+}
+
+TEST_F(FormatTwoStateTest, WhatPassesAgainStays) {
+  evidence_ = {MarksFor(kWait, 10)};
+  Prove(kSideCallsNames);
+  Pass(8 * kHour);
+  EXPECT_THAT(Edges(), ElementsAre("front calls store and waits", "front reaches store", "side calls names",
+                                   "side reaches names"));
+}
+
+TEST_F(FormatTwoStateTest, NoTestFailsDuringAPauseOrWithoutRecords) {
+  pb::Policy policy;
+  policy.set_paused(true);
+  mapper_->SetPolicy(policy);
+  Pass(8 * kHour);
+  mapper_->SetPolicy({});
+  flows_.erase(kApp);
+  Pass(8 * kHour);
+  EXPECT_EQ(Removals().size(), 2);
 }
 
 TEST(FormatOneTest, RecordsStillGiveTheirStatistics) {

@@ -30,7 +30,6 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
   for (const pb::Relay& relay : report.relays()) *parts[relay.service() % shards].add_relays() = relay;
   for (const pb::Wish& wish : report.wishes().list())
     *parts[wish.caller() % shards].mutable_wishes()->add_list() = wish;
-  for (const pb::Probe& probe : report.probes()) *parts[probe.client() % shards].add_probes() = probe;
   return parts;
 }
 

@@ -11,6 +11,8 @@ namespace ripplemap {
 
 enum class ClaimKind : uint8_t { kCalls, kWaits, kReaches, kPrecedes };
 inline constexpr std::array<std::string_view, 4> kClaimKindNames = {"calls", "waits", "reaches", "precedes"};
+// A `reaches` follows from a call. Only stored maps have any other, or a `precedes`.
+constexpr bool IsTested(ClaimKind kind) { return kind == ClaimKind::kCalls || kind == ClaimKind::kWaits; }
 
 // One thing that the map could claim, such as "A calls B". Keys sort by the first service, then the second.
 using ClaimKey = uint64_t;

@@ -7,7 +7,6 @@ namespace ripplemap {
 
 // What one analyzer sends to another is used in the report on just this span. The mapper takes one report for
 // each, so no trial counts twice, however often a briefing is read.
-inline SpanId DueSpan(const pb::Probe& probe) { return probe.span() + probe.path_size(); }
 inline constexpr SpanId kSpansToRelay = 3;
 inline SpanId DueSpan(const pb::Relay& relay) { return relay.span() + kSpansToRelay; }
 

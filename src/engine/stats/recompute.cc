@@ -14,6 +14,7 @@ double RecomputeStatistic(const pb::TestRecord& record) {
     throw Error("experiment {} is in format {}, and this version reads up to {}", record.experiment(),
                 record.format(), kTestRecordFormat);
   }
+  if (record.parts().empty() && !record.grounds().empty()) return 0;
   if (record.parts().empty()) throw Error("experiment {} has no evidence", record.experiment());
   constexpr double kRounding = 1e-6;
   std::vector<WeightedStatistic> weighted;

@@ -1,12 +1,25 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
+#include <string_view>
 
 #include "proto/evidence.pb.h"
 
 namespace ripplemap {
 
-inline constexpr uint32_t kTestRecordFormat = 2;
+inline constexpr uint32_t kTestRecordFormat = 3;
+
+// The values of TestRecord::grounds.
+inline constexpr std::string_view kUnconfirmed = "unconfirmed";
+inline constexpr std::string_view kWithdrawn = "withdrawn";
+inline constexpr std::string_view kRetired = "retired";
+
+inline constexpr double kHighestFalseRate = 0.1;
+
+// No claim is published below this. Chance gets a tenth of the false rate, and the rest is for assumptions
+// that fail.
+inline double LowestThreshold(double false_rate) { return std::log(10 / false_rate); }
 
 // Computes a finished test's statistic again, from its tallies alone.
 // Throws Error if the record is malformed or in a newer format, or if a part misses its threshold.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "questions/query/explanation.h"
+
 namespace ripplemap::query {
 namespace {
 
@@ -39,7 +41,7 @@ class Differ {
     for (const Arc& arc : arcs) unmatched[{arc.other, arc.kind}] = arc.edge;
     for (const Arc& arc : old_id == kNoService ? std::span<const Arc>() : before_.Outgoing(old_id)) {
       const auto match = unmatched.extract(std::pair(renamed_[arc.other], arc.kind));
-      match ? Compare(*arc.edge, *match.mapped()) : AddGone(*arc.edge);
+      match ? Compare(*arc.edge, *match.mapped()) : AddGone(*arc.edge, arc.edge->kind());
     }
     for (const Arc& arc : arcs) {
       if (unmatched.contains({arc.other, arc.kind})) changes_.push_back({kAdded, arc.edge});
@@ -54,13 +56,15 @@ class Differ {
  private:
   void Compare(const pb::Edge& earlier, const pb::Edge& edge) {
     if (!earlier.has_waits() && edge.has_waits()) changes_.push_back({kWaits, &edge});
+    if (earlier.has_waits() && !edge.has_waits()) AddGone(edge, "waits");
     if (earlier.stale() != edge.stale()) changes_.push_back({edge.stale() ? kStale : kFresh, &edge});
     const auto [low, high] = std::minmax({earlier.calls_per_request(), edge.calls_per_request()});
     if (low > 0 && high >= low * kNotableRateFactor) changes_.push_back({kRate, &edge, &earlier});
   }
 
-  void AddGone(const pb::Edge& edge) {
-    const auto found = removals_.find({edge.from(), edge.to(), edge.kind()});
+  void AddGone(const pb::Edge& edge, const std::string& kind) {
+    const auto found = removals_.find({edge.from(), edge.to(), kind});
+    if (found == removals_.end() && kind != edge.kind()) return;
     changes_.push_back(found == removals_.end() ? Change{kMissing, &edge}
                                                 : Change{kRemoved, &edge, nullptr, found->second});
   }
@@ -75,7 +79,8 @@ class Differ {
 std::string Detail(const Change& change) {
   switch (change.type) {
     case kRemoved:
-      return "a test showed its absence";
+      return change.removal->grounds().empty() ? "a test showed its absence"
+                                               : ExplainGrounds(change.removal->grounds());
     case kMissing:
       return "this version records no test that removed it";
     case kWaits:
@@ -97,7 +102,7 @@ void Describe(const Change& change, pb::Diff::Change& out) {
   out.set_change(kTypeNames[change.type]);
   out.set_from(change.edge->from());
   out.set_to(change.edge->to());
-  out.set_kind(change.edge->kind());
+  out.set_kind(change.removal ? change.removal->kind() : change.edge->kind());
   out.set_experiment(change.removal ? change.removal->experiment() : change.edge->experiment());
   out.set_statistic(change.removal ? change.removal->statistic() : change.edge->statistic());
   if (change.type == kWaits) {

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <numbers>
 
+#include "engine/stats/recompute.h"
+
 namespace ripplemap::query {
 namespace {
 
@@ -34,7 +36,19 @@ std::string Inputs(const pb::TestRecord& test) {
 
 }  // namespace
 
+std::string ExplainGrounds(std::string_view grounds) {
+  if (grounds == kUnconfirmed) return "it was tested again under stricter rules, and did not pass";
+  if (grounds == kWithdrawn) return "no sound test supports it, though it may be true";
+  if (grounds == kRetired) return "an operator retired one of its services, or all of the caller's hosts";
+  return "a newer test showed its absence";
+}
+
 std::string ExplainTest(const pb::TestRecord& test) {
+  if (!test.grounds().empty()) {
+    return fmt::format("The claim \"{} {} {}\" was removed: {}{}.", test.from(), test.kind(), test.to(),
+                       ExplainGrounds(test.grounds()),
+                       test.catalog() == 0 ? "" : fmt::format(", as of catalog {}", test.catalog()));
+  }
   if (test.outcome() == "removed") {
     return fmt::format(
         fmt::runtime(

@@ -9,4 +9,7 @@ namespace ripplemap::query {
 // What a stored test did and showed, in a few plain sentences.
 std::string ExplainTest(const pb::TestRecord& test);
 
+// Why a claim left the map, given the `grounds` of its removal, as a clause.
+std::string ExplainGrounds(std::string_view grounds);
+
 }  // namespace ripplemap::query

@@ -75,7 +75,7 @@ void AddHistory(const pb::Map& map, std::vector<pb::TestRecord> tests, pb::Why& 
 }
 
 // `call` is the direct call between the two, if there is one.
-std::string Verdict(const pb::Why& why, const Call* call) {
+std::string Verdict(const pb::Why& why, const Call* call, const pb::Map& map) {
   const auto say = [&](std::string_view sentence) {
     return fmt::format(fmt::runtime(sentence), why.from(), why.to());
   };
@@ -91,7 +91,10 @@ std::string Verdict(const pb::Why& why, const Call* call) {
   verdict += claim("precedes", "Some calls to {1} wait for an answer from {0}");
   if (!verdict.empty()) return verdict.substr(0, verdict.size() - 1);
   if (!why.history().empty() && why.history().rbegin()->outcome() == "removed") {
-    return say("The edge from {} to {} was removed: a newer test showed its absence.");
+    const auto removal =
+        std::ranges::find(map.removed(), why.history().rbegin()->experiment(), &pb::Removal::experiment);
+    return say("The edge from {} to {} was removed: ") +
+           ExplainGrounds(removal == map.removed().end() ? "" : removal->grounds()) + ".";
   }
   if (why.unknowns().unresolved_count() > 0) {
     return say("Holds at {} ripple to {}, but the cause is unresolved, so the map claims no edge.");
@@ -128,7 +131,7 @@ pb::Why ExplainPair(const Graph& graph, const std::string& from, const std::stri
     unknowns.add_notes("The stored tests aren't at hand, so the history is only what this version records.");
   }
   const auto call = std::ranges::find(graph.Callees(a), b, &Call::other);
-  why.set_verdict(Verdict(why, call == graph.Callees(a).end() ? nullptr : &*call));
+  why.set_verdict(Verdict(why, call == graph.Callees(a).end() ? nullptr : &*call, graph.map()));
   if (why.edges().empty() && std::ranges::any_of(graph.Incoming(a), [b](const Arc& arc) {
         return arc.other == b && arc.kind == Kind::kCalls;
       })) {

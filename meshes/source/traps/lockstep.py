@@ -1,4 +1,4 @@
-"""Scenes that still get a false claim. Other work keeps step with the requests, and shares a callee."""
+"""Other work keeps step with the requests, and shares a callee with them."""
 
 from builder import REPLY, Scene, call, work
 

@@ -1,1 +1,0 @@
-ripple_library(engine_chains DEPS engine_core)
