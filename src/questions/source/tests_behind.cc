@@ -1,6 +1,19 @@
 #include "questions/source/tests_behind.h"
 
+#include <utility>
+
 namespace ripplemap {
+
+std::map<std::string, pb::TestRecord> FetchTests(Control& control, std::vector<std::string> experiments) {
+  std::map<std::string, pb::TestRecord> tests;
+  while (!experiments.empty()) {
+    for (pb::TestRecord& fetched : control.GetTests(std::exchange(experiments, {}))) {
+      const auto [entry, added] = tests.emplace(fetched.experiment(), fetched);
+      if (added) experiments.insert(experiments.end(), fetched.rests_on().begin(), fetched.rests_on().end());
+    }
+  }
+  return tests;
+}
 
 std::vector<pb::TestRecord> TestsBehind(const pb::Map& map, Control& control) {
   std::vector<std::string> experiments;
@@ -9,7 +22,10 @@ std::vector<pb::TestRecord> TestsBehind(const pb::Map& map, Control& control) {
     if (edge.has_waits()) experiments.push_back(edge.waits().experiment());
   }
   for (const pb::Removal& removal : map.removed()) experiments.push_back(removal.experiment());
-  return control.GetTests(experiments);
+  std::vector<pb::TestRecord> tests;
+  for (auto& [experiment, test] : FetchTests(control, std::move(experiments)))
+    tests.push_back(std::move(test));
+  return tests;
 }
 
 }  // namespace ripplemap

@@ -1,12 +1,17 @@
 #pragma once
 
+#include <map>
+#include <string>
 #include <vector>
 
 #include "questions/source/control.h"
 
 namespace ripplemap {
 
-// The stored tests that the map's edges and removals name.
+// The stored tests of `experiments`, and all that those rest on, by experiment.
+std::map<std::string, pb::TestRecord> FetchTests(Control& control, std::vector<std::string> experiments);
+
+// The same for the experiments that the map's edges and removals name.
 std::vector<pb::TestRecord> TestsBehind(const pb::Map& map, Control& control);
 
 }  // namespace ripplemap

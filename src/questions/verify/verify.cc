@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "engine/stats/recompute.h"
+#include "questions/source/tests_behind.h"
 
 namespace ripplemap {
 namespace {
@@ -33,18 +34,6 @@ void AddClaim(const Entry& entry, const std::string& kind, const Test& test, con
   claim.set_statistic(test.statistic());
   claim.set_threshold(test.threshold());
   claim.set_failure("its test is not stored");
-}
-
-// The tests of `experiments`, and all that those rest on.
-std::map<std::string, pb::TestRecord> FetchTests(Control& source, std::vector<std::string> experiments) {
-  std::map<std::string, pb::TestRecord> tests;
-  while (!experiments.empty()) {
-    for (pb::TestRecord& fetched : source.GetTests(std::exchange(experiments, {}))) {
-      const auto [entry, added] = tests.emplace(fetched.experiment(), fetched);
-      if (added) experiments.insert(experiments.end(), fetched.rests_on().begin(), fetched.rests_on().end());
-    }
-  }
-  return tests;
 }
 
 void CheckFoundations(const pb::TestRecord& test, const std::map<std::string, pb::TestRecord>& tests) {
@@ -72,9 +61,18 @@ void Check(const pb::TestRecord& test, Claim& claim) {
   }
   claim.set_recomputed(RecomputeStatistic(test));
   const double tolerance = kRelativeTolerance * std::max(1.0, std::abs(claim.recomputed()));
-  const bool agrees = std::abs(claim.recomputed() - claim.statistic()) <= tolerance;
-  if (!agrees) throw Error("the evidence gives another statistic");
-  if (claim.recomputed() + tolerance < claim.threshold()) throw Error("the statistic is below the threshold");
+  const auto same = [&](double a, double b) { return std::abs(a - b) <= tolerance; };
+  if (!same(claim.recomputed(), claim.statistic()) || !same(claim.recomputed(), test.statistic()))
+    throw Error("the evidence gives another statistic");
+  // Such a removal claims no proof.
+  const bool on_grounds = test.outcome() == "removed" && !test.grounds().empty();
+  if (!on_grounds && claim.recomputed() + tolerance < claim.threshold())
+    throw Error("the statistic is below the threshold");
+  if (!same(claim.threshold(), test.threshold())) throw Error("its test has another threshold");
+  // The map's own false rate may have been lowered since the test.
+  if (!(test.threshold() + tolerance >= LowestThreshold(kHighestFalseRate)))
+    throw Error("no false rate allows so low a threshold");
+  if (on_grounds) claim.set_outcome(test.grounds());
 }
 
 void CheckSome(Control& source, std::span<Claim* const> claims) {

@@ -5,6 +5,7 @@
 #include "engine/stats/recompute.h"
 #include "engine/stats/tally.h"
 #include "questions/query/saved_maps.h"
+#include "questions/source/tests_behind.h"
 
 namespace ripplemap {
 namespace {
@@ -24,8 +25,10 @@ class Verifying : public testing::Test {
     edge_.set_from("a");
     edge_.set_to("b");
     edge_.set_kind("calls");
-    edge_.set_threshold(10);
-    edge_.set_statistic(RecomputeStatistic(test_));
+    test_.set_threshold(10);
+    test_.set_statistic(RecomputeStatistic(test_));
+    edge_.set_threshold(test_.threshold());
+    edge_.set_statistic(test_.statistic());
   }
 
   void SetMarks(uint64_t marks) {
@@ -79,6 +82,54 @@ TEST_F(Verifying, NoticesChangedEvidence) {
 TEST_F(Verifying, NoticesAMissedThreshold) {
   edge_.set_threshold(edge_.statistic() + 1);
   EXPECT_THAT(Failure(), HasSubstr("below the threshold"));
+}
+
+TEST_F(Verifying, NoticesALoweredThresholdOrAChangedRecord) {
+  edge_.set_threshold(9);
+  EXPECT_THAT(Failure(), HasSubstr("another threshold"));
+  test_.set_statistic(99);
+  EXPECT_THAT(Failure(), HasSubstr("another statistic"));
+}
+
+TEST_F(Verifying, NoTrialsBearOutNothing) {
+  test_.mutable_parts(0)->Clear();
+  test_.clear_statistic();
+  test_.clear_threshold();
+  edge_.clear_statistic();
+  edge_.clear_threshold();
+  EXPECT_THAT(Failure(), HasSubstr("so low a threshold"));
+}
+
+TEST_F(Verifying, GroundsExcuseARemovalFromProofButNoEdge) {
+  test_.clear_parts();
+  test_.clear_statistic();
+  test_.set_grounds(std::string(kRetired));
+  edge_.clear_statistic();
+  EXPECT_THAT(Failure(), HasSubstr("below the threshold"));
+
+  test_.set_outcome("removed");
+  pb::Map map;
+  pb::Removal& removal = *map.add_removed();
+  removal.set_experiment("e-1");
+  removal.set_from("a");
+  removal.set_to("b");
+  removal.set_kind("calls");
+  removal.set_threshold(test_.threshold());
+  query::SavedMaps source({map}, {test_});
+  const pb::Verification result = Verify(source, map);
+  EXPECT_EQ(result.failed(), 0);
+  EXPECT_EQ(result.claims(0).outcome(), kRetired);
+}
+
+TEST_F(Verifying, AMapIsSavedWithTheTestsThatItsOwnRestOn) {
+  pb::TestRecord foundation = test_;
+  foundation.set_experiment("e-0");
+  test_.add_rests_on("e-0");
+  pb::Map map;
+  *map.add_edges() = edge_;
+  query::SavedMaps cluster({map}, {test_, foundation});
+  query::SavedMaps saved({map}, TestsBehind(map, cluster));
+  EXPECT_EQ(Verify(saved, map).failed(), 0);
 }
 
 TEST_F(Verifying, NoticesAMissingTest) {
