@@ -160,6 +160,32 @@ TEST_F(PacketTest, ALateEndOfATlsHandshakeIsExtra) {
   EXPECT_TRUE(path_.Events().back().extra_turn);
 }
 
+TEST_F(PacketTest, AShortMessageAfterTheAnswerMayBeAGoodbye) {
+  const auto goodbye = [&](const Frame& frame) {
+    SleepFor(kMillisecond);
+    path_.Send(frame);
+    return path_.Events().back().extra_turn != 0;
+  };
+  const Frame request = NewRequest();
+  path_.Receive(request);
+  const Frame head = request.Answer(kData, 24);
+  const Frame body = head.Then(kData, 500);
+  EXPECT_FALSE(goodbye(head));
+  EXPECT_FALSE(goodbye(body));
+  const Frame alert = body.Answer(kData, 24);
+  path_.Receive(alert);
+  EXPECT_TRUE(goodbye(alert.Answer(kData, 24)));
+  EXPECT_TRUE(goodbye(alert.Answer(kData, 24).Then(kData, 69)));
+
+  const Frame last_request = NewRequest();
+  path_.Receive(last_request);
+  const Frame answer = last_request.Answer(kData, 500);
+  EXPECT_FALSE(goodbye(answer));
+  Frame after_fin = answer.Then(kData, 24);
+  after_fin.ack += 1;
+  EXPECT_TRUE(goodbye(after_fin));
+}
+
 TEST_F(PacketTest, ACutOffHeaderPassesUnseen) {
   const std::string frame = Frame{}.Bytes();
   EXPECT_EQ(path_.Receive(frame.substr(0, frame.size() - 1)).verdict, kPassed);

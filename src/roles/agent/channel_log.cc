@@ -59,8 +59,10 @@ bool ChannelLog::Add(const Event& event, Offset at, const Placer& place) {
     ++*entry.group_requests;
   }
   if (listed) {
+    const bool goodbye = !request && record.inbound && event.extra_turn != 0;
     (request ? record.requests : record.replies)
-        .push_back({.at = at, .name = event.name, .connection = tuple.client_port});
+        .push_back(
+            {.at = at, .name = goodbye ? kNameOfGoodbye : event.name, .connection = tuple.client_port});
   }
   if (has_trial) {
     if (event.marked != 0) entry.marks.emplace_back(record.trials.size(), event.time_ns);

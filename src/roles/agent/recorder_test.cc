@@ -87,6 +87,17 @@ TEST_F(RecorderTest, AConnectionIsRefusedUnlessItsHandshakeEnds) {
   for (const FlowRecord& flow : batch.flows) EXPECT_EQ(flow.refused, flow.start == kStart + 100);
 }
 
+TEST_F(RecorderTest, AServersGoodbyeIsNamedAsOne) {
+  recorder_.Add({.time_ns = Stamp(100),
+                 .tuple = kTuple,
+                 .name = 7,
+                 .kind = kEventReply,
+                 .side = kSideInbound,
+                 .extra_turn = 1},
+                clocks_);
+  EXPECT_EQ(Sealed().channels.at(0).replies.at(0).name, kNameOfGoodbye);
+}
+
 TEST_F(RecorderTest, CallsHaveTheirOwnerAndTheAgentsAreLeftOut) {
   clocks_.record_offset_ns = 20 * kSecond * kNanosPerMicro;
   Call(900);

@@ -14,6 +14,7 @@ enum {
   kAfterHandshakeUs = 1000,
   kLongestHandshakeUs = 500000,  // the SYN's span is still open
   kMaxPingsInRow = 3,
+  kLongestGoodbye = 96,  // a TLS alert with any cipher
 };
 
 // gRPC exchanges HTTP/2 pings around each call, with window updates. They would look like requests.
@@ -126,12 +127,24 @@ RIPPLE_INLINE bool IsExtraTurn(const struct Visit* visit, struct Flow* flow) {
   return prompt;
 }
 
+// For the start of a server's message. One that closes a connection, as a TLS alert does, is short, and
+// follows the answer unasked or else the client's own goodbye. In HTTP/2 real answers follow each other too.
+RIPPLE_INLINE bool MayBeServersGoodbye(const struct Visit* visit, const struct Flow* flow) {
+  if (visit->first || visit->udp) return false;
+  const bool alert = IsInTls(visit->bytes, kTlsAlert);
+  // The client's FIN makes it a turn, but asks for nothing.
+  const bool unasked =
+      visit->payload != kPayloadTurn || Since(visit, flow->requests.last_us) > visit->silence_us;
+  if (unasked) return flow->http2 ? alert : visit->bytes <= kLongestGoodbye;
+  return alert && visit->previous_bytes != visit->bytes && IsInTls(flow->requests.bytes, kTlsAlert);
+}
+
 // For the start of a message, after any trial on it.
 __noinline int ReportMessage(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   struct Event event = {0};
   Describe(visit, visit->from_client ? kEventRequest : kEventReply, &event);
-  event.extra_turn = visit->from_client && IsExtraTurn(visit, flow);
+  event.extra_turn = visit->from_client ? IsExtraTurn(visit, flow) : MayBeServersGoodbye(visit, flow);
   if (!record_messages) {
     event.kind = kEventFirstReply;
     event.detail = (visit->now_ns - flow->start_ns) / 1000;

@@ -77,7 +77,7 @@ struct Event {
   uint8_t marked;
   uint8_t udp : 1;
   uint8_t before_nat : 1;  // its packet had the host's NAT rules still to pass
-  uint8_t extra_turn : 1;  // it only looks like a request: see IsExtraTurn
+  uint8_t extra_turn : 1;  // see IsExtraTurn and MayBeServersGoodbye
   uint8_t doubted : 1;     // its UDP flow may run the other way
   uint32_t turn;  // 1 + its position in its ring. It is written last, and shows that the rest is there
 };
