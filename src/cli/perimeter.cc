@@ -28,9 +28,15 @@ struct Options : QuestionOptions {
 };
 
 void PrintRules(const Options& options, const perimeter::Perimeter& boundary) {
-  std::cout << (options.format == "nftables" ? perimeter::Firewall(boundary).ToNftables(options.name)
-                                             : ToNetworkPolicies(boundary, options.name, options.pod_label));
-  const pb::Perimeter answer = boundary.Answer(/*limit=*/0);
+  pb::Perimeter answer;
+  if (options.format == "nftables") {
+    const perimeter::Firewall firewall(boundary);
+    std::cout << firewall.ToNftables(options.name);
+    answer = boundary.Answer(/*limit=*/0, firewall.leaks());
+  } else {
+    std::cout << ToNetworkPolicies(boundary, options.name, options.pod_label);
+    answer = boundary.Answer(/*limit=*/0, LeaksOfPolicies(boundary));
+  }
   for (const std::string& warning : answer.warnings()) std::cerr << query::Printable(warning) << '\n';
   if (answer.blocked_count() > 0)
     std::cerr << fmt::format("These rules may cut {} that no edge proves; their first lines list them.\n",
@@ -38,7 +44,7 @@ void PrintRules(const Options& options, const perimeter::Perimeter& boundary) {
 }
 
 void PrintAnswer(const Options& options, const perimeter::Perimeter& boundary, bool dry_run) {
-  pb::Perimeter answer = boundary.Answer();
+  pb::Perimeter answer = AnswerByRules(boundary);
   if (!options.against.empty()) {
     *answer.mutable_comparison() =
         CompareRules(boundary, ReadFile(options.against), options.name, options.pod_label);

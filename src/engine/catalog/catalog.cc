@@ -22,14 +22,6 @@ void AddOnce(std::vector<Item>& list, const Item& item) {
   if (std::ranges::find(list, item) == list.end()) list.push_back(item);
 }
 
-// One for each of its protocols.
-std::vector<Destination> DestinationsOf(const ServiceSocket& socket) {
-  std::vector<Destination> list;
-  if (socket.protocol != Listener::UDP) list.push_back({socket.address, socket.port, false});
-  if (socket.protocol != Listener::TCP) list.push_back({socket.address, socket.port, true});
-  return list;
-}
-
 ServiceSocket ReadSocket(const std::string& service, const Listener& listener) {
   if (listener.port() == 0 || listener.port() > std::numeric_limits<uint16_t>::max()) {
     throw Error("service \"{}\": port: {} is not between 1 and 65535", service, listener.port());
@@ -58,6 +50,13 @@ void CheckProgram(const pb::Catalog::Service& service) {
 }
 
 }  // namespace
+
+std::vector<Destination> DestinationsOf(const ServiceSocket& socket) {
+  std::vector<Destination> list;
+  if (socket.protocol != Listener::UDP) list.push_back({socket.address, socket.port, false});
+  if (socket.protocol != Listener::TCP) list.push_back({socket.address, socket.port, true});
+  return list;
+}
 
 Catalog::Catalog(pb::Catalog data)
     : data_(std::move(data)),

@@ -44,6 +44,9 @@ struct ServiceSocket {
   friend auto operator<=>(const ServiceSocket&, const ServiceSocket&) = default;
 };
 
+// One for each of its protocols.
+std::vector<Destination> DestinationsOf(const ServiceSocket& socket);
+
 // An indexed catalog. Immutable, so any thread may read it. IDs are dense, and keep their meaning from
 // one catalog version to the next. A retired host or service has no instances, and no lookup finds it.
 //

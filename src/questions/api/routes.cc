@@ -70,7 +70,7 @@ Reply Perimeter(const Arguments& in, const Graph& graph) {
   const std::string name = text_or("name", perimeter::kDefaultRuleName);
   if (in.Text("format") == "nftables") return {perimeter::Firewall(boundary).ToNftables(name), "text/plain"};
   if (in.Text("format") != "kubernetes")
-    return JsonOrCsv(in, boundary.Answer(in.Number("limit", kDefaultRows)));
+    return JsonOrCsv(in, AnswerByRules(boundary, in.Number("limit", kDefaultRows)));
   return {ToNetworkPolicies(boundary, name, text_or("pod_label", perimeter::kDefaultPodLabel)),
           "application/yaml"};
 }

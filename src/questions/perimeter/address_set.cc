@@ -44,6 +44,12 @@ void AddPrefixes(Number first, Number last, std::vector<AddressRange>& prefixes)
   }
 }
 
+// The first range that ends at `address` or later.
+auto FirstToReach(const std::map<Address, Address>& ends, const Address& address) {
+  const auto next = ends.upper_bound(address);
+  return next != ends.begin() && std::prev(next)->second >= address ? std::prev(next) : next;
+}
+
 }  // namespace
 
 std::optional<AddressRange> AddressRange::Parse(std::string_view text) {
@@ -84,6 +90,37 @@ std::vector<AddressRange> AddressRange::PrefixesWithout(const std::vector<Addres
   return prefixes;
 }
 
+AddressSet AddressSetOf(const std::vector<Address>& addresses) {
+  AddressSet set;
+  for (const Address& address : addresses) {
+    if (!address.IsLoopback()) set.Add(AddressRange::Of(address));
+  }
+  return set;
+}
+
+AddressSet AddressSet::FamilyOf(const Address& address) {
+  return AddressSet(address.IsV4() ? AddressRange{Address::FromV4(0), Address::FromV4(UINT32_MAX)}
+                                   : AddressRange{Address(), AddressOf(absl::Uint128Max())});
+}
+
+AddressSet AddressSet::Without(const AddressSet& other) const {
+  AddressSet rest;
+  for (const AddressRange& range : Ranges()) {
+    for (const AddressRange& part : other.Missing(range)) rest.Add(part);
+  }
+  return rest;
+}
+
+AddressSet AddressSet::Within(const AddressSet& other) const {
+  AddressSet both;
+  for (const AddressRange& range : Ranges()) {
+    const Ends& ends = range.first.IsV4() ? other.v4_ : other.v6_;
+    for (auto held = FirstToReach(ends, range.first); held != ends.end() && held->first <= range.last; ++held)
+      both.Add({std::max(range.first, held->first), std::min(range.last, held->second)});
+  }
+  return both;
+}
+
 void AddressSet::Add(AddressRange range) {
   Ends& ends = range.first.IsV4() ? v4_ : v6_;
   auto next = ends.upper_bound(range.last);
@@ -103,9 +140,7 @@ std::vector<AddressRange> AddressSet::Missing(const AddressRange& range) const {
   const Ends& ends = range.first.IsV4() ? v4_ : v6_;
   std::vector<AddressRange> missing;
   Address start = range.first;
-  auto held = ends.upper_bound(start);
-  if (held != ends.begin() && std::prev(held)->second >= start) --held;
-  for (; held != ends.end() && held->first <= range.last; ++held) {
+  for (auto held = FirstToReach(ends, start); held != ends.end() && held->first <= range.last; ++held) {
     if (held->first > start) missing.push_back({start, AddressOf(NumberOf(held->first) - 1)});
     if (held->second >= range.last) return missing;
     start = AddressOf(NumberOf(held->second) + 1);

@@ -28,6 +28,14 @@ struct AddressRange {
 
 class AddressSet {
  public:
+  AddressSet() = default;
+  explicit AddressSet(const AddressRange& range) { Add(range); }
+  // All of IPv4 or all of IPv6.
+  static AddressSet FamilyOf(const Address& address);
+
+  bool empty() const { return v4_.empty() && v6_.empty(); }
+  AddressSet Without(const AddressSet& other) const;
+  AddressSet Within(const AddressSet& other) const;
   void Add(AddressRange range);
   void Add(const AddressSet& other);
   // The parts of `range` that are not in the set.
@@ -42,5 +50,8 @@ class AddressSet {
   Ends v4_;
   Ends v6_;
 };
+
+// Leaves out loopback.
+AddressSet AddressSetOf(const std::vector<Address>& addresses);
 
 }  // namespace ripplemap::perimeter

@@ -1,49 +1,59 @@
-// A perimeter as rules on addresses. The rule file and the dry run both come from this one form.
+// A perimeter as rules on addresses, and what those rules do.
 #pragma once
 
-#include <set>
 #include <string>
 #include <vector>
 
 #include "questions/perimeter/perimeter.h"
+#include "questions/perimeter/ruleset.h"
 #include "questions/traffic/traffic.h"
 
 namespace ripplemap::perimeter {
 
-struct Family;
-
-// Limits new TCP connections, and new UDP flows to listeners that the catalog says are UDP.
+// Writes the rules and reads them back, so that each verdict comes from their text. Immutable.
 class Firewall {
  public:
   // The perimeter must outlive it. Throws Error if the catalog lacks an address that it needs.
   explicit Firewall(const Perimeter& perimeter);
 
+  const Ruleset& rules() const { return rules_; }
+
   // A script for `nft -f`, the same for every host. It replaces the table "ripplemap_NAME" in one step.
   // Throws Error unless `name` is made of letters, digits and hyphens.
   std::string ToNftables(const std::string& name) const;
+
+  // Must not outlive the firewall.
+  Leaks leaks() const;
 
   // What the rules would have done to recorded traffic.
   pb::Perimeter::DryRun DryRun(const traffic::Traffic& traffic) const;
 
  private:
-  enum class Verdict { kUntouched, kAllowed, kBlocked };
+  // Either host may be kNoHost.
+  struct Call {
+    HostId client = kNoHost;
+    HostId server = kNoHost;
+    Destination to;
+    bool routed = false;
+  };
 
-  void Guard(ServiceId id, HostId host);
-  void AddEgress();
-  std::string Sets(const Family& family) const;
-  ServiceId ServiceAt(const traffic::Channel& channel, const traffic::Traffic& traffic) const;
-  Verdict Judge(const traffic::Channel& channel, ServiceId service) const;
+  // Those of `sources` that get through the rules of both hosts.
+  AddressSet Passed(const Call& call, AddressSet sources) const;
+  std::vector<Call> CallsTo(const Doubt& doubt) const;
+  bool LetsThrough(const Doubt& doubt) const;
+  std::vector<HostId> HostsAt(const Address& address, const traffic::Traffic& traffic) const;
+  // The ways that a recorded channel may have gone.
+  std::vector<Call> CallsOf(const traffic::Channel& channel, const traffic::Traffic& traffic) const;
+  void Describe(const traffic::Channel& channel, const Call& call, pb::Perimeter::DryRun::Blocked& out) const;
 
   const Perimeter& perimeter_;
   const Catalog& catalog_;
-  AddressSet trusted_;  // hosts that run a service inside
-  std::map<Destination, ServiceId> guarded_;
-  std::set<ServiceId> guarded_udp_;
-  std::set<ServiceId> in_containers_;
-  std::map<ServiceId, AddressSet> allowed_;
-  AddressSet sealed_;                // hosts that run only services inside, if egress is limited
-  std::set<Destination> forbidden_;  // to those hosts
+  Ruleset rules_;
+  std::vector<Marks> marks_;  // by host
 };
+
+// The perimeter's answer, with the verdicts of its nftables rules if the map has the catalog for them.
+pb::Perimeter AnswerByRules(const Perimeter& perimeter, size_t limit = query::kNoLimit);
 
 inline constexpr char kDefaultRuleName[] = "perimeter";
 

@@ -2,76 +2,102 @@
 
 #include <algorithm>
 
+#include "plumbing/base/error.h"
+#include "questions/perimeter/compare_nftables.h"
 #include "questions/perimeter/firewall.h"
 #include "questions/perimeter/network_policy.h"
-#include "questions/perimeter/rule_reader.h"
+#include "questions/perimeter/nftables_reader.h"
+#include "questions/perimeter/policy_reader.h"
 
 namespace ripplemap::perimeter {
 namespace {
 
-// Lists what `wider` lets through and `narrower` doesn't.
-class Lister {
- public:
-  Lister(const Catalog& catalog, const char* change, pb::Perimeter::Comparison& out)
-      : catalog_(catalog), change_(change), out_(out) {}
+using Policies = std::vector<Policy>;
 
-  void Compare(const Rules& wider, const Rules& narrower) {
-    for (const auto& [subject, rule] : wider) {
-      const auto other = narrower.find(subject);
-      Compare(subject, rule, other == narrower.end() ? Rule() : other->second);
-    }
-    for (const auto& [subject, rule] : narrower) {
-      if (!wider.contains(subject)) Add(subject, "everyone else");
-    }
+// What the policies allow all the pods of `subject`. Nothing if none selects them, which leaves them open.
+std::optional<std::vector<Grant>> GrantsFor(const Policies& policies, const Policy& subject) {
+  std::optional<std::vector<Grant>> grants;
+  for (const Policy& policy : policies) {
+    if (policy.egress != subject.egress || !policy.target.Include(subject.target)) continue;
+    if (!grants) grants.emplace();
+    std::ranges::copy(policy.grants, std::back_inserter(*grants));
   }
+  return grants;
+}
 
- private:
-  void Compare(const Subject& subject, const Rule& wider, const Rule& narrower) {
-    for (const AddressRange& whole : wider.addresses.Ranges()) {
-      for (const AddressRange& range : narrower.addresses.Missing(whole)) {
-        const HostId host = range.first == range.last ? catalog_.FindHost(range.first) : kNoHost;
-        Add(subject, range.ToString() + (host == kNoHost ? "" : " (" + catalog_.host(host).name() + ")"));
+// Lists what `grant` allows and `others` don't. A peer that they allow on another port is named with this one.
+void ListGains(const Grant& grant, const std::vector<Grant>& others, const Changes::Subject& subject,
+               Changes& changes) {
+  const std::string where = ", on " + grant.ports.ToString();
+  AddressSet gained = grant.addresses;
+  AddressSet strangers = grant.addresses;
+  for (const Grant& other : others) {
+    strangers = strangers.Without(other.addresses);
+    if (other.ports.Include(grant.ports)) gained = gained.Without(other.addresses);
+  }
+  changes.Add(subject, strangers);
+  changes.Add(subject, gained.Without(strangers), where);
+  for (const Pods& pods : grant.pods) {
+    const auto admits = [&](const Grant& other) {
+      return std::ranges::any_of(other.pods, [&](const Pods& peer) { return peer.Include(pods); });
+    };
+    if (std::ranges::any_of(others, [&](const Grant& other) { return other.ports.Include(grant.ports) && admits(other); }))
+      continue;
+    changes.Add(subject, pods.ToString() + (std::ranges::any_of(others, admits) ? where : ""));
+  }
+}
+
+void ListGains(const Policies& wider, const Policies& narrower, bool dropped, Changes& changes) {
+  for (const Policies* policies : {&wider, &narrower}) {
+    for (const Policy& policy : *policies) {
+      const Changes::Subject subject = {dropped, policy.egress, policy.service};
+      const auto grants = GrantsFor(wider, policy);
+      if (!grants) {
+        changes.Add(subject, kEveryoneElse);
+        continue;
       }
-    }
-    for (const std::string& opening : wider.openings) {
-      if (!narrower.openings.contains(opening)) Add(subject, opening);
-    }
-    for (const std::string& socket : narrower.guarded) {
-      if (!wider.guarded.contains(socket)) Add(subject, "everyone else, at " + socket);
+      const std::vector<Grant> others = GrantsFor(narrower, policy).value_or(std::vector<Grant>());
+      for (const Grant& grant : *grants) ListGains(grant, others, subject, changes);
     }
   }
+}
 
-  void Add(const Subject& subject, const std::string& peer) {
-    pb::Perimeter::Comparison::Change& change = *out_.add_changes();
-    change.set_change(change_);
-    change.set_service(subject.service);
-    change.set_direction(subject.egress ? "out" : "in");
-    change.set_peer(peer);
+template <typename Read>
+auto ReadInForce(Read read) {
+  try {
+    return read();
+  } catch (const Error& error) {
+    throw Error("the rules in force: {}", error.what());
   }
+}
 
-  const Catalog& catalog_;
-  const char* change_;
-  pb::Perimeter::Comparison& out_;
-};
+// A name in a comment may hold either word, so only the start of a line counts.
+bool IsNftables(const std::string& text) {
+  return text.starts_with("table ") || text.find("\ntable ") != std::string::npos ||
+         text.find("apiVersion") == std::string::npos;
+}
 
 }  // namespace
 
 pb::Perimeter::Comparison CompareRules(const Perimeter& perimeter, const std::string& in_force,
                                        const std::string& name, const std::string& pod_label) {
+  CheckRuleName(name);
   const Catalog& catalog = perimeter.graph().catalog();
-  const bool policies = in_force.find("apiVersion") != std::string::npos;
-  const auto read = [&](const std::string& text) {
-    return policies ? ReadPolicies(text, name) : ReadNftables(text, name, catalog);
-  };
-  const Rules before = read(in_force);
-  const Rules after =
-      read(policies ? ToNetworkPolicies(perimeter, name, pod_label) : Firewall(perimeter).ToNftables(name));
-  pb::Perimeter::Comparison comparison;
-  Lister(catalog, "added", comparison).Compare(after, before);
-  comparison.set_added(comparison.changes_size());
-  Lister(catalog, "dropped", comparison).Compare(before, after);
-  comparison.set_dropped(comparison.changes_size() - comparison.added());
-  return comparison;
+  Changes changes(catalog);
+  if (IsNftables(in_force)) {
+    const Ruleset before = ReadInForce([&] { return ReadNftables(in_force, name); });
+    CompareNftables(catalog, before, Firewall(perimeter).rules(), changes);
+    return changes.Finish();
+  }
+  const Policies before = ReadInForce([&] { return ReadPolicies(in_force, name); });
+  if (before.empty()) {
+    throw Error("the rules in force have no policy of the perimeter {:?}; if they have another name, pass --name",
+                name);
+  }
+  const Policies after = ReadPolicies(ToNetworkPolicies(perimeter, name, pod_label), name, before);
+  ListGains(after, before, /*dropped=*/false, changes);
+  ListGains(before, after, /*dropped=*/true, changes);
+  return changes.Finish();
 }
 
 }  // namespace ripplemap::perimeter

@@ -130,7 +130,7 @@ class PolicyWriter {
     Json peers = Json::array();
     for (const auto& [space, names] : pods) {
       const Json in =
-          space.empty() ? Json::object() : Json{{"matchLabels", {{"kubernetes.io/metadata.name", space}}}};
+          space.empty() ? Json::object() : Json{{"matchLabels", {{kNamespaceNameLabel, space}}}};
       peers.push_back({{"namespaceSelector", in}, {"podSelector", Selector(names)}});
     }
     return peers;
@@ -189,13 +189,31 @@ std::vector<std::string> Limits(const Perimeter& perimeter) {
 
 }  // namespace
 
+Leaks LeaksOfPolicies(const Perimeter& perimeter) {
+  return [&perimeter](const Doubt& doubt) {
+    const Passage& passage = doubt.passage;
+    if (!passage.complete()) return false;
+    if (doubt.inward) {
+      const Clients& clients = perimeter.members().at(passage.to).clients;
+      return clients.services.contains(passage.from) || clients.candidates.contains(passage.from) ||
+             clients.hosts.contains(passage.host) ||
+             (passage.addresses && clients.outsiders.Covers(*passage.addresses));
+    }
+    // No policy limits a program that is no service's.
+    const auto member = perimeter.members().find(passage.from);
+    if (member == perimeter.members().end()) return true;
+    const Servers& servers = member->second.servers;
+    return passage.server ? servers.others.contains(*passage.server) : servers.services.contains(passage.to);
+  };
+}
+
 std::string ToNetworkPolicies(const Perimeter& perimeter, const std::string& name,
                               const std::string& pod_label) {
   CheckRuleName(name);
   perimeter.RequireCatalog();
   const PolicyWriter writer(perimeter, pod_label);
   writer.RequireWholePods();
-  std::string text = perimeter.Preamble(Limits(perimeter));
+  std::string text = perimeter.Preamble(Limits(perimeter), LeaksOfPolicies(perimeter));
   for (const auto& member : perimeter.members()) {
     if (perimeter.graph().catalog().PortsOf(member.first).empty() && !perimeter.request().egress) continue;
     YAML::Emitter out;

@@ -4,6 +4,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
+
 #include "plumbing/base/error.h"
 #include "questions/query/export.h"
 #include "questions/query/names.h"
@@ -13,9 +15,13 @@ namespace {
 
 constexpr char kArrow[] = " -> ";
 
+// Its type, and its name.
+std::pair<std::string, std::string> SplitClient(const std::string& text) {
+  return absl::StrSplit(text, absl::MaxSplits(' ', 1));
+}
+
 void ReadClient(const query::Graph& graph, const std::string& text, Passage& passage) {
-  const std::pair<std::string, std::string> words = absl::StrSplit(text, absl::MaxSplits(' ', 1));
-  const auto& [type, name] = words;
+  const auto [type, name] = SplitClient(text);
   if (type == "service") {
     passage.from = graph.Require(name);
   } else if (type == "host") {
@@ -40,12 +46,23 @@ std::optional<Destination> ParseServer(const std::string& text) {
   return Destination{*address, static_cast<uint16_t>(port), udp};
 }
 
-Passage ReadPassage(const query::Graph& graph, const std::string& line) {
+bool IsRetired(const query::Graph& graph, const std::string& client, const std::string& server) {
+  const auto [type, name] = SplitClient(client);
+  const auto& hosts = graph.map().catalog().hosts();
+  const bool host_retired = type == "host" && graph.catalog().FindHost(name) == kNoHost &&
+                            std::ranges::count(hosts, name, &pb::Catalog::Host::name) > 0;
+  return host_retired || (type == "service" && graph.IsRetired(name)) || graph.IsRetired(server);
+}
+
+// Nothing if it names something retired.
+std::optional<Passage> ReadPassage(const query::Graph& graph, const std::string& line) {
   const std::pair<std::string, std::string> ends = absl::StrSplit(line, absl::MaxSplits(kArrow, 1));
   if (ends.second.empty()) throw Error("it must look like \"service orders -> ledger\"");
+  if (IsRetired(graph, ends.first, ends.second)) return std::nullopt;
   Passage passage = {.server = ParseServer(ends.second)};
   ReadClient(graph, ends.first, passage);
-  if (!passage.server) passage.to = graph.Require(ends.second);
+  passage.to = passage.server ? graph.catalog().FindServer(passage.host, *passage.server).service
+                              : graph.Require(ends.second);
   return passage;
 }
 
@@ -62,17 +79,22 @@ std::string ToLine(const query::Graph& graph, const Passage& passage) {
   return query::Printable(line);
 }
 
-std::vector<Passage> ReadPassages(const query::Graph& graph, const std::vector<std::string>& lines) {
-  std::vector<Passage> passages;
+ReviewedList ReadReviewedList(const query::Graph& graph, const std::vector<std::string>& lines) {
+  ReviewedList list;
   for (size_t i = 0; i < lines.size(); ++i) {
     const std::string line(absl::StripAsciiWhitespace(lines[i]));
+    if (line.empty() || line.starts_with('#')) continue;
     try {
-      if (!line.empty() && !line.starts_with('#')) passages.push_back(ReadPassage(graph, line));
+      if (const std::optional<Passage> passage = ReadPassage(graph, line)) {
+        list.passages.push_back(*passage);
+      } else {
+        list.warnings.push_back(fmt::format("RETIRED: line {} of the reviewed list names what has left the catalog, so it opens nothing: {}", i + 1, line));
+      }
     } catch (const Error& error) {
       throw Error("the reviewed list, line {}: {}", i + 1, error.what());
     }
   }
-  return passages;
+  return list;
 }
 
 }  // namespace ripplemap::perimeter

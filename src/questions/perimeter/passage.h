@@ -18,7 +18,7 @@ struct Passage {
   ServiceId from = kNoService;
   HostId host = kNoHost;
   std::optional<AddressRange> addresses;
-  // The server is the first of these two.
+  // The server is the first of these two. A reviewed line for a service's socket has both.
   ServiceId to = kNoService;
   std::optional<Destination> server;
 
@@ -30,7 +30,12 @@ struct Passage {
 // The passage must be complete.
 std::string ToLine(const query::Graph& graph, const Passage& passage);
 
+struct ReviewedList {
+  std::vector<Passage> passages;
+  std::vector<std::string> warnings;  // of lines that name something retired
+};
+
 // Skips empty lines and those that start with #. Throws Error, naming the line.
-std::vector<Passage> ReadPassages(const query::Graph& graph, const std::vector<std::string>& lines);
+ReviewedList ReadReviewedList(const query::Graph& graph, const std::vector<std::string>& lines);
 
 }  // namespace ripplemap::perimeter

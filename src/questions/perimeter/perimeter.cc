@@ -16,8 +16,6 @@ using query::Graph;
 
 // From this format on, a map lists the clients that only their server's host recorded.
 constexpr uint32_t kServersListClientsFormat = 2;
-constexpr std::string_view kPrefix = "prefix";
-constexpr std::string_view kUnheard = "unheard";
 
 query::ServiceSet Select(const Graph& graph, const Request& request) {
   if (request.empty()) throw Error("name the services inside, or a label");
@@ -26,7 +24,7 @@ query::ServiceSet Select(const Graph& graph, const Request& request) {
   const auto leaders = request.around.empty() ? std::vector<ServiceId>() : query::FindCommunities(graph);
   for (const std::string& name : request.around) {
     const ServiceId leader = leaders[graph.Require(name)];
-    for (const ServiceId id : graph.services()) inside[id] = inside[id] || leaders[id] == leader;
+    for (const ServiceId id : graph.services()) inside[id] = inside[id] || (leaders[id] == leader && !graph.IsRetired(id));
   }
   for (const std::string& label : request.labels) {
     bool found = false;
@@ -40,9 +38,10 @@ query::ServiceSet Select(const Graph& graph, const Request& request) {
   return inside;
 }
 
-Passage PassageOf(const query::Channel& channel) {
+// What a retired service's program still calls is its host's traffic.
+Passage PassageOf(const Graph& graph, const query::Channel& channel) {
   const pb::Unexplained& traffic = *channel.traffic;
-  Passage passage = {.from = channel.from, .host = channel.host, .to = channel.to};
+  Passage passage = {.from = graph.IsRetired(channel.from) ? kNoService : channel.from, .host = channel.host, .to = channel.to};
   // Maps of format 1 give "::" for all the clients beyond their limit, and all maps for such servers.
   if (traffic.client_address() != "::") passage.addresses = AddressRange::Parse(traffic.client_address());
   const std::optional<Address> server = channel.to == kNoService && traffic.server_address() != "::"
@@ -61,18 +60,11 @@ std::string_view CauseOf(const pb::Unexplained& traffic, const Passage& passage)
 }
 
 void Allow(const Passage& passage, Servers& servers) {
-  if (passage.to != kNoService) {
-    servers.services.insert(passage.to);
-  } else {
-    servers.others.insert(*passage.server);
-  }
+  if (passage.to != kNoService) servers.services.insert(passage.to);
+  if (passage.server) servers.others.insert(*passage.server);
 }
 
 }  // namespace
-
-std::vector<Address> AddressesOf(const Catalog& catalog, HostId host) {
-  return catalog.ClientAddresses(host, kNoHost);
-}
 
 Perimeter::Perimeter(const Graph& graph, Request request)
     : graph_(graph),
@@ -83,18 +75,16 @@ Perimeter::Perimeter(const Graph& graph, Request request)
   for (const ServiceId id : graph.services()) {
     if (inside_[id]) AddMember(id);
   }
-  for (const Passage& passage : ReadPassages(graph, request_.reviewed)) {
-    reviewed_lines_.insert(ToLine(graph, passage));
-    if (passage.addresses) reviewed_addresses_[passage.to].Add(*passage.addresses);
-    Open(passage);
-  }
+  const ReviewedList list = ReadReviewedList(graph, request_.reviewed);
+  for (const Passage& passage : list.passages) AddReviewed(passage);
+  for (const std::string& warning : list.warnings) summary_.add_warnings(warning);
   for (const query::Channel& channel : graph.unexplained()) AddUnexplained(channel);
   for (const pb::Unresolved& ripple : graph.map().unresolved()) AddUnresolved(ripple);
   AddUnheard();
   AddNeighbours();
   // So that a list that is cut short loses first what the rules don't touch.
   std::ranges::stable_sort(unproven_, {},
-                           [](const Doubt& doubt) { return std::pair(!doubt.blocked, !doubt.inward); });
+                           [](const Doubt& doubt) { return std::pair(!doubt.cut, !doubt.inward); });
 
   query::Relevance relevance = query::Touching(graph, inside_);
   relevance.untested = query::Relevance().untested;
@@ -105,19 +95,58 @@ Perimeter::Perimeter(const Graph& graph, Request request)
   AddWarnings();
 }
 
+bool Perimeter::IsSealed(HostId id) const {
+  return request_.egress && HostsAMember(id) &&
+         std::ranges::all_of(graph_.catalog().ServicesOn(id), [this](ServiceId on) { return IsInside(on); });
+}
+
+AddressSet Perimeter::SourcesOf(HostId id) const {
+  return AddressSetOf(graph_.catalog().ClientAddresses(id, kNoHost));
+}
+
+AddressSet Perimeter::SourcesOf(const Passage& passage) const {
+  if (passage.host != kNoHost) return SourcesOf(passage.host);
+  if (passage.from == kNoService) return passage.addresses ? AddressSet(*passage.addresses) : AddressSet();
+  AddressSet sources;
+  for (const HostId host : graph_.HostsOf(passage.from)) sources.Add(SourcesOf(host));
+  return sources;
+}
+
+bool Perimeter::IsGone(const Call& call) {
+  if (!graph_.IsRetired(call.other)) return false;
+  summary_.add_warnings(fmt::format("RETIRED: {} has left the catalog, so the edge {} -> {} opens nothing.",
+                                    graph_.name(call.other), call.edge->from(), call.edge->to()));
+  return true;
+}
+
+void Perimeter::AddReviewed(const Passage& passage) {
+  reviewed_lines_.insert(ToLine(graph_, passage));
+  if (passage.addresses) reviewed_addresses_[passage.to].Add(*passage.addresses);
+  const AddressSet sources = SourcesOf(passage);
+  if (passage.to == kNoService) unlisted_sockets_[*passage.server].Add(sources);
+  Open(passage);
+  if (passage.from != kNoService || !request_.egress) return;
+  // A line for a host or its address is one for each member there.
+  for (auto& [id, member] : members_) {
+    if (SourcesOf(Passage{.from = id}).Within(sources).empty()) continue;
+    Allow(passage, member.servers);
+    Allow(passage, servers_);
+  }
+}
+
 void Perimeter::AddMember(ServiceId id) {
   summary_.add_services(graph_.name(id));
   for (const HostId host : graph_.HostsOf(id)) hosts_a_member_[host] = true;
   Member& member = members_[id];
   for (const Call& call : graph_.Callers(id)) {
-    if (call.edge == nullptr) continue;
+    if (call.edge == nullptr || IsGone(call)) continue;
     member.clients.services.insert(call.other);
     if (inside_[call.other]) continue;
     crossing_.emplace_back("in", call.edge);
     summary_.set_edges_in(summary_.edges_in() + 1);
   }
   for (const Call& call : graph_.Callees(id)) {
-    if (call.edge == nullptr) continue;
+    if (call.edge == nullptr || IsGone(call)) continue;
     member.servers.services.insert(call.other);
     servers_.services.insert(call.other);
     if (inside_[call.other]) {
@@ -150,40 +179,43 @@ void Perimeter::Open(const Passage& passage, std::span<const ServiceId> candidat
     Allow(passage, servers_);
 }
 
-bool Perimeter::IsReviewed(const Passage& passage) const {
-  if (reviewed_lines_.empty()) return false;
-  if (reviewed_lines_.contains(ToLine(graph_, passage))) return true;
-  if (passage.host != kNoHost) {
-    return reviewed_lines_.contains(
-        ToLine(graph_, {.host = passage.host, .to = passage.to, .server = passage.server}));
-  }
+std::optional<Passage> Perimeter::ReviewedPart(const Passage& passage) const {
+  if (reviewed_lines_.empty()) return std::nullopt;
+  if (reviewed_lines_.contains(ToLine(graph_, passage))) return passage;
+  const Passage of_host = {.host = passage.host, .to = passage.to, .server = passage.server};
+  if (passage.host != kNoHost && reviewed_lines_.contains(ToLine(graph_, of_host))) return of_host;
   const auto addresses = reviewed_addresses_.find(passage.to);
-  return passage.addresses && addresses != reviewed_addresses_.end() &&
-         addresses->second.Covers(*passage.addresses);
+  if (passage.to == kNoService || addresses == reviewed_addresses_.end()) return std::nullopt;
+  const Passage& part = passage.host != kNoHost ? of_host : passage;
+  const AddressSet sources = SourcesOf(part);
+  return !sources.empty() && sources.Without(addresses->second).empty() ? std::optional(part) : std::nullopt;
 }
 
 void Perimeter::Settle(Doubt doubt, std::span<const ServiceId> candidates) {
   const bool complete = doubt.passage.complete();
-  doubt.reviewed = complete && IsReviewed(doubt.passage);
-  doubt.blocked = (doubt.inward || request_.egress) && (!complete || (request_.strict && !doubt.reviewed));
-  if (complete && !doubt.blocked) Open(doubt.passage, candidates);
+  const std::optional<Passage> reviewed = complete ? ReviewedPart(doubt.passage) : std::nullopt;
+  doubt.reviewed = reviewed.has_value();
+  doubt.cut = (doubt.inward || request_.egress) && (!complete || (request_.strict && !reviewed));
+  if (complete && !doubt.cut) Open(request_.strict && reviewed ? *reviewed : doubt.passage, candidates);
   unproven_.push_back(std::move(doubt));
 }
 
 void Perimeter::AddUnexplained(const query::Channel& channel) {
-  const bool outward = channel.from != kNoService ? inside_[channel.from] : HostsAMember(channel.host);
+  if (graph_.IsRetired(channel.to)) return;
+  const bool named = channel.from != kNoService && !graph_.IsRetired(channel.from);
+  const bool outward = named ? inside_[channel.from] : HostsAMember(channel.host);
   if (channel.to != kNoService && !inside_[channel.to] && !outward) return;
-  const Passage passage = PassageOf(channel);
+  const Passage passage = PassageOf(graph_, channel);
   const bool inward = passage.to != kNoService && inside_[passage.to];
   if (!inward && !outward) return;
-  if (inward && outward && channel.from != kNoService) return Open(passage);
+  if (inward && outward && named) return Open(passage);
 
   const pb::Unexplained& traffic = *channel.traffic;
   const std::string_view cause = CauseOf(traffic, passage);
   // A prefix stands for clients outside the catalog, so it must not let in the catalog's hosts.
   if (cause == kPrefix && host_addresses_.empty()) {
     for (HostId host = 0; host < graph_.catalog().host_count(); ++host)
-      std::ranges::copy(AddressesOf(graph_.catalog(), host), std::back_inserter(host_addresses_));
+      std::ranges::copy(graph_.catalog().ClientAddresses(host, kNoHost), std::back_inserter(host_addresses_));
     std::ranges::sort(host_addresses_);
   }
   Settle({.passage = passage,
@@ -192,12 +224,13 @@ void Perimeter::AddUnexplained(const query::Channel& channel) {
           .cause = cause,
           .traffic = &traffic,
           .inward = inward},
-         channel.IsFromNoService() ? std::span<const ServiceId>() : channel.clients);
+         channel.IsFromNoService() || graph_.IsRetired(channel.from) ? std::span<const ServiceId>() : channel.clients);
 }
 
 void Perimeter::AddUnresolved(const pb::Unresolved& ripple) {
   const Passage passage = {.from = graph_.Find(ripple.from()), .to = graph_.Find(ripple.to())};
   if (!passage.complete() || inside_[passage.from] == inside_[passage.to]) return;
+  if (graph_.IsRetired(passage.from) || graph_.IsRetired(passage.to)) return;
   Settle({.passage = passage,
           .client = ripple.from(),
           .server = ripple.to(),
@@ -207,23 +240,27 @@ void Perimeter::AddUnresolved(const pb::Unresolved& ripple) {
 
 // Where neither end sent records, a real client can't be told from one that was always kept out.
 void Perimeter::AddUnheard() {
-  const auto warn = [this](std::string client, std::string server, bool inward) {
-    unproven_.push_back({.client = std::move(client),
+  const auto warn = [this](std::string client, std::string server, bool inward, HostId host) {
+    unproven_.push_back({.passage = {.host = host},
+                         .client = std::move(client),
                          .server = std::move(server),
                          .cause = kUnheard,
                          .inward = inward,
-                         .blocked = true});
+                         .cut = true});
   };
   bool clients_unknown = graph_.map().format() < kServersListClientsFormat;
   for (const std::string& name : graph_.map().unheard_hosts()) {
-    if (!HostsAMember(graph_.catalog().FindHost(name))) continue;
+    const HostId host = graph_.catalog().FindHost(name);
+    if (!HostsAMember(host)) continue;
     clients_unknown = true;
-    warn("any client outside the catalog", name, /*inward=*/true);
-    if (request_.egress) warn(name, "any other server", /*inward=*/false);
+    warn("any client outside the catalog", name, /*inward=*/true, kNoHost);
+    if (request_.egress) warn(name, "any other server", /*inward=*/false, host);
   }
   if (!clients_unknown) return;
-  for (const std::string& name : graph_.map().unheard_hosts())
-    warn(name, "any service inside", /*inward=*/true);
+  for (const std::string& name : graph_.map().unheard_hosts()) {
+    const HostId host = graph_.catalog().FindHost(name);
+    if (!HostsAMember(host)) warn(name, "any service inside", /*inward=*/true, host);
+  }
 }
 
 void Perimeter::AddNeighbours() {
@@ -241,17 +278,20 @@ void Perimeter::AddNeighbours() {
 void Perimeter::AddWarnings() {
   std::set<std::string> unlisted;
   for (const auto& [id, member] : members_) {
-    for (const query::Channel* channel : graph_.MaybeInto(id))
+    for (const query::Channel* channel : graph_.MaybeInto(id)) {
+      const Passage passage = PassageOf(graph_, *channel);
+      unlisted_sockets_[*passage.server].Add(SourcesOf(passage));
       unlisted.insert(query::ServerOf(*channel->traffic));
+    }
   }
   for (const std::string& server : unlisted) {
     summary_.add_warnings(fmt::format(
-        "NOT GUARDED: {} is called, but the catalog lacks that address. If it leads inside, as a floating "
-        "address does, add it to the service as a shared listener.",
+        "NOT GUARDED: {} is called, but the catalog lacks that address, so its callers are not cut. If it "
+        "leads inside, as a floating address does, add it to the service as a shared listener.",
         server));
   }
   const auto prefixes = std::ranges::count_if(unproven_, [](const Doubt& doubt) {
-    return doubt.cause == kPrefix && !doubt.blocked && !doubt.reviewed;
+    return doubt.cause == kPrefix && !doubt.cut && !doubt.reviewed;
   });
   if (prefixes > 0) {
     summary_.add_warnings(fmt::format(
@@ -261,22 +301,47 @@ void Perimeter::AddWarnings() {
   }
 }
 
-pb::Perimeter Perimeter::Answer(size_t limit) const {
+std::vector<Perimeter::Verdict> Perimeter::Judge(const Leaks& leaks) const {
+  std::vector<Verdict> verdicts;
+  for (const Doubt& doubt : unproven_) {
+    verdicts.push_back(!doubt.cut ? Verdict::kAllowed : leaks && leaks(doubt) ? Verdict::kUnguarded : Verdict::kBlocked);
+  }
+  return verdicts;
+}
+
+std::vector<std::string> Perimeter::Warnings(const std::vector<Verdict>& verdicts) const {
+  std::vector<std::string> warnings(summary_.warnings().begin(), summary_.warnings().end());
+  if (const auto count = std::ranges::count(verdicts, Verdict::kUnguarded); count > 0) {
+    warnings.push_back(fmt::format(
+        "NOT GUARDED: the rules let through {} that should be cut. They can't tell a client from an admitted "
+        "one beside it, and egress limits don't cover every call.",
+        query::Count(count, "channel")));
+  }
+  return warnings;
+}
+
+pb::Perimeter Perimeter::Answer(size_t limit, const Leaks& leaks) const {
+  const std::vector<Verdict> verdicts = Judge(leaks);
   pb::Perimeter answer = summary_;
+  answer.clear_warnings();
+  for (const std::string& warning : Warnings(verdicts)) answer.add_warnings(warning);
   for (size_t i = 0; i < std::min(limit, crossing_.size()); ++i) {
     pb::Perimeter::Crossing* crossing = answer.add_crossing();
     crossing->set_direction(crossing_[i].first);
     *crossing->mutable_edge() = *crossing_[i].second;
   }
   answer.set_unproven_count(unproven_.size());
-  answer.set_blocked_count(std::ranges::count(unproven_, true, &Doubt::blocked));
-  for (const Doubt& doubt : std::span(unproven_).first(std::min(limit, unproven_.size()))) {
+  answer.set_blocked_count(std::ranges::count(verdicts, Verdict::kBlocked));
+  answer.set_unguarded_count(std::ranges::count(verdicts, Verdict::kUnguarded));
+  for (size_t i = 0; i < std::min(limit, unproven_.size()); ++i) {
+    const Doubt& doubt = unproven_[i];
     pb::Perimeter::Doubt& out = *answer.add_unproven();
     out.set_direction(doubt.inward ? "in" : "out");
     out.set_client(doubt.traffic == nullptr ? doubt.client : query::ClientOf(*doubt.traffic));
     out.set_server(doubt.server);
     out.set_cause(std::string(doubt.cause));
-    out.set_blocked(doubt.blocked);
+    out.set_blocked(verdicts[i] == Verdict::kBlocked);
+    out.set_unguarded(verdicts[i] == Verdict::kUnguarded);
     out.set_reviewed(doubt.reviewed);
     if (doubt.traffic == nullptr) continue;
     out.set_caller(doubt.traffic->from().empty() ? doubt.traffic->owner() : doubt.traffic->from());
@@ -286,34 +351,42 @@ pb::Perimeter Perimeter::Answer(size_t limit) const {
   return answer;
 }
 
-void Perimeter::RequireCatalog() const {
-  const auto require = [this](ServiceId id) {
-    if (id < graph_.catalog().service_count()) return;
-    throw Error(
-        "rules need the address and port of \"{}\", which the map's catalog lacks; pass --catalog FILE",
-        graph_.name(id));
-  };
+ServiceId Perimeter::Uncatalogued() const {
+  ServiceId highest = 0;
+  const auto note = [&](const std::set<ServiceId>& ids) { highest = std::max(highest, ids.empty() ? 0 : *ids.rbegin()); };
   for (const auto& [id, member] : members_) {
-    require(id);
-    std::ranges::for_each(member.clients.services, require);
+    highest = std::max(highest, id);
+    note(member.clients.services);
   }
-  if (request_.egress) std::ranges::for_each(servers_.services, require);
+  if (request_.egress) note(servers_.services);
+  return highest < graph_.catalog().service_count() ? kNoService : highest;
 }
 
-std::string Perimeter::Preamble(const std::vector<std::string>& limits) const {
+void Perimeter::RequireCatalog() const {
+  const ServiceId id = Uncatalogued();
+  if (id == kNoService) return;
+  if (graph_.IsRetired(id)) throw Error("\"{}\" is retired, so it has no address to guard", graph_.name(id));
+  throw Error("rules need the address and port of \"{}\", which the map's catalog lacks; pass --catalog FILE",
+              graph_.name(id));
+}
+
+std::string Perimeter::Preamble(const std::vector<std::string>& limits, const Leaks& leaks) const {
+  const std::vector<Verdict> verdicts = Judge(leaks);
   std::string text;
   const auto add = [&](const std::string& line) { text += fmt::format("# {}\n", query::Printable(line)); };
   add(fmt::format("A perimeter around {}, from map version {}.", query::Count(members_.size(), "service"),
                   summary_.version()));
-  std::ranges::for_each(summary_.warnings(), add);
+  std::ranges::for_each(Warnings(verdicts), add);
   std::ranges::for_each(limits, add);
   std::ranges::for_each(summary_.unknowns().notes(), add);
-  for (const Doubt& doubt : unproven_) {
+  for (size_t i = 0; i < unproven_.size(); ++i) {
+    const Doubt& doubt = unproven_[i];
     if (!doubt.inward && !request_.egress) continue;
     add(fmt::format("{} without proof ({}): {} -> {}",
-                    doubt.blocked    ? "BLOCKED"
-                    : doubt.reviewed ? "Reviewed"
-                                     : "Allowed",
+                    verdicts[i] == Verdict::kBlocked     ? "BLOCKED"
+                    : verdicts[i] == Verdict::kUnguarded ? "NOT GUARDED"
+                    : doubt.reviewed                     ? "Reviewed"
+                                                         : "Allowed",
                     doubt.cause, doubt.client, doubt.server));
   }
   return text;

@@ -1,6 +1,7 @@
 // A boundary around a set of services: what crosses it, and what its rules must let through.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -43,6 +44,24 @@ struct Member {
   Servers servers;
 };
 
+inline constexpr std::string_view kPrefix = "prefix";
+inline constexpr std::string_view kUnheard = "unheard";
+
+// Traffic that crosses without proof, or that may cross unseen.
+struct Doubt {
+  Passage passage;
+  std::string client;
+  std::string server;
+  std::string_view cause;
+  const pb::Unexplained* traffic = nullptr;
+  bool inward = false;
+  bool cut = false;  // the perimeter doesn't admit it
+  bool reviewed = false;
+};
+
+// Whether rules of some format let through traffic that should be cut. If it is empty, they never do.
+using Leaks = std::function<bool(const Doubt&)>;
+
 // Immutable. The graph must outlive it. It admits only clients that completed a call, or were reviewed.
 class Perimeter {
  public:
@@ -52,38 +71,43 @@ class Perimeter {
   const query::Graph& graph() const { return graph_; }
   const Request& request() const { return request_; }
   // With at most `limit` crossing edges and as many unproven channels.
-  pb::Perimeter Answer(size_t limit = query::kNoLimit) const;
+  pb::Perimeter Answer(size_t limit = query::kNoLimit, const Leaks& leaks = {}) const;
+  bool CutsAny() const { return !unproven_.empty() && unproven_.front().cut; }
   bool IsInside(ServiceId id) const { return inside_[id]; }
   bool HostsAMember(HostId id) const { return id != kNoHost && hosts_a_member_[id]; }
+  // Whether egress is limited, and the host runs only services inside.
+  bool IsSealed(HostId id) const;
+  // The addresses from which other hosts see its calls.
+  AddressSet SourcesOf(HostId id) const;
 
   const std::map<ServiceId, Member>& members() const { return members_; }
   // What any program on a member's host may call.
   const Servers& servers() const { return servers_; }
+  // The recorded or reviewed clients of sockets that the catalog lacks, but that may be a member's.
+  const std::map<Destination, AddressSet>& unlisted_sockets() const { return unlisted_sockets_; }
 
-  // Throws Error if the catalog lacks a service that the rules must name.
+  // A service that the rules must name but the catalog lacks, or kNoService.
+  ServiceId Uncatalogued() const;
+  // Throws Error if there is one.
   void RequireCatalog() const;
 
   // The comment at the head of a rule file: its origin, `limits`, what the map doesn't know, and all
   // unproven traffic.
-  std::string Preamble(const std::vector<std::string>& limits) const;
+  std::string Preamble(const std::vector<std::string>& limits, const Leaks& leaks = {}) const;
 
   // All unproven traffic that the rules touch, as a list to review.
   std::string ToReview() const;
 
  private:
-  // Traffic that crosses without proof, or that may cross unseen.
-  struct Doubt {
-    Passage passage;
-    std::string client;
-    std::string server;
-    std::string_view cause;
-    const pb::Unexplained* traffic = nullptr;
-    bool inward = false;
-    bool blocked = false;
-    bool reviewed = false;
-  };
+  enum class Verdict { kAllowed, kBlocked, kUnguarded };
 
+  // One for each doubt.
+  std::vector<Verdict> Judge(const Leaks& leaks) const;
+  std::vector<std::string> Warnings(const std::vector<Verdict>& verdicts) const;
+  // Warns of an edge whose other end is retired.
+  bool IsGone(const query::Call& call);
   void AddMember(ServiceId id);
+  void AddReviewed(const Passage& passage);
   void AddUnexplained(const query::Channel& channel);
   void AddUnresolved(const pb::Unresolved& ripple);
   void AddUnheard();
@@ -92,7 +116,9 @@ class Perimeter {
   // Lists the doubt, and opens its passage unless the request is strict about it.
   void Settle(Doubt doubt, std::span<const ServiceId> candidates = {});
   void Open(const Passage& passage, std::span<const ServiceId> candidates = {});
-  bool IsReviewed(const Passage& passage) const;
+  // The passage, or its host's part of it, if the reviewed list has that.
+  std::optional<Passage> ReviewedPart(const Passage& passage) const;
+  AddressSet SourcesOf(const Passage& passage) const;
 
   const query::Graph& graph_;
   const Request request_;
@@ -103,11 +129,10 @@ class Perimeter {
   std::map<ServiceId, AddressSet> reviewed_addresses_;
   std::map<ServiceId, Member> members_;
   Servers servers_;
+  std::map<Destination, AddressSet> unlisted_sockets_;
   std::vector<std::pair<const char*, const pb::Edge*>> crossing_;  // each with its direction
   std::vector<Doubt> unproven_;
   pb::Perimeter summary_;  // the answer, less those two lists
 };
-
-std::vector<Address> AddressesOf(const Catalog& catalog, HostId host);
 
 }  // namespace ripplemap::perimeter

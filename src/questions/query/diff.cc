@@ -123,13 +123,14 @@ pb::Diff FindDiff(const Graph& before, const Graph& after, size_t limit) {
   const bool listed = before.catalog().service_count() > 0 && after.catalog().service_count() > 0;
   for (const ServiceId id : after.services()) {
     const ServiceId earlier = before.Find(after.name(id));
-    if (listed && earlier == kNoService) diff.add_services_added(after.name(id));
+    if (listed && !after.IsRetired(id) && (earlier == kNoService || before.IsRetired(earlier))) diff.add_services_added(after.name(id));
     differ.CompareEdgesOf(earlier, id);
   }
   for (const ServiceId id : before.services()) {
-    if (after.Find(before.name(id)) != kNoService) continue;
-    if (listed) diff.add_services_removed(before.name(id));
-    differ.CompareEdgesOf(id, kNoService);
+    const ServiceId later = after.Find(before.name(id));
+    if (listed && !before.IsRetired(id) && (later == kNoService || after.IsRetired(later)))
+      diff.add_services_removed(before.name(id));
+    if (later == kNoService) differ.CompareEdgesOf(id, kNoService);
   }
   std::vector<Change> changes = differ.Finish();
   diff.set_change_count(changes.size());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 #include <mutex>
@@ -78,6 +79,9 @@ class Graph {
   std::span<const Call> Callees(ServiceId id) const { return nodes_[id].callees; }
   std::span<const HostId> HostsOf(ServiceId id) const;
   bool IsUntested(ServiceId id) const { return nodes_[id].untested; }
+  // Whether it has left the catalog, though the map's lists may still name it. False for kNoService.
+  bool IsRetired(ServiceId id) const { return id != kNoService && id >= catalog_.service_count() && IsRetired(name(id)); }
+  bool IsRetired(const std::string& name) const { return retired_.contains(name); }
   bool IsUnheard(HostId id) const { return unheard_[id]; }
   // The busiest first.
   std::span<const Channel> unexplained() const { return unexplained_; }
@@ -122,6 +126,7 @@ class Graph {
   absl::flat_hash_map<uint32_t, std::vector<const Channel*>> unlisted_by_port_;
   std::vector<bool> unheard_;  // by host
   absl::flat_hash_map<std::string, ServiceId> by_name_;
+  absl::flat_hash_set<std::string> retired_;
 };
 
 }  // namespace ripplemap::query

@@ -253,7 +253,7 @@ Report Describe(const pb::Perimeter& answer) {
   for (const auto& d : answer.unproven()) {
     unproven.rows.push_back({d.direction(), d.client(), d.caller(), d.server(), d.cause(),
                              Positive(d.requests_per_s()), Positive(d.connections_per_s()),
-                             d.blocked() ? "BLOCK" : "allow"});
+                             d.blocked() ? "BLOCK" : d.unguarded() ? "NOT GUARDED" : "allow"});
   }
   report.tables = {std::move(crossing), std::move(unproven)};
   report.summary.insert(report.summary.end(), answer.warnings().begin(), answer.warnings().end());

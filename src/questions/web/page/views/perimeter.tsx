@@ -41,7 +41,7 @@ function trafficCards({ crossing, unproven, edges_in, edges_out, unproven_count 
       ["From", (row) => (row.caller ? `${row.caller} on ${row.client}` : row.client)],
       ["To", (row) => row.server],
       ["Because it is", (row) => badge(row.cause)],
-      ["Rules", (row) => (row.blocked ? "block" : "allow")],
+      ["Rules", (row) => (row.blocked ? "block" : row.unguarded ? "not guarded" : "allow")],
     ], { total: unproven_count })),
   ];
 }

@@ -1,0 +1,339 @@
+#include "questions/perimeter/nftables.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "questions/query/export.h"
+
+namespace ripplemap::perimeter {
+namespace {
+
+using Listener = pb::Catalog::Listener;
+using Lines = std::vector<std::string>;
+
+struct Family {
+  bool v4;
+  std::string_view match;
+  std::string_view type;
+};
+
+constexpr Family kFamilies[] = {{true, "ip", "ipv4_addr"}, {false, "ip6", "ipv6_addr"}};
+constexpr std::string_view kNewConnection = "tcp flags & (syn | ack) == syn";
+constexpr std::string_view kToHost = "iif != lo fib daddr type local";
+constexpr std::string_view kToAnotherLink = "fib daddr type unicast fib daddr . iif oif missing";
+constexpr std::string_view kFromContainer = R"(meta iifkind { "bridge", "veth" })";
+constexpr uint32_t kSealedMark = 1;
+constexpr std::string_view kAskedLimits = "size 262144; flags dynamic,timeout; timeout 2m";
+
+const Family& FamilyOf(const Address& address) { return kFamilies[address.IsV4() ? 0 : 1]; }
+std::string_view ProtocolOf(const Destination& to) { return to.udp ? "udp" : "tcp"; }
+
+// nftables looks up no constants, so this makes one out of a field that every packet has.
+std::string Mark(uint32_t mark) { return fmt::format("meta mark & 0 | {}", mark); }
+
+std::string Learn(uint32_t mark) {
+  return fmt::format("{0} != @here fib saddr type local add @here {{ {0} }}", Mark(mark));
+}
+
+std::string Block(std::string_view head, const Lines& lines) {
+  std::string text = fmt::format("  {} {{\n", head);
+  for (const std::string& line : lines) text += fmt::format("    {}\n", line);
+  return text + "  }\n";
+}
+
+std::string Set(std::string_view head, std::string_view type, const Lines& elements) {
+  Lines lines = {fmt::format("type {}", type)};
+  if (!elements.empty())
+    lines.push_back(fmt::format("elements = {{\n      {}\n    }}", fmt::join(elements, ",\n      ")));
+  return Block(head, lines);
+}
+
+std::string BaseChain(std::string_view name, std::string_view hook, std::string_view priority, Lines rules) {
+  rules.insert(rules.begin(), fmt::format("type filter hook {} priority {}; policy accept;", hook, priority));
+  return Block(fmt::format("chain {}", name), rules);
+}
+
+// Adds the rule for both families, whose names it takes as {0}.
+void AddForBoth(const std::string& rule, Lines& rules) {
+  for (const Family& family : kFamilies) rules.push_back(fmt::format(fmt::runtime(rule), family.match));
+}
+
+Lines Texts(const AddressSet& addresses, const Family& family) {
+  Lines texts;
+  for (const AddressRange& range : addresses.Ranges()) {
+    if (range.first.IsV4() == family.v4) texts.push_back(range.ToString());
+  }
+  return texts;
+}
+
+// Empty if the family has none of the addresses.
+std::string Among(std::string_view field, const AddressSet& addresses, const Family& family) {
+  const Lines texts = Texts(addresses, family);
+  return texts.empty() ? "" : fmt::format("{} {} {{ {} }} ", family.match, field, fmt::join(texts, ", "));
+}
+
+std::string At(const Destination& to) {
+  return fmt::format("{} daddr {} {} dport {} ", FamilyOf(to.address).match, to.address.ToString(),
+                     ProtocolOf(to), to.port);
+}
+
+// What is guarded on some hosts, beyond their listed addresses.
+struct HostRules {
+  Lines arriving;
+  Lines routed;
+  bool sealed = false;
+
+  friend auto operator<=>(const HostRules&, const HostRules&) = default;
+};
+
+// A listed socket belongs to one service wherever it is. All else depends on the host, which the rules learn
+// from the first packet that it sends from a listed address, and keep as a mark in the set `here`.
+class TableWriter {
+ public:
+  explicit TableWriter(const Perimeter& perimeter)
+      : perimeter_(perimeter), catalog_(perimeter.graph().catalog()) {
+    std::map<HostId, HostRules> rules;
+    for (const auto& member : perimeter.members()) {
+      for (const HostId host : catalog_.HostsOf(member.first)) Guard(member.first, host, rules[host]);
+    }
+    for (auto& [host, own] : rules) {
+      own.sealed = perimeter.IsSealed(host);
+      inside_.Add(AddressSetOf(catalog_.ClientAddresses(host, host)));
+      if (own != HostRules()) hosts_[own].push_back(host);
+    }
+    SpareOthers();
+  }
+
+  std::string Write(const std::string& name) const {
+    std::string out = fmt::format(
+        "table inet ripplemap_{0}\ndelete table inet ripplemap_{0}\ntable inet ripplemap_{0} {{\n", name);
+    out += Block("chain blocked", {fmt::format("limit rate 5/second log prefix \"ripplemap {} blocked: \"", name),
+                                   "meta l4proto tcp counter reject with tcp reset", "counter drop"});
+    for (const Family& family : kFamilies)
+      out += Set(fmt::format("set inside_{}", family.match), family.type, Texts(inside_, family));
+    for (const auto& member : perimeter_.members()) out += ServiceChain(member.first);
+    for (const Family& family : kFamilies) out += SocketSets(family);
+    return out + HostChains() + BaseChains() + "}\n";
+  }
+
+ private:
+  // A bare port stands for both protocols, but most serve only TCP.
+  bool Guards(const Destination& to, Listener::Protocol protocol) const {
+    return !to.udp || protocol == Listener::UDP || perimeter_.request().strict;
+  }
+
+  void Guard(ServiceId id, HostId host, HostRules& rules) {
+    const std::string chain = fmt::format("service_{}", id);
+    std::set<std::pair<uint16_t, bool>> ports;
+    for (const ServiceSocket& socket : catalog_.InstanceSockets(id, host)) {
+      for (const Destination& to : DestinationsOf(socket)) {
+        if (!Guards(to, socket.protocol) || to.address.IsLoopback()) continue;
+        ports.emplace(to.port, to.udp);
+        if (to.udp) udp_ports_[id].insert(to.port);
+        if (IsRouted(catalog_, socket)) {
+          rules.routed.push_back(At(to) + "goto " + chain);
+        } else {
+          verdicts_[to] = "jump " + chain;
+        }
+      }
+    }
+    for (const Destination& to : WildcardsOf(catalog_, id, host)) {
+      if (!ports.contains({to.port, to.udp})) continue;
+      wildcards_.insert(to);
+      rules.arriving.push_back(fmt::format("{} dport {} goto {}", ProtocolOf(to), to.port, chain));
+    }
+  }
+
+  bool IsWildcard(const Destination& to) const { return wildcards_.contains({Address(), to.port, to.udp}); }
+
+  // Another service may have the same port at an address of its own. A host that sends no records may be a
+  // second address of any machine.
+  void SpareOthers() {
+    for (HostId host = 0; host < catalog_.host_count(); ++host) {
+      if (!perimeter_.HostsAMember(host) && !perimeter_.graph().IsUnheard(host)) continue;
+      for (const ServiceId id : catalog_.ServicesOn(host)) {
+        for (const ServiceSocket& socket : catalog_.InstanceSockets(id, host)) {
+          if (socket.address.IsLoopback() || IsRouted(catalog_, socket)) continue;
+          for (const Destination& to : DestinationsOf(socket)) {
+            if (IsWildcard(to)) verdicts_.try_emplace(to, "accept");
+          }
+        }
+      }
+    }
+  }
+
+  AddressSet Admitted(ServiceId id) const {
+    const Clients& clients = perimeter_.members().at(id).clients;
+    AddressSet admitted = clients.outsiders;
+    std::set<HostId> hosts = clients.hosts;
+    for (const ServiceId caller : clients.services) {
+      if (!perimeter_.IsInside(caller))
+        hosts.insert(catalog_.HostsOf(caller).begin(), catalog_.HostsOf(caller).end());
+    }
+    for (const HostId host : hosts) admitted.Add(perimeter_.SourcesOf(host));
+    return admitted;
+  }
+
+  std::string ServiceChain(ServiceId id) const {
+    if (catalog_.PortsOf(id).empty()) return "";
+    const query::Graph& graph = perimeter_.graph();
+    Lines rules;
+    for (const ServiceId caller : perimeter_.members().at(id).clients.services)
+      rules.push_back("# Called by " + query::Printable(graph.name(caller)));
+    const AddressSet admitted = Admitted(id);
+    for (const Family& family : kFamilies) {
+      rules.push_back(fmt::format("{0} saddr @inside_{0} accept", family.match));
+      if (const std::string among = Among("saddr", admitted, family); !among.empty())
+        rules.push_back(among + "accept");
+    }
+    rules.emplace_back("goto blocked");
+    return fmt::format("  # Service {}\n{}", query::Printable(graph.name(id)),
+                       Block(fmt::format("chain service_{}", id), rules));
+  }
+
+  Lines Forbidden(const Family& family) const {
+    std::set<std::string> sockets;
+    for (ServiceId id = 0; id < catalog_.service_count(); ++id) {
+      if (perimeter_.IsInside(id) || perimeter_.servers().services.contains(id)) continue;
+      for (const ServiceSocket& socket : catalog_.ServerSockets(id, kNoHost)) {
+        if (socket.protocol != Listener::UDP && socket.address.IsV4() == family.v4)
+          sockets.insert(fmt::format("{} . {}", socket.address.ToString(), socket.port));
+      }
+    }
+    return {sockets.begin(), sockets.end()};
+  }
+
+  std::string SocketSets(const Family& family) const {
+    Lines tcp, udp;
+    for (const auto& [to, verdict] : verdicts_) {
+      if (to.address.IsV4() == family.v4)
+        (to.udp ? udp : tcp).push_back(fmt::format("{} . {} : {}", to.address.ToString(), to.port, verdict));
+    }
+    const std::string socket = fmt::format("{} . inet_service", family.type);
+    std::string out = Set(fmt::format("map guarded_{}", family.match), socket + " : verdict", tcp);
+    if (!udp_ports_.empty()) {
+      out += Set(fmt::format("map guarded_udp_{}", family.match), socket + " : verdict", udp);
+      out += Set(fmt::format("set asked_{}", family.match), fmt::format("{0} . {0}; {1}", socket, kAskedLimits), {});
+    }
+    if (perimeter_.request().egress)
+      out += Set(fmt::format("set forbidden_{}", family.match), socket, Forbidden(family));
+    return out;
+  }
+
+  Lines ListedSocketRules() const {
+    Lines rules;
+    AddForBoth("{0} daddr . tcp dport vmap @guarded_{0}", rules);
+    if (!udp_ports_.empty()) AddForBoth("{0} daddr . udp dport vmap @guarded_udp_{0}", rules);
+    for (const auto& [to, clients] : perimeter_.unlisted_sockets()) {
+      if (IsWildcard(to)) rules.push_back(At(to) + Among("saddr", clients, FamilyOf(to.address)) + "accept");
+    }
+    return rules;
+  }
+
+  // Connection tracking may be off, so the rules remember for themselves whom a service has asked.
+  Lines ReplyRules() const {
+    Lines rules;
+    for (const auto& [id, ports] : udp_ports_) {
+      const AddressSet admitted = Admitted(id);
+      for (const Family& family : kFamilies) {
+        rules.push_back(fmt::format(
+            "udp sport {{ {1} }} {0} daddr != @inside_{0} {2}update @asked_{0} {{ {0} daddr . udp dport . {0} "
+            "saddr . udp sport }}",
+            family.match, fmt::join(ports, ", "), Among("daddr !=", admitted, family)));
+      }
+    }
+    return rules;
+  }
+
+  std::string HostChains() const {
+    std::string out = Set("set here", "mark; size 65535; flags dynamic", {});
+    Lines arriving = ListedSocketRules(), routed, v4, v6;
+    uint32_t mark = kSealedMark;
+    for (const auto& [rules, hosts] : hosts_) {
+      Lines learning = {Learn(++mark)};
+      if (rules.sealed) learning.push_back(Learn(kSealedMark));
+      out += Block(fmt::format("chain learn_{}", mark), learning);
+      const auto add = [&](std::string_view kind, const Lines& lines, Lines& callers) {
+        if (lines.empty()) return;
+        out += Block(fmt::format("chain {}_{}", kind, mark), lines);
+        callers.push_back(fmt::format("{} @here jump {}_{}", Mark(mark), kind, mark));
+      };
+      add("host", rules.arriving, arriving);
+      add("containers", rules.routed, routed);
+      for (const HostId host : hosts) {
+        for (const Address& address : catalog_.OwnAddresses(host)) {
+          if (!address.IsLoopback())
+            (address.IsV4() ? v4 : v6).push_back(fmt::format("{} : jump learn_{}", address.ToString(), mark));
+        }
+      }
+    }
+    if (perimeter_.request().egress) routed.push_back(fmt::format("{} jump leaving", kFromContainer));
+    for (const Family& family : kFamilies) {
+      out += Set(fmt::format("map hosts_{}", family.match), fmt::format("{} : verdict", family.type),
+                 family.v4 ? v4 : v6);
+    }
+    Lines sending = ReplyRules();
+    AddForBoth("{0} saddr vmap @hosts_{0}", sending);
+    return out + Block("chain arriving", arriving) + Block("chain routed", routed) +
+           Block("chain sending", sending);
+  }
+
+  // The rules that take each call's first packet on that route to `chain`.
+  Lines CallRules(std::string_view route, std::string_view chain) const {
+    Lines rules = {fmt::format("{} {} jump {}", kNewConnection, route, chain)};
+    if (udp_ports_.empty()) return rules;
+    std::set<uint16_t> ports;
+    for (const auto& service : udp_ports_) ports.insert(service.second.begin(), service.second.end());
+    AddForBoth("{0} saddr . udp sport . {0} daddr . udp dport @asked_{0} accept", rules);
+    rules.push_back(fmt::format("udp dport {{ {} }} {} jump {}", fmt::join(ports, ", "), route, chain));
+    return rules;
+  }
+
+  std::string BaseChains() const {
+    // Ahead of NAT, or a port that is forwarded to a container would get past.
+    std::string out = BaseChain("prerouting", "prerouting", "dstnat - 10", CallRules(kToHost, "arriving")) +
+                      BaseChain("postrouting", "postrouting", "srcnat + 10", {"jump sending"});
+    const bool containers = std::ranges::any_of(hosts_, [](const auto& entry) { return !entry.first.routed.empty(); });
+    if (containers || perimeter_.request().egress)
+      out += BaseChain("translated", "prerouting", "dstnat + 10", CallRules(kToAnotherLink, "routed"));
+    if (containers) out += BaseChain("forward", "forward", "filter", {"meta l4proto udp jump sending"});
+    if (!perimeter_.request().egress) return out;
+    Lines leaving;
+    AddForBoth(Mark(kSealedMark) + " @here {0} daddr . tcp dport @forbidden_{0} goto blocked", leaving);
+    return out + Block("chain leaving", leaving) +
+           BaseChain("output", "output", "filter",
+                     {fmt::format("{} jump sending", kNewConnection), fmt::format("{} jump leaving", kNewConnection)});
+  }
+
+  const Perimeter& perimeter_;
+  const Catalog& catalog_;
+  AddressSet inside_;  // hosts that run a service inside
+  std::map<Destination, std::string> verdicts_;
+  std::set<Destination> wildcards_;
+  std::map<ServiceId, std::set<uint16_t>> udp_ports_;
+  std::map<HostRules, std::vector<HostId>> hosts_;
+};
+
+}  // namespace
+
+std::string WriteNftables(const Perimeter& perimeter, const std::string& name) {
+  return TableWriter(perimeter).Write(name);
+}
+
+std::vector<Destination> WildcardsOf(const Catalog& catalog, ServiceId id, HostId host) {
+  std::vector<Destination> wildcards;
+  for (const ServiceSocket& socket : catalog.InstanceSockets(id, host)) {
+    for (Destination to : DestinationsOf(socket)) {
+      to.address = Address();
+      if (catalog.FindService(host, to) == id && std::ranges::count(wildcards, to) == 0) wildcards.push_back(to);
+    }
+  }
+  return wildcards;
+}
+
+bool IsRouted(const Catalog& catalog, const ServiceSocket& socket) {
+  return !socket.shared && catalog.IsContainers(socket.address);
+}
+
+}  // namespace ripplemap::perimeter

@@ -1,0 +1,99 @@
+// What a table of nftables rules does to the first packet of a call. The answer, the dry run and the
+// comparison all ask this, so none of them can differ from the rules' text.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "engine/catalog/catalog.h"
+#include "questions/perimeter/address_set.h"
+
+namespace ripplemap::perimeter {
+
+// A call, as one machine sees it.
+struct Probe {
+  enum Way : uint8_t { kToHost, kToContainer, kFromHost, kFromContainer };
+
+  Way way = kToHost;
+  Destination to;
+};
+
+// The numbers by which the rules know the machine that they are on.
+using Marks = std::set<uint32_t>;
+
+struct Action {
+  enum Kind : uint8_t { kNone, kAccept, kRefuse, kJump, kGoto, kReturn };
+
+  Kind kind = kNone;
+  std::string chain;
+};
+
+// The elements of a set or a map.
+struct Elements {
+  AddressSet addresses;
+  std::vector<std::pair<uint16_t, uint16_t>> ports;  // the first and last of each range
+  absl::flat_hash_map<Address, Action> by_address;
+  absl::flat_hash_map<std::pair<Address, uint16_t>, Action> by_socket;
+};
+
+struct Match {
+  enum Field : uint8_t { kSource, kDestination, kPort, kSocket };
+
+  Field field = kSource;
+  bool negated = false;
+  bool decides = false;  // it is a map of actions
+  std::string set;
+};
+
+// It acts on packets that meet all its conditions.
+struct Rule {
+  uint32_t ways = ~0U;  // a bit for each Probe::Way
+  bool v4 = true;
+  bool v6 = true;
+  bool tcp = true;
+  bool udp = true;
+  Marks needed;
+  std::vector<Match> matches;
+  Marks learned;
+  Action action;
+};
+
+struct Chain {
+  std::string hook;  // empty unless it is a base chain
+  bool accepts = true;
+  std::vector<Rule> rules;
+};
+
+struct Table {
+  std::map<std::string, Chain> chains;
+  std::map<std::string, Elements> sets;  // those with no name in the text have one that it can't hold
+};
+
+// Immutable.
+class Ruleset {
+ public:
+  // Throws Error if a chain or a set is missing, or chains call each other in a ring.
+  explicit Ruleset(Table table);
+
+  // What the rules learn on a machine that sends from these addresses.
+  Marks MarksOf(const std::vector<Address>& addresses) const;
+  // Those of `sources` that the rules let through.
+  AddressSet Passed(const Marks& machine, const Probe& probe, AddressSet sources) const;
+
+  // Every socket that a rule looks up.
+  std::set<Destination> Sockets() const;
+
+ private:
+  class Walk;
+
+  void Check(const std::string& chain, int depth, std::map<std::string, int>& deepest) const;
+
+  Table table_;
+  std::multimap<std::string, std::string> chains_by_hook_;
+};
+
+}  // namespace ripplemap::perimeter
