@@ -4,6 +4,7 @@
 
 #include "cli/question.h"
 #include "formats/mapfile/map_json.h"
+#include "questions/query/saved_maps.h"
 
 namespace ripplemap {
 namespace {
@@ -24,7 +25,10 @@ void RunDiff(const Options& options) {
     return control->GetMap(version);
   };
   const query::Graph before(load(options.before));
-  options.Print(query::FindDiff(before, query::Graph(load(options.after))));
+  const query::Graph after(load(options.after));
+  // A map that was never published has no number.
+  if (before.map().version() != kNewestVersion) query::RequireOneMapEach(before.map(), after.map());
+  options.Print(query::FindDiff(before, after));
 }
 
 }  // namespace

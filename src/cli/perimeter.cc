@@ -4,11 +4,11 @@
 
 #include "cli/question.h"
 #include "plumbing/base/file.h"
+#include "plumbing/base/printable.h"
 #include "questions/perimeter/firewall.h"
 #include "questions/perimeter/in_force.h"
 #include "questions/perimeter/network_policy.h"
 #include "questions/perimeter/suggest.h"
-#include "questions/query/export.h"
 #include "questions/query/unknowns.h"
 
 namespace ripplemap {
@@ -37,7 +37,7 @@ void PrintRules(const Options& options, const perimeter::Perimeter& boundary) {
     std::cout << ToNetworkPolicies(boundary, options.name, options.pod_label);
     answer = boundary.Answer(/*limit=*/0, LeaksOfPolicies(boundary));
   }
-  for (const std::string& warning : answer.warnings()) std::cerr << query::Printable(warning) << '\n';
+  for (const std::string& warning : answer.warnings()) std::cerr << Printable(warning) << '\n';
   if (answer.blocked_count() > 0)
     std::cerr << fmt::format("These rules may cut {} that no edge proves; their first lines list them.\n",
                              query::Count(answer.blocked_count(), "channel"));

@@ -7,9 +7,9 @@
 #include "formats/catalog_file/catalog_file.h"
 #include "formats/mapfile/map_json.h"
 #include "plumbing/base/clock.h"
+#include "plumbing/base/printable.h"
 #include "plumbing/config/config.h"
 #include "questions/client/control_client.h"
-#include "questions/query/export.h"
 #include "questions/query/saved_maps.h"
 #include "questions/traffic/sources.h"
 
@@ -93,7 +93,9 @@ void QuestionOptions::Print(const google::protobuf::Message& answer, const repor
     std::cout << ToJson(answer) << '\n';
   } else if (format == "csv") {
     std::cout << report::ToCsv(report);
-    for (const std::string& line : report.unknowns) std::cerr << query::Printable(line) << '\n';
+    for (const auto* lines : {&report.summary, &report.unknowns}) {
+      for (const std::string& line : *lines) std::cerr << Printable(line) << '\n';
+    }
   } else {
     std::cout << report::ToText(report);
   }

@@ -44,6 +44,15 @@ class CommandsTest(unittest.TestCase):
         maps = [f"--map={self.save(f'{to}.json', {'edges': [{**EDGE, 'to': to}]})}" for to in ("auth", "db")]
         self.assertIn("both version 0", self.run_command("coverage", *maps, exit_code=1).stderr)
 
+    def test_diff_refuses_two_files_of_one_version(self) -> None:
+        files = [self.save(f"{to}.json", {"version": 1, "edges": [{**EDGE, "to": to}]}) for to in ("auth", "db")]
+        self.assertIn("both version 1", self.run_command("diff", *files, exit_code=1).stderr)
+
+    def test_csv_keeps_suspects_and_warnings_on_stderr(self) -> None:
+        self.assertIn("in doubt: auth", self.run_command("blast-radius", "ledger", SHOP, "--format=csv").stderr)
+        strict = ["perimeter", "ledger", SHOP, "--strict", "--egress", "--format=csv"]
+        self.assertIn("NOT GUARDED", self.run_command(*strict).stderr)
+
     def test_a_full_disk_is_a_failure(self) -> None:
         with open("/dev/full", "w") as full:
             command = [RIPPLEMAP, "perimeter", "ledger", SHOP, "--format=nftables"]

@@ -14,6 +14,7 @@
 #include "formats/catalog_file/tree.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/file.h"
+#include "plumbing/base/printable.h"
 
 namespace ripplemap {
 namespace {
@@ -134,7 +135,8 @@ pb::Catalog ParseCatalog(std::string_view bytes, CatalogFormat format) {
 std::string FormatCatalog(const pb::Catalog& catalog, CatalogFormat format) {
   using namespace catalog_file;
   if (format == CatalogFormat::kCsv) return WriteSheetExactly(catalog);
-  return format == CatalogFormat::kJson ? WriteTree(catalog).dump(2) + "\n" : EmitYaml(WriteTree(catalog));
+  return format == CatalogFormat::kJson ? EscapeOddLetters(WriteTree(catalog).dump(2)) + "\n"
+                                        : EmitYaml(WriteTree(catalog));
 }
 
 }  // namespace ripplemap

@@ -5,6 +5,7 @@
 
 #include "formats/catalog_file/tree.h"
 #include "plumbing/base/error.h"
+#include "plumbing/base/printable.h"
 #include "plumbing/yaml/documents.h"
 
 namespace ripplemap::catalog_file {
@@ -50,11 +51,16 @@ class YamlConverter {
   size_t values_ = 0;
 };
 
+// Only between double quotes does an escape stand for its letter.
+YAML::EMITTER_MANIP StyleOf(const std::string& text) {
+  return text == "<<" || EscapeOddLetters(text) != text ? YAML::DoubleQuoted : YAML::Auto;
+}
+
 void Emit(const Tree& tree, YAML::Emitter& out) {
   if (tree.is_object()) {
     out << YAML::BeginMap;
     for (const auto& entry : tree.items()) {
-      out << YAML::Key << (entry.key() == "<<" ? YAML::DoubleQuoted : YAML::Auto) << entry.key();
+      out << YAML::Key << StyleOf(entry.key()) << entry.key();
       Emit(entry.value(), out << YAML::Value);
     }
     out << YAML::EndMap;
@@ -63,7 +69,8 @@ void Emit(const Tree& tree, YAML::Emitter& out) {
     for (const Tree& item : tree) Emit(item, out);
     out << YAML::EndSeq;
   } else {
-    out << (tree.is_string() ? tree.get<std::string>() : tree.dump());
+    const std::string text = tree.is_string() ? tree.get<std::string>() : tree.dump();
+    out << StyleOf(text) << text;
   }
 }
 
@@ -104,7 +111,7 @@ Tree ParseJson(const std::string& text) {
 std::string EmitYaml(const Tree& tree) {
   YAML::Emitter out;
   Emit(tree, out);
-  return std::string(out.c_str()) + "\n";
+  return EscapeOddLetters(out.c_str()) + "\n";
 }
 
 }  // namespace ripplemap::catalog_file

@@ -8,6 +8,8 @@
 
 #include <cmath>
 
+#include "plumbing/base/printable.h"
+
 namespace ripplemap {
 namespace {
 
@@ -51,7 +53,7 @@ class Writer {
     Close('}');
   }
 
-  std::string Finish() const { return fmt::to_string(out_); }
+  std::string Finish() const { return EscapeOddLetters(fmt::to_string(out_)); }
 
  private:
   void PutList(Value value) {

@@ -4,6 +4,8 @@
 
 #include <cstdio>
 
+#include "plumbing/base/printable.h"
+
 namespace ripplemap {
 namespace {
 
@@ -29,7 +31,7 @@ int Parse(CLI::App& app, int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "{}: {}\n", app.get_name(), error.what());
+    fmt::print(stderr, "{}: {}\n", app.get_name(), EscapeOddLetters(error.what()));
     return 1;
   }
 }

@@ -42,7 +42,13 @@ Parameter Required(std::string name, std::string description, Parameter::Type ty
 
 Reply Json(const google::protobuf::Message& message) { return {ToJson(message)}; }
 
-Reply JsonOrCsv(const Arguments& in, const auto& answer) {
+void CutUnknowns(const Arguments& in, auto& answer) {
+  if constexpr (requires { answer.mutable_unknowns(); })
+    query::CutLists(*answer.mutable_unknowns(), in.Number("limit", kDefaultRows));
+}
+
+Reply JsonOrCsv(const Arguments& in, auto answer) {
+  CutUnknowns(in, answer);
   return in.Text("format") == "csv" ? Reply{report::ToCsv(report::Describe(answer)), "text/csv"}
                                     : Json(answer);
 }
@@ -170,7 +176,9 @@ class RouteTable {
         });
     Ask("service", "One service's callers and callees.", {Required("name", "The service."), kRows},
         pb::ServiceView::descriptor(), [](const Arguments& in, const Graph& graph) {
-          return Json(query::ViewService(graph, in.Text("name"), in.Number("limit", kDefaultRows)));
+          pb::ServiceView view = query::ViewService(graph, in.Text("name"), in.Number("limit", kDefaultRows));
+          CutUnknowns(in, view);
+          return Json(view);
         });
     Ask("overview", "Services in groups, with the calls between groups.",
         {{"by", "community, site, label:KEY, or in a small map service."}}, pb::Overview::descriptor(),

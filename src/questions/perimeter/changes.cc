@@ -7,7 +7,8 @@ void Changes::Add(const Subject& subject, const std::string& peer) { peers_[subj
 void Changes::Add(const Subject& subject, const AddressSet& peers, const std::string& suffix) {
   for (const AddressRange& range : peers.Ranges()) {
     const HostId host = range.first == range.last ? catalog_.FindHost(range.first) : kNoHost;
-    Add(subject, range.ToString() + (host == kNoHost ? "" : " (" + catalog_.host(host).name() + ")") + suffix);
+    Add(subject,
+        range.ToString() + (host == kNoHost ? "" : " (" + catalog_.host(host).name() + ")") + suffix);
   }
 }
 

@@ -86,7 +86,8 @@ class Comparer {
       for (const ServiceSocket& socket : catalog_.InstanceSockets(id, host)) {
         if (socket.address.IsLoopback()) continue;
         for (const Destination& to : DestinationsOf(socket))
-          doors.push_back(Try(marks_[host], {IsRouted(catalog_, socket) ? Probe::kToContainer : Probe::kToHost, to}));
+          doors.push_back(
+              Try(marks_[host], {IsRouted(catalog_, socket) ? Probe::kToContainer : Probe::kToHost, to}));
       }
       for (const Destination& to : WildcardsOf(catalog_, id, host)) {
         for (const Address& address : UnlistedAddresses())
@@ -108,9 +109,11 @@ class Comparer {
       const bool first = unguarded(narrow);
       for (const Door& door : doors) {
         if (!door.open[wide]) {
-          changes_.Add(subject, first ? door.admitted[wide] : door.admitted[wide].Without(door.admitted[narrow]));
+          changes_.Add(subject,
+                       first ? door.admitted[wide] : door.admitted[wide].Without(door.admitted[narrow]));
         } else if (!door.open[narrow]) {
-          changes_.Add(subject, lifted ? kEveryoneElse : fmt::format("{}, at {}", kEveryoneElse, NameOf(door.to)));
+          changes_.Add(subject,
+                       lifted ? kEveryoneElse : fmt::format("{}, at {}", kEveryoneElse, NameOf(door.to)));
         }
       }
     }
@@ -123,15 +126,21 @@ class Comparer {
     for (const Probe::Way way : {Probe::kFromHost, Probe::kFromContainer}) {
       Both<AddressSet> passed;
       for (const size_t side : {0, 1})
-        passed[side] = rules_[side]->Passed(marks[side], {way, to}, way == Probe::kFromHost ? of_family : unlisted);
+        passed[side] =
+            rules_[side]->Passed(marks[side], {way, to}, way == Probe::kFromHost ? of_family : unlisted);
       for (const size_t wide : {0, 1}) {
         const AddressSet gained = passed[wide].Without(passed[1 - wide]);
         if (gained.empty()) continue;
         const ServiceId service = catalog_.FindServer(kNoHost, to).service;
-        auto& callers = egress_[{wide == 0, service == kNoService ? NameOf(to) : catalog_.service(service).name()}];
+        auto& callers =
+            egress_[{wide == 0, service == kNoService ? NameOf(to) : catalog_.service(service).name()}];
         for (const HostId host : hosts) {
-          if (way == Probe::kFromContainer || !AddressSetOf(catalog_.OwnAddresses(host)).Within(gained).empty())
-            callers.insert(catalog_.host(host).name());
+          const std::string& name = catalog_.host(host).name();
+          if (way == Probe::kFromContainer) {
+            if (!callers.contains(name)) callers.insert("containers on " + name);
+          } else if (!AddressSetOf(catalog_.OwnAddresses(host)).Within(gained).empty()) {
+            callers.insert(name);
+          }
         }
       }
     }
@@ -142,7 +151,8 @@ class Comparer {
   Changes& changes_;
   std::set<Destination> sockets_;   // those that either looks up
   std::vector<Both<Marks>> marks_;  // by host
-  std::map<std::pair<bool, std::string>, std::set<std::string>> egress_;  // hosts, by whether dropped and callee
+  std::map<std::pair<bool, std::string>, std::set<std::string>>
+      egress_;  // hosts, by whether dropped and callee
 };
 
 }  // namespace

@@ -5,8 +5,8 @@
 
 namespace ripplemap::perimeter {
 
-// Lists who can reach a socket under one table but not under the other. It tries every socket that the catalog
-// or either table has, and each host's unlisted addresses.
+// Lists who can reach a socket under one table but not under the other. It tries every socket that the
+// catalog or either table has, and each host's unlisted addresses.
 void CompareNftables(const Catalog& catalog, const Ruleset& before, const Ruleset& after, Changes& changes);
 
 }  // namespace ripplemap::perimeter

@@ -54,7 +54,8 @@ AddressSet Firewall::Passed(const Call& call, AddressSet sources) const {
 
 std::vector<Firewall::Call> Firewall::CallsTo(const Doubt& doubt) const {
   const Passage& passage = doubt.passage;
-  if (passage.to == kNoService) return {{.server = catalog_.FindHost(passage.server->address), .to = *passage.server}};
+  if (passage.to == kNoService)
+    return {{.server = catalog_.FindHost(passage.server->address), .to = *passage.server}};
   std::vector<Call> calls;
   for (const HostId host : catalog_.HostsOf(passage.to)) {
     for (const ServiceSocket& socket : catalog_.InstanceSockets(passage.to, host)) {
@@ -126,7 +127,8 @@ std::vector<Firewall::Call> Firewall::CallsOf(const traffic::Channel& channel,
 void Firewall::Describe(const traffic::Channel& channel, const Call& call,
                         pb::Perimeter::DryRun::Blocked& out) const {
   ServiceId service = catalog_.FindServer(call.server, call.to).service;
-  if (service == kNoService) service = catalog_.FindService(call.server, {Address(), call.to.port, call.to.udp});
+  if (service == kNoService)
+    service = catalog_.FindService(call.server, {Address(), call.to.port, call.to.udp});
   if (service != kNoService) out.set_service(catalog_.service(service).name());
   if (call.client != kNoHost) out.set_client(catalog_.host(call.client).name());
   out.set_client_address(channel.client.ToString());

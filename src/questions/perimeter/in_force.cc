@@ -25,7 +25,8 @@ std::optional<std::vector<Grant>> GrantsFor(const Policies& policies, const Poli
   return grants;
 }
 
-// Lists what `grant` allows and `others` don't. A peer that they allow on another port is named with this one.
+// Lists what `grant` allows and `others` don't. A peer that they allow on another port is named with this
+// one.
 void ListGains(const Grant& grant, const std::vector<Grant>& others, const Changes::Subject& subject,
                Changes& changes) {
   const std::string where = ", on " + grant.ports.ToString();
@@ -41,7 +42,8 @@ void ListGains(const Grant& grant, const std::vector<Grant>& others, const Chang
     const auto admits = [&](const Grant& other) {
       return std::ranges::any_of(other.pods, [&](const Pods& peer) { return peer.Include(pods); });
     };
-    if (std::ranges::any_of(others, [&](const Grant& other) { return other.ports.Include(grant.ports) && admits(other); }))
+    if (std::ranges::any_of(
+            others, [&](const Grant& other) { return other.ports.Include(grant.ports) && admits(other); }))
       continue;
     changes.Add(subject, pods.ToString() + (std::ranges::any_of(others, admits) ? where : ""));
   }
@@ -91,8 +93,9 @@ pb::Perimeter::Comparison CompareRules(const Perimeter& perimeter, const std::st
   }
   const Policies before = ReadInForce([&] { return ReadPolicies(in_force, name); });
   if (before.empty()) {
-    throw Error("the rules in force have no policy of the perimeter {:?}; if they have another name, pass --name",
-                name);
+    throw Error(
+        "the rules in force have no policy of the perimeter {:?}; if they have another name, pass --name",
+        name);
   }
   const Policies after = ReadPolicies(ToNetworkPolicies(perimeter, name, pod_label), name, before);
   ListGains(after, before, /*dropped=*/false, changes);

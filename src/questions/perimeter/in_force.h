@@ -8,8 +8,8 @@
 namespace ripplemap::perimeter {
 
 // Compares the perimeter's rules with `in_force`, which is in either format: as Ripplemap wrote it, or as
-// `nft list` or `kubectl get -o yaml` print it. Throws Error if that has no rules called `name`, or has one that it
-// can't understand.
+// `nft list` or `kubectl get -o yaml` print it. Throws Error if that has no rules called `name`, or has one
+// that it can't understand.
 pb::Perimeter::Comparison CompareRules(const Perimeter& perimeter, const std::string& in_force,
                                        const std::string& name, const std::string& pod_label);
 

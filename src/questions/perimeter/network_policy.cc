@@ -6,6 +6,7 @@
 #include <regex>
 
 #include "plumbing/base/error.h"
+#include "plumbing/base/printable.h"
 #include "questions/perimeter/firewall.h"
 
 namespace ripplemap::perimeter {
@@ -129,8 +130,7 @@ class PolicyWriter {
     for (const ServiceId id : services) pods[Label(id, kNamespaceLabel, "")].insert(Pod(id));
     Json peers = Json::array();
     for (const auto& [space, names] : pods) {
-      const Json in =
-          space.empty() ? Json::object() : Json{{"matchLabels", {{kNamespaceNameLabel, space}}}};
+      const Json in = space.empty() ? Json::object() : Json{{"matchLabels", {{kNamespaceNameLabel, space}}}};
       peers.push_back({{"namespaceSelector", in}, {"podSelector", Selector(names)}});
     }
     return peers;
@@ -218,7 +218,7 @@ std::string ToNetworkPolicies(const Perimeter& perimeter, const std::string& nam
     if (perimeter.graph().catalog().PortsOf(member.first).empty() && !perimeter.request().egress) continue;
     YAML::Emitter out;
     Emit(writer.Policy(member.first, name), out);
-    text += fmt::format("---\n{}\n", out.c_str());
+    text += fmt::format("---\n{}\n", EscapeOddLetters(out.c_str()));
   }
   return text;
 }

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "questions/query/export.h"
+#include "plumbing/base/printable.h"
 
 namespace ripplemap::perimeter {
 namespace {
@@ -108,8 +108,9 @@ class TableWriter {
   std::string Write(const std::string& name) const {
     std::string out = fmt::format(
         "table inet ripplemap_{0}\ndelete table inet ripplemap_{0}\ntable inet ripplemap_{0} {{\n", name);
-    out += Block("chain blocked", {fmt::format("limit rate 5/second log prefix \"ripplemap {} blocked: \"", name),
-                                   "meta l4proto tcp counter reject with tcp reset", "counter drop"});
+    out += Block("chain blocked",
+                 {fmt::format("limit rate 5/second log prefix \"ripplemap {} blocked: \"", name),
+                  "meta l4proto tcp counter reject with tcp reset", "counter drop"});
     for (const Family& family : kFamilies)
       out += Set(fmt::format("set inside_{}", family.match), family.type, Texts(inside_, family));
     for (const auto& member : perimeter_.members()) out += ServiceChain(member.first);
@@ -180,7 +181,7 @@ class TableWriter {
     const query::Graph& graph = perimeter_.graph();
     Lines rules;
     for (const ServiceId caller : perimeter_.members().at(id).clients.services)
-      rules.push_back("# Called by " + query::Printable(graph.name(caller)));
+      rules.push_back("# Called by " + Printable(graph.name(caller)));
     const AddressSet admitted = Admitted(id);
     for (const Family& family : kFamilies) {
       rules.push_back(fmt::format("{0} saddr @inside_{0} accept", family.match));
@@ -188,7 +189,7 @@ class TableWriter {
         rules.push_back(among + "accept");
     }
     rules.emplace_back("goto blocked");
-    return fmt::format("  # Service {}\n{}", query::Printable(graph.name(id)),
+    return fmt::format("  # Service {}\n{}", Printable(graph.name(id)),
                        Block(fmt::format("chain service_{}", id), rules));
   }
 
@@ -214,7 +215,8 @@ class TableWriter {
     std::string out = Set(fmt::format("map guarded_{}", family.match), socket + " : verdict", tcp);
     if (!udp_ports_.empty()) {
       out += Set(fmt::format("map guarded_udp_{}", family.match), socket + " : verdict", udp);
-      out += Set(fmt::format("set asked_{}", family.match), fmt::format("{0} . {0}; {1}", socket, kAskedLimits), {});
+      out += Set(fmt::format("set asked_{}", family.match),
+                 fmt::format("{0} . {0}; {1}", socket, kAskedLimits), {});
     }
     if (perimeter_.request().egress)
       out += Set(fmt::format("set forbidden_{}", family.match), socket, Forbidden(family));
@@ -237,10 +239,11 @@ class TableWriter {
     for (const auto& [id, ports] : udp_ports_) {
       const AddressSet admitted = Admitted(id);
       for (const Family& family : kFamilies) {
-        rules.push_back(fmt::format(
-            "udp sport {{ {1} }} {0} daddr != @inside_{0} {2}update @asked_{0} {{ {0} daddr . udp dport . {0} "
-            "saddr . udp sport }}",
-            family.match, fmt::join(ports, ", "), Among("daddr !=", admitted, family)));
+        rules.push_back(
+            fmt::format("udp sport {{ {1} }} {0} daddr != @inside_{0} {2}update @asked_{0} {{ {0} daddr . "
+                        "udp dport . {0} "
+                        "saddr . udp sport }}",
+                        family.match, fmt::join(ports, ", "), Among("daddr !=", admitted, family)));
       }
     }
     return rules;
@@ -294,7 +297,8 @@ class TableWriter {
     // Ahead of NAT, or a port that is forwarded to a container would get past.
     std::string out = BaseChain("prerouting", "prerouting", "dstnat - 10", CallRules(kToHost, "arriving")) +
                       BaseChain("postrouting", "postrouting", "srcnat + 10", {"jump sending"});
-    const bool containers = std::ranges::any_of(hosts_, [](const auto& entry) { return !entry.first.routed.empty(); });
+    const bool containers =
+        std::ranges::any_of(hosts_, [](const auto& entry) { return !entry.first.routed.empty(); });
     if (containers || perimeter_.request().egress)
       out += BaseChain("translated", "prerouting", "dstnat + 10", CallRules(kToAnotherLink, "routed"));
     if (containers) out += BaseChain("forward", "forward", "filter", {"meta l4proto udp jump sending"});
@@ -303,7 +307,8 @@ class TableWriter {
     AddForBoth(Mark(kSealedMark) + " @here {0} daddr . tcp dport @forbidden_{0} goto blocked", leaving);
     return out + Block("chain leaving", leaving) +
            BaseChain("output", "output", "filter",
-                     {fmt::format("{} jump sending", kNewConnection), fmt::format("{} jump leaving", kNewConnection)});
+                     {fmt::format("{} jump sending", kNewConnection),
+                      fmt::format("{} jump leaving", kNewConnection)});
   }
 
   const Perimeter& perimeter_;
@@ -326,7 +331,8 @@ std::vector<Destination> WildcardsOf(const Catalog& catalog, ServiceId id, HostI
   for (const ServiceSocket& socket : catalog.InstanceSockets(id, host)) {
     for (Destination to : DestinationsOf(socket)) {
       to.address = Address();
-      if (catalog.FindService(host, to) == id && std::ranges::count(wildcards, to) == 0) wildcards.push_back(to);
+      if (catalog.FindService(host, to) == id && std::ranges::count(wildcards, to) == 0)
+        wildcards.push_back(to);
     }
   }
   return wildcards;

@@ -115,7 +115,8 @@ Action ReadAction(Cursor& in) {
   if (in.Take("return")) return {Action::kReturn};
   if (in.Take("jump")) return {Action::kJump, in.Word()};
   if (in.Take("goto")) return {Action::kGoto, in.Word()};
-  in.Require(in.Take("drop") || in.Take("reject with * type *") || in.Take("reject with * *") || in.Take("reject"));
+  in.Require(in.Take("drop") || in.Take("reject with * type *") || in.Take("reject with * *") ||
+             in.Take("reject"));
   return {Action::kRefuse};
 }
 
@@ -219,7 +220,8 @@ class RuleReader {
     const auto number = [this] {
       const std::string text = in_.Word();
       uint32_t value = 0;
-      in_.Require(text.starts_with("0x") ? absl::SimpleHexAtoi(text, &value) : absl::SimpleAtoi(text, &value));
+      in_.Require(text.starts_with("0x") ? absl::SimpleHexAtoi(text, &value)
+                                         : absl::SimpleAtoi(text, &value));
       return value;
     };
     const uint32_t kept = number();

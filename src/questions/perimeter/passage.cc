@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "plumbing/base/error.h"
-#include "questions/query/export.h"
+#include "plumbing/base/printable.h"
 #include "questions/query/names.h"
 
 namespace ripplemap::perimeter {
@@ -76,7 +76,7 @@ std::string ToLine(const query::Graph& graph, const Passage& passage) {
   line += passage.to != kNoService ? graph.name(passage.to)
                                    : fmt::format("{} port {}{}", passage.server->address.ToString(),
                                                  passage.server->port, passage.server->udp ? " udp" : "");
-  return query::Printable(line);
+  return Printable(line);
 }
 
 ReviewedList ReadReviewedList(const query::Graph& graph, const std::vector<std::string>& lines) {
@@ -88,7 +88,9 @@ ReviewedList ReadReviewedList(const query::Graph& graph, const std::vector<std::
       if (const std::optional<Passage> passage = ReadPassage(graph, line)) {
         list.passages.push_back(*passage);
       } else {
-        list.warnings.push_back(fmt::format("RETIRED: line {} of the reviewed list names what has left the catalog, so it opens nothing: {}", i + 1, line));
+        list.warnings.push_back(fmt::format(
+            "RETIRED: line {} of the reviewed list names what has left the catalog, so it opens nothing: {}",
+            i + 1, line));
       }
     } catch (const Error& error) {
       throw Error("the reviewed list, line {}: {}", i + 1, error.what());

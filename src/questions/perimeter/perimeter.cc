@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "plumbing/base/printable.h"
 #include "questions/query/communities.h"
-#include "questions/query/export.h"
 #include "questions/query/names.h"
 #include "questions/query/unknowns.h"
 
@@ -24,7 +24,8 @@ query::ServiceSet Select(const Graph& graph, const Request& request) {
   const auto leaders = request.around.empty() ? std::vector<ServiceId>() : query::FindCommunities(graph);
   for (const std::string& name : request.around) {
     const ServiceId leader = leaders[graph.Require(name)];
-    for (const ServiceId id : graph.services()) inside[id] = inside[id] || (leaders[id] == leader && !graph.IsRetired(id));
+    for (const ServiceId id : graph.services())
+      inside[id] = inside[id] || (leaders[id] == leader && !graph.IsRetired(id));
   }
   for (const std::string& label : request.labels) {
     bool found = false;
@@ -41,7 +42,9 @@ query::ServiceSet Select(const Graph& graph, const Request& request) {
 // What a retired service's program still calls is its host's traffic.
 Passage PassageOf(const Graph& graph, const query::Channel& channel) {
   const pb::Unexplained& traffic = *channel.traffic;
-  Passage passage = {.from = graph.IsRetired(channel.from) ? kNoService : channel.from, .host = channel.host, .to = channel.to};
+  Passage passage = {.from = graph.IsRetired(channel.from) ? kNoService : channel.from,
+                     .host = channel.host,
+                     .to = channel.to};
   // Maps of format 1 give "::" for all the clients beyond their limit, and all maps for such servers.
   if (traffic.client_address() != "::") passage.addresses = AddressRange::Parse(traffic.client_address());
   const std::optional<Address> server = channel.to == kNoService && traffic.server_address() != "::"
@@ -224,7 +227,8 @@ void Perimeter::AddUnexplained(const query::Channel& channel) {
           .cause = cause,
           .traffic = &traffic,
           .inward = inward},
-         channel.IsFromNoService() || graph_.IsRetired(channel.from) ? std::span<const ServiceId>() : channel.clients);
+         channel.IsFromNoService() || graph_.IsRetired(channel.from) ? std::span<const ServiceId>()
+                                                                     : channel.clients);
 }
 
 void Perimeter::AddUnresolved(const pb::Unresolved& ripple) {
@@ -290,9 +294,8 @@ void Perimeter::AddWarnings() {
         "leads inside, as a floating address does, add it to the service as a shared listener.",
         server));
   }
-  const auto prefixes = std::ranges::count_if(unproven_, [](const Doubt& doubt) {
-    return doubt.cause == kPrefix && !doubt.cut && !doubt.reviewed;
-  });
+  const auto prefixes = std::ranges::count_if(
+      unproven_, [](const Doubt& doubt) { return doubt.cause == kPrefix && !doubt.cut && !doubt.reviewed; });
   if (prefixes > 0) {
     summary_.add_warnings(fmt::format(
         "WIDER THAN SEEN: there were too many outside clients to list, so addresses that never called are "
@@ -304,7 +307,9 @@ void Perimeter::AddWarnings() {
 std::vector<Perimeter::Verdict> Perimeter::Judge(const Leaks& leaks) const {
   std::vector<Verdict> verdicts;
   for (const Doubt& doubt : unproven_) {
-    verdicts.push_back(!doubt.cut ? Verdict::kAllowed : leaks && leaks(doubt) ? Verdict::kUnguarded : Verdict::kBlocked);
+    verdicts.push_back(!doubt.cut              ? Verdict::kAllowed
+                       : leaks && leaks(doubt) ? Verdict::kUnguarded
+                                               : Verdict::kBlocked);
   }
   return verdicts;
 }
@@ -353,7 +358,9 @@ pb::Perimeter Perimeter::Answer(size_t limit, const Leaks& leaks) const {
 
 ServiceId Perimeter::Uncatalogued() const {
   ServiceId highest = 0;
-  const auto note = [&](const std::set<ServiceId>& ids) { highest = std::max(highest, ids.empty() ? 0 : *ids.rbegin()); };
+  const auto note = [&](const std::set<ServiceId>& ids) {
+    highest = std::max(highest, ids.empty() ? 0 : *ids.rbegin());
+  };
   for (const auto& [id, member] : members_) {
     highest = std::max(highest, id);
     note(member.clients.services);
@@ -373,7 +380,7 @@ void Perimeter::RequireCatalog() const {
 std::string Perimeter::Preamble(const std::vector<std::string>& limits, const Leaks& leaks) const {
   const std::vector<Verdict> verdicts = Judge(leaks);
   std::string text;
-  const auto add = [&](const std::string& line) { text += fmt::format("# {}\n", query::Printable(line)); };
+  const auto add = [&](const std::string& line) { text += fmt::format("# {}\n", Printable(line)); };
   add(fmt::format("A perimeter around {}, from map version {}.", query::Count(members_.size(), "service"),
                   summary_.version()));
   std::ranges::for_each(Warnings(verdicts), add);
@@ -398,7 +405,7 @@ std::string Perimeter::ToReview() const {
   for (const Doubt& doubt : unproven_) {
     if (!doubt.passage.complete() || doubt.reviewed || (!doubt.inward && !request_.egress)) continue;
     comments[ToLine(graph_, doubt.passage)] +=
-        fmt::format("# {}: {}\n", doubt.cause, query::Printable(doubt.client));
+        fmt::format("# {}: {}\n", doubt.cause, Printable(doubt.client));
   }
   std::string text = fmt::format(
       "# Traffic that no edge of map version {} proves. Delete the lines that should be cut, add clients\n"

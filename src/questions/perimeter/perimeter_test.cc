@@ -6,6 +6,7 @@
 #include <yaml-cpp/yaml.h>
 
 #include "plumbing/base/error.h"
+#include "plumbing/base/file.h"
 #include "questions/perimeter/firewall.h"
 #include "questions/perimeter/in_force.h"
 #include "questions/perimeter/network_policy.h"
@@ -243,6 +244,130 @@ TEST_F(PerimeterTest, AComparisonNamesEachClientThatComesOrGoes) {
   }
 }
 
+TEST_F(PerimeterTest, ARetiredServiceOrHostOpensNothingAndStopsNothing) {
+  pb::Map map = ShopMap();
+  map.mutable_catalog()->mutable_services(0)->set_retired(true);
+  map.mutable_catalog()->mutable_services(5)->set_retired(true);
+  map.mutable_catalog()->mutable_hosts(4)->set_retired(true);
+  graph_ = GraphOf(map);
+  const Request request = {.services = {"orders", "auth"},
+                           .egress = true,
+                           .reviewed = {"service web -> orders", "host cron1 -> auth"}};
+  EXPECT_TRUE(Blocks(request, "10.0.0.1", "10.0.0.2", 8001));
+  EXPECT_FALSE(Blocks({.services = {"auth"}}, "10.0.1.2", "10.0.0.4", 8002));
+  const Perimeter perimeter(graph_, request);
+  EXPECT_THAT(ToNetworkPolicies(perimeter, "p", "app"),
+              testing::AllOf(HasSubstr("RETIRED: web"), HasSubstr("RETIRED: line 2")));
+  EXPECT_THAT(perimeter.ToReview(), testing::Not(HasSubstr("service reports")));
+}
+
+TEST_F(PerimeterTest, ALineForAServicesSocketIsOneForThatService) {
+  const Request request = {
+      .services = {"ledger"},
+      .strict = true,
+      .egress = true,
+      .reviewed = {"service ledger -> 10.0.0.1 port 80", "host edge1 -> 10.0.1.1 port 5432"}};
+  EXPECT_FALSE(Blocks(request, "10.0.1.1", "10.0.0.1", 80));
+  EXPECT_FALSE(Blocks(request, "10.0.0.1", "10.0.1.1", 5432));
+  EXPECT_TRUE(Blocks(request, "10.0.1.1", "10.0.0.4", 8002));
+}
+
+TEST_F(PerimeterTest, AHostsLineAdmitsOnlyThatHostAndCoversItsMembersCalls) {
+  pb::Map map = ShopMap();
+  for (const char* host : {"app1", "app2"}) query::AddSeen(map, "orders", "web").set_host(host);
+  graph_ = GraphOf(map);
+  const Request request = {.services = {"web"},
+                           .strict = true,
+                           .egress = true,
+                           .reviewed = {"host app1 -> web", "host edge1 -> reports"}};
+  EXPECT_FALSE(Blocks(request, "10.0.0.2", "10.0.0.1", 80));
+  EXPECT_TRUE(Blocks(request, "10.0.1.2", "10.0.0.1", 80));
+  const std::string policy = ToNetworkPolicies(Perimeter(graph_, request), "p", "app");
+  EXPECT_THAT(Pods(YAML::Load(policy)["spec"]["egress"][1]["to"][0]), ElementsAre("reports"));
+  EXPECT_THAT(policy, HasSubstr("NOT GUARDED without proof (seen): orders on app2 -> web"));
+}
+
+TEST_F(PerimeterTest, WhatTheRulesLetThroughIsNotCalledBlocked) {
+  const Perimeter perimeter(graph_, {.services = {"ledger", "auth"}, .strict = true, .egress = true});
+  EXPECT_THAT(
+      Firewall(perimeter).ToNftables("p"),
+      testing::AllOf(HasSubstr("# NOT GUARDED without proof (unexplained): db1 -> 192.0.2.80 port 443"),
+                     HasSubstr("# NOT GUARDED without proof (seen): reports on app2 -> auth"),
+                     HasSubstr("# BLOCKED without proof (unexplained): cron1 -> ledger")));
+  const pb::Perimeter answer = AnswerByRules(perimeter);
+  EXPECT_EQ(answer.unguarded_count(), 2);
+  EXPECT_EQ(answer.blocked_count(), 2);
+}
+
+Names Added(const Perimeter& after, const std::string& in_force) {
+  const pb::Perimeter::Comparison comparison = CompareRules(after, in_force, "p", "app");
+  Names peers;
+  for (const auto& change : comparison.changes()) {
+    if (change.change() == "added") peers.push_back(change.peer());
+  }
+  return peers;
+}
+
+TEST_F(PerimeterTest, AComparisonSeesEgressLimitsLifted) {
+  const Request request = {.services = {"web"}, .egress = true};
+  const std::string before = Firewall(Perimeter(graph_, request)).ToNftables("p");
+  pb::Map map = ShopMap();
+  map.mutable_catalog()->mutable_services(5)->add_hosts("edge1");
+  EXPECT_THAT(Added(Perimeter(GraphOf(map), request), before), testing::Contains("ledger, from edge1"));
+}
+
+TEST_F(PerimeterTest, AComparisonReadsRulesAddedByHandOrRefusesThem) {
+  const Perimeter perimeter(graph_, {.services = {"ledger"}});
+  const auto with = [&](const std::string& rule) {
+    const std::string head = "chain service_2 {\n";
+    return absl::StrReplaceAll(Firewall(perimeter).ToNftables("p"), {{head, head + rule + "\n"}});
+  };
+  EXPECT_THAT(Added(perimeter, with("ip saddr 192.0.2.0/24 counter drop")), ElementsAre("192.0.2.9"));
+  EXPECT_THAT(Added(perimeter, with("ip saddr 192.0.2.9 tcp dport 22 drop")), testing::IsEmpty());
+  for (const char* rule :
+       {"meta hour 9-17 drop", "limit rate 1/second drop", "udp sport 5 drop", "jump service_2",
+        "ip saddr @nowhere drop", "ip saddr {", "ip saddr vmap { 10.0.0.3 } drop"})
+    EXPECT_THROW(Added(perimeter, with(rule)), Error) << rule;
+}
+
+TEST_F(PerimeterTest, AComparisonReadsTheRulesOfRelease030) {
+  const std::string before = ReadFile(SOURCE_DIR "/src/questions/perimeter/testdata/web-0.3.0.nft");
+  EXPECT_THAT(Added(Perimeter(graph_, {.services = {"web"}, .egress = true}), before), testing::IsEmpty());
+  EXPECT_THAT(Added(Perimeter(graph_, {.services = {"web"}}), before),
+              testing::Contains("ledger, from edge1"));
+}
+
+TEST_F(PerimeterTest, AComparisonKeepsAPolicysPeersPortsAndPodsTogether) {
+  Request request = {
+      .services = {"ledger"},
+      .egress = true,
+      .reviewed = {"service ledger -> 192.0.2.81 port 22", "address 198.51.100.0/24 -> ledger"}};
+  const Perimeter perimeter(graph_, request);
+  const std::string policy = ToNetworkPolicies(perimeter, "p", "app");
+  request.reviewed.emplace_back("service ledger -> 192.0.2.80 port 22");
+  EXPECT_THAT(Added(Perimeter(graph_, request), policy), ElementsAre("192.0.2.80, on TCP port 22"));
+  const auto edited = [&](const auto& edit) {
+    YAML::Node node = YAML::Load(policy);
+    edit(node["metadata"], node["spec"], node["spec"]["ingress"][0]["from"]);
+    return Added(perimeter, YAML::Dump(node));
+  };
+  using Node = YAML::Node;
+  EXPECT_THAT(edited([](Node metadata, auto&&...) { metadata["namespace"] = "default"; }),
+              testing::IsEmpty());
+  EXPECT_THAT(edited([](auto&&, auto&&, Node from) {
+                from[from.size() - 1]["ipBlock"]["except"].push_back("198.51.100.0/25");
+              }),
+              ElementsAre("198.51.100.0/25"));
+  EXPECT_THAT(edited([](auto&&, auto&&, Node from) { from[0].remove("namespaceSelector"); }),
+              ElementsAre("pods auth", "pods orders"));
+  EXPECT_THAT(edited([](auto&&, Node spec, auto&&) { spec["podSelector"] = YAML::Load("{}"); }),
+              testing::Contains("everyone else"));
+  EXPECT_THROW(edited([](auto&&, Node spec, auto&&) {
+                 spec["podSelector"]["matchExpressions"][0]["operator"] = "NotIn";
+               }),
+               Error);
+}
+
 TEST(AddressSet, CoversRangesThatSpanSeveralOfItsOwn) {
   AddressSet set;
   for (const char* text : {"10.0.0.5", "10.0.0.0/25", "10.0.0.128-10.0.0.255", "::/0"})
@@ -274,6 +399,19 @@ TEST(Rules, NamesStayText) {
   EXPECT_THROW(Firewall(perimeter).ToNftables("p; flush ruleset"), Error);
   EXPECT_THAT([&] { ToNetworkPolicies(perimeter, "p", "app"); },
               ThrowsMessage<Error>(HasSubstr("label value")));
+}
+
+TEST(Rules, NoNameBreaksALineOfYaml) {
+  pb::Map map = ShopMap();
+  const std::string name = "x\u2028---\u2029y";
+  pb::Catalog::Service& service = *map.mutable_catalog()->mutable_services(5);
+  service.set_name(name);
+  (*service.mutable_labels())["app"] = "x";
+  AddOutsider(map, "192.0.2.1").set_owner(name);
+  const query::Graph graph = GraphOf(map);
+  const std::string text = ToNetworkPolicies(Perimeter(graph, {.services = {name, "ledger"}}), "p", "app");
+  EXPECT_THAT(text, testing::Not(testing::AnyOf(HasSubstr("\u2028"), HasSubstr("\u2029"))));
+  EXPECT_EQ(YAML::LoadAll(text).back()["metadata"]["annotations"]["ripplemap-service"].Scalar(), name);
 }
 
 TEST(Rules, NeedACatalog) {

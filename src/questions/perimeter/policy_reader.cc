@@ -32,14 +32,16 @@ void RequireOnly(const YAML::Node& node, std::initializer_list<std::string_view>
 std::vector<Labels> ReadSelector(const YAML::Node& selector) {
   RequireOnly(selector, {"matchLabels", "matchExpressions"});
   std::vector<Labels> choices(1);
-  for (const auto& label : At(selector, "matchLabels")) choices[0][label.first.Scalar()] = label.second.Scalar();
+  for (const auto& label : At(selector, "matchLabels"))
+    choices[0][label.first.Scalar()] = label.second.Scalar();
   for (const YAML::Node& expression : At(selector, "matchExpressions")) {
     const std::string how = At(expression, "operator").Scalar();
     if (how != "In") throw Error("Ripplemap can't compare selectors with the operator {:?}", how);
     std::vector<Labels> narrower;
     for (const YAML::Node& value : At(expression, "values")) {
       for (Labels labels : choices) {
-        if (labels.try_emplace(At(expression, "key").Scalar(), value.Scalar()).first->second == value.Scalar())
+        if (labels.try_emplace(At(expression, "key").Scalar(), value.Scalar()).first->second ==
+            value.Scalar())
           narrower.push_back(std::move(labels));
       }
       if (narrower.size() > kMaxChoices) throw Error("a selector has over {} combinations", kMaxChoices);
@@ -88,7 +90,8 @@ std::vector<Grant> ReadGrants(const YAML::Node& rules, const char* peers_key, co
     for (const YAML::Node& peer : At(rule, peers_key)) ReadPeer(peer, own_namespace, grant);
     if (At(rule, peers_key).size() == 0) {
       grant.pods.emplace_back();
-      for (const Address& any : {Address::FromV4(0), Address()}) grant.addresses.Add(AddressSet::FamilyOf(any));
+      for (const Address& any : {Address::FromV4(0), Address()})
+        grant.addresses.Add(AddressSet::FamilyOf(any));
     }
     if (At(rule, "ports").size() == 0) grants.push_back(grant);
     for (const YAML::Node& port : At(rule, "ports")) grants.emplace_back(grant).ports = ReadPorts(port);
@@ -109,9 +112,11 @@ void ReadDocument(const YAML::Node& document, const std::string& name, const std
   RequireOnly(spec, {"podSelector", "policyTypes", "ingress", "egress"});
   std::vector<bool> directions;
   for (const YAML::Node& type : At(spec, "policyTypes")) directions.push_back(type.Scalar() == "Egress");
-  if (directions.empty()) directions = At(spec, "egress").size() > 0 ? std::vector{false, true} : std::vector{false};
+  if (directions.empty())
+    directions = At(spec, "egress").size() > 0 ? std::vector{false, true} : std::vector{false};
   for (const bool egress : directions) {
-    const std::vector<Grant> grants = ReadGrants(At(spec, egress ? "egress" : "ingress"), egress ? "to" : "from", space);
+    const std::vector<Grant> grants =
+        ReadGrants(At(spec, egress ? "egress" : "ingress"), egress ? "to" : "from", space);
     for (const Labels& labels : ReadSelector(At(spec, "podSelector")))
       policies.push_back({service, {labels, space}, egress, grants});
   }

@@ -68,8 +68,8 @@ class Ruleset::Walk {
     const Destination& to = probe_.to;
     if (match.field == Match::kSocket) return set.by_socket.contains({to.address, to.port});
     if (match.field == Match::kDestination) return set.addresses.Covers(AddressRange::Of(to.address));
-    return std::ranges::any_of(set.ports,
-                               [&](const auto& range) { return range.first <= to.port && to.port <= range.second; });
+    return std::ranges::any_of(
+        set.ports, [&](const auto& range) { return range.first <= to.port && to.port <= range.second; });
   }
 
   void Apply(const Rule& rule, AddressSet& sources, AddressSet& returned) {
@@ -81,7 +81,8 @@ class Ruleset::Walk {
     }
     if (taken.empty()) return;
     learned_.insert(rule.learned.begin(), rule.learned.end());
-    if (rule.matches.empty() || !rule.matches.back().decides) return Act(rule.action, taken, sources, returned);
+    if (rule.matches.empty() || !rule.matches.back().decides)
+      return Act(rule.action, taken, sources, returned);
 
     const Elements& map = table_.sets.at(rule.matches.back().set);
     if (rule.matches.back().field == Match::kSocket)
@@ -130,7 +131,8 @@ void Ruleset::Check(const std::string& chain, int depth, std::map<std::string, i
       const auto set = table_.sets.find(match.set);
       if (set == table_.sets.end()) throw Error("there is no set {:?}", match.set);
       if (!match.decides) continue;
-      if (match.field == Match::kSource && set->second.by_address.size() != set->second.addresses.Ranges().size())
+      if (match.field == Match::kSource &&
+          set->second.by_address.size() != set->second.addresses.Ranges().size())
         throw Error("map {:?} has ranges of addresses", match.set);
       for (const auto& entry : set->second.by_address) follow(entry.second);
       for (const auto& entry : set->second.by_socket) follow(entry.second);

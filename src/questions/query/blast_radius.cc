@@ -10,14 +10,17 @@ namespace ripplemap::query {
 namespace {
 
 constexpr const char* kDependences[] = {"waits", "calls", "seen"};  // by Standing
+constexpr double kMostCallsTakenAsOne = 1.25;                       // rates are estimates
+constexpr double kShareTolerance = 0.05;
+// Around a ring of calls, shares only approach their values.
+constexpr int kMostPasses = 100;
+constexpr double kSettled = 1e-4;
 constexpr NameType kScopes[] = {NameType::kService, NameType::kHost, NameType::kSite};
 
-// The name of the host with this address, or else the text as it is.
-std::string NameOfAddress(const Graph& graph, const std::string& text) {
+// The host with this address, unless that is a service's name.
+HostId HostAt(const Graph& graph, const std::string& text) {
   const std::optional<Address> address = Address::Parse(text);
-  const HostId host =
-      address && graph.Find(text) == kNoService ? graph.catalog().FindHost(*address) : kNoHost;
-  return host == kNoHost ? text : graph.catalog().host(host).name();
+  return address && graph.Find(text) == kNoService ? graph.catalog().FindHost(*address) : kNoHost;
 }
 
 NameType FindScope(const Graph& graph, const std::string& name, std::optional<NameType> wanted) {
@@ -31,27 +34,40 @@ NameType FindScope(const Graph& graph, const std::string& name, std::optional<Na
   throw UnknownName(wanted ? TypeName(*wanted) : "service, host or site", name, known);
 }
 
-// For each service, the share of its instances that fail.
-std::vector<double> LostShares(const Graph& graph, const std::string& name, NameType scope) {
-  std::vector<double> lost(graph.size());
+// What fails.
+struct Failure {
+  std::vector<double> lost;           // for each service, the share of its instances
+  std::vector<const Channel*> calls;  // from surviving hosts, to ports of failed ones that no service lists
+
+  bool Cuts(const Channel& channel) const {
+    return channel.to != kNoService ? lost[channel.to] > 0 : std::ranges::binary_search(calls, &channel);
+  }
+};
+
+Failure FindFailure(const Graph& graph, const std::string& name, NameType scope) {
+  Failure failure = {.lost = std::vector<double>(graph.size())};
   if (scope == NameType::kService) {
-    lost[graph.Require(name)] = 1;
-    return lost;
+    failure.lost[graph.Require(name)] = 1;
+    return failure;
   }
+  const Catalog& catalog = graph.catalog();
+  const auto fails = [&](HostId id) {
+    return id != kNoHost &&
+           (scope == NameType::kHost ? catalog.host(id).name() : catalog.host(id).site()) == name;
+  };
   for (const ServiceId id : graph.services()) {
-    const auto failed = std::ranges::count_if(graph.HostsOf(id), [&](HostId on) {
-      const pb::Catalog::Host& host = graph.catalog().host(on);
-      return (scope == NameType::kHost ? host.name() : host.site()) == name;
-    });
-    if (failed > 0) lost[id] = static_cast<double>(failed) / graph.HostsOf(id).size();
+    const auto failed = std::ranges::count_if(graph.HostsOf(id), fails);
+    if (failed > 0) failure.lost[id] = static_cast<double>(failed) / graph.HostsOf(id).size();
   }
-  return lost;
+  for (const Channel& channel : graph.unexplained()) {
+    if (channel.to != kNoService || fails(channel.host)) continue;
+    const std::optional<Address> server = Address::Parse(channel.traffic->server_address());
+    if (server && fails(catalog.FindHost(*server, channel.host))) failure.calls.push_back(&channel);
+  }
+  return failure;
 }
 
-double Either(double a, double b) { return 1 - (1 - a) * (1 - b); }
-
-// The most of a caller's requests that can use this edge; 0 if the map has no rate.
-double ShareUsing(const pb::Edge& edge) { return std::clamp(edge.calls_per_request(), 0.0, 1.0); }
+double Either(double a, double b) { return a + (1 - a) * b; }
 
 // One step of a path, from `caller` towards a failed service.
 struct Step {
@@ -69,70 +85,104 @@ struct Route {
   int gaps = 0;
   int unmeasured = 0;
   int steps = 0;
-  double share = 0;
   double calls_per_s = 0;
   ServiceId next = kNoService;
   bool ends_at_next = false;
+  const Channel* unlisted = nullptr;  // its only step, if that goes to a port that no service lists
   bool stale = false;
 
   using Cost = std::tuple<Standing, int, int, int, double>;
-  Cost cost() const { return {standing, gaps, unmeasured, steps, -share}; }
+  Cost cost() const { return {standing, gaps, unmeasured, steps, -calls_per_s}; }
+};
+
+// The share of a service's requests that wait, if each step whose share is unknown is taken by none, or by
+// all.
+struct Share {
+  double least = 0;
+  double most = 0;
 };
 
 struct Impact {
   const pb::Edge* proof = nullptr;
-  double measured_share = 0;
   std::optional<Route> route;
   bool settled = false;
+  Share waiting;
 
-  // Of its requests that wait.
+  // 0 if it is unknown.
   double share() const {
-    if (route->standing != Standing::kWaits) return 0;
-    return measured_share > 0 ? measured_share : route->share;
+    return waiting.most - waiting.least <= kShareTolerance * waiting.most ? waiting.most : 0;
   }
 };
+
+// The share of the caller's requests that use this edge. Once there are more calls than requests, some
+// requests make several, and nothing tells how many make none.
+Share ShareUsing(const pb::Edge& edge) {
+  const double rate = edge.calls_per_request();
+  if (rate <= 0 || rate > kMostCallsTakenAsOne) return {.least = 0, .most = 1};
+  return {.least = std::min(rate, 1.0), .most = std::min(rate, 1.0)};
+}
 
 // Dijkstra's search, against the calls, from the failed services.
 class Spread {
  public:
-  Spread(const Graph& graph, const std::vector<double>& lost)
-      : graph_(graph), lost_(lost), impacts_(graph.size()) {
+  Spread(const Graph& graph, const Failure& failure)
+      : graph_(graph), lost_(failure.lost), impacts_(graph.size()) {
     for (const ServiceId id : graph.services()) {
-      if (lost[id] == 0) continue;
-      Measure(id);
-      Extend(id, {.share = lost[id], .ends_at_next = true});
+      if (lost_[id] == 0) continue;
+      FindProofs(id);
+      Extend(id, {.ends_at_next = true});
     }
+    for (const Channel* call : failure.calls) {
+      if (call->from == kNoService || lost_[call->from] == 1) continue;
+      Take({.caller = call->from, .standing = Standing::kSeen, .calls_per_s = RateOf(*call->traffic)},
+           kNoService, {.unlisted = call});
+    }
+    std::vector<ServiceId> waiting;
     while (!queue_.empty()) {
       const ServiceId id = queue_.top().second;
       queue_.pop();
       Impact& impact = impacts_[id];
       if (std::exchange(impact.settled, true)) continue;
+      if (impact.route->standing == Standing::kWaits) waiting.push_back(id);
       Route onward = *impact.route;
       onward.unmeasured += impact.proof == nullptr;
-      onward.share = Either(impact.share(), lost[id]);
       onward.ends_at_next = false;
+      onward.unlisted = nullptr;
       Extend(id, onward);
+    }
+    for (int pass = 0; pass < kMostPasses && UpdateShares(waiting); ++pass) {
     }
   }
 
   const Impact& operator[](ServiceId id) const { return impacts_[id]; }
 
  private:
-  void Measure(ServiceId failed) {
-    // A `reaches` edge counts the direct calls too, so a pair's two edges don't add up.
-    absl::flat_hash_map<ServiceId, double> shares;
+  void FindProofs(ServiceId failed) {
     for (const Arc& arc : graph_.Incoming(failed)) {
       if (arc.kind == Kind::kPrecedes) continue;
-      if (arc.kind == Kind::kReaches || arc.edge->has_waits())
-        shares[arc.other] = std::max(shares[arc.other], ShareUsing(*arc.edge));
       const pb::Edge*& proof = impacts_[arc.other].proof;
       const bool better = proof == nullptr || std::pair(proof->stale(), proof->kind() != "calls") >
                                                   std::pair(arc.edge->stale(), arc.kind != Kind::kCalls);
       if (better) proof = arc.edge;
     }
-    for (const auto& [id, share] : shares) {
-      impacts_[id].measured_share = Either(impacts_[id].measured_share, share * lost_[failed]);
+  }
+
+  // A request waits if it does so on any path. Returns whether a share grew.
+  bool UpdateShares(const std::vector<ServiceId>& services) {
+    bool grew = false;
+    for (const ServiceId id : services) {
+      Share share;
+      for (const Call& call : graph_.Callees(id)) {
+        if (call.standing != Standing::kWaits) continue;
+        const Share step = ShareUsing(*call.edge);
+        const Share& onward = impacts_[call.other].waiting;
+        share.least = Either(share.least, step.least * Either(onward.least, lost_[call.other]));
+        share.most = Either(share.most, step.most * Either(onward.most, lost_[call.other]));
+      }
+      const Share before = std::exchange(impacts_[id].waiting, share);
+      grew |= share.least > before.least * (1 + kSettled) || share.most > before.most * (1 + kSettled);
     }
+    return grew;
   }
 
   void Extend(ServiceId to, const Route& onward) {
@@ -157,7 +207,6 @@ class Spread {
     if (impact.route && impact.route->standing < route.standing) return;
     route.gaps += step.gap;
     route.steps += 1;
-    route.share *= step.edge == nullptr ? 0 : ShareUsing(*step.edge);
     route.calls_per_s = step.calls_per_s;
     route.next = to;
     route.stale |= step.edge != nullptr && (step.edge->stale() || step.edge->waits().stale());
@@ -180,8 +229,8 @@ void DescribeHit(const Graph& graph, const Spread& spread, ServiceId id, pb::Bla
   hit.set_basis(impact.proof ? "measured" : "possible");
   hit.add_path(graph.name(id));
   for (const Route* route = &*impact.route;; route = &*spread[route->next].route) {
-    hit.add_path(graph.name(route->next));
-    if (route->ends_at_next) break;
+    hit.add_path(route->unlisted ? ServerOf(*route->unlisted->traffic) : graph.name(route->next));
+    if (route->unlisted || route->ends_at_next) break;
   }
   hit.set_path_has_gaps(impact.route->gaps > 0);
   hit.set_calls_per_s(impact.route->calls_per_s);
@@ -211,8 +260,9 @@ void AddAffected(const Graph& graph, const Spread& spread, std::vector<ServiceId
 }
 
 // Goes on from the services that are hit, through traffic whose caller is in doubt. Nearest first.
-std::vector<ServiceId> FindSuspects(const Graph& graph, const std::vector<double>& lost,
+std::vector<ServiceId> FindSuspects(const Graph& graph, const Failure& failure,
                                     const std::vector<ServiceId>& affected) {
+  const std::vector<double>& lost = failure.lost;
   std::vector<std::vector<ServiceId>> ripples(graph.size());
   for (const pb::Unresolved& ripple : graph.map().unresolved()) {
     if (const ServiceId to = graph.Find(ripple.to()); to != kNoService)
@@ -234,6 +284,7 @@ std::vector<ServiceId> FindSuspects(const Graph& graph, const std::vector<double
     --unnamed;
     queue.push_back(id);
   };
+  for (const Channel* call : failure.calls) std::ranges::for_each(call->clients, suspect);
   for (size_t i = 0; i < queue.size() && unnamed > 0; ++i) {
     const ServiceId to = queue[i];
     for (const Channel* channel : graph.UnexplainedInto(to)) std::ranges::for_each(channel->clients, suspect);
@@ -255,49 +306,53 @@ void AddSuspects(const Graph& graph, std::vector<ServiceId> suspects, size_t lim
   for (const ServiceId id : suspects) answer.add_suspects(graph.name(id));
 }
 
-void AddOtherClients(const Graph& graph, const std::vector<double>& lost, size_t limit,
-                     pb::BlastRadius& answer) {
+void AddOtherClients(const Graph& graph, const Failure& failure, size_t limit, pb::BlastRadius& answer) {
   for (const Channel& channel : graph.unexplained()) {
-    if (channel.to == kNoService || lost[channel.to] == 0 || !channel.IsFromNoService()) continue;
+    if (!failure.Cuts(channel) || !channel.IsFromNoService()) continue;
     answer.set_other_client_count(answer.other_client_count() + 1);
     if (answer.other_client_count() > limit) continue;
     const pb::Unexplained& traffic = *channel.traffic;
     pb::BlastRadius::OtherClient& client = *answer.add_other_clients();
     client.set_client(ClientOf(traffic));
     client.set_owner(traffic.owner());
-    client.set_to(traffic.to());
+    client.set_to(ServerOf(traffic));
     client.set_requests_per_s(RateOf(traffic));
   }
 }
 
 void AddFailure(const Graph& graph, ServiceId id, double share, size_t limit, pb::BlastRadius& answer) {
-  pb::BlastRadius::Failed* failed = answer.add_failed();
-  failed->set_service(graph.name(id));
-  failed->set_share(share);
+  answer.set_failed_count(answer.failed_count() + 1);
+  if (answer.failed_count() <= limit) {
+    pb::BlastRadius::Failed* failed = answer.add_failed();
+    failed->set_service(graph.name(id));
+    failed->set_share(share);
+  }
   for (const Arc& arc : graph.Outgoing(id)) {
     if (arc.kind == Kind::kPrecedes && std::cmp_less(answer.waiting_size(), limit))
       *answer.add_waiting() = *arc.edge;
   }
 }
 
-pb::Unknowns UnknownCallers(const Graph& graph, const ServiceSet& hit) {
+pb::Unknowns UnknownCallers(const Graph& graph, const Failure& failure, const ServiceSet& hit) {
   const auto in = [&](const std::string& name) { return graph.Contains(hit, name); };
-  return FindUnknowns(
-      graph,
-      {.untested = [&](const auto& entry) { return !in(entry.service()); },
-       .unresolved = [&](const auto& entry) { return in(entry.to()); },
-       .unexplained = [&](const Channel& channel) { return channel.to != kNoService && hit[channel.to]; }});
+  return FindUnknowns(graph, {.untested = [&](const auto& entry) { return !in(entry.service()); },
+                              .unresolved = [&](const auto& entry) { return in(entry.to()); },
+                              .unexplained =
+                                  [&](const Channel& channel) {
+                                    return channel.to != kNoService ? hit[channel.to] : failure.Cuts(channel);
+                                  }});
 }
 
 }  // namespace
 
 pb::BlastRadius FindBlastRadius(const Graph& graph, const std::string& asked, std::optional<NameType> wanted,
                                 size_t limit) {
-  const std::string name =
-      wanted.value_or(NameType::kHost) == NameType::kHost ? NameOfAddress(graph, asked) : asked;
-  const NameType scope = FindScope(graph, name, wanted);
-  const std::vector<double> lost = LostShares(graph, name, scope);
-  const Spread spread(graph, lost);
+  const HostId host = wanted.value_or(NameType::kHost) == NameType::kHost ? HostAt(graph, asked) : kNoHost;
+  const std::string name = host == kNoHost ? asked : graph.catalog().host(host).name();
+  const NameType scope = host == kNoHost ? FindScope(graph, name, wanted) : NameType::kHost;
+  const Failure failure = FindFailure(graph, name, scope);
+  const std::vector<double>& lost = failure.lost;
+  const Spread spread(graph, failure);
   pb::BlastRadius answer;
   answer.set_version(graph.map().version());
   answer.set_scope(std::string(TypeName(scope)));
@@ -310,11 +365,11 @@ pb::BlastRadius FindBlastRadius(const Graph& graph, const std::string& asked, st
     if (spread[id].settled) affected.push_back(id);
     if (lost[id] > 0) AddFailure(graph, id, lost[id], limit, answer);
   }
-  AddSuspects(graph, FindSuspects(graph, lost, affected), limit, answer);
+  AddSuspects(graph, FindSuspects(graph, failure, affected), limit, answer);
   AddAffected(graph, spread, std::move(affected), limit, answer);
-  AddOtherClients(graph, lost, limit, answer);
+  AddOtherClients(graph, failure, limit, answer);
 
-  *answer.mutable_unknowns() = UnknownCallers(graph, touched);
+  *answer.mutable_unknowns() = UnknownCallers(graph, failure, touched);
   answer.mutable_unknowns()->add_notes(
       "A delay shows who waits, not who has a fallback: a service that waits may survive, and one that is "
       "not "
@@ -322,6 +377,8 @@ pb::BlastRadius FindBlastRadius(const Graph& graph, const std::string& asked, st
   if (scope != NameType::kService) {
     answer.mutable_unknowns()->add_notes(
         "Shares assume that callers spread evenly over instances and don't retry.");
+    answer.mutable_unknowns()->add_notes(
+        "A call to a port that no service lists is known only if its client's host recorded it.");
   }
   return answer;
 }

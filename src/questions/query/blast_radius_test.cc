@@ -1,6 +1,7 @@
 #include "questions/query/blast_radius.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <set>
@@ -23,20 +24,82 @@ std::vector<std::string> Summary(const pb::BlastRadius& answer) {
 
 TEST(BlastRadius, TellsWhoWaitsFromWhoOnlyCalls) {
   const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "ledger");
-  EXPECT_THAT(Summary(answer), ElementsAre("waits 0.40 orders>ledger", "waits 0.25 web>orders>ledger",
+  EXPECT_THAT(Summary(answer), ElementsAre("waits 0.40 orders>ledger", "waits 0.20 web>orders>ledger",
                                            "calls 0.00 admin>orders>ledger"));
   EXPECT_EQ(answer.affected(1).experiment(), "e-5");
-  EXPECT_EQ(answer.affected(1).requests_per_s(), 25);
+  EXPECT_EQ(answer.affected(1).requests_per_s(), 20);
   EXPECT_TRUE(answer.affected(2).stale());
   EXPECT_EQ(answer.unknowns().untested_count(), 1u);
   EXPECT_EQ(answer.unknowns().unresolved_count(), 1u);
   EXPECT_EQ(answer.unknowns().unexplained_count(), 2u);
 }
 
-TEST(BlastRadius, RepeatedCallsHitAtMostEveryRequest) {
+TEST(BlastRadius, MoreCallsThanRequestsLeaveTheShareUnknown) {
   const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "auth");
-  EXPECT_EQ(answer.affected(0).share(), 1);
+  EXPECT_EQ(answer.waits_count(), 2);
+  for (const auto& hit : answer.affected()) EXPECT_FALSE(hit.has_share() || hit.has_requests_per_s());
   EXPECT_EQ(answer.waiting(0).to(), "ledger");
+}
+
+void AddWait(pb::Map& map, const std::string& from, const std::string& to, double calls_per_request) {
+  pb::Edge& edge = AddEdge(map, from, to);
+  edge.mutable_waits();
+  edge.set_calls_per_request(calls_per_request);
+}
+
+TEST(BlastRadius, AShareCountsEveryPath) {
+  pb::Map map;
+  AddWait(map, "orders", "db", 1);
+  AddWait(map, "web", "db", 0.1);
+  AddWait(map, "web", "orders", 1);
+  AddWait(map, "ring", "db", 0.5);
+  AddWait(map, "ring", "back", 0.5);
+  AddWait(map, "back", "ring", 1);
+  AddWait(map, "sure", "db", 7);
+  AddWait(map, "sure", "orders", 1);
+  EXPECT_THAT(Summary(FindBlastRadius(GraphOf(map), "db")),
+              testing::UnorderedElementsAre("waits 1.00 orders>db", "waits 1.00 web>db", "waits 0.67 ring>db",
+                                            "waits 0.67 back>ring>db", "waits 1.00 sure>db"));
+}
+
+TEST(KnownIssue, AFewRequestsWithManyCallsLookLikeManyWithOne) {
+  pb::Map map;
+  AddWait(map, "web", "db", 0.05 * 10);  // one request in twenty makes ten calls
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(map), "db");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(answer.affected(0).share(), 0.1), "share");
+}
+
+TEST(BlastRadius, AHostOrSiteTakesPortsThatNoServiceLists) {
+  pb::Map map = ShopMap();
+  const auto call = [&](const char* host) -> pb::Unexplained& {
+    pb::Unexplained& traffic = *map.add_unexplained();
+    traffic.set_host(host);
+    traffic.set_server_address("10.0.0.3");
+    traffic.set_port(2049);
+    return traffic;
+  };
+  call("db1").set_from("ledger");
+  call("app2").add_candidates("reports");
+  call("app2").set_owner("backup.service");
+  const Graph graph = GraphOf(map);
+  const pb::BlastRadius answer = FindBlastRadius(graph, "cron1");
+  EXPECT_THAT(Summary(answer), testing::IsSupersetOf({"seen 0.00 ledger>10.0.0.3 port 2049",
+                                                      "seen 0.00 web>orders>ledger>10.0.0.3 port 2049"}));
+  EXPECT_THAT(answer.suspects(), testing::Contains("reports"));
+  EXPECT_EQ(answer.other_clients().at(0).owner(), "backup.service");
+  EXPECT_THAT(Summary(FindBlastRadius(graph, "east")), testing::Contains(HasSubstr(" ledger>10.0.0.3")));
+}
+
+TEST(BlastRadius, AnAddressIsItsHostsEvenIfAServiceHasThatName) {
+  pb::Map map = ShopMap();
+  map.mutable_catalog()->mutable_services(5)->set_name("db1");
+  EXPECT_EQ(FindBlastRadius(GraphOf(map), "10.0.1.1").scope(), "host");
+}
+
+TEST(BlastRadius, TheLimitCutsTheFailedButNotTheirCount) {
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "west", std::nullopt, 1);
+  EXPECT_EQ(answer.failed_size(), 1);
+  EXPECT_EQ(answer.failed_count(), 3);
 }
 
 TEST(BlastRadius, AHostTakesItsShareOfInstances) {

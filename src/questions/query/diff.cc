@@ -123,7 +123,8 @@ pb::Diff FindDiff(const Graph& before, const Graph& after, size_t limit) {
   const bool listed = before.catalog().service_count() > 0 && after.catalog().service_count() > 0;
   for (const ServiceId id : after.services()) {
     const ServiceId earlier = before.Find(after.name(id));
-    if (listed && !after.IsRetired(id) && (earlier == kNoService || before.IsRetired(earlier))) diff.add_services_added(after.name(id));
+    if (listed && !after.IsRetired(id) && (earlier == kNoService || before.IsRetired(earlier)))
+      diff.add_services_added(after.name(id));
     differ.CompareEdgesOf(earlier, id);
   }
   for (const ServiceId id : before.services()) {

@@ -1,8 +1,6 @@
 #include "questions/query/export.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
-#include <utf8proc.h>
 
 #include <algorithm>
 #include <map>
@@ -10,6 +8,7 @@
 #include <sstream>
 
 #include "plumbing/base/error.h"
+#include "plumbing/base/printable.h"
 #include "questions/query/unknowns.h"
 
 namespace ripplemap::query {
@@ -84,34 +83,7 @@ class GraphMlWriter {
   std::map<std::pair<std::string, std::string>, std::string> keys_;
 };
 
-// A control character, or one that turns the direction of the text after it.
-bool ActsOnOtherText(utf8proc_int32_t code) {
-  const utf8proc_property_t& property = *utf8proc_get_property(code);
-  const std::array turns = {UTF8PROC_BIDI_CLASS_LRE, UTF8PROC_BIDI_CLASS_LRO, UTF8PROC_BIDI_CLASS_RLE,
-                            UTF8PROC_BIDI_CLASS_RLO, UTF8PROC_BIDI_CLASS_LRI, UTF8PROC_BIDI_CLASS_RLI,
-                            UTF8PROC_BIDI_CLASS_FSI};
-  return property.category == UTF8PROC_CATEGORY_CC || std::ranges::count(turns, property.bidi_class) > 0;
-}
-
 }  // namespace
-
-std::string Printable(std::string_view text) {
-  std::string shown;
-  while (!text.empty()) {
-    utf8proc_int32_t code = 0;
-    const auto length =
-        utf8proc_iterate(reinterpret_cast<const uint8_t*>(text.data()), std::ssize(text), &code);
-    if (length < 0 || absl::ascii_iscntrl(text[0])) {
-      shown += fmt::format("\\x{:02x}", static_cast<uint8_t>(text[0]));
-    } else if (length > 1 && ActsOnOtherText(code)) {
-      shown += fmt::format("\\u{:04x}", code);
-    } else {
-      shown += text.substr(0, length);
-    }
-    text.remove_prefix(length < 0 ? 1 : length);
-  }
-  return shown;
-}
 
 std::string ToDot(const Graph& graph, std::span<const std::string> kinds) {
   std::string dot = fmt::format("digraph ripplemap {{\n  comment={};\n  rankdir=LR;\n  node [shape=box];\n",

@@ -3,7 +3,6 @@
 
 #include <span>
 #include <string>
-#include <string_view>
 
 #include "questions/query/graph.h"
 
@@ -12,8 +11,5 @@ namespace ripplemap::query {
 // Both throw Error for a kind that is not calls, reaches or precedes.
 std::string ToDot(const Graph& graph, std::span<const std::string> kinds);
 std::string ToGraphMl(const Graph& graph, std::span<const std::string> kinds);
-
-// `text` with each control character as a visible escape, so that it stays on its line and is inert.
-std::string Printable(std::string_view text);
 
 }  // namespace ripplemap::query

@@ -37,7 +37,8 @@ ServiceId ServiceCalled(const Catalog& catalog, const Channel& channel) {
 Graph::Graph(std::shared_ptr<const pb::Map> map) : map_(std::move(map)), catalog_(ObservedCatalog(*map_)) {
   for (const pb::Catalog::Service& service : map_->catalog().services()) {
     if (!service.retired()) by_name_.emplace(service.name(), nodes_.size());
-    if (service.retired() && catalog_.FindService(service.name()) == kNoService) retired_.insert(service.name());
+    if (service.retired() && catalog_.FindService(service.name()) == kNoService)
+      retired_.insert(service.name());
     nodes_.push_back({&service});
   }
   for (const pb::Edge& edge : map_->edges()) {

@@ -80,7 +80,9 @@ class Graph {
   std::span<const HostId> HostsOf(ServiceId id) const;
   bool IsUntested(ServiceId id) const { return nodes_[id].untested; }
   // Whether it has left the catalog, though the map's lists may still name it. False for kNoService.
-  bool IsRetired(ServiceId id) const { return id != kNoService && id >= catalog_.service_count() && IsRetired(name(id)); }
+  bool IsRetired(ServiceId id) const {
+    return id != kNoService && id >= catalog_.service_count() && IsRetired(name(id));
+  }
   bool IsRetired(const std::string& name) const { return retired_.contains(name); }
   bool IsUnheard(HostId id) const { return unheard_[id]; }
   // The busiest first.

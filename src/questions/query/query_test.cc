@@ -2,6 +2,7 @@
 
 #include <pugixml.hpp>
 
+#include "plumbing/base/printable.h"
 #include "questions/query/browse.h"
 #include "questions/query/coverage.h"
 #include "questions/query/diff.h"
@@ -140,6 +141,16 @@ TEST(Printable, EscapesWhatWouldActOnTheTerminalAndNothingElse) {
   EXPECT_EQ(Printable("a\n\x1b\xff\u009b\xe2\x80\xae"
                       "é服"),
             R"(a\x0a\x1b\xff\u009b\u202eé服)");  // NOLINT(misc-misleading-bidirectional)
+}
+
+TEST(Printable, EscapesWhatBreaksALineOfYamlOrIsNotXml) {
+  const std::string name = "a\u0085\u2028\u2029\uffff";
+  const std::string escaped = R"(a\u0085\u2028\u2029\uffff)";
+  EXPECT_EQ(Printable(name), escaped);
+  pb::Map map;
+  AddEdge(map, name, "b");
+  EXPECT_THAT(ToJson(map), HasSubstr(escaped));
+  EXPECT_THAT(ToGraphMl(GraphOf(map), {}), HasSubstr(escaped));
 }
 
 TEST(Export, NamesStayText) {

@@ -16,12 +16,16 @@ void ReplaceCatalog(pb::Map& map, pb::Catalog catalog) {
   *map.mutable_catalog() = std::move(catalog);
 }
 
+void RequireOneMapEach(const pb::Map& a, const pb::Map& b) {
+  if (a.version() == b.version() && !google::protobuf::util::MessageDifferencer::Equals(a, b))
+    throw Error("two different maps are both version {}", a.version());
+}
+
 SavedMaps::SavedMaps(std::vector<pb::Map> maps, std::vector<pb::TestRecord> tests)
     : tests_(std::move(tests)) {
   for (pb::Map& map : maps) {
     std::shared_ptr<const pb::Map>& slot = maps_[map.version()];
-    if (slot && !google::protobuf::util::MessageDifferencer::Equals(*slot, map))
-      throw Error("two different maps are both version {}", map.version());
+    if (slot) RequireOneMapEach(*slot, map);
     slot = std::make_shared<const pb::Map>(std::move(map));
   }
 }

@@ -11,6 +11,9 @@ namespace ripplemap::query {
 // If the map had a catalog, the hosts that it lacked become unheard.
 void ReplaceCatalog(pb::Map& map, pb::Catalog catalog);
 
+// Throws Error if they differ, but have the same version.
+void RequireOneMapEach(const pb::Map& a, const pb::Map& b);
+
 // Answers from saved versions what a cluster would. What needs a running cluster throws NotFound.
 class SavedMaps : public Control {
  public:

@@ -86,6 +86,15 @@ pb::Unknowns FindUnknowns(const Graph& graph, const Relevance& relevance, size_t
   return unknowns;
 }
 
+void CutLists(pb::Unknowns& unknowns, size_t limit) {
+  const auto cut = [limit](auto* list) {
+    while (static_cast<size_t>(list->size()) > limit) list->RemoveLast();
+  };
+  cut(unknowns.mutable_untested());
+  cut(unknowns.mutable_unresolved());
+  cut(unknowns.mutable_unexplained());
+}
+
 std::string ClientOf(const pb::Unexplained& traffic) {
   return traffic.host().empty() ? traffic.client_address() : traffic.host();
 }

@@ -28,6 +28,9 @@ inline constexpr size_t kUnknownsListed = 20;
 // Lists the `limit` entries of each sort that matter most, each with what would settle it.
 pb::Unknowns FindUnknowns(const Graph& graph, const Relevance& relevance, size_t limit = kUnknownsListed);
 
+// Leaves at most `limit` entries of each sort.
+void CutLists(pb::Unknowns& unknowns, size_t limit);
+
 // Names, or addresses for what the catalog lacks.
 std::string ClientOf(const pb::Unexplained& traffic);
 std::string ServerOf(const pb::Unexplained& traffic);

@@ -71,8 +71,8 @@ std::string DescribeFailure(const pb::BlastRadius& answer) {
   std::vector<std::string> failed;
   for (const auto& entry : answer.failed())
     failed.push_back(fmt::format("{} ({})", entry.service(), Percent(entry.share()).text));
-  return failed.empty() ? "No service runs there."
-                        : fmt::format("Instances lost: {}.", report::Names(failed).text);
+  return answer.failed_count() == 0 ? "No service runs there."
+                                    : fmt::format("Instances lost: {}.", report::Names(failed).text);
 }
 
 std::vector<std::string> Summary(const pb::BlastRadius& answer) {
@@ -253,7 +253,9 @@ Report Describe(const pb::Perimeter& answer) {
   for (const auto& d : answer.unproven()) {
     unproven.rows.push_back({d.direction(), d.client(), d.caller(), d.server(), d.cause(),
                              Positive(d.requests_per_s()), Positive(d.connections_per_s()),
-                             d.blocked() ? "BLOCK" : d.unguarded() ? "NOT GUARDED" : "allow"});
+                             d.blocked()     ? "BLOCK"
+                             : d.unguarded() ? "NOT GUARDED"
+                                             : "allow"});
   }
   report.tables = {std::move(crossing), std::move(unproven)};
   report.summary.insert(report.summary.end(), answer.warnings().begin(), answer.warnings().end());

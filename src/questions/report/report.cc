@@ -7,12 +7,10 @@
 #include <cmath>
 
 #include "formats/catalog_file/csv.h"
-#include "questions/query/export.h"
+#include "plumbing/base/printable.h"
 
 namespace ripplemap::report {
 namespace {
-
-using query::Printable;
 
 // Longer cells push their row's other cells aside rather than widen the column.
 constexpr size_t kWidestColumn = 60;
@@ -85,7 +83,7 @@ std::string ToCsv(const Report& report) {
       CsvRow cells(header.size());
       if (sections) cells[0] = table.title;
       for (size_t i = 0; i < row.size(); ++i)
-        cells[std::ranges::find(header, table.columns[i]) - header.begin()] = row[i].value;
+        cells[std::ranges::find(header, table.columns[i]) - header.begin()] = EscapeOddLetters(row[i].value);
       text += FormatCsvRow(cells);
     }
   }

@@ -1,0 +1,106 @@
+"""Machines on one link, each in a network namespace, that try calls to each other. Needs root."""
+
+import ctypes
+import os
+import socket
+import subprocess
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager
+from typing import NamedTuple
+
+CLONE_NEWNET = 0x40000000
+OPEN_PORT = 9  # no rule names it
+PATIENCE_S = 30
+LIBC = ctypes.CDLL(None, use_errno=True)
+
+
+class Call(NamedTuple):
+    client: str
+    server: str
+    port: int
+    udp: bool
+
+
+def is_v6(address: str) -> bool:
+    return ":" in address
+
+
+class Lab(ExitStack):
+    def __init__(self) -> None:
+        super().__init__()
+        # Packets then arrive in the order in which they were sent.
+        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+        self.home = os.open("/proc/self/ns/net", os.O_RDONLY)
+        self.spaces: dict[str, int] = {}
+        self.machines: dict[str, str] = {}  # by address
+        self.receivers: dict[tuple[str, int], socket.socket] = {}
+        self.create("switch")
+        self.run("switch", "ip link add switch type bridge; ip link set switch up")
+
+    def create(self, name: str) -> None:
+        assert LIBC.unshare(CLONE_NEWNET) == 0
+        self.spaces[name] = os.open("/proc/self/ns/net", os.O_RDONLY)
+        self.callback(os.close, self.spaces[name])
+        assert LIBC.setns(self.home, 0) == 0
+        self.run(name, "ip link set lo up; echo 0 > /proc/sys/net/ipv6/conf/default/accept_dad")
+
+    @contextmanager
+    def inside(self, name: str) -> Iterator[None]:
+        assert LIBC.setns(self.spaces[name], 0) == 0
+        try:
+            yield
+        finally:
+            assert LIBC.setns(self.home, 0) == 0
+
+    def run(self, name: str, script: str, stdin: str = "") -> str:
+        with self.inside(name):
+            return subprocess.check_output(["sh", "-ec", script], input=stdin, text=True)
+
+    def add(self, name: str, addresses: Iterable[str], parent: str = "switch") -> None:
+        """Joins a new machine to the link, or a container to its host by the device to-NAME."""
+        self.create(name)
+        space = f"/proc/{os.getpid()}/fd/{self.spaces[name]}"
+        self.run(parent, f"ip link add to-{name} up type veth peer name eth0 netns {space}")
+        if parent == "switch":
+            self.run(parent, f"ip link set to-{name} master switch")
+        self.run(name, "ip link set eth0 up")
+        for address in addresses:
+            self.run(name, f"ip addr add {address}/{'64 nodad' if is_v6(address) else 24} dev eth0")
+            self.machines[address] = name
+
+    def open(self, address: str, udp: bool, port: int = 0) -> socket.socket:
+        with self.inside(self.machines[address]):
+            end = socket.socket(socket.AF_INET6 if is_v6(address) else socket.AF_INET,
+                                socket.SOCK_DGRAM if udp else socket.SOCK_STREAM)
+        end.settimeout(PATIENCE_S)
+        end.bind((address, port))
+        return end
+
+    def listen(self, ports: Iterable[int]) -> None:
+        """On every address of every machine, by both protocols."""
+        for address in self.machines:
+            for port in (*ports, OPEN_PORT):
+                self.enter_context(self.open(address, False, port)).listen(socket.SOMAXCONN)
+                self.receivers[address, port] = self.enter_context(self.open(address, True, port))
+
+    def was_sent(self, sender: socket.socket, server: str, port: int) -> bool:
+        """Whether a datagram arrives. It would do so before a later one to the open port."""
+        sender.sendto(b"call", (server, port))
+        sender.sendto(b"end", (server, OPEN_PORT))
+        self.receivers[server, OPEN_PORT].recv(16)
+        receiver = self.receivers[server, port]
+        receiver.setblocking(False)
+        try:
+            return bool(receiver.recv(16))
+        except BlockingIOError:
+            return False
+
+    def passes(self, call: Call) -> bool:
+        with self.open(call.client, call.udp) as end:
+            if call.udp:
+                return self.was_sent(end, call.server, call.port)
+            try:
+                end.connect((call.server, call.port))
+            except ConnectionRefusedError:
+                return False
+            return True

@@ -1,0 +1,211 @@
+"""Applies the rules of seeded random perimeters with nftables, and tries every call. Needs root."""
+
+import ipaddress
+import json
+import random
+import subprocess
+import tempfile
+import unittest
+from itertools import product
+from pathlib import Path
+from typing import Any
+
+from programs import RIPPLEMAP
+from rules_lab import OPEN_PORT, Call, Lab, is_v6
+
+SEEDS = range(12)
+PORTS = (80, 81)
+HOSTS = {f"h{i}": [f"10.9.0.{i}", f"fd00::{i}"] for i in range(1, 5)}
+UNLISTED = {f"h{i}": [f"10.9.0.10{i}", f"fd00::10{i}"] for i in range(1, 5)}
+OUTSIDERS = ["10.9.0.50", "fd00::50", "10.9.0.51", "fd00::51"]
+STRANGERS = ["10.9.0.66", "fd00::66"]
+BOX, BOX_HOST, BOX_PORT = "172.17.0.2", "h1", 82
+LISTED = [BOX, *(address for addresses in HOSTS.values() for address in addresses)]
+HOST_OF = {BOX: BOX_HOST} | {a: host for host in HOSTS for a in HOSTS[host] + UNLISTED[host]}
+
+Json = dict[str, Any]
+
+
+def draw_services(dice: random.Random) -> list[Json]:
+    """Services share port numbers across hosts."""
+    services: list[Json] = []
+    for port in PORTS:
+        hosts = dice.sample(sorted(HOSTS), len(HOSTS))
+        for group in (hosts[:2], hosts[2:3]):
+            listener = {"port": port, "protocol": dice.choice(["BOTH", "BOTH", "TCP", "UDP"])}
+            services.append({"name": f"s{len(services)}", "hosts": group, "listeners": [listener]})
+    listener = {"port": BOX_PORT, "protocol": "TCP", "address": BOX}
+    return [*services, {"name": "boxed", "hosts": [BOX_HOST], "listeners": [listener]}]
+
+
+def protocols(service: Json) -> list[bool]:
+    """Whether each is UDP."""
+    return {"BOTH": [False, True], "TCP": [False], "UDP": [True]}[service["listeners"][0]["protocol"]]
+
+
+def draw_map(dice: random.Random, services: list[Json]) -> Json:
+    edges = [{"from": a["name"], "to": b["name"], "kind": "calls", "experiment": "e-1", "statistic": 30}
+             for a, b in product(services, services) if a is not b and dice.random() < 0.1]
+    clients = [{"host": host} for host in HOSTS] + [{"client_address": address} for address in OUTSIDERS]
+    seen = [client | {"to": service["name"], "transport": "udp" if dice.choice(protocols(service)) else "tcp"}
+            for client, service in product(clients, services)
+            if dice.random() < 0.2 and client.get("host") not in service["hosts"]
+            and not (service["name"] == "boxed" and is_v6(client.get("client_address", "")))]
+    hosts = [{"name": name, "site": "main", "addresses": addresses} for name, addresses in HOSTS.items()]
+    return {"format": 2, "edges": edges, "unexplained": seen, "catalog": {"hosts": hosts, "services": services}}
+
+
+def calls_to(service: Json, clients: list[str], addresses: dict[str, list[str]]) -> list[Call]:
+    listener = service["listeners"][0]
+    servers = [BOX] if "address" in listener else [a for host in service["hosts"] for a in addresses[host]]
+    return [Call(client, server, listener["port"], udp)
+            for client, server, udp in product(clients, servers, protocols(service))
+            if is_v6(client) == is_v6(server)]
+
+
+def is_named(address: str, peer: str) -> bool:
+    """Whether a peer in a comparison includes the address."""
+    return peer.startswith("everyone else") or ipaddress.ip_address(address) in ipaddress.ip_network(peer.split()[0])
+
+
+class RulesTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.lab = lab = self.enterContext(Lab())
+        for host in HOSTS:
+            lab.add(host, HOSTS[host] + UNLISTED[host])
+        lab.add("outside", OUTSIDERS + STRANGERS)
+        lab.add("box", [BOX], parent=BOX_HOST)
+        lab.run(BOX_HOST, "ip addr add 172.17.0.1/24 dev to-box; echo 1 > /proc/sys/net/ipv4/ip_forward")
+        lab.run("box", "ip route add default via 172.17.0.1")
+        for name in {*HOSTS, "outside"} - {BOX_HOST}:
+            lab.run(name, f"ip route add {BOX} via {HOSTS[BOX_HOST][0]}")
+        lab.listen([*PORTS, BOX_PORT])
+
+    def ask(self, *arguments: str) -> str:
+        command = [RIPPLEMAP, "perimeter", *arguments, f"--map={self.folder}/map.json"]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        self.assertIn(result.returncode, (0, 3), result.stderr)
+        return result.stdout
+
+    def answer(self, *arguments: str) -> Json:
+        found: Json = json.loads(self.ask(*arguments, "--format=json"))
+        return found
+
+    def apply(self, perimeter: list[str]) -> None:
+        rules = self.ask(*perimeter, "--format=nftables")
+        for host in HOSTS:
+            self.lab.run(host, "nft -f -", rules)
+            self.assertTrue(self.lab.passes(Call(HOSTS[host][0], STRANGERS[0], OPEN_PORT, False)))
+
+    def check_dry_run(self, perimeter: list[str], passed: dict[Call, bool]) -> None:
+        for udp in (False, True):
+            calls = [call for call in passed if call.udp == udp and call.server in LISTED]
+            flows = [{"src": c.client, "src_port": 40000, "dst": c.server, "dst_port": c.port,
+                      "protocol": "udp" if udp else "tcp"} for c in calls]
+            (self.folder / "flows").write_text("\n".join(map(json.dumps, flows)))
+            rows = self.answer(*perimeter, f"--flows={self.folder}/flows")["dry_run"]["blocked"] if calls else []
+            said = {Call(row["client_address"], row["server_address"], row["port"], udp) for row in rows}
+            self.assertEqual(said, {call for call in calls if not passed[call]})
+
+    def check_answer(self, perimeter: list[str], found: Json, passed: dict[Call, bool]) -> None:
+        services = {service["name"]: service for service in found["catalog"]["services"]}
+        for edge in found["edges"]:
+            clients = [address for host in services[edge["from"]]["hosts"] for address in HOSTS[host]]
+            self.assertTrue(all(passed[call] for call in calls_to(services[edge["to"]], clients, HOSTS)), edge)
+        rows = {(row["client"], row["server"]): row for row in self.answer(*perimeter)["unproven"]}
+        for seen in found["unexplained"]:
+            client = seen.get("host") or seen["client_address"]
+            calls = calls_to(services[seen["to"]], HOSTS.get(client, [client]), HOSTS)
+            outcomes = {passed[call] for call in calls if call.udp == (seen["transport"] == "udp")}
+            row = rows.get((client, seen["to"]), {})
+            self.assertIn(not row.get("blocked"), outcomes, seen)
+            self.assertTrue(len(outcomes) == 1 or row.get("unguarded"), seen)
+
+    def check_comparison(self, changes: list[Json], service: Json, gained: list[Call]) -> None:
+        """Each call that has begun to pass is named."""
+        added = [change for change in changes if change["change"] == "added"]
+        clients = [c["peer"] for c in added if c["direction"] == "in" and c["service"] == service["name"]]
+        callers = [c["peer"] for c in added if c["peer"].startswith(service["name"] + ", from ")]
+        for call in gained:
+            leaves = any(HOST_OF.get(call.client, "nobody") in peer for peer in callers)
+            self.assertTrue(leaves or any(is_named(call.client, peer) for peer in clients), (call, added))
+
+    def test_what_gets_through_is_what_was_said(self) -> None:
+        for seed in SEEDS:
+            dice = random.Random(seed)
+            services = draw_services(dice)
+            before: dict[Call, bool] = {}
+            for _ in range(2):
+                found = draw_map(dice, services)
+                (self.folder / "map.json").write_text(json.dumps(found))
+                inside = dice.sample(services, 3)
+                perimeter = [service["name"] for service in inside]
+                perimeter += [flag for flag in ("--strict", "--egress") if dice.random() < 0.6]
+                with self.subTest(seed=seed, perimeter=perimeter):
+                    before = self.check(perimeter, found, before)
+
+    def check(self, perimeter: list[str], found: Json, before: dict[Call, bool]) -> dict[Call, bool]:
+        services = found["catalog"]["services"]
+        in_force = self.folder / "in-force.nft"
+        changes = self.answer(*perimeter, f"--against={in_force}")["comparison"]["changes"] if before else []
+        self.apply(perimeter)
+        clients = LISTED + OUTSIDERS + STRANGERS
+        tried = [calls_to(s, clients, {host: HOSTS[host] + UNLISTED[host] for host in HOSTS}) for s in services]
+        passed = {call: self.lab.passes(call) for calls in tried for call in calls}
+        self.check_dry_run(perimeter, passed)
+        self.check_answer(perimeter, found, passed)
+        for service, calls in zip(services, tried):
+            if before:
+                self.check_comparison(changes, service, [c for c in calls if passed[c] and not before[c]])
+            for call in calls:
+                limited = not call.udp or protocols(service) == [True] or "--strict" in perimeter
+                if call.client in STRANGERS:
+                    self.assertEqual(passed[call], service["name"] not in perimeter or not limited, call)
+                elif call.server not in LISTED and service["name"] in perimeter:
+                    twin = call._replace(server=HOSTS[HOST_OF[call.server]][is_v6(call.server)])
+                    self.assertEqual(passed[call], passed[twin], call)
+        in_force.write_text(self.lab.run(BOX_HOST, "nft list ruleset"))
+        self.lab.run("switch", "nft --check -f -", in_force.read_text())
+        self.assertEqual(self.answer(*perimeter, f"--against={in_force}")["comparison"]["changes"], [])
+        return passed
+
+    def save(self, listener: Json, families: int = 2) -> None:
+        services = [{"name": "s", "hosts": ["h1"], "listeners": [listener]},
+                    {"name": "vault", "hosts": ["h2"], "port": PORTS[1]}]
+        (self.folder / "map.json").write_text(json.dumps({"edges": [], "catalog": {
+            "hosts": [{"name": name, "addresses": HOSTS[name][:families]} for name in HOSTS], "services": services}}))
+
+    def test_untracked_udp_is_guarded_but_replies_come_back(self) -> None:
+        self.save({"port": PORTS[0], "protocol": "UDP"})
+        self.lab.run("h1", "nft 'table inet t { chain c { type filter hook prerouting priority raw; notrack; }; }'")
+        self.apply(["s"])
+        for server, peer in zip(HOSTS["h1"], STRANGERS):
+            asked = self.lab.receivers[peer, PORTS[1]]
+            self.assertFalse(self.lab.was_sent(asked, server, PORTS[0]))
+            self.assertTrue(self.lab.was_sent(self.lab.receivers[server, PORTS[0]], peer, PORTS[1]))
+            self.assertTrue(self.lab.was_sent(asked, server, PORTS[0]))
+            self.assertFalse(self.lab.passes(Call(peer, server, PORTS[0], True)))
+
+    def test_egress_covers_unlisted_addresses_and_containers(self) -> None:
+        self.save({"port": PORTS[0]})
+        self.apply(["s", "--egress"])
+        for client in (BOX, *UNLISTED["h1"]):
+            self.assertFalse(self.lab.passes(Call(client, HOSTS["h2"][is_v6(client)], PORTS[1], False)))
+            self.assertTrue(self.lab.passes(Call(client, HOSTS["h2"][is_v6(client)], PORTS[0], False)))
+
+    @unittest.expectedFailure
+    def test_an_unlisted_address_is_guarded_before_its_host_has_sent_anything(self) -> None:
+        self.save({"port": PORTS[0]}, families=1)
+        self.lab.run("h1", "nft -f -", self.ask("s", "--format=nftables"))
+        self.assertFalse(self.lab.passes(Call(STRANGERS[1], UNLISTED["h1"][1], PORTS[0], False)))
+
+    @unittest.expectedFailure
+    def test_a_container_that_the_catalog_lacks_is_guarded_at_its_own_address(self) -> None:
+        self.save({"port": PORTS[0]})
+        self.apply(["s"])
+        self.assertFalse(self.lab.passes(Call(STRANGERS[0], BOX, PORTS[0], False)))
+
+
+if __name__ == "__main__":
+    unittest.main()
