@@ -11,6 +11,8 @@ State: fixed
 
 The sender's agent can't know, so the mapper joins the two ends. Unanswered datagrams are listed, and their evidence is used, only once the server has named that host as a client, or if the server has a host with no agent.
 
+From reading the kernel, GRO also looks sockets up, before the firewall, once a host has a UDP tunnel. So a lookup counts only within 10 ms of its datagram. A faster stream of dropped ones on such a host may still count; we have not tried it.
+
 **Rejected.** A cgroup program sees deliveries too, but it would serve the whole machine and needs the cgroup tree. Reading ICMP refusals at the sender misses rules that drop silently. Handing the server's verdict to the sender's detector,
 as with reply trials, is a race, and one span that loses it lists the stranger for a day.
 

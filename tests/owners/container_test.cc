@@ -239,7 +239,10 @@ TEST_F(ContainerTest, ACallThatIsReadAfterItsTranslationWasForgottenIsInDoubt) {
   StartAgent();
   EXPECT_EQ(Start("box", "call_from_one_port 3 80 10.96.0.10").Wait(kMinute), 0);
   WatchFor(0);
-  EXPECT_TRUE(translations().TakeDoubt());
+  const uint64_t stored = programs().counters().translations;
+  EXPECT_TRUE(translations().TakeDoubt(stored));
+  EXPECT_FALSE(translations().TakeDoubt(stored));
+  EXPECT_TRUE(translations().TakeDoubt(stored + kMaxTranslations));
   EXPECT_EQ(calls_[7002].size(), 1);
 }
 

@@ -142,7 +142,7 @@ class Agent {
     owners_.Poll();
     programs_.events().Read([this](const Event& event) { OnEvent(event); });
     translations_.Poll(clocks_.monotonic);
-    if (translations_.TakeDoubt()) recorder_.AddLoss(0, clocks_);
+    if (translations_.TakeDoubt(programs_.counters().translations)) recorder_.AddLoss(0, clocks_);
     const uint64_t lost = programs_.counters().dropped_events;
     if (lost != lost_events_) recorder_.AddLoss(lost - std::exchange(lost_events_, lost), clocks_);
 

@@ -124,6 +124,11 @@ void Translations::Poll(Micros now) {
   ForgetFlowsBefore(now - kFlowMemory);
 }
 
+bool Translations::TakeDoubt(uint64_t stored) {
+  const bool pushed_out = stored - std::exchange(stored_, stored) > kMaxTranslations / 2;
+  return std::exchange(doubt_, false) || pushed_out;
+}
+
 void Translations::Flush() { ForgetFlowsBefore(std::numeric_limits<Micros>::max()); }
 
 void Translations::ForgetFlowsBefore(Micros time) {

@@ -45,8 +45,9 @@ class Translations {
   // The sockets behind these interfaces that have been reached through an address of the host, or one in the
   // plan. A container keeps them for a while after its end, for its last records.
   std::set<Alias> PublishedBy(const std::set<uint32_t>& links) const;
-  // Whether, since the last call, an event was read so late that its translation had been forgotten.
-  bool TakeDoubt() { return std::exchange(doubt_, false); }
+  // Whether, since the last call, an event was read so late that its translation may have been forgotten.
+  // `stored` is Counters::translations.
+  bool TakeDoubt(uint64_t stored);
   // Whether ForKernel() has changed since the last call.
   bool TakeChange() { return std::exchange(changed_, false); }
   // The plan with the sockets that the programs see in place of the published ones.
@@ -95,6 +96,7 @@ class Translations {
   std::map<Alias, Publication> published_;
   std::multimap<Micros, std::pair<Alias, uint32_t>> ended_;  // by when its link went
   bool doubt_ = false;
+  uint64_t stored_ = 0;
   bool changed_ = false;
 };
 

@@ -11,6 +11,7 @@ enum {
   kFirstRepliesUs = 2000000,  // a datagram that follows this much silence is taken to be no reply
   kUdpFlowUs = 120000000,     // after this much, a connection tracker would start a new flow too
   kFirstEphemeralPort = 32768,
+  kWayToSocketUs = 10000,  // from the ingress hook, with a hold
 };
 
 // Whether this host serves a lasting flow whose start was seen. The key's client is this host's end.
@@ -118,6 +119,8 @@ RIPPLE_INLINE void ReportDelivery(const struct bpf_sk_lookup* lookup) {
                                HashEnd(flow_seed, &ends->client, ends->client_port), true);
   struct Flow* flow = bpf_map_lookup_elem(&flows, &key);
   if (!flow || !flow->serves || flow->requests.last_us == 0) return;
+  // On a host with UDP tunnels, GRO looks up the socket of the next datagram too, ahead of the firewall.
+  if (bpf_ktime_get_ns() / 1000 > flow->requests.last_us + kWayToSocketUs) return;
   if (!IsFirstReportInSpan(flow, flow->requests.last_us)) return;
   event.time_ns = flow->requests.last_us * 1000 + 999;  // not before the request's own event
   event.kind = record_messages || flow->doubted ? kEventDelivered : kEventUdp;

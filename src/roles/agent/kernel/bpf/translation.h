@@ -23,8 +23,6 @@ DEFINE_MAP(translations, BPF_MAP_TYPE_LRU_HASH, 0, kMaxTranslations, struct Tran
            struct TranslationHistory);
 DEFINE_MAP(translation_scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct TranslationScratch);
 
-bool has_translations;
-
 RIPPLE_INLINE const struct nf_conn* EntryIn(unsigned long tracking) {
   return (const struct nf_conn*)(tracking & ~(unsigned long)kTrackingStateBits);
 }
@@ -103,7 +101,7 @@ RIPPLE_INLINE void ReadTranslation(struct __sk_buff* skb, const struct nf_conn* 
 
 // For a SYN. What was noted for its tuple belongs to an earlier connection, unless this very packet bears it.
 __noinline int EndTranslation(struct __sk_buff* skb, const struct Tuple* sent, uint64_t now_ns) {
-  struct TranslationScratch* scratch = has_translations ? GetTranslationScratch() : 0;
+  struct TranslationScratch* scratch = counters.translations != 0 ? GetTranslationScratch() : 0;
   if (!scratch || !sent) return 0;
   scratch->key.tuple = *sent;
   scratch->key.udp = false;
@@ -139,7 +137,7 @@ __noinline int StoreTranslation(void) {
     scratch->value.changes = known->changes + 1;
     if (now->from_ns < until_ns) now->from_ns = until_ns;
   }
-  has_translations = true;
+  __sync_fetch_and_add(&counters.translations, 1);
   bpf_map_update_elem(&translations, &scratch->key, &scratch->value, BPF_ANY);
   // A full table drops an entry that was never looked up at once, and an unanswered SYN's would be one.
   bpf_map_lookup_elem(&translations, &scratch->key);
