@@ -83,7 +83,8 @@ std::vector<size_t> Fleet::HoldersInOrder(std::vector<size_t> holders, SpanId sp
   return holders;
 }
 
-std::vector<std::string> Fleet::ReadFrom(size_t position, const pb::ReadRequest& request, Micros timeout) {
+Fleet::Answer<std::vector<std::string>> Fleet::ReadFrom(size_t position, const pb::ReadRequest& request,
+                                                        Micros timeout) {
   for (const pb::Piece& piece : request.pieces()) timeout += piece.batches_size() * kReadTimeoutPerBatch;
   const auto context = Within(timeout);
   const auto reader = members_[position].stub->Read(context.get(), request);
@@ -91,11 +92,12 @@ std::vector<std::string> Fleet::ReadFrom(size_t position, const pb::ReadRequest&
   for (pb::ReadReply reply; reader->Read(&reply);) {
     for (std::string& bytes : *reply.mutable_batches()) batches.push_back(std::move(bytes));
   }
-  members_[position].silent = reader->Finish().error_code() == grpc::DEADLINE_EXCEEDED;
-  return batches;
+  const grpc::Status status = reader->Finish();
+  members_[position].silent = status.error_code() == grpc::DEADLINE_EXCEEDED;
+  return {status, std::move(batches)};
 }
 
-void Fleet::FetchMissing(const PieceCopies& piece, Micros timeout, Fetched& fetched) {
+void Fleet::FetchMissing(const PieceCopies& piece, Micros timeout, Fetched& fetched, Statuses& statuses) {
   const std::vector<bool> responsive = WhomToAwait();
   for (size_t attempt = 0;; ++attempt) {
     std::map<size_t, pb::ReadRequest> requests;
@@ -106,20 +108,35 @@ void Fleet::FetchMissing(const PieceCopies& piece, Micros timeout, Fetched& fetc
     if (requests.empty()) return;
 
     const auto policy = requests.size() == 1 ? std::launch::deferred : std::launch::async;
-    std::vector<std::future<std::vector<std::string>>> reads;
+    std::map<size_t, std::future<Answer<std::vector<std::string>>>> reads;
     for (auto& [position, request] : requests) {
-      reads.push_back(std::async(policy, &Fleet::ReadFrom, this, position, std::cref(request), timeout));
+      reads[position] = std::async(policy, &Fleet::ReadFrom, this, position, std::cref(request), timeout);
     }
-    for (auto& read : reads) {
-      for (std::string& bytes : read.get()) File(std::move(bytes), piece.id, fetched);
+    for (auto& [position, read] : reads) {
+      auto answer = read.get();
+      statuses[position] = answer.status;
+      for (std::string& bytes : answer.reply) File(std::move(bytes), piece.id, fetched);
     }
   }
 }
 
 Fleet::Fetched Fleet::Fetch(const PieceCopies& piece) {
   Fetched fetched;
-  FetchMissing(piece, kReadTimeout, fetched);
-  FetchMissing(piece, kPatientReadTimeout, fetched);
+  Statuses statuses;
+  FetchMissing(piece, kReadTimeout, fetched, statuses);
+  FetchMissing(piece, kPatientReadTimeout, fetched, statuses);
+  std::erase_if(fetched, [&](const auto& entry) { return !piece.holders.contains(entry.first); });
+  for (const auto& [index, holders] : piece.holders) {
+    if (fetched.contains(index)) continue;
+    std::string causes;
+    for (const size_t holder : holders) {
+      const grpc::Status& status = statuses[holder];
+      causes += fmt::format("; {}: {}", name(holder),
+                            status.ok() ? "its copy is damaged or gone" : status.error_message());
+    }
+    throw Error("no copy of batch {} of {} in span {} can be read now{}", index, piece.id.host, piece.id.span,
+                causes);
+  }
   return fetched;
 }
 

@@ -43,7 +43,7 @@ class Fleet {
   std::vector<Answer<Reply>> AskAll(Method<Request, Reply> method, const Request& request);
 
   // Reads the piece's batches, trying each holder in turn, and then more patiently if they were slow.
-  // Leaves out those it can't get.
+  // Throws Error, with what each holder said, if it can't get one.
   Fetched Fetch(const PieceCopies& piece);
 
  private:
@@ -54,6 +54,8 @@ class Fleet {
     Micros patience = 0;
     std::atomic<bool> silent = false;
   };
+
+  using Statuses = std::map<size_t, grpc::Status>;  // of the last read from each collector
 
   struct Call {
     virtual ~Call() = default;
@@ -74,8 +76,8 @@ class Fleet {
   std::vector<bool> WhomToAwait() const;
   std::vector<size_t> HoldersInOrder(std::vector<size_t> holders, SpanId span,
                                      const std::vector<bool>& responsive) const;
-  std::vector<std::string> ReadFrom(size_t position, const pb::ReadRequest& request, Micros timeout);
-  void FetchMissing(const PieceCopies& piece, Micros timeout, Fetched& fetched);
+  Answer<std::vector<std::string>> ReadFrom(size_t position, const pb::ReadRequest& request, Micros timeout);
+  void FetchMissing(const PieceCopies& piece, Micros timeout, Fetched& fetched, Statuses& statuses);
 
   std::deque<Member> members_;
   CollectorClocks clocks_;

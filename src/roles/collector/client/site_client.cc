@@ -47,14 +47,7 @@ std::vector<ReplyRecord> RepliesOf(const pb::ReplyTrials::Server& server, SpanId
 
 void ReadInto(Fleet& fleet, const PieceCopies& piece, Batch (*decode)(std::string_view),
               std::vector<Batch>& batches) {
-  const Fleet::Fetched found = fleet.Fetch(piece);
-  for (const auto& [index, holders] : piece.holders) {
-    if (!found.contains(index)) {
-      throw Error("no copy of batch {} of {} in span {} can be read now", index, piece.id.host,
-                  piece.id.span);
-    }
-    batches.push_back(decode(found.at(index)));
-  }
+  for (const auto& [index, bytes] : fleet.Fetch(piece)) batches.push_back(decode(bytes));
 }
 
 // A collector whose clock was unknown has taken the plans as stale, so they are sent once more.

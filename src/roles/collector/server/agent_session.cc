@@ -46,8 +46,15 @@ void AgentSession::Read() {
     if (self->ending_) return;
     const grpc::Status status = ok ? self->OnMessage() : grpc::Status::CANCELLED;
     if (!status.ok()) self->End(status);
-    if (!self->ending_) self->Read();
+    self->ReadIfRoom();
   }));
+}
+
+// Refusing would have the agent send everything again, so it is only made to wait for its answers.
+void AgentSession::ReadIfRoom() {
+  if (ending_) return;
+  paused_ = pending_.empty() || !ingest_.Crowded() ? nullptr : shared_from_this();
+  if (!paused_) Read();
 }
 
 grpc::Status AgentSession::OnMessage() try {
@@ -72,6 +79,7 @@ void AgentSession::OnWritten(uint64_t serial, const std::string& error) {
   pending_[serial - pending_.front().serial].durable = true;
   for (; !pending_.empty() && pending_.front().durable; pending_.pop_front())
     acknowledged_ = pending_.front().serial;
+  if (paused_) ReadIfRoom();
   Update();
 }
 
@@ -110,6 +118,7 @@ void AgentSession::Tell(const PlanBoard::Posting& posting) {
 }
 
 void AgentSession::End(grpc::Status status) {
+  paused_.reset();
   if (!ending_) ending_ = std::move(status);
   Update();
 }

@@ -40,6 +40,7 @@ class AgentSession : public std::enable_shared_from_this<AgentSession> {
   };
 
   void Read();
+  void ReadIfRoom();
   grpc::Status OnMessage();
   void OnWritten(uint64_t serial, const std::string& error);
   void Tell(const PlanBoard::Posting& posting);
@@ -60,7 +61,8 @@ class AgentSession : public std::enable_shared_from_this<AgentSession> {
   uint64_t told_acknowledged_ = 0;
   std::shared_ptr<const pb::HostPlan> told_plan_;
   Micros told_at_ = 0;
-  bool writing_ = false;  // stays true once the call is being finished
+  std::shared_ptr<AgentSession> paused_;  // itself, while no read keeps it alive
+  bool writing_ = false;                  // stays true once the call is being finished
   std::optional<grpc::Status> ending_;
 };
 

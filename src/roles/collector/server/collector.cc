@@ -72,7 +72,8 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
                                         .agents = agents_,
                                         .ledger = ledger_,
                                         .view = view_,
-                                        .metrics = metrics_};
+                                        .metrics = metrics_,
+                                        .backlog_limit = options.backlog_limit};
         writes_.emplace(builder, parts, options.peers);
       }) {
   writes_->Start();

@@ -26,6 +26,7 @@ class Collector {
     Micros retention = kDay;
     // A peer that is silent for this long counts as lost, and its copies are made again elsewhere.
     Micros restore_after = 30 * kSecond;
+    size_t backlog_limit = 512 << 20;  // with more bytes waiting for the disks, agents are slowed down
   };
 
   // Serves until it is destroyed. The references must outlive it. Throws Error if it can't start.

@@ -11,6 +11,8 @@ namespace {
 // A sync costs CPU time whatever its size, so they start at least this far apart.
 constexpr std::chrono::milliseconds kCommitInterval(15);
 constexpr Micros kStalledAfter = 3 * kSecond;
+// A commit takes jobs until it is this long, so that a backlog on a disk that works never looks like a stall.
+constexpr size_t kCommitBytes = 32 << 20;
 constexpr Micros kNever = std::numeric_limits<Micros>::max();
 
 }  // namespace
@@ -50,7 +52,11 @@ void Committer::Run(const std::stop_token& stop) {
   while (true) {
     std::unique_lock lock(mutex_);
     if (!submitted_.wait(lock, stop, [this] { return !jobs_.empty(); })) return;
-    const std::vector<Job> jobs = std::exchange(jobs_, {});
+    std::vector<Job> jobs;
+    for (size_t bytes = 0; !jobs_.empty() && bytes < kCommitBytes; jobs_.pop_front()) {
+      bytes += BytesOf(jobs_.front().batches);
+      jobs.push_back(std::move(jobs_.front()));
+    }
     lock.unlock();
     const auto next = std::chrono::steady_clock::now() + kCommitInterval;
     committing_since_ = clock_.Steady();

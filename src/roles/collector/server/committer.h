@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -25,7 +26,7 @@ inline constexpr const char* kDiskStalled = "the disk is stalled";
 Batches CheckAll(google::protobuf::RepeatedPtrField<std::string>& batches);
 size_t BytesOf(const Batches& batches);
 
-// Group commit: one thread stores all that has been submitted since its last sync. Thread-safe.
+// Group commit: one thread stores what has been submitted since its last sync. Thread-safe.
 class Committer {
  public:
   Committer(BatchStore& store, const Clock& clock, Metrics& metrics);
@@ -57,7 +58,7 @@ class Committer {
   std::atomic<Micros> last_ended_ = 0;
   std::mutex mutex_;
   std::condition_variable_any submitted_;
-  std::vector<Job> jobs_;
+  std::deque<Job> jobs_;
   std::jthread thread_;
 };
 

@@ -17,7 +17,9 @@ constexpr Micros kSlowAfter = 150 * kMillisecond;
 // A heartbeat's answer lets its agent go on holding, so it must rest on a call no older than this.
 constexpr Micros kConfirmationLife = 100 * kMillisecond;
 constexpr Micros kPaceMemory = kSecond;
-constexpr Micros kCallTimeout = 10 * kSecond;
+constexpr Micros kHeartbeatTimeout = 10 * kSecond;
+// Giving up means sending the batches again, so a peer that answers its heartbeats gets this long.
+constexpr Micros kCallTimeout = 2 * kMinute;
 constexpr size_t kCallBytes = 8 << 20;
 
 }  // namespace
@@ -117,8 +119,9 @@ void Forwarder::Start(Peer& peer, Lane& lane, Jobs jobs) {
     for (const CheckedBatch& batch : *job->batches) request.add_batches(batch.bytes);
   }
   const auto call = lane.calls.insert(
-      lane.calls.end(),
-      {.context = Within(kCallTimeout), .started_at = SystemClock().Steady(), .jobs = std::move(jobs)});
+      lane.calls.end(), {.context = Within(&lane == &peer.batches ? kCallTimeout : kHeartbeatTimeout),
+                         .started_at = SystemClock().Steady(),
+                         .jobs = std::move(jobs)});
   call->reader = peer.stub->AsyncStore(call->context.get(), request, loop_.queue());
   call->reader->Finish(&call->reply, &call->status,
                        loop_.Tag([this, &peer, &lane, call](bool) { OnReply(peer, lane, call); }));
@@ -134,6 +137,10 @@ void Forwarder::OnReply(Peer& peer, Lane& lane, std::list<Call>::iterator place)
   } else if (call.status.ok()) {
     slowest_heartbeat_ =
         std::max(slowest_heartbeat_, std::min(SystemClock().Steady() - call.started_at, kSlowAfter));
+  } else {
+    for (const Call& late : peer.batches.calls) {
+      if (late.started_at < call.started_at) late.context->TryCancel();
+    }
   }
   if (stopped_) return;
   if (call.status.ok() && call.reply.disk() == own_disk_) {

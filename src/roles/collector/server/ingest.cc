@@ -4,12 +4,12 @@
 #include <utility>
 
 #include "plumbing/base/clock.h"
-#include "plumbing/base/file.h"
 
 namespace ripplemap {
 namespace {
 
-constexpr size_t kMaxBacklogBytes = 512 * kMebibyte;
+// Streams slow down well before this many times the limit, but one that ends leaves its writes behind.
+constexpr size_t kRefusedAtLimits = 4;
 
 struct PendingWrite {
   Done done;  // null once called
@@ -25,17 +25,18 @@ prometheus::Counter& RefusalCounter(Metrics& metrics) {
 }
 
 Ingest::Ingest(EventLoop& loop, Committer& committer, Forwarder& forwarder, const PeerView& peers,
-               Metrics& metrics)
+               Metrics& metrics, size_t backlog_limit)
     : loop_(loop),
       committer_(committer),
       forwarder_(forwarder),
       peers_(peers),
+      backlog_limit_(backlog_limit),
       durations_(metrics.Durations("collector_write_seconds", "Time to sync batches on two collectors")),
       refusals_(RefusalCounter(metrics)) {}
 
 std::string Ingest::Refusal() const {
   if (stopped_) return "the collector is stopping";
-  if (backlog_bytes_ > kMaxBacklogBytes) return "too many records are waiting for the disks";
+  if (backlog_bytes_ > kRefusedAtLimits * backlog_limit_) return "too many records are waiting for the disks";
   if (peers_.Alone()) return kNoSecondCopy;
   return committer_.Refusal();
 }

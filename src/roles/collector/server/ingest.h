@@ -14,8 +14,8 @@ prometheus::Counter& RefusalCounter(Metrics& metrics);
 // Makes batches durable: synced here and on one peer, both at once. Use it only on the loop's thread.
 class Ingest {
  public:
-  Ingest(EventLoop& loop, Committer& committer, Forwarder& forwarder, const PeerView& peers,
-         Metrics& metrics);
+  Ingest(EventLoop& loop, Committer& committer, Forwarder& forwarder, const PeerView& peers, Metrics& metrics,
+         size_t backlog_limit);
 
   // `batches` are of one host. `done` is called once, on the loop's thread and perhaps at once. With no
   // batches, it tells whether some could be stored now.
@@ -25,6 +25,9 @@ class Ingest {
   // which is what a new record may wait: otherwise a slow disk would look quick whenever a commit had just
   // ended.
   Micros Backlog() const;
+
+  // Over the limit of bytes are waiting, so senders should slow down.
+  bool Crowded() const { return backlog_bytes_ > backlog_limit_; }
 
   // Refuses all later writes.
   void Stop() { stopped_ = true; }
@@ -36,6 +39,7 @@ class Ingest {
   Committer& committer_;
   Forwarder& forwarder_;
   const PeerView& peers_;
+  const size_t backlog_limit_;
   prometheus::Histogram& durations_;
   prometheus::Counter& refusals_;
   size_t backlog_bytes_ = 0;

@@ -23,7 +23,7 @@ class Restoring : public SiteFixture {
 
   void Restart(size_t rank, Micros retention = kDay) {
     site_.Crash(Choice(rank));
-    site_.Start(Choice(rank), retention);
+    site_.Start(Choice(rank), [&](Collector::Options& options) { options.retention = retention; });
   }
 
   void RestartAll(Micros retention) {

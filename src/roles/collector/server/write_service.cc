@@ -26,7 +26,7 @@ WriteService::WriteService(grpc::ServerBuilder& builder, const Parts& parts, Col
       loop_(MakeLoop(builder, queue_)),
       committer_(std::make_unique<Committer>(parts.store, parts.clock, parts.metrics)),
       forwarder_(*loop_, std::move(peers), parts.view, parts.store.disk_id()),
-      ingest_(*loop_, *committer_, forwarder_, parts.view, parts.metrics) {}
+      ingest_(*loop_, *committer_, forwarder_, parts.view, parts.metrics, parts.backlog_limit) {}
 
 // The committer's last answers go through the loop, whose last handlers use the other members.
 WriteService::~WriteService() {

@@ -27,6 +27,7 @@ class WriteService {
     SpanLedger& ledger;
     const PeerView& view;
     Metrics& metrics;
+    size_t backlog_limit;
   };
 
   WriteService(grpc::ServerBuilder& builder, const Parts& parts, CollectorSet peers);

@@ -61,16 +61,16 @@ void TestSite::Crash(size_t position) {
   members_[position].disk.PowerOn();
 }
 
-void TestSite::Start(size_t position, Micros retention) {
+void TestSite::Start(size_t position, const std::function<void(Collector::Options&)>& adjust) {
   Member& member = members_[position];
   const Identity identity = {Role::kCollector, member.peer.name()};
   Collector::Options options{.name = identity.name,
                              .listen = member.peer.address(),
                              .place = member.place,
                              .peers = Dial(identity),
-                             .retention = retention,
                              .restore_after = kSecond};
   options.peers.erase(options.peers.begin() + position);
+  adjust(options);
   member.metrics = std::make_unique<Metrics>();
   member.collector = std::make_unique<Collector>(options, authority_.Issue(identity), member.disk,
                                                  member.clock, *member.metrics);

@@ -39,7 +39,8 @@ class TestSite {
 
   // Cuts the collector's power.
   void Crash(size_t position);
-  void Start(size_t position, Micros retention = kDay);
+  void Start(
+      size_t position, const std::function<void(Collector::Options&)>& adjust = [](auto&) {});
 
   size_t size() const { return members_.size(); }
   Collector& collector(size_t position) { return *members_[position].collector; }

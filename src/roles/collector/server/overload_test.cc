@@ -1,0 +1,94 @@
+// Collectors that are slow, but working.
+#include <future>
+
+#include "formats/records/codec.h"
+#include "plumbing/base/testing.h"
+#include "roles/collector/testing/site_fixture.h"
+
+namespace ripplemap {
+namespace {
+
+using Overload = SiteFixture;
+
+TEST_F(Overload, ABacklogSlowsAnAgentDownAndRefusesNothing) {
+  const auto batch_of = [this](uint32_t index) {
+    return SampleBatch({.piece = {span_, "h1"}, .index = index});
+  };
+  for (size_t i = 0; i < site_.size(); ++i) {
+    site_.Crash(i);
+    site_.Start(i, [&](Collector::Options& options) {
+      options.backlog_limit = EncodeBatch(batch_of(0)).size() * 3 / 2;
+    });
+  }
+  ASSERT_TRUE(AllCaughtUp());
+  TestAgent agent(site_, "h1");
+  agent.Send(batch_of(0).header);
+  ASSERT_TRUE(Eventually([&] { return agent.AllAcknowledged(); }));
+  for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).StallSyncs(true);
+  for (uint32_t index = 1; index <= Uplink::kWindow; ++index) {
+    agent.Send(batch_of(index).header);
+    SleepFor(20 * kMillisecond);  // so that each has a message of its own
+  }
+  for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).StallSyncs(false);
+  ASSERT_TRUE(Eventually([&] { return agent.AllAcknowledged(); }));
+  EXPECT_THAT(agent.heard().failures, testing::Not(testing::HasSubstr("too many records")));
+}
+
+// Answers heartbeats at once, and takes its time over everything else.
+class SlowCollector final : public pb::Collector::Service {
+ public:
+  grpc::Status Store(grpc::ServerContext*, const pb::StoreRequest* request, pb::StoreReply* reply) override {
+    if (!request->batches().empty()) SleepFor(11 * kSecond);
+    reply->set_disk(2);
+    return grpc::Status::OK;
+  }
+
+  grpc::Status Read(grpc::ServerContext*, const pb::ReadRequest*,
+                    grpc::ServerWriter<pb::ReadReply>* writer) override {
+    SleepFor(3 * kSecond);
+    pb::ReadReply reply;
+    reply.add_batches(batch);
+    writer->Write(reply);
+    return grpc::Status::OK;
+  }
+
+  const std::string batch = EncodeBatch({.header = {{1, "h0", 1}}});
+};
+
+class SlowPeer : public testing::Test {
+ protected:
+  const Identity identity_{Role::kCollector, "slow"};
+  Authority authority_;
+  SlowCollector slow_;
+  RpcServer server_{"127.0.0.1:0", authority_.Issue(identity_), {&slow_}};
+  CollectorSet links_ = {
+      {.name = "slow", .channel = Dial(server_.address(), identity_, authority_.Issue(identity_), kMinute)}};
+};
+
+TEST_F(SlowPeer, IsNotGivenUpOnWhileItAnswersHeartbeats) {
+  MemoryDisk disk;
+  const PeerView view({}, Machines({}, links_, disk), kMinute, 0);
+  auto loop = std::make_unique<EventLoop>();
+  Forwarder forwarder(*loop, links_, view, 1);
+  const auto batches = std::make_shared<std::vector<CheckedBatch>>();
+  batches->emplace_back(slow_.batch);
+  std::promise<std::string> result;
+  loop->Repeat([&] {
+    forwarder.Tick();
+    return true;
+  });
+  loop->Post([&] { forwarder.Copy(batches, [&](const std::string& error) { result.set_value(error); }); });
+  EXPECT_EQ(result.get_future().get(), "");
+  loop->Run([&] { forwarder.Stop(); });
+  loop.reset();
+}
+
+TEST_F(SlowPeer, IsReadPatientlyAndOnlyThenSaidToLackABatch) {
+  SiteClient client(links_);
+  EXPECT_EQ(client.ReadPiece({.id = {1, "h0", 1}, .holders = {{0, {0}}}}).size(), 1);
+  const PieceCopies other{.id = {2, "h0", 1}, .holders = {{0, {0}}}};
+  EXPECT_THAT([&] { client.ReadPiece(other); }, FailsWith("slow: its copy is damaged or gone"));
+}
+
+}  // namespace
+}  // namespace ripplemap
