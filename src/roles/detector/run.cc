@@ -91,7 +91,7 @@ class Detector {
   }
 
   const Node& node_;
-  const Place place_;
+  const NodePlace place_;
   CorrectedClock clock_;
   Failover controllers_;
   const detector::Sites sites_;

@@ -10,7 +10,7 @@
 namespace ripplemap {
 namespace {
 
-bool ShareMachine(const Place& a, const Place& b) {
+bool ShareMachine(const NodePlace& a, const NodePlace& b) {
   return a.machine == b.machine || (!a.kernel.empty() && a.kernel == b.kernel);
 }
 
@@ -21,16 +21,16 @@ std::string MachineOf(const pb::Peer& peer) {
   return Endpoint::Parse(peer.address()).value_or(Endpoint{peer.address()}).host;
 }
 
-Place OwnPlace(const google::protobuf::RepeatedPtrField<pb::Peer>& peers, const std::string& name) {
+NodePlace OwnPlace(const google::protobuf::RepeatedPtrField<pb::Peer>& peers, const std::string& name) {
   const auto self = std::ranges::find(peers, name, &pb::Peer::name);
   return {.machine = self == peers.end() ? name : MachineOf(*self),
           .kernel = ReadFile("/proc/sys/kernel/random/boot_id")};
 }
 
-std::vector<size_t> NumberMachines(std::span<const Place> places) {
+std::vector<size_t> NumberMachines(std::span<const NodePlace> places) {
   std::vector<size_t> numbers(places.size());
   std::iota(numbers.begin(), numbers.end(), 0);
-  if (std::ranges::adjacent_find(places, std::not_equal_to(), &Place::machine) == places.end())
+  if (std::ranges::adjacent_find(places, std::not_equal_to(), &NodePlace::machine) == places.end())
     return numbers;
   for (size_t i = 0; i < places.size(); ++i) {
     for (size_t j = 0; j < i; ++j) {

@@ -11,19 +11,19 @@
 namespace ripplemap {
 
 // Where a node runs.
-struct Place {
+struct NodePlace {
   std::string machine;  // as the config gives it
   std::string kernel;   // the boot ID; empty if it is unknown, or is to be ignored
 };
 
 std::string MachineOf(const pb::Peer& peer);
 // That of this process, which is the node `name` among `peers`.
-Place OwnPlace(const google::protobuf::RepeatedPtrField<pb::Peer>& peers, const std::string& name);
+NodePlace OwnPlace(const google::protobuf::RepeatedPtrField<pb::Peer>& peers, const std::string& name);
 
 // For each place, the first position of a place on the same machine. Two share one if they have the same name
 // or kernel, or if each shares one with a third. Pass every node concerned, silent or not: if the config puts
 // them all on one machine it is a trial, and each stands for a machine.
-std::vector<size_t> NumberMachines(std::span<const Place> places);
+std::vector<size_t> NumberMachines(std::span<const NodePlace> places);
 
 // What one node says, such as its time of day.
 struct Vote {

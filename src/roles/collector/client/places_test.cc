@@ -9,7 +9,7 @@ namespace ripplemap {
 namespace {
 
 using testing::ElementsAre;
-using Places = std::vector<Place>;
+using Places = std::vector<NodePlace>;
 
 TEST(Places, ShareAMachineByNameByKernelOrThroughAThird) {
   EXPECT_THAT(NumberMachines(Places{{"a", "1"}, {"b", "2"}, {"b", "1"}, {"c"}, {"d"}}),

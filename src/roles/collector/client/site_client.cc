@@ -71,7 +71,7 @@ auto AskWithDeadlines(Fleet& fleet, Fleet::Method<Request, pb::PlanPushReply> me
 
 size_t CountMachines(std::span<const CollectorStatus> site,
                      const std::function<bool(const CollectorStatus&)>& counts) {
-  std::vector<Place> places;
+  std::vector<NodePlace> places;
   for (const CollectorStatus& collector : site) places.push_back(collector.place);
   const std::vector<size_t> numbers = NumberMachines(places);
   std::set<size_t> machines;
@@ -184,8 +184,8 @@ std::vector<CollectorStatus> SiteClient::Collectors(const pb::StateRequest& requ
   for (auto& answer : fleet_->AskAll(&Stub::AsyncGetState, request)) {
     std::string error = answer.status.error_message();
     if (!answer.status.ok() && error.empty()) error = "the call failed";
-    Place place{.machine = fleet_->machine(statuses.size()),
-                .kernel = answer.reply.one_machine() ? "" : answer.reply.kernel()};
+    NodePlace place{.machine = fleet_->machine(statuses.size()),
+                    .kernel = answer.reply.one_machine() ? "" : answer.reply.kernel()};
     statuses.push_back({.name = fleet_->name(statuses.size()),
                         .error = std::move(error),
                         .state = std::move(answer.reply),

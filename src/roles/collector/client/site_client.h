@@ -25,7 +25,7 @@ struct CollectorStatus {
   std::string name;
   std::string error;  // why it didn't answer; empty if it did
   pb::CollectorState state;
-  Place place;  // without the kernel if the whole site is on it
+  NodePlace place;  // without the kernel if the whole site is on it
 };
 
 // On how many machines are those of a site's collectors that `counts` accepts.

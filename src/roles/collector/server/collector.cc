@@ -5,6 +5,7 @@
 
 #include "plumbing/base/stop_signal.h"
 #include "roles/collector/exports/exports.h"
+#include "roles/collector/server/site_folder.h"
 
 namespace ripplemap {
 namespace {
@@ -171,7 +172,8 @@ void Collector::PublishMetrics() {
 
 void RunCollector(const Node& node) {
   const Collector::Options options = OptionsFrom(node);
-  const std::unique_ptr<Disk> disk = OpenDisk(std::filesystem::path(node.config.data_dir()) / "flows");
+  const std::unique_ptr<Disk> disk = OpenSiteFolder(std::filesystem::path(node.config.data_dir()) / "flows",
+                                                    node.config.site(), options.peers);
   Collector collector(options, node.credentials, *disk, SystemClock(), node.metrics);
   node.Started();
   if (!node.config.collector().has_flow_exports()) return WaitForStop(node.stop);

@@ -21,7 +21,7 @@ class Collector {
   struct Options {
     std::string name;
     std::string listen;
-    Place place;
+    NodePlace place;
     CollectorSet peers;  // the site's other collectors
     Micros retention = kDay;
     // A peer that is silent for this long counts as lost, and its copies are made again elsewhere.

@@ -75,10 +75,7 @@ void SpanLedger::NoteAcknowledged(const std::string& host, SpanId first, SpanId 
 
 void SpanLedger::Save() {
   if (const std::scoped_lock lock(mutex_); !std::exchange(changed_, false)) return;
-  const std::unique_ptr<DiskFile> saved = disk_.Open(kLedgerFile);
-  SaveSmallFile(*saved, Whole().SerializeAsString());
-  saved->Sync();
-  disk_.SyncNames();
+  SaveDurably(disk_, kLedgerFile, Whole().SerializeAsString());
 }
 
 void SpanLedger::Describe(const pb::ListRequest& request, pb::Inventory& inventory) const {

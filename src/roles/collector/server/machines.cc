@@ -19,7 +19,7 @@ void WarnOfTrial() {
 
 }  // namespace
 
-Machines::Machines(Place own, const CollectorSet& peers, Disk& disk) : disk_(disk) {
+Machines::Machines(NodePlace own, const CollectorSet& peers, Disk& disk) : disk_(disk) {
   for (const CollectorLink& peer : peers) {
     places_.push_back({.machine = peer.machine});
     one_name_ &= peer.machine == own.machine;
@@ -32,16 +32,16 @@ Machines::Machines(Place own, const CollectorSet& peers, Disk& disk) : disk_(dis
 }
 
 void Machines::Renumber() {
-  std::vector<Place> places = places_;
+  std::vector<NodePlace> places = places_;
   if (one_kernel_) {
-    for (Place& place : places) place.kernel.clear();
+    for (NodePlace& place : places) place.kernel.clear();
   }
   numbers_ = NumberMachines(places);
 }
 
 void Machines::Note(size_t peer, const std::string& kernel) {
   if (std::exchange(places_[peer].kernel, kernel) == kernel || one_name_) return;
-  const auto on_own_kernel = [this](const Place& place) { return place.kernel == places_.back().kernel; };
+  const auto on_own_kernel = [this](const NodePlace& place) { return place.kernel == places_.back().kernel; };
   const bool one_kernel =
       on_own_kernel(places_[peer]) && (one_kernel_ || std::ranges::all_of(places_, on_own_kernel));
   const bool changed = std::exchange(one_kernel_, one_kernel) != one_kernel;

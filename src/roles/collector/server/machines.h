@@ -15,7 +15,7 @@ namespace ripplemap {
 class Machines {
  public:
   // `disk` must outlive it. It remembers there that the site has one kernel, for a restart with a peer down.
-  Machines(Place own, const CollectorSet& peers, Disk& disk);
+  Machines(NodePlace own, const CollectorSet& peers, Disk& disk);
 
   void Note(size_t peer, const std::string& kernel);
 
@@ -31,7 +31,7 @@ class Machines {
   void Renumber();
 
   Disk& disk_;
-  std::vector<Place> places_;  // the peers', and last its own
+  std::vector<NodePlace> places_;  // the peers', and last its own
   std::vector<size_t> numbers_;
   bool one_name_ = true;
   bool one_kernel_ = false;

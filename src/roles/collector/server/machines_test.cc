@@ -4,7 +4,7 @@
 namespace ripplemap {
 namespace {
 
-using Places = std::vector<Place>;
+using Places = std::vector<NodePlace>;
 
 // Collectors 0 and 1 share a machine.
 class SharedMachine : public testing::TestWithParam<Places> {
@@ -47,7 +47,7 @@ INSTANTIATE_TEST_SUITE_P(ByConfigOrByKernel, SharedMachine,
 
 TEST(Machines, OneKernelIsATrialOnlyOnceEveryPeerHasShownIt) {
   MemoryDisk disk;
-  const Place own{.machine = "a", .kernel = "1"};
+  const NodePlace own{.machine = "a", .kernel = "1"};
   const CollectorSet peers = {{.machine = "a"}, {.machine = "b"}, {.machine = "c"}};
   Machines machines(own, peers, disk);
   machines.Note(0, "1");

@@ -63,10 +63,7 @@ void Restorer::Pass(const std::stop_token& stop) try {
 void Restorer::SaveWrittenOff() try {
   const std::set<std::string> names = parts_.view.written_off();
   if (names == saved_written_off_) return;
-  const std::unique_ptr<DiskFile> file = parts_.disk.Open(kWrittenOffFile);
-  SaveSmallFile(*file, absl::StrJoin(names, "\n"));
-  file->Sync();
-  parts_.disk.SyncNames();
+  SaveDurably(parts_.disk, kWrittenOffFile, absl::StrJoin(names, "\n"));
   saved_written_off_ = names;
 } catch (const Error& error) {
   LogDebug("the lost peers' names can't be saved", {{"cause", error.what()}});

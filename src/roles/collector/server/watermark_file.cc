@@ -48,10 +48,7 @@ void WatermarkFile::Save() try {
   if (mark.version() > saved_version_) SaveNumber(disk_, kVersionFile, mark.version());
   saved_version_ = mark.version();
   if (mark.revision() == saved_revision_) return;
-  const std::unique_ptr<DiskFile> file = disk_.Open(kSettingsFile);
-  SaveSmallFile(*file, mark.SerializeAsString());
-  file->Sync();
-  disk_.SyncNames();
+  SaveDurably(disk_, kSettingsFile, mark.SerializeAsString());
   saved_revision_ = mark.revision();
 } catch (const Error& error) {
   LogWarning("the highest version and the settings can't be saved", {{"cause", error.what()}});

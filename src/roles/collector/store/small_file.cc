@@ -38,11 +38,15 @@ std::optional<std::string> LoadSmallFile(const DiskFile& file) try {
   return std::nullopt;
 }
 
-void SaveNumber(Disk& disk, const std::string& name, uint64_t number) {
+void SaveDurably(Disk& disk, const std::string& name, std::string_view content) {
   const std::unique_ptr<DiskFile> file = disk.Open(name);
-  SaveSmallFile(*file, std::to_string(number));
+  SaveSmallFile(*file, content);
   file->Sync();
   disk.SyncNames();
+}
+
+void SaveNumber(Disk& disk, const std::string& name, uint64_t number) {
+  SaveDurably(disk, name, std::to_string(number));
 }
 
 std::optional<uint64_t> LoadNumber(Disk& disk, const std::string& name) {

@@ -15,7 +15,8 @@ void SaveSmallFile(DiskFile& file, std::string_view content);
 // Nothing if the file is empty, damaged or unreadable.
 std::optional<std::string> LoadSmallFile(const DiskFile& file);
 
-// Returns once the number would survive a power loss.
+// Both return once the file would survive a power loss.
+void SaveDurably(Disk& disk, const std::string& name, std::string_view content);
 void SaveNumber(Disk& disk, const std::string& name, uint64_t number);
 std::optional<uint64_t> LoadNumber(Disk& disk, const std::string& name);
 

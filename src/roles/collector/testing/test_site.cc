@@ -21,9 +21,10 @@ bool Eventually(const std::function<bool()>& condition) {
 }
 
 TestSite::TestSite(const Authority& authority, size_t collectors, const std::string& site)
-    : TestSite(authority, std::vector(collectors, Place{.machine = "machine", .kernel = "kernel"}), site) {}
+    : TestSite(authority, std::vector(collectors, NodePlace{.machine = "machine", .kernel = "kernel"}),
+               site) {}
 
-TestSite::TestSite(const Authority& authority, const std::vector<Place>& places, const std::string& site)
+TestSite::TestSite(const Authority& authority, const std::vector<NodePlace>& places, const std::string& site)
     : authority_(authority) {
   for (const uint16_t port : FreePorts(places.size())) {
     const std::string name = fmt::format("{}-{}", site, members_.size());

@@ -31,7 +31,8 @@ class TestSite {
   explicit TestSite(const Authority& authority, size_t collectors = 3, const std::string& site = "site");
 
   // With one collector in each place.
-  TestSite(const Authority& authority, const std::vector<Place>& places, const std::string& site = "site");
+  TestSite(const Authority& authority, const std::vector<NodePlace>& places,
+           const std::string& site = "site");
 
   // Adds the collectors to a node's config.
   void Describe(pb::Config& config) const;
@@ -51,7 +52,7 @@ class TestSite {
  private:
   struct Member {
     pb::Peer peer;
-    Place place;
+    NodePlace place;
     MemoryDisk disk;
     SkewedClock clock;
     std::unique_ptr<Metrics> metrics;

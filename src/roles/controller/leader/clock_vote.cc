@@ -14,7 +14,7 @@ Micros Correction(Micros from, Micros to) { return std::abs(to - from) > kTolera
 
 }  // namespace
 
-void ClockVote::SetOwnPlace(Place place) {
+void ClockVote::SetOwnPlace(NodePlace place) {
   const std::scoped_lock lock(mutex_);
   own_place_ = std::move(place);
 }
@@ -34,7 +34,7 @@ void ClockVote::NoteCollectors(std::span<const CollectorStatus> collectors, Micr
   }
 }
 
-Micros ClockVote::NoteDetector(const std::string& name, Place place, Micros time) {
+Micros ClockVote::NoteDetector(const std::string& name, NodePlace place, Micros time) {
   const std::scoped_lock lock(mutex_);
   const Micros ahead = time - clock_.Steady();
   voters_["detector " + name] = {.place = std::move(place), .ahead = ahead};
@@ -48,10 +48,10 @@ void ClockVote::ForgetDetector(const std::string& name) {
 }
 
 ClockVote::Count ClockVote::CountVotes(Micros own_ahead) const {
-  std::vector<Place> places = {own_place_};
+  std::vector<NodePlace> places = {own_place_};
   for (const auto& [name, voter] : voters_) places.push_back(voter.place);
   if (one_kernel_) {
-    for (Place& place : places) place.kernel.clear();
+    for (NodePlace& place : places) place.kernel.clear();
   }
   const std::vector<size_t> machines = NumberMachines(places);
   std::vector<Vote> votes = {{machines[0], own_ahead}};
@@ -61,8 +61,8 @@ ClockVote::Count ClockVote::CountVotes(Micros own_ahead) const {
     if (voter.ahead) votes.push_back({machines[position], *voter.ahead});
   }
   const std::vector<Micros> clocks = OnePerMachine(votes);
-  const bool has_others =
-      std::ranges::any_of(places, [this](const Place& place) { return place.machine != own_place_.machine; });
+  const bool has_others = std::ranges::any_of(
+      places, [this](const NodePlace& place) { return place.machine != own_place_.machine; });
   return {.lower = clocks[(clocks.size() - 1) / 2],
           .upper = clocks[clocks.size() / 2],
           .alone = has_others && clocks.size() == 1};

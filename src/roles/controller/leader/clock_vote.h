@@ -18,13 +18,13 @@ class ClockVote {
   // `clock` is the leader's, and must outlive the vote.
   explicit ClockVote(const Clock& clock) : clock_(clock) {}
 
-  void SetOwnPlace(Place place);
+  void SetOwnPlace(NodePlace place);
   // The map has seen this time already. It stands in where the machines are too few to decide.
   void NoteReached(Micros time);
   // `asked_at` is by the steady clock. One that doesn't answer keeps its last vote.
   void NoteCollectors(std::span<const CollectorStatus> collectors, Micros asked_at);
   // Returns what the detector should add to its clock: 0 unless that is outvoted, and far off.
-  Micros NoteDetector(const std::string& name, Place place, Micros time);
+  Micros NoteDetector(const std::string& name, NodePlace place, Micros time);
   void ForgetDetector(const std::string& name);
 
   // The leader's own time, unless that is far from the vote's.
@@ -33,7 +33,7 @@ class ClockVote {
  private:
   // Each clock is kept as how far it is ahead of the steady one.
   struct Voter {
-    Place place;
+    NodePlace place;
     std::optional<Micros> ahead;
   };
   struct Count {
@@ -46,7 +46,7 @@ class ClockVote {
 
   const Clock& clock_;
   mutable std::mutex mutex_;
-  Place own_place_;
+  NodePlace own_place_;
   std::map<std::string, Voter> voters_;  // by role and name
   bool one_kernel_ = false;
   std::optional<Micros> reached_ahead_;

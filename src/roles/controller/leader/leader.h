@@ -25,7 +25,7 @@ struct LeaderParts {
   std::function<Founding()> found;
   ShardLinks links;     // to every controller, this one included
   uint32_t shards = 0;  // 0 for the default
-  Place place;
+  NodePlace place;
 };
 
 // One term as leader, from the takeover on, on threads of its own. Thread-safe.
