@@ -57,6 +57,8 @@ void TrafficSummary::Add(const HostSpan& span) {
     AddOther(other, owners[other.inbound ? kUnknownOwner : other.owner]);
   for (const auto& [service, socket] : span.unlisted_listeners)
     At({true, service, owners[kUnknownOwner], socket.address, socket.port, socket.udp}).tcp = !socket.udp;
+  if (sources_.size() < kMostFlows)
+    sources_.insert(span.unlisted_sources.begin(), span.unlisted_sources.end());
   for (auto& [key, counts] : flows_)
     counts.open_connections = std::max(counts.open_connections, std::exchange(counts.open_now, 0));
 }
@@ -113,6 +115,11 @@ pb::HostSummary TrafficSummary::Take() {
     flow.set_open_connections(counts.open_connections);
     flow.mutable_clients()->Assign(counts.clients.begin(), counts.clients.end());
     if (address != Address()) flows_.erase(key);
+  }
+  for (const auto& [service, address] : std::exchange(sources_, {})) {
+    pb::HostSummary::Source& source = *summary.add_sources();
+    source.set_service(service);
+    source.set_address(address.bytes.data(), address.bytes.size());
   }
   news_ = false;
   if (++summaries_ % kSummariesRemembered == 0 || flows_.size() > kMostFlows / 2) {

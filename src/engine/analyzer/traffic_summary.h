@@ -41,6 +41,7 @@ class TrafficSummary {
 
   std::map<std::pair<std::vector<ServiceId>, std::string>, uint32_t> owners_;
   absl::flat_hash_map<Key, Counts> flows_;
+  decltype(HostSpan::unlisted_sources) sources_;
   Sensor sensor_ = Sensor::kConnections;
   uint32_t spans_ = 0;
   uint32_t summaries_ = 0;

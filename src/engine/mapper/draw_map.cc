@@ -84,6 +84,7 @@ void ListService(const MapSources& sources, ServiceId service, pb::Map& map) {
   const std::string& name = sources.catalog.service(service).name();
   (*map.mutable_requests_per_s())[name] = Rounded(RequestsPerSecond(sources, service));
   ListUnlistedListeners(sources, service, map);
+  sources.inventory.unlisted_sources().List(sources.catalog, service, map);
   if (const std::optional<Diagnosis> why = WhyUntested(sources, service)) {
     pb::Untested& untested = *map.add_untested();
     untested.set_service(name);

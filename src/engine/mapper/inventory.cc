@@ -197,6 +197,11 @@ void Inventory::Absorb(HostId id, const pb::HostSummary& summary, Micros at) {
   host.sensor = static_cast<Sensor>(summary.sensor());
   host.spans += summary.spans();
   ReplaceRipples(summary, host);
+  for (const pb::HostSummary::Source& source : summary.sources()) {
+    if (shard_.Has(source.service()) &&
+        unlisted_sources_.Add(source.service(), id, AddressIn(source.address()), at))
+      Note(SectionOfService(source.service()));
+  }
   for (const pb::HostSummary::Flow& flow : summary.flows()) {
     if (!Concerns(flow, id, shard_)) continue;
     if (flow.datagrams()) {
@@ -230,6 +235,7 @@ void Inventory::Absorb(HostId id, const pb::HostSummary& summary, Micros at) {
 }
 
 void Inventory::ForgetOld(Micros now) {
+  unlisted_sources_.ForgetBefore(now - kDay);
   std::vector<bool> forgot;
   for (HostTraffic& host : hosts_) forgot.push_back(host.ForgetOld());
   absl::erase_if(callers_, [&](const auto& entry) {
@@ -242,6 +248,7 @@ void Inventory::ForgetOld(Micros now) {
 }
 
 void Inventory::Store(pb::MapperState& state) const {
+  unlisted_sources_.Store(state);
   for (HostId id = 0; id < hosts_.size(); ++id) {
     const HostTraffic& host = hosts_[id];
     pb::MapperState::Host& stored = *state.mutable_hosts(static_cast<int>(id));
@@ -283,6 +290,10 @@ void Inventory::Store(pb::MapperState& state) const {
 }
 
 void Inventory::Load(const pb::MapperState& state) {
+  for (const pb::MapperState::Source& source : state.sources()) {
+    if (shard_.Has(source.service()))
+      unlisted_sources_.Add(source.service(), source.host(), AddressIn(source.address()), source.last_seen());
+  }
   for (HostId id = 0; id < static_cast<HostId>(state.hosts_size()); ++id) {
     const pb::MapperState::Host& stored = state.hosts(static_cast<int>(id));
     HostTraffic& host = hosts_[id];

@@ -14,6 +14,7 @@
 #include "engine/mapper/outside_clients.h"
 #include "engine/mapper/section.h"
 #include "engine/mapper/shard.h"
+#include "engine/mapper/unlisted_sources.h"
 #include "engine/span/claim_key.h"
 #include "engine/span/message.h"
 #include "proto/mapper_state.pb.h"
@@ -115,6 +116,7 @@ class Inventory {
     return silent_clients_;
   }
   const absl::btree_map<OutsideKey, OutsideClients>& outside_clients() const { return outside_clients_; }
+  const UnlistedSources& unlisted_sources() const { return unlisted_sources_; }
   // Confirmed ones.
   bool RecordsCalls(HostId client, ServiceId service) const;
   // Whether an agent on each of these hosts would tell of what reaches it.
@@ -146,6 +148,7 @@ class Inventory {
   std::vector<HostTraffic> hosts_;
   absl::btree_map<std::pair<ServiceId, HostId>, Micros> silent_clients_;
   absl::btree_map<OutsideKey, OutsideClients> outside_clients_;
+  UnlistedSources unlisted_sources_;
   absl::btree_set<std::pair<ServiceId, HostId>> callers_;
   absl::btree_set<SectionKey> news_;
 };

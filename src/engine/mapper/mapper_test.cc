@@ -35,6 +35,19 @@ TEST_F(Mapping, ASeenCallIsListedUntilItIsProved) {
   EXPECT_EQ(RecomputeStatistic(tests_.at(0)), map_.edges(0).statistic());
 }
 
+TEST_F(Mapping, AnUnlistedSourceIsListedForADay) {
+  pb::HostReport report = ReportOf(kApp);
+  pb::HostSummary::Source& source = *report.mutable_summary()->add_sources();
+  source.set_service(kStore);
+  source.set_address(Address::FromV4(0x0a000064).bytes.data(), sizeof(Address));
+  mapper_->Absorb(report);
+  Pass(kMinute);
+  ASSERT_EQ(map_.unlisted_sources_size(), 1);
+  EXPECT_EQ(map_.unlisted_sources(0).address() + " " + map_.unlisted_sources(0).to(), "10.0.0.100 store");
+  Pass(kDay + 2 * kHour);
+  EXPECT_THAT(map_.unlisted_sources(), IsEmpty());
+}
+
 TEST_F(Mapping, AnUnlistedListenerIsListedForADay) {
   pb::HostSummary::Flow& flow = flows_[kData].emplace_back();
   flow.set_inbound(true);

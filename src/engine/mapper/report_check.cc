@@ -40,6 +40,7 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
     for (const ServiceId id : ripple.sharers()) service(id);
     if (!std::isfinite(ripple.statistic())) throw Error("a report has a statistic that is not a number");
   }
+  for (const pb::HostSummary::Source& source : report.summary().sources()) service(source.service());
   for (const pb::Relay& relay : report.relays()) {
     service(relay.service());
     host(relay.server());

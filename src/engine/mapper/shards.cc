@@ -27,6 +27,8 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
     *parts[FromOf(evidence.claim()) % shards].add_evidence() = evidence;
   for (const pb::HostSummary::Ripple& ripple : report.summary().ripples())
     *parts[FromOf(ripple.claim()) % shards].mutable_summary()->add_ripples() = ripple;
+  for (const pb::HostSummary::Source& source : report.summary().sources())
+    *parts[source.service() % shards].mutable_summary()->add_sources() = source;
   for (const pb::Relay& relay : report.relays()) *parts[relay.service() % shards].add_relays() = relay;
   for (const pb::Wish& wish : report.wishes().list())
     *parts[wish.caller() % shards].mutable_wishes()->add_list() = wish;

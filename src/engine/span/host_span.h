@@ -99,6 +99,8 @@ struct HostSpan {
   std::vector<ReplyTrial> reply_trials;
   std::vector<OtherTraffic> other;
   std::set<UnlistedListener> unlisted_listeners;
+  // The services elsewhere that it called from addresses that the catalog lacks, with those addresses.
+  std::set<std::pair<ServiceId, Address>> unlisted_sources;
 };
 
 }  // namespace ripplemap

@@ -197,6 +197,14 @@ TEST(Resolve, AnUnlistedAddressIsAServicesOnlyIfItsOwnSocketServesIt) {
   EXPECT_EQ(span.unlisted_listeners, std::set{floating});
 }
 
+TEST(Resolve, ACallFromAnUnlistedAddressNamesThatAddress) {
+  ChannelRecord call = Call("10.0.0.2", 8000, 0);
+  EXPECT_THAT(Resolve({WithOwners({}, {call})}).unlisted_sources, IsEmpty());
+  call.client = At("10.9.9.1");
+  const HostSpan span = Resolve({WithOwners({}, {call})});
+  EXPECT_THAT(span.unlisted_sources, ElementsAre(std::pair(span.channels.at(0).service, call.client)));
+}
+
 TEST(Resolve, AContainersAddressOrOneThatIsOnlyCalledLocallyIsNoUnlistedListener) {
   const OwnerRecord everywhere = {.command = "db", .listeners = {{.port = 8000}}};
   ChannelRecord call = Request("172.17.0.1", 8000, 0);

@@ -145,6 +145,7 @@ class PolicyWriter {
     for (const HostId host : clients.hosts) {
       for (const std::string& text : graph_.catalog().host(host).addresses())
         addresses.Add(*AddressRange::Parse(text));
+      if (clients.unlisted.contains(host)) addresses.Add(clients.unlisted.at(host));
     }
     for (const AddressRange& prefix : addresses.Ranges()) from.push_back(AddressPeer(prefix));
     Json rules = Json::array();

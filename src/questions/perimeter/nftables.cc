@@ -173,6 +173,7 @@ class TableWriter {
         hosts.insert(catalog_.HostsOf(caller).begin(), catalog_.HostsOf(caller).end());
     }
     for (const HostId host : hosts) admitted.Add(perimeter_.SourcesOf(host));
+    for (const auto& unlisted : clients.unlisted) admitted.Add(unlisted.second);
     return admitted;
   }
 

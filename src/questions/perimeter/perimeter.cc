@@ -83,6 +83,7 @@ Perimeter::Perimeter(const Graph& graph, Request request)
   for (const std::string& warning : list.warnings) summary_.add_warnings(warning);
   for (const query::Channel& channel : graph.unexplained()) AddUnexplained(channel);
   for (const pb::Unresolved& ripple : graph.map().unresolved()) AddUnresolved(ripple);
+  AddUnlistedSources();
   AddUnheard();
   AddNeighbours();
   // So that a list that is cut short loses first what the rules don't touch.
@@ -240,6 +241,31 @@ void Perimeter::AddUnresolved(const pb::Unresolved& ripple) {
           .server = ripple.to(),
           .cause = "unresolved",
           .inward = inside_[passage.to]});
+}
+
+// The server takes such an address for an outsider's.
+void Perimeter::AddUnlistedSources() {
+  std::map<ServiceId, AddressSet> explained;
+  for (const pb::UnlistedSource& source : graph_.map().unlisted_sources()) {
+    const auto member = members_.find(graph_.Find(source.to()));
+    const HostId host = graph_.catalog().FindHost(source.host());
+    const std::optional<Address> address = Address::Parse(source.address());
+    if (member == members_.end() || host == kNoHost || !address ||
+        graph_.catalog().FindHost(*address) != kNoHost)
+      continue;
+    Clients& clients = member->second.clients;
+    const auto admitted = [&](ServiceId id) { return clients.services.contains(id); };
+    if (!HostsAMember(host) && !clients.hosts.contains(host) &&
+        std::ranges::none_of(graph_.catalog().ServicesOn(host), admitted))
+      continue;
+    clients.unlisted[host].Add(AddressRange::Of(*address));
+    explained[member->first].Add(AddressRange::Of(*address));
+  }
+  std::erase_if(unproven_, [&](const Doubt& doubt) {
+    const auto found = explained.find(doubt.passage.to);
+    return found != explained.end() && doubt.passage.addresses &&
+           found->second.Covers(*doubt.passage.addresses);
+  });
 }
 
 // Where neither end sent records, a real client can't be told from one that was always kept out.

@@ -31,6 +31,7 @@ struct Clients {
   std::set<HostId> hosts;
   std::set<ServiceId> candidates;  // the services that may be behind the calls of `hosts`
   AddressSet outsiders;
+  std::map<HostId, AddressSet> unlisted;  // other addresses from which admitted hosts have called
 };
 
 // What may be called.
@@ -110,6 +111,7 @@ class Perimeter {
   void AddReviewed(const Passage& passage);
   void AddUnexplained(const query::Channel& channel);
   void AddUnresolved(const pb::Unresolved& ripple);
+  void AddUnlistedSources();
   void AddUnheard();
   void AddNeighbours();
   void AddWarnings();

@@ -261,6 +261,24 @@ TEST_F(PerimeterTest, ARetiredServiceOrHostOpensNothingAndStopsNothing) {
   EXPECT_THAT(perimeter.ToReview(), testing::Not(HasSubstr("service reports")));
 }
 
+TEST_F(PerimeterTest, AProvedCallerIsAdmittedFromEachAddressThatItsHostCalledFrom) {
+  pb::Map map = ShopMap();
+  for (const auto& [host, address] : {std::pair("app1", "10.0.0.102"), std::pair("cron1", "10.0.0.103")}) {
+    AddOutsider(map, address);
+    pb::UnlistedSource& source = *map.add_unlisted_sources();
+    source.set_host(host);
+    source.set_address(address);
+    source.set_to("ledger");
+  }
+  graph_ = GraphOf(map);
+  const Request request = {.services = {"ledger", "auth"}, .strict = true};
+  EXPECT_FALSE(Blocks(request, "10.0.0.102", "10.0.1.1", 5432));
+  EXPECT_TRUE(Blocks(request, "10.0.0.102", "10.0.0.4", 8002));
+  EXPECT_TRUE(Blocks(request, "10.0.0.103", "10.0.1.1", 5432));
+  EXPECT_THAT(Perimeter(graph_, request).ToReview(),
+              testing::AllOf(HasSubstr("10.0.0.103"), testing::Not(HasSubstr("10.0.0.102"))));
+}
+
 TEST_F(PerimeterTest, ALineForAServicesSocketIsOneForThatService) {
   const Request request = {
       .services = {"ledger"},

@@ -1,6 +1,7 @@
 #include "questions/query/diff.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/util/time_util.h>
 
 #include <algorithm>
 #include <tuple>
@@ -21,6 +22,7 @@ struct Change {
   const pb::Edge* edge;
   const pb::Edge* earlier = nullptr;
   const pb::Removal* removal = nullptr;
+  bool of_wait = false;
 };
 
 class Differ {
@@ -55,18 +57,26 @@ class Differ {
 
  private:
   void Compare(const pb::Edge& earlier, const pb::Edge& edge) {
-    if (!earlier.has_waits() && edge.has_waits()) changes_.push_back({kWaits, &edge});
-    if (earlier.has_waits() && !edge.has_waits()) AddGone(edge, "waits");
+    if (!earlier.has_waits() && edge.has_waits())
+      changes_.push_back({.type = kWaits, .edge = &edge, .of_wait = true});
+    if (earlier.has_waits() && !edge.has_waits()) AddGone(earlier, "waits");
     if (earlier.stale() != edge.stale()) changes_.push_back({edge.stale() ? kStale : kFresh, &edge});
+    if (earlier.has_waits() && edge.has_waits() && earlier.stale() == edge.stale() &&
+        earlier.waits().stale() != edge.waits().stale())
+      changes_.push_back({.type = edge.waits().stale() ? kStale : kFresh, .edge = &edge, .of_wait = true});
     const auto [low, high] = std::minmax({earlier.calls_per_request(), edge.calls_per_request()});
     if (low > 0 && high >= low * kNotableRateFactor) changes_.push_back({kRate, &edge, &earlier});
   }
 
   void AddGone(const pb::Edge& edge, const std::string& kind) {
     const auto found = removals_.find({edge.from(), edge.to(), kind});
-    if (found == removals_.end() && kind != edge.kind()) return;
-    changes_.push_back(found == removals_.end() ? Change{kMissing, &edge}
-                                                : Change{kRemoved, &edge, nullptr, found->second});
+    const bool of_wait = kind != edge.kind();
+    const auto& confirmed = of_wait ? edge.waits().last_confirmed() : edge.last_confirmed();
+    if (found != removals_.end() && found->second->at() >= confirmed) {
+      changes_.push_back({.type = kRemoved, .edge = &edge, .removal = found->second});
+    } else {
+      changes_.push_back({.type = kMissing, .edge = &edge, .of_wait = of_wait});
+    }
   }
 
   const Graph& before_;
@@ -105,7 +115,8 @@ void Describe(const Change& change, pb::Diff::Change& out) {
   out.set_kind(change.removal ? change.removal->kind() : change.edge->kind());
   out.set_experiment(change.removal ? change.removal->experiment() : change.edge->experiment());
   out.set_statistic(change.removal ? change.removal->statistic() : change.edge->statistic());
-  if (change.type == kWaits) {
+  if (change.of_wait) {
+    if (change.type != kWaits) out.set_kind("waits");
     out.set_experiment(change.edge->waits().experiment());
     out.set_statistic(change.edge->waits().statistic());
   }

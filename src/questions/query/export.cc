@@ -37,7 +37,7 @@ std::string DotString(std::string_view text) {
 }
 
 std::string_view DotStyle(const pb::Edge& edge) {
-  if (edge.kind() == "calls") return edge.has_waits() ? "bold" : "solid";
+  if (edge.kind() == "calls") return edge.has_waits() && !edge.waits().stale() ? "bold" : "solid";
   return edge.kind() == "reaches" ? "dashed" : "dotted";
 }
 
@@ -124,6 +124,7 @@ std::string ToGraphMl(const Graph& graph, std::span<const std::string> kinds) {
     writer.Set(element, "calls_per_request", edge->calls_per_request());
     writer.Set(element, "calls_per_s", edge->calls_per_s());
     writer.Set(element, "waits", "boolean", edge->has_waits() ? "true" : "false");
+    writer.Set(element, "waits_stale", "boolean", edge->waits().stale() ? "true" : "false");
     writer.Set(element, "stale", "boolean", edge->stale() ? "true" : "false");
   }
   return writer.Finish();

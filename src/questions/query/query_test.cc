@@ -153,6 +153,30 @@ TEST(Printable, EscapesWhatBreaksALineOfYamlOrIsNotXml) {
   EXPECT_THAT(ToGraphMl(GraphOf(map), {}), HasSubstr(escaped));
 }
 
+TEST(Staleness, AStaleWaitIsShownAsOne) {
+  pb::Map map = ShopMap();
+  map.mutable_edges(0)->mutable_waits()->set_stale(true);
+  const Graph graph = GraphOf(map);
+  EXPECT_THAT(ExplainPair(graph, "web", "orders", {}).verdict(), HasSubstr("wait is stale"));
+  const pb::Diff diff = FindDiff(GraphOf(ShopMap()), graph);
+  ASSERT_EQ(diff.changes_size(), 1);
+  EXPECT_EQ(diff.changes(0).change() + " " + diff.changes(0).kind(), "stale waits");
+  map.mutable_edges(0)->clear_waits();
+  EXPECT_EQ(FindDiff(graph, GraphOf(map)).changes().at(0).change(), "missing");
+}
+
+TEST(Staleness, ATestOlderThanAnEdgesProofDidNotRemoveIt) {
+  pb::Map proved_again = ShopMap();
+  *AddEdge(proved_again, "web", "auth").mutable_last_confirmed() = proved_again.published();
+  EXPECT_EQ(FindDiff(GraphOf(proved_again), GraphOf(ShopMap())).changes().at(0).change(), "missing");
+}
+
+TEST(Replicas, ACallBetweenThemIsSeen) {
+  pb::Map map = ShopMap();
+  AddSeen(map, "orders", "orders");
+  EXPECT_THAT(ExplainPair(GraphOf(map), "orders", "orders", {}).verdict(), HasSubstr("is seen to call"));
+}
+
 TEST(Export, NamesStayText) {
   const std::string name = "a\" -> <b>&amp;\\";
   pb::Map map;

@@ -88,6 +88,8 @@ std::string Verdict(const pb::Why& why, const Call* call, const pb::Map& map) {
   std::string verdict = claim("calls", "{} calls {}");
   if (verdict.empty()) verdict = claim("reaches", "Requests to {} lead to {}, but no direct call is proved");
   if (call != nullptr) verdict += say(kCallVerdicts[static_cast<size_t>(call->standing)]);
+  if (call != nullptr && call->edge != nullptr && call->edge->waits().stale())
+    verdict += "That wait is stale: it has not been confirmed lately. ";
   verdict += claim("precedes", "Some calls to {1} wait for an answer from {0}");
   if (!verdict.empty()) return verdict.substr(0, verdict.size() - 1);
   if (!why.history().empty() && why.history().rbegin()->outcome() == "removed") {
@@ -131,7 +133,14 @@ pb::Why ExplainPair(const Graph& graph, const std::string& from, const std::stri
     unknowns.add_notes("The stored tests aren't at hand, so the history is only what this version records.");
   }
   const auto call = std::ranges::find(graph.Callees(a), b, &Call::other);
-  why.set_verdict(Verdict(why, call == graph.Callees(a).end() ? nullptr : &*call, graph.map()));
+  // Calls between a service's replicas are in no list of callees.
+  const Call replicas = {.other = b, .standing = Standing::kSeen};
+  const bool calls_itself = a == b && std::ranges::count(graph.UnexplainedInto(a), a, &Channel::from) > 0;
+  why.set_verdict(Verdict(why,
+                          call != graph.Callees(a).end() ? &*call
+                          : calls_itself                 ? &replicas
+                                                         : nullptr,
+                          graph.map()));
   if (why.edges().empty() && std::ranges::any_of(graph.Incoming(a), [b](const Arc& arc) {
         return arc.other == b && arc.kind == Kind::kCalls;
       })) {

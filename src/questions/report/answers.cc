@@ -63,7 +63,9 @@ std::vector<Cell> EdgeRow(const pb::Edge& edge) {
           Positive(edge.threshold()),
           Flag(edge.stale()),
           edge.experiment(),
-          edge.has_waits() ? "yes" : "",
+          edge.waits().stale() ? "stale"
+          : edge.has_waits()   ? "yes"
+                               : "",
           Positive(edge.calls_per_s())};
 }
 

@@ -1,0 +1,55 @@
+#include "engine/mapper/unlisted_sources.h"
+
+#include <algorithm>
+
+namespace ripplemap {
+namespace {
+
+// A transparent proxy calls from each of its clients' addresses.
+constexpr size_t kMostAddresses = 16;
+
+}  // namespace
+
+bool UnlistedSources::Add(ServiceId service, HostId host, const Address& address, Micros seen) {
+  auto& addresses = last_seen_[{service, host}];
+  const auto [entry, added] = addresses.try_emplace(address, seen);
+  entry->second = std::max(entry->second, seen);
+  if (addresses.size() <= kMostAddresses) return added;
+  addresses.erase(std::min_element(addresses.begin(), addresses.end(),
+                                   [](const auto& a, const auto& b) { return a.second < b.second; }));
+  return false;
+}
+
+void UnlistedSources::ForgetBefore(Micros time) {
+  for (auto& pair : last_seen_)
+    absl::erase_if(pair.second, [time](const auto& entry) { return entry.second < time; });
+  absl::erase_if(last_seen_, [](const auto& pair) { return pair.second.empty(); });
+}
+
+void UnlistedSources::List(const Catalog& catalog, ServiceId service, pb::Map& map) const {
+  for (auto pair = last_seen_.lower_bound({service, 0});
+       pair != last_seen_.end() && pair->first.first == service; ++pair) {
+    const pb::Catalog::Host& host = catalog.host(pair->first.second);
+    for (const auto& [address, seen] : pair->second) {
+      if (host.retired() || catalog.FindHost(address) != kNoHost) continue;
+      pb::UnlistedSource& source = *map.add_unlisted_sources();
+      source.set_host(host.name());
+      source.set_address(address.ToString());
+      source.set_to(catalog.service(service).name());
+    }
+  }
+}
+
+void UnlistedSources::Store(pb::MapperState& state) const {
+  for (const auto& [key, addresses] : last_seen_) {
+    for (const auto& [address, seen] : addresses) {
+      pb::MapperState::Source& out = *state.add_sources();
+      out.set_service(key.first);
+      out.set_host(key.second);
+      out.set_address(address.bytes.data(), address.bytes.size());
+      out.set_last_seen(seen);
+    }
+  }
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,28 @@
+// The addresses, missing from the catalog, from which hosts have called each service in the last day.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <utility>
+
+#include "engine/catalog/catalog.h"
+#include "plumbing/base/time.h"
+#include "proto/map.pb.h"
+#include "proto/mapper_state.pb.h"
+
+namespace ripplemap {
+
+class UnlistedSources {
+ public:
+  // Returns whether it is new. Beyond a few for one host and service, the oldest makes way.
+  bool Add(ServiceId service, HostId host, const Address& address, Micros seen);
+  void ForgetBefore(Micros time);
+
+  void List(const Catalog& catalog, ServiceId service, pb::Map& map) const;
+  void Store(pb::MapperState& state) const;
+
+ private:
+  absl::btree_map<std::pair<ServiceId, HostId>, absl::btree_map<Address, Micros>> last_seen_;
+};
+
+}  // namespace ripplemap
