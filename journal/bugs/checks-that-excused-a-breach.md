@@ -1,0 +1,17 @@
+# The checks excused crashes, older versions and uncounted overruns
+
+State: partly fixed
+
+**Found by** a reading of the checker and the tests against the promises (a model).
+
+**How it showed.** A node that crashed was only counted. `went_back` was reported and never asserted. A stall excused a long hold whether or not the system had counted it. The fault test passed with no hold and no edge,
+and the run test skipped `verify` if any read had gone unanswered.
+
+**Cause.** Each allowance was made for a starved test machine, or for gRPC's crash, and outlived its reason.
+
+**Fix.** A crash is a breach. `ripplemesh run` fails if a version went back. A hold over 5 ms must appear in the status, and the verdict gives the longest. The two tests assert what they skipped.
+Making the client refuse older lists of versions had just blinded the watcher, which relied on seeing them, so the client counts what it refuses.
+
+**Tests.** `VerdictTest.FindsANodeThatEndedByItself`, `VerdictTest.AStallExcusesOnlyAHoldThatTheStatusShows`.
+
+**Left.** A late wake-up on any one CPU still excuses a hold, since the capture doesn't show which CPU had its timer.
