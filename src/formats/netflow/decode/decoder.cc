@@ -16,6 +16,7 @@ constexpr uint16_t kIpfixTemplates = 2;  // in both, the next ID is that of opti
 constexpr uint16_t kFirstDataSet = 256;
 constexpr uint16_t kEnterpriseBit = 0x8000;
 constexpr uint32_t kReverseEnterprise = 29305;
+constexpr Micros kMostV5Jitter = 2 * kMillisecond;
 constexpr size_t kLongestStrayPadding = 3;  // some exporters pad with other bytes than zero
 
 void ReadHeader(Cursor& bytes, Message& message) {
@@ -90,15 +91,30 @@ Message Decoder::Decode(std::string_view bytes, std::vector<Flow>& flows, Sessio
   Message message{.header = {.session = session}, .number = ++messages_};
   Cursor cursor(bytes.substr(0, std::min(MessageLength(bytes).value_or(bytes.size()), kMaxMessageLength)));
   const uint16_t protocol = message.header.protocol = cursor.Read<uint16_t>();
+  const size_t before = flows.size();
   if (protocol == kNetflow5) {
     ReadV5(cursor, message, flows);
+    if (flows.size() > before) JudgeV5Clock(message.header, std::span(flows).subspan(before));
   } else if (protocol == kNetflow9 || protocol == kIpfix) {
     ReadHeader(cursor, message);
     if (!cursor.overrun()) ReadSets(cursor, message, flows);
   } else {
     message.fault = "it is not NetFlow v5, NetFlow v9 or IPFIX";
   }
+  if (flows.size() > before &&
+      !CompleteFlags(std::span(flows).subspan(before), DomainOf(message.header).options))
+    message.doubt = "flags unclear";
   return message;
+}
+
+// A v5 start is only as fine as its header's time, which must keep step with the header's uptime.
+void Decoder::JudgeV5Clock(const Header& header, std::span<Flow> flows) {
+  Domain& domain = DomainOf(header);
+  const Micros boot = header.export_time - header.uptime_ms * kMillisecond;
+  const Micros earlier = std::exchange(domain.options.boot, boot);
+  domain.has_fractions |= header.export_time % kSecond != 0;
+  if (domain.has_fractions && (earlier == 0 || std::abs(boot - earlier) <= kMostV5Jitter)) return;
+  for (Flow& flow : flows) flow.unit = kSecond;
 }
 
 Decoder::Domain& Decoder::DomainOf(const Header& header) {
@@ -204,6 +220,7 @@ void Decoder::ReadRecords(Cursor set, Known& known, Domain& domain, Message& mes
     message.oldest_template_time = known.sent_at;
   }
   const size_t before = flows.size();
+  const bool has_records = !IsPadding(set.rest());
   if (layout.holds_flows()) {
     domain.options.presumed_sampling = PresumedSampling(message.header, domain);
     ReadFlows(set, layout, message.header, domain.options, flows);
@@ -220,7 +237,7 @@ void Decoder::ReadRecords(Cursor set, Known& known, Domain& domain, Message& mes
   if (set.overrun()) message.fault = "a record overruns its set";
   if (set.rest().size() > kLongestStrayPadding && !IsPadding(set.rest()))
     message.doubt = "template does not fit";
-  if (message.doubt == nullptr && !layout.definition().options() &&
+  if (message.doubt == nullptr && has_records && !layout.definition().options() &&
       LackEnds(layout.Blank(), std::span(flows).subspan(before)))
     message.doubt = "fields missing";
 }
@@ -232,8 +249,10 @@ void Decoder::ReadWaiting(const Header& header, uint16_t id, Domain& domain, std
       continue;
     }
     Message earlier{.header = set->header};
+    const size_t before = flows.size();
     ReadRecords(Cursor(std::string_view(set->records).substr(Record::kLead)), domain.templates.at(id), domain,
                 earlier, flows);
+    for (Flow& flow : std::span(flows).subspan(before)) flow.waited = true;
     set = waiting_.erase(set);
   }
 }

@@ -70,6 +70,7 @@ class Decoder {
     Micros heard_at = 0;
     Options options;
     uint64_t boot_learnt_in = 0;  // which message
+    bool has_fractions = false;   // a v5 header has given a part of a second
   };
   struct WaitingSet {
     Header header;
@@ -80,6 +81,7 @@ class Decoder {
   static DomainKey KeyOf(const Header& header) { return {header.session, header.protocol, header.domain}; }
   Domain& DomainOf(const Header& header);
   uint32_t PresumedSampling(const Header& header, const Domain& domain) const;
+  void JudgeV5Clock(const Header& header, std::span<Flow> flows);
   void ReadSets(Cursor sets, Message& message, std::vector<Flow>& flows);
   void ReadTemplates(Cursor set, bool options, Domain& domain, Message& message, std::vector<Flow>& flows);
   void Define(Domain& domain, pb::ExporterMemory::Template definition, Message& message);

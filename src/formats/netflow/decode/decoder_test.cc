@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "formats/netflow/decode/builder.h"
+#include "formats/netflow/decode/handshake.h"
 #include "formats/netflow/decode/sequence.h"
 
 namespace ripplemap::netflow {
@@ -159,6 +160,44 @@ TEST_F(Decoding, DoubtsWhatMayBeMissingOrMisread) {
   EXPECT_STREQ(message_.doubt, "exporter dropped records");
   Describe({144, 1}, {166, 5});
   EXPECT_EQ(message_.doubt, nullptr);
+}
+
+TEST_F(Decoding, RecordsWithoutAddressesAreDoubted) {
+  Decode(TemplateSet(256, {{44, 4}, {45, 4}, {4, 1}}) + Set(256, Bytes(kHost, 8) + Bytes(6, 1)));
+  EXPECT_STREQ(message_.doubt, "fields missing");
+  Decode(TemplateSet(257, {kSource, {12, 4}, kPort, {11, 2}, {4, 1}}) + Set(257, Bytes(0, 12) + Bytes(6, 1)));
+  EXPECT_STREQ(message_.doubt, "fields missing");
+}
+
+TEST_F(Decoding, CountsTellACallFromARefusalUntilFlagsAreSeenToBeMerged) {
+  const auto record = [&](uint8_t flags, uint32_t packets, uint32_t octets) {
+    return One({{4, 1}, {6, 1}, {2, 4}, {1, 4}},
+               Bytes(IPPROTO_TCP, 1) + Bytes(flags, 1) + Bytes(packets, 4) + Bytes(octets, 4));
+  };
+  EXPECT_TRUE(Refused(record(TH_SYN, 1, 60)));
+  EXPECT_TRUE(Refused(record(TH_SYN, 7, 420)));
+  EXPECT_FALSE(Refused(record(TH_SYN, 6, 421)));
+  EXPECT_FALSE(Refused(record(TH_SYN, 58, 58 * 52)));
+  EXPECT_EQ(InitiatorOf(record(TH_SYN, 8, 1600)), Initiator::kSource);
+  EXPECT_TRUE(ShowsEstablished(record(TH_SYN | TH_ACK, 8, 7233).tcp_flags, false));
+  record(TH_SYN | TH_ACK, 0, 0);
+  EXPECT_STREQ(message_.doubt, "flags unclear");
+  record(TH_SYN | TH_ACK | TH_FIN, 5, 400);
+  EXPECT_TRUE(Refused(record(TH_SYN, 3, 152)));
+}
+
+TEST_F(Decoding, AV5StartIsFineOnlyIfItsHeadersTimeKeepsStepWithItsUptime) {
+  const auto unit = [&](uint32_t uptime_ms, uint32_t nanos) {
+    std::vector<Flow> flows;
+    decoder_.Decode(Bytes(kNetflow5, 2) + Bytes(1, 2) + Bytes(uptime_ms, 4) + Bytes(kNow / kSecond, 4) +
+                        Bytes(nanos, 4) + Bytes(0, 8) + Bytes(0, 48),
+                    flows);
+    return flows.at(0).unit;
+  };
+  EXPECT_EQ(unit(5000, 0), kSecond);
+  EXPECT_EQ(unit(5300, 300'000'000), kMillisecond);
+  EXPECT_EQ(unit(5000, 0), kMillisecond);
+  EXPECT_EQ(unit(5600, 600'000), kSecond);
 }
 
 TEST_F(Decoding, ASamplerBeyondTheLimitStillCounts) {

@@ -24,6 +24,9 @@ inline constexpr Session kOverTcp = 1 << 16;
 // Which end of a record opened its connection, if the record says.
 enum class Initiator : uint8_t { kUnknown, kSource, kDestination };
 
+// What a TCP record's counts of packets and bytes add to flags that show neither data nor an end.
+enum class Bulk : uint8_t { kUnknown, kOnePacketRepeated, kMore };
+
 // One exported record: some or all of one connection, in one direction or in both.
 struct Flow {
   Address source;
@@ -39,6 +42,9 @@ struct Flow {
   uint8_t tcp_flags = 0;  // of all its packets together; 0 if not exported
   bool denied = false;    // by the firewall or router that exported it
   bool two_way = false;   // it covers the reverse direction too (RFC 5103)
+  bool ended = false;     // the exporter says that it saw the connection end
+  bool waited = false;    // for its template, so it may have come long ago
+  Bulk bulk = Bulk::kUnknown;
   std::optional<uint8_t> reverse_tcp_flags;
   Initiator initiator = Initiator::kUnknown;
   uint32_t sampling = 1;  // 1 packet or flow in this many was seen, or kUnknownSampling

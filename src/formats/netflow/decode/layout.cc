@@ -9,7 +9,9 @@ constexpr uint8_t kLongLengthFollows = 255;
 
 using enum Slot;
 
-const std::map<uint32_t, Slot> kElements = {{4, kProtocol},
+const std::map<uint32_t, Slot> kElements = {{1, kOctets},
+                                            {2, kPackets},
+                                            {4, kProtocol},
                                             {6, kTcpFlags},
                                             {7, kSourcePort},
                                             {8, kSource4},
@@ -24,7 +26,10 @@ const std::map<uint32_t, Slot> kElements = {{4, kProtocol},
                                             {34, kSamplingInterval},
                                             {48, kSampler},
                                             {50, kSamplingInterval},
+                                            {85, kOctets},
+                                            {86, kPackets},
                                             {89, kForwardingStatus},
+                                            {136, kEndReason},
                                             {138, kObservationPoint},
                                             {141, kLineCard},
                                             {143, kProcess},

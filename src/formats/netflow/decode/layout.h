@@ -21,7 +21,7 @@ inline constexpr uint32_t kReverse = 1 << 16;
 enum class Slot : uint8_t {
   kSource4, kDestination4, kSource6, kDestination6, kSourcePort, kDestinationPort, kProtocol, kTcpFlags,
   kNatDestination4, kNatDestination6, kNatDestinationPort, kNatSource4, kNatSource6, kNatSourcePort,
-  kFirewallEvent, kForwardingStatus, kInitiator, kReverseTcpFlags,
+  kFirewallEvent, kForwardingStatus, kInitiator, kReverseTcpFlags, kPackets, kOctets, kEndReason,
   kReverseStartNanos, kReverseStartMicros, kReverseStartDelta, kReverseStartMillis, kReverseStartUptime,
   kReverseStartSeconds,
   kStartNanos, kStartMicros, kStartDelta, kStartMillis, kStartUptime, kStartSeconds,

@@ -1,6 +1,7 @@
 #include "formats/netflow/decode/record.h"
 
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <utility>
@@ -14,6 +15,13 @@ constexpr uint64_t kLatestMillis = uint64_t{1} << 44;  // five centuries ahead
 constexpr uint64_t kFlowDenied = 3;                    // a firewall event
 constexpr uint64_t kDropped = 2;                       // the top two bits of a forwarding status
 constexpr int kForwardingReasonBits = 6;
+constexpr uint64_t kEndDetected = 3;  // a flow's end reason
+
+constexpr uint8_t kLaterFlags = TH_PUSH | TH_FIN | TH_RST;
+constexpr uint64_t kLongestBarePacket = 120;  // in bytes, with IPv6 and all of TCP's options
+constexpr uint64_t kMostSynsSent = 12;
+constexpr uint64_t kMostCopiesSeen = 3;  // of one packet, as it crosses a host's interfaces
+constexpr Micros kSoonestResend = 400 * kMillisecond;
 
 // Two plain words stay in registers, where an optional would go through memory for every record.
 struct Stamp {
@@ -85,6 +93,20 @@ bool ReadAddress(const Record& record, Slot v4, Slot v6, Address& address) {
   return true;
 }
 
+// A packet without data has an even length, which is the same each time that it is sent again.
+Bulk BulkOf(const Record& record, const Flow& flow) {
+  const uint64_t packets = record.Number(kPackets);
+  const uint64_t octets = record.Number(kOctets);
+  if (packets == 0) return Bulk::kUnknown;
+  if (packets == 1) return Bulk::kOnePacketRepeated;
+  const uint64_t length = octets / packets;
+  const bool quick = flow.start && flow.end && *flow.end - *flow.start < kSoonestResend;
+  if (packets > (quick ? kMostCopiesSeen : kMostSynsSent) || length > kLongestBarePacket || length % 2 != 0 ||
+      octets % packets != 0)
+    return Bulk::kMore;
+  return octets == 0 ? Bulk::kUnknown : Bulk::kOnePacketRepeated;
+}
+
 void ReadReverse(const Record& record, const Header& header, const Options& options, Flow& flow) {
   flow.two_way = true;
   if (record.Has(kReverseTcpFlags)) flow.reverse_tcp_flags = record.Number(kReverseTcpFlags);
@@ -134,6 +156,28 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
   if (start.unit != 0) flow.start = start.time;
   flow.unit = start.unit;
   if (const Stamp end = FinestTime(record, kEnd, header, options); end.unit != 0) flow.end = end.time;
+  flow.ended = record.Number(kEndReason) == kEndDetected;
+  if (flow.tcp_flags != 0 && (flow.tcp_flags & kLaterFlags) == 0) flow.bulk = BulkOf(record, flow);
+}
+
+bool CompleteFlags(std::span<Flow> flows, Options& options) {
+  const auto merged = [](const Flow& flow) {
+    return flow.protocol == IPPROTO_TCP && (flow.tcp_flags & TH_SYN) != 0 &&
+           (flow.tcp_flags & kLaterFlags) != 0;
+  };
+  options.merges_flags = options.merges_flags || std::ranges::any_of(flows, merged);
+  if (options.merges_flags) return true;
+  bool clear = true;
+  for (Flow& flow : flows) {
+    if (flow.protocol != IPPROTO_TCP) continue;
+    const uint8_t handshake = flow.tcp_flags & (TH_SYN | TH_ACK);
+    clear &= flow.bulk != Bulk::kUnknown || handshake != (TH_SYN | TH_ACK);
+    if (flow.bulk != Bulk::kMore) continue;
+    if (handshake == TH_SYN) flow.initiator = Initiator::kSource;
+    flow.tcp_flags |= TH_ACK | TH_PUSH;
+    if (flow.reverse_tcp_flags.value_or(0) != 0) *flow.reverse_tcp_flags |= TH_ACK | TH_PUSH;
+  }
+  return clear;
 }
 
 [[gnu::flatten]] void ReadFlows(Cursor& set, Layout& layout, const Header& header, const Options& options,
@@ -146,13 +190,16 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
 }
 
 bool LackEnds(const Record& blank, std::span<const Flow> flows) {
-  if (!blank.Has(kSource4, kSource6))
-    return blank.Has(kDestination4, kDestination6, kSourcePort, kDestinationPort);
-  if (!blank.Has(kDestination4, kDestination6) || !blank.Has(kProtocol)) return true;
-  const auto has_ports = [](const Flow& flow) {
-    return flow.protocol == IPPROTO_TCP || flow.protocol == IPPROTO_UDP;
-  };
-  return !(blank.Has(kSourcePort) && blank.Has(kDestinationPort)) && std::ranges::any_of(flows, has_ports);
+  if (!blank.Has(kSource4, kSource6) || !blank.Has(kDestination4, kDestination6) || !blank.Has(kProtocol))
+    return true;
+  const bool has_ports = blank.Has(kSourcePort) && blank.Has(kDestinationPort);
+  return std::ranges::any_of(flows, [&](const Flow& flow) {
+    const auto unspecified = [](const Address& address) {
+      return address == Address::FromV4(0) || address == Address();
+    };
+    return (flow.protocol == IPPROTO_TCP || flow.protocol == IPPROTO_UDP) &&
+           (!has_ports || (unspecified(flow.source) && unspecified(flow.destination)));
+  });
 }
 
 OptionsNews ReadOptions(const Record& record, Micros now, Options& options) {

@@ -12,9 +12,10 @@
 
 namespace ripplemap::netflow {
 
-// What options records have said about an observation domain.
+// What is known about an observation domain.
 struct Options {
-  Micros boot = 0;  // 0 until known
+  Micros boot = 0;            // 0 until known
+  bool merges_flags = false;  // a record has had flags that no one packet has
   Samplers sampling;
   uint32_t presumed_sampling = 1;  // while `sampling` is empty
   std::map<uint32_t, uint64_t>
@@ -26,8 +27,13 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
 void ReadFlows(Cursor& set, Layout& layout, const Header& header, const Options& options,
                std::vector<Flow>& flows);
 
-// Whether these records, read with a template that has the slots of `blank`, are of traffic but say too
-// little to tell which connection it was.
+// Some exporters give only the flags of a record's first packet. Until the domain has shown that it merges
+// them, this adds ACK and PSH where the counts show more than a handshake. Returns false if a record may be
+// of a whole connection or of half a handshake, and has no counts to tell.
+bool CompleteFlags(std::span<Flow> flows, Options& options);
+
+// Whether these data records, read with a template that has the slots of `blank`, say too little to tell
+// which connections they were of.
 bool LackEnds(const Record& blank, std::span<const Flow> flows);
 
 struct OptionsNews {

@@ -11,6 +11,8 @@ constexpr Places V5Places() {
   Places places;
   places.Set(Slot::kSource4, 0, 4);
   places.Set(Slot::kDestination4, 4, 4);
+  places.Set(Slot::kPackets, 16, 4);
+  places.Set(Slot::kOctets, 20, 4);
   places.Set(Slot::kStartUptime, 24, 4);
   places.Set(Slot::kEndUptime, 28, 4);
   places.Set(Slot::kSourcePort, 32, 2);

@@ -14,7 +14,9 @@ namespace {
 
 constexpr uint8_t kClosingFlags = TH_FIN | TH_RST;
 constexpr SpanId kMaxOpenSpans = 2 * (Exporter::kLongestDelay + Exporter::kLongestSilence) / kSpanLength;
-constexpr size_t kMaxUnfinished = 16 << 20;
+// How long after its end a span waits for word that the catalog has not changed.
+constexpr Micros kCatalogPatience = 6 * Assembler::kCatalogPeriod;
+constexpr const char* kTooMany = "too many records";
 constexpr size_t kRecordsSealedAtATime = 2'000'000;
 constexpr SpanId kSpansBetweenPrunes = 6;
 
@@ -25,6 +27,15 @@ uint64_t RandomBoot() {
 
 // Whether a later part is more than the tail of a short connection.
 bool CarriedRequests(uint8_t flags) { return flags == 0 || (flags & TH_PUSH) != 0; }
+
+// Not so after the controllers start afresh, or go back to a backup.
+bool KeepsHostIds(const Catalog& before, const Catalog& after) {
+  if (after.host_count() < before.host_count()) return false;
+  for (HostId id = 0; id < before.host_count(); ++id) {
+    if (before.host(id).name() != after.host(id).name()) return false;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -55,18 +66,19 @@ Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path&
 }
 
 void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
-  hosts_.resize(std::max(hosts_.size(), catalog->host_count()), Host{.first_open = SpanOf(now) + 1});
-  const size_t known_hosts =
-      eras_.empty() ? 0 : std::min(catalog->host_count(), eras_.back().placement.catalog().host_count());
+  Placement placement(catalog, config_);
+  if (!eras_.empty() && !KeepsHostIds(eras_.back().placement.catalog(), *catalog)) StartOver();
+  const size_t known_hosts = hosts_.size();
+  hosts_.resize(catalog->host_count(), Host{.first_open = SpanOf(now) + 1});
   for (HostId id = 0; id < known_hosts; ++id) {
-    if (std::ranges::equal(catalog->host(id).addresses(),
-                           eras_.back().placement.catalog().host(id).addresses()))
-      continue;
-    for (SpanId span = SpanOf(now - kCatalogPeriod); span <= SpanOf(now); ++span) {
+    if (placement.AgreesOn(id, eras_.back().placement)) continue;
+    for (SpanId span = std::max(SpanOf(confirmed_at_), hosts_[id].first_open); span <= SpanOf(now); ++span) {
       if (OpenPiece* piece = PieceOf(id, span)) piece->MarkIncomplete();
     }
+    for (const size_t exporter : placement.WatchersOf(id))
+      exporters_[exporter].CountDoubt(Exporter::kNewCatalog, now);
   }
-  eras_.push_back({now, Placement(std::move(catalog), config_)});
+  eras_.push_back({now, std::move(placement)});
   while (eras_.size() > 1 && SpanOf(now - eras_[1].since) > kMaxOpenSpans) eras_.erase(eras_.begin());
   const std::vector<std::string>& unknown = eras_.back().placement.unknown_hosts();
   metrics_.SetProblem("exporters", unknown.empty()
@@ -74,11 +86,21 @@ void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
                                        : fmt::format("the catalog has no host {}", fmt::join(unknown, ", ")));
 }
 
+// Seals all that waits, as incomplete, and forgets the catalogs.
+void Assembler::StartOver() {
+  for (HostId id = 0; id < hosts_.size(); ++id) SealWaiting(id);
+  hosts_.clear();
+  eras_.clear();
+  next_to_seal_ = 0;
+  // A host's span may be sealed a second time, which must be another piece.
+  boot_ = RandomBoot();
+}
+
 [[gnu::flatten]] void Assembler::Receive(size_t exporter, Session session, std::string_view message,
                                          Micros now) {
   exporters_[exporter].Receive(session, message, now, flows_);
   if (eras_.empty()) return;
-  for (const Flow& flow : flows_) {
+  for (Flow& flow : flows_) {
     // A packet without ports opens nothing. It is a fragment, or the cut-down copy with which a hold is
     // timed.
     if (flow.source_port == 0 && flow.destination_port == 0) continue;
@@ -106,38 +128,22 @@ bool Assembler::ChangePieces(const Placed& placed, SpanId span, Change change) {
     if (OpenPiece* piece = PieceOf(host, span)) change(*piece, direction);
     return span >= hosts_[host].first_open;
   };
-  if (placed.client == placed.server) return apply(placed.client, Direction::kLocal);
-  const bool in_time = apply(placed.client, Direction::kOutbound);
-  return apply(placed.server, Direction::kInbound) && in_time;
-}
-
-// For a TCP record. Exporters cut a long connection into parts. Some give each part its own start and flags,
-// some repeat the first part's, and some export no flags at all.
-Assembler::Part Assembler::PartOf(const Half& half, Endpoints ends, Micros delay) {
-  const Interval time = half.time;
-  const bool has_syn = (half.flags & TH_SYN) != 0;
-  const bool closed = (half.flags & kClosingFlags) != 0;
-  if (half.flags != 0 && !has_syn) return Part::kLater;
-  if (closed && time.end - time.start < kSecond) return Part::kFirst;  // nearly all records
-  if (!half.of_client) ends = {ends.server, ends.client, ends.server_port, ends.client_port};
-  const auto found = unfinished_.find(ends);
-  if (found == unfinished_.end()) {
-    if (!closed && unfinished_.size() < kMaxUnfinished) unfinished_.emplace(ends, time);
-    return Part::kFirst;
+  if (placed.client == placed.server && placed.client != kNoHost)
+    return apply(placed.client, Direction::kLocal);
+  bool in_time = apply(placed.client, Direction::kOutbound);
+  for (const HostId host : placed.possible_servers) {
+    in_time &= apply(host, Direction::kInbound);
+    if (OpenPiece* piece = PieceOf(host, span)) piece->MarkUntimed();
   }
-  Interval& known = found->second;
-  const bool repeats = std::abs(time.start - known.start) <= kSameStart;
-  const bool continues = !has_syn && time.start > known.start && time.start <= known.end + delay;
-  known = {repeats || continues ? known.start : time.start, std::max(known.end, time.end)};
-  if (repeats) return Part::kFirstAgain;
-  return continues ? Part::kLater : Part::kFirst;
+  return apply(placed.server, Direction::kInbound) && in_time;
 }
 
 // Returns false if it came too late. Without flags, a record's end is the best guess at its connection's.
 bool Assembler::AddStart(const Half& half, const Placed& placed) {
-  const auto [start, end] = half.time;
+  const Micros start = half.start;
+  const Micros end = half.end;
   const SpanId span = SpanOf(start);
-  const bool closed = half.has_end && (half.flags == 0 || (half.flags & kClosingFlags) != 0);
+  const bool closed = half.has_end && (half.flags == 0 || half.closed);
   uint32_t duration = closed && end < SpanStart(span + 1) + kSealGrace ? end - start : FlowRecord::kStillOpen;
   if (!half.of_client) duration = kOnlyAnswered;
   const Micros offset = start - SpanStart(span);
@@ -146,14 +152,31 @@ bool Assembler::AddStart(const Half& half, const Placed& placed) {
   });
 }
 
-void Assembler::AddActive(const Flow& flow, const Placed& placed, SpanId first, SpanId last) {
-  const bool udp = flow.protocol == IPPROTO_UDP;
+// Returns false if it came too late for some span.
+bool Assembler::AddActive(const Half& half, const Placed& placed, SpanId first, SpanId last, bool untimed) {
+  bool in_time = true;
   for (SpanId span = std::max(first, last - kMaxOpenSpans); span <= last; ++span) {
-    ChangePieces(placed, span, [&](OpenPiece& piece, Direction direction) {
-      piece.AddActive(placed.ends, direction, udp);
-      if (!udp && !Exporter::Times(flow)) piece.MarkUntimed();
+    in_time &= ChangePieces(placed, span, [&](OpenPiece& piece, Direction direction) {
+      piece.AddActive(placed.ends, direction, half.udp);
+      if (untimed) piece.MarkUntimed();
     });
   }
+  return in_time;
+}
+
+// For a timed TCP record. Returns false if it came too late for some span.
+bool Assembler::AddConnection(const Half& half, const Placed& placed, Parts::Part part) {
+  using enum Parts::Kind;
+  const SpanId first = SpanOf(half.start);
+  const SpanId last = SpanOf(half.end);
+  bool in_time = part.kind == kLater || AddStart(half, placed) || part.kind == kFirstAgain;
+  const bool was_open = part.kind == kLater || part.kind == kFirstOrLater;
+  if (was_open && half.of_client && CarriedRequests(half.flags))
+    return AddActive(half, placed, SpanOf(part.news_from), last, false) && in_time;
+  // The span in which it ends must show it, unless its start's record tells of that end.
+  const bool outlasts = !was_open && half.end >= SpanStart(first + 1) + kSealGrace;
+  const SpanId last_open = outlasts ? last : last - 1;
+  return AddActive(half, placed, std::max(first + 1, SpanOf(part.news_from)), last_open, false) && in_time;
 }
 
 const Placement& Assembler::PlacementAt(Micros time) const {
@@ -164,30 +187,34 @@ const Placement& Assembler::PlacementAt(Micros time) const {
 
 // A two-way record with one start gives that of the whole connection. A direction without flags, in a record
 // whose other direction has some, had no packets.
-Assembler::Half Assembler::HalfOf(const Flow& flow, bool from_client, Micros now) {
+Half Assembler::HalfOf(const Flow& flow, bool from_client, Micros now) {
   const uint8_t back = flow.reverse_tcp_flags.value_or(flow.tcp_flags);
   const bool reverse =
       flow.two_way && (from_client ? flow.tcp_flags == 0 && back != 0 : back != 0 || flow.tcp_flags == 0);
   const Micros latest = now + Exporter::kClockTolerance;
   const Micros start =
       std::min(reverse && flow.reverse_start ? *flow.reverse_start : flow.start.value_or(now), latest);
+  const uint8_t flags = flow.protocol == IPPROTO_UDP ? 0 : reverse ? back : flow.tcp_flags;
   return {.of_client = from_client != reverse,
-          .flags = reverse ? back : flow.tcp_flags,
-          .time = {start, std::clamp(flow.end.value_or(start), start, latest)},
-          .has_end = flow.end.has_value()};
+          .udp = flow.protocol == IPPROTO_UDP,
+          .flags = flags,
+          .closed = flow.ended || (flags & kClosingFlags) != 0,
+          .has_end = flow.end.has_value(),
+          .start = start,
+          .end = std::clamp(flow.end.value_or(start), start, latest)};
 }
 
-void Assembler::Add(size_t exporter, const Flow& flow, Micros now) {
+void Assembler::Add(size_t exporter, Flow& flow, Micros now) {
   const Micros start = flow.start.value_or(now);
-  if (start > now + Exporter::kClockTolerance) return;
+  if (start > now + Exporter::kClockTolerance) return;  // the exporter has counted it as a break
   const Placement& placement = PlacementAt(start);
+  placement.ChooseEnds(exporter, flow);
   const Initiator by_record = InitiatorOf(flow);
   const bool sure = by_record != Initiator::kUnknown && flow.tcp_flags != 0;
   Initiator initiator = sure ? by_record : placement.InitiatorByCatalog(exporter, flow);
   if (initiator == Initiator::kUnknown) initiator = by_record;
   if (initiator == Initiator::kUnknown) {
-    const Placed placed = placement.Place(exporter, flow, true);
-    if (placed.client == kNoHost && placed.server == kNoHost) return;
+    if (!placement.Place(exporter, flow, true).watched()) return;
     if (flow.denied || !ShowsEstablished(flow.tcp_flags | flow.reverse_tcp_flags.value_or(0), true)) return;
     const Micros due = SpanStart(SpanOf(start) + 1) + exporters_[exporter].delay();
     if (orienter_.Add({.exporter = exporter, .flow = flow, .until = due})) return;
@@ -197,44 +224,45 @@ void Assembler::Add(size_t exporter, const Flow& flow, Micros now) {
 
 // With no client known, a new connection can't be recorded, so its span is incomplete. Other such traffic is
 // only counted: neither of its ends is a known server.
-void Assembler::LeaveOut(const Flow& flow, const Placed& placed, SpanId span) {
+void Assembler::LeaveOut(size_t exporter, const Flow& flow, const Placed& placed, SpanId span, Micros now) {
   unoriented_total_.Increment();
   if (flow.protocol == IPPROTO_TCP && MayOpen(flow) && ShowsEstablished(flow.tcp_flags, false))
-    ChangePieces(placed, span, [](OpenPiece& piece, Direction) { piece.MarkIncomplete(); });
+    Spoil(exporter, placed, span, Exporter::kUnknownClient, now);
+}
+
+void Assembler::Spoil(size_t exporter, const Placed& placed, SpanId span, const char* cause, Micros now) {
+  ChangePieces(placed, span, [&](OpenPiece& piece, Direction) {
+    if (!piece.incomplete()) exporters_[exporter].CountDoubt(cause, now);
+    piece.MarkIncomplete();
+  });
 }
 
 void Assembler::AddOriented(size_t exporter, const Flow& flow, Initiator initiator, Micros now) {
   const bool from_client = initiator == Initiator::kSource;
   const Half half = HalfOf(flow, from_client, now);
-  const Placed placed = PlacementAt(half.time.start).Place(exporter, flow, from_client);
-  if (placed.client == kNoHost && placed.server == kNoHost) return;
-  const SpanId first = SpanOf(half.time.start);
-  const SpanId last = SpanOf(half.time.end);
-  if (initiator == Initiator::kUnknown) return LeaveOut(flow, placed, first);
+  const Placed placed = PlacementAt(half.start).Place(exporter, flow, from_client);
+  if (!placed.watched()) return;
+  const SpanId first = SpanOf(half.start);
+  if (initiator == Initiator::kUnknown) return LeaveOut(exporter, flow, placed, first, now);
 
-  const bool udp = flow.protocol == IPPROTO_UDP;
   if (Refused(flow)) {
-    if (udp || !half.of_client) return;
+    if (half.udp || !half.of_client) return;
     ChangePieces(placed, first, [&](OpenPiece& piece, Direction direction) {
-      piece.AddRefused(placed.ends, direction, half.time.start);
+      piece.AddRefused(placed.ends, direction, half.start);
     });
     return;
   }
-  if (!udp && !ShowsEstablished(half.flags, half.of_client)) return;
+  if (!ShowsEstablished(half.flags, half.of_client)) return;
   Exporter& source = exporters_[exporter];
-  if (udp || !Exporter::Times(flow)) {
-    // Its connection is counted in every span that it touches, so only its end can show that it came late.
-    if (!udp && now - half.time.end > source.delay() + kSpanLength)
-      source.NoteLateStart(half.time.end, half.time.end, now);
-    return AddActive(flow, placed, first, last);
-  }
-
-  const Part part = PartOf(half, placed.ends, source.delay());
-  if (part == Part::kLater && half.of_client && CarriedRequests(half.flags))
-    return AddActive(flow, placed, first, last);
-  const bool late = part != Part::kLater && !AddStart(half, placed);
-  if (late && part == Part::kFirst) source.NoteLateStart(half.time.start, half.time.end, now);
-  if (last > first + 1) AddActive(flow, placed, first + 1, last - 1);
+  if (parts_.full()) Spoil(exporter, placed, first, kTooMany, now);
+  const Parts::Part part = parts_.Add(half, placed.ends, source.delay());
+  const bool in_time = half.udp || !Exporter::Times(flow)
+                           ? AddActive(half, placed, SpanOf(part.news_from), SpanOf(half.end), !half.udp)
+                           : AddConnection(half, placed, part);
+  // A part that repeats its start doesn't say how long the connection was idle.
+  const bool was_idle =
+      part.news_from > half.start && now - part.news_from > Exporter::kLongestDelay - kSpanLength;
+  if (!in_time && !flow.waited && !was_idle) source.NoteLate(part.news_from, half.end, now);
 }
 
 void Assembler::SealFirstSpan(HostId id, bool whole) {
@@ -257,22 +285,34 @@ void Assembler::SealFirstSpan(HostId id, bool whole) {
   std::rotate(host.open.begin(), host.open.begin() + 1, host.open.end());
 }
 
+// Stores the host's waiting records, in incomplete spans.
+void Assembler::SealWaiting(HostId id) {
+  const auto has_records = [](const OpenPiece& piece) { return piece.size() > 0; };
+  while (std::ranges::any_of(hosts_[id].open, has_records)) SealFirstSpan(id, false);
+}
+
 // Returns how many records they held.
 size_t Assembler::SealDueSpans(HostId id, Micros now) {
   const Placement& placement = eras_.back().placement;
   Host& host = hosts_[id];
-  if (id >= placement.catalog().host_count() || placement.WatchersOf(id).empty()) {
+  if (placement.WatchersOf(id).empty() || SpanOf(now) - host.first_open > kMaxOpenSpans) {
+    // It has lost its exporters, or the clock has jumped.
+    SealWaiting(id);
     host = {.first_open = SpanOf(now) + 1};
     return 0;
   }
-  if (SpanOf(now) - host.first_open > kMaxOpenSpans)
-    host = {.first_open = SpanOf(now) + 1};  // the clock jumped
   for (size_t records = 0;;) {
     bool whole = true;
     for (const size_t exporter : placement.WatchersOf(id)) {
       const Progress progress = exporters_[exporter].ProgressOf(host.first_open, now);
       if (progress == Progress::kWaiting) return records;
       whole &= progress == Progress::kWhole;
+    }
+    if (const Micros end = SpanStart(host.first_open + 1); whole && confirmed_at_ < end) {
+      if (now < end + kCatalogPatience) return records;
+      whole = false;
+      for (const size_t exporter : placement.WatchersOf(id))
+        exporters_[exporter].CountDoubt("catalog out of reach", now);
     }
     if (!host.open.empty()) records += host.open.front().size();
     SealFirstSpan(id, whole);
@@ -312,6 +352,7 @@ void Assembler::Maintain(Micros now) {
   Micros longest_delay = 0;
   for (Exporter& exporter : exporters_) {
     exporter.Maintain(now);
+    if (waiting_records_ > kMaxWaitingRecords) exporter.CountDoubt(kTooMany, now);
     longest_delay = std::max(longest_delay, exporter.delay());
   }
   waiting_records_ = 0;
@@ -320,7 +361,7 @@ void Assembler::Maintain(Micros now) {
   }
   if (std::abs(SpanOf(now) - pruned_at_) < kSpansBetweenPrunes) return;
   pruned_at_ = SpanOf(now);
-  absl::erase_if(unfinished_, [&](const auto& entry) { return entry.second.end + 3 * longest_delay < now; });
+  parts_.Prune(now, longest_delay);
 }
 
 }  // namespace ripplemap::netflow

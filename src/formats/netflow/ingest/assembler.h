@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <deque>
 #include <filesystem>
 #include <memory>
@@ -9,6 +7,7 @@
 
 #include "formats/netflow/ingest/exporter.h"
 #include "formats/netflow/ingest/orienter.h"
+#include "formats/netflow/ingest/parts.h"
 #include "formats/netflow/ingest/piece.h"
 #include "formats/netflow/ingest/placement.h"
 
@@ -29,9 +28,12 @@ class Assembler {
             PieceWriter::Sink sink);
 
   // Flows that start from `now` on are resolved by this catalog, and earlier ones by the one before. It may
-  // have changed up to kCatalogPeriod ago, so those spans are incomplete for a host whose addresses differ.
-  // Until the first call, flows are decoded and dropped.
+  // have changed at any time since that was last confirmed, so those spans are incomplete for a host whose
+  // addresses or sockets differ. Until the first call, flows are decoded and dropped.
   void SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now);
+  // The catalog was still the newest at `time`. Call every kCatalogPeriod: only a span that ended before such
+  // a time can be complete.
+  void ConfirmCatalog(Micros time) { confirmed_at_ = time; }
 
   // `exporter` is its position in the config.
   void Receive(size_t exporter, Session session, std::string_view message, Micros now);
@@ -51,36 +53,27 @@ class Assembler {
     Micros since;
     Placement placement;
   };
-  struct Interval {
-    Micros start;
-    Micros end;
-  };
-  enum class Part { kFirst, kFirstAgain, kLater };
-  // The direction of a record that tells most: the client's, if the record has it.
-  struct Half {
-    bool of_client = false;
-    uint8_t flags = 0;
-    Interval time;
-    bool has_end = false;
-  };
 
   static Half HalfOf(const Flow& flow, bool from_client, Micros now);
   const Placement& PlacementAt(Micros time) const;
-  void Add(size_t exporter, const Flow& flow, Micros now);
+  void Add(size_t exporter, Flow& flow, Micros now);
   void AddOriented(size_t exporter, const Flow& flow, Initiator initiator, Micros now);
-  void LeaveOut(const Flow& flow, const Placed& placed, SpanId span);
-  Part PartOf(const Half& half, Endpoints ends, Micros delay);
+  void LeaveOut(size_t exporter, const Flow& flow, const Placed& placed, SpanId span, Micros now);
+  void Spoil(size_t exporter, const Placed& placed, SpanId span, const char* cause, Micros now);
+  bool AddConnection(const Half& half, const Placed& placed, Parts::Part part);
   bool AddStart(const Half& half, const Placed& placed);
-  void AddActive(const Flow& flow, const Placed& placed, SpanId first, SpanId last);
+  bool AddActive(const Half& half, const Placed& placed, SpanId first, SpanId last, bool untimed);
   template <typename Change>
   bool ChangePieces(const Placed& placed, SpanId span, Change change);
   OpenPiece* PieceOf(HostId id, SpanId span);
+  void StartOver();
+  void SealWaiting(HostId id);
   void SealFirstSpan(HostId id, bool whole);
   size_t SealDueSpans(HostId id, Micros now);
   void Maintain(Micros now);
 
   const pb::FlowExports config_;
-  const uint64_t boot_;
+  uint64_t boot_;
   Metrics& metrics_;
   prometheus::Counter& unoriented_total_;
   PieceWriter::Sink sink_;
@@ -90,8 +83,8 @@ class Assembler {
   StartSorter sorter_;
   Orienter orienter_;
   std::vector<Host> hosts_;
-  // Connections that no record has shown to be closed, so that their later records are not taken for starts.
-  absl::flat_hash_map<Endpoints, Interval> unfinished_;
+  Parts parts_;
+  Micros confirmed_at_ = 0;
   HostId next_to_seal_ = 0;
   Micros maintained_at_ = 0;
   SpanId pruned_at_ = 0;

@@ -12,6 +12,8 @@ namespace ripplemap::netflow {
 namespace {
 
 constexpr size_t kMaxStreams = 1024;
+constexpr Micros kLongestDoubt = 2 * kHour;
+constexpr const char* kSilence = "silence";
 constexpr const char* kNewStream = "new stream";
 constexpr const char* kSampled = "sampled";
 constexpr const char* kTooLate = "records too late";
@@ -25,6 +27,12 @@ const char* DoubtAbout(const std::vector<Flow>& flows, Micros now) {
     if (flow.end && std::max(flow.end, flow.start) < now - Exporter::kLongestDelay) return kTooLate;
   }
   return nullptr;
+}
+
+// A time in whole seconds stands for any moment of that second.
+bool ClockDiffers(Micros export_time, Micros now) {
+  const Micros latest = export_time + (export_time % kSecond == 0 ? kSecond : 0);
+  return export_time - now > Exporter::kMostClockError || now - latest > Exporter::kMostClockError;
 }
 
 // Losing the templates only costs time, since the exporter sends them again.
@@ -62,6 +70,7 @@ void Exporter::Receive(Session session, std::string_view bytes, Micros now, std:
     Break("malformed message", now);
   } else {
     Stream& stream = StreamOf(message.header, now);
+    stream.has_flows |= message.flows > 0;
     const char* cause = Follow(stream, message, now);
     if (cause == nullptr) cause = DoubtAbout(flows, now);
     if (cause != nullptr) Break(cause, now);
@@ -82,7 +91,7 @@ Exporter::Stream& Exporter::StreamOf(const Header& header, Micros now) {
   }
   Stream& stream = entry->second;
   stream.heard = now;
-  stream.superseded = false;
+  stream.superseded = stream.lost = false;
   stream.export_time = std::min(header.export_time, now);
   return stream;
 }
@@ -96,12 +105,13 @@ const char* Exporter::Follow(Stream& stream, const Message& message, Micros now)
     decoder_.ForgetBootTime(header);
     stream.ticks.clear();
   }
+  if (continuity != Continuity::kUnbroken) unbroken_since_ = now;
   // Over TCP, a jump is the exporter's own loss of records, and no template can have gone astray.
   if (continuity != Continuity::kUnbroken && !(over_tcp && continuity == Continuity::kLoss))
     stream.unbroken_from = message.number;
 
   if (message.doubt != nullptr) return message.doubt;
-  if (std::abs(header.export_time - now) > kClockTolerance) return "clock differs";
+  if (ClockDiffers(header.export_time, now)) return "clock differs";
   if (continuity == Continuity::kFirst) return kNewStream;
   if (continuity == Continuity::kLoss) return "loss";
   if (continuity == Continuity::kRestart) return "restart";
@@ -126,28 +136,38 @@ void Exporter::JudgeClock(Stream& stream, Micros now, std::vector<Flow>& flows) 
   }
 }
 
-void Exporter::Break(const std::string& cause, Micros now) {
-  if (cause != break_cause_ || now - last_break_ > kMinute) {
-    LogInfo("an exporter's open spans are incomplete",
-            {{"exporter", labels_.begin()->second}, {"cause", cause}});
-  }
+void Exporter::CountDoubt(const std::string& cause, Micros now) {
   prometheus::Labels labels = labels_;
   labels["cause"] = cause;
   metrics_.Counter("export_breaks_total", "Times that an exporter's records may have been missed.", labels)
       .Increment();
+  if (cause == kNewCatalog || cause == kUnknownClient) return;
+  if (cause != break_cause_ || now - last_break_ > kMinute) {
+    LogInfo("an exporter's open spans are incomplete",
+            {{"exporter", labels_.begin()->second}, {"cause", cause}});
+  }
   last_break_ = std::max(last_break_, now);
-  whole_since_ = last_break_ + kClockTolerance;
   break_cause_ = cause;
 }
 
-void Exporter::NoteLateStart(Micros start, Micros end, Micros now) {
-  // A connection from before the last break may have had an earlier record, unless this one is stale itself.
-  if (start < whole_since_ && now - end <= delay_) return;
+void Exporter::Break(const std::string& cause, Micros now) {
+  CountDoubt(cause, now);
+  whole_since_ = last_break_ + kClockTolerance;
+}
+
+void Exporter::NoteLate(Micros from, Micros end, Micros now) {
+  // What is from before the last gap may have had an earlier record, unless this one is stale itself.
+  const Micros awaited_from = std::max(from, unbroken_since_);
+  const Micros lateness = now - std::min(awaited_from, end);
+  if (from < unbroken_since_ && lateness <= delay_) return;
   metrics_
-      .Counter("export_late_starts_total", "Connections first exported after their span was sealed.", labels_)
+      .Counter("export_late_starts_total", "Records that came after a span of theirs was sealed.", labels_)
       .Increment();
-  const Micros needed = now - start + kSpanLength;
-  if (needed > kLongestDelay) return Break(kTooLate, now);
+  const Micros needed = lateness + kSpanLength;
+  if (needed > kLongestDelay) {
+    doubted_until_ = std::max(doubted_until_, now + std::min(2 * (now - awaited_from), kLongestDoubt));
+    return Break(kTooLate, now);
+  }
   if (needed <= delay_) return;
   delay_ = needed;
   LogWarning("an exporter is slower than its delay_seconds",
@@ -157,19 +177,28 @@ void Exporter::NoteLateStart(Micros start, Micros end, Micros now) {
 Progress Exporter::ProgressOf(SpanId span, Micros now) const {
   const Micros due = SpanStart(span + 1) + delay_;
   if (now < due) return Progress::kWaiting;
-  if (whole_since_ > SpanStart(span) || streams_.empty()) return Progress::kBroken;
+  if (std::max(whole_since_, doubted_until_) > SpanStart(span) || streams_.empty() || HasLostStream())
+    return Progress::kBroken;
   const bool all_past =
       std::ranges::all_of(streams_, [&](const auto& stream) { return stream.second.export_time >= due; });
   return all_past ? Progress::kWhole : Progress::kWaiting;
 }
 
+bool Exporter::HasLostStream() const {
+  return std::ranges::any_of(streams_, [](const auto& stream) { return stream.second.lost; });
+}
+
 bool Exporter::IsSending(Micros now) const {
-  return std::ranges::any_of(
-      streams_, [&](const auto& stream) { return now - stream.second.heard <= delay_ + kSpanLength; });
+  return !HasLostStream() && std::ranges::any_of(streams_, [&](const auto& stream) {
+    return now - stream.second.heard <= delay_ + kSpanLength;
+  });
 }
 
 std::string Exporter::Problem(Micros now) const {
   if (streams_.empty()) return now - watched_since_ > kLongestSilence ? "it is silent" : "";
+  if (HasLostStream())
+    return "it, or one of its processes, is silent. If that one is gone for good, restart this collector";
+  if (now < doubted_until_) return std::string("its spans are incomplete: ") + kTooLate;
   if (break_cause_ != kNewStream && now - last_break_ < delay_)
     return "its spans are incomplete: " + break_cause_;
   if (now - last_untimed_ < delay_ && now - last_break_ > delay_) {
@@ -183,7 +212,14 @@ void Exporter::Maintain(Micros now) {
   const auto silent = [&](const auto& stream) {
     return now - stream.second.heard > (stream.second.superseded ? delay_ : kLongestSilence);
   };
-  if (std::erase_if(streams_, silent) > 0) Break("silence", now);
+  // A stream with flows is awaited until it, or another session with its domain, is heard.
+  const auto gone = [&](const auto& stream) {
+    return silent(stream) && (stream.second.superseded || !stream.second.has_flows);
+  };
+  if (std::erase_if(streams_, gone) > 0) Break(kSilence, now);
+  for (auto& stream : streams_) {
+    if (silent(stream) && !std::exchange(stream.second.lost, true)) Break(kSilence, now);
+  }
   coarse_ = false;
   for (const auto& [key, stream] : streams_) {
     for (const auto& [id, tick] : stream.ticks)

@@ -19,9 +19,15 @@ enum class Progress { kWaiting, kWhole, kBroken };
 // One allowed exporter, and what its messages prove about which of its records have arrived. Not thread safe.
 class Exporter {
  public:
+  static constexpr Micros kMostClockError = kSecond;
+  // A record's time may be this far off unnoticed, since headers have whole seconds and take time to come.
   static constexpr Micros kClockTolerance = 3 * kSecond;
   static constexpr Micros kLongestSilence = 5 * kMinute;
   static constexpr Micros kLongestDelay = 8 * kMinute;  // detectors look back 10
+
+  // Causes for CountDoubt that are no fault of the exporter's, and so no problem of the node's.
+  static constexpr const char* kNewCatalog = "catalog changed";
+  static constexpr const char* kUnknownClient = "client unknown";
 
   // `delay` is the longest time from a connection's start until its first record is sent. Templates are kept
   // in `memory_file`.
@@ -38,8 +44,12 @@ class Exporter {
   // Whether some starts of the spans that are still open may have passed for fine before that was found out.
   bool HasCoarseClock() const { return coarse_; }
 
-  // A connection's first record came after its span was sealed, so later spans wait that much longer.
-  void NoteLateStart(Micros start, Micros end, Micros now);
+  // A record brought news of the time from `from` to `end` after some of it was sealed. Later spans wait that
+  // much longer. If they can't, they are incomplete for as long as another such record may be on its way.
+  void NoteLate(Micros from, Micros end, Micros now);
+
+  // Counts a reason why some span of its hosts is incomplete.
+  void CountDoubt(const std::string& cause, Micros now);
 
   // Whole once every stream has run unbroken from before the span until `delay` after it.
   Progress ProgressOf(SpanId span, Micros now) const;
@@ -47,7 +57,7 @@ class Exporter {
   // Whether it has sent anything within the time in which traffic on its hosts would show.
   bool IsSending(Micros now) const;
 
-  // Call about once a second: forgets silent streams, saves the templates, and updates the metrics.
+  // Call about once a second: looks for silent streams, saves the templates, and updates the metrics.
   void Maintain(Micros now);
 
   Micros delay() const { return delay_; }
@@ -57,6 +67,8 @@ class Exporter {
     Sequence sequence;
     Micros export_time = 0;
     Micros heard = 0;
+    bool has_flows = false;
+    bool lost = false;        // it had flows and fell silent, so its share of the traffic is missing
     bool superseded = false;  // since then, another session has begun to send its domain
     // The number of the message that showed its last break. Templates may have changed in what was missed.
     uint64_t unbroken_from = 0;
@@ -67,6 +79,7 @@ class Exporter {
   const char* Follow(Stream& stream, const Message& message, Micros now);
   void JudgeClock(Stream& stream, Micros now, std::vector<Flow>& flows);
   void Break(const std::string& cause, Micros now);
+  bool HasLostStream() const;
   std::string Problem(Micros now) const;
 
   const prometheus::Labels labels_;
@@ -81,6 +94,8 @@ class Exporter {
   bool coarse_ = false;
   Micros delay_;
   Micros whole_since_ = std::numeric_limits<Micros>::max();
+  Micros unbroken_since_ = 0;  // when a sequence last began or jumped
+  Micros doubted_until_ = 0;
   Micros watched_since_ = 0;
   Micros last_break_ = 0;
   std::string break_cause_;

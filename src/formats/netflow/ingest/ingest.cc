@@ -30,9 +30,10 @@ Ingest::Ingest(const pb::FlowExports& config, const std::filesystem::path& folde
       receiver_(config.listen(), AddressesIn(config), clock, metrics),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
-void Ingest::SetCatalog(std::shared_ptr<const Catalog> catalog) {
+void Ingest::ConfirmCatalog(std::shared_ptr<const Catalog> catalog, Micros time) {
   const std::scoped_lock lock(mutex_);
-  new_catalog_ = std::move(catalog);
+  if (catalog) new_catalog_ = std::move(catalog);
+  confirmed_at_ = time;
 }
 
 std::vector<std::string> Ingest::ExportedHosts() {
@@ -44,8 +45,11 @@ void Ingest::Run(const std::stop_token& stop) {
   Arrivals arrivals;
   while (SleepFor(kRoundPeriod, stop)) {
     const Micros now = clock_.Now();
-    if (const std::scoped_lock lock(mutex_); new_catalog_)
-      assembler_.SetCatalog(std::exchange(new_catalog_, {}), now);
+    {
+      const std::scoped_lock lock(mutex_);
+      if (new_catalog_) assembler_.SetCatalog(std::exchange(new_catalog_, {}), now);
+      assembler_.ConfirmCatalog(confirmed_at_);
+    }
     receiver_.Take(arrivals);
     for (size_t i = 0; i < arrivals.entries.size(); ++i) {
       if (i + 1 < arrivals.entries.size()) Prefetch(arrivals.MessageOf(arrivals.entries[i + 1]));

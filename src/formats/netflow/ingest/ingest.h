@@ -19,8 +19,8 @@ class Ingest {
   Ingest(const pb::FlowExports& config, const std::filesystem::path& folder, const Clock& clock,
          Metrics& metrics, PieceWriter::Sink sink);
 
-  // Any thread may call these two.
-  void SetCatalog(std::shared_ptr<const Catalog> catalog);
+  // Any thread may call these two. `catalog` was the newest at `time`, and is null if it has not changed.
+  void ConfirmCatalog(std::shared_ptr<const Catalog> catalog, Micros time);
   // As in Assembler.
   std::vector<std::string> ExportedHosts();
 
@@ -32,6 +32,7 @@ class Ingest {
   std::vector<std::string> sealed_;  // handed on together, so that they share calls and syncs
   std::mutex mutex_;
   std::shared_ptr<const Catalog> new_catalog_;  // guarded by mutex_
+  Micros confirmed_at_ = 0;                     // likewise
   std::vector<std::string> exported_hosts_;     // likewise
   Assembler assembler_;
   Receiver receiver_;

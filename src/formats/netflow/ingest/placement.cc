@@ -17,22 +17,87 @@ Placement::Placement(std::shared_ptr<const Catalog> catalog, const pb::FlowExpor
     const auto watch = [&](HostId host, const std::string& name) {
       if (host == kNoHost) return unknown_hosts_.push_back(name);
       watchers_[host].push_back(position);
-      for (const std::string& address : catalog_->host(host).addresses())
-        view.watched.emplace(*Address::Parse(address), host);
-      for (const ServiceId service : catalog_->ServicesOn(host)) {  // for its containers
-        for (const ServiceSocket& socket : catalog_->InstanceSockets(service, host)) {
-          if (!socket.shared && !socket.address.IsLoopback() &&
-              catalog_->FindHost(socket.address, own) == host)
-            view.watched.emplace(socket.address, host);
-        }
-      }
+      Watch(view, host, own);
       if (host == own || exporter.sees_within_hosts()) seen_within_[host] = true;
     };
     if (exporter.hosts().empty()) watch(own, exporter.address());
     for (const std::string& name : exporter.hosts()) watch(catalog_->FindHost(name), name);
+    const bool within = own != kNoHost || exporter.sees_within_hosts();
     if (own == kNoHost && exporter.hosts_size() == 1) own = catalog_->FindHost(exporter.hosts(0));
     view.own_host = own;
     view.watches_own_host = own != kNoHost && !watchers_[own].empty() && watchers_[own].back() == position;
+    if (within && view.watches_own_host && exporter.hosts_size() <= 1) view.resident_on = own;
+  }
+}
+
+void Placement::Watch(View& view, HostId host, HostId own) {
+  for (const std::string& address : catalog_->host(host).addresses())
+    view.watched.emplace(*Address::Parse(address), host);
+  for (const ServiceId service : catalog_->ServicesOn(host)) {
+    for (const ServiceSocket& socket : catalog_->InstanceSockets(service, host)) {
+      if (socket.shared) {
+        view.shared_addresses.insert(socket.address);
+        for (const Destination& to : DestinationsOf(socket)) view.sharers[to].push_back(host);
+      } else if (!socket.address.IsLoopback() && catalog_->FindHost(socket.address, own) == host) {
+        view.watched.emplace(socket.address, host);  // a container's
+      }
+    }
+  }
+}
+
+bool Placement::AgreesOn(HostId host, const Placement& other) const {
+  const auto sockets = [host](const Catalog& catalog) {
+    std::vector<ServiceSocket> all;
+    for (const ServiceId service : catalog.ServicesOn(host))
+      std::ranges::copy(catalog.InstanceSockets(service, host), std::back_inserter(all));
+    return all;
+  };
+  return watchers_[host] == other.watchers_[host] &&
+         std::ranges::equal(catalog_->host(host).addresses(), other.catalog().host(host).addresses()) &&
+         sockets(*catalog_) == sockets(other.catalog());
+}
+
+// A host's own exporter sees a shared address's traffic with other hosts only while the host has the address.
+void Placement::PlaceShared(const View& view, bool udp, Placed& placed) const {
+  const Endpoints& ends = placed.ends;
+  const HostId resident = view.resident_on;
+  if (placed.server == kNoHost && view.shared_addresses.contains(ends.server)) {
+    const Destination to = {ends.server, ends.server_port, udp};
+    const auto sharers = view.sharers.find(to);
+    const Catalog::Server server = catalog_->FindServer(view.own_host, to);
+    if (sharers != view.sharers.end() && server.host != kNoHost) {
+      placed.server = server.host;
+    } else if (resident == kNoHost) {
+      if (sharers != view.sharers.end()) placed.possible_servers = sharers->second;
+    } else if (placed.client != resident && (sharers != view.sharers.end() || server.service == kNoService)) {
+      placed.server = resident;
+    }
+  }
+  if (placed.client == kNoHost && view.shared_addresses.contains(ends.client) &&
+      (placed.server != resident || ends.client == ends.server))
+    placed.client = resident;
+}
+
+bool Placement::KnowsOuterBetter(size_t exporter, const Destination& inner, const Destination& outer) const {
+  if (inner == outer || Serves(exporter, inner)) return false;
+  const HostId inner_host = catalog_->FindHost(inner.address, views_[exporter].own_host);
+  const HostId outer_host = catalog_->FindHost(outer.address, views_[exporter].own_host);
+  if (Serves(exporter, outer)) return inner_host == kNoHost || inner_host == outer_host;
+  return inner_host == kNoHost && WatchedHostAt(exporter, outer.address) != kNoHost;
+}
+
+void Placement::ChooseEnds(size_t exporter, Flow& flow) const {
+  const bool udp = flow.protocol == IPPROTO_UDP;
+  if (KnowsOuterBetter(exporter, {flow.real_destination, flow.real_destination_port, udp},
+                       {flow.destination, flow.destination_port, udp})) {
+    flow.real_destination = flow.destination;
+    flow.real_destination_port = flow.destination_port;
+  }
+  if (flow.translated_source == Address()) return;
+  const uint16_t port = flow.translated_source_port != 0 ? flow.translated_source_port : flow.source_port;
+  if (KnowsOuterBetter(exporter, {flow.source, flow.source_port, udp}, {flow.translated_source, port, udp})) {
+    flow.source = flow.translated_source;
+    flow.source_port = port;
   }
 }
 

@@ -19,6 +19,10 @@ struct Placed {
   // Each is kNoHost unless the exporter watches that host.
   HostId client = kNoHost;
   HostId server = kNoHost;
+  // If the server is a shared address and nothing tells who answered: the watched hosts that may have.
+  std::span<const HostId> possible_servers;
+
+  bool watched() const { return client != kNoHost || server != kNoHost || !possible_servers.empty(); }
 };
 
 // Says whose traffic an exporter's flow is, by one version of the catalog.
@@ -38,6 +42,13 @@ class Placement {
   // What the config names and the catalog lacks.
   const std::vector<std::string>& unknown_hosts() const { return unknown_hosts_; }
 
+  // Whether the host's traffic is told from others' in the same way by both.
+  bool AgreesOn(HostId host, const Placement& other) const;
+
+  // Makes each end of a translated flow the one of its two addresses that the catalog knows best. That is the
+  // inner one, unless it is, say, a container's whose published port is listed.
+  void ChooseEnds(size_t exporter, Flow& flow) const;
+
   // The client is the other end from a catalogued service. Between two services, each UDP flow is its
   // sender's call.
   Initiator InitiatorByCatalog(size_t exporter, const Flow& flow) const {
@@ -52,10 +63,13 @@ class Placement {
   Placed Place(size_t exporter, const Flow& flow, bool from_client) const {
     const Address& client = from_client ? flow.source : flow.real_destination;
     const Address& server = from_client ? flow.real_destination : flow.source;
-    return {{client, server, from_client ? flow.source_port : flow.real_destination_port,
-             from_client ? flow.real_destination_port : flow.source_port},
-            WatchedHostAt(exporter, client),
-            WatchedHostAt(exporter, server)};
+    Placed placed = {{client, server, from_client ? flow.source_port : flow.real_destination_port,
+                      from_client ? flow.real_destination_port : flow.source_port},
+                     WatchedHostAt(exporter, client),
+                     WatchedHostAt(exporter, server)};
+    if (!views_[exporter].shared_addresses.empty())
+      PlaceShared(views_[exporter], flow.protocol == IPPROTO_UDP, placed);
+    return placed;
   }
 
  private:
@@ -63,7 +77,14 @@ class Placement {
     absl::flat_hash_map<Address, HostId> watched;
     HostId own_host = kNoHost;  // whose loopback it may see
     bool watches_own_host = false;
+    HostId resident_on = kNoHost;                   // the host that it runs on, if it watches no other
+    absl::flat_hash_set<Address> shared_addresses;  // of the watched hosts' services
+    absl::flat_hash_map<Destination, std::vector<HostId>> sharers;  // the watched hosts behind each
   };
+
+  void Watch(View& view, HostId host, HostId own);
+  void PlaceShared(const View& view, bool udp, Placed& placed) const;
+  bool KnowsOuterBetter(size_t exporter, const Destination& inner, const Destination& outer) const;
 
   bool IsOwnLoopback(const Address& address) const {
     return address.IsLoopback() && catalog_->FindHost(address) == kNoHost;

@@ -1,5 +1,7 @@
 #include "roles/collector/exports/exports.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include "formats/netflow/ingest/ingest.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
@@ -13,19 +15,23 @@ constexpr Micros kRetryPeriod = kSecond;
 
 void FollowCatalog(const Node& node, netflow::Ingest& ingest) {
   const std::unique_ptr<Control> controllers = ConnectToControllers(node.config, node.credentials);
-  std::optional<uint32_t> version;
+  std::shared_ptr<const Catalog> known;
   do {
     try {
+      const Micros asked_at = SystemClock().Now();
       pb::Catalog catalog = controllers->GetCatalog();
-      if (std::exchange(version, catalog.version()) == catalog.version()) continue;
-      ingest.SetCatalog(std::make_shared<const Catalog>(std::move(catalog)));
+      // Not by its number, which is used again after a restore or a fresh start.
+      const bool changed =
+          !known || !google::protobuf::util::MessageDifferencer::Equals(catalog, known->data());
+      if (changed) known = std::make_shared<const Catalog>(std::move(catalog));
+      ingest.ConfirmCatalog(changed ? known : nullptr, asked_at);
       node.metrics.SetProblem("exports", "");
     } catch (const Error& error) {
       LogDebug("can't read the catalog", {{"cause", error.what()}});
-      if (!version)
+      if (!known)
         node.metrics.SetProblem("exports", fmt::format("there is no catalog yet: {}", error.what()));
     }
-  } while (SleepFor(version ? netflow::Assembler::kCatalogPeriod : kRetryPeriod, node.stop));
+  } while (SleepFor(known ? netflow::Assembler::kCatalogPeriod : kRetryPeriod, node.stop));
 }
 
 }  // namespace

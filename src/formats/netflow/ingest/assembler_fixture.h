@@ -1,0 +1,134 @@
+// For tests of the Assembler.
+#pragma once
+
+#include <gmock/gmock.h>
+#include <netinet/tcp.h>
+
+#include "formats/netflow/decode/builder.h"
+#include "formats/netflow/ingest/assembler.h"
+#include "formats/records/codec.h"
+#include "plumbing/base/file.h"
+#include "plumbing/config/yaml.h"
+
+namespace ripplemap::netflow {
+
+inline constexpr SpanId kSpan = 340'000'000;
+inline constexpr Micros kT = SpanStart(kSpan);
+inline constexpr uint32_t kA = 0x0a000001;
+inline constexpr uint32_t kB = 0x0a000002;
+inline constexpr uint16_t kService = 50000;  // above the client's port
+
+inline constexpr uint8_t kWhole = TH_SYN | TH_ACK | TH_PUSH | TH_FIN;
+inline const std::vector<FieldSpec> kFields = {{8, 4}, {12, 4},  {7, 2},   {11, 2}, {4, 1},
+                                               {6, 1}, {152, 8}, {153, 8}, {34, 4}};
+
+struct Export {
+  Micros start = kT + kSecond;
+  Micros length = 2 * kMillisecond;
+  uint8_t flags = kWhole;
+  uint16_t client_port = 40000;
+  bool reverse = false;
+  uint8_t protocol = 6;
+  uint32_t sampling = 1;
+  uint16_t server_port = kService;
+  std::string more_fields;
+  uint32_t client = kA;
+  uint32_t server = kB;
+};
+
+// Host a calls a service on host b. Exporters 0 and 1 watch b, and exporter 2 watches a.
+class Assembly : public testing::Test {
+ protected:
+  Assembly() { Start(true); }
+
+  void Start(bool send_templates) {
+    pb::FlowExports config;
+    ParseYaml(
+        "exporters: [{address: 10.0.0.2, delay_seconds: 20}, {address: 10.9.9.9, hosts: [b], delay_seconds: "
+        "20},"
+        " {address: 10.0.0.1, delay_seconds: 20}]",
+        "", config);
+    assembler_.emplace(config, folder_.path(), metrics_, [&](const std::string& bytes) {
+      const Batch batch = DecodeBatch(bytes);
+      batches_[{batch.header.piece.host, batch.header.piece.span}] = batch;
+    });
+    SetCatalog("10.0.0.2");
+    for (size_t exporter = 0; exporter < 3; ++exporter) {
+      SendSets(exporter, send_templates ? TemplateSet(256, kFields) : "");
+      Send(exporter, {{.start = now_ - 1000}, {.start = now_}});  // shows that its clock is fine
+    }
+  }
+
+  void SetCatalog(const std::string& address_of_b, const std::string& neighbour = "") {
+    pb::Catalog catalog;
+    ParseYaml("{hosts: [{name: a, addresses: [10.0.0.1]}, {name: b, addresses: [" + address_of_b +
+                  "]}], services: [{name: s, port: 50000, hosts: [b]}" + neighbour + "]}",
+              "", catalog);
+    assembler_->SetCatalog(std::make_shared<const Catalog>(catalog), now_);
+  }
+
+  void SendSets(size_t exporter, const std::string& sets) {
+    const Header header{
+        .protocol = kIpfix, .sequence = sequences_[exporter], .export_time = now_ + clock_error_};
+    assembler_->Receive(exporter, port_, BuildMessage(header, sets), now_);
+  }
+
+  void Send(size_t exporter, const std::vector<Export>& exports, uint16_t id = 256) {
+    std::string records;
+    for (const Export& one : exports) {
+      records += one.reverse ? Bytes(one.server, 4) + Bytes(one.client, 4) + Bytes(one.server_port, 2) +
+                                   Bytes(one.client_port, 2)
+                             : Bytes(one.client, 4) + Bytes(one.server, 4) + Bytes(one.client_port, 2) +
+                                   Bytes(one.server_port, 2);
+      records += Bytes(one.protocol, 1) + Bytes(one.flags, 1) + Bytes(one.start / kMillisecond, 8) +
+                 Bytes((one.start + one.length) / kMillisecond, 8) + Bytes(one.sampling, 4) + one.more_fields;
+    }
+    SendSets(exporter, Set(id, records));
+    sequences_[exporter] += exports.size();
+  }
+
+  // Defines template 257 as the usual one and these fields, and shows that its clock is fine.
+  void Extend(size_t exporter, const std::vector<FieldSpec>& more) {
+    std::vector<FieldSpec> fields = kFields;
+    std::string zeros;
+    for (const FieldSpec& field : more) {
+      fields.push_back(field);
+      zeros += Bytes(0, field.length);
+    }
+    SendSets(exporter, TemplateSet(257, fields));
+    Send(exporter, {{.start = now_ - 1000, .more_fields = zeros}, {.start = now_, .more_fields = zeros}},
+         257);
+  }
+
+  // Lets time pass, with an empty message each second from all but the silent exporter.
+  void RunUntil(Micros until, std::optional<size_t> silent = std::nullopt) {
+    while (now_ < until) {
+      now_ += kSecond;
+      for (size_t exporter = 0; exporter < 3; ++exporter) {
+        if (exporter != silent) SendSets(exporter, "");
+      }
+      if (controllers_answer_) assembler_->ConfirmCatalog(now_);
+      assembler_->Advance(now_);
+    }
+  }
+
+  const Batch& Sealed(const std::string& host, SpanId span) {
+    RunUntil(SpanStart(span) + kMinute);
+    return batches_.at({host, span});
+  }
+  bool Complete(const std::string& host, SpanId span) {
+    return !Sealed(host, span).header.seal.value().lossy();
+  }
+
+  TemporaryFolder folder_;
+  Metrics metrics_;
+  Micros now_ = kT - 30 * kSecond;
+  Micros clock_error_ = 0;
+  bool controllers_answer_ = true;
+  uint16_t port_ = 1;
+  std::array<uint32_t, 3> sequences_{};
+  std::map<std::pair<std::string, SpanId>, Batch> batches_;
+  std::optional<Assembler> assembler_;
+};
+
+}  // namespace ripplemap::netflow

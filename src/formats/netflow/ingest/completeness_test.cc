@@ -1,0 +1,151 @@
+// Each record is stored, or is provably of no watched host, or leaves its span incomplete.
+#include "formats/netflow/ingest/assembler_fixture.h"
+
+namespace ripplemap::netflow {
+namespace {
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr uint32_t kContainer = 0xac110002;
+constexpr uint32_t kFloating = 0x0a000064;
+constexpr uint32_t kOutsider = 0x0a090001;
+
+std::string SharedService(const std::string& hosts) {
+  return ", {name: t, hosts: [" + hosts + "], listeners: [{address: 10.0.0.100, port: 81, shared: true}]}";
+}
+
+TEST_F(Assembly, LateUdpRecordsMakeLaterSpansWaitLonger) {
+  RunUntil(kT + 40 * kSecond);
+  Send(0, {{.flags = 0, .protocol = 17}});
+  RunUntil(kT + 80 * kSecond);
+  Send(0, {{.start = kT + 41 * kSecond, .flags = 0, .protocol = 17}});
+  EXPECT_THAT(Sealed("b", kSpan + 8).census, SizeIs(1));
+}
+
+TEST_F(Assembly, SoDoLateRecordsOfAConnectionThatWasAlreadyOpen) {
+  RunUntil(kT + 5 * kSecond);
+  Send(0, {{.start = kT - 35 * kSecond, .length = 40 * kSecond, .flags = TH_ACK | TH_PUSH}});
+  RunUntil(kT + 40 * kSecond);
+  Send(0, {{.start = kT + 5 * kSecond, .length = 35 * kSecond, .flags = TH_ACK | TH_PUSH}});
+  EXPECT_THAT(Sealed("b", kSpan + 1).census, SizeIs(1));
+}
+
+TEST_F(Assembly, PartsThatRepeatTheirStartAreNotLate) {
+  for (Micros end = kT + 10 * kSecond; end < kT + 2 * kMinute; end += 10 * kSecond) {
+    RunUntil(end);
+    Send(0, {{.start = kT, .length = end - kT, .flags = TH_SYN | TH_ACK | TH_PUSH}});
+  }
+  for (SpanId span = kSpan + 1; span < SpanOf(now_ - 30 * kSecond); ++span)
+    EXPECT_THAT(batches_.at({"b", span}).census, SizeIs(1));
+}
+
+TEST_F(Assembly, AnActiveTimeoutTooLongToWaitForSpoilsTheSpansBetweenItsRecords) {
+  RunUntil(kT + 10 * kMinute);
+  Send(0, {{.start = kT, .length = 10 * kMinute, .flags = TH_ACK | TH_PUSH}});
+  EXPECT_FALSE(Complete("b", SpanOf(kT + 15 * kMinute)));
+  EXPECT_TRUE(Complete("b", SpanOf(kT + 31 * kMinute)));
+}
+
+TEST_F(Assembly, ACallToAPublishedPortIsStoredAtThatPortAndAContainersCallAsItsHosts) {
+  Extend(0, {{225, 4}, {226, 4}});
+  RunUntil(kT + 10 * kSecond);
+  Send(0,
+       {{.more_fields = Bytes(kA, 4) + Bytes(kContainer, 4)},
+        {.reverse = true, .more_fields = Bytes(kB, 4) + Bytes(kA, 4), .server = kContainer}},
+       257);
+  SetCatalog("10.0.0.2", ", {name: t, port: 81, hosts: [a]}");
+  RunUntil(kT + 18 * kSecond);
+  Send(0,
+       {{.start = kT + 16 * kSecond,
+         .server_port = 81,
+         .more_fields = Bytes(kB, 4) + Bytes(kA, 4),
+         .client = kContainer,
+         .server = kA}},
+       257);
+  ASSERT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
+  EXPECT_EQ(Sealed("b", kSpan).flows[0].ends.server, Address::FromV4(kB));
+  ASSERT_THAT(Sealed("b", kSpan + 3).flows, SizeIs(1));
+  EXPECT_EQ(Sealed("b", kSpan + 3).flows[0].direction, Direction::kOutbound);
+}
+
+TEST_F(Assembly, ACallToASharedAddressReachesTheHostThatHasIt) {
+  for (const std::string hosts : {"b", "a, b"}) {
+    SetCatalog("10.0.0.2", SharedService(hosts));
+    const SpanId span = SpanOf(now_) + 2;
+    RunUntil(SpanStart(span + 1));
+    Send(0, {{.start = SpanStart(span), .server_port = 81, .client = kOutsider, .server = kFloating},
+             {.start = SpanStart(span), .server_port = 81, .client = kFloating, .server = kFloating}});
+    std::vector<Direction> directions;
+    for (const FlowRecord& flow : Sealed("b", span).flows) directions.push_back(flow.direction);
+    EXPECT_THAT(directions, testing::UnorderedElementsAre(Direction::kInbound, Direction::kLocal)) << hosts;
+  }
+}
+
+TEST_F(Assembly, ARouterCannotTellWhichInstanceHasASharedAddress) {
+  SetCatalog("10.0.0.2", SharedService("a, b"));
+  RunUntil(kT + 10 * kSecond);
+  Send(1, {{}, {.server_port = 81, .client = kOutsider, .server = kFloating}});
+  EXPECT_THAT(Sealed("b", kSpan).flows, IsEmpty());
+  EXPECT_THAT(Sealed("b", kSpan).census, SizeIs(2));
+}
+
+TEST_F(Assembly, WithoutFlagsAPortThatIsUsedAgainStartsAConnection) {
+  Extend(0, {{136, 1}});
+  for (const uint8_t end_reason : {3, 1}) {
+    const SpanId span = SpanOf(now_) + 20;
+    RunUntil(SpanStart(span + 3));
+    for (const Micros start : {SpanStart(span), SpanStart(span + 2)})
+      Send(0, {{.start = start, .flags = 0, .more_fields = Bytes(end_reason, 1)}}, 257);
+    EXPECT_THAT(Sealed("b", span + 2).flows, SizeIs(1));
+    // After an idle timeout it may just as well be the same connection.
+    EXPECT_THAT(Sealed("b", span + 2).census, SizeIs(end_reason == 1));
+  }
+}
+
+TEST_F(Assembly, AClockThatIsOverASecondOffSpoilsSpans) {
+  now_ += 900 * kMillisecond;
+  clock_error_ = -900 * kMillisecond;
+  EXPECT_TRUE(Complete("b", kSpan));
+  clock_error_ = -1950 * kMillisecond;
+  EXPECT_FALSE(Complete("b", SpanOf(now_)));
+}
+
+TEST_F(Assembly, ASilentProcessIsAwaitedUntilItsDomainIsHeardAgain) {
+  const auto send_from = [&](Session port) {
+    const std::string sets = TemplateSet(256, {{8, 4}}) + Set(256, Bytes(kA, 4));
+    assembler_->Receive(0, port, BuildMessage({.protocol = kIpfix, .domain = 2, .export_time = now_}, sets),
+                        now_);
+  };
+  send_from(2);
+  EXPECT_FALSE(Complete("b", SpanOf(kT + 10 * kMinute)));
+  EXPECT_EQ(assembler_->ExportedHosts(now_), std::vector<std::string>{"a"});
+  send_from(3);
+  RunUntil(now_ + kSecond);
+  EXPECT_THAT(assembler_->ExportedHosts(now_), SizeIs(2));
+}
+
+TEST_F(Assembly, OnlySpansWhoseCatalogWasConfirmedAreComplete) {
+  RunUntil(kT);
+  controllers_answer_ = false;
+  RunUntil(kT + kMinute);
+  SetCatalog("10.0.0.2, 10.0.0.3");
+  controllers_answer_ = true;
+  EXPECT_TRUE(Complete("b", kSpan - 2));
+  for (SpanId span = kSpan; span <= kSpan + 12; ++span) EXPECT_FALSE(Complete("b", span)) << span - kSpan;
+  EXPECT_TRUE(Complete("a", kSpan + 10));
+  EXPECT_TRUE(Complete("b", kSpan + 13));
+}
+
+TEST_F(Assembly, ACatalogThatNumbersItsHostsAfreshMovesNoRecordToAnotherHost) {
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{}});
+  pb::Catalog catalog;
+  ParseYaml("hosts: [{name: b, addresses: [10.0.0.2]}, {name: a, addresses: [10.0.0.1]}]", "", catalog);
+  assembler_->SetCatalog(std::make_shared<const Catalog>(catalog), now_);
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
+  EXPECT_FALSE(Complete("b", kSpan));
+  EXPECT_TRUE(Complete("b", kSpan + 4));
+}
+
+}  // namespace
+}  // namespace ripplemap::netflow
