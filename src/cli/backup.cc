@@ -67,7 +67,13 @@ void RunBackup(const BackupOptions& options) {
              copied);
 }
 
-void WarnOfLostCatalog(const pb::RestoreReply& reply) {
+void WarnOfLosses(const pb::RestoreReply& reply) {
+  if (reply.files_lost() > 0) {
+    fmt::print(
+        "{} files were damaged or missing, so some earlier versions or tests are lost: run `ripplemap "
+        "verify`.\n",
+        reply.files_lost());
+  }
   if (reply.catalog_lost()) fmt::print("The last catalog was lost: run `ripplemap catalog apply` with it.\n");
 }
 
@@ -88,7 +94,7 @@ void RunRestore(const BackupOptions& options) {
   });
   if (reply.replaced()) {
     fmt::print("Restored version {} as version {}.\n", reply.restored_version(), reply.version());
-    WarnOfLostCatalog(reply);
+    WarnOfLosses(reply);
   } else if (options.without_backup) {
     fmt::print("The cluster has lost nothing, and stays at version {}.\n", reply.version());
   } else {
@@ -104,7 +110,7 @@ void RunStartAfresh(const BackupOptions& options) {
     return pb::Backup::Stub(channel).StartAfresh(context, request, &reply);
   });
   fmt::print("Started an empty map, from version {}.\n", reply.version());
-  WarnOfLostCatalog(reply);
+  WarnOfLosses(reply);
 }
 
 }  // namespace

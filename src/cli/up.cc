@@ -49,6 +49,11 @@ void Announce(const pb::Cluster& cluster, const fs::path& folder) {
 void Up(const UpOptions& options) {
   const std::stop_token stop = StopOnSignal();
   const Descriptor lock = LockFolder(options.folder);
+  if (!options.catalog.empty() && fs::exists(ClusterFile(options.folder))) {
+    fmt::print(
+        "This cluster keeps the catalog that it has. To change that, run `ripplemap catalog apply {}`.\n",
+        options.catalog);
+  }
   const pb::Cluster cluster = Prepare(options);
   if (!options.agent.empty() && !fs::exists(AgentConfigFile(options.folder, options.agent))) {
     throw Error("--agent: the catalog has no host {:?}", options.agent);

@@ -11,10 +11,12 @@
 #include "plumbing/base/endpoint.h"
 #include "plumbing/base/file.h"
 #include "plumbing/config/config.h"
+#include "plumbing/config/yaml.h"
 #include "plumbing/tasks/repeater.h"
 #include "roles/cluster/layout.h"
 #include "roles/cluster/local.h"
 #include "roles/cluster/setup.h"
+#include "roles/controller/registry/key_store.h"
 #include "roles/etcd/client.h"
 
 namespace ripplemap {
@@ -295,27 +297,70 @@ TEST_F(EtcdMembers, AMemberThatCannotCatchUpKeepsItsPlaceAndItsData) {
   EXPECT_EQ(IdOf(1), id);
 }
 
-TEST_F(EtcdMembers, AMemberThatMovesGivesUpItsFormerSeatAndTheOthersAskForTheNewConfig) {
+TEST_F(EtcdMembers, AMemberThatMovesGivesUpItsFormerSeat) {
   Put("head", "before");
   Kill({3});
   fs::remove_all(Data(3));
   const std::string former = LoadConfig(File(3)).etcd().raft_listen();
   const std::string moved = fmt::format("127.0.0.1:{}", FreePorts(1)[0]);
-  const auto edit = [&](int member) {
-    WriteFile(File(member), absl::StrReplaceAll(ReadFile(File(member)), {{former, moved}}));
-  };
-  edit(3);
+  WriteFile(File(3), absl::StrReplaceAll(ReadFile(File(3)), {{former, moved}}));
   Start({3});
-  Await("the moved member", [&] { return nodes_.Problem(File(3)).empty(); });
-  EXPECT_EQ(client_->Members().size(), 3);
-  for (const int member : {1, 2}) {
-    AwaitProblem(member, "is not in this config");
-    Kill({member});
-    edit(member);
-    Start({member});
-    Await("the new config", [&] { return nodes_.Problem(File(member)).empty(); });
-  }
   ExpectOnEveryMember("head", "before");
+  EXPECT_EQ(client_->Members().size(), 3);
+
+  Kill({3});
+  AwaitProblem(1, "is not in this config");
+  EXPECT_EQ(client_->Members().size(), 3) << "the others' configs are older than that seat";
+}
+
+TEST_F(EtcdMembers, AMemberIsHealthyOnlyOnceARemovedOnesSeatIsGone) {
+  Kill({1, 3});
+  pb::Config config;
+  ParseYaml(ReadFile(File(1)), File(1), config);
+  config.mutable_etcd_members()->RemoveLast();
+  WriteFile(File(1), ToYaml(config));
+  Start({1});
+  Await("health", [&] { return nodes_.Problem(File(1)).empty(); });
+  EXPECT_EQ(client_->Members().size(), 2);
+}
+
+// Written over in place, the files keep their inodes, and `anchor` is left alone, as on a volume.
+TEST_F(EtcdMembers, AVolumeThatIsRolledBackWithoutARebootFormsNoQuorumWithALaggingMember) {
+  Put("head", "before");
+  Kill({2});
+  Save(2);
+  Start({2});
+  nodes_.WaitUntilHealthy(kPatience);
+  Kill({3});
+  Put("head", "after");
+  Kill({1, 2});
+  fs::remove(Backup(2) / "etcd/anchor");
+  fs::remove_all(Data(2) / "etcd/member");
+  fs::copy(Backup(2), Data(2), fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  Start({2, 3});
+  AwaitProblem(2, "may be old");
+  Start({1});
+  ExpectOnEveryMember("head", "after");
+}
+
+TEST_F(EtcdMembers, ADamagedMemberThatResumesWithoutAQuorumServesNothingWrongAndIsReplaced) {
+  ASSERT_TRUE(controller::EtcdKeyStore(*client_).Commit(Transaction().Put("a/head", "one-flipped-letter")));
+  const uint64_t id = IdOf(1);
+  SleepFor(kSecond);  // etcd writes its database a little after its log
+  Kill({1, 2, 3});
+  const fs::path file = Data(1) / "etcd/member/snap/db";
+  WriteFile(file, absl::StrReplaceAll(ReadFile(file), {{"one-flipped", "one-flopped"}}));
+  Start({1, 2});
+  Await("a quorum", [&] { return nodes_.Problem(File(1)).empty() && nodes_.Problem(File(2)).empty(); });
+  EtcdClient from_first(config_.etcd_members(), LoadCredentials(config_.etcd_tls()), 10 * kSecond);
+  controller::EtcdKeyStore keys(from_first);
+  std::vector<EtcdEntry> entries;
+  Await("an answer", [&] { return !(entries = keys.List("a/")).empty(); });
+  ASSERT_EQ(entries.size(), 1);
+  EXPECT_EQ(entries[0].value(), "one-flipped-letter");
+  Start({3});
+  Await("a new seat", [&] { return IdOf(1) != id; });
+  ExpectOnEveryMember("a/head", "one-flipped-letter");
 }
 
 // Raft saves what is committed only along with its next entry, so a promotion could be forgotten.

@@ -1,1 +1,1 @@
-ripple_library(etcd DEPS base rpc etcd_proto)
+ripple_library(etcd DEPS base rpc etcd_proto PkgConfig::xxhash)

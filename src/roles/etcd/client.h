@@ -66,6 +66,9 @@ class EtcdClient {
   // after an Error it may or may not take effect, even later.
   std::optional<int64_t> Commit(const Transaction& transaction);
 
+  // Makes the next call begin with another member.
+  void LeaveMember() { current_ = (current_ + 1) % channels_.size(); }
+
   std::vector<EtcdMember> Members();
   // The name of the member that leads, or "".
   std::string LeadingMember();

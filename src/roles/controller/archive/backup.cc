@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kCopyThreads = 8;
 constexpr size_t kBlobsPerUpload = 64;
+constexpr int kMostGivenUp = 1000;  // the head lists them, and must fit in etcd
 
 size_t KeepAll(Archive& archive, const std::vector<std::string>& ids) {
   std::atomic<size_t> copied = 0;
@@ -20,11 +21,36 @@ size_t KeepAll(Archive& archive, const std::vector<std::string>& ids) {
   return copied;
 }
 
-void Upload(std::span<const std::string> ids, Archive& from, Archive& to) {
+std::vector<std::string> ChainOf(const pb::Head& head, Archive& archive) {
+  std::vector<std::string> ids = History(archive).Blobs(head);
+  std::erase_if(ids, [&](const std::string& id) { return IsGivenUp(head, id); });
+  return ids;
+}
+
+void GiveUp(const std::string& id, pb::Head& head) {
+  if (head.given_up_size() == kMostGivenUp)
+    throw Error("over {} of its files are damaged or missing", kMostGivenUp);
+  head.add_given_up(id);
+}
+
+void EndChainAtLostRelease(Archive& archive, pb::Head& head) {
+  std::string id = head.release();
+  try {
+    while (!id.empty() && !IsGivenUp(head, id)) id = ReadRelease(archive, id).previous();
+  } catch (const BlobLost&) {
+    GiveUp(id, head);
+  }
+}
+
+void Upload(std::span<const std::string> ids, Archive& from, Archive& to, pb::Head& head) {
   while (!ids.empty()) {
     std::vector<pb::Blob> blobs;
     for (; !ids.empty() && blobs.size() < kBlobsPerUpload; ids = ids.subspan(1)) {
-      blobs.push_back(from.Read(ids.front()));
+      try {
+        blobs.push_back(from.Read(ids.front()));
+      } catch (const BlobLost&) {
+        GiveUp(ids.front(), head);
+      }
     }
     to.Write(std::move(blobs));
   }
@@ -52,7 +78,7 @@ size_t WriteBackup(const pb::Head& head, std::vector<ArchiveMember> controllers,
   CheckReplaceable(replica.Describe().newest(), head, backup);
   Archive archive(std::move(controllers), &replica);
   size_t copied = KeepAll(archive, WorkingBlobsOf(head));  // first, since controllers soon drop an old state
-  copied += KeepAll(archive, History(archive).Blobs(head));
+  copied += KeepAll(archive, ChainOf(head, archive));
   replica.NoteInForce(head);
   for (const std::string_view kind : {kStateBlob, kCatalogBlob})
     replica.DropUnused(kind, WorkingBlobsOf(head), /*now=*/0, /*grace=*/0);
@@ -65,8 +91,14 @@ pb::Head UploadBackup(Disk& backup, std::vector<ArchiveMember> controllers) {
   if (!head.has_map()) throw Error("holds no finished backup");
   Archive source({}, &replica);
   Archive cluster(std::move(controllers), nullptr);
-  Upload(History(source).Blobs(head), source, cluster);
-  Upload(WorkingBlobsOf(head), source, cluster);
+  for (const std::string& id : WorkingBlobsOf(head)) source.Read(id);
+  ReadNewestMap(source, head);
+  pb::Release newest;  // in case its own is lost
+  *newest.mutable_map() = head.map();
+  EndChainAtLostRelease(source, head);
+  Upload(ChainOf(head, source), source, cluster, head);
+  if (IsGivenUp(head, head.release())) Upload(BlobsOf(newest), source, cluster, head);
+  Upload(WorkingBlobsOf(head), source, cluster, head);
   return head;
 }
 

@@ -14,7 +14,9 @@ namespace ripplemap::controller {
 // others from using the disk, from before it reads `head`.
 size_t WriteBackup(const pb::Head& head, std::vector<ArchiveMember> controllers, Disk& backup);
 
-// Checks every blob of the backup, and stores it safely with the controllers. Returns the backup's head.
+// Checks every blob of the backup, and stores it safely with the controllers. Returns the backup's head,
+// which gives up the damaged blobs. Throws Error if the newest map, its state or the catalog needs one of
+// those.
 pb::Head UploadBackup(Disk& backup, std::vector<ArchiveMember> controllers);
 
 }  // namespace ripplemap::controller

@@ -43,7 +43,7 @@ History::Lock History::CatchUp(const pb::Head& head) {
   if (index_.positions.contains(head.release())) return lock;
   std::vector<std::pair<std::string, pb::Release>> missing;
   std::string id = head.release();
-  while (!id.empty() && id != index_.newest_release) {
+  while (!id.empty() && id != index_.newest_release && !IsGivenUp(head, id)) {
     id = missing.emplace_back(id, ReadRelease(archive_, id)).second.previous();
   }
   if (id != index_.newest_release) index_ = {};  // a backup has replaced the chain

@@ -271,6 +271,26 @@ TEST_F(Chain, ABackupLeavesOthersFilesAlone) {
   EXPECT_EQ(backup.Read("state/notes"), "mine");
 }
 
+TEST_F(Chain, ADamagedFileThatOnlyThePastNeedsBlocksNoRestoreAndNoLaterBackup) {
+  ReleaseVersions(3);
+  MemoryDisk whole;
+  WriteBackup(head_, machines_.members, whole);
+  std::vector<std::string> ids = whole.List(kReleaseBlob);
+  std::ranges::copy(whole.List(kTestsBlob), std::back_inserter(ids));
+  for (const std::string& id : ids) {
+    MemoryDisk backup;
+    backup.SetFiles(whole.files());
+    backup.Write(id, "damaged");
+    for (size_t i = 0; i < 3; ++i) machines_[i].Wipe();
+    head_ = UploadBackup(backup, machines_.members);
+    EXPECT_THAT(head_.given_up(), testing::ElementsAre(id));
+    EXPECT_EQ(ReadNewestMap(archive_, head_).edges_size(), 3);
+    EXPECT_EQ(Repair(2).problem, "");
+    MemoryDisk later;
+    EXPECT_NO_THROW(WriteBackup(head_, machines_.members, later));
+  }
+}
+
 TEST_F(Chain, ABadBackupIsRefused) {
   MemoryDisk backup;
   EXPECT_THAT([&] { UploadBackup(backup, machines_.members); }, FailsWith("no finished backup"));

@@ -31,7 +31,7 @@ Keeper::Progress Keeper::Step(const pb::Head& head, const pb::StoredSettings& se
   KeepWorkingBlobs(in_use, progress);
   replica_.NoteInForce(head);
   for (std::string& id : history_.Blobs(head, listed_)) {
-    unchecked_.push_front(std::move(id));
+    if (!IsGivenUp(head, id)) unchecked_.push_front(std::move(id));
     ++listed_;
   }
   CheckChain(progress);
@@ -53,7 +53,8 @@ bool Keeper::FindsVanishedFile(const pb::Head& head) {
   glanced_ += ids.size();
   if (glanced_ == listed_) glanced_ = 0;
   ids.insert(ids.end(), working_.begin(), working_.end());
-  return !std::ranges::all_of(ids, [&](const std::string& id) { return replica_.Has(id); });
+  return !std::ranges::all_of(ids,
+                              [&](const std::string& id) { return replica_.Has(id) || IsGivenUp(head, id); });
 }
 
 void Keeper::KeepWorkingBlobs(const std::vector<std::string>& ids, Progress& progress) {

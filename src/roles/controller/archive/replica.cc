@@ -40,6 +40,10 @@ std::vector<pb::SavedShard> ShardsOf(const pb::Head& head) {
   return {whole};
 }
 
+bool IsGivenUp(const pb::Head& head, const std::string& id) {
+  return std::ranges::count(head.given_up(), id) > 0;
+}
+
 std::vector<std::string> WorkingBlobsOf(const pb::Head& head) {
   std::vector<std::string> ids;
   for (const pb::SavedShard& shard : ShardsOf(head)) {

@@ -21,6 +21,8 @@ bool IsOlder(const pb::Head& a, const pb::Head& b);
 void CheckFormat(const pb::Head& head);
 // A head in an older format has one shard, and a new cluster's has none.
 std::vector<pb::SavedShard> ShardsOf(const pb::Head& head);
+// Whether the blob is known to be lost for good.
+bool IsGivenUp(const pb::Head& head, const std::string& id);
 // The blobs that a leader needs to start from a head: its state and its catalogs.
 std::vector<std::string> WorkingBlobsOf(const pb::Head& head);
 

@@ -89,6 +89,7 @@ void Elector::Lead(const Claim& claim) {
   try {
     if (snapshot.leader_token != claim.token) throw Error("deposed: its lease in etcd ran out");
     CheckNotBehind(snapshot, known);
+    if (snapshot.head.value.term() < known.term) throw Error("a collector has seen a higher term");
     RequireWorkingDisk(parts_.metrics);
     witnesses_.Note(snapshot);
     leader()->Vouch(snapshot, asked_at);

@@ -52,7 +52,7 @@ void Publisher::TakeOver(const std::function<Founding()>& found, const Precedent
     if (!doubt.empty()) throw Unavailable("{}", doubt);
   }
   if (!draft.blobs.empty()) archive_.Write(std::move(draft.blobs));
-  draft.head.set_term(NextTerm(term, clock_));
+  draft.head.set_term(NextTerm(std::max(term, known.term), clock_));
   Stamp(clock_, draft.head);
 
   const Snapshot now = registry_.Read();

@@ -148,6 +148,7 @@ bool Witnesses::Hear(const std::string& site, std::span<const CollectorStatus> a
     ++answered;
     state.remembering += mark.version() > 0 ? 1 : 0;
     RaiseTo(mark.version(), settings, known_);
+    known_.term = std::max(known_.term, answer.state.fence());
     delivered_revision_ = std::max(delivered_revision_, mark.revision());
     up_to_date = up_to_date && mark.revision() >= told.revision();
   }

@@ -21,6 +21,7 @@ namespace ripplemap::controller {
 // What is known to have been in force.
 struct Precedent {
   uint32_t version = 0;
+  uint64_t term = 0;  // the highest that has sent plans
   std::shared_ptr<const pb::StoredSettings> settings = std::make_shared<pb::StoredSettings>();
   bool most_remember = false;  // most of all the collectors answer, and have heard of a version
 

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "questions/source/map_summary.h"
+#include "roles/controller/archive/blob.h"
 #include "roles/controller/leader/publisher.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/server/recovered_settings.h"
@@ -111,11 +112,16 @@ Draft DraftRestored(const pb::Head& saved, const Remains& remains, const Restore
                     pb::RestoreReply& reply) {
   Archive& archive = parts.archive;
   Draft draft{.head = saved};
+  draft.head.clear_given_up();
+  for (const std::string& id : saved.given_up()) {
+    if (id.starts_with(kReleaseBlob) || !IsWhole([&] { archive.Read(id); })) draft.head.add_given_up(id);
+  }
+  reply.set_files_lost(draft.head.given_up_size());
   draft.head.set_version(HighestPossibleVersion(saved, remains, parts));
   if (!saved.has_summary()) *draft.head.mutable_summary() = SummarizeMap(ReadNewestMap(archive, saved));
   draft.head.set_format(kHeadFormat);
   draft.head.set_lineage(DrawLineage());
-  draft.head.set_term(NextTerm(std::max(saved.term(), remains.head.term()), parts.clock));
+  draft.head.set_term(NextTerm(std::max({saved.term(), remains.head.term(), parts.known.term}), parts.clock));
   *draft.head.mutable_written() = TimeUtil::MicrosecondsToTimestamp(parts.clock.Now());
   reply.set_catalog_lost(
       !RecoverSettings(remains.settings, archive, ReadCatalog(archive, saved.settings().catalog()), draft));
@@ -160,7 +166,7 @@ pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const Founding& f
     throw Error("the cluster has its map, at version {}, so nothing was changed", remains.head.version());
   Draft draft = DraftFounding(founding);
   draft.head.set_format(kHeadFormat);
-  draft.head.set_term(NextTerm(remains.head.term(), parts.clock));
+  draft.head.set_term(NextTerm(std::max(remains.head.term(), parts.known.term), parts.clock));
   draft.head.set_version(std::max({remains.head.version(), parts.known.version, request.after_version()}));
   if (remains.settings.has_settings()) draft.head.mutable_settings()->set_origin(remains.settings.origin());
   pb::RestoreReply reply;

@@ -2,6 +2,7 @@
 #include "roles/controller/server/restore.h"
 
 #include <google/protobuf/text_format.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -100,7 +101,7 @@ class Recovery : public testing::Test {
     request.set_replace(replace);
     *request.mutable_head() = UploadBackup(folder, machines_.members);
     Archive archive(machines_.members, nullptr);
-    return RestoreBackup(request, {registry_, archive, clock_, {}});
+    return RestoreBackup(request, {registry_, archive, clock_, known_});
   }
 
   // The settings and the services, without the numbers that must rise.
@@ -119,6 +120,7 @@ class Recovery : public testing::Test {
   FakeEtcd etcd_;
   Registry registry_{etcd_};
   MemoryDisk backup_;
+  Precedent known_;
 };
 
 TEST_F(Recovery, ANewClusterGetsExactlyWhatTheLastWholeBackupHad) {
@@ -198,6 +200,24 @@ TEST_F(Recovery, ASecondRestorePassesTheFirstThoughNothingRemembersIt) {
   const uint32_t first = Restore(backup_).version();
   Found();
   EXPECT_GT(Restore(newer).version(), first);
+}
+
+TEST_F(Recovery, TheTermPassesOneFromAClockThatWasAhead) {
+  BackUp(backup_);
+  Found();
+  known_.term = 100 * kDay / kSecond;
+  Restore(backup_);
+  EXPECT_GT(registry_.Read().head.value.term(), known_.term);
+}
+
+using KnownIssue = Recovery;
+
+// Nothing is left that differs from a new cluster's.
+TEST_F(KnownIssue, VersionsGoOnAfterEveryServerHasLostItsDisk) {
+  Publish({"c"});
+  const uint32_t seen = registry_.Read().head.value.version();
+  Found();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(registry_.Read().head.value.version(), seen), "seen");
 }
 
 }  // namespace

@@ -1,1 +1,1 @@
-ripple_library(etcd_member DEPS etcd node etcd_member_proto)
+ripple_library(etcd_member DEPS tasks etcd node etcd_member_proto)

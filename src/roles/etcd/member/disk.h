@@ -1,7 +1,9 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
+#include "plumbing/tasks/repeater.h"
 #include "proto/etcd_member.pb.h"
 
 namespace ripplemap {
@@ -20,12 +22,26 @@ class MemberDisk {
 
   // Records that the log is a voter's, and that these very files are up to date in this boot of the machine.
   void MarkAsVoter() const;
+  // Raises a count both on the disk and in the machine's memory, so that a volume which is rolled back
+  // without a reboot is no longer continuous. Throws nothing.
+  void Beat() const;
   // Records that the log must never vote again.
   void Retire() const;
   void Erase() const;
 
  private:
   std::filesystem::path folder_;
+};
+
+// Beats for as long as it lives, which must be all the time that an etcd runs on the disk.
+class Pulse {
+ public:
+  explicit Pulse(const MemberDisk& disk);
+  ~Pulse();
+
+ private:
+  const MemberDisk& disk_;
+  std::optional<Repeater> thread_;
 };
 
 }  // namespace ripplemap

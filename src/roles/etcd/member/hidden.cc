@@ -1,7 +1,5 @@
 #include "roles/etcd/member/hidden.h"
 
-#include <algorithm>
-
 #include "plumbing/base/clock.h"
 #include "plumbing/base/endpoint.h"
 #include "plumbing/base/file.h"
@@ -15,10 +13,6 @@ namespace fs = std::filesystem;
 
 std::string Loopback(uint16_t port) { return fmt::format("127.0.0.1:{}", port); }
 
-bool SameEntry(const EtcdEntry& a, const EtcdEntry& b) {
-  return a.SerializeAsString() == b.SerializeAsString();
-}
-
 }  // namespace
 
 HiddenEtcd::HiddenEtcd(const Node& node, EtcdStart own)
@@ -29,15 +23,13 @@ HiddenEtcd::HiddenEtcd(const Node& node, EtcdStart own)
   RemoveScratch();
 }
 
-HiddenEtcd::Keys HiddenEtcd::CompareWith(EtcdClient& others) {
+HiddenEtcd::Keys HiddenEtcd::CompareWith(Roster& others) {
   FindPorts();
   Process etcd({.arguments = EtcdCommand(config_, own_), .own_group = false});
   EtcdClient local = Client();
   bool same = false;
   const auto compare = [&] {
-    const int64_t revision = others.Revision();  // the leader's renewals keep raising it
-    same = local.Revision() >= revision &&
-           std::ranges::equal(local.List("", revision), others.List("", revision), SameEntry);
+    same = others.HasSameKeys(local);
     return true;
   };
   if (Await(etcd, compare)) return same ? Keys::kSame : Keys::kDifferent;

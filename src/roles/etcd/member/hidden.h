@@ -9,6 +9,7 @@
 #include "plumbing/node/node.h"
 #include "roles/etcd/client.h"
 #include "roles/etcd/member/command.h"
+#include "roles/etcd/member/roster.h"
 
 namespace ripplemap {
 
@@ -21,8 +22,7 @@ class HiddenEtcd {
   // `own` starts it on the member's folder.
   HiddenEtcd(const Node& node, EtcdStart own);
 
-  // etcd's database has no checksums, so its keys are compared.
-  Keys CompareWith(EtcdClient& others);
+  Keys CompareWith(Roster& others);
 
   // False if the machine can't run etcd now, whatever its data.
   bool ServesFromEmptyFolder();

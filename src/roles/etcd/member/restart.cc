@@ -52,7 +52,9 @@ Restart DecideRestart(std::span<const std::optional<pb::EtcdDisk>> disks, size_t
   };
   std::ranges::stable_sort(voters, std::greater(), rank);
 
-  const size_t majority = disks.size() / 2 + 1;
+  size_t seats = disks.size();
+  for (const auto& disk : disks) seats = std::max<size_t>(seats, disk->seats());
+  const size_t majority = seats / 2 + 1;
   size_t resuming = std::ranges::count_if(voters, [&](size_t i) { return disks[i]->continuous(); });
   for (const size_t voter : voters) {
     if (resuming >= majority) break;

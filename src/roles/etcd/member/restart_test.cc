@@ -1,6 +1,7 @@
 #include "roles/etcd/member/restart.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <vector>
 
@@ -64,6 +65,18 @@ TEST(Restart, TheOnlyMajorityIncludesTheLongestLog) {
               ElementsAre(kResume, kWait, kResume));
   EXPECT_THAT(Decisions({Continuous(2, 5), Continuous(2, 5), Doubtful(2, 6)}),
               ElementsAre(kResume, kResume, kWait));
+}
+
+TEST(Restart, ARemovedMembersSeatCountsTowardsTheMajority) {
+  Disk running = Continuous(2, 9);
+  running->set_seats(4);
+  EXPECT_THAT(Decisions({running, running, Doubtful(2, 9)}), testing::Each(kResume));
+}
+
+// A virtual machine that is resumed from a snapshot has its old memory and boot ID along with its old disk.
+TEST(KnownIssue, AResumedSnapshotWaitsForTheMemberThatMayKnowMore) {
+  const Disk resumed = Continuous(2, 5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Decisions({resumed, Continuous(2, 5), std::nullopt})[0], kWait), "kWait");
 }
 
 TEST(Restart, ALearnersLogNeverVotes) {

@@ -22,7 +22,6 @@ using Peers = google::protobuf::RepeatedPtrField<pb::Peer>;
 using Keys = HiddenEtcd::Keys;
 using Disks = std::vector<std::optional<pb::EtcdDisk>>;  // in the order of the members' names
 
-constexpr Micros kCallTimeout = 2 * kSecond;
 // After this long, the others are taken to be cut from each other.
 constexpr Micros kLongestElection = 20 * kSecond;
 constexpr const char* kPromotedKey = "/ripplemap/etcd/promoted";
@@ -96,7 +95,8 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     Keys keys = etcd_failed_ ? Keys::kRefused : Keys::kUnknown;
     if (disk.continuous() && !etcd_failed_) {
       Report("comparing its keys with the others'");
-      keys = hidden_->CompareWith(*others_);
+      const Pulse pulse(disk_);
+      keys = hidden_->CompareWith(roster_);
     }
     if (node_.stop.stop_requested()) return;
     if (keys == Keys::kSame) return Resume();
@@ -121,6 +121,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   pb::EtcdDisk OwnDisk() const {
     pb::EtcdDisk disk = disk_refused_ ? disk_.InspectRefused() : disk_.Inspect();
     disk.set_joining(joining_);
+    disk.set_seats(seats_);
     const Micros started_at = started_at_;
     disk.set_started(started_at != 0);
     disk.set_running(started_at != 0 && SystemClock().Steady() - started_at >= kFailedStart);
@@ -236,7 +237,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     if (keys == Keys::kDifferent) disk_.Retire();
     if (const std::optional<EtcdMember> old = FindMember(members, RaftUrl(self_)))
       others_->RemoveMember(old->id());
-    VacateFormerSeat(members);
+    for (const EtcdMember& seat : roster_.EmptySeats(members)) others_->RemoveMember(seat.id());
     disk_.Retire();
     joining_ = true;
     disk_.Erase();
@@ -250,41 +251,51 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     Serve(start, [&](EtcdClient& local) { Promote(id, local); });
   }
 
-  // A member that has moved still has a vote at its old address, and etcd admits nobody while that is silent.
-  void VacateFormerSeat(const std::vector<EtcdMember>& members) {
-    for (const EtcdMember& member : members) {
-      if (member.name() != self_.name() || member.peer_urls(0) == RaftUrl(self_)) continue;
-      if (TakesConnections(RaftAddress(member.peer_urls(0)), kCallTimeout))
-        throw Error("{} still runs at {}: stop it there", self_.name(), member.peer_urls(0));
-      others_->RemoveMember(member.id());
+  // A seat that was there when the config was read is that of a member that an operator has moved or removed.
+  // A later one is a new member's, which this config is too old to list.
+  void ReviewSeats(EtcdClient& local) {
+    const std::vector<EtcdMember> members = local.Members();
+    if (first_members_.empty()) first_members_ = members;
+    seats_ = std::ranges::count(members, false, &EtcdMember::is_learner);
+    std::string problem;
+    for (const EtcdMember& seat : roster_.EmptySeats(members)) {
+      problem = fmt::format("the member at {} is down, and is not in this config", seat.peer_urls(0));
+      try {
+        if (FindMember(first_members_, seat.peer_urls(0))) local.RemoveMember(seat.id());
+      } catch (const Error& error) {
+        problem += fmt::format("; it can't be removed yet: {}", error.what());
+      }
+    }
+    node_.metrics.SetProblem("etcd members", problem);
+  }
+
+  // Asked twice, since a member that has been paused may answer once from the past.
+  bool KeysDiffer(EtcdClient& local) {
+    try {
+      return !roster_.HasSameKeys(local) && !roster_.HasSameKeys(local);
+    } catch (const Error&) {
+      return false;
     }
   }
 
-  // Such a seat raises the quorum, so that the loss of one more machine may be one too many.
-  std::string DescribeStraySeat(const std::vector<EtcdMember>& members) const {
-    for (const EtcdMember& member : members) {
-      if (std::ranges::count(node_.config.etcd_members(), member.peer_urls(0), RaftUrl) > 0) continue;
-      return fmt::format(
-          "the member at {} is not in this config: restart this node with the new one, or if that member is "
-          "gone for good, run `etcdctl member remove {:x}`",
-          member.peer_urls(0), member.id());
-    }
-    return {};
-  }
-
-  // Runs etcd until it ends, or is stuck while the others serve, or the node stops. `catch_up` is called
-  // until it no longer throws.
+  // Runs etcd until it ends, or is stuck while the others serve, or differs from them, or the node stops.
+  // `catch_up` is called until it no longer throws.
   void Serve(const EtcdStart& start, std::function<void(EtcdClient&)> catch_up = nullptr) {
+    const Pulse pulse(disk_);
     Process etcd({.arguments = EtcdCommand(node_.config, start), .own_group = false});
     EtcdClient local({&self_, &self_ + 1}, node_.credentials);
     Report(catch_up ? "catching up" : "starting");
     Micros last_in_step = started_at_ = SystemClock().Steady();
+    Micros next_comparison = 0;
     while (!etcd.Wait() && SleepFor(problem_.empty() ? kSecond : kPollPeriod, node_.stop)) {
       try {
         if (catch_up) catch_up(local);
         catch_up = nullptr;
-        node_.metrics.SetProblem("etcd members", DescribeStraySeat(local.Members()));
-        local.Get("/");
+        ReviewSeats(local);
+        if (SystemClock().Steady() >= next_comparison) {
+          if (KeysDiffer(local)) break;
+          next_comparison = SystemClock().Steady() + kComparisonPeriod;
+        }
         Report("");
         disk_refused_ = false;
         last_in_step = SystemClock().Steady();
@@ -295,6 +306,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       }
     }
     started_at_ = 0;
+    seats_ = 0;
     const std::optional<int> own_end = etcd.Wait();  // to be stuck is no sign of bad data
     etcd_failed_ = own_end && !WasKilled(*own_end);
     const int code = etcd.Stop(kStopGrace);
@@ -325,7 +337,10 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   pb::Peer self_;
   std::map<std::string, std::shared_ptr<grpc::Channel>> supervisors_;
   std::optional<EtcdClient> others_;
+  Roster roster_{node_};
   std::optional<HiddenEtcd> hidden_;
+  std::vector<EtcdMember> first_members_;
+  std::atomic<uint32_t> seats_ = 0;
   std::atomic<bool> disk_refused_ = false;
   std::atomic<bool> joining_ = false;
   std::atomic<Micros> started_at_ = 0;  // of its etcd; 0 while there is none
