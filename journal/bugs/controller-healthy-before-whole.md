@@ -11,7 +11,10 @@ until the next version.
 **Fix.** From its start, a restore, or any file found missing, it is unhealthy until every file has been read. Four times a second it also looks for
 its working files and the next 256 of the rest, so a million files take 17 minutes and an emptied folder is seen at once.
 
-**Tests.** `Chain.AReplicaIsNotHealthyUntilAllOfItIsChecked` and `FilesThatVanishUnderARunningControllerComeBackAtOnce`.
+It is also unhealthy while too few others answer to store a second copy. A tester (a model) saw the last of three say ok.
+
+**Tests.** `Controllers.TheLastOneInReachIsNotHealthy`,
+`Chain.AReplicaIsNotHealthyUntilAllOfItIsChecked` and `FilesThatVanishUnderARunningControllerComeBackAtOnce`.
 
 **Cost.** After a restart `/healthz` waits for the whole archive to be read, though the controller serves meanwhile. About 1,000 `stat` calls a
 second.

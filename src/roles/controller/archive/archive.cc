@@ -82,6 +82,14 @@ std::vector<size_t> Archive::AllMembers() const {
   return all;
 }
 
+std::vector<size_t> Archive::WorkingMembers() const {
+  std::vector<size_t> working = AllMembers();
+  std::erase_if(working, [&](size_t member) { return IsFailing(member); });
+  return working;
+}
+
+bool Archive::CanWrite() const { return IsSafe(WorkingMembers()); }
+
 void Archive::StartForEachMember(const std::function<void(size_t)>& call) {
   const std::scoped_lock lock(mutex_);
   calls_.remove_if(
@@ -123,11 +131,8 @@ void Archive::Write(std::vector<pb::Blob> blobs, const std::optional<pb::Replica
   if (!IsSafe(tally->holders)) {
     throw Unavailable("can't store a second copy ({})", fmt::join(tally->failures, "; "));
   }
-  tally->changed.wait_for(lock, kWaitForSecondSite, [&] {
-    std::vector<size_t> working = AllMembers();
-    std::erase_if(working, [&](size_t member) { return health_[member].failing.load(); });
-    return SpansSites(tally->holders) || !SpansSites(working);
-  });
+  tally->changed.wait_for(lock, kWaitForSecondSite,
+                          [&] { return SpansSites(tally->holders) || !SpansSites(WorkingMembers()); });
 }
 
 pb::Blob Archive::FetchFromOthers(const std::string& id) {

@@ -49,6 +49,8 @@ class Archive {
   std::optional<pb::ReplicaRecord> Describe(size_t member);
   // Whether the last call to it failed.
   bool IsFailing(size_t member) const { return health_[member].failing; }
+  // Whether the members that are not failing are enough for a Write.
+  bool CanWrite() const;
   // Each member's record, in order, or nothing where it did not answer.
   std::vector<std::optional<pb::ReplicaRecord>> Survey() { return Survey(/*even_the_failing=*/true); }
   // Whether those that answered a survey include a copy of every safe write.
@@ -71,6 +73,7 @@ class Archive {
   };
 
   std::vector<size_t> AllMembers() const;
+  std::vector<size_t> WorkingMembers() const;
   size_t CountSites(const std::vector<size_t>& holders) const;
   bool SpansSites(const std::vector<size_t>& holders) const;
   bool IsSafe(const std::vector<size_t>& holders) const;

@@ -24,6 +24,8 @@ Elector::Elector(std::string name, LeaderParts parts) : name_(std::move(name)), 
   prober_.emplace(kProbePause, [this](const std::stop_token& stop) {
     for (size_t i = 0; i < parts_.archive.members().size() && !stop.stop_requested(); ++i)
       parts_.archive.Describe(i);
+    parts_.metrics.SetProblem("controllers",
+                              parts_.archive.CanWrite() ? "" : "too few are in reach to store a second copy");
   });
 }
 
@@ -61,7 +63,9 @@ void Elector::Step() {
   } catch (const std::exception& error) {
     NoteFailure(error.what());
   }
-  LeadingGauge(parts_.metrics).Set(claim_ && parts_.clock.Steady() - renewed_at_ < LeaseWatch::kLife ? 1 : 0);
+  const bool leads =
+      claim_ && leader()->has_taken_over() && parts_.clock.Steady() - renewed_at_ < LeaseWatch::kLife;
+  LeadingGauge(parts_.metrics).Set(leads ? 1 : 0);
 }
 
 void Elector::Follow() {

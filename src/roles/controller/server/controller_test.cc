@@ -306,6 +306,14 @@ TEST_F(Controllers, AloneOneGivesItsStatusButNotTheNewestVersion) {
   EXPECT_THAT([&] { alone.ListVersions(kNewestVersion, 1); }, FailsWith("too few"));
 }
 
+TEST_F(Controllers, TheLastOneInReachIsNotHealthy) {
+  const Metrics& metrics = running_[0]->metrics;
+  machines_[1].down = machines_[2].down = true;
+  EXPECT_TRUE(Eventually([&] { return metrics.Problems().contains("controllers"); }));
+  machines_[1].down = false;
+  EXPECT_TRUE(Eventually([&] { return metrics.Problems().empty(); }));
+}
+
 TEST_F(Controllers, AnUnknownVersionOrTestIsNotFound) {
   EXPECT_THROW(Client(Role::kReader)->GetMap(1'000'000), NotFound);
   EXPECT_THROW(Client(Role::kReader)->GetTest("e-none"), NotFound);
