@@ -11,7 +11,8 @@ namespace {
 // Only overlapping messages can hide each other. So few are left to the race's own margin for missing doors.
 constexpr double kMostOverlapping = 1.0 / 512;
 constexpr double kKeptEachSpan = 1 - static_cast<double>(kSpanLength) / kHour;
-// Servers keep an idle connection for at least this long. One that ends sooner is taken for a single call.
+// Servers keep an idle connection for at least this long. One that ends sooner is taken to have one
+// answer, at its end, though Doors allows for more requests on it.
 constexpr Offset kShortestKeepAlive = kSecond;
 
 bool SameConnection(const Message& a, const Message& b) {
@@ -32,6 +33,16 @@ size_t CountOverlaps(const std::vector<Message>& messages, const std::vector<Mes
 
 // For each connection, the last time at which it may have carried a request.
 std::vector<Offset> LastRequests(const Channel& channel) {
+  std::vector<Offset> times = ConnectionEnds(channel);
+  for (size_t i = 0; i < times.size(); ++i) {
+    if (times[i] - channel.requests[i].at < kShortestKeepAlive) times[i] = channel.requests[i].at;
+  }
+  return times;
+}
+
+}  // namespace
+
+std::vector<Offset> ConnectionEnds(const Channel& channel) {
   absl::flat_hash_map<uint32_t, Offset> next_end;
   std::vector<Offset> ends(channel.requests.size());
   auto reply = channel.replies.rbegin();
@@ -41,12 +52,9 @@ std::vector<Offset> LastRequests(const Channel& channel) {
       next_end[uint32_t{reply->peer} << 16 | reply->connection] = reply->at;
     const auto end = next_end.find(uint32_t{start.peer} << 16 | start.connection);
     ends[i] = end == next_end.end() ? kNever : end->second;
-    if (ends[i] - start.at < kShortestKeepAlive) ends[i] = start.at;
   }
   return ends;
 }
-
-}  // namespace
 
 void BlindSpots::Add(const HostSpan& span) {
   known_ = span.sensor != Sensor::kConnections || (span.sensor == sensor_ && span.span == span_ + 1);

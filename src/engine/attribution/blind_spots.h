@@ -11,6 +11,9 @@
 
 namespace ripplemap {
 
+// With Sensor::kConnections: when each of the channel's connections ends, or kNever.
+std::vector<Offset> ConnectionEnds(const Channel& channel);
+
 // Where one host's records may lack messages, as far as its spans so far have shown.
 class BlindSpots {
  public:

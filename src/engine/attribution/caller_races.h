@@ -46,7 +46,7 @@ class CallerRaces {
     RaceTester backwards;
     bool call_open = true;
     bool wait_open = true;
-    bool in_company = false;  // a neighbour's work in step with the requests could be making the calls
+    bool in_company = false;  // other work in step with the requests could be making the calls
     uint32_t spans = 0;       // for which it has been open
     std::vector<ServiceId> sharers;
   };

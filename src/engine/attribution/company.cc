@@ -2,38 +2,45 @@
 
 #include <cmath>
 
+#include "engine/attribution/race_rules.h"
+
 namespace ripplemap {
 namespace {
 
-constexpr Offset kReach = 8 * kMillisecond;
-constexpr size_t kSamplesInSpan = 512;
+constexpr size_t kSamplesInSpan = 256;
 constexpr double kKeptEachSpan = 1 - static_cast<double>(kSpanLength) / kHour;
-constexpr double kClearErrors = 3;
 constexpr double kGoodPart = 0.25;
 
 }  // namespace
 
-// A request that comes after the mark could have left is a door, and needs no counting.
+// An input that comes after the mark could have left is a door, and needs no counting.
+void Company::Excess::Add(const Channel& channel, const Message& request, const Doors& doors) {
+  const Offset first = request.at - reach;
+  const Offset horizon = request.at + reach;
+  if (first < 2 * reach || horizon > doors.until()) return;
+  const Offset end = std::min(doors.TripOf(channel, request, request.at, horizon, kNoService).out, horizon);
+  const double excess = static_cast<double>(doors.OtherInputs(channel.service, first, end)) -
+                        static_cast<double>(doors.OtherInputs(channel.service, 2 * first - end, first));
+  count += 1;
+  sum += excess;
+  squares += excess * excess;
+}
+
 void Company::Learn(const Stream& requests, const Doors& doors) {
-  for (double* sum : {&count_, &sum_, &squares_}) *sum *= kKeptEachSpan;
   const Channel& channel = *requests.channel;
-  for (size_t i = 0; i < channel.requests.size(); i += 1 + channel.requests.size() / kSamplesInSpan) {
-    const Message& request = channel.requests[i];
-    const Offset first = request.at - kReach;
-    const Offset horizon = request.at + kReach;
-    if (first < 2 * kReach || horizon > doors.until()) continue;
-    const Offset end = std::min(doors.TripOf(channel, request, request.at, horizon, kNoService).out, horizon);
-    const double excess =
-        static_cast<double>(doors.RequestsToNeighbours(channel.service, first, end)) -
-        static_cast<double>(doors.RequestsToNeighbours(channel.service, 2 * first - end, first));
-    count_ += 1;
-    sum_ += excess;
-    squares_ += excess * excess;
+  const size_t stride = 1 + channel.requests.size() / kSamplesInSpan;
+  for (Excess& excess : excesses_) {
+    for (double* sum : {&excess.count, &excess.sum, &excess.squares}) *sum *= kKeptEachSpan;
+    for (size_t i = 0; i < channel.requests.size(); i += stride)
+      excess.Add(channel, channel.requests[i], doors);
   }
 }
 
 bool Company::CouldExplain(double outputs_per_request) const {
-  return sum_ - kClearErrors * std::sqrt(squares_) > kGoodPart * std::min(outputs_per_request, 1.0) * count_;
+  return std::ranges::any_of(excesses_, [&](const Excess& excess) {
+    return excess.sum - kClearErrors * std::sqrt(excess.squares) >
+           kGoodPart * std::min(outputs_per_request, 1.0) * excess.count;
+  });
 }
 
 }  // namespace ripplemap

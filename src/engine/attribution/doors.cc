@@ -45,17 +45,21 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
       replies_.Add(-kNever, until, 0);
     }
   }
-  for (const auto& [key, end] : blind_spots.older_ends())
+  for (const auto& [key, end] : blind_spots.older_ends()) {
     (IsInbound(key) ? servers_[ServiceOf(key)].answers : replies_).Add(end, end + blur_, 0);
+    (IsInbound(key) ? servers_[ServiceOf(key)].open : open_calls_).Add(-kNever, end + blur_, 0);
+  }
   for (const OtherTraffic& other : span.other) {
     if (other.service == kNoService && may_be_its(other.owner)) AddUntimed(other);
   }
   if (!blind_spots.known()) until_ = 0;
   calls_.Sort();
   replies_.Sort();
+  open_calls_.Sort();
   for (auto& [service, server] : servers_) {
     server.requests.Sort();
     server.answers.Sort();
+    server.open.Sort();
   }
   for (Offset lull = 0; lull < kLulls; ++lull) {
     const Offset at = until_ / kLulls * lull;
@@ -82,6 +86,11 @@ void Doors::AddChannel(const Channel& channel, const BlindSpots& blind_spots) {
   };
   add(false, channel.inbound ? servers_[channel.service].requests : calls_);
   add(true, back);
+  if (sensor_ != Sensor::kConnections) return;
+  const std::vector<Offset> ends = ConnectionEnds(channel);
+  Passages& open = channel.inbound ? servers_[channel.service].open : open_calls_;
+  for (size_t i = 0; i < ends.size(); ++i)
+    open.Add(channel.requests[i].at, ends[i] + blur_, ConnectionOf(channel, channel.requests[i]));
 }
 
 // A call to a neighbour is the mark's way out and its way back at once. Its record at the neighbour's end
@@ -113,8 +122,8 @@ Offset Doors::FirstOfNeighbours(Passages Server::*list, ServiceId service, Offse
   return first;
 }
 
-size_t Doors::RequestsToNeighbours(ServiceId service, Offset first, Offset end) const {
-  size_t count = 0;
+size_t Doors::OtherInputs(ServiceId service, Offset first, Offset end) const {
+  size_t count = replies_.Beginning(first, end);
   for (const auto& [id, server] : servers_)
     count += id == service ? 0 : server.requests.Beginning(first, end);
   return count;
@@ -124,7 +133,7 @@ Doors::Trip Doors::TripOf(const Channel& channel, const Message& input, Offset a
                           ServiceId service) const {
   const Trip trip =
       channel.inbound ? AfterRequest(channel, input, at, horizon) : AfterReply(channel, input, at, service);
-  return {.out = trip.out, .back = std::min(trip.back - blur_, horizon)};
+  return {.out = trip.out, .back = std::min(trip.back - blur_, horizon), .reused = trip.reused - blur_};
 }
 
 double Doors::WeightOfWin(const Channel& channel, const Flip& input, Offset output) const {
@@ -153,7 +162,10 @@ Doors::Trip Doors::AfterRequest(const Channel& channel, const Message& request, 
   Offset back = connections ? answered : replies_.FirstFrom(answered);
   back = std::min(back, FirstOfNeighbours(&Server::requests, channel.service, out));
   // Any reply may be a message that a broker pushes to a neighbour, or the end of its wait in a shared queue.
-  return {.out = out, .back = std::min(back, replies_.FirstFrom(out))};
+  return {.out = out,
+          .back = std::min(back, replies_.FirstFrom(out)),
+          .reused = FirstOfNeighbours(&Server::open, channel.service,
+                                      std::min(out, open_calls_.FirstFrom(at, connection)))};
 }
 
 Doors::Trip Doors::AfterReply(const Channel& channel, const Message& reply, Offset at,

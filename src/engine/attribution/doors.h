@@ -22,6 +22,8 @@ class Doors {
   struct Trip {
     Offset out = 0;   // when the mark could first have left
     Offset back = 0;  // the last moment of the race
+    // When it could be back sooner, if connections that last under a second are used more than once.
+    Offset reused = kNever;
   };
   // The race for an input that came in `at`, followed no further than `horizon`. Until it ends, a hold can
   // move only the outputs of the program that got the input. If the input is a reply, and the outputs are the
@@ -38,8 +40,9 @@ class Doors {
     return sensor_ == Sensor::kConnections && channel.peers[message.peer].host == host_;
   }
 
-  // How many requests to the owner's other services come from `first` up to, but not including, `end`.
-  size_t RequestsToNeighbours(ServiceId service, Offset first, Offset end) const;
+  // How many replies, and requests to the owner's other services, come from `first` up to, but not including,
+  // `end`.
+  size_t OtherInputs(ServiceId service, Offset first, Offset end) const;
 
   // How many messages may have come in at unknown times, and so end no race.
   double untimed_inputs() const { return untimed_inputs_; }
@@ -50,6 +53,7 @@ class Doors {
   struct Server {
     Passages requests;
     Passages answers;
+    Passages open;  // its connections, which may carry more requests than the first
   };
 
   Trip AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const;
@@ -69,6 +73,7 @@ class Doors {
   absl::flat_hash_set<uint64_t> kept_open_;  // connections whose end says nothing of their first answer
   Passages calls_;
   Passages replies_;
+  Passages open_calls_;  // as Server::open
   absl::btree_map<ServiceId, Server> servers_;
   std::vector<Offset> lulls_;  // from evenly spread moments to the next door, in rising order
 };

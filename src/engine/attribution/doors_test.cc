@@ -28,10 +28,11 @@ class DoorsTest : public testing::Test {
     ++span_.span;
     return {span_, kUnknownOwner, blind_spots_, tick, std::array<ServiceId, 2>{kFront, kSide}};
   }
-  Offset Finish(Offset tick = 1) {
+  Doors::Trip Trip(Offset tick = 1) {
     const Channel& front = span_.channels[kToFront];
-    return Make(tick).TripOf(front, front.requests[0], kStart, kHorizon, kNoService).back;
+    return Make(tick).TripOf(front, front.requests[0], kStart, kHorizon, kNoService);
   }
+  Offset Finish(Offset tick = 1) { return Trip(tick).back; }
   // The first span of connections is not used, as it can't tell which ones are left from before.
   void UseConnections() {
     span_.sensor = Sensor::kConnections;
@@ -101,13 +102,14 @@ TEST_F(DoorsTest, AConnectionsEndFinishesItsRace) {
   EXPECT_EQ(Finish(), kStart + 9000);
 }
 
-TEST_F(DoorsTest, AShortConnectionLetsAMarkInOnlyAtItsStart) {
+TEST_F(DoorsTest, AShortConnectionLetsAMarkInOnlyAtItsStartUnlessItIsUsedAgain) {
   Request(kToSide, kStart - 5000, 2);
   Reply(kToSide, kStart + 5000, 2);
   Request(kFromHere, kStart + 300, 3);
   Reply(kFromHere, kStart + 2000, 3);
   UseConnections();
   EXPECT_EQ(Finish(), kStart + 2000);
+  EXPECT_EQ(Trip().reused, kStart + 300);
 }
 
 TEST_F(DoorsTest, AClientMayCallANeighbourJustBeforeItCloses) {

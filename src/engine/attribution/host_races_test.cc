@@ -122,6 +122,22 @@ TEST_F(HostRacesTest, ALocalCallIsADoorThoughItsOtherEndIsStampedEarlierOrMissin
   }
 }
 
+TEST_F(HostRacesTest, AConnectionThatIsKeptForHalfASecondIsNotTakenForOneCall) {
+  const auto through_side = [](HostSpan& span) {
+    span.sensor = Sensor::kConnections;
+    Channel side{.inbound = true, .service = kSide, .owner = 1, .peers = {{.host = kApp}}};
+    for (const Message& call : span.channels[1].requests) {
+      if (!side.replies.empty() && call.at < side.replies.back().at) continue;
+      side.requests.push_back({.at = call.at - 100, .connection = call.connection});
+      side.replies.push_back({.at = call.at + 500'000, .connection = call.connection});
+    }
+    span.channels.push_back(side);
+    side.inbound = false;
+    span.channels.push_back(side);
+  };
+  EXPECT_LT(Run(200, through_side)[kCall], kNoProof);
+}
+
 // kSide gets each request with kFront, and makes the call once it has had a lock that kFront takes first.
 TEST_F(HostRacesTest, ANeighbourInStepBehindALockIsNotTakenForTheCaller) {
   for (const Offset needs_lock_after : {300, 4000}) {

@@ -14,6 +14,7 @@ inline constexpr int kHandicap = 16;
 // If fewer of the outputs than this win the race, they may be those whose door went unrecorded.
 inline constexpr double kLeastShareWinning = 1.0 / 32;
 inline constexpr double kStandardErrors = 2;
+inline constexpr double kClearErrors = 3;  // for a check that nothing else backs up
 // The outputs are weighed for the shortest hold that may have been drawn.
 inline constexpr Offset kHold = kUsualHold - (kHoldChoices - 1) * kHoldStepUs;
 

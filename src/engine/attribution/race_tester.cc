@@ -38,7 +38,7 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
   if (at < kMessageSilence || at + law.end() + kHoldLimitUs > race.doors.until()) return std::nullopt;
   const Channel& input = *race.input.channel;
   const Stream& output = race.output;
-  std::optional<Offset> finish;
+  std::optional<Doors::Trip> trip;
   Counts counts;
   for (size_t i = CountBefore(output.outputs, first);
        i < output.outputs.size() && output.outputs[i] < horizon; ++i) {
@@ -53,10 +53,10 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
     counts.all += worth;
     counts.plain_all += weight;
     if (flip.coin.marked && flip.coin.flipped()) continue;
-    if (!finish)
-      finish = race.doors.TripOf(input, message, flip.ready, horizon, output.channel->service).back;
-    const bool won = output.outputs[i] <= *finish;
+    if (!trip) trip = race.doors.TripOf(input, message, flip.ready, horizon, output.channel->service);
+    const bool won = output.outputs[i] <= trip->back;
     counts.plain_won += won ? weight : 0;
+    counts.sure_won += won && output.outputs[i] <= trip->reused ? weight : 0;
     if (flip.coin.marked) continue;
     if (won && Scatter(uint64_t{message.name} << 32 | i) % kHandicap != 0) counts.kept += worth;
     if (!flip.coin.flipped()) wins = {.raced = wins.raced + 1, .won = wins.won + (won ? 1.0F : 0.0F)};
@@ -114,8 +114,14 @@ bool RaceTester::NeedsHeldAnswers() const { return Information() > 0 && calls_st
 
 void RaceTester::Rehearsals::Fade() {
   constexpr double kKept = 0.75;
-  for (double* sum : {&inputs, &sham_wealth, &held, &fall, &squared_fall, &raced_fall, &unraced_fall})
+  for (double* sum : {&inputs, &sham_wealth, &held, &fall, &squared_fall, &raced_fall, &unraced_fall,
+                      &sure_fall, &squared_sure_fall})
     *sum *= kKept;
+}
+
+// A mark that travels on a connection that is used again can't get through while none is open.
+bool RaceTester::Rehearsals::MayRestOnReuse() const {
+  return sure_fall != raced_fall && sure_fall <= kClearErrors * std::sqrt(squared_sure_fall);
 }
 
 // An input that came on time looks like one that came a hold earlier, and was held.
@@ -124,7 +130,10 @@ void RaceTester::Rehearse(const Race& race) {
   const size_t recorded =
       std::ranges::lower_bound(inputs, race.doors.until(), {}, &Message::at) - inputs.begin();
   // A rare output needs more inputs, and each of them costs less.
-  const double wanted = kRehearsalsInSpan / std::clamp(4 * rehearsed_law_, 1.0 / kRehearsalsInSpan, 1.0);
+  // So do outputs that seldom come with no connection open.
+  const bool doubted = rehearsals_.sure_fall > 0 && rehearsals_.MayRestOnReuse();
+  const double wanted =
+      kRehearsalsInSpan / (doubted ? 1.0 / 8 : std::clamp(4 * rehearsed_law_, 1.0 / kRehearsalsInSpan, 1.0));
   if (++spans_ % kEnoughRehearsals != 0 && rehearsals_.inputs > kEnoughRehearsals * wanted) return;
   const uint16_t hold = reading_ == pb::DURING_HOLD ? kUsualHold : kHold;
   const size_t stride = 1 + recorded / static_cast<size_t>(wanted);
@@ -143,6 +152,8 @@ void RaceTester::Rehearse(const Race& race) {
     rehearsals_.fall += fall;
     rehearsals_.squared_fall += fall * fall;
     rehearsals_.raced_fall += sham->plain_won - held->plain_won;
+    rehearsals_.sure_fall += sham->sure_won - held->sure_won;
+    rehearsals_.squared_sure_fall += std::pow(sham->sure_won - held->sure_won, 2);
     rehearsals_.unraced_fall += sham->plain_all - held->plain_all;
   }
 }
@@ -163,6 +174,7 @@ double RaceTester::Information() const {
   if (!pair_.promising() || !pair_.law().adds_outputs()) return 0;
   if (sums.fall <= kStandardErrors * std::sqrt(sums.squared_fall)) return 0;
   if (sums.raced_fall <= std::max(0.0, kLeastShareWinning * sums.unraced_fall)) return 0;
+  if (sums.MayRestOnReuse()) return 0;
   const double best_stake = sums.fall * sums.fall / sums.squared_fall / sums.inputs / 2;
   return std::max(NeutralCount() - sums.held / sums.inputs, best_stake / 2);
 }

@@ -54,6 +54,7 @@ class RaceTester {
     // All, and the winners, whatever share wins at their lag.
     double plain_all = 0;
     double plain_won = 0;
+    double sure_won = 0;  // with no connection open that could have been used again
   };
   // Sums over ordinary inputs, each counted as it was and as if it had been held.
   struct Rehearsals {
@@ -65,8 +66,11 @@ class RaceTester {
     // The fall of the plain counts, with doors and without.
     double raced_fall = 0;
     double unraced_fall = 0;
+    double sure_fall = 0;
+    double squared_sure_fall = 0;
 
     void Fade();
+    bool MayRestOnReuse() const;
   };
 
   // Of the outputs at some lags.
