@@ -89,6 +89,40 @@ TEST_F(HandoverTest, TheFileOfTheFirstLayoutStillOpens) {
   EXPECT_EQ(next.instance().account.requests.in_window.held, 9U);
 }
 
+TEST_F(HandoverTest, TheFileOfTheSecondLayoutStillOpens) {
+  // The offsets in 0.3.0's file of one instance and one client's credit.
+  enum {
+    kLayout = 8,
+    kNotBefore = 16,
+    kInstances = 24,
+    kId = 32,
+    kPort = 60,
+    kRequests = 100,
+    kCredit = 4292
+  };
+  std::string file(kCredit + sizeof(CreditKey) + sizeof(int32_t), '\0');
+  const auto put = [&](size_t offset, const auto& value) {
+    std::memcpy(&file[offset], &value, sizeof value);
+  };
+  put(kLayout, uint64_t{2});
+  put(kNotBefore, uint64_t{7});
+  put(kInstances, uint32_t{1});
+  put(kId, uint32_t{5});
+  put(kPort, Rig::kPort);
+  put(kRequests, Budget{.in_window = {.seen = 500, .held = 9}});
+  const CreditKey client{.instance = 5};
+  put(kCredit, client);
+  put(kCredit + sizeof client, int32_t{-30});
+  put(0, XXH3_64bits(&file[kLayout], file.size() - kLayout));
+  WriteFile(File(), file);
+
+  BareDatapath next(options_);
+  next.Plan(0, 0);
+  EXPECT_EQ(next.datapath().not_before(), 7);
+  EXPECT_EQ(next.instance().account.requests.in_window.held, 9U);
+  EXPECT_EQ(next.programs().credits().Find(client), -30);
+}
+
 // A reboot empties the folder and starts the monotonic clock again, as a time namespace does for new
 // children.
 TEST_F(HandoverTest, ARebootCostsAMinute) {

@@ -1,6 +1,7 @@
 // Runs the real BPF programs on hand-built frames.
 #include <gtest/gtest.h>
 #include <linux/pkt_cls.h>
+#include <net/if.h>
 #include <netinet/in.h>
 
 #include "mesh/lab/sandbox.h"
@@ -287,7 +288,7 @@ TEST_F(PacketTest, WhatWaitsBehindAHeldRequestIsPaidForOrEndsTheHold) {
 
   Frame last = follower;
   for (int i = 0; i < 10; ++i) path_.Receive(last = last.Then(kData, 300));
-  EXPECT_EQ(path_.instance().account.requests.in_window.held, 5U) << "all that one client can pay for";
+  EXPECT_EQ(path_.instance().account.requests.in_window.held, 4U) << "all that one client can pay for";
   EXPECT_EQ(path_.programs().counters().cut_holds, 1U);
 }
 
@@ -297,7 +298,7 @@ TEST_F(PacketTest, AClientWhoseReplyWasSentAgainIsLeftAloneForAWhile) {
   path_.Receive(request);
   for (int sending = 0; sending < 2; ++sending) path_.Send(request.Answer(kData, 1400));
   path_.Plan(1, 0);
-  path_.Earn(kMaxCredit - 2);
+  path_.Earn(kResendDebt - 2);
   path_.Receive(NewRequest());
   EXPECT_EQ(path_.instance().trials, 0U);
   path_.Receive(NewRequest());
@@ -447,6 +448,50 @@ TEST_F(PacketTest, ANewInterfaceIsWatchedAndReportedAsAGap) {
   EXPECT_FALSE(refresh());
   path_.Receive(Frame{.to = "10.8.0.1"});
   EXPECT_EQ(path_.Events().size(), 1U);
+}
+
+TEST_F(PacketTest, HeartbeatsPayForNoHoldOnALongerRequest) {
+  path_.Plan(1, 0);
+  for (int i = 0; i < 500; ++i) path_.Receive(Open(NewSyn()).Answer(kData, 6));
+  const uint64_t on_heartbeats = path_.instance().trials;
+  EXPECT_GT(on_heartbeats, 0U);
+  for (int i = 0; i < 49; ++i) path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().trials, on_heartbeats);
+  path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().trials, on_heartbeats + 1);
+}
+
+TEST_F(PacketTest, ARequestThatCrossesTwoPortsEarnsOnceAndEachHoldLeavesRoomForTheOther) {
+  constexpr uint16_t kSecondPort = 81;
+  constexpr uint32_t kRequests = 200;
+  pb::HostPlan plan = Rig::Plan(kEven, 0);
+  plan.mutable_instances(0)->mutable_on_requests()->set_longest_hold_us(kLongestHoldUs);
+  plan.mutable_instances(0)->add_listeners()->set_port(kSecondPort);
+  path_.Plan(plan);
+  for (uint32_t i = 0; i < kRequests; ++i) {
+    for (const uint16_t port : {Rig::kPort, kSecondPort}) {
+      path_.Receive(Open({.from_port = ++port_, .to_port = port}).Answer(kData, 100));
+      LineState line = path_.programs().line_state().Find(0).value();
+      std::ranges::fill(line.injector.lanes, Lane{});  // nothing comes back from the line here
+      path_.programs().line_state().Set(0, line);
+    }
+  }
+  EXPECT_GT(path_.instance().holds, 0U);
+  EXPECT_LE(path_.instance().holds, kRequests / 50);
+  for (const Event& event : path_.Events()) EXPECT_LE(event.hold_us, kPairedHoldUs);
+}
+
+TEST_F(PacketTest, ALineWithoutItsExitTakesNoPacketAndIsMended) {
+  AllowHolds(kEven, 0);
+  ripplemesh::VisitNode(TestNetwork::kServer, [&] {
+    BestHooks().Detach(static_cast<int>(if_nametoindex(DelayLine::kExitName)), Hook::kEgress,
+                       path_.programs().entries().line_exit.id);
+  });
+  HeldRequest();  // redirected, but straight back to its interface
+  EXPECT_EQ(path_.programs().counters().failed_holds, 1U);
+  ripplemesh::VisitNode(TestNetwork::kServer, [&] { path_.datapath().MendLine(); });
+  HeldRequest();
+  EXPECT_EQ(path_.programs().counters().failed_holds, 1U);
 }
 
 TEST_F(PacketTest, AMalformedPlanIsRefused) {

@@ -106,15 +106,15 @@ TEST(Injectors, ACallEarnsOnceAndIsHeldOnceHoweverManyTurnsItTakes) {
   EXPECT_GT(held, 90);
 }
 
-TEST(Injectors, ABusyPoolEarnsAThirdAsAnAgentWouldCountIt) {
+TEST(Injectors, ABusyPoolEarnsAnEighthAsAnAgentWouldCountIt) {
   const auto held_share = [](double rate) {
     Mesh mesh = OneService(rate);
     std::get<CallsStep>(mesh.clients[0].steps[0]).calls[0].reuse = 1;
     const std::vector<Exchange> requests = RecordTrials(mesh, {.on_requests = 0.5}, 48)[1].inbound;
     return static_cast<double>(Marks(requests).size()) / static_cast<double>(requests.size());
   };
-  EXPECT_NEAR(held_share(20), 0.017, 0.0015);
-  EXPECT_NEAR(held_share(400), 0.0063, 0.0005);
+  EXPECT_NEAR(held_share(20), 0.0126, 0.0015);
+  EXPECT_NEAR(held_share(400), 0.0024, 0.0005);
 }
 
 TEST(Injectors, NoClientHasOverTwoPercentOfItsCallsHeld) {

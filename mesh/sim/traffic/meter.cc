@@ -10,11 +10,12 @@ namespace ripplemesh::sim {
 namespace {
 
 // TurnsEarn() on average, for requests that come at random and take the connection that was used last. An
-// agent can't tell a request that promptly follows a reply from the next turn of the same one.
+// agent can't tell a request that soon follows a reply from the next turn of the same one.
 uint8_t Earning(uint32_t requests_in_span) {
-  const double unhurried = std::exp(-1.0 * requests_in_span * int{kPromptUs} / ripplemap::kSpanLength);
-  const bool chatty = 32 * (1 - unhurried) >= int{kChattyTurns};
-  const double share = chatty ? 1.0 / int{kTurnsPerRequest} : unhurried;
+  const double goes_on = 1 - std::exp(-1.0 * requests_in_span * int{kPauseUs} / ripplemap::kSpanLength);
+  double turns = 0;  // that count as one request
+  for (int turn = 0; turn < kTurnsPerRequest; ++turn) turns += std::pow(goes_on, turn);
+  const double share = 1 / turns;
   return static_cast<uint8_t>(256 * share * int{kPartsEarned} / int{kPartsInRequest});
 }
 

@@ -7,7 +7,9 @@
 enum {
   // No aiming: a client's credit earns 1 for each of its requests, and pays this for each that is held.
   kCreditPerHold = kBudgetPpmScale / kBudgetMaxPpm,
-  kMaxCredit = 4 * kCreditPerHold,
+  // With the one that it may have in advance, that makes four holds in a row.
+  kMaxCredit = 3 * kCreditPerHold,
+  kResendDebt = 4 * kCreditPerHold,
 };
 
 // An amount of traffic. One packet may carry many requests, which only its length betrays, so an instance has
@@ -36,7 +38,7 @@ RIPPLE_INLINE void CreditEarn(int32_t* credit, uint32_t requests) {
 // For a reply whose last packet had to be sent again. Its client acknowledges late, as one that is short of
 // CPU does, and any hold would make that likelier. So it is left alone for its next 200 requests.
 RIPPLE_INLINE void CreditNoteResend(int32_t* credit) {
-  if (*credit > -kMaxCredit) *credit = -kMaxCredit;
+  if (*credit > -kResendDebt) *credit = -kResendDebt;
 }
 
 // For new requests from the client address whose credit is given.

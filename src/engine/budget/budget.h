@@ -78,6 +78,10 @@ RIPPLE_INLINE void BudgetAdvance(struct Budget* budget, struct BudgetTime now) {
   }
 }
 
+RIPPLE_INLINE bool BudgetIsAdvanced(const struct Budget* budget, struct BudgetTime now) {
+  return budget->tick >= now.steady / kBudgetTickUs && budget->minute == now.wall / kBudgetMinuteUs;
+}
+
 // Counts new requests, never retransmitted ones. The budget must have been advanced to `now`.
 RIPPLE_INLINE void BudgetEarn(struct Budget* budget, struct BudgetTime now, uint32_t requests) {
   BudgetSlot(budget, budget->tick)->seen += requests;

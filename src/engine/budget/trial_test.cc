@@ -162,7 +162,7 @@ TEST_F(TrialTest, AFollowerWaitsOnlyIfBothBudgetsCoverIt) {
 TEST_F(TrialTest, FollowersCannotAimAtAClient) {
   int waiting = 0;
   while (Follows({.requests = 1})) ++waiting;
-  EXPECT_EQ(waiting, 5) << "four that were saved up, and one in advance";
+  EXPECT_EQ(waiting, 4) << "three that were saved up, and one in advance";
 }
 
 TEST_F(TrialTest, NoShamIsLoggedWhereAMarkWasImpossible) {

@@ -6,14 +6,20 @@
 #include "engine/budget/account.h"
 
 enum {
+  // A turn may belong to the same request as the last, unless the client paused for a round trip and this
+  // long,
+  kPauseUs = 20000,
+  // or that request has had this many.
+  kTurnsPerRequest = 8,
+  // A new connection's first turns are one request unless they are this far apart. Behind a proxy, a
+  // handshake's round trips are longer than the socket can tell.
+  kOpeningPauseUs = 1000000,
+  kOpeningTurns = 12,
+
   // A turn is prompt if the client spoke within a round trip and this long of the server.
   kPromptUs = 2000,
-  // A new connection's first turns count as one request while they are this prompt, as a handshake's are.
-  kOpeningPromptUs = 50000,
-  kOpeningTurns = 12,
-  // If this many of the last 32 turns were prompt, every request is taken to need kTurnsPerRequest.
+  // A connection is chatty if this many of its last 32 turns were.
   kChattyTurns = 12,
-  kTurnsPerRequest = 3,
 
   // Requests are earned in parts. The parts withheld are a margin for those that wait in the client, unseen.
   kPartsInRequest = 48,
@@ -46,8 +52,10 @@ struct Arrival {
 
 struct Turns {
   uint32_t prompt;        // a bit for each recent turn; the lowest is the last
-  uint8_t chatty;         // so many were prompt that each request is taken to need several
+  uint8_t chatty;         // see kChattyTurns
   uint8_t opening_turns;  // how many more may belong to the handshake
+  uint8_t later_turns;    // how many more may belong to the latest request
+  uint8_t began;          // the latest message was taken to begin a request
   uint8_t parts;          // towards the next request
   uint8_t held_turns;     // how many more may belong to a request that was held
 };
@@ -86,18 +94,25 @@ RIPPLE_INLINE bool ArrivalIsInBulk(const struct Arrival* arrival) {
 
 // For every later message from the client. Returns how many requests it earns: 0 or 1.
 RIPPLE_INLINE uint32_t TurnsEarn(struct Turns* turns, const struct Arrival* arrival) {
+  turns->began = false;
   if (ArrivalIsInBulk(arrival) || !(arrival->turn || arrival->in_stream)) return 0;
-  if (turns->opening_turns > 0 && arrival->after_reply_us < kOpeningPromptUs) {
+  if (turns->opening_turns > 0 && arrival->after_reply_us < kOpeningPauseUs) {
     turns->opening_turns -= 1;
     return 0;
   }
   turns->opening_turns = 0;
-  const bool prompt = arrival->turn && ArrivalIsPrompt(arrival);
-  turns->prompt = turns->prompt << 1 | prompt;
-  const bool chatty = __builtin_popcount(turns->prompt) >= kChattyTurns;
-  turns->chatty = chatty;
-  turns->held_turns = turns->held_turns > 0 && (prompt || chatty) ? turns->held_turns - 1 : 0;
-  turns->parts += chatty ? kPartsEarned / kTurnsPerRequest : prompt ? 0 : kPartsEarned;
+  turns->prompt = turns->prompt << 1 | (arrival->turn && ArrivalIsPrompt(arrival));
+  turns->chatty = __builtin_popcount(turns->prompt) >= kChattyTurns;
+  const bool goes_on =
+      arrival->turn && (arrival->after_reply_us < kPauseUs || IsGoAhead(arrival->reply_bytes));
+  turns->held_turns = turns->held_turns > 0 && goes_on ? turns->held_turns - 1 : 0;
+  if (goes_on && turns->later_turns > 0) {
+    turns->later_turns -= 1;
+    return 0;
+  }
+  turns->began = true;
+  turns->later_turns = kTurnsPerRequest - 1;
+  turns->parts += kPartsEarned;
   if (turns->parts < kPartsInRequest) return 0;
   turns->parts -= kPartsInRequest;
   return 1;

@@ -1,5 +1,6 @@
 #include "engine/budget/turns.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <vector>
@@ -10,11 +11,8 @@ namespace {
 
 constexpr uint32_t kRequests = 1600;
 constexpr uint32_t kEarned = kRequests * kPartsEarned / kPartsInRequest;
-constexpr Arrival kFresh = {.bytes = 200,
-                            .previous_bytes = 200,
-                            .reply_bytes = 500,
-                            .after_reply_us = kOpeningPromptUs,
-                            .turn = true};
+constexpr Arrival kFresh = {
+    .bytes = 200, .previous_bytes = 200, .reply_bytes = 500, .after_reply_us = kOpeningPauseUs, .turn = true};
 
 constexpr Arrival After(uint32_t us, uint32_t reply_bytes = kFresh.reply_bytes) {
   Arrival arrival = kFresh;
@@ -35,23 +33,29 @@ uint32_t Earnings(const std::vector<Arrival>& messages) {
 
 TEST(TurnsTest, PlainRequestsEarnAllButTheMargin) {
   EXPECT_EQ(Earnings({kFresh}), kEarned);
-  EXPECT_EQ(Earnings({After(kPromptUs)}), kEarned);
+  EXPECT_EQ(Earnings({After(kPauseUs)}), kEarned);
 }
 
 TEST(TurnsTest, RequestsOfSeveralTurnsEarnNoMoreThanOneEach) {
-  EXPECT_NEAR(Earnings({After(kPromptUs - 1)}), kEarned / 3.0, 10);
-  EXPECT_NEAR(Earnings({kFresh, After(100)}), kEarned * 2 / 3.0, 10);
-  EXPECT_NEAR(Earnings({kFresh, After(100), After(100)}), kEarned, 10);
+  for (const uint32_t gap_us : {100, 5000, kPauseUs - 1}) {
+    std::vector<Arrival> request = {kFresh};
+    while (request.size() < kTurnsPerRequest) {
+      request.push_back(After(gap_us));
+      EXPECT_EQ(Earnings(request), kEarned);
+      const std::vector<Arrival> without_a_pause(request.size(), After(gap_us));
+      EXPECT_EQ(Earnings(without_a_pause), kEarned * request.size() / kTurnsPerRequest);
+    }
+  }
 }
 
 TEST(TurnsTest, ASlowClientsBodyAfterAGoAheadIsNoRequest) {
-  EXPECT_LT(Earnings({kFresh, After(90000, 25)}), kEarned);
+  EXPECT_EQ(Earnings({kFresh, After(90000, 25)}), kEarned);
 }
 
 TEST(TurnsTest, AHandshakeEarnsNothing) {
   Turns turns{};
   TurnsOpen(&turns);
-  const Arrival slow_handshake = After(kOpeningPromptUs - 1);
+  const Arrival slow_handshake = After(kOpeningPauseUs - 1);
   for (int turn = 0; turn < kOpeningTurns; ++turn) EXPECT_EQ(TurnsEarn(&turns, &slow_handshake), 0U);
   EXPECT_EQ(TurnsEarn(&turns, &kFresh), 1U);
 }
@@ -84,6 +88,18 @@ TEST(TurnsTest, AHeldRequestsLaterTurnsGetNoTrial) {
   TurnsNoteHold(&turns);
   TurnsEarn(&turns, &kFresh);
   EXPECT_TRUE(TurnsAllowTrial(&turns));
+}
+
+// On the wire, each of these is the same as several requests.
+TEST(KnownIssue, ARequestWithPausesOrOverEightTurnsCountsAsSeveral) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(Earnings({kFresh, After(kPauseUs)}), kRequests), "");
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_LE(Earnings(std::vector(2 * size_t{kTurnsPerRequest}, After(100))), kRequests), "");
+}
+
+TEST(KnownIssue, AnUploadThatTricklesInCountsAsSeveralRequests) {
+  const Arrival piece = {.bytes = 100, .previous_bytes = 100, .after_reply_us = kStreamUs, .in_stream = true};
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(Earnings({kFresh, piece}), kRequests), "");
 }
 
 Load ReserveAfter(uint32_t gap_us, uint32_t burst) {

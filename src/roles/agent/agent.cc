@@ -152,6 +152,7 @@ class Agent {
       recorder_.AddLoss(0, clocks_);
     }
     if (recorder_.SealIsDue(clocks_)) {
+      Try("delay line", [&] { datapath_.MendLine(); });
       bool missed = true;
       Try("interfaces", [&] { missed = datapath_.interfaces().Refresh(); });
       missed |= !CheckCapture();

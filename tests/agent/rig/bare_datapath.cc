@@ -31,7 +31,11 @@ void BareDatapath::Plan(uint32_t request_odds, uint32_t reply_odds) {
   Plan(Rig::Plan(request_odds, reply_odds));
 }
 
-void BareDatapath::Plan(const pb::HostPlan& plan) { instance_ = LoadPlan(plan, programs()).at(0); }
+void BareDatapath::Plan(const pb::HostPlan& plan) {
+  instance_ = LoadPlan(plan, programs()).at(0);
+  ports_.clear();
+  for (const pb::InstancePlan::Socket& socket : plan.instances(0).listeners()) ports_.insert(socket.port());
+}
 
 void BareDatapath::Earn(uint32_t requests) {
   constexpr uint32_t kRequestBytes = 1000;
@@ -42,6 +46,15 @@ void BareDatapath::Earn(uint32_t requests) {
   int32_t credit = programs().credits().Find(client).value_or(0);
   AccountAdvance(&state.account, now);
   AccountEarn(&state.account, &credit, now, {.requests = requests, .bytes = requests * kRequestBytes});
+  for (uint32_t size_class = 0; size_class <= kPushClass; ++size_class) {
+    BudgetAdvance(&state.alike.sizes[size_class], now);
+    BudgetEarn(&state.alike.sizes[size_class], now, requests);
+  }
+  for (const uint16_t number : ports_) {
+    Budget& port = state.alike.ports[AlikeTakePort(&state.alike, number, now)];
+    BudgetAdvance(&port, now);
+    BudgetEarn(&port, now, requests);
+  }
   programs().instances().Set(instance_, {.state = state});
   programs().credits().Set(client, credit);
 }

@@ -39,6 +39,7 @@ class BareDatapath {
 
   std::optional<Datapath> datapath_;
   int wire_ = 0;
+  std::set<uint16_t> ports_;
   uint32_t instance_ = 1;
 };
 

@@ -54,7 +54,7 @@ Datapath::Datapath(const Options& options)
     : lock_(ClaimNamespace()),
       route_(NETLINK_ROUTE),
       handover_(options.handover_folder, route_),
-      line_(route_),
+      line_(route_, options.hooks),
       predecessor_(line_.Watchers()),
       programs_({.lane_ifindexes = line_.lanes(),
                  .record_flows = options.record_flows,
@@ -72,6 +72,7 @@ Datapath::Datapath(const Options& options)
   programs_.control().wall_offset_us = ReadClocks().wall_offset;
   line_.Open(programs_.entries());
   programs_.control().longest_hold_us = LongestBearableHold();
+  programs_.control().spares_loopback = options.ignored_interfaces.contains("lo") ? 1 : 0;
   SetShareOfTrials(1);
   programs_.control().attached_us = MonotonicNow();
   interfaces_.Refresh();

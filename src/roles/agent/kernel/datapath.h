@@ -22,7 +22,7 @@ class Datapath {
   struct Options {
     bool record_flows = true;  // or else only trials
     Sensor sensor = Sensor::kOwners;
-    std::set<std::string> ignored_interfaces;  // loopback cannot be one
+    std::set<std::string> ignored_interfaces;  // loopback is recorded all the same, but never held
     const Hooks& hooks = BestHooks();
     std::filesystem::path handover_folder = "/run/ripplemap";
   };
@@ -37,6 +37,9 @@ class Datapath {
   Interfaces& interfaces() { return interfaces_; }
   // Holds before this monotonic time are ruled out, because earlier ones are unknown.
   Micros not_before() const { return not_before_; }
+
+  // Puts back the delay line's programs, if another tool has removed them. Throws Error.
+  void MendLine() { line_.Attach(programs_.entries()); }
 
   // Allows trials until the monotonic time `until`, but for no longer than kLease.
   void RenewLease(Micros until);

@@ -10,7 +10,6 @@
 #include <filesystem>
 
 #include "plumbing/base/log.h"
-#include "roles/agent/kernel/hooks.h"
 
 namespace ripplemap {
 namespace {
@@ -42,9 +41,17 @@ int IndexOf(const char* name) {
   return static_cast<int>(ifindex);
 }
 
+// The line's hooks are the agent's alone, so any other program there is a killed agent's.
+void Occupy(const Hooks& hooks, int ifindex, Hook hook, ProgramHandle program) {
+  const uint32_t present = hooks.StateOf(ifindex, hook).first_program;
+  if (present == program.id) return;
+  hooks.Detach(ifindex, hook, present);
+  if (!hooks.IsAttached(ifindex, hook, program.id)) hooks.Attach(ifindex, hook, program);
+}
+
 }  // namespace
 
-DelayLine::DelayLine(Netlink& route) : route_(route) {
+DelayLine::DelayLine(Netlink& route, const Hooks& hooks) : route_(route), hooks_(hooks) {
   owned_ = if_nametoindex(kExitName) == 0;
   if (owned_) CreatePair();
   exit_ = IndexOf(kExitName);
@@ -106,18 +113,21 @@ void DelayLine::CreatePair() {
 
 void DelayLine::Open(const Programs::Entries& programs) {
   owned_ = true;
-  const FilterHooks filters;
   for (uint32_t lane = 0; lane < lanes_.size(); ++lane) {
     AddQdiscs(lanes_[lane], lane == kProbeLane ? uint32_t{kProbeUs} : HoldOfLane(lane));
-    filters.Attach(lanes_[lane], Hook::kEgress, programs.line_entry);
   }
-  filters.Attach(exit_, Hook::kEgress, programs.line_exit);
-  // No packet ever gets to these two. They only keep the programs' IDs, for the next agent.
-  filters.Attach(peer_, Hook::kIngress, programs.ingress);
-  filters.Attach(peer_, Hook::kEgress, programs.egress);
+  Attach(programs);
   // In this order each has a carrier when it comes up, so the qdisc starts at once.
   for (const int ifindex : {peer_, exit_}) BringUp(ifindex);
   for (const int ifindex : lanes_) BringUp(ifindex);
+}
+
+void DelayLine::Attach(const Programs::Entries& programs) const {
+  for (const int ifindex : lanes_) Occupy(hooks_, ifindex, Hook::kEgress, programs.line_entry);
+  Occupy(hooks_, exit_, Hook::kEgress, programs.line_exit);
+  // No packet ever gets to these two. They only keep the programs' IDs, for the next agent.
+  Occupy(FilterHooks(), peer_, Hook::kIngress, programs.ingress);
+  Occupy(FilterHooks(), peer_, Hook::kEgress, programs.egress);
 }
 
 void DelayLine::BringUp(int ifindex) {

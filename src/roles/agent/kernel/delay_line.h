@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "plumbing/base/time.h"
+#include "roles/agent/kernel/hooks.h"
 #include "roles/agent/kernel/netlink.h"
 #include "roles/agent/kernel/programs.h"
 
@@ -20,8 +21,8 @@ class DelayLine {
   static constexpr const char* kExitName = "rmap-exit";
   static constexpr const char* kPeerName = "rmap-peer";
 
-  // Creates the devices, or takes over those that a killed agent left. `route` must outlive the line.
-  explicit DelayLine(Netlink& route);
+  // Creates the devices, or takes over those that a killed agent left. Both must outlive the line.
+  DelayLine(Netlink& route, const Hooks& hooks);
   DelayLine(const DelayLine&) = delete;
   DelayLine& operator=(const DelayLine&) = delete;
   // Removes the devices, unless they are still a killed agent's. Packets in the line are lost.
@@ -37,6 +38,8 @@ class DelayLine {
 
   // Sets up the qdiscs, and starts the line. It must be empty.
   void Open(const Programs::Entries& programs);
+  // Puts back any of its programs that another tool has removed.
+  void Attach(const Programs::Entries& programs) const;
 
  private:
   void Remove();
@@ -46,6 +49,7 @@ class DelayLine {
   void AddQdiscs(int ifindex, Micros hold);
 
   Netlink& route_;
+  const Hooks& hooks_;
   bool owned_ = false;
   std::array<int, kLaneCount + 1> lanes_{};
   int exit_ = 0;

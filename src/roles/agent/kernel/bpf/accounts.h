@@ -36,6 +36,24 @@ RIPPLE_INLINE const struct TrialRule* FindRule(const struct Visit* visit, uint32
 
 RIPPLE_INLINE uint32_t ShareOf(const struct TrialRule* rule) { return rule ? rule->share : 0; }
 
+RIPPLE_INLINE void NoteContainerClient(const struct Visit* visit) {
+  const struct WireAddress client = ClientAddress(visit);
+  if (bpf_map_lookup_elem(&container_clients, &client)) return;
+  const bool yes = true;
+  bpf_map_update_elem(&container_clients, &client, &yes, BPF_ANY);
+}
+
+// A client on this host may have an address that no catalog lists.
+RIPPLE_INLINE bool IsSpared(const struct Visit* visit) {
+  if (visit->spared || (visit->hook.loopback && control.spares_loopback)) return true;
+  struct WireAddress client = ClientAddress(visit);
+  if (bpf_map_lookup_elem(&spared_clients, &client)) return true;
+  const bool is_here = visit->hook.loopback || bpf_map_lookup_elem(&local_addresses, &client) ||
+                       bpf_map_lookup_elem(&container_clients, &client);
+  client = MapV4(bpf_htonl(INADDR_LOOPBACK));
+  return is_here && bpf_map_lookup_elem(&spared_clients, &client);
+}
+
 // So that most packets look up nothing but their flow.
 __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
@@ -45,8 +63,8 @@ __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   flow->instance = instance;
   flow->request_share = 0;
   flow->reply_share = 0;
-  if (instance == 0 || visit->spared || bpf_map_lookup_elem(&spared_clients, COPY(ClientAddress(visit))))
-    return 0;
+  if (!flow->serves && visit->hook.container) NoteContainerClient(visit);
+  if (instance == 0 || IsSpared(visit)) return 0;
   flow->request_share = ShareOf(FindRule(visit, instance, kTrialOnRequest));
   flow->reply_share = ShareOf(FindRule(visit, instance, kTrialOnReply));
   return 0;
@@ -83,8 +101,62 @@ RIPPLE_INLINE bool Defer(const struct Visit* visit, struct Flow* flow, const str
   return true;
 }
 
-// Also brings the account up to the visit's time.
-__noinline int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entry) {
+// Each of the next few functions has loops, and stands alone so that the verifier checks it once.
+__noinline int AdvanceAccount(const struct Visit* visit, uint32_t id) {
+  struct Instance* instance = bpf_map_lookup_elem(&instances, &id);
+  if (!visit || !instance) return 0;
+  const struct BudgetTime now = TimeOf(visit);
+  bpf_spin_lock(&instance->lock);
+  AccountAdvance(&instance->state.account, now);
+  bpf_spin_unlock(&instance->lock);
+  return 0;
+}
+
+__noinline int AdvanceAlike(const struct Visit* visit, uint32_t id) {
+  struct Instance* instance = bpf_map_lookup_elem(&instances, &id);
+  if (!visit || !instance) return 0;
+  const struct BudgetTime now = TimeOf(visit);
+  bpf_spin_lock(&instance->lock);
+  AlikeAdvance(&instance->state.alike, visit->like, now);
+  bpf_spin_unlock(&instance->lock);
+  return 0;
+}
+
+__noinline uint32_t PlaceOfPort(const struct Visit* visit, uint32_t id) {
+  struct Instance* instance = bpf_map_lookup_elem(&instances, &id);
+  if (!visit || !instance) return kMaxPortsInUse;
+  const struct Tuple* sent = &visit->packet.tuple;
+  const uint16_t port = visit->from_client ? sent->server_port : sent->client_port;
+  const uint32_t known = AlikeFindPort(&instance->state.alike, port);
+  if (known < kMaxPortsInUse) return known;
+  const struct BudgetTime now = TimeOf(visit);
+  bpf_spin_lock(&instance->lock);
+  const uint32_t taken = AlikeTakePort(&instance->state.alike, port, now);
+  bpf_spin_unlock(&instance->lock);
+  return taken;
+}
+
+__noinline uint32_t LongestHoldOnPort(const struct Visit* visit, uint32_t id) {
+  const struct Instance* instance = bpf_map_lookup_elem(&instances, &id);
+  if (!visit || !instance) return 0;
+  return AlikeLongestHold(&instance->state.alike, visit->like, TimeOf(visit), control.room_us);
+}
+
+// Sets the visit's likeness, and brings the budgets that pay for it up to its time.
+__noinline int Advance(struct Visit* visit, const struct Flow* flow) {
+  if (!visit || !flow) return 0;
+  const uint32_t id = flow->instance;
+  const struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(id));
+  if (!instance) return 0;
+  visit->like.port = PlaceOfPort(visit, id);
+  visit->like.size_class = IsPush(visit) ? kPushClass : flow->size_class;
+  if (!BudgetIsAdvanced(&instance->state.account.requests, TimeOf(visit))) AdvanceAccount(visit, id);
+  if (!AlikeIsAdvanced(&instance->state.alike, visit->like, TimeOf(visit))) AdvanceAlike(visit, id);
+  return 0;
+}
+
+// The budgets must have been advanced.
+__noinline int Book(struct Visit* visit, struct Flow* flow, struct Entry* entry) {
   if (!visit || !flow || !entry) return 0;
   if (SinceSettled(visit, flow) < kDeferredExpiryUs) {
     entry->earned.requests += flow->deferred.requests;
@@ -102,9 +174,9 @@ __noinline int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entr
   struct InstanceState* state = &instance->state;
   struct Account* account = &state->account;
   const struct BudgetTime now = TimeOf(visit);
+  const struct Likeness like = visit->like;
 
   bpf_spin_lock(&instance->lock);
-  AccountAdvance(account, now);
   const uint32_t refunded = Least(state->refunds, entry->earned.requests);
   state->refunds += entry->refund - refunded;
   entry->earned.requests -= refunded;
@@ -112,9 +184,21 @@ __noinline int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entr
   AccountEarn(account, credit, now, entry->earned);
   CreditEarn(credit, entry->pushes);
   AccountCharge(account, credit, entry->charged);
-  visit->covered = visit->waits && FollowerPays(account, credit, now, visit->budget_ppm, entry->waiting);
+  AlikeEarn(&state->alike, like, now, IsPush(visit) ? entry->pushes : entry->earned.requests);
+  AlikeCharge(&state->alike, like, entry->charged.requests);
+  visit->covered =
+      visit->waits &&
+      AlikeCovers(&state->alike, like, &account->requests, visit->budget_ppm, entry->waiting.requests) &&
+      FollowerPays(account, credit, now, visit->budget_ppm, entry->waiting);
+  if (visit->covered) AlikeCharge(&state->alike, like, entry->waiting.requests);
   bpf_spin_unlock(&instance->lock);
   return 0;
+}
+
+// Also brings the account up to the visit's time.
+RIPPLE_INLINE int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entry) {
+  Advance(visit, flow);
+  return Book(visit, flow, entry);
 }
 
 // The byte budget is in bytes of requests.
@@ -123,44 +207,55 @@ RIPPLE_INLINE uint32_t BytesDelayed(const struct Visit* visit, const struct Flow
   return visit->from_client ? visit->bytes : Least(flow->requests.bytes, kBulkBytes);
 }
 
-// Runs the shared decision, with the rule's share already drawn, and sets the visit's trial. The account must
-// have been settled for this visit.
-__noinline int RunTrial(struct Visit* visit, struct Flow* flow) {
-  if (!visit || !flow) return 0;
-  const enum TrialKind kind = visit->from_client ? kTrialOnRequest : kTrialOnReply;
+// For a message that has been drawn against its rule's share. Returns false if it can't be a trial.
+__noinline int PrepareMoment(const struct Visit* visit, const struct Flow* flow, struct Moment* moment) {
+  if (!visit || !flow || !moment) return false;
   const uint32_t id = flow->instance;
-  struct Instance* instance = bpf_map_lookup_elem(&instances, &id);
-  const struct TrialRule* rule = FindRule(visit, id, kind);
+  moment->kind = visit->from_client ? kTrialOnRequest : kTrialOnReply;
+  struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(id));
+  const struct TrialRule* rule = FindRule(visit, id, moment->kind);
+  if (!instance || !rule) return false;
+  moment->rule = *rule;
+  moment->rule.share = control.trial_share;
+  const uint32_t longest_us = flow->pace.overlap > 0 || flow->http2 ? kOverlappedHoldUs : kLongestHoldUs;
+  moment->rule.longest_hold_us =
+      Least(rule->longest_hold_us, Least(longest_us, LongestHoldOnPort(visit, id)));
+  moment->cost = (struct Load){1, BytesDelayed(visit, flow)};
+  moment->reserve = PaceReserve(&flow->pace, moment->cost.bytes);
+  moment->random = SipHash(coin_key[0], coin_key[1] ^ id, __sync_fetch_and_add(&instance->state.draws, 1));
+  return moment->rule.longest_hold_us != 0;
+}
+
+// Runs the shared decision, and sets the visit's trial. The account must have been settled for this visit.
+__noinline int RunTrial(struct Visit* visit, struct Flow* flow, const struct Moment* moment) {
+  if (!visit || !flow || !moment) return 0;
+  struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(flow->instance));
   struct LineState* line = GetLineState();
   int32_t* credit = CreditOf(visit, flow);
-  if (!instance || !rule || !line || !credit) return 0;
-  const uint64_t random =
-      SipHash(coin_key[0], coin_key[1] ^ id, __sync_fetch_and_add(&instance->state.draws, 1));
-  const uint32_t bytes = BytesDelayed(visit, flow);
-  struct Moment moment = {.kind = kind,
-                          .rule = *rule,
-                          .cost = {1, bytes},
-                          .reserve = PaceReserve(&flow->pace, bytes),
-                          .random = random};
-  moment.rule.share = control.trial_share;
-  if (flow->pace.overlap > 0 || flow->http2) {
-    moment.rule.longest_hold_us = Least(moment.rule.longest_hold_us, kOverlappedHoldUs);
-  }
+  if (!instance || !line || !credit) return 0;
   struct Injector* injector = &line->injector;
   injector->lease_until = control.lease_until_us;
   injector->longest_hold_us = control.longest_hold_us;
   injector->room_us = control.room_us;
 
+  struct InstanceState* state = &instance->state;
+  const struct BudgetTime now = TimeOf(visit);
+  const struct Likeness like = visit->like;
+  struct TrialResult result = TrialRefused(kTrialNoBudget);
+
   bpf_spin_lock(&instance->lock);
-  const struct TrialResult result =
-      TrialRun(injector, &instance->state.account, credit, TimeOf(visit), &moment);
-  instance->state.trials += result.odds != 0;
-  instance->state.holds += result.outcome == kTrialMarked;
+  if (AlikeCovers(&state->alike, like, &state->account.requests, moment->rule.budget_ppm,
+                  moment->cost.requests + moment->reserve.requests)) {
+    result = TrialRun(injector, &state->account, credit, now, moment);
+  }
+  if (result.outcome == kTrialMarked) AlikeCharge(&state->alike, like, moment->cost.requests);
+  state->trials += result.odds != 0;
+  state->holds += result.outcome == kTrialMarked;
   bpf_spin_unlock(&instance->lock);
 
   __sync_fetch_and_add(&counters.outcomes[result.outcome], 1);
   visit->trial = result;
-  visit->budget_ppm = moment.rule.budget_ppm;
+  visit->budget_ppm = moment->rule.budget_ppm;
   if (result.outcome == kTrialMarked) {
     TurnsNoteHold(&flow->turns);
     flow->await_waiter = true;

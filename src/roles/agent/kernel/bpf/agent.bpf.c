@@ -9,6 +9,15 @@ RIPPLE_INLINE void FollowPlan(struct Visit* visit, struct Flow* flow) {
   if (flow->rules_version != control.rules_version) CacheRules(visit, flow);
 }
 
+// A chain of calls has 512 bytes of stack in all, and Linux 6.1 rounds each function's up to 32.
+DEFINE_MAP(moment_scratch, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct Moment);
+
+RIPPLE_INLINE void TryHold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
+  struct Moment* moment = bpf_map_lookup_elem(&moment_scratch, COPY(0U));
+  if (moment && ComesBackUnchanged(skb, visit->hook.ingress) && PrepareMoment(visit, flow, moment))
+    RunTrial(visit, flow, moment);
+}
+
 RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
   if (!IsForSocketHere(visit)) return kPass;
   visit->from_client = true;
@@ -23,9 +32,9 @@ RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow*
     flow->identity = visit->name;
     LearnOwner(skb, visit, flow);
     NoteOwnCall(skb, visit, flow);
-    if (!record_messages && flow->serves) {
+    if (!record_messages) {
       FollowPlan(visit, flow);
-      if (flow->instance != 0 && OnSynAsRequest(visit, flow)) RunTrial(visit, flow);
+      if (flow->instance != 0 && OnSynAsRequest(visit, flow)) TryHold(skb, visit, flow);
     }
   }
   ReportConnection(visit, kEventStart);
@@ -60,7 +69,7 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
   FollowPlan(visit, flow);
   if (flow->instance != 0) {
     NoteJumbo(skb, visit);
-    if (CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit)) RunTrial(visit, flow);
+    if (CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit)) TryHold(skb, visit, flow);
   }
   if (!visit->from_client && flow->requests.last_us != 0) flow->answered = true;
   if (record_messages ? StartsMessage(visit) : visit->trial.odds != 0) ReportMessage(visit, flow);
@@ -172,7 +181,7 @@ SEC("tc") int on_line_entry(struct __sk_buff* skb) {
   }
   // While a socket owns a queued packet, TCP keeps its later writes back, where they would wait unseen and
   // unpaid. A clone has no socket.
-  if (IsFromLine(skb) && skb->sk && bpf_clone_redirect(skb, skb->ifindex, 0) >= 0) return TC_ACT_STOLEN;
+  if (IsFromLine(skb) && skb->sk && bpf_clone_redirect(skb, skb->ifindex, 0) >= 0) return Consume();
   return IsFromLine(skb) || TagOf(skb) == kTagFiller || TagOf(skb) == kTagProbe ? kPass : TC_ACT_SHOT;
 }
 
@@ -180,19 +189,25 @@ SEC("tc") int on_line_entry(struct __sk_buff* skb) {
 SEC("tc") int on_line_exit(struct __sk_buff* skb) {
   if (TagOf(skb) == kTagProbe) EmitRelease(kEventProbe, &probe_route);
   struct LineState* state = GetLineState();
-  if (!state || !(IsFromLine(skb) || TagOf(skb) == kTagFiller)) return TC_ACT_STOLEN;
+  if (state && TagOf(skb) == kTagPrimer) {
+    struct LaneRoute* primed =
+        skb->tc_index == (kTagPrimer | kProbeLane) ? &probe_route : &state->routes[LaneOf(skb)];
+    primed->open = true;
+  }
+  if (!state || !(IsFromLine(skb) || TagOf(skb) == kTagFiller)) return Consume();
   struct LaneRoute* route = &state->routes[LaneOf(skb)];
   if (route->exit_us == 0) route->exit_us = bpf_ktime_get_ns() / 1000;
   __sync_fetch_and_add(&route->queued, -1);
-  return IsFromLine(skb) ? SendBack(skb, route) : TC_ACT_STOLEN;
+  return IsFromLine(skb) ? SendBack(skb, route) : Consume();
 }
 
 // Never attached. The process runs it on a blank frame, to time the line without holding a request.
 SEC("tc") int send_probe(struct __sk_buff* skb) {
   probe_route.primed_ns = bpf_ktime_get_ns();
   probe_route.hold_us = kProbeUs;
-  const uint32_t ifindex = lane_ifindexes[kProbeLane];
-  return Prime(skb, ifindex) && SendClone(skb, kTagProbe, ifindex) ? TC_ACT_OK : TC_ACT_SHOT;
+  const bool sent =
+      Prime(skb, kProbeLane, &probe_route) && SendClone(skb, kTagProbe, lane_ifindexes[kProbeLane]);
+  return sent ? TC_ACT_OK : TC_ACT_SHOT;
 }
 
 char LICENSE[] SEC("license") = "Dual BSD/GPL";

@@ -47,7 +47,8 @@ RIPPLE_INLINE bool MayBeAnotherRequest(const struct Visit* visit, const struct F
 }
 
 // Returns whether the message may become a trial.
-RIPPLE_INLINE bool CountRequest(struct Visit* visit, struct Flow* flow, struct Entry* entry) {
+__noinline int CountRequest(struct Visit* visit, struct Flow* flow, struct Entry* entry) {
+  if (!visit || !flow || !entry) return false;
   const bool clear = visit->payload == kPayloadTurn || visit->silence_us >= kClearSilenceUs;
   const bool overlaps = flow->unanswered;
   flow->unanswered = true;
@@ -81,6 +82,9 @@ __noinline int OnRequestPayload(struct Visit* visit, struct Flow* flow) {
   bool eligible = false;
   if (StartsMessage(visit)) {
     eligible = CountRequest(visit, flow, &entry);
+    // While a busy flow has earnings to settle, it keeps the size at which it earned them.
+    if (visit->first || (flow->turns.began && flow->deferred.requests == 0))
+      flow->size_class = SizeClassOf(visit->bytes);
     flow->just_earned = entry.earned.requests;
   } else {
     flow->pace.in_window.bytes += visit->bytes;

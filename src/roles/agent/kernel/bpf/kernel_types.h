@@ -21,6 +21,7 @@ typedef struct {
 
 struct net_device {
   possible_net_t nd_net;
+  const unsigned char* dev_addr;
 };
 
 struct sock_common {
@@ -51,7 +52,11 @@ struct sk_buff {
   struct sock* sk;
   struct net_device* dev;
   unsigned long _nfct;
+  unsigned long _skb_refdst;
+  uint8_t active_extensions;
 };
+
+enum skb_ext_id { SKB_EXT_SEC_PATH };
 
 struct inode {
   unsigned long i_ino;

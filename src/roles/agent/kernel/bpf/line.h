@@ -6,10 +6,15 @@
 #include <linux/pkt_cls.h>
 
 #include "roles/agent/kernel/bpf/events.h"
+#include "roles/agent/kernel/bpf/round_trip.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
 // Lets the packet go on, through any other filters on the interface. TC_ACT_OK would also wipe its tag.
 enum { kPass = TC_ACT_UNSPEC };
+
+// Ends the packet without counting it as dropped, by sending it to no device. A tcx hook ignores
+// TC_ACT_STOLEN.
+RIPPLE_INLINE int Consume(void) { return bpf_redirect(0, 0); }
 
 // While a packet is away from its path, skb->tc_index says what it is, and its low byte holds the lane.
 enum {
@@ -42,13 +47,11 @@ RIPPLE_INLINE bool SendClone(struct __sk_buff* skb, uint32_t tag, uint32_t ifind
   return bpf_clone_redirect(skb, ifindex, 0) == 0;
 }
 
-RIPPLE_INLINE bool Prime(struct __sk_buff* skb, uint32_t ifindex) {
-  return SendClone(skb, kTagPrimer, ifindex) && SendClone(skb, kTagPrimer, ifindex);
-}
-
-RIPPLE_INLINE bool IsBare(const struct __sk_buff* skb) {
-  const uint32_t ifindex = skb->ifindex;
-  return bpf_map_lookup_elem(&bare_interfaces, &ifindex) != 0;
+// The first primer goes straight through. If it doesn't reach the exit's program, nor would a held packet.
+RIPPLE_INLINE bool Prime(struct __sk_buff* skb, uint32_t lane, const struct LaneRoute* route) {
+  const uint32_t ifindex = lane_ifindexes[lane];
+  return SendClone(skb, kTagPrimer | lane, ifindex) && route->open &&
+         SendClone(skb, kTagPrimer | lane, ifindex);
 }
 
 // The line is an Ethernet device. The kernel strips the header again on the way back to a bare one.
@@ -89,8 +92,8 @@ __noinline int Hold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flo
     return kPass;
   }
   __sync_fetch_and_add(&line->injector.lanes[lane].in_flight, 1);
-  if (!Prime(skb, lane_ifindexes[lane])) {
-    // The line is down or gone, and would lose the packet.
+  if (!Prime(skb, lane, route)) {
+    // The line is down or gone, or its programs are, and would lose the packet.
     __sync_fetch_and_add(&counters.failed_holds, 1);
     skb->tc_index = kTagFollower | lane;
     return SendBack(skb, route);
@@ -118,7 +121,7 @@ __noinline int JoinLane(struct __sk_buff* skb, struct Visit* visit, struct Flow*
     return false;
   }
   if (visit->from_client != (flow->holding == kHoldingRequest) || route->ifindex != skb->ifindex ||
-      !FitsLine(&visit->packet)) {
+      !FitsLine(&visit->packet) || !ComesBackUnchanged(skb, visit->hook.ingress)) {
     return false;
   }
   __sync_fetch_and_add(&lane->in_flight, 1);

@@ -54,6 +54,8 @@ DEFINE_HASH(spared_clients, kMaxSparedClients, struct WireAddress, bool);
 // A flow that is pushed out is found again, like one that is older than the agent.
 DEFINE_MAP(flows, BPF_MAP_TYPE_LRU_HASH, 0, kMaxFlows, uint64_t, struct Flow);
 DEFINE_HASH(local_addresses, kMaxLocalAddresses, struct WireAddress, bool);
+// Those from which this host's containers have made calls.
+DEFINE_MAP(container_clients, BPF_MAP_TYPE_LRU_HASH, 0, kMaxContainerClients, struct WireAddress, bool);
 DEFINE_HASH(bare_interfaces, kMaxInterfaces, uint32_t, bool);  // those without an Ethernet header
 // When a reply that opened so last turned out to be long.
 DEFINE_MAP(long_openings, BPF_MAP_TYPE_LRU_HASH, 0, kMaxLongOpenings, struct OpeningKey, uint64_t);

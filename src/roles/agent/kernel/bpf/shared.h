@@ -3,6 +3,7 @@
 
 #include <stdint.h>
 
+#include "engine/budget/alike.h"
 #include "engine/budget/trial.h"
 #include "engine/budget/turns.h"
 
@@ -17,6 +18,7 @@ enum {
   kMaxSparedClients = 16384,
   kMaxCredits = 16384,
   kMaxLocalAddresses = 4096,
+  kMaxContainerClients = 4096,
   kMaxInterfaces = 1024,
   kMaxFlows = 65536,
   kMaxKnownSyns = 32768,
@@ -25,6 +27,9 @@ enum {
   // The CPUs share these slots for events, in up to this many rings.
   kEventSlots = 1 << 18,
   kMaxEventRings = 4,
+
+  // In the records, a new connection's first turns are one request while they are this prompt.
+  kOpeningPromptUs = 50000,
 
   kLoopbackIndex = 1,  // in every network namespace
 
@@ -97,6 +102,7 @@ struct Control {
   uint32_t room_us;
   uint32_t trial_share;  // of the chosen moments that the host can afford, in 1/65536
   uint32_t has_containers;
+  uint32_t spares_loopback;
   uint32_t rules_version;  // flows look up their instance and rules again when it changes
 };
 
@@ -123,6 +129,7 @@ struct InstanceState {
   uint64_t trials;
   uint64_t holds;
   struct Account account;
+  struct Alike alike;
 };
 
 // The value of the map `instances`. The kernel hides the lock from the process.
@@ -185,8 +192,9 @@ struct Flow {
   struct Load deferred;  // earned, and not yet in the account
   uint32_t settled_us;   // the low bits of the time at which the flow last went to the account
   struct Turns turns;
-  struct Pace pace;  // of requests and pushes
-  uint16_t hold_us;  // of its latest hold
+  struct Pace pace;    // of requests and pushes
+  uint16_t hold_us;    // of its latest hold
+  uint8_t size_class;  // of its latest request
   uint8_t serves;
   uint8_t doubted;      // `serves` is a guess
   uint8_t to_remember;  // `serves` is not yet in the map `udp_roles`
@@ -232,6 +240,7 @@ struct LaneRoute {
   uint16_t hold_us;
   uint8_t ingress;
   uint8_t leaving;
+  uint8_t open;  // a primer has come through the lane
   uint8_t released;
 };
 

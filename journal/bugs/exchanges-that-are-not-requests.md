@@ -1,0 +1,50 @@
+# Exchanges that aren't requests earned budget
+
+State: partly fixed
+
+**Found by** an independent tester of the agent, and by an independent checker of histories (both models).
+
+| traffic | requests delayed | after the fix |
+| --- | --- | --- |
+| WebSocket pings beside real requests | 7 to 10% | 1.3 to 1.6% |
+| A proxy on port 443 hands each request to port 8000 of the same service | 3.1 to 3.4% | 1.4 to 1.5% |
+| TLS 1.3 through a TCP balancer, with clients 70 ms away | 3.9% | 1.7 to 1.95% |
+| Each request takes five exchanges, 5 ms apart | 4.8% | one request, in the unit test |
+
+**Cause.** Every turn after a pause of 2 ms, or 50 ms on a new connection, counted as a request, and all went into one account.
+
+**Fix.** Two bounds need no knowledge of where requests begin (`engine/budget/alike.h`).
+
+- All of an instance's holds must fit the budget of the held exchange's port alone. However requests pass between ports, the service has at least as many as that port.
+  Such a request can be held at each port, so those holds are at most 1.75 ms, and on two ports at most.
+- Five sizes of request have a budget each. A request has the size of its first packet, so a handshake still pays for what follows it.
+
+For turns no such bound exists: five exchanges 5 ms apart are the same packets as five requests. So the count is lower. Up to 8 turns with pauses of under 20 ms are one request, and so are a new connection's first 13 with pauses
+of under 1 s.
+
+**What we weighed and dropped.** Making all holds fit the budget of the held request's size, as for ports, would also bound requests whose turns differ in size. But the commonest size then takes the whole budget, and pings would starve the real requests.
+Dividing 2% evenly among a service's ports needs no change in the kernel, but halves the budget of every service with a metrics port.
+
+The first build didn't load. A chain of BPF calls may use 512 bytes of stack, and it used 560. The next used exactly 512, which a new kernel takes, but Linux 6.1 rounds each function up to 32 bytes. So the trial's inputs are in a per-CPU map. We had no 6.1 to try it on.
+
+**Cost.** A saturated connection earns an eighth of its requests, where it earned a third. These are the shares of all calls on the two meshes of [holds at the caller](holds-at-the-caller.md), after that deletion:
+
+| pause that ends a request | 15 minutes | 1 hour |
+| --- | --- | --- |
+| 2 ms, three turns | 69.9%, 68.7% | 83.4%, 78.5% |
+| 10 ms | 68.4%, 68.0% | 83.8%, 77.1% |
+| **20 ms** | 66.7%, 67.1% | 83.4%, 75.9% |
+| 50 ms | 67.1%, 65.7% | 81.9%, 76.4% |
+
+Due calls stayed at 99% after an hour. The simulator has one port and one size for each service, so it doesn't show what those bounds cost: a quiet port or size needs 50 requests a minute of its own, and a port waits while a busier one spends.
+An account takes 33 KB instead of 4.
+
+**Tests.** `AlikeTest.*`, `TurnsTest.RequestsOfSeveralTurnsEarnNoMoreThanOneEach`, `TurnsTest.AHandshakeEarnsNothing`, `PacketTest.HeartbeatsPayForNoHoldOnALongerRequest`,
+`PacketTest.ARequestThatCrossesTwoPortsEarnsOnceAndEachHoldLeavesRoomForTheOther`.
+
+**Still open.** Without reading payloads, these look exactly like traffic that must be held if ordinary pools and NATS are to be mapped at all:
+
+- A request with over 8 turns, or with pauses of over 20 ms (`KnownIssue.ARequestWithPausesOrOverEightTurnsCountsAsSeveral`).
+- An upload that trickles in for over 5 s (`KnownIssue.AnUploadThatTricklesInCountsAsSeveralRequests`).
+- Heartbeats of the same size as requests (`KnownIssue.HeartbeatsAsLongAsRequestsPayForHoldsOnThem`). Holds fall on both alike, so requests get about 2%, but by chance and not by count.
+- Messages that wait in their sender behind a hold, by Nagle's algorithm, never reach this host while they wait. They are covered by margins, and measured in `docs/scale.md`.

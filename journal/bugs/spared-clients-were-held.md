@@ -1,0 +1,16 @@
+# Calls that an operator had spared were held
+
+State: partly fixed
+
+**Found by** an independent tester of the agent (a model).
+
+- An exempt service in a bridged container called a neighbour on its host, and 31 of 1,842 calls were delayed. Only the catalog's addresses were spared, and the call came from 172.17.0.2.
+- With `ignored_interfaces: [lo]`, 20 of 1,193 local calls were held. Loopback was always watched, and only a comment said so.
+
+**Fix.** On a host with an exempt service, every client on that host is spared: whatever comes over loopback, from a local address, or from an address that the programs have seen leave a container. With `lo` ignored, nothing is held there.
+It is still recorded, because a local call that nobody sees could make a neighbour's call look like the service's own. Refusing the setting would have stopped agents that start today.
+
+**Tests.** `ExemptHostTest.ItsContainersCallsAreSparedAndOthersAreNot`, `IgnoredLoopbackTest.IsCountedButNeverHeld`. The tester's cases have no delay in 3,063 and 2,419 calls.
+
+**Still open.** Another host knows an exempt caller only by the catalog's addresses, so a call from an unlisted or floating address, or from a pod's own, can be held there (`KnownIssue.AnExemptHostsUnlistedAddressIsHeldElsewhere`).
+Sparing every unlisted address would end all holds on requests from outside as soon as one service was exempt. A container on a bridge without a network card, on a host that doesn't forward, is not known as a container either.
