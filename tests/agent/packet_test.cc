@@ -1,5 +1,6 @@
 // Runs the real BPF programs on hand-built frames.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <linux/pkt_cls.h>
 #include <net/if.h>
 #include <netinet/in.h>
@@ -492,6 +493,41 @@ TEST_F(PacketTest, ALineWithoutItsExitTakesNoPacketAndIsMended) {
   ripplemesh::VisitNode(TestNetwork::kServer, [&] { path_.datapath().MendLine(); });
   HeldRequest();
   EXPECT_EQ(path_.programs().counters().failed_holds, 1U);
+}
+
+TEST_F(PacketTest, NeitherHalfOfASplitInstanceInheritsItsEarningsAndBothKeepItsHolds) {
+  pb::HostPlan whole = Rig::Plan(kEven, 0);
+  whole.mutable_instances(0)->add_listeners()->set_port(81);
+  path_.Plan(whole);
+  path_.Earn(1000000);
+  HeldRequest();
+  pb::HostPlan split = Rig::Plan(kEven, 0);
+  split.add_instances()->add_listeners()->set_port(81);
+  for (const uint32_t id : LoadPlan(split, path_.programs())) {
+    EXPECT_THAT(path_.programs().instances().Find(id).value().state.account.requests.in_window,
+                testing::FieldsAre(0, 1));
+  }
+}
+
+TEST_F(PacketTest, AHostMayHaveThousandsOfAddresses) {
+  ShellIn(TestNetwork::kServer,
+          "for i in $(seq 4200); do echo address add 10.96.$((i / 256)).$((i % 256))/32 dev lo; done | ip "
+          "-batch -");
+  ripplemesh::VisitNode(TestNetwork::kServer, [&] { path_.datapath().interfaces().Refresh(); });
+  path_.Receive(Frame{.to = "10.96.16.104"});
+  EXPECT_EQ(path_.Events().size(), 1U);
+}
+
+// The client's host is exempt, and calls from an address that the catalog doesn't give it.
+TEST(KnownIssue, AnExemptHostsUnlistedAddressIsHeldElsewhere) {
+  const TestNetwork network;
+  BareDatapath path({.sensor = Sensor::kConnections});
+  pb::HostPlan plan = Rig::Plan(kEven, 0);
+  plan.set_spared_clients(PackAddresses({Address::Parse(TestNetwork::kClientV4).value()}));
+  path.Plan(plan);
+  path.Earn(1000000);
+  path.Receive(Frame{.from = "10.9.0.99"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(path.instance().trials, 0U), "");
 }
 
 TEST_F(PacketTest, AMalformedPlanIsRefused) {

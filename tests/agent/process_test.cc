@@ -244,6 +244,7 @@ TEST(AgentProcessTest, SaysWhyItCannotStart) {
   Rig rig;
   EXPECT_THAT(FailureOf({"setpriv", "--bounding-set=-all,+bpf"}, rig),
               HasSubstr("needs root, or else CAP_NET_ADMIN, CAP_PERFMON"));
+  EXPECT_THAT(FailureOf({"unshare", "--time", "--monotonic=60", "--fork"}, rig), HasSubstr("time namespace"));
   rig.StartAgent();
   std::filesystem::remove_all(rig.data_folder());  // as if the second had a data folder of its own
   EXPECT_THAT(FailureOf({}, rig), HasSubstr("another agent is running"));

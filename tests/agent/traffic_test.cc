@@ -1,4 +1,5 @@
 // Real TCP connections through the real delay line, on every kind of interface.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <net/if.h>
 
@@ -211,6 +212,73 @@ TEST(DelayLineTest, AFollowerThatIsNotPaidForEndsTheHoldAndLosesNothing) {
   EXPECT_EQ(ShellIn(kServer, "nstat -asz TcpExtTCPOFOQueue | awk 'END { printf $2 }'"), "0");
 }
 
+// A primer that waits for seconds stands for the timer of a CPU that has stalled.
+class LateTimer {
+ public:
+  LateTimer() {
+    // The wire must carry nothing else.
+    for (const char* node : {kServer, kClient}) ShellIn(node, "sysctl -qw net.ipv6.conf.all.disable_ipv6=1");
+    VisitNode(kServer, [&] { listener_ = Listen(Rig::kPort, SOCK_DGRAM); });
+    path_.Plan(32768, 0);
+    path_.Earn(1000000);
+    VisitNode(kServer, [&] {
+      Netlink route(NETLINK_ROUTE);
+      for (int lane = 0; lane < kLaneCount; ++lane) {
+        SetLaneHold(route, static_cast<int>(if_nametoindex(fmt::format("rmap-line{}", lane).c_str())),
+                    10 * kSecond);
+      }
+    });
+    while (path_.instance().holds == 0) SendDatagram(Rig::kPort);
+    SleepFor(kHoldLimitUs);
+  }
+
+  static void SendDatagram(uint16_t port) {
+    VisitNode(kClient, [&] {
+      const std::string bytes(100, 'a');
+      const Descriptor client = Connect(TestNetwork::kServerV4, port, SOCK_DGRAM);
+      ASSERT_EQ(send(client.get(), bytes.data(), bytes.size(), 0), std::ssize(bytes));
+    });
+  }
+  bool HasReleased() {
+    return std::ranges::any_of(path_.Events(),
+                               [](const Event& event) { return event.kind == kEventRelease; });
+  }
+
+ private:
+  CpuLimit one_cpu_{1};
+  TestNetwork network_;
+  Descriptor listener_;
+  BareDatapath path_;
+};
+
+TEST(DelayLineTest, AnyOtherPacketEndsAnOverdueHold) {
+  LateTimer late;
+  LateTimer::SendDatagram(Rig::kPort + 1);
+  EXPECT_TRUE(late.HasReleased());
+}
+
+TEST(KnownIssue, AHoldWhoseTimerIsLateWaitsForTheHostsNextPacket) {
+  LateTimer late;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(late.HasReleased()), "");
+}
+
+TEST(DelayLineTest, AnInterfaceThatMovesIntoAContainerHoldsNothingThere) {
+  const TestNetwork network;
+  BareDatapath path({.sensor = Sensor::kConnections});
+  path.Plan(32768, 0);
+  path.Earn(1000000);
+  RunProgram({"ip", "netns", "add", "box"});
+  ShellIn(kServer, "ip link set wire netns box");
+  ShellIn("box", "ip address add 10.9.0.2/24 dev wire && ip link set wire up");
+  std::optional<LoadServer> service;
+  VisitNode("box", [&] { service.emplace(Rig::kPort); });
+  VisitNode(kClient, [] {
+    for (int i = 0; i < 10; ++i) Connect(TestNetwork::kServerV4, Rig::kPort);
+  });
+  EXPECT_EQ(path.instance().trials, 0U);
+  RunProgram({"ip", "netns", "delete", "box"});
+}
+
 // TCP would cork them behind a packet that still belonged to their socket.
 TEST(DelayLineTest, SmallWritesBehindAHeldReplyDoNotWaitInTheirSocket) {
   const CpuLimit one_cpu(1);
@@ -365,13 +433,15 @@ TEST(AuditedHoldTest, EndsAtTheServersAnswerWhenItStillHasAnOldConnection) {
       seen.ifindex == wire ? audit.AddFromWire(seen) : audit.AddDetour(seen);
     });
   });
+  ripplemesh::TimerProbe probe;
   VisitNode(kClient, connect_and_vanish);
   ASSERT_EQ(capture->Finish(), 0U);
 
-  const ripplemesh::WireReport report = audit.Report({});
+  const ripplemesh::WireReport report = audit.Report(probe.Finish());
   ASSERT_EQ(report.holds.size(), path.instance().holds);
   EXPECT_EQ(report.held_twice, 0U);
   EXPECT_LT(report.overruns.size(), report.holds.size()) << report.ToString();
+  EXPECT_EQ(report.unexplained_overruns, 0U) << report.ToString();
 }
 
 }  // namespace

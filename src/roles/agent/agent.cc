@@ -104,6 +104,17 @@ class Agent {
   }
 
  private:
+  // It also shows the kernel's clock. On another, a lease could outlast a killed agent, and records would
+  // have the wrong times.
+  void SendProbe() {
+    const Micros last = programs_.LastProbeSent();
+    const Micros before = MonotonicNow();
+    programs_.SendProbe();
+    if (const Micros sent = programs_.LastProbeSent();
+        sent != last && (sent < before || sent > MonotonicNow()))
+      throw Error("the agent's monotonic clock is not the kernel's: run it outside any time namespace");
+  }
+
   bool IsDue(Micros& next, Micros period) const {
     if (clocks_.monotonic < next) return false;
     next = clocks_.monotonic + period;
@@ -195,7 +206,7 @@ class Agent {
     governor_.EndPeriod();
     datapath_.SetRoom(governor_.verdict().room);
     datapath_.SetShareOfTrials(governor_.verdict().share);
-    programs_.SendProbe();
+    SendProbe();
   }
 
   void FollowPlan(const pb::HostPlan& plan) {

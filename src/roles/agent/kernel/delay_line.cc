@@ -114,7 +114,7 @@ void DelayLine::CreatePair() {
 void DelayLine::Open(const Programs::Entries& programs) {
   owned_ = true;
   for (uint32_t lane = 0; lane < lanes_.size(); ++lane) {
-    AddQdiscs(lanes_[lane], lane == kProbeLane ? uint32_t{kProbeUs} : HoldOfLane(lane));
+    SetLaneHold(route_, lanes_[lane], lane == kProbeLane ? uint32_t{kProbeUs} : HoldOfLane(lane));
   }
   Attach(programs);
   // In this order each has a carrier when it comes up, so the qdisc starts at once.
@@ -145,7 +145,7 @@ void DelayLine::BringUp(int ifindex) {
 
 // The size table has two cells. Primers fall in the first, and every real packet falls in the second and is
 // charged one byte. The rate makes up in one hold what the second primer lacks.
-void DelayLine::AddQdiscs(int ifindex, Micros hold) {
+void SetLaneHold(Netlink& route, int ifindex, Micros hold) {
   constexpr int kFlags = NLM_F_CREATE | NLM_F_REPLACE;
   constexpr std::array<uint16_t, 2> kCharges = {kPrimerCharge, 1};
   const auto rate = static_cast<uint32_t>((2 * kPrimerCharge - kBucketBytes) * kSecond / hold);
@@ -163,14 +163,14 @@ void DelayLine::AddQdiscs(int ifindex, Micros hold) {
                                           .tsize = kCharges.size()});
     bucket.Put(TCA_STAB_DATA, kCharges);
   });
-  route_.Execute(bucket, "adding a lane to the delay line (needs CONFIG_NET_SCH_TBF)");
+  route.Execute(bucket, "adding a lane to the delay line (needs CONFIG_NET_SCH_TBF)");
 
   NetlinkMessage queue(
       RTM_NEWQDISC, kFlags,
       tcmsg{.tcm_ifindex = ifindex, .tcm_handle = kQueueHandle, .tcm_parent = kBucketHandle + 1});
   queue.PutString(TCA_KIND, "pfifo_head_drop");
   queue.Put(TCA_OPTIONS, tc_fifo_qopt{.limit = kLanePackets});
-  route_.Execute(queue, "adding a lane's queue");
+  route.Execute(queue, "adding a lane's queue");
 }
 
 }  // namespace ripplemap

@@ -46,7 +46,6 @@ class DelayLine {
   void CreatePair();
   void CreateLane(const char* name);
   void BringUp(int ifindex);
-  void AddQdiscs(int ifindex, Micros hold);
 
   Netlink& route_;
   const Hooks& hooks_;
@@ -55,5 +54,8 @@ class DelayLine {
   int exit_ = 0;
   int peer_ = 0;
 };
+
+// Gives a lane the qdiscs that make its holds last this long.
+void SetLaneHold(Netlink& route, int ifindex, Micros hold);
 
 }  // namespace ripplemap

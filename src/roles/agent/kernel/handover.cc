@@ -3,7 +3,6 @@
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <netinet/in.h>
-#include <sys/socket.h>
 #include <xxhash.h>
 
 #include <chrono>
@@ -54,16 +53,6 @@ struct SecondInstance {
   Budget bytes;
   uint64_t unanswered[4];
 };
-
-// Unlike its inode number, a namespace's cookie is never reused.
-uint64_t NamespaceCookie() {
-  const Descriptor any(CheckSystem(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
-  uint64_t cookie = 0;
-  socklen_t size = sizeof cookie;
-  CheckSystem(getsockopt(any.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size),
-              "identifying the network namespace (needs Linux 5.15 or later)");
-  return cookie;
-}
 
 template <typename Value>
 void Put(std::string& bytes, const Value& value) {

@@ -154,6 +154,8 @@ bool Interfaces::PutFirst(int ifindex, Hook hook, ProgramHandle program) {
 void Interfaces::SetAddresses() {
   std::set<Address> addresses;
   for (const auto& [ifindex, link] : links_) addresses.insert(link.addresses.begin(), link.addresses.end());
+  if (addresses.size() > kMaxLocalAddresses)
+    throw Error("the host has over {} addresses", int{kMaxLocalAddresses});
   for (const Address& address : addresses_) {
     if (!addresses.contains(address)) programs_.local_addresses().Erase(ToWire(address));
   }

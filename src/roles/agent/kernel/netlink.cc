@@ -1,5 +1,8 @@
 #include "roles/agent/kernel/netlink.h"
 
+#include <sys/socket.h>
+
+#include "plumbing/base/descriptor.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemap {
@@ -40,6 +43,15 @@ void Netlink::Dump(const NetlinkMessage& request, std::string_view what,
   nl_socket_modify_cb(socket_.get(), NL_CB_VALID, NL_CB_CUSTOM, forward, &visit);
   Check(nl_send_auto(socket_.get(), request.get()), what);
   Check(nl_recvmsgs_default(socket_.get()), what);
+}
+
+uint64_t NamespaceCookie() {
+  const Descriptor any(CheckSystem(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  uint64_t cookie = 0;
+  socklen_t size = sizeof cookie;
+  CheckSystem(getsockopt(any.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size),
+              "identifying the network namespace (needs Linux 5.15 or later)");
+  return cookie;
 }
 
 }  // namespace ripplemap

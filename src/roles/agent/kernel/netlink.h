@@ -50,4 +50,7 @@ class Netlink {
   std::unique_ptr<nl_sock, void (*)(nl_sock*)> socket_;
 };
 
+// Of the calling thread's network namespace. Unlike its inode number, it is never reused.
+uint64_t NamespaceCookie();
+
 }  // namespace ripplemap

@@ -64,13 +64,22 @@ class Accounts {
   }
 
   uint32_t Take(const std::vector<Listener>& listeners) {
+    uint32_t parent = 0;
     for (const Listener& listener : listeners) {
       for (const uint32_t id : {programs_.listeners().Find(listener).value_or(0), Named(listener),
                                 Named({.port = listener.port, .udp = listener.udp})}) {
         if (id != 0 && taken_.insert(id).second) return id;
+        if (parent == 0) parent = id;
       }
     }
-    programs_.instances().Set(++last_id_, {.state = {.name = listeners.front()}});
+    Instance fresh{.state = {.name = listeners.front()}};
+    // Its sockets were another instance's. Either may have had the earlier requests, and either the holds.
+    if (std::optional<Instance> split = programs_.instances().Find(parent)) {
+      BudgetForgetRequests(&split->state.account.requests);
+      programs_.instances().Set(parent, *split);
+      fresh.state.account.requests = split->state.account.requests;
+    }
+    programs_.instances().Set(++last_id_, fresh);
     taken_.insert(last_id_);
     return last_id_;
   }

@@ -16,7 +16,9 @@
 
 #include "agent.skel.h"
 #include "plumbing/base/file.h"
+#include "plumbing/base/kernel_clocks.h"
 #include "plumbing/base/log.h"
+#include "roles/agent/kernel/netlink.h"
 
 namespace ripplemap {
 namespace {
@@ -88,6 +90,7 @@ Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkel
   constants.event_rings = rings;
   constants.ring_slots = kEventSlots / rings;
   constants.flow_seed = absl::Uniform<uint64_t>(absl::BitGen());
+  constants.own_network = NamespaceCookie();
   constants.span_us = kSpanLength;
   constants.reply_grace_us = kSealGrace - kReplyMargin;
   CheckSystem(getrandom(constants.coin_key, sizeof constants.coin_key, 0), "drawing the coins' key");
@@ -170,6 +173,10 @@ Descriptor Programs::WatchDeliveries() const {
   const int program = bpf_program__fd(skeleton_->progs.on_delivery);
   return Descriptor(CheckSystem(bpf_link_create(program, network.get(), BPF_SK_LOOKUP, nullptr),
                                 "attaching to the network namespace's socket lookups"));
+}
+
+Micros Programs::LastProbeSent() const {
+  return static_cast<Micros>(skeleton_->bss->probe_route.primed_ns) / kNanosPerMicro;
 }
 
 void Programs::SendProbe() {

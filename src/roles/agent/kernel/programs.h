@@ -73,6 +73,8 @@ class Programs {
   EventRing& events() { return *ring_; }
   // A kEventProbe follows when the line lets it out.
   void SendProbe();
+  // By the kernel's monotonic clock.
+  Micros LastProbeSent() const;
 
  private:
   bool Adopt(uint32_t predecessor);

@@ -138,6 +138,7 @@ RIPPLE_INLINE int PassEnd(struct __sk_buff* skb, struct Visit* visit, bool back)
 
 // A packet leaves one socket and arrives at another, and each end may hold it in turn.
 RIPPLE_INLINE int OnPacket(struct __sk_buff* skb, bool ingress) {
+  if (timed_lanes != 0) EndOverdueHolds(skb);
   const uint32_t passage = PassageOf(skb, ingress);
   struct Visit visit = {.hook = {.ingress = ingress, .loopback = !ingress && skb->ifindex == kLoopbackIndex}};
   if (!(passage & (kLeaves | kArrives)) || !Parse(skb, &visit.packet)) return kPass;
@@ -196,7 +197,10 @@ SEC("tc") int on_line_exit(struct __sk_buff* skb) {
   }
   if (!state || !(IsFromLine(skb) || TagOf(skb) == kTagFiller)) return Consume();
   struct LaneRoute* route = &state->routes[LaneOf(skb)];
-  if (route->exit_us == 0) route->exit_us = bpf_ktime_get_ns() / 1000;
+  if (route->exit_us == 0) {
+    route->exit_us = bpf_ktime_get_ns() / 1000;
+    __sync_fetch_and_and(&timed_lanes, ~(1U << LaneOf(skb)));
+  }
   __sync_fetch_and_add(&route->queued, -1);
   return IsFromLine(skb) ? SendBack(skb, route) : Consume();
 }

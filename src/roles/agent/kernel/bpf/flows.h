@@ -14,7 +14,7 @@ enum { kMaxOwnerTries = 8 };
 
 const struct Flow blank_flow;
 // Addresses from which the host answers though no interface has them, by a local route or a NAT rule.
-DEFINE_MAP(other_addresses, BPF_MAP_TYPE_LRU_HASH, 0, kMaxLocalAddresses, struct WireAddress, bool);
+DEFINE_MAP(other_addresses, BPF_MAP_TYPE_LRU_HASH, 0, kMaxOtherAddresses, struct WireAddress, bool);
 
 RIPPLE_INLINE uint64_t KeyOf(const struct Visit* visit) {
   const struct Tuple* sent = &visit->packet.tuple;

@@ -31,6 +31,9 @@ enum {
 // Later packets follow a held one through its lane while any is still in it, and for this long after it left.
 enum { kFollowUs = kShortestHoldUs / 2 };
 
+// A bit for each lane whose hold waits for its timer.
+uint32_t timed_lanes __attribute__((aligned(64)));
+
 RIPPLE_INLINE uint32_t TagOf(const struct __sk_buff* skb) { return skb->tc_index & kTagMask; }
 RIPPLE_INLINE uint32_t LaneOf(const struct __sk_buff* skb) { return skb->tc_index % kLaneCount; }
 RIPPLE_INLINE bool IsFromLine(const struct __sk_buff* skb) {
@@ -74,6 +77,13 @@ RIPPLE_INLINE bool TakePlace(struct LaneRoute* route) {
   return false;
 }
 
+// Ends the lane's hold at once, on this CPU. Copies of the packet fill the queue, and go no further.
+RIPPLE_INLINE void Overfill(struct __sk_buff* skb, uint32_t lane, struct LaneRoute* route) {
+  for (int i = 0; i < kLanePackets && route->exit_us == 0 && TakePlace(route); ++i) {
+    SendClone(skb, kTagFiller | lane, lane_ifindexes[lane]);
+  }
+}
+
 // Holds the packet in the lane that its trial has claimed.
 __noinline int Hold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
   struct LineState* line = GetLineState();
@@ -98,6 +108,7 @@ __noinline int Hold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flo
     skb->tc_index = kTagFollower | lane;
     return SendBack(skb, route);
   }
+  __sync_fetch_and_or(&timed_lanes, 1U << lane);
   flow->hold_us = visit->trial.hold_us;
   flow->held_at_us = visit->now_us;
   flow->holding = visit->from_client ? kHoldingRequest : kHoldingReply;
@@ -150,12 +161,37 @@ __noinline int Follow(struct __sk_buff* skb, const struct Flow* flow, bool may_w
   struct LaneRoute* route = &line->routes[lane];
   if (!may_wait) {
     __sync_fetch_and_add(&counters.cut_holds, 1);
-    for (int i = 0; i < kLanePackets && route->exit_us == 0 && TakePlace(route); ++i) {
-      SendClone(skb, kTagFiller | lane, lane_ifindexes[lane]);
-    }
+    Overfill(skb, lane, route);
   }
   skb->tc_index = kTagFollower | lane;
   return bpf_redirect(lane_ifindexes[lane], 0);
+}
+
+__noinline int EndIfOverdue(struct __sk_buff* skb, uint32_t index, uint64_t now_ns) {
+  enum { kOverdueUs = 500 };
+  struct LineState* line = GetLineState();
+  if (!line || index >= kLaneCount) return 0;
+  struct LaneRoute* route = &line->routes[index];
+  if (now_ns < route->primed_ns + (uint64_t)(route->hold_us + kOverdueUs) * 1000) return 0;
+  // One CPU takes the job. Counting itself in flight keeps the lane from going to another hold meanwhile.
+  int64_t* in_flight = &line->injector.lanes[index].in_flight;
+  const bool occupied = __sync_fetch_and_add(in_flight, 1) > 0;
+  if ((__sync_fetch_and_and(&timed_lanes, ~(1U << index)) >> index & 1) && occupied)
+    Overfill(skb, index, route);
+  __sync_fetch_and_add(in_flight, -1);
+  return 0;
+}
+
+// A hold's timer runs on the CPU that made it, and that one may stall. So any packet ends overdue holds.
+__noinline int EndOverdueHolds(struct __sk_buff* skb) {
+  if (IsFromLine(skb) || skb->len < kShortestPacketBytes || IsBare(skb) || !IsInOwnNetwork(skb)) return 0;
+  const uint64_t now_ns = bpf_ktime_get_ns();
+  const uint32_t tag = skb->tc_index;
+  for (uint32_t index = 0; index < kLaneCount; ++index) {
+    if (timed_lanes >> index & 1) EndIfOverdue(skb, index, now_ns);
+  }
+  skb->tc_index = tag;
+  return 0;
 }
 
 __noinline int EmitRelease(enum EventKind kind, struct LaneRoute* route) {

@@ -18,6 +18,7 @@ const volatile uint32_t event_rings;  // a power of two
 const volatile uint32_t ring_slots;
 const volatile uint64_t coin_key[2];
 const volatile uint64_t flow_seed;
+const volatile uint64_t own_network;  // the cookie of the agent's network namespace
 const volatile uint64_t span_us;
 const volatile uint64_t reply_grace_us;  // how long after its span's end a connection may get a trial
 

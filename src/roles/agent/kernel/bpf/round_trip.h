@@ -44,6 +44,12 @@ RIPPLE_INLINE bool KeepsItsType(struct __sk_buff* skb) {
   return skb->pkt_type == (destination == own ? PACKET_HOST : PACKET_OTHERHOST);
 }
 
+// An interface that is moved into a container takes its programs along, and the line is out of their reach.
+RIPPLE_INLINE bool IsInOwnNetwork(struct __sk_buff* skb) {
+  return BPF_CORE_READ(KernelPacket(skb), dev, nd_net.net, net_cookie) == own_network;
+}
+
 __noinline int ComesBackUnchanged(struct __sk_buff* skb, bool ingress) {
+  if (!IsInOwnNetwork(skb)) return false;
   return ingress ? !HasHistory(skb) && KeepsItsType(skb) : !AwaitsIpsec(KernelPacket(skb));
 }

@@ -1,0 +1,20 @@
+# A stalled CPU stretched holds beyond 5 ms
+
+State: partly fixed
+
+**Found by** our own runs: 33 of 22,349 holds in the fault checks, and 621 of 1,277,056 on 1,000 virtual machines. The longest was 42 ms.
+
+**Cause.** A hold ends by its queue's timer, which is pinned to the CPU that made the hold. We had called these stalls of the machine. To check that, real-time threads on four CPUs of a crowded virtual machine
+slept 0.5 ms at a time for five minutes. They woke over 2.25 ms late 302 times, and once 82 ms late. In 264 of those no other of the four was stalled, and in only 3 were all four.
+
+**Fix.** While any hold waits for its timer, each packet that the programs see, on any CPU, checks whether one is 0.5 ms overdue. If so, it ends that hold by overfilling the lane, as an unpaid follower does.
+This needs no process, so it works with the agent frozen. Probes are not rescued, so the agent still sees every stall and shortens its holds.
+
+We didn't build a second timer. A BPF timer can't send a packet, and a thread that wakes for every hold would make releases depend on the process.
+
+**Test.** `DelayLineTest.AnyOtherPacketEndsAnOverdueHold` sets a lane's timer to 10 s. We didn't measure how many real overruns this prevents.
+
+**Cost.** One read of a global for each packet, and a reading of the clock during a hold.
+
+**Still open.** A hold overruns if all CPUs stall, if no other CPU handles a packet meanwhile, or if the stall comes while the packet is being released. The governor, `status` and the metrics count these.
+`KnownIssue.AHoldWhoseTimerIsLateWaitsForTheHostsNextPacket` shows the second case.
