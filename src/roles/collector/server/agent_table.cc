@@ -15,7 +15,12 @@ void AgentTable::Note(const std::string& host, const pb::AgentHealth* health, co
   const std::scoped_lock lock(mutex_);
   Agent& agent = agents_[host];
   agent.heard_at = clock_.Steady();
-  if (health != nullptr) *agent.state.mutable_health() = *health;
+  if (health != nullptr) {
+    pb::AgentHealth& known = *agent.state.mutable_health();
+    if (known.boot() != health->boot()) agent.earlier_overruns = known.overruns();
+    known = *health;
+    known.set_overruns(agent.earlier_overruns + health->overruns());
+  }
   for (const CheckedBatch& batch : *batches) Count(batch.summary, agent);
 }
 

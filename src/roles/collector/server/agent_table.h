@@ -26,6 +26,7 @@ class AgentTable {
  private:
   struct Agent {
     pb::AgentState state;
+    uint64_t earlier_overruns = 0;  // from before the agent last restarted
     Micros heard_at = 0;
     std::map<SpanId, uint64_t> open_spans;  // flows so far
   };

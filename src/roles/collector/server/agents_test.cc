@@ -205,5 +205,16 @@ TEST_F(Agents, AreToldWhatIsWrongWithAMessage) {
   EXPECT_THAT(Refusal(message), HasSubstr("where 1 was due"));
 }
 
+TEST(AgentTable, AnAgentsRestartErasesNoOverrun) {
+  AgentTable table(SystemClock());
+  pb::AgentHealth health;
+  for (const uint64_t boot : {1, 1, 2, 2}) {
+    health.set_boot(boot);
+    health.set_overruns(boot);
+    table.Note("h0", &health, std::make_shared<std::vector<CheckedBatch>>());
+  }
+  EXPECT_EQ(table.List().agents(0).health().overruns(), 3);
+}
+
 }  // namespace
 }  // namespace ripplemap

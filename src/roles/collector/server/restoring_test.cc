@@ -199,5 +199,14 @@ TEST_F(KnownIssue, ALateBatchDoesNotHideALostOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(FailureOfQuery(old_), testing::HasSubstr("missing")), "missing");
 }
 
+TEST_F(KnownIssue, TwoCollectorsCatchUpAfterAPowerCutThatTheThirdDoesNotSurvive) {
+  ASSERT_TRUE(AllCaughtUp());
+  for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).PowerOff();
+  for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
+  for (const size_t rank : {0, 1}) site_.Start(Choice(rank));
+  ASSERT_TRUE(Eventually([&] { return StateOf(0).settled() && StateOf(1).settled(); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(StateOf(0).caught_up()), "caught_up");
+}
+
 }  // namespace
 }  // namespace ripplemap

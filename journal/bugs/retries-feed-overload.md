@@ -1,0 +1,18 @@
+# Retries fed an overload
+
+State: partly fixed
+
+**Found in** runs at peak on a machine short of CPU, where the wait for an acknowledgement grew from 5 to 112 s.
+
+**Cause.** By reading, three limits each answered slowness with more work. A copy that took 10 s was sent to a third collector, and then failed, so the agent sent it again. At 512 MiB of backlog, streams were ended with up to
+8 messages unanswered. And one commit took the whole backlog, so a disk that worked could pass the 3 s that mark a stall, which ends streams too.
+
+**Fix.** A copy waits up to 2 minutes for a peer that answers heartbeats, and is given up as soon as one fails. Over the backlog's limit, a stream is read one message at a time. A commit takes at most about 32 MiB.
+
+**Not shown.** We could not repeat the collapse at its own size: simulating 20 million requests a second did not finish in 4 minutes on three shared cores. With 200 hosts sending flat out to two collectors on one core,
+no wait passed 1.2 s and none of the three limits was reached. The builds before and after took 13.0 and 11.7 million records a second, with 66 and 266 moves of agents, in single runs at a load of about 50.
+Agents still send again when they move to a quicker collector, and a site with too little CPU still falls behind.
+
+**Tests.** `Overload.ABacklogSlowsAnAgentDownAndRefusesNothing`, `SlowPeer.IsNotGivenUpOnWhileItAnswersHeartbeats`. The limit on a commit has none.
+
+**Cost.** The backlog can pass 512 MiB by a message or two for each agent. It is refused at 2 GiB.
