@@ -1,11 +1,9 @@
 #include <absl/time/time.h>
 
 #include <CLI/App.hpp>
-#include <map>
 #include <memory>
 
-#include "formats/netflow/decode/capture.h"
-#include "formats/netflow/decode/decoder.h"
+#include "formats/netflow/decode/files.h"
 #include "formats/netflow/decode/handshake.h"
 #include "plumbing/base/error.h"
 
@@ -46,25 +44,10 @@ void Print(const netflow::Flow& flow) {
 }
 
 void Decode(const std::vector<std::string>& files) {
-  std::map<Address, netflow::Decoder> decoders;
-  bool malformed = false;
-  for (const std::string& file : files) {
-    size_t number = 0;
-    netflow::ReadCapture(file,
-                         [&](const Address& exporter, netflow::Session session, std::string_view bytes) {
-                           std::vector<netflow::Flow> flows;
-                           const char* fault = decoders[exporter].Decode(bytes, flows, session).fault;
-                           for (const netflow::Flow& flow : flows) Print(flow);
-                           ++number;
-                           if (fault != nullptr)
-                             fmt::print(stderr, "{}: message {}: {}\n", file, number, fault);
-                           malformed |= fault != nullptr;
-                         });
-  }
-  const auto waits = [](const auto& decoder) { return decoder.second.waiting_sets() > 0; };
-  if (std::ranges::any_of(decoders, waits))
-    fmt::print(stderr, "Some sets were skipped: their templates never came.\n");
-  if (malformed) throw CLI::RuntimeError(1);
+  const netflow::DecodeReport report = netflow::DecodeFiles(files, Print);
+  for (const std::string& note : report.notes) fmt::print(stderr, "{}\n", note);
+  for (const std::string& why : report.left_out) fmt::print(stderr, "{}\n", why);
+  if (!report.left_out.empty()) throw CLI::RuntimeError(1);
 }
 
 }  // namespace

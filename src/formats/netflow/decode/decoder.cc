@@ -18,6 +18,13 @@ constexpr uint16_t kEnterpriseBit = 0x8000;
 constexpr uint32_t kReverseEnterprise = 29305;
 constexpr Micros kMostV5Jitter = 2 * kMillisecond;
 constexpr size_t kLongestStrayPadding = 3;  // some exporters pad with other bytes than zero
+constexpr size_t kWidestAlignment = 8;
+constexpr size_t kV9HeaderLength = 20;
+
+void Unread(Message& message, const char* cause) {
+  message.unread = cause;
+  if (message.doubt == nullptr) message.doubt = cause;
+}
 
 void ReadHeader(Cursor& bytes, Message& message) {
   Header& header = message.header;
@@ -63,7 +70,51 @@ Template ReadTemplate(Cursor& set, uint16_t protocol, bool options) {
 
 bool IsPadding(std::string_view bytes) { return bytes.find_first_not_of('\0') == std::string_view::npos; }
 
+// RFC 7011 lets padding be any bytes, but what is left of a set that its template doesn't fit looks like that
+// too. So more than a few count only if they are one filler, and align the set.
+bool EndsInPadding(std::string_view set, std::string_view rest) {
+  if (rest.size() <= kLongestStrayPadding || IsPadding(rest)) return true;
+  return rest.size() < kWidestAlignment && (set.size() + kSetHeaderLength) % kWidestAlignment == 0 &&
+         rest.find_first_not_of(rest.front()) == std::string_view::npos;
+}
+
+struct Set {
+  uint16_t id;
+  std::string_view content;
+};
+
+// Nothing at the message's end, and if the set overruns it.
+std::optional<Set> NextSet(Cursor& sets) {
+  if (IsPadding(sets.rest())) return std::nullopt;
+  const auto id = sets.Read<uint16_t>();
+  const std::string_view content = sets.Take(sets.Read<uint16_t>() - kSetHeaderLength);
+  if (sets.overrun()) return std::nullopt;
+  return Set{id, content};
+}
+
+bool SetsFit(Cursor sets) {
+  while (NextSet(sets)) {
+  }
+  return !sets.overrun();
+}
+
 }  // namespace
+
+// NetFlow v9 states no length, but no set has a protocol's number for its ID.
+size_t RawMessageLength(std::string_view bytes) {
+  Cursor cursor(bytes);
+  if (Cursor(cursor.Take(kV9HeaderLength)).Read<uint16_t>() != kNetflow9)
+    return MessageLength(bytes).value_or(bytes.size());
+  do {
+    const size_t nonzero = cursor.rest().find_first_not_of('\0');
+    if (nonzero == 0 || nonzero == std::string_view::npos) continue;
+    const std::string_view next = cursor.rest().substr(nonzero - 1);
+    // In a set of templates, the first byte that isn't zero is in the length.
+    if ((nonzero == 1 || nonzero > kSetHeaderLength) && IsProtocol(Cursor(next).Read<uint16_t>()))
+      return bytes.size() - next.size();
+  } while (NextSet(cursor));
+  return bytes.size();
+}
 
 std::optional<size_t> MessageLength(std::string_view bytes) {
   Cursor cursor(bytes);
@@ -89,7 +140,8 @@ Decoder::Decoder(const pb::ExporterMemory& memory) {
 
 Message Decoder::Decode(std::string_view bytes, std::vector<Flow>& flows, Session session) {
   Message message{.header = {.session = session}, .number = ++messages_};
-  Cursor cursor(bytes.substr(0, std::min(MessageLength(bytes).value_or(bytes.size()), kMaxMessageLength)));
+  Cursor whole(bytes);
+  Cursor cursor(whole.Take(std::min(MessageLength(bytes).value_or(bytes.size()), kMaxMessageLength)));
   const uint16_t protocol = message.header.protocol = cursor.Read<uint16_t>();
   const size_t before = flows.size();
   if (protocol == kNetflow5) {
@@ -97,14 +149,32 @@ Message Decoder::Decode(std::string_view bytes, std::vector<Flow>& flows, Sessio
     if (flows.size() > before) JudgeV5Clock(message.header, std::span(flows).subspan(before));
   } else if (protocol == kNetflow9 || protocol == kIpfix) {
     ReadHeader(cursor, message);
-    if (!cursor.overrun()) ReadSets(cursor, message, flows);
+    if (protocol == kNetflow9) message.header.session = SessionOfV9(message.header);
+    if (message.fault == nullptr && !SetsFit(cursor)) message.fault = "a set's length is wrong";
+    if (message.fault == nullptr) ReadSets(cursor, message, flows);
   } else {
     message.fault = "it is not NetFlow v5, NetFlow v9 or IPFIX";
   }
+  if (message.fault != nullptr) flows.resize(before);
+  if (!IsPadding(whole.rest())) Unread(message, "bytes after the message");
   if (flows.size() > before &&
       !CompleteFlags(std::span(flows).subspan(before), DomainOf(message.header).options))
-    message.doubt = "flags unclear";
+    Unread(message, "flags unclear");
   return message;
+}
+
+// One v9 stream may come from several ports, but so may two processes' with the same domain. A port without
+// templates is taken for another's only if its message is the next in that one's sequence.
+Session Decoder::SessionOfV9(const Header& header) const {
+  if (const auto own = domains_.find(KeyOf(header)); own != domains_.end() && !own->second.templates.empty())
+    return header.session;
+  for (const auto& [key, domain] : domains_) {
+    const Session session = std::get<0>(key);
+    if (key == DomainKey(session, kNetflow9, header.domain) && !domain.templates.empty() &&
+        domain.last_sequence == header.sequence - 1)
+      return session;
+  }
+  return header.session;
 }
 
 // A v5 start is only as fine as its header's time, which must keep step with the header's uptime.
@@ -148,22 +218,20 @@ uint32_t Decoder::PresumedSampling(const Header& header, const Domain& domain) c
 void Decoder::ReadSets(Cursor sets, Message& message, std::vector<Flow>& flows) {
   Domain& domain = DomainOf(message.header);
   const uint16_t templates = message.header.protocol == kIpfix ? kIpfixTemplates : kV9Templates;
-  while (!IsPadding(sets.rest())) {
-    const auto id = sets.Read<uint16_t>();
-    const auto length = sets.Read<uint16_t>();
-    const Cursor set(sets.Take(length - kSetHeaderLength));
-    if (sets.overrun()) {
-      message.fault = "a set's length is wrong";
-      return;
-    }
+  domain.last_sequence = message.header.sequence;
+  while (const std::optional<Set> next = NextSet(sets)) {
+    const uint16_t id = next->id;
+    const Cursor set(next->content);
     if (id == templates || id == templates + 1) {
       ReadTemplates(set, id != templates, domain, message, flows);
     } else if (const auto known = domain.templates.find(id); known != domain.templates.end()) {
       ReadRecords(set, known->second, domain, message, flows);
     } else if (id >= kFirstDataSet) {
       message.doubt = "no template";
-      if (waiting_.size() == kMaxWaitingSets) waiting_.pop_front();
+      if (waiting_.size() == max_waiting_sets_) waiting_.pop_front();
       waiting_.push_back({message.header, id, std::string(Record::kLead, '\0').append(set.rest())});
+    } else {
+      Unread(message, "unknown set");
     }
   }
   message.sampled =
@@ -177,14 +245,38 @@ void Decoder::ReadTemplates(Cursor set, bool options, Domain& domain, Message& m
     const uint16_t id = definition.id();
     if (set.overrun()) {
       message.fault = "a template is cut short";
+    } else if (definition.fields().empty()) {
+      // Over UDP a withdrawal may come out of order, so RFC 7011 has it ignored.
+      if (IsOverUdp(message.header.session)) continue;
+      const bool all = id == kIpfixTemplates + options;
+      Withdraw(domain,
+               [&](const Template& known) { return all ? known.options() == options : known.id() == id; });
     } else if (id >= kFirstDataSet) {
       Define(domain, std::move(definition), message);
-      if (domain.templates.contains(id)) ReadWaiting(message.header, id, domain, flows);
+      if (domain.templates.contains(id)) ReadWaiting(message, id, domain, flows);
     }
   }
 }
 
-// A definition without fields withdraws the template.
+template <typename Which>
+void Decoder::Withdraw(Domain& domain, Which which) {
+  changed_ |= 0 < std::erase_if(domain.templates, [&](const auto& entry) {
+                const Template& definition = entry.second.layout.definition();
+                if (!which(definition)) return false;
+                field_count_ -= definition.fields_size();
+                return true;
+              });
+}
+
+void Decoder::ForgetTemplates(Session session) {
+  for (auto& [key, domain] : domains_) {
+    if (std::get<0>(key) == session) Withdraw(domain, [](const Template&) { return true; });
+  }
+  for (WaitingSet& set : waiting_) {
+    if (set.header.session == session) set.id = 0;  // no template will be its own
+  }
+}
+
 void Decoder::Define(Domain& domain, Template definition, Message& message) {
   const uint16_t id = definition.id();
   if (const auto old = domain.templates.find(id); old != domain.templates.end()) {
@@ -193,12 +285,9 @@ void Decoder::Define(Domain& domain, Template definition, Message& message) {
     known.sent_at = message.header.export_time;
     if (known.layout.definition().SerializeAsString() == definition.SerializeAsString()) return;
     // IPFIX doesn't count templates in its sequence, so the first that told of the change may have been lost.
-    if (!definition.fields().empty()) message.doubt = "template changed";
-    field_count_ -= known.layout.definition().fields_size();
-    domain.templates.erase(old);
-    changed_ = true;
+    message.doubt = "template changed";
+    Withdraw(domain, [id](const Template& other) { return other.id() == id; });
   }
-  if (definition.fields().empty()) return;
   if (field_count_ + definition.fields_size() > kMaxFields) {
     message.fault = "its exporter has too many templates";
     return;
@@ -220,7 +309,7 @@ void Decoder::ReadRecords(Cursor set, Known& known, Domain& domain, Message& mes
     message.oldest_template_time = known.sent_at;
   }
   const size_t before = flows.size();
-  const bool has_records = !IsPadding(set.rest());
+  const std::string_view records = set.rest();
   if (layout.holds_flows()) {
     domain.options.presumed_sampling = PresumedSampling(message.header, domain);
     ReadFlows(set, layout, message.header, domain.options, flows);
@@ -235,16 +324,18 @@ void Decoder::ReadRecords(Cursor set, Known& known, Domain& domain, Message& mes
     }
   }
   if (set.overrun()) message.fault = "a record overruns its set";
-  if (set.rest().size() > kLongestStrayPadding && !IsPadding(set.rest()))
-    message.doubt = "template does not fit";
-  if (message.doubt == nullptr && has_records && !layout.definition().options() &&
-      LackEnds(layout.Blank(), std::span(flows).subspan(before)))
-    message.doubt = "fields missing";
+  if (!EndsInPadding(records, set.rest())) {
+    Unread(message, "template does not fit");
+    flows.resize(before);
+  } else if (!IsPadding(records) && !layout.definition().options() &&
+             LackEnds(layout.Blank(), std::span(flows).subspan(before))) {
+    Unread(message, "fields missing");
+  }
 }
 
-void Decoder::ReadWaiting(const Header& header, uint16_t id, Domain& domain, std::vector<Flow>& flows) {
+void Decoder::ReadWaiting(Message& message, uint16_t id, Domain& domain, std::vector<Flow>& flows) {
   for (auto set = waiting_.begin(); set != waiting_.end();) {
-    if (set->id != id || KeyOf(set->header) != KeyOf(header)) {
+    if (set->id != id || KeyOf(set->header) != KeyOf(message.header)) {
       ++set;
       continue;
     }
@@ -253,6 +344,9 @@ void Decoder::ReadWaiting(const Header& header, uint16_t id, Domain& domain, std
     ReadRecords(Cursor(std::string_view(set->records).substr(Record::kLead)), domain.templates.at(id), domain,
                 earlier, flows);
     for (Flow& flow : std::span(flows).subspan(before)) flow.waited = true;
+    if (earlier.fault != nullptr) flows.resize(before);
+    if (earlier.fault != nullptr || earlier.unread != nullptr)
+      Unread(message, earlier.fault != nullptr ? "template does not fit" : earlier.unread);
     set = waiting_.erase(set);
   }
 }

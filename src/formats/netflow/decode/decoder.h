@@ -27,14 +27,18 @@ struct Message {
   // Of the templates that it used, the one that was last sent longest ago: in which message, and when.
   uint64_t oldest_template = std::numeric_limits<uint64_t>::max();
   Micros oldest_template_time = 0;
-  bool sampled = false;         // some selector may have applied to its domain
-  const char* doubt = nullptr;  // why records may be missing or misread, though it is well formed
-  const char* fault = nullptr;  // what was wrong with it, if anything; the flows before that point stand
+  bool sampled = false;          // some selector may have applied to its domain
+  const char* doubt = nullptr;   // why records may be missing or misread, though it is well formed
+  const char* unread = nullptr;  // the doubt, if it is one that no later message can end
+  const char* fault = nullptr;   // what was wrong with it, if anything; it then gives no flows
 };
 
 // The length of the message at the front of a stream of them. Nothing if too little of it is there to tell,
 // or if it is not IPFIX or NetFlow v5, the two that state their length.
 std::optional<size_t> MessageLength(std::string_view bytes);
+
+// The length of the message at the front of a file of them, which may be NetFlow v9.
+size_t RawMessageLength(std::string_view bytes);
 
 // Decodes one exporter's NetFlow v5, v9 and IPFIX messages. Any bytes are safe. Not thread safe.
 class Decoder {
@@ -44,11 +48,15 @@ class Decoder {
   static constexpr size_t kMaxWaitingSets = 256;
 
   Decoder() = default;
+  explicit Decoder(size_t max_waiting_sets) : max_waiting_sets_(max_waiting_sets) {}
   explicit Decoder(const pb::ExporterMemory& memory);
 
   // Appends the message's flows. Templates belong to a session and a domain. A set whose template is unknown
   // waits for it, and the oldest gives way.
   Message Decode(std::string_view bytes, std::vector<Flow>& flows, Session session = 0);
+
+  // A new TCP connection has none of the templates of an earlier one from its port.
+  void ForgetTemplates(Session session);
 
   // After the exporter restarts, its uptimes count from a new moment.
   void ForgetBootTime(const Header& header);
@@ -70,7 +78,8 @@ class Decoder {
     Micros heard_at = 0;
     Options options;
     uint64_t boot_learnt_in = 0;  // which message
-    bool has_fractions = false;   // a v5 header has given a part of a second
+    std::optional<uint32_t> last_sequence;
+    bool has_fractions = false;  // a v5 header has given a part of a second
   };
   struct WaitingSet {
     Header header;
@@ -81,15 +90,19 @@ class Decoder {
   static DomainKey KeyOf(const Header& header) { return {header.session, header.protocol, header.domain}; }
   Domain& DomainOf(const Header& header);
   uint32_t PresumedSampling(const Header& header, const Domain& domain) const;
+  Session SessionOfV9(const Header& header) const;
   void JudgeV5Clock(const Header& header, std::span<Flow> flows);
   void ReadSets(Cursor sets, Message& message, std::vector<Flow>& flows);
   void ReadTemplates(Cursor set, bool options, Domain& domain, Message& message, std::vector<Flow>& flows);
+  template <typename Which>
+  void Withdraw(Domain& domain, Which which);
   void Define(Domain& domain, pb::ExporterMemory::Template definition, Message& message);
   void ReadRecords(Cursor set, Known& known, Domain& domain, Message& message, std::vector<Flow>& flows);
-  void ReadWaiting(const Header& header, uint16_t id, Domain& domain, std::vector<Flow>& flows);
+  void ReadWaiting(Message& message, uint16_t id, Domain& domain, std::vector<Flow>& flows);
 
   std::map<DomainKey, Domain> domains_;
   std::deque<WaitingSet> waiting_;
+  size_t max_waiting_sets_ = kMaxWaitingSets;
   size_t field_count_ = 0;
   uint64_t messages_ = 0;
   bool changed_ = false;

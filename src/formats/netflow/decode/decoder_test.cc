@@ -200,6 +200,50 @@ TEST_F(Decoding, AV5StartIsFineOnlyIfItsHeadersTimeKeepsStepWithItsUptime) {
   EXPECT_EQ(unit(5600, 600'000), kSecond);
 }
 
+TEST_F(Decoding, WithdrawalsCountOverTcpOnly) {
+  const std::string record = Set(256, Bytes(kHost, 4));
+  for (const uint16_t withdrawn : {256, 2}) {
+    for (const Session session : {Session{9}, 9 | kOverTcp}) {
+      header_.session = session;
+      Decode(TemplateSet(256, {kSource}));
+      EXPECT_EQ(Decode(TemplateSet(withdrawn, {}) + record).size(), IsOverUdp(session));
+    }
+  }
+}
+
+TEST_F(Decoding, AV9PortUsesAnothersTemplatesOnlyIfItCarriesOnThatSequence) {
+  header_ = {.session = 1, .protocol = kNetflow9, .sequence = 7};
+  Decode(TemplateSet(256, {kSource}, kNetflow9));
+  header_.session = 2;
+  for (const uint32_t sequence : {8, 9, 30}) {
+    header_.sequence = sequence;
+    EXPECT_EQ(Decode(Set(256, Bytes(kHost, 4))).size(), sequence != 30);
+  }
+}
+
+TEST_F(Decoding, ALaterSelectorDoesNotHideAnEarlierOne) {
+  EXPECT_NE(One({{305, 1}, {306, 1}, {305, 1}, {306, 1}}, Bytes(0x01'63'01'00, 4)).sampling, 1);
+}
+
+TEST_F(Decoding, PaddingNeedNotBeZero) {
+  One({{12, 4}, kPort, {11, 2}, {4, 1}, {210, 3}}, Bytes(0, 12) + std::string(4, '\xff'));
+  EXPECT_EQ(message_.doubt, nullptr);
+}
+
+TEST_F(Decoding, EachDomainHasItsOwnCountOfIgnoredPackets) {
+  Describe({149, 1}, {164, 7});
+  Describe({149, 2}, {164, 9});
+  Describe({149, 1}, {164, 7});
+  EXPECT_EQ(message_.doubt, nullptr);
+}
+
+TEST_F(Decoding, AMalformedMessageGivesNeitherFlowsNorTemplates) {
+  const std::string record = Set(256, Bytes(kHost, 4));
+  EXPECT_THAT(Decode(TemplateSet(256, {kSource}) + record + Bytes(256, 2) + Bytes(4000, 2)),
+              testing::IsEmpty());
+  EXPECT_THAT(Decode(record), testing::IsEmpty());
+}
+
 TEST_F(Decoding, ASamplerBeyondTheLimitStillCounts) {
   constexpr uint16_t kSelector = 302;
   constexpr uint16_t kSampled = Samplers::kMost + 2;

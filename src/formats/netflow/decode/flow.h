@@ -12,6 +12,10 @@ inline constexpr uint16_t kNetflow5 = 5;
 inline constexpr uint16_t kNetflow9 = 9;
 inline constexpr uint16_t kIpfix = 10;
 
+inline bool IsProtocol(uint16_t number) {
+  return number == kNetflow5 || number == kNetflow9 || number == kIpfix;
+}
+
 inline constexpr uint32_t kUnknownSampling = 0;
 
 // How long a template sent by UDP, or a description of sampling, stands without being repeated.
@@ -20,6 +24,9 @@ inline constexpr Micros kDescriptionLife = kHour;
 // What tells apart the exporting processes at one address: the source port, plus kOverTcp.
 using Session = uint32_t;
 inline constexpr Session kOverTcp = 1 << 16;
+
+// Session 0 is a file's.
+inline bool IsOverUdp(Session session) { return session != 0 && (session & kOverTcp) == 0; }
 
 // Which end of a record opened its connection, if the record says.
 enum class Initiator : uint8_t { kUnknown, kSource, kDestination };

@@ -1,6 +1,7 @@
 #include "formats/netflow/decode/layout.h"
 
 #include <map>
+#include <set>
 
 namespace ripplemap::netflow {
 namespace {
@@ -33,6 +34,7 @@ const std::map<uint32_t, Slot> kElements = {{1, kOctets},
                                             {138, kObservationPoint},
                                             {141, kLineCard},
                                             {143, kProcess},
+                                            {149, kDomain},
                                             {150, kStartSeconds},
                                             {151, kEndSeconds},
                                             {152, kStartMillis},
@@ -98,11 +100,16 @@ Slot SlotOf(const pb::ExporterMemory::Field& field) {
   return field.length() <= sizeof(uint64_t) ? slot : kIgnored;
 }
 
+bool DescribesSelector(Slot slot) { return slot >= kSamplingInterval && slot <= kFlowAlgorithm; }
+
 }  // namespace
 
 Layout::Layout(pb::ExporterMemory::Template definition) : definition_(std::move(definition)) {
+  std::set<uint32_t> selector_elements;
   for (const pb::ExporterMemory::Field& field : definition_.fields()) {
     slots_.push_back(SlotOf(field));
+    if (DescribesSelector(slots_.back()) && !selector_elements.insert(field.element()).second)
+      places_.Set(kChainedSelectors, 0, 0);
     places_.Set(slots_.back(), least_length_, field.length());
     holds_flows_ |=
         !definition_.options() && (slots_.back() == Slot::kSource4 || slots_.back() == Slot::kSource6);

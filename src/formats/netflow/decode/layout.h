@@ -29,6 +29,8 @@ enum class Slot : uint8_t {
   kBootMillis, kSampler, kSamplingInterval, kTaken, kSkipped, kSampleSize, kPopulation, kProbability,
   kPacketAlgorithm, kFlowAlgorithm, kHashMin, kHashMax, kSelectedMin, kSelectedMax,
   kIngress, kEgress, kObservationPoint, kLineCard, kProcess, kIgnoredPackets, kUnsentFlows, kUnsentPackets,
+  kDomain,
+  kChainedSelectors,  // no element: the template has a selector's rate or kind more than once
   kIgnored,
 };
 // clang-format on

@@ -36,10 +36,10 @@ TEST(Samples, DecodeToTheirExpectedValues) {
     Decoder decoder;
     std::vector<Flow> flows;
     for (const nlohmann::json& file : sample["files"]) {
-      ReadCapture(folder / file["file"],
-                  [&](const Address& /*exporter*/, Session session, std::string_view bytes) {
-                    EXPECT_STREQ(decoder.Decode(bytes, flows, session).fault, nullptr);
-                  });
+      const auto left_out = ReadCapture(folder / file["file"], [&](const CapturedMessage& message) {
+        EXPECT_STREQ(decoder.Decode(message.bytes, flows, message.session).fault, nullptr);
+      });
+      EXPECT_TRUE(left_out.empty());
     }
     ASSERT_EQ(flows.size(), sample["records"].size());
     for (size_t i = 0; i < flows.size(); ++i) ExpectFlow(flows[i], sample["records"][i]);

@@ -78,6 +78,7 @@ bool MayDeclareSampling(const Record& record) {
 }
 
 std::optional<uint32_t> DeclaredSampling(const Record& record) {
+  if (record.Has(kChainedSelectors)) return kUnknownSampling;
   const std::optional<uint32_t> counted = ByCountOrChance(record);
   if (!record.Has(kPacketAlgorithm, kFlowAlgorithm, kHashMax, kSelectedMax) || !SelectsByContent(record))
     return counted;
@@ -86,7 +87,7 @@ std::optional<uint32_t> DeclaredSampling(const Record& record) {
 
 uint32_t PlaceOf(const Record& record) {
   uint32_t place = 0;
-  for (const Slot slot : {kProcess, kLineCard, kObservationPoint, kEgress, kIngress})
+  for (const Slot slot : {kDomain, kProcess, kLineCard, kObservationPoint, kEgress, kIngress})
     place = place * kPlaceMixer + record.Number(slot);
   return place;
 }

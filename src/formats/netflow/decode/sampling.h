@@ -40,7 +40,7 @@ bool MayDeclareSampling(const Record& record);
 // What the record's own fields say, if anything.
 std::optional<uint32_t> DeclaredSampling(const Record& record);
 
-// A hash of the interfaces, line card, observation point and process that an options record is about.
+// A hash of the interfaces, line card, observation point, process and domain that an options record is about.
 uint32_t PlaceOf(const Record& record);
 // Which selector an options record describes. Those without an ID all count as one.
 uint64_t SamplerOf(const Record& record);

@@ -38,6 +38,9 @@ class Assembler {
   // `exporter` is its position in the config.
   void Receive(size_t exporter, Session session, std::string_view message, Micros now);
 
+  // Call before the first message of a TCP connection.
+  void OpenSession(size_t exporter, Session session) { exporters_[exporter].OpenSession(session); }
+
   // Call many times a second. Seals spans that are due, but few enough at a time that messages don't pile up.
   void Advance(Micros now);
 

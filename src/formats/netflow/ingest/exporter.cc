@@ -66,7 +66,6 @@ void Exporter::Receive(Session session, std::string_view bytes, Micros now, std:
     for (auto& [key, stream] : streams_) {
       if (std::get<0>(key) == session) stream.unbroken_from = message.number;
     }
-    for (Flow& flow : flows) flow.unit = kSecond;
     Break("malformed message", now);
   } else {
     Stream& stream = StreamOf(message.header, now);

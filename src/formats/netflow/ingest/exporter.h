@@ -37,6 +37,8 @@ class Exporter {
   // its template have shown a fine clock.
   void Receive(Session session, std::string_view bytes, Micros now, std::vector<Flow>& flows);
 
+  void OpenSession(Session session) { decoder_.ForgetTemplates(session); }
+
   // Whether the flow's start can time a hold: present, not sampled, and fine.
   static bool Times(const Flow& flow) {
     return flow.start && flow.unit <= TickMeter::kFine && flow.sampling == 1;

@@ -54,6 +54,7 @@ void Ingest::Run(const std::stop_token& stop) {
     for (size_t i = 0; i < arrivals.entries.size(); ++i) {
       if (i + 1 < arrivals.entries.size()) Prefetch(arrivals.MessageOf(arrivals.entries[i + 1]));
       const Arrivals::Entry& entry = arrivals.entries[i];
+      if (entry.opens_session) assembler_.OpenSession(entry.exporter, entry.session);
       assembler_.Receive(entry.exporter, entry.session, arrivals.MessageOf(entry), entry.time);
     }
     assembler_.Advance(now);

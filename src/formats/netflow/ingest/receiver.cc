@@ -79,8 +79,9 @@ bool Receiver::Full() {
   return queued_.bytes.size() + queued_.entries.size() * sizeof(Arrivals::Entry) > kMaxQueuedBytes;
 }
 
-void Receiver::Queue(Sender sender, std::string_view message, Micros now) {
-  queued_.entries.push_back({sender.exporter, sender.session, queued_.bytes.size(), message.size(), now});
+void Receiver::Queue(Sender& sender, std::string_view message, Micros now) {
+  queued_.entries.push_back({sender.exporter, sender.session, queued_.bytes.size(), message.size(), now,
+                             std::exchange(sender.is_new, false)});
   queued_.bytes.append(message);
 }
 
@@ -124,7 +125,7 @@ void Receiver::ReadDatagrams() {
   const Micros now = clock_.Now();
   std::unique_lock lock(mutex_);
   for (int i = 0; i < count; ++i) {
-    if (const std::optional<Sender> sender = Allowed(senders[i])) {
+    if (std::optional<Sender> sender = Allowed(senders[i])) {
       Queue(*sender, {static_cast<const char*>(places[i].iov_base), headers[i].msg_len}, now);
     }
   }
@@ -144,7 +145,8 @@ void Receiver::Accept() {
   if (static_cast<size_t>(std::ranges::count_if(connections_, same)) == kMaxConnectionsEach) {
     connections_.erase(std::ranges::find_if(connections_, same));
   }
-  connections_.push_back({std::move(socket), {sender->exporter, sender->session | kOverTcp}});
+  connections_.push_back(
+      {std::move(socket), {sender->exporter, sender->session | kOverTcp, /*is_new=*/true}});
 }
 
 // Returns false once the stream has ended or lost its framing. What is left is queued, to count as malformed.

@@ -27,6 +27,7 @@ struct Arrivals {
     size_t offset;  // in `bytes`
     size_t length;
     Micros time;
+    bool opens_session;  // the first of a TCP connection
   };
   std::vector<Entry> entries;
   std::string bytes;
@@ -54,6 +55,7 @@ class Receiver {
   struct Sender {
     size_t exporter;
     Session session;
+    bool is_new = false;  // a TCP connection with no message yet
   };
   struct Connection {
     Descriptor socket;
@@ -66,7 +68,7 @@ class Receiver {
   void ReadDatagrams();
   void Accept();
   bool ReadStream(Connection& connection);
-  void Queue(Sender sender, std::string_view message, Micros now);  // needs the mutex
+  void Queue(Sender& sender, std::string_view message, Micros now);  // needs the mutex
   bool Full();
 
   absl::flat_hash_map<Address, size_t> allowed_;
