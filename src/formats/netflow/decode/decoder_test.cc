@@ -171,8 +171,8 @@ TEST_F(Decoding, RecordsWithoutAddressesAreDoubted) {
 
 TEST_F(Decoding, CountsTellACallFromARefusalUntilFlagsAreSeenToBeMerged) {
   const auto record = [&](uint8_t flags, uint32_t packets, uint32_t octets) {
-    return One({{4, 1}, {6, 1}, {2, 4}, {1, 4}},
-               Bytes(IPPROTO_TCP, 1) + Bytes(flags, 1) + Bytes(packets, 4) + Bytes(octets, 4));
+    return One({{12, 4}, kPort, {11, 2}, {4, 1}, {6, 1}, {2, 4}, {1, 4}},
+               Bytes(1, 8) + Bytes(IPPROTO_TCP, 1) + Bytes(flags, 1) + Bytes(packets, 4) + Bytes(octets, 4));
   };
   EXPECT_TRUE(Refused(record(TH_SYN, 1, 60)));
   EXPECT_TRUE(Refused(record(TH_SYN, 7, 420)));
