@@ -21,4 +21,7 @@ Blocking all would cut the agent off from its collectors, whose traffic the map 
 
 **Tests.** `tests/operator/rules_test.py` checks all three outputs against real nftables. `PerimeterTest.WhatTheRulesLetThroughIsNotCalledBlocked` and `PerimeterTest.AComparison*`.
 
+**A first version didn't scale.** It tried every socket from every kind of host, and `--against` took over a minute for 200 of 4,000 services. Hosts are grouped only by what their egress rules ask.
+It also had two rules for each UDP service in the chain that every sent packet passes; that is one map.
+
 **Cost.** A strict answer writes and parses its rules. `--against` fails on edits that it passed over.

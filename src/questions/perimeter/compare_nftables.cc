@@ -50,7 +50,8 @@ class Comparer {
   // Hosts that the rules know by the same marks are tried together.
   void CompareEgress() {
     std::map<Both<Marks>, std::vector<HostId>> groups;
-    for (HostId host = 0; host < catalog_.host_count(); ++host) groups[marks_[host]].push_back(host);
+    for (HostId host = 0; host < catalog_.host_count(); ++host)
+      groups[{rules_[0]->ForEgress(marks_[host][0]), rules_[1]->ForEgress(marks_[host][1])}].push_back(host);
     for (const auto& [marks, hosts] : groups) {
       AddressSet sources;
       for (const HostId host : hosts) sources.Add(AddressSetOf(catalog_.OwnAddresses(host)));

@@ -115,7 +115,7 @@ class TableWriter {
       out += Set(fmt::format("set inside_{}", family.match), family.type, Texts(inside_, family));
     for (const auto& member : perimeter_.members()) out += ServiceChain(member.first);
     for (const Family& family : kFamilies) out += SocketSets(family);
-    return out + HostChains() + BaseChains() + "}\n";
+    return out + HostChains() + SendingChains() + BaseChains() + "}\n";
   }
 
  private:
@@ -235,19 +235,32 @@ class TableWriter {
   }
 
   // Connection tracking may be off, so the rules remember for themselves whom a service has asked.
-  Lines ReplyRules() const {
-    Lines rules;
+  std::map<uint16_t, Lines> AskingRules() const {
+    std::map<uint16_t, Lines> by_port;
     for (const auto& [id, ports] : udp_ports_) {
       const AddressSet admitted = Admitted(id);
       for (const Family& family : kFamilies) {
-        rules.push_back(
-            fmt::format("udp sport {{ {1} }} {0} daddr != @inside_{0} {2}update @asked_{0} {{ {0} daddr . "
-                        "udp dport . {0} "
-                        "saddr . udp sport }}",
-                        family.match, fmt::join(ports, ", "), Among("daddr !=", admitted, family)));
+        const std::string rule = fmt::format(
+            "{0} daddr != @inside_{0} {1}update @asked_{0} {{ {0} daddr . udp dport . {0} saddr . udp sport "
+            "}}",
+            family.match, Among("daddr !=", admitted, family));
+        for (const uint16_t port : ports) by_port[port].push_back(rule);
       }
     }
-    return rules;
+    return by_port;
+  }
+
+  // Every packet that is sent goes through this, so it only looks up maps.
+  std::string SendingChains() const {
+    std::string out;
+    Lines jumps, sending;
+    for (const auto& [port, rules] : AskingRules()) {
+      out += Block(fmt::format("chain asking_{}", port), rules);
+      jumps.push_back(fmt::format("{0} : jump asking_{0}", port));
+    }
+    if (!jumps.empty()) sending.push_back(fmt::format("udp sport vmap {{ {} }}", fmt::join(jumps, ", ")));
+    AddForBoth("{0} saddr vmap @hosts_{0}", sending);
+    return out + Block("chain sending", sending);
   }
 
   std::string HostChains() const {
@@ -277,10 +290,7 @@ class TableWriter {
       out += Set(fmt::format("map hosts_{}", family.match), fmt::format("{} : verdict", family.type),
                  family.v4 ? v4 : v6);
     }
-    Lines sending = ReplyRules();
-    AddForBoth("{0} saddr vmap @hosts_{0}", sending);
-    return out + Block("chain arriving", arriving) + Block("chain routed", routed) +
-           Block("chain sending", sending);
+    return out + Block("chain arriving", arriving) + Block("chain routed", routed);
   }
 
   // The rules that take each call's first packet on that route to `chain`.

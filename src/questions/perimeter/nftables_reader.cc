@@ -15,6 +15,7 @@ using Words = std::span<const std::string_view>;
 
 constexpr uint32_t Bit(Probe::Way way) { return 1U << way; }
 constexpr uint32_t kForwarded = Bit(Probe::kToContainer) | Bit(Probe::kFromContainer);
+constexpr std::string_view kAskingChain = "asking_";
 constexpr size_t kWordsQuoted = 16;
 
 // A line's end becomes ";". Quotes and comments are dropped.
@@ -267,9 +268,15 @@ class RuleReader {
   bool TakePort() {
     if (in_.Take("tcp dport")) return Only(/*udp=*/false) && Lookup(Match::kPort);
     if (in_.Take("udp dport")) return Only(/*udp=*/true) && Lookup(Match::kPort);
-    if (!in_.Take("udp sport")) return false;
-    in_.Group();
-    return limited_ = true;  // a client's port is unknown, so it must decide nothing
+    if (!in_.Take("udp sport vmap")) return false;
+    // A client's port is unknown, so this must decide nothing.
+    for (const Words element : Parts(in_.Group(), ",")) {
+      Cursor jump(element);
+      jump.Take(";");
+      jump.Expect("* : jump");
+      jump.Require(jump.Word().starts_with(kAskingChain));
+    }
+    return limited_ = true;
   }
 
   bool Lookup(Match::Field field) {
@@ -308,6 +315,10 @@ void ReadChain(Words body, Chain& chain, Table& table) {
   }
 }
 
+bool Decides(const Rule& rule) {
+  return rule.action.kind != Action::kNone || std::ranges::any_of(rule.matches, &Match::decides);
+}
+
 void ReadTable(Words body, Table& table) {
   for (const Words statement : Parts(body, ";")) {
     Cursor in(statement);
@@ -318,6 +329,7 @@ void ReadTable(Words body, Table& table) {
     in.Require(in.done());
     if (chain) {
       ReadChain(block, table.chains[name], table);
+      in.Require(!name.starts_with(kAskingChain) || std::ranges::none_of(table.chains[name].rules, Decides));
     } else if (!IsLearned(name)) {
       ReadSet(block, table.sets[name]);
     }

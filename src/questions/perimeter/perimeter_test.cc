@@ -343,7 +343,7 @@ TEST_F(PerimeterTest, AComparisonReadsRulesAddedByHandOrRefusesThem) {
   EXPECT_THAT(Added(perimeter, with("ip saddr 192.0.2.0/24 counter drop")), ElementsAre("192.0.2.9"));
   EXPECT_THAT(Added(perimeter, with("ip saddr 192.0.2.9 tcp dport 22 drop")), testing::IsEmpty());
   for (const char* rule :
-       {"meta hour 9-17 drop", "limit rate 1/second drop", "udp sport 5 drop", "jump service_2",
+       {"meta hour 9-17 drop", "limit rate 1/second drop", "udp sport vmap { 5 : drop }", "jump service_2",
         "ip saddr @nowhere drop", "ip saddr {", "ip saddr vmap { 10.0.0.3 } drop"})
     EXPECT_THROW(Added(perimeter, with(rule)), Error) << rule;
 }

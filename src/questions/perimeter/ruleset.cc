@@ -109,23 +109,26 @@ class Ruleset::Walk {
 };
 
 Ruleset::Ruleset(Table table) : table_(std::move(table)) {
-  std::map<std::string, int> deepest;
+  std::map<std::pair<std::string, bool>, int> deepest;
   for (const auto& [name, chain] : table_.chains) {
     if (chain.hook.empty()) continue;
     chains_by_hook_.emplace(chain.hook, name);
-    Check(name, 1, deepest);
+    Survey(name, 1, std::ranges::count(HooksOn(Probe::kFromHost), chain.hook) > 0, deepest);
   }
 }
 
-void Ruleset::Check(const std::string& chain, int depth, std::map<std::string, int>& deepest) const {
+void Ruleset::Survey(const std::string& chain, int depth, bool sending,
+                     std::map<std::pair<std::string, bool>, int>& deepest) {
   if (!table_.chains.contains(chain)) throw Error("there is no chain {:?}", chain);
   if (depth > kDeepestJump) throw Error("jumps to chain {:?} go too deep", chain);
-  if (deepest[chain] >= depth) return;
-  deepest[chain] = depth;
+  int& reached = deepest[{chain, sending}];
+  if (reached >= depth) return;
+  reached = depth;
   const auto follow = [&](const Action& action) {
-    if (!action.chain.empty()) Check(action.chain, depth + 1, deepest);
+    if (!action.chain.empty()) Survey(action.chain, depth + 1, sending, deepest);
   };
   for (const Rule& rule : table_.chains.at(chain).rules) {
+    if (sending) egress_marks_.insert(rule.needed.begin(), rule.needed.end());
     follow(rule.action);
     for (const Match& match : rule.matches) {
       const auto set = table_.sets.find(match.set);
@@ -150,6 +153,11 @@ Marks Ruleset::MarksOf(const std::vector<Address>& addresses) const {
     marks.insert(walk.learned().begin(), walk.learned().end());
   }
   return marks;
+}
+
+Marks Ruleset::ForEgress(Marks machine) const {
+  std::erase_if(machine, [this](uint32_t mark) { return !egress_marks_.contains(mark); });
+  return machine;
 }
 
 AddressSet Ruleset::Passed(const Marks& machine, const Probe& probe, AddressSet sources) const {

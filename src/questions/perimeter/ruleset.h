@@ -84,16 +84,22 @@ class Ruleset {
   // Those of `sources` that the rules let through.
   AddressSet Passed(const Marks& machine, const Probe& probe, AddressSet sources) const;
 
+  // Those of a machine's marks that rules on its own calls ask for.
+  Marks ForEgress(Marks machine) const;
+
   // Every socket that a rule looks up.
   std::set<Destination> Sockets() const;
 
  private:
   class Walk;
 
-  void Check(const std::string& chain, int depth, std::map<std::string, int>& deepest) const;
+  // Checks all that the chain leads to. `sending` is whether a host's own calls can get there.
+  void Survey(const std::string& chain, int depth, bool sending,
+              std::map<std::pair<std::string, bool>, int>& deepest);
 
   Table table_;
   std::multimap<std::string, std::string> chains_by_hook_;
+  Marks egress_marks_;
 };
 
 }  // namespace ripplemap::perimeter
