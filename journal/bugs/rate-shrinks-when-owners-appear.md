@@ -7,6 +7,6 @@ State: fixed
 
 **Cause.** The first call with a known owner replaced the test's estimate. It was averaged over the whole window, in most of which the same calls had no owner.
 
-**Fix.** The rate is the estimate, kept between the calls that are surely the caller's and those plus the ones that may be. In the tester's scene it stays at 0.79.
+**Fix.** The rate is the estimate, kept between the calls that are surely the caller's and those plus the ones that may be. In the tester's scene it stays at the test's own estimate, 0.66 to 0.79 in three runs, until the counted calls pass that.
 
 **Test.** `Rates.CallsFromBeforeOwnersWereKnownStillCount`. It costs nothing.
