@@ -27,8 +27,10 @@ std::string OptionalKeys(const netflow::Flow& flow) {
   }
   if (flow.real_destination != flow.destination || flow.real_destination_port != flow.destination_port)
     add_end("post_nat_dst", flow.real_destination, flow.real_destination_port);
-  if (flow.tcp_flags != 0) keys += fmt::format(R"(,"tcp_flags":{})", flow.tcp_flags);
-  if (flow.reverse_tcp_flags) keys += fmt::format(R"(,"reverse_tcp_flags":{})", *flow.reverse_tcp_flags);
+  if (flow.tcp_flags != 0) keys += fmt::format(R"(,"tcp_flags":{})", flow.tcp_flags & ~flow.added_flags);
+  if (flow.reverse_tcp_flags)
+    keys += fmt::format(R"(,"reverse_tcp_flags":{})", *flow.reverse_tcp_flags & ~flow.added_reverse_flags);
+  if (flow.added_flags != 0 && (flow.tcp_flags & TH_SYN) != 0) keys += R"(,"established":true)";
   if (netflow::Refused(flow)) keys += R"(,"refused":true)";
   return keys;
 }

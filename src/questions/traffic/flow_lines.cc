@@ -76,6 +76,9 @@ void ReadLine(const std::string& line, const Catalog& catalog, Connections& conn
   Sent& forward = sent[ordered ? 0 : 1];
   forward.flags |= ReadFlags(record, "tcp_flags");
   sent[ordered ? 1 : 0].flags |= ReadFlags(record, "reverse_tcp_flags");
+  if (record.value("established", Json()) == true) {  // though its flags are only those of its first packets
+    for (Sent& end : sent) end.flags |= kAck;
+  }
   const Json start = record.value("start", Json());
   if (absl::Time time;
       start.is_string() && absl::ParseTime(absl::RFC3339_full, start.get<std::string>(), &time, nullptr))

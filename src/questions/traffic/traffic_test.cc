@@ -55,6 +55,14 @@ TEST(FlowLines, OnlyTheCatalogOrTheHandshakeTellsALoneConnectionsServer) {
   EXPECT_THAT(Read(reply + request).connections, oriented);
 }
 
+TEST(FlowLines, AnEstablishedConnectionIsNoRefusalWhateverItsFlags) {
+  const Traffic traffic =
+      Read(R"({"src": "10.0.0.9", "dst": "10.0.0.2", "src_port": 1, "dst_port": 50051, "protocol": 6,)"
+           R"( "tcp_flags": 2, "established": true})",
+           OneServer("db"));
+  EXPECT_THAT(traffic.connections, testing::SizeIs(1));
+}
+
 TEST(FlowLines, FollowNatAndSkipRefusals) {
   const Traffic traffic = Read(R"(
 {"src": "10.0.0.1", "dst": "192.0.2.1", "src_port": 1, "dst_port": 80, "protocol": 6, "post_nat_dst": "10.0.0.2", "post_nat_dst_port": 50051}

@@ -52,6 +52,9 @@ struct Flow {
   bool ended = false;     // the exporter says that it saw the connection end
   bool waited = false;    // for its template, so it may have come long ago
   Bulk bulk = Bulk::kUnknown;
+  // If the exporter gave only first packets' flags: those that its counts show, and so were added to them.
+  uint8_t added_flags = 0;
+  uint8_t added_reverse_flags = 0;
   std::optional<uint8_t> reverse_tcp_flags;
   Initiator initiator = Initiator::kUnknown;
   uint32_t sampling = 1;  // 1 packet or flow in this many was seen, or kUnknownSampling

@@ -18,6 +18,7 @@ constexpr int kForwardingReasonBits = 6;
 constexpr uint64_t kEndDetected = 3;  // a flow's end reason
 
 constexpr uint8_t kLaterFlags = TH_PUSH | TH_FIN | TH_RST;
+constexpr uint8_t kDataFlags = TH_ACK | TH_PUSH;
 constexpr uint64_t kLongestBarePacket = 120;  // in bytes, with IPv6 and all of TCP's options
 constexpr uint64_t kMostSynsSent = 12;
 constexpr uint64_t kMostCopiesSeen = 3;  // of one packet, as it crosses a host's interfaces
@@ -174,8 +175,11 @@ bool CompleteFlags(std::span<Flow> flows, Options& options) {
     clear &= flow.bulk != Bulk::kUnknown || handshake != (TH_SYN | TH_ACK);
     if (flow.bulk != Bulk::kMore) continue;
     if (handshake == TH_SYN) flow.initiator = Initiator::kSource;
-    flow.tcp_flags |= TH_ACK | TH_PUSH;
-    if (flow.reverse_tcp_flags.value_or(0) != 0) *flow.reverse_tcp_flags |= TH_ACK | TH_PUSH;
+    flow.added_flags = kDataFlags & ~flow.tcp_flags;
+    flow.tcp_flags |= kDataFlags;
+    if (flow.reverse_tcp_flags.value_or(0) == 0) continue;
+    flow.added_reverse_flags = kDataFlags & ~*flow.reverse_tcp_flags;
+    *flow.reverse_tcp_flags |= kDataFlags;
   }
   return clear;
 }

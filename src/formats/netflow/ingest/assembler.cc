@@ -28,6 +28,16 @@ uint64_t RandomBoot() {
 // Whether a later part is more than the tail of a short connection.
 bool CarriedRequests(uint8_t flags) { return flags == 0 || (flags & TH_PUSH) != 0; }
 
+// Whether it ends too late for the record of its start to tell of that.
+bool Outlasts(const Half& half) { return half.end >= SpanStart(SpanOf(half.start) + 1) + kSealGrace; }
+
+// Without flags, a record's end is the best guess at its connection's.
+uint32_t DurationOf(const Half& half) {
+  if (!half.of_client) return kOnlyAnswered;
+  const bool closed = half.has_end && (half.flags == 0 || half.closed);
+  return closed && !Outlasts(half) ? half.end - half.start : FlowRecord::kStillOpen;
+}
+
 // Not so after the controllers start afresh, or go back to a backup.
 bool KeepsHostIds(const Catalog& before, const Catalog& after) {
   if (after.host_count() < before.host_count()) return false;
@@ -67,7 +77,7 @@ Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path&
 
 void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
   Placement placement(catalog, config_);
-  if (!eras_.empty() && !KeepsHostIds(eras_.back().placement.catalog(), *catalog)) StartOver();
+  if (!eras_.empty() && !KeepsHostIds(eras_.back().placement.catalog(), *catalog)) Close();
   const size_t known_hosts = hosts_.size();
   hosts_.resize(catalog->host_count(), Host{.first_open = SpanOf(now) + 1});
   for (HostId id = 0; id < known_hosts; ++id) {
@@ -86,8 +96,8 @@ void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
                                        : fmt::format("the catalog has no host {}", fmt::join(unknown, ", ")));
 }
 
-// Seals all that waits, as incomplete, and forgets the catalogs.
-void Assembler::StartOver() {
+void Assembler::Close() {
+  SealLate();
   for (HostId id = 0; id < hosts_.size(); ++id) SealWaiting(id);
   hosts_.clear();
   eras_.clear();
@@ -123,32 +133,50 @@ OpenPiece* Assembler::PieceOf(HostId id, SpanId span) {
 // Calls `change` with the piece of each watched end. Returns false if one's span is already sealed.
 template <typename Change>
 bool Assembler::ChangePieces(const Placed& placed, SpanId span, Change change) {
-  const auto apply = [&](HostId host, Direction direction) {
-    if (host == kNoHost) return true;
-    if (OpenPiece* piece = PieceOf(host, span)) change(*piece, direction);
-    return span >= hosts_[host].first_open;
-  };
-  if (placed.client == placed.server && placed.client != kNoHost)
-    return apply(placed.client, Direction::kLocal);
-  bool in_time = apply(placed.client, Direction::kOutbound);
-  for (const HostId host : placed.possible_servers) {
-    in_time &= apply(host, Direction::kInbound);
-    if (OpenPiece* piece = PieceOf(host, span)) piece->MarkUntimed();
-  }
-  return apply(placed.server, Direction::kInbound) && in_time;
+  bool in_time = true;
+  placed.ForEachHost([&](HostId host, Direction direction, bool sure) {
+    in_time &= span >= hosts_[host].first_open;
+    OpenPiece* piece = PieceOf(host, span);
+    if (piece == nullptr) return;
+    change(*piece, direction);
+    if (!sure) piece->MarkUntimed();
+  });
+  return in_time;
 }
 
-// Returns false if it came too late. Without flags, a record's end is the best guess at its connection's.
+// A seal is final, so the record goes into a further piece of the first span that lacks it.
+void Assembler::KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start) {
+  placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
+    const SpanId span = std::max(SpanOf(from), hosts_[id].first_watched);
+    if (span >= hosts_[id].first_open || span > SpanOf(half.end) || ++waiting_records_ > kMaxWaitingRecords)
+      return;
+    OpenPiece& piece = late_[{id, span}];
+    if (is_start && sure && span == SpanOf(half.start)) {
+      piece.AddStart(placed.ends, direction, half.start - SpanStart(span), DurationOf(half));
+    } else {
+      piece.AddActive(placed.ends, direction, half.udp);
+    }
+  });
+}
+
+void Assembler::SealLate() {
+  if (late_.empty()) return;
+  const uint64_t boot = RandomBoot();
+  for (auto& [key, piece] : std::exchange(late_, {})) {
+    const auto [id, span] = key;
+    PieceWriter writer({span, eras_.back().placement.catalog().host(id).name(), boot}, Source::kExporter,
+                       sink_);
+    OpenPiece next;
+    piece.MarkIncomplete();
+    piece.Seal(span, sorter_, writer, next);
+  }
+}
+
+// Returns false if it came too late.
 bool Assembler::AddStart(const Half& half, const Placed& placed) {
-  const Micros start = half.start;
-  const Micros end = half.end;
-  const SpanId span = SpanOf(start);
-  const bool closed = half.has_end && (half.flags == 0 || half.closed);
-  uint32_t duration = closed && end < SpanStart(span + 1) + kSealGrace ? end - start : FlowRecord::kStillOpen;
-  if (!half.of_client) duration = kOnlyAnswered;
-  const Micros offset = start - SpanStart(span);
+  const SpanId span = SpanOf(half.start);
   return ChangePieces(placed, span, [&](OpenPiece& piece, Direction direction) {
-    piece.AddStart(placed.ends, direction, offset, duration);
+    piece.AddStart(placed.ends, direction, half.start - SpanStart(span), DurationOf(half));
   });
 }
 
@@ -174,8 +202,7 @@ bool Assembler::AddConnection(const Half& half, const Placed& placed, Parts::Par
   if (was_open && half.of_client && CarriedRequests(half.flags))
     return AddActive(half, placed, SpanOf(part.news_from), last, false) && in_time;
   // The span in which it ends must show it, unless its start's record tells of that end.
-  const bool outlasts = !was_open && half.end >= SpanStart(first + 1) + kSealGrace;
-  const SpanId last_open = outlasts ? last : last - 1;
+  const SpanId last_open = !was_open && Outlasts(half) ? last : last - 1;
   return AddActive(half, placed, std::max(first + 1, SpanOf(part.news_from)), last_open, false) && in_time;
 }
 
@@ -226,8 +253,8 @@ void Assembler::Add(size_t exporter, Flow& flow, Micros now) {
 // only counted: neither of its ends is a known server.
 void Assembler::LeaveOut(size_t exporter, const Flow& flow, const Placed& placed, SpanId span, Micros now) {
   unoriented_total_.Increment();
-  if (flow.protocol == IPPROTO_TCP && MayOpen(flow) && ShowsEstablished(flow.tcp_flags, false))
-    Spoil(exporter, placed, span, Exporter::kUnknownClient, now);
+  if (flow.protocol != IPPROTO_TCP || !MayOpen(flow) || !ShowsEstablished(flow.tcp_flags, false)) return;
+  Spoil(exporter, placed, span, Exporter::kUnknownClient, now);
 }
 
 void Assembler::Spoil(size_t exporter, const Placed& placed, SpanId span, const char* cause, Micros now) {
@@ -256,13 +283,15 @@ void Assembler::AddOriented(size_t exporter, const Flow& flow, Initiator initiat
   Exporter& source = exporters_[exporter];
   if (parts_.full()) Spoil(exporter, placed, first, kTooMany, now);
   const Parts::Part part = parts_.Add(half, placed.ends, source.delay());
-  const bool in_time = half.udp || !Exporter::Times(flow)
-                           ? AddActive(half, placed, SpanOf(part.news_from), SpanOf(half.end), !half.udp)
-                           : AddConnection(half, placed, part);
+  const bool timed = !half.udp && Exporter::Times(flow);
+  const bool in_time = !timed ? AddActive(half, placed, SpanOf(part.news_from), SpanOf(half.end), !half.udp)
+                              : AddConnection(half, placed, part);
+  if (in_time) return;
+  if (half.of_client) KeepLate(half, placed, part.news_from, timed && part.kind == Parts::Kind::kFirst);
   // A part that repeats its start doesn't say how long the connection was idle.
   const bool was_idle =
       part.news_from > half.start && now - part.news_from > Exporter::kLongestDelay - kSpanLength;
-  if (!in_time && !flow.waited && !was_idle) source.NoteLate(part.news_from, half.end, now);
+  if (!flow.waited && !was_idle) source.NoteLate(part.news_from, half.end, now);
 }
 
 void Assembler::SealFirstSpan(HostId id, bool whole) {
@@ -277,10 +306,6 @@ void Assembler::SealFirstSpan(HostId id, bool whole) {
   }
   PieceWriter writer({host.first_open, placement.catalog().host(id).name(), boot_}, Source::kExporter, sink_);
   piece.Seal(host.first_open++, sorter_, writer, host.open[1]);
-  metrics_
-      .Counter("export_spans_total", "Hosts' spans sealed from exports.",
-               {{"complete", piece.incomplete() ? "no" : "yes"}})
-      .Increment();
   piece.Clear();
   std::rotate(host.open.begin(), host.open.begin() + 1, host.open.end());
 }
@@ -355,7 +380,12 @@ void Assembler::Maintain(Micros now) {
     if (waiting_records_ > kMaxWaitingRecords) exporter.CountDoubt(kTooMany, now);
     longest_delay = std::max(longest_delay, exporter.delay());
   }
+  if (std::abs(now - late_sealed_at_) >= kSpanLength) {
+    SealLate();
+    late_sealed_at_ = now;
+  }
   waiting_records_ = 0;
+  for (const auto& [key, piece] : late_) waiting_records_ += piece.size();
   for (const Host& host : hosts_) {
     for (const OpenPiece& piece : host.open) waiting_records_ += piece.size();
   }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -44,12 +45,16 @@ class Assembler {
   // Call many times a second. Seals spans that are due, but few enough at a time that messages don't pile up.
   void Advance(Micros now);
 
+  // Stores all that waits, in incomplete spans, and forgets the catalog.
+  void Close();
+
   // The names of the hosts that have exporters, all of which are sending.
   std::vector<std::string> ExportedHosts(Micros now) const;
 
  private:
   struct Host {
     SpanId first_open = 0;
+    SpanId first_watched = first_open;
     std::vector<OpenPiece> open;  // from `first_open` on
   };
   struct Era {
@@ -66,10 +71,11 @@ class Assembler {
   bool AddConnection(const Half& half, const Placed& placed, Parts::Part part);
   bool AddStart(const Half& half, const Placed& placed);
   bool AddActive(const Half& half, const Placed& placed, SpanId first, SpanId last, bool untimed);
+  void KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start);
   template <typename Change>
   bool ChangePieces(const Placed& placed, SpanId span, Change change);
   OpenPiece* PieceOf(HostId id, SpanId span);
-  void StartOver();
+  void SealLate();
   void SealWaiting(HostId id);
   void SealFirstSpan(HostId id, bool whole);
   size_t SealDueSpans(HostId id, Micros now);
@@ -87,6 +93,8 @@ class Assembler {
   Orienter orienter_;
   std::vector<Host> hosts_;
   Parts parts_;
+  std::map<std::pair<HostId, SpanId>, OpenPiece> late_;  // records that came after their span was sealed
+  Micros late_sealed_at_ = 0;
   Micros confirmed_at_ = 0;
   HostId next_to_seal_ = 0;
   Micros maintained_at_ = 0;

@@ -50,7 +50,8 @@ class Assembly : public testing::Test {
         "", config);
     assembler_.emplace(config, folder_.path(), metrics_, [&](const std::string& bytes) {
       const Batch batch = DecodeBatch(bytes);
-      batches_[{batch.header.piece.host, batch.header.piece.span}] = batch;
+      if (!batches_.try_emplace({batch.header.piece.host, batch.header.piece.span}, batch).second)
+        further_.push_back(batch);
     });
     SetCatalog("10.0.0.2");
     for (size_t exporter = 0; exporter < 3; ++exporter) {
@@ -128,6 +129,7 @@ class Assembly : public testing::Test {
   uint16_t port_ = 1;
   std::array<uint32_t, 3> sequences_{};
   std::map<std::pair<std::string, SpanId>, Batch> batches_;
+  std::vector<Batch> further_;  // of spans that had one already
   std::optional<Assembler> assembler_;
 };
 

@@ -1,4 +1,6 @@
 // Each record is stored, or is provably of no watched host, or leaves its span incomplete.
+#include <gtest/gtest-spi.h>
+
 #include "formats/netflow/ingest/assembler_fixture.h"
 
 namespace ripplemap::netflow {
@@ -22,7 +24,25 @@ TEST_F(Assembly, LateUdpRecordsMakeLaterSpansWaitLonger) {
   EXPECT_THAT(Sealed("b", kSpan + 8).census, SizeIs(1));
 }
 
-TEST_F(Assembly, SoDoLateRecordsOfAConnectionThatWasAlreadyOpen) {
+TEST_F(Assembly, ALateRecordIsStoredInAFurtherPieceThatIsIncomplete) {
+  RunUntil(kT + 40 * kSecond);
+  Send(0, {{}});
+  RunUntil(kT + 50 * kSecond);
+  ASSERT_THAT(further_, SizeIs(1));
+  EXPECT_EQ(further_[0].flows.at(0).start, kT + kSecond);
+  EXPECT_TRUE(further_[0].header.seal.value().lossy());
+  EXPECT_NE(further_[0].header.piece, batches_.at({"b", kSpan}).header.piece);
+}
+
+TEST_F(Assembly, WhatWaitsAtTheCloseIsStoredAsIncomplete) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{}});
+  assembler_->Close();
+  EXPECT_THAT(batches_.at({"b", kSpan}).flows, SizeIs(1));
+  EXPECT_FALSE(Complete("b", kSpan));
+}
+
+TEST_F(Assembly, LateRecordsOfAnOpenConnectionMakeLaterSpansWaitLonger) {
   RunUntil(kT + 5 * kSecond);
   Send(0, {{.start = kT - 35 * kSecond, .length = 40 * kSecond, .flags = TH_ACK | TH_PUSH}});
   RunUntil(kT + 40 * kSecond);
@@ -145,6 +165,22 @@ TEST_F(Assembly, ACatalogThatNumbersItsHostsAfreshMovesNoRecordToAnotherHost) {
   EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
   EXPECT_FALSE(Complete("b", kSpan));
   EXPECT_TRUE(Complete("b", kSpan + 4));
+}
+
+using KnownIssue = Assembly;
+
+TEST_F(KnownIssue, TheFirstLateRecordLeavesItsSpanComplete) {
+  RunUntil(kT + 40 * kSecond);
+  Send(0, {{}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Complete("b", kSpan)), "Complete");
+}
+
+TEST_F(KnownIssue, ACrashLosesTheRecordsThatWait) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{}});
+  Start(true);
+  RunUntil(kT + kMinute);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(batches_.contains({"b", kSpan})), "contains");
 }
 
 }  // namespace

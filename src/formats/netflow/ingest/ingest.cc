@@ -41,6 +41,21 @@ std::vector<std::string> Ingest::ExportedHosts() {
   return exported_hosts_;
 }
 
+void Ingest::ReadArrivals(Arrivals& arrivals) {
+  receiver_.Take(arrivals);
+  for (size_t i = 0; i < arrivals.entries.size(); ++i) {
+    if (i + 1 < arrivals.entries.size()) Prefetch(arrivals.MessageOf(arrivals.entries[i + 1]));
+    const Arrivals::Entry& entry = arrivals.entries[i];
+    if (entry.opens_session) assembler_.OpenSession(entry.exporter, entry.session);
+    assembler_.Receive(entry.exporter, entry.session, arrivals.MessageOf(entry), entry.time);
+  }
+}
+
+void Ingest::HandOn() {
+  for (std::string& batch : sealed_) sink_(std::move(batch));
+  sealed_.clear();
+}
+
 void Ingest::Run(const std::stop_token& stop) {
   Arrivals arrivals;
   while (SleepFor(kRoundPeriod, stop)) {
@@ -50,19 +65,15 @@ void Ingest::Run(const std::stop_token& stop) {
       if (new_catalog_) assembler_.SetCatalog(std::exchange(new_catalog_, {}), now);
       assembler_.ConfirmCatalog(confirmed_at_);
     }
-    receiver_.Take(arrivals);
-    for (size_t i = 0; i < arrivals.entries.size(); ++i) {
-      if (i + 1 < arrivals.entries.size()) Prefetch(arrivals.MessageOf(arrivals.entries[i + 1]));
-      const Arrivals::Entry& entry = arrivals.entries[i];
-      if (entry.opens_session) assembler_.OpenSession(entry.exporter, entry.session);
-      assembler_.Receive(entry.exporter, entry.session, arrivals.MessageOf(entry), entry.time);
-    }
+    ReadArrivals(arrivals);
     assembler_.Advance(now);
-    for (std::string& batch : sealed_) sink_(std::move(batch));
-    sealed_.clear();
+    HandOn();
     const std::scoped_lock lock(mutex_);
     exported_hosts_ = assembler_.ExportedHosts(now);
   }
+  ReadArrivals(arrivals);
+  assembler_.Close();
+  HandOn();
 }
 
 }  // namespace ripplemap::netflow

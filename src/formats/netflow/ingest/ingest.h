@@ -11,8 +11,7 @@
 
 namespace ripplemap::netflow {
 
-// Takes flow exports until it is destroyed. Records of spans that are not sealed by then are lost, and those
-// spans are never complete.
+// Takes flow exports until it is destroyed. What waits then goes to the sink, in incomplete spans.
 class Ingest {
  public:
   // `sink` gets encoded batches on this object's thread. Throws Error, naming the field, if it can't start.
@@ -26,6 +25,8 @@ class Ingest {
 
  private:
   void Run(const std::stop_token& stop);
+  void ReadArrivals(Arrivals& arrivals);
+  void HandOn();
 
   const Clock& clock_;
   PieceWriter::Sink sink_;

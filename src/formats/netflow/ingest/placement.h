@@ -23,6 +23,14 @@ struct Placed {
   std::span<const HostId> possible_servers;
 
   bool watched() const { return client != kNoHost || server != kNoHost || !possible_servers.empty(); }
+
+  // Calls `visit` with each watched host, its direction, and whether it surely is an end.
+  template <typename Visit>
+  void ForEachHost(Visit visit) const {
+    if (client != kNoHost) visit(client, client == server ? Direction::kLocal : Direction::kOutbound, true);
+    if (server != kNoHost && server != client) visit(server, Direction::kInbound, true);
+    for (const HostId host : possible_servers) visit(host, Direction::kInbound, false);
+  }
 };
 
 // Says whose traffic an exporter's flow is, by one version of the catalog.

@@ -4,6 +4,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
+#include <tuple>
 #include <utility>
 
 #include "plumbing/base/error.h"
@@ -31,6 +33,31 @@ std::vector<SpanId> SpansShortOf(const std::map<SpanId, uint32_t>& stored, const
   return spans;
 }
 
+// An exporter may send to several collectors, each of which seals its own piece of a host's span.
+class ExportedRecords {
+ public:
+  // Takes out what an earlier piece had. Returns whether this is the first, or has anything left.
+  bool KeepNew(std::vector<Batch>& batches) {
+    bool any = std::exchange(first_, false);
+    for (Batch& batch : batches) {
+      std::erase_if(batch.flows, [&](const FlowRecord& flow) {
+        return !flows_.emplace(flow.ends, flow.direction, flow.start).second;
+      });
+      std::erase_if(batch.census, [&](CensusRecord channel) {
+        channel.count = 0;
+        return !census_.insert(channel).second;
+      });
+      any |= !batch.flows.empty() || !batch.census.empty();
+    }
+    return any;
+  }
+
+ private:
+  std::set<std::tuple<Endpoints, Direction, Micros>> flows_;
+  std::set<CensusRecord> census_;
+  bool first_ = true;
+};
+
 class SiteQuery {
  public:
   SiteQuery(const std::string& site, const CollectorSet& collectors, const FlowQuery& query,
@@ -53,7 +80,7 @@ class SiteQuery {
       }
       for (const auto& [key, copies] : listing.host_spans) {
         if (query_.hosts && !query_.hosts(key.second)) continue;
-        for (const PieceCopies& piece : copies.pieces) Visit(piece);
+        Visit(copies);
       }
     }
   }
@@ -106,13 +133,28 @@ class SiteQuery {
     if (std::ranges::count(report_.doubts, why) == 0) report_.doubts.push_back(why);
   }
 
-  void Visit(const PieceCopies& piece) {
+  void Visit(const HostSpanCopies& copies) {
+    std::vector<const PieceCopies*> exported;
+    for (const PieceCopies& piece : copies.pieces) {
+      if (piece.source == Source::kExporter) {
+        exported.push_back(&piece);
+      } else {
+        Visit(piece, nullptr);
+      }
+    }
+    std::ranges::stable_partition(exported, &PieceCopies::complete);
+    ExportedRecords seen;
+    for (const PieceCopies* piece : exported) Visit(*piece, exported.size() > 1 ? &seen : nullptr);
+  }
+
+  void Visit(const PieceCopies& piece, ExportedRecords* seen) {
     std::vector<Batch> batches;
     try {
       batches = client_.ReadPiece(piece);
     } catch (const Error& error) {
       return Doubt(error.what());
     }
+    if (seen != nullptr && !seen->KeepNew(batches)) return;
     const SpanId span = piece.id.span;
     const bool in_period = SpanStart(span) < query_.until && SpanStart(span + 1) > query_.from;
     report_.pieces += in_period;

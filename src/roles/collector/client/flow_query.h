@@ -31,6 +31,7 @@ struct FlowQueryReport {
 
 // Gives `visit` each stored batch once, span by span within each site, less its flows and reply trials from
 // outside the period and the census of spans outside it. ResolveParties names a record's ends.
+// An exported record that several pieces hold is given once, in a complete one if there is one.
 // Every acknowledged record is on two machines, so the answer is whole unless two of a site's are out of
 // reach or catching up, or the collectors know of batches that none of them holds. Then it throws Error.
 FlowQueryReport QueryFlows(const std::map<std::string, CollectorSet>& sites, const FlowQuery& query,

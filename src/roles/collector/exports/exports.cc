@@ -3,6 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "formats/netflow/ingest/ingest.h"
+#include "formats/records/codec.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
 #include "questions/client/control_client.h"
@@ -12,6 +13,8 @@ namespace {
 
 constexpr size_t kMaxUnstoredBytes = 512 * kMebibyte;
 constexpr Micros kRetryPeriod = kSecond;
+constexpr Micros kStopPatience = 3 * kSecond;
+constexpr Micros kStopPoll = 50 * kMillisecond;
 
 void FollowCatalog(const Node& node, netflow::Ingest& ingest) {
   const std::unique_ptr<Control> controllers = ConnectToControllers(node.config, node.credentials);
@@ -43,17 +46,27 @@ void ServeFlowExports(const Node& node, const Outbox::Append& append,
   try {
     ingest.emplace(node.config.collector().flow_exports(),
                    std::filesystem::path(node.config.data_dir()) / "exporters", SystemClock(), node.metrics,
-                   [&](std::string batch) { outbox->Send(std::move(batch)); });
+                   [&](std::string batch) {
+                     const std::optional<Seal> seal = CheckBatch(batch).header.seal;
+                     outbox->Send(std::move(batch), seal);
+                   });
   } catch (const Error& error) {
     throw Error("collector.flow_exports.{}", error.what());
   }
-  const std::jthread retries([&](const std::stop_token& stop) {
+  std::jthread retries([&](const std::stop_token& stop) {
     while (SleepFor(kRetryPeriod, stop)) {
       outbox->RetryFailed();
       on_hosts(ingest->ExportedHosts());
     }
   });
   FollowCatalog(node, *ingest);
+  retries = {};
+  ingest.reset();
+  for (Micros waited = 0; !outbox->empty() && waited < kStopPatience; waited += kStopPoll) {
+    SleepFor(kStopPoll);
+    outbox->RetryFailed();
+  }
+  if (!outbox->empty()) LogWarning("stopping with exported flows that are not stored", {});
 }
 
 }  // namespace ripplemap

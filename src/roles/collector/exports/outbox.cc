@@ -5,33 +5,54 @@ namespace ripplemap {
 Outbox::Outbox(Append append, size_t max_bytes, Metrics& metrics)
     : append_(std::move(append)),
       max_bytes_(max_bytes),
+      metrics_(metrics),
       dropped_(metrics.Counter("export_dropped_batches_total",
                                "Batches of exported flows that could not be stored.")) {}
 
-void Outbox::Send(std::string batch) {
-  if (bytes_ + batch.size() > max_bytes_) return dropped_.Increment();
-  bytes_ += batch.size();
-  Attempt(std::make_shared<const std::string>(std::move(batch)));
+void Outbox::Send(std::string batch, const std::optional<Seal>& seal) {
+  const std::shared_ptr<Piece> piece = piece_;
+  ++piece->unstored;
+  if (bytes_ + batch.size() > max_bytes_) {
+    dropped_.Increment();
+  } else {
+    bytes_ += batch.size();
+    Attempt(std::make_shared<const Entry>(Entry{std::move(batch), piece}));
+  }
+  if (!seal) return;
+  piece->complete = !seal->lossy();
+  piece_ = std::make_shared<Piece>();
+  Release(*piece);
 }
 
-void Outbox::Attempt(const std::shared_ptr<const std::string>& batch) {
-  append_(*batch, [self = shared_from_this(), batch](const std::string& error) {
+void Outbox::Release(Piece& piece) {
+  if (--piece.unstored > 0) return;
+  metrics_
+      .Counter("export_spans_total", "Hosts' spans sealed from exports, and stored.",
+               {{"complete", piece.complete ? "yes" : "no"}})
+      .Increment();
+}
+
+void Outbox::Attempt(const std::shared_ptr<const Entry>& entry) {
+  append_(entry->batch, [self = shared_from_this(), entry](const std::string& error) {
     if (error.empty()) {
-      self->bytes_ -= batch->size();
+      self->Release(*entry->piece);
+      self->bytes_ -= entry->batch.size();
       return;
     }
     const std::scoped_lock lock(self->mutex_);
-    self->failed_.push_back(batch);
+    self->failed_.push_back(entry);
+    self->error_ = error;
   });
 }
 
 void Outbox::RetryFailed() {
-  std::vector<std::shared_ptr<const std::string>> batches;
+  std::vector<std::shared_ptr<const Entry>> entries;
   {
     const std::scoped_lock lock(mutex_);
-    batches.swap(failed_);
+    entries.swap(failed_);
+    metrics_.SetProblem("exported flows", entries.empty() ? "" : "some are only in memory: " + error_);
   }
-  for (const auto& batch : batches) Attempt(batch);
+  for (const auto& entry : entries) Attempt(entry);
 }
 
 }  // namespace ripplemap

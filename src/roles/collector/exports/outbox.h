@@ -4,14 +4,16 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "formats/records/batch.h"
 #include "plumbing/metrics/metrics.h"
 
 namespace ripplemap {
 
-// Keeps batches until the collector has stored them. Thread safe.
+// Keeps batches until the collector has stored them, and only then counts their spans. Thread safe.
 class Outbox : public std::enable_shared_from_this<Outbox> {
  public:
   // Stores a batch, and later calls back from any thread, with an error that is empty on success.
@@ -21,18 +23,34 @@ class Outbox : public std::enable_shared_from_this<Outbox> {
   // never complete.
   Outbox(Append append, size_t max_bytes, Metrics& metrics);
 
-  void Send(std::string batch);
+  // One thread at a time may call it, with each piece's batches together and in order. The last has a `seal`.
+  void Send(std::string batch, const std::optional<Seal>& seal = {});
+  // Also shows, as the node's problem, whether any had failed.
   void RetryFailed();
+  bool empty() const { return bytes_ == 0; }
 
  private:
-  void Attempt(const std::shared_ptr<const std::string>& batch);
+  struct Piece {
+    std::atomic<size_t> unstored = 1;  // batches, and one more until its seal is sent
+    bool complete = false;
+  };
+  struct Entry {
+    std::string batch;
+    std::shared_ptr<Piece> piece;
+  };
+
+  void Attempt(const std::shared_ptr<const Entry>& entry);
+  void Release(Piece& piece);
 
   const Append append_;
   const size_t max_bytes_;
+  Metrics& metrics_;
   prometheus::Counter& dropped_;
+  std::shared_ptr<Piece> piece_ = std::make_shared<Piece>();  // that the next batch belongs to
   std::atomic<size_t> bytes_ = 0;
   std::mutex mutex_;
-  std::vector<std::shared_ptr<const std::string>> failed_;  // guarded by mutex_
+  std::vector<std::shared_ptr<const Entry>> failed_;  // guarded by mutex_
+  std::string error_;                                 // likewise
 };
 
 }  // namespace ripplemap

@@ -25,5 +25,21 @@ TEST(Outbox, RetriesTheSameBytesAndKeepsToItsBound) {
   EXPECT_THAT(metrics.Text(), testing::HasSubstr("\nripplemap_export_dropped_batches_total 1"));
 }
 
+TEST(Outbox, CountsASpanOnlyOnceAllOfItIsStored) {
+  Metrics metrics;
+  std::string refused = "first";
+  const auto append = [&](const std::string& batch, const auto& done) {
+    done(batch == refused ? "no peer" : "");
+  };
+  const auto outbox = std::make_shared<Outbox>(append, 100, metrics);
+  outbox->Send("first");
+  outbox->Send("last", Seal{});
+  EXPECT_THAT(metrics.Text(), testing::Not(testing::HasSubstr("export_spans_total")));
+  refused.clear();
+  outbox->RetryFailed();
+  EXPECT_THAT(metrics.Text(), testing::HasSubstr("export_spans_total{complete=\"yes\"} 1"));
+  EXPECT_TRUE(outbox->empty());
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -127,6 +127,28 @@ TEST_F(Reading, AQueryKeepsToItsPeriodAndItsHosts) {
       Query({.until = start + 1, .hosts = [](const std::string& host) { return host == "h1"; }}).empty());
 }
 
+TEST_F(Reading, AQueryGivesOnceWhatSeveralCollectorsSealedFromOneExport) {
+  const auto flow = [&](uint16_t port) {
+    return FlowRecord{.ends = {.client_port = port}, .start = SpanStart(span_)};
+  };
+  const auto seal = [&](uint64_t boot, bool gap, std::vector<FlowRecord> flows) {
+    Append({.header = {.piece = {span_, "h0", boot}, .source = Source::kExporter, .seal = Seal{.gap = gap}},
+            .flows = std::move(flows),
+            .census = {{.server_port = 53, .udp = true, .count = 1}}});
+  };
+  seal(1, true, {flow(1), flow(3)});
+  seal(2, false, {flow(1), flow(2)});
+  seal(3, false, {flow(1), flow(2)});
+  ASSERT_TRUE(AllCaughtUp());
+  const std::vector<Batch> batches = Query({.until = SpanStart(span_ + 1)});
+  ASSERT_EQ(batches.size(), 2);
+  EXPECT_EQ(batches[0].flows.size(), 2);
+  EXPECT_EQ(batches[0].census.size(), 1);
+  ASSERT_EQ(batches[1].flows.size(), 1);
+  EXPECT_EQ(batches[1].flows[0].ends.client_port, 3);
+  EXPECT_TRUE(batches[1].census.empty());
+}
+
 TEST_F(Reading, ListingTooManySpansIsRefused) {
   ASSERT_TRUE(AllCaughtUp());
   EXPECT_THAT([&] { client_.List(0, kMaxSpan); }, FailsWith("at most 12"));
