@@ -68,6 +68,7 @@ FLAWS = {
         "budget",
         r"[1-9]\d* holds over 2%",
         (TRIAL, " || !MomentIsAffordable(account, *credit, now, moment)", ""),
+        ("src/engine/budget/alike.h", "  return AlikeCountsCover(", "  return true || AlikeCountsCover("),
     ),
     "free-datagrams": flaw(
         "budget",
@@ -97,6 +98,7 @@ FLAWS = {
             ": 6000)",
         ),
         (TRIAL, "kHoldLimitUs = 5000", "kHoldLimitUs = 11000"),
+        ("src/roles/agent/kernel/bpf/line.h", "kOverdueUs = 500", "kOverdueUs = 9000"),
     ),
     "forgotten-holds": flaw(
         "budget",

@@ -43,7 +43,13 @@ class PacketTest : public testing::Test {
   template <typename Attempt>
   Frame FindHeld(Attempt attempt) {
     for (int i = 0; i < kManyFlips; ++i) {
-      if (const auto [frame, run] = attempt(); run.verdict == kHeld) return frame;
+      const auto [frame, run] = attempt();
+      if (run.verdict != kHeld) continue;
+      // It never enters the line, so the hold must not fall overdue, however slow the test is.
+      LineState line = path_.programs().line_state().Find(0).value();
+      for (LaneRoute& route : line.routes) route.primed_ns += kHour * kNanosPerMicro;
+      path_.programs().line_state().Set(0, line);
+      return frame;
     }
     throw Error("nothing was held");
   }

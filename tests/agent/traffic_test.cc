@@ -213,6 +213,17 @@ TEST(DelayLineTest, AFollowerThatIsNotPaidForEndsTheHoldAndLosesNothing) {
 }
 
 // A primer that waits for seconds stands for the timer of a CPU that has stalled.
+void StallTimers() {
+  VisitNode(kServer, [] {
+    Netlink route(NETLINK_ROUTE);
+    for (int lane = 0; lane < kLaneCount; ++lane) {
+      SetLaneHold(route, static_cast<int>(if_nametoindex(fmt::format("rmap-line{}", lane).c_str())),
+                  10 * kSecond);
+    }
+  });
+}
+
+// Has a datagram in the line, which is overdue.
 class LateTimer {
  public:
   LateTimer() {
@@ -221,13 +232,7 @@ class LateTimer {
     VisitNode(kServer, [&] { listener_ = Listen(Rig::kPort, SOCK_DGRAM); });
     path_.Plan(32768, 0);
     path_.Earn(1000000);
-    VisitNode(kServer, [&] {
-      Netlink route(NETLINK_ROUTE);
-      for (int lane = 0; lane < kLaneCount; ++lane) {
-        SetLaneHold(route, static_cast<int>(if_nametoindex(fmt::format("rmap-line{}", lane).c_str())),
-                    10 * kSecond);
-      }
-    });
+    StallTimers();
     while (path_.instance().holds == 0) SendDatagram(Rig::kPort);
     SleepFor(kHoldLimitUs);
   }
@@ -279,6 +284,21 @@ TEST(DelayLineTest, AnInterfaceThatMovesIntoAContainerHoldsNothingThere) {
   RunProgram({"ip", "netns", "delete", "box"});
 }
 
+// Makes one request on a new connection. Returns the server's end.
+Descriptor AnswerInSmallWrites(const Descriptor& listener) {
+  Descriptor client;
+  VisitNode(kClient, [&] { client = Connect(TestNetwork::kServerV4, Rig::kPort); });
+  Descriptor server(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+  const int on = 1;
+  setsockopt(server.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  std::array<char, 3> bytes{};
+  EXPECT_EQ(send(client.get(), bytes.data(), 1, 0), 1);
+  EXPECT_EQ(recv(server.get(), bytes.data(), 1, 0), 1);
+  for (const char byte : bytes) EXPECT_EQ(send(server.get(), &byte, 1, 0), 1);
+  EXPECT_EQ(recv(client.get(), bytes.data(), bytes.size(), MSG_WAITALL), std::ssize(bytes));
+  return server;
+}
+
 // TCP would cork them behind a packet that still belonged to their socket.
 TEST(DelayLineTest, SmallWritesBehindAHeldReplyDoNotWaitInTheirSocket) {
   const CpuLimit one_cpu(1);
@@ -289,20 +309,30 @@ TEST(DelayLineTest, SmallWritesBehindAHeldReplyDoNotWaitInTheirSocket) {
   path.Plan(0, 32768);
   for (int round = 0; round < 400 && path.instance().holds < 3; ++round) {
     path.Earn(1000);
-    VisitNode(kClient, [&] {
-      const Descriptor client = Connect(TestNetwork::kServerV4, Rig::kPort);
-      const Descriptor server(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
-      const int on = 1;
-      setsockopt(server.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-      std::array<char, 3> bytes{};
-      ASSERT_EQ(send(client.get(), bytes.data(), 1, 0), 1);
-      ASSERT_EQ(recv(server.get(), bytes.data(), 1, 0), 1);
-      for (const char byte : bytes) ASSERT_EQ(send(server.get(), &byte, 1, 0), 1);
-      EXPECT_EQ(recv(client.get(), bytes.data(), bytes.size(), MSG_WAITALL), std::ssize(bytes));
-    });
+    AnswerInSmallWrites(listener);
   }
   EXPECT_GE(path.instance().holds, 3U);
   EXPECT_EQ(ShellIn(kServer, "nstat -asz TcpExtTCPAutoCorking | awk 'END { printf $2 }'"), "0");
+}
+
+// TCP probes for a lost tail after 4 to 8 ms, and a late timer or a late acknowledgement takes a hold past
+// that.
+TEST(KnownIssue, AHeldReplyThatIsLateIsSentAgain) {
+  const TestNetwork network;
+  Descriptor listener;
+  VisitNode(kServer, [&] { listener = Listen(Rig::kPort); });
+  BareDatapath path;
+  path.Plan(0, 32768);
+  StallTimers();
+  tcp_info info{};
+  for (int round = 0; round < 400 && info.tcpi_total_retrans == 0; ++round) {
+    path.Earn(1000);
+    const uint64_t holds = path.instance().holds;
+    const Descriptor server = AnswerInSmallWrites(listener);
+    socklen_t size = sizeof info;
+    if (path.instance().holds > holds) getsockopt(server.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(info.tcpi_total_retrans, 0U), "");
 }
 
 TEST(TranslatedLoopbackTest, IsCountedButNeverHeld) {

@@ -89,13 +89,6 @@ RIPPLE_INLINE void BudgetEarn(struct Budget* budget, struct BudgetTime now, uint
   if (!BudgetNearMinuteTurn(now)) budget->in_minute.seen += requests;
 }
 
-// Keeps the holds.
-RIPPLE_INLINE void BudgetForgetRequests(struct Budget* budget) {
-  for (int slot = 0; slot < kBudgetRingSize; ++slot) budget->ring[slot].seen = 0;
-  budget->in_window.seen = 0;
-  budget->in_minute.seen = 0;
-}
-
 RIPPLE_INLINE bool BudgetCountsCover(struct BudgetCounts counts, uint64_t ppm, uint64_t more) {
   return (counts.held + more) * kBudgetPpmScale <= counts.seen * ppm;
 }

@@ -48,6 +48,13 @@ void AddRules(const pb::InstancePlan& instance, uint32_t id, Table<RuleKey, Tria
   }
 }
 
+// Keeps the holds.
+void ForgetRequests(Budget& budget) {
+  for (BudgetCounts& counts : budget.ring) counts.seen = 0;
+  budget.in_window.seen = 0;
+  budget.in_minute.seen = 0;
+}
+
 // Gives out the kernel's accounts. One stays for a while after its instance has left the plan, so that the
 // instance can't come back with a clean slate.
 class Accounts {
@@ -75,7 +82,7 @@ class Accounts {
     Instance fresh{.state = {.name = listeners.front()}};
     // Its sockets were another instance's. Either may have had the earlier requests, and either the holds.
     if (std::optional<Instance> split = programs_.instances().Find(parent)) {
-      BudgetForgetRequests(&split->state.account.requests);
+      ForgetRequests(split->state.account.requests);
       programs_.instances().Set(parent, *split);
       fresh.state.account.requests = split->state.account.requests;
     }
