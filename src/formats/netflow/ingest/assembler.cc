@@ -76,10 +76,10 @@ Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path&
 }
 
 void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
-  Placement placement(catalog, config_);
-  if (!eras_.empty() && !KeepsHostIds(eras_.back().placement.catalog(), *catalog)) Close();
+  Placement placement(std::move(catalog), config_);
+  if (!eras_.empty() && !KeepsHostIds(eras_.back().placement.catalog(), placement.catalog())) Close();
   const size_t known_hosts = hosts_.size();
-  hosts_.resize(catalog->host_count(), Host{.first_open = SpanOf(now) + 1});
+  hosts_.resize(placement.catalog().host_count(), Host{.first_open = SpanOf(now) + 1});
   for (HostId id = 0; id < known_hosts; ++id) {
     if (placement.AgreesOn(id, eras_.back().placement)) continue;
     for (SpanId span = std::max(SpanOf(confirmed_at_), hosts_[id].first_open); span <= SpanOf(now); ++span) {

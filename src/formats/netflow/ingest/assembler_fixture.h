@@ -101,6 +101,13 @@ class Assembly : public testing::Test {
          257);
   }
 
+  // Exporter 0 sends one flow in another domain.
+  void SendAsSecondProcess(Session port) {
+    const std::string sets = TemplateSet(256, {{8, 4}}) + Set(256, Bytes(kA, 4));
+    assembler_->Receive(0, port, BuildMessage({.protocol = kIpfix, .domain = 2, .export_time = now_}, sets),
+                        now_);
+  }
+
   // Lets time pass, with an empty message each second from all but the silent exporter.
   void RunUntil(Micros until, std::optional<size_t> silent = std::nullopt) {
     while (now_ < until) {

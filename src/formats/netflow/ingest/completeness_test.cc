@@ -131,15 +131,10 @@ TEST_F(Assembly, AClockThatIsOverASecondOffSpoilsSpans) {
 }
 
 TEST_F(Assembly, ASilentProcessIsAwaitedUntilItsDomainIsHeardAgain) {
-  const auto send_from = [&](Session port) {
-    const std::string sets = TemplateSet(256, {{8, 4}}) + Set(256, Bytes(kA, 4));
-    assembler_->Receive(0, port, BuildMessage({.protocol = kIpfix, .domain = 2, .export_time = now_}, sets),
-                        now_);
-  };
-  send_from(2);
+  SendAsSecondProcess(2);
   EXPECT_FALSE(Complete("b", SpanOf(kT + 10 * kMinute)));
   EXPECT_EQ(assembler_->ExportedHosts(now_), std::vector<std::string>{"a"});
-  send_from(3);
+  SendAsSecondProcess(3);
   RunUntil(now_ + kSecond);
   EXPECT_THAT(assembler_->ExportedHosts(now_), SizeIs(2));
 }
@@ -173,6 +168,13 @@ TEST_F(KnownIssue, TheFirstLateRecordLeavesItsSpanComplete) {
   RunUntil(kT + 40 * kSecond);
   Send(0, {{}});
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Complete("b", kSpan)), "Complete");
+}
+
+TEST_F(KnownIssue, ARestartedCollectorAwaitsNoProcessThatDiedBefore) {
+  SendAsSecondProcess(2);
+  RunUntil(kT);
+  Start(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Complete("b", kSpan + 4)), "Complete");
 }
 
 TEST_F(KnownIssue, ACrashLosesTheRecordsThatWait) {

@@ -32,6 +32,7 @@ class Receiving : public testing::Test {
       Arrivals arrivals;
       receiver_.Take(arrivals);
       for (const Arrivals::Entry& entry : arrivals.entries) {
+        opened_ += entry.opens_session;
         messages.emplace_back(arrivals.MessageOf(entry));
       }
     }
@@ -39,6 +40,7 @@ class Receiving : public testing::Test {
   }
 
   const uint16_t port_ = FreePorts(1).front();
+  size_t opened_ = 0;  // TCP sessions
   Metrics metrics_;
   Receiver receiver_{
       fmt::format("127.0.0.1:{}", port_), {Address::FromV4(kAllowed)}, SystemClock(), metrics_};
@@ -61,6 +63,7 @@ TEST_F(Receiving, CutsAStreamIntoMessagesAndClosesOthersConnections) {
   EXPECT_THAT(Await(1), testing::ElementsAre(first));
   Send(stream, second.substr(3) + "junk");
   EXPECT_THAT(Await(2), testing::ElementsAre(second, "junk"));
+  EXPECT_EQ(opened_, 1);
   EXPECT_EQ(read(stream.get(), &byte, 1), 0);
 }
 

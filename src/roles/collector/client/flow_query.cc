@@ -142,7 +142,7 @@ class SiteQuery {
         Visit(piece, nullptr);
       }
     }
-    std::ranges::stable_partition(exported, &PieceCopies::complete);
+    std::ranges::stable_sort(exported, std::greater(), &PieceCopies::complete);
     ExportedRecords seen;
     for (const PieceCopies* piece : exported) Visit(*piece, exported.size() > 1 ? &seen : nullptr);
   }

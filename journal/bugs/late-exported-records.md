@@ -1,0 +1,24 @@
+# Late exported records were thrown away, and their spans stayed complete
+State: partly fixed
+
+**Found by** an independent tester of the inputs (a model). A single late record was already a known issue.
+
+**How it showed.** With `delay_seconds: 10` and a UDP idle timeout of 20 s, every UDP record was lost for ever: 6 of 6 complete spans held none of 2 DNS calls a second, and a strict dry run exited with 0.
+With softflowd's active timeout at 60 s, four in five complete spans lacked a busy kept connection. That connection was the door to a neighbour, so the map got a false `calls`.
+
+**Cause.** Lateness was measured only for the first record of a TCP connection. Every other path into a sealed span returned without a word.
+
+**Fix.** Every path says whether it was in time, and one place acts on that. `Parts` gives each record the time from which it brings news: its start, or the end of the last part if it repeats its start.
+- A late record makes the delay grow: to 25 s in the UDP case, after which 0 of 6 spans lacked the calls. With the kept connection 0 of 40 did, and there was no false edge.
+- If the wait would pass 8 minutes, spans are incomplete for twice the lateness, up to 2 hours. Spoiling only the open spans, as before, would leave complete ones between the records of a 30-minute active timeout.
+- The record itself is stored, in a further piece that is marked incomplete, so queries and dry runs see it.
+
+**Simpler rules that we rejected.** Counting lateness from the start of every record drives an exporter that repeats a connection's start to the longest delay and then to permanent doubt. Counting it from the last break of any kind hides
+the second late record behind the break that the first one caused, so it counts from the last gap in the sequence. Records that waited for their template say nothing of the exporter's timeouts, and are left out.
+
+**Still open.** The spans that were sealed before the first late record came stay complete, and tests may have read them. Nothing tells of a record before it is sent, and a seal is final. The grown delay is forgotten at a restart.
+`delay_seconds` at or above the exporter's longest timeout avoids both. `KnownIssue.TheFirstLateRecordLeavesItsSpanComplete` shows it.
+
+**Tests.** `Assembly.LateUdpRecordsMakeLaterSpansWaitLonger` and the five after it, in completeness_test.cc.
+
+**Cost.** Exporters with long timeouts are analysed that much later, and past 8 minutes not at all. A connection that has lasted is remembered for an hour after its last part.
