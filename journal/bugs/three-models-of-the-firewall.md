@@ -21,7 +21,9 @@ Blocking all would cut the agent off from its collectors, whose traffic the map 
 
 **Tests.** `tests/operator/rules_test.py` checks all three outputs against real nftables. `PerimeterTest.WhatTheRulesLetThroughIsNotCalledBlocked` and `PerimeterTest.AComparison*`.
 
-**A first version didn't scale.** It tried every socket from every kind of host, and `--against` took over a minute for 200 of 4,000 services. Hosts are grouped only by what their egress rules ask.
+**A first version didn't scale.** It tried every socket from every kind of host, and `--against` took over a minute for 200 of 4,000 services. The first guess was egress, so hosts are grouped only by what their egress rules ask. A profile then
+showed the time in sets of addresses, kept as trees; they are sorted arrays. The last minute went on taking each host
+through the map that only learns, for every socket.
 It also had two rules for each UDP service in the chain that every sent packet passes; that is one map.
 
 **Cost.** A strict answer writes and parses its rules. `--against` fails on edits that it passed over.

@@ -45,11 +45,12 @@ class CommandsTest(unittest.TestCase):
         self.assertIn("both version 0", self.run_command("coverage", *maps, exit_code=1).stderr)
 
     def test_diff_refuses_two_files_of_one_version(self) -> None:
-        files = [self.save(f"{to}.json", {"version": 1, "edges": [{**EDGE, "to": to}]}) for to in ("auth", "db")]
+        files = [self.save(to, {"version": 1, "edges": [{**EDGE, "to": to}]}) for to in ("auth", "db")]
         self.assertIn("both version 1", self.run_command("diff", *files, exit_code=1).stderr)
 
     def test_csv_keeps_suspects_and_warnings_on_stderr(self) -> None:
-        self.assertIn("in doubt: auth", self.run_command("blast-radius", "ledger", SHOP, "--format=csv").stderr)
+        blast = self.run_command("blast-radius", "ledger", SHOP, "--format=csv")
+        self.assertIn("in doubt: auth", blast.stderr)
         strict = ["perimeter", "ledger", SHOP, "--strict", "--egress", "--format=csv"]
         self.assertIn("NOT GUARDED", self.run_command(*strict).stderr)
 

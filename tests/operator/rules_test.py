@@ -52,7 +52,8 @@ def draw_map(dice: random.Random, services: list[Json]) -> Json:
             if dice.random() < 0.2 and client.get("host") not in service["hosts"]
             and not (service["name"] == "boxed" and is_v6(client.get("client_address", "")))]
     hosts = [{"name": name, "site": "main", "addresses": addresses} for name, addresses in HOSTS.items()]
-    return {"format": 2, "edges": edges, "unexplained": seen, "catalog": {"hosts": hosts, "services": services}}
+    return {"format": 2, "edges": edges, "unexplained": seen,
+            "catalog": {"hosts": hosts, "services": services}}
 
 
 def calls_to(service: Json, clients: list[str], addresses: dict[str, list[str]]) -> list[Call]:
@@ -65,7 +66,9 @@ def calls_to(service: Json, clients: list[str], addresses: dict[str, list[str]])
 
 def is_named(address: str, peer: str) -> bool:
     """Whether a peer in a comparison includes the address."""
-    return peer.startswith("everyone else") or ipaddress.ip_address(address) in ipaddress.ip_network(peer.split()[0])
+    if peer.startswith("everyone else"):
+        return True
+    return ipaddress.ip_address(address) in ipaddress.ip_network(peer.split()[0])
 
 
 class RulesTest(unittest.TestCase):
@@ -104,7 +107,9 @@ class RulesTest(unittest.TestCase):
             flows = [{"src": c.client, "src_port": 40000, "dst": c.server, "dst_port": c.port,
                       "protocol": "udp" if udp else "tcp"} for c in calls]
             (self.folder / "flows").write_text("\n".join(map(json.dumps, flows)))
-            rows = self.answer(*perimeter, f"--flows={self.folder}/flows")["dry_run"]["blocked"] if calls else []
+            if not calls:
+                continue
+            rows = self.answer(*perimeter, f"--flows={self.folder}/flows")["dry_run"]["blocked"]
             said = {Call(row["client_address"], row["server_address"], row["port"], udp) for row in rows}
             self.assertEqual(said, {call for call in calls if not passed[call]})
 
@@ -112,7 +117,8 @@ class RulesTest(unittest.TestCase):
         services = {service["name"]: service for service in found["catalog"]["services"]}
         for edge in found["edges"]:
             clients = [address for host in services[edge["from"]]["hosts"] for address in HOSTS[host]]
-            self.assertTrue(all(passed[call] for call in calls_to(services[edge["to"]], clients, HOSTS)), edge)
+            for call in calls_to(services[edge["to"]], clients, HOSTS):
+                self.assertTrue(passed[call], edge)
         rows = {(row["client"], row["server"]): row for row in self.answer(*perimeter)["unproven"]}
         for seen in found["unexplained"]:
             client = seen.get("host") or seen["client_address"]
@@ -151,7 +157,8 @@ class RulesTest(unittest.TestCase):
         changes = self.answer(*perimeter, f"--against={in_force}")["comparison"]["changes"] if before else []
         self.apply(perimeter)
         clients = LISTED + OUTSIDERS + STRANGERS
-        tried = [calls_to(s, clients, {host: HOSTS[host] + UNLISTED[host] for host in HOSTS}) for s in services]
+        addresses = {host: HOSTS[host] + UNLISTED[host] for host in HOSTS}
+        tried = [calls_to(service, clients, addresses) for service in services]
         passed = {call: self.lab.passes(call) for calls in tried for call in calls}
         self.check_dry_run(perimeter, passed)
         self.check_answer(perimeter, found, passed)
@@ -173,12 +180,14 @@ class RulesTest(unittest.TestCase):
     def save(self, listener: Json, families: int = 2) -> None:
         services = [{"name": "s", "hosts": ["h1"], "listeners": [listener]},
                     {"name": "vault", "hosts": ["h2"], "port": PORTS[1]}]
-        (self.folder / "map.json").write_text(json.dumps({"edges": [], "catalog": {
-            "hosts": [{"name": name, "addresses": HOSTS[name][:families]} for name in HOSTS], "services": services}}))
+        hosts = [{"name": name, "addresses": HOSTS[name][:families]} for name in HOSTS]
+        found = {"edges": [], "catalog": {"hosts": hosts, "services": services}}
+        (self.folder / "map.json").write_text(json.dumps(found))
 
     def test_untracked_udp_is_guarded_but_replies_come_back(self) -> None:
         self.save({"port": PORTS[0], "protocol": "UDP"})
-        self.lab.run("h1", "nft 'table inet t { chain c { type filter hook prerouting priority raw; notrack; }; }'")
+        untracked = "table inet t { chain c { type filter hook prerouting priority raw; notrack; }; }"
+        self.lab.run("h1", "nft -f -", untracked)
         self.apply(["s"])
         for server, peer in zip(HOSTS["h1"], STRANGERS):
             asked = self.lab.receivers[peer, PORTS[1]]

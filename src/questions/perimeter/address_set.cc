@@ -44,10 +44,33 @@ void AddPrefixes(Number first, Number last, std::vector<AddressRange>& prefixes)
   }
 }
 
-// The first range that ends at `address` or later.
-auto FirstToReach(const std::map<Address, Address>& ends, const Address& address) {
-  const auto next = ends.upper_bound(address);
-  return next != ends.begin() && std::prev(next)->second >= address ? std::prev(next) : next;
+using Span = std::pair<Number, Number>;
+using Spans = std::vector<Span>;
+
+// The first that ends at `number` or later.
+Spans::const_iterator FirstToReach(const Spans& spans, Number number) {
+  return std::ranges::lower_bound(spans, number, {}, &Span::second);
+}
+
+void AddGaps(const Span& whole, const Spans& holes, Spans& gaps) {
+  Number start = whole.first;
+  for (auto hole = FirstToReach(holes, start); hole != holes.end() && hole->first <= whole.second; ++hole) {
+    if (hole->first > start) gaps.emplace_back(start, hole->first - 1);
+    if (hole->second >= whole.second) return;
+    start = hole->second + 1;
+  }
+  gaps.emplace_back(start, whole.second);
+}
+
+Spans Joined(const Spans& a, const Spans& b) {
+  Spans all(a.size() + b.size());
+  std::merge(a.begin(), a.end(), b.begin(), b.end(), all.begin());
+  Spans joined;
+  for (const Span& span : all) {
+    if (joined.empty() || span.first > joined.back().second) joined.push_back(span);
+    joined.back().second = std::max(joined.back().second, span.second);
+  }
+  return joined;
 }
 
 }  // namespace
@@ -105,54 +128,44 @@ AddressSet AddressSet::FamilyOf(const Address& address) {
 
 AddressSet AddressSet::Without(const AddressSet& other) const {
   AddressSet rest;
-  for (const AddressRange& range : Ranges()) {
-    for (const AddressRange& part : other.Missing(range)) rest.Add(part);
+  for (size_t i = 0; i < families_.size(); ++i) {
+    for (const Span& span : families_[i]) AddGaps(span, other.families_[i], rest.families_[i]);
   }
   return rest;
 }
 
 AddressSet AddressSet::Within(const AddressSet& other) const {
   AddressSet both;
-  for (const AddressRange& range : Ranges()) {
-    const Ends& ends = range.first.IsV4() ? other.v4_ : other.v6_;
-    for (auto held = FirstToReach(ends, range.first); held != ends.end() && held->first <= range.last; ++held)
-      both.Add({std::max(range.first, held->first), std::min(range.last, held->second)});
+  for (size_t i = 0; i < families_.size(); ++i) {
+    const Spans& theirs = other.families_[i];
+    for (const auto& [first, last] : families_[i]) {
+      for (auto span = FirstToReach(theirs, first); span != theirs.end() && span->first <= last; ++span)
+        both.families_[i].emplace_back(std::max(first, span->first), std::min(last, span->second));
+    }
   }
   return both;
 }
 
 void AddressSet::Add(AddressRange range) {
-  Ends& ends = range.first.IsV4() ? v4_ : v6_;
-  auto next = ends.upper_bound(range.last);
-  while (next != ends.begin() && std::prev(next)->second >= range.first) {
-    const auto [first, last] = *std::prev(next);
-    range = {std::min(range.first, first), std::max(range.last, last)};
-    next = ends.erase(std::prev(next));
-  }
-  ends.emplace_hint(next, range.first, range.last);
+  Spans& spans = families_[range.first.IsV4() ? 0 : 1];
+  Span added = {NumberOf(range.first), NumberOf(range.last)};
+  const auto start = FirstToReach(spans, added.first);
+  auto end = start;
+  for (; end != spans.end() && end->first <= added.second; ++end)
+    added = {std::min(added.first, end->first), std::max(added.second, end->second)};
+  spans.insert(spans.erase(start, end), added);
 }
 
 void AddressSet::Add(const AddressSet& other) {
-  for (const AddressRange& range : other.Ranges()) Add(range);
-}
-
-std::vector<AddressRange> AddressSet::Missing(const AddressRange& range) const {
-  const Ends& ends = range.first.IsV4() ? v4_ : v6_;
-  std::vector<AddressRange> missing;
-  Address start = range.first;
-  for (auto held = FirstToReach(ends, start); held != ends.end() && held->first <= range.last; ++held) {
-    if (held->first > start) missing.push_back({start, AddressOf(NumberOf(held->first) - 1)});
-    if (held->second >= range.last) return missing;
-    start = AddressOf(NumberOf(held->second) + 1);
+  for (size_t i = 0; i < families_.size(); ++i) {
+    if (!other.families_[i].empty()) families_[i] = Joined(families_[i], other.families_[i]);
   }
-  missing.push_back({start, range.last});
-  return missing;
 }
 
 std::vector<AddressRange> AddressSet::Ranges() const {
   std::vector<AddressRange> ranges;
-  for (const Ends* ends : {&v4_, &v6_}) {
-    for (const auto& [first, last] : *ends) ranges.push_back({first, last});
+  for (const Spans& spans : families_) {
+    for (const auto& [first, last] : spans) ranges.push_back({AddressOf(first), AddressOf(last)});
   }
   return ranges;
 }

@@ -1,7 +1,9 @@
 // Sets of IP addresses that may hold whole prefixes.
 #pragma once
 
-#include <map>
+#include <absl/numeric/int128.h>
+
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -33,22 +35,24 @@ class AddressSet {
   // All of IPv4 or all of IPv6.
   static AddressSet FamilyOf(const Address& address);
 
-  bool empty() const { return v4_.empty() && v6_.empty(); }
+  bool empty() const { return families_[0].empty() && families_[1].empty(); }
   AddressSet Without(const AddressSet& other) const;
   AddressSet Within(const AddressSet& other) const;
   void Add(AddressRange range);
   void Add(const AddressSet& other);
   // The parts of `range` that are not in the set.
-  std::vector<AddressRange> Missing(const AddressRange& range) const;
+  std::vector<AddressRange> Missing(const AddressRange& range) const {
+    return AddressSet(range).Without(*this).Ranges();
+  }
   bool Covers(const AddressRange& range) const { return Missing(range).empty(); }
   // In order, IPv4 first. Only ranges that overlap are joined, so prefixes stay prefixes.
   std::vector<AddressRange> Ranges() const;
 
  private:
-  using Ends = std::map<Address, Address>;  // each range's last address, by its first
+  // The first and last address of each range, as numbers and in order.
+  using Spans = std::vector<std::pair<absl::uint128, absl::uint128>>;
 
-  Ends v4_;
-  Ends v6_;
+  std::array<Spans, 2> families_;  // IPv4, then IPv6
 };
 
 // Leaves out loopback.

@@ -315,10 +315,6 @@ void ReadChain(Words body, Chain& chain, Table& table) {
   }
 }
 
-bool Decides(const Rule& rule) {
-  return rule.action.kind != Action::kNone || std::ranges::any_of(rule.matches, &Match::decides);
-}
-
 void ReadTable(Words body, Table& table) {
   for (const Words statement : Parts(body, ";")) {
     Cursor in(statement);
@@ -329,7 +325,7 @@ void ReadTable(Words body, Table& table) {
     in.Require(in.done());
     if (chain) {
       ReadChain(block, table.chains[name], table);
-      in.Require(!name.starts_with(kAskingChain) || std::ranges::none_of(table.chains[name].rules, Decides));
+      in.Require(!name.starts_with(kAskingChain) || !table.chains[name].Decides());
     } else if (!IsLearned(name)) {
       ReadSet(block, table.sets[name]);
     }

@@ -23,11 +23,18 @@ const Action* Find(const absl::flat_hash_map<Key, Action>& actions, const Key& k
 
 }  // namespace
 
+bool Chain::Decides() const {
+  return std::ranges::any_of(rules, [](const Rule& rule) {
+    return rule.action.kind != Action::kNone || std::ranges::any_of(rule.matches, &Match::decides);
+  });
+}
+
 // Takes a set of sources through the chains, and splits it wherever a rule tells them apart.
 class Ruleset::Walk {
  public:
-  Walk(const Ruleset& ruleset, const Marks& machine, const Probe& probe)
-      : ruleset_(ruleset), table_(ruleset.table_), machine_(machine), probe_(probe) {}
+  // It puts what the rules learn in `learned`, if that is given.
+  Walk(const Ruleset& ruleset, const Marks& machine, const Probe& probe, Marks* learned = nullptr)
+      : ruleset_(ruleset), table_(ruleset.table_), machine_(machine), probe_(probe), learned_(learned) {}
 
   AddressSet Pass(AddressSet sources) {
     for (const std::string& hook : HooksOn(probe_.way)) {
@@ -40,8 +47,6 @@ class Ruleset::Walk {
     }
     return sources;
   }
-
-  const Marks& learned() const { return learned_; }
 
  private:
   // Returns the sources that come back with no verdict.
@@ -73,6 +78,9 @@ class Ruleset::Walk {
   }
 
   void Apply(const Rule& rule, AddressSet& sources, AddressSet& returned) {
+    if (learned_ == nullptr && rule.matches.size() == 1 && rule.matches[0].decides &&
+        ruleset_.learning_maps_.contains(rule.matches[0].set))
+      return;
     AddressSet taken = sources;
     for (const Match& match : rule.matches) {
       if (match.field != Match::kSource) continue;
@@ -80,7 +88,7 @@ class Ruleset::Walk {
       taken = match.negated ? taken.Without(listed) : taken.Within(listed);
     }
     if (taken.empty()) return;
-    learned_.insert(rule.learned.begin(), rule.learned.end());
+    if (learned_ != nullptr) learned_->insert(rule.learned.begin(), rule.learned.end());
     if (rule.matches.empty() || !rule.matches.back().decides)
       return Act(rule.action, taken, sources, returned);
 
@@ -104,8 +112,8 @@ class Ruleset::Walk {
   const Table& table_;
   const Marks& machine_;
   const Probe& probe_;
+  Marks* learned_;
   AddressSet accepted_;  // by the base chain that is running
-  Marks learned_;
 };
 
 Ruleset::Ruleset(Table table) : table_(std::move(table)) {
@@ -139,6 +147,11 @@ void Ruleset::Survey(const std::string& chain, int depth, bool sending,
         throw Error("map {:?} has ranges of addresses", match.set);
       for (const auto& entry : set->second.by_address) follow(entry.second);
       for (const auto& entry : set->second.by_socket) follow(entry.second);
+      const auto only_learns = [this](const auto& entry) {
+        return entry.second.kind == Action::kJump && !table_.chains.at(entry.second.chain).Decides();
+      };
+      if (match.field == Match::kSource && std::ranges::all_of(set->second.by_address, only_learns))
+        learning_maps_.insert(match.set);
     }
   }
 }
@@ -148,9 +161,7 @@ Marks Ruleset::MarksOf(const std::vector<Address>& addresses) const {
   Marks marks;
   for (const Address& address : addresses) {
     const Probe probe = {.way = Probe::kFromHost, .to = {.address = address}};
-    Walk walk(*this, none, probe);
-    walk.Pass(AddressSet(AddressRange::Of(address)));
-    marks.insert(walk.learned().begin(), walk.learned().end());
+    Walk(*this, none, probe, &marks).Pass(AddressSet(AddressRange::Of(address)));
   }
   return marks;
 }

@@ -66,6 +66,9 @@ struct Chain {
   std::string hook;  // empty unless it is a base chain
   bool accepts = true;
   std::vector<Rule> rules;
+
+  // Whether any rule has an action.
+  bool Decides() const;
 };
 
 struct Table {
@@ -100,6 +103,7 @@ class Ruleset {
   Table table_;
   std::multimap<std::string, std::string> chains_by_hook_;
   Marks egress_marks_;
+  std::set<std::string> learning_maps_;  // by source, and leading only to chains that decide nothing
 };
 
 }  // namespace ripplemap::perimeter
