@@ -1,7 +1,7 @@
 # `reaches` and `precedes`: one hop, and only what an argument allows
 
 A shared gateway must not make all of its callers reach all of its callees, so the closure of `calls` won't do. The target was 60% of all
-`reaches` after a day. **It was missed.** [The design](../docs/internals/chains.md) follows a request through one service. All figures are simulated.
+`reaches` after a day. **It was missed.** The design, [since deleted](bugs/chains-take-other-work-for-their-own.md), follows a request through one service. All figures are simulated.
 
 ## Where the claims are
 

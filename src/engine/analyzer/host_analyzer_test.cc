@@ -1,6 +1,7 @@
 #include "engine/analyzer/host_analyzer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <tbb/task_arena.h>
 
 #include <functional>
@@ -106,6 +107,22 @@ TEST_F(Analyzing, AnAnswerBehindTheRepliesWorkOnAnEventLoopIsNoWait) {
 TEST_F(Analyzing, AnAnswerLongAfterTheReplyIsAWaitIfItWaitsForSlowRepliesToo) {
   traffic_ = {.server_flips = true, .work = 5500, .slow_share = 0.02};
   EXPECT_GT(Run(20)[kWait], kProof);
+}
+
+using KnownIssue = Analyzing;
+
+// Whenever the callee stalls, so does something else that the answer does wait for.
+TEST_F(KnownIssue, AnAnswerThatQueuesBehindRepliesAndSharesTheirStallsIsNoWait) {
+  traffic_ = {.waits = false, .server_flips = true, .work = 5500, .slow_share = 0.02, .timer = 4000};
+  change_ = [](HostSpan span) {
+    for (Message& answer : span.channels[0].replies) {
+      const auto reply = std::ranges::find(span.channels[1].replies, answer.connection, &Message::connection);
+      if (reply->at > answer.at) answer.at = reply->at + 5500;
+    }
+    std::ranges::stable_sort(span.channels[0].replies, {}, &Message::at);
+    return span;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(20)[kWait], kNoProof), "kNoProof");
 }
 
 TEST_F(Analyzing, AGoodbyeIsNoAnswer) {

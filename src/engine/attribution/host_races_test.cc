@@ -1,6 +1,7 @@
 #include "engine/attribution/host_races.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 
@@ -138,26 +139,43 @@ TEST_F(HostRacesTest, AConnectionThatIsKeptForHalfASecondIsNotTakenForOneCall) {
   EXPECT_LT(Run(200, through_side)[kCall], kNoProof);
 }
 
-// kSide gets each request with kFront, and makes the call once it has had a lock that kFront takes first.
+// kSide gets a request `ahead` of each of kFront's. It makes the call once it has had a lock that kFront
+// takes on its request.
+auto ShareLock(Offset ahead, Offset needs_lock_after) {
+  return [=](HostSpan& span) {
+    const Channel& front = span.channels[0];
+    Channel& calls = span.channels[1];
+    for (Message& call : calls.requests) {
+      const auto request = std::ranges::find(front.requests, call.connection, &Message::connection);
+      if (front.trials[request - front.requests.begin()].coin.held_us > needs_lock_after)
+        call.at = request->at + needs_lock_after;
+    }
+    std::ranges::stable_sort(calls.requests, {}, &Message::at);
+    Channel side{.inbound = true, .service = kSide, .owner = 1, .peers = {{.host = kEdge}}};
+    for (const Message& request : front.requests) {
+      if (request.at > ahead)
+        side.requests.push_back({.at = request.at - ahead, .connection = request.connection});
+    }
+    span.channels.push_back(side);
+  };
+}
+
 TEST_F(HostRacesTest, ANeighbourInStepBehindALockIsNotTakenForTheCaller) {
-  for (const Offset needs_lock_after : {300, 4000}) {
-    races_ = {};
-    traffic_.lag = needs_lock_after + 1000;
-    const auto share_lock = [&](HostSpan& span) {
-      Channel side{.inbound = true, .service = kSide, .owner = 1, .peers = {{.host = kEdge}}};
-      side.requests = span.channels[0].requests;
-      for (Message& request : side.requests) request.at += 40;
-      Channel& calls = span.channels[1];
-      for (Message& call : calls.requests) {
-        const auto request = std::ranges::find(side.requests, call.connection, &Message::connection);
-        const Coin coin = span.channels[0].trials[request - side.requests.begin()].coin;
-        if (coin.held_us > needs_lock_after) call.at = request->at + needs_lock_after;
-      }
-      std::ranges::stable_sort(calls.requests, {}, &Message::at);
-      span.channels.push_back(side);
-    };
-    EXPECT_LT(Run(60, share_lock)[kCall], kNoProof) << needs_lock_after;
+  for (const Offset ahead : {-40, 30'000}) {
+    for (const Offset needs_lock_after : {300, 4000}) {
+      races_ = {};
+      traffic_.lag = needs_lock_after + 1000;
+      EXPECT_LT(Run(60, ShareLock(ahead, needs_lock_after))[kCall], kNoProof)
+          << ahead << " " << needs_lock_after;
+    }
   }
+}
+
+using KnownIssue = HostRacesTest;
+
+TEST_F(KnownIssue, ANeighbourThatKeepsStepFromLongBeforeIsNotTakenForTheCaller) {
+  traffic_.lag = 5000;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(20, ShareLock(250'000, 4000))[kCall], kNoProof), "kNoProof");
 }
 
 TEST_F(HostRacesTest, AnAnswerBehindTheRepliesWorkIsNoWait) {

@@ -1,6 +1,7 @@
 #include "engine/attribution/route_tester.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -22,7 +23,7 @@ class RouteTesterTest : public testing::Test {
  protected:
   // The highest statistic of the claim that kFront calls kLast.
   double Run(int spans) {
-    Tally tally;
+    Tally& tally = tally_ = {};
     double highest = 0;
     for (int i = 0; i < spans; ++i) {
       HostSpan span = NextSpan(kFirstSpan + i);
@@ -39,6 +40,7 @@ class RouteTesterTest : public testing::Test {
     return highest;
   }
 
+  Tally tally_;  // of the last Run()
   // The shares of requests in which each leg ignores a hold.
   double first_leg_stays_ = 0;
   double second_leg_stays_ = 0;
@@ -105,6 +107,14 @@ class RouteTesterTest : public testing::Test {
   BlindSpots blind_spots_;
   RouteTester tester_;
 };
+
+using KnownIssueOfRoutes = RouteTesterTest;
+
+TEST_F(KnownIssueOfRoutes, ARoutesTallyHasTheOddsOfItsTrials) {
+  Run(40);
+  ASSERT_FALSE(tally_.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(tally_.entries().front().odds(), 1.0 / 32), "odds");
+}
 
 TEST_F(RouteTesterTest, ACallAfterAReplyIsProved) { EXPECT_GT(Run(10), kProof); }
 

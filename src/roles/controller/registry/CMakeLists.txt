@@ -1,1 +1,1 @@
-ripple_library(controller_registry DEPS controller_archive catalog etcd PkgConfig::xxhash TEST_DEPS controller_testing)
+ripple_library(controller_registry DEPS controller_archive catalog engine_stats etcd PkgConfig::xxhash TEST_DEPS controller_testing)

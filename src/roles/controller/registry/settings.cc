@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <google/protobuf/util/message_differencer.h>
 
+#include "engine/stats/recompute.h"
 #include "plumbing/rpc/rpc.h"
 #include "questions/source/control.h"
 #include "roles/controller/archive/blob.h"
@@ -13,7 +14,6 @@ namespace {
 
 constexpr int kEarlierCatalogs = 16;
 constexpr double kLowestFalseRate = 1e-12;
-constexpr double kHighestFalseRate = 0.1;
 // etcd's requests are limited to 1.5 MiB, and a takeover's holds the policy four times.
 constexpr size_t kMaxPolicyBytes = 256 << 10;
 // A detector gets the catalog in one message with its briefings.
