@@ -10,6 +10,10 @@ namespace {
 constexpr size_t kSamplesInSpan = 256;
 constexpr double kKeptEachSpan = 1 - static_cast<double>(kSpanLength) / kHour;
 constexpr double kGoodPart = 0.25;
+// A race can be won before company shows. So at first it is assumed, unless nearly all requests can't have
+// any.
+constexpr double kNearlyAll = 0.75;
+constexpr double kEnoughRequests = 1000;
 
 }  // namespace
 
@@ -38,8 +42,11 @@ void Company::Learn(const Stream& requests, const Doors& doors) {
 
 bool Company::CouldExplain(double outputs_per_request) const {
   return std::ranges::any_of(excesses_, [&](const Excess& excess) {
-    return excess.sum - kClearErrors * std::sqrt(excess.squares) >
-           kGoodPart * std::min(outputs_per_request, 1.0) * excess.count;
+    const double error = std::sqrt(excess.squares);
+    const bool too_early =
+        excess.count < kEnoughRequests && excess.sum + kStandardErrors * error > kNearlyAll * excess.count;
+    return too_early ||
+           excess.sum - kClearErrors * error > kGoodPart * std::min(outputs_per_request, 1.0) * excess.count;
   });
 }
 

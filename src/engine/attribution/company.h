@@ -12,7 +12,8 @@ namespace ripplemap {
 class Company {
  public:
   void Learn(const Stream& requests, const Doors& doors);
-  // Whether it clearly could account for a good part of this many outputs for each request.
+  // Whether it clearly could account for a good part of this many outputs for each request, or it is too
+  // early to tell.
   bool CouldExplain(double outputs_per_request) const;
 
  private:
