@@ -13,5 +13,6 @@ The first alone was our first idea. It covers replacing, but not removing: the s
 Adding or moving a collector would then have hung the runbook, since peers with the old config never name the newcomer. So a peer that has finished a pass without it counts as relying on it for nothing.
 
 **Tests.** `Restoring.ReplacingEachDiskAsSoonAsTheLastIsHealthyLosesNothing` and `NoneIsHealthyUntilALostPeersCopiesAreMadeAgain`. The testers' cases kept 4,912 of 4,912 and 1,550 of 1,550 records.
+Removing, moving, adding and removing collectors in turn, each with its disk lost and waiting only for `/healthz`, and then losing one more, kept 200 of 200. The steps took 34, 34, 5 and 33 s.
 
 **Cost.** When one collector dies, all of its site's others answer 503 for 30 s plus the time to copy. A rolling restart waits at each step for a comparison of every stored minute.

@@ -11,6 +11,8 @@ A batch is listed only once synced, and a kill of another process touches none o
 
 **Fix.** A second pass already waits 20 s, but had no test. The error says what each holder answered: a deadline, a refusal, or that its copy is damaged or gone.
 
-**Test.** `SlowPeer.IsReadPatientlyAndOnlyThenSaidToLackABatch`.
+The same mistake showed once more while we ran other cases at a load of over 100: `flows query` called two running collectors out of reach, presumably for missing its 1 s. It asks again, for 10 s, before it refuses.
 
-**Cost.** None. A read of a batch whose holders are both frozen takes 44 s to fail.
+**Tests.** `SlowPeer.IsReadPatientlyAndOnlyThenSaidToLackABatch`, `Overload.AQueryWaitsLongerBeforeItGivesUpOnTwoMachines`.
+
+**Cost.** A query takes 10 s longer while two machines are silent. A read of a batch whose holders are both frozen takes 44 s to fail.

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <memory>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -18,6 +19,8 @@ using Visitor = std::function<void(const Batch&, bool)>;
 
 // Spans are cut by another clock than the one that stamps records, so this many more are read at each end.
 constexpr SpanId kSpanMargin = 1;
+// For collectors that are only busy. It is waited out only where the answer would otherwise be refused.
+constexpr Micros kLongPatience = 10 * kSecond;
 
 std::string TimeOf(SpanId span) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMicros(SpanStart(span)), absl::UTCTimeZone());
@@ -63,8 +66,9 @@ class SiteQuery {
   SiteQuery(const std::string& site, const CollectorSet& collectors, const FlowQuery& query,
             const Visitor& visit, FlowQueryReport& report)
       : site_(site),
-        client_(collectors),
-        collectors_(client_.Collectors()),
+        links_(collectors),
+        client_(std::make_unique<SiteClient>(collectors)),
+        collectors_(client_->Collectors()),
         query_(query),
         visit_(visit),
         report_(report) {}
@@ -87,10 +91,11 @@ class SiteQuery {
 
  private:
   Listing List(SpanId first, SpanId end) {
-    Listing listing = client_.List(first, end);
+    Listing listing = client_->List(first, end);
+    if (BecomesPatient(listing.unreachable, listing.catching_up)) listing = client_->List(first, end);
     // One collector may have counted a batch that the others stored just after they answered.
     const std::map<SpanId, uint32_t> stored = listing.site_batches;
-    if (!SpansShortOf(stored, listing).empty()) listing = client_.List(first, end);
+    if (!SpansShortOf(stored, listing).empty()) listing = client_->List(first, end);
     CheckWhole(listing.unreachable, listing.catching_up);
     if (const std::vector<SpanId> lost = SpansShortOf(stored, listing); !lost.empty()) {
       Doubt(fmt::format("records are missing: site {} has lost some that it stored between {} and {}", site_,
@@ -99,31 +104,54 @@ class SiteQuery {
     return listing;
   }
 
+  // The names of the collectors that are out of reach, or else of those that are catching up.
+  std::vector<std::string> Absent(bool unreachable) const {
+    std::vector<std::string> names;
+    for (const CollectorStatus& collector : collectors_) {
+      if (!collector.state.caught_up() && collector.error.empty() != unreachable)
+        names.push_back(collector.name);
+    }
+    return names;
+  }
+
   std::pair<SpanId, SpanId> SpansToRead() {
+    if (BecomesPatient(Absent(true), Absent(false))) collectors_ = client_->Collectors();
+    CheckWhole(Absent(true), Absent(false));
     SpanId first = kMaxSpan;
     SpanId end = 0;
-    std::vector<std::string> unreachable, catching_up;
     for (const CollectorStatus& collector : collectors_) {
-      if (!collector.state.caught_up())
-        (collector.error.empty() ? catching_up : unreachable).push_back(collector.name);
       if (collector.state.end_span() == 0) continue;
       first = std::min(first, collector.state.first_span());
       end = std::max(end, collector.state.end_span());
     }
-    CheckWhole(unreachable, catching_up);
     if (end != 0 && first > SpanOf(query_.from))
       report_.notes.push_back(fmt::format("Site {} has no records from before {}.", site_, TimeOf(first)));
     return {std::max(first, SpanOf(query_.from) - kSpanMargin),
             std::min(end, SpanOf(query_.until) + 1 + kSpanMargin)};
   }
 
-  void CheckWhole(const std::vector<std::string>& unreachable, const std::vector<std::string>& catching_up) {
+  bool LacksTwoMachines(const std::vector<std::string>& unreachable,
+                        const std::vector<std::string>& catching_up) const {
     const auto absent = [&](const CollectorStatus& collector) {
       return std::ranges::count(unreachable, collector.name) +
                  std::ranges::count(catching_up, collector.name) >
              0;
     };
-    if (CountMachines(collectors_, absent) < 2) return;
+    return CountMachines(collectors_, absent) >= 2;
+  }
+
+  // Returns whether to ask again.
+  bool BecomesPatient(const std::vector<std::string>& unreachable,
+                      const std::vector<std::string>& catching_up) {
+    if (unreachable.empty() || !LacksTwoMachines(unreachable, catching_up) || std::exchange(patient_, true))
+      return false;
+    for (CollectorLink& link : links_) link.patience = std::max(link.patience, kLongPatience);
+    client_ = std::make_unique<SiteClient>(links_);
+    return true;
+  }
+
+  void CheckWhole(const std::vector<std::string>& unreachable, const std::vector<std::string>& catching_up) {
+    if (!LacksTwoMachines(unreachable, catching_up)) return;
     Doubt(fmt::format("records may be missing: collectors out of reach: [{}]; catching up: [{}]",
                       fmt::join(unreachable, ", "), fmt::join(catching_up, ", ")));
   }
@@ -150,7 +178,7 @@ class SiteQuery {
   void Visit(const PieceCopies& piece, ExportedRecords* seen) {
     std::vector<Batch> batches;
     try {
-      batches = client_.ReadPiece(piece);
+      batches = client_->ReadPiece(piece);
     } catch (const Error& error) {
       return Doubt(error.what());
     }
@@ -174,8 +202,10 @@ class SiteQuery {
   }
 
   const std::string& site_;
-  SiteClient client_;
-  const std::vector<CollectorStatus> collectors_;
+  CollectorSet links_;
+  bool patient_ = false;
+  std::unique_ptr<SiteClient> client_;
+  std::vector<CollectorStatus> collectors_;
   const FlowQuery& query_;
   const Visitor& visit_;
   FlowQueryReport& report_;

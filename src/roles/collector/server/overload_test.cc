@@ -34,6 +34,14 @@ TEST_F(Overload, ABacklogSlowsAnAgentDownAndRefusesNothing) {
   EXPECT_THAT(agent.heard().failures, testing::Not(testing::HasSubstr("too many records")));
 }
 
+TEST_F(Overload, AQueryWaitsLongerBeforeItGivesUpOnTwoMachines) {
+  agent_.SendSpan(span_);
+  ASSERT_TRUE(Acknowledged());
+  ASSERT_TRUE(AllCaughtUp());
+  for (CollectorLink& link : links_) link.patience = 0;
+  EXPECT_EQ(Query({.until = SpanStart(span_ + 1)}).size(), agent_.sent().size());
+}
+
 // Answers heartbeats at once, and takes its time over everything else.
 class SlowCollector final : public pb::Collector::Service {
  public:
