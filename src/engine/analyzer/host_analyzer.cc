@@ -3,6 +3,7 @@
 #include <map>
 
 #include "engine/analyzer/clock_tick.h"
+#include "engine/analyzer/sightings.h"
 #include "engine/analyzer/traffic_summary.h"
 #include "engine/attribution/host_races.h"
 #include "engine/core/service_tests.h"
@@ -20,6 +21,7 @@ constexpr uint32_t kEagerSpans = 2 * kMinute / kSpanLength;
 struct HostAnalyzer::State {
   ClockTick tick;
   TrafficSummary traffic;
+  Sightings sightings;
   std::map<ServiceId, ServiceTests> services;
   HostRaces races;
   uint32_t spans = 0;
@@ -78,10 +80,18 @@ pb::HostReport HostAnalyzer::Analyze(const Catalog& catalog, const pb::Briefing&
   if (state.traffic.due()) {
     *report.mutable_summary() = state.traffic.Take();
     report.mutable_summary()->set_tick_us(state.tick.us());
+    state.sightings.NoteTold(report.summary(), span.span);
+  } else if (pb::HostSummary news = state.sightings.FindNew(span); news.ByteSizeLong() > 0) {
+    *report.mutable_sightings() = std::move(news);
   }
   state.TestServices(catalog, briefing, span, report);
   state.AddWishes(report);
   return report;
+}
+
+pb::HostSummary HostAnalyzer::Sight(HostSpan span) {
+  if (span.owners.empty()) span.owners.emplace_back();
+  return state_->sightings.FindNew(span);
 }
 
 }  // namespace ripplemap

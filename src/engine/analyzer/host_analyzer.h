@@ -20,6 +20,8 @@ class HostAnalyzer {
 
   // `span` must be complete. `briefing` is the newest one known for the host, and may be empty or old.
   pb::HostReport Analyze(const Catalog& catalog, const pb::Briefing& briefing, HostSpan span);
+  // Only who called whom, as in pb::HostReport::sightings. `span` need not be complete.
+  pb::HostSummary Sight(HostSpan span);
 
  private:
   struct State;

@@ -26,7 +26,8 @@ uint32_t TrafficSummary::Number(const Owner& owner) {
 
 TrafficSummary::Counts& TrafficSummary::At(const Key& key) {
   const auto [entry, added] = flows_.try_emplace(key);
-  news_ |= added && std::get<Address>(key) == Address();
+  const auto& [inbound, service, owner, address, port, udp, server] = key;
+  news_ |= added && address == Address();
   entry->second.seen = true;
   return entry->second;
 }
@@ -42,7 +43,8 @@ void TrafficSummary::Add(const HostSpan& span) {
                          owners[channel.inbound ? kUnknownOwner : channel.owner],
                          {},
                          0,
-                         false});
+                         false,
+                         {}});
     counts.tcp |= !channel.udp;
     counts.datagrams |= channel.datagrams;
     counts.answered |= channel.answered;
@@ -53,10 +55,14 @@ void TrafficSummary::Add(const HostSpan& span) {
       if (channel.inbound) AddClient(peer.host, counts.clients);
     }
   }
-  for (const OtherTraffic& other : span.other)
-    AddOther(other, owners[other.inbound ? kUnknownOwner : other.owner]);
+  for (const OtherTraffic& other : span.other) {
+    // A call within the host is listed at its caller's end.
+    if (!other.inbound || other.service != kNoService ||
+        (other.peer != span.host && other.server_address != Address()))
+      AddOther(other, owners[other.inbound ? kUnknownOwner : other.owner]);
+  }
   for (const auto& [service, socket] : span.unlisted_listeners)
-    At({true, service, owners[kUnknownOwner], socket.address, socket.port, socket.udp}).tcp = !socket.udp;
+    At({true, service, owners[kUnknownOwner], socket.address, socket.port, socket.udp, {}}).tcp = !socket.udp;
   if (sources_.size() < kMostFlows)
     sources_.insert(span.unlisted_sources.begin(), span.unlisted_sources.end());
   for (auto& [key, counts] : flows_)
@@ -64,19 +70,19 @@ void TrafficSummary::Add(const HostSpan& span) {
 }
 
 void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {
-  if (other.inbound && other.service == kNoService) return;
-  const bool outside = other.inbound ? other.peer == kNoHost : other.service == kNoService;
+  const bool unlisted = other.service == kNoService;
+  const bool outside = unlisted || (other.inbound && other.peer == kNoHost);
   const bool udp = other.kind == OtherTraffic::Kind::kUdp;
   const bool open = other.kind == OtherTraffic::Kind::kOpen;
   // Traffic inside the catalog is in the channels, but for idle connections and a flow exporter's UDP.
   if (!outside && other.kind == OtherTraffic::Kind::kOutside) return;
   Counts& counts = outside ? At({other.inbound, other.service, owner, other.peer_address,
-                                 other.inbound ? 0 : other.server_port, udp})
-                           : At({other.inbound, other.service, owner, {}, 0, false});
+                                 unlisted ? other.server_port : 0, udp, other.server_address})
+                           : At({other.inbound, other.service, owner, {}, 0, false, {}});
   counts.tcp |= !udp;
   counts.datagrams |= udp;
   counts.answered |= !udp && other.kind != OtherTraffic::Kind::kProbe;
-  if (other.inbound) AddClient(other.peer, counts.clients);
+  if (other.inbound && !unlisted) AddClient(other.peer, counts.clients);
   if (open) counts.open_now += other.count;
   if (!open && (outside || sensor_ == Sensor::kConnections)) counts.requests += other.count;
 }
@@ -99,13 +105,14 @@ pb::HostSummary TrafficSummary::Take() {
   summary.set_spans(std::exchange(spans_, 0));
   summary.set_sensor(static_cast<uint32_t>(sensor_));
   for (const Key& key : keys) {
-    const auto& [inbound, service, owner, address, port, udp] = key;
+    const auto& [inbound, service, owner, address, port, udp, server] = key;
     const Counts counts = std::exchange(flows_.at(key), {});
     pb::HostSummary::Flow& flow = *summary.add_flows();
     flow.set_inbound(inbound);
     flow.set_service(service);
     if (!inbound) *flow.mutable_owner() = owners[owner];
     if (address != Address()) flow.set_address(address.bytes.data(), address.bytes.size());
+    if (server != Address()) flow.set_server_address(server.bytes.data(), server.bytes.size());
     flow.set_port(port);
     flow.set_udp(!counts.tcp);
     flow.set_datagrams(inbound && counts.datagrams);

@@ -21,8 +21,9 @@ class TrafficSummary {
   pb::HostSummary Take();
 
  private:
-  // The direction, service, owner, outside address, port, and whether that address is reached by UDP.
-  using Key = std::tuple<bool, ServiceId, uint32_t, Address, uint16_t, bool>;
+  // The direction, service, owner, outside address, port, whether that address is reached by UDP, and
+  // the host's own address if the socket is no service's.
+  using Key = std::tuple<bool, ServiceId, uint32_t, Address, uint16_t, bool, Address>;
   struct Counts {
     uint32_t requests = 0;
     uint32_t holds = 0;

@@ -155,8 +155,9 @@ void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map) {
     ListUnresolved(sources, id, map);
     ListUnexplainedOfService(sources, id, map);
     ListService(sources, id, map);
-  } else if (const pb::Catalog::Host& host = sources.catalog.host(id); !host.retired()) {
-    if (IsUnheard(sources, id)) map.add_unheard_hosts(host.name());
+  } else {
+    const pb::Catalog::Host& host = sources.catalog.host(id);
+    if (!host.retired() && IsUnheard(sources, id)) map.add_unheard_hosts(host.name());
     ListUnexplainedOfHost(sources, id, map);
   }
 }

@@ -17,6 +17,11 @@ constexpr size_t kMostFlows = 4096;
 constexpr size_t kMostIdleAddresses = 32;
 constexpr Micros kShortestStop = 15 * kMinute;
 constexpr double kCallsMissed = 20;
+// How far a working client's reports may be behind its server's.
+constexpr Micros kAgentBehind = 30 * kSecond;
+constexpr Micros kExporterBehind = 3 * kMinute;
+// A client tells of its calls more often than this. It is within the margin of kSilenceToRemove.
+constexpr Micros kLongestUntold = 7 * kMinute;
 
 double Faded(uint64_t spans) { return std::exp(-static_cast<double>(spans) / kSpansAveraged); }
 // The seconds that a count of this many spans stands for, once the older ones have faded.
@@ -52,6 +57,23 @@ void StoreKey(const FlowKey& key, pb::HostSummary::Flow& flow) {
   flow.set_udp(key.udp);
 }
 
+pb::MapperState::OutsideClient StoredClient(const Address& address, const OutsideClients::Entry& entry) {
+  pb::MapperState::OutsideClient client;
+  client.set_address(address.bytes.data(), address.bytes.size());
+  client.set_free_bits(entry.free_bits);
+  client.set_requests_per_s(entry.requests_per_s);
+  client.set_open_connections(entry.open_connections);
+  client.set_last_seen(entry.last_seen);
+  return client;
+}
+
+OutsideClients::Entry EntryIn(const pb::MapperState::OutsideClient& client) {
+  return {.free_bits = static_cast<int>(client.free_bits()),
+          .requests_per_s = client.requests_per_s(),
+          .open_connections = client.open_connections(),
+          .last_seen = client.last_seen()};
+}
+
 void AddRipples(const google::protobuf::RepeatedPtrField<pb::HostSummary::Ripple>& ripples, Shard shard,
                 HostTraffic& host) {
   for (const pb::HostSummary::Ripple& ripple : ripples) {
@@ -63,6 +85,7 @@ void AddRipples(const google::protobuf::RepeatedPtrField<pb::HostSummary::Ripple
 
 bool Concerns(const pb::HostSummary::Flow& flow, HostId host, Shard shard) {
   if (flow.service() != kNoService && shard.Has(flow.service())) return true;
+  if (flow.inbound() && flow.service() == kNoService) return shard.Has(host);
   if (flow.inbound()) return flow.datagrams() && !flow.clients().empty();
   const pb::HostSummary::Owner& owner = flow.owner();
   if (std::ranges::any_of(owner.services(), [&](ServiceId id) { return shard.Has(id); })) return true;
@@ -84,10 +107,10 @@ bool HostTraffic::HasStopped(const Flow& flow) const {
   return silence > kShortestStop && expected > kCallsMissed;
 }
 
-bool HostTraffic::Add(FlowKey key, const Flow& counts) {
+bool HostTraffic::Add(FlowKey key, const Flow& counts, bool called) {
   const bool full = flows_.size() >= kMostFlows;
-  const bool too_idle =
-      idle_addresses_ >= kMostIdleAddresses && sensor != Sensor::kConnections && IsIdleOutside(key, counts);
+  const bool too_idle = !called && idle_addresses_ >= kMostIdleAddresses && sensor != Sensor::kConnections &&
+                        IsIdleOutside(key, counts);
   if ((full || too_idle) && !flows_.contains(key)) {
     if (full) key.owner_name.clear();
     key.address = {};
@@ -103,7 +126,7 @@ bool HostTraffic::Add(FlowKey key, const Flow& counts) {
     flow.open_connections = counts.open_connections;
     flow.sign_spans = counts.sign_spans;
   }
-  if (counts.requests == 0 && sensor != Sensor::kConnections) return confirmed;
+  if (!called && sensor != Sensor::kConnections) return confirmed;
   const auto faded = static_cast<float>(Faded(counts.spans - flow.spans));
   flow.requests = flow.requests * faded + counts.requests;
   flow.holds = flow.holds * faded + counts.holds;
@@ -130,10 +153,26 @@ bool HostTraffic::ForgetOld() {
   return any;
 }
 
+Micros Inventory::NewestRecord() const {
+  SpanId newest = -1;
+  for (const HostTraffic& host : hosts_) newest = std::max(newest, host.last_span);
+  return SpanStart(newest + 1);
+}
+
 bool Inventory::RecordsCalls(HostId client, ServiceId service) const {
   bool found = false;
   hosts_[client].ForEachFlow(
       false, service, [&](const FlowKey&, const HostTraffic::Flow& flow) { found |= !flow.unconfirmed; });
+  return found;
+}
+
+bool Inventory::IsRecording(HostId client, ServiceId service, Micros at) const {
+  const HostTraffic& host = hosts_[client];
+  if (host.heard < at - (host.sensor == Sensor::kConnections ? kExporterBehind : kAgentBehind)) return false;
+  bool found = false;
+  host.ForEachFlow(false, service, [&](const FlowKey&, const HostTraffic::Flow& flow) {
+    found |= !flow.unconfirmed && host.spans - flow.sign_spans <= kLongestUntold / kSpanLength;
+  });
   return found;
 }
 
@@ -162,15 +201,13 @@ void Inventory::Note(SectionKey section) {
   if (shard_.Has(IdOf(section))) news_.insert(section);
 }
 
-void Inventory::AddFlow(HostId id, const FlowKey& key, const HostTraffic::Flow& counts) {
-  if (!hosts_[id].Add(key, counts)) return;
+void Inventory::AddFlow(HostId id, const FlowKey& key, const HostTraffic::Flow& counts, bool called) {
+  if (!hosts_[id].Add(key, counts, called)) return;
   if (key.inbound) return Note(SectionOfService(key.service));
   NoteCalls(id, key);
 }
 
 void Inventory::NoteCalls(HostId id, const FlowKey& key) {
-  if (RecordsCalls(id, key.service) && silent_clients_.erase({key.service, id}) > 0)
-    Note(SectionOfService(key.service));
   const ServiceId caller = key.caller();
   Note(caller == kNoService ? SectionOfHost(id) : SectionOfService(caller));
   if (caller != kNoService && shard_.Has(caller)) callers_.emplace(caller, id);
@@ -197,26 +234,43 @@ void Inventory::Absorb(HostId id, const pb::HostSummary& summary, Micros at) {
   host.sensor = static_cast<Sensor>(summary.sensor());
   host.spans += summary.spans();
   ReplaceRipples(summary, host);
-  for (const pb::HostSummary::Source& source : summary.sources()) {
+  AddTraffic(id, summary, at, /*counted=*/true);
+}
+
+void Inventory::AbsorbSightings(HostId id, const pb::HostSummary& sightings, Micros at) {
+  AddTraffic(id, sightings, at, /*counted=*/false);
+}
+
+void Inventory::AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at, bool counted) {
+  const HostTraffic& host = hosts_[id];
+  for (const pb::HostSummary::Source& source : traffic.sources()) {
     if (shard_.Has(source.service()) &&
         unlisted_sources_.Add(source.service(), id, AddressIn(source.address()), at))
       Note(SectionOfService(source.service()));
   }
-  for (const pb::HostSummary::Flow& flow : summary.flows()) {
+  const auto seconds = static_cast<float>(std::max(traffic.spans(), 1U) * kSpanSeconds);
+  for (const pb::HostSummary::Flow& flow : traffic.flows()) {
     if (!Concerns(flow, id, shard_)) continue;
+    const float requests = counted ? static_cast<float>(flow.requests()) : 0;
+    const OutsideClients::Entry outsider = {
+        .requests_per_s = requests / seconds, .open_connections = flow.open_connections(), .last_seen = at};
+    if (flow.inbound() && flow.service() == kNoService) {
+      const Destination socket = {AddressIn(flow.server_address()), static_cast<uint16_t>(flow.port()),
+                                  flow.udp()};
+      if (socket_clients_.Add(id, socket, AddressIn(flow.address()), outsider)) Note(SectionOfHost(id));
+      continue;
+    }
     if (flow.datagrams()) {
       for (const HostId client : flow.clients()) {
-        for (const FlowKey& key : hosts_[client].Confirm(flow.service())) NoteCalls(client, key);
+        for (const FlowKey& key : hosts_[client].Confirm(flow.service())) {
+          NoteCalls(client, key);
+          ForgetSilence(client, key.service);
+        }
       }
       if (!shard_.Has(flow.service())) continue;
     }
-    const auto requests = static_cast<float>(flow.requests());
     if (flow.inbound() && !flow.address().empty() && flow.port() == 0) {
-      const auto seconds = static_cast<float>(std::max(summary.spans(), 1U) * kSpanSeconds);
-      AddOutsideClient(flow.service(), flow.udp(), AddressIn(flow.address()),
-                       {.requests_per_s = requests / seconds,
-                        .open_connections = flow.open_connections(),
-                        .last_seen = at});
+      AddOutsideClient(flow.service(), flow.udp(), AddressIn(flow.address()), outsider);
       continue;
     }
     AddFlow(id, KeyIn(flow),
@@ -225,25 +279,32 @@ void Inventory::Absorb(HostId id, const pb::HostSummary& summary, Micros at) {
              .open_connections = flow.open_connections(),
              .spans = host.spans,
              .sign_spans = host.spans,
-             .unconfirmed = flow.unconfirmed()});
+             .unconfirmed = flow.unconfirmed()},
+            flow.requests() > 0);
+    if (!flow.inbound() && IsRecording(id, flow.service(), at)) ForgetSilence(id, flow.service());
     for (const HostId client : flow.clients()) {
-      if (RecordsCalls(client, flow.service())) continue;
+      if (IsRecording(client, flow.service(), at)) continue;
       if (silent_clients_.insert_or_assign({flow.service(), client}, at).second)
         Note(SectionOfService(flow.service()));
     }
   }
 }
 
+void Inventory::ForgetSilence(HostId client, ServiceId service) {
+  if (silent_clients_.erase({service, client}) > 0) Note(SectionOfService(service));
+}
+
 void Inventory::ForgetOld(Micros now) {
-  unlisted_sources_.ForgetBefore(now - kDay);
+  unlisted_sources_.ForgetBefore(now - kSilenceToRemove);
+  socket_clients_.ForgetBefore(now - kSilenceToRemove);
   std::vector<bool> forgot;
   for (HostTraffic& host : hosts_) forgot.push_back(host.ForgetOld());
   absl::erase_if(callers_, [&](const auto& entry) {
     const auto is_its = [&](const auto& flow) { return flow.first.caller() == entry.first; };
     return forgot[entry.second] && std::ranges::none_of(hosts_[entry.second].flows(), is_its);
   });
-  absl::erase_if(silent_clients_, [&](const auto& entry) { return entry.second < now - kDay; });
-  for (auto& [key, clients] : outside_clients_) clients.ForgetBefore(now - kDay);
+  absl::erase_if(silent_clients_, [&](const auto& entry) { return entry.second < now - kSilenceToRemove; });
+  for (auto& [key, clients] : outside_clients_) clients.ForgetBefore(now - kSilenceToRemove);
   absl::erase_if(outside_clients_, [](const auto& entry) { return entry.second.empty(); });
 }
 
@@ -277,15 +338,20 @@ void Inventory::Store(pb::MapperState& state) const {
   }
   for (const auto& entry : outside_clients_) {
     entry.second.ForEach([&](const Address& address, const OutsideClients::Entry& client) {
-      pb::MapperState::OutsideClient& out = *state.add_outside_clients();
+      pb::MapperState::OutsideClient& out = *state.add_outside_clients() = StoredClient(address, client);
       out.set_service(std::get<0>(entry.first));
       out.set_udp(std::get<1>(entry.first));
-      out.set_address(address.bytes.data(), address.bytes.size());
-      out.set_free_bits(client.free_bits);
-      out.set_requests_per_s(client.requests_per_s);
-      out.set_open_connections(client.open_connections);
-      out.set_last_seen(client.last_seen);
     });
+  }
+  for (HostId id = 0; id < hosts_.size(); ++id) {
+    socket_clients_.ForEach(
+        id, [&](const Destination& socket, const Address& address, const OutsideClients::Entry& client) {
+          pb::MapperState::OutsideClient& out = *state.add_socket_clients() = StoredClient(address, client);
+          out.set_host(id);
+          out.set_server_address(socket.address.bytes.data(), socket.address.bytes.size());
+          out.set_port(socket.port);
+          out.set_udp(socket.udp);
+        });
   }
 }
 
@@ -301,6 +367,8 @@ void Inventory::Load(const pb::MapperState& state) {
     // sets the host's count, and each flow keeps its own silence.
     if (host.spans == 0) host.spans = stored.spans();
     host.last_span = std::max(host.last_span, stored.last_span());
+    if (stored.last_span() > 0) host.heard = std::max(host.heard, SpanStart(stored.last_span() + 1));
+    host.heard = std::max(host.heard, stored.summarized());
     if (stored.summarized() >= host.summarized) {
       host.summarized = stored.summarized();
       host.tick_us = stored.tick_us();
@@ -319,20 +387,23 @@ void Inventory::Load(const pb::MapperState& state) {
                .open_connections = flow.rate().open_connections(),
                .spans = ago(flow.rate().spans()),
                .sign_spans = ago(flow.rate().sign_spans()),
-               .unconfirmed = flow.what().unconfirmed()});
+               .unconfirmed = flow.what().unconfirmed()},
+              flow.rate().requests() > 0);
     }
   }
   for (const auto& client : state.silent_clients()) {
-    if (shard_.Has(client.service()) && !RecordsCalls(client.host(), client.service()))
-      silent_clients_[{client.service(), client.host()}] = client.last_seen();
+    if (shard_.Has(client.service())) silent_clients_[{client.service(), client.host()}] = client.last_seen();
   }
   for (const auto& client : state.outside_clients()) {
     if (!shard_.Has(client.service())) continue;
-    AddOutsideClient(client.service(), client.udp(), AddressIn(client.address()),
-                     {.free_bits = static_cast<int>(client.free_bits()),
-                      .requests_per_s = client.requests_per_s(),
-                      .open_connections = client.open_connections(),
-                      .last_seen = client.last_seen()});
+    AddOutsideClient(client.service(), client.udp(), AddressIn(client.address()), EntryIn(client));
+  }
+  for (const auto& client : state.socket_clients()) {
+    if (!shard_.Has(client.host())) continue;
+    socket_clients_.Add(
+        client.host(),
+        {AddressIn(client.server_address()), static_cast<uint16_t>(client.port()), client.udp()},
+        AddressIn(client.address()), EntryIn(client));
   }
   news_.clear();
 }

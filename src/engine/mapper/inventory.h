@@ -14,6 +14,7 @@
 #include "engine/mapper/outside_clients.h"
 #include "engine/mapper/section.h"
 #include "engine/mapper/shard.h"
+#include "engine/mapper/socket_clients.h"
 #include "engine/mapper/unlisted_sources.h"
 #include "engine/span/claim_key.h"
 #include "engine/span/message.h"
@@ -80,13 +81,15 @@ class HostTraffic {
   bool HasStopped(const Flow& flow) const;
 
   // Returns whether the flow is new, or newly confirmed.
-  bool Add(FlowKey key, const Flow& counts);
+  // `called` tells of a request, counted or not.
+  bool Add(FlowKey key, const Flow& counts, bool called);
   // Notes that its datagrams reach the service. Returns the flows that were unconfirmed.
   std::vector<FlowKey> Confirm(ServiceId service);
   // Returns whether any flow went.
   bool ForgetOld();
 
   SpanId last_span = -1;
+  Micros heard = 0;  // when its last report came
   Micros summarized = 0;
   uint32_t tick_us = 0;
   Sensor sensor = Sensor::kConnections;
@@ -117,6 +120,9 @@ class Inventory {
   }
   const absl::btree_map<OutsideKey, OutsideClients>& outside_clients() const { return outside_clients_; }
   const UnlistedSources& unlisted_sources() const { return unlisted_sources_; }
+  const SocketClients& socket_clients() const { return socket_clients_; }
+  // The end of the latest span that any host has reported.
+  Micros NewestRecord() const;
   // Confirmed ones.
   bool RecordsCalls(HostId client, ServiceId service) const;
   // Whether an agent on each of these hosts would tell of what reaches it.
@@ -127,6 +133,8 @@ class Inventory {
   std::vector<HostId> HostsOfCalls(ServiceId caller) const;
 
   void Absorb(HostId id, const pb::HostSummary& summary, Micros at);
+  // As in pb::HostReport::sightings.
+  void AbsorbSightings(HostId id, const pb::HostSummary& sightings, Micros at);
   void ForgetOld(Micros now);
   // This shard's sections in which a call, a client or a ripple has appeared since the last call.
   absl::btree_set<SectionKey> TakeNews() { return std::exchange(news_, {}); }
@@ -138,7 +146,11 @@ class Inventory {
 
  private:
   void Note(SectionKey section);
-  void AddFlow(HostId id, const FlowKey& key, const HostTraffic::Flow& counts);
+  void AddFlow(HostId id, const FlowKey& key, const HostTraffic::Flow& counts, bool called);
+  void AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at, bool counted);
+  // Whether the client's own records can be trusted to have the calls that a server saw just before `at`.
+  bool IsRecording(HostId client, ServiceId service, Micros at) const;
+  void ForgetSilence(HostId client, ServiceId service);
   void NoteCalls(HostId id, const FlowKey& key);
   void ReplaceRipples(const pb::HostSummary& summary, HostTraffic& host);
   void AddOutsideClient(ServiceId service, bool udp, const Address& address,
@@ -148,6 +160,7 @@ class Inventory {
   std::vector<HostTraffic> hosts_;
   absl::btree_map<std::pair<ServiceId, HostId>, Micros> silent_clients_;
   absl::btree_map<OutsideKey, OutsideClients> outside_clients_;
+  SocketClients socket_clients_;
   UnlistedSources unlisted_sources_;
   absl::btree_set<std::pair<ServiceId, HostId>> callers_;
   absl::btree_set<SectionKey> news_;

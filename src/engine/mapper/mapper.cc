@@ -90,11 +90,15 @@ struct Mapper::State {
       return false;
     last_span = report.span();
     const Micros at = SpanStart(report.span() + 1);
+    // Traffic is dated by when it is heard of, so that a host with a slow clock doesn't seem long silent.
+    const Micros heard = inventory.host(host).heard = std::max(at, last_round.value_or(0));
+    inventory.AbsorbSightings(host, report.sightings(), heard);
+    if (report.untested()) return true;
     for (const pb::Evidence& evidence : report.evidence()) {
       if (inventory.CallsInVain(*catalog, host, ToOf(evidence.claim()), at)) continue;
       if (shard.Has(FromOf(evidence.claim()))) ledger.Add(evidence, host, at, claims);
     }
-    if (report.has_summary()) Summarize(host, report.summary(), at);
+    if (report.has_summary()) Summarize(host, report.summary(), heard);
     if (report.has_wishes()) planner.SetWishes(host, report.wishes(), *catalog);
     briefer.Add(report);
     planner.NoteHeard(host);
@@ -105,8 +109,10 @@ struct Mapper::State {
     if (last_review && std::abs(now - *last_review) < kReviewPeriod) return;
     const Micros elapsed = last_review ? kReviewPeriod : 0;
     last_review = now;
-    inventory.ForgetOld(now);
-    ledger.DropFruitless(now);
+    // What is forgotten can't be got back, so the hosts' own clocks must show that the time has passed.
+    const Micros reached = std::min(now, inventory.NewestRecord());
+    inventory.ForgetOld(reached);
+    ledger.DropFruitless(reached);
     ReviewClaims({.catalog = *catalog,
                   .policy = policy,
                   .inventory = inventory,

@@ -30,17 +30,20 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
     Tally::Check(evidence.tally());
     Tally::Check(evidence.timing());
   }
-  for (const pb::HostSummary::Flow& flow : report.summary().flows()) {
-    if (flow.inbound() || flow.service() != kNoService) service(flow.service());
-    for (const ServiceId id : flow.owner().services()) service(id);
-    for (const HostId id : flow.clients()) host(id);
+  for (const pb::HostSummary* summary : {&report.summary(), &report.sightings()}) {
+    for (const pb::HostSummary::Flow& flow : summary->flows()) {
+      if ((flow.inbound() && flow.server_address().empty()) || flow.service() != kNoService)
+        service(flow.service());
+      for (const ServiceId id : flow.owner().services()) service(id);
+      for (const HostId id : flow.clients()) host(id);
+    }
+    for (const pb::HostSummary::Source& source : summary->sources()) service(source.service());
   }
   for (const pb::HostSummary::Ripple& ripple : report.summary().ripples()) {
     for (const ServiceId id : {FromOf(ripple.claim()), ToOf(ripple.claim())}) service(id);
     for (const ServiceId id : ripple.sharers()) service(id);
     if (!std::isfinite(ripple.statistic())) throw Error("a report has a statistic that is not a number");
   }
-  for (const pb::HostSummary::Source& source : report.summary().sources()) service(source.service());
   for (const pb::Relay& relay : report.relays()) {
     service(relay.service());
     host(relay.server());

@@ -7,6 +7,24 @@
 
 namespace ripplemap {
 
+namespace {
+
+pb::HostSummary ShareOf(const pb::HostSummary& whole, HostId host, Shard shard) {
+  pb::HostSummary share;
+  share.set_spans(whole.spans());
+  share.set_tick_us(whole.tick_us());
+  share.set_sensor(whole.sensor());
+  for (const pb::HostSummary::Flow& flow : whole.flows()) {
+    if (Concerns(flow, host, shard)) *share.add_flows() = flow;
+  }
+  for (const pb::HostSummary::Source& source : whole.sources()) {
+    if (shard.Has(source.service())) *share.add_sources() = source;
+  }
+  return share;
+}
+
+}  // namespace
+
 std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t shards) {
   std::vector<pb::HostReport> parts(shards);
   for (uint32_t index = 0; index < shards; ++index) {
@@ -14,21 +32,15 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
     part.set_host(report.host());
     part.set_span(report.span());
     if (report.has_wishes()) part.mutable_wishes();
-    if (!report.has_summary()) continue;
-    pb::HostSummary& summary = *part.mutable_summary();
-    summary.set_spans(report.summary().spans());
-    summary.set_tick_us(report.summary().tick_us());
-    summary.set_sensor(report.summary().sensor());
-    for (const pb::HostSummary::Flow& flow : report.summary().flows()) {
-      if (Concerns(flow, report.host(), {.index = index, .count = shards})) *summary.add_flows() = flow;
-    }
+    part.set_untested(report.untested());
+    const Shard shard = {.index = index, .count = shards};
+    if (report.has_summary()) *part.mutable_summary() = ShareOf(report.summary(), report.host(), shard);
+    if (report.has_sightings()) *part.mutable_sightings() = ShareOf(report.sightings(), report.host(), shard);
   }
   for (const pb::Evidence& evidence : report.evidence())
     *parts[FromOf(evidence.claim()) % shards].add_evidence() = evidence;
   for (const pb::HostSummary::Ripple& ripple : report.summary().ripples())
     *parts[FromOf(ripple.claim()) % shards].mutable_summary()->add_ripples() = ripple;
-  for (const pb::HostSummary::Source& source : report.summary().sources())
-    *parts[source.service() % shards].mutable_summary()->add_sources() = source;
   for (const pb::Relay& relay : report.relays()) *parts[relay.service() % shards].add_relays() = relay;
   for (const pb::Wish& wish : report.wishes().list())
     *parts[wish.caller() % shards].mutable_wishes()->add_list() = wish;

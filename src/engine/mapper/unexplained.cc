@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/mapper/heirs.h"
 #include "engine/mapper/rounding.h"
 
 namespace ripplemap {
@@ -62,13 +63,13 @@ bool IsLeftOut(const MapSources& sources, HostId id, ServiceId service, const Ho
                               (flow.requests == 0 && sources.inventory.RecordsCalls(id, service)));
 }
 
-void ListCalls(const MapSources& sources, HostId id, const FlowKey& key, const HostTraffic::Flow& flow,
-               pb::Map& map) {
+// `recorder` had the host's addresses then, and `id` has them today.
+void ListCalls(const MapSources& sources, HostId recorder, HostId id, const FlowKey& key,
+               const HostTraffic::Flow& flow, pb::Map& map) {
   const Catalog& catalog = sources.catalog;
-  const HostTraffic& host = sources.inventory.host(id);
+  const HostTraffic& host = sources.inventory.host(recorder);
   const ServiceId caller = key.caller();
-  if (key.service != kNoService && catalog.service(key.service).retired()) return;
-  if (IsLeftOut(sources, id, key.service, flow)) return;
+  if (IsLeftOut(sources, recorder, key.service, flow)) return;
   std::vector<ServiceId> callers(key.owner_services.begin(), key.owner_services.end());
   if (key.owner_unknown()) callers.assign(catalog.ServicesOn(id).begin(), catalog.ServicesOn(id).end());
   std::erase(callers, key.service);
@@ -92,41 +93,95 @@ void ListCalls(const MapSources& sources, HostId id, const FlowKey& key, const H
   entry.set_port(key.port);
 }
 
+bool HasRecords(const MapSources& sources, HostId host) {
+  const Micros heard = sources.inventory.host(host).heard;
+  return heard != 0 && heard >= sources.now - kSilenceToRemove;
+}
+
 // `caller` is kNoService for the calls whose owner is not one service.
-void ListCallsBy(const MapSources& sources, ServiceId caller, HostId host, pb::Map& map) {
-  if (IsUnheard(sources, host) || sources.catalog.host(host).retired()) return;
-  for (const auto& [key, flow] : sources.inventory.host(host).flows()) {
-    if (!key.inbound && key.caller() == caller) ListCalls(sources, host, key, flow, map);
-  }
-}
-
-void ListSilentClients(const MapSources& sources, ServiceId service, pb::Map& map) {
-  const Catalog& catalog = sources.catalog;
-  const auto& clients = sources.inventory.silent_clients();
-  for (auto seen = clients.lower_bound({service, 0}); seen != clients.end() && seen->first.first == service;
-       ++seen) {
-    const HostId client = seen->first.second;
-    if (catalog.host(client).retired()) continue;
-    pb::Unexplained& entry = AddEntry(catalog, service, false, 0, 0, map);
-    entry.set_host(catalog.host(client).name());
-    for (const ServiceId candidate : catalog.ServicesOn(client)) {
-      if (candidate != service) entry.add_candidates(catalog.service(candidate).name());
+void ListCallsBy(const MapSources& sources, ServiceId caller, HostId recorder, pb::Map& map) {
+  const HostId host = HeirOfHost(sources.catalog, recorder);
+  if (host == kNoHost || !HasRecords(sources, recorder)) return;
+  for (const auto& [key, flow] : sources.inventory.host(recorder).flows()) {
+    if (key.inbound || key.caller() != caller) continue;
+    if (key.service == kNoService) {
+      ListCalls(sources, recorder, host, key, flow, map);
+      continue;
     }
-    entry.set_remedy("Only the server recorded these calls. Check the agent on the client's host.");
+    for (const ServiceId heir : HeirsOfService(sources.catalog, key.service)) {
+      FlowKey today = key;
+      today.service = heir;
+      const bool inherited = heir != key.service || host != recorder;
+      if (!inherited || !sources.inventory.host(host).flows().contains(today))
+        ListCalls(sources, recorder, host, today, flow, map);
+    }
   }
 }
 
-void ListOutsideClients(const MapSources& sources, ServiceId service, pb::Map& map) {
+void NameSilentClient(const Catalog& catalog, HostId client, ServiceId service, pb::Unexplained& entry) {
+  entry.set_host(catalog.host(client).name());
+  for (const ServiceId candidate : catalog.ServicesOn(client)) {
+    if (candidate != service) entry.add_candidates(catalog.service(candidate).name());
+  }
+  entry.set_remedy("Only the server recorded these calls. Check the agent on the client's host.");
+}
+
+HostId HostAt(const Catalog& catalog, const Address& address, const OutsideClients::Entry& client) {
+  return client.free_bits == 0 ? catalog.FindHost(address) : kNoHost;
+}
+
+// It has its host's name if the catalog has the address by now.
+pb::Unexplained& AddClient(const Catalog& catalog, ServiceId service, bool udp, const Address& address,
+                           const OutsideClients::Entry& client, pb::Map& map) {
+  pb::Unexplained& entry =
+      AddEntry(catalog, service, udp, client.open_connections, client.requests_per_s, map);
+  if (const HostId host = HostAt(catalog, address, client); host != kNoHost) {
+    NameSilentClient(catalog, host, service, entry);
+  } else {
+    entry.set_client_address(RangeToString(address, client.free_bits));
+    entry.set_remedy("Add the client to the catalog.");
+  }
+  return entry;
+}
+
+// Those that only the server saw, as clients of `heir`.
+void ListClients(const MapSources& sources, ServiceId service, ServiceId heir, pb::Map& map) {
+  const Catalog& catalog = sources.catalog;
+  const auto& silent = sources.inventory.silent_clients();
+  for (auto seen = silent.lower_bound({service, 0}); seen != silent.end() && seen->first.first == service;
+       ++seen) {
+    const HostId client = HeirOfHost(catalog, seen->first.second);
+    if (client != kNoHost) NameSilentClient(catalog, client, heir, AddEntry(catalog, heir, false, 0, 0, map));
+  }
   const auto& all = sources.inventory.outside_clients();
   for (auto clients = all.lower_bound({service, false, false});
        clients != all.end() && std::get<0>(clients->first) == service; ++clients) {
     clients->second.ForEach([&](const Address& address, const OutsideClients::Entry& client) {
-      pb::Unexplained& entry = AddEntry(sources.catalog, service, std::get<1>(clients->first),
-                                        client.open_connections, client.requests_per_s, map);
-      entry.set_client_address(RangeToString(address, client.free_bits));
-      entry.set_remedy("Add the client to the catalog.");
+      const HostId host = HostAt(catalog, address, client);
+      if (host != kNoHost && (silent.contains({heir, host}) || sources.inventory.RecordsCalls(host, heir)))
+        return;
+      AddClient(catalog, heir, std::get<1>(clients->first), address, client, map);
     });
   }
+}
+
+void ListSocketClients(const MapSources& sources, HostId recorder, pb::Map& map) {
+  const Catalog& catalog = sources.catalog;
+  const HostId server = HeirOfHost(catalog, recorder);
+  if (server == kNoHost) return;
+  sources.inventory.socket_clients().ForEach(
+      recorder, [&](const Destination& socket, const Address& address, const OutsideClients::Entry& client) {
+        // A host that was recording then lists the calls itself, with their owner.
+        const HostId host = HostAt(catalog, address, client);
+        if (host != kNoHost && sources.inventory.host(host).heard >= client.last_seen - kLongestUnsummarized)
+          return;
+        const ServiceId service = catalog.FindService(server, socket);
+        pb::Unexplained& entry = AddClient(catalog, service, socket.udp, address, client, map);
+        entry.set_port(socket.port);
+        if (service != kNoService) return;
+        entry.set_server_address(socket.address.ToString());
+        entry.set_remedy("Add the server to the catalog.");
+      });
 }
 
 }  // namespace
@@ -138,13 +193,13 @@ bool IsUnheard(const MapSources& sources, HostId host) {
 
 void ListUnexplainedOfService(const MapSources& sources, ServiceId service, pb::Map& map) {
   for (const HostId host : sources.inventory.HostsOfCalls(service)) ListCallsBy(sources, service, host, map);
-  if (sources.catalog.service(service).retired()) return;
-  ListSilentClients(sources, service, map);
-  ListOutsideClients(sources, service, map);
+  for (const ServiceId heir : HeirsOfService(sources.catalog, service))
+    ListClients(sources, service, heir, map);
 }
 
 void ListUnexplainedOfHost(const MapSources& sources, HostId host, pb::Map& map) {
   ListCallsBy(sources, kNoService, host, map);
+  ListSocketClients(sources, host, map);
 }
 
 }  // namespace ripplemap

@@ -36,7 +36,8 @@ struct OtherTraffic {
   Address peer_address;
   uint16_t server_port = 0;
   uint32_t count = 0;
-  uint32_t owner = 0;  // of outgoing traffic: a place in HostSpan::owners
+  uint32_t owner = 0;      // of outgoing traffic: a place in HostSpan::owners
+  Address server_address;  // of inbound traffic to no service
 };
 
 // A socket of the host's, such as one on a floating address, that the catalog lacks. A service answered other

@@ -276,15 +276,17 @@ class SpanBuilder {
   }
 
   OtherTraffic& AddOther(OtherTraffic::Kind kind, const Path& path, const Parties& parties, uint32_t owner) {
-    const OtherTraffic traffic = {.kind = kind,
-                                  .inbound = path.inbound,
-                                  .service = parties.service,
-                                  .peer = path.inbound ? parties.client : parties.server,
-                                  .peer_address = path.inbound ? path.client : ServerAddress(path, parties),
-                                  .server_port = path.server_port,
-                                  .owner = path.inbound ? kUnknownOwner : owner};
+    const OtherTraffic traffic = {
+        .kind = kind,
+        .inbound = path.inbound,
+        .service = parties.service,
+        .peer = path.inbound ? parties.client : parties.server,
+        .peer_address = path.inbound ? path.client : ServerAddress(path, parties),
+        .server_port = path.server_port,
+        .owner = path.inbound ? kUnknownOwner : owner,
+        .server_address = path.inbound && parties.service == kNoService ? path.server : Address()};
     Path without_own_address = path;
-    (path.inbound ? without_own_address.server : without_own_address.client) = {};
+    (path.inbound ? without_own_address.server : without_own_address.client) = traffic.server_address;
     const auto [entry, added] = other_places_.try_emplace(
         {without_own_address, kind, traffic.service, traffic.owner}, result_.other.size());
     if (added) result_.other.push_back(traffic);

@@ -28,8 +28,8 @@ struct ScriptedSite final : Site {
     if (down) throw Error("no collector answers");
     EXPECT_LE(end - first, SiteClient::kMaxListedSpans);
     pb::Inventory inventory;
-    for (SpanId span = std::max(first, kStart); span < std::min(end, SpanOf(clock.Now() - sealed_after));
-         ++span) {
+    for (SpanId span = std::max(first, kStart); span < std::min(end, End()); ++span) {
+      if (span >= off.first && span < off.second) continue;
       for (const std::string& host : hosts) {
         if (!unsealed.contains({host, span})) ++(*inventory.mutable_seals())[span];
         if (std::ranges::count(wanted, host) == 0) continue;
@@ -60,6 +60,29 @@ struct ScriptedSite final : Site {
             {.inbound = true, .service = 0, .peers = {{}}, .requests = std::vector<Message>(connections)}}};
   }
 
+  HostSpan ReadRecorded(const Listing& /*listing*/, const Catalog& /*catalog*/, HostId host,
+                        SpanId span) override {
+    HostSpan records = {.host = host, .span = span};
+    if (has_visitors)
+      records.other.push_back({.kind = OtherTraffic::Kind::kOutside,
+                               .inbound = true,
+                               .service = 0,
+                               .peer_address = Address::FromV4(span),
+                               .count = 1});
+    return records;
+  }
+
+  std::vector<pb::AgentState> Agents() override {
+    std::vector<pb::AgentState> agents(down ? 0 : hosts.size());
+    for (size_t i = 0; i < agents.size(); ++i) {
+      agents[i].set_host(hosts[i]);
+      agents[i].set_last_sealed_span(End() - 1);
+    }
+    return agents;
+  }
+
+  SpanId End() const { return std::min(cut_at, SpanOf(clock.Now() - sealed_after)); }
+
   ReplyTrialsByClient ReadReplyTrials(const Catalog& /*catalog*/, SpanId /*span*/,
                                       std::span<const HostId> /*clients*/) override {
     return {};
@@ -68,6 +91,9 @@ struct ScriptedSite final : Site {
   const Clock& clock;
   std::vector<std::string> hosts;
   bool down = false;
+  bool has_visitors = false;                           // a new client in each span
+  SpanId cut_at = std::numeric_limits<SpanId>::max();  // no span has arrived from this one on
+  std::pair<SpanId, SpanId> off;                       // nothing was recorded from the first until the second
   std::function<void()> on_read = [] {};
   size_t connections = 0;
   Micros sealed_after = kSealGrace;
@@ -175,6 +201,58 @@ TEST_F(Detecting, NeverReadsAnIncompleteSpan) {
   site("east").lossy.insert({"h0", kStart + 3});
   RunThrough(4);
   EXPECT_THAT(counted_[0], ElementsAre(0, 2, 4));
+}
+
+TEST_F(Detecting, AnIncompleteSpanStillTellsWhoCalled) {
+  site("east").has_visitors = true;
+  site("east").unsealed.insert({"h0", kStart + 1});
+  site("east").lossy = {{"h0", kStart + 3}, {"h0", kStart + 4}, {"h0", kStart + 5}};
+  RunThrough(5);
+  EXPECT_EQ(counted_[0], AllThrough(4));
+  EXPECT_EQ(site("east").reads, 2);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre(0));
+}
+
+TEST_F(Detecting, TheLastRecordsOfADeadAgentAreReadInTheEnd) {
+  site("east").has_visitors = true;
+  site("east").unsealed.insert({"h0", kStart + 2});
+  site("east").cut_at = kStart + 3;
+  RunThrough(2 + Pass::kLongestBacklog + 2 * Pass::kWindowSpans);
+  EXPECT_EQ(counted_[0], AllThrough(2));
+}
+
+TEST_F(Detecting, ABacklogThatComesLateIsAnalysedFromItsStart) {
+  site("east").cut_at = kStart + 2;
+  RunThrough(28);
+  site("east").cut_at = std::numeric_limits<SpanId>::max();
+  RunThrough(30);
+  EXPECT_EQ(counted_[0], AllThrough(30));
+  EXPECT_EQ(site("east").reads, 31);
+}
+
+TEST_F(Detecting, ABacklogTooOldToTestStillTellsWhoCalled) {
+  site("east").has_visitors = true;
+  RunThrough(1);
+  detectors_.clear();
+  RunThrough(300);
+  detectors_.try_emplace("d2", sites_, clock_);
+  RunThrough(306);
+  EXPECT_EQ(counted_[0], AllThrough(306));
+  EXPECT_LT(site("east").reads, 150);
+}
+
+TEST_F(Detecting, AHostThatWasOffForADayIsAnalysedAgain) {
+  RunThrough(1);
+  site("east").off = site("west").off = {kStart + 2, kStart + 2 + Pass::kLongestUnread};
+  clock_.Advance(kDay);
+  RunThrough(Pass::kLongestUnread + 100);
+  EXPECT_EQ(counted_[0].size(), 101);
+}
+
+TEST_F(Detecting, AHostWithASlowClockIsAnalysed) {
+  site("west").sealed_after = 15 * kMinute;
+  RunThrough(220);
+  EXPECT_EQ(counted_[1], AllThrough(40));
 }
 
 TEST_F(Detecting, ALateSpanIsStillTaken) {

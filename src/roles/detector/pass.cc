@@ -41,8 +41,13 @@ Pass::Pass(const Sites& sites, Workload& workload, Workload::View view, SpanId n
   for (Host& host : hosts_) FindWork(host);
 }
 
+// Beyond the longest backlog, it looks only where the host is known to have got to by its own clock.
 SpanId Pass::FirstWanted(const Workload::Cursor& cursor) const {
-  return std::max({cursor.next, std::min(cursor.searched, LiveFrom()), newest_ - kLongestBacklog});
+  const SpanId first = std::max(cursor.next, std::min(cursor.searched, LiveFrom()));
+  if (cursor.recorded < 0 || first > cursor.recorded + kWindowSpans)
+    return std::max(first, newest_ - kLongestBacklog);
+  const SpanId reach = cursor.next == 0 ? kLongestBacklog : kLongestUnread;
+  return std::max(first, std::min(cursor.recorded, newest_) - reach);
 }
 
 void Pass::AddWindows(const std::string& name, Site& site, std::vector<Workload::Cursor> cursors) {
@@ -62,17 +67,51 @@ void Pass::AddWindows(const std::string& name, Site& site, std::vector<Workload:
   }
 }
 
+// A source sends its batches in order, so a span gets no more once a later one is sealed. Without that, an
+// incomplete one is waited for until its host has long been silent.
+std::vector<SpanId> Pass::ReadySpans(const Host& host) const {
+  const Window& window = windows_[host.window];
+  const std::string& name = catalog_->host(host.cursor.host).name();
+  std::vector<SpanId> spans;
+  size_t ready = 0;
+  for (SpanId span = FirstWanted(host.cursor); span < window.end; ++span) {
+    const auto found = window.listing->host_spans.find({span, name});
+    if (found == window.listing->host_spans.end()) continue;
+    const SpanState state = found->second.state();
+    const auto has = [&pieces = found->second.pieces](Source source) {
+      return std::ranges::count(pieces, source, &PieceCopies::source) > 0;
+    };
+    if (state == SpanState::kLost) ready = spans.size();
+    spans.push_back(span);
+    // A flow exporter's spans are sealed minutes after those of the injector on the same host.
+    const bool overtaken = span < host.cursor.recorded - (has(Source::kAgent) ? 0 : kLongestBacklog);
+    const bool abandoned = host.cursor.silent_for >= kLongestBacklog * kSpanLength &&
+                           span <= host.cursor.recorded + 1 &&
+                           (has(Source::kAgent) || has(Source::kExporter));
+    if (state == SpanState::kComplete || overtaken || abandoned) ready = spans.size();
+  }
+  spans.resize(ready);
+  return spans;
+}
+
 void Pass::FindWork(Host& host) {
   const Window& window = windows_[host.window];
   host.stopped = !window.listing;
   host.failure = window.failure;
   if (!window.listing) return;
-  for (SpanId span = FirstWanted(host.cursor); span < window.end; ++span) {
-    if (window.listing->StateOf(span, catalog_->host(host.cursor.host).name()) != SpanState::kComplete)
-      continue;
-    host.complete.push_back(span);
-    work_[span].push_back(&host);
-  }
+  std::vector<SpanId> spans = ReadySpans(host);
+  // Spans that were missing when they were searched for may have come together with these.
+  host.searches_again =
+      !spans.empty() && spans.front() > host.cursor.recorded && FirstWanted(host.cursor) > host.cursor.next;
+  if (host.searches_again) return workload_.NoteRecorded(host.cursor, spans.back());
+  host.spans = std::move(spans);
+  for (const SpanId span : host.spans) work_[span].push_back(&host);
+}
+
+bool Pass::IsTested(const Host& host, SpanId span) const {
+  const std::string& name = catalog_->host(host.cursor.host).name();
+  return windows_[host.window].listing->StateOf(span, name) == SpanState::kComplete &&
+         span >= std::min(host.cursor.recorded, newest_) - kLongestBacklog;
 }
 
 std::vector<SpanId> Pass::SpansWithWork() const {
@@ -84,7 +123,7 @@ std::vector<SpanId> Pass::SpansWithWork() const {
 SpanId Pass::OldestOwed() const {
   SpanId oldest = newest_;
   for (const Host& host : hosts_) {
-    if (host.complete.size() >= kShortestBacklog) oldest = std::min(oldest, host.complete.front());
+    if (host.spans.size() >= kShortestBacklog) oldest = std::min(oldest, host.spans.front());
   }
   return oldest;
 }
@@ -97,7 +136,10 @@ std::string Pass::Failure() const {
 // A site that doesn't answer is left out, which costs power and biases nothing.
 ReplyTrialsByClient Pass::GatherReplyTrials(SpanId span) const {
   std::vector<HostId> clients;
-  for (const Host* host : work_.at(span)) clients.push_back(host->cursor.host);
+  for (const Host* host : work_.at(span)) {
+    if (IsTested(*host, span)) clients.push_back(host->cursor.host);
+  }
+  if (clients.empty()) return {};
   std::vector<ReplyTrialsByClient> by_site(live_windows_.size());
   InParallel(by_site.size(), by_site.size(), [&](size_t i) {
     const Window& live = windows_[live_windows_[i]];
@@ -115,6 +157,7 @@ ReplyTrialsByClient Pass::GatherReplyTrials(SpanId span) const {
 void Pass::Analyze(SpanId span) {
   ReplyTrialsByClient reply_trials = GatherReplyTrials(span);
   const std::vector<Host*>& hosts = work_.at(span);
+  for (const Host* host : hosts) reply_trials.try_emplace(host->cursor.host);
   InParallel(hosts.size(), kAnalysisThreads, [&](size_t i) {
     AnalyzeHost(*hosts[i], span, std::move(reply_trials.at(hosts[i]->cursor.host)));
   });
@@ -126,6 +169,10 @@ void Pass::AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_tr
   host.stopped = host.stopped || !job;
   if (host.stopped || !job || !window.listing) return;
   try {
+    if (!IsTested(host, span)) {
+      HostSpan records = window.site->ReadRecorded(*window.listing, *job->catalog, host.cursor.host, span);
+      return workload_.FinishUntested(host.cursor, span, host.cursor.analyzer->Sight(std::move(records)));
+    }
     HostSpan records = window.site->ReadHostSpan(*window.listing, *job->catalog, host.cursor.host, span);
     records.reply_trials = std::move(reply_trials);
     const size_t count = RequestCount(records);
@@ -136,10 +183,10 @@ void Pass::AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_tr
   } catch (const Error& error) {
     failures_.Increment();
     host.failure = error.what();
-    LogWarning("a complete span was not analysed",
+    LogWarning("a span was not analysed",
                {{"host", catalog_->host(host.cursor.host).name()}, {"span", span}, {"error", error.what()}});
     host.stopped = span > LiveFrom();
-    if (!host.stopped) std::erase(host.complete, span);
+    if (!host.stopped) std::erase(host.spans, span);
   }
 }
 
@@ -148,10 +195,16 @@ void Pass::AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_tr
 bool Pass::Finish() {
   bool more = false;
   for (const Host& host : hosts_) {
-    if (host.stopped) continue;
+    more = more || host.searches_again;
+    if (host.stopped || host.searches_again) continue;
     const SpanId end = windows_[host.window].end;
-    if (host.complete.empty()) workload_.NoteSearched(host.cursor, end);
-    more = more || (end <= newest_ && (host.complete.empty() || host.complete.back() == end - 1));
+    if (host.spans.empty()) {
+      workload_.NoteSearched(host.cursor, end);
+      // Nothing more comes for spans that the host has left far behind, so a long search is made only once.
+      if (host.cursor.next > 0 && end <= host.cursor.recorded - kLongestBacklog)
+        workload_.FinishUntested(host.cursor, end - 1, {});
+    }
+    more = more || (end <= newest_ && (host.spans.empty() || host.spans.back() == end - 1));
   }
   return more;
 }

@@ -11,13 +11,16 @@
 
 namespace ripplemap::detector {
 
-// One look for work. Each host's complete spans are analysed in order. One that is not complete holds up
-// nothing: later passes look for it again, until a later span of its host has been analysed. Hosts that are
-// far behind get windows of their own, so they don't keep the others from the newest span.
+// One look for work. Each host's spans are taken in order. A complete one is analysed. One that is not holds
+// up nothing: later passes look for it again, until it can't be waited for, and it is then read for who
+// called. Hosts that are far behind get windows of their own, so they don't keep the others from the newest
+// span.
 class Pass {
  public:
-  // How far back a host catches up after its site or its detector has been away.
+  // How far back a host's tests catch up after it, its site or its detector has been away.
   static constexpr SpanId kLongestBacklog = 120;
+  // How far back it is still read for who called.
+  static constexpr SpanId kLongestUnread = kDay / kSpanLength;
   static constexpr SpanId kWindowSpans = SiteClient::kMaxListedSpans;
 
   // Lists the sites. The references must outlive the pass.
@@ -37,7 +40,8 @@ class Pass {
   struct Host {
     Workload::Cursor cursor;
     size_t window = 0;
-    std::vector<SpanId> complete;
+    std::vector<SpanId> spans;  // to read
+    bool searches_again = false;
     bool stopped = false;  // at a span that the next pass must try again
     std::string failure;
   };
@@ -45,7 +49,9 @@ class Pass {
   SpanId LiveFrom() const { return newest_ + 1 - kWindowSpans; }
   SpanId FirstWanted(const Workload::Cursor& cursor) const;
   void AddWindows(const std::string& name, Site& site, std::vector<Workload::Cursor> cursors);
+  std::vector<SpanId> ReadySpans(const Host& host) const;
   void FindWork(Host& host);
+  bool IsTested(const Host& host, SpanId span) const;
   ReplyTrialsByClient GatherReplyTrials(SpanId span) const;
   void AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_trials);
 

@@ -40,6 +40,25 @@ bool Scanner::IsSealedEverywhere(SpanId span) const {
   return any;
 }
 
+// Only the collectors know of records far back, as after a long outage or from a host whose clock is slow.
+void Scanner::SearchAgain(SpanId newest) {
+  workload_.ForgetSearches();
+  const Workload::View view = workload_.view();
+  for (const auto& [name, site] : sites_) {
+    std::map<std::string, const Workload::Cursor*> behind;
+    for (const Workload::Cursor& cursor : view.cursors) {
+      const pb::Catalog::Host& host = view.catalog->host(cursor.host);
+      if (host.site() == name && cursor.next < newest - Pass::kWindowSpans) behind[host.name()] = &cursor;
+    }
+    if (behind.empty()) continue;
+    for (const pb::AgentState& agent : site->Agents()) {
+      const auto found = behind.find(agent.host());
+      if (found != behind.end() && agent.last_sealed_span() > 0)
+        workload_.NoteRecorded(*found->second, std::min(agent.last_sealed_span(), newest));
+    }
+  }
+}
+
 Micros Scanner::lag() const { return std::max<Micros>(lag_, clock_.Steady() - busy_since_); }
 
 void Scanner::Step(const std::stop_token& stop) {
@@ -55,7 +74,7 @@ void Scanner::Scan(const std::stop_token& stop) {
     --newest;
   if (newest == scanned_ && !behind_) return;
   // Once a minute, silent hosts are searched for all the way back, in case their spans have come very late.
-  if (newest / Pass::kWindowSpans != scanned_ / Pass::kWindowSpans) workload_.ForgetSearches();
+  if (newest / Pass::kWindowSpans != scanned_ / Pass::kWindowSpans) SearchAgain(newest);
   Workload::View view = workload_.view();
   if (view.cursors.empty()) return;
   scanned_ = newest;

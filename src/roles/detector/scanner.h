@@ -34,6 +34,7 @@ class Scanner {
   static constexpr Micros kIdle = std::numeric_limits<Micros>::max();
 
   void Scan(const std::stop_token& stop);
+  void SearchAgain(SpanId newest);
   bool IsSealedEverywhere(SpanId span) const;
 
   const Sites& sites_;

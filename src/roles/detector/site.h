@@ -12,6 +12,8 @@ class Site {
   virtual ~Site() = default;
   virtual Listing List(SpanId first, SpanId end, const std::vector<std::string>& hosts) = 0;
   virtual HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) = 0;
+  virtual HostSpan ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) = 0;
+  virtual std::vector<pb::AgentState> Agents() = 0;
   virtual ReplyTrialsByClient ReadReplyTrials(const Catalog& catalog, SpanId span,
                                               std::span<const HostId> clients) = 0;
 };
@@ -25,6 +27,10 @@ class CollectorSite final : public Site {
   HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) override {
     return client_.ReadHostSpan(listing, catalog, host, span);
   }
+  HostSpan ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) override {
+    return client_.ReadRecorded(listing, catalog, host, span);
+  }
+  std::vector<pb::AgentState> Agents() override { return client_.Agents(); }
   ReplyTrialsByClient ReadReplyTrials(const Catalog& catalog, SpanId span,
                                       std::span<const HostId> clients) override {
     return client_.ReadReplyTrials(catalog, span, clients);

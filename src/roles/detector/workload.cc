@@ -35,6 +35,12 @@ void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment) {
   }
 }
 
+void Workload::Host::MarkDone(SpanId span, Micros now) {
+  next = std::max(next, span + 1);
+  recorded = std::max(recorded, span);
+  recorded_at = now;
+}
+
 bool Workload::Host::Backlogged() const {
   return reports.size() >= kKeptReports && reports[reports.size() - kKeptReports].span() > received;
 }
@@ -94,7 +100,13 @@ Workload::View Workload::view() const {
   View view{.catalog = timeline_ ? timeline_->newest() : nullptr, .timeline = timeline_};
   for (const auto& [id, host] : hosts_) {
     if (!host.Backlogged())
-      view.cursors.push_back({id, host.analyzer, host.next, host.searched, host.records_per_s.value_or(0)});
+      view.cursors.push_back({.host = id,
+                              .analyzer = host.analyzer,
+                              .next = host.next,
+                              .searched = host.searched,
+                              .recorded = host.recorded,
+                              .silent_for = clock_.Steady() - host.recorded_at,
+                              .records_per_s = host.records_per_s.value_or(0)});
   }
   return view;
 }
@@ -108,22 +120,48 @@ std::optional<Workload::Job> Workload::Begin(const Cursor& cursor, SpanId span) 
   return Job{host.briefing, timeline_->At(span, cursor.host)};
 }
 
+Workload::Host* Workload::Find(const Cursor& cursor) {
+  const auto found = hosts_.find(cursor.host);
+  return found == hosts_.end() || found->second.analyzer != cursor.analyzer ? nullptr : &found->second;
+}
+
 void Workload::Finish(const Cursor& cursor, pb::HostReport report, size_t records, Micros read_for) {
   const std::scoped_lock lock(mutex_);
-  const auto found = hosts_.find(cursor.host);
-  if (found == hosts_.end() || found->second.analyzer != cursor.analyzer) return;
-  Host& host = found->second;
+  Host* const found = Find(cursor);
+  if (found == nullptr) return;
+  Host& host = *found;
   const double rate = static_cast<double>(records) * kSecond / kSpanLength;
   host.records_per_s = std::lerp(host.records_per_s.value_or(rate), rate, kNewestLoadWeight);
   host.read_until = clock_.Steady() + read_for;
-  host.next = std::max(host.next, report.span() + 1);
+  host.MarkDone(report.span(), clock_.Steady());
   host.reports.push_back(std::move(report));
+}
+
+void Workload::FinishUntested(const Cursor& cursor, SpanId span, pb::HostSummary sightings) {
+  const std::scoped_lock lock(mutex_);
+  Host* const host = Find(cursor);
+  if (host == nullptr) return;
+  host->MarkDone(span, clock_.Steady());
+  if (sightings.ByteSizeLong() == 0) return;
+  pb::HostReport& report = host->reports.emplace_back();
+  report.set_host(cursor.host);
+  report.set_span(span);
+  report.set_untested(true);
+  *report.mutable_sightings() = std::move(sightings);
 }
 
 void Workload::NoteSearched(const Cursor& cursor, SpanId end) {
   const std::scoped_lock lock(mutex_);
-  const auto found = hosts_.find(cursor.host);
-  if (found != hosts_.end() && found->second.analyzer == cursor.analyzer) found->second.searched = end;
+  if (Host* const host = Find(cursor)) host->searched = end;
+}
+
+void Workload::NoteRecorded(const Cursor& cursor, SpanId span) {
+  const std::scoped_lock lock(mutex_);
+  Host* const host = Find(cursor);
+  if (host == nullptr || span <= host->recorded) return;
+  host->recorded = span;
+  host->recorded_at = clock_.Steady();
+  host->searched = 0;
 }
 
 void Workload::ForgetSearches() {

@@ -29,7 +29,9 @@ class Workload {
     HostId host = kNoHost;
     std::shared_ptr<HostAnalyzer> analyzer;  // for one thread at a time
     SpanId next = 0;                         // spans before this are done; 0 if none is
-    SpanId searched = 0;                     // spans before this were not complete when last looked for
+    SpanId searched = 0;                     // spans before this had nothing to read when last looked for
+    SpanId recorded = -1;                    // the newest span that is known to have records
+    Micros silent_for = 0;                   // since that was new
     double records_per_s = 0;
   };
   struct View {
@@ -48,10 +50,14 @@ class Workload {
   View view() const;
   // Nothing if the cursor is void, or the host is past `span` or has too many reports waiting.
   std::optional<Job> Begin(const Cursor& cursor, SpanId span) const;
-  // Both are ignored if the cursor is void.
+  // The next four are ignored if the cursor is void.
   // The host's holds may go on for `read_for`, by when its next complete span is due.
   void Finish(const Cursor& cursor, pb::HostReport report, size_t records, Micros read_for);
+  // For a span that was not tested. A report goes out only if there are sightings.
+  void FinishUntested(const Cursor& cursor, SpanId span, pb::HostSummary sightings);
   void NoteSearched(const Cursor& cursor, SpanId end);
+  // If that is news, all the spans that are not done are searched again.
+  void NoteRecorded(const Cursor& cursor, SpanId span);
   void ForgetSearches();
 
  private:
@@ -60,15 +66,21 @@ class Workload {
     std::shared_ptr<const pb::Briefing> briefing = std::make_shared<const pb::Briefing>();
     SpanId next = 0;
     SpanId searched = 0;
-    SpanId received = -1;   // by the leader
-    SpanId forgotten = -1;  // the last span whose report this detector could not send again
+    SpanId recorded = -1;
+    Micros recorded_at = 0;  // by the steady clock
+    SpanId received = -1;    // by the leader
+    SpanId forgotten = -1;   // the last span whose report this detector could not send again
     std::deque<pb::HostReport> reports;
     std::optional<double> records_per_s;
     Micros read_until = 0;  // by the steady clock
 
     void Follow(const pb::SyncReply::Assignment& assignment);
+    void MarkDone(SpanId span, Micros now);
     bool Backlogged() const;
   };
+
+  // Null if the cursor is void.
+  Host* Find(const Cursor& cursor);
 
   const Clock& clock_;
   mutable std::mutex mutex_;

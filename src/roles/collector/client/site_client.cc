@@ -126,6 +126,20 @@ HostSpan SiteClient::ReadHostSpan(const Listing& listing, const Catalog& catalog
   return ResolveHostSpan(catalog, host, span, batches);
 }
 
+HostSpan SiteClient::ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) {
+  const HostSpanCopies& copies = listing.host_spans.at({span, catalog.host(host).name()});
+  // An exporter's records can't tell a completed call from a dropped one as an agent's do.
+  const bool has_agent = std::ranges::count(copies.pieces, Source::kAgent, &PieceCopies::source) > 0;
+  const Source source = copies.flows() != nullptr ? copies.flows()->source
+                        : has_agent               ? Source::kAgent
+                                                  : Source::kExporter;
+  std::vector<Batch> batches;
+  for (const PieceCopies& piece : copies.pieces) {
+    if (piece.source == source) ReadInto(*fleet_, piece, DecodeForAnalysis, batches);
+  }
+  return ResolveHostSpan(catalog, host, span, batches);
+}
+
 ReplyTrialsByClient SiteClient::ReadReplyTrials(const Catalog& catalog, SpanId span,
                                                 std::span<const HostId> clients) {
   const auto answers = fleet_->AskAll(&Stub::AsyncReadReplyTrials, RequestFor(catalog, span, clients));

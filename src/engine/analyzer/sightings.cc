@@ -1,0 +1,71 @@
+#include "engine/analyzer/sightings.h"
+
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+
+#include "engine/analyzer/traffic_summary.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr SpanId kRetoldSpans = Sightings::kRetoldAfter / kSpanLength;
+
+size_t FingerprintOf(const pb::HostSummary::Flow& flow) {
+  const auto& services = flow.owner().services();
+  return absl::HashOf(flow.inbound(), flow.service(), absl::MakeConstSpan(services.data(), services.size()),
+                      flow.owner().name(), flow.address(), flow.server_address(), flow.port(), flow.udp(),
+                      flow.unconfirmed(), flow.datagrams(), flow.requests() > 0);
+}
+
+size_t FingerprintOf(const pb::HostSummary::Source& source) {
+  return absl::HashOf(source.service(), source.address());
+}
+
+}  // namespace
+
+bool Sightings::Tell(size_t fingerprint, SpanId span) {
+  const auto [entry, added] = told_.try_emplace(fingerprint, span);
+  if (!added && span - entry->second < kRetoldSpans) return false;
+  entry->second = span;
+  return true;
+}
+
+pb::HostSummary Sightings::FindNew(const HostSpan& span) {
+  if (span.span - swept_ >= kRetoldSpans) {
+    absl::erase_if(told_, [&](const auto& entry) { return span.span - entry.second >= kRetoldSpans; });
+    swept_ = span.span;
+  }
+  TrafficSummary traffic;
+  traffic.Add(span);
+  pb::HostSummary all = traffic.Take();
+  pb::HostSummary news;
+  for (pb::HostSummary::Flow& flow : *all.mutable_flows()) {
+    // An idle connection to an unlisted server is still there for the next summary.
+    if (!flow.inbound() && flow.service() == kNoService && flow.requests() == 0) continue;
+    const size_t fingerprint = FingerprintOf(flow);
+    auto& clients = *flow.mutable_clients();
+    const auto is_told = [&](HostId client) { return !Tell(absl::HashOf(fingerprint, client), span.span); };
+    clients.erase(std::remove_if(clients.begin(), clients.end(), is_told), clients.end());
+    if (!Tell(fingerprint, span.span) && clients.empty()) continue;
+    flow.set_requests(std::min(flow.requests(), 1U));
+    flow.clear_holds();
+    flow.clear_open_connections();
+    *news.add_flows() = std::move(flow);
+  }
+  for (const pb::HostSummary::Source& source : all.sources()) {
+    if (Tell(FingerprintOf(source), span.span)) *news.add_sources() = source;
+  }
+  return news;
+}
+
+void Sightings::NoteTold(const pb::HostSummary& summary, SpanId span) {
+  for (const pb::HostSummary::Flow& flow : summary.flows()) {
+    const size_t fingerprint = FingerprintOf(flow);
+    told_[fingerprint] = span;
+    for (const HostId client : flow.clients()) told_[absl::HashOf(fingerprint, client)] = span;
+  }
+  for (const pb::HostSummary::Source& source : summary.sources()) told_[FingerprintOf(source)] = span;
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "engine/catalog/catalog.h"
+#include "engine/mapper/outside_clients.h"
+
+namespace ripplemap {
+
+// Who has called the sockets that were no service's at the time, by address, so that a service which is
+// listed later has its clients.
+class SocketClients {
+ public:
+  // Beyond so many on one host, the socket that has gone longest without a call makes way.
+  static constexpr size_t kMostSockets = 256;
+
+  // Returns whether the client is new there.
+  bool Add(HostId host, const Destination& socket, const Address& client, const OutsideClients::Entry& entry);
+  void ForgetBefore(Micros instant);
+
+  // Calls visit(socket, address, entry) for each client of the host.
+  template <typename Visit>
+  void ForEach(HostId host, const Visit& visit) const {
+    const auto found = hosts_.find(host);
+    if (found == hosts_.end()) return;
+    for (const auto& socket : found->second) {
+      socket.second.clients.ForEach([&](const Address& address, const OutsideClients::Entry& entry) {
+        visit(socket.first, address, entry);
+      });
+    }
+  }
+
+ private:
+  struct Socket {
+    OutsideClients clients;
+    Micros last_seen = 0;
+  };
+
+  absl::btree_map<HostId, std::map<Destination, Socket>> hosts_;
+};
+
+}  // namespace ripplemap

@@ -1,0 +1,166 @@
+// A call that was recorded stays on the map for a day, whatever happens to the catalog or to the recorder.
+#include <gtest/gtest-spi.h>
+
+#include "engine/mapper/shards.h"
+#include "engine/mapper/test_estate.h"
+
+namespace ripplemap {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Not;
+using testing::UnorderedElementsAre;
+
+std::string BytesOf(const std::string& text) {
+  const Address address = Address::Parse(text).value_or(Address());
+  return {address.bytes.begin(), address.bytes.end()};
+}
+
+pb::HostSummary::Flow RequestsTo(ServiceId service) {
+  pb::HostSummary::Flow flow = CallsBy({}, service);
+  flow.set_inbound(true);
+  return flow;
+}
+
+pb::HostSummary::Flow VisitTo(ServiceId service) {
+  pb::HostSummary::Flow flow = RequestsTo(service);
+  flow.set_address(BytesOf("11.0.0.1"));
+  return flow;
+}
+
+class Clients : public EstateTest {
+ protected:
+  // The flow is in one summary of kData's.
+  void SeeOnce(const pb::HostSummary::Flow& flow) {
+    flows_[kData] = {flow};
+    Pass(kMinute);
+    flows_[kData].clear();
+  }
+  void Apply() {
+    edited_.set_version(edited_.version() + 1);
+    mapper_->SetCatalog(catalog_ = std::make_shared<const Catalog>(edited_));
+    Pass(kMinute);
+  }
+  void Restart() {
+    const std::string saved = mapper_->Save();
+    mapper_ = std::make_unique<Mapper>(catalog_, MapperOptions());
+    mapper_->Restore(std::vector<std::string_view>{saved});
+  }
+  void AddService(const std::string& name, uint32_t port) {
+    pb::Catalog::Service& service = *edited_.add_services();
+    service.set_name(name);
+    service.set_port(port);
+    service.add_hosts("data");
+  }
+  std::vector<std::string> Seen() const {
+    std::vector<std::string> lines;
+    for (const pb::Unexplained& entry : map_.unexplained())
+      lines.push_back(entry.host() + entry.client_address() + " > " + entry.to() + entry.server_address());
+    return lines;
+  }
+
+  pb::Catalog edited_ = TestCatalog();
+};
+
+TEST_F(Clients, OfAnIncompleteSpanAreListedButNotCounted) {
+  pb::HostReport report;
+  report.set_host(kData);
+  report.set_span(span_);
+  report.set_untested(true);
+  *report.mutable_sightings()->add_flows() = VisitTo(kStore);
+  (*report.mutable_sightings()->add_flows() = RequestsTo(kStore)).add_clients(kEdge);
+  mapper_->Absorb(SplitReport(report, 1)[0]);
+  Pass(kMinute);
+  EXPECT_THAT(Seen(), UnorderedElementsAre("app > store", "edge > store", "11.0.0.1 > store"));
+  EXPECT_EQ(map_.requests_per_s().at("store"), 0);
+}
+
+TEST_F(Clients, OutlastALeaderWhoseClockIsDaysAhead) {
+  SeeOnce(VisitTo(kStore));
+  mapper_->Round(SpanStart(span_) + 2 * kDay);
+  Restart();
+  Pass(kMinute);
+  EXPECT_THAT(Seen(), Contains("11.0.0.1 > store"));
+}
+
+TEST_F(Clients, FollowARenamedServiceForADay) {
+  SeeOnce(VisitTo(kStore));
+  flows_[kApp].clear();
+  edited_.mutable_services(kStore)->set_retired(true);
+  AddService("depot", 8003);
+  AddService("other", 8005);
+  Apply();
+  EXPECT_THAT(Seen(), UnorderedElementsAre("app > depot", "11.0.0.1 > depot"));
+  Pass(kDay + 2 * kHour);
+  EXPECT_THAT(Seen(), IsEmpty());
+}
+
+TEST_F(Clients, FollowARenamedHost) {
+  Pass(kMinute);
+  flows_.erase(kApp);
+  (*edited_.add_hosts() = edited_.hosts(kApp)).set_name("web");
+  edited_.mutable_hosts(kApp)->set_retired(true);
+  for (const ServiceId id : {kFront, kSide})
+    edited_.mutable_services(static_cast<int>(id))->set_hosts(0, "web");
+  Apply();
+  EXPECT_THAT(Seen(), ElementsAre("web > store"));
+}
+
+TEST_F(Clients, GetTheirHostsNameOnceTheCatalogHasIt) {
+  SeeOnce(VisitTo(kStore));
+  edited_.mutable_hosts(kEdge)->add_addresses("11.0.0.1");
+  Apply();
+  EXPECT_THAT(Seen(), Contains("edge > store"));
+}
+
+TEST_F(Clients, OfAnUnlistedSocketGoToTheServiceThatIsListedLater) {
+  pb::HostSummary::Flow flow = VisitTo(kNoService);
+  flow.set_server_address(BytesOf("10.0.0.2"));
+  flow.set_port(6379);
+  SeeOnce(flow);
+  EXPECT_THAT(Seen(), Contains("11.0.0.1 > 10.0.0.2"));
+  Restart();
+  AddService("cache", 6379);
+  Apply();
+  EXPECT_THAT(Seen(), Contains("11.0.0.1 > cache"));
+  Pass(kDay + 2 * kHour);
+  EXPECT_THAT(Seen(), Not(Contains("11.0.0.1 > cache")));
+}
+
+TEST_F(Clients, WhoseAgentHasDiedAreListedFromTheServersRecords) {
+  flows_[kData].emplace_back(RequestsTo(kStore)).add_clients(kApp);
+  Pass(2 * kMinute);
+  EXPECT_EQ(map_.unexplained_size(), 1);
+  flows_.erase(kApp);
+  Pass(2 * kMinute);
+  ASSERT_EQ(map_.unexplained_size(), 2);
+  Pass(kDay + 2 * kHour);
+  ASSERT_THAT(Seen(), ElementsAre("app > store"));
+  EXPECT_THAT(map_.unexplained(0).candidates(), ElementsAre("front", "side"));
+}
+
+TEST_F(Clients, WhoseAgentMissedTheirDailyCallStayListed) {
+  Pass(kMinute);
+  flows_[kApp].clear();
+  Pass(kDay);
+  pb::HostSummary::Flow flow = RequestsTo(kStore);
+  flow.add_clients(kApp);
+  SeeOnce(flow);
+  Pass(2 * kHour);
+  EXPECT_THAT(Seen(), ElementsAre("app > store"));
+}
+
+using KnownIssue = Clients;
+
+TEST_F(KnownIssue, ClientsFollowAPortThatIsSplitOffAListedService) {
+  SeeOnce(VisitTo(kStore));
+  edited_.mutable_services(kStore)->set_port(8009);
+  AddService("depot", 8003);
+  Apply();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Seen(), Contains("11.0.0.1 > depot")), "depot");
+}
+
+}  // namespace
+}  // namespace ripplemap
