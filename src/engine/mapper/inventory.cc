@@ -252,8 +252,9 @@ void Inventory::AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at,
   for (const pb::HostSummary::Flow& flow : traffic.flows()) {
     if (!Concerns(flow, id, shard_)) continue;
     const float requests = counted ? static_cast<float>(flow.requests()) : 0;
+    const uint32_t open = counted ? flow.open_connections() : 0;
     const OutsideClients::Entry outsider = {
-        .requests_per_s = requests / seconds, .open_connections = flow.open_connections(), .last_seen = at};
+        .requests_per_s = requests / seconds, .open_connections = open, .last_seen = at};
     if (flow.inbound() && flow.service() == kNoService) {
       const Destination socket = {AddressIn(flow.server_address()), static_cast<uint16_t>(flow.port()),
                                   flow.udp()};
@@ -275,8 +276,8 @@ void Inventory::AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at,
     }
     AddFlow(id, KeyIn(flow),
             {.requests = requests,
-             .holds = static_cast<float>(flow.holds()),
-             .open_connections = flow.open_connections(),
+             .holds = counted ? static_cast<float>(flow.holds()) : 0,
+             .open_connections = open,
              .spans = host.spans,
              .sign_spans = host.spans,
              .unconfirmed = flow.unconfirmed()},

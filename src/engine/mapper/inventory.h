@@ -133,7 +133,7 @@ class Inventory {
   std::vector<HostId> HostsOfCalls(ServiceId caller) const;
 
   void Absorb(HostId id, const pb::HostSummary& summary, Micros at);
-  // As in pb::HostReport::sightings.
+  // Takes who called whom, and counts nothing, so it does no harm to repeat it.
   void AbsorbSightings(HostId id, const pb::HostSummary& sightings, Micros at);
   void ForgetOld(Micros now);
   // This shard's sections in which a call, a client or a ripple has appeared since the last call.

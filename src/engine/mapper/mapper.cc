@@ -86,10 +86,15 @@ struct Mapper::State {
     CheckReport(report, *catalog);
     const HostId host = report.host();
     SpanId& last_span = inventory.host(host).last_span;
-    if (report.span() <= last_span || (last_round && report.span() > SpanOf(*last_round + kFurthestAhead)))
-      return false;
-    last_span = report.span();
+    if (last_round && report.span() > SpanOf(*last_round + kFurthestAhead)) return false;
     const Micros at = SpanStart(report.span() + 1);
+    if (report.span() <= last_span) {
+      // After a new split, some of the shards that this one came from may not have had it.
+      for (const pb::HostSummary* traffic : {&report.sightings(), &report.summary()})
+        inventory.AbsorbSightings(host, *traffic, at);
+      return false;
+    }
+    last_span = report.span();
     // Traffic is dated by when it is heard of, so that a host with a slow clock doesn't seem long silent.
     const Micros heard = inventory.host(host).heard = std::max(at, last_round.value_or(0));
     inventory.AbsorbSightings(host, report.sightings(), heard);

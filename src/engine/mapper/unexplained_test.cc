@@ -85,6 +85,18 @@ TEST_F(Clients, OutlastALeaderWhoseClockIsDaysAhead) {
   EXPECT_THAT(Seen(), Contains("11.0.0.1 > store"));
 }
 
+TEST_F(Clients, ThatALaggingShardMissedAreListedAfterANewSplit) {
+  const std::string lagging = mapper_->Save();
+  Pass(kMinute);
+  const std::string ahead = mapper_->Save();
+  mapper_->Restore(std::vector<std::string_view>{lagging, ahead});
+  pb::HostReport again = ReportOf(kData);
+  *again.mutable_summary()->add_flows() = VisitTo(kStore);
+  EXPECT_FALSE(mapper_->Absorb(again));
+  Pass(kMinute);
+  EXPECT_THAT(Seen(), Contains("11.0.0.1 > store"));
+}
+
 TEST_F(Clients, FollowARenamedServiceForADay) {
   SeeOnce(VisitTo(kStore));
   flows_[kApp].clear();

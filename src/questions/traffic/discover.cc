@@ -27,19 +27,36 @@ Traffic HostsOfServers(const Traffic& traffic, const Catalog& known) {
   return named;
 }
 
+// Those that a host used only with others of its own, as a bridge's is used with its containers'.
+std::set<Address> InnerAddresses(const Traffic& traffic) {
+  std::set<Address> inner;
+  std::set<Address> outer;
+  for (const auto* channels : {&traffic.connections, &traffic.outbound}) {
+    for (const auto& [channel, count] : *channels) {
+      const auto client = traffic.reporters.find(channel.client);
+      const auto server = traffic.reporters.find(channel.server);
+      const bool within = client != server && client != traffic.reporters.end() &&
+                          server != traffic.reporters.end() && client->second == server->second;
+      (within ? inner : outer).insert({channel.client, channel.server});
+    }
+  }
+  std::erase_if(inner, [&](const Address& address) { return outer.contains(address); });
+  return inner;
+}
+
 // An address that several hosts report is a container's or a floating one, and so no host's.
 void AddHosts(const Traffic& traffic, const Catalog& known, pb::Catalog& draft) {
   std::map<std::string, pb::Catalog::Host*> hosts;
   for (pb::Catalog::Host& host : *draft.mutable_hosts()) {
     if (!host.retired()) hosts[host.name()] = &host;
   }
-  std::set<Address> listened;
+  std::set<Address> no_hosts = InnerAddresses(traffic);
   for (const pb::Catalog::Service& service : draft.services()) {
     for (const Listener& listener : service.listeners())
-      listened.insert(Address::Parse(listener.address()).value_or(Address()));
+      no_hosts.insert(Address::Parse(listener.address()).value_or(Address()));
   }
   for (const auto& [address, names] : traffic.reporters) {
-    if (names.size() > 1 || known.FindHost(address) != kNoHost || listened.contains(address)) continue;
+    if (names.size() > 1 || known.FindHost(address) != kNoHost || no_hosts.contains(address)) continue;
     const std::string& name = *names.begin();
     pb::Catalog::Host*& host = hosts[name];
     if (host == nullptr) {

@@ -148,6 +148,17 @@ TEST(Discover, AContainerThatIsListedByItsPublishedPortIsNotDraftedAgain) {
   EXPECT_EQ(DiscoverCatalog(traffic, OneServer("db")).services_size(), 1);
 }
 
+TEST(Discover, AnAddressThatIsUsedOnlyWithinItsHostIsNotDrafted) {
+  Batch batch = BatchOf("db", At("10.0.0.2"), {{.command = "postgres", .listeners = {{.port = 5432}}}});
+  for (const bool inbound : {false, true}) {
+    batch.channels.push_back(
+        {.client = At("172.17.0.2"), .server = At("172.17.0.1"), .server_port = 5432, .inbound = inbound});
+  }
+  Traffic traffic;
+  AddBatch("east", batch, traffic);
+  EXPECT_THAT(DiscoverCatalog(traffic, {}).hosts(0).addresses(), ElementsAre("10.0.0.2"));
+}
+
 TEST(Discover, NamesServicesByContainerUnitOrCommand) {
   const OwnerRecord dns = {.command = "dnsmasq", .listeners = {{.port = 53, .udp = true}}};
   const OwnerRecord cart = {.container = "cart", .command = "node", .listeners = {{At("172.17.0.2"), 80}}};

@@ -1,0 +1,15 @@
+# A change of the catalog dropped known clients
+
+State: partly fixed
+
+**Found** by an independent tester of perimeters (a model). `port-9000` was renamed `minio`, and its default rules cut off both jobs that had called minutes before. A job with no agent called a port before its service was listed; `coverage` never showed it, and the first rules cut it off.
+
+**Cause.** Traffic was kept by service ID alone. A new name is a new ID, and inbound traffic with no ID was discarded.
+
+**Fix.** Names are given when the map is drawn. A retired entry keeps its hosts, ports and addresses, so what was seen of it is listed for whoever has those today (engine/mapper/heirs.h). That needs no stored state and no move between shards. Clients of sockets that are no service's are kept by address and socket (socket_clients.h). Looking for the same mistake found two more, mended likewise: a renamed host lost its calls, and an outside client kept its bare address after it joined the catalog.
+
+**Tests.** `Clients.FollowARenamedServiceForADay`, `FollowARenamedHost`, `GetTheirHostsNameOnceTheCatalogHasIt` and `OfAnUnlistedSocketGoToTheServiceThatIsListedLater`.
+
+**Cost.** An unrelated service on a retired one's host and port can't be told from a rename, and admits its clients for a day. `coverage` lists more, such as who uses SSH.
+
+**Open.** If a port is split off a service that stays listed, its earlier clients stay with that service: they are not kept by port, and the catalog doesn't say what a listed service once had. `KnownIssue.ClientsFollowAPortThatIsSplitOffAListedService` shows it.
