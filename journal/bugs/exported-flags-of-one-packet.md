@@ -7,7 +7,7 @@ State: fixed
 
 **Cause.** We took a record's flags for the union of its packets' flags, as the standard has it. SYN without ACK then means a handshake that never finished.
 
-**Fix.** A domain must show that it merges flags, by one record with SYN and also PSH, FIN or RST. Until then the counts decide (`BulkOf`, `CompleteFlags`).
+**Fix.** A domain must show that it merges flags, by one record of several packets with SYN and also PSH, FIN or RST. (Our first version let a single packet show it, so one SYN-FIN from a scanner would have brought the bug back.) Until then the counts decide (`BulkOf`, `CompleteFlags`).
 A repeated SYN has one even length of at most 120 bytes, comes at most 12 times, and at most 3 times within 400 ms (copies on a host's interfaces). Anything else is a connection.
 A bare SYN-ACK with no counts is doubted, as `flags unclear`. With the same input 0 of 331 calls are refused, and the three answered connections of the capture decode as established.
 
@@ -18,4 +18,4 @@ which changed 15 records in four real captures into something that their exporte
 
 **Test.** `Decoding.CountsTellACallFromARefusalUntilFlagsAreSeenToBeMerged`, `FlowLines.AnEstablishedConnectionIsNoRefusalWhateverItsFlags`.
 
-**Cost.** Two more fields are read, only for records without PSH, FIN or RST.
+**Cost.** Two more fields are read, until the domain has shown that it merges flags, and always with NetFlow v5.

@@ -19,6 +19,6 @@ the second late record behind the break that the first one caused, so it counts 
 **Still open.** The spans that were sealed before the first late record came stay complete, and tests may have read them. Nothing tells of a record before it is sent, and a seal is final. The grown delay is forgotten at a restart.
 `delay_seconds` at or above the exporter's longest timeout avoids both. `KnownIssue.TheFirstLateRecordLeavesItsSpanComplete` shows it.
 
-**Tests.** `Assembly.LateUdpRecordsMakeLaterSpansWaitLonger` and the five after it, in completeness_test.cc.
+**Tests.** `Assembly.LateUdpRecordsMakeLaterSpansWaitLonger` and the six after it, in completeness_test.cc.
 
 **Cost.** Exporters with long timeouts are analysed that much later, and past 8 minutes not at all. A connection that has lasted is remembered for an hour after its last part.

@@ -176,13 +176,14 @@ TEST_F(Decoding, CountsTellACallFromARefusalUntilFlagsAreSeenToBeMerged) {
   };
   EXPECT_TRUE(Refused(record(TH_SYN, 1, 60)));
   EXPECT_TRUE(Refused(record(TH_SYN, 7, 420)));
+  record(TH_SYN | TH_FIN | TH_PUSH, 1, 60);  // a scanner's
   EXPECT_FALSE(Refused(record(TH_SYN, 6, 421)));
   EXPECT_FALSE(Refused(record(TH_SYN, 58, 58 * 52)));
   EXPECT_EQ(InitiatorOf(record(TH_SYN, 8, 1600)), Initiator::kSource);
   EXPECT_TRUE(ShowsEstablished(record(TH_SYN | TH_ACK, 8, 7233).tcp_flags, false));
   record(TH_SYN | TH_ACK, 0, 0);
   EXPECT_STREQ(message_.doubt, "flags unclear");
-  record(TH_SYN | TH_ACK | TH_FIN, 5, 400);
+  record(TH_SYN | TH_ACK | TH_FIN, 5, 403);
   EXPECT_TRUE(Refused(record(TH_SYN, 3, 152)));
 }
 

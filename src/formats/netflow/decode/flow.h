@@ -31,7 +31,7 @@ inline bool IsOverUdp(Session session) { return session != 0 && (session & kOver
 // Which end of a record opened its connection, if the record says.
 enum class Initiator : uint8_t { kUnknown, kSource, kDestination };
 
-// What a TCP record's counts of packets and bytes add to flags that show neither data nor an end.
+// What a TCP record's counts of packets and bytes show, while its flags may be those of one packet.
 enum class Bulk : uint8_t { kUnknown, kOnePacketRepeated, kMore };
 
 // One exported record: some or all of one connection, in one direction or in both.

@@ -158,19 +158,20 @@ void AppendFlow(const Record& record, const Header& header, const Options& optio
   flow.unit = start.unit;
   if (const Stamp end = FinestTime(record, kEnd, header, options); end.unit != 0) flow.end = end.time;
   flow.ended = record.Number(kEndReason) == kEndDetected;
-  if (flow.tcp_flags != 0 && (flow.tcp_flags & kLaterFlags) == 0) flow.bulk = BulkOf(record, flow);
+  if (flow.tcp_flags != 0 && !options.merges_flags) flow.bulk = BulkOf(record, flow);
 }
 
 bool CompleteFlags(std::span<Flow> flows, Options& options) {
+  // A scanner's packet may have any flags.
   const auto merged = [](const Flow& flow) {
     return flow.protocol == IPPROTO_TCP && (flow.tcp_flags & TH_SYN) != 0 &&
-           (flow.tcp_flags & kLaterFlags) != 0;
+           (flow.tcp_flags & kLaterFlags) != 0 && flow.bulk != Bulk::kOnePacketRepeated;
   };
   options.merges_flags = options.merges_flags || std::ranges::any_of(flows, merged);
   if (options.merges_flags) return true;
   bool clear = true;
   for (Flow& flow : flows) {
-    if (flow.protocol != IPPROTO_TCP) continue;
+    if (flow.protocol != IPPROTO_TCP || (flow.tcp_flags & kLaterFlags) != 0) continue;
     const uint8_t handshake = flow.tcp_flags & (TH_SYN | TH_ACK);
     clear &= flow.bulk != Bulk::kUnknown || handshake != (TH_SYN | TH_ACK);
     if (flow.bulk != Bulk::kMore) continue;

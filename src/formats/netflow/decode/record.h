@@ -15,7 +15,7 @@ namespace ripplemap::netflow {
 // What is known about an observation domain.
 struct Options {
   Micros boot = 0;            // 0 until known
-  bool merges_flags = false;  // a record has had flags that no one packet has
+  bool merges_flags = false;  // a record has had the flags of several packets
   Samplers sampling;
   uint32_t presumed_sampling = 1;  // while `sampling` is empty
   std::map<uint32_t, uint64_t>

@@ -254,11 +254,13 @@ void Assembler::Add(size_t exporter, Flow& flow, Micros now) {
 void Assembler::LeaveOut(size_t exporter, const Flow& flow, const Placed& placed, SpanId span, Micros now) {
   unoriented_total_.Increment();
   if (flow.protocol != IPPROTO_TCP || !MayOpen(flow) || !ShowsEstablished(flow.tcp_flags, false)) return;
-  Spoil(exporter, placed, span, Exporter::kUnknownClient, now);
+  if (!Spoil(exporter, placed, span, Exporter::kUnknownClient, now) && !flow.waited)
+    exporters_[exporter].NoteLate(flow.start.value_or(now), flow.end.value_or(now), now);
 }
 
-void Assembler::Spoil(size_t exporter, const Placed& placed, SpanId span, const char* cause, Micros now) {
-  ChangePieces(placed, span, [&](OpenPiece& piece, Direction) {
+// Returns false if it came too late.
+bool Assembler::Spoil(size_t exporter, const Placed& placed, SpanId span, const char* cause, Micros now) {
+  return ChangePieces(placed, span, [&](OpenPiece& piece, Direction) {
     if (!piece.incomplete()) exporters_[exporter].CountDoubt(cause, now);
     piece.MarkIncomplete();
   });

@@ -67,7 +67,7 @@ class Assembler {
   void Add(size_t exporter, Flow& flow, Micros now);
   void AddOriented(size_t exporter, const Flow& flow, Initiator initiator, Micros now);
   void LeaveOut(size_t exporter, const Flow& flow, const Placed& placed, SpanId span, Micros now);
-  void Spoil(size_t exporter, const Placed& placed, SpanId span, const char* cause, Micros now);
+  bool Spoil(size_t exporter, const Placed& placed, SpanId span, const char* cause, Micros now);
   bool AddConnection(const Half& half, const Placed& placed, Parts::Part part);
   bool AddStart(const Half& half, const Placed& placed);
   bool AddActive(const Half& half, const Placed& placed, SpanId first, SpanId last, bool untimed);

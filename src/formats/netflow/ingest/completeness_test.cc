@@ -50,6 +50,13 @@ TEST_F(Assembly, LateRecordsOfAnOpenConnectionMakeLaterSpansWaitLonger) {
   EXPECT_THAT(Sealed("b", kSpan + 1).census, SizeIs(1));
 }
 
+TEST_F(Assembly, ALateConnectionWithNoKnownClientMakesLaterSpansWaitLonger) {
+  RunUntil(kT + 40 * kSecond);
+  Send(0, {{.server_port = 60000}});
+  RunUntil(kT + 80 * kSecond);
+  EXPECT_FALSE(batches_.contains({"b", kSpan + 8}));
+}
+
 TEST_F(Assembly, PartsThatRepeatTheirStartAreNotLate) {
   for (Micros end = kT + 10 * kSecond; end < kT + 2 * kMinute; end += 10 * kSecond) {
     RunUntil(end);
