@@ -68,7 +68,9 @@ export interface Answers {
   perimeter: Answer & {
     internal_edges: number; edges_in: number; edges_out: number; unproven_count: number;
     services: string[]; neighbours: string[]; warnings: string[]; crossing: { direction: string; edge: Edge }[];
-    unproven: { direction: string; client: string; caller: string; server: string; cause: string; blocked: boolean }[];
+    unproven: {
+      direction: string; client: string; caller: string; server: string; cause: string; blocked: boolean; unguarded: boolean;
+    }[];
   };
   "suggested-perimeters": Answer & {
     suggestions: {
