@@ -6,9 +6,9 @@ State: partly fixed
 
 | traffic | requests delayed | after the fix |
 | --- | --- | --- |
-| WebSocket pings beside real requests | 7 to 10% | 1.3 to 1.6% |
+| WebSocket pings beside real requests | 7 to 10% | 0.4 to 1.3% |
 | A proxy on port 443 hands each request to port 8000 of the same service | 3.1 to 3.4% | 1.4 to 1.5% |
-| TLS 1.3 through a TCP balancer, with clients 70 ms away | 3.9% | 1.7 to 1.95% |
+| TLS 1.3 through a TCP balancer, with clients 70 ms away | 3.9% | 1.8 to 1.9% |
 | Each request takes five exchanges, 5 ms apart | 4.8% | one request, in the unit test |
 
 **Cause.** Every turn after a pause of 2 ms, or 50 ms on a new connection, counted as a request, and all went into one account.

@@ -28,5 +28,5 @@ The figures are the shares of all calls in the map, from one run each of `genera
 
 Due calls stayed at 99%. So deleting costs up to 2 points, all in rare calls, and "both pay" would have won none of it back: a rare call usually goes to a callee with little budget. A day was not measured.
 
-**Tests.** The plan has no such rule to test. The tester's four cases pass: no call of the exempt host was delayed in 1,246, and no export of 59 lost over 5 ms.
+**Tests.** The plan has no such rule to test. In the tester's cases, the quiet service had at most 1.8% delayed, no call of the exempt host was delayed in 1,318, and no export of 53 lost over 5 ms.
 `HandoverTest.TheFileOfTheSecondLayoutStillOpens` covers the saved budgets, whose layout changed.

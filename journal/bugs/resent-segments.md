@@ -1,0 +1,27 @@
+# TCP resends a few segments on a host with an agent
+
+State: open
+
+**Found by** our own audit of the wire, `agent_bench audit --faults 30`, which fails on any resent segment. The receiver discards them, and no request has failed.
+
+**What we measured,** on a crowded virtual machine, with about 98,000 requests in each run:
+
+| run | segments resent | on a held request |
+| --- | --- | --- |
+| 30 kills, freezes and stops of the agent, three runs | 4, 3 and 1 | none, of 114 holds in each of the first two |
+| no agent, two runs | 0 and 0 | |
+
+We had blamed the holds. But the one resend that we traced was a probe for the tail of a 60 KB reply, 0.14 s after an agent was started and with no hold under way. Its client had been silent for 15 ms, at real-time priority.
+So a starting agent probably keeps a CPU in the kernel for that long, as it makes its maps or loads its programs. We didn't find the call.
+
+**Holds can do it too.** TCP probes for a lost tail after 4 to 8 ms. A hold stays under that, but not together with a late timer or a client that is short of CPU. `KnownIssue.AHeldReplyThatIsLateIsSentAgain` shows it with a late timer.
+Any delay has this effect, and preventing it would mean dropping TCP's own probes. A client whose reply was resent gets no hold for 200 requests.
+
+**The tests that avoid it** stay as they are: starved clients are audited with one request a connection, probes are off on the TUN wire, and the traffic tests run at 600 requests a second. In the first two, Linux resends with no hold,
+so they can't require zero. [Holds on replies](../reply-holds.md) has the counts.
+
+**Related, and also open.**
+
+- Before Linux 6.6 the agent must add a clsact qdisc to each interface, and the kernel drops what is leaving meanwhile. We wrote a test with a packet waiting in the interface's queue, but our kernel kept the packet, and we had no older one.
+- If another tool replaces a lane's queue in the instant between the agent's two steps of building it, the agent exits with that error, before it has touched any traffic.
+- One segment in 1,197 holds was once reordered. None was in 15 runs with real protocols, with 694 holds, nor in the audits above.
