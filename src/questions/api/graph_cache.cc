@@ -13,6 +13,8 @@ constexpr size_t kVersionsKept = 4;
 constexpr int kLargeMap = 200'000;
 constexpr size_t kLargeVersionsKept = 2;
 constexpr uint32_t kVersionsIndexedAhead = 2;  // for the changes from one to the next
+constexpr size_t kMostEvictedInUse = 2;
+constexpr Micros kRoomPoll = 5 * kMillisecond;
 constexpr Micros kInterest = 10 * kMinute;
 constexpr Micros kIndexingPause = 500 * kMillisecond;
 
@@ -48,7 +50,17 @@ std::shared_ptr<const query::Graph> GraphCache::Kept(uint32_t version) {
 
 std::shared_ptr<const query::Graph> GraphCache::Get(uint32_t version) {
   index_until_ = SystemClock().Steady() + kInterest;
+  if (version == kNewestVersion) return Find(version);
+  if (auto graph = Kept(version)) return graph;
+  const std::scoped_lock admitting(admitting_);
+  while (CountEvictedInUse() >= kMostEvictedInUse) SleepFor(kRoomPoll);
   return Find(version);
+}
+
+size_t GraphCache::CountEvictedInUse() {
+  const std::scoped_lock lock(mutex_);
+  evicted_.remove_if([](const auto& graph) { return graph.expired(); });
+  return evicted_.size();
 }
 
 std::shared_ptr<const query::Graph> GraphCache::Find(uint32_t version) {
@@ -67,6 +79,8 @@ std::shared_ptr<const query::Graph> GraphCache::Find(uint32_t version) {
   if (auto graph = Use(map->version())) return graph;
   graphs_.push_front(std::make_shared<const query::Graph>(std::move(map)));
   while (graphs_.size() > kept) evicted.splice(evicted.end(), graphs_, std::prev(graphs_.end()));
+  evicted_.remove_if([](const auto& graph) { return graph.expired(); });
+  evicted_.insert(evicted_.end(), evicted.begin(), evicted.end());
   return graphs_.front();
 }
 

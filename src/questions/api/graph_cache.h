@@ -17,8 +17,12 @@ class GraphCache {
  public:
   explicit GraphCache(Control& control);
 
-  // Always asks `control` which version is the newest. Throws what Control::GetMap throws.
+  // Always asks `control` which version is the newest. Throws what Control::GetMap throws. So as to bound
+  // memory, it loads an old version only once few questions still hold ones that are not kept. The caller
+  // must hold none.
   std::shared_ptr<const query::Graph> Get(uint32_t version);
+  // The same for a caller that holds one, and so can't wait for others.
+  std::shared_ptr<const query::Graph> GetAnother(uint32_t version) { return Find(version); }
   // Does at once what it would soon do anyway.
   void IndexNewest();
 
@@ -29,11 +33,15 @@ class GraphCache {
   // Returns null if it isn't kept. Needs the mutex.
   std::shared_ptr<const query::Graph> Use(uint32_t version);
 
+  size_t CountEvictedInUse();
+
   Control& control_;
-  std::mutex fetching_;  // so that many readers of old versions load only one at a time
+  std::mutex admitting_;  // held by the one reader that waits for room
+  std::mutex fetching_;   // so that many readers of old versions load only one at a time
   std::mutex mutex_;
   std::list<std::shared_ptr<const query::Graph>> graphs_;  // last used first
-  std::atomic<Micros> index_until_ = 0;                    // by the steady clock
+  std::list<std::weak_ptr<const query::Graph>> evicted_;
+  std::atomic<Micros> index_until_ = 0;  // by the steady clock
   Repeater indexer_;
 };
 

@@ -135,8 +135,8 @@ class RouteTable {
         {Required("since", "The other version. 0 is the empty map.", kNumber), kRows, kFormat},
         pb::Diff::descriptor(), [graphs = graphs_](const Arguments& in, const Graph& graph) {
           const uint32_t since = in.Number("since", 0);
-          const auto before =
-              since == 0 ? std::make_shared<const Graph>(std::make_shared<pb::Map>()) : graphs->Get(since);
+          const auto before = since == 0 ? std::make_shared<const Graph>(std::make_shared<pb::Map>())
+                                         : graphs->GetAnother(since);
           return JsonOrCsv(in, query::FindDiff(*before, graph, in.Number("limit", kDefaultRows)));
         });
     Ask("coverage", "How much is proved, what is not, and what more time won't prove.", {kRows, kFormat},
