@@ -1,5 +1,7 @@
 #include "questions/api/graph_cache.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 
 #include "plumbing/base/clock.h"
@@ -54,6 +56,7 @@ std::shared_ptr<const query::Graph> GraphCache::Get(uint32_t version) {
   if (auto graph = Kept(version)) return graph;
   const std::scoped_lock admitting(admitting_);
   while (CountEvictedInUse() >= kMostEvictedInUse) SleepFor(kRoomPoll);
+  malloc_trim(0);  // or each thread's arena keeps the room of the last version that it loaded
   return Find(version);
 }
 

@@ -13,7 +13,8 @@ constexpr Micros kReportPause = 250 * kMillisecond;
 
 void RequireWorkingDisk(const Metrics& metrics) {
   const auto problems = metrics.Problems();
-  if (const auto found = problems.find(kDiskPart); found != problems.end()) throw Unavailable("{}", found->second);
+  if (const auto found = problems.find(kDiskPart); found != problems.end())
+    throw Unavailable("{}", found->second);
 }
 
 WatchedDisk::WatchedDisk(Disk& disk, const Clock& clock, Metrics& metrics)
