@@ -128,6 +128,7 @@ TEST_F(Reading, AQueryKeepsToItsPeriodAndItsHosts) {
 }
 
 TEST_F(Reading, AQueryGivesOnceWhatSeveralCollectorsSealedFromOneExport) {
+  ASSERT_TRUE(AllCaughtUp());
   const auto flow = [&](uint16_t port) {
     return FlowRecord{.ends = {.client_port = port}, .start = SpanStart(span_)};
   };

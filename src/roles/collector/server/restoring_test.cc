@@ -48,6 +48,14 @@ class Restoring : public SiteFixture {
     return Eventually([&] { return one.List(span, span + 1).site_batches.contains(span); });
   }
 
+  void CountWhileTheThirdIsAway(SpanId span) {
+    site_.Crash(Choice(2));
+    Append(0, "h0", span);
+    ASSERT_TRUE(ComesToCount(0, span));
+    site_.Start(Choice(2));
+    ASSERT_TRUE(AllCaughtUp());
+  }
+
   void EraseTheFirstTwo() {
     for (const size_t rank : {0, 1}) site_.Crash(Choice(rank));
     for (const size_t rank : {0, 1}) site_.disk(Choice(rank)).Restore({});
@@ -106,6 +114,8 @@ TEST_F(Restoring, CopiesOnAHungDiskAreMadeAgain) {
 
 TEST_F(Restoring, AShorterRetentionDeletesOnlyWhatHasTwoCopiesElsewhere) {
   ASSERT_TRUE(AcknowledgedByTheFirstTwo({old_}));
+  ASSERT_TRUE(Eventually(
+      [&] { return (*StateOf(1).mutable_restored_for())[links_[Choice(2)].name] == StateOf(2).epoch(); }));
   Restart(0, kMinute);
   ASSERT_TRUE(Eventually([&] { return StateOf(0).stored_bytes() == 0; }));
   site_.Crash(Choice(1));
@@ -146,22 +156,14 @@ TEST_F(Restoring, AnEmptyDiskWritesOffNoPeerThatMayHaveItsRecords) {
 }
 
 TEST_F(Restoring, ACollectorLearnsTheCountsOfMinutesThatItMissed) {
-  site_.Crash(Choice(2));
-  Append(0, "h0", old_);
-  ASSERT_TRUE(ComesToCount(0, old_));
-  site_.Start(Choice(2));
-  ASSERT_TRUE(AllCaughtUp());
+  CountWhileTheThirdIsAway(old_);
   EraseTheFirstTwo();
   EXPECT_THAT(FailureOfQuery(old_), testing::HasSubstr("records are missing"));
 }
 
 TEST_F(Restoring, ALossShowsUntilTheRecordsExpire) {
   const SpanId oldest = span_ - SpanOf(kDay - kMinute);
-  site_.Crash(Choice(2));
-  Append(0, "h0", oldest);
-  ASSERT_TRUE(ComesToCount(0, oldest));
-  site_.Start(Choice(2));
-  ASSERT_TRUE(AllCaughtUp());
+  CountWhileTheThirdIsAway(oldest);
   SiteClient third({links_[Choice(2)]});
   const Listing listing = third.List(oldest, oldest + 1);
   EXPECT_TRUE(listing.site_batches.contains(oldest) || listing.first_kept_span > oldest);
@@ -189,11 +191,7 @@ TEST(PlanBoard, NoCallWaitsBehindOneThatIsStuckOnTheDisk) {
 using KnownIssue = Restoring;
 
 TEST_F(KnownIssue, ALateBatchDoesNotHideALostOne) {
-  site_.Crash(Choice(2));
-  Append(0, "h0", old_);
-  ASSERT_TRUE(ComesToCount(0, old_));
-  site_.Start(Choice(2));
-  ASSERT_TRUE(AllCaughtUp());
+  CountWhileTheThirdIsAway(old_);
   EraseTheFirstTwo();
   Append(0, "h1", old_);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(FailureOfQuery(old_), testing::HasSubstr("missing")), "missing");
