@@ -26,4 +26,4 @@ showed the time in sets of addresses, kept as trees; they are sorted arrays. The
 through the map that only learns, for every socket.
 It also had two rules for each UDP service in the chain that every sent packet passes; that is one map.
 
-**Cost.** A strict answer writes and parses its rules. `--against` fails on edits that it passed over.
+**Cost.** A strict answer writes and parses its rules. On a made-up map of 4,000 services, `--against` takes 5 s with 200 inside, and 21 s with all. `--against` fails on edits that it passed over.
