@@ -90,6 +90,17 @@ TEST_F(Analyzing, AnAnswerThatOnlyComesWhenTheReplyDoesIsNoWait) {
   EXPECT_LT(Run(200)[kWait], kNoProof);
 }
 
+// The kernel times a hold a little short.
+TEST_F(Analyzing, AnAnswerThatLeavesJustBeforeTheReplyIsNoWait) {
+  traffic_ = {.requests_per_s = 100, .waits = false, .server_flips = true};
+  change_ = [](HostSpan span) {
+    for (Message& answer : span.channels[0].replies) answer.at -= 350;
+    for (ReplyTrial& trial : span.reply_trials) trial.coin.held_us -= trial.coin.marked ? 60 : 0;
+    return span;
+  };
+  EXPECT_LT(Run(200)[kWait], kNoProof);
+}
+
 TEST_F(Analyzing, AnAnswerBehindTheRepliesWorkOnAnEventLoopIsNoWait) {
   for (const Offset timer : {300, 4000}) {
     for (const double slow_share : {0.0, 0.02}) {

@@ -30,8 +30,11 @@ size_t LearningWork(size_t messages, size_t testers) {
 
 double PairTester::Score(const Flip& flip, const Stream& output, pb::Reading reading) const {
   const Offset hold = flip.coin.hold_us;
-  if (reading == pb::DURING_HOLD)
-    return HoldWindow(*law_, hold).Score(output.CountWaiting(flip, flip.at, flip.at + hold));
+  if (reading == pb::DURING_HOLD) {
+    // A held reply is placed a little late, so an answer that left just before it would seem to be missing.
+    const Offset first = flip.at - (flip.coin.marked ? kHoldError : 0);
+    return HoldWindow(*law_, hold).Score(output.CountWaiting(flip, first, flip.at + hold));
+  }
   const Offset cut = CutOf(reading, hold);
   const Offset end = flip.at + std::min(law_->end(), cut) + hold;
   float score = 0;

@@ -1,0 +1,32 @@
+# An answer that only queues is taken to wait
+
+State: partly fixed
+
+**Found by** an independent tester of edges (a model), on real processes, and earlier by attempts to fool the simulator.
+
+**How it showed.** Three cases, all with a false `waits`:
+- A Node.js service sends an event and never waits for it. The receipt's callback takes 1 ms of the event loop, just before a timer that sends the answer. False after 86 and 117 s, and on a busy host even with an empty callback.
+- A background call is retried after 1 ms, and the retry takes the one worker that the request's own callee needs. False after 756 s.
+- A job in step with the requests makes half of the calls to a callee, and then gets ahead of the request in a queue. The check that "most calls are made for requests" was a drift and no bound: four lucky marks passed it.
+
+**Cause.** A hold showed that the answer *moves*, and contention moves it too. The prompt test rewarded an answer that came just after the hold, which is where contention puts it. The late test asked whose
+call it was, which doesn't matter: a request's own callback can be in its way.
+
+**Fix.** One argument replaces those checks: a reply that is late by more than the answer's lag can't be in the answer's way.
+- `HoldWindow` counts the answers that leave while the hold lasts, all alike, and bets only on fewer. An answer that overtakes the reply stays in the count.
+- For longer lags no hold is long enough, so `SlowReplies` uses the callee's own slow replies. Marks are bet on only once most of those are followed by an answer.
+- Races in shared owners follow the same two rules. The test of "made for requests" is deleted.
+
+**Tests.** `Analyzing.AnAnswerBehindTheRepliesWorkOnAnEventLoopIsNoWait`, `HostRacesTest.AnAnswerBehindTheRepliesWorkIsNoWait`, and four simulated hours of `meshes/lockstep-traps.json`.
+
+**Cost.** On `generate --services 120 --hosts 45 --rate 30000 --seed 5101`, `waits` fell from 24.3 to 22.3% at 15 minutes and from 38.3 to 34.0% at an hour. Calls were unchanged (73.4 and 74.0%). Scenes whose callees never vary lose most:
+`long-traps.json` went from 93 to 74%. Five floors for `waits` in the engine's tests were lowered for that.
+
+**Tried or weighed.**
+- Dropping late waits altogether had been measured before, at a quarter of all waits. I expected slow replies to win back under half of that, and they won back about two thirds.
+- Taking 75% of the lags for "the answer's lag", not 90%, gained 0.3 points, as did dropping the rule that three quarters of replies are followed by an answer. Neither was kept.
+- A passive veto alone ("an answer once left before the reply") is not enough. With a steady callee and a callback longer than any hold, the records are exactly those of a true wait. The evidence has to be positive.
+- Checking that the owner has one call in flight rules out remote queues, but not an event loop.
+
+**Still open.** Slow replies are observed, not chosen by a coin. If the answer queues behind the reply's work, *and* is nearly always slow for the same reason as the callee, the wait is still published
+(`KnownIssue.AnAnswerThatQueuesBehindRepliesAndSharesTheirStallsIsNoWait`).
