@@ -23,8 +23,10 @@ void Company::Excess::Add(const Channel& channel, const Message& request, const 
   const Offset horizon = request.at + reach;
   if (first < 2 * reach || horizon > doors.until()) return;
   const Offset end = std::min(doors.TripOf(channel, request, request.at, horizon, kNoService).out, horizon);
-  const double excess = static_cast<double>(doors.OtherInputs(channel.service, first, end)) -
-                        static_cast<double>(doors.OtherInputs(channel.service, 2 * first - end, first));
+  double excess = static_cast<double>(doors.OtherInputs(channel.service, first, end)) -
+                  static_cast<double>(doors.OtherInputs(channel.service, 2 * first - end, first));
+  // A client on this host has an input of its own. The races allow for that client's work.
+  if (doors.IsLocal(channel, request)) excess -= 1;
   count += 1;
   sum += excess;
   squares += excess * excess;

@@ -34,10 +34,14 @@ class Doors {
   // those that unrelated doors would have stopped.
   double WeightOfWin(const Channel& channel, const Flip& input, Offset output) const;
 
+  // Whether the message's other end is on this host.
+  bool IsLocal(const Channel& channel, const Message& message) const {
+    return channel.peers[message.peer].host == host_;
+  }
   // Whether the answer on this message's connection may go to a program on this host with nothing in the
   // records to show when.
   bool HidesAnswer(const Channel& channel, const Message& message) const {
-    return sensor_ == Sensor::kConnections && channel.peers[message.peer].host == host_;
+    return sensor_ == Sensor::kConnections && IsLocal(channel, message);
   }
 
   // How many replies, and requests to the owner's other services, come from `first` up to, but not including,

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "engine/budget/trial.h"
 #include "engine/core/test_traffic.h"
 
 namespace ripplemap {
@@ -169,6 +170,20 @@ TEST_F(HostRacesTest, ANeighbourInStepBehindALockIsNotTakenForTheCaller) {
           << ahead << " " << needs_lock_after;
     }
   }
+}
+
+// kSide sends the request, and makes the call as soon as it gets the processor back.
+TEST_F(HostRacesTest, ALocalClientThatGoesOnIsNotTakenForTheCallerButOneThatWaitsHidesNoCall) {
+  const auto with_local_client = [](Offset goes_on_after) {
+    return [=](HostSpan& span) {
+      ShareLock(500, goes_on_after)(span);
+      span.channels[0].peers[0].host = kApp;
+    };
+  };
+  traffic_.lag = 3000;
+  EXPECT_LT(Run(60, with_local_client(100))[kCall], kNoProof);
+  races_ = {};
+  EXPECT_GT(Run(20, with_local_client(kHoldLimitUs))[kCall], kProof);
 }
 
 using KnownIssue = HostRacesTest;

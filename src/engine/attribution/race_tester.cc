@@ -31,7 +31,11 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
   // When a held reply would have come is known only roughly, and that error must not pass for a fall.
   const Offset error = flip.coin.marked && !race.input.channel->inbound ? kHoldError : 0;
   const bool in_hold = reading_ == pb::DURING_HOLD;
-  const Offset first = (in_hold ? at : at + law.first()) - error;
+  // A client on this host may go on at once, and get to the processor first if its request is held. So there
+  // an output counts in full however early it comes.
+  const bool local_client = race.input.channel->inbound && race.doors.IsLocal(*race.input.channel, message);
+  const Offset least_lag = local_client ? law.likeliest() : -kNever;
+  const Offset first = (in_hold || local_client ? at : at + law.first()) - error;
   const Offset horizon = at + (in_hold ? flip.coin.hold_us : law.end()) + error;
   const HoldWindow window(law, flip.coin.hold_us);
   const double flat_weight = in_hold ? window.Score(0) - window.Score(1) : 0;
@@ -42,13 +46,14 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
   Counts counts;
   for (size_t i = CountBefore(output.outputs, first);
        i < output.outputs.size() && output.outputs[i] < horizon; ++i) {
-    const double weight = in_hold ? flat_weight : WeightOf(law, output.outputs[i] - at, error);
+    const Offset lag = std::max(output.outputs[i] - at, least_lag);
+    const double weight = in_hold ? flat_weight : WeightOf(law, lag, error);
     if (weight <= 0 || !output.MayWaitFor(flip, i)) continue;
     // A local client may close its connection only after a call of its own.
     if (!input.inbound && race.doors.HidesAnswer(*output.channel, output.channel->replies[i])) continue;
     // Only winners can fall, so an output tells less at a lag where few win. Rehearsals, which have no coin,
     // teach how few.
-    Wins& wins = wins_[BinOf(std::clamp(output.outputs[i] - at, 0, law.end() - 1)) / kBinsForWins];
+    Wins& wins = wins_[BinOf(std::clamp(lag, 0, law.end() - 1)) / kBinsForWins];
     const double worth = in_hold ? weight : std::max(0.0, weight + std::log(wins.won / wins.raced));
     counts.all += worth;
     counts.plain_all += weight;

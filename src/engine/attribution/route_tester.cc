@@ -142,7 +142,7 @@ RouteTester::Tallies RouteTester::Run(const Exchanges& requests, const Calls& ca
   Walker walker(*this, calls, doors);
   const Channel& channel = *requests.stream.channel;
   for (size_t i = 0; i < requests.inputs.size(); ++i) {
-    if (!IsCrowded(requests, i) && !doors.HidesAnswer(channel, channel.requests[i]))
+    if (!IsCrowded(requests, i) && !doors.IsLocal(channel, channel.requests[i]))
       walker.Start(requests, requests.inputs[i]);
   }
   for (Route& route : routes_) CountRounds(route, walker.tallies);
