@@ -12,6 +12,8 @@ State: fixed
 
 The same replay mends a change in the number of shards. A new shard starts at the latest span that any old one had, lest evidence count twice, and so skipped the calls that a lagging one had missed. Sightings are idempotent, so a report that doesn't count still gives them.
 
+The same tester saw clients from the 10 to 20 s before a 150 s outage of etcd go missing. With this fix, that run lost 0 of 191 clients, and one with four changes of the number of shards lost 0 of 207.
+
 **Tests.** `Sighting.*` in engine/analyzer, and `Clients.ThatALaggingShardMissedAreListedAfterANewSplit`.
 
 **Cost.** The analyzer adds up each span's traffic twice, and keeps 16 bytes for each call told. Neither grows with the number of requests. Not measured.

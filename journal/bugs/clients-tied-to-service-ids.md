@@ -12,4 +12,6 @@ State: partly fixed
 
 **Cost.** An unrelated service on a retired one's host and port can't be told from a rename, and admits its clients for a day. `coverage` lists more, such as who uses SSH.
 
+The first version also listed every scrape of an agent's metrics, and the test of the real shop caught that. Scrapes of the default port count as Ripplemap's own traffic.
+
 **Open.** If a port is split off a service that stays listed, its earlier clients stay with that service: they are not kept by port, and the catalog doesn't say what a listed service once had. `KnownIssue.ClientsFollowAPortThatIsSplitOffAListedService` shows it.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "plumbing/base/address.h"
+#include "plumbing/base/agent_port.h"
 #include "plumbing/base/endpoint.h"
 #include "plumbing/base/error.h"
 
@@ -14,7 +15,6 @@ namespace {
 using Node = pb::Cluster::Node;
 
 enum PortOffset { kGrpc = 0, kMetrics = 1, kHttpOrRaft = 2, kSupervisor = 3 };
-constexpr uint32_t kAgentMetricsPort = 7400;
 constexpr uint32_t kPortStep = 100;
 constexpr int kCopies = 2;
 constexpr int kLocalReplicas = 3;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "plumbing/base/address.h"
+#include "plumbing/base/agent_port.h"
 #include "plumbing/base/endpoint.h"
 
 namespace ripplemap::controller {
@@ -24,8 +25,10 @@ OwnTraffic::OwnTraffic(const pb::Config& config) {
 
 void OwnTraffic::RemoveFrom(pb::Map& map) const {
   const auto own = [this](const pb::Unexplained& traffic) {
+    // Only the server's own host records a client outside the catalog.
+    const bool scrape = !traffic.client_address().empty() && traffic.port() == kAgentMetricsPort;
     return traffic.to().empty() && traffic.transport() != "udp" &&
-           (servers_.contains({traffic.server_address(), traffic.port()}) ||
+           (scrape || servers_.contains({traffic.server_address(), traffic.port()}) ||
             servers_.contains({"", traffic.port()}));
   };
   auto& list = *map.mutable_unexplained();

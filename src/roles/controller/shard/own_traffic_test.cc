@@ -18,6 +18,7 @@ TEST(OwnTraffic, OnlyTcpToTheClustersOwnPortsIsLeftOut) {
   ASSERT_TRUE(TextFormat::ParseFromString(R"(
       unexplained { host: "agent" server_address: "10.0.0.9" port: 7420 transport: "tcp" }
       unexplained { host: "by name" server_address: "10.0.0.8" port: 7440 transport: "pooled" }
+      unexplained { client_address: "10.0.0.7" server_address: "10.0.0.1" port: 7400 transport: "tcp" }
       unexplained { host: "other address" server_address: "10.0.0.8" port: 7420 transport: "tcp" }
       unexplained { host: "other port" server_address: "10.0.0.9" port: 22 transport: "tcp" }
       unexplained { host: "udp" server_address: "10.0.0.9" port: 7420 transport: "udp" }
