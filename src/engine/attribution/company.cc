@@ -9,7 +9,6 @@ namespace {
 
 constexpr size_t kSamplesInSpan = 256;
 constexpr double kKeptEachSpan = 1 - static_cast<double>(kSpanLength) / kHour;
-constexpr double kGoodPart = 0.25;
 // A race can be won before company shows. So at first it is assumed, unless nearly all requests can't have
 // any.
 constexpr double kNearlyAll = 0.75;

@@ -122,6 +122,12 @@ Offset Doors::FirstOfNeighbours(Passages Server::*list, ServiceId service, Offse
   return first;
 }
 
+double Doors::LocalShare(const Channel& channel) const {
+  const auto local =
+      std::ranges::count_if(channel.requests, [&](const Message& one) { return IsLocal(channel, one); });
+  return static_cast<double>(local) / static_cast<double>(std::max<size_t>(channel.requests.size(), 1));
+}
+
 size_t Doors::OtherInputs(ServiceId service, Offset first, Offset end) const {
   size_t count = replies_.Beginning(first, end);
   for (const auto& [id, server] : servers_)

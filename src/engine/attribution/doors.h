@@ -38,6 +38,8 @@ class Doors {
   bool IsLocal(const Channel& channel, const Message& message) const {
     return channel.peers[message.peer].host == host_;
   }
+  // The share of the channel's requests that are.
+  double LocalShare(const Channel& channel) const;
   // Whether the answer on this message's connection may go to a program on this host with nothing in the
   // records to show when.
   bool HidesAnswer(const Channel& channel, const Message& message) const {

@@ -13,6 +13,8 @@ namespace ripplemap {
 inline constexpr int kHandicap = 16;
 // If fewer of the outputs than this win the race, they may be those whose door went unrecorded.
 inline constexpr double kLeastShareWinning = 1.0 / 32;
+// Work in step with the requests is allowed for once it could make this share of the outputs.
+inline constexpr double kGoodPart = 0.25;
 inline constexpr double kStandardErrors = 2;
 inline constexpr double kClearErrors = 3;  // for a check that nothing else backs up
 // The outputs are weighed for the shortest hold that may have been drawn.

@@ -33,7 +33,7 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
   const bool in_hold = reading_ == pb::DURING_HOLD;
   // A client on this host may go on at once, and get to the processor first if its request is held. So there
   // an output counts in full however early it comes.
-  const bool local_client = race.input.channel->inbound && race.doors.IsLocal(*race.input.channel, message);
+  const bool local_client = local_clients_ && race.doors.IsLocal(*race.input.channel, message);
   const Offset least_lag = local_client ? law.likeliest() : -kNever;
   const Offset first = (in_hold || local_client ? at : at + law.first()) - error;
   const Offset horizon = at + (in_hold ? flip.coin.hold_us : law.end()) + error;
@@ -93,6 +93,8 @@ void RaceTester::Learn(const Race& race, size_t work) {
   pair_.Learn(race.input, &race.output, work);
   if (!pair_.promising() || !pair_.law().adds_outputs()) return;
   const double law = pair_.law().outputs_per_input();
+  const Channel& input = *race.input.channel;
+  local_clients_ = input.inbound && race.doors.LocalShare(input) > kGoodPart * std::min(law, 1.0);
   if (std::exchange(rehearsed_law_, law) != law) {
     rehearsals_.Fade();
     for (Wins& wins : wins_) wins = {.raced = (wins.raced + 1) / 2, .won = (wins.won + 1) / 2};

@@ -91,8 +91,9 @@ class RaceTester {
   Rehearsals rehearsals_;
   std::array<Wins, kLagBins / kBinsForWins> wins_;
   uint32_t spans_ = 0;
-  double calls_stayed_ = 0;   // under held answers, less those that moved
-  double rehearsed_law_ = 0;  // its outputs for each input, which tells one fit from the next
+  bool local_clients_ = false;  // they send enough of the requests to explain the outputs
+  double calls_stayed_ = 0;     // under held answers, less those that moved
+  double rehearsed_law_ = 0;    // its outputs for each input, which tells one fit from the next
 };
 
 }  // namespace ripplemap

@@ -141,8 +141,10 @@ RouteTester::Tallies RouteTester::Run(const Exchanges& requests, const Calls& ca
   ChooseRoutes(doors.untimed_inputs());
   Walker walker(*this, calls, doors);
   const Channel& channel = *requests.stream.channel;
+  // A local client that overtakes a held request would hide a stay.
+  const bool local_clients = doors.LocalShare(channel) > kGoodPart;
   for (size_t i = 0; i < requests.inputs.size(); ++i) {
-    if (!IsCrowded(requests, i) && !doors.IsLocal(channel, channel.requests[i]))
+    if (!IsCrowded(requests, i) && !(local_clients && doors.IsLocal(channel, channel.requests[i])))
       walker.Start(requests, requests.inputs[i]);
   }
   for (Route& route : routes_) CountRounds(route, walker.tallies);
