@@ -82,6 +82,7 @@ FLAWS = {
         "budget",
         "aimed at",
         (TRIAL, "  return credit >= (", "  return moment->kind == kTrialOnReply || credit >= ("),
+        (TRIAL, "(!CreditCovers(credit, ", "(moment->kind != kTrialOnReply && !CreditCovers(credit, "),
         (TRIAL, "credit < kCreditPerHold;", "credit > kMaxCredit;"),
     ),
     "exempt-callers-held": flaw(

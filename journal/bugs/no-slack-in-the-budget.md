@@ -13,3 +13,8 @@ No count can bound every window that begins at a hold, since traffic may stop ri
 **Tests.** `AlikeTest.ABusyInstanceLeavesSomeOfItsBudgetUnspent`, `TrialTest.FollowersCannotAimAtAClient`.
 
 **Cost.** A busy instance can spend 1.88% instead of 2%.
+
+**Several requests in one packet.** After that, our fault checker once found a client of a multiplexed service 8.9 holds above its 2%, against its limit of 8. An earlier build had reached 8.1. That history was not kept,
+but in the next one a single hold delayed up to three requests, and the agent charged a packet as one. So where requests overlap, a packet costs as many of the connection's shortest recent requests as would fit in it,
+and is held only if the client can pay (`PaceTest.WhereRequestsOverlapALongPacketCountsAsSeveral`, `TrialTest.APacketOfMoreRequestsThanAClientCanPayForIsNotHeld`). That this caused the 8.9 is inferred.
+The cost is that a request over four times as long as its neighbours is not held on such a connection. Several replies in one packet still count as one.

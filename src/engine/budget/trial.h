@@ -126,11 +126,17 @@ RIPPLE_INLINE uint32_t TakeLane(struct Injector* injector, uint32_t longest_us, 
   return 0;
 }
 
+// A client may have one hold in advance.
+RIPPLE_INLINE bool CreditCovers(int32_t credit, uint32_t requests) {
+  return requests == 0 || credit >= ((int64_t)requests - 1) * kCreditPerHold;
+}
+
 RIPPLE_INLINE bool MomentIsAffordable(const struct Account* account, int32_t credit, struct BudgetTime now,
                                       const struct Moment* moment) {
   const struct Load load = {moment->cost.requests + moment->reserve.requests,
                             moment->cost.bytes + moment->reserve.bytes};
   if (!AccountCovers(account, now, moment->rule.budget_ppm, load)) return false;
+  if (!CreditCovers(credit, moment->cost.requests)) return false;
   // A reserve is about twice what is expected, and a client can save up for only a few holds.
   return credit >= (int32_t)Least(moment->reserve.requests / 2 * kCreditPerHold, kMaxCredit - kCreditPerHold);
 }
@@ -138,7 +144,7 @@ RIPPLE_INLINE bool MomentIsAffordable(const struct Account* account, int32_t cre
 // For what comes behind a held message. Returns whether it may wait there, and if so charges for it.
 RIPPLE_INLINE bool FollowerPays(struct Account* account, int32_t* credit, struct BudgetTime now, uint32_t ppm,
                                 struct Load cost) {
-  if (!AccountCovers(account, now, ppm, cost) || (cost.requests != 0 && *credit < 0)) return false;
+  if (!AccountCovers(account, now, ppm, cost) || !CreditCovers(*credit, cost.requests)) return false;
   AccountCharge(account, credit, cost);
   return true;
 }

@@ -165,6 +165,13 @@ TEST_F(TrialTest, FollowersCannotAimAtAClient) {
   EXPECT_EQ(waiting, 4) << "three that were saved up, and one in advance";
 }
 
+TEST_F(TrialTest, APacketOfMoreRequestsThanAClientCanPayForIsNotHeld) {
+  moment_.cost.requests = 5;
+  EXPECT_EQ(Run(kNow).outcome, kTrialNoBudget);
+  EXPECT_FALSE(Follows({.requests = 5}));
+  EXPECT_TRUE(Follows({.requests = 4}));
+}
+
 TEST_F(TrialTest, NoShamIsLoggedWhereAMarkWasImpossible) {
   EXPECT_EQ(Run(injector_.lease_until, kSham).odds, 0);
   Earn({.requests = 100000});

@@ -3,7 +3,7 @@
 // valid start.
 #pragma once
 
-#include "engine/budget/account.h"
+#include "engine/budget/trial.h"
 
 enum {
   // A turn may belong to the same request as the last, unless the client paused for a round trip and this
@@ -65,9 +65,10 @@ struct Pace {
   uint32_t mean_gap_us;
   uint32_t window;  // the latest kBurstWindowUs that had a message
   struct Load in_window;
-  struct Load peak;  // of recent windows
-  uint8_t gaps;      // how many the mean is of
-  uint8_t overlap;   // above 0 if messages have overlapped lately
+  struct Load peak;      // of recent windows
+  uint32_t least_bytes;  // of recent messages
+  uint8_t gaps;          // how many the mean is of
+  uint8_t overlap;       // above 0 if messages have overlapped lately
 };
 
 // For the first message of a connection that was seen to open. It earns one request.
@@ -133,6 +134,8 @@ RIPPLE_INLINE void PaceAdd(struct Pace* pace, uint64_t now, uint32_t gap_us, uin
   if (pace->gaps < kMeanGapMessages) pace->gaps += 1;
   pace->mean_gap_us = (pace->mean_gap_us * (pace->gaps - 1) + gap_us) / pace->gaps;
   pace->overlap = overlaps ? kOverlapMemoryTurns : pace->overlap - (pace->overlap > 0);
+  pace->least_bytes =
+      pace->least_bytes == 0 ? bytes : Least(bytes, pace->least_bytes + (pace->least_bytes + 63) / 64);
   const uint32_t window = (uint32_t)(now / kBurstWindowUs);
   if (window != pace->window) {
     pace->peak.requests = FadingPeak(pace->peak.requests, pace->in_window.requests);
@@ -143,6 +146,12 @@ RIPPLE_INLINE void PaceAdd(struct Pace* pace, uint64_t now, uint32_t gap_us, uin
   }
   pace->in_window.requests += 1;
   pace->in_window.bytes += bytes;
+}
+
+// Where requests overlap, a client may send several in one packet, and only its length tells.
+RIPPLE_INLINE uint32_t PaceRequestsIn(const struct Pace* pace, uint32_t bytes) {
+  if (pace->overlap == 0 || pace->least_bytes == 0 || bytes < pace->least_bytes) return 1;
+  return (bytes + pace->least_bytes / 2) / pace->least_bytes;
 }
 
 // Where requests are packed together, some wait in the client long after a hold, unseen. So a quarter of the

@@ -110,6 +110,15 @@ Load ReserveAfter(uint32_t gap_us, uint32_t burst) {
   return PaceReserve(&pace, 30);
 }
 
+TEST(PaceTest, WhereRequestsOverlapALongPacketCountsAsSeveral) {
+  for (const bool overlaps : {false, true}) {
+    Pace pace{};
+    for (const uint32_t bytes : {80, 40, 120, 360}) PaceAdd(&pace, 0, 500, bytes, overlaps);
+    EXPECT_EQ(PaceRequestsIn(&pace, 40), 1U);
+    EXPECT_EQ(PaceRequestsIn(&pace, 360), overlaps ? 9U : 1U);
+  }
+}
+
 TEST(PaceTest, TheReserveGrowsWithTheRateAndWithBursts) {
   EXPECT_EQ(ReserveAfter(kSparseGapUs, 1).requests, 0U);
   EXPECT_EQ(ReserveAfter(100000, 1).requests, 1U);

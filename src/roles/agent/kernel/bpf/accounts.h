@@ -220,7 +220,8 @@ __noinline int PrepareMoment(const struct Visit* visit, const struct Flow* flow,
   const uint32_t longest_us = flow->pace.overlap > 0 || flow->http2 ? kOverlappedHoldUs : kLongestHoldUs;
   moment->rule.longest_hold_us =
       Least(rule->longest_hold_us, Least(longest_us, LongestHoldOnPort(visit, id)));
-  moment->cost = (struct Load){1, BytesDelayed(visit, flow)};
+  moment->cost = (struct Load){visit->from_client ? PaceRequestsIn(&flow->pace, visit->bytes) : 1,
+                               BytesDelayed(visit, flow)};
   moment->reserve = PaceReserve(&flow->pace, moment->cost.bytes);
   moment->random = SipHash(coin_key[0], coin_key[1] ^ id, __sync_fetch_and_add(&instance->state.draws, 1));
   return moment->rule.longest_hold_us != 0;

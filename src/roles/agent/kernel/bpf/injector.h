@@ -89,7 +89,8 @@ __noinline int OnRequestPayload(struct Visit* visit, struct Flow* flow) {
   } else {
     flow->pace.in_window.bytes += visit->bytes;
   }
-  entry.waiting = (struct Load){MayBeAnotherRequest(visit, flow), visit->bytes};
+  entry.waiting = (struct Load){
+      MayBeAnotherRequest(visit, flow) ? PaceRequestsIn(&flow->pace, visit->bytes) : 0, visit->bytes};
   const bool chosen = eligible && CanBeHeld(visit, flow) && IsChosen(flow->request_share);
   if (chosen || !Defer(visit, flow, &entry)) Settle(visit, flow, &entry);
   return chosen;
