@@ -1,0 +1,1 @@
+ripple_library(system_test_main DEPS GTest::gmock)
