@@ -20,6 +20,13 @@ every saved ruleset on the host; the same expression as the key lists well. The 
 
 **Tests.** `tests/operator/rules_test.py` applies 24 seeded perimeters to four hosts and a container, and tries every client, family and protocol in 14 s. It fails on 0.3.0.
 
+**What the fix broke.** An independent tester of the fix (a model) found two regressions. A container that called its own host at the bridge's address was cut off, though the rules said `Allowed`,
+since that address had become guarded and only calls to other hosts kept their unlisted sources. Now local ones do too (`Resolve.AContainerThatCallsItsOwnHostNamesItsAddress`). And on a router, `--egress` took a bridged LAN for containers.
+Now a listed host's address is never a container's (`test_egress_spares_a_listed_host_that_is_only_forwarded`). An unlisted machine behind the bridge still can't be told from one. Trusting whatever comes from a bridge was the
+other cure for the first, and would have opened every host whose uplink is a bridge.
+
+The same tester found that a shared address is open where the host only translates it, as in 0.3.0. Guarding it ahead of NAT would also cut every container that calls it, since their addresses are seen before masquerading. That stays open, with a test.
+
 **Still open**, each with a test there that is expected to fail: unlisted addresses are open between loading the rules and the host's first packet, and a container's
 own address is open if the catalog lacks it. Learning that address from translated packets would outlive the container, and cut off its successor.
 

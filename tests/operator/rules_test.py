@@ -203,6 +203,30 @@ class RulesTest(unittest.TestCase):
             self.assertFalse(self.lab.passes(Call(client, HOSTS["h2"][is_v6(client)], PORTS[1], False)))
             self.assertTrue(self.lab.passes(Call(client, HOSTS["h2"][is_v6(client)], PORTS[0], False)))
 
+    def test_egress_spares_a_listed_host_that_is_only_forwarded(self) -> None:
+        self.save({"port": PORTS[0]})
+        found = json.loads((self.folder / "map.json").read_text())
+        found["catalog"]["hosts"].append({"name": "desk", "addresses": [BOX]})
+        (self.folder / "map.json").write_text(json.dumps(found))
+        self.apply(["s", "--egress"])
+        self.assertTrue(self.lab.passes(Call(BOX, HOSTS["h2"][0], PORTS[1], False)))
+        self.assertFalse(self.lab.passes(Call(HOSTS["h1"][0], HOSTS["h2"][0], PORTS[1], False)))
+
+    @unittest.expectedFailure
+    def test_a_shared_address_that_the_host_only_translates_is_guarded(self) -> None:
+        shared = "10.96.0.10"
+        self.save({"port": PORTS[0]})
+        found = json.loads((self.folder / "map.json").read_text())
+        listener = {"port": PORTS[0], "address": shared, "shared": True}
+        found["catalog"]["services"][0]["listeners"].append(listener)
+        (self.folder / "map.json").write_text(json.dumps(found))
+        rule = f"type nat hook prerouting priority dstnat; ip daddr {shared} dnat to {HOSTS['h1'][0]}"
+        self.lab.run("h1", "nft -f -", f"table ip nat {{ chain c {{ {rule}; }}; }}")
+        self.lab.run("outside", f"ip route add {shared} via {HOSTS['h1'][0]}")
+        self.apply(["s"])
+        with self.lab.open(STRANGERS[0], udp=False) as stranger:
+            self.assertNotEqual(stranger.connect_ex((shared, PORTS[0])), 0)
+
     @unittest.expectedFailure
     def test_an_unlisted_address_is_guarded_before_its_host_has_sent_anything(self) -> None:
         self.save({"port": PORTS[0]}, families=1)

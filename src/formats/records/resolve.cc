@@ -156,8 +156,7 @@ class SpanBuilder {
       AddOther(kind, path, parties, owner).count += record.request_count - record.extra_turns;
     }
     if (parties.service == kNoService) return;
-    if (!path.inbound && parties.server != result_.host && !path.client.IsLoopback() &&
-        catalog_.FindHost(path.client) == kNoHost)
+    if (!path.inbound && !path.client.IsLoopback() && catalog_.FindHost(path.client) == kNoHost)
       result_.unlisted_sources.emplace(parties.service, path.client);
     if (path.inbound && owner == kUnknownOwner) owner = owners_.ServerOf(parties.service);
     const auto [entry, added] = drafts_.try_emplace({path.inbound, parties.service, owner});

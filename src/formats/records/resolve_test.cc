@@ -205,6 +205,13 @@ TEST(Resolve, ACallFromAnUnlistedAddressNamesThatAddress) {
   EXPECT_THAT(span.unlisted_sources, ElementsAre(std::pair(span.channels.at(0).service, call.client)));
 }
 
+TEST(Resolve, AContainerThatCallsItsOwnHostNamesItsAddress) {
+  ChannelRecord call = Call("10.0.0.1", 8000, 0);
+  call.client = At("172.17.0.2");
+  const HostSpan span = Resolve({WithOwners({}, {call})});
+  EXPECT_THAT(span.unlisted_sources, ElementsAre(std::pair(span.channels.at(0).service, call.client)));
+}
+
 TEST(Resolve, AContainersAddressOrOneThatIsOnlyCalledLocallyIsNoUnlistedListener) {
   const OwnerRecord everywhere = {.command = "db", .listeners = {{.port = 8000}}};
   ChannelRecord call = Request("172.17.0.1", 8000, 0);

@@ -39,7 +39,9 @@ std::string Firewall::ToNftables(const std::string& name) const {
           ? "It limits new TCP connections, and UDP to every port that the catalog doesn't say is TCP."
           : "It limits new TCP connections, and UDP to listeners that the catalog says are UDP.",
       "A host's other addresses and containers are guarded once it has sent a packet from a listed address.",
-      "A container's own address is guarded if the catalog lists it, against calls that its host routes."};
+      "A container's own address is guarded if the catalog lists it, against calls that its host routes.",
+      "A shared address is guarded on a host that has it on an interface, not on one that only translates "
+      "it."};
   return perimeter_.Preamble(limits, leaks()) + WriteNftables(perimeter_, name);
 }
 

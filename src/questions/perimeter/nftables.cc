@@ -263,6 +263,20 @@ class TableWriter {
     return out + Block("chain sending", sending);
   }
 
+  // A bridge may also lead to other machines, whose calls this host only forwards. Adds the rules, and
+  // returns the sets that they need.
+  std::string ContainerEgress(Lines& rules) const {
+    AddressSet listed;
+    for (HostId host = 0; host < catalog_.host_count(); ++host)
+      listed.Add(AddressSetOf(catalog_.OwnAddresses(host)));
+    std::string sets;
+    for (const Family& family : kFamilies) {
+      sets += Set(fmt::format("set listed_{}", family.match), family.type, Texts(listed, family));
+      rules.push_back(fmt::format("{0} {1} saddr != @listed_{1} jump leaving", kFromContainer, family.match));
+    }
+    return sets;
+  }
+
   std::string HostChains() const {
     std::string out = Set("set here", "mark; size 65535; flags dynamic", {});
     Lines arriving = ListedSocketRules(), routed, v4, v6;
@@ -285,7 +299,7 @@ class TableWriter {
         }
       }
     }
-    if (perimeter_.request().egress) routed.push_back(fmt::format("{} jump leaving", kFromContainer));
+    if (perimeter_.request().egress) out += ContainerEgress(routed);
     for (const Family& family : kFamilies) {
       out += Set(fmt::format("map hosts_{}", family.match), fmt::format("{} : verdict", family.type),
                  family.v4 ? v4 : v6);
