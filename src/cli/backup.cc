@@ -60,11 +60,17 @@ void RunBackup(const BackupOptions& options) {
   Ends ends(options);
   const Descriptor lock = LockFolder(options.folder);
   const pb::Head head = ends.GetHead();
-  const size_t copied = InFolder(options.folder, [&] {
+  const controller::BackupCounts counts = InFolder(options.folder, [&] {
     return controller::WriteBackup(head, controller::DialReplicas(ends.config, ends.credentials), ends.disk);
   });
-  fmt::print("{} holds everything up to version {} ({} new files).\n", options.folder, head.version(),
-             copied);
+  fmt::print("{} holds {} up to version {} ({} new files).\n", options.folder,
+             counts.lost == 0 ? "everything" : "what is left", head.version(), counts.copied);
+  if (counts.lost == 0) return;
+  fmt::print(
+      stderr,
+      "No controller has an intact copy of {} files, so some earlier versions or tests are lost. Restore "
+      "an older backup that has them, or this one to go on without them.\n",
+      counts.lost);
 }
 
 void WarnOfLosses(const pb::RestoreReply& reply) {

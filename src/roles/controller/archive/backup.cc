@@ -1,6 +1,8 @@
 #include "roles/controller/archive/backup.h"
 
+#include <algorithm>
 #include <atomic>
+#include <mutex>
 #include <span>
 
 #include "plumbing/tasks/in_parallel.h"
@@ -15,10 +17,10 @@ constexpr size_t kCopyThreads = 8;
 constexpr size_t kBlobsPerUpload = 64;
 constexpr int kMostGivenUp = 1000;  // the head lists them, and must fit in etcd
 
-size_t KeepAll(Archive& archive, const std::vector<std::string>& ids) {
-  std::atomic<size_t> copied = 0;
-  InParallel(ids.size(), kCopyThreads, [&](size_t i) { copied += archive.Keep(ids[i]) ? 1 : 0; });
-  return copied;
+std::vector<std::string> BlobsOfNewestMap(const pb::Head& head) {
+  pb::Release newest;
+  *newest.mutable_map() = head.map();
+  return BlobsOf(newest);
 }
 
 std::vector<std::string> ChainOf(const pb::Head& head, Archive& archive) {
@@ -28,9 +30,25 @@ std::vector<std::string> ChainOf(const pb::Head& head, Archive& archive) {
 }
 
 void GiveUp(const std::string& id, pb::Head& head) {
-  if (head.given_up_size() == kMostGivenUp)
+  if (head.given_up_size() >= kMostGivenUp)
     throw Error("over {} of its files are damaged or missing", kMostGivenUp);
   head.add_given_up(id);
+}
+
+// Returns how many it copied. A lost one is given up in `losses`, and without that is an error.
+size_t KeepAll(Archive& archive, const std::vector<std::string>& ids, pb::Head* losses = nullptr) {
+  std::atomic<size_t> copied = 0;
+  std::mutex mutex;
+  InParallel(ids.size(), kCopyThreads, [&](size_t i) {
+    try {
+      copied += archive.Keep(ids[i]) ? 1 : 0;
+    } catch (const BlobLost&) {
+      if (losses == nullptr) throw;
+      const std::scoped_lock lock(mutex);
+      GiveUp(ids[i], *losses);
+    }
+  });
+  return copied;
 }
 
 void EndChainAtLostRelease(Archive& archive, pb::Head& head) {
@@ -72,17 +90,26 @@ void CheckReplaceable(const pb::Head& earlier, const pb::Head& head, Disk& backu
 
 }  // namespace
 
-size_t WriteBackup(const pb::Head& head, std::vector<ArchiveMember> controllers, Disk& backup) {
+BackupCounts WriteBackup(const pb::Head& head, std::vector<ArchiveMember> controllers, Disk& backup) {
   if (!head.has_map()) throw Error("no version has been published yet");
   LocalReplica replica(backup);
-  CheckReplaceable(replica.Describe().newest(), head, backup);
+  const pb::Head earlier = replica.Describe().newest();
+  CheckReplaceable(earlier, head, backup);
   Archive archive(std::move(controllers), &replica);
   size_t copied = KeepAll(archive, WorkingBlobsOf(head));  // first, since controllers soon drop an old state
-  copied += KeepAll(archive, ChainOf(head, archive));
+  copied += KeepAll(archive, BlobsOfNewestMap(head));
+  pb::Head lossy = head;  // not stored, so that each run and each restore looks for the lost blobs again
+  EndChainAtLostRelease(archive, lossy);
+  const std::vector<std::string> chain = ChainOf(lossy, archive);
+  if (earlier.has_map() && lossy.given_up_size() > head.given_up_size() &&
+      !IsGivenUp(lossy, earlier.release()) && std::ranges::count(chain, earlier.release()) == 0) {
+    throw Error("holds versions that the cluster has lost its link to; keep it, and use a new folder");
+  }
+  copied += KeepAll(archive, chain, &lossy);
   replica.NoteInForce(head);
   for (const std::string_view kind : {kStateBlob, kCatalogBlob})
     replica.DropUnused(kind, WorkingBlobsOf(head), /*now=*/0, /*grace=*/0);
-  return copied;
+  return {.copied = copied, .lost = static_cast<size_t>(lossy.given_up_size() - head.given_up_size())};
 }
 
 pb::Head UploadBackup(Disk& backup, std::vector<ArchiveMember> controllers) {
@@ -93,11 +120,9 @@ pb::Head UploadBackup(Disk& backup, std::vector<ArchiveMember> controllers) {
   Archive cluster(std::move(controllers), nullptr);
   for (const std::string& id : WorkingBlobsOf(head)) source.Read(id);
   ReadNewestMap(source, head);
-  pb::Release newest;  // in case its own is lost
-  *newest.mutable_map() = head.map();
   EndChainAtLostRelease(source, head);
   Upload(ChainOf(head, source), source, cluster, head);
-  if (IsGivenUp(head, head.release())) Upload(BlobsOf(newest), source, cluster, head);
+  if (IsGivenUp(head, head.release())) Upload(BlobsOfNewestMap(head), source, cluster, head);
   Upload(WorkingBlobsOf(head), source, cluster, head);
   return head;
 }

@@ -49,6 +49,10 @@ class Chain : public testing::Test {
     return Keeper(*replica, archive, history, ManualClock()).Step(head_, {});
   }
 
+  void Lose(const std::string& id) {
+    for (size_t i = 0; i < 3; ++i) machines_[i].disk.Remove(id);
+  }
+
   // Whether the machine could serve everything alone.
   void ExpectWhole(size_t machine) {
     Archive alone({}, &machines_[machine]);
@@ -235,9 +239,9 @@ TEST_F(Chain, ACatalogGoesAnHourAfterNothingUsesIt) {
 TEST_F(Chain, ABackupCopiesOnlyWhatIsNewAndRefillsEmptyDisks) {
   MemoryDisk backup;
   ReleaseVersions(20);
-  const size_t first = WriteBackup(head_, machines_.members, backup);
+  const size_t first = WriteBackup(head_, machines_.members, backup).copied;
   Release(MapOfCalls({"z"}));
-  EXPECT_LT(WriteBackup(head_, machines_.members, backup), first / 10);
+  EXPECT_LT(WriteBackup(head_, machines_.members, backup).copied, first / 10);
   EXPECT_EQ(backup.List(kStateBlob).size(), 1);
   for (size_t i = 0; i < 3; ++i) machines_[i].Wipe();
   EXPECT_EQ(UploadBackup(backup, machines_.members).version(), 21);
@@ -289,6 +293,47 @@ TEST_F(Chain, ADamagedFileThatOnlyThePastNeedsBlocksNoRestoreAndNoLaterBackup) {
     MemoryDisk later;
     EXPECT_NO_THROW(WriteBackup(head_, machines_.members, later));
   }
+}
+
+TEST_F(Chain, AFileOfThePastThatEveryControllerHasLostBlocksNoBackup) {
+  ReleaseVersions(3);
+  MemoryDisk whole;
+  EXPECT_EQ(WriteBackup(head_, machines_.members, whole).lost, 0);
+  std::vector<std::string> ids = whole.List(kReleaseBlob);
+  std::ranges::copy(whole.List(kTestsBlob), std::back_inserter(ids));
+  for (const std::string& id : ids) {
+    UploadBackup(whole, machines_.members);
+    Lose(id);
+    MemoryDisk backup;
+    for (int run = 0; run < 2; ++run) EXPECT_EQ(WriteBackup(head_, machines_.members, backup).lost, 1);
+    for (size_t i = 0; i < 3; ++i) machines_[i].Wipe();
+    const pb::Head restored = UploadBackup(backup, machines_.members);
+    EXPECT_THAT(restored.given_up(), testing::ElementsAre(id));
+    EXPECT_EQ(ReadNewestMap(archive_, restored).edges_size(), 3);
+  }
+}
+
+TEST_F(Chain, ABackupGivesUpNothingThatASilentControllerMayHaveOrTheNewestMapNeeds) {
+  ReleaseVersions(3);
+  MemoryDisk backup;
+  Lose(ReadRelease(archive_, head_.release()).packs(0).blob());
+  machines_[2].down = true;
+  EXPECT_THAT([&] { WriteBackup(head_, machines_.members, backup); }, FailsWith("in reach"));
+  machines_[2].down = false;
+  Lose(head_.map().parts(0).layers(0));
+  backup.SetFiles({});
+  EXPECT_THAT([&] { WriteBackup(head_, machines_.members, backup); }, FailsWith("no intact copy"));
+}
+
+TEST_F(Chain, ABackupKeepsItsOwnPastWhenTheClusterHasLostTheLinkToIt) {
+  ReleaseVersions(2);
+  MemoryDisk backup;
+  WriteBackup(head_, machines_.members, backup);
+  Release(MapOfCalls({"y"}));
+  Lose(head_.release());
+  Release(MapOfCalls({"z"}));
+  EXPECT_THAT([&] { WriteBackup(head_, machines_.members, backup); }, FailsWith("use a new folder"));
+  EXPECT_EQ(UploadBackup(backup, machines_.members).version(), 2);
 }
 
 TEST_F(Chain, ABadBackupIsRefused) {

@@ -91,6 +91,15 @@ bool KeepsOwnMap(const pb::RestoreRequest& request, const Remains& remains, Arch
   return false;
 }
 
+// What neither the backup nor any controller has would keep the controllers unhealthy for ever.
+void GiveUpWhatBothLack(const pb::Head& backup, Remains& remains, Archive& archive) {
+  for (const std::string& id : backup.given_up()) {
+    if (IsGivenUp(remains.head, id) || IsWhole([&] { archive.Read(id); })) continue;
+    remains.head.add_given_up(id);
+    remains.sound = false;
+  }
+}
+
 // Counted from the first version too, so that all of a cluster's backups give about the same number at one
 // time, and a second restore passes the first even if nothing remembers it.
 uint32_t HighestPossibleVersion(const pb::Head& saved, const Remains& remains, const RestoreParts& parts) {
@@ -149,6 +158,7 @@ pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreP
       remains.settings = backup.settings();
       remains.sound = false;
     }
+    if (keeps_map) GiveUpWhatBothLack(backup, remains, parts.archive);
     pb::RestoreReply reply;
     reply.set_version(remains.head.version());
     if (keeps_map && remains.sound) return reply;

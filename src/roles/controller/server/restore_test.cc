@@ -210,6 +210,16 @@ TEST_F(Recovery, TheTermPassesOneFromAClockThatWasAhead) {
   EXPECT_GT(registry_.Read().head.value.term(), known_.term);
 }
 
+TEST_F(Recovery, ARestoreGivesUpAFileOfThePastThatNeitherTheBackupNorAControllerHas) {
+  const std::string id = registry_.Read().head.value.map().parts(0).layers(0);
+  Publish({"c"});
+  for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].disk.Remove(id);
+  BackUp(backup_);
+  EXPECT_EQ(Restore(backup_, /*replace=*/false).files_lost(), 1);
+  EXPECT_TRUE(IsGivenUp(registry_.Read().head.value, id));
+  EXPECT_FALSE(Restore(backup_, /*replace=*/false).replaced());
+}
+
 using KnownIssue = Recovery;
 
 // Nothing is left that differs from a new cluster's.
