@@ -17,6 +17,6 @@ Collectors exchange whole ledgers before they count as caught up, and every minu
 **Still open.** Both need the loss of both copies. The ledger counts batches, so a late batch for the same span can make up for a lost one. And it counts every 2 s, so a loss sooner than that shows only if the agent lives to tell.
 A digest of the counted set doesn't help, as it can't show that a larger set contains it. Counts for each host would be 26 million entries a day at 1,500 hosts, in a file that is written whole. That needs a ledger kept as a log, which we did not build.
 
-**Tests.** `Restoring.ACollectorLearnsTheCountsOfMinutesThatItMissed`, `ALongerRetentionTakesNothingThatExpiredForLost`, `ALossShowsUntilTheRecordsExpire`. `KnownIssue.ALateBatchDoesNotHideALostOne` shows what is open.
+**Tests.** `Restoring.ACollectorLearnsTheCountsOfMinutesThatItMissed`, `ALongerRetentionTakesNothingThatExpiredForLost`, `ALossShowsUntilTheRecordsExpire`. `KnownIssue.ALateBatchDoesNotHideALostOne` and `ALossRightAfterTheAcknowledgementIsNoticed` show what is open.
 
 **Cost.** The ledger file has one more field, and older ones open unchanged. A collector that is catching up fetches its peers' 17,280 counts three times a second.

@@ -536,6 +536,22 @@ TEST(KnownIssue, AnExemptHostsUnlistedAddressIsHeldElsewhere) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(path.instance().trials, 0U), "");
 }
 
+using KnownIssueOfPacking = PacketTest;
+
+TEST_F(KnownIssueOfPacking, AHeldPacketOfTwoRepliesIsChargedAsTwo) {
+  AllowHolds(0, kEven);
+  FindHeld([&] {
+    const Frame first = NewRequest();
+    path_.Receive(first);
+    SleepFor(kMillisecond);
+    const Frame second = first.Then(kData, 100);
+    path_.Receive(second);
+    const Frame both_replies = second.Answer(kData, 20);
+    return std::pair(both_replies, path_.Send(both_replies));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(path_.instance().account.requests.in_window.held, 2U), "1 vs 2");
+}
+
 TEST_F(PacketTest, AMalformedPlanIsRefused) {
   pb::HostPlan plan = Rig::Plan(1, 1);
   plan.mutable_instances(0)->mutable_on_replies(0)->add_client_addresses("nowhere");

@@ -1,5 +1,6 @@
 // Detectors against the leader's real dispatcher, with scripted sites and a manual clock.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <numeric>
@@ -28,7 +29,7 @@ struct ScriptedSite final : Site {
     if (down) throw Error("no collector answers");
     EXPECT_LE(end - first, SiteClient::kMaxListedSpans);
     pb::Inventory inventory;
-    for (SpanId span = std::max(first, kStart); span < std::min(end, End()); ++span) {
+    for (SpanId span = std::max(first, kStart); span < std::min(end, std::max(End(), set_back_at)); ++span) {
       if (span >= off.first && span < off.second) continue;
       for (const std::string& host : hosts) {
         if (!unsealed.contains({host, span})) ++(*inventory.mutable_seals())[span];
@@ -39,6 +40,8 @@ struct ScriptedSite final : Site {
         piece.add_batches(0);
         piece.set_sealed_batches(unsealed.contains({host, span}) ? 0 : 1);
         piece.set_lossy(lossy.contains({host, span}));
+        if (span >= set_back_to && span < std::min(End(), set_back_at))
+          (*inventory.add_pieces() = piece).set_boot(1);
       }
     }
     Listing listing;
@@ -81,6 +84,13 @@ struct ScriptedSite final : Site {
     return agents;
   }
 
+  // The agents start again, and seal a second piece of each span that they pass again.
+  void SetClocksBack(Micros step) {
+    set_back_at = End();
+    sealed_after += step;
+    set_back_to = End();
+  }
+
   SpanId End() const { return std::min(cut_at, SpanOf(clock.Now() - sealed_after)); }
 
   ReplyTrialsByClient ReadReplyTrials(const Catalog& /*catalog*/, SpanId /*span*/,
@@ -94,6 +104,7 @@ struct ScriptedSite final : Site {
   bool has_visitors = false;                           // a new client in each span
   SpanId cut_at = std::numeric_limits<SpanId>::max();  // no span has arrived from this one on
   std::pair<SpanId, SpanId> off;                       // nothing was recorded from the first until the second
+  SpanId set_back_at = 0, set_back_to = 0;
   std::function<void()> on_read = [] {};
   size_t connections = 0;
   Micros sealed_after = kSealGrace;
@@ -392,6 +403,17 @@ TEST_F(Detecting, LagGrowsWhileAReadIsStuck) {
   };
   RunThrough(2);
   EXPECT_GE(lag, kMinute);
+}
+
+using KnownIssue = Detecting;
+
+TEST_F(KnownIssue, AHostWhoseClockIsSetBackIsStillAnalysed) {
+  RunThrough(40);
+  site("west").SetClocksBack(2 * kMinute);
+  RunThrough(60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(counted_[1].size(), 41), "counted_");
+  RunThrough(70);
+  EXPECT_GT(counted_[1].size(), 41);
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "plumbing/base/testing.h"
 #include "proto/collector.grpc.pb.h"
 #include "roles/collector/testing/site_fixture.h"
@@ -214,6 +216,31 @@ TEST(AgentTable, AnAgentsRestartErasesNoOverrun) {
     table.Note("h0", &health, std::make_shared<std::vector<CheckedBatch>>());
   }
   EXPECT_EQ(table.List().agents(0).health().overruns(), 3);
+}
+
+using KnownIssueOfAgents = Agents;
+
+TEST_F(KnownIssueOfAgents, OverrunsOutliveARestartOfTheAgentAndItsCollector) {
+  const auto shown_after_start = [&](uint64_t boot, uint64_t overruns) {
+    pb::AgentHealth health;
+    health.set_boot(boot);
+    health.set_overruns(overruns);
+    TestAgent agent(site_, "h1");
+    agent.uplink().SetHealth(health);
+    pb::AgentHealth shown;
+    EXPECT_TRUE(Eventually([&] {
+      for (const pb::AgentState& state : controller_.Agents()) {
+        if (state.host() == "h1") shown = state.health();
+      }
+      return shown.boot() == boot;
+    }));
+    return shown.overruns();
+  };
+  ASSERT_EQ(shown_after_start(1, 3), 3);
+  for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
+  for (size_t i = 0; i < site_.size(); ++i) site_.Start(i);
+  const uint64_t overruns = shown_after_start(2, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(overruns, 3), "overruns");
 }
 
 }  // namespace

@@ -197,6 +197,20 @@ TEST_F(KnownIssue, ALateBatchDoesNotHideALostOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(FailureOfQuery(old_), testing::HasSubstr("missing")), "missing");
 }
 
+// The ledger counts by the real time, so a count may fall between the acknowledgement and the loss. Then it
+// tries again.
+TEST_F(KnownIssue, ALossRightAfterTheAcknowledgementIsNoticed) {
+  constexpr SpanId kAttempts = 20;
+  bool noticed = true;
+  for (SpanId span = old_; noticed && span < old_ + kAttempts; ++span) {
+    ASSERT_TRUE(AllCaughtUp());
+    Append(0, "h0", span);
+    EraseTheFirstTwo();
+    if (client_.List(span, span + 1).host_spans.empty()) noticed = !FailureOfQuery(span).empty();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(noticed), "noticed");
+}
+
 TEST_F(KnownIssue, TwoCollectorsCatchUpAfterAPowerCutThatTheThirdDoesNotSurvive) {
   ASSERT_TRUE(AllCaughtUp());
   for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).PowerOff();

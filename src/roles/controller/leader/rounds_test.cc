@@ -1,6 +1,8 @@
 // A leader's rounds over three controllers' shards, with the real mapper, under faults.
 #include "roles/controller/leader/rounds.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "engine/span/channel_key.h"
@@ -291,6 +293,22 @@ TEST_F(Sharding, AControllerServesOnlyTheNewestGrant) {
   clock_.Advance(LocalShards::kIdleLife);
   shards.Sweep();
   EXPECT_THAT([&] { ask(2, 1, /*opening=*/false); }, FailsWith("has ended"));
+}
+
+using KnownIssueOfShards = Sharding;
+
+// Shard 1 has s1 and s4. The proof for s1 that follows shows when the shard has had all that it will get.
+TEST_F(KnownIssueOfShards, AShardThatFailsForOverThreeMinutesLosesNoReport) {
+  Report();
+  ASSERT_TRUE(ComesTo([&] { return head().version() > 0; }));
+  for (size_t i = 0; i < 3; ++i) link(i).broken_shard = 1;
+  Report(all_);
+  ASSERT_TRUE(ComesToCalls(4));
+  for (const Micros end = clock_.Steady() + 3 * kMinute; clock_.Steady() <= end;) Report();
+  for (size_t i = 0; i < 3; ++i) link(i).broken_shard = kNoShard;
+  Report({1});
+  ASSERT_TRUE(ComesTo([&] { return calls_ > 4; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(calls_, kHosts), "calls_");
 }
 
 TEST(ShardPlacement, ALargeEstateGivesEachHomeSeveralShards) {
