@@ -15,6 +15,7 @@ State: partly fixed
 Collectors exchange whole ledgers before they count as caught up, and every minute.
 
 **Still open.** Both need the loss of both copies. The ledger counts batches, so a late batch for the same span can make up for a lost one. And it counts every 2 s, so a loss sooner than that shows only if the agent lives to tell.
+For a batch that is over 15 s late, a collector with no log of that minute learns the count only from the exchange, so the gap is up to a minute. Our first test used such a batch, and still missed the loss after a wait of 5 s.
 A digest of the counted set doesn't help, as it can't show that a larger set contains it. Counts for each host would be 26 million entries a day at 1,500 hosts, in a file that is written whole. That needs a ledger kept as a log, which we did not build.
 
 **Tests.** `Restoring.ACollectorLearnsTheCountsOfMinutesThatItMissed`, `ALongerRetentionTakesNothingThatExpiredForLost`, `ALossShowsUntilTheRecordsExpire`. `KnownIssue.ALateBatchDoesNotHideALostOne` and `ALossRightAfterTheAcknowledgementIsNoticed` show what is open.

@@ -200,10 +200,13 @@ TEST_F(KnownIssue, ALateBatchDoesNotHideALostOne) {
 // The ledger counts by the real time, so a count may fall between the acknowledgement and the loss. Then it
 // tries again.
 TEST_F(KnownIssue, ALossRightAfterTheAcknowledgementIsNoticed) {
-  constexpr SpanId kAttempts = 20;
+  constexpr int kAttempts = 20;
   bool noticed = true;
-  for (SpanId span = old_; noticed && span < old_ + kAttempts; ++span) {
+  SpanId span = old_;
+  for (int attempt = 0; noticed && attempt < kAttempts; ++attempt) {
     ASSERT_TRUE(AllCaughtUp());
+    ASSERT_TRUE(Eventually([&] { return SpanOf(SystemClock().Now()) > span; }));
+    span = SpanOf(SystemClock().Now());
     Append(0, "h0", span);
     EraseTheFirstTwo();
     if (client_.List(span, span + 1).host_spans.empty()) noticed = !FailureOfQuery(span).empty();
