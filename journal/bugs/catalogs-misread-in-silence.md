@@ -11,10 +11,13 @@ State: fixed
 | A column `#tags` | labels | Titles were compared without their punctuation |
 | `catalog show --format csv` | Lost tags, a Cyrillic key read as the column `label`, one instance's port on all | Nothing checked that rows can say it |
 
-**Fix.** A no-break space between digits is kept, so a spreadsheet's `11 211` is one port and a typed `25 587` is two. What people could mean either way (`22,443`, `8 443`) is refused. CSV is parsed strictly first;
-a file with a stray quote is still read if no cell can have swallowed another, so `5" disk` works as before. YAML is checked without its last white space. CSV output is read back, and refused unless it says the same.
+**Fix.** A no-break space between digits is kept, so a spreadsheet's `11 211` is one port and a typed `25 587` is two. What people could mean either way (`22,443`, `8 443`) is refused. A row with a stray quote
+is still read if no cell can have swallowed another, so `5" disk` works as before. YAML is checked without its last white space. CSV output is read back, and refused unless it says the same.
 
 Looking for the same mistake found that `8,001 8,002` gave ports 8, 1 and 2. The property test then found that a label named `<<` came back from YAML as a merge.
+
+**What the fix broke,** as an independent tester of it (a model) found. `11 211` with a plain space and `9 200,00` became two ports in silence, which was the first bug turned round. Now a space parts two such numbers only
+if the first is a well-known port, and the rest are refused. The kept no-break space also changed names, so only port cells keep it. And one harmless stray quote made every later quoted cell suspect, so each row is judged by itself.
 
 **Tests.** `CatalogFile.TellsTwoPortsFromGroupedThousands`, `AnOpenQuoteSwallowsNothing`, `SkipsAHashColumnWhateverItsTitle`, `ConvertingChangesNothingOrIsRefused`.
 

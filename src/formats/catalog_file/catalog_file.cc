@@ -69,7 +69,8 @@ pb::Catalog ReadText(const std::string& text, CatalogFormat format) {
   using namespace catalog_file;
   try {
     if (format == CatalogFormat::kCsv) return ReadSheet(text);
-    return ReadTree(format == CatalogFormat::kJson ? ParseJson(text) : ParseYaml(text));
+    const std::string plain = WithoutNoBreaks(text);
+    return ReadTree(format == CatalogFormat::kJson ? ParseJson(plain) : ParseYaml(plain));
   } catch (const Error& error) {
     throw Error("{}{}", error.what(), LikelyCause(text, format));
   }

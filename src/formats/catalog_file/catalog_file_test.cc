@@ -66,8 +66,11 @@ TEST(CatalogFile, TellsTwoPortsFromGroupedThousands) {
   EXPECT_EQ(Ports("80,443"), "80 443");
   for (const char* one : {"11,211", "11\u00A0211", "11\u202F211", "11.211"}) EXPECT_EQ(Ports(one), "11211");
   EXPECT_EQ(Ports("8 001"), "8001");
+  EXPECT_EQ(Ports("9 200,00"), "9200");
+  for (const char* two : {"80 443", "80\u00A0443"}) EXPECT_EQ(Ports(two), "80 443");
+  EXPECT_EQ(ParseCatalog(kHeader + "a 1\u00A0000,1,h,10.0.0.1,east\n", kCsv).services(0).name(), "a 1 000");
   EXPECT_EQ(Ports("8,001 8,443"), "8001 8443");
-  for (const char* unclear : {"22,443", "8 443"})
+  for (const char* unclear : {"22,443", "8 443", "11 211"})
     EXPECT_THAT([&] { Ports(unclear); }, ThrowsMessage<Error>(HasSubstr("one port or two")));
   EXPECT_THROW(Ports("8,001,8,002"), Error);
 }
@@ -80,7 +83,7 @@ TEST(CatalogFile, AnOpenQuoteSwallowsNothing) {
   for (const char* slip : {R"("old, slow)", R"("legacy" box)"}) {
     for (const char* next : {"new", R"("new")"}) ExpectRefused(sheet(slip, next), kCsv, "row 2: a quote");
   }
-  EXPECT_EQ(ParseCatalog(sheet(R"(5" disk)", "\"two\nlines\""), kCsv).services_size(), 3);
+  EXPECT_EQ(ParseCatalog(sheet(R"(5" disk)", "\"two, \"\"quoted\"\"\nlines\""), kCsv).services_size(), 3);
   ExpectRefused("hosts: []\nx-note: \"open\nservices: []\n", kYaml, "line 2, column 9: this quote is never");
 }
 

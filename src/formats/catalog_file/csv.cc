@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <csv.h>
 
 #include <algorithm>
@@ -26,38 +27,53 @@ void EndCell(void* data, size_t size, void* rows) {
 
 void EndRow(int, void* rows) { static_cast<std::vector<CsvRow>*>(rows)->emplace_back(); }
 
-Csv ParseWith(unsigned char options, std::string_view text, char delimiter) {
-  Csv csv{.rows = {{}}};
-  csv_parser parser;
-  csv_init(&parser, CSV_REPALL_NL | options);
-  csv_set_delim(&parser, delimiter);
-  const bool whole =
-      csv_parse(&parser, text.data(), text.size(), EndCell, EndRow, &csv.rows) == text.size() &&
-      csv_fini(&parser, EndCell, EndRow, &csv.rows) == 0;
-  csv_free(&parser);
-  if (!whole) csv.misquoted = csv.rows.size();
-  csv.rows.pop_back();
-  return csv;
+class Parser {
+ public:
+  Parser(unsigned char options, char delimiter) {
+    csv_init(&parser_, CSV_REPALL_NL | options);
+    csv_set_delim(&parser_, delimiter);
+  }
+  Parser(const Parser&) = delete;
+  Parser& operator=(const Parser&) = delete;
+  ~Parser() { csv_free(&parser_); }
+
+  // Returns whether it took all of the text.
+  bool Add(std::string_view text) {
+    return csv_parse(&parser_, text.data(), text.size(), EndCell, EndRow, &rows) == text.size();
+  }
+
+  std::vector<CsvRow> rows{1};  // the last is unfinished
+
+ private:
+  csv_parser parser_{};
+};
+
+// A stray quote does harm only if it has drawn a separator or a line's end into its cell.
+bool IsMisquoted(const CsvRow& row, std::string_view text, char delimiter) {
+  const auto may_have_swallowed = [&](const std::string& cell) {
+    return absl::StrContains(cell, '"') && cell.find_first_of({delimiter, '\n'}) != std::string::npos;
+  };
+  return std::ranges::any_of(row, may_have_swallowed) && !Parser(CSV_STRICT, delimiter).Add(text);
 }
 
 }  // namespace
 
 Csv ParseCsv(std::string_view text, char delimiter) {
-  Csv csv = ParseWith(CSV_STRICT | CSV_STRICT_FINI, text, delimiter);
-  if (csv.misquoted == 0) return csv;
-  const size_t first_stray = csv.misquoted;
-  // With a line feed and a letter at the end, the last row is that letter unless a quote is still open.
-  csv = ParseWith(0, std::string(text) + "\nx", delimiter);
-  const bool closed = csv.rows.back() == CsvRow{"x"};
-  if (closed) csv.rows.pop_back();
-  const auto may_have_swallowed = [&](const std::string& cell) {
-    return absl::StrContains(cell, '"') && cell.find_first_of({delimiter, '\n'}) != std::string::npos;
-  };
-  const auto suspect =
-      std::find_if(csv.rows.begin() + static_cast<ptrdiff_t>(first_stray) - 1, csv.rows.end(),
-                   [&](const CsvRow& row) { return std::ranges::any_of(row, may_have_swallowed); });
-  if (!closed) csv.misquoted = csv.rows.size();
-  if (suspect != csv.rows.end()) csv.misquoted = suspect - csv.rows.begin() + 1;
+  Csv csv;
+  Parser parser(0, delimiter);
+  std::string row;  // the text of the unfinished one
+  for (const absl::string_view part : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
+    const std::string line = std::string(part) + '\n';
+    const size_t number = parser.rows.size();
+    row += line;
+    parser.Add(line);
+    if (parser.rows.size() == number) continue;
+    if (csv.misquoted == 0 && IsMisquoted(parser.rows[number - 1], row, delimiter)) csv.misquoted = number;
+    row.clear();
+  }
+  if (csv.misquoted == 0 && !row.empty()) csv.misquoted = parser.rows.size();
+  csv.rows = std::move(parser.rows);
+  csv.rows.pop_back();
   return csv;
 }
 

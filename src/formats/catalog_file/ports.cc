@@ -38,13 +38,18 @@ std::optional<Listener> ParseOne(const std::string& text) {
 
 // Spaces, semicolons and commas separate ports, but spreadsheets also group thousands with commas and spaces.
 std::vector<std::string> SplitPorts(const std::string& text) {
-  static const std::regex kOneBySpace(R"(\d{1,2} 0\d\d\D*)");  // no port begins with a zero
-  static const std::regex kUnclear(R"((\d) ([1-9]\d\d)\D*|(2[0-35]|53),([1-9]\d\d)\D*)");
+  static const std::regex kOneBySpace(R"(\d{1,2} (0\d\d|\d{3}[.,]00?)\D*)");  // by its zero or its decimals
+  static const std::regex kGrouped(R"((\d{1,2})([ ,])([1-9]\d\d)\D*)");
+  static const std::regex kWellKnown("2[0-35]|37|4[39]|53");
   const auto refuse_unclear = [](const std::string& part) {
     std::smatch match;
-    if (part.size() > kLongestPort || !std::regex_match(part, match, kUnclear)) return;
-    throw Error(R"("{0}" may be one port or two; write {1}{2} or "{1}; {2}")", part,
-                match.str(1) + match.str(3), match.str(2) + match.str(4));
+    if (part.size() > kLongestPort || !std::regex_match(part, match, kGrouped)) return;
+    // A space is meant to part ports and a comma to group digits, unless the first number makes that
+    // unlikely.
+    const bool as_meant = std::regex_match(match.str(1), kWellKnown) == (match.str(2) == " ");
+    if (as_meant || std::stoul(match.str(1) + match.str(3)) > kMaxPort) return;
+    throw Error(R"("{0}" may be one port or two; write {1}{2} or "{1}; {2}")", part, match.str(1),
+                match.str(3));
   };
   std::vector<std::string> words;
   for (const auto item : absl::StrSplit(absl::StrReplaceAll(text, {{", ", ";"}}), absl::ByAnyChar(";\n"))) {
@@ -60,7 +65,9 @@ std::vector<std::string> SplitPorts(const std::string& text) {
         words.emplace_back(word);
         continue;
       }
-      for (const auto piece : absl::StrSplit(word, ',', absl::SkipEmpty())) words.emplace_back(piece);
+      for (const auto piece :
+           absl::StrSplit(absl::StrReplaceAll(word, {{kNoBreak, ","}}), ',', absl::SkipEmpty()))
+        words.emplace_back(piece);
     }
   }
   return words;

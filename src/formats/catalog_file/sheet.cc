@@ -110,6 +110,9 @@ class SheetReader {
     }
     row_ = std::move(row);
     row_.resize(header_.size());
+    for (size_t i = 0; i < row_.size(); ++i) {
+      if (i != place_[kPort]) row_[i] = WithoutNoBreaks(row_[i]);
+    }
     for (const Column column : {kService, kHost, kSite}) {
       if (IsFormulaError(Cell(column)))
         throw Error("{}: its formula failed with {}", kTitles[column][0], Cell(column));

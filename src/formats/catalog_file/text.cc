@@ -21,8 +21,6 @@ constexpr size_t kMaxNameBytes = 253;
 constexpr size_t kMostUtf8BytesAByte = 3;
 constexpr int kRunOfAnotherScript = 3;
 
-constexpr const char* kNoBreak = "\u202F";
-
 // A no-break space stays only where it groups thousands, since a plain one would part two ports.
 std::string WithPlainSpaces(const std::string& text) {
   constexpr ptrdiff_t kGroup = 3;
@@ -100,6 +98,8 @@ std::string DecodeText(std::string_view bytes) {
   }
   return Normalize(text);
 }
+
+std::string WithoutNoBreaks(const std::string& text) { return absl::StrReplaceAll(text, {{kNoBreak, " "}}); }
 
 std::string_view Trim(std::string_view text) {
   const absl::string_view trimmed = absl::StripAsciiWhitespace({text.data(), text.size()});

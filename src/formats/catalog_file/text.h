@@ -25,6 +25,10 @@ auto Within(std::string_view place, Step step) {
 // get one form.
 std::string DecodeText(std::string_view bytes);
 
+// What DecodeText leaves between groups of digits, where it matters only to a port.
+inline constexpr const char* kNoBreak = "\u202F";
+std::string WithoutNoBreaks(const std::string& text);
+
 std::string_view Trim(std::string_view text);
 
 // The items of "a, b", "a;b" or one on each line.

@@ -89,14 +89,17 @@ bool PeerView::Alone() const {
 
 std::optional<PeerView::Survey> PeerView::TakeSurvey() const {
   const std::scoped_lock lock(mutex_);
-  Survey survey;
+  Survey survey{.own_retention = own_.retention};
+  Micros longest = own_.retention;  // which a peer that was never heard may have too
+  for (const Peer& peer : peers_) longest = std::max(longest, peer.state.retention_us());
   std::vector<Vote> votes = {{machines_.own_number(), own_.retention}};
   for (size_t i = 0; i < peers_.size(); ++i) {
     const Peer& peer = peers_[i];
     if (!peer.answering && updated_at_ - peer.answered_at < gone_after_) return std::nullopt;
     survey.epochs.push_back(peer.answering && !peer.state.unsound() ? peer.state.epoch() : 0);
-    survey.retentions.push_back(peer.state.retention_us() > 0 ? peer.state.retention_us() : own_.retention);
-    if (CanStoreLocked(i)) votes.push_back({machines_.NumberOf(i), survey.retentions.back()});
+    survey.retentions.push_back(peer.state.retention_us() > 0 ? peer.state.retention_us() : longest);
+    survey.machines.push_back(machines_.NumberOf(i));
+    votes.push_back({machines_.NumberOf(i), survey.retentions.back()});
   }
   survey.site_retention = ReachedByTwo(votes).value_or(own_.retention);
   return survey;

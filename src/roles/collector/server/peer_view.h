@@ -28,7 +28,10 @@ class PeerView {
     // By peer. 0 for one whose copies count as lost, as it has been silent for long or its disk is unsound.
     std::vector<uint64_t> epochs;
     std::vector<Micros> retentions;
-    Micros site_retention = 0;  // the longest that two machines with room are set to
+    std::vector<size_t> machines;
+    Micros own_retention = 0;
+    // The longest that two machines are set to, whether or not they are in reach, so that all agree on it.
+    Micros site_retention = 0;
 
     bool operator==(const Survey&) const = default;
   };

@@ -22,15 +22,20 @@ constexpr Micros kExpiryNotice = 10 * kMinute;
 constexpr const char* kWrittenOffFile = "written-off";
 static_assert(kSegmentSpans <= SiteClient::kMaxListedSpans);
 
-bool HeldApart(const Listing& listing, const PieceId& id, uint32_t index,
-               const std::vector<uint64_t>& epochs) {
+// The machines whose copies of the batch count.
+std::set<size_t> HoldersOf(const Listing& listing, const PieceId& id, uint32_t index,
+                           const std::vector<uint64_t>& epochs, const PeerView::Survey& survey) {
+  std::set<size_t> machines;
   const auto found = listing.host_spans.find({id.span, id.host});
-  if (found == listing.host_spans.end()) return false;
-  return std::ranges::any_of(found->second.pieces, [&](const PieceCopies& piece) {
+  if (found == listing.host_spans.end()) return machines;
+  for (const PieceCopies& piece : found->second.pieces) {
     const auto holders = piece.holders.find(index);
-    return piece.id.boot == id.boot && holders != piece.holders.end() &&
-           std::ranges::any_of(holders->second, [&](size_t peer) { return epochs[peer] != 0; });
-  });
+    if (piece.id.boot != id.boot || holders == piece.holders.end()) continue;
+    for (const size_t peer : holders->second) {
+      if (epochs[peer] != 0) machines.insert(survey.machines[peer]);
+    }
+  }
+  return machines;
 }
 
 }  // namespace
@@ -48,7 +53,9 @@ void Restorer::Pass(const std::stop_token& stop) try {
   const uint64_t own_epoch = parts_.store.epoch();
   const std::optional<PeerView::Survey> survey = parts_.view.TakeSurvey();
   if (!survey) return;
-  RestoreAll(*survey, stop);
+  const Micros now = parts_.view.AgreedTime(parts_.clock.Now());
+  RestoreAll(*survey, now, stop);
+  passed_at_ = now;
   if (parts_.store.epoch() == own_epoch) parts_.view.NoteCopiedAgain(*survey, own_epoch);
   SaveWrittenOff();
   last_failure_.clear();
@@ -69,46 +76,49 @@ void Restorer::SaveWrittenOff() try {
   LogDebug("the lost peers' names can't be saved", {{"cause", error.what()}});
 }
 
-Restorer::Epochs Restorer::CountingFor(SegmentId segment, const PeerView::Survey& survey, Micros now) const {
+Restorer::Need Restorer::NeedOf(SegmentId segment, const PeerView::Survey& survey, Micros now) const {
   const Micros age = now - SpanStart(FirstSpanOf(segment + 1));
-  Epochs epochs = survey.epochs;
+  const Micros wanted = std::min(survey.site_retention, age + kExpiryNotice);
+  Need need = {.epochs = survey.epochs, .copies = survey.own_retention >= wanted ? 1U : 2U};
   for (size_t i = 0; i < peers_.size(); ++i) {
-    const bool kept = survey.retentions[i] >= std::min(survey.site_retention, age + kExpiryNotice);
-    if (!kept || !parts_.view.Apart(i)) epochs[i] = 0;
+    if (survey.retentions[i] < wanted || !parts_.view.Apart(i)) need.epochs[i] = 0;
   }
-  return epochs;
+  return need;
 }
 
-void Restorer::RestoreAll(const PeerView::Survey& survey, const std::stop_token& stop) {
-  const Micros now = parts_.view.AgreedTime(parts_.clock.Now());
+void Restorer::RestoreAll(const PeerView::Survey& survey, Micros now, const std::stop_token& stop) {
   const SegmentId first = FirstKeptSegment(now, survey.site_retention);
   const std::map<SegmentId, uint64_t> segments = parts_.store.Segments();
   std::erase_if(progress_, [&](const auto& entry) { return !segments.contains(entry.first); });
   for (auto item = segments.rbegin(); item != segments.rend() && item->first >= first; ++item) {
     const auto [segment, bytes] = *item;
-    const Epochs epochs = CountingFor(segment, survey, now);
+    const Need need = NeedOf(segment, survey, now);
     Progress& progress = progress_[segment];
     const bool growing = std::exchange(progress.seen_bytes, bytes) != bytes;
-    if (progress.epochs == epochs && (progress.compared_bytes == bytes || growing)) continue;
-    Restore(segment, epochs, stop);
-    progress = {epochs, bytes, bytes};
+    if (progress.need == need && (progress.compared_bytes == bytes || growing)) continue;
+    Restore(segment, need, survey, stop);
+    progress = {need, bytes, bytes};
   }
 }
 
-void Restorer::Restore(SegmentId segment, Epochs epochs, const std::stop_token& stop) {
+void Restorer::Restore(SegmentId segment, Need need, const PeerView::Survey& survey,
+                       const std::stop_token& stop) {
   const pb::Inventory own = parts_.store.List(segment);
   Listing elsewhere = parts_.client.List(FirstSpanOf(segment), FirstSpanOf(segment + 1));
-  DropUnlisted(elsewhere, epochs);
+  DropUnlisted(elsewhere, need.epochs);
   std::map<size_t, pb::StoreRequest> requests;
   for (const pb::Piece& piece : own.pieces()) {
     if (stop.stop_requested()) throw Error("the collector is stopping");
     const PieceId id = {piece.span(), piece.host(), piece.boot()};
     for (const uint32_t index : piece.batches()) {
-      if (HeldApart(elsewhere, id, index, epochs)) continue;
-      const size_t peer = ChoosePeer(id.host, epochs);
-      if (std::optional<std::string> bytes = parts_.store.Read(id, index))
-        requests[peer].add_batches(*std::move(bytes));
-      if (requests[peer].ByteSizeLong() >= kRequestBytes) Send(peer, requests[peer]);
+      std::set<size_t> holders = HoldersOf(elsewhere, id, index, need.epochs, survey);
+      while (holders.size() < need.copies) {
+        const size_t peer = ChoosePeer(id.host, need.epochs, holders, survey);
+        holders.insert(survey.machines[peer]);
+        if (std::optional<std::string> bytes = parts_.store.Read(id, index))
+          requests[peer].add_batches(*std::move(bytes));
+        if (requests[peer].ByteSizeLong() >= kRequestBytes) Send(peer, requests[peer]);
+      }
     }
   }
   for (auto& [peer, request] : requests) Send(peer, request);
@@ -129,9 +139,10 @@ void Restorer::DropUnlisted(const Listing& listing, Epochs& epochs) {
   }
 }
 
-size_t Restorer::ChoosePeer(const std::string& host, const Epochs& epochs) const {
+size_t Restorer::ChoosePeer(const std::string& host, const Epochs& epochs, const std::set<size_t>& used,
+                            const PeerView::Survey& survey) const {
   for (const size_t peer : RankCollectors(peers_, host)) {
-    if (epochs[peer] != 0 && parts_.view.CanStore(peer)) return peer;
+    if (epochs[peer] != 0 && !used.contains(survey.machines[peer]) && parts_.view.CanStore(peer)) return peer;
   }
   throw Error("{}", kNoSecondCopy);
 }

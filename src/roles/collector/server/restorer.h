@@ -41,24 +41,36 @@ class Restorer {
 
   // Whether the last finished pass began with the peers as they are now.
   bool Settled() const;
+  // The agreed time at which that pass began. All that this collector would have deleted by then had two
+  // copies elsewhere, if the site keeps it for longer.
+  Micros passed_at() const { return passed_at_; }
   // Fills in `restored_for`, `settled` and `restored_batches`.
   void Describe(pb::CollectorState& state) const;
 
  private:
   using Epochs = std::vector<uint64_t>;  // by peer; 0 if its copies don't count
 
+  // Where a segment's batches must be, apart from here.
+  struct Need {
+    Epochs epochs;
+    size_t copies = 1;  // two if this collector's own is about to go
+
+    bool operator==(const Need&) const = default;
+  };
+
   struct Progress {
-    Epochs epochs;  // at the last comparison
+    Need need;  // at the last comparison
     uint64_t compared_bytes = 0;
     uint64_t seen_bytes = 0;
   };
 
-  Epochs CountingFor(SegmentId segment, const PeerView::Survey& survey, Micros now) const;
+  Need NeedOf(SegmentId segment, const PeerView::Survey& survey, Micros now) const;
   // Each throws Error if it can't finish.
-  void RestoreAll(const PeerView::Survey& survey, const std::stop_token& stop);
-  void Restore(SegmentId segment, Epochs epochs, const std::stop_token& stop);
+  void RestoreAll(const PeerView::Survey& survey, Micros now, const std::stop_token& stop);
+  void Restore(SegmentId segment, Need need, const PeerView::Survey& survey, const std::stop_token& stop);
   void DropUnlisted(const Listing& listing, Epochs& epochs);
-  size_t ChoosePeer(const std::string& host, const Epochs& epochs) const;
+  size_t ChoosePeer(const std::string& host, const Epochs& epochs, const std::set<size_t>& used,
+                    const PeerView::Survey& survey) const;
   void Send(size_t peer, pb::StoreRequest& request);
   void SaveWrittenOff();
 
@@ -69,6 +81,7 @@ class Restorer {
   std::set<std::string> saved_written_off_;
   std::string last_failure_;
   std::atomic<uint64_t> restored_ = 0;
+  std::atomic<Micros> passed_at_ = 0;
 
   mutable std::mutex mutex_;
   std::optional<PeerView::Survey> finished_;

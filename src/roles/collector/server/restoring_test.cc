@@ -122,6 +122,18 @@ TEST_F(Restoring, AShorterRetentionDeletesOnlyWhatHasTwoCopiesElsewhere) {
   EXPECT_TRUE(ReadsBackAllSent());
 }
 
+TEST_F(Restoring, ADeadPeerDoesNotShortenTheSitesRetention) {
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({old_}));
+  site_.Crash(Choice(2));
+  Restart(0, kMinute);
+  SleepFor(8 * kSecond);  // for the peer to count as gone, and for two rounds of expiry
+  EXPECT_GT(StateOf(0).stored_bytes(), 0);
+  site_.Start(Choice(2));
+  ASSERT_TRUE(Eventually([&] { return StateOf(0).stored_bytes() == 0; }));
+  site_.Crash(Choice(1));
+  EXPECT_TRUE(ReadsBackAllSent());
+}
+
 TEST_F(Restoring, ALongerRetentionTakesNothingThatExpiredForLost) {
   ASSERT_TRUE(AcknowledgedByTheFirstTwo({old_}));
   RestartAll(kMinute);

@@ -81,8 +81,10 @@ void Upkeep::Expire() {
   const Micros now = parts_.view.AgreedTime(parts_.clock.Now());
   parts_.ledger.NoteExpired(FirstSpanOf(FirstKeptSegment(now, survey->site_retention)));
   const bool handed_over = parts_.restorer.Settled() && parts_.view.RestoredFor(parts_.store.epoch());
-  const Micros kept = handed_over ? retention_ : std::max(retention_, survey->site_retention);
-  parts_.store.Expire(FirstSpanOf(FirstKeptSegment(now, kept)));
+  SegmentId first = FirstKeptSegment(now, std::max(retention_, survey->site_retention));
+  if (handed_over)
+    first = std::max(first, FirstKeptSegment(std::min(now, parts_.restorer.passed_at()), retention_));
+  parts_.store.Expire(FirstSpanOf(first));
 }
 
 // The restorer counts the rest, once their minute has stopped growing.

@@ -1,0 +1,122 @@
+# The journal
+
+The files beside this one each record a design decision, with the options that lost, or a set of measurements. They describe the code of their time.
+`bugs/` has one file for each bug of 0.3.0: who found it, its cause, the fix, what failed and what it cost. They are listed here by state.
+
+## Open
+
+- [A node exits when its clock is set back by over 2 seconds](bugs/clock-step-ends-a-node.md)
+- [A process that has used gRPC can crash in its exit handlers](bugs/crash-in-exit-handlers.md)
+- [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
+- [Versions start again if the collectors lose their disks too](bugs/every-server-loses-its-disk.md)
+- [A pause without a revision, held back in a proxy, undoes a later resume](bugs/late-pause-through-a-proxy.md)
+- [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
+- [A route's test record holds rounds, not trials](bugs/routes-record-rounds-not-trials.md)
+- [A span can be complete with traffic missing](bugs/unseen-traffic-in-complete-spans.md)
+- [Two virtual machines on one host count as two machines](bugs/virtual-machines-on-one-host.md)
+
+## Partly fixed
+
+- [The checks excused crashes, older versions and uncounted overruns](bugs/checks-that-excused-a-breach.md)
+- [A change of the catalog dropped known clients](bugs/clients-tied-to-service-ids.md)
+- [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
+- [A flow's direction was guessed at first sight, and taken for a fact](bugs/direction-guessed-at-first-sight.md)
+- [Exchanges that aren't requests earned budget](bugs/exchanges-that-are-not-requests.md)
+- [Exported records wait in memory, and were counted before they were stored](bugs/exports-wait-in-memory.md)
+- [A stalled CPU stretched holds beyond 5 ms](bugs/holds-over-5-ms.md)
+- [Late exported records were thrown away, and their spans stayed complete](bugs/late-exported-records.md)
+- [`flows query` was wrong about what is lost, both ways](bugs/ledger-wrong-about-losses.md)
+- [A neighbour in step, behind a shared lock, is taken for the caller](bugs/neighbour-in-step-behind-a-lock.md)
+- [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
+- [An agent's restart erased its overruns from `status`](bugs/restart-erases-overruns.md)
+- [An etcd member resumed from a snapshot of a running machine votes with an old log](bugs/resumed-virtual-machine.md)
+- [Retries fed an overload](bugs/retries-feed-overload.md)
+- [Rules guarded addresses, though services listen on hosts](bugs/rules-guard-only-listed-addresses.md)
+- [A blast radius took its share from one path, and from counts of calls](bugs/share-from-one-path.md)
+- [An exporter's dead process was forgotten after five minutes](bugs/silent-exporting-process-forgotten.md)
+- [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
+- [An answer that only queues is taken to wait](bugs/waits-that-only-queue.md)
+
+## Fixed
+
+- [An address was placed by the catalog alone, against the host's own records](bugs/address-of-another-host.md)
+- [Three things that the agent took for granted](bugs/agent-assumed-its-surroundings.md)
+- [A port's other name passed to whoever had the socket next](bugs/aliases-outlive-owners.md)
+- [`init` never renewed the authorities](bugs/authority-never-renewed.md)
+- [A backup said that it held everything when it did not, and deleted files that were not its own](bugs/backup-trusts-its-folder.md)
+- [One masqueraded call over a bridge spoiled all of its host's spans](bugs/bridge-translates-ahead-of-the-hook.md)
+- [Catalogs were misread in silence](bugs/catalogs-misread-in-silence.md)
+- [Chains take other work for a request's own](bugs/chains-take-other-work-for-their-own.md)
+- [Claims leave the map with no true record, or never leave](bugs/claims-outlive-their-rules.md)
+- [A restart of a detector lost up to a minute of clients](bugs/clients-lost-with-the-analyzer.md)
+- [A retried, abandoned or racing command undid a later one](bugs/commands-not-tied-to-what-they-saw.md)
+- [A controller with a hung disk kept taking its shard back](bugs/controller-disk-hangs.md)
+- [A controller said ok before it held everything, and missed files that vanished](bugs/controller-healthy-before-whole.md)
+- [Copies on a dead disk, or about to expire, still counted](bugs/copies-that-will-not-last.md)
+- [CSV answers lost suspects and warnings](bugs/csv-drops-the-summary.md)
+- [`flows decode` left records out, or made them up, and exited with 0](bugs/decode-skips-in-silence.md)
+- [The decoder differed from RFC 7011 and RFC 3954 in eight ways](bugs/decoder-against-the-rfcs.md)
+- [`diff` and `why` overlooked how old a wait or a test was](bugs/diff-and-why-overlook-age.md)
+- [`catalog discover` drafted a bridge's address as a host's](bugs/discover-drafted-a-bridge.md)
+- [Datagrams that the firewall dropped counted as calls](bugs/dropped-datagrams-counted-as-calls.md)
+- [An etcd member with a damaged database served wrong values](bugs/etcd-damaged-database.md)
+- [An etcd member that was cut from its leader erased its own sound disk](bugs/etcd-member-evicts-itself.md)
+- [A moved or removed etcd member kept its vote, and every /healthz said ok](bugs/etcd-seat-of-a-gone-member.md)
+- [An etcd member's volume was rolled back without a reboot, and it voted as if nothing had happened](bugs/etcd-volume-rolled-back.md)
+- [Exported calls to published ports and shared addresses were dropped](bugs/exported-calls-to-unwatched-addresses.md)
+- [Completed calls were stored as refused when an exporter gave only the first packet's flags](bugs/exported-flags-of-one-packet.md)
+- [Without TCP flags, a port that was used again started no connection](bugs/exported-port-reuse-without-flags.md)
+- [Records without standard addresses gave complete, empty spans](bugs/exported-records-without-addresses.md)
+- [Exporters' times were trusted too much](bugs/exporters-times-trusted.md)
+- [Exports were placed by a stale catalog, in complete spans](bugs/exports-placed-by-a-stale-catalog.md)
+- [An export to two collectors was printed twice](bugs/exports-printed-twice.md)
+- [An answer that leaves just before a reply is taken to wait for it](bugs/false-wait-of-seed-9403.md)
+- [A collector that moved brought its old site's records along](bugs/folder-did-not-know-its-site.md)
+- [A server's goodbye is taken for an answer](bugs/goodbye-taken-for-an-answer.md)
+- [An empty collector said that it was healthy](bugs/healthy-before-refilled.md)
+- [Held packets came back changed, and were lost](bugs/held-packets-came-back-changed.md)
+- [Version numbers went back, and a pause vanished, when the controllers had only old disks](bugs/history-guessed-from-old-disks.md)
+- [Replies held at the caller broke the callee's budget, the 5 ms and exemptions](bugs/holds-at-the-caller.md)
+- [Holds went on while nothing could be analysed](bugs/holds-while-nothing-is-analysed.md)
+- [A host's blast radius was only that of its services](bugs/host-taken-for-its-services.md)
+- [A hung disk and a new leader leaked threads, and plans lapsed](bugs/hung-disk-leaks-threads.md)
+- [`init` lost an operator's edits, and didn't list all that it changed](bugs/init-overwrites-and-forgets.md)
+- [gRPC's pings crashed stalled nodes and broke slow uploads](bugs/keepalive-pings.md)
+- [One round by a wrong clock erased the day's clients](bugs/leader-clock-expired-clients.md)
+- [Accepted budgets blocked the next takeover, and retired services wedged the catalog](bugs/limits-on-input-not-on-what-is-stored.md)
+- [Clearing tc filters stranded held packets](bugs/line-without-its-programs.md)
+- [Acknowledged batches were listed, but not read back](bugs/listed-but-not-read-back.md)
+- [A node that once ran out of descriptors never accepted again](bugs/listener-dies-without-descriptors.md)
+- [With exports, a call to a neighbour is missed as a door](bugs/local-call-is-no-door.md)
+- [A name could add Kubernetes policies, or spoil XML](bugs/names-break-out-of-text.md)
+- [`RipplemapNoLeader` never fired when etcd lost its quorum](bugs/no-leader-alert-silent.md)
+- [The budget had no slack, and a client could have five holds in a row](bugs/no-slack-in-the-budget.md)
+- [A dead agent's old flow hid what the server saw of its host](bugs/old-flow-hid-the-servers-records.md)
+- [Reads of old versions multiplied a controller's memory](bugs/old-versions-fill-memory.md)
+- [One damaged old file made a whole backup unrestorable](bugs/one-damaged-file-blocks-restore.md)
+- [With DNS names that have only IPv6 addresses, the API and the page were out of reach](bugs/page-not-on-ipv6.md)
+- [A parent's ports were taken for its children's](bugs/parents-ports-taken-for-childrens.md)
+- [One controller's stalled disk held up `pause` for 20 seconds](bugs/pause-behind-a-stalled-disk.md)
+- [Health checks to a server with no agent were listed nowhere](bugs/probes-listed-nowhere.md)
+- [Strict rules cut a proved caller that sent from a second address](bugs/proved-caller-from-unlisted-address.md)
+- [A call's rate shrank when its owner became known](bugs/rate-shrinks-when-owners-appear.md)
+- [A reader could read every flow record](bugs/reader-reads-records.md)
+- [The alert for a refusing collector didn't fire for a full disk](bugs/refusing-alert-silent.md)
+- [Renaming an exempt service ended its exemption](bugs/rename-ends-exemption.md)
+- [A restore retired services, loosened the false rate, and used numbers again](bugs/restore-guesses-what-is-newer.md)
+- [A retired caller stopped its callees' rules from being written](bugs/retired-caller-stops-rules.md)
+- [Lines of the reviewed list opened too little or too much](bugs/reviewed-lines-misread.md)
+- [A short connection is assumed to carry one call](bugs/short-connection-used-again.md)
+- [A day of silence counts records from before the caller moved](bugs/silence-counted-from-before-a-move.md)
+- [A span was read with a catalog from after its time](bugs/span-read-with-a-later-catalog.md)
+- [`status` said that experiments were paused while requests were held](bugs/status-paused-while-holding.md)
+- [The answer, the dry run and the comparison each guessed what the rules do](bugs/three-models-of-the-firewall.md)
+- [A translation outlived its connection](bugs/translations-outlive-connections.md)
+- [A trial is joined to another owner's reply](bugs/trial-joined-to-another-owners-reply.md)
+- [One HTTP request without credentials killed a controller, or filled any node's memory](bugs/unbounded-http-requests.md)
+- [Spans that could not be tested were never read](bugs/unread-spans-hid-their-clients.md)
+- [UDP was open where the host did not track it](bugs/untracked-udp-unguarded.md)
+- [`up --catalog` silently ignored the file from its second run on](bugs/up-ignores-catalog.md)
+- [`verify` passes an edge with no trials, and fails an honest saved map](bugs/verify-trusts-the-edge.md)
+- [Some answers skipped the guard against older versions, or hid a pause](bugs/version-guard-skipped.md)
+- [Votes and quorums counted processes, not machines](bugs/votes-counted-processes.md)
