@@ -371,6 +371,20 @@ TEST_F(Detecting, HoldsStopWhereRecordsCannotBeReadThoughTheDetectorLives) {
   EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre());
 }
 
+TEST_F(Detecting, ADetectorThatHasLostItsHostsKeepsNoProblemOfTheirs) {
+  site("east").down = true;
+  RunThrough(2);
+  Detector& detector = detectors_.at("d1");
+  ASSERT_TRUE(detector.metrics.Problems().contains("records"));
+  pb::Catalog catalog = controller::SmallCatalog(2);
+  for (auto& service : *catalog.mutable_services()) service.set_retired(true);
+  for (auto& host : *catalog.mutable_hosts()) host.set_retired(true);
+  catalog.set_version(9);
+  leader_->SetCatalog(std::make_shared<const Catalog>(catalog));
+  RunThrough(4);
+  EXPECT_FALSE(detector.metrics.Problems().contains("records"));
+}
+
 TEST_F(Detecting, HoldsOutlastOneIncompleteSpanButNotTwo) {
   site("east").lossy = {{"h0", kStart + 2}, {"h0", kStart + 3}};
   RunThrough(3, kSealGrace + kSealSpread);

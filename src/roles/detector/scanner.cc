@@ -76,7 +76,11 @@ void Scanner::Scan(const std::stop_token& stop) {
   // Once a minute, silent hosts are searched for all the way back, in case their spans have come very late.
   if (newest / Pass::kWindowSpans != scanned_ / Pass::kWindowSpans) SearchAgain(newest);
   Workload::View view = workload_.view();
-  if (view.cursors.empty()) return;
+  if (view.cursors.empty()) {
+    lag_ = 0;
+    metrics_.SetProblem("records", "");  // any was with hosts that are another detector's now
+    return;
+  }
   scanned_ = newest;
 
   Pass pass(sites_, workload_, std::move(view), newest, metrics_);
