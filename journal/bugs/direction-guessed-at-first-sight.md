@@ -10,7 +10,7 @@ the proxy's true calls into replies: 7,000 requests were never listed. An idle T
 
 **Fix.** For TCP, the kernel's counts tell: a socket that connected counts its SYN as an acknowledged byte, and an accepted one doesn't.
 
-For UDP there are three steps. An ephemeral port against a low one settles it. Failing that, the last agent's answer does, which it leaves beside its budgets. Failing that, the flow is in doubt: it is never held, and its messages
+For UDP there are three steps. The last agent's answer settles it, which it leaves beside its budgets. Failing that, the socket, the plan and the other end's port may (see docs/owners.md). Failing that, the flow is in doubt: it is never held, and its messages
 are counted but not listed, so no test reads them. Doubt ends at a pause of 2 s.
 
 A flow in doubt must still be listed one way or both. We looked for a sound rule and there is none: a client that thinks for 0.5 ms before a server that takes 20 ms sends the same packets as the reverse. "Who breaks the longest silence"
@@ -19,6 +19,16 @@ would be turned by one stall. In the tester's first scene the server takes 15 ms
 **Still open.** A client that never pauses, on a flow that no agent saw begin, is listed as seen the wrong way round. Nothing is proved from it. `KnownIssue.AClientThatNeverPausesIsTakenForTheServerOfAFlowOlderThanTheAgent` shows it.
 
 **Tests.** `DatagramTest.AFlowThatMayBeOlderThanTheAgentIsInDoubtWhateverThePlanSays`, `TheNextAgentKnowsWhichEndServes`, `DoubtedFlows.*`, `OwnersTest.AConnectionKeepsItsDirectionAfterItsListenerHasClosed`.
-`ThePlanTurnsAroundAUdpFlowThatWasFirstSeenAtAReply` had a client on port 4000, which is the wrong rule itself, and now has one on 40000.
+
+**A regression from the first fix**, found by an independent tester of that fix (a model). A server on 50600 had a client on 4000. After one restart of the server's agent, `server calls proxy` was proved; 0.3.0 got it right.
+We had let a high port against a low one settle the direction, with no doubt, and ahead of the last agent's answer, which such flows weren't even given. But that code runs only for sockets whose port was chosen, so a high
+port at this end says nothing. The last agent's answer now comes first, and only the other end's port is weighed. A chosen high port with no answer is in doubt.
+
+The same fix stopped the plan from turning a server on 8000 that connects its socket to a client on 4000. `ThePlanTurnsAroundAUdpFlowThatWasFirstSeenAtAReply` failed and said so, and we moved its client to 40000, taking
+the test for the wrong rule. It wasn't: its socket is connected, and the proxy's in the bug is not. The test has 4000 again, and connected sockets on chosen ports are remembered too. Further tests:
+`DatagramTest.AChosenHighPortDoesNotMakeAClient`, `TheNextAgentKnowsAServerOnAHighPort`, `NeitherPortsNorThePlanOverruleTheLastAgent`, `ThePlanEndsTheDoubtAboutAClientOnAHighPort`.
+
+With no last agent, the host of a client on a low chosen port still takes a server on a high one for its client (`KnownIssue.AServerOnAHighPortIsTakenForAClientByItsCallersFirstAgent`). The server's agent is in doubt then, so no call
+from it is proved. Doubting all such flows would leave every busy client of an ordinary UDP server unproved after an install.
 
 **Cost.** A busy flow between two chosen ports that is older than a host's first agent stays unproved until it pauses. The census fetches `tcp_info` for each connection.

@@ -16,10 +16,17 @@ using testing::IsEmpty;
 class DatagramTest : public OwnersTest {
  protected:
   static constexpr uint16_t kOtherPort = 5070;
+  static constexpr uint16_t kHighPort = 50600;
 
-  DatagramTest() {
-    ripplemesh::VisitNode(kHost, [&] { here_ = Listen(Rig::kPort, SOCK_DGRAM); });
-    ripplemesh::VisitNode(kOtherHost, [&] { there_ = Listen(kOtherPort, SOCK_DGRAM); });
+  DatagramTest() { Bind(Rig::kPort, kOtherPort); }
+
+  void Bind(uint16_t port, uint16_t other_port) {
+    here_ = Descriptor();
+    there_ = Descriptor();
+    port_ = port;
+    other_port_ = other_port;
+    ripplemesh::VisitNode(kHost, [&] { here_ = Listen(port, SOCK_DGRAM); });
+    ripplemesh::VisitNode(kOtherHost, [&] { there_ = Listen(other_port, SOCK_DGRAM); });
   }
 
   static void Send(const Descriptor& from, const char* address, uint16_t port) {
@@ -27,11 +34,11 @@ class DatagramTest : public OwnersTest {
     ASSERT_EQ(sendto(from.get(), "ping", 4, 0, reinterpret_cast<const sockaddr*>(&to), sizeof to), 4);
   }
   void Leave() {
-    Send(here_, TestNetwork::kClientV4, kOtherPort);
+    Send(here_, TestNetwork::kClientV4, other_port_);
     ASSERT_EQ(recv(there_.get(), nullptr, 0, 0), 0);
   }
   void Arrive() {
-    Send(there_, TestNetwork::kServerV4, Rig::kPort);
+    Send(there_, TestNetwork::kServerV4, port_);
     ASSERT_EQ(recv(here_.get(), nullptr, 0, 0), 0);
   }
   void PretendLongAttached() { programs().control().attached_us = MonotonicNow() - kMinute; }
@@ -42,6 +49,19 @@ class DatagramTest : public OwnersTest {
     return doubts;
   }
 
+  // The next agent starts on a lasting flow, whose start the first one saw.
+  void RestartUnderFlow(bool serves) {
+    StartAgent();
+    PretendLongAttached();
+    serves ? Arrive() : Leave();
+    WatchFor(2 * kSecond);
+    serves ? Leave() : Arrive();
+    StartAgent();
+    events_.clear();
+  }
+
+  uint16_t port_ = 0;
+  uint16_t other_port_ = 0;
   Descriptor here_;
   Descriptor there_;
 };
@@ -59,18 +79,72 @@ TEST_F(DatagramTest, AFlowThatMayBeOlderThanTheAgentIsInDoubtWhateverThePlanSays
 }
 
 TEST_F(DatagramTest, TheNextAgentKnowsWhichEndServes) {
-  StartAgent();
-  PretendLongAttached();
-  Arrive();
-  WatchFor(2 * kSecond);
-  Leave();
-  StartAgent();
-  events_.clear();
+  RestartUnderFlow(/*serves=*/true);
   Leave();
   Arrive();
   EXPECT_THAT(Doubts(), ElementsAre(false));
   EXPECT_THAT(Requests(kSideOutbound), IsEmpty());
   EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:8000"));
+}
+
+TEST_F(DatagramTest, AChosenHighPortDoesNotMakeAClient) {
+  Bind(kHighPort, kOtherPort);
+  StartAgent();
+  programs().control().attached_us = MonotonicNow() + kMinute;
+  Leave();
+  Arrive();
+  EXPECT_THAT(Doubts(), ElementsAre(true));
+}
+
+TEST_F(DatagramTest, TheNextAgentKnowsAServerOnAHighPort) {
+  Bind(kHighPort, kOtherPort);
+  RestartUnderFlow(/*serves=*/true);
+  Leave();
+  Arrive();
+  EXPECT_THAT(Doubts(), ElementsAre(false));
+  EXPECT_THAT(Requests(kSideOutbound), IsEmpty());
+  EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:50600"));
+}
+
+TEST_F(DatagramTest, NeitherPortsNorThePlanOverruleTheLastAgent) {
+  Bind(Rig::kPort, kHighPort);
+  RestartUnderFlow(/*serves=*/false);
+  datapath().Plan(0, 0);
+  Arrive();
+  Leave();
+  EXPECT_THAT(Doubts(), ElementsAre(false));
+  EXPECT_THAT(Requests(kSideInbound), IsEmpty());
+  EXPECT_THAT(Requests(kSideOutbound), ElementsAre("10.9.0.2 to 10.9.0.1:50600"));
+}
+
+TEST_F(DatagramTest, ThePlanEndsTheDoubtAboutAClientOnAHighPort) {
+  Bind(Rig::kPort, kHighPort);
+  StartAgent();
+  programs().control().attached_us = MonotonicNow() + kMinute;
+  Leave();
+  EXPECT_THAT(Doubts(), ElementsAre(true));
+  events_.clear();
+  datapath().Plan(0, 0);
+  Leave();
+  Arrive();
+  EXPECT_THAT(Doubts(), ElementsAre(false));
+  EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:8000"));
+}
+
+TEST_F(DatagramTest, ARedirectedDatagramIsReportedAtTheDialedPortIfItPassesTheFirewall) {
+  StartAgent();
+  PretendLongAttached();
+  ShellIn(kHost,
+          "nft 'table ip turn { chain in { type nat hook prerouting priority -100; "
+          "udp dport 514-515 redirect to 8000; }; "
+          "chain wall { type filter hook prerouting priority -200; udp dport 515 drop; }; }'");
+  // Dropped, closed, dropped and redirected.
+  for (const uint16_t port : {515, 516, 515, 514}) Send(there_, TestNetwork::kServerV4, port);
+  ASSERT_EQ(recv(here_.get(), nullptr, 0, 0), 0);
+  WatchFor(0);
+  ASSERT_EQ(events_.size(), 1U);
+  EXPECT_EQ(Count(kEventUdp, kSideInbound), 1);
+  EXPECT_EQ(events_[0].tuple.server_port, 514);
 }
 
 TEST_F(DatagramTest, OnlyWhatPassesTheFirewallIsDelivered) {

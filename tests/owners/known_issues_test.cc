@@ -1,7 +1,9 @@
 #include <gtest/gtest-spi.h>
 
 #include "mesh/lab/sandbox.h"
+#include "plumbing/base/kernel_clocks.h"
 #include "roles/agent/kernel/capture_check.h"
+#include "tests/agent/rig/sockets.h"
 #include "tests/owners/fixture.h"
 
 namespace ripplemap {
@@ -42,6 +44,19 @@ TEST_F(KnownIssue, ACallToAContainersOwnAddressIsRecordedUnderItsPublishedPort) 
   EXPECT_NONFATAL_FAILURE(
       EXPECT_THAT(Requests(kSideInbound), testing::ElementsAre("10.9.0.1 to 172.17.0.2:80")),
       "10.9.0.2:8080");
+}
+
+TEST_F(KnownIssue, AServerOnAHighPortIsTakenForAClientByItsCallersFirstAgent) {
+  Descriptor caller;
+  Descriptor server;
+  ripplemesh::VisitNode(kHost, [&] { caller = Listen(4000, SOCK_DGRAM); });
+  ripplemesh::VisitNode(kOtherHost,
+                        [&] { server = Connect(TestNetwork::kServerV4, 4000, SOCK_DGRAM, 50600); });
+  StartAgent();
+  programs().control().attached_us = MonotonicNow() + kMinute;
+  ASSERT_EQ(send(server.get(), "ok", 2, 0), 2);
+  ASSERT_TRUE(WatchUntil([&] { return !events_.empty(); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(events_[0].doubted != 0), "doubted");
 }
 
 TEST_F(KnownIssue, QuickRequestsOnANewConnectionCountAsOne) {

@@ -173,8 +173,8 @@ TEST_F(OwnersTest, ThePlanTurnsAroundAUdpFlowThatWasFirstSeenAtAReply) {
     ripplemesh::VisitNode(node, [&] { socket = Connect(peer, port, SOCK_DGRAM, from_port); });
     return socket;
   };
-  const Descriptor server = socket_in(kHost, TestNetwork::kClientV4, 40000, Rig::kPort);
-  const Descriptor client = socket_in(kOtherHost, TestNetwork::kServerV4, Rig::kPort, 40000);
+  const Descriptor server = socket_in(kHost, TestNetwork::kClientV4, 4000, Rig::kPort);
+  const Descriptor client = socket_in(kOtherHost, TestNetwork::kServerV4, Rig::kPort, 4000);
   ASSERT_EQ(send(server.get(), "ok", 2, 0), 2);
   datapath().Plan(0, 0);
   ASSERT_EQ(send(server.get(), "ok", 2, 0), 2);

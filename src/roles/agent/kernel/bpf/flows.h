@@ -72,8 +72,12 @@ RIPPLE_INLINE void Establish(struct Visit* visit, struct Flow* flow) {
 RIPPLE_INLINE enum Role RoleHere(struct __sk_buff* skb, const struct Visit* visit) {
   if (!IsForSocketHere(visit)) return kRoleNone;
   const struct Tuple* sent = &visit->packet.tuple;
-  return visit->leaving ? RoleOfSender(skb, sent, visit->udp)
-                        : RoleOfReceiver(skb, sent, visit->udp, visit->hook.container);
+  if (visit->leaving) return RoleOfSender(skb, sent, visit->udp);
+  const bool before_nat = visit->udp && visit->hook.ingress;
+  if (before_nat) EndStray(visit);
+  const enum Role role = RoleOfReceiver(skb, sent, visit->udp, visit->hook.container);
+  if (before_nat && role == kRoleNone) NoteStray(visit);
+  return role;
 }
 
 // Behind NAT an arriving packet leads to no socket, so a connection that only receives is found by its ACKs.
@@ -95,7 +99,8 @@ RIPPLE_INLINE struct Flow* FindFlow(struct __sk_buff* skb, struct Visit* visit, 
       opening ? opening : NewFlow(visit, role == kRoleEither ? !visit->leaving : role == kRoleServer);
   if (!flow) return 0;
   ReadClock(visit);
-  if (role == kRoleEither && !IsTranslatedRequest(skb, visit)) WeighFirstSpeaker(visit, flow);
+  if ((role == kRoleEither || role == kRoleConnected) && !IsTranslatedRequest(skb, visit))
+    WeighFirstSpeaker(visit, flow, role == kRoleConnected);
   visit->from_client = flow->serves != visit->leaving;
   Establish(visit, flow);
   NoteOwnCall(skb, visit, flow);
@@ -149,5 +154,6 @@ RIPPLE_INLINE void LearnRoundTrip(struct __sk_buff* skb, struct Flow* flow) {
 RIPPLE_INLINE void ReportUdpFlow(struct Visit* visit, struct Flow* flow) {
   const bool later =
       visit->hook.loopback ? !visit->from_client : visit->hook.ingress && !visit->leaving && flow->serves;
-  if (record_flows && !later && IsFirstReportInSpan(flow, visit->now_us)) ReportConnection(visit, kEventUdp);
+  if (record_flows && !later && IsFirstReportInSpan(&flow->reported_span, visit->now_us))
+    ReportConnection(visit, kEventUdp);
 }

@@ -11,6 +11,7 @@ enum Role {
   kRoleServer,
   kRoleEither,  // a UDP socket that takes datagrams from anyone. Resolvers and proxies call from such sockets
                 // too
+  kRoleConnected,  // a connected UDP socket on a chosen port: a client, or a server tied to its client
 };
 
 enum { kDnsPort = 53 };
@@ -38,12 +39,14 @@ RIPPLE_INLINE bool IsUdpServer(const struct sock* sk) {
   return bpf_map_lookup_elem(&udp_servers, &server) != 0;
 }
 
-// Whether a UDP socket has a port of its program's choice, and takes datagrams from anyone.
-RIPPLE_INLINE bool IsOpenToAll(const struct sock* sk) {
+RIPPLE_INLINE enum Role RoleOfUdp(const struct sock* sk) {
   // It is a bit field on older kernels.
-  return (BPF_CORE_READ_BITFIELD_PROBED(sk, sk_userlocks) & kBoundToChosenPort) &&
-         !BPF_CORE_READ(sk, __sk_common.skc_dport);
+  if (!(BPF_CORE_READ_BITFIELD_PROBED(sk, sk_userlocks) & kBoundToChosenPort)) return kRoleClient;
+  return BPF_CORE_READ(sk, __sk_common.skc_dport) ? kRoleConnected : kRoleEither;
 }
+
+// Whether a UDP socket has a port of its program's choice, and takes datagrams from anyone.
+RIPPLE_INLINE bool IsOpenToAll(const struct sock* sk) { return RoleOfUdp(sk) == kRoleEither; }
 
 // An accepted socket is a copy of its listener, and keeps that one's backlog.
 RIPPLE_INLINE bool WasAccepted(const struct sock* sk) { return BPF_CORE_READ(sk, sk_max_ack_backlog) != 0; }
@@ -108,7 +111,8 @@ __noinline int RoleOfSender(struct __sk_buff* skb, const struct Tuple* sent, boo
     const struct End local = {&sent->client, sent->client_port};
     return RoleOfTcp(skb, sk, local, IsInContainer(skb, sk));
   }
-  if (!IsOpenToAll(sk)) return kRoleClient;
+  const enum Role role = RoleOfUdp(sk);
+  if (role != kRoleEither) return role;
   // The request was for a port that the host redirects, so it seemed to be for no socket.
   if (BPF_CORE_READ(sk, __sk_common.skc_num) != sent->client_port) return kRoleServer;
   // A DNS server answers a query that came just before the agent. Until there is a plan, only the ports tell.
@@ -125,7 +129,8 @@ __noinline int RoleOfReceiver(struct __sk_buff* skb, const struct Tuple* sent, b
   const struct sock* sk = FindSocket(skb, remote, local, udp, in_container);
   if (!sk) return kRoleNone;
   if (!udp) return RoleOfTcp(skb, sk, local, in_container);
-  if (!IsOpenToAll(sk)) return kRoleClient;
+  const enum Role role = RoleOfUdp(sk);
+  if (role != kRoleEither) return role;
   const struct UdpServer server = AsUdpServer(sk);
   const bool yes = true;
   if (!bpf_map_lookup_elem(&udp_servers, &server)) bpf_map_update_elem(&udp_servers, &server, &yes, BPF_ANY);

@@ -197,8 +197,9 @@ struct Flow {
   uint16_t hold_us;    // of its latest hold
   uint8_t size_class;  // of its latest request
   uint8_t serves;
-  uint8_t doubted;      // `serves` is a guess
-  uint8_t to_remember;  // `serves` is not yet in the map `udp_roles`
+  uint8_t doubted;           // `serves` is a guess
+  uint8_t to_remember : 1;   // `serves` is not yet in the map `udp_roles`
+  uint8_t plan_decides : 1;  // it serves after all if the plan has this end's socket
   uint8_t phase;
   uint8_t fins;           // a bit for each end that has sent one
   uint8_t http2;          // it has been seen to exchange pings
