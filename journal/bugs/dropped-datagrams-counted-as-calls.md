@@ -18,5 +18,16 @@ as with reply trials, is a race, and one span that loses it lists the stranger f
 
 **Tests.** `DatagramTest.OnlyWhatPassesTheFirewallIsDelivered`, `RecorderTest.DatagramsAreRecordedOnlyIfTheyPassedTheFirewall`, `Datagrams.*`.
 
-**Cost.** A program call for each socket lookup, and one more event for each inbound UDP flow in each span. A one-way call gets its owner up to a minute later. If NAT hides its sender behind an address that the catalog lacks, it is listed by that
-address and not proved. Every shard gets the lists of UDP services' clients.
+**Two regressions from this fix**, found by an independent tester of it (a model). Both came from taking the server's silence about a host for proof that nothing arrived.
+
+A syslog server on 5514 had 514 redirected to it. 657 lines arrived, the map had no call, and the default rules cut the sender off. The ingress hook comes before NAT, so it found no socket and made no flow, and no reply ever
+made one. The hook now notes each sender's latest datagram that has no socket. If a socket lookup for that sender follows within 10 ms, for another port or address, the datagram was redirected and passed the firewall. The hook's
+own search runs the lookup program too, so it clears the note first. We did not give such datagrams a flow at once: those for containers' published ports have no socket there either, and would be counted twice.
+Test: `DatagramTest.ARedirectedDatagramIsReportedAtTheDialedPortIfItPassesTheFirewall`.
+
+Two statsd senders, one behind a NAT gateway and one on its host's second address, delivered over 600 datagrams each and were not listed, since the server saw only outsiders. While a service has UDP clients outside the catalog, its
+unconfirmed senders are now listed as `udp-unconfirmed`. Listing them as plain calls would have let a dropped stranger in again wherever one outsider calls, so these entries prove nothing and open nothing; the outside address is admitted.
+Tests: `Datagrams.ThatMayArriveFromAnotherAddressAreListedAndProveNothing`, `PerimeterTest.DatagramsThatAreNotKnownToArriveAdmitNobody`.
+
+**Cost.** A program call for each socket lookup, and one more event for each inbound UDP flow in each span. A one-way call gets its owner up to a minute later. If NAT hides its sender behind an address that the catalog lacks, it is listed
+and not proved, and a dropped sender to such a service is listed alike. Every shard gets the lists of UDP services' clients, outsiders too. An arriving datagram with no flow costs up to two more table lookups and an update.

@@ -31,6 +31,10 @@ bool IsIdleOutside(const FlowKey& key, const HostTraffic::Flow& flow) {
   return !key.inbound && flow.requests == 0 && key.address != Address();
 }
 
+bool IsFromOutsider(const pb::HostSummary::Flow& flow) {
+  return flow.inbound() && !flow.address().empty() && flow.port() == 0;
+}
+
 Address AddressIn(const std::string& bytes) {
   Address address;
   std::copy_n(bytes.begin(), std::min(bytes.size(), address.bytes.size()), address.bytes.begin());
@@ -86,7 +90,7 @@ void AddRipples(const google::protobuf::RepeatedPtrField<pb::HostSummary::Ripple
 bool Concerns(const pb::HostSummary::Flow& flow, HostId host, Shard shard) {
   if (flow.service() != kNoService && shard.Has(flow.service())) return true;
   if (flow.inbound() && flow.service() == kNoService) return shard.Has(host);
-  if (flow.inbound()) return flow.datagrams() && !flow.clients().empty();
+  if (flow.inbound()) return flow.datagrams() && (!flow.clients().empty() || IsFromOutsider(flow));
   const pb::HostSummary::Owner& owner = flow.owner();
   if (std::ranges::any_of(owner.services(), [&](ServiceId id) { return shard.Has(id); })) return true;
   const bool unknown = owner.services().empty() && owner.name().empty();
@@ -182,6 +186,11 @@ bool Inventory::IsWatched(std::span<const HostId> servers, Micros now) const {
   });
 }
 
+bool Inventory::HasUdpOutsiders(ServiceId service) const {
+  return outside_clients_.contains({service, true, false}) ||
+         outside_clients_.contains({service, true, true});
+}
+
 bool Inventory::CallsInVain(const Catalog& catalog, HostId client, ServiceId service, Micros now) const {
   bool calls = false;
   hosts_[client].ForEachFlow(
@@ -224,7 +233,15 @@ void Inventory::ReplaceRipples(const pb::HostSummary& summary, HostTraffic& host
 
 void Inventory::AddOutsideClient(ServiceId service, bool udp, const Address& address,
                                  const OutsideClients::Entry& entry) {
-  if (outside_clients_[{service, udp, address.IsV4()}].Add(address, entry)) Note(SectionOfService(service));
+  const bool first = udp && !HasUdpOutsiders(service);
+  OutsideClients& clients = outside_clients_[{service, udp, address.IsV4()}];
+  if (!shard_.Has(service)) clients.ForgetBefore(entry.last_seen);  // the latest tell that there are some
+  if (clients.Add(address, entry)) Note(SectionOfService(service));
+  for (HostId id = 0; first && id < hosts_.size(); ++id) {
+    hosts_[id].ForEachFlow(false, service, [&](const FlowKey& key, const HostTraffic::Flow& flow) {
+      if (flow.unconfirmed) NoteCalls(id, key);
+    });
+  }
 }
 
 void Inventory::Absorb(HostId id, const pb::HostSummary& summary, Micros at) {
@@ -268,9 +285,9 @@ void Inventory::AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at,
           ForgetSilence(client, key.service);
         }
       }
-      if (!shard_.Has(flow.service())) continue;
+      if (!shard_.Has(flow.service()) && !IsFromOutsider(flow)) continue;
     }
-    if (flow.inbound() && !flow.address().empty() && flow.port() == 0) {
+    if (IsFromOutsider(flow)) {
       AddOutsideClient(flow.service(), flow.udp(), AddressIn(flow.address()), outsider);
       continue;
     }
@@ -396,7 +413,7 @@ void Inventory::Load(const pb::MapperState& state) {
     if (shard_.Has(client.service())) silent_clients_[{client.service(), client.host()}] = client.last_seen();
   }
   for (const auto& client : state.outside_clients()) {
-    if (!shard_.Has(client.service())) continue;
+    if (!shard_.Has(client.service()) && !client.udp()) continue;
     AddOutsideClient(client.service(), client.udp(), AddressIn(client.address()), EntryIn(client));
   }
   for (const auto& client : state.socket_clients()) {

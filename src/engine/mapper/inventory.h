@@ -127,6 +127,8 @@ class Inventory {
   bool RecordsCalls(HostId client, ServiceId service) const;
   // Whether an agent on each of these hosts would tell of what reaches it.
   bool IsWatched(std::span<const HostId> servers, Micros now) const;
+  // Whether datagrams reach the service from addresses outside the catalog, behind which any host may be.
+  bool HasUdpOutsiders(ServiceId service) const;
   // Whether the host sends the service datagrams, of which none is seen to arrive.
   bool CallsInVain(const Catalog& catalog, HostId client, ServiceId service, Micros now) const;
   // The hosts that have recorded calls by one of this shard's services, even if it has left them.

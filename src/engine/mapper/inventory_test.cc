@@ -55,6 +55,29 @@ TEST_F(Datagrams, ThatTheServerGetsAreListedWithTheirOwner) {
   EXPECT_TRUE(Concerns(arrived, kData, {.index = (kStore + 1) % 2, .count = 2}));
 }
 
+TEST_F(Datagrams, ThatMayArriveFromAnotherAddressAreListedAndProveNothing) {
+  flows_[kApp][0].set_udp(true);
+  Pass(kMinute);
+  pb::HostSummary::Flow& arrived = flows_[kData].emplace_back(CallsBy({}, kStore));
+  arrived.set_inbound(true);
+  arrived.set_udp(true);
+  arrived.set_datagrams(true);
+  arrived.set_address(std::string(16, 'a'));
+  Pass(2 * kMinute);
+  Prove();
+  EXPECT_THAT(Edges(), testing::IsEmpty());
+  const auto sent = std::ranges::find(map_.unexplained(), "front", &pb::Unexplained::from);
+  ASSERT_NE(sent, map_.unexplained().end());
+  EXPECT_EQ(sent->transport(), "udp-unconfirmed");
+
+  Inventory other({.index = (kStore + 1) % 2, .count = 2});
+  other.Resize(kData + 1);
+  pb::HostSummary summary;
+  *summary.add_flows() = arrived;
+  other.Absorb(kData, summary, kMinute);
+  EXPECT_TRUE(other.HasUdpOutsiders(kStore));
+}
+
 TEST_F(Datagrams, ToAServerWithNoAgentAreListed) {
   flows_.erase(kData);
   Pass(2 * kMinute);

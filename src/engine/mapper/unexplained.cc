@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/catalog/transport.h"
 #include "engine/mapper/heirs.h"
 #include "engine/mapper/rounding.h"
 
@@ -56,11 +57,16 @@ const char* RemedyFor(const FlowKey& key, const HostTraffic& host) {
   return "The agent could not tell which program makes these calls.";
 }
 
-// Unconfirmed calls are left to their server's agent, if it has one. Probes add nothing to a host's other
-// calls.
-bool IsLeftOut(const MapSources& sources, HostId id, ServiceId service, const HostTraffic::Flow& flow) {
-  return flow.unconfirmed && (sources.inventory.IsWatched(sources.catalog.HostsOf(service), sources.now) ||
-                              (flow.requests == 0 && sources.inventory.RecordsCalls(id, service)));
+bool IsDenied(const MapSources& sources, ServiceId service, const HostTraffic::Flow& flow) {
+  return flow.unconfirmed && sources.inventory.IsWatched(sources.catalog.HostsOf(service), sources.now);
+}
+
+// Unconfirmed calls are left to their server's agent, if it has one and can tell who its clients are. Probes
+// add nothing to a host's other calls.
+bool IsLeftOut(const MapSources& sources, HostId id, const FlowKey& key, const HostTraffic::Flow& flow) {
+  if (IsDenied(sources, key.service, flow))
+    return !key.udp || !sources.inventory.HasUdpOutsiders(key.service);
+  return flow.unconfirmed && flow.requests == 0 && sources.inventory.RecordsCalls(id, key.service);
 }
 
 // `recorder` had the host's addresses then, and `id` has them today.
@@ -69,7 +75,7 @@ void ListCalls(const MapSources& sources, HostId recorder, HostId id, const Flow
   const Catalog& catalog = sources.catalog;
   const HostTraffic& host = sources.inventory.host(recorder);
   const ServiceId caller = key.caller();
-  if (IsLeftOut(sources, recorder, key.service, flow)) return;
+  if (IsLeftOut(sources, recorder, key, flow)) return;
   std::vector<ServiceId> callers(key.owner_services.begin(), key.owner_services.end());
   if (key.owner_unknown()) callers.assign(catalog.ServicesOn(id).begin(), catalog.ServicesOn(id).end());
   std::erase(callers, key.service);
@@ -85,6 +91,12 @@ void ListCalls(const MapSources& sources, HostId recorder, HostId id, const Flow
   entry.set_host(catalog.host(id).name());
   if (share > 0) entry.set_share(share);
   entry.set_remedy(RemedyFor(key, host));
+  if (IsDenied(sources, key.service, flow)) {
+    entry.set_transport(std::string(kUnconfirmedUdp));
+    entry.set_remedy(
+        "The server gets no datagrams from this host's addresses. If they arrive from another address of its "
+        "own, add that to the catalog.");
+  }
   entry.set_owner(key.owner_name);
   if (caller != kNoService) entry.set_from(catalog.service(caller).name());
   for (const ServiceId candidate : callers) entry.add_candidates(catalog.service(candidate).name());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <regex>
 
+#include "engine/catalog/transport.h"
 #include "plumbing/base/error.h"
 #include "questions/perimeter/nftables.h"
 #include "questions/perimeter/nftables_reader.h"
@@ -63,7 +64,7 @@ std::vector<Firewall::Call> Firewall::CallsTo(const Doubt& doubt) const {
     for (const ServiceSocket& socket : catalog_.InstanceSockets(passage.to, host)) {
       if (socket.address.IsLoopback()) continue;
       for (const Destination& to : DestinationsOf(socket)) {
-        if (doubt.traffic == nullptr || to.udp == (doubt.traffic->transport() == "udp"))
+        if (doubt.traffic == nullptr || to.udp == IsUdp(doubt.traffic->transport()))
           calls.push_back({.server = host, .to = to, .routed = IsRouted(catalog_, socket)});
       }
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "engine/catalog/transport.h"
 #include "plumbing/base/printable.h"
 #include "questions/query/communities.h"
 #include "questions/query/names.h"
@@ -58,7 +59,8 @@ std::string_view CauseOf(const pb::Unexplained& traffic, const Passage& passage)
   if (!passage.complete()) return "unlisted";
   if (passage.from != kNoService) return "seen";
   if (passage.addresses && passage.addresses->first != passage.addresses->last) return kPrefix;
-  if (traffic.transport() == "udp" || traffic.transport() == "pooled") return traffic.transport();
+  if (IsUdp(traffic.transport())) return "udp";
+  if (traffic.transport() == "pooled") return traffic.transport();
   return "unexplained";
 }
 
@@ -211,7 +213,9 @@ void Perimeter::AddUnexplained(const query::Channel& channel) {
   if (channel.to != kNoService && !inside_[channel.to] && !outward) return;
   const Passage passage = PassageOf(graph_, channel);
   const bool inward = passage.to != kNoService && inside_[passage.to];
-  if (!inward && !outward) return;
+  // Unconfirmed datagrams may be a stranger's. If they do arrive, the address that they come from is
+  // admitted.
+  if (!outward && (!inward || channel.traffic->transport() == kUnconfirmedUdp)) return;
   if (inward && outward && named) return Open(passage);
 
   const pb::Unexplained& traffic = *channel.traffic;

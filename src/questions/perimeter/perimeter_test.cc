@@ -113,6 +113,15 @@ TEST_F(PerimeterTest, ASeenCallerIsAdmittedOnAllItsHostsAndNamed) {
   EXPECT_THAT(Pods(from[0]), ElementsAre("orders"));  // and not `reports`, its neighbour
 }
 
+TEST_F(PerimeterTest, DatagramsThatAreNotKnownToArriveAdmitNobody) {
+  pb::Map map = ShopMap();
+  pb::Unexplained& sent = query::AddSeen(map, "orders", "web");
+  sent.set_host("app2");
+  sent.set_transport("udp-unconfirmed");
+  graph_ = GraphOf(map);
+  EXPECT_TRUE(Blocks({.services = {"web"}}, "10.0.1.2", "10.0.0.1", 80));
+}
+
 TEST_F(PerimeterTest, NoPolicyOpensAnythingToEveryone) {
   const Perimeter perimeter(graph_, {.services = {"web", "ledger", "orders"}, .egress = true});
   const std::vector<YAML::Node> policies = YAML::LoadAll(ToNetworkPolicies(perimeter, "p", "app"));
