@@ -166,6 +166,14 @@ TEST_F(Clients, WhoseAgentMissedTheirDailyCallStayListed) {
 
 using KnownIssue = Clients;
 
+TEST_F(KnownIssue, ASenderWhoseDatagramsOnceArrivedStaysListedWhileItSends) {
+  flows_[kApp][0].set_udp(true);
+  Pass(kMinute);
+  flows_[kApp][0].set_unconfirmed(true);
+  Pass(kDay + 30 * kMinute);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(map_.unexplained_size(), 0), "unexplained_size");
+}
+
 TEST_F(KnownIssue, ClientsFollowAPortThatIsSplitOffAListedService) {
   SeeOnce(VisitTo(kStore));
   edited_.mutable_services(kStore)->set_port(8009);
