@@ -15,7 +15,7 @@ State: partly fixed
 
 **Fix.** Two bounds need no knowledge of where requests begin (`engine/budget/alike.h`).
 
-- All of an instance's holds must fit the budget of the held exchange's port alone. However requests pass between ports, the service has at least as many as that port.
+- All of an instance's holds must fit the budget of the held exchange's port alone. The service has at least as many requests as that port, unless [one reaches it twice](a-port-called-twice.md).
   Such a request can be held at each port, so those holds are at most 1.75 ms, and on two ports at most.
 - Five sizes of request have a budget each. A request has the size of its first packet, so a handshake still pays for what follows it.
 
@@ -36,7 +36,7 @@ The first build didn't load. A chain of BPF calls may use 512 bytes of stack, an
 | **20 ms** | 66.7%, 67.1% | 83.4%, 75.9% |
 | 50 ms | 67.1%, 65.7% | 81.9%, 76.4% |
 
-Due calls stayed at 99% after an hour. The simulator has one port and one size for each service, so it doesn't show what those bounds cost: a quiet port or size needs 50 requests a minute of its own, and a port waits while a busier one spends.
+Due calls stayed at 99% after an hour. The simulator has one port and one size for each service, so it doesn't show what those bounds cost: a quiet port or size needs 50 requests a minute of its own, and a port waits while a busier one spends, [perhaps for ever](quiet-port-never-held.md).
 An account takes 33 KB instead of 4.
 
 **Tests.** `AlikeTest.*`, `TurnsTest.RequestsOfSeveralTurnsEarnNoMoreThanOneEach`, `TurnsTest.AHandshakeEarnsNothing`, `PacketTest.HeartbeatsPayForNoHoldOnALongerRequest`,

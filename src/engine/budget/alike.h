@@ -3,7 +3,7 @@
 // All-zero is a valid start. The caller locks it, with its account.
 //
 // Ports. All of an instance's holds, on any port, must be within the budget of the held exchange's port
-// alone. The instance has at least as many requests as that port, however they pass from one to another.
+// alone. The instance has at least as many requests as that port, unless one request reaches the port twice.
 //
 // Sizes. Each size of request has a budget of its own, so short heartbeats pay for no hold on longer
 // requests.

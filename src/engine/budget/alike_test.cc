@@ -85,4 +85,37 @@ TEST(KnownIssue, HeartbeatsAsLongAsRequestsPayForHoldsOnThem) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(instance.Spend(instance.Like(80, kRequest)), 4U), "");
 }
 
+// A proxy on port 443 asks port 8000 whether each request is allowed, and then hands it over.
+TEST(KnownIssue, ARequestThatCallsAnotherPortTwiceEarnsTwice) {
+  constexpr uint32_t kUsersRequests = 1200;
+  const auto held = [](uint32_t calls_each, uint32_t ppm) {
+    Instance instance;
+    instance.Earn(instance.Like(443, kRequest), kUsersRequests);
+    instance.Earn(instance.Like(8000, kRequest), calls_each * kUsersRequests);
+    return instance.Spend(instance.Like(8000, kRequest), ppm);
+  };
+  constexpr uint32_t kPromised = kUsersRequests / kCreditPerHold;
+  EXPECT_LE(held(1, kBudgetMaxPpm), kPromised);
+  EXPECT_LE(held(2, kBudgetMaxPpm / 2), kPromised);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(held(2, kBudgetMaxPpm), kPromised), "");
+}
+
+// In a minute of 5 requests a second, although the quiet port always has the first pick.
+uint32_t HoldsOnAQuietPort(uint32_t busy_rate) {
+  Instance instance;
+  uint32_t held = 0;
+  for (int second = 0; second < 60; ++second) {
+    instance.Earn(instance.Like(80, kRequest), busy_rate);
+    instance.Earn(instance.Like(81, kRequest), 5);
+    held += instance.Spend(instance.Like(81, kRequest));
+    instance.Spend(instance.Like(80, kRequest));
+  }
+  return held;
+}
+
+TEST(KnownIssue, ABusyPortLeavesNoHoldsForAQuietOne) {
+  EXPECT_EQ(HoldsOnAQuietPort(0), 6U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(HoldsOnAQuietPort(60), 0U), "");
+}
+
 }  // namespace

@@ -126,4 +126,21 @@ TEST(PaceTest, TheReserveGrowsWithTheRateAndWithBursts) {
   EXPECT_GE(ReserveAfter(1000000, 8).bytes, 2 * 8 * 30U);
 }
 
+// gRPC clients send HTTP/2 pings, and answers to pings, while a request is unanswered.
+TEST(KnownIssue, PingsMakeALongRequestCostMoreThanAClientCanSave) {
+  constexpr uint32_t kPingBytes = 17;
+  constexpr uint32_t kRequestBytes = 1000;
+  constexpr uint32_t kGapUs = 12500;
+  const auto affordable_beside = [](uint32_t other_bytes) {
+    Pace pace{};
+    for (uint64_t i = 0; i < 100; ++i) {
+      const bool other = i % 2 == 1;
+      PaceAdd(&pace, i * kGapUs, kGapUs, other ? other_bytes : kRequestBytes, other);
+    }
+    return CreditCovers(kMaxCredit, PaceRequestsIn(&pace, kRequestBytes));
+  };
+  EXPECT_TRUE(affordable_beside(kRequestBytes));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(affordable_beside(kPingBytes)), "");
+}
+
 }  // namespace

@@ -1,0 +1,22 @@
+# A busy port leaves no holds for a quiet one
+
+State: open
+
+**Found by** an independent tester of the budget (a model). It came with [the bound on ports](exchanges-that-are-not-requests.md); 0.3.0 doesn't have it.
+
+**How it showed.** A service has 60 requests a second on one port and 5 on another. Only the quiet port's requests call a job queue, whose host has no agent.
+0.3.0 proved that call in 25 s. With the bound it was unproved after 301 s: none of the quiet port's 1,432 requests were held, and 219 of the busy port's. The same requests sent to the busy port gave a proof in 68 s.
+In a scene with an agent at the callee, holds on its replies proved the call in 115 s, against 28 s.
+
+**Cause.** `AlikeCountsCover` wants all of the instance's holds to fit in 2% of the held port's requests. That is 6 a minute for the quiet port, and the busy one may spend about 68. By the time the quiet port has the 50 requests for one hold, the busy port has spent about 10.
+We had expected a quiet port to wait only until the busy one's calls were proved. But a plan is for the whole instance, so the unproved call keeps the busy port's holds going.
+
+**What we weighed, and didn't build.**
+
+- Giving each port its own 2% brings back the 3.1 to 3.4% of a proxy that hands requests to a second port.
+- Keeping the sum of the ports' held shares under 2% is sound, but the busy port still takes it all unless some is set aside. Setting it aside halves the budget of every service with a metrics port.
+- Letting ports take turns, a minute or more each, keeps the bound. It needs new state in the kernel and the saved budgets, and the simulator has no second port to measure it with.
+
+A missed call is the lesser harm than a broken budget, so the bound stays.
+
+**Test.** `KnownIssue.ABusyPortLeavesNoHoldsForAQuietOne`: the quiet port gets 6 holds alone, and none beside the busy one, even with the first pick.
