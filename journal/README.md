@@ -5,11 +5,17 @@ The files beside this one each record a design decision, with the options that l
 
 ## Open
 
+- [A request that calls its service's second port twice earns twice](bugs/a-port-called-twice.md)
+- [A host whose clock is set back is not analysed until it passes its last span](bugs/clock-set-back-hides-a-host.md)
 - [A node exits when its clock is set back by over 2 seconds](bugs/clock-step-ends-a-node.md)
 - [A process that has used gRPC can crash in its exit handlers](bugs/crash-in-exit-handlers.md)
 - [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
 - [Versions start again if the collectors lose their disks too](bugs/every-server-loses-its-disk.md)
+- [A shard that works nowhere for over 3 minutes loses reports](bugs/failed-shard-loses-reports.md)
 - [A pause without a revision, held back in a proxy, undoes a later resume](bugs/late-pause-through-a-proxy.md)
+- [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
+- [HTTP/2's pings make gRPC requests too dear to hold](bugs/pings-price-out-grpc-requests.md)
+- [A busy port leaves no holds for a quiet one](bugs/quiet-port-never-held.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
 - [A route's test record holds rounds, not trials](bugs/routes-record-rounds-not-trials.md)
 - [A span can be complete with traffic missing](bugs/unseen-traffic-in-complete-spans.md)
@@ -21,6 +27,7 @@ The files beside this one each record a design decision, with the options that l
 - [A change of the catalog dropped known clients](bugs/clients-tied-to-service-ids.md)
 - [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
 - [A flow's direction was guessed at first sight, and taken for a fact](bugs/direction-guessed-at-first-sight.md)
+- [Datagrams that the firewall dropped counted as calls](bugs/dropped-datagrams-counted-as-calls.md)
 - [Exchanges that aren't requests earned budget](bugs/exchanges-that-are-not-requests.md)
 - [Exported records wait in memory, and were counted before they were stored](bugs/exports-wait-in-memory.md)
 - [A stalled CPU stretched holds beyond 5 ms](bugs/holds-over-5-ms.md)
@@ -58,7 +65,6 @@ The files beside this one each record a design decision, with the options that l
 - [The decoder differed from RFC 7011 and RFC 3954 in eight ways](bugs/decoder-against-the-rfcs.md)
 - [`diff` and `why` overlooked how old a wait or a test was](bugs/diff-and-why-overlook-age.md)
 - [`catalog discover` drafted a bridge's address as a host's](bugs/discover-drafted-a-bridge.md)
-- [Datagrams that the firewall dropped counted as calls](bugs/dropped-datagrams-counted-as-calls.md)
 - [An etcd member with a damaged database served wrong values](bugs/etcd-damaged-database.md)
 - [An etcd member that was cut from its leader erased its own sound disk](bugs/etcd-member-evicts-itself.md)
 - [A moved or removed etcd member kept its vote, and every /healthz said ok](bugs/etcd-seat-of-a-gone-member.md)
@@ -80,6 +86,7 @@ The files beside this one each record a design decision, with the options that l
 - [Holds went on while nothing could be analysed](bugs/holds-while-nothing-is-analysed.md)
 - [A host's blast radius was only that of its services](bugs/host-taken-for-its-services.md)
 - [A hung disk and a new leader leaked threads, and plans lapsed](bugs/hung-disk-leaks-threads.md)
+- [A detector that had lost its hosts stayed unhealthy](bugs/idle-detector-never-healthy.md)
 - [`init` lost an operator's edits, and didn't list all that it changed](bugs/init-overwrites-and-forgets.md)
 - [gRPC's pings crashed stalled nodes and broke slow uploads](bugs/keepalive-pings.md)
 - [One round by a wrong clock erased the day's clients](bugs/leader-clock-expired-clients.md)
@@ -88,6 +95,7 @@ The files beside this one each record a design decision, with the options that l
 - [Acknowledged batches were listed, but not read back](bugs/listed-but-not-read-back.md)
 - [A node that once ran out of descriptors never accepted again](bugs/listener-dies-without-descriptors.md)
 - [With exports, a call to a neighbour is missed as a door](bugs/local-call-is-no-door.md)
+- [One old file that every controller had lost failed every later backup](bugs/lost-file-blocks-backups.md)
 - [A name could add Kubernetes policies, or spoil XML](bugs/names-break-out-of-text.md)
 - [`RipplemapNoLeader` never fired when etcd lost its quorum](bugs/no-leader-alert-silent.md)
 - [The budget had no slack, and a client could have five holds in a row](bugs/no-slack-in-the-budget.md)
@@ -113,6 +121,7 @@ The files beside this one each record a design decision, with the options that l
 - [The answer, the dry run and the comparison each guessed what the rules do](bugs/three-models-of-the-firewall.md)
 - [A translation outlived its connection](bugs/translations-outlive-connections.md)
 - [A trial is joined to another owner's reply](bugs/trial-joined-to-another-owners-reply.md)
+- [Two dead collectors paused a site for good, even of five](bugs/two-dead-collectors-pause-a-site.md)
 - [One HTTP request without credentials killed a controller, or filled any node's memory](bugs/unbounded-http-requests.md)
 - [Spans that could not be tested were never read](bugs/unread-spans-hid-their-clients.md)
 - [UDP was open where the host did not track it](bugs/untracked-udp-unguarded.md)

@@ -1,0 +1,44 @@
+# Measuring 0.3.1
+
+What the fixes of 0.3.1 cost, against 0.3.0 (b819424). Each bug's own cost in recall is in its file in `bugs/`. No fix was undone for its cost.
+
+## Collectors
+
+`ripplemesh bench ingest`, alternately, three runs each, on a machine that ran nothing else. The new build was 509d1ac.
+
+| | 0.3.0 | new |
+| --- | --- | --- |
+| Flat out, million records a second | 108, 140, 145 | 133, 142, 140 |
+| Slowest 1% of acknowledgements, ms | 34.7, 35.7, 36.3 | 36.0, 36.5, 37.3 |
+
+## The whole cluster
+
+`bench pipeline` and `bench rounds`, alternately, three runs each, against b4faedd. Only the medians were kept. Three benchmarks shared the machine, so small differences mean nothing.
+
+| | 0.3.0 | new |
+| --- | --- | --- |
+| Cores for all roles | 8.69 | 7.89 |
+| Detectors' cores | 5.77 | 5.16 |
+| Controllers' cores | 0.245 | 0.286 |
+| Detectors' worst lag, s | 7.5 | 11.5 |
+| Slowest 1% of acknowledgements, ms | 508 | 1,259 |
+| A round, on average, s | 0.553 | 0.461, with 7% fewer edges |
+
+The lag and the acknowledgements are worse, and we did not find out why. The benchmark of flow exports varied too much to compare.
+
+## The agent
+
+`agent_bench packets`, alternately, on a loaded machine, since the quiet one can't load BPF. Nanoseconds for each packet:
+
+| | 0.3.0 | new |
+| --- | --- | --- |
+| Request | 953, 936, 747 | 1,006, 882, 989 |
+| Reply | 429, 409, 392 | 484, 458, 490 |
+| Bare ACK | 348, 351, 243 | 379, 300, 337 |
+| SYN | 752, 721, 733 | 669, 656, 866 |
+
+Only the reply's cost is clear of the noise.
+
+## Memory
+
+Over 55 minutes of a small mesh, agents and etcd stayed flat, collectors grew by 0.6 MiB, controllers from 11.3 to 13.2 MiB, and the busy detector from 8.4 to 14.7 MiB.
