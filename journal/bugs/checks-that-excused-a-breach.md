@@ -12,6 +12,8 @@ and the run test skipped `verify` if any read had gone unanswered.
 **Fix.** A crash is a breach. `ripplemesh run` fails if a version went back. A hold over 5 ms must appear in the status, and the verdict gives the longest. The two tests assert what they skipped.
 Making the client refuse older lists of versions had just blinded the watcher, which relied on seeing them, so the client counts what it refuses.
 
-**Tests.** `VerdictTest.FindsANodeThatEndedByItself`, `VerdictTest.AStallExcusesOnlyAHoldThatTheStatusShows`.
+The stalls of different CPUs were added up, and now only one CPU's count. A reply held at its caller was charged to the caller alone, and is now a breach.
+
+**Tests.** `WireAuditTest.OnlyTheStallsOfOneCpuAddUp`, `VerdictTest.FindsAReplyThatWasHeldAtItsCaller`, `VerdictTest.FindsANodeThatEndedByItself`, `VerdictTest.AStallExcusesOnlyAHoldThatTheStatusShows`.
 
 **Left.** A late wake-up on any one CPU still excuses a hold, since the capture doesn't show which CPU had its timer.

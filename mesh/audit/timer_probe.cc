@@ -24,7 +24,7 @@ TimerProbe::TimerProbe() {
   for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
     if (!CPU_ISSET(cpu, &allowed)) continue;
     const pthread_t thread =
-        threads_.emplace_back([this](const std::stop_token& stop) { Watch(stop); }).native_handle();
+        threads_.emplace_back([this, cpu](const std::stop_token& stop) { Watch(cpu, stop); }).native_handle();
     cpu_set_t only;
     CPU_ZERO(&only);
     CPU_SET(cpu, &only);
@@ -35,7 +35,7 @@ TimerProbe::TimerProbe() {
   }
 }
 
-void TimerProbe::Watch(const std::stop_token& stop) {
+void TimerProbe::Watch(int cpu, const std::stop_token& stop) {
   Micros woke = UnsteppedNow();
   while (!stop.stop_requested()) {
     const Micros due = woke + kSleep;
@@ -43,7 +43,7 @@ void TimerProbe::Watch(const std::stop_token& stop) {
     woke = UnsteppedNow();
     if (woke - due < kShortestStall) continue;
     const std::scoped_lock lock(mutex_);
-    stalls_.push_back({due, woke});
+    stalls_.push_back({.from = due, .until = woke, .cpu = cpu});
   }
 }
 

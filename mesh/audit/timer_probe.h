@@ -12,6 +12,7 @@ namespace ripplemesh {
 struct Stall {
   ripplemap::Micros from = 0;
   ripplemap::Micros until = 0;
+  int cpu = 0;
 };
 
 // Watches each CPU that the caller may run on, with a real-time thread that does nothing but sleep. What
@@ -24,7 +25,7 @@ class TimerProbe {
   std::vector<Stall> Finish();
 
  private:
-  void Watch(const std::stop_token& stop);
+  void Watch(int cpu, const std::stop_token& stop);
 
   std::mutex mutex_;
   std::vector<Stall> stalls_;

@@ -40,14 +40,13 @@ std::string Summary(const std::vector<WireHold>& holds, bool reply) {
 }  // namespace
 
 Micros StalledDuring(const std::vector<Stall>& stalls, const WireHold& hold) {
-  Micros total = 0;
-  Micros counted_until = hold.from;
+  std::map<int, Micros> by_cpu;
+  Micros longest = 0;
   for (const Stall& stall : stalls) {
-    const Micros until = std::min(stall.until, hold.until);
-    total += std::max<Micros>(0, until - std::max(stall.from, counted_until));
-    counted_until = std::max(counted_until, until);
+    const Micros overlap = std::min(stall.until, hold.until) - std::max(stall.from, hold.from);
+    if (overlap > 0) longest = std::max(longest, by_cpu[stall.cpu] += overlap);
   }
-  return total;
+  return longest;
 }
 
 bool WireReport::PromisesKept() const {
@@ -62,7 +61,7 @@ std::string WireReport::ToString() const {
       requests, Summary(holds, false), Summary(holds, true), 100 * highest_share, over_budget, held_twice,
       retransmitted, out_of_order, disturbed_holds, unfinished, overruns.size(), unexplained_overruns);
   for (const WireHold& hold : overruns) {
-    text += fmt::format("  {} held {} us at {}, with the machine stalled for {} us of it\n",
+    text += fmt::format("  {} held {} us at {}, with a CPU stalled for {} us of it\n",
                         hold.reply ? "reply" : "request", hold.length(), hold.from, hold.stalled);
   }
   return text;
@@ -259,9 +258,8 @@ void WireAudit::CheckBudgets(WireReport& report) const {
   }
 }
 
-WireReport WireAudit::Report(std::vector<Stall> stalls) const {
+WireReport WireAudit::Report(const std::vector<Stall>& stalls) const {
   WireReport report{.retransmitted = retransmitted_, .out_of_order = out_of_order_};
-  std::ranges::sort(stalls, {}, &Stall::from);
   FindHolds(report);
   CheckBudgets(report);
   for (WireHold& hold : report.holds) {

@@ -25,7 +25,7 @@ struct WireHold {
   Micros from = 0;        // when it entered the line
   Micros until = 0;       // when it was next seen after the line or, for a SYN, when it was answered
   Micros requested = 0;   // when its request came, if that was seen
-  Micros stalled = 0;     // how much of that time the probe found the machine stalled
+  Micros stalled = 0;     // how much of that time the probe found one CPU stalled
   Micros clock_step = 0;  // of the held packet
   int64_t requests = 1;   // in it, and seen to wait behind it
   uint32_t bytes = 0;     // of payload that can have waited: its own, and what left the line right behind it
@@ -34,7 +34,8 @@ struct WireHold {
   Micros length() const { return until - from; }
 };
 
-// How much of that time the machine was stalled. `stalls` are in order of their starts.
+// The longest that any one CPU was stalled during the hold. A hold stays on one CPU, so the stalls of
+// several don't add up.
 Micros StalledDuring(const std::vector<Stall>& stalls, const WireHold& hold);
 
 struct WireReport {
@@ -77,7 +78,7 @@ class WireAudit {
   // held one. A packet that ends the hold early comes through several times.
   void AddDetour(const Segment& segment);
 
-  WireReport Report(std::vector<Stall> stalls) const;
+  WireReport Report(const std::vector<Stall>& stalls) const;
 
  private:
   struct Sighting {

@@ -146,8 +146,14 @@ TEST_F(WireAuditTest, CatchesAForgottenHoldInTheLastSixtySeconds) {
 TEST_F(WireAuditTest, OnlyAStallThatCoversTheExcessExplainsAnOverrun) {
   Converse(0, {.start = 6000});
   EXPECT_EQ(audit_.Report({{5000, 7000}}).unexplained_overruns, 0U);
-  EXPECT_EQ(audit_.Report({{5001, 9000}, {5001, 9000}}).unexplained_overruns, 1U);
+  EXPECT_EQ(audit_.Report({{5001, 9000, 0}, {5001, 9000, 1}}).unexplained_overruns, 1U);
   EXPECT_EQ(audit_.Report({{5000, 7000}}).overruns.size(), 1U);
+}
+
+TEST_F(WireAuditTest, OnlyTheStallsOfOneCpuAddUp) {
+  Converse(0, {.start = 6000});
+  EXPECT_EQ(audit_.Report({{2000, 2500, 0}, {4000, 4500, 0}}).unexplained_overruns, 0U);
+  EXPECT_EQ(audit_.Report({{2000, 2500, 0}, {4000, 4500, 1}}).unexplained_overruns, 1U);
 }
 
 TEST_F(WireAuditTest, CatchesTwoHoldsOnOneRequest) {

@@ -96,8 +96,8 @@ void CheckBudget(const History& events, Finding& finding) {
     finding.counts["holds over 5 ms on a stalled machine"] +=
         length > kLongestHold && length - hold.stalled() <= kLongestHold;
     if (length - hold.stalled() <= kLongestHold) continue;
-    finding.Breach(hold.from(), "{} held a {} for {} us, and the machine was stalled for {} us of it",
-                   hold.host(), hold.reply() ? "reply" : "request", length, hold.stalled());
+    finding.Breach(hold.from(), "{} held a {} for {} us, and a CPU was stalled for {} us of it", hold.host(),
+                   hold.reply() ? "reply" : "request", length, hold.stalled());
   }
   for (const Event& event : EventsOf(events, Event::kWireTotals)) {
     const history::WireTotals& totals = event.wire_totals();

@@ -17,17 +17,36 @@ constexpr double kAimingAllowance = 8;
 // A hold is in no log if its call never reached the callee.
 constexpr uint64_t kHoldsForEachNotFound = 20;
 
+// When each node was upgraded, if it was. Older releases made fewer promises.
+using Upgrades = std::map<std::string, Micros>;
+
+Upgrades UpgradesOf(const History& events) {
+  Upgrades upgraded;
+  for (const Event& event : EventsOf(events, Event::kFault)) {
+    if (event.fault().kind() != Fault::UPGRADE) continue;
+    for (const std::string& node : event.fault().nodes()) upgraded[node] = event.fault().in_force();
+  }
+  return upgraded;
+}
+
+// The callee's agent can't count a hold that is made elsewhere.
+void CheckHoldsAtCallers(const History& events, Finding& finding) {
+  Upgrades upgraded = UpgradesOf(events);
+  for (const Event& event : EventsOf(events, Event::kHold)) {
+    const LoggedHold& hold = event.hold().logged();
+    if (hold.payer() != LoggedHold::CALLER || event.at() < upgraded[event.hold().host()]) continue;
+    finding.Breach(event.at(), "{} held a reply of {}, outside that service's budget", event.hold().host(),
+                   hold.callee());
+  }
+}
+
 void CheckAiming(const History& events, Finding& finding) {
   struct Client {
     uint64_t calls = 0;
     double excess = 0;  // in the worst stretch that ends now
   };
   std::map<std::tuple<std::string, std::string, uint32_t>, Client> clients;
-  std::map<std::string, Micros> upgraded;  // 0.2.0 made no such promise
-  for (const Event& event : EventsOf(events, Event::kFault)) {
-    if (event.fault().kind() != Fault::UPGRADE) continue;
-    for (const std::string& node : event.fault().nodes()) upgraded[node] = event.fault().in_force();
-  }
+  Upgrades upgraded = UpgradesOf(events);
   for (const Event& event : EventsOf(events, Event::kHold)) {
     const LoggedHold& hold = event.hold().logged();
     if (hold.payer() != LoggedHold::CALLEE || event.at() < upgraded[event.hold().host()]) continue;
@@ -69,6 +88,7 @@ void CheckByLogs(const History& events, Finding& finding) {
     if (totals.holds_not_found() * kHoldsForEachNotFound <= holds.size()) continue;
     finding.Breach(event.at(), "{} of {} holds are in no log", totals.holds_not_found(), holds.size());
   }
+  CheckHoldsAtCallers(events, finding);
   CheckAiming(events, finding);
 }
 

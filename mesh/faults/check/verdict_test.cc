@@ -191,10 +191,15 @@ TEST_F(VerdictTest, AnExemptServiceIsNotDelayedOnItsOwnCalls) {
   ExpectBreach(kBudget, "after orders became exempt");
 }
 
-TEST_F(VerdictTest, JudgesCallersByTheirOwnLogs) {
-  Add(100, "hold { host: 'app1' logged { caller: 'orders' payer: CALLER share: 0.02 total: 5000 } }");
+TEST_F(VerdictTest, FindsAReplyThatWasHeldAtItsCaller) {
+  Add(100, "hold { host: 'app1' logged { caller: 'orders' callee: 'auth' payer: CALLER } }");
+  ExpectBreach(kBudget, "app1 held a reply of auth, outside");
+}
+
+TEST_F(VerdictTest, JudgesServicesByTheirOwnLogs) {
+  Add(100, "hold { host: 'app1' logged { callee: 'orders' payer: CALLEE share: 0.02 total: 5000 } }");
   EXPECT_TRUE(Judge().Kept());
-  Add(100, "hold { host: 'app1' logged { caller: 'orders' payer: CALLER share: 0.0201 total: 5001 } }");
+  Add(100, "hold { host: 'app1' logged { callee: 'orders' payer: CALLEE share: 0.0201 total: 5001 } }");
   ExpectBreach(kBudget, "orders on app1 had 2.010%");
   ExpectBreach(kBudget, "5001 us in all");
   Add(200, "log_totals { holds_not_found: 1 }");

@@ -184,9 +184,8 @@ std::vector<LoggedExchange> ReadExchanges(const Deployment& deployment) {
 }
 
 history::LogTotals AuditByLogs(const Deployment& deployment, std::vector<LoggedExchange> exchanges,
-                               std::vector<Stall> stalls, std::vector<TappedHold>& holds) {
+                               const std::vector<Stall>& stalls, std::vector<TappedHold>& holds) {
   std::ranges::sort(exchanges, {}, [](const LoggedExchange& exchange) { return exchange.call.began; });
-  std::ranges::sort(stalls, {}, &Stall::from);
   std::ranges::sort(holds, {}, [](const TappedHold& hold) { return hold.wire.from; });
   LogAudit audit(deployment, exchanges, stalls);
   history::LogTotals totals;

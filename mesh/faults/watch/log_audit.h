@@ -23,6 +23,6 @@ std::vector<LoggedExchange> ReadExchanges(const Deployment& deployment);
 
 // Sorts the holds by time, and fills in `logged` for each one that it finds in the logs.
 history::LogTotals AuditByLogs(const Deployment& deployment, std::vector<LoggedExchange> exchanges,
-                               std::vector<Stall> stalls, std::vector<TappedHold>& holds);
+                               const std::vector<Stall>& stalls, std::vector<TappedHold>& holds);
 
 }  // namespace ripplemesh
