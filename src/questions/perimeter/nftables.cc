@@ -168,6 +168,7 @@ class TableWriter {
     const Clients& clients = perimeter_.members().at(id).clients;
     AddressSet admitted = clients.outsiders;
     std::set<HostId> hosts = clients.hosts;
+    hosts.insert(clients.former_hosts.begin(), clients.former_hosts.end());
     for (const ServiceId caller : clients.services) {
       if (!perimeter_.IsInside(caller))
         hosts.insert(catalog_.HostsOf(caller).begin(), catalog_.HostsOf(caller).end());

@@ -118,6 +118,11 @@ AddressSet Perimeter::SourcesOf(const Passage& passage) const {
   return sources;
 }
 
+bool Perimeter::IsFromFormerHost(const Passage& passage) const {
+  return passage.from != kNoService && passage.host != kNoHost &&
+         std::ranges::count(graph_.HostsOf(passage.from), passage.host) == 0;
+}
+
 bool Perimeter::IsGone(const Call& call) {
   if (!graph_.IsRetired(call.other)) return false;
   summary_.add_warnings(fmt::format("RETIRED: {} has left the catalog, so the edge {} -> {} opens nothing.",
@@ -165,10 +170,12 @@ void Perimeter::AddMember(ServiceId id) {
 }
 
 void Perimeter::Open(const Passage& passage, std::span<const ServiceId> candidates) {
+  const bool moved = IsFromFormerHost(passage);
   if (passage.to != kNoService && inside_[passage.to]) {
     Clients& clients = members_[passage.to].clients;
     if (passage.from != kNoService) {
       clients.services.insert(passage.from);
+      if (moved) clients.former_hosts.insert(passage.host);
     } else if (passage.host != kNoHost) {
       clients.hosts.insert(passage.host);
       clients.candidates.insert(candidates.begin(), candidates.end());
@@ -181,8 +188,12 @@ void Perimeter::Open(const Passage& passage, std::span<const ServiceId> candidat
   for (const ServiceId caller : candidates) {
     if (inside_[caller]) Allow(passage, members_[caller].servers);
   }
-  if (passage.from != kNoService ? inside_[passage.from] : HostsAMember(passage.host))
-    Allow(passage, servers_);
+  if (IsOutward(passage)) Allow(passage, servers_);
+}
+
+bool Perimeter::IsOutward(const Passage& passage) const {
+  if (passage.from == kNoService) return HostsAMember(passage.host);
+  return inside_[passage.from] || (IsFromFormerHost(passage) && HostsAMember(passage.host));
 }
 
 std::optional<Passage> Perimeter::ReviewedPart(const Passage& passage) const {
@@ -209,14 +220,14 @@ void Perimeter::Settle(Doubt doubt, std::span<const ServiceId> candidates) {
 void Perimeter::AddUnexplained(const query::Channel& channel) {
   if (graph_.IsRetired(channel.to)) return;
   const bool named = channel.from != kNoService && !graph_.IsRetired(channel.from);
-  const bool outward = named ? inside_[channel.from] : HostsAMember(channel.host);
+  const bool outward = IsOutward({.from = named ? channel.from : kNoService, .host = channel.host});
   if (channel.to != kNoService && !inside_[channel.to] && !outward) return;
   const Passage passage = PassageOf(graph_, channel);
   const bool inward = passage.to != kNoService && inside_[passage.to];
   // Unconfirmed datagrams may be a stranger's. If they do arrive, the address that they come from is
   // admitted.
   if (!outward && (!inward || channel.traffic->transport() == kUnconfirmedUdp)) return;
-  if (inward && outward && named) return Open(passage);
+  if (inward && outward && named && !IsFromFormerHost(passage)) return Open(passage);
 
   const pb::Unexplained& traffic = *channel.traffic;
   const std::string_view cause = CauseOf(traffic, passage);
@@ -259,7 +270,7 @@ void Perimeter::AddUnlistedSources() {
       continue;
     Clients& clients = member->second.clients;
     const auto admitted = [&](ServiceId id) { return clients.services.contains(id); };
-    if (!HostsAMember(host) && !clients.hosts.contains(host) &&
+    if (!HostsAMember(host) && !clients.hosts.contains(host) && !clients.former_hosts.contains(host) &&
         std::ranges::none_of(graph_.catalog().ServicesOn(host), admitted))
       continue;
     clients.unlisted[host].Add(AddressRange::Of(*address));

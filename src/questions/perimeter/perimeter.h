@@ -30,6 +30,7 @@ struct Clients {
   std::set<ServiceId> services;
   std::set<HostId> hosts;
   std::set<ServiceId> candidates;  // the services that may be behind the calls of `hosts`
+  std::set<HostId> former_hosts;   // from which `services` have called, though the catalog has moved them since
   AddressSet outsiders;
   std::map<HostId, AddressSet> unlisted;  // other addresses from which admitted hosts have called
 };
@@ -121,6 +122,10 @@ class Perimeter {
   // The passage, or its host's part of it, if the reviewed list has that.
   std::optional<Passage> ReviewedPart(const Passage& passage) const;
   AddressSet SourcesOf(const Passage& passage) const;
+  // Whether a service called from a host that the catalog no longer gives it.
+  bool IsFromFormerHost(const Passage& passage) const;
+  // Whether its client is a member, or may be taken for one.
+  bool IsOutward(const Passage& passage) const;
 
   const query::Graph& graph_;
   const Request request_;

@@ -113,6 +113,29 @@ TEST_F(PerimeterTest, ASeenCallerIsAdmittedOnAllItsHostsAndNamed) {
   EXPECT_THAT(Pods(from[0]), ElementsAre("orders"));  // and not `reports`, its neighbour
 }
 
+TEST_F(PerimeterTest, ACallerThatHasMovedIsStillAdmittedFromWhereItCalled) {
+  pb::Map map = ShopMap();
+  query::AddSeen(map, "orders", "web").set_host("cron1");
+  graph_ = GraphOf(map);
+  for (const Names& inside : {Names{"web"}, Names{"web", "orders"}}) {
+    for (const char* client : {"10.0.0.3", "10.0.0.2"})
+      EXPECT_FALSE(Blocks({.services = inside}, client, "10.0.0.1", 80)) << client;
+    Request strict = {.services = inside, .strict = true};
+    EXPECT_TRUE(Blocks(strict, "10.0.0.3", "10.0.0.1", 80));
+    EXPECT_THAT(Firewall(Perimeter(graph_, strict)).ToNftables("p"),
+                HasSubstr("# BLOCKED without proof (seen): orders on cron1 -> web"));
+    strict.reviewed = absl::StrSplit(Perimeter(graph_, strict).ToReview(), '\n');
+    EXPECT_FALSE(Blocks(strict, "10.0.0.3", "10.0.0.1", 80));
+  }
+}
+
+TEST_F(PerimeterTest, EgressSparesTheCallsOfAServiceThatHasLeftTheHost) {
+  pb::Map map = ShopMap();
+  query::AddSeen(map, "reports", "ledger").set_host("edge1");
+  graph_ = GraphOf(map);
+  EXPECT_FALSE(Blocks({.services = {"web"}, .egress = true}, "10.0.0.1", "10.0.1.1", 5432));
+}
+
 TEST_F(PerimeterTest, DatagramsThatAreNotKnownToArriveAdmitNobody) {
   pb::Map map = ShopMap();
   pb::Unexplained& sent = query::AddSeen(map, "orders", "web");
