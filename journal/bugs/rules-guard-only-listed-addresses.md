@@ -14,7 +14,7 @@ number guard a bare port at every local address, guard listed containers where t
 address and from container links. Hosts with equal rules share a number.
 
 **What didn't work.** Guarding the port at every unlisted address, with no notion of the host, would cut another service with the same port
-elsewhere. `fib` can't ask about an IPv4 address while it holds an IPv6 packet. Failing closed until the host is known needs every host's address in every file.
+elsewhere. `fib` can't ask about an IPv4 address while it holds an IPv6 packet.
 nftables looks up no constants, hence `meta mark & 0 | N`. `add @here { 1 }` loads, but nft 1.0.6 lists it as `0x1000000 [invalid type]`, which would spoil
 every saved ruleset on the host; the same expression as the key lists well. The tests load the listing again.
 
@@ -22,13 +22,20 @@ every saved ruleset on the host; the same expression as the key lists well. The 
 
 **What the fix broke.** An independent tester of the fix (a model) found two regressions. A container that called its own host at the bridge's address was cut off, though the rules said `Allowed`,
 since that address had become guarded and only calls to other hosts kept their unlisted sources. Now local ones do too (`Resolve.AContainerThatCallsItsOwnHostNamesItsAddress`). And on a router, `--egress` took a bridged LAN for containers.
-Now a listed host's address is never a container's (`test_egress_spares_a_listed_host_that_is_only_forwarded`). An unlisted machine behind the bridge still can't be told from one. Trusting whatever comes from a bridge was the
+Now a listed host's address is never a container's (`test_egress_spares_a_listed_host_that_is_only_forwarded`). Trusting whatever comes from a bridge was the
 other cure for the first, and would have opened every host whose uplink is a bridge.
 
-The same tester found that a shared address is open where the host only translates it, as in 0.3.0. Guarding it ahead of NAT would also cut every container that calls it, since their addresses are seen before masquerading. That stays open, with a test.
+**A shared address that a host only translates** was open, as the same tester found. Refusing ahead of NAT would cut every container that calls it, since the records know those by their host's address.
+`ct original` would turn connection tracking on, and every bit of the packet mark is some network plugin's. So a caller that isn't admitted is noted in a set for a second, and is stopped after NAT if it still has its own
+address and port (`test_a_shared_address_that_the_host_only_translates_is_guarded`).
 
-**Still open**, each with a test there that is expected to fail: unlisted addresses are open between loading the rules and the host's first packet, and a container's
-own address is open if the catalog lacks it. Learning that address from translated packets would outlive the container, and cut off its successor.
+**Before its first packet** a host left its unlisted addresses open. No rule can tell hosts apart then, so the rules now fail closed: every host of the catalog learns a mark, and without it a stranger's call to a guarded port
+at an unlisted address is dropped (`test_an_unlisted_address_is_guarded_before_its_host_has_sent_anything`). The old test waited for a refusal, which would also end a true call to another host's service. A dropped one is tried again.
 
-**Cost.** One more map lookup for each packet sent, and on a member's host a set lookup too; not measured. An uncatalogued program on a member's port, at
+**An unlisted machine behind a router's bridge** lost all its calls under `--egress`. Those that a callee has recorded are now spared, unless the router's agent claims the address
+(`test_egress_spares_the_recorded_calls_of_an_unlisted_machine`). Its other calls are still cut: the hook shows only the bridge, and a container can take any MAC address.
+
+**Still open**, with a test there that is expected to fail: a container's own address is open if the catalog lacks it. Learning that address from translated packets would outlive the container, and cut off its successor.
+
+**Cost.** One more map lookup for each packet sent, and two or three set lookups; with a shared address, two more rules for each packet in and out; not measured. A machine outside the catalog that loads the rules loses strangers' calls to the guarded ports. An uncatalogued program on a member's port, at
 another address of its host, is cut off. `--dry-run` shows that if an agent records it.

@@ -35,7 +35,7 @@ void PrintRules(const Options& options, const perimeter::Perimeter& boundary) {
     answer = boundary.Answer(/*limit=*/0, firewall.leaks());
   } else {
     std::cout << ToNetworkPolicies(boundary, options.name, options.pod_label);
-    answer = boundary.Answer(/*limit=*/0, LeaksOfPolicies(boundary));
+    answer = boundary.Answer(/*limit=*/0, LeaksOfPolicies(boundary, options.pod_label));
   }
   for (const std::string& warning : answer.warnings()) std::cerr << Printable(warning) << '\n';
   if (answer.blocked_count() > 0)

@@ -88,12 +88,30 @@ class Lab(ExitStack):
         sender.sendto(b"call", (server, port))
         sender.sendto(b"end", (server, OPEN_PORT))
         self.receivers[server, OPEN_PORT].recv(16)
+        return self.receive(server, port)
+
+    def receive(self, server: str, port: int) -> bool:
+        """Whether a datagram was waiting."""
         receiver = self.receivers[server, port]
         receiver.setblocking(False)
         try:
             return bool(receiver.recv(16))
         except BlockingIOError:
             return False
+
+    def arrives(self, call: Call, target: str) -> bool:
+        """Whether it gets to the address that it is led to, for a call that may be dropped with no answer."""
+        with self.open(call.client, call.udp) as end, self.open(call.client, False) as later:
+            end.setblocking(False)
+            if call.udp:
+                end.sendto(b"call", (call.server, call.port))
+            else:
+                end.connect_ex((call.server, call.port))
+            later.connect((call.server, OPEN_PORT))
+            try:
+                return bool(self.receive(target, call.port) if call.udp else end.getpeername())
+            except OSError:
+                return False
 
     def passes(self, call: Call) -> bool:
         with self.open(call.client, call.udp) as end:

@@ -20,6 +20,7 @@ UNLISTED = {f"h{i}": [f"10.9.0.10{i}", f"fd00::10{i}"] for i in range(1, 5)}
 OUTSIDERS = ["10.9.0.50", "fd00::50", "10.9.0.51", "fd00::51"]
 STRANGERS = ["10.9.0.66", "fd00::66"]
 BOX, BOX_HOST, BOX_PORT = "172.17.0.2", "h1", 82
+SHARED = "10.96.0.10"
 LISTED = [BOX, *(address for addresses in HOSTS.values() for address in addresses)]
 HOST_OF = {BOX: BOX_HOST} | {a: host for host in HOSTS for a in HOSTS[host] + UNLISTED[host]}
 
@@ -177,11 +178,11 @@ class RulesTest(unittest.TestCase):
         self.assertEqual(self.answer(*perimeter, f"--against={in_force}")["comparison"]["changes"], [])
         return passed
 
-    def save(self, listener: Json, families: int = 2) -> None:
-        services = [{"name": "s", "hosts": ["h1"], "listeners": [listener]},
+    def save(self, *listeners: Json, families: int = 2, **lists: list[Json]) -> None:
+        services = [{"name": "s", "hosts": ["h1"], "listeners": listeners},
                     {"name": "vault", "hosts": ["h2"], "port": PORTS[1]}]
         hosts = [{"name": name, "addresses": HOSTS[name][:families]} for name in HOSTS]
-        found = {"edges": [], "catalog": {"hosts": hosts, "services": services}}
+        found: Json = {"edges": [], "catalog": {"hosts": hosts, "services": services}, **lists}
         (self.folder / "map.json").write_text(json.dumps(found))
 
     def test_untracked_udp_is_guarded_but_replies_come_back(self) -> None:
@@ -212,26 +213,61 @@ class RulesTest(unittest.TestCase):
         self.assertTrue(self.lab.passes(Call(BOX, HOSTS["h2"][0], PORTS[1], False)))
         self.assertFalse(self.lab.passes(Call(HOSTS["h1"][0], HOSTS["h2"][0], PORTS[1], False)))
 
-    @unittest.expectedFailure
-    def test_a_shared_address_that_the_host_only_translates_is_guarded(self) -> None:
-        shared = "10.96.0.10"
-        self.save({"port": PORTS[0]})
-        found = json.loads((self.folder / "map.json").read_text())
-        listener = {"port": PORTS[0], "address": shared, "shared": True}
-        found["catalog"]["services"][0]["listeners"].append(listener)
-        (self.folder / "map.json").write_text(json.dumps(found))
-        rule = f"type nat hook prerouting priority dstnat; ip daddr {shared} dnat to {HOSTS['h1'][0]}"
-        self.lab.run("h1", "nft -f -", f"table ip nat {{ chain c {{ {rule}; }}; }}")
-        self.lab.run("outside", f"ip route add {shared} via {HOSTS['h1'][0]}")
-        self.apply(["s"])
-        with self.lab.open(STRANGERS[0], udp=False) as stranger:
-            self.assertNotEqual(stranger.connect_ex((shared, PORTS[0])), 0)
+    def test_egress_spares_the_recorded_calls_of_an_unlisted_machine(self) -> None:
+        call = Call(BOX, HOSTS["h2"][0], PORTS[1], False)
+        seen = [{"client_address": BOX, "to": "vault"}]
+        for claimed in (False, True):
+            own = [{"host": "h1", "address": BOX, "to": "vault"}] if claimed else []
+            self.save({"port": PORTS[0]}, unexplained=seen, unlisted_sources=own)
+            self.apply(["s", "--egress"])
+            self.assertEqual(self.lab.passes(call), not claimed)
 
-    @unittest.expectedFailure
+    def translate(self, target: str) -> None:
+        """Has h1 lead a shared address to the target, and masquerade what its container sends on."""
+        self.save({"port": PORTS[0]}, {"port": PORTS[0], "address": SHARED, "shared": True},
+                  unexplained=[{"client_address": OUTSIDERS[0], "to": "s"}])
+        self.lab.run("h1", "nft -f -", f"""flush ruleset
+            table ip nat {{
+              chain in {{ type nat hook prerouting priority dstnat; ip daddr {SHARED} dnat to {target}; }}
+              chain out {{ type nat hook postrouting priority srcnat; oif eth0 ip saddr {BOX} masquerade; }}
+            }}""")
+        for name in ("outside", "h3"):
+            self.lab.run(name, f"ip route replace {SHARED} via {HOSTS['h1'][0]}")
+        self.apply(["s", "--strict", f"--allow={self.folder}/allow"])
+
+    def test_a_shared_address_that_the_host_only_translates_is_guarded(self) -> None:
+        (self.folder / "allow").write_text(f"address {OUTSIDERS[0]} -> s")
+        for target, udp in product((HOSTS["h1"][0], BOX), (False, True)):
+            self.translate(target)
+            for client in (OUTSIDERS[0], STRANGERS[0], HOSTS["h3"][0]):
+                arrived = self.lab.arrives(Call(client, SHARED, PORTS[0], udp), target)
+                self.assertEqual(arrived, client == OUTSIDERS[0], (client, target, udp))
+        self.translate(HOSTS["h2"][0])
+        self.assertTrue(self.lab.arrives(Call(BOX, SHARED, PORTS[0], False), HOSTS["h2"][0]))
+
     def test_an_unlisted_address_is_guarded_before_its_host_has_sent_anything(self) -> None:
-        self.save({"port": PORTS[0]}, families=1)
-        self.lab.run("h1", "nft -f -", self.ask("s", "--format=nftables"))
-        self.assertFalse(self.lab.passes(Call(STRANGERS[1], UNLISTED["h1"][1], PORTS[0], False)))
+        self.save({"port": PORTS[0]}, families=1, unexplained=[{"client_address": OUTSIDERS[1], "to": "s"}])
+        for host in ("h1", "h2"):
+            self.lab.run(host, "nft -f -", self.ask("s", "--format=nftables"))
+        for client in (OUTSIDERS[1], STRANGERS[1]):
+            arrived = self.lab.arrives(Call(client, UNLISTED["h1"][1], PORTS[0], False), UNLISTED["h1"][1])
+            self.assertEqual(arrived, client == OUTSIDERS[1])
+        # Another host is open at its listed address, and at the others once that has answered.
+        for client, server in ((STRANGERS[0], HOSTS["h2"][0]), (STRANGERS[1], UNLISTED["h2"][1])):
+            self.assertTrue(self.lab.passes(Call(client, server, PORTS[0], False)))
+
+    def test_a_comparison_reads_a_numeric_listing_and_refuses_a_terse_one(self) -> None:
+        self.save({"port": PORTS[0]}, {"port": PORTS[0], "address": SHARED, "shared": True})
+        perimeter = ["s", "--strict", "--egress"]
+        self.apply(perimeter)
+        in_force = self.folder / "in-force.nft"
+        for options in ("", "-n", "-a -s"):
+            in_force.write_text(self.lab.run("h1", f"nft {options} list ruleset"))
+            self.lab.run("switch", "nft --check -f -", in_force.read_text())
+            self.assertEqual(self.answer(*perimeter, f"--against={in_force}")["comparison"]["changes"], [])
+        in_force.write_text(self.lab.run("h1", "nft -t list ruleset"))
+        with self.assertRaisesRegex(AssertionError, "--terse"):
+            self.ask(*perimeter, f"--against={in_force}")
 
     @unittest.expectedFailure
     def test_a_container_that_the_catalog_lacks_is_guarded_at_its_own_address(self) -> None:

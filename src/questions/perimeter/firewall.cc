@@ -39,10 +39,15 @@ std::string Firewall::ToNftables(const std::string& name) const {
       perimeter_.request().strict
           ? "It limits new TCP connections, and UDP to every port that the catalog doesn't say is TCP."
           : "It limits new TCP connections, and UDP to listeners that the catalog says are UDP.",
-      "A host's other addresses and containers are guarded once it has sent a packet from a listed address.",
+      "Load it only on the catalog's hosts. Until a machine has sent a packet from a listed address, "
+      "strangers' "
+      "calls to these ports at its unlisted addresses are dropped.",
       "A container's own address is guarded if the catalog lists it, against calls that its host routes.",
-      "A shared address is guarded on a host that has it on an interface, not on one that only translates "
-      "it."};
+      "A call that a machine masquerades counts as that machine's."};
+  if (perimeter_.request().egress) {
+    limits.emplace_back(
+        "An unlisted machine behind a limited host's bridge is limited too, but for its recorded calls.");
+  }
   return perimeter_.Preamble(limits, leaks()) + WriteNftables(perimeter_, name);
 }
 

@@ -88,6 +88,8 @@ pb::Perimeter::Comparison CompareRules(const Perimeter& perimeter, const std::st
   Changes changes(catalog);
   if (IsNftables(in_force)) {
     const Ruleset before = ReadInForce([&] { return ReadNftables(in_force, name); });
+    if (before.LacksElements())
+      throw Error("the rules in force: their sets have no elements; list them without nft's -t or --terse");
     CompareNftables(catalog, before, Firewall(perimeter).rules(), changes);
     return changes.Finish();
   }

@@ -8,6 +8,7 @@
 #include "plumbing/base/error.h"
 #include "plumbing/base/printable.h"
 #include "questions/perimeter/firewall.h"
+#include "questions/perimeter/nftables.h"
 
 namespace ripplemap::perimeter {
 namespace {
@@ -72,8 +73,7 @@ class PolicyWriter {
     Json metadata = {{"name", fmt::format("ripplemap-{}-{}", name, id)},
                      {"labels", {{"ripplemap-perimeter", name}}},
                      {"annotations", {{"ripplemap-service", graph_.name(id)}}}};
-    if (const std::string space = Label(id, kNamespaceLabel, ""); !space.empty())
-      metadata["namespace"] = space;
+    if (const std::string space = Namespace(id); !space.empty()) metadata["namespace"] = space;
     Json spec = {{"podSelector", Selector({Pod(id)})}, {"policyTypes", Json::array()}};
     if (!graph_.catalog().PortsOf(id).empty()) {
       spec["policyTypes"].push_back("Ingress");
@@ -104,10 +104,28 @@ class PolicyWriter {
     }
   }
 
+  // Whether the selectors for `services` match the pods of `id`, which may be kNoService.
+  bool Selects(const std::set<ServiceId>& services, ServiceId id) const {
+    return id != kNoService && std::ranges::any_of(services, [&](ServiceId other) {
+             const std::string space = Label(other, kNamespaceLabel, "");
+             return Label(other, pod_label_, graph_.name(other)) == Label(id, pod_label_, graph_.name(id)) &&
+                    (space.empty() || space == Label(id, kNamespaceLabel, space));
+           });
+  }
+
  private:
   std::string Label(ServiceId id, const std::string& key, const std::string& otherwise) const {
     const auto found = graph_.entry(id).labels().find(key);
     return found == graph_.entry(id).labels().end() ? otherwise : found->second;
+  }
+
+  // Empty if the catalog gives none. In a selector, a name that no namespace can have would match nothing.
+  std::string Namespace(ServiceId id) const {
+    static const std::regex kName("([a-z0-9]([-a-z0-9]*[a-z0-9])?)?");
+    const std::string name = Label(id, kNamespaceLabel, "");
+    if (name.size() <= kMaxLabelValue && std::regex_match(name, kName)) return name;
+    throw Error("service {:?}: its label {} is {:?}, which can't be the name of a Kubernetes namespace",
+                graph_.name(id), kNamespaceLabel, name);
   }
 
   std::string Pod(ServiceId id) const {
@@ -127,7 +145,7 @@ class PolicyWriter {
   // A service with no namespace in the catalog may be in any.
   Json Peers(const std::set<ServiceId>& services) const {
     std::map<std::string, std::set<std::string>> pods;
-    for (const ServiceId id : services) pods[Label(id, kNamespaceLabel, "")].insert(Pod(id));
+    for (const ServiceId id : services) pods[Namespace(id)].insert(Pod(id));
     Json peers = Json::array();
     for (const auto& [space, names] : pods) {
       const Json in = space.empty() ? Json::object() : Json{{"matchLabels", {{kNamespaceNameLabel, space}}}};
@@ -153,11 +171,24 @@ class PolicyWriter {
     return rules;
   }
 
+  // No selector matches a callee that runs outside the cluster, or on its node's network.
+  void AddSockets(ServiceId callee, Json& rules) const {
+    std::map<std::pair<uint16_t, bool>, Json> peers;
+    for (const ServiceSocket& socket : graph_.catalog().ServerSockets(callee, kNoHost)) {
+      if (socket.address.IsLoopback() || IsRouted(graph_.catalog(), socket)) continue;
+      for (const Destination& to : DestinationsOf(socket))
+        peers[{to.port, to.udp}].push_back(AddressPeer(AddressRange::Of(to.address)));
+    }
+    for (const auto& [port, list] : peers)
+      AddRule("to", list, Json::array({Port(port.first, port.second)}), rules);
+  }
+
   Json Egress(ServiceId id) const {
     const Servers& servers = perimeter_.members().at(id).servers;
     Json rules = Json::array();
     for (const ServiceId callee : servers.services)
       AddRule("to", Peers({callee}), Ports(graph_.catalog(), callee), rules);
+    for (const ServiceId callee : servers.services) AddSockets(callee, rules);
     for (const Destination& to : servers.others) {
       AddRule("to", Json::array({AddressPeer(AddressRange::Of(to.address))}),
               Json::array({Port(to.port, to.udp)}), rules);
@@ -174,6 +205,8 @@ std::vector<std::string> Limits(const Perimeter& perimeter) {
   std::vector<std::string> limits = {
       "Services are matched as pods. A caller that runs outside the cluster needs a reviewed line for its "
       "host.",
+      "No policy guards pods on their node's network, nor any pod against its own node.",
+      "A service with no namespace label is guarded only in the namespace in which this is applied.",
       "A policy closes every port of its pods that no policy opens, such as one for metrics."};
   if (perimeter.request().egress)
     limits.emplace_back(
@@ -190,21 +223,24 @@ std::vector<std::string> Limits(const Perimeter& perimeter) {
 
 }  // namespace
 
-Leaks LeaksOfPolicies(const Perimeter& perimeter) {
-  return [&perimeter](const Doubt& doubt) {
+Leaks LeaksOfPolicies(const Perimeter& perimeter, const std::string& pod_label) {
+  return [&perimeter, writer = PolicyWriter(perimeter, pod_label)](const Doubt& doubt) {
     const Passage& passage = doubt.passage;
     if (!passage.complete()) return false;
     if (doubt.inward) {
       const Clients& clients = perimeter.members().at(passage.to).clients;
-      return clients.services.contains(passage.from) || clients.candidates.contains(passage.from) ||
-             clients.hosts.contains(passage.host) ||
+      const bool own_node = passage.from == kNoService &&
+                            std::ranges::count(perimeter.graph().HostsOf(passage.to), passage.host) > 0;
+      return own_node || writer.Selects(clients.services, passage.from) ||
+             writer.Selects(clients.candidates, passage.from) || clients.hosts.contains(passage.host) ||
              (passage.addresses && clients.outsiders.Covers(*passage.addresses));
     }
     // No policy limits a program that is no service's.
     const auto member = perimeter.members().find(passage.from);
     if (member == perimeter.members().end()) return true;
     const Servers& servers = member->second.servers;
-    return passage.server ? servers.others.contains(*passage.server) : servers.services.contains(passage.to);
+    return passage.server ? servers.others.contains(*passage.server)
+                          : writer.Selects(servers.services, passage.to);
   };
 }
 
@@ -214,7 +250,7 @@ std::string ToNetworkPolicies(const Perimeter& perimeter, const std::string& nam
   perimeter.RequireCatalog();
   const PolicyWriter writer(perimeter, pod_label);
   writer.RequireWholePods();
-  std::string text = perimeter.Preamble(Limits(perimeter), LeaksOfPolicies(perimeter));
+  std::string text = perimeter.Preamble(Limits(perimeter), LeaksOfPolicies(perimeter, pod_label));
   for (const auto& member : perimeter.members()) {
     if (perimeter.graph().catalog().PortsOf(member.first).empty() && !perimeter.request().egress) continue;
     YAML::Emitter out;

@@ -18,6 +18,6 @@ std::string ToNetworkPolicies(const Perimeter& perimeter, const std::string& nam
                               const std::string& pod_label);
 
 // The perimeter must outlive the result.
-Leaks LeaksOfPolicies(const Perimeter& perimeter);
+Leaks LeaksOfPolicies(const Perimeter& perimeter, const std::string& pod_label);
 
 }  // namespace ripplemap::perimeter

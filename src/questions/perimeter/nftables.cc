@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "plumbing/base/printable.h"
 
@@ -24,6 +25,8 @@ constexpr std::string_view kToHost = "iif != lo fib daddr type local";
 constexpr std::string_view kToAnotherLink = "fib daddr type unicast fib daddr . iif oif missing";
 constexpr std::string_view kFromContainer = R"(meta iifkind { "bridge", "veth" })";
 constexpr uint32_t kSealedMark = 1;
+constexpr std::string_view kCaller = "{0} saddr . meta l4proto . th sport";
+constexpr std::string_view kSuspectLimits = "size 65535; flags dynamic,timeout; timeout 1s";
 constexpr std::string_view kAskedLimits = "size 262144; flags dynamic,timeout; timeout 2m";
 
 const Family& FamilyOf(const Address& address) { return kFamilies[address.IsV4() ? 0 : 1]; }
@@ -67,10 +70,25 @@ Lines Texts(const AddressSet& addresses, const Family& family) {
   return texts;
 }
 
+// One for each family.
+std::string AddressSets(std::string_view name, const AddressSet& addresses) {
+  std::string sets;
+  for (const Family& family : kFamilies)
+    sets += Set(fmt::format("set {}_{}", name, family.match), family.type, Texts(addresses, family));
+  return sets;
+}
+
 // Empty if the family has none of the addresses.
 std::string Among(std::string_view field, const AddressSet& addresses, const Family& family) {
   const Lines texts = Texts(addresses, family);
   return texts.empty() ? "" : fmt::format("{} {} {{ {} }} ", family.match, field, fmt::join(texts, ", "));
+}
+
+void AddAdmitting(const AddressSet& clients, const std::string& condition, Lines& rules) {
+  for (const Family& family : kFamilies) {
+    if (const std::string among = Among("saddr", clients, family); !among.empty())
+      rules.push_back(condition + among + "accept");
+  }
 }
 
 std::string At(const Destination& to) {
@@ -100,8 +118,8 @@ class TableWriter {
     for (auto& [host, own] : rules) {
       own.sealed = perimeter.IsSealed(host);
       inside_.Add(AddressSetOf(catalog_.ClientAddresses(host, host)));
-      if (own != HostRules()) hosts_[own].push_back(host);
     }
+    for (HostId host = 0; host < catalog_.host_count(); ++host) hosts_[rules[host]].push_back(host);
     SpareOthers();
   }
 
@@ -111,11 +129,10 @@ class TableWriter {
     out += Block("chain blocked",
                  {fmt::format("limit rate 5/second log prefix \"ripplemap {} blocked: \"", name),
                   "meta l4proto tcp counter reject with tcp reset", "counter drop"});
-    for (const Family& family : kFamilies)
-      out += Set(fmt::format("set inside_{}", family.match), family.type, Texts(inside_, family));
+    out += AddressSets("inside", inside_) + AddressSets("listed", Listed());
     for (const auto& member : perimeter_.members()) out += ServiceChain(member.first);
     for (const Family& family : kFamilies) out += SocketSets(family);
-    return out + HostChains() + SendingChains() + BaseChains() + "}\n";
+    return out + SharedChains() + UnknownHostChain() + HostChains() + SendingChains() + BaseChains() + "}\n";
   }
 
  private:
@@ -132,6 +149,7 @@ class TableWriter {
         if (!Guards(to, socket.protocol) || to.address.IsLoopback()) continue;
         ports.emplace(to.port, to.udp);
         if (to.udp) udp_ports_[id].insert(to.port);
+        if (socket.shared) shared_[id].Add(AddressRange::Of(to.address));
         if (IsRouted(catalog_, socket)) {
           rules.routed.push_back(At(to) + "goto " + chain);
         } else {
@@ -141,7 +159,7 @@ class TableWriter {
     }
     for (const Destination& to : WildcardsOf(catalog_, id, host)) {
       if (!ports.contains({to.port, to.udp})) continue;
-      wildcards_.insert(to);
+      wildcards_[to].insert(id);
       rules.arriving.push_back(fmt::format("{} dport {} goto {}", ProtocolOf(to), to.port, chain));
     }
   }
@@ -164,6 +182,20 @@ class TableWriter {
     }
   }
 
+  // The addresses of the catalog's hosts, and its shared ones.
+  AddressSet Listed() const {
+    std::vector<Address> listed;
+    for (HostId host = 0; host < catalog_.host_count(); ++host) {
+      std::ranges::copy(catalog_.OwnAddresses(host), std::back_inserter(listed));
+      for (const ServiceId id : catalog_.ServicesOn(host)) {
+        for (const ServiceSocket& socket : catalog_.InstanceSockets(id, host)) {
+          if (socket.shared) listed.push_back(socket.address);
+        }
+      }
+    }
+    return AddressSetOf(listed);
+  }
+
   AddressSet Admitted(ServiceId id) const {
     const Clients& clients = perimeter_.members().at(id).clients;
     AddressSet admitted = clients.outsiders;
@@ -184,25 +216,31 @@ class TableWriter {
     Lines rules;
     for (const ServiceId caller : perimeter_.members().at(id).clients.services)
       rules.push_back("# Called by " + Printable(graph.name(caller)));
-    const AddressSet admitted = Admitted(id);
-    for (const Family& family : kFamilies) {
-      rules.push_back(fmt::format("{0} saddr @inside_{0} accept", family.match));
-      if (const std::string among = Among("saddr", admitted, family); !among.empty())
-        rules.push_back(among + "accept");
-    }
+    AddForBoth("{0} saddr @inside_{0} accept", rules);
+    AddAdmitting(Admitted(id), "", rules);
+    if (shared_.contains(id)) AddForBoth("{0} daddr @shared_{0} fib daddr type != local goto suspect", rules);
     rules.emplace_back("goto blocked");
     return fmt::format("  # Service {}\n{}", Printable(graph.name(id)),
                        Block(fmt::format("chain service_{}", id), rules));
   }
 
+  bool IsForbidden(ServiceId id) const {
+    return !perimeter_.IsInside(id) && !perimeter_.servers().services.contains(id);
+  }
+
+  std::set<std::string> TcpSockets(ServiceId id, const Family& family) const {
+    std::set<std::string> sockets;
+    for (const ServiceSocket& socket : catalog_.ServerSockets(id, kNoHost)) {
+      if (socket.protocol != Listener::UDP && socket.address.IsV4() == family.v4)
+        sockets.insert(fmt::format("{} . {}", socket.address.ToString(), socket.port));
+    }
+    return sockets;
+  }
+
   Lines Forbidden(const Family& family) const {
     std::set<std::string> sockets;
     for (ServiceId id = 0; id < catalog_.service_count(); ++id) {
-      if (perimeter_.IsInside(id) || perimeter_.servers().services.contains(id)) continue;
-      for (const ServiceSocket& socket : catalog_.ServerSockets(id, kNoHost)) {
-        if (socket.protocol != Listener::UDP && socket.address.IsV4() == family.v4)
-          sockets.insert(fmt::format("{} . {}", socket.address.ToString(), socket.port));
-      }
+      if (IsForbidden(id)) sockets.merge(TcpSockets(id, family));
     }
     return {sockets.begin(), sockets.end()};
   }
@@ -225,10 +263,68 @@ class TableWriter {
     return out;
   }
 
-  Lines ListedSocketRules() const {
+  Lines GuardedSocketRules() const {
     Lines rules;
     AddForBoth("{0} daddr . tcp dport vmap @guarded_{0}", rules);
     if (!udp_ports_.empty()) AddForBoth("{0} daddr . udp dport vmap @guarded_udp_{0}", rules);
+    return rules;
+  }
+
+  // A call to a shared address that is not the host's own may be translated here. If it is also masqueraded,
+  // as a container's is, its server takes it for this host's. So a caller that the records may know by
+  // another address is only noted, and is stopped after NAT if it still has its own.
+  std::string SharedChains() const {
+    if (shared_.empty()) return "";
+    AddressSet shared, heard;
+    for (const auto& service : shared_) shared.Add(service.second);
+    for (HostId host = 0; host < catalog_.host_count(); ++host) {
+      if (!perimeter_.graph().IsUnheard(host)) heard.Add(AddressSetOf(catalog_.OwnAddresses(host)));
+    }
+    std::string out = AddressSets("shared", shared) + AddressSets("heard", heard);
+    for (const Family& family : kFamilies) {
+      out += Set(fmt::format("set suspects_{}", family.match),
+                 fmt::format("{} . inet_proto . inet_service; {}", family.type, kSuspectLimits), {});
+    }
+    Lines suspect;
+    AddForBoth("{0} saddr != @heard_{0} update @suspects_{0} {{ " + std::string(kCaller) + " }} accept",
+               suspect);
+    suspect.emplace_back("goto blocked");
+    out += Block("chain passing", GuardedSocketRules()) + Block("chain suspect", suspect);
+    // Nothing can be rejected as late as postrouting.
+    return out + BaseChain("delivered", "input", "filter", SuspectRules("goto blocked")) +
+           BaseChain("passed_on", "postrouting", "srcnat + 10", SuspectRules("counter drop"));
+  }
+
+  Lines SuspectRules(std::string_view verdict) const {
+    Lines rules;
+    const auto add = [&](std::string_view first_packet) {
+      AddForBoth(fmt::format("{} {{0}} daddr != @shared_{{0}} {} @suspects_{{0}} {}", first_packet, kCaller,
+                             verdict),
+                 rules);
+    };
+    add(kNewConnection);
+    if (!udp_ports_.empty()) add("meta l4proto udp");
+    return rules;
+  }
+
+  // Until the rules know their host, an unlisted address may be any member's. A call that is dropped is tried
+  // again, so one to another service is only delayed.
+  std::string UnknownHostChain() const {
+    Lines rules;
+    AddForBoth("{0} daddr @listed_{0} accept", rules);
+    AddForBoth("{0} saddr @inside_{0} accept", rules);
+    for (const auto& [to, services] : wildcards_) {
+      const std::string port = fmt::format("{} dport {} ", ProtocolOf(to), to.port);
+      AddressSet admitted;
+      for (const ServiceId id : services) admitted.Add(Admitted(id));
+      AddAdmitting(admitted, port, rules);
+      rules.push_back(port + "counter drop");
+    }
+    return Block("chain unknown_host", rules);
+  }
+
+  Lines ListedSocketRules() const {
+    Lines rules = GuardedSocketRules();
     for (const auto& [to, clients] : perimeter_.unlisted_sockets()) {
       if (IsWildcard(to)) rules.push_back(At(to) + Among("saddr", clients, FamilyOf(to.address)) + "accept");
     }
@@ -265,26 +361,39 @@ class TableWriter {
   }
 
   // A bridge may also lead to other machines, whose calls this host only forwards. Adds the rules, and
-  // returns the sets that they need.
+  // returns the sets and chains that they need.
   std::string ContainerEgress(Lines& rules) const {
-    AddressSet listed;
-    for (HostId host = 0; host < catalog_.host_count(); ++host)
-      listed.Add(AddressSetOf(catalog_.OwnAddresses(host)));
-    std::string sets;
-    for (const Family& family : kFamilies) {
-      sets += Set(fmt::format("set listed_{}", family.match), family.type, Texts(listed, family));
-      rules.push_back(fmt::format("{0} {1} saddr != @listed_{1} jump leaving", kFromContainer, family.match));
+    std::string out;
+    std::array<std::set<std::string>, 2> jumps;  // as in kFamilies
+    for (const auto& [id, clients] : perimeter_.OtherMachinesCalls()) {
+      if (!IsForbidden(id)) continue;
+      Lines admitting;
+      AddAdmitting(clients, "", admitting);
+      out += Block(fmt::format("chain machines_{}", id), admitting);
+      for (const Family& family : kFamilies) {
+        for (const std::string& socket : TcpSockets(id, family))
+          jumps[!family.v4].insert(fmt::format("{} : jump machines_{}", socket, id));
+      }
     }
-    return sets;
+    for (const Family& family : kFamilies) {
+      out += Set(fmt::format("map machines_{}", family.match),
+                 fmt::format("{} . inet_service : verdict", family.type),
+                 {jumps[!family.v4].begin(), jumps[!family.v4].end()});
+    }
+    AddForBoth("{0} daddr . tcp dport vmap @machines_{0}", rules);
+    for (const Family& family : kFamilies)
+      rules.push_back(fmt::format("{0} {1} saddr != @listed_{1} jump leaving", kFromContainer, family.match));
+    return out;
   }
 
   std::string HostChains() const {
     std::string out = Set("set here", "mark; size 65535; flags dynamic", {});
     Lines arriving = ListedSocketRules(), routed, v4, v6;
-    uint32_t mark = kSealedMark;
+    uint32_t mark = kListedMark;
     for (const auto& [rules, hosts] : hosts_) {
       Lines learning = {Learn(++mark)};
       if (rules.sealed) learning.push_back(Learn(kSealedMark));
+      learning.push_back(Learn(kListedMark));
       out += Block(fmt::format("chain learn_{}", mark), learning);
       const auto add = [&](std::string_view kind, const Lines& lines, Lines& callers) {
         if (lines.empty()) return;
@@ -300,6 +409,7 @@ class TableWriter {
         }
       }
     }
+    arriving.push_back(Mark(kListedMark) + " != @here jump unknown_host");
     if (perimeter_.request().egress) out += ContainerEgress(routed);
     for (const Family& family : kFamilies) {
       out += Set(fmt::format("map hosts_{}", family.match), fmt::format("{} : verdict", family.type),
@@ -308,25 +418,31 @@ class TableWriter {
     return out + Block("chain arriving", arriving) + Block("chain routed", routed);
   }
 
-  // The rules that take each call's first packet on that route to `chain`.
-  Lines CallRules(std::string_view route, std::string_view chain) const {
-    Lines rules = {fmt::format("{} {} jump {}", kNewConnection, route, chain)};
+  // The rules that apply each of `jumps` to the first packet of each call.
+  Lines CallRules(const Lines& jumps) const {
+    Lines rules;
+    for (const std::string& jump : jumps) rules.push_back(fmt::format("{} {}", kNewConnection, jump));
     if (udp_ports_.empty()) return rules;
     std::set<uint16_t> ports;
     for (const auto& service : udp_ports_) ports.insert(service.second.begin(), service.second.end());
     AddForBoth("{0} saddr . udp sport . {0} daddr . udp dport @asked_{0} accept", rules);
-    rules.push_back(fmt::format("udp dport {{ {} }} {} jump {}", fmt::join(ports, ", "), route, chain));
+    for (const std::string& jump : jumps)
+      rules.push_back(fmt::format("udp dport {{ {} }} {}", fmt::join(ports, ", "), jump));
     return rules;
   }
 
   std::string BaseChains() const {
+    Lines arriving = {fmt::format("{} jump arriving", kToHost)};
+    if (!shared_.empty())
+      AddForBoth("iif != lo {0} daddr @shared_{0} fib daddr type != local jump passing", arriving);
     // Ahead of NAT, or a port that is forwarded to a container would get past.
-    std::string out = BaseChain("prerouting", "prerouting", "dstnat - 10", CallRules(kToHost, "arriving")) +
+    std::string out = BaseChain("prerouting", "prerouting", "dstnat - 10", CallRules(arriving)) +
                       BaseChain("postrouting", "postrouting", "srcnat + 10", {"jump sending"});
     const bool containers =
         std::ranges::any_of(hosts_, [](const auto& entry) { return !entry.first.routed.empty(); });
     if (containers || perimeter_.request().egress)
-      out += BaseChain("translated", "prerouting", "dstnat + 10", CallRules(kToAnotherLink, "routed"));
+      out += BaseChain("translated", "prerouting", "dstnat + 10",
+                       CallRules({fmt::format("{} jump routed", kToAnotherLink)}));
     if (containers) out += BaseChain("forward", "forward", "filter", {"meta l4proto udp jump sending"});
     if (!perimeter_.request().egress) return out;
     Lines leaving;
@@ -341,7 +457,8 @@ class TableWriter {
   const Catalog& catalog_;
   AddressSet inside_;  // hosts that run a service inside
   std::map<Destination, std::string> verdicts_;
-  std::set<Destination> wildcards_;
+  std::map<Destination, std::set<ServiceId>> wildcards_;
+  std::map<ServiceId, AddressSet> shared_;
   std::map<ServiceId, std::set<uint16_t>> udp_ports_;
   std::map<HostRules, std::vector<HostId>> hosts_;
 };

@@ -62,12 +62,13 @@ class Cursor {
 
   bool done() const { return rest_.empty(); }
 
-  // Passes over the phrase if it comes next. In it, "*" stands for any word.
+  // Passes over the phrase if it comes next. In it, "*" stands for any word, and "tcp=6" for a name or the
+  // number that `nft -n` prints for it.
   bool Take(absl::string_view phrase) {
     size_t count = 0;
     for (const absl::string_view word : absl::StrSplit(phrase, ' ')) {
       if (count == rest_.size()) return false;
-      if (word != "*" && rest_[count] != std::string_view(word.data(), word.size())) return false;
+      if (!Fits(rest_[count], {word.data(), word.size()})) return false;
       ++count;
     }
     rest_ = rest_.subspan(count);
@@ -101,6 +102,13 @@ class Cursor {
   }
 
  private:
+  static bool Fits(std::string_view word, std::string_view pattern) {
+    if (pattern == "*" || word == pattern) return true;
+    const size_t sign = pattern.find('=');
+    return sign != std::string_view::npos && !pattern.ends_with('=') &&
+           (word == pattern.substr(0, sign) || word == pattern.substr(sign + 1));
+  }
+
   Words all_;
   Words rest_;
 };
@@ -147,8 +155,10 @@ void ReadElements(Words list, Elements& set) {
   }
 }
 
-// The kernel fills these two kinds of set, and the rules that look them up are understood without them.
-bool IsLearned(const std::string& set) { return set == "here" || set.starts_with("asked_"); }
+// The kernel fills these kinds of set, and the rules that look them up are understood without them.
+bool IsLearned(const std::string& set) {
+  return set == "here" || set.starts_with("asked_") || set.starts_with("suspects_");
+}
 
 void ReadSet(Words body, Elements& set) {
   for (const Words statement : Parts(body, ";")) {
@@ -182,9 +192,13 @@ class RuleReader {
   // What changes nothing for a call's first packet.
   bool TakeNote() {
     if (in_.Take("limit rate * burst * packets") || in_.Take("limit rate *")) return limited_ = true;
-    if (in_.Take("update @asked_ip") || in_.Take("update @asked_ip6")) return !in_.Group().empty();
+    if (in_.Take("update")) {
+      const std::string set = in_.Word();
+      in_.Require(set != "@here" && set.starts_with('@') && IsLearned(set.substr(1)));
+      return !in_.Group().empty();
+    }
     return in_.Take("counter packets * bytes *") || in_.Take("counter") || in_.Take("log prefix *") ||
-           in_.Take("log") || in_.Take("comment *") || in_.Take("ct state new");
+           in_.Take("log") || in_.Take("comment *") || in_.Take("ct state new=0x8");
   }
 
   bool Only(bool udp) {
@@ -198,19 +212,19 @@ class RuleReader {
   }
 
   bool TakeKind() {
-    if (in_.Take("tcp flags & ( syn | ack ) == syn") || in_.Take("tcp flags syn / syn , ack") ||
-        in_.Take("meta l4proto tcp"))
+    if (in_.Take("tcp flags & ( syn=0x2 | ack=0x10 ) == syn=0x2") ||
+        in_.Take("tcp flags syn=0x2 / syn=0x2 , ack=0x10") || in_.Take("meta l4proto tcp=6"))
       return Only(/*udp=*/false);
-    return in_.Take("meta l4proto udp") && Only(/*udp=*/true);
+    return in_.Take("meta l4proto udp=17") && Only(/*udp=*/true);
   }
 
   bool TakeRoute() {
     if (in_.Take("iif != lo")) return true;
-    if (in_.Take("fib daddr type local")) return On(Bit(Probe::kToHost));
-    if (in_.Take("fib saddr type local")) return On(Bit(Probe::kFromHost));
-    if (in_.Take("fib daddr type unicast")) return On(~Bit(Probe::kToHost));
-    if (in_.Take("fib daddr . iif oif missing") || in_.Take("fib daddr . iif check missing") ||
-        in_.Take("fib daddr . iif oif 0"))
+    if (in_.Take("fib daddr type local=2")) return On(Bit(Probe::kToHost));
+    if (in_.Take("fib saddr type local=2")) return On(Bit(Probe::kFromHost));
+    if (in_.Take("fib daddr type unicast=1") || in_.Take("fib daddr type != local=2"))
+      return On(~Bit(Probe::kToHost));
+    if (in_.Take("fib daddr . iif oif missing=0") || in_.Take("fib daddr . iif check missing=0"))
       return On(kForwarded | Bit(Probe::kToHost));
     return (in_.Take("meta iifkind { bridge , veth }") || in_.Take("meta iifkind { veth , bridge }")) &&
            On(Bit(Probe::kFromContainer));
@@ -235,10 +249,14 @@ class RuleReader {
   bool TakeMark() {
     if (!in_.Take("meta mark &")) return false;
     const uint32_t mark = ReadMark();
-    if (in_.Take("!= @here fib saddr type local add @here { meta mark &")) {
+    if (in_.Take("!= @here fib saddr type local=2 add @here { meta mark &")) {
       in_.Require(ReadMark() == mark && in_.Take("}") && in_.done());
       rule_.learned.insert(mark);
       return On(Bit(Probe::kFromHost));
+    }
+    if (in_.Take("!= @here")) {
+      rule_.absent.insert(mark);
+      return true;
     }
     in_.Require(in_.Take("== @here") || in_.Take("@here"));
     rule_.needed.insert(mark);
@@ -256,6 +274,11 @@ class RuleReader {
     // A reply to the service's own datagram is no call.
     if (in_.Take("saddr . udp sport . * daddr . udp dport")) {
       in_.Require(in_.Word().starts_with("@asked_"));
+      return On(0);
+    }
+    // This only carries out, after NAT, what a service's chain has decided.
+    if (in_.Take("saddr . meta l4proto . * sport")) {
+      in_.Require(in_.Word().starts_with("@suspects_"));
       return On(0);
     }
     if (in_.Take("saddr")) return Lookup(Match::kSource);
@@ -287,7 +310,7 @@ class RuleReader {
     if (value.size() == 1 && value[0].starts_with('@')) {
       match.set = value[0].substr(1);
     } else {
-      match.set = fmt::format("#{}", table_.sets.size());
+      match.set = fmt::format("{}{}", kUnnamedSet, table_.sets.size());
       ReadElements(value, table_.sets[match.set]);
     }
     rule_.matches.push_back(std::move(match));

@@ -397,6 +397,24 @@ pb::Perimeter Perimeter::Answer(size_t limit, const Leaks& leaks) const {
   return answer;
 }
 
+std::map<ServiceId, AddressSet> Perimeter::OtherMachinesCalls() const {
+  AddressSet sealed;
+  for (const pb::UnlistedSource& source : graph_.map().unlisted_sources()) {
+    const std::optional<Address> address = Address::Parse(source.address());
+    if (address && IsSealed(graph_.catalog().FindHost(source.host()))) sealed.Add(AddressRange::Of(*address));
+  }
+  for (HostId host = 0; host < graph_.catalog().host_count(); ++host) {
+    if (IsSealed(host)) sealed.Add(AddressSetOf(graph_.catalog().ClientAddresses(host, host)));
+  }
+  std::map<ServiceId, AddressSet> calls;
+  for (const query::Channel& channel : graph_.unexplained()) {
+    if (channel.host != kNoHost || channel.to >= graph_.catalog().service_count()) continue;
+    if (const Passage passage = PassageOf(graph_, channel); passage.addresses)
+      calls[channel.to].Add(AddressSet(*passage.addresses).Without(sealed));
+  }
+  return calls;
+}
+
 ServiceId Perimeter::Uncatalogued() const {
   ServiceId highest = 0;
   const auto note = [&](const std::set<ServiceId>& ids) {

@@ -30,7 +30,8 @@ struct Clients {
   std::set<ServiceId> services;
   std::set<HostId> hosts;
   std::set<ServiceId> candidates;  // the services that may be behind the calls of `hosts`
-  std::set<HostId> former_hosts;   // from which `services` have called, though the catalog has moved them since
+  std::set<HostId>
+      former_hosts;  // from which `services` have called, though the catalog has moved them since
   AddressSet outsiders;
   std::map<HostId, AddressSet> unlisted;  // other addresses from which admitted hosts have called
 };
@@ -87,6 +88,10 @@ class Perimeter {
   const Servers& servers() const { return servers_; }
   // The recorded or reviewed clients of sockets that the catalog lacks, but that may be a member's.
   const std::map<Destination, AddressSet>& unlisted_sockets() const { return unlisted_sockets_; }
+
+  // Each service's recorded clients outside the catalog, but for addresses that a sealed host has called
+  // from.
+  std::map<ServiceId, AddressSet> OtherMachinesCalls() const;
 
   // A service that the rules must name but the catalog lacks, or kNoService.
   ServiceId Uncatalogued() const;

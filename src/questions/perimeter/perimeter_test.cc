@@ -167,6 +167,41 @@ TEST(Rules, APolicyMustNotCutAServiceInTheSamePods) {
               ThrowsMessage<Error>(HasSubstr("put both inside")));
 }
 
+TEST_F(PerimeterTest, APolicyReachesACalleeThatRunsInNoPod) {
+  const Perimeter perimeter(graph_, {.services = {"orders"}, .egress = true});
+  const YAML::Node policy = YAML::Load(ToNetworkPolicies(perimeter, "p", "app"));
+  Names sockets;
+  for (const YAML::Node& rule : policy["spec"]["egress"]) {
+    for (const YAML::Node& peer : rule["to"]) {
+      if (peer["ipBlock"])
+        sockets.push_back(peer["ipBlock"]["cidr"].Scalar() + " " + rule["ports"][0]["port"].Scalar());
+    }
+  }
+  EXPECT_THAT(sockets, testing::IsSupersetOf({"10.0.1.1/32 5432", "10.0.0.4/32 8002"}));
+  EXPECT_THAT(sockets, testing::Not(testing::Contains("10.0.0.4/32 5432")));
+}
+
+TEST_F(PerimeterTest, WhatNoPolicyCanStopIsNotCalledBlocked) {
+  pb::Map map = ShopMap();
+  pb::Unexplained& local = *map.add_unexplained();
+  local.set_host("db1");
+  local.set_to("ledger");
+  query::AddSeen(map, "reports", "ledger").set_host("app2");
+  (*map.mutable_catalog()->mutable_services(5)->mutable_labels())["app"] = "orders";
+  graph_ = GraphOf(map);
+  EXPECT_THAT(ToNetworkPolicies(Perimeter(graph_, {.services = {"ledger"}, .strict = true}), "p", "app"),
+              testing::AllOf(HasSubstr("NOT GUARDED without proof (unexplained): db1 -> ledger"),
+                             HasSubstr("NOT GUARDED without proof (seen): reports on app2 -> ledger")));
+}
+
+TEST(Rules, ACallersNamespaceMustBeOneThatKubernetesCanHave) {
+  pb::Map map = ShopMap();
+  (*map.mutable_catalog()->mutable_services(1)->mutable_labels())["namespace"] = "Shop";
+  const query::Graph graph = GraphOf(map);
+  EXPECT_THAT([&] { ToNetworkPolicies(Perimeter(graph, {.services = {"ledger"}}), "p", "app"); },
+              ThrowsMessage<Error>(HasSubstr("Kubernetes namespace")));
+}
+
 TEST_F(PerimeterTest, APrefixAdmitsOutsidersButNoHostOfTheCatalog) {
   pb::Map map = ShopMap();
   AddOutsider(map, "10.0.0.0/23");

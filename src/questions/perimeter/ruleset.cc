@@ -63,6 +63,7 @@ class Ruleset::Walk {
   bool Applies(const Rule& rule) const {
     return (rule.ways >> probe_.way & 1) != 0 && (probe_.to.address.IsV4() ? rule.v4 : rule.v6) &&
            (probe_.to.udp ? rule.udp : rule.tcp) && std::ranges::includes(machine_, rule.needed) &&
+           std::ranges::none_of(rule.absent, [this](uint32_t mark) { return machine_.contains(mark); }) &&
            std::ranges::all_of(rule.matches, [this](const Match& match) {
              return match.field == Match::kSource || Holds(match) != match.negated;
            });
@@ -136,7 +137,10 @@ void Ruleset::Survey(const std::string& chain, int depth, bool sending,
     if (!action.chain.empty()) Survey(action.chain, depth + 1, sending, deepest);
   };
   for (const Rule& rule : table_.chains.at(chain).rules) {
-    if (sending) egress_marks_.insert(rule.needed.begin(), rule.needed.end());
+    if (sending) {
+      egress_marks_.insert(rule.needed.begin(), rule.needed.end());
+      egress_marks_.insert(rule.absent.begin(), rule.absent.end());
+    }
     follow(rule.action);
     for (const Match& match : rule.matches) {
       const auto set = table_.sets.find(match.set);
@@ -173,6 +177,16 @@ Marks Ruleset::ForEgress(Marks machine) const {
 
 AddressSet Ruleset::Passed(const Marks& machine, const Probe& probe, AddressSet sources) const {
   return Walk(*this, machine, probe).Pass(std::move(sources));
+}
+
+bool Ruleset::LacksElements() const {
+  bool named = false;
+  for (const auto& [name, set] : table_.sets) {
+    if (name.starts_with(kUnnamedSet)) continue;
+    if (!set.addresses.empty() || !set.ports.empty() || !set.by_socket.empty()) return false;
+    named = true;
+  }
+  return named;
 }
 
 std::set<Destination> Ruleset::Sockets() const {

@@ -57,6 +57,7 @@ struct Rule {
   bool tcp = true;
   bool udp = true;
   Marks needed;
+  Marks absent;
   std::vector<Match> matches;
   Marks learned;
   Action action;
@@ -71,9 +72,12 @@ struct Chain {
   bool Decides() const;
 };
 
+// It starts the name of a set that has none in the text, and no other.
+inline constexpr char kUnnamedSet = '#';
+
 struct Table {
   std::map<std::string, Chain> chains;
-  std::map<std::string, Elements> sets;  // those with no name in the text have one that it can't hold
+  std::map<std::string, Elements> sets;
 };
 
 // Immutable.
@@ -89,6 +93,9 @@ class Ruleset {
 
   // Those of a machine's marks that rules on its own calls ask for.
   Marks ForEgress(Marks machine) const;
+
+  // Whether it has named sets, and all are empty.
+  bool LacksElements() const;
 
   // Every socket that a rule looks up.
   std::set<Destination> Sockets() const;
