@@ -127,13 +127,13 @@ FLAWS = {
         "failed injector",
         "after a PAUSE",
         (LIMITS, "push_back(policy.paused() || ", "push_back("),
-        ("src/roles/controller/leader/site_relay.cc", "paused = !why_paused_().empty();", "paused = false;"),
+        ("src/roles/controller/leader/site_relay.cc", "= limits.paused || !catalog", "= !catalog"),
         drill="pause",
     ),
     "blind-detectors": flaw(
         "failed injector",
         "after a PARTIAL_CUT",
-        ("src/roles/detector/site_watch.cc", "reached > 0 && reached + 1 >= all.size()", "true"),
+        ("src/roles/detector/site_watch.cc", "AreEnough(all) ?", "AreEnough(all) || true ?"),
         drill="blind-detectors",
     ),
     "unread-site": flaw(
@@ -158,11 +158,7 @@ FLAWS = {
     "no-restoring": flaw(
         "durability",
         "is missing|copies in the end",
-        (
-            "src/roles/collector/server/restorer.cc",
-            "if (HeldApart(elsewhere, id, index, apart)) continue;",
-            "continue;",
-        ),
+        ("src/roles/collector/server/restorer.cc", "holders.size() < need.copies", "false"),
         drill="lost-machine",
     ),
     "copies-by-disk": flaw(
@@ -170,8 +166,9 @@ FLAWS = {
         "is missing|copies in the end",
         (
             "src/roles/collector/server/machines.cc",
-            "if (one_name_) return true;",
-            "if (peer < peers_.size()) return true;",
+            "  numbers_ = NumberMachines(places);",
+            "  for (size_t i = 0; i < places.size(); ++i) places[i] = {.machine = std::to_string(i)};"
+            "  numbers_ = NumberMachines(places);",
         ),
         drill="lost-machine",
     ),
@@ -255,15 +252,15 @@ FLAWS = {
         "versions",
         "but the last change was|of the settings after",
         (
-            "src/roles/controller/server/restore.cc",
-            "settings.mutable_policy()->MergeFrom(present.policy());",
-            "settings.clear_policy();",
+            "src/roles/controller/server/recovered_settings.cc",
+            "  bool whole = true;",
+            "  bool whole = true; stored.mutable_settings()->clear_policy();",
         ),
     ),
     "eager-restore": flaw(
         "versions",
         "has lost version|was not lost",
-        ("src/roles/controller/server/restore.cc", "!NeedsRestoring(request, current, archive)", "false"),
+        ("src/roles/controller/server/restore.cc", "= KeepsOwnMap(", "= false && KeepsOwnMap("),
     ),
     "starts-again": flaw(
         "versions",
