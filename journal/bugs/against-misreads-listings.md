@@ -7,6 +7,6 @@ State: fixed
 
 **Cause.** The reader knew protocols, flags and route types only by name. A terse listing leaves out the elements of every named set, and looks like a table whose sets are empty.
 
-**Fix.** Each name may also be its number. A table whose named sets are all empty is refused, since the rules always list the catalog's hosts.
+**Fix.** Each name may also be its number. A table whose named sets are all empty is refused, since the rules always list the hosts inside.
 
 **Test.** `test_a_comparison_reads_a_numeric_listing_and_refuses_a_terse_one`, on real nftables.

@@ -29,13 +29,14 @@ other cure for the first, and would have opened every host whose uplink is a bri
 `ct original` would turn connection tracking on, and every bit of the packet mark is some network plugin's. So a caller that isn't admitted is noted in a set for a second, and is stopped after NAT if it still has its own
 address and port (`test_a_shared_address_that_the_host_only_translates_is_guarded`).
 
-**Before its first packet** a host left its unlisted addresses open. No rule can tell hosts apart then, so the rules now fail closed: every host of the catalog learns a mark, and without it a stranger's call to a guarded port
-at an unlisted address is dropped (`test_an_unlisted_address_is_guarded_before_its_host_has_sent_anything`). The old test waited for a refusal, which would also end a true call to another host's service. A dropped one is tried again.
+**Before its first packet** a host leaves its unlisted addresses open. Nothing that a rule can read tells hosts apart then, so the only guard is to fail closed. We built that, and it passed the test: every host of the catalog learned a mark,
+and without it a stranger's call to a guarded port at an unlisted address was dropped. We took it out again as worse than the bug. A machine that the catalog lacks, or whose listed address is on a NAT gateway, never learns the mark, so it
+lost those ports for good, whatever listened there. Every file also had to name every host. The gap ends with the first report of a host's agent, if that leaves from a listed address.
 
 **An unlisted machine behind a router's bridge** lost all its calls under `--egress`. Those that a callee has recorded are now spared, unless the router's agent claims the address
 (`test_egress_spares_the_recorded_calls_of_an_unlisted_machine`). Its other calls are still cut: the hook shows only the bridge, and a container can take any MAC address.
 
-**Still open**, with a test there that is expected to fail: a container's own address is open if the catalog lacks it. Learning that address from translated packets would outlive the container, and cut off its successor.
+**Still open**, each with a test there that is expected to fail: that gap, and a container's own address is open if the catalog lacks it. Learning that address from translated packets would outlive the container, and cut off its successor.
 
-**Cost.** One more map lookup for each packet sent, and two or three set lookups; with a shared address, two more rules for each packet in and out; not measured. A machine outside the catalog that loads the rules loses strangers' calls to the guarded ports. An uncatalogued program on a member's port, at
+**Cost.** One more map lookup for each packet sent, and on a member's host a set lookup too; with a shared address, two more rules for each packet in and out; not measured. An uncatalogued program on a member's port, at
 another address of its host, is cut off. `--dry-run` shows that if an agent records it.

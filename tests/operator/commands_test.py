@@ -82,13 +82,7 @@ class CommandsTest(unittest.TestCase):
         newer = self.save("catalog.json", {"hosts": hosts, "services": services})
         rules = self.run_command("perimeter", "ledger", SHOP, "--catalog", newer, "--format=nftables").stdout
         self.assertIn("BLOCKED without proof (unheard): new1", rules)
-        # Only the lists by which the rules know their host may name it, and none of those admits anyone.
-        naming = {block.split(" {")[0].strip() for block in rules.split("\n  }\n") if "10.9.9.9" in block}
-        self.assertEqual(naming, {"set listed_ip", "map hosts_ip"})
-        call = {"src": "10.9.9.9", "src_port": 40000, "dst": "10.0.1.1", "dst_port": 5432, "protocol": "tcp"}
-        flows = f"--flows={self.save('flows.json', call)}"
-        tried = self.ask("perimeter", "ledger", SHOP, "--catalog", newer, flows, exit_code=3)
-        self.assertEqual([row["client"] for row in tried["dry_run"]["blocked"]], ["new1"])
+        self.assertNotIn("10.9.9.9", rules)
 
     def test_a_reviewed_list_makes_strict_rules_whose_new_clients_are_shown(self) -> None:
         def write(name: str, *options: str) -> str:

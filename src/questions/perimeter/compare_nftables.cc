@@ -44,9 +44,7 @@ class Comparer {
       for (const Door& door : doors) others.erase(door.to);
       CompareDoors(catalog_.service(id).name(), doors);
     }
-    const Marks outside = {kListedMark};
-    for (const Destination& to : others)
-      CompareDoors(NameOf(to), {Try({outside, outside}, {Probe::kToHost, to})});
+    for (const Destination& to : others) CompareDoors(NameOf(to), {Try({}, {Probe::kToHost, to})});
   }
 
   // Hosts that the rules know by the same marks are tried together.

@@ -39,9 +39,7 @@ std::string Firewall::ToNftables(const std::string& name) const {
       perimeter_.request().strict
           ? "It limits new TCP connections, and UDP to every port that the catalog doesn't say is TCP."
           : "It limits new TCP connections, and UDP to listeners that the catalog says are UDP.",
-      "Load it only on the catalog's hosts. Until a machine has sent a packet from a listed address, "
-      "strangers' "
-      "calls to these ports at its unlisted addresses are dropped.",
+      "A host's other addresses and containers are guarded once it has sent a packet from a listed address.",
       "A container's own address is guarded if the catalog lists it, against calls that its host routes.",
       "A call that a machine masquerades counts as that machine's."};
   if (perimeter_.request().egress) {

@@ -84,10 +84,10 @@ std::string Among(std::string_view field, const AddressSet& addresses, const Fam
   return texts.empty() ? "" : fmt::format("{} {} {{ {} }} ", family.match, field, fmt::join(texts, ", "));
 }
 
-void AddAdmitting(const AddressSet& clients, const std::string& condition, Lines& rules) {
+void AddAdmitting(const AddressSet& clients, Lines& rules) {
   for (const Family& family : kFamilies) {
     if (const std::string among = Among("saddr", clients, family); !among.empty())
-      rules.push_back(condition + among + "accept");
+      rules.push_back(among + "accept");
   }
 }
 
@@ -118,8 +118,8 @@ class TableWriter {
     for (auto& [host, own] : rules) {
       own.sealed = perimeter.IsSealed(host);
       inside_.Add(AddressSetOf(catalog_.ClientAddresses(host, host)));
+      if (own != HostRules()) hosts_[own].push_back(host);
     }
-    for (HostId host = 0; host < catalog_.host_count(); ++host) hosts_[rules[host]].push_back(host);
     SpareOthers();
   }
 
@@ -129,10 +129,10 @@ class TableWriter {
     out += Block("chain blocked",
                  {fmt::format("limit rate 5/second log prefix \"ripplemap {} blocked: \"", name),
                   "meta l4proto tcp counter reject with tcp reset", "counter drop"});
-    out += AddressSets("inside", inside_) + AddressSets("listed", Listed());
+    out += AddressSets("inside", inside_);
     for (const auto& member : perimeter_.members()) out += ServiceChain(member.first);
     for (const Family& family : kFamilies) out += SocketSets(family);
-    return out + SharedChains() + UnknownHostChain() + HostChains() + SendingChains() + BaseChains() + "}\n";
+    return out + SharedChains() + HostChains() + SendingChains() + BaseChains() + "}\n";
   }
 
  private:
@@ -159,7 +159,7 @@ class TableWriter {
     }
     for (const Destination& to : WildcardsOf(catalog_, id, host)) {
       if (!ports.contains({to.port, to.udp})) continue;
-      wildcards_[to].insert(id);
+      wildcards_.insert(to);
       rules.arriving.push_back(fmt::format("{} dport {} goto {}", ProtocolOf(to), to.port, chain));
     }
   }
@@ -180,20 +180,6 @@ class TableWriter {
         }
       }
     }
-  }
-
-  // The addresses of the catalog's hosts, and its shared ones.
-  AddressSet Listed() const {
-    std::vector<Address> listed;
-    for (HostId host = 0; host < catalog_.host_count(); ++host) {
-      std::ranges::copy(catalog_.OwnAddresses(host), std::back_inserter(listed));
-      for (const ServiceId id : catalog_.ServicesOn(host)) {
-        for (const ServiceSocket& socket : catalog_.InstanceSockets(id, host)) {
-          if (socket.shared) listed.push_back(socket.address);
-        }
-      }
-    }
-    return AddressSetOf(listed);
   }
 
   AddressSet Admitted(ServiceId id) const {
@@ -217,7 +203,7 @@ class TableWriter {
     for (const ServiceId caller : perimeter_.members().at(id).clients.services)
       rules.push_back("# Called by " + Printable(graph.name(caller)));
     AddForBoth("{0} saddr @inside_{0} accept", rules);
-    AddAdmitting(Admitted(id), "", rules);
+    AddAdmitting(Admitted(id), rules);
     if (shared_.contains(id)) AddForBoth("{0} daddr @shared_{0} fib daddr type != local goto suspect", rules);
     rules.emplace_back("goto blocked");
     return fmt::format("  # Service {}\n{}", Printable(graph.name(id)),
@@ -307,22 +293,6 @@ class TableWriter {
     return rules;
   }
 
-  // Until the rules know their host, an unlisted address may be any member's. A call that is dropped is tried
-  // again, so one to another service is only delayed.
-  std::string UnknownHostChain() const {
-    Lines rules;
-    AddForBoth("{0} daddr @listed_{0} accept", rules);
-    AddForBoth("{0} saddr @inside_{0} accept", rules);
-    for (const auto& [to, services] : wildcards_) {
-      const std::string port = fmt::format("{} dport {} ", ProtocolOf(to), to.port);
-      AddressSet admitted;
-      for (const ServiceId id : services) admitted.Add(Admitted(id));
-      AddAdmitting(admitted, port, rules);
-      rules.push_back(port + "counter drop");
-    }
-    return Block("chain unknown_host", rules);
-  }
-
   Lines ListedSocketRules() const {
     Lines rules = GuardedSocketRules();
     for (const auto& [to, clients] : perimeter_.unlisted_sockets()) {
@@ -363,12 +333,15 @@ class TableWriter {
   // A bridge may also lead to other machines, whose calls this host only forwards. Adds the rules, and
   // returns the sets and chains that they need.
   std::string ContainerEgress(Lines& rules) const {
-    std::string out;
+    AddressSet listed;
+    for (HostId host = 0; host < catalog_.host_count(); ++host)
+      listed.Add(AddressSetOf(catalog_.OwnAddresses(host)));
+    std::string out = AddressSets("listed", listed);
     std::array<std::set<std::string>, 2> jumps;  // as in kFamilies
     for (const auto& [id, clients] : perimeter_.OtherMachinesCalls()) {
       if (!IsForbidden(id)) continue;
       Lines admitting;
-      AddAdmitting(clients, "", admitting);
+      AddAdmitting(clients, admitting);
       out += Block(fmt::format("chain machines_{}", id), admitting);
       for (const Family& family : kFamilies) {
         for (const std::string& socket : TcpSockets(id, family))
@@ -389,11 +362,10 @@ class TableWriter {
   std::string HostChains() const {
     std::string out = Set("set here", "mark; size 65535; flags dynamic", {});
     Lines arriving = ListedSocketRules(), routed, v4, v6;
-    uint32_t mark = kListedMark;
+    uint32_t mark = kSealedMark;
     for (const auto& [rules, hosts] : hosts_) {
       Lines learning = {Learn(++mark)};
       if (rules.sealed) learning.push_back(Learn(kSealedMark));
-      learning.push_back(Learn(kListedMark));
       out += Block(fmt::format("chain learn_{}", mark), learning);
       const auto add = [&](std::string_view kind, const Lines& lines, Lines& callers) {
         if (lines.empty()) return;
@@ -409,7 +381,6 @@ class TableWriter {
         }
       }
     }
-    arriving.push_back(Mark(kListedMark) + " != @here jump unknown_host");
     if (perimeter_.request().egress) out += ContainerEgress(routed);
     for (const Family& family : kFamilies) {
       out += Set(fmt::format("map hosts_{}", family.match), fmt::format("{} : verdict", family.type),
@@ -457,7 +428,7 @@ class TableWriter {
   const Catalog& catalog_;
   AddressSet inside_;  // hosts that run a service inside
   std::map<Destination, std::string> verdicts_;
-  std::map<Destination, std::set<ServiceId>> wildcards_;
+  std::set<Destination> wildcards_;
   std::map<ServiceId, AddressSet> shared_;
   std::map<ServiceId, std::set<uint16_t>> udp_ports_;
   std::map<HostRules, std::vector<HostId>> hosts_;

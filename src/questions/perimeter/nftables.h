@@ -8,9 +8,6 @@
 
 namespace ripplemap::perimeter {
 
-// Every host of the catalog learns this mark, whatever else it learns.
-inline constexpr uint32_t kListedMark = 2;
-
 // A script for `nft -f` that replaces the table "ripplemap_NAME" in one step. The catalog must have every
 // service that the perimeter names.
 std::string WriteNftables(const Perimeter& perimeter, const std::string& name);

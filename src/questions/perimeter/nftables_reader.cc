@@ -254,10 +254,6 @@ class RuleReader {
       rule_.learned.insert(mark);
       return On(Bit(Probe::kFromHost));
     }
-    if (in_.Take("!= @here")) {
-      rule_.absent.insert(mark);
-      return true;
-    }
     in_.Require(in_.Take("== @here") || in_.Take("@here"));
     rule_.needed.insert(mark);
     return true;

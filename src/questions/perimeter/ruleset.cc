@@ -63,7 +63,6 @@ class Ruleset::Walk {
   bool Applies(const Rule& rule) const {
     return (rule.ways >> probe_.way & 1) != 0 && (probe_.to.address.IsV4() ? rule.v4 : rule.v6) &&
            (probe_.to.udp ? rule.udp : rule.tcp) && std::ranges::includes(machine_, rule.needed) &&
-           std::ranges::none_of(rule.absent, [this](uint32_t mark) { return machine_.contains(mark); }) &&
            std::ranges::all_of(rule.matches, [this](const Match& match) {
              return match.field == Match::kSource || Holds(match) != match.negated;
            });
@@ -137,10 +136,7 @@ void Ruleset::Survey(const std::string& chain, int depth, bool sending,
     if (!action.chain.empty()) Survey(action.chain, depth + 1, sending, deepest);
   };
   for (const Rule& rule : table_.chains.at(chain).rules) {
-    if (sending) {
-      egress_marks_.insert(rule.needed.begin(), rule.needed.end());
-      egress_marks_.insert(rule.absent.begin(), rule.absent.end());
-    }
+    if (sending) egress_marks_.insert(rule.needed.begin(), rule.needed.end());
     follow(rule.action);
     for (const Match& match : rule.matches) {
       const auto set = table_.sets.find(match.set);

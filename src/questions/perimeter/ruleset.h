@@ -57,7 +57,6 @@ struct Rule {
   bool tcp = true;
   bool udp = true;
   Marks needed;
-  Marks absent;
   std::vector<Match> matches;
   Marks learned;
   Action action;
