@@ -10,6 +10,7 @@ a span also needs a count that doesn't come from the programs.
 | TCP's `OutSegs` | It includes what the firewall drops and what waits for ARP in vain, so a call to a dead host would look like blindness |
 | TCP's `InSegs`, UDP's `InDatagrams` | A multicast counts once for each socket, and UDP is counted only when it is read. Masqueraded replies would pad our side and hide misses |
 | **IP's `InDelivers` plus `ForwDatagrams`** | Chosen. Each is counted once, just after the hook, and every error is a surplus on our side |
+| **IP's `InReceives`** | Chosen beside those. It is counted ahead of the firewall, so drops hide no miss, but also ahead of IPsec |
 | **TCP's own acknowledgements** | Chosen too. An ACK for bytes that we never saw proves a miss, in either direction, and for containers, whose counters we can't read |
 
 The first three were ruled out by reading, not measured.
@@ -23,5 +24,5 @@ unrecorded. It is now learned from the first answer.
 
 Interfaces are followed by the kernel's announcements, every 10 ms. A container's veth is then watched before its first packet, so starting a container costs no span.
 
-What remains: a firewall that drops packets all the time hides as many missed ones from the first count. UDP that leaves unseen, or enters a container unseen,
-shows in neither. Only the check of the hook's order covers those.
+What remains: UDP that leaves unseen, or enters a container unseen,
+shows in none. Only the check of the hook's order covers those.

@@ -100,6 +100,27 @@ TEST_F(CaptureTest, GetsBackAheadOfAnotherToolAndSaysWhatItMissed) {
   EXPECT_FALSE(Refresh());
 }
 
+TEST_F(CaptureTest, PacketsThatAFirewallDropsHideNoneThatWentUnseen) {
+  ShellIn(kHost,
+          "nft 'table inet wall { chain in { type filter hook input priority 0; udp dport 9 drop; }; }'");
+  Begin();
+  AttachOther(kHost, "wire", Hook::kIngress);
+  ShellIn(kHost, "bash -c 'for i in {1..2000}; do echo >/dev/udp/127.0.0.1/9; done'");
+  EXPECT_EQ(Ask(400), 0);
+  EXPECT_THAT(Check(), HasSubstr("the kernel took in"));
+}
+
+TEST_F(CaptureTest, AContainerBehindAVethWithAnAddressOfItsOwnIsWatched) {
+  AddContainer("box", "172.17.5.5", /*bridged=*/false);
+  ShellIn(kHost, "ip address add 172.17.5.1/32 dev to-box && ip route add default via 10.9.0.1");
+  AddNatRule("postrouting", "ip saddr 172.17.0.0/16 oifname wire masquerade");
+  Begin();
+  ASSERT_EQ(Start("box", "ask_times 10 7001 10.9.0.1").Wait(kMinute), 0);
+  WatchFor(0);
+  EXPECT_EQ(calls_[7001].size(), 10);
+  EXPECT_EQ(Check(), "");
+}
+
 TEST_F(CaptureTest, AcknowledgementsShowThatPacketsLeaveUnseen) {
   Begin();
   AttachOther(kHost, "wire", Hook::kEgress);

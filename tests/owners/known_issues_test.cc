@@ -2,7 +2,6 @@
 
 #include "mesh/lab/sandbox.h"
 #include "plumbing/base/kernel_clocks.h"
-#include "roles/agent/kernel/capture_check.h"
 #include "tests/agent/rig/sockets.h"
 #include "tests/owners/fixture.h"
 
@@ -10,24 +9,6 @@ namespace ripplemap {
 namespace {
 
 using KnownIssue = OwnersTest;
-
-TEST_F(KnownIssue, AContainerBehindAVethWithAnAddressIsNeitherRecordedNorMissed) {
-  AddContainer("box", "172.17.5.5", /*bridged=*/false);
-  ShellIn(kHost, "ip address add 172.17.5.1/32 dev to-box");
-  AddNatRule("postrouting", "ip saddr 172.17.0.0/16 oifname wire masquerade");
-  StartAgent();
-  CaptureCheck check(programs(), interfaces());
-  bool missed = false;
-  const auto look = [&] {
-    missed = interfaces().Refresh();
-    check.Run();
-  };
-  ripplemesh::VisitNode(kHost, look);
-  ASSERT_EQ(Start("box", "ask_times 10 7001 10.9.0.1").Wait(kMinute), 0);
-  WatchFor(0);
-  ripplemesh::VisitNode(kHost, look);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(missed || !calls_[7001].empty()), "missed");
-}
 
 TEST_F(KnownIssue, ACallToAContainersOwnAddressIsRecordedUnderItsPublishedPort) {
   AddContainer("box", "172.17.0.2");

@@ -32,7 +32,7 @@ Destination Udp(std::string_view address, uint16_t port) { return {At(address), 
 
 std::vector<std::string> Texts(std::span<const ServiceSocket> sockets) {
   pb::InstancePlan plan;
-  AddSockets(sockets, *plan.mutable_listeners());
+  AddSockets(Catalog({}), sockets, *plan.mutable_listeners());
   std::vector<std::string> texts;
   for (const pb::InstancePlan::Socket& socket : plan.listeners()) {
     texts.push_back(socket.address() + " " + std::to_string(socket.port()) + " " +
@@ -80,6 +80,15 @@ TEST(Catalog, AContainerAddressThatHostsShareMeansSomethingOnlyOnThem) {
   EXPECT_EQ(catalog.FindServer(kC, Tcp("10.244.1.5", 80)).host, kB);
   EXPECT_THAT(catalog.ClientAddresses(kB, kC), ElementsAre(At("10.0.0.2"), At("10.244.1.5")));
   EXPECT_THAT(Texts(catalog.ServerSockets(1, kC)), ElementsAre("10.244.1.5 80 BOTH"));
+}
+
+TEST(Catalog, APlanSaysWhichAddressesAreContainers) {
+  const Catalog catalog = WithServices(R"(services { name: "x" hosts: "b" port: 81
+      listeners { port: 80 address: "172.17.0.2" } listeners { port: 80 address: "10.96.0.10" shared: true } })");
+  pb::InstancePlan plan;
+  AddSockets(catalog, catalog.InstanceSockets(0, kB), *plan.mutable_listeners());
+  for (const pb::InstancePlan::Socket& socket : plan.listeners())
+    EXPECT_EQ(socket.container(), socket.address() == "172.17.0.2") << socket.address();
 }
 
 TEST(Catalog, ASharedAddressNamesAServiceButNoHost) {

@@ -9,13 +9,14 @@
 namespace ripplemap {
 
 // For InstancePlan.listeners.
-inline void AddSockets(std::span<const ServiceSocket> sockets,
+inline void AddSockets(const Catalog& catalog, std::span<const ServiceSocket> sockets,
                        google::protobuf::RepeatedPtrField<pb::InstancePlan::Socket>& list) {
   for (const ServiceSocket& socket : sockets) {
     pb::InstancePlan::Socket& entry = *list.Add();
     entry.set_address(socket.address.ToString());
     entry.set_port(socket.port);
     entry.set_protocol(socket.protocol);
+    entry.set_container(!socket.shared && catalog.IsContainers(socket.address));
   }
 }
 

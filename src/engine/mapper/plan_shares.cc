@@ -33,7 +33,7 @@ std::string BarePlan(const Catalog& catalog, HostId host) {
     pb::InstancePlan& instance = *plan.add_instances();
     instance.set_service(service);
     instance.set_budget_ppm(kBudgetMaxPpm);
-    AddSockets(catalog.InstanceSockets(service, host), *instance.mutable_listeners());
+    AddSockets(catalog, catalog.InstanceSockets(service, host), *instance.mutable_listeners());
   }
   return plan.SerializeAsString();
 }

@@ -17,6 +17,7 @@
 #include "roles/agent/kernel/wire_address.h"
 #include "roles/agent/owners/container_routes.h"
 #include "roles/agent/owners/owners.h"
+#include "roles/agent/owners/unwatched_services.h"
 #include "roles/agent/permit.h"
 #include "roles/agent/recorder.h"
 #include "roles/agent/spool.h"
@@ -167,6 +168,8 @@ class Agent {
       bool missed = true;
       Try("interfaces", [&] { missed = datapath_.interfaces().Refresh(); });
       missed |= !CheckCapture();
+      missed |= !Try("services",
+                     [&] { CheckServicesAreWatched(programs_, translations_.plan(), clocks_.monotonic); });
       datapath_.udp_roles().Save();
       if (missed) recorder_.AddLoss(0, clocks_);
     }

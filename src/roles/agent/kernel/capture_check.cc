@@ -2,6 +2,7 @@
 
 #include <bpf/libbpf.h>
 
+#include <algorithm>
 #include <vector>
 
 namespace ripplemap {
@@ -14,8 +15,12 @@ constexpr uint64_t kStrayGaps = 2;
 
 CaptureCheck::CaptureCheck(const Programs& programs, Interfaces& interfaces)
     : counts_(bpf_object__find_map_fd_by_name(programs.object(), "capture_counts")),
-      deliveries_([this, &interfaces] { return Counts().arrivals + interfaces.UnwatchedPackets(); },
-                  PacketsTakenByKernel) {}
+      receptions_(Arrivals(interfaces), PacketsReceivedByKernel),
+      deliveries_(Arrivals(interfaces), PacketsTakenByKernel) {}
+
+DeliveryCheck::Count CaptureCheck::Arrivals(Interfaces& interfaces) const {
+  return [this, &interfaces] { return Counts().arrivals + interfaces.UnwatchedPackets(); };
+}
 
 CaptureCounts CaptureCheck::Counts() const {
   std::vector<CaptureCounts> by_cpu(CheckSystem(libbpf_num_possible_cpus(), "counting the CPUs"));
@@ -32,7 +37,7 @@ CaptureCounts CaptureCheck::Counts() const {
 void CaptureCheck::Run() {
   const uint64_t total = Counts().gaps;
   const uint64_t gaps = total - std::exchange(gaps_, total).value_or(total);
-  if (const uint64_t missed = deliveries_.Missed(); missed != 0) {
+  if (const uint64_t missed = std::max(receptions_.Missed(), deliveries_.Missed()); missed != 0) {
     throw Error(
         "the kernel took in {} packets that did not pass the agent; look for IPsec, nested VLAN tags or "
         "another tool's BPF program",

@@ -23,9 +23,11 @@ class CaptureCheck {
 
  private:
   CaptureCounts Counts() const;
+  DeliveryCheck::Count Arrivals(Interfaces& interfaces) const;
 
   int counts_;
-  DeliveryCheck deliveries_;
+  DeliveryCheck receptions_;  // no firewall's drops can hide a miss from this one
+  DeliveryCheck deliveries_;  // this one also finds what IPsec has unwrapped
   std::optional<uint64_t> gaps_;
 };
 

@@ -32,17 +32,24 @@ std::vector<std::string> WordsOf(const std::filesystem::path& file) {
   return absl::StrSplit(ReadFile(file), absl::ByAnyChar(" \t\n"), absl::SkipEmpty());
 }
 
-}  // namespace
-
-uint64_t PacketsTakenByKernel() {
+uint64_t SumOfCounters(std::initializer_list<const char*> v4_names,
+                       std::initializer_list<const char*> v6_names) {
   // A line of names and a line of numbers, which both begin with "Ip:".
   const std::vector<std::string> v4 = WordsOf("/proc/thread-self/net/snmp");
   const size_t columns = v4.empty() ? 0 : std::find(v4.begin() + 1, v4.end(), "Ip:") - v4.begin();
-  const uint64_t taken = Sum(v4, {"InDelivers", "ForwDatagrams"}, columns);
+  const uint64_t taken = Sum(v4, v4_names, columns);
   const std::filesystem::path v6 = "/proc/thread-self/net/snmp6";
   if (!std::filesystem::exists(v6)) return taken;
-  return taken + Sum(WordsOf(v6), {"Ip6InDelivers", "Ip6OutForwDatagrams"}, 1);
+  return taken + Sum(WordsOf(v6), v6_names, 1);
 }
+
+}  // namespace
+
+uint64_t PacketsTakenByKernel() {
+  return SumOfCounters({"InDelivers", "ForwDatagrams"}, {"Ip6InDelivers", "Ip6OutForwDatagrams"});
+}
+
+uint64_t PacketsReceivedByKernel() { return SumOfCounters({"InReceives"}, {"Ip6InReceives"}); }
 
 uint64_t DeliveryCheck::Missed() {
   const auto seen_before = static_cast<int64_t>(seen_());

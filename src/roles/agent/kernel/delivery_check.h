@@ -10,6 +10,9 @@ namespace ripplemap {
 // its own counters. Throws Error.
 uint64_t PacketsTakenByKernel();
 
+// The same for the packets that its IP layer has been given, ahead of any firewall and of IPsec.
+uint64_t PacketsReceivedByKernel();
+
 // Finds packets that reached the host without passing the agent's programs, by comparing two running counts.
 // Not thread-safe.
 class DeliveryCheck {

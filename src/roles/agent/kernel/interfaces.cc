@@ -92,6 +92,7 @@ void Interfaces::Follow() {
   }
   std::erase_if(revisions_, [&](const auto& entry) { return !links_.contains(entry.first.first); });
   SetAddresses();
+  SetGuestLinks();
   for (const auto& [ifindex, link] : links_) {
     try {
       if (IsWanted(ifindex, link)) {
@@ -149,6 +150,14 @@ bool Interfaces::PutFirst(int ifindex, Hook hook, ProgramHandle program) {
   hooks_.Attach(ifindex, hook, program);
   revision = hooks_.StateOf(ifindex, hook).revision;
   return true;
+}
+
+void Interfaces::SetGuestLinks() {
+  std::map<uint32_t, bool> guest_links;
+  for (const auto& [ifindex, link] : links_) {
+    if (link.to_guests && IsWanted(ifindex, link)) guest_links[ifindex] = true;
+  }
+  BpfMap<uint32_t, bool>(programs_.object(), "guest_links").Replace(guest_links);
 }
 
 void Interfaces::SetAddresses() {

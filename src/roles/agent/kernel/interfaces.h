@@ -42,6 +42,7 @@ class Interfaces {
   void Leave(int ifindex);
   bool PutFirst(int ifindex, Hook hook, ProgramHandle program);
   void SetAddresses();
+  void SetGuestLinks();
   bool IsWanted(int ifindex, const Link& link) const;
 
   const Hooks& hooks_;

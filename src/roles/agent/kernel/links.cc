@@ -56,8 +56,10 @@ void AddAddress(nlmsghdr& reply, std::map<int, Link>& links) {
   if (own == nullptr || link == links.end()) return;
   if (header.ifa_family == AF_INET) {
     link->second.addresses.insert(Address::FromV4(ntohl(nla_get_u32(own))));
+    link->second.on_network |= header.ifa_prefixlen < 32;
   } else if (header.ifa_family == AF_INET6 && header.ifa_scope != RT_SCOPE_LINK) {
     link->second.addresses.insert(*Read<Address>(own));
+    link->second.on_network |= header.ifa_prefixlen < 128;
   }
 }
 
@@ -71,20 +73,38 @@ std::map<int, Link> DumpLinks() {
   return links;
 }
 
-// The interface of the default route, or 0. This only asks the routing table: nothing is sent.
-int WayOut() {
-  constexpr uint32_t kNowhere = 0xc0000201;  // 192.0.2.1, which is kept for documentation
-  NetlinkMessage request(RTM_GETROUTE, 0, rtmsg{.rtm_family = AF_INET, .rtm_dst_len = 32});
-  request.Put(RTA_DST, htonl(kNowhere));
-  int ifindex = 0;
+struct Route {
+  int ifindex = 0;  // 0 if there is no route
+  bool by_gateway = false;
+};
+
+// This only asks the routing table: nothing is sent.
+Route RouteTo(const Address& address) {
+  const bool v4 = address.IsV4();
+  NetlinkMessage request(RTM_GETROUTE, 0,
+                         rtmsg{.rtm_family = static_cast<uint8_t>(v4 ? AF_INET : AF_INET6),
+                               .rtm_dst_len = static_cast<uint8_t>(v4 ? 32 : 128)});
+  v4 ? request.Put(RTA_DST, htonl(address.ToV4())) : request.Put(RTA_DST, address);
+  Route route;
   try {
-    Netlink(NETLINK_ROUTE).Dump(request, "finding the default route", [&](nlmsghdr& reply) {
-      ifindex = Read<int>(nlmsg_find_attr(&reply, sizeof(rtmsg), RTA_OIF)).value_or(0);
+    Netlink(NETLINK_ROUTE).Dump(request, "finding a route", [&](nlmsghdr& reply) {
+      route.ifindex = Read<int>(nlmsg_find_attr(&reply, sizeof(rtmsg), RTA_OIF)).value_or(0);
+      route.by_gateway = nlmsg_find_attr(&reply, sizeof(rtmsg), RTA_GATEWAY) != nullptr;
     });
   } catch (const Error&) {
-    return 0;
+    return {};
   }
-  return ifindex;
+  return route;
+}
+
+// The interfaces of the default routes.
+std::set<int> WaysOut() {
+  std::set<int> ways;
+  // These are kept for documentation, so no other route has them.
+  for (const char* nowhere : {"192.0.2.1", "2001:db8::1"})
+    ways.insert(RouteTo(*Address::Parse(nowhere)).ifindex);
+  ways.erase(0);
+  return ways;
 }
 
 bool Forwards() {
@@ -94,29 +114,45 @@ bool Forwards() {
   });
 }
 
-bool IsPipeWithoutAddress(const Link& link) {
-  return (link.kind == "veth" || link.kind == "netkit") && link.peer_network && link.addresses.empty();
-}
+bool IsPipe(const Link& link) { return (link.kind == "veth" || link.kind == "netkit") && link.peer_network; }
 
 // A host that is itself a container has such a veth too, as its way out. Containers are behind the host: it
 // forwards for them, or shares a bridge to its network card with them.
 void MarkContainers(std::map<int, Link>& links) {
-  if (std::ranges::none_of(links, [](const auto& entry) { return IsPipeWithoutAddress(entry.second); }))
-    return;
+  if (std::ranges::none_of(links, [](const auto& entry) { return IsPipe(entry.second); })) return;
   const bool forwards = Forwards();
-  std::set<int> uplinks = {WayOut()};
+  std::set<int> uplinks = WaysOut();
+  const bool has_way_out = !uplinks.empty();
   std::set<int> bridges_with_hardware;
   for (const auto& [ifindex, link] : links) {
     uplinks.insert(link.lower);
-    if (!IsPipeWithoutAddress(link)) bridges_with_hardware.insert(link.master);
+    if (!IsPipe(link) || !link.addresses.empty()) bridges_with_hardware.insert(link.master);
   }
   for (auto& [ifindex, link] : links) {
-    if (!IsPipeWithoutAddress(link) || uplinks.contains(ifindex)) continue;
+    if (!IsPipe(link) || uplinks.contains(ifindex)) continue;
+    if (!link.addresses.empty()) {
+      // An address that no other can share a network with is only the gateway of the other end.
+      (link.on_network ? link.to_guests : link.to_container) = forwards && has_way_out && link.master == 0;
+      continue;
+    }
     const auto master = links.find(link.master);
     if (master != links.end() && master->second.kind != "bridge") continue;
     link.to_container = link.master == 0 ? forwards
                                          : bridges_with_hardware.contains(link.master) ||
                                                (forwards && !uplinks.contains(link.master));
+  }
+}
+
+// On a bridge that also has containers, an address or an answer could be theirs.
+void MarkMachines(std::map<int, Link>& links) {
+  for (auto& [ifindex, link] : links) {
+    if (link.kind != "openvswitch" && (link.kind != "tun" || !link.ethernet)) continue;
+    const auto master = links.find(link.master);
+    (master == links.end() ? link : master->second).to_guests = true;
+  }
+  for (const auto& [ifindex, link] : links) {
+    const auto master = links.find(link.master);
+    if (link.to_container && master != links.end()) master->second.to_guests = false;
   }
 }
 
@@ -134,7 +170,13 @@ std::map<int, Link> ListLinks() {
     }
   }
   MarkContainers(links);
+  MarkMachines(links);
   return links;
+}
+
+int DirectWayTo(const Address& address) {
+  const Route route = RouteTo(address);
+  return route.by_gateway ? 0 : route.ifindex;
 }
 
 }  // namespace ripplemap

@@ -20,12 +20,17 @@ struct Link {
   int lower = 0;                         // the interface that it is stacked on
   std::optional<uint32_t> peer_network;  // the ID of the namespace with its other end, if not this one
   std::set<Address> addresses;           // without link-local ones
+  bool on_network = false;               // one of those has a prefix that others can share
   uint64_t packets_in = 0;
   uint64_t packets_out = 0;
   bool to_container = false;  // the host's end of a container's veth
+  bool to_guests = false;     // it may lead to virtual machines, or to containers that are not known as such
 };
 
 // By index. Throws Error.
 std::map<int, Link> ListLinks();
+
+// The interface on which the address is a neighbour, or 0. It is loopback for one of the host's own.
+int DirectWayTo(const Address& address);
 
 }  // namespace ripplemap

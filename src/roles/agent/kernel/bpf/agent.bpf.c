@@ -141,7 +141,8 @@ RIPPLE_INLINE int OnPacket(struct __sk_buff* skb, bool ingress) {
   if (timed_lanes != 0) EndOverdueHolds(skb);
   const uint32_t passage = PassageOf(skb, ingress);
   struct Visit visit = {.hook = {.ingress = ingress, .loopback = !ingress && skb->ifindex == kLoopbackIndex}};
-  if (!(passage & (kLeaves | kArrives)) || !Parse(skb, &visit.packet)) return kPass;
+  if (!(passage & (kLeaves | kArrives | kFromGuest)) || !Parse(skb, &visit.packet)) return kPass;
+  if (passage & kFromGuest) NoteGuestAnswer(skb, &visit.packet);
   visit.udp = visit.packet.protocol == IPPROTO_UDP;
   if (visit.udp && (passage & kMayComeAgain)) return kPass;  // TCP knows a repeat by its sequence number
   // The line would part it from the tracker's entry, and on loopback it has the tracker still to pass.

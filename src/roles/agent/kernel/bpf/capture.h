@@ -3,12 +3,19 @@
 
 #include "roles/agent/kernel/bpf/maps.h"
 #include "roles/agent/kernel/bpf/owner_types.h"
+#include "roles/agent/kernel/bpf/translation.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
 // An ACK that is further ahead belongs to another connection.
 enum { kLargestGapBytes = 1 << 24 };
+enum { kMaxGuestAnswers = 1024 };
 
 DEFINE_MAP(capture_counts, BPF_MAP_TYPE_PERCPU_ARRAY, 0, 1, uint32_t, struct CaptureCounts);
+
+// Interfaces behind which there may be programs whose packets the host only forwards.
+DEFINE_HASH(guest_links, kMaxInterfaces, uint32_t, bool);
+// When one of those last answered at each of the plan's sockets, on the monotonic clock in nanoseconds.
+DEFINE_MAP(guest_answers, BPF_MAP_TYPE_LRU_HASH, 0, kMaxGuestAnswers, struct Listener, uint64_t);
 
 RIPPLE_INLINE struct CaptureCounts* GetCaptureCounts(void) {
   const uint32_t only = 0;
@@ -20,6 +27,18 @@ RIPPLE_INLINE void CountArrival(const struct __sk_buff* skb) {
   if (skb->protocol != bpf_htons(ETH_P_IP) && skb->protocol != bpf_htons(ETH_P_IPV6)) return;
   struct CaptureCounts* counts = GetCaptureCounts();
   if (counts) counts->arrivals += 1;
+}
+
+// For a packet that the host is forwarding from a guest link. A masqueraded call is no answer, whatever its
+// port.
+__noinline int NoteGuestAnswer(struct __sk_buff* skb, const struct Packet* packet) {
+  if (!packet || !IsReply(TrackingOf(skb))) return 0;
+  const struct Listener socket = {packet->tuple.client, packet->tuple.client_port,
+                                  packet->protocol == IPPROTO_UDP};
+  const uint64_t now_ns = bpf_ktime_get_ns();
+  if (bpf_map_lookup_elem(&listeners, &socket))
+    bpf_map_update_elem(&guest_answers, &socket, &now_ns, BPF_ANY);
+  return 0;
 }
 
 RIPPLE_INLINE void CountGap(void) {

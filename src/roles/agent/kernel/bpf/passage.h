@@ -15,6 +15,7 @@ enum Passage {
   kArrives = 2,       // at a socket of the host's on ingress or loopback, or else a container's
   kBackFromLine = 4,  // the first of those ends has held it
   kMayComeAgain = 8,  // on an interface that is stacked on this one
+  kFromGuest = 16,    // it is only passing through, from one of `guest_links`
 };
 
 enum { kVlanIdMask = 0xfff };
@@ -43,5 +44,7 @@ __noinline uint32_t PassageOf(struct __sk_buff* skb, bool ingress) {
   if (back) return passage;
   const bool forwarded = skb->ingress_ifindex != 0;
   if (control.has_containers && (forwarded || container)) NoteTranslation(skb, container != 0);
+  const uint32_t from = skb->ingress_ifindex;
+  if (forwarded && !container && bpf_map_lookup_elem(&guest_links, &from)) return passage | kFromGuest;
   return hosts_too && !forwarded && skb->tc_index != kTagLeft ? passage | kLeaves : passage;
 }
