@@ -18,4 +18,4 @@ State: fixed
 
 **Cost.** A host that was off for a day is analysed up to 2.5 minutes after it returns.
 
-**Limits.** These are from reading. A host whose clock is set back is [not read until it passes its last span](clock-set-back-hides-a-host.md). If a host is cut off for over 10 minutes in the middle of a span's batches, the rest of that span is not read.
+Records that come after their span was read are [another bug](records-behind-the-cursor.md).

@@ -302,8 +302,9 @@ void Inventory::AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at,
     if (!flow.inbound() && IsRecording(id, flow.service(), at)) ForgetSilence(id, flow.service());
     for (const HostId client : flow.clients()) {
       if (IsRecording(client, flow.service(), at)) continue;
-      if (silent_clients_.insert_or_assign({flow.service(), client}, at).second)
-        Note(SectionOfService(flow.service()));
+      const auto [seen, added] = silent_clients_.try_emplace({flow.service(), client}, at);
+      seen->second = std::max(seen->second, at);
+      if (added) Note(SectionOfService(flow.service()));
     }
   }
 }

@@ -88,8 +88,9 @@ struct Mapper::State {
     SpanId& last_span = inventory.host(host).last_span;
     if (last_round && report.span() > SpanOf(*last_round + kFurthestAhead)) return false;
     const Micros at = SpanStart(report.span() + 1);
-    if (report.span() <= last_span) {
+    if (report.late() || report.span() <= last_span) {
       // After a new split, some of the shards that this one came from may not have had it.
+      inventory.host(host).heard = std::max(inventory.host(host).heard, at);
       for (const pb::HostSummary* traffic : {&report.sightings(), &report.summary()})
         inventory.AbsorbSightings(host, *traffic, at);
       return false;

@@ -33,6 +33,7 @@ std::vector<pb::HostReport> SplitReport(const pb::HostReport& report, uint32_t s
     part.set_span(report.span());
     if (report.has_wishes()) part.mutable_wishes();
     part.set_untested(report.untested());
+    part.set_late(report.late());
     const Shard shard = {.index = index, .count = shards};
     if (report.has_summary()) *part.mutable_summary() = ShareOf(report.summary(), report.host(), shard);
     if (report.has_sightings()) *part.mutable_sightings() = ShareOf(report.sightings(), report.host(), shard);

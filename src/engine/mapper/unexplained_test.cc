@@ -77,6 +77,18 @@ TEST_F(Clients, OfAnIncompleteSpanAreListedButNotCounted) {
   EXPECT_EQ(map_.requests_per_s().at("store"), 0);
 }
 
+TEST_F(Clients, OfALateReportAreListedAndShutOutNoOther) {
+  pb::HostReport late;
+  late.set_host(kData);
+  late.set_span(span_ + 1);
+  late.set_late(true);
+  *late.mutable_sightings()->add_flows() = VisitTo(kStore);
+  mapper_->Absorb(SplitReport(late, 1)[0]);
+  EXPECT_TRUE(mapper_->Absorb(ReportOf(kData)));
+  Pass(kMinute);
+  EXPECT_THAT(Seen(), Contains("11.0.0.1 > store"));
+}
+
 TEST_F(Clients, OutlastALeaderWhoseClockIsDaysAhead) {
   SeeOnce(VisitTo(kStore));
   mapper_->Round(SpanStart(span_) + 2 * kDay);

@@ -1,6 +1,5 @@
 // Detectors against the leader's real dispatcher, with scripted sites and a manual clock.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <numeric>
@@ -10,6 +9,7 @@
 #include "roles/controller/leader/dispatcher.h"
 #include "roles/controller/leader/plan_board.h"
 #include "roles/controller/testing/fakes.h"
+#include "roles/detector/rereader.h"
 #include "roles/detector/scanner.h"
 
 namespace ripplemap::detector {
@@ -37,6 +37,7 @@ struct ScriptedSite final : Site {
         pb::Piece& piece = *inventory.add_pieces();
         piece.set_host(host);
         piece.set_span(span);
+        piece.set_source(static_cast<uint32_t>(source));
         piece.add_batches(0);
         piece.set_sealed_batches(unsealed.contains({host, span}) ? 0 : 1);
         piece.set_lossy(lossy.contains({host, span}));
@@ -44,9 +45,35 @@ struct ScriptedSite final : Site {
           (*inventory.add_pieces() = piece).set_boot(1);
       }
     }
+    for (const auto& [added_at, piece] : further) {
+      if (piece.span() >= first && piece.span() < end) *inventory.add_pieces() = piece;
+    }
     Listing listing;
     listing.Merge(0, inventory);
     return listing;
+  }
+
+  Listing ListChanges(Micros within) override {
+    Listing listing;
+    for (SpanId span = End() - 1 - within / kSpanLength; span < End(); ++span)
+      listing.changed_minutes.insert(span - span % Pass::kWindowSpans);
+    for (const auto& [added_at, piece] : further) {
+      if (clock.Now() - added_at <= within)
+        listing.changed_minutes.insert(piece.span() - piece.span() % Pass::kWindowSpans);
+    }
+    return listing;
+  }
+
+  // Another piece of the first host's span arrives.
+  void AddPiece(SpanId span, bool complete) {
+    pb::Piece& piece = further.emplace_back(clock.Now(), pb::Piece()).second;
+    piece.set_host(hosts[0]);
+    piece.set_span(span);
+    piece.set_boot(further.size() + 1);
+    piece.set_source(static_cast<uint32_t>(source));
+    piece.add_batches(0);
+    piece.set_sealed_batches(1);
+    piece.set_lossy(!complete);
   }
 
   HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) override {
@@ -65,7 +92,7 @@ struct ScriptedSite final : Site {
 
   HostSpan ReadRecorded(const Listing& /*listing*/, const Catalog& /*catalog*/, HostId host,
                         SpanId span) override {
-    HostSpan records = {.host = host, .span = span};
+    HostSpan records = {.host = host, .span = span, .owners = {{}}};
     if (has_visitors)
       records.other.push_back({.kind = OtherTraffic::Kind::kOutside,
                                .inbound = true,
@@ -100,6 +127,8 @@ struct ScriptedSite final : Site {
 
   const Clock& clock;
   std::vector<std::string> hosts;
+  Source source = Source::kAgent;
+  std::vector<std::pair<Micros, pb::Piece>> further;  // with the time of arrival
   bool down = false;
   bool has_visitors = false;                           // a new client in each span
   SpanId cut_at = std::numeric_limits<SpanId>::max();  // no span has arrived from this one on
@@ -118,10 +147,13 @@ class Detecting : public testing::Test {
  protected:
   struct Detector {
     Detector(const Sites& sites, const Clock& clock)
-        : workload(clock), scanner(sites, workload, clock, metrics, [] {}) {}
+        : workload(clock), scanner(sites, workload, clock, metrics, [] {}) {
+      for (const auto& [name, site] : sites) rereaders.emplace_back(name, *site, workload, clock);
+    }
     Metrics metrics;
     Workload workload;
     Scanner scanner;
+    std::vector<Rereader> rereaders;
   };
 
   Detecting() {
@@ -138,6 +170,7 @@ class Detecting : public testing::Test {
     pb::Catalog catalog = controller::SmallCatalog(2);
     catalog.mutable_hosts(1)->set_site("west");
     counted_ = saved_;
+    late_ = {};
     leader_.emplace(clock_, ++term_, 1, std::make_shared<const Catalog>(catalog), LastCounted());
   }
 
@@ -158,6 +191,7 @@ class Detecting : public testing::Test {
       clock_.Advance(250 * kMillisecond);
       for (auto& [name, detector] : detectors_) {
         detector.scanner.Step();
+        for (Rereader& rereader : detector.rereaders) rereader.Step();
         if (!leader_up_) continue;
         pb::SyncRequest request = detector.workload.MakeRequest();
         request.set_clock_us(clock_.Now());
@@ -165,7 +199,7 @@ class Detecting : public testing::Test {
       }
       leader_->Rebalance();
       for (const pb::DividedReport& report : leader_->TakeReports())
-        counted_[report.host()].push_back(report.span() - kStart);
+        (report.late() ? late_ : counted_)[report.host()].push_back(report.span() - kStart);
     }
   }
 
@@ -181,7 +215,7 @@ class Detecting : public testing::Test {
   std::optional<Dispatcher> leader_;
   bool leader_up_ = true;
   std::map<std::string, Detector> detectors_;
-  std::array<std::vector<SpanId>, 2> counted_, saved_;
+  std::array<std::vector<SpanId>, 2> counted_, saved_, late_;
 };
 
 TEST_F(Detecting, ReportsASpanAsSoonAsItIsSealedEverywhere) {
@@ -419,15 +453,57 @@ TEST_F(Detecting, LagGrowsWhileAReadIsStuck) {
   EXPECT_GE(lag, kMinute);
 }
 
-using KnownIssue = Detecting;
+TEST_F(Detecting, ASecondCollectorsPieceIsReadThoughTheFirstsWasIncomplete) {
+  site("east").source = Source::kExporter;
+  site("east").has_visitors = true;
+  site("east").lossy = {{"h0", kStart + 2}, {"h0", kStart + 3}};
+  RunThrough(20);
+  EXPECT_THAT(late_[0], ElementsAre());
+  site("east").AddPiece(kStart + 2, /*complete=*/true);
+  site("east").AddPiece(kStart + 4, /*complete=*/true);  // the twin of one that was tested
+  RunThrough(50);
+  EXPECT_THAT(late_[0], ElementsAre(2));
+  EXPECT_EQ(counted_[0], AllThrough(50));
+}
 
-TEST_F(KnownIssue, AHostWhoseClockIsSetBackIsStillAnalysed) {
+TEST_F(Detecting, ARecordThatIsAnHourLateIsReadAndOutlastsTheLeader) {
+  site("east").has_visitors = true;
+  RunThrough(720);
+  Save();
+  site("east").AddPiece(kStart + 1, /*complete=*/false);
+  RunThrough(730);
+  EXPECT_THAT(late_[0], ElementsAre(1));
+  ChangeLeader();
+  RunThrough(731);
+  EXPECT_THAT(late_[0], ElementsAre(1));
+}
+
+TEST_F(Detecting, ALateRecordOutlastsItsDetector) {
+  site("east").has_visitors = true;
+  RunThrough(30);
+  site("east").AddPiece(kStart + 1, /*complete=*/false);
+  detectors_.clear();
+  detectors_.try_emplace("d2", sites_, clock_);
+  RunThrough(50);
+  EXPECT_THAT(late_[0], ElementsAre(1));
+}
+
+TEST_F(Detecting, ASpanThatWasPassedOverIsReadWhenItComes) {
+  site("east").has_visitors = true;
+  site("east").off = {kStart + 2, kStart + 3};
+  RunThrough(20);
+  site("east").AddPiece(kStart + 2, /*complete=*/true);
+  RunThrough(30);
+  EXPECT_THAT(late_[0], ElementsAre(2));
+}
+
+TEST_F(Detecting, AHostWhoseClockIsSetBackStillTellsWhoCalled) {
+  site("west").has_visitors = true;
   RunThrough(40);
   site("west").SetClocksBack(2 * kMinute);
-  RunThrough(60);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(counted_[1].size(), 41), "counted_");
-  RunThrough(70);
-  EXPECT_GT(counted_[1].size(), 41);
+  RunThrough(72);
+  EXPECT_EQ(late_[1].size(), 24);
+  EXPECT_EQ(counted_[1], AllThrough(48));
 }
 
 }  // namespace

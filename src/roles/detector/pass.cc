@@ -168,17 +168,20 @@ void Pass::AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_tr
   const Window& window = windows_[host.window];
   host.stopped = host.stopped || !job;
   if (host.stopped || !job || !window.listing) return;
+  const HostSpanCopies& copies =
+      window.listing->host_spans.at({span, catalog_->host(host.cursor.host).name()});
   try {
     if (!IsTested(host, span)) {
       HostSpan records = window.site->ReadRecorded(*window.listing, *job->catalog, host.cursor.host, span);
-      return workload_.FinishUntested(host.cursor, span, host.cursor.analyzer->Sight(std::move(records)));
+      return workload_.FinishUntested(host.cursor, span, RecordedBatches(copies),
+                                      host.cursor.analyzer->Sight(std::move(records)));
     }
     HostSpan records = window.site->ReadHostSpan(*window.listing, *job->catalog, host.cursor.host, span);
     records.reply_trials = std::move(reply_trials);
     const size_t count = RequestCount(records);
     workload_.Finish(host.cursor,
-                     host.cursor.analyzer->Analyze(*job->catalog, *job->briefing, std::move(records)), count,
-                     ReadFor(window.listing->host_spans.at({span, catalog_->host(host.cursor.host).name()})));
+                     host.cursor.analyzer->Analyze(*job->catalog, *job->briefing, std::move(records)),
+                     copies.flows()->holders.size(), count, ReadFor(copies));
     records_.Increment(static_cast<double>(count));
   } catch (const Error& error) {
     failures_.Increment();
@@ -202,7 +205,7 @@ bool Pass::Finish() {
       workload_.NoteSearched(host.cursor, end);
       // Nothing more comes for spans that the host has left far behind, so a long search is made only once.
       if (host.cursor.next > 0 && end <= host.cursor.recorded - kLongestBacklog)
-        workload_.FinishUntested(host.cursor, end - 1, {});
+        workload_.FinishUntested(host.cursor, end - 1, /*batches=*/0, {});
     }
     more = more || (end <= newest_ && (host.spans.empty() || host.spans.back() == end - 1));
   }

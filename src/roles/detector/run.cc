@@ -2,12 +2,15 @@
 
 #include <malloc.h>
 
+#include <deque>
+
 #include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
 #include "plumbing/base/stop_signal.h"
 #include "plumbing/tasks/repeater.h"
 #include "proto/leader.grpc.pb.h"
 #include "questions/client/failover.h"
+#include "roles/detector/rereader.h"
 #include "roles/detector/scanner.h"
 #include "roles/detector/site_watch.h"
 
@@ -37,7 +40,12 @@ class Detector {
         watches_(WatchSites(node)),
         scanner_(sites_, workload_, clock_, node.metrics, [this] { sync_thread_.Wake(); }),
         sync_thread_(kSyncPause, [this](const std::stop_token&) { Sync(); }),
-        scan_thread_(kScanPause, [this](const std::stop_token& stop) { scanner_.Step(stop); }) {}
+        scan_thread_(kScanPause, [this](const std::stop_token& stop) { scanner_.Step(stop); }) {
+    for (const auto& [name, site] : sites_) {
+      detector::Rereader& rereader = rereaders_.emplace_back(name, *site, workload_, clock_);
+      reread_threads_.emplace_back(kScanPause, [&rereader](const std::stop_token&) { rereader.Step(); });
+    }
+  }
 
  private:
   static detector::Sites DialSites(const Node& node) {
@@ -101,6 +109,8 @@ class Detector {
   bool has_leader_ = false;
   Repeater sync_thread_;
   Repeater scan_thread_;
+  std::deque<detector::Rereader> rereaders_;
+  std::deque<Repeater> reread_threads_;
 };
 
 }  // namespace

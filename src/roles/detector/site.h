@@ -11,6 +11,7 @@ class Site {
  public:
   virtual ~Site() = default;
   virtual Listing List(SpanId first, SpanId end, const std::vector<std::string>& hosts) = 0;
+  virtual Listing ListChanges(Micros within) = 0;
   virtual HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) = 0;
   virtual HostSpan ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) = 0;
   virtual std::vector<pb::AgentState> Agents() = 0;
@@ -24,6 +25,7 @@ class CollectorSite final : public Site {
   Listing List(SpanId first, SpanId end, const std::vector<std::string>& hosts) override {
     return client_.List(first, end, hosts);
   }
+  Listing ListChanges(Micros within) override { return client_.ListChanges(within); }
   HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) override {
     return client_.ReadHostSpan(listing, catalog, host, span);
   }

@@ -27,6 +27,7 @@ void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment) {
   if (received >= next) {
     next = received + 1;
     forgotten = received;
+    read.Forget();
   }
   while (!reports.empty() && (reports.front().span() <= assignment.saved() ||
                               (reports.size() > kKeptReports && reports.front().span() <= received))) {
@@ -35,7 +36,8 @@ void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment) {
   }
 }
 
-void Workload::Host::MarkDone(SpanId span, Micros now) {
+void Workload::Host::MarkDone(SpanId span, size_t batches, Micros now) {
+  read.NoteInTurn(next, span, batches);
   next = std::max(next, span + 1);
   recorded = std::max(recorded, span);
   recorded_at = now;
@@ -62,6 +64,7 @@ pb::SyncRequest Workload::MakeRequest() const {
       bytes += (*request.add_reports() = DivideReport(report, shards_)).ByteSizeLong();
     }
   }
+  late_.AddTo(request, shards_);
   return request;
 }
 
@@ -75,7 +78,11 @@ void Workload::TakeReply(pb::SyncReply reply) {
   std::vector<pb::Briefing> briefings;
   for (const std::string& bytes : reply.briefings()) briefings.push_back(JoinBriefings(bytes));
   const std::scoped_lock lock(mutex_);
-  if (reply.lineage() != lineage_) hosts_.clear();
+  if (reply.lineage() != lineage_) {
+    hosts_.clear();
+    late_.clear();
+  }
+  late_.Follow(reply, reply.term() != term_, clock_.Steady());
   if (timeline) timeline_ = std::move(timeline);
   std::map<HostId, Host> assigned;
   for (const pb::SyncReply::Assignment& assignment : reply.assignments()) {
@@ -95,11 +102,11 @@ void Workload::TakeReply(pb::SyncReply reply) {
   briefing_serial_ = reply.briefing_serial();
 }
 
-Workload::View Workload::view() const {
+Workload::View Workload::ViewOf(bool backlogged) const {
   const std::scoped_lock lock(mutex_);
   View view{.catalog = timeline_ ? timeline_->newest() : nullptr, .timeline = timeline_};
   for (const auto& [id, host] : hosts_) {
-    if (!host.Backlogged())
+    if (backlogged || !host.Backlogged())
       view.cursors.push_back({.host = id,
                               .analyzer = host.analyzer,
                               .next = host.next,
@@ -125,7 +132,8 @@ Workload::Host* Workload::Find(const Cursor& cursor) {
   return found == hosts_.end() || found->second.analyzer != cursor.analyzer ? nullptr : &found->second;
 }
 
-void Workload::Finish(const Cursor& cursor, pb::HostReport report, size_t records, Micros read_for) {
+void Workload::Finish(const Cursor& cursor, pb::HostReport report, size_t batches, size_t records,
+                      Micros read_for) {
   const std::scoped_lock lock(mutex_);
   Host* const found = Find(cursor);
   if (found == nullptr) return;
@@ -133,21 +141,40 @@ void Workload::Finish(const Cursor& cursor, pb::HostReport report, size_t record
   const double rate = static_cast<double>(records) * kSecond / kSpanLength;
   host.records_per_s = std::lerp(host.records_per_s.value_or(rate), rate, kNewestLoadWeight);
   host.read_until = clock_.Steady() + read_for;
-  host.MarkDone(report.span(), clock_.Steady());
+  host.MarkDone(report.span(), batches, clock_.Steady());
   host.reports.push_back(std::move(report));
 }
 
-void Workload::FinishUntested(const Cursor& cursor, SpanId span, pb::HostSummary sightings) {
+void Workload::FinishUntested(const Cursor& cursor, SpanId span, size_t batches, pb::HostSummary sightings) {
   const std::scoped_lock lock(mutex_);
   Host* const host = Find(cursor);
   if (host == nullptr) return;
-  host->MarkDone(span, clock_.Steady());
+  host->MarkDone(span, batches, clock_.Steady());
   if (sightings.ByteSizeLong() == 0) return;
   pb::HostReport& report = host->reports.emplace_back();
   report.set_host(cursor.host);
   report.set_span(span);
   report.set_untested(true);
   *report.mutable_sightings() = std::move(sightings);
+}
+
+bool Workload::HasNews(const Cursor& cursor, SpanId span, const HostSpanCopies& copies) {
+  const std::scoped_lock lock(mutex_);
+  const Host* const host = Find(cursor);
+  return host != nullptr && host->read.HasNews(span, copies);
+}
+
+bool Workload::TakesLateReports() const {
+  const std::scoped_lock lock(mutex_);
+  return !late_.full();
+}
+
+void Workload::FinishLate(const Cursor& cursor, SpanId span, size_t batches, pb::HostSummary sightings) {
+  const std::scoped_lock lock(mutex_);
+  Host* const host = Find(cursor);
+  if (host == nullptr) return;
+  host->read.Note(span, batches);
+  if (sightings.ByteSizeLong() > 0) late_.Add(cursor.host, span, std::move(sightings));
 }
 
 void Workload::NoteSearched(const Cursor& cursor, SpanId end) {

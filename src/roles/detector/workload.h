@@ -12,6 +12,8 @@
 #include "engine/catalog/timeline.h"
 #include "plumbing/base/clock.h"
 #include "proto/leader.pb.h"
+#include "roles/detector/late_reports.h"
+#include "roles/detector/read_spans.h"
 
 namespace ripplemap::detector {
 
@@ -47,14 +49,21 @@ class Workload {
   pb::SyncRequest MakeRequest() const;
   void TakeReply(pb::SyncReply reply);
 
-  View view() const;
+  // Without the hosts that have too many reports waiting.
+  View view() const { return ViewOf(/*backlogged=*/false); }
+  View WholeView() const { return ViewOf(/*backlogged=*/true); }
   // Nothing if the cursor is void, or the host is past `span` or has too many reports waiting.
   std::optional<Job> Begin(const Cursor& cursor, SpanId span) const;
-  // The next four are ignored if the cursor is void.
+  // As in ReadSpans. False if the cursor is void.
+  bool HasNews(const Cursor& cursor, SpanId span, const HostSpanCopies& copies);
+  bool TakesLateReports() const;
+  // The next five are ignored if the cursor is void. `batches` is how many were read.
   // The host's holds may go on for `read_for`, by when its next complete span is due.
-  void Finish(const Cursor& cursor, pb::HostReport report, size_t records, Micros read_for);
+  void Finish(const Cursor& cursor, pb::HostReport report, size_t batches, size_t records, Micros read_for);
   // For a span that was not tested. A report goes out only if there are sightings.
-  void FinishUntested(const Cursor& cursor, SpanId span, pb::HostSummary sightings);
+  void FinishUntested(const Cursor& cursor, SpanId span, size_t batches, pb::HostSummary sightings);
+  // The same, for a span whose turn has passed.
+  void FinishLate(const Cursor& cursor, SpanId span, size_t batches, pb::HostSummary sightings);
   void NoteSearched(const Cursor& cursor, SpanId end);
   // If that is news, all the spans that are not done are searched again.
   void NoteRecorded(const Cursor& cursor, SpanId span);
@@ -71,14 +80,16 @@ class Workload {
     SpanId received = -1;    // by the leader
     SpanId forgotten = -1;   // the last span whose report this detector could not send again
     std::deque<pb::HostReport> reports;
+    ReadSpans read;
     std::optional<double> records_per_s;
     Micros read_until = 0;  // by the steady clock
 
     void Follow(const pb::SyncReply::Assignment& assignment);
-    void MarkDone(SpanId span, Micros now);
+    void MarkDone(SpanId span, size_t batches, Micros now);
     bool Backlogged() const;
   };
 
+  View ViewOf(bool backlogged) const;
   // Null if the cursor is void.
   Host* Find(const Cursor& cursor);
 
@@ -90,6 +101,7 @@ class Workload {
   uint64_t briefing_serial_ = 0;
   std::shared_ptr<const CatalogTimeline> timeline_;
   std::map<HostId, Host> hosts_;
+  LateReports late_;
 };
 
 }  // namespace ripplemap::detector

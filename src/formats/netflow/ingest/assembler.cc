@@ -18,6 +18,7 @@ constexpr SpanId kMaxOpenSpans = 2 * (Exporter::kLongestDelay + Exporter::kLonge
 constexpr Micros kCatalogPatience = 6 * Assembler::kCatalogPeriod;
 constexpr const char* kTooMany = "too many records";
 constexpr size_t kRecordsSealedAtATime = 2'000'000;
+constexpr size_t kMaxUnplacedFlows = 1 << 20;
 constexpr SpanId kSpansBetweenPrunes = 6;
 
 uint64_t RandomBoot() {
@@ -94,6 +95,10 @@ void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
   metrics_.SetProblem("exporters", unknown.empty()
                                        ? ""
                                        : fmt::format("the catalog has no host {}", fmt::join(unknown, ", ")));
+  for (auto& [exporter, flow] : std::exchange(unplaced_, {})) {
+    flow.waited = true;
+    Add(exporter, flow, now);
+  }
 }
 
 void Assembler::Close() {
@@ -109,12 +114,16 @@ void Assembler::Close() {
 [[gnu::flatten]] void Assembler::Receive(size_t exporter, Session session, std::string_view message,
                                          Micros now) {
   exporters_[exporter].Receive(session, message, now, flows_);
-  if (eras_.empty()) return;
   for (Flow& flow : flows_) {
     // A packet without ports opens nothing. It is a fragment, or the cut-down copy with which a hold is
     // timed.
     if (flow.source_port == 0 && flow.destination_port == 0) continue;
-    if (flow.protocol == IPPROTO_TCP || flow.protocol == IPPROTO_UDP) Add(exporter, flow, now);
+    if (flow.protocol != IPPROTO_TCP && flow.protocol != IPPROTO_UDP) continue;
+    if (!eras_.empty()) {
+      Add(exporter, flow, now);
+    } else if (unplaced_.size() < kMaxUnplacedFlows) {
+      unplaced_.emplace_back(exporter, flow);
+    }
   }
 }
 
@@ -144,12 +153,15 @@ bool Assembler::ChangePieces(const Placed& placed, SpanId span, Change change) {
   return in_time;
 }
 
-// A seal is final, so the record goes into a further piece of the first span that lacks it.
+// A seal is final, so the record goes into a further piece of the first span that lacks it. If that is long
+// ago, it goes into the last. What ended a day ago is of no use to the map.
 void Assembler::KeepLate(const Half& half, const Placed& placed, Micros from, bool is_start) {
   placed.ForEachHost([&](HostId id, Direction direction, bool sure) {
-    const SpanId span = std::max(SpanOf(from), hosts_[id].first_watched);
-    if (span >= hosts_[id].first_open || span > SpanOf(half.end) || ++waiting_records_ > kMaxWaitingRecords)
-      return;
+    const SpanId first_open = hosts_[id].first_open;
+    if (SpanOf(from) >= first_open || half.end < SpanStart(first_open) - kDay) return;
+    if (++waiting_records_ > kMaxWaitingRecords) return;
+    const bool recent = SpanOf(from) >= first_open - kMaxOpenSpans;
+    const SpanId span = recent ? SpanOf(from) : std::min(SpanOf(half.end), first_open - 1);
     OpenPiece& piece = late_[{id, span}];
     if (is_start && sure && span == SpanOf(half.start)) {
       piece.AddStart(placed.ends, direction, half.start - SpanStart(span), DurationOf(half));

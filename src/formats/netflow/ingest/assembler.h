@@ -30,7 +30,7 @@ class Assembler {
 
   // Flows that start from `now` on are resolved by this catalog, and earlier ones by the one before. It may
   // have changed at any time since that was last confirmed, so those spans are incomplete for a host whose
-  // addresses or sockets differ. Until the first call, flows are decoded and dropped.
+  // addresses or sockets differ. Until the first call, flows wait, up to a limit.
   void SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now);
   // The catalog was still the newest at `time`. Call every kCatalogPeriod: only a span that ended before such
   // a time can be complete.
@@ -54,7 +54,6 @@ class Assembler {
  private:
   struct Host {
     SpanId first_open = 0;
-    SpanId first_watched = first_open;
     std::vector<OpenPiece> open;  // from `first_open` on
   };
   struct Era {
@@ -87,7 +86,8 @@ class Assembler {
   prometheus::Counter& unoriented_total_;
   PieceWriter::Sink sink_;
   std::deque<Exporter> exporters_;
-  std::vector<Flow> flows_;  // of the message at hand
+  std::vector<Flow> flows_;                        // of the message at hand
+  std::vector<std::pair<size_t, Flow>> unplaced_;  // with their exporters, until there is a catalog
   std::vector<Era> eras_;
   StartSorter sorter_;
   Orienter orienter_;

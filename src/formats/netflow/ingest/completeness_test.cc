@@ -34,6 +34,21 @@ TEST_F(Assembly, ALateRecordIsStoredInAFurtherPieceThatIsIncomplete) {
   EXPECT_NE(further_[0].header.piece, batches_.at({"b", kSpan}).header.piece);
 }
 
+TEST_F(Assembly, ARecordOfTheTimeBeforeARestartIsStored) {
+  RunUntil(kT + 10 * kSecond);
+  Start(true);
+  Send(0, {{}});
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
+}
+
+TEST_F(Assembly, ARecordThatComesBeforeTheCatalogIsStored) {
+  RunUntil(kT + 2 * kSecond);
+  assembler_->Close();
+  Send(0, {{}});
+  SetCatalog("10.0.0.2");
+  EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
+}
+
 TEST_F(Assembly, WhatWaitsAtTheCloseIsStoredAsIncomplete) {
   RunUntil(kT + 2 * kSecond);
   Send(0, {{}});
@@ -187,6 +202,7 @@ TEST_F(KnownIssue, ARestartedCollectorAwaitsNoProcessThatDiedBefore) {
 TEST_F(KnownIssue, ACrashLosesTheRecordsThatWait) {
   RunUntil(kT + 2 * kSecond);
   Send(0, {{}});
+  RunUntil(kT + 10 * kSecond);
   Start(true);
   RunUntil(kT + kMinute);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(batches_.contains({"b", kSpan})), "contains");

@@ -36,6 +36,22 @@ const PieceCopies* HostSpanCopies::trials() const {
   return agent != nullptr ? agent : FindComplete(pieces, Source::kInjector);
 }
 
+std::vector<const PieceCopies*> HostSpanCopies::recorded() const {
+  // An exporter's records can't tell a completed call from a dropped one as an agent's do.
+  const bool has_agent = std::ranges::count(pieces, Source::kAgent, &PieceCopies::source) > 0;
+  const Source source = flows() != nullptr ? flows()->source : has_agent ? Source::kAgent : Source::kExporter;
+  std::vector<const PieceCopies*> chosen;
+  for (const PieceCopies& piece : pieces) {
+    // Collectors that get the same exports seal the same piece.
+    const auto is_twin = [&](const PieceCopies* other) {
+      return source == Source::kExporter && piece.complete() && other->complete() &&
+             piece.records == other->records;
+    };
+    if (piece.source == source && std::ranges::none_of(chosen, is_twin)) chosen.push_back(&piece);
+  }
+  return chosen;
+}
+
 SpanState HostSpanCopies::state() const {
   const auto lost_flows = [](const PieceCopies& p) { return p.source != Source::kInjector && p.lossy; };
   const auto awaited_trials = [](const PieceCopies& p) { return p.source == Source::kInjector && !p.lossy; };
@@ -49,6 +65,7 @@ void Listing::Merge(size_t position, const pb::Inventory& inventory) {
   first_kept_span = std::max(first_kept_span, inventory.first_kept_span());
   for (const auto& [span, count] : inventory.site_batches())
     site_batches[span] = std::max(site_batches[span], count);
+  changed_minutes.insert(inventory.changed_minutes().begin(), inventory.changed_minutes().end());
   for (const auto& [span, count] : inventory.seals()) seals[span] += count;
   for (const pb::Piece& piece : inventory.pieces()) {
     PieceCopies& copies = FindOrAdd(host_spans[{piece.span(), piece.host()}].pieces, piece);

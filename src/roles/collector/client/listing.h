@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <utility>
@@ -40,6 +41,8 @@ struct HostSpanCopies {
   // The complete piece with the host's flows, and the one with its trials, or null. An agent's piece is both.
   const PieceCopies* flows() const;
   const PieceCopies* trials() const;
+  // The pieces that tell who called, complete or not.
+  std::vector<const PieceCopies*> recorded() const;
 };
 
 // What one site's collectors held for some spans at one moment. A collector that is down, stale or damaged
@@ -51,6 +54,7 @@ struct Listing {
   std::map<SpanId, uint32_t> site_batches;  // the most that any collector knows the site to have stored
   std::map<SpanId, uint32_t> seals;         // copies on all collectors, even of hosts that were not asked for
   SpanId first_kept_span = 0;               // earlier ones have expired
+  std::set<SpanId> changed_minutes;         // as in pb::Inventory
 
   // Adds what the collector at `position` holds.
   void Merge(size_t position, const pb::Inventory& inventory);

@@ -90,6 +90,16 @@ Listing SiteClient::List(SpanId first, SpanId end, const std::optional<std::vect
   request.set_first_span(first);
   request.set_end_span(end);
   if (hosts) request.mutable_only()->mutable_names()->Assign(hosts->begin(), hosts->end());
+  return List(request);
+}
+
+Listing SiteClient::ListChanges(Micros within) {
+  pb::ListRequest request;
+  request.set_changed_within_us(within);
+  return List(request);
+}
+
+Listing SiteClient::List(const pb::ListRequest& request) {
   const auto answers = fleet_->AskAll(&Stub::AsyncList, request);
   Listing listing;
   for (size_t i = 0; i < answers.size(); ++i) {
@@ -128,15 +138,8 @@ HostSpan SiteClient::ReadHostSpan(const Listing& listing, const Catalog& catalog
 
 HostSpan SiteClient::ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) {
   const HostSpanCopies& copies = listing.host_spans.at({span, catalog.host(host).name()});
-  // An exporter's records can't tell a completed call from a dropped one as an agent's do.
-  const bool has_agent = std::ranges::count(copies.pieces, Source::kAgent, &PieceCopies::source) > 0;
-  const Source source = copies.flows() != nullptr ? copies.flows()->source
-                        : has_agent               ? Source::kAgent
-                                                  : Source::kExporter;
   std::vector<Batch> batches;
-  for (const PieceCopies& piece : copies.pieces) {
-    if (piece.source == source) ReadInto(*fleet_, piece, DecodeForAnalysis, batches);
-  }
+  for (const PieceCopies* piece : copies.recorded()) ReadInto(*fleet_, *piece, DecodeForAnalysis, batches);
   return ResolveHostSpan(catalog, host, span, batches);
 }
 

@@ -48,6 +48,8 @@ class SiteClient {
   // What is stored for spans first to end - 1, for some hosts or for all. Throws Error if no collector
   // answers.
   Listing List(SpanId first, SpanId end, const std::optional<std::vector<std::string>>& hosts = {});
+  // A listing of no span, with the minutes that have got a batch within that time.
+  Listing ListChanges(Micros within);
 
   // The host's complete records, resolved against the catalog, with `reply_trials` left empty. Throws Error
   // if the listing doesn't show the span complete, or if no copy of some batch can be read now.
@@ -79,6 +81,8 @@ class SiteClient {
   std::vector<CollectorStatus> Collectors(const pb::StateRequest& request = {});
 
  private:
+  Listing List(const pb::ListRequest& request);
+
   std::unique_ptr<Fleet> fleet_;
 };
 

@@ -48,6 +48,15 @@ TEST_F(Reading, ASpanWithDropsIsLostAndGivesNoReplyTrials) {
   EXPECT_EQ(CountReplyTrials(), 0);
 }
 
+TEST_F(Reading, CollectorsTellWhichMinutesHaveLatelyGotABatch) {
+  agent_.SendSpan(span_ - kHour / kSpanLength);
+  ASSERT_TRUE(Acknowledged());
+  EXPECT_EQ(client_.ListChanges(kMinute).changed_minutes,
+            std::set{FirstSpanOf(SegmentOf(span_ - kHour / kSpanLength))});
+  SleepFor(2 * kMillisecond);
+  EXPECT_TRUE(client_.ListChanges(kMillisecond).changed_minutes.empty());
+}
+
 TEST_F(Reading, BatchesOfTwoBootsDoNotAddUpToASpan) {
   agent_.Send({.piece = {.span = span_, .boot = 1}, .index = 0});
   agent_.Send({.piece = {.span = span_, .boot = 2}, .index = 1, .seal = Seal{}});

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "plumbing/base/clock.h"
 #include "plumbing/base/log.h"
 #include "roles/collector/store/small_file.h"
 
@@ -13,6 +14,8 @@ namespace ripplemap {
 namespace {
 
 constexpr const char* kIdentityFile = "identity";
+// When the logs last changed is not stored, so at a start this many of the newest count as just changed.
+constexpr size_t kChangedAtStart = 15;
 
 uint64_t RandomId() { return absl::Uniform<uint64_t>(absl::BitGen()) | 1; }
 
@@ -39,6 +42,8 @@ BatchStore::BatchStore(Disk& disk)
   const std::map<SegmentId, uint64_t> logs = sizes_;
   auto newest = logs.rbegin();
   for (int i = 0; i < 2 && newest != logs.rend(); ++i, ++newest) Acquire(newest->first);
+  for (auto log = logs.rbegin(); log != logs.rend() && changed_at_.size() < kChangedAtStart; ++log)
+    changed_at_[log->first] = SystemClock().Steady();
   Maintain();
 }
 
@@ -109,6 +114,7 @@ void BatchStore::AppendTo(SegmentId id, std::span<const CheckedBatch* const> bat
   for (const CheckedBatch* batch : added) counters_.records += batch->summary.records();
   const std::scoped_lock lock(mutex_);
   sizes_[id] = segment->bytes();
+  if (!added.empty()) changed_at_[id] = SystemClock().Steady();
 }
 
 void BatchStore::Refuse(const std::string& why, bool for_good) {
@@ -148,6 +154,12 @@ pb::Inventory BatchStore::List(const pb::ListRequest& request) {
   for (SegmentId id = SegmentOf(request.first_span()); FirstSpanOf(id) < request.end_span(); ++id) {
     if (const std::shared_ptr<Segment> segment = Acquire(id)) segment->List(request, inventory);
   }
+  if (request.changed_within_us() <= 0) return inventory;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [id, changed_at] : changed_at_) {
+    if (SystemClock().Steady() - changed_at <= request.changed_within_us())
+      inventory.add_changed_minutes(FirstSpanOf(id));
+  }
   return inventory;
 }
 
@@ -178,6 +190,7 @@ void BatchStore::Maintain() {
   }
   const std::scoped_lock lock(mutex_);
   if (!failed_) refusal_.clear();
+  std::erase_if(changed_at_, [](const auto& entry) { return SystemClock().Steady() - entry.second > kDay; });
 }
 
 void BatchStore::SaveIndexes() {

@@ -96,6 +96,7 @@ class BatchStore {
 
   mutable std::mutex mutex_;
   std::map<SegmentId, uint64_t> sizes_;
+  std::map<SegmentId, Micros> changed_at_;  // by the steady clock; only the last day's changes
   std::map<SegmentId, std::shared_ptr<Slot>> open_;
   uint64_t uses_ = 0;
   std::string refusal_;

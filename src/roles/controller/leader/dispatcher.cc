@@ -49,9 +49,12 @@ pb::SyncReply Dispatcher::Sync(const std::string& detector, pb::SyncRequest requ
   known = std::move(heard);
   const bool same_term = request.term() == term_;
   NoteHeld(detector, request);
-  if (same_term) Receive(detector, request);
 
   pb::SyncReply reply;
+  if (same_term && reports_.size() < kWaitingReportsPerHost * hosts_.size()) {
+    Receive(detector, request);
+    reply.set_late_serial(request.late_serial());
+  }
   reply.set_term(term_);
   reply.set_shards(shards_);
   reply.set_lineage(lineage_);
@@ -86,11 +89,16 @@ void Dispatcher::NoteHeld(const std::string& detector, const pb::SyncRequest& re
 }
 
 void Dispatcher::Receive(const std::string& detector, pb::SyncRequest& request) {
-  if (reports_.size() >= kWaitingReportsPerHost * hosts_.size()) return;
   const SpanId last_believed = SpanOf(Now() + kFurthestAhead);
+  const auto is_sound = [&](const pb::DividedReport& report) {
+    return report.host() < hosts_.size() && report.span() <= last_believed &&
+           std::cmp_equal(report.shares().sizes_size(), shards_) && IsWellFormed(report.shares());
+  };
+  for (pb::DividedReport& report : *request.mutable_late_reports()) {
+    if (is_sound(report)) reports_.push_back(std::move(report));
+  }
   for (pb::DividedReport& report : *request.mutable_reports()) {
-    if (report.host() >= hosts_.size() || report.span() > last_believed) continue;
-    if (std::cmp_not_equal(report.shares().sizes_size(), shards_) || !IsWellFormed(report.shares())) continue;
+    if (!is_sound(report)) continue;
     Host& host = hosts_[report.host()];
     if (host.detector != detector || report.span() <= host.received) continue;
     host.received = report.span();

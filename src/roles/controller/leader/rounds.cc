@@ -160,8 +160,10 @@ void Rounds::DealOut(std::span<pb::DividedReport> reports) {
   Batch& batch = batches_.emplace_back(Batch{.number = ++last_batch_, .sent_at = parts_.clock.Steady()});
   std::vector<pb::Pieces> by_shard(drivers_.size());
   for (pb::DividedReport& report : reports) {
-    delay.Observe(Seconds(now - SpanStart(report.span() + 1)));
-    batch.spans.emplace_back(report.host(), report.span());
+    if (!report.late()) {
+      delay.Observe(Seconds(now - SpanStart(report.span() + 1)));
+      batch.spans.emplace_back(report.host(), report.span());
+    }
     size_t shard = 0;
     for (const std::string_view share : Split(report.shares())) AddPiece(share, by_shard[shard++]);
   }

@@ -1,0 +1,22 @@
+# Records that came after their span's turn never reached the map
+
+State: fixed
+
+**Found by** an independent tester of flow exports (a model). The first way was a regression against 0.3.0.
+
+**How it showed.** An exporter sent to two collectors, and one restarted. The next rules cut 13 of 19 clients. A late record was stored, and `flows query` had it, but its client was cut too.
+
+**Cause.** A detector read each span once, and took a span's first incomplete piece for its last word. A collector that stops seals its open spans at once, so the cursor jumped past them before the other collector's
+complete pieces came. Two more losses were in the collector: after a restart it dropped on-time records from before its first span, and all that came before it had a catalog.
+
+**Fix.** Nothing is assumed about the order of pieces. Collectors remember when each minute's log last grew. Twice a minute a detector lists the changed minutes again, and reads the spans that have more batches than it has read (`Rereader`).
+The sightings go out as late reports, which move no position and count nothing. A host's new detector looks into the last 15 minutes' changes. The collector stores a late record in its own span, and keeps flows until it has a catalog.
+
+**Rejected.** Waiting longer for a second piece: nothing tells how long, and it would delay every exporter whose spans are all incomplete. Copying a late record into a current span: queries would give it a false time.
+
+**Tests.** `Detecting.ASecondCollectorsPieceIsReadThoughTheFirstsWasIncomplete` and the four after it, `Assembly.ARecordOfTheTimeBeforeARestartIsStored`, `ARecordThatComesBeforeTheCatalogIsStored`,
+`Reading.CollectorsTellWhichMinutesHaveLatelyGotABatch`, `Clients.OfALateReportAreListedAndShutOutNoOther`.
+
+**Cost.** Each minute is listed about three more times, on a thread of its own. Up to 9 KiB for each host. A span that is read late is not tested, so a collector's stop costs its exported hosts `delay_seconds` of testing.
+
+**Limits,** from reading. A record that comes behind the cursor is missed if no detector runs in the next 15 minutes. Two complete pieces with equal numbers of connections are taken for twins.

@@ -1,0 +1,46 @@
+#include "roles/detector/late_reports.h"
+
+#include "plumbing/base/file.h"
+#include "roles/detector/divide_report.h"
+
+namespace ripplemap::detector {
+namespace {
+
+constexpr Micros kKeptFor = 15 * kMinute;  // shards save twice a minute
+constexpr uint64_t kMostWaiting = 4096;
+constexpr size_t kBytesPerRequest = 4 * kMebibyte;
+
+}  // namespace
+
+void LateReports::Add(HostId host, SpanId span, pb::HostSummary sightings) {
+  pb::HostReport& report = entries_.emplace_back(Entry{.serial = ++last_serial_}).report;
+  report.set_host(host);
+  report.set_span(span);
+  report.set_late(true);
+  *report.mutable_sightings() = std::move(sightings);
+}
+
+bool LateReports::full() const {
+  return entries_.size() >= kMostWaiting && last_serial_ - taken_serial_ >= kMostWaiting;
+}
+
+void LateReports::AddTo(pb::SyncRequest& request, uint32_t shards) const {
+  size_t bytes = 0;
+  for (const Entry& entry : entries_) {
+    if (entry.serial <= taken_serial_ || bytes >= kBytesPerRequest) continue;
+    bytes += (*request.add_late_reports() = DivideReport(entry.report, shards)).ByteSizeLong();
+    request.set_late_serial(entry.serial);
+  }
+}
+
+void LateReports::Follow(const pb::SyncReply& reply, bool new_term, Micros now) {
+  for (Entry& entry : entries_) {
+    if (entry.serial > taken_serial_ && entry.serial <= reply.late_serial()) entry.taken_at = now;
+  }
+  taken_serial_ = new_term ? 0 : std::max(taken_serial_, reply.late_serial());
+  while (!entries_.empty() && entries_.front().serial <= taken_serial_ &&
+         now - entries_.front().taken_at > kKeptFor)
+    entries_.pop_front();
+}
+
+}  // namespace ripplemap::detector

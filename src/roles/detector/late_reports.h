@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "engine/catalog/catalog.h"
+#include "plumbing/base/time.h"
+#include "proto/analysis.pb.h"
+#include "proto/leader.pb.h"
+
+namespace ripplemap::detector {
+
+// Reports that are out of their host's order. No position tells that one is saved, so each is kept for a
+// while after a leader has taken it, and a new leader gets it again. Times are by the steady clock. Not
+// thread-safe.
+class LateReports {
+ public:
+  void Add(HostId host, SpanId span, pb::HostSummary sightings);
+  // Whether too many are waiting for a leader.
+  bool full() const;
+
+  void AddTo(pb::SyncRequest& request, uint32_t shards) const;
+  void Follow(const pb::SyncReply& reply, bool new_term, Micros now);
+  void clear() { entries_.clear(); }
+
+ private:
+  struct Entry {
+    pb::HostReport report;
+    uint64_t serial = 0;
+    Micros taken_at = 0;
+  };
+
+  std::deque<Entry> entries_;
+  uint64_t last_serial_ = 0;
+  uint64_t taken_serial_ = 0;
+};
+
+}  // namespace ripplemap::detector
