@@ -1,6 +1,6 @@
 # A change of the catalog dropped known clients
 
-State: partly fixed
+State: fixed
 
 **Found** by an independent tester of perimeters (a model). `port-9000` was renamed `minio`, and its default rules cut off both jobs that had called minutes before. A job with no agent called a port before its service was listed; `coverage` never showed it, and the first rules cut it off.
 
@@ -14,4 +14,5 @@ State: partly fixed
 
 The first version also listed every scrape of an agent's metrics, and the test of the real shop caught that. Scrapes of the default port count as Ripplemap's own traffic.
 
-**Open.** If a port is split off a service that stays listed, its earlier clients stay with that service: they are not kept by port, and the catalog doesn't say what a listed service once had. `KnownIssue.ClientsFollowAPortThatIsSplitOffAListedService` shows it.
+**A port that was split off a listed service** left its clients behind, since they are not kept by port. When a service loses a socket on a host where it stays, its clients of that moment are now kept with the socket (former_sockets.h),
+and listed for whoever has it, until their day is over. So the new service admits the clients of the old one's other ports too, as the old rules did. Test: `Clients.FollowAPortThatIsSplitOffAListedServiceForADay`.

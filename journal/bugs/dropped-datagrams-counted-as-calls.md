@@ -1,5 +1,5 @@
 # Datagrams that the firewall dropped counted as calls
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of perimeters (a model).
 
@@ -29,8 +29,10 @@ Two statsd senders, one behind a NAT gateway and one on its host's second addres
 unconfirmed senders are now listed as `udp-unconfirmed`. Listing them as plain calls would have let a dropped stranger in again wherever one outsider calls, so these entries prove nothing and open nothing; the outside address is admitted.
 Tests: `Datagrams.ThatMayArriveFromAnotherAddressAreListedAndProveNothing`, `PerimeterTest.DatagramsThatAreNotKnownToArriveAdmitNobody`.
 
-**Still open.** Confirmation lasts as long as the sender's record. A sender that was once let in and then cut off stays listed, and admitted by the next rules, until it stops sending for a day.
-`KnownIssue.ASenderWhoseDatagramsOnceArrivedStaysListedWhileItSends` shows it. From reading, its records keep a proved edge alive too.
+**Confirmation lasted as long as the sender's record**, so one that was let in and then cut off stayed listed and admitted while it sent. It now lapses after a day in which the server would have confirmed it and didn't.
+Its edge goes a day after that. Tests: `Clients.WhoseDatagramsNoLongerArriveGoAfterADayThoughTheySend` and the two after it.
+
+Exporters had [the same fault](exported-datagrams-of-strangers.md).
 
 **Cost.** A program call for each socket lookup, and one more event for each inbound UDP flow in each span. A one-way call gets its owner up to a minute later. If NAT hides its sender behind an address that the catalog lacks, it is listed
 and not proved, and a dropped sender to such a service is listed alike. Every shard gets the lists of UDP services' clients, outsiders too. An arriving datagram with no flow costs up to two more table lookups and an update.

@@ -15,7 +15,8 @@ size_t FingerprintOf(const pb::HostSummary::Flow& flow) {
   const auto& services = flow.owner().services();
   return absl::HashOf(flow.inbound(), flow.service(), absl::MakeConstSpan(services.data(), services.size()),
                       flow.owner().name(), flow.address(), flow.server_address(), flow.port(), flow.udp(),
-                      flow.unconfirmed(), flow.datagrams(), flow.requests() > 0);
+                      flow.unconfirmed(), flow.datagrams(), flow.requests() > 0, flow.unanswered_port(),
+                      absl::MakeConstSpan(flow.answered_ports().data(), flow.answered_ports().size()));
 }
 
 size_t FingerprintOf(const pb::HostSummary::Source& source) {

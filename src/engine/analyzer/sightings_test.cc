@@ -55,6 +55,17 @@ TEST_F(Sighting, AClientThatComesBackLaterIsToldAgain) {
   EXPECT_EQ(analyzer_.Sight(span_).flows_size(), 2);
 }
 
+TEST_F(Sighting, AnExportersDatagramsAreToldWithTheirPortAndWhetherItReplied) {
+  visit_.kind = OtherTraffic::Kind::kUdp;
+  visit_.exported = OtherTraffic::Exported::kUnanswered;
+  span_.other = {visit_};
+  EXPECT_EQ(Next().sightings().flows().at(0).unanswered_port(), 8003);
+  span_.other[0].exported = OtherTraffic::Exported::kAnswered;
+  const pb::HostSummary::Flow answered = Next().sightings().flows().at(0);
+  EXPECT_EQ(answered.unanswered_port(), 0);
+  EXPECT_EQ(answered.answered_ports().at(0), 8003);
+}
+
 TEST_F(Sighting, AClientOfAnUnlistedSocketIsToldWithThatSocket) {
   visit_.service = kNoService;
   visit_.server_address = Address::FromV4(0x0a000002);

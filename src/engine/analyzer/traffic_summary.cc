@@ -71,17 +71,22 @@ void TrafficSummary::Add(const HostSpan& span) {
 
 void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {
   const bool unlisted = other.service == kNoService;
-  const bool outside = unlisted || (other.inbound && other.peer == kNoHost);
+  const bool answered = other.exported == OtherTraffic::Exported::kAnswered;
+  const bool unanswered = other.inbound && !unlisted && other.exported == OtherTraffic::Exported::kUnanswered;
+  const bool outside = unlisted || unanswered || (other.inbound && other.peer == kNoHost);
   const bool udp = other.kind == OtherTraffic::Kind::kUdp;
   const bool open = other.kind == OtherTraffic::Kind::kOpen;
   // Traffic inside the catalog is in the channels, but for idle connections and a flow exporter's UDP.
   if (!outside && other.kind == OtherTraffic::Kind::kOutside) return;
   Counts& counts = outside ? At({other.inbound, other.service, owner, other.peer_address,
-                                 unlisted ? other.server_port : 0, udp, other.server_address})
+                                 unlisted || unanswered ? other.server_port : 0, udp, other.server_address})
                            : At({other.inbound, other.service, owner, {}, 0, false, {}});
   counts.tcp |= !udp;
   counts.datagrams |= udp;
-  counts.answered |= !udp && other.kind != OtherTraffic::Kind::kProbe;
+  counts.answered |= answered || (!udp && other.kind != OtherTraffic::Kind::kProbe);
+  counts.unanswered = unanswered;
+  if (other.inbound && !unlisted && answered) InsertOnce(uint32_t{other.server_port}, counts.answered_ports);
+  if (!other.inbound && unlisted) counts.server = other.peer;
   if (other.inbound && !unlisted) AddClient(other.peer, counts.clients);
   if (open) counts.open_now += other.count;
   if (!open && (outside || sensor_ == Sensor::kConnections)) counts.requests += other.count;
@@ -113,7 +118,10 @@ pb::HostSummary TrafficSummary::Take() {
     if (!inbound) *flow.mutable_owner() = owners[owner];
     if (address != Address()) flow.set_address(address.bytes.data(), address.bytes.size());
     if (server != Address()) flow.set_server_address(server.bytes.data(), server.bytes.size());
-    flow.set_port(port);
+    flow.set_port(counts.unanswered ? 0 : port);
+    flow.set_unanswered_port(counts.unanswered ? port : 0);
+    flow.mutable_answered_ports()->Assign(counts.answered_ports.begin(), counts.answered_ports.end());
+    if (counts.server != kNoHost) flow.set_server(counts.server);
     flow.set_udp(!counts.tcp);
     flow.set_datagrams(inbound && counts.datagrams);
     flow.set_unconfirmed(!inbound && service != kNoService && !counts.answered);

@@ -34,6 +34,10 @@ class TrafficSummary {
     bool answered = false;
     bool seen = false;            // since the last summary
     std::vector<HostId> clients;  // in rising order
+    // These are as in pb::HostSummary::Flow.
+    HostId server = kNoHost;
+    std::vector<uint32_t> answered_ports;
+    bool unanswered = false;
   };
 
   uint32_t Number(const Owner& owner);

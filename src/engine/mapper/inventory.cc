@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/mapper/stored_clients.h"
+
 namespace ripplemap {
 namespace {
 
@@ -35,11 +37,7 @@ bool IsFromOutsider(const pb::HostSummary::Flow& flow) {
   return flow.inbound() && !flow.address().empty() && flow.port() == 0;
 }
 
-Address AddressIn(const std::string& bytes) {
-  Address address;
-  std::copy_n(bytes.begin(), std::min(bytes.size(), address.bytes.size()), address.bytes.begin());
-  return address;
-}
+HostId ServerIn(const pb::HostSummary::Flow& flow) { return flow.has_server() ? flow.server() : kNoHost; }
 
 FlowKey KeyIn(const pb::HostSummary::Flow& flow) {
   return {.inbound = flow.inbound(),
@@ -61,23 +59,6 @@ void StoreKey(const FlowKey& key, pb::HostSummary::Flow& flow) {
   flow.set_udp(key.udp);
 }
 
-pb::MapperState::OutsideClient StoredClient(const Address& address, const OutsideClients::Entry& entry) {
-  pb::MapperState::OutsideClient client;
-  client.set_address(address.bytes.data(), address.bytes.size());
-  client.set_free_bits(entry.free_bits);
-  client.set_requests_per_s(entry.requests_per_s);
-  client.set_open_connections(entry.open_connections);
-  client.set_last_seen(entry.last_seen);
-  return client;
-}
-
-OutsideClients::Entry EntryIn(const pb::MapperState::OutsideClient& client) {
-  return {.free_bits = static_cast<int>(client.free_bits()),
-          .requests_per_s = client.requests_per_s(),
-          .open_connections = client.open_connections(),
-          .last_seen = client.last_seen()};
-}
-
 void AddRipples(const google::protobuf::RepeatedPtrField<pb::HostSummary::Ripple>& ripples, Shard shard,
                 HostTraffic& host) {
   for (const pb::HostSummary::Ripple& ripple : ripples) {
@@ -91,6 +72,7 @@ bool Concerns(const pb::HostSummary::Flow& flow, HostId host, Shard shard) {
   if (flow.service() != kNoService && shard.Has(flow.service())) return true;
   if (flow.inbound() && flow.service() == kNoService) return shard.Has(host);
   if (flow.inbound()) return flow.datagrams() && (!flow.clients().empty() || IsFromOutsider(flow));
+  if (flow.has_server() && shard.Has(flow.server())) return true;
   const pb::HostSummary::Owner& owner = flow.owner();
   if (std::ranges::any_of(owner.services(), [&](ServiceId id) { return shard.Has(id); })) return true;
   const bool unknown = owner.services().empty() && owner.name().empty();
@@ -111,6 +93,14 @@ bool HostTraffic::HasStopped(const Flow& flow) const {
   return silence > kShortestStop && expected > kCallsMissed;
 }
 
+bool HostTraffic::HasCalled(const Destination& socket) const {
+  bool found = false;
+  ForEachFlow(false, kNoService, [&](const FlowKey& key, const Flow&) {
+    found |= key.address == socket.address && key.port == socket.port && key.udp == socket.udp;
+  });
+  return found;
+}
+
 bool HostTraffic::Add(FlowKey key, const Flow& counts, bool called) {
   const bool full = flows_.size() >= kMostFlows;
   const bool too_idle = !called && idle_addresses_ >= kMostIdleAddresses && sensor != Sensor::kConnections &&
@@ -125,6 +115,8 @@ bool HostTraffic::Add(FlowKey key, const Flow& counts, bool called) {
   if (added && IsIdleOutside(entry->first, flow)) ++idle_addresses_;
   if (added) return true;
   const bool confirmed = !counts.unconfirmed && std::exchange(flow.unconfirmed, false);
+  if (!counts.unconfirmed) flow.confirmed_spans = counts.confirmed_spans;
+  flow.server = counts.server;
   if (counts.sign_spans == flow.sign_spans) flow.open_connections += counts.open_connections;
   if (counts.sign_spans > flow.sign_spans) {
     flow.open_connections = counts.open_connections;
@@ -140,18 +132,24 @@ bool HostTraffic::Add(FlowKey key, const Flow& counts, bool called) {
 
 std::vector<FlowKey> HostTraffic::Confirm(ServiceId service) {
   std::vector<FlowKey> keys;
-  ForEachFlow(false, service, [&](const FlowKey& key, const Flow& flow) {
-    if (flow.unconfirmed) keys.push_back(key);
-  });
-  for (const FlowKey& key : keys) flows_.at(key).unconfirmed = false;
+  for (auto flow = flows_.lower_bound({.service = service});
+       flow != flows_.end() && !flow->first.inbound && flow->first.service == service; ++flow) {
+    if (std::exchange(flow->second.unconfirmed, false)) keys.push_back(flow->first);
+    flow->second.confirmed_spans = spans;
+  }
   return keys;
 }
 
-bool HostTraffic::ForgetOld() {
+bool HostTraffic::ForgetOld(const std::function<bool(const FlowKey&)>& is_told) {
   const auto is_old = [this](const auto& entry) {
     return static_cast<Micros>(spans - entry.second.sign_spans) * kSpanLength >= kSilenceToRemove;
   };
   const bool any = absl::erase_if(flows_, is_old) > 0;
+  for (auto& [key, flow] : flows_) {
+    if (flow.confirmed_spans >= flow.sign_spans) continue;
+    if (!is_told(key)) flow.confirmed_spans = flow.sign_spans;
+    flow.unconfirmed |= HasLapsed(flow);
+  }
   idle_addresses_ = std::ranges::count_if(
       flows_, [](const auto& entry) { return IsIdleOutside(entry.first, entry.second); });
   return any;
@@ -186,6 +184,13 @@ bool Inventory::IsWatched(std::span<const HostId> servers, Micros now) const {
   });
 }
 
+bool Inventory::WouldConfirm(const Catalog& catalog, ServiceId service, bool udp, Micros now) const {
+  const auto has_records = [&](HostId id) { return hosts_[id].heard >= now - kSilenceToRemove; };
+  return IsWatched(catalog.HostsOf(service), now) ||
+         (udp && exported_datagrams_.Answers(service) &&
+          std::ranges::all_of(catalog.HostsOf(service), has_records));
+}
+
 bool Inventory::HasUdpOutsiders(ServiceId service) const {
   return outside_clients_.contains({service, true, false}) ||
          outside_clients_.contains({service, true, true});
@@ -195,7 +200,7 @@ bool Inventory::CallsInVain(const Catalog& catalog, HostId client, ServiceId ser
   bool calls = false;
   hosts_[client].ForEachFlow(
       false, service, [&](const FlowKey&, const HostTraffic::Flow& flow) { calls |= flow.requests > 0; });
-  return calls && !RecordsCalls(client, service) && IsWatched(catalog.HostsOf(service), now);
+  return calls && !RecordsCalls(client, service) && WouldConfirm(catalog, service, /*udp=*/true, now);
 }
 
 std::vector<HostId> Inventory::HostsOfCalls(ServiceId caller) const {
@@ -214,6 +219,7 @@ void Inventory::AddFlow(HostId id, const FlowKey& key, const HostTraffic::Flow& 
   if (!hosts_[id].Add(key, counts, called)) return;
   if (key.inbound) return Note(SectionOfService(key.service));
   NoteCalls(id, key);
+  if (counts.server != kNoHost) Note(SectionOfHost(counts.server));
 }
 
 void Inventory::NoteCalls(HostId id, const FlowKey& key) {
@@ -259,7 +265,6 @@ void Inventory::AbsorbSightings(HostId id, const pb::HostSummary& sightings, Mic
 }
 
 void Inventory::AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at, bool counted) {
-  const HostTraffic& host = hosts_[id];
   for (const pb::HostSummary::Source& source : traffic.sources()) {
     if (shard_.Has(source.service()) &&
         unlisted_sources_.Add(source.service(), id, AddressIn(source.address()), at))
@@ -267,45 +272,69 @@ void Inventory::AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at,
   }
   const auto seconds = static_cast<float>(std::max(traffic.spans(), 1U) * kSpanSeconds);
   for (const pb::HostSummary::Flow& flow : traffic.flows()) {
+    for (const uint32_t port : flow.answered_ports())
+      exported_datagrams_.NoteAnswer(flow.service(), port, at);
+  }
+  for (const pb::HostSummary::Flow& flow : traffic.flows()) {
     if (!Concerns(flow, id, shard_)) continue;
-    const float requests = counted ? static_cast<float>(flow.requests()) : 0;
-    const uint32_t open = counted ? flow.open_connections() : 0;
-    const OutsideClients::Entry outsider = {
-        .requests_per_s = requests / seconds, .open_connections = open, .last_seen = at};
-    if (flow.inbound() && flow.service() == kNoService) {
-      const Destination socket = {AddressIn(flow.server_address()), static_cast<uint16_t>(flow.port()),
-                                  flow.udp()};
-      if (socket_clients_.Add(id, socket, AddressIn(flow.address()), outsider)) Note(SectionOfHost(id));
-      continue;
+    const OutsideClients::Entry rates = {
+        .requests_per_s = counted ? static_cast<float>(flow.requests()) / seconds : 0,
+        .open_connections = counted ? flow.open_connections() : 0,
+        .last_seen = at};
+    if (flow.unanswered_port() != 0) {
+      AddUnanswered(id, flow, rates, counted);
+    } else {
+      AddReported(id, flow, rates, counted);
     }
-    if (flow.datagrams()) {
-      for (const HostId client : flow.clients()) {
-        for (const FlowKey& key : hosts_[client].Confirm(flow.service())) {
-          NoteCalls(client, key);
-          ForgetSilence(client, key.service);
-        }
-      }
-      if (!shard_.Has(flow.service()) && !IsFromOutsider(flow)) continue;
-    }
-    if (IsFromOutsider(flow)) {
-      AddOutsideClient(flow.service(), flow.udp(), AddressIn(flow.address()), outsider);
-      continue;
-    }
-    AddFlow(id, KeyIn(flow),
-            {.requests = requests,
-             .holds = counted ? static_cast<float>(flow.holds()) : 0,
-             .open_connections = open,
-             .spans = host.spans,
-             .sign_spans = host.spans,
-             .unconfirmed = flow.unconfirmed()},
-            flow.requests() > 0);
-    if (!flow.inbound() && IsRecording(id, flow.service(), at)) ForgetSilence(id, flow.service());
+  }
+}
+
+void Inventory::AddUnanswered(HostId id, pb::HostSummary::Flow flow, const OutsideClients::Entry& rates,
+                              bool counted) {
+  if (!exported_datagrams_.Answers(flow.service(), flow.unanswered_port())) {
+    if (!flow.clients().empty()) flow.clear_address();
+    return AddReported(id, flow, rates, counted);
+  }
+  if (shard_.Has(flow.service()) &&
+      exported_datagrams_.AddUnanswered(flow.service(), AddressIn(flow.address()), rates))
+    Note(SectionOfService(flow.service()));
+}
+
+void Inventory::AddReported(HostId id, const pb::HostSummary::Flow& flow, const OutsideClients::Entry& rates,
+                            bool counted) {
+  const Micros at = rates.last_seen;
+  if (flow.inbound() && flow.service() == kNoService) {
+    const Destination socket = {AddressIn(flow.server_address()), static_cast<uint16_t>(flow.port()),
+                                flow.udp()};
+    if (socket_clients_.Add(id, socket, AddressIn(flow.address()), rates)) Note(SectionOfHost(id));
+    return;
+  }
+  if (flow.datagrams()) {
     for (const HostId client : flow.clients()) {
-      if (IsRecording(client, flow.service(), at)) continue;
-      const auto [seen, added] = silent_clients_.try_emplace({flow.service(), client}, at);
-      seen->second = std::max(seen->second, at);
-      if (added) Note(SectionOfService(flow.service()));
+      for (const FlowKey& key : hosts_[client].Confirm(flow.service())) {
+        NoteCalls(client, key);
+        ForgetSilence(client, key.service);
+      }
     }
+    if (!shard_.Has(flow.service()) && !IsFromOutsider(flow)) return;
+  }
+  if (IsFromOutsider(flow))
+    return AddOutsideClient(flow.service(), flow.udp(), AddressIn(flow.address()), rates);
+  AddFlow(id, KeyIn(flow),
+          {.requests = counted ? static_cast<float>(flow.requests()) : 0,
+           .holds = counted ? static_cast<float>(flow.holds()) : 0,
+           .open_connections = rates.open_connections,
+           .spans = hosts_[id].spans,
+           .sign_spans = hosts_[id].spans,
+           .unconfirmed = flow.unconfirmed(),
+           .server = ServerIn(flow)},
+          flow.requests() > 0);
+  if (!flow.inbound() && IsRecording(id, flow.service(), at)) ForgetSilence(id, flow.service());
+  for (const HostId client : flow.clients()) {
+    if (IsRecording(client, flow.service(), at)) continue;
+    const auto [seen, added] = silent_clients_.try_emplace({flow.service(), client}, at);
+    seen->second = std::max(seen->second, at);
+    if (added) Note(SectionOfService(flow.service()));
   }
 }
 
@@ -313,11 +342,44 @@ void Inventory::ForgetSilence(HostId client, ServiceId service) {
   if (silent_clients_.erase({service, client}) > 0) Note(SectionOfService(service));
 }
 
-void Inventory::ForgetOld(Micros now) {
+void Inventory::FollowCatalog(const Catalog& before, const Catalog& after) {
+  const size_t services = std::min(before.service_count(), after.service_count());
+  for (ServiceId service = shard_.index; service < services; service += shard_.count) {
+    if (OutsideClients* clients = former_sockets_.NoteLosses(service, before, after))
+      CopyClients(before, service, *clients);
+  }
+}
+
+void Inventory::CopyClients(const Catalog& catalog, ServiceId service, OutsideClients& clients) const {
+  const Micros now = NewestRecord();
+  const auto add_host = [&](HostId id, Micros last_seen) {
+    if (!catalog.host(id).addresses().empty())
+      clients.Add(catalog.OwnAddresses(id).front(), {.last_seen = last_seen});
+  };
+  for (HostId id = 0; id < catalog.host_count(); ++id) {
+    hosts_[id].ForEachFlow(false, service, [&](const FlowKey& key, const HostTraffic::Flow& flow) {
+      if (!flow.unconfirmed || !WouldConfirm(catalog, service, key.udp, now))
+        add_host(id, now - static_cast<Micros>(hosts_[id].spans - flow.sign_spans) * kSpanLength);
+    });
+    if (const auto seen = silent_clients_.find({service, id}); seen != silent_clients_.end())
+      add_host(id, seen->second);
+  }
+  for (auto outside = outside_clients_.lower_bound({service, false, false});
+       outside != outside_clients_.end() && std::get<0>(outside->first) == service; ++outside) {
+    outside->second.ForEach([&](const Address& address, const OutsideClients::Entry& entry) {
+      clients.Add(address, {.free_bits = entry.free_bits, .last_seen = entry.last_seen});
+    });
+  }
+}
+
+void Inventory::ForgetOld(const Catalog& catalog, Micros now) {
+  exported_datagrams_.ForgetBefore(now - kSilenceToRemove);
+  former_sockets_.ForgetBefore(now - kSilenceToRemove);
   unlisted_sources_.ForgetBefore(now - kSilenceToRemove);
   socket_clients_.ForgetBefore(now - kSilenceToRemove);
   std::vector<bool> forgot;
-  for (HostTraffic& host : hosts_) forgot.push_back(host.ForgetOld());
+  const auto is_told = [&](const FlowKey& key) { return WouldConfirm(catalog, key.service, key.udp, now); };
+  for (HostTraffic& host : hosts_) forgot.push_back(host.ForgetOld(is_told));
   absl::erase_if(callers_, [&](const auto& entry) {
     const auto is_its = [&](const auto& flow) { return flow.first.caller() == entry.first; };
     return forgot[entry.second] && std::ranges::none_of(hosts_[entry.second].flows(), is_its);
@@ -329,6 +391,8 @@ void Inventory::ForgetOld(Micros now) {
 
 void Inventory::Store(pb::MapperState& state) const {
   unlisted_sources_.Store(state);
+  exported_datagrams_.Store(state);
+  former_sockets_.Store(state);
   for (HostId id = 0; id < hosts_.size(); ++id) {
     const HostTraffic& host = hosts_[id];
     pb::MapperState::Host& stored = *state.mutable_hosts(static_cast<int>(id));
@@ -342,6 +406,9 @@ void Inventory::Store(pb::MapperState& state) const {
       pb::MapperState::Flow& out = *stored.add_flows();
       StoreKey(key, *out.mutable_what());
       out.mutable_what()->set_unconfirmed(flow.unconfirmed);
+      if (flow.server != kNoHost) out.mutable_what()->set_server(flow.server);
+      out.mutable_rate()->set_unconfirmed_for(flow.sign_spans -
+                                              std::min(flow.sign_spans, flow.confirmed_spans));
       out.mutable_rate()->set_requests(flow.requests);
       out.mutable_rate()->set_holds(flow.holds);
       out.mutable_rate()->set_open_connections(flow.open_connections);
@@ -365,16 +432,14 @@ void Inventory::Store(pb::MapperState& state) const {
   for (HostId id = 0; id < hosts_.size(); ++id) {
     socket_clients_.ForEach(
         id, [&](const Destination& socket, const Address& address, const OutsideClients::Entry& client) {
-          pb::MapperState::OutsideClient& out = *state.add_socket_clients() = StoredClient(address, client);
-          out.set_host(id);
-          out.set_server_address(socket.address.bytes.data(), socket.address.bytes.size());
-          out.set_port(socket.port);
-          out.set_udp(socket.udp);
+          StoreSocket(id, socket, *state.add_socket_clients() = StoredClient(address, client));
         });
   }
 }
 
 void Inventory::Load(const pb::MapperState& state) {
+  exported_datagrams_.Load(state, shard_);
+  former_sockets_.Load(state, shard_);
   for (const pb::MapperState::Source& source : state.sources()) {
     if (shard_.Has(source.service()))
       unlisted_sources_.Add(source.service(), source.host(), AddressIn(source.address()), source.last_seen());
@@ -406,7 +471,9 @@ void Inventory::Load(const pb::MapperState& state) {
                .open_connections = flow.rate().open_connections(),
                .spans = ago(flow.rate().spans()),
                .sign_spans = ago(flow.rate().sign_spans()),
-               .unconfirmed = flow.what().unconfirmed()},
+               .unconfirmed = flow.what().unconfirmed(),
+               .confirmed_spans = ago(flow.rate().sign_spans() - flow.rate().unconfirmed_for()),
+               .server = ServerIn(flow.what())},
               flow.rate().requests() > 0);
     }
   }
@@ -419,10 +486,7 @@ void Inventory::Load(const pb::MapperState& state) {
   }
   for (const auto& client : state.socket_clients()) {
     if (!shard_.Has(client.host())) continue;
-    socket_clients_.Add(
-        client.host(),
-        {AddressIn(client.server_address()), static_cast<uint16_t>(client.port()), client.udp()},
-        AddressIn(client.address()), EntryIn(client));
+    socket_clients_.Add(client.host(), SocketIn(client), AddressIn(client.address()), EntryIn(client));
   }
   news_.clear();
 }

@@ -6,11 +6,14 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
 
+#include "engine/mapper/exported_datagrams.h"
+#include "engine/mapper/former_sockets.h"
 #include "engine/mapper/outside_clients.h"
 #include "engine/mapper/section.h"
 #include "engine/mapper/shard.h"
@@ -60,7 +63,10 @@ class HostTraffic {
     uint32_t open_connections = 0;
     uint64_t spans = 0;        // the host's, when it last had a request, or a connection that could hide one
     uint64_t sign_spans = 0;   // the same for any sign of it, an idle connection too
-    bool unconfirmed = false;  // as in pb::HostSummary::Flow, and the server has not reported it
+    bool unconfirmed = false;  // as in pb::HostSummary::Flow, and the server has not reported it for a day
+    uint64_t confirmed_spans =
+        sign_spans;           // the host's, when its calls were last known to arrive, or could not be
+    HostId server = kNoHost;  // as in pb::HostSummary::Flow
   };
   using Flows = absl::btree_map<FlowKey, Flow>;
 
@@ -77,7 +83,13 @@ class HostTraffic {
   double RequestsPerSecondTo(ServiceId service) const;
   // How long the host's complete records have been without the flow.
   Micros Silence(const Flow& flow) const { return static_cast<Micros>(spans - flow.spans) * kSpanLength; }
-  // Whether that is much longer than the flow's rate would explain.
+  // Whether none of its calls has arrived for a day.
+  bool HasLapsed(const Flow& flow) const {
+    return static_cast<Micros>(spans - flow.confirmed_spans) * kSpanLength >= kSilenceToRemove;
+  }
+  // Whether any owner has called this socket, while it was no service's.
+  bool HasCalled(const Destination& socket) const;
+  // Whether its silence is much longer than the flow's rate would explain.
   bool HasStopped(const Flow& flow) const;
 
   // Returns whether the flow is new, or newly confirmed.
@@ -85,8 +97,8 @@ class HostTraffic {
   bool Add(FlowKey key, const Flow& counts, bool called);
   // Notes that its datagrams reach the service. Returns the flows that were unconfirmed.
   std::vector<FlowKey> Confirm(ServiceId service);
-  // Returns whether any flow went.
-  bool ForgetOld();
+  // Returns whether any flow went. `is_told` says whether it would be known if a flow's calls arrived.
+  bool ForgetOld(const std::function<bool(const FlowKey&)>& is_told);
 
   SpanId last_span = -1;
   Micros heard = 0;  // when its last report came
@@ -121,12 +133,17 @@ class Inventory {
   const absl::btree_map<OutsideKey, OutsideClients>& outside_clients() const { return outside_clients_; }
   const UnlistedSources& unlisted_sources() const { return unlisted_sources_; }
   const SocketClients& socket_clients() const { return socket_clients_; }
+  const ExportedDatagrams& exported_datagrams() const { return exported_datagrams_; }
+  const FormerSockets& former_sockets() const { return former_sockets_; }
   // The end of the latest span that any host has reported.
   Micros NewestRecord() const;
   // Confirmed ones.
   bool RecordsCalls(HostId client, ServiceId service) const;
   // Whether an agent on each of these hosts would tell of what reaches it.
   bool IsWatched(std::span<const HostId> servers, Micros now) const;
+  // Whether unconfirmed calls to the service would have been confirmed by now if they arrived: by its hosts'
+  // agents, or if they are datagrams, by the replies that its exporters see.
+  bool WouldConfirm(const Catalog& catalog, ServiceId service, bool udp, Micros now) const;
   // Whether datagrams reach the service from addresses outside the catalog, behind which any host may be.
   bool HasUdpOutsiders(ServiceId service) const;
   // Whether the host sends the service datagrams, of which none is seen to arrive.
@@ -137,7 +154,9 @@ class Inventory {
   void Absorb(HostId id, const pb::HostSummary& summary, Micros at);
   // Takes who called whom, and counts nothing, so it does no harm to repeat it.
   void AbsorbSightings(HostId id, const pb::HostSummary& sightings, Micros at);
-  void ForgetOld(Micros now);
+  void ForgetOld(const Catalog& catalog, Micros now);
+  // Keeps the clients of this shard's services for whoever gets the sockets that those lose.
+  void FollowCatalog(const Catalog& before, const Catalog& after);
   // This shard's sections in which a call, a client or a ripple has appeared since the last call.
   absl::btree_set<SectionKey> TakeNews() { return std::exchange(news_, {}); }
 
@@ -150,6 +169,10 @@ class Inventory {
   void Note(SectionKey section);
   void AddFlow(HostId id, const FlowKey& key, const HostTraffic::Flow& counts, bool called);
   void AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at, bool counted);
+  void AddReported(HostId id, const pb::HostSummary::Flow& flow, const OutsideClients::Entry& rates,
+                   bool counted);
+  void AddUnanswered(HostId id, pb::HostSummary::Flow flow, const OutsideClients::Entry& rates, bool counted);
+  void CopyClients(const Catalog& catalog, ServiceId service, OutsideClients& clients) const;
   // Whether the client's own records can be trusted to have the calls that a server saw just before `at`.
   bool IsRecording(HostId client, ServiceId service, Micros at) const;
   void ForgetSilence(HostId client, ServiceId service);
@@ -163,6 +186,8 @@ class Inventory {
   absl::btree_map<std::pair<ServiceId, HostId>, Micros> silent_clients_;
   absl::btree_map<OutsideKey, OutsideClients> outside_clients_;
   SocketClients socket_clients_;
+  ExportedDatagrams exported_datagrams_;
+  FormerSockets former_sockets_;
   UnlistedSources unlisted_sources_;
   absl::btree_set<std::pair<ServiceId, HostId>> callers_;
   absl::btree_set<SectionKey> news_;

@@ -51,6 +51,7 @@ struct Mapper::State {
   std::optional<Micros> last_review;
 
   void SetCatalog(std::shared_ptr<const Catalog> next) {
+    if (catalog) inventory.FollowCatalog(*catalog, *next);
     catalog = std::move(next);
     inventory.Resize(catalog->host_count());
     stays.SetCatalog(*catalog, inventory);
@@ -117,7 +118,7 @@ struct Mapper::State {
     last_review = now;
     // What is forgotten can't be got back, so the hosts' own clocks must show that the time has passed.
     const Micros reached = std::min(now, inventory.NewestRecord());
-    inventory.ForgetOld(reached);
+    inventory.ForgetOld(*catalog, reached);
     ledger.DropFruitless(reached);
     ReviewClaims({.catalog = *catalog,
                   .policy = policy,

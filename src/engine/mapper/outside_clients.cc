@@ -46,6 +46,14 @@ bool OutsideClients::Add(const Address& address, const Entry& entry) {
   return true;
 }
 
+bool OutsideClients::Covers(const Address& address) const {
+  const absl::uint128 number = NumberOf(address);
+  auto before = entries_.upper_bound(number);
+  if (before == entries_.begin()) return false;
+  --before;
+  return FirstOfRange(number, before->second.free_bits) == before->first;
+}
+
 void OutsideClients::MergeClosest() {
   constexpr size_t kEntriesLeft = kMostEntries * 3 / 4;
   for (int free_bits = 1; entries_.size() > kEntriesLeft; ++free_bits) {

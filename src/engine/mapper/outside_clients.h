@@ -25,6 +25,7 @@ class OutsideClients {
 
   // Returns whether no entry covered it before.
   bool Add(const Address& address, const Entry& entry);
+  bool Covers(const Address& address) const;
   void ForgetBefore(Micros instant);
 
   // Calls visit(address, entry) for each, in rising order.

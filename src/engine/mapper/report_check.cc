@@ -36,6 +36,7 @@ void CheckReport(const pb::HostReport& report, const Catalog& catalog) {
         service(flow.service());
       for (const ServiceId id : flow.owner().services()) service(id);
       for (const HostId id : flow.clients()) host(id);
+      if (flow.has_server()) host(flow.server());
     }
     for (const pb::HostSummary::Source& source : summary->sources()) service(source.service());
   }

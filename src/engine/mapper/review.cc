@@ -39,6 +39,7 @@ class Review {
       sighting.complete &= HasDayOfRecords(from, id);
       host.ForEachFlow(false, to, [&](const FlowKey& key, const HostTraffic::Flow& flow) {
         if (!key.CouldBeFrom(from) || host.Silence(flow) >= kSilenceToRemove) return;
+        if (flow.unconfirmed && host.HasLapsed(flow) && !sources_.inventory.HasUdpOutsiders(to)) return;
         sighting.last_seen = std::max({sighting.last_seen, host.summarized - host.Silence(flow), Micros{1}});
         sighting.stopped &= host.HasStopped(flow);
         sighting.going_on |= !host.HasStopped(flow) && host.summarized >= sources_.now - kLongestUnsummarized;

@@ -11,6 +11,9 @@ namespace {
 
 // The edges' rates are estimates, so what is left of shared calls is never taken to be nothing.
 constexpr double kLeastShareLeft = 0.01;
+constexpr const char* kUnansweredRemedy =
+    "The server replies to others but not to this sender, so its firewall may drop these datagrams. Run the "
+    "agent on the server's host to find out.";
 
 pb::Unexplained& AddEntry(const Catalog& catalog, ServiceId service, bool udp, uint32_t open_connections,
                           double per_s, pb::Map& map) {
@@ -57,14 +60,19 @@ const char* RemedyFor(const FlowKey& key, const HostTraffic& host) {
   return "The agent could not tell which program makes these calls.";
 }
 
-bool IsDenied(const MapSources& sources, ServiceId service, const HostTraffic::Flow& flow) {
-  return flow.unconfirmed && sources.inventory.IsWatched(sources.catalog.HostsOf(service), sources.now);
+bool IsDenied(const MapSources& sources, const FlowKey& key, const HostTraffic::Flow& flow) {
+  return flow.unconfirmed &&
+         sources.inventory.WouldConfirm(sources.catalog, key.service, key.udp, sources.now);
+}
+
+bool HasAgents(const MapSources& sources, ServiceId service) {
+  return sources.inventory.IsWatched(sources.catalog.HostsOf(service), sources.now);
 }
 
 // Unconfirmed calls are left to their server's agent, if it has one and can tell who its clients are. Probes
 // add nothing to a host's other calls.
 bool IsLeftOut(const MapSources& sources, HostId id, const FlowKey& key, const HostTraffic::Flow& flow) {
-  if (IsDenied(sources, key.service, flow))
+  if (flow.unconfirmed && HasAgents(sources, key.service))
     return !key.udp || !sources.inventory.HasUdpOutsiders(key.service);
   return flow.unconfirmed && flow.requests == 0 && sources.inventory.RecordsCalls(id, key.service);
 }
@@ -91,11 +99,13 @@ void ListCalls(const MapSources& sources, HostId recorder, HostId id, const Flow
   entry.set_host(catalog.host(id).name());
   if (share > 0) entry.set_share(share);
   entry.set_remedy(RemedyFor(key, host));
-  if (IsDenied(sources, key.service, flow)) {
+  if (IsDenied(sources, key, flow)) {
     entry.set_transport(std::string(kUnconfirmedUdp));
-    entry.set_remedy(
-        "The server gets no datagrams from this host's addresses. If they arrive from another address of its "
-        "own, add that to the catalog.");
+    entry.set_remedy(!HasAgents(sources, key.service)
+                         ? kUnansweredRemedy
+                         : "The server gets no datagrams from this host's addresses. If they arrive from "
+                           "another address of its "
+                           "own, add that to the catalog.");
   }
   entry.set_owner(key.owner_name);
   if (caller != kNoService) entry.set_from(catalog.service(caller).name());
@@ -177,17 +187,59 @@ void ListClients(const MapSources& sources, ServiceId service, ServiceId heir, p
   }
 }
 
+bool IsListed(const MapSources& sources, ServiceId service, const Address& address,
+              const OutsideClients::Entry& client) {
+  const Inventory& inventory = sources.inventory;
+  const auto outside = inventory.outside_clients().find({service, true, address.IsV4()});
+  if (outside != inventory.outside_clients().end() && outside->second.Covers(address)) return true;
+  const HostId host = HostAt(sources.catalog, address, client);
+  if (host == kNoHost) return false;
+  bool has_flow = false;
+  inventory.host(host).ForEachFlow(false, service,
+                                   [&](const FlowKey&, const HostTraffic::Flow&) { has_flow = true; });
+  return has_flow || inventory.silent_clients().contains({service, host});
+}
+
+void ListUnanswered(const MapSources& sources, ServiceId service, pb::Map& map) {
+  sources.inventory.exported_datagrams().ForEachUnanswered(
+      service, [&](const Address& address, const OutsideClients::Entry& client) {
+        if (IsListed(sources, service, address, client)) return;
+        pb::Unexplained& entry = AddClient(sources.catalog, service, /*udp=*/true, address, client, map);
+        entry.set_transport(std::string(kUnconfirmedUdp));
+        entry.set_remedy(kUnansweredRemedy);
+      });
+}
+
+void ListFormerClients(const MapSources& sources, ServiceId service, pb::Map& map) {
+  const FormerSockets& former = sources.inventory.former_sockets();
+  for (const auto& heir : former.HeirsOf(service, sources.catalog)) {
+    former.ClientsOf(service).ForEach([&](const Address& address, const OutsideClients::Entry& client) {
+      pb::Unexplained& entry = AddClient(sources.catalog, heir.first, heir.second.udp, address, client, map);
+      entry.set_port(heir.second.port);
+      entry.set_remedy("It called " + sources.catalog.service(service).name() +
+                       " while that had this port, and is listed for a day.");
+    });
+  }
+}
+
+// Whether the client's host lists the call itself, with its owner. Tunnels keep an idle connection to every
+// peer, which their hosts add up, and so it is enough for those that the host is reporting.
+bool IsListedByClient(const MapSources& sources, HostId host, const Destination& socket, ServiceId service,
+                      const OutsideClients::Entry& client) {
+  if (host == kNoHost || !HasRecords(sources, host)) return false;
+  const HostTraffic& traffic = sources.inventory.host(host);
+  const bool idle = service == kNoService && client.open_connections > 0 && client.requests_per_s == 0;
+  return (idle && traffic.heard >= client.last_seen - kLongestUnsummarized) || traffic.HasCalled(socket);
+}
+
 void ListSocketClients(const MapSources& sources, HostId recorder, pb::Map& map) {
   const Catalog& catalog = sources.catalog;
   const HostId server = HeirOfHost(catalog, recorder);
   if (server == kNoHost) return;
   sources.inventory.socket_clients().ForEach(
       recorder, [&](const Destination& socket, const Address& address, const OutsideClients::Entry& client) {
-        // A host that was recording then lists the calls itself, with their owner.
-        const HostId host = HostAt(catalog, address, client);
-        if (host != kNoHost && sources.inventory.host(host).heard >= client.last_seen - kLongestUnsummarized)
-          return;
         const ServiceId service = catalog.FindService(server, socket);
+        if (IsListedByClient(sources, HostAt(catalog, address, client), socket, service, client)) return;
         pb::Unexplained& entry = AddClient(catalog, service, socket.udp, address, client, map);
         entry.set_port(socket.port);
         if (service != kNoService) return;
@@ -207,6 +259,8 @@ void ListUnexplainedOfService(const MapSources& sources, ServiceId service, pb::
   for (const HostId host : sources.inventory.HostsOfCalls(service)) ListCallsBy(sources, service, host, map);
   for (const ServiceId heir : HeirsOfService(sources.catalog, service))
     ListClients(sources, service, heir, map);
+  if (!sources.catalog.service(service).retired()) ListUnanswered(sources, service, map);
+  ListFormerClients(sources, service, map);
 }
 
 void ListUnexplainedOfHost(const MapSources& sources, HostId host, pb::Map& map) {

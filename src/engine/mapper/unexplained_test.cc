@@ -1,6 +1,7 @@
 // A call that was recorded stays on the map for a day, whatever happens to the catalog or to the recorder.
 #include <gtest/gtest-spi.h>
 
+#include "engine/mapper/inventory.h"
 #include "engine/mapper/shards.h"
 #include "engine/mapper/test_estate.h"
 
@@ -176,22 +177,122 @@ TEST_F(Clients, WhoseAgentMissedTheirDailyCallStayListed) {
   EXPECT_THAT(Seen(), ElementsAre("app > store"));
 }
 
-using KnownIssue = Clients;
+TEST_F(Clients, OfAnUnlistedSocketStayListedWhenTheirHostGetsAnAgent) {
+  pb::HostSummary::Flow flow = RequestsTo(kNoService);
+  flow.set_address(BytesOf("10.0.0.3"));
+  flow.set_server_address(BytesOf("10.0.0.2"));
+  flow.set_port(6379);
+  SeeOnce(flow);
+  flows_[kEdge] = {};
+  AddService("cache", 6379);
+  Apply();
+  EXPECT_THAT(Seen(), Contains("edge > cache"));
 
-TEST_F(KnownIssue, ASenderWhoseDatagramsOnceArrivedStaysListedWhileItSends) {
+  pb::HostSummary::Flow& own = flows_[kEdge].emplace_back(CallsBy({kFront}, kNoService));
+  own.set_address(BytesOf("10.0.0.2"));
+  own.set_port(6379);
+  own.set_server(kData);
+  Pass(kMinute);
+  EXPECT_THAT(Seen(), UnorderedElementsAre("app > store", "edge > 10.0.0.2"));
+  EXPECT_TRUE(Concerns(own, kEdge, {.index = kData, .count = 4}));
+}
+
+TEST_F(Clients, WhoseDatagramsNoLongerArriveGoAfterADayThoughTheySend) {
   flows_[kApp][0].set_udp(true);
   Pass(kMinute);
   flows_[kApp][0].set_unconfirmed(true);
-  Pass(kDay + 30 * kMinute);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(map_.unexplained_size(), 0), "unexplained_size");
+  Pass(kDay);
+  Restart();
+  Pass(kMinute);
+  EXPECT_EQ(map_.unexplained_size(), 1);
+  Pass(30 * kMinute);
+  EXPECT_EQ(map_.unexplained_size(), 0);
 }
 
-TEST_F(KnownIssue, ClientsFollowAPortThatIsSplitOffAListedService) {
+TEST_F(Clients, WhoseDatagramsNoLongerArriveLoseTheirEdge) {
+  flows_[kApp][0].set_udp(true);
+  Prove();
+  flows_[kApp][0].set_unconfirmed(true);
+  Pass(kDay);
+  EXPECT_THAT(Edges(), testing::SizeIs(1));
+  Pass(kDay + kHour);
+  EXPECT_THAT(Edges(), IsEmpty());
+}
+
+TEST_F(Clients, WhoseDatagramsGoOnArrivingStay) {
+  flows_[kApp][0].set_udp(true);
+  flows_[kApp][0].set_unconfirmed(true);
+  flows_[kData].emplace_back(RequestsTo(kStore)).add_clients(kApp);
+  flows_[kData][0].set_datagrams(true);
+  Prove();
+  Prove();
+  Pass(3 * kDay);
+  EXPECT_THAT(Edges(), ElementsAre("front calls store"));
+}
+
+TEST_F(Clients, FollowAPortThatIsSplitOffAListedServiceForADay) {
   SeeOnce(VisitTo(kStore));
   edited_.mutable_services(kStore)->set_port(8009);
+  Apply();
+  pb::HostSummary::Flow newcomer = VisitTo(kStore);
+  newcomer.set_address(BytesOf("11.0.0.2"));
+  SeeOnce(newcomer);
+  Restart();
   AddService("depot", 8003);
   Apply();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Seen(), Contains("11.0.0.1 > depot")), "depot");
+  EXPECT_THAT(Seen(), UnorderedElementsAre("app > store", "11.0.0.1 > store", "11.0.0.2 > store",
+                                           "app > depot", "11.0.0.1 > depot"));
+  Pass(kDay + 2 * kHour);
+  EXPECT_THAT(Seen(), ElementsAre("app > store"));
+}
+
+// kData has an exporter and no agent.
+class ExportedClients : public Clients {
+ protected:
+  ExportedClients() {
+    sensor_ = Sensor::kConnections;
+    flows_[kApp].clear();
+  }
+  void Send(const std::string& address, uint32_t port, bool answered, HostId host = kNoHost) {
+    pb::HostSummary::Flow& flow = flows_[kData].emplace_back(RequestsTo(kStore));
+    flow.set_address(BytesOf(address));
+    flow.set_udp(true);
+    flow.set_datagrams(true);
+    if (host != kNoHost) flow.add_clients(host);
+    if (answered) flow.add_answered_ports(port);
+    if (!answered) flow.set_unanswered_port(port);
+  }
+  std::vector<std::string> Transports() const {
+    std::vector<std::string> lines;
+    for (const pb::Unexplained& entry : map_.unexplained())
+      lines.push_back(entry.host() + entry.client_address() + " " + entry.transport());
+    return lines;
+  }
+};
+
+TEST_F(ExportedClients, ThatGetNoReplyFromAPortThatRepliesAreUnconfirmed) {
+  Send("11.0.0.1", 53, /*answered=*/true);
+  Pass(kMinute);
+  Restart();
+  flows_[kData].clear();
+  Send("11.0.0.1", 53, /*answered=*/false);
+  Send("11.0.0.2", 53, /*answered=*/false);
+  Send("10.0.0.1", 53, /*answered=*/false, kApp);
+  Send("11.0.0.3", 514, /*answered=*/false);
+  flows_[kApp].emplace_back(CallsBy({kFront}, kStore)).set_udp(true);
+  flows_[kApp][0].set_unconfirmed(true);
+  Pass(2 * kMinute);
+  EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.1 udp", "11.0.0.2 udp-unconfirmed",
+                                                 "app udp-unconfirmed", "11.0.0.3 udp"));
+}
+
+using KnownIssue = ExportedClients;
+
+// The records are the same whether or not the firewall drops them.
+TEST_F(KnownIssue, AnExporterCannotTellAStrangerAtAPortThatNeverReplies) {
+  Send("11.0.0.2", 514, /*answered=*/false);
+  Pass(kMinute);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Transports(), Not(Contains("11.0.0.2 udp"))), "11.0.0.2");
 }
 
 }  // namespace

@@ -29,6 +29,8 @@ struct OtherTraffic {
     kOutside,  // new TCP connections whose client host or whose service is not catalogued
     kProbe,    // new ones from this host to a catalogued service, which carried no message
   };
+  // An exporter sees datagrams before the firewall does, so only a reply shows that they arrived.
+  enum class Exported : uint8_t { kNo, kUnanswered, kAnswered };
   Kind kind = Kind::kOpen;
   bool inbound = false;
   ServiceId service = kNoService;
@@ -36,8 +38,9 @@ struct OtherTraffic {
   Address peer_address;
   uint16_t server_port = 0;
   uint32_t count = 0;
-  uint32_t owner = 0;      // of outgoing traffic: a place in HostSpan::owners
-  Address server_address;  // of inbound traffic to no service
+  uint32_t owner = 0;                 // of outgoing traffic: a place in HostSpan::owners
+  Address server_address;             // of inbound traffic to no service
+  Exported exported = Exported::kNo;  // of UDP flows
 };
 
 // A socket of the host's, such as one on a floating address, that the catalog lacks. A service answered other

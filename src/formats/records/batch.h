@@ -114,7 +114,8 @@ struct CensusRecord {
   Direction direction = Direction::kOutbound;
   bool udp = false;
   uint32_t count = 0;
-  uint32_t owner = 0;  // of the client, as in ChannelRecord
+  uint32_t owner = 0;     // of the client, as in ChannelRecord
+  bool answered = false;  // an exporter saw the server of a UDP flow send too
 
   friend auto operator<=>(const CensusRecord&, const CensusRecord&) = default;
 };

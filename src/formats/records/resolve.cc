@@ -268,7 +268,11 @@ class SpanBuilder {
           const Path path = PathOf(entry, entry.udp, inbound);
           if (entry.udp && with_messages_.contains(path)) return;
           const auto kind = entry.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOpen;
-          AddOther(kind, path, PartiesOf(path), owners_.Find(batch, entry.owner)).count += entry.count;
+          OtherTraffic& other = AddOther(kind, path, PartiesOf(path), owners_.Find(batch, entry.owner));
+          other.count += entry.count;
+          if (!entry.udp || batches_[batch].header.source != Source::kExporter) return;
+          using enum OtherTraffic::Exported;
+          other.exported = std::max(other.exported, entry.answered ? kAnswered : kUnanswered);
         });
       }
     }

@@ -334,6 +334,14 @@ TEST(Resolve, AConnectionWithNoMessageIsAProbeAtItsClient) {
   EXPECT_EQ(span.other[0].service, 1);
 }
 
+TEST(Resolve, AnExportersDatagramsSayWhetherAnyWasAnswered) {
+  const CensusRecord sent = {At("10.0.0.1"), At("10.0.0.2"), 8001, Direction::kOutbound, true, 1};
+  Batch batch = {.header = {.source = Source::kExporter}, .census = {sent, sent}};
+  EXPECT_EQ(Resolve({batch}).other.at(0).exported, OtherTraffic::Exported::kUnanswered);
+  batch.census[0].answered = true;
+  EXPECT_EQ(Resolve({batch}).other.at(0).exported, OtherTraffic::Exported::kAnswered);
+}
+
 TEST(KnownIssue, AnExporterCannotTellItsHostsContainerFromAnothers) {
   const FlowRecord on_bridge = {Ends("172.17.0.1", "172.17.0.2", 6379), kStart, 70, Direction::kOutbound};
   const HostSpan span =

@@ -11,7 +11,8 @@ constexpr Micros kTimeMargin = kHour;
 
 uint64_t TimeOrigin(SpanId span) { return SpanStart(span) - kTimeMargin; }
 
-// A route's tag. `kind` is a flow's StartKind, or 1 for UDP in the census.
+// A route's tag. `kind` is a flow's StartKind, or 1 for UDP in the census, where `refused` stands for
+// CensusRecord::answered.
 struct Tag {
   Direction direction = Direction::kOutbound;
   uint8_t kind = 0;
@@ -151,7 +152,7 @@ std::vector<ReplyRecord> DecodeReplyTrials(const StoredRows& table) {
 
 std::string EncodeCensus(std::span<const CensusRecord> census) {
   return EncodeTable(ToTable(census, [](const CensusRecord& entry) -> Row {
-    return {RouteOf(entry, {.direction = entry.direction, .kind = entry.udp}),
+    return {RouteOf(entry, {.direction = entry.direction, .kind = entry.udp, .refused = entry.answered}),
             {.value = entry.count, .extra = entry.owner}};
   }));
 }
@@ -162,6 +163,7 @@ std::vector<CensusRecord> DecodeCensus(const StoredRows& table) {
     CensusRecord entry = CensusOf(route, tag.direction, row.value);
     entry.udp = tag.kind != 0;
     entry.owner = row.extra;
+    entry.answered = tag.refused;
     return entry;
   });
 }

@@ -21,7 +21,7 @@ inline constexpr uint32_t kReverse = 1 << 16;
 enum class Slot : uint8_t {
   kSource4, kDestination4, kSource6, kDestination6, kSourcePort, kDestinationPort, kProtocol, kTcpFlags,
   kNatDestination4, kNatDestination6, kNatDestinationPort, kNatSource4, kNatSource6, kNatSourcePort,
-  kFirewallEvent, kForwardingStatus, kInitiator, kReverseTcpFlags, kPackets, kOctets, kEndReason,
+  kFirewallEvent, kForwardingStatus, kInitiator, kReverseTcpFlags, kReverseCount, kPackets, kOctets, kEndReason,
   kReverseStartNanos, kReverseStartMicros, kReverseStartDelta, kReverseStartMillis, kReverseStartUptime,
   kReverseStartSeconds,
   kStartNanos, kStartMicros, kStartDelta, kStartMillis, kStartUptime, kStartSeconds,
@@ -39,7 +39,7 @@ enum class Slot : uint8_t {
 class Places {
  public:
   constexpr void Set(Slot slot, uint16_t offset, uint16_t length) {
-    present_ |= Bit(slot);
+    if (slot != Slot::kIgnored) present_ |= Bit(slot);
     places_[static_cast<size_t>(slot)] = {offset, length};
   }
 
@@ -50,7 +50,7 @@ class Places {
     uint16_t length = 0;
   };
   static constexpr uint64_t Bit(Slot slot) { return uint64_t{1} << static_cast<unsigned>(slot); }
-  static_assert(static_cast<unsigned>(Slot::kIgnored) < 64);
+  static_assert(static_cast<unsigned>(Slot::kIgnored) <= 64);
 
   uint64_t present_ = 0;
   std::array<Place, static_cast<size_t>(Slot::kIgnored) + 1> places_{};

@@ -166,7 +166,7 @@ void Assembler::KeepLate(const Half& half, const Placed& placed, Micros from, bo
     if (is_start && sure && span == SpanOf(half.start)) {
       piece.AddStart(placed.ends, direction, half.start - SpanStart(span), DurationOf(half));
     } else {
-      piece.AddActive(placed.ends, direction, half.udp);
+      piece.AddActive(placed.ends, direction, half.udp, half.answered);
     }
   });
 }
@@ -197,7 +197,7 @@ bool Assembler::AddActive(const Half& half, const Placed& placed, SpanId first, 
   bool in_time = true;
   for (SpanId span = std::max(first, last - kMaxOpenSpans); span <= last; ++span) {
     in_time &= ChangePieces(placed, span, [&](OpenPiece& piece, Direction direction) {
-      piece.AddActive(placed.ends, direction, half.udp);
+      piece.AddActive(placed.ends, direction, half.udp, half.answered);
       if (untimed) piece.MarkUntimed();
     });
   }
@@ -236,6 +236,7 @@ Half Assembler::HalfOf(const Flow& flow, bool from_client, Micros now) {
   const uint8_t flags = flow.protocol == IPPROTO_UDP ? 0 : reverse ? back : flow.tcp_flags;
   return {.of_client = from_client != reverse,
           .udp = flow.protocol == IPPROTO_UDP,
+          .answered = flow.protocol == IPPROTO_UDP && (!from_client || flow.has_reverse),
           .flags = flags,
           .closed = flow.ended || (flags & kClosingFlags) != 0,
           .has_end = flow.end.has_value(),
@@ -301,7 +302,8 @@ void Assembler::AddOriented(size_t exporter, const Flow& flow, Initiator initiat
   const bool in_time = !timed ? AddActive(half, placed, SpanOf(part.news_from), SpanOf(half.end), !half.udp)
                               : AddConnection(half, placed, part);
   if (in_time) return;
-  if (half.of_client) KeepLate(half, placed, part.news_from, timed && part.kind == Parts::Kind::kFirst);
+  if (half.of_client || half.udp)
+    KeepLate(half, placed, part.news_from, timed && part.kind == Parts::Kind::kFirst);
   // A part that repeats its start doesn't say how long the connection was idle.
   const bool was_idle =
       part.news_from > half.start && now - part.news_from > Exporter::kLongestDelay - kSpanLength;

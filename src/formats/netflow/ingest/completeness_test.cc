@@ -49,6 +49,22 @@ TEST_F(Assembly, ARecordThatComesBeforeTheCatalogIsStored) {
   EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
 }
 
+TEST_F(Assembly, OnlyDatagramsFromTheServerShowThatAFlowWasAnswered) {
+  Extend(0, {{0x8000 + 2, 4}});
+  RunUntil(kT + 20 * kSecond);
+  const auto in = [](SpanId span) { return Export{.start = SpanStart(span), .flags = 0, .protocol = 17}; };
+  Export reply = in(kSpan + 1);
+  reply.reverse = true;
+  Send(0, {in(kSpan), in(kSpan + 1), reply});
+  for (const uint32_t packets_back : {0, 1}) {
+    Export both = in(kSpan + 2 + packets_back);
+    both.more_fields = Bytes(packets_back, 4);
+    Send(0, {both}, 257);
+  }
+  for (SpanId span = 0; span < 4; ++span)
+    EXPECT_EQ(Sealed("b", kSpan + span).census.at(0).answered, span % 2 == 1) << span;
+}
+
 TEST_F(Assembly, WhatWaitsAtTheCloseIsStoredAsIncomplete) {
   RunUntil(kT + 2 * kSecond);
   Send(0, {{}});

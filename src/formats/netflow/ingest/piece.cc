@@ -4,6 +4,14 @@
 #include <map>
 
 namespace ripplemap::netflow {
+namespace {
+
+Direction Opposite(Direction direction) {
+  if (direction == Direction::kLocal) return direction;
+  return direction == Direction::kInbound ? Direction::kOutbound : Direction::kInbound;
+}
+
+}  // namespace
 
 void OpenPiece::Seal(SpanId span, StartSorter& sorter, PieceWriter& writer, OpenPiece& next) {
   const Micros end = SpanStart(span + 1);
@@ -41,14 +49,17 @@ void OpenPiece::Clear() {
 }
 
 void OpenPiece::WriteCensus(PieceWriter& writer) const {
-  std::map<CensusRecord, uint32_t> counts;
-  for (const auto& [ends, direction, udp] : active_)
-    ++counts[{ends.client, ends.server, ends.server_port, direction, udp}];
-  for (const auto& [channel, count] : counts) {
-    CensusRecord record = channel;
-    record.count = count;
-    writer.Add(record);
+  std::map<CensusRecord, CensusRecord> channels;
+  for (const auto& [flow, answered] : active_) {
+    const auto& [ends, direction, udp] = flow;
+    const CensusRecord channel = {ends.client, ends.server, ends.server_port, direction, udp};
+    CensusRecord& record = channels.try_emplace(channel, channel).first->second;
+    ++record.count;
+    // Between two services, each one's datagrams are recorded as a call.
+    const Endpoints back = {ends.server, ends.client, ends.server_port, ends.client_port};
+    record.answered |= answered || (udp && active_.contains({back, Opposite(direction), udp}));
   }
+  for (const auto& [channel, record] : channels) writer.Add(record);
 }
 
 }  // namespace ripplemap::netflow

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/hash/hash.h>
 
 #include <tuple>
@@ -29,8 +29,8 @@ class OpenPiece {
     refused_.try_emplace({ends, direction}, start);
   }
   // A TCP connection that was already open, or a UDP flow.
-  void AddActive(const Endpoints& ends, Direction direction, bool udp) {
-    active_.emplace(ends, direction, udp);
+  void AddActive(const Endpoints& ends, Direction direction, bool udp, bool answered = false) {
+    active_[{ends, direction, udp}] |= answered;
   }
   // Since the channels' starts are then not all known, the piece keeps none and only counts connections.
   void MarkUntimed() { untimed_ = true; }
@@ -50,7 +50,7 @@ class OpenPiece {
   void WriteCensus(PieceWriter& writer) const;
 
   StartList starts_;
-  absl::flat_hash_set<std::tuple<Endpoints, Direction, bool>> active_;
+  absl::flat_hash_map<std::tuple<Endpoints, Direction, bool>, bool> active_;  // whether each was answered
   absl::flat_hash_map<std::pair<Endpoints, Direction>, Micros> refused_;
   bool untimed_ = false;
   bool incomplete_ = false;

@@ -48,6 +48,7 @@ class ExportedRecords {
       });
       std::erase_if(batch.census, [&](CensusRecord channel) {
         channel.count = 0;
+        channel.answered = false;
         return !census_.insert(channel).second;
       });
       any |= !batch.flows.empty() || !batch.census.empty();

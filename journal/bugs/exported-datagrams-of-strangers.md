@@ -1,0 +1,21 @@
+# A stranger's dropped datagrams were calls on a host with only an exporter
+
+State: partly fixed
+
+**Found by** an independent tester of flow exports (a model).
+
+**How it showed.** A DNS server had softflowd and no agent. Its perimeter dropped a stranger's queries, and the next rules admitted the stranger.
+
+**Cause.** An exporter sees packets before the firewall, and each UDP record was taken for a call. The collector threw away which direction a record had.
+
+**Fix.** The census notes whether the server sent anything on a flow. The mapper remembers the ports on which a service has replied in the last 8 days. A sender that gets no reply from such a port is listed as `udp-unconfirmed`,
+which admits nobody and proves nothing. That holds for the sender's own records too.
+
+**Rejected.** Demanding a reply on every port would cut off all senders to syslog or statsd, and every UDP client of an exporter that sees one direction.
+
+**Still open.** On a port that never replies, a dropped sender's records are the same as a true one's, so both are admitted. Only the agent can tell. `KnownIssue.AnExporterCannotTellAStrangerAtAPortThatNeverReplies` shows it.
+
+**Tests.** `ExportedClients.ThatGetNoReplyFromAPortThatRepliesAreUnconfirmed`, `Assembly.OnlyDatagramsFromTheServerShowThatAFlowWasAnswered`, `Resolve.AnExportersDatagramsSayWhetherAnyWasAnswered`,
+`Sighting.AnExportersDatagramsAreToldWithTheirPortAndWhetherItReplied`.
+
+**Cost.** A true one-way sender to a port that replies to others is listed but not admitted. The census uses a bit that 0.3.0 ignores. Each unanswered sender is an entry in its server's summaries, for every shard.

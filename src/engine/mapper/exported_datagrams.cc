@@ -1,0 +1,53 @@
+#include "engine/mapper/exported_datagrams.h"
+
+#include <algorithm>
+
+#include "engine/mapper/stored_clients.h"
+
+namespace ripplemap {
+namespace {
+
+// A port is remembered for this much longer than a client, so that a quiet week opens it to no stranger.
+constexpr Micros kLongerForPorts = 7 * kDay;
+
+}  // namespace
+
+void ExportedDatagrams::NoteAnswer(ServiceId service, uint32_t port, Micros at) {
+  Micros& last = answered_[{service, port}];
+  last = std::max(last, at);
+}
+
+bool ExportedDatagrams::Answers(ServiceId service) const {
+  const auto first = answered_.lower_bound({service, 0});
+  return first != answered_.end() && first->first.first == service;
+}
+
+void ExportedDatagrams::ForgetBefore(Micros instant) {
+  absl::erase_if(answered_, [&](const auto& entry) { return entry.second < instant - kLongerForPorts; });
+  for (auto& [service, senders] : unanswered_) senders.ForgetBefore(instant);
+  std::erase_if(unanswered_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+void ExportedDatagrams::Store(pb::MapperState& state) const {
+  for (const auto& [port, last_seen] : answered_) {
+    pb::MapperState::OutsideClient& out = *state.add_answering_ports();
+    out.set_service(port.first);
+    out.set_port(port.second);
+    out.set_last_seen(last_seen);
+  }
+  for (const auto& senders : unanswered_) {
+    senders.second.ForEach([&](const Address& address, const OutsideClients::Entry& entry) {
+      (*state.add_unanswered_clients() = StoredClient(address, entry)).set_service(senders.first);
+    });
+  }
+}
+
+void ExportedDatagrams::Load(const pb::MapperState& state, Shard shard) {
+  for (const auto& port : state.answering_ports()) NoteAnswer(port.service(), port.port(), port.last_seen());
+  for (const auto& sender : state.unanswered_clients()) {
+    if (shard.Has(sender.service()))
+      AddUnanswered(sender.service(), AddressIn(sender.address()), EntryIn(sender));
+  }
+}
+
+}  // namespace ripplemap

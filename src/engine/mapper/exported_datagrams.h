@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <map>
+
+#include "engine/catalog/catalog.h"
+#include "engine/mapper/outside_clients.h"
+#include "engine/mapper/shard.h"
+#include "proto/mapper_state.pb.h"
+
+namespace ripplemap {
+
+// An exporter sees datagrams that its host's firewall then drops. On a port that replies to its clients, a
+// sender that gets no reply is taken to be such a stranger. On one that never replies, nothing tells them
+// apart.
+class ExportedDatagrams {
+ public:
+  void NoteAnswer(ServiceId service, uint32_t port, Micros at);
+  bool Answers(ServiceId service, uint32_t port) const { return answered_.contains({service, port}); }
+  // On any port.
+  bool Answers(ServiceId service) const;
+
+  // Returns whether the sender is new.
+  bool AddUnanswered(ServiceId service, const Address& sender, const OutsideClients::Entry& entry) {
+    return unanswered_[service].Add(sender, entry);
+  }
+  // Calls visit(address, entry) for each.
+  template <typename Visit>
+  void ForEachUnanswered(ServiceId service, const Visit& visit) const {
+    if (const auto found = unanswered_.find(service); found != unanswered_.end())
+      found->second.ForEach(visit);
+  }
+
+  void ForgetBefore(Micros instant);
+  void Store(pb::MapperState& state) const;
+  // Every shard keeps all the ports, since it judges its own callers' datagrams by them.
+  void Load(const pb::MapperState& state, Shard shard);
+
+ private:
+  absl::btree_map<std::pair<ServiceId, uint32_t>, Micros> answered_;
+  std::map<ServiceId, OutsideClients> unanswered_;
+};
+
+}  // namespace ripplemap
