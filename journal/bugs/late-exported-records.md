@@ -16,8 +16,11 @@ With softflowd's active timeout at 60 s, four in five complete spans lacked a bu
 **Simpler rules that we rejected.** Counting lateness from the start of every record drives an exporter that repeats a connection's start to the longest delay and then to permanent doubt. Counting it from the last break of any kind hides
 the second late record behind the break that the first one caused, so it counts from the last gap in the sequence. Records that waited for their template say nothing of the exporter's timeouts, and are left out.
 
-**Still open.** The spans that were sealed before the first late record came stay complete, and tests may have read them. Nothing tells of a record before it is sent, and a seal is final. The grown delay is forgotten at a restart.
+**Still open.** The spans that were sealed before the first late record came stay complete, and tests may have read them. Nothing tells of a record before it is sent, and a seal is final. Marking the span afterwards would not take back the bets on it.
+The grown delay now outlasts a restart (`Assembly.ADelayThatHasGrownOutlastsARestart`), so this happens once for each longer lateness, and the late call [reaches the map](records-behind-the-cursor.md).
 `delay_seconds` at or above the exporter's longest timeout avoids both. `KnownIssue.TheFirstLateRecordLeavesItsSpanComplete` shows it.
+
+**softflowd on a quiet host.** It reads its packets only when libpcap has filled a block. At 5 connections a second, its first export came after 32 s, whatever its timeouts. That may be why it seemed to leave spans of starts out.
 
 **Tests.** `Assembly.LateUdpRecordsMakeLaterSpansWaitLonger` and the six after it, in completeness_test.cc.
 

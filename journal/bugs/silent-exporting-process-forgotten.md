@@ -1,5 +1,5 @@
 # An exporter's dead process was forgotten after five minutes
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of the clients (a model). One of two line cards died. After one `silence` break, 7 of 7 spans were complete without its clients, and a day of those removes edges.
 
@@ -7,8 +7,8 @@ State: partly fixed
 
 **Fix.** A stream that has carried flows is awaited until it is heard again, or another session sends its domain. Meanwhile spans are incomplete, its hosts hold nothing, and `/healthz` says so. No span was complete in the same case.
 
-**Still open.** A collector that restarts awaits only the processes that it hears from then on. That is also how an operator retires one, since the config doesn't list them. `KnownIssue.ARestartedCollectorAwaitsNoProcessThatDiedBefore` shows it.
+The domains that have had flows are kept with the templates, so a collector that restarts awaits them too. An operator retires one by deleting that file.
 
-**Test.** `Assembly.ASilentProcessIsAwaitedUntilItsDomainIsHeardAgain`.
+**Tests.** `Assembly.ASilentProcessIsAwaitedUntilItsDomainIsHeardAgain` and `ARestartedCollectorAwaitsAProcessThatDiedBefore`.
 
-**Cost.** An exporter that comes back with another domain ID has no complete spans until the collector restarts.
+**Cost.** An exporter that comes back with another domain ID has no complete spans until the file is deleted.

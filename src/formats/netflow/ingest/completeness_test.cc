@@ -177,6 +177,27 @@ TEST_F(Assembly, ASilentProcessIsAwaitedUntilItsDomainIsHeardAgain) {
   EXPECT_THAT(assembler_->ExportedHosts(now_), SizeIs(2));
 }
 
+TEST_F(Assembly, ARestartedCollectorAwaitsAProcessThatDiedBefore) {
+  SendAsSecondProcess(2);
+  RunUntil(kT);
+  Start(true);
+  EXPECT_FALSE(Complete("b", kSpan + 4));
+  EXPECT_TRUE(Complete("a", kSpan + 4));
+  std::filesystem::remove(folder_.path() / "10.0.0.2");
+  Start(true);
+  EXPECT_TRUE(Complete("b", SpanOf(now_) + 4));
+}
+
+TEST_F(Assembly, ADelayThatHasGrownOutlastsARestart) {
+  RunUntil(kT + 40 * kSecond);
+  Send(0, {{}});
+  RunUntil(kT + 45 * kSecond);
+  Start(true);
+  RunUntil(kT + 90 * kSecond);
+  Send(0, {{.start = kT + 51 * kSecond}});
+  EXPECT_THAT(Sealed("b", kSpan + 10).flows, SizeIs(1));
+}
+
 TEST_F(Assembly, OnlySpansWhoseCatalogWasConfirmedAreComplete) {
   RunUntil(kT);
   controllers_answer_ = false;
@@ -206,13 +227,6 @@ TEST_F(KnownIssue, TheFirstLateRecordLeavesItsSpanComplete) {
   RunUntil(kT + 40 * kSecond);
   Send(0, {{}});
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Complete("b", kSpan)), "Complete");
-}
-
-TEST_F(KnownIssue, ARestartedCollectorAwaitsNoProcessThatDiedBefore) {
-  SendAsSecondProcess(2);
-  RunUntil(kT);
-  Start(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Complete("b", kSpan + 4)), "Complete");
 }
 
 TEST_F(KnownIssue, ACrashLosesTheRecordsThatWait) {

@@ -56,8 +56,12 @@ Exporter::Exporter(const Address& address, Micros delay, std::filesystem::path m
           metrics.Counter("export_untimed_flows_total", "Flow records that can't time a hold.", labels_)),
       delay_seconds_(
           metrics.Gauge("export_delay_seconds", "How long a span waits for the exporter.", labels_)),
-      decoder_(Recall(memory_file_)),
-      delay_(delay) {}
+      memory_(Recall(memory_file_)),
+      decoder_(memory_),
+      unheard_domains_(memory_.flow_domains().begin(), memory_.flow_domains().end()),
+      set_delay_(delay),
+      delay_(memory_.set_delay_us() == delay ? std::clamp(memory_.grown_delay_us(), delay, kLongestDelay)
+                                             : delay) {}
 
 void Exporter::Receive(Session session, std::string_view bytes, Micros now, std::vector<Flow>& flows) {
   flows.clear();
@@ -89,6 +93,7 @@ Exporter::Stream& Exporter::StreamOf(const Header& header, Micros now) {
     for (auto& [key, other] : streams_) other.superseded |= std::get<2>(key) == header.domain;
   }
   Stream& stream = entry->second;
+  if (added && unheard_domains_.erase(header.domain) > 0) stream.has_flows = true;
   stream.heard = now;
   stream.superseded = stream.lost = false;
   stream.export_time = std::min(header.export_time, now);
@@ -184,7 +189,8 @@ Progress Exporter::ProgressOf(SpanId span, Micros now) const {
 }
 
 bool Exporter::HasLostStream() const {
-  return std::ranges::any_of(streams_, [](const auto& stream) { return stream.second.lost; });
+  return !unheard_domains_.empty() ||
+         std::ranges::any_of(streams_, [](const auto& stream) { return stream.second.lost; });
 }
 
 bool Exporter::IsSending(Micros now) const {
@@ -195,8 +201,12 @@ bool Exporter::IsSending(Micros now) const {
 
 std::string Exporter::Problem(Micros now) const {
   if (streams_.empty()) return now - watched_since_ > kLongestSilence ? "it is silent" : "";
-  if (HasLostStream())
-    return "it, or one of its processes, is silent. If that one is gone for good, restart this collector";
+  if (HasLostStream() && now - watched_since_ > kLongestSilence) {
+    return fmt::format(
+        "it, or one of its processes, is silent. If that one is gone for good, stop this collector and "
+        "delete {}",
+        memory_file_.native());
+  }
   if (now < doubted_until_) return std::string("its spans are incomplete: ") + kTooLate;
   if (break_cause_ != kNewStream && now - last_break_ < delay_)
     return "its spans are incomplete: " + break_cause_;
@@ -231,10 +241,24 @@ void Exporter::Maintain(Micros now) {
   if (const std::string problem = Problem(now); std::exchange(problem_, problem) != problem) {
     metrics_.SetProblem("exporter " + labels_.begin()->second, problem);
   }
+  Remember();
+}
 
+void Exporter::Remember() {
+  std::set<uint32_t> domains = unheard_domains_;
+  for (const auto& [key, stream] : streams_) {
+    if (stream.has_flows) domains.insert(std::get<2>(key));
+  }
+  std::optional<pb::ExporterMemory> templates = decoder_.TakeChangedMemory();
+  if (!templates && std::ranges::equal(domains, memory_.flow_domains()) &&
+      memory_.grown_delay_us() == delay_ && memory_.set_delay_us() == set_delay_)
+    return;
+  if (templates) memory_ = *std::move(templates);
+  memory_.mutable_flow_domains()->Assign(domains.begin(), domains.end());
+  memory_.set_grown_delay_us(delay_);
+  memory_.set_set_delay_us(set_delay_);
   try {
-    if (const auto memory = decoder_.TakeChangedMemory())
-      WriteFileDurably(memory_file_, memory->SerializeAsString());
+    WriteFileDurably(memory_file_, memory_.SerializeAsString());
   } catch (const Error& error) {
     LogWarning("can't save an exporter's templates", {{"cause", error.what()}});
   }

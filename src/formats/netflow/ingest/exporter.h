@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <limits>
 #include <map>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -29,8 +30,8 @@ class Exporter {
   static constexpr const char* kNewCatalog = "catalog changed";
   static constexpr const char* kUnknownClient = "client unknown";
 
-  // `delay` is the longest time from a connection's start until its first record is sent. Templates are kept
-  // in `memory_file`.
+  // `delay` is the longest time from a connection's start until its first record is sent. Templates, domains
+  // and a delay that has grown are kept in `memory_file`.
   Exporter(const Address& address, Micros delay, std::filesystem::path memory_file, Metrics& metrics);
 
   // Decodes a message, and replaces `flows` with its own. A flow's unit becomes a second unless the starts of
@@ -82,6 +83,7 @@ class Exporter {
   void JudgeClock(Stream& stream, Micros now, std::vector<Flow>& flows);
   void Break(const std::string& cause, Micros now);
   bool HasLostStream() const;
+  void Remember();
   std::string Problem(Micros now) const;
 
   const prometheus::Labels labels_;
@@ -91,9 +93,12 @@ class Exporter {
   prometheus::Counter& untimed_total_;
   prometheus::Gauge& delay_seconds_;
   std::string problem_;
+  pb::ExporterMemory memory_;  // as in the file
   Decoder decoder_;
+  std::set<uint32_t> unheard_domains_;  // that had flows before the collector started
   std::map<std::tuple<Session, uint16_t, uint32_t>, Stream> streams_;  // by session, protocol and domain
   bool coarse_ = false;
+  const Micros set_delay_;
   Micros delay_;
   Micros whole_since_ = std::numeric_limits<Micros>::max();
   Micros unbroken_since_ = 0;  // when a sequence last began or jumped

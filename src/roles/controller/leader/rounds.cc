@@ -21,8 +21,8 @@ constexpr Micros kShortestHeadGap = 500 * kMillisecond;
 constexpr Micros kLongestWait = kSecond;
 // Controllers delete a state a minute after they find it unused.
 constexpr Micros kLongestUnpublished = 45 * kSecond;
-// A shard that has saved nothing for this long goes without the older reports.
-constexpr Micros kLongestBacklog = 3 * kMinute;
+// Reports are kept this long for a shard that saves nothing, however many they are.
+constexpr Micros kShortestBacklog = 3 * kMinute;
 constexpr Micros kRebalancePeriod = 500 * kMillisecond;
 constexpr size_t kReportsPerBatch = 200;
 
@@ -164,9 +164,11 @@ void Rounds::DealOut(std::span<pb::DividedReport> reports) {
       delay.Observe(Seconds(now - SpanStart(report.span() + 1)));
       batch.spans.emplace_back(report.host(), report.span());
     }
+    batch.bytes += report.shares().data().size();
     size_t shard = 0;
     for (const std::string_view share : Split(report.shares())) AddPiece(share, by_shard[shard++]);
   }
+  backlog_bytes_ += batch.bytes;
   for (size_t shard = 0; shard < drivers_.size(); ++shard)
     drivers_[shard]->Send(batch.number, by_shard[shard].SerializeAsString());
 }
@@ -210,14 +212,25 @@ void Rounds::CollectSaves() {
     throw Error("what the shards saved could not be put in force in time");
 }
 
+// Once a batch has been dropped, no later span counts as saved. So the next term's detectors read them all
+// again.
 void Rounds::SettleBatches() {
   next_.saved_spans.resize(catalog_->host_count(), -1);
   const uint64_t saved = std::ranges::min(saved_batches_);
+  if (last_dropped_batch_ > 0 && saved > last_dropped_batch_)
+    throw Error("a shard works again, and the reports that it missed must be made anew");
   for (; !batches_.empty(); batches_.pop_front()) {
     const Batch& batch = batches_.front();
-    if (batch.number > saved && parts_.clock.Steady() - batch.sent_at < kLongestBacklog) return;
-    for (const auto& [host, span] : batch.spans) next_.saved_spans[host] = span;
+    if (batch.number > saved) {
+      if (backlog_bytes_ <= parts_.backlog_bytes || parts_.clock.Steady() - batch.sent_at < kShortestBacklog)
+        return;
+      last_dropped_batch_ = batch.number;
+    }
+    if (last_dropped_batch_ == 0) {
+      for (const auto& [host, span] : batch.spans) next_.saved_spans[host] = span;
+    }
     for (const auto& driver : drivers_) driver->Forget(batch.number);
+    backlog_bytes_ -= batch.bytes;
   }
 }
 

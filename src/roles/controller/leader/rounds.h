@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "plumbing/base/file.h"
 #include "plumbing/metrics/metrics.h"
 #include "roles/controller/leader/dispatcher.h"
 #include "roles/controller/leader/plan_board.h"
@@ -37,6 +38,8 @@ class Rounds {
     // Enters the leader's place and the collectors' clocks. It may wait until they have first been asked.
     std::function<void(ClockVote&)> gather_clocks = [](ClockVote&) {};
     Precedent known;
+    // Of reports that some shard has yet to save. Beyond it, those that are minutes old are let go.
+    size_t backlog_bytes = 512 * kMebibyte;
   };
   struct Progress {
     pb::Head head;
@@ -60,6 +63,7 @@ class Rounds {
   struct Batch {
     uint64_t number = 0;
     Micros sent_at = 0;
+    size_t bytes = 0;
     std::vector<std::pair<HostId, SpanId>> spans;
   };
 
@@ -83,7 +87,9 @@ class Rounds {
   std::shared_ptr<const Catalog> catalog_;
   std::unique_ptr<Dispatcher> dispatcher_;
   std::deque<Batch> batches_;  // that some shard has yet to save
+  size_t backlog_bytes_ = 0;
   uint64_t last_batch_ = 0;
+  uint64_t last_dropped_batch_ = 0;      // before every shard had saved it
   std::vector<uint64_t> saved_batches_;  // by shard
   std::optional<PlanMerger> merger_;
   SpanId last_span_ = -1;  // the last one that a round has covered

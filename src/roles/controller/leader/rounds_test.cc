@@ -1,8 +1,6 @@
 // A leader's rounds over three controllers' shards, with the real mapper, under faults.
 #include "roles/controller/leader/rounds.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "engine/span/channel_key.h"
@@ -82,7 +80,7 @@ class Sharding : public testing::Test {
 
   FaultyLink& link(size_t i) { return static_cast<FaultyLink&>(*links_.at(machines_.members[i].name)); }
 
-  void Elect(uint32_t shards) {
+  void Elect(uint32_t shards, size_t backlog_bytes = kMebibyte) {
     rounds_.reset();
     etcd_.EndAllLeases();
     board_.emplace(clock_);
@@ -94,7 +92,8 @@ class Sharding : public testing::Test {
                               .links = links_,
                               .shards = shards,
                               .on_new_plans = [] {},
-                              .wake = [] {}};
+                              .wake = [] {},
+                              .backlog_bytes = backlog_bytes};
     rounds_.emplace(parts, registry_.Campaign("c0").value_or(Claim()), [] {
       return Founding{SmallCatalog(kHosts), 1e-4};
     });
@@ -295,10 +294,8 @@ TEST_F(Sharding, AControllerServesOnlyTheNewestGrant) {
   EXPECT_THAT([&] { ask(2, 1, /*opening=*/false); }, FailsWith("has ended"));
 }
 
-using KnownIssueOfShards = Sharding;
-
-// Shard 1 has s1 and s4. The proof for s1 that follows shows when the shard has had all that it will get.
-TEST_F(KnownIssueOfShards, AShardThatFailsForOverThreeMinutesLosesNoReport) {
+// Shard 1 has s1 and s4.
+TEST_F(Sharding, AShardThatFailsForOverThreeMinutesLosesNoReport) {
   Report();
   ASSERT_TRUE(ComesTo([&] { return head().version() > 0; }));
   for (size_t i = 0; i < 3; ++i) link(i).broken_shard = 1;
@@ -306,9 +303,22 @@ TEST_F(KnownIssueOfShards, AShardThatFailsForOverThreeMinutesLosesNoReport) {
   ASSERT_TRUE(ComesToCalls(4));
   for (const Micros end = clock_.Steady() + 3 * kMinute; clock_.Steady() <= end;) Report();
   for (size_t i = 0; i < 3; ++i) link(i).broken_shard = kNoShard;
-  Report({1});
-  ASSERT_TRUE(ComesTo([&] { return calls_ > 4; }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(calls_, kHosts), "calls_");
+  EXPECT_TRUE(ComesToCalls(kHosts));
+}
+
+TEST_F(Sharding, ReportsThatWereTooManyToKeepAreAskedForAgain) {
+  Elect(3, /*backlog_bytes=*/0);
+  Report();
+  ASSERT_TRUE(ComesTo([&] { return head().version() > 0; }));
+  for (size_t i = 0; i < 3; ++i) link(i).broken_shard = 1;
+  Report(all_);
+  const SpanId missed = span_;
+  for (const Micros end = clock_.Steady() + 3 * kMinute; clock_.Steady() <= end;) Report();
+  for (size_t i = 0; i < 3; ++i) link(i).broken_shard = kNoShard;
+  EXPECT_THAT([&] { ComesTo([] { return false; }); }, FailsWith("made anew"));
+  Elect(3);
+  Step();
+  EXPECT_LT(received_.at(1), missed);
 }
 
 TEST(ShardPlacement, ALargeEstateGivesEachHomeSeveralShards) {
