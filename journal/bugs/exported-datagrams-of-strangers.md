@@ -11,6 +11,8 @@ State: partly fixed
 **Fix.** The census notes whether the server sent anything on a flow. The mapper remembers the ports on which a service has replied in the last 8 days. A sender that gets no reply from such a port is listed as `udp-unconfirmed`,
 which admits nobody and proves nothing. That holds for the sender's own records too.
 
+**A wrong guess.** We took a two-way record that has the server as its source for a reply. With `-b`, softflowd puts the lower address first even if it sent nothing, so the stranger still got in. The counts now decide.
+
 **Rejected.** Demanding a reply on every port would cut off all senders to syslog or statsd, and every UDP client of an exporter that sees one direction.
 
 **Still open.** On a port that never replies, a dropped sender's records are the same as a true one's, so both are admitted. Only the agent can tell. `KnownIssue.AnExporterCannotTellAStrangerAtAPortThatNeverReplies` shows it.

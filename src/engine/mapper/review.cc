@@ -38,8 +38,7 @@ class Review {
       const HostTraffic& host = sources_.inventory.host(id);
       sighting.complete &= HasDayOfRecords(from, id);
       host.ForEachFlow(false, to, [&](const FlowKey& key, const HostTraffic::Flow& flow) {
-        if (!key.CouldBeFrom(from) || host.Silence(flow) >= kSilenceToRemove) return;
-        if (flow.unconfirmed && host.HasLapsed(flow) && !sources_.inventory.HasUdpOutsiders(to)) return;
+        if (!key.CouldBeFrom(from) || IsGone(host, key, flow)) return;
         sighting.last_seen = std::max({sighting.last_seen, host.summarized - host.Silence(flow), Micros{1}});
         sighting.stopped &= host.HasStopped(flow);
         sighting.going_on |= !host.HasStopped(flow) && host.summarized >= sources_.now - kLongestUnsummarized;
@@ -57,6 +56,12 @@ class Review {
   }
 
  private:
+  // Datagrams that don't arrive are no calls, unless they may arrive from an outsider's address.
+  bool IsGone(const HostTraffic& host, const FlowKey& key, const HostTraffic::Flow& flow) const {
+    return host.Silence(flow) >= kSilenceToRemove || (key.udp && flow.unconfirmed && host.HasLapsed(flow) &&
+                                                      !sources_.inventory.HasUdpOutsiders(key.service));
+  }
+
   bool HasDayOfRecords(ServiceId service, HostId host) const {
     return sources_.stays.RecordedFor(service, host, sources_.inventory) >= kSilenceToRemove;
   }
@@ -72,7 +77,7 @@ class Review {
         if (!HasDayOfRecords(caller, id)) return {kNoService};
         for (const auto& [key, flow] : host.flows()) {
           const bool call = !key.inbound && key.service != kNoService && key.CouldBeFrom(caller) &&
-                            host.Silence(flow) < kSilenceToRemove;
+                            !IsGone(host, key, flow);
           if (call && reached.insert(key.service).second) callers.push_back(key.service);
         }
       }

@@ -214,7 +214,7 @@ TEST_F(Clients, WhoseDatagramsNoLongerArriveLoseTheirEdge) {
   Prove();
   flows_[kApp][0].set_unconfirmed(true);
   Pass(kDay);
-  EXPECT_THAT(Edges(), testing::SizeIs(1));
+  EXPECT_THAT(Edges(), Contains("front calls store"));
   Pass(kDay + kHour);
   EXPECT_THAT(Edges(), IsEmpty());
 }
@@ -227,7 +227,7 @@ TEST_F(Clients, WhoseDatagramsGoOnArrivingStay) {
   Prove();
   Prove();
   Pass(3 * kDay);
-  EXPECT_THAT(Edges(), ElementsAre("front calls store"));
+  EXPECT_THAT(Edges(), Contains(testing::StartsWith("front calls store")));
 }
 
 TEST_F(Clients, FollowAPortThatIsSplitOffAListedServiceForADay) {

@@ -27,7 +27,7 @@ struct OtherTraffic {
     kOpen,     // TCP connections that were open through all of the span
     kUdp,      // UDP flows that were active in it
     kOutside,  // new TCP connections whose client host or whose service is not catalogued
-    kProbe,    // new ones from this host to a catalogued service, which carried no message
+    kProbe,    // new ones from this host to a catalogued service, which carried no message or may be local
   };
   // An exporter sees datagrams before the firewall does, so only a reply shows that they arrived.
   enum class Exported : uint8_t { kNo, kUnanswered, kAnswered };

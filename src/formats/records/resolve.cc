@@ -145,6 +145,14 @@ class SpanBuilder {
     return {.client = host, .server = server.host, .service = server.service};
   }
 
+  // Whether a call to another host's container may be one to an unlisted container here, at the same address.
+  // That would not come from one of the host's own addresses.
+  bool MayStayOnBridge(const Path& path, const Parties& parties) const {
+    return parties.server != result_.host && parties.service != kNoService &&
+           catalog_.IsContainers(path.server) &&
+           (catalog_.IsContainers(path.client) || catalog_.FindHost(path.client) == kNoHost);
+  }
+
   static bool IsOutside(const Parties& parties) {
     return parties.service == kNoService || parties.client == kNoHost;
   }
@@ -234,6 +242,10 @@ class SpanBuilder {
                       const LoneTrials& lone_trials) {
     const Path path = PathOf(flows[0].ends, false, inbound);
     const Parties parties = PartiesOf(path);
+    if (header.source == Source::kExporter && MayStayOnBridge(path, parties)) {
+      AddOther(OtherTraffic::Kind::kProbe, path, parties, kUnknownOwner).count += flows.size();
+      return;
+    }
     ChannelRecord& record =
         made_.emplace_back(ChannelRecord{.request_count = static_cast<uint32_t>(flows.size())});
     record.requests.reserve(flows.size());

@@ -342,11 +342,21 @@ TEST(Resolve, AnExportersDatagramsSayWhetherAnyWasAnswered) {
   EXPECT_EQ(Resolve({batch}).other.at(0).exported, OtherTraffic::Exported::kAnswered);
 }
 
+HostSpan ExportedCallToAContainer(const char* client) {
+  const FlowRecord call = {Ends(client, "172.17.0.2", 6379), kStart, 70, Direction::kOutbound};
+  return ResolveBesideAContainer({.header = {.source = Source::kExporter}, .flows = {call}});
+}
+
+TEST(Resolve, AnExportedCallThatMayHaveStayedOnItsBridgeIsListedButNotTested) {
+  EXPECT_EQ(ExportedCallToAContainer("10.0.0.1").channels.size(), 1);
+  const HostSpan span = ExportedCallToAContainer("172.17.0.1");
+  EXPECT_THAT(span.channels, IsEmpty());
+  EXPECT_EQ(span.other.at(0).kind, OtherTraffic::Kind::kProbe);
+}
+
 TEST(KnownIssue, AnExporterCannotTellItsHostsContainerFromAnothers) {
-  const FlowRecord on_bridge = {Ends("172.17.0.1", "172.17.0.2", 6379), kStart, 70, Direction::kOutbound};
-  const HostSpan span =
-      ResolveBesideAContainer({.header = {.source = Source::kExporter}, .flows = {on_bridge}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(span.channels.size(), 0), "channels");
+  const ServiceId listed_under = ExportedCallToAContainer("172.17.0.1").other.at(0).service;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listed_under, kNoService), "listed_under");
 }
 
 }  // namespace

@@ -46,12 +46,14 @@ struct Flow {
   uint16_t translated_source_port = 0;
   uint16_t template_id = 0;
   uint8_t protocol = 0;
-  uint8_t tcp_flags = 0;     // of all its packets together; 0 if not exported
-  bool denied = false;       // by the firewall or router that exported it
-  bool two_way = false;      // it covers the reverse direction too (RFC 5103)
-  bool has_reverse = false;  // and shows a packet in that direction
-  bool ended = false;        // the exporter says that it saw the connection end
-  bool waited = false;       // for its template, so it may have come long ago
+  uint8_t tcp_flags = 0;  // of all its packets together; 0 if not exported
+  bool denied = false;    // by the firewall or router that exported it
+  bool two_way = false;   // it covers the reverse direction too (RFC 5103)
+  bool ended = false;     // the exporter says that it saw the connection end
+  bool waited = false;    // for its template, so it may have come long ago
+  // Whether it shows a packet in each direction. softflowd puts the lower address first, whoever sent.
+  bool has_forward = true;
+  bool has_reverse = false;
   Bulk bulk = Bulk::kUnknown;
   // If the exporter gave only first packets' flags: those that its counts show, and so were added to them.
   uint8_t added_flags = 0;

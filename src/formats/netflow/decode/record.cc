@@ -112,6 +112,8 @@ void ReadReverse(const Record& record, const Header& header, const Options& opti
   flow.two_way = true;
   if (record.Has(kReverseTcpFlags)) flow.reverse_tcp_flags = record.Number(kReverseTcpFlags);
   const Stamp start = FinestTime(record, kReverseStart, header, options);
+  flow.has_forward =
+      !record.Has(kPackets, kOctets) || record.Number(kPackets) > 0 || record.Number(kOctets) > 0;
   flow.has_reverse = record.Has(kReverseCount) ? record.Number(kReverseCount) > 0 : start.unit != 0;
   if (start.unit == 0) return;
   flow.reverse_start = start.time;

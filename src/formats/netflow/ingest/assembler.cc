@@ -236,7 +236,7 @@ Half Assembler::HalfOf(const Flow& flow, bool from_client, Micros now) {
   const uint8_t flags = flow.protocol == IPPROTO_UDP ? 0 : reverse ? back : flow.tcp_flags;
   return {.of_client = from_client != reverse,
           .udp = flow.protocol == IPPROTO_UDP,
-          .answered = flow.protocol == IPPROTO_UDP && (!from_client || flow.has_reverse),
+          .answered = flow.protocol == IPPROTO_UDP && (from_client ? flow.has_reverse : flow.has_forward),
           .flags = flags,
           .closed = flow.ended || (flags & kClosingFlags) != 0,
           .has_end = flow.end.has_value(),

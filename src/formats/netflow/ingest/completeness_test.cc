@@ -50,18 +50,21 @@ TEST_F(Assembly, ARecordThatComesBeforeTheCatalogIsStored) {
 }
 
 TEST_F(Assembly, OnlyDatagramsFromTheServerShowThatAFlowWasAnswered) {
-  Extend(0, {{0x8000 + 2, 4}});
-  RunUntil(kT + 20 * kSecond);
+  Extend(0, {{2, 4}, {0x8000 + 2, 4}});
+  RunUntil(kT + 24 * kSecond);
   const auto in = [](SpanId span) { return Export{.start = SpanStart(span), .flags = 0, .protocol = 17}; };
   Export reply = in(kSpan + 1);
   reply.reverse = true;
   Send(0, {in(kSpan), in(kSpan + 1), reply});
   for (const uint32_t packets_back : {0, 1}) {
     Export both = in(kSpan + 2 + packets_back);
-    both.more_fields = Bytes(packets_back, 4);
-    Send(0, {both}, 257);
+    both.more_fields = Bytes(1, 4) + Bytes(packets_back, 4);
+    Export turned = in(kSpan + 4 + packets_back);
+    turned.reverse = true;
+    turned.more_fields = Bytes(packets_back, 4) + Bytes(1, 4);
+    Send(0, {both, turned}, 257);
   }
-  for (SpanId span = 0; span < 4; ++span)
+  for (SpanId span = 0; span < 6; ++span)
     EXPECT_EQ(Sealed("b", kSpan + span).census.at(0).answered, span % 2 == 1) << span;
 }
 
