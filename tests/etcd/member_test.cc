@@ -97,6 +97,15 @@ PATH=${PATH#*:} exec etcd "$@")");
     fs::rename(Backup(member), Data(member));
   }
 
+  void StartTheFirstWithOneMemberLess() {
+    pb::Config config;
+    ParseYaml(ReadFile(File(1)), File(1), config);
+    config.mutable_etcd_members()->RemoveLast();
+    WriteFile(File(1), ToYaml(config));
+    Start({1});
+    Await("health", [&] { return nodes_.Problem(File(1)).empty(); });
+  }
+
   // Ends with all three down, and "head" set to "after" only in the log of member 1.
   void LeaveAnEntryOnTheFirstMemberAlone() {
     Put("head", "before");
@@ -315,13 +324,19 @@ TEST_F(EtcdMembers, AMemberThatMovesGivesUpItsFormerSeat) {
 
 TEST_F(EtcdMembers, AMemberIsHealthyOnlyOnceARemovedOnesSeatIsGone) {
   Kill({1, 3});
-  pb::Config config;
-  ParseYaml(ReadFile(File(1)), File(1), config);
-  config.mutable_etcd_members()->RemoveLast();
-  WriteFile(File(1), ToYaml(config));
-  Start({1});
-  Await("health", [&] { return nodes_.Problem(File(1)).empty(); });
+  StartTheFirstWithOneMemberLess();
   EXPECT_EQ(client_->Members().size(), 2);
+}
+
+TEST_F(EtcdMembers, TheLastOfTwoGoesOnOnceTheOtherIsRemoved) {
+  Kill({1, 3});
+  StartTheFirstWithOneMemberLess();
+  Put("head", "before");
+  Put("other", "key");
+  Kill({1, 2});
+  StartTheFirstWithOneMemberLess();
+  EXPECT_EQ(client_->Members().size(), 1);
+  EXPECT_EQ(client_->Get("head").value_or(EtcdEntry()).value(), "before");
 }
 
 // Written over in place, the files keep their inodes, and `anchor` is left alone, as on a volume.

@@ -1,1 +1,3 @@
-ripple_library(etcd_member DEPS tasks etcd node etcd_member_proto)
+find_package(nlohmann_json REQUIRED)
+ripple_library(etcd_member
+  DEPS PkgConfig::httplib nlohmann_json::nlohmann_json tasks etcd node etcd_member_proto)

@@ -23,6 +23,7 @@ std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& 
       "--initial-advertise-peer-urls=" + RaftUrl(start.self),
       "--initial-cluster=" + absl::StrJoin(start.members, ",", absl::PairFormatter("=")),
       std::string("--initial-cluster-state=") + (start.founding ? "new" : "existing"),
+      std::string("--force-new-cluster=") + (start.alone ? "true" : "false"),
       "--client-cert-auth",
       "--trusted-ca-file=" + tls.authority(),
       "--cert-file=" + tls.certificate(),

@@ -17,6 +17,7 @@ struct EtcdStart {
   pb::Peer self;
   std::map<std::string, std::string> members;  // raft URLs by name; etcd ignores them if the folder has a log
   bool founding = false;
+  bool alone = false;  // removes all other members, without a quorum
 };
 
 std::string RaftUrl(const pb::Peer& member);

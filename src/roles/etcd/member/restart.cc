@@ -25,6 +25,13 @@ bool HasStrandedChange(std::span<const std::optional<pb::EtcdDisk>> disks) {
   return stranded > usable;
 }
 
+// etcd may still have a seat for a member that the config no longer lists.
+size_t Majority(std::span<const std::optional<pb::EtcdDisk>> disks) {
+  size_t seats = disks.size();
+  for (const auto& disk : disks) seats = std::max<size_t>(seats, disk ? disk->seats() : 0);
+  return seats / 2 + 1;
+}
+
 }  // namespace
 
 bool OthersCanElect(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
@@ -32,7 +39,14 @@ bool OthersCanElect(std::span<const std::optional<pb::EtcdDisk>> disks, size_t s
   for (size_t i = 0; i < disks.size(); ++i) {
     if (i != self && disks[i] && disks[i]->voter() && disks[i]->started()) ++voters;
   }
-  return voters > disks.size() / 2;
+  return voters >= Majority(disks);
+}
+
+bool OthersAreEmpty(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
+  for (size_t i = 0; i < disks.size(); ++i) {
+    if (i != self && (!disks[i] || disks[i]->index() > 0)) return false;
+  }
+  return true;
 }
 
 Restart DecideRestart(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
@@ -52,9 +66,7 @@ Restart DecideRestart(std::span<const std::optional<pb::EtcdDisk>> disks, size_t
   };
   std::ranges::stable_sort(voters, std::greater(), rank);
 
-  size_t seats = disks.size();
-  for (const auto& disk : disks) seats = std::max<size_t>(seats, disk->seats());
-  const size_t majority = seats / 2 + 1;
+  const size_t majority = Majority(disks);
   size_t resuming = std::ranges::count_if(voters, [&](size_t i) { return disks[i]->continuous(); });
   for (const size_t voter : voters) {
     if (resuming >= majority) break;

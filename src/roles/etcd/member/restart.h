@@ -29,4 +29,7 @@ Restart DecideRestart(std::span<const std::optional<pb::EtcdDisk>> disks, size_t
 // Whether the other members' etcds are enough for a quorum, as they are during an election.
 bool OthersCanElect(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self);
 
+// Whether all the other members answer, and have no log.
+bool OthersAreEmpty(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self);
+
 }  // namespace ripplemap

@@ -122,6 +122,19 @@ TEST(Restart, TheOthersCanElectOnlyIfAMajorityHasStarted) {
   EXPECT_FALSE(OthersCanElect(std::vector{up, up, Disk()}, 0));
 }
 
+TEST(Restart, NobodyWaitsForAnElectionThatARemovedMembersSeatRulesOut) {
+  Disk up = Continuous(2, 9);
+  up->set_seats(4);
+  EXPECT_FALSE(OthersCanElect(std::vector{Doubtful(2, 9), up, up}, 0));
+}
+
+TEST(Restart, AMemberThatIsSilentOrHasALogIsNotEmpty) {
+  const Disk up = Continuous(2, 9);
+  EXPECT_TRUE(OthersAreEmpty(std::vector{up, Empty()}, 0));
+  EXPECT_FALSE(OthersAreEmpty(std::vector{up, Disk()}, 0));
+  EXPECT_FALSE(OthersAreEmpty(std::vector{up, Refused(2, 9)}, 0));
+}
+
 TEST(Restart, ASingleMemberNeedsNobody) { EXPECT_THAT(Decisions({Doubtful(2, 9)}), ElementsAre(kResume)); }
 
 }  // namespace

@@ -1,6 +1,9 @@
 #include "roles/etcd/member/roster.h"
 
+#include <httplib.h>
+
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
@@ -43,6 +46,23 @@ bool Roster::HasSameKeys(EtcdClient& local) {
   }
   if (differing * 2 > others_.size() + 1) return false;
   throw Error("too few members answer to compare keys with");
+}
+
+std::vector<EtcdMember> Roster::LastKnownVoters(const pb::Peer& self) const try {
+  const pb::TlsFiles& tls = node_.config.etcd_tls();
+  httplib::Client client(RaftUrl(self), tls.certificate(), tls.key());
+  client.set_ca_cert_path(tls.authority());
+  client.set_connection_timeout(std::chrono::microseconds(kCallTimeout));
+  const httplib::Result answer = client.Get("/members");
+  if (!answer) throw Error("etcd's raft port: {}", httplib::to_string(answer.error()));
+  std::vector<EtcdMember> voters;
+  for (const nlohmann::json& member : nlohmann::json::parse(answer->body)) {
+    if (!member.value("isLearner", false))
+      voters.emplace_back().add_peer_urls(member.at("peerURLs").at(0).get<std::string>());
+  }
+  return voters;
+} catch (const nlohmann::json::exception& error) {
+  throw Error("etcd's list of members: {}", error.what());
 }
 
 std::vector<EtcdMember> Roster::EmptySeats(std::vector<EtcdMember> members) const {

@@ -75,6 +75,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
 
  private:
   void StartOnce() {
+    if (std::exchange(last_of_two_, false)) return GoOnAlone();
     // Founding comes first, so that all founders start before any of them can answer as a cluster.
     if (Decide(Survey()) == Restart::kFound) return Found();
     if (AwaitQuorumOfOthers()) return StartBesideQuorum();
@@ -205,6 +206,13 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     if (failed_at_once) SleepFor(kSecond, node_.stop);
   }
 
+  void GoOnAlone() {
+    LogWarning("the only other voter has been moved or removed, so this member goes on alone");
+    EtcdStart start = InPlace();
+    start.alone = true;
+    Serve(start);
+  }
+
   // The others may go on without a refused log, once they have all of its changes.
   bool DataIsBad() {
     const std::string doubt = hidden_->WhyDataMayBeSound();
@@ -269,6 +277,21 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     node_.metrics.SetProblem("etcd members", problem);
   }
 
+  // Of two voters neither can be voted out once it has stopped. But neither can commit alone, so this one has
+  // every entry, and the other can't go on beside it.
+  bool IsLastOfTwo() try {
+    const std::vector<EtcdMember> voters = roster_.LastKnownVoters(self_);
+    if (first_members_.empty()) first_members_ = voters;
+    seats_ = voters.size();
+    if (voters.size() != 2 || !FindMember(voters, RaftUrl(self_))) return false;
+    const std::vector<EtcdMember> gone = roster_.EmptySeats(voters);
+    return gone.size() == 1 && FindMember(first_members_, gone[0].peer_urls(0)) &&
+           OthersAreEmpty(Survey(), PlaceOf(self_));
+  } catch (const Error& error) {
+    LogDebug("the voters are unknown", {{"cause", error.what()}});
+    return false;
+  }
+
   // Asked twice, since a member that has been paused may answer once from the past.
   bool KeysDiffer(EtcdClient& local) {
     try {
@@ -302,7 +325,8 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       } catch (const Error& error) {
         Report(error.what());
         if (!OthersHaveQuorum()) last_in_step = SystemClock().Steady();
-        if (SystemClock().Steady() - last_in_step > kStuck) break;
+        last_of_two_ = !catch_up && SystemClock().Steady() - started_at_ > kFailedStart && IsLastOfTwo();
+        if (last_of_two_ || SystemClock().Steady() - last_in_step > kStuck) break;
       }
     }
     started_at_ = 0;
@@ -345,6 +369,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   std::atomic<bool> joining_ = false;
   std::atomic<Micros> started_at_ = 0;  // of its etcd; 0 while there is none
   bool etcd_failed_ = false;
+  bool last_of_two_ = false;
   bool lists_joiner_ = false;
   std::string problem_;
   prometheus::Counter& replacements_ = node_.metrics.Counter(
