@@ -1,20 +1,22 @@
 # A node exits when its clock is set back by over 2 seconds
 
-State: open
+State: fixed
 
-**Found by** the trials on real machines, in which nodes whose clock had gone back never connected again. Exiting, to be restarted by systemd, is the remedy from then.
+**Found by** the trials on real machines, in which nodes whose clock had gone back never connected again. Exiting, to be restarted by systemd, was the remedy from then.
 
 **Cause.** Debian 12's gRPC sleeps through Abseil 20220623, which turns every timeout into a time of day and waits for that. After a step back, gRPC's timer threads oversleep by the size of the step,
 so deadlines and reconnections stop.
 
-**What was considered.** None of these was built.
+**Fix.** gRPC makes its timed waits through two public functions, `gpr_cv_wait` and `absl::CondVar::WaitWithTimeout`. The program defines both, to list the wait and pass it on. Four times a second a node wakes
+any wait that is overdue by the steady clock. Both allow spurious wake-ups, and gRPC then works out its timeout again. The node no longer exits.
 
-| option | why not |
+| rejected | why |
 | --- | --- |
-| Wake the timer threads | gRPC has two, and no public call wakes either. A new timer wakes one only if it is the earliest, and the overdue one is earlier |
+| Wake the timer threads through gRPC | No public call wakes either. A new timer wakes one only if it is the earliest, and the overdue one is earlier |
 | Replace Abseil's wait, which is a weak symbol | It means writing its per-thread semaphore again, against one version's private layout, under every lock in gRPC |
 | A newer gRPC of our own build | It would lose Debian's security updates |
 
-Nothing is lost, since every role survives a crash. A packaged agent holds nothing for a minute afterwards.
+**Test.** `ClockStepDeathTest.ANodeOutlivesAStepBackOfItsClockAndReconnects`. The process's time of day runs an hour ahead of the kernel's and then returns, which leaves sleepers as a step does.
+It hangs without the waking. The kernel's own clock was not stepped.
 
-**Test.** `KnownIssueDeathTest.ANodeOutlivesAStepBackOfItsClock`.
+**Cost.** Each of gRPC's timed waits takes a lock twice. After a step, timers are up to 0.25 s late once.

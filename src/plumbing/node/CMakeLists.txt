@@ -1,2 +1,3 @@
-ripple_library(node DEPS base config metrics pki tasks TEST_DEPS cluster)
-target_link_options(node_test PRIVATE -Wl,--wrap=syscall)
+ripple_library(node
+  DEPS base config metrics pki tasks absl::synchronization PkgConfig::grpc ${CMAKE_DL_LIBS}
+  TEST_DEPS cluster etcd_member_proto rpc)

@@ -1,23 +1,23 @@
 #include "plumbing/node/node.h"
 
-#include <cstdlib>
 #include <optional>
 
 #include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
-#include "plumbing/base/kernel_clocks.h"
 #include "plumbing/base/log.h"
 #include "plumbing/base/process.h"
 #include "plumbing/base/stop_signal.h"
 #include "plumbing/config/config.h"
 #include "plumbing/metrics/metrics_server.h"
 #include "plumbing/node/certificates.h"
-#include "plumbing/node/step_back.h"
+#include "plumbing/node/overdue_waits.h"
 #include "plumbing/pki/authority.h"
 #include "plumbing/tasks/repeater.h"
 
 namespace ripplemap {
 namespace {
+
+constexpr Micros kTimerWatchPause = 250 * kMillisecond;
 
 constexpr const char* kNodePart = "node";
 
@@ -34,13 +34,6 @@ Credentials OwnCredentials(const std::filesystem::path& file, const pb::Config& 
                 RoleSection(config), config.name());
   }
   return credentials;
-}
-
-// Every role survives a crash, and a clean stop would wait on the same sleeping timers.
-void ExitIfSetBack(StepBack& watch) {
-  if (!watch.Seen(ReadClocks().wall_offset)) return;
-  LogError("the clock was set back, which stops reconnections; exiting to be restarted");
-  std::_Exit(EXIT_FAILURE);
 }
 
 void ShowExpiries(const Expiries& expiries, Metrics& metrics) {
@@ -72,8 +65,7 @@ void RunNode(const std::filesystem::path& config_file, const std::function<void(
   metrics.SetProblem(kNodePart, "starting");
   std::optional<MetricsServer> metrics_server;
   if (!config.metrics_listen().empty()) metrics_server.emplace(config.metrics_listen(), metrics);
-  StepBack step_back;
-  const Repeater clock_watch(kSecond, [&](const std::stop_token&) { ExitIfSetBack(step_back); });
+  const Repeater timer_watch(kTimerWatchPause, [](const std::stop_token&) { WakeOverdueWaits(); });
   const Expiries expiries = ReadExpiries(config);
   const Repeater expiry_watch(kDay, [&](const std::stop_token&) { ShowExpiries(expiries, metrics); });
   LogInfo("starting", {{"role", RoleSection(config)}, {"site", config.site()}});
