@@ -9,4 +9,7 @@ State: open
 **Why it stays.** Such a request is byte for byte a fresh one, on a fresh connection, so no server can tell them apart. The only cure is to refuse every pause that names no revision. That would break
 0.3.0's scripts for the emergency stop, to prevent an error on the safe side. A pause that does name a revision, in its address or its body, is refused only if someone has resumed since, so naming one costs nothing.
 
+The other ways fail too. Answering every such pause with a redirect that names the revision reaches only a client that still waits, but breaks `curl` without `-L`, and one that has waited for a minute follows it just the same.
+A time in the request, or a nonce, needs a client that sends one, and that client can name the revision.
+
 **Test.** `KnownIssue.APauseThatWaitedInAProxyUndoesNoLaterResume`, in the API's tests.

@@ -14,10 +14,13 @@ State: partly fixed
 **Fix.** The ledger no longer works out what should have expired. It records the span before which the site has let records go, which only rises, and is raised before anything is deleted. Readers take the highest. That needs no margin.
 Collectors exchange whole ledgers before they count as caught up, and every minute.
 
-**Still open.** Both need the loss of both copies. The ledger counts batches, so a late batch for the same span can make up for a lost one. And it counts every 2 s, so a loss sooner than that shows only if the agent lives to tell.
-For a batch that is over 15 s late, a collector with no log of that minute learns the count only from the exchange, so the gap is up to a minute. Our first test used such a batch, and still missed the loss after a wait of 5 s.
-A digest of the counted set doesn't help, as it can't show that a larger set contains it. Counts for each host would be 26 million entries a day at 1,500 hosts, in a file that is written whole. That needs a ledger kept as a log, which we did not build.
+**What counts can't show.** A late batch for the same span makes up for a lost one, and a loss within 2 s of the acknowledgement was never counted. A digest of the counted set doesn't help, as it can't show that
+a larger set contains it. Naming every batch would mend only the first. So collectors now notice the event itself. Each remembers whose disks the site relies on, and whether its own began empty and has never caught up.
+Two such disks on different machines wait for each other, so the first to finish sees the other, and notes in the ledger that all earlier spans are in doubt.
 
-**Tests.** `Restoring.ACollectorLearnsTheCountsOfMinutesThatItMissed`, `ALongerRetentionTakesNothingThatExpiredForLost`, `ALossShowsUntilTheRecordsExpire`. `KnownIssue.ALateBatchDoesNotHideALostOne` and `ALossRightAfterTheAcknowledgementIsNoticed` show what is open.
+**Still open.** Two disks that go back in time, or are damaged in the same batch, don't know it, so only the counts tell of their losses. So it is too if no collector keeps its disk.
 
-**Cost.** The ledger file has one more field, and older ones open unchanged. A collector that is catching up fetches its peers' 17,280 counts three times a second.
+**Tests.** `Restoring.ACollectorLearnsTheCountsOfMinutesThatItMissed`, `ALongerRetentionTakesNothingThatExpiredForLost`, `ALossShowsUntilTheRecordsExpire`, `ALateBatchDoesNotHideALostOne`,
+`ALossRightAfterTheAcknowledgementIsNoticed`, `TwoEmptyDisksAreNoLossIfOneWasWrittenOffFirst`. `KnownIssue.ALateBatchDoesNotHideOneThatTwoOldDisksLack` shows what is open.
+
+**Cost.** After two disks are lost at once, every query of the time before needs `--partial`, even if they shared nothing of it. The ledger file has two more fields, and older ones open unchanged. A collector that is catching up fetches its peers' 17,280 counts three times a second.

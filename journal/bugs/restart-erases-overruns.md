@@ -1,11 +1,12 @@
 # An agent's restart erased its overruns from `status`
 
-State: partly fixed
+State: fixed
 
-**Found by** reading. `status` added up counters that run from each agent's start, so a restart made holds of over 5 ms vanish from it.
+**Found by** reading. `status` added up counters that run from each agent's start, so a restart made holds of over 5 ms vanish from it. The alert goes by the agent's own metric, and was not affected.
 
-**Fix.** The collector carries the count over when an agent's boot number changes. It is kept in memory, so it is still lost if that collector restarts too, or the agent reports to another. The alert goes by the agent's own metric, and was not affected.
+**Fix.** Each collector keeps on disk the count of every run of an agent that had any, for a day after it last heard of it. A reader takes each run's highest count from all collectors, and adds the runs.
+Our first fix carried the sum over in memory, which was lost if the collector restarted too, or the agent moved to another.
 
-**Tests.** `AgentTable.AnAgentsRestartErasesNoOverrun`. `KnownIssueOfAgents.OverrunsOutliveARestartOfTheAgentAndItsCollector` shows what is open. Mending it needs the count in a stored format, which was not tried.
+**Tests.** `Agents.OverrunsOutliveARestartOfTheAgentAndItsCollector`, `OverrunLog.KeepsARunForADayAfterItWasLastHeard`.
 
-**Cost.** Restarting an agent no longer clears that line from `status`.
+**Cost.** One small file, `overruns`, saved within 0.3 s of a change. Restarting an agent clears that line from `status` only after a day.

@@ -88,6 +88,13 @@ class SiteQuery {
         Visit(copies);
       }
     }
+    for (const CollectorStatus& collector : collectors_) {
+      if (const SpanId doubted = collector.state.doubted_end_span();
+          doubted > std::max<SpanId>(0, SpanOf(query_.from))) {
+        Doubt(fmt::format("records may be missing from before {}: site {} lost two machines' disks at once",
+                          TimeOf(doubted), site_));
+      }
+    }
   }
 
  private:

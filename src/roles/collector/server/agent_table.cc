@@ -16,10 +16,8 @@ void AgentTable::Note(const std::string& host, const pb::AgentHealth* health, co
   Agent& agent = agents_[host];
   agent.heard_at = clock_.Steady();
   if (health != nullptr) {
-    pb::AgentHealth& known = *agent.state.mutable_health();
-    if (known.boot() != health->boot()) agent.earlier_overruns = known.overruns();
-    known = *health;
-    known.set_overruns(agent.earlier_overruns + health->overruns());
+    *agent.state.mutable_health() = *health;
+    overruns_.Note(host, *health);
   }
   for (const CheckedBatch& batch : *batches) Count(batch.summary, agent);
 }
@@ -40,6 +38,7 @@ pb::AgentsReply AgentTable::List() {
   const Micros now = clock_.Steady();
   absl::erase_if(agents_, [&](const auto& entry) { return now - entry.second.heard_at > kForgetAfter; });
   pb::AgentsReply reply;
+  *reply.mutable_overruns() = overruns_.List();
   for (const auto& [host, agent] : agents_) {
     pb::AgentState& state = *reply.add_agents() = agent.state;
     state.set_host(host);

@@ -9,13 +9,14 @@
 #include "plumbing/base/clock.h"
 #include "proto/collector.pb.h"
 #include "roles/collector/server/committer.h"
+#include "roles/collector/server/overrun_log.h"
 
 namespace ripplemap {
 
 // The last word from each agent that has reported to this collector within the hour. Thread-safe.
 class AgentTable {
  public:
-  explicit AgentTable(const Clock& clock) : clock_(clock) {}
+  AgentTable(const Clock& clock, OverrunLog& overruns) : clock_(clock), overruns_(overruns) {}
 
   // `health` is null if the message had none.
   void Note(const std::string& host, const pb::AgentHealth* health, const Batches& batches);
@@ -26,7 +27,6 @@ class AgentTable {
  private:
   struct Agent {
     pb::AgentState state;
-    uint64_t earlier_overruns = 0;  // from before the agent last restarted
     Micros heard_at = 0;
     std::map<SpanId, uint64_t> open_spans;  // flows so far
   };
@@ -34,6 +34,7 @@ class AgentTable {
   static void Count(const BatchSummary& batch, Agent& agent);
 
   const Clock& clock_;
+  OverrunLog& overruns_;
   mutable std::mutex mutex_;
   absl::flat_hash_map<std::string, Agent> agents_;
 };

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "plumbing/base/testing.h"
 #include "proto/collector.grpc.pb.h"
@@ -207,20 +206,22 @@ TEST_F(Agents, AreToldWhatIsWrongWithAMessage) {
   EXPECT_THAT(Refusal(message), HasSubstr("where 1 was due"));
 }
 
-TEST(AgentTable, AnAgentsRestartErasesNoOverrun) {
-  AgentTable table(SystemClock());
+TEST(OverrunLog, KeepsARunForADayAfterItWasLastHeard) {
+  MemoryDisk disk;
+  ManualClock clock;
+  OverrunLog log(disk, clock);
   pb::AgentHealth health;
-  for (const uint64_t boot : {1, 1, 2, 2}) {
-    health.set_boot(boot);
-    health.set_overruns(boot);
-    table.Note("h0", &health, std::make_shared<std::vector<CheckedBatch>>());
+  health.set_overruns(1);
+  log.Note("gone", health);
+  for (int hour = 0; hour <= 24; ++hour) {
+    EXPECT_EQ(log.List().runs_size(), hour == 0 ? 1 : 2);
+    clock.Advance(kHour);
+    log.Note("running", health);
   }
-  EXPECT_EQ(table.List().agents(0).health().overruns(), 3);
+  EXPECT_EQ(log.List().runs_size(), 1);
 }
 
-using KnownIssueOfAgents = Agents;
-
-TEST_F(KnownIssueOfAgents, OverrunsOutliveARestartOfTheAgentAndItsCollector) {
+TEST_F(Agents, OverrunsOutliveARestartOfTheAgentAndItsCollector) {
   const auto shown_after_start = [&](uint64_t boot, uint64_t overruns) {
     pb::AgentHealth health;
     health.set_boot(boot);
@@ -236,11 +237,18 @@ TEST_F(KnownIssueOfAgents, OverrunsOutliveARestartOfTheAgentAndItsCollector) {
     }));
     return shown.overruns();
   };
-  ASSERT_EQ(shown_after_start(1, 3), 3);
+  ASSERT_EQ(shown_after_start(1, 1), 1);
+  ASSERT_EQ(shown_after_start(2, 2), 3);
+  ASSERT_TRUE(Eventually([&] {
+    int saved = 0;
+    for (size_t i = 0; i < site_.size(); ++i)
+      saved += OverrunLog(site_.disk(i), SystemClock()).List().runs_size();
+    return saved >= 2;
+  }));
+  SleepFor(100 * kMillisecond);  // for the sync
   for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
   for (size_t i = 0; i < site_.size(); ++i) site_.Start(i);
-  const uint64_t overruns = shown_after_start(2, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(overruns, 3), "overruns");
+  EXPECT_EQ(shown_after_start(3, 0), 3);
 }
 
 }  // namespace

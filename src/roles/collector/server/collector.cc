@@ -53,18 +53,21 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
       ledger_(disk, clock),
       plans_(disk, clock),
       watermark_(disk),
-      agents_(clock),
+      overruns_(disk, clock),
+      agents_(clock, overruns_),
+      sharers_(disk, /*has_records=*/!store_.Segments().empty()),
       peers_(CheckPeers(options.peers)),
       view_({.name = name_, .disk = store_.disk_id(), .retention = retention_},
-            Machines(options.place, options.peers, disk), options.restore_after, clock.Steady()),
-      restorer_(
-          {.disk = disk, .clock = clock, .store = store_, .client = peers_, .view = view_, .ledger = ledger_},
-          options.peers),
+            Machines(options.place, options.peers, disk), options.restore_after, clock.Steady(),
+            sharers_.saved()),
+      restorer_({.clock = clock, .store = store_, .client = peers_, .view = view_, .ledger = ledger_},
+                options.peers),
       service_(store_, ledger_, plans_, agents_,
                {.state = [this](const pb::StateRequest& request) { return Answer(request); },
                 .caught_up = [this] { return CaughtUp(); },
                 .on_plans = [this] { writes_->RelayPlans(); },
-                .raise_watermark = [this](const pb::Watermark& news) { return watermark_.Raise(news); }}),
+                .raise_watermark = [this](const pb::Watermark& news) { return watermark_.Raise(news); },
+                .on_caller = [this](const auto& caller) { view_.NoteCaller(caller, clock_.Steady()); }}),
       server_(options.listen, credentials, {&service_}, [&](grpc::ServerBuilder& builder) {
         const WriteService::Parts parts{.service = service_,
                                         .clock = clock_,
@@ -85,6 +88,8 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
                             .view = view_,
                             .restorer = restorer_,
                             .ledger = ledger_,
+                            .sharers = sharers_,
+                            .overruns = overruns_,
                             .writes_are_stalled = [this] { return writes_->DiskRefusal() == kDiskStalled; }};
   upkeep_.emplace(parts, options.retention, [this] { PublishMetrics(); });
 }
@@ -127,6 +132,8 @@ pb::CollectorState Collector::State(const pb::StateRequest& request) const {
   state.set_kernel(kernel_);
   view_.Describe(state);
   state.set_caught_up(CaughtUp());
+  *state.mutable_sharers() = view_.sharers();
+  state.mutable_sharers()->set_refilling(sharers_.refilling());
   restorer_.Describe(state);
   const std::map<SegmentId, uint64_t> segments = store_.Segments();
   for (const auto& [segment, bytes] : segments) {

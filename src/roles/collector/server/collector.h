@@ -61,7 +61,9 @@ class Collector {
   SpanLedger ledger_;
   PlanBoard plans_;
   WatermarkFile watermark_;
+  OverrunLog overruns_;
   AgentTable agents_;
+  SharersFile sharers_;
   SiteClient peers_;
   PeerView view_;
   Restorer restorer_;

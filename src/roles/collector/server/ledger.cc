@@ -47,6 +47,7 @@ void SpanLedger::Count(const pb::Inventory& own, Listing peers) {
 }
 
 void SpanLedger::Learn(const pb::LedgerFile& peer) {
+  NoteDoubt(peer.doubted_end_span());
   const std::scoped_lock lock(mutex_);
   RaiseFirstKept(peer.first_kept_span());
   for (const auto& [span, count] : peer.site_batches()) Raise(span, count);
@@ -57,6 +58,7 @@ pb::LedgerFile SpanLedger::Whole() const {
   file.set_format(kFormat);
   const std::scoped_lock lock(mutex_);
   file.set_first_kept_span(first_kept_);
+  file.set_doubted_end_span(doubted_end_);
   file.mutable_site_batches()->insert(batches_.begin(), batches_.end());
   return file;
 }
@@ -64,6 +66,13 @@ pb::LedgerFile SpanLedger::Whole() const {
 void SpanLedger::NoteExpired(SpanId first_kept) {
   const std::scoped_lock lock(mutex_);
   RaiseFirstKept(first_kept);
+}
+
+void SpanLedger::NoteDoubt(SpanId end) {
+  const std::scoped_lock lock(mutex_);
+  if (end <= doubted_end_) return;
+  doubted_end_ = end;
+  changed_ = true;
 }
 
 void SpanLedger::NoteAcknowledged(const std::string& host, SpanId first, SpanId end) {
@@ -100,6 +109,7 @@ void SpanLedger::Describe(pb::CollectorState& state) const {
     state.set_end_span(std::max(end, state.end_span()));
   };
   const std::scoped_lock lock(mutex_);
+  if (doubted_end_ > first_kept_) state.set_doubted_end_span(doubted_end_);
   if (!batches_.empty()) widen(batches_.begin()->first, batches_.rbegin()->first + 1);
   for (const auto& [host, spans] : acknowledged_) widen(spans.first, spans.second);
 }

@@ -28,12 +28,14 @@ class SpanLedger {
   // The site need not keep the spans before this one. Call it before deleting any. It never goes back, so a
   // longer retention vouches for nothing that a shorter one let go.
   void NoteExpired(SpanId first_kept);
+  // Any span before `end` may have lost batches, whatever the counts say.
+  void NoteDoubt(SpanId end);
   // Saves the ledger if it has changed. Throws Error.
   void Save();
 
   // Fills in `site_batches` and `first_kept_span`. Call it after listing the store.
   void Describe(const pb::ListRequest& request, pb::Inventory& inventory) const;
-  // Widens the state's bounds to take in the spans that it knows of.
+  // Widens the state's bounds to take in the spans that it knows of, and fills in `doubted_end_span`.
   void Describe(pb::CollectorState& state) const;
 
  private:
@@ -47,6 +49,7 @@ class SpanLedger {
   std::map<SpanId, uint32_t> batches_;
   std::map<std::string, std::pair<SpanId, SpanId>> acknowledged_;  // by host
   SpanId first_kept_ = 0;
+  SpanId doubted_end_ = 0;
   bool changed_ = false;
 };
 

@@ -16,24 +16,30 @@ std::optional<Micros> ReachedByTwo(std::span<const Vote> votes) {
   return values[values.size() - 2];
 }
 
-// A peer that has done without this collector, or whose config lacks it, relies on it for nothing.
 bool HasRestored(const pb::CollectorState& peer, const std::string& name, uint64_t epoch) {
   const auto found = peer.restored_for().find(name);
-  const uint64_t restored = found == peer.restored_for().end() ? 0 : found->second;
-  return restored == epoch || (restored == 0 && peer.settled());
+  return found != peer.restored_for().end() && found->second == epoch;
+}
+
+bool Lists(const google::protobuf::RepeatedPtrField<std::string>& names, const std::string& name) {
+  return std::ranges::count(names, name) > 0;
 }
 
 }  // namespace
 
-PeerView::PeerView(Own own, Machines machines, Micros gone_after, Micros now)
+PeerView::PeerView(Own own, Machines machines, Micros gone_after, Micros now, const pb::Sharers& saved)
     : own_(std::move(own)),
       gone_after_(gone_after),
       machines_(std::move(machines)),
       peers_(machines_.peer_count(), Peer{.answered_at = now}),
+      refilling_(saved.refilling()),
+      relied_on_(saved.relied_on().begin(), saved.relied_on().end()),
+      written_off_(saved.written_off().begin(), saved.written_off().end()),
       updated_at_(now),
       accompanied_at_(now) {}
 
-void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own_epoch, Micros now) {
+void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own_epoch, Micros now,
+                      const std::function<void()>& on_double_loss) {
   const std::scoped_lock lock(mutex_);
   updated_at_ = now;
   for (size_t i = 0; i < peers_.size(); ++i) {
@@ -51,11 +57,55 @@ void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own
     peer.answered_at = now;
     machines_.Note(i, peer.state.kernel());
     if (HasRestored(peer.state, own_.name, own_epoch)) peer.restored_for = own_epoch;
-    if (!peer.state.unsound()) written_off_.erase(peer.name);
   }
   for (size_t i = 0; i < peers_.size(); ++i) {
     if (CanStoreLocked(i)) accompanied_at_ = now;
   }
+  ReviewSharers(own_epoch);
+  if (SharesALoss()) on_double_loss();
+  if (RestoredForLocked(own_epoch)) refilling_ = false;
+}
+
+void PeerView::ReviewSharers(uint64_t own_epoch) {
+  for (size_t i = 0; i < peers_.size(); ++i) {
+    if (!peers_[i].answering) continue;
+    const pb::CollectorState& state = peers_[i].state;
+    if (!state.unsound()) written_off_.erase(peers_[i].name);
+    if (!state.unsound() && !state.sharers().refilling()) relied_on_.insert(peers_[i].name);
+    for (const auto& [name, epoch] : state.restored_for()) {
+      if (epoch != 0 && !Lists(state.done_without(), name)) written_off_.erase(name);
+    }
+    for (Peer& other : peers_) {
+      if (machines_.Apart(i) && Lists(state.sharers().written_off(), other.name))
+        other.restored_for = own_epoch;
+    }
+  }
+}
+
+bool PeerView::IsReliedOn(const std::string& name) const {
+  return relied_on_.contains(name) || std::ranges::any_of(peers_, [&](const Peer& peer) {
+           return peer.answering && Lists(peer.state.sharers().relied_on(), name);
+         });
+}
+
+// Two empty disks each wait for the other, so the first to be refilled sees that the other is not.
+bool PeerView::SharesALoss() const {
+  if (!refilling_ || !IsReliedOn(own_.name)) return false;
+  for (size_t i = 0; i < peers_.size(); ++i) {
+    const Peer& peer = peers_[i];
+    const bool refilling = peer.answering && peer.state.sharers().refilling() && !peer.state.caught_up();
+    if (refilling && machines_.Apart(i) && IsReliedOn(peer.name)) return true;
+  }
+  return false;
+}
+
+void PeerView::NoteCaller(const pb::StateRequest::Caller& caller, Micros now) {
+  const std::scoped_lock lock(mutex_);
+  callers_[caller.name()] = caller.epoch();
+  const auto peer = std::ranges::find(peers_, caller.name(), &Peer::name);
+  if (peer == peers_.end()) return;
+  peer->called_at = now;
+  if (!peer->answering) written_off_.erase(peer->name);
 }
 
 bool PeerView::CanStoreLocked(size_t peer) const {
@@ -89,7 +139,7 @@ bool PeerView::Alone() const {
 
 std::optional<PeerView::Survey> PeerView::TakeSurvey() const {
   const std::scoped_lock lock(mutex_);
-  Survey survey{.own_retention = own_.retention};
+  Survey survey{.strangers = callers_, .own_retention = own_.retention};
   Micros longest = own_.retention;  // which a peer that was never heard may have too
   for (const Peer& peer : peers_) longest = std::max(longest, peer.state.retention_us());
   std::vector<Vote> votes = {{machines_.own_number(), own_.retention}};
@@ -97,6 +147,7 @@ std::optional<PeerView::Survey> PeerView::TakeSurvey() const {
     const Peer& peer = peers_[i];
     if (!peer.answering && updated_at_ - peer.answered_at < gone_after_) return std::nullopt;
     survey.epochs.push_back(peer.answering && !peer.state.unsound() ? peer.state.epoch() : 0);
+    if (survey.epochs.back() != 0) survey.strangers.erase(peer.name);
     survey.retentions.push_back(peer.state.retention_us() > 0 ? peer.state.retention_us() : longest);
     survey.machines.push_back(machines_.NumberOf(i));
     votes.push_back({machines_.NumberOf(i), survey.retentions.back()});
@@ -107,28 +158,47 @@ std::optional<PeerView::Survey> PeerView::TakeSurvey() const {
 
 bool PeerView::RestoredFor(uint64_t epoch) const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::all_of(peers_, [&](const Peer& peer) {
-    return peer.restored_for == epoch || written_off_.contains(peer.name);
-  });
+  return RestoredForLocked(epoch);
+}
+
+bool PeerView::RestoredForLocked(uint64_t epoch) const {
+  return std::ranges::all_of(peers_, [&](const Peer& peer) { return peer.restored_for == epoch; });
+}
+
+// One that can't be reached, but calls, may still be writing.
+bool PeerView::IsLost(const Peer& peer) const {
+  if (peer.answering) return peer.state.unsound();
+  return !peer.called_at || updated_at_ - *peer.called_at >= gone_after_;
+}
+
+bool PeerView::OthersHaveDoneWithout(size_t lost) const {
+  for (size_t i = 0; i < peers_.size(); ++i) {
+    const Peer& peer = peers_[i];
+    if (machines_.NumberOf(i) == machines_.NumberOf(lost) && IsLost(peer)) continue;
+    const bool done = peer.answering && peer.state.caught_up() && peer.state.settled() &&
+                      Lists(peer.state.done_without(), peers_[lost].name);
+    if (!done && !written_off_.contains(peer.name)) return false;
+  }
+  return true;
 }
 
 void PeerView::NoteCopiedAgain(const Survey& survey, uint64_t epoch) {
   const std::scoped_lock lock(mutex_);
+  if (!RestoredForLocked(epoch)) return;
   for (size_t i = 0; i < peers_.size(); ++i) {
-    const Peer& peer = peers_[i];
-    const bool still_lost = !peer.answering || peer.state.unsound();
-    if (survey.epochs[i] == 0 && still_lost && peer.restored_for == epoch) written_off_.insert(peer.name);
+    if (survey.epochs[i] != 0 || !IsLost(peers_[i]) || !OthersHaveDoneWithout(i)) continue;
+    written_off_.insert(peers_[i].name);
+    relied_on_.erase(peers_[i].name);
   }
 }
 
-std::set<std::string> PeerView::written_off() const {
+pb::Sharers PeerView::sharers() const {
+  pb::Sharers sharers;
   const std::scoped_lock lock(mutex_);
-  return written_off_;
-}
-
-void PeerView::SetWrittenOff(std::set<std::string> names) {
-  const std::scoped_lock lock(mutex_);
-  written_off_ = std::move(names);
+  sharers.set_refilling(refilling_);
+  sharers.mutable_relied_on()->Assign(relied_on_.begin(), relied_on_.end());
+  sharers.mutable_written_off()->Assign(written_off_.begin(), written_off_.end());
+  return sharers;
 }
 
 Micros PeerView::AgreedTime(Micros own_clock) const {

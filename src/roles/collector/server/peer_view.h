@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -29,6 +31,8 @@ class PeerView {
     std::vector<uint64_t> epochs;
     std::vector<Micros> retentions;
     std::vector<size_t> machines;
+    // The epochs of collectors that have called, and whose copies don't count. They may still write here.
+    std::map<std::string, uint64_t> strangers;
     Micros own_retention = 0;
     // The longest that two machines are set to, whether or not they are in reach, so that all agree on it.
     Micros site_retention = 0;
@@ -36,10 +40,15 @@ class PeerView {
     bool operator==(const Survey&) const = default;
   };
 
-  PeerView(Own own, Machines machines, Micros gone_after, Micros now);
+  PeerView(Own own, Machines machines, Micros gone_after, Micros now, const pb::Sharers& saved = {});
 
-  // `own_epoch` is from before the peers were asked.
-  void Update(const std::vector<CollectorStatus>& statuses, uint64_t own_epoch, Micros now);
+  // `own_epoch` is from before the peers were asked. If this disk and another machine's have both been
+  // lost with records that relied on them, it calls `on_double_loss` before this one can count as restored.
+  void Update(
+      const std::vector<CollectorStatus>& statuses, uint64_t own_epoch, Micros now,
+      const std::function<void()>& on_double_loss = [] {});
+  void NoteCaller(const pb::StateRequest::Caller& caller, Micros now);
+  const std::string& own_name() const { return own_.name; }
 
   // It is known to be on another machine, as far as the site has several.
   bool Apart(size_t peer) const;
@@ -54,14 +63,13 @@ class PeerView {
   // Nothing while some peer is silent but not yet gone.
   std::optional<Survey> TakeSurvey() const;
 
-  // Every peer has restored what this collector may have lost before `epoch` began, or is written off.
+  // Every peer has restored what this collector may have lost before `epoch` began, or another machine says
+  // that it is written off. This disk's own word for that may be old.
   bool RestoredFor(uint64_t epoch) const;
-  // Says that no record on this disk relies on the peers that are lost in the survey. That is all the records
-  // that it shared with them only if they had restored this disk for `epoch`. Those are then written off
-  // until they return.
+  // Says that no record on this disk relies on the peers that are lost in the survey. Once all the others say
+  // so too, of disks that are whole, those peers are written off until they return.
   void NoteCopiedAgain(const Survey& survey, uint64_t epoch);
-  std::set<std::string> written_off() const;
-  void SetWrittenOff(std::set<std::string> names);
+  pb::Sharers sharers() const;
 
   // The latest time of day that two of the site's machines have reached, or 0 if no other answered last time.
   // So one wrong clock can neither hasten it nor hold it back.
@@ -73,16 +81,27 @@ class PeerView {
     pb::CollectorState state;
     bool answering = false;
     Micros answered_at = 0;
+    std::optional<Micros> called_at;
     uint64_t restored_for = 0;
   };
 
+  // All need the mutex.
   bool CanStoreLocked(size_t peer) const;
+  bool RestoredForLocked(uint64_t epoch) const;
+  void ReviewSharers(uint64_t own_epoch);
+  bool IsReliedOn(const std::string& name) const;
+  bool SharesALoss() const;
+  bool IsLost(const Peer& peer) const;
+  bool OthersHaveDoneWithout(size_t lost) const;
 
   const Own own_;
   const Micros gone_after_;
   mutable std::mutex mutex_;
   Machines machines_;
   std::vector<Peer> peers_;
+  std::map<std::string, uint64_t> callers_;  // their epochs
+  bool refilling_;                           // these three as in pb::Sharers
+  std::set<std::string> relied_on_;
   std::set<std::string> written_off_;
   Micros updated_at_;
   Micros accompanied_at_;

@@ -1,15 +1,11 @@
 #include "roles/collector/server/restorer.h"
 
-#include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
-
 #include <algorithm>
 #include <utility>
 
 #include "plumbing/base/log.h"
 #include "plumbing/rpc/rpc.h"
 #include "proto/collector.grpc.pb.h"
-#include "roles/collector/store/small_file.h"
 
 namespace ripplemap {
 namespace {
@@ -19,7 +15,6 @@ constexpr size_t kRequestBytes = 2 << 20;
 constexpr Micros kStoreTimeout = 5 * kSecond;
 // A copy that a peer will delete early stops counting this long before.
 constexpr Micros kExpiryNotice = 10 * kMinute;
-constexpr const char* kWrittenOffFile = "written-off";
 static_assert(kSegmentSpans <= SiteClient::kMaxListedSpans);
 
 // The machines whose copies of the batch count.
@@ -40,16 +35,9 @@ std::set<size_t> HoldersOf(const Listing& listing, const PieceId& id, uint32_t i
 
 }  // namespace
 
-Restorer::Restorer(const Parts& parts, CollectorSet peers)
-    : parts_(parts),
-      peers_(std::move(peers)),
-      saved_written_off_(absl::StrSplit(LoadSmallFile(*parts.disk.Open(kWrittenOffFile)).value_or(""), '\n',
-                                        absl::SkipEmpty())) {
-  parts_.view.SetWrittenOff(saved_written_off_);
-}
+Restorer::Restorer(const Parts& parts, CollectorSet peers) : parts_(parts), peers_(std::move(peers)) {}
 
 void Restorer::Pass(const std::stop_token& stop) try {
-  SaveWrittenOff();
   const uint64_t own_epoch = parts_.store.epoch();
   const std::optional<PeerView::Survey> survey = parts_.view.TakeSurvey();
   if (!survey) return;
@@ -57,7 +45,6 @@ void Restorer::Pass(const std::stop_token& stop) try {
   RestoreAll(*survey, now, stop);
   passed_at_ = now;
   if (parts_.store.epoch() == own_epoch) parts_.view.NoteCopiedAgain(*survey, own_epoch);
-  SaveWrittenOff();
   last_failure_.clear();
   const std::scoped_lock lock(mutex_);
   finished_ = survey;
@@ -66,20 +53,12 @@ void Restorer::Pass(const std::stop_token& stop) try {
   last_failure_ = error.what();
 }
 
-// A disk that can't be written must not keep its records from being copied.
-void Restorer::SaveWrittenOff() try {
-  const std::set<std::string> names = parts_.view.written_off();
-  if (names == saved_written_off_) return;
-  SaveDurably(parts_.disk, kWrittenOffFile, absl::StrJoin(names, "\n"));
-  saved_written_off_ = names;
-} catch (const Error& error) {
-  LogDebug("the lost peers' names can't be saved", {{"cause", error.what()}});
-}
-
 Restorer::Need Restorer::NeedOf(SegmentId segment, const PeerView::Survey& survey, Micros now) const {
   const Micros age = now - SpanStart(FirstSpanOf(segment + 1));
   const Micros wanted = std::min(survey.site_retention, age + kExpiryNotice);
-  Need need = {.epochs = survey.epochs, .copies = survey.own_retention >= wanted ? 1U : 2U};
+  Need need = {.epochs = survey.epochs,
+               .strangers = survey.strangers,
+               .copies = survey.own_retention >= wanted ? 1U : 2U};
   for (size_t i = 0; i < peers_.size(); ++i) {
     if (survey.retentions[i] < wanted || !parts_.view.Apart(i)) need.epochs[i] = 0;
   }
@@ -166,8 +145,12 @@ void Restorer::Describe(pb::CollectorState& state) const {
   const std::scoped_lock lock(mutex_);
   if (!finished_) return;
   state.set_settled(finished_ == parts_.view.TakeSurvey());
-  for (size_t i = 0; i < peers_.size(); ++i)
-    (*state.mutable_restored_for())[peers_[i].name] = finished_->epochs[i];
+  auto& restored_for = *state.mutable_restored_for();
+  for (size_t i = 0; i < peers_.size(); ++i) {
+    restored_for[peers_[i].name] = finished_->epochs[i];
+    if (finished_->epochs[i] == 0) state.add_done_without(peers_[i].name);
+  }
+  for (const auto& [name, epoch] : finished_->strangers) restored_for[name] = epoch;
 }
 
 }  // namespace ripplemap

@@ -20,12 +20,11 @@ namespace ripplemap {
 // Finds the batches of which this machine has the only copy that counts, and stores each on another. A copy
 // counts if its disk is sound and will keep it for the site's retention. It compares a segment with the
 // peers' after it has grown, and whenever a peer's copies of it may have changed or ceased to count. It keeps
-// no record of placement to go stale, but only the names of the peers that are written off.
+// no record of placement to go stale.
 class Restorer {
  public:
   // All must outlive the restorer.
   struct Parts {
-    Disk& disk;
     const Clock& clock;
     BatchStore& store;
     SiteClient& client;
@@ -44,7 +43,7 @@ class Restorer {
   // The agreed time at which that pass began. All that this collector would have deleted by then had two
   // copies elsewhere, if the site keeps it for longer.
   Micros passed_at() const { return passed_at_; }
-  // Fills in `restored_for`, `settled` and `restored_batches`.
+  // Fills in `restored_for`, `done_without`, `settled` and `restored_batches`.
   void Describe(pb::CollectorState& state) const;
 
  private:
@@ -53,7 +52,8 @@ class Restorer {
   // Where a segment's batches must be, apart from here.
   struct Need {
     Epochs epochs;
-    size_t copies = 1;  // two if this collector's own is about to go
+    std::map<std::string, uint64_t> strangers;  // as in the survey
+    size_t copies = 1;                          // two if this collector's own is about to go
 
     bool operator==(const Need&) const = default;
   };
@@ -72,13 +72,11 @@ class Restorer {
   size_t ChoosePeer(const std::string& host, const Epochs& epochs, const std::set<size_t>& used,
                     const PeerView::Survey& survey) const;
   void Send(size_t peer, pb::StoreRequest& request);
-  void SaveWrittenOff();
 
   const Parts parts_;
   const CollectorSet peers_;
   std::map<SegmentId, Progress> progress_;
   std::map<size_t, Micros> unlisted_since_;  // by peer
-  std::set<std::string> saved_written_off_;
   std::string last_failure_;
   std::atomic<uint64_t> restored_ = 0;
   std::atomic<Micros> passed_at_ = 0;

@@ -56,6 +56,16 @@ class Restoring : public SiteFixture {
     ASSERT_TRUE(AllCaughtUp());
   }
 
+  pb::Sharers SavedSharers(size_t rank) { return SharersFile(site_.disk(Choice(rank)), false).saved(); }
+
+  bool ComesToWriteOff(size_t rank) {
+    return Eventually([&] { return SavedSharers(rank).written_off_size() == 1; });
+  }
+
+  bool ComesToRelyOnBoth(size_t rank) {
+    return Eventually([&] { return SavedSharers(rank).relied_on_size() == 2; });
+  }
+
   void EraseTheFirstTwo() {
     for (const size_t rank : {0, 1}) site_.Crash(Choice(rank));
     for (const size_t rank : {0, 1}) site_.disk(Choice(rank)).Restore({});
@@ -85,6 +95,7 @@ TEST_F(Restoring, ReplacingEachDiskAsSoonAsTheLastIsHealthyLosesNothing) {
     ASSERT_TRUE(Eventually([&] { return IsHealthy(rank); }));
   }
   EXPECT_TRUE(ReadsBackAllSent());
+  EXPECT_EQ(FailureOfQuery(span_), "");
 }
 
 TEST_F(Restoring, NoneIsHealthyUntilALostPeersCopiesAreMadeAgain) {
@@ -150,11 +161,62 @@ TEST_F(Restoring, ALongerRetentionTakesNothingThatExpiredForLost) {
 TEST_F(Restoring, ARestartAfterAPeerWasWrittenOffCatchesUpWithoutIt) {
   ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_}));
   site_.Crash(Choice(0));
-  ASSERT_TRUE(Eventually(
-      [&] { return site_.disk(Choice(1)).Snapshot()["written-off"].ends_with(links_[Choice(0)].name); }));
+  ASSERT_TRUE(ComesToWriteOff(1) && ComesToWriteOff(2));
   Restart(1);
   ASSERT_TRUE(Eventually([&] { return IsHealthy(1); }));
   EXPECT_TRUE(Eventually([&] { return FailureOfQuery(span_).empty(); }));
+}
+
+TEST_F(Restoring, AnOldDisksWordThatAPeerWasWrittenOffCountsForNothing) {
+  ASSERT_TRUE(AllCaughtUp());
+  site_.Crash(Choice(0));
+  ASSERT_TRUE(ComesToWriteOff(1));
+  const auto old_disk = site_.disk(Choice(1)).Snapshot();
+  site_.Start(Choice(0));
+  ASSERT_TRUE(AllCaughtUp());
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_}));
+  for (const size_t rank : {0, 1}) site_.Crash(Choice(rank));
+  site_.disk(Choice(1)).Restore(old_disk);
+  site_.Start(Choice(1));
+  ASSERT_TRUE(Eventually([&] {
+    return StateOf(1).settled() &&
+           (*StateOf(2).mutable_restored_for())[StateOf(1).name()] == StateOf(1).epoch();
+  }));
+  SleepFor(kSecond);  // for it to hear of that
+  EXPECT_FALSE(StateOf(1).caught_up());
+  EXPECT_THAT(FailureOfQuery(span_), testing::HasSubstr("missing"));
+}
+
+TEST_F(Restoring, TwoEmptyDisksAreNoLossIfOneWasWrittenOffFirst) {
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_}));
+  site_.Crash(Choice(0));
+  ASSERT_TRUE(ComesToWriteOff(2));
+  EraseTheFirstTwo();
+  EXPECT_EQ(FailureOfQuery(span_), "");
+  EXPECT_TRUE(ReadsBackAllSent());
+}
+
+TEST_F(Restoring, APeerThatDoesNotListACollectorStillRestoresWhatItLost) {
+  site_.Crash(Choice(1));
+  site_.Start(Choice(1), [&](Collector::Options& options) {
+    std::erase_if(options.peers,
+                  [&](const CollectorLink& link) { return link.name == links_[Choice(0)].name; });
+  });
+  Restart(0);
+  ASSERT_TRUE(Eventually([&] { return StateOf(0).caught_up(); }));
+  EXPECT_EQ((*StateOf(1).mutable_restored_for())[StateOf(0).name()], StateOf(0).epoch());
+}
+
+TEST(PeerView, APeerThatHasDoneWithoutThisCollectorHasNotYetRestoredIt) {
+  MemoryDisk disk;
+  PeerView view({.name = "own"}, Machines({}, CollectorSet(1), disk), kMinute, 0);
+  std::vector<CollectorStatus> peers(1);
+  peers[0].state.set_settled(true);
+  view.Update(peers, 7, 0);
+  EXPECT_FALSE(view.RestoredFor(7));
+  (*peers[0].state.mutable_restored_for())["own"] = 7;
+  view.Update(peers, 7, 0);
+  EXPECT_TRUE(view.RestoredFor(7));
 }
 
 TEST_F(Restoring, AnEmptyDiskWritesOffNoPeerThatMayHaveItsRecords) {
@@ -200,30 +262,35 @@ TEST(PlanBoard, NoCallWaitsBehindOneThatIsStuckOnTheDisk) {
   disk.StallSyncs(false);
 }
 
-using KnownIssue = Restoring;
-
-TEST_F(KnownIssue, ALateBatchDoesNotHideALostOne) {
+TEST_F(Restoring, ALateBatchDoesNotHideALostOne) {
   CountWhileTheThirdIsAway(old_);
+  ASSERT_TRUE(ComesToRelyOnBoth(2));
   EraseTheFirstTwo();
   Append(0, "h1", old_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(FailureOfQuery(old_), testing::HasSubstr("missing")), "missing");
+  EXPECT_THAT(FailureOfQuery(old_), testing::HasSubstr("missing"));
 }
 
-// The ledger counts by the real time, so a count may fall between the acknowledgement and the loss. Then it
-// tries again.
-TEST_F(KnownIssue, ALossRightAfterTheAcknowledgementIsNoticed) {
-  constexpr int kAttempts = 20;
-  bool noticed = true;
-  SpanId span = old_;
-  for (int attempt = 0; noticed && attempt < kAttempts; ++attempt) {
-    ASSERT_TRUE(AllCaughtUp());
-    ASSERT_TRUE(Eventually([&] { return SpanOf(SystemClock().Now()) > span; }));
-    span = SpanOf(SystemClock().Now());
-    Append(0, "h0", span);
-    EraseTheFirstTwo();
-    if (client_.List(span, span + 1).host_spans.empty()) noticed = !FailureOfQuery(span).empty();
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(noticed), "noticed");
+TEST_F(Restoring, ALossRightAfterTheAcknowledgementIsNoticed) {
+  ASSERT_TRUE(ComesToRelyOnBoth(2));
+  Append(0, "h0", span_);
+  EraseTheFirstTwo();
+  EXPECT_THAT(FailureOfQuery(span_), testing::HasSubstr("missing"));
+  EXPECT_EQ(FailureOfQuery(SpanOf(SystemClock().Now()) + 1), "");
+}
+
+using KnownIssue = Restoring;
+
+// Disks that go back in time are not known to be lost, so only the counts can tell.
+TEST_F(KnownIssue, ALateBatchDoesNotHideOneThatTwoOldDisksLack) {
+  ASSERT_TRUE(Eventually([&] { return !SavedSharers(0).refilling() && !SavedSharers(1).refilling(); }));
+  const std::array disks = {site_.disk(Choice(0)).Snapshot(), site_.disk(Choice(1)).Snapshot()};
+  CountWhileTheThirdIsAway(old_);
+  for (const size_t rank : {0, 1}) site_.Crash(Choice(rank));
+  for (const size_t rank : {0, 1}) site_.disk(Choice(rank)).Restore(disks[rank]);
+  for (const size_t rank : {0, 1}) site_.Start(Choice(rank));
+  ASSERT_TRUE(AllCaughtUp());
+  Append(0, "h1", old_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(FailureOfQuery(old_), testing::HasSubstr("missing")), "missing");
 }
 
 TEST_F(KnownIssue, TwoCollectorsCatchUpAfterAPowerCutThatTheThirdDoesNotSurvive) {

@@ -33,6 +33,8 @@ CollectorService::CollectorService(BatchStore& store, const SpanLedger& ledger, 
 grpc::Status CollectorService::GetState(grpc::ServerContext* context, const pb::StateRequest* request,
                                         pb::CollectorState* reply) {
   return Serve(*context, kStateReaders, [&] {
+    if (request->has_caller() && Authorize(*context, {Role::kCollector}).ok())
+      hooks_.on_caller(request->caller());
     *reply = hooks_.state(*request);
     reply->set_fence(plans_.fence());
     if (request->has_watermark() && Authorize(*context, {Role::kController}).ok())

@@ -21,6 +21,7 @@ class CollectorService final : public pb::Collector::WithAsyncMethod_Report<
     std::function<bool()> caught_up;
     std::function<void()> on_plans;
     std::function<pb::Watermark(const pb::Watermark&)> raise_watermark;
+    std::function<void(const pb::StateRequest::Caller&)> on_caller;
   };
 
   CollectorService(BatchStore& store, const SpanLedger& ledger, PlanBoard& plans, AgentTable& agents,

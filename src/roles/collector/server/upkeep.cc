@@ -30,6 +30,10 @@ Upkeep::Upkeep(const Parts& parts, Micros retention, const std::function<void()>
     WatchDisk();
     report();
   });
+  Every(kWatchPeriod, [this](const std::stop_token&) {
+    parts_.sharers.Save(parts_.view.sharers());
+    parts_.overruns.Save();
+  });
   Every(kRestorePeriod, [this](const std::stop_token& stop) { parts_.restorer.Pass(stop); });
   Every(kMaintainPeriod, [this](const std::stop_token&) {
     parts_.store.Maintain();
@@ -55,13 +59,20 @@ void Upkeep::Every(Micros period, const Repeater::Step& task) {
 void Upkeep::WatchPeers() {
   const uint64_t epoch = parts_.store.epoch();
   pb::StateRequest request;
+  request.mutable_caller()->set_name(parts_.view.own_name());
+  request.mutable_caller()->set_epoch(epoch);
   request.set_with_ledger(looks_++ % kLooksPerWholeLedger == 0 || !parts_.view.RestoredFor(epoch));
   std::vector<CollectorStatus> statuses = parts_.peers.Collectors(request);
   for (CollectorStatus& peer : statuses) {
     parts_.ledger.Learn(peer.state.ledger());
+    parts_.ledger.NoteDoubt(peer.state.doubted_end_span());
     peer.state.clear_ledger();
   }
-  parts_.view.Update(statuses, epoch, parts_.clock.Steady());
+  parts_.view.Update(statuses, epoch, parts_.clock.Steady(), [this] {
+    if (std::exchange(double_loss_noted_, true)) return;
+    LogError("this disk and another machine's were lost at once, so records may be missing");
+    parts_.ledger.NoteDoubt(SpanOf(parts_.clock.Now()) + 1);
+  });
 }
 
 // It counts looks rather than time, so a process that was frozen doesn't blame its disk.

@@ -7,8 +7,10 @@
 #include "plumbing/base/clock.h"
 #include "plumbing/tasks/repeater.h"
 #include "roles/collector/client/site_client.h"
+#include "roles/collector/server/overrun_log.h"
 #include "roles/collector/server/peer_view.h"
 #include "roles/collector/server/restorer.h"
+#include "roles/collector/server/sharers_file.h"
 #include "roles/collector/store/batch_store.h"
 
 namespace ripplemap {
@@ -26,6 +28,8 @@ class Upkeep {
     PeerView& view;
     Restorer& restorer;
     SpanLedger& ledger;
+    SharersFile& sharers;
+    OverrunLog& overruns;
     std::function<bool()> writes_are_stalled;
   };
 
@@ -42,7 +46,8 @@ class Upkeep {
 
   const Parts parts_;
   const Micros retention_;
-  uint64_t looks_ = 0;  // these four are the watching thread's
+  uint64_t looks_ = 0;  // these five are the watching thread's
+  bool double_loss_noted_ = false;
   uint64_t upkeep_steps_ = 0;
   int64_t looks_without_upkeep_ = 0;
   int64_t looks_while_stalled_ = 0;

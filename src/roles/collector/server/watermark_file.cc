@@ -1,6 +1,7 @@
 #include "roles/collector/server/watermark_file.h"
 
 #include "plumbing/base/log.h"
+#include "roles/collector/client/ancestry.h"
 #include "roles/collector/store/small_file.h"
 
 namespace ripplemap {
@@ -24,7 +25,7 @@ WatermarkFile::WatermarkFile(Disk& disk)
     : disk_(disk),
       mark_(Load(disk)),
       saved_version_(mark_.version()),
-      saved_revision_(mark_.revision()),
+      saved_ancestry_(mark_.ancestry()),
       saver_(kRetryPause, [this](const std::stop_token&) { Save(); }) {}
 
 pb::Watermark WatermarkFile::Raise(const pb::Watermark& news) {
@@ -33,13 +34,14 @@ pb::Watermark WatermarkFile::Raise(const pb::Watermark& news) {
     mark_.set_version(news.version());
     saver_.Wake();
   }
-  if (news.revision() > mark_.revision() && !news.settings().empty()) {
-    mark_.set_revision(news.revision());
+  const bool has_all = Covers(news.ancestry(), mark_.ancestry());
+  if (has_all && !Covers(mark_.ancestry(), news.ancestry()) && !news.settings().empty()) {
+    *mark_.mutable_ancestry() = news.ancestry();
     mark_.set_settings(news.settings());
     saver_.Wake();
   }
   pb::Watermark answer = mark_;
-  if (answer.revision() <= news.revision()) answer.clear_settings();
+  if (has_all) answer.clear_settings();
   return answer;
 }
 
@@ -47,9 +49,9 @@ void WatermarkFile::Save() try {
   const pb::Watermark mark = Raise({});
   if (mark.version() > saved_version_) SaveNumber(disk_, kVersionFile, mark.version());
   saved_version_ = mark.version();
-  if (mark.revision() == saved_revision_) return;
+  if (Covers(saved_ancestry_, mark.ancestry())) return;
   SaveDurably(disk_, kSettingsFile, mark.SerializeAsString());
-  saved_revision_ = mark.revision();
+  saved_ancestry_ = mark.ancestry();
 } catch (const Error& error) {
   LogWarning("the highest version and the settings can't be saved", {{"cause", error.what()}});
 }

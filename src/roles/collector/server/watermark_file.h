@@ -15,7 +15,8 @@ class WatermarkFile {
   // `disk` must outlive it. A damaged file counts as none.
   explicit WatermarkFile(Disk& disk);
 
-  // Takes what is new in `news`. The answer has the settings only if their revision is above the one in it.
+  // Takes what is new in `news`, but no settings that lack a change of its own. Only then does the answer
+  // have its settings.
   pb::Watermark Raise(const pb::Watermark& news);
 
  private:
@@ -25,7 +26,7 @@ class WatermarkFile {
   std::mutex mutex_;
   pb::Watermark mark_;
   uint32_t saved_version_;  // these two are the saver's
-  uint64_t saved_revision_;
+  pb::Ancestry saved_ancestry_;
   Repeater saver_;
 };
 

@@ -8,6 +8,7 @@
 #include "questions/source/map_summary.h"
 #include "questions/source/packing.h"
 #include "roles/controller/archive/blob.h"
+#include "roles/controller/registry/forks.h"
 
 namespace ripplemap::controller {
 namespace {
@@ -56,9 +57,7 @@ void Publisher::TakeOver(const std::function<Founding()>& found, const Precedent
   Stamp(clock_, draft.head);
 
   const Snapshot now = registry_.Read();
-  if (now.settings.value.settings().revision() > draft.head.settings().settings().revision()) {
-    *draft.head.mutable_settings() = now.settings.value;
-  }
+  *draft.head.mutable_settings() = Join(draft.head.settings(), now.settings.value);
   AdoptSettings(known, draft.head);
   head_ = Registered<pb::Head>::Of(draft.head);
   if (!registry_.Install({claim_.token, before.head, now.settings}, head_)) {
@@ -68,11 +67,11 @@ void Publisher::TakeOver(const std::function<Founding()>& found, const Precedent
 
 // A change that only etcd's lost disks and the collectors had.
 void Publisher::AdoptSettings(const Precedent& known, pb::Head& head) {
-  if (known.revision() <= head.settings().settings().revision()) return;
+  if (Includes(head.settings(), *known.settings)) return;
   if (known.settings->origin() != head.settings().origin())
     throw Unavailable("the collectors have the settings of an earlier cluster; run `ripplemap restore`");
-  archive_.Write({archive_.Read(known.settings->catalog())});
   *head.mutable_settings() = LaterSettings(head.settings(), known);
+  archive_.Write({archive_.Read(head.settings().catalog())});
 }
 
 // A replica's head is newer than etcd's if its leader failed just before moving the head, or if etcd has been

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "roles/collector/client/ancestry.h"
+#include "roles/controller/registry/forks.h"
+
 namespace ripplemap::controller {
 namespace {
 
@@ -18,8 +21,8 @@ std::string DescribeLoss(uint32_t version, const Precedent& known) {
 
 void RaiseTo(uint32_t version, const pb::StoredSettings& settings, Precedent& precedent) {
   precedent.version = std::max(precedent.version, version);
-  if (settings.settings().revision() > precedent.revision())
-    precedent.settings = std::make_shared<pb::StoredSettings>(settings);
+  if (!Includes(*precedent.settings, settings))
+    precedent.settings = std::make_shared<pb::StoredSettings>(Join(settings, *precedent.settings));
 }
 
 }  // namespace
@@ -27,23 +30,25 @@ void RaiseTo(uint32_t version, const pb::StoredSettings& settings, Precedent& pr
 void CheckNotBehind(const Snapshot& snapshot, const Precedent& known) {
   if (snapshot.head.value.version() < known.version)
     throw Unavailable("{}", DescribeLoss(snapshot.head.value.version(), known));
-  if (snapshot.settings.value.settings().revision() < known.revision())
+  if (!Includes(snapshot.settings.value, *known.settings))
     throw Unavailable("the settings have gone back, and no leader has put the newest in force; {}", kWaysOut);
 }
 
 pb::StoredSettings LaterSettings(const pb::StoredSettings& own, const Precedent& known) {
-  if (known.revision() <= own.settings().revision()) return own;
-  pb::StoredSettings later = *known.settings;
-  if (own.settings().policy().paused() && !later.settings().policy().paused()) {
-    later.mutable_settings()->mutable_policy()->set_paused(true);
-    later.mutable_settings()->set_revision(known.revision() + 1);
-  }
+  if (Includes(own, *known.settings)) return own;
+  // A revision of their own, since the collectors' may be a join of forks.
+  pb::StoredSettings later = Join(own, *known.settings);
+  const pb::Ancestry joined = AncestryOf(later);
+  later.mutable_settings()->set_revision(joined.revision() + 1);
+  Sign(joined, DrawAuthor(/*only_pauses=*/true), later);
   return later;
 }
 
 std::string WhyNotNewest(const pb::Head& head, const Snapshot& etcd, const Precedent& known,
                          const Archive& archive, std::vector<std::optional<pb::ReplicaRecord>> records) {
   if (head.version() < known.version) return DescribeLoss(head.version(), known);
+  if (CatalogsHaveForked(Join(head.settings(), etcd.settings.value), *known.settings))
+    return fmt::format("a catalog was applied on disks that lacked the one before it; {}", kWaysOut);
   if (etcd.head.exists() || known.most_remember) return {};
   for (auto& record : records) {
     if (record && !record->has_newest()) record.reset();
@@ -88,7 +93,7 @@ Precedent Witnesses::Require(bool needs_answer) {
 void Witnesses::Note(const Snapshot& snapshot) {
   const std::optional<Precedent> known = Find();
   if (known && snapshot.head.value.version() >= known->version &&
-      snapshot.settings.value.settings().revision() >= known->revision()) {
+      Includes(snapshot.settings.value, *known->settings)) {
     Raise(snapshot.head.value.version(), snapshot.settings.value);
   }
 }
@@ -105,7 +110,7 @@ void Witnesses::Announce(const pb::StoredSettings& settings) {
 
 void Witnesses::Raise(uint32_t version, const pb::StoredSettings& settings) {
   const absl::MutexLock lock(&mutex_);
-  if (version <= seen_.version && settings.settings().revision() <= seen_.revision()) return;
+  if (version <= seen_.version && Includes(*seen_.settings, settings)) return;
   RaiseTo(version, settings, seen_);
   RaiseTo(version, settings, known_);
   WakeAll();
@@ -124,7 +129,7 @@ void Witnesses::Exchange(const std::string& site, SiteClient& collectors) {
     const absl::MutexLock lock(&mutex_);
     settings = seen_.settings;
     mark.set_version(seen_.version);
-    mark.set_revision(seen_.revision());
+    *mark.mutable_ancestry() = AncestryOf(*settings);
     if (seen_.revision() > delivered_revision_) mark.set_settings(settings->SerializeAsString());
   }
   if (Hear(site, collectors.Collectors(request), mark) || !mark.settings().empty()) return;
@@ -149,8 +154,9 @@ bool Witnesses::Hear(const std::string& site, std::span<const CollectorStatus> a
     state.remembering += mark.version() > 0 ? 1 : 0;
     RaiseTo(mark.version(), settings, known_);
     known_.term = std::max(known_.term, answer.state.fence());
-    delivered_revision_ = std::max(delivered_revision_, mark.revision());
-    up_to_date = up_to_date && mark.revision() >= told.revision();
+    const bool delivered = Covers(mark.ancestry(), told.ancestry());
+    if (delivered) delivered_revision_ = std::max(delivered_revision_, told.ancestry().revision());
+    up_to_date = up_to_date && delivered;
   }
   heard_ = heard_ || answered * 2 >= answers.size();
   return up_to_date;

@@ -31,7 +31,7 @@ struct Precedent {
 // Throws Unavailable if etcd holds less than `known`, which must have been read first.
 void CheckNotBehind(const Snapshot& snapshot, const Precedent& known);
 
-// The later of the two. It keeps a pause in `own`, which may have been ordered while no collector answered.
+// Settings with the changes of both. `own` may have been changed on an old disk, while no collector said so.
 pb::StoredSettings LaterSettings(const pb::StoredSettings& own, const Precedent& known);
 
 // Why `head`, the newest that etcd and the replicas have, may not be the newest that there was, and what the

@@ -1,1 +1,3 @@
-ripple_library(controller_registry DEPS controller_archive catalog engine_stats etcd PkgConfig::xxhash TEST_DEPS controller_testing)
+ripple_library(controller_registry
+  DEPS collector_client controller_archive catalog engine_stats etcd PkgConfig::xxhash
+  TEST_DEPS controller_testing)

@@ -19,10 +19,6 @@ const char* Overlap(const Command& a, const Command& b) {
   return a.budget() == b.budget() || a.budget() == 0 || b.budget() == 0 ? "set this budget" : nullptr;
 }
 
-bool OnlyPauses(const Command& command) {
-  return command.pauses() && !command.has_budget() && !command.false_rate();
-}
-
 }  // namespace
 
 Command CommandFor(const pb::SettingsChange& change) {
@@ -40,6 +36,10 @@ Command CatalogCommand() {
   Command command;
   command.set_catalog(true);
   return command;
+}
+
+bool OnlyPauses(const Command& command) {
+  return command.pauses() && !command.has_budget() && !command.false_rate();
 }
 
 bool WasCarriedOut(const pb::StoredSettings& stored, const Basis& basis) {

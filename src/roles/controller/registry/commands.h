@@ -11,6 +11,7 @@ using Command = pb::StoredSettings::Command;
 // What the change touches.
 Command CommandFor(const pb::SettingsChange& change);
 Command CatalogCommand();
+bool OnlyPauses(const Command& command);
 
 // Whether an earlier attempt of the basis's command has taken effect.
 bool WasCarriedOut(const pb::StoredSettings& stored, const Basis& basis);

@@ -8,6 +8,7 @@
 #include "proto/archive.grpc.pb.h"
 #include "proto/controller.grpc.pb.h"
 #include "questions/client/control_client.h"
+#include "roles/collector/client/ancestry.h"
 #include "roles/collector/testing/test_site.h"
 #include "roles/controller/archive/backup.h"
 #include "roles/controller/server/services.h"
@@ -102,15 +103,24 @@ class Controllers : public testing::Test {
     return disks;
   }
 
-  void RollBack(const Disks& disks) {
+  // Leaves the controllers and the collectors stopped.
+  void PutBack(const Disks& disks) {
     for (auto& running : running_) running.reset();
     for (size_t i = 0; i < running_.size(); ++i) {
       machines_[i].disk.SetFiles(disks.files[i]);
       machines_[i].Restart();
       site_.Crash(i);
-      site_.Start(i);
     }
     etcd_.Restore(disks.etcd);
+  }
+
+  void StartCollectors() {
+    for (size_t i = 0; i < site_.size(); ++i) site_.Start(i);
+  }
+
+  void RollBack(const Disks& disks) {
+    PutBack(disks);
+    StartCollectors();
     Start();
   }
 
@@ -120,7 +130,7 @@ class Controllers : public testing::Test {
     ASSERT_TRUE(Eventually([&] {
       const pb::Watermark mark = WatermarkFile(site_.disk(0)).Raise({});
       return mark.version() >= now.head.value.version() &&
-             mark.revision() >= now.settings.value.settings().revision();
+             Covers(mark.ancestry(), AncestryOf(now.settings.value));
     }));
     SleepFor(100 * kMillisecond);  // for the sync
   }
@@ -163,6 +173,9 @@ class Controllers : public testing::Test {
   std::array<std::unique_ptr<Running>, 3> running_;
 };
 
+constexpr std::array kRoles = {Role::kAgent, Role::kCollector, Role::kDetector, Role::kController,
+                               Role::kEtcd,  Role::kReader,    Role::kOperator};
+
 // As docs/security.md says. A service's row is for those of its calls that have none.
 const std::map<std::string, std::set<Role>> kAllowed = {
     {"Collector.Report", {Role::kAgent}},
@@ -196,8 +209,7 @@ bool IsDenied(const std::shared_ptr<grpc::Channel>& channel,
 }
 
 TEST_F(Controllers, EachRoleCanDoOnlyItsOwnWork) {
-  for (const Role role : {Role::kAgent, Role::kCollector, Role::kDetector, Role::kController, Role::kEtcd,
-                          Role::kReader, Role::kOperator}) {
+  for (const Role role : kRoles) {
     for (const std::string name : {"Collector", "Controller", "Leader", "Shards", "Replica", "Backup"}) {
       const auto channel = name == "Collector" ? site_.Dial({role, "client"})[0].channel : Channel(role);
       const auto& service =
@@ -213,10 +225,37 @@ TEST_F(Controllers, EachRoleCanDoOnlyItsOwnWork) {
   google::protobuf::Empty nothing;
   pb::ReplicaWrite proposal;
   proposal.mutable_proposal();
-  EXPECT_EQ(pb::Replica::Stub(Channel(Role::kOperator))
-                .Store(Within(kMinute).get(), proposal, &nothing)
+  for (const Role role : kRoles) {
+    const grpc::Status status =
+        pb::Replica::Stub(Channel(role)).Store(Within(kMinute).get(), proposal, &nothing);
+    EXPECT_EQ(status.error_code() == grpc::PERMISSION_DENIED, role != Role::kController) << RoleName(role);
+  }
+}
+
+TEST_F(Controllers, APauseThatIsOlderThanAResumeIsRefused) {
+  const auto client = Client(Role::kOperator);
+  const uint64_t revision = client->ChangeSettings(Pause()).revision();
+  client->ChangeSettings(Resume());
+  for (const bool exact : {true, false})
+    EXPECT_THROW(client->ChangeSettingsOn({.revision = revision, .exact = exact}, Pause()), Outdated);
+  EXPECT_FALSE(client->GetSettings().policy().paused());
+}
+
+// As 0.3.0's clients send it.
+TEST_F(Controllers, ARequestWithOnlyARevisionIsRefusedAfterAnyChange) {
+  const auto client = Client(Role::kOperator);
+  const uint64_t revision = client->GetSettings().revision();
+  client->ChangeSettings(Pause());
+  pb::SettingsChange change;
+  change.set_false_rate(1e-6);
+  const auto context = Within(kMinute);
+  context->AddMetadata(kRevisionHeader, std::to_string(revision));
+  pb::Settings reply;
+  EXPECT_EQ(pb::Controller::Stub(Channel(Role::kOperator))
+                .ChangeSettings(context.get(), change, &reply)
                 .error_code(),
-            grpc::PERMISSION_DENIED);
+            grpc::ABORTED);
+  EXPECT_EQ(client->GetSettings().false_rate(), 1e-4);
 }
 
 TEST_F(Controllers, ARequestThatArrivesLateUndoesNoLaterChange) {
@@ -439,8 +478,34 @@ TEST_F(Controllers, StartedWithoutCollectorsTheyTakeAPauseButServeNoMap) {
   Launch();
   EXPECT_TRUE(Client(Role::kOperator)->ChangeSettings(Pause()).policy().paused());
   EXPECT_THAT([&] { Client(Role::kReader, {})->GetMap(kNewestVersion); }, FailsWith("collectors"));
-  for (size_t i = 0; i < site_.size(); ++i) site_.Start(i);
+  StartCollectors();
   EXPECT_GT(Client(Role::kReader)->GetMap(kNewestVersion)->version(), 0);
+}
+
+class PausesOnOldDisks : public Controllers, public testing::WithParamInterface<int> {};
+
+// Fewer pauses than the lost revisions, as many, and more.
+INSTANTIATE_TEST_SUITE_P(Controllers, PausesOnOldDisks, testing::Values(1, 2, 3));
+
+TEST_P(PausesOnOldDisks, SurviveAlongWithTheExemptionsThatTheDisksLack) {
+  const Disks old = CopyDisks();
+  for (const char* service : {"s0", "s1"}) {
+    pb::SettingsChange exempt;
+    (*exempt.mutable_budget_ppm())[service] = 0;
+    Client(Role::kOperator)->ChangeSettings(exempt);
+  }
+  AwaitWitnesses();
+  PutBack(old);
+  Launch();
+  for (int i = 0; i < GetParam(); ++i) Client(Role::kOperator)->ChangeSettings(Pause());
+  StartCollectors();
+  ASSERT_TRUE(Eventually([&] {  // a restore changes nothing unless a version was lost too
+    return !testing::Value([&] { running_[0]->controller.Restore({}); }, testing::Throws<Unavailable>());
+  }));
+  const pb::Policy policy = Client(Role::kReader)->GetStatus().policy();
+  EXPECT_TRUE(policy.paused());
+  EXPECT_EQ(policy.budget_ppm().size(), 2);
+  AwaitWitnesses();
 }
 
 TEST_F(Controllers, APauseThatOnlyEtcdHadOutlivesItsDisks) {

@@ -7,6 +7,7 @@
 
 #include "engine/mapper/mapper.h"
 #include "roles/controller/leader/founding.h"
+#include "roles/controller/registry/forks.h"
 #include "roles/controller/registry/settings.h"
 
 namespace ripplemap::controller {
@@ -39,12 +40,7 @@ pb::Catalog JoinCatalogs(const pb::Catalog& saved, const pb::Catalog& present) {
 }
 
 void Tighten(const pb::Settings& present, pb::Settings& settings) {
-  pb::Policy& policy = *settings.mutable_policy();
-  if (present.policy().paused()) policy.set_paused(true);
-  for (const auto& [service, ppm] : present.policy().budget_ppm()) {
-    const uint32_t lowest = std::min(ppm, BudgetOf(policy, service));
-    (*policy.mutable_budget_ppm())[service] = lowest;
-  }
+  TightenPolicy(present.policy(), *settings.mutable_policy());
   const bool chosen = present.false_rate() > 0 && present.false_rate() != MapperOptions().false_rate;
   if (chosen) settings.set_false_rate(std::min(settings.false_rate(), present.false_rate()));
 }
@@ -54,11 +50,12 @@ void Tighten(const pb::Settings& present, pb::Settings& settings) {
 bool RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalog saved, Draft& draft) {
   pb::StoredSettings& stored = *draft.head.mutable_settings();
   const bool same_cluster = present.has_settings() && present.origin() == stored.origin();
-  const bool later = present.settings().revision() > stored.settings().revision();
+  const bool later = !Includes(stored, present);
   const uint64_t revision =
       std::max({stored.settings().revision(), present.settings().revision(), draft.head.term()});
   if (!same_cluster) Tighten(present.settings(), *stored.mutable_settings());
-  if (same_cluster && later) stored = present;
+  if (same_cluster) stored = Join(stored, present);
+  const pb::Ancestry before_restore = AncestryOf(same_cluster ? stored : present);
   stored.set_origin(present.has_settings() ? present.origin() : DrawLineage());
   stored.mutable_settings()->set_revision(revision);
 
@@ -74,6 +71,7 @@ bool RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
   }
   saved.set_version(std::max(saved.version(), present.settings().catalog_version() + 1));
   draft.blobs.push_back(SetCatalog(saved, stored));
+  Sign(before_restore, DrawAuthor(), stored);
   stored.clear_earlier_catalogs();  // they may have other IDs
   return whole;
 }

@@ -8,6 +8,7 @@
 #include "questions/source/map_summary.h"
 #include "roles/controller/archive/blob.h"
 #include "roles/controller/leader/publisher.h"
+#include "roles/controller/registry/forks.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/server/recovered_settings.h"
 
@@ -32,8 +33,6 @@ struct Remains {
   bool sound = false;           // a leader can take over without an operator
 };
 
-uint64_t RevisionOf(const pb::StoredSettings& stored) { return stored.settings().revision(); }
-
 template <typename Read>
 bool IsWhole(const Read& read) {
   try {
@@ -56,8 +55,7 @@ Remains Survey(const RestoreParts& parts) {
       throw Unavailable("this needs every controller, and {} is out of reach", archive.members()[i].name);
     if (IsOlder(head, record->newest())) head = record->newest();
   }
-  remains.settings = LaterSettings(
-      std::ranges::max(head.settings(), remains.etcd.settings.value, {}, RevisionOf), parts.known);
+  remains.settings = LaterSettings(Join(head.settings(), remains.etcd.settings.value), parts.known);
   remains.has_map = head.term() > 0 && IsWhole([&] {
                       for (const std::string& id : WorkingBlobsOf(head)) archive.Read(id);
                       ReadNewestMap(archive, head);
@@ -154,8 +152,8 @@ pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreP
     Remains remains = Survey(parts);
     const bool keeps_map = KeepsOwnMap(request, remains, parts.archive);
     if (keeps_map && backup.settings().origin() == remains.settings.origin() &&
-        RevisionOf(backup.settings()) > RevisionOf(remains.settings)) {
-      remains.settings = backup.settings();
+        !Includes(remains.settings, backup.settings())) {
+      remains.settings = Join(remains.settings, backup.settings());
       remains.sound = false;
     }
     if (keeps_map) GiveUpWhatBothLack(backup, remains, parts.archive);

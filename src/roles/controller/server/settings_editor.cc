@@ -41,6 +41,7 @@ pb::StoredSettings SettingsEditor::Edit(const Basis& basis, const Command& comma
       return before;  // someone else has just done the same
     }
     NoteCommand(before, basis, command, after);
+    Sign(AncestryOf(before), OnlyPauses(command) ? pauser_ : author_, after);
     const bool may_try = command.pauses() || pauses_ == 0;
     if (may_try && registry_.ChangeSettings(snapshot.settings, after)) {
       hooks_.changed(after);

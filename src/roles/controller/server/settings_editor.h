@@ -6,6 +6,7 @@
 #include "plumbing/base/clock.h"
 #include "roles/controller/archive/archive.h"
 #include "roles/controller/registry/commands.h"
+#include "roles/controller/registry/forks.h"
 #include "roles/controller/registry/registry.h"
 
 namespace ripplemap::controller {
@@ -33,6 +34,8 @@ class SettingsEditor {
   Archive& archive_;
   const Clock& clock_;
   const Hooks hooks_;
+  const pb::Ancestry::Author pauser_ = DrawAuthor(/*only_pauses=*/true);
+  const pb::Ancestry::Author author_ = DrawAuthor();
   std::atomic<int> pauses_ = 0;  // under way here, for which other commands wait
 };
 

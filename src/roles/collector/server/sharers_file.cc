@@ -1,0 +1,37 @@
+#include "roles/collector/server/sharers_file.h"
+
+#include "plumbing/base/log.h"
+#include "roles/collector/store/small_file.h"
+
+namespace ripplemap {
+namespace {
+
+constexpr const char* kFile = "sharers";
+constexpr uint32_t kFormat = 1;
+
+pb::Sharers Load(Disk& disk, bool has_records) {
+  pb::Sharers sharers;
+  if (sharers.ParseFromString(LoadSmallFile(*disk.Open(kFile)).value_or("")) && sharers.format() == kFormat)
+    return sharers;
+  sharers.Clear();
+  sharers.set_refilling(!has_records);
+  return sharers;
+}
+
+}  // namespace
+
+SharersFile::SharersFile(Disk& disk, bool has_records)
+    : disk_(disk), saved_(Load(disk, has_records)), refilling_(saved_.refilling()) {}
+
+void SharersFile::Save(pb::Sharers sharers) try {
+  sharers.set_format(kFormat);
+  const std::string bytes = sharers.SerializeAsString();
+  if (bytes == saved_.SerializeAsString()) return;
+  SaveDurably(disk_, kFile, bytes);
+  saved_ = std::move(sharers);
+  refilling_ = saved_.refilling();
+} catch (const Error& error) {
+  LogDebug("the sharers can't be saved", {{"cause", error.what()}});  // the node's health names the cause
+}
+
+}  // namespace ripplemap

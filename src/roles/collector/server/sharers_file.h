@@ -1,0 +1,29 @@
+#pragma once
+
+#include <atomic>
+
+#include "proto/collector.pb.h"
+#include "roles/collector/store/disk.h"
+
+namespace ripplemap {
+
+// Keeps a PeerView's sharers through restarts.
+class SharersFile {
+ public:
+  // `disk` must outlive it. With no file, the disk is being refilled unless it `has_records`.
+  SharersFile(Disk& disk, bool has_records);
+
+  // These two are for one thread. A failure is left for the next call to mend.
+  const pb::Sharers& saved() const { return saved_; }
+  void Save(pb::Sharers sharers);
+
+  // Whether a restart would find the disk being refilled. Thread-safe.
+  bool refilling() const { return refilling_; }
+
+ private:
+  Disk& disk_;
+  pb::Sharers saved_;
+  std::atomic<bool> refilling_;
+};
+
+}  // namespace ripplemap

@@ -1,0 +1,25 @@
+// Settings fork when they are changed on disks that have gone back in time, before anything has told of that.
+#pragma once
+
+#include "proto/archive.pb.h"
+
+namespace ripplemap::controller {
+
+pb::Ancestry AncestryOf(const pb::StoredSettings& stored);
+// Whether `a` has every change that `b` has.
+bool Includes(const pb::StoredSettings& a, const pb::StoredSettings& b);
+
+pb::Ancestry::Author DrawAuthor(bool only_pauses = false);
+// Notes that `author` has made the present revision of `stored` out of settings with the ancestry `before`.
+void Sign(pb::Ancestry before, pb::Ancestry::Author author, pb::StoredSettings& stored);
+
+// Whichever includes the other, or else settings that include both, under the higher of their revisions.
+// These are paused if either is. If both have other changes too, the stricter limits hold.
+pb::StoredSettings Join(const pb::StoredSettings& own, const pb::StoredSettings& other);
+// Each has applied a catalog that the other lacks. Their IDs may then clash, and Join keeps `other`'s.
+bool CatalogsHaveForked(const pb::StoredSettings& own, const pb::StoredSettings& other);
+
+// Takes the pause and the lower budgets of `other`.
+void TightenPolicy(const pb::Policy& other, pb::Policy& policy);
+
+}  // namespace ripplemap::controller
