@@ -68,7 +68,7 @@ FLAWS = {
         "budget",
         r"[1-9]\d* holds over 2%",
         (TRIAL, " || !MomentIsAffordable(account, *credit, now, moment)", ""),
-        ("src/engine/budget/alike.h", "  return AlikeCountsCover(", "  return 1 ? 1 : AlikeCountsCover("),
+        ("src/engine/budget/alike.h", "  return IsCounted(like) && all->", "  return 1 ? 1 : all->"),
     ),
     "free-datagrams": flaw(
         "budget",

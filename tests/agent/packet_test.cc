@@ -488,6 +488,28 @@ TEST_F(PacketTest, ARequestThatCrossesTwoPortsEarnsOnceAndEachHoldLeavesRoomForT
   for (const Event& event : path_.Events()) EXPECT_LE(event.hold_us, kPairedHoldUs);
 }
 
+TEST_F(PacketTest, PingsDoNotMakeALongRequestCountAsMany) {
+  // Whether a request of 1,000 bytes can be a trial, behind an unanswered message of `asked` bytes.
+  const auto is_trial = [&](size_t asked, size_t answered) {
+    AllowHolds(0, 0);
+    Frame last = Open(NewSyn());
+    path_.Receive(last = last.Answer(kData, 1000));
+    path_.Send(last = last.Answer(kData, answered));
+    path_.Receive(last = last.Answer(kData, 1000));
+    SleepFor(kMillisecond);
+    path_.Receive(last = last.Then(kData, asked));
+    SleepFor(3 * kMillisecond);
+    path_.Plan(1, 0);
+    const uint64_t before = path_.instance().trials;
+    path_.Receive(last.Then(kData, 1000));
+    return path_.instance().trials > before;
+  };
+  EXPECT_TRUE(is_trial(17, 17));
+  EXPECT_TRUE(is_trial(39, 52)) << "in TLS, after a window update";
+  EXPECT_FALSE(is_trial(17, 20)) << "this server sends no pings";
+  EXPECT_FALSE(is_trial(39, 17));
+}
+
 TEST_F(PacketTest, ALineWithoutItsExitTakesNoPacketAndIsMended) {
   AllowHolds(kEven, 0);
   ripplemesh::VisitNode(TestNetwork::kServer, [&] {

@@ -410,6 +410,45 @@ TEST(IgnoredLoopbackTest, IsCountedButNeverHeld) {
   EXPECT_EQ(path.instance().trials, 0U);
 }
 
+// Port 81 has a few requests from outside. Returns whether many local calls to the other port get a trial.
+bool LocalCallsEarn(const std::function<void(int calls)>& call) {
+  const TestNetwork network;
+  std::optional<LoadServer> service;
+  VisitNode(kServer, [&] { service.emplace(Rig::kPort); });
+  BareDatapath path;
+  pb::HostPlan plan = Rig::Plan(1, 0);
+  plan.mutable_instances(0)->add_listeners()->set_port(81);
+  path.Plan(plan);
+  const Frame syn = {.to_port = 81};
+  path.Receive(syn);
+  path.Send(syn.Answer(TH_SYN | TH_ACK));
+  path.Receive(syn.Answer(TH_SYN | TH_ACK).Answer(TH_ACK | TH_PUSH, 100));
+  call(100);
+  EXPECT_GT(path.instance().requests, 100U);
+  return path.instance().trials > 0;
+}
+
+TEST(OwnCallsTest, CallsFromAProgramThatAnswersForTheInstanceEarnNoHolds) {
+  EXPECT_FALSE(LocalCallsEarn([](int calls) {
+    VisitNode(kServer, [&] {
+      for (int i = 0; i < calls; ++i) {
+        const Descriptor connection = Connect("127.0.0.1", Rig::kPort);
+        std::array<Answer, kLoadRequestBytes> request{Answer::kShortAndClose};
+        send(connection.get(), request.data(), sizeof request, 0);
+        recv(connection.get(), request.data(), sizeof request, MSG_WAITALL);
+      }
+    });
+  }));
+}
+
+TEST(OwnCallsTest, ANeighboursCallsDo) {
+  EXPECT_TRUE(LocalCallsEarn([](int calls) {
+    ShellIn(kServer, fmt::format("bash -c 'for i in $(seq {}); do exec 3<>/dev/tcp/127.0.0.1/{}; "
+                                 "printf \"\\1%{}s\" >&3; cat <&3; done'",
+                                 calls, Rig::kPort, kLoadRequestBytes - 1));
+  }));
+}
+
 TEST(ExemptHostTest, ItsContainersCallsAreSparedAndOthersAreNot) {
   const TestNetwork network;
   RunProgram({"ip", "netns", "add", "box"});

@@ -2,8 +2,12 @@
 // service's ports. So a hold is paid for only by exchanges like the held one. Plain C, like budget.h.
 // All-zero is a valid start. The caller locks it, with its account.
 //
-// Ports. All of an instance's holds, on any port, must be within the budget of the held exchange's port
-// alone. The instance has at least as many requests as that port, unless one request reaches the port twice.
+// Ports. The same requests may cross any set of an instance's ports, so the holds on each set must be within
+// the budget of its busiest port alone.
+//
+// Own calls. A proxy may call its application's port many times for one request. So the calls that may be the
+// instance's own have a place apart from their port's other requests, and pay for no more holds than the
+// requests that are known to come from outside.
 //
 // Sizes. Each size of request has a budget of its own, so short heartbeats pay for no hold on longer
 // requests.
@@ -11,10 +15,19 @@
 
 #include "engine/budget/trial.h"
 
+// Unrolled, these loops would overflow a BPF program's stack.
+#define RIPPLE_KEEP_LOOP _Pragma("GCC unroll 1")
+
 enum {
   kMaxPortsInUse = 8,  // a further port earns nothing, and is never held, until one of these falls idle
-  kMaxHeldPorts = 2,   // a request that crosses these is held at each, for half as long
-  kPairedHoldUs = 1750,
+
+  // A request may be held at each port that it crosses, so those ports share this much,
+  kSharedHoldUs = 4 * kShortestHoldUs,
+  kPairedHoldUs = 1750,  // and none gets more than this.
+  // Holds on own calls are over a second apart, so that those of one request meet only one.
+  kOwnCallRestTicks = 1000000 / kBudgetTickUs + 1,
+
+  kOwnCalls = 1 << 16,  // added to a port's number
 
   // Requests of under 16, 32, 64 or 128 bytes, longer ones, and pushes.
   kSmallestClassBytes = 16,
@@ -31,7 +44,8 @@ struct Likeness {
 };
 
 struct Alike {
-  uint16_t port_numbers[kMaxPortsInUse];
+  uint32_t port_numbers[kMaxPortsInUse];
+  uint64_t used_until[kMaxPortsInUse];  // in ticks
   struct Budget ports[kMaxPortsInUse];
   struct Budget sizes[kRequestClasses + 1];
 };
@@ -42,12 +56,24 @@ RIPPLE_INLINE uint32_t SizeClassOf(uint32_t bytes) {
   return size_class;
 }
 
-RIPPLE_INLINE bool PortIsInUse(const struct Budget* port, struct BudgetTime now) {
-  return port->tick != 0 && port->tick + kBudgetHeldTicks > now.steady / kBudgetTickUs;
+RIPPLE_INLINE bool PortIsInUse(const struct Alike* alike, uint32_t place, struct BudgetTime now) {
+  return alike->used_until[place] > now.steady / kBudgetTickUs;
+}
+
+RIPPLE_INLINE void UsePort(struct Alike* alike, uint32_t place, struct BudgetTime now) {
+  alike->used_until[place] = now.steady / kBudgetTickUs + kBudgetHeldTicks;
+}
+
+// The number under which a call counts that may be the instance's own. With one port, it has crossed none.
+RIPPLE_INLINE uint32_t AlikeNumberOfOwnCall(const struct Alike* alike, uint16_t port, struct BudgetTime now) {
+  for (uint32_t i = 0; i < kMaxPortsInUse; ++i) {
+    if ((uint16_t)alike->port_numbers[i] != port && PortIsInUse(alike, i, now)) return port + kOwnCalls;
+  }
+  return port;
 }
 
 // Returns the port's place, or kMaxPortsInUse if it has none.
-RIPPLE_INLINE uint32_t AlikeFindPort(const struct Alike* alike, uint16_t number) {
+RIPPLE_INLINE uint32_t AlikeFindPort(const struct Alike* alike, uint32_t number) {
   for (uint32_t i = 0; i < kMaxPortsInUse; ++i) {
     if (alike->port_numbers[i] == number) return i;
   }
@@ -55,12 +81,13 @@ RIPPLE_INLINE uint32_t AlikeFindPort(const struct Alike* alike, uint16_t number)
 }
 
 // The same, but gives it a free place if there is one.
-RIPPLE_INLINE uint32_t AlikeTakePort(struct Alike* alike, uint16_t number, struct BudgetTime now) {
+RIPPLE_INLINE uint32_t AlikeTakePort(struct Alike* alike, uint32_t number, struct BudgetTime now) {
   const uint32_t known = AlikeFindPort(alike, number);
   if (known < kMaxPortsInUse) return known;
   for (uint32_t i = 0; i < kMaxPortsInUse; ++i) {
-    if (PortIsInUse(&alike->ports[i], now)) continue;
+    if (PortIsInUse(alike, i, now)) continue;
     alike->port_numbers[i] = number;
+    UsePort(alike, i, now);
     return i;
   }
   return kMaxPortsInUse;
@@ -70,40 +97,89 @@ RIPPLE_INLINE bool IsCounted(struct Likeness like) {
   return like.port < kMaxPortsInUse && like.size_class <= kPushClass;
 }
 
-RIPPLE_INLINE bool AlikeIsAdvanced(const struct Alike* alike, struct Likeness like, struct BudgetTime now) {
-  return IsCounted(like) && BudgetIsAdvanced(&alike->ports[like.port], now) &&
-         BudgetIsAdvanced(&alike->sizes[like.size_class], now);
+// Each port's budget and each size's, by one index. All must be advanced together, whenever time has passed,
+// before the functions below.
+enum { kAlikeBudgets = kMaxPortsInUse + kPushClass + 1 };
+
+RIPPLE_INLINE void AlikeAdvance(struct Alike* alike, uint32_t index, struct BudgetTime now) {
+  if (index < kMaxPortsInUse) {
+    BudgetAdvance(&alike->ports[index], now);
+  } else if (index < kAlikeBudgets) {
+    BudgetAdvance(&alike->sizes[index - kMaxPortsInUse], now);
+  }
 }
 
-// Must come before the functions below, whenever time has passed.
-RIPPLE_INLINE void AlikeAdvance(struct Alike* alike, struct Likeness like, struct BudgetTime now) {
-  if (!IsCounted(like)) return;
-  BudgetAdvance(&alike->ports[like.port], now);
-  BudgetAdvance(&alike->sizes[like.size_class], now);
+RIPPLE_INLINE bool AlikeIsAdvanced(const struct Alike* alike, struct BudgetTime now) {
+  return BudgetIsAdvanced(&alike->sizes[kPushClass], now);
 }
 
 RIPPLE_INLINE void AlikeEarn(struct Alike* alike, struct Likeness like, struct BudgetTime now,
                              uint32_t count) {
   if (!IsCounted(like)) return;
+  UsePort(alike, like.port, now);
   if (like.size_class != kPushClass) BudgetEarn(&alike->ports[like.port], now, count);
   BudgetEarn(&alike->sizes[like.size_class], now, count);
 }
 
-RIPPLE_INLINE bool AlikeCountsCover(const struct BudgetCounts* port, const struct BudgetCounts* size,
-                                    const struct BudgetCounts* all, uint32_t ppm, uint32_t more) {
-  const struct BudgetCounts on_port = {port->seen, all->held + all->held / kHoldsForEachSpare};
-  return BudgetCountsCover(on_port, ppm, more) && BudgetCountsCover(*size, ppm, more);
+RIPPLE_INLINE const struct BudgetCounts* CountsOf(const struct Budget* budget, bool in_minute) {
+  return in_minute ? &budget->in_minute : &budget->in_window;
 }
+
+// The instance has at least as many requests as come from outside to any one port, and as its quietest port.
+RIPPLE_INLINE uint32_t FewestRequests(const struct Alike* alike, bool in_minute, struct BudgetTime now) {
+  uint32_t outside = 0;
+  uint32_t quietest = UINT32_MAX;
+  RIPPLE_KEEP_LOOP
+  for (uint32_t i = 0; i < kMaxPortsInUse; ++i) {
+    if (!PortIsInUse(alike, i, now)) continue;
+    const uint32_t seen = CountsOf(&alike->ports[i], in_minute)->seen;
+    quietest = Least(quietest, seen);
+    if (alike->port_numbers[i] < kOwnCalls && seen > outside) outside = seen;
+  }
+  return quietest > outside ? quietest : outside;
+}
+
+// How many holds the instance may have made in all, if the ports with at most `level` requests are to stay
+// within the budget of that many. No port counts as having more than `requests`.
+RIPPLE_INLINE uint32_t MostHoldsAtLevel(const struct Alike* alike, bool in_minute, uint32_t level,
+                                        uint32_t requests, uint32_t ppm) {
+  const uint32_t budget = (uint64_t)Least(level, requests) * Least(ppm, kBudgetMaxPpm) / kBudgetPpmScale;
+  uint32_t most = budget - budget / (kHoldsForEachSpare + 1);
+  RIPPLE_KEEP_LOOP
+  for (uint32_t i = 0; i < kMaxPortsInUse; ++i) {
+    const struct BudgetCounts* port = CountsOf(&alike->ports[i], in_minute);
+    if (Least(port->seen, requests) > level) most += port->held;
+  }
+  return most;
+}
+
+// How many holds the instance may have made in all, in this minute or this window, once it has made one on
+// this port. It may be asked just before the lock is taken, since holds made meanwhile can only raise it.
+RIPPLE_INLINE uint32_t AlikeMostHolds(const struct Alike* alike, struct Likeness like, bool in_minute,
+                                      struct BudgetTime now, uint32_t ppm) {
+  if (!IsCounted(like)) return 0;
+  const uint32_t requests = FewestRequests(alike, in_minute, now);
+  const uint32_t seen = CountsOf(&alike->ports[like.port], in_minute)->seen;
+  uint32_t most = UINT32_MAX;
+  RIPPLE_KEEP_LOOP
+  for (uint32_t i = 0; i < kMaxPortsInUse; ++i) {
+    const uint32_t level = CountsOf(&alike->ports[i], in_minute)->seen;
+    if (level >= seen || i == like.port) most = Least(most, MostHoldsAtLevel(alike, in_minute, level, requests, ppm));
+  }
+  return most;
+}
+
+struct MostHolds {
+  uint32_t in_minute;
+  uint32_t in_window;
+};
 
 // Whether `more` such exchanges may be held, if the account covers them too. `all` is its budget of requests.
 RIPPLE_INLINE bool AlikeCovers(const struct Alike* alike, struct Likeness like, const struct Budget* all,
-                               uint32_t ppm, uint32_t more) {
-  if (!IsCounted(like)) return false;
-  const struct Budget* port = &alike->ports[like.port];
-  const struct Budget* size = &alike->sizes[like.size_class];
-  ppm = Least(ppm, kBudgetMaxPpm);
-  return AlikeCountsCover(&port->in_minute, &size->in_minute, &all->in_minute, ppm, more) &&
-         AlikeCountsCover(&port->in_window, &size->in_window, &all->in_window, ppm, more);
+                               struct MostHolds most, struct BudgetTime now, uint32_t ppm, uint32_t more) {
+  return IsCounted(like) && all->in_minute.held + more <= most.in_minute &&
+         all->in_window.held + more <= most.in_window &&
+         BudgetCovers(&alike->sizes[like.size_class], now, ppm, more);
 }
 
 RIPPLE_INLINE void AlikeCharge(struct Alike* alike, struct Likeness like, uint32_t held) {
@@ -112,18 +188,32 @@ RIPPLE_INLINE void AlikeCharge(struct Alike* alike, struct Likeness like, uint32
   BudgetCharge(&alike->sizes[like.size_class], held);
 }
 
+RIPPLE_INLINE bool OwnCallsRest(const struct Alike* alike, uint32_t place) {
+  const struct Budget* port = &alike->ports[place];
+  uint32_t held = 0;
+  for (uint32_t ago = 0; ago < kOwnCallRestTicks; ++ago) {
+    held += port->ring[(port->tick - ago) % kBudgetRingSize].held;
+  }
+  return alike->port_numbers[place] >= kOwnCalls && held > 0;
+}
+
 // The longest hold on this port that leaves room for those that the same request may meet on others.
 RIPPLE_INLINE uint32_t AlikeLongestHold(const struct Alike* alike, struct Likeness like,
                                         struct BudgetTime now, uint32_t room_us) {
+  if (!IsCounted(like) || OwnCallsRest(alike, like.port)) return 0;
   uint32_t others = 0;
   uint32_t others_held = 0;
+  uint32_t others_due = 0;  // they have been held, or could be
   for (uint32_t i = 0; i < kMaxPortsInUse; ++i) {
-    const uint32_t in_use = i != like.port && PortIsInUse(&alike->ports[i], now);
-    others += in_use;
-    others_held += in_use * Least(alike->ports[i].in_window.held, 1);
+    if (i == like.port || !PortIsInUse(alike, i, now)) continue;
+    const struct BudgetCounts counts = alike->ports[i].in_window;
+    others += 1;
+    others_held += counts.held > 0;
+    others_due += counts.held > 0 || counts.seen >= kCreditPerHold;
   }
   if (others == 0) return kLongestHoldUs;
-  if (others_held >= kMaxHeldPorts) return 0;
-  const uint32_t share_us = Least(room_us / kMaxHeldPorts, kPairedHoldUs);
+  room_us = Least(room_us, kSharedHoldUs);
+  if (others_held > 1 && (others_held + 1) * kShortestHoldUs > room_us) return 0;
+  const uint32_t share_us = Least(room_us / (others_due > 1 ? others_due + 1 : 2), kPairedHoldUs);
   return share_us > kShortestHoldUs ? share_us : (uint32_t)kShortestHoldUs;
 }

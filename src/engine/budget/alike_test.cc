@@ -11,25 +11,31 @@ constexpr uint32_t kRequest = 300;
 
 class Instance {
  public:
-  Likeness Like(uint16_t port, uint32_t bytes, BudgetTime now = kNow) {
-    const Likeness like = {AlikeTakePort(&alike_, port, now), SizeClassOf(bytes)};
-    BudgetAdvance(&all_, now);
-    AlikeAdvance(&alike_, like, now);
-    return like;
+  Instance() { Wait(0); }
+  void Wait(uint64_t us) {
+    now_ = {now_.steady + us, now_.wall + us};
+    BudgetAdvance(&all_, now_);
+    for (uint32_t index = 0; index < kAlikeBudgets; ++index) AlikeAdvance(&alike_, index, now_);
   }
-  void Earn(Likeness like, uint32_t count) { AlikeEarn(&alike_, like, kNow, count); }
+  Likeness Like(uint32_t port, uint32_t bytes = kRequest) {
+    return {AlikeTakePort(&alike_, port, now_), SizeClassOf(bytes)};
+  }
+  Likeness OwnCall(uint16_t port) { return Like(AlikeNumberOfOwnCall(&alike_, port, now_)); }
+  void Earn(Likeness like, uint32_t count) { AlikeEarn(&alike_, like, now_, count); }
   // Holds as many as it may, and returns how many.
   uint32_t Spend(Likeness like, uint32_t ppm = kBudgetMaxPpm) {
     uint32_t held = 0;
-    for (; AlikeCovers(&alike_, like, &all_, ppm, 1); ++held) {
+    const MostHolds most = {.in_minute = AlikeMostHolds(&alike_, like, true, now_, ppm), .in_window = AlikeMostHolds(&alike_, like, false, now_, ppm)};
+    for (; AlikeCovers(&alike_, like, &all_, most, now_, ppm, 1); ++held) {
       BudgetCharge(&all_, 1);
       AlikeCharge(&alike_, like, 1);
     }
     return held;
   }
-  uint32_t LongestHold(Likeness like) const { return AlikeLongestHold(&alike_, like, kNow, 4500); }
+  uint32_t LongestHold(Likeness like) const { return AlikeLongestHold(&alike_, like, now_, 4500); }
 
  private:
+  BudgetTime now_ = kNow;
   Alike alike_{};
   Budget all_{};
 };
@@ -41,12 +47,17 @@ TEST(AlikeTest, EachSizePaysForItsOwnHolds) {
   EXPECT_EQ(instance.Spend(instance.Like(80, kRequest)), 4U);
 }
 
-TEST(AlikeTest, AllHoldsMustFitTheHeldPortsBudget) {
+TEST(AlikeTest, TheHoldsOnAnySetOfPortsFitTheBudgetOfItsBusiest) {
   Instance instance;
-  instance.Earn(instance.Like(443, kRequest), 500);
-  instance.Earn(instance.Like(8000, kRequest), 600);
-  EXPECT_EQ(instance.Spend(instance.Like(443, kRequest)), 10U);
-  EXPECT_EQ(instance.Spend(instance.Like(8000, kRequest)), 2U);
+  instance.Earn(instance.Like(443), 500);
+  instance.Earn(instance.Like(8000), 600);
+  instance.Earn(instance.Like(7946), 800);
+  EXPECT_EQ(instance.Spend(instance.Like(443)), 10U);
+  EXPECT_EQ(instance.Spend(instance.Like(8000)), 2U);
+  EXPECT_EQ(instance.Spend(instance.Like(7946)), 4U);
+  instance.Earn(instance.Like(443), 100);
+  instance.Earn(instance.Like(8000), 100);
+  EXPECT_EQ(instance.Spend(instance.Like(8000)), 0U);
 }
 
 TEST(AlikeTest, ABusyInstanceLeavesSomeOfItsBudgetUnspent) {
@@ -59,12 +70,16 @@ TEST(AlikeTest, ABusyInstanceLeavesSomeOfItsBudgetUnspent) {
 TEST(AlikeTest, NoRequestCanMeetMoreHoldsThanFit) {
   Instance instance;
   EXPECT_EQ(instance.LongestHold(instance.Like(1, kRequest)), kLongestHoldUs);
-  for (const uint16_t port : {1, 2, 3}) instance.Earn(instance.Like(port, kRequest), 50 * port);
-  for (const uint16_t port : {1, 2}) {
-    EXPECT_EQ(instance.LongestHold(instance.Like(port, kRequest)), kPairedHoldUs);
-    EXPECT_EQ(instance.Spend(instance.Like(port, kRequest)), 1U);
+  instance.Earn(instance.Like(9100), 4);
+  EXPECT_EQ(instance.LongestHold(instance.Like(1)), kPairedHoldUs);
+  for (const uint32_t ports : {1, 2, 3, 4}) {
+    instance.Earn(instance.Like(ports), 50 * ports);
+    EXPECT_EQ(instance.Spend(instance.Like(ports)), 1U);
+    for (uint32_t port = 1; port <= ports; ++port) {
+      EXPECT_EQ(instance.LongestHold(instance.Like(port)), Least(kSharedHoldUs / ports, kPairedHoldUs));
+    }
   }
-  EXPECT_EQ(instance.LongestHold(instance.Like(3, kRequest)), 0U);
+  EXPECT_EQ(instance.LongestHold(instance.Like(5)), 0U);
 }
 
 TEST(AlikeTest, AFurtherPortWaitsForAnIdlePlaceAndInheritsNothing) {
@@ -72,8 +87,8 @@ TEST(AlikeTest, AFurtherPortWaitsForAnIdlePlaceAndInheritsNothing) {
   for (uint16_t port = 1; port <= kMaxPortsInUse + 1; ++port)
     instance.Earn(instance.Like(port, kRequest), 100);
   EXPECT_EQ(instance.Spend(instance.Like(kMaxPortsInUse + 1, kRequest)), 0U);
-  const uint64_t later = kNow.steady + kBudgetMemoryUs;
-  const Likeness like = instance.Like(kMaxPortsInUse + 1, kRequest, {later, later});
+  instance.Wait(kBudgetMemoryUs);
+  const Likeness like = instance.Like(kMaxPortsInUse + 1);
   EXPECT_TRUE(IsCounted(like));
   EXPECT_EQ(instance.Spend(like), 0U);
 }
@@ -85,22 +100,42 @@ TEST(KnownIssue, HeartbeatsAsLongAsRequestsPayForHoldsOnThem) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(instance.Spend(instance.Like(80, kRequest)), 4U), "");
 }
 
-// A proxy on port 443 asks port 8000 whether each request is allowed, and then hands it over.
-TEST(KnownIssue, ARequestThatCallsAnotherPortTwiceEarnsTwice) {
-  constexpr uint32_t kUsersRequests = 1200;
-  const auto held = [](uint32_t calls_each, uint32_t ppm) {
+// A proxy on port 443 calls port 8000 for each request, and port 9100 is scraped now and then.
+TEST(AlikeTest, AnInstancesCallsToItselfPayForNoMoreHolds) {
+  for (const uint32_t calls_each : {1, 2, 100}) {
     Instance instance;
-    instance.Earn(instance.Like(443, kRequest), kUsersRequests);
-    instance.Earn(instance.Like(8000, kRequest), calls_each * kUsersRequests);
-    return instance.Spend(instance.Like(8000, kRequest), ppm);
-  };
-  constexpr uint32_t kPromised = kUsersRequests / kCreditPerHold;
-  EXPECT_LE(held(1, kBudgetMaxPpm), kPromised);
-  EXPECT_LE(held(2, kBudgetMaxPpm / 2), kPromised);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(held(2, kBudgetMaxPpm), kPromised), "");
+    instance.Earn(instance.Like(9100), 4);
+    instance.Earn(instance.Like(443), 600);
+    instance.Earn(instance.OwnCall(8000), calls_each * 600);
+    EXPECT_EQ(instance.Spend(instance.OwnCall(8000)), 12U);
+    EXPECT_EQ(instance.Spend(instance.Like(443)), 0U);
+  }
 }
 
-// In a minute of 5 requests a second, although the quiet port always has the first pick.
+TEST(AlikeTest, IfAllCallsMayBeItsOwnTheQuietestPortPays) {
+  Instance instance;
+  instance.Earn(instance.OwnCall(8000), 700);
+  EXPECT_EQ(instance.OwnCall(8000).port, instance.Like(8000).port);
+  instance.Earn(instance.OwnCall(443), 600);
+  instance.Earn(instance.OwnCall(8000), 1200);
+  instance.Wait(kBudgetMemoryUs);
+  instance.Earn(instance.Like(443 + kOwnCalls), 600);
+  instance.Earn(instance.OwnCall(8000), 1200);
+  EXPECT_EQ(instance.Spend(instance.OwnCall(8000)), 12U);
+}
+
+TEST(AlikeTest, HoldsOnOwnCallsAreOverASecondApart) {
+  Instance instance;
+  instance.Earn(instance.Like(443), 50);
+  instance.Earn(instance.OwnCall(8000), 100);
+  EXPECT_EQ(instance.Spend(instance.OwnCall(8000)), 1U);
+  instance.Wait(1000000);
+  EXPECT_EQ(instance.LongestHold(instance.OwnCall(8000)), 0U);
+  instance.Wait(kBudgetTickUs);
+  EXPECT_EQ(instance.LongestHold(instance.OwnCall(8000)), kPairedHoldUs);
+}
+
+// In a minute of 5 requests a second.
 uint32_t HoldsOnAQuietPort(uint32_t busy_rate) {
   Instance instance;
   uint32_t held = 0;
@@ -113,9 +148,9 @@ uint32_t HoldsOnAQuietPort(uint32_t busy_rate) {
   return held;
 }
 
-TEST(KnownIssue, ABusyPortLeavesNoHoldsForAQuietOne) {
+TEST(AlikeTest, ABusyPortsHoldsTakeNothingFromAQuietOne) {
   EXPECT_EQ(HoldsOnAQuietPort(0), 6U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(HoldsOnAQuietPort(60), 0U), "");
+  EXPECT_EQ(HoldsOnAQuietPort(60), 6U);
 }
 
 }  // namespace

@@ -66,7 +66,7 @@ struct Pace {
   uint32_t window;  // the latest kBurstWindowUs that had a message
   struct Load in_window;
   struct Load peak;      // of recent windows
-  uint32_t least_bytes;  // of recent messages
+  uint32_t least_bytes;  // of recent requests
   uint8_t gaps;          // how many the mean is of
   uint8_t overlap;       // above 0 if messages have overlapped lately
 };
@@ -134,8 +134,6 @@ RIPPLE_INLINE void PaceAdd(struct Pace* pace, uint64_t now, uint32_t gap_us, uin
   if (pace->gaps < kMeanGapMessages) pace->gaps += 1;
   pace->mean_gap_us = (pace->mean_gap_us * (pace->gaps - 1) + gap_us) / pace->gaps;
   pace->overlap = overlaps ? kOverlapMemoryTurns : pace->overlap - (pace->overlap > 0);
-  pace->least_bytes =
-      pace->least_bytes == 0 ? bytes : Least(bytes, pace->least_bytes + (pace->least_bytes + 63) / 64);
   const uint32_t window = (uint32_t)(now / kBurstWindowUs);
   if (window != pace->window) {
     pace->peak.requests = FadingPeak(pace->peak.requests, pace->in_window.requests);
@@ -146,6 +144,12 @@ RIPPLE_INLINE void PaceAdd(struct Pace* pace, uint64_t now, uint32_t gap_us, uin
   }
   pace->in_window.requests += 1;
   pace->in_window.bytes += bytes;
+}
+
+// For each of those messages that may be a request.
+RIPPLE_INLINE void PaceAddLength(struct Pace* pace, uint32_t bytes) {
+  pace->least_bytes =
+      pace->least_bytes == 0 ? bytes : Least(bytes, pace->least_bytes + (pace->least_bytes + 63) / 64);
 }
 
 // Where requests overlap, a client may send several in one packet, and only its length tells.

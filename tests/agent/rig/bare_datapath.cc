@@ -46,14 +46,10 @@ void BareDatapath::Earn(uint32_t requests) {
   int32_t credit = programs().credits().Find(client).value_or(0);
   AccountAdvance(&state.account, now);
   AccountEarn(&state.account, &credit, now, {.requests = requests, .bytes = requests * kRequestBytes});
-  for (uint32_t size_class = 0; size_class <= kPushClass; ++size_class) {
-    BudgetAdvance(&state.alike.sizes[size_class], now);
-    BudgetEarn(&state.alike.sizes[size_class], now, requests);
-  }
+  for (uint32_t index = 0; index < kAlikeBudgets; ++index) AlikeAdvance(&state.alike, index, now);
+  for (Budget& size : state.alike.sizes) BudgetEarn(&size, now, requests);
   for (const uint16_t number : ports_) {
-    Budget& port = state.alike.ports[AlikeTakePort(&state.alike, number, now)];
-    BudgetAdvance(&port, now);
-    BudgetEarn(&port, now, requests);
+    BudgetEarn(&state.alike.ports[AlikeTakePort(&state.alike, number, now)], now, requests);
   }
   programs().instances().Set(instance_, {.state = state});
   programs().credits().Set(client, credit);

@@ -1,6 +1,7 @@
 // Finds a flow's instance and rules, and keeps that instance's account. Each instance has its own lock.
 #pragma once
 
+#include "roles/agent/kernel/bpf/own_calls.h"
 #include "roles/agent/kernel/bpf/siphash.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
@@ -43,15 +44,19 @@ RIPPLE_INLINE void NoteContainerClient(const struct Visit* visit) {
   bpf_map_update_elem(&container_clients, &client, &yes, BPF_ANY);
 }
 
+RIPPLE_INLINE bool ClientIsHere(const struct Visit* visit) {
+  const struct WireAddress client = ClientAddress(visit);
+  return visit->hook.loopback || bpf_map_lookup_elem(&local_addresses, &client) ||
+         bpf_map_lookup_elem(&container_clients, &client);
+}
+
 // A client on this host may have an address that no catalog lists.
-RIPPLE_INLINE bool IsSpared(const struct Visit* visit) {
+RIPPLE_INLINE bool IsSpared(const struct Visit* visit, const struct Flow* flow) {
   if (visit->spared || (visit->hook.loopback && control.spares_loopback)) return true;
   struct WireAddress client = ClientAddress(visit);
   if (bpf_map_lookup_elem(&spared_clients, &client)) return true;
-  const bool is_here = visit->hook.loopback || bpf_map_lookup_elem(&local_addresses, &client) ||
-                       bpf_map_lookup_elem(&container_clients, &client);
   client = MapV4(bpf_htonl(INADDR_LOOPBACK));
-  return is_here && bpf_map_lookup_elem(&spared_clients, &client);
+  return flow->client_is_here && bpf_map_lookup_elem(&spared_clients, &client);
 }
 
 // So that most packets look up nothing but their flow.
@@ -59,12 +64,17 @@ __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   flow->rules_version = control.rules_version;
   const uint32_t instance = flow->serves ? InstanceAt(ServerSocket(visit)) : 0;
-  if (instance != flow->instance) flow->deferred = (struct Load){0, 0};
+  if (instance != flow->instance) {
+    flow->deferred = (struct Load){0, 0};
+    flow->family_noted = false;
+  }
   flow->instance = instance;
   flow->request_share = 0;
   flow->reply_share = 0;
   if (!flow->serves && visit->hook.container) NoteContainerClient(visit);
-  if (instance == 0 || IsSpared(visit)) return 0;
+  if (instance == 0) return 0;
+  flow->client_is_here = ClientIsHere(visit);
+  if (IsSpared(visit, flow)) return 0;
   flow->request_share = ShareOf(FindRule(visit, instance, kTrialOnRequest));
   flow->reply_share = ShareOf(FindRule(visit, instance, kTrialOnReply));
   return 0;
@@ -112,21 +122,28 @@ __noinline int AdvanceAccount(const struct Visit* visit, uint32_t id) {
   return 0;
 }
 
-__noinline int AdvanceAlike(const struct Visit* visit, uint32_t id) {
+__noinline int AdvanceAlike(const struct Visit* visit, uint32_t id, uint32_t index) {
   struct Instance* instance = bpf_map_lookup_elem(&instances, &id);
   if (!visit || !instance) return 0;
   const struct BudgetTime now = TimeOf(visit);
   bpf_spin_lock(&instance->lock);
-  AlikeAdvance(&instance->state.alike, visit->like, now);
+  AlikeAdvance(&instance->state.alike, index, now);
   bpf_spin_unlock(&instance->lock);
   return 0;
 }
 
-__noinline uint32_t PlaceOfPort(const struct Visit* visit, uint32_t id) {
-  struct Instance* instance = bpf_map_lookup_elem(&instances, &id);
-  if (!visit || !instance) return kMaxPortsInUse;
+__noinline uint32_t NumberOfPort(const struct Visit* visit, const struct Flow* flow) {
+  if (!visit || !flow) return 0;
   const struct Tuple* sent = &visit->packet.tuple;
   const uint16_t port = visit->from_client ? sent->server_port : sent->client_port;
+  if (!MayBeOwnCall(flow)) return port;
+  const struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(flow->instance));
+  return instance ? AlikeNumberOfOwnCall(&instance->state.alike, port, TimeOf(visit)) : port;
+}
+
+__noinline uint32_t PlaceOfPort(const struct Visit* visit, uint32_t id, uint32_t port) {
+  struct Instance* instance = bpf_map_lookup_elem(&instances, &id);
+  if (!visit || !instance) return kMaxPortsInUse;
   const uint32_t known = AlikeFindPort(&instance->state.alike, port);
   if (known < kMaxPortsInUse) return known;
   const struct BudgetTime now = TimeOf(visit);
@@ -142,16 +159,30 @@ __noinline uint32_t LongestHoldOnPort(const struct Visit* visit, uint32_t id) {
   return AlikeLongestHold(&instance->state.alike, visit->like, TimeOf(visit), control.room_us);
 }
 
+__noinline uint32_t MostHoldsIn(const struct Visit* visit, uint32_t id, uint32_t ppm, bool in_minute) {
+  const struct Instance* instance = bpf_map_lookup_elem(&instances, &id);
+  if (!visit || !instance) return 0;
+  const struct Alike* alike = &instance->state.alike;
+  return in_minute ? AlikeMostHolds(alike, visit->like, true, TimeOf(visit), ppm)
+                   : AlikeMostHolds(alike, visit->like, false, TimeOf(visit), ppm);
+}
+
+RIPPLE_INLINE struct MostHolds MostHoldsFor(const struct Visit* visit, const struct Flow* flow, uint32_t ppm) {
+  return (struct MostHolds){.in_minute = MostHoldsIn(visit, flow->instance, ppm, true),
+                            .in_window = MostHoldsIn(visit, flow->instance, ppm, false)};
+}
+
 // Sets the visit's likeness, and brings the budgets that pay for it up to its time.
 __noinline int Advance(struct Visit* visit, const struct Flow* flow) {
   if (!visit || !flow) return 0;
   const uint32_t id = flow->instance;
   const struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(id));
   if (!instance) return 0;
-  visit->like.port = PlaceOfPort(visit, id);
+  visit->like.port = PlaceOfPort(visit, id, NumberOfPort(visit, flow));
   visit->like.size_class = IsPush(visit) ? kPushClass : flow->size_class;
   if (!BudgetIsAdvanced(&instance->state.account.requests, TimeOf(visit))) AdvanceAccount(visit, id);
-  if (!AlikeIsAdvanced(&instance->state.alike, visit->like, TimeOf(visit))) AdvanceAlike(visit, id);
+  if (AlikeIsAdvanced(&instance->state.alike, TimeOf(visit))) return 0;
+  for (uint32_t index = 0; index < kAlikeBudgets; ++index) AdvanceAlike(visit, id, index);
   return 0;
 }
 
@@ -188,7 +219,7 @@ __noinline int Book(struct Visit* visit, struct Flow* flow, struct Entry* entry)
   AlikeCharge(&state->alike, like, entry->charged.requests);
   visit->covered =
       visit->waits &&
-      AlikeCovers(&state->alike, like, &account->requests, visit->budget_ppm, entry->waiting.requests) &&
+      AlikeCovers(&state->alike, like, &account->requests, visit->most, now, visit->budget_ppm, entry->waiting.requests) &&
       FollowerPays(account, credit, now, visit->budget_ppm, entry->waiting);
   if (visit->covered) AlikeCharge(&state->alike, like, entry->waiting.requests);
   bpf_spin_unlock(&instance->lock);
@@ -198,6 +229,7 @@ __noinline int Book(struct Visit* visit, struct Flow* flow, struct Entry* entry)
 // Also brings the account up to the visit's time.
 RIPPLE_INLINE int Settle(struct Visit* visit, struct Flow* flow, struct Entry* entry) {
   Advance(visit, flow);
+  if (visit->waits) visit->most = MostHoldsFor(visit, flow, visit->budget_ppm);
   return Book(visit, flow, entry);
 }
 
@@ -208,7 +240,7 @@ RIPPLE_INLINE uint32_t BytesDelayed(const struct Visit* visit, const struct Flow
 }
 
 // For a message that has been drawn against its rule's share. Returns false if it can't be a trial.
-__noinline int PrepareMoment(const struct Visit* visit, const struct Flow* flow, struct Moment* moment) {
+__noinline int PrepareMoment(struct Visit* visit, const struct Flow* flow, struct Moment* moment) {
   if (!visit || !flow || !moment) return false;
   const uint32_t id = flow->instance;
   moment->kind = visit->from_client ? kTrialOnRequest : kTrialOnReply;
@@ -217,6 +249,7 @@ __noinline int PrepareMoment(const struct Visit* visit, const struct Flow* flow,
   if (!instance || !rule) return false;
   moment->rule = *rule;
   moment->rule.share = control.trial_share;
+  visit->most = MostHoldsFor(visit, flow, rule->budget_ppm);
   const uint32_t longest_us = flow->pace.overlap > 0 || flow->http2 ? kOverlappedHoldUs : kLongestHoldUs;
   moment->rule.longest_hold_us =
       Least(rule->longest_hold_us, Least(longest_us, LongestHoldOnPort(visit, id)));
@@ -245,7 +278,7 @@ __noinline int RunTrial(struct Visit* visit, struct Flow* flow, const struct Mom
   struct TrialResult result = TrialRefused(kTrialNoBudget);
 
   bpf_spin_lock(&instance->lock);
-  if (AlikeCovers(&state->alike, like, &state->account.requests, moment->rule.budget_ppm,
+  if (AlikeCovers(&state->alike, like, &state->account.requests, visit->most, now, moment->rule.budget_ppm,
                   moment->cost.requests + moment->reserve.requests)) {
     result = TrialRun(injector, &state->account, credit, now, moment);
   }

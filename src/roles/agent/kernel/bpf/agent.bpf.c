@@ -34,6 +34,7 @@ RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow*
     NoteOwnCall(skb, visit, flow);
     if (!record_messages) {
       FollowPlan(visit, flow);
+      LearnFamily(skb, visit, flow);
       if (flow->instance != 0 && OnSynAsRequest(visit, flow)) TryHold(skb, visit, flow);
     }
   }
@@ -67,6 +68,7 @@ RIPPLE_INLINE void OnPayload(struct __sk_buff* skb, struct Visit* visit, struct 
     return;
   }
   FollowPlan(visit, flow);
+  if (StartsMessage(visit)) LearnFamily(skb, visit, flow);
   if (flow->instance != 0) {
     NoteJumbo(skb, visit);
     if (CountPayload(skb, visit, flow) && !MayMeetJumbo(skb, visit)) TryHold(skb, visit, flow);
@@ -97,7 +99,7 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   if (!visit) return kPass;
   const struct tcphdr* tcp = &visit->packet.tcp;
   const bool ends = tcp->fin || tcp->rst;
-  visit->key = KeyOf(visit);
+  visit->key = KeyAt(visit, visit->leaving);
   struct Flow* flow = bpf_map_lookup_elem(&flows, COPY(visit->key));
   if (tcp->syn && !tcp->ack) return ends ? kPass : OnSyn(skb, visit, flow);
 

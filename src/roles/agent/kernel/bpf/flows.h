@@ -16,13 +16,6 @@ const struct Flow blank_flow;
 // Addresses from which the host answers though no interface has them, by a local route or a NAT rule.
 DEFINE_MAP(other_addresses, BPF_MAP_TYPE_LRU_HASH, 0, kMaxOtherAddresses, struct WireAddress, bool);
 
-RIPPLE_INLINE uint64_t KeyOf(const struct Visit* visit) {
-  const struct Tuple* sent = &visit->packet.tuple;
-  const uint64_t sender = HashEnd(flow_seed, &sent->client, sent->client_port);
-  const uint64_t receiver = HashEnd(flow_seed, &sent->server, sent->server_port);
-  return FlowKey(visit->leaving ? sender : receiver, visit->leaving ? receiver : sender, visit->udp);
-}
-
 // Forwarded packets arrive too.
 RIPPLE_INLINE bool IsForSocketHere(const struct Visit* visit) {
   return visit->leaving || visit->hook.container || visit->hook.loopback ||

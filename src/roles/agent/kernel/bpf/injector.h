@@ -46,6 +46,14 @@ RIPPLE_INLINE bool MayBeAnotherRequest(const struct Visit* visit, const struct F
   return StartsMessage(visit) || (visit->new_write && flow->pace.overlap > 0);
 }
 
+// Whether a client's message is as long as an HTTP/2 ping, a window update or both, in the wrapping in which
+// its server has sent a ping.
+RIPPLE_INLINE bool MatchesServersPings(const struct Flow* flow, uint32_t bytes) {
+  const uint32_t frames = bytes + kPing - flow->ping_bytes;
+  return flow->ping_bytes != 0 && (frames == kWindowUpdate || frames == kPing || frames == 2 * kPing ||
+                                   frames == kWindowUpdate + kPing || frames == kWindowUpdate + 2 * kPing);
+}
+
 // Returns whether the message may become a trial.
 __noinline int CountRequest(struct Visit* visit, struct Flow* flow, struct Entry* entry) {
   if (!visit || !flow || !entry) return false;
@@ -71,6 +79,7 @@ __noinline int CountRequest(struct Visit* visit, struct Flow* flow, struct Entry
   entry->earned.requests = TurnsEarn(&flow->turns, &arrival);
   if (flow->turns.opening_turns == 0 || overlaps) {
     PaceAdd(&flow->pace, visit->now_us, visit->silence_us, visit->bytes, overlaps);
+    if (!MatchesServersPings(flow, visit->bytes)) PaceAddLength(&flow->pace, visit->bytes);
   }
   return (clear || visit->in_stream) && !ArrivalIsInBulk(&arrival);
 }

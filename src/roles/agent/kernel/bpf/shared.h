@@ -10,7 +10,7 @@
 enum {
   // Raise when `instances`, `credits`, `syns` or `line_state` change: a new agent takes them over from the
   // last.
-  kStateLayout = 3,
+  kStateLayout = 4,
 
   kMaxInstances = 4096,
   kMaxListeners = 16384,
@@ -186,6 +186,7 @@ struct Flow {
   uint32_t reported_span;  // the low bits of the last in which its datagrams were said to arrive
   uint32_t round_trip_us;
   uint32_t owner;
+  uint32_t client_family;  // see own_calls.h
   uint32_t rules_version;
   uint32_t instance;  // that serves it here; 0 if none does
   uint32_t request_share;
@@ -200,11 +201,14 @@ struct Flow {
   uint8_t doubted;           // `serves` is a guess
   uint8_t to_remember : 1;   // `serves` is not yet in the map `udp_roles`
   uint8_t plan_decides : 1;  // it serves after all if the plan has this end's socket
+  uint8_t client_is_here : 1;
+  uint8_t family_noted : 1;  // of the program that answers
   uint8_t phase;
   uint8_t fins;           // a bit for each end that has sent one
   uint8_t http2;          // it has been seen to exchange pings
   uint8_t asked_ping;     // the client's latest payload may have
   uint8_t server_pinged;  // the same for the server, since the client's latest message
+  uint8_t ping_bytes;     // of a ping alone, if some payload of the server's may have been one
   uint8_t unanswered;     // no reply has begun since the client's latest message
   uint8_t just_earned;    // by the client's latest message
   uint8_t answered;       // a reply has followed a request

@@ -44,6 +44,7 @@ struct Visit {
   bool covered;          // and the budget has paid for that
   uint32_t budget_ppm;   // of the rule behind its trial, or behind the hold that it waits for
   struct Likeness like;  // which budgets of its instance pay for it
+  struct MostHolds most;
   struct TrialResult trial;
 };
 
@@ -53,6 +54,14 @@ RIPPLE_INLINE void ForgetFindings(struct Visit* visit) {
   visit->waits = false;
   visit->covered = false;
   visit->trial = TrialRefused(kTrialNotChosen);
+}
+
+// The key of the flow's state at the packet's sender, or at its receiver.
+RIPPLE_INLINE uint64_t KeyAt(const struct Visit* visit, bool at_sender) {
+  const struct Tuple* sent = &visit->packet.tuple;
+  const uint64_t sender = HashEnd(flow_seed, &sent->client, sent->client_port);
+  const uint64_t receiver = HashEnd(flow_seed, &sent->server, sent->server_port);
+  return FlowKey(at_sender ? sender : receiver, at_sender ? receiver : sender, visit->udp);
 }
 
 RIPPLE_INLINE bool StartsMessage(const struct Visit* visit) { return visit->payload >= kPayloadAfterSilence; }
