@@ -558,9 +558,7 @@ TEST(KnownIssue, AnExemptHostsUnlistedAddressIsHeldElsewhere) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(path.instance().trials, 0U), "");
 }
 
-using KnownIssueOfPacking = PacketTest;
-
-TEST_F(KnownIssueOfPacking, AHeldPacketOfTwoRepliesIsChargedAsTwo) {
+TEST_F(PacketTest, AHeldPacketOfTwoRepliesIsChargedAsTwo) {
   AllowHolds(0, kEven);
   FindHeld([&] {
     const Frame first = NewRequest();
@@ -571,7 +569,7 @@ TEST_F(KnownIssueOfPacking, AHeldPacketOfTwoRepliesIsChargedAsTwo) {
     const Frame both_replies = second.Answer(kData, 20);
     return std::pair(both_replies, path_.Send(both_replies));
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(path_.instance().account.requests.in_window.held, 2U), "1 vs 2");
+  EXPECT_EQ(path_.instance().account.requests.in_window.held, 2U);
 }
 
 TEST_F(PacketTest, AMalformedPlanIsRefused) {

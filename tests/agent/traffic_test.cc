@@ -14,6 +14,7 @@
 #include "plumbing/base/clock.h"
 #include "plumbing/base/packed_addresses.h"
 #include "plumbing/base/process.h"
+#include "roles/agent/kernel/hold_watchdog.h"
 #include "tests/agent/rig/bare_datapath.h"
 #include "tests/agent/rig/cpu_limit.h"
 #include "tests/agent/rig/rig.h"
@@ -226,7 +227,8 @@ void StallTimers() {
 // Has a datagram in the line, which is overdue.
 class LateTimer {
  public:
-  LateTimer() {
+  explicit LateTimer(bool with_watchdog = false) {
+ if (with_watchdog) VisitNode(kServer, [&] { watchdog_.emplace(path_.programs()); });
     // The wire must carry nothing else.
     for (const char* node : {kServer, kClient}) ShellIn(node, "sysctl -qw net.ipv6.conf.all.disable_ipv6=1");
     VisitNode(kServer, [&] { listener_ = Listen(Rig::kPort, SOCK_DGRAM); });
@@ -254,7 +256,16 @@ class LateTimer {
   TestNetwork network_;
   Descriptor listener_;
   BareDatapath path_;
+  std::optional<HoldWatchdog> watchdog_;
 };
+
+TEST(DelayLineTest, TheWatchdogEndsAnOverdueHoldOnAQuietHost) {
+  LateTimer late(true);
+  const Micros deadline = SystemClock().Steady() + 3 * kSecond;  // well before the lane's own timer
+  bool released = false;
+  while (!(released = late.HasReleased()) && SystemClock().Steady() < deadline) SleepFor(kMillisecond);
+  EXPECT_TRUE(released);
+}
 
 TEST(DelayLineTest, AnyOtherPacketEndsAnOverdueHold) {
   LateTimer late;
@@ -262,7 +273,8 @@ TEST(DelayLineTest, AnyOtherPacketEndsAnOverdueHold) {
   EXPECT_TRUE(late.HasReleased());
 }
 
-TEST(KnownIssue, AHoldWhoseTimerIsLateWaitsForTheHostsNextPacket) {
+// As when the whole machine stalls, or the agent is frozen too.
+TEST(KnownIssue, AHoldWhoseTimersAreBothLateWaitsForTheHostsNextPacket) {
   LateTimer late;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(late.HasReleased()), "");
 }

@@ -67,6 +67,11 @@ struct Pace {
   struct Load in_window;
   struct Load peak;      // of recent windows
   uint32_t least_bytes;  // of recent requests
+<<<<<<< Updated upstream
+=======
+  uint32_t least_reply_bytes;
+  uint8_t open;  // requests that no reply has been counted for
+>>>>>>> Stashed changes
   uint8_t gaps;          // how many the mean is of
   uint8_t overlap;       // above 0 if messages have overlapped lately
 };
@@ -146,16 +151,46 @@ RIPPLE_INLINE void PaceAdd(struct Pace* pace, uint64_t now, uint32_t gap_us, uin
   pace->in_window.bytes += bytes;
 }
 
+<<<<<<< Updated upstream
 // For each of those messages that may be a request.
 RIPPLE_INLINE void PaceAddLength(struct Pace* pace, uint32_t bytes) {
   pace->least_bytes =
       pace->least_bytes == 0 ? bytes : Least(bytes, pace->least_bytes + (pace->least_bytes + 63) / 64);
+=======
+RIPPLE_INLINE uint32_t RisingLeast(uint32_t least, uint32_t latest) {
+  return least == 0 ? latest : Least(latest, least + (least + 63) / 64);
+}
+
+// For each of those messages that may be a request.
+RIPPLE_INLINE void PaceAddLength(struct Pace* pace, uint32_t bytes) {
+  pace->least_bytes = RisingLeast(pace->least_bytes, bytes);
+}
+
+RIPPLE_INLINE uint32_t MessagesIn(uint32_t bytes, uint32_t least_bytes) {
+  return bytes < least_bytes ? 1 : (bytes + least_bytes / 2) / least_bytes;
+>>>>>>> Stashed changes
 }
 
 // Where requests overlap, a client may send several in one packet, and only its length tells.
 RIPPLE_INLINE uint32_t PaceRequestsIn(const struct Pace* pace, uint32_t bytes) {
-  if (pace->overlap == 0 || pace->least_bytes == 0 || bytes < pace->least_bytes) return 1;
-  return (bytes + pace->least_bytes / 2) / pace->least_bytes;
+  return pace->overlap == 0 || pace->least_bytes == 0 ? 1 : MessagesIn(bytes, pace->least_bytes);
+}
+
+// For each write of the client's that may hold requests. Returns how many.
+RIPPLE_INLINE uint32_t PaceAsk(struct Pace* pace, uint32_t bytes) {
+  const uint32_t requests = PaceRequestsIn(pace, bytes);
+  pace->open = Least((pace->overlap > 0 ? pace->open : 0) + requests, UINT8_MAX);
+  return requests;
+}
+
+// For each write of the server's that may hold replies. Returns how many: no more than there are open
+// requests, nor than the shortest recent reply would fit.
+RIPPLE_INLINE uint32_t PaceAnswer(struct Pace* pace, uint32_t bytes) {
+  const uint32_t fitting = pace->least_reply_bytes == 0 ? bytes : MessagesIn(bytes, pace->least_reply_bytes);
+  const uint32_t replies = Least(pace->open, fitting);
+  pace->open -= replies;
+  pace->least_reply_bytes = RisingLeast(pace->least_reply_bytes, bytes);
+  return replies > 0 ? replies : 1;
 }
 
 // Where requests are packed together, some wait in the client long after a hold, unseen. So a quarter of the

@@ -121,6 +121,29 @@ PaceAddLength(&pace, bytes);}
   }
 }
 
+// How many requests a packet of replies is taken to answer, after one reply of 100 bytes.
+uint32_t RepliesIn(uint32_t bytes, int open_requests) {
+  Pace pace{};
+  PaceAnswer(&pace, 100);
+  for (int i = 0; i < open_requests; ++i) {
+    PaceAdd(&pace, 0, 500, 30, i > 0);
+    PaceAsk(&pace, 30);
+  }
+  return PaceAnswer(&pace, bytes);
+}
+
+TEST(PaceTest, APacketAnswersAsManyOpenRequestsAsFitInIt) {
+  EXPECT_EQ(RepliesIn(300, 5), 3U);
+  EXPECT_EQ(RepliesIn(300, 2), 2U);
+  EXPECT_EQ(RepliesIn(300, 1), 1U);
+  EXPECT_EQ(RepliesIn(300, 0), 1U);
+}
+
+// Five replies of 20 bytes are the same on the wire as the usual one of 100.
+TEST(KnownIssue, PackedMessagesThatAreShorterThanAnyBeforeCountAsOne) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(RepliesIn(5 * 20, 5), 5U), "");
+}
+
 TEST(PaceTest, TheReserveGrowsWithTheRateAndWithBursts) {
   EXPECT_EQ(ReserveAfter(kSparseGapUs, 1).requests, 0U);
   EXPECT_EQ(ReserveAfter(100000, 1).requests, 1U);

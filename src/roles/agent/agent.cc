@@ -13,6 +13,7 @@
 #include "roles/agent/hold_governor.h"
 #include "roles/agent/kernel/capture_check.h"
 #include "roles/agent/kernel/datapath.h"
+#include "roles/agent/kernel/hold_watchdog.h"
 #include "roles/agent/kernel/plan_loader.h"
 #include "roles/agent/kernel/wire_address.h"
 #include "roles/agent/owners/container_routes.h"
@@ -69,6 +70,7 @@ class Agent {
                    .sensor = sensor_,
                    .ignored_interfaces = IgnoredInterfaces(node.config.agent())}),
         programs_(datapath_.programs()),
+        watchdog_(programs_),
         clocks_(ReadClocks()),
         capture_(programs_, datapath_.interfaces()),
         translations_(programs_.object(), [this](const Event& event) { recorder_.Add(event, clocks_); }),
@@ -275,6 +277,7 @@ class Agent {
   Spool spool_;
   Datapath datapath_;
   Programs& programs_;
+  HoldWatchdog watchdog_;
   ClockReading clocks_;
   CaptureCheck capture_;
   Translations translations_;

@@ -70,6 +70,12 @@ ProgramHandle HandleOf(const bpf_program* program) {
   return {fd, InfoOf<bpf_prog_info>(fd).id};
 }
 
+void RunOnBlankFrame(const bpf_program* program) {
+  const std::array<uint8_t, kShortestPacketBytes> frame{};
+  bpf_test_run_opts run{.sz = sizeof run, .data_in = frame.data(), .data_size_in = frame.size()};
+  bpf_prog_test_run_opts(bpf_program__fd(program), &run);
+}
+
 template <typename View>
 View ViewOf(const bpf_map* map) {
   return {bpf_map__fd(map), bpf_map__name(map)};
@@ -179,11 +185,11 @@ Micros Programs::LastProbeSent() const {
   return static_cast<Micros>(skeleton_->bss->probe_route.primed_ns) / kNanosPerMicro;
 }
 
-void Programs::SendProbe() {
-  const std::array<uint8_t, kShortestPacketBytes> frame{};
-  bpf_test_run_opts run{.sz = sizeof run, .data_in = frame.data(), .data_size_in = frame.size()};
-  // A probe that isn't sent never comes out, which is how the caller learns of it.
-  bpf_prog_test_run_opts(bpf_program__fd(skeleton_->progs.send_probe), &run);
+// A probe that isn't sent never comes out, which is how the caller learns of it.
+void Programs::SendProbe() { RunOnBlankFrame(skeleton_->progs.send_probe); }
+
+void Programs::EndOverdueHolds() {
+  if (skeleton_->bss->timed_lanes != 0) RunOnBlankFrame(skeleton_->progs.end_overdue_holds);
 }
 
 }  // namespace ripplemap

@@ -73,6 +73,8 @@ class Programs {
   EventRing& events() { return *ring_; }
   // A kEventProbe follows when the line lets it out.
   void SendProbe();
+  // Any thread in the network namespace may call this.
+  void EndOverdueHolds();
   // By the kernel's monotonic clock.
   Micros LastProbeSent() const;
 

@@ -253,8 +253,7 @@ __noinline int PrepareMoment(struct Visit* visit, const struct Flow* flow, struc
   const uint32_t longest_us = flow->pace.overlap > 0 || flow->http2 ? kOverlappedHoldUs : kLongestHoldUs;
   moment->rule.longest_hold_us =
       Least(rule->longest_hold_us, Least(longest_us, LongestHoldOnPort(visit, id)));
-  moment->cost = (struct Load){visit->from_client ? PaceRequestsIn(&flow->pace, visit->bytes) : 1,
-                               BytesDelayed(visit, flow)};
+  moment->cost = (struct Load){record_messages ? visit->requests : 1, BytesDelayed(visit, flow)};
   moment->reserve = PaceReserve(&flow->pace, moment->cost.bytes);
   moment->random = SipHash(coin_key[0], coin_key[1] ^ id, __sync_fetch_and_add(&instance->state.draws, 1));
   return moment->rule.longest_hold_us != 0;
@@ -289,7 +288,7 @@ __noinline int RunTrial(struct Visit* visit, struct Flow* flow, const struct Mom
 
   __sync_fetch_and_add(&counters.outcomes[result.outcome], 1);
   visit->trial = result;
-  visit->budget_ppm = moment->rule.budget_ppm;
+  visit->budget_ppm = Least(moment->rule.budget_ppm, kBudgetMaxPpm);
   if (result.outcome == kTrialMarked) {
     TurnsNoteHold(&flow->turns);
     flow->await_waiter = true;

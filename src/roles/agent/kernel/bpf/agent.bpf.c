@@ -46,7 +46,7 @@ RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow*
 RIPPLE_INLINE bool CountPayload(struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
   if (visit->from_client) return record_messages && OnRequestPayload(visit, flow);
   if (!StartsMessage(visit)) {
-    if (record_messages && visit->waits) OnWaitingReply(visit, flow);
+    if (record_messages) OnMoreOfReply(visit, flow);
     return false;
   }
   if (!record_messages) {
@@ -215,6 +215,12 @@ SEC("tc") int send_probe(struct __sk_buff* skb) {
   const bool sent =
       Prime(skb, kProbeLane, &probe_route) && SendClone(skb, kTagProbe, lane_ifindexes[kProbeLane]);
   return sent ? TC_ACT_OK : TC_ACT_SHOT;
+}
+
+// Never attached. The process runs it on a blank frame, in case no real packet comes.
+SEC("tc") int end_overdue_holds(struct __sk_buff* skb) {
+  EndOverdueHolds(skb);
+  return TC_ACT_OK;
 }
 
 char LICENSE[] SEC("license") = "Dual BSD/GPL";

@@ -46,14 +46,28 @@ RIPPLE_INLINE bool MayBeAnotherRequest(const struct Visit* visit, const struct F
   return StartsMessage(visit) || (visit->new_write && flow->pace.overlap > 0);
 }
 
+<<<<<<< Updated upstream
 // Whether a client's message is as long as an HTTP/2 ping, a window update or both, in the wrapping in which
 // its server has sent a ping.
+=======
+// Whether a message is as long as an HTTP/2 ping, a window update or both, in the wrapping in which
+// the server has sent a ping.
+>>>>>>> Stashed changes
 RIPPLE_INLINE bool MatchesServersPings(const struct Flow* flow, uint32_t bytes) {
   const uint32_t frames = bytes + kPing - flow->ping_bytes;
   return flow->ping_bytes != 0 && (frames == kWindowUpdate || frames == kPing || frames == 2 * kPing ||
                                    frames == kWindowUpdate + kPing || frames == kWindowUpdate + 2 * kPing);
 }
 
+<<<<<<< Updated upstream
+=======
+// How many requests a write asks or answers, which a hold on it would delay.
+RIPPLE_INLINE uint32_t RequestsIn(const struct Visit* visit, struct Flow* flow) {
+  if (MatchesServersPings(flow, visit->bytes)) return PaceRequestsIn(&flow->pace, visit->from_client ? visit->bytes : 0);
+  return visit->from_client ? PaceAsk(&flow->pace, visit->bytes) : PaceAnswer(&flow->pace, visit->bytes);
+}
+
+>>>>>>> Stashed changes
 // Returns whether the message may become a trial.
 __noinline int CountRequest(struct Visit* visit, struct Flow* flow, struct Entry* entry) {
   if (!visit || !flow || !entry) return false;
@@ -98,8 +112,8 @@ __noinline int OnRequestPayload(struct Visit* visit, struct Flow* flow) {
   } else {
     flow->pace.in_window.bytes += visit->bytes;
   }
-  entry.waiting = (struct Load){
-      MayBeAnotherRequest(visit, flow) ? PaceRequestsIn(&flow->pace, visit->bytes) : 0, visit->bytes};
+  visit->requests = MayBeAnotherRequest(visit, flow) ? RequestsIn(visit, flow) : 0;
+  entry.waiting = (struct Load){visit->requests, visit->bytes};
   const bool chosen = eligible && CanBeHeld(visit, flow) && IsChosen(flow->request_share);
   if (chosen || !Defer(visit, flow, &entry)) Settle(visit, flow, &entry);
   return chosen;
@@ -110,7 +124,8 @@ __noinline int OnReply(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   const bool push = IsPush(visit);
   const uint32_t bytes = BytesDelayed(visit, flow);
-  struct Entry entry = {.waiting = {1, bytes}, .pushes = push};
+  visit->requests = RequestsIn(visit, flow);
+  struct Entry entry = {.waiting = {visit->requests, bytes}, .pushes = push};
   flow->unanswered = false;
   if (push) flow->turns.held_turns = 0;
   if (push && !visit->first) PaceAdd(&flow->pace, visit->now_us, visit->silence_us, bytes, false);
@@ -120,13 +135,13 @@ __noinline int OnReply(struct Visit* visit, struct Flow* flow) {
   return chosen;
 }
 
-// For a later packet of a reply, behind a held one.
-__noinline int OnWaitingReply(struct Visit* visit, struct Flow* flow) {
+// For a later packet of a reply.
+__noinline int OnMoreOfReply(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   visit->covered = !MayBeAnotherRequest(visit, flow);
   if (visit->covered) return 0;
-  struct Entry entry = {.waiting = {1, BytesDelayed(visit, flow)}};
-  return Settle(visit, flow, &entry);
+  struct Entry entry = {.waiting = {RequestsIn(visit, flow), BytesDelayed(visit, flow)}};
+  return visit->waits ? Settle(visit, flow, &entry) : 0;
 }
 
 // For a packet that is sent again. Short replies are left out: where they overlap, TCP probes even with a

@@ -31,6 +31,14 @@ enum {
 // Later packets follow a held one through its lane while any is still in it, and for this long after it left.
 enum { kFollowUs = kShortestHoldUs / 2 };
 
+enum { kOverdueUs = 500 };
+
+// For the process's HoldWatchdog. A ring takes at least a page.
+struct {
+  __uint(type, BPF_MAP_TYPE_RINGBUF);
+  __uint(max_entries, 64 << 10);
+} hold_notices SEC(".maps");
+
 // A bit for each lane whose hold waits for its timer.
 uint32_t timed_lanes __attribute__((aligned(64)));
 
@@ -109,6 +117,8 @@ __noinline int Hold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flo
     return SendBack(skb, route);
   }
   __sync_fetch_and_or(&timed_lanes, 1U << lane);
+  struct HoldNotice notice = {visit->now_us + 1 + visit->trial.hold_us + kOverdueUs, bpf_get_smp_processor_id()};
+  bpf_ringbuf_output(&hold_notices, &notice, sizeof notice, 0);
   flow->hold_us = visit->trial.hold_us;
   flow->held_at_us = visit->now_us;
   flow->holding = visit->from_client ? kHoldingRequest : kHoldingReply;
@@ -168,7 +178,6 @@ __noinline int Follow(struct __sk_buff* skb, const struct Flow* flow, bool may_w
 }
 
 __noinline int EndIfOverdue(struct __sk_buff* skb, uint32_t index, uint64_t now_ns) {
-  enum { kOverdueUs = 500 };
   struct LineState* line = GetLineState();
   if (!line || index >= kLaneCount) return 0;
   struct LaneRoute* route = &line->routes[index];

@@ -250,6 +250,11 @@ struct LaneRoute {
   uint8_t released;
 };
 
+struct HoldNotice {
+  uint64_t overdue_us;
+  uint64_t cpu;  // that runs the hold's timer
+};
+
 struct LineState {
   uint64_t layout;  // kStateLayout
   struct Injector injector;
