@@ -546,8 +546,8 @@ TEST_F(PacketTest, AHostMayHaveThousandsOfAddresses) {
   EXPECT_EQ(path_.Events().size(), 1U);
 }
 
-// The client's host is exempt, and calls from an address that the catalog doesn't give it.
-TEST(KnownIssue, AnExemptHostsUnlistedAddressIsHeldElsewhere) {
+// The client's host is exempt. The call is from an address that neither the catalog nor its interfaces have.
+TEST(KnownIssue, AnExemptHostsUnlistedContainerIsHeldElsewhere) {
   const TestNetwork network;
   BareDatapath path({.sensor = Sensor::kConnections});
   pb::HostPlan plan = Rig::Plan(kEven, 0);

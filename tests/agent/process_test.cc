@@ -7,6 +7,7 @@
 #include "engine/budget/trial.h"
 #include "mesh/lab/sandbox.h"
 #include "plumbing/base/clock.h"
+#include "plumbing/base/packed_addresses.h"
 #include "tests/agent/rig/fault_audit.h"
 #include "tests/agent/rig/rig.h"
 #include "tests/agent/rig/sockets.h"
@@ -183,6 +184,18 @@ TEST(AgentProcessTest, ReportsEveryConnectionTrialAndLongLivedFlow) {
         fmt::format("{} {} {}", record.udp ? "udp" : "tcp", record.client.ToString(), record.server_port));
   }
   EXPECT_THAT(census, testing::ElementsAre("tcp fd09::1 8000", "udp 10.9.0.1 53"));
+}
+
+TEST(AgentProcessTest, AnExemptHostReportsItsAddresses) {
+  Rig rig;
+  pb::HostPlan plan = Rig::Plan(0, 0);
+  plan.set_spared_clients(PackAddresses({Address::Parse("127.0.0.1").value()}));
+  rig.collector().SetPlan(plan);
+  rig.StartAgent();
+  const auto reported = [&] { return UnpackAddresses(rig.collector().health().exempt_addresses()); };
+  ShellIn(kServer, "ip address add 10.9.0.99/24 dev wire");
+  rig.Await("the new address", [&] { return std::ranges::count(reported(), Address::Parse("10.9.0.99")) == 1; });
+  EXPECT_TRUE(std::ranges::none_of(reported(), &Address::IsLoopback));
 }
 
 TEST(AgentProcessTest, InjectOnlyReportsNothingButTrials) {

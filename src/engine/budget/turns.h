@@ -67,11 +67,8 @@ struct Pace {
   struct Load in_window;
   struct Load peak;      // of recent windows
   uint32_t least_bytes;  // of recent requests
-<<<<<<< Updated upstream
-=======
   uint32_t least_reply_bytes;
   uint8_t open;  // requests that no reply has been counted for
->>>>>>> Stashed changes
   uint8_t gaps;          // how many the mean is of
   uint8_t overlap;       // above 0 if messages have overlapped lately
 };
@@ -151,12 +148,6 @@ RIPPLE_INLINE void PaceAdd(struct Pace* pace, uint64_t now, uint32_t gap_us, uin
   pace->in_window.bytes += bytes;
 }
 
-<<<<<<< Updated upstream
-// For each of those messages that may be a request.
-RIPPLE_INLINE void PaceAddLength(struct Pace* pace, uint32_t bytes) {
-  pace->least_bytes =
-      pace->least_bytes == 0 ? bytes : Least(bytes, pace->least_bytes + (pace->least_bytes + 63) / 64);
-=======
 RIPPLE_INLINE uint32_t RisingLeast(uint32_t least, uint32_t latest) {
   return least == 0 ? latest : Least(latest, least + (least + 63) / 64);
 }
@@ -168,7 +159,6 @@ RIPPLE_INLINE void PaceAddLength(struct Pace* pace, uint32_t bytes) {
 
 RIPPLE_INLINE uint32_t MessagesIn(uint32_t bytes, uint32_t least_bytes) {
   return bytes < least_bytes ? 1 : (bytes + least_bytes / 2) / least_bytes;
->>>>>>> Stashed changes
 }
 
 // Where requests overlap, a client may send several in one packet, and only its length tells.

@@ -9,6 +9,7 @@
 
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
+#include "plumbing/base/packed_addresses.h"
 #include "roles/agent/health.h"
 #include "roles/agent/hold_governor.h"
 #include "roles/agent/kernel/capture_check.h"
@@ -57,6 +58,17 @@ Sensor SensorOf(const pb::AgentConfig& config) {
   if (name == "requests") return Sensor::kRequests;
   if (name == "owners" || name.empty()) return Sensor::kOwners;
   throw Error("agent.sensor: \"{}\" is not connections, requests or owners", name);
+}
+
+// Those from which other hosts may get this one's calls, packed. A host with more has a cluster's worth of
+// service addresses, from which it makes no calls.
+std::string OutwardAddresses(const Interfaces& interfaces) {
+  constexpr size_t kMost = 256;
+  std::vector<Address> outward;
+  for (const Address& address : interfaces.addresses()) {
+    if (!address.IsLoopback()) outward.push_back(address);
+  }
+  return outward.size() <= kMost ? PackAddresses(outward) : "";
 }
 
 class Agent {
@@ -215,6 +227,7 @@ class Agent {
   }
 
   void FollowPlan(const pb::HostPlan& plan) {
+    is_exempt_ = std::ranges::any_of(UnpackAddresses(plan.spared_clients()), &Address::IsLoopback);
     recorder_.SetPlan(plan);
     translations_.SetPlan(plan);
     LoadPlanForKernel();
@@ -266,6 +279,7 @@ class Agent {
     health.set_dropped_records(recorder_.totals().dropped);
     health.set_incomplete_spans(recorder_.totals().incomplete_spans);
     health.set_spooled_bytes(spool_.bytes());
+    if (is_exempt_) health.set_exempt_addresses(OutwardAddresses(datapath_.interfaces()));
     instance_counts_.Report(health);
     ExportMetrics(health, programs_.counters(), node_.metrics);
     spool_.SetHealth(std::move(health));
@@ -287,6 +301,7 @@ class Agent {
   InstanceCounts instance_counts_;
   std::map<std::string, std::string> faults_;
   std::string why_not_marking_;
+  bool is_exempt_ = false;
   uint64_t lost_events_ = 0;
   SpanId census_span_ = 0;
   Micros next_probe_ = 0;

@@ -33,6 +33,7 @@ class Interfaces {
   // Returns true if traffic may have gone unseen since the last call. Throws Error, naming the interface.
   bool Refresh();
 
+  const std::set<Address>& addresses() const { return addresses_; }
   // A running count of the packets that have come in on ignored interfaces. Throws Error.
   uint64_t UnwatchedPackets();
 

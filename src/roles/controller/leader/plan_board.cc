@@ -5,12 +5,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "plumbing/base/log.h"
+#include "plumbing/base/packed_addresses.h"
 #include "questions/source/packing.h"
 
 namespace ripplemap::controller {
 
 void PlanBoard::ResetLimits() {
-  if (catalog_) limits_ = PlanLimits(*catalog_, policy_, paused_sites_);
+  if (catalog_) limits_ = PlanLimits(*catalog_, policy_, paused_sites_, reported_);
   sent_.clear();
 }
 
@@ -41,6 +43,22 @@ void PlanBoard::Vouch(const pb::Policy& policy, Micros asked_at) {
 void PlanBoard::SetPaused(const std::string& site, bool paused) {
   const absl::MutexLock lock(&mutex_);
   if (paused ? paused_sites_.insert(site).second : paused_sites_.erase(site) > 0) ResetLimits();
+}
+
+void PlanBoard::NoteAddresses(const std::vector<pb::AgentState>& agents) {
+  const absl::MutexLock lock(&mutex_);
+  bool changed = false;
+  for (const pb::AgentState& agent : agents) {
+    const std::string& packed = agent.health().exempt_addresses();
+    if (packed.empty()) continue;
+    try {
+      const std::vector<Address> addresses = UnpackAddresses(packed);
+      changed |= std::exchange(reported_[agent.host()], addresses) != addresses;
+    } catch (const Error& error) {
+      LogDebug("an agent's list of addresses is damaged", {{"host", agent.host()}, {"cause", error.what()}});
+    }
+  }
+  if (changed) ResetLimits();
 }
 
 // The plans go out again as renewals, which unlike a push leave no host without one meanwhile.

@@ -36,6 +36,8 @@ class PlanBoard {
   // `asked_at` is by the steady clock, from before etcd was asked.
   void Vouch(const pb::Policy& policy, Micros asked_at);
   void SetPaused(const std::string& site, bool paused);
+  // Spares the addresses that agents report for exempt hosts. A silent agent's stay as they were.
+  void NoteAddresses(const std::vector<pb::AgentState>& agents);
   // These of the site's hosts hold nothing, and no reply to them is held.
   void SetUnread(const std::string& site, std::set<HostId> hosts);
   std::set<HostId> Unread(const std::string& site) const;
@@ -73,6 +75,7 @@ class PlanBoard {
   pb::Policy policy_ ABSL_GUARDED_BY(mutex_);
   std::set<std::string> paused_sites_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, std::set<HostId>> unread_ ABSL_GUARDED_BY(mutex_);  // by site; none is empty
+  std::map<std::string, std::vector<Address>> reported_ ABSL_GUARDED_BY(mutex_);  // by host
   PlanLimits limits_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, Sent> sent_ ABSL_GUARDED_BY(mutex_);  // by site, since the limits last changed
   Micros fresh_until_ ABSL_GUARDED_BY(mutex_) = 0;

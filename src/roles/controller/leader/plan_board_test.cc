@@ -100,6 +100,23 @@ TEST_F(Plans, AnExemptServiceIsDelayedNeitherOnItsRequestsNorOnItsCalls) {
   EXPECT_THAT(UnpackAddresses(Pushed("h0").spared_clients()), testing::Contains(Address::Parse("127.0.0.1")));
 }
 
+TEST_F(Plans, TheAddressesThatAnExemptHostsAgentFindsAreSparedToo) {
+  (*policy_.mutable_budget_ppm())["s0"] = 0;
+  board_.Vouch(policy_, clock_.Steady());
+  const auto report = [&](const char* host, const char* address) {
+    pb::AgentState agent;
+    agent.set_host(host);
+    agent.mutable_health()->set_exempt_addresses(PackAddresses({Address::Parse(address).value()}));
+    board_.NoteAddresses({agent});
+  };
+  report("h0", "10.7.0.1");
+  report("h2", "10.7.0.2");
+  EXPECT_THAT(UnpackAddresses(Pushed("h1").spared_clients()),
+              testing::ElementsAre(Address::Parse("10.0.0.1"), Address::Parse("10.7.0.1")));
+  report("h0", "10.7.0.1");
+  EXPECT_TRUE(board_.MakeRenewal("east"));
+}
+
 TEST_F(Plans, RequestsAreHeldUnlessThereAreMoreExemptHostsThanAnAgentCanList) {
   constexpr int kMost = PlanLimits::kMostSparedAddresses;
   const Catalog catalog(SmallCatalog(kMost + 2));

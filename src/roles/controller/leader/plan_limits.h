@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -19,8 +20,9 @@ class PlanLimits {
   static constexpr size_t kMostSparedAddresses = 16000;
 
   PlanLimits() = default;
-  // `catalog` must outlive the limits.
-  PlanLimits(const Catalog& catalog, const pb::Policy& policy, const std::set<std::string>& paused_sites);
+  // `catalog` must outlive the limits. `reported` has the addresses that agents have found, by host name.
+  PlanLimits(const Catalog& catalog, const pb::Policy& policy, const std::set<std::string>& paused_sites,
+             const std::map<std::string, std::vector<Address>>& reported = {});
 
   // Lowers the plan's budgets, and removes the rules that would delay an exempt service's requests or calls,
   // or whose effects nobody would analyse. Its IDs must be in the catalog.

@@ -56,6 +56,7 @@ bool SiteRelay::Push() {
     const std::scoped_lock lock(mutex_);
     limits.paused = limits.paused || !catalog || !has_looked() || !health_.WhyPaused().empty();
     if (catalog) unexported = health_.UnexportedHosts();
+    board_.NoteAddresses(health_.agents);
   }
   for (const std::string& host : unexported) limits.unread.insert(catalog->FindHost(host));
   board_.SetPaused(site_, limits.paused);

@@ -46,28 +46,20 @@ RIPPLE_INLINE bool MayBeAnotherRequest(const struct Visit* visit, const struct F
   return StartsMessage(visit) || (visit->new_write && flow->pace.overlap > 0);
 }
 
-<<<<<<< Updated upstream
-// Whether a client's message is as long as an HTTP/2 ping, a window update or both, in the wrapping in which
-// its server has sent a ping.
-=======
 // Whether a message is as long as an HTTP/2 ping, a window update or both, in the wrapping in which
 // the server has sent a ping.
->>>>>>> Stashed changes
 RIPPLE_INLINE bool MatchesServersPings(const struct Flow* flow, uint32_t bytes) {
   const uint32_t frames = bytes + kPing - flow->ping_bytes;
   return flow->ping_bytes != 0 && (frames == kWindowUpdate || frames == kPing || frames == 2 * kPing ||
                                    frames == kWindowUpdate + kPing || frames == kWindowUpdate + 2 * kPing);
 }
 
-<<<<<<< Updated upstream
-=======
 // How many requests a write asks or answers, which a hold on it would delay.
 RIPPLE_INLINE uint32_t RequestsIn(const struct Visit* visit, struct Flow* flow) {
   if (MatchesServersPings(flow, visit->bytes)) return PaceRequestsIn(&flow->pace, visit->from_client ? visit->bytes : 0);
   return visit->from_client ? PaceAsk(&flow->pace, visit->bytes) : PaceAnswer(&flow->pace, visit->bytes);
 }
 
->>>>>>> Stashed changes
 // Returns whether the message may become a trial.
 __noinline int CountRequest(struct Visit* visit, struct Flow* flow, struct Entry* entry) {
   if (!visit || !flow || !entry) return false;
