@@ -15,8 +15,8 @@ State: partly fixed
 
 **Fix.** Two bounds need no knowledge of where requests begin (`engine/budget/alike.h`).
 
-- All of an instance's holds must fit the budget of the held exchange's port alone. The service has at least as many requests as that port, unless [one reaches it twice](a-port-called-twice.md).
-  Such a request can be held at each port, so those holds are at most 1.75 ms, and on two ports at most.
+- The holds on any set of an instance's ports must fit the budget of the busiest of them. The service has at least as many requests as that port, leaving out [its calls to itself](a-port-called-twice.md).
+  A request can be held at each port that it crosses, so those holds are shorter.
 - Five sizes of request have a budget each. A request has the size of its first packet, so a handshake still pays for what follows it.
 
 For turns no such bound exists: five exchanges 5 ms apart are the same packets as five requests. So the count is lower. Up to 8 turns with pauses of under 20 ms are one request, and so are a new connection's first 13 with pauses
@@ -36,7 +36,7 @@ The first build didn't load. A chain of BPF calls may use 512 bytes of stack, an
 | **20 ms** | 66.7%, 67.1% | 83.4%, 75.9% |
 | 50 ms | 67.1%, 65.7% | 81.9%, 76.4% |
 
-Due calls stayed at 99% after an hour. The simulator has one port and one size for each service, so it doesn't show what those bounds cost: a quiet port or size needs 50 requests a minute of its own, and a port waits while a busier one spends, [perhaps for ever](quiet-port-never-held.md).
+Due calls stayed at 99% after an hour. The simulator has one port and one size for each service, so it doesn't show what those bounds cost: a quiet port or size needs 50 requests a minute of its own. The first form of the bound [starved quiet ports](quiet-port-never-held.md).
 An account takes 33 KB instead of 4.
 
 **Tests.** `AlikeTest.*`, `TurnsTest.RequestsOfSeveralTurnsEarnNoMoreThanOneEach`, `TurnsTest.AHandshakeEarnsNothing`, `PacketTest.HeartbeatsPayForNoHoldOnALongerRequest`,
@@ -48,3 +48,6 @@ An account takes 33 KB instead of 4.
 - An upload that trickles in for over 5 s (`KnownIssue.AnUploadThatTricklesInCountsAsSeveralRequests`).
 - Heartbeats of the same size as requests (`KnownIssue.HeartbeatsAsLongAsRequestsPayForHoldsOnThem`). Holds fall on both alike, so requests get about 2%, but by chance and not by count.
 - Messages that wait in their sender behind a hold, by Nagle's algorithm, never reach this host while they wait. They are covered by margins, and measured in `docs/scale.md`.
+
+**Why no rule can close these.** Take any connection on which the agent ever holds. Its packets are also those of one long request, or of heartbeats and one request, and the agent must act alike in both cases.
+So a bound for every such reading allows a hold only after 50 connections, and at most 5 ms on each in its whole life. That is the `connections` sensor, which an operator can choose, and which proves hardly anything of pooled traffic.

@@ -10,11 +10,12 @@ slept 0.5 ms at a time for five minutes. They woke over 2.25 ms late 302 times, 
 **Fix.** While any hold waits for its timer, each packet that the programs see, on any CPU, checks whether one is 0.5 ms overdue. If so, it ends that hold by overfilling the lane, as an unpaid follower does.
 This needs no process, so it works with the agent frozen. Probes are not rescued, so the agent still sees every stall and shortens its holds.
 
-We didn't build a second timer. A BPF timer can't send a packet, and a thread that wakes for every hold would make releases depend on the process.
+On a quiet host no packet comes in time. So each hold also wakes a thread of the agent's, which moves off the hold's CPU, sleeps until the hold is overdue, and runs the same check (`HoldWatchdog`). A BPF timer can't send a packet.
+No release depends on that thread.
 
-**Test.** `DelayLineTest.AnyOtherPacketEndsAnOverdueHold` sets a lane's timer to 10 s. We didn't measure how many real overruns this prevents.
+**Tests.** `DelayLineTest.AnyOtherPacketEndsAnOverdueHold` and `TheWatchdogEndsAnOverdueHoldOnAQuietHost` set a lane's timer to 10 s. We didn't measure how many real overruns this prevents.
 
-**Cost.** One read of a global for each packet, and a reading of the clock during a hold.
+**Cost.** One read of a global for each packet, a reading of the clock during a hold, and two wake-ups for each hold.
 
-**Still open.** A hold overruns if all CPUs stall, if no other CPU handles a packet meanwhile, or if the stall comes while the packet is being released. The governor, `status` and the metrics count these.
-`KnownIssue.AHoldWhoseTimerIsLateWaitsForTheHostsNextPacket` shows the second case.
+**Still open.** A hold overruns if nothing runs that could end it: all CPUs stall, or its own does while the agent is stalled too, or the stall comes while the packet is being released. No program can act then. The governor, `status` and the metrics count these.
+`KnownIssue.AHoldWhoseTimersAreBothLateWaitsForTheHostsNextPacket` shows it.

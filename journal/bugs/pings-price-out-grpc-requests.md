@@ -1,6 +1,6 @@
 # HTTP/2's pings make gRPC requests too dear to hold
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the budget (a model). 0.3.0 doesn't have it.
 
@@ -13,11 +13,13 @@ State: open
 | with requests of 30 bytes | 15 of 3,491 | 94 s |
 
 **Cause.** Where messages overlap, one packet may carry several requests, so `PaceRequestsIn` charges it for as many of the connection's shortest recent messages as would fit. A ping is 17 bytes, so a request of 1,000 costs 59, and a client can pay for four.
-The unit test shows this much. How much of the loss it explains is not measured: [joining turns under 20 ms apart](exchanges-that-are-not-requests.md) also lowers what such a channel earns.
+The sensor passes over the pings of Go's gRPC, but a capture showed that the C library sends them bare, which it doesn't recognise.
 
-**What we weighed, and didn't build.**
+**Fix.** A message is left out of the minimum if it is as long as a ping, a window update or both, in the wrapping in which that connection's server has sent a ping. It still earns and is held as before.
+Leaving out all short messages would undercharge a packet full of Redis `GET`s.
 
-- Leaving short messages out of the minimum. A whole Redis `GET`, or an HTTP/2 request with indexed headers, can be as short as a ping, and a packet full of those would be undercharged.
-- Charging one request for each packet, as 0.3.0 does. A client that packs its requests is then held beyond its share.
+With Python's gRPC, 7 of 6,991 requests were held and nothing was proved in 181 s. After the fix, 9 of 2,384 were, with a proof in 63 s.
 
-**Test.** `KnownIssue.PingsMakeALongRequestCostMoreThanAClientCanSave`.
+**Cost.** Such a channel still earns only a third of its requests, since [turns under 20 ms apart are joined](exchanges-that-are-not-requests.md).
+
+**Test.** `PacketTest.PingsDoNotMakeALongRequestCountAsMany`.

@@ -12,5 +12,8 @@ It is still recorded, because a local call that nobody sees could make a neighbo
 
 **Tests.** `ExemptHostTest.ItsContainersCallsAreSparedAndOthersAreNot`, `IgnoredLoopbackTest.IsCountedButNeverHeld`. The tester's cases have no delay in 3,063 and 2,419 calls.
 
-**Still open.** Another host knows an exempt caller only by the catalog's addresses, so a call from an unlisted or floating address, or from a pod's own, can be held there (`KnownIssue.AnExemptHostsUnlistedAddressIsHeldElsewhere`).
+**Addresses that the catalog lacks.** Other hosts knew an exempt caller only by the catalog, and held its calls from a second or floating address. Now its agent reports its interfaces' addresses, and the leader adds them to every plan.
+A host ignores those that it has itself, such as Docker's 172.17.0.1. Tests: `AgentProcessTest.AnExemptHostReportsItsAddresses`, `Plans.TheAddressesThatAnExemptHostsAgentFindsAreSparedToo`.
+
+**Still open.** A new address is spared only after a few seconds. A host without an agent, or with over 256 addresses, reports none. Nor are a pod's own addresses reported, since many hosts use the same ones (`KnownIssue.AnExemptHostsUnlistedContainerIsHeldElsewhere`).
 Sparing every unlisted address would end all holds on requests from outside as soon as one service was exempt. A container on a bridge without a network card, on a host that doesn't forward, is not known as a container either.

@@ -194,7 +194,8 @@ TEST(AgentProcessTest, AnExemptHostReportsItsAddresses) {
   rig.StartAgent();
   const auto reported = [&] { return UnpackAddresses(rig.collector().health().exempt_addresses()); };
   ShellIn(kServer, "ip address add 10.9.0.99/24 dev wire");
-  rig.Await("the new address", [&] { return std::ranges::count(reported(), Address::Parse("10.9.0.99")) == 1; });
+  rig.Await("the new address",
+            [&] { return std::ranges::count(reported(), Address::Parse("10.9.0.99")) == 1; });
   EXPECT_TRUE(std::ranges::none_of(reported(), &Address::IsLoopback));
 }
 

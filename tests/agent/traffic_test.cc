@@ -228,7 +228,7 @@ void StallTimers() {
 class LateTimer {
  public:
   explicit LateTimer(bool with_watchdog = false) {
- if (with_watchdog) VisitNode(kServer, [&] { watchdog_.emplace(path_.programs()); });
+    if (with_watchdog) VisitNode(kServer, [&] { watchdog_.emplace(path_.programs()); });
     // The wire must carry nothing else.
     for (const char* node : {kServer, kClient}) ShellIn(node, "sysctl -qw net.ipv6.conf.all.disable_ipv6=1");
     VisitNode(kServer, [&] { listener_ = Listen(Rig::kPort, SOCK_DGRAM); });

@@ -146,7 +146,7 @@ RIPPLE_INLINE uint32_t MostHoldsAtLevel(const struct Alike* alike, bool in_minut
   const uint32_t budget = (uint64_t)Least(level, requests) * Least(ppm, kBudgetMaxPpm) / kBudgetPpmScale;
   uint32_t most = budget - budget / (kHoldsForEachSpare + 1);
   RIPPLE_KEEP_LOOP
-  for (uint32_t i = 0; i < kMaxPortsInUse; ++i) {
+  for (uint32_t i = 0; i < kMaxPortsInUse; ++i) {  // NOLINT(modernize-loop-convert): plain C
     const struct BudgetCounts* port = CountsOf(&alike->ports[i], in_minute);
     if (Least(port->seen, requests) > level) most += port->held;
   }
@@ -164,7 +164,8 @@ RIPPLE_INLINE uint32_t AlikeMostHolds(const struct Alike* alike, struct Likeness
   RIPPLE_KEEP_LOOP
   for (uint32_t i = 0; i < kMaxPortsInUse; ++i) {
     const uint32_t level = CountsOf(&alike->ports[i], in_minute)->seen;
-    if (level >= seen || i == like.port) most = Least(most, MostHoldsAtLevel(alike, in_minute, level, requests, ppm));
+    if (level >= seen || i == like.port)
+      most = Least(most, MostHoldsAtLevel(alike, in_minute, level, requests, ppm));
   }
   return most;
 }

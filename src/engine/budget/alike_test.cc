@@ -25,7 +25,8 @@ class Instance {
   // Holds as many as it may, and returns how many.
   uint32_t Spend(Likeness like, uint32_t ppm = kBudgetMaxPpm) {
     uint32_t held = 0;
-    const MostHolds most = {.in_minute = AlikeMostHolds(&alike_, like, true, now_, ppm), .in_window = AlikeMostHolds(&alike_, like, false, now_, ppm)};
+    const MostHolds most = {.in_minute = AlikeMostHolds(&alike_, like, true, now_, ppm),
+                            .in_window = AlikeMostHolds(&alike_, like, false, now_, ppm)};
     for (; AlikeCovers(&alike_, like, &all_, most, now_, ppm, 1); ++held) {
       BudgetCharge(&all_, 1);
       AlikeCharge(&alike_, like, 1);

@@ -68,9 +68,9 @@ struct Pace {
   struct Load peak;      // of recent windows
   uint32_t least_bytes;  // of recent requests
   uint32_t least_reply_bytes;
-  uint8_t open;  // requests that no reply has been counted for
-  uint8_t gaps;          // how many the mean is of
-  uint8_t overlap;       // above 0 if messages have overlapped lately
+  uint8_t open;     // requests that no reply has been counted for
+  uint8_t gaps;     // how many the mean is of
+  uint8_t overlap;  // above 0 if messages have overlapped lately
 };
 
 // For the first message of a connection that was seen to open. It earns one request.

@@ -114,8 +114,9 @@ TEST(PaceTest, WhereRequestsOverlapALongPacketCountsAsSeveral) {
   for (const bool overlaps : {false, true}) {
     Pace pace{};
     for (const uint32_t bytes : {80, 40, 120, 360}) {
- PaceAdd(&pace, 0, 500, bytes, overlaps);
-PaceAddLength(&pace, bytes);}
+      PaceAdd(&pace, 0, 500, bytes, overlaps);
+      PaceAddLength(&pace, bytes);
+    }
     EXPECT_EQ(PaceRequestsIn(&pace, 40), 1U);
     EXPECT_EQ(PaceRequestsIn(&pace, 360), overlaps ? 9U : 1U);
   }

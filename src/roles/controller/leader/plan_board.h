@@ -74,7 +74,7 @@ class PlanBoard {
   std::vector<std::string> plans_ ABSL_GUARDED_BY(mutex_);
   pb::Policy policy_ ABSL_GUARDED_BY(mutex_);
   std::set<std::string> paused_sites_ ABSL_GUARDED_BY(mutex_);
-  std::map<std::string, std::set<HostId>> unread_ ABSL_GUARDED_BY(mutex_);  // by site; none is empty
+  std::map<std::string, std::set<HostId>> unread_ ABSL_GUARDED_BY(mutex_);        // by site; none is empty
   std::map<std::string, std::vector<Address>> reported_ ABSL_GUARDED_BY(mutex_);  // by host
   PlanLimits limits_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, Sent> sent_ ABSL_GUARDED_BY(mutex_);  // by site, since the limits last changed

@@ -24,7 +24,8 @@ void ClearRules(pb::InstancePlan& instance) {
 }
 
 PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
-                       const std::set<std::string>& paused_sites, const std::map<std::string, std::vector<Address>>& reported)
+                       const std::set<std::string>& paused_sites,
+                       const std::map<std::string, std::vector<Address>>& reported)
     : catalog_(&catalog),
       allow_all_(!policy.paused() && policy.budget_ppm().empty() && paused_sites.empty()) {
   for (const pb::Catalog::Host& host : catalog.data().hosts())
@@ -40,7 +41,7 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
     if (spared_.contains(catalog.FindHost(host))) std::ranges::copy(found, std::back_inserter(addresses));
   }
   std::ranges::sort(addresses);
-  addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
+  addresses.erase(std::unique(addresses.begin(), addresses.end()), addresses.end());
   spared_addresses_ = PackAddresses(addresses);
   if (addresses.size() > kMostSparedAddresses) spared_addresses_.reset();
 }

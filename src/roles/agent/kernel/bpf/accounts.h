@@ -55,7 +55,8 @@ RIPPLE_INLINE bool IsSpared(const struct Visit* visit, const struct Flow* flow) 
   if (visit->spared || (visit->hook.loopback && control.spares_loopback)) return true;
   struct WireAddress client = ClientAddress(visit);
   // An exempt host may have the same address as this one, as on Docker's bridge.
-  if (bpf_map_lookup_elem(&spared_clients, &client) && !bpf_map_lookup_elem(&local_addresses, &client)) return true;
+  if (bpf_map_lookup_elem(&spared_clients, &client) && !bpf_map_lookup_elem(&local_addresses, &client))
+    return true;
   client = MapV4(bpf_htonl(INADDR_LOOPBACK));
   return flow->client_is_here && bpf_map_lookup_elem(&spared_clients, &client);
 }
@@ -168,7 +169,8 @@ __noinline uint32_t MostHoldsIn(const struct Visit* visit, uint32_t id, uint32_t
                    : AlikeMostHolds(alike, visit->like, false, TimeOf(visit), ppm);
 }
 
-RIPPLE_INLINE struct MostHolds MostHoldsFor(const struct Visit* visit, const struct Flow* flow, uint32_t ppm) {
+RIPPLE_INLINE struct MostHolds MostHoldsFor(const struct Visit* visit, const struct Flow* flow,
+                                            uint32_t ppm) {
   return (struct MostHolds){.in_minute = MostHoldsIn(visit, flow->instance, ppm, true),
                             .in_window = MostHoldsIn(visit, flow->instance, ppm, false)};
 }
@@ -218,10 +220,10 @@ __noinline int Book(struct Visit* visit, struct Flow* flow, struct Entry* entry)
   AccountCharge(account, credit, entry->charged);
   AlikeEarn(&state->alike, like, now, IsPush(visit) ? entry->pushes : entry->earned.requests);
   AlikeCharge(&state->alike, like, entry->charged.requests);
-  visit->covered =
-      visit->waits &&
-      AlikeCovers(&state->alike, like, &account->requests, visit->most, now, visit->budget_ppm, entry->waiting.requests) &&
-      FollowerPays(account, credit, now, visit->budget_ppm, entry->waiting);
+  visit->covered = visit->waits &&
+                   AlikeCovers(&state->alike, like, &account->requests, visit->most, now, visit->budget_ppm,
+                               entry->waiting.requests) &&
+                   FollowerPays(account, credit, now, visit->budget_ppm, entry->waiting);
   if (visit->covered) AlikeCharge(&state->alike, like, entry->waiting.requests);
   bpf_spin_unlock(&instance->lock);
   return 0;

@@ -56,7 +56,8 @@ RIPPLE_INLINE bool MatchesServersPings(const struct Flow* flow, uint32_t bytes) 
 
 // How many requests a write asks or answers, which a hold on it would delay.
 RIPPLE_INLINE uint32_t RequestsIn(const struct Visit* visit, struct Flow* flow) {
-  if (MatchesServersPings(flow, visit->bytes)) return PaceRequestsIn(&flow->pace, visit->from_client ? visit->bytes : 0);
+  if (MatchesServersPings(flow, visit->bytes))
+    return PaceRequestsIn(&flow->pace, visit->from_client ? visit->bytes : 0);
   return visit->from_client ? PaceAsk(&flow->pace, visit->bytes) : PaceAnswer(&flow->pace, visit->bytes);
 }
 

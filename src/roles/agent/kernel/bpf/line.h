@@ -117,7 +117,8 @@ __noinline int Hold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flo
     return SendBack(skb, route);
   }
   __sync_fetch_and_or(&timed_lanes, 1U << lane);
-  struct HoldNotice notice = {visit->now_us + 1 + visit->trial.hold_us + kOverdueUs, bpf_get_smp_processor_id()};
+  struct HoldNotice notice = {visit->now_us + 1 + visit->trial.hold_us + kOverdueUs,
+                              bpf_get_smp_processor_id()};
   bpf_ringbuf_output(&hold_notices, &notice, sizeof notice, 0);
   flow->hold_us = visit->trial.hold_us;
   flow->held_at_us = visit->now_us;

@@ -41,7 +41,8 @@ RIPPLE_INLINE bool IsPing(const struct Visit* visit, struct Flow* flow, struct S
   if (visit->from_client) flow->asked_ping = asks;
   if (!visit->from_client && asks) flow->server_pinged = true;
   if (!visit->from_client && answers) flow->ping_bytes = bytes;
-  if (!visit->from_client && HasLength(bytes, kWindowUpdate + kPing)) flow->ping_bytes = bytes - kWindowUpdate;
+  if (!visit->from_client && HasLength(bytes, kWindowUpdate + kPing))
+    flow->ping_bytes = bytes - kWindowUpdate;
   if (!answers && !asks && !HasLength(bytes, kWindowUpdate)) {
     stream->pings = 0;
     stream->varies = true;
