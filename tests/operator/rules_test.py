@@ -221,6 +221,11 @@ class RulesTest(unittest.TestCase):
             self.save({"port": PORTS[0]}, unexplained=seen, unlisted_sources=own)
             self.apply(["s", "--egress"])
             self.assertEqual(self.lab.passes(call), not claimed)
+        self.save({"port": PORTS[0]}, unexplained=seen)
+        for line in ("", f"address {BOX} -> vault"):
+            (self.folder / "allow").write_text(line)
+            self.apply(["s", "--egress", "--strict", f"--allow={self.folder}/allow"])
+            self.assertEqual(self.lab.passes(call), bool(line))
 
     def translate(self, target: str) -> None:
         """Has h1 lead a shared address to the target, and masquerade what its container sends on."""

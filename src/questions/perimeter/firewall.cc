@@ -44,7 +44,8 @@ std::string Firewall::ToNftables(const std::string& name) const {
       "A call that a machine masquerades counts as that machine's."};
   if (perimeter_.request().egress) {
     limits.emplace_back(
-        "An unlisted machine behind a limited host's bridge is limited too, but for its recorded calls.");
+        "An unlisted machine behind a limited host's bridge is limited too, but for its reviewed calls, and "
+        "without --strict its recorded ones.");
   }
   return perimeter_.Preamble(limits, leaks()) + WriteNftables(perimeter_, name);
 }

@@ -407,6 +407,11 @@ std::map<ServiceId, AddressSet> Perimeter::OtherMachinesCalls() const {
     if (IsSealed(host)) sealed.Add(AddressSetOf(graph_.catalog().ClientAddresses(host, host)));
   }
   std::map<ServiceId, AddressSet> calls;
+  for (const auto& [id, addresses] : reviewed_addresses_) {
+    if (id < graph_.catalog().service_count()) calls[id] = addresses;
+  }
+  // With no agent to claim it, such an address may be a container's.
+  if (request_.strict) return calls;
   for (const query::Channel& channel : graph_.unexplained()) {
     if (channel.host != kNoHost || channel.to >= graph_.catalog().service_count()) continue;
     if (const Passage passage = PassageOf(graph_, channel); passage.addresses)

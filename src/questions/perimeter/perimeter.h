@@ -89,8 +89,8 @@ class Perimeter {
   // The recorded or reviewed clients of sockets that the catalog lacks, but that may be a member's.
   const std::map<Destination, AddressSet>& unlisted_sockets() const { return unlisted_sockets_; }
 
-  // Each service's recorded clients outside the catalog, but for addresses that a sealed host has called
-  // from.
+  // Each service's clients that egress limits must spare: reviewed addresses, and unless the request is
+  // strict, recorded ones outside the catalog that no sealed host has called from.
   std::map<ServiceId, AddressSet> OtherMachinesCalls() const;
 
   // A service that the rules must name but the catalog lacks, or kNoService.
