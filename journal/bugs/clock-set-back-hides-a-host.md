@@ -3,6 +3,7 @@
 State: fixed
 
 **Found** by reading. In the test a host's clock goes back by 2 minutes, and none of its next 24 spans was read, so a client that called only then was not listed.
+An independent tester of the history (a model) showed it on real agents, and also with a clock that ran ahead and was put right, which leaves two complete pieces in a span.
 
 **Cause.** A span is named by its host's time of day. The detector, the leader and the mapper each take only a span later than the host's last, which is how no report counts twice.
 

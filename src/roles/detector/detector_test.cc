@@ -50,11 +50,12 @@ struct ScriptedSite final : Site {
     }
     Listing listing;
     listing.Merge(0, inventory);
+    listing.unreachable = unreachable;
     return listing;
   }
 
   Listing ListChanges(Micros within) override {
-    Listing listing;
+    Listing listing = {.unreachable = unreachable};
     for (SpanId span = End() - 1 - within / kSpanLength; span < End(); ++span)
       listing.changed_minutes.insert(span - span % Pass::kWindowSpans);
     for (const auto& [added_at, piece] : further) {
@@ -129,6 +130,7 @@ struct ScriptedSite final : Site {
   std::vector<std::string> hosts;
   Source source = Source::kAgent;
   std::vector<std::pair<Micros, pb::Piece>> further;  // with the time of arrival
+  std::vector<std::string> unreachable;
   bool down = false;
   bool has_visitors = false;                           // a new client in each span
   SpanId cut_at = std::numeric_limits<SpanId>::max();  // no span has arrived from this one on
@@ -495,6 +497,30 @@ TEST_F(Detecting, ASpanThatWasPassedOverIsReadWhenItComes) {
   site("east").AddPiece(kStart + 2, /*complete=*/true);
   RunThrough(30);
   EXPECT_THAT(late_[0], ElementsAre(2));
+}
+
+TEST_F(Detecting, SpansOnTwoCollectorsThatAreOutOfReachAreWaitedFor) {
+  RunThrough(1);
+  site("east").unreachable = {"c1", "c2"};
+  site("east").off = {kStart + 2, kStart + 20};
+  RunThrough(40);
+  site("east").unreachable.clear();
+  site("east").off = {};
+  RunThrough(44);
+  EXPECT_EQ(counted_[0], AllThrough(44));
+}
+
+TEST_F(Detecting, IfThoseStayAwayTheHostGoesOnAndTheyAreReadLater) {
+  site("east").has_visitors = true;
+  RunThrough(1);
+  site("east").unreachable = {"c1", "c2"};
+  site("east").off = {kStart + 2, kStart + 4};
+  RunThrough(400);
+  EXPECT_EQ(counted_[0].size(), 399);
+  site("east").unreachable.pop_back();
+  site("east").off = {};
+  RunThrough(415);
+  EXPECT_THAT(late_[0], ElementsAre(2, 3));
 }
 
 TEST_F(Detecting, AHostWhoseClockIsSetBackStillTellsWhoCalled) {

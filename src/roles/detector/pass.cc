@@ -67,14 +67,25 @@ void Pass::AddWindows(const std::string& name, Site& site, std::vector<Workload:
   }
 }
 
+// While batches may be out of reach, a span that lacks some is waited for as long as it could still be
+// tested.
+SpanId Pass::EndOfKnown(const Host& host) const {
+  const Window& window = windows_[host.window];
+  if (!window.listing->MayLackBatches() || host.cursor.next == 0) return window.end;
+  const std::string& name = catalog_->host(host.cursor.host).name();
+  SpanId span = std::max(FirstWanted(host.cursor), newest_ - kLongestBacklog + kWindowSpans);
+  while (span < window.end && window.listing->StateOf(span, name) != SpanState::kPending) ++span;
+  return std::min(span, window.end);
+}
+
 // A source sends its batches in order, so a span gets no more once a later one is sealed. Without that, an
 // incomplete one is waited for until its host has long been silent.
-std::vector<SpanId> Pass::ReadySpans(const Host& host) const {
+std::vector<SpanId> Pass::ReadySpans(const Host& host, SpanId end) const {
   const Window& window = windows_[host.window];
   const std::string& name = catalog_->host(host.cursor.host).name();
   std::vector<SpanId> spans;
   size_t ready = 0;
-  for (SpanId span = FirstWanted(host.cursor); span < window.end; ++span) {
+  for (SpanId span = FirstWanted(host.cursor); span < end; ++span) {
     const auto found = window.listing->host_spans.find({span, name});
     if (found == window.listing->host_spans.end()) continue;
     const SpanState state = found->second.state();
@@ -99,7 +110,9 @@ void Pass::FindWork(Host& host) {
   host.stopped = !window.listing;
   host.failure = window.failure;
   if (!window.listing) return;
-  std::vector<SpanId> spans = ReadySpans(host);
+  const SpanId end = EndOfKnown(host);
+  host.blocked = end < window.end;
+  std::vector<SpanId> spans = ReadySpans(host, end);
   // Spans that were missing when they were searched for may have come together with these.
   host.searches_again =
       !spans.empty() && spans.front() > host.cursor.recorded && FirstWanted(host.cursor) > host.cursor.next;
@@ -199,7 +212,7 @@ bool Pass::Finish() {
   bool more = false;
   for (const Host& host : hosts_) {
     more = more || host.searches_again;
-    if (host.stopped || host.searches_again) continue;
+    if (host.stopped || host.blocked || host.searches_again) continue;
     const SpanId end = windows_[host.window].end;
     if (host.spans.empty()) {
       workload_.NoteSearched(host.cursor, end);

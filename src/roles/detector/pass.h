@@ -42,6 +42,7 @@ class Pass {
     size_t window = 0;
     std::vector<SpanId> spans;  // to read
     bool searches_again = false;
+    bool blocked = false;  // by a span that collectors out of reach may have
     bool stopped = false;  // at a span that the next pass must try again
     std::string failure;
   };
@@ -49,7 +50,8 @@ class Pass {
   SpanId LiveFrom() const { return newest_ + 1 - kWindowSpans; }
   SpanId FirstWanted(const Workload::Cursor& cursor) const;
   void AddWindows(const std::string& name, Site& site, std::vector<Workload::Cursor> cursors);
-  std::vector<SpanId> ReadySpans(const Host& host) const;
+  SpanId EndOfKnown(const Host& host) const;
+  std::vector<SpanId> ReadySpans(const Host& host, SpanId end) const;
   void FindWork(Host& host);
   bool IsTested(const Host& host, SpanId span) const;
   ReplyTrialsByClient GatherReplyTrials(SpanId span) const;

@@ -1,11 +1,13 @@
 #include "roles/detector/read_spans.h"
 
-#include <algorithm>
-
 namespace ripplemap::detector {
 
-void ReadSpans::NoteInTurn(SpanId next, SpanId span, size_t batches) {
-  known_from_ = std::max(std::min(known_from_, next), span - kRemembered);
+void ReadSpans::NoteInTurn(SpanId next, SpanId span, size_t batches, bool tested) {
+  if (const SpanId end = tested ? span : span + 1; next < end) {
+    const auto before = untested_.extract(next);
+    untested_[end] = before ? before.mapped() : next;
+  }
+  untested_.erase(untested_.begin(), untested_.lower_bound(span - kDay / kSpanLength));
   batches_.erase(batches_.begin(), batches_.lower_bound(span - kRemembered));
   Note(span, batches);
 }
@@ -13,7 +15,8 @@ void ReadSpans::NoteInTurn(SpanId next, SpanId span, size_t batches) {
 bool ReadSpans::HasNews(SpanId span, const HostSpanCopies& copies) const {
   if (const auto read = batches_.find(span); read != batches_.end())
     return RecordedBatches(copies) > read->second;
-  const bool presumed_read = span < known_from_ && copies.flows() != nullptr;
+  const auto run = untested_.upper_bound(span);
+  const bool presumed_read = (run == untested_.end() || span < run->second) && copies.flows() != nullptr;
   return copies.recorded().size() > (presumed_read ? 1 : 0);
 }
 

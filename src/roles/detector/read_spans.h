@@ -2,30 +2,27 @@
 
 #include <absl/container/btree_map.h>
 
-#include <limits>
-
 #include "roles/collector/client/listing.h"
 
 namespace ripplemap::detector {
 
-// How much a detector has read of each of one host's latest spans.
+// How much a detector has read of each of one host's spans.
 class ReadSpans {
  public:
   static constexpr SpanId kRemembered = 30 * kMinute / kSpanLength;
 
   // The span was read in its turn, and those from `next` up to it had nothing.
-  void NoteInTurn(SpanId next, SpanId span, size_t batches);
+  void NoteInTurn(SpanId next, SpanId span, size_t batches, bool tested);
   void Note(SpanId span, size_t batches) { batches_[span] = batches; }
-  // Another detector has read some.
-  void Forget() { *this = {}; }
 
-  // Whether a span whose turn has passed has batches that were not read. Where that isn't known, one complete
-  // piece is taken to have come in its turn.
+  // Whether a span whose turn has passed has batches that were not read. Where the count is not kept, one
+  // complete piece is taken to have been read, unless the span is known to have gone untested.
   bool HasNews(SpanId span, const HostSpanCopies& copies) const;
 
  private:
   absl::btree_map<SpanId, size_t> batches_;
-  SpanId known_from_ = std::numeric_limits<SpanId>::max();
+  absl::btree_map<SpanId, SpanId>
+      untested_;  // the last day's runs of such spans: from each one's end to its first
 };
 
 // Those that SiteClient::ReadRecorded reads.

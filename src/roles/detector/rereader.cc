@@ -48,9 +48,9 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
     positions[cursor.host] = cursor.next;
     const auto before = positions_.find(cursor.host);
     if (before == positions_.end()) since = std::min(since, now - kLookBack);
-    const SpanId from = before == positions_.end() ? cursor.next : before->second;
+    const SpanId from = before == positions_.end() ? cursor.next - kLookBack / kSpanLength : before->second;
     if (from >= cursor.next) continue;
-    const SpanId first = std::max(from, cursor.next - ReadSpans::kRemembered);
+    const SpanId first = std::max({from, cursor.next - kDay / kSpanLength, SpanId{0}});
     for (SpanId minute = first - first % kMinuteSpans; minute < cursor.next; minute += kMinuteSpans)
       due_.insert(minute);
   }
@@ -58,7 +58,14 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
   if (!positions.empty()) {
     Listing changes = site_.ListChanges(now - since + kSlack);
     due_.merge(changes.changed_minutes);
-    whole = changes.unreachable.size() <= 1;  // each batch is on two collectors
+    whole = !changes.MayLackBatches();
+    const auto is_back = [&](const std::string& name) {
+      return std::ranges::count(changes.unreachable, name) == 0;
+    };
+    if (std::ranges::any_of(missed_, is_back)) {
+      due_.merge(std::exchange(partly_seen_, {}));
+      missed_.clear();
+    }
   }
   known_until_ = whole ? now : std::max(known_until_, now - kLookBack);
   positions_ = std::move(positions);
@@ -73,6 +80,11 @@ void Rereader::Reread(const Workload::View& view, SpanId first) {
   }
   if (names.empty()) return;
   const Listing listing = site_.List(first, first + kMinuteSpans, names);
+  if (listing.MayLackBatches()) {
+    partly_seen_.insert(first);
+    if (partly_seen_.size() > kDay / kMinute) partly_seen_.erase(partly_seen_.begin());
+    missed_.insert(listing.unreachable.begin(), listing.unreachable.end());
+  }
   std::string failure;
   for (const Workload::Cursor& cursor : view.cursors) {
     Sightings sightings;

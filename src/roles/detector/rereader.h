@@ -37,6 +37,8 @@ class Rereader {
   std::map<HostId, SpanId> positions_;  // each host's next span at the last look
   std::set<SpanId> due_;                // minutes, by their first span
   std::set<SpanId> failed_;
+  std::set<SpanId> partly_seen_;  // due again when one of the `missed_` collectors is back
+  std::set<std::string> missed_;
 };
 
 }  // namespace ripplemap::detector

@@ -27,7 +27,6 @@ void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment) {
   if (received >= next) {
     next = received + 1;
     forgotten = received;
-    read.Forget();
   }
   while (!reports.empty() && (reports.front().span() <= assignment.saved() ||
                               (reports.size() > kKeptReports && reports.front().span() <= received))) {
@@ -36,8 +35,8 @@ void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment) {
   }
 }
 
-void Workload::Host::MarkDone(SpanId span, size_t batches, Micros now) {
-  read.NoteInTurn(next, span, batches);
+void Workload::Host::MarkDone(SpanId span, size_t batches, bool tested, Micros now) {
+  read.NoteInTurn(next, span, batches, tested);
   next = std::max(next, span + 1);
   recorded = std::max(recorded, span);
   recorded_at = now;
@@ -141,7 +140,7 @@ void Workload::Finish(const Cursor& cursor, pb::HostReport report, size_t batche
   const double rate = static_cast<double>(records) * kSecond / kSpanLength;
   host.records_per_s = std::lerp(host.records_per_s.value_or(rate), rate, kNewestLoadWeight);
   host.read_until = clock_.Steady() + read_for;
-  host.MarkDone(report.span(), batches, clock_.Steady());
+  host.MarkDone(report.span(), batches, /*tested=*/true, clock_.Steady());
   host.reports.push_back(std::move(report));
 }
 
@@ -149,7 +148,7 @@ void Workload::FinishUntested(const Cursor& cursor, SpanId span, size_t batches,
   const std::scoped_lock lock(mutex_);
   Host* const host = Find(cursor);
   if (host == nullptr) return;
-  host->MarkDone(span, batches, clock_.Steady());
+  host->MarkDone(span, batches, /*tested=*/false, clock_.Steady());
   if (sightings.ByteSizeLong() == 0) return;
   pb::HostReport& report = host->reports.emplace_back();
   report.set_host(cursor.host);

@@ -85,7 +85,7 @@ class Workload {
     Micros read_until = 0;  // by the steady clock
 
     void Follow(const pb::SyncReply::Assignment& assignment);
-    void MarkDone(SpanId span, size_t batches, Micros now);
+    void MarkDone(SpanId span, size_t batches, bool tested, Micros now);
     bool Backlogged() const;
   };
 

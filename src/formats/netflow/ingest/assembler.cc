@@ -27,7 +27,7 @@ uint64_t RandomBoot() {
 }
 
 // Whether a later part is more than the tail of a short connection.
-bool CarriedRequests(uint8_t flags) { return flags == 0 || (flags & TH_PUSH) != 0; }
+bool CarriedData(const Half& half) { return half.pushed || (half.of_client && half.flags == 0); }
 
 // Whether it ends too late for the record of its start to tell of that.
 bool Outlasts(const Half& half) { return half.end >= SpanStart(SpanOf(half.start) + 1) + kSealGrace; }
@@ -211,7 +211,7 @@ bool Assembler::AddConnection(const Half& half, const Placed& placed, Parts::Par
   const SpanId last = SpanOf(half.end);
   bool in_time = part.kind == kLater || AddStart(half, placed) || part.kind == kFirstAgain;
   const bool was_open = part.kind == kLater || part.kind == kFirstOrLater;
-  if (was_open && half.of_client && CarriedRequests(half.flags))
+  if (was_open && CarriedData(half))
     return AddActive(half, placed, SpanOf(part.news_from), last, false) && in_time;
   // The span in which it ends must show it, unless its start's record tells of that end.
   const SpanId last_open = !was_open && Outlasts(half) ? last : last - 1;
@@ -238,6 +238,7 @@ Half Assembler::HalfOf(const Flow& flow, bool from_client, Micros now) {
           .udp = flow.protocol == IPPROTO_UDP,
           .answered = flow.protocol == IPPROTO_UDP && (from_client ? flow.has_reverse : flow.has_forward),
           .flags = flags,
+          .pushed = flow.protocol == IPPROTO_TCP && ((flow.tcp_flags | back) & TH_PUSH) != 0,
           .closed = flow.ended || (flags & kClosingFlags) != 0,
           .has_end = flow.end.has_value(),
           .start = start,
@@ -302,7 +303,7 @@ void Assembler::AddOriented(size_t exporter, const Flow& flow, Initiator initiat
   const bool in_time = !timed ? AddActive(half, placed, SpanOf(part.news_from), SpanOf(half.end), !half.udp)
                               : AddConnection(half, placed, part);
   if (in_time) return;
-  if (half.of_client || half.udp)
+  if (half.of_client || half.udp || (half.pushed && part.kind == Parts::Kind::kLater))
     KeepLate(half, placed, part.news_from, timed && part.kind == Parts::Kind::kFirst);
   // A part that repeats its start doesn't say how long the connection was idle.
   const bool was_idle =

@@ -68,6 +68,12 @@ TEST_F(Assembly, OnlyDatagramsFromTheServerShowThatAFlowWasAnswered) {
     EXPECT_EQ(Sealed("b", kSpan + span).census.at(0).answered, span % 2 == 1) << span;
 }
 
+TEST_F(Assembly, AnOldConnectionOnWhichOnlyTheServerSendsIsStored) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{.flags = TH_ACK}, {.flags = TH_ACK | TH_PUSH, .reverse = true}});
+  EXPECT_EQ(Sealed("b", kSpan).census.at(0).client, Address::FromV4(kA));
+}
+
 TEST_F(Assembly, WhatWaitsAtTheCloseIsStoredAsIncomplete) {
   RunUntil(kT + 2 * kSecond);
   Send(0, {{}});
@@ -230,6 +236,16 @@ TEST_F(KnownIssue, TheFirstLateRecordLeavesItsSpanComplete) {
   RunUntil(kT + 40 * kSecond);
   Send(0, {{}});
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Complete("b", kSpan)), "Complete");
+}
+
+// softflowd gives both directions the same times, so these records are the same whichever end asks.
+TEST_F(KnownIssue, RepliesBetweenTwoListedUdpPortsAreCallsToo) {
+  SetCatalog("10.0.0.2", ", {name: t, port: 5060, hosts: [a]}");
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{.flags = 0, .client_port = 5060, .protocol = 17},
+           {.flags = 0, .client_port = 5060, .reverse = true, .protocol = 17}});
+  const size_t calls = Sealed("b", kSpan).census.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(calls, 1), "calls");
 }
 
 TEST_F(KnownIssue, ACrashLosesTheRecordsThatWait) {

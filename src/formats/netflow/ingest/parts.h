@@ -14,6 +14,7 @@ struct Half {
   bool udp = false;
   bool answered = false;  // it is UDP, and shows a datagram from the server
   uint8_t flags = 0;
+  bool pushed = false;  // either end sent data, by the record's flags
   bool closed = false;  // by its flags or by the exporter's word
   bool has_end = false;
   Micros start = 0;

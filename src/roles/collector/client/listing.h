@@ -56,6 +56,9 @@ struct Listing {
   SpanId first_kept_span = 0;               // earlier ones have expired
   std::set<SpanId> changed_minutes;         // as in pb::Inventory
 
+  // Whether both copies of some batch may be out of reach, so that its absence proves nothing.
+  bool MayLackBatches() const { return unreachable.size() > 1; }
+
   // Adds what the collector at `position` holds.
   void Merge(size_t position, const pb::Inventory& inventory);
 

@@ -1,0 +1,14 @@
+# Exported replies between two listed UDP ports are listed as calls
+
+State: open
+
+**Found by** an independent tester of the clients (a model).
+
+**How it showed.** A proxy on port 5060 asked a registrar on 5060, which only answered. The map listed a seen call each way, so the proxy's perimeter admitted the registrar's host. Nothing was proved.
+
+**Cause.** When both ends are listed, each direction is recorded as its sender's call.
+
+**Why it is open.** softflowd gives both directions the same times, and puts the lower address first, so its records are the same whichever end asks. Where times do differ, a flow that lasts is cut at any packet.
+A guess would cut off a true client half of the time. The agent tells the two apart by the pauses.
+
+**Test.** `KnownIssue.RepliesBetweenTwoListedUdpPortsAreCallsToo`.
