@@ -1,5 +1,7 @@
 # Reaching a request's later calls without an owner
 
+Routes have since been [deleted](bugs/routes-record-rounds-not-trials.md).
+
 ## Problem
 
 [The race](attribution.md) ends at the first reply, so it proved a call only if it came in a request's first group, or was the last that the answer waited for.

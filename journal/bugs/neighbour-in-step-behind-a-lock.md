@@ -8,17 +8,29 @@ State: partly fixed
 
 **Cause.** A race assumes that a mark passes to another program only in a message. Here, holding the first service's request let the second take the lock at once. Its call left *early*, and so was missing from its usual lag, which the race took for a held call.
 
-**Fix.** `Company` measures whether other inputs keep step with a service's requests, within 4 ms and within 64 ms. If they do, its races count only the outputs that leave while a hold lasts, all alike, and it follows no routes.
+**Fix.** On a host with several services, a race counts only the outputs that leave while a hold lasts, all alike. Held work can't be in their way, whatever keeps step with it.
+On a host with one service, and with `connections`, it does so if `Company` finds other inputs in step with the requests, within 4 ms or 64 ms.
 Unrelated work at a lock was already excluded, since then a request adds no outputs.
 
-**Tests.** `HostRacesTest.ANeighbourInStepBehindALockIsNotTakenForTheCaller` and `ALocalClientThatGoesOnIsNotTakenForTheCallerButOneThatWaitsHidesNoCall`.
+**Tests.** `HostRacesTest.ANeighbourInStepBehindALockIsNotTakenForTheCaller`, `ANeighbourThatKeepsStepFromLongBeforeIsNotTakenForTheCaller` and `ALocalClientThatGoesOnIsNotTakenForTheCallerButOneThatWaitsHidesNoCall`.
 
 **Tried.**
+- The first fix asked `Company` on every host. A neighbour whose input came 250 ms earlier still got the false call. A longer reach only moves the limit, and a timer needs no input at all.
 - Counting early outputs in every race would mend this case, but not a lock that is kept for longer than a hold, where the call moves by exactly the hold.
 - Acting only once company is significant was too slow: with the neighbour 30 ms ahead, the race had won 32 nats first.
 - Assuming company until it is ruled out is safest, but busy hosts take too long to rule it out. With `requests`, due calls at 15 minutes fell to 42.8%, from 55.5%. So it is assumed only for the first 1,000 requests.
 - Counting a local client as company lost the plain case of a front, a proxy on its host and a database: the proxy's call came later than a hold. Such a client is now left out of the count, and for its requests a race counts early outputs in full.
 
-**Cost.** With `requests`, on `generate --services 120 --hosts 45 --rate 30000 --seed 5101`, due / all calls at 15 minutes are 44.1 / 26.8%, against 50.5 / 30.8% with the check switched off. Services with an owner of their own lose nothing.
+**Cost.** Due / all calls at 15 minutes, on `generate --services 120 --hosts 45 --rate 30000`:
 
-**Still open.** A neighbour that keeps step from over 64 ms before (`KnownIssue.ANeighbourThatKeepsStepFromLongBeforeIsNotTakenForTheCaller`). On a very busy host, company beyond 4 ms may also show too late, and a local client is assumed to share no lock that is kept for longer than a hold.
+| sensor and seed | no check | `Company` on every host, without routes | now |
+| --- | --- | --- | --- |
+| `owners`, 5101 | | 86.3 / 61.7% | 84.3 / 59.7% |
+| `requests`, 5101 | 50.5 / 30.8% | 38.5 / 23.4% | 27.4 / 16.7% |
+
+Services with an owner of their own lose nothing.
+
+**Still open.** Work that keeps step from over 64 ms before, behind a lock that the service keeps for longer than a hold, in two places:
+- With `connections` (`KnownIssue.WithConnectionsANeighbourInStepFromLongBeforeIsNotTakenForTheCaller`). Counting only during holds was tried. On seed 5102 with `--pooling 0` it took due calls from 34.2 to 27.4%. With real softflowd it proved
+  1 of 3 calls in 300 s, in two runs, where the test had passed in 105 s. A mark tells several times less, and softflowd soon merges connections that reuse a port, which then look like a pool. We did not confirm that those are the only causes.
+- A program outside the catalog, on a host with one service and no owners (`KnownIssue.AnUnlistedProgramInStepFromLongBeforeIsNotTakenForTheHostsOnlyService`). The same count would end it, and lose every call that leaves over a millisecond after its request.

@@ -13,7 +13,10 @@ So each share is computed twice, with such steps taken by no request and by all,
 
 **Tests.** `BlastRadius.AShareCountsEveryPath`, `BlastRadius.MoreCallsThanRequestsLeaveTheShareUnknown`.
 
-**Still open.** One request in twenty with ten calls reads as 50%. The map has only the mean, so the analyzer would have to count requests with no call, which was not tried
+**Still open.** One request in twenty with ten calls reads as 50%. The map has only the mean, so the analyzer would have to count requests with no call
 (`KnownIssue.AFewRequestsWithManyCallsLookLikeManyWithOne`).
+
+**Tried, on toy traffic only.** Count the requests with no reply from the callee between their arrival and their answer. Divide by the count for as long a time before each, among requests of about the same length. For true shares of 5% (with ten calls each) and 50%, that gave 5 and 50% at
+200 requests a second, 8 and 55% with a single worker, and 3 and 42% at 2,000. So it can tell the two apart. It needs a new figure in the reports and in the map's format, and was not built.
 
 **Cost.** A service whose every request makes two calls shows `?`, where 100% was right by luck.

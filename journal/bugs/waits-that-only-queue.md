@@ -1,6 +1,6 @@
 # An answer that only queues is taken to wait
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of edges (a model), on real processes, and earlier by attempts to fool the simulator.
 
@@ -14,19 +14,16 @@ call it was, which doesn't matter: a request's own callback can be in its way.
 
 **Fix.** One argument replaces those checks: a reply that is late by more than the answer's lag can't be in the answer's way.
 - `HoldWindow` counts the answers that leave while the hold lasts, all alike, and bets only on fewer. An answer that overtakes the reply stays in the count.
-- For longer lags no hold is long enough, so `SlowReplies` uses the callee's own slow replies. Marks are bet on only once most of those are followed by an answer.
-- Races in shared owners follow the same two rules. The test of "made for requests" is deleted.
+- For longer lags no hold is long enough, so no wait is proved.
+- Races in shared owners follow the same rule. The test of "made for requests" is deleted.
 
-**Tests.** `Analyzing.AnAnswerBehindTheRepliesWorkOnAnEventLoopIsNoWait`, `HostRacesTest.AnAnswerBehindTheRepliesWorkIsNoWait`, and four simulated hours of `meshes/lockstep-traps.json`.
+**Tests.** `Analyzing.AnAnswerBehindTheRepliesWorkOnAnEventLoopIsNoWait` and `AnAnswerThatQueuesBehindRepliesAndSharesTheirStallsIsNoWait`, `HostRacesTest.AnAnswerBehindTheRepliesWorkIsNoWait`, and four simulated hours of `meshes/lockstep-traps.json`.
 
 **Cost.** On `generate --services 120 --hosts 45 --rate 30000 --seed 5101`, `waits` fell from 24.3 to 22.3% at 15 minutes and from 38.3 to 34.0% at an hour. Calls were unchanged (73.4 and 74.0%). Scenes whose callees never vary lose most:
-`long-traps.json` went from 93 to 74%. Five floors for `waits` in the engine's tests were lowered for that.
+`long-traps.json` went from 93 to 74%. Those figures were with the slow replies, below. Deleting them took `waits` at 15 minutes from 16.6 to 13.2%, after [the fix for woken timers](timer-woken-by-a-reply.md). The floors for `waits` in the engine's tests were lowered both times.
 
 **Tried or weighed.**
-- Dropping late waits altogether had been measured before, at a quarter of all waits. I expected slow replies to win back under half of that, and they won back about two thirds.
-- Taking 75% of the lags for "the answer's lag", not 90%, gained 0.3 points, as did dropping the rule that three quarters of replies are followed by an answer. Neither was kept.
+- The first fix kept late waits if most of the callee's own slow replies were followed by an answer, which won back two thirds of them. But slow replies are observed, and not chosen by a coin. If the answer queues behind the reply's work, and is slow whenever the callee is,
+  the records are those of a true wait under every hold that is allowed. So that proof is deleted.
 - A passive veto alone ("an answer once left before the reply") is not enough. With a steady callee and a callback longer than any hold, the records are exactly those of a true wait. The evidence has to be positive.
 - Checking that the owner has one call in flight rules out remote queues, but not an event loop.
-
-**Still open.** Slow replies are observed, not chosen by a coin. If the answer queues behind the reply's work, *and* is nearly always slow for the same reason as the callee, the wait is still published
-(`KnownIssue.AnAnswerThatQueuesBehindRepliesAndSharesTheirStallsIsNoWait`).

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "engine/stats/recompute.h"
 #include "mesh/baselines/methods.h"
 #include "mesh/cli/number_range.h"
 #include "mesh/cli/sensor_option.h"
@@ -91,7 +92,7 @@ void AddSimulateCommand(CLI::App& app) {
       ->check(NumberRange(0.1, 1e4));
   command
       ->add_option("--false-rate", arguments->mapper.false_rate, "Allowed share of false claims of each kind")
-      ->check(NumberRange(1e-12, 0.5))
+      ->check(NumberRange(ripplemap::kLowestFalseRate, ripplemap::kHighestFalseRate))
       ->capture_default_str();
   command->add_option("--threads", arguments->traffic.threads, "Changes only the speed")
       ->check(CLI::Range(1U, kMostThreads))

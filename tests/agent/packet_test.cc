@@ -168,7 +168,7 @@ TEST_F(PacketTest, ALateEndOfATlsHandshakeIsExtra) {
   EXPECT_TRUE(path_.Events().back().extra_turn);
 }
 
-TEST_F(PacketTest, AShortMessageAfterTheAnswerMayBeAGoodbye) {
+TEST_F(PacketTest, AnyMessageAfterTheAnswerMayBeAGoodbye) {
   const auto goodbye = [&](const Frame& frame) {
     SleepFor(kMillisecond);
     path_.Send(frame);
@@ -179,7 +179,7 @@ TEST_F(PacketTest, AShortMessageAfterTheAnswerMayBeAGoodbye) {
   const Frame head = request.Answer(kData, 24);
   const Frame body = head.Then(kData, 500);
   EXPECT_FALSE(goodbye(head));
-  EXPECT_FALSE(goodbye(body));
+  EXPECT_TRUE(goodbye(body));
   const Frame alert = body.Answer(kData, 24);
   path_.Receive(alert);
   EXPECT_TRUE(goodbye(alert.Answer(kData, 24)));

@@ -15,7 +15,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-// The least shares of the true claims that a run must find. They are a few points under what it does find.
+// The least shares of the true claims that a run must find. They are at most 5 points under what it does
+// find.
 struct Floors {
   double due_calls = 0;
   double waits = 0;
@@ -28,11 +29,11 @@ void ExpectRecall(const Mesh& mesh, double minutes, const Floors& floors) {
 }
 
 TEST(EngineTest, FallsIntoNoTrap) {
-  ExpectRecall(Load("meshes/traps.json"), 5, {.due_calls = 0.92, .waits = 0.74});
+  ExpectRecall(Load("meshes/traps.json"), 5, {.due_calls = 0.92, .waits = 0.64});
 }
 
 TEST(EngineTest, FallsIntoNoHardTrap) {
-  ExpectRecall(Load("meshes/hard-traps.json"), 5, {.due_calls = 0.92, .waits = 0.85});
+  ExpectRecall(Load("meshes/hard-traps.json"), 5, {.due_calls = 0.93, .waits = 0.85});
 }
 
 TEST(EngineTest, FallsIntoNoTrapOfOwners) {
@@ -40,28 +41,28 @@ TEST(EngineTest, FallsIntoNoTrapOfOwners) {
 }
 
 TEST(EngineTest, FallsIntoNoTrapWithEachHostInOneProcess) {
-  ExpectRecall(Load("meshes/shared-traps.json"), 5, {.due_calls = 0.76, .waits = 0.53});
+  ExpectRecall(Load("meshes/shared-traps.json"), 5, {.due_calls = 0.76, .waits = 0.56});
 }
 
 TEST(EngineTest, TakesNoOtherWorkForARequestsOwn) {
-  ExpectRecall(Load("meshes/chain-traps.json"), 30, {.due_calls = 0.92, .waits = 0.62});
+  ExpectRecall(Load("meshes/chain-traps.json"), 30, {.due_calls = 0.94, .waits = 0.62});
 }
 
 TEST(EngineTest, TakesNoCoincidenceForAWait) {
-  ExpectRecall(Load("meshes/wait-traps.json"), 120, {.due_calls = 1, .waits = 0.84});
+  ExpectRecall(Load("meshes/wait-traps.json"), 120, {.due_calls = 1, .waits = 0.73});
 }
 
 // With less strict rules for waits and chains, these scenes gave false claims within 20 minutes.
 TEST(EngineTest, TakesNoWorkInStepWithTheRequestsForTheirOwn) {
-  ExpectRecall(Load("meshes/lockstep-traps.json"), 240, {.due_calls = 1, .waits = 0.6});
+  ExpectRecall(Load("meshes/lockstep-traps.json"), 240, {.due_calls = 1, .waits = 0.63});
 }
 
 TEST(EngineTest, FallsIntoNoTrapOnStarvedHosts) {
-  ExpectRecall(Load("meshes/slow-traps.json"), 20, {.due_calls = 0.9, .waits = 0.5});
+  ExpectRecall(Load("meshes/slow-traps.json"), 20, {.due_calls = 0.95, .waits = 0.74});
 }
 
 TEST(EngineTest, NoSmallLeakAddsUpToAProof) {
-  ExpectRecall(Load("meshes/long-traps.json"), 60, {.due_calls = 0.98, .waits = 0.72});
+  ExpectRecall(Load("meshes/long-traps.json"), 60, {.due_calls = 0.98, .waits = 0.54});
 }
 
 TEST(EngineTest, ClaimsNothingWithoutDependencies) {
@@ -79,7 +80,7 @@ TEST(EngineTest, FindsNothingIfMarksHoldNothing) {
 TEST(EngineTest, MapsEveryCallOfTheDemo) {
   const MapScore score = MapTruthfully(Load("meshes/demo.json"), 5 * kMinute).score;
   EXPECT_EQ(score.kinds[kCalls].recall.value(), 1);
-  EXPECT_GE(score.kinds[kWaits].recall.value(), 0.85);
+  EXPECT_GE(score.kinds[kWaits].recall.value(), 0.66);
 }
 
 TEST(EngineTest, ALookupBeforeTheCallDoesNotMakeIt) {
@@ -134,14 +135,14 @@ TEST(EngineTest, RemovesACallOnlyAfterADayOfSilence) {
 Mesh SmallGeneratedMesh() { return GenerateMesh({.services = 60, .hosts = 24, .rate = 10000}); }
 
 TEST(EngineTest, ClaimsNothingFalseOfAGeneratedMesh) {
-  ExpectRecall(SmallGeneratedMesh(), 5, {.due_calls = 0.9, .waits = 0.17});
+  ExpectRecall(SmallGeneratedMesh(), 5, {.due_calls = 0.9, .waits = 0.1});
 }
 
 TEST(EngineTest, DrawsTheSameMapOnAnyNumberOfThreads) {
   const Mesh mesh = SmallGeneratedMesh();
-  const pb::Map alone = MapTruthfully(mesh, kMinute, {.threads = 1}).map;
+  const pb::Map alone = MapTruthfully(mesh, 2 * kMinute, {.threads = 1}).map;
   EXPECT_GT(alone.edges_size(), 100);
-  EXPECT_EQ(MapTruthfully(mesh, kMinute, {.threads = 5}).map.DebugString(), alone.DebugString());
+  EXPECT_EQ(MapTruthfully(mesh, 2 * kMinute, {.threads = 5}).map.DebugString(), alone.DebugString());
 }
 
 TEST(EngineTest, ALowerFalseRateAsksForMoreEvidence) {

@@ -66,6 +66,22 @@ class DatagramTest : public OwnersTest {
   Descriptor there_;
 };
 
+TEST_F(DatagramTest, OnlyTheFirstAfterARequestIsItsAnswer) {
+  StartAgent();
+  PretendLongAttached();
+  for (int i = 0; i < 2; ++i) {
+    Arrive();
+    Leave();
+    Leave();
+  }
+  WatchFor(0);
+  std::vector<bool> goodbyes;
+  for (const Event& event : events_) {
+    if (event.kind == kEventReply) goodbyes.push_back(event.extra_turn != 0);
+  }
+  EXPECT_THAT(goodbyes, ElementsAre(false, true, false, true));
+}
+
 TEST_F(DatagramTest, AFlowThatMayBeOlderThanTheAgentIsInDoubtWhateverThePlanSays) {
   StartAgent();
   datapath().Plan(0, 0);

@@ -140,6 +140,17 @@ TEST(RunTest, TheCallIsFoundWithin45SimulatedSeconds) {
   EXPECT_THAT(ClaimsIn(out.path() / "map.json"), Contains("orders calls ledger"));
 }
 
+TEST(RunTest, ASimulationAllowsNoFalseRateThatAClusterRefuses) {
+  const ripplemap::TemporaryFolder out;
+  const auto simulate = [&](const char* rate) {
+    ripplemap::RunProgram(
+        {kProgram, "simulate", kMesh, "--seconds", "1", "--out", out.path(), "--false-rate", rate});
+  };
+  EXPECT_THAT([&] { simulate("0.11"); },
+              testing::ThrowsMessage<ripplemap::Error>(testing::HasSubstr("--false-rate")));
+  simulate("0.1");
+}
+
 // Returns the names in the run's folder, once Ctrl-C has ended the run and all of its processes.
 std::set<std::string> LeftAfterCtrlC(MeshRun& run) {
   const fs::path sandbox = run.Sandbox();

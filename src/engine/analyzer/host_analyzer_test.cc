@@ -1,7 +1,6 @@
 #include "engine/analyzer/host_analyzer.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <tbb/task_arena.h>
 
 #include <functional>
@@ -77,22 +76,20 @@ TEST_F(Analyzing, MillisecondStampsAreEnough) {
 }
 
 TEST_F(Analyzing, HeldRepliesProveACallAndItsWait) {
-  traffic_.server_flips = true;
-  traffic_.calls_follow_requests = false;
+  traffic_ = {.calls_follow_requests = false, .server_flips = true, .hold = kLongHold};
   auto highest = Run(4);
   EXPECT_GT(highest[kCall], kProof);
   EXPECT_GT(highest[kWait], kProof);
 }
 
 TEST_F(Analyzing, AnAnswerThatOnlyComesWhenTheReplyDoesIsNoWait) {
-  traffic_.server_flips = true;
-  traffic_.waits = false;
+  traffic_ = {.waits = false, .server_flips = true, .hold = kLongHold};
   EXPECT_LT(Run(200)[kWait], kNoProof);
 }
 
 // The kernel times a hold a little short.
 TEST_F(Analyzing, AnAnswerThatLeavesJustBeforeTheReplyIsNoWait) {
-  traffic_ = {.requests_per_s = 100, .waits = false, .server_flips = true};
+  traffic_ = {.requests_per_s = 100, .waits = false, .server_flips = true, .hold = kLongHold};
   change_ = [](HostSpan span) {
     for (Message& answer : span.channels[0].replies) answer.at -= 350;
     for (ReplyTrial& trial : span.reply_trials) trial.coin.held_us -= trial.coin.marked ? 60 : 0;
@@ -107,6 +104,7 @@ TEST_F(Analyzing, AnAnswerBehindTheRepliesWorkOnAnEventLoopIsNoWait) {
       analyzer_ = {};
       traffic_ = {.waits = false,
                   .server_flips = true,
+                  .hold = kLongHold,
                   .work = timer + 1500,
                   .slow_share = slow_share,
                   .timer = timer};
@@ -115,15 +113,28 @@ TEST_F(Analyzing, AnAnswerBehindTheRepliesWorkOnAnEventLoopIsNoWait) {
   }
 }
 
-TEST_F(Analyzing, AnAnswerLongAfterTheReplyIsAWaitIfItWaitsForSlowRepliesToo) {
-  traffic_ = {.server_flips = true, .work = 5500, .slow_share = 0.02};
-  EXPECT_GT(Run(20)[kWait], kProof);
+// The timer is due `due` after the reply usually comes. Unless a reply wakes the loop, it sleeps `oversleep`
+// longer. One that comes too early makes it sleep again, for whole milliseconds.
+TEST_F(Analyzing, AnAnswerWhoseTimerTheReplyWakesIsNoWait) {
+  for (const auto& [hold, due, oversleep] : {std::tuple{kUsualHold, 900, 1000},
+                                             {kLongHold, 1900, 1000},
+                                             {kUsualHold, 0, 1200},
+                                             {kLongHold, 0, 2000},
+                                             {kLongHold, 900, 1100}}) {
+    analyzer_ = {};
+    traffic_ = {
+        .server_flips = true, .hold = static_cast<uint16_t>(hold), .timer = due, .oversleep = oversleep};
+    EXPECT_LT(Run(60)[kWait], kNoProof) << hold << " " << due;
+  }
 }
 
-using KnownIssue = Analyzing;
+TEST_F(Analyzing, AWaitIsProvedOnAHostThatBearsNoLongHold) {
+  traffic_.server_flips = true;
+  EXPECT_GT(Run(8)[kWait], kProof);
+}
 
 // Whenever the callee stalls, so does something else that the answer does wait for.
-TEST_F(KnownIssue, AnAnswerThatQueuesBehindRepliesAndSharesTheirStallsIsNoWait) {
+TEST_F(Analyzing, AnAnswerThatQueuesBehindRepliesAndSharesTheirStallsIsNoWait) {
   traffic_ = {.waits = false, .server_flips = true, .work = 5500, .slow_share = 0.02, .timer = 4000};
   change_ = [](HostSpan span) {
     for (Message& answer : span.channels[0].replies) {
@@ -133,7 +144,7 @@ TEST_F(KnownIssue, AnAnswerThatQueuesBehindRepliesAndSharesTheirStallsIsNoWait) 
     std::ranges::stable_sort(span.channels[0].replies, {}, &Message::at);
     return span;
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(20)[kWait], kNoProof), "kNoProof");
+  EXPECT_LT(Run(20)[kWait], kNoProof);
 }
 
 TEST_F(Analyzing, AGoodbyeIsNoAnswer) {
@@ -143,6 +154,31 @@ TEST_F(Analyzing, AGoodbyeIsNoAnswer) {
     return span;
   };
   EXPECT_LT(Run(20)[kWait], kNoProof);
+}
+
+TEST_F(Analyzing, AMessageThatFollowsTheAnswerUnaskedIsNoAnswer) {
+  traffic_.server_flips = true;
+  change_ = [](HostSpan span) {
+    Channel& in = span.channels[0];
+    for (const Message& request : in.requests)
+      in.replies.push_back({.at = request.at + 100, .connection = request.connection});
+    std::ranges::stable_sort(in.replies, {}, &Message::at);
+    return span;
+  };
+  EXPECT_LT(Run(20)[kWait], kNoProof);
+}
+
+// Another request comes on the connection while a timer's answer oversleeps.
+TEST_F(Analyzing, AnAnswerThatALaterRequestOvertakesIsNotMissing) {
+  traffic_ = {.server_flips = true, .hold = kLongHold, .oversleep = 900};
+  change_ = [](HostSpan span) {
+    Channel& in = span.channels[0];
+    for (const Message& call : span.channels[1].requests)
+      in.requests.push_back({.at = call.at + 1500, .connection = call.connection});
+    std::ranges::stable_sort(in.requests, {}, &Message::at);
+    return span;
+  };
+  EXPECT_LT(Run(60)[kWait], kNoProof);
 }
 
 // The server held the neighbour's replies, whose names are those of kFront's.

@@ -11,8 +11,6 @@ namespace {
 
 // Chance would list one pair of services in 500 million as unresolved.
 constexpr double kClearRipple = 20;
-constexpr uint32_t kEagerSpans = 10 * kMinute / kSpanLength;
-constexpr SpanId kSpansForEachSearch = 8;
 
 // `scale` turns outputs for each input into calls for each request.
 void Describe(const Race& race, const RaceTester& tester, double scale, pb::Evidence* evidence) {
@@ -43,56 +41,47 @@ bool CallerRaces::UpdateQuestions(const pb::Briefing& briefing, const ChannelHis
   }
   std::erase_if(questions_,
                 [](const auto& entry) { return !entry.second.call_open && !entry.second.wait_open; });
-  // A neighbour's call stays in doubt for ever, so old questions that have no route look for one only now and
-  // then.
-  const auto worth = routes_.Worth();
-  follows_routes_ = std::ranges::any_of(questions_, [&](const auto& entry) {
-    // Exporters miss a few doors, and a route weighs each win for the many that were stopped.
-    if (sensor_ == Sensor::kConnections) return false;
-    const auto& [callee, question] = entry;
-    return question.call_open && !question.in_company &&
-           (question.spans < kEagerSpans || span.span % kSpansForEachSearch == 0 ||
-            worth.contains({KeyOf(callee, false), KeyOf(service_, true)}));
-  });
   return !questions_.empty();
 }
 
 void CallerRaces::Analyze(const Span& span, size_t work, pb::HostReport& report) {
-  RouteTester::Tallies routes;
-  if (follows_routes_ && span.doors != nullptr)
-    routes = routes_.Run(*span.requests, span.calls, *span.doors, work);
-  const Stream& requests = span.requests->stream;
-  if (span.doors != nullptr) company_.Learn(requests, *span.doors);
+  const Stream& requests = *span.requests;
+  if (span.doors != nullptr && !AssumesCompany(*span.doors)) company_.Learn(requests, *span.doors);
   for (auto& [callee, question] : questions_) {
     const auto calls = span.calls.find(KeyOf(callee, false));
     if (calls == span.calls.end()) {
       question.forwards.LearnSilence(requests, work);
       continue;
     }
-    const Race forwards{.input = requests, .output = calls->second->stream, .doors = *span.doors};
-    Bet(question, forwards, question.in_company ? Tally() : routes[calls->first], report);
+    const Race forwards{.input = requests, .output = *calls->second, .doors = *span.doors};
+    Bet(question, forwards, report);
     ChooseReadings(question, forwards);
     if (question.call_open) question.forwards.Learn(forwards, work);
     question.backwards.Learn(forwards.Reversed(), work);
-    if (question.wait_open) question.backwards.WatchSlowReplies(forwards.Reversed());
-    if (span.local_calls != nullptr) question.forwards.HoldAnswers(forwards, span.local_calls->stream);
+    if (span.local_calls != nullptr) question.forwards.HoldAnswers(forwards, *span.local_calls);
   }
+}
+
+// A neighbour's work may keep step with the requests from any time before, with nothing in the records to
+// show it. With connections alone, too few races are won during holds to assume that.
+bool CallerRaces::AssumesCompany(const Doors& doors) const {
+  return !doors.alone() && sensor_ != Sensor::kConnections;
 }
 
 // The race of the replies serves the call first, and then its wait, which must meet more.
 void CallerRaces::ChooseReadings(Question& question, const Race& forwards) const {
   const PairTester& unraced = question.forwards.unraced();
   const auto requests = static_cast<double>(std::max<size_t>(forwards.input.inputs.size(), 1));
-  question.in_company = company_.CouldExplain(
-      unraced.promising() ? unraced.law().outputs_per_input()
-                          : static_cast<double>(forwards.output.outputs.size()) / requests);
-  question.forwards.ReadOnlyDuringHolds(question.in_company);
-  question.backwards.ReadOnlyDuringHolds(
-      question.in_company || (!question.call_open && !question.backwards.unraced().ProvesLateWaits()));
+  const bool in_company =
+      AssumesCompany(forwards.doors) ||
+      company_.CouldExplain(unraced.promising()
+                                ? unraced.law().outputs_per_input()
+                                : static_cast<double>(forwards.output.outputs.size()) / requests);
+  question.forwards.ReadOnlyDuringHolds(in_company);
+  question.backwards.ReadOnlyDuringHolds(in_company || !question.call_open);
 }
 
-void CallerRaces::Bet(Question& question, const Race& forwards, const Tally& routes,
-                      pb::HostReport& report) const {
+void CallerRaces::Bet(Question& question, const Race& forwards, pb::HostReport& report) const {
   const auto add = [&](ClaimKind kind, const Race& race, const RaceTester& tester, const Tally& tally) {
     pb::Evidence* evidence = AddEvidence(Claim(kind, ServiceOf(forwards.output.key)), race.input.key,
                                          race.output.key, tally, report);
@@ -101,19 +90,15 @@ void CallerRaces::Bet(Question& question, const Race& forwards, const Tally& rou
   };
   const Race backwards = forwards.Reversed();
   const Tally answers = question.backwards.Bet(backwards);
-  if (question.wait_open &&
-      (question.backwards.reading() == pb::DURING_HOLD || question.backwards.unraced().ProvesLateWaits()))
+  if (question.wait_open && question.backwards.reading() == pb::DURING_HOLD)
     Describe(backwards, question.backwards, 0,
              add(ClaimKind::kWaits, backwards, question.backwards, answers));
   if (!question.call_open) return;
 
   pb::Evidence* first = add(ClaimKind::kCalls, forwards, question.forwards, question.forwards.Bet(forwards));
-  // The routes share the requests' coins with that race. Their test is the one whose output is its input.
-  pb::Evidence* later = AddEvidence(Claim(ClaimKind::kCalls, ServiceOf(forwards.output.key)),
-                                    forwards.input.key, forwards.input.key, routes, report);
   pb::Evidence* last = add(ClaimKind::kCalls, backwards, question.backwards, answers);
-  if (question.forwards.unraced().promising() && (first != nullptr || later != nullptr))
-    return Describe(forwards, question.forwards, 1, first != nullptr ? first : later);
+  if (question.forwards.unraced().promising() && first != nullptr)
+    return Describe(forwards, question.forwards, 1, first);
   const auto calls = static_cast<double>(backwards.input.inputs.size());
   const auto requests = static_cast<double>(std::max<size_t>(backwards.output.outputs.size(), 1));
   if (question.forwards.Information() == 0) Describe(backwards, question.backwards, calls / requests, last);
@@ -122,11 +107,12 @@ void CallerRaces::Bet(Question& question, const Race& forwards, const Tally& rou
 bool CallerRaces::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) const {
   absl::btree_map<ChannelKey, std::vector<Need>> needs;
   bool slow = false;
-  const auto need = [&](ChannelKey input, ClaimKind kind, ServiceId callee, double information) {
+  const auto need = [&](ChannelKey input, ClaimKind kind, ServiceId callee, double information,
+                        pb::Reading reading) {
     if (information == 0) return;
     const Micros age = questions_.at(callee).spans * kSpanLength;
     needs[input].push_back({.claim = Claim(kind, callee),
-                            .information = information,
+                            .information = reading == pb::DURING_HOLD ? 0 : information,
                             .long_information = information,
                             .age = age});
     slow |= kind == ClaimKind::kCalls && NeedsWholeRecords(age);
@@ -134,22 +120,15 @@ bool CallerRaces::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) c
   const ChannelKey requests = KeyOf(service_, true);
   for (const auto& [callee, question] : questions_) {
     need(KeyOf(callee, false), question.call_open ? ClaimKind::kCalls : ClaimKind::kWaits, callee,
-         question.backwards.Information());
+         question.backwards.Information(), question.backwards.reading());
     if (!question.call_open) continue;
     const RaceTester& forwards = question.forwards;
-    need(requests, ClaimKind::kCalls, callee, forwards.Information());
+    need(requests, ClaimKind::kCalls, callee, forwards.Information(), forwards.reading());
     if (sensor_ == Sensor::kConnections && forwards.NeedsHeldAnswers())
-      need(KeyOf(service_, false), ClaimKind::kCalls, callee, forwards.Information());
+      need(KeyOf(service_, false), ClaimKind::kCalls, callee, forwards.Information(), pb::WHOLE);
     // A ripple alone only shows who could be the caller, which is as little urgent as a wait.
     if (forwards.unraced().promising() && forwards.ripple() < kClearRipple)
-      need(requests, ClaimKind::kWaits, callee, forwards.unraced().Information(kUsualHold));
-  }
-  for (const auto& [keys, worth] : routes_.Worth()) {
-    const auto [output, input] = keys;
-    const auto question = questions_.find(ServiceOf(output));
-    if (question != questions_.end() && question->second.call_open && !question->second.in_company &&
-        history.PerSecond(input) > 0)
-      need(input, ClaimKind::kCalls, question->first, worth / history.PerSecond(input));
+      need(requests, ClaimKind::kWaits, callee, forwards.unraced().Information(kUsualHold), pb::WHOLE);
   }
 
   std::vector<Demand> demands;

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 
 #include "engine/attribution/company.h"
 #include "engine/attribution/race_tester.h"
-#include "engine/attribution/route_tester.h"
 #include "engine/core/channel_history.h"
 #include "engine/span/claim_key.h"
 #include "proto/analysis.pb.h"
@@ -15,15 +16,14 @@ namespace ripplemap {
 //
 //   input held                         output that moves first   proves
 //   its requests                       the calls to B            it calls B
-//   each leg from a request to B       the next call             it calls B
 //   B's replies                        its answers               it calls B, and waits for it
 class CallerRaces {
  public:
   struct Span {
-    const Exchanges* requests = nullptr;
-    RouteTester::Calls calls;                // those that it Reads()
-    const Exchanges* local_calls = nullptr;  // the host's own, to the service; only with Sensor::kConnections
-    const Doors* doors = nullptr;            // null if there are no calls in doubt
+    const Stream* requests = nullptr;
+    absl::btree_map<ChannelKey, const Stream*> calls;  // those that it Reads()
+    const Stream* local_calls = nullptr;  // the host's own, to the service; only with Sensor::kConnections
+    const Doors* doors = nullptr;         // null if there are no calls in doubt
   };
 
   explicit CallerRaces(ServiceId service) : service_(service) {}
@@ -32,7 +32,7 @@ class CallerRaces {
   void Ask(ServiceId callee, const std::vector<ServiceId>& sharers, const pb::Briefing& briefing);
   // Returns whether any is still open.
   bool UpdateQuestions(const pb::Briefing& briefing, const ChannelHistory& history, const HostSpan& span);
-  bool Reads(ServiceId callee) const { return follows_routes_ || questions_.contains(callee); }
+  bool Reads(ServiceId callee) const { return questions_.contains(callee); }
   // `work` is as in LagHistogram::Add().
   void Analyze(const Span& span, size_t work, pb::HostReport& report);
 
@@ -46,20 +46,18 @@ class CallerRaces {
     RaceTester backwards;
     bool call_open = true;
     bool wait_open = true;
-    bool in_company = false;  // other work in step with the requests could be making the calls
-    uint32_t spans = 0;       // for which it has been open
+    uint32_t spans = 0;  // for which it has been open
     std::vector<ServiceId> sharers;
   };
 
   ClaimKey Claim(ClaimKind kind, ServiceId callee) const { return ClaimOf(service_, kind, callee); }
+  bool AssumesCompany(const Doors& doors) const;
   void ChooseReadings(Question& question, const Race& forwards) const;
-  void Bet(Question& question, const Race& forwards, const Tally& routes, pb::HostReport& report) const;
+  void Bet(Question& question, const Race& forwards, pb::HostReport& report) const;
 
   ServiceId service_;
   Sensor sensor_ = Sensor::kConnections;
-  bool follows_routes_ = false;
   std::map<ServiceId, Question> questions_;  // by callee
-  RouteTester routes_;
   Company company_;
 };
 

@@ -1,14 +1,12 @@
 #include "engine/attribution/doors.h"
 
-#include "engine/attribution/race_rules.h"
-#include "engine/core/times.h"
+#include <algorithm>
 
 namespace ripplemap {
 namespace {
 
 // A client that has its answer may start its next call this long before its connection is seen to end.
 constexpr Offset kClosingTime = kMillisecond;
-constexpr Offset kLulls = 128;
 
 // The same in both channels of a call within the host.
 uint64_t ConnectionOf(const Channel& channel, const Message& message) {
@@ -61,12 +59,6 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
     server.answers.Sort();
     server.open.Sort();
   }
-  for (Offset lull = 0; lull < kLulls; ++lull) {
-    const Offset at = until_ / kLulls * lull;
-    lulls_.push_back(std::min(replies_.FirstFrom(at), FirstOfNeighbours(&Server::requests, kNoService, at)) -
-                     at - blur_);
-  }
-  std::ranges::sort(lulls_);
 }
 
 void Doors::AddChannel(const Channel& channel, const BlindSpots& blind_spots) {
@@ -140,14 +132,6 @@ Doors::Trip Doors::TripOf(const Channel& channel, const Message& input, Offset a
   const Trip trip =
       channel.inbound ? AfterRequest(channel, input, at, horizon) : AfterReply(channel, input, at, service);
   return {.out = trip.out, .back = std::min(trip.back - blur_, horizon), .reused = trip.reused - blur_};
-}
-
-double Doors::WeightOfWin(const Channel& channel, const Flip& input, Offset output) const {
-  const Trip trip = TripOf(channel, Coming(channel)[input.message], input.ready, output, kNoService);
-  if (output > trip.back) return 0;
-  if (output <= trip.out) return 1;
-  const double stopped = static_cast<double>(CountBefore(lulls_, output - trip.out)) / kLulls;
-  return 1 / (1 - stopped * (1 - kLeastShareWinning));
 }
 
 Doors::Trip Doors::AfterRequest(const Channel& channel, const Message& request, Offset at,

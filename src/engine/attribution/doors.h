@@ -30,9 +30,6 @@ class Doors {
   // answers of one `service`, requests to the others don't end it; otherwise give kNoService.
   Trip TripOf(const Channel& channel, const Message& input, Offset at, Offset horizon,
               ServiceId service) const;
-  // 0 if a call at `output` loses the input's race. Otherwise how many such calls it stands for, counting
-  // those that unrelated doors would have stopped.
-  double WeightOfWin(const Channel& channel, const Flip& input, Offset output) const;
 
   // Whether the message's other end is on this host.
   bool IsLocal(const Channel& channel, const Message& message) const {
@@ -50,6 +47,8 @@ class Doors {
   // `end`.
   size_t OtherInputs(ServiceId service, Offset first, Offset end) const;
 
+  // Whether the host has only one service.
+  bool alone() const { return alone_; }
   // How many messages may have come in at unknown times, and so end no race.
   double untimed_inputs() const { return untimed_inputs_; }
   // Not all doors are recorded from here on.
@@ -81,7 +80,6 @@ class Doors {
   Passages replies_;
   Passages open_calls_;  // as Server::open
   absl::btree_map<ServiceId, Server> servers_;
-  std::vector<Offset> lulls_;  // from evenly spread moments to the next door, in rising order
 };
 
 }  // namespace ripplemap

@@ -48,13 +48,16 @@ void HostRaces::Analyze(const Catalog& catalog, const HostSpan& span, const Stre
   for (const Channel& channel : span.channels) channels.push_back(&channel);
   history_.Add(span.span, channels);
 
-  std::map<const Channel*, Exchanges> exchanges;
+  std::map<const Channel*, Stream> streams;
   std::map<uint32_t, Doors> doors;
   size_t messages = 0;
-  const auto exchanges_of = [&](const Channel* channel) -> const Exchanges* {
+  const auto stream_of = [&](const Channel* channel) -> const Stream* {
     if (channel == nullptr) return nullptr;
-    const auto [entry, added] = exchanges.try_emplace(channel, *channel, maker);
-    if (added) messages += MessagesIn(*channel);
+    const auto [entry, added] = streams.try_emplace(channel);
+    if (added) {
+      entry->second = maker.Make(*channel);
+      messages += MessagesIn(*channel);
+    }
     return &entry->second;
   };
   std::vector<std::pair<CallerRaces*, CallerRaces::Span>> jobs;
@@ -71,17 +74,17 @@ void HostRaces::Analyze(const Catalog& catalog, const HostSpan& span, const Stre
     if (!callers_.contains(service) || requests == nullptr) continue;
 
     CallerRaces::Span& job =
-        jobs.emplace_back(&caller, CallerRaces::Span{.requests = exchanges_of(requests)}).second;
+        jobs.emplace_back(&caller, CallerRaces::Span{.requests = stream_of(requests)}).second;
     if (in_doubt.empty()) continue;
     // An unknown owner's doors are those of the whole host.
     uint32_t owner = in_doubt.begin()->second->owner;
     for (const auto& [callee, channel] : in_doubt) {
       if (channel->owner != owner) owner = kUnknownOwner;
-      if (caller.Reads(callee)) job.calls[KeyOf(callee, false)] = exchanges_of(channel);
+      if (caller.Reads(callee)) job.calls[KeyOf(callee, false)] = stream_of(channel);
     }
     job.doors = &doors.try_emplace(owner, span, owner, blind_spots_, maker.tick(), here).first->second;
     if (span.sensor == Sensor::kConnections)
-      job.local_calls = exchanges_of(ChannelOf(span, KeyOf(service, false)));
+      job.local_calls = stream_of(ChannelOf(span, KeyOf(service, false)));
     pairs += 2 * job.calls.size();
   }
   const size_t work = LearningWork(messages, pairs);

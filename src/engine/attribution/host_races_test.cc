@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <map>
+#include <set>
 
 #include "engine/budget/trial.h"
 #include "engine/core/test_traffic.h"
@@ -30,12 +31,16 @@ class HostRacesTest : public testing::Test {
     for (int i = 0; i < spans; ++i) {
       HostSpan span = traffic_.Next();
       span.owners[1].services = {kFront, kSide};
+      if (catalog_.ServicesOn(kApp).size() == 1) {
+        for (Channel& channel : span.channels) channel.owner = kUnknownOwner;
+      }
       change(span);
       pb::HostReport report;
       races_.Analyze(catalog_, span, StreamMaker(span, 1), {}, report);
       for (const pb::Evidence& evidence : report.evidence()) {
         Tally& tally = tallies[{evidence.claim(), evidence.input()}];
         tally.Add(evidence.tally());
+        for (const Tally::Entry& entry : tally.entries()) odds_.insert(entry.odds());
         highest[evidence.claim()] = std::max(highest[evidence.claim()], RippleStatistic(tally));
       }
     }
@@ -43,6 +48,13 @@ class HostRacesTest : public testing::Test {
   }
   std::map<ClaimKey, double> Run(int spans) {
     return Run(spans, [](HostSpan&) {});
+  }
+
+  // kSide then stands for a program outside the catalog.
+  void LeaveFrontAlone() {
+    pb::Catalog catalog = TestCatalog();
+    catalog.mutable_services(kSide)->set_hosts(0, "data");
+    catalog_ = Catalog(catalog);
   }
 
   // Makes the records of a client on the host whose connections stay open until its calls have ended.
@@ -55,9 +67,10 @@ class HostRacesTest : public testing::Test {
     span.channels.push_back(local);
   }
 
-  TestTraffic traffic_;
+  TestTraffic traffic_{.hold = kLongHold};
   Catalog catalog_{TestCatalog()};
   HostRaces races_;
+  std::set<double> odds_;  // in all tallies
 };
 
 // Sends each call through kSide, except every `hidden_every`-th, whose way there is not recorded.
@@ -74,6 +87,12 @@ void CallThroughSide(HostSpan& span, size_t hidden_every) {
 }
 
 TEST_F(HostRacesTest, HeldRequestsProveACall) { EXPECT_GT(Run(8)[kCall], kProof); }
+
+// `verify` starts from the tallies, so they must hold the coins themselves.
+TEST_F(HostRacesTest, EveryTallyHasTheOddsOfItsTrials) {
+  Run(40);
+  EXPECT_THAT(odds_, ElementsAre(1.0 / 32));
+}
 
 TEST_F(HostRacesTest, HeldRepliesProveACallAndItsWait) {
   traffic_.server_flips = true;
@@ -172,6 +191,14 @@ TEST_F(HostRacesTest, ANeighbourInStepBehindALockIsNotTakenForTheCaller) {
   }
 }
 
+TEST_F(HostRacesTest, ALateCallIsProvedWithNoNeighbourAndNoOtherWorkInStep) {
+  LeaveFrontAlone();
+  traffic_.lag = 5000;
+  EXPECT_GT(Run(20)[kCall], kProof);
+  races_ = {};
+  EXPECT_LT(Run(60, ShareLock(30'000, 4000))[kCall], kNoProof);
+}
+
 // kSide sends the request, and makes the call as soon as it gets the processor back.
 TEST_F(HostRacesTest, ALocalClientThatGoesOnIsNotTakenForTheCallerButOneThatWaitsHidesNoCall) {
   const auto with_local_client = [](Offset goes_on_after) {
@@ -182,20 +209,51 @@ TEST_F(HostRacesTest, ALocalClientThatGoesOnIsNotTakenForTheCallerButOneThatWait
   };
   traffic_.lag = 3000;
   EXPECT_LT(Run(60, with_local_client(100))[kCall], kNoProof);
+  LeaveFrontAlone();
+  races_ = {};
+  EXPECT_LT(Run(60, with_local_client(100))[kCall], kNoProof);
   races_ = {};
   EXPECT_GT(Run(20, with_local_client(kHoldLimitUs))[kCall], kProof);
 }
 
+TEST_F(HostRacesTest, ANeighbourThatKeepsStepFromLongBeforeIsNotTakenForTheCaller) {
+  traffic_.lag = 5000;
+  EXPECT_LT(Run(20, ShareLock(250'000, 4000))[kCall], kNoProof);
+}
+
 using KnownIssue = HostRacesTest;
 
-TEST_F(KnownIssue, ANeighbourThatKeepsStepFromLongBeforeIsNotTakenForTheCaller) {
+TEST_F(KnownIssue, AnUnlistedProgramInStepFromLongBeforeIsNotTakenForTheHostsOnlyService) {
+  LeaveFrontAlone();
   traffic_.lag = 5000;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(20, ShareLock(250'000, 4000))[kCall], kNoProof), "kNoProof");
+}
+
+TEST_F(KnownIssue, WithConnectionsANeighbourInStepFromLongBeforeIsNotTakenForTheCaller) {
+  traffic_.lag = 5000;
+  const auto change = [](HostSpan& span) {
+    ShareLock(250'000, 4000)(span);
+    span.sensor = Sensor::kConnections;
+    span.channels.back().replies = span.channels.back().requests;
+    for (Message& end : span.channels.back().replies) end.at += 300'000;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(40, change)[kCall], kNoProof), "kNoProof");
 }
 
 TEST_F(HostRacesTest, AnAnswerBehindTheRepliesWorkIsNoWait) {
   traffic_ = {.waits = false, .server_flips = true, .work = 5500, .timer = 4000};
   EXPECT_LT(Run(60)[kWait], kNoProof);
+}
+
+TEST_F(HostRacesTest, ANeighboursReplyThatWakesATimerProvesNothing) {
+  traffic_ = {.calls_follow_requests = false,
+              .server_flips = true,
+              .hold = kLongHold,
+              .timer = 1900,
+              .oversleep = 1000};
+  auto highest = Run(60);
+  EXPECT_LT(highest[kCall], kNoProof);
+  EXPECT_LT(highest[kWait], kNoProof);
 }
 
 TEST_F(HostRacesTest, ABrokerOutsideTheCatalogStopsTheRaceButARareLookupDoesNot) {

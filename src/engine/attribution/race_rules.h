@@ -1,4 +1,4 @@
-// What the single races and the routes have in common.
+// The margins of the races, and how they weigh outputs.
 #pragma once
 
 #include <algorithm>

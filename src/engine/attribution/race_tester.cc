@@ -35,9 +35,12 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
   // an output counts in full however early it comes.
   const bool local_client = local_clients_ && race.doors.IsLocal(*race.input.channel, message);
   const Offset least_lag = local_client ? law.likeliest() : -kNever;
-  const Offset first = (in_hold || local_client ? at : at + law.first()) - error;
-  const Offset horizon = at + (in_hold ? flip.coin.hold_us : law.end()) + error;
-  const HoldWindow window(law, flip.coin.hold_us);
+  if (in_hold && !HoldWindow::Fits(flip.coin.hold_us)) return std::nullopt;
+  const auto [first, horizon] =
+      in_hold ? HoldWindow::Of(race.input, flip)
+              : HoldWindow::Bounds{.first = (local_client ? at : at + law.first()) - error,
+                                   .end = at + law.end() + error};
+  const HoldWindow window(law);
   const double flat_weight = in_hold ? window.Score(0) - window.Score(1) : 0;
   if (at < kMessageSilence || at + law.end() + kHoldLimitUs > race.doors.until()) return std::nullopt;
   const Channel& input = *race.input.channel;
@@ -48,7 +51,7 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
        i < output.outputs.size() && output.outputs[i] < horizon; ++i) {
     const Offset lag = std::max(output.outputs[i] - at, least_lag);
     const double weight = in_hold ? flat_weight : WeightOf(law, lag, error);
-    if (weight <= 0 || !output.MayWaitFor(flip, i)) continue;
+    if (weight <= 0 || !output.Counts(flip, i)) continue;
     // A local client may close its connection only after a call of its own.
     if (!input.inbound && race.doors.HidesAnswer(*output.channel, output.channel->replies[i])) continue;
     // Only winners can fall, so an output tells less at a lag where few win. Rehearsals, which have no coin,
@@ -142,7 +145,7 @@ void RaceTester::Rehearse(const Race& race) {
   const double wanted =
       kRehearsalsInSpan / (doubted ? 1.0 / 8 : std::clamp(4 * rehearsed_law_, 1.0 / kRehearsalsInSpan, 1.0));
   if (++spans_ % kEnoughRehearsals != 0 && rehearsals_.inputs > kEnoughRehearsals * wanted) return;
-  const uint16_t hold = reading_ == pb::DURING_HOLD ? kUsualHold : kHold;
+  const uint16_t hold = reading_ == pb::DURING_HOLD ? kLongHold - kHoldStepUs : kHold;
   const size_t stride = 1 + recorded / static_cast<size_t>(wanted);
   for (size_t i = 0; i < recorded; i += stride) {
     Flip flip = race.input.FlipOn(i, inputs[i].at, {.hold_us = hold});

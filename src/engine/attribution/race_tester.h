@@ -30,7 +30,6 @@ class RaceTester {
   Tally Bet(const Race& race);
   // `work` is as in LagHistogram::Add().
   void Learn(const Race& race, size_t work);
-  void WatchSlowReplies(const Race& race) { pair_.WatchSlowReplies(race.input, race.output); }
   // For a span with none of the outputs.
   void LearnSilence(const Stream& input, size_t work) { pair_.Learn(input, nullptr, work); }
 

@@ -1,5 +1,6 @@
 #include "engine/core/hold_window.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace ripplemap {
@@ -10,9 +11,16 @@ constexpr double kLeastByChance = 0.02;
 
 }  // namespace
 
-HoldWindow::HoldWindow(const LagLaw& law, Offset hold)
-    : caused_(std::min(law.OutputsBefore(hold), kMostCaused)),
-      by_chance_(std::max(law.usual_per_us() * hold, kLeastByChance)) {}
+// A held reply is placed a little late, so an output that left just before it would seem to be missing.
+HoldWindow::Bounds HoldWindow::Of(const Stream& input, const Flip& flip) {
+  const Offset end = flip.ready + std::min(flip.coin.hold_us - input.lead, kAfterMark);
+  if (!flip.coin.marked) return {.first = flip.at, .end = end - kHastened};
+  return {.first = flip.at - (input.channel->inbound ? 0 : kHoldError), .end = end};
+}
+
+HoldWindow::HoldWindow(const LagLaw& law)
+    : caused_(std::min(law.OutputsBefore(kAfterSham), kMostCaused)),
+      by_chance_(std::max(law.usual_per_us() * kAfterMark, kLeastByChance)) {}
 
 double HoldWindow::Score(size_t outputs) const {
   return -std::log1p(caused_ * (static_cast<double>(outputs) / by_chance_ - 1));

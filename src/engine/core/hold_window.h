@@ -1,15 +1,33 @@
 #pragma once
 
 #include "engine/core/lag_law.h"
+#include "engine/core/stream.h"
 
 namespace ripplemap {
 
-// The time for which a hold lasts, and how many outputs come in it. Held work has done nothing until the hold
-// is over, so it can't have got in an output's way, at a lock, a queue or an event loop. Other work can only
-// go sooner, and so stays in the window. Fewer outputs there mean that some were waiting for the input.
+// Counts the outputs that come while a hold lasts. Held work has done nothing until the hold is over, so it
+// can't have got in an output's way, at a lock, a queue or an event loop.
+//
+// It can still hasten an output that doesn't wait for it. An event loop rounds its timeouts up to whole
+// milliseconds, some of them twice, and runs the timers that are due whenever a message wakes it. So a sham
+// counts only its first millisecond, and a mark also the time in which those outputs would have left anyway.
+// If a mark still has fewer, some were waiting for the input.
 class HoldWindow {
  public:
-  HoldWindow(const LagLaw& law, Offset hold);
+  static constexpr Offset kAfterSham = kMillisecond;  // at most
+  static constexpr Offset kHastened = 1250;
+  static constexpr Offset kAfterMark = kAfterSham + kHastened;
+
+  // Whether a trial with this hold tells anything.
+  static bool Fits(Offset hold) { return hold > kHastened; }
+  // The outputs from `first` up to, but not including, `end` count.
+  struct Bounds {
+    Offset first = 0;
+    Offset end = 0;
+  };
+  static Bounds Of(const Stream& input, const Flip& flip);
+
+  explicit HoldWindow(const LagLaw& law);
 
   // The log likelihood ratio of "held" to "not held". It falls with each output, wherever that comes.
   double Score(size_t outputs) const;

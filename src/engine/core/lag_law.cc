@@ -138,11 +138,6 @@ std::optional<LagLaw> LagLaw::Fit(const LagHistogram& histogram) {
 
 double LagLaw::OutputsBefore(Offset lag) const { return outputs_before_[BinOf(std::min(lag, kUncut - 1))]; }
 
-Offset LagLaw::Quantile(double share) const {
-  const auto after = std::ranges::lower_bound(outputs_before_, share * outputs_per_input_);
-  return BinStart(static_cast<int>(after - outputs_before_.begin()));
-}
-
 // Twice the squared Hellinger distance between the held and the usual Poisson process. For a weak signal that
 // is the expected score, and for a perfect one it is about what the odds let a mark win.
 double LagLaw::Information(Offset hold, Offset cut) const {

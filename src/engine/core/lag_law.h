@@ -37,8 +37,6 @@ class LagLaw {
 
   // Outputs for each input, above chance, at lags under `lag`.
   double OutputsBefore(Offset lag) const;
-  // The lag within which this share of those outputs come.
-  Offset Quantile(double share) const;
   double usual_per_us() const { return usual_per_us_; }
 
   Offset first() const { return first_; }

@@ -51,8 +51,8 @@ Bid BidFor(const Demand& demand) {
   const double supply = kBudget * demand.per_s;
   Bid bid{.demand = &demand};
   for (const Need& need : demand.needs) {
-    const bool long_holds =
-        need.age > kPatienceForShortHolds && need.long_information > kWorthLongHolds * need.information;
+    const bool long_holds = (need.information == 0 || need.age > kPatienceForShortHolds) &&
+                            need.long_information > kWorthLongHolds * need.information;
     const double information =
         std::min(long_holds ? need.long_information : need.information, kMostInformation);
     const Priority priority = PriorityOf(KindOf(need.claim), need.age);

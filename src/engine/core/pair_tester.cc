@@ -28,12 +28,13 @@ size_t LearningWork(size_t messages, size_t testers) {
   return std::max(kLeastWork, kWorkForEachMessage * messages / std::max<size_t>(testers, 1));
 }
 
-double PairTester::Score(const Flip& flip, const Stream& output, pb::Reading reading) const {
+double PairTester::Score(const Stream& input, const Flip& flip, const Stream& output,
+                         pb::Reading reading) const {
   const Offset hold = flip.coin.hold_us;
   if (reading == pb::DURING_HOLD) {
-    // A held reply is placed a little late, so an answer that left just before it would seem to be missing.
-    const Offset first = flip.at - (flip.coin.marked ? kHoldError : 0);
-    return HoldWindow(*law_, hold).Score(output.CountWaiting(flip, first, flip.at + hold));
+    if (!HoldWindow::Fits(hold)) return 0;
+    const auto [first, end] = HoldWindow::Of(input, flip);
+    return HoldWindow(*law_).Score(output.CountWaiting(flip, first, end));
   }
   const Offset cut = CutOf(reading, hold);
   const Offset end = flip.at + std::min(law_->end(), cut) + hold;
@@ -52,11 +53,13 @@ Tally PairTester::Bet(const Stream& input, const Stream& output, pb::Reading rea
   for (const Flip& flip : input.flips) {
     const Offset hold = flip.coin.hold_us;
     const Offset cut = CutOf(reading, hold);
-    const Offset end = flip.at + std::min(law_->end(), cut) + hold;
-    if (flip.at < 0 || end > output.until || (flip.continued && reading == pb::LAST_REPLIES)) continue;
+    const Offset end =
+        reading == pb::DURING_HOLD ? flip.ready + hold : flip.at + std::min(law_->end(), cut) + hold;
+    if (flip.at < 0 || end > output.until) continue;
     outputs_read += static_cast<double>(output.outputs.size()) * (end - flip.at) / output.until;
     if (flip.at > bets.scored_until) continue;
-    if (const int level = LevelOf(Score(flip, output, reading)); level != 0) tally.Add(flip.coin, level);
+    if (const int level = LevelOf(Score(input, flip, output, reading)); level != 0)
+      tally.Add(flip.coin, level);
   }
   // A wide law on a busy channel has thousands of outputs for each trial. The next span then has only its
   // first trials scored, which is settled before its coins.
@@ -73,7 +76,6 @@ Tally PairTester::Bet(const Stream& input, const Stream& output, pb::Reading rea
 void PairTester::Learn(const Stream& input, const Stream* output, size_t work) {
   if (++spans_ % kHalfLifeSpans == 0) {
     histogram_.Fade();
-    if (slow_replies_ != nullptr) slow_replies_->Fade();
     pairs_at_fit_ = 0;
   }
   if (histogram_.pairs() > kManyPairs && spans_ % kSpansForEachLesson != 0) return;
@@ -83,30 +85,23 @@ void PairTester::Learn(const Stream& input, const Stream* output, size_t work) {
   if (histogram_.pairs() > pairs_at_fit_ + pairs_at_fit_ / 2) Fit(!IsInbound(input.key));
 }
 
-void PairTester::WatchSlowReplies(const Stream& replies, const Stream& answers) {
-  if (!promising() || !law_->adds_outputs()) return;
-  if (slow_replies_ == nullptr) slow_replies_ = std::make_unique<SlowReplies>();
-  slow_replies_->Learn(replies, answers, *law_);
-}
-
 // Bets that were made with an older law count for less, so a test that lost is tried again now and then.
 void PairTester::Fit(bool on_replies) {
   pairs_at_fit_ = histogram_.pairs();
   const std::optional<LagLaw> law = LagLaw::Fit(histogram_);
   law_ = law ? std::make_unique<const LagLaw>(*law) : nullptr;
   if (!law) return;
-  for (const pb::Reading reading : {pb::WHOLE, pb::PROMPT, pb::LAST_REPLIES, pb::DURING_HOLD}) {
+  for (const pb::Reading reading : {pb::WHOLE, pb::PROMPT, pb::DURING_HOLD}) {
     Bets& bets = bets_[reading];
     const auto information = [&](Offset hold) {
-      return static_cast<float>(reading == pb::DURING_HOLD ? HoldWindow(*law, hold).Information()
-                                                           : law->Information(hold, CutOf(reading, hold)));
+      if (reading != pb::DURING_HOLD) return static_cast<float>(law->Information(hold, CutOf(reading, hold)));
+      // A usual hold leaves it next to no time, so it asks for long ones from the start.
+      return hold == kLongHold ? static_cast<float>(HoldWindow(*law).Information()) : 0;
     };
     bets.belief.Fade();
     bets.prior = on_replies && !IsPrompt(reading) ? kUnlikely : kLikely;
     bets.strength = static_cast<float>(bets.belief.Strength(bets.prior));
-    bets.information = reading == pb::LAST_REPLIES
-                           ? bets_[pb::WHOLE].information
-                           : std::array{information(kUsualHold), information(kLongHold)};
+    bets.information = {information(kUsualHold), information(kLongHold)};
     if (!on_replies) break;
   }
 }

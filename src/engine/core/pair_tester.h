@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "engine/core/lag_law.h"
-#include "engine/core/slow_replies.h"
 #include "engine/core/stream.h"
 #include "engine/stats/bets.h"
 
@@ -29,10 +28,6 @@ class PairTester {
   const LagLaw& law() const { return *law_; }
   // Evidence to expect from one mark, in nats, given how its bets have gone.
   double Information(Offset hold, pb::Reading reading = pb::WHOLE) const;
-  // For a test of replies and answers that may prove a wait: call it after each Learn().
-  void WatchSlowReplies(const Stream& replies, const Stream& answers);
-  // Whether answers that move after a hold is over may be taken to have waited.
-  bool ProvesLateWaits() const { return slow_replies_ != nullptr && slow_replies_->AreWaitedFor(); }
 
  private:
   struct Bets {
@@ -44,11 +39,10 @@ class PairTester {
   };
 
   void Fit(bool on_replies);
-  double Score(const Flip& flip, const Stream& output, pb::Reading reading) const;
+  double Score(const Stream& input, const Flip& flip, const Stream& output, pb::Reading reading) const;
 
   LagHistogram histogram_;
   std::unique_ptr<const LagLaw> law_;
-  std::unique_ptr<SlowReplies> slow_replies_;
   std::array<Bets, pb::Reading_ARRAYSIZE> bets_;
   uint64_t pairs_at_fit_ = 0;
   uint32_t spans_ = 0;

@@ -8,16 +8,10 @@ namespace ripplemap {
 namespace {
 
 constexpr size_t kTestsForEachQuestion = 8;
-// A trial with no output where its law expects one loses nothing. So a law must cover this share of the
-// replies to say anything about most of them.
-constexpr double kMostOfThem = 0.75;
 
 bool Suits(pb::Reading reading, Ask ask, ChannelKey input, const PairTester& tester) {
-  const LagLaw& law = tester.law();
   if (IsInbound(input)) return reading == pb::WHOLE;
-  const bool of_wait = reading == pb::DURING_HOLD || reading == pb::LAST_REPLIES;
-  if (!law.adds_outputs() || of_wait != (ask == Ask::kWaits)) return false;
-  return reading != pb::LAST_REPLIES || (law.outputs_per_input() >= kMostOfThem && tester.ProvesLateWaits());
+  return tester.law().adds_outputs() && (reading == pb::DURING_HOLD) == (ask == Ask::kWaits);
 }
 
 }  // namespace
@@ -97,9 +91,6 @@ void Questions::Learn(const Streams& streams, size_t messages, const ChannelHist
     const auto [pair, tester] = learners[i];
     const auto output = streams.find(pair.second);
     tester->Learn(streams.at(pair.first), output == streams.end() ? nullptr : &output->second, work);
-    if (output != streams.end() && IsInbound(pair.second) &&
-        open_.contains({ServiceOf(pair.first), Ask::kWaits}))
-      tester->WatchSlowReplies(streams.at(pair.first), output->second);
   });
   ChooseTests(history);
 }
@@ -115,7 +106,7 @@ void Questions::ChooseTests(const ChannelHistory& history) {
     if (!tester->promising()) continue;
     const double per_s = history.PerSecond(pair.first);
     for (const auto& [callee, ask] : ServedBy(pair)) {
-      for (const pb::Reading reading : {pb::WHOLE, pb::PROMPT, pb::LAST_REPLIES, pb::DURING_HOLD}) {
+      for (const pb::Reading reading : {pb::WHOLE, pb::PROMPT, pb::DURING_HOLD}) {
         const double nats_per_s = per_s * tester->Information(kLongHold, reading);
         if (nats_per_s == 0 || !Suits(reading, ask, pair.first, *tester)) continue;
         candidates.push_back(

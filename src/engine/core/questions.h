@@ -18,8 +18,7 @@ enum class Ask : uint8_t {
 
 // The open questions of one service on one host, and the tests that answer them best.
 //
-// A wait is proved by answers that are missing while a hold lasts. Later ones count only once SlowReplies
-// allows it, and then only if most of the replies move one.
+// A wait is proved only by answers that are missing while a hold lasts. Later ones may just be queuing.
 class Questions {
  public:
   using Pair = std::pair<ChannelKey, ChannelKey>;  // the input and the output

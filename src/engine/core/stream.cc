@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bitset>
 #include <limits>
+#include <utility>
 
 #include "engine/budget/trial.h"
 #include "engine/core/equal_range.h"
@@ -64,65 +65,42 @@ void Dither(std::vector<Timed>& list, Offset tick) {
   std::ranges::stable_sort(list, {}, &Timed::at);
 }
 
-// A program that goes straight on to its next call does so within this long.
-constexpr Offset kSequelGap = 300;
-
-// Whether calls follow the channel's replies at once far more often than a little later.
-bool HasSequels(const Stream& stream) {
-  constexpr size_t kSample = 128;
-  const std::vector<Message>& replies = stream.channel->replies;
-  const Offset gap = kSequelGap + stream.lead;
-  int excess = 0;
-  for (const Message& reply : std::span(replies).first(std::min(replies.size(), kSample))) {
-    excess += Between(stream.outputs, reply.at - stream.lead, reply.at + gap).empty() ? 0 : 1;
-    excess -= Between(stream.outputs, reply.at + gap, reply.at + 2 * gap).empty() ? 0 : 2;
-  }
-  return excess > 0;
-}
-
-// It looks both where a sham's sequel would be and where a mark's would, so that the coin doesn't choose.
-void NoteSequels(Stream& stream) {
-  if (stream.flips.empty() || !HasSequels(stream)) return;
-  for (Flip& flip : stream.flips) {
-    const auto call_after = [&](Offset wait) {
-      const Offset at = flip.ready + wait;
-      return !Between(stream.outputs, at - kHoldError - stream.lead, at + 2 * kSequelGap + stream.lead)
-                  .empty();
-    };
-    flip.continued = call_after(0) || call_after(flip.coin.hold_us);
-  }
-}
-
 uint32_t PlaceOf(const Trial& trial, const std::vector<Message>& messages) {
   const auto same_time = EqualRange(messages, trial.at, &Message::at);
   const auto found = std::ranges::find(same_time, trial.name, &Message::name);
   return found == same_time.end() ? kUnrecorded : static_cast<uint32_t>(&*found - messages.data());
 }
 
-}  // namespace
-
-std::vector<Offset> WhenAsked(const Channel& channel) {
-  // Two connections that share a slot only make an answer seem to have been asked for later.
-  thread_local std::vector<Offset> latest(1 << 16);
-  const auto slot = [](const Message& message) -> Offset& {
-    return latest[static_cast<uint16_t>(message.connection + Scatter(message.peer))];
+// The agent knows each connection exactly, and names the goodbyes. Here two may share a slot, which can only
+// make an answer seem to have been asked for later, or not at all.
+std::vector<Asked> WhenAsked(const Channel& channel) {
+  constexpr Offset kEarlier = std::numeric_limits<Offset>::min();
+  thread_local std::vector<Asked> slots(1 << 16);
+  const auto slot = [](const Message& message) -> Asked& {
+    return slots[static_cast<uint16_t>(message.connection + Scatter(message.peer))];
   };
-  for (const Message& reply : channel.replies) slot(reply) = std::numeric_limits<Offset>::min();
-  std::vector<Offset> asked;
+  for (const Message& reply : channel.replies) slot(reply) = {.first = kEarlier, .last = kEarlier};
+  std::vector<Asked> asked;
   asked.reserve(channel.replies.size());
   auto request = channel.requests.begin();
   for (const Message& reply : channel.replies) {
-    for (; request != channel.requests.end() && request->at <= reply.at; ++request)
-      slot(*request) = request->at;
-    asked.push_back(slot(reply));
+    for (; request != channel.requests.end() && request->at <= reply.at; ++request) {
+      Asked& open = slot(*request);
+      if (open.first == kEarlier || open.first == Asked::kNever) open.first = request->at;
+      open.last = request->at;
+    }
+    const Asked open = std::exchange(slot(reply), {});
+    asked.push_back(reply.name == kNameOfGoodbye ? Asked() : open);
   }
   return asked;
 }
 
+}  // namespace
+
 size_t Stream::CountWaiting(const Flip& flip, Offset first, Offset end) const {
   size_t count = 0;
   for (size_t i = CountBefore(outputs, first); i < outputs.size() && outputs[i] < end; ++i)
-    count += MayWaitFor(flip, i) ? 1 : 0;
+    count += Counts(flip, i) ? 1 : 0;
   return count;
 }
 
@@ -177,9 +155,6 @@ Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) 
   Stream stream = MakeOutputs(channel);
   const std::vector<Message>& coming = channel.inbound ? channel.requests : channel.replies;
   if (channel.inbound) stream.asked = WhenAsked(channel);
-  for (size_t i = 0; i < stream.asked.size(); ++i) {
-    if (channel.replies[i].name == kNameOfGoodbye) stream.asked[i] = std::numeric_limits<Offset>::max();
-  }
 
   constexpr Offset kLeftOut = std::numeric_limits<Offset>::min();
   stream.inputs.resize(coming.size());
@@ -203,7 +178,6 @@ Stream StreamMaker::Make(const Channel& channel, std::span<const Offset> calls) 
   if (channel.inbound) return stream;
   SortByInsertion(stream.inputs);
   JoinReplyTrials(calls, stream);
-  NoteSequels(stream);
   std::ranges::sort(stream.flips, {}, [](const Flip& flip) { return std::pair(flip.at, flip.message); });
   return stream;
 }

@@ -2,6 +2,7 @@
 // in.
 #pragma once
 
+#include <limits>
 #include <span>
 #include <vector>
 
@@ -21,12 +22,17 @@ struct Flip {
   // Its place among the channel's requests or replies, or kUnrecorded if it was thinned out.
   uint32_t message = 0;
   Offset called = 0;  // for a reply: when its call went out, or 0 if that is not in the records
-  // For a reply: whether it may have set off another call to the same callee, such as a repeat or the next
-  // turn of a handshake. It does that even if nobody waits for it, and the new call can get in an answer's
-  // way at a shared queue. An answer that does wait for the callee waits for the last reply too.
-  bool continued = false;
 };
 inline constexpr uint32_t kUnrecorded = UINT32_MAX;
+
+// When the requests came that an answer's connection had since its last answer. Times before the records are
+// negative. A message that nobody had asked for is no answer, since its client may need no more than it has.
+struct Asked {
+  static constexpr Offset kNever = std::numeric_limits<Offset>::max();
+
+  Offset first = kNever;
+  Offset last = kNever;
+};
 
 // All lists are in rising order of time, but `asked`.
 struct Stream {
@@ -35,8 +41,7 @@ struct Stream {
   Offset until = 0;             // `inputs` and `outputs` are complete up to here
   std::vector<Offset> inputs;   // requests to the owner, or replies to its calls; none that this host held
   std::vector<Offset> outputs;  // its answers, or its calls: one for each of the channel's messages
-  std::vector<Offset>
-      asked;  // for each answer, when the last request on its connection came; never, for a goodbye
+  std::vector<Asked> asked;     // for each answer
   std::vector<Flip> flips;
   Offset lead = 0;  // by which a coarse clock moves `inputs` and `flips` back
 
@@ -44,15 +49,17 @@ struct Stream {
   Flip FlipOn(uint32_t message, Offset ready, Coin coin) const;
   // An answer that was asked for after a call went out can't be waiting for it, whatever else links the two.
   bool MayWaitFor(const Flip& flip, size_t output) const {
-    return asked.empty() || asked[output] <= flip.called;
+    return asked.empty() || asked[output].last <= flip.called;
   }
-  // How many outputs that MayWaitFor() it come from `first` up to, but not including, `end`.
+  // The same for a bet on fewer outputs, where a mark must count all that a sham would. So a mark's answer
+  // counts though a later request has overtaken it.
+  bool Counts(const Flip& flip, size_t output) const {
+    return MayWaitFor(flip, output) ||
+           (flip.coin.marked && asked[output].first <= flip.called && asked[output].last >= flip.at);
+  }
+  // How many outputs that it Counts() come from `first` up to, but not including, `end`.
   size_t CountWaiting(const Flip& flip, Offset first, Offset end) const;
 };
-
-// For each of the channel's replies, when the last request on its connection came. It is negative if that is
-// not in the records.
-std::vector<Offset> WhenAsked(const Channel& channel);
 
 // When all of one owner's calls went out, in order. Empty if they are too dense for bursts to show.
 std::vector<Offset> CallTimes(std::span<const Channel* const> channels);

@@ -18,12 +18,15 @@ struct TestTraffic {
   bool waits = true;
   bool calls_follow_requests = true;
   bool server_flips = false;  // kStore flips coins for its replies
+  uint16_t hold = kUsualHold;
   Offset tick = 1;
   Offset work = 50;       // on a reply
   double slow_share = 0;  // of the replies, which take 20 ms more
   // If it doesn't wait: it answers this long after the reply usually comes, once any work on the reply is
   // done.
   Offset timer = 0;
+  // If set, it never waits, and the timer fires this much late unless the reply wakes its event loop.
+  Offset oversleep = 0;
 
   HostSpan Next() {
     HostSpan span{
@@ -53,11 +56,18 @@ struct TestTraffic {
   }
   Coin Flip() {
     const bool marked = random() % 32 == 0;
-    const auto held_us = static_cast<uint16_t>(marked && holds_work ? kUsualHold : 0);
-    return {.odds = 2048, .hold_us = kUsualHold, .marked = marked, .held_us = held_us};
+    const auto held_us = static_cast<uint16_t>(marked && holds_work ? hold : 0);
+    return {.odds = 2048, .hold_us = hold, .marked = marked, .held_us = held_us};
   }
   Message At(Offset at, uint16_t connection) {
     return {.at = at, .name = static_cast<uint32_t>(random()), .connection = connection};
+  }
+
+  // A loop that is woken early sleeps again for whole milliseconds.
+  Offset WhenFired(Offset due, Offset woken) const {
+    constexpr Offset kTick = kMillisecond;
+    if (woken >= due) return std::min(woken, due + oversleep);
+    return woken + (due - woken + kTick - 1) / kTick * kTick;
   }
 
   void AddRequest(Offset at, HostSpan& span) {
@@ -78,6 +88,8 @@ struct TestTraffic {
       span.reply_trials.push_back(
           {.service = kStore, .server = kData, .coin = reply_coin, .name = out.replies.back().name});
     const Offset replied = out.replies.back().at;
+    if (oversleep > 0)
+      return in.replies.push_back(At(WhenFired(usual + timer, replied) + About(work), connection));
     const bool after_reply = waits || (timer > 0 && replied < usual + timer);
     const Offset work_begins = after_reply ? replied : usual + timer;
     in.replies.push_back(At(work_begins + About(after_reply || timer == 0 ? work : 0), connection));

@@ -20,15 +20,15 @@ constexpr size_t kMostProgressPoints = 32;
 constexpr Micros kLongestLosingTest = 4 * kHour;
 constexpr double kClearGain = 2;
 
-// A late wait must move most of the answers. A few could be queuing behind a background job.
-double MarginOf(pb::Reading reading) { return reading == pb::LAST_REPLIES ? kMostMove : 0; }
+// In an upgrade, detectors of 0.3.0 still report tests that can pass for a false claim: those of waits, and
+// those along routes, which name their input as their output.
+bool IsWithdrawn(const pb::Evidence& evidence) {
+  const bool of_wait = KindOf(evidence.claim()) == ClaimKind::kWaits;
+  return evidence.input() == evidence.output() || (of_wait && evidence.reading() != pb::DURING_HOLD);
+}
 
 std::string Describe(ClaimKey claim, ChannelKey input, ChannelKey output, pb::Reading reading,
                      const Catalog& catalog) {
-  if (input == output) {
-    return fmt::format("holding each message on the way from a request to {} to a call to {} moves the next",
-                       catalog.service(FromOf(claim)).name(), catalog.service(ToOf(claim)).name());
-  }
   const bool relayed = input == RelayKey(FromOf(claim)) && KindOf(claim) == ClaimKind::kCalls;
   const char* held = IsInbound(input) ? "requests to" : "replies from";
   return fmt::format("holding {} {} moves {} {}{}", relayed ? "the work that sends requests to" : held,
@@ -67,6 +67,7 @@ Ledger::Part& Ledger::PartFor(const pb::Evidence& evidence, Question& question) 
 }
 
 void Ledger::Add(const pb::Evidence& evidence, HostId host, Micros at, const Claims& claims) {
+  if (IsWithdrawn(evidence)) return;
   auto found = questions_.find(evidence.claim());
   if (found == questions_.end()) {
     if (claims.Settled(evidence.claim())) return;
@@ -89,8 +90,7 @@ void Ledger::Update(Question& question, Micros now) {
   if (!std::exchange(question.changed, false)) return;
   std::vector<WeightedStatistic> parts;
   for (Part& part : question.parts) {
-    if (std::exchange(part.changed, false))
-      part.statistic = RippleStatistic(part.tally, MarginOf(part.reading));
+    if (std::exchange(part.changed, false)) part.statistic = RippleStatistic(part.tally);
     parts.push_back({.input = part.input, .weight = part.weight, .statistic = part.statistic});
   }
   question.statistic = CombinedStatistic(parts);
@@ -159,7 +159,6 @@ pb::TestRecord Ledger::RecordOf(ClaimKey key, const Question& question, const Ca
     stored.set_name(Describe(key, part->input, part->output, part->reading, catalog));
     part->tally.Store(*stored.mutable_tally());
     stored.set_statistic(part->statistic);
-    stored.set_margin(MarginOf(part->reading));
     stored.set_weight(part->weight);
     stored.set_input(part->input);
   }

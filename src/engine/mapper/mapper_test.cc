@@ -35,6 +35,21 @@ TEST_F(Mapping, ASeenCallIsListedUntilItIsProved) {
   EXPECT_EQ(RecomputeStatistic(tests_.at(0)), map_.edges(0).statistic());
 }
 
+TEST_F(Mapping, AnOldDetectorsRoutesAndWaitsProveNothing) {
+  pb::Evidence route = MarksFor(kFrontCallsStore, 100);
+  route.set_output(route.input());
+  evidence_ = {route};
+  Pass(kMinute);
+  EXPECT_THAT(Edges(), IsEmpty());
+  Prove();
+  for (const pb::Reading reading : {pb::PROMPT, pb::LAST_REPLIES, pb::DURING_HOLD}) {
+    evidence_ = {MarksFor(WithKind(kFrontCallsStore, ClaimKind::kWaits), 100)};
+    evidence_[0].set_reading(reading);
+    Pass(kMinute);
+    EXPECT_EQ(map_.edges(0).has_waits(), reading == pb::DURING_HOLD);
+  }
+}
+
 TEST_F(Mapping, AnUnlistedSourceIsListedForADay) {
   pb::HostReport report = ReportOf(kApp);
   pb::HostSummary::Source& source = *report.mutable_summary()->add_sources();

@@ -22,6 +22,7 @@ inline pb::Evidence MarksFor(ClaimKey claim, uint64_t marks) {
   evidence.set_claim(claim);
   evidence.set_input(KeyOf(FromOf(claim), true));
   evidence.set_output(KeyOf(ToOf(claim), false));
+  if (KindOf(claim) == ClaimKind::kWaits) evidence.set_reading(pb::DURING_HOLD);
   Tally tally;
   tally.Add({.odds = 2048, .marked = true}, LevelOf(4), marks);
   tally.Store(*evidence.mutable_tally());

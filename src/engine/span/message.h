@@ -44,8 +44,8 @@ struct Message {
   uint16_t peer = 0;        // the other end's place in Channel::peers; 0 in a batch
 };
 
-// At the server, a reply that may only be closing its connection has this for a name. Its client may have had
-// the whole answer already.
+// At the server, a reply that nobody asked for, or that only closes its connection, has this for a name. Its
+// client may have had the whole answer already.
 inline constexpr uint32_t kNameOfGoodbye = UINT32_MAX;
 
 // A trial that this host's injector made on a message that was coming in.

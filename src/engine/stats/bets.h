@@ -14,9 +14,8 @@ inline constexpr std::array kRippleStakes = {0.25, 0.5, 1.0, 2.0};
 
 // Null: the marks don't affect the scores. A positive score is a guess that the trial was marked.
 // A stake gains only if over about half as large a share of the outputs move. So only the stakes of at least
-// twice `margin` are used, which must be below 1.
+// twice `margin` are used, which must be below 1. Only older test records have one.
 double RippleStatistic(const Tally& tally, double margin = 0);
-inline constexpr double kMostMove = 0.5;  // a margin
 
 // What the bets so far suggest about a ripple's strength. It steers the marks, and proves nothing.
 class RippleBelief {

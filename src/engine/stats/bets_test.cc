@@ -73,8 +73,8 @@ TEST(BetsTest, AMarginAsksThatMostMarksMoveTheirOutput) {
     return tally;
   };
   EXPECT_GT(RippleStatistic(with_moved(50)), 20);
-  EXPECT_LT(RippleStatistic(with_moved(50), kMostMove), 0);
-  EXPECT_GT(RippleStatistic(with_moved(90), kMostMove), 20);
+  EXPECT_LT(RippleStatistic(with_moved(50), 0.5), 0);
+  EXPECT_GT(RippleStatistic(with_moved(90), 0.5), 20);
 }
 
 TEST(BetsTest, StartFromZero) {

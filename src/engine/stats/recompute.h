@@ -15,6 +15,7 @@ inline constexpr std::string_view kUnconfirmed = "unconfirmed";
 inline constexpr std::string_view kWithdrawn = "withdrawn";
 inline constexpr std::string_view kRetired = "retired";
 
+inline constexpr double kLowestFalseRate = 1e-12;
 inline constexpr double kHighestFalseRate = 0.1;
 
 // No claim is published below this. Chance gets a tenth of the false rate, and the rest is for assumptions

@@ -13,7 +13,6 @@ namespace ripplemap::controller {
 namespace {
 
 constexpr int kEarlierCatalogs = 16;
-constexpr double kLowestFalseRate = 1e-12;
 // etcd's requests are limited to 1.5 MiB, and a takeover's holds the policy four times.
 constexpr size_t kMaxPolicyBytes = 256 << 10;
 // A detector gets the catalog in one message with its briefings.

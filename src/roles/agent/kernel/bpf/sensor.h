@@ -14,7 +14,6 @@ enum {
   kAfterHandshakeUs = 1000,
   kLongestHandshakeUs = 500000,  // the SYN's span is still open
   kMaxPingsInRow = 3,
-  kLongestGoodbye = 96,  // a TLS alert with any cipher
 };
 
 // gRPC exchanges HTTP/2 pings around each call, with window updates. They would look like requests.
@@ -130,16 +129,14 @@ RIPPLE_INLINE bool IsExtraTurn(const struct Visit* visit, struct Flow* flow) {
   return prompt;
 }
 
-// For the start of a server's message. One that closes a connection, as a TLS alert does, is short, and
-// follows the answer unasked or else the client's own goodbye. In HTTP/2 real answers follow each other too.
+// For the start of a server's message. Only the first after a request is surely needed by the client. Any
+// other may be a goodbye, whatever its length, and so may an alert that follows the client's own.
 RIPPLE_INLINE bool MayBeServersGoodbye(const struct Visit* visit, const struct Flow* flow) {
-  if (visit->first || visit->udp) return false;
-  const bool alert = IsInTls(visit->bytes, kTlsAlert);
+  if (visit->first) return false;
   // The client's FIN makes it a turn, but asks for nothing.
-  const bool unasked =
-      visit->payload != kPayloadTurn || Since(visit, flow->requests.last_us) > visit->silence_us;
-  if (unasked) return flow->http2 ? alert : visit->bytes <= kLongestGoodbye;
-  return alert && visit->previous_bytes != visit->bytes && IsInTls(flow->requests.bytes, kTlsAlert);
+  if (visit->payload != kPayloadTurn || Since(visit, flow->requests.last_us) > visit->silence_us) return true;
+  return !visit->udp && IsInTls(visit->bytes, kTlsAlert) && visit->previous_bytes != visit->bytes &&
+         IsInTls(flow->requests.bytes, kTlsAlert);
 }
 
 // For the start of a message, after any trial on it.

@@ -1,0 +1,21 @@
+# An answer whose timer a reply wakes is taken to wait
+
+State: fixed
+
+**Found by** an independent tester of the map's claims (a model), on real processes.
+
+**How it showed.** A Python asyncio server fires a call and forgets it, and answers after `asyncio.sleep`. The map said that it waits for the callee.
+
+**Cause.** The test assumed that a reply can only delay an answer that doesn't wait for it. It can also hasten one. An event loop rounds its timeout up to whole milliseconds, so it oversleeps. A reply wakes it,
+and it then runs the timer at once or sleeps again for a new rounded time. With the reply held, the answer left up to a millisecond later, past the end of the hold, and so was missing.
+
+**Fix.** `HoldWindow` gives a mark 1.25 ms more than a sham, so an answer that was only hastened is counted in both. A sham counts at most 1 ms, because Python rounds some timeouts twice, and may then be 2 ms late.
+Races use the same window. A mark also counts an answer that a later request on its connection has overtaken, which was another way to go missing. These tests ask for long holds from the start.
+
+**Tests.** `Analyzing.AnAnswerWhoseTimerTheReplyWakesIsNoWait`, `AnAnswerThatALaterRequestOvertakesIsNotMissing` and `HostRacesTest.ANeighboursReplyThatWakesATimerProvesNothing`.
+
+**Weighed.** Using only holds of 2.25 ms or more is simpler, but kernels with a fast tick bear at most 1.75 ms, and would prove no wait. Taking the learned background out of a mark's count would help busy services, but then a wrong law could pass a test.
+
+**Cost.** On `generate --services 120 --hosts 45 --rate 30000 --seed 5101`, `waits` at 15 minutes fell from 21.7 to 16.6%. Calls were unchanged.
+
+**Limit.** A loop that oversleeps by more than a hold, unless a reply wakes it, has the records of one that waits with a timeout. No hold that is allowed tells them apart.
