@@ -9,10 +9,14 @@ State: partly fixed
 
 **Fix.** A copy waits up to 2 minutes for a peer that answers heartbeats, and is given up as soon as one fails. Over the backlog's limit, a stream is read one message at a time. A commit takes at most about 32 MiB.
 
+A fourth showed on real processes, with three collectors stopped for all but 0.3% of 45 s, under a million records a second. Their peers' answers came late, so they refused new messages, and each refusal ended a stream
+whose earlier messages were still being stored. Of about 4,600 batches, 2,729 copies arrived twice. A refusal now waits for the answers to the messages before it, and 507 did, in one run each. Both builds
+caught up within 2 s of getting their CPU back, with every record.
+
 **Not shown.** We could not repeat the collapse at its own size: simulating 20 million requests a second did not finish in 4 minutes on three shared cores. With 200 hosts sending flat out to two collectors on one core,
 no wait passed 1.2 s and none of the three limits was reached. The builds before and after took 13.0 and 11.7 million records a second, with 66 and 266 moves of agents, in single runs at a load of about 50.
 Agents still send again when they move to a quicker collector, and a site with too little CPU still falls behind.
 
-**Tests.** `Overload.ABacklogSlowsAnAgentDownAndRefusesNothing`, `SlowPeer.IsNotGivenUpOnWhileItAnswersHeartbeats`. The limit on a commit has none.
+**Tests.** `Overload.ABacklogSlowsAnAgentDownAndRefusesNothing`, `ARefusalWaitsForTheAnswersToEarlierMessages`, `SlowPeer.IsNotGivenUpOnWhileItAnswersHeartbeats`. The limit on a commit has none.
 
 **Cost.** The backlog can pass 512 MiB by a message or two for each agent. It is refused at 2 GiB.

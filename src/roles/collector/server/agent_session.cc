@@ -65,7 +65,10 @@ grpc::Status AgentSession::OnMessage() try {
   agents_.Note(host_, incoming_.has_health() ? &incoming_.health() : nullptr, batches);
   if (serial == 1)
     ledger_.NoteAcknowledged(host_, incoming_.first_acknowledged_span(), incoming_.end_acknowledged_span());
+  const bool follows_failure =
+      std::ranges::any_of(pending_, [](const Pending& one) { return !one.error.empty(); });
   pending_.push_back({.serial = serial, .received_at = SystemClock().Steady()});
+  if (follows_failure) return grpc::Status::OK;  // it will be sent again
   ingest_.Write(batches, [weak = weak_from_this(), serial](const std::string& error) {
     if (const auto self = weak.lock()) self->OnWritten(serial, error);
   });
@@ -74,9 +77,11 @@ grpc::Status AgentSession::OnMessage() try {
   return {grpc::INVALID_ARGUMENT, error.what()};
 }
 
+// A failure ends the stream only once the earlier messages are answered, or the agent would send those again.
 void AgentSession::OnWritten(uint64_t serial, const std::string& error) {
-  if (!error.empty()) return End({grpc::UNAVAILABLE, error});
-  pending_[serial - pending_.front().serial].durable = true;
+  Pending& written = pending_[serial - pending_.front().serial];
+  written.durable = error.empty();
+  written.error = error;
   for (; !pending_.empty() && pending_.front().durable; pending_.pop_front())
     acknowledged_ = pending_.front().serial;
   if (paused_) ReadIfRoom();
@@ -85,6 +90,11 @@ void AgentSession::OnWritten(uint64_t serial, const std::string& error) {
 
 void AgentSession::Update() {
   if (writing_) return;
+  if (!ending_ && acknowledged_ == told_acknowledged_ && !pending_.empty() &&
+      !pending_.front().error.empty()) {
+    paused_.reset();
+    ending_.emplace(grpc::UNAVAILABLE, pending_.front().error);
+  }
   if (ending_) {
     writing_ = true;
     return stream_.Finish(*ending_, loop_.Tag([self = shared_from_this()](bool) {}));

@@ -37,6 +37,7 @@ class AgentSession : public std::enable_shared_from_this<AgentSession> {
     uint64_t serial = 0;
     Micros received_at = 0;
     bool durable = false;
+    std::string error;
   };
 
   void Read();

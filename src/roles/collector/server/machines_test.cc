@@ -132,5 +132,23 @@ TEST_F(SharedClock, OneMachineWithTwoCollectorsCannotHastenTheTime) {
   EXPECT_EQ(view_.AgreedTime(kDay), kDay);
 }
 
+// Two peers that keep records for a day are silent, and the third keeps them for a minute, as this one does.
+TEST(SiteRetention, SilentPeersDoNotShortenItAfterARestart) {
+  MemoryDisk disk;
+  const Machines machines({"a", "1"}, {{.machine = "b"}, {.machine = "c"}, {.machine = "d"}}, disk);
+  std::vector<CollectorStatus> peers = {{.name = "b"}, {.name = "c"}, {.name = "d"}};
+  for (CollectorStatus& peer : peers) peer.state.set_retention_us(peer.name == "d" ? kMinute : kDay);
+  PeerView first({.retention = kMinute}, machines, kSecond, 0);
+  first.Update(peers, 1, 0);
+  peers[0].error = peers[1].error = "down";
+  const auto after_restart = [&](const pb::Sharers& saved) {
+    PeerView view({.retention = kMinute}, machines, kSecond, 0, saved);
+    view.Update(peers, 2, kMinute);
+    return view.TakeSurvey().value_or(PeerView::Survey()).site_retention;
+  };
+  EXPECT_EQ(after_restart(first.sharers()), kDay);
+  EXPECT_GT(after_restart({}), kDay) << "an empty disk can't know";
+}
+
 }  // namespace
 }  // namespace ripplemap

@@ -34,6 +34,31 @@ TEST_F(Overload, ABacklogSlowsAnAgentDownAndRefusesNothing) {
   EXPECT_THAT(agent.heard().failures, testing::Not(testing::HasSubstr("too many records")));
 }
 
+TEST_F(Overload, ARefusalWaitsForTheAnswersToEarlierMessages) {
+  ASSERT_TRUE(AllCaughtUp());
+  const auto context = Within(kMinute);
+  const auto stub = pb::Collector::NewStub(site_.Dial({Role::kAgent, "h1"})[0].channel);
+  const auto stream = stub->Report(context.get());
+  const auto send = [&](uint32_t serial) {
+    pb::AgentMessage message;
+    message.set_serial(serial);
+    message.add_batches(EncodeBatch({.header = {{span_, "h1", 1}, serial}}));
+    stream->Write(message);
+  };
+  site_.disk(0).StallSyncs(true);
+  send(1);
+  EXPECT_TRUE(Eventually([&] { return site_.collector(0).State().refusal() == kDiskStalled; }));
+  send(2);
+  SleepFor(200 * kMillisecond);  // for it to be refused
+  site_.disk(0).StallSyncs(false);
+  pb::CollectorMessage answer;
+  while (answer.acknowledged() == 0 && stream->Read(&answer)) {
+  }
+  EXPECT_GE(answer.acknowledged(), 1);
+  context->TryCancel();
+  stream->Finish();
+}
+
 TEST_F(Overload, AQueryWaitsLongerBeforeItGivesUpOnTwoMachines) {
   agent_.SendSpan(span_);
   ASSERT_TRUE(Acknowledged());

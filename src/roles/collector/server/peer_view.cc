@@ -9,6 +9,7 @@ namespace ripplemap {
 namespace {
 
 constexpr Micros kAloneAfter = 2 * kSecond;
+constexpr Micros kUnknownRetention = 10'000 * kDay;
 
 std::optional<Micros> ReachedByTwo(std::span<const Vote> votes) {
   const std::vector<Micros> values = OnePerMachine(votes);
@@ -36,7 +37,9 @@ PeerView::PeerView(Own own, Machines machines, Micros gone_after, Micros now, co
       relied_on_(saved.relied_on().begin(), saved.relied_on().end()),
       written_off_(saved.written_off().begin(), saved.written_off().end()),
       updated_at_(now),
-      accompanied_at_(now) {}
+      accompanied_at_(now) {
+  for (const auto& known : saved.retentions()) retentions_[known.peer()] = known.retention_us();
+}
 
 void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own_epoch, Micros now,
                       const std::function<void()>& on_double_loss) {
@@ -55,6 +58,7 @@ void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own
     if (!was_answering) LogInfo("a peer is answering", {{"peer", status.name}});
     peer.state = status.state;
     peer.answered_at = now;
+    retentions_[peer.name] = peer.state.retention_us();
     machines_.Note(i, peer.state.kernel());
     if (HasRestored(peer.state, own_.name, own_epoch)) peer.restored_for = own_epoch;
   }
@@ -140,7 +144,7 @@ bool PeerView::Alone() const {
 std::optional<PeerView::Survey> PeerView::TakeSurvey() const {
   const std::scoped_lock lock(mutex_);
   Survey survey{.strangers = callers_, .own_retention = own_.retention};
-  Micros longest = own_.retention;  // which a peer that was never heard may have too
+  Micros longest = own_.retention;  // which stands in for that of a peer on 0.3.0, as it doesn't say
   for (const Peer& peer : peers_) longest = std::max(longest, peer.state.retention_us());
   std::vector<Vote> votes = {{machines_.own_number(), own_.retention}};
   for (size_t i = 0; i < peers_.size(); ++i) {
@@ -148,7 +152,9 @@ std::optional<PeerView::Survey> PeerView::TakeSurvey() const {
     if (!peer.answering && updated_at_ - peer.answered_at < gone_after_) return std::nullopt;
     survey.epochs.push_back(peer.answering && !peer.state.unsound() ? peer.state.epoch() : 0);
     if (survey.epochs.back() != 0) survey.strangers.erase(peer.name);
-    survey.retentions.push_back(peer.state.retention_us() > 0 ? peer.state.retention_us() : longest);
+    const auto said = retentions_.find(peer.name);
+    const Micros retention = said == retentions_.end() ? kUnknownRetention : said->second;
+    survey.retentions.push_back(retention > 0 ? retention : longest);
     survey.machines.push_back(machines_.NumberOf(i));
     votes.push_back({machines_.NumberOf(i), survey.retentions.back()});
   }
@@ -198,6 +204,11 @@ pb::Sharers PeerView::sharers() const {
   sharers.set_refilling(refilling_);
   sharers.mutable_relied_on()->Assign(relied_on_.begin(), relied_on_.end());
   sharers.mutable_written_off()->Assign(written_off_.begin(), written_off_.end());
+  for (const auto& [peer, retention] : retentions_) {
+    pb::Sharers::Retention& known = *sharers.add_retentions();
+    known.set_peer(peer);
+    known.set_retention_us(retention);
+  }
   return sharers;
 }
 

@@ -35,6 +35,7 @@ class PeerView {
     std::map<std::string, uint64_t> strangers;
     Micros own_retention = 0;
     // The longest that two machines are set to, whether or not they are in reach, so that all agree on it.
+    // A peer that this disk has never heard from may keep records for any time.
     Micros site_retention = 0;
 
     bool operator==(const Survey&) const = default;
@@ -100,9 +101,10 @@ class PeerView {
   Machines machines_;
   std::vector<Peer> peers_;
   std::map<std::string, uint64_t> callers_;  // their epochs
-  bool refilling_;                           // these three as in pb::Sharers
+  bool refilling_;                           // these four as in pb::Sharers
   std::set<std::string> relied_on_;
   std::set<std::string> written_off_;
+  std::map<std::string, Micros> retentions_;
   Micros updated_at_;
   Micros accompanied_at_;
 };
