@@ -56,6 +56,7 @@ TRIAL = "src/engine/budget/trial.h"
 INJECTOR = "src/roles/agent/kernel/bpf/injector.h"
 LEDGER = "src/engine/mapper/ledger.cc"
 LIMITS = "src/roles/controller/leader/plan_limits.cc"
+WITNESSES = "src/roles/controller/leader/witnesses.cc"
 SHORT_DAY = (
     ("src/engine/mapper/inventory.h", "ToRemove = kDay + 10 * kMinute", "ToRemove = 80 * kSecond"),
     ("src/engine/mapper/mapper.cc", "kReviewPeriod = 2 * kMinute", "kReviewPeriod = 5 * kSecond"),
@@ -115,8 +116,8 @@ FLAWS = {
         drill="frozen-agents",
     ),
     "stranded-packets": flaw(
-        "failed injector",
-        "never released",
+        "budget",
+        r"held a (request|reply) for \d{6} us",  # until TCP sends it again
         (
             "src/roles/agent/kernel/bpf/agent.bpf.c",
             "return IsFromLine(skb) || ",
@@ -266,6 +267,7 @@ FLAWS = {
         "versions",
         "gave version",
         ("src/roles/controller/leader/leader.cc", "CheckNeverLed(parts_.sites);", ""),
+        (WITNESSES, "  return known_;", "  return Precedent();"),
     ),
     "lossy-spans-tested": flaw(
         "no partial data",

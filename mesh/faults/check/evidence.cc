@@ -62,7 +62,9 @@ bool IsTrue(const pb::Removal& removal, const Scorer& scorer) {
   pb::Edge& edge = *map.add_edges();
   edge.set_from(removal.from());
   edge.set_to(removal.to());
-  edge.set_kind(removal.kind());
+  const bool waits = removal.kind() == kKindNames[kWaits];
+  edge.set_kind(waits ? std::string(kKindNames[kCalls]) : removal.kind());
+  if (waits) edge.mutable_waits();
   return scorer.Score(map).wrong.empty();
 }
 
