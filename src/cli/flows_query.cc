@@ -91,7 +91,8 @@ void Query(const QueryOptions& options) {
   std::fflush(stdout);
   for (const std::string& doubt : report.doubts) fmt::print(stderr, "{}\n", doubt);
   for (const std::string& note : report.notes) fmt::print(stderr, "{}\n", note);
-  if (report.pieces == 0) fmt::print(stderr, "Nothing is stored for that host and period.\n");
+  if (report.pieces == 0 && report.doubts.empty())
+    fmt::print(stderr, "Nothing is stored for that host and period.\n");
 }
 
 }  // namespace

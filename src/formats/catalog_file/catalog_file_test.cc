@@ -70,7 +70,7 @@ TEST(CatalogFile, TellsTwoPortsFromGroupedThousands) {
   for (const char* two : {"80 443", "80\u00A0443"}) EXPECT_EQ(Ports(two), "80 443");
   EXPECT_EQ(ParseCatalog(kHeader + "a 1\u00A0000,1,h,10.0.0.1,east\n", kCsv).services(0).name(), "a 1 000");
   EXPECT_EQ(Ports("8,001 8,443"), "8001 8443");
-  for (const char* unclear : {"22,443", "8 443", "11 211"})
+  for (const char* unclear : {"22,443", "8 443", "11 211", "49 152"})
     EXPECT_THAT([&] { Ports(unclear); }, ThrowsMessage<Error>(HasSubstr("one port or two")));
   EXPECT_THROW(Ports("8,001,8,002"), Error);
 }

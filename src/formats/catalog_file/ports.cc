@@ -40,7 +40,7 @@ std::optional<Listener> ParseOne(const std::string& text) {
 std::vector<std::string> SplitPorts(const std::string& text) {
   static const std::regex kOneBySpace(R"(\d{1,2} (0\d\d|\d{3}[.,]00?)\D*)");  // by its zero or its decimals
   static const std::regex kGrouped(R"((\d{1,2})([ ,])([1-9]\d\d)\D*)");
-  static const std::regex kWellKnown("2[0-35]|37|4[39]|53");
+  static const std::regex kWellKnown("2[0-35]|37|43|53");
   const auto refuse_unclear = [](const std::string& part) {
     std::smatch match;
     if (part.size() > kLongestPort || !std::regex_match(part, match, kGrouped)) return;

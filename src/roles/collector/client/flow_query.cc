@@ -160,8 +160,11 @@ class SiteQuery {
 
   void CheckWhole(const std::vector<std::string>& unreachable, const std::vector<std::string>& catching_up) {
     if (!LacksTwoMachines(unreachable, catching_up)) return;
-    Doubt(fmt::format("records may be missing: collectors out of reach: [{}]; catching up: [{}]",
-                      fmt::join(unreachable, ", "), fmt::join(catching_up, ", ")));
+    const auto failed = std::ranges::find_if(collectors_, [](const auto& one) { return !one.error.empty(); });
+    Doubt(
+        fmt::format("records may be missing: collectors out of reach: [{}]; catching up: [{}]{}",
+                    fmt::join(unreachable, ", "), fmt::join(catching_up, ", "),
+                    failed == collectors_.end() ? "" : fmt::format("; {}: {}", failed->name, failed->error)));
   }
 
   void Doubt(const std::string& why) {
