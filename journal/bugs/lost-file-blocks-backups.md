@@ -15,8 +15,17 @@ A lost release ends the chain. If the folder's earlier backup lies beyond it, a 
 **Rejected.** Controllers that give up a file by themselves: the 503 is how an operator learns of the loss, while a backup or an old disk may still have the file.
 
 **Tests.** `Chain.AFileOfThePastThatEveryControllerHasLostBlocksNoBackup` loses each release and each pack in turn. Also `ABackupGivesUpNothingThatASilentControllerMayHaveOrTheNewestMapNeeds`,
-`ABackupKeepsItsOwnPastWhenTheClusterHasLostTheLinkToIt` and `Recovery.ARestoreGivesUpAFileOfThePastThatNeitherTheBackupNorAControllerHas`. It was not tried on a running cluster.
+`ABackupKeepsItsOwnPastWhenTheClusterHasLostTheLinkToIt` and `Recovery.ARestoreGivesUpAFileOfThePastThatNeitherTheBackupNorAControllerHas`.
+
+**Two faults of that fix,** which an independent tester of the operator's tools (a model) found on a running cluster:
+
+- With an old release lost, the restore was refused as soon as one version had been published since the backup, and `--replace` then dropped the newer edges. To see whether the live map descends from the backup's, it
+  indexed the whole chain, and so met the lost release. It now walks back only as far as the backup's. Our unit test had lost only a map layer, and published nothing in between.
+- A file that was given up stayed so, though an intact backup was restored later, and `restore` and `backup` both said that all was there. Each restore now works the list out again from what the controllers can read,
+  and the index of the chain is built again when its lost end returns.
+
+Their tests are `Recovery.ALiveClusterGivesUpAnOldReleaseAndKeepsWhatCameAfterTheBackup` and `AnIntactBackupBringsBackWhatADamagedOneGaveUp`.
 
 **Cost.** A backup reads each release once more, from its own folder. One that lacks files exits 0, with a warning.
 
-**Limits.** At most 1,000 files. A lost file of the newest map still fails `backup`, until a later version does without it.
+**Limits.** A lost release hides all earlier ones, since only it names the one before. At most 1,000 files. A lost file of the newest map still fails `backup`, until a later version does without it.

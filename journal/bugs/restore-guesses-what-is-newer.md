@@ -22,5 +22,5 @@ settings, which had the higher revision.
 
 **Tests.** The suite `Recovery`, and `Controllers.ASecondRestoreIsNumberedAboveTheFirst`.
 
-**Cost.** A restore jumps to about 63 million versions for each year of the cluster's age, which lasts 50 years. Catalogs are ordered by the clocks of
-the controllers that applied them.
+**Cost.** A restore jumps to about 63 million versions for each year of the cluster's age, which lasts 50 years. Catalogs are ordered by the times
+at which they were applied.

@@ -64,7 +64,8 @@ void RunBackup(const BackupOptions& options) {
     return controller::WriteBackup(head, controller::DialReplicas(ends.config, ends.credentials), ends.disk);
   });
   fmt::print("{} holds {} up to version {} ({} new files).\n", options.folder,
-             counts.lost == 0 ? "everything" : "what is left", head.version(), counts.copied);
+             counts.lost == 0 && head.given_up().empty() ? "everything" : "what is left", head.version(),
+             counts.copied);
   if (counts.lost == 0) return;
   fmt::print(
       stderr,
@@ -80,7 +81,10 @@ void WarnOfLosses(const pb::RestoreReply& reply) {
         "verify`.\n",
         reply.files_lost());
   }
-  if (reply.catalog_lost()) fmt::print("The last catalog was lost: run `ripplemap catalog apply` with it.\n");
+  if (!reply.catalog_lost()) return;
+  fmt::print(
+      "The last catalog was lost: run `ripplemap catalog apply` with it. If any service has a lower budget, "
+      "experiments are paused until you also run `ripplemap resume`.\n");
 }
 
 void RunRestore(const BackupOptions& options) {
@@ -100,12 +104,12 @@ void RunRestore(const BackupOptions& options) {
   });
   if (reply.replaced()) {
     fmt::print("Restored version {} as version {}.\n", reply.restored_version(), reply.version());
-    WarnOfLosses(reply);
   } else if (options.without_backup) {
-    fmt::print("The cluster has lost nothing, and stays at version {}.\n", reply.version());
+    fmt::print("The cluster has nothing to mend, and stays at version {}.\n", reply.version());
   } else {
     fmt::print("The cluster has all that the backup holds, and stays at version {}.\n", reply.version());
   }
+  WarnOfLosses(reply);
 }
 
 void RunStartAfresh(const BackupOptions& options) {

@@ -51,15 +51,6 @@ size_t KeepAll(Archive& archive, const std::vector<std::string>& ids, pb::Head* 
   return copied;
 }
 
-void EndChainAtLostRelease(Archive& archive, pb::Head& head) {
-  std::string id = head.release();
-  try {
-    while (!id.empty() && !IsGivenUp(head, id)) id = ReadRelease(archive, id).previous();
-  } catch (const BlobLost&) {
-    GiveUp(id, head);
-  }
-}
-
 void Upload(std::span<const std::string> ids, Archive& from, Archive& to, pb::Head& head) {
   while (!ids.empty()) {
     std::vector<pb::Blob> blobs;
@@ -89,6 +80,15 @@ void CheckReplaceable(const pb::Head& earlier, const pb::Head& head, Disk& backu
 }
 
 }  // namespace
+
+void EndChainAtLostRelease(Archive& archive, pb::Head& head) {
+  std::string id = head.release();
+  try {
+    while (!id.empty() && !IsGivenUp(head, id)) id = ReadRelease(archive, id).previous();
+  } catch (const BlobLost&) {
+    GiveUp(id, head);
+  }
+}
 
 BackupCounts WriteBackup(const pb::Head& head, std::vector<ArchiveMember> controllers, Disk& backup) {
   if (!head.has_map()) throw Error("no version has been published yet");

@@ -40,13 +40,15 @@ void History::Index::Add(const std::string& id, const pb::Release& release) {
 History::Lock History::CatchUp(const pb::Head& head) {
   Lock lock(mutex_, kLongestWait);
   if (!lock) throw Unavailable("still catching up with older versions");
+  if (!index_.cut_at.empty() && !IsGivenUp(head, index_.cut_at))
+    index_ = {};  // a restore has brought it back
   if (index_.positions.contains(head.release())) return lock;
   std::vector<std::pair<std::string, pb::Release>> missing;
   std::string id = head.release();
   while (!id.empty() && id != index_.newest_release && !IsGivenUp(head, id)) {
     id = missing.emplace_back(id, ReadRelease(archive_, id)).second.previous();
   }
-  if (id != index_.newest_release) index_ = {};  // a backup has replaced the chain
+  if (id != index_.newest_release) index_ = {.cut_at = id};  // a backup has replaced the chain
   for (; !missing.empty(); missing.pop_back()) index_.Add(missing.back().first, missing.back().second);
   return lock;
 }
@@ -123,11 +125,6 @@ std::vector<pb::TestRecord> History::ReadTests(std::vector<Place> places, Lock l
 pb::VersionSummary History::FirstVersion(const pb::Head& head) {
   const Lock lock = CatchUp(head);
   return index_.versions.empty() ? pb::VersionSummary() : index_.versions.rbegin()->second.summary;
-}
-
-bool History::HasRelease(const pb::Head& head, const std::string& release) {
-  const Lock lock = CatchUp(head);
-  return index_.positions.contains(release);
 }
 
 std::vector<std::string> History::Blobs(const pb::Head& head, size_t skip, size_t limit) {

@@ -30,7 +30,6 @@ class History {
 
   // Empty if there is none.
   pb::VersionSummary FirstVersion(const pb::Head& head);
-  bool HasRelease(const pb::Head& head, const std::string& release);
   // All the chain's blobs, oldest first, less the first `skip`, and at most `limit`.
   std::vector<std::string> Blobs(const pb::Head& head, size_t skip = 0, size_t limit = SIZE_MAX);
 
@@ -49,6 +48,7 @@ class History {
   using TestIndex = absl::btree_set<std::pair<size_t, Place>>;
   struct Index {
     std::string newest_release;
+    std::string cut_at;  // the given-up release that ends the chain, if one does
     std::vector<std::string> blobs;
     absl::flat_hash_map<std::string, uint32_t> positions;  // in `blobs`
     std::map<uint32_t, Version, std::greater<>> versions;

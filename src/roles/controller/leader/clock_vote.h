@@ -15,7 +15,7 @@ namespace ripplemap::controller {
 // machine may move it forward. Thread-safe.
 class ClockVote {
  public:
-  // `clock` is the leader's, and must outlive the vote.
+  // `clock` is this controller's, and must outlive the vote.
   explicit ClockVote(const Clock& clock) : clock_(clock) {}
 
   void SetOwnPlace(NodePlace place);
@@ -27,7 +27,7 @@ class ClockVote {
   Micros NoteDetector(const std::string& name, NodePlace place, Micros time);
   void ForgetDetector(const std::string& name);
 
-  // The leader's own time, unless that is far from the vote's.
+  // The controller's own time, unless that is far from the vote's.
   Micros Now() const;
 
  private:

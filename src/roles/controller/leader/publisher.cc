@@ -17,10 +17,10 @@ namespace {
 constexpr int kHeadAttempts = 8;
 constexpr Micros kPauseBetweenAttempts = 250 * kMillisecond;
 
-void Stamp(const Clock& clock, pb::Head& head) {
+void Stamp(Micros now, pb::Head& head) {
   head.set_format(kHeadFormat);
   head.set_sequence(head.sequence() + 1);
-  *head.mutable_written() = google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(clock.Now());
+  *head.mutable_written() = google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(now);
 }
 
 }  // namespace
@@ -54,7 +54,7 @@ void Publisher::TakeOver(const std::function<Founding()>& found, const Precedent
   }
   if (!draft.blobs.empty()) archive_.Write(std::move(draft.blobs));
   draft.head.set_term(NextTerm(std::max(term, known.term), clock_));
-  Stamp(clock_, draft.head);
+  Stamp(clock_.Now(), draft.head);
 
   const Snapshot now = registry_.Read();
   *draft.head.mutable_settings() = Join(draft.head.settings(), now.settings.value);
@@ -142,7 +142,7 @@ void Publisher::AssembleMap(Draft& draft) {
 
 void Publisher::Publish(Edition edition) {
   Draft draft{.head = head_.value};
-  Stamp(clock_, draft.head);
+  Stamp(edition.time, draft.head);
   *draft.head.mutable_settings() = std::move(edition.settings);
   draft.head.clear_state();
   draft.head.clear_state_catalog();

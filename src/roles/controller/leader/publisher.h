@@ -22,6 +22,7 @@ struct Edition {
   std::optional<pb::VersionSummary> changes;
   std::vector<SpanId> saved_spans;
   pb::StoredSettings settings;
+  Micros time = 0;  // of day, by the clocks' vote
 };
 
 // One leader's writes to the archive and to the head. Not thread-safe. After any exception it must not be

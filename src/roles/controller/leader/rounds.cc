@@ -247,6 +247,7 @@ bool Rounds::PublishingIsDue(std::span<const ShardDriver::Status> shards) const 
 void Rounds::Publish() {
   const Micros start = std::exchange(oldest_save_, std::nullopt).value_or(parts_.clock.Steady());
   const bool has_map = next_.changes.has_value();
+  next_.time = dispatcher_->Now();
   publisher_.Publish(next_);
   next_.packs.Clear();
   next_.changes.reset();

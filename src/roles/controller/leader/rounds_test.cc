@@ -209,6 +209,13 @@ TEST_F(Sharding, EachControllerRunsOneAndOnlyAChangedPartIsStoredAgain) {
   }
 }
 
+TEST_F(Sharding, AVersionIsDatedByMostMachinesClocks) {
+  for (const std::string name : {"a", "b", "c"})
+    rounds_->dispatcher().clocks().NoteDetector(name, {.machine = name}, clock_.Now() + kHour);
+  ASSERT_TRUE(ComesTo([&] { return head().version() > 0; }));
+  EXPECT_NEAR(head().summary().published().seconds(), (clock_.Now() + kHour) / kSecond, 600);
+}
+
 TEST_F(Sharding, AFrozenControllerHoldsUpOnlyItsOwnCallers) {
   Report();
   ASSERT_TRUE(ComesTo([&] { return Marks("h0"); }));

@@ -2,6 +2,7 @@
 
 #include "plumbing/rpc/rpc.h"
 #include "questions/source/map_summary.h"
+#include "roles/controller/leader/clock_vote.h"
 #include "roles/controller/server/current.h"
 
 namespace ripplemap::controller {
@@ -17,16 +18,26 @@ LeaderParts WithLinks(const Controller::Parts& parts, std::shared_ptr<ShardLink>
   return leader;
 }
 
+Micros AgreedTime(const LeaderParts& parts) {
+  ClockVote vote(parts.clock);
+  vote.SetOwnPlace(parts.place);
+  for (auto& [site, collectors] : parts.sites) {
+    const Micros asked_at = parts.clock.Steady();
+    vote.NoteCollectors(collectors.Collectors(), asked_at);
+  }
+  return vote.Now();
+}
+
 }  // namespace
 
 Controller::Controller(Parts parts)
     : parts_(std::move(parts)),
       registry_(parts_.leader.registry),
       archive_(parts_.leader.archive),
-      editor_(
-          registry_, archive_, parts_.leader.clock,
-          {.current = [this](bool to_pause) { return Current(to_pause); },
-           .changed = [this](const pb::StoredSettings& stored) { elector_.witnesses().Announce(stored); }}),
+      editor_(registry_, archive_,
+              {.current = [this](bool to_pause) { return Current(to_pause); },
+               .changed = [this](const pb::StoredSettings& stored) { elector_.witnesses().Announce(stored); },
+               .agreed_time = [this] { return AgreedTime(parts_.leader); }}),
       history_(archive_),
       maps_(archive_),
       keeper_(parts_.replica, archive_, history_, parts_.leader.clock),

@@ -365,6 +365,12 @@ TEST_F(Controllers, ANewCatalogGetsIntoTheMap) {
   EXPECT_EQ(client->GetMap(1)->catalog().services_size(), 2);
 }
 
+TEST_F(Controllers, AControllerWhoseClockIsFastDatesNoCatalogInTheFuture) {
+  for (size_t i = 0; i < site_.size(); ++i) site_.clock(i).skew = -kHour;
+  const pb::Catalog catalog = Client(Role::kOperator)->ApplyCatalog(SmallCatalog(3));
+  EXPECT_NEAR(catalog.applied().seconds(), site_.clock(0).Now() / kSecond, 600);
+}
+
 TEST_F(Controllers, ACatalogNeedNotListAnyService) {
   pb::Catalog hosts_only = SmallCatalog(2);
   hosts_only.clear_services();

@@ -69,6 +69,9 @@ bool RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
   } catch (const BlobLost&) {
     whole = same_cluster && !later;
   }
+  // Budgets go by name, and an older catalog may have other names for the ports that they are to spare.
+  pb::Policy& policy = *stored.mutable_settings()->mutable_policy();
+  if (!whole && !policy.budget_ppm().empty()) policy.set_paused(true);
   saved.set_version(std::max(saved.version(), present.settings().catalog_version() + 1));
   draft.blobs.push_back(SetCatalog(saved, stored));
   Sign(before_restore, DrawAuthor(), stored);

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 
 #include "questions/source/map_summary.h"
+#include "roles/controller/archive/backup.h"
 #include "roles/controller/archive/blob.h"
 #include "roles/controller/leader/publisher.h"
 #include "roles/controller/registry/forks.h"
@@ -66,10 +68,13 @@ Remains Survey(const RestoreParts& parts) {
   return remains;
 }
 
-// False also if a part of the chain is lost.
+// False also if a release between the two is lost.
 bool Descends(const pb::Head& head, const pb::Head& from, Archive& archive) {
-  bool found = false;
-  return IsWhole([&] { found = History(archive).HasRelease(head, from.release()); }) && found;
+  std::string id = head.release();
+  IsWhole([&] {
+    while (!id.empty() && id != from.release()) id = ReadRelease(archive, id).previous();
+  });
+  return !id.empty() && id == from.release();
 }
 
 // Whether to go on from the cluster's own map, and not from the backup's.
@@ -89,13 +94,19 @@ bool KeepsOwnMap(const pb::RestoreRequest& request, const Remains& remains, Arch
   return false;
 }
 
-// What neither the backup nor any controller has would keep the controllers unhealthy for ever.
-void GiveUpWhatBothLack(const pb::Head& backup, Remains& remains, Archive& archive) {
-  for (const std::string& id : backup.given_up()) {
-    if (IsGivenUp(remains.head, id) || IsWhole([&] { archive.Read(id); })) continue;
-    remains.head.add_given_up(id);
-    remains.sound = false;
+// A file that no controller has would keep them unhealthy for ever, so it is given up. One that has turned up
+// again is taken back. Returns whether either happened.
+bool ReviewLosses(const pb::Head& backup, pb::Head& head, Archive& archive) {
+  const auto losses = [](const pb::Head& of) { return std::set(of.given_up().begin(), of.given_up().end()); };
+  const std::set<std::string> before = losses(head);
+  std::set<std::string> doubted = losses(backup);
+  doubted.insert(before.begin(), before.end());
+  head.clear_given_up();
+  for (const std::string& id : doubted) {
+    if (!IsWhole([&] { archive.Read(id); })) head.add_given_up(id);
   }
+  EndChainAtLostRelease(archive, head);
+  return losses(head) != before;
 }
 
 // Counted from the first version too, so that all of a cluster's backups give about the same number at one
@@ -119,11 +130,6 @@ Draft DraftRestored(const pb::Head& saved, const Remains& remains, const Restore
                     pb::RestoreReply& reply) {
   Archive& archive = parts.archive;
   Draft draft{.head = saved};
-  draft.head.clear_given_up();
-  for (const std::string& id : saved.given_up()) {
-    if (id.starts_with(kReleaseBlob) || !IsWhole([&] { archive.Read(id); })) draft.head.add_given_up(id);
-  }
-  reply.set_files_lost(draft.head.given_up_size());
   draft.head.set_version(HighestPossibleVersion(saved, remains, parts));
   if (!saved.has_summary()) *draft.head.mutable_summary() = SummarizeMap(ReadNewestMap(archive, saved));
   draft.head.set_format(kHeadFormat);
@@ -156,11 +162,13 @@ pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreP
       remains.settings = Join(remains.settings, backup.settings());
       remains.sound = false;
     }
-    if (keeps_map) GiveUpWhatBothLack(backup, remains, parts.archive);
+    pb::Head saved = keeps_map ? remains.head : backup;
+    const bool losses_differ = ReviewLosses(backup, saved, parts.archive);
     pb::RestoreReply reply;
     reply.set_version(remains.head.version());
-    if (keeps_map && remains.sound) return reply;
-    Draft draft = DraftRestored(keeps_map ? remains.head : backup, remains, parts, reply);
+    reply.set_files_lost(saved.given_up_size());
+    if (keeps_map && remains.sound && !losses_differ) return reply;
+    Draft draft = DraftRestored(saved, remains, parts, reply);
     parts.archive.Write(std::move(draft.blobs));
     if (parts.registry.Overthrow(remains.etcd, draft.head)) return reply;
   }

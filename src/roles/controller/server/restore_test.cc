@@ -57,7 +57,8 @@ class Recovery : public testing::Test {
     Archive archive(machines_.members, nullptr);
     Publisher publisher(registry_, archive, clock_, registry_.Campaign("c").value_or(Claim()));
     publisher.TakeOver([] { return Founding{SmallCatalog(1), 1e-4}; }, {});
-    Edition edition{.changes = pb::VersionSummary(), .settings = publisher.head().settings()};
+    Edition edition{
+        .changes = pb::VersionSummary(), .settings = publisher.head().settings(), .time = clock_.Now()};
     std::vector<pb::Blob> blobs;
     MapWriter writer;
     writer.Set(0, MapOfCalls(callees));
@@ -218,6 +219,51 @@ TEST_F(Recovery, ARestoreGivesUpAFileOfThePastThatNeitherTheBackupNorAController
   EXPECT_EQ(Restore(backup_, /*replace=*/false).files_lost(), 1);
   EXPECT_TRUE(IsGivenUp(registry_.Read().head.value, id));
   EXPECT_FALSE(Restore(backup_, /*replace=*/false).replaced());
+}
+
+TEST_F(Recovery, ALiveClusterGivesUpAnOldReleaseAndKeepsWhatCameAfterTheBackup) {
+  const std::string id = registry_.Read().head.value.release();
+  Publish({"c"});
+  for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].disk.Remove(id);
+  BackUp(backup_);
+  Publish({"c", "d"});
+  EXPECT_EQ(Restore(backup_, /*replace=*/false).files_lost(), 1);
+  Archive archive(machines_.members, nullptr);
+  EXPECT_EQ(ReadNewestMap(archive, registry_.Read().head.value).edges_size(), 2);
+}
+
+TEST_F(Recovery, AnIntactBackupBringsBackWhatADamagedOneGaveUp) {
+  const pb::Head first = registry_.Read().head.value;
+  Publish({"c"});
+  BackUp(backup_);
+  for (const std::string& id : {first.release(), first.map().parts(0).layers(0)}) {
+    MemoryDisk damaged;
+    damaged.SetFiles(backup_.files());
+    damaged.Remove(id);
+    etcd_.Restore({});
+    for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].Wipe();
+    EXPECT_EQ(Restore(damaged).files_lost(), 1);
+    Archive archive(machines_.members, nullptr);
+    History history(archive);
+    history.Blobs(registry_.Read().head.value);
+    EXPECT_EQ(Restore(backup_, /*replace=*/false).files_lost(), 0);
+    EXPECT_THAT(registry_.Read().head.value.given_up(), testing::IsEmpty());
+    EXPECT_THAT(history.Blobs(registry_.Read().head.value), testing::Contains(id));
+  }
+}
+
+TEST_F(Recovery, ExperimentsPauseIfTheCatalogThatABudgetGoesByIsLost) {
+  for (const bool exempts : {false, true}) {
+    MemoryDisk folder;
+    BackUp(folder);
+    Apply(exempts ? 3 : 2);
+    Edit([&](pb::Settings& settings) {
+      if (exempts) (*settings.mutable_policy()->mutable_budget_ppm())["s2"] = 0;
+    });
+    for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].Wipe();
+    EXPECT_TRUE(Restore(folder).catalog_lost());
+    EXPECT_EQ(Stored().settings().policy().paused(), exempts);
+  }
 }
 
 using KnownIssue = Recovery;

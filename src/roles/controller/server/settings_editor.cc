@@ -5,6 +5,7 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <google/protobuf/util/time_util.h>
 
+#include "plumbing/base/clock.h"
 #include "roles/controller/archive/release.h"
 #include "roles/controller/registry/settings.h"
 
@@ -21,8 +22,8 @@ bool HaveSameEffect(const pb::Settings& a, const pb::Settings& b) {
 
 }  // namespace
 
-SettingsEditor::SettingsEditor(Registry& registry, Archive& archive, const Clock& clock, Hooks hooks)
-    : registry_(registry), archive_(archive), clock_(clock), hooks_(std::move(hooks)) {}
+SettingsEditor::SettingsEditor(Registry& registry, Archive& archive, Hooks hooks)
+    : registry_(registry), archive_(archive), hooks_(std::move(hooks)) {}
 
 pb::StoredSettings SettingsEditor::Edit(const Basis& basis, const Command& command,
                                         const std::function<void(pb::StoredSettings&)>& edit) {
@@ -83,7 +84,8 @@ pb::Catalog SettingsEditor::Apply(const Basis& basis, const pb::Catalog& wanted)
     if (merged.version() == current.version()) return;
     CarryBudgets(current, merged, *stored.mutable_settings()->mutable_policy());
     if (merged_id) return PointAtCatalog(*merged_id, merged.version(), stored);
-    *merged.mutable_applied() = google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(clock_.Now());
+    *merged.mutable_applied() =
+        google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(hooks_.agreed_time());
     archive_.Write({SetCatalog(merged, stored)});
     merged_id = stored.catalog();
   });

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <functional>
 
-#include "plumbing/base/clock.h"
+#include "plumbing/base/time.h"
 #include "roles/controller/archive/archive.h"
 #include "roles/controller/registry/commands.h"
 #include "roles/controller/registry/forks.h"
@@ -17,10 +17,11 @@ class SettingsEditor {
   struct Hooks {
     std::function<Snapshot(bool to_pause)> current;          // reads what is in force
     std::function<void(const pb::StoredSettings&)> changed;  // before the command is confirmed
+    std::function<Micros()> agreed_time;                     // the time of day, which dates a catalog
   };
 
   // All must outlive the editor.
-  SettingsEditor(Registry& registry, Archive& archive, const Clock& clock, Hooks hooks);
+  SettingsEditor(Registry& registry, Archive& archive, Hooks hooks);
 
   pb::Settings Change(const Basis& basis, const pb::SettingsChange& change);
   pb::Catalog Apply(const Basis& basis, const pb::Catalog& wanted);
@@ -32,7 +33,6 @@ class SettingsEditor {
 
   Registry& registry_;
   Archive& archive_;
-  const Clock& clock_;
   const Hooks hooks_;
   const pb::Ancestry::Author pauser_ = DrawAuthor(/*only_pauses=*/true);
   const pb::Ancestry::Author author_ = DrawAuthor();
