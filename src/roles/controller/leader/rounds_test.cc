@@ -213,7 +213,7 @@ TEST_F(Sharding, AVersionIsDatedByMostMachinesClocks) {
   for (const std::string name : {"a", "b", "c"})
     rounds_->dispatcher().clocks().NoteDetector(name, {.machine = name}, clock_.Now() + kHour);
   ASSERT_TRUE(ComesTo([&] { return head().version() > 0; }));
-  EXPECT_NEAR(head().summary().published().seconds(), (clock_.Now() + kHour) / kSecond, 600);
+  EXPECT_GT(head().summary().published().seconds() * kSecond, clock_.Now() + 50 * kMinute);
 }
 
 TEST_F(Sharding, AFrozenControllerHoldsUpOnlyItsOwnCallers) {

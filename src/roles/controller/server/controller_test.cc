@@ -368,7 +368,7 @@ TEST_F(Controllers, ANewCatalogGetsIntoTheMap) {
 TEST_F(Controllers, AControllerWhoseClockIsFastDatesNoCatalogInTheFuture) {
   for (size_t i = 0; i < site_.size(); ++i) site_.clock(i).skew = -kHour;
   const pb::Catalog catalog = Client(Role::kOperator)->ApplyCatalog(SmallCatalog(3));
-  EXPECT_NEAR(catalog.applied().seconds(), site_.clock(0).Now() / kSecond, 600);
+  EXPECT_LT(std::abs(catalog.applied().seconds() * kSecond - site_.clock(0).Now()), 10 * kMinute);
 }
 
 TEST_F(Controllers, ACatalogNeedNotListAnyService) {
