@@ -1,18 +1,23 @@
 # Versions start again if the collectors lose their disks too
 
-State: open
+State: partly fixed
 
 **Known** from the runbook, and repeated on real processes by an independent tester (a model). With every controller, etcd member and collector empty,
 the cluster starts as new, from version 1.
 
-**Why no node can tell.** Each starts from its folder, which `init` wrote and which it may not change, and an empty disk. That is, byte for byte, the
+**Fix.** An agent that has had plans says so to its collector, and controllers found no cluster then. They ask for `restore` or `start-afresh`. The agent sends only a yes or no, since one host's word for
+a term or a version could push those up for good. That fails if every agent has restarted too, or if none has reached a collector that answers before the founding.
+
+**Why nothing else can tell.** Each server starts from its folder, which `init` wrote and which it may not change, and an empty disk. That is, byte for byte, the
 first day. Any rule that refuses here also refuses a new cluster.
 
-**Weighed.** Agents remember the highest term while they run, but they may connect after the founding, or have restarted. Numbering from the clock
+**Weighed.** Numbering from the clock
 would end the problem, but users' programs and saved maps expect a first version of 1. An explicit command to found a cluster would break the
 documented steps, in which nodes start in any order.
 
 **What is left.** The command line keeps the highest version that it has seen, and refuses lower ones. `restore` then numbers the map above anything
 that the lost cluster can have used, from the time alone.
 
-**Test,** expected to fail: `KnownIssue.VersionsGoOnAfterEveryServerHasLostItsDisk`.
+**Cost.** Emptying every server on purpose, while agents run, now needs `start-afresh`.
+
+**Tests.** `Controllers.ARunningAgentTellsOfTheLossOfEveryServersDisk`, and, expected to fail, `KnownIssue.VersionsGoOnAfterEveryServerHasLostItsDisk`.

@@ -181,6 +181,7 @@ class Uplink::Sender {
       size += message.batches().rbegin()->size();
     }
     if (health_ && !std::exchange(health_sent_, true)) *message.mutable_health() = *health_;
+    message.set_has_had_leader(newest_push_.first != 0);
     message.set_first_acknowledged_span(first_acknowledged_span_);
     message.set_end_acknowledged_span(end_acknowledged_span_);
     stream_->Write(message, {sent_, sent_ < end ? queue_[sent_ - acknowledged_].given_at : now});

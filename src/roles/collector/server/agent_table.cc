@@ -22,6 +22,16 @@ void AgentTable::Note(const std::string& host, const pb::AgentHealth* health, co
   for (const CheckedBatch& batch : *batches) Count(batch.summary, agent);
 }
 
+void AgentTable::NoteLed(const std::string& host) {
+  const std::scoped_lock lock(mutex_);
+  led_host_ = host;
+}
+
+std::string AgentTable::led_host() const {
+  const std::scoped_lock lock(mutex_);
+  return led_host_;
+}
+
 void AgentTable::Count(const BatchSummary& batch, Agent& agent) {
   const SpanId span = batch.header.piece.span;
   const uint64_t records = agent.open_spans[span] += batch.records();

@@ -20,6 +20,9 @@ class AgentTable {
 
   // `health` is null if the message had none.
   void Note(const std::string& host, const pb::AgentHealth* health, const Batches& batches);
+  void NoteLed(const std::string& host);
+  // As in pb::CollectorState.
+  std::string led_host() const;
   pb::AgentsReply List();
   // How many have been heard from in the last few seconds.
   int CountReporting() const;
@@ -37,6 +40,7 @@ class AgentTable {
   OverrunLog& overruns_;
   mutable std::mutex mutex_;
   absl::flat_hash_map<std::string, Agent> agents_;
+  std::string led_host_;
 };
 
 }  // namespace ripplemap

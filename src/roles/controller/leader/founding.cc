@@ -28,11 +28,13 @@ void CheckNeverLed(std::map<std::string, SiteClient>& sites) {
     for (const CollectorStatus& collector : client.Collectors()) {
       ++listed;
       answered += collector.error.empty() ? 1 : 0;
-      if (collector.state.fence() == 0) continue;
+      if (collector.state.fence() == 0 && collector.state.led_host().empty()) continue;
+      const std::string witness = collector.state.fence() != 0 ? "collector " + collector.name
+                                                               : "the agent of " + collector.state.led_host();
       throw Unavailable(
-          "the controllers and etcd are empty, but collector {} has had a leader before, so the map has been "
+          "the controllers and etcd are empty, but {} has had a leader before, so the map has been "
           "lost; run `ripplemap restore` with a backup, or `ripplemap start-afresh`",
-          collector.name);
+          witness);
     }
   }
   if (listed > 0 && answered * 2 <= listed) {

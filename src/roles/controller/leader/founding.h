@@ -19,8 +19,9 @@ struct Founding {
 Draft DraftFounding(const Founding& founding);
 uint64_t DrawLineage();
 
-// Empty controllers and an empty etcd are either a new cluster or a total loss, and only the collectors can
-// tell which. Throws Unavailable unless most of them answer, and none of those has ever had a leader.
+// Empty controllers and an empty etcd are either a new cluster or a total loss, and only the collectors and
+// their agents can tell which. Throws Unavailable unless most of them answer, and none of those, nor an agent
+// of theirs, has ever had a leader.
 void CheckNeverLed(std::map<std::string, SiteClient>& sites);
 
 }  // namespace ripplemap::controller

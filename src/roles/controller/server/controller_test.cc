@@ -9,6 +9,7 @@
 #include "proto/controller.grpc.pb.h"
 #include "questions/client/control_client.h"
 #include "roles/collector/client/ancestry.h"
+#include "roles/collector/testing/test_agent.h"
 #include "roles/collector/testing/test_site.h"
 #include "roles/controller/archive/backup.h"
 #include "roles/controller/server/services.h"
@@ -457,6 +458,25 @@ TEST_F(Controllers, AfterATotalLossTheyRefuseUntilToldToStartAfresh) {
   ASSERT_TRUE(Eventually([&] { return Version() > 80; }));
   EXPECT_GT(Client(Role::kReader)->GetMap(kNewestVersion)->version(), 80);
   EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
+}
+
+TEST_F(Controllers, ARunningAgentTellsOfTheLossOfEveryServersDisk) {
+  TestAgent agent(site_, "h0");
+  ASSERT_TRUE(Eventually([&] { return agent.heard().plan.has_value(); }));
+  for (auto& running : running_) running.reset();
+  for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
+  for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).Restore({});
+  StartCollectors();
+  agent.SendSpan(SpanOf(SystemClock().Now()));
+  ASSERT_TRUE(Eventually([&] { return agent.AllAcknowledged(); }));
+  LoseEverything();
+  EXPECT_TRUE(Eventually([&] {
+    return testing::Value([&] { Client(Role::kReader, {})->GetMap(kNewestVersion); },
+                          FailsWith("the agent of h0"));
+  }));
+  EXPECT_EQ(Version(), 0);
+  EXPECT_TRUE(running_[0]->controller.StartAfresh({}).replaced());
+  EXPECT_TRUE(Eventually([&] { return Version() > 0; }));
 }
 
 TEST_F(Controllers, OnDisksFromThePastTheyRefuseUntilToldToGoOn) {
