@@ -86,7 +86,7 @@ Findings RunUntilHeld(const Path& route, Sensor sensor, std::vector<Answer> answ
   BareDatapath path({.sensor = sensor, .hooks = route.filter_hooks ? filters : BestHooks()});
   path.Plan(0, 0);
   path.Earn(1000000);
-  const auto load = StartLoad(route.from_node, {route.address, Rig::kPort, 600, answers});
+  const auto load = StartLoad(route.from_node, {route.address, Rig::kPort, 1500, answers});
   // A request would take each credit before a reply could.
   for (const bool replies : {false, true}) {
     path.Plan(replies ? 0 : 20000, replies ? 20000 : 0);
