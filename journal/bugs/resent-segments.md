@@ -12,13 +12,23 @@ State: open
 | no agent, two runs | 0 and 0 | |
 
 We had blamed the holds. But the one resend that we traced was a probe for the tail of a 60 KB reply, 0.14 s after an agent was started and with no hold under way. Its client had been silent for 15 ms, at real-time priority.
-So a starting agent probably keeps a CPU in the kernel for that long, as it makes its maps or loads its programs. We didn't find the call.
+A profile later showed the call. On a kernel with `preempt=none`, creating the two largest maps keeps a CPU for about 50 ms each, since a virtual machine must first get the memory from its host. The verifier has shorter stretches of the same kind.
+
+**Two fixes that failed,** both on a machine with a load of 25 to 75 on 32 CPUs, where the unchanged agent gave 6 and 3 resends:
+
+| attempt | segments resent |
+| --- | --- |
+| Touch and free 64 MB just before, so that the faults can be interrupted. It halved the time in creating maps | 4, 2 and 2 |
+| That, and load at real-time priority, so that the scheduler wakes clients elsewhere | 1 |
+
+Neither reached zero, and the second would keep a CPU from a busy host for the whole start, so both were dropped. Some resends came with no agent on any CPU. The audit is unchanged, and still fails.
 
 **Holds can do it too.** TCP probes for a lost tail after 4 to 8 ms. A hold stays under that, but not together with a late timer or a client that is short of CPU. `KnownIssue.AHeldReplyThatIsLateIsSentAgain` shows it with a late timer.
 Any delay has this effect, and preventing it would mean dropping TCP's own probes. A client whose reply was resent gets no hold for 200 requests.
 
-**The tests that avoid it** stay as they are: starved clients are audited with one request a connection, probes are off on the TUN wire, and the traffic tests run at 600 requests a second. In the first two, Linux resends with no hold,
-so they can't require zero. [Holds on replies](../reply-holds.md) has the counts.
+**The tests that avoid it.** The traffic tests run at 1,500 connections a second again. The other two stay as they are: starved clients are audited with one request a connection, and probes are off on the TUN wire.
+Linux resends there with no hold, so they can't require zero. Two audits of starved, kept-alive clients with the default sensor had 190 and 111 resends in about 55,000 requests each, and none on any of their 50 held requests.
+At that rate one audit in about 15 would fail by chance. [Holds on replies](../reply-holds.md) has the earlier counts.
 
 **Related, and also open.**
 
