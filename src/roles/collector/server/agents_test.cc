@@ -240,10 +240,12 @@ TEST_F(Agents, OverrunsOutliveARestartOfTheAgentAndItsCollector) {
   ASSERT_EQ(shown_after_start(1, 1), 1);
   ASSERT_EQ(shown_after_start(2, 2), 3);
   ASSERT_TRUE(Eventually([&] {
-    int saved = 0;
-    for (size_t i = 0; i < site_.size(); ++i)
-      saved += OverrunLog(site_.disk(i), SystemClock()).List().runs_size();
-    return saved >= 2;
+    std::set<uint64_t> saved;
+    for (size_t i = 0; i < site_.size(); ++i) {
+      const pb::Overruns file = OverrunLog(site_.disk(i), SystemClock()).List();
+      for (const pb::Overruns::Run& run : file.runs()) saved.insert(run.boot());
+    }
+    return saved.size() == 2;
   }));
   SleepFor(100 * kMillisecond);  // for the sync
   for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);

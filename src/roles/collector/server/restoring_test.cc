@@ -282,7 +282,7 @@ using KnownIssue = Restoring;
 
 // Disks that go back in time are not known to be lost, so only the counts can tell.
 TEST_F(KnownIssue, ALateBatchDoesNotHideOneThatTwoOldDisksLack) {
-  ASSERT_TRUE(Eventually([&] { return !SavedSharers(0).refilling() && !SavedSharers(1).refilling(); }));
+  ASSERT_TRUE(ComesToRelyOnBoth(2));
   const std::array disks = {site_.disk(Choice(0)).Snapshot(), site_.disk(Choice(1)).Snapshot()};
   CountWhileTheThirdIsAway(old_);
   for (const size_t rank : {0, 1}) site_.Crash(Choice(rank));
