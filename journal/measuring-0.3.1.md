@@ -2,6 +2,18 @@
 
 What the fixes of 0.3.1 cost, against 0.3.0 (b819424). Each bug's own cost in recall is in its file in `bugs/`. No fix was undone for its cost.
 
+## Recall and false claims
+
+The simulated figures in `docs/results.md` are of the engine in 25680e0. The long runs gave each seed to both `generate` and `simulate`, but for 9403, which was simulated with seed 1. They were all that ended in the time that we had:
+
+| sensor | seeds |
+| --- | --- |
+| `owners` | 7301, 7303 to 7307, 7309, 7310, 7312, 7313, 7315 to 7319, 7321, 7322, 7324, 7325, 7327 and 7328 |
+| `requests` | 7302, 7308, 7314 and 7326 |
+| `connections` | 7323 |
+
+Seed 7311, with `connections`, ran under a rule that was then dropped, and is left out.
+
 ## Collectors
 
 `ripplemesh bench ingest`, alternately, three runs each, on a machine that ran nothing else. The new build was 509d1ac.

@@ -28,7 +28,7 @@ Unrelated work at a lock was already excluded, since then a request adds no outp
 | `owners`, 5101 | | 86.3 / 61.7% | 84.3 / 59.7% |
 | `requests`, 5101 | 50.5 / 30.8% | 38.5 / 23.4% | 27.4 / 16.7% |
 
-Services with an owner of their own lose nothing.
+Services with an owner of their own lose nothing. Seed 9403, with 400 services, went from 98.1 / 86.1% to 93.6 / 83.1% in an hour with this and the loss of routes. Its services that share a process have 48% of their due calls.
 
 **Still open.** Work that keeps step from over 64 ms before, behind a lock that the service keeps for longer than a hold, in two places:
 - With `connections` (`KnownIssue.WithConnectionsANeighbourInStepFromLongBeforeIsNotTakenForTheCaller`). Counting only during holds was tried. On seed 5102 with `--pooling 0` it took due calls from 34.2 to 27.4%. With real softflowd it proved

@@ -5,6 +5,7 @@ State: fixed
 **Found by** an independent tester of the map's claims (a model), on real processes.
 
 **How it showed.** A Python asyncio server fires a call and forgets it, and answers after `asyncio.sleep`. The map said that it waits for the callee.
+We repeated it with sleeps of 1.1 and 1.3 ms and a callee that takes about 0.2 ms: false after 64 and 80 s. Three other mixes of timers and latencies, on a busy machine, gave none, nor did Node.js. With a callee that takes 30 ms there was none.
 
 **Cause.** The test assumed that a reply can only delay an answer that doesn't wait for it. It can also hasten one. An event loop rounds its timeout up to whole milliseconds, so it oversleeps. A reply wakes it,
 and it then runs the timer at once or sleeps again for a new rounded time. With the reply held, the answer left up to a millisecond later, past the end of the hold, and so was missing.
