@@ -12,7 +12,9 @@
 #include "plumbing/base/file.h"
 #include "plumbing/config/config.h"
 #include "plumbing/config/yaml.h"
+#include "plumbing/rpc/rpc.h"
 #include "plumbing/tasks/repeater.h"
+#include "proto/etcd_member.grpc.pb.h"
 #include "roles/cluster/layout.h"
 #include "roles/cluster/local.h"
 #include "roles/cluster/setup.h"
@@ -399,6 +401,23 @@ TEST_F(EtcdMembers, SurviveALostDiskWhileAnotherMemberIsJoining) {
   fs::remove_all(Data(2));
   Start({2});
   ExpectOnEveryMember("head", "after");
+}
+
+// Its etcd is a stand-in that has a log and never catches up.
+TEST_F(EtcdMembers, AMemberThatIsRefusedItsVoteIsStillJoining) {
+  Kill({3});
+  fs::rename(Data(3), Backup(3));
+  StartDoomed(
+      3, fmt::format("mkdir -p {0}/etcd/member; cp -r {1}/etcd/member/wal {0}/etcd/member; exec sleep 600",
+                     Data(3).native(), Backup(3).native()));
+  AwaitProblem(3, "can only promote");
+  const pb::Peer third = LoadConfig(File(1)).etcd_members(2);
+  pb::EtcdSupervisor::Stub supervisor(Dial(third.supervisor_address(), {Role::kEtcd, third.name()},
+                                           LoadCredentials(LoadConfig(File(1)).etcd_tls())));
+  EXPECT_NO_THROW(Await("it to say that it is joining", [&] {
+    pb::EtcdDisk disk;
+    return supervisor.GetDisk(Within(kMinute).get(), {}, &disk).ok() && disk.joining();
+  }));
 }
 
 // etcd notes on disk that an entry is committed only along with the next one.

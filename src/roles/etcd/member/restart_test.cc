@@ -96,6 +96,13 @@ TEST(Restart, OnlyOneOfTwoVotersIsRefilledInItsSeat) {
   EXPECT_THAT(Decisions({Continuous(2, 9), Doubtful(2, 5), joining}), ElementsAre(kResume, kResume, kWait));
 }
 
+// Its request for a vote got no answer, so there may be three voters.
+TEST(KnownIssue, ALostDiskIsRefilledWhileAnotherMembersVoteIsInDoubt) {
+  Disk asking = Doubtful(2, 9);
+  asking->clear_voter();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Decisions({Continuous(2, 9), Empty(), asking})[1], kRefill), "kRefill");
+}
+
 TEST(Restart, ARefusedDiskIsErasedOnlyIfARunningOneHasItsChanges) {
   Disk joining = Empty();
   joining->set_joining(true);

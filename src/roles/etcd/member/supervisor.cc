@@ -1,5 +1,7 @@
 #include "roles/etcd/member/supervisor.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <atomic>
 
@@ -25,6 +27,8 @@ using Disks = std::vector<std::optional<pb::EtcdDisk>>;  // in the order of the 
 // After this long, the others are taken to be cut from each other.
 constexpr Micros kLongestElection = 20 * kSecond;
 constexpr const char* kPromotedKey = "/ripplemap/etcd/promoted";
+// etcd says this before it proposes anything.
+constexpr const char* kNotInSync = "can only promote a learner member which is in sync";
 constexpr Micros kStopGrace = 2 * kSecond;
 
 std::optional<EtcdMember> FindMember(const std::vector<EtcdMember>& members, const std::string& url) {
@@ -337,12 +341,17 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     if (!node_.stop.stop_requested()) Report(fmt::format("etcd ended with code {}", code));
   }
 
-  // An attempt may succeed unheard, so from the first one on nobody may count on there being two voters.
+  // An attempt may succeed unheard, so nobody may count on there being two voters unless all were refused.
   void Promote(uint64_t id, EtcdClient& local) {
     const std::optional<EtcdMember> member = FindMember(others_->Members(), RaftUrl(self_));
     if (disk_.Inspect().index() == 0) throw Error("catching up");
-    joining_ = false;
-    if (!member || member->is_learner()) others_->PromoteMember(id);
+    const bool was_joining = joining_.exchange(false);
+    try {
+      if (!member || member->is_learner()) others_->PromoteMember(id);
+    } catch (const Error& error) {
+      if (absl::StrContains(error.what(), kNotInSync)) joining_ = was_joining;
+      throw;
+    }
     // Raft saves what is committed only along with its next entry. Without one, a majority that restarts
     // could forget this member's vote, and wait for ever for a member that waits for them.
     local.Commit(Transaction().Put(kPromotedKey, self_.name()));
