@@ -480,14 +480,14 @@ TEST_F(Detecting, ARecordThatIsAnHourLateIsReadAndOutlastsTheLeader) {
   EXPECT_THAT(late_[0], ElementsAre(1));
 }
 
-TEST_F(Detecting, ALateRecordOutlastsItsDetector) {
+TEST_F(Detecting, ANewDetectorReadsLateRecordsAndTheLastMinuteAgain) {
   site("east").has_visitors = true;
   RunThrough(30);
   site("east").AddPiece(kStart + 1, /*complete=*/false);
   detectors_.clear();
   detectors_.try_emplace("d2", sites_, clock_);
   RunThrough(50);
-  EXPECT_THAT(late_[0], ElementsAre(1));
+  EXPECT_THAT(late_[0], testing::UnorderedElementsAre(1, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30));
 }
 
 TEST_F(Detecting, ASpanThatWasPassedOverIsReadWhenItComes) {

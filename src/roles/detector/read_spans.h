@@ -21,8 +21,8 @@ class ReadSpans {
 
  private:
   absl::btree_map<SpanId, size_t> batches_;
-  absl::btree_map<SpanId, SpanId>
-      untested_;  // the last day's runs of such spans: from each one's end to its first
+  // The last day's runs of untested spans, each as its end and its first span.
+  absl::btree_map<SpanId, SpanId> untested_;
 };
 
 // Those that SiteClient::ReadRecorded reads.

@@ -27,6 +27,8 @@ void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment) {
   if (received >= next) {
     next = received + 1;
     forgotten = received;
+    // A detector of 0.3.0 told of clients only once a minute.
+    read.NoteInTurn(next - kMinute / kSpanLength, received, /*batches=*/0, /*tested=*/false);
   }
   while (!reports.empty() && (reports.front().span() <= assignment.saved() ||
                               (reports.size() > kKeptReports && reports.front().span() <= received))) {
