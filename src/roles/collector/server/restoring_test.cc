@@ -293,6 +293,13 @@ TEST_F(KnownIssue, ALateBatchDoesNotHideOneThatTwoOldDisksLack) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(FailureOfQuery(old_), testing::HasSubstr("missing")), "missing");
 }
 
+TEST_F(KnownIssue, RecordsOfAHostWhoseClockIsDaysSlowAreKept) {
+  const SpanId span = span_ - SpanOf(2 * kDay);
+  Append(0, "h0", span);
+  const bool gone = Eventually([&] { return client_.List(span, span + 1).host_spans.empty(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(gone), "gone");
+}
+
 TEST_F(KnownIssue, TwoCollectorsCatchUpAfterAPowerCutThatTheThirdDoesNotSurvive) {
   ASSERT_TRUE(AllCaughtUp());
   for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).PowerOff();

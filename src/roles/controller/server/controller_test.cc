@@ -1,6 +1,8 @@
 // Three controllers in one process, with real TLS between them and their clients, and fakes underneath.
 #include "roles/controller/server/controller.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "plumbing/base/file.h"
 #include "plumbing/base/testing.h"
 #include "plumbing/pki/authority.h"
@@ -316,6 +318,26 @@ TEST_F(Controllers, APausePassesAStuckController) {
   config_.mutable_controllers(0)->set_address(server.address());
   EXPECT_TRUE(Client(Role::kOperator)->ChangeSettings(Pause()).policy().paused());
   EXPECT_LT(stuck.given.load(), std::chrono::seconds(5));
+}
+
+using KnownIssueOfCommands = Controllers;
+
+TEST_F(KnownIssueOfCommands, AResumeThatIsSlowToReadTheSettingsUndoesNoPauseMadeMeanwhile) {
+  struct Slow final : pb::Controller::Service {
+    grpc::Status GetSettings(grpc::ServerContext*, const google::protobuf::Empty*, pb::Settings*) override {
+      std::call_once(once, meanwhile);
+      return {grpc::UNAVAILABLE, "frozen"};
+    }
+    std::once_flag once;
+    std::function<void()> meanwhile;
+  } slow;
+  const auto other = Client(Role::kOperator);
+  slow.meanwhile = [&] { other->ChangeSettings(Pause()); };
+  const RpcServer server("127.0.0.1:0", authority_.Issue({Role::kController, config_.controllers(0).name()}),
+                         {&slow});
+  config_.mutable_controllers(0)->set_address(server.address());
+  const bool paused = Client(Role::kOperator)->ChangeSettings(Resume()).policy().paused();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(paused), "paused");
 }
 
 TEST_F(Controllers, ALeaderWithoutEtcdIsNotShownAsLeading) {
