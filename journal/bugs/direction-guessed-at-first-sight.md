@@ -11,7 +11,7 @@ the proxy's true calls into replies: 7,000 requests were never listed. An idle T
 **Fix.** For TCP, the kernel's counts tell: a socket that connected counts its SYN as an acknowledged byte, and an accepted one doesn't.
 
 For UDP there are three steps. The last agent's answer settles it, which it leaves beside its budgets. Failing that, the socket, the plan and the other end's port may (see docs/owners.md). Failing that, the flow is in doubt: it is never held, and its messages
-are counted but not listed, so no test reads them. Doubt ends at a pause of 2 s.
+are counted but not listed, so no test reads them. Doubt ends at a pause of 2 minutes.
 
 A flow in doubt must still be listed one way or both. We looked for a sound rule and there is none: a client that thinks for 0.5 ms before a server that takes 20 ms sends the same packets as the reverse. "Who breaks the longest silence"
 would be turned by one stall. In the tester's first scene the server takes 15 ms and the client thinks for 10, so the mean is wrong too. So one direction is dropped only if the other end breaks over three quarters of all silence.
@@ -31,4 +31,17 @@ the test for the wrong rule. It wasn't: its socket is connected, and the proxy's
 With no last agent, the host of a client on a low chosen port still takes a server on a high one for its client (`KnownIssue.AServerOnAHighPortIsTakenForAClientByItsCallersFirstAgent`). The server's agent is in doubt then, so no call
 from it is proved. Doubting all such flows would leave every busy client of an ordinary UDP server unproved after an install.
 
-**Cost.** A busy flow between two chosen ports that is older than a host's first agent stays unproved until it pauses. The census fetches `tcp_info` for each connection.
+**A late reply**, found by an independent tester of the clients (a model). One request took 15 s, the registrar's agent restarted meanwhile, and `registrar calls proxy` was proved again. All of the above applied only to an agent's
+first 2 s, and a pause of 2 s ended doubt. Both assumed that no reply takes longer. There is now one silence, the 2 minutes after which a flow is forgotten anyway.
+
+That alone would put in doubt every flow that starts just after an install. So the agent also asks the socket whether it has ever been given a datagram, which the kernel's receive stamp tells. One that hasn't can't be replying.
+We didn't doubt arriving flows at once in those 2 minutes: a server's passing clients on low ports would fill the table and spoil every span. They come into doubt if they last 2 s.
+
+A flow in doubt also counted as answered, so its guess was listed even if the other end knew better. It now waits for the server's word, like any datagram with no reply.
+Tests: `DatagramTest.ALateReplyDoesNotOverruleTheLastAgent` and the three after it, `DoubtedFlows.AFlowOutlastsSpansOfSilence`, `Resolve.DatagramsWhoseDirectionIsInDoubtWaitForTheirServersWord`.
+
+The two expected failures stay. Where both ends are in doubt, the packets of the two readings are the same. Listing both ways always would put a backward call beside every true one that the guess gets right today.
+A reply that takes over 2 minutes still begins a new flow, and rule 2 (a connected socket on a listed port serves) is still a guess, though one that proves no call.
+
+**Cost.** A flow between two chosen ports stays unproved until it pauses for 2 minutes, if it is first seen in an agent's first 2 minutes, on a used socket, and no earlier agent knew it. Its service's channel on that host isn't tested meanwhile.
+A new flow on a chosen port costs one more table lookup. The census fetches `tcp_info` for each connection.

@@ -29,6 +29,16 @@ Two statsd senders, one behind a NAT gateway and one on its host's second addres
 unconfirmed senders are now listed as `udp-unconfirmed`. Listing them as plain calls would have let a dropped stranger in again wherever one outsider calls, so these entries prove nothing and open nothing; the outside address is admitted.
 Tests: `Datagrams.ThatMayArriveFromAnotherAddressAreListedAndProveNothing`, `PerimeterTest.DatagramsThatAreNotKnownToArriveAdmitNobody`.
 
+**Three gaps in those two fixes**, found by an independent tester of the clients (a model). In each, about 4,000 datagrams arrived and their sender was not on the map.
+
+- An old daemon was still bound to the redirected port, so the datagram had a flow and no note. The note is now also kept for a flow that awaits its span's delivery, and confirms that flow.
+- The receiver had connected its socket to the sender. The kernel runs no lookup program for such a socket, and the plan turned a flow around only at a reply. The plan now does so at any datagram, and the flow is in doubt until there is a plan.
+  Its datagrams count as delivered, since the socket chose their sender. So a firewall that drops them later goes unnoticed.
+- The gateway was in the catalog, so the server had no outsiders. A client that records no such call now counts as one does, and is listed as `udp` if its service gets nothing else. Only the service's shard knows of it, so that shard lists the senders.
+  A gateway that also sends to the service itself still hides them from the map. The rules admit it, so nothing is cut.
+
+Tests: `DatagramTest.ADatagramThatIsRedirectedPastABoundPortIsDelivered`, `AReceiverThatHasConnectedToItsSenderServes`, `Datagrams.ThatMayArriveThroughAHostOfTheCatalogAreListed`.
+
 **Confirmation lasted as long as the sender's record**, so one that was let in and then cut off stayed listed and admitted while it sent. It now lapses after a day in which the server would have confirmed it and didn't.
 Its edge goes a day after that. Tests: `Clients.WhoseDatagramsNoLongerArriveGoAfterADayThoughTheySend` and the two after it.
 

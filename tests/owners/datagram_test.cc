@@ -41,7 +41,8 @@ class DatagramTest : public OwnersTest {
     Send(there_, TestNetwork::kServerV4, port_);
     ASSERT_EQ(recv(here_.get(), nullptr, 0, 0), 0);
   }
-  void PretendLongAttached() { programs().control().attached_us = MonotonicNow() - kMinute; }
+  void PretendLongAttached() { programs().control().attached_us = MonotonicNow() - kHour; }
+  void PretendAttachedLately() { programs().control().attached_us = MonotonicNow() - 15 * kSecond; }
   std::set<bool> Doubts() {
     WatchFor(0);
     std::set<bool> doubts;
@@ -101,6 +102,78 @@ TEST_F(DatagramTest, TheNextAgentKnowsWhichEndServes) {
   EXPECT_THAT(Doubts(), ElementsAre(false));
   EXPECT_THAT(Requests(kSideOutbound), IsEmpty());
   EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:8000"));
+}
+
+TEST_F(DatagramTest, ALateReplyDoesNotOverruleTheLastAgent) {
+  RestartUnderFlow(/*serves=*/true);
+  PretendAttachedLately();
+  Leave();
+  Arrive();
+  EXPECT_THAT(Doubts(), ElementsAre(false));
+  EXPECT_THAT(Requests(kSideOutbound), IsEmpty());
+  EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:8000"));
+}
+
+TEST_F(DatagramTest, WhatMayBeALateReplyIsInDoubtThoughTheFlowPauses) {
+  Arrive();
+  StartAgent();
+  PretendAttachedLately();
+  Leave();
+  WatchFor(2 * kSecond + 100 * kMillisecond);
+  PretendLongAttached();
+  Leave();
+  EXPECT_THAT(Doubts(), ElementsAre(true));
+}
+
+TEST_F(DatagramTest, AFlowThatMayHaveBegunWithALateArrivalComesIntoDoubtIfItLasts) {
+  Arrive();
+  StartAgent();
+  PretendAttachedLately();
+  Arrive();
+  WatchFor(2 * kSecond + 100 * kMillisecond);
+  events_.clear();
+  Leave();
+  EXPECT_THAT(Doubts(), ElementsAre(true));
+}
+
+TEST_F(DatagramTest, ASocketThatHasReceivedNothingCannotBeReplying) {
+  StartAgent();
+  PretendAttachedLately();
+  Leave();
+  EXPECT_THAT(Doubts(), ElementsAre(false));
+  EXPECT_THAT(Requests(kSideOutbound), ElementsAre("10.9.0.2 to 10.9.0.1:5070"));
+}
+
+TEST_F(DatagramTest, AReceiverThatHasConnectedToItsSenderServes) {
+  here_ = Descriptor();
+  ripplemesh::VisitNode(kHost,
+                        [&] { here_ = Connect(TestNetwork::kClientV4, kOtherPort, SOCK_DGRAM, port_); });
+  StartAgent();
+  PretendLongAttached();
+  Arrive();
+  EXPECT_THAT(Doubts(), ElementsAre(true));
+  events_.clear();
+  datapath().Plan(0, 0);
+  Arrive();
+  EXPECT_THAT(Doubts(), ElementsAre(false));
+  EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:8000"));
+  EXPECT_EQ(Count(kEventDelivered, kSideInbound), 1);
+}
+
+TEST_F(DatagramTest, ADatagramThatIsRedirectedPastABoundPortIsDelivered) {
+  Descriptor passed_over;
+  ripplemesh::VisitNode(kHost, [&] { passed_over = Listen(514, SOCK_DGRAM); });
+  StartAgent();
+  PretendLongAttached();
+  ShellIn(kHost,
+          "nft 'table ip turn { chain in { type nat hook prerouting priority -100; "
+          "udp dport 514 redirect to 8000; }; }'");
+  Send(there_, TestNetwork::kServerV4, 514);
+  ASSERT_EQ(recv(here_.get(), nullptr, 0, 0), 0);
+  WatchFor(0);
+  EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:514"));
+  ASSERT_EQ(Count(kEventDelivered, kSideInbound), 1);
+  EXPECT_EQ(events_.back().tuple.server_port, 514);
 }
 
 TEST_F(DatagramTest, AChosenHighPortDoesNotMakeAClient) {

@@ -225,6 +225,7 @@ void Inventory::AddFlow(HostId id, const FlowKey& key, const HostTraffic::Flow& 
 void Inventory::NoteCalls(HostId id, const FlowKey& key) {
   const ServiceId caller = key.caller();
   Note(caller == kNoService ? SectionOfHost(id) : SectionOfService(caller));
+  if (key.udp && key.service != kNoService) Note(SectionOfService(key.service));
   if (caller != kNoService && shard_.Has(caller)) callers_.emplace(caller, id);
 }
 

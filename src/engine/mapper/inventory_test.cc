@@ -78,6 +78,26 @@ TEST_F(Datagrams, ThatMayArriveFromAnotherAddressAreListedAndProveNothing) {
   EXPECT_TRUE(other.HasUdpOutsiders(kStore));
 }
 
+TEST_F(Datagrams, ThatMayArriveThroughAHostOfTheCatalogAreListed) {
+  flows_[kApp][0].set_udp(true);
+  Pass(kMinute);
+  pb::HostSummary::Flow& arrived = flows_[kData].emplace_back(CallsBy({}, kStore));
+  arrived.set_inbound(true);
+  arrived.set_udp(true);
+  arrived.set_datagrams(true);
+  arrived.add_clients(kEdge);
+  const auto listed = [&] {
+    Pass(2 * kMinute);
+    std::vector<std::string> entries;
+    for (const pb::Unexplained& entry : map_.unexplained())
+      entries.push_back(entry.host() + " " + entry.transport());
+    return entries;
+  };
+  EXPECT_THAT(listed(), testing::UnorderedElementsAre("app udp-unconfirmed", "edge udp"));
+  arrived.add_clients(kApp);
+  EXPECT_THAT(listed(), testing::UnorderedElementsAre("app udp", "edge udp"));
+}
+
 TEST_F(Datagrams, ToAServerWithNoAgentAreListed) {
   flows_.erase(kData);
   Pass(2 * kMinute);

@@ -83,7 +83,6 @@ void ListCalls(const MapSources& sources, HostId recorder, HostId id, const Flow
   const Catalog& catalog = sources.catalog;
   const HostTraffic& host = sources.inventory.host(recorder);
   const ServiceId caller = key.caller();
-  if (IsLeftOut(sources, recorder, key, flow)) return;
   std::vector<ServiceId> callers(key.owner_services.begin(), key.owner_services.end());
   if (key.owner_unknown()) callers.assign(catalog.ServicesOn(id).begin(), catalog.ServicesOn(id).end());
   std::erase(callers, key.service);
@@ -127,15 +126,15 @@ void ListCallsBy(const MapSources& sources, ServiceId caller, HostId recorder, p
   for (const auto& [key, flow] : sources.inventory.host(recorder).flows()) {
     if (key.inbound || key.caller() != caller) continue;
     if (key.service == kNoService) {
-      ListCalls(sources, recorder, host, key, flow, map);
+      if (!IsLeftOut(sources, recorder, key, flow)) ListCalls(sources, recorder, host, key, flow, map);
       continue;
     }
     for (const ServiceId heir : HeirsOfService(sources.catalog, key.service)) {
       FlowKey today = key;
       today.service = heir;
       const bool inherited = heir != key.service || host != recorder;
-      if (!inherited || !sources.inventory.host(host).flows().contains(today))
-        ListCalls(sources, recorder, host, today, flow, map);
+      if (inherited && sources.inventory.host(host).flows().contains(today)) continue;
+      if (!IsLeftOut(sources, recorder, today, flow)) ListCalls(sources, recorder, host, today, flow, map);
     }
   }
 }
@@ -166,6 +165,33 @@ pb::Unexplained& AddClient(const Catalog& catalog, ServiceId service, bool udp, 
   return entry;
 }
 
+bool GetsOnlyDatagrams(const MapSources& sources, ServiceId service) {
+  bool udp = false;
+  bool tcp = false;
+  for (const HostId server : sources.catalog.HostsOf(service)) {
+    sources.inventory.host(server).ForEachFlow(
+        true, service, [&](const FlowKey& key, const HostTraffic::Flow&) { (key.udp ? udp : tcp) = true; });
+  }
+  return udp && !tcp;
+}
+
+// A client that records no calls of its own may be a gateway, which hides senders as an outsider does. Only
+// the service's shard knows of such clients, so it lists the senders that their own shards leave out.
+void ListSendersBehindSilentClients(const MapSources& sources, ServiceId service, pb::Map& map) {
+  const auto& silent = sources.inventory.silent_clients();
+  const auto first = silent.lower_bound({service, 0});
+  if (first == silent.end() || first->first.first != service) return;
+  for (HostId id = 0; id < static_cast<HostId>(sources.catalog.data().hosts_size()); ++id) {
+    const HostId heir = HeirOfHost(sources.catalog, id);
+    if (heir == kNoHost || !HasRecords(sources, id)) continue;
+    sources.inventory.host(id).ForEachFlow(
+        false, service, [&](const FlowKey& key, const HostTraffic::Flow& flow) {
+          if (key.udp && IsDenied(sources, key, flow) && IsLeftOut(sources, id, key, flow))
+            ListCalls(sources, id, heir, key, flow, map);
+        });
+  }
+}
+
 // Those that only the server saw, as clients of `heir`.
 void ListClients(const MapSources& sources, ServiceId service, ServiceId heir, pb::Map& map) {
   const Catalog& catalog = sources.catalog;
@@ -173,7 +199,9 @@ void ListClients(const MapSources& sources, ServiceId service, ServiceId heir, p
   for (auto seen = silent.lower_bound({service, 0}); seen != silent.end() && seen->first.first == service;
        ++seen) {
     const HostId client = HeirOfHost(catalog, seen->first.second);
-    if (client != kNoHost) NameSilentClient(catalog, client, heir, AddEntry(catalog, heir, false, 0, 0, map));
+    if (client == kNoHost) continue;
+    NameSilentClient(catalog, client, heir,
+                     AddEntry(catalog, heir, GetsOnlyDatagrams(sources, service), 0, 0, map));
   }
   const auto& all = sources.inventory.outside_clients();
   for (auto clients = all.lower_bound({service, false, false});
@@ -259,7 +287,9 @@ void ListUnexplainedOfService(const MapSources& sources, ServiceId service, pb::
   for (const HostId host : sources.inventory.HostsOfCalls(service)) ListCallsBy(sources, service, host, map);
   for (const ServiceId heir : HeirsOfService(sources.catalog, service))
     ListClients(sources, service, heir, map);
-  if (!sources.catalog.service(service).retired()) ListUnanswered(sources, service, map);
+  if (sources.catalog.service(service).retired()) return;
+  ListUnanswered(sources, service, map);
+  ListSendersBehindSilentClients(sources, service, map);
   ListFormerClients(sources, service, map);
 }
 

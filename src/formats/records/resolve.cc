@@ -72,8 +72,7 @@ struct Draft {
     channel.peers[place].requests += record.request_count;
     channel.peers[place].extra_turns += record.extra_turns;
     channel.datagrams |= record.udp;
-    channel.answered = (channel.answered && !requests.empty()) || !record.udp || !record.replies.empty() ||
-                       record.recorded_until == 0;
+    channel.answered = (channel.answered && !requests.empty()) || !record.udp || !record.replies.empty();
     channel.udp = record.udp && (channel.udp || requests.empty());
     channel.recorded_until = std::min(channel.recorded_until, record.recorded_until);
     requests.push_back({record.requests, place});

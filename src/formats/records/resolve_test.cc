@@ -68,6 +68,14 @@ const Owner& OwnerOf(const HostSpan& span, size_t channel) {
   return span.owners.at(span.channels.at(channel).owner);
 }
 
+TEST(Resolve, DatagramsWhoseDirectionIsInDoubtWaitForTheirServersWord) {
+  ChannelRecord doubted = Call("10.0.0.1", 8001, 0);
+  doubted.udp = true;
+  doubted.requests.clear();
+  doubted.recorded_until = 0;
+  EXPECT_FALSE(Resolve({WithOwners({}, {doubted})}).channels.at(0).answered);
+}
+
 TEST(Resolve, AConnectionIsARequestAndAReply) {
   const HostSpan span = ResolveFlows({Inbound(kStart, StartKind::kConnection, kMark)});
   ASSERT_EQ(span.channels.size(), 1);

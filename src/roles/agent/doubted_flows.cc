@@ -21,6 +21,7 @@ void DoubtedFlows::Add(const Event& event, SpanId span) {
   const bool outbound = event.side == kSideOutbound;
   Flow& flow = flows_[outbound ? FromWire(event.tuple) : Turned(FromWire(event.tuple))];
   Counts& counts = flow.spans[span];
+  flow.last_span = std::max(flow.last_span, span);
   if (event.kind == kEventDelivered) {
     counts.delivered = true;
     return;
@@ -36,8 +37,9 @@ void DoubtedFlows::Add(const Event& event, SpanId span) {
 
 DoubtedFlows::Span DoubtedFlows::Take(SpanId span) {
   Span taken;
-  // A flow that is still in doubt has no long silence, so it has datagrams in every span.
-  std::erase_if(flows_, [](const auto& entry) { return entry.second.spans.empty(); });
+  std::erase_if(flows_, [&](const auto& entry) {
+    return (span - entry.second.last_span - 1) * kSpanLength >= kUdpFlowUs;
+  });
   for (auto& [ends, flow] : flows_) {
     const Counts counts = flow.spans[span];
     flow.spans.erase(flow.spans.begin(), flow.spans.upper_bound(span));

@@ -44,6 +44,7 @@ class DoubtedFlows {
   };
   struct Flow {
     Micros last = 0;
+    SpanId last_span = 0;
     std::array<Micros, 2> silence_broken{};  // by Sender
     uint32_t owner_id = 0;
     std::map<SpanId, Counts> spans;

@@ -52,6 +52,18 @@ TEST(DoubtedFlows, AShortFlowIsCountedAsLost) {
   EXPECT_EQ(span.left_out, 2);
 }
 
+TEST(DoubtedFlows, AFlowOutlastsSpansOfSilence) {
+  DoubtedFlows flows;
+  for (SpanId span = 0; span < 6; ++span) {
+    if (span % 5 == 0) {
+      flows.Add(
+          {.time_ns = static_cast<uint64_t>((SpanStart(span) + 1) * kNanosPerMicro), .kind = kEventRequest},
+          span);
+    }
+    EXPECT_EQ(flows.Take(span).calls.size(), span == 5 ? 1U : 0U);
+  }
+}
+
 TEST(KnownIssue, AClientThatNeverPausesIsTakenForTheServerOfAFlowOlderThanTheAgent) {
   const std::vector<uint16_t> servers =
       ServersIn(TakeTurns(/*before_leaving=*/100, /*before_arriving=*/5000));

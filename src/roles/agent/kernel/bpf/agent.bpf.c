@@ -119,6 +119,7 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
 
   const bool follows = flow->holding != kHoldingNothing && JoinLane(skb, visit, flow);
   if (has_payload) OnPayload(skb, visit, flow);
+  if (has_payload && IsDatagramBeforeNat(visit)) AwaitDelivery(visit, flow);
   const int verdict = visit->trial.outcome == kTrialMarked ? Hold(skb, visit, flow)
                       : follows                            ? Follow(skb, flow, MayWait(visit))
                                                            : kPass;

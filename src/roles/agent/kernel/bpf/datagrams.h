@@ -8,25 +8,24 @@
 #include "roles/agent/kernel/bpf/visit.h"
 
 enum {
-  kFirstRepliesUs = 2000000,  // a datagram that follows this much silence is taken to be no reply
-  kUdpFlowUs = 120000000,     // after this much, a connection tracker would start a new flow too
+  kFirstRepliesUs = 2000000,  // most replies come sooner, and a flow that is older is a lasting one
   kFirstEphemeralPort = 32768,
   kWayToSocketUs = 10000,  // from the ingress hook, with a hold
-  kMaxStrays = 4096,
+  kMaxArrivals = 4096,
 };
 
 // Whether this host serves a lasting flow whose start was seen. The key's client is this host's end.
 DEFINE_MAP(udp_roles, BPF_MAP_TYPE_LRU_HASH, 0, kMaxUdpRoles, struct Tuple, bool);
 
-// A datagram that came for a port with no socket. A NAT rule may yet lead it to one.
-struct Stray {
+// A datagram as it was addressed. A NAT rule may yet lead it to another port.
+struct Dialed {
   uint64_t arrived_us;
   struct Tuple tuple;
   uint32_t reported_span;
 };
 
-// Each sender's latest, by the hash of its address and port.
-DEFINE_MAP(strays, BPF_MAP_TYPE_LRU_HASH, 0, kMaxStrays, uint64_t, struct Stray);
+// Each sender's latest whose delivery is awaited, by the hash of its address and port.
+DEFINE_MAP(arrivals, BPF_MAP_TYPE_LRU_HASH, 0, kMaxArrivals, uint64_t, struct Dialed);
 
 RIPPLE_INLINE struct Tuple FromThisEnd(const struct Visit* visit) {
   return visit->leaving ? visit->packet.tuple : Reversed(&visit->packet.tuple);
@@ -34,30 +33,41 @@ RIPPLE_INLINE struct Tuple FromThisEnd(const struct Visit* visit) {
 
 RIPPLE_INLINE bool IsEphemeral(uint16_t port) { return port >= kFirstEphemeralPort; }
 
-// Whether the other end's port looks like one that a kernel picked, and this end's doesn't. This end's own
-// number never says that it calls: its socket tells whether the port was chosen.
+// Whether the other end's port looks like one that a kernel or a resolver picked, and this end's doesn't.
+// This end's own number never says that it calls: its socket tells whether the port was chosen.
 RIPPLE_INLINE bool LooksServed(const struct Tuple* ends) {
+  if (ends->client_port == kDnsPort) return ends->server_port != kDnsPort;
   return !IsEphemeral(ends->client_port) && IsEphemeral(ends->server_port);
 }
 
-// For a new flow on a chosen port. This end has been taken for the client if it spoke first or is
-// `connected`. Just after the programs were attached, the first speaker may be answering a datagram which
-// came before them.
-__noinline int WeighFirstSpeaker(struct Visit* visit, struct Flow* flow, bool connected) {
+RIPPLE_INLINE bool HasPlan(void) { return control.rules_version != 0; }
+
+// For a new flow on a chosen port. The first speaker is the client only if it can't be answering a datagram
+// that came before the programs: they have watched for a whole silence, or since before the socket got any.
+__noinline int WeighFirstSpeaker(struct Visit* visit, struct Flow* flow, bool new_socket) {
   if (!visit || !flow) return 0;
-  if (visit->now_us > control.attached_us + kFirstRepliesUs) {
-    flow->to_remember = !connected || visit->leaving;
-    return 0;
-  }
   const struct Tuple ends = FromThisEnd(visit);
-  const bool* serves = bpf_map_lookup_elem(&udp_roles, &ends);
+  const uint32_t watched_us = Since(visit, control.attached_us);
+  const bool settled = watched_us > kFirstRepliesUs;
+  const bool seen_begin = watched_us > kUdpFlowUs || (settled && new_socket);
+  const bool calls = seen_begin && visit->leaving;
+  const bool* serves = calls || watched_us > kUdpFlowUs ? 0 : bpf_map_lookup_elem(&udp_roles, &ends);
   if (serves) {
     flow->serves = *serves;
-  } else if (connected) {
-    flow->plan_decides = ends.client_port != ends.server_port;
+  } else if (!calls && flow->connected && ends.client_port != ends.server_port) {
+    flow->plan_decides = true;
+    flow->doubted = !visit->leaving && !HasPlan();
+  } else if (seen_begin) {
+    flow->serves = !visit->leaving;
+    flow->to_remember = true;
   } else {
+    flow->serves = !visit->leaving;
     flow->plan_decides = LooksServed(&ends);
-    flow->doubted = !(flow->serves && flow->plan_decides);
+    const bool guess = !(flow->serves && flow->plan_decides);
+    // A server's passing clients would be too many to doubt, and no call is proved from a request that comes
+    // in.
+    flow->on_trust = guess && flow->serves && settled;
+    flow->doubted = guess && !flow->on_trust;
   }
   return 0;
 }
@@ -81,8 +91,12 @@ RIPPLE_INLINE bool GoesOn(struct __sk_buff* skb, struct Visit* visit, struct Flo
   ReadClock(visit);
   const uint64_t last_us =
       flow->requests.last_us > flow->replies.last_us ? flow->requests.last_us : flow->replies.last_us;
-  if (last_us != 0 && Since(visit, last_us) >= (flow->doubted ? kFirstRepliesUs : kUdpFlowUs)) return false;
-  if (flow->to_remember && Since(visit, flow->since_us) >= kFirstRepliesUs) RememberRole(visit, flow);
+  if (last_us != 0 && Since(visit, last_us) >= kUdpFlowUs) return false;
+  if (Since(visit, flow->since_us) >= kFirstRepliesUs) {
+    if (flow->to_remember) RememberRole(visit, flow);
+    if (flow->on_trust) flow->doubted = true;
+  }
+  if (flow->connected && flow->plan_decides && !flow->serves && HasPlan()) flow->doubted = false;
   // A port may pass to another program without a packet to say so.
   const uint32_t cookie = visit->leaving ? bpf_get_socket_cookie(skb) : flow->identity;
   if (cookie == flow->identity) return true;
@@ -93,12 +107,13 @@ RIPPLE_INLINE bool GoesOn(struct __sk_buff* skb, struct Visit* visit, struct Flo
   return true;
 }
 
-// For a datagram of a flow that seemed to be this host's call. Says if the plan makes it a reply.
-__noinline int IsPlannedReply(const struct Visit* visit, const struct Flow* flow) {
-  if (!visit || !flow) return false;
+// For a flow that seemed to be this host's call. Says if the plan turns it around.
+__noinline int IsPlannedServer(const struct Visit* visit, const struct Flow* flow) {
+  if (!visit || !flow || !flow->plan_decides) return false;
   const struct Tuple* sent = &visit->packet.tuple;
-  const struct Listener sender = {sent->client, sent->client_port, true};
-  return flow->plan_decides && InstanceAt(sender) != 0;
+  const struct Listener here = {visit->leaving ? sent->client : sent->server,
+                                visit->leaving ? sent->client_port : sent->server_port, true};
+  return InstanceAt(here) != 0;
 }
 
 // The plan doesn't have a published port's container until a request has shown it, but the tracker knows.
@@ -118,8 +133,10 @@ __noinline int ReportDoubted(struct Visit* visit, const struct Flow* flow) {
   return 0;
 }
 
+RIPPLE_INLINE uint32_t SpanAt(uint64_t time_us) { return (time_us + control.wall_offset_us) / span_us; }
+
 RIPPLE_INLINE bool IsFirstReportInSpan(uint32_t* reported_span, uint64_t time_us) {
-  const uint32_t span = (time_us + control.wall_offset_us) / span_us;
+  const uint32_t span = SpanAt(time_us);
   if (*reported_span == span) return false;
   *reported_span = span;
   return true;
@@ -130,37 +147,72 @@ RIPPLE_INLINE bool IsOnItsWay(uint64_t arrived_us) {
   return bpf_ktime_get_ns() / 1000 <= arrived_us + kWayToSocketUs;
 }
 
+RIPPLE_INLINE bool IsDatagramBeforeNat(const struct Visit* visit) {
+  return visit->udp && visit->hook.ingress && !visit->leaving;
+}
+
 // For a datagram with no flow, ahead of the programs' own search for its socket, which is no delivery.
-__noinline int EndStray(const struct Visit* visit) {
+__noinline int EndArrival(const struct Visit* visit) {
   if (!visit) return 0;
   const uint64_t sender = HashEnd(flow_seed, &visit->packet.tuple.client, visit->packet.tuple.client_port);
-  struct Stray* stray = bpf_map_lookup_elem(&strays, &sender);
-  if (stray) stray->arrived_us = 0;
+  struct Dialed* arrival = bpf_map_lookup_elem(&arrivals, &sender);
+  if (arrival) arrival->arrived_us = 0;
   return 0;
 }
 
-__noinline int NoteStray(const struct Visit* visit) {
+__noinline int NoteArrival(const struct Visit* visit) {
   if (!visit) return 0;
   const struct Tuple* sent = &visit->packet.tuple;
   const uint64_t sender = HashEnd(flow_seed, &sent->client, sent->client_port);
-  struct Stray* known = bpf_map_lookup_elem(&strays, &sender);
-  const struct Stray stray = {.arrived_us = bpf_ktime_get_ns() / 1000, .tuple = *sent};
+  struct Dialed* known = bpf_map_lookup_elem(&arrivals, &sender);
+  const struct Dialed arrival = {.arrived_us = visit->now_us != 0 ? visit->now_us : bpf_ktime_get_ns() / 1000,
+                                 .tuple = *sent};
   if (known && SameTuple(&known->tuple, sent)) {
-    known->arrived_us = stray.arrived_us;
+    known->arrived_us = arrival.arrived_us;
   } else {
-    bpf_map_update_elem(&strays, &sender, &stray, BPF_ANY);
+    bpf_map_update_elem(&arrivals, &sender, &arrival, BPF_ANY);
   }
   return 0;
 }
 
-// For a delivery with no flow. If it is a stray that was redirected, it is reported under the port that its
-// sender dialed. With no reply it never gets a flow, so it is not held.
+// Says once in a span that the flow's latest datagram was delivered. `event` has the flow's ends.
+RIPPLE_INLINE void ConfirmDelivery(struct Flow* flow, uint64_t arrived_us, struct Event* event) {
+  if (!IsFirstReportInSpan(&flow->reported_span, arrived_us)) return;
+  event->time_ns = arrived_us * 1000 + 999;  // not before the request's own event
+  event->kind = record_messages || flow->doubted ? kEventDelivered : kEventUdp;
+  event->doubted = flow->doubted;
+  Emit(event);
+}
+
+// For a datagram that has the firewall still to pass. No program sees it reach a connected socket, but that
+// socket has chosen its sender.
+__noinline int AwaitDelivery(const struct Visit* visit, struct Flow* flow) {
+  if (!visit || !flow || !(flow->serves || flow->doubted)) return 0;
+  if (flow->connected) {
+    struct Event event = {.tuple = visit->packet.tuple, .side = kSideInbound, .udp = true};
+    if (record_flows) ConfirmDelivery(flow, visit->now_us, &event);
+  } else if (!flow->answered && flow->reported_span != SpanAt(visit->now_us)) {
+    NoteArrival(visit);
+  }
+  return 0;
+}
+
+RIPPLE_INLINE struct Flow* FlowFrom(uint64_t sender, const struct Tuple* ends) {
+  const uint64_t key = FlowKey(HashEnd(flow_seed, &ends->server, ends->server_port), sender, true);
+  return bpf_map_lookup_elem(&flows, &key);
+}
+
+// For a delivery with no flow. If it was redirected, it is reported under the port that its sender dialed.
+// With no socket there and no reply it never gets a flow, so it is not held.
 RIPPLE_INLINE void ReportRedirected(uint64_t sender, struct Event* event) {
-  struct Stray* stray = record_flows ? bpf_map_lookup_elem(&strays, &sender) : 0;
-  if (!stray || SameTuple(&stray->tuple, &event->tuple)) return;
-  const uint64_t arrived_us = stray->arrived_us;
-  if (!IsOnItsWay(arrived_us) || !IsFirstReportInSpan(&stray->reported_span, arrived_us)) return;
-  event->tuple = stray->tuple;
+  struct Dialed* arrival = record_flows ? bpf_map_lookup_elem(&arrivals, &sender) : 0;
+  if (!arrival || SameTuple(&arrival->tuple, &event->tuple)) return;
+  const uint64_t arrived_us = arrival->arrived_us;
+  if (!IsOnItsWay(arrived_us)) return;
+  event->tuple = arrival->tuple;
+  struct Flow* dialed = FlowFrom(sender, &event->tuple);
+  if (dialed) return ConfirmDelivery(dialed, arrived_us, event);
+  if (!IsFirstReportInSpan(&arrival->reported_span, arrived_us)) return;
   event->time_ns = arrived_us * 1000;
   event->kind = kEventUdp;
   Emit(event);
@@ -183,13 +235,8 @@ RIPPLE_INLINE void ReportDelivery(const struct bpf_sk_lookup* lookup) {
   ends->client_port = bpf_ntohs(lookup->remote_port);
   ends->server_port = lookup->local_port;
   const uint64_t sender = HashEnd(flow_seed, &ends->client, ends->client_port);
-  const uint64_t key = FlowKey(HashEnd(flow_seed, &ends->server, ends->server_port), sender, true);
-  struct Flow* flow = bpf_map_lookup_elem(&flows, &key);
+  struct Flow* flow = FlowFrom(sender, ends);
   if (!flow) return ReportRedirected(sender, &event);
-  if (!flow->serves || !IsOnItsWay(flow->requests.last_us)) return;
-  if (!IsFirstReportInSpan(&flow->reported_span, flow->requests.last_us)) return;
-  event.time_ns = flow->requests.last_us * 1000 + 999;  // not before the request's own event
-  event.kind = record_messages || flow->doubted ? kEventDelivered : kEventUdp;
-  event.doubted = flow->doubted;
-  Emit(&event);
+  if (flow->serves && IsOnItsWay(flow->requests.last_us))
+    ConfirmDelivery(flow, flow->requests.last_us, &event);
 }

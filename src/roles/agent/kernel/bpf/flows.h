@@ -62,14 +62,14 @@ RIPPLE_INLINE void Establish(struct Visit* visit, struct Flow* flow) {
   if (!visit->udp) ReportConnection(visit, kEventEstablished);
 }
 
-RIPPLE_INLINE enum Role RoleHere(struct __sk_buff* skb, const struct Visit* visit) {
+// Gives a Role, perhaps with kSocketIsNew.
+RIPPLE_INLINE int RoleHere(struct __sk_buff* skb, const struct Visit* visit) {
   if (!IsForSocketHere(visit)) return kRoleNone;
   const struct Tuple* sent = &visit->packet.tuple;
   if (visit->leaving) return RoleOfSender(skb, sent, visit->udp);
-  const bool before_nat = visit->udp && visit->hook.ingress;
-  if (before_nat) EndStray(visit);
-  const enum Role role = RoleOfReceiver(skb, sent, visit->udp, visit->hook.container);
-  if (before_nat && role == kRoleNone) NoteStray(visit);
+  if (IsDatagramBeforeNat(visit)) EndArrival(visit);
+  const int role = RoleOfReceiver(skb, sent, visit->udp, visit->hook.container);
+  if (IsDatagramBeforeNat(visit) && role == kRoleNone) NoteArrival(visit);
   return role;
 }
 
@@ -86,14 +86,16 @@ RIPPLE_INLINE void NoteOwnCall(struct __sk_buff* skb, const struct Visit* visit,
 
 // For a packet whose flow is not known to be established. Returns null if no socket here has the flow.
 RIPPLE_INLINE struct Flow* FindFlow(struct __sk_buff* skb, struct Visit* visit, struct Flow* opening) {
-  const enum Role role = RoleHere(skb, visit);
+  const int found = RoleHere(skb, visit);
+  const enum Role role = found & ~kSocketIsNew;
   if (role == kRoleNone) return 0;
   struct Flow* flow =
       opening ? opening : NewFlow(visit, role == kRoleEither ? !visit->leaving : role == kRoleServer);
   if (!flow) return 0;
   ReadClock(visit);
+  flow->connected = role == kRoleConnected;
   if ((role == kRoleEither || role == kRoleConnected) && !IsTranslatedRequest(skb, visit))
-    WeighFirstSpeaker(visit, flow, role == kRoleConnected);
+    WeighFirstSpeaker(visit, flow, found & kSocketIsNew);
   visit->from_client = flow->serves != visit->leaving;
   Establish(visit, flow);
   NoteOwnCall(skb, visit, flow);
@@ -109,10 +111,13 @@ RIPPLE_INLINE struct Flow* CheckUdpFlow(struct __sk_buff* skb, struct Visit* vis
     return 0;
   }
   // The first datagram that the programs saw may have been a reply to one that came before them.
-  if (flow->serves || !(visit->leaving ? IsPlannedReply(visit, flow) : IsTranslatedRequest(skb, visit)))
+  if (flow->serves || !(IsPlannedServer(visit, flow) || (!visit->leaving && IsTranslatedRequest(skb, visit))))
     return flow;
+  const bool connected = flow->connected;
   flow = NewFlow(visit, true);
-  if (flow) Establish(visit, flow);
+  if (!flow) return 0;
+  flow->connected = connected;
+  Establish(visit, flow);
   return flow;
 }
 
@@ -142,7 +147,7 @@ RIPPLE_INLINE void LearnRoundTrip(struct __sk_buff* skb, struct Flow* flow) {
   if (tcp && tcp->rtt_min != UINT32_MAX) flow->round_trip_us = tcp->rtt_min;
 }
 
-// Where messages are not recorded, a UDP flow is reported once in each span. ReportDelivery() does that for
+// Where messages are not recorded, a UDP flow is reported once in each span. ConfirmDelivery() does that for
 // requests that have the firewall still to pass.
 RIPPLE_INLINE void ReportUdpFlow(struct Visit* visit, struct Flow* flow) {
   const bool later =

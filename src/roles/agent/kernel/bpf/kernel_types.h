@@ -30,13 +30,23 @@ struct sock_common {
   uint16_t skc_num;
   uint16_t skc_family;
   uint8_t skc_state;
+  unsigned long skc_flags;
   possible_net_t skc_net;
   struct in6_addr skc_v6_rcv_saddr;
 };
 
+enum sock_flags { SOCK_RCVTSTAMP = 11 };
+
 struct sock {
   struct sock_common __sk_common;
   struct socket* sk_socket;
+  struct {
+    struct {
+      int counter;
+    } rmem_alloc;
+  } sk_backlog;
+  int64_t sk_stamp;
+  uint32_t sk_tsflags;
   uint32_t sk_max_ack_backlog;
   uint16_t sk_protocol;
   uint16_t sk_type;

@@ -14,7 +14,10 @@ enum Role {
   kRoleConnected,  // a connected UDP socket on a chosen port: a client, or a server tied to its client
 };
 
-enum { kDnsPort = 53 };
+// Added to the last two, for a socket that had been given no datagram before the programs were attached.
+enum { kSocketIsNew = 8 };
+
+enum { kDnsPort = 53, kNeverStamped = -1000000000 };
 
 struct UdpServer {
   uint64_t network;
@@ -23,6 +26,8 @@ struct UdpServer {
 
 // The ports at which a flow has begun.
 DEFINE_MAP(udp_servers, BPF_MAP_TYPE_LRU_HASH, 0, kMaxUdpServers, struct UdpServer, bool);
+// By address. A socket that gets the address of one of these is new too.
+DEFINE_MAP(new_sockets, BPF_MAP_TYPE_LRU_HASH, 0, kMaxUdpServers, uint64_t, bool);
 DEFINE_HASH(container_links, kMaxInterfaces, uint32_t, struct ContainerLink);
 
 RIPPLE_INLINE uint64_t NetworkOf(const struct sock* sk) {
@@ -43,6 +48,25 @@ RIPPLE_INLINE enum Role RoleOfUdp(const struct sock* sk) {
   // It is a bit field on older kernels.
   if (!(BPF_CORE_READ_BITFIELD_PROBED(sk, sk_userlocks) & kBoundToChosenPort)) return kRoleClient;
   return BPF_CORE_READ(sk, __sk_common.skc_dport) ? kRoleConnected : kRoleEither;
+}
+
+// The first read from a socket stamps it, unless the socket has asked for timestamps of its own.
+RIPPLE_INLINE bool HasNeverReceived(const struct sock* sk) {
+  const uint64_t wants_stamps = 1ULL << bpf_core_enum_value(enum sock_flags, SOCK_RCVTSTAMP);
+  return BPF_CORE_READ(sk, sk_backlog.rmem_alloc.counter) == 0 &&
+         BPF_CORE_READ(sk, sk_stamp) == kNeverStamped &&
+         !(BPF_CORE_READ(sk, __sk_common.skc_flags) & wants_stamps) &&
+         BPF_CORE_READ_BITFIELD_PROBED(sk, sk_tsflags) == 0;
+}
+
+// Gives kSocketIsNew or 0.
+RIPPLE_INLINE int Newness(const struct sock* sk) {
+  const uint64_t address = (uint64_t)sk;
+  if (bpf_map_lookup_elem(&new_sockets, &address)) return kSocketIsNew;
+  if (!HasNeverReceived(sk)) return 0;
+  const bool yes = true;
+  bpf_map_update_elem(&new_sockets, &address, &yes, BPF_ANY);
+  return kSocketIsNew;
 }
 
 // Whether a UDP socket has a port of its program's choice, and takes datagrams from anyone.
@@ -112,12 +136,13 @@ __noinline int RoleOfSender(struct __sk_buff* skb, const struct Tuple* sent, boo
     return RoleOfTcp(skb, sk, local, IsInContainer(skb, sk));
   }
   const enum Role role = RoleOfUdp(sk);
-  if (role != kRoleEither) return role;
+  if (role == kRoleClient) return role;
+  if (role == kRoleConnected) return role | Newness(sk);
   // The request was for a port that the host redirects, so it seemed to be for no socket.
   if (BPF_CORE_READ(sk, __sk_common.skc_num) != sent->client_port) return kRoleServer;
   // A DNS server answers a query that came just before the agent. Until there is a plan, only the ports tell.
   if (sent->client_port == kDnsPort && sent->server_port != kDnsPort) return kRoleServer;
-  return kRoleEither;
+  return kRoleEither | Newness(sk);
 }
 
 // For a packet that comes to this host, or that goes into one of its containers. `sent->server` is the
@@ -130,9 +155,10 @@ __noinline int RoleOfReceiver(struct __sk_buff* skb, const struct Tuple* sent, b
   if (!sk) return kRoleNone;
   if (!udp) return RoleOfTcp(skb, sk, local, in_container);
   const enum Role role = RoleOfUdp(sk);
-  if (role != kRoleEither) return role;
+  if (role == kRoleClient) return role;
+  if (role == kRoleConnected) return role | Newness(sk);
   const struct UdpServer server = AsUdpServer(sk);
   const bool yes = true;
   if (!bpf_map_lookup_elem(&udp_servers, &server)) bpf_map_update_elem(&udp_servers, &server, &yes, BPF_ANY);
-  return kRoleEither;
+  return kRoleEither | Newness(sk);
 }

@@ -32,6 +32,10 @@ enum {
   // In the records, a new connection's first turns are one request while they are this prompt.
   kOpeningPromptUs = 50000,
 
+  // Only a datagram that follows this much silence is surely no reply. A connection tracker starts a new flow
+  // too.
+  kUdpFlowUs = 120000000,
+
   kLoopbackIndex = 1,  // in every network namespace
 
   // The delay line has a device for each lane, and one more for probes.
@@ -200,6 +204,8 @@ struct Flow {
   uint8_t serves;
   uint8_t doubted;           // `serves` is a guess
   uint8_t to_remember : 1;   // `serves` is not yet in the map `udp_roles`
+  uint8_t on_trust : 1;      // `serves` is a guess, which comes into doubt if the flow lasts
+  uint8_t connected : 1;     // its UDP socket here is connected, and on a chosen port
   uint8_t plan_decides : 1;  // it serves after all if the plan has this end's socket
   uint8_t client_is_here : 1;
   uint8_t family_noted : 1;  // of the program that answers
