@@ -1,5 +1,5 @@
 # Datagrams that the firewall dropped counted as calls
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester of perimeters (a model).
 
@@ -36,6 +36,7 @@ Tests: `Datagrams.ThatMayArriveFromAnotherAddressAreListedAndProveNothing`, `Per
   Its datagrams count as delivered, since the socket chose their sender. So a firewall that drops them later goes unnoticed.
 - The gateway was in the catalog, so the server had no outsiders. A client that records no such call now counts as one does, and is listed as `udp` if its service gets nothing else. Only the service's shard knows of it, so that shard lists the senders.
   A gateway that also sends to the service itself still hides them from the map. The rules admit it, so nothing is cut.
+  `KnownIssueOfDatagrams.AGatewayThatSendsToTheSameServiceHidesItsSenders` shows it. Listing every unconfirmed sender would mend it, and put each dropped stranger back on the map.
 
 Tests: `DatagramTest.ADatagramThatIsRedirectedPastABoundPortIsDelivered`, `AReceiverThatHasConnectedToItsSenderServes`, `Datagrams.ThatMayArriveThroughAHostOfTheCatalogAreListed`.
 

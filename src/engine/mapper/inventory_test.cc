@@ -1,5 +1,7 @@
 #include "engine/mapper/inventory.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "engine/mapper/test_estate.h"
 
 namespace ripplemap {
@@ -102,6 +104,22 @@ TEST_F(Datagrams, ToAServerWithNoAgentAreListed) {
   flows_.erase(kData);
   Pass(2 * kMinute);
   EXPECT_EQ(map_.unexplained_size(), 1);
+}
+
+using KnownIssueOfDatagrams = Datagrams;
+
+TEST_F(KnownIssueOfDatagrams, AGatewayThatSendsToTheSameServiceHidesItsSenders) {
+  flows_[kApp][0].set_udp(true);
+  flows_[kEdge].emplace_back(CallsBy({}, kStore)).set_udp(true);
+  Pass(kMinute);
+  pb::HostSummary::Flow& arrived = flows_[kData].emplace_back(CallsBy({}, kStore));
+  arrived.set_inbound(true);
+  arrived.set_udp(true);
+  arrived.set_datagrams(true);
+  arrived.add_clients(kEdge);
+  Pass(2 * kMinute);
+  const auto senders = std::ranges::count(map_.unexplained(), "front", &pb::Unexplained::from);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(senders, 1), "senders");
 }
 
 using Rates = EstateTest;
