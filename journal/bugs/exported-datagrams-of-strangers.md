@@ -8,12 +8,16 @@ State: partly fixed
 
 **Cause.** An exporter sees packets before the firewall, and each UDP record was taken for a call. The collector threw away which direction a record had.
 
-**Fix.** The census notes whether the server sent anything on a flow. The mapper remembers the ports on which a service has replied in the last 8 days. A sender that gets no reply from such a port is listed as `udp-unconfirmed`,
+**Fix.** The census notes whether both ends sent on a flow. The mapper remembers the ports on which a service has replied in the last 8 days. A sender that gets no reply from such a port is listed as `udp-unconfirmed`,
 which admits nobody and proves nothing. That holds for the sender's own records too.
 
 **A wrong guess.** We took a two-way record that has the server as its source for a reply. With `-b`, softflowd puts the lower address first even if it sent nothing, so the stranger still got in. The counts now decide.
 
 **Rejected.** Demanding a reply on every port would cut off all senders to syslog or statsd, and every UDP client of an exporter that sees one direction.
+
+**What the fix broke.** An independent tester of the fix (a model) found two regressions, each of which cut true senders off. A syslog port that relays from its listening socket counted as one that replies, so a reply now needs a datagram
+from that peer, in the same span or the one before (`Assembly.ADatagramFromTheServerIsAReplyOnlyIfItsPeerHasJustAsked`). And a reply on one host condemned the clients of another, whose exporter saw only what came in, so ports are
+remembered by host (`ExportedClients.OfAHostWhoseExporterSeesNoRepliesAreAdmitted`).
 
 **Still open.** On a port that never replies, a dropped sender's records are the same as a true one's, so both are admitted. Only the agent can tell. `KnownIssue.AnExporterCannotTellAStrangerAtAPortThatNeverReplies` shows it.
 

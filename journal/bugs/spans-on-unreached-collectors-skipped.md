@@ -16,3 +16,6 @@ and lists their minutes again when one of those collectors is back, as for [late
 **Cost.** While two collectors are away, a true gap in a host's records pauses its experiments for 9 minutes.
 
 **Limit,** from reading. If they are away for longer, and the host's detector changes meanwhile, the skipped spans are forgotten.
+
+**What the fix broke.** It counted collectors, so one dead machine with two of them stalled a host whose agent had restarted, as an independent tester of the fix (a model) found. It now counts machines
+(`Machines.AListingLacksNoBatchWhileOnlyOneIsOutOfReach`). With two machines away, such a host's new clients still reach the map only after the wait.

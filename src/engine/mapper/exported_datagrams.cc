@@ -12,14 +12,14 @@ constexpr Micros kLongerForPorts = 7 * kDay;
 
 }  // namespace
 
-void ExportedDatagrams::NoteAnswer(ServiceId service, uint32_t port, Micros at) {
-  Micros& last = answered_[{service, port}];
+void ExportedDatagrams::NoteAnswer(ServiceId service, HostId host, uint32_t port, Micros at) {
+  Micros& last = answered_[{service, host, port}];
   last = std::max(last, at);
 }
 
 bool ExportedDatagrams::Answers(ServiceId service) const {
-  const auto first = answered_.lower_bound({service, 0});
-  return first != answered_.end() && first->first.first == service;
+  const auto first = answered_.lower_bound({service, 0, 0});
+  return first != answered_.end() && std::get<0>(first->first) == service;
 }
 
 void ExportedDatagrams::ForgetBefore(Micros instant) {
@@ -29,10 +29,12 @@ void ExportedDatagrams::ForgetBefore(Micros instant) {
 }
 
 void ExportedDatagrams::Store(pb::MapperState& state) const {
-  for (const auto& [port, last_seen] : answered_) {
+  for (const auto& [place, last_seen] : answered_) {
+    const auto& [service, host, port] = place;
     pb::MapperState::OutsideClient& out = *state.add_answering_ports();
-    out.set_service(port.first);
-    out.set_port(port.second);
+    out.set_service(service);
+    out.set_host(host);
+    out.set_port(port);
     out.set_last_seen(last_seen);
   }
   for (const auto& senders : unanswered_) {
@@ -43,7 +45,8 @@ void ExportedDatagrams::Store(pb::MapperState& state) const {
 }
 
 void ExportedDatagrams::Load(const pb::MapperState& state, Shard shard) {
-  for (const auto& port : state.answering_ports()) NoteAnswer(port.service(), port.port(), port.last_seen());
+  for (const auto& port : state.answering_ports())
+    NoteAnswer(port.service(), port.host(), port.port(), port.last_seen());
   for (const auto& sender : state.unanswered_clients()) {
     if (shard.Has(sender.service()))
       AddUnanswered(sender.service(), AddressIn(sender.address()), EntryIn(sender));

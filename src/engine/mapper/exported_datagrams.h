@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <map>
+#include <tuple>
 
 #include "engine/catalog/catalog.h"
 #include "engine/mapper/outside_clients.h"
@@ -16,9 +17,12 @@ namespace ripplemap {
 // apart.
 class ExportedDatagrams {
  public:
-  void NoteAnswer(ServiceId service, uint32_t port, Micros at);
-  bool Answers(ServiceId service, uint32_t port) const { return answered_.contains({service, port}); }
-  // On any port.
+  // Hosts count apart, since one's exporter may see only what comes in.
+  void NoteAnswer(ServiceId service, HostId host, uint32_t port, Micros at);
+  bool Answers(ServiceId service, HostId host, uint32_t port) const {
+    return answered_.contains({service, host, port});
+  }
+  // On any port of any host.
   bool Answers(ServiceId service) const;
 
   // Returns whether the sender is new.
@@ -38,7 +42,7 @@ class ExportedDatagrams {
   void Load(const pb::MapperState& state, Shard shard);
 
  private:
-  absl::btree_map<std::pair<ServiceId, uint32_t>, Micros> answered_;
+  absl::btree_map<std::tuple<ServiceId, HostId, uint32_t>, Micros> answered_;
   std::map<ServiceId, OutsideClients> unanswered_;
 };
 

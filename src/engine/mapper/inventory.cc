@@ -274,7 +274,7 @@ void Inventory::AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at,
   const auto seconds = static_cast<float>(std::max(traffic.spans(), 1U) * kSpanSeconds);
   for (const pb::HostSummary::Flow& flow : traffic.flows()) {
     for (const uint32_t port : flow.answered_ports())
-      exported_datagrams_.NoteAnswer(flow.service(), port, at);
+      exported_datagrams_.NoteAnswer(flow.service(), id, port, at);
   }
   for (const pb::HostSummary::Flow& flow : traffic.flows()) {
     if (!Concerns(flow, id, shard_)) continue;
@@ -292,7 +292,7 @@ void Inventory::AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at,
 
 void Inventory::AddUnanswered(HostId id, pb::HostSummary::Flow flow, const OutsideClients::Entry& rates,
                               bool counted) {
-  if (!exported_datagrams_.Answers(flow.service(), flow.unanswered_port())) {
+  if (!exported_datagrams_.Answers(flow.service(), id, flow.unanswered_port())) {
     if (!flow.clients().empty()) flow.clear_address();
     return AddReported(id, flow, rates, counted);
   }

@@ -286,6 +286,14 @@ TEST_F(ExportedClients, ThatGetNoReplyFromAPortThatRepliesAreUnconfirmed) {
                                                  "app udp-unconfirmed", "11.0.0.3 udp"));
 }
 
+TEST_F(ExportedClients, OfAHostWhoseExporterSeesNoRepliesAreAdmitted) {
+  Send("11.0.0.1", 53, /*answered=*/true);
+  flows_[kApp].swap(flows_[kData]);
+  Send("11.0.0.2", 53, /*answered=*/false);
+  Pass(2 * kMinute);
+  EXPECT_THAT(Transports(), Contains("11.0.0.2 udp"));
+}
+
 using KnownIssue = ExportedClients;
 
 // The records are the same whether or not the firewall drops them.

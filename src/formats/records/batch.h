@@ -115,7 +115,7 @@ struct CensusRecord {
   bool udp = false;
   uint32_t count = 0;
   uint32_t owner = 0;     // of the client, as in ChannelRecord
-  bool answered = false;  // an exporter saw the server of a UDP flow send too
+  bool answered = false;  // an exporter saw both ends of a UDP flow send
 
   friend auto operator<=>(const CensusRecord&, const CensusRecord&) = default;
 };

@@ -51,11 +51,12 @@ struct ScriptedSite final : Site {
     Listing listing;
     listing.Merge(0, inventory);
     listing.unreachable = unreachable;
+    listing.unreachable_machines = unreachable.size();
     return listing;
   }
 
   Listing ListChanges(Micros within) override {
-    Listing listing = {.unreachable = unreachable};
+    Listing listing = {.unreachable = unreachable, .unreachable_machines = unreachable.size()};
     for (SpanId span = End() - 1 - within / kSpanLength; span < End(); ++span)
       listing.changed_minutes.insert(span - span % Pass::kWindowSpans);
     for (const auto& [added_at, piece] : further) {

@@ -166,7 +166,7 @@ void Assembler::KeepLate(const Half& half, const Placed& placed, Micros from, bo
     if (is_start && sure && span == SpanOf(half.start)) {
       piece.AddStart(placed.ends, direction, half.start - SpanStart(span), DurationOf(half));
     } else {
-      piece.AddActive(placed.ends, direction, half.udp, half.answered);
+      piece.AddActive(placed.ends, direction, half.udp, half.senders);
     }
   });
 }
@@ -197,7 +197,7 @@ bool Assembler::AddActive(const Half& half, const Placed& placed, SpanId first, 
   bool in_time = true;
   for (SpanId span = std::max(first, last - kMaxOpenSpans); span <= last; ++span) {
     in_time &= ChangePieces(placed, span, [&](OpenPiece& piece, Direction direction) {
-      piece.AddActive(placed.ends, direction, half.udp, half.answered);
+      piece.AddActive(placed.ends, direction, half.udp, half.senders);
       if (untimed) piece.MarkUntimed();
     });
   }
@@ -236,7 +236,8 @@ Half Assembler::HalfOf(const Flow& flow, bool from_client, Micros now) {
   const uint8_t flags = flow.protocol == IPPROTO_UDP ? 0 : reverse ? back : flow.tcp_flags;
   return {.of_client = from_client != reverse,
           .udp = flow.protocol == IPPROTO_UDP,
-          .answered = flow.protocol == IPPROTO_UDP && (from_client ? flow.has_reverse : flow.has_forward),
+          .senders = {.client = from_client ? flow.has_forward : flow.has_reverse,
+                      .server = from_client ? flow.has_reverse : flow.has_forward},
           .flags = flags,
           .pushed = flow.protocol == IPPROTO_TCP && ((flow.tcp_flags | back) & TH_PUSH) != 0,
           .closed = flow.ended || (flags & kClosingFlags) != 0,

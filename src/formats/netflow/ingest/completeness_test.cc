@@ -68,6 +68,18 @@ TEST_F(Assembly, OnlyDatagramsFromTheServerShowThatAFlowWasAnswered) {
     EXPECT_EQ(Sealed("b", kSpan + span).census.at(0).answered, span % 2 == 1) << span;
 }
 
+TEST_F(Assembly, ADatagramFromTheServerIsAReplyOnlyIfItsPeerHasJustAsked) {
+  RunUntil(kT + 24 * kSecond);
+  const auto in = [](SpanId span, bool reverse) {
+    Export datagram{.start = SpanStart(span), .flags = 0, .protocol = 17};
+    datagram.reverse = reverse;
+    return datagram;
+  };
+  Send(0, {in(kSpan, true), in(kSpan + 1, false), in(kSpan + 2, true), in(kSpan + 3, true)});
+  for (SpanId span = 0; span < 4; ++span)
+    EXPECT_EQ(Sealed("b", kSpan + span).census.at(0).answered, span == 2) << span;
+}
+
 TEST_F(Assembly, AnOldConnectionOnWhichOnlyTheServerSendsIsStored) {
   RunUntil(kT + 2 * kSecond);
   Send(0, {{.flags = TH_ACK}, {.flags = TH_ACK | TH_PUSH, .reverse = true}});

@@ -12,7 +12,7 @@ namespace ripplemap::netflow {
 struct Half {
   bool of_client = false;
   bool udp = false;
-  bool answered = false;  // it is UDP, and shows a datagram from the server
+  Senders senders;
   uint8_t flags = 0;
   bool pushed = false;  // either end sent data, by the record's flags
   bool closed = false;  // by its flags or by the exporter's word

@@ -37,27 +37,32 @@ void OpenPiece::Seal(SpanId span, StartSorter& sorter, PieceWriter& writer, Open
   for (const auto& [attempt, start] : refused_)
     writer.Add(
         FlowRecord{.ends = attempt.first, .start = start, .direction = attempt.second, .refused = true});
-  WriteCensus(writer);
+  WriteCensus(writer, next);
   writer.Close({.gap = incomplete_});
 }
 
 void OpenPiece::Clear() {
   starts_.Clear();
   active_ = {};
+  asked_ = {};
   refused_ = {};
   untimed_ = incomplete_ = false;
 }
 
-void OpenPiece::WriteCensus(PieceWriter& writer) const {
+void OpenPiece::WriteCensus(PieceWriter& writer, OpenPiece& next) const {
   std::map<CensusRecord, CensusRecord> channels;
-  for (const auto& [flow, answered] : active_) {
+  for (const auto& [flow, senders] : active_) {
     const auto& [ends, direction, udp] = flow;
     const CensusRecord channel = {ends.client, ends.server, ends.server_port, direction, udp};
     CensusRecord& record = channels.try_emplace(channel, channel).first->second;
     ++record.count;
+    if (!udp) continue;
+    if (senders.client && !senders.server) next.asked_.insert(flow);
+    // What a port sends to a peer that has not asked, as a relay does, is no reply.
+    record.answered |= senders.server && (senders.client || asked_.contains(flow));
     // Between two services, each one's datagrams are recorded as a call.
     const Endpoints back = {ends.server, ends.client, ends.server_port, ends.client_port};
-    record.answered |= answered || (udp && active_.contains({back, Opposite(direction), udp}));
+    record.answered |= active_.contains({back, Opposite(direction), udp});
   }
   for (const auto& [channel, record] : channels) writer.Add(record);
 }

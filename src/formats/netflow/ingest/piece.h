@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/hash/hash.h>
 
 #include <tuple>
@@ -18,6 +19,12 @@ static_assert(std::has_unique_object_representations_v<Endpoints>);
 
 namespace netflow {
 
+// Which ends of a UDP flow have sent datagrams.
+struct Senders {
+  bool client = false;
+  bool server = false;
+};
+
 // Gathers one host's exported records for one span, which may repeat each other.
 class OpenPiece {
  public:
@@ -29,8 +36,10 @@ class OpenPiece {
     refused_.try_emplace({ends, direction}, start);
   }
   // A TCP connection that was already open, or a UDP flow.
-  void AddActive(const Endpoints& ends, Direction direction, bool udp, bool answered = false) {
-    active_[{ends, direction, udp}] |= answered;
+  void AddActive(const Endpoints& ends, Direction direction, bool udp, Senders senders = {}) {
+    Senders& all = active_[{ends, direction, udp}];
+    all.client |= senders.client;
+    all.server |= senders.server;
   }
   // Since the channels' starts are then not all known, the piece keeps none and only counts connections.
   void MarkUntimed() { untimed_ = true; }
@@ -47,10 +56,13 @@ class OpenPiece {
   void Clear();
 
  private:
-  void WriteCensus(PieceWriter& writer) const;
+  using ActiveFlow = std::tuple<Endpoints, Direction, bool>;  // the last is whether it is UDP
+
+  void WriteCensus(PieceWriter& writer, OpenPiece& next) const;
 
   StartList starts_;
-  absl::flat_hash_map<std::tuple<Endpoints, Direction, bool>, bool> active_;  // whether each was answered
+  absl::flat_hash_map<ActiveFlow, Senders> active_;
+  absl::flat_hash_set<ActiveFlow> asked_;  // UDP flows whose clients had no reply yet as the span began
   absl::flat_hash_map<std::pair<Endpoints, Direction>, Micros> refused_;
   bool untimed_ = false;
   bool incomplete_ = false;

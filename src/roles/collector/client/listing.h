@@ -50,6 +50,7 @@ struct HostSpanCopies {
 struct Listing {
   std::map<std::pair<SpanId, std::string>, HostSpanCopies> host_spans;  // by span, then host name
   std::vector<std::string> unreachable;                                 // collectors, by name
+  size_t unreachable_machines = 0;                                      // of theirs, by the config
   std::vector<std::string> catching_up;
   std::map<SpanId, uint32_t> site_batches;  // the most that any collector knows the site to have stored
   std::map<SpanId, uint32_t> seals;         // copies on all collectors, even of hosts that were not asked for
@@ -57,7 +58,7 @@ struct Listing {
   std::set<SpanId> changed_minutes;         // as in pb::Inventory
 
   // Whether both copies of some batch may be out of reach, so that its absence proves nothing.
-  bool MayLackBatches() const { return unreachable.size() > 1; }
+  bool MayLackBatches() const { return unreachable_machines > 1; }
 
   // Adds what the collector at `position` holds.
   void Merge(size_t position, const pb::Inventory& inventory);

@@ -102,8 +102,11 @@ Listing SiteClient::ListChanges(Micros within) {
 Listing SiteClient::List(const pb::ListRequest& request) {
   const auto answers = fleet_->AskAll(&Stub::AsyncList, request);
   Listing listing;
+  std::vector<CollectorStatus> site(answers.size());
   for (size_t i = 0; i < answers.size(); ++i) {
+    site[i].place.machine = fleet_->machine(i);
     if (!answers[i].status.ok()) {
+      site[i].error = "out of reach";
       listing.unreachable.push_back(fleet_->name(i));
       continue;
     }
@@ -114,6 +117,7 @@ Listing SiteClient::List(const pb::ListRequest& request) {
     if (answers.empty()) throw Error("the site has no collectors");
     throw Error("no collector answers; {}: {}", fleet_->name(0), answers[0].status.error_message());
   }
+  listing.unreachable_machines = CountMachines(site, [](const auto& one) { return !one.error.empty(); });
   return listing;
 }
 

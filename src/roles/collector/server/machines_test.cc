@@ -133,6 +133,17 @@ TEST_F(SharedClock, OneMachineWithTwoCollectorsCannotHastenTheTime) {
 }
 
 // Two peers that keep records for a day are silent, and the third keeps them for a minute, as this one does.
+TEST(Machines, AListingLacksNoBatchWhileOnlyOneIsOutOfReach) {
+  const Authority authority;
+  TestSite site(authority, std::vector<NodePlace>{{"a", "a"}, {"a", "a"}, {"b", "b"}, {"c", "c"}});
+  SiteClient client(site.Dial({Role::kDetector, "d"}));
+  site.Crash(0);
+  site.Crash(1);
+  EXPECT_TRUE(Eventually([&] { return !client.List(0, 1).MayLackBatches(); }));
+  site.Crash(2);
+  EXPECT_TRUE(client.List(0, 1).MayLackBatches());
+}
+
 TEST(SiteRetention, SilentPeersDoNotShortenItAfterARestart) {
   MemoryDisk disk;
   const Machines machines({"a", "1"}, {{.machine = "b"}, {.machine = "c"}, {.machine = "d"}}, disk);
