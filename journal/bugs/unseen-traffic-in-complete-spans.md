@@ -33,7 +33,7 @@ The test machine's kernel has no ipvlan or Open vSwitch, and no virtual machine 
 
 **Tests.** `GuestTest.*`, `GuestAgentTest.SealsNoSpanAsCompleteAndSaysWhy`, `CaptureTest.AContainerBehindAVethWithAnAddressOfItsOwnIsWatched` and `PacketsThatAFirewallDropsHideNoneThatWentUnseen`.
 
-**Still open.** A service with no port has no socket to look for (`KnownIssueOfGuests.AServiceWithNoPortInAVirtualMachineCastsDoubt`). Nor is a guest noticed behind a published port that nobody calls, or on a bridge that it shares with containers.
+**Still open.** A service with no port has no socket to look for (`KnownIssueOfGuests.AServiceWithNoPortInAVirtualMachineCastsDoubt`). Nor is a guest noticed behind a published port that nobody calls, behind a shared address, or on a bridge that it shares with containers.
 UDP that leaves unseen is in no count, and two TCP gaps and 256 packets are let pass. Another tool's program ahead of the agent's, the one common way past the hook, is found separately by the hook's revision.
 
 **Cost.** While the catalog lists such a service, nothing on its host is held or tested. Each forwarded packet costs one more map lookup. The plan has a new field, which old agents ignore.

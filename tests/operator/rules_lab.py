@@ -73,6 +73,8 @@ class Lab(ExitStack):
             end = socket.socket(socket.AF_INET6 if is_v6(address) else socket.AF_INET,
                                 socket.SOCK_DGRAM if udp else socket.SOCK_STREAM)
         end.settimeout(PATIENCE_S)
+        if port:
+            end.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         end.bind((address, port))
         return end
 
@@ -99,9 +101,9 @@ class Lab(ExitStack):
         except BlockingIOError:
             return False
 
-    def arrives(self, call: Call, target: str) -> bool:
+    def arrives(self, call: Call, target: str, from_port: int = 0) -> bool:
         """Whether it gets to the address that it is led to, for a call that may be dropped with no answer."""
-        with self.open(call.client, call.udp) as end, self.open(call.client, False) as later:
+        with self.open(call.client, call.udp, from_port) as end, self.open(call.client, False) as later:
             end.setblocking(False)
             if call.udp:
                 end.sendto(b"call", (call.server, call.port))

@@ -238,10 +238,10 @@ class RulesTest(unittest.TestCase):
             }}""")
         for name in ("outside", "h3"):
             self.lab.run(name, f"ip route replace {SHARED} via {HOSTS['h1'][0]}")
+        (self.folder / "allow").write_text(f"address {OUTSIDERS[0]} -> s")
         self.apply(["s", "--strict", f"--allow={self.folder}/allow"])
 
     def test_a_shared_address_that_the_host_only_translates_is_guarded(self) -> None:
-        (self.folder / "allow").write_text(f"address {OUTSIDERS[0]} -> s")
         for target, udp in product((HOSTS["h1"][0], BOX), (False, True)):
             self.translate(target)
             for client in (OUTSIDERS[0], STRANGERS[0], HOSTS["h3"][0]):
@@ -249,6 +249,17 @@ class RulesTest(unittest.TestCase):
                 self.assertEqual(arrived, client == OUTSIDERS[0], (client, target, udp))
         self.translate(HOSTS["h2"][0])
         self.assertTrue(self.lab.arrives(Call(BOX, SHARED, PORTS[0], False), HOSTS["h2"][0]))
+
+    def test_a_call_to_a_shared_address_spoils_no_other_from_the_same_port(self) -> None:
+        host = HOSTS["h1"][0]
+        others = [(host, host), (BOX, BOX), (SHARED, host)]
+        for port, (udp, (server, target)) in enumerate(product((False, True), others), 20000):
+            self.translate(host)
+            guarded = Call(STRANGERS[0], SHARED, PORTS[0], udp)
+            other = Call(STRANGERS[0], server, PORTS[1], udp)
+            self.assertFalse(self.lab.arrives(guarded, host, port))
+            self.assertTrue(self.lab.arrives(other, target, port), other)
+            self.assertFalse(self.lab.arrives(guarded, host, port))
 
     def test_a_comparison_reads_a_numeric_listing_and_refuses_a_terse_one(self) -> None:
         self.save({"port": PORTS[0]}, {"port": PORTS[0], "address": SHARED, "shared": True})

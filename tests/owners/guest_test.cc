@@ -85,6 +85,23 @@ TEST_F(GuestTest, APortThatIsPublishedForAnUnwatchedContainerCastsDoubt) {
   EXPECT_EQ(Doubt(PlanFor(TestNetwork::kServerV4, 9000)), "");
 }
 
+TEST_F(GuestTest, AnotherHostsAnswerAtASharedAddressCastsNoDoubt) {
+  AddContainer("box", "172.17.5.5", /*bridged=*/false);
+  ShellIn(kHost, "ip address add 172.17.5.1/24 dev to-box && ip route add default via 10.9.0.1");
+  ShellIn(kOtherHost, "ip route add 10.96.0.10 via 10.9.0.2");
+  AddNatRule("prerouting", "ip daddr 10.96.0.10 dnat ip to 172.17.5.5");
+  Serve();
+  StartAgent();
+  pb::HostPlan plan = PlanFor("10.96.0.10", 80);
+  pb::InstancePlan::Socket& socket = *plan.mutable_instances(0)->mutable_listeners(0);
+  socket.set_container(false);
+  datapath().Plan(plan);
+  Ask("10.96.0.10", 80);
+  EXPECT_THAT(Doubt(plan), HasSubstr("10.96.0.10 port 80"));
+  socket.set_shared(true);
+  EXPECT_EQ(Doubt(plan), "");
+}
+
 TEST_F(GuestTest, AListedContainerOnMacvlanCastsDoubt) {
   AddContainer("box", "172.17.0.2");
   ShellIn(kHost, "ip link delete to-box && ip link add eth0 link wire netns box type macvlan mode bridge");

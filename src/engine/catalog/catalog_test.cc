@@ -82,13 +82,15 @@ TEST(Catalog, AContainerAddressThatHostsShareMeansSomethingOnlyOnThem) {
   EXPECT_THAT(Texts(catalog.ServerSockets(1, kC)), ElementsAre("10.244.1.5 80 BOTH"));
 }
 
-TEST(Catalog, APlanSaysWhichAddressesAreContainers) {
+TEST(Catalog, APlanSaysWhichAddressesAreContainersOrShared) {
   const Catalog catalog = WithServices(R"(services { name: "x" hosts: "b" port: 81
       listeners { port: 80 address: "172.17.0.2" } listeners { port: 80 address: "10.96.0.10" shared: true } })");
   pb::InstancePlan plan;
   AddSockets(catalog, catalog.InstanceSockets(0, kB), *plan.mutable_listeners());
-  for (const pb::InstancePlan::Socket& socket : plan.listeners())
+  for (const pb::InstancePlan::Socket& socket : plan.listeners()) {
     EXPECT_EQ(socket.container(), socket.address() == "172.17.0.2") << socket.address();
+    EXPECT_EQ(socket.shared(), socket.address() == "10.96.0.10") << socket.address();
+  }
 }
 
 TEST(Catalog, ASharedAddressNamesAServiceButNoHost) {

@@ -16,6 +16,7 @@ inline void AddSockets(const Catalog& catalog, std::span<const ServiceSocket> so
     entry.set_address(socket.address.ToString());
     entry.set_port(socket.port);
     entry.set_protocol(socket.protocol);
+    entry.set_shared(socket.shared);
     entry.set_container(!socket.shared && catalog.IsContainers(socket.address));
   }
 }

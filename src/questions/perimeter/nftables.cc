@@ -25,7 +25,8 @@ constexpr std::string_view kToHost = "iif != lo fib daddr type local";
 constexpr std::string_view kToAnotherLink = "fib daddr type unicast fib daddr . iif oif missing";
 constexpr std::string_view kFromContainer = R"(meta iifkind { "bridge", "veth" })";
 constexpr uint32_t kSealedMark = 1;
-constexpr std::string_view kCaller = "{0} saddr . meta l4proto . th sport";
+constexpr std::string_view kCaller = "{0} saddr . meta l4proto . th sport . meta cpu";
+constexpr std::string_view kCall = "{0} saddr . {0} daddr . meta l4proto . th dport";
 constexpr std::string_view kSuspectLimits = "size 65535; flags dynamic,timeout; timeout 1s";
 constexpr std::string_view kAskedLimits = "size 262144; flags dynamic,timeout; timeout 2m";
 
@@ -258,7 +259,8 @@ class TableWriter {
 
   // A call to a shared address that is not the host's own may be translated here. If it is also masqueraded,
   // as a container's is, its server takes it for this host's. So a caller that the records may know by
-  // another address is only noted, and is stopped after NAT if it still has its own.
+  // another address is only noted, and is stopped after NAT if it still has its own. A packet stays on one
+  // CPU, so the note is about the one under way there, and any other call from that port takes it back.
   std::string SharedChains() const {
     if (shared_.empty()) return "";
     AddressSet shared, heard;
@@ -268,28 +270,32 @@ class TableWriter {
     }
     std::string out = AddressSets("shared", shared) + AddressSets("heard", heard);
     for (const Family& family : kFamilies) {
-      out += Set(fmt::format("set suspects_{}", family.match),
-                 fmt::format("{} . inet_proto . inet_service; {}", family.type, kSuspectLimits), {});
+      out += Block(fmt::format("set suspects_{}", family.match),
+                   {fmt::format("typeof {}; {}", fmt::format(kCaller, family.match), kSuspectLimits)});
+      out += Set(fmt::format("set suspects_calls_{}", family.match),
+                 fmt::format("{0} . {0} . inet_proto . inet_service; {1}", family.type, kSuspectLimits), {});
     }
+    const std::string call(kCall);
+    const std::string note = "@suspects_{0} {{ " + std::string(kCaller) + " }}";
     Lines suspect;
-    AddForBoth("{0} saddr != @heard_{0} update @suspects_{0} {{ " + std::string(kCaller) + " }} accept",
-               suspect);
+    AddForBoth(
+        "{0} saddr != @heard_{0} update @suspects_calls_{0} {{ " + call + " }} update " + note + " accept",
+        suspect);
     suspect.emplace_back("goto blocked");
     out += Block("chain passing", GuardedSocketRules()) + Block("chain suspect", suspect);
+    out += BaseChain("other_calls", "prerouting", "dstnat - 11",
+                     ForFirstPackets(call + " != @suspects_calls_{0} delete " + note));
+    const std::string noted = "{0} daddr != @shared_{0} " + std::string(kCaller) + " @suspects_{0} ";
     // Nothing can be rejected as late as postrouting.
-    return out + BaseChain("delivered", "input", "filter", SuspectRules("goto blocked")) +
-           BaseChain("passed_on", "postrouting", "srcnat + 10", SuspectRules("counter drop"));
+    return out + BaseChain("delivered", "input", "filter", ForFirstPackets(noted + "goto blocked")) +
+           BaseChain("passed_on", "postrouting", "srcnat + 10", ForFirstPackets(noted + "counter drop"));
   }
 
-  Lines SuspectRules(std::string_view verdict) const {
+  // The rule is as for AddForBoth.
+  Lines ForFirstPackets(const std::string& rule) const {
     Lines rules;
-    const auto add = [&](std::string_view first_packet) {
-      AddForBoth(fmt::format("{} {{0}} daddr != @shared_{{0}} {} @suspects_{{0}} {}", first_packet, kCaller,
-                             verdict),
-                 rules);
-    };
-    add(kNewConnection);
-    if (!udp_ports_.empty()) add("meta l4proto udp");
+    AddForBoth(fmt::format("{} {}", kNewConnection, rule), rules);
+    if (!udp_ports_.empty()) AddForBoth("meta l4proto udp " + rule, rules);
     return rules;
   }
 

@@ -192,7 +192,7 @@ class RuleReader {
   // What changes nothing for a call's first packet.
   bool TakeNote() {
     if (in_.Take("limit rate * burst * packets") || in_.Take("limit rate *")) return limited_ = true;
-    if (in_.Take("update")) {
+    if (in_.Take("update") || in_.Take("delete")) {
       const std::string set = in_.Word();
       in_.Require(set != "@here" && set.starts_with('@') && IsLearned(set.substr(1)));
       return !in_.Group().empty();
@@ -273,7 +273,8 @@ class RuleReader {
       return On(0);
     }
     // This only carries out, after NAT, what a service's chain has decided.
-    if (in_.Take("saddr . meta l4proto . * sport")) {
+    if (in_.Take("saddr . meta l4proto . * sport . meta cpu") ||
+        in_.Take("saddr . * daddr . meta l4proto . * dport !=")) {
       in_.Require(in_.Word().starts_with("@suspects_"));
       return On(0);
     }

@@ -18,10 +18,15 @@ namespace {
       address.ToString(), port);
 }
 
+// An answer at a shared address may be another host's, and a guest link may lead to other hosts too.
 void CheckPublishedPorts(const Programs& programs, const pb::HostPlan& plan, Micros now) {
   const BpfMap<Listener, uint64_t> answers(programs.object(), "guest_answers");
   for (const pb::InstancePlan& instance : plan.instances()) {
-    for (const ListenerRecord& socket : ReadSockets(instance.listeners())) {
+    PlanSockets own;
+    for (const pb::InstancePlan::Socket& socket : instance.listeners()) {
+      if (!socket.shared()) *own.Add() = socket;
+    }
+    for (const ListenerRecord& socket : ReadSockets(own)) {
       const std::optional<uint64_t> last_ns = answers.Find(ToWire(socket));
       if (last_ns && static_cast<Micros>(*last_ns / kNanosPerMicro) > now - kGuestAnswerMemory)
         Doubt(socket.address, socket.port);
