@@ -281,6 +281,14 @@ class RulesTest(unittest.TestCase):
         self.assertFalse(self.lab.passes(Call(STRANGERS[1], UNLISTED["h1"][1], PORTS[0], False)))
 
     @unittest.expectedFailure
+    def test_a_strict_dry_run_shows_the_cut_call_of_a_machine_behind_a_router(self) -> None:
+        self.save({"port": PORTS[0]}, unexplained=[{"client_address": BOX, "to": "vault"}])
+        perimeter = ["s", "--egress", "--strict"]
+        self.apply(perimeter)
+        call = Call(BOX, HOSTS["h2"][0], PORTS[1], False)
+        self.check_dry_run(perimeter, {call: self.lab.passes(call)})
+
+    @unittest.expectedFailure
     def test_a_container_that_the_catalog_lacks_is_guarded_at_its_own_address(self) -> None:
         self.save({"port": PORTS[0]})
         self.apply(["s"])
