@@ -57,13 +57,13 @@ class Collector {
   Metrics& metrics_;
   mutable std::mutex mutex_;
   std::vector<std::string> exported_hosts_;  // guarded by mutex_
+  SharersFile sharers_;                      // before the store, to see whether the disk is new
   BatchStore store_;
   SpanLedger ledger_;
   PlanBoard plans_;
   WatermarkFile watermark_;
   OverrunLog overruns_;
   AgentTable agents_;
-  SharersFile sharers_;
   SiteClient peers_;
   PeerView view_;
   Restorer restorer_;

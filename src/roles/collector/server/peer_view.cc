@@ -191,6 +191,11 @@ bool PeerView::OthersHaveDoneWithout(size_t lost) const {
 void PeerView::NoteCopiedAgain(const Survey& survey, uint64_t epoch) {
   const std::scoped_lock lock(mutex_);
   if (!RestoredForLocked(epoch)) return;
+  const auto removed = [this](const std::string& name) {
+    return std::ranges::count(peers_, name, &Peer::name) == 0;
+  };
+  std::erase_if(relied_on_, removed);
+  std::erase_if(retentions_, [&](const auto& entry) { return removed(entry.first); });
   for (size_t i = 0; i < peers_.size(); ++i) {
     if (survey.epochs[i] != 0 || !IsLost(peers_[i]) || !OthersHaveDoneWithout(i)) continue;
     written_off_.insert(peers_[i].name);

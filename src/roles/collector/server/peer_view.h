@@ -68,7 +68,8 @@ class PeerView {
   // that it is written off. This disk's own word for that may be old.
   bool RestoredFor(uint64_t epoch) const;
   // Says that no record on this disk relies on the peers that are lost in the survey. Once all the others say
-  // so too, of disks that are whole, those peers are written off until they return.
+  // so too, of disks that are whole, those peers are written off until they return. Those that the config no
+  // longer lists are forgotten, as a new collector may be given the name.
   void NoteCopiedAgain(const Survey& survey, uint64_t epoch);
   pb::Sharers sharers() const;
 

@@ -56,7 +56,7 @@ class Restoring : public SiteFixture {
     ASSERT_TRUE(AllCaughtUp());
   }
 
-  pb::Sharers SavedSharers(size_t rank) { return SharersFile(site_.disk(Choice(rank)), false).saved(); }
+  pb::Sharers SavedSharers(size_t rank) { return SharersFile(site_.disk(Choice(rank))).saved(); }
 
   bool ComesToWriteOff(size_t rank) {
     return Eventually([&] { return SavedSharers(rank).written_off_size() == 1; });
@@ -194,6 +194,47 @@ TEST_F(Restoring, TwoEmptyDisksAreNoLossIfOneWasWrittenOffFirst) {
   EraseTheFirstTwo();
   EXPECT_EQ(FailureOfQuery(span_), "");
   EXPECT_TRUE(ReadsBackAllSent());
+}
+
+TEST_F(Restoring, CollectorsThatHaveRunWithoutRecordsAreNotTakenForLostDisks) {
+  ASSERT_TRUE(AllCaughtUp() && ComesToRelyOnBoth(2));
+  for (const size_t rank : {0, 1}) site_.Crash(Choice(rank));
+  for (const size_t rank : {0, 1}) {
+    MemoryDisk::Image as_before_the_upgrade = site_.disk(Choice(rank)).Snapshot();
+    as_before_the_upgrade.erase("sharers");
+    site_.disk(Choice(rank)).Restore(as_before_the_upgrade);
+  }
+  for (const size_t rank : {0, 1}) site_.Start(Choice(rank));
+  ASSERT_TRUE(AllCaughtUp());
+  for (const size_t rank : {0, 1}) EXPECT_EQ(StateOf(rank).doubted_end_span(), 0);
+}
+
+TEST(SharersFile, ANewDiskIsStillRefillingAfterACrashInItsFirstStart) {
+  MemoryDisk disk;
+  const SharersFile first(disk);
+  const BatchStore store(disk);
+  disk.PowerOff();
+  disk.PowerOn();
+  EXPECT_TRUE(SharersFile(disk).refilling());
+}
+
+TEST(PeerView, ARemovedPeerIsForgottenOnceItsRecordsAreCopiedAgain) {
+  MemoryDisk disk;
+  pb::Sharers saved;
+  for (const char* name : {"kept", "removed"}) {
+    saved.add_relied_on(name);
+    saved.add_retentions()->set_peer(name);
+  }
+  PeerView view({.name = "own"}, Machines({}, CollectorSet(1), disk), kMinute, 0, saved);
+  std::vector<CollectorStatus> peers(1);
+  peers[0].name = "kept";
+  peers[0].state.set_epoch(3);
+  (*peers[0].state.mutable_restored_for())["own"] = 7;
+  view.Update(peers, 7, 0);
+  EXPECT_THAT(view.sharers().relied_on(), testing::ElementsAre("kept", "removed"));
+  view.NoteCopiedAgain(view.TakeSurvey().value_or(PeerView::Survey{}), 7);
+  EXPECT_THAT(view.sharers().relied_on(), testing::ElementsAre("kept"));
+  EXPECT_EQ(view.sharers().retentions_size(), 1);
 }
 
 TEST_F(Restoring, APeerThatDoesNotListACollectorStillRestoresWhatItLost) {

@@ -1,6 +1,7 @@
 #include "roles/collector/server/sharers_file.h"
 
 #include "plumbing/base/log.h"
+#include "roles/collector/store/batch_store.h"
 #include "roles/collector/store/small_file.h"
 
 namespace ripplemap {
@@ -9,19 +10,22 @@ namespace {
 constexpr const char* kFile = "sharers";
 constexpr uint32_t kFormat = 1;
 
-pb::Sharers Load(Disk& disk, bool has_records) {
+pb::Sharers Load(Disk& disk) {
   pb::Sharers sharers;
   if (sharers.ParseFromString(LoadSmallFile(*disk.Open(kFile)).value_or("")) && sharers.format() == kFormat)
     return sharers;
-  sharers.Clear();
-  sharers.set_refilling(!has_records);
-  return sharers;
+  return {};
 }
 
 }  // namespace
 
-SharersFile::SharersFile(Disk& disk, bool has_records)
-    : disk_(disk), saved_(Load(disk, has_records)), refilling_(saved_.refilling()) {}
+SharersFile::SharersFile(Disk& disk) : disk_(disk), saved_(Load(disk)), refilling_(saved_.refilling()) {
+  if (BatchStore::HasUsed(disk)) return;
+  saved_.Clear();
+  saved_.set_refilling(true);
+  refilling_ = true;
+  Save(saved_);
+}
 
 void SharersFile::Save(pb::Sharers sharers) try {
   sharers.set_format(kFormat);

@@ -10,8 +10,8 @@ namespace ripplemap {
 // Keeps a PeerView's sharers through restarts.
 class SharersFile {
  public:
-  // `disk` must outlive it. With no file, the disk is being refilled unless it `has_records`.
-  SharersFile(Disk& disk, bool has_records);
+  // `disk` must outlive it. A disk that no store has used is marked as being refilled, so make this first.
+  explicit SharersFile(Disk& disk);
 
   // These two are for one thread. A failure is left for the next call to mend.
   const pb::Sharers& saved() const { return saved_; }

@@ -49,6 +49,12 @@ BatchStore::BatchStore(Disk& disk)
 
 BatchStore::~BatchStore() { SaveIndexes(); }
 
+bool BatchStore::HasUsed(const Disk& disk) {
+  return std::ranges::any_of(disk.List(), [](const Disk::Entry& file) {
+    return (file.name == kIdentityFile && file.size > 0) || Segment::IdOfLog(file.name);
+  });
+}
+
 std::shared_ptr<Segment> BatchStore::Acquire(SegmentId id, bool create) {
   std::unique_lock lock(mutex_);
   if (!create && !sizes_.contains(id)) return nullptr;

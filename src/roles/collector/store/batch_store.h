@@ -32,6 +32,8 @@ class BatchStore {
   // `disk` must outlive the store. Throws Error if it can't be used at all.
   explicit BatchStore(Disk& disk);
   ~BatchStore();
+  // Whether a store has been opened on the disk before, even if it holds no records.
+  static bool HasUsed(const Disk& disk);
 
   // Returns once all the batches are synced, with one sync for each segment that they touch. Throws Error if
   // the disk is full. After any other failure the state of the files is unknown, and every call throws.
