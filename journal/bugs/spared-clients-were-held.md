@@ -15,5 +15,9 @@ It is still recorded, because a local call that nobody sees could make a neighbo
 **Addresses that the catalog lacks.** Other hosts knew an exempt caller only by the catalog, and held its calls from a second or floating address. Now its agent reports its interfaces' addresses, and the leader adds them to every plan.
 A host ignores those that it has itself, such as Docker's 172.17.0.1. Tests: `AgentProcessTest.AnExemptHostReportsItsAddresses`, `Plans.TheAddressesThatAnExemptHostsAgentFindsAreSparedToo`.
 
-**Still open.** A new address is spared only after a few seconds. A host without an agent, or with over 256 addresses, reports none. Nor are a pod's own addresses reported, since many hosts use the same ones (`KnownIssue.AnExemptHostsUnlistedContainerIsHeldElsewhere`).
+**A restart forgot them.** A tester of these fixes (a model) stopped the exempt host's agent, and then restarted the collectors and the controller. 15 of its calls were held, since all of them had the addresses only in memory.
+Now the head keeps them, and a new leader starts from those. That adds a field of up to 32 KiB to the head: about a thousand hosts. Holding no request anywhere until each exempt host has reported would have let one dead agent stop most experiments.
+Test: `Sharding.ANewLeaderSparesTheAddressesThatAnExemptHostsAgentHadFound`.
+
+**Still open.** Addresses that don't fit in the head, or are newer than it, are still forgotten by such a restart. A new address is spared only after a few seconds. A host without an agent, or with over 256 addresses, reports none. Nor are a pod's own addresses reported, since many hosts use the same ones (`KnownIssue.AnExemptHostsUnlistedContainerIsHeldElsewhere`).
 Sparing every unlisted address would end all holds on requests from outside as soon as one service was exempt. A container on a bridge without a network card, on a host that doesn't forward, is not known as a container either.

@@ -7,6 +7,7 @@
 #include <array>
 #include <map>
 #include <set>
+#include <thread>
 
 #include "mesh/audit/capture.h"
 #include "mesh/audit/wire_audit.h"
@@ -440,17 +441,42 @@ bool LocalCallsEarn(const std::function<void(int calls)>& call) {
   return path.instance().trials > 0;
 }
 
+// From this program, which also answers for the instance.
+void CallLocally(uint16_t port, int calls) {
+  VisitNode(kServer, [&] {
+    for (int i = 0; i < calls; ++i) {
+      const Descriptor connection = Connect("127.0.0.1", port);
+      std::array<Answer, kLoadRequestBytes> request{Answer::kShortAndClose};
+      send(connection.get(), request.data(), sizeof request, 0);
+      recv(connection.get(), request.data(), sizeof request, MSG_WAITALL);
+    }
+  });
+}
+
 TEST(OwnCallsTest, CallsFromAProgramThatAnswersForTheInstanceEarnNoHolds) {
-  EXPECT_FALSE(LocalCallsEarn([](int calls) {
-    VisitNode(kServer, [&] {
-      for (int i = 0; i < calls; ++i) {
-        const Descriptor connection = Connect("127.0.0.1", Rig::kPort);
-        std::array<Answer, kLoadRequestBytes> request{Answer::kShortAndClose};
-        send(connection.get(), request.data(), sizeof request, 0);
-        recv(connection.get(), request.data(), sizeof request, MSG_WAITALL);
-      }
+  EXPECT_FALSE(LocalCallsEarn([](int calls) { CallLocally(Rig::kPort, calls); }));
+}
+
+TEST(KnownIssue, OwnCallsThroughALocalProxyEarnHolds) {
+  constexpr uint16_t kProxyPort = 15001;
+  constexpr const char* kProxy = R"(
+import socket
+listener = socket.create_server(("127.0.0.1", {0}))
+listener.settimeout(60)
+for _ in range({1}):
+    with listener.accept()[0] as caller, socket.create_connection(("127.0.0.1", {2})) as callee:
+        callee.sendall(caller.recv({3}, socket.MSG_WAITALL))
+        caller.sendall(callee.makefile("rb").read())
+)";
+  const bool earn = LocalCallsEarn([&](int calls) {
+    const std::jthread proxy([&] {
+      ShellIn(kServer, fmt::format("python3 -c '{}'", fmt::format(fmt::runtime(kProxy), kProxyPort, calls,
+                                                                  Rig::kPort, kLoadRequestBytes)));
     });
-  }));
+    AwaitCount([&] { return ShellIn(kServer, fmt::format("ss -Hltn sport = {}", kProxyPort)).size(); }, 1);
+    CallLocally(kProxyPort, calls);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earn), "");
 }
 
 TEST(OwnCallsTest, ANeighboursCallsDo) {

@@ -45,20 +45,49 @@ void PlanBoard::SetPaused(const std::string& site, bool paused) {
   if (paused ? paused_sites_.insert(site).second : paused_sites_.erase(site) > 0) ResetLimits();
 }
 
+bool PlanBoard::SetAddresses(const std::string& host, const std::string& packed) {
+  if (packed.empty()) return false;
+  try {
+    const std::vector<Address> addresses = UnpackAddresses(packed);
+    return std::exchange(reported_[host], addresses) != addresses;
+  } catch (const Error& error) {
+    LogDebug("an agent's list of addresses is damaged", {{"host", host}, {"cause", error.what()}});
+    return false;
+  }
+}
+
 void PlanBoard::NoteAddresses(const std::vector<pb::AgentState>& agents) {
   const absl::MutexLock lock(&mutex_);
   bool changed = false;
-  for (const pb::AgentState& agent : agents) {
-    const std::string& packed = agent.health().exempt_addresses();
-    if (packed.empty()) continue;
-    try {
-      const std::vector<Address> addresses = UnpackAddresses(packed);
-      changed |= std::exchange(reported_[agent.host()], addresses) != addresses;
-    } catch (const Error& error) {
-      LogDebug("an agent's list of addresses is damaged", {{"host", agent.host()}, {"cause", error.what()}});
-    }
-  }
+  for (const pb::AgentState& agent : agents)
+    changed |= SetAddresses(agent.host(), agent.health().exempt_addresses());
   if (changed) ResetLimits();
+}
+
+std::vector<pb::FoundAddresses> PlanBoard::AddressesToKeep(const Catalog& catalog,
+                                                           const pb::Policy& policy) const {
+  const std::set<HostId> exempt = ExemptHosts(catalog, policy);
+  std::vector<pb::FoundAddresses> kept;
+  size_t bytes = 0;
+  const absl::MutexLock lock(&mutex_);
+  for (const auto& [host, addresses] : reported_) {
+    if (!exempt.contains(catalog.FindHost(host))) continue;
+    pb::FoundAddresses found;
+    found.set_host(host);
+    found.set_addresses(PackAddresses(addresses));
+    bytes += found.ByteSizeLong();
+    if (bytes > kMostKeptBytes) break;
+    kept.push_back(std::move(found));
+  }
+  return kept;
+}
+
+void PlanBoard::InheritAddresses(const pb::Head& head) {
+  const absl::MutexLock lock(&mutex_);
+  for (const pb::FoundAddresses& found : head.exempt_addresses()) {
+    if (!reported_.contains(found.host())) SetAddresses(found.host(), found.addresses());
+  }
+  ResetLimits();
 }
 
 // The plans go out again as renewals, which unlike a push leave no host without one meanwhile.

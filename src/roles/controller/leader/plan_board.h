@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "plumbing/base/clock.h"
+#include "proto/archive.pb.h"
 #include "proto/collector.pb.h"
 #include "roles/controller/leader/plan_limits.h"
 
@@ -27,6 +28,8 @@ class PlanBoard {
   static constexpr Micros kFreshness = 1900 * kMillisecond;
   // Of plans in one message, which a collector must take in well under a second.
   static constexpr size_t kBytesPerMessage = 2 << 20;
+  // Of found addresses in the head, which etcd must take in one request.
+  static constexpr size_t kMostKeptBytes = 32 << 10;
 
   using Plans = std::map<HostId, std::string>;  // as in pb::PlanPush
 
@@ -38,6 +41,10 @@ class PlanBoard {
   void SetPaused(const std::string& site, bool paused);
   // Spares the addresses that agents report for exempt hosts. A silent agent's stay as they were.
   void NoteAddresses(const std::vector<pb::AgentState>& agents);
+  // For the head, so that a successor spares them though their agents are down. As many hosts as fit.
+  std::vector<pb::FoundAddresses> AddressesToKeep(const Catalog& catalog, const pb::Policy& policy) const;
+  // What an agent has reported to this leader comes first.
+  void InheritAddresses(const pb::Head& head);
   // These of the site's hosts hold nothing, and no reply to them is held.
   void SetUnread(const std::string& site, std::set<HostId> hosts);
   std::set<HostId> Unread(const std::string& site) const;
@@ -62,6 +69,8 @@ class PlanBoard {
   };
 
   void ResetLimits() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns whether they have changed.
+  bool SetAddresses(const std::string& host, const std::string& packed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void SpareUnread(pb::HostPlan& plan) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void MoveSome(std::set<HostId>& hosts, google::protobuf::Map<std::string, std::string>& plans) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

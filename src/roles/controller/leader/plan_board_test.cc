@@ -117,6 +117,23 @@ TEST_F(Plans, TheAddressesThatAnExemptHostsAgentFindsAreSparedToo) {
   EXPECT_TRUE(board_.MakeRenewal("east"));
 }
 
+TEST_F(Plans, OnlyExemptHostsAddressesAreKeptAndOnlyAsManyAsFit) {
+  constexpr int kHosts = 5000;
+  const Catalog catalog(SmallCatalog(kHosts));
+  std::vector<pb::AgentState> agents(kHosts);
+  for (int i = 0; i < kHosts; ++i) {
+    agents[i].set_host(fmt::format("h{}", i));
+    agents[i].mutable_health()->set_exempt_addresses(PackAddresses({Address::Parse("10.7.0.1").value()}));
+    (*policy_.mutable_budget_ppm())[fmt::format("s{}", i)] = 0;
+  }
+  board_.NoteAddresses(agents);
+  EXPECT_THAT(board_.AddressesToKeep(catalog, {}), testing::IsEmpty());
+  size_t bytes = 0;
+  for (const auto& found : board_.AddressesToKeep(catalog, policy_)) bytes += found.ByteSizeLong();
+  EXPECT_LE(bytes, PlanBoard::kMostKeptBytes);
+  EXPECT_GT(bytes, PlanBoard::kMostKeptBytes / 2);
+}
+
 TEST_F(Plans, RequestsAreHeldUnlessThereAreMoreExemptHostsThanAnAgentCanList) {
   constexpr int kMost = PlanLimits::kMostSparedAddresses;
   const Catalog catalog(SmallCatalog(kMost + 2));

@@ -23,17 +23,25 @@ void ClearRules(pb::InstancePlan& instance) {
   instance = std::move(bare);
 }
 
+std::set<HostId> ExemptHosts(const Catalog& catalog, const pb::Policy& policy) {
+  std::set<HostId> hosts;
+  for (ServiceId id = 0; id < catalog.service_count(); ++id) {
+    if (BudgetOf(policy, catalog.service(id).name()) > 0) continue;
+    for (const HostId host : catalog.HostsOf(id)) hosts.insert(host);
+  }
+  return hosts;
+}
+
 PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
                        const std::set<std::string>& paused_sites,
                        const std::map<std::string, std::vector<Address>>& reported)
     : catalog_(&catalog),
-      allow_all_(!policy.paused() && policy.budget_ppm().empty() && paused_sites.empty()) {
+      allow_all_(!policy.paused() && policy.budget_ppm().empty() && paused_sites.empty()),
+      spared_(ExemptHosts(catalog, policy)) {
   for (const pb::Catalog::Host& host : catalog.data().hosts())
     paused_.push_back(policy.paused() || paused_sites.contains(host.site()));
-  for (ServiceId id = 0; id < catalog.service_count(); ++id) {
-    if (budget_ppm_.emplace_back(BudgetOf(policy, catalog.service(id).name())) > 0) continue;
-    for (const HostId host : catalog.HostsOf(id)) spared_.insert(host);
-  }
+  for (ServiceId id = 0; id < catalog.service_count(); ++id)
+    budget_ppm_.push_back(BudgetOf(policy, catalog.service(id).name()));
   std::vector<Address> addresses;
   for (const HostId client : spared_)
     std::ranges::copy(catalog.ClientAddresses(client, kNoHost), std::back_inserter(addresses));

@@ -41,6 +41,9 @@ class PlanLimits {
   std::optional<std::string> spared_addresses_ = "";  // theirs, packed; nothing if there are too many
 };
 
+// Where an exempt service runs.
+std::set<HostId> ExemptHosts(const Catalog& catalog, const pb::Policy& policy);
+
 // Leaves an instance that holds nothing, but still earns budget.
 void ClearRules(pb::InstancePlan& instance);
 

@@ -147,6 +147,8 @@ void Publisher::Publish(Edition edition) {
   draft.head.clear_state();
   draft.head.clear_state_catalog();
   draft.head.mutable_shards()->Assign(edition.shards.begin(), edition.shards.end());
+  draft.head.mutable_exempt_addresses()->Assign(edition.exempt_addresses.begin(),
+                                                edition.exempt_addresses.end());
   pb::SavedSpans saved;
   saved.mutable_spans()->Assign(edition.saved_spans.begin(), edition.saved_spans.end());
   draft.head.set_saved_spans(draft.blobs.emplace_back(MakeBlob(kStateBlob, saved.SerializeAsString())).id());

@@ -23,6 +23,7 @@ struct Edition {
   std::vector<SpanId> saved_spans;
   pb::StoredSettings settings;
   Micros time = 0;  // of day, by the clocks' vote
+  std::vector<pb::FoundAddresses> exempt_addresses;
 };
 
 // One leader's writes to the archive and to the head. Not thread-safe. After any exception it must not be

@@ -56,6 +56,7 @@ Rounds::Rounds(Parts parts, const Claim& claim, const std::function<Founding()>&
   const pb::Head& head = publisher_.head();
   next_.settings = head.settings();
   next_.saved_spans = publisher_.ReadSavedSpans();
+  parts_.board.InheritAddresses(head);
   catalog_ = std::make_shared<const Catalog>(ReadCatalog(parts_.archive, head.settings().catalog()));
   const uint32_t shards = CountShards(
       head, parts_.shards > 0 ? parts_.shards
@@ -248,6 +249,7 @@ void Rounds::Publish() {
   const Micros start = std::exchange(oldest_save_, std::nullopt).value_or(parts_.clock.Steady());
   const bool has_map = next_.changes.has_value();
   next_.time = dispatcher_->Now();
+  next_.exempt_addresses = parts_.board.AddressesToKeep(*catalog_, next_.settings.settings().policy());
   publisher_.Publish(next_);
   next_.packs.Clear();
   next_.changes.reset();

@@ -6,6 +6,7 @@
 #include "engine/span/channel_key.h"
 #include "engine/span/claim_key.h"
 #include "engine/stats/tally.h"
+#include "plumbing/base/packed_addresses.h"
 #include "plumbing/base/testing.h"
 #include "questions/source/packing.h"
 #include "roles/collector/testing/test_site.h"
@@ -112,7 +113,7 @@ class Sharding : public testing::Test {
     }
     const pb::SyncReply reply = rounds_->dispatcher().Sync("d1", request);
     for (const auto& assignment : reply.assignments()) received_[assignment.host()] = assignment.received();
-    rounds_->Step({});
+    rounds_->Step(settings_);
     const uint32_t calls = head().summary().calls();
     EXPECT_GE(calls, std::exchange(calls_, calls));
   }
@@ -187,6 +188,7 @@ class Sharding : public testing::Test {
   Registry registry_{etcd_};
   Metrics metrics_;
   ShardLinks links_;
+  pb::StoredSettings settings_;
   std::optional<PlanBoard> board_;
   std::optional<Rounds> rounds_;
   std::vector<pb::HostReport> reports_;
@@ -207,6 +209,29 @@ TEST_F(Sharding, EachControllerRunsOneAndOnlyAChangedPartIsStoredAgain) {
     EXPECT_EQ(link(i).openings, 1);
     EXPECT_EQ(after.parts(i).SerializeAsString() == before.parts(i).SerializeAsString(), i != 0);
   }
+}
+
+TEST_F(Sharding, ANewLeaderSparesTheAddressesThatAnExemptHostsAgentHadFound) {
+  settings_ = head().settings();
+  pb::Settings& settings = *settings_.mutable_settings();
+  settings.set_revision(settings.revision() + 1);
+  (*settings.mutable_policy()->mutable_budget_ppm())["s0"] = 0;
+  const Address found = Address::Parse("10.7.0.1").value();
+  pb::AgentState agent;
+  agent.set_host("h0");
+  agent.mutable_health()->set_exempt_addresses(PackAddresses({found}));
+  board_->NoteAddresses({agent});
+  for (int term = 0; term < 2; ++term) {
+    const uint64_t sequence = head().sequence();
+    Report({static_cast<HostId>(term + 1)});
+    ASSERT_TRUE(ComesTo([&] { return head().sequence() > sequence; }));
+    Elect(3);
+  }
+  ASSERT_TRUE(ComesTo([&] { return board_->catalog() != nullptr; }));
+  board_->Vouch(settings.policy(), clock_.Steady());
+  const pb::PlanPush push = board_->MakePush("east").value_or(pb::PlanPush());
+  EXPECT_THAT(UnpackAddresses(ParseMessage<pb::HostPlan>(push.plans().at("h1")).spared_clients()),
+              testing::Contains(found));
 }
 
 TEST_F(Sharding, AVersionIsDatedByMostMachinesClocks) {
