@@ -41,7 +41,8 @@ class DatagramTest : public OwnersTest {
     Send(there_, TestNetwork::kServerV4, port_);
     ASSERT_EQ(recv(here_.get(), nullptr, 0, 0), 0);
   }
-  void PretendLongAttached() { programs().control().attached_us = MonotonicNow() - kHour; }
+  // Before the machine booted, so that its uptime doesn't matter.
+  void PretendLongAttached() { programs().control().attached_us = -kHour; }
   void PretendAttachedLately() { programs().control().attached_us = MonotonicNow() - 15 * kSecond; }
   std::set<bool> Doubts() {
     WatchFor(0);

@@ -47,7 +47,7 @@ RIPPLE_INLINE bool HasPlan(void) { return control.rules_version != 0; }
 __noinline int WeighFirstSpeaker(struct Visit* visit, struct Flow* flow, bool new_socket) {
   if (!visit || !flow) return 0;
   const struct Tuple ends = FromThisEnd(visit);
-  const uint32_t watched_us = Since(visit, control.attached_us);
+  const int64_t watched_us = (int64_t)visit->now_us - control.attached_us;
   const bool settled = watched_us > kFirstRepliesUs;
   const bool seen_begin = watched_us > kUdpFlowUs || (settled && new_socket);
   const bool calls = seen_begin && visit->leaving;

@@ -101,7 +101,7 @@ struct RingCursors {
 // Written by the process while the programs run.
 struct Control {
   uint64_t lease_until_us;
-  uint64_t attached_us;
+  int64_t attached_us;
   uint64_t wall_offset_us;   // the injector's clock minus CLOCK_MONOTONIC
   uint32_t longest_hold_us;  // as in Injector, like the next
   uint32_t room_us;
