@@ -16,3 +16,6 @@ The first version also listed every scrape of an agent's metrics, and the test o
 
 **A port that was split off a listed service** left its clients behind, since they are not kept by port. When a service loses a socket on a host where it stays, its clients of that moment are now kept with the socket (former_sockets.h),
 and listed for whoever has it, until their day is over. So the new service admits the clients of the old one's other ports too, as the old rules did. Test: `Clients.FollowAPortThatIsSplitOffAListedServiceForADay`.
+
+**A regression**, found by an independent tester of the UDP fixes (a model). Those clients vanished, and were cut off, if the old service was then retired. A change for UDP senders had made the listing return early for a retired
+service, ahead of its former clients. Test: `Clients.StayWithAPortThatIsSplitOffThoughItsServiceThenRetires`.

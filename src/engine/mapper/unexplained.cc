@@ -287,9 +287,10 @@ void ListUnexplainedOfService(const MapSources& sources, ServiceId service, pb::
   for (const HostId host : sources.inventory.HostsOfCalls(service)) ListCallsBy(sources, service, host, map);
   for (const ServiceId heir : HeirsOfService(sources.catalog, service))
     ListClients(sources, service, heir, map);
-  if (sources.catalog.service(service).retired()) return;
-  ListUnanswered(sources, service, map);
-  ListSendersBehindSilentClients(sources, service, map);
+  if (!sources.catalog.service(service).retired()) {
+    ListUnanswered(sources, service, map);
+    ListSendersBehindSilentClients(sources, service, map);
+  }
   ListFormerClients(sources, service, map);
 }
 

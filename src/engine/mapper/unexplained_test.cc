@@ -246,6 +246,16 @@ TEST_F(Clients, FollowAPortThatIsSplitOffAListedServiceForADay) {
   EXPECT_THAT(Seen(), ElementsAre("app > store"));
 }
 
+TEST_F(Clients, StayWithAPortThatIsSplitOffThoughItsServiceThenRetires) {
+  SeeOnce(VisitTo(kStore));
+  edited_.mutable_services(kStore)->set_port(8009);
+  AddService("depot", 8003);
+  Apply();
+  edited_.mutable_services(kStore)->set_retired(true);
+  Apply();
+  EXPECT_THAT(Seen(), Contains("11.0.0.1 > depot"));
+}
+
 // kData has an exporter and no agent.
 class ExportedClients : public Clients {
  protected:
