@@ -43,5 +43,10 @@ Tests: `DatagramTest.ALateReplyDoesNotOverruleTheLastAgent` and the three after 
 The two expected failures stay. Where both ends are in doubt, the packets of the two readings are the same. Listing both ways always would put a backward call beside every true one that the guess gets right today.
 A reply that takes over 2 minutes still begins a new flow, and rule 2 (a connected socket on a listed port serves) is still a guess, though one that proves no call.
 
+**Two more**, found by an independent tester of that fix (a model). A resolver that picks low ports picked some twice. Each such flow seemed to have lasted, came into doubt, and spoiled its span, for 4 minutes in all.
+An arrival after a pause of 1 s now starts the 2 s again, unless the flow has already lasted. So an old flow whose first datagram was a reply, and whose every reply takes over 1 s, stays recorded as served at its client.
+And a restart of the service ended the doubt, since a new socket began a new flow, at a reply. `registrar calls proxy` was proved once more. A flow in doubt now outlasts its socket.
+Tests: `DatagramTest.APortThatAResolverPicksAgainIsNotInDoubt` and `DoubtOutlastsARestartOfTheService`. The same tester saw that the tests set the time of attaching to an hour ago, which wrapped on a machine just booted. It is signed now.
+
 **Cost.** A flow between two chosen ports stays unproved until it pauses for 2 minutes, if it is first seen in an agent's first 2 minutes, on a used socket, and no earlier agent knew it. Its service's channel on that host isn't tested meanwhile.
 A new flow on a chosen port costs one more table lookup. The census fetches `tcp_info` for each connection.

@@ -137,6 +137,33 @@ TEST_F(DatagramTest, AFlowThatMayHaveBegunWithALateArrivalComesIntoDoubtIfItLast
   EXPECT_THAT(Doubts(), ElementsAre(true));
 }
 
+TEST_F(DatagramTest, APortThatAResolverPicksAgainIsNotInDoubt) {
+  Arrive();
+  StartAgent();
+  programs().control().attached_us = MonotonicNow() + kMinute;
+  Arrive();
+  Leave();
+  for (int i = 0; i < 2; ++i) {
+    WatchFor(2 * kSecond + 100 * kMillisecond);
+    events_.clear();
+    Arrive();
+    Leave();
+    EXPECT_THAT(Doubts(), ElementsAre(false));
+  }
+}
+
+TEST_F(DatagramTest, DoubtOutlastsARestartOfTheService) {
+  Arrive();
+  StartAgent();
+  PretendAttachedLately();
+  Leave();
+  PretendLongAttached();
+  Bind(port_, other_port_);
+  Arrive();
+  Leave();
+  EXPECT_THAT(Doubts(), ElementsAre(true));
+}
+
 TEST_F(DatagramTest, ASocketThatHasReceivedNothingCannotBeReplying) {
   StartAgent();
   PretendAttachedLately();

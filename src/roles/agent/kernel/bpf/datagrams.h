@@ -9,6 +9,7 @@
 
 enum {
   kFirstRepliesUs = 2000000,  // most replies come sooner, and a flow that is older is a lasting one
+  kPassingPauseUs = 1000000,  // a resolver seldom picks the same port again sooner
   kFirstEphemeralPort = 32768,
   kWayToSocketUs = 10000,  // from the ingress hook, with a hold
   kMaxArrivals = 4096,
@@ -66,8 +67,8 @@ __noinline int WeighFirstSpeaker(struct Visit* visit, struct Flow* flow, bool ne
     const bool guess = !(flow->serves && flow->plan_decides);
     // A server's passing clients would be too many to doubt, and no call is proved from a request that comes
     // in.
-    flow->on_trust = guess && flow->serves && settled;
-    flow->doubted = guess && !flow->on_trust;
+    flow->on_trust = guess && flow->serves;
+    flow->doubted = guess && !(flow->serves && settled);
   }
   return 0;
 }
@@ -92,15 +93,22 @@ RIPPLE_INLINE bool GoesOn(struct __sk_buff* skb, struct Visit* visit, struct Flo
   const uint64_t last_us =
       flow->requests.last_us > flow->replies.last_us ? flow->requests.last_us : flow->replies.last_us;
   if (last_us != 0 && Since(visit, last_us) >= kUdpFlowUs) return false;
+  // A port that comes back after a pause is another passing client, and no sign that the flow has lasted.
+  if (flow->on_trust && !visit->leaving && Since(visit, last_us) >= kPassingPauseUs) {
+    flow->since_us = visit->now_us;
+    flow->doubted = false;
+  }
   if (Since(visit, flow->since_us) >= kFirstRepliesUs) {
     if (flow->to_remember) RememberRole(visit, flow);
     if (flow->on_trust) flow->doubted = true;
+    flow->on_trust = false;
   }
   if (flow->connected && flow->plan_decides && !flow->serves && HasPlan()) flow->doubted = false;
-  // A port may pass to another program without a packet to say so.
+  // A port may pass to another program without a packet to say so. But a service that restarts may answer
+  // what was sent to it, so a new socket ends no doubt.
   const uint32_t cookie = visit->leaving ? bpf_get_socket_cookie(skb) : flow->identity;
   if (cookie == flow->identity) return true;
-  if (!flow->serves && flow->identity != 0) return false;
+  if (!flow->serves && flow->identity != 0 && !flow->doubted) return false;
   flow->identity = cookie;
   flow->owner = 0;
   flow->owner_tries = 0;
