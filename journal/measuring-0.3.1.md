@@ -4,7 +4,7 @@ What the fixes of 0.3.1 cost, against 0.3.0 (b819424). Each bug's own cost in re
 
 ## Recall and false claims
 
-The simulated figures in `docs/results.md` are of the engine in 25680e0. The long runs gave each seed to both `generate` and `simulate`, but for 9403, which was simulated with seed 1. They were all that ended in the time that we had:
+The simulated figures in `docs/results.md` are of the engine in 25680e0, but for the two of seed 5101, which were repeated after [a later fix](bugs/blocked-worker-gets-neighbours-call.md). The long runs gave each seed to both `generate` and `simulate`, but for 9403, which was simulated with seed 1. They were all that ended in the time that we had:
 
 | sensor | seeds |
 | --- | --- |

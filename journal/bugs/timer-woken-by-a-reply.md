@@ -1,6 +1,6 @@
 # An answer whose timer a reply wakes is taken to wait
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester of the map's claims (a model), on real processes.
 
@@ -19,4 +19,10 @@ Races use the same window. A mark also counts an answer that a later request on 
 
 **Cost.** On `generate --services 120 --hosts 45 --rate 30000 --seed 5101`, `waits` at 15 minutes fell from 21.7 to 16.6%. Calls were unchanged.
 
-**Limit.** A loop that oversleeps by more than a hold, unless a reply wakes it, has the records of one that waits with a timeout. No hold that is allowed tells them apart.
+**Still open.** A loop that oversleeps by more than a hold, unless a reply wakes it, has the records of one that waits with a timeout. No hold that is allowed tells them apart.
+A second tester (a model) showed it on real processes with `select(10 ms); run what is due`. In under 35 s the map had a false `waits`, and a false `calls` of a service whose request woke its neighbour's job. 0.3.0 has both too.
+
+[Ending a race at the answer](blocked-worker-gets-neighbours-call.md) ends that `calls` where the loop answers first, as the tester's does. It stays where the loop runs its jobs first (`KnownIssue.ANeighboursJobThatARequestWakesIsNotTakenForItsCall`).
+The `waits` stays (`KnownIssue.AnAnswerOfALoopThatPollsEvery10MsIsNoWait`).
+
+**Next idea,** untried. Such a loop is woken by any input, so its outputs also follow unrelated ones closely. Bet only if ordinary traffic shows that other requests' arrivals don't release the output. That needs overlapping requests, so quiet services would lose their waits or keep the doubt.

@@ -148,8 +148,9 @@ Doors::Trip Doors::AfterRequest(const Channel& channel, const Message& request, 
   if (kept_open_.contains(connection)) answer_left = at;
   const Offset out =
       std::min(calls_.FirstFrom(at, connections ? connection : Passages::kNoConnection), answer_left);
-  // A connection's end comes some time after its answer, so there the caller may go on at once.
-  Offset back = connections ? answered : replies_.FirstFrom(answered);
+  // The answer frees a worker, which may turn to a neighbour's work with no message. And a connection's end
+  // comes some time after its answer, so there the caller may go on at once.
+  Offset back = !alone_ || connections ? answered : replies_.FirstFrom(answered);
   back = std::min(back, FirstOfNeighbours(&Server::requests, channel.service, out));
   // Any reply may be a message that a broker pushes to a neighbour, or the end of its wait in a shared queue.
   return {.out = out,
@@ -162,12 +163,14 @@ Doors::Trip Doors::AfterReply(const Channel& channel, const Message& reply, Offs
                               ServiceId service) const {
   const Offset answered = FirstOfNeighbours(&Server::answers, service, at);
   const Offset out = std::min(calls_.FirstFrom(at), std::max(at, answered - closing_));
-  const Offset back = replies_.FirstFrom(out, ConnectionOf(channel, reply));
+  // A neighbour's answer frees a worker, which may turn to a request that came long before. With connections
+  // alone, too few races are won to allow for that.
+  const Offset freed = sensor_ == Sensor::kConnections ? kNever : answered;
+  const Offset back = std::min(freed, replies_.FirstFrom(out, ConnectionOf(channel, reply)));
   if (service != kNoService)
     return {.out = out, .back = std::min(back, servers_.at(service).requests.FirstFrom(out))};
-  const Offset caller_goes_on = sensor_ == Sensor::kConnections ? answered : kNever;
   return {.out = out,
-          .back = std::min({back, caller_goes_on, FirstOfNeighbours(&Server::requests, kNoService, out)})};
+          .back = std::min({back, answered, FirstOfNeighbours(&Server::requests, kNoService, out)})};
 }
 
 }  // namespace ripplemap

@@ -26,7 +26,7 @@ class DoorsTest : public testing::Test {
   Doors Make(Offset tick = 1) {
     blind_spots_.Add(span_);
     ++span_.span;
-    return {span_, kUnknownOwner, blind_spots_, tick, std::array<ServiceId, 2>{kFront, kSide}};
+    return {span_, kUnknownOwner, blind_spots_, tick, here_};
   }
   Doors::Trip Trip(Offset tick = 1) {
     const Channel& front = span_.channels[kToFront];
@@ -47,6 +47,7 @@ class DoorsTest : public testing::Test {
                  .channels = {{.inbound = true, .service = kFront, .peers = {{.host = kEdge}}},
                               {.inbound = true, .service = kSide, .peers = {{.host = kData}}},
                               {.service = kStore, .peers = {{.host = kData}}}}};
+  std::vector<ServiceId> here_{kFront, kSide};
   BlindSpots blind_spots_;
 };
 
@@ -64,7 +65,13 @@ TEST_F(DoorsTest, AMessageThatABrokerPushesIsADoor) {
   EXPECT_EQ(Finish(), kStart + 800);
 }
 
+TEST_F(DoorsTest, TheAnswerMayFreeAWorkerForANeighbour) {
+  Reply(kToFront, kStart + 400, 1);
+  EXPECT_EQ(Finish(), kStart + 400);
+}
+
 TEST_F(DoorsTest, TheAnswerCanComeBackToTheCallersCaller) {
+  here_ = {kFront};
   Reply(kToFront, kStart + 400, 1);
   Reply(kFromHere, kStart + 900, 2);
   EXPECT_EQ(Finish(), kStart + 900);

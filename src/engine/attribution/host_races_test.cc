@@ -221,7 +221,66 @@ TEST_F(HostRacesTest, ANeighbourThatKeepsStepFromLongBeforeIsNotTakenForTheCalle
   EXPECT_LT(Run(20, ShareLock(250'000, 4000))[kCall], kNoProof);
 }
 
+// kSide gets a request 2 ms before each of kFront's, and answers `after` the reply to its call.
+void AddEarlierNeighbour(HostSpan& span, Offset after) {
+  constexpr Offset kAhead = 2000;
+  Channel side{.inbound = true, .service = kSide, .owner = 1, .peers = {{.host = kEdge}}};
+  for (const Message& request : span.channels[0].requests)
+    side.requests.push_back({.at = std::max(request.at - kAhead, 0), .connection = request.connection});
+  for (const Message& reply : span.channels[1].replies)
+    side.replies.push_back({.at = reply.at + after, .connection = reply.connection});
+  span.channels.push_back(side);
+}
+
+// One worker blocks until kFront's request is in, answers it, and only then turns to kSide's.
+TEST_F(HostRacesTest, ACallThatWaitsForTheWorkerOfAHeldRequestIsNotTakenForItsOwn) {
+  const auto change = [](HostSpan& span) {
+    AddEarlierNeighbour(span, 50);
+    span.channels[0].replies = span.channels[1].requests;
+    for (Message& answer : span.channels[0].replies) answer.at -= 150;
+  };
+  EXPECT_LT(Run(20, change)[kCall], kNoProof);
+}
+
+// One worker blocks until kSide's reply is in, answers, and only then turns to kFront's request.
+TEST_F(HostRacesTest, AnAnswerThatWaitsForTheWorkerOfAHeldReplyProvesNothing) {
+  traffic_ = {.calls_follow_requests = false, .server_flips = true, .hold = kLongHold, .work = 300};
+  auto highest = Run(20, [](HostSpan& span) { AddEarlierNeighbour(span, 50); });
+  EXPECT_LT(highest[kCall], kNoProof);
+  EXPECT_LT(highest[kWait], kNoProof);
+}
+
+TEST_F(HostRacesTest, ANeighboursUnansweredRequestHidesNoCall) {
+  EXPECT_GT(Run(8, [](HostSpan& span) { AddEarlierNeighbour(span, 5000); })[kCall], kProof);
+}
+
 using KnownIssue = HostRacesTest;
+
+// kSide's request leaves a job that makes the call. The loop looks for due jobs every 10 ms, and whenever
+// kFront's request wakes it, before it answers that.
+TEST_F(KnownIssue, ANeighboursJobThatARequestWakesIsNotTakenForItsCall) {
+  const auto change = [](HostSpan& span) { AddEarlierNeighbour(span, 10'000); };
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(20, change)[kCall], kNoProof), "kNoProof");
+}
+
+TEST_F(KnownIssue, WithConnectionsAnAnswerThatWaitsForTheWorkerOfAHeldReplyProvesNothing) {
+  traffic_ = {.calls_follow_requests = false, .server_flips = true, .hold = kLongHold, .work = 300};
+  const auto change = [](HostSpan& span) {
+    AddEarlierNeighbour(span, 50);
+    span.sensor = Sensor::kConnections;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(40, change)[kCall], kNoProof), "kNoProof");
+}
+
+TEST_F(KnownIssue, AnAnswerOfALoopThatPollsEvery10MsIsNoWait) {
+  traffic_ = {.server_flips = true, .hold = kLongHold, .oversleep = 10'000};
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(20)[kWait], kNoProof), "kNoProof");
+}
+
+TEST_F(KnownIssue, ASharedProcessesCallIsProvedWithWorkBeforeAndAfterIt) {
+  traffic_ = {.lag = 2000, .server_flips = true, .hold = kLongHold, .work = 2000};
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(Run(60)[kCall], kProof), "kProof");
+}
 
 TEST_F(KnownIssue, AnUnlistedProgramInStepFromLongBeforeIsNotTakenForTheHostsOnlyService) {
   LeaveFrontAlone();

@@ -1,0 +1,32 @@
+# A worker that blocks on a held message gets its neighbour's call
+
+State: partly fixed
+
+**Found by** an independent tester of the map's claims (a model), on real processes.
+
+**How it showed.** One blocking worker serves two listed ports. It waits for the second message on a connection to `status`, while a request to `orders` queues. The map said that `status` calls `db`, though only `orders` does.
+It took under a minute, or 108 s with stock gunicorn. It needs clients in step. 0.3.0 has it too.
+
+**Cause.** A race assumed that held work can't be in an output's way. A worker that blocks on the held message is in the way for exactly the hold. The neighbour's request came before the held one, so it was no door.
+The race of the replies had the same mistake, which we showed only in a unit test: a worker that blocks on its reply holds up the answer to a neighbour's queued request.
+
+**Fix.** An answer frees a worker, so it is a door. On a host with several services a request's race ends at its own answer, and a reply's race at a neighbour's answer.
+That also ends a false call of [a polling loop](timer-woken-by-a-reply.md) which answers before it runs its jobs.
+
+**Tests.** `HostRacesTest.ACallThatWaitsForTheWorkerOfAHeldRequestIsNotTakenForItsOwn`, `AnAnswerThatWaitsForTheWorkerOfAHeldReplyProvesNothing` and `DoorsTest.TheAnswerMayFreeAWorkerForANeighbour`.
+`DoorsTest.TheAnswerCanComeBackToTheCallersCaller` now runs on a host with one service, since with two the race ends sooner.
+
+**Weighed.** Leaving out each race during which a neighbour has an unanswered request would prove nothing beside a busy neighbour, and would miss a job that is left after an answer.
+
+**Cost.** A call that a service makes only after its answer is no longer attributed to it on such a host. Due / all calls, and waits, at 15 minutes on `generate --services 120 --hosts 45 --rate 30000 --seed 5101`:
+
+| sensor | before | after |
+| --- | --- | --- |
+| `owners` | 84.6 / 59.3%, 14.3% | 84.6 / 59.3%, 13.6% |
+| `requests` | 26.8 / 16.3%, 9.6% | 25.4 / 15.5%, 8.1% |
+
+**Still open.**
+- The race of the replies with `connections` (`KnownIssue.WithConnectionsAnAnswerThatWaitsForTheWorkerOfAHeldReplyProvesNothing`). The same rule was tried there. On seed 5102 with `--pooling 0` it took due calls from 35.0 to 30.4%.
+  One run of the test with real softflowd passed, but took 213 s of its 300, where earlier ones took 105 to 130. There was no time to show that it would pass reliably, so the rule was left out.
+  The next idea is to apply it only if the service's connection was open before the call left, and the neighbour's even earlier.
+- From reading, a worker that blocks on a message which it never answers, such as a log line, is freed with nothing in the records to show it.
