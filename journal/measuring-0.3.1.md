@@ -49,8 +49,26 @@ The lag and the acknowledgements are worse, and we did not find out why. The ben
 | Bare ACK | 348, 351, 243 | 379, 300, 337 |
 | SYN | 752, 721, 733 | 669, 656, 866 |
 
-Only the reply's cost is clear of the noise.
+Only the reply's cost was clear of the noise at that point (b4faedd). The later bounds on ports, own calls and packed replies, and the checks of guests and datagrams, cost more. At 6a95835, measured in the same way:
+
+| | 0.3.0 | new |
+| --- | --- | --- |
+| Request | 707, 632, 650 | 1,104, 925, 1,010 |
+| Reply | 374, 396, 371 | 729, 663, 755 |
+| Bare ACK | 220, 161, 203 | 352, 281, 278 |
+| SYN | 547, 665, 548 | 813, 648, 736 |
+
+We did not time those changes one by one.
 
 ## Memory
 
 Over 55 minutes of a small mesh, agents and etcd stayed flat, collectors grew by 0.6 MiB, controllers from 11.3 to 13.2 MiB, and the busy detector from 8.4 to 14.7 MiB.
+[Its heap levels off](bugs/detector-memory-grows.md).
+
+## Which build each figure is from
+
+| figure | build |
+| --- | --- |
+| Simulated recall and false claims | 25680e0 |
+| The real stack, and the fault run of seed 31 | 44bcef9 |
+| The independent checker's 62 faults | edb2fe1 |
