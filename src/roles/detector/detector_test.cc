@@ -1,5 +1,6 @@
 // Detectors against the leader's real dispatcher, with scripted sites and a manual clock.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <numeric>
@@ -469,6 +470,26 @@ TEST_F(Detecting, ASecondCollectorsPieceIsReadThoughTheFirstsWasIncomplete) {
   EXPECT_EQ(counted_[0], AllThrough(50));
 }
 
+TEST_F(Detecting, AnExportersPieceIsReadAfterAnAgentsIncompleteOneOfTheSameSize) {
+  site("east").has_visitors = true;
+  site("east").lossy = {{"h0", kStart + 2}, {"h0", kStart + 3}};
+  const auto add_exported = [&](SpanId span) {
+    site("east").AddPiece(span, /*complete=*/true);
+    site("east").further.back().second.set_source(static_cast<uint32_t>(Source::kExporter));
+  };
+  RunThrough(20);
+  add_exported(kStart + 2);
+  add_exported(kStart + 4);  // the agent's is complete
+  RunThrough(50);
+  EXPECT_THAT(late_[0], ElementsAre(2));
+
+  add_exported(kStart + 3);
+  detectors_.clear();
+  detectors_.try_emplace("d2", sites_, clock_);
+  RunThrough(70);
+  EXPECT_THAT(late_[0], testing::Contains(3));
+}
+
 TEST_F(Detecting, ARecordThatIsAnHourLateIsReadAndOutlastsTheLeader) {
   site("east").has_visitors = true;
   RunThrough(720);
@@ -531,6 +552,17 @@ TEST_F(Detecting, AHostWhoseClockIsSetBackStillTellsWhoCalled) {
   RunThrough(72);
   EXPECT_EQ(late_[1].size(), 24);
   EXPECT_EQ(counted_[1], AllThrough(48));
+}
+
+TEST(KnownIssue, AnExportersIncompletePieceIsNotReadBesideAnAgentsIncompleteOne) {
+  const auto lossy = [](Source source) {
+    return PieceCopies{.source = source, .sealed_batches = 1, .lossy = true, .holders = {{0, {0}}}};
+  };
+  HostSpanCopies copies = {.pieces = {lossy(Source::kAgent)}};
+  ReadSpans read;
+  read.Note(kStart, RecordedPortion(copies));
+  copies.pieces.push_back(lossy(Source::kExporter));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read.HasNews(kStart, copies)), "HasNews");
 }
 
 }  // namespace

@@ -186,7 +186,7 @@ void Pass::AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_tr
   try {
     if (!IsTested(host, span)) {
       HostSpan records = window.site->ReadRecorded(*window.listing, *job->catalog, host.cursor.host, span);
-      return workload_.FinishUntested(host.cursor, span, RecordedBatches(copies),
+      return workload_.FinishUntested(host.cursor, span, RecordedPortion(copies),
                                       host.cursor.analyzer->Sight(std::move(records)));
     }
     HostSpan records = window.site->ReadHostSpan(*window.listing, *job->catalog, host.cursor.host, span);
@@ -194,7 +194,8 @@ void Pass::AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_tr
     const size_t count = RequestCount(records);
     workload_.Finish(host.cursor,
                      host.cursor.analyzer->Analyze(*job->catalog, *job->briefing, std::move(records)),
-                     copies.flows()->holders.size(), count, ReadFor(copies));
+                     {.source = copies.flows()->source, .batches = copies.flows()->holders.size()}, count,
+                     ReadFor(copies));
     records_.Increment(static_cast<double>(count));
   } catch (const Error& error) {
     failures_.Increment();
@@ -218,7 +219,7 @@ bool Pass::Finish() {
       workload_.NoteSearched(host.cursor, end);
       // Nothing more comes for spans that the host has left far behind, so a long search is made only once.
       if (host.cursor.next > 0 && end <= host.cursor.recorded - kLongestBacklog)
-        workload_.FinishUntested(host.cursor, end - 1, /*batches=*/0, {});
+        workload_.FinishUntested(host.cursor, end - 1, /*portion=*/{}, {});
     }
     more = more || (end <= newest_ && (host.spans.empty() || host.spans.back() == end - 1));
   }

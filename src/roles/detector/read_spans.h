@@ -6,26 +6,33 @@
 
 namespace ripplemap::detector {
 
+// Some of the batches that one source has stored of a span.
+struct Portion {
+  Source source = Source::kAgent;
+  size_t batches = 0;
+};
+
 // How much a detector has read of each of one host's spans.
 class ReadSpans {
  public:
   static constexpr SpanId kRemembered = 30 * kMinute / kSpanLength;
 
   // The span was read in its turn, and those from `next` up to it had nothing.
-  void NoteInTurn(SpanId next, SpanId span, size_t batches, bool tested);
-  void Note(SpanId span, size_t batches) { batches_[span] = batches; }
+  void NoteInTurn(SpanId next, SpanId span, Portion read, bool tested);
+  void Note(SpanId span, Portion read) { portions_[span] = read; }
 
   // Whether a span whose turn has passed has batches that were not read. Where the count is not kept, one
-  // complete piece is taken to have been read, unless the span is known to have gone untested.
+  // complete piece is taken to have been read, unless the span is known to have gone untested, or another
+  // source's incomplete piece may have taken its turn.
   bool HasNews(SpanId span, const HostSpanCopies& copies) const;
 
  private:
-  absl::btree_map<SpanId, size_t> batches_;
+  absl::btree_map<SpanId, Portion> portions_;
   // The last day's runs of untested spans, each as its end and its first span.
   absl::btree_map<SpanId, SpanId> untested_;
 };
 
-// Those that SiteClient::ReadRecorded reads.
-size_t RecordedBatches(const HostSpanCopies& copies);
+// What SiteClient::ReadRecorded reads.
+Portion RecordedPortion(const HostSpanCopies& copies);
 
 }  // namespace ripplemap::detector

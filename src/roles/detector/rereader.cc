@@ -94,7 +94,7 @@ void Rereader::Reread(const Workload::View& view, SpanId first) {
       try {
         const HostSpan records =
             site_.ReadRecorded(listing, *view.timeline->At(span, cursor.host), cursor.host, span);
-        workload_.FinishLate(cursor, span, RecordedBatches(found->second), sightings.FindNew(records));
+        workload_.FinishLate(cursor, span, RecordedPortion(found->second), sightings.FindNew(records));
       } catch (const Error& error) {
         failure = error.what();
       }

@@ -28,7 +28,7 @@ void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment) {
     next = received + 1;
     forgotten = received;
     // A detector of 0.3.0 told of clients only once a minute.
-    read.NoteInTurn(next - kMinute / kSpanLength, received, /*batches=*/0, /*tested=*/false);
+    read.NoteInTurn(next - kMinute / kSpanLength, received, /*read=*/{}, /*tested=*/false);
   }
   while (!reports.empty() && (reports.front().span() <= assignment.saved() ||
                               (reports.size() > kKeptReports && reports.front().span() <= received))) {
@@ -37,8 +37,8 @@ void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment) {
   }
 }
 
-void Workload::Host::MarkDone(SpanId span, size_t batches, bool tested, Micros now) {
-  read.NoteInTurn(next, span, batches, tested);
+void Workload::Host::MarkDone(SpanId span, Portion portion, bool tested, Micros now) {
+  read.NoteInTurn(next, span, portion, tested);
   next = std::max(next, span + 1);
   recorded = std::max(recorded, span);
   recorded_at = now;
@@ -133,7 +133,7 @@ Workload::Host* Workload::Find(const Cursor& cursor) {
   return found == hosts_.end() || found->second.analyzer != cursor.analyzer ? nullptr : &found->second;
 }
 
-void Workload::Finish(const Cursor& cursor, pb::HostReport report, size_t batches, size_t records,
+void Workload::Finish(const Cursor& cursor, pb::HostReport report, Portion portion, size_t records,
                       Micros read_for) {
   const std::scoped_lock lock(mutex_);
   Host* const found = Find(cursor);
@@ -142,15 +142,15 @@ void Workload::Finish(const Cursor& cursor, pb::HostReport report, size_t batche
   const double rate = static_cast<double>(records) * kSecond / kSpanLength;
   host.records_per_s = std::lerp(host.records_per_s.value_or(rate), rate, kNewestLoadWeight);
   host.read_until = clock_.Steady() + read_for;
-  host.MarkDone(report.span(), batches, /*tested=*/true, clock_.Steady());
+  host.MarkDone(report.span(), portion, /*tested=*/true, clock_.Steady());
   host.reports.push_back(std::move(report));
 }
 
-void Workload::FinishUntested(const Cursor& cursor, SpanId span, size_t batches, pb::HostSummary sightings) {
+void Workload::FinishUntested(const Cursor& cursor, SpanId span, Portion portion, pb::HostSummary sightings) {
   const std::scoped_lock lock(mutex_);
   Host* const host = Find(cursor);
   if (host == nullptr) return;
-  host->MarkDone(span, batches, /*tested=*/false, clock_.Steady());
+  host->MarkDone(span, portion, /*tested=*/false, clock_.Steady());
   if (sightings.ByteSizeLong() == 0) return;
   pb::HostReport& report = host->reports.emplace_back();
   report.set_host(cursor.host);
@@ -170,11 +170,11 @@ bool Workload::TakesLateReports() const {
   return !late_.full();
 }
 
-void Workload::FinishLate(const Cursor& cursor, SpanId span, size_t batches, pb::HostSummary sightings) {
+void Workload::FinishLate(const Cursor& cursor, SpanId span, Portion portion, pb::HostSummary sightings) {
   const std::scoped_lock lock(mutex_);
   Host* const host = Find(cursor);
   if (host == nullptr) return;
-  host->read.Note(span, batches);
+  host->read.Note(span, portion);
   if (sightings.ByteSizeLong() > 0) late_.Add(cursor.host, span, std::move(sightings));
 }
 

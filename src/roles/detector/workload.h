@@ -57,13 +57,13 @@ class Workload {
   // As in ReadSpans. False if the cursor is void.
   bool HasNews(const Cursor& cursor, SpanId span, const HostSpanCopies& copies);
   bool TakesLateReports() const;
-  // The next five are ignored if the cursor is void. `batches` is how many were read.
+  // The next five are ignored if the cursor is void. `portion` is what was read.
   // The host's holds may go on for `read_for`, by when its next complete span is due.
-  void Finish(const Cursor& cursor, pb::HostReport report, size_t batches, size_t records, Micros read_for);
+  void Finish(const Cursor& cursor, pb::HostReport report, Portion portion, size_t records, Micros read_for);
   // For a span that was not tested. A report goes out only if there are sightings.
-  void FinishUntested(const Cursor& cursor, SpanId span, size_t batches, pb::HostSummary sightings);
+  void FinishUntested(const Cursor& cursor, SpanId span, Portion portion, pb::HostSummary sightings);
   // The same, for a span whose turn has passed.
-  void FinishLate(const Cursor& cursor, SpanId span, size_t batches, pb::HostSummary sightings);
+  void FinishLate(const Cursor& cursor, SpanId span, Portion portion, pb::HostSummary sightings);
   void NoteSearched(const Cursor& cursor, SpanId end);
   // If that is news, all the spans that are not done are searched again.
   void NoteRecorded(const Cursor& cursor, SpanId span);
@@ -85,7 +85,7 @@ class Workload {
     Micros read_until = 0;  // by the steady clock
 
     void Follow(const pb::SyncReply::Assignment& assignment);
-    void MarkDone(SpanId span, size_t batches, bool tested, Micros now);
+    void MarkDone(SpanId span, Portion portion, bool tested, Micros now);
     bool Backlogged() const;
   };
 
