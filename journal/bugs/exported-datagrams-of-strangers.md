@@ -19,7 +19,14 @@ which admits nobody and proves nothing. That holds for the sender's own records 
 from that peer, in the same span or the one before (`Assembly.ADatagramFromTheServerIsAReplyOnlyIfItsPeerHasJustAsked`). And a reply on one host condemned the clients of another, whose exporter saw only what came in, so ports are
 remembered by host (`ExportedClients.OfAHostWhoseExporterSeesNoRepliesAreAdmitted`).
 
-**Still open.** On a port that never replies, a dropped sender's records are the same as a true one's, so both are admitted. Only the agent can tell. `KnownIssue.AnExporterCannotTellAStrangerAtAPortThatNeverReplies` shows it.
+**A gap in the fix.** The same tester had the stranger recorded before the port's first reply. It was judged once, on arrival, and stayed a client. The mapper now remembers the outsiders for whom nothing speaks but datagrams to ports
+that had not yet replied. One is taken back when it next goes unanswered, if all those ports have replied to others by then. One that sends no more keeps its day, since its server may just have been down.
+Tests: `ExportedClients.ThatCameBeforeThePortsFirstReplyAreJudgedWhenTheyNextSend`, `ThatAreKnownOtherwiseAreNotTakenBack`. It costs up to 8,192 entries in each shard.
+
+**Still open.** Such a stranger keeps its day if it is a host of the catalog, or if the mapper's state was loaded in between, as at a change of leader or the upgrade from 0.3.0. The saved state doesn't say why a client is listed, nor does a
+host's entry, and a guess would cut true clients off. Storing the reason has not been tried. `KnownIssue.AStrangerFromBeforeThePortsFirstReplyStaysIfItIsAHostOrTheLeaderChanged` shows it.
+
+On a port that never replies, a dropped sender's records are the same as a true one's, so both are admitted. Only the agent can tell. `KnownIssue.AnExporterCannotTellAStrangerAtAPortThatNeverReplies` shows it.
 
 **Tests.** `ExportedClients.ThatGetNoReplyFromAPortThatRepliesAreUnconfirmed`, `Assembly.OnlyDatagramsFromTheServerShowThatAFlowWasAnswered`, `Resolve.AnExportersDatagramsSayWhetherAnyWasAnswered`,
 `Sighting.AnExportersDatagramsAreToldWithTheirPortAndWhetherItReplied`.

@@ -22,7 +22,23 @@ bool ExportedDatagrams::Answers(ServiceId service) const {
   return first != answered_.end() && std::get<0>(first->first) == service;
 }
 
+void ExportedDatagrams::Presume(ServiceId service, const Address& sender, HostId host, uint32_t port,
+                                Micros at) {
+  if (presumed_.size() >= OutsideClients::kMostEntries && !IsPresumed(service, sender)) return;
+  Presumption& presumption = presumed_[{service, sender}];
+  presumption.ports.emplace(host, port);
+  presumption.last_seen = std::max(presumption.last_seen, at);
+}
+
+bool ExportedDatagrams::IsRefuted(ServiceId service, const Address& sender) const {
+  const auto found = presumed_.find({service, sender});
+  return found != presumed_.end() && std::ranges::all_of(found->second.ports, [&](const auto& port) {
+           return Answers(service, port.first, port.second);
+         });
+}
+
 void ExportedDatagrams::ForgetBefore(Micros instant) {
+  std::erase_if(presumed_, [&](const auto& entry) { return entry.second.last_seen < instant; });
   absl::erase_if(answered_, [&](const auto& entry) { return entry.second < instant - kLongerForPorts; });
   for (auto& [service, senders] : unanswered_) senders.ForgetBefore(instant);
   std::erase_if(unanswered_, [](const auto& entry) { return entry.second.empty(); });

@@ -285,6 +285,8 @@ void Inventory::AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at,
     if (flow.unanswered_port() != 0) {
       AddUnanswered(id, flow, rates, counted);
     } else {
+      if (flow.udp() && IsFromOutsider(flow))
+        exported_datagrams_.EndPresumption(flow.service(), AddressIn(flow.address()));
       AddReported(id, flow, rates, counted);
     }
   }
@@ -292,13 +294,29 @@ void Inventory::AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at,
 
 void Inventory::AddUnanswered(HostId id, pb::HostSummary::Flow flow, const OutsideClients::Entry& rates,
                               bool counted) {
-  if (!exported_datagrams_.Answers(flow.service(), id, flow.unanswered_port())) {
+  const ServiceId service = flow.service();
+  const Address sender = AddressIn(flow.address());
+  if (!exported_datagrams_.Answers(service, id, flow.unanswered_port())) {
     if (!flow.clients().empty()) flow.clear_address();
+    const auto listed = outside_clients_.find({service, true, sender.IsV4()});
+    const bool is_new = listed == outside_clients_.end() || !listed->second.Covers(sender);
+    if (shard_.Has(service) && IsFromOutsider(flow) &&
+        (is_new || exported_datagrams_.IsPresumed(service, sender)))
+      exported_datagrams_.Presume(service, sender, id, flow.unanswered_port(), rates.last_seen);
     return AddReported(id, flow, rates, counted);
   }
-  if (shard_.Has(flow.service()) &&
-      exported_datagrams_.AddUnanswered(flow.service(), AddressIn(flow.address()), rates))
-    Note(SectionOfService(flow.service()));
+  if (!shard_.Has(service)) return;
+  if (exported_datagrams_.IsRefuted(service, sender)) TakeBack(service, sender);
+  if (exported_datagrams_.AddUnanswered(service, sender, rates)) Note(SectionOfService(service));
+}
+
+void Inventory::TakeBack(ServiceId service, const Address& sender) {
+  exported_datagrams_.EndPresumption(service, sender);
+  const auto listed = outside_clients_.find({service, true, sender.IsV4()});
+  if (listed == outside_clients_.end()) return;
+  listed->second.Forget(sender);
+  if (listed->second.empty()) outside_clients_.erase(listed);
+  Note(SectionOfService(service));
 }
 
 void Inventory::AddReported(HostId id, const pb::HostSummary::Flow& flow, const OutsideClients::Entry& rates,

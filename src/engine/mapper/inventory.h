@@ -172,6 +172,8 @@ class Inventory {
   void AddReported(HostId id, const pb::HostSummary::Flow& flow, const OutsideClients::Entry& rates,
                    bool counted);
   void AddUnanswered(HostId id, pb::HostSummary::Flow flow, const OutsideClients::Entry& rates, bool counted);
+  // Stops listing an outsider as a UDP client.
+  void TakeBack(ServiceId service, const Address& sender);
   void CopyClients(const Catalog& catalog, ServiceId service, OutsideClients& clients) const;
   // Whether the client's own records can be trusted to have the calls that a server saw just before `at`.
   bool IsRecording(HostId client, ServiceId service, Micros at) const;

@@ -304,7 +304,45 @@ TEST_F(ExportedClients, OfAHostWhoseExporterSeesNoRepliesAreAdmitted) {
   EXPECT_THAT(Transports(), Contains("11.0.0.2 udp"));
 }
 
+TEST_F(ExportedClients, ThatCameBeforeThePortsFirstReplyAreJudgedWhenTheyNextSend) {
+  for (const char* sender : {"11.0.0.1", "11.0.0.2", "11.0.0.3", "11.0.0.4"})
+    Send(sender, 53, /*answered=*/false);
+  Send("11.0.0.3", 514, /*answered=*/false);
+  Pass(kMinute);
+  flows_[kData].clear();
+  Send("11.0.0.1", 53, /*answered=*/true);
+  Pass(kMinute);
+  flows_[kData].clear();
+  for (const char* sender : {"11.0.0.1", "11.0.0.2", "11.0.0.3"}) Send(sender, 53, /*answered=*/false);
+  Pass(2 * kMinute);
+  EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.1 udp", "11.0.0.2 udp-unconfirmed", "11.0.0.3 udp",
+                                                 "11.0.0.4 udp"));
+}
+
+TEST_F(ExportedClients, ThatAreKnownOtherwiseAreNotTakenBack) {
+  Send("11.0.0.1", 5353, /*answered=*/true);
+  Pass(kMinute);
+  flows_[kData].clear();
+  Send("11.0.0.1", 53, /*answered=*/false);
+  Pass(kMinute);
+  Send("11.0.0.2", 53, /*answered=*/true);
+  Pass(2 * kMinute);
+  EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.1 udp", "11.0.0.2 udp"));
+}
+
 using KnownIssue = ExportedClients;
+
+TEST_F(KnownIssue, AStrangerFromBeforeThePortsFirstReplyStaysIfItIsAHostOrTheLeaderChanged) {
+  Send("11.0.0.2", 53, /*answered=*/false);
+  Pass(kMinute);
+  Restart();
+  Send("10.0.0.1", 53, /*answered=*/false, kApp);
+  Pass(kMinute);
+  Send("11.0.0.1", 53, /*answered=*/true);
+  Pass(2 * kMinute);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Transports(), Contains("11.0.0.2 udp-unconfirmed")), "11.0.0.2");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Transports(), Contains("app udp-unconfirmed")), "app");
+}
 
 // The records are the same whether or not the firewall drops them.
 TEST_F(KnownIssue, AnExporterCannotTellAStrangerAtAPortThatNeverReplies) {
