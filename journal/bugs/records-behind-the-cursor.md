@@ -1,6 +1,6 @@
 # Records that came after their span's turn never reached the map
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of flow exports (a model). The first way was a regression against 0.3.0.
 
@@ -13,16 +13,16 @@ complete pieces came. Two more losses were in the collector: after a restart it 
 The sightings go out as late reports, which move no position and count nothing. A host's new detector looks into the last 15 minutes' changes. The collector stores a late record in its own span, and keeps flows until it has a catalog.
 
 **A gap in the fix.** An independent tester of it (a model) restarted the agent of a host that had an exporter too, and the rules cut 15 of 70 clients. The agent's two incomplete pieces were read in their turn. The exporter's complete
-ones had no more batches, so they were no news. A detector now remembers which source it read. One that has no such memory reads an exporter's piece that stands in for an agent's.
-Test: `Detecting.AnExportersPieceIsReadAfterAnAgentsIncompleteOneOfTheSameSize`. In those spans the exporter's doubts about dropped datagrams apply, as in spans with no agent.
-
-**Still open,** from reading. If both sources' pieces are incomplete, only the agent's is read (`KnownIssue.AnExportersIncompletePieceIsNotReadBesideAnAgentsIncompleteOne`). Reading both has not been tried.
+ones had no more batches, so they were no news. A detector now counts each source's batches apart, and reads both sources unless the agent's piece is complete.
+We first only followed the switch to a complete piece, and 8 clients were still cut: the exporter's piece of the span in which the agent starts was incomplete too.
+Tests: `Detecting.AnExportersPieceIsReadAfterAnAgentsIncompleteOneOfTheSameSize`, `BothSourcesAreReadWhereNeitherIsComplete`.
+The price is that an exporter's doubts about dropped datagrams apply wherever the agent's span is incomplete, as they do where it has none.
 
 **Rejected.** Waiting longer for a second piece: nothing tells how long, and it would delay every exporter whose spans are all incomplete. Copying a late record into a current span: queries would give it a false time.
 
 **Tests.** `Detecting.ASecondCollectorsPieceIsReadThoughTheFirstsWasIncomplete` and the four after it, `Assembly.ARecordOfTheTimeBeforeARestartIsStored`, `ARecordThatComesBeforeTheCatalogIsStored`,
 `Reading.CollectorsTellWhichMinutesHaveLatelyGotABatch`, `Clients.OfALateReportAreListedAndShutOutNoOther`.
 
-**Cost.** Each minute is listed about three more times, on a thread of its own. Up to 12 KiB for each host. A span that is read late is not tested, so a collector's stop costs its exported hosts `delay_seconds` of testing.
+**Cost.** Each minute is listed about three more times, on a thread of its own. Up to 9 KiB for each host. A span that is read late is not tested, so a collector's stop costs its exported hosts `delay_seconds` of testing.
 
 **Limits,** from reading. A record that comes behind the cursor is missed if no detector runs in the next 15 minutes. Two complete pieces with equal numbers of connections are taken for twins.

@@ -1,6 +1,5 @@
 // Detectors against the leader's real dispatcher, with scripted sites and a manual clock.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <numeric>
@@ -93,14 +92,14 @@ struct ScriptedSite final : Site {
             {.inbound = true, .service = 0, .peers = {{}}, .requests = std::vector<Message>(connections)}}};
   }
 
-  HostSpan ReadRecorded(const Listing& /*listing*/, const Catalog& /*catalog*/, HostId host,
-                        SpanId span) override {
+  HostSpan ReadRecorded(const Listing& /*listing*/, const Catalog& /*catalog*/, HostId host, SpanId span,
+                        Source from) override {
     HostSpan records = {.host = host, .span = span, .owners = {{}}};
     if (has_visitors)
       records.other.push_back({.kind = OtherTraffic::Kind::kOutside,
                                .inbound = true,
                                .service = 0,
-                               .peer_address = Address::FromV4(span),
+                               .peer_address = Address::FromV4(from == source ? span : span + kStart),
                                .count = 1});
     return records;
   }
@@ -134,7 +133,7 @@ struct ScriptedSite final : Site {
   std::vector<std::pair<Micros, pb::Piece>> further;  // with the time of arrival
   std::vector<std::string> unreachable;
   bool down = false;
-  bool has_visitors = false;                           // a new client in each span
+  bool has_visitors = false;                           // a new client in each span, for each source
   SpanId cut_at = std::numeric_limits<SpanId>::max();  // no span has arrived from this one on
   std::pair<SpanId, SpanId> off;                       // nothing was recorded from the first until the second
   SpanId set_back_at = 0, set_back_to = 0;
@@ -490,6 +489,18 @@ TEST_F(Detecting, AnExportersPieceIsReadAfterAnAgentsIncompleteOneOfTheSameSize)
   EXPECT_THAT(late_[0], testing::Contains(3));
 }
 
+TEST_F(Detecting, BothSourcesAreReadWhereNeitherIsComplete) {
+  site("east").has_visitors = true;
+  site("east").lossy = {{"h0", kStart + 2}, {"h0", kStart + 22}};
+  RunThrough(20);
+  for (const SpanId span : {kStart + 2, kStart + 4, kStart + 22}) {  // the last comes before its turn
+    site("east").AddPiece(span, /*complete=*/false);
+    site("east").further.back().second.set_source(static_cast<uint32_t>(Source::kExporter));
+  }
+  RunThrough(50);
+  EXPECT_THAT(late_[0], testing::UnorderedElementsAre(2, 22));
+}
+
 TEST_F(Detecting, ARecordThatIsAnHourLateIsReadAndOutlastsTheLeader) {
   site("east").has_visitors = true;
   RunThrough(720);
@@ -552,17 +563,6 @@ TEST_F(Detecting, AHostWhoseClockIsSetBackStillTellsWhoCalled) {
   RunThrough(72);
   EXPECT_EQ(late_[1].size(), 24);
   EXPECT_EQ(counted_[1], AllThrough(48));
-}
-
-TEST(KnownIssue, AnExportersIncompletePieceIsNotReadBesideAnAgentsIncompleteOne) {
-  const auto lossy = [](Source source) {
-    return PieceCopies{.source = source, .sealed_batches = 1, .lossy = true, .holders = {{0, {0}}}};
-  };
-  HostSpanCopies copies = {.pieces = {lossy(Source::kAgent)}};
-  ReadSpans read;
-  read.Note(kStart, RecordedPortion(copies));
-  copies.pieces.push_back(lossy(Source::kExporter));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(read.HasNews(kStart, copies)), "HasNews");
 }
 
 }  // namespace

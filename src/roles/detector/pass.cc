@@ -185,8 +185,9 @@ void Pass::AnalyzeHost(Host& host, SpanId span, std::vector<ReplyTrial> reply_tr
       window.listing->host_spans.at({span, catalog_->host(host.cursor.host).name()});
   try {
     if (!IsTested(host, span)) {
-      HostSpan records = window.site->ReadRecorded(*window.listing, *job->catalog, host.cursor.host, span);
-      return workload_.FinishUntested(host.cursor, span, RecordedPortion(copies),
+      HostSpan records = window.site->ReadRecorded(*window.listing, *job->catalog, host.cursor.host, span,
+                                                   copies.recorder());
+      return workload_.FinishUntested(host.cursor, span, RecordedPortion(copies, copies.recorder()),
                                       host.cursor.analyzer->Sight(std::move(records)));
     }
     HostSpan records = window.site->ReadHostSpan(*window.listing, *job->catalog, host.cursor.host, span);

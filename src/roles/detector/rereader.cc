@@ -90,13 +90,17 @@ void Rereader::Reread(const Workload::View& view, SpanId first) {
     Sightings sightings;
     for (SpanId span = first; span < std::min(first + kMinuteSpans, cursor.next); ++span) {
       const auto found = listing.host_spans.find({span, view.catalog->host(cursor.host).name()});
-      if (found == listing.host_spans.end() || !workload_.HasNews(cursor, span, found->second)) continue;
-      try {
-        const HostSpan records =
-            site_.ReadRecorded(listing, *view.timeline->At(span, cursor.host), cursor.host, span);
-        workload_.FinishLate(cursor, span, RecordedPortion(found->second), sightings.FindNew(records));
-      } catch (const Error& error) {
-        failure = error.what();
+      if (found == listing.host_spans.end()) continue;
+      for (const Source source : {Source::kAgent, Source::kExporter}) {
+        if (!workload_.HasNews(cursor, span, found->second, source)) continue;
+        try {
+          const HostSpan records =
+              site_.ReadRecorded(listing, *view.timeline->At(span, cursor.host), cursor.host, span, source);
+          workload_.FinishLate(cursor, span, RecordedPortion(found->second, source),
+                               sightings.FindNew(records));
+        } catch (const Error& error) {
+          failure = error.what();
+        }
       }
     }
   }

@@ -13,7 +13,8 @@ class Site {
   virtual Listing List(SpanId first, SpanId end, const std::vector<std::string>& hosts) = 0;
   virtual Listing ListChanges(Micros within) = 0;
   virtual HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) = 0;
-  virtual HostSpan ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) = 0;
+  virtual HostSpan ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span,
+                                Source source) = 0;
   virtual std::vector<pb::AgentState> Agents() = 0;
   virtual ReplyTrialsByClient ReadReplyTrials(const Catalog& catalog, SpanId span,
                                               std::span<const HostId> clients) = 0;
@@ -29,8 +30,9 @@ class CollectorSite final : public Site {
   HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) override {
     return client_.ReadHostSpan(listing, catalog, host, span);
   }
-  HostSpan ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) override {
-    return client_.ReadRecorded(listing, catalog, host, span);
+  HostSpan ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span,
+                        Source source) override {
+    return client_.ReadRecorded(listing, catalog, host, span, source);
   }
   std::vector<pb::AgentState> Agents() override { return client_.Agents(); }
   ReplyTrialsByClient ReadReplyTrials(const Catalog& catalog, SpanId span,

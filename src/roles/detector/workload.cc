@@ -159,10 +159,10 @@ void Workload::FinishUntested(const Cursor& cursor, SpanId span, Portion portion
   *report.mutable_sightings() = std::move(sightings);
 }
 
-bool Workload::HasNews(const Cursor& cursor, SpanId span, const HostSpanCopies& copies) {
+bool Workload::HasNews(const Cursor& cursor, SpanId span, const HostSpanCopies& copies, Source source) {
   const std::scoped_lock lock(mutex_);
   const Host* const host = Find(cursor);
-  return host != nullptr && host->read.HasNews(span, copies);
+  return host != nullptr && host->read.HasNews(span, copies, source);
 }
 
 bool Workload::TakesLateReports() const {

@@ -55,7 +55,7 @@ class Workload {
   // Nothing if the cursor is void, or the host is past `span` or has too many reports waiting.
   std::optional<Job> Begin(const Cursor& cursor, SpanId span) const;
   // As in ReadSpans. False if the cursor is void.
-  bool HasNews(const Cursor& cursor, SpanId span, const HostSpanCopies& copies);
+  bool HasNews(const Cursor& cursor, SpanId span, const HostSpanCopies& copies, Source source);
   bool TakesLateReports() const;
   // The next five are ignored if the cursor is void. `portion` is what was read.
   // The host's holds may go on for `read_for`, by when its next complete span is due.

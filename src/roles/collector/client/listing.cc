@@ -36,10 +36,14 @@ const PieceCopies* HostSpanCopies::trials() const {
   return agent != nullptr ? agent : FindComplete(pieces, Source::kInjector);
 }
 
-std::vector<const PieceCopies*> HostSpanCopies::recorded() const {
-  // An exporter's records can't tell a completed call from a dropped one as an agent's do.
+Source HostSpanCopies::recorder() const {
   const bool has_agent = std::ranges::count(pieces, Source::kAgent, &PieceCopies::source) > 0;
-  const Source source = flows() != nullptr ? flows()->source : has_agent ? Source::kAgent : Source::kExporter;
+  return flows() != nullptr ? flows()->source : has_agent ? Source::kAgent : Source::kExporter;
+}
+
+std::vector<const PieceCopies*> HostSpanCopies::recorded(Source source) const {
+  // An exporter's records can't tell a completed call from a dropped one as an agent's do.
+  if (source == Source::kExporter && FindComplete(pieces, Source::kAgent) != nullptr) return {};
   std::vector<const PieceCopies*> chosen;
   for (const PieceCopies& piece : pieces) {
     // Collectors that get the same exports seal the same piece.

@@ -41,8 +41,10 @@ struct HostSpanCopies {
   // The complete piece with the host's flows, and the one with its trials, or null. An agent's piece is both.
   const PieceCopies* flows() const;
   const PieceCopies* trials() const;
-  // The pieces that tell who called, complete or not.
-  std::vector<const PieceCopies*> recorded() const;
+  // The source that tells best who called.
+  Source recorder() const;
+  // The source's pieces that tell who called, complete or not.
+  std::vector<const PieceCopies*> recorded(Source source) const;
 };
 
 // What one site's collectors held for some spans at one moment. A collector that is down, stale or damaged

@@ -140,10 +140,12 @@ HostSpan SiteClient::ReadHostSpan(const Listing& listing, const Catalog& catalog
   return ResolveHostSpan(catalog, host, span, batches);
 }
 
-HostSpan SiteClient::ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) {
+HostSpan SiteClient::ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span,
+                                  Source source) {
   const HostSpanCopies& copies = listing.host_spans.at({span, catalog.host(host).name()});
   std::vector<Batch> batches;
-  for (const PieceCopies* piece : copies.recorded()) ReadInto(*fleet_, *piece, DecodeForAnalysis, batches);
+  for (const PieceCopies* piece : copies.recorded(source))
+    ReadInto(*fleet_, *piece, DecodeForAnalysis, batches);
   return ResolveHostSpan(catalog, host, span, batches);
 }
 

@@ -55,9 +55,10 @@ class SiteClient {
   // if the listing doesn't show the span complete, or if no copy of some batch can be read now.
   HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span);
 
-  // Whatever the listing shows of the host's records, complete or not. It tells who called, and must never be
-  // tested. Throws Error if no copy of some batch can be read now.
-  HostSpan ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span);
+  // Whatever the listing shows of one source's records, complete or not. It tells who called, and must never
+  // be tested. Throws Error if no copy of some batch can be read now.
+  HostSpan ReadRecorded(const Listing& listing, const Catalog& catalog, HostId host, SpanId span,
+                        Source source);
 
   // The trials that this site's servers made in the span on replies to `clients`, which may be in any site.
   // Each comes once. A server's are all left out unless one collector that answers holds its complete piece.
