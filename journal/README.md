@@ -5,57 +5,66 @@ The files beside this one each record a design decision, with the options that l
 
 ## Open
 
-- [A request that calls its service's second port twice earns twice](bugs/a-port-called-twice.md)
-- [A host whose clock is set back is not analysed until it passes its last span](bugs/clock-set-back-hides-a-host.md)
-- [A node exits when its clock is set back by over 2 seconds](bugs/clock-step-ends-a-node.md)
 - [A process that has used gRPC can crash in its exit handlers](bugs/crash-in-exit-handlers.md)
+- [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
 - [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
-- [Versions start again if the collectors lose their disks too](bugs/every-server-loses-its-disk.md)
-- [A shard that works nowhere for over 3 minutes loses reports](bugs/failed-shard-loses-reports.md)
+- [The dry run misses a call that a router's strict egress rules cut](bugs/dry-run-misses-a-forwarded-client.md)
+- [Exported replies between two listed UDP ports are listed as calls](bugs/exported-replies-between-listed-ports.md)
 - [A pause without a revision, held back in a proxy, undoes a later resume](bugs/late-pause-through-a-proxy.md)
-- [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
-- [HTTP/2's pings make gRPC requests too dear to hold](bugs/pings-price-out-grpc-requests.md)
-- [A busy port leaves no holds for a quiet one](bugs/quiet-port-never-held.md)
+- [A service that calls itself through a local proxy has over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
-- [A route's test record holds rounds, not trials](bugs/routes-record-rounds-not-trials.md)
-- [A span can be complete with traffic missing](bugs/unseen-traffic-in-complete-spans.md)
+- [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)
+- [Records of a host whose clock is behind by more than the retention expire at once](bugs/slow-clock-records-expire-at-once.md)
+- [A resume that is slow to reach a controller overrides a pause made meanwhile](bugs/slow-resume-follows-a-pause.md)
 - [Two virtual machines on one host count as two machines](bugs/virtual-machines-on-one-host.md)
 
 ## Partly fixed
 
+- [A worker that blocks on a held message gets its neighbour's call](bugs/blocked-worker-gets-neighbours-call.md)
 - [The checks excused crashes, older versions and uncounted overruns](bugs/checks-that-excused-a-breach.md)
-- [A change of the catalog dropped known clients](bugs/clients-tied-to-service-ids.md)
 - [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
 - [A flow's direction was guessed at first sight, and taken for a fact](bugs/direction-guessed-at-first-sight.md)
 - [Datagrams that the firewall dropped counted as calls](bugs/dropped-datagrams-counted-as-calls.md)
+- [A reboot of one etcd member and a lost disk on another stopped the cluster](bugs/etcd-reboot-then-one-lost-disk.md)
+- [Versions start again if the collectors lose their disks too](bugs/every-server-loses-its-disk.md)
 - [Exchanges that aren't requests earned budget](bugs/exchanges-that-are-not-requests.md)
+- [An exporter's call to its host's own container was tested as one to another host's](bugs/exported-call-to-own-container.md)
+- [A stranger's dropped datagrams were calls on a host with only an exporter](bugs/exported-datagrams-of-strangers.md)
 - [Exported records wait in memory, and were counted before they were stored](bugs/exports-wait-in-memory.md)
 - [A stalled CPU stretched holds beyond 5 ms](bugs/holds-over-5-ms.md)
 - [Late exported records were thrown away, and their spans stayed complete](bugs/late-exported-records.md)
 - [`flows query` was wrong about what is lost, both ways](bugs/ledger-wrong-about-losses.md)
 - [A neighbour in step, behind a shared lock, is taken for the caller](bugs/neighbour-in-step-behind-a-lock.md)
 - [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
-- [An agent's restart erased its overruns from `status`](bugs/restart-erases-overruns.md)
+- [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
 - [An etcd member resumed from a snapshot of a running machine votes with an old log](bugs/resumed-virtual-machine.md)
 - [Retries fed an overload](bugs/retries-feed-overload.md)
 - [Rules guarded addresses, though services listen on hosts](bugs/rules-guard-only-listed-addresses.md)
 - [A blast radius took its share from one path, and from counts of calls](bugs/share-from-one-path.md)
-- [An exporter's dead process was forgotten after five minutes](bugs/silent-exporting-process-forgotten.md)
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
-- [An answer that only queues is taken to wait](bugs/waits-that-only-queue.md)
+- [An answer whose timer a reply wakes is taken to wait](bugs/timer-woken-by-a-reply.md)
+- [A span could be complete with traffic missing](bugs/unseen-traffic-in-complete-spans.md)
 
 ## Fixed
 
+- [A request that calls its service's second port twice earns twice](bugs/a-port-called-twice.md)
+- [Collectors that had lost nothing were taken for two lost disks](bugs/added-collectors-taken-for-lost-disks.md)
 - [An address was placed by the catalog alone, against the host's own records](bugs/address-of-another-host.md)
+- [`--against` refused one of nft's listings and misread another](bugs/against-misreads-listings.md)
 - [Three things that the agent took for granted](bugs/agent-assumed-its-surroundings.md)
 - [A port's other name passed to whoever had the socket next](bugs/aliases-outlive-owners.md)
 - [`init` never renewed the authorities](bugs/authority-never-renewed.md)
 - [A backup said that it held everything when it did not, and deleted files that were not its own](bugs/backup-trusts-its-folder.md)
 - [One masqueraded call over a bridge spoiled all of its host's spans](bugs/bridge-translates-ahead-of-the-hook.md)
+- [One controller's fast clock dated a catalog in the future](bugs/catalog-dated-by-one-clock.md)
 - [Catalogs were misread in silence](bugs/catalogs-misread-in-silence.md)
 - [Chains take other work for a request's own](bugs/chains-take-other-work-for-their-own.md)
 - [Claims leave the map with no true record, or never leave](bugs/claims-outlive-their-rules.md)
 - [A restart of a detector lost up to a minute of clients](bugs/clients-lost-with-the-analyzer.md)
+- [A change of the catalog dropped known clients](bugs/clients-tied-to-service-ids.md)
+- [A host whose clock was set back was not read until it passed its last span](bugs/clock-set-back-hides-a-host.md)
+- [A node exits when its clock is set back by over 2 seconds](bugs/clock-step-ends-a-node.md)
+- [A collector could count as caught up before its records were back](bugs/collector-caught-up-too-soon.md)
 - [A retried, abandoned or racing command undid a later one](bugs/commands-not-tied-to-what-they-saw.md)
 - [A controller with a hung disk kept taking its shard back](bugs/controller-disk-hangs.md)
 - [A controller said ok before it held everything, and missed files that vanished](bugs/controller-healthy-before-whole.md)
@@ -67,15 +76,18 @@ The files beside this one each record a design decision, with the options that l
 - [`catalog discover` drafted a bridge's address as a host's](bugs/discover-drafted-a-bridge.md)
 - [An etcd member with a damaged database served wrong values](bugs/etcd-damaged-database.md)
 - [An etcd member that was cut from its leader erased its own sound disk](bugs/etcd-member-evicts-itself.md)
+- [Removing an etcd member stopped the cluster for 21 s, or for good](bugs/etcd-quorum-lost-on-shrinking.md)
 - [A moved or removed etcd member kept its vote, and every /healthz said ok](bugs/etcd-seat-of-a-gone-member.md)
 - [An etcd member's volume was rolled back without a reboot, and it voted as if nothing had happened](bugs/etcd-volume-rolled-back.md)
 - [Exported calls to published ports and shared addresses were dropped](bugs/exported-calls-to-unwatched-addresses.md)
 - [Completed calls were stored as refused when an exporter gave only the first packet's flags](bugs/exported-flags-of-one-packet.md)
 - [Without TCP flags, a port that was used again started no connection](bugs/exported-port-reuse-without-flags.md)
 - [Records without standard addresses gave complete, empty spans](bugs/exported-records-without-addresses.md)
+- [An exported connection on which only the server sent was not stored](bugs/exported-subscriber-dropped.md)
 - [Exporters' times were trusted too much](bugs/exporters-times-trusted.md)
 - [Exports were placed by a stale catalog, in complete spans](bugs/exports-placed-by-a-stale-catalog.md)
 - [An export to two collectors was printed twice](bugs/exports-printed-twice.md)
+- [A shard that worked nowhere for over 3 minutes lost reports](bugs/failed-shard-loses-reports.md)
 - [An answer that leaves just before a reply is taken to wait for it](bugs/false-wait-of-seed-9403.md)
 - [A collector that moved brought its old site's records along](bugs/folder-did-not-know-its-site.md)
 - [A server's goodbye is taken for an answer](bugs/goodbye-taken-for-an-answer.md)
@@ -96,7 +108,9 @@ The files beside this one each record a design decision, with the options that l
 - [A node that once ran out of descriptors never accepted again](bugs/listener-dies-without-descriptors.md)
 - [With exports, a call to a neighbour is missed as a door](bugs/local-call-is-no-door.md)
 - [One old file that every controller had lost failed every later backup](bugs/lost-file-blocks-backups.md)
+- [A caller that the catalog had moved was allowed, and cut off](bugs/moved-caller-cut-off.md)
 - [A name could add Kubernetes policies, or spoil XML](bugs/names-break-out-of-text.md)
+- [A client left the map when its host got an agent](bugs/new-agent-hides-socket-client.md)
 - [`RipplemapNoLeader` never fired when etcd lost its quorum](bugs/no-leader-alert-silent.md)
 - [The budget had no slack, and a client could have five holds in a row](bugs/no-slack-in-the-budget.md)
 - [A dead agent's old flow hid what the server saw of its host](bugs/old-flow-hid-the-servers-records.md)
@@ -105,27 +119,44 @@ The files beside this one each record a design decision, with the options that l
 - [With DNS names that have only IPv6 addresses, the API and the page were out of reach](bugs/page-not-on-ipv6.md)
 - [A parent's ports were taken for its children's](bugs/parents-ports-taken-for-childrens.md)
 - [One controller's stalled disk held up `pause` for 20 seconds](bugs/pause-behind-a-stalled-disk.md)
+- [HTTP/2's pings make gRPC requests too dear to hold](bugs/pings-price-out-grpc-requests.md)
+- [The Kubernetes policies did other things than their verdicts said](bugs/policies-against-the-specification.md)
 - [Health checks to a server with no agent were listed nowhere](bugs/probes-listed-nowhere.md)
 - [Strict rules cut a proved caller that sent from a second address](bugs/proved-caller-from-unlisted-address.md)
+- [A busy port leaves no holds for a quiet one](bugs/quiet-port-never-held.md)
 - [A call's rate shrank when its owner became known](bugs/rate-shrinks-when-owners-appear.md)
 - [A reader could read every flow record](bugs/reader-reads-records.md)
+- [Records that came after their span's turn never reached the map](bugs/records-behind-the-cursor.md)
 - [The alert for a refusing collector didn't fire for a full disk](bugs/refusing-alert-silent.md)
 - [Renaming an exempt service ended its exemption](bugs/rename-ends-exemption.md)
+- [An agent's restart erased its overruns from `status`](bugs/restart-erases-overruns.md)
 - [A restore retired services, loosened the false rate, and used numbers again](bugs/restore-guesses-what-is-newer.md)
+- [After a restore, an exempt service was held under its older name](bugs/restore-voids-an-exemption.md)
 - [A retired caller stopped its callees' rules from being written](bugs/retired-caller-stops-rules.md)
 - [Lines of the reviewed list opened too little or too much](bugs/reviewed-lines-misread.md)
+- [A route's test record holds rounds, not trials](bugs/routes-record-rounds-not-trials.md)
+- [Pauses on old disks made a confirmed exemption vanish](bugs/settings-forked-on-old-disks.md)
+- [Another host's answer at a shared address was taken for a guest's](bugs/shared-address-answer-taken-for-a-guests.md)
+- [The rules for a shared address cut its callers' other calls](bugs/shared-address-rules-cut-other-calls.md)
 - [A short connection is assumed to carry one call](bugs/short-connection-used-again.md)
 - [A day of silence counts records from before the caller moved](bugs/silence-counted-from-before-a-move.md)
+- [An exporter's dead process was forgotten after five minutes](bugs/silent-exporting-process-forgotten.md)
+- [Restarted collectors took their own short retention for the site's](bugs/silent-peers-retention-guessed.md)
+- [The simulator took a false rate that a cluster refuses](bugs/simulator-false-rate-too-high.md)
 - [A span was read with a catalog from after its time](bugs/span-read-with-a-later-catalog.md)
+- [A detector skipped the spans on collectors that it could not reach](bugs/spans-on-unreached-collectors-skipped.md)
 - [`status` said that experiments were paused while requests were held](bugs/status-paused-while-holding.md)
 - [The answer, the dry run and the comparison each guessed what the rules do](bugs/three-models-of-the-firewall.md)
 - [A translation outlived its connection](bugs/translations-outlive-connections.md)
 - [A trial is joined to another owner's reply](bugs/trial-joined-to-another-owners-reply.md)
 - [Two dead collectors paused a site for good, even of five](bugs/two-dead-collectors-pause-a-site.md)
 - [One HTTP request without credentials killed a controller, or filled any node's memory](bugs/unbounded-http-requests.md)
+- [A refused query blamed the collectors, and `49 152` became two ports](bugs/unclear-refusals.md)
 - [Spans that could not be tested were never read](bugs/unread-spans-hid-their-clients.md)
 - [UDP was open where the host did not track it](bugs/untracked-udp-unguarded.md)
 - [`up --catalog` silently ignored the file from its second run on](bugs/up-ignores-catalog.md)
+- [The upgrade from 0.3.0 dropped up to a minute of each host's clients](bugs/upgrade-drops-a-minute-of-clients.md)
 - [`verify` passes an edge with no trials, and fails an honest saved map](bugs/verify-trusts-the-edge.md)
 - [Some answers skipped the guard against older versions, or hid a pause](bugs/version-guard-skipped.md)
 - [Votes and quorums counted processes, not machines](bugs/votes-counted-processes.md)
+- [An answer that only queues is taken to wait](bugs/waits-that-only-queue.md)

@@ -69,6 +69,8 @@ Over 55 minutes of a small mesh, agents and etcd stayed flat, collectors grew by
 
 | figure | build |
 | --- | --- |
-| Simulated recall and false claims | 25680e0 |
+| Simulated hours, false claims and `connections` | 25680e0 |
+| Simulated 15 minutes with `owners` and `requests` | f3d4f3c |
 | The real stack, and the fault run of seed 31 | 44bcef9 |
+| The upgrade under faults | 6a95835 |
 | The independent checker's 62 faults | edb2fe1 |

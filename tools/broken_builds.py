@@ -89,7 +89,7 @@ FLAWS = {
     "exempt-callers-held": flaw(
         "budget",
         "became exempt",
-        (LIMITS, "spared_.insert(host);", "static_cast<void>(host);"),
+        (LIMITS, "spared_(ExemptHosts(catalog, policy))", "spared_(ExemptHosts(catalog, {}))"),
     ),
     "long-holds": flaw(
         "budget",
