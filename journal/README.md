@@ -119,6 +119,7 @@ The files beside this one each record a design decision, with the options that l
 - [With DNS names that have only IPv6 addresses, the API and the page were out of reach](bugs/page-not-on-ipv6.md)
 - [A parent's ports were taken for its children's](bugs/parents-ports-taken-for-childrens.md)
 - [One controller's stalled disk held up `pause` for 20 seconds](bugs/pause-behind-a-stalled-disk.md)
+- [A collector took a peer that names no kernel for one that had not answered](bugs/peer-without-a-kernel.md)
 - [HTTP/2's pings make gRPC requests too dear to hold](bugs/pings-price-out-grpc-requests.md)
 - [The Kubernetes policies did other things than their verdicts said](bugs/policies-against-the-specification.md)
 - [Health checks to a server with no agent were listed nowhere](bugs/probes-listed-nowhere.md)

@@ -36,7 +36,19 @@ Seed 7311, with `connections`, ran under a rule that was then dropped, and is le
 | Slowest 1% of acknowledgements, ms | 508 | 1,259 |
 | A round, on average, s | 0.553 | 0.461, with 7% fewer edges |
 
-The lag and the acknowledgements are worse, and we did not find out why. The benchmark of flow exports varied too much to compare.
+At 44bcef9, again alternately, on a machine that ran nothing else. Each run drew its own traffic, and 0.3.0's first was overloaded.
+
+| | 0.3.0 | new |
+| --- | --- | --- |
+| `ingest` flat out, million records a second | 102, 135, 148 | 142, 152, 152 |
+| `ingest`, slowest 1% of acknowledgements, ms | 35.8, 35.5, 35.7 | 36.4, 35.5, 37.6 |
+| `pipeline`, million records a second | 16.0, 14.0, 14.0 | 15.2, 13.9, 13.7 |
+| Collectors' cores | 3.04, 1.93, 1.91 | 2.33, 2.25, 2.24 |
+| Detectors' cores | 7.10, 6.09, 4.77 | 4.96, 4.24, 4.31 |
+| Detectors' worst lag, s | 31.7, 16.2, 11.5 | 18.3, 12.6, 12.8 |
+| Slowest 1% of acknowledgements, ms | 8,259, 127, 111 | 1,604, 1,158, 1,304 |
+
+The slowest acknowledgements are worse in both comparisons, but only with the whole cluster at full load. We did not find out why. The benchmark of flow exports varied too much to compare.
 
 ## The agent
 

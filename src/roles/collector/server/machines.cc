@@ -40,6 +40,7 @@ void Machines::Renumber() {
 }
 
 void Machines::Note(size_t peer, const std::string& kernel) {
+  heard_.insert(peer);
   if (std::exchange(places_[peer].kernel, kernel) == kernel || one_name_) return;
   const auto on_own_kernel = [this](const NodePlace& place) { return place.kernel == places_.back().kernel; };
   const bool one_kernel =
@@ -56,7 +57,7 @@ void Machines::Note(size_t peer, const std::string& kernel) {
 }
 
 bool Machines::Apart(size_t peer) const {
-  return NumberOf(peer) != own_number() && (all_on_one() || !places_[peer].kernel.empty());
+  return NumberOf(peer) != own_number() && (all_on_one() || heard_.contains(peer));
 }
 
 }  // namespace ripplemap

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,7 @@ class Machines {
   Disk& disk_;
   std::vector<NodePlace> places_;  // the peers', and last its own
   std::vector<size_t> numbers_;
+  std::set<size_t> heard_;
   bool one_name_ = true;
   bool one_kernel_ = false;
   uint64_t layout_ = 0;  // a hash of the peers' machines

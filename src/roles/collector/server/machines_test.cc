@@ -62,6 +62,16 @@ TEST(Machines, OneKernelIsATrialOnlyOnceEveryPeerHasShownIt) {
   EXPECT_FALSE(Machines(own, peers, disk).Apart(1));
 }
 
+TEST(Machines, APeerThatNamesNoKernelIsPlacedByTheConfigOnceItAnswers) {
+  MemoryDisk disk;
+  Machines machines({.machine = "a", .kernel = "1"}, {{.machine = "a"}, {.machine = "b"}}, disk);
+  EXPECT_FALSE(machines.Apart(1));
+  machines.Note(0, "");
+  machines.Note(1, "");
+  EXPECT_FALSE(machines.Apart(0));
+  EXPECT_TRUE(machines.Apart(1));
+}
+
 class LostCopies : public SiteFixture {
  protected:
   void SetUp() override {

@@ -1,0 +1,11 @@
+# A collector took a peer that names no kernel for one that had not answered
+
+State: fixed
+
+**Found by** our own run of `ripplemesh faults --upgrade-from` with 0.2.0. The first upgraded collector said that no other machine could store a second copy, and never became healthy.
+
+**Cause.** A regression of the fix that counts machines. It dropped the flag for "has answered" and tested for a known kernel instead. 0.2.0 names none.
+
+**Fix.** The flag is back. Such a peer is placed by the config alone, as in 0.3.0.
+
+**Test.** `Machines.APeerThatNamesNoKernelIsPlacedByTheConfigOnceItAnswers`.
