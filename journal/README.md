@@ -124,6 +124,7 @@ The files beside this one each record a design decision, with the options that l
 - [The Kubernetes policies did other things than their verdicts said](bugs/policies-against-the-specification.md)
 - [Health checks to a server with no agent were listed nowhere](bugs/probes-listed-nowhere.md)
 - [Strict rules cut a proved caller that sent from a second address](bugs/proved-caller-from-unlisted-address.md)
+- [`flows query` gave up at once if every collector was slow to list](bugs/query-impatient-when-all-are-slow.md)
 - [A busy port leaves no holds for a quiet one](bugs/quiet-port-never-held.md)
 - [A call's rate shrank when its owner became known](bugs/rate-shrinks-when-owners-appear.md)
 - [A reader could read every flow record](bugs/reader-reads-records.md)

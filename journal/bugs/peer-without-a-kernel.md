@@ -8,4 +8,6 @@ State: fixed
 
 **Fix.** The flag is back. Such a peer is placed by the config alone, as in 0.3.0.
 
+With the fix, that run upgraded every node and kept all records and versions. It had two breaches of other promises, both in a cut of the detectors while those and the controllers still ran 0.2.0.
+
 **Test.** `Machines.APeerThatNamesNoKernelIsPlacedByTheConfigOnceItAnswers`.

@@ -98,12 +98,22 @@ class SiteQuery {
   }
 
  private:
+  // Asks again, and waits longer, if two machines or all collectors were too slow.
+  Listing ListPatiently(SpanId first, SpanId end) {
+    try {
+      Listing listing = client_->List(first, end);
+      if (!BecomesPatient(listing.unreachable, listing.catching_up)) return listing;
+    } catch (const Error&) {
+      if (!BecomesPatient()) throw;
+    }
+    return client_->List(first, end);
+  }
+
   Listing List(SpanId first, SpanId end) {
-    Listing listing = client_->List(first, end);
-    if (BecomesPatient(listing.unreachable, listing.catching_up)) listing = client_->List(first, end);
+    Listing listing = ListPatiently(first, end);
     // One collector may have counted a batch that the others stored just after they answered.
     const std::map<SpanId, uint32_t> stored = listing.site_batches;
-    if (!SpansShortOf(stored, listing).empty()) listing = client_->List(first, end);
+    if (!SpansShortOf(stored, listing).empty()) listing = ListPatiently(first, end);
     CheckWhole(listing.unreachable, listing.catching_up);
     if (const std::vector<SpanId> lost = SpansShortOf(stored, listing); !lost.empty()) {
       Doubt(fmt::format("records are missing: site {} has lost some that it stored between {} and {}", site_,
@@ -151,8 +161,11 @@ class SiteQuery {
   // Returns whether to ask again.
   bool BecomesPatient(const std::vector<std::string>& unreachable,
                       const std::vector<std::string>& catching_up) {
-    if (unreachable.empty() || !LacksTwoMachines(unreachable, catching_up) || std::exchange(patient_, true))
-      return false;
+    return !unreachable.empty() && LacksTwoMachines(unreachable, catching_up) && BecomesPatient();
+  }
+
+  bool BecomesPatient() {
+    if (std::exchange(patient_, true)) return false;
     for (CollectorLink& link : links_) link.patience = std::max(link.patience, kLongPatience);
     client_ = std::make_unique<SiteClient>(links_);
     return true;
