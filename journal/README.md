@@ -10,6 +10,7 @@ The files beside this one each record a design decision, with the options that l
 - [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
 - [The dry run misses a call that a router's strict egress rules cut](bugs/dry-run-misses-a-forwarded-client.md)
 - [Exported replies between two listed UDP ports are listed as calls](bugs/exported-replies-between-listed-ports.md)
+- [The rules drop fast one-way datagrams to a translated shared address](bugs/fast-datagrams-to-a-shared-address.md)
 - [A pause without a revision, held back in a proxy, undoes a later resume](bugs/late-pause-through-a-proxy.md)
 - [A service that calls itself through a local proxy has over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)

@@ -18,6 +18,8 @@ which admits nobody and proves nothing. That holds for the sender's own records 
 **What the fix broke.** An independent tester of the fix (a model) found two regressions, each of which cut true senders off. A syslog port that relays from its listening socket counted as one that replies, so a reply now needs a datagram
 from that peer, in the same span or the one before (`Assembly.ADatagramFromTheServerIsAReplyOnlyIfItsPeerHasJustAsked`). And a reply on one host condemned the clients of another, whose exporter saw only what came in, so ports are
 remembered by host (`ExportedClients.OfAHostWhoseExporterSeesNoRepliesAreAdmitted`).
+That has a price, which the next tester (a model) found: a standby instance that nobody has asked looks the same, so a stranger dropped there is admitted (`KnownIssue.AStrangerAtAStandbyInstanceIsNotAdmitted`).
+We kept it, since cutting true clients is worse. Untried: learn from any of a host's records whether its exporter sees both directions.
 
 **A gap in the fix.** The same tester had the stranger recorded before the port's first reply. It was judged once, on arrival, and stayed a client. The mapper now remembers the outsiders for whom nothing speaks but datagrams to ports
 that had not yet replied. One is taken back when it next goes unanswered, if all those ports have replied to others by then. One that sends no more keeps its day, since its server may just have been down.

@@ -332,6 +332,15 @@ TEST_F(ExportedClients, ThatAreKnownOtherwiseAreNotTakenBack) {
 
 using KnownIssue = ExportedClients;
 
+// An instance that nobody has asked looks like one whose exporter sees no replies.
+TEST_F(KnownIssue, AStrangerAtAStandbyInstanceIsNotAdmitted) {
+  Send("11.0.0.1", 53, /*answered=*/true);
+  flows_[kApp].swap(flows_[kData]);
+  Send("11.0.0.9", 53, /*answered=*/false);
+  Pass(2 * kMinute);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Transports(), Not(Contains("11.0.0.9 udp"))), "11.0.0.9");
+}
+
 TEST_F(KnownIssue, AStrangerFromBeforeThePortsFirstReplyStaysIfItIsAHostOrTheLeaderChanged) {
   Send("11.0.0.2", 53, /*answered=*/false);
   Pass(kMinute);
