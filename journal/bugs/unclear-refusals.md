@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** The catalog's test of unclear ports has the case. The message has no test.
 
-**Left as it is.** `25 587` with a no-break space is one port, since that is how spreadsheets group thousands. `perimeter` can't name a service with a comma; a label can.
+**Left as it is.** `25 587` with a no-break space is one port, since that is how spreadsheets group thousands.

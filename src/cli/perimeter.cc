@@ -27,6 +27,20 @@ struct Options : QuestionOptions {
   std::string pod_label = perimeter::kDefaultPodLabel;
 };
 
+// An argument is a service's name, or else several with commas between them.
+std::vector<std::string> ServicesIn(const query::Graph& graph, const std::vector<std::string>& arguments) {
+  std::vector<std::string> names;
+  for (const std::string& argument : arguments) {
+    if (graph.Find(argument) != kNoService) {
+      names.push_back(argument);
+    } else {
+      for (const absl::string_view name : absl::StrSplit(argument, ',', absl::SkipEmpty()))
+        names.emplace_back(name);
+    }
+  }
+  return names;
+}
+
 void PrintRules(const Options& options, const perimeter::Perimeter& boundary) {
   pb::Perimeter answer;
   if (options.format == "nftables") {
@@ -72,6 +86,7 @@ void RunPerimeter(const Options& options) {
     return options.Print(perimeter::SuggestPerimeters(graph, kSuggestions));
   }
   perimeter::Request request = options.request;
+  request.services = ServicesIn(graph, request.services);
   if (!options.allow.empty()) request.reviewed = absl::StrSplit(ReadFile(options.allow), '\n');
   const perimeter::Perimeter boundary(graph, std::move(request));
   if (review) {
@@ -90,10 +105,8 @@ void AddPerimeterCommand(CLI::App& app) {
   CLI::App* command = app.add_subcommand(
       "perimeter", "Show the calls that cross a set of services, write allow-lists, or suggest such sets");
   perimeter::Request& request = options->request;
-  command
-      ->add_option("services,--services", request.services,
-                   "The services inside; with none and no label, suggest some")
-      ->delimiter(',');
+  command->add_option("services,--services", request.services,
+                      "The services inside; with none and no label, suggest some");
   command->add_option("--label", request.labels, "The services with this label are inside")
       ->allow_extra_args(false)
       ->type_name("KEY=VALUE");

@@ -40,6 +40,11 @@ class CommandsTest(unittest.TestCase):
         self.assertEqual(self.ask("diff", old, new)["changes"][0]["change"], "added")
         self.assertEqual(self.ask("diff", old, new), self.ask("diff", "11", "12", "--map", old, "--map", new))
 
+    def test_a_perimeter_takes_a_name_with_a_comma_or_a_list(self) -> None:
+        found = self.save("map.json", {"edges": [EDGE, {**EDGE, "to": "eu,west"}]})
+        for argument, inside in (("eu,west", ["eu,west"]), ("auth,orders", ["auth", "orders"])):
+            self.assertCountEqual(self.ask("perimeter", argument, "--map", found)["services"], inside)
+
     def test_two_maps_cannot_share_a_version(self) -> None:
         maps = [f"--map={self.save(f'{to}.json', {'edges': [{**EDGE, 'to': to}]})}" for to in ("auth", "db")]
         self.assertIn("both version 0", self.run_command("coverage", *maps, exit_code=1).stderr)
