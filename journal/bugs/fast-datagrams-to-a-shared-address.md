@@ -1,15 +1,20 @@
-# The rules drop fast one-way datagrams to a translated shared address
+# The rules dropped fast one-way datagrams to a translated shared address
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the fixes to perimeters (a model).
 
-**How it shows.** A host translates and masquerades a shared UDP address. A client with no agent sends from one socket, in turn, to that address and to another port of the host. At 200 rounds a second nothing was lost,
-at 1,000 up to 16 of 4,000 datagrams, and at 5,000 over a quarter. Requests that get replies lose nothing. The dry run shows no cut.
+**How it showed.** A host translates and masquerades a shared UDP address. A client with no agent sent from one socket, in turn, to that address and to another port of the host. At 200 rounds a second nothing was lost,
+and at 5,000 over a quarter. The dry run showed no cut.
 
-**Cause,** inferred. [The guard for such addresses](rules-guard-only-listed-addresses.md) notes a caller in a set, and any other call from that port deletes the note. Deleted elements stay until the kernel collects them,
-so adding the same key again comes to fail, and the packet falls through to the refusal.
+**Cause.** [The guard for such addresses](rules-guard-only-listed-addresses.md) used a set to say something about one packet: it noted the caller ahead of NAT, and [any other call deleted the note](shared-address-rules-cut-other-calls.md).
+Deleted elements stay until the kernel collects them, so adding the same key again came to fail, and the packet was refused.
 
-**Not yet tried.** Accepting the packet when the note can't be made, which would let a stranger past at such rates. Without the deletion the rules reset unrelated calls, which is worse.
+**Fix.** The packet itself carries a tag past the translation, in its priority. If it has then come to this host, it is refused. If it goes on, the translated call is noted by both addresses, and dropped only if it leaves with its own source.
+That note is true of every such packet, so nothing deletes it. One of the two sets has gone, with the CPU and the source port in the key, and so has the gap for packets that another firewall queues.
 
-**Test.** None. The rate at which it begins depends on the kernel, so a test would not fail reliably.
+**Rejected.** `ct original` is simpler, but turns connection tracking on for every host of the perimeter, and a full table drops a busy host's calls. The tag alone won't do, since IPv4 forwarding resets the priority.
+
+**Test.** `test_a_socket_that_alternates_with_a_shared_address_loses_no_datagram`, on real nftables. The old rules lost the 213th.
+
+**Cost.** A call to a shared address from a client that isn't admitted loses any priority that it arrived with. Arriving packets need one comparison in place of two set operations.

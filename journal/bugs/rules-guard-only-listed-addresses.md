@@ -26,8 +26,8 @@ Now a listed host's address is never a container's (`test_egress_spares_a_listed
 other cure for the first, and would have opened every host whose uplink is a bridge.
 
 **A shared address that a host only translates** was open, as the same tester found. Refusing ahead of NAT would cut every container that calls it, since the records know those by their host's address.
-`ct original` would turn connection tracking on, and every bit of the packet mark is some network plugin's. So a caller that isn't admitted is noted in a set for a second, and is stopped after NAT if it still has its own
-address and port (`test_a_shared_address_that_the_host_only_translates_is_guarded`).
+`ct original` would turn connection tracking on, and every bit of the packet mark is some network plugin's. So a caller that isn't admitted is [tagged](fast-datagrams-to-a-shared-address.md), and is stopped after NAT if it still has its own
+address (`test_a_shared_address_that_the_host_only_translates_is_guarded`).
 
 **Before its first packet** a host leaves its unlisted addresses open. Nothing that a rule can read tells hosts apart then, so the only guard is to fail closed. We built that, and it passed the test: every host of the catalog learned a mark,
 and without it a stranger's call to a guarded port at an unlisted address was dropped. We took it out again as worse than the bug. A machine that the catalog lacks, or whose listed address is on a NAT gateway, never learns the mark, so it

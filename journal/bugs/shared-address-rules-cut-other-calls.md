@@ -7,11 +7,8 @@ State: fixed
 
 **Cause.** The caller was noted for a second by its address and port, and stopped after NAT by those alone. Linux uses one source port for several destinations.
 
-**Fix.** The note now stands for one packet. It includes the CPU, and any other call from that port deletes it ahead of NAT. A second set tells which calls those are.
+**Fix.** The packet is tagged, and the note names the translated destination. A first fix, in which any other call from that port deleted the note, [lost datagrams](fast-datagrams-to-a-shared-address.md).
 
 **What didn't work.** One set with both ends and the CPU loads, but nft 1.0.6 can't list a key of six parts in a form that loads again. TCP's sequence number would name the packet, but UDP has nothing like it.
 
-**Test.** `test_a_call_to_a_shared_address_spoils_no_other_from_the_same_port`, on real nftables. It doesn't make two CPUs race.
-
-**Cost.** With a shared address, two more set operations for each SYN that arrives, and for each datagram if UDP is guarded; not measured.
-By reading, a packet that another firewall queues to a program may go on from another CPU, and is then let past.
+**Test.** `test_a_call_to_a_shared_address_spoils_no_other_from_the_same_port`, on real nftables.

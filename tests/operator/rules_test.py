@@ -261,6 +261,16 @@ class RulesTest(unittest.TestCase):
             self.assertTrue(self.lab.arrives(other, target, port), other)
             self.assertFalse(self.lab.arrives(guarded, host, port))
 
+    def test_a_socket_that_alternates_with_a_shared_address_loses_no_datagram(self) -> None:
+        server = HOSTS["h2"][0]
+        self.translate(server)
+        with self.lab.open(BOX, True) as sender:
+            for sent in range(5000):
+                sender.sendto(b"call", (SHARED, PORTS[0]))
+                sender.sendto(b"end", (server, OPEN_PORT))
+                self.lab.receivers[server, OPEN_PORT].recv(16)
+                self.assertTrue(self.lab.receive(server, PORTS[0]), sent)
+
     def test_a_comparison_reads_a_numeric_listing_and_refuses_a_terse_one(self) -> None:
         self.save({"port": PORTS[0]}, {"port": PORTS[0], "address": SHARED, "shared": True})
         perimeter = ["s", "--strict", "--egress"]

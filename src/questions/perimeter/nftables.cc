@@ -25,7 +25,6 @@ constexpr std::string_view kToHost = "iif != lo fib daddr type local";
 constexpr std::string_view kToAnotherLink = "fib daddr type unicast fib daddr . iif oif missing";
 constexpr std::string_view kFromContainer = R"(meta iifkind { "bridge", "veth" })";
 constexpr uint32_t kSealedMark = 1;
-constexpr std::string_view kCaller = "{0} saddr . meta l4proto . th sport . meta cpu";
 constexpr std::string_view kCall = "{0} saddr . {0} daddr . meta l4proto . th dport";
 constexpr std::string_view kSuspectLimits = "size 65535; flags dynamic,timeout; timeout 1s";
 constexpr std::string_view kAskedLimits = "size 262144; flags dynamic,timeout; timeout 2m";
@@ -259,8 +258,9 @@ class TableWriter {
 
   // A call to a shared address that is not the host's own may be translated here. If it is also masqueraded,
   // as a container's is, its server takes it for this host's. So a caller that the records may know by
-  // another address is only noted, and is stopped after NAT if it still has its own. A packet stays on one
-  // CPU, so the note is about the one under way there, and any other call from that port takes it back.
+  // another address is judged after NAT. Its packet carries a tag past the translation, and is refused if it
+  // has come to this host. If it goes on, routing resets the tag, so the translated call is noted, and is
+  // dropped if it leaves with its own source.
   std::string SharedChains() const {
     if (shared_.empty()) return "";
     AddressSet shared, heard;
@@ -270,33 +270,24 @@ class TableWriter {
     }
     std::string out = AddressSets("shared", shared) + AddressSets("heard", heard);
     for (const Family& family : kFamilies) {
-      out += Block(fmt::format("set suspects_{}", family.match),
-                   {fmt::format("typeof {}; {}", fmt::format(kCaller, family.match), kSuspectLimits)});
-      out += Set(fmt::format("set suspects_calls_{}", family.match),
+      out += Set(fmt::format("set suspects_{}", family.match),
                  fmt::format("{0} . {0} . inet_proto . inet_service; {1}", family.type, kSuspectLimits), {});
     }
     const std::string call(kCall);
-    const std::string note = "@suspects_{0} {{ " + std::string(kCaller) + " }}";
-    Lines suspect;
-    AddForBoth(
-        "{0} saddr != @heard_{0} update @suspects_calls_{0} {{ " + call + " }} update " + note + " accept",
-        suspect);
+    Lines suspect, led = {"meta priority set none"}, leaving;
+    AddForBoth(fmt::format("{{0}} saddr != @heard_{{0}} meta priority set {} accept", kSuspectTag), suspect);
     suspect.emplace_back("goto blocked");
-    out += Block("chain passing", GuardedSocketRules()) + Block("chain suspect", suspect);
-    out += BaseChain("other_calls", "prerouting", "dstnat - 11",
-                     ForFirstPackets(call + " != @suspects_calls_{0} delete " + note));
-    const std::string noted = "{0} daddr != @shared_{0} " + std::string(kCaller) + " @suspects_{0} ";
+    AddForBoth("{0} daddr @shared_{0} accept", led);
+    AddForBoth("fib daddr type != local update @suspects_{0} {{ " + call + " }} accept", led);
+    led.emplace_back("goto blocked");
     // Nothing can be rejected as late as postrouting.
-    return out + BaseChain("delivered", "input", "filter", ForFirstPackets(noted + "goto blocked")) +
-           BaseChain("passed_on", "postrouting", "srcnat + 10", ForFirstPackets(noted + "counter drop"));
-  }
-
-  // The rule is as for AddForBoth.
-  Lines ForFirstPackets(const std::string& rule) const {
-    Lines rules;
-    AddForBoth(fmt::format("{} {}", kNewConnection, rule), rules);
-    if (!udp_ports_.empty()) AddForBoth("meta l4proto udp " + rule, rules);
-    return rules;
+    AddForBoth(call + " @suspects_{0} counter drop", leaving);
+    return out + Block("chain passing", GuardedSocketRules()) + Block("chain suspect", suspect) +
+           Block("chain led", led) + Block("chain unmasked", leaving) +
+           BaseChain("after_dnat", "prerouting", "dstnat + 5",
+                     {fmt::format("meta priority {} goto led", kSuspectTag)}) +
+           BaseChain("after_snat", "postrouting", "srcnat + 10",
+                     {fmt::format("{} goto unmasked", kNewConnection), "meta l4proto udp goto unmasked"});
   }
 
   Lines ListedSocketRules() const {

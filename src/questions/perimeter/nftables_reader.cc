@@ -7,6 +7,7 @@
 #include <span>
 
 #include "plumbing/base/error.h"
+#include "questions/perimeter/nftables.h"
 
 namespace ripplemap::perimeter {
 namespace {
@@ -192,13 +193,14 @@ class RuleReader {
   // What changes nothing for a call's first packet.
   bool TakeNote() {
     if (in_.Take("limit rate * burst * packets") || in_.Take("limit rate *")) return limited_ = true;
-    if (in_.Take("update") || in_.Take("delete")) {
+    if (in_.Take("update")) {
       const std::string set = in_.Word();
       in_.Require(set != "@here" && set.starts_with('@') && IsLearned(set.substr(1)));
       return !in_.Group().empty();
     }
     return in_.Take("counter packets * bytes *") || in_.Take("counter") || in_.Take("log prefix *") ||
-           in_.Take("log") || in_.Take("comment *") || in_.Take("ct state new=0x8");
+           in_.Take("log") || in_.Take("comment *") || in_.Take("ct state new=0x8") ||
+           in_.Take("meta priority set *");
   }
 
   bool Only(bool udp) {
@@ -220,6 +222,7 @@ class RuleReader {
 
   bool TakeRoute() {
     if (in_.Take("iif != lo")) return true;
+    if (in_.Take(fmt::format("meta priority {}", kSuspectTag))) return On(0);
     if (in_.Take("fib daddr type local=2")) return On(Bit(Probe::kToHost));
     if (in_.Take("fib saddr type local=2")) return On(Bit(Probe::kFromHost));
     if (in_.Take("fib daddr type unicast=1") || in_.Take("fib daddr type != local=2"))
@@ -272,9 +275,8 @@ class RuleReader {
       in_.Require(in_.Word().starts_with("@asked_"));
       return On(0);
     }
-    // This only carries out, after NAT, what a service's chain has decided.
-    if (in_.Take("saddr . meta l4proto . * sport . meta cpu") ||
-        in_.Take("saddr . * daddr . meta l4proto . * dport !=")) {
+    // This, like the tag, only carries out after NAT what a service's chain has decided.
+    if (in_.Take("saddr . * daddr . meta l4proto . * dport")) {
       in_.Require(in_.Word().starts_with("@suspects_"));
       return On(0);
     }
