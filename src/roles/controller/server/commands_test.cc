@@ -1,0 +1,124 @@
+// Commands that are late, repeated, slow or at odds with others.
+#include <gtest/gtest-spi.h>
+
+#include "proto/controller.grpc.pb.h"
+#include "roles/controller/server/test_controllers.h"
+
+namespace ripplemap::controller {
+namespace {
+
+TEST_F(Controllers, APauseThatIsOlderThanAResumeIsRefused) {
+  const auto client = Client(Role::kOperator);
+  const uint64_t revision = client->ChangeSettings(Pause()).revision();
+  client->ChangeSettings(Resume());
+  for (const bool exact : {true, false})
+    EXPECT_THROW(client->ChangeSettingsOn({.revision = revision, .exact = exact}, Pause()), Outdated);
+  EXPECT_FALSE(client->GetSettings().policy().paused());
+}
+
+// As 0.3.0's clients send it.
+TEST_F(Controllers, ARequestWithOnlyARevisionIsRefusedAfterAnyChange) {
+  const auto client = Client(Role::kOperator);
+  const uint64_t revision = client->GetSettings().revision();
+  client->ChangeSettings(Pause());
+  pb::SettingsChange change;
+  change.set_false_rate(1e-6);
+  const auto context = Within(kMinute);
+  context->AddMetadata(kRevisionHeader, std::to_string(revision));
+  pb::Settings reply;
+  EXPECT_EQ(pb::Controller::Stub(Channel(Role::kOperator))
+                .ChangeSettings(context.get(), change, &reply)
+                .error_code(),
+            grpc::ABORTED);
+  EXPECT_EQ(client->GetSettings().false_rate(), 1e-4);
+}
+
+TEST_F(Controllers, ARequestThatArrivesLateUndoesNoLaterChange) {
+  const uint64_t revision = Client(Role::kOperator)->GetSettings().revision();
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  for (const bool exact : {true, false}) {
+    EXPECT_THROW(Client(Role::kOperator)->ChangeSettingsOn({.revision = revision, .exact = exact}, Resume()),
+                 Outdated);
+  }
+  const pb::ClusterStatus status = Client(Role::kReader)->GetStatus();
+  EXPECT_TRUE(status.policy().paused());
+  EXPECT_FALSE(Client(Role::kOperator)
+                   ->ChangeSettingsOn({.revision = status.settings_revision(), .exact = true}, Resume())
+                   .policy()
+                   .paused());
+}
+
+TEST_F(Controllers, ACommandThatIsSentAgainTakesEffectOnce) {
+  const Basis basis = {.revision = Client(Role::kOperator)->ChangeSettings(Pause()).revision(), .command = 7};
+  EXPECT_FALSE(running_[0]->controller.ChangeSettingsOn(basis, Resume()).policy().paused());
+  const uint64_t revision = Client(Role::kOperator)->ChangeSettings(Pause()).revision();
+  const pb::Settings after = running_[1]->controller.ChangeSettingsOn(basis, Resume());
+  EXPECT_TRUE(after.policy().paused());
+  EXPECT_EQ(after.revision(), revision);
+}
+
+TEST_F(Controllers, ACommandIsRefusedOnlyIfItsOwnSubjectHasChanged) {
+  const auto client = Client(Role::kOperator);
+  const Basis old = {.revision = client->GetSettings().revision()};
+  pb::SettingsChange budget;
+  (*budget.mutable_budget_ppm())["s0"] = 0;
+  client->ChangeSettings(budget);
+  client->ApplyCatalog(SmallCatalog(2));  // the one in force
+  EXPECT_TRUE(client->ChangeSettingsOn(old, Pause()).policy().paused());
+  EXPECT_NO_THROW(client->ChangeSettingsOn(old, budget));
+  (*budget.mutable_budget_ppm())["s0"] = kFullBudgetPpm;
+  EXPECT_THROW(client->ChangeSettingsOn(old, budget), Outdated);
+  EXPECT_THROW(client->ApplyCatalogOn(old, SmallCatalog(1)), Outdated);
+  budget.Clear();
+  (*budget.mutable_budget_ppm())["s1"] = 0;
+  EXPECT_EQ(client->ChangeSettingsOn(old, budget).policy().budget_ppm().size(), 2);
+  EXPECT_EQ(client->GetCatalog().version(), 1);
+}
+
+TEST_F(Controllers, APausePassesAStuckController) {
+  struct Stuck final : pb::Controller::Service {
+    grpc::Status GetSettings(grpc::ServerContext* context, const google::protobuf::Empty*,
+                             pb::Settings*) override {
+      given = context->deadline() - std::chrono::system_clock::now();
+      while (!context->IsCancelled()) SleepFor(10 * kMillisecond);
+      return grpc::Status::CANCELLED;
+    }
+    std::atomic<std::chrono::nanoseconds> given{};
+  } stuck;
+  const RpcServer server("127.0.0.1:0", authority_.Issue({Role::kController, config_.controllers(0).name()}),
+                         {&stuck});
+  config_.mutable_controllers(0)->set_address(server.address());
+  EXPECT_TRUE(Client(Role::kOperator)->ChangeSettings(Pause()).policy().paused());
+  EXPECT_LT(stuck.given.load(), std::chrono::seconds(5));
+}
+
+using KnownIssueOfCommands = Controllers;
+
+TEST_F(KnownIssueOfCommands, AResumeThatIsSlowToReadTheSettingsUndoesNoPauseMadeMeanwhile) {
+  struct Slow final : pb::Controller::Service {
+    grpc::Status GetSettings(grpc::ServerContext*, const google::protobuf::Empty*, pb::Settings*) override {
+      std::call_once(once, meanwhile);
+      return {grpc::UNAVAILABLE, "frozen"};
+    }
+    std::once_flag once;
+    std::function<void()> meanwhile;
+  } slow;
+  const auto other = Client(Role::kOperator);
+  slow.meanwhile = [&] { other->ChangeSettings(Pause()); };
+  const RpcServer server("127.0.0.1:0", authority_.Issue({Role::kController, config_.controllers(0).name()}),
+                         {&slow});
+  config_.mutable_controllers(0)->set_address(server.address());
+  const bool paused = Client(Role::kOperator)->ChangeSettings(Resume()).policy().paused();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(paused), "paused");
+}
+
+TEST_F(Controllers, APauseTakesHoldEvenIfEtcdAnswersReadsFromThePast) {
+  etcd_.MakeListsStale();
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
+  EXPECT_TRUE(
+      Eventually([&] { return registry_.Read().head.value.settings().settings().policy().paused(); }));
+}
+
+}  // namespace
+}  // namespace ripplemap::controller

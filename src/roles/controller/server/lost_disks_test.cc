@@ -1,0 +1,184 @@
+// Whole clusters whose disks are lost or old, and the ways back.
+#include "roles/collector/testing/test_agent.h"
+#include "roles/controller/server/test_controllers.h"
+
+namespace ripplemap::controller {
+namespace {
+
+TEST_F(Controllers, APauseAndTheVersionsOutliveARestoreOfEtcd) {
+  const FakeEtcd::Contents old = etcd_.contents();
+  const auto client = Client(Role::kOperator);
+  client->ChangeSettings(Pause());
+  ASSERT_TRUE(
+      Eventually([&] { return machines_[0].Describe().newest().settings().settings().policy().paused(); }));
+  const uint32_t version = Version();
+  etcd_.Restore(old);
+  EXPECT_TRUE(client->GetSettings().policy().paused());
+  EXPECT_TRUE(Eventually([&] { return Version() > version; }));
+}
+
+TEST_F(Controllers, RestoringOverANewerClusterChangesNothing) {
+  MemoryDisk backup;
+  WriteBackup(running_[0]->controller.GetHead(), machines_.members, backup);
+  const uint64_t lineage = registry_.Read().head.value.lineage();
+  EXPECT_FALSE(running_[0]->controller.Restore(Upload(backup)).replaced());
+  EXPECT_EQ(registry_.Read().head.value.lineage(), lineage);
+}
+
+TEST_F(Controllers, ARestoreAfterATotalLossSkipsTheVersionsThatMayHaveBeenUsed) {
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  MemoryDisk backup;
+  WriteBackup(running_[0]->controller.GetHead(), machines_.members, backup);
+  const uint32_t lost = Version();
+  const std::string first = Client(Role::kReader)->GetMap(1)->published().DebugString();
+  LoseEverything();
+  const pb::RestoreReply reply = running_[1]->controller.Restore(Upload(backup));
+  EXPECT_TRUE(reply.replaced());
+  EXPECT_GT(reply.version(), lost + 100);
+  const auto client = Client(Role::kReader);
+  EXPECT_GE(client->GetMap(kNewestVersion)->version(), reply.version());
+  EXPECT_EQ(client->GetMap(1)->published().DebugString(), first);
+  EXPECT_TRUE(client->GetSettings().policy().paused());
+  EXPECT_TRUE(Eventually([&] { return Version() > reply.version(); }));
+}
+
+TEST_F(Controllers, AfterATotalLossTheyRefuseUntilToldToStartAfresh) {
+  pb::AfreshRequest afresh;
+  afresh.set_after_version(80);
+  EXPECT_THAT([&] { running_[0]->controller.StartAfresh(afresh); }, FailsWith("has its map"));
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  AwaitWitnesses();
+  LoseEverything();
+  EXPECT_TRUE(Eventually([&] {
+    return testing::Value([&] { Client(Role::kReader, {})->GetMap(kNewestVersion); },
+                          FailsWith("start-afresh"));
+  }));
+  EXPECT_EQ(Version(), 0);
+  EXPECT_EQ(running_[0]->controller.StartAfresh(afresh).version(), 81);
+  ASSERT_TRUE(Eventually([&] { return Version() > 80; }));
+  EXPECT_GT(Client(Role::kReader)->GetMap(kNewestVersion)->version(), 80);
+  EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
+}
+
+TEST_F(Controllers, ARunningAgentTellsOfTheLossOfEveryServersDisk) {
+  TestAgent agent(site_, "h0");
+  ASSERT_TRUE(Eventually([&] { return agent.heard().plan.has_value(); }));
+  for (auto& running : running_) running.reset();
+  for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
+  for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).Restore({});
+  StartCollectors();
+  agent.SendSpan(SpanOf(SystemClock().Now()));
+  ASSERT_TRUE(Eventually([&] { return agent.AllAcknowledged(); }));
+  LoseEverything();
+  EXPECT_TRUE(Eventually([&] {
+    return testing::Value([&] { Client(Role::kReader, {})->GetMap(kNewestVersion); },
+                          FailsWith("the agent of h0"));
+  }));
+  EXPECT_EQ(Version(), 0);
+  EXPECT_TRUE(running_[0]->controller.StartAfresh({}).replaced());
+  EXPECT_TRUE(Eventually([&] { return Version() > 0; }));
+}
+
+TEST_F(Controllers, OnDisksFromThePastTheyRefuseUntilToldToGoOn) {
+  const Disks old = CopyDisks();
+  for (const int services : {3, 4, 5}) {
+    const uint32_t before = Version();
+    Client(Role::kOperator)->ApplyCatalog(SmallCatalog(services));
+    ASSERT_TRUE(Eventually([&] { return Version() > before; }));
+  }
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  const uint32_t seen = Client(Role::kReader)->GetMap(kNewestVersion)->version();
+  AwaitWitnesses();
+  RollBack(old);
+  EXPECT_THAT([&] { Client(Role::kReader, {})->GetMap(kNewestVersion); }, FailsWith("--without-backup"));
+
+  EXPECT_TRUE(running_[0]->controller.Restore({}).catalog_lost());
+  EXPECT_GT(Client(Role::kReader)->GetMap(kNewestVersion)->version(), seen);
+  EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
+  EXPECT_FALSE(running_[0]->controller.Restore({}).replaced());
+}
+
+TEST_F(Controllers, StartedWithoutCollectorsTheyTakeAPauseButServeNoMap) {
+  for (auto& running : running_) running.reset();
+  for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
+  Launch();
+  EXPECT_TRUE(Client(Role::kOperator)->ChangeSettings(Pause()).policy().paused());
+  EXPECT_THAT([&] { Client(Role::kReader, {})->GetMap(kNewestVersion); }, FailsWith("collectors"));
+  StartCollectors();
+  EXPECT_GT(Client(Role::kReader)->GetMap(kNewestVersion)->version(), 0);
+}
+
+class PausesOnOldDisks : public Controllers, public testing::WithParamInterface<int> {};
+
+// Fewer pauses than the lost revisions, as many, and more.
+INSTANTIATE_TEST_SUITE_P(Controllers, PausesOnOldDisks, testing::Values(1, 2, 3));
+
+TEST_P(PausesOnOldDisks, SurviveAlongWithTheExemptionsThatTheDisksLack) {
+  const Disks old = CopyDisks();
+  for (const char* service : {"s0", "s1"}) {
+    pb::SettingsChange exempt;
+    (*exempt.mutable_budget_ppm())[service] = 0;
+    Client(Role::kOperator)->ChangeSettings(exempt);
+  }
+  AwaitWitnesses();
+  PutBack(old);
+  Launch();
+  for (int i = 0; i < GetParam(); ++i) Client(Role::kOperator)->ChangeSettings(Pause());
+  StartCollectors();
+  ASSERT_TRUE(Eventually([&] {  // a restore changes nothing unless a version was lost too
+    return !testing::Value([&] { running_[0]->controller.Restore({}); }, testing::Throws<Unavailable>());
+  }));
+  const pb::Policy policy = Client(Role::kReader)->GetStatus().policy();
+  EXPECT_TRUE(policy.paused());
+  EXPECT_EQ(policy.budget_ppm().size(), 2);
+  AwaitWitnesses();
+}
+
+TEST_F(Controllers, APauseThatOnlyEtcdHadOutlivesItsDisks) {
+  machines_[1].down = machines_[2].down = machines_[0].disk.full = true;
+  running_[1].reset();
+  running_[2].reset();
+  running_[0]->controller.ChangeSettings(Pause());
+  AwaitWitnesses();
+  running_[0].reset();
+  etcd_.Restore({});
+  machines_[1].down = machines_[2].down = machines_[0].disk.full = false;
+  Start();
+  EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
+}
+
+TEST_F(Controllers, ASecondRestoreIsNumberedAboveTheFirst) {
+  MemoryDisk older;
+  MemoryDisk newer;
+  WriteBackup(running_[0]->controller.GetHead(), machines_.members, older);
+  clock_.ahead += kDay;
+  const uint32_t before = Version();
+  Client(Role::kOperator)->ApplyCatalog(SmallCatalog(3));
+  ASSERT_TRUE(Eventually([&] { return Version() > before; }));
+  WriteBackup(running_[0]->controller.GetHead(), machines_.members, newer);
+  LoseEverything();
+  const uint32_t first = running_[0]->controller.Restore(Upload(older)).version();
+  AwaitWitnesses();
+  LoseEverything();
+  EXPECT_GT(running_[0]->controller.Restore(Upload(newer)).version(), first);
+  EXPECT_EQ(Client(Role::kReader)->GetCatalog().services_size(), 3);
+}
+
+TEST_F(Controllers, ARestoreRevivesAClusterThatHasLostAllButEtcd) {
+  MemoryDisk backup;
+  WriteBackup(running_[0]->controller.GetHead(), machines_.members, backup);
+  Client(Role::kOperator)->ApplyCatalog(SmallCatalog(3));
+  ASSERT_TRUE(Eventually([&] { return Version() > 1; }));
+  for (auto& running : running_) running.reset();
+  for (size_t i = 0; i < running_.size(); ++i) machines_[i].Wipe();
+  Start();
+  const auto client = Client(Role::kReader);
+  EXPECT_TRUE(Eventually([&] {
+    return client->GetStatus().DebugString().find("could not lead: no intact copy") != std::string::npos;
+  }));
+  const pb::RestoreReply reply = running_[1]->controller.Restore(Upload(backup));
+  EXPECT_TRUE(Eventually([&] { return client->GetMap(kNewestVersion)->version() > reply.version(); }));
+}
+
+}  // namespace
+}  // namespace ripplemap::controller

@@ -1,0 +1,172 @@
+// Three controllers in one process, with real TLS between them and their clients, and fakes underneath.
+#pragma once
+
+#include "plumbing/base/testing.h"
+#include "plumbing/pki/authority.h"
+#include "plumbing/rpc/rpc.h"
+#include "questions/client/control_client.h"
+#include "roles/collector/client/ancestry.h"
+#include "roles/collector/testing/test_site.h"
+#include "roles/controller/archive/backup.h"
+#include "roles/controller/server/services.h"
+#include "roles/controller/testing/fakes.h"
+
+namespace ripplemap::controller {
+
+class Controllers : public testing::Test {
+ protected:
+  struct Running {
+    Running(Controllers& test, size_t i)
+        : replica(test.machines_[i].replica()),
+          archive(test.machines_.members, replica.get()),
+          sites(test.DialSites()),
+          controller({.name = test.machines_.members[i].name,
+                      .replica = *replica,
+                      .leader = {test.registry_,
+                                 archive,
+                                 sites,
+                                 test.clock_,
+                                 metrics,
+                                 {},
+                                 [] {
+                                   return Founding{SmallCatalog(2), 1e-4};
+                                 }}}),
+          services(controller, *replica),
+          server("127.0.0.1:0", test.authority_.Issue({Role::kController, test.machines_.members[i].name}),
+                 services.All()) {}
+
+    std::shared_ptr<LocalReplica> replica;
+    Archive archive;
+    std::map<std::string, SiteClient> sites;
+    Metrics metrics;
+    Controller controller;
+    ControllerServices services;
+    RpcServer server;
+  };
+
+  Controllers() {
+    Start();
+    EXPECT_TRUE(Eventually([&] { return Version() > 0; }));
+    SiteClient collectors(site_.Dial({Role::kController, "c0"}));
+    EXPECT_TRUE(Eventually([&] { return collectors.Collectors().front().state.fence() > 0; }));
+  }
+
+  std::map<std::string, SiteClient> DialSites() {
+    std::map<std::string, SiteClient> sites;
+    sites.try_emplace("east", site_.Dial({Role::kController, "c0"}));
+    return sites;
+  }
+
+  void Launch() {
+    config_.Clear();
+    for (size_t i = 0; i < running_.size(); ++i) {
+      running_[i] = std::make_unique<Running>(*this, i);
+      pb::Peer& peer = *config_.add_controllers();
+      peer.set_name(machines_.members[i].name);
+      peer.set_address(running_[i]->server.address());
+    }
+    SleepFor(100 * kMillisecond);  // for a first look at the lease, whose wait is then cut short
+    clock_.ahead += LeaseWatch::kLife;
+  }
+
+  void Start() {
+    Launch();
+    for (auto& running : running_) {
+      EXPECT_TRUE(Eventually([&] {
+        return !testing::Value([&] { running->controller.GetHead(); }, FailsWith("just started"));
+      }));
+    }
+  }
+
+  void LoseEverything() {
+    for (auto& running : running_) running.reset();
+    for (size_t i = 0; i < running_.size(); ++i) machines_[i].Wipe();
+    etcd_.Restore({});
+    Start();
+  }
+
+  // The disks of all controllers and of etcd.
+  struct Disks {
+    std::vector<std::map<std::string, std::string>> files;
+    FakeEtcd::Contents etcd;
+  };
+
+  Disks CopyDisks() {
+    for (auto& running : running_) running.reset();
+    Disks disks{.etcd = etcd_.contents()};
+    for (size_t i = 0; i < running_.size(); ++i) disks.files.push_back(machines_[i].disk.files());
+    Start();
+    return disks;
+  }
+
+  // Leaves the controllers and the collectors stopped.
+  void PutBack(const Disks& disks) {
+    for (auto& running : running_) running.reset();
+    for (size_t i = 0; i < running_.size(); ++i) {
+      machines_[i].disk.SetFiles(disks.files[i]);
+      machines_[i].Restart();
+      site_.Crash(i);
+    }
+    etcd_.Restore(disks.etcd);
+  }
+
+  void StartCollectors() {
+    for (size_t i = 0; i < site_.size(); ++i) site_.Start(i);
+  }
+
+  void RollBack(const Disks& disks) {
+    PutBack(disks);
+    StartCollectors();
+    Start();
+  }
+
+  // Waits until the version in force, and the settings, would outlive a collector's crash.
+  void AwaitWitnesses() {
+    const Snapshot now = registry_.Read();
+    ASSERT_TRUE(Eventually([&] {
+      const pb::Watermark mark = WatermarkFile(site_.disk(0)).Raise({});
+      return mark.version() >= now.head.value.version() &&
+             Covers(mark.ancestry(), AncestryOf(now.settings.value));
+    }));
+    SleepFor(100 * kMillisecond);  // for the sync
+  }
+
+  uint32_t Version() { return registry_.Read().head.value.version(); }
+
+  std::unique_ptr<Control> Client(Role role, const ClientOptions& options = {.patience = kMinute}) {
+    return ConnectToControllers(config_, authority_.Issue({role, "client"}), options);
+  }
+
+  std::shared_ptr<grpc::Channel> Channel(Role role) {
+    return Dial(config_.controllers(0), Role::kController, authority_.Issue({role, "client"}));
+  }
+
+  static pb::SettingsChange Pause() {
+    pb::SettingsChange change;
+    change.set_paused(true);
+    return change;
+  }
+
+  static pb::SettingsChange Resume() {
+    pb::SettingsChange change;
+    change.set_paused(false);
+    return change;
+  }
+
+  pb::RestoreRequest Upload(MemoryDisk& backup) const {
+    pb::RestoreRequest request;
+    *request.mutable_head() = UploadBackup(backup, machines_.members);
+    return request;
+  }
+
+  HurriedClock clock_;
+  Authority authority_;
+  TestSite site_{authority_, 3, "east"};
+  FakeMachines machines_;
+  FakeEtcd etcd_;
+  Registry registry_{etcd_};
+  pb::Config config_;
+  std::array<std::unique_ptr<Running>, 3> running_;
+};
+
+}  // namespace ripplemap::controller
