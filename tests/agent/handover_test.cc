@@ -45,6 +45,21 @@ TEST_F(HandoverTest, ACleanStopPassesOnTheBudgetAndTheKnownSyns) {
   EXPECT_EQ(next.instance().account.requests.in_window.seen, 49U);
 }
 
+TEST_F(HandoverTest, AnOverrunIsPassedOnUntilACollectorHasIt) {
+  {
+    BareDatapath stopping(options_);
+    LineState line = stopping.programs().line_state().Find(0).value();
+    line.overruns = 2;
+    stopping.programs().line_state().Set(0, line);
+  }
+  for (const Micros after_report : {-kSecond, 2 * kSecond}) {
+    BareDatapath next(options_);
+    EXPECT_EQ(next.Overruns(), 2U);
+    next.datapath().overruns().Acknowledge(MonotonicNow() + after_report);
+  }
+  EXPECT_EQ(BareDatapath(options_).Overruns(), 0U);
+}
+
 TEST_F(HandoverTest, ADamagedFileCostsAMinuteThatARestartDoesNotShorten) {
   std::string content = ReadFile(File());
   content.back() ^= 1;

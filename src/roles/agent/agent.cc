@@ -104,6 +104,7 @@ class Agent {
     Record();
     if (IsDue(next_probe_, HoldGovernor::kPeriod)) TimeTheLine();
     RenewLease();
+    if (datapath_.overruns().Poll(clocks_.monotonic)) next_health_ = 0;
     if (IsDue(next_health_, kHealthPeriod)) ReportHealth();
   }
 
@@ -245,6 +246,7 @@ class Agent {
 
   void RenewLease() {
     const Spool::News news = spool_.TakeNews();
+    if (news.acknowledged_send) datapath_.overruns().Acknowledge(*news.acknowledged_send);
     if (news.plan) Try("plan", [&] { FollowPlan(*news.plan); });
     if (translations_.TakeChange() && !faults_.contains("plan")) Try("plan", [&] { LoadPlanForKernel(); });
     Permit permit = DecidePermit({.acknowledged_send = news.acknowledged_send,
@@ -273,8 +275,8 @@ class Agent {
     health.set_why_not_marking(why_not_marking_);
     health.set_refused(governor_.verdict().state == HoldGovernor::State::kTooLate);
     health.set_hold_us(LongestHold());
-    health.set_overruns(governor_.totals().overruns);
-    health.set_longest_hold_us(governor_.totals().longest_hold);
+    health.set_overruns(datapath_.overruns().total());
+    health.set_longest_hold_us(governor_.longest_hold());
     health.set_records(recorder_.totals().records);
     health.set_dropped_records(recorder_.totals().dropped);
     health.set_incomplete_spans(recorder_.totals().incomplete_spans);

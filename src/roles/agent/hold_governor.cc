@@ -15,8 +15,7 @@ void HoldGovernor::AddProbe(Micros asked, Micros held) {
 
 void HoldGovernor::AddRequest(Micros asked, Micros held) {
   AddProbe(asked, held);
-  totals_.overruns += held > kHoldLimitUs ? 1 : 0;
-  totals_.longest_hold = std::max(totals_.longest_hold, held);
+  longest_hold_ = std::max(longest_hold_, held);
 }
 
 void HoldGovernor::EndPeriod() {

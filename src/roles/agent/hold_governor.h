@@ -38,17 +38,13 @@ class HoldGovernor {
     Micros room = 0;   // as Injector::room_us
     double share = 1;  // of the trials that the plan asks for
   };
-  struct Totals {
-    uint64_t overruns = 0;
-    Micros longest_hold = 0;
-  };
 
   void AddProbe(Micros asked, Micros held);
   void AddRequest(Micros asked, Micros held);
   void EndPeriod();
 
   const Verdict& verdict() const { return verdict_; }
-  const Totals& totals() const { return totals_; }
+  Micros longest_hold() const { return longest_hold_; }
 
  private:
   struct Period {
@@ -62,7 +58,7 @@ class HoldGovernor {
   std::deque<Period> periods_;
   int silent_periods_ = 0;
   Verdict verdict_;
-  Totals totals_;
+  Micros longest_hold_ = 0;
 };
 
 }  // namespace ripplemap

@@ -77,6 +77,11 @@ std::vector<Event> BareDatapath::Events() {
   return events;
 }
 
+uint64_t BareDatapath::Overruns() {
+  datapath_->overruns().Poll(MonotonicNow());
+  return datapath_->overruns().total();
+}
+
 InstanceState BareDatapath::instance() { return programs().instances().Find(instance_).value().state; }
 
 }  // namespace ripplemap

@@ -31,6 +31,8 @@ class BareDatapath {
   // Those since the last call.
   std::vector<Event> Events();
   InstanceState instance();
+  // As the agent would report them.
+  uint64_t Overruns();
 
   Datapath& datapath() { return *datapath_; }
   Programs& programs() { return datapath_->programs(); }

@@ -61,6 +61,7 @@ Datapath::Datapath(const Options& options)
                  .sensor = options.sensor,
                  .predecessor = predecessor_.egress}),
       udp_roles_(programs_, handover_.FileFor("udp")),
+      overruns_(programs_, handover_.FileFor("overruns")),
       deliveries_(options.record_flows ? programs_.WatchDeliveries() : Descriptor()),
       interfaces_(options.hooks, programs_, options.ignored_interfaces) {
   if (predecessor_.egress != 0) {
@@ -85,6 +86,7 @@ Datapath::~Datapath() {
   SleepFor(kHoldLimitUs);
   WaitForEmptyLine();
   try {
+    overruns_.Poll(MonotonicNow());
     handover_.Save(programs_);
   } catch (const Error& error) {
     LogWarning("can't save the budgets; the next agent will wait a minute", {{"cause", error.what()}});

@@ -7,6 +7,7 @@
 #include "roles/agent/kernel/handover.h"
 #include "roles/agent/kernel/interfaces.h"
 #include "roles/agent/kernel/netlink.h"
+#include "roles/agent/kernel/overrun_count.h"
 #include "roles/agent/kernel/programs.h"
 #include "roles/agent/kernel/udp_roles.h"
 
@@ -34,6 +35,7 @@ class Datapath {
 
   Programs& programs() { return programs_; }
   UdpRoles& udp_roles() { return udp_roles_; }
+  OverrunCount& overruns() { return overruns_; }
   Interfaces& interfaces() { return interfaces_; }
   // Holds before this monotonic time are ruled out, because earlier ones are unknown.
   Micros not_before() const { return not_before_; }
@@ -61,6 +63,7 @@ class Datapath {
   WatcherIds predecessor_;
   Programs programs_;
   UdpRoles udp_roles_;
+  OverrunCount overruns_;
   Descriptor deliveries_;
   Interfaces interfaces_;
   Micros not_before_ = 0;

@@ -209,8 +209,10 @@ SEC("tc") int on_line_exit(struct __sk_buff* skb) {
   return IsFromLine(skb) ? SendBack(skb, route) : Consume();
 }
 
-// Never attached. The process runs it on a blank frame, to time the line without holding a request.
+// Never attached. The process runs it on a blank frame, to time the line without holding a request, and to
+// find packets that it has lost.
 SEC("tc") int send_probe(struct __sk_buff* skb) {
+  for (uint32_t lane = 0; lane < kLaneCount; ++lane) CountIfOverrun(lane);
   probe_route.primed_ns = bpf_ktime_get_ns();
   probe_route.hold_us = kProbeUs;
   const bool sent =

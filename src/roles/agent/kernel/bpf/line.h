@@ -6,6 +6,7 @@
 #include <linux/pkt_cls.h>
 
 #include "roles/agent/kernel/bpf/events.h"
+#include "roles/agent/kernel/bpf/overruns.h"
 #include "roles/agent/kernel/bpf/round_trip.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
@@ -110,6 +111,7 @@ __noinline int Hold(struct __sk_buff* skb, struct Visit* visit, struct Flow* flo
     return kPass;
   }
   __sync_fetch_and_add(&line->injector.lanes[lane].in_flight, 1);
+  NoteFirstEntry(line, lane, visit->now_us);
   if (!Prime(skb, lane, route)) {
     // The line is down or gone, or its programs are, and would lose the packet.
     __sync_fetch_and_add(&counters.failed_holds, 1);
@@ -158,6 +160,7 @@ __noinline int JoinLane(struct __sk_buff* skb, struct Visit* visit, struct Flow*
     __sync_fetch_and_add(&lane->in_flight, -1);
     return false;
   }
+  NoteEntry(&line->waits[index], visit->now_us);
   visit->waits = route->exit_us == 0;
   visit->budget_ppm = route->budget_ppm;
   return true;
@@ -222,6 +225,7 @@ RIPPLE_INLINE bool Restore(struct __sk_buff* skb) {
     route->released = true;
     EmitRelease(kEventRelease, route);
   }
+  NoteReturn(line, lane);
   // The bucket must be full again for the next hold, however late this one has ended.
   line->injector.lanes[lane].free_at = bpf_ktime_get_ns() / 1000 + route->hold_us;
   skb->tc_index = 0;

@@ -10,7 +10,7 @@
 enum {
   // Raise when `instances`, `credits`, `syns` or `line_state` change: a new agent takes them over from the
   // last.
-  kStateLayout = 4,
+  kStateLayout = 5,
 
   kMaxInstances = 4096,
   kMaxListeners = 16384,
@@ -261,8 +261,18 @@ struct HoldNotice {
   uint64_t cpu;  // that runs the hold's timer
 };
 
+// When the packets of a lane's latest hold went in. They come back in the same order.
+struct LaneWaits {
+  uint64_t entered_us[2 * kLanePackets];  // 0 once it is back
+  uint64_t entries;
+  uint64_t returns;
+  uint64_t overran;  // the hold has been counted
+};
+
 struct LineState {
   uint64_t layout;  // kStateLayout
+  uint64_t overruns;
   struct Injector injector;
   struct LaneRoute routes[kLaneCount];
+  struct LaneWaits waits[kLaneCount];
 };

@@ -1,0 +1,190 @@
+// What hand-built frames earn and cost, and in which account.
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "plumbing/base/clock.h"
+#include "roles/agent/kernel/plan_loader.h"
+#include "tests/agent/packet_fixture.h"
+
+namespace ripplemap {
+namespace {
+
+TEST_F(PacketTest, TheFiftiethRequestIsTheFirstTrial) {
+  path_.Plan(1, 0);
+  for (int i = 0; i < 49; ++i) path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().trials, 0U);
+  path_.Receive(NewRequest());
+  const Event event = path_.Events().back();
+  EXPECT_EQ(event.odds, 1);
+  EXPECT_GE(event.hold_us, kShortestHoldUs);
+}
+
+TEST_F(PacketTest, ABusyConnectionsEarningsAreLateButNeverStale) {
+  path_.Plan(0, 0);
+  Frame last = Open(NewSyn());
+  const auto exchange = [&] {
+    path_.Receive(last = last.Answer(kData, 100));
+    path_.Send(last = last.Answer(kData, 10));
+  };
+  constexpr uint32_t kRequests = 3000;
+  for (uint32_t i = 0; i < kRequests; ++i) exchange();
+  const uint32_t busy = path_.instance().account.bytes.in_window.seen;
+  EXPECT_GT(busy, 100 * kRequests / 8);
+  EXPECT_LE(busy, 100 * kRequests);
+  SleepFor(kBudgetTickUs);
+  exchange();
+  EXPECT_LE(path_.instance().account.bytes.in_window.seen, busy + 100);
+}
+
+TEST_F(PacketTest, WhatWaitsBehindAHeldRequestIsPaidForOrEndsTheHold) {
+  AllowHolds(kEven, 0);
+  const Frame request = HeldRequest();
+  SleepFor(kMillisecond);
+  const Frame follower = request.Then(kData, 300);
+  EXPECT_EQ(path_.Receive(follower).verdict, kHeld);
+  EXPECT_EQ(path_.instance().account.requests.in_window.held, 2U);
+  EXPECT_EQ(path_.instance().account.bytes.in_window.held, 400U);
+
+  Frame last = follower;
+  for (int i = 0; i < 10; ++i) path_.Receive(last = last.Then(kData, 300));
+  EXPECT_EQ(path_.instance().account.requests.in_window.held, 4U) << "all that one client can pay for";
+  EXPECT_EQ(path_.programs().counters().cut_holds, 1U);
+}
+
+TEST_F(PacketTest, AClientWhoseReplyWasSentAgainIsLeftAloneForAWhile) {
+  AllowHolds(0, 0);
+  const Frame request = NewRequest();
+  path_.Receive(request);
+  for (int sending = 0; sending < 2; ++sending) path_.Send(request.Answer(kData, 1400));
+  path_.Plan(1, 0);
+  path_.Earn(kResendDebt - 2);
+  path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().trials, 0U);
+  path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().trials, 1U);
+}
+
+TEST_F(PacketTest, AnInstanceKeepsItsAccountWhileItKeepsAListener) {
+  AllowHolds(0, 0);
+  pb::HostPlan plan = Rig::Plan(0, 0);
+  plan.mutable_instances(0)->add_listeners()->set_port(81);
+  path_.Plan(plan);
+  plan.mutable_instances(0)->mutable_listeners()->DeleteSubrange(0, 1);
+  path_.Plan(plan);
+  EXPECT_EQ(path_.instance().account.requests.in_window.seen, 1000000U);
+}
+
+TEST_F(PacketTest, AnInstanceHasOneAccountWhetherOrNotItsContainerIsKnown) {
+  pb::HostPlan listed = Rig::Plan(0, 0);
+  listed.mutable_instances(0)->mutable_listeners(0)->set_address(TestNetwork::kServerV4);
+  pb::HostPlan inside = listed;
+  inside.mutable_instances(0)->mutable_listeners(0)->set_address("172.17.0.2");
+  const std::vector<uint32_t> account = LoadPlan(inside, listed, path_.programs());
+  LoadPlan({}, path_.programs());  // as after a restart
+  EXPECT_EQ(LoadPlan(listed, path_.programs()), account);
+  EXPECT_EQ(LoadPlan(inside, listed, path_.programs()), account);
+}
+
+TEST_F(ConnectionPacketTest, ARepeatedSynNeitherEarnsNorIsHeld) {
+  AllowHolds(kEven, 0);
+  const Frame syn = HeldSyn();
+  const InstanceState before = path_.instance();
+  path_.Send(syn.Answer(TH_RST | TH_ACK));
+  // If the server still has an old connection from that port, the client resets it and sends its SYN again.
+  path_.Send(syn.Answer(TH_ACK));
+  path_.Receive(Frame{.from_port = syn.from_port, .flags = TH_RST, .sequence = 7777});
+  for (int i = 0; i < kManyFlips; ++i) EXPECT_EQ(path_.Receive(syn).verdict, kPassed);
+  EXPECT_EQ(path_.instance().requests, before.requests);
+  EXPECT_EQ(path_.instance().trials, before.trials);
+}
+
+TEST_F(PacketTest, HeartbeatsPayForNoHoldOnALongerRequest) {
+  path_.Plan(1, 0);
+  for (int i = 0; i < 500; ++i) path_.Receive(Open(NewSyn()).Answer(kData, 6));
+  const uint64_t on_heartbeats = path_.instance().trials;
+  EXPECT_GT(on_heartbeats, 0U);
+  for (int i = 0; i < 49; ++i) path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().trials, on_heartbeats);
+  path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().trials, on_heartbeats + 1);
+}
+
+TEST_F(PacketTest, ARequestThatCrossesTwoPortsEarnsOnceAndEachHoldLeavesRoomForTheOther) {
+  constexpr uint16_t kSecondPort = 81;
+  constexpr uint32_t kRequests = 200;
+  pb::HostPlan plan = Rig::Plan(kEven, 0);
+  plan.mutable_instances(0)->mutable_on_requests()->set_longest_hold_us(kLongestHoldUs);
+  plan.mutable_instances(0)->add_listeners()->set_port(kSecondPort);
+  path_.Plan(plan);
+  for (uint32_t i = 0; i < kRequests; ++i) {
+    for (const uint16_t port : {Rig::kPort, kSecondPort}) {
+      path_.Receive(Open({.from_port = ++port_, .to_port = port}).Answer(kData, 100));
+      LineState line = path_.programs().line_state().Find(0).value();
+      std::ranges::fill(line.injector.lanes, Lane{});  // nothing comes back from the line here
+      path_.programs().line_state().Set(0, line);
+    }
+  }
+  EXPECT_GT(path_.instance().holds, 0U);
+  EXPECT_LE(path_.instance().holds, kRequests / 50);
+  for (const Event& event : path_.Events()) EXPECT_LE(event.hold_us, kPairedHoldUs);
+}
+
+TEST_F(PacketTest, PingsDoNotMakeALongRequestCountAsMany) {
+  // Whether a request of 1,000 bytes can be a trial, behind an unanswered message of `asked` bytes.
+  const auto is_trial = [&](size_t asked, size_t answered) {
+    AllowHolds(0, 0);
+    Frame last = Open(NewSyn());
+    path_.Receive(last = last.Answer(kData, 1000));
+    path_.Send(last = last.Answer(kData, answered));
+    path_.Receive(last = last.Answer(kData, 1000));
+    SleepFor(kMillisecond);
+    path_.Receive(last = last.Then(kData, asked));
+    SleepFor(3 * kMillisecond);
+    path_.Plan(1, 0);
+    const uint64_t before = path_.instance().trials;
+    path_.Receive(last.Then(kData, 1000));
+    return path_.instance().trials > before;
+  };
+  EXPECT_TRUE(is_trial(17, 17));
+  EXPECT_TRUE(is_trial(39, 52)) << "in TLS, after a window update";
+  EXPECT_FALSE(is_trial(17, 20)) << "this server sends no pings";
+  EXPECT_FALSE(is_trial(39, 17));
+}
+
+TEST_F(PacketTest, NeitherHalfOfASplitInstanceInheritsItsEarningsAndBothKeepItsHolds) {
+  pb::HostPlan whole = Rig::Plan(kEven, 0);
+  whole.mutable_instances(0)->add_listeners()->set_port(81);
+  path_.Plan(whole);
+  path_.Earn(1000000);
+  HeldRequest();
+  pb::HostPlan split = Rig::Plan(kEven, 0);
+  split.add_instances()->add_listeners()->set_port(81);
+  for (const uint32_t id : LoadPlan(split, path_.programs())) {
+    EXPECT_THAT(path_.programs().instances().Find(id).value().state.account.requests.in_window,
+                testing::FieldsAre(0, 1));
+  }
+}
+
+TEST_F(PacketTest, AHeldPacketOfTwoRepliesIsChargedAsTwo) {
+  AllowHolds(0, kEven);
+  FindHeld([&] {
+    const Frame first = NewRequest();
+    path_.Receive(first);
+    SleepFor(kMillisecond);
+    const Frame second = first.Then(kData, 100);
+    path_.Receive(second);
+    const Frame both_replies = second.Answer(kData, 20);
+    return std::pair(both_replies, path_.Send(both_replies));
+  });
+  EXPECT_EQ(path_.instance().account.requests.in_window.held, 2U);
+}
+
+TEST_F(PacketTest, AMalformedPlanIsRefused) {
+  pb::HostPlan plan = Rig::Plan(1, 1);
+  plan.mutable_instances(0)->mutable_on_replies(0)->add_client_addresses("nowhere");
+  EXPECT_THROW(LoadPlan(plan, path_.programs()), Error);
+}
+
+}  // namespace
+}  // namespace ripplemap

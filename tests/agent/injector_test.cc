@@ -1,0 +1,144 @@
+// Which hand-built frames may be held.
+#include <gtest/gtest-spi.h>
+#include <net/if.h>
+
+#include "mesh/lab/sandbox.h"
+#include "plumbing/base/clock.h"
+#include "plumbing/base/packed_addresses.h"
+#include "roles/agent/kernel/plan_loader.h"
+#include "tests/agent/packet_fixture.h"
+
+namespace ripplemap {
+namespace {
+
+TEST_F(PacketTest, AHeldRequestIsNotHeldAgainNorIsItsReply) {
+  AllowHolds(kEven, kEven);
+  const Frame request = HeldRequest();
+  const InstanceState before = path_.instance();
+  path_.Send(request.Answer(kData, 10));
+  path_.Receive(request);
+  EXPECT_EQ(path_.instance().requests, before.requests);
+  EXPECT_EQ(path_.instance().trials, before.trials);
+}
+
+TEST_F(PacketTest, AGreetingIsNoTrial) {
+  AllowHolds(0, 1);
+  const Frame greeting = Open(NewSyn()).Then(kData, 70);
+  path_.Send(greeting);
+  EXPECT_EQ(path_.instance().trials, 0U);
+  path_.Receive(greeting.Answer(kData, 100));
+  path_.Send(greeting.Answer(kData, 100).Answer(kData, 10));
+  EXPECT_EQ(path_.instance().trials, 1U);
+}
+
+TEST_F(PacketTest, RepliesThatOpenLikeALongOneGetNoTrial) {
+  path_.Plan(0, 1);
+  const auto is_trial = [&](size_t first_bytes, size_t more_bytes) {
+    const uint64_t before = path_.instance().trials;
+    const Frame request = NewRequest();
+    path_.Receive(request);
+    Frame reply = request.Answer(TH_ACK, first_bytes);
+    path_.Send(reply);
+    for (size_t sent = 0; sent < more_bytes; sent += 1000) path_.Send(reply = reply.Then(TH_ACK, 1000));
+    path_.Send(reply.Then(TH_ACK | TH_FIN));
+    return path_.instance().trials > before;
+  };
+  // While nothing is earned nothing is held, so this one teaches for certain.
+  EXPECT_FALSE(is_trial(200, 10000));
+  path_.Earn(1000000);
+  EXPECT_FALSE(is_trial(205, 0));
+  EXPECT_TRUE(is_trial(400, 5000));
+  EXPECT_TRUE(is_trial(400, 0));
+}
+
+TEST_F(PacketTest, PacketsFollowAHeldReplyEvenAfterTheLeaseEnds) {
+  AllowHolds(0, kEven);
+  const Frame reply = HeldReply();
+  path_.datapath().RenewLease(0);
+  path_.Events();
+  EXPECT_EQ(path_.Send(reply.Then(TH_ACK | TH_FIN)).verdict, kHeld);
+  EXPECT_TRUE(path_.Events().empty()) << "the connection ends only when its FIN leaves the line";
+  EXPECT_EQ(path_.instance().holds, 1U);
+}
+
+TEST_F(PacketTest, NoTrialWithoutALeaseOrARuleOrForAnOddPacketOrASparedClient) {
+  AllowHolds(kEven, 0);
+  Frame odd = NewRequest();
+  odd.ip_options = true;
+  path_.Receive(odd);
+  path_.datapath().RenewLease(0);
+  path_.Receive(NewRequest());
+  path_.datapath().RenewLease(MonotonicNow() + kHour);
+  EXPECT_LE(path_.programs().control().lease_until_us, MonotonicNow() + Datapath::kLease);
+  path_.programs().control().lease_until_us = MonotonicNow() + kHour;
+  pb::HostPlan sparing = Rig::Plan(kEven, kEven);
+  sparing.set_spared_clients(PackAddresses({Address::Parse(TestNetwork::kClientV4).value()}));
+  path_.Plan(sparing);
+  const Frame spared = NewRequest();
+  path_.Receive(spared);
+  path_.Send(spared.Answer(kData, 10));
+  LoadPlan({}, path_.programs());
+  path_.Receive(NewRequest());
+  EXPECT_EQ(path_.instance().requests, 3U);
+  EXPECT_EQ(path_.instance().trials, 0U);
+}
+
+TEST_F(PacketTest, AFollowerThatIsLateMakesAnOverrunThoughTheHeldPacketWasNot) {
+  AllowHolds(kEven, 0);
+  const Frame request = HeldRequest();
+  ASSERT_EQ(path_.Receive(request.Then(TH_ACK)).verdict, kHeld);
+  LineState line = path_.programs().line_state().Find(0).value();
+  for (LaneWaits& waits : line.waits) waits.returns += waits.entries > 0 ? 1 : 0;  // the held one is back
+  path_.programs().line_state().Set(0, line);
+  SleepFor(kHoldLimitUs + kMillisecond);
+  ripplemesh::VisitNode(TestNetwork::kServer, [&] { path_.programs().SendProbe(); });
+  EXPECT_EQ(path_.Overruns(), 1U);
+}
+
+TEST_F(PacketTest, ALineThatIsDownLosesNoPacket) {
+  AllowHolds(kEven, 0);
+  ShellIn(TestNetwork::kServer, "for lane in $(seq 0 7); do ip link set rmap-line$lane down; done");
+  HeldRequest();  // redirected, but straight back to its interface
+  EXPECT_EQ(path_.programs().counters().failed_holds, 1U);
+}
+
+TEST_F(ConnectionPacketTest, OnlyTheFirstReplyIsATrialAndNeverAGreeting) {
+  AllowHolds(0, 1);
+  Frame last = Open(NewSyn()).Then(kData, 70);
+  path_.Send(last);
+  EXPECT_EQ(path_.instance().trials, 0U);
+  for (int exchange = 0; exchange < 2; ++exchange) {
+    path_.Receive(last = last.Answer(kData, 100));
+    path_.Send(last = last.Answer(kData, 10));
+    EXPECT_EQ(path_.instance().trials, 1U);
+  }
+  EXPECT_EQ(Messages(), "");
+}
+
+TEST_F(PacketTest, ALineWithoutItsExitTakesNoPacketAndIsMended) {
+  AllowHolds(kEven, 0);
+  ripplemesh::VisitNode(TestNetwork::kServer, [&] {
+    BestHooks().Detach(static_cast<int>(if_nametoindex(DelayLine::kExitName)), Hook::kEgress,
+                       path_.programs().entries().line_exit.id);
+  });
+  HeldRequest();  // redirected, but straight back to its interface
+  EXPECT_EQ(path_.programs().counters().failed_holds, 1U);
+  ripplemesh::VisitNode(TestNetwork::kServer, [&] { path_.datapath().MendLine(); });
+  HeldRequest();
+  EXPECT_EQ(path_.programs().counters().failed_holds, 1U);
+}
+
+// The client's host is exempt. The call is from an address that neither the catalog nor its interfaces have.
+TEST(KnownIssue, AnExemptHostsUnlistedContainerIsHeldElsewhere) {
+  const TestNetwork network;
+  BareDatapath path({.sensor = Sensor::kConnections});
+  pb::HostPlan plan = Rig::Plan(kEven, 0);
+  plan.set_spared_clients(PackAddresses({Address::Parse(TestNetwork::kClientV4).value()}));
+  path.Plan(plan);
+  path.Earn(1000000);
+  path.Receive(Frame{.from = "10.9.0.99"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(path.instance().trials, 0U), "");
+}
+
+}  // namespace
+}  // namespace ripplemap
