@@ -60,7 +60,7 @@ RIPPLE_INLINE bool PortIsInUse(const struct Alike* alike, uint32_t place, struct
   return alike->used_until[place] > now.steady / kBudgetTickUs;
 }
 
-RIPPLE_INLINE void UsePort(struct Alike* alike, uint32_t place, struct BudgetTime now) {
+RIPPLE_INLINE void UsePort(struct Alike* alike, uint64_t place, struct BudgetTime now) {
   alike->used_until[place] = now.steady / kBudgetTickUs + kBudgetHeldTicks;
 }
 
@@ -97,6 +97,10 @@ RIPPLE_INLINE bool IsCounted(struct Likeness like) {
   return like.port < kMaxPortsInUse && like.size_class <= kPushClass;
 }
 
+// For a likeness that is counted.
+RIPPLE_INLINE uint64_t PortOf(struct Likeness like) { return IndexBelow(like.port, kMaxPortsInUse); }
+RIPPLE_INLINE uint64_t SizeOf(struct Likeness like) { return IndexBelow(like.size_class, kPushClass + 1); }
+
 // Each port's budget and each size's, by one index. All must be advanced together, whenever time has passed,
 // before the functions below.
 enum { kAlikeBudgets = kMaxPortsInUse + kPushClass + 1 };
@@ -116,9 +120,9 @@ RIPPLE_INLINE bool AlikeIsAdvanced(const struct Alike* alike, struct BudgetTime 
 RIPPLE_INLINE void AlikeEarn(struct Alike* alike, struct Likeness like, struct BudgetTime now,
                              uint32_t count) {
   if (!IsCounted(like)) return;
-  UsePort(alike, like.port, now);
-  if (like.size_class != kPushClass) BudgetEarn(&alike->ports[like.port], now, count);
-  BudgetEarn(&alike->sizes[like.size_class], now, count);
+  UsePort(alike, PortOf(like), now);
+  if (like.size_class != kPushClass) BudgetEarn(&alike->ports[PortOf(like)], now, count);
+  BudgetEarn(&alike->sizes[SizeOf(like)], now, count);
 }
 
 RIPPLE_INLINE const struct BudgetCounts* CountsOf(const struct Budget* budget, bool in_minute) {
@@ -159,7 +163,7 @@ RIPPLE_INLINE uint32_t AlikeMostHolds(const struct Alike* alike, struct Likeness
                                       struct BudgetTime now, uint32_t ppm) {
   if (!IsCounted(like)) return 0;
   const uint32_t requests = FewestRequests(alike, in_minute, now);
-  const uint32_t seen = CountsOf(&alike->ports[like.port], in_minute)->seen;
+  const uint32_t seen = CountsOf(&alike->ports[PortOf(like)], in_minute)->seen;
   uint32_t most = UINT32_MAX;
   RIPPLE_KEEP_LOOP
   for (uint32_t i = 0; i < kMaxPortsInUse; ++i) {
@@ -180,16 +184,16 @@ RIPPLE_INLINE bool AlikeCovers(const struct Alike* alike, struct Likeness like, 
                                struct MostHolds most, struct BudgetTime now, uint32_t ppm, uint32_t more) {
   return IsCounted(like) && all->in_minute.held + more <= most.in_minute &&
          all->in_window.held + more <= most.in_window &&
-         BudgetCovers(&alike->sizes[like.size_class], now, ppm, more);
+         BudgetCovers(&alike->sizes[SizeOf(like)], now, ppm, more);
 }
 
 RIPPLE_INLINE void AlikeCharge(struct Alike* alike, struct Likeness like, uint32_t held) {
   if (!IsCounted(like)) return;
-  BudgetCharge(&alike->ports[like.port], held);
-  BudgetCharge(&alike->sizes[like.size_class], held);
+  BudgetCharge(&alike->ports[PortOf(like)], held);
+  BudgetCharge(&alike->sizes[SizeOf(like)], held);
 }
 
-RIPPLE_INLINE bool OwnCallsRest(const struct Alike* alike, uint32_t place) {
+RIPPLE_INLINE bool OwnCallsRest(const struct Alike* alike, uint64_t place) {
   const struct Budget* port = &alike->ports[place];
   uint32_t held = 0;
   for (uint32_t ago = 0; ago < kOwnCallRestTicks; ++ago) {
@@ -201,7 +205,7 @@ RIPPLE_INLINE bool OwnCallsRest(const struct Alike* alike, uint32_t place) {
 // The longest hold on this port that leaves room for those that the same request may meet on others.
 RIPPLE_INLINE uint32_t AlikeLongestHold(const struct Alike* alike, struct Likeness like,
                                         struct BudgetTime now, uint32_t room_us) {
-  if (!IsCounted(like) || OwnCallsRest(alike, like.port)) return 0;
+  if (!IsCounted(like) || OwnCallsRest(alike, PortOf(like))) return 0;
   uint32_t others = 0;
   uint32_t others_held = 0;
   uint32_t others_due = 0;  // they have been held, or could be

@@ -10,6 +10,13 @@
 
 #define RIPPLE_INLINE static inline __attribute__((always_inline))
 
+// For an index that is known to be in range. Linux 6.1's verifier forgets a bound that was checked on a copy
+// or kept on the stack, so it is checked again here, where the optimizer can't drop it.
+RIPPLE_INLINE uint64_t IndexBelow(uint64_t index, uint64_t count) {
+  __asm__ volatile("" : "+r"(index));
+  return index < count ? index : 0;
+}
+
 enum {
   kBudgetMaxPpm = 20000,  // the promise: 2%
   kBudgetPpmScale = 1000000,

@@ -174,7 +174,7 @@ RIPPLE_INLINE struct TrialResult TrialRun(struct Injector* injector, struct Acco
   const uint32_t hold_us = TakeLane(injector, longest_us, (uint32_t)(moment->random >> 32), now.steady);
   if (hold_us == 0) return TrialRefused(kTrialNoLane);
 
-  struct Lane* lane = &injector->lanes[LaneOfHold(hold_us)];
+  struct Lane* lane = &injector->lanes[IndexBelow(LaneOfHold(hold_us), kLaneCount)];
   struct TrialResult result = {kTrialSham, (uint16_t)odds, (uint16_t)hold_us};
   if (moment->random / kTrialChanceScale % kTrialChanceScale >= odds) {
     lane->free_at = now.steady;

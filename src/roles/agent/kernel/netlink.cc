@@ -50,7 +50,7 @@ uint64_t NamespaceCookie() {
   uint64_t cookie = 0;
   socklen_t size = sizeof cookie;
   CheckSystem(getsockopt(any.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size),
-              "identifying the network namespace (needs Linux 5.15 or later)");
+              "identifying the network namespace (needs Linux 6.1 or later)");
   return cookie;
 }
 

@@ -102,7 +102,7 @@ Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkel
   CheckSystem(getrandom(constants.coin_key, sizeof constants.coin_key, 0), "drawing the coins' key");
   adopted_ = options.predecessor != 0 && Adopt(options.predecessor);
   CheckSystem(AgentSkeleton__load(skeleton_.get()),
-              "loading the BPF programs (they need Linux 5.15 or later with CONFIG_BPF_SYSCALL and "
+              "loading the BPF programs (they need Linux 6.1 or later with CONFIG_BPF_SYSCALL and "
               "CONFIG_DEBUG_INFO_BTF; "
               "log_level debug shows the kernel's reasons)");
   const auto& programs = skeleton_->progs;
