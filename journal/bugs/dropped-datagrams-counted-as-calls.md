@@ -34,9 +34,9 @@ Tests: `Datagrams.ThatMayArriveFromAnotherAddressAreListedAndProveNothing`, `Per
 - An old daemon was still bound to the redirected port, so the datagram had a flow and no note. The note is now also kept for a flow that awaits its span's delivery, and confirms that flow.
 - The receiver had connected its socket to the sender. The kernel runs no lookup program for such a socket, and the plan turned a flow around only at a reply. The plan now does so at any datagram, and the flow is in doubt until there is a plan.
   Its datagrams count as delivered, since the socket chose their sender. So a firewall that drops them later goes unnoticed.
-- The gateway was in the catalog, so the server had no outsiders. A client that records no such call now counts as one does, and is listed as `udp` if its service gets nothing else. Only the service's shard knows of it, so that shard lists the senders.
-  A gateway that also sends to the service itself still hides them from the map. The rules admit it, so nothing is cut.
-  `KnownIssueOfDatagrams.AGatewayThatSendsToTheSameServiceHidesItsSenders` shows it. Listing every unconfirmed sender would mend it, and put each dropped stranger back on the map.
+- The gateway was in the catalog, so the server had no outsiders. Any client now counts as a possible gateway. Only the service's shard knows of them, so that shard lists the senders.
+  At first only a client that recorded no such call counted, so a gateway that also sent to the service hid the others (`Datagrams.BehindAGatewayThatSendsToTheSameServiceAreListed`).
+  Comparing the two ends' counts would miss a small sender. The price is that a dropped stranger with an agent is listed too, as `udp-unconfirmed`.
 
 Tests: `DatagramTest.ADatagramThatIsRedirectedPastABoundPortIsDelivered`, `AReceiverThatHasConnectedToItsSenderServes`, `Datagrams.ThatMayArriveThroughAHostOfTheCatalogAreListed`.
 

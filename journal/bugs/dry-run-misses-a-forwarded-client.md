@@ -1,20 +1,21 @@
-# The dry run misses a call that a router's strict egress rules cut
-State: open
+# The dry run missed a call that a router's strict egress rules cut
+State: fixed
 
 **Found by** an independent tester of perimeters (a model), on real processes.
 
-**How it shows.** An unlisted machine behind a limited router's bridge calls a service outside the perimeter, which records it. With `--egress --strict` the rules cut that call.
-The dry run exits with 0, and the review list has no line for it.
+**How it showed.** An unlisted machine behind a limited router's bridge called a service outside the perimeter, which recorded it. With `--egress --strict` the rules cut that call.
+The dry run exited with 0, and the review list had no line for it.
 
-**Cause.** The dry run tries egress rules only on calls from listed hosts. No record says which router forwards an outside client's calls.
+**Cause.** `--strict` took every unlisted address for a possible container, and the dry run took none for one. No record says which router forwards a call.
 
-**What we weighed, without building it.**
+**Fix.** An agent reports its containers' addresses, and the map now names the hosts that have one. If all limited hosts do, and their containers don't call that service, a recorded address is another machine's and is spared.
+Otherwise the answer warns, and the review list has its line. The dry run tries each unlisted client as if a limited host forwarded it, and lists those that would be cut.
 
-| idea | why not |
+| rejected | why |
 | --- | --- |
-| Call every outside client of every service blocked, or offer each for review | Nearly all pass no limited host, so the answer would be wrong more often than now |
-| Spare recorded clients under `--strict` too | An unclaimed address may be a container's, which `--strict` must limit |
+| Always offer every outside client for review | With one public service anywhere, no strict dry run would ever pass |
+| Always spare recorded clients | On a host with no agent, that lets its containers past `--strict` |
 
-A fix needs agents to record whom they forward for.
+**Tests.** `test_a_strict_dry_run_and_review_show_the_cut_call_of_a_machine_behind_a_router`, on real nftables, and `PerimeterTest.StrictEgressSparesOnlyAddressesThatCannotBeAContainers`.
 
-**Test.** `test_a_strict_dry_run_shows_the_cut_call_of_a_machine_behind_a_router`, expected to fail.
+**Cost.** The map has `watched_hosts`, and the dry run `blocked_if_forwarded`. Where the doubt remains, the review list has lines for clients that pass no limited host. By reading, a container that called only while its host's agent was down is spared for a day.

@@ -2,35 +2,33 @@
 
 State: partly fixed
 
-**Found by** an independent tester of flow exports (a model).
+**Found by** an independent tester of flow exports (a model). Three testers of the fixes (models) found the later cases.
 
-**How it showed.** A DNS server had softflowd and no agent. Its perimeter dropped a stranger's queries, and the next rules admitted the stranger.
+**How it showed.** A DNS server had softflowd and no agent. Its perimeter dropped a stranger's queries, and the next rules admitted the stranger, to every port of every instance.
 
-**Cause.** An exporter sees packets before the firewall, and each UDP record was taken for a call. The collector threw away which direction a record had.
+**Cause.** An exporter sees packets before the firewall, and each UDP record was taken for a call.
 
-**Fix.** The census notes whether both ends sent on a flow. The mapper remembers the ports on which a service has replied in the last 8 days. A sender that gets no reply from such a port is listed as `udp-unconfirmed`,
-which admits nobody and proves nothing. That holds for the sender's own records too.
+**What didn't work.** The first fix judged each sender on arrival: a stranger if its port had replied to anyone, and otherwise a client like any other. Each retest broke that.
 
-**A wrong guess.** We took a two-way record that has the server as its source for a reply. With `-b`, softflowd puts the lower address first even if it sent nothing, so the stranger still got in. The counts now decide.
+| case | what happened | the patch |
+| --- | --- | --- |
+| `softflowd -b` puts the lower address first, even if it sent nothing | The stranger seemed answered | The counts decide |
+| A syslog port relays from its listening socket | Its senders were cut | A reply needs a datagram from that peer |
+| One instance's exporter sees only what comes in | Its clients were cut | Ports count by host, which admitted a stranger at a standby |
+| The stranger came before the port's first reply | It stayed a client | A list of presumed clients to take back, which missed hosts and was lost with the leader |
 
-**Rejected.** Demanding a reply on every port would cut off all senders to syslog or statsd, and every UDP client of an exporter that sees one direction.
+The wrong assumption was that each sender is a client or a stranger, and that its first record says which.
 
-**What the fix broke.** An independent tester of the fix (a model) found two regressions, each of which cut true senders off. A syslog port that relays from its listening socket counted as one that replies, so a reply now needs a datagram
-from that peer, in the same span or the one before (`Assembly.ADatagramFromTheServerIsAReplyOnlyIfItsPeerHasJustAsked`). And a reply on one host condemned the clients of another, whose exporter saw only what came in, so ports are
-remembered by host (`ExportedClients.OfAHostWhoseExporterSeesNoRepliesAreAdmitted`).
-That has a price, which the next tester (a model) found: a standby instance that nobody has asked looks the same, so a stranger dropped there is admitted (`KnownIssue.AStrangerAtAStandbyInstanceIsNotAdmitted`).
-We kept it, since cutting true clients is worse. Untried: learn from any of a host's records whether its exporter sees both directions.
+**Fix.** The mapper stores only what was seen at each port: its last reply, and who got none. Those senders never join the clients, so nothing is taken back, and they are judged whenever a map is drawn. One is `udp-unanswered` if its port replies,
+and otherwise `udp-one-way`. So are a sender's own records, also towards a server with no records at all, and the senders to a service that is listed late. An edge doesn't end the doubt.
 
-**A gap in the fix.** The same tester had the stranger recorded before the port's first reply. It was judged once, on arrival, and stayed a client. The mapper now remembers the outsiders for whom nothing speaks but datagrams to ports
-that had not yet replied. One is taken back when it next goes unanswered, if all those ports have replied to others by then. One that sends no more keeps its day, since its server may just have been down.
-Tests: `ExportedClients.ThatCameBeforeThePortsFirstReplyAreJudgedWhenTheyNextSend`, `ThatAreKnownOtherwiseAreNotTakenBack`. It costs up to 8,192 entries in each shard.
+A perimeter blocks the first kind, and now says so. It admits the second with a warning, only by UDP, and not where a port replies. So a stranger at a standby doesn't reach the active instance.
 
-**Still open.** Such a stranger keeps its day if it is a host of the catalog, or if the mapper's state was loaded in between, as at a change of leader or the upgrade from 0.3.0. The saved state doesn't say why a client is listed, nor does a
-host's entry, and a guess would cut true clients off. Storing the reason has not been tried. `KnownIssue.AStrangerFromBeforeThePortsFirstReplyStaysIfItIsAHostOrTheLeaderChanged` shows it.
+**What can't be fixed.** At a port that never replies, the records of a dropped sender and of a true one are the same, so any rule treats them alike. Cutting both would cut every sender to syslog.
+`KnownIssue.AnExporterCannotTellAStrangerAtAPortThatNeverReplies` shows it. Asking whether a host's exporter sees both directions would settle only the standby, and wrongly for an exporter that filters by port.
 
-On a port that never replies, a dropped sender's records are the same as a true one's, so both are admitted. Only the agent can tell. `KnownIssue.AnExporterCannotTellAStrangerAtAPortThatNeverReplies` shows it.
+**Tests.** `ExportedClients.*`, `test_one_way_datagrams_pass_except_where_a_client_would_be_answered`, `PerimeterTest.OneWaySendersAreAdmittedToUdpAloneAndNeverInSilence`, `AnUnansweredSenderIsNamedAndGetsInOnlyByAnEditedReview`,
+`Assembly.OnlyDatagramsFromTheServerShowThatAFlowWasAnswered`, `ADatagramFromTheServerIsAReplyOnlyIfItsPeerHasJustAsked`, `Resolve.AnExportersDatagramsSayWhetherAnyWasAnswered`.
 
-**Tests.** `ExportedClients.ThatGetNoReplyFromAPortThatRepliesAreUnconfirmed`, `Assembly.OnlyDatagramsFromTheServerShowThatAFlowWasAnswered`, `Resolve.AnExportersDatagramsSayWhetherAnyWasAnswered`,
-`Sighting.AnExportersDatagramsAreToldWithTheirPortAndWhetherItReplied`.
-
-**Cost.** A true one-way sender to a port that replies to others is listed but not admitted. The census uses a bit that 0.3.0 ignores. Each unanswered sender is an entry in its server's summaries, for every shard.
+**Cost.** A true one-way sender to a port that replies to others needs a reviewed line. So does a client of a one-way exporter's host that fails over to an instance whose replies are seen.
+The map has `replying_ports` and two more transports. Each port of each instance keeps up to 8,192 senders. Senders that 0.3.0 had listed keep their day after the upgrade, since its state doesn't say who was answered.

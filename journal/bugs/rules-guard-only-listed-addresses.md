@@ -33,7 +33,7 @@ address (`test_a_shared_address_that_the_host_only_translates_is_guarded`).
 and without it a stranger's call to a guarded port at an unlisted address was dropped. We took it out again as worse than the bug. A machine that the catalog lacks, or whose listed address is on a NAT gateway, never learns the mark, so it
 lost those ports for good, whatever listened there. Every file also had to name every host. The gap ends with the first report of a host's agent, if that leaves from a listed address.
 
-**An unlisted machine behind a router's bridge** lost all its calls under `--egress`. Those that a callee has recorded are now spared, unless the router's agent claims the address. `--strict` spares only reviewed ones
+**An unlisted machine behind a router's bridge** lost all its calls under `--egress`. Those that a callee has recorded are now spared, unless the router's agent claims the address. `--strict` has [more conditions](dry-run-misses-a-forwarded-client.md)
 (`test_egress_spares_the_recorded_calls_of_an_unlisted_machine`). Its other calls are still cut: the hook shows only the bridge, and a container can take any MAC address.
 
 **Still open**, each with a test there that is expected to fail: that gap, and a container's own address is open if the catalog lacks it. Learning that address from translated packets would outlive the container, and cut off its successor.

@@ -70,7 +70,8 @@ void PrintAnswer(const Options& options, const perimeter::Perimeter& boundary, b
     for (const std::string& gap : traffic.gaps) answer.mutable_unknowns()->add_notes(gap);
   }
   options.Print(answer);
-  if (answer.dry_run().blocked_size() > 0 || answer.comparison().added() > 0)
+  const bool may_cut = boundary.MayCutForwarded() && answer.dry_run().blocked_if_forwarded_size() > 0;
+  if (answer.dry_run().blocked_size() > 0 || may_cut || answer.comparison().added() > 0)
     throw CLI::RuntimeError(kNeedsReviewExitCode);
 }
 

@@ -86,11 +86,14 @@ class RulesTest(unittest.TestCase):
             lab.run(name, f"ip route add {BOX} via {HOSTS[BOX_HOST][0]}")
         lab.listen([*PORTS, BOX_PORT])
 
-    def ask(self, *arguments: str) -> str:
+    def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         command = [RIPPLEMAP, "perimeter", *arguments, f"--map={self.folder}/map.json"]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         self.assertIn(result.returncode, (0, 3), result.stderr)
-        return result.stdout
+        return result
+
+    def ask(self, *arguments: str) -> str:
+        return self.run_command(*arguments).stdout
 
     def answer(self, *arguments: str) -> Json:
         found: Json = json.loads(self.ask(*arguments, "--format=json"))
@@ -178,7 +181,7 @@ class RulesTest(unittest.TestCase):
         self.assertEqual(self.answer(*perimeter, f"--against={in_force}")["comparison"]["changes"], [])
         return passed
 
-    def save(self, *listeners: Json, families: int = 2, **lists: list[Json]) -> None:
+    def save(self, *listeners: Json, families: int = 2, **lists: list[Any]) -> None:
         services = [{"name": "s", "hosts": ["h1"], "listeners": listeners},
                     {"name": "vault", "hosts": ["h2"], "port": PORTS[1]}]
         hosts = [{"name": name, "addresses": HOSTS[name][:families]} for name in HOSTS]
@@ -226,6 +229,42 @@ class RulesTest(unittest.TestCase):
             (self.folder / "allow").write_text(line)
             self.apply(["s", "--egress", "--strict", f"--allow={self.folder}/allow"])
             self.assertEqual(self.lab.passes(call), bool(line))
+
+    def test_a_strict_dry_run_and_review_show_the_cut_call_of_a_machine_behind_a_router(self) -> None:
+        call = Call(BOX, HOSTS["h2"][0], PORTS[1], False)
+        flow = {"src": BOX, "src_port": 40000, "dst": call.server, "dst_port": call.port, "protocol": "tcp"}
+        (self.folder / "flows").write_text(json.dumps(flow))
+        allow = self.folder / "allow"
+        perimeter = ["s", "--egress", "--strict", f"--allow={allow}"]
+        for watched, reviewed in product((False, True), repeat=2):
+            self.save({"port": PORTS[0]}, unexplained=[{"client_address": BOX, "to": "vault"}],
+                      watched_hosts=["h1"] if watched else [])
+            allow.write_text("")
+            if reviewed:
+                allow.write_text(self.ask(*perimeter, "--format=review"))
+            self.apply(perimeter)
+            self.assertEqual(self.lab.passes(call), watched or reviewed)
+            dry_run = self.run_command(*perimeter, f"--flows={self.folder}/flows")
+            self.assertEqual((dry_run.returncode, BOX in dry_run.stdout),
+                             (0, False) if watched or reviewed else (3, True), dry_run.stdout)
+
+    def test_one_way_datagrams_pass_except_where_a_client_would_be_answered(self) -> None:
+        doubts = [{"client_address": address, "to": "s", "transport": "udp-one-way"} for address in STRANGERS]
+        for hosts in ((), ("h1",)):
+            replying = [{"service": "s", "host": host, "port": PORTS[0]} for host in hosts]
+            self.save({"port": PORTS[0], "protocol": "UDP"}, {"port": BOX_PORT, "protocol": "UDP"},
+                      {"port": PORTS[1], "protocol": "TCP"}, unexplained=doubts, replying_ports=replying)
+            self.apply(["s"])
+            passed: dict[Call, bool] = {}
+            for client, server in zip(STRANGERS, HOSTS["h1"]):
+                passed[Call(client, server, PORTS[0], True)] = not replying
+                passed[Call(client, server, BOX_PORT, True)] = True
+                passed[Call(client, server, PORTS[1], False)] = False
+            self.assertEqual({call: self.lab.passes(call) for call in passed}, passed)
+            self.check_dry_run(["s"], passed)
+            in_force = self.folder / "in-force.nft"
+            in_force.write_text(self.lab.run("h1", "nft list ruleset"))
+            self.assertEqual(self.answer("s", f"--against={in_force}")["comparison"]["changes"], [])
 
     def translate(self, target: str) -> None:
         """Has h1 lead a shared address to the target, and masquerade what its container sends on."""
@@ -289,14 +328,6 @@ class RulesTest(unittest.TestCase):
         self.save({"port": PORTS[0]}, families=1)
         self.lab.run("h1", "nft -f -", self.ask("s", "--format=nftables"))
         self.assertFalse(self.lab.passes(Call(STRANGERS[1], UNLISTED["h1"][1], PORTS[0], False)))
-
-    @unittest.expectedFailure
-    def test_a_strict_dry_run_shows_the_cut_call_of_a_machine_behind_a_router(self) -> None:
-        self.save({"port": PORTS[0]}, unexplained=[{"client_address": BOX, "to": "vault"}])
-        perimeter = ["s", "--egress", "--strict"]
-        self.apply(perimeter)
-        call = Call(BOX, HOSTS["h2"][0], PORTS[1], False)
-        self.check_dry_run(perimeter, {call: self.lab.passes(call)})
 
     @unittest.expectedFailure
     def test_a_container_that_the_catalog_lacks_is_guarded_at_its_own_address(self) -> None:

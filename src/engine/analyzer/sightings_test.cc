@@ -66,6 +66,18 @@ TEST_F(Sighting, AnExportersDatagramsAreToldWithTheirPortAndWhetherItReplied) {
   EXPECT_EQ(answered.answered_ports().at(0), 8003);
 }
 
+TEST_F(Sighting, AnExportersDatagramsToAnUnlistedSocketAreUnconfirmedUntilAnswered) {
+  visit_.kind = OtherTraffic::Kind::kUdp;
+  visit_.service = kNoService;
+  visit_.server_address = Address::FromV4(0x0a000002);
+  for (const auto exported : {OtherTraffic::Exported::kUnanswered, OtherTraffic::Exported::kAnswered}) {
+    visit_.exported = exported;
+    span_.other = {visit_};
+    EXPECT_EQ(Next().sightings().flows().at(0).unconfirmed(),
+              exported == OtherTraffic::Exported::kUnanswered);
+  }
+}
+
 TEST_F(Sighting, AClientOfAnUnlistedSocketIsToldWithThatSocket) {
   visit_.service = kNoService;
   visit_.server_address = Address::FromV4(0x0a000002);

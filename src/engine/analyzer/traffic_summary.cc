@@ -85,6 +85,7 @@ void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {
   counts.datagrams |= udp;
   counts.answered |= answered || (!udp && other.kind != OtherTraffic::Kind::kProbe);
   counts.unanswered = unanswered;
+  counts.exported |= other.exported != OtherTraffic::Exported::kNo;
   if (other.inbound && !unlisted && answered) InsertOnce(uint32_t{other.server_port}, counts.answered_ports);
   if (!other.inbound && unlisted) counts.server = other.peer;
   if (other.inbound && !unlisted) AddClient(other.peer, counts.clients);
@@ -124,7 +125,7 @@ pb::HostSummary TrafficSummary::Take() {
     if (counts.server != kNoHost) flow.set_server(counts.server);
     flow.set_udp(!counts.tcp);
     flow.set_datagrams(inbound && counts.datagrams);
-    flow.set_unconfirmed(!inbound && service != kNoService && !counts.answered);
+    flow.set_unconfirmed(!counts.answered && (service == kNoService ? inbound && counts.exported : !inbound));
     flow.set_requests(counts.requests);
     flow.set_holds(counts.holds);
     flow.set_open_connections(counts.open_connections);

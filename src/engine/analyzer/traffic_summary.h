@@ -32,6 +32,7 @@ class TrafficSummary {
     bool tcp = false;
     bool datagrams = false;
     bool answered = false;
+    bool exported = false;
     bool seen = false;            // since the last summary
     std::vector<HostId> clients;  // in rising order
     // These are as in pb::HostSummary::Flow.

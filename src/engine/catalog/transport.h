@@ -5,10 +5,15 @@
 
 namespace ripplemap {
 
-// Datagrams that their server has not seen from the sender's host. They were dropped, or else they are among
-// those that it gets from addresses outside the catalog.
+// These three are datagrams that are not known to arrive.
+// The server's agents have not seen them from the sender's host. They were dropped, or else they arrive from
+// a gateway's address.
 inline constexpr std::string_view kUnconfirmedUdp = "udp-unconfirmed";
+// An exporter has seen their port reply to others, but not to them.
+inline constexpr std::string_view kUnansweredUdp = "udp-unanswered";
+// Nothing speaks for or against them: their server has no agent, and their port has replied to nobody.
+inline constexpr std::string_view kOneWayUdp = "udp-one-way";
 
-inline bool IsUdp(std::string_view transport) { return transport == "udp" || transport == kUnconfirmedUdp; }
+inline bool IsUdp(std::string_view transport) { return transport.starts_with("udp"); }
 
 }  // namespace ripplemap

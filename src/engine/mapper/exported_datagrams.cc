@@ -1,71 +1,98 @@
 #include "engine/mapper/exported_datagrams.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "engine/mapper/stored_clients.h"
 
 namespace ripplemap {
 namespace {
 
-// A port is remembered for this much longer than a client, so that a quiet week opens it to no stranger.
-constexpr Micros kLongerForPorts = 7 * kDay;
+// A reply is remembered for this much longer than a sender, so that a quiet week opens its port to no
+// stranger.
+constexpr Micros kLongerForReplies = 7 * kDay;
 
 }  // namespace
 
-void ExportedDatagrams::NoteAnswer(ServiceId service, HostId host, uint32_t port, Micros at) {
-  Micros& last = answered_[{service, host, port}];
-  last = std::max(last, at);
+bool ExportedDatagrams::AddReply(const Place& place, Micros at) {
+  Micros& last = ports_[place].last_reply;
+  return std::exchange(last, std::max(last, at)) == 0;
 }
 
-bool ExportedDatagrams::Answers(ServiceId service) const {
-  const auto first = answered_.lower_bound({service, 0, 0});
-  return first != answered_.end() && std::get<0>(first->first) == service;
+bool ExportedDatagrams::AddHost(const Place& place, HostId sender, const OutsideClients::Entry& entry) {
+  const auto [known, added] = ports_[place].hosts.try_emplace(sender, entry);
+  if (std::pair(entry.last_seen, entry.requests_per_s) >
+      std::pair(known->second.last_seen, known->second.requests_per_s))
+    known->second = entry;
+  return added;
 }
 
-void ExportedDatagrams::Presume(ServiceId service, const Address& sender, HostId host, uint32_t port,
-                                Micros at) {
-  if (presumed_.size() >= OutsideClients::kMostEntries && !IsPresumed(service, sender)) return;
-  Presumption& presumption = presumed_[{service, sender}];
-  presumption.ports.emplace(host, port);
-  presumption.last_seen = std::max(presumption.last_seen, at);
+bool ExportedDatagrams::AddOutsider(const Place& place, const Address& sender,
+                                    const OutsideClients::Entry& entry, Shard shard) {
+  OutsideClients& outsiders = ports_[place].outsiders;
+  if (!shard.Has(place.service)) outsiders.ForgetBefore(entry.last_seen);
+  return outsiders.Add(sender, entry);
 }
 
-bool ExportedDatagrams::IsRefuted(ServiceId service, const Address& sender) const {
-  const auto found = presumed_.find({service, sender});
-  return found != presumed_.end() && std::ranges::all_of(found->second.ports, [&](const auto& port) {
-           return Answers(service, port.first, port.second);
-         });
+bool ExportedDatagrams::Replies(const Place& place) const {
+  const auto port = ports_.find(place);
+  return port != ports_.end() && port->second.replies();
+}
+
+bool ExportedDatagrams::Replies(ServiceId service) const {
+  bool found = false;
+  ForEachPort(service, [&](const Place&, const Port& port) { found |= port.replies(); });
+  return found;
+}
+
+bool ExportedDatagrams::SendsOneWay(HostId sender, ServiceId service) const {
+  bool found = false;
+  ForEachPort(service, [&](const Place&, const Port& port) {
+    found |= !port.replies() && port.hosts.contains(sender);
+  });
+  return found;
+}
+
+bool ExportedDatagrams::HasOneWayOutsiders(ServiceId service) const {
+  bool found = false;
+  ForEachPort(service,
+              [&](const Place&, const Port& port) { found |= !port.replies() && !port.outsiders.empty(); });
+  return found;
 }
 
 void ExportedDatagrams::ForgetBefore(Micros instant) {
-  std::erase_if(presumed_, [&](const auto& entry) { return entry.second.last_seen < instant; });
-  absl::erase_if(answered_, [&](const auto& entry) { return entry.second < instant - kLongerForPorts; });
-  for (auto& [service, senders] : unanswered_) senders.ForgetBefore(instant);
-  std::erase_if(unanswered_, [](const auto& entry) { return entry.second.empty(); });
+  for (auto& [place, port] : ports_) {
+    if (port.last_reply < instant - kLongerForReplies) port.last_reply = 0;
+    port.outsiders.ForgetBefore(instant);
+    std::erase_if(port.hosts, [&](const auto& sender) { return sender.second.last_seen < instant; });
+  }
+  std::erase_if(ports_, [](const auto& entry) {
+    return !entry.second.replies() && entry.second.outsiders.empty() && entry.second.hosts.empty();
+  });
 }
 
 void ExportedDatagrams::Store(pb::MapperState& state) const {
-  for (const auto& [place, last_seen] : answered_) {
-    const auto& [service, host, port] = place;
-    pb::MapperState::OutsideClient& out = *state.add_answering_ports();
-    out.set_service(service);
-    out.set_host(host);
-    out.set_port(port);
-    out.set_last_seen(last_seen);
-  }
-  for (const auto& senders : unanswered_) {
-    senders.second.ForEach([&](const Address& address, const OutsideClients::Entry& entry) {
-      (*state.add_unanswered_clients() = StoredClient(address, entry)).set_service(senders.first);
+  for (const auto& [place, port] : ports_) {
+    pb::MapperState::ExportedPort& out = *state.add_exported_ports();
+    out.set_service(place.service);
+    out.set_host(place.host);
+    out.set_port(place.port);
+    out.set_last_reply(port.last_reply);
+    port.outsiders.ForEach([&](const Address& address, const OutsideClients::Entry& entry) {
+      *out.add_outsiders() = StoredClient(address, entry);
     });
+    for (const auto& [sender, entry] : port.hosts)
+      (*out.add_hosts() = StoredClient({}, entry)).set_host(sender);
   }
 }
 
 void ExportedDatagrams::Load(const pb::MapperState& state, Shard shard) {
-  for (const auto& port : state.answering_ports())
-    NoteAnswer(port.service(), port.host(), port.port(), port.last_seen());
-  for (const auto& sender : state.unanswered_clients()) {
-    if (shard.Has(sender.service()))
-      AddUnanswered(sender.service(), AddressIn(sender.address()), EntryIn(sender));
+  for (const pb::MapperState::ExportedPort& port : state.exported_ports()) {
+    const Place place = {port.service(), port.host(), port.port()};
+    AddReply(place, port.last_reply());
+    for (const auto& sender : port.outsiders())
+      AddOutsider(place, AddressIn(sender.address()), EntryIn(sender), shard);
+    for (const auto& sender : port.hosts()) AddHost(place, sender.host(), EntryIn(sender));
   }
 }
 

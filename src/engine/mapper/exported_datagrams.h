@@ -1,11 +1,7 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
+#include <compare>
 #include <map>
-#include <set>
-#include <tuple>
-#include <utility>
 
 #include "engine/catalog/catalog.h"
 #include "engine/mapper/outside_clients.h"
@@ -14,54 +10,54 @@
 
 namespace ripplemap {
 
-// An exporter sees datagrams that its host's firewall then drops. On a port that replies to its clients, a
-// sender that gets no reply is taken to be such a stranger. On one that never replies, nothing tells them
-// apart.
+// An exporter sees datagrams that its host's firewall then drops, so only a reply shows that one arrived.
+// This keeps what was seen at each port: its last reply, and the senders that got none. They never join the
+// lists of clients, and are judged whenever a map is drawn, so the order of the records doesn't matter.
 class ExportedDatagrams {
  public:
   // Hosts count apart, since one's exporter may see only what comes in.
-  void NoteAnswer(ServiceId service, HostId host, uint32_t port, Micros at);
-  bool Answers(ServiceId service, HostId host, uint32_t port) const {
-    return answered_.contains({service, host, port});
-  }
-  // On any port of any host.
-  bool Answers(ServiceId service) const;
+  struct Place {
+    ServiceId service = 0;
+    HostId host = 0;
+    uint32_t port = 0;
 
-  // Returns whether the sender is new.
-  bool AddUnanswered(ServiceId service, const Address& sender, const OutsideClients::Entry& entry) {
-    return unanswered_[service].Add(sender, entry);
-  }
-  // Calls visit(address, entry) for each.
+    friend auto operator<=>(const Place&, const Place&) = default;
+  };
+  struct Port {
+    Micros last_reply = 0;
+    OutsideClients outsiders;
+    std::map<HostId, OutsideClients::Entry> hosts;
+
+    bool replies() const { return last_reply != 0; }
+  };
+
+  // Each returns whether that is new. Every shard needs the replies and the hosts, to judge its own callers
+  // by, but only the latest outsiders of another's service.
+  bool AddReply(const Place& place, Micros at);
+  bool AddHost(const Place& place, HostId sender, const OutsideClients::Entry& entry);
+  bool AddOutsider(const Place& place, const Address& sender, const OutsideClients::Entry& entry,
+                   Shard shard);
+
+  // Calls visit(place, port) for each.
   template <typename Visit>
-  void ForEachUnanswered(ServiceId service, const Visit& visit) const {
-    if (const auto found = unanswered_.find(service); found != unanswered_.end())
-      found->second.ForEach(visit);
+  void ForEachPort(ServiceId service, const Visit& visit) const {
+    for (auto port = ports_.lower_bound({service}); port != ports_.end() && port->first.service == service;
+         ++port)
+      visit(port->first, port->second);
   }
-
-  // An outsider is presumed a client if all that speaks for it is datagrams to ports that had not yet replied
-  // to anyone. Presumptions are bounded and not stored. A client with none is never taken back.
-  void Presume(ServiceId service, const Address& sender, HostId host, uint32_t port, Micros at);
-  bool IsPresumed(ServiceId service, const Address& sender) const {
-    return presumed_.contains({service, sender});
-  }
-  // Whether it is presumed, and all of those ports have since replied to others.
-  bool IsRefuted(ServiceId service, const Address& sender) const;
-  void EndPresumption(ServiceId service, const Address& sender) { presumed_.erase({service, sender}); }
+  bool Replies(const Place& place) const;
+  // On any port of any host.
+  bool Replies(ServiceId service) const;
+  // These two ask about the ports that have replied to nobody.
+  bool SendsOneWay(HostId sender, ServiceId service) const;
+  bool HasOneWayOutsiders(ServiceId service) const;
 
   void ForgetBefore(Micros instant);
   void Store(pb::MapperState& state) const;
-  // Every shard keeps all the ports, since it judges its own callers' datagrams by them.
   void Load(const pb::MapperState& state, Shard shard);
 
  private:
-  struct Presumption {
-    std::set<std::pair<HostId, uint32_t>> ports;
-    Micros last_seen = 0;
-  };
-
-  absl::btree_map<std::tuple<ServiceId, HostId, uint32_t>, Micros> answered_;
-  std::map<ServiceId, OutsideClients> unanswered_;
-  std::map<std::pair<ServiceId, Address>, Presumption> presumed_;
+  std::map<Place, Port> ports_;
 };
 
 }  // namespace ripplemap

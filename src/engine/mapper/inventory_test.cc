@@ -1,7 +1,5 @@
 #include "engine/mapper/inventory.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "engine/mapper/test_estate.h"
 
 namespace ripplemap {
@@ -100,15 +98,15 @@ TEST_F(Datagrams, ThatMayArriveThroughAHostOfTheCatalogAreListed) {
   EXPECT_THAT(listed(), testing::UnorderedElementsAre("app udp", "edge udp"));
 }
 
-TEST_F(Datagrams, ToAServerWithNoAgentAreListed) {
+TEST_F(Datagrams, ToAServerWithNoAgentAreListedInDoubt) {
+  flows_[kApp][0].set_udp(true);
   flows_.erase(kData);
   Pass(2 * kMinute);
-  EXPECT_EQ(map_.unexplained_size(), 1);
+  ASSERT_EQ(map_.unexplained_size(), 1);
+  EXPECT_EQ(map_.unexplained(0).transport(), "udp-one-way");
 }
 
-using KnownIssueOfDatagrams = Datagrams;
-
-TEST_F(KnownIssueOfDatagrams, AGatewayThatSendsToTheSameServiceHidesItsSenders) {
+TEST_F(Datagrams, BehindAGatewayThatSendsToTheSameServiceAreListed) {
   flows_[kApp][0].set_udp(true);
   flows_[kEdge].emplace_back(CallsBy({}, kStore)).set_udp(true);
   Pass(kMinute);
@@ -119,7 +117,7 @@ TEST_F(KnownIssueOfDatagrams, AGatewayThatSendsToTheSameServiceHidesItsSenders) 
   arrived.add_clients(kEdge);
   Pass(2 * kMinute);
   const auto senders = std::ranges::count(map_.unexplained(), "front", &pb::Unexplained::from);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(senders, 1), "senders");
+  EXPECT_EQ(senders, 1);
 }
 
 using Rates = EstateTest;

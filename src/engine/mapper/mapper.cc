@@ -75,7 +75,8 @@ struct Mapper::State {
   }
 
   void Summarize(HostId host, const pb::HostSummary& summary, Micros at) {
-    if (inventory.host(host).summarized < at - kLongestUnsummarized) {
+    if (inventory.host(host).summarized < at - kLongestUnsummarized ||
+        inventory.host(host).sensor != static_cast<Sensor>(summary.sensor())) {
       sections.Add(SectionOfHost(host));
       for (const ServiceId service : catalog->ServicesOn(host)) sections.Add(SectionOfService(service));
       pace.Ask(VersionPace::kSoon);

@@ -76,11 +76,6 @@ void OutsideClients::MergeClosest() {
   }
 }
 
-void OutsideClients::Forget(const Address& address) {
-  const auto found = entries_.find(NumberOf(address));
-  if (found != entries_.end() && found->second.free_bits == 0) entries_.erase(found);
-}
-
 void OutsideClients::ForgetBefore(Micros instant) {
   absl::erase_if(entries_, [instant](const auto& entry) { return entry.second.last_seen < instant; });
 }

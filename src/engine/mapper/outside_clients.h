@@ -26,8 +26,6 @@ class OutsideClients {
   // Returns whether no entry covered it before.
   bool Add(const Address& address, const Entry& entry);
   bool Covers(const Address& address) const;
-  // Does nothing if the address has been merged into a range.
-  void Forget(const Address& address);
   void ForgetBefore(Micros instant);
 
   // Calls visit(address, entry) for each, in rising order.

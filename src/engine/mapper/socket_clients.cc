@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/mapper/stored_clients.h"
+
 namespace ripplemap {
 
 bool SocketClients::Add(HostId host, const Destination& socket, const Address& client,
@@ -19,6 +21,29 @@ void SocketClients::ForgetBefore(Micros instant) {
   for (auto& [host, sockets] : hosts_) {
     std::erase_if(sockets, [instant](const auto& socket) { return socket.second.last_seen < instant; });
     for (auto& [address, socket] : sockets) socket.clients.ForgetBefore(instant);
+  }
+}
+
+bool SocketClients::Covers(HostId host, const Destination& socket, const Address& client) const {
+  const auto sockets = hosts_.find(host);
+  if (sockets == hosts_.end()) return false;
+  const auto called = sockets->second.find(socket);
+  return called != sockets->second.end() && called->second.clients.Covers(client);
+}
+
+void SocketClients::Store(Stored& stored) const {
+  for (const auto& host : hosts_) {
+    ForEach(host.first,
+            [&](const Destination& socket, const Address& address, const OutsideClients::Entry& client) {
+              StoreSocket(host.first, socket, *stored.Add() = StoredClient(address, client));
+            });
+  }
+}
+
+void SocketClients::Load(const Stored& stored, Shard shard) {
+  for (const auto& client : stored) {
+    if (shard.Has(client.host()))
+      Add(client.host(), SocketIn(client), AddressIn(client.address()), EntryIn(client));
   }
 }
 

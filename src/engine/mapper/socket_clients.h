@@ -6,6 +6,8 @@
 
 #include "engine/catalog/catalog.h"
 #include "engine/mapper/outside_clients.h"
+#include "engine/mapper/shard.h"
+#include "proto/mapper_state.pb.h"
 
 namespace ripplemap {
 
@@ -18,7 +20,12 @@ class SocketClients {
 
   // Returns whether the client is new there.
   bool Add(HostId host, const Destination& socket, const Address& client, const OutsideClients::Entry& entry);
+  bool Covers(HostId host, const Destination& socket, const Address& client) const;
   void ForgetBefore(Micros instant);
+
+  using Stored = google::protobuf::RepeatedPtrField<pb::MapperState::OutsideClient>;
+  void Store(Stored& stored) const;
+  void Load(const Stored& stored, Shard shard);
 
   // Calls visit(socket, address, entry) for each client of the host.
   template <typename Visit>

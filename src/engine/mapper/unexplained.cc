@@ -1,6 +1,8 @@
 #include "engine/mapper/unexplained.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "engine/catalog/transport.h"
 #include "engine/mapper/heirs.h"
@@ -11,9 +13,6 @@ namespace {
 
 // The edges' rates are estimates, so what is left of shared calls is never taken to be nothing.
 constexpr double kLeastShareLeft = 0.01;
-constexpr const char* kUnansweredRemedy =
-    "The server replies to others but not to this sender, so its firewall may drop these datagrams. Run the "
-    "agent on the server's host to find out.";
 
 pb::Unexplained& AddEntry(const Catalog& catalog, ServiceId service, bool udp, uint32_t open_connections,
                           double per_s, pb::Map& map) {
@@ -28,6 +27,23 @@ pb::Unexplained& AddEntry(const Catalog& catalog, ServiceId service, bool udp, u
   const std::vector<uint16_t> ports = catalog.PortsOf(service);
   if (!ports.empty()) entry.set_port(ports.front());
   return entry;
+}
+
+// The transport is one of those for datagrams that are not known to arrive.
+void CastDoubt(std::string_view transport, pb::Unexplained& entry) {
+  entry.set_transport(std::string(transport));
+  if (transport == kUnconfirmedUdp) {
+    entry.set_remedy(
+        "The server gets no datagrams from this host's addresses. If they arrive from another address of its "
+        "own, add that to the catalog.");
+  } else if (transport == kUnansweredUdp) {
+    entry.set_remedy(
+        "The server replies to others but not to this sender, so its firewall may drop these datagrams. Run "
+        "the agent on the server's host to find out.");
+  } else {
+    entry.set_remedy(
+        "Nothing shows whether these datagrams arrive. Run the agent on the server's hosts to find out.");
+  }
 }
 
 // The share of the flow's calls that no edge accounts for, or 0 if each possible caller has an edge.
@@ -60,9 +76,8 @@ const char* RemedyFor(const FlowKey& key, const HostTraffic& host) {
   return "The agent could not tell which program makes these calls.";
 }
 
-bool IsDenied(const MapSources& sources, const FlowKey& key, const HostTraffic::Flow& flow) {
-  return flow.unconfirmed &&
-         sources.inventory.WouldConfirm(sources.catalog, key.service, key.udp, sources.now);
+bool IsDenied(const MapSources& sources, HostId id, const FlowKey& key, const HostTraffic::Flow& flow) {
+  return flow.unconfirmed && sources.inventory.WouldConfirm(sources.catalog, id, key, sources.now);
 }
 
 bool HasAgents(const MapSources& sources, ServiceId service) {
@@ -72,7 +87,7 @@ bool HasAgents(const MapSources& sources, ServiceId service) {
 // Unconfirmed calls are left to their server's agent, if it has one and can tell who its clients are. Probes
 // add nothing to a host's other calls.
 bool IsLeftOut(const MapSources& sources, HostId id, const FlowKey& key, const HostTraffic::Flow& flow) {
-  if (flow.unconfirmed && HasAgents(sources, key.service))
+  if (IsDenied(sources, id, key, flow) && HasAgents(sources, key.service))
     return !key.udp || !sources.inventory.HasUdpOutsiders(key.service);
   return flow.unconfirmed && flow.requests == 0 && sources.inventory.RecordsCalls(id, key.service);
 }
@@ -92,19 +107,19 @@ void ListCalls(const MapSources& sources, HostId recorder, HostId id, const Flow
   // An edge admits its caller's hosts to a perimeter, so calls from a host that the caller has left stay
   // listed.
   const bool moved = caller != kNoService && std::ranges::count(catalog.HostsOf(caller), id) == 0;
-  if (share == 0 && !moved) return;
+  // An edge shows that datagrams are sent, and not that they arrive.
+  const bool in_doubt = key.udp && flow.unconfirmed;
+  if (share == 0 && !moved && !in_doubt) return;
 
   pb::Unexplained& entry = AddEntry(catalog, key.service, key.udp, flow.open_connections, per_s, map);
   entry.set_host(catalog.host(id).name());
   if (share > 0) entry.set_share(share);
   entry.set_remedy(RemedyFor(key, host));
-  if (IsDenied(sources, key, flow)) {
-    entry.set_transport(std::string(kUnconfirmedUdp));
-    entry.set_remedy(!HasAgents(sources, key.service)
-                         ? kUnansweredRemedy
-                         : "The server gets no datagrams from this host's addresses. If they arrive from "
-                           "another address of its "
-                           "own, add that to the catalog.");
+  if (in_doubt) {
+    CastDoubt(!IsDenied(sources, recorder, key, flow) ? kOneWayUdp
+              : HasAgents(sources, key.service)       ? kUnconfirmedUdp
+                                                      : kUnansweredUdp,
+              entry);
   }
   entry.set_owner(key.owner_name);
   if (caller != kNoService) entry.set_from(catalog.service(caller).name());
@@ -165,28 +180,35 @@ pb::Unexplained& AddClient(const Catalog& catalog, ServiceId service, bool udp, 
   return entry;
 }
 
-bool GetsOnlyDatagrams(const MapSources& sources, ServiceId service) {
+struct Protocols {
   bool udp = false;
   bool tcp = false;
+
+  bool any() const { return udp || tcp; }
+  bool only_udp() const { return udp && !tcp; }
+};
+
+// Those by which the catalog's hosts reach the service.
+Protocols ProtocolsInto(const MapSources& sources, ServiceId service) {
+  Protocols used;
   for (const HostId server : sources.catalog.HostsOf(service)) {
     sources.inventory.host(server).ForEachFlow(
-        true, service, [&](const FlowKey& key, const HostTraffic::Flow&) { (key.udp ? udp : tcp) = true; });
+        true, service,
+        [&](const FlowKey& key, const HostTraffic::Flow&) { (key.udp ? used.udp : used.tcp) = true; });
   }
-  return udp && !tcp;
+  return used;
 }
 
-// A client that records no calls of its own may be a gateway, which hides senders as an outsider does. Only
-// the service's shard knows of such clients, so it lists the senders that their own shards leave out.
-void ListSendersBehindSilentClients(const MapSources& sources, ServiceId service, pb::Map& map) {
-  const auto& silent = sources.inventory.silent_clients();
-  const auto first = silent.lower_bound({service, 0});
-  if (first == silent.end() || first->first.first != service) return;
+// Any client may be a gateway, which hides senders as an outsider does. Only the service's shard knows
+// whether it has one, so it lists the senders that their own shards leave out.
+void ListSendersBehindClients(const MapSources& sources, ServiceId service, pb::Map& map) {
+  if (!ProtocolsInto(sources, service).any()) return;
   for (HostId id = 0; id < static_cast<HostId>(sources.catalog.data().hosts_size()); ++id) {
     const HostId heir = HeirOfHost(sources.catalog, id);
     if (heir == kNoHost || !HasRecords(sources, id)) continue;
     sources.inventory.host(id).ForEachFlow(
         false, service, [&](const FlowKey& key, const HostTraffic::Flow& flow) {
-          if (key.udp && IsDenied(sources, key, flow) && IsLeftOut(sources, id, key, flow))
+          if (key.udp && IsDenied(sources, id, key, flow) && IsLeftOut(sources, id, key, flow))
             ListCalls(sources, id, heir, key, flow, map);
         });
   }
@@ -201,41 +223,86 @@ void ListClients(const MapSources& sources, ServiceId service, ServiceId heir, p
     const HostId client = HeirOfHost(catalog, seen->first.second);
     if (client == kNoHost) continue;
     NameSilentClient(catalog, client, heir,
-                     AddEntry(catalog, heir, GetsOnlyDatagrams(sources, service), 0, 0, map));
+                     AddEntry(catalog, heir, ProtocolsInto(sources, service).only_udp(), 0, 0, map));
   }
-  const auto& all = sources.inventory.outside_clients();
-  for (auto clients = all.lower_bound({service, false, false});
-       clients != all.end() && std::get<0>(clients->first) == service; ++clients) {
-    clients->second.ForEach([&](const Address& address, const OutsideClients::Entry& client) {
-      const HostId host = HostAt(catalog, address, client);
-      if (host != kNoHost && (silent.contains({heir, host}) || sources.inventory.RecordsCalls(host, heir)))
-        return;
-      AddClient(catalog, heir, std::get<1>(clients->first), address, client, map);
-    });
-  }
-}
-
-bool IsListed(const MapSources& sources, ServiceId service, const Address& address,
-              const OutsideClients::Entry& client) {
-  const Inventory& inventory = sources.inventory;
-  const auto outside = inventory.outside_clients().find({service, true, address.IsV4()});
-  if (outside != inventory.outside_clients().end() && outside->second.Covers(address)) return true;
-  const HostId host = HostAt(sources.catalog, address, client);
-  if (host == kNoHost) return false;
-  bool has_flow = false;
-  inventory.host(host).ForEachFlow(false, service,
-                                   [&](const FlowKey&, const HostTraffic::Flow&) { has_flow = true; });
-  return has_flow || inventory.silent_clients().contains({service, host});
-}
-
-void ListUnanswered(const MapSources& sources, ServiceId service, pb::Map& map) {
-  sources.inventory.exported_datagrams().ForEachUnanswered(
-      service, [&](const Address& address, const OutsideClients::Entry& client) {
-        if (IsListed(sources, service, address, client)) return;
-        pb::Unexplained& entry = AddClient(sources.catalog, service, /*udp=*/true, address, client, map);
-        entry.set_transport(std::string(kUnconfirmedUdp));
-        entry.set_remedy(kUnansweredRemedy);
+  sources.inventory.outsiders().ForEach(
+      service, [&](bool udp, const Address& address, const OutsideClients::Entry& client) {
+        const HostId host = HostAt(catalog, address, client);
+        if (host != kNoHost && (silent.contains({heir, host}) || sources.inventory.RecordsCalls(host, heir)))
+          return;
+        AddClient(catalog, heir, udp, address, client, map);
       });
+}
+
+// Whether it has completed a call, or its own records list it.
+bool IsListed(const MapSources& sources, HostId host, ServiceId service) {
+  bool has_flow = false;
+  sources.inventory.host(host).ForEachFlow(
+      false, service, [&](const FlowKey&, const HostTraffic::Flow&) { has_flow = true; });
+  return (has_flow && HasRecords(sources, host)) ||
+         sources.inventory.silent_clients().contains({service, host});
+}
+
+// The service's senders that got no reply at one port, as those of `heir`.
+void ListSenders(const MapSources& sources, ServiceId service, ServiceId heir, uint32_t number,
+                 const ExportedDatagrams::Port& port, pb::Map& map) {
+  const Catalog& catalog = sources.catalog;
+  const auto doubt = [&](pb::Unexplained& entry) {
+    entry.set_port(number);
+    CastDoubt(port.replies() ? kUnansweredUdp : kOneWayUdp, entry);
+  };
+  for (const auto& [recorded, rates] : port.hosts) {
+    const HostId host = HeirOfHost(catalog, recorded);
+    if (host == kNoHost || IsListed(sources, host, heir)) continue;
+    pb::Unexplained& entry = AddEntry(catalog, heir, /*udp=*/true, 0, rates.requests_per_s, map);
+    NameSilentClient(catalog, host, heir, entry);
+    doubt(entry);
+  }
+  const Outsiders& clients = sources.inventory.outsiders();
+  port.outsiders.ForEach([&](const Address& address, const OutsideClients::Entry& sender) {
+    const HostId host = HostAt(catalog, address, sender);
+    if (host != kNoHost && IsListed(sources, host, heir)) return;
+    if (sender.free_bits == 0 && clients.HasUdpClient(service, address)) return;
+    doubt(AddClient(catalog, heir, /*udp=*/true, address, sender, map));
+  });
+}
+
+// What exporters saw at the service's ports goes to whoever has those today.
+void ListExportedDatagrams(const MapSources& sources, ServiceId service, pb::Map& map) {
+  const Catalog& catalog = sources.catalog;
+  std::map<std::pair<uint32_t, bool>, ExportedDatagrams::Port> ports;  // by number, and whether it replies
+  std::set<std::pair<uint32_t, HostId>> replying;
+  sources.inventory.exported_datagrams().ForEachPort(
+      service, [&](const ExportedDatagrams::Place& place, const ExportedDatagrams::Port& port) {
+        ExportedDatagrams::Port& all = ports[{place.port, port.replies()}];
+        all.last_reply = port.last_reply;
+        all.hosts.insert(port.hosts.begin(), port.hosts.end());
+        port.outsiders.ForEach([&](const Address& address, const OutsideClients::Entry& sender) {
+          all.outsiders.Add(address, sender);
+        });
+        if (const HostId host = HeirOfHost(catalog, place.host); port.replies() && host != kNoHost)
+          replying.emplace(place.port, host);
+      });
+  if (ports.empty()) return;
+  std::vector<ServiceId> heirs = HeirsOfService(catalog, service);
+  for (const auto& heir : sources.inventory.former_sockets().HeirsOf(service, catalog)) {
+    if (std::ranges::count(heirs, heir.first) == 0) heirs.push_back(heir.first);
+  }
+  for (const ServiceId heir : heirs) {
+    const auto has = [&](uint32_t port) {
+      return heir == service || std::ranges::count(catalog.PortsOf(heir), port) > 0;
+    };
+    for (const auto& [key, port] : ports) {
+      if (has(key.first)) ListSenders(sources, service, heir, key.first, port, map);
+    }
+    for (const auto& [port, host] : replying) {
+      if (!has(port)) continue;
+      pb::ReplyingPort& entry = *map.add_replying_ports();
+      entry.set_service(catalog.service(heir).name());
+      entry.set_host(catalog.host(host).name());
+      entry.set_port(port);
+    }
+  }
 }
 
 void ListFormerClients(const MapSources& sources, ServiceId service, pb::Map& map) {
@@ -264,15 +331,25 @@ void ListSocketClients(const MapSources& sources, HostId recorder, pb::Map& map)
   const Catalog& catalog = sources.catalog;
   const HostId server = HeirOfHost(catalog, recorder);
   if (server == kNoHost) return;
-  sources.inventory.socket_clients().ForEach(
+  const auto list = [&](const Destination& socket, const Address& address,
+                        const OutsideClients::Entry& client, bool answered) {
+    const ServiceId service = catalog.FindService(server, socket);
+    if (IsListedByClient(sources, HostAt(catalog, address, client), socket, service, client)) return;
+    pb::Unexplained& entry = AddClient(catalog, service, socket.udp, address, client, map);
+    entry.set_port(socket.port);
+    if (service == kNoService) {
+      entry.set_server_address(socket.address.ToString());
+      entry.set_remedy("Add the server to the catalog.");
+    } else if (!answered) {
+      const bool replies = sources.inventory.exported_datagrams().Replies({service, server, socket.port});
+      CastDoubt(replies ? kUnansweredUdp : kOneWayUdp, entry);
+    }
+  };
+  const SocketClients& clients = sources.inventory.socket_clients();
+  clients.ForEach(recorder, [&](const auto&... call) { list(call..., /*answered=*/true); });
+  sources.inventory.unanswered_socket_clients().ForEach(
       recorder, [&](const Destination& socket, const Address& address, const OutsideClients::Entry& client) {
-        const ServiceId service = catalog.FindService(server, socket);
-        if (IsListedByClient(sources, HostAt(catalog, address, client), socket, service, client)) return;
-        pb::Unexplained& entry = AddClient(catalog, service, socket.udp, address, client, map);
-        entry.set_port(socket.port);
-        if (service != kNoService) return;
-        entry.set_server_address(socket.address.ToString());
-        entry.set_remedy("Add the server to the catalog.");
+        if (!clients.Covers(recorder, socket, address)) list(socket, address, client, /*answered=*/false);
       });
 }
 
@@ -287,10 +364,8 @@ void ListUnexplainedOfService(const MapSources& sources, ServiceId service, pb::
   for (const HostId host : sources.inventory.HostsOfCalls(service)) ListCallsBy(sources, service, host, map);
   for (const ServiceId heir : HeirsOfService(sources.catalog, service))
     ListClients(sources, service, heir, map);
-  if (!sources.catalog.service(service).retired()) {
-    ListUnanswered(sources, service, map);
-    ListSendersBehindSilentClients(sources, service, map);
-  }
+  if (!sources.catalog.service(service).retired()) ListSendersBehindClients(sources, service, map);
+  ListExportedDatagrams(sources, service, map);
   ListFormerClients(sources, service, map);
 }
 

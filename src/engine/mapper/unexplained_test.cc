@@ -292,34 +292,37 @@ TEST_F(ExportedClients, ThatGetNoReplyFromAPortThatRepliesAreUnconfirmed) {
   flows_[kApp].emplace_back(CallsBy({kFront}, kStore)).set_udp(true);
   flows_[kApp][0].set_unconfirmed(true);
   Pass(2 * kMinute);
-  EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.1 udp", "11.0.0.2 udp-unconfirmed",
-                                                 "app udp-unconfirmed", "11.0.0.3 udp"));
+  EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.1 udp", "11.0.0.2 udp-unanswered",
+                                                 "app udp-unanswered", "11.0.0.3 udp-one-way"));
 }
 
-TEST_F(ExportedClients, OfAHostWhoseExporterSeesNoRepliesAreAdmitted) {
+// An instance that nobody has asked looks like one whose exporter sees no replies.
+TEST_F(ExportedClients, OfAnInstanceThatHasNotRepliedAreInDoubt) {
   Send("11.0.0.1", 53, /*answered=*/true);
   flows_[kApp].swap(flows_[kData]);
   Send("11.0.0.2", 53, /*answered=*/false);
   Pass(2 * kMinute);
-  EXPECT_THAT(Transports(), Contains("11.0.0.2 udp"));
+  EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.1 udp", "11.0.0.2 udp-one-way"));
+  ASSERT_EQ(map_.replying_ports_size(), 1);
+  EXPECT_EQ(map_.replying_ports(0).host(), "app");
+  EXPECT_EQ(map_.replying_ports(0).port(), 53);
 }
 
-TEST_F(ExportedClients, ThatCameBeforeThePortsFirstReplyAreJudgedWhenTheyNextSend) {
-  for (const char* sender : {"11.0.0.1", "11.0.0.2", "11.0.0.3", "11.0.0.4"})
-    Send(sender, 53, /*answered=*/false);
+TEST_F(ExportedClients, ThatCameBeforeThePortsFirstReplyAreJudgedByItUnderAnyLeader) {
+  for (const char* sender : {"11.0.0.1", "11.0.0.2", "11.0.0.3"}) Send(sender, 53, /*answered=*/false);
   Send("11.0.0.3", 514, /*answered=*/false);
+  Send("10.0.0.1", 53, /*answered=*/false, kApp);
   Pass(kMinute);
+  Restart();
   flows_[kData].clear();
   Send("11.0.0.1", 53, /*answered=*/true);
-  Pass(kMinute);
-  flows_[kData].clear();
-  for (const char* sender : {"11.0.0.1", "11.0.0.2", "11.0.0.3"}) Send(sender, 53, /*answered=*/false);
   Pass(2 * kMinute);
-  EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.1 udp", "11.0.0.2 udp-unconfirmed", "11.0.0.3 udp",
-                                                 "11.0.0.4 udp"));
+  EXPECT_THAT(Transports(),
+              UnorderedElementsAre("11.0.0.1 udp", "11.0.0.2 udp-unanswered", "11.0.0.3 udp-unanswered",
+                                   "11.0.0.3 udp-one-way", "app udp-unanswered"));
 }
 
-TEST_F(ExportedClients, ThatAreKnownOtherwiseAreNotTakenBack) {
+TEST_F(ExportedClients, ThatAnotherPortHasAnsweredStayClients) {
   Send("11.0.0.1", 5353, /*answered=*/true);
   Pass(kMinute);
   flows_[kData].clear();
@@ -330,34 +333,64 @@ TEST_F(ExportedClients, ThatAreKnownOtherwiseAreNotTakenBack) {
   EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.1 udp", "11.0.0.2 udp"));
 }
 
-using KnownIssue = ExportedClients;
-
-// An instance that nobody has asked looks like one whose exporter sees no replies.
-TEST_F(KnownIssue, AStrangerAtAStandbyInstanceIsNotAdmitted) {
+TEST_F(ExportedClients, ThatSendOneWayBesideAPortThatRepliesAreProvedAndStayInDoubt) {
   Send("11.0.0.1", 53, /*answered=*/true);
-  flows_[kApp].swap(flows_[kData]);
-  Send("11.0.0.9", 53, /*answered=*/false);
-  Pass(2 * kMinute);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Transports(), Not(Contains("11.0.0.9 udp"))), "11.0.0.9");
+  Send("10.0.0.1", 514, /*answered=*/false, kApp);
+  flows_[kApp].emplace_back(CallsBy({kFront}, kStore)).set_udp(true);
+  flows_[kApp][0].set_unconfirmed(true);
+  Pass(kMinute);
+  Prove();
+  Pass(3 * kDay);
+  EXPECT_THAT(Edges(), Contains(testing::StartsWith("front calls store")));
+  EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.1 udp", "app udp-one-way"));
 }
 
-TEST_F(KnownIssue, AStrangerFromBeforeThePortsFirstReplyStaysIfItIsAHostOrTheLeaderChanged) {
-  Send("11.0.0.2", 53, /*answered=*/false);
+TEST_F(ExportedClients, InDoubtFollowTheirPortForADay) {
+  Send("11.0.0.2", 8003, /*answered=*/false);
   Pass(kMinute);
+  flows_[kData].clear();
+  edited_.mutable_services(kStore)->set_retired(true);
+  AddService("depot", 8003);
+  Apply();
+  EXPECT_THAT(Seen(), ElementsAre("11.0.0.2 > depot"));
+  EXPECT_THAT(Transports(), ElementsAre("11.0.0.2 udp-one-way"));
+  Pass(kDay + 2 * kHour);
+  EXPECT_THAT(Seen(), IsEmpty());
+}
+
+TEST_F(ExportedClients, OfAServiceThatIsListedLateAreInDoubtUnlessAnswered) {
+  for (const auto& [sender, answered] :
+       {std::pair("11.0.0.1", true), {"11.0.0.1", false}, {"11.0.0.2", false}}) {
+    pb::HostSummary::Flow& flow = flows_[kData].emplace_back(RequestsTo(kNoService));
+    flow.set_address(BytesOf(sender));
+    flow.set_server_address(BytesOf("10.0.0.2"));
+    flow.set_port(514);
+    flow.set_udp(true);
+    flow.set_unconfirmed(!answered);
+  }
+  Pass(kMinute);
+  flows_[kData].clear();
   Restart();
-  Send("10.0.0.1", 53, /*answered=*/false, kApp);
-  Pass(kMinute);
-  Send("11.0.0.1", 53, /*answered=*/true);
-  Pass(2 * kMinute);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Transports(), Contains("11.0.0.2 udp-unconfirmed")), "11.0.0.2");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Transports(), Contains("app udp-unconfirmed")), "app");
+  AddService("syslog", 514);
+  Apply();
+  EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.1 udp", "11.0.0.2 udp-one-way"));
 }
+
+TEST_F(Clients, HostsAreListedAsWatchedWhileTheirAgentsRecordRequests) {
+  Pass(kMinute);
+  EXPECT_THAT(map_.watched_hosts(), UnorderedElementsAre("app", "data"));
+  sensor_ = Sensor::kConnections;
+  Pass(kMinute);
+  EXPECT_THAT(map_.watched_hosts(), IsEmpty());
+}
+
+using KnownIssue = ExportedClients;
 
 // The records are the same whether or not the firewall drops them.
 TEST_F(KnownIssue, AnExporterCannotTellAStrangerAtAPortThatNeverReplies) {
   Send("11.0.0.2", 514, /*answered=*/false);
   Pass(kMinute);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Transports(), Not(Contains("11.0.0.2 udp"))), "11.0.0.2");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Transports(), Not(Contains("11.0.0.2 udp-one-way"))), "11.0.0.2");
 }
 
 }  // namespace

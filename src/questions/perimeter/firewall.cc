@@ -29,8 +29,10 @@ void CheckRuleName(const std::string& name) {
 
 Firewall::Firewall(const Perimeter& perimeter)
     : perimeter_(perimeter), catalog_(perimeter.graph().catalog()), rules_(RulesOf(perimeter)) {
-  for (HostId host = 0; host < catalog_.host_count(); ++host)
+  for (HostId host = 0; host < catalog_.host_count(); ++host) {
     marks_.push_back(rules_.MarksOf(catalog_.OwnAddresses(host)));
+    if (perimeter.IsSealed(host)) limited_ = host;
+  }
 }
 
 std::string Firewall::ToNftables(const std::string& name) const {
@@ -44,8 +46,10 @@ std::string Firewall::ToNftables(const std::string& name) const {
       "A call that a machine masquerades counts as that machine's."};
   if (perimeter_.request().egress) {
     limits.emplace_back(
-        "An unlisted machine behind a limited host's bridge is limited too, but for its reviewed calls, and "
-        "without --strict its recorded ones.");
+        perimeter_.MayCutForwarded()
+            ? "An unlisted machine behind a limited host's bridge is limited too, but for its reviewed calls."
+            : "An unlisted machine behind a limited host's bridge is limited too, but for its reviewed and "
+              "recorded calls.");
   }
   return perimeter_.Preamble(limits, leaks()) + WriteNftables(perimeter_, name);
 }
@@ -57,6 +61,14 @@ AddressSet Firewall::Passed(const Call& call, AddressSet sources) const {
   if (call.server == kNoHost) return sources;
   return rules_.Passed(marks_[call.server], {call.routed ? Probe::kToContainer : Probe::kToHost, call.to},
                        std::move(sources));
+}
+
+bool Firewall::CutsIfForwarded(const Call& call, const Address& source) const {
+  return limited_ != kNoHost && !call.to.udp &&
+         rules_
+             .Passed(rules_.ForEgress(marks_[limited_]), {Probe::kFromContainer, call.to},
+                     AddressSet(AddressRange::Of(source)))
+             .empty();
 }
 
 std::vector<Firewall::Call> Firewall::CallsTo(const Doubt& doubt) const {
@@ -131,8 +143,9 @@ std::vector<Firewall::Call> Firewall::CallsOf(const traffic::Channel& channel,
   return calls;
 }
 
-void Firewall::Describe(const traffic::Channel& channel, const Call& call,
+void Firewall::Describe(const traffic::Channel& channel, const Call& call, uint64_t connections,
                         pb::Perimeter::DryRun::Blocked& out) const {
+  out.set_connections(connections);
   ServiceId service = catalog_.FindServer(call.server, call.to).service;
   if (service == kNoService)
     service = catalog_.FindService(call.server, {Address(), call.to.port, call.to.udp});
@@ -164,13 +177,17 @@ pb::Perimeter::DryRun Firewall::DryRun(const traffic::Traffic& traffic) const {
       return Passed(call, AddressSet(AddressRange::Of(channel.client))).empty();
     });
     if (std::ranges::any_of(calls, checks)) run.set_guarded_connections(run.guarded_connections() + count);
-    if (blocked == calls.end()) continue;
-    run.set_blocked_connections(run.blocked_connections() + count);
-    Describe(channel, *blocked, *run.add_blocked());
-    run.mutable_blocked()->rbegin()->set_connections(count);
+    if (blocked != calls.end()) {
+      run.set_blocked_connections(run.blocked_connections() + count);
+      Describe(channel, *blocked, count, *run.add_blocked());
+    } else if (!calls.empty() && calls[0].client == kNoHost && CutsIfForwarded(calls[0], channel.client)) {
+      Describe(channel, calls[0], count, *run.add_blocked_if_forwarded());
+    }
   }
-  std::stable_sort(run.mutable_blocked()->begin(), run.mutable_blocked()->end(),
-                   [](const auto& a, const auto& b) { return a.connections() > b.connections(); });
+  for (auto* rows : {run.mutable_blocked(), run.mutable_blocked_if_forwarded()}) {
+    std::stable_sort(rows->begin(), rows->end(),
+                     [](const auto& a, const auto& b) { return a.connections() > b.connections(); });
+  }
   return run;
 }
 

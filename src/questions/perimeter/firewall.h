@@ -39,17 +39,21 @@ class Firewall {
 
   // Those of `sources` that get through the rules of both hosts.
   AddressSet Passed(const Call& call, AddressSet sources) const;
+  // Whether a limited host would stop the call if it came from one of its bridges.
+  bool CutsIfForwarded(const Call& call, const Address& source) const;
   std::vector<Call> CallsTo(const Doubt& doubt) const;
   bool LetsThrough(const Doubt& doubt) const;
   std::vector<HostId> HostsAt(const Address& address, const traffic::Traffic& traffic) const;
   // The ways that a recorded channel may have gone.
   std::vector<Call> CallsOf(const traffic::Channel& channel, const traffic::Traffic& traffic) const;
-  void Describe(const traffic::Channel& channel, const Call& call, pb::Perimeter::DryRun::Blocked& out) const;
+  void Describe(const traffic::Channel& channel, const Call& call, uint64_t connections,
+                pb::Perimeter::DryRun::Blocked& out) const;
 
   const Perimeter& perimeter_;
   const Catalog& catalog_;
   Ruleset rules_;
   std::vector<Marks> marks_;  // by host
+  HostId limited_ = kNoHost;  // any of those whose egress is limited, since all have the same limits
 };
 
 // The perimeter's answer, with the verdicts of its nftables rules if the map has the catalog for them.

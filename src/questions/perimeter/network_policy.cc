@@ -154,8 +154,7 @@ class PolicyWriter {
     return peers;
   }
 
-  Json Ingress(ServiceId id) const {
-    const Clients& clients = perimeter_.members().at(id).clients;
+  Json Peers(const Clients& clients) const {
     std::set<ServiceId> services = clients.services;
     services.insert(clients.candidates.begin(), clients.candidates.end());
     Json from = Peers(services);
@@ -166,8 +165,18 @@ class PolicyWriter {
       if (clients.unlisted.contains(host)) addresses.Add(clients.unlisted.at(host));
     }
     for (const AddressRange& prefix : addresses.Ranges()) from.push_back(AddressPeer(prefix));
+    return from;
+  }
+
+  Json Ingress(ServiceId id) const {
+    const Member& member = perimeter_.members().at(id);
+    const Json ports = Ports(graph_.catalog(), id);
+    Json udp_ports = Json::array();
+    std::copy_if(ports.begin(), ports.end(), std::back_inserter(udp_ports),
+                 [](const Json& port) { return port["protocol"] == "UDP"; });
     Json rules = Json::array();
-    AddRule("from", from, Ports(graph_.catalog(), id), rules);
+    AddRule("from", Peers(member.clients), ports, rules);
+    AddRule("from", Peers(member.one_way), udp_ports, rules);
     return rules;
   }
 
@@ -228,12 +237,15 @@ Leaks LeaksOfPolicies(const Perimeter& perimeter, const std::string& pod_label) 
     const Passage& passage = doubt.passage;
     if (!passage.complete()) return false;
     if (doubt.inward) {
-      const Clients& clients = perimeter.members().at(passage.to).clients;
+      const Member& server = perimeter.members().at(passage.to);
       const bool own_node = passage.from == kNoService &&
                             std::ranges::count(perimeter.graph().HostsOf(passage.to), passage.host) > 0;
-      return own_node || writer.Selects(clients.services, passage.from) ||
-             writer.Selects(clients.candidates, passage.from) || clients.hosts.contains(passage.host) ||
-             (passage.addresses && clients.outsiders.Covers(*passage.addresses));
+      const auto among = [&](const Clients& clients) {
+        return writer.Selects(clients.services, passage.from) ||
+               writer.Selects(clients.candidates, passage.from) || clients.hosts.contains(passage.host) ||
+               (passage.addresses && clients.outsiders.Covers(*passage.addresses));
+      };
+      return own_node || among(server.clients) || among(server.one_way);
     }
     // No policy limits a program that is no service's.
     const auto member = perimeter.members().find(passage.from);

@@ -182,8 +182,7 @@ class TableWriter {
     }
   }
 
-  AddressSet Admitted(ServiceId id) const {
-    const Clients& clients = perimeter_.members().at(id).clients;
+  AddressSet Admitted(const Clients& clients) const {
     AddressSet admitted = clients.outsiders;
     std::set<HostId> hosts = clients.hosts;
     hosts.insert(clients.former_hosts.begin(), clients.former_hosts.end());
@@ -196,6 +195,26 @@ class TableWriter {
     return admitted;
   }
 
+  // A true client of a port that replies would have been answered, so one-way senders are kept from those.
+  void AddOneWay(ServiceId id, const Family& family, Lines& rules) const {
+    const std::string senders = Among("saddr", Admitted(perimeter_.members().at(id).one_way), family);
+    if (senders.empty()) return;
+    std::set<std::string> replying;
+    for (const pb::ReplyingPort& port : perimeter_.graph().map().replying_ports()) {
+      const HostId host = catalog_.FindHost(port.host());
+      if (perimeter_.graph().Find(port.service()) != id || host == kNoHost) continue;
+      for (const ServiceSocket& socket : catalog_.InstanceSockets(id, host)) {
+        if (socket.port == port.port() && socket.address.IsV4() == family.v4 && !socket.shared)
+          replying.insert(fmt::format("{} . {}", socket.address.ToString(), socket.port));
+      }
+    }
+    rules.push_back(senders +
+                    (replying.empty() ? "meta l4proto udp"
+                                      : fmt::format("{} daddr . udp dport != {{ {} }}", family.match,
+                                                    fmt::join(replying, ", "))) +
+                    " accept");
+  }
+
   std::string ServiceChain(ServiceId id) const {
     if (catalog_.PortsOf(id).empty()) return "";
     const query::Graph& graph = perimeter_.graph();
@@ -203,15 +222,12 @@ class TableWriter {
     for (const ServiceId caller : perimeter_.members().at(id).clients.services)
       rules.push_back("# Called by " + Printable(graph.name(caller)));
     AddForBoth("{0} saddr @inside_{0} accept", rules);
-    AddAdmitting(Admitted(id), rules);
+    AddAdmitting(Admitted(perimeter_.members().at(id).clients), rules);
+    for (const Family& family : kFamilies) AddOneWay(id, family, rules);
     if (shared_.contains(id)) AddForBoth("{0} daddr @shared_{0} fib daddr type != local goto suspect", rules);
     rules.emplace_back("goto blocked");
     return fmt::format("  # Service {}\n{}", Printable(graph.name(id)),
                        Block(fmt::format("chain service_{}", id), rules));
-  }
-
-  bool IsForbidden(ServiceId id) const {
-    return !perimeter_.IsInside(id) && !perimeter_.servers().services.contains(id);
   }
 
   std::set<std::string> TcpSockets(ServiceId id, const Family& family) const {
@@ -226,7 +242,7 @@ class TableWriter {
   Lines Forbidden(const Family& family) const {
     std::set<std::string> sockets;
     for (ServiceId id = 0; id < catalog_.service_count(); ++id) {
-      if (IsForbidden(id)) sockets.merge(TcpSockets(id, family));
+      if (perimeter_.IsForbidden(id)) sockets.merge(TcpSockets(id, family));
     }
     return {sockets.begin(), sockets.end()};
   }
@@ -302,7 +318,8 @@ class TableWriter {
   std::map<uint16_t, Lines> AskingRules() const {
     std::map<uint16_t, Lines> by_port;
     for (const auto& [id, ports] : udp_ports_) {
-      const AddressSet admitted = Admitted(id);
+      AddressSet admitted = Admitted(perimeter_.members().at(id).clients);
+      admitted.Add(Admitted(perimeter_.members().at(id).one_way));
       for (const Family& family : kFamilies) {
         const std::string rule = fmt::format(
             "{0} daddr != @inside_{0} {1}update @asked_{0} {{ {0} daddr . udp dport . {0} saddr . udp sport "
@@ -335,8 +352,8 @@ class TableWriter {
       listed.Add(AddressSetOf(catalog_.OwnAddresses(host)));
     std::string out = AddressSets("listed", listed);
     std::array<std::set<std::string>, 2> jumps;  // as in kFamilies
-    for (const auto& [id, clients] : perimeter_.OtherMachinesCalls()) {
-      if (!IsForbidden(id)) continue;
+    for (const auto& [id, clients] : perimeter_.other_machines()) {
+      if (!perimeter_.IsForbidden(id)) continue;
       Lines admitting;
       AddAdmitting(clients, admitting);
       out += Block(fmt::format("chain machines_{}", id), admitting);

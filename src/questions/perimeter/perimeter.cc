@@ -57,8 +57,10 @@ Passage PassageOf(const Graph& graph, const query::Channel& channel) {
 
 std::string_view CauseOf(const pb::Unexplained& traffic, const Passage& passage) {
   if (!passage.complete()) return "unlisted";
-  if (passage.from != kNoService) return "seen";
   if (passage.addresses && passage.addresses->first != passage.addresses->last) return kPrefix;
+  if (traffic.transport() == kOneWayUdp) return "one-way";
+  if (traffic.transport() == kUnansweredUdp) return "unanswered";
+  if (passage.from != kNoService) return "seen";
   if (IsUdp(traffic.transport())) return "udp";
   if (traffic.transport() == "pooled") return traffic.transport();
   return "unexplained";
@@ -87,6 +89,7 @@ Perimeter::Perimeter(const Graph& graph, Request request)
   for (const pb::Unresolved& ripple : graph.map().unresolved()) AddUnresolved(ripple);
   AddUnlistedSources();
   AddUnheard();
+  if (request_.egress) AddOtherMachines();
   AddNeighbours();
   // So that a list that is cut short loses first what the rules don't touch.
   std::ranges::stable_sort(unproven_, {},
@@ -169,10 +172,10 @@ void Perimeter::AddMember(ServiceId id) {
   }
 }
 
-void Perimeter::Open(const Passage& passage, std::span<const ServiceId> candidates) {
+void Perimeter::Open(const Passage& passage, std::span<const ServiceId> candidates, Clients Member::*list) {
   const bool moved = IsFromFormerHost(passage);
   if (passage.to != kNoService && inside_[passage.to]) {
-    Clients& clients = members_[passage.to].clients;
+    Clients& clients = members_[passage.to].*list;
     if (passage.from != kNoService) {
       clients.services.insert(passage.from);
       if (moved) clients.former_hosts.insert(passage.host);
@@ -196,6 +199,10 @@ bool Perimeter::IsOutward(const Passage& passage) const {
   return inside_[passage.from] || (IsFromFormerHost(passage) && HostsAMember(passage.host));
 }
 
+bool Perimeter::SeemsRefused(const Doubt& doubt) const {
+  return doubt.Has(kUnansweredUdp) && !IsOutward(doubt.passage);
+}
+
 std::optional<Passage> Perimeter::ReviewedPart(const Passage& passage) const {
   if (reviewed_lines_.empty()) return std::nullopt;
   if (reviewed_lines_.contains(ToLine(graph_, passage))) return passage;
@@ -212,8 +219,12 @@ void Perimeter::Settle(Doubt doubt, std::span<const ServiceId> candidates) {
   const bool complete = doubt.passage.complete();
   const std::optional<Passage> reviewed = complete ? ReviewedPart(doubt.passage) : std::nullopt;
   doubt.reviewed = reviewed.has_value();
-  doubt.cut = (doubt.inward || request_.egress) && (!complete || (request_.strict && !reviewed));
-  if (complete && !doubt.cut) Open(request_.strict && reviewed ? *reviewed : doubt.passage, candidates);
+  const bool needs_review = request_.strict || SeemsRefused(doubt);
+  doubt.cut = (doubt.inward || request_.egress) && (!complete || (needs_review && !reviewed));
+  if (complete && !doubt.cut) {
+    Open(needs_review && reviewed ? *reviewed : doubt.passage, candidates,
+         doubt.Has(kOneWayUdp) && !reviewed ? &Member::one_way : &Member::clients);
+  }
   unproven_.push_back(std::move(doubt));
 }
 
@@ -308,6 +319,42 @@ void Perimeter::AddUnheard() {
   }
 }
 
+// A limited host's agent reports its containers' addresses, so any other is another machine's. It may be
+// either if such a host has no agent, or if its containers call that service, since only their latest
+// addresses are kept.
+void Perimeter::AddOtherMachines() {
+  const Catalog& catalog = graph_.catalog();
+  AddressSet sealed;
+  std::set<ServiceId> called_by_containers;
+  for (const pb::UnlistedSource& source : graph_.map().unlisted_sources()) {
+    const std::optional<Address> address = Address::Parse(source.address());
+    if (!address || !IsSealed(catalog.FindHost(source.host()))) continue;
+    sealed.Add(AddressRange::Of(*address));
+    called_by_containers.insert(graph_.Find(source.to()));
+  }
+  bool watched = true;
+  for (HostId host = 0; host < catalog.host_count(); ++host) {
+    if (!IsSealed(host)) continue;
+    sealed.Add(AddressSetOf(catalog.ClientAddresses(host, host)));
+    watched = watched && std::ranges::count(graph_.map().watched_hosts(), catalog.host(host).name()) > 0;
+  }
+  for (const auto& [id, addresses] : reviewed_addresses_) {
+    if (id < catalog.service_count()) other_machines_[id] = addresses;
+  }
+  for (const query::Channel& channel : graph_.unexplained()) {
+    if (channel.host != kNoHost || channel.to >= catalog.service_count() || !IsForbidden(channel.to))
+      continue;
+    const Passage passage = PassageOf(graph_, channel);
+    if (!passage.addresses || IsUdp(channel.traffic->transport())) continue;
+    const AddressSet others = AddressSet(*passage.addresses).Without(sealed);
+    if (!request_.strict || (watched && !called_by_containers.contains(channel.to))) {
+      other_machines_[channel.to].Add(others);
+    } else if (!others.empty() && !ReviewedPart(passage)) {
+      maybe_forwarded_.push_back(passage);
+    }
+  }
+}
+
 void Perimeter::AddNeighbours() {
   query::ServiceSet near(graph_.size());
   for (const auto& [id, member] : members_) {
@@ -334,6 +381,23 @@ void Perimeter::AddWarnings() {
         "NOT GUARDED: {} is called, but the catalog lacks that address, so its callers are not cut. If it "
         "leads inside, as a floating address does, add it to the service as a shared listener.",
         server));
+  }
+  if (MayCutForwarded()) {
+    summary_.add_warnings(
+        fmt::format("MAY BE CUT: the records can't tell the limited hosts' containers from unlisted machines "
+                    "behind their bridges, so nftables rules limit both. "
+                    "The review list has a line for {} that such a machine may need.",
+                    query::Count(maybe_forwarded_.size(), "recorded channel")));
+  }
+  const auto one_way = std::ranges::count_if(unproven_, [](const Doubt& doubt) {
+    return doubt.Has(kOneWayUdp) && doubt.inward && !doubt.cut && !doubt.reviewed;
+  });
+  if (one_way > 0) {
+    summary_.add_warnings(fmt::format(
+        "IN DOUBT: the rules admit {} of one-way datagrams that are not known to have arrived, so a stranger "
+        "whose datagrams are dropped "
+        "today may be among them. Review them and use --strict, or run the agent on their servers.",
+        query::Count(one_way, "channel")));
   }
   const auto prefixes = std::ranges::count_if(
       unproven_, [](const Doubt& doubt) { return doubt.cause == kPrefix && !doubt.cut && !doubt.reviewed; });
@@ -397,29 +461,6 @@ pb::Perimeter Perimeter::Answer(size_t limit, const Leaks& leaks) const {
   return answer;
 }
 
-std::map<ServiceId, AddressSet> Perimeter::OtherMachinesCalls() const {
-  AddressSet sealed;
-  for (const pb::UnlistedSource& source : graph_.map().unlisted_sources()) {
-    const std::optional<Address> address = Address::Parse(source.address());
-    if (address && IsSealed(graph_.catalog().FindHost(source.host()))) sealed.Add(AddressRange::Of(*address));
-  }
-  for (HostId host = 0; host < graph_.catalog().host_count(); ++host) {
-    if (IsSealed(host)) sealed.Add(AddressSetOf(graph_.catalog().ClientAddresses(host, host)));
-  }
-  std::map<ServiceId, AddressSet> calls;
-  for (const auto& [id, addresses] : reviewed_addresses_) {
-    if (id < graph_.catalog().service_count()) calls[id] = addresses;
-  }
-  // With no agent to claim it, such an address may be a container's.
-  if (request_.strict) return calls;
-  for (const query::Channel& channel : graph_.unexplained()) {
-    if (channel.host != kNoHost || channel.to >= graph_.catalog().service_count()) continue;
-    if (const Passage passage = PassageOf(graph_, channel); passage.addresses)
-      calls[channel.to].Add(AddressSet(*passage.addresses).Without(sealed));
-  }
-  return calls;
-}
-
 ServiceId Perimeter::Uncatalogued() const {
   ServiceId highest = 0;
   const auto note = [&](const std::set<ServiceId>& ids) {
@@ -468,9 +509,12 @@ std::string Perimeter::ToReview() const {
   for (const std::string& line : reviewed_lines_) comments[line] = "# reviewed\n";
   for (const Doubt& doubt : unproven_) {
     if (!doubt.passage.complete() || doubt.reviewed || (!doubt.inward && !request_.egress)) continue;
-    comments[ToLine(graph_, doubt.passage)] +=
+    // One that the server seems to refuse gets in only if somebody takes the # away.
+    comments[(SeemsRefused(doubt) ? "# " : "") + ToLine(graph_, doubt.passage)] +=
         fmt::format("# {}: {}\n", doubt.cause, Printable(doubt.client));
   }
+  for (const Passage& passage : maybe_forwarded_)
+    comments[ToLine(graph_, passage)] = "# needed only if a limited host forwards it from a bridge\n";
   std::string text = fmt::format(
       "# Traffic that no edge of map version {} proves. Delete the lines that should be cut, add clients\n"
       "# that call rarely, and pass this file to `ripplemap perimeter --strict --allow`.\n",

@@ -44,6 +44,7 @@ struct Servers {
 
 struct Member {
   Clients clients;
+  Clients one_way;  // whose datagrams may or may not arrive. They may send those, and nothing else
   Servers servers;
 };
 
@@ -60,12 +61,17 @@ struct Doubt {
   bool inward = false;
   bool cut = false;  // the perimeter doesn't admit it
   bool reviewed = false;
+
+  bool Has(std::string_view transport) const {
+    return traffic != nullptr && traffic->transport() == transport;
+  }
 };
 
 // Whether rules of some format let through traffic that should be cut. If it is empty, they never do.
 using Leaks = std::function<bool(const Doubt&)>;
 
-// Immutable. The graph must outlive it. It admits only clients that completed a call, or were reviewed.
+// Immutable. The graph must outlive it. It admits clients that completed a call or were reviewed, and with a
+// warning, datagrams of which that can't be known.
 class Perimeter {
  public:
   // Throws UnknownName, or Error if the request names nothing or has a bad reviewed line.
@@ -80,6 +86,8 @@ class Perimeter {
   bool HostsAMember(HostId id) const { return id != kNoHost && hosts_a_member_[id]; }
   // Whether egress is limited, and the host runs only services inside.
   bool IsSealed(HostId id) const;
+  // Whether sealed hosts may not call it.
+  bool IsForbidden(ServiceId id) const { return !IsInside(id) && !servers_.services.contains(id); }
   // The addresses from which other hosts see its calls.
   AddressSet SourcesOf(HostId id) const;
 
@@ -89,9 +97,10 @@ class Perimeter {
   // The recorded or reviewed clients of sockets that the catalog lacks, but that may be a member's.
   const std::map<Destination, AddressSet>& unlisted_sockets() const { return unlisted_sockets_; }
 
-  // Each service's clients that egress limits must spare: reviewed addresses, and unless the request is
-  // strict, recorded ones outside the catalog that no sealed host has called from.
-  std::map<ServiceId, AddressSet> OtherMachinesCalls() const;
+  // Each service's clients that egress limits must spare, since a limited host may only forward their calls.
+  const std::map<ServiceId, AddressSet>& other_machines() const { return other_machines_; }
+  // Whether some recorded calls are not spared, since they may be those of a limited host's container.
+  bool MayCutForwarded() const { return !maybe_forwarded_.empty(); }
 
   // A service that the rules must name but the catalog lacks, or kNoService.
   ServiceId Uncatalogued() const;
@@ -119,11 +128,13 @@ class Perimeter {
   void AddUnresolved(const pb::Unresolved& ripple);
   void AddUnlistedSources();
   void AddUnheard();
+  void AddOtherMachines();
   void AddNeighbours();
   void AddWarnings();
   // Lists the doubt, and opens its passage unless the request is strict about it.
   void Settle(Doubt doubt, std::span<const ServiceId> candidates = {});
-  void Open(const Passage& passage, std::span<const ServiceId> candidates = {});
+  void Open(const Passage& passage, std::span<const ServiceId> candidates = {},
+            Clients Member::*list = &Member::clients);
   // The passage, or its host's part of it, if the reviewed list has that.
   std::optional<Passage> ReviewedPart(const Passage& passage) const;
   AddressSet SourcesOf(const Passage& passage) const;
@@ -131,6 +142,8 @@ class Perimeter {
   bool IsFromFormerHost(const Passage& passage) const;
   // Whether its client is a member, or may be taken for one.
   bool IsOutward(const Passage& passage) const;
+  // Whether a port inside replies to others, but not to this sender outside.
+  bool SeemsRefused(const Doubt& doubt) const;
 
   const query::Graph& graph_;
   const Request request_;
@@ -142,6 +155,8 @@ class Perimeter {
   std::map<ServiceId, Member> members_;
   Servers servers_;
   std::map<Destination, AddressSet> unlisted_sockets_;
+  std::map<ServiceId, AddressSet> other_machines_;
+  std::vector<Passage> maybe_forwarded_;
   std::vector<std::pair<const char*, const pb::Edge*>> crossing_;  // each with its direction
   std::vector<Doubt> unproven_;
   pb::Perimeter summary_;  // the answer, less those two lists

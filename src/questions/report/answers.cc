@@ -139,13 +139,17 @@ void AddDryRun(const pb::Perimeter::DryRun& run, Report& report) {
   report.summary.push_back(fmt::format("Dry run: of {}, the rules would have checked {} and blocked {}.",
                                        Count(run.connections(), "recorded connection"),
                                        run.guarded_connections(), run.blocked_connections()));
-  Table table = {"Would be blocked",
-                 {"from", "from_address", "to", "to_address", "port", "connections", "pooled"}};
-  for (const auto& b : run.blocked()) {
-    table.rows.push_back({b.client(), b.client_address(), b.service(), b.server_address(), Number(b.port()),
-                          Number(b.connections()), Flag(b.pooled())});
-  }
-  report.tables.push_back(std::move(table));
+  const auto add = [&](const char* title, const auto& rows) {
+    Table table = {title, {"from", "from_address", "to", "to_address", "port", "connections", "pooled"}};
+    for (const auto& b : rows) {
+      table.rows.push_back({b.client(), b.client_address(), b.service(), b.server_address(), Number(b.port()),
+                            Number(b.connections()), Flag(b.pooled())});
+    }
+    report.tables.push_back(std::move(table));
+  };
+  add("Would be blocked", run.blocked());
+  if (run.blocked_if_forwarded_size() > 0)
+    add("Blocked if a limited host forwards it from a bridge", run.blocked_if_forwarded());
 }
 
 }  // namespace

@@ -1,0 +1,96 @@
+// How an inventory is saved and loaded.
+#include <algorithm>
+
+#include "engine/mapper/inventory.h"
+#include "engine/mapper/stored_clients.h"
+
+namespace ripplemap {
+
+void Inventory::Store(pb::MapperState& state) const {
+  unlisted_sources_.Store(state);
+  exported_datagrams_.Store(state);
+  former_sockets_.Store(state);
+  outsiders_.Store(state);
+  socket_clients_.Store(*state.mutable_socket_clients());
+  unanswered_socket_clients_.Store(*state.mutable_unanswered_socket_clients());
+  for (HostId id = 0; id < hosts_.size(); ++id) {
+    const HostTraffic& host = hosts_[id];
+    pb::MapperState::Host& stored = *state.mutable_hosts(static_cast<int>(id));
+    stored.set_last_span(host.last_span);
+    stored.set_summarized(host.summarized);
+    stored.set_tick_us(host.tick_us);
+    stored.set_sensor(static_cast<uint32_t>(host.sensor));
+    stored.set_spans(host.spans);
+    stored.mutable_ripples()->Assign(host.ripples.begin(), host.ripples.end());
+    for (const auto& [key, flow] : host.flows()) {
+      pb::MapperState::Flow& out = *stored.add_flows();
+      StoreKey(key, *out.mutable_what());
+      out.mutable_what()->set_unconfirmed(flow.unconfirmed);
+      if (flow.server != kNoHost) out.mutable_what()->set_server(flow.server);
+      out.mutable_rate()->set_unconfirmed_for(flow.sign_spans -
+                                              std::min(flow.sign_spans, flow.confirmed_spans));
+      out.mutable_rate()->set_requests(flow.requests);
+      out.mutable_rate()->set_holds(flow.holds);
+      out.mutable_rate()->set_open_connections(flow.open_connections);
+      out.mutable_rate()->set_spans(flow.spans);
+      out.mutable_rate()->set_sign_spans(flow.sign_spans);
+    }
+  }
+  for (const auto& [key, last_seen] : silent_clients_) {
+    pb::MapperState::SilentClient& out = *state.add_silent_clients();
+    out.set_service(key.first);
+    out.set_host(key.second);
+    out.set_last_seen(last_seen);
+  }
+}
+
+void Inventory::Load(const pb::MapperState& state) {
+  exported_datagrams_.Load(state, shard_);
+  former_sockets_.Load(state, shard_);
+  outsiders_.Load(state, shard_);
+  socket_clients_.Load(state.socket_clients(), shard_);
+  unanswered_socket_clients_.Load(state.unanswered_socket_clients(), shard_);
+  for (const pb::MapperState::Source& source : state.sources()) {
+    if (shard_.Has(source.service()))
+      unlisted_sources_.Add(source.service(), source.host(), AddressIn(source.address()), source.last_seen());
+  }
+  for (HostId id = 0; id < static_cast<HostId>(state.hosts_size()); ++id) {
+    const pb::MapperState::Host& stored = state.hosts(static_cast<int>(id));
+    HostTraffic& host = hosts_[id];
+    // Shards that were saved apart may have heard different numbers of spans. The first to have heard any
+    // sets the host's count, and each flow keeps its own silence.
+    if (host.spans == 0) host.spans = stored.spans();
+    host.last_span = std::max(host.last_span, stored.last_span());
+    if (stored.last_span() > 0) host.heard = std::max(host.heard, SpanStart(stored.last_span() + 1));
+    host.heard = std::max(host.heard, stored.summarized());
+    if (stored.summarized() >= host.summarized) {
+      host.summarized = stored.summarized();
+      host.tick_us = stored.tick_us();
+      host.sensor = static_cast<Sensor>(stored.sensor());
+    }
+    AddRipples(stored.ripples(), host);
+    for (const pb::MapperState::Flow& flow : stored.flows()) {
+      const FlowKey key = KeyIn(flow.what());
+      if (!Concerns(flow.what(), id, shard_) || host.flows().contains(key)) continue;
+      const auto ago = [&](uint64_t spans) {
+        return host.spans - std::min(host.spans, stored.spans() - spans);
+      };
+      AddFlow(id, key,
+              {.requests = flow.rate().requests(),
+               .holds = flow.rate().holds(),
+               .open_connections = flow.rate().open_connections(),
+               .spans = ago(flow.rate().spans()),
+               .sign_spans = ago(flow.rate().sign_spans()),
+               .unconfirmed = flow.what().unconfirmed(),
+               .confirmed_spans = ago(flow.rate().sign_spans() - flow.rate().unconfirmed_for()),
+               .server = ServerIn(flow.what())},
+              flow.rate().requests() > 0);
+    }
+  }
+  for (const auto& client : state.silent_clients()) {
+    if (shard_.Has(client.service())) silent_clients_[{client.service(), client.host()}] = client.last_seen();
+  }
+  news_.clear();
+}
+
+}  // namespace ripplemap
