@@ -16,4 +16,8 @@ The stalls of different CPUs were added up, and now only one CPU's count. A repl
 
 **Tests.** `WireAuditTest.OnlyTheStallsOfOneCpuAddUp`, `VerdictTest.FindsAReplyThatWasHeldAtItsCaller`, `VerdictTest.FindsANodeThatEndedByItself`, `VerdictTest.AStallExcusesOnlyAHoldThatTheStatusShows`.
 
-**Left.** A late wake-up on any one CPU still excuses a hold, since the capture doesn't show which CPU had its timer.
+**Which CPU.** A late wake-up on any one CPU still excused a hold. But any CPU that sends a packet must end an overdue hold, unless another is in the middle of moving the held one.
+So if the capture shows such a packet, only a CPU counts that resumed just as the held one went on (`WireAuditTest.OnceTheHostHasSentAnotherPacketOnlyTheCpuThatHadTheHeldOneExcusesIt`).
+
+**Left.** The capture shows no CPUs. A stall while a packet is put into the line looks the same as a late timer that nothing rescued, so both are excused. On a host that sends nothing meanwhile, any CPU's stall counts,
+though the watchdog's CPU may have been free. `DelayLineTest` checks both rescues by themselves.

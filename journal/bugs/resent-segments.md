@@ -14,6 +14,10 @@ State: open
 We had blamed the holds. But the one resend that we traced was a probe for the tail of a 60 KB reply, 0.14 s after an agent was started and with no hold under way. Its client had been silent for 15 ms, at real-time priority.
 A profile later showed the call. On a kernel with `preempt=none`, creating the two largest maps keeps a CPU for about 50 ms each, since a virtual machine must first get the memory from its host. The verifier has shorter stretches of the same kind.
 
+**Each resend traced.** The audit now lists each resend with any hold and stall that it met. In a run of 108,148 requests at a load of 76, with all four CPUs profiled, there were five, and none met a hold.
+Each came while a starting agent kept one CPU in the kernel for the whole wait, of 6 to 24 ms: four in allocating a map, and one in the verifier. In the first, the other CPUs were mostly idle.
+Linux wakes a real-time thread, as the audit's clients are, on its last CPU if that runs an ordinary one. Smaller maps would leave the verifier, whose work is one system call.
+
 **Two fixes that failed,** both on a machine with a load of 25 to 75 on 32 CPUs, where the unchanged agent gave 6 and 3 resends:
 
 | attempt | segments resent |

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 #include <utility>
 
 namespace ripplemesh {
@@ -17,6 +18,11 @@ constexpr Micros kRightBehind = 500;
 // A packet that ends a hold has not waited, if the host takes no longer than this over it.
 constexpr Micros kTimeToEndHold = 250;
 constexpr int64_t kRequestsForEachHold = 50;
+// By then any hold is overdue, and each packet that the host sends must end it.
+constexpr Micros kOverdue = 3500;
+// A CPU that resumes deals with its packets before it runs the probe.
+constexpr Micros kTimeToWake = kMillisecond;
+constexpr size_t kListedResends = 20;
 
 uint32_t SequenceLength(const Segment& segment) {
   return segment.payload_bytes + (segment.syn ? 1 : 0) + (segment.fin ? 1 : 0);
@@ -37,20 +43,33 @@ std::string Summary(const std::vector<WireHold>& holds, bool reply) {
                      lengths[lengths.size() / 2], lengths[lengths.size() * 99 / 100], lengths.back());
 }
 
-}  // namespace
-
-Micros StalledDuring(const std::vector<Stall>& stalls, const WireHold& hold) {
+// The longest that one CPU was stalled between the two times. The stalls of several don't add up.
+Micros LongestStall(const std::vector<Stall>& stalls, Micros from, Micros until,
+                    const std::optional<std::set<int>>& cpus = std::nullopt) {
   std::map<int, Micros> by_cpu;
   Micros longest = 0;
   for (const Stall& stall : stalls) {
-    const Micros overlap = std::min(stall.until, hold.until) - std::max(stall.from, hold.from);
-    if (overlap > 0) longest = std::max(longest, by_cpu[stall.cpu] += overlap);
+    const Micros overlap = std::min(stall.until, until) - std::max(stall.from, from);
+    if (overlap > 0 && (!cpus || cpus->contains(stall.cpu)))
+      longest = std::max(longest, by_cpu[stall.cpu] += overlap);
   }
   return longest;
 }
 
+}  // namespace
+
+Micros StalledDuring(const std::vector<Stall>& stalls, const WireHold& hold) {
+  if (!hold.passed_over) return LongestStall(stalls, hold.from, hold.until);
+  std::set<int> holders;
+  for (const Stall& stall : stalls) {
+    if (stall.until >= hold.released - kRightBehind && stall.until <= hold.until + kTimeToWake)
+      holders.insert(stall.cpu);
+  }
+  return LongestStall(stalls, hold.from, hold.until, holders);
+}
+
 bool WireReport::PromisesKept() const {
-  return unexplained_overruns + held_twice + over_budget + retransmitted + out_of_order + unfinished == 0;
+  return unexplained_overruns + held_twice + over_budget + resends.size() + out_of_order + unfinished == 0;
 }
 
 std::string WireReport::ToString() const {
@@ -59,10 +78,14 @@ std::string WireReport::ToString() const {
       "held twice: {}; retransmitted: {}; out of order: {}; held requests with either: {}; unfinished: "
       "{}\nover 5 ms: {}, unexplained: {}\n",
       requests, Summary(holds, false), Summary(holds, true), 100 * highest_share, over_budget, held_twice,
-      retransmitted, out_of_order, disturbed_holds, unfinished, overruns.size(), unexplained_overruns);
+      resends.size(), out_of_order, disturbed_holds, unfinished, overruns.size(), unexplained_overruns);
   for (const WireHold& hold : overruns) {
     text += fmt::format("  {} held {} us at {}, with a CPU stalled for {} us of it\n",
                         hold.reply ? "reply" : "request", hold.length(), hold.from, hold.stalled);
+  }
+  for (const Resend& resend : std::span(resends).first(std::min(resends.size(), kListedResends))) {
+    text += fmt::format("  resent after {} us at {}, held for {} us, with a CPU stalled for {} us\n",
+                        resend.again - resend.first, resend.again, resend.held, resend.stalled);
   }
   return text;
 }
@@ -83,7 +106,11 @@ bool WireAudit::IsNew(const Segment& segment, Connection& connection, bool from_
   if (segment.udp) return std::exchange(next, segment.sequence) != segment.sequence;
   const auto ahead = static_cast<int32_t>(segment.sequence - next.value_or(segment.sequence));
   if (ahead != 0) connection.disturbed.insert(connection.sightings.back().request);
-  retransmitted_ += ahead < 0 ? 1 : 0;
+  if (ahead < 0) {
+    const auto last = std::ranges::find(connection.sightings.rbegin(), connection.sightings.rend(),
+                                        from_client, &Sighting::from_client);
+    resends_.push_back({.first = last->time, .again = segment.time, .client = connection.client});
+  }
   out_of_order_ += ahead > 0 ? 1 : 0;
   if (ahead >= 0) next = segment.sequence + SequenceLength(segment);
   return ahead >= 0;
@@ -93,6 +120,7 @@ bool WireAudit::IsNew(const Segment& segment, Connection& connection, bool from_
 void WireAudit::AddFromWire(const Segment& segment) {
   latest_packet_ = segment.time;
   const bool from_client = services_.contains(segment.to.port);
+  if (!from_client) sent_by_host_.push_back(segment.time);
   Connection& connection = ConnectionOf(segment, from_client);
   connection.ended |= segment.fin || segment.rst;
   const bool is_empty = segment.rst || SequenceLength(segment) == 0;
@@ -167,6 +195,8 @@ const WireAudit::Connection* WireAudit::ConnectionAt(const Ends& ends, Micros ti
 
 void WireAudit::FindHolds(WireReport& report) const {
   std::set<std::pair<const Connection*, int64_t>> held_requests;
+  std::vector<Micros> sent = sent_by_host_;
+  std::ranges::sort(sent);
   for (const Detour& detour : detours_) {
     const Segment& copy = detour.copy;
     const std::optional<Micros>& released = detour.released;
@@ -178,9 +208,12 @@ void WireAudit::FindHolds(WireReport& report) const {
     WireHold& hold = report.holds.emplace_back(WireHold{.reply = true,
                                                         .udp = copy.udp,
                                                         .from = copy.time,
+                                                        .released = *released,
                                                         .until = *released,
                                                         .clock_step = copy.clock_step,
                                                         .bytes = detour.bytes});
+    hold.passed_over = CountBetween(sent, copy.time + kOverdue,
+                                    std::max(copy.time + kOverdue - 1, *released - kRightBehind)) > 0;
     const Micros known_by = *released + (copy.syn ? kLongestHold : 0);
     const Connection* connection = ConnectionAt({copy.from, copy.to}, known_by);
     hold.reply = connection == nullptr;
@@ -259,7 +292,7 @@ void WireAudit::CheckBudgets(WireReport& report) const {
 }
 
 WireReport WireAudit::Report(const std::vector<Stall>& stalls) const {
-  WireReport report{.retransmitted = retransmitted_, .out_of_order = out_of_order_};
+  WireReport report{.resends = resends_, .out_of_order = out_of_order_};
   FindHolds(report);
   CheckBudgets(report);
   for (WireHold& hold : report.holds) {
@@ -267,6 +300,14 @@ WireReport WireAudit::Report(const std::vector<Stall>& stalls) const {
     hold.stalled = StalledDuring(stalls, hold);
     report.overruns.push_back(hold);
     report.unexplained_overruns += hold.length() - hold.stalled > kLongestHold ? 1 : 0;
+  }
+  for (Resend& resend : report.resends) {
+    resend.stalled = LongestStall(stalls, resend.first, resend.again);
+    for (const WireHold& hold : report.holds) {
+      if (hold.client == resend.client && hold.from <= resend.again &&
+          hold.until + kRightBehind >= resend.first)
+        resend.held = hold.length();
+    }
   }
   return report;
 }

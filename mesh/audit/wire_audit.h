@@ -23,20 +23,31 @@ struct WireHold {
   bool reply = false;
   bool udp = false;
   Micros from = 0;        // when it entered the line
+  Micros released = 0;    // when it left it
   Micros until = 0;       // when it was next seen after the line or, for a SYN, when it was answered
   Micros requested = 0;   // when its request came, if that was seen
-  Micros stalled = 0;     // how much of that time the probe found one CPU stalled
+  Micros stalled = 0;     // how much of that time excuses it, by StalledDuring
   Micros clock_step = 0;  // of the held packet
   int64_t requests = 1;   // in it, and seen to wait behind it
   uint32_t bytes = 0;     // of payload that can have waited: its own, and what left the line right behind it
   double share = 0;       // of the payer's requests that are held with this one, by the higher count
+  bool passed_over = false;  // the host sent another packet while it was overdue, and that didn't end it
 
   Micros length() const { return until - from; }
 };
 
-// The longest that any one CPU was stalled during the hold. A hold stays on one CPU, so the stalls of
-// several don't add up.
+// For how long no CPU could end the hold. Any CPU can that sends a packet, unless another is in the middle of
+// moving the held one. So once it has been passed over, only a CPU counts that resumed just as it went on.
 Micros StalledDuring(const std::vector<Stall>& stalls, const WireHold& hold);
+
+// A segment that was sent again.
+struct Resend {
+  Micros first = 0;  // when its connection had last sent that way
+  Micros again = 0;
+  Micros held = 0;     // the length of a hold on its connection in between, or just before
+  Micros stalled = 0;  // the longest that a CPU was in between
+  SocketName client;
+};
 
 struct WireReport {
   uint64_t requests = 0;
@@ -46,15 +57,15 @@ struct WireReport {
   uint64_t held_twice = 0;            // requests, by the instance that served them
   // Holds that took an instance, or all of them together, over 2% of the clock minute or of the last 60 s.
   uint64_t over_budget = 0;
-  double highest_share = 0;      // of an instance's requests, by either count, at any hold
-  uint64_t stranded = 0;         // held packets that never left the delay line
-  uint64_t retransmitted = 0;    // segments
+  double highest_share = 0;  // of an instance's requests, by either count, at any hold
+  uint64_t stranded = 0;     // held packets that never left the delay line
+  std::vector<Resend> resends;
   uint64_t out_of_order = 0;     // segments that came after a gap
   uint64_t disturbed_holds = 0;  // holds whose requests had either
   uint64_t unfinished = 0;       // connections with no answer, or no FIN or RST
 
   bool PromisesKept() const;
-  // A few lines, and one more for each overrun.
+  // A few lines, and one more for each overrun and each of the first resends.
   std::string ToString() const;
 };
 
@@ -124,8 +135,9 @@ class WireAudit {
   std::vector<Detour> detours_;
   std::map<std::pair<Ends, uint32_t>, size_t> in_line_;
   Micros latest_packet_ = 0;
+  std::vector<Micros> sent_by_host_;
   std::map<Ends, size_t> last_released_;
-  uint64_t retransmitted_ = 0;
+  std::vector<Resend> resends_;
   uint64_t out_of_order_ = 0;
 };
 

@@ -156,6 +156,16 @@ TEST_F(WireAuditTest, OnlyTheStallsOfOneCpuAddUp) {
   EXPECT_EQ(audit_.Report({{2000, 2500, 0}, {4000, 4500, 1}}).unexplained_overruns, 1U);
 }
 
+TEST_F(WireAuditTest, OnceTheHostHasSentAnotherPacketOnlyTheCpuThatHadTheHeldOneExcusesIt) {
+  Ask(0, 9000);
+  Answer(3400);
+  EXPECT_EQ(audit_.Report({{1000, 20000}}).unexplained_overruns, 0U);
+  Answer(4000);
+  EXPECT_EQ(audit_.Report({{1000, 20000}}).unexplained_overruns, 1U);
+  EXPECT_EQ(audit_.Report({{1000, 7000}}).unexplained_overruns, 1U);
+  EXPECT_EQ(audit_.Report({{1000, 9100}}).unexplained_overruns, 0U);
+}
+
 TEST_F(WireAuditTest, CatchesTwoHoldsOnOneRequest) {
   Converse(0, {.start = 2000, .reply = 2000});
   EXPECT_EQ(audit_.Report({}).held_twice, 1U);
@@ -266,7 +276,7 @@ TEST_F(WireAuditTest, CatchesRetransmissionAndReordering) {
   Send(Reply(1, 501));
   Send(Reply(2, 600));
   const WireReport report = audit_.Report({});
-  EXPECT_EQ(report.retransmitted, 1U);
+  EXPECT_EQ(report.resends.size(), 1U);
   EXPECT_EQ(report.out_of_order, 1U);
 }
 
@@ -275,7 +285,7 @@ TEST_F(WireAuditTest, ARepeatedSynIsOneUnfinishedRequest) {
     Send({.time = at, .from = client_, .to = server_, .syn = true});
   const WireReport report = audit_.Report({});
   EXPECT_EQ(report.requests, 1U);
-  EXPECT_EQ(report.retransmitted, 1U);
+  EXPECT_EQ(report.resends.size(), 1U);
   EXPECT_EQ(report.unfinished, 1U);
 }
 
