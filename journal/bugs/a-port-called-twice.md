@@ -26,6 +26,6 @@ The first builds didn't load: the unrolled loops took 328 bytes of stack. The bo
 
 **Cost.** An account takes the same 33 KB. Each connection reads its process's family once, and a local call takes one more look-up when it earns. An own port gets at most about 55 holds a minute.
 
-**Limits.** Calls from the service's instances on other hosts count as this instance's requests. So do calls that a single-port service makes to itself. So do [calls through a local proxy](own-calls-through-a-local-proxy.md). A request whose own calls are over a second apart may be held at each.
+**Limits.** See [calls through a local proxy, on the only port and from other instances](own-calls-through-a-local-proxy.md). A request whose own calls are over a second apart may be held at each.
 
 **Tests.** `AlikeTest.AnInstancesCallsToItselfPayForNoMoreHolds`, `IfAllCallsMayBeItsOwnTheQuietestPortPays`, `HoldsOnOwnCallsAreOverASecondApart`, and `OwnCallsTest.*` with real sockets.

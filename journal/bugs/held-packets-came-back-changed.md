@@ -20,4 +20,7 @@ Our first version refused broadcast frames, whose type is neither of the two tha
 **Tests.** `BridgeTest.ARequestThatTheBridgeHasTranslatedIsNotHeld`, `BridgeTest.ARequestForAnotherOfTheHostsMacAddressesIsNotHeld`, `DelayLineTest.AnInterfaceThatMovesIntoAContainerHoldsNothingThere`.
 The tester's cases lose none of 2,935 queries and none of 2,611 requests.
 
-**Cost.** With `br_netfilter`, no request that reaches the host's own services over a bridge is held, translated or not: the firewall would see it twice, the second time without its bridge port. Their replies can be held, and so can requests to containers.
+**A regression.** With `br_netfilter`, that left no hold on any request from a bridged container to a service of its host. A TCP request is now dealt with at the container's veth, ahead of the bridge's firewall,
+and the bridge's hook knows it again by its sequence number. Test: `BridgedContainerTest.ItsRequestsToItsHostAreHeldAheadOfTheBridgesFirewall`. Each packet from a bridged container takes one more look-up.
+
+**Cost.** With `br_netfilter`, a container's SYNs and datagrams to its host are not held, nor are its requests to a cluster IP that leads there: the firewall would see them twice, the second time without their bridge port. Their replies can be held, and so can requests to containers.

@@ -14,3 +14,6 @@ State: partly fixed
 
 **Still open.** Five packed replies that are shorter than any before are the same packet as one usual reply (`KnownIssue.PackedMessagesThatAreShorterThanAnyBeforeCountAsOne`). Packed pushes answer no request, and count as one.
 Messages that wait in their sender never reach this host meanwhile, so no count of them is possible. For these, one request in 16 earns nothing, and nor do a quarter of the bytes where requests overlap. That is a margin, not a bound.
+
+**Why no rule can close it.** Any packet of n bytes is also a packet of n one-byte messages, and the agent must act alike in both cases. So the only bound for every reading charges a request for each byte.
+A reply of 1,000 bytes would then need 50,000 requests. A sender can keep any number of messages waiting behind a hold without sending anything, so no charge at all bounds those.

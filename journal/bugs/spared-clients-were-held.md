@@ -19,5 +19,8 @@ A host ignores those that it has itself, such as Docker's 172.17.0.1. Tests: `Ag
 Now the head keeps them, and a new leader starts from those. That adds a field of up to 32 KiB to the head: about a thousand hosts. Holding no request anywhere until each exempt host has reported would have let one dead agent stop most experiments.
 Test: `Sharding.ANewLeaderSparesTheAddressesThatAnExemptHostsAgentHadFound`.
 
-**Still open.** Addresses that don't fit in the head, or are newer than it, are still forgotten by such a restart. A new address is spared only after a few seconds. A host without an agent, or with over 256 addresses, reports none. Nor are a pod's own addresses reported, since many hosts use the same ones (`KnownIssue.AnExemptHostsUnlistedContainerIsHeldElsewhere`).
+**Containers.** The agent also reports the addresses from which its containers have called, up to 256 with its own. Test: `AgentProcessTest.AnExemptHostReportsTheAddressesFromWhichItsContainersCall`.
+Where hosts give their containers the same addresses, as Docker does, other hosts then spare their own containers at those addresses too. That costs evidence on calls within a host, while a service is exempt.
+
+**Still open.** Addresses that don't fit in the head, or are newer than it, are still forgotten by such a restart. A new address is spared only after a few seconds. A host without an agent reports none, and one with over 256 not all. Until it is told, no other host can tell such a call from an outsider's (`KnownIssue.AnExemptHostsUnreportedAddressIsHeldElsewhere`).
 Sparing every unlisted address would end all holds on requests from outside as soon as one service was exempt. A container on a bridge without a network card, on a host that doesn't forward, is not known as a container either.

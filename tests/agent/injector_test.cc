@@ -128,8 +128,8 @@ TEST_F(PacketTest, ALineWithoutItsExitTakesNoPacketAndIsMended) {
   EXPECT_EQ(path_.programs().counters().failed_holds, 1U);
 }
 
-// The client's host is exempt. The call is from an address that neither the catalog nor its interfaces have.
-TEST(KnownIssue, AnExemptHostsUnlistedContainerIsHeldElsewhere) {
+// The client's host is exempt. The call is from an address that the catalog lacks, and no agent has reported.
+TEST(KnownIssue, AnExemptHostsUnreportedAddressIsHeldElsewhere) {
   const TestNetwork network;
   BareDatapath path({.sensor = Sensor::kConnections});
   pb::HostPlan plan = Rig::Plan(kEven, 0);

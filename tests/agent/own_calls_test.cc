@@ -10,8 +10,10 @@
 namespace ripplemap {
 namespace {
 
-// Port 81 has a few requests from outside. Returns whether many local calls to the other port get a trial.
-bool LocalCallsEarn(const std::function<void(int calls)>& call) {
+constexpr uint16_t kProxyPort = 15001;
+
+// One port has a request from outside. Returns whether many local calls to Rig::kPort get a trial.
+bool LocalCallsEarn(const std::function<void(int calls)>& call, uint16_t outside_port = 81) {
   const TestNetwork network;
   std::optional<LoadServer> service;
   VisitNode(kServer, [&] { service.emplace(Rig::kPort); });
@@ -19,7 +21,7 @@ bool LocalCallsEarn(const std::function<void(int calls)>& call) {
   pb::HostPlan plan = Rig::Plan(1, 0);
   plan.mutable_instances(0)->add_listeners()->set_port(81);
   path.Plan(plan);
-  const Frame syn = {.to_port = 81};
+  const Frame syn = {.to_port = outside_port};
   path.Receive(syn);
   path.Send(syn.Answer(TH_SYN | TH_ACK));
   path.Receive(syn.Answer(TH_SYN | TH_ACK).Answer(TH_ACK | TH_PUSH, 100));
@@ -29,10 +31,10 @@ bool LocalCallsEarn(const std::function<void(int calls)>& call) {
 }
 
 // From this program, which also answers for the instance.
-void CallLocally(uint16_t port, int calls) {
-  VisitNode(kServer, [&] {
+void Call(const char* node, const char* address, uint16_t port, int calls) {
+  VisitNode(node, [&] {
     for (int i = 0; i < calls; ++i) {
-      const Descriptor connection = Connect("127.0.0.1", port);
+      const Descriptor connection = Connect(address, port);
       std::array<Answer, kLoadRequestBytes> request{Answer::kShortAndClose};
       send(connection.get(), request.data(), sizeof request, 0);
       recv(connection.get(), request.data(), sizeof request, MSG_WAITALL);
@@ -40,12 +42,36 @@ void CallLocally(uint16_t port, int calls) {
   });
 }
 
+void CallLocally(uint16_t port, int calls) { Call(kServer, "127.0.0.1", port, calls); }
+
 TEST(OwnCallsTest, CallsFromAProgramThatAnswersForTheInstanceEarnNoHolds) {
   EXPECT_FALSE(LocalCallsEarn([](int calls) { CallLocally(Rig::kPort, calls); }));
 }
 
-TEST(KnownIssue, OwnCallsThroughALocalProxyEarnHolds) {
-  constexpr uint16_t kProxyPort = 15001;
+TEST(OwnCallsTest, NorDoTheyOnItsOnlyPort) {
+  EXPECT_FALSE(LocalCallsEarn([](int calls) { CallLocally(Rig::kPort, calls); }, Rig::kPort));
+}
+
+// From another program.
+void CallAsNeighbour(uint16_t port, int calls) {
+  ShellIn(kServer, fmt::format("bash -c 'for i in $(seq {}); do exec 3<>/dev/tcp/127.0.0.1/{}; "
+                               "printf \"\\1%{}s\" >&3; cat <&3; done'",
+                               calls, port, kLoadRequestBytes - 1));
+}
+
+TEST(OwnCallsTest, ANeighboursCallsDo) {
+  EXPECT_TRUE(LocalCallsEarn([](int calls) { CallAsNeighbour(Rig::kPort, calls); }));
+}
+
+// The client's node stands for another host of the service: this program answers here and calls from there.
+TEST(KnownIssue, CallsFromASiblingInstanceEarnHolds) {
+  const bool earn =
+      LocalCallsEarn([](int calls) { Call(kClient, TestNetwork::kServerV4, Rig::kPort, calls); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earn), "");
+}
+
+// Starts an unlisted program that passes so many calls on to the instance.
+std::jthread StartProxy(int calls) {
   constexpr const char* kProxy = R"(
 import socket
 listener = socket.create_server(("127.0.0.1", {0}))
@@ -55,22 +81,28 @@ for _ in range({1}):
         callee.sendall(caller.recv({3}, socket.MSG_WAITALL))
         caller.sendall(callee.makefile("rb").read())
 )";
-  const bool earn = LocalCallsEarn([&](int calls) {
-    const std::jthread proxy([&] {
-      ShellIn(kServer, fmt::format("python3 -c '{}'", fmt::format(fmt::runtime(kProxy), kProxyPort, calls,
-                                                                  Rig::kPort, kLoadRequestBytes)));
-    });
-    AwaitCount([&] { return ShellIn(kServer, fmt::format("ss -Hltn sport = {}", kProxyPort)).size(); }, 1);
-    CallLocally(kProxyPort, calls);
+  std::jthread proxy([=] {
+    ShellIn(kServer, fmt::format("python3 -c '{}'", fmt::format(fmt::runtime(kProxy), kProxyPort, calls,
+                                                                Rig::kPort, kLoadRequestBytes)));
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earn), "");
+  AwaitCount([&] { return ShellIn(kServer, fmt::format("ss -Hltn sport = {}", kProxyPort)).size(); }, 1);
+  return proxy;
 }
 
-TEST(OwnCallsTest, ANeighboursCallsDo) {
+TEST(OwnCallsTest, CallsThatComeBackThroughALocalProxyEarnNoHolds) {
+  EXPECT_FALSE(LocalCallsEarn([](int calls) {
+    const std::jthread proxy = StartProxy(calls + 10);
+    CallLocally(kProxyPort, 1);
+    CallAsNeighbour(kProxyPort, 10);
+    CallLocally(kProxyPort, calls - 1);
+  }));
+}
+
+TEST(OwnCallsTest, TheCallsOfOthersThroughTheSameProxyDo) {
   EXPECT_TRUE(LocalCallsEarn([](int calls) {
-    ShellIn(kServer, fmt::format("bash -c 'for i in $(seq {}); do exec 3<>/dev/tcp/127.0.0.1/{}; "
-                                 "printf \"\\1%{}s\" >&3; cat <&3; done'",
-                                 calls, Rig::kPort, kLoadRequestBytes - 1));
+    const std::jthread proxy = StartProxy(calls + 10);
+    CallLocally(kProxyPort, 10);
+    CallAsNeighbour(kProxyPort, calls);
   }));
 }
 

@@ -199,6 +199,22 @@ TEST(AgentProcessTest, AnExemptHostReportsItsAddresses) {
   EXPECT_TRUE(std::ranges::none_of(reported(), &Address::IsLoopback));
 }
 
+TEST(AgentProcessTest, AnExemptHostReportsTheAddressesFromWhichItsContainersCall) {
+  Rig rig;
+  AddBridgedContainer();
+  pb::HostPlan plan = Rig::Plan(0, 0);
+  plan.set_spared_clients(PackAddresses({Address::Parse("127.0.0.1").value()}));
+  rig.collector().SetPlan(plan);
+  rig.StartAgent();
+  const auto load = StartLoad("box", {"172.17.0.1", Rig::kPort, 100});
+  rig.Await("the container's address", [&] {
+    return std::ranges::count(UnpackAddresses(rig.collector().health().exempt_addresses()),
+                              Address::Parse("172.17.0.2")) == 1;
+  });
+  EXPECT_EQ(load->Finish().failed, 0U);
+  RunProgram({"ip", "netns", "delete", "box"});
+}
+
 TEST(AgentProcessTest, InjectOnlyReportsNothingButTrials) {
   pb::AgentConfig config;
   config.set_inject_only(true);

@@ -99,14 +99,35 @@ TEST(IgnoredLoopbackTest, IsCountedButNeverHeld) {
   EXPECT_EQ(path.instance().trials, 0U);
 }
 
+TEST(BridgedContainerTest, ItsRequestsToItsHostAreHeldAheadOfTheBridgesFirewall) {
+  const TestNetwork network;
+  AddBridgedContainer();
+  ShellIn(kServer,
+          "sysctl -qw net.bridge.bridge-nf-call-iptables=1 && nft 'table inet f { chain c { "
+          "type filter hook input priority 0; ct state invalid drop; }; }'");
+  std::optional<LoadServer> service;
+  VisitNode(kServer, [&] { service.emplace(Rig::kPort); });
+  BareDatapath path;
+  path.Plan(0, 0);
+  const auto load = StartLoad("box", {"172.17.0.1", Rig::kPort, 600, {Answer::kShortAndClose}});
+  EarnByLocalLoad(path);
+  path.Plan(32768, 0);
+  AwaitCount([&] { return path.instance().holds; }, 10);
+  const LoadClient::Totals totals = load->Finish();
+  EXPECT_EQ(totals.failed, 0U);
+  EXPECT_LE(path.instance().requests, totals.answered);
+  const std::vector<Event> events = path.Events();
+  EXPECT_EQ(std::ranges::count(events, kEventRelease, &Event::kind), path.instance().holds);
+  const auto came_in = [](const Event& event) {
+    return event.kind == kEventRequest && event.side == kSideInbound;
+  };
+  EXPECT_EQ(std::ranges::count_if(events, came_in), totals.answered);
+  RunProgram({"ip", "netns", "delete", "box"});
+}
+
 TEST(ExemptHostTest, ItsContainersCallsAreSparedAndOthersAreNot) {
   const TestNetwork network;
-  RunProgram({"ip", "netns", "add", "box"});
-  ShellIn(kServer,
-          "ip link add br0 type bridge && ip address add 172.17.0.1/16 dev br0 && "
-          "sysctl -qew net.bridge.bridge-nf-call-iptables=0 net.ipv4.ip_forward=1 && ip link set br0 up");
-  ShellIn(kServer, "ip link add veth1 type veth peer name eth0 netns box && ip link set veth1 master br0 up");
-  ShellIn("box", "ip address add 172.17.0.2/16 dev eth0 && ip link set eth0 up");
+  AddBridgedContainer();
   std::optional<LoadServer> service;
   VisitNode(kServer, [&] { service.emplace(Rig::kPort); });
   BareDatapath path;

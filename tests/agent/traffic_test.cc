@@ -65,6 +65,7 @@ Findings RunUntilHeld(const Path& route, Sensor sensor, std::vector<Answer> answ
   path.Plan(0, 0);
   path.Earn(1000000);
   const auto load = StartLoad(route.from_node, {route.address, Rig::kPort, 1500, answers});
+  if (route.from_node == std::string(kServer)) EarnByLocalLoad(path);
   // A request would take each credit before a reply could.
   for (const bool replies : {false, true}) {
     path.Plan(replies ? 0 : 20000, replies ? 20000 : 0);

@@ -64,10 +64,12 @@ RIPPLE_INLINE void UsePort(struct Alike* alike, uint64_t place, struct BudgetTim
   alike->used_until[place] = now.steady / kBudgetTickUs + kBudgetHeldTicks;
 }
 
-// The number under which a call counts that may be the instance's own. With one port, it has crossed none.
-RIPPLE_INLINE uint32_t AlikeNumberOfOwnCall(const struct Alike* alike, uint16_t port, struct BudgetTime now) {
+// The number under which a local call counts whose program is unknown, as behind NAT. Where other ports or
+// own calls are in use, it is taken for the instance's own.
+RIPPLE_INLINE uint32_t AlikeNumberOfUnknownCall(const struct Alike* alike, uint16_t port,
+                                                struct BudgetTime now) {
   for (uint32_t i = 0; i < kMaxPortsInUse; ++i) {
-    if ((uint16_t)alike->port_numbers[i] != port && PortIsInUse(alike, i, now)) return port + kOwnCalls;
+    if (alike->port_numbers[i] != port && PortIsInUse(alike, i, now)) return port + kOwnCalls;
   }
   return port;
 }
@@ -205,7 +207,7 @@ RIPPLE_INLINE bool OwnCallsRest(const struct Alike* alike, uint64_t place) {
 // The longest hold on this port that leaves room for those that the same request may meet on others.
 RIPPLE_INLINE uint32_t AlikeLongestHold(const struct Alike* alike, struct Likeness like,
                                         struct BudgetTime now, uint32_t room_us) {
-  if (!IsCounted(like) || OwnCallsRest(alike, PortOf(like))) return 0;
+  if (!IsCounted(like)) return 0;
   uint32_t others = 0;
   uint32_t others_held = 0;
   uint32_t others_due = 0;  // they have been held, or could be
@@ -217,6 +219,7 @@ RIPPLE_INLINE uint32_t AlikeLongestHold(const struct Alike* alike, struct Likene
     others_due += counts.held > 0 || counts.seen >= kCreditPerHold;
   }
   if (others == 0) return kLongestHoldUs;
+  if (OwnCallsRest(alike, PortOf(like))) return 0;
   room_us = Least(room_us, kSharedHoldUs);
   if (others_held > 1 && (others_held + 1) * kShortestHoldUs > room_us) return 0;
   const uint32_t share_us = Least(room_us / (others_due > 1 ? others_due + 1 : 2), kPairedHoldUs);

@@ -20,7 +20,7 @@ class Instance {
   Likeness Like(uint32_t port, uint32_t bytes = kRequest) {
     return {AlikeTakePort(&alike_, port, now_), SizeClassOf(bytes)};
   }
-  Likeness OwnCall(uint16_t port) { return Like(AlikeNumberOfOwnCall(&alike_, port, now_)); }
+  Likeness OwnCall(uint16_t port) { return Like(AlikeNumberOfUnknownCall(&alike_, port, now_)); }
   void Earn(Likeness like, uint32_t count) { AlikeEarn(&alike_, like, now_, count); }
   // Holds as many as it may, and returns how many.
   uint32_t Spend(Likeness like, uint32_t ppm = kBudgetMaxPpm) {
@@ -123,6 +123,13 @@ TEST(AlikeTest, IfAllCallsMayBeItsOwnTheQuietestPortPays) {
   instance.Earn(instance.Like(443 + kOwnCalls), 600);
   instance.Earn(instance.OwnCall(8000), 1200);
   EXPECT_EQ(instance.Spend(instance.OwnCall(8000)), 12U);
+}
+
+TEST(AlikeTest, OwnCallsDoNotRestIfTheInstanceHasNoOtherRequests) {
+  Instance instance;
+  instance.Earn(instance.Like(80 + kOwnCalls), 100);
+  EXPECT_EQ(instance.Spend(instance.Like(80 + kOwnCalls)), 2U);
+  EXPECT_EQ(instance.LongestHold(instance.Like(80 + kOwnCalls)), kLongestHoldUs);
 }
 
 TEST(AlikeTest, HoldsOnOwnCallsAreOverASecondApart) {

@@ -62,13 +62,18 @@ Sensor SensorOf(const pb::AgentConfig& config) {
 
 // Those from which other hosts may get this one's calls, packed. A host with more has a cluster's worth of
 // service addresses, from which it makes no calls.
-std::string OutwardAddresses(const Interfaces& interfaces) {
+std::string OutwardAddresses(const Interfaces& interfaces, const Programs& programs) {
   constexpr size_t kMost = 256;
   std::vector<Address> outward;
   for (const Address& address : interfaces.addresses()) {
     if (!address.IsLoopback()) outward.push_back(address);
   }
-  return outward.size() <= kMost ? PackAddresses(outward) : "";
+  if (outward.size() > kMost) outward.clear();
+  const BpfMap<WireAddress, bool> containers(programs.object(), "container_clients");
+  for (const WireAddress& address : containers.Keys(kMost - outward.size()))
+    outward.push_back(FromWire(address));
+  std::ranges::sort(outward);
+  return PackAddresses(outward);
 }
 
 class Agent {
@@ -281,7 +286,7 @@ class Agent {
     health.set_dropped_records(recorder_.totals().dropped);
     health.set_incomplete_spans(recorder_.totals().incomplete_spans);
     health.set_spooled_bytes(spool_.bytes());
-    if (is_exempt_) health.set_exempt_addresses(OutwardAddresses(datapath_.interfaces()));
+    if (is_exempt_) health.set_exempt_addresses(OutwardAddresses(datapath_.interfaces(), programs_));
     instance_counts_.Report(health);
     ExportMetrics(health, programs_.counters(), node_.metrics);
     spool_.SetHealth(std::move(health));

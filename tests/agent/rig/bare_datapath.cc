@@ -37,9 +37,10 @@ void BareDatapath::Plan(const pb::HostPlan& plan) {
   for (const pb::InstancePlan::Socket& socket : plan.instances(0).listeners()) ports_.insert(socket.port());
 }
 
-void BareDatapath::Earn(uint32_t requests) {
+void BareDatapath::Earn(uint32_t requests) { Earn(instance(), requests, 0); }
+
+void BareDatapath::Earn(InstanceState state, uint32_t requests, uint32_t port_offset) {
   constexpr uint32_t kRequestBytes = 1000;
-  InstanceState state = instance();
   const uint64_t steady = MonotonicNow();
   const BudgetTime now = {steady, steady + programs().control().wall_offset_us};
   const CreditKey client{ToWire(Address::Parse(TestNetwork::kClientV4).value()), instance_};
@@ -49,10 +50,16 @@ void BareDatapath::Earn(uint32_t requests) {
   for (uint32_t index = 0; index < kAlikeBudgets; ++index) AlikeAdvance(&state.alike, index, now);
   for (Budget& size : state.alike.sizes) BudgetEarn(&size, now, requests);
   for (const uint16_t number : ports_) {
-    BudgetEarn(&state.alike.ports[AlikeTakePort(&state.alike, number, now)], now, requests);
+    BudgetEarn(&state.alike.ports[AlikeTakePort(&state.alike, number + port_offset, now)], now, requests);
   }
   programs().instances().Set(instance_, {.state = state});
   programs().credits().Set(client, credit);
+}
+
+void BareDatapath::EarnByOwnCalls(uint32_t requests) {
+  InstanceState state = instance();
+  state.alike = {};
+  Earn(state, requests, kOwnCalls);
 }
 
 FrameRun BareDatapath::Receive(const Frame& frame, int repeats) { return Receive(frame.Bytes(), repeats); }

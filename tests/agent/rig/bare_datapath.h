@@ -24,6 +24,8 @@ class BareDatapath {
   void Plan(const pb::HostPlan& plan);
   // As if so many long requests had just come from the client's node, over IPv4.
   void Earn(uint32_t requests);
+  // The same, as if they had been the instance's own calls, and it had had no others.
+  void EarnByOwnCalls(uint32_t requests);
 
   FrameRun Receive(const Frame& frame, int repeats = 1);
   FrameRun Receive(const std::string& bytes, int repeats = 1);
@@ -38,6 +40,7 @@ class BareDatapath {
   Programs& programs() { return datapath_->programs(); }
 
  private:
+  void Earn(InstanceState state, uint32_t requests, uint32_t port_offset);
   FrameRun Run(ProgramHandle program, const std::string& bytes, int repeats) const;
 
   std::optional<Datapath> datapath_;

@@ -60,6 +60,16 @@ std::string ShellIn(const std::string& node, const std::string& command) {
   return RunProgram(ripplemesh::CommandInNode(node, {"sh", "-c", command}));
 }
 
+void AddBridgedContainer() {
+  RunProgram({"ip", "netns", "add", "box"});
+  ShellIn(TestNetwork::kServer,
+          "ip link add br0 type bridge && ip address add 172.17.0.1/16 dev br0 && "
+          "sysctl -qew net.bridge.bridge-nf-call-iptables=0 net.ipv4.ip_forward=1 && ip link set br0 up");
+  ShellIn(TestNetwork::kServer,
+          "ip link add veth1 type veth peer name eth0 netns box && ip link set veth1 master br0 up");
+  ShellIn("box", "ip address add 172.17.0.2/16 dev eth0 && ip link set eth0 up");
+}
+
 TestNetwork::TestNetwork(Wire wire) {
   for (const char* node : {kClient, kServer}) RunProgram({"ip", "netns", "add", node});
   if (wire == Wire::kTun) {

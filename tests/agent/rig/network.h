@@ -37,4 +37,8 @@ class TestNetwork {
   std::jthread relay_;
 };
 
+// Gives the server's node a bridge at 172.17.0.1, and on it the node "box" at 172.17.0.2. The caller deletes
+// that node.
+void AddBridgedContainer();
+
 }  // namespace ripplemap

@@ -68,15 +68,14 @@ __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   const uint32_t instance = flow->serves ? InstanceAt(ServerSocket(visit)) : 0;
   if (instance != flow->instance) {
     flow->deferred = (struct Load){0, 0};
-    flow->family_noted = false;
+    flow->server_family = 0;
   }
   flow->instance = instance;
   flow->request_share = 0;
   flow->reply_share = 0;
   if (!flow->serves && visit->hook.container) NoteContainerClient(visit);
-  if (instance == 0) return 0;
-  flow->client_is_here = ClientIsHere(visit);
-  if (IsSpared(visit, flow)) return 0;
+  flow->client_is_here = flow->serves && ClientIsHere(visit);
+  if (instance == 0 || IsSpared(visit, flow)) return 0;
   flow->request_share = ShareOf(FindRule(visit, instance, kTrialOnRequest));
   flow->reply_share = ShareOf(FindRule(visit, instance, kTrialOnReply));
   return 0;
@@ -138,9 +137,10 @@ __noinline uint32_t NumberOfPort(const struct Visit* visit, const struct Flow* f
   if (!visit || !flow) return 0;
   const struct Tuple* sent = &visit->packet.tuple;
   const uint16_t port = visit->from_client ? sent->server_port : sent->client_port;
-  if (!MayBeOwnCall(flow)) return port;
+  if (flow->own_call) return port + kOwnCalls;
+  if (!flow->client_is_here || flow->client_family != 0) return port;
   const struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(flow->instance));
-  return instance ? AlikeNumberOfOwnCall(&instance->state.alike, port, TimeOf(visit)) : port;
+  return instance ? AlikeNumberOfUnknownCall(&instance->state.alike, port, TimeOf(visit)) : port;
 }
 
 __noinline uint32_t PlaceOfPort(const struct Visit* visit, uint32_t id, uint32_t port) {

@@ -158,7 +158,7 @@ RIPPLE_INLINE int OnPacket(struct __sk_buff* skb, bool ingress) {
     if (verdict != kPass) return verdict;
     if (!ingress && skb->tc_index == 0) skb->tc_index = kTagLeft;
   }
-  if (!(passage & kArrives)) return kPass;
+  if (!(passage & kArrives) && !((passage & kOntoBridge) && IsForHostsServer(&visit))) return kPass;
   visit.leaving = false;
   visit.hook.container = !ingress && !visit.hook.loopback;
   return PassEnd(skb, &visit, (passage & (kBackFromLine | kLeaves)) == kBackFromLine);

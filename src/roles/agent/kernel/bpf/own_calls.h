@@ -1,17 +1,26 @@
 // Tells the calls that an instance may have made to itself from those of its neighbours on the host.
 //
-// A family is a program with the processes that it has forked, such as a proxy and its workers. A call may be
-// the instance's own if its family has answered for that instance, or is unknown.
+// A family is a program with the processes that it has forked, such as a proxy and its workers. A call is the
+// instance's own if its family has answered for that instance. An unlisted program that the instance calls
+// may pass those calls back, so it gets to make one call as a neighbour for each answer that it gives to
+// others.
 #pragma once
 
 #include "roles/agent/kernel/bpf/owner.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
-struct Answerer {
+enum { kMostSavedAnswers = 256 };
+
+struct FamilyKey {
   uint32_t family;
   uint32_t instance;
 };
-DEFINE_MAP(answerers, BPF_MAP_TYPE_LRU_HASH, 0, kMaxSenders, struct Answerer, bool);
+DEFINE_MAP(answerers, BPF_MAP_TYPE_LRU_HASH, 0, kMaxSenders, struct FamilyKey, bool);
+// The instance for which each family has answered last.
+DEFINE_MAP(family_instances, BPF_MAP_TYPE_LRU_HASH, 0, kMaxSenders, uint32_t, uint32_t);
+// For an unlisted family that an instance has called. Under instance 0, how many answers it has given. Under
+// another, how many of those went to that instance, or have been spent on calls to it.
+DEFINE_MAP(proxy_answers, BPF_MAP_TYPE_LRU_HASH, 0, kMaxSenders, struct FamilyKey, uint32_t);
 
 // Returns 0 if this packet doesn't tell. A fork keeps the address of the stack, and an exec draws a new one.
 RIPPLE_INLINE uint32_t FamilyOfSender(struct __sk_buff* skb) {
@@ -20,27 +29,85 @@ RIPPLE_INLINE uint32_t FamilyOfSender(struct __sk_buff* skb) {
   return sk && HasOpen(task, sk) ? MixIn(flow_seed, task->mm->start_stack) | 1 : 0;
 }
 
+RIPPLE_INLINE void NoteAnswerer(const struct Flow* flow) {
+  const struct FamilyKey key = {flow->server_family, flow->instance};
+  if (!bpf_map_lookup_elem(&answerers, &key))
+    bpf_map_update_elem(&answerers, &key, COPY((bool)true), BPF_ANY);
+  const uint32_t* last = bpf_map_lookup_elem(&family_instances, &key.family);
+  if (!last || *last != key.instance)
+    bpf_map_update_elem(&family_instances, &key.family, &key.instance, BPF_ANY);
+}
+
+RIPPLE_INLINE uint32_t* AnswersOf(const struct FamilyKey* key, uint32_t at_first) {
+  uint32_t* answers = bpf_map_lookup_elem(&proxy_answers, key);
+  if (answers) return answers;
+  bpf_map_update_elem(&proxy_answers, key, &at_first, BPF_NOEXIST);
+  return bpf_map_lookup_elem(&proxy_answers, key);
+}
+
+// For an answer at a port that no instance has.
+__noinline int NoteProxysAnswer(const struct Flow* flow) {
+  if (!flow) return 0;
+  const uint32_t* caller =
+      flow->client_family != 0 ? bpf_map_lookup_elem(&family_instances, COPY(flow->client_family)) : 0;
+  struct FamilyKey key = {.family = flow->server_family};
+  uint32_t* given = caller ? AnswersOf(&key, 0) : bpf_map_lookup_elem(&proxy_answers, &key);
+  if (!given) return 0;
+  const uint32_t before = __sync_fetch_and_add(given, 1);
+  if (!caller) return 0;
+  key.instance = *caller;
+  uint32_t* spent = AnswersOf(&key, before);
+  if (spent) __sync_fetch_and_add(spent, 1);
+  return 0;
+}
+
+// Ask once for each call to an instance from a known family.
+__noinline int IsOwnCall(const struct Flow* flow) {
+  if (!flow) return false;
+  struct FamilyKey key = {flow->client_family, flow->instance};
+  if (bpf_map_lookup_elem(&answerers, &key)) return true;
+  uint32_t* spent = bpf_map_lookup_elem(&proxy_answers, &key);
+  if (!spent) return false;
+  key.instance = 0;
+  const uint32_t* given = bpf_map_lookup_elem(&proxy_answers, &key);
+  if (!given) return true;
+  const int32_t saved = (int32_t)(*given - *spent);
+  if (saved < 0) *spent = *given;
+  if (saved > kMostSavedAnswers) *spent = *given - kMostSavedAnswers;
+  if (saved > 0) __sync_fetch_and_add(spent, 1);
+  return saved <= 0;
+}
+
+RIPPLE_INLINE void LearnServersFamily(struct __sk_buff* skb, const struct Visit* visit, struct Flow* flow) {
+  if (flow->server_family == 0) {
+    flow->server_family = FamilyOfSender(skb);
+    if (flow->server_family == 0) return;
+    if (flow->instance != 0) NoteAnswerer(flow);
+  }
+  if (flow->instance == 0 && visit->payload == kPayloadTurn) NoteProxysAnswer(flow);
+}
+
+RIPPLE_INLINE void JudgeLocalCall(const struct Visit* visit, struct Flow* flow) {
+  if (flow->client_family == 0) {
+    const struct Flow* other_end = bpf_map_lookup_elem(&flows, COPY(KeyAt(visit, true)));
+    if (other_end) flow->client_family = other_end->client_family;
+  }
+  const bool is_call = record_messages ? StartsMessage(visit) : visit->packet.tcp.syn;
+  if (flow->instance == 0 || flow->client_family == 0 || !is_call) return;
+  const bool own = IsOwnCall(flow);
+  if (flow->own_call && !own) flow->deferred.requests = 0;  // they would be booked as a neighbour's
+  flow->own_call = own;
+}
+
 // For a SYN, and the start of each message.
 __noinline int LearnFamily(struct __sk_buff* skb, const struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   if (!flow->serves) {
     if (visit->leaving && flow->client_family == 0) flow->client_family = FamilyOfSender(skb);
   } else if (visit->leaving) {
-    if (flow->instance == 0 || flow->family_noted) return 0;
-    const struct Answerer answerer = {FamilyOfSender(skb), flow->instance};
-    flow->family_noted = answerer.family != 0;
-    if (flow->family_noted && !bpf_map_lookup_elem(&answerers, &answerer)) {
-      bpf_map_update_elem(&answerers, &answerer, COPY((bool)true), BPF_ANY);
-    }
-  } else if (flow->client_is_here && flow->client_family == 0) {
-    const struct Flow* other_end = bpf_map_lookup_elem(&flows, COPY(KeyAt(visit, true)));
-    if (other_end) flow->client_family = other_end->client_family;
+    LearnServersFamily(skb, visit, flow);
+  } else if (flow->client_is_here) {
+    JudgeLocalCall(visit, flow);
   }
   return 0;
-}
-
-// For the server's end of a flow.
-RIPPLE_INLINE bool MayBeOwnCall(const struct Flow* flow) {
-  const struct Answerer caller = {flow->client_family, flow->instance};
-  return flow->client_is_here && (caller.family == 0 || bpf_map_lookup_elem(&answerers, &caller));
 }

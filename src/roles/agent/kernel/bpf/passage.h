@@ -16,6 +16,7 @@ enum Passage {
   kBackFromLine = 4,  // the first of those ends has held it
   kMayComeAgain = 8,  // on an interface that is stacked on this one
   kFromGuest = 16,    // it is only passing through, from one of `guest_links`
+  kOntoBridge = 32,   // from a container
 };
 
 enum { kVlanIdMask = 0xfff };
@@ -34,7 +35,7 @@ __noinline uint32_t PassageOf(struct __sk_buff* skb, bool ingress) {
 
   if (ingress) {
     if (container && !back) passage |= kLeaves;
-    if (!hosts_too) return passage;
+    if (!hosts_too) return back ? passage : passage | kOntoBridge;
     if (!container && skb->pkt_type == PACKET_OTHERHOST) return passage | kArrives | kMayComeAgain;
     CountArrival(skb);
     return passage | kArrives;
@@ -47,4 +48,14 @@ __noinline uint32_t PassageOf(struct __sk_buff* skb, bool ingress) {
   const uint32_t from = skb->ingress_ifindex;
   if (forwarded && !container && bpf_map_lookup_elem(&guest_links, &from)) return passage | kFromGuest;
   return hosts_too && !forwarded && skb->tc_index != kTagLeft ? passage | kLeaves : passage;
+}
+
+// For a packet that a container sends onto a bridge. With br_netfilter it can't be held once it has crossed,
+// so a connection to one of the host's own servers has both ends here. TCP knows it again at the bridge.
+__noinline int IsForHostsServer(const struct Visit* visit) {
+  if (!visit || visit->udp || visit->packet.tcp.syn) return false;
+  if (!bpf_map_lookup_elem(&local_addresses, COPY(visit->packet.tuple.server))) return false;
+  const struct Flow* flow = bpf_map_lookup_elem(&flows, COPY(KeyAt(visit, false)));
+  return flow && flow->serves && flow->phase == kFlowEstablished &&
+         (visit->bytes != 0 || flow->holding == kHoldingRequest);
 }

@@ -191,6 +191,7 @@ struct Flow {
   uint32_t round_trip_us;
   uint32_t owner;
   uint32_t client_family;  // see own_calls.h
+  uint32_t server_family;
   uint32_t rules_version;
   uint32_t instance;  // that serves it here; 0 if none does
   uint32_t request_share;
@@ -208,7 +209,7 @@ struct Flow {
   uint8_t connected : 1;     // its UDP socket here is connected, and on a chosen port
   uint8_t plan_decides : 1;  // it serves after all if the plan has this end's socket
   uint8_t client_is_here : 1;
-  uint8_t family_noted : 1;  // of the program that answers
+  uint8_t own_call : 1;  // its latest request is the instance's own
   uint8_t phase;
   uint8_t fins;           // a bit for each end that has sent one
   uint8_t http2;          // it has been seen to exchange pings
