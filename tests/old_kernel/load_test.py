@@ -13,7 +13,9 @@ from pathlib import Path
 
 # The installer's kernel is the stock one, in a package that leaves /boot alone.
 KERNEL = "/usr/lib/debian-installer/images/12/amd64/text/debian-installer/amd64/linux"
-MACHINE = "qemu-system-x86_64 -accel tcg -cpu Nehalem -m 2048 -nodefaults -display none -serial stdio -no-reboot"
+MACHINE = "qemu-system-x86_64 -accel tcg -cpu Nehalem -m 2048 -nodefaults -display none -serial stdio"
+# The kernel panics when its first process ends, which ends the machine.
+BOOT = ["-no-reboot", "-kernel", KERNEL, "-append", "console=ttyS0 quiet panic=-1 no_timer_check"]
 
 
 def pack_as_first_process(program: str, folder: Path) -> Path:
@@ -27,7 +29,8 @@ def pack_as_first_process(program: str, folder: Path) -> Path:
         shutil.copy(library, copy)
     archive = folder / "initrd"
     names = "\n".join(str(path.relative_to(root)) for path in sorted(root.rglob("*")))
-    subprocess.run(["cpio", "--quiet", "-o", "-H", "newc", "-O", archive], input=names, text=True, cwd=root, check=True)
+    pack = ["cpio", "--quiet", "-o", "-H", "newc", "-O", str(archive)]
+    subprocess.run(pack, input=names, text=True, cwd=root, check=True)
     return archive
 
 
@@ -35,9 +38,8 @@ class OldKernelTest(unittest.TestCase):
     def test_the_programs_load_with_every_sensor(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
             archive = pack_as_first_process(sys.argv[1], Path(folder))
-            # The kernel panics when its first process ends, which ends the machine.
-            boot = ["-kernel", KERNEL, "-initrd", str(archive), "-append", "console=ttyS0 quiet panic=-1 no_timer_check"]
-            console = subprocess.check_output(MACHINE.split() + boot, stdin=subprocess.DEVNULL, errors="replace")
+            command = [*MACHINE.split(), *BOOT, "-initrd", str(archive)]
+            console = subprocess.check_output(command, stdin=subprocess.DEVNULL, errors="replace")
         self.assertTrue("All programs loaded." in console, console.partition("Kernel panic")[0][-8000:])
 
 
