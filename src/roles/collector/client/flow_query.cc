@@ -76,7 +76,7 @@ class SiteQuery {
 
   void Run() {
     const auto [first, end] = SpansToRead();
-    for (SpanId span = first; span < end; span += SiteClient::kMaxListedSpans) {
+    for (SpanId span = first; span < end;) {
       const Listing listing = List(span, std::min(span + SiteClient::kMaxListedSpans, end));
       // A collector with a longer retention than the rest has only its share of such spans.
       if (span == first && listing.first_kept_span > std::max(first, SpanOf(query_.from))) {
@@ -87,6 +87,8 @@ class SiteQuery {
         if (query_.hosts && !query_.hosts(key.second)) continue;
         Visit(copies);
       }
+      // A host with a wrong clock can leave records years before the rest.
+      span = std::max(span + SiteClient::kMaxListedSpans, listing.next_span);
     }
     for (const CollectorStatus& collector : collectors_) {
       if (const SpanId doubted = collector.state.doubted_end_span();

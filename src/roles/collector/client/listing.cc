@@ -67,6 +67,7 @@ SpanState HostSpanCopies::state() const {
 
 void Listing::Merge(size_t position, const pb::Inventory& inventory) {
   first_kept_span = std::max(first_kept_span, inventory.first_kept_span());
+  next_span = std::min(next_span, inventory.next_span());
   for (const auto& [span, count] : inventory.site_batches())
     site_batches[span] = std::max(site_batches[span], count);
   changed_minutes.insert(inventory.changed_minutes().begin(), inventory.changed_minutes().end());

@@ -57,6 +57,7 @@ struct Listing {
   std::map<SpanId, uint32_t> site_batches;  // the most that any collector knows the site to have stored
   std::map<SpanId, uint32_t> seals;         // copies on all collectors, even of hosts that were not asked for
   SpanId first_kept_span = 0;               // earlier ones have expired
+  SpanId next_span = kMaxSpan;              // no later listing finds anything before it
   std::set<SpanId> changed_minutes;         // as in pb::Inventory
 
   // Whether both copies of some batch may be out of reach, so that its absence proves nothing.

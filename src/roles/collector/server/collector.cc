@@ -77,7 +77,8 @@ Collector::Collector(const Options& options, const Credentials& credentials, Dis
                                         .ledger = ledger_,
                                         .view = view_,
                                         .metrics = metrics_,
-                                        .backlog_limit = options.backlog_limit};
+                                        .backlog_limit = options.backlog_limit,
+                                        .reprieve = [this](SegmentId segment) { return Reprieve(segment); }};
         writes_.emplace(builder, parts, options.peers);
       }) {
   writes_->Start();
@@ -150,6 +151,13 @@ pb::CollectorState Collector::State(const pb::StateRequest& request) const {
   state.set_now(clock_.Now());
   state.set_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   return state;
+}
+
+// By the time that decides what expires, if it is known.
+Micros Collector::Reprieve(SegmentId segment) const {
+  const Micros own = clock_.Now();
+  const Micros agreed = view_.AgreedTime(own);
+  return ReprieveFor(segment, agreed > 0 ? agreed : own, retention_);
 }
 
 // Agents and peers that hear of a refusal send nothing, so telling them is how most records are turned away.

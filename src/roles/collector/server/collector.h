@@ -48,6 +48,7 @@ class Collector {
  private:
   bool CaughtUp() const { return view_.RestoredFor(store_.epoch()); }
   pb::CollectorState Answer(const pb::StateRequest& request);
+  Micros Reprieve(SegmentId segment) const;
   void PublishMetrics();
 
   const std::string name_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <limits>
+#include <set>
 #include <utility>
 
 namespace ripplemap {
@@ -29,16 +30,17 @@ size_t BytesOf(const Batches& batches) {
   return bytes;
 }
 
-Committer::Committer(BatchStore& store, const Clock& clock, Metrics& metrics)
+Committer::Committer(BatchStore& store, const Clock& clock, Metrics& metrics, Reprieve reprieve)
     : store_(store),
       clock_(clock),
+      reprieve_(std::move(reprieve)),
       durations_(metrics.Durations("collector_sync_seconds", "Time to write and sync on this disk")),
       committing_since_(kNever),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
-void Committer::Submit(Batches batches, Done done) {
+void Committer::Submit(Batches batches, Done done, std::optional<Micros> kept_until) {
   const std::scoped_lock lock(mutex_);
-  jobs_.push_back({std::move(batches), std::move(done)});
+  jobs_.push_back({std::move(batches), std::move(done), kept_until});
   submitted_.notify_one();
 }
 
@@ -71,12 +73,21 @@ void Committer::Run(const std::stop_token& stop) {
 
 void Committer::Commit(const std::vector<Job>& jobs) {
   std::vector<const CheckedBatch*> batches;
+  std::set<SegmentId> arrived;
+  std::map<SegmentId, Micros> kept_until;
   for (const Job& job : jobs) {
-    for (const CheckedBatch& batch : *job.batches) batches.push_back(&batch);
+    for (const CheckedBatch& batch : *job.batches) {
+      batches.push_back(&batch);
+      const SegmentId segment = SegmentOf(batch.summary.header.piece.span);
+      kept_until[segment] = std::max(kept_until[segment], job.kept_until.value_or(0));
+      if (!job.kept_until) arrived.insert(segment);
+    }
   }
+  for (const SegmentId segment : arrived)
+    kept_until[segment] = std::max(kept_until[segment], reprieve_(segment));
   std::string failure;
   try {
-    store_.Append(batches);
+    store_.Append(batches, kept_until);
   } catch (const Error& error) {
     failure = error.what();
   }

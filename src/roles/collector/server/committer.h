@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -29,10 +30,14 @@ size_t BytesOf(const Batches& batches);
 // Group commit: one thread stores what has been submitted since its last sync. Thread-safe.
 class Committer {
  public:
-  Committer(BatchStore& store, const Clock& clock, Metrics& metrics);
+  // Until when a batch that arrives now must keep its segment, as ReprieveFor says.
+  using Reprieve = std::function<Micros(SegmentId)>;
+
+  Committer(BatchStore& store, const Clock& clock, Metrics& metrics, Reprieve reprieve);
 
   // `done` runs on the committer's thread. The destructor finishes all that was submitted.
-  void Submit(Batches batches, Done done);
+  // `kept_until` is as in pb::StoreRequest.
+  void Submit(Batches batches, Done done, std::optional<Micros> kept_until = std::nullopt);
 
   // Why it would be no use to submit now; empty if it would be.
   std::string Refusal() const;
@@ -45,6 +50,7 @@ class Committer {
   struct Job {
     Batches batches;
     Done done;
+    std::optional<Micros> kept_until;
   };
 
   void Run(const std::stop_token& stop);
@@ -52,6 +58,7 @@ class Committer {
 
   BatchStore& store_;
   const Clock& clock_;
+  const Reprieve reprieve_;
   prometheus::Histogram& durations_;
   std::atomic<Micros> committing_since_;
   std::atomic<Micros> last_took_ = 0;

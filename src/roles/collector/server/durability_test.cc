@@ -170,7 +170,8 @@ TEST_F(Durability, TheAgentReturnsToItsFirstChoice) {
 TEST_F(Durability, RetentionIsEnforcedButNotByOneWrongClock) {
   site_.clock(Choice(0)).skew = 2 * kDay;
   site_.clock(Choice(1)).skew = -kMinute;
-  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_ - SpanOf(kDay + kHour), span_}));
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_ - SpanOf(kDay - 2 * kHour), span_}));
+  PassTime(3 * kHour);
   const SpanId kept = FirstSpanOf(SegmentOf(span_));
   EXPECT_TRUE(Eventually([&] { return site_.collector(Choice(0)).State().first_span() == kept; }));
   EXPECT_GE(FewestCopies(), 2);
@@ -178,7 +179,8 @@ TEST_F(Durability, RetentionIsEnforcedButNotByOneWrongClock) {
 
 TEST_F(Durability, OneSlowClockDoesNotHoldUpTheRetention) {
   site_.clock(Choice(0)).skew = -2 * kDay;
-  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_ - SpanOf(kDay + kHour)}));
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_ - SpanOf(kDay - 2 * kHour)}));
+  PassTime(3 * kHour);
   EXPECT_TRUE(Eventually([&] { return site_.collector(Choice(0)).State().stored_bytes() == 0; }));
 }
 

@@ -91,6 +91,7 @@ void SpanLedger::Describe(const pb::ListRequest& request, pb::Inventory& invento
   if (request.has_only()) return;
   const std::scoped_lock lock(mutex_);
   inventory.set_first_kept_span(first_kept_);
+  inventory.set_next_span(std::min(inventory.next_span(), first_kept_));
   for (SpanId span = std::max(request.first_span(), first_kept_); span < request.end_span(); ++span) {
     const auto counted = batches_.find(span);
     const uint32_t hosts = std::ranges::count_if(acknowledged_, [&](const auto& entry) {

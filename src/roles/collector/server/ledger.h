@@ -33,7 +33,8 @@ class SpanLedger {
   // Saves the ledger if it has changed. Throws Error.
   void Save();
 
-  // Fills in `site_batches` and `first_kept_span`. Call it after listing the store.
+  // Fills in `site_batches` and `first_kept_span`, and lets `next_span` skip only what has expired. Call it
+  // after listing the store.
   void Describe(const pb::ListRequest& request, pb::Inventory& inventory) const;
   // Widens the state's bounds to take in the spans that it knows of, and fills in `doubted_end_span`.
   void Describe(pb::CollectorState& state) const;

@@ -69,8 +69,9 @@ void Restorer::RestoreAll(const PeerView::Survey& survey, Micros now, const std:
   const SegmentId first = FirstKeptSegment(now, survey.site_retention);
   const std::map<SegmentId, uint64_t> segments = parts_.store.Segments();
   std::erase_if(progress_, [&](const auto& entry) { return !segments.contains(entry.first); });
-  for (auto item = segments.rbegin(); item != segments.rend() && item->first >= first; ++item) {
+  for (auto item = segments.rbegin(); item != segments.rend(); ++item) {
     const auto [segment, bytes] = *item;
+    if (segment < first && parts_.store.KeptUntil(segment) <= now) continue;
     const Need need = NeedOf(segment, survey, now);
     Progress& progress = progress_[segment];
     const bool growing = std::exchange(progress.seen_bytes, bytes) != bytes;
@@ -96,11 +97,11 @@ void Restorer::Restore(SegmentId segment, Need need, const PeerView::Survey& sur
         holders.insert(survey.machines[peer]);
         if (std::optional<std::string> bytes = parts_.store.Read(id, index))
           requests[peer].add_batches(*std::move(bytes));
-        if (requests[peer].ByteSizeLong() >= kRequestBytes) Send(peer, requests[peer]);
+        if (requests[peer].ByteSizeLong() >= kRequestBytes) Send(peer, segment, requests[peer]);
       }
     }
   }
-  for (auto& [peer, request] : requests) Send(peer, request);
+  for (auto& [peer, request] : requests) Send(peer, segment, request);
   parts_.ledger.Count(own, std::move(elsewhere));
 }
 
@@ -126,8 +127,9 @@ size_t Restorer::ChoosePeer(const std::string& host, const Epochs& epochs, const
   throw Error("{}", kNoSecondCopy);
 }
 
-void Restorer::Send(size_t peer, pb::StoreRequest& request) {
+void Restorer::Send(size_t peer, SegmentId segment, pb::StoreRequest& request) {
   if (request.batches().empty()) return;
+  request.set_kept_until(parts_.store.KeptUntil(segment));
   pb::StoreReply reply;
   CheckRpc(pb::Collector::NewStub(peers_[peer].channel)->Store(Within(kStoreTimeout).get(), request, &reply),
            peers_[peer].name);

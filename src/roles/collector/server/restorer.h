@@ -71,7 +71,7 @@ class Restorer {
   void DropUnlisted(const Listing& listing, Epochs& epochs);
   size_t ChoosePeer(const std::string& host, const Epochs& epochs, const std::set<size_t>& used,
                     const PeerView::Survey& survey) const;
-  void Send(size_t peer, pb::StoreRequest& request);
+  void Send(size_t peer, SegmentId segment, pb::StoreRequest& request);
 
   const Parts parts_;
   const CollectorSet peers_;

@@ -319,6 +319,23 @@ TEST_F(Restoring, ALossRightAfterTheAcknowledgementIsNoticed) {
   EXPECT_EQ(FailureOfQuery(SpanOf(SystemClock().Now()) + 1), "");
 }
 
+TEST_F(Restoring, RecordsOfAHostWhoseClockIsYearsSlowAreKeptFromTheirArrival) {
+  const SpanId slow = SpanOf(kDay);
+  const SpanId soon_gone = span_ - SpanOf(kDay - 2 * kHour);
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({slow, soon_gone}));
+  PassTime(kDay - kHour);
+  ASSERT_TRUE(Eventually([&] { return client_.List(soon_gone, soon_gone + 1).host_spans.empty(); }));
+  ASSERT_EQ(client_.List(slow, slow + 1).StateOf(slow, "h0"), SpanState::kComplete);
+  EXPECT_EQ(Query({.until = SpanStart(span_)}).size(), agent_.sent().size() / 2);
+
+  site_.Crash(Choice(0));
+  ASSERT_TRUE(ComesToHold(2, slow));
+  for (const size_t rank : {1, 2}) Restart(rank);
+  EXPECT_TRUE(ComesToHold(1, slow) && ComesToHold(2, slow));
+  PassTime(2 * kHour);
+  EXPECT_TRUE(Eventually([&] { return StateOf(1).stored_bytes() + StateOf(2).stored_bytes() == 0; }));
+}
+
 using KnownIssue = Restoring;
 
 // Disks that go back in time are not known to be lost, so only the counts can tell.
@@ -332,13 +349,6 @@ TEST_F(KnownIssue, ALateBatchDoesNotHideOneThatTwoOldDisksLack) {
   ASSERT_TRUE(AllCaughtUp());
   Append(0, "h1", old_);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(FailureOfQuery(old_), testing::HasSubstr("missing")), "missing");
-}
-
-TEST_F(KnownIssue, RecordsOfAHostWhoseClockIsDaysSlowAreKept) {
-  const SpanId span = span_ - SpanOf(2 * kDay);
-  Append(0, "h0", span);
-  const bool gone = Eventually([&] { return client_.List(span, span + 1).host_spans.empty(); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(gone), "gone");
 }
 
 TEST_F(KnownIssue, TwoCollectorsCatchUpAfterAPowerCutThatTheThirdDoesNotSurvive) {

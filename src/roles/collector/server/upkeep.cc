@@ -95,7 +95,7 @@ void Upkeep::Expire() {
   SegmentId first = FirstKeptSegment(now, std::max(retention_, survey->site_retention));
   if (handed_over)
     first = std::max(first, FirstKeptSegment(std::min(now, parts_.restorer.passed_at()), retention_));
-  parts_.store.Expire(FirstSpanOf(first));
+  parts_.store.Expire(FirstSpanOf(first), now);
 }
 
 // The restorer counts the rest, once their minute has stopped growing.

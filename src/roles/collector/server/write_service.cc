@@ -24,7 +24,7 @@ struct WriteService::StoreCall {
 WriteService::WriteService(grpc::ServerBuilder& builder, const Parts& parts, CollectorSet peers)
     : parts_(parts),
       loop_(MakeLoop(builder, queue_)),
-      committer_(std::make_unique<Committer>(parts.store, parts.clock, parts.metrics)),
+      committer_(std::make_unique<Committer>(parts.store, parts.clock, parts.metrics, parts.reprieve)),
       forwarder_(*loop_, std::move(peers), parts.view, parts.store.disk_id()),
       ingest_(*loop_, *committer_, forwarder_, parts.view, parts.metrics, parts.backlog_limit) {}
 
@@ -105,10 +105,13 @@ void WriteService::Serve(const std::shared_ptr<StoreCall>& call) {
   if (grpc::Status status = Authorize(call->context, {Role::kCollector}); !status.ok()) return finish(status);
   if (const std::string why = DiskRefusal(); !why.empty()) return finish({grpc::UNAVAILABLE, why});
   if (call->request.batches().empty()) return finish(grpc::Status::OK);
+  const auto done = [finish](const std::string& error) {
+    finish(error.empty() ? grpc::Status::OK : grpc::Status(grpc::UNAVAILABLE, error));
+  };
+  std::optional<Micros> kept_until;
+  if (call->request.has_kept_until()) kept_until = std::min(call->request.kept_until(), SpanStart(kMaxSpan));
   try {
-    committer_->Submit(CheckAll(*call->request.mutable_batches()), [finish](const std::string& error) {
-      finish(error.empty() ? grpc::Status::OK : grpc::Status(grpc::UNAVAILABLE, error));
-    });
+    committer_->Submit(CheckAll(*call->request.mutable_batches()), done, kept_until);
   } catch (const Error& error) {
     finish({grpc::INVALID_ARGUMENT, error.what()});
   }

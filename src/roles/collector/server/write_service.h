@@ -28,6 +28,7 @@ class WriteService {
     const PeerView& view;
     Metrics& metrics;
     size_t backlog_limit;
+    Committer::Reprieve reprieve;
   };
 
   WriteService(grpc::ServerBuilder& builder, const Parts& parts, CollectorSet peers);

@@ -37,7 +37,11 @@ std::map<SegmentId, uint64_t> FindLogs(const Disk& disk) {
 }  // namespace
 
 BatchStore::BatchStore(Disk& disk)
-    : disk_(disk), disk_id_(LoadOrMakeIdentity(disk)), epoch_(RandomId()), sizes_(FindLogs(disk)) {
+    : disk_(disk),
+      disk_id_(LoadOrMakeIdentity(disk)),
+      epoch_(RandomId()),
+      reprieves_(disk),
+      sizes_(FindLogs(disk)) {
   // The newest logs have tails to scan, which should not hold up the first writes.
   const std::map<SegmentId, uint64_t> logs = sizes_;
   auto newest = logs.rbegin();
@@ -95,7 +99,8 @@ void BatchStore::CloseIdleSegments() {
   }
 }
 
-void BatchStore::Append(std::span<const CheckedBatch* const> batches) {
+void BatchStore::Append(std::span<const CheckedBatch* const> batches,
+                        const std::map<SegmentId, Micros>& kept_until) {
   std::map<SegmentId, std::vector<const CheckedBatch*>> by_segment;
   for (const CheckedBatch* batch : batches)
     by_segment[SegmentOf(batch->summary.header.piece.span)].push_back(batch);
@@ -103,6 +108,7 @@ void BatchStore::Append(std::span<const CheckedBatch* const> batches) {
   if (const std::string why = refusal(); !why.empty()) throw Error("{}", why);
   try {
     if (!disk_.HasRoom()) throw DiskFull();
+    for (const auto& [id, until] : kept_until) reprieves_.Extend(id, until);
     for (const auto& [id, group] : by_segment) AppendTo(id, group);
   } catch (const Exhausted& error) {
     Refuse(error.what(), false);
@@ -160,8 +166,10 @@ pb::Inventory BatchStore::List(const pb::ListRequest& request) {
   for (SegmentId id = SegmentOf(request.first_span()); FirstSpanOf(id) < request.end_span(); ++id) {
     if (const std::shared_ptr<Segment> segment = Acquire(id)) segment->List(request, inventory);
   }
-  if (request.changed_within_us() <= 0) return inventory;
   const std::scoped_lock lock(mutex_);
+  const auto next = sizes_.lower_bound(SegmentOf(request.end_span()));
+  inventory.set_next_span(next == sizes_.end() ? kMaxSpan : FirstSpanOf(next->first));
+  if (request.changed_within_us() <= 0) return inventory;
   for (const auto& [id, changed_at] : changed_at_) {
     if (SystemClock().Steady() - changed_at <= request.changed_within_us())
       inventory.add_changed_minutes(FirstSpanOf(id));
@@ -230,13 +238,19 @@ void BatchStore::CheckLogSizes() {
   }
 }
 
-void BatchStore::Expire(SpanId span) {
+void BatchStore::Expire(SpanId span, Micros now) {
   const std::scoped_lock maintaining(maintaining_);
+  {
+    const std::scoped_lock writing(writing_);
+    reprieves_.RemoveEnded(now);
+  }
   for (const auto& [id, size] : Segments()) {
     if (FirstSpanOf(id + 1) > span) return;
+    if (KeptUntil(id) > now) continue;
     // Freeing a large file's blocks takes long. While it is open here, that waits until writes can go on.
     const std::unique_ptr<DiskFile> log = disk_.Open(Segment::LogName(id));
     const std::scoped_lock writing(writing_);
+    if (KeptUntil(id) > now) continue;  // a batch has just come
     {
       const std::scoped_lock lock(mutex_);
       sizes_.erase(id);

@@ -12,6 +12,7 @@
 
 #include "proto/collector.pb.h"
 #include "roles/collector/store/disk.h"
+#include "roles/collector/store/reprieves.h"
 #include "roles/collector/store/segment.h"
 
 namespace ripplemap {
@@ -37,7 +38,11 @@ class BatchStore {
 
   // Returns once all the batches are synced, with one sync for each segment that they touch. Throws Error if
   // the disk is full. After any other failure the state of the files is unknown, and every call throws.
-  void Append(std::span<const CheckedBatch* const> batches);
+  // Each segment in `kept_until` outlasts Expire until then.
+  void Append(std::span<const CheckedBatch* const> batches,
+              const std::map<SegmentId, Micros>& kept_until = {});
+  // 0 if only its own time keeps it.
+  Micros KeptUntil(SegmentId id) const { return reprieves_.EndOf(id); }
   // Why Append would throw; empty if it wouldn't.
   std::string refusal() const;
 
@@ -49,8 +54,8 @@ class BatchStore {
 
   // Saves changed indexes, and notices room on the disk and logs that have shrunk. Call it every few seconds.
   void Maintain();
-  // Deletes the segments whose spans are all before `span`.
-  void Expire(SpanId span);
+  // Deletes the segments whose spans are all before `span`, unless they are to be kept until after `now`.
+  void Expire(SpanId span, Micros now);
   // Reads all of a segment from the disk to find damage. After each batch it calls `pace`, and stops on
   // false.
   void Scrub(SegmentId id, const std::function<bool(size_t bytes)>& pace);
@@ -89,6 +94,7 @@ class BatchStore {
   Disk& disk_;
   const uint64_t disk_id_;
   std::atomic<uint64_t> epoch_;
+  Reprieves reprieves_;  // changed under writing_
   Counters counters_;
   std::atomic<uint64_t> upkeep_steps_ = 0;
   std::atomic<bool> hung_ = false;

@@ -255,12 +255,36 @@ TEST_F(BatchStoreTest, LogThatCannotBeOpenedIsListedAsEmpty) {
 
 TEST_F(BatchStoreTest, ExpiryDeletesOnlyWholeSegmentsThatArePast) {
   AppendThree();
-  store_->Expire(FirstSpanOf(kSegment + 1) - 1);
+  store_->Expire(FirstSpanOf(kSegment + 1) - 1, 0);
   EXPECT_THAT(Intact(), ElementsAre(0, 1, 2));
-  store_->Expire(FirstSpanOf(kSegment + 1));
+  store_->Expire(FirstSpanOf(kSegment + 1), 0);
   store_->Maintain();
   EXPECT_THAT(Intact(), IsEmpty());
   EXPECT_EQ(disk_.List().size(), 1);
+}
+
+TEST_F(BatchStoreTest, AReprieveOutlastsAPowerCutAndThenLeavesNoFile) {
+  AppendThree();
+  for (const Micros until : {kHour, 2 * kHour, kMinute}) store_->Append({}, {{kSegment, until}});
+  disk_.PowerOff();
+  store_.reset();
+  disk_.PowerOn();
+  Start();
+  store_->Expire(kMaxSpan, 2 * kHour - 1);
+  EXPECT_THAT(Intact(), ElementsAre(0, 1, 2));
+  store_->Expire(kMaxSpan, 2 * kHour);
+  EXPECT_EQ(disk_.List().size(), 1);
+}
+
+TEST(Reprieve, IsShortWhileTheLogMayHaveTheWholeSitesRecords) {
+  const auto kept_for = [](Micros lateness) {
+    const Micros now = SpanStart(FirstSpanOf(kSegment + 1)) + lateness;
+    return std::max<Micros>(ReprieveFor(kSegment, now, kDay) - now, 0);
+  };
+  EXPECT_EQ(kept_for(kDay - kHour), 0);
+  EXPECT_EQ(kept_for(kDay - kHour + 1), kHour);
+  EXPECT_EQ(kept_for(kDay + kHour), kHour);
+  EXPECT_EQ(kept_for(kDay + kHour + 1), kDay);
 }
 
 TEST_F(BatchStoreTest, ADayOfSegmentsKeepsFewIndexesInMemory) {

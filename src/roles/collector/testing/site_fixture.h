@@ -41,6 +41,10 @@ class SiteFixture : public testing::Test {
     return acknowledged && AllCaughtUp();
   }
 
+  void PassTime(Micros duration) {
+    for (size_t i = 0; i < site_.size(); ++i) site_.clock(i).skew += duration;
+  }
+
   Listing ListAll() { return client_.List(span_, span_ + SiteClient::kMaxListedSpans); }
 
   size_t FewestCopies() {
