@@ -25,4 +25,4 @@ The price is that an exporter's doubts about dropped datagrams apply wherever th
 
 **Cost.** Each minute is listed about three more times, on a thread of its own. Up to 9 KiB for each host. A span that is read late is not tested, so a collector's stop costs its exported hosts `delay_seconds` of testing.
 
-**Limits,** from reading. A record that comes behind the cursor is missed if no detector runs in the next 15 minutes. Two complete pieces with equal numbers of connections are taken for twins.
+**Limits,** from reading. A record that comes behind the cursor is missed if no detector runs in the next 15 minutes.

@@ -30,7 +30,6 @@ constexpr size_t kCheckedFrom = offsetof(Prefix, head_bytes);
 // A head that has passed its checks.
 struct Head {
   BatchSummary summary;
-  uint64_t body_checksum = 0;
   uint64_t flow_table_bytes = 0;
   uint64_t census_table_bytes = 0;
   uint64_t owner_table_bytes = 0;
@@ -114,8 +113,8 @@ Head ReadHead(std::string_view bytes) {
   Head head{.summary = {.header = GetHeader(in),
                         .head_bytes = prefix.head_bytes,
                         .bytes = prefix.bytes,
-                        .checksum = prefix.head_checksum},
-            .body_checksum = prefix.body_checksum};
+                        .checksum = prefix.head_checksum,
+                        .body_checksum = prefix.body_checksum}};
   BatchSummary& summary = head.summary;
   for (uint32_t* count : {&summary.flows, &summary.replies, &summary.census}) *count = in.Get(16);
   head.flow_table_bytes = in.GetNumber();
@@ -140,7 +139,7 @@ Head ReadWhole(std::string_view bytes) {
   if (bytes.size() != head.summary.bytes) {
     throw Error("a batch of {} bytes says that it has {}", bytes.size(), head.summary.bytes);
   }
-  if (Checksum(bytes.substr(head.summary.head_bytes)) != head.body_checksum) {
+  if (Checksum(bytes.substr(head.summary.head_bytes)) != head.summary.body_checksum) {
     throw Error("a batch's body is damaged");
   }
   return head;

@@ -52,7 +52,8 @@ struct BatchSummary : RecordCounts {
   BatchHeader header;
   uint32_t head_bytes = 0;  // the head is the batch's prefix that holds its header and its reply trials
   uint32_t bytes = 0;
-  uint64_t checksum = 0;  // covers the whole batch
+  uint64_t checksum = 0;       // covers the whole batch
+  uint64_t body_checksum = 0;  // the same for the same records under another header
 };
 
 // Checks the checksums of a whole batch.

@@ -41,6 +41,7 @@ struct ScriptedSite final : Site {
         piece.add_batches(0);
         piece.set_sealed_batches(unsealed.contains({host, span}) ? 0 : 1);
         piece.set_lossy(lossy.contains({host, span}));
+        piece.set_content(source == Source::kExporter ? 1 : 0);
         if (span >= set_back_to && span < std::min(End(), set_back_at))
           (*inventory.add_pieces() = piece).set_boot(1);
       }
@@ -76,6 +77,7 @@ struct ScriptedSite final : Site {
     piece.add_batches(0);
     piece.set_sealed_batches(1);
     piece.set_lossy(!complete);
+    piece.set_content(source == Source::kExporter ? 1 : 0);
   }
 
   HostSpan ReadHostSpan(const Listing& listing, const Catalog& catalog, HostId host, SpanId span) override {

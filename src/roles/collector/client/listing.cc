@@ -48,8 +48,7 @@ std::vector<const PieceCopies*> HostSpanCopies::recorded(Source source) const {
   for (const PieceCopies& piece : pieces) {
     // Collectors that get the same exports seal the same piece.
     const auto is_twin = [&](const PieceCopies* other) {
-      return source == Source::kExporter && piece.complete() && other->complete() &&
-             piece.records == other->records;
+      return piece.complete() && other->complete() && piece.content != 0 && piece.content == other->content;
     };
     if (piece.source == source && std::ranges::none_of(chosen, is_twin)) chosen.push_back(&piece);
   }
@@ -76,7 +75,7 @@ void Listing::Merge(size_t position, const pb::Inventory& inventory) {
     PieceCopies& copies = FindOrAdd(host_spans[{piece.span(), piece.host()}].pieces, piece);
     copies.sealed_batches = std::max(copies.sealed_batches, piece.sealed_batches());
     copies.lossy |= piece.lossy();
-    copies.records = std::max(copies.records, piece.records());
+    if (piece.content() != 0) copies.content = piece.content();
     for (const uint32_t index : piece.batches()) copies.holders[index].push_back(position);
   }
 }

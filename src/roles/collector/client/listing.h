@@ -19,7 +19,7 @@ struct PieceCopies {
   Source source = Source::kAgent;
   uint32_t sealed_batches = 0;  // 0 until the seal is found
   bool lossy = false;
-  uint64_t records = 0;  // connections and requests; too low if no one collector holds all the batches
+  uint64_t content = 0;  // as in pb::Piece; 0 if unknown
   // By batch index, the positions of the collectors that hold it.
   std::map<uint32_t, std::vector<size_t>> holders;
 

@@ -159,6 +159,20 @@ TEST_F(Reading, AQueryGivesOnceWhatSeveralCollectorsSealedFromOneExport) {
   EXPECT_TRUE(batches[1].census.empty());
 }
 
+TEST_F(Reading, ExportedPiecesAreTwinsOnlyIfTheyHoldTheSame) {
+  ASSERT_TRUE(AllCaughtUp());
+  uint64_t boot = 0;
+  for (const uint16_t port : {53, 53, 54}) {
+    Append({.header = {.piece = {span_, "h0", ++boot}, .source = Source::kExporter, .seal = Seal{}},
+            .census = {{.server_port = port, .udp = true, .count = 1}}});
+  }
+  const Listing listing = ListAll();
+  std::vector<uint64_t> boots;
+  for (const PieceCopies* piece : listing.host_spans.at({span_, "h0"}).recorded(Source::kExporter))
+    boots.push_back(piece->id.boot);
+  EXPECT_THAT(boots, testing::ElementsAre(1, 3));
+}
+
 TEST_F(Reading, ListingTooManySpansIsRefused) {
   ASSERT_TRUE(AllCaughtUp());
   EXPECT_THAT([&] { client_.List(0, kMaxSpan); }, FailsWith("at most 12"));

@@ -24,9 +24,16 @@ SegmentIndex::SegmentIndex(const pb::SegmentIndex& saved) {
     piece.source = static_cast<Source>(saved_piece.source());
     piece.entries.reserve(saved_piece.batches_size());
     for (const pb::SegmentIndex::Batch& batch : saved_piece.batches()) {
-      piece.entries.push_back({batch.offset(), batch.checksum(), batch.index(), batch.bytes(),
-                               batch.head_bytes(), batch.records(), batch.has_replies(), batch.sealed(),
-                               batch.lossy()});
+      piece.entries.push_back({.offset = batch.offset(),
+                               .checksum = batch.checksum(),
+                               .content = batch.content(),
+                               .index = batch.index(),
+                               .bytes = batch.bytes(),
+                               .head_bytes = batch.head_bytes(),
+                               .records = batch.records(),
+                               .has_replies = batch.has_replies(),
+                               .sealed = batch.sealed(),
+                               .lossy = batch.lossy()});
       seals_[saved_piece.span()] += batch.sealed() ? 1 : 0;
     }
   }
@@ -44,6 +51,7 @@ pb::SegmentIndex SegmentIndex::ToProto() const {
       batch.set_head_bytes(entry.head_bytes);
       batch.set_records(entry.records);
       batch.set_checksum(entry.checksum);
+      batch.set_content(entry.content);
       batch.set_has_replies(entry.has_replies);
       batch.set_sealed(entry.sealed);
       batch.set_lossy(entry.lossy);
@@ -69,6 +77,7 @@ void SegmentIndex::Add(const BatchSummary& batch, uint64_t offset) {
   if (header.seal && !place->sealed) ++seals_[header.piece.span];
   *place = {.offset = offset,
             .checksum = batch.checksum,
+            .content = header.source == Source::kExporter ? batch.body_checksum : 0,
             .index = header.index,
             .bytes = batch.bytes,
             .head_bytes = batch.head_bytes,
@@ -96,7 +105,9 @@ void SegmentIndex::List(const PieceId& id, const Piece& piece, pb::Inventory& in
     if (entry.has_replies) listed.set_has_replies(true);
     if (entry.sealed) listed.set_sealed_batches(entry.index + 1);
     if (entry.lossy) listed.set_lossy(true);
+    listed.set_content(listed.content() + entry.content);
   }
+  if (listed.sealed_batches() != piece.entries.size()) listed.clear_content();
 }
 
 void SegmentIndex::List(const pb::ListRequest& request, pb::Inventory& inventory) const {

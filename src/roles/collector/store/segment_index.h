@@ -19,6 +19,7 @@ class SegmentIndex {
   struct Entry {
     uint64_t offset = 0;
     uint64_t checksum = 0;
+    uint64_t content = 0;
     uint32_t index = 0;
     uint32_t bytes = 0;
     uint32_t head_bytes = 0;
