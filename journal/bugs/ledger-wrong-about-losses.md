@@ -18,9 +18,15 @@ Collectors exchange whole ledgers before they count as caught up, and every minu
 a larger set contains it. Naming every batch would mend only the first. So collectors now notice the event itself. Each remembers whose disks the site relies on, and whether its own began empty and has never caught up.
 Two such disks on different machines wait for each other, so the first to finish sees the other, and notes in the ledger that all earlier spans are in doubt.
 
-**Still open.** Two disks that go back in time, or are damaged in the same batch, don't know it, so only the counts tell of their losses. So it is too if no collector keeps its disk.
+**Disks that go back in time** don't know it, but their peers can. On real processes, two were put back to copies from half a minute before, and a query exited with 0 and none of 74 records.
+Each disk now has a generation, which rises every 2 s while it takes batches and is caught up. Peers remember the highest. A disk that shows a lower one counts as an empty one does, until it has caught up.
+Whoever looks works that out from what all remember, since the disk's own word could come too late.
+
+**Still open.** If no collector with a good disk has heard of the later generation, nothing is left that differs from a history without the batches. That is so if all disks are lost or put back, or the third was down from the time of the copies on.
+Copies from the last 3 s before a crash, and two damaged copies of one batch, show only in the counts.
 
 **Tests.** `Restoring.ACollectorLearnsTheCountsOfMinutesThatItMissed`, `ALongerRetentionTakesNothingThatExpiredForLost`, `ALossShowsUntilTheRecordsExpire`, `ALateBatchDoesNotHideALostOne`,
-`ALossRightAfterTheAcknowledgementIsNoticed`, `TwoEmptyDisksAreNoLossIfOneWasWrittenOffFirst`. `KnownIssue.ALateBatchDoesNotHideOneThatTwoOldDisksLack` shows what is open.
+`ALossRightAfterTheAcknowledgementIsNoticed`, `TwoEmptyDisksAreNoLossIfOneWasWrittenOffFirst`. `ALateBatchDoesNotHideOneThatTwoOldDisksLack`, `OneOldDiskInAPowerCutIsNoLoss`.
+`KnownIssue.TwoOldDisksAreNoticedThoughNoGoodDiskHeardOfTheirBatches` shows what is open.
 
-**Cost.** After two disks are lost at once, every query of the time before needs `--partial`, even if they shared nothing of it. The ledger file has two more fields, and older ones open unchanged. A collector that is catching up fetches its peers' 17,280 counts three times a second.
+**Cost.** Each collector syncs `sharers` up to three times a second. After two disks are lost or put back at once, every query of the time before needs `--partial`, even if they shared nothing of it. The ledger file has two more fields, and older ones open unchanged. A collector that is catching up fetches its peers' 17,280 counts three times a second.

@@ -135,6 +135,7 @@ pb::CollectorState Collector::State(const pb::StateRequest& request) const {
   state.set_caught_up(CaughtUp());
   *state.mutable_sharers() = view_.sharers();
   state.mutable_sharers()->set_refilling(sharers_.refilling());
+  state.mutable_sharers()->set_generation(sharers_.generation());
   restorer_.Describe(state);
   const std::map<SegmentId, uint64_t> segments = store_.Segments();
   for (const auto& [segment, bytes] : segments) {

@@ -36,9 +36,11 @@ PeerView::PeerView(Own own, Machines machines, Micros gone_after, Micros now, co
       refilling_(saved.refilling()),
       relied_on_(saved.relied_on().begin(), saved.relied_on().end()),
       written_off_(saved.written_off().begin(), saved.written_off().end()),
+      generation_(saved.generation()),
       updated_at_(now),
       accompanied_at_(now) {
   for (const auto& known : saved.retentions()) retentions_[known.peer()] = known.retention_us();
+  for (const auto& seen : saved.generations()) generations_[seen.collector()] = seen;
 }
 
 void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own_epoch, Micros now,
@@ -67,7 +69,14 @@ void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own
   }
   ReviewSharers(own_epoch);
   if (SharesALoss()) on_double_loss();
-  if (RestoredForLocked(own_epoch)) refilling_ = false;
+  if (!RestoredForLocked(own_epoch)) return;
+  refilling_ = false;
+  generation_ = std::max(generation_, HighestGeneration(own_.name, own_.disk));
+}
+
+void PeerView::NoteStored(uint64_t batches, uint64_t own_epoch) {
+  const std::scoped_lock lock(mutex_);
+  if (RestoredForLocked(own_epoch) && std::exchange(stored_batches_, batches) != batches) ++generation_;
 }
 
 void PeerView::ReviewSharers(uint64_t own_epoch) {
@@ -75,7 +84,13 @@ void PeerView::ReviewSharers(uint64_t own_epoch) {
     if (!peers_[i].answering) continue;
     const pb::CollectorState& state = peers_[i].state;
     if (!state.unsound()) written_off_.erase(peers_[i].name);
-    if (!state.unsound() && !state.sharers().refilling()) relied_on_.insert(peers_[i].name);
+    if (!state.unsound() && !state.sharers().refilling() && !HasLostBatches(peers_[i]))
+      relied_on_.insert(peers_[i].name);
+    pb::Sharers::Sighting& seen = generations_[peers_[i].name];
+    seen.set_generation(
+        std::max(state.sharers().generation(), HighestGeneration(peers_[i].name, state.disk())));
+    seen.set_collector(peers_[i].name);
+    seen.set_disk(state.disk());
     for (const auto& [name, epoch] : state.restored_for()) {
       if (epoch != 0 && !Lists(state.done_without(), name)) written_off_.erase(name);
     }
@@ -92,13 +107,29 @@ bool PeerView::IsReliedOn(const std::string& name) const {
          });
 }
 
-// Two empty disks each wait for the other, so the first to be refilled sees that the other is not.
+uint64_t PeerView::HighestGeneration(const std::string& name, uint64_t disk) const {
+  uint64_t highest = 0;
+  const auto take = [&](const pb::Sharers::Sighting& seen) {
+    if (seen.collector() == name && seen.disk() == disk) highest = std::max(highest, seen.generation());
+  };
+  for (const auto& [peer, seen] : generations_) take(seen);
+  for (const Peer& peer : peers_) std::ranges::for_each(peer.state.sharers().generations(), take);
+  return highest;
+}
+
+// Its disk began empty or has gone back in time, and has not been refilled.
+bool PeerView::HasLostBatches(const Peer& peer) const {
+  const pb::Sharers& sharers = peer.state.sharers();
+  return peer.answering && !peer.state.caught_up() &&
+         (sharers.refilling() || sharers.generation() < HighestGeneration(peer.name, peer.state.disk()));
+}
+
+// Two such disks each wait for the other, so the first to be refilled sees that the other is not.
 bool PeerView::SharesALoss() const {
-  if (!refilling_ || !IsReliedOn(own_.name)) return false;
+  const bool lost = refilling_ || generation_ < HighestGeneration(own_.name, own_.disk);
+  if (!lost || !IsReliedOn(own_.name)) return false;
   for (size_t i = 0; i < peers_.size(); ++i) {
-    const Peer& peer = peers_[i];
-    const bool refilling = peer.answering && peer.state.sharers().refilling() && !peer.state.caught_up();
-    if (refilling && machines_.Apart(i) && IsReliedOn(peer.name)) return true;
+    if (HasLostBatches(peers_[i]) && machines_.Apart(i) && IsReliedOn(peers_[i].name)) return true;
   }
   return false;
 }
@@ -195,7 +226,9 @@ void PeerView::NoteCopiedAgain(const Survey& survey, uint64_t epoch) {
     return std::ranges::count(peers_, name, &Peer::name) == 0;
   };
   std::erase_if(relied_on_, removed);
-  std::erase_if(retentions_, [&](const auto& entry) { return removed(entry.first); });
+  const auto of_removed = [&](const auto& entry) { return removed(entry.first); };
+  std::erase_if(retentions_, of_removed);
+  std::erase_if(generations_, of_removed);
   for (size_t i = 0; i < peers_.size(); ++i) {
     if (survey.epochs[i] != 0 || !IsLost(peers_[i]) || !OthersHaveDoneWithout(i)) continue;
     written_off_.insert(peers_[i].name);
@@ -214,6 +247,8 @@ pb::Sharers PeerView::sharers() const {
     known.set_peer(peer);
     known.set_retention_us(retention);
   }
+  sharers.set_generation(generation_);
+  for (const auto& [peer, seen] : generations_) *sharers.add_generations() = seen;
   return sharers;
 }
 

@@ -44,7 +44,8 @@ class PeerView {
   PeerView(Own own, Machines machines, Micros gone_after, Micros now, const pb::Sharers& saved = {});
 
   // `own_epoch` is from before the peers were asked. If this disk and another machine's have both been
-  // lost with records that relied on them, it calls `on_double_loss` before this one can count as restored.
+  // lost, or gone back in time, with records that relied on them, it calls `on_double_loss` before this one
+  // can count as restored.
   void Update(
       const std::vector<CollectorStatus>& statuses, uint64_t own_epoch, Micros now,
       const std::function<void()>& on_double_loss = [] {});
@@ -71,6 +72,8 @@ class PeerView {
   // so too, of disks that are whole, those peers are written off until they return. Those that the config no
   // longer lists are forgotten, as a new collector may be given the name.
   void NoteCopiedAgain(const Survey& survey, uint64_t epoch);
+  // Call every few seconds, with a count that rises whenever the disk takes batches.
+  void NoteStored(uint64_t batches, uint64_t own_epoch);
   pb::Sharers sharers() const;
 
   // The latest time of day that two of the site's machines have reached, or 0 if no other answered last time.
@@ -92,6 +95,8 @@ class PeerView {
   bool RestoredForLocked(uint64_t epoch) const;
   void ReviewSharers(uint64_t own_epoch);
   bool IsReliedOn(const std::string& name) const;
+  uint64_t HighestGeneration(const std::string& name, uint64_t disk) const;
+  bool HasLostBatches(const Peer& peer) const;
   bool SharesALoss() const;
   bool IsLost(const Peer& peer) const;
   bool OthersHaveDoneWithout(size_t lost) const;
@@ -102,10 +107,13 @@ class PeerView {
   Machines machines_;
   std::vector<Peer> peers_;
   std::map<std::string, uint64_t> callers_;  // their epochs
-  bool refilling_;                           // these four as in pb::Sharers
+  bool refilling_;                           // these six as in pb::Sharers
   std::set<std::string> relied_on_;
   std::set<std::string> written_off_;
   std::map<std::string, Micros> retentions_;
+  uint64_t generation_;
+  std::map<std::string, pb::Sharers::Sighting> generations_;
+  uint64_t stored_batches_ = 0;
   Micros updated_at_;
   Micros accompanied_at_;
 };

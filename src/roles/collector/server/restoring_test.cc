@@ -66,6 +66,28 @@ class Restoring : public SiteFixture {
     return Eventually([&] { return SavedSharers(rank).relied_on_size() == 2; });
   }
 
+  // Returns once the third collector's disk has heard that the first two have stored more since `before`.
+  bool ComesToSeeBothMoveOn(const pb::Sharers& before) {
+    return Eventually([&] {
+      const pb::Sharers now = SavedSharers(2);
+      return std::ranges::equal(now.generations(), before.generations(),
+                                [](const auto& a, const auto& b) { return a.generation() > b.generation(); });
+    });
+  }
+
+  // Puts back the disks of the first so many, as they were before they stored a batch.
+  void StoreAndPutBack(size_t disks) {
+    ASSERT_TRUE(ComesToRelyOnBoth(2));
+    const pb::Sharers before = SavedSharers(2);
+    const std::array images = {site_.disk(Choice(0)).Snapshot(), site_.disk(Choice(1)).Snapshot()};
+    CountWhileTheThirdIsAway(old_);
+    ASSERT_TRUE(ComesToSeeBothMoveOn(before));
+    for (size_t rank = 0; rank < site_.size(); ++rank) site_.Crash(Choice(rank));
+    for (size_t rank = 0; rank < disks; ++rank) site_.disk(Choice(rank)).Restore(images[rank]);
+    for (size_t rank = 0; rank < site_.size(); ++rank) site_.Start(Choice(rank));
+    ASSERT_TRUE(AllCaughtUp());
+  }
+
   void EraseTheFirstTwo() {
     for (const size_t rank : {0, 1}) site_.Crash(Choice(rank));
     for (const size_t rank : {0, 1}) site_.disk(Choice(rank)).Restore({});
@@ -319,6 +341,17 @@ TEST_F(Restoring, ALossRightAfterTheAcknowledgementIsNoticed) {
   EXPECT_EQ(FailureOfQuery(SpanOf(SystemClock().Now()) + 1), "");
 }
 
+TEST_F(Restoring, ALateBatchDoesNotHideOneThatTwoOldDisksLack) {
+  StoreAndPutBack(2);
+  Append(0, "h1", old_);
+  EXPECT_THAT(FailureOfQuery(old_), testing::HasSubstr("missing"));
+}
+
+TEST_F(Restoring, OneOldDiskInAPowerCutIsNoLoss) {
+  StoreAndPutBack(1);
+  EXPECT_EQ(FailureOfQuery(old_), "");
+}
+
 TEST_F(Restoring, RecordsOfAHostWhoseClockIsYearsSlowAreKeptFromTheirArrival) {
   const SpanId slow = SpanOf(kDay);
   const SpanId soon_gone = span_ - SpanOf(kDay - 2 * kHour);
@@ -338,16 +371,16 @@ TEST_F(Restoring, RecordsOfAHostWhoseClockIsYearsSlowAreKeptFromTheirArrival) {
 
 using KnownIssue = Restoring;
 
-// Disks that go back in time are not known to be lost, so only the counts can tell.
-TEST_F(KnownIssue, ALateBatchDoesNotHideOneThatTwoOldDisksLack) {
+// The three disks are then just as if the batch had never come.
+TEST_F(KnownIssue, TwoOldDisksAreNoticedThoughNoGoodDiskHeardOfTheirBatches) {
   ASSERT_TRUE(ComesToRelyOnBoth(2));
-  const std::array disks = {site_.disk(Choice(0)).Snapshot(), site_.disk(Choice(1)).Snapshot()};
-  CountWhileTheThirdIsAway(old_);
+  site_.Crash(Choice(2));
+  const std::array images = {site_.disk(Choice(0)).Snapshot(), site_.disk(Choice(1)).Snapshot()};
+  Append(0, "h0", old_);
   for (const size_t rank : {0, 1}) site_.Crash(Choice(rank));
-  for (const size_t rank : {0, 1}) site_.disk(Choice(rank)).Restore(disks[rank]);
-  for (const size_t rank : {0, 1}) site_.Start(Choice(rank));
+  for (const size_t rank : {0, 1}) site_.disk(Choice(rank)).Restore(images[rank]);
+  for (size_t rank = 0; rank < site_.size(); ++rank) site_.Start(Choice(rank));
   ASSERT_TRUE(AllCaughtUp());
-  Append(0, "h1", old_);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(FailureOfQuery(old_), testing::HasSubstr("missing")), "missing");
 }
 

@@ -19,11 +19,13 @@ pb::Sharers Load(Disk& disk) {
 
 }  // namespace
 
-SharersFile::SharersFile(Disk& disk) : disk_(disk), saved_(Load(disk)), refilling_(saved_.refilling()) {
+SharersFile::SharersFile(Disk& disk)
+    : disk_(disk), saved_(Load(disk)), refilling_(saved_.refilling()), generation_(saved_.generation()) {
   if (BatchStore::HasUsed(disk)) return;
   saved_.Clear();
   saved_.set_refilling(true);
   refilling_ = true;
+  generation_ = 0;
   Save(saved_);
 }
 
@@ -34,6 +36,7 @@ void SharersFile::Save(pb::Sharers sharers) try {
   SaveDurably(disk_, kFile, bytes);
   saved_ = std::move(sharers);
   refilling_ = saved_.refilling();
+  generation_ = saved_.generation();
 } catch (const Error& error) {
   LogDebug("the sharers can't be saved", {{"cause", error.what()}});  // the node's health names the cause
 }

@@ -17,13 +17,15 @@ class SharersFile {
   const pb::Sharers& saved() const { return saved_; }
   void Save(pb::Sharers sharers);
 
-  // Whether a restart would find the disk being refilled. Thread-safe.
+  // What a restart would find. Thread-safe.
   bool refilling() const { return refilling_; }
+  uint64_t generation() const { return generation_; }
 
  private:
   Disk& disk_;
   pb::Sharers saved_;
   std::atomic<bool> refilling_;
+  std::atomic<uint64_t> generation_;
 };
 
 }  // namespace ripplemap

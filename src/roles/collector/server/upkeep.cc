@@ -15,6 +15,7 @@ constexpr Micros kWatchPeriod = 300 * kMillisecond;
 constexpr Micros kRestorePeriod = 500 * kMillisecond;
 constexpr Micros kMaintainPeriod = 3 * kSecond;
 constexpr Micros kLedgerPeriod = 2 * kSecond;
+constexpr Micros kGenerationPeriod = 2 * kSecond;  // each costs every collector a sync
 constexpr uint64_t kLooksPerWholeLedger = kMinute / kWatchPeriod;
 constexpr SpanId kNewSpans = 3;
 constexpr Micros kTrimPeriod = 10 * kSecond;
@@ -40,6 +41,9 @@ Upkeep::Upkeep(const Parts& parts, Micros retention, const std::function<void()>
     Expire();
   });
   Every(kLedgerPeriod, [this](const std::stop_token&) { CountNewBatches(); });
+  Every(kGenerationPeriod, [this](const std::stop_token&) {
+    parts_.view.NoteStored(parts_.store.counters().batches, parts_.store.epoch());
+  });
   // Otherwise malloc keeps what the largest backlog so far has needed.
   Every(kTrimPeriod, [](const std::stop_token&) { malloc_trim(0); });
   Every(kScrubPeriod, [this](const std::stop_token& stop) { Scrub(stop); });
@@ -70,7 +74,7 @@ void Upkeep::WatchPeers() {
   }
   parts_.view.Update(statuses, epoch, parts_.clock.Steady(), [this] {
     if (std::exchange(double_loss_noted_, true)) return;
-    LogError("this disk and another machine's were lost at once, so records may be missing");
+    LogError("this disk and another machine's were lost or put back at once, so records may be missing");
     parts_.ledger.NoteDoubt(SpanOf(parts_.clock.Now()) + 1);
   });
 }

@@ -122,6 +122,7 @@ void BatchStore::Append(std::span<const CheckedBatch* const> batches,
 void BatchStore::AppendTo(SegmentId id, std::span<const CheckedBatch* const> batches) {
   const std::shared_ptr<Segment> segment = Acquire(id, true);
   const std::vector<const CheckedBatch*> added = segment->Append(batches);
+  counters_.batches += added.size();
   counters_.duplicates += batches.size() - added.size();
   for (const CheckedBatch* batch : added) counters_.records += batch->summary.records();
   const std::scoped_lock lock(mutex_);

@@ -25,6 +25,7 @@ class BatchStore {
   static constexpr size_t kOpenSegments = 8;
 
   struct Counters {
+    std::atomic<uint64_t> batches = 0;
     std::atomic<uint64_t> records = 0;
     std::atomic<uint64_t> duplicates = 0;
     std::atomic<uint64_t> damage = 0;
