@@ -9,4 +9,4 @@ so nearly always its first call fails and makes it patient. That time, the first
 
 **Fix.** An unanswered listing makes the query patient too, once.
 
-**Test.** The same one, unchanged. It meets this path only by chance.
+**Tests.** `UnansweredListing.*`. The test that found it meets this path only by chance.

@@ -123,5 +123,50 @@ TEST_F(SlowPeer, IsReadPatientlyAndOnlyThenSaidToLackABatch) {
   EXPECT_THAT([&] { client.ReadPiece(other); }, FailsWith("slow: its copy is damaged or gone"));
 }
 
+// Holds one span, and fails its first listings.
+class LateLister final : public pb::Collector::Service {
+ public:
+  grpc::Status GetState(grpc::ServerContext*, const pb::StateRequest*, pb::CollectorState* state) override {
+    state->set_caught_up(true);
+    state->set_end_span(1);
+    return grpc::Status::OK;
+  }
+
+  grpc::Status List(grpc::ServerContext*, const pb::ListRequest*, pb::Inventory* reply) override {
+    if (++calls <= failures) return {grpc::DEADLINE_EXCEEDED, "too slow"};
+    reply->set_caught_up(true);
+    return grpc::Status::OK;
+  }
+
+  std::atomic<int> failures = 0;
+  std::atomic<int> calls = 0;
+};
+
+class UnansweredListing : public testing::Test {
+ protected:
+  void Query() {
+    const auto channel = Dial(server_.address(), identity_, authority_.Issue(identity_), kMinute);
+    QueryFlows({{"site", {{.name = "late", .channel = channel, .patience = kMinute}}}},
+               {.until = kSpanLength}, [](const Batch&, bool) {});
+  }
+
+  const Identity identity_{Role::kCollector, "late"};
+  Authority authority_;
+  LateLister lister_;
+  RpcServer server_{"127.0.0.1:0", authority_.Issue(identity_), {&lister_}};
+};
+
+TEST_F(UnansweredListing, IsAskedForAgain) {
+  lister_.failures = 1;
+  Query();
+  EXPECT_EQ(lister_.calls, 2);
+}
+
+TEST_F(UnansweredListing, FailsTheQueryTheSecondTimeAndNamesTheCause) {
+  lister_.failures = 2;
+  EXPECT_THAT([&] { Query(); }, FailsWith("no collector answers; late: too slow"));
+  EXPECT_EQ(lister_.calls, 2);
+}
+
 }  // namespace
 }  // namespace ripplemap
