@@ -31,19 +31,32 @@ prometheus::Histogram& Metrics::Durations(const std::string& name, const std::st
 }
 
 void Metrics::SetProblem(const std::string& part, const std::string& problem) {
+  Set(problems_, part, problem);
+}
+
+void Metrics::SetOutsideProblem(const std::string& part, const std::string& problem) {
+  Set(outside_problems_, part, problem);
+}
+
+void Metrics::Set(ByPart& problems, const std::string& part, const std::string& problem) {
   const std::scoped_lock lock(mutex_);
   Gauge("problem", "1 while a part of the node has a problem, which /healthz describes.", {{"part", part}})
       .Set(problem.empty() ? 0 : 1);
   if (problem.empty()) {
-    problems_.erase(part);
+    problems.erase(part);
   } else {
-    problems_[part] = problem;
+    problems[part] = problem;
   }
 }
 
 std::map<std::string, std::string> Metrics::Problems() const {
   const std::scoped_lock lock(mutex_);
   return problems_;
+}
+
+std::map<std::string, std::string> Metrics::OutsideProblems() const {
+  const std::scoped_lock lock(mutex_);
+  return outside_problems_;
 }
 
 std::string Metrics::Text() const { return prometheus::TextSerializer().Serialize(registry_.Collect()); }

@@ -27,15 +27,23 @@ class Metrics {
 
   // The node is healthy while no part has a problem. An empty `problem` clears the part's.
   void SetProblem(const std::string& part, const std::string& problem);
+  // The same for something outside the node, such as a device that sends to it. The node stays healthy.
+  void SetOutsideProblem(const std::string& part, const std::string& problem);
   std::map<std::string, std::string> Problems() const;
+  std::map<std::string, std::string> OutsideProblems() const;
 
   // In Prometheus's text format.
   std::string Text() const;
 
  private:
+  using ByPart = std::map<std::string, std::string>;
+
+  void Set(ByPart& problems, const std::string& part, const std::string& problem);
+
   prometheus::Registry registry_;
   mutable std::mutex mutex_;
-  std::map<std::string, std::string> problems_;
+  ByPart problems_;
+  ByPart outside_problems_;
 };
 
 }  // namespace ripplemap

@@ -12,10 +12,15 @@ HttpResponse Text(int status, std::string text, const char* type = "text/plain; 
   return {.status = status, .headers = {{"Content-Type", type}}, .body = std::move(text)};
 }
 
-HttpResponse Health(const Metrics& metrics) {
+std::string Lines(const std::map<std::string, std::string>& problems) {
   std::string text;
-  for (const auto& [part, problem] : metrics.Problems()) text += fmt::format("{}: {}\n", part, problem);
-  return text.empty() ? Text(200, "ok\n") : Text(503, text);
+  for (const auto& [part, problem] : problems) text += fmt::format("{}: {}\n", part, problem);
+  return text;
+}
+
+HttpResponse Health(const Metrics& metrics) {
+  const std::string own = Lines(metrics.Problems());
+  return Text(own.empty() ? 200 : 503, (own.empty() ? "ok\n" : own) + Lines(metrics.OutsideProblems()));
 }
 
 HttpResponse Answer(const Metrics& metrics, const HttpRequest& request) {

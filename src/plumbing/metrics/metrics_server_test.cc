@@ -27,7 +27,9 @@ TEST(MetricsServer, ServesMetricsAndHealth) {
   EXPECT_EQ(client.Get("/healthz")->status, 503);
   EXPECT_EQ(client.Get("/healthz")->body, "disk: it is full\n");
   metrics.SetProblem("disk", "");
+  metrics.SetOutsideProblem("router", "it is silent");
   EXPECT_EQ(client.Get("/healthz")->status, 200);
+  EXPECT_EQ(client.Get("/healthz")->body, "ok\nrouter: it is silent\n");
   EXPECT_THAT([&] { const MetricsServer second(address, metrics); }, FailsWith("in use"));
 }
 

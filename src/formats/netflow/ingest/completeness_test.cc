@@ -242,6 +242,12 @@ TEST_F(Assembly, ACatalogThatNumbersItsHostsAfreshMovesNoRecordToAnotherHost) {
   EXPECT_TRUE(Complete("b", kSpan + 4));
 }
 
+TEST_F(Assembly, ASilentExporterIsNamedButLeavesItsCollectorHealthy) {
+  RunUntil(kT + 2 * Exporter::kLongestSilence, /*silent=*/2);
+  EXPECT_THAT(metrics_.OutsideProblems()["exporter 10.0.0.1"], testing::HasSubstr("silent"));
+  EXPECT_THAT(metrics_.Problems(), testing::IsEmpty());
+}
+
 using KnownIssue = Assembly;
 
 TEST_F(KnownIssue, TheFirstLateRecordLeavesItsSpanComplete) {

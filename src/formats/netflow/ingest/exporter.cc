@@ -239,7 +239,7 @@ void Exporter::Maintain(Micros now) {
   untimed_total_.Increment(static_cast<double>(std::exchange(new_untimed_flows_, 0)));
   delay_seconds_.Set(static_cast<double>(delay_) / kSecond);
   if (const std::string problem = Problem(now); std::exchange(problem_, problem) != problem) {
-    metrics_.SetProblem("exporter " + labels_.begin()->second, problem);
+    metrics_.SetOutsideProblem("exporter " + labels_.begin()->second, problem);
   }
   Remember();
 }

@@ -26,7 +26,7 @@ class Exporter {
   static constexpr Micros kLongestSilence = 5 * kMinute;
   static constexpr Micros kLongestDelay = 8 * kMinute;  // detectors look back 10
 
-  // Causes for CountDoubt that are no fault of the exporter's, and so no problem of the node's.
+  // Causes for CountDoubt that are no fault of the exporter's, and so are not shown as its problem.
   static constexpr const char* kNewCatalog = "catalog changed";
   static constexpr const char* kUnknownClient = "client unknown";
 
