@@ -20,6 +20,7 @@ constexpr const char* kTooMany = "too many records";
 constexpr size_t kRecordsSealedAtATime = 2'000'000;
 constexpr size_t kMaxUnplacedFlows = 1 << 20;
 constexpr SpanId kSpansBetweenPrunes = 6;
+constexpr uint16_t kFirstEphemeralPort = 32768;
 
 uint64_t RandomBoot() {
   std::random_device random;
@@ -55,9 +56,8 @@ Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path&
     : config_(config),
       boot_(RandomBoot()),
       metrics_(metrics),
-      unoriented_total_(
-          metrics.Counter("export_unoriented_flows_total",
-                          "Flow records left out because nothing shows which end is the client.")),
+      unoriented_total_(metrics.Counter("export_unoriented_flows_total",
+                                        "Flow records of which nothing shows which end is the client.")),
       sink_(std::move(sink)) {
   if (config.exporters().empty()) throw Error("exporters: at least one is needed");
   CreateFolderDurably(folder);
@@ -218,6 +218,15 @@ bool Assembler::AddConnection(const Half& half, const Placed& placed, Parts::Par
   return AddActive(half, placed, std::max(first + 1, SpanOf(part.news_from)), last_open, false) && in_time;
 }
 
+// Returns false if it came too late for some span.
+bool Assembler::AddPart(const Half& half, const Placed& placed, Parts::Part part, bool timed) {
+  const bool in_time = !timed ? AddActive(half, placed, SpanOf(part.news_from), SpanOf(half.end), !half.udp)
+                              : AddConnection(half, placed, part);
+  if (!in_time && (half.of_client || half.udp || (half.pushed && part.kind == Parts::Kind::kLater)))
+    KeepLate(half, placed, part.news_from, timed && part.kind == Parts::Kind::kFirst);
+  return in_time;
+}
+
 const Placement& Assembler::PlacementAt(Micros time) const {
   auto era = eras_.rbegin();
   while (era->since > time && std::next(era) != eras_.rend()) ++era;
@@ -261,16 +270,24 @@ void Assembler::Add(size_t exporter, Flow& flow, Micros now) {
     const Micros due = SpanStart(SpanOf(start) + 1) + exporters_[exporter].delay();
     if (orienter_.Add({.exporter = exporter, .flow = flow, .until = due})) return;
   }
-  AddOriented(exporter, flow, initiator, now);
+  AddDecided(exporter, flow, initiator, now);
 }
 
-// With no client known, a new connection can't be recorded, so its span is incomplete. Other such traffic is
-// only counted: neither of its ends is a known server.
-void Assembler::LeaveOut(size_t exporter, const Flow& flow, const Placed& placed, SpanId span, Micros now) {
+// A new connection's start can't be recorded without its client, so its span is incomplete. Other traffic is
+// never tested, and is only listed: both ways round, unless the ports make one unlikely.
+void Assembler::AddUnoriented(size_t exporter, const Flow& flow, Micros now) {
+  const Micros start = flow.start.value_or(now);
+  const Placed placed = PlacementAt(start).Place(exporter, flow, false);
+  if (!placed.watched() || (flow.protocol == IPPROTO_TCP && !ShowsEstablished(flow.tcp_flags, false))) return;
   unoriented_total_.Increment();
-  if (flow.protocol != IPPROTO_TCP || !MayOpen(flow) || !ShowsEstablished(flow.tcp_flags, false)) return;
-  if (!Spoil(exporter, placed, span, Exporter::kUnknownClient, now) && !flow.waited)
-    exporters_[exporter].NoteLate(flow.start.value_or(now), flow.end.value_or(now), now);
+  if (flow.protocol == IPPROTO_TCP && MayOpen(flow)) {
+    if (!Spoil(exporter, placed, SpanOf(start), Exporter::kUnknownClient, now) && !flow.waited)
+      exporters_[exporter].NoteLate(start, flow.end.value_or(now), now);
+    return;
+  }
+  const bool high_source = flow.source_port >= kFirstEphemeralPort;
+  const bool either = high_source == (flow.real_destination_port >= kFirstEphemeralPort);
+  AddOriented(exporter, flow, {.from_client = high_source || either, .or_back = either}, now);
 }
 
 // Returns false if it came too late.
@@ -281,14 +298,16 @@ bool Assembler::Spoil(size_t exporter, const Placed& placed, SpanId span, const 
   });
 }
 
-void Assembler::AddOriented(size_t exporter, const Flow& flow, Initiator initiator, Micros now) {
-  const bool from_client = initiator == Initiator::kSource;
-  const Half half = HalfOf(flow, from_client, now);
-  const Placed placed = PlacementAt(half.start).Place(exporter, flow, from_client);
+void Assembler::AddDecided(size_t exporter, const Flow& flow, Initiator initiator, Micros now) {
+  if (initiator == Initiator::kUnknown) return AddUnoriented(exporter, flow, now);
+  AddOriented(exporter, flow, {.from_client = initiator == Initiator::kSource}, now);
+}
+
+void Assembler::AddOriented(size_t exporter, const Flow& flow, Way way, Micros now) {
+  const Half half = HalfOf(flow, way.from_client, now);
+  const Placed placed = PlacementAt(half.start).Place(exporter, flow, way.from_client);
   if (!placed.watched()) return;
   const SpanId first = SpanOf(half.start);
-  if (initiator == Initiator::kUnknown) return LeaveOut(exporter, flow, placed, first, now);
-
   if (Refused(flow)) {
     if (half.udp || !half.of_client) return;
     ChangePieces(placed, first, [&](OpenPiece& piece, Direction direction) {
@@ -301,11 +320,12 @@ void Assembler::AddOriented(size_t exporter, const Flow& flow, Initiator initiat
   if (parts_.full()) Spoil(exporter, placed, first, kTooMany, now);
   const Parts::Part part = parts_.Add(half, placed.ends, source.delay());
   const bool timed = !half.udp && Exporter::Times(flow);
-  const bool in_time = !timed ? AddActive(half, placed, SpanOf(part.news_from), SpanOf(half.end), !half.udp)
-                              : AddConnection(half, placed, part);
+  bool in_time = AddPart(half, placed, part, timed);
+  if (way.or_back) {
+    in_time &= AddPart(HalfOf(flow, !way.from_client, now),
+                       PlacementAt(half.start).Place(exporter, flow, !way.from_client), part, timed);
+  }
   if (in_time) return;
-  if (half.of_client || half.udp || (half.pushed && part.kind == Parts::Kind::kLater))
-    KeepLate(half, placed, part.news_from, timed && part.kind == Parts::Kind::kFirst);
   // A part that repeats its start doesn't say how long the connection was idle.
   const bool was_idle =
       part.news_from > half.start && now - part.news_from > Exporter::kLongestDelay - kSpanLength;
@@ -390,7 +410,7 @@ std::vector<std::string> Assembler::ExportedHosts(Micros now) const {
 
 void Assembler::Maintain(Micros now) {
   orienter_.Decide(now, [&](const Orienter::Waiting& waiting, Initiator initiator) {
-    AddOriented(waiting.exporter, waiting.flow, initiator, now);
+    AddDecided(waiting.exporter, waiting.flow, initiator, now);
   });
   Micros longest_delay = 0;
   for (Exporter& exporter : exporters_) {

@@ -56,6 +56,10 @@ class Assembler {
     SpanId first_open = 0;
     std::vector<OpenPiece> open;  // from `first_open` on
   };
+  struct Way {
+    bool from_client = true;
+    bool or_back = false;
+  };
   struct Era {
     Micros since;
     Placement placement;
@@ -64,8 +68,10 @@ class Assembler {
   static Half HalfOf(const Flow& flow, bool from_client, Micros now);
   const Placement& PlacementAt(Micros time) const;
   void Add(size_t exporter, Flow& flow, Micros now);
-  void AddOriented(size_t exporter, const Flow& flow, Initiator initiator, Micros now);
-  void LeaveOut(size_t exporter, const Flow& flow, const Placed& placed, SpanId span, Micros now);
+  void AddDecided(size_t exporter, const Flow& flow, Initiator initiator, Micros now);
+  void AddOriented(size_t exporter, const Flow& flow, Way way, Micros now);
+  void AddUnoriented(size_t exporter, const Flow& flow, Micros now);
+  bool AddPart(const Half& half, const Placed& placed, Parts::Part part, bool timed);
   bool Spoil(size_t exporter, const Placed& placed, SpanId span, const char* cause, Micros now);
   bool AddConnection(const Half& half, const Placed& placed, Parts::Part part);
   bool AddStart(const Half& half, const Placed& placed);

@@ -148,6 +148,20 @@ TEST_F(Assembly, AnUnlistedServerIsFoundFromItsHandshakesOrItsManyClientsButNeve
   EXPECT_FALSE(Complete("b", kSpan + 2));
 }
 
+TEST_F(Assembly, OpenConnectionsAndDatagramsToUnlistedServersAreListed) {
+  RunUntil(kT + 10 * kSecond);
+  Send(2, {{.flags = TH_ACK | TH_PUSH, .reverse = true, .server_port = 5432},
+           {.flags = 0, .protocol = 17, .server_port = 514},
+           {.flags = TH_ACK | TH_PUSH, .client_port = 800, .server_port = 2049}});
+  EXPECT_TRUE(Complete("a", kSpan));
+  std::set<std::pair<uint16_t, Direction>> calls;
+  for (const CensusRecord& call : Sealed("a", kSpan).census) calls.emplace(call.server_port, call.direction);
+  using enum Direction;
+  using testing::Pair;
+  EXPECT_THAT(calls, testing::ElementsAre(Pair(514, kOutbound), Pair(800, kInbound), Pair(2049, kOutbound),
+                                          Pair(5432, kOutbound)));
+}
+
 TEST_F(Assembly, APacketWithoutPortsSpoilsNothing) {
   RunUntil(kT + 10 * kSecond);
   Send(0, {{}, {.flags = 0, .client_port = 0, .server_port = 0}});
