@@ -162,6 +162,21 @@ TEST_F(Assembly, OpenConnectionsAndDatagramsToUnlistedServersAreListed) {
                                           Pair(5432, kOutbound)));
 }
 
+TEST_F(Assembly, AConnectionWhoseFirstRecordEndsInItsHandshakeIsNotRefused) {
+  RunUntil(kT + 10 * kSecond);
+  const Micros later = kT + 2 * kSecond;
+  Send(0, {{.flags = TH_SYN, .client_port = 1},
+           {.start = later, .flags = TH_ACK | TH_PUSH | TH_FIN, .client_port = 1},
+           {.flags = TH_SYN, .client_port = 2},
+           {.start = later, .length = 7 * kSecond, .client_port = 2}});  // a second attempt
+  std::set<std::tuple<uint16_t, Micros, bool>> flows;
+  for (const FlowRecord& flow : Sealed("b", kSpan).flows)
+    flows.emplace(flow.ends.client_port, flow.start, flow.refused);
+  using testing::FieldsAre;
+  EXPECT_THAT(flows, testing::ElementsAre(FieldsAre(1, kT + kSecond, false), FieldsAre(2, kT + kSecond, true),
+                                          FieldsAre(2, later, false)));
+}
+
 TEST_F(Assembly, APacketWithoutPortsSpoilsNothing) {
   RunUntil(kT + 10 * kSecond);
   Send(0, {{}, {.flags = 0, .client_port = 0, .server_port = 0}});

@@ -11,24 +11,46 @@ Direction Opposite(Direction direction) {
   return direction == Direction::kInbound ? Direction::kOutbound : Direction::kInbound;
 }
 
+Endpoints EndsOf(const FlowChannel& channel, const FlowChannel::Start& start) {
+  return {channel.client, channel.server, start.client_port, channel.server_port};
+}
+
 }  // namespace
+
+// A record that was cut off in the handshake looks refused. It wasn't if data followed without another start.
+void OpenPiece::FinishHandshakes(SpanId span, StartSorter& sorter, const OpenPiece& next) {
+  Attempts followed;
+  for (const auto& [attempt, start] : refused_) {
+    const ActiveFlow flow = {attempt.first, attempt.second, false};
+    if (active_.contains(flow) || next.active_.contains(flow)) followed.emplace(attempt, start);
+  }
+  if (followed.empty()) return;
+  for (const FlowChannel& channel : sorter.Sort(starts_, span)) {
+    for (const FlowChannel::Start& start : channel.starts) {
+      if (start.duration_us != kOnlyAnswered) followed.erase({EndsOf(channel, start), channel.direction});
+    }
+  }
+  for (const auto& [attempt, start] : followed) {
+    refused_.erase(attempt);
+    AddStart(attempt.first, attempt.second, start - SpanStart(span), FlowRecord::kStillOpen);
+  }
+}
 
 void OpenPiece::Seal(SpanId span, StartSorter& sorter, PieceWriter& writer, OpenPiece& next) {
   const Micros end = SpanStart(span + 1);
+  FinishHandshakes(span, sorter, next);
   const std::span<const FlowChannel> channels = sorter.Sort(starts_, span);
   for (const FlowChannel& channel : channels)
     untimed_ |= std::ranges::count(channel.starts, kOnlyAnswered, &FlowChannel::Start::duration_us) > 0;
   for (const FlowChannel& channel : channels) {
-    const auto ends = [&](const FlowChannel::Start& start) {
-      return Endpoints{channel.client, channel.server, start.client_port, channel.server_port};
-    };
     const auto edge =
         std::ranges::lower_bound(channel.starts, end - kSameStart, {}, &FlowChannel::Start::time);
     for (const FlowChannel::Start& start : std::span(edge, channel.starts.end())) {
-      next.AddStart(ends(start), channel.direction, start.time - end, start.duration_us);
+      next.AddStart(EndsOf(channel, start), channel.direction, start.time - end, start.duration_us);
     }
     if (untimed_) {
-      for (const FlowChannel::Start& start : channel.starts) AddActive(ends(start), channel.direction, false);
+      for (const FlowChannel::Start& start : channel.starts)
+        AddActive(EndsOf(channel, start), channel.direction, false);
     } else {
       writer.Add(channel);
     }

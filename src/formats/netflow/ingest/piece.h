@@ -57,13 +57,15 @@ class OpenPiece {
 
  private:
   using ActiveFlow = std::tuple<Endpoints, Direction, bool>;  // the last is whether it is UDP
+  using Attempts = absl::flat_hash_map<std::pair<Endpoints, Direction>, Micros>;
 
+  void FinishHandshakes(SpanId span, StartSorter& sorter, const OpenPiece& next);
   void WriteCensus(PieceWriter& writer, OpenPiece& next) const;
 
   StartList starts_;
   absl::flat_hash_map<ActiveFlow, Senders> active_;
   absl::flat_hash_set<ActiveFlow> asked_;  // UDP flows whose clients had no reply yet as the span began
-  absl::flat_hash_map<std::pair<Endpoints, Direction>, Micros> refused_;
+  Attempts refused_;
   bool untimed_ = false;
   bool incomplete_ = false;
 };
