@@ -236,6 +236,21 @@ TEST_F(Chain, ACatalogGoesAnHourAfterNothingUsesIt) {
   ExpectWhole(0);
 }
 
+TEST_F(Chain, ACatalogStaysWhileTheSettingsListItAsAnEarlierOne) {
+  ReleaseVersions(1);
+  const pb::Blob earlier = MakeBlob(kCatalogBlob, "replaced");
+  machines_[1].down = true;  // so that the write waits for machine 0
+  archive_.Write({earlier});
+  pb::StoredSettings settings;
+  settings.add_earlier_catalogs(earlier.id());
+  ManualClock clock;
+  Keeper keeper(*machines_[0].replica(), archive_, history_, clock);
+  keeper.Step(head_, settings);
+  clock.Advance(kDay);
+  keeper.Step(head_, settings);
+  EXPECT_THAT(machines_[0].disk.List(kCatalogBlob), testing::Contains(earlier.id()));
+}
+
 TEST_F(Chain, ABackupCopiesOnlyWhatIsNewAndRefillsEmptyDisks) {
   MemoryDisk backup;
   ReleaseVersions(20);

@@ -27,7 +27,9 @@ Keeper::Progress Keeper::Step(const pb::Head& head, const pb::StoredSettings& se
   std::vector<std::string> in_use = WorkingBlobsOf(head);
   if (!settings.catalog().empty()) in_use.push_back(settings.catalog());
   replica_.DropUnused(kStateBlob, in_use, clock_.Steady(), kStateGrace);
-  replica_.DropUnused(kCatalogBlob, in_use, clock_.Steady(), kCatalogGrace);
+  std::vector<std::string> catalogs = in_use;  // the earlier ones name late records, but need no repair
+  catalogs.insert(catalogs.end(), settings.earlier_catalogs().begin(), settings.earlier_catalogs().end());
+  replica_.DropUnused(kCatalogBlob, catalogs, clock_.Steady(), kCatalogGrace);
   KeepWorkingBlobs(in_use, progress);
   replica_.NoteInForce(head);
   for (std::string& id : history_.Blobs(head, listed_)) {

@@ -9,7 +9,7 @@
 namespace ripplemap::controller {
 namespace {
 
-constexpr Micros kOldestNeeded = 15 * kMinute;  // a detector goes back for 10
+constexpr Micros kOldestNeeded = kDay;  // records that come this late still reach the map
 constexpr size_t kMostBytes = 16 * kMebibyte;
 
 }  // namespace
