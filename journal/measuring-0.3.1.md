@@ -48,7 +48,7 @@ At 44bcef9, again alternately, on a machine that ran nothing else. Each run drew
 | Detectors' worst lag, s | 31.7, 16.2, 11.5 | 18.3, 12.6, 12.8 |
 | Slowest 1% of acknowledgements, ms | 8,259, 127, 111 | 1,604, 1,158, 1,304 |
 
-The slowest acknowledgements are worse in both comparisons, but only with the whole cluster at full load. We did not find out why. The benchmark of flow exports varied too much to compare.
+The slowest acknowledgements are worse in both comparisons, but only with the whole cluster at full load. We did not find out why. A reading of the changes to the path of a record found no new wait on it: the ledger, the watermark and the other small files are synced outside its locks. Only `one-kernel` is not, which is saved once, as a trial starts. The benchmark of flow exports varied too much to compare.
 
 ## The agent
 

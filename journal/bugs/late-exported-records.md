@@ -16,7 +16,8 @@ With softflowd's active timeout at 60 s, four in five complete spans lacked a bu
 **Simpler rules that we rejected.** Counting lateness from the start of every record drives an exporter that repeats a connection's start to the longest delay and then to permanent doubt. Counting it from the last break of any kind hides
 the second late record behind the break that the first one caused, so it counts from the last gap in the sequence. Records that waited for their template say nothing of the exporter's timeouts, and are left out.
 
-**Still open.** The spans that were sealed before the first late record came stay complete, and tests may have read them. Nothing tells of a record before it is sent, and a seal is final. Marking the span afterwards would not take back the bets on it.
+**Still open.** The spans that were sealed before the first late record came stay complete, and tests may have read them. No rule can mend that. Take two exporters that have sent the same messages up to a span's seal, of which one still holds a record of that span.
+Whatever the collector does, it does for both, and no exporter must announce its timeouts. A longer wait only moves the line, and waiting for ever tests nothing. Marking the span afterwards would not take back the bets on it, which are made within seconds.
 The grown delay now outlasts a restart (`Assembly.ADelayThatHasGrownOutlastsARestart`), so this happens once for each longer lateness, and the late call [reaches the map](records-behind-the-cursor.md).
 `delay_seconds` at or above the exporter's longest timeout avoids both. `KnownIssue.TheFirstLateRecordLeavesItsSpanComplete` shows it.
 

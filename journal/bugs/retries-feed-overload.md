@@ -16,6 +16,8 @@ caught up within 2 s of getting their CPU back, with every record.
 **Not shown.** We could not repeat the collapse at its own size: simulating 20 million requests a second did not finish in 4 minutes on three shared cores. With 200 hosts sending flat out to two collectors on one core,
 no wait passed 1.2 s and none of the three limits was reached. The builds before and after took 13.0 and 11.7 million records a second, with 66 and 266 moves of agents, in single runs at a load of about 50.
 Agents still send again when they move to a quicker collector, and a site with too little CPU still falls behind.
+Neither can be mended. To its agent, a collector that is behind looks the same as one whose disk will never answer, so an agent that never sent again would wait for ever at a dead disk.
+`KnownIssueOfOverload.ABatchThatACollectorIsSlowToStoreIsSentOnlyOnce` shows it.
 
 **Tests.** `Overload.ABacklogSlowsAnAgentDownAndRefusesNothing`, `ARefusalWaitsForTheAnswersToEarlierMessages`, `SlowPeer.IsNotGivenUpOnWhileItAnswersHeartbeats`. The limit on a commit has none.
 

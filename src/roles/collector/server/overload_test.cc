@@ -1,4 +1,6 @@
 // Collectors that are slow, but working.
+#include <gtest/gtest-spi.h>
+
 #include <future>
 
 #include "formats/records/codec.h"
@@ -166,6 +168,32 @@ TEST_F(UnansweredListing, FailsTheQueryTheSecondTimeAndNamesTheCause) {
   lister_.failures = 2;
   EXPECT_THAT([&] { Query(); }, FailsWith("no collector answers; late: too slow"));
   EXPECT_EQ(lister_.calls, 2);
+}
+
+using KnownIssueOfOverload = Overload;
+
+// The agent can't tell a collector that is behind from one that will never answer.
+TEST_F(KnownIssueOfOverload, ABatchThatACollectorIsSlowToStoreIsSentOnlyOnce) {
+  const auto copies_sent = [&] {
+    uint64_t copies = 0;
+    for (size_t i = 0; i < site_.size(); ++i) {
+      const pb::CollectorState state = site_.collector(i).State();
+      copies += state.stored_records() + state.duplicate_batches();
+    }
+    return copies;
+  };
+  // It tries again if the agent was with another collector, as on a slow machine.
+  SpanId span = span_;
+  const bool sent_again = Eventually([&] {
+    site_.disk(Choice(0)).StallSyncs(true);
+    agent_.uplink().Send(EncodeBatch({.header = {{span, "h0", 1}}, .flows = {{.start = SpanStart(span)}}}));
+    ++span;
+    EXPECT_TRUE(Eventually([&] { return agent_.uplink().unacknowledged_bytes() == 0; }));
+    site_.disk(Choice(0)).StallSyncs(false);
+    SleepFor(200 * kMillisecond);
+    return std::cmp_greater(copies_sent(), 2 * (span - span_));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(sent_again), "sent_again");
 }
 
 }  // namespace

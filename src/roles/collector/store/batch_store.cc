@@ -241,10 +241,7 @@ void BatchStore::CheckLogSizes() {
 
 void BatchStore::Expire(SpanId span, Micros now) {
   const std::scoped_lock maintaining(maintaining_);
-  {
-    const std::scoped_lock writing(writing_);
-    reprieves_.RemoveEnded(now);
-  }
+  reprieves_.RemoveEnded(now);
   for (const auto& [id, size] : Segments()) {
     if (FirstSpanOf(id + 1) > span) return;
     if (KeptUntil(id) > now) continue;

@@ -95,7 +95,7 @@ class BatchStore {
   Disk& disk_;
   const uint64_t disk_id_;
   std::atomic<uint64_t> epoch_;
-  Reprieves reprieves_;  // changed under writing_
+  Reprieves reprieves_;  // extended under writing_
   Counters counters_;
   std::atomic<uint64_t> upkeep_steps_ = 0;
   std::atomic<bool> hung_ = false;

@@ -11,7 +11,7 @@ namespace ripplemap {
 Micros ReprieveFor(SegmentId segment, Micros now, Micros retention);
 
 // The segments that are kept past their own time, because batches came late. Each has an empty file whose
-// name says until when, which no crash can leave half written. Thread-safe, but for one change at a time.
+// name says until when, which no crash can leave half written. Thread-safe, but for one Extend at a time.
 class Reprieves {
  public:
   // `disk` must outlive it. This and the changes throw Error if the disk fails.
