@@ -19,7 +19,7 @@ a larger set contains it. Naming every batch would mend only the first. So colle
 Two such disks on different machines wait for each other, so the first to finish sees the other, and notes in the ledger that all earlier spans are in doubt.
 
 **Disks that go back in time** don't know it, but their peers can. On real processes, two were put back to copies from half a minute before, and a query exited with 0 and none of 74 records.
-Each disk now has a generation, which rises every 2 s while it takes batches and is caught up. Peers remember the highest. A disk that shows a lower one counts as an empty one does, until it has caught up.
+Each disk now has a generation, which rises every 2 s while it is caught up and the site stores batches. At first it rose only with the disk's own batches, and the same case still failed: one of the two was idle until the third went down. Peers remember the highest. A disk that shows a lower one counts as an empty one does, until it has caught up.
 Whoever looks works that out from what all remember, since the disk's own word could come too late.
 
 **Still open.** If no collector with a good disk has heard of the later generation, nothing is left that differs from a history without the batches. That is so if all disks are lost or put back, or the third was down from the time of the copies on.

@@ -74,9 +74,12 @@ void PeerView::Update(const std::vector<CollectorStatus>& statuses, uint64_t own
   generation_ = std::max(generation_, HighestGeneration(own_.name, own_.disk));
 }
 
+// An idle disk moves on with its peers, since it may take batches once they are no longer there to see it.
 void PeerView::NoteStored(uint64_t batches, uint64_t own_epoch) {
   const std::scoped_lock lock(mutex_);
-  if (RestoredForLocked(own_epoch) && std::exchange(stored_batches_, batches) != batches) ++generation_;
+  uint64_t activity = batches;
+  for (const Peer& peer : peers_) activity += peer.state.stored_bytes();
+  if (RestoredForLocked(own_epoch) && std::exchange(activity_, activity) != activity) ++generation_;
 }
 
 void PeerView::ReviewSharers(uint64_t own_epoch) {

@@ -113,7 +113,7 @@ class PeerView {
   std::map<std::string, Micros> retentions_;
   uint64_t generation_;
   std::map<std::string, pb::Sharers::Sighting> generations_;
-  uint64_t stored_batches_ = 0;
+  uint64_t activity_ = 0;  // changes as the site stores batches
   Micros updated_at_;
   Micros accompanied_at_;
 };

@@ -347,6 +347,11 @@ TEST_F(Restoring, ALateBatchDoesNotHideOneThatTwoOldDisksLack) {
   EXPECT_THAT(FailureOfQuery(old_), testing::HasSubstr("missing"));
 }
 
+TEST_F(Restoring, AnIdleDisksGenerationRisesWithItsPeersBatches) {
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_}));
+  EXPECT_TRUE(Eventually([&] { return SavedSharers(2).generation() > 0; }));
+}
+
 TEST_F(Restoring, OneOldDiskInAPowerCutIsNoLoss) {
   StoreAndPutBack(1);
   EXPECT_EQ(FailureOfQuery(old_), "");
