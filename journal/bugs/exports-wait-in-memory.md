@@ -7,9 +7,13 @@ State: partly fixed
 
 **Fix.** A span is counted once each of its batches is stored. Batches that can't be stored are the node's problem. A clean stop seals what waits as incomplete, and waits up to 3 s for it to be stored. So does a host that loses its exporter in the catalog.
 
-**Still open.** A crash loses what waits. Those records were never acknowledged or shown, and their spans are never complete. We didn't add a log of raw messages: one machine's log would not survive that machine's loss, and an export to two collectors does.
-`KnownIssue.ACrashLosesTheRecordsThatWait` shows it.
+Once a second, what each open span has gained goes into a file for that span. A start after a crash stores those records in incomplete pieces. A file goes once its span is sealed and stored.
+We didn't log raw messages: they are larger, and a template or catalog that has changed since would turn them into calls that never were.
 
-**Tests.** `Outbox.CountsASpanOnlyOnceAllOfItIsStored`, `Assembly.WhatWaitsAtTheCloseIsStoredAsIncomplete`.
+**Still open.** A crash loses the last second's records, those that wait for a template, a catalog or a known client, and late ones of the last 5 s. A power cut also loses what the kernel had not written, as the files are not synced.
+No log can close that window. An exporter gets no acknowledgement and sends nothing twice, so what reaches a collector as it dies, or while it is down, is gone. An export to two collectors avoids it.
+`KnownIssue.ACrashLosesTheRecordsOfItsLastSecond` shows it.
 
-**Cost.** One more checksum of each batch, and up to 3 s at a stop. With two collectors, the incomplete pieces of the one that stops come before the other's complete ones, so a detector may pass over those spans.
+**Tests.** `Outbox.CountsASpanOnlyOnceAllOfItIsStored`, `Assembly.WhatWaitsAtTheCloseIsStoredAsIncomplete`, `RecordsThatWaitedAtACrashAreStoredAsIncomplete`, `ASealedSpanOutlastsCrashesUntilItIsStored`, `WaitingLog.*`.
+
+**Cost.** About 20 bytes are written for each start, by the thread that decodes, and 45 for each open connection in each span. One more checksum of each batch, and up to 3 s at a stop. With two collectors, the incomplete pieces of the one that stops come before the other's complete ones, so a detector may pass over those spans.

@@ -3,11 +3,9 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
-#include <random>
 #include <set>
 
 #include "formats/netflow/decode/handshake.h"
-#include "plumbing/base/file.h"
 
 namespace ripplemap::netflow {
 namespace {
@@ -21,11 +19,6 @@ constexpr size_t kRecordsSealedAtATime = 2'000'000;
 constexpr size_t kMaxUnplacedFlows = 1 << 20;
 constexpr SpanId kSpansBetweenPrunes = 6;
 constexpr uint16_t kFirstEphemeralPort = 32768;
-
-uint64_t RandomBoot() {
-  std::random_device random;
-  return std::uniform_int_distribution<uint64_t>()(random);
-}
 
 // Whether a later part is more than the tail of a short connection.
 bool CarriedData(const Half& half) { return half.pushed || (half.of_client && half.flags == 0); }
@@ -58,9 +51,9 @@ Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path&
       metrics_(metrics),
       unoriented_total_(metrics.Counter("export_unoriented_flows_total",
                                         "Flow records of which nothing shows which end is the client.")),
-      sink_(std::move(sink)) {
+      sink_(std::move(sink)),
+      log_(folder) {
   if (config.exporters().empty()) throw Error("exporters: at least one is needed");
-  CreateFolderDurably(folder);
   std::set<Address> seen;
   for (const pb::FlowExports::Exporter& exporter : config.exporters()) {
     const std::string field = fmt::format("exporters[{}]", exporters_.size());
@@ -74,6 +67,7 @@ Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path&
     }
     exporters_.emplace_back(*address, delay, folder / address->ToString(), metrics);
   }
+  log_.Recover(sink_);
 }
 
 void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
@@ -408,10 +402,27 @@ std::vector<std::string> Assembler::ExportedHosts(Micros now) const {
   return names;
 }
 
+void Assembler::LogNews(Micros now) {
+  for (HostId id = 0; id < hosts_.size(); ++id) {
+    const std::string& name = eras_.back().placement.catalog().host(id).name();
+    SpanId span = hosts_[id].first_open;
+    for (OpenPiece& piece : hosts_[id].open) log_.Add(name, span++, piece);
+  }
+  log_.Forget(SpanOf(now) - kMaxOpenSpans);  // even if nothing can be stored
+}
+
+void Assembler::NoteStored() {
+  SpanId first_open = kMaxSpan;
+  for (const Host& host : hosts_) first_open = std::min(first_open, host.first_open);
+  log_.Forget(first_open);
+  log_.ForgetRecovered();
+}
+
 void Assembler::Maintain(Micros now) {
   orienter_.Decide(now, [&](const Orienter::Waiting& waiting, Initiator initiator) {
     AddDecided(waiting.exporter, waiting.flow, initiator, now);
   });
+  LogNews(now);
   Micros longest_delay = 0;
   for (Exporter& exporter : exporters_) {
     exporter.Maintain(now);

@@ -11,6 +11,7 @@
 #include "formats/netflow/ingest/parts.h"
 #include "formats/netflow/ingest/piece.h"
 #include "formats/netflow/ingest/placement.h"
+#include "formats/netflow/ingest/waiting_log.h"
 
 namespace ripplemap::netflow {
 
@@ -24,7 +25,8 @@ class Assembler {
   // incomplete.
   static constexpr size_t kMaxWaitingRecords = 64 << 20;
 
-  // Templates are kept in `folder`. Throws Error, naming the field, if the config is wrong.
+  // Templates and waiting records are kept in `folder`, and `sink` at once gets those that a crash left
+  // there. Throws Error, naming the field, if the config is wrong.
   Assembler(const pb::FlowExports& config, const std::filesystem::path& folder, Metrics& metrics,
             PieceWriter::Sink sink);
 
@@ -44,6 +46,9 @@ class Assembler {
 
   // Call many times a second. Seals spans that are due, but few enough at a time that messages don't pile up.
   void Advance(Micros now);
+
+  // Says that all that the sink has got is stored, so the folder need no longer keep it.
+  void NoteStored();
 
   // Stores all that waits, in incomplete spans, and forgets the catalog.
   void Close();
@@ -84,6 +89,7 @@ class Assembler {
   void SealWaiting(HostId id);
   void SealFirstSpan(HostId id, bool whole);
   size_t SealDueSpans(HostId id, Micros now);
+  void LogNews(Micros now);
   void Maintain(Micros now);
 
   const pb::FlowExports config_;
@@ -91,6 +97,7 @@ class Assembler {
   Metrics& metrics_;
   prometheus::Counter& unoriented_total_;
   PieceWriter::Sink sink_;
+  WaitingLog log_;
   std::deque<Exporter> exporters_;
   std::vector<Flow> flows_;                        // of the message at hand
   std::vector<std::pair<size_t, Flow>> unplaced_;  // with their exporters, until there is a catalog

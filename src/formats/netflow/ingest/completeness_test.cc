@@ -248,6 +248,55 @@ TEST_F(Assembly, ASilentExporterIsNamedButLeavesItsCollectorHealthy) {
   EXPECT_THAT(metrics_.Problems(), testing::IsEmpty());
 }
 
+TEST_F(Assembly, RecordsThatWaitedAtACrashAreStoredAsIncomplete) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{}, {.flags = TH_SYN, .client_port = 1}, {.flags = 0, .protocol = 17}});
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{.client_port = 2}, {.reverse = true}, {.flags = 0, .reverse = true, .protocol = 17}});
+  RunUntil(kT + 11 * kSecond);
+  assembler_->NoteStored();
+  Start(true);
+  ASSERT_TRUE(batches_.contains({"b", kSpan}));
+  EXPECT_FALSE(Complete("b", kSpan));
+  const Batch& batch = Sealed("b", kSpan);
+  EXPECT_EQ(batch.flows.size(), 3);
+  EXPECT_EQ(std::ranges::count(batch.flows, true, &FlowRecord::refused), 1);
+  ASSERT_EQ(batch.census.size(), 1);
+  EXPECT_TRUE(batch.census[0].answered);
+}
+
+TEST_F(Assembly, ASealedSpanOutlastsCrashesUntilItIsStored) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{}});
+  ASSERT_TRUE(Complete("b", kSpan));
+  const auto is_recovered = [&] {
+    batches_.clear();
+    Start(true);
+    return batches_.contains({"b", kSpan});
+  };
+  EXPECT_TRUE(is_recovered());
+  EXPECT_TRUE(is_recovered());
+  assembler_->NoteStored();
+  EXPECT_FALSE(is_recovered());
+}
+
+TEST(WaitingLog, KeepsIpv6AddressesAndCountsUpToATornEntry) {
+  const TemporaryFolder folder;
+  WaitingLog log(folder.path());
+  OpenPiece piece;
+  for (const char* client : {"fd00::1", "fd00::2", "fd00::3"}) {
+    piece.AddStart({.client = Address::Parse(client).value_or(Address())}, Direction::kInbound, 0, 1);
+    log.Add("b", kSpan, piece);
+  }
+  const std::filesystem::path file = *std::filesystem::directory_iterator(folder.path() / "waiting");
+  resize_file(file, file_size(file) - 1);
+  std::vector<std::string> clients;
+  WaitingLog(folder.path()).Recover([&](const std::string& bytes) {
+    for (const FlowRecord& flow : DecodeBatch(bytes).flows) clients.push_back(flow.ends.client.ToString());
+  });
+  EXPECT_THAT(clients, testing::UnorderedElementsAre("fd00::1", "fd00::2"));
+}
+
 using KnownIssue = Assembly;
 
 TEST_F(KnownIssue, TheFirstLateRecordLeavesItsSpanComplete) {
@@ -266,10 +315,10 @@ TEST_F(KnownIssue, RepliesBetweenTwoListedUdpPortsAreCallsToo) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(calls, 1), "calls");
 }
 
-TEST_F(KnownIssue, ACrashLosesTheRecordsThatWait) {
-  RunUntil(kT + 2 * kSecond);
-  Send(0, {{}});
+// An exporter gets no acknowledgement, and sends nothing twice.
+TEST_F(KnownIssue, ACrashLosesTheRecordsOfItsLastSecond) {
   RunUntil(kT + 10 * kSecond);
+  Send(0, {{}});
   Start(true);
   RunUntil(kT + kMinute);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(batches_.contains({"b", kSpan})), "contains");

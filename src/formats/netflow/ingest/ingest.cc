@@ -23,9 +23,10 @@ std::vector<Address> AddressesIn(const pb::FlowExports& config) {
 }  // namespace
 
 Ingest::Ingest(const pb::FlowExports& config, const std::filesystem::path& folder, const Clock& clock,
-               Metrics& metrics, PieceWriter::Sink sink)
+               Metrics& metrics, PieceWriter::Sink sink, std::function<bool()> all_stored)
     : clock_(clock),
       sink_(std::move(sink)),
+      all_stored_(std::move(all_stored)),
       assembler_(config, folder, metrics, [this](std::string batch) { sealed_.push_back(std::move(batch)); }),
       receiver_(config.listen(), AddressesIn(config), clock, metrics),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
@@ -59,6 +60,7 @@ void Ingest::HandOn() {
 void Ingest::Run(const std::stop_token& stop) {
   Arrivals arrivals;
   while (SleepFor(kRoundPeriod, stop)) {
+    if (sealed_.empty() && all_stored_()) assembler_.NoteStored();
     const Micros now = clock_.Now();
     {
       const std::scoped_lock lock(mutex_);

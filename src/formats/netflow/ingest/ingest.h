@@ -14,9 +14,10 @@ namespace ripplemap::netflow {
 // Takes flow exports until it is destroyed. What waits then goes to the sink, in incomplete spans.
 class Ingest {
  public:
-  // `sink` gets encoded batches on this object's thread. Throws Error, naming the field, if it can't start.
+  // `sink` gets encoded batches on this object's thread, where `all_stored` is asked whether it has stored
+  // them. Throws Error, naming the field, if it can't start.
   Ingest(const pb::FlowExports& config, const std::filesystem::path& folder, const Clock& clock,
-         Metrics& metrics, PieceWriter::Sink sink);
+         Metrics& metrics, PieceWriter::Sink sink, std::function<bool()> all_stored);
 
   // Any thread may call these two. `catalog` was the newest at `time`, and is null if it has not changed.
   void ConfirmCatalog(std::shared_ptr<const Catalog> catalog, Micros time);
@@ -30,6 +31,7 @@ class Ingest {
 
   const Clock& clock_;
   PieceWriter::Sink sink_;
+  std::function<bool()> all_stored_;
   std::vector<std::string> sealed_;  // handed on together, so that they share calls and syncs
   std::mutex mutex_;
   std::shared_ptr<const Catalog> new_catalog_;  // guarded by mutex_

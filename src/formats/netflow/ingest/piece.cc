@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <random>
 
 namespace ripplemap::netflow {
 namespace {
@@ -15,7 +16,25 @@ Endpoints EndsOf(const FlowChannel& channel, const FlowChannel::Start& start) {
   return {channel.client, channel.server, start.client_port, channel.server_port};
 }
 
+pb::WaitingRecords::Flow& Describe(const Endpoints& ends, Direction direction,
+                                   pb::WaitingRecords::Flow& flow) {
+  flow.set_ends(&ends, sizeof ends);
+  flow.set_direction(static_cast<uint32_t>(direction));
+  return flow;
+}
+
+Endpoints EndsOf(const pb::WaitingRecords::Flow& flow) {
+  Endpoints ends;
+  flow.ends().copy(reinterpret_cast<char*>(&ends), sizeof ends);
+  return ends;
+}
+
 }  // namespace
+
+uint64_t RandomBoot() {
+  std::random_device random;
+  return std::uniform_int_distribution<uint64_t>()(random);
+}
 
 // A record that was cut off in the handshake looks refused. It wasn't if data followed without another start.
 void OpenPiece::FinishHandshakes(SpanId span, StartSorter& sorter, const OpenPiece& next) {
@@ -68,7 +87,37 @@ void OpenPiece::Clear() {
   active_ = {};
   asked_ = {};
   refused_ = {};
-  untimed_ = incomplete_ = false;
+  new_active_.clear();
+  new_refused_.clear();
+  has_given_news_ = untimed_ = incomplete_ = false;
+}
+
+bool OpenPiece::TakeNews(pb::WaitingRecords& news) {
+  starts_.TakeNews(news);
+  if (news.starts().empty() && new_active_.empty() && new_refused_.empty()) return false;
+  for (const ActiveFlow& key : std::exchange(new_active_, {})) {
+    const auto& [ends, direction, udp] = key;
+    pb::WaitingRecords::Flow& flow = Describe(ends, direction, *news.add_active());
+    flow.set_udp(udp);
+    flow.set_client_sent(active_[key].client);
+    flow.set_server_sent(active_[key].server);
+  }
+  for (const auto& key : std::exchange(new_refused_, {}))
+    Describe(key.first, key.second, *news.add_refused()).set_start(refused_[key]);
+  news.set_untimed(untimed_);
+  news.set_first(!std::exchange(has_given_news_, true));
+  return true;
+}
+
+void OpenPiece::Restore(const pb::WaitingRecords& news) {
+  starts_.Restore(news);
+  for (const pb::WaitingRecords::Flow& flow : news.active()) {
+    AddActive(EndsOf(flow), static_cast<Direction>(flow.direction()), flow.udp(),
+              {.client = flow.client_sent(), .server = flow.server_sent()});
+  }
+  for (const pb::WaitingRecords::Flow& flow : news.refused())
+    AddRefused(EndsOf(flow), static_cast<Direction>(flow.direction()), flow.start());
+  untimed_ |= news.untimed();
 }
 
 void OpenPiece::WriteCensus(PieceWriter& writer, OpenPiece& next) const {

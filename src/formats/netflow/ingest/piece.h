@@ -19,6 +19,8 @@ static_assert(std::has_unique_object_representations_v<Endpoints>);
 
 namespace netflow {
 
+uint64_t RandomBoot();
+
 // Which ends of a UDP flow have sent datagrams.
 struct Senders {
   bool client = false;
@@ -33,11 +35,14 @@ class OpenPiece {
     starts_.Add(ends, direction, offset, duration_us);
   }
   void AddRefused(const Endpoints& ends, Direction direction, Micros start) {
-    refused_.try_emplace({ends, direction}, start);
+    if (refused_.try_emplace({ends, direction}, start).second) new_refused_.emplace_back(ends, direction);
   }
   // A TCP connection that was already open, or a UDP flow.
   void AddActive(const Endpoints& ends, Direction direction, bool udp, Senders senders = {}) {
-    Senders& all = active_[{ends, direction, udp}];
+    const auto [entry, added] = active_.try_emplace({ends, direction, udp});
+    Senders& all = entry->second;
+    if (added || (senders.client && !all.client) || (senders.server && !all.server))
+      new_active_.push_back(entry->first);
     all.client |= senders.client;
     all.server |= senders.server;
   }
@@ -55,6 +60,11 @@ class OpenPiece {
   // Readies it for another span, and keeps the memory that its starts took.
   void Clear();
 
+  // Fills in the records that it has gained since the last call, and returns whether there are any.
+  bool TakeNews(pb::WaitingRecords& news);
+  // Takes in another piece's news, which must all be given, in order, before any other change.
+  void Restore(const pb::WaitingRecords& news);
+
  private:
   using ActiveFlow = std::tuple<Endpoints, Direction, bool>;  // the last is whether it is UDP
   using Attempts = absl::flat_hash_map<std::pair<Endpoints, Direction>, Micros>;
@@ -66,6 +76,9 @@ class OpenPiece {
   absl::flat_hash_map<ActiveFlow, Senders> active_;
   absl::flat_hash_set<ActiveFlow> asked_;  // UDP flows whose clients had no reply yet as the span began
   Attempts refused_;
+  std::vector<ActiveFlow> new_active_;  // since TakeNews, like the next
+  std::vector<Attempts::key_type> new_refused_;
+  bool has_given_news_ = false;
   bool untimed_ = false;
   bool incomplete_ = false;
 };

@@ -11,6 +11,19 @@ void SortByTime(std::span<FlowChannel::Start> starts) {
     std::ranges::sort(starts, {}, &FlowChannel::Start::time);
 }
 
+template <typename Item>
+std::string TakeBytes(const std::vector<Item>& items, size_t& taken) {
+  const auto fresh = std::span(items).subspan(std::exchange(taken, items.size()));
+  return {reinterpret_cast<const char*>(fresh.data()), fresh.size_bytes()};
+}
+
+template <typename Item>
+void AppendBytes(const std::string& bytes, std::vector<Item>& items) {
+  const size_t count = bytes.size() / sizeof(Item);
+  items.resize(items.size() + count);
+  bytes.copy(reinterpret_cast<char*>(items.data() + items.size() - count), count * sizeof(Item));
+}
+
 }  // namespace
 
 void StartList::Clear() {
@@ -19,11 +32,22 @@ void StartList::Clear() {
   starts_.clear();
   v6_pairs_.clear();
   v6_numbers_.clear();
+  taken_starts_ = taken_pairs_ = 0;
+}
+
+void StartList::TakeNews(pb::WaitingRecords& news) {
+  news.set_starts(TakeBytes(starts_, taken_starts_));
+  news.set_v6_pairs(TakeBytes(v6_pairs_, taken_pairs_));
+}
+
+void StartList::Restore(const pb::WaitingRecords& news) {
+  AppendBytes(news.starts(), starts_);
+  AppendBytes(news.v6_pairs(), v6_pairs_);
 }
 
 uint64_t StartList::NumberOf(const Endpoints& ends) {
   const auto [entry, added] = v6_numbers_.try_emplace({ends.client, ends.server}, v6_pairs_.size());
-  if (added) v6_pairs_.push_back(entry->first);
+  if (added) v6_pairs_.push_back({ends.client, ends.server});
   return entry->second;
 }
 
@@ -45,7 +69,7 @@ uint64_t StartList::NumberOf(const Endpoints& ends) {
       const auto [client, server] =
           (flags & StartList::kV6Flag) != 0
               ? list.v6_pairs_[addresses]
-              : std::pair(Address::FromV4(addresses), Address::FromV4(addresses >> 32));
+              : std::array{Address::FromV4(addresses), Address::FromV4(addresses >> 32)};
       channels_.push_back(
           {client, server, start.server_port, static_cast<Direction>(flags & ~StartList::kV6Flag)});
       ends_.push_back(0);

@@ -2,10 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <utility>
 #include <vector>
 
 #include "formats/records/batch.h"
+#include "proto/waiting.pb.h"
 
 namespace ripplemap::netflow {
 
@@ -33,6 +35,9 @@ class StartList {
   size_t size() const { return starts_.size(); }
   // Keeps the memory, unless it was mostly unused.
   void Clear();
+  // As in OpenPiece.
+  void TakeNews(pb::WaitingRecords& news);
+  void Restore(const pb::WaitingRecords& news);
 
  private:
   friend class StartSorter;
@@ -52,7 +57,9 @@ class StartList {
   uint64_t NumberOf(const Endpoints& ends);
 
   std::vector<Start> starts_;
-  std::vector<std::pair<Address, Address>> v6_pairs_;  // client and server
+  std::vector<std::array<Address, 2>> v6_pairs_;  // client and server
+  size_t taken_starts_ = 0;
+  size_t taken_pairs_ = 0;
   absl::flat_hash_map<std::pair<Address, Address>, uint64_t> v6_numbers_;
 };
 

@@ -43,13 +43,14 @@ void ServeFlowExports(const Node& node, const Outbox::Append& append,
                       const std::function<void(std::vector<std::string>)>& on_hosts) {
   const auto outbox = std::make_shared<Outbox>(append, kMaxUnstoredBytes, node.metrics);
   std::optional<netflow::Ingest> ingest;
+  const auto folder = std::filesystem::path(node.config.data_dir()) / "exporters";
+  const auto send = [&](std::string batch) {
+    const std::optional<Seal> seal = CheckBatch(batch).header.seal;
+    outbox->Send(std::move(batch), seal);
+  };
   try {
-    ingest.emplace(node.config.collector().flow_exports(),
-                   std::filesystem::path(node.config.data_dir()) / "exporters", SystemClock(), node.metrics,
-                   [&](std::string batch) {
-                     const std::optional<Seal> seal = CheckBatch(batch).header.seal;
-                     outbox->Send(std::move(batch), seal);
-                   });
+    ingest.emplace(node.config.collector().flow_exports(), folder, SystemClock(), node.metrics, send,
+                   [&] { return outbox->empty(); });
   } catch (const Error& error) {
     throw Error("collector.flow_exports.{}", error.what());
   }
@@ -66,7 +67,8 @@ void ServeFlowExports(const Node& node, const Outbox::Append& append,
     SleepFor(kStopPoll);
     outbox->RetryFailed();
   }
-  if (!outbox->empty()) LogWarning("stopping with exported flows that are not stored", {});
+  if (outbox->empty()) return netflow::WaitingLog::Erase(folder);
+  LogWarning("stopping with exported flows that wait for the next start", {});
 }
 
 }  // namespace ripplemap
