@@ -69,8 +69,7 @@ void Restorer::RestoreAll(const PeerView::Survey& survey, Micros now, const std:
   const SegmentId first = FirstKeptSegment(now, survey.site_retention);
   const std::map<SegmentId, uint64_t> segments = parts_.store.Segments();
   std::erase_if(progress_, [&](const auto& entry) { return !segments.contains(entry.first); });
-  for (auto item = segments.rbegin(); item != segments.rend(); ++item) {
-    const auto [segment, bytes] = *item;
+  for (const auto& [segment, bytes] : std::vector(segments.rbegin(), segments.rend())) {
     if (segment < first && parts_.store.KeptUntil(segment) <= now) continue;
     const Need need = NeedOf(segment, survey, now);
     Progress& progress = progress_[segment];
