@@ -11,4 +11,6 @@ State: open
 **Why it is open.** softflowd gives both directions the same times, and puts the lower address first, so its records are the same whichever end asks. Where times do differ, a flow that lasts is cut at any packet.
 A guess would cut off a true client half of the time. The agent tells the two apart by the pauses.
 
+**No fix is possible with softflowd.** We had it read two captures of ten exchanges, which differed only in who asked. The decoded records were the same, with `-b` and without. So whatever drops the false call from one drops the true call from the other.
+
 **Test.** `KnownIssue.RepliesBetweenTwoListedUdpPortsAreCallsToo`.

@@ -36,7 +36,11 @@ lost those ports for good, whatever listened there. Every file also had to name 
 **An unlisted machine behind a router's bridge** lost all its calls under `--egress`. Those that a callee has recorded are now spared, unless the router's agent claims the address. `--strict` has [more conditions](dry-run-misses-a-forwarded-client.md)
 (`test_egress_spares_the_recorded_calls_of_an_unlisted_machine`). Its other calls are still cut: the hook shows only the bridge, and a container can take any MAC address.
 
-**Still open**, each with a test there that is expected to fail: that gap, and a container's own address is open if the catalog lacks it. Learning that address from translated packets would outlive the container, and cut off its successor.
+**Still open**, each with a test there that is expected to fail. In both, two hosts need opposite verdicts on one packet, and nothing that a rule can read tells them apart.
+
+- That gap. Take a host that is listed by IPv4, and a first packet that comes by IPv6. A rule can ask the routing table only about the packet's own addresses, and it has learned nothing yet. The same packet must pass at another machine.
+- A container's own address, if the catalog lacks it. A direct call looks the same whether the published port leads to that container or to its neighbour. Only the NAT rules say which, and no rule can read another. An address learned from translated packets
+  is unknown until the first call, and cuts the container's successor, which no dry run could show. One that an agent puts in the file does so until the rules are written again.
 
 **Cost.** One more map lookup for each packet sent, and on a member's host a set lookup too; with a shared address, two more rules for each packet in and out; not measured. An uncatalogued program on a member's port, at
 another address of its host, is cut off. `--dry-run` shows that if an agent records it.
