@@ -46,6 +46,7 @@ A reply that takes over 2 minutes still begins a new flow, and rule 2 (a connect
 **Two more**, found by an independent tester of that fix (a model). A resolver that picks low ports picked some twice. Each such flow seemed to have lasted, came into doubt, and spoiled its span, for 4 minutes in all.
 An arrival after a pause of 1 s now starts the 2 s again, unless the flow has already lasted. So an old flow whose first datagram was a reply, and whose every reply takes over 1 s, stays recorded as served at its client.
 And a restart of the service ended the doubt, since a new socket began a new flow, at a reply. `registrar calls proxy` was proved once more. A flow in doubt now outlasts its socket.
+With four `SO_REUSEPORT` sockets at each end, which sent at random, nothing was proved backwards in 3 minutes.
 Tests: `DatagramTest.APortThatAResolverPicksAgainIsNotInDoubt` and `DoubtOutlastsARestartOfTheService`. The same tester saw that the tests set the time of attaching to an hour ago, which wrapped on a machine just booted. It is signed now.
 
 **Cost.** A flow between two chosen ports stays unproved until it pauses for 2 minutes, if it is first seen in an agent's first 2 minutes, on a used socket, and no earlier agent knew it. Its service's channel on that host isn't tested meanwhile.

@@ -18,3 +18,5 @@ No count can bound every window that begins at a hold, since traffic may stop ri
 but in the next one a single hold delayed up to three requests, and the agent charged a packet as one. So where requests overlap, a packet costs as many of the connection's shortest recent requests as would fit in it,
 and is held only if the client can pay (`PaceTest.WhereRequestsOverlapALongPacketCountsAsSeveral`, `TrialTest.APacketOfMoreRequestsThanAClientCanPayForIsNotHeld`). That this caused the 8.9 is inferred.
 The cost is that a request over four times as long as its neighbours is not held on such a connection. Several replies in one packet still count as one.
+
+**2.1% of datagrams under CPU steal.** A tester (a model) timed that share as delayed in one minute. With no hold at all, we timed 0.1 to 0.5% of datagrams as over 0.9 ms late on a crowded machine, so we take it for that noise on top of 1.88%. We didn't repeat the minute itself.

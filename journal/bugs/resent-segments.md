@@ -33,6 +33,7 @@ Any delay has this effect, and preventing it would mean dropping TCP's own probe
 **The tests that avoid it.** The traffic tests run at 1,500 connections a second again. The other two stay as they are: starved clients are audited with one request a connection, and probes are off on the TUN wire.
 Linux resends there with no hold, so they can't require zero. Two audits of starved, kept-alive clients with the default sensor had 190 and 111 resends in about 55,000 requests each, and none on any of their 50 held requests.
 At that rate one audit in about 15 would fail by chance. [Holds on replies](../reply-holds.md) has the earlier counts.
+`AgentProcessTest.NoHoldByItselfDrawsARetransmissionOnAConnectionThatStaysOpen` audits those clients with the default sensor. It fails if a hold that ended on time left its client no moment to acknowledge before the resend.
 
 **Related, and also open.**
 

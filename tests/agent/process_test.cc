@@ -297,5 +297,20 @@ TEST(AgentProcessTest, HoldsDrawNoRetransmissionFromClientsThatWaitForACpu) {
   EXPECT_GT(std::ranges::count(result.wire.holds, true, &ripplemesh::WireHold::reply), 10);
 }
 
+// With the default sensor. Such clients draw resends by themselves, but a hold that ends on time must leave
+// them a moment to acknowledge.
+TEST(AgentProcessTest, NoHoldByItselfDrawsARetransmissionOnAConnectionThatStaysOpen) {
+  constexpr Micros kOnTime = kLongestHoldUs + 500;
+  constexpr Micros kMoment = 100;
+  const FaultAuditResult result = RunFaultAudit({.faults = 10, .cpus = 1, .prompt_clients = false});
+  const auto is_by_hold = [&](const ripplemesh::Resend& resend) {
+    return resend.held > 0 && resend.held <= kOnTime && resend.again - resend.first < kMoment;
+  };
+  EXPECT_EQ(std::ranges::count_if(result.wire.resends, is_by_hold), 0) << result.ToString();
+  EXPECT_EQ(result.wire.unexplained_overruns, 0U) << result.ToString();
+  EXPECT_EQ(result.load.failed, 0U);
+  EXPECT_GT(std::ranges::count(result.wire.holds, true, &ripplemesh::WireHold::reply), 10);
+}
+
 }  // namespace
 }  // namespace ripplemap
