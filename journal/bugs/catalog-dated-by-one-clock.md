@@ -7,9 +7,7 @@ read went to the port's old service. So the new one's perimeter blocked its clie
 
 **Cause.** The fix that names records by the catalog of their own time made a catalog's date matter, and that date came from one machine's clock. A version's time did too, though the leader already had a vote of clocks.
 
-**Fix.** The controller that applies a catalog takes the same vote among the collectors first. A version is dated by the leader's vote.
+**Fix.** The controller that applies a catalog goes by [a vote with the collectors](head-dated-by-one-clock.md). A version is dated by the leader's vote.
 
 **Tests.** `Controllers.AControllerWhoseClockIsFastDatesNoCatalogInTheFuture` and `Sharding.AVersionIsDatedByMostMachinesClocks`. A first test set the collectors ahead, and failed with the fix in place:
 they were all on one machine, and a tie between two machines goes to the earlier time.
-
-**Cost.** `catalog apply` asks each site's collectors once, and waits out any that is silent.

@@ -12,4 +12,9 @@ State: open
 The other ways fail too. Answering every such pause with a redirect that names the revision reaches only a client that still waits, but breaks `curl` without `-L`, and one that has waited for a minute follows it just the same.
 A time in the request, or a nonce, needs a client that sends one, and that client can name the revision.
 
-**Test.** `KnownIssue.APauseThatWaitedInAProxyUndoesNoLaterResume`, in the API's tests.
+Doing that only when a request has a proxy's `Via` or `X-Forwarded-For` misses the proxies that add neither, and turns the emergency stop of plain `curl` into a silent failure behind the others.
+
+**Proof.** Take two runs. In one, a pause is sent, waits in the proxy, and is passed on after a resume. In the other it is sent after the resume, and passed on at once. The server gets the same bytes at the same moments in both,
+so it does the same in both. The second must pause, as 0.3.0's documents promise. So the first does too. Its sender was never told an outcome, and the status shows the pause.
+
+**Tests.** `KnownIssue.APauseThatWaitedInAProxyUndoesNoLaterResume` is the first run, and `ServerTest.APauseAfterAResumeNeedsNoRevision` begins with the second. They make the same calls.

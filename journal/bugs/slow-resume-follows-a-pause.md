@@ -1,13 +1,19 @@
-# A resume that is slow to reach a controller overrides a pause made meanwhile
+# A resume that was slow to reach a controller overrode a pause made meanwhile
 
-State: open
+State: fixed
 
-**Found by** an independent tester of versions and history (a model), with the first controller frozen.
+**Found by** an independent tester of versions and history (a model), with the first controller frozen. A slow `budget X full` undid an exemption likewise.
 
-**Cause.** A command is tied to the first settings that it reads. A pause that comes before that read is one that the command has seen. The resume has not returned by then, so the order is one that two operators could have meant,
-but its author began first.
+**Cause.** A command was tied to the first settings that it read, so it took a pause that came before that read for one that its author had seen.
 
-**Weighed, not built.** Dating the command needs a clock that the client and the controllers share. Refusing a resume whose read was slow refuses every resume while the first controller is frozen. A controller could say how long it has
-known each change, which needs no shared clock.
+**Fix.** A controller says how long it has known of each command. The client subtracts that from its own steady clock, and ties the command to the last revision that is sure to be older than itself. No clock is shared.
+A controller hears of another's command a little late, so a pause is confirmed 0.2 s after it is stored. Other commands don't wait, and count as begun 0.2 s later instead.
 
-**Test.** `KnownIssueOfCommands.AResumeThatIsSlowToReadTheSettingsUndoesNoPauseMadeMeanwhile`.
+**What failed.** With ages alone, `restore` and then `resume` would be refused, since every restored command looked new. So would any command that races a controller's start. Commands that a controller did not see arrive go by their date too.
+
+**Options that lost.** Dating the request needs a shared clock. Refusing a resume whose read was slow refuses every resume while the first controller is frozen.
+
+**Tests.** `SlowCommands.*` and `Ages.*`. On real processes the pause and the exemption now stand, and none of 120 commands in a row was refused, half of them with the first controller frozen.
+
+**Cost.** `pause` returns 0.2 s later, though it takes hold as soon. There is a new call, `GetRevision`, and 9 bytes more for each remembered command. A controller that was frozen can't tell a command's age, so it may refuse one
+that followed another on the same subject.

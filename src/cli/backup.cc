@@ -99,7 +99,7 @@ void RunRestore(const BackupOptions& options) {
     });
   }
   pb::RestoreReply reply;
-  ends.controllers.Call([&](const auto& channel, auto* context) {
+  ends.controllers.CallWithoutLimit([&](const auto& channel, auto* context) {
     return pb::Backup::Stub(channel).Restore(context, request, &reply);
   });
   if (reply.replaced()) {
@@ -141,7 +141,7 @@ void AddBackupCommands(CLI::App& app) {
                  "Go on from the older map that the controllers have left")
       ->excludes(folder);
   restore->add_flag("--replace", options->replace,
-                    "Discard the edges that a new cluster has found meanwhile");
+                    "Discard the calls that a new cluster has proved or seen meanwhile");
   AddClusterOption(*restore, options->config);
   restore->callback([options] { RunRestore(*options); });
 

@@ -52,7 +52,8 @@ void Apply(const Options& options) {
   const pb::Catalog data = LoadCatalogFile(options.file);
   const Catalog wanted(data);
   const std::unique_ptr<Control> control = ConnectToCluster(options.config);
-  const pb::Settings seen = control->GetSettings();  // first, so that the catalog is no older
+  const uint64_t revision = control->BeginCommand();  // first, so that the rest is no older
+  const pb::Settings seen = control->GetSettings();
   const pb::Catalog current = control->GetCatalog();
   std::vector<std::string> dropped;
   for (const auto& host : current.hosts()) {
@@ -65,7 +66,7 @@ void Apply(const Options& options) {
   if (!dropped.empty() && !options.retire) {
     throw Error("{} lacks {}; add --retire to retire them", options.file, fmt::join(dropped, ", "));
   }
-  const pb::Catalog applied = control->ApplyCatalogOn({.revision = seen.revision()}, data);
+  const pb::Catalog applied = control->ApplyCatalogOn({.revision = revision}, data);
   std::cout << fmt::format("Catalog version {}: {}\n", applied.version(), Size(data));
   // Those whose limit may have passed to a successor.
   std::erase_if(dropped, [&](const std::string& name) { return !seen.policy().budget_ppm().contains(name); });

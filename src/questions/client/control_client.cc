@@ -5,21 +5,23 @@
 #include <algorithm>
 #include <cstdlib>
 #include <functional>
+#include <limits>
 #include <mutex>
 
+#include "plumbing/base/clock.h"
 #include "plumbing/config/config.h"
 #include "proto/controller.grpc.pb.h"
 #include "questions/client/failover.h"
 #include "questions/client/highest_version.h"
 #include "questions/client/map_files.h"
+#include "questions/client/revision_before.h"
 #include "questions/source/packing.h"
 
 namespace ripplemap {
 namespace {
 
 constexpr Micros kCommandPatience = 3 * kSecond;
-// For the two calls of a pause, which no stuck controller may hold up.
-constexpr Micros kQuickTimeout = 500 * kMillisecond;
+constexpr Micros kNever = std::numeric_limits<Micros>::max();
 constexpr size_t kTestsPerCall = 1000;
 
 using google::protobuf::Empty;
@@ -29,6 +31,10 @@ void AppendTests(const pb::Packed& packed, std::vector<pb::TestRecord>& tests) {
   auto pack = UnpackMessage<pb::TestPack>(packed.data());
   std::ranges::move(*pack.mutable_tests(), std::back_inserter(tests));
 }
+
+// Only a pause waits until every controller knows of it, so another command that has just returned may seem
+// this much later than it is.
+Micros AboutNow() { return SystemClock().Steady() + kCommandSpread; }
 
 class ControlClient final : public Control {
  public:
@@ -89,15 +95,19 @@ class ControlClient final : public Control {
                       [](const pb::ClusterStatus& status) { return status.map().version(); });
   }
   pb::ExperimentList GetExperiments() override { return Ask(&Stub::GetExperiments, Empty()); }
-  pb::Settings GetSettings() override { return Ask(&Stub::GetSettings, Empty(), kQuickTimeout); }
+  pb::Settings GetSettings() override { return Ask(&Stub::GetSettings, Empty(), Failover::kQuickTimeout); }
+  uint64_t BeginCommand() override { return RevisionBefore(failover_, AboutNow()); }
   uint64_t older_answers() const override { return older_answers_; }
   pb::Catalog GetCatalog() override { return Ask(&Stub::GetCatalog, Empty()); }
 
   pb::Settings ChangeSettingsOn(const Basis& basis, const pb::SettingsChange& change) override {
-    if (!change.paused()) return Change(&Stub::ChangeSettings, basis, change, Failover::kCallTimeout);
+    if (!change.paused()) {
+      const Micros begun = change.has_paused() ? SystemClock().Steady() : AboutNow();
+      return Change(&Stub::ChangeSettings, Tied(basis, begun), change, Failover::kCallTimeout);
+    }
     while (true) {
       try {
-        return Change(&Stub::ChangeSettings, basis, change, kQuickTimeout);
+        return Change(&Stub::ChangeSettings, Tied(basis, kNever), change, Failover::kQuickTimeout);
       } catch (const Outdated&) {
         if (basis.revision) throw;
         // Someone resumed a moment ago. The caller is still waiting, so its pause is the later wish.
@@ -107,7 +117,7 @@ class ControlClient final : public Control {
 
   pb::Catalog ApplyCatalogOn(const Basis& basis, const pb::Catalog& wanted) override {
     // The answer is as long as the request.
-    return Change(&Stub::ApplyCatalog, basis, wanted,
+    return Change(&Stub::ApplyCatalog, Tied(basis, AboutNow()), wanted,
                   Failover::kCallTimeout + 2 * UploadTime(wanted.ByteSizeLong()));
   }
 
@@ -141,11 +151,16 @@ class ControlClient final : public Control {
     return reply;
   }
 
+  Basis Tied(Basis basis, Micros moment) {
+    if (!basis.revision) basis.revision = RevisionBefore(failover_, moment);
+    return basis;
+  }
+
   // All attempts have one basis, so that a late one undoes nothing.
   template <typename Request, typename Reply>
   Reply Change(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Reply*), const Basis& basis,
                const Request& request, Micros timeout) {
-    const uint64_t revision = basis.revision ? *basis.revision : GetSettings().revision();
+    const uint64_t revision = basis.revision.value_or(0);
     const uint64_t command = absl::Uniform<uint64_t>(absl::BitGen());
     Reply reply;
     try {

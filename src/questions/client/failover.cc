@@ -10,6 +10,7 @@ namespace ripplemap {
 namespace {
 
 constexpr int kTimeoutGrowth = 5;
+constexpr Micros kNoLimit = 365 * kDay;
 constexpr Micros kHeadStart = 200 * kMillisecond;  // for the preferred one to connect
 constexpr std::chrono::milliseconds kConnectionPoll(20);
 constexpr Micros kPauseBetweenRounds = 200 * kMillisecond;
@@ -48,15 +49,14 @@ size_t Failover::NextToTry(std::vector<size_t>& left) {
   return take(left.front());
 }
 
-Failover::Refusals Failover::GoRound(const Attempt& attempt, Micros timeout) {
+Failover::Refusals Failover::GoRound(const Attempt& attempt, Micros timeout, Micros sending) {
   Refusals refusals;
   const size_t first = preferred_;
   std::vector<size_t> left(targets_.size());
   for (size_t i = 0; i < left.size(); ++i) left[i] = (first + i) % left.size();
   for (size_t i = 0; !left.empty(); ++i) {
     const size_t position = NextToTry(left);
-    const grpc::Status status =
-        targets_[position].link->Call(*Within(timeout), attempt, std::max<Micros>(0, timeout - kCallTimeout));
+    const grpc::Status status = targets_[position].link->Call(*Within(timeout), attempt, sending);
     refusals.timed_out |= status.error_code() == grpc::DEADLINE_EXCEEDED;
     switch (status.error_code()) {
       case grpc::OK:
@@ -78,9 +78,15 @@ Failover::Refusals Failover::GoRound(const Attempt& attempt, Micros timeout) {
 }
 
 void Failover::Call(const Attempt& attempt, Micros timeout) {
+  CallUntilAnswered(attempt, timeout, std::max<Micros>(0, timeout - kCallTimeout));
+}
+
+void Failover::CallWithoutLimit(const Attempt& attempt) { CallUntilAnswered(attempt, kNoLimit, 0); }
+
+void Failover::CallUntilAnswered(const Attempt& attempt, Micros timeout, Micros sending) {
   const Micros deadline = SystemClock().Steady() + patience_;
-  for (Refusals refusals = GoRound(attempt, timeout); !refusals.reasons.empty();
-       refusals = GoRound(attempt, timeout)) {
+  for (Refusals refusals = GoRound(attempt, timeout, sending); !refusals.reasons.empty();
+       refusals = GoRound(attempt, timeout, sending)) {
     if (refusals.timed_out && timeout < kCallTimeout) {
       timeout = std::min(timeout * kTimeoutGrowth, kCallTimeout);
     } else if (SystemClock().Steady() >= deadline) {

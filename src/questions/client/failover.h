@@ -19,6 +19,8 @@ class Failover {
 
   // For a controller that is alive but stuck. One that is dead or frozen is noticed sooner.
   static constexpr Micros kCallTimeout = 20 * kSecond;
+  // For the two calls of a pause, which no stuck controller may hold up.
+  static constexpr Micros kQuickTimeout = 500 * kMillisecond;
 
   // A call goes round the controllers once, and then again and again until `patience` has passed.
   Failover(const google::protobuf::RepeatedPtrField<pb::Peer>& controllers, const Credentials& credentials,
@@ -28,6 +30,8 @@ class Failover {
   // one says no. A `timeout` under kCallTimeout leaves a stuck controller sooner, and grows if all are slow.
   // What it has over that is for an upload.
   void Call(const Attempt& attempt, Micros timeout = kCallTimeout);
+  // The same for work whose length has no bound. It waits for as long as the controller shows signs of life.
+  void CallWithoutLimit(const Attempt& attempt);
 
  private:
   // Removes it from `left`, which is in order of preference.
@@ -36,7 +40,8 @@ class Failover {
     std::string reasons;  // empty if one answered
     bool timed_out = false;
   };
-  Refusals GoRound(const Attempt& attempt, Micros timeout);
+  void CallUntilAnswered(const Attempt& attempt, Micros timeout, Micros sending);
+  Refusals GoRound(const Attempt& attempt, Micros timeout, Micros sending);
 
   struct Target {
     std::string name;

@@ -58,6 +58,10 @@ inline constexpr const char* kAllowsOthersHeader = "ripplemap-allows-others";
 // so that they can tell a pause that follows it from one that was sent before.
 inline constexpr Micros kRevisionPoll = 200 * kMillisecond;
 
+// Every controller knows of a command this long after it was made. A pause is confirmed only then, so that a
+// resume which follows it is never taken for one that began before it.
+inline constexpr Micros kCommandSpread = 200 * kMillisecond;
+
 inline constexpr uint32_t kNewestVersion = 0;
 inline constexpr uint32_t kFullBudgetPpm = 20'000;
 inline constexpr double kPpmPerPercent = 10'000;
@@ -87,6 +91,9 @@ class Control {
   virtual uint64_t older_answers() const { return 0; }
   // The settings' revision, or an earlier one if that is cheaper to learn.
   virtual uint64_t PeekRevision() { return GetSettings().revision(); }
+  // The revision for a command that begins with this call. However long the call takes, it leaves out what
+  // others do meanwhile.
+  virtual uint64_t BeginCommand() { return GetSettings().revision(); }
 
   // These are durable once they return, and return what is then in force. They throw Outdated as Basis says.
   // After Unavailable, the change may still take effect.

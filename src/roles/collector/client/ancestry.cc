@@ -8,14 +8,14 @@ using Author = pb::Ancestry::Author;
 
 constexpr int kAuthorsKept = 100;
 
+}  // namespace
+
 bool HasChange(const pb::Ancestry& ancestry, const Author& change) {
   return change.revision() <= ancestry.forgotten() ||
          std::ranges::any_of(ancestry.authors(), [&](const Author& author) {
            return author.id() == change.id() && author.revision() >= change.revision();
          });
 }
-
-}  // namespace
 
 bool Covers(const pb::Ancestry& a, const pb::Ancestry& b) {
   if (a.revision() < b.revision()) return false;

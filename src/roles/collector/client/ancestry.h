@@ -5,6 +5,7 @@
 
 namespace ripplemap {
 
+bool HasChange(const pb::Ancestry& ancestry, const pb::Ancestry::Author& change);
 // Whether `a` has every change that `b` has. Those of different clusters are compared by revision alone.
 bool Covers(const pb::Ancestry& a, const pb::Ancestry& b);
 bool CoversAllButPauses(const pb::Ancestry& a, const pb::Ancestry& b);

@@ -79,8 +79,7 @@ void CheckReplaceable(const pb::Head& earlier, const pb::Head& head, Disk& backu
   }
 }
 
-}  // namespace
-
+// Gives up, in `head`, the newest release of its chain that is lost, if one is.
 void EndChainAtLostRelease(Archive& archive, pb::Head& head) {
   std::string id = head.release();
   try {
@@ -89,6 +88,8 @@ void EndChainAtLostRelease(Archive& archive, pb::Head& head) {
     GiveUp(id, head);
   }
 }
+
+}  // namespace
 
 BackupCounts WriteBackup(const pb::Head& head, std::vector<ArchiveMember> controllers, Disk& backup) {
   if (!head.has_map()) throw Error("no version has been published yet");

@@ -13,9 +13,6 @@ struct BackupCounts {
   size_t lost = 0;  // blobs that only the past needs, and that neither the backup nor any controller has
 };
 
-// Gives up, in `head`, the newest release of its chain that is lost, if one is.
-void EndChainAtLostRelease(Archive& archive, pb::Head& head);
-
 // Copies to `backup` all that `head` leads to and that it lacks, and only then makes that its head, so an
 // interrupted run leaves the earlier backup usable. Throws Error if the result could not be restored, or if
 // the disk holds a backup that `head` does not lead back to. It deletes no file but its own. The caller keeps

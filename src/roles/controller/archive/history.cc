@@ -122,11 +122,6 @@ std::vector<pb::TestRecord> History::ReadTests(std::vector<Place> places, Lock l
   return tests;
 }
 
-pb::VersionSummary History::FirstVersion(const pb::Head& head) {
-  const Lock lock = CatchUp(head);
-  return index_.versions.empty() ? pb::VersionSummary() : index_.versions.rbegin()->second.summary;
-}
-
 std::vector<std::string> History::Blobs(const pb::Head& head, size_t skip, size_t limit) {
   const Lock lock = CatchUp(head);
   const auto rest = std::span(index_.blobs).subspan(std::min(skip, index_.blobs.size()));

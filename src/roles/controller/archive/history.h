@@ -28,8 +28,6 @@ class History {
   std::vector<pb::TestRecord> GetHistory(const pb::Head& head, const std::string& from,
                                          const std::string& to);
 
-  // Empty if there is none.
-  pb::VersionSummary FirstVersion(const pb::Head& head);
   // All the chain's blobs, oldest first, less the first `skip`, and at most `limit`.
   std::vector<std::string> Blobs(const pb::Head& head, size_t skip = 0, size_t limit = SIZE_MAX);
 

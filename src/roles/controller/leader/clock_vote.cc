@@ -80,4 +80,11 @@ Micros ClockVote::Now() const {
   return now + Correction(own_ahead, agreed);
 }
 
+Micros ClockVote::Latest() const {
+  const std::scoped_lock lock(mutex_);
+  const Micros now = clock_.Now();
+  const Micros own_ahead = now - clock_.Steady();
+  return now + Correction(own_ahead, CountVotes(own_ahead).upper);
+}
+
 }  // namespace ripplemap::controller

@@ -29,6 +29,8 @@ class ClockVote {
 
   // The controller's own time, unless that is far from the vote's.
   Micros Now() const;
+  // The same, but a tie goes to the later time.
+  Micros Latest() const;
 
  private:
   // Each clock is kept as how far it is ahead of the steady one.

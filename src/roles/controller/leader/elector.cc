@@ -72,6 +72,7 @@ void Elector::Follow() {
   const Snapshot seen = parts_.registry.Peek();
   const Micros now = parts_.clock.Steady();
   witnesses_.Note(seen);
+  ages_.Note(seen.settings.value);
   if (!lease_.HasRunOut(seen, now) || now < next_campaign_) return;
   std::optional<Precedent> known = witnesses_.Find();
   if (!known) return;
@@ -90,6 +91,7 @@ void Elector::Lead(const Claim& claim) {
   const Precedent known = leader()->has_taken_over() ? witnesses_.Require() : Precedent();
   const Micros asked_at = parts_.clock.Steady();
   const Snapshot snapshot = parts_.registry.Renew(claim, asked_at);
+  ages_.Note(snapshot.settings.value);
   try {
     if (snapshot.leader_token != claim.token) throw Error("deposed: its lease in etcd ran out");
     CheckNotBehind(snapshot, known);

@@ -7,6 +7,7 @@
 
 #include "roles/controller/leader/leader.h"
 #include "roles/controller/leader/lease_watch.h"
+#include "roles/controller/registry/command_ages.h"
 
 namespace ripplemap::controller {
 
@@ -22,6 +23,7 @@ class Elector {
   // Why its last term ended or etcd last failed, if that was in the last minute; or "".
   std::string RecentFailure() const;
   Witnesses& witnesses() { return witnesses_; }
+  CommandAges& ages() { return ages_; }
 
  private:
   void Step();
@@ -32,7 +34,8 @@ class Elector {
 
   const std::string name_;
   const LeaderParts parts_;
-  Witnesses witnesses_{parts_.sites};
+  Witnesses witnesses_{parts_.sites, parts_.clock, parts_.place};
+  CommandAges ages_{parts_.clock};
   std::optional<Claim> claim_;
   LeaseWatch lease_;
   Micros next_campaign_ = 0;

@@ -215,7 +215,9 @@ pb::ClusterStatus Leader::GetStatus() const {
   if (!catalog || !std::ranges::all_of(relays_, [](const auto& site) { return site.second->has_looked(); }))
     throw Unavailable("the leader is taking over");
   pb::ClusterStatus status;
-  const std::string all_paused = WhyAllPaused();
+  std::string all_paused = WhyAllPaused();
+  if (all_paused.empty() && Ready().dispatcher().Detectors().empty())
+    all_paused = "no detector has reported yet";
   if (!all_paused.empty()) AddProblem("all sites", "experiments paused: " + all_paused, status);
   std::set<std::string> sites = SitesOf(*catalog);
   for (const auto& [site, relay] : relays_) sites.insert(site);

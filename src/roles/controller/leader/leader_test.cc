@@ -99,9 +99,13 @@ class Term : public testing::Test {
 };
 
 TEST_F(Term, PlansGoStaleOnceEtcdStopsVouching) {
+  pb::SyncRequest heard;
+  heard.set_clock_us(clock_.Now());
+  ASSERT_TRUE(ComesToSay("detector d1"));
   ASSERT_TRUE(Eventually([&] {
     Vouch();
-    return PlanIsFresh();
+    leader_->Sync("d1", heard);
+    return PlanIsFresh() && leader_->GetStatus().sites(0).running();
   }));
   clock_.Advance(PlanBoard::kFreshness);
   EXPECT_TRUE(Eventually([&] { return !PlanIsFresh(); }));
@@ -119,6 +123,15 @@ TEST_F(Term, SaysThatNoDetectorIsRunning) {
   ASSERT_TRUE(ComesToSay("detector d1"));
   clock_.Advance(Dispatcher::kRollCall + 1);
   EXPECT_TRUE(ComesToSay("experiments paused: no detector is running"));
+}
+
+TEST_F(Term, NoSiteRunsBeforeADetectorHasReported) {
+  ASSERT_TRUE(ComesToSay("no detector has reported yet"));
+  ASSERT_TRUE(Eventually([&] {
+    Vouch();
+    return PlanIsFresh();
+  }));
+  EXPECT_FALSE(leader_->GetStatus().sites(0).running());
 }
 
 TEST_F(Term, PausesASiteThatItsDetectorCannotReadUntilAnotherTakesOver) {

@@ -25,9 +25,7 @@ void Stamp(Micros now, pb::Head& head) {
 
 }  // namespace
 
-uint64_t NextTerm(uint64_t term, const Clock& clock) {
-  return std::max<uint64_t>(term + 1, clock.Now() / kSecond);
-}
+uint64_t NextTerm(uint64_t term, Micros now) { return std::max<uint64_t>(term + 1, now / kSecond); }
 
 void Publisher::TakeOver(const std::function<Founding()>& found, const Precedent& known) {
   const Snapshot before = registry_.Read();
@@ -53,8 +51,9 @@ void Publisher::TakeOver(const std::function<Founding()>& found, const Precedent
     if (!doubt.empty()) throw Unavailable("{}", doubt);
   }
   if (!draft.blobs.empty()) archive_.Write(std::move(draft.blobs));
-  draft.head.set_term(NextTerm(std::max(term, known.term), clock_));
-  Stamp(clock_.Now(), draft.head);
+  const Micros time = clock_.Now() + known.correction;
+  draft.head.set_term(NextTerm(std::max(term, known.term), time));
+  Stamp(time, draft.head);
 
   const Snapshot now = registry_.Read();
   *draft.head.mutable_settings() = Join(draft.head.settings(), now.settings.value);

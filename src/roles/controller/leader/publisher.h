@@ -13,7 +13,7 @@
 namespace ripplemap::controller {
 
 // Higher than `term`, and than any that a cluster which has since lost all its disks can have used.
-uint64_t NextTerm(uint64_t term, const Clock& clock);
+uint64_t NextTerm(uint64_t term, Micros now);
 
 // What a leader puts in force at once. The shards have already made their blobs safe.
 struct Edition {

@@ -60,7 +60,9 @@ std::string WhyNotNewest(const pb::Head& head, const Snapshot& etcd, const Prece
       head.version(), kWaysOut);
 }
 
-Witnesses::Witnesses(std::map<std::string, SiteClient>& sites) : heard_(sites.empty()) {
+Witnesses::Witnesses(std::map<std::string, SiteClient>& sites, const Clock& clock, NodePlace place)
+    : clock_(clock), heard_(sites.empty()) {
+  clocks_.SetOwnPlace(std::move(place));
   for (const auto& site : sites) sites_.try_emplace(site.first);
   for (auto& site : sites) {
     threads_.emplace_back(kExchangePause,
@@ -78,6 +80,8 @@ std::optional<Precedent> Witnesses::Find(bool needs_answer) {
   size_t remembering = 0;
   for (const auto& site : sites_) remembering += site.second.remembering;
   known_.most_remember = remembering * 2 > listed_;
+  known_.correction = clocks_.Now() - clock_.Now();
+  known_.latest_correction = clocks_.Latest() - clock_.Now();
   return known_;
 }
 
@@ -99,7 +103,10 @@ void Witnesses::Note(const Snapshot& snapshot) {
 }
 
 void Witnesses::Announce(const pb::StoredSettings& settings) {
-  Raise(0, settings);
+  absl::ReleasableMutexLock reading(&mutex_);
+  const bool newest = Includes(settings, *known_.settings);
+  reading.Release();
+  if (newest) Raise(0, settings);
   const auto delivered = [&] {
     mutex_.AssertReaderHeld();
     return sites_.empty() || delivered_revision_ >= settings.settings().revision();
@@ -132,7 +139,10 @@ void Witnesses::Exchange(const std::string& site, SiteClient& collectors) {
     *mark.mutable_ancestry() = AncestryOf(*settings);
     if (seen_.revision() > delivered_revision_) mark.set_settings(settings->SerializeAsString());
   }
-  if (Hear(site, collectors.Collectors(request), mark) || !mark.settings().empty()) return;
+  const Micros asked_at = clock_.Steady();
+  const std::vector<CollectorStatus> answers = collectors.Collectors(request);
+  clocks_.NoteCollectors(answers, asked_at);
+  if (Hear(site, answers, mark) || !mark.settings().empty()) return;
   mark.set_settings(settings->SerializeAsString());
   Hear(site, collectors.Collectors(request), mark);
 }

@@ -14,6 +14,7 @@
 #include "plumbing/tasks/repeater.h"
 #include "roles/collector/client/site_client.h"
 #include "roles/controller/archive/archive.h"
+#include "roles/controller/leader/clock_vote.h"
 #include "roles/controller/registry/registry.h"
 
 namespace ripplemap::controller {
@@ -24,6 +25,10 @@ struct Precedent {
   uint64_t term = 0;  // the highest that has sent plans
   std::shared_ptr<const pb::StoredSettings> settings = std::make_shared<pb::StoredSettings>();
   bool most_remember = false;  // most of all the collectors answer, and have heard of a version
+  // What to add to this controller's clock for the time by a vote with the collectors, and for the later of
+  // two times that tie.
+  Micros correction = 0;
+  Micros latest_correction = 0;
 
   uint64_t revision() const { return settings->settings().revision(); }
 };
@@ -42,8 +47,11 @@ std::string WhyNotNewest(const pb::Head& head, const Snapshot& etcd, const Prece
 // Keeps all collectors told, and hears what they know, with a thread for each site. Thread-safe.
 class Witnesses {
  public:
-  // `sites` must outlive it.
-  explicit Witnesses(std::map<std::string, SiteClient>& sites);
+  // `sites` and `clock` must outlive it. `place` is this controller's.
+  Witnesses(std::map<std::string, SiteClient>& sites, const Clock& clock, NodePlace place);
+
+  // The vote of this controller's clock and the collectors'. Each site has been asked once Find succeeds.
+  const ClockVote& clocks() const { return clocks_; }
 
   // Doesn't wait. Nothing until, since this process began, each site was asked and, with `needs_answer`, half
   // of one has answered.
@@ -53,7 +61,8 @@ class Witnesses {
 
   // Passes on what is in force, unless it is less than is known.
   void Note(const Snapshot& snapshot);
-  // Passes on settings that have just been put in force, and waits briefly for a collector to have them.
+  // Passes on settings that have just been stored, unless they are less than is known, and waits briefly for
+  // a collector to have them.
   void Announce(const pb::StoredSettings& settings);
 
  private:
@@ -67,6 +76,8 @@ class Witnesses {
   bool Hear(const std::string& site, std::span<const CollectorStatus> answers, const pb::Watermark& told);
   void WakeAll();
 
+  const Clock& clock_;
+  ClockVote clocks_{clock_};
   absl::Mutex mutex_;
   Precedent known_ ABSL_GUARDED_BY(mutex_);
   // Hearsay is not passed on, so that an empty collector never vouches for what an old one said.

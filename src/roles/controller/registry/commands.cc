@@ -7,9 +7,6 @@
 namespace ripplemap::controller {
 namespace {
 
-// A command that more than this many others overtake is refused.
-constexpr int kCommandsKept = 500;
-
 // Returns what both touch, or null.
 const char* Overlap(const Command& a, const Command& b) {
   if ((a.resumes() || a.pauses()) && (b.resumes() || b.pauses())) return "paused or resumed the experiments";
@@ -70,6 +67,7 @@ void RequireNothingUndone(const pb::StoredSettings& stored, const Basis& basis, 
 void NoteCommand(const pb::StoredSettings& before, const Basis& basis, Command command,
                  pb::StoredSettings& after) {
   after.mutable_settings()->set_revision(before.settings().revision() + 1);
+  if (command.false_rate()) after.set_false_rate_chosen(true);
   command.set_id(basis.command);
   command.set_revision(after.settings().revision());
   *after.add_commands() = std::move(command);

@@ -8,6 +8,9 @@ namespace ripplemap::controller {
 
 using Command = pb::StoredSettings::Command;
 
+// A command that more than this many others overtake is refused.
+inline constexpr int kCommandsKept = 500;
+
 // What the change touches.
 Command CommandFor(const pb::SettingsChange& change);
 Command CatalogCommand();

@@ -94,7 +94,9 @@ bool Registry::MoveHead(const Claim& claim, const Registered<pb::Head>& from,
 }
 
 bool Registry::ChangeSettings(const Registered<pb::StoredSettings>& from, const pb::StoredSettings& to) {
-  return Commit(Transaction().IfValue(kSettingsKey, from.bytes).Put(kSettingsKey, to.SerializeAsString()));
+  Transaction transaction;
+  Require(transaction, kSettingsKey, from.bytes);
+  return Commit(transaction.Put(kSettingsKey, to.SerializeAsString()));
 }
 
 bool Registry::Install(const Snapshot& seen, const Registered<pb::Head>& head) {

@@ -1,6 +1,4 @@
 // Commands that are late, repeated, slow or at odds with others.
-#include <gtest/gtest-spi.h>
-
 #include "proto/controller.grpc.pb.h"
 #include "roles/controller/server/test_controllers.h"
 
@@ -92,24 +90,59 @@ TEST_F(Controllers, APausePassesAStuckController) {
   EXPECT_LT(stuck.given.load(), std::chrono::seconds(5));
 }
 
-using KnownIssueOfCommands = Controllers;
-
-TEST_F(KnownIssueOfCommands, AResumeThatIsSlowToReadTheSettingsUndoesNoPauseMadeMeanwhile) {
+// The first controller of a client's list is frozen while another operator acts.
+class SlowCommands : public Controllers {
+ protected:
   struct Slow final : pb::Controller::Service {
-    grpc::Status GetSettings(grpc::ServerContext*, const google::protobuf::Empty*, pb::Settings*) override {
+    grpc::Status GetRevision(grpc::ServerContext*, const google::protobuf::Empty*, pb::Revision*) override {
       std::call_once(once, meanwhile);
       return {grpc::UNAVAILABLE, "frozen"};
     }
+    grpc::Status GetSettings(grpc::ServerContext*, const google::protobuf::Empty*, pb::Settings*) override {
+      return grpc::Status::OK;
+    }
     std::once_flag once;
     std::function<void()> meanwhile;
-  } slow;
-  const auto other = Client(Role::kOperator);
-  slow.meanwhile = [&] { other->ChangeSettings(Pause()); };
-  const RpcServer server("127.0.0.1:0", authority_.Issue({Role::kController, config_.controllers(0).name()}),
-                         {&slow});
-  config_.mutable_controllers(0)->set_address(server.address());
-  const bool paused = Client(Role::kOperator)->ChangeSettings(Resume()).policy().paused();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(paused), "paused");
+  };
+
+  std::unique_ptr<Control> SlowClient(std::function<void()> meanwhile) {
+    slow_.meanwhile = std::move(meanwhile);
+    config_.mutable_controllers(0)->set_address(server_.address());
+    std::unique_ptr<Control> client;
+    EXPECT_TRUE(Eventually([&] {  // a client passes over a controller that is slow to connect
+      client = Client(Role::kOperator);
+      return client->GetSettings().revision() == 0;
+    }));
+    return client;
+  }
+
+  const std::unique_ptr<Control> other_ = Client(Role::kOperator);
+  Slow slow_;
+  const RpcServer server_{"127.0.0.1:0", authority_.Issue({Role::kController, "c0"}), {&slow_}};
+};
+
+TEST_F(SlowCommands, AResumeUndoesNoPauseMadeMeanwhile) {
+  EXPECT_THROW(SlowClient([&] { other_->ChangeSettings(Pause()); })->ChangeSettings(Resume()), Outdated);
+  EXPECT_TRUE(other_->GetSettings().policy().paused());
+}
+
+TEST_F(SlowCommands, AResumeEndsAPauseMadeBeforeIt) {
+  other_->ChangeSettings(Pause());
+  for (const auto& running : running_) running->controller.GetRevision();
+  SleepFor(kCommandSpread);
+  EXPECT_FALSE(SlowClient([] { SleepFor(kSecond); })->ChangeSettings(Resume()).policy().paused());
+}
+
+TEST_F(SlowCommands, ABudgetUndoesNoExemptionMadeMeanwhile) {
+  pb::SettingsChange exempt;
+  pb::SettingsChange full;
+  (*exempt.mutable_budget_ppm())["s0"] = 0;
+  (*full.mutable_budget_ppm())["s0"] = kFullBudgetPpm;
+  const auto client = SlowClient([&] {
+    SleepFor(kCommandSpread);
+    other_->ChangeSettings(exempt);
+  });
+  EXPECT_THROW(client->ChangeSettings(full), Outdated);
 }
 
 TEST_F(Controllers, APauseTakesHoldEvenIfEtcdAnswersReadsFromThePast) {

@@ -2,7 +2,6 @@
 
 #include "plumbing/rpc/rpc.h"
 #include "questions/source/map_summary.h"
-#include "roles/controller/leader/clock_vote.h"
 #include "roles/controller/server/current.h"
 
 namespace ripplemap::controller {
@@ -18,16 +17,6 @@ LeaderParts WithLinks(const Controller::Parts& parts, std::shared_ptr<ShardLink>
   return leader;
 }
 
-Micros AgreedTime(const LeaderParts& parts) {
-  ClockVote vote(parts.clock);
-  vote.SetOwnPlace(parts.place);
-  for (auto& [site, collectors] : parts.sites) {
-    const Micros asked_at = parts.clock.Steady();
-    vote.NoteCollectors(collectors.Collectors(), asked_at);
-  }
-  return vote.Now();
-}
-
 }  // namespace
 
 Controller::Controller(Parts parts)
@@ -35,9 +24,13 @@ Controller::Controller(Parts parts)
       registry_(parts_.leader.registry),
       archive_(parts_.leader.archive),
       editor_(registry_, archive_,
-              {.current = [this](bool to_pause) { return Current(to_pause); },
-               .changed = [this](const pb::StoredSettings& stored) { elector_.witnesses().Announce(stored); },
-               .agreed_time = [this] { return AgreedTime(parts_.leader); }}),
+              {.current = [this](bool only_pauses) { return only_pauses ? Pausable() : Current(); },
+               .changed =
+                   [this](const pb::StoredSettings& stored) {
+                     elector_.ages().Note(stored);
+                     elector_.witnesses().Announce(stored);
+                   },
+               .agreed_time = [this] { return elector_.witnesses().clocks().Now(); }}),
       history_(archive_),
       maps_(archive_),
       keeper_(parts_.replica, archive_, history_, parts_.leader.clock),
@@ -46,10 +39,9 @@ Controller::Controller(Parts parts)
       elector_(parts_.name, WithLinks(parts_, shards_)),
       keeper_thread_(kKeeperPause, [this](const std::stop_token&) { KeepReplica(); }) {}
 
-Snapshot Controller::Explained(const std::function<Snapshot()>& read, bool to_pause) {
-  // First, so that nothing in it is newer than the read. An operator may have stopped the collectors in order
-  // to pause, so that needs none.
-  const Precedent known = elector_.witnesses().Require(/*needs_answer=*/!to_pause);
+Snapshot Controller::Explained(const std::function<Snapshot()>& read, bool needs_collectors) {
+  // First, so that nothing in it is newer than the read.
+  const Precedent known = elector_.witnesses().Require(needs_collectors);
   try {
     Snapshot snapshot = read();
     CheckNotBehind(snapshot, known);
@@ -62,9 +54,24 @@ Snapshot Controller::Explained(const std::function<Snapshot()>& read, bool to_pa
   }
 }
 
-Snapshot Controller::Current(bool to_pause) {
-  return Explained([&] { return ReadCurrent(registry_, parts_.replica); }, to_pause);
+Snapshot Controller::Current(bool needs_collectors) {
+  return Explained([&] { return ReadCurrent(registry_, parts_.replica); }, needs_collectors);
 }
+
+// A pause on old settings is a fork, which every takeover and restore joins with the newest.
+Snapshot Controller::Pausable(Snapshot (Registry::*read)()) {
+  Snapshot snapshot = (registry_.*read)();
+  if (snapshot.settings.exists()) return snapshot;
+  pb::StoredSettings& stored = snapshot.settings.value = parts_.replica.Describe().newest().settings();
+  if (stored.has_settings()) return snapshot;
+  const Precedent known = elector_.witnesses().Require();
+  stored = *known.settings;
+  return known.version > 0 && stored.has_settings() ? snapshot : Current();
+}
+
+uint64_t Controller::PeekRevision() { return Pausable(&Registry::Peek).settings.value.settings().revision(); }
+
+pb::Revision Controller::GetRevision() { return elector_.ages().Describe(Pausable().settings.value); }
 
 pb::Head Controller::ConfirmedHead() {
   return Explained([&] { return ReadConfirmed(registry_, parts_.replica, archive_); }).head.value;
@@ -191,8 +198,10 @@ pb::ExperimentList Controller::GetExperiments() {
   return AskLeader(Current(), &Leader::GetExperiments, &pb::Leader::Stub::GetExperiments);
 }
 
-// A pause begins with this.
-pb::Settings Controller::GetSettings() { return Current(/*to_pause=*/true).settings.value.settings(); }
+// The pause of 0.3.0's command line begins with this, and an operator may have stopped the collectors for it.
+pb::Settings Controller::GetSettings() {
+  return Current(/*needs_collectors=*/false).settings.value.settings();
+}
 
 pb::Catalog Controller::GetCatalog() { return ReadCatalog(archive_, Current().settings.value.catalog()); }
 

@@ -45,7 +45,7 @@ class Controller final : public Control {
   pb::ExperimentList GetExperiments() override;
   pb::Settings GetSettings() override;
   pb::Catalog GetCatalog() override;
-  uint64_t PeekRevision() override { return registry_.Peek().settings.value.settings().revision(); }
+  uint64_t PeekRevision() override;
   pb::Settings ChangeSettingsOn(const Basis& basis, const pb::SettingsChange& change) override {
     return editor_.Change(basis, change);
   }
@@ -53,6 +53,7 @@ class Controller final : public Control {
     return editor_.Apply(basis, wanted);
   }
 
+  pb::Revision GetRevision();
   std::shared_ptr<ServedMap> FindMap(uint32_t version);
   pb::Head GetHead();
   pb::RestoreReply Restore(const pb::RestoreRequest& request);
@@ -68,9 +69,11 @@ class Controller final : public Control {
 
   // Checks what `read` gives against the collectors, and adds why no leader has founded the cluster, if
   // none has.
-  Snapshot Explained(const std::function<Snapshot()>& read, bool to_pause = false);
+  Snapshot Explained(const std::function<Snapshot()>& read, bool needs_collectors = true);
   RestoreParts PartsForRestore();
-  Snapshot Current(bool to_pause = false);
+  Snapshot Current(bool needs_collectors = true);
+  // What a pause builds on, though it may be older than has been in force.
+  Snapshot Pausable(Snapshot (Registry::*read)() = &Registry::Read);
   pb::Head ConfirmedHead();
   template <typename Reply>
   Reply AskLeader(const Snapshot& snapshot, Reply (Leader::*here)() const, LeaderCall<Reply> there);

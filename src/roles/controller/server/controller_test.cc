@@ -56,9 +56,16 @@ TEST_F(Controllers, ANewCatalogGetsIntoTheMap) {
 }
 
 TEST_F(Controllers, AControllerWhoseClockIsFastDatesNoCatalogInTheFuture) {
-  for (size_t i = 0; i < site_.size(); ++i) site_.clock(i).skew = -kHour;
+  RestartWithClocksAhead(kHour);
   const pb::Catalog catalog = Client(Role::kOperator)->ApplyCatalog(SmallCatalog(3));
-  EXPECT_LT(std::abs(catalog.applied().seconds() * kSecond - site_.clock(0).Now()), 10 * kMinute);
+  EXPECT_LT(Distance(catalog.applied().seconds()), 10 * kMinute);
+}
+
+TEST_F(Controllers, ACatalogIsDatedWithoutAskingTheCollectors) {
+  RestartWithClocksAhead(kHour);
+  for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
+  EXPECT_LT(Distance(running_[0]->controller.ApplyCatalog(SmallCatalog(3)).applied().seconds()),
+            10 * kMinute);
 }
 
 TEST_F(Controllers, ACatalogNeedNotListAnyService) {

@@ -180,5 +180,55 @@ TEST_F(Controllers, ARestoreRevivesAClusterThatHasLostAllButEtcd) {
   EXPECT_TRUE(Eventually([&] { return client->GetMap(kNewestVersion)->version() > reply.version(); }));
 }
 
+TEST_F(Controllers, AFastClockDatesNoRestoredVersionInTheFuture) {
+  MemoryDisk backup;
+  WriteBackup(running_[0]->controller.GetHead(), machines_.members, backup);
+  for (auto& running : running_) running.reset();
+  clock_.ahead += kDay;
+  LoseEverything();
+  const uint32_t version = running_[0]->controller.Restore(Upload(backup)).version();
+  EXPECT_LT(Distance(Client(Role::kReader)->GetMap(version)->published().seconds()), 10 * kMinute);
+}
+
+TEST_F(Controllers, ASlowClockDoesNotLetARestoreUseVersionsOrTermsAgain) {
+  MemoryDisk backup;
+  WriteBackup(running_[0]->controller.GetHead(), machines_.members, backup);
+  for (size_t i = 0; i < site_.size(); ++i) site_.clock(i).skew = kDay;
+  LoseEverything();
+  EXPECT_GT(running_[0]->controller.Restore(Upload(backup)).version(), 2 * kDay / kSecond);
+  EXPECT_LT(Distance(static_cast<int64_t>(registry_.Read().head.value.term())), 10 * kMinute);
+}
+
+TEST_F(Controllers, APauseWhileTheyWaitForARestoreOutlivesIt) {
+  MemoryDisk backup;
+  WriteBackup(running_[0]->controller.GetHead(), machines_.members, backup);
+  Client(Role::kOperator)->ChangeSettings(Resume());
+  AwaitWitnesses();
+  LoseEverything();
+  Control& controller = running_[0]->controller;
+  EXPECT_TRUE(
+      controller.ChangeSettingsOn({.revision = controller.PeekRevision()}, Pause()).policy().paused());
+  EXPECT_THAT([&] { Client(Role::kReader, {})->GetMap(kNewestVersion); }, FailsWith("restore"));
+  EXPECT_TRUE(running_[1]->controller.Restore(Upload(backup)).replaced());
+  EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
+}
+
+// The controller's own earlier pauses are among what etcd has lost.
+TEST_F(Controllers, APauseOnOldSettingsOutlivesTheReturnOfTheNewest) {
+  const FakeEtcd::Contents old = etcd_.contents();
+  Controller& controller = running_[0]->controller;
+  pb::SettingsChange exempt;
+  (*exempt.mutable_budget_ppm())["s0"] = 0;
+  for (const auto& change : {Pause(), Pause(), exempt, Resume()}) controller.ChangeSettings(change);
+  AwaitWitnesses();
+  machines_[1].down = machines_[2].down = true;  // so that no leader mends it first
+  etcd_.Restore(old);
+  controller.ChangeSettings(Pause());
+  machines_[1].down = machines_[2].down = false;
+  const pb::Policy policy = Client(Role::kReader)->GetSettings().policy();
+  EXPECT_TRUE(policy.paused());
+  EXPECT_EQ(policy.budget_ppm().size(), 1);
+}
+
 }  // namespace
 }  // namespace ripplemap::controller

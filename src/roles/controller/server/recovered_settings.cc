@@ -39,10 +39,11 @@ pb::Catalog JoinCatalogs(const pb::Catalog& saved, const pb::Catalog& present) {
   return joined;
 }
 
-void Tighten(const pb::Settings& present, pb::Settings& settings) {
-  TightenPolicy(present.policy(), *settings.mutable_policy());
-  const bool chosen = present.false_rate() > 0 && present.false_rate() != MapperOptions().false_rate;
-  if (chosen) settings.set_false_rate(std::min(settings.false_rate(), present.false_rate()));
+void Tighten(const pb::StoredSettings& present, pb::Settings& settings) {
+  TightenPolicy(present.settings().policy(), *settings.mutable_policy());
+  const double rate = present.settings().false_rate();
+  const bool chosen = present.false_rate_chosen() || (rate > 0 && rate != MapperOptions().false_rate);
+  if (chosen) settings.set_false_rate(std::min(settings.false_rate(), rate));
 }
 
 }  // namespace
@@ -53,7 +54,8 @@ bool RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
   const bool later = !Includes(stored, present);
   const uint64_t revision =
       std::max({stored.settings().revision(), present.settings().revision(), draft.head.term()});
-  if (!same_cluster) Tighten(present.settings(), *stored.mutable_settings());
+  if (!same_cluster) Tighten(present, *stored.mutable_settings());
+  if (!same_cluster && present.false_rate_chosen()) stored.set_false_rate_chosen(true);
   if (same_cluster) stored = Join(stored, present);
   const pb::Ancestry before_restore = AncestryOf(same_cluster ? stored : present);
   stored.set_origin(present.has_settings() ? present.origin() : DrawLineage());

@@ -7,8 +7,8 @@
 #include <set>
 
 #include "questions/source/map_summary.h"
-#include "roles/controller/archive/backup.h"
 #include "roles/controller/archive/blob.h"
+#include "roles/controller/archive/chain.h"
 #include "roles/controller/leader/publisher.h"
 #include "roles/controller/registry/forks.h"
 #include "roles/controller/registry/settings.h"
@@ -68,17 +68,22 @@ Remains Survey(const RestoreParts& parts) {
   return remains;
 }
 
-// False also if a release between the two is lost.
-bool Descends(const pb::Head& head, const pb::Head& from, Archive& archive) {
-  std::string id = head.release();
-  IsWhole([&] {
-    while (!id.empty() && id != from.release()) id = ReadRelease(archive, id).previous();
-  });
-  return !id.empty() && id == from.release();
+// A history may take longer to read than a live cluster takes to move its head, so each is read only once.
+struct Chains {
+  Chain own;
+  Chain backup;
+};
+
+// What the map has found out, or "".
+std::string DescribeFindings(const pb::Map& map) {
+  const int others = map.unresolved_size() + map.unexplained_size() + map.removed_size();
+  if (map.edges().empty() && others == 0) return {};
+  return fmt::format("{} edges and {} other calls", map.edges_size(), others);
 }
 
 // Whether to go on from the cluster's own map, and not from the backup's.
-bool KeepsOwnMap(const pb::RestoreRequest& request, const Remains& remains, Archive& archive) {
+bool KeepsOwnMap(const pb::RestoreRequest& request, const Remains& remains, Archive& archive,
+                 Chains& chains) {
   if (!request.has_head()) {
     if (remains.has_map && remains.head.has_map()) return true;
     throw Error("the controllers have no map left; name a backup, or run `ripplemap start-afresh`");
@@ -87,55 +92,60 @@ bool KeepsOwnMap(const pb::RestoreRequest& request, const Remains& remains, Arch
   const pb::Head& own = remains.head;
   if (!remains.has_map) return false;
   const bool backup_is_later = backup.lineage() == own.lineage() && IsOlder(own, backup);
-  if (!backup_is_later && Descends(own, backup, archive)) return true;
-  const int edges = ReadNewestMap(archive, own).edges_size();
-  if (edges > 0 && !request.replace() && !Descends(backup, own, archive))
-    throw Error("the cluster has a map of its own, with {} edges; add --replace to discard it", edges);
+  if (!backup_is_later && chains.own.Follow(own).Reaches(backup.release())) return true;
+  const std::string findings = DescribeFindings(ReadNewestMap(archive, own));
+  if (!findings.empty() && !request.replace() && !chains.backup.Follow(backup).Reaches(own.release()))
+    throw Error("the cluster has a map of its own, with {}; add --replace to discard it", findings);
   return false;
 }
 
 // A file that no controller has would keep them unhealthy for ever, so it is given up. One that has turned up
 // again is taken back. Returns whether either happened.
-bool ReviewLosses(const pb::Head& backup, pb::Head& head, Archive& archive) {
+bool ReviewLosses(const pb::Head& backup, pb::Head& head, const Chain& chain, Archive& archive) {
   const auto losses = [](const pb::Head& of) { return std::set(of.given_up().begin(), of.given_up().end()); };
   const std::set<std::string> before = losses(head);
   std::set<std::string> doubted = losses(backup);
   doubted.insert(before.begin(), before.end());
+  if (!chain.lost().empty()) doubted.insert(chain.lost());
   head.clear_given_up();
   for (const std::string& id : doubted) {
     if (!IsWhole([&] { archive.Read(id); })) head.add_given_up(id);
   }
-  EndChainAtLostRelease(archive, head);
   return losses(head) != before;
 }
 
 // Counted from the first version too, so that all of a cluster's backups give about the same number at one
 // time, and a second restore passes the first even if nothing remembers it.
-uint32_t HighestPossibleVersion(const pb::Head& saved, const Remains& remains, const RestoreParts& parts) {
+uint32_t HighestPossibleVersion(const pb::Head& saved, const Chain& chain, const Remains& remains,
+                                const RestoreParts& parts) {
+  const Micros now = parts.clock.Now() + parts.known.latest_correction;
   const auto after = [&](uint32_t version, const google::protobuf::Timestamp& time) {
-    return version + std::max<int64_t>(0, parts.clock.Now() / kSecond - time.seconds()) * kVersionsPerSecond;
+    return version + std::max<int64_t>(0, now / kSecond - time.seconds()) * kVersionsPerSecond;
   };
   int64_t highest = std::max<int64_t>(
       {remains.head.version(), parts.known.version, after(saved.version(), saved.written())});
-  IsWhole([&] {
-    const pb::VersionSummary first = History(parts.archive).FirstVersion(saved);
-    if (first.has_published()) highest = std::max(highest, after(first.version(), first.published()));
-  });
+  const pb::VersionSummary& first = chain.first_version();
+  if (first.has_published()) highest = std::max(highest, after(first.version(), first.published()));
   if (highest > std::numeric_limits<uint32_t>::max() - kVersionsKeptFree)
-    throw Error("by this controller's clock, too many years have passed since the map began");
+    throw Error("by the cluster's clocks, too many years have passed since the map began");
   return highest + kVersionMargin;
 }
 
-Draft DraftRestored(const pb::Head& saved, const Remains& remains, const RestoreParts& parts,
-                    pb::RestoreReply& reply) {
+uint64_t TermAfter(uint64_t term, const RestoreParts& parts) {
+  return NextTerm(std::max(term, parts.known.term), parts.clock.Now() + parts.known.latest_correction);
+}
+
+Draft DraftRestored(const pb::Head& saved, const Chain& chain, const Remains& remains,
+                    const RestoreParts& parts, pb::RestoreReply& reply) {
   Archive& archive = parts.archive;
   Draft draft{.head = saved};
-  draft.head.set_version(HighestPossibleVersion(saved, remains, parts));
+  draft.head.set_version(HighestPossibleVersion(saved, chain, remains, parts));
   if (!saved.has_summary()) *draft.head.mutable_summary() = SummarizeMap(ReadNewestMap(archive, saved));
   draft.head.set_format(kHeadFormat);
   draft.head.set_lineage(DrawLineage());
-  draft.head.set_term(NextTerm(std::max({saved.term(), remains.head.term(), parts.known.term}), parts.clock));
-  *draft.head.mutable_written() = TimeUtil::MicrosecondsToTimestamp(parts.clock.Now());
+  draft.head.set_term(TermAfter(std::max(saved.term(), remains.head.term()), parts));
+  *draft.head.mutable_written() =
+      TimeUtil::MicrosecondsToTimestamp(parts.clock.Now() + parts.known.correction);
   reply.set_catalog_lost(
       !RecoverSettings(remains.settings, archive, ReadCatalog(archive, saved.settings().catalog()), draft));
   // Written again, so that no replica takes them for unused before the head has moved.
@@ -154,21 +164,23 @@ pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreP
   CheckFormat(backup);
   if (request.has_head() && (!backup.has_map() || !backup.has_settings()))
     throw Error("the backup has no map");
+  Chains chains{.own = Chain(parts.archive), .backup = Chain(parts.archive)};
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
     Remains remains = Survey(parts);
-    const bool keeps_map = KeepsOwnMap(request, remains, parts.archive);
+    const bool keeps_map = KeepsOwnMap(request, remains, parts.archive, chains);
     if (keeps_map && backup.settings().origin() == remains.settings.origin() &&
         !Includes(remains.settings, backup.settings())) {
       remains.settings = Join(remains.settings, backup.settings());
       remains.sound = false;
     }
     pb::Head saved = keeps_map ? remains.head : backup;
-    const bool losses_differ = ReviewLosses(backup, saved, parts.archive);
+    const Chain& chain = (keeps_map ? chains.own : chains.backup).Follow(saved);
+    const bool losses_differ = ReviewLosses(backup, saved, chain, parts.archive);
     pb::RestoreReply reply;
     reply.set_version(remains.head.version());
     reply.set_files_lost(saved.given_up_size());
     if (keeps_map && remains.sound && !losses_differ) return reply;
-    Draft draft = DraftRestored(saved, remains, parts, reply);
+    Draft draft = DraftRestored(saved, chain, remains, parts, reply);
     parts.archive.Write(std::move(draft.blobs));
     if (parts.registry.Overthrow(remains.etcd, draft.head)) return reply;
   }
@@ -182,7 +194,7 @@ pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const Founding& f
     throw Error("the cluster has its map, at version {}, so nothing was changed", remains.head.version());
   Draft draft = DraftFounding(founding);
   draft.head.set_format(kHeadFormat);
-  draft.head.set_term(NextTerm(std::max(remains.head.term(), parts.known.term), parts.clock));
+  draft.head.set_term(TermAfter(remains.head.term(), parts));
   draft.head.set_version(std::max({remains.head.version(), parts.known.version, request.after_version()}));
   if (remains.settings.has_settings()) draft.head.mutable_settings()->set_origin(remains.settings.origin());
   pb::RestoreReply reply;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "plumbing/base/clock.h"
-#include "roles/controller/archive/history.h"
+#include "roles/controller/archive/archive.h"
 #include "roles/controller/leader/founding.h"
 #include "roles/controller/leader/witnesses.h"
 #include "roles/controller/registry/registry.h"
@@ -17,7 +17,8 @@ struct RestoreParts {
 
 // Makes the cluster carry on from a backup whose blobs are all in the archive, or from its own map if that is
 // later, under a number above any that can have been used. Changes nothing if the cluster has lost nothing
-// and has all of the backup. Throws Error if it would discard edges and the request doesn't allow that.
+// and has all of the backup. Throws Error if it would discard calls, proved or seen, and the request doesn't
+// allow that.
 pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreParts& parts);
 
 // Puts an empty map in force, unless the cluster can still lead from one of its own: then it throws Error.

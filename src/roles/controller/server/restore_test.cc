@@ -8,9 +8,11 @@
 
 #include "plumbing/base/testing.h"
 #include "roles/controller/archive/backup.h"
+#include "roles/controller/archive/history.h"
 #include "roles/controller/archive/map_writer.h"
 #include "roles/controller/leader/publisher.h"
 #include "roles/controller/registry/settings.h"
+#include "roles/controller/server/settings_editor.h"
 #include "roles/controller/testing/fakes.h"
 
 namespace ripplemap::controller {
@@ -51,7 +53,9 @@ class Recovery : public testing::Test {
   }
 
   // A new leader's first version.
-  void Publish(const std::vector<std::string>& callees) {
+  void Publish(const std::vector<std::string>& callees) { PublishMap(MapOfCalls(callees)); }
+
+  void PublishMap(const pb::Map& map) {
     etcd_.EndAllLeases();
     clock_.Advance(kSecond);
     Archive archive(machines_.members, nullptr);
@@ -61,7 +65,7 @@ class Recovery : public testing::Test {
         .changes = pb::VersionSummary(), .settings = publisher.head().settings(), .time = clock_.Now()};
     std::vector<pb::Blob> blobs;
     MapWriter writer;
-    writer.Set(0, MapOfCalls(callees));
+    writer.Set(0, map);
     writer.Commit(blobs);
     *edition.shards.emplace_back().mutable_map() = writer.part();
     edition.shards[0].set_state_catalog(edition.settings.catalog());
@@ -264,6 +268,79 @@ TEST_F(Recovery, ExperimentsPauseIfTheCatalogThatABudgetGoesByIsLost) {
     EXPECT_TRUE(Restore(folder).catalog_lost());
     EXPECT_EQ(Stored().settings().policy().paused(), exempts);
   }
+}
+
+TEST_F(Recovery, ABackupDoesNotReplaceAMapWhoseCallsAreOnlySeen) {
+  BackUp(backup_);
+  Found();
+  pb::Map seen;
+  seen.add_unexplained()->set_to("s0");
+  PublishMap(seen);
+  EXPECT_THAT([&] { Restore(backup_, /*replace=*/false); }, FailsWith("--replace"));
+  PublishMap({});
+  EXPECT_TRUE(Restore(backup_, /*replace=*/false).replaced());
+}
+
+TEST_F(Recovery, TheDefaultFalseRateTightensABackupsOnlyIfItWasChosen) {
+  Edit([](pb::Settings& settings) { settings.set_false_rate(1e-3); });
+  BackUp(backup_);
+  Found();
+  Restore(backup_);
+  EXPECT_EQ(Stored().settings().false_rate(), 1e-3);
+
+  Found();
+  Archive archive(machines_.members, nullptr);
+  pb::SettingsChange change;
+  change.set_false_rate(1e-4);
+  SettingsEditor(registry_, archive,
+                 {.current = [&](bool) { return registry_.Read(); },
+                  .changed = [](const auto&) {},
+                  .agreed_time = [&] { return clock_.Now(); }})
+      .Change({}, change);
+  Restore(backup_);
+  EXPECT_EQ(Stored().settings().false_rate(), 1e-4);
+}
+
+TEST_F(Recovery, ATakeoverGoesByTheVoteOfClocks) {
+  etcd_.EndAllLeases();
+  const Micros truth = clock_.Now() + kMinute;
+  clock_.Advance(kMinute + kDay);
+  Archive archive(machines_.members, nullptr);
+  Publisher publisher(registry_, archive, clock_, registry_.Campaign("c").value_or(Claim()));
+  publisher.TakeOver(nullptr, {.correction = -kDay});
+  EXPECT_EQ(publisher.head().written().seconds(), truth / kSecond);
+  EXPECT_EQ(publisher.head().term(), truth / kSecond);
+}
+
+// The leader publishes whenever the restore reads the oldest release.
+TEST_F(Recovery, ARestoreEndsThoughTheHeadMovesWhileItReadsTheHistory) {
+  struct Slow final : ReplicaLink {
+    void Store(const pb::ReplicaWrite& write) override { link->Store(write); }
+    pb::ReplicaRecord Describe() override { return link->Describe(); }
+    std::optional<pb::Blob> Fetch(const std::string& id) override {
+      before_fetch(id);
+      return link->Fetch(id);
+    }
+    std::shared_ptr<ReplicaLink> link;
+    std::function<void(const std::string&)> before_fetch;
+  };
+  const pb::Head first = registry_.Read().head.value;
+  Publish({"c"});
+  for (size_t i = 0; i < machines_.members.size(); ++i)
+    machines_[i].disk.Remove(first.map().parts(0).layers(0));
+  BackUp(backup_);
+  pb::RestoreRequest request;
+  *request.mutable_head() = UploadBackup(backup_, machines_.members);
+  int reads = 0;
+  const auto slow = std::make_shared<Slow>();
+  std::vector<ArchiveMember> members = machines_.members;
+  slow->link = std::exchange(members[0].link, slow);
+  slow->before_fetch = [&](const std::string& id) {
+    if (id == first.release()) Publish({std::to_string(++reads)});
+  };
+  Archive archive(members, nullptr);
+  EXPECT_TRUE(RestoreBackup(request, {registry_, archive, clock_, known_}).replaced());
+  EXPECT_EQ(reads, 1);
 }
 
 using KnownIssue = Recovery;

@@ -108,6 +108,9 @@ class ControlService final : public pb::Controller::Service {
   Status GetSettings(ServerContext* context, const Empty* /*request*/, pb::Settings* reply) override {
     return Serve(context, kReaders, reply, [&] { return controller_.GetSettings(); });
   }
+  Status GetRevision(ServerContext* context, const Empty* /*request*/, pb::Revision* reply) override {
+    return Serve(context, kReaders, reply, [&] { return controller_.GetRevision(); });
+  }
   Status GetCatalog(ServerContext* context, const Empty* /*request*/, pb::Catalog* reply) override {
     return Serve(context, kCatalogReaders, reply, [&] { return controller_.GetCatalog(); });
   }

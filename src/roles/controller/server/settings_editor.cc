@@ -6,6 +6,7 @@
 #include <google/protobuf/util/time_util.h>
 
 #include "plumbing/base/clock.h"
+#include "roles/collector/client/ancestry.h"
 #include "roles/controller/archive/release.h"
 #include "roles/controller/registry/settings.h"
 
@@ -25,12 +26,20 @@ bool HaveSameEffect(const pb::Settings& a, const pb::Settings& b) {
 SettingsEditor::SettingsEditor(Registry& registry, Archive& archive, Hooks hooks)
     : registry_(registry), archive_(archive), hooks_(std::move(hooks)) {}
 
-pb::StoredSettings SettingsEditor::Edit(const Basis& basis, const Command& command,
+// An author may build only on settings that have its earlier changes, and a pause builds on any.
+pb::Ancestry::Author SettingsEditor::PauserOn(const pb::Ancestry& before) {
+  const std::scoped_lock lock(mutex_);
+  if (!HasChange(before, pauser_)) pauser_ = DrawAuthor(/*only_pauses=*/true);
+  pauser_.set_revision(before.revision() + 1);
+  return pauser_;
+}
+
+pb::StoredSettings SettingsEditor::Edit(const Basis& basis, Command command,
                                         const std::function<void(pb::StoredSettings&)>& edit) {
   pauses_ += command.pauses() ? 1 : 0;
   const absl::Cleanup done = [&] { pauses_ -= command.pauses() ? 1 : 0; };
   for (int attempt = 1; attempt <= kAttempts; ++attempt) {
-    const Snapshot snapshot = hooks_.current(command.pauses());
+    const Snapshot snapshot = hooks_.current(OnlyPauses(command));
     const pb::StoredSettings& before = snapshot.settings.value;
     if (WasCarriedOut(before, basis)) return before;
     pb::StoredSettings after = before;
@@ -41,8 +50,10 @@ pb::StoredSettings SettingsEditor::Edit(const Basis& basis, const Command& comma
       if (basis.exact || !HaveSameEffect(before.settings(), after.settings())) throw;
       return before;  // someone else has just done the same
     }
+    command.set_made_us(hooks_.agreed_time());
     NoteCommand(before, basis, command, after);
-    Sign(AncestryOf(before), OnlyPauses(command) ? pauser_ : author_, after);
+    const pb::Ancestry ancestry = AncestryOf(before);
+    Sign(ancestry, OnlyPauses(command) ? PauserOn(ancestry) : author_, after);
     const bool may_try = command.pauses() || pauses_ == 0;
     if (may_try && registry_.ChangeSettings(snapshot.settings, after)) {
       hooks_.changed(after);
@@ -65,6 +76,7 @@ pb::Settings SettingsEditor::Change(const Basis& basis, const pb::SettingsChange
     }
     ApplyChange(change, *catalog, *stored.mutable_settings());
   });
+  if (command.pauses()) SleepFor(kCommandSpread);
   if (command.resumes()) SleepFor(2 * kRevisionPoll);
   return changed.settings();
 }

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 
 #include "plumbing/base/time.h"
 #include "roles/controller/archive/archive.h"
@@ -15,9 +16,9 @@ namespace ripplemap::controller {
 class SettingsEditor {
  public:
   struct Hooks {
-    std::function<Snapshot(bool to_pause)> current;          // reads what is in force
+    std::function<Snapshot(bool only_pauses)> current;       // reads what the command builds on
     std::function<void(const pb::StoredSettings&)> changed;  // before the command is confirmed
-    std::function<Micros()> agreed_time;                     // the time of day, which dates a catalog
+    std::function<Micros()> agreed_time;                     // the time of day, for dates
   };
 
   // All must outlive the editor.
@@ -28,13 +29,15 @@ class SettingsEditor {
 
  private:
   // Runs `edit` on the settings in force until no other change has come in between. Returns those in force.
-  pb::StoredSettings Edit(const Basis& basis, const Command& command,
+  pb::StoredSettings Edit(const Basis& basis, Command command,
                           const std::function<void(pb::StoredSettings&)>& edit);
+  pb::Ancestry::Author PauserOn(const pb::Ancestry& before);
 
   Registry& registry_;
   Archive& archive_;
   const Hooks hooks_;
-  const pb::Ancestry::Author pauser_ = DrawAuthor(/*only_pauses=*/true);
+  std::mutex mutex_;
+  pb::Ancestry::Author pauser_ = DrawAuthor(/*only_pauses=*/true);  // with the last revision that it signed
   const pb::Ancestry::Author author_ = DrawAuthor();
   std::atomic<int> pauses_ = 0;  // under way here, for which other commands wait
 };

@@ -78,6 +78,16 @@ class Controllers : public testing::Test {
     }
   }
 
+  // Every controller's clock is then ahead of the collectors' by that much.
+  void RestartWithClocksAhead(Micros error) {
+    for (auto& running : running_) running.reset();
+    for (size_t i = 0; i < site_.size(); ++i) site_.clock(i).skew = -error;
+    Start();
+  }
+
+  // From the collectors' time.
+  Micros Distance(int64_t seconds) { return std::abs(seconds * kSecond - site_.clock(0).Now()); }
+
   void LoseEverything() {
     for (auto& running : running_) running.reset();
     for (size_t i = 0; i < running_.size(); ++i) machines_[i].Wipe();
