@@ -10,6 +10,29 @@
 namespace ripplemap {
 namespace {
 
+TEST_F(PacketTest, ARequestInASynCountsOnceItsServerHasTakenIt) {
+  path_.Plan(0, 0);
+  const Frame syn = {.payload_bytes = 100};
+  path_.Receive(syn);
+  EXPECT_EQ(Messages(), "");
+  const Frame taken = syn.Answer(TH_SYN | TH_ACK);
+  path_.Send(taken);
+  path_.Send(taken);
+  path_.Receive(taken.Answer(TH_ACK));
+  path_.Send(taken.Then(kData, 10));
+  EXPECT_EQ(Messages(), fmt::format("request 2, reply {}", taken.sequence + 1));
+  EXPECT_EQ(path_.instance().requests, 1U);
+}
+
+TEST_F(PacketTest, ARequestInASynThatItsServerIgnoresCountsWhenItIsSentAgain) {
+  path_.Receive({.payload_bytes = 100});
+  const Frame ignored = Frame{}.Answer(TH_SYN | TH_ACK);
+  path_.Send(ignored);
+  EXPECT_EQ(Messages(), "");
+  path_.Receive(ignored.Answer(kData, 100));
+  EXPECT_EQ(Messages(), "request 2");
+}
+
 TEST_F(PacketTest, EachKindOfPacketGivesItsEvent) {
   struct Case {
     const char* name;

@@ -1,4 +1,5 @@
 #include <arpa/inet.h>
+#include <gtest/gtest-spi.h>
 
 #include "mesh/lab/sandbox.h"
 #include "plumbing/base/kernel_clocks.h"
@@ -94,6 +95,57 @@ TEST_F(DatagramTest, AFlowThatMayBeOlderThanTheAgentIsInDoubtWhateverThePlanSays
   }
   EXPECT_THAT(Doubts(), ElementsAre(true));
   EXPECT_THAT(Requests(kSideInbound), IsEmpty());
+}
+
+TEST_F(DatagramTest, AReplyFromAnotherAddressThanWasDialedIsNoCall) {
+  ShellIn(kHost, "ip address add 10.9.0.33/24 dev wire");
+  StartAgent();
+  PretendLongAttached();
+  Send(there_, "10.9.0.33", port_);
+  ASSERT_EQ(recv(here_.get(), nullptr, 0, 0), 0);
+  Leave();
+  EXPECT_THAT(Doubts(), ElementsAre(false));
+  EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.33:8000"));
+  EXPECT_THAT(Requests(kSideOutbound), IsEmpty());
+  EXPECT_EQ(Count(kEventReply, kSideInbound), 1U);
+}
+
+class GroupDatagramTest : public DatagramTest {
+ protected:
+  GroupDatagramTest() {
+    StartAgent();
+    PretendLongAttached();
+    const int on = 1;
+    CheckSystem(setsockopt(there_.get(), SOL_SOCKET, SO_BROADCAST, &on, sizeof on), "allowing broadcasts");
+    Send(there_, "10.9.0.255", port_);
+    CheckSystem(recv(here_.get(), nullptr, 0, 0), "receiving a broadcast");
+    Leave();
+    WatchFor(0);
+  }
+};
+
+TEST_F(GroupDatagramTest, ItsReplyIsNoCall) {
+  EXPECT_THAT(Requests(kSideOutbound), IsEmpty());
+  EXPECT_EQ(Count(kEventReply, kSideInbound), 1U);
+}
+
+using KnownIssueOfGroups = GroupDatagramTest;
+
+TEST_F(KnownIssueOfGroups, ARequestToAGroupIsNotRecordedAtItsServer) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Count(kEventRequest, kSideInbound), 1U), "Which is: 0");
+}
+
+TEST_F(DatagramTest, WhatMayAnswerARequestToAnotherAddressEarnsNoHolds) {
+  ShellIn(kOtherHost, "ip address add 10.9.0.11/24 dev wire");
+  StartAgent();
+  datapath().Plan(0, 0);
+  PretendLongAttached();
+  Send(here_, "10.9.0.11", other_port_);
+  ASSERT_EQ(recv(there_.get(), nullptr, 0, 0), 0);
+  Arrive();
+  WatchFor(0);
+  EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:8000"));
+  EXPECT_EQ(datapath().instance().requests, 0U);
 }
 
 TEST_F(DatagramTest, TheNextAgentKnowsWhichEndServes) {

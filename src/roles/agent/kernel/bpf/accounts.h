@@ -65,7 +65,7 @@ RIPPLE_INLINE bool IsSpared(const struct Visit* visit, const struct Flow* flow) 
 __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
   flow->rules_version = control.rules_version;
-  const uint32_t instance = flow->serves ? InstanceAt(ServerSocket(visit)) : 0;
+  const uint32_t instance = flow->serves && !flow->may_be_replies ? InstanceAt(ServerSocket(visit)) : 0;
   if (instance != flow->instance) {
     flow->deferred = (struct Load){0, 0};
     flow->server_family = 0;

@@ -1,5 +1,6 @@
 // The agent's traffic-control programs: which hook does what.
 #include "roles/agent/kernel/bpf/capture.h"
+#include "roles/agent/kernel/bpf/fast_open.h"
 #include "roles/agent/kernel/bpf/flows.h"
 #include "roles/agent/kernel/bpf/injector.h"
 #include "roles/agent/kernel/bpf/jumbo.h"
@@ -32,11 +33,12 @@ RIPPLE_INLINE int OnSyn(struct __sk_buff* skb, struct Visit* visit, struct Flow*
     flow->identity = visit->name;
     LearnOwner(skb, visit, flow);
     NoteOwnCall(skb, visit, flow);
-    if (!record_messages) {
+    flow->requests.first_bytes = Least(visit->bytes, UINT16_MAX);
+    if (!record_messages || visit->bytes != 0) {
       FollowPlan(visit, flow);
       LearnFamily(skb, visit, flow);
-      if (flow->instance != 0 && OnSynAsRequest(visit, flow)) TryHold(skb, visit, flow);
     }
+    if (!record_messages && flow->instance != 0 && OnSynAsRequest(visit, flow)) TryHold(skb, visit, flow);
   }
   ReportConnection(visit, kEventStart);
   return visit->trial.outcome == kTrialMarked ? Hold(skb, visit, flow) : kPass;
@@ -106,6 +108,8 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   if (flow && visit->udp) flow = CheckUdpFlow(skb, visit, flow);
   if (flow) {
     visit->from_client = flow->serves != visit->leaving;
+    const uint32_t in_syn = BytesTakenWithSyn(visit, flow);
+    if (in_syn != 0 && OnRequestInSyn(visit, flow, in_syn)) EarnRequestInSyn(visit, flow);
     if (flow->phase != kFlowEstablished) FollowHandshake(visit, flow);
   }
   const bool has_payload = visit->bytes != 0 && !tcp->syn && !tcp->rst;
@@ -113,7 +117,9 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   if (!flow || flow->phase != kFlowEstablished) {
     flow = !ends && (has_payload || LeavesOpenConnection(skb, visit)) ? FindFlow(skb, visit, flow) : 0;
   }
+  if (!flow && visit->udp && !visit->leaving && IsForGroup(skb)) NoteQuestion(visit);
   if (!flow) return kPass;
+  if (visit->udp && has_payload) FollowQuestion(visit, flow);
   if (!visit->udp) CheckAcknowledgement(visit, flow);
   if (!has_payload && !flow->serves) LearnOwner(skb, visit, flow);  // a subscriber sends nothing else
 

@@ -4,6 +4,7 @@
 
 #include "roles/agent/kernel/bpf/accounts.h"
 #include "roles/agent/kernel/bpf/events.h"
+#include "roles/agent/kernel/bpf/other_address.h"
 #include "roles/agent/kernel/bpf/translation.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
@@ -51,10 +52,16 @@ __noinline int WeighFirstSpeaker(struct Visit* visit, struct Flow* flow, bool ne
   const int64_t watched_us = (int64_t)visit->now_us - control.attached_us;
   const bool settled = watched_us > kFirstRepliesUs;
   const bool seen_begin = watched_us > kUdpFlowUs || (settled && new_socket);
-  const bool calls = seen_begin && visit->leaving;
+  const bool may_answer = MayAnswerOtherFlow(visit);
+  const bool calls = seen_begin && visit->leaving && !may_answer;
+  // It may as well be a call from a third host. It is listed as one, since a firewall takes it for one.
+  flow->may_be_replies = may_answer && !visit->leaving;
   const bool* serves = calls || watched_us > kUdpFlowUs ? 0 : bpf_map_lookup_elem(&udp_roles, &ends);
   if (serves) {
     flow->serves = *serves;
+  } else if (may_answer && visit->leaving) {
+    flow->serves = true;
+    flow->to_remember = true;
   } else if (!calls && flow->connected && ends.client_port != ends.server_port) {
     flow->plan_decides = true;
     flow->doubted = !visit->leaving && !HasPlan();
@@ -71,6 +78,20 @@ __noinline int WeighFirstSpeaker(struct Visit* visit, struct Flow* flow, bool ne
     flow->doubted = guess && !(flow->serves && settled);
   }
   return 0;
+}
+
+// For a datagram with a payload. A client whose port was not chosen takes whatever arrives for a reply.
+RIPPLE_INLINE void FollowQuestion(struct Visit* visit, struct Flow* flow) {
+  if (flow->may_be_replies && !visit->from_client) {
+    flow->may_be_replies = false;
+    flow->rules_version = 0;
+  }
+  if (flow->answered || flow->doubted || flow->may_be_replies || !flow->open_to_all) return;
+  if (visit->from_client) {
+    NoteQuestion(visit);
+  } else if (flow->requests.last_us != 0) {
+    CloseQuestion(visit);
+  }
 }
 
 // What the ports and the plan would say anyway takes no room, so a server's many clients push nothing out.

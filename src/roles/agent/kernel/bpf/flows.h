@@ -94,6 +94,7 @@ RIPPLE_INLINE struct Flow* FindFlow(struct __sk_buff* skb, struct Visit* visit, 
   if (!flow) return 0;
   ReadClock(visit);
   flow->connected = role == kRoleConnected;
+  flow->open_to_all = role == kRoleEither;
   if ((role == kRoleEither || role == kRoleConnected) && !IsTranslatedRequest(skb, visit))
     WeighFirstSpeaker(visit, flow, found & kSocketIsNew);
   visit->from_client = flow->serves != visit->leaving;

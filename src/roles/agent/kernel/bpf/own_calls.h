@@ -92,7 +92,7 @@ RIPPLE_INLINE void JudgeLocalCall(const struct Visit* visit, struct Flow* flow) 
     const struct Flow* other_end = bpf_map_lookup_elem(&flows, COPY(KeyAt(visit, true)));
     if (other_end) flow->client_family = other_end->client_family;
   }
-  const bool is_call = record_messages ? StartsMessage(visit) : visit->packet.tcp.syn;
+  const bool is_call = visit->packet.tcp.syn || (record_messages && StartsMessage(visit));
   if (flow->instance == 0 || flow->client_family == 0 || !is_call) return;
   const bool own = IsOwnCall(flow);
   if (flow->own_call && !own) flow->deferred.requests = 0;  // they would be booked as a neighbour's

@@ -203,11 +203,13 @@ struct Flow {
   uint16_t hold_us;    // of its latest hold
   uint8_t size_class;  // of its latest request
   uint8_t serves;
-  uint8_t doubted;           // `serves` is a guess
-  uint8_t to_remember : 1;   // `serves` is not yet in the map `udp_roles`
-  uint8_t on_trust : 1;      // `serves` is a guess, which comes into doubt if the flow lasts
-  uint8_t connected : 1;     // its UDP socket here is connected, and on a chosen port
-  uint8_t plan_decides : 1;  // it serves after all if the plan has this end's socket
+  uint8_t doubted;             // `serves` is a guess
+  uint8_t to_remember : 1;     // `serves` is not yet in the map `udp_roles`
+  uint8_t on_trust : 1;        // `serves` is a guess, which comes into doubt if the flow lasts
+  uint8_t connected : 1;       // its UDP socket here is connected, and on a chosen port
+  uint8_t plan_decides : 1;    // it serves after all if the plan has this end's socket
+  uint8_t open_to_all : 1;     // its UDP socket here has a chosen port, and takes datagrams from anyone
+  uint8_t may_be_replies : 1;  // until it is answered; it earns nothing, and is not held
   uint8_t client_is_here : 1;
   uint8_t own_call : 1;  // its latest request is the instance's own
   uint8_t phase;

@@ -1,0 +1,20 @@
+# A UDP reply from another address than was dialed was proved as a call
+
+State: partly fixed
+
+**Found by** an independent tester of the clients (a model). A SIP proxy on port 5060 dialed its registrar's second address, or a multicast group, and the registrar's wildcard socket answered from its first address.
+`registrar calls proxy` was proved in 80 s, and the true call was not.
+
+**Cause.** Who speaks first was judged for each pair of addresses. The reply began a pair of its own, so it was a call.
+
+**Fix.** The agent notes each unanswered request on a chosen port under a key that leaves out the server's address. At the server, a new flow that leaves for such a client is served. At the client, a new flow that arrives may as well be a
+third host's request, as at a syslog relay. It is recorded as one, but earns nothing and is not held until it is answered. It has to stay listed, since the client's firewall takes it for a new connection. So the map shows it as seen, and never proves it.
+
+**Weighed.** Putting such flows in doubt. But one that lasts under 2 s spoils its span, so a relay's passing senders would have stopped all tests on its host.
+
+**Still open.** The server's agent doesn't record a request to a multicast or broadcast address, and its span stays complete. Its sender is listed only if it is answered. Recording it needs a catalog that can name a group, and
+a sign of delivery, which the kernel's socket lookup hook doesn't give for groups. We did not try. `KnownIssueOfGroups.ARequestToAGroupIsNotRecordedAtItsServer` shows it.
+
+**Tests.** `DatagramTest.AReplyFromAnotherAddressThanWasDialedIsNoCall`, `WhatMayAnswerARequestToAnotherAddressEarnsNoHolds`, `GroupDatagramTest.ItsReplyIsNoCall`.
+
+**Cost.** A look-up for each datagram of an unanswered flow on a chosen port, and an insertion and a deletion for each new one. Requests that get no answer are not held if their service also sends, unanswered, to the port that they come from.
