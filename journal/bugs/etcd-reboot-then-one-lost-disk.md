@@ -8,9 +8,14 @@ State: partly fixed
 
 **Fix.** It is joining again after etcd's answer that it is not in sync, which comes before anything is proposed.
 
-**Still open.** The disk may be lost during a request, which then gets no answer, or the joining member's supervisor may restart. We weighed refilling whenever the last voter's log is as long as the joiner's. But if the joiner did get
-its vote, it and the empty member could elect it while cut from the last voter, and lose entries. So they wait, and the runbook's steps for lost disks apply.
+The disk may also be lost during a request, which then gets no answer, or the joiner's supervisor may restart. The joiner may then have a vote. To refill beside it would let it and the empty member elect it, and lose entries.
+So after 5 s without a quorum it stops its etcd, if the last voter has all of its log. Then only that voter can be elected, it has every committed entry, and the lost disk is refilled.
+On real processes both cases now serve after 9 s. The first had still been waiting after 75.
 
-**Tests.** `EtcdMembers.AMemberThatIsRefusedItsVoteIsStillJoining`. `KnownIssue.ALostDiskIsRefilledWhileAnotherMembersVoteIsInDoubt` shows what is open.
+**Still open.** The joiner's log may be the longer, if the lost member was the leader and sent it a last entry. Those two may have committed it, so the last voter can't go on, and the joiner may not know of its own vote.
+They wait, and the runbook's steps for lost disks apply.
+
+**Tests.** `EtcdMembers.AMemberThatIsRefusedItsVoteIsStillJoining`, `SurviveALostDiskWhileAnotherMembersVoteIsInDoubt` and `Restart.OneWhoseVoteIsInDoubtStopsBeforeARefillCouldElectIt`.
+`KnownIssue.ALostDiskIsRefilledThoughTheMemberInDoubtHasTheLongestLog` shows what is open.
 
 **Cost.** It relies on the wording of one of etcd's errors. With another wording, members wait as before.

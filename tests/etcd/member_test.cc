@@ -420,6 +420,18 @@ TEST_F(EtcdMembers, AMemberThatIsRefusedItsVoteIsStillJoining) {
   }));
 }
 
+// A log without the mark of a voter is what a member has from its request for a vote until the answer.
+TEST_F(EtcdMembers, SurviveALostDiskWhileAnotherMembersVoteIsInDoubt) {
+  Put("head", "before");
+  Kill({3});
+  fs::remove(Data(3) / "etcd/voter");
+  Put("head", "after");
+  Kill({2});
+  fs::remove_all(Data(2));
+  Start({2, 3});
+  ExpectOnEveryMember("head", "after");
+}
+
 // etcd notes on disk that an entry is committed only along with the next one.
 TEST_F(EtcdMembers, TheLastVoterKeepsAWriteThatItsDiskDoesNotShowAsCommitted) {
   Put("head", "before");

@@ -9,10 +9,23 @@ namespace ripplemap {
 namespace {
 constexpr uint64_t kFoundingTerm = 1;
 
+bool IsSound(const pb::EtcdDisk& disk) { return disk.continuous() && disk.running(); }
+
+bool IsLost(const pb::EtcdDisk& disk) {
+  return !disk.voter() && !disk.joining() && (disk.index() == 0 || disk.stranded_index() > 0);
+}
+
 bool IsLostOneOfTwoVoters(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
   return disks.size() == 3 && !disks[self]->voter() && !disks[self]->joining() &&
          std::ranges::any_of(disks, [](const auto& disk) { return disk->joining(); }) &&
-         std::ranges::any_of(disks, [](const auto& disk) { return disk->continuous() && disk->running(); });
+         std::ranges::any_of(disks, [](const auto& disk) { return IsSound(*disk); });
+}
+
+bool IsLostBesideStoppedJoiner(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
+  for (size_t i = 0; i < disks.size(); ++i) {
+    if (IsLost(*disks[self]) && !disks[i]->started() && StandsInTheWay(disks, i)) return true;
+  }
+  return false;
 }
 
 bool HasStrandedChange(std::span<const std::optional<pb::EtcdDisk>> disks) {
@@ -42,6 +55,17 @@ bool OthersCanElect(std::span<const std::optional<pb::EtcdDisk>> disks, size_t s
   return voters >= Majority(disks);
 }
 
+bool StandsInTheWay(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
+  if (disks.size() != 3 || std::ranges::any_of(disks, [](const auto& disk) { return !disk; })) return false;
+  const pb::EtcdDisk& own = *disks[self];
+  if (own.voter() || own.joining() || IsLost(own)) return false;
+  const auto has_all = [&](const auto& disk) {
+    return IsSound(*disk) && LogPosition(disk->term(), disk->index()) >= LogPosition(own.term(), own.index());
+  };
+  return std::ranges::any_of(disks, has_all) &&
+         std::ranges::any_of(disks, [](const auto& disk) { return IsLost(*disk); });
+}
+
 bool OthersAreEmpty(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self) {
   for (size_t i = 0; i < disks.size(); ++i) {
     if (i != self && (!disks[i] || disks[i]->index() > 0)) return false;
@@ -56,7 +80,7 @@ Restart DecideRestart(std::span<const std::optional<pb::EtcdDisk>> disks, size_t
     return Restart::kFound;
   }
   if (HasStrandedChange(disks)) return Restart::kStranded;
-  if (IsLostOneOfTwoVoters(disks, self)) return Restart::kRefill;
+  if (IsLostOneOfTwoVoters(disks, self) || IsLostBesideStoppedJoiner(disks, self)) return Restart::kRefill;
   std::vector<size_t> voters;
   for (size_t i = 0; i < disks.size(); ++i) {
     if (disks[i]->voter()) voters.push_back(i);

@@ -19,6 +19,9 @@ enum class Restart { kWait, kFound, kResume, kRefill, kStranded };
 //  - While one of three is joining, nothing is committed without both of the others. So if one of those loses
 //    its disk, the last has every entry. The loser then keeps its seat, and is refilled: with an empty log it
 //    can vote, but never be elected.
+//  - Once the joining one has asked for its vote, it may have one. The same then holds if its etcd has
+//  stopped,
+//    so that it can't be elected, and the last has all of its log.
 //  - A continuous disk resumes at once.
 //  - Other disks wait until all answer. Then just enough resume to make a majority, with the longest log
 //    among them. No election can do without its vote, so the leader has every committed entry.
@@ -28,6 +31,10 @@ Restart DecideRestart(std::span<const std::optional<pb::EtcdDisk>> disks, size_t
 
 // Whether the other members' etcds are enough for a quorum, as they are during an election.
 bool OthersCanElect(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self);
+
+// Whether a lost disk would be refilled if only this member, which may have been given a vote, stopped its
+// etcd.
+bool StandsInTheWay(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self);
 
 // Whether all the other members answer, and have no log.
 bool OthersAreEmpty(std::span<const std::optional<pb::EtcdDisk>> disks, size_t self);

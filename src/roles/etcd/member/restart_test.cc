@@ -97,10 +97,32 @@ TEST(Restart, OnlyOneOfTwoVotersIsRefilledInItsSeat) {
 }
 
 // Its request for a vote got no answer, so there may be three voters.
-TEST(KnownIssue, ALostDiskIsRefilledWhileAnotherMembersVoteIsInDoubt) {
-  Disk asking = Doubtful(2, 9);
-  asking->clear_voter();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Decisions({Continuous(2, 9), Empty(), asking})[1], kRefill), "kRefill");
+Disk Asking(uint64_t term, uint64_t index) {
+  Disk disk = Doubtful(term, index);
+  disk->clear_voter();
+  return disk;
+}
+
+TEST(Restart, ALostDiskIsRefilledWhileAnotherMembersVoteIsInDoubt) {
+  for (const Disk& lost : {Empty(), Refused(2, 9)})
+    EXPECT_THAT(Decisions({Continuous(2, 9), lost, Asking(2, 9)}), ElementsAre(kResume, kRefill, kWait));
+  EXPECT_EQ(Decisions({Doubtful(2, 9), Empty(), Asking(2, 9)})[1], kWait);
+}
+
+TEST(Restart, OneWhoseVoteIsInDoubtStopsBeforeARefillCouldElectIt) {
+  Disk running = Asking(2, 8);
+  running->set_started(true);
+  EXPECT_EQ(Decisions({Continuous(2, 9), Empty(), running})[1], kWait);
+  EXPECT_TRUE(StandsInTheWay(std::vector{Continuous(2, 9), Empty(), running}, 2));
+  EXPECT_FALSE(StandsInTheWay(std::vector{Continuous(2, 7), Empty(), running}, 2));
+  EXPECT_FALSE(StandsInTheWay(std::vector{Continuous(2, 9), Doubtful(2, 9), running}, 2));
+  EXPECT_FALSE(StandsInTheWay(std::vector{Continuous(2, 9), Disk(), running}, 2));
+}
+
+// It and the lost disk may have committed that entry.
+TEST(KnownIssue, ALostDiskIsRefilledThoughTheMemberInDoubtHasTheLongestLog) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Decisions({Continuous(2, 9), Empty(), Asking(2, 10)})[1], kRefill),
+                          "kRefill");
 }
 
 TEST(Restart, ARefusedDiskIsErasedOnlyIfARunningOneHasItsChanges) {

@@ -233,7 +233,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     lists_joiner_ = !lists_joiner_;
     EtcdStart start = InPlace();
     for (const pb::Peer& member : node_.config.etcd_members()) {
-      if (lists_joiner_ || !disks[PlaceOf(member)]->joining()) start.members[member.name()] = RaftUrl(member);
+      if (lists_joiner_ || disks[PlaceOf(member)]->voter()) start.members[member.name()] = RaftUrl(member);
     }
     Serve(start, [&](EtcdClient& local) {
       local.Get("/");
@@ -313,6 +313,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     EtcdClient local({&self_, &self_ + 1}, node_.credentials);
     Report(catch_up ? "catching up" : "starting");
     Micros last_in_step = started_at_ = SystemClock().Steady();
+    Micros quorum_at = last_in_step;
     Micros next_comparison = 0;
     while (!etcd.Wait() && SleepFor(problem_.empty() ? kSecond : kPollPeriod, node_.stop)) {
       try {
@@ -328,9 +329,14 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
         last_in_step = SystemClock().Steady();
       } catch (const Error& error) {
         Report(error.what());
-        if (!OthersHaveQuorum()) last_in_step = SystemClock().Steady();
+        const bool has_quorum = OthersHaveQuorum();
+        (has_quorum ? quorum_at : last_in_step) = SystemClock().Steady();
         last_of_two_ = !catch_up && SystemClock().Steady() - started_at_ > kFailedStart && IsLastOfTwo();
         if (last_of_two_ || SystemClock().Steady() - last_in_step > kStuck) break;
+        // The wait is for an election, which it may win if it has its vote.
+        if (catch_up && SystemClock().Steady() - quorum_at > kFailedStart &&
+            StandsInTheWay(Survey(), PlaceOf(self_)))
+          break;
       }
     }
     started_at_ = 0;
