@@ -15,4 +15,5 @@ once, and the controller refuses shards and the lead. The same case then gave 0 
 **Test.** `WatchedDisk.WhileOneCallHangsOthersFailAtOnceAndTheControllerIsUnhealthy`.
 
 **Cost and limits.** A disk that is merely that slow loses its controller the lead. A shard that is already in the hung call still takes 60 s to move.
-`status` names the disk only if that controller answers it.
+If the leader's disk hangs, publishing stops for about 3 s at the change of leader, or for 12 s if it must read a new catalog: 10 s to notice, and 2 for its lease. No version went back in either trial, and `pause` took under 2 s.
+A command that reads the catalog there waits 20 s before it asks another controller. `status` names the disk only if that controller answers it.
