@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 #include <bitset>
 #include <limits>
 #include <utility>
@@ -10,6 +11,7 @@
 #include "engine/budget/trial.h"
 #include "engine/core/equal_range.h"
 #include "engine/core/lag_bins.h"
+#include "engine/core/scratch.h"
 #include "engine/core/times.h"
 #include "engine/span/scatter.h"
 
@@ -75,8 +77,8 @@ uint32_t PlaceOf(const Trial& trial, const std::vector<Message>& messages) {
 // make an answer seem to have been asked for later, or not at all.
 std::vector<Asked> WhenAsked(const Channel& channel) {
   constexpr Offset kEarlier = std::numeric_limits<Offset>::min();
-  thread_local std::vector<Asked> slots(1 << 16);
-  const auto slot = [](const Message& message) -> Asked& {
+  const Scratch<std::array<Asked, 1 << 16>> scratch;
+  const auto slot = [&slots = *scratch](const Message& message) -> Asked& {
     return slots[static_cast<uint16_t>(message.connection + Scatter(message.peer))];
   };
   for (const Message& reply : channel.replies) slot(reply) = {.first = kEarlier, .last = kEarlier};
