@@ -36,7 +36,7 @@ Tests: `Datagrams.ThatMayArriveFromAnotherAddressAreListedAndProveNothing`, `Per
   Its datagrams count as delivered, since the socket chose their sender. So a firewall that drops them later goes unnoticed.
 - The gateway was in the catalog, so the server had no outsiders. Any client now counts as a possible gateway. Only the service's shard knows of them, so that shard lists the senders.
   At first only a client that recorded no such call counted, so a gateway that also sent to the service hid the others (`Datagrams.BehindAGatewayThatSendsToTheSameServiceAreListed`).
-  Comparing the two ends' counts would miss a small sender. The price is that a dropped stranger with an agent is listed too, as `udp-unconfirmed`.
+  Comparing the two ends' counts would miss a small sender. The price is that a dropped stranger with an agent is listed too, as `udp-unconfirmed`. So a blast radius has such a sender only as a suspect (`BlastRadius.ASenderWhoseDatagramsSeemNotToArriveIsOnlyASuspect`).
 
 Tests: `DatagramTest.ADatagramThatIsRedirectedPastABoundPortIsDelivered`, `AReceiverThatHasConnectedToItsSenderServes`, `Datagrams.ThatMayArriveThroughAHostOfTheCatalogAreListed`.
 

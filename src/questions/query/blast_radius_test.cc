@@ -163,6 +163,15 @@ TEST(BlastRadius, AChainIsAsStrongAsItsWeakestStep) {
   EXPECT_THAT(answer.suspects(), ElementsAre("tenant", "user"));
 }
 
+TEST(BlastRadius, ASenderWhoseDatagramsSeemNotToArriveIsOnlyASuspect) {
+  pb::Map map;
+  for (const char* transport : {"udp-one-way", "udp-unanswered", "udp-unconfirmed"})
+    AddSeen(map, transport, "logs").set_transport(transport);
+  const pb::BlastRadius answer = FindBlastRadius(GraphOf(map), "logs");
+  EXPECT_THAT(Summary(answer), ElementsAre("seen 0.00 udp-one-way>logs"));
+  EXPECT_THAT(answer.suspects(), ElementsAre("udp-unanswered", "udp-unconfirmed"));
+}
+
 TEST(BlastRadius, NamesClientsThatAreNoService) {
   std::vector<std::string> clients;
   const pb::BlastRadius answer = FindBlastRadius(GraphOf(ShopMap()), "ledger");

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "engine/catalog/transport.h"
 #include "questions/query/names.h"
 #include "questions/query/observed_catalog.h"
 #include "questions/source/map_summary.h"
@@ -121,6 +122,9 @@ void Graph::IndexCalls() {
     }
     for (const Channel* channel : nodes_[to].unexplained) {
       if (channel->from == kNoService || channel->from == to) continue;
+      // The server's records speak against these, so their sender is only a suspect.
+      if (channel->traffic->transport() == kUnconfirmedUdp || channel->traffic->transport() == kUnansweredUdp)
+        continue;
       if (places[channel->from] == kAbsent) {
         places[channel->from] = callers.size();
         callers.push_back({channel->from, Standing::kSeen, nullptr, 0});
