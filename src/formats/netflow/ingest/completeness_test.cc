@@ -242,6 +242,30 @@ TEST_F(Assembly, ACatalogThatNumbersItsHostsAfreshMovesNoRecordToAnotherHost) {
   EXPECT_TRUE(Complete("b", kSpan + 4));
 }
 
+TEST_F(Assembly, ARestartedCollectorAwaitsEachProcessOfADomain) {
+  const auto send_from = [&](uint16_t port) {
+    port_ = port;
+    SendSets(0, TemplateSet(256, kFields));
+    Send(0, {{.start = now_}});
+  };
+  const auto is_exported = [&] { return std::ranges::count(assembler_->ExportedHosts(now_), "b") > 0; };
+  for (const uint16_t port : {2, 1}) send_from(port);
+  RunUntil(now_ + 2 * kSecond);
+  Start(true);
+  EXPECT_FALSE(is_exported());
+  send_from(2);
+  EXPECT_TRUE(is_exported());
+}
+
+TEST_F(Assembly, AProcessThatWasReplacedIsNotAwaitedAfterARestart) {
+  port_ = 2;
+  SendSets(0, TemplateSet(256, kFields));
+  Send(0, {{.start = now_}});
+  RunUntil(now_ + 2 * kSecond);
+  Start(true);
+  EXPECT_TRUE(Complete("b", kSpan));
+}
+
 TEST_F(Assembly, ASilentExporterIsNamedButLeavesItsCollectorHealthy) {
   RunUntil(kT + 2 * Exporter::kLongestSilence, /*silent=*/2);
   EXPECT_THAT(metrics_.OutsideProblems()["exporter 10.0.0.1"], testing::HasSubstr("silent"));

@@ -89,11 +89,13 @@ void Exporter::Receive(Session session, std::string_view bytes, Micros now, std:
 Exporter::Stream& Exporter::StreamOf(const Header& header, Micros now) {
   if (streams_.size() > kMaxStreams) streams_.clear();
   const auto [entry, added] = streams_.try_emplace({header.session, header.protocol, header.domain});
-  if (added) {
+  Stream& stream = entry->second;
+  if (added && unheard_domains_.contains(header.domain)) {
+    unheard_domains_.erase(unheard_domains_.find(header.domain));
+    stream.has_flows = true;
+  } else if (added) {
     for (auto& [key, other] : streams_) other.superseded |= std::get<2>(key) == header.domain;
   }
-  Stream& stream = entry->second;
-  if (added && unheard_domains_.erase(header.domain) > 0) stream.has_flows = true;
   stream.heard = now;
   stream.superseded = stream.lost = false;
   stream.export_time = std::min(header.export_time, now);
@@ -245,9 +247,12 @@ void Exporter::Maintain(Micros now) {
 }
 
 void Exporter::Remember() {
-  std::set<uint32_t> domains = unheard_domains_;
+  std::multiset<uint32_t> domains = unheard_domains_;
   for (const auto& [key, stream] : streams_) {
-    if (stream.has_flows) domains.insert(std::get<2>(key));
+    if (stream.has_flows && !stream.superseded) domains.insert(std::get<2>(key));
+  }
+  for (const auto& [key, stream] : streams_) {  // its successor may have sent no flows yet
+    if (stream.has_flows && !domains.contains(std::get<2>(key))) domains.insert(std::get<2>(key));
   }
   std::optional<pb::ExporterMemory> templates = decoder_.TakeChangedMemory();
   if (!templates && std::ranges::equal(domains, memory_.flow_domains()) &&

@@ -95,7 +95,7 @@ class Exporter {
   std::string problem_;
   pb::ExporterMemory memory_;  // as in the file
   Decoder decoder_;
-  std::set<uint32_t> unheard_domains_;  // that had flows before the collector started
+  std::multiset<uint32_t> unheard_domains_;  // of each stream that had flows before the collector started
   std::map<std::tuple<Session, uint16_t, uint32_t>, Stream> streams_;  // by session, protocol and domain
   bool coarse_ = false;
   const Micros set_delay_;
