@@ -14,6 +14,9 @@ State: partly fixed
 **Fix.** The ledger no longer works out what should have expired. It records the span before which the site has let records go, which only rises, and is raised before anything is deleted. Readers take the highest. That needs no margin.
 Collectors exchange whole ledgers before they count as caught up, and every minute.
 
+A tester of the history (a model) then put all clocks 30 days ahead for 45 s. That span stayed in the future, so queries said that new records had expired, and nothing was counted.
+A span that is still to come is now dropped, and not taken from a peer (`Restoring.TheLedgerCountsAgainOnceClocksThatWereAheadArePutRight`).
+
 **What counts can't show.** A late batch for the same span makes up for a lost one, and a loss within 2 s of the acknowledgement was never counted. A digest of the counted set doesn't help, as it can't show that
 a larger set contains it. Naming every batch would mend only the first. So collectors now notice the event itself. Each remembers whose disks the site relies on, and whether its own began empty and has never caught up.
 Two such disks on different machines wait for each other, so the first to finish sees the other, and notes in the ledger that all earlier spans are in doubt.

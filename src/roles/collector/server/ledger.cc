@@ -17,8 +17,10 @@ constexpr size_t kOwnPosition = std::numeric_limits<size_t>::max();
 
 SpanLedger::SpanLedger(Disk& disk, const Clock& clock) : disk_(disk), clock_(clock) {
   pb::LedgerFile file;
-  if (file.ParseFromString(LoadSmallFile(*disk.Open(kLedgerFile)).value_or("")) && file.format() == kFormat)
+  if (file.ParseFromString(LoadSmallFile(*disk.Open(kLedgerFile)).value_or("")) && file.format() == kFormat) {
+    first_kept_ = file.first_kept_span();
     Learn(file);
+  }
   changed_ = false;
 }
 
@@ -28,8 +30,10 @@ void SpanLedger::Raise(SpanId span, uint32_t count) {
   changed_ = true;
 }
 
+bool SpanLedger::IsToCome(SpanId span) const { return span > SpanOf(std::max(agreed_time_, clock_.Now())); }
+
 void SpanLedger::RaiseFirstKept(SpanId span) {
-  if (span <= first_kept_) return;
+  if (span <= first_kept_ || IsToCome(span)) return;
   first_kept_ = span;
   batches_.erase(batches_.begin(), batches_.lower_bound(span));
   std::erase_if(acknowledged_, [&](const auto& entry) { return entry.second.second <= span; });
@@ -63,8 +67,10 @@ pb::LedgerFile SpanLedger::Whole() const {
   return file;
 }
 
-void SpanLedger::NoteExpired(SpanId first_kept) {
+void SpanLedger::NoteExpired(SpanId first_kept, Micros agreed_time) {
   const std::scoped_lock lock(mutex_);
+  agreed_time_ = agreed_time;
+  if (agreed_time > 0 && IsToCome(first_kept_)) first_kept_ = 0;
   RaiseFirstKept(first_kept);
 }
 

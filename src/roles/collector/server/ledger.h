@@ -26,8 +26,9 @@ class SpanLedger {
   void Learn(const pb::LedgerFile& peer);
   pb::LedgerFile Whole() const;
   // The site need not keep the spans before this one. Call it before deleting any. It never goes back, so a
-  // longer retention vouches for nothing that a shorter one let go.
-  void NoteExpired(SpanId first_kept);
+  // longer retention vouches for nothing that a shorter one let go. But one that is still to come, by the
+  // site's `agreed_time` and this collector's clock, is from clocks that were ahead, and is dropped.
+  void NoteExpired(SpanId first_kept, Micros agreed_time);
   // Any span before `end` may have lost batches, whatever the counts say.
   void NoteDoubt(SpanId end);
   // Saves the ledger if it has changed. Throws Error.
@@ -40,7 +41,8 @@ class SpanLedger {
   void Describe(pb::CollectorState& state) const;
 
  private:
-  // Both need the mutex.
+  // All need the mutex.
+  bool IsToCome(SpanId span) const;
   void Raise(SpanId span, uint32_t count);
   void RaiseFirstKept(SpanId span);
 
@@ -50,6 +52,7 @@ class SpanLedger {
   std::map<SpanId, uint32_t> batches_;
   std::map<std::string, std::pair<SpanId, SpanId>> acknowledged_;  // by host
   SpanId first_kept_ = 0;
+  Micros agreed_time_ = 0;
   SpanId doubted_end_ = 0;
   bool changed_ = false;
 };

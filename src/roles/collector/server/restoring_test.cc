@@ -352,6 +352,18 @@ TEST_F(Restoring, AnIdleDisksGenerationRisesWithItsPeersBatches) {
   EXPECT_TRUE(Eventually([&] { return SavedSharers(2).generation() > 0; }));
 }
 
+TEST_F(Restoring, TheLedgerCountsAgainOnceClocksThatWereAheadArePutRight) {
+  const auto first_kept = [&] { return client_.List(span_, span_ + 1).first_kept_span; };
+  PassTime(30 * kDay);
+  ASSERT_TRUE(Eventually([&] { return first_kept() > span_; }));
+  PassTime(-30 * kDay);
+  ASSERT_TRUE(Eventually([&] { return first_kept() < old_; }));
+  EXPECT_TRUE(Eventually([&] {
+    Append(0, "h0", span_);
+    return ListAll().site_batches.contains(span_);
+  }));
+}
+
 TEST_F(Restoring, OneOldDiskInAPowerCutIsNoLoss) {
   StoreAndPutBack(1);
   EXPECT_EQ(FailureOfQuery(old_), "");

@@ -94,7 +94,7 @@ void Upkeep::Expire() {
   const std::optional<PeerView::Survey> survey = parts_.view.TakeSurvey();
   if (!survey) return;
   const Micros now = parts_.view.AgreedTime(parts_.clock.Now());
-  parts_.ledger.NoteExpired(FirstSpanOf(FirstKeptSegment(now, survey->site_retention)));
+  parts_.ledger.NoteExpired(FirstSpanOf(FirstKeptSegment(now, survey->site_retention)), now);
   const bool handed_over = parts_.restorer.Settled() && parts_.view.RestoredFor(parts_.store.epoch());
   SegmentId first = FirstKeptSegment(now, std::max(retention_, survey->site_retention));
   if (handed_over)
