@@ -14,6 +14,9 @@ constexpr std::chrono::milliseconds kCommitInterval(15);
 constexpr Micros kStalledAfter = 3 * kSecond;
 // A commit takes jobs until it is this long, so that a backlog on a disk that works never looks like a stall.
 constexpr size_t kCommitBytes = 32 << 20;
+// Holds must stop within 2 s of a hang. An agent's permit takes 1.5 s of that, and a peer's word 0.1 s.
+constexpr Micros kProofLife = 380 * kMillisecond;
+constexpr Micros kProbeAfter = 200 * kMillisecond;
 constexpr Micros kNever = std::numeric_limits<Micros>::max();
 
 }  // namespace
@@ -36,6 +39,7 @@ Committer::Committer(BatchStore& store, const Clock& clock, Metrics& metrics, Re
       reprieve_(std::move(reprieve)),
       durations_(metrics.Durations("collector_sync_seconds", "Time to write and sync on this disk")),
       committing_since_(kNever),
+      synced_at_(SystemClock().Steady()),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
 void Committer::Submit(Batches batches, Done done, std::optional<Micros> kept_until) {
@@ -46,14 +50,21 @@ void Committer::Submit(Batches batches, Done done, std::optional<Micros> kept_un
 
 std::string Committer::Refusal() const { return Busy() > kStalledAfter ? kDiskStalled : store_.refusal(); }
 
+bool Committer::Proven() const { return SystemClock().Steady() - synced_at_ < kProofLife; }
+
 Micros Committer::Busy() const { return std::max<Micros>(clock_.Steady() - committing_since_, 0); }
 
 Micros Committer::Pace() const { return clock_.Steady() - last_ended_ < kSecond ? last_took_.load() : 0; }
 
 void Committer::Run(const std::stop_token& stop) {
   while (true) {
+    ProbeIfDue();
     std::unique_lock lock(mutex_);
-    if (!submitted_.wait(lock, stop, [this] { return !jobs_.empty(); })) return;
+    const std::chrono::microseconds until_probe(synced_at_ + kProbeAfter - SystemClock().Steady());
+    if (!submitted_.wait_for(lock, stop, until_probe, [this] { return !jobs_.empty(); })) {
+      if (stop.stop_requested()) return;
+      continue;
+    }
     std::vector<Job> jobs;
     for (size_t bytes = 0; !jobs_.empty() && bytes < kCommitBytes; jobs_.pop_front()) {
       bytes += BytesOf(jobs_.front().batches);
@@ -69,6 +80,14 @@ void Committer::Run(const std::stop_token& stop) {
     committing_since_ = kNever;
     std::this_thread::sleep_until(next);
   }
+}
+
+void Committer::ProbeIfDue() {
+  if (SystemClock().Steady() - synced_at_ < kProbeAfter) return;
+  committing_since_ = clock_.Steady();
+  store_.Probe();
+  synced_at_ = SystemClock().Steady();
+  committing_since_ = kNever;
 }
 
 void Committer::Commit(const std::vector<Job>& jobs) {
@@ -87,7 +106,9 @@ void Committer::Commit(const std::vector<Job>& jobs) {
     kept_until[segment] = std::max(kept_until[segment], reprieve_(segment));
   std::string failure;
   try {
+    const uint64_t stored = store_.counters().batches;
     store_.Append(batches, kept_until);
+    if (store_.counters().batches != stored) synced_at_ = SystemClock().Steady();
   } catch (const Error& error) {
     failure = error.what();
   }

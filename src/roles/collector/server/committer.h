@@ -27,7 +27,8 @@ inline constexpr const char* kDiskStalled = "the disk is stalled";
 Batches CheckAll(google::protobuf::RepeatedPtrField<std::string>& batches);
 size_t BytesOf(const Batches& batches);
 
-// Group commit: one thread stores what has been submitted since its last sync. Thread-safe.
+// Group commit: one thread stores what has been submitted since its last sync. When there is nothing, it
+// probes the disk. Thread-safe.
 class Committer {
  public:
   // Until when a batch that arrives now must keep its segment, as ReprieveFor says.
@@ -41,6 +42,8 @@ class Committer {
 
   // Why it would be no use to submit now; empty if it would be.
   std::string Refusal() const;
+  // Whether the disk has just finished a sync. Only then may a heartbeat be answered.
+  bool Proven() const;
   // How long the present commit has taken so far; 0 between commits.
   Micros Busy() const;
   // How long the last commit took; 0 if it ended over a second ago.
@@ -54,6 +57,7 @@ class Committer {
   };
 
   void Run(const std::stop_token& stop);
+  void ProbeIfDue();
   void Commit(const std::vector<Job>& jobs);
 
   BatchStore& store_;
@@ -63,6 +67,7 @@ class Committer {
   std::atomic<Micros> committing_since_;
   std::atomic<Micros> last_took_ = 0;
   std::atomic<Micros> last_ended_ = 0;
+  std::atomic<Micros> synced_at_;
   std::mutex mutex_;
   std::condition_variable_any submitted_;
   std::deque<Job> jobs_;

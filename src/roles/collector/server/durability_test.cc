@@ -167,6 +167,22 @@ TEST_F(Durability, TheAgentReturnsToItsFirstChoice) {
   EXPECT_TRUE(Eventually([&] { return agents(0) == 1 && agents(1) + agents(2) == 0; }));
 }
 
+TEST_F(Durability, NoHeartbeatIsAnsweredWhileTwoIdleDisksHang) {
+  const auto is_answered = [&] {
+    const Micros now = SystemClock().Steady();
+    return Eventually([&] { return agent_.heard().vouched_until > now; });
+  };
+  for (const size_t first : {0, 1}) {  // with and without the agent's own collector
+    ASSERT_TRUE(is_answered());
+    for (const size_t rank : {first, first + 1}) site_.disk(Choice(rank)).StallSyncs(true);
+    const Micros hung_at = SystemClock().Steady();
+    SleepFor(2 * kSecond);
+    EXPECT_LT(agent_.heard().vouched_until, hung_at + kSecond);
+    for (const size_t rank : {first, first + 1}) site_.disk(Choice(rank)).StallSyncs(false);
+  }
+  EXPECT_TRUE(is_answered());
+}
+
 TEST_F(Durability, RetentionIsEnforcedButNotByOneWrongClock) {
   site_.clock(Choice(0)).skew = 2 * kDay;
   site_.clock(Choice(1)).skew = -kMinute;

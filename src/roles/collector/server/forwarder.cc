@@ -68,6 +68,7 @@ Micros Forwarder::QuickestPace(Micros now) const {
 // When all peers are slow, third copies would only add to their load.
 void Forwarder::Tick() {
   if (stopped_) return;
+  for (const auto& job : std::exchange(awaiting_disks_, {})) Copy(job->batches, std::move(job->done));
   const Micros now = SystemClock().Steady();
   const Micros slow_after = std::max(kSlowAfter, 2 * QuickestPace(now));
   // Where CPU is short, heartbeats are late too, and silence says little.
@@ -146,14 +147,18 @@ void Forwarder::OnReply(Peer& peer, Lane& lane, std::list<Call>::iterator place)
   if (call.status.ok() && call.reply.disk() == own_disk_) {
     call.status = {grpc::FAILED_PRECONDITION, "its data folder is a copy of this collector's"};
   }
-  if (call.status.ok()) confirmed_at_ = std::max(confirmed_at_, call.started_at);
+  const bool confirmed = call.status.ok() && !call.reply.unproven();
+  if (confirmed) confirmed_at_ = std::max(confirmed_at_, call.started_at);
   for (const std::shared_ptr<Job>& job : call.jobs) {
     --job->attempts;
     if (!job->done) continue;
-    if (call.status.ok()) {
+    job->awaits_disk |= call.status.ok();
+    if (confirmed) {
       std::exchange(job->done, nullptr)("");
     } else if (job->attempts == 0 && !job->untried.empty()) {
       Route(job);
+    } else if (job->attempts == 0 && job->awaits_disk) {
+      awaiting_disks_.push_back(job);
     } else if (job->attempts == 0) {
       std::exchange(job->done, nullptr)(
           fmt::format("{}; {}: {}", kNoSecondCopy, peer.name, call.status.error_message()));

@@ -34,6 +34,7 @@ class Forwarder {
     Done done;                    // null once called
     std::vector<size_t> untried;  // peers, best first
     int attempts = 0;             // queued or in flight
+    bool awaits_disk = false;     // a peer has answered its heartbeat, but had not just synced
   };
   using Jobs = std::deque<std::shared_ptr<Job>>;
 
@@ -76,6 +77,7 @@ class Forwarder {
   const PeerView& view_;
   const uint64_t own_disk_;
   std::vector<Peer> peers_;
+  Jobs awaiting_disks_;           // heartbeats to try again
   Micros confirmed_at_ = 0;       // when the latest call that succeeded began
   Micros slowest_heartbeat_ = 0;  // lately; it fades
   bool stopped_ = false;

@@ -52,7 +52,12 @@ void Ingest::Write(const Batches& batches, Done done) {
     refusals_.Increment();
     return done(refusal);
   }
-  if (batches->empty()) return forwarder_.Copy(batches, std::move(done));
+  if (batches->empty()) {
+    if (committer_.Proven()) return forwarder_.Copy(batches, std::move(done));
+    return committer_.Submit(batches, [this, batches, done](const std::string&) {
+      loop_.Post([this, batches, done] { Write(batches, done); });
+    });
+  }
 
   const auto write = std::make_shared<PendingWrite>(
       PendingWrite{.done = std::move(done), .bytes = BytesOf(batches), .started_at = SystemClock().Steady()});

@@ -97,9 +97,11 @@ void WriteService::AcceptStore() {
 }
 
 void WriteService::Serve(const std::shared_ptr<StoreCall>& call) {
-  const auto finish = [this, call, loop = loop_.get()](const grpc::Status& status) {
+  const bool unproven = call->request.batches().empty() && !committer_->Proven();
+  const auto finish = [this, call, unproven, loop = loop_.get()](const grpc::Status& status) {
     pb::StoreReply reply;
     reply.set_disk(parts_.store.disk_id());
+    reply.set_unproven(unproven);
     call->responder.Finish(reply, status, loop->Tag([call](bool) {}));
   };
   if (grpc::Status status = Authorize(call->context, {Role::kCollector}); !status.ok()) return finish(status);

@@ -3,6 +3,7 @@
 #include <absl/random/random.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 #include <vector>
 
@@ -14,6 +15,7 @@ namespace ripplemap {
 namespace {
 
 constexpr const char* kIdentityFile = "identity";
+constexpr const char* kProbeFile = "probe";
 // When the logs last changed is not stored, so at a start this many of the newest count as just changed.
 constexpr size_t kChangedAtStart = 15;
 
@@ -128,6 +130,16 @@ void BatchStore::AppendTo(SegmentId id, std::span<const CheckedBatch* const> bat
   const std::scoped_lock lock(mutex_);
   sizes_[id] = segment->bytes();
   if (!added.empty()) changed_at_[id] = SystemClock().Steady();
+}
+
+void BatchStore::Probe() try {
+  if (!probe_) probe_ = disk_.Open(kProbeFile);
+  probe_->Write(0, std::array<std::string_view, 1>{"\n"});
+  probe_->Sync();
+} catch (const Exhausted& error) {
+  Refuse(error.what(), false);
+} catch (const Error& error) {
+  Refuse(error.what(), true);
 }
 
 void BatchStore::Refuse(const std::string& why, bool for_good) {

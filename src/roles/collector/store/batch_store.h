@@ -44,6 +44,9 @@ class BatchStore {
               const std::map<SegmentId, Micros>& kept_until = {});
   // 0 if only its own time keeps it.
   Micros KeptUntil(SegmentId id) const { return reprieves_.EndOf(id); }
+  // Writes and syncs a byte, so it hangs if the disk does. One thread at a time. A failure shows in
+  // refusal().
+  void Probe();
   // Why Append would throw; empty if it wouldn't.
   std::string refusal() const;
 
@@ -96,6 +99,7 @@ class BatchStore {
   const uint64_t disk_id_;
   std::atomic<uint64_t> epoch_;
   Reprieves reprieves_;  // extended under writing_
+  std::unique_ptr<DiskFile> probe_;
   Counters counters_;
   std::atomic<uint64_t> upkeep_steps_ = 0;
   std::atomic<bool> hung_ = false;

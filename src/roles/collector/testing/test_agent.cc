@@ -13,9 +13,10 @@ TestAgent::TestAgent(const TestSite& site, const std::string& host, const Identi
 
 Uplink::Listener TestAgent::Listen() {
   return {.on_acknowledged =
-              [this](uint64_t batches, Micros) {
+              [this](uint64_t batches, Micros sent_at) {
                 const std::scoped_lock lock(mutex_);
                 heard_.acknowledged = batches;
+                heard_.vouched_until = sent_at;
               },
           .on_plan =
               [this](const pb::HostPlan& plan) {

@@ -17,6 +17,7 @@ class TestAgent {
  public:
   struct Heard {
     uint64_t acknowledged = 0;
+    Micros vouched_until = 0;  // when the last message that was answered was sent
     std::optional<pb::HostPlan> plan;
     Micros fresh_until = 0;
     std::string failures;
