@@ -97,7 +97,7 @@ TEST_F(LostCopies, TheLedgerCountsBatchesWithTwoCopiesAndOutlivesARestart) {
   peers.site_batches = {{span_ + 1, 7}, {span_ - SpanOf(kDay), 7}};
   MemoryDisk disk;
   SpanLedger ledger(disk, SystemClock());
-  ledger.NoteExpired(span_ - SpanOf(kDay) + 1);
+  ledger.NoteExpired(span_ - SpanOf(kDay) + 1, SpanStart(span_));
   ledger.Count({}, peers);
   ledger.Save();
   pb::ListRequest request;
