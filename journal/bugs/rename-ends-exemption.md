@@ -9,4 +9,7 @@ State: fixed
 **Fix.** When a catalog is applied, a service that takes over a host's port or program from one with a smaller budget inherits that budget, in the same write. This also covers a split. A port that is given to
 an unrelated service can't be told from a rename, so that service is spared too, which is the safe error; `status` lists it, and `budget NAME full` ends it.
 
-**Test.** `CarryBudgets.ARenamedServiceStaysExempt`.
+A later tester of the operator's tools (a model) got 16 and 21 holds in 45 s by retiring the service in one apply and listing its heir in the next, and by renaming its host too.
+So a retired service now passes its budget on for as long as nobody has taken its place, and a host is known by its addresses as well as its name.
+
+**Tests.** `CarryBudgets.*`.

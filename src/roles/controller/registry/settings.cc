@@ -53,18 +53,40 @@ void RequireRoom(const pb::Policy& policy) {
       kMaxPolicyBytes >> 10);
 }
 
-// What tells the service's programs from others: each of its hosts, with each port or the program's name.
-std::vector<std::string> PlacesOf(const pb::Catalog::Service& service) {
-  std::vector<std::string> places;
-  for (const std::string& host : service.hosts()) {
-    if (service.port() != 0) places.push_back(fmt::format("{} port {}", host, service.port()));
-    if (service.has_program()) places.push_back(host + " runs " + service.program().SerializeAsString());
-    for (const pb::Catalog::Listener& listener : service.listeners()) {
-      if (listener.host().empty() || listener.host() == host)
-        places.push_back(fmt::format("{} port {}", host, listener.port()));
-    }
+// What tells a service's programs from others: each of its hosts, by name and by address, with each port or
+// the program's name.
+using Places = absl::flat_hash_set<std::string>;
+
+Places PlacesOn(const pb::Catalog::Host& host, const pb::Catalog::Service& service) {
+  std::vector<std::string> signs;
+  if (service.port() != 0) signs.push_back(fmt::format("port {}", service.port()));
+  if (service.has_program()) signs.push_back("runs " + service.program().SerializeAsString());
+  for (const pb::Catalog::Listener& listener : service.listeners()) {
+    if (listener.host().empty() || listener.host() == host.name())
+      signs.push_back(fmt::format("port {}", listener.port()));
+  }
+  Places places;
+  for (const std::string& sign : signs) {
+    places.insert(fmt::format("host {} {}", host.name(), sign));
+    for (const std::string& address : host.addresses())
+      places.insert(
+          fmt::format("address {} {}", Address::Parse(address).value_or(Address()).ToString(), sign));
   }
   return places;
+}
+
+// By name. A retired service has those that it had last.
+absl::flat_hash_map<std::string, Places> PlacesOfServices(const pb::Catalog& catalog, bool retired) {
+  absl::flat_hash_map<std::string, const pb::Catalog::Host*> hosts;
+  for (const pb::Catalog::Host& host : catalog.hosts()) hosts[host.name()] = &host;
+  absl::flat_hash_map<std::string, Places> all;
+  for (const pb::Catalog::Service& service : catalog.services()) {
+    if (service.retired() != retired) continue;
+    for (const std::string& host : service.hosts()) {
+      if (hosts.contains(host)) all[service.name()].merge(PlacesOn(*hosts[host], service));
+    }
+  }
+  return all;
 }
 
 }  // namespace
@@ -88,29 +110,32 @@ pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted) 
 }
 
 void CarryBudgets(const pb::Catalog& before, const pb::Catalog& after, pb::Policy& policy) {
+  if (policy.budget_ppm().empty()) return;
+  auto had = PlacesOfServices(before, /*retired=*/false);
+  auto has = PlacesOfServices(after, /*retired=*/false);
   absl::flat_hash_map<std::string, uint32_t> given_up;  // the lowest budget, by place
-  absl::flat_hash_set<std::pair<std::string, std::string>> had;
-  for (int id = 0; id < before.services_size(); ++id) {
-    const pb::Catalog::Service& service = before.services(id);
-    if (service.retired()) continue;
-    const uint32_t budget = BudgetOf(policy, service.name());
-    const std::vector<std::string> kept =
-        after.services(id).retired() ? std::vector<std::string>() : PlacesOf(after.services(id));
-    for (const std::string& place : PlacesOf(service)) {
-      had.emplace(service.name(), place);
-      if (budget == kFullBudgetPpm || std::ranges::count(kept, place) > 0) continue;
-      uint32_t& lowest = given_up.try_emplace(place, budget).first->second;
-      lowest = std::min(lowest, budget);
+  const auto give_up = [&](const std::string& service, const Places& places, const Places& kept) {
+    for (const std::string& place : places) {
+      if (kept.contains(place)) continue;
+      uint32_t& lowest = given_up.try_emplace(place, kFullBudgetPpm).first->second;
+      lowest = std::min(lowest, BudgetOf(policy, service));
     }
+  };
+  Places taken;
+  for (const auto& [service, places] : had) {
+    give_up(service, places, has[service]);
+    taken.insert(places.begin(), places.end());
   }
+  for (const auto& [service, places] : PlacesOfServices(before, /*retired=*/true))
+    give_up(service, places, taken);
+
   const size_t limited = policy.budget_ppm().size();
-  for (const pb::Catalog::Service& service : after.services()) {
-    if (service.retired()) continue;
-    for (const std::string& place : PlacesOf(service)) {
+  for (const auto& [service, places] : has) {
+    for (const std::string& place : places) {
       const auto found = given_up.find(place);
-      if (found == given_up.end() || had.contains(std::pair(service.name(), place))) continue;
-      const uint32_t budget = std::min(found->second, BudgetOf(policy, service.name()));
-      (*policy.mutable_budget_ppm())[service.name()] = budget;
+      if (found != given_up.end() && found->second < BudgetOf(policy, service) &&
+          !had[service].contains(place))
+        (*policy.mutable_budget_ppm())[service] = found->second;
     }
   }
   if (policy.budget_ppm().size() > limited) RequireRoom(policy);

@@ -15,7 +15,7 @@ namespace ripplemap::controller {
 pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted);
 
 // A service that takes over another's port or program, as when that is renamed or split, gets its budget if
-// that is lower. `after` is merged from `before`.
+// that is lower. The other may have been retired earlier, and their host may have a new name.
 void CarryBudgets(const pb::Catalog& before, const pb::Catalog& after, pb::Policy& policy);
 
 // Raises the revision, and points `stored` at a catalog's blob.

@@ -54,6 +54,50 @@ TEST(CarryBudgets, ARenamedServiceStaysExempt) {
   EXPECT_EQ(BudgetOf(policy, "s2"), kFullBudgetPpm);
 }
 
+// Applies the catalogs in turn, after one in which s0 is exempt. `between` may change the policy after each.
+pb::Policy AfterApplying(const std::vector<pb::Catalog>& steps,
+                         const std::function<void(pb::Policy&)>& between = nullptr) {
+  pb::Catalog catalog = MergeCatalog({}, SmallCatalog(2));
+  pb::Policy policy;
+  (*policy.mutable_budget_ppm())["s0"] = 0;
+  for (const pb::Catalog& wanted : steps) {
+    const pb::Catalog before = std::exchange(catalog, MergeCatalog(catalog, wanted));
+    CarryBudgets(before, catalog, policy);
+    if (between) between(policy);
+  }
+  return policy;
+}
+
+pb::Catalog WithFirstServiceNamed(const std::string& name) {
+  pb::Catalog catalog = SmallCatalog(2);
+  catalog.mutable_services(0)->set_name(name);
+  return catalog;
+}
+
+TEST(CarryBudgets, ARenameMayTakeTwoSteps) {
+  pb::Catalog without = SmallCatalog(2);
+  without.mutable_services()->DeleteSubrange(0, 1);
+  EXPECT_EQ(BudgetOf(AfterApplying({without, WithFirstServiceNamed("renamed")}), "renamed"), 0);
+}
+
+TEST(CarryBudgets, TheHostMayBeRenamedToo) {
+  pb::Catalog renamed = WithFirstServiceNamed("renamed");
+  renamed.mutable_hosts(0)->set_name("other");
+  renamed.mutable_services(0)->set_hosts(0, "other");
+  const pb::Policy policy = AfterApplying({renamed});
+  EXPECT_EQ(BudgetOf(policy, "renamed"), 0);
+  EXPECT_EQ(BudgetOf(policy, "s1"), kFullBudgetPpm);
+}
+
+TEST(CarryBudgets, OneThatAnOperatorHasLiftedStaysLifted) {
+  const pb::Catalog heir = WithFirstServiceNamed("heir");
+  int steps = 0;
+  const pb::Policy policy = AfterApplying({heir, heir, WithFirstServiceNamed("third")}, [&](pb::Policy& now) {
+    if (++steps == 1) now.mutable_budget_ppm()->erase("heir");
+  });
+  EXPECT_EQ(policy.budget_ppm().size(), 1);
+}
+
 class Change : public testing::Test {
  protected:
   void Apply() { ApplyChange(change_, Catalog(SmallCatalog(2)), settings_); }
