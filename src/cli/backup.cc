@@ -81,6 +81,10 @@ void WarnOfLosses(const pb::RestoreReply& reply) {
         "verify`.\n",
         reply.files_lost());
   }
+  if (!reply.left_out().empty()) {
+    fmt::print("Left out of the catalog, since other entries have their address, port or host: {}.\n",
+               fmt::join(reply.left_out(), ", "));
+  }
   if (!reply.catalog_lost()) return;
   fmt::print(
       "The last catalog was lost: run `ripplemap catalog apply` with it. If any service has a lower budget, "

@@ -1,7 +1,6 @@
 #include "roles/controller/server/recovered_settings.h"
 
-#include <absl/container/flat_hash_set.h>
-#include <google/protobuf/util/time_util.h>
+#include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
 
@@ -9,34 +8,15 @@
 #include "roles/controller/leader/founding.h"
 #include "roles/controller/registry/forks.h"
 #include "roles/controller/registry/settings.h"
+#include "roles/controller/server/joined_catalog.h"
 
 namespace ripplemap::controller {
 namespace {
 
-template <typename Entries>
-void AddUnknown(const Entries& others, Entries& entries) {
-  absl::flat_hash_set<std::string> names;
-  for (const auto& entry : entries) names.insert(entry.name());
-  for (const auto& entry : others) {
-    if (!entry.retired() && !names.contains(entry.name())) *entries.Add() = entry;
-  }
-}
-
-// A catalog that a cluster was only founded with has no time of applying, and so never counts as the later.
-pb::Catalog JoinCatalogs(const pb::Catalog& saved, const pb::Catalog& present) {
-  const bool present_is_later = present.applied() > saved.applied();
-  const pb::Catalog& later = present_is_later ? present : saved;
-  const pb::Catalog& earlier = present_is_later ? saved : present;
-  pb::Catalog joined = later;
-  AddUnknown(earlier.hosts(), *joined.mutable_hosts());
-  AddUnknown(earlier.services(), *joined.mutable_services());
-  try {
-    joined = MergeCatalog(saved, joined);
-  } catch (const Error&) {
-    joined = MergeCatalog(saved, later);  // it has given their addresses or ports to others
-  }
-  if (later.has_applied()) *joined.mutable_applied() = later.applied();
-  return joined;
+// A version names one catalog, and one that is skipped tells readers that a catalog is missing.
+bool IsUnchanged(pb::Catalog catalog, const pb::Catalog& present) {
+  catalog.set_version(present.version());
+  return google::protobuf::util::MessageDifferencer::Equals(catalog, present);
 }
 
 void Tighten(const pb::StoredSettings& present, pb::Settings& settings) {
@@ -48,7 +28,8 @@ void Tighten(const pb::StoredSettings& present, pb::Settings& settings) {
 
 }  // namespace
 
-bool RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalog saved, Draft& draft) {
+void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalog saved, Draft& draft,
+                     pb::RestoreReply& reply) {
   pb::StoredSettings& stored = *draft.head.mutable_settings();
   const bool same_cluster = present.has_settings() && present.origin() == stored.origin();
   const bool later = !Includes(stored, present);
@@ -62,11 +43,20 @@ bool RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
   stored.mutable_settings()->set_revision(revision);
 
   bool whole = true;
+  uint32_t version = std::max(saved.version(), present.settings().catalog_version() + 1);
   try {
     if (present.has_settings()) {
       const pb::Catalog before = saved;
-      saved = JoinCatalogs(before, ReadCatalog(archive, present.catalog()));
-      if (!same_cluster) CarryBudgets(before, saved, *stored.mutable_settings()->mutable_policy());
+      const pb::Catalog in_force = ReadCatalog(archive, present.catalog());
+      JoinedCatalog joined = JoinCatalogs(before, in_force);
+      saved = std::move(joined.catalog);
+      reply.mutable_left_out()->Assign(joined.left_out.begin(), joined.left_out.end());
+      const bool unchanged = in_force.version() >= saved.version() && IsUnchanged(saved, in_force);
+      version = unchanged ? in_force.version() : std::max(version, saved.version());
+      if (!same_cluster) {
+        CarryBudgets(before, saved, *stored.mutable_settings()->mutable_policy());
+        CarryBudgets(in_force, saved, *stored.mutable_settings()->mutable_policy());
+      }
     }
   } catch (const BlobLost&) {
     whole = same_cluster && !later;
@@ -74,11 +64,11 @@ bool RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
   // Budgets go by name, and an older catalog may have other names for the ports that they are to spare.
   pb::Policy& policy = *stored.mutable_settings()->mutable_policy();
   if (!whole && !policy.budget_ppm().empty()) policy.set_paused(true);
-  saved.set_version(std::max(saved.version(), present.settings().catalog_version() + 1));
+  saved.set_version(version);
   draft.blobs.push_back(SetCatalog(saved, stored));
   Sign(before_restore, DrawAuthor(), stored);
   stored.clear_earlier_catalogs();  // they may have other IDs
-  return whole;
+  reply.set_catalog_lost(!whole);
 }
 
 }  // namespace ripplemap::controller

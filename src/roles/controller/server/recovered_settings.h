@@ -9,7 +9,8 @@ namespace ripplemap::controller {
 // of, if any. Later settings of the same cluster stay whole. Those of a cluster that began anew can only make
 // the saved ones stricter. The catalog keeps the saved IDs, and loses no entry that an operator has not
 // retired. The revision becomes at least the draft's term, so that no request meant for lost settings can
-// succeed. Returns false if the present catalog was a later one, and is lost.
-bool RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalog saved, Draft& draft);
+// succeed. `reply` is told what of the catalogs is lost.
+void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalog saved, Draft& draft,
+                     pb::RestoreReply& reply);
 
 }  // namespace ripplemap::controller

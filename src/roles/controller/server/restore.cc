@@ -146,8 +146,7 @@ Draft DraftRestored(const pb::Head& saved, const Chain& chain, const Remains& re
   draft.head.set_term(TermAfter(std::max(saved.term(), remains.head.term()), parts));
   *draft.head.mutable_written() =
       TimeUtil::MicrosecondsToTimestamp(parts.clock.Now() + parts.known.correction);
-  reply.set_catalog_lost(
-      !RecoverSettings(remains.settings, archive, ReadCatalog(archive, saved.settings().catalog()), draft));
+  RecoverSettings(remains.settings, archive, ReadCatalog(archive, saved.settings().catalog()), draft, reply);
   // Written again, so that no replica takes them for unused before the head has moved.
   for (const std::string& id : WorkingBlobsOf(saved)) draft.blobs.push_back(archive.Read(id));
   AppendRelease(pb::VersionSummary(), {}, draft);
@@ -198,8 +197,7 @@ pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const Founding& f
   draft.head.set_version(std::max({remains.head.version(), parts.known.version, request.after_version()}));
   if (remains.settings.has_settings()) draft.head.mutable_settings()->set_origin(remains.settings.origin());
   pb::RestoreReply reply;
-  reply.set_catalog_lost(
-      !RecoverSettings(remains.settings, parts.archive, MergeCatalog({}, founding.catalog), draft));
+  RecoverSettings(remains.settings, parts.archive, MergeCatalog({}, founding.catalog), draft, reply);
   parts.archive.Write(std::move(draft.blobs));
   if (!parts.registry.Overthrow(remains.etcd, draft.head)) throw Unavailable("the cluster changed meanwhile");
   reply.set_replaced(true);

@@ -301,6 +301,22 @@ TEST_F(Recovery, TheDefaultFalseRateTightensABackupsOnlyIfItWasChosen) {
   EXPECT_EQ(Stored().settings().false_rate(), 1e-4);
 }
 
+// Readers take a skipped version for a catalog that is not on record, and name no record of its time.
+TEST_F(Recovery, ACatalogThatARestoreLeavesAsItWasKeepsItsVersion) {
+  Apply(2);
+  BackUp(backup_);
+  const pb::StoredSettings before = Stored();
+  Publish({"c"});
+  for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].Wipe();
+  ASSERT_TRUE(Restore(backup_).replaced());
+  EXPECT_EQ(Stored().settings().catalog_version(), before.settings().catalog_version());
+
+  Found();
+  Apply(3);  // another catalog under the same version
+  Restore(backup_);
+  EXPECT_GT(Stored().settings().catalog_version(), before.settings().catalog_version());
+}
+
 TEST_F(Recovery, ATakeoverGoesByTheVoteOfClocks) {
   etcd_.EndAllLeases();
   const Micros truth = clock_.Now() + kMinute;

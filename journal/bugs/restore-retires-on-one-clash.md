@@ -1,0 +1,13 @@
+# One clash between two catalogs made `restore` retire all that only the backup had
+
+State: fixed
+
+**Found by** an independent tester of the operator's tools (a model). Every server lost its disk, and an operator added a service to the new cluster's first catalog. The backup had a rename and five more services.
+`restore` retired the five, undid the rename, and said nothing.
+
+**Cause.** If the union of the two catalogs was refused for any reason, the later one was taken alone.
+
+**Fix.** Entries are joined one by one, so a clash costs only one of its two entries, and `restore` names that. The later catalog's entry stays, unless the earlier one has retired it.
+Then it is probably left over from `init`, and gives way. Budgets pass to whoever keeps the port.
+
+**Tests.** `JoinCatalogs.*`.
