@@ -14,6 +14,7 @@ No test saw it, because they all ran on a much newer kernel.
 
 **Test.** `old_kernel_system` boots Debian's 6.1 under emulation and loads the programs with each sensor, in about 20 s. It failed at each of the two places in turn. The kernel comes from the installer's package, which leaves `/boot` alone.
 
-With the fix, the package ran under its units on that machine: the agent recorded nginx's call, and the map listed it as seen. Emulated timers are too late for holds, so none was made on 6.1.
+With the fix, the package ran under its units on that machine: the agent recorded nginx's call, and the map listed it as seen. Every node was restarted and the agent was killed, and nothing crashed.
+Emulated timers are too late for holds, so none was made on 6.1.
 
 **Cost.** A comparison for each index. The tests need qemu and a package of 130 MB.

@@ -12,8 +12,8 @@ third host's request, as at a syslog relay. It is recorded as one, but earns not
 
 **Weighed.** Putting such flows in doubt. But one that lasts under 2 s spoils its span, so a relay's passing senders would have stopped all tests on its host.
 
-**Still open.** The server's agent doesn't record a request to a multicast or broadcast address, and its span stays complete. Its sender is listed only if it is answered. Recording it needs a catalog that can name a group, and
-a sign of delivery, which the kernel's socket lookup hook doesn't give for groups. We did not try. `KnownIssueOfGroups.ARequestToAGroupIsNotRecordedAtItsServer` shows it.
+**Still open.** The server's agent doesn't record a request to a multicast or broadcast address, and its span stays complete. Its sender's record has an address that leads to no service. With the group as a `shared` port
+of the registrar, the tester's case lists the call. Recording it at the server needs a sign of delivery, which the kernel's socket lookup hook doesn't give for groups. We did not try. `KnownIssueOfGroups.ARequestToAGroupIsNotRecordedAtItsServer` shows it.
 
 **Tests.** `DatagramTest.AReplyFromAnotherAddressThanWasDialedIsNoCall`, `WhatMayAnswerARequestToAnotherAddressEarnsNoHolds`, `GroupDatagramTest.ItsReplyIsNoCall`.
 
