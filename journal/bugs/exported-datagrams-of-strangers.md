@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-**Found by** an independent tester of flow exports (a model). Three testers of the fixes (models) found the later cases.
+**Found by** an independent tester of flow exports (a model). Four testers of the fixes (models) found the later cases.
 
 **How it showed.** A DNS server had softflowd and no agent. Its perimeter dropped a stranger's queries, and the next rules admitted the stranger, to every port of every instance.
 
@@ -22,6 +22,8 @@ The wrong assumption was that each sender is a client or a stranger, and that it
 **Fix.** The mapper stores only what was seen at each port: its last reply, and who got none. Those senders never join the clients, so nothing is taken back, and they are judged whenever a map is drawn. One is `udp-unanswered` if its port replies,
 and otherwise `udp-one-way`. So are a sender's own records, also towards a server with no records at all, and the senders to a service that is listed late. An edge doesn't end the doubt.
 
+Where an exporter only fills a gap in an agent's records, as at a restart, its senders count as `udp-unanswered` too, since the agent reports the true ones before and after. Until then, one restart got a dropped stranger admitted.
+
 A perimeter blocks the first kind, and now says so. It admits the second with a warning, only by UDP, and not where a port replies. So a stranger at a standby doesn't reach the active instance.
 
 **What can't be fixed.** At a port that never replies, the records of a dropped sender and of a true one are the same, so any rule treats them alike. Cutting both would cut every sender to syslog.
@@ -30,5 +32,5 @@ A perimeter blocks the first kind, and now says so. It admits the second with a 
 **Tests.** `ExportedClients.*`, `test_one_way_datagrams_pass_except_where_a_client_would_be_answered`, `PerimeterTest.OneWaySendersAreAdmittedToUdpAloneAndNeverInSilence`, `AnUnansweredSenderIsNamedAndGetsInOnlyByAnEditedReview`,
 `Assembly.OnlyDatagramsFromTheServerShowThatAFlowWasAnswered`, `ADatagramFromTheServerIsAReplyOnlyIfItsPeerHasJustAsked`, `Resolve.AnExportersDatagramsSayWhetherAnyWasAnswered`.
 
-**Cost.** A true one-way sender to a port that replies to others needs a reviewed line. So does a client of a one-way exporter's host that fails over to an instance whose replies are seen.
+**Cost.** A true one-way sender to a port that replies to others needs a reviewed line. So does one that sent only in an agent's gap, and a client of a one-way exporter's host that fails over to an instance whose replies are seen.
 The map has `replying_ports` and two more transports. Each port of each instance keeps up to 8,192 senders. Senders that 0.3.0 had listed keep their day after the upgrade, since its state doesn't say who was answered.

@@ -16,7 +16,7 @@ The sightings go out as late reports, which move no position and count nothing. 
 ones had no more batches, so they were no news. A detector now counts each source's batches apart, and reads both sources unless the agent's piece is complete.
 We first only followed the switch to a complete piece, and 8 clients were still cut: the exporter's piece of the span in which the agent starts was incomplete too.
 Tests: `Detecting.AnExportersPieceIsReadAfterAnAgentsIncompleteOneOfTheSameSize`, `BothSourcesAreReadWhereNeitherIsComplete`.
-The price is that an exporter's doubts about dropped datagrams apply wherever the agent's span is incomplete, as they do where it has none.
+That brought an exporter's [dropped datagrams](exported-datagrams-of-strangers.md) into those spans.
 
 **Rejected.** Waiting longer for a second piece: nothing tells how long, and it would delay every exporter whose spans are all incomplete. Copying a late record into a current span: queries would give it a false time.
 

@@ -9,7 +9,7 @@ namespace ripplemap {
 // The server's agents have not seen them from the sender's host. They were dropped, or else they arrive from
 // a gateway's address.
 inline constexpr std::string_view kUnconfirmedUdp = "udp-unconfirmed";
-// An exporter has seen their port reply to others, but not to them.
+// Only an exporter has seen them, though their port replies to others, or an agent was watching it.
 inline constexpr std::string_view kUnansweredUdp = "udp-unanswered";
 // Nothing speaks for or against them: their server has no agent, and their port has replied to nobody.
 inline constexpr std::string_view kOneWayUdp = "udp-one-way";

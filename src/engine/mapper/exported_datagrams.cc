@@ -47,16 +47,17 @@ bool ExportedDatagrams::Replies(ServiceId service) const {
 
 bool ExportedDatagrams::SendsOneWay(HostId sender, ServiceId service) const {
   bool found = false;
-  ForEachPort(service, [&](const Place&, const Port& port) {
-    found |= !port.replies() && port.hosts.contains(sender);
+  ForEachPort(service, [&](const Place& place, const Port& port) {
+    found |= !WouldShow(place, port) && port.hosts.contains(sender);
   });
   return found;
 }
 
 bool ExportedDatagrams::HasOneWayOutsiders(ServiceId service) const {
   bool found = false;
-  ForEachPort(service,
-              [&](const Place&, const Port& port) { found |= !port.replies() && !port.outsiders.empty(); });
+  ForEachPort(service, [&](const Place& place, const Port& port) {
+    found |= !WouldShow(place, port) && !port.outsiders.empty();
+  });
   return found;
 }
 
@@ -77,6 +78,7 @@ void ExportedDatagrams::Store(pb::MapperState& state) const {
     out.set_service(place.service);
     out.set_host(place.host);
     out.set_port(place.port);
+    out.set_beside_agent(place.beside_agent);
     out.set_last_reply(port.last_reply);
     port.outsiders.ForEach([&](const Address& address, const OutsideClients::Entry& entry) {
       *out.add_outsiders() = StoredClient(address, entry);
@@ -88,7 +90,7 @@ void ExportedDatagrams::Store(pb::MapperState& state) const {
 
 void ExportedDatagrams::Load(const pb::MapperState& state, Shard shard) {
   for (const pb::MapperState::ExportedPort& port : state.exported_ports()) {
-    const Place place = {port.service(), port.host(), port.port()};
+    const Place place = {port.service(), port.host(), port.port(), port.beside_agent()};
     AddReply(place, port.last_reply());
     for (const auto& sender : port.outsiders())
       AddOutsider(place, AddressIn(sender.address()), EntryIn(sender), shard);

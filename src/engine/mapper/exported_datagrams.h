@@ -20,6 +20,7 @@ class ExportedDatagrams {
     ServiceId service = 0;
     HostId host = 0;
     uint32_t port = 0;
+    bool beside_agent = false;  // the exporter only filled a gap in an agent's records
 
     friend auto operator<=>(const Place&, const Place&) = default;
   };
@@ -30,6 +31,9 @@ class ExportedDatagrams {
 
     bool replies() const { return last_reply != 0; }
   };
+
+  // Whether a true sender would have been answered there, or reported by the agent.
+  static bool WouldShow(const Place& place, const Port& port) { return port.replies() || place.beside_agent; }
 
   // Each returns whether that is new. Every shard needs the replies and the hosts, to judge its own callers
   // by, but only the latest outsiders of another's service.
@@ -48,7 +52,7 @@ class ExportedDatagrams {
   bool Replies(const Place& place) const;
   // On any port of any host.
   bool Replies(ServiceId service) const;
-  // These two ask about the ports that have replied to nobody.
+  // These two ask about the ports at which nothing would show a true sender.
   bool SendsOneWay(HostId sender, ServiceId service) const;
   bool HasOneWayOutsiders(ServiceId service) const;
 

@@ -97,6 +97,7 @@ class HostTraffic {
   SpanId last_span = -1;
   Micros heard = 0;  // when its last report came
   Micros summarized = 0;
+  Micros watched = 0;  // its last summary from an agent that sees requests. An exporter may fill in between
   uint32_t tick_us = 0;
   Sensor sensor = Sensor::kConnections;
   uint64_t spans = 0;

@@ -65,7 +65,7 @@ bool Inventory::IsRecording(HostId client, ServiceId service, Micros at) const {
 
 bool Inventory::IsWatched(std::span<const HostId> servers, Micros now) const {
   return std::ranges::all_of(servers, [&](HostId id) {
-    return hosts_[id].sensor != Sensor::kConnections && hosts_[id].summarized >= now - kLongestUnsummarized;
+    return hosts_[id].watched != 0 && hosts_[id].watched >= now - kLongestUnsummarized;
   });
 }
 
@@ -154,6 +154,7 @@ void Inventory::Absorb(HostId id, const pb::HostSummary& summary, Micros at) {
   host.summarized = at;
   host.tick_us = summary.tick_us();
   host.sensor = static_cast<Sensor>(summary.sensor());
+  if (host.sensor != Sensor::kConnections) host.watched = at;
   host.spans += summary.spans();
   ReplaceRipples(summary, host);
   AddTraffic(id, summary, at, /*counted=*/true);
@@ -190,7 +191,8 @@ void Inventory::AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at,
 void Inventory::AddUnanswered(HostId id, const pb::HostSummary::Flow& flow,
                               const OutsideClients::Entry& rates, bool counted) {
   const ServiceId service = flow.service();
-  const ExportedDatagrams::Place place = {service, id, flow.unanswered_port()};
+  const ExportedDatagrams::Place place = {service, id, flow.unanswered_port(),
+                                          IsWatched({&id, 1}, rates.last_seen)};
   if (flow.clients().empty()) {
     if (exported_datagrams_.AddOutsider(place, AddressIn(flow.address()), rates, shard_))
       Note(SectionOfService(service));
@@ -202,7 +204,7 @@ void Inventory::AddUnanswered(HostId id, const pb::HostSummary::Flow& flow,
     NoteUnconfirmedCalls(client, service);
   }
   // They are all the requests that such a port is known to get.
-  if (shard_.Has(service) && !exported_datagrams_.Replies(place))
+  if (shard_.Has(service) && !place.beside_agent && !exported_datagrams_.Replies(place))
     AddFlow(id, {.inbound = true, .service = service, .udp = true}, CountsOf(flow, hosts_[id], counted),
             flow.requests() > 0);
 }

@@ -67,6 +67,7 @@ void Inventory::Load(const pb::MapperState& state) {
       host.summarized = stored.summarized();
       host.tick_us = stored.tick_us();
       host.sensor = static_cast<Sensor>(stored.sensor());
+      if (host.sensor != Sensor::kConnections) host.watched = host.summarized;
     }
     AddRipples(stored.ripples(), host);
     for (const pb::MapperState::Flow& flow : stored.flows()) {

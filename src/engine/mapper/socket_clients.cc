@@ -24,11 +24,11 @@ void SocketClients::ForgetBefore(Micros instant) {
   }
 }
 
-bool SocketClients::Covers(HostId host, const Destination& socket, const Address& client) const {
+const OutsideClients* SocketClients::Find(HostId host, const Destination& socket) const {
   const auto sockets = hosts_.find(host);
-  if (sockets == hosts_.end()) return false;
+  if (sockets == hosts_.end()) return nullptr;
   const auto called = sockets->second.find(socket);
-  return called != sockets->second.end() && called->second.clients.Covers(client);
+  return called == sockets->second.end() ? nullptr : &called->second.clients;
 }
 
 void SocketClients::Store(Stored& stored) const {

@@ -20,7 +20,8 @@ class SocketClients {
 
   // Returns whether the client is new there.
   bool Add(HostId host, const Destination& socket, const Address& client, const OutsideClients::Entry& entry);
-  bool Covers(HostId host, const Destination& socket, const Address& client) const;
+  // Null if the socket has none.
+  const OutsideClients* Find(HostId host, const Destination& socket) const;
   void ForgetBefore(Micros instant);
 
   using Stored = google::protobuf::RepeatedPtrField<pb::MapperState::OutsideClient>;

@@ -38,8 +38,8 @@ void CastDoubt(std::string_view transport, pb::Unexplained& entry) {
         "own, add that to the catalog.");
   } else if (transport == kUnansweredUdp) {
     entry.set_remedy(
-        "The server replies to others but not to this sender, so its firewall may drop these datagrams. Run "
-        "the agent on the server's host to find out.");
+        "Other senders get replies there, or an agent reports them, but not this one. The firewall may drop "
+        "its datagrams. If it is a client, put it in the perimeter's reviewed list.");
   } else {
     entry.set_remedy(
         "Nothing shows whether these datagrams arrive. Run the agent on the server's hosts to find out.");
@@ -245,11 +245,11 @@ bool IsListed(const MapSources& sources, HostId host, ServiceId service) {
 
 // The service's senders that got no reply at one port, as those of `heir`.
 void ListSenders(const MapSources& sources, ServiceId service, ServiceId heir, uint32_t number,
-                 const ExportedDatagrams::Port& port, pb::Map& map) {
+                 std::string_view transport, const ExportedDatagrams::Port& port, pb::Map& map) {
   const Catalog& catalog = sources.catalog;
   const auto doubt = [&](pb::Unexplained& entry) {
     entry.set_port(number);
-    CastDoubt(port.replies() ? kUnansweredUdp : kOneWayUdp, entry);
+    CastDoubt(transport, entry);
   };
   for (const auto& [recorded, rates] : port.hosts) {
     const HostId host = HeirOfHost(catalog, recorded);
@@ -270,12 +270,12 @@ void ListSenders(const MapSources& sources, ServiceId service, ServiceId heir, u
 // What exporters saw at the service's ports goes to whoever has those today.
 void ListExportedDatagrams(const MapSources& sources, ServiceId service, pb::Map& map) {
   const Catalog& catalog = sources.catalog;
-  std::map<std::pair<uint32_t, bool>, ExportedDatagrams::Port> ports;  // by number, and whether it replies
+  std::map<std::pair<uint32_t, std::string_view>, ExportedDatagrams::Port> ports;  // by number and transport
   std::set<std::pair<uint32_t, HostId>> replying;
   sources.inventory.exported_datagrams().ForEachPort(
       service, [&](const ExportedDatagrams::Place& place, const ExportedDatagrams::Port& port) {
-        ExportedDatagrams::Port& all = ports[{place.port, port.replies()}];
-        all.last_reply = port.last_reply;
+        ExportedDatagrams::Port& all =
+            ports[{place.port, ExportedDatagrams::WouldShow(place, port) ? kUnansweredUdp : kOneWayUdp}];
         all.hosts.insert(port.hosts.begin(), port.hosts.end());
         port.outsiders.ForEach([&](const Address& address, const OutsideClients::Entry& sender) {
           all.outsiders.Add(address, sender);
@@ -293,7 +293,7 @@ void ListExportedDatagrams(const MapSources& sources, ServiceId service, pb::Map
       return heir == service || std::ranges::count(catalog.PortsOf(heir), port) > 0;
     };
     for (const auto& [key, port] : ports) {
-      if (has(key.first)) ListSenders(sources, service, heir, key.first, port, map);
+      if (has(key.first)) ListSenders(sources, service, heir, key.first, key.second, port, map);
     }
     for (const auto& [port, host] : replying) {
       if (!has(port)) continue;
@@ -331,6 +331,7 @@ void ListSocketClients(const MapSources& sources, HostId recorder, pb::Map& map)
   const Catalog& catalog = sources.catalog;
   const HostId server = HeirOfHost(catalog, recorder);
   if (server == kNoHost) return;
+  const SocketClients& clients = sources.inventory.socket_clients();
   const auto list = [&](const Destination& socket, const Address& address,
                         const OutsideClients::Entry& client, bool answered) {
     const ServiceId service = catalog.FindService(server, socket);
@@ -341,15 +342,17 @@ void ListSocketClients(const MapSources& sources, HostId recorder, pb::Map& map)
       entry.set_server_address(socket.address.ToString());
       entry.set_remedy("Add the server to the catalog.");
     } else if (!answered) {
-      const bool replies = sources.inventory.exported_datagrams().Replies({service, server, socket.port});
+      const bool replies = clients.Find(recorder, socket) != nullptr ||
+                           sources.inventory.exported_datagrams().Replies({service, server, socket.port});
       CastDoubt(replies ? kUnansweredUdp : kOneWayUdp, entry);
     }
   };
-  const SocketClients& clients = sources.inventory.socket_clients();
   clients.ForEach(recorder, [&](const auto&... call) { list(call..., /*answered=*/true); });
   sources.inventory.unanswered_socket_clients().ForEach(
       recorder, [&](const Destination& socket, const Address& address, const OutsideClients::Entry& client) {
-        if (!clients.Covers(recorder, socket, address)) list(socket, address, client, /*answered=*/false);
+        const OutsideClients* answered = clients.Find(recorder, socket);
+        if (answered == nullptr || !answered->Covers(address))
+          list(socket, address, client, /*answered=*/false);
       });
 }
 

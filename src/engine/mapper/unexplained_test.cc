@@ -345,6 +345,20 @@ TEST_F(ExportedClients, ThatSendOneWayBesideAPortThatRepliesAreProvedAndStayInDo
   EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.1 udp", "app udp-one-way"));
 }
 
+TEST_F(ExportedClients, InAShortGapOfAnAgentsRecordsAreLeftToTheAgent) {
+  sensor_ = Sensor::kOwners;
+  Pass(kMinute);
+  sensor_ = Sensor::kConnections;
+  Send("11.0.0.2", 514, /*answered=*/false);
+  Pass(kMinute);
+  Restart();
+  flows_[kData].clear();
+  Pass(kLongestUnsummarized);
+  Send("11.0.0.3", 514, /*answered=*/false);
+  Pass(kMinute);
+  EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.2 udp-unanswered", "11.0.0.3 udp-one-way"));
+}
+
 TEST_F(ExportedClients, InDoubtFollowTheirPortForADay) {
   Send("11.0.0.2", 8003, /*answered=*/false);
   Pass(kMinute);
@@ -360,20 +374,22 @@ TEST_F(ExportedClients, InDoubtFollowTheirPortForADay) {
 
 TEST_F(ExportedClients, OfAServiceThatIsListedLateAreInDoubtUnlessAnswered) {
   for (const auto& [sender, answered] :
-       {std::pair("11.0.0.1", true), {"11.0.0.1", false}, {"11.0.0.2", false}}) {
+       {std::pair("11.0.0.1", true), {"11.0.0.1", false}, {"11.0.0.2", false}, {"11.0.0.3", false}}) {
     pb::HostSummary::Flow& flow = flows_[kData].emplace_back(RequestsTo(kNoService));
     flow.set_address(BytesOf(sender));
     flow.set_server_address(BytesOf("10.0.0.2"));
-    flow.set_port(514);
+    flow.set_port(sender == std::string("11.0.0.3") ? 514 : 53);
     flow.set_udp(true);
     flow.set_unconfirmed(!answered);
   }
   Pass(kMinute);
   flows_[kData].clear();
   Restart();
+  AddService("dns", 53);
   AddService("syslog", 514);
   Apply();
-  EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.1 udp", "11.0.0.2 udp-one-way"));
+  EXPECT_THAT(Transports(),
+              UnorderedElementsAre("11.0.0.1 udp", "11.0.0.2 udp-unanswered", "11.0.0.3 udp-one-way"));
 }
 
 TEST_F(Clients, HostsAreListedAsWatchedWhileTheirAgentsRecordRequests) {

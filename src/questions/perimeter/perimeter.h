@@ -142,7 +142,7 @@ class Perimeter {
   bool IsFromFormerHost(const Passage& passage) const;
   // Whether its client is a member, or may be taken for one.
   bool IsOutward(const Passage& passage) const;
-  // Whether a port inside replies to others, but not to this sender outside.
+  // Whether a service inside answers or reports others, but not this sender outside.
   bool SeemsRefused(const Doubt& doubt) const;
 
   const query::Graph& graph_;
