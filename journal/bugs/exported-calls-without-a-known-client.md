@@ -10,8 +10,10 @@ State: fixed
 
 **Fix.** It is listed as an open connection or a UDP flow, which is never tested. The client is the end with an ephemeral port. If the ports don't tell, it is listed both ways.
 
+The first fix also listed the agent's own connection to its collector. That passed for a pool on every host, and `Softflowd.ItsRecordsAreEnoughForATrueMap` proved 1 call of 3. The collectors' ports are left out.
+
 **Rejected.** Making its spans incomplete: one old SSH session would end all testing on a host.
 
-**Test.** `Assembly.OpenConnectionsAndDatagramsToUnlistedServersAreListed`.
+**Tests.** `Assembly.OpenConnectionsAndDatagramsToUnlistedServersAreListed`, `AnAgentsConnectionToItsCollectorIsNotListed`.
 
-**Cost.** Where the ports don't tell, one of the two listed calls is backwards. An unlisted server on a high port with a client on a low one is listed only backwards. Such flows now also lengthen the wait if their records come late.
+**Cost.** On a host with several services, such a flow stops most proofs while it lasts, like any other traffic with an unlisted server. Where the ports don't tell, one of the two listed calls is backwards. An unlisted server on a high port with a client on a low one is listed only backwards. Such flows now also lengthen the wait if their records come late.

@@ -45,8 +45,9 @@ bool KeepsHostIds(const Catalog& before, const Catalog& after) {
 }  // namespace
 
 Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path& folder, Metrics& metrics,
-                     PieceWriter::Sink sink)
+                     PieceWriter::Sink sink, std::set<uint16_t> own_ports)
     : config_(config),
+      own_ports_(std::move(own_ports)),
       boot_(RandomBoot()),
       metrics_(metrics),
       unoriented_total_(metrics.Counter("export_unoriented_flows_total",
@@ -279,6 +280,8 @@ void Assembler::AddUnoriented(size_t exporter, const Flow& flow, Micros now) {
       exporters_[exporter].NoteLate(start, flow.end.value_or(now), now);
     return;
   }
+  // An agent's own connection would pass for a pool, which stops most proofs on a host with two services.
+  if (own_ports_.contains(flow.source_port) || own_ports_.contains(flow.real_destination_port)) return;
   const bool high_source = flow.source_port >= kFirstEphemeralPort;
   const bool either = high_source == (flow.real_destination_port >= kFirstEphemeralPort);
   AddOriented(exporter, flow, {.from_client = high_source || either, .or_back = either}, now);

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "formats/netflow/ingest/exporter.h"
@@ -25,10 +26,11 @@ class Assembler {
   // incomplete.
   static constexpr size_t kMaxWaitingRecords = 64 << 20;
 
+  // `own_ports` are those on which collectors take agents' records and exports.
   // Templates and waiting records are kept in `folder`, and `sink` at once gets those that a crash left
   // there. Throws Error, naming the field, if the config is wrong.
   Assembler(const pb::FlowExports& config, const std::filesystem::path& folder, Metrics& metrics,
-            PieceWriter::Sink sink);
+            PieceWriter::Sink sink, std::set<uint16_t> own_ports = {});
 
   // Flows that start from `now` on are resolved by this catalog, and earlier ones by the one before. It may
   // have changed at any time since that was last confirmed, so those spans are incomplete for a host whose
@@ -93,6 +95,7 @@ class Assembler {
   void Maintain(Micros now);
 
   const pb::FlowExports config_;
+  const std::set<uint16_t> own_ports_;
   uint64_t boot_;
   Metrics& metrics_;
   prometheus::Counter& unoriented_total_;

@@ -16,6 +16,7 @@ inline constexpr SpanId kSpan = 340'000'000;
 inline constexpr Micros kT = SpanStart(kSpan);
 inline constexpr uint32_t kA = 0x0a000001;
 inline constexpr uint32_t kB = 0x0a000002;
+inline constexpr uint16_t kCollectorPort = 7420;
 inline constexpr uint16_t kService = 50000;  // above the client's port
 
 inline constexpr uint8_t kWhole = TH_SYN | TH_ACK | TH_PUSH | TH_FIN;
@@ -48,11 +49,14 @@ class Assembly : public testing::Test {
         "20},"
         " {address: 10.0.0.1, delay_seconds: 20}]",
         "", config);
-    assembler_.emplace(config, folder_.path(), metrics_, [&](const std::string& bytes) {
-      const Batch batch = DecodeBatch(bytes);
-      if (!batches_.try_emplace({batch.header.piece.host, batch.header.piece.span}, batch).second)
-        further_.push_back(batch);
-    });
+    assembler_.emplace(
+        config, folder_.path(), metrics_,
+        [&](const std::string& bytes) {
+          const Batch batch = DecodeBatch(bytes);
+          if (!batches_.try_emplace({batch.header.piece.host, batch.header.piece.span}, batch).second)
+            further_.push_back(batch);
+        },
+        std::set{kCollectorPort});
     SetCatalog("10.0.0.2");
     for (size_t exporter = 0; exporter < 3; ++exporter) {
       SendSets(exporter, send_templates ? TemplateSet(256, kFields) : "");

@@ -177,6 +177,13 @@ TEST_F(Assembly, AConnectionWhoseFirstRecordEndsInItsHandshakeIsNotRefused) {
                                           FieldsAre(2, later, false)));
 }
 
+TEST_F(Assembly, AnAgentsConnectionToItsCollectorIsNotListed) {
+  RunUntil(kT + 10 * kSecond);
+  Send(2, {{.flags = TH_ACK | TH_PUSH, .server_port = kCollectorPort},
+           {.flags = TH_ACK | TH_PUSH, .reverse = true, .server_port = kCollectorPort}});
+  EXPECT_THAT(Sealed("a", kSpan).census, IsEmpty());
+}
+
 TEST_F(Assembly, APacketWithoutPortsSpoilsNothing) {
   RunUntil(kT + 10 * kSecond);
   Send(0, {{}, {.flags = 0, .client_port = 0, .server_port = 0}});

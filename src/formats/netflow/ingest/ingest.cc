@@ -23,11 +23,14 @@ std::vector<Address> AddressesIn(const pb::FlowExports& config) {
 }  // namespace
 
 Ingest::Ingest(const pb::FlowExports& config, const std::filesystem::path& folder, const Clock& clock,
-               Metrics& metrics, PieceWriter::Sink sink, std::function<bool()> all_stored)
+               Metrics& metrics, PieceWriter::Sink sink, std::function<bool()> all_stored,
+               std::set<uint16_t> own_ports)
     : clock_(clock),
       sink_(std::move(sink)),
       all_stored_(std::move(all_stored)),
-      assembler_(config, folder, metrics, [this](std::string batch) { sealed_.push_back(std::move(batch)); }),
+      assembler_(
+          config, folder, metrics, [this](std::string batch) { sealed_.push_back(std::move(batch)); },
+          std::move(own_ports)),
       receiver_(config.listen(), AddressesIn(config), clock, metrics),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 

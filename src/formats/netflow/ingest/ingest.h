@@ -17,7 +17,8 @@ class Ingest {
   // `sink` gets encoded batches on this object's thread, where `all_stored` is asked whether it has stored
   // them. Throws Error, naming the field, if it can't start.
   Ingest(const pb::FlowExports& config, const std::filesystem::path& folder, const Clock& clock,
-         Metrics& metrics, PieceWriter::Sink sink, std::function<bool()> all_stored);
+         Metrics& metrics, PieceWriter::Sink sink, std::function<bool()> all_stored,
+         std::set<uint16_t> own_ports);
 
   // Any thread may call these two. `catalog` was the newest at `time`, and is null if it has not changed.
   void ConfirmCatalog(std::shared_ptr<const Catalog> catalog, Micros time);

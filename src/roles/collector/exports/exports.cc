@@ -4,6 +4,7 @@
 
 #include "formats/netflow/ingest/ingest.h"
 #include "formats/records/codec.h"
+#include "plumbing/base/endpoint.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/log.h"
 #include "questions/client/control_client.h"
@@ -15,6 +16,16 @@ constexpr size_t kMaxUnstoredBytes = 512 * kMebibyte;
 constexpr Micros kRetryPeriod = kSecond;
 constexpr Micros kStopPatience = 3 * kSecond;
 constexpr Micros kStopPoll = 50 * kMillisecond;
+
+std::set<uint16_t> OwnPorts(const pb::Config& config) {
+  std::set<uint16_t> ports;
+  const auto add = [&](const std::string& address) {
+    if (const std::optional<Endpoint> endpoint = Endpoint::Parse(address)) ports.insert(endpoint->port);
+  };
+  add(config.collector().flow_exports().listen());
+  for (const pb::Peer& collector : config.collectors()) add(collector.address());
+  return ports;
+}
 
 void FollowCatalog(const Node& node, netflow::Ingest& ingest) {
   const std::unique_ptr<Control> controllers = ConnectToControllers(node.config, node.credentials);
@@ -49,8 +60,9 @@ void ServeFlowExports(const Node& node, const Outbox::Append& append,
     outbox->Send(std::move(batch), seal);
   };
   try {
-    ingest.emplace(node.config.collector().flow_exports(), folder, SystemClock(), node.metrics, send,
-                   [&] { return outbox->empty(); });
+    ingest.emplace(
+        node.config.collector().flow_exports(), folder, SystemClock(), node.metrics, send,
+        [&] { return outbox->empty(); }, OwnPorts(node.config));
   } catch (const Error& error) {
     throw Error("collector.flow_exports.{}", error.what());
   }
