@@ -6,10 +6,11 @@ State: partly fixed
 the cluster starts as new, from version 1.
 
 **Fix.** An agent that has had plans says so to its collector, and controllers found no cluster then. They ask for `restore` or `start-afresh`. The agent sends only a yes or no, since one host's word for
-a term or a version could push those up for good. That fails if every agent has restarted too, or if none has reached a collector that answers before the founding.
+a term or a version could push those up for good. An empty file in its data folder, named after the cluster's authority, makes that outlast its own restart.
+It still fails if no agent has reached a collector that answers before the founding.
 
 **Why nothing else can tell.** Each server starts from its folder, which `init` wrote and which it may not change, and an empty disk. That is, byte for byte, the
-first day. Any rule that refuses here also refuses a new cluster.
+first day. Any rule that refuses here also refuses a new cluster. Nor can it wait for an agent, since a new cluster must serve before it has any.
 
 **Weighed.** Numbering from the clock
 would end the problem, but users' programs and saved maps expect a first version of 1. An explicit command to found a cluster would break the
@@ -18,6 +19,6 @@ documented steps, in which nodes start in any order.
 **What is left.** The command line keeps the highest version that it has seen, and refuses lower ones. `restore` then numbers the map above anything
 that the lost cluster can have used, from the time alone.
 
-**Cost.** Emptying every server on purpose, while agents run, now needs `start-afresh`.
+**Cost.** Emptying every server on purpose, while agents run or start with them, now needs `start-afresh`.
 
-**Tests.** `Controllers.ARunningAgentTellsOfTheLossOfEveryServersDisk`, and, expected to fail, `KnownIssue.VersionsGoOnAfterEveryServerHasLostItsDisk`.
+**Tests.** `Controllers.ARunningAgentTellsOfTheLossOfEveryServersDisk`, `Spooling.*`, and, expected to fail, `KnownIssue.VersionsGoOnAfterEveryServerHasLostItsDisk`.

@@ -76,13 +76,19 @@ std::string OutwardAddresses(const Interfaces& interfaces, const Programs& progr
   return PackAddresses(outward);
 }
 
+// A cluster is known by its certificate authority.
+std::filesystem::path LedMark(const Node& node) {
+  return std::filesystem::path(node.config.data_dir()) /
+         fmt::format("led-{:016x}", std::hash<std::string>()(node.credentials.authority));
+}
+
 class Agent {
  public:
   explicit Agent(const Node& node)
       : node_(node),
         record_flows_(!node.config.agent().inject_only()),
         sensor_(SensorOf(node.config.agent())),
-        spool_(node.config.name(), OwnCollectors(node), SpoolBytes(node.config.agent())),
+        spool_(node.config.name(), OwnCollectors(node), SpoolBytes(node.config.agent()), LedMark(node)),
         datapath_({.record_flows = record_flows_,
                    .sensor = sensor_,
                    .ignored_interfaces = IgnoredInterfaces(node.config.agent())}),

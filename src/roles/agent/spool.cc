@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "plumbing/base/clock.h"
+#include "plumbing/base/file.h"
 #include "plumbing/base/kernel_clocks.h"
 #include "plumbing/base/log.h"
 
@@ -12,10 +13,19 @@ namespace {
 // The uplink's steady clock goes on while the machine is suspended, and the monotonic clock doesn't.
 Micros ToMonotonic(Micros steady) { return steady - SystemClock().Steady() + MonotonicNow(); }
 
+void Mark(const std::filesystem::path& file) try {
+  WriteFileDurably(file, "");
+} catch (const std::exception& error) {
+  LogWarning("can't note that the cluster has had a leader", {{"cause", error.what()}});
+}
+
 }  // namespace
 
-Spool::Spool(const std::string& host, CollectorSet collectors, size_t limit_bytes)
-    : limit_bytes_(limit_bytes), uplink_(loop_, host, std::move(collectors), Listen()) {}
+Spool::Spool(const std::string& host, CollectorSet collectors, size_t limit_bytes,
+             std::filesystem::path led_mark)
+    : limit_bytes_(limit_bytes),
+      led_mark_(std::move(led_mark)),
+      uplink_(loop_, host, std::move(collectors), Listen(), std::filesystem::exists(led_mark_)) {}
 
 Uplink::Listener Spool::Listen() {
   Uplink::Listener listener;
@@ -31,6 +41,7 @@ Uplink::Listener Spool::Listen() {
     const std::scoped_lock lock(mutex_);
     news_.plan_fresh_until = until;
   };
+  listener.on_first_leader = [this] { marker_ = std::jthread(Mark, led_mark_); };
   listener.on_failure = [](const std::string& collector, const std::string& why) {
     LogDebug("leaving a collector", {{"collector", collector}, {"cause", why}});
   };

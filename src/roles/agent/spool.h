@@ -1,8 +1,10 @@
 #pragma once
 
+#include <filesystem>
 #include <mutex>
 #include <optional>
 #include <string>
+#include <thread>
 
 #include "roles/collector/client/event_loop.h"
 #include "roles/collector/client/uplink.h"
@@ -20,7 +22,9 @@ class Spool {
     std::optional<Micros> acknowledged_send;
   };
 
-  Spool(const std::string& host, CollectorSet collectors, size_t limit_bytes);
+  // The file `led_mark` is made once a leader has been heard from. It lets a later run tell empty servers
+  // that their cluster is not new.
+  Spool(const std::string& host, CollectorSet collectors, size_t limit_bytes, std::filesystem::path led_mark);
 
   // Once full() the caller should send only seals, which say what was dropped. At twice the limit even
   // those are discarded, and their spans stay unsealed.
@@ -37,6 +41,8 @@ class Spool {
   Uplink::Listener Listen();
 
   size_t limit_bytes_;
+  const std::filesystem::path led_mark_;
+  std::jthread marker_;  // so that the uplink never waits for the disk
   std::mutex mutex_;
   News news_;  // by the uplink's clock
   EventLoop loop_;

@@ -44,8 +44,12 @@ void Close(std::shared_ptr<ReportStream>& stream) {
 // Lives on the loop's thread, but for `host` and `bytes`.
 class Uplink::Sender {
  public:
-  Sender(EventLoop& event_loop, std::string name, CollectorSet collectors, Listener listener)
-      : loop(event_loop), host(std::move(name)), listener_(std::move(listener)) {
+  Sender(EventLoop& event_loop, std::string name, CollectorSet collectors, Listener listener,
+         bool has_had_leader)
+      : loop(event_loop),
+        host(std::move(name)),
+        listener_(std::move(listener)),
+        has_had_leader_(has_had_leader) {
     if (collectors.empty()) throw Error("{} has no collectors to report to", host);
     for (const size_t position : RankCollectors(collectors, host)) ranked_.push_back(collectors[position]);
   }
@@ -181,7 +185,7 @@ class Uplink::Sender {
       size += message.batches().rbegin()->size();
     }
     if (health_ && !std::exchange(health_sent_, true)) *message.mutable_health() = *health_;
-    message.set_has_had_leader(newest_push_.first != 0);
+    message.set_has_had_leader(has_had_leader_);
     message.set_first_acknowledged_span(first_acknowledged_span_);
     message.set_end_acknowledged_span(end_acknowledged_span_);
     stream_->Write(message, {sent_, sent_ < end ? queue_[sent_ - acknowledged_].given_at : now});
@@ -214,6 +218,7 @@ class Uplink::Sender {
     const std::pair push(message.fence(), message.push_serial());
     if (push < newest_push_) return;
     newest_push_ = push;
+    if (message.fence() != 0 && !std::exchange(has_had_leader_, true)) listener_.on_first_leader();
     if (offered_plan_) {
       std::string plan = offered_plan_->SerializeAsString();
       if (plan != plan_) listener_.on_plan(*offered_plan_);
@@ -250,10 +255,13 @@ class Uplink::Sender {
   std::optional<std::string> plan_;
   std::optional<pb::HostPlan> offered_plan_;
   std::pair<uint64_t, uint64_t> newest_push_;
+  bool has_had_leader_;
 };
 
-Uplink::Uplink(EventLoop& loop, const std::string& host, CollectorSet collectors, Listener listener)
-    : sender_(std::make_shared<Sender>(loop, host, std::move(collectors), std::move(listener))) {
+Uplink::Uplink(EventLoop& loop, const std::string& host, CollectorSet collectors, Listener listener,
+               bool has_had_leader)
+    : sender_(
+          std::make_shared<Sender>(loop, host, std::move(collectors), std::move(listener), has_had_leader)) {
   loop.Repeat([sender = sender_] { return sender->Tick(); });
 }
 

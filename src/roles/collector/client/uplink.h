@@ -33,12 +33,15 @@ class Uplink {
     std::function<void(const pb::HostPlan& plan)> on_plan = [](const pb::HostPlan&) {};
     // The last plan is fresh until then, and no longer. It may move back.
     std::function<void(Micros until)> on_plan_fresh = [](Micros) {};
+    // A leader has been heard from, and none had been.
+    std::function<void()> on_first_leader = [] {};
     std::function<void(const std::string& collector, const std::string& why)> on_failure =
         [](const std::string&, const std::string&) {};
   };
 
-  // `loop` must outlive the uplink, and may serve many.
-  Uplink(EventLoop& loop, const std::string& host, CollectorSet collectors, Listener listener);
+  // `loop` must outlive the uplink, and may serve many. `has_had_leader` is from the agent's earlier runs.
+  Uplink(EventLoop& loop, const std::string& host, CollectorSet collectors, Listener listener,
+         bool has_had_leader = false);
   ~Uplink();
 
   // Throws Error unless `batch` is an intact batch of this host.

@@ -1,0 +1,56 @@
+#include "roles/agent/spool.h"
+
+#include <gtest/gtest.h>
+
+#include "plumbing/base/file.h"
+#include "roles/collector/client/site_client.h"
+#include "roles/collector/testing/test_site.h"
+
+namespace ripplemap {
+namespace {
+
+class Spooling : public testing::Test {
+ protected:
+  void StartAgent() {
+    spool_.emplace("h0", site_.Dial({Role::kAgent, "h0"}), kMebibyte, mark_);
+    ASSERT_TRUE(Eventually([&] { return spool_->TakeNews().acknowledged_send.has_value(); }));
+  }
+
+  bool TellsOfALeader() {
+    return std::ranges::any_of(controller_.Collectors(),
+                               [](const CollectorStatus& one) { return one.state.led_host() == "h0"; });
+  }
+
+  TemporaryFolder folder_;
+  const std::filesystem::path mark_ = folder_.path() / "led";
+  Authority authority_;
+  TestSite site_{authority_, 3, "east"};
+  SiteClient controller_{site_.Dial({Role::kController, "c0"})};
+  std::optional<Spool> spool_;
+};
+
+TEST_F(Spooling, AnAgentThatHasMetOnlyCollectorsTellsOfNoLeader) {
+  StartAgent();
+  StartAgent();
+  EXPECT_FALSE(TellsOfALeader());
+}
+
+TEST_F(Spooling, ARestartedAgentTellsEmptyCollectorsThatThereHasBeenALeader) {
+  StartAgent();
+  pb::PlanPush push;
+  push.set_fence(1);
+  push.set_serial(1);
+  ASSERT_TRUE(Eventually([&] {
+    controller_.PushPlans(push, SystemClock().Steady());
+    return std::filesystem::exists(mark_);
+  }));
+  spool_.reset();
+  for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
+  for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).Restore({});
+  for (size_t i = 0; i < site_.size(); ++i) site_.Start(i);
+  StartAgent();
+  EXPECT_TRUE(Eventually([&] { return TellsOfALeader(); }));
+}
+
+}  // namespace
+}  // namespace ripplemap
