@@ -1,12 +1,23 @@
 # A busy detector's memory grew for its first hour
 
-State: open
+State: partly fixed
 
 **Found** in a long run: 8.4 MiB grew to 14.7 in 55 minutes, and had not levelled off.
 
 **Cause.** We found no leak. We traced every allocation of two detectors for 24 minutes, on `generate --services 40 --hosts 12 --rate 600 --seed 5`. Their live heaps reached 12.2 MiB by minute 10, and then stayed between 11.8 and 12.5 MiB.
-Nearly all the growth was scratch space that each thread gets when it first analyses a span: 256 KiB in `WhenAsked` and 40 KiB in `RippleBelief::Add`. The pool has a fixed number of threads, and a quiet detector takes long to use them all.
-That bounds it at 0.3 MiB for each thread, so nothing was changed.
+Nearly all of that was a table that each thread got when it first analysed a span. We took the pool's threads for a fixed few, and changed nothing. That was wrong. A later run found 20 to 22 such tables in each detector, at 512 KiB each,
+and a step of 2 MiB in minute 15, when one detector's pool started four more threads. It may start over 128.
 
-**Still open.** In an untraced run of the same mesh, the six detectors' resident memory rose by 1.5 MiB a minute at first, and still by 0.15 to 0.2 MiB a minute from minute 11 to minute 21.
-With a level heap, that is probably the allocator's room for each thread. We did not try fewer arenas, and no run was long enough to show it level. No test shows it, since it takes an hour.
+**Fix.** Threads borrow the table, so there are only as many as are in use at once. These are the six detectors' mean anonymous resident MiB on that mesh, on a busy machine:
+
+| minutes | 8-12 | 12-16 | 16-20 | 20-24 | 24-28 | 28-32 |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 25.4 | 26.2 | 27.3 | 28.0 | 28.8 | 29.3 |
+| after | 21.8 | 22.5 | 23.2 | 24.0 | | |
+
+**Still open.** It starts lower, but still rises by about 0.18 MiB a minute, so the tables were not the cause of that. It is spread over some 40 of the allocator's arenas, which suggests fragments that a trim can't return. Fewer arenas have not been tried,
+and no run has shown it level. That part has no test, since it takes an hour.
+
+**Test.** `Streams.ThreadsThatHaveMadeOneKeepNoRoomForIt`.
+
+**Cost.** Two locks for each inbound channel of a span.
