@@ -176,6 +176,11 @@ void Ledger::DropFruitless(Micros now) {
   });
 }
 
+void Ledger::DropTestsOf(HostId host) {
+  absl::erase_if(questions_,
+                 [host](const auto& entry) { return std::ranges::count(entry.second.hosts, host) > 0; });
+}
+
 bool Ledger::IsWinning(ClaimKey key) const {
   const auto found = questions_.find(key);
   return found != questions_.end() && found->second.statistic > kClearGain;

@@ -23,6 +23,8 @@ class Ledger {
   // Drops the questions that have had no evidence for a day, and those that have only lost for hours. If they
   // are asked again, that counts as a new test.
   void DropFruitless(Micros now);
+  // The same for those that have evidence from the host.
+  void DropTestsOf(HostId host);
 
   // Whether the claim's test has clearly gained so far.
   bool IsWinning(ClaimKey key) const;

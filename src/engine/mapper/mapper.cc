@@ -14,13 +14,12 @@
 #include "engine/mapper/sections_due.h"
 #include "engine/mapper/timestamps.h"
 #include "engine/mapper/version_pace.h"
+#include "engine/span/believed_span.h"
 #include "plumbing/base/error.h"
 
 namespace ripplemap {
 namespace {
 
-// A report from further ahead comes from a wrong clock, and would shut out all of its host's later ones.
-constexpr Micros kFurthestAhead = 10 * kMinute;
 constexpr Micros kReviewPeriod = 2 * kMinute;
 
 }  // namespace
@@ -88,7 +87,12 @@ struct Mapper::State {
     CheckReport(report, *catalog);
     const HostId host = report.host();
     SpanId& last_span = inventory.host(host).last_span;
-    if (last_round && report.span() > SpanOf(*last_round + kFurthestAhead)) return false;
+    if (last_round && report.span() > LastBelievedSpan(*last_round)) return false;
+    if (last_round && last_span > LastBelievedSpan(*last_round) && !report.late()) {
+      // Spans may now come a second time, and no test may count one twice.
+      ledger.DropTestsOf(host);
+      last_span = -1;
+    }
     const Micros at = SpanStart(report.span() + 1);
     if (report.late() || report.span() <= last_span) {
       // After a new split, some of the shards that this one came from may not have had it.

@@ -67,7 +67,8 @@ class Mapper {
   void SetPolicy(const pb::Policy& policy);
 
   // Counts a report unless its span is at or before LastAbsorbed(host), so nothing counts twice.
-  // Nor does it count if it is minutes ahead of the last Round(). Returns whether it counted.
+  // Nor does it count if it is minutes ahead of the last Round(). If LastAbsorbed(host) is, the clocks
+  // were set back, and the host's open tests begin again. Returns whether it counted.
   // Throws Error if it is malformed.
   bool Absorb(const pb::HostReport& report);
   // The same for many, in order. Returns an entry for each report.

@@ -140,6 +140,25 @@ TEST_F(Mapping, AScanFromInsideMakesABoundedList) {
   EXPECT_LT(map_.unexplained_size(), 5000);
 }
 
+TEST_F(Mapping, ACallIsProvedAfterTheClocksHaveBeenAhead) {
+  Pass(2 * kHour);
+  span_ = kFirstSpan;
+  Pass(kMinute);
+  Prove();
+  EXPECT_THAT(Edges(), ElementsAre("front calls store", "front reaches store"));
+}
+
+TEST_F(Mapping, NoTestCountsASpanTwiceThoughTheClocksAreSetBack) {
+  for (int repeat = 0; repeat < 10; ++repeat) {
+    span_ = kFirstSpan;
+    Pass(kMinute);
+    evidence_ = {MarksFor(kFrontCallsStore, 2)};
+    Pass(kHour);
+    EXPECT_EQ(mapper_->Experiments().size(), 1);
+  }
+  EXPECT_THAT(Edges(), IsEmpty());
+}
+
 TEST_F(Mapping, AMalformedReportIsRefusedWhole) {
   evidence_ = {MarksFor(kFrontCallsStore, 10), MarksFor(ClaimOf(kFront, ClaimKind::kCalls, 99), 1)};
   EXPECT_THAT([&] { mapper_->Absorb(ReportOf(kApp)); }, FailsWith("service 99"));

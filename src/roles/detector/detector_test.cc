@@ -515,14 +515,74 @@ TEST_F(Detecting, ARecordThatIsAnHourLateIsReadAndOutlastsTheLeader) {
   EXPECT_THAT(late_[0], ElementsAre(1));
 }
 
-TEST_F(Detecting, ANewDetectorReadsLateRecordsAndTheLastMinuteAgain) {
+TEST_F(Detecting, ANewDetectorReadsOnceAllThatHasLatelyComeBehindItsPosition) {
   site("east").has_visitors = true;
   RunThrough(30);
   site("east").AddPiece(kStart + 1, /*complete=*/false);
   detectors_.clear();
   detectors_.try_emplace("d2", sites_, clock_);
   RunThrough(50);
-  EXPECT_THAT(late_[0], testing::UnorderedElementsAre(1, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30));
+  EXPECT_THAT(late_[0], testing::UnorderedElementsAreArray(AllThrough(30)));
+}
+
+TEST_F(Detecting, ANewDetectorReadsASlowClocksFirstPieceOfAnOldSpan) {
+  site("east").has_visitors = true;
+  site("east").off = {kStart, kStart + 400};
+  RunThrough(420);
+  detectors_.clear();
+  detectors_.try_emplace("d2", sites_, clock_);
+  RunThrough(440);
+  late_ = {};
+  site("east").AddPiece(kStart + 1, /*complete=*/true);
+  RunThrough(460);
+  EXPECT_THAT(late_[0], ElementsAre(1));
+}
+
+TEST_F(Detecting, RecordsThatAHostSendsToItsFormerSiteAreRead) {
+  site("east").has_visitors = true;
+  RunThrough(20);
+  pb::Catalog moved = controller::SmallCatalog(2);
+  for (auto& host : *moved.mutable_hosts()) host.set_site("west");
+  moved.set_version(9);
+  leader_->SetCatalog(std::make_shared<const Catalog>(moved));
+  RunThrough(23);
+  site("east").cut_at = kStart + 24;
+  site("west").hosts.emplace_back("h0");
+  for (SpanId span = 0; span < 23; ++span) site("west").unsealed.insert({"h0", kStart + span});
+  RunThrough(40);
+  EXPECT_THAT(late_[0], testing::UnorderedElementsAre(21, 22, 23));
+  EXPECT_EQ(counted_[0].back(), 40);
+}
+
+TEST_F(Detecting, ANewMapGetsTheClientsOfTheTimeBeforeIt) {
+  site("east").has_visitors = true;
+  detectors_.clear();
+  RunThrough(720);
+  detectors_.try_emplace("d2", sites_, clock_);
+  RunThrough(760);
+  std::set<SpanId> told(late_[0].begin(), late_[0].end());
+  told.insert(counted_[0].begin(), counted_[0].end());
+  EXPECT_THAT(told, testing::ElementsAreArray(AllThrough(760)));
+}
+
+TEST_F(Detecting, APositionThatWasSavedWhileTheClocksWereAheadIsVoid) {
+  saved_[0] = {1440};
+  ChangeLeader();
+  RunThrough(2);
+  leader_->SetSaved({kStart + 1440, -1});
+  RunThrough(5);
+  EXPECT_THAT(counted_[0], ElementsAre(1440, 0, 1, 2, 3, 4, 5));
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre());
+}
+
+TEST_F(Detecting, ADetectorDropsTheReportsThatItMadeWhileTheClocksWereAhead) {
+  RunThrough(0, 0);
+  Workload& workload = detectors_.at("d1").workload;
+  pb::HostReport report;
+  report.set_span(SpanOf(clock_.Now() + 2 * kHour));
+  workload.Finish(workload.view().cursors.at(0), report, /*portion=*/{}, /*records=*/0, /*read_for=*/0);
+  RunThrough(5);
+  EXPECT_EQ(counted_[0], AllThrough(5));
 }
 
 TEST_F(Detecting, ASpanThatWasPassedOverIsReadWhenItComes) {

@@ -31,8 +31,7 @@ Pass::Pass(const Sites& sites, Workload& workload, Workload::View view, SpanId n
       failures_(
           metrics.Counter("detector_failures_total", "Complete spans that could not be read or analysed")) {
   std::map<std::string, std::vector<Workload::Cursor>> by_site;
-  for (Workload::Cursor& cursor : view.cursors)
-    by_site[catalog_->host(cursor.host).site()].push_back(std::move(cursor));
+  for (const Workload::Cursor& cursor : view.cursors) by_site[cursor.site].push_back(cursor);
   for (const auto& [name, site] : sites) AddWindows(name, *site, std::move(by_site[name]));
   ListAll(windows_);
   // The busiest host takes longest, so it starts first.

@@ -2,25 +2,30 @@
 
 namespace ripplemap::detector {
 
-void ReadSpans::NoteInTurn(SpanId next, SpanId span, Portion read, bool tested) {
-  if (const SpanId end = tested ? span : span + 1; next < end) {
-    const auto before = untested_.extract(next);
-    untested_[end] = before ? before.mapped() : next;
-  }
-  untested_.erase(untested_.begin(), untested_.lower_bound(span - kDay / kSpanLength));
-  counts_.erase(counts_.begin(), counts_.lower_bound(span - kRemembered));
-  Note(span, read);
+void ReadSpans::Note(SpanId span, Portion read) {
+  const auto [entry, added] = counts_.try_emplace(span);
+  entry->second.Of(read.source) = read.batches;
+  if (added) noted_.push_back(span);
+  if (noted_.size() <= kRemembered) return;
+  counts_.erase(noted_.front());
+  noted_.pop_front();
+}
+
+void ReadSpans::NoteTested(SpanId span) {
+  const bool goes_on = !tested_.empty() && tested_.rbegin()->second == span;
+  tested_[goes_on ? tested_.rbegin()->first : span] = span + 1;
+  while (tested_.begin()->second < span - kDay / kSpanLength) tested_.erase(tested_.begin());
 }
 
 bool ReadSpans::HasNews(SpanId span, const HostSpanCopies& copies, Source source) const {
   if (const auto read = counts_.find(span); read != counts_.end())
     return RecordedPortion(copies, source).batches > Counts(read->second).Of(source);
-  const auto run = untested_.upper_bound(span);
+  const auto later = tested_.upper_bound(span);
+  const bool tested = later != tested_.begin() && span < std::prev(later)->second;
+  // The test may have read the other source's piece.
   const bool contested =
       !copies.recorded(Source::kAgent).empty() && !copies.recorded(Source::kExporter).empty();
-  const bool presumed_read =
-      (run == untested_.end() || span < run->second) && copies.flows() != nullptr && !contested;
-  return copies.recorded(source).size() > (presumed_read ? 1 : 0);
+  return copies.recorded(source).size() > (tested && !contested ? 1 : 0);
 }
 
 Portion RecordedPortion(const HostSpanCopies& copies, Source source) {

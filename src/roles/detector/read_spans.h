@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
+
 #include "roles/collector/client/listing.h"
 
 namespace ripplemap::detector {
@@ -12,18 +14,17 @@ struct Portion {
   size_t batches = 0;
 };
 
-// How much a detector has read of each of one host's spans.
+// How much a detector has read of each of one host's spans at one site.
 class ReadSpans {
  public:
-  static constexpr SpanId kRemembered = 30 * kMinute / kSpanLength;
+  static constexpr size_t kRemembered = 30 * kMinute / kSpanLength;
 
-  // The span was read in its turn, and those from `next` up to it had nothing.
-  void NoteInTurn(SpanId next, SpanId span, Portion read, bool tested);
-  void Note(SpanId span, Portion read) { counts_[span].Of(read.source) = read.batches; }
+  void Note(SpanId span, Portion read);
+  // Spans are tested in rising order.
+  void NoteTested(SpanId span);
 
-  // Whether a span whose turn has passed has batches of `source` that were not read. Where the count is not
-  // kept, one complete piece is taken to have been read, unless the span is known to have gone untested, or
-  // another source's incomplete piece may have taken its turn.
+  // Whether the span has batches of `source` that this detector is not known to have read. Where the count is
+  // no longer kept, a test vouches for one complete piece.
   bool HasNews(SpanId span, const HostSpanCopies& copies, Source source) const;
 
  private:
@@ -34,8 +35,9 @@ class ReadSpans {
   };
 
   absl::btree_map<SpanId, Counts> counts_;
-  // The last day's runs of untested spans, each as its end and its first span.
-  absl::btree_map<SpanId, SpanId> untested_;
+  std::deque<SpanId> noted_;  // the keys of `counts_`, in the order in which they came
+  // The last day's runs of tested spans, each as its first span and its end.
+  absl::btree_map<SpanId, SpanId> tested_;
 };
 
 // What SiteClient::ReadRecorded reads.

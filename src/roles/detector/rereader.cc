@@ -6,6 +6,7 @@
 #include "engine/analyzer/sightings.h"
 #include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
+#include "roles/detector/pass.h"
 
 namespace ripplemap::detector {
 namespace {
@@ -14,6 +15,9 @@ constexpr SpanId kMinuteSpans = kMinute / kSpanLength;
 static_assert(kMinuteSpans <= SiteClient::kMaxListedSpans);
 // A collector counts a change's age from when the question reaches it.
 constexpr Micros kSlack = 5 * kSecond;
+constexpr SpanId kDaySpans = kDay / kSpanLength;
+
+SpanId MinuteOf(SpanId span) { return span - span % kMinuteSpans; }
 
 }  // namespace
 
@@ -22,20 +26,21 @@ Rereader::Rereader(std::string name, Site& site, Workload& workload, const Clock
 
 void Rereader::Step() {
   const bool looks = clock_.Steady() >= next_look_;
-  if ((!looks && due_.empty()) || !workload_.TakesLateReports()) return;
+  const bool idle = due_.empty() && newcomers_.empty() && history_hosts_.empty();
+  if ((!looks && idle) || !workload_.TakesLateReports()) return;
   Workload::View view = workload_.WholeView();
-  std::erase_if(view.cursors, [&](const Workload::Cursor& cursor) {
-    return view.catalog->host(cursor.host).site() != name_ || cursor.next == 0;
-  });
   try {
     if (looks) return FindDueMinutes(view);
-    const SpanId minute = due_.extract(std::prev(due_.end())).value();
-    failed_.insert(minute);
-    Reread(view, minute);
-    failed_.erase(minute);
+    if (due_.empty()) return ReadHistory(std::move(view));
+    Reread(view, due_.extract(std::prev(due_.end())).value());
   } catch (const Error& error) {
     LogWarning("late records were not looked for", {{"site", name_}, {"error", error.what()}});
   }
+}
+
+SpanId Rereader::FirstInTurn(const Workload::Cursor& cursor) const {
+  if (cursor.site != name_) return kMaxSpan;
+  return cursor.next > 0 ? cursor.next : SpanOf(clock_.Now()) - Pass::kLongestBacklog;
 }
 
 // A minute that a host has just passed is due too, since a test reads only one of a span's pieces.
@@ -43,16 +48,19 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
   const Micros now = clock_.Steady();
   next_look_ = now + kPeriod;
   Micros since = known_until_;
-  std::map<HostId, SpanId> positions;
+  std::map<HostId, Position> positions;
+  std::set<SpanId> passed;
+  std::set<HostId> unplaced;
   for (const Workload::Cursor& cursor : view.cursors) {
-    positions[cursor.host] = cursor.next;
-    const auto before = positions_.find(cursor.host);
-    if (before == positions_.end()) since = std::min(since, now - kLookBack);
-    const SpanId from = before == positions_.end() ? cursor.next - kLookBack / kSpanLength : before->second;
+    positions[cursor.host] = {.analyzer = cursor.analyzer, .site = cursor.site, .next = cursor.next};
+    const Position& before = positions_[cursor.host];
+    const bool is_new = before.analyzer.lock() != cursor.analyzer;
+    if (is_new && cursor.unplaced) unplaced.insert(cursor.host);
+    if (is_new || before.site != cursor.site) since = std::min(since, now - kLookBack);
+    const SpanId from = is_new || before.next == 0 ? cursor.next - kLookBack / kSpanLength : before.next;
     if (from >= cursor.next) continue;
-    const SpanId first = std::max({from, cursor.next - kDay / kSpanLength, SpanId{0}});
-    for (SpanId minute = first - first % kMinuteSpans; minute < cursor.next; minute += kMinuteSpans)
-      due_.insert(minute);
+    const SpanId first = std::max({from, cursor.next - kDaySpans, SpanId{0}});
+    for (SpanId minute = MinuteOf(first); minute < cursor.next; minute += kMinuteSpans) passed.insert(minute);
   }
   bool whole = true;
   if (!positions.empty()) {
@@ -69,17 +77,35 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
   }
   known_until_ = whole ? now : std::max(known_until_, now - kLookBack);
   positions_ = std::move(positions);
+  due_.merge(passed);
+  newcomers_.merge(unplaced);
   due_.merge(std::exchange(failed_, {}));
 }
 
+void Rereader::ReadHistory(Workload::View view) {
+  const SpanId now = SpanOf(clock_.Now());
+  if (history_hosts_.empty()) {
+    history_hosts_.swap(newcomers_);
+    history_next_ = 0;
+  }
+  std::erase_if(view.cursors,
+                [&](const Workload::Cursor& cursor) { return !history_hosts_.contains(cursor.host); });
+  const SpanId minute = MinuteOf(std::max(history_next_, now - kDaySpans));
+  if (minute > now || view.cursors.empty()) return history_hosts_.clear();
+  history_next_ = minute + kMinuteSpans;
+  history_next_ = Reread(view, minute);
+}
+
 // One host's unreadable span holds up no other.
-void Rereader::Reread(const Workload::View& view, SpanId first) {
+SpanId Rereader::Reread(const Workload::View& view, SpanId first) {
   std::vector<std::string> names;
   for (const Workload::Cursor& cursor : view.cursors) {
-    if (first < cursor.next) names.push_back(view.catalog->host(cursor.host).name());
+    if (first < FirstInTurn(cursor)) names.push_back(view.catalog->host(cursor.host).name());
   }
-  if (names.empty()) return;
-  const Listing listing = site_.List(first, first + kMinuteSpans, names);
+  const SpanId end = first + kMinuteSpans;
+  if (names.empty()) return end;
+  const bool failed_before = !failed_.insert(first).second;
+  const Listing listing = site_.List(first, end, names);
   if (listing.MayLackBatches()) {
     partly_seen_.insert(first);
     if (partly_seen_.size() > kDay / kMinute) partly_seen_.erase(partly_seen_.begin());
@@ -88,15 +114,15 @@ void Rereader::Reread(const Workload::View& view, SpanId first) {
   std::string failure;
   for (const Workload::Cursor& cursor : view.cursors) {
     Sightings sightings;
-    for (SpanId span = first; span < std::min(first + kMinuteSpans, cursor.next); ++span) {
+    for (SpanId span = first; span < std::min(end, FirstInTurn(cursor)); ++span) {
       const auto found = listing.host_spans.find({span, view.catalog->host(cursor.host).name()});
       if (found == listing.host_spans.end()) continue;
       for (const Source source : {Source::kAgent, Source::kExporter}) {
-        if (!workload_.HasNews(cursor, span, found->second, source)) continue;
+        if (!workload_.HasNews(cursor, name_, span, found->second, source)) continue;
         try {
           const HostSpan records =
               site_.ReadRecorded(listing, *view.timeline->At(span, cursor.host), cursor.host, span, source);
-          workload_.FinishLate(cursor, span, RecordedPortion(found->second, source),
+          workload_.FinishLate(cursor, name_, span, RecordedPortion(found->second, source),
                                sightings.FindNew(records));
         } catch (const Error& error) {
           failure = error.what();
@@ -105,6 +131,8 @@ void Rereader::Reread(const Workload::View& view, SpanId first) {
     }
   }
   if (!failure.empty()) throw Error("{}", failure);
+  if (!failed_before) failed_.erase(first);
+  return listing.MayLackBatches() ? end : std::max(end, listing.next_span);
 }
 
 }  // namespace ripplemap::detector

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 
@@ -9,9 +10,10 @@
 
 namespace ripplemap::detector {
 
-// Finds the records that come after their span's turn, and reads them for who called: an exporter's late
-// records, a second collector's piece, or the spans that a host passes again after its clock was set back.
-// Collectors tell which minutes have changed, and those are listed again. Not thread-safe.
+// Finds one site's records that get no turn, and reads them for who called: an exporter's late records, a
+// second collector's piece, the spans that a host passes again after its clock was set back, those that it
+// sent to another site than the catalog's, and its day before the map began. Collectors tell which minutes
+// have changed, and those are listed again. Not thread-safe.
 class Rereader {
  public:
   static constexpr Micros kPeriod = 30 * kSecond;
@@ -25,8 +27,19 @@ class Rereader {
   void Step();
 
  private:
+  // A host, as of the last look.
+  struct Position {
+    std::weak_ptr<HostAnalyzer> analyzer;
+    std::string site;
+    SpanId next = 0;
+  };
+
   void FindDueMinutes(const Workload::View& view);
-  void Reread(const Workload::View& view, SpanId first);
+  void ReadHistory(Workload::View view);
+  // Returns the next span after the minute in which the site may have any record.
+  SpanId Reread(const Workload::View& view, SpanId first);
+  // The host's spans from this one on will get their turn.
+  SpanId FirstInTurn(const Workload::Cursor& cursor) const;
 
   const std::string name_;
   Site& site_;
@@ -34,11 +47,15 @@ class Rereader {
   const Clock& clock_;
   Micros next_look_ = 0;  // by the steady clock, like the next
   Micros known_until_;
-  std::map<HostId, SpanId> positions_;  // each host's next span at the last look
-  std::set<SpanId> due_;                // minutes, by their first span
+  std::map<HostId, Position> positions_;
+  std::set<SpanId> due_;  // minutes, by their first span
   std::set<SpanId> failed_;
   std::set<SpanId> partly_seen_;  // due again when one of the `missed_` collectors is back
   std::set<std::string> missed_;
+  // Hosts that came with no position. The last day is read for one group of them at a time.
+  std::set<HostId> newcomers_;
+  std::set<HostId> history_hosts_;
+  SpanId history_next_ = 0;
 };
 
 }  // namespace ripplemap::detector

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "engine/mapper/shards.h"
+#include "engine/span/believed_span.h"
 #include "plumbing/base/file.h"
 #include "roles/detector/divide_report.h"
 
@@ -17,18 +18,18 @@ constexpr double kNewestLoadWeight = 0.3;
 
 }  // namespace
 
-void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment) {
-  if (assignment.received() < forgotten) {
-    // The leader lacks spans that another detector analysed, so they are done again, by an analyzer that has
-    // not seen what followed them.
+void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment, Micros now) {
+  const bool leader_refuses = next - 1 > std::max(assignment.received(), LastBelievedSpan(now));
+  if (assignment.received() < forgotten || leader_refuses) {
+    // The leader lacks spans that another detector analysed, or the clocks were set back. So the spans are
+    // done again, by an analyzer that has not seen what followed them.
     *this = Host{.briefing = briefing, .records_per_s = records_per_s};
   }
   received = assignment.received();
+  unplaced = unplaced || (received < 0 && next == 0);
   if (received >= next) {
     next = received + 1;
     forgotten = received;
-    // A detector of 0.3.0 told of clients only once a minute.
-    read.NoteInTurn(next - kMinute / kSpanLength, received, /*read=*/{}, /*tested=*/false);
   }
   while (!reports.empty() && (reports.front().span() <= assignment.saved() ||
                               (reports.size() > kKeptReports && reports.front().span() <= received))) {
@@ -37,8 +38,8 @@ void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment) {
   }
 }
 
-void Workload::Host::MarkDone(SpanId span, Portion portion, bool tested, Micros now) {
-  read.NoteInTurn(next, span, portion, tested);
+void Workload::Host::MarkDone(const std::string& site, SpanId span, Portion portion, Micros now) {
+  read[site].Note(span, portion);
   next = std::max(next, span + 1);
   recorded = std::max(recorded, span);
   recorded_at = now;
@@ -89,7 +90,7 @@ void Workload::TakeReply(pb::SyncReply reply) {
   for (const pb::SyncReply::Assignment& assignment : reply.assignments()) {
     Host& host = assigned[assignment.host()] = std::move(hosts_[assignment.host()]);
     if (reply.term() != term_) host.briefing = std::make_shared<const pb::Briefing>();
-    host.Follow(assignment);
+    host.Follow(assignment, clock_.Now());
   }
   hosts_ = std::move(assigned);
   for (pb::Briefing& briefing : briefings) {
@@ -110,6 +111,8 @@ Workload::View Workload::ViewOf(bool backlogged) const {
     if (backlogged || !host.Backlogged())
       view.cursors.push_back({.host = id,
                               .analyzer = host.analyzer,
+                              .site = view.catalog->host(id).site(),
+                              .unplaced = host.unplaced,
                               .next = host.next,
                               .searched = host.searched,
                               .recorded = host.recorded,
@@ -142,7 +145,8 @@ void Workload::Finish(const Cursor& cursor, pb::HostReport report, Portion porti
   const double rate = static_cast<double>(records) * kSecond / kSpanLength;
   host.records_per_s = std::lerp(host.records_per_s.value_or(rate), rate, kNewestLoadWeight);
   host.read_until = clock_.Steady() + read_for;
-  host.MarkDone(report.span(), portion, /*tested=*/true, clock_.Steady());
+  host.MarkDone(cursor.site, report.span(), portion, clock_.Steady());
+  host.read[cursor.site].NoteTested(report.span());
   host.reports.push_back(std::move(report));
 }
 
@@ -150,7 +154,7 @@ void Workload::FinishUntested(const Cursor& cursor, SpanId span, Portion portion
   const std::scoped_lock lock(mutex_);
   Host* const host = Find(cursor);
   if (host == nullptr) return;
-  host->MarkDone(span, portion, /*tested=*/false, clock_.Steady());
+  host->MarkDone(cursor.site, span, portion, clock_.Steady());
   if (sightings.ByteSizeLong() == 0) return;
   pb::HostReport& report = host->reports.emplace_back();
   report.set_host(cursor.host);
@@ -159,10 +163,11 @@ void Workload::FinishUntested(const Cursor& cursor, SpanId span, Portion portion
   *report.mutable_sightings() = std::move(sightings);
 }
 
-bool Workload::HasNews(const Cursor& cursor, SpanId span, const HostSpanCopies& copies, Source source) {
+bool Workload::HasNews(const Cursor& cursor, const std::string& site, SpanId span,
+                       const HostSpanCopies& copies, Source source) {
   const std::scoped_lock lock(mutex_);
-  const Host* const host = Find(cursor);
-  return host != nullptr && host->read.HasNews(span, copies, source);
+  Host* const host = Find(cursor);
+  return host != nullptr && host->read[site].HasNews(span, copies, source);
 }
 
 bool Workload::TakesLateReports() const {
@@ -170,11 +175,12 @@ bool Workload::TakesLateReports() const {
   return !late_.full();
 }
 
-void Workload::FinishLate(const Cursor& cursor, SpanId span, Portion portion, pb::HostSummary sightings) {
+void Workload::FinishLate(const Cursor& cursor, const std::string& site, SpanId span, Portion portion,
+                          pb::HostSummary sightings) {
   const std::scoped_lock lock(mutex_);
   Host* const host = Find(cursor);
   if (host == nullptr) return;
-  host->read.Note(span, portion);
+  host->read[site].Note(span, portion);
   if (sightings.ByteSizeLong() > 0) late_.Add(cursor.host, span, std::move(sightings));
 }
 

@@ -30,6 +30,8 @@ class Workload {
   struct Cursor {
     HostId host = kNoHost;
     std::shared_ptr<HostAnalyzer> analyzer;  // for one thread at a time
+    std::string site;                        // where its spans are read in turn
+    bool unplaced = false;                   // it came with no position, so nothing of its past is mapped
     SpanId next = 0;                         // spans before this are done; 0 if none is
     SpanId searched = 0;                     // spans before this had nothing to read when last looked for
     SpanId recorded = -1;                    // the newest span that is known to have records
@@ -55,15 +57,17 @@ class Workload {
   // Nothing if the cursor is void, or the host is past `span` or has too many reports waiting.
   std::optional<Job> Begin(const Cursor& cursor, SpanId span) const;
   // As in ReadSpans. False if the cursor is void.
-  bool HasNews(const Cursor& cursor, SpanId span, const HostSpanCopies& copies, Source source);
+  bool HasNews(const Cursor& cursor, const std::string& site, SpanId span, const HostSpanCopies& copies,
+               Source source);
   bool TakesLateReports() const;
   // The next five are ignored if the cursor is void. `portion` is what was read.
   // The host's holds may go on for `read_for`, by when its next complete span is due.
   void Finish(const Cursor& cursor, pb::HostReport report, Portion portion, size_t records, Micros read_for);
   // For a span that was not tested. A report goes out only if there are sightings.
   void FinishUntested(const Cursor& cursor, SpanId span, Portion portion, pb::HostSummary sightings);
-  // The same, for a span whose turn has passed.
-  void FinishLate(const Cursor& cursor, SpanId span, Portion portion, pb::HostSummary sightings);
+  // The same, for a span that is read out of turn, at any site.
+  void FinishLate(const Cursor& cursor, const std::string& site, SpanId span, Portion portion,
+                  pb::HostSummary sightings);
   void NoteSearched(const Cursor& cursor, SpanId end);
   // If that is news, all the spans that are not done are searched again.
   void NoteRecorded(const Cursor& cursor, SpanId span);
@@ -80,12 +84,13 @@ class Workload {
     SpanId received = -1;    // by the leader
     SpanId forgotten = -1;   // the last span whose report this detector could not send again
     std::deque<pb::HostReport> reports;
-    ReadSpans read;
+    bool unplaced = false;
+    std::map<std::string, ReadSpans> read;  // by site
     std::optional<double> records_per_s;
     Micros read_until = 0;  // by the steady clock
 
-    void Follow(const pb::SyncReply::Assignment& assignment);
-    void MarkDone(SpanId span, Portion portion, bool tested, Micros now);
+    void Follow(const pb::SyncReply::Assignment& assignment, Micros now);
+    void MarkDone(const std::string& site, SpanId span, Portion portion, Micros now);
     bool Backlogged() const;
   };
 

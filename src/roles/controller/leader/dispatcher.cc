@@ -6,7 +6,9 @@
 #include <cmath>
 #include <utility>
 
+#include "engine/span/believed_span.h"
 #include "plumbing/base/file.h"
+#include "plumbing/base/log.h"
 #include "roles/controller/leader/balance.h"
 #include "roles/controller/shard/pieces.h"
 
@@ -15,8 +17,7 @@ namespace {
 
 // What a host costs a detector apart from its records, in records a second.
 constexpr double kIdleHostLoad = 100;
-// A report from further ahead comes from a wrong clock, and would shut out all of its host's later ones.
-constexpr Micros kFurthestAhead = 10 * kMinute;
+constexpr Micros kLongestVouch = 10 * kMinute;
 constexpr size_t kBriefingBytesPerReply = 16 * kMebibyte;
 // While the mapper is this far behind, detectors keep their reports and send them again.
 constexpr size_t kWaitingReportsPerHost = 24;
@@ -32,7 +33,7 @@ Dispatcher::Dispatcher(const Clock& clock, uint64_t term, uint64_t lineage,
       shards_(shards),
       roll_call_end_(clock.Steady() + kRollCall) {
   SetCatalog(std::move(catalog));
-  SetSaved(saved);
+  for (HostId id = 0; id < saved.size(); ++id) hosts_.at(id).received = hosts_.at(id).saved = saved[id];
 }
 
 pb::SyncReply Dispatcher::Sync(const std::string& detector, pb::SyncRequest request) {
@@ -82,14 +83,14 @@ void Dispatcher::NoteHeld(const std::string& detector, const pb::SyncRequest& re
     if (host.detector.empty()) Assign(host, detector);
     if (host.detector != detector) continue;
     host.read_until =
-        std::max(host.read_until, clock_.Steady() + std::min(held.read_for_us(), kFurthestAhead));
+        std::max(host.read_until, clock_.Steady() + std::min(held.read_for_us(), kLongestVouch));
     if (held.has_records_per_s() && std::isfinite(held.records_per_s()))
       host.records_per_s = std::max(0.0, held.records_per_s());
   }
 }
 
 void Dispatcher::Receive(const std::string& detector, pb::SyncRequest& request) {
-  const SpanId last_believed = SpanOf(Now() + kFurthestAhead);
+  const SpanId last_believed = LastBelievedSpan(Now());
   const auto is_sound = [&](const pb::DividedReport& report) {
     return report.host() < hosts_.size() && report.span() <= last_believed &&
            std::cmp_equal(report.shares().sizes_size(), shards_) && IsWellFormed(report.shares());
@@ -127,6 +128,17 @@ void Dispatcher::Assign(Host& host, const std::string& detector) {
   if (host.briefing_serial != 0) host.briefing_serial = ++last_serial_;
 }
 
+void Dispatcher::VoidPositionsAhead() {
+  const SpanId last_believed = LastBelievedSpan(Now());
+  size_t voided = 0;
+  for (Host& host : hosts_) {
+    if (host.received <= last_believed) continue;
+    host.received = host.saved = -1;
+    ++voided;
+  }
+  if (voided > 0) LogWarning("the clocks were set back, so tests begin again", {{"hosts", voided}});
+}
+
 void Dispatcher::Rebalance() {
   const std::scoped_lock lock(mutex_);
   const Micros now = clock_.Steady();
@@ -136,6 +148,7 @@ void Dispatcher::Rebalance() {
     return gone;
   });
   if (now < roll_call_end_ || detectors_.empty()) return;
+  VoidPositionsAhead();
   std::vector<std::string> names;
   std::vector<std::string> sites;
   std::map<std::string, std::vector<size_t>> unfit;  // by site
@@ -187,8 +200,7 @@ void Dispatcher::SetSaved(const std::vector<SpanId>& saved) {
   const std::scoped_lock lock(mutex_);
   for (HostId id = 0; id < saved.size(); ++id) {
     Host& host = hosts_.at(id);
-    host.saved = saved[id];
-    host.received = std::max(host.received, host.saved);
+    if (saved[id] <= host.received) host.saved = saved[id];  // or else it is void
   }
 }
 

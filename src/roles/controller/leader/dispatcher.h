@@ -16,7 +16,8 @@
 namespace ripplemap::controller {
 
 // The leader's side of its detectors: which analyses which host, the reports that they have handed in, and
-// the briefings that they have yet to get. It takes each (host, span) once. Thread-safe, and never blocks.
+// the briefings that they have yet to get. It takes each (host, span) once, unless the clocks are set far
+// back. Thread-safe, and never blocks.
 class Dispatcher {
  public:
   static constexpr Micros kDetectorTimeout = 5 * kSecond;
@@ -31,7 +32,8 @@ class Dispatcher {
 
   pb::SyncReply Sync(const std::string& detector, pb::SyncRequest request);
 
-  // Gives out the hosts of detectors that are silent or can't read them, and evens out the load.
+  // Gives out the hosts of detectors that are silent or can't read them, and evens out the load. Voids the
+  // positions that lie in the future.
   void Rebalance();
   // `earlier` is as in pb::SyncReply.
   void SetCatalog(std::shared_ptr<const Catalog> catalog, std::vector<pb::Catalog> earlier = {});
@@ -75,6 +77,7 @@ class Dispatcher {
   };
 
   bool IsHeard(const Detector& detector) const;
+  void VoidPositionsAhead();
   void NoteHeld(const std::string& detector, const pb::SyncRequest& request);
   void Receive(const std::string& detector, pb::SyncRequest& request);
   void Brief(const std::string& detector, pb::SyncReply& reply) const;
