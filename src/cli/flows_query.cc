@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "cli/check_sites.h"
 #include "cli/cluster_option.h"
 #include "formats/catalog_file/catalog_file.h"
 #include "plumbing/base/clock.h"
@@ -83,6 +84,7 @@ void Query(const QueryOptions& options) {
     if (lines.service == kNoService)
       throw Error("--service: the catalog has no service {:?}", options.service);
   }
+  CheckSites(config, options.partial);
   const FlowQueryReport report = QueryFlows(DialCollectors(config, LoadCredentials(config.tls())), query,
                                             [&](const Batch& batch, bool complete) {
                                               catalogs ? Print(batch, complete, *catalogs, lines)

@@ -3,6 +3,7 @@
 #include <fstream>
 #include <iostream>
 
+#include "cli/check_sites.h"
 #include "cli/cluster_option.h"
 #include "formats/catalog_file/catalog_file.h"
 #include "formats/mapfile/map_json.h"
@@ -17,6 +18,7 @@ namespace ripplemap {
 namespace {
 
 traffic::Traffic ReadCollectors(const pb::Config& config, Micros last) {
+  CheckSites(config);
   const Micros now = SystemClock().Now();
   return traffic::ReadCollectors(DialCollectors(config, LoadCredentials(config.tls())), now - last, now);
 }

@@ -1,5 +1,6 @@
 #include <CLI/App.hpp>
 #include <memory>
+#include <utility>
 
 #include "formats/catalog_file/catalog_file.h"
 #include "plumbing/base/clock.h"
@@ -15,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Micros kStartTimeout = kMinute;
+constexpr Micros kNoticePeriod = 10 * kSecond;
 
 struct UpOptions {
   std::string catalog;
@@ -34,12 +36,28 @@ pb::Cluster Prepare(const UpOptions& options) {
   return LoadCluster(saved);
 }
 
+void PrintCommands(const fs::path& folder) {
+  fmt::print("  commands  export RIPPLEMAP_CONFIG={}\n",
+             fs::absolute(ClientConfigFile(folder, "operator")).native());
+}
+
+// A cluster that has lost data waits for a command, which needs its nodes running.
+void WaitForMending(LocalNodes& nodes, const fs::path& folder, const std::stop_token& stop) {
+  for (std::string told;;) {
+    const std::string problem = nodes.AwaitHealth(kNoticePeriod, stop);
+    if (problem.empty()) return;
+    if (std::exchange(told, problem) == problem) continue;
+    fmt::print("The cluster is waiting, since {}\n", problem);
+    PrintCommands(folder);
+    std::fflush(stdout);
+  }
+}
+
 void Announce(const pb::Cluster& cluster, const fs::path& folder) {
-  const fs::path client_file = fs::absolute(ClientConfigFile(folder, "operator"));
-  const pb::Config client = LoadConfig(client_file);
+  const pb::Config client = LoadConfig(fs::absolute(ClientConfigFile(folder, "operator")));
   fmt::print("The cluster is up, with {} nodes. Ctrl-C stops it.\n", cluster.nodes_size());
   if (IsTrial(cluster)) fmt::print("{}\n", kTrialWarning);
-  fmt::print("  commands  export RIPPLEMAP_CONFIG={}\n", client_file.native());
+  PrintCommands(folder);
   fmt::print("  web page  https://{}/ (the token is in {})\n", client.controllers(0).http_address(),
              client.client().token());
   fmt::print("  logs      {}\n", (folder / "nodes/*/node.log").native());
@@ -49,7 +67,8 @@ void Announce(const pb::Cluster& cluster, const fs::path& folder) {
 void Up(const UpOptions& options) {
   const std::stop_token stop = StopOnSignal();
   const Descriptor lock = LockFolder(options.folder);
-  if (!options.catalog.empty() && fs::exists(ClusterFile(options.folder))) {
+  const bool is_new = !fs::exists(ClusterFile(options.folder));
+  if (!options.catalog.empty() && !is_new) {
     fmt::print(
         "This cluster keeps the catalog that it has. To change that, run `ripplemap catalog apply {}`.\n",
         options.catalog);
@@ -61,7 +80,7 @@ void Up(const UpOptions& options) {
   LocalNodes nodes(OwnProgram());
   for (const pb::Cluster::Node& node : cluster.nodes())
     nodes.Start(NodeConfigFile(options.folder, node.name()));
-  nodes.WaitUntilHealthy(kStartTimeout, stop);
+  is_new ? nodes.WaitUntilHealthy(kStartTimeout, stop) : WaitForMending(nodes, options.folder, stop);
   if (stop.stop_requested()) return;
   if (!options.agent.empty()) nodes.Start(AgentConfigFile(options.folder, options.agent));
   Announce(cluster, options.folder);

@@ -62,7 +62,7 @@ void LocalNodes::ReportEnded() {
   }
 }
 
-void LocalNodes::WaitUntilHealthy(Micros timeout, const std::stop_token& stop) {
+std::string LocalNodes::AwaitHealth(Micros timeout, const std::stop_token& stop) {
   const Micros deadline = SystemClock().Steady() + timeout;
   for (const auto& [file, node] : nodes_) {
     for (std::string problem = Problem(file); !problem.empty(); problem = Problem(file)) {
@@ -70,10 +70,15 @@ void LocalNodes::WaitUntilHealthy(Micros timeout, const std::stop_token& stop) {
         if (other.process.Wait()) throw Error("a node has ended: {}", LastWords(other_file));
       }
       if (SystemClock().Steady() > deadline)
-        throw Error("a node is not healthy: {}: {}", LogOf(file).native(), problem);
-      if (!SleepFor(kPollPeriod, stop)) return;
+        return fmt::format("a node is not healthy: {}: {}", LogOf(file).native(), problem);
+      if (!SleepFor(kPollPeriod, stop)) return "";
     }
   }
+  return "";
+}
+
+void LocalNodes::WaitUntilHealthy(Micros timeout, const std::stop_token& stop) {
+  if (const std::string problem = AwaitHealth(timeout, stop); !problem.empty()) throw Error("{}", problem);
 }
 
 }  // namespace ripplemap

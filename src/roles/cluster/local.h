@@ -31,7 +31,10 @@ class LocalNodes {
   std::string Problem(const std::filesystem::path& config_file) const;
   // Logs and forgets the nodes that have ended.
   void ReportEnded();
-  // Returns early on a stop. Throws Error if a node ends, or is still not healthy after `timeout`.
+  // Waits until all are healthy, or a stop. After `timeout`, returns why one is not. Throws Error if one
+  // ends.
+  std::string AwaitHealth(Micros timeout, const std::stop_token& stop);
+  // The same, but throws Error after `timeout`.
   void WaitUntilHealthy(Micros timeout, const std::stop_token& stop = {});
 
  private:

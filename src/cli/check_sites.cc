@@ -1,0 +1,31 @@
+#include "cli/check_sites.h"
+
+#include <algorithm>
+
+#include "plumbing/base/error.h"
+#include "plumbing/config/config.h"
+#include "questions/client/control_client.h"
+
+namespace ripplemap {
+
+void CheckSites(const pb::Config& config, bool partial) {
+  if (config.controllers().empty()) return;
+  pb::ClusterStatus status;
+  try {
+    status = ConnectToControllers(config, LoadCredentials(config.tls()))->GetStatus();
+  } catch (const Error&) {
+    fmt::print(stderr, "No controller tells which sites there are, so those in this config are read.\n");
+  }
+  for (const pb::ClusterStatus::Site& site : status.sites()) {
+    if (site.collectors() == 0 || std::ranges::count(config.collectors(), site.name(), &pb::Peer::site) > 0)
+      continue;
+    const std::string why = fmt::format(
+        "this config lacks site {}, whose records would be missed; use the one that `ripplemap init` last "
+        "wrote",
+        site.name());
+    if (!partial) throw Error("{}", why);
+    fmt::print(stderr, "{}\n", why);
+  }
+}
+
+}  // namespace ripplemap

@@ -1,0 +1,65 @@
+"""Runs commands against the cluster that `ripplemap up` starts."""
+
+import contextlib
+import shutil
+import subprocess
+import tempfile
+import unittest
+from collections.abc import Iterator
+from pathlib import Path
+
+from programs import RIPPLEMAP
+
+CATALOG = "host,site,address,service,port\napp,east,10.9.0.2,front,80\ndb,west,10.9.0.3,back,5432\n"
+
+
+class UpTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.cluster = self.folder / "ripplemap-cluster"
+
+    @contextlib.contextmanager
+    def up(self, *options: str) -> Iterator[Iterator[str]]:
+        """Gives the lines that it prints."""
+        command = [RIPPLEMAP, "up", *options]
+        with subprocess.Popen(command, cwd=self.folder, stdout=subprocess.PIPE, text=True) as process:
+            assert process.stdout is not None
+            try:
+                yield process.stdout
+            finally:
+                process.terminate()
+
+    def await_line(self, lines: Iterator[str], words: str) -> None:
+        self.assertTrue(any(words in line for line in lines), f"it ended without saying {words!r}")
+
+    def run_command(self, *arguments: str, exit_code: int = 0) -> str:
+        command = [RIPPLEMAP, *arguments]
+        result = subprocess.run(command, cwd=self.folder, capture_output=True, text=True, check=False)
+        self.assertEqual(result.returncode, exit_code, result.stderr)
+        return result.stderr
+
+    def test_no_command_skips_a_site_that_its_config_lacks(self) -> None:
+        (self.folder / "catalog.csv").write_text(CATALOG)
+        with self.up("--catalog", "catalog.csv") as lines:
+            self.await_line(lines, "The cluster is up")
+            self.run_command("flows", "query")
+            config = self.cluster / "clients/operator/config.yaml"
+            config.write_text(config.read_text().replace("site: west", "site: east"))
+            for command in ("flows query", "catalog discover", "perimeter back --dry-run"):
+                self.assertIn("lacks site west", self.run_command(*command.split(), exit_code=1))
+            self.assertIn("lacks site west", self.run_command("flows", "query", "--partial"))
+
+    def test_a_cluster_that_has_lost_its_map_stays_up_to_be_mended(self) -> None:
+        with self.up() as lines:
+            self.await_line(lines, "The cluster is up")
+        for data in self.cluster.glob("nodes/*/data"):
+            if data.parent.name.startswith(("controller", "etcd")):
+                shutil.rmtree(data)
+        with self.up() as lines:
+            self.await_line(lines, "start-afresh")
+            self.run_command("start-afresh", "--after", "100")
+            self.await_line(lines, "The cluster is up")
+
+
+if __name__ == "__main__":
+    unittest.main()
