@@ -12,3 +12,4 @@ An independent tester of the history (a model) showed it on real agents, and als
 **Test.** `Detecting.AHostWhoseClockIsSetBackStillTellsWhoCalled`.
 
 **Cost.** They are not tested, since evidence is keyed by span and would count twice. So holds on the host pause until its clock passes its last span, and `status` names it.
+See also [a gap in this fix](presumed-read.md), and [when most clocks go back](positions-in-the-future.md).

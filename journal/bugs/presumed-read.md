@@ -1,0 +1,24 @@
+# A detector presumed that records had been read
+
+State: fixed
+
+**Found by** independent testers of the history and of the operator's tools (models).
+
+**How it showed.** In three ways a client was in `flows query`, and the default rules cut it off.
+
+- A detector had restarted, and later a host came up 30 minutes slow, in a time for which it had no records. 10 of 10 clients were cut.
+- The catalog moved a host to another site, and a client called before the agent was restarted.
+- After `start-afresh`, clients recorded over 10 minutes earlier were missing, though the perimeter promises a day.
+
+**Cause.** A detector took a lone complete piece behind a host's position as read, unless it remembered skipping it. It looked only at the catalog's site. A host with no position began 10 minutes back.
+
+**Fix.** A detector now presumes only what it has tested itself, and reads all else in a changed minute for who called. It looks for its hosts at every site. For a host that comes with no position, it goes through the last day, beside the tests.
+
+**Rejected.** Reading that day in turn, which would save its progress: each new host's first test would wait for 1,440 listings.
+
+**Tests.** `Detecting.ANewDetectorReadsASlowClocksFirstPieceOfAnOldSpan`, `RecordsThatAHostSendsToItsFormerSiteAreRead` and `ANewMapGetsTheClientsOfTheTimeBeforeIt`.
+`ANewDetectorReadsOnceAllThatHasLatelyComeBehindItsPosition` replaces a test that required the presumption.
+
+**Cost.** A host's new detector reads its last 15 minutes again, on a thread of its own. Each detector lists each minute about four times at every site, and not only at its hosts'.
+
+**Limits,** from reading. The way through the last day is not saved, so it ends if the host changes detector meanwhile. A record that is read out of turn keeps its own date, so one from a clock over a day slow expires at once.
