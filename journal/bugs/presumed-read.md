@@ -4,19 +4,21 @@ State: fixed
 
 **Found by** independent testers of the history and of the operator's tools (models).
 
-**How it showed.** In three ways a client was in `flows query`, and the default rules cut it off.
+**How it showed.** In four ways a client was in `flows query`, and the default rules cut it off.
 
 - A detector had restarted, and later a host came up 30 minutes slow, in a time for which it had no records. 10 of 10 clients were cut.
 - The catalog moved a host to another site, and a client called before the agent was restarted.
 - After `start-afresh`, clients recorded over 10 minutes earlier were missing, though the perimeter promises a day.
+- An agent stopped while the detector was away for 13 minutes, and the collectors restarted. Its last clients were never listed.
 
-**Cause.** A detector took a lone complete piece behind a host's position as read, unless it remembered skipping it. It looked only at the catalog's site. A host with no position began 10 minutes back.
+**Cause.** A detector took a lone complete piece behind a host's position as read, unless it remembered skipping it. It looked only at the catalog's site. A host with no position began 10 minutes back, and so did one that the collectors did not remember.
 
-**Fix.** A detector now presumes only what it has tested itself, and reads all else in a changed minute for who called. It looks for its hosts at every site. For a host that comes with no position, it goes through the last day, beside the tests.
+**Fix.** A detector now presumes only what it has tested itself, and reads all else in a changed minute for who called. It looks for its hosts at every site. For a host that comes with no position, it goes through the last day, beside the tests, and for a forgotten one from its position on.
 
 **Rejected.** Reading that day in turn, which would save its progress: each new host's first test would wait for 1,440 listings.
 
-**Tests.** `Detecting.ANewDetectorReadsASlowClocksFirstPieceOfAnOldSpan`, `RecordsThatAHostSendsToItsFormerSiteAreRead` and `ANewMapGetsTheClientsOfTheTimeBeforeIt`.
+**Tests.** `Detecting.ANewDetectorReadsASlowClocksFirstPieceOfAnOldSpan`, `RecordsThatAHostSendsToItsFormerSiteAreRead`, `ANewMapGetsTheClientsOfTheTimeBeforeIt`,
+`AStoppedAgentsBacklogIsReadThoughTheCollectorsHaveForgottenIt` and `ADeadAgentsUnsealedSpanIsReadThoughAllHaveForgottenIt`.
 `ANewDetectorReadsOnceAllThatHasLatelyComeBehindItsPosition` replaces a test that required the presumption.
 
 **Cost.** A host's new detector reads its last 15 minutes again, on a thread of its own. Each detector lists each minute about four times at every site, and not only at its hosts'.

@@ -107,7 +107,7 @@ struct ScriptedSite final : Site {
   }
 
   std::vector<pb::AgentState> Agents() override {
-    std::vector<pb::AgentState> agents(down ? 0 : hosts.size());
+    std::vector<pb::AgentState> agents(down || forgot_agents ? 0 : hosts.size());
     for (size_t i = 0; i < agents.size(); ++i) {
       agents[i].set_host(hosts[i]);
       agents[i].set_last_sealed_span(End() - 1);
@@ -135,6 +135,7 @@ struct ScriptedSite final : Site {
   std::vector<std::pair<Micros, pb::Piece>> further;  // with the time of arrival
   std::vector<std::string> unreachable;
   bool down = false;
+  bool forgot_agents = false;
   bool has_visitors = false;                           // a new client in each span, for each source
   SpanId cut_at = std::numeric_limits<SpanId>::max();  // no span has arrived from this one on
   std::pair<SpanId, SpanId> off;                       // nothing was recorded from the first until the second
@@ -563,6 +564,28 @@ TEST_F(Detecting, ANewMapGetsTheClientsOfTheTimeBeforeIt) {
   std::set<SpanId> told(late_[0].begin(), late_[0].end());
   told.insert(counted_[0].begin(), counted_[0].end());
   EXPECT_THAT(told, testing::ElementsAreArray(AllThrough(760)));
+}
+
+TEST_F(Detecting, AStoppedAgentsBacklogIsReadThoughTheCollectorsHaveForgottenIt) {
+  site("east").has_visitors = site("east").forgot_agents = true;
+  site("east").cut_at = kStart + 5;
+  RunThrough(1);
+  detectors_.clear();
+  RunThrough(720);
+  detectors_.try_emplace("d2", sites_, clock_);
+  RunThrough(740);
+  EXPECT_THAT(late_[0], testing::IsSupersetOf({2, 3, 4}));
+}
+
+TEST_F(Detecting, ADeadAgentsUnsealedSpanIsReadThoughAllHaveForgottenIt) {
+  site("east").has_visitors = site("east").forgot_agents = true;
+  site("east").unsealed.insert({"h0", kStart + 2});
+  site("east").cut_at = kStart + 3;
+  RunThrough(5);
+  detectors_.clear();
+  detectors_.try_emplace("d2", sites_, clock_);
+  RunThrough(2 + Pass::kLongestBacklog + 2 * Pass::kWindowSpans);
+  EXPECT_THAT(late_[0], testing::Contains(2));
 }
 
 TEST_F(Detecting, APositionThatWasSavedWhileTheClocksWereAheadIsVoid) {

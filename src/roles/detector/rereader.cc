@@ -39,28 +39,41 @@ void Rereader::Step() {
 }
 
 SpanId Rereader::FirstInTurn(const Workload::Cursor& cursor) const {
-  if (cursor.site != name_) return kMaxSpan;
-  return cursor.next > 0 ? cursor.next : SpanOf(clock_.Now()) - Pass::kLongestBacklog;
+  return cursor.site == name_ ? std::max(cursor.next, Horizon()) : kMaxSpan;
 }
 
-// A minute that a host has just passed is due too, since a test reads only one of a span's pieces.
+SpanId Rereader::Horizon() const { return SpanOf(clock_.Now()) - Pass::kLongestBacklog; }
+
+// A pass looks beyond the horizon only for a host that is known to have records there.
+SpanId Rereader::FirstUnsought(const Workload::Cursor& cursor) const {
+  if (cursor.unplaced) return 0;
+  return cursor.recorded < 0 && cursor.next < Horizon() ? cursor.next : kMaxSpan;
+}
+
+// A minute that a host has just passed is due too, since a test reads only one of a span's pieces. So is one
+// that has gone over the horizon while a host stood before it.
 void Rereader::FindDueMinutes(const Workload::View& view) {
   const Micros now = clock_.Steady();
   next_look_ = now + kPeriod;
   Micros since = known_until_;
   std::map<HostId, Position> positions;
   std::set<SpanId> passed;
-  std::set<HostId> unplaced;
+  std::set<HostId> unsought;
+  const SpanId horizon = Horizon();
+  const auto pass = [&](SpanId first, SpanId end) {
+    if (first >= end) return;
+    for (SpanId minute = MinuteOf(std::max({first, end - kDaySpans, SpanId{0}})); minute < end;
+         minute += kMinuteSpans)
+      passed.insert(minute);
+  };
   for (const Workload::Cursor& cursor : view.cursors) {
     positions[cursor.host] = {.analyzer = cursor.analyzer, .site = cursor.site, .next = cursor.next};
     const Position& before = positions_[cursor.host];
     const bool is_new = before.analyzer.lock() != cursor.analyzer;
-    if (is_new && cursor.unplaced) unplaced.insert(cursor.host);
+    if (is_new && FirstUnsought(cursor) < kMaxSpan) unsought.insert(cursor.host);
     if (is_new || before.site != cursor.site) since = std::min(since, now - kLookBack);
-    const SpanId from = is_new || before.next == 0 ? cursor.next - kLookBack / kSpanLength : before.next;
-    if (from >= cursor.next) continue;
-    const SpanId first = std::max({from, cursor.next - kDaySpans, SpanId{0}});
-    for (SpanId minute = MinuteOf(first); minute < cursor.next; minute += kMinuteSpans) passed.insert(minute);
+    pass(is_new || before.next == 0 ? cursor.next - kLookBack / kSpanLength : before.next, cursor.next);
+    if (!is_new) pass(std::max(cursor.next, horizon_), horizon);
   }
   bool whole = true;
   if (!positions.empty()) {
@@ -78,7 +91,8 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
   known_until_ = whole ? now : std::max(known_until_, now - kLookBack);
   positions_ = std::move(positions);
   due_.merge(passed);
-  newcomers_.merge(unplaced);
+  newcomers_.merge(unsought);
+  horizon_ = horizon;
   due_.merge(std::exchange(failed_, {}));
 }
 
@@ -90,8 +104,13 @@ void Rereader::ReadHistory(Workload::View view) {
   }
   std::erase_if(view.cursors,
                 [&](const Workload::Cursor& cursor) { return !history_hosts_.contains(cursor.host); });
-  const SpanId minute = MinuteOf(std::max(history_next_, now - kDaySpans));
-  if (minute > now || view.cursors.empty()) return history_hosts_.clear();
+  SpanId first = kMaxSpan;
+  for (const Workload::Cursor& cursor : view.cursors) first = std::min(first, FirstUnsought(cursor));
+  const SpanId minute = MinuteOf(std::max({history_next_, first, now - kDaySpans}));
+  if (minute > now) return history_hosts_.clear();
+  std::erase_if(view.cursors, [&](const Workload::Cursor& cursor) {
+    return FirstUnsought(cursor) >= minute + kMinuteSpans;
+  });
   history_next_ = minute + kMinuteSpans;
   history_next_ = Reread(view, minute);
 }

@@ -40,6 +40,10 @@ class Rereader {
   SpanId Reread(const Workload::View& view, SpanId first);
   // The host's spans from this one on will get their turn.
   SpanId FirstInTurn(const Workload::Cursor& cursor) const;
+  // An older span may get no turn.
+  SpanId Horizon() const;
+  // From where the host may have old records that nothing else looks for, or kMaxSpan.
+  SpanId FirstUnsought(const Workload::Cursor& cursor) const;
 
   const std::string name_;
   Site& site_;
@@ -52,7 +56,8 @@ class Rereader {
   std::set<SpanId> failed_;
   std::set<SpanId> partly_seen_;  // due again when one of the `missed_` collectors is back
   std::set<std::string> missed_;
-  // Hosts that came with no position. The last day is read for one group of them at a time.
+  SpanId horizon_ = 0;  // at the last look
+  // Hosts that came with unsought spans. Up to a day is read, for one group of them at a time.
   std::set<HostId> newcomers_;
   std::set<HostId> history_hosts_;
   SpanId history_next_ = 0;
