@@ -1,5 +1,7 @@
 #include "roles/controller/archive/history.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "plumbing/base/testing.h"
 #include "questions/source/packing.h"
 #include "roles/controller/archive/backup.h"
@@ -153,6 +155,17 @@ TEST_F(Chain, AnEmptyDiskIsRefilled) {
   EXPECT_EQ(Repair(1).missing, 0);
   ExpectWhole(1);
   EXPECT_EQ(machines_[1].Describe().published_version(), 5);
+}
+
+using KnownIssue = Chain;
+
+TEST_F(KnownIssue, AnEmptyDiskIsRefilledInFewerRoundTripsThanItHasVersions) {
+  constexpr int kVersions = 20;
+  ReleaseVersions(kVersions);
+  machines_[2].Wipe();
+  Repair(2);
+  ExpectWhole(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(machines_[0].fetches + machines_[1].fetches, kVersions), "fetches");
 }
 
 TEST_F(Chain, AnOldDiskCatchesUp) {

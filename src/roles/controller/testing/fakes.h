@@ -46,7 +46,10 @@ class FakeMachine final : public ReplicaLink {
  public:
   FakeMachine() { Restart(); }
   void Store(const pb::ReplicaWrite& write) override { Reach()->Store(write); }
-  std::optional<pb::Blob> Fetch(const std::string& id) override { return Reach()->Fetch(id); }
+  std::optional<pb::Blob> Fetch(const std::string& id) override {
+    ++fetches;
+    return Reach()->Fetch(id);
+  }
   pb::ReplicaRecord Describe() override { return Reach()->Describe(); }
 
   // Forgets all but the disk.
@@ -56,6 +59,7 @@ class FakeMachine final : public ReplicaLink {
 
   MemoryDisk disk;
   std::atomic<bool> down = false;
+  std::atomic<int> fetches = 0;
 
  private:
   std::shared_ptr<LocalReplica> Reach() const;
