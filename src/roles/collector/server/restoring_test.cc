@@ -149,7 +149,11 @@ TEST_F(Restoring, AShorterRetentionDeletesOnlyWhatHasTwoCopiesElsewhere) {
   ASSERT_TRUE(AcknowledgedByTheFirstTwo({old_}));
   ASSERT_TRUE(Eventually(
       [&] { return (*StateOf(1).mutable_restored_for())[links_[Choice(2)].name] == StateOf(2).epoch(); }));
+  site_.disk(Choice(2)).SetCapacity(0);
   Restart(0, kMinute);
+  SleepFor(4 * kSecond);  // for a round of expiry
+  EXPECT_GT(StateOf(0).stored_bytes(), 0);
+  site_.disk(Choice(2)).SetCapacity(kMebibyte);
   ASSERT_TRUE(Eventually([&] { return StateOf(0).stored_bytes() == 0; }));
   site_.Crash(Choice(1));
   EXPECT_TRUE(ReadsBackAllSent());
@@ -169,6 +173,9 @@ TEST_F(Restoring, ADeadPeerDoesNotShortenTheSitesRetention) {
 
 TEST_F(Restoring, ALongerRetentionTakesNothingThatExpiredForLost) {
   ASSERT_TRUE(AcknowledgedByTheFirstTwo({old_}));
+  ASSERT_TRUE(Eventually([&] {
+    return SpanLedger(site_.disk(Choice(0)), SystemClock()).Whole().site_batches().contains(old_);
+  }));
   RestartAll(kMinute);
   ASSERT_TRUE(Eventually([&] { return client_.List(old_, old_ + 1).host_spans.empty(); }));
   for (size_t rank = 0; rank < site_.size(); ++rank) {
@@ -265,9 +272,19 @@ TEST_F(Restoring, APeerThatDoesNotListACollectorStillRestoresWhatItLost) {
     std::erase_if(options.peers,
                   [&](const CollectorLink& link) { return link.name == links_[Choice(0)].name; });
   });
-  Restart(0);
+  ASSERT_TRUE(Eventually([&] { return StateOf(0).caught_up(); }));
+  int hosts = 0;
+  // While a minute keeps growing, only news of a collector has it compared again.
+  const Repeater growth(50 * kMillisecond,
+                        [&](const std::stop_token&) { Append(1, fmt::format("g{}", ++hosts), span_); });
+  ASSERT_TRUE(ComesToCount(1, span_));
+  Append(0, "h0", span_);
+  site_.Crash(Choice(0));
+  site_.disk(Choice(0)).Restore({});
+  site_.Start(Choice(0));
   ASSERT_TRUE(Eventually([&] { return StateOf(0).caught_up(); }));
   EXPECT_EQ((*StateOf(1).mutable_restored_for())[StateOf(0).name()], StateOf(0).epoch());
+  EXPECT_GE(ListAll().host_spans.at({span_, "h0"}).pieces[0].holders.at(0).size(), 2);
 }
 
 TEST(PeerView, APeerThatHasDoneWithoutThisCollectorHasNotYetRestoredIt) {
@@ -289,6 +306,7 @@ TEST_F(Restoring, AnEmptyDiskWritesOffNoPeerThatMayHaveItsRecords) {
   site_.disk(Choice(1)).Restore({});
   site_.Start(Choice(1));
   ASSERT_TRUE(Eventually([&] { return StateOf(1).settled() && StateOf(2).settled(); }));
+  SleepFor(2 * kSecond);  // for each to hear of that, and of what the other makes of it
   EXPECT_FALSE(StateOf(1).caught_up());
 }
 
