@@ -179,9 +179,11 @@ TEST_F(Restoring, ALongerRetentionTakesNothingThatExpiredForLost) {
   RestartAll(kMinute);
   ASSERT_TRUE(Eventually([&] { return client_.List(old_, old_ + 1).host_spans.empty(); }));
   for (size_t rank = 0; rank < site_.size(); ++rank) {
+    site_.disk(Choice(rank)).SyncNames();  // or else the crash brings the deleted log back
     Restart(rank);
     ASSERT_TRUE(AllCaughtUp());
   }
+  ASSERT_TRUE(client_.List(old_, old_ + 1).host_spans.empty());
   ASSERT_TRUE(
       Eventually([&] { return StateOf(0).agents() + StateOf(1).agents() + StateOf(2).agents() > 0; }));
   EXPECT_EQ(FailureOfQuery(old_), "");

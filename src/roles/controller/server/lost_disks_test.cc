@@ -152,6 +152,7 @@ TEST_F(Controllers, ASecondRestoreIsNumberedAboveTheFirst) {
   MemoryDisk newer;
   WriteBackup(running_[0]->controller.GetHead(), machines_.members, older);
   clock_.ahead += kDay;
+  for (size_t i = 0; i < site_.size(); ++i) site_.clock(i).skew = kDay;  // or they outvote the controllers
   const uint32_t before = Version();
   Client(Role::kOperator)->ApplyCatalog(SmallCatalog(3));
   ASSERT_TRUE(Eventually([&] { return Version() > before; }));
