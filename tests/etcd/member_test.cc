@@ -314,14 +314,25 @@ TEST_F(EtcdMembers, AMemberThatMovesGivesUpItsFormerSeat) {
   fs::remove_all(Data(3));
   const std::string former = LoadConfig(File(3)).etcd().raft_listen();
   const std::string moved = fmt::format("127.0.0.1:{}", FreePorts(1)[0]);
-  WriteFile(File(3), absl::StrReplaceAll(ReadFile(File(3)), {{former, moved}}));
-  Start({3});
+  const auto start_on_the_new_config = [&](int member) {
+    WriteFile(File(member), absl::StrReplaceAll(ReadFile(File(member)), {{former, moved}}));
+    Start({member});
+    Await("health on the new config", [&] { return nodes_.Problem(File(member)).empty(); });
+  };
+  start_on_the_new_config(3);
   ExpectOnEveryMember("head", "before");
   EXPECT_EQ(client_->Members().size(), 3);
 
   Kill({3});
   AwaitProblem(1, "is not in this config");
   EXPECT_EQ(client_->Members().size(), 3) << "the others' configs are older than that seat";
+
+  start_on_the_new_config(3);
+  for (const int member : {1, 2}) {
+    Kill({member});
+    start_on_the_new_config(member);
+  }
+  ExpectOnEveryMember("head", "before");
 }
 
 TEST_F(EtcdMembers, AMemberIsHealthyOnlyOnceARemovedOnesSeatIsGone) {
