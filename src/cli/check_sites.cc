@@ -8,14 +8,15 @@
 
 namespace ripplemap {
 
-void CheckSites(const pb::Config& config, bool partial) {
-  if (config.controllers().empty()) return;
+std::vector<std::string> CheckSites(const pb::Config& config, bool partial) {
+  if (config.controllers().empty()) return {};
   pb::ClusterStatus status;
   try {
     status = ConnectToControllers(config, LoadCredentials(config.tls()))->GetStatus();
   } catch (const Error&) {
-    fmt::print(stderr, "No controller tells which sites there are, so those in this config are read.\n");
+    return {"No controller tells which sites there are, so those in this config were read."};
   }
+  std::vector<std::string> notes;
   for (const pb::ClusterStatus::Site& site : status.sites()) {
     if (site.collectors() == 0 || std::ranges::count(config.collectors(), site.name(), &pb::Peer::site) > 0)
       continue;
@@ -24,8 +25,9 @@ void CheckSites(const pb::Config& config, bool partial) {
         "wrote",
         site.name());
     if (!partial) throw Error("{}", why);
-    fmt::print(stderr, "{}\n", why);
+    notes.push_back(why);
   }
+  return notes;
 }
 
 }  // namespace ripplemap

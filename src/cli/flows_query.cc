@@ -84,13 +84,14 @@ void Query(const QueryOptions& options) {
     if (lines.service == kNoService)
       throw Error("--service: the catalog has no service {:?}", options.service);
   }
-  CheckSites(config, options.partial);
+  const std::vector<std::string> site_notes = CheckSites(config, options.partial);
   const FlowQueryReport report = QueryFlows(DialCollectors(config, LoadCredentials(config.tls())), query,
                                             [&](const Batch& batch, bool complete) {
                                               catalogs ? Print(batch, complete, *catalogs, lines)
                                                        : fmt::print("{}", FlowLines(batch, complete, lines));
                                             });
   std::fflush(stdout);
+  for (const std::string& note : site_notes) fmt::print(stderr, "{}\n", note);
   for (const std::string& doubt : report.doubts) fmt::print(stderr, "{}\n", doubt);
   for (const std::string& note : report.notes) fmt::print(stderr, "{}\n", note);
   if (report.pieces == 0 && report.doubts.empty())

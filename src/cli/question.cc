@@ -18,9 +18,12 @@ namespace ripplemap {
 namespace {
 
 traffic::Traffic ReadCollectors(const pb::Config& config, Micros last) {
-  CheckSites(config);
+  const std::vector<std::string> notes = CheckSites(config);
   const Micros now = SystemClock().Now();
-  return traffic::ReadCollectors(DialCollectors(config, LoadCredentials(config.tls())), now - last, now);
+  traffic::Traffic traffic =
+      traffic::ReadCollectors(DialCollectors(config, LoadCredentials(config.tls())), now - last, now);
+  traffic.gaps.insert(traffic.gaps.end(), notes.begin(), notes.end());
+  return traffic;
 }
 
 }  // namespace
