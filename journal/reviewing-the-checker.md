@@ -24,7 +24,7 @@ wait in the sender's socket, but those do leave with it, and the breach below wa
 
 | promise | the gap | the check now | broken build |
 | --- | --- | --- | --- |
-| A failed injector strands and drops nothing | A held packet that was never released was skipped, as if the capture had ended first | It is a breach | `stranded-packets` |
+| A failed injector strands and drops nothing | A held packet that was never released was skipped, as if the capture had ended first | It is a breach. For TCP the resent segment shows as a long hold | `stranded-datagrams`, `stranded-packets` |
 | A complete span misses nothing | Only connections were compared with the wire. On pooled connections and UDP, any number of requests could have been missing | The count of inbound requests must lie between what the wire surely had and what it may have had | `requests-lost` |
 | The budget, on UDP | The stand-in had no UDP | Two services take datagrams: one from a new socket for each call, and one from shared sockets | `free-datagrams` |
 | An edge goes only after a day of complete records | Only that nothing went sooner | See below | `gaps-count-as-silence` |

@@ -58,7 +58,7 @@ LEDGER = "src/engine/mapper/ledger.cc"
 LIMITS = "src/roles/controller/leader/plan_limits.cc"
 WITNESSES = "src/roles/controller/leader/witnesses.cc"
 SHORT_DAY = (
-    ("src/engine/mapper/inventory.h", "ToRemove = kDay + 10 * kMinute", "ToRemove = 80 * kSecond"),
+    ("src/engine/mapper/host_traffic.h", "ToRemove = kDay + 10 * kMinute", "ToRemove = 80 * kSecond"),
     ("src/engine/mapper/mapper.cc", "kReviewPeriod = 2 * kMinute", "kReviewPeriod = 5 * kSecond"),
 )
 UPGRADE_FLAW = "old-records-lost"
@@ -122,6 +122,16 @@ FLAWS = {
             "src/roles/agent/kernel/bpf/agent.bpf.c",
             "return IsFromLine(skb) || ",
             "return (IsFromLine(skb) && bpf_get_prandom_u32() % 50) || ",
+        ),
+    ),
+    "stranded-datagrams": flaw(
+        "failed injector",
+        "never released",
+        (
+            "src/roles/agent/kernel/bpf/agent.bpf.c",
+            "return IsFromLine(skb) || ",
+            "uint8_t protocol = 0; bpf_skb_load_bytes(skb, 23, &protocol, 1);"  # of IPv4, in a frame
+            "return (IsFromLine(skb) && protocol != IPPROTO_UDP) || ",
         ),
     ),
     "no-pause": flaw(
