@@ -25,8 +25,9 @@ That also ends a false call of [a polling loop](timer-woken-by-a-reply.md) which
 | `owners` | 84.6 / 59.3%, 14.3% | 84.6 / 59.3%, 13.6% |
 | `requests` | 26.8 / 16.3%, 9.6% | 25.4 / 15.5%, 8.1% |
 
-**Still open.**
-- The race of the replies with `connections` (`KnownIssue.WithConnectionsAnAnswerThatWaitsForTheWorkerOfAHeldReplyProvesNothing`). The same rule was tried there. On seed 5102 with `--pooling 0` it took due calls from 35.0 to 30.4%.
-  One run of the test with real softflowd passed, but took 213 s of its 300, where earlier ones took 105 to 130. There was no time to show that it would pass reliably, so the rule was left out.
-  The next idea is to apply it only if the service's connection was open before the call left, and the neighbour's even earlier.
-- From reading, a worker that blocks on a message which it never answers, such as a log line, is freed with nothing in the records to show it.
+**With `connections`** the plain rule took due calls from 35.0 to 30.4% on seed 5102 with `--pooling 0`, and one run with real softflowd from about 120 s to 213 s. It also missed a neighbour whose client is slower to close.
+So there the race ends 1 ms before a neighbour's connection does, but only until ordinary traffic shows that the neighbours' answers don't follow these replies. A neighbour's open pool always ends it.
+The tests are `HostRacesTest.WithConnectionsAnAnswerThatWaitsForTheWorkerOfAHeldReplyProvesNothing` and `WithConnectionsABlockedWorkersAnswerMayBeSeenLast`.
+Together with [the fix for locks](neighbour-in-step-behind-a-lock.md), due / all calls on that seed went from 35.0 / 17.5% to 29.7 / 14.7%. Either fix alone costs nearly as much.
+
+**Still open.** From reading, a worker that blocks on a message which it never answers, such as a log line, is freed with nothing in the records to show it.

@@ -30,7 +30,17 @@ Unrelated work at a lock was already excluded, since then a request adds no outp
 
 Services with an owner of their own lose nothing. Seed 9403, with 400 services, went from 98.1 / 86.1% to 93.6 / 83.1% in an hour with this and the loss of routes. Its services that share a process have 48% of their due calls.
 
-**Still open.** Work that keeps step from over 64 ms before, behind a lock that the service keeps for longer than a hold, in two places:
-- With `connections` (`KnownIssue.WithConnectionsANeighbourInStepFromLongBeforeIsNotTakenForTheCaller`). Counting only during holds was tried. On seed 5102 with `--pooling 0` it took due calls from 34.2 to 27.4%. With real softflowd it proved
-  1 of 3 calls in 300 s, in two runs, where the test had passed in 105 s. A mark tells several times less, and softflowd soon merges connections that reuse a port, which then look like a pool. We did not confirm that those are the only causes.
-- A program outside the catalog, on a host with one service and no owners (`KnownIssue.AnUnlistedProgramInStepFromLongBeforeIsNotTakenForTheHostsOnlyService`). The same count would end it, and lose every call that leaves over a millisecond after its request.
+## From over 64 ms before
+
+Such work, behind a lock that the service keeps for longer than a hold, still got a false call in two places.
+
+- **With `connections`.** Counting only during holds took due calls on seed 5102 from 34.2 to 27.4%, and real softflowd proved 1 of 3 calls in 300 s. Now only holds are read if the neighbours' connections that last over 64 ms are enough to explain a quarter of the calls, or one is a pool, whose requests `Company` could not see at any distance.
+  Leaving out each race beside such a connection was tried first. It passed in the simulator, but real softflowd proved 2 of 3 calls in 300 s, on an overloaded machine. We think that its merged records always keep one connection open. See [the cost](blocked-worker-gets-neighbours-call.md).
+- **A program outside the catalog,** on a host with one service. `Company` now [counts the inputs that could announce a request](shared-process-late-call-unproved.md), at any time. No cost was measurable.
+
+The tests are `HostRacesTest.WithConnectionsANeighbourInStepFromLongBeforeIsNotTakenForTheCaller`, `WithConnectionsANeighboursPoolMayHideWorkInStep`, `AnUnlistedProgramInStepFromLongBeforeIsNotTakenForTheHostsOnlyService` and `TheConnectionsOfAnUnlistedProgramCountAsItsInputs`.
+
+**Still open.**
+- With `connections`, a job that a neighbour runs over 64 ms after it has answered (`KnownIssue.WithConnectionsAJobThatANeighbourLeftLongBeforeIsNotTakenForTheCaller`). Counting inputs would mean reading only holds on nearly every shared host, which is the attempt above.
+  A search for a peak among the neighbours' earlier requests is untried, and would only move the limit.
+- On a host with one service and no owners, an unlisted program whose inputs are not counted: a slow timer, or requests on a connection that stays open (`KnownIssue.AnUnlistedProgramsSlowTimerIsNotTakenForTheHostsOnlyService`). Its records are those of the service alone, making a late call.

@@ -1,6 +1,6 @@
 # A blast radius took its share from one path, and from counts of calls
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of the clients (a model); the 0.3.0 docs admitted the second half.
 
@@ -8,15 +8,12 @@ State: partly fixed
 
 **Cause.** The share was that of the shortest path. Calls for each request, capped at 1, stood for the share of requests that call.
 
-**Fix.** Shares combine over all proved waits, by passes that settle around rings too. They don't use `reaches` edges. A step with no rate, or with over 1.25 calls for each request, tells nothing.
-So each share is computed twice, with such steps taken by no request and by all, and is `?` unless the two agree within 5%.
+**Fix.** Shares combine over all proved waits, by passes that settle around rings too. They don't use `reaches` edges.
+A step's share is measured, and no longer taken from its rate. A request that overlaps no other has its calls to itself, and stands for the others that take as long (`CallingShare`). The test of a wait reports it, and the map has it as `waits.share`.
+It is unknown if its standard error, the requests that nothing stands for, or stray calls pass 15% of it. Each share is computed twice, with unknown steps taken by no request and by as many as their rate allows, and is `?` unless the two agree within 5%.
 
-**Tests.** `BlastRadius.AShareCountsEveryPath`, `BlastRadius.MoreCallsThanRequestsLeaveTheShareUnknown`.
+**Tests.** `BlastRadius.AShareCountsEveryPath`, `AFewRequestsWithManyCallsAreNotTakenForManyWithOne`, the tests of `CallingShare`, and `EngineTest.AWaitTellsHowManyRequestsCallAndNotHowManyCallsTheyMake`.
 
-**Still open.** One request in twenty with ten calls reads as 50%. The map has only the mean, so the analyzer would have to count requests with no call
-(`KnownIssue.AFewRequestsWithManyCallsLookLikeManyWithOne`).
+**Tried.** Counting the requests with no reply in their time, against as long a time before each, works on busier instances: 3 and 42% for a true 5 and 50% at 2,000 requests a second. But with one client that never rests, the time before is the previous request, and the two counts cancel.
 
-**Tried, on toy traffic only.** Count the requests with no reply from the callee between their arrival and their answer. Divide by the count for as long a time before each, among requests of about the same length. For true shares of 5% (with ten calls each) and 50%, that gave 5 and 50% at
-200 requests a second, 8 and 55% with a single worker, and 3 and 42% at 2,000. So it can tell the two apart. It needs a new figure in the reports and in the map's format, and was not built.
-
-**Cost.** A service whose every request makes two calls shows `?`, where 100% was right by luck.
+**Cost.** The map has a new field. `share` is `?` for an instance that always has several requests in hand, and for older maps. It comes from one instance, and is renewed only when the wait is tested again.

@@ -1,6 +1,6 @@
 # A shared process's call is not proved if work comes before and after it
 
-State: open
+State: fixed
 
 **Found by** an independent tester of the map's claims (a model), on real processes.
 
@@ -9,9 +9,14 @@ No false claim is made. From reading the code, more time can't help, and an upgr
 
 **Cause.** It is the price of [the fix for a neighbour in step](neighbour-in-step-behind-a-lock.md). On a host with several services, a race reads only the first millisecond after its input.
 
-**Test,** expected to fail: `KnownIssue.ASharedProcessesCallIsProvedWithWorkBeforeAndAfterIt`.
+**Fix.** Work can keep step with requests only if something tells it when they come. `Company` counts all that could: requests to neighbours, pushed messages, replies that take over 64 ms, untimed traffic, and 4 ticks a second for a timer.
+If those are fewer than a quarter of the bursts of requests that a call follows, the race of the requests reads every lag again. A faster timer gives several peaks of lag, and fails the check that a request adds outputs.
 
-**Not tried.** Reading every lag again would bring back a false `calls`, which is worse.
+**Tests.** `HostRacesTest.ASharedProcessesCallIsProvedWithWorkBeforeAndAfterIt`, with `ANeighboursTimerInStepWithRegularRequestsIsNotTakenForTheCaller` and `ANeighbourThatPushesKeepInStepIsNotTakenForTheCaller` as guards. The tester's case is proved in 44 s.
 
-**Next idea.** Read every lag for a request that comes while no neighbour has an unanswered one, and none has had one for some seconds. That is known before the coin is flipped, and suits a quiet admin port.
-A neighbour's timer needs no request, so this adds an assumption, and it must be run against the lock traps first.
+**Wrong guess.** The counts first had only an hour's memory, so a neighbour that fell in step went unnoticed for minutes. A second count now covers the last few spans (`ANeighbourThatFallsInStepAfterAQuietHourIsNotTakenForTheCaller`).
+
+**Weighed.** Reading every lag while no neighbour has had a request for some seconds would fail the tester's case, whose admin port gets one a second.
+
+**Cost and limits.** It assumes that one input doesn't announce many separate requests, and that there is one slow timer at most. A service with under 16 requests a second, or with a neighbour a quarter as busy, still has only its prompt calls proved.
+On seed 5101, all calls at 15 minutes went from 59.3 to 59.7% with `owners`, and from 15.5 to 15.9% with `requests`, which is within the noise.

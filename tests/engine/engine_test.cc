@@ -83,6 +83,14 @@ TEST(EngineTest, MapsEveryCallOfTheDemo) {
   EXPECT_GE(score.kinds[kWaits].recall.value(), 0.66);
 }
 
+TEST(EngineTest, AWaitTellsHowManyRequestsCallAndNotHowManyCallsTheyMake) {
+  const Outcome outcome = MapTruthfully(Load("tests/engine/bursts.json"), 10 * kMinute);
+  const auto call = std::ranges::find_if(outcome.map.edges(), &pb::Edge::has_waits);
+  ASSERT_NE(call, outcome.map.edges().end());
+  EXPECT_NEAR(call->calls_per_request(), 0.5, 0.1);
+  EXPECT_NEAR(call->waits().share(), 0.1, 0.03);
+}
+
 TEST(EngineTest, ALookupBeforeTheCallDoesNotMakeIt) {
   const Outcome outcome = MapTruthfully(Load("tests/engine/lookup.json"), 10 * kMinute);
   EXPECT_THAT(outcome.Edges("calls"), ElementsAre("front calls names", "front calls store"));

@@ -8,7 +8,7 @@ Json = dict[str, Any]
 SITES = ["east", "west", "north"]
 TEAM_SIZE = 100
 HUBS = 20
-WAITS = {"experiment": "e-0", "statistic": 30, "threshold": 20}
+WAITS = {"experiment": "e-0", "statistic": 30, "threshold": 20, "share": 0.5}
 
 
 def make_catalog(rng: random.Random, services: int) -> Json:

@@ -128,6 +128,20 @@ TEST_F(Analyzing, AnAnswerWhoseTimerTheReplyWakesIsNoWait) {
   }
 }
 
+TEST_F(Analyzing, AnAnswerOfAPollingLoopThatOtherRequestsWakeTooIsNoWait) {
+  change_ = [](HostSpan span) {
+    AnswerByPollingLoop(span);
+    return span;
+  };
+  for (const double requests_per_s : {20, 40, 300}) {
+    analyzer_ = {};
+    traffic_ = {.requests_per_s = requests_per_s, .server_flips = true, .hold = kLongHold};
+    auto highest = Run(100);
+    EXPECT_LT(highest[kWait], kNoProof) << requests_per_s;
+    EXPECT_GT(highest[kCall], kProof) << requests_per_s;
+  }
+}
+
 TEST_F(Analyzing, AWaitIsProvedOnAHostThatBearsNoLongHold) {
   traffic_.server_flips = true;
   EXPECT_GT(Run(8)[kWait], kProof);

@@ -1,18 +1,19 @@
 #include "engine/attribution/company.h"
 
+#include <algorithm>
 #include <cmath>
-
-#include "engine/attribution/race_rules.h"
 
 namespace ripplemap {
 namespace {
 
 constexpr size_t kSamplesInSpan = 256;
-constexpr double kKeptEachSpan = 1 - static_cast<double>(kSpanLength) / kHour;
 // A race can be won before company shows. So at first it is assumed, unless nearly all requests can't have
 // any.
 constexpr double kNearlyAll = 0.75;
 constexpr double kEnoughRequests = 1000;
+// Outputs that keep step more often than this have several peaks in a lag law, which then adds no outputs.
+constexpr double kSlowTimerPerSecond = static_cast<double>(kSecond) / LagLaw::kUncut;
+constexpr Offset kBurstGap = 2 * kMillisecond;
 
 }  // namespace
 
@@ -26,24 +27,47 @@ void Company::Excess::Add(const Channel& channel, const Message& request, const 
                   static_cast<double>(doors.OtherInputs(channel.service, 2 * first - end, first));
   // A client on this host has an input of its own. The races allow for that client's work.
   if (doors.IsLocal(channel, request)) excess -= 1;
-  count += 1;
-  sum += excess;
-  squares += excess * excess;
+  inputs.Add(excess);
 }
 
 void Company::Learn(const Stream& requests, const Doors& doors) {
   const Channel& channel = *requests.channel;
   const size_t stride = 1 + channel.requests.size() / kSamplesInSpan;
   for (Excess& excess : excesses_) {
-    for (double* sum : {&excess.count, &excess.sum, &excess.squares}) *sum *= kKeptEachSpan;
+    excess.inputs.Fade();
     for (size_t i = 0; i < channel.requests.size(); i += stride)
       excess.Add(channel, channel.requests[i], doors);
   }
+  double bursts = 0;
+  double local = 0;
+  Offset last = -kNever;
+  for (const Message& request : channel.requests) {
+    if (request.at >= doors.until()) break;
+    bursts += request.at - std::exchange(last, request.at) > kBurstGap ? 1 : 0;
+    local += doors.IsLocal(channel, request) ? 1 : 0;
+  }
+  // Inputs that are not counted could announce every request.
+  const double counted = doors.News(channel.service);
+  const double news = std::isinf(counted) ? bursts : std::max(counted - local, 0.0);
+  for (Totals& totals : totals_) {
+    totals.seconds = totals.kept * totals.seconds + static_cast<double>(doors.until()) / kSecond;
+    totals.news = totals.kept * totals.news + news;
+    totals.bursts = totals.kept * totals.bursts + bursts;
+  }
+}
+
+bool Company::CouldExplainFromAfar(double outputs_per_request, bool timer) const {
+  return std::ranges::any_of(totals_, [&](const Totals& totals) {
+    const double ticks = timer ? kSlowTimerPerSecond * totals.seconds : 0;
+    return totals.news - totals.errors * std::sqrt(totals.news) + ticks >
+           kGoodPart * std::min(outputs_per_request, 1.0) * totals.bursts;
+  });
 }
 
 bool Company::CouldExplain(double outputs_per_request) const {
-  return std::ranges::any_of(excesses_, [&](const Excess& excess) {
-    const double error = std::sqrt(excess.squares);
+  return std::ranges::any_of(excesses_, [&](const Excess& one) {
+    const FadingSum& excess = one.inputs;
+    const double error = excess.error();
     const bool too_early =
         excess.count < kEnoughRequests && excess.sum + kStandardErrors * error > kNearlyAll * excess.count;
     return too_early ||

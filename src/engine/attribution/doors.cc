@@ -1,12 +1,13 @@
 #include "engine/attribution/doors.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+
+#include "engine/attribution/race_rules.h"
 
 namespace ripplemap {
 namespace {
-
-// A client that has its answer may start its next call this long before its connection is seen to end.
-constexpr Offset kClosingTime = kMillisecond;
 
 // The same in both channels of a call within the host.
 uint64_t ConnectionOf(const Channel& channel, const Message& message) {
@@ -31,6 +32,7 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
         channel.inbound && std::ranges::count(span.owners[owner].services, channel.service) > 0;
     if (!served && !may_be_its(channel.owner)) continue;
     AddChannel(channel, blind_spots);
+    if (!channel.inbound) AddUnpromptedReplies(channel);
     const std::span<const ServiceId> neighbours = owner == kUnknownOwner ? here : span.owners[owner].services;
     if (!channel.inbound && std::ranges::count(neighbours, channel.service) > 0) AddLocalCalls(channel);
   }
@@ -49,6 +51,9 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
   }
   for (const OtherTraffic& other : span.other) {
     if (other.service == kNoService && may_be_its(other.owner)) AddUntimed(other);
+    const bool pool = sensor_ == Sensor::kConnections && other.kind == OtherTraffic::Kind::kOpen;
+    if (pool && other.inbound && other.service != kNoService)
+      servers_[other.service].long_connections = std::numeric_limits<double>::infinity();
   }
   if (!blind_spots.known()) until_ = 0;
   calls_.Sort();
@@ -81,8 +86,12 @@ void Doors::AddChannel(const Channel& channel, const BlindSpots& blind_spots) {
   if (sensor_ != Sensor::kConnections) return;
   const std::vector<Offset> ends = ConnectionEnds(channel);
   Passages& open = channel.inbound ? servers_[channel.service].open : open_calls_;
-  for (size_t i = 0; i < ends.size(); ++i)
-    open.Add(channel.requests[i].at, ends[i] + blur_, ConnectionOf(channel, channel.requests[i]));
+  for (size_t i = 0; i < ends.size(); ++i) {
+    const Message& start = channel.requests[i];
+    open.Add(start.at, ends[i] + blur_, ConnectionOf(channel, start));
+    if (channel.inbound && start.at < until_ && ends[i] > start.at + kCompanyReach)
+      ++servers_[channel.service].long_connections;
+  }
 }
 
 // A call to a neighbour is the mark's way out and its way back at once. Its record at the neighbour's end
@@ -96,9 +105,22 @@ void Doors::AddLocalCalls(const Channel& channel) {
   }
 }
 
+void Doors::AddUnpromptedReplies(const Channel& channel) {
+  absl::flat_hash_map<uint64_t, Offset> called;  // a connection that is missing had its call before the span
+  auto call = channel.requests.begin();
+  for (const Message& reply : channel.replies) {
+    if (reply.at >= until_) break;
+    for (; call != channel.requests.end() && call->at <= reply.at; ++call)
+      called[ConnectionOf(channel, *call)] = call->at;
+    if (reply.at - called[ConnectionOf(channel, reply)] > kCompanyReach)
+      unprompted_replies_.push_back(reply.at);
+  }
+}
+
 // Traffic to servers outside the catalog is counted, but not timed.
 void Doors::AddUntimed(const OtherTraffic& other) {
   const bool open = other.kind == OtherTraffic::Kind::kOpen || other.kind == OtherTraffic::Kind::kProbe;
+  if (alone_ && other.inbound && !open) unlisted_requests_ += other.count;
   if (alone_ || (open && sensor_ != Sensor::kConnections)) return;
   if (!other.inbound) calls_.Add(-kNever, kNever, 0);
   // Nothing counts the messages on a pool, or those that are pushed with no request.
@@ -106,10 +128,11 @@ void Doors::AddUntimed(const OtherTraffic& other) {
   untimed_inputs_ += counted ? other.count : std::numeric_limits<double>::infinity();
 }
 
-Offset Doors::FirstOfNeighbours(Passages Server::*list, ServiceId service, Offset from) const {
+Offset Doors::FirstOfNeighbours(Passages Server::*list, ServiceId service, Offset from,
+                                ServiceId callee) const {
   Offset first = kNever;
   for (const auto& [id, server] : servers_) {
-    if (id != service) first = std::min(first, (server.*list).FirstFrom(from));
+    if (id != service && id != callee) first = std::min(first, (server.*list).FirstFrom(from));
   }
   return first;
 }
@@ -127,11 +150,32 @@ size_t Doors::OtherInputs(ServiceId service, Offset first, Offset end) const {
   return count;
 }
 
+size_t Doors::OtherAnswers(ServiceId service, ServiceId callee, Offset first, Offset end) const {
+  size_t count = 0;
+  for (const auto& [id, server] : servers_)
+    count += id == service || id == callee ? 0 : server.answers.Beginning(first, end);
+  return count;
+}
+
+double Doors::News(ServiceId service) const {
+  auto count =
+      static_cast<double>(std::ranges::count_if(unprompted_replies_, [&](Offset at) { return at < until_; }));
+  for (const auto& [id, server] : servers_) {
+    if (id == service) continue;
+    count += sensor_ == Sensor::kConnections ? server.long_connections
+                                             : static_cast<double>(server.requests.Beginning(0, until_));
+  }
+  return count + (until_ > 0 ? (untimed_inputs_ + unlisted_requests_) * until_ / kWholeSpan : 0);
+}
+
 Doors::Trip Doors::TripOf(const Channel& channel, const Message& input, Offset at, Offset horizon,
                           ServiceId service) const {
   const Trip trip =
       channel.inbound ? AfterRequest(channel, input, at, horizon) : AfterReply(channel, input, at, service);
-  return {.out = trip.out, .back = std::min(trip.back - blur_, horizon), .reused = trip.reused - blur_};
+  return {.out = trip.out,
+          .back = std::min(trip.back - blur_, horizon),
+          .reused = trip.reused - blur_,
+          .freed = trip.freed - blur_};
 }
 
 Doors::Trip Doors::AfterRequest(const Channel& channel, const Message& request, Offset at,
@@ -164,11 +208,18 @@ Doors::Trip Doors::AfterReply(const Channel& channel, const Message& reply, Offs
   const Offset answered = FirstOfNeighbours(&Server::answers, service, at);
   const Offset out = std::min(calls_.FirstFrom(at), std::max(at, answered - closing_));
   // A neighbour's answer frees a worker, which may turn to a request that came long before. With connections
-  // alone, too few races are won to allow for that.
-  const Offset freed = sensor_ == Sensor::kConnections ? kNever : answered;
-  const Offset back = std::min(freed, replies_.FirstFrom(out, ConnectionOf(channel, reply)));
-  if (service != kNoService)
-    return {.out = out, .back = std::min(back, servers_.at(service).requests.FirstFrom(out))};
+  // alone that would end most races, so it is left to the caller, unless the answer may be one that is
+  // hidden. The callee's own end is only this reply again.
+  const bool connections = sensor_ == Sensor::kConnections;
+  const Offset freed =
+      connections ? FirstOfNeighbours(&Server::answers, service, at, channel.service) : answered;
+  const Offset back = std::min(!connections || freed == at ? freed : kNever,
+                               replies_.FirstFrom(out, ConnectionOf(channel, reply)));
+  if (service != kNoService) {
+    return {.out = out,
+            .back = std::min(back, servers_.at(service).requests.FirstFrom(out)),
+            .freed = freed - closing_};
+  }
   return {.out = out,
           .back = std::min({back, answered, FirstOfNeighbours(&Server::requests, kNoService, out)})};
 }

@@ -24,6 +24,8 @@ class Doors {
     Offset back = 0;  // the last moment of the race
     // When it could be back sooner, if connections that last under a second are used more than once.
     Offset reused = kNever;
+    // When a neighbour's answer could free a worker, if `back` doesn't allow for that.
+    Offset freed = kNever;
   };
   // The race for an input that came in `at`, followed no further than `horizon`. Until it ends, a hold can
   // move only the outputs of the program that got the input. If the input is a reply, and the outputs are the
@@ -46,7 +48,15 @@ class Doors {
   // How many replies, and requests to the owner's other services, come from `first` up to, but not including,
   // `end`.
   size_t OtherInputs(ServiceId service, Offset first, Offset end) const;
+  // The same for the answers of the owner's other services, but for `callee`.
+  size_t OtherAnswers(ServiceId service, ServiceId callee, Offset first, Offset end) const;
+  // How many inputs of the span could tell other work when the service's requests will come: the requests to
+  // other programs, and the messages that are no prompt reply to a call. It is infinite if some are not
+  // counted. With connections alone, too few races are won during holds to count a request that is answered
+  // promptly.
+  double News(ServiceId service) const;
 
+  Sensor sensor() const { return sensor_; }
   // Whether the host has only one service.
   bool alone() const { return alone_; }
   // How many messages may have come in at unknown times, and so end no race.
@@ -58,15 +68,18 @@ class Doors {
   struct Server {
     Passages requests;
     Passages answers;
-    Passages open;  // its connections, which may carry more requests than the first
+    Passages open;                // its connections, which may carry more requests than the first
+    double long_connections = 0;  // that outlast kCompanyReach; infinite for a pool
   };
 
   Trip AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const;
   Trip AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const;
   void AddChannel(const Channel& channel, const BlindSpots& blind_spots);
   void AddLocalCalls(const Channel& channel);
+  void AddUnpromptedReplies(const Channel& channel);
   void AddUntimed(const OtherTraffic& other);
-  Offset FirstOfNeighbours(Passages Server::*list, ServiceId service, Offset from) const;
+  Offset FirstOfNeighbours(Passages Server::*list, ServiceId service, Offset from,
+                           ServiceId callee = kNoService) const;
 
   HostId host_;
   Sensor sensor_;
@@ -75,6 +88,8 @@ class Doors {
   bool alone_;
   Offset until_ = kWholeSpan;
   double untimed_inputs_ = 0;
+  double unlisted_requests_ = 0;             // to a host with one service
+  std::vector<Offset> unprompted_replies_;   // that were pushed, or came long after their call
   absl::flat_hash_set<uint64_t> kept_open_;  // connections whose end says nothing of their first answer
   Passages calls_;
   Passages replies_;

@@ -254,7 +254,146 @@ TEST_F(HostRacesTest, ANeighboursUnansweredRequestHidesNoCall) {
   EXPECT_GT(Run(8, [](HostSpan& span) { AddEarlierNeighbour(span, 5000); })[kCall], kProof);
 }
 
+TEST_F(HostRacesTest, WithConnectionsAnAnswerThatWaitsForTheWorkerOfAHeldReplyProvesNothing) {
+  traffic_ = {.calls_follow_requests = false, .server_flips = true, .hold = kLongHold, .work = 300};
+  const auto change = [](HostSpan& span) {
+    AddEarlierNeighbour(span, 50);
+    span.sensor = Sensor::kConnections;
+  };
+  EXPECT_LT(Run(40, change)[kCall], kNoProof);
+}
+
+TEST_F(HostRacesTest, ASharedProcessesCallIsProvedWithWorkBeforeAndAfterIt) {
+  traffic_ = {.lag = 2000, .server_flips = true, .hold = kLongHold, .work = 2000};
+  EXPECT_GT(Run(60)[kCall], kProof);
+}
+
+TEST_F(HostRacesTest, AnUnlistedProgramInStepFromLongBeforeIsNotTakenForTheHostsOnlyService) {
+  LeaveFrontAlone();
+  traffic_.lag = 5000;
+  EXPECT_LT(Run(20, ShareLock(250'000, 4000))[kCall], kNoProof);
+}
+
+TEST_F(HostRacesTest, WithConnectionsANeighbourInStepFromLongBeforeIsNotTakenForTheCaller) {
+  traffic_.lag = 5000;
+  const auto change = [](HostSpan& span) {
+    ShareLock(250'000, 4000)(span);
+    span.sensor = Sensor::kConnections;
+    span.channels.back().replies = span.channels.back().requests;
+    for (Message& end : span.channels.back().replies) end.at += 300'000;
+  };
+  EXPECT_LT(Run(40, change)[kCall], kNoProof);
+}
+
+// The neighbour's client is slower to close.
+TEST_F(HostRacesTest, WithConnectionsABlockedWorkersAnswerMayBeSeenLast) {
+  traffic_ = {.calls_follow_requests = false, .server_flips = true, .hold = kLongHold, .work = 300};
+  const auto change = [](HostSpan& span) {
+    AddEarlierNeighbour(span, 900);
+    span.sensor = Sensor::kConnections;
+  };
+  EXPECT_LT(Run(40, change)[kCall], kNoProof);
+}
+
+TEST_F(HostRacesTest, WithConnectionsANeighboursPoolMayHideWorkInStep) {
+  traffic_.lag = 5000;
+  const auto change = [](HostSpan& span) {
+    ShareLock(500, 4000)(span);
+    span.sensor = Sensor::kConnections;
+    span.channels.pop_back();
+    span.other.push_back({.inbound = true, .service = kSide, .count = 1});
+  };
+  EXPECT_LT(Run(40, change)[kCall], kNoProof);
+}
+
+TEST_F(HostRacesTest, TheConnectionsOfAnUnlistedProgramCountAsItsInputs) {
+  LeaveFrontAlone();
+  traffic_.lag = 5000;
+  const auto change = [](HostSpan& span) {
+    ShareLock(250'000, 4000)(span);
+    const auto count = static_cast<uint32_t>(span.channels.back().requests.size());
+    span.channels.pop_back();
+    span.other.push_back({.kind = OtherTraffic::Kind::kOutside, .inbound = true, .count = count});
+  };
+  EXPECT_LT(Run(20, change)[kCall], kNoProof);
+}
+
+// A broker's message tells kSide of each request.
+TEST_F(HostRacesTest, ANeighbourThatPushesKeepInStepIsNotTakenForTheCaller) {
+  traffic_.lag = 5000;
+  const auto change = [](HostSpan& span) {
+    ShareLock(250'000, 4000)(span);
+    Channel& pushes = span.channels.back();
+    pushes.inbound = false;
+    pushes.service = kNames;
+    pushes.replies = std::exchange(pushes.requests, {});
+  };
+  EXPECT_LT(Run(20, change)[kCall], kNoProof);
+}
+
+// Until then the calls went to another callee.
+TEST_F(HostRacesTest, ANeighbourThatFallsInStepAfterAQuietHourIsNotTakenForTheCaller) {
+  traffic_.lag = 5000;
+  Run(kHour / kSpanLength, [](HostSpan& span) { span.channels[1].service = kNames; });
+  EXPECT_LT(Run(40, ShareLock(250'000, 4000))[kCall], kNoProof);
+}
+
+void ShareLockWithNoInput(HostSpan& span) {
+  ShareLock(0, 4000)(span);
+  span.channels.pop_back();
+}
+
+TEST_F(HostRacesTest, ANeighboursTimerInStepWithRegularRequestsIsNotTakenForTheCaller) {
+  for (const double requests_per_s : {1, 3, 5, 10, 17, 25, 50, 100}) {
+    races_ = {};
+    traffic_ = {.requests_per_s = requests_per_s, .regular = true, .lag = 5000, .hold = kLongHold};
+    EXPECT_LT(Run(200, ShareLockWithNoInput)[kCall], kNoProof) << requests_per_s;
+  }
+}
+
+// kSide's jobs come due at times of their own.
+TEST_F(HostRacesTest, AJobOfAPollingLoopIsNotTakenForTheCallOfARequestThatWakesIt) {
+  traffic_.requests_per_s = 100;
+  for (const Offset period : {5, 10, 50}) {
+    races_ = {};
+    TestTraffic jobs{.requests_per_s = 100, .random = std::mt19937(2)};
+    const auto change = [&](HostSpan& span) {
+      Channel& calls = span.channels[1];
+      calls.requests = jobs.Next().channels[1].requests;
+      calls.replies.clear();
+      RunByPollingLoop(span, period * kMillisecond, calls.requests);
+    };
+    EXPECT_LT(Run(400, change)[kCall], kNoProof) << period;
+  }
+}
+
+TEST_F(HostRacesTest, AnAnswerOfAPollingLoopThatOtherRequestsWakeTooProvesNothing) {
+  traffic_ = {.calls_follow_requests = false, .server_flips = true, .hold = kLongHold};
+  auto highest = Run(100, AnswerByPollingLoop);
+  EXPECT_LT(highest[kCall], kNoProof);
+  EXPECT_LT(highest[kWait], kNoProof);
+}
+
 using KnownIssue = HostRacesTest;
+
+// kSide's timer fires in step with the requests, which come like clockwork.
+TEST_F(KnownIssue, AnUnlistedProgramsSlowTimerIsNotTakenForTheHostsOnlyService) {
+  LeaveFrontAlone();
+  traffic_ = {.requests_per_s = 2, .regular = true, .lag = 5000, .hold = kLongHold};
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(200, ShareLockWithNoInput)[kCall], kNoProof), "kNoProof");
+}
+
+// kSide has answered long before its job makes the call.
+TEST_F(KnownIssue, WithConnectionsAJobThatANeighbourLeftLongBeforeIsNotTakenForTheCaller) {
+  traffic_.lag = 5000;
+  const auto change = [](HostSpan& span) {
+    ShareLock(250'000, 4000)(span);
+    span.sensor = Sensor::kConnections;
+    span.channels.back().replies = span.channels.back().requests;
+    for (Message& end : span.channels.back().replies) end.at += 1000;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(40, change)[kCall], kNoProof), "kNoProof");
+}
 
 // kSide's request leaves a job that makes the call. The loop looks for due jobs every 10 ms, and whenever
 // kFront's request wakes it, before it answers that.
@@ -263,40 +402,10 @@ TEST_F(KnownIssue, ANeighboursJobThatARequestWakesIsNotTakenForItsCall) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(20, change)[kCall], kNoProof), "kNoProof");
 }
 
-TEST_F(KnownIssue, WithConnectionsAnAnswerThatWaitsForTheWorkerOfAHeldReplyProvesNothing) {
-  traffic_ = {.calls_follow_requests = false, .server_flips = true, .hold = kLongHold, .work = 300};
-  const auto change = [](HostSpan& span) {
-    AddEarlierNeighbour(span, 50);
-    span.sensor = Sensor::kConnections;
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(40, change)[kCall], kNoProof), "kNoProof");
-}
-
+// Only its own reply wakes the loop, as with one client. The records are then those of a true wait.
 TEST_F(KnownIssue, AnAnswerOfALoopThatPollsEvery10MsIsNoWait) {
   traffic_ = {.server_flips = true, .hold = kLongHold, .oversleep = 10'000};
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(20)[kWait], kNoProof), "kNoProof");
-}
-
-TEST_F(KnownIssue, ASharedProcessesCallIsProvedWithWorkBeforeAndAfterIt) {
-  traffic_ = {.lag = 2000, .server_flips = true, .hold = kLongHold, .work = 2000};
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(Run(60)[kCall], kProof), "kProof");
-}
-
-TEST_F(KnownIssue, AnUnlistedProgramInStepFromLongBeforeIsNotTakenForTheHostsOnlyService) {
-  LeaveFrontAlone();
-  traffic_.lag = 5000;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(20, ShareLock(250'000, 4000))[kCall], kNoProof), "kNoProof");
-}
-
-TEST_F(KnownIssue, WithConnectionsANeighbourInStepFromLongBeforeIsNotTakenForTheCaller) {
-  traffic_.lag = 5000;
-  const auto change = [](HostSpan& span) {
-    ShareLock(250'000, 4000)(span);
-    span.sensor = Sensor::kConnections;
-    span.channels.back().replies = span.channels.back().requests;
-    for (Message& end : span.channels.back().replies) end.at += 300'000;
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(40, change)[kCall], kNoProof), "kNoProof");
 }
 
 TEST_F(HostRacesTest, AnAnswerBehindTheRepliesWorkIsNoWait) {

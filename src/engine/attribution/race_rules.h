@@ -17,6 +17,10 @@ inline constexpr double kLeastShareWinning = 1.0 / 32;
 inline constexpr double kGoodPart = 0.25;
 inline constexpr double kStandardErrors = 2;
 inline constexpr double kClearErrors = 3;  // for a check that nothing else backs up
+// A client that has its answer may start its next call this long before its connection is seen to end.
+inline constexpr Offset kClosingTime = kMillisecond;
+// Company looks this far back for inputs in step with a request. Older ones have to be ruled out otherwise.
+inline constexpr Offset kCompanyReach = 64 * kMillisecond;
 // The outputs are weighed for the shortest hold that may have been drawn.
 inline constexpr Offset kHold = kUsualHold - (kHoldChoices - 1) * kHoldStepUs;
 

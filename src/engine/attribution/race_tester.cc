@@ -62,7 +62,7 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
     counts.plain_all += weight;
     if (flip.coin.marked && flip.coin.flipped()) continue;
     if (!trip) trip = race.doors.TripOf(input, message, flip.ready, horizon, output.channel->service);
-    const bool won = output.outputs[i] <= trip->back;
+    const bool won = output.outputs[i] <= std::min(trip->back, may_free_worker_ ? trip->freed : kNever);
     counts.plain_won += won ? weight : 0;
     counts.sure_won += won && output.outputs[i] <= trip->reused ? weight : 0;
     if (flip.coin.marked) continue;
@@ -102,7 +102,29 @@ void RaceTester::Learn(const Race& race, size_t work) {
     rehearsals_.Fade();
     for (Wins& wins : wins_) wins = {.raced = (wins.raced + 1) / 2, .won = (wins.won + 1) / 2};
   }
+  borrowed_.Learn(race.input, race.output, pair_.law().likeliest());
+  if (!input.inbound && race.doors.sensor() == Sensor::kConnections) WatchNeighboursAnswers(race);
   Rehearse(race);
+}
+
+// A neighbour whose worker blocks on these replies answers after them. Other neighbours' answers only
+// coincide.
+void RaceTester::WatchNeighboursAnswers(const Race& race) {
+  constexpr size_t kSamplesInSpan = 256;
+  const LagLaw& law = pair_.law();
+  const Offset length = (reading_ == pb::DURING_HOLD ? HoldWindow::kAfterSham : law.end()) + kClosingTime;
+  const ServiceId service = race.output.channel->service;
+  const ServiceId callee = race.input.channel->service;
+  const std::vector<Offset>& replies = race.input.inputs;
+  neighbours_answers_.Fade();
+  for (size_t i = 0; i < replies.size(); i += 1 + replies.size() / kSamplesInSpan) {
+    const Offset at = replies[i];
+    if (at < length || at + length > race.doors.until()) continue;
+    neighbours_answers_.Add(static_cast<double>(race.doors.OtherAnswers(service, callee, at, at + length)) -
+                            static_cast<double>(race.doors.OtherAnswers(service, callee, at - length, at)));
+  }
+  may_free_worker_ = neighbours_answers_.sum + kStandardErrors * neighbours_answers_.error() >=
+                     kGoodPart * std::min(law.outputs_per_input(), 1.0) * neighbours_answers_.count;
 }
 
 void RaceTester::HoldAnswers(const Race& race, const Stream& local_calls) {
@@ -182,6 +204,7 @@ double RaceTester::NeutralCount() const {
 double RaceTester::Information() const {
   const Rehearsals& sums = rehearsals_;
   if (!pair_.promising() || !pair_.law().adds_outputs()) return 0;
+  if (pair_.AnswersMayBeWoken() || borrowed_.Explain()) return 0;
   if (sums.fall <= kStandardErrors * std::sqrt(sums.squared_fall)) return 0;
   if (sums.raced_fall <= std::max(0.0, kLeastShareWinning * sums.unraced_fall)) return 0;
   if (sums.MayRestOnReuse()) return 0;

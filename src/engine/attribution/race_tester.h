@@ -81,6 +81,7 @@ class RaceTester {
 
   std::optional<Counts> Count(const Race& race, const Flip& flip);
   void Rehearse(const Race& race);
+  void WatchNeighboursAnswers(const Race& race);
   double ExpectedWinners(const Race& race) const;
   double NeutralCount() const;
 
@@ -89,6 +90,10 @@ class RaceTester {
   Tally ripple_;
   Rehearsals rehearsals_;
   std::array<Wins, kLagBins / kBinsForWins> wins_;
+  BorrowedOutputs borrowed_;
+  // For each reply, the neighbours' answers that follow it, less those in as long a time before.
+  FadingSum neighbours_answers_;
+  bool may_free_worker_ = true;  // they could explain the service's own answers
   uint32_t spans_ = 0;
   bool local_clients_ = false;  // they send enough of the requests to explain the outputs
   double calls_stayed_ = 0;     // under held answers, less those that moved

@@ -13,7 +13,8 @@ namespace ripplemap {
 // kFront, on kApp, takes requests. Each calls kStore, and is then answered.
 struct TestTraffic {
   double requests_per_s = 40;
-  Offset lag = 300;  // from a request to its call; it varies by a fifth
+  bool regular = false;  // they come like clockwork
+  Offset lag = 300;      // from a request to its call; it varies by a fifth
   bool holds_work = true;
   bool waits = true;
   bool calls_follow_requests = true;
@@ -33,8 +34,9 @@ struct TestTraffic {
         .host = kApp, .span = next_span++, .sensor = Sensor::kOwners, .owners = {{}, {.services = {kFront}}}};
     span.channels = {{.inbound = true, .service = kFront, .owner = 1, .peers = {{.host = kEdge}}},
                      {.service = kStore, .owner = 1, .peers = {{.host = kData}}}};
-    std::exponential_distribution<> gap(requests_per_s / kSecond);
-    for (double at = gap(random); at < kSpanLength - 50 * kMillisecond; at += gap(random))
+    std::exponential_distribution<> random_gap(requests_per_s / kSecond);
+    const auto gap = [&] { return regular ? kSecond / requests_per_s : random_gap(random); };
+    for (double at = gap(); at < kSpanLength - 50 * kMillisecond; at += gap())
       AddRequest(static_cast<Offset>(at), span);
     for (Channel& channel : span.channels) {
       channel.peers[0].requests = channel.requests.size();
@@ -95,5 +97,25 @@ struct TestTraffic {
     in.replies.push_back(At(work_begins + About(after_reply || timer == 0 ? work : 0), connection));
   }
 };
+
+// Takes the times of `outputs` for when they are due. They leave when an input of the span, held or not, next
+// wakes the loop, or else at its next tick.
+inline void RunByPollingLoop(const HostSpan& span, Offset period, std::vector<Message>& outputs) {
+  constexpr Offset kWork = 100;
+  std::vector<Offset> wakes;
+  for (Offset tick = 0; tick <= 2 * kWholeSpan; tick += period) wakes.push_back(tick);
+  for (const Trial& request : span.channels[0].trials) wakes.push_back(request.at + request.coin.held_us);
+  for (const Message& reply : span.channels[1].replies) wakes.push_back(reply.at);
+  std::ranges::sort(wakes);
+  for (Message& output : outputs) output.at = *std::ranges::lower_bound(wakes, output.at) + kWork;
+  std::ranges::stable_sort(outputs, {}, &Message::at);
+}
+
+// kFront forgets its call, and sets a timer for its answer, which is due before the reply comes.
+inline void AnswerByPollingLoop(HostSpan& span) {
+  span.channels[0].replies = span.channels[1].requests;
+  for (Message& answer : span.channels[0].replies) answer.at += 200;
+  RunByPollingLoop(span, 50 * kMillisecond, span.channels[0].replies);
+}
 
 }  // namespace ripplemap

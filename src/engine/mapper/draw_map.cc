@@ -122,6 +122,7 @@ void AddWaits(const pb::Edge& test, pb::Edge& call) {
   waits.set_threshold(test.threshold());
   *waits.mutable_last_confirmed() = test.last_confirmed();
   waits.set_stale(test.stale());
+  waits.set_share(test.calls_per_request());
 }
 
 void ListClaims(const MapSources& sources, ServiceId service, pb::Map& map) {

@@ -10,7 +10,6 @@ namespace ripplemap::query {
 namespace {
 
 constexpr const char* kDependences[] = {"waits", "calls", "seen"};  // by Standing
-constexpr double kMostCallsTakenAsOne = 1.25;                       // rates are estimates
 constexpr double kShareTolerance = 0.05;
 // Around a ring of calls, shares only approach their values.
 constexpr int kMostPasses = 100;
@@ -114,12 +113,13 @@ struct Impact {
   }
 };
 
-// The share of the caller's requests that use this edge. Once there are more calls than requests, some
-// requests make several, and nothing tells how many make none.
+// The share of the caller's requests that use this edge. Its rate is only a ceiling, since a few requests may
+// make all the calls.
 Share ShareUsing(const pb::Edge& edge) {
+  if (const double share = std::min(edge.waits().share(), 1.0); share > 0)
+    return {.least = share, .most = share};
   const double rate = edge.calls_per_request();
-  if (rate <= 0 || rate > kMostCallsTakenAsOne) return {.least = 0, .most = 1};
-  return {.least = std::min(rate, 1.0), .most = std::min(rate, 1.0)};
+  return {.least = 0, .most = rate > 0 ? std::min(rate, 1.0) : 1};
 }
 
 // Dijkstra's search, against the calls, from the failed services.

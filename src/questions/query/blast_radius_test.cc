@@ -1,7 +1,6 @@
 #include "questions/query/blast_radius.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <set>
@@ -41,10 +40,12 @@ TEST(BlastRadius, MoreCallsThanRequestsLeaveTheShareUnknown) {
   EXPECT_EQ(answer.waiting(0).to(), "ledger");
 }
 
-void AddWait(pb::Map& map, const std::string& from, const std::string& to, double calls_per_request) {
+// Each request makes one call at most, or else the share that make any is unknown.
+pb::Edge& AddWait(pb::Map& map, const std::string& from, const std::string& to, double calls_per_request) {
   pb::Edge& edge = AddEdge(map, from, to);
-  edge.mutable_waits();
+  edge.mutable_waits()->set_share(calls_per_request <= 1 ? calls_per_request : 0);
   edge.set_calls_per_request(calls_per_request);
+  return edge;
 }
 
 TEST(BlastRadius, AShareCountsEveryPath) {
@@ -62,11 +63,13 @@ TEST(BlastRadius, AShareCountsEveryPath) {
                                             "waits 0.67 back>ring>db", "waits 1.00 sure>db"));
 }
 
-TEST(KnownIssue, AFewRequestsWithManyCallsLookLikeManyWithOne) {
+TEST(BlastRadius, AFewRequestsWithManyCallsAreNotTakenForManyWithOne) {
   pb::Map map;
-  AddWait(map, "web", "db", 0.05 * 10);  // one request in twenty makes ten calls
-  const pb::BlastRadius answer = FindBlastRadius(GraphOf(map), "db");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(answer.affected(0).share(), 0.1), "share");
+  pb::Edge::Waits& waits = *AddWait(map, "web", "db", 0.05 * 10).mutable_waits();
+  waits.set_share(0.05);
+  EXPECT_EQ(FindBlastRadius(GraphOf(map), "db").affected(0).share(), 0.05);
+  waits.clear_share();
+  EXPECT_FALSE(FindBlastRadius(GraphOf(map), "db").affected(0).has_share());
 }
 
 TEST(BlastRadius, AHostOrSiteTakesPortsThatNoServiceLists) {
