@@ -30,4 +30,13 @@ So there the race ends 1 ms before a neighbour's connection does, but only until
 The tests are `HostRacesTest.WithConnectionsAnAnswerThatWaitsForTheWorkerOfAHeldReplyProvesNothing` and `WithConnectionsABlockedWorkersAnswerMayBeSeenLast`.
 Together with [the fix for locks](neighbour-in-step-behind-a-lock.md), due / all calls on that seed went from 35.0 / 17.5% to 29.7 / 14.7%. Either fix alone costs nearly as much.
 
-**Still open.** From reading, a worker that blocks on a message which it never answers, such as a log line, is freed with nothing in the records to show it.
+## A worker that is freed with no answer
+
+An independent tester of the clients (a model) showed two more false calls with the default sensor, each in under a minute. In one, the held message is a QUIT, which gets no answer. In the other, stock gunicorn's `orders` calls `db` after its answer, while a request to `status` queues.
+Both times the fix above had assumed that an answer shows when the worker is free.
+
+- A request that gets no answer, or only a goodbye, wins no race if a neighbour has had a request in the last second (`HostRacesTest.ACallThatWaitsForTheWorkerOfAnUnansweredMessageIsNotTakenForItsOwn`).
+- If the calls clearly follow the neighbours' answers (`LeftoverWork`), held replies prove no call until held requests have moved those calls too (`ACallThatANeighbourMakesAfterItsAnswerIsNotTakenForTheNextRequests`).
+
+**Still open,** from reading. A job that blocks the shared worker on a call, and that no neighbour's answer precedes within 64 ms, such as a timer's. The service's answers do wait for that reply, but the call is not its own.
+Asking every race of replies for a ripple from the requests would end it, and lose the calls that only replies can prove. That was not measured.

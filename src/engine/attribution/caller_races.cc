@@ -59,9 +59,18 @@ void CallerRaces::Analyze(const Span& span, size_t work, pb::HostReport& report)
     Bet(question, forwards, report);
     ChooseReadings(question, forwards);
     if (question.call_open) question.forwards.Learn(forwards, work);
+    if (question.call_open && !span.doors->alone())
+      question.leftovers.Learn(service_, forwards.output, forwards.doors);
     question.backwards.Learn(forwards.Reversed(), work);
     if (span.local_calls != nullptr) question.forwards.HoldAnswers(forwards, *span.local_calls);
   }
+}
+
+// Holding the service's requests doesn't move a call that a neighbour's worker makes before it is free.
+bool CallerRaces::Question::RepliesShowWhoCalls() const {
+  const PairTester& replies = backwards.unraced();
+  return !replies.promising() || !leftovers.CouldExplain(replies.law().outputs_per_input()) ||
+         forwards.ripple() >= kClearRipple;
 }
 
 // The race of the replies serves the call first, and then its wait, which must meet more.
@@ -92,7 +101,8 @@ void CallerRaces::Bet(Question& question, const Race& forwards, pb::HostReport& 
   if (!question.call_open) return;
 
   pb::Evidence* first = add(ClaimKind::kCalls, forwards, question.forwards, question.forwards.Bet(forwards));
-  pb::Evidence* last = add(ClaimKind::kCalls, backwards, question.backwards, answers);
+  pb::Evidence* last = add(ClaimKind::kCalls, backwards, question.backwards,
+                           question.RepliesShowWhoCalls() ? answers : Tally());
   if (question.forwards.unraced().promising() && first != nullptr)
     return Describe(forwards, question.forwards, 1, first);
   const auto calls = static_cast<double>(backwards.input.inputs.size());

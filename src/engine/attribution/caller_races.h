@@ -5,6 +5,7 @@
 #include <map>
 
 #include "engine/attribution/company.h"
+#include "engine/attribution/leftover_work.h"
 #include "engine/attribution/race_tester.h"
 #include "engine/core/channel_history.h"
 #include "engine/span/claim_key.h"
@@ -44,10 +45,13 @@ class CallerRaces {
   struct Question {
     RaceTester forwards;
     RaceTester backwards;
+    LeftoverWork leftovers;
     bool call_open = true;
     bool wait_open = true;
     uint32_t spans = 0;  // for which it has been open
     std::vector<ServiceId> sharers;
+
+    bool RepliesShowWhoCalls() const;
   };
 
   ClaimKey Claim(ClaimKind kind, ServiceId callee) const { return ClaimOf(service_, kind, callee); }

@@ -15,6 +15,22 @@ uint64_t ConnectionOf(const Channel& channel, const Message& message) {
          message.connection;
 }
 
+// Whether the next message on the request's connection is an answer. One that is far off is taken for none.
+bool IsAnswered(const Channel& channel, const Message& request, Offset blur) {
+  constexpr int kLongestSearch = 256;
+  const auto next_of = [&](const std::vector<Message>& messages, Offset from) -> const Message* {
+    auto next = std::ranges::lower_bound(messages, from, {}, &Message::at);
+    for (int step = 0; next != messages.end() && step < kLongestSearch; ++next, ++step) {
+      if (next->connection == request.connection && next->peer == request.peer) return &*next;
+    }
+    return nullptr;
+  };
+  const Message* answer = next_of(channel.replies, request.at - blur);
+  if (answer == nullptr || answer->name == kNameOfGoodbye) return false;
+  const Message* later = next_of(channel.requests, request.at + 1);
+  return later == nullptr || later->at >= answer->at;
+}
+
 }  // namespace
 
 Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots, Offset tick,
@@ -32,7 +48,7 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
         channel.inbound && std::ranges::count(span.owners[owner].services, channel.service) > 0;
     if (!served && !may_be_its(channel.owner)) continue;
     AddChannel(channel, blind_spots);
-    if (!channel.inbound) AddUnpromptedReplies(channel);
+    if (!channel.inbound && (alone_ || sensor_ != Sensor::kConnections)) AddUnpromptedReplies(channel);
     const std::span<const ServiceId> neighbours = owner == kUnknownOwner ? here : span.owners[owner].services;
     if (!channel.inbound && std::ranges::count(neighbours, channel.service) > 0) AddLocalCalls(channel);
   }
@@ -52,7 +68,8 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
   for (const OtherTraffic& other : span.other) {
     if (other.service == kNoService && may_be_its(other.owner)) AddUntimed(other);
     const bool pool = sensor_ == Sensor::kConnections && other.kind == OtherTraffic::Kind::kOpen;
-    if (pool && other.inbound && other.service != kNoService)
+    // A client on this host can tell no more than its own inputs have told it.
+    if (pool && other.inbound && other.service != kNoService && other.peer != host_)
       servers_[other.service].long_connections = std::numeric_limits<double>::infinity();
   }
   if (!blind_spots.known()) until_ = 0;
@@ -178,6 +195,14 @@ Doors::Trip Doors::TripOf(const Channel& channel, const Message& input, Offset a
           .freed = trip.freed - blur_};
 }
 
+// A worker that blocks on a message which gets no answer is freed with nothing in the records to show it.
+// That matters if a neighbour's request may be waiting for the worker.
+bool Doors::MayBlockUnseen(const Channel& channel, const Message& request, Offset at) const {
+  return !alone_ && sensor_ != Sensor::kConnections &&
+         FirstOfNeighbours(&Server::requests, channel.service, at - kSecond) <= at &&
+         !IsAnswered(channel, request, blur_);
+}
+
 Doors::Trip Doors::AfterRequest(const Channel& channel, const Message& request, Offset at,
                                 Offset horizon) const {
   const uint64_t connection = ConnectionOf(channel, request);
@@ -188,6 +213,7 @@ Doors::Trip Doors::AfterRequest(const Channel& channel, const Message& request, 
        ++reply) {
     if (ConnectionOf(channel, *reply) == connection) answered = reply->at;
   }
+  if (MayBlockUnseen(channel, request, at)) answered = at;
   Offset answer_left = connections ? std::max(at, answered - closing_) : answered;
   if (kept_open_.contains(connection)) answer_left = at;
   const Offset out =

@@ -52,11 +52,12 @@ class Doors {
   size_t OtherAnswers(ServiceId service, ServiceId callee, Offset first, Offset end) const;
   // How many inputs of the span could tell other work when the service's requests will come: the requests to
   // other programs, and the messages that are no prompt reply to a call. It is infinite if some are not
-  // counted. With connections alone, too few races are won during holds to count a request that is answered
-  // promptly.
+  // counted. With connections alone, too few races are won during holds to count more of a neighbour's inputs
+  // than its long connections.
   double News(ServiceId service) const;
 
   Sensor sensor() const { return sensor_; }
+  Offset closing() const { return closing_; }
   // Whether the host has only one service.
   bool alone() const { return alone_; }
   // How many messages may have come in at unknown times, and so end no race.
@@ -74,6 +75,7 @@ class Doors {
 
   Trip AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const;
   Trip AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const;
+  bool MayBlockUnseen(const Channel& channel, const Message& request, Offset at) const;
   void AddChannel(const Channel& channel, const BlindSpots& blind_spots);
   void AddLocalCalls(const Channel& channel);
   void AddUnpromptedReplies(const Channel& channel);

@@ -250,6 +250,36 @@ TEST_F(HostRacesTest, AnAnswerThatWaitsForTheWorkerOfAHeldReplyProvesNothing) {
   EXPECT_LT(highest[kWait], kNoProof);
 }
 
+// One worker blocks until a message to kFront is in, which it never answers, and then turns to kSide's
+// request.
+TEST_F(HostRacesTest, ACallThatWaitsForTheWorkerOfAnUnansweredMessageIsNotTakenForItsOwn) {
+  for (const bool says_goodbye : {false, true}) {
+    races_ = {};
+    const auto change = [=](HostSpan& span) {
+      AddEarlierNeighbour(span, 50);
+      for (Message& reply : span.channels[0].replies) reply.name = kNameOfGoodbye;
+      if (!says_goodbye) span.channels[0].replies.clear();
+    };
+    EXPECT_LT(Run(20, change)[kCall], kNoProof) << says_goodbye;
+  }
+}
+
+// kSide answers just before each of kFront's requests. Its worker then makes the call, blocks until the reply
+// is in, and turns to kFront. If the call is kFront's after all, it follows kFront's held requests.
+TEST_F(HostRacesTest, ACallThatANeighbourMakesAfterItsAnswerIsNotTakenForTheNextRequests) {
+  const auto change = [](HostSpan& span) {
+    AddEarlierNeighbour(span, 0);
+    Channel& side = span.channels.back();
+    side.replies = side.requests;
+    for (Message& answer : side.replies) answer.at += 1000;
+  };
+  traffic_ = {.lag = 2000, .calls_follow_requests = false, .server_flips = true, .hold = kLongHold};
+  EXPECT_LT(Run(40, change)[kCall], kNoProof);
+  races_ = {};
+  traffic_.calls_follow_requests = true;
+  EXPECT_GT(Run(40, change)[kCall], kProof);
+}
+
 TEST_F(HostRacesTest, ANeighboursUnansweredRequestHidesNoCall) {
   EXPECT_GT(Run(8, [](HostSpan& span) { AddEarlierNeighbour(span, 5000); })[kCall], kProof);
 }
