@@ -4,13 +4,16 @@ What the fixes of 0.3.1 cost, against 0.3.0 (b819424). Each bug's own cost in re
 
 ## Recall and false claims
 
-The simulated figures in `docs/results.md` are of the engine in 25680e0, but for the two of seed 5101, which were repeated after [a later fix](bugs/blocked-worker-gets-neighbours-call.md). The long runs gave each seed to both `generate` and `simulate`, but for 9403, which was simulated with seed 1. They were all that ended in the time that we had:
+The simulated figures in `docs/results.md` are of the engine in 25680e0, but for those of seeds 5101 and 5102, which were repeated after [a later fix](bugs/blocked-worker-gets-neighbours-call.md). The long runs gave each seed to both `generate` and `simulate`, but for 9403, which was simulated with seed 1. They were all that ended in the time that we had:
 
 | sensor | seeds |
 | --- | --- |
 | `owners` | 7301, 7303 to 7307, 7309, 7310, 7312, 7313, 7315 to 7319, 7321, 7322, 7324, 7325, 7327 and 7328 |
 | `requests` | 7302, 7308, 7314 and 7326 |
 | `connections` | 7323 |
+
+The 136 short runs had seeds 30000 to 30067 and 31000 to 31067, given to both commands. Their engine had the checks for [polling loops](bugs/timer-woken-by-a-reply.md), but not yet those for [a worker that is freed with no answer](bugs/blocked-worker-gets-neighbours-call.md).
+A second of CPU proves about four waits, whatever the mesh's size, so the rest of 30,000 would take over an hour more.
 
 Seed 7311, with `connections`, ran under a rule that was then dropped, and is left out.
 
@@ -81,8 +84,8 @@ Over 55 minutes of a small mesh, agents and etcd stayed flat, collectors grew by
 
 | figure | build |
 | --- | --- |
-| Simulated hours, false claims and `connections` | 25680e0 |
-| Simulated 15 minutes with `owners` and `requests` | f3d4f3c |
+| Simulated hours, and their false claims | 25680e0 |
+| Recall at 15 simulated minutes | The one that added `LeftoverWork` |
 | The real stack, and the fault run of seed 31 | 44bcef9 |
 | The upgrade under faults | 6a95835 |
 | The independent checker's 62 faults | edb2fe1 |

@@ -28,7 +28,8 @@ That also ends a false call of [a polling loop](timer-woken-by-a-reply.md) which
 **With `connections`** the plain rule took due calls from 35.0 to 30.4% on seed 5102 with `--pooling 0`, and one run with real softflowd from about 120 s to 213 s. It also missed a neighbour whose client is slower to close.
 So there the race ends 1 ms before a neighbour's connection does, but only until ordinary traffic shows that the neighbours' answers don't follow these replies. A neighbour's open pool always ends it.
 The tests are `HostRacesTest.WithConnectionsAnAnswerThatWaitsForTheWorkerOfAHeldReplyProvesNothing` and `WithConnectionsABlockedWorkersAnswerMayBeSeenLast`.
-Together with [the fix for locks](neighbour-in-step-behind-a-lock.md), due / all calls on that seed went from 35.0 / 17.5% to 29.7 / 14.7%. Either fix alone costs nearly as much.
+Together with [the fix for locks](neighbour-in-step-behind-a-lock.md), due / all calls on that seed went from 35.0 / 17.5% to 29.3 / 14.7%.
+No run with real softflowd passed on the overloaded machine, nor did one of the build before these fixes (1 of 3 calls). Its records showed 25 to 40 local connections as open through each span, and so no race was won.
 
 ## A worker that is freed with no answer
 
@@ -37,6 +38,8 @@ Both times the fix above had assumed that an answer shows when the worker is fre
 
 - A request that gets no answer, or only a goodbye, wins no race if a neighbour has had a request in the last second (`HostRacesTest.ACallThatWaitsForTheWorkerOfAnUnansweredMessageIsNotTakenForItsOwn`).
 - If the calls clearly follow the neighbours' answers (`LeftoverWork`), held replies prove no call until held requests have moved those calls too (`ACallThatANeighbourMakesAfterItsAnswerIsNotTakenForTheNextRequests`).
+
+That took due / all calls with `requests` on seed 5101 from 26.1 / 15.9% to 23.4 / 14.3%, and left `owners` as it was. Neither tester's case now gets its false call. In the QUIT case the true call is not proved either, probably since it follows a neighbour's answer too.
 
 **Still open,** from reading. A job that blocks the shared worker on a call, and that no neighbour's answer precedes within 64 ms, such as a timer's. The service's answers do wait for that reply, but the call is not its own.
 Asking every race of replies for a ripple from the requests would end it, and lose the calls that only replies can prove. That was not measured.

@@ -35,7 +35,7 @@ Services with an owner of their own lose nothing. Seed 9403, with 400 services, 
 Such work, behind a lock that the service keeps for longer than a hold, still got a false call in two places.
 
 - **With `connections`.** Counting only during holds took due calls on seed 5102 from 34.2 to 27.4%, and real softflowd proved 1 of 3 calls in 300 s. Now only holds are read if the neighbours' connections that last over 64 ms are enough to explain a quarter of the calls, or one is a pool, whose requests `Company` could not see at any distance.
-  Leaving out each race beside such a connection was tried first. It passed in the simulator, but real softflowd proved 2 of 3 calls in 300 s, on an overloaded machine. We think that its merged records always keep one connection open. See [the cost](blocked-worker-gets-neighbours-call.md).
+  Leaving out each race beside such a connection was tried first. But a real exporter's records can show some connection as open at all times. See [the cost](blocked-worker-gets-neighbours-call.md).
 - **A program outside the catalog,** on a host with one service. `Company` now [counts the inputs that could announce a request](shared-process-late-call-unproved.md), at any time. No cost was measurable.
 
 The tests are `HostRacesTest.WithConnectionsANeighbourInStepFromLongBeforeIsNotTakenForTheCaller`, `WithConnectionsANeighboursPoolMayHideWorkInStep`, `AnUnlistedProgramInStepFromLongBeforeIsNotTakenForTheHostsOnlyService` and `TheConnectionsOfAnUnlistedProgramCountAsItsInputs`.

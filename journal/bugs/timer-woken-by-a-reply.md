@@ -30,6 +30,8 @@ A second tester (a model) showed on real processes that `select(10 ms); run what
 
 **Tests.** `Analyzing.AnAnswerOfAPollingLoopThatOtherRequestsWakeTooIsNoWait`, `HostRacesTest.AnAnswerOfAPollingLoopThatOtherRequestsWakeTooProvesNothing` and `AJobOfAPollingLoopIsNotTakenForTheCallOfARequestThatWakesIt`.
 
+On real processes, four clients of a loop that polls every 50 ms got the false `waits` in 63 s before the fix, and not in 120 s after it.
+
 **Wrong guesses.** The first sign cost true waits where requests come in twos and threes, until it left out requests that follow a reply. The second took due calls with `requests` from 26.1 to 23.4% while it compared only with the time before the input.
 
 **Cost.** None was measurable on seed 5101: `waits` went from 13.6 to 14.0% with `owners`, and from 8.1 to 8.5% with `requests`.
