@@ -18,7 +18,13 @@ Sparing a proxy once anybody else has called it is undone by one health check.
 **Tests.** `OwnCallsTest.CallsThatComeBackThroughALocalProxyEarnNoHolds`, `TheCallsOfOthersThroughTheSameProxyDo`, `NorDoTheyOnItsOnlyPort`, and `AlikeTest.OwnCallsDoNotRestIfTheInstanceHasNoOtherRequests`.
 The traffic tests on loopback call from the program that answers, so they now start with an account of own calls alone.
 
-**Cost.** Each local request takes two or three more look-ups, and each answer at an unlisted port one to three. The stack is as deep as before.
+**Two flaws in that fix,** found by an independent tester of it (a model). Only answers at unlisted ports saved calls, so one fetch from a listed gateway's status port made all that gateway's calls the service's own, and it was never held.
+And each turn of a TLS handshake saved a call, so 5.5% were held behind a proxy that ends TLS. Answers now count at every port, and a connection's opening turns count once.
+Tests: `OwnCallsTest.SoDoThoseThroughItsListedPort` and `TheTurnsOfOthersHandshakesWithTheProxyPayForNoOwnCalls`.
+
+The same tester showed the first cost below with Node: a service that is called from its own process, and checked every 5 s by a monitor, is no longer held. We kept that, since its packets are those of a service that calls itself.
+
+**Cost.** Each local request takes two or three more look-ups, and each answer one to three. The stack is as deep as before.
 If most of a service's calls come from its own process, such as from another service in it, or from a program that it calls and few others do, then its budget is that of its other requests, if it has any.
 Its first calls come before its program is known, so such a service can wait a minute for its first hold.
 

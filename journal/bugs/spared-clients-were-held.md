@@ -20,7 +20,8 @@ Now the head keeps them, and a new leader starts from those. That adds a field o
 Test: `Sharding.ANewLeaderSparesTheAddressesThatAnExemptHostsAgentHadFound`.
 
 **Containers.** The agent also reports the addresses from which its containers have called, up to 256 with its own. Test: `AgentProcessTest.AnExemptHostReportsTheAddressesFromWhichItsContainersCall`.
-Where hosts give their containers the same addresses, as Docker does, other hosts then spare their own containers at those addresses too. That costs evidence on calls within a host, while a service is exempt.
+At first other hosts then spared their own containers at those addresses too. We took that for a small cost. An independent tester of the fix (a model) showed that one exemption stopped all holds between the containers of every Docker host.
+A host now ignores the addresses from which its own containers call. Test: `ExemptHostTest.AnotherHostsContainerAtTheSameAddressIsNotSpared`.
 
 **Still open.** Addresses that don't fit in the head, or are newer than it, are still forgotten by such a restart. A new address is spared only after a few seconds. A host without an agent reports none, and one with over 256 not all. Until it is told, no other host can tell such a call from an outsider's (`KnownIssue.AnExemptHostsUnreportedAddressIsHeldElsewhere`).
 Sparing every unlisted address would end all holds on requests from outside as soon as one service was exempt. A container on a bridge without a network card, on a host that doesn't forward, is not known as a container either.

@@ -11,6 +11,7 @@ namespace ripplemap {
 namespace {
 
 constexpr uint16_t kProxyPort = 15001;
+constexpr uint16_t kListedProxyPort = 15002;
 
 // One port has a request from outside. Returns whether many local calls to Rig::kPort get a trial.
 bool LocalCallsEarn(const std::function<void(int calls)>& call, uint16_t outside_port = 81) {
@@ -20,6 +21,7 @@ bool LocalCallsEarn(const std::function<void(int calls)>& call, uint16_t outside
   BareDatapath path;
   pb::HostPlan plan = Rig::Plan(1, 0);
   plan.mutable_instances(0)->add_listeners()->set_port(81);
+  plan.add_instances()->add_listeners()->set_port(kListedProxyPort);
   path.Plan(plan);
   const Frame syn = {.to_port = outside_port};
   path.Receive(syn);
@@ -70,20 +72,26 @@ TEST(KnownIssue, CallsFromASiblingInstanceEarnHolds) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earn), "");
 }
 
-// Starts an unlisted program that passes so many calls on to the instance.
+// Starts a program that takes so many calls, at either of its ports. It passes them on to the instance, but
+// for those of a handshake, which it echoes.
 std::jthread StartProxy(int calls) {
   constexpr const char* kProxy = R"(
-import socket
-listener = socket.create_server(("127.0.0.1", {0}))
-listener.settimeout(60)
+import select, socket
+listeners = [socket.create_server(("127.0.0.1", port)) for port in ({4}, {0})]
 for _ in range({1}):
-    with listener.accept()[0] as caller, socket.create_connection(("127.0.0.1", {2})) as callee:
-        callee.sendall(caller.recv({3}, socket.MSG_WAITALL))
-        caller.sendall(callee.makefile("rb").read())
+    with select.select(listeners, [], [], 60)[0].pop().accept()[0] as caller:
+        if caller.recv(1, socket.MSG_PEEK) == b"h":
+            while flight := caller.recv(99):
+                caller.sendall(flight)
+            continue
+        with socket.create_connection(("127.0.0.1", {2})) as callee:
+            callee.sendall(caller.recv({3}, socket.MSG_WAITALL))
+            caller.sendall(callee.makefile("rb").read())
 )";
   std::jthread proxy([=] {
-    ShellIn(kServer, fmt::format("python3 -c '{}'", fmt::format(fmt::runtime(kProxy), kProxyPort, calls,
-                                                                Rig::kPort, kLoadRequestBytes)));
+    ShellIn(kServer,
+            fmt::format("python3 -c '{}'", fmt::format(fmt::runtime(kProxy), kProxyPort, calls, Rig::kPort,
+                                                       kLoadRequestBytes, kListedProxyPort)));
   });
   AwaitCount([&] { return ShellIn(kServer, fmt::format("ss -Hltn sport = {}", kProxyPort)).size(); }, 1);
   return proxy;
@@ -103,6 +111,26 @@ TEST(OwnCallsTest, TheCallsOfOthersThroughTheSameProxyDo) {
     const std::jthread proxy = StartProxy(calls + 10);
     CallLocally(kProxyPort, 10);
     CallAsNeighbour(kProxyPort, calls);
+  }));
+}
+
+TEST(OwnCallsTest, SoDoThoseThroughItsListedPort) {
+  EXPECT_TRUE(LocalCallsEarn([](int calls) {
+    const std::jthread proxy = StartProxy(calls + 10);
+    CallLocally(kProxyPort, 10);
+    CallAsNeighbour(kListedProxyPort, calls);
+  }));
+}
+
+TEST(OwnCallsTest, TheTurnsOfOthersHandshakesWithTheProxyPayForNoOwnCalls) {
+  EXPECT_FALSE(LocalCallsEarn([](int calls) {
+    const std::jthread proxy = StartProxy(calls + 10);
+    CallLocally(kProxyPort, 1);
+    // 64 bytes end a TLS handshake, so the turns count as its own however late they come.
+    ShellIn(kServer, fmt::format("bash -c 'for i in $(seq 10); do exec 3<>/dev/tcp/127.0.0.1/{}; for j in "
+                                 "$(seq 10); do printf h%63s >&3; read -N64 <&3; done; exec 3>&-; done'",
+                                 kProxyPort));
+    CallLocally(kProxyPort, calls - 1);
   }));
 }
 

@@ -125,6 +125,25 @@ TEST(BridgedContainerTest, ItsRequestsToItsHostAreHeldAheadOfTheBridgesFirewall)
   RunProgram({"ip", "netns", "delete", "box"});
 }
 
+TEST(ExemptHostTest, AnotherHostsContainerAtTheSameAddressIsNotSpared) {
+  const TestNetwork network;
+  AddBridgedContainer();
+  std::optional<LoadServer> service;
+  VisitNode(kServer, [&] { service.emplace(Rig::kPort); });
+  BareDatapath path;
+  pb::HostPlan plan = Rig::Plan(0, 0);
+  plan.set_spared_clients(PackAddresses({Address::Parse("172.17.0.2").value()}));
+  path.Plan(plan);
+  const auto load = StartLoad("box", {"172.17.0.1", Rig::kPort, 600, {Answer::kShortAndClose}});
+  EarnByLocalLoad(path);
+  plan.mutable_instances()->CopyFrom(Rig::Plan(32768, 0).instances());
+  path.Plan(plan);
+  AwaitCount([&] { return path.instance().trials; }, 1);
+  EXPECT_EQ(load->Finish().failed, 0U);
+  EXPECT_GT(path.instance().trials, 0U);
+  RunProgram({"ip", "netns", "delete", "box"});
+}
+
 TEST(ExemptHostTest, ItsContainersCallsAreSparedAndOthersAreNot) {
   const TestNetwork network;
   AddBridgedContainer();

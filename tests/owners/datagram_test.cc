@@ -119,12 +119,27 @@ class GroupDatagramTest : public DatagramTest {
     CheckSystem(setsockopt(there_.get(), SOL_SOCKET, SO_BROADCAST, &on, sizeof on), "allowing broadcasts");
     Send(there_, "10.9.0.255", port_);
     CheckSystem(recv(here_.get(), nullptr, 0, 0), "receiving a broadcast");
-    Leave();
-    WatchFor(0);
   }
 };
 
+TEST_F(GroupDatagramTest, ALaterCallToItsSenderIsOne) {
+  WatchFor(2100 * kMillisecond);
+  Leave();
+  Arrive();
+  EXPECT_THAT(Doubts(), ElementsAre(false));
+  EXPECT_THAT(Requests(kSideOutbound), ElementsAre("10.9.0.2 to 10.9.0.1:5070"));
+}
+
+TEST_F(GroupDatagramTest, WhatSeemedItsReplyIsInDoubtOnceItIsAnswered) {
+  Leave();
+  Arrive();
+  WatchFor(0);
+  EXPECT_TRUE(events_.back().doubted);
+}
+
 TEST_F(GroupDatagramTest, ItsReplyIsNoCall) {
+  Leave();
+  WatchFor(0);
   EXPECT_THAT(Requests(kSideOutbound), IsEmpty());
   EXPECT_EQ(Count(kEventReply, kSideInbound), 1U);
 }
@@ -132,6 +147,7 @@ TEST_F(GroupDatagramTest, ItsReplyIsNoCall) {
 using KnownIssueOfGroups = GroupDatagramTest;
 
 TEST_F(KnownIssueOfGroups, ARequestToAGroupIsNotRecordedAtItsServer) {
+  WatchFor(0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Count(kEventRequest, kSideInbound), 1U), "Which is: 0");
 }
 

@@ -54,9 +54,11 @@ RIPPLE_INLINE bool ClientIsHere(const struct Visit* visit) {
 RIPPLE_INLINE bool IsSpared(const struct Visit* visit, const struct Flow* flow) {
   if (visit->spared || (visit->hook.loopback && control.spares_loopback)) return true;
   struct WireAddress client = ClientAddress(visit);
-  // An exempt host may have the same address as this one, as on Docker's bridge.
-  if (bpf_map_lookup_elem(&spared_clients, &client) && !bpf_map_lookup_elem(&local_addresses, &client))
+  // An exempt host and its containers may have the same addresses as this one's, as on Docker's bridge.
+  if (bpf_map_lookup_elem(&spared_clients, &client) && !bpf_map_lookup_elem(&local_addresses, &client) &&
+      !bpf_map_lookup_elem(&container_clients, &client)) {
     return true;
+  }
   client = MapV4(bpf_htonl(INADDR_LOOPBACK));
   return flow->client_is_here && bpf_map_lookup_elem(&spared_clients, &client);
 }

@@ -117,9 +117,9 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   if (!flow || flow->phase != kFlowEstablished) {
     flow = !ends && (has_payload || LeavesOpenConnection(skb, visit)) ? FindFlow(skb, visit, flow) : 0;
   }
-  if (!flow && visit->udp && !visit->leaving && IsForGroup(skb)) NoteQuestion(visit);
+  if (!flow && visit->udp && !visit->leaving && IsForGroup(skb)) NoteQuestion(visit, kGroupRepliesUs);
   if (!flow) return kPass;
-  if (visit->udp && has_payload) FollowQuestion(visit, flow);
+  if (visit->udp && has_payload) FollowQuestion(skb, visit, flow);
   if (!visit->udp) CheckAcknowledgement(visit, flow);
   if (!has_payload && !flow->serves) LearnOwner(skb, visit, flow);  // a subscriber sends nothing else
 

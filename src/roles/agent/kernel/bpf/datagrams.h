@@ -61,7 +61,7 @@ __noinline int WeighFirstSpeaker(struct Visit* visit, struct Flow* flow, bool ne
     flow->serves = *serves;
   } else if (may_answer && visit->leaving) {
     flow->serves = true;
-    flow->to_remember = true;
+    flow->answers_other = true;
   } else if (!calls && flow->connected && ends.client_port != ends.server_port) {
     flow->plan_decides = true;
     flow->doubted = !visit->leaving && !HasPlan();
@@ -81,14 +81,17 @@ __noinline int WeighFirstSpeaker(struct Visit* visit, struct Flow* flow, bool ne
 }
 
 // For a datagram with a payload. A client whose port was not chosen takes whatever arrives for a reply.
-RIPPLE_INLINE void FollowQuestion(struct Visit* visit, struct Flow* flow) {
+RIPPLE_INLINE void FollowQuestion(const struct __sk_buff* skb, struct Visit* visit, struct Flow* flow) {
+  // Either the client has turned to this address, or what left was a call after all.
+  if (flow->answers_other && visit->from_client && !IsEphemeral(visit->packet.tuple.client_port))
+    flow->doubted = true;
   if (flow->may_be_replies && !visit->from_client) {
     flow->may_be_replies = false;
     flow->rules_version = 0;
   }
   if (flow->answered || flow->doubted || flow->may_be_replies || !flow->open_to_all) return;
   if (visit->from_client) {
-    NoteQuestion(visit);
+    NoteQuestion(visit, IsForGroup(skb) ? kGroupRepliesUs : kUdpFlowUs);
   } else if (flow->requests.last_us != 0) {
     CloseQuestion(visit);
   }

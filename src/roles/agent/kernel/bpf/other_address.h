@@ -7,9 +7,13 @@
 
 #include "roles/agent/kernel/bpf/visit.h"
 
-enum { kMaxOpenQuestions = 8192 };
+enum {
+  kMaxOpenQuestions = 8192,
+  kGroupRepliesUs = 2000000,  // what goes to a group may be an announcement, which nothing answers
+};
 
-// When an unanswered flow's latest request went by, under a key that leaves out its server's address.
+// Until when an unanswered flow's latest request may be answered, under a key that leaves out its server's
+// address.
 DEFINE_MAP(open_questions, BPF_MAP_TYPE_LRU_HASH, 0, kMaxOpenQuestions, uint64_t, uint64_t);
 
 RIPPLE_INLINE uint64_t QuestionKey(const struct WireAddress* client, uint16_t client_port,
@@ -22,16 +26,17 @@ RIPPLE_INLINE bool IsForGroup(const struct __sk_buff* skb) {
 }
 
 // For a client's datagram, at either end.
-__noinline int NoteQuestion(struct Visit* visit) {
+__noinline int NoteQuestion(struct Visit* visit, uint32_t open_us) {
   if (!visit) return 0;
   ReadClock(visit);
   const struct Tuple* sent = &visit->packet.tuple;
   const uint64_t key = QuestionKey(&sent->client, sent->client_port, sent->server_port, !visit->leaving);
-  uint64_t* asked_us = bpf_map_lookup_elem(&open_questions, &key);
-  if (asked_us) {
-    *asked_us = visit->now_us;
+  const uint64_t until_us = visit->now_us + open_us;
+  uint64_t* known = bpf_map_lookup_elem(&open_questions, &key);
+  if (known) {
+    *known = until_us;
   } else {
-    bpf_map_update_elem(&open_questions, &key, COPY(visit->now_us), BPF_ANY);
+    bpf_map_update_elem(&open_questions, &key, &until_us, BPF_ANY);
   }
   return 0;
 }
@@ -41,8 +46,8 @@ __noinline int MayAnswerOtherFlow(const struct Visit* visit) {
   if (!visit) return false;
   const struct Tuple* sent = &visit->packet.tuple;
   const uint64_t key = QuestionKey(&sent->server, sent->server_port, sent->client_port, visit->leaving);
-  const uint64_t* asked_us = bpf_map_lookup_elem(&open_questions, &key);
-  return asked_us && Since(visit, *asked_us) < kUdpFlowUs;
+  const uint64_t* until_us = bpf_map_lookup_elem(&open_questions, &key);
+  return until_us && visit->now_us < *until_us;
 }
 
 // For the first reply on a flow, at either end.

@@ -1,9 +1,9 @@
 // Tells the calls that an instance may have made to itself from those of its neighbours on the host.
 //
 // A family is a program with the processes that it has forked, such as a proxy and its workers. A call is the
-// instance's own if its family has answered for that instance. An unlisted program that the instance calls
-// may pass those calls back, so it gets to make one call as a neighbour for each answer that it gives to
-// others.
+// instance's own if its family has answered for that instance. A program that the instance calls at an
+// unlisted port may pass those calls back, so it gets to make one call as a neighbour for each answer that it
+// gives to others, at any port.
 #pragma once
 
 #include "roles/agent/kernel/bpf/owner.h"
@@ -18,7 +18,7 @@ struct FamilyKey {
 DEFINE_MAP(answerers, BPF_MAP_TYPE_LRU_HASH, 0, kMaxSenders, struct FamilyKey, bool);
 // The instance for which each family has answered last.
 DEFINE_MAP(family_instances, BPF_MAP_TYPE_LRU_HASH, 0, kMaxSenders, uint32_t, uint32_t);
-// For an unlisted family that an instance has called. Under instance 0, how many answers it has given. Under
+// For such a proxy. Under instance 0, how many answers it has given. Under
 // another, how many of those went to that instance, or have been spent on calls to it.
 DEFINE_MAP(proxy_answers, BPF_MAP_TYPE_LRU_HASH, 0, kMaxSenders, struct FamilyKey, uint32_t);
 
@@ -45,18 +45,18 @@ RIPPLE_INLINE uint32_t* AnswersOf(const struct FamilyKey* key, uint32_t at_first
   return bpf_map_lookup_elem(&proxy_answers, key);
 }
 
-// For an answer at a port that no instance has.
 __noinline int NoteProxysAnswer(const struct Flow* flow) {
   if (!flow) return 0;
   const uint32_t* caller =
       flow->client_family != 0 ? bpf_map_lookup_elem(&family_instances, COPY(flow->client_family)) : 0;
+  const bool makes_proxy = caller && flow->instance == 0;
   struct FamilyKey key = {.family = flow->server_family};
-  uint32_t* given = caller ? AnswersOf(&key, 0) : bpf_map_lookup_elem(&proxy_answers, &key);
+  uint32_t* given = makes_proxy ? AnswersOf(&key, 0) : bpf_map_lookup_elem(&proxy_answers, &key);
   if (!given) return 0;
   const uint32_t before = __sync_fetch_and_add(given, 1);
   if (!caller) return 0;
   key.instance = *caller;
-  uint32_t* spent = AnswersOf(&key, before);
+  uint32_t* spent = makes_proxy ? AnswersOf(&key, before) : bpf_map_lookup_elem(&proxy_answers, &key);
   if (spent) __sync_fetch_and_add(spent, 1);
   return 0;
 }
@@ -84,7 +84,9 @@ RIPPLE_INLINE void LearnServersFamily(struct __sk_buff* skb, const struct Visit*
     if (flow->server_family == 0) return;
     if (flow->instance != 0) NoteAnswerer(flow);
   }
-  if (flow->instance == 0 && visit->payload == kPayloadTurn) NoteProxysAnswer(flow);
+  // A handshake's turns belong to the first request.
+  if (visit->first || (record_messages && visit->payload == kPayloadTurn && flow->extra_turns == 0))
+    NoteProxysAnswer(flow);
 }
 
 RIPPLE_INLINE void JudgeLocalCall(const struct Visit* visit, struct Flow* flow) {

@@ -210,6 +210,7 @@ struct Flow {
   uint8_t plan_decides : 1;    // it serves after all if the plan has this end's socket
   uint8_t open_to_all : 1;     // its UDP socket here has a chosen port, and takes datagrams from anyone
   uint8_t may_be_replies : 1;  // until it is answered; it earns nothing, and is not held
+  uint8_t answers_other : 1;   // it began with what was taken for a reply to another flow's request
   uint8_t client_is_here : 1;
   uint8_t own_call : 1;  // its latest request is the instance's own
   uint8_t phase;
