@@ -15,7 +15,7 @@ Reading the code then showed four ways in which an overrun was missed.
 **Fix.** The programs note when each packet enters a lane, and count a hold once if any of its packets is there for over 5 ms (`bpf/overruns.h`). Each probe also looks for one that has not come back.
 The process reports a new count at once, and keeps it in `/run/ripplemap` until a collector has acknowledged a later message. The next agent adds it to its own.
 
-**Tests.** `DelayLineTest.AnOverrunIsCountedOnceAndWithoutItsEvent`, `AHeldPacketThatNeverComesBackIsAnOverrun`, `PacketTest.AFollowerThatIsLateMakesAnOverrunThoughTheHeldPacketWasNot`, `HandoverTest.AnOverrunIsPassedOnUntilACollectorHasIt`.
+**Tests.** `Overrun.IsAnythingOver5Ms`, `PacketTest.EachOverrunIsCounted`, `DelayLineTest.AnOverrunIsCountedOnceAndWithoutItsEvent`, `AHeldPacketThatNeverComesBackIsAnOverrun`, `PacketTest.AFollowerThatIsLateMakesAnOverrunThoughTheHeldPacketWasNot`, `HandoverTest.AnOverrunIsPassedOnUntilACollectorHasIt`.
 
 **Cost.** A reading of the clock for each packet that comes back from the line. An overrun in an agent's last second can be counted twice. The kernel's state has a new layout.
 

@@ -95,6 +95,16 @@ TEST_F(PacketTest, AFollowerThatIsLateMakesAnOverrunThoughTheHeldPacketWasNot) {
   EXPECT_EQ(path_.Overruns(), 1U);
 }
 
+TEST_F(PacketTest, EachOverrunIsCounted) {
+  AllowHolds(kEven, 0);
+  for (uint64_t held = 1; held <= 3; ++held) {
+    HeldRequest();
+    SleepFor(2 * kHoldLimitUs);
+    ripplemesh::VisitNode(TestNetwork::kServer, [&] { path_.programs().SendProbe(); });
+    EXPECT_EQ(path_.Overruns(), held);
+  }
+}
+
 TEST_F(PacketTest, ALineThatIsDownLosesNoPacket) {
   AllowHolds(kEven, 0);
   ShellIn(TestNetwork::kServer, "for lane in $(seq 0 7); do ip link set rmap-line$lane down; done");

@@ -94,6 +94,8 @@ RIPPLE_INLINE uint32_t LaneOfHold(uint32_t hold_us) {
   return (hold_us - kShortestHoldUs) / kHoldStepUs % kLaneCount;
 }
 
+RIPPLE_INLINE bool IsOverrun(int64_t held_us) { return held_us > kHoldLimitUs; }
+
 RIPPLE_INLINE bool LaneIsBusy(const struct Lane* lane, uint64_t now) {
   return now < lane->free_at || (lane->in_flight > 0 && now < lane->claimed_at + kLaneAbandonUs);
 }

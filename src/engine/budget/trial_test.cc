@@ -179,4 +179,10 @@ TEST_F(TrialTest, NoShamIsLoggedWhereAMarkWasImpossible) {
   EXPECT_EQ(Run(injector_.lease_until - kNow, kSham).odds, 0);
 }
 
+TEST(Overrun, IsAnythingOver5Ms) {
+  EXPECT_FALSE(IsOverrun(5000));
+  EXPECT_TRUE(IsOverrun(5001));
+  EXPECT_FALSE(IsOverrun(-1));  // another CPU may have stamped a later time
+}
+
 }  // namespace

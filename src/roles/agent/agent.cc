@@ -224,7 +224,7 @@ class Agent {
     if (event.kind == kEventProbe) return governor_.AddProbe(event.hold_us, held);
     if (event.kind == kEventRelease) {
       governor_.AddRequest(event.hold_us, held);
-      if (held > kHoldLimitUs) LogWarning("a hold overran", {{"asked_us", event.hold_us}, {"held_us", held}});
+      if (IsOverrun(held)) LogWarning("a hold overran", {{"asked_us", event.hold_us}, {"held_us", held}});
     }
     owners_.Attribute(event);
     if (programs_.control().has_containers != 0) return translations_.Add(event);

@@ -21,7 +21,7 @@ __noinline int CountIfOverrun(uint32_t lane) {
   const uint64_t now_us = bpf_ktime_get_ns() / 1000;
   const uint64_t oldest = waits->returns;
   const uint64_t entered_us = oldest < waits->entries ? *EntryTime(waits, oldest) : 0;
-  if (entered_us != 0 && now_us > entered_us + kHoldLimitUs && !__sync_lock_test_and_set(&waits->overran, 1))
+  if (entered_us != 0 && IsOverrun(now_us - entered_us) && !__sync_lock_test_and_set(&waits->overran, 1))
     __sync_fetch_and_add(&line->overruns, 1);
   return 0;
 }
