@@ -10,10 +10,12 @@ State: partly fixed
 Once a second, what each open span has gained goes into a file for that span. A start after a crash stores those records in incomplete pieces. A file goes once its span is sealed and stored.
 We didn't log raw messages: they are larger, and a template or catalog that has changed since would turn them into calls that never were.
 
+At first the file lacked the mark that a seal gives a span whose starts can't be timed. After a crash, connections that another piece only counted were stored as starts, and `flows query --all` gave 29 of 60 twice. An independent retester (a model) found that. The file now has the mark as a seal would give it at that moment.
+
 **Still open.** A crash loses the last second's records, those that wait for a template, a catalog or a known client, and late ones of the last 5 s. A power cut also loses what the kernel had not written, as the files are not synced.
 No log can close that window. An exporter gets no acknowledgement and sends nothing twice, so what reaches a collector as it dies, or while it is down, is gone. An export to two collectors avoids it.
 `KnownIssue.ACrashLosesTheRecordsOfItsLastSecond` shows it.
 
-**Tests.** `Outbox.CountsASpanOnlyOnceAllOfItIsStored`, `Assembly.WhatWaitsAtTheCloseIsStoredAsIncomplete`, `RecordsThatWaitedAtACrashAreStoredAsIncomplete`, `ASealedSpanOutlastsCrashesUntilItIsStored`, `WaitingLog.*`.
+**Tests.** `Outbox.CountsASpanOnlyOnceAllOfItIsStored`, `Assembly.WhatWaitsAtTheCloseIsStoredAsIncomplete`, `RecordsThatWaitedAtACrashAreStoredAsIncomplete`, `ACrashLeavesUntimedConnectionsUntimed`, `ASealedSpanOutlastsCrashesUntilItIsStored`, `WaitingLog.*`.
 
 **Cost.** About 20 bytes are written for each start, by the thread that decodes, and 45 for each open connection in each span. One more checksum of each batch, and up to 3 s at a stop. With two collectors, the incomplete pieces of the one that stops come before the other's complete ones, so a detector may pass over those spans.

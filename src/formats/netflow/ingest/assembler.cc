@@ -329,16 +329,19 @@ void Assembler::AddOriented(size_t exporter, const Flow& flow, Way way, Micros n
   if (!flow.waited && !was_idle) source.NoteLate(part.news_from, half.end, now);
 }
 
+bool Assembler::TimesEveryStart(HostId id) const {
+  const Placement& placement = eras_.back().placement;
+  const auto is_coarse = [&](size_t exporter) { return exporters_[exporter].HasCoarseClock(); };
+  return placement.SeesEveryDoor(id) && std::ranges::none_of(placement.WatchersOf(id), is_coarse);
+}
+
 void Assembler::SealFirstSpan(HostId id, bool whole) {
   const Placement& placement = eras_.back().placement;
   Host& host = hosts_[id];
   host.open.resize(std::max<size_t>(host.open.size(), 2));
   OpenPiece& piece = host.open.front();
   if (!whole) piece.MarkIncomplete();
-  if (!placement.SeesEveryDoor(id)) piece.MarkUntimed();
-  for (const size_t exporter : placement.WatchersOf(id)) {
-    if (exporters_[exporter].HasCoarseClock()) piece.MarkUntimed();
-  }
+  if (!TimesEveryStart(id)) piece.MarkUntimed();
   PieceWriter writer({host.first_open, placement.catalog().host(id).name(), boot_}, Source::kExporter, sink_);
   piece.Seal(host.first_open++, sorter_, writer, host.open[1]);
   piece.Clear();
@@ -409,7 +412,8 @@ void Assembler::LogNews(Micros now) {
   for (HostId id = 0; id < hosts_.size(); ++id) {
     const std::string& name = eras_.back().placement.catalog().host(id).name();
     SpanId span = hosts_[id].first_open;
-    for (OpenPiece& piece : hosts_[id].open) log_.Add(name, span++, piece);
+    const bool untimed = !TimesEveryStart(id);
+    for (OpenPiece& piece : hosts_[id].open) log_.Add(name, span++, piece, untimed);
   }
   log_.Forget(SpanOf(now) - kMaxOpenSpans);  // even if nothing can be stored
 }
@@ -425,13 +429,13 @@ void Assembler::Maintain(Micros now) {
   orienter_.Decide(now, [&](const Orienter::Waiting& waiting, Initiator initiator) {
     AddDecided(waiting.exporter, waiting.flow, initiator, now);
   });
-  LogNews(now);
   Micros longest_delay = 0;
   for (Exporter& exporter : exporters_) {
     exporter.Maintain(now);
     if (waiting_records_ > kMaxWaitingRecords) exporter.CountDoubt(kTooMany, now);
     longest_delay = std::max(longest_delay, exporter.delay());
   }
+  LogNews(now);
   if (std::abs(now - late_sealed_at_) >= kSpanLength) {
     SealLate();
     late_sealed_at_ = now;

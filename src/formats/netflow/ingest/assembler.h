@@ -87,6 +87,7 @@ class Assembler {
   template <typename Change>
   bool ChangePieces(const Placed& placed, SpanId span, Change change);
   OpenPiece* PieceOf(HostId id, SpanId span);
+  bool TimesEveryStart(HostId id) const;
   void SealLate();
   void SealWaiting(HostId id);
   void SealFirstSpan(HostId id, bool whole);

@@ -289,6 +289,19 @@ TEST_F(Assembly, RecordsThatWaitedAtACrashAreStoredAsIncomplete) {
   EXPECT_TRUE(batch.census[0].answered);
 }
 
+// A query can then tell that another collector's piece has the same connections.
+TEST_F(Assembly, ACrashLeavesUntimedConnectionsUntimed) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{}});
+  RunUntil(kT + 8 * kSecond);
+  for (uint16_t i = 0; i < 70; ++i)  // its clock turns out to be coarse
+    Send(0, {{.start = kT + 6 * kSecond + 10 * kMillisecond * i, .client_port = i}});
+  RunUntil(kT + 9 * kSecond);
+  Start(true);
+  EXPECT_THAT(Sealed("b", kSpan).flows, testing::IsEmpty());
+  EXPECT_THAT(Sealed("b", kSpan).census, testing::SizeIs(1));
+}
+
 TEST_F(Assembly, ASealedSpanOutlastsCrashesUntilItIsStored) {
   RunUntil(kT + 2 * kSecond);
   Send(0, {{}});

@@ -89,12 +89,14 @@ void OpenPiece::Clear() {
   refused_ = {};
   new_active_.clear();
   new_refused_.clear();
-  has_given_news_ = untimed_ = incomplete_ = false;
+  has_given_news_ = told_untimed_ = untimed_ = incomplete_ = false;
 }
 
-bool OpenPiece::TakeNews(pb::WaitingRecords& news) {
+bool OpenPiece::TakeNews(pb::WaitingRecords& news, bool untimed) {
   starts_.TakeNews(news);
-  if (news.starts().empty() && new_active_.empty() && new_refused_.empty()) return false;
+  untimed |= untimed_;
+  const bool changed = std::exchange(told_untimed_, untimed) != untimed && has_given_news_;
+  if (!changed && news.starts().empty() && new_active_.empty() && new_refused_.empty()) return false;
   for (const ActiveFlow& key : std::exchange(new_active_, {})) {
     const auto& [ends, direction, udp] = key;
     pb::WaitingRecords::Flow& flow = Describe(ends, direction, *news.add_active());
@@ -104,7 +106,7 @@ bool OpenPiece::TakeNews(pb::WaitingRecords& news) {
   }
   for (const auto& key : std::exchange(new_refused_, {}))
     Describe(key.first, key.second, *news.add_refused()).set_start(refused_[key]);
-  news.set_untimed(untimed_);
+  news.set_untimed(untimed);
   news.set_first(!std::exchange(has_given_news_, true));
   return true;
 }
@@ -117,7 +119,7 @@ void OpenPiece::Restore(const pb::WaitingRecords& news) {
   }
   for (const pb::WaitingRecords::Flow& flow : news.refused())
     AddRefused(EndsOf(flow), static_cast<Direction>(flow.direction()), flow.start());
-  untimed_ |= news.untimed();
+  untimed_ = news.untimed();
 }
 
 void OpenPiece::WriteCensus(PieceWriter& writer, OpenPiece& next) const {

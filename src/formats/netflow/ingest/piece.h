@@ -60,8 +60,9 @@ class OpenPiece {
   // Readies it for another span, and keeps the memory that its starts took.
   void Clear();
 
-  // Fills in the records that it has gained since the last call, and returns whether there are any.
-  bool TakeNews(pb::WaitingRecords& news);
+  // Fills in the records that it has gained since the last call, and whether it is untimed or, by `untimed`,
+  // is to be sealed so. Returns whether any of that is new.
+  bool TakeNews(pb::WaitingRecords& news, bool untimed);
   // Takes in another piece's news, which must all be given, in order, before any other change.
   void Restore(const pb::WaitingRecords& news);
 
@@ -79,6 +80,7 @@ class OpenPiece {
   std::vector<ActiveFlow> new_active_;  // since TakeNews, like the next
   std::vector<Attempts::key_type> new_refused_;
   bool has_given_news_ = false;
+  bool told_untimed_ = false;  // in the last news
   bool untimed_ = false;
   bool incomplete_ = false;
 };

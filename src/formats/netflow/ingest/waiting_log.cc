@@ -81,9 +81,9 @@ void WaitingLog::Recover(const PieceWriter::Sink& sink) {
   }
 }
 
-void WaitingLog::Add(const std::string& host, SpanId span, OpenPiece& piece) {
+void WaitingLog::Add(const std::string& host, SpanId span, OpenPiece& piece, bool untimed) {
   pb::WaitingRecords news;
-  if (!piece.TakeNews(news)) return;
+  if (!piece.TakeNews(news, untimed)) return;
   news.set_host(host);
   const auto [entry, added] = files_.try_emplace(span);
   File& file = entry->second;

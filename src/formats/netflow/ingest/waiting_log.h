@@ -24,8 +24,9 @@ class WaitingLog {
   // Gives `sink` what earlier runs left, in incomplete pieces. Call it first. A damaged file counts up to the
   // damage.
   void Recover(const PieceWriter::Sink& sink);
-  // Logs what the piece has gained. After a failure, it logs no more of that span.
-  void Add(const std::string& host, SpanId span, OpenPiece& piece);
+  // Logs what the piece has gained. After a failure, it logs no more of that span. `untimed` says that a
+  // seal would now mark it so.
+  void Add(const std::string& host, SpanId span, OpenPiece& piece, bool untimed = false);
   // Deletes the spans before `span`.
   void Forget(SpanId span);
   void ForgetRecovered();
