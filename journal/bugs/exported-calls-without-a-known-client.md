@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A flow whose client nothing shows was only counted, unless it could be a new TCP connection.
 
-**Fix.** It is listed as an open connection or a UDP flow, which is never tested. The client is the end with an ephemeral port. If the ports don't tell, it is listed both ways.
+**Fix.** It is listed as an open connection or a UDP flow, which is never tested. The client is the end with an ephemeral port. If the ports don't tell, it is listed both ways, but [never with a UDP client that sent nothing](guessed-servers-push-out-real-ones.md).
 
 The first fix also listed the agent's own connection to its collector. That passed for a pool on every host, and `Softflowd.ItsRecordsAreEnoughForATrueMap` proved 1 call of 3. The collectors' ports are left out.
 

@@ -3,15 +3,25 @@
 #include <algorithm>
 
 #include "engine/mapper/stored_clients.h"
+#include "plumbing/base/port.h"
 
 namespace ripplemap {
+
+void SocketClients::MakeWay(const Destination& socket, std::map<Destination, Socket>& sockets) {
+  size_t of_its_kind = 0;
+  auto oldest = sockets.end();
+  for (auto other = sockets.begin(); other != sockets.end(); ++other) {
+    const Destination& to = other->first;
+    if (to.udp != socket.udp || IsEphemeralPort(to.port) != IsEphemeralPort(socket.port)) continue;
+    if (of_its_kind++ == 0 || other->second.last_seen < oldest->second.last_seen) oldest = other;
+  }
+  if (of_its_kind >= kMostSockets) sockets.erase(oldest);
+}
 
 bool SocketClients::Add(HostId host, const Destination& socket, const Address& client,
                         const OutsideClients::Entry& entry) {
   std::map<Destination, Socket>& sockets = hosts_[host];
-  if (sockets.size() >= kMostSockets && !sockets.contains(socket))
-    sockets.erase(
-        std::ranges::min_element(sockets, {}, [](const auto& other) { return other.second.last_seen; }));
+  if (sockets.size() >= kMostSockets && !sockets.contains(socket)) MakeWay(socket, sockets);
   Socket& called = sockets[socket];
   called.last_seen = std::max(called.last_seen, entry.last_seen);
   return called.clients.Add(client, entry);

@@ -15,7 +15,8 @@ namespace ripplemap {
 // listed later has its clients.
 class SocketClients {
  public:
-  // Beyond so many on one host, the socket that has gone longest without a call makes way.
+  // Beyond so many of a kind on one host, the one that has gone longest without a call makes way. TCP and UDP
+  // are kept apart, and so are ephemeral ports, which come and go and may only be guessed to be servers'.
   static constexpr size_t kMostSockets = 256;
 
   // Returns whether the client is new there.
@@ -45,6 +46,8 @@ class SocketClients {
     OutsideClients clients;
     Micros last_seen = 0;
   };
+
+  static void MakeWay(const Destination& socket, std::map<Destination, Socket>& sockets);
 
   absl::btree_map<HostId, std::map<Destination, Socket>> hosts_;
 };

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "formats/netflow/decode/handshake.h"
+#include "plumbing/base/port.h"
 
 namespace ripplemap::netflow {
 namespace {
@@ -18,7 +19,6 @@ constexpr const char* kTooMany = "too many records";
 constexpr size_t kRecordsSealedAtATime = 2'000'000;
 constexpr size_t kMaxUnplacedFlows = 1 << 20;
 constexpr SpanId kSpansBetweenPrunes = 6;
-constexpr uint16_t kFirstEphemeralPort = 32768;
 
 // Whether a later part is more than the tail of a short connection.
 bool CarriedData(const Half& half) { return half.pushed || (half.of_client && half.flags == 0); }
@@ -282,9 +282,14 @@ void Assembler::AddUnoriented(size_t exporter, const Flow& flow, Micros now) {
   }
   // An agent's own connection would pass for a pool, which stops most proofs on a host with two services.
   if (own_ports_.contains(flow.source_port) || own_ports_.contains(flow.real_destination_port)) return;
-  const bool high_source = flow.source_port >= kFirstEphemeralPort;
-  const bool either = high_source == (flow.real_destination_port >= kFirstEphemeralPort);
-  AddOriented(exporter, flow, {.from_client = high_source || either, .or_back = either}, now);
+  const bool high_source = IsEphemeralPort(flow.source_port);
+  Way way = {.from_client = high_source};
+  if (high_source == IsEphemeralPort(flow.real_destination_port)) {
+    // An end that has sent no datagram has called nobody, and its call would pass for a reply.
+    const bool one_sender = flow.protocol == IPPROTO_UDP && flow.has_forward != flow.has_reverse;
+    way = {.from_client = !one_sender || flow.has_forward, .or_back = !one_sender};
+  }
+  AddOriented(exporter, flow, way, now);
 }
 
 // Returns false if it came too late.

@@ -184,6 +184,17 @@ TEST_F(Assembly, AnAgentsConnectionToItsCollectorIsNotListed) {
   EXPECT_THAT(Sealed("a", kSpan).census, IsEmpty());
 }
 
+TEST_F(Assembly, DatagramsWhosePortsTellNothingAreCallsOnlyByTheEndsThatSent) {
+  RunUntil(kT + 10 * kSecond);
+  Send(2, {{.flags = 0, .protocol = 17, .server_port = 33434},
+           {.flags = 0, .client_port = 5004, .protocol = 17, .server_port = 5006},
+           {.flags = 0, .client_port = 5004, .reverse = true, .protocol = 17, .server_port = 5006}});
+  std::set<std::pair<uint16_t, bool>> calls;
+  for (const CensusRecord& call : Sealed("a", kSpan).census) calls.emplace(call.server_port, call.answered);
+  using testing::Pair;
+  EXPECT_THAT(calls, testing::ElementsAre(Pair(5004, true), Pair(5006, true), Pair(33434, false)));
+}
+
 TEST_F(Assembly, APacketWithoutPortsSpoilsNothing) {
   RunUntil(kT + 10 * kSecond);
   Send(0, {{}, {.flags = 0, .client_port = 0, .server_port = 0}});
