@@ -12,10 +12,12 @@ We didn't log raw messages: they are larger, and a template or catalog that has 
 
 At first the file lacked the mark that a seal gives a span whose starts can't be timed. After a crash, connections that another piece only counted were stored as starts, and `flows query --all` gave 29 of 60 twice. An independent retester (a model) found that. The file now has the mark as a seal would give it at that moment.
 
+The same retester found that a clean stop left out flows that waited for a known client. If its peers were down, it also lost the last second's records and late ones, which were in no file. A stop now decides those flows and logs all that it seals, and each late piece is logged as it is sealed.
+
 **Still open.** A crash loses the last second's records, those that wait for a template, a catalog or a known client, and late ones of the last 5 s. A power cut also loses what the kernel had not written, as the files are not synced.
 No log can close that window. An exporter gets no acknowledgement and sends nothing twice, so what reaches a collector as it dies, or while it is down, is gone. An export to two collectors avoids it.
 `KnownIssue.ACrashLosesTheRecordsOfItsLastSecond` shows it.
 
-**Tests.** `Outbox.CountsASpanOnlyOnceAllOfItIsStored`, `Assembly.WhatWaitsAtTheCloseIsStoredAsIncomplete`, `RecordsThatWaitedAtACrashAreStoredAsIncomplete`, `ACrashLeavesUntimedConnectionsUntimed`, `ASealedSpanOutlastsCrashesUntilItIsStored`, `WaitingLog.*`.
+**Tests.** `Outbox.CountsASpanOnlyOnceAllOfItIsStored`, `Assembly.WhatWaitsAtTheCloseIsStoredAsIncomplete`, `RecordsThatWaitedAtACrashAreStoredAsIncomplete`, `ACrashLeavesUntimedConnectionsUntimed`, `FlowsThatWaitForAKnownClientAreStoredAtTheClose`, `WhatTheCloseSealsOutlastsAStopUntilItIsStored`, `ALateRecordIsForgottenOnceItIsStored`, `ASealedSpanOutlastsCrashesUntilItIsStored`, `WaitingLog.*`.
 
 **Cost.** About 20 bytes are written for each start, by the thread that decodes, and 45 for each open connection in each span. One more checksum of each batch, and up to 3 s at a stop. With two collectors, the incomplete pieces of the one that stops come before the other's complete ones, so a detector may pass over those spans.

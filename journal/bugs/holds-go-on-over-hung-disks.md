@@ -11,4 +11,4 @@ The peer still answers at once, and only says that its disk is unproven. If it w
 
 **Test.** `Durability.NoHeartbeatIsAnsweredWhileTwoIdleDisksHang`.
 
-**Cost.** Five small syncs a second on an idle disk. Where a sync takes over a second, holds pause now and then. An idle disk that fails is now noticed at once, and needs a restart like a busy one.
+**Cost.** Five small syncs a second on an idle disk. Where syncs take 0.6 s or more on all disks, holds pause now and then. An idle disk that fails is now noticed at once, and needs a restart like a busy one.

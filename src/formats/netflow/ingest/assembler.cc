@@ -73,7 +73,7 @@ Assembler::Assembler(const pb::FlowExports& config, const std::filesystem::path&
 
 void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
   Placement placement(std::move(catalog), config_);
-  if (!eras_.empty() && !KeepsHostIds(eras_.back().placement.catalog(), placement.catalog())) Close();
+  if (!eras_.empty() && !KeepsHostIds(eras_.back().placement.catalog(), placement.catalog())) Close(now);
   const size_t known_hosts = hosts_.size();
   hosts_.resize(placement.catalog().host_count(), Host{.first_open = SpanOf(now) + 1});
   for (HostId id = 0; id < known_hosts; ++id) {
@@ -96,7 +96,9 @@ void Assembler::SetCatalog(std::shared_ptr<const Catalog> catalog, Micros now) {
   }
 }
 
-void Assembler::Close() {
+void Assembler::Close(Micros now) {
+  AddWaiting(now, /*all=*/true);
+  LogNews(now);
   SealLate();
   for (HostId id = 0; id < hosts_.size(); ++id) SealWaiting(id);
   hosts_.clear();
@@ -169,14 +171,17 @@ void Assembler::KeepLate(const Half& half, const Placed& placed, Micros from, bo
 void Assembler::SealLate() {
   if (late_.empty()) return;
   const uint64_t boot = RandomBoot();
+  WaitingLog log = log_.Apart();
   for (auto& [key, piece] : std::exchange(late_, {})) {
     const auto [id, span] = key;
-    PieceWriter writer({span, eras_.back().placement.catalog().host(id).name(), boot}, Source::kExporter,
-                       sink_);
+    const std::string& name = eras_.back().placement.catalog().host(id).name();
+    log.Add(name, span, piece);
+    PieceWriter writer({span, name, boot}, Source::kExporter, sink_);
     OpenPiece next;
     piece.MarkIncomplete();
     piece.Seal(span, sorter_, writer, next);
   }
+  log_.Adopt(log);
 }
 
 // Returns false if it came too late.
@@ -430,10 +435,14 @@ void Assembler::NoteStored() {
   log_.ForgetRecovered();
 }
 
-void Assembler::Maintain(Micros now) {
-  orienter_.Decide(now, [&](const Orienter::Waiting& waiting, Initiator initiator) {
+void Assembler::AddWaiting(Micros now, bool all) {
+  orienter_.Decide(now, all, [&](const Orienter::Waiting& waiting, Initiator initiator) {
     AddDecided(waiting.exporter, waiting.flow, initiator, now);
   });
+}
+
+void Assembler::Maintain(Micros now) {
+  AddWaiting(now, /*all=*/false);
   Micros longest_delay = 0;
   for (Exporter& exporter : exporters_) {
     exporter.Maintain(now);

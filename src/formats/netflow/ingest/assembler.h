@@ -53,7 +53,7 @@ class Assembler {
   void NoteStored();
 
   // Stores all that waits, in incomplete spans, and forgets the catalog.
-  void Close();
+  void Close(Micros now);
 
   // The names of the hosts that have exporters, all of which are sending.
   std::vector<std::string> ExportedHosts(Micros now) const;
@@ -92,6 +92,7 @@ class Assembler {
   void SealWaiting(HostId id);
   void SealFirstSpan(HostId id, bool whole);
   size_t SealDueSpans(HostId id, Micros now);
+  void AddWaiting(Micros now, bool all);
   void LogNews(Micros now);
   void Maintain(Micros now);
 

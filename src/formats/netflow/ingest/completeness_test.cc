@@ -43,7 +43,7 @@ TEST_F(Assembly, ARecordOfTheTimeBeforeARestartIsStored) {
 
 TEST_F(Assembly, ARecordThatComesBeforeTheCatalogIsStored) {
   RunUntil(kT + 2 * kSecond);
-  assembler_->Close();
+  assembler_->Close(now_);
   Send(0, {{}});
   SetCatalog("10.0.0.2");
   EXPECT_THAT(Sealed("b", kSpan).flows, SizeIs(1));
@@ -89,9 +89,40 @@ TEST_F(Assembly, AnOldConnectionOnWhichOnlyTheServerSendsIsStored) {
 TEST_F(Assembly, WhatWaitsAtTheCloseIsStoredAsIncomplete) {
   RunUntil(kT + 2 * kSecond);
   Send(0, {{}});
-  assembler_->Close();
+  assembler_->Close(now_);
   EXPECT_THAT(batches_.at({"b", kSpan}).flows, SizeIs(1));
   EXPECT_FALSE(Complete("b", kSpan));
+}
+
+TEST_F(Assembly, FlowsThatWaitForAKnownClientAreStoredAtTheClose) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{.flags = TH_ACK | TH_PUSH, .server_port = 5432}});
+  assembler_->Close(now_);
+  EXPECT_THAT(batches_.at({"b", kSpan}).census, SizeIs(1));
+}
+
+TEST_F(Assembly, WhatTheCloseSealsOutlastsAStopUntilItIsStored) {
+  RunUntil(kT + 2 * kSecond);
+  Send(0, {{.client_port = 1}});
+  RunUntil(kT + 40 * kSecond);
+  Send(0, {{.client_port = 2}, {.start = now_ - kSecond, .client_port = 3}});  // the first is late
+  assembler_->Close(now_);
+  further_.clear();
+  Start(true);
+  std::set<uint16_t> ports;
+  for (const Batch& batch : further_) {
+    if (batch.header.piece.span < kSpan) continue;
+    for (const FlowRecord& flow : batch.flows) ports.insert(flow.ends.client_port);
+  }
+  EXPECT_THAT(ports, testing::ElementsAre(1, 2, 3));
+}
+
+TEST_F(Assembly, ALateRecordIsForgottenOnceItIsStored) {
+  RunUntil(kT + 40 * kSecond);
+  Send(0, {{}});
+  RunUntil(kT + 50 * kSecond);
+  assembler_->NoteStored();
+  EXPECT_TRUE(is_empty(folder_.path() / "waiting"));
 }
 
 TEST_F(Assembly, LateRecordsOfAnOpenConnectionMakeLaterSpansWaitLonger) {

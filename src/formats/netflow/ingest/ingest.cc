@@ -77,7 +77,7 @@ void Ingest::Run(const std::stop_token& stop) {
     exported_hosts_ = assembler_.ExportedHosts(now);
   }
   ReadArrivals(arrivals);
-  assembler_.Close();
+  assembler_.Close(clock_.Now());
   HandOn();
 }
 

@@ -35,7 +35,7 @@ Initiator Orienter::ByKnownServers(const Route& route) const {
   return to_server ? Initiator::kSource : Initiator::kDestination;
 }
 
-void Orienter::Decide(Micros now, const Sink& sink) {
+void Orienter::Decide(Micros now, bool all, const Sink& sink) {
   absl::flat_hash_map<Route, Micros> starts;
   absl::flat_hash_set<Route> connections;
   absl::flat_hash_map<Socket, size_t> partners;
@@ -64,7 +64,7 @@ void Orienter::Decide(Micros now, const Sink& sink) {
     Initiator initiator = by_starts(route);
     if (initiator == Initiator::kUnknown) initiator = ByKnownServers(route);
     if (initiator == Initiator::kUnknown) initiator = by_partners(route);
-    if (initiator == Initiator::kUnknown && now < waiting.until) return false;
+    if (initiator == Initiator::kUnknown && !all && now < waiting.until) return false;
     if (initiator != Initiator::kUnknown && servers_.size() < kMaxServers)
       servers_[initiator == Initiator::kSource ? route.second : route.first] = now;
     sink(waiting, initiator);

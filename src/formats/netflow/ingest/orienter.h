@@ -27,8 +27,9 @@ class Orienter {
 
   // Returns false if too many wait already.
   bool Add(const Waiting& waiting);
-  // Hands over each flow that can be decided, or can wait no longer, in the order in which they came.
-  void Decide(Micros now, const Sink& sink);
+  // Hands over each flow that can be decided, or can wait no longer, in the order in which they came. With
+  // `all`, none can wait.
+  void Decide(Micros now, bool all, const Sink& sink);
 
  private:
   using Socket = std::pair<size_t, Destination>;  // as one exporter sees it

@@ -105,7 +105,13 @@ void WaitingLog::Add(const std::string& host, SpanId span, OpenPiece& piece, boo
   }
 }
 
+void WaitingLog::Adopt(const WaitingLog& other) {
+  for (const auto& [span, file] : other.files_) adopted_.emplace(span, file.path);
+}
+
 void WaitingLog::Forget(SpanId span) {
+  for (; !adopted_.empty() && adopted_.begin()->first < span; adopted_.erase(adopted_.begin()))
+    Remove(adopted_.begin()->second);
   for (; !files_.empty() && files_.begin()->first < span; files_.erase(files_.begin()))
     Remove(files_.begin()->second.path);
 }

@@ -27,6 +27,10 @@ class WaitingLog {
   // Logs what the piece has gained. After a failure, it logs no more of that span. `untimed` says that a
   // seal would now mark it so.
   void Add(const std::string& host, SpanId span, OpenPiece& piece, bool untimed = false);
+  // A log in the same folder, for further pieces of spans that this one may have.
+  WaitingLog Apart() const { return {folder_, RandomBoot()}; }
+  // Takes over the deleting of its files, to which nothing more is added.
+  void Adopt(const WaitingLog& other);
   // Deletes the spans before `span`.
   void Forget(SpanId span);
   void ForgetRecovered();
@@ -38,9 +42,12 @@ class WaitingLog {
     bool failed = false;
   };
 
+  WaitingLog(std::filesystem::path folder, uint64_t run) : folder_(std::move(folder)), run_(run) {}
+
   const std::filesystem::path folder_;
   const uint64_t run_ = RandomBoot();
   std::map<SpanId, File> files_;
+  std::multimap<SpanId, std::filesystem::path> adopted_;
   std::vector<std::filesystem::path> recovered_;
 };
 
