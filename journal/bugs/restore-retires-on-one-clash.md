@@ -10,4 +10,8 @@ State: fixed
 **Fix.** Entries are joined one by one, so a clash costs only one of its two entries, and `restore` names that. The later catalog's entry stays, unless the earlier one has retired it.
 Then it is probably left over from `init`, and gives way. Budgets pass to whoever keeps the port.
 
-**Tests.** `JoinCatalogs.*`.
+An independent tester of that fix (a model) found two gaps. An entry that had only changed since `init`, by a second instance or a new address, went back to `init`'s without a word, since names alone were compared.
+Now an entry that the new cluster has not changed since its founding gives way to the backup's, and one that both have changed is named.
+And budgets passed on only between different clusters, so after a restore onto old disks an exempt service was held under its other name. They now pass on wherever the settings have forked.
+
+**Tests.** `JoinCatalogs.*`, `RecoverSettings.AnExemptionOnOldDisksFollowsTheBackupsRename`.

@@ -82,7 +82,7 @@ void WarnOfLosses(const pb::RestoreReply& reply) {
         reply.files_lost());
   }
   if (!reply.left_out().empty()) {
-    fmt::print("Left out of the catalog, since other entries have their address, port or host: {}.\n",
+    fmt::print("Left out of the catalog, since other entries have their name, address, port or host: {}.\n",
                fmt::join(reply.left_out(), ", "));
   }
   if (!reply.catalog_lost()) return;

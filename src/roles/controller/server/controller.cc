@@ -206,7 +206,7 @@ pb::Settings Controller::GetSettings() {
 pb::Catalog Controller::GetCatalog() { return ReadCatalog(archive_, Current().settings.value.catalog()); }
 
 RestoreParts Controller::PartsForRestore() {
-  return {registry_, archive_, parts_.leader.clock, elector_.witnesses().Require()};
+  return {registry_, archive_, parts_.leader.clock, elector_.witnesses().Require(), parts_.leader.found};
 }
 
 pb::RestoreReply Controller::Restore(const pb::RestoreRequest& request) {
@@ -214,7 +214,7 @@ pb::RestoreReply Controller::Restore(const pb::RestoreRequest& request) {
 }
 
 pb::RestoreReply Controller::StartAfresh(const pb::AfreshRequest& request) {
-  return controller::StartAfresh(request, parts_.leader.found(), PartsForRestore());
+  return controller::StartAfresh(request, PartsForRestore());
 }
 
 void Controller::KeepReplica() {

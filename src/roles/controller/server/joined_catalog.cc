@@ -1,6 +1,8 @@
 #include "roles/controller/server/joined_catalog.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <google/protobuf/util/message_differencer.h>
 #include <google/protobuf/util/time_util.h>
 
 #include <algorithm>
@@ -61,14 +63,44 @@ void JoinEntries(const Entries& earlier, const Entries& later, Entries& entries,
   joined.left_out.insert(joined.left_out.end(), wanted.begin(), wanted.end());
 }
 
+// Drops the entries that a new cluster only began with, where the saved ones differ. One that both have
+// changed stays, and is named.
+template <typename Entry>
+void DropLeftovers(const google::protobuf::RepeatedPtrField<Entry>& first,
+                   const google::protobuf::RepeatedPtrField<Entry>& saved,
+                   google::protobuf::RepeatedPtrField<Entry>& present, JoinedCatalog& joined) {
+  using google::protobuf::util::MessageDifferencer;
+  absl::flat_hash_map<std::string, Entry> began;
+  absl::flat_hash_map<std::string, Entry> kept;
+  for (const Entry& entry : first) began[entry.name()] = entry;
+  for (const Entry& entry : saved) {
+    if (!entry.retired()) kept[entry.name()] = entry;
+  }
+  const auto is_leftover = [&](const Entry& entry) {
+    const auto other = kept.find(entry.name());
+    if (other == kept.end() || entry.retired() || MessageDifferencer::Equals(entry, other->second))
+      return false;
+    if (MessageDifferencer::Equals(entry, began[entry.name()])) return true;
+    if (!MessageDifferencer::Equals(other->second, began[entry.name()]))
+      joined.left_out.push_back("the backup's " + entry.name());
+    return false;
+  };
+  present.erase(std::remove_if(present.begin(), present.end(), is_leftover), present.end());
+}
+
 }  // namespace
 
 // A catalog that a cluster was only founded with has no time of applying, and so never counts as the later.
-JoinedCatalog JoinCatalogs(const pb::Catalog& saved, const pb::Catalog& present) {
+JoinedCatalog JoinCatalogs(const pb::Catalog& saved, const pb::Catalog& present,
+                           const std::optional<pb::Catalog>& first) {
   const bool present_is_later = present.applied() > saved.applied();
-  const pb::Catalog& later = present_is_later ? present : saved;
+  pb::Catalog later = present_is_later ? present : saved;
   const pb::Catalog& earlier = present_is_later ? saved : present;
   JoinedCatalog joined;
+  if (first && present_is_later) {
+    DropLeftovers(first->hosts(), saved.hosts(), *later.mutable_hosts(), joined);
+    DropLeftovers(first->services(), saved.services(), *later.mutable_services(), joined);
+  }
   JoinEntries(earlier.hosts(), later.hosts(), *joined.catalog.mutable_hosts(), joined);
   JoinEntries(earlier.services(), later.services(), *joined.catalog.mutable_services(), joined);
   joined.catalog = MergeCatalog(saved, joined.catalog);

@@ -33,6 +33,22 @@ TEST(JoinCatalogs, AClashCostsOnlyTheEarlierEntry) {
   EXPECT_THAT(joined.left_out, ElementsAre("s3"));
 }
 
+TEST(JoinCatalogs, ANewClustersFirstCatalogUndoesNoChangeToAnEntry) {
+  pb::Catalog saved = SmallCatalog(2);
+  saved.mutable_services(0)->add_hosts("h1");
+  saved.mutable_hosts(0)->add_addresses("10.99.0.1");
+  saved.mutable_services(1)->set_port(9998);
+  pb::Catalog present = SmallCatalog(3);
+  present.mutable_services(1)->set_port(9999);
+  const JoinedCatalog joined =
+      JoinCatalogs(Applied(saved, 1), Applied(present, 2), MergeCatalog({}, SmallCatalog(2)));
+  EXPECT_THAT(Services(joined.catalog), ElementsAre("s0", "s1", "s2"));
+  EXPECT_THAT(joined.catalog.services(0).hosts(), ElementsAre("h0", "h1"));
+  EXPECT_THAT(joined.catalog.hosts(0).addresses(), testing::Contains("10.99.0.1"));
+  EXPECT_EQ(joined.catalog.services(1).port(), 9999);
+  EXPECT_THAT(joined.left_out, ElementsAre("the backup's s1"));
+}
+
 TEST(JoinCatalogs, ANewClustersFirstCatalogUndoesNoRename) {
   pb::Catalog saved = SmallCatalog(3);
   saved.mutable_services(0)->set_name("renamed");

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "engine/mapper/mapper.h"
-#include "roles/controller/leader/founding.h"
 #include "roles/controller/registry/forks.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/server/joined_catalog.h"
@@ -28,11 +27,12 @@ void Tighten(const pb::StoredSettings& present, pb::Settings& settings) {
 
 }  // namespace
 
-void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalog saved, Draft& draft,
-                     pb::RestoreReply& reply) {
+void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalog saved,
+                     const std::function<Founding()>& found, Draft& draft, pb::RestoreReply& reply) {
   pb::StoredSettings& stored = *draft.head.mutable_settings();
   const bool same_cluster = present.has_settings() && present.origin() == stored.origin();
   const bool later = !Includes(stored, present);
+  const bool forked = later && !Includes(present, stored);
   const uint64_t revision =
       std::max({stored.settings().revision(), present.settings().revision(), draft.head.term()});
   if (!same_cluster) Tighten(present, *stored.mutable_settings());
@@ -48,12 +48,14 @@ void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
     if (present.has_settings()) {
       const pb::Catalog before = saved;
       const pb::Catalog in_force = ReadCatalog(archive, present.catalog());
-      JoinedCatalog joined = JoinCatalogs(before, in_force);
+      std::optional<pb::Catalog> first;
+      if (!same_cluster && in_force.has_applied()) first = MergeCatalog({}, found().catalog);
+      JoinedCatalog joined = JoinCatalogs(before, in_force, first);
       saved = std::move(joined.catalog);
       reply.mutable_left_out()->Assign(joined.left_out.begin(), joined.left_out.end());
       const bool unchanged = in_force.version() >= saved.version() && IsUnchanged(saved, in_force);
       version = unchanged ? in_force.version() : std::max(version, saved.version());
-      if (!same_cluster) {
+      if (!same_cluster || forked) {
         CarryBudgets(before, saved, *stored.mutable_settings()->mutable_policy());
         CarryBudgets(in_force, saved, *stored.mutable_settings()->mutable_policy());
       }

@@ -42,6 +42,8 @@ void Scramble(Message& message, std::mt19937& random) {
   }
 }
 
+Founding First() { return {SmallCatalog(1), 1e-4}; }
+
 class Recovery : public testing::Test {
  protected:
   Recovery() { Found(); }
@@ -60,7 +62,7 @@ class Recovery : public testing::Test {
     clock_.Advance(kSecond);
     Archive archive(machines_.members, nullptr);
     Publisher publisher(registry_, archive, clock_, registry_.Campaign("c").value_or(Claim()));
-    publisher.TakeOver([] { return Founding{SmallCatalog(1), 1e-4}; }, {});
+    publisher.TakeOver(First, {});
     Edition edition{
         .changes = pb::VersionSummary(), .settings = publisher.head().settings(), .time = clock_.Now()};
     std::vector<pb::Blob> blobs;
@@ -106,7 +108,7 @@ class Recovery : public testing::Test {
     request.set_replace(replace);
     *request.mutable_head() = UploadBackup(folder, machines_.members);
     Archive archive(machines_.members, nullptr);
-    return RestoreBackup(request, {registry_, archive, clock_, known_});
+    return RestoreBackup(request, {registry_, archive, clock_, known_, First});
   }
 
   // The settings and the services, without the numbers that must rise.
@@ -355,7 +357,7 @@ TEST_F(Recovery, ARestoreEndsThoughTheHeadMovesWhileItReadsTheHistory) {
     if (id == first.release()) Publish({std::to_string(++reads)});
   };
   Archive archive(members, nullptr);
-  EXPECT_TRUE(RestoreBackup(request, {registry_, archive, clock_, known_}).replaced());
+  EXPECT_TRUE(RestoreBackup(request, {registry_, archive, clock_, known_, First}).replaced());
   EXPECT_EQ(reads, 1);
 }
 
