@@ -311,7 +311,7 @@ void Assembler::AddDecided(size_t exporter, const Flow& flow, Initiator initiato
 }
 
 void Assembler::AddOriented(size_t exporter, const Flow& flow, Way way, Micros now) {
-  const Half half = HalfOf(flow, way.from_client, now);
+  Half half = HalfOf(flow, way.from_client, now);
   const Placed placed = PlacementAt(half.start).Place(exporter, flow, way.from_client);
   if (!placed.watched()) return;
   const SpanId first = SpanOf(half.start);
@@ -325,8 +325,9 @@ void Assembler::AddOriented(size_t exporter, const Flow& flow, Way way, Micros n
   if (!ShowsEstablished(half.flags, half.of_client)) return;
   Exporter& source = exporters_[exporter];
   if (parts_.full()) Spoil(exporter, placed, first, kTooMany, now);
-  const Parts::Part part = parts_.Add(half, placed.ends, source.delay());
   const bool timed = !half.udp && Exporter::Times(flow);
+  if (timed) half.end = resets_.EndOf(half, placed.ends);
+  const Parts::Part part = parts_.Add(half, placed.ends, source.delay());
   bool in_time = AddPart(half, placed, part, timed);
   if (way.or_back) {
     in_time &= AddPart(HalfOf(flow, !way.from_client, now),
@@ -462,6 +463,7 @@ void Assembler::Maintain(Micros now) {
   if (std::abs(SpanOf(now) - pruned_at_) < kSpansBetweenPrunes) return;
   pruned_at_ = SpanOf(now);
   parts_.Prune(now, longest_delay);
+  resets_.ForgetBefore(now - longest_delay);
 }
 
 }  // namespace ripplemap::netflow

@@ -12,6 +12,7 @@
 #include "formats/netflow/ingest/parts.h"
 #include "formats/netflow/ingest/piece.h"
 #include "formats/netflow/ingest/placement.h"
+#include "formats/netflow/ingest/resets.h"
 #include "formats/netflow/ingest/waiting_log.h"
 
 namespace ripplemap::netflow {
@@ -111,6 +112,7 @@ class Assembler {
   Orienter orienter_;
   std::vector<Host> hosts_;
   Parts parts_;
+  Resets resets_;
   std::map<std::pair<HostId, SpanId>, OpenPiece> late_;  // records that came after their span was sealed
   Micros late_sealed_at_ = 0;
   Micros confirmed_at_ = 0;

@@ -195,6 +195,24 @@ TEST_F(Assembly, DatagramsWhosePortsTellNothingAreCallsOnlyByTheEndsThatSent) {
   EXPECT_THAT(calls, testing::ElementsAre(Pair(5004, true), Pair(5006, true), Pair(33434, false)));
 }
 
+TEST_F(Assembly, ALocalServersRecordEndsAtItsClientsReset) {
+  constexpr uint8_t kOpened = TH_SYN | TH_ACK | TH_PUSH;
+  RunUntil(kT + 10 * kSecond);
+  Send(0,
+       {{.start = kT + 3 * kSecond, .flags = kOpened | TH_RST, .client = kB},
+        {.start = kT + 3 * kSecond, .length = 4 * kSecond, .flags = kOpened, .reverse = true, .client = kB},
+        {.start = kT + 7 * kSecond, .flags = kOpened | TH_RST, .client = kB}});
+  RunUntil(kT + 20 * kSecond);
+  // The server may send on after a FIN, and an earlier connection's reset says nothing of this one.
+  Send(
+      0,
+      {{.start = kT + 13 * kSecond, .client = kB},
+       {.start = kT + 13 * kSecond, .length = 4 * kSecond, .flags = kOpened, .reverse = true, .client = kB}});
+  EXPECT_THAT(Sealed("b", kSpan + 1).flows, testing::SizeIs(1));
+  EXPECT_THAT(Sealed("b", kSpan + 1).census, IsEmpty());
+  EXPECT_THAT(Sealed("b", kSpan + 3).census, testing::SizeIs(1));
+}
+
 TEST_F(Assembly, APacketWithoutPortsSpoilsNothing) {
   RunUntil(kT + 10 * kSecond);
   Send(0, {{}, {.flags = 0, .client_port = 0, .server_port = 0}});
