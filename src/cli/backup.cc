@@ -8,6 +8,7 @@
 #include "plumbing/base/file.h"
 #include "plumbing/config/config.h"
 #include "proto/archive.grpc.pb.h"
+#include "questions/client/control_client.h"
 #include "questions/client/failover.h"
 #include "roles/controller/archive/remote_replica.h"
 
@@ -95,6 +96,7 @@ void RunRestore(const BackupOptions& options) {
   Ends ends(options);
   pb::RestoreRequest request;
   request.set_replace(options.replace);
+  request.set_after_version(HighestVersionSeen(ends.credentials));
   if (!options.without_backup) {
     if (options.folder.empty()) throw Error("name the backup's folder, or add --without-backup");
     const Descriptor lock = LockFolder(options.folder);

@@ -211,6 +211,10 @@ std::unique_ptr<Control> ConnectToControllers(const pb::Config& config, const Cr
   return std::make_unique<ControlClient>(config, credentials, options);
 }
 
+uint32_t HighestVersionSeen(const Credentials& credentials) {
+  return HighestVersion(HighestVersionFile(credentials)).Get();
+}
+
 std::unique_ptr<Control> ConnectToCluster(const std::string& config_file) {
   const pb::Config config = LoadClientConfig(config_file);
   const Credentials credentials = LoadCredentials(config.tls());

@@ -27,4 +27,7 @@ std::unique_ptr<Control> ConnectToControllers(const pb::Config& config, const Cr
 // keeps the highest version under $XDG_STATE_HOME/ripplemap.
 std::unique_ptr<Control> ConnectToCluster(const std::string& config_file);
 
+// By this user's commands, or 0.
+uint32_t HighestVersionSeen(const Credentials& credentials);
+
 }  // namespace ripplemap

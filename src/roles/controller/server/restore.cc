@@ -180,7 +180,9 @@ pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreP
     reply.set_version(remains.head.version());
     reply.set_files_lost(saved.given_up_size());
     if (keeps_map && remains.sound && !losses_differ) return reply;
-    Draft draft = DraftRestored(saved, chain, remains, parts, reply);
+    RestoreParts told = parts;
+    told.known.version = std::max(parts.known.version, request.after_version());
+    Draft draft = DraftRestored(saved, chain, remains, told, reply);
     parts.archive.Write(std::move(draft.blobs));
     if (parts.registry.Overthrow(remains.etcd, draft.head)) return reply;
   }

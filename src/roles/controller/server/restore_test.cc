@@ -209,6 +209,17 @@ TEST_F(Recovery, ASecondRestorePassesTheFirstThoughNothingRemembersIt) {
   EXPECT_GT(Restore(newer).version(), first);
 }
 
+TEST_F(Recovery, ARestorePassesAVersionThatOnlyItsClientRemembers) {
+  BackUp(backup_);
+  Found();
+  pb::RestoreRequest request;
+  request.set_replace(true);
+  request.set_after_version(1000000);
+  *request.mutable_head() = UploadBackup(backup_, machines_.members);
+  Archive archive(machines_.members, nullptr);
+  EXPECT_GT(RestoreBackup(request, {registry_, archive, clock_, known_, First}).version(), 1000000);
+}
+
 TEST_F(Recovery, TheTermPassesOneFromAClockThatWasAhead) {
   BackUp(backup_);
   Found();
