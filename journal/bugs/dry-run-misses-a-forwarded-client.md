@@ -8,14 +8,13 @@ The dry run exited with 0, and the review list had no line for it.
 
 **Cause.** `--strict` took every unlisted address for a possible container, and the dry run took none for one. No record says which router forwards a call.
 
-**Fix.** An agent reports its containers' addresses, and the map now names the hosts that have one. If all limited hosts do, and their containers don't call that service, a recorded address is another machine's and is spared.
-Otherwise the answer warns, and the review list has its line. The dry run tries each unlisted client as if a limited host forwarded it, and lists those that would be cut.
+**Fix.** The answer warns, and the review list has a line for each such address. The dry run tries each unlisted client as if a limited host forwarded it, and lists those that would be cut.
 
 | rejected | why |
 | --- | --- |
-| Always offer every outside client for review | With one public service anywhere, no strict dry run would ever pass |
+| Spare the addresses that no limited host's agent has claimed | It [spared containers](strict-egress-spared-a-container.md) |
 | Always spare recorded clients | On a host with no agent, that lets its containers past `--strict` |
 
-**Tests.** `test_a_strict_dry_run_and_review_show_the_cut_call_of_a_machine_behind_a_router`, on real nftables, and `PerimeterTest.StrictEgressSparesOnlyAddressesThatCannotBeAContainers`.
+**Tests.** `test_a_strict_dry_run_and_review_show_the_cut_call_of_a_machine_behind_a_router`, on real nftables, and `PerimeterTest.StrictEgressSparesNoAddressUnreviewed`.
 
-**Cost.** The map has `watched_hosts`, and the dry run `blocked_if_forwarded`. Where the doubt remains, the review list has lines for clients that pass no limited host. By reading, a container that called only while its host's agent was down is spared for a day.
+**Cost.** The dry run has `blocked_if_forwarded`. The review list has lines for clients that pass no limited host.

@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-**Found by** an independent tester of flow exports (a model). Four testers of the fixes (models) found the later cases.
+**Found by** an independent tester of flow exports (a model). Five testers of the fixes (models) found the later cases.
 
 **How it showed.** A DNS server had softflowd and no agent. Its perimeter dropped a stranger's queries, and the next rules admitted the stranger, to every port of every instance.
 
@@ -23,14 +23,16 @@ The wrong assumption was that each sender is a client or a stranger, and that it
 and otherwise `udp-one-way`. So are a sender's own records, also towards a server with no records at all, and the senders to a service that is listed late. An edge doesn't end the doubt.
 
 Where an exporter only fills a gap in an agent's records, as at a restart, its senders count as `udp-unanswered` too, since the agent reports the true ones before and after. Until then, one restart got a dropped stranger admitted.
+So did a gap of over 5 minutes, or a controller's restart within one, since the agent's last report wasn't stored. Now it is, and a gap may last 12 hours: half of the time for which the agent's own clients stay listed.
 
 A perimeter blocks the first kind, and now says so. It admits the second with a warning, only by UDP, and not where a port replies. So a stranger at a standby doesn't reach the active instance.
+At first it still did at a floating address. There the verdict now depends on whether the host that has the address replies, so that true senders to a silent holder aren't cut.
 
 **What can't be fixed.** At a port that never replies, the records of a dropped sender and of a true one are the same, so any rule treats them alike. Cutting both would cut every sender to syslog.
 `KnownIssue.AnExporterCannotTellAStrangerAtAPortThatNeverReplies` shows it. Asking whether a host's exporter sees both directions would settle only the standby, and wrongly for an exporter that filters by port.
 
-**Tests.** `ExportedClients.*`, `test_one_way_datagrams_pass_except_where_a_client_would_be_answered`, `PerimeterTest.OneWaySendersAreAdmittedToUdpAloneAndNeverInSilence`, `AnUnansweredSenderIsNamedAndGetsInOnlyByAnEditedReview`,
+**Tests.** `ExportedClients.*`, `test_one_way_datagrams_pass_except_where_a_client_would_be_answered`, `test_one_way_datagrams_pass_at_a_floating_address_unless_its_holder_replies`, `PerimeterTest.OneWaySendersAreAdmittedToUdpAloneAndNeverInSilence`, `AnUnansweredSenderIsNamedAndGetsInOnlyByAnEditedReview`,
 `Assembly.OnlyDatagramsFromTheServerShowThatAFlowWasAnswered`, `ADatagramFromTheServerIsAReplyOnlyIfItsPeerHasJustAsked`, `Resolve.AnExportersDatagramsSayWhetherAnyWasAnswered`.
 
-**Cost.** A true one-way sender to a port that replies to others needs a reviewed line. So does one that sent only in an agent's gap, and a client of a one-way exporter's host that fails over to an instance whose replies are seen.
+**Cost.** A true one-way sender to a port that replies to others needs a reviewed line. So does one that sent only in an agent's gap or the 12 hours after its removal, and a client of a one-way exporter's host that fails over to an instance whose replies are seen.
 The map has `replying_ports` and two more transports. Each port of each instance keeps up to 8,192 senders. Senders that 0.3.0 had listed keep their day after the upgrade, since its state doesn't say who was answered.

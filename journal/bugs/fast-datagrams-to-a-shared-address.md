@@ -11,7 +11,7 @@ and at 5,000 over a quarter. The dry run showed no cut.
 Deleted elements stay until the kernel collects them, so adding the same key again came to fail, and the packet was refused.
 
 **Fix.** The packet itself carries a tag past the translation, in its priority. If it has then come to this host, it is refused. If it goes on, the translated call is noted by both addresses, and dropped only if it leaves with its own source.
-That note is true of every such packet, so nothing deletes it. One of the two sets has gone, with the CPU and the source port in the key, and so has the gap for packets that another firewall queues.
+Nothing deletes that note, though it [also fits other calls](refused-call-cuts-calls-to-its-backend.md). One of the two sets has gone, with the CPU and the source port in the key, and so has the gap for packets that another firewall queues.
 
 **Rejected.** `ct original` is simpler, but turns connection tracking on for every host of the perimeter, and a full table drops a busy host's calls. The tag alone won't do, since IPv4 forwarding resets the priority.
 

@@ -78,9 +78,9 @@ class Lab(ExitStack):
         end.bind((address, port))
         return end
 
-    def listen(self, ports: Iterable[int]) -> None:
-        """On every address of every machine, by both protocols."""
-        for address in self.machines:
+    def listen(self, ports: Iterable[int], addresses: Iterable[str] = ()) -> None:
+        """By both protocols, and by default on every address of every machine."""
+        for address in addresses or self.machines:
             for port in (*ports, OPEN_PORT):
                 self.enter_context(self.open(address, False, port)).listen(socket.SOMAXCONN)
                 self.receivers[address, port] = self.enter_context(self.open(address, True, port))

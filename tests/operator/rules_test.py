@@ -236,17 +236,16 @@ class RulesTest(unittest.TestCase):
         (self.folder / "flows").write_text(json.dumps(flow))
         allow = self.folder / "allow"
         perimeter = ["s", "--egress", "--strict", f"--allow={allow}"]
-        for watched, reviewed in product((False, True), repeat=2):
-            self.save({"port": PORTS[0]}, unexplained=[{"client_address": BOX, "to": "vault"}],
-                      watched_hosts=["h1"] if watched else [])
+        self.save({"port": PORTS[0]}, unexplained=[{"client_address": BOX, "to": "vault"}])
+        for reviewed in (False, True):
             allow.write_text("")
             if reviewed:
                 allow.write_text(self.ask(*perimeter, "--format=review"))
             self.apply(perimeter)
-            self.assertEqual(self.lab.passes(call), watched or reviewed)
+            self.assertEqual(self.lab.passes(call), reviewed)
             dry_run = self.run_command(*perimeter, f"--flows={self.folder}/flows")
             self.assertEqual((dry_run.returncode, BOX in dry_run.stdout),
-                             (0, False) if watched or reviewed else (3, True), dry_run.stdout)
+                             (0, False) if reviewed else (3, True), dry_run.stdout)
 
     def test_one_way_datagrams_pass_except_where_a_client_would_be_answered(self) -> None:
         doubts = [{"client_address": address, "to": "s", "transport": "udp-one-way"} for address in STRANGERS]
@@ -299,6 +298,77 @@ class RulesTest(unittest.TestCase):
             self.assertFalse(self.lab.arrives(guarded, host, port))
             self.assertTrue(self.lab.arrives(other, target, port), other)
             self.assertFalse(self.lab.arrives(guarded, host, port))
+
+    def test_a_refused_call_spoils_none_that_is_led_to_the_same_backend(self) -> None:
+        for stranger, host, backend, guarded, other in zip(STRANGERS, HOSTS["h1"], (BOX, "fd01::2"),
+                                                           (SHARED, "fd02::10"), ("10.96.0.11", "fd02::11")):
+            family = "ip6" if is_v6(host) else "ip"
+            if is_v6(host):
+                self.lab.run("h1", "ip addr add fd01::1/64 nodad dev to-box;"
+                             "echo 1 > /proc/sys/net/ipv6/conf/all/forwarding")
+                self.lab.run("box", f"ip addr add {backend}/64 nodad dev eth0; ip route add ::/0 via fd01::1")
+                self.lab.machines[backend] = "box"
+                self.lab.listen(PORTS, [backend])
+            self.save({"port": PORTS[0], "address": guarded, "shared": True})
+            self.lab.run("h1", "nft -f -", f"""table {family} nat {{ chain in {{
+                type nat hook prerouting priority dstnat
+                {family} daddr {{ {guarded}, {other} }} dnat to {backend}; }}; }}""")
+            self.lab.run("outside", f"ip route add {guarded} via {host}; ip route add {other} via {host}")
+            self.apply(["s", "--strict"])
+            for udp, server in product((False, True), (guarded, other, guarded)):
+                call = Call(stranger, server, PORTS[0], udp)
+                self.assertEqual(self.lab.arrives(call, backend, 20000 if udp else 0), server == other, call)
+
+    @unittest.expectedFailure
+    def test_a_refused_call_spoils_no_marked_one_to_the_same_backend(self) -> None:
+        self.translate(BOX)
+        self.lab.run("h1", "nft -f -", """table ip t { chain c { type filter hook prerouting priority mangle;
+                                          meta mark set 1; }; }""")
+        self.lab.arrives(Call(STRANGERS[0], SHARED, PORTS[0], True), BOX)
+        # The note lasts a second, which a stalled test could miss.
+        note = f"{STRANGERS[0]} . {BOX} . udp . {PORTS[0]}"
+        table = "inet ripplemap_perimeter suspects_led_ip"
+        self.lab.run("h1", f"nft 'flush set {table}; add element {table} {{ {note} timeout 1h }}'")
+        self.assertTrue(self.lab.passes(Call(STRANGERS[0], BOX, PORTS[0], True)))
+
+    def test_a_second_perimeter_changes_no_verdict_at_a_shared_address(self) -> None:
+        routed = "10.9.0.102"
+        self.translate(HOSTS["h2"][0])
+        self.lab.run("outside", f"ip route add {routed} via {HOSTS['h1'][0]}")
+        self.lab.run("h1", "echo 0 | tee /proc/sys/net/ipv4/conf/*/send_redirects")
+        tables = []
+        for name, addresses in (("first", (SHARED, routed)), ("second", ("10.96.0.11",))):
+            self.save(*({"port": PORTS[0], "address": address, "shared": True} for address in addresses))
+            tables.append(self.ask("s", "--strict", f"--name={name}", "--format=nftables"))
+        self.lab.run("h1", "nft delete table inet ripplemap_perimeter")
+        self.lab.run("h2", f"ip route replace {STRANGERS[0]} via {HOSTS['h1'][0]}")
+        for order in (tables, tables[::-1]):
+            self.lab.run("h1", "nft -f -", "".join(order))
+            self.assertTrue(self.lab.arrives(Call(STRANGERS[0], routed, PORTS[0], True), routed))
+            self.assertTrue(self.lab.arrives(Call(BOX, SHARED, PORTS[0], True), HOSTS["h2"][0]))
+            self.assertFalse(self.lab.arrives(Call(STRANGERS[0], SHARED, PORTS[0], True), HOSTS["h2"][0]))
+
+    def test_a_shared_address_that_is_led_to_another_is_guarded(self) -> None:
+        for target in (UNLISTED["h1"][0], BOX):
+            self.translate(target)
+            self.save(*({"port": PORTS[0], "address": at, "shared": True} for at in (SHARED, target)))
+            self.apply(["s", "--strict", f"--allow={self.folder}/allow"])
+            for client, udp in product((OUTSIDERS[0], STRANGERS[0]), (False, True)):
+                arrived = self.lab.arrives(Call(client, SHARED, PORTS[0], udp), target)
+                self.assertEqual(arrived, client == OUTSIDERS[0], (client, target, udp))
+
+    def test_one_way_datagrams_pass_at_a_floating_address_unless_its_holder_replies(self) -> None:
+        floating = {host: UNLISTED[host][0] for host in ("h1", "h2")}
+        listeners = [{"port": PORTS[0], "protocol": "UDP", "address": address, "shared": True}
+                     for address in floating.values()]
+        self.save(*listeners, replying_ports=[{"service": "s", "host": "h1", "port": PORTS[0]}],
+                  unexplained=[{"client_address": STRANGERS[0], "to": "s", "transport": "udp-one-way"}])
+        found = json.loads((self.folder / "map.json").read_text())
+        found["catalog"]["services"][0]["hosts"] = list(floating)
+        (self.folder / "map.json").write_text(json.dumps(found))
+        self.apply(["s"])
+        for host, address in floating.items():
+            self.assertEqual(self.lab.passes(Call(STRANGERS[0], address, PORTS[0], True)), host == "h2")
 
     def test_a_socket_that_alternates_with_a_shared_address_loses_no_datagram(self) -> None:
         server = HOSTS["h2"][0]

@@ -159,9 +159,6 @@ void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map) {
   } else {
     const pb::Catalog::Host& host = sources.catalog.host(id);
     if (!host.retired() && IsUnheard(sources, id)) map.add_unheard_hosts(host.name());
-    if (!host.retired() && !IsUnheard(sources, id) &&
-        sources.inventory.host(id).sensor != Sensor::kConnections)
-      map.add_watched_hosts(host.name());
     ListUnexplainedOfHost(sources, id, map);
   }
 }

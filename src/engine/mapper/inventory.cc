@@ -12,6 +12,9 @@ constexpr Micros kAgentBehind = 30 * kSecond;
 constexpr Micros kExporterBehind = 3 * kMinute;
 // A client tells of its calls more often than this. It is within the margin of kSilenceToRemove.
 constexpr Micros kLongestUntold = 7 * kMinute;
+// After this, a silent agent is taken to be gone. The senders that it reported stay listed for as long again,
+// in which time the exporter sees them.
+constexpr Micros kLongestAgentGap = kDay / 2;
 
 bool IsFromOutsider(const pb::HostSummary::Flow& flow) {
   return flow.inbound() && !flow.address().empty() && flow.port() == 0;
@@ -191,8 +194,9 @@ void Inventory::AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at,
 void Inventory::AddUnanswered(HostId id, const pb::HostSummary::Flow& flow,
                               const OutsideClients::Entry& rates, bool counted) {
   const ServiceId service = flow.service();
-  const ExportedDatagrams::Place place = {service, id, flow.unanswered_port(),
-                                          IsWatched({&id, 1}, rates.last_seen)};
+  const bool beside_agent =
+      hosts_[id].watched != 0 && hosts_[id].watched >= rates.last_seen - kLongestAgentGap;
+  const ExportedDatagrams::Place place = {service, id, flow.unanswered_port(), beside_agent};
   if (flow.clients().empty()) {
     if (exported_datagrams_.AddOutsider(place, AddressIn(flow.address()), rates, shard_))
       Note(SectionOfService(service));
@@ -204,7 +208,8 @@ void Inventory::AddUnanswered(HostId id, const pb::HostSummary::Flow& flow,
     NoteUnconfirmedCalls(client, service);
   }
   // They are all the requests that such a port is known to get.
-  if (shard_.Has(service) && !place.beside_agent && !exported_datagrams_.Replies(place))
+  if (shard_.Has(service) && !IsWatched({&id, 1}, rates.last_seen) &&
+      !exported_datagrams_.Replies({service, id, place.port}))
     AddFlow(id, {.inbound = true, .service = service, .udp = true}, CountsOf(flow, hosts_[id], counted),
             flow.requests() > 0);
 }

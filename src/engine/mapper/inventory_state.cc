@@ -18,6 +18,7 @@ void Inventory::Store(pb::MapperState& state) const {
     pb::MapperState::Host& stored = *state.mutable_hosts(static_cast<int>(id));
     stored.set_last_span(host.last_span);
     stored.set_summarized(host.summarized);
+    stored.set_watched(host.watched);
     stored.set_tick_us(host.tick_us);
     stored.set_sensor(static_cast<uint32_t>(host.sensor));
     stored.set_spans(host.spans);
@@ -67,8 +68,9 @@ void Inventory::Load(const pb::MapperState& state) {
       host.summarized = stored.summarized();
       host.tick_us = stored.tick_us();
       host.sensor = static_cast<Sensor>(stored.sensor());
-      if (host.sensor != Sensor::kConnections) host.watched = host.summarized;
+      if (host.sensor != Sensor::kConnections) host.watched = host.summarized;  // 0.3.0 didn't store it
     }
+    host.watched = std::max(host.watched, stored.watched());
     AddRipples(stored.ripples(), host);
     for (const pb::MapperState::Flow& flow : stored.flows()) {
       const FlowKey key = KeyIn(flow.what());

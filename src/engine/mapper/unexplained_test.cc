@@ -345,15 +345,17 @@ TEST_F(ExportedClients, ThatSendOneWayBesideAPortThatRepliesAreProvedAndStayInDo
   EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.1 udp", "app udp-one-way"));
 }
 
-TEST_F(ExportedClients, InAShortGapOfAnAgentsRecordsAreLeftToTheAgent) {
+TEST_F(ExportedClients, InAGapOfAnAgentsRecordsAreLeftToTheAgent) {
   sensor_ = Sensor::kOwners;
   Pass(kMinute);
   sensor_ = Sensor::kConnections;
-  Send("11.0.0.2", 514, /*answered=*/false);
   Pass(kMinute);
   Restart();
+  Send("11.0.0.2", 514, /*answered=*/false);
+  Pass(11 * kHour);
   flows_[kData].clear();
-  Pass(kLongestUnsummarized);
+  Restart();
+  Pass(kHour);
   Send("11.0.0.3", 514, /*answered=*/false);
   Pass(kMinute);
   EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.2 udp-unanswered", "11.0.0.3 udp-one-way"));
@@ -390,14 +392,6 @@ TEST_F(ExportedClients, OfAServiceThatIsListedLateAreInDoubtUnlessAnswered) {
   Apply();
   EXPECT_THAT(Transports(),
               UnorderedElementsAre("11.0.0.1 udp", "11.0.0.2 udp-unanswered", "11.0.0.3 udp-one-way"));
-}
-
-TEST_F(Clients, HostsAreListedAsWatchedWhileTheirAgentsRecordRequests) {
-  Pass(kMinute);
-  EXPECT_THAT(map_.watched_hosts(), UnorderedElementsAre("app", "data"));
-  sensor_ = Sensor::kConnections;
-  Pass(kMinute);
-  EXPECT_THAT(map_.watched_hosts(), IsEmpty());
 }
 
 using KnownIssue = ExportedClients;

@@ -101,6 +101,7 @@ struct HostRules {
   Lines arriving;
   Lines routed;
   bool sealed = false;
+  std::map<ServiceId, std::set<Destination>> one_way;  // shared sockets whose port replies only elsewhere
 
   friend auto operator<=>(const HostRules&, const HostRules&) = default;
 };
@@ -111,6 +112,10 @@ class TableWriter {
  public:
   explicit TableWriter(const Perimeter& perimeter)
       : perimeter_(perimeter), catalog_(perimeter.graph().catalog()) {
+    for (const pb::ReplyingPort& port : perimeter.graph().map().replying_ports()) {
+      if (const HostId host = catalog_.FindHost(port.host()); host != kNoHost)
+        replying_[{perimeter.graph().Find(port.service()), port.port()}].insert(host);
+    }
     std::map<HostId, HostRules> rules;
     for (const auto& member : perimeter.members()) {
       for (const HostId host : catalog_.HostsOf(member.first)) Guard(member.first, host, rules[host]);
@@ -141,6 +146,11 @@ class TableWriter {
     return !to.udp || protocol == Listener::UDP || perimeter_.request().strict;
   }
 
+  bool RepliesOnlyElsewhere(ServiceId id, uint16_t port, HostId host) const {
+    const auto hosts = replying_.find({id, port});
+    return hosts != replying_.end() && !hosts->second.contains(host);
+  }
+
   void Guard(ServiceId id, HostId host, HostRules& rules) {
     const std::string chain = fmt::format("service_{}", id);
     std::set<std::pair<uint16_t, bool>> ports;
@@ -150,6 +160,7 @@ class TableWriter {
         ports.emplace(to.port, to.udp);
         if (to.udp) udp_ports_[id].insert(to.port);
         if (socket.shared) shared_[id].Add(AddressRange::Of(to.address));
+        if (socket.shared && to.udp && RepliesOnlyElsewhere(id, to.port, host)) rules.one_way[id].insert(to);
         if (IsRouted(catalog_, socket)) {
           rules.routed.push_back(At(to) + "goto " + chain);
         } else {
@@ -196,16 +207,25 @@ class TableWriter {
   }
 
   // A true client of a port that replies would have been answered, so one-way senders are kept from those.
+  // At a shared address, that depends on which host has it.
   void AddOneWay(ServiceId id, const Family& family, Lines& rules) const {
     const std::string senders = Among("saddr", Admitted(perimeter_.members().at(id).one_way), family);
     if (senders.empty()) return;
     std::set<std::string> replying;
-    for (const pb::ReplyingPort& port : perimeter_.graph().map().replying_ports()) {
-      const HostId host = catalog_.FindHost(port.host());
-      if (perimeter_.graph().Find(port.service()) != id || host == kNoHost) continue;
+    for (const HostId host : catalog_.HostsOf(id)) {
       for (const ServiceSocket& socket : catalog_.InstanceSockets(id, host)) {
-        if (socket.port == port.port() && socket.address.IsV4() == family.v4 && !socket.shared)
+        const auto hosts = replying_.find({id, socket.port});
+        if (hosts != replying_.end() && hosts->second.contains(host) && socket.address.IsV4() == family.v4)
           replying.insert(fmt::format("{} . {}", socket.address.ToString(), socket.port));
+      }
+    }
+    uint32_t mark = kSealedMark;
+    for (const auto& [own, hosts] : hosts_) {
+      ++mark;
+      if (!own.one_way.contains(id)) continue;
+      for (const Destination& to : own.one_way.at(id)) {
+        if (to.address.IsV4() == family.v4)
+          rules.push_back(fmt::format("{} @here {}{}accept", Mark(mark), senders, At(to)));
       }
     }
     rules.push_back(senders +
@@ -277,6 +297,12 @@ class TableWriter {
   // another address is judged after NAT. Its packet carries a tag past the translation, and is refused if it
   // has come to this host. If it goes on, routing resets the tag, so the translated call is noted, and is
   // dropped if it leaves with its own source.
+  //
+  // An untagged call that fits such a note is a bystander, which dialed something else. It is spared by a tag
+  // of its own, for which the packet mark stands in during routing.
+  //
+  // All perimeters share the tags. So each step has its own hook priority, and every table takes it before
+  // any takes the next.
   std::string SharedChains() const {
     if (shared_.empty()) return "";
     AddressSet shared, heard;
@@ -286,24 +312,54 @@ class TableWriter {
     }
     std::string out = AddressSets("shared", shared) + AddressSets("heard", heard);
     for (const Family& family : kFamilies) {
-      out += Set(fmt::format("set suspects_{}", family.match),
-                 fmt::format("{0} . {0} . inet_proto . inet_service; {1}", family.type, kSuspectLimits), {});
+      for (const std::string_view stage : {"dialed", "led"}) {
+        out +=
+            Set(fmt::format("set suspects_{}_{}", stage, family.match),
+                fmt::format("{0} . {0} . inet_proto . inet_service; {1}", family.type, kSuspectLimits), {});
+      }
     }
-    const std::string call(kCall);
-    Lines suspect, led = {"meta priority set none"}, leaving;
-    AddForBoth(fmt::format("{{0}} saddr != @heard_{{0}} meta priority set {} accept", kSuspectTag), suspect);
-    suspect.emplace_back("goto blocked");
-    AddForBoth("{0} daddr @shared_{0} accept", led);
-    AddForBoth("fib daddr type != local update @suspects_{0} {{ " + call + " }} accept", led);
-    led.emplace_back("goto blocked");
+    const auto for_both = [](std::string_view rule, Lines last = {}) {
+      Lines rules;
+      for (const Family& family : kFamilies) {
+        rules.push_back(fmt::format(fmt::runtime(rule), fmt::arg("ip", family.match),
+                                    fmt::arg("call", fmt::format(kCall, family.match)),
+                                    fmt::arg("suspect", kSuspectTag), fmt::arg("bystander", kBystanderTag),
+                                    fmt::arg("mark", kBystanderMark)));
+      }
+      rules.insert(rules.end(), last.begin(), last.end());
+      return rules;
+    };
+    const auto first_packets = [](std::string_view chain) -> Lines {
+      return {fmt::format("{} goto {}", kNewConnection, chain),
+              fmt::format("meta l4proto udp goto {}", chain)};
+    };
+    const auto if_tagged = [](std::string_view tag, std::string_view action) {
+      return fmt::format("meta priority {} {}", tag, action);
+    };
+    out += Block("chain passing", GuardedSocketRules());
+    out +=
+        Block("chain suspect", for_both("{ip} saddr != @heard_{ip} update @suspects_dialed_{ip} {{ {call} }} "
+                                        "meta priority set {suspect} accept",
+                                        {"goto blocked"}));
+    out += BaseChain("untranslated", "prerouting", "dstnat + 4",
+                     for_both("meta priority {suspect} {call} @suspects_dialed_{ip} meta priority set none"));
+    out += Block(
+        "chain led",
+        for_both("fib daddr type != local update @suspects_led_{ip} {{ {call} }} accept", {"goto blocked"}));
+    out += BaseChain("after_dnat", "prerouting", "dstnat + 5", {if_tagged(kSuspectTag, "goto led")});
+    out += Block("chain bystander", for_both("{call} @suspects_led_{ip} meta priority != {suspect} "
+                                             "meta mark 0 meta mark set {mark}"));
+    out += BaseChain("before_routing", "prerouting", "dstnat + 6", first_packets("bystander"));
+    out += BaseChain("after_routing", "forward", "raw",
+                     for_both("meta mark {mark} {call} @suspects_led_{ip} "
+                              "meta mark set 0 meta priority set {bystander}"));
     // Nothing can be rejected as late as postrouting.
-    AddForBoth(call + " @suspects_{0} counter drop", leaving);
-    return out + Block("chain passing", GuardedSocketRules()) + Block("chain suspect", suspect) +
-           Block("chain led", led) + Block("chain unmasked", leaving) +
-           BaseChain("after_dnat", "prerouting", "dstnat + 5",
-                     {fmt::format("meta priority {} goto led", kSuspectTag)}) +
-           BaseChain("after_snat", "postrouting", "srcnat + 10",
-                     {fmt::format("{} goto unmasked", kNewConnection), "meta l4proto udp goto unmasked"});
+    out += Block("chain unmasked",
+                 for_both("{call} @suspects_led_{ip} meta priority != {bystander} counter drop"));
+    out += BaseChain("after_snat", "postrouting", "srcnat + 10", first_packets("unmasked"));
+    return out + BaseChain("untag", "postrouting", "srcnat + 11",
+                           {if_tagged(kSuspectTag, "meta priority set none"),
+                            if_tagged(kBystanderTag, "meta priority set none")});
   }
 
   Lines ListedSocketRules() const {
@@ -445,7 +501,8 @@ class TableWriter {
   std::set<Destination> wildcards_;
   std::map<ServiceId, AddressSet> shared_;
   std::map<ServiceId, std::set<uint16_t>> udp_ports_;
-  std::map<HostRules, std::vector<HostId>> hosts_;
+  std::map<std::pair<ServiceId, uint32_t>, std::set<HostId>> replying_;  // by port
+  std::map<HostRules, std::vector<HostId>> hosts_;  // their marks follow kSealedMark in this order
 };
 
 }  // namespace

@@ -220,9 +220,20 @@ class RuleReader {
     return in_.Take("meta l4proto udp=17") && Only(/*udp=*/true);
   }
 
+  // A rule that looks these up, like the tags, only carries out after NAT what a service's chain has decided.
+  bool TakeSuspects() {
+    in_.Require(in_.Word().starts_with("@suspects_"));
+    while (!in_.done()) in_.Word();
+    return On(0);
+  }
+
   bool TakeRoute() {
     if (in_.Take("iif != lo")) return true;
-    if (in_.Take(fmt::format("meta priority {}", kSuspectTag))) return On(0);
+    if (in_.Take(fmt::format("meta priority {}", kSuspectTag)) ||
+        in_.Take(fmt::format("meta priority {}", kBystanderTag)))
+      return On(0);
+    if (in_.Take(fmt::format("meta mark {} * saddr . * daddr . meta l4proto . * dport", kBystanderMark)))
+      return TakeSuspects();
     if (in_.Take("fib daddr type local=2")) return On(Bit(Probe::kToHost));
     if (in_.Take("fib saddr type local=2")) return On(Bit(Probe::kFromHost));
     if (in_.Take("fib daddr type unicast=1") || in_.Take("fib daddr type != local=2"))
@@ -275,11 +286,7 @@ class RuleReader {
       in_.Require(in_.Word().starts_with("@asked_"));
       return On(0);
     }
-    // This, like the tag, only carries out after NAT what a service's chain has decided.
-    if (in_.Take("saddr . * daddr . meta l4proto . * dport")) {
-      in_.Require(in_.Word().starts_with("@suspects_"));
-      return On(0);
-    }
+    if (in_.Take("saddr . * daddr . meta l4proto . * dport")) return TakeSuspects();
     if (in_.Take("saddr")) return Lookup(Match::kSource);
     if (in_.Take("daddr . tcp dport")) return Only(/*udp=*/false) && Lookup(Match::kSocket);
     if (in_.Take("daddr . udp dport")) return Only(/*udp=*/true) && Lookup(Match::kSocket);

@@ -318,25 +318,19 @@ void Perimeter::AddUnheard() {
   }
 }
 
-// A limited host's agent reports its containers' addresses, so any other is another machine's. It may be
-// either if such a host has no agent, or if its containers call that service, since only their latest
-// addresses are kept.
+// An address that no limited host has claimed may still be its container's: an agent has gaps, doesn't watch
+// every kind of link, and keeps only the latest addresses. So a strict request spares only reviewed ones.
 void Perimeter::AddOtherMachines() {
   const Catalog& catalog = graph_.catalog();
   AddressSet sealed;
-  std::set<ServiceId> called_by_containers;
   for (const pb::UnlistedSource& source : graph_.map().unlisted_sources()) {
     const std::optional<Address> address = Address::Parse(source.address());
-    if (!address || !IsSealed(catalog.FindHost(source.host()))) continue;
-    sealed.Add(AddressRange::Of(*address));
-    called_by_containers.insert(graph_.Find(source.to()));
+    if (address && IsSealed(catalog.FindHost(source.host()))) sealed.Add(AddressRange::Of(*address));
   }
-  bool watched = true;
   for (HostId host = 0; host < catalog.host_count(); ++host) {
-    if (!IsSealed(host)) continue;
-    sealed.Add(AddressSetOf(catalog.ClientAddresses(host, host)));
-    watched = watched && std::ranges::count(graph_.map().watched_hosts(), catalog.host(host).name()) > 0;
+    if (IsSealed(host)) sealed.Add(AddressSetOf(catalog.ClientAddresses(host, host)));
   }
+  if (sealed.empty()) return;
   for (const auto& [id, addresses] : reviewed_addresses_) {
     if (id < catalog.service_count()) other_machines_[id] = addresses;
   }
@@ -346,11 +340,8 @@ void Perimeter::AddOtherMachines() {
     const Passage passage = PassageOf(graph_, channel);
     if (!passage.addresses || IsUdp(channel.traffic->transport())) continue;
     const AddressSet others = AddressSet(*passage.addresses).Without(sealed);
-    if (!request_.strict || (watched && !called_by_containers.contains(channel.to))) {
-      other_machines_[channel.to].Add(others);
-    } else if (!others.empty() && !ReviewedPart(passage)) {
-      maybe_forwarded_.push_back(passage);
-    }
+    if (!request_.strict) other_machines_[channel.to].Add(others);
+    if (!others.empty() && !ReviewedPart(passage)) maybe_forwarded_.push_back(passage);
   }
 }
 

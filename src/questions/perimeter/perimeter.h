@@ -100,7 +100,7 @@ class Perimeter {
   // Each service's clients that egress limits must spare, since a limited host may only forward their calls.
   const std::map<ServiceId, AddressSet>& other_machines() const { return other_machines_; }
   // Whether some recorded calls are not spared, since they may be those of a limited host's container.
-  bool MayCutForwarded() const { return !maybe_forwarded_.empty(); }
+  bool MayCutForwarded() const { return request_.strict && !maybe_forwarded_.empty(); }
 
   // A service that the rules must name but the catalog lacks, or kNoService.
   ServiceId Uncatalogued() const;

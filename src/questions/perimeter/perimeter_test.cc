@@ -131,17 +131,15 @@ TEST_F(PerimeterTest, OneWaySendersAreAdmittedToUdpAloneAndNeverInSilence) {
   EXPECT_EQ(rule["ports"][0]["protocol"].Scalar(), "UDP");
 }
 
-TEST_F(PerimeterTest, StrictEgressSparesOnlyAddressesThatCannotBeAContainers) {
-  pb::Map map = ShopMap();
-  map.add_watched_hosts("edge1");
-  const Request request = {.services = {"web"}, .strict = true, .egress = true};
-  const auto offered = [&] { return Perimeter(GraphOf(map), request).ToReview(); };
-  EXPECT_THAT(offered(), testing::Not(HasSubstr("192.0.2.9")));
-  pb::UnlistedSource& container = *map.add_unlisted_sources();
-  container.set_host("edge1");
-  container.set_address("172.17.0.2");
-  container.set_to("ledger");
-  EXPECT_THAT(offered(), HasSubstr("\naddress 192.0.2.9 -> ledger"));
+TEST_F(PerimeterTest, StrictEgressSparesNoAddressUnreviewed) {
+  Request request = {.services = {"web"}, .strict = true, .egress = true};
+  const Perimeter unreviewed(graph_, request);
+  EXPECT_THAT(unreviewed.other_machines(), testing::IsEmpty());
+  EXPECT_THAT(unreviewed.Preamble({}), HasSubstr("MAY BE CUT"));
+  EXPECT_THAT(unreviewed.ToReview(), HasSubstr("\naddress 192.0.2.9 -> ledger"));
+  EXPECT_EQ(Perimeter(graph_, {.services = {"web"}, .egress = true}).ToReview(), unreviewed.ToReview());
+  request.reviewed = {"address 192.0.2.9 -> ledger"};
+  EXPECT_THAT(Perimeter(graph_, request).other_machines(), testing::SizeIs(1));
 }
 
 TEST_F(PerimeterTest, AnUnansweredSenderIsNamedAndGetsInOnlyByAnEditedReview) {
