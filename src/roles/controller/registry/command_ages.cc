@@ -17,7 +17,7 @@ void CommandAges::Note(const pb::StoredSettings& stored) {
   if (sightings_.size() > kCommandsKept) sightings_.erase(sightings_.begin());
 }
 
-pb::Revision CommandAges::Describe(const pb::StoredSettings& stored) {
+pb::Revision CommandAges::Describe(const pb::StoredSettings& stored, Micros now) {
   Note(stored);
   pb::Revision revision;
   revision.set_revision(stored.settings().revision());
@@ -25,7 +25,7 @@ pb::Revision CommandAges::Describe(const pb::StoredSettings& stored) {
   for (const Command& command : stored.commands()) {
     const Sighting& sighting = sightings_.lower_bound(command.revision())->second;
     Micros age = clock_.Steady() - sighting.time;
-    if (!sighting.in_step) age = std::max(age, clock_.Now() - command.made_us());
+    if (!sighting.in_step) age = std::max(age, now - command.made_us());
     pb::Revision::Command& entry = *revision.add_commands();
     entry.set_revision(command.revision());
     entry.set_age_us(age);

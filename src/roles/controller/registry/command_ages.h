@@ -17,8 +17,8 @@ class CommandAges {
 
   // The settings must have been in force.
   void Note(const pb::StoredSettings& stored);
-  // Notes them too.
-  pb::Revision Describe(const pb::StoredSettings& stored);
+  // Notes them too. `now` is for the dates, and had better be early than late.
+  pb::Revision Describe(const pb::StoredSettings& stored, Micros now);
 
  private:
   // When it first saw a revision, and so all those since the sighting before.

@@ -19,7 +19,7 @@ class Ages : public testing::Test {
   }
 
   std::vector<Micros> All() {
-    const pb::Revision revision = ages_.Describe(stored_);
+    const pb::Revision revision = ages_.Describe(stored_, clock_.Now());
     std::vector<Micros> all;
     for (const auto& command : revision.commands()) all.push_back(command.age_us());
     return all;

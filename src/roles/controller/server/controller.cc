@@ -71,7 +71,12 @@ Snapshot Controller::Pausable(Snapshot (Registry::*read)()) {
 
 uint64_t Controller::PeekRevision() { return Pausable(&Registry::Peek).settings.value.settings().revision(); }
 
-pb::Revision Controller::GetRevision() { return elector_.ages().Describe(Pausable().settings.value); }
+pb::Revision Controller::GetRevision() {
+  const Snapshot snapshot = Pausable();
+  Witnesses& witnesses = elector_.witnesses();
+  const Micros now = witnesses.Find(/*needs_answer=*/false) ? witnesses.clocks().Earliest() : 0;
+  return elector_.ages().Describe(snapshot.settings.value, now);
+}
 
 pb::Head Controller::ConfirmedHead() {
   return Explained([&] { return ReadConfirmed(registry_, parts_.replica, archive_); }).head.value;
