@@ -75,6 +75,19 @@ Only the reply's cost was clear of the noise at that point (b4faedd). The later 
 
 We did not time those changes one by one.
 
+From c273965 to b2e19f4 the agent gained look-ups for each answer and each UDP flow. On one core, with a load of 35 to 43 on 32 cores:
+
+| | c273965 | b2e19f4 |
+| --- | --- | --- |
+| Request | 1,102, 1,257, 1,292 | 1,078, 1,307, 995 |
+| Reply | 745, 794, 735 | 769, 810, 752 |
+| Bare ACK | 359, 426, 456 | 332, 497, 260 |
+| SYN | 857, 852, 891 | 812, 863, 823 |
+| SYN-ACK | 55, 50, 53 | 56, 63, 61 |
+| A handshake's last ACK | 230, 225, 228 | 283, 215, 237 |
+
+The ranges overlap for all but the SYN-ACK. The benchmark sends only TCP, so the cost for UDP was not measured.
+
 ## Memory
 
 Over 55 minutes of a small mesh, agents and etcd stayed flat, collectors grew by 0.6 MiB, controllers from 11.3 to 13.2 MiB, and the busy detector from 8.4 to 14.7 MiB.
