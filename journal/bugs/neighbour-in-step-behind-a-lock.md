@@ -36,11 +36,11 @@ Such work, behind a lock that the service keeps for longer than a hold, still go
 
 - **With `connections`.** Counting only during holds took due calls on seed 5102 from 34.2 to 27.4%, and real softflowd proved 1 of 3 calls in 300 s. Now only holds are read if the neighbours' connections that last over 64 ms are enough to explain a quarter of the calls, or one is a pool, whose requests `Company` could not see at any distance.
   Leaving out each race beside such a connection was tried first. But a real exporter's records can show some connection as open at all times. See [the cost](blocked-worker-gets-neighbours-call.md).
-- **A program outside the catalog,** on a host with one service. `Company` now [counts the inputs that could announce a request](shared-process-late-call-unproved.md), at any time. No cost was measurable.
+- **A program outside the catalog,** on a host with one service. `Company` now counts the inputs that could announce a request, at any time. No cost was measurable.
 
 The tests are `HostRacesTest.WithConnectionsANeighbourInStepFromLongBeforeIsNotTakenForTheCaller`, `WithConnectionsANeighboursPoolMayHideWorkInStep`, `AnUnlistedProgramInStepFromLongBeforeIsNotTakenForTheHostsOnlyService` and `TheConnectionsOfAnUnlistedProgramCountAsItsInputs`.
 
 **Still open.**
 - With `connections`, a job that a neighbour runs over 64 ms after it has answered (`KnownIssue.WithConnectionsAJobThatANeighbourLeftLongBeforeIsNotTakenForTheCaller`). Counting inputs would mean reading only holds on nearly every shared host, which is the attempt above.
   A search for a peak among the neighbours' earlier requests is untried, and would only move the limit.
-- On a host with one service and no owners, an unlisted program whose inputs are not counted: a slow timer, or requests on a connection that stays open (`KnownIssue.AnUnlistedProgramsSlowTimerIsNotTakenForTheHostsOnlyService`). Its records are those of the service alone, making a late call.
+- On a host with one service and no owners, an unlisted program whose inputs are not counted: timers, a busy queue's events, or requests on a connection that stays open (`KnownIssue.AnUnlistedProgramsSlowTimerIsNotTakenForTheHostsOnlyService`, `AnUnlistedConsumerOfAQueueIsNotTakenForTheHostsOnlyService`). Its records are those of the service alone, making a late call. Counting a busy queue's events is untried.

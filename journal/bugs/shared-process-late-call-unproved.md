@@ -1,6 +1,6 @@
 # A shared process's call is not proved if work comes before and after it
 
-State: fixed
+State: open
 
 **Found by** an independent tester of the map's claims (a model), on real processes.
 
@@ -9,14 +9,10 @@ No false claim is made. From reading the code, more time can't help, and an upgr
 
 **Cause.** It is the price of [the fix for a neighbour in step](neighbour-in-step-behind-a-lock.md). On a host with several services, a race reads only the first millisecond after its input.
 
-**Fix.** Work can keep step with requests only if something tells it when they come. `Company` counts all that could: requests to neighbours, pushed messages, replies that take over 64 ms, untimed traffic, and 4 ticks a second for a timer.
-If those are fewer than a quarter of the bursts of requests that a call follows, the race of the requests reads every lag again. A faster timer gives several peaks of lag, and fails the check that a request adds outputs.
+**Test,** expected to fail: `KnownIssue.ASharedProcessesCallIsProvedWithWorkBeforeAndAfterIt`.
 
-**Tests.** `HostRacesTest.ASharedProcessesCallIsProvedWithWorkBeforeAndAfterIt`, with `ANeighboursTimerInStepWithRegularRequestsIsNotTakenForTheCaller` and `ANeighbourThatPushesKeepInStepIsNotTakenForTheCaller` as guards. The tester's case is proved in 44 s.
+**Tried, and undone.** d5995d34 counted all that could tell a neighbour when requests come: its requests, pushed messages, slow replies, and 4 ticks a second for a timer. If those were few, the race read every lag again, and the tester's case was proved in 44 s.
+That [proved false calls](late-call-false-in-shared-process.md), which is worse.
 
-**Wrong guess.** The counts first had only an hour's memory, so a neighbour that fell in step went unnoticed for minutes. A second count now covers the last few spans (`ANeighbourThatFallsInStepAfterAQuietHourIsNotTakenForTheCaller`).
-
-**Weighed.** Reading every lag while no neighbour has had a request for some seconds would fail the tester's case, whose admin port gets one a second.
-
-**Cost and limits.** It assumes that one input doesn't announce many separate requests, and that there is one slow timer at most. A service with under 16 requests a second, or with a neighbour a quarter as busy, still has only its prompt calls proved.
-On seed 5101, all calls at 15 minutes went from 59.3 to 59.7% with `owners`, and from 15.5 to 15.9% with `requests`, which is within the noise.
+**Why it stays open.** A neighbour with a timer for each client needs no input at all. Behind a lock that the service keeps for longer than any hold, its calls move with each held request, exactly as the service's own late calls do.
+The records are the same, so any test proves both or neither.

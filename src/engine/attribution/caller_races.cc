@@ -48,7 +48,7 @@ bool CallerRaces::UpdateQuestions(const pb::Briefing& briefing, const ChannelHis
 
 void CallerRaces::Analyze(const Span& span, size_t work, pb::HostReport& report) {
   const Stream& requests = *span.requests;
-  if (span.doors != nullptr) company_.Learn(requests, *span.doors);
+  if (span.doors != nullptr && !AssumesCompany(*span.doors)) company_.Learn(requests, *span.doors);
   for (auto& [callee, question] : questions_) {
     const auto calls = span.calls.find(KeyOf(callee, false));
     if (calls == span.calls.end()) {
@@ -73,17 +73,22 @@ bool CallerRaces::Question::RepliesShowWhoCalls() const {
          forwards.ripple() >= kClearRipple;
 }
 
+// A neighbour's work may keep step with the requests from any time before, with nothing in the records to
+// show it. With connections alone, too few races are won during holds to assume that.
+bool CallerRaces::AssumesCompany(const Doors& doors) const {
+  return !doors.alone() && sensor_ != Sensor::kConnections;
+}
+
 // The race of the replies serves the call first, and then its wait, which must meet more.
 void CallerRaces::ChooseReadings(Question& question, const Race& forwards) const {
   const PairTester& unraced = question.forwards.unraced();
   const auto requests = static_cast<double>(std::max<size_t>(forwards.input.inputs.size(), 1));
   const double calls = unraced.promising() ? unraced.law().outputs_per_input()
                                            : static_cast<double>(forwards.output.outputs.size()) / requests;
-  // With connections alone, too few races are won during holds to allow for all that a neighbour could do.
-  const bool neighbours = !forwards.doors.alone() && sensor_ != Sensor::kConnections;
-  const bool in_company = company_.CouldExplain(calls) || company_.CouldExplainFromAfar(calls, neighbours);
+  const bool in_company =
+      AssumesCompany(forwards.doors) || company_.CouldExplain(calls) || company_.CouldExplainFromAfar(calls);
   question.forwards.ReadOnlyDuringHolds(in_company);
-  question.backwards.ReadOnlyDuringHolds(in_company || neighbours || !question.call_open);
+  question.backwards.ReadOnlyDuringHolds(in_company || !question.call_open);
 }
 
 void CallerRaces::Bet(Question& question, const Race& forwards, pb::HostReport& report) const {

@@ -55,6 +55,7 @@ class CallerRaces {
   };
 
   ClaimKey Claim(ClaimKind kind, ServiceId callee) const { return ClaimOf(service_, kind, callee); }
+  bool AssumesCompany(const Doors& doors) const;
   void ChooseReadings(Question& question, const Race& forwards) const;
   void Bet(Question& question, const Race& forwards, pb::HostReport& report) const;
 

@@ -11,8 +11,6 @@ constexpr size_t kSamplesInSpan = 256;
 // any.
 constexpr double kNearlyAll = 0.75;
 constexpr double kEnoughRequests = 1000;
-// Outputs that keep step more often than this have several peaks in a lag law, which then adds no outputs.
-constexpr double kSlowTimerPerSecond = static_cast<double>(kSecond) / LagLaw::kUncut;
 constexpr Offset kBurstGap = 2 * kMillisecond;
 
 }  // namespace
@@ -50,16 +48,14 @@ void Company::Learn(const Stream& requests, const Doors& doors) {
   const double counted = doors.News(channel.service);
   const double news = std::isinf(counted) ? bursts : std::max(counted - local, 0.0);
   for (Totals& totals : totals_) {
-    totals.seconds = totals.kept * totals.seconds + static_cast<double>(doors.until()) / kSecond;
     totals.news = totals.kept * totals.news + news;
     totals.bursts = totals.kept * totals.bursts + bursts;
   }
 }
 
-bool Company::CouldExplainFromAfar(double outputs_per_request, bool timer) const {
+bool Company::CouldExplainFromAfar(double outputs_per_request) const {
   return std::ranges::any_of(totals_, [&](const Totals& totals) {
-    const double ticks = timer ? kSlowTimerPerSecond * totals.seconds : 0;
-    return totals.news - totals.errors * std::sqrt(totals.news) + ticks >
+    return totals.news - totals.errors * std::sqrt(totals.news) >
            kGoodPart * std::min(outputs_per_request, 1.0) * totals.bursts;
   });
 }

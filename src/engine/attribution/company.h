@@ -17,9 +17,9 @@ class Company {
   // Whether it clearly could account for a good part of this many outputs for each request, or it is too
   // early to tell.
   bool CouldExplain(double outputs_per_request) const;
-  // Whether it could if it keeps step from any time before. It then needs Doors::News() or a timer for each
-  // request that it meets. Timers that fire often show in a lag law, so `timer` allows only for a slow one.
-  bool CouldExplainFromAfar(double outputs_per_request, bool timer) const;
+  // Whether it could if it keeps step from any time before. This counts only Doors::News(), so a "no" doesn't
+  // rule it out.
+  bool CouldExplainFromAfar(double outputs_per_request) const;
 
  private:
   // For each request, the other inputs within `reach` of it, less those in as long a time before.
@@ -34,7 +34,6 @@ class Company {
   struct Totals {
     double kept = 0;    // from one span to the next
     double errors = 0;  // that `news` is given the benefit of
-    double seconds = 0;
     double news = 0;
     double bursts = 0;  // of requests, which one input may announce together
   };

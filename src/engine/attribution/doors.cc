@@ -48,7 +48,7 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
         channel.inbound && std::ranges::count(span.owners[owner].services, channel.service) > 0;
     if (!served && !may_be_its(channel.owner)) continue;
     AddChannel(channel, blind_spots);
-    if (!channel.inbound && (alone_ || sensor_ != Sensor::kConnections)) AddUnpromptedReplies(channel);
+    if (!channel.inbound && alone_) AddUnpromptedReplies(channel);
     const std::span<const ServiceId> neighbours = owner == kUnknownOwner ? here : span.owners[owner].services;
     if (!channel.inbound && std::ranges::count(neighbours, channel.service) > 0) AddLocalCalls(channel);
   }
@@ -196,11 +196,18 @@ Doors::Trip Doors::TripOf(const Channel& channel, const Message& input, Offset a
 }
 
 // A worker that blocks on a message which gets no answer is freed with nothing in the records to show it.
-// That matters if a neighbour's request may be waiting for the worker.
+// That matters if a neighbour's work may be waiting for the worker. A connection can tie a worker up, so
+// there any recent request counts, with the jobs that it leaves. A datagram ties none up before it comes, so
+// there only an unanswered request does.
 bool Doors::MayBlockUnseen(const Channel& channel, const Message& request, Offset at) const {
-  return !alone_ && sensor_ != Sensor::kConnections &&
-         FirstOfNeighbours(&Server::requests, channel.service, at - kSecond) <= at &&
-         !IsAnswered(channel, request, blur_);
+  if (alone_ || sensor_ == Sensor::kConnections) return false;
+  const auto may_wait = [&](const auto& entry) {
+    const auto& [id, server] = entry;
+    const Offset since =
+        std::max<Offset>(at - kSecond, channel.udp ? server.answers.LastBefore(at) : -kNever);
+    return id != channel.service && server.requests.FirstFrom(since) <= at;
+  };
+  return std::ranges::any_of(servers_, may_wait) && !IsAnswered(channel, request, blur_);
 }
 
 Doors::Trip Doors::AfterRequest(const Channel& channel, const Message& request, Offset at,

@@ -293,11 +293,6 @@ TEST_F(HostRacesTest, WithConnectionsAnAnswerThatWaitsForTheWorkerOfAHeldReplyPr
   EXPECT_LT(Run(40, change)[kCall], kNoProof);
 }
 
-TEST_F(HostRacesTest, ASharedProcessesCallIsProvedWithWorkBeforeAndAfterIt) {
-  traffic_ = {.lag = 2000, .server_flips = true, .hold = kLongHold, .work = 2000};
-  EXPECT_GT(Run(60)[kCall], kProof);
-}
-
 TEST_F(HostRacesTest, AnUnlistedProgramInStepFromLongBeforeIsNotTakenForTheHostsOnlyService) {
   LeaveFrontAlone();
   traffic_.lag = 5000;
@@ -404,13 +399,79 @@ TEST_F(HostRacesTest, AnAnswerOfAPollingLoopThatOtherRequestsWakeTooProvesNothin
   EXPECT_LT(highest[kWait], kNoProof);
 }
 
+// kSide asks a broker for each event, and has it at once. Its job for the event runs 254 ms later.
+void ShareLockWithConsumer(HostSpan& span) {
+  ShareLock(250'000, 4000)(span);
+  Channel& queue = span.channels.back();
+  queue.inbound = false;
+  queue.service = kNames;
+  queue.replies = queue.requests;
+  for (Message& event : queue.replies) event.at += 500;
+}
+
+TEST_F(HostRacesTest, ANeighbourThatAQueueKeepsInStepIsNotTakenForTheCaller) {
+  traffic_.lag = 5000;
+  EXPECT_LT(Run(40, ShareLockWithConsumer)[kCall], kNoProof);
+}
+
+// kSide has a slow timer for each client, so together they keep no period.
+TEST_F(HostRacesTest, ANeighboursManyTimersInStepAreNotTakenForTheCaller) {
+  traffic_.lag = 5000;
+  EXPECT_LT(Run(40, ShareLockWithNoInput)[kCall], kNoProof);
+}
+
+// Replaces the channel's messages.
+void CheckTwiceASecond(Channel& channel) {
+  channel.requests.clear();
+  channel.replies.clear();
+  for (Offset at = 0; at < kWholeSpan; at += kSecond / 2) {
+    channel.requests.push_back({.at = at});
+    channel.replies.push_back({.at = at + 200});
+  }
+}
+
+TEST_F(HostRacesTest, AOneWayDatagramProvesACallUnlessANeighboursRequestIsWaiting) {
+  const auto one_way = [](bool waiting) {
+    return [=](HostSpan& span) {
+      AddEarlierNeighbour(span, 50);
+      if (!waiting) CheckTwiceASecond(span.channels.back());
+      span.channels[0].udp = true;
+      span.channels[0].replies.clear();
+    };
+  };
+  EXPECT_GT(Run(20, one_way(false))[kCall], kProof);
+  races_ = {};
+  EXPECT_LT(Run(60, one_way(true))[kCall], kNoProof);
+}
+
 using KnownIssue = HostRacesTest;
+
+// Its records are those of a neighbour's timers in step behind a lock.
+TEST_F(KnownIssue, ASharedProcessesCallIsProvedWithWorkBeforeAndAfterIt) {
+  traffic_ = {.lag = 2000, .server_flips = true, .hold = kLongHold, .work = 2000};
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(Run(60)[kCall], kProof), "kProof");
+}
+
+TEST_F(KnownIssue, AOneWayStreamProvesACallBesideANeighboursHealthCheck) {
+  const auto change = [](HostSpan& span) {
+    AddEarlierNeighbour(span, 50);
+    CheckTwiceASecond(span.channels.back());
+    span.channels[0].replies.clear();
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(Run(20, change)[kCall], kProof), "kProof");
+}
 
 // kSide's timer fires in step with the requests, which come like clockwork.
 TEST_F(KnownIssue, AnUnlistedProgramsSlowTimerIsNotTakenForTheHostsOnlyService) {
   LeaveFrontAlone();
   traffic_ = {.requests_per_s = 2, .regular = true, .lag = 5000, .hold = kLongHold};
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(200, ShareLockWithNoInput)[kCall], kNoProof), "kNoProof");
+}
+
+TEST_F(KnownIssue, AnUnlistedConsumerOfAQueueIsNotTakenForTheHostsOnlyService) {
+  LeaveFrontAlone();
+  traffic_.lag = 5000;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(40, ShareLockWithConsumer)[kCall], kNoProof), "kNoProof");
 }
 
 // kSide has answered long before its job makes the call.

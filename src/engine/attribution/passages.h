@@ -35,6 +35,11 @@ class Passages {
     }
     return kNever;
   }
+  // When the last one began that did so before `end`; or -kNever.
+  Offset LastBefore(Offset end) const {
+    const auto next = std::ranges::lower_bound(list_, end, {}, &Passage::first);
+    return next == list_.begin() ? -kNever : std::prev(next)->first;
+  }
   // How many begin from `from` up to, but not including, `end`.
   size_t Beginning(Offset from, Offset end) const {
     return std::ranges::lower_bound(list_, end, {}, &Passage::first) -
