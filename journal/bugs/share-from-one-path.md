@@ -14,6 +14,9 @@ It is unknown if its standard error, the requests that nothing stands for, or st
 
 **Tests.** `BlastRadius.AShareCountsEveryPath`, `AFewRequestsWithManyCallsAreNotTakenForManyWithOne`, the tests of `CallingShare`, and `EngineTest.AWaitTellsHowManyRequestsCallAndNotHowManyCallsTheyMake`.
 
+**Short connections.** A retester of the map's claims (a model) sent four quick requests on each new connection, of which one called, and `share` was about 100%. The other three had been taken for a handshake, which the records can't tell them from.
+The share is now unknown if such exchanges pass 15% of the requests (`CallingShare.IsUnknownIfManyExchangesMayBeHandshakesOrRequests`). So it is also `?` for a service that has a TLS handshake for every few requests.
+
 **Tried.** Counting the requests with no reply in their time, against as long a time before each, works on busier instances: 3 and 42% for a true 5 and 50% at 2,000 requests a second. But with one client that never rests, the time before is the previous request, and the two counts cancel.
 
 **Cost.** The map has a new field. `share` is `?` for an instance that always has several requests in hand, and for older maps. It comes from one instance, and is renewed only when the wait is tested again.

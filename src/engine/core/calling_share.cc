@@ -34,6 +34,7 @@ void CallingShare::Learn(const Stream& calls, const Stream& answers, size_t most
     counts.alone += alone ? 1 : 0;
     counts.alone_with_call += alone && with_call ? 1 : 0;
     requests_ += request_share;
+    extra_turns_ += 1 - request_share;
     busy_us_ += answered - asked;
     if (!alone || i == 0) continue;
     idle_us_ += asked - answers.outputs[i - 1];
@@ -45,6 +46,8 @@ double CallingShare::Estimate() const {
   // The standard error, the requests that nothing stands for, and those that only meet a stray call may each
   // be this part of the estimate.
   constexpr double kTolerance = 0.15;
+  // A new connection's quick requests can't be told from a handshake.
+  if (extra_turns_ > kTolerance * requests_) return 0;
   double calling = 0;
   double variance = 0;
   double in_doubt = 0;

@@ -14,7 +14,8 @@ class CallingShare {
  public:
   // It looks at no more than `most` of the answers.
   void Learn(const Stream& calls, const Stream& answers, size_t most);
-  // 0 if too few requests were alone to tell, or too many calls are made with no request.
+  // 0 if too few requests were alone to tell, too many calls are made with no request, or too many exchanges
+  // may be handshakes.
   double Estimate() const;
 
  private:
@@ -28,8 +29,9 @@ class CallingShare {
   static constexpr int kBinsForEachLength = kBinsPerOctave / 2;
 
   std::array<Counts, kLagBins / kBinsForEachLength> by_length_;
-  double requests_ = 0;  // less the exchanges that only open or close a connection
-  double busy_us_ = 0;   // the sum of their lengths
+  double requests_ = 0;     // less the exchanges that only open or close a connection
+  double extra_turns_ = 0;  // those exchanges
+  double busy_us_ = 0;      // the sum of the lengths of both
   // While no request was in hand.
   double idle_us_ = 0;
   double idle_calls_ = 0;

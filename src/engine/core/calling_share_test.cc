@@ -17,6 +17,7 @@ struct Load {
   int calls = 1;
   bool one_at_a_time = false;
   Offset poll = kSpanLength;  // between calls that no request makes
+  uint32_t extra_turns_in_100 = 0;
 };
 
 double Estimate(const Load& load) {
@@ -39,6 +40,7 @@ double Estimate(const Load& load) {
       if (load.one_at_a_time) at = answered + 1;
     }
     for (Offset at = load.poll; at < kSpanLength; at += load.poll) out.requests.push_back({.at = at});
+    in.peers = {{.requests = 100, .extra_turns = load.extra_turns_in_100}};
     std::ranges::sort(in.replies, {}, &Message::at);
     std::ranges::sort(out.requests, {}, &Message::at);
     const StreamMaker maker(span, 1);
@@ -68,6 +70,11 @@ TEST(CallingShare, IsUnknownIfTheRequestsThatCallAreNeverAlone) {
 TEST(CallingShare, IsUnknownIfCallsOfNoRequestCouldMakeUpMuchOfIt) {
   EXPECT_EQ(Estimate({.share = 0.05, .poll = 10 * kMillisecond}), 0);
   EXPECT_NEAR(Estimate({.share = 0.5, .poll = kSecond}), 0.5, 0.03);
+}
+
+TEST(CallingShare, IsUnknownIfManyExchangesMayBeHandshakesOrRequests) {
+  EXPECT_EQ(Estimate({.share = 0.25, .extra_turns_in_100 = 75}), 0);
+  EXPECT_NEAR(Estimate({.share = 0.25, .extra_turns_in_100 = 5}), 0.25, 0.03);
 }
 
 }  // namespace
