@@ -98,7 +98,7 @@ Over 55 minutes of a small mesh, agents and etcd stayed flat, collectors grew by
 | figure | build |
 | --- | --- |
 | Simulated hours, and their false claims | 25680e0 |
-| Recall at 15 simulated minutes | The one that added `LeftoverWork` |
+| Recall at 15 simulated minutes | The one that [stopped proving a shared process's late call](bugs/late-call-false-in-shared-process.md) |
 | The real stack, and the fault run of seed 31 | 44bcef9 |
 | The upgrade under faults | 6a95835 |
 | The independent checker's 62 faults | edb2fe1 |

@@ -13,8 +13,8 @@ And it allowed for one timer, since a fast one shows as several peaks of lag. Ma
 **Fix.** The mechanism is deleted for hosts with several services, which again read only during holds, except with `connections`. A better count could have covered the queue, but no count covers timers.
 The count stays on a host with one service and with `connections`, where it can only stop a claim.
 
-**Tests.** `HostRacesTest.ANeighbourThatAQueueKeepsInStepIsNotTakenForTheCaller` and `ANeighboursManyTimersInStepAreNotTakenForTheCaller`. They reached 181 and 269 nats before the fix.
+**Tests.** `HostRacesTest.ANeighbourThatAQueueKeepsInStepIsNotTakenForTheCaller` and `ANeighboursManyTimersInStepAreNotTakenForTheCaller`. They reached 181 and 269 nats before the fix. The retester's scenes then got no false call in 180 s.
 
 **Wrong guess.** That work can keep step only if something in the records tells it when. Its guard tests tried one timer and plain pushes, which were the cases that the count was written for.
 
-**Cost.** A shared process's late call is unproved again.
+**Cost.** A shared process's late call is unproved again. On seed 5101, due / all calls with `owners` went from 84.3 / 59.1% to 84.6 / 59.9%, which is within the noise, and the other sensors did not move.
