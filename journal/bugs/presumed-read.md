@@ -1,6 +1,6 @@
 # A detector presumed that records had been read
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testers of the history and of the operator's tools (models).
 
@@ -21,6 +21,15 @@ State: fixed
 `AStoppedAgentsBacklogIsReadThoughTheCollectorsHaveForgottenIt` and `ADeadAgentsUnsealedSpanIsReadThoughAllHaveForgottenIt`.
 `ANewDetectorReadsOnceAllThatHasLatelyComeBehindItsPosition` replaces a test that required the presumption.
 
+**A regression,** found by an independent tester of the fix (a model). A restore drops the earlier catalogs, so the 15 minutes were read again with one in which a host was already retired. Its address became an outside client, and the default rules admitted it.
+Before the oldest catalog that is kept, retired hosts now keep their addresses. Test: `CatalogTimeline.BeforeTheOldestCatalogARetiredHostStillHasItsAddress`.
+
+The same tester found another. After a failover, a call of 9 minutes ago was read again at its server, and listed as one that only the server had recorded, which made every service of the client's host a suspect.
+Whether the client had told of it was judged by the present. It now goes by the record's time. Test: `Clients.ThatRecordedTheirCallAreNotListedAgainWhenTheServersRecordIsReadAgain`.
+
+**Still open.** The way through the last day is not saved. The tester restarted a detector 10 s after `start-afresh`, and a client of 30 minutes ago stayed off the map. It needs a second position for each host in the head, which we did not try.
+Test: `KnownIssue.ANewMapGetsTheEarlierClientsThoughItsDetectorRestarts`.
+
 **Cost.** A host's new detector reads its last 15 minutes again, on a thread of its own. Each detector lists each minute about four times at every site, and not only at its hosts'.
 
-**Limits,** from reading. The way through the last day is not saved, so it ends if the host changes detector meanwhile. A record that is read out of turn keeps its own date, so one from a clock over a day slow expires at once.
+**Limits,** from reading. A record that is read out of turn keeps its own date, so one from a clock over a day slow expires at once.

@@ -171,6 +171,17 @@ void Catalog::IndexSocket(ServiceId id, HostId on, const ServiceSocket& socket) 
   if (const auto [entry, added] = host_by_container_.emplace(address, on); !added) entry->second = kNoHost;
 }
 
+Catalog Catalog::WithRetiredHosts() const {
+  Catalog earlier = *this;
+  for (HostId id = 0; id < host_count(); ++id) {
+    for (const std::string& text : host(id).addresses()) {
+      const std::optional<Address> address = Address::Parse(text);
+      if (address && !IsContainers(*address)) earlier.host_by_address_.try_emplace(*address, id);
+    }
+  }
+  return earlier;
+}
+
 Catalog Catalog::WithoutDisputed(const Catalog& other) const {
   Catalog agreed = *this;
   const auto erase_disputed = [](auto& ours, const auto& theirs) {

@@ -67,6 +67,8 @@ class Catalog {
   // A copy that finds nothing at the addresses, sockets and programs that `other` gives to somebody else. The
   // two must have the same IDs.
   Catalog WithoutDisputed(const Catalog& other) const;
+  // A copy that also finds retired hosts, at the addresses that nobody has taken from them.
+  Catalog WithRetiredHosts() const;
 
   const pb::Catalog& data() const { return data_; }
   size_t host_count() const { return services_on_.size(); }

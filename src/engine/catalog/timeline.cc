@@ -27,7 +27,11 @@ CatalogTimeline::CatalogTimeline(std::vector<pb::Catalog> catalogs, Micros now) 
     const Micros applied = google::protobuf::util::TimeUtil::TimestampToMicroseconds(data.applied());
     auto catalog = std::make_shared<const Catalog>(std::move(data));
     if (by_first_span_.empty()) {
-      by_first_span_[0] = std::move(catalog);
+      // The catalogs before it are gone, but a call from a host that they had is still no outsider's.
+      const SpanId first = std::max<SpanId>(SpanOf(std::min(applied, now)), 0);
+      const bool has_retired = std::ranges::any_of(catalog->data().hosts(), &pb::Catalog::Host::retired);
+      if (has_retired) by_first_span_[0] = std::make_shared<const Catalog>(catalog->WithRetiredHosts());
+      by_first_span_[has_retired ? first : 0] = std::move(catalog);
       continue;
     }
     const SpanId changed =

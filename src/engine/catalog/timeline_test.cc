@@ -63,6 +63,15 @@ TEST(CatalogTimeline, AddressesAndProgramsThatChangeHandsAreNobodysInThatSpan) {
   EXPECT_FALSE(timeline.At(kChange)->service(0).has_program());
 }
 
+TEST(CatalogTimeline, BeforeTheOldestCatalogARetiredHostStillHasItsAddress) {
+  const CatalogTimeline timeline(
+      {Parse(R"(hosts { name: "gone" addresses: ["10.0.0.1", "10.0.0.2"] retired: true })", kChange)},
+      kLater);
+  EXPECT_EQ(timeline.At(kChange - 1)->FindHost(*Address::Parse("10.0.0.2")), 1);
+  EXPECT_EQ(timeline.At(kChange - 1)->FindHost(*Address::Parse("10.0.0.1")), 0);
+  EXPECT_EQ(timeline.At(kChange)->FindHost(*Address::Parse("10.0.0.2")), kNoHost);
+}
+
 TEST(CatalogTimeline, ANewHostsBacklogGetsTheFirstCatalogThatHasIt) {
   const CatalogTimeline timeline({Parse(""), Parse(R"(hosts { name: "new" })", kChange)}, kLater);
   EXPECT_EQ(timeline.At(kChange - 1, 1), timeline.newest());

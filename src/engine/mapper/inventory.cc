@@ -59,9 +59,10 @@ bool Inventory::RecordsCalls(HostId client, ServiceId service) const {
 bool Inventory::IsRecording(HostId client, ServiceId service, Micros at) const {
   const HostTraffic& host = hosts_[client];
   if (host.heard < at - (host.sensor == Sensor::kConnections ? kExporterBehind : kAgentBehind)) return false;
+  const uint64_t untold_spans = (kLongestUntold + std::max<Micros>(host.heard - at, 0)) / kSpanLength;
   bool found = false;
   host.ForEachFlow(false, service, [&](const FlowKey&, const HostTraffic::Flow& flow) {
-    found |= !flow.unconfirmed && host.spans - flow.sign_spans <= kLongestUntold / kSpanLength;
+    found |= !flow.unconfirmed && host.spans - flow.sign_spans <= untold_spans;
   });
   return found;
 }

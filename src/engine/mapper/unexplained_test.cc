@@ -90,6 +90,22 @@ TEST_F(Clients, OfALateReportAreListedAndShutOutNoOther) {
   EXPECT_THAT(Seen(), Contains("11.0.0.1 > store"));
 }
 
+TEST_F(Clients, ThatRecordedTheirCallAreNotListedAgainWhenTheServersRecordIsReadAgain) {
+  pb::HostReport again;
+  again.set_host(kData);
+  again.set_span(span_);
+  again.set_late(true);
+  (*again.mutable_sightings()->add_flows() = RequestsTo(kStore)).add_clients(kApp);
+  flows_[kApp] = {CallsBy({kFront}, kStore)};
+  Pass(kMinute);
+  flows_[kApp] = {};
+  Pass(10 * kMinute);
+  const int listed = map_.unexplained_size();
+  mapper_->Absorb(SplitReport(again, 1)[0]);
+  Pass(kMinute);
+  EXPECT_EQ(map_.unexplained_size(), listed);
+}
+
 TEST_F(Clients, OutlastALeaderWhoseClockIsDaysAhead) {
   SeeOnce(VisitTo(kStore));
   mapper_->Round(SpanStart(span_) + 2 * kDay);

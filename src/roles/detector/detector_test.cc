@@ -1,4 +1,6 @@
 // Detectors against the leader's real dispatcher, with scripted sites and a manual clock.
+#include <gtest/gtest-spi.h>
+
 #include <gmock/gmock.h>
 
 #include <array>
@@ -564,6 +566,21 @@ TEST_F(Detecting, ANewMapGetsTheClientsOfTheTimeBeforeIt) {
   std::set<SpanId> told(late_[0].begin(), late_[0].end());
   told.insert(counted_[0].begin(), counted_[0].end());
   EXPECT_THAT(told, testing::ElementsAreArray(AllThrough(760)));
+}
+
+using KnownIssue = Detecting;
+
+TEST_F(KnownIssue, ANewMapGetsTheEarlierClientsThoughItsDetectorRestarts) {
+  site("east").has_visitors = true;
+  detectors_.clear();
+  RunThrough(720);
+  detectors_.try_emplace("d2", sites_, clock_);
+  RunThrough(721);
+  detectors_.clear();
+  detectors_.try_emplace("d3", sites_, clock_);
+  RunThrough(760);
+  EXPECT_THAT(counted_[0], testing::Contains(760));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(late_[0], testing::Contains(300)), "300");
 }
 
 TEST_F(Detecting, AStoppedAgentsBacklogIsReadThoughTheCollectorsHaveForgottenIt) {
