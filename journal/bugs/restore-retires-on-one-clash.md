@@ -12,6 +12,7 @@ Then it is probably left over from `init`, and gives way. Budgets pass to whoeve
 
 An independent tester of that fix (a model) found two gaps. An entry that had only changed since `init`, by a second instance or a new address, went back to `init`'s without a word, since names alone were compared.
 Now an entry that the new cluster has not changed since its founding gives way to the backup's, and one that both have changed is named.
+We first took the controller's catalog file for the founding one. Another tester edited that file and applied it, and `restore` undid the edit. The founding catalog now comes from the archive.
 And budgets passed on only between different clusters, so after a restore onto old disks an exempt service was held under its other name. They now pass on wherever the settings have forked.
 
-**Tests.** `JoinCatalogs.*`, `RecoverSettings.AnExemptionOnOldDisksFollowsTheBackupsRename`.
+**Tests.** `JoinCatalogs.*`, `RecoverSettings.*`.

@@ -12,7 +12,9 @@ A controller hears of another's command a little late, so a pause is confirmed 0
 **What failed.** With ages alone, `restore` and then `resume` would be refused, since every restored command looked new. So would any command that races a controller's start. Commands that a controller did not see arrive go by their date too.
 
 An independent tester of the fix (a model) broke that with a restarting controller whose clock was 5 s fast: the pause looked older than the resume. A date is now read by the vote of clocks, with no tolerance
-(`WrongLeader.AgesCommandsByTheVoteThoughItIsOnlySecondsAhead`). From reading, the same can still happen if the controller that dated the pause was a few seconds slow, and the other restarts during the resume.
+(`WrongLeader.AgesCommandsByTheVoteThoughItIsOnlySecondsAhead`).
+At first a controller that had no vote yet took every command for new, and so refused a `resume` just after its start while a collector hung. It now has the client wait, if experiments are paused. If they aren't, a `budget` may still be refused in those seconds, and can be run again.
+From reading, the same can still happen if the controller that dated the pause was a few seconds slow, and the other restarts during the resume.
 
 **Options that lost.** Dating the request needs a shared clock. Refusing a resume whose read was slow refuses every resume while the first controller is frozen.
 

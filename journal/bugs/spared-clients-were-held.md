@@ -21,7 +21,8 @@ Test: `Sharding.ANewLeaderSparesTheAddressesThatAnExemptHostsAgentHadFound`.
 
 **Containers.** The agent also reports the addresses from which its containers have called, up to 256 with its own. Test: `AgentProcessTest.AnExemptHostReportsTheAddressesFromWhichItsContainersCall`.
 At first other hosts then spared their own containers at those addresses too. We took that for a small cost. An independent tester of the fix (a model) showed that one exemption stopped all holds between the containers of every Docker host.
-A host now ignores the addresses from which its own containers call. Test: `ExemptHostTest.AnotherHostsContainerAtTheSameAddressIsNotSpared`.
+Next, a host ignored every spared address from which its own containers call. Another tester showed that this held an exempt service whose listed host is such a container.
+So the plan now says which addresses were only found, and just those give way. Test: `ExemptHostTest.AContainerIsSparedAtAListedAddressButNotAtOneThatAnotherHostFound`.
 
 **Still open.** Addresses that don't fit in the head, or are newer than it, are still forgotten by such a restart. A new address is spared only after a few seconds. A host without an agent reports none, and one with over 256 not all. Until it is told, no other host can tell such a call from an outsider's (`KnownIssue.AnExemptHostsUnreportedAddressIsHeldElsewhere`).
 Sparing every unlisted address would end all holds on requests from outside as soon as one service was exempt. A container on a bridge without a network card, on a host that doesn't forward, is not known as a container either.

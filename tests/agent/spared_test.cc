@@ -125,7 +125,7 @@ TEST(BridgedContainerTest, ItsRequestsToItsHostAreHeldAheadOfTheBridgesFirewall)
   RunProgram({"ip", "netns", "delete", "box"});
 }
 
-TEST(ExemptHostTest, AnotherHostsContainerAtTheSameAddressIsNotSpared) {
+TEST(ExemptHostTest, AContainerIsSparedAtAListedAddressButNotAtOneThatAnotherHostFound) {
   const TestNetwork network;
   AddBridgedContainer();
   std::optional<LoadServer> service;
@@ -137,6 +137,10 @@ TEST(ExemptHostTest, AnotherHostsContainerAtTheSameAddressIsNotSpared) {
   const auto load = StartLoad("box", {"172.17.0.1", Rig::kPort, 600, {Answer::kShortAndClose}});
   EarnByLocalLoad(path);
   plan.mutable_instances()->CopyFrom(Rig::Plan(32768, 0).instances());
+  path.Plan(plan);
+  AwaitCount([&] { return path.instance().requests; }, path.instance().requests + 100);
+  EXPECT_EQ(path.instance().trials, 0U);
+  plan.set_found_clients(plan.spared_clients());
   path.Plan(plan);
   AwaitCount([&] { return path.instance().trials; }, 1);
   EXPECT_EQ(load->Finish().failed, 0U);

@@ -128,6 +128,7 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
   }
   Table<WireAddress, bool> spared;
   for (const Address& client : UnpackAddresses(plan.spared_clients())) spared[ToWire(client)] = true;
+  for (const Address& client : UnpackAddresses(plan.found_clients())) spared[ToWire(client)] = false;
   if (listeners.size() > kMaxListeners || rules.size() > kMaxRules || spared.size() > kMaxSparedClients) {
     throw Error("it has over {} listeners, {} rules or {} spared addresses", int{kMaxListeners},
                 int{kMaxRules}, int{kMaxSparedClients});

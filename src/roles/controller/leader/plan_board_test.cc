@@ -113,6 +113,8 @@ TEST_F(Plans, TheAddressesThatAnExemptHostsAgentFindsAreSparedToo) {
   report("h2", "10.7.0.2");
   EXPECT_THAT(UnpackAddresses(Pushed("h1").spared_clients()),
               testing::ElementsAre(Address::Parse("10.0.0.1"), Address::Parse("10.7.0.1")));
+  EXPECT_THAT(UnpackAddresses(Pushed("h1").found_clients()),
+              testing::ElementsAre(Address::Parse("10.7.0.1")));
   report("h0", "10.7.0.1");
   EXPECT_TRUE(board_.MakeRenewal("east"));
 }

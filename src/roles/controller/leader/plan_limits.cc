@@ -45,9 +45,13 @@ PlanLimits::PlanLimits(const Catalog& catalog, const pb::Policy& policy,
   std::vector<Address> addresses;
   for (const HostId client : spared_)
     std::ranges::copy(catalog.ClientAddresses(client, kNoHost), std::back_inserter(addresses));
+  std::set<Address> unlisted;
   for (const auto& [host, found] : reported) {
-    if (spared_.contains(catalog.FindHost(host))) std::ranges::copy(found, std::back_inserter(addresses));
+    if (spared_.contains(catalog.FindHost(host))) unlisted.insert(found.begin(), found.end());
   }
+  for (const Address& listed : addresses) unlisted.erase(listed);
+  found_addresses_ = PackAddresses(std::vector(unlisted.begin(), unlisted.end()));
+  addresses.insert(addresses.end(), unlisted.begin(), unlisted.end());
   std::ranges::sort(addresses);
   addresses.erase(std::unique(addresses.begin(), addresses.end()), addresses.end());
   spared_addresses_ = PackAddresses(addresses);
@@ -72,6 +76,7 @@ void PlanLimits::SpareExemptCallers(pb::HostPlan& plan) const {
     return;
   }
   plan.set_spared_clients(*spared_addresses_);
+  plan.set_found_clients(found_addresses_);
   // A host has more addresses for calls within itself.
   if (spared_.contains(plan.host()))
     *plan.mutable_spared_clients() += PackAddresses(catalog_->ClientAddresses(plan.host(), plan.host()));

@@ -39,6 +39,7 @@ class PlanLimits {
   std::vector<bool> paused_;                          // by host
   std::set<HostId> spared_;                           // where an exempt service runs
   std::optional<std::string> spared_addresses_ = "";  // theirs, packed; nothing if there are too many
+  std::string found_addresses_;                       // those of them that the catalog lacks
 };
 
 // Where an exempt service runs.

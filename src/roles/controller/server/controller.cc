@@ -74,6 +74,8 @@ uint64_t Controller::PeekRevision() { return Pausable(&Registry::Peek).settings.
 pb::Revision Controller::GetRevision() {
   const Snapshot snapshot = Pausable();
   Witnesses& witnesses = elector_.witnesses();
+  // Without the vote every command seems new. Waiting for it may not hold up a pause.
+  if (snapshot.settings.value.settings().policy().paused()) witnesses.Require(/*needs_answer=*/false);
   const Micros now = witnesses.Find(/*needs_answer=*/false) ? witnesses.clocks().Earliest() : 0;
   return elector_.ages().Describe(snapshot.settings.value, now);
 }
@@ -211,7 +213,7 @@ pb::Settings Controller::GetSettings() {
 pb::Catalog Controller::GetCatalog() { return ReadCatalog(archive_, Current().settings.value.catalog()); }
 
 RestoreParts Controller::PartsForRestore() {
-  return {registry_, archive_, parts_.leader.clock, elector_.witnesses().Require(), parts_.leader.found};
+  return {registry_, archive_, parts_.leader.clock, elector_.witnesses().Require()};
 }
 
 pb::RestoreReply Controller::Restore(const pb::RestoreRequest& request) {
@@ -219,7 +221,7 @@ pb::RestoreReply Controller::Restore(const pb::RestoreRequest& request) {
 }
 
 pb::RestoreReply Controller::StartAfresh(const pb::AfreshRequest& request) {
-  return controller::StartAfresh(request, PartsForRestore());
+  return controller::StartAfresh(request, parts_.leader.found(), PartsForRestore());
 }
 
 void Controller::KeepReplica() {

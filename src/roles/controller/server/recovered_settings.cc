@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "engine/mapper/mapper.h"
+#include "roles/controller/leader/founding.h"
 #include "roles/controller/registry/forks.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/server/joined_catalog.h"
@@ -25,10 +26,19 @@ void Tighten(const pb::StoredSettings& present, pb::Settings& settings) {
   if (chosen) settings.set_false_rate(std::min(settings.false_rate(), rate));
 }
 
+// The one that the cluster was founded with, or an empty one if that is no longer kept.
+pb::Catalog FirstCatalog(const pb::StoredSettings& present, Archive& archive) try {
+  if (present.earlier_catalogs().empty()) return {};
+  pb::Catalog oldest = ReadCatalog(archive, present.earlier_catalogs(0));
+  return oldest.has_applied() ? pb::Catalog() : oldest;
+} catch (const BlobLost&) {
+  return {};
+}
+
 }  // namespace
 
-void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalog saved,
-                     const std::function<Founding()>& found, Draft& draft, pb::RestoreReply& reply) {
+void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalog saved, Draft& draft,
+                     pb::RestoreReply& reply) {
   pb::StoredSettings& stored = *draft.head.mutable_settings();
   const bool same_cluster = present.has_settings() && present.origin() == stored.origin();
   const bool later = !Includes(stored, present);
@@ -49,7 +59,7 @@ void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
       const pb::Catalog before = saved;
       const pb::Catalog in_force = ReadCatalog(archive, present.catalog());
       std::optional<pb::Catalog> first;
-      if (!same_cluster && in_force.has_applied()) first = MergeCatalog({}, found().catalog);
+      if (!same_cluster && in_force.has_applied()) first = FirstCatalog(present, archive);
       JoinedCatalog joined = JoinCatalogs(before, in_force, first);
       saved = std::move(joined.catalog);
       reply.mutable_left_out()->Assign(joined.left_out.begin(), joined.left_out.end());

@@ -1,10 +1,7 @@
 // Which settings and catalog a cluster has after a restore.
 #pragma once
 
-#include <functional>
-
 #include "roles/controller/archive/release.h"
-#include "roles/controller/leader/founding.h"
 
 namespace ripplemap::controller {
 
@@ -13,7 +10,7 @@ namespace ripplemap::controller {
 // the saved ones stricter. The catalog keeps the saved IDs, and loses no entry that an operator has not
 // retired. The revision becomes at least the draft's term, so that no request meant for lost settings can
 // succeed. `reply` is told what of the catalogs is lost.
-void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalog saved,
-                     const std::function<Founding()>& found, Draft& draft, pb::RestoreReply& reply);
+void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalog saved, Draft& draft,
+                     pb::RestoreReply& reply);
 
 }  // namespace ripplemap::controller

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "roles/controller/leader/founding.h"
 #include "roles/controller/registry/forks.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/testing/fakes.h"
@@ -36,9 +37,33 @@ TEST(RecoverSettings, AnExemptionOnOldDisksFollowsTheBackupsRename) {
   });
 
   pb::RestoreReply reply;
-  RecoverSettings(present, archive, renamed, First, draft, reply);
+  RecoverSettings(present, archive, renamed, draft, reply);
   EXPECT_THAT(draft.head.settings().settings().policy().budget_ppm(),
               testing::Contains(testing::Pair("ledger", 0)));
+}
+
+TEST(RecoverSettings, ANewClusterKeepsOnlyWhatItHasChangedSinceItsFounding) {
+  const FakeMachines machines;
+  Archive archive(machines.members, nullptr);
+  const Founding founding{SmallCatalog(2), 1e-4};
+  const auto with_port = [&](int service, int port, int applied) {
+    pb::Catalog catalog = MergeCatalog({}, founding.catalog);
+    catalog.mutable_services(service)->set_port(port);
+    catalog.mutable_applied()->set_seconds(applied);
+    return catalog;
+  };
+  Draft anew = DraftFounding(founding);
+  pb::StoredSettings present = anew.head.settings();
+  anew.blobs.push_back(SetCatalog(with_port(1, 9999, 2), present));
+  archive.Write(anew.blobs);
+
+  Draft draft = DraftFounding(founding);
+  pb::RestoreReply reply;
+  RecoverSettings(present, archive, with_port(0, 9998, 1), draft, reply);
+  archive.Write(draft.blobs);
+  const pb::Catalog restored = ReadCatalog(archive, draft.head.settings().catalog());
+  EXPECT_EQ(restored.services(0).port(), 9998);
+  EXPECT_EQ(restored.services(1).port(), 9999);
 }
 
 }  // namespace

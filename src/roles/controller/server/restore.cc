@@ -146,8 +146,7 @@ Draft DraftRestored(const pb::Head& saved, const Chain& chain, const Remains& re
   draft.head.set_term(TermAfter(std::max(saved.term(), remains.head.term()), parts));
   *draft.head.mutable_written() =
       TimeUtil::MicrosecondsToTimestamp(parts.clock.Now() + parts.known.correction);
-  RecoverSettings(remains.settings, archive, ReadCatalog(archive, saved.settings().catalog()), parts.found,
-                  draft, reply);
+  RecoverSettings(remains.settings, archive, ReadCatalog(archive, saved.settings().catalog()), draft, reply);
   // Written again, so that no replica takes them for unused before the head has moved.
   for (const std::string& id : WorkingBlobsOf(saved)) draft.blobs.push_back(archive.Read(id));
   AppendRelease(pb::VersionSummary(), {}, draft);
@@ -189,8 +188,8 @@ pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreP
   throw Unavailable("the cluster kept changing during the restore");
 }
 
-pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const RestoreParts& parts) {
-  const Founding founding = parts.found();
+pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const Founding& founding,
+                             const RestoreParts& parts) {
   const Remains remains = Survey(parts);
   if (remains.sound)
     throw Error("the cluster has its map, at version {}, so nothing was changed", remains.head.version());
@@ -200,8 +199,7 @@ pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const RestorePart
   draft.head.set_version(std::max({remains.head.version(), parts.known.version, request.after_version()}));
   if (remains.settings.has_settings()) draft.head.mutable_settings()->set_origin(remains.settings.origin());
   pb::RestoreReply reply;
-  RecoverSettings(remains.settings, parts.archive, MergeCatalog({}, founding.catalog), parts.found, draft,
-                  reply);
+  RecoverSettings(remains.settings, parts.archive, MergeCatalog({}, founding.catalog), draft, reply);
   parts.archive.Write(std::move(draft.blobs));
   if (!parts.registry.Overthrow(remains.etcd, draft.head)) throw Unavailable("the cluster changed meanwhile");
   reply.set_replaced(true);

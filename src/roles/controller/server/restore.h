@@ -13,7 +13,6 @@ struct RestoreParts {
   Archive& archive;
   const Clock& clock;
   Precedent known;
-  std::function<Founding()> found;
 };
 
 // Makes the cluster carry on from a backup whose blobs are all in the archive, or from its own map if that is
@@ -23,6 +22,7 @@ struct RestoreParts {
 pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreParts& parts);
 
 // Puts an empty map in force, unless the cluster can still lead from one of its own: then it throws Error.
-pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const RestoreParts& parts);
+pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const Founding& founding,
+                             const RestoreParts& parts);
 
 }  // namespace ripplemap::controller

@@ -108,7 +108,7 @@ class Recovery : public testing::Test {
     request.set_replace(replace);
     *request.mutable_head() = UploadBackup(folder, machines_.members);
     Archive archive(machines_.members, nullptr);
-    return RestoreBackup(request, {registry_, archive, clock_, known_, First});
+    return RestoreBackup(request, {registry_, archive, clock_, known_});
   }
 
   // The settings and the services, without the numbers that must rise.
@@ -217,7 +217,7 @@ TEST_F(Recovery, ARestorePassesAVersionThatOnlyItsClientRemembers) {
   request.set_after_version(1000000);
   *request.mutable_head() = UploadBackup(backup_, machines_.members);
   Archive archive(machines_.members, nullptr);
-  EXPECT_GT(RestoreBackup(request, {registry_, archive, clock_, known_, First}).version(), 1000000);
+  EXPECT_GT(RestoreBackup(request, {registry_, archive, clock_, known_}).version(), 1000000);
 }
 
 TEST_F(Recovery, TheTermPassesOneFromAClockThatWasAhead) {
@@ -368,7 +368,7 @@ TEST_F(Recovery, ARestoreEndsThoughTheHeadMovesWhileItReadsTheHistory) {
     if (id == first.release()) Publish({std::to_string(++reads)});
   };
   Archive archive(members, nullptr);
-  EXPECT_TRUE(RestoreBackup(request, {registry_, archive, clock_, known_, First}).replaced());
+  EXPECT_TRUE(RestoreBackup(request, {registry_, archive, clock_, known_}).replaced());
   EXPECT_EQ(reads, 1);
 }
 

@@ -55,8 +55,9 @@ RIPPLE_INLINE bool IsSpared(const struct Visit* visit, const struct Flow* flow) 
   if (visit->spared || (visit->hook.loopback && control.spares_loopback)) return true;
   struct WireAddress client = ClientAddress(visit);
   // An exempt host and its containers may have the same addresses as this one's, as on Docker's bridge.
-  if (bpf_map_lookup_elem(&spared_clients, &client) && !bpf_map_lookup_elem(&local_addresses, &client) &&
-      !bpf_map_lookup_elem(&container_clients, &client)) {
+  const bool* listed = bpf_map_lookup_elem(&spared_clients, &client);
+  if (listed && !bpf_map_lookup_elem(&local_addresses, &client) &&
+      (*listed || !bpf_map_lookup_elem(&container_clients, &client))) {
     return true;
   }
   client = MapV4(bpf_htonl(INADDR_LOOPBACK));
