@@ -5,18 +5,12 @@ The files beside this one each record a design decision, with the options that l
 
 ## Open
 
-- [A process that has used gRPC can crash in its exit handlers](bugs/crash-in-exit-handlers.md)
-- [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
 - [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
-- [The dry run misses a call that a router's strict egress rules cut](bugs/dry-run-misses-a-forwarded-client.md)
 - [Exported replies between two listed UDP ports are listed as calls](bugs/exported-replies-between-listed-ports.md)
-- [The rules drop fast one-way datagrams to a translated shared address](bugs/fast-datagrams-to-a-shared-address.md)
+- [A replaced controller in another site takes minutes to refill](bugs/far-controller-refills-slowly.md)
 - [A pause without a revision, held back in a proxy, undoes a later resume](bugs/late-pause-through-a-proxy.md)
-- [A service that calls itself through a local proxy has over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
 - [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)
-- [Records of a host whose clock is behind by more than the retention expire at once](bugs/slow-clock-records-expire-at-once.md)
-- [A resume that is slow to reach a controller overrides a pause made meanwhile](bugs/slow-resume-follows-a-pause.md)
 - [Two virtual machines on one host count as two machines](bugs/virtual-machines-on-one-host.md)
 
 ## Partly fixed
@@ -24,6 +18,7 @@ The files beside this one each record a design decision, with the options that l
 - [A worker that blocks on a held message gets its neighbour's call](bugs/blocked-worker-gets-neighbours-call.md)
 - [The checks excused crashes, older versions and uncounted overruns](bugs/checks-that-excused-a-breach.md)
 - [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
+- [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
 - [A flow's direction was guessed at first sight, and taken for a fact](bugs/direction-guessed-at-first-sight.md)
 - [Datagrams that the firewall dropped counted as calls](bugs/dropped-datagrams-counted-as-calls.md)
 - [A reboot of one etcd member and a lost disk on another stopped the cluster](bugs/etcd-reboot-then-one-lost-disk.md)
@@ -37,11 +32,15 @@ The files beside this one each record a design decision, with the options that l
 - [`flows query` was wrong about what is lost, both ways](bugs/ledger-wrong-about-losses.md)
 - [A neighbour in step, behind a shared lock, is taken for the caller](bugs/neighbour-in-step-behind-a-lock.md)
 - [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
+- [A one-way service's call was not proved beside a health check](bugs/one-way-service-call-unproved.md)
+- [A service that calls itself through a local proxy had over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
+- [A detector presumed that records had been read](bugs/presumed-read.md)
+- [A refused call to a shared address cut the client's other calls to the same backend](bugs/refused-call-cuts-calls-to-its-backend.md)
+- [A UDP reply from another address than was dialed was proved as a call](bugs/reply-from-another-address.md)
 - [An etcd member resumed from a snapshot of a running machine votes with an old log](bugs/resumed-virtual-machine.md)
 - [Retries fed an overload](bugs/retries-feed-overload.md)
 - [Rules guarded addresses, though services listen on hosts](bugs/rules-guard-only-listed-addresses.md)
-- [A blast radius took its share from one path, and from counts of calls](bugs/share-from-one-path.md)
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
 - [An answer whose timer a reply wakes is taken to wait](bugs/timer-woken-by-a-reply.md)
 - [A span could be complete with traffic missing](bugs/unseen-traffic-in-complete-spans.md)
@@ -66,48 +65,60 @@ The files beside this one each record a design decision, with the options that l
 - [A host whose clock was set back was not read until it passed its last span](bugs/clock-set-back-hides-a-host.md)
 - [A node exits when its clock is set back by over 2 seconds](bugs/clock-step-ends-a-node.md)
 - [A collector could count as caught up before its records were back](bugs/collector-caught-up-too-soon.md)
+- [`perimeter` could not name a service with a comma in its name](bugs/comma-in-a-perimeters-service.md)
 - [A retried, abandoned or racing command undid a later one](bugs/commands-not-tied-to-what-they-saw.md)
 - [A controller with a hung disk kept taking its shard back](bugs/controller-disk-hangs.md)
 - [A controller said ok before it held everything, and missed files that vanished](bugs/controller-healthy-before-whole.md)
 - [Copies on a dead disk, or about to expire, still counted](bugs/copies-that-will-not-last.md)
+- [A process that has used gRPC can crash in its exit handlers](bugs/crash-in-exit-handlers.md)
 - [CSV answers lost suspects and warnings](bugs/csv-drops-the-summary.md)
 - [`flows decode` left records out, or made them up, and exited with 0](bugs/decode-skips-in-silence.md)
 - [The decoder differed from RFC 7011 and RFC 3954 in eight ways](bugs/decoder-against-the-rfcs.md)
 - [`diff` and `why` overlooked how old a wait or a test was](bugs/diff-and-why-overlook-age.md)
 - [`catalog discover` drafted a bridge's address as a host's](bugs/discover-drafted-a-bridge.md)
+- [The dry run missed a call that a router's strict egress rules cut](bugs/dry-run-misses-a-forwarded-client.md)
+- [Two exporters' pieces with equal counts passed for twins](bugs/equal-counts-taken-for-twins.md)
 - [An etcd member with a damaged database served wrong values](bugs/etcd-damaged-database.md)
 - [An etcd member that was cut from its leader erased its own sound disk](bugs/etcd-member-evicts-itself.md)
 - [Removing an etcd member stopped the cluster for 21 s, or for good](bugs/etcd-quorum-lost-on-shrinking.md)
 - [A moved or removed etcd member kept its vote, and every /healthz said ok](bugs/etcd-seat-of-a-gone-member.md)
 - [An etcd member's volume was rolled back without a reboot, and it voted as if nothing had happened](bugs/etcd-volume-rolled-back.md)
 - [Exported calls to published ports and shared addresses were dropped](bugs/exported-calls-to-unwatched-addresses.md)
+- [Open connections to unlisted servers were left out of complete spans](bugs/exported-calls-without-a-known-client.md)
 - [Completed calls were stored as refused when an exporter gave only the first packet's flags](bugs/exported-flags-of-one-packet.md)
 - [Without TCP flags, a port that was used again started no connection](bugs/exported-port-reuse-without-flags.md)
 - [Records without standard addresses gave complete, empty spans](bugs/exported-records-without-addresses.md)
 - [An exported connection on which only the server sent was not stored](bugs/exported-subscriber-dropped.md)
+- [A silent exporter kept its collector at 503](bugs/exporter-keeps-its-collector-unhealthy.md)
 - [Exporters' times were trusted too much](bugs/exporters-times-trusted.md)
 - [Exports were placed by a stale catalog, in complete spans](bugs/exports-placed-by-a-stale-catalog.md)
 - [An export to two collectors was printed twice](bugs/exports-printed-twice.md)
 - [A shard that worked nowhere for over 3 minutes lost reports](bugs/failed-shard-loses-reports.md)
 - [An answer that leaves just before a reply is taken to wait for it](bugs/false-wait-of-seed-9403.md)
+- [The rules dropped fast one-way datagrams to a translated shared address](bugs/fast-datagrams-to-a-shared-address.md)
 - [A collector that moved brought its old site's records along](bugs/folder-did-not-know-its-site.md)
 - [A server's goodbye is taken for an answer](bugs/goodbye-taken-for-an-answer.md)
+- [Guessed servers pushed out a real one's clients](bugs/guessed-servers-push-out-real-ones.md)
+- [One controller's clock dated and numbered a takeover and a restore](bugs/head-dated-by-one-clock.md)
 - [An empty collector said that it was healthy](bugs/healthy-before-refilled.md)
 - [Held packets came back changed, and were lost](bugs/held-packets-came-back-changed.md)
 - [Version numbers went back, and a pause vanished, when the controllers had only old disks](bugs/history-guessed-from-old-disks.md)
 - [Replies held at the caller broke the callee's budget, the 5 ms and exemptions](bugs/holds-at-the-caller.md)
+- [Holds went on for up to 6 s after two collectors' disks hung](bugs/holds-go-on-over-hung-disks.md)
 - [Holds went on while nothing could be analysed](bugs/holds-while-nothing-is-analysed.md)
 - [A host's blast radius was only that of its services](bugs/host-taken-for-its-services.md)
 - [A hung disk and a new leader leaked threads, and plans lapsed](bugs/hung-disk-leaks-threads.md)
 - [A detector that had lost its hosts stayed unhealthy](bugs/idle-detector-never-healthy.md)
 - [`init` lost an operator's edits, and didn't list all that it changed](bugs/init-overwrites-and-forgets.md)
 - [gRPC's pings crashed stalled nodes and broke slow uploads](bugs/keepalive-pings.md)
+- [The proof of a shared process's late call gave a service its neighbour's call](bugs/late-call-false-in-shared-process.md)
 - [One round by a wrong clock erased the day's clients](bugs/leader-clock-expired-clients.md)
 - [Accepted budgets blocked the next takeover, and retired services wedged the catalog](bugs/limits-on-input-not-on-what-is-stored.md)
 - [Clearing tc filters stranded held packets](bugs/line-without-its-programs.md)
 - [Acknowledged batches were listed, but not read back](bugs/listed-but-not-read-back.md)
 - [A node that once ran out of descriptors never accepted again](bugs/listener-dies-without-descriptors.md)
 - [With exports, a call to a neighbour is missed as a door](bugs/local-call-is-no-door.md)
+- [A long history could never be restored](bugs/long-history-never-restores.md)
 - [One old file that every controller had lost failed every later backup](bugs/lost-file-blocks-backups.md)
 - [A caller that the catalog had moved was allowed, and cut off](bugs/moved-caller-cut-off.md)
 - [A name could add Kubernetes policies, or spoil XML](bugs/names-break-out-of-text.md)
@@ -117,13 +128,17 @@ The files beside this one each record a design decision, with the options that l
 - [A dead agent's old flow hid what the server saw of its host](bugs/old-flow-hid-the-servers-records.md)
 - [Reads of old versions multiplied a controller's memory](bugs/old-versions-fill-memory.md)
 - [One damaged old file made a whole backup unrestorable](bugs/one-damaged-file-blocks-restore.md)
+- [A hold of over 5 ms could go uncounted](bugs/overruns-uncounted.md)
 - [With DNS names that have only IPv6 addresses, the API and the page were out of reach](bugs/page-not-on-ipv6.md)
 - [A parent's ports were taken for its children's](bugs/parents-ports-taken-for-childrens.md)
 - [One controller's stalled disk held up `pause` for 20 seconds](bugs/pause-behind-a-stalled-disk.md)
+- [`pause` failed while the cluster waited for `restore`](bugs/pause-refused-before-a-restore.md)
 - [A collector took a peer that names no kernel for one that had not answered](bugs/peer-without-a-kernel.md)
 - [HTTP/2's pings make gRPC requests too dear to hold](bugs/pings-price-out-grpc-requests.md)
 - [The Kubernetes policies did other things than their verdicts said](bugs/policies-against-the-specification.md)
+- [After the clocks had once been ahead, nothing was mapped until the real time got there](bugs/positions-in-the-future.md)
 - [Health checks to a server with no agent were listed nowhere](bugs/probes-listed-nowhere.md)
+- [The agent could not start on Debian 12's own kernel](bugs/programs-refused-by-linux-6.1.md)
 - [Strict rules cut a proved caller that sent from a second address](bugs/proved-caller-from-unlisted-address.md)
 - [`flows query` gave up at once if every collector was slow to list](bugs/query-impatient-when-all-are-slow.md)
 - [A busy port leaves no holds for a quiet one](bugs/quiet-port-never-held.md)
@@ -132,23 +147,37 @@ The files beside this one each record a design decision, with the options that l
 - [Records that came after their span's turn never reached the map](bugs/records-behind-the-cursor.md)
 - [The alert for a refusing collector didn't fire for a full disk](bugs/refusing-alert-silent.md)
 - [Renaming an exempt service ended its exemption](bugs/rename-ends-exemption.md)
+- [A request that came in a SYN was not recorded](bugs/request-in-a-syn-unrecorded.md)
 - [An agent's restart erased its overruns from `status`](bugs/restart-erases-overruns.md)
 - [A restore retired services, loosened the false rate, and used numbers again](bugs/restore-guesses-what-is-newer.md)
+- [`restore` loosened a false rate that had been set to the default](bugs/restore-ignores-a-chosen-default.md)
+- [`restore` replaced a live map that had no proved edge, without `--replace`](bugs/restore-replaces-seen-calls.md)
+- [One clash between two catalogs made `restore` retire all that only the backup had](bugs/restore-retires-on-one-clash.md)
+- [After a restore, records from before the last `catalog apply` had no names](bugs/restore-skips-a-catalog-version.md)
 - [After a restore, an exempt service was held under its older name](bugs/restore-voids-an-exemption.md)
 - [A retired caller stopped its callees' rules from being written](bugs/retired-caller-stops-rules.md)
+- [A local port that was used again passed for an open connection](bugs/reused-local-port-passes-for-a-pool.md)
 - [Lines of the reviewed list opened too little or too much](bugs/reviewed-lines-misread.md)
 - [A route's test record holds rounds, not trials](bugs/routes-record-rounds-not-trials.md)
 - [Pauses on old disks made a confirmed exemption vanish](bugs/settings-forked-on-old-disks.md)
+- [A blast radius took its share from one path, and from counts of calls](bugs/share-from-one-path.md)
 - [Another host's answer at a shared address was taken for a guest's](bugs/shared-address-answer-taken-for-a-guests.md)
 - [The rules for a shared address cut its callers' other calls](bugs/shared-address-rules-cut-other-calls.md)
+- [The rules guessed wrongly whether a call to a shared address had been translated](bugs/shared-address-taken-for-untranslated.md)
 - [A short connection is assumed to carry one call](bugs/short-connection-used-again.md)
 - [A day of silence counts records from before the caller moved](bugs/silence-counted-from-before-a-move.md)
 - [An exporter's dead process was forgotten after five minutes](bugs/silent-exporting-process-forgotten.md)
 - [Restarted collectors took their own short retention for the site's](bugs/silent-peers-retention-guessed.md)
 - [The simulator took a false rate that a cluster refuses](bugs/simulator-false-rate-too-high.md)
+- [Records of a host whose clock is behind by more than the retention expired at once](bugs/slow-clock-records-expire-at-once.md)
+- [A resume that was slow to reach a controller overrode a pause made meanwhile](bugs/slow-resume-follows-a-pause.md)
 - [A span was read with a catalog from after its time](bugs/span-read-with-a-later-catalog.md)
 - [A detector skipped the spans on collectors that it could not reach](bugs/spans-on-unreached-collectors-skipped.md)
+- [A connection whose first record ended in its handshake was stored as refused](bugs/split-handshake-taken-for-a-refusal.md)
+- [A config from before a site was added skipped that site's records in silence](bugs/stale-config-skips-a-site.md)
 - [`status` said that experiments were paused while requests were held](bugs/status-paused-while-holding.md)
+- [A new leader said that sites were running though no detector was](bugs/status-running-without-detectors.md)
+- [Strict egress rules spared a limited host's own container](bugs/strict-egress-spared-a-container.md)
 - [The answer, the dry run and the comparison each guessed what the rules do](bugs/three-models-of-the-firewall.md)
 - [A translation outlived its connection](bugs/translations-outlive-connections.md)
 - [A trial is joined to another owner's reply](bugs/trial-joined-to-another-owners-reply.md)
@@ -158,6 +187,7 @@ The files beside this one each record a design decision, with the options that l
 - [Spans that could not be tested were never read](bugs/unread-spans-hid-their-clients.md)
 - [UDP was open where the host did not track it](bugs/untracked-udp-unguarded.md)
 - [`up --catalog` silently ignored the file from its second run on](bugs/up-ignores-catalog.md)
+- [`up` asked for a restore only as it stopped the cluster](bugs/up-stops-what-restore-needs.md)
 - [The upgrade from 0.3.0 dropped up to a minute of each host's clients](bugs/upgrade-drops-a-minute-of-clients.md)
 - [`verify` passes an edge with no trials, and fails an honest saved map](bugs/verify-trusts-the-edge.md)
 - [Some answers skipped the guard against older versions, or hid a pause](bugs/version-guard-skipped.md)
