@@ -12,8 +12,11 @@ The simulated figures in `docs/results.md` are of the engine in 25680e0, but for
 | `requests` | 7302, 7308, 7314 and 7326 |
 | `connections` | 7323 |
 
-The 136 short runs had seeds 30000 to 30067 and 31000 to 31067, given to both commands. Their engine had the checks for [polling loops](bugs/timer-woken-by-a-reply.md), but not yet those for [a worker that is freed with no answer](bugs/blocked-worker-gets-neighbours-call.md).
-A second of CPU proves about four waits, whatever the mesh's size, so the rest of 30,000 would take over an hour more.
+The 1,020 short runs had seeds 40000 to 41019, given to both commands, and the engine of b2e19f48. The first 1,000 gave 29,787 waits, so we added 20. None was false. That engine still had a proof of late calls that a tester then
+fooled on real processes, so a clean simulation says nothing of scenes that it lacks.
+
+Before them, 136 runs with 18,901 calls and 3,975 waits, none false, had seeds 30000 to 30067 and 31000 to 31067, given to both commands. Their engine had the checks for [polling loops](bugs/timer-woken-by-a-reply.md), but not yet those for [a worker that is freed with no answer](bugs/blocked-worker-gets-neighbours-call.md).
+A second of CPU proves about four waits, whatever the mesh's size.
 
 Seed 7311, with `connections`, ran under a rule that was then dropped, and is left out.
 

@@ -13,7 +13,7 @@ third host's request, as at a syslog relay. It is recorded as one, but earns not
 **Weighed.** Putting such flows in doubt. But one that lasts under 2 s spoils its span, so a relay's passing senders would have stopped all tests on its host.
 
 **A regression,** found by an independent tester of the fix (a model). A server broadcast "alive" from its own port every 10 s. That question never closed, so each true call to it was taken for a reply, and was not listed. A datagram to a group is now
-a question for only 2 s. And if what was taken for a reply is itself answered from a chosen port, the flow is in doubt: listed, and not proved. Tests: the other two of `GroupDatagramTest`.
+a question for only 2 s. And if what was taken for a reply is itself answered from a chosen port, the flow is in doubt: listed, and not proved. A later tester confirmed that cost: a call that began just after a broadcast stayed unproved. Tests: the other two of `GroupDatagramTest`.
 
 **Still open.** The server's agent doesn't record a request to a multicast or broadcast address, and its span stays complete. Its sender's record has an address that leads to no service. With the group as a `shared` port
 of the registrar, the tester's case lists the call. Recording it at the server needs a sign of delivery, which the kernel's socket lookup hook doesn't give for groups. We did not try. `KnownIssueOfGroups.ARequestToAGroupIsNotRecordedAtItsServer` shows it.
