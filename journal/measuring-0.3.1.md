@@ -56,6 +56,55 @@ At 44bcef9, again alternately, on a machine that ran nothing else. Each run drew
 
 The slowest acknowledgements are worse in both comparisons, but only with the whole cluster at full load. We did not find out why. A reading of the changes to the path of a record found no new wait on it: the ledger, the watermark and the other small files are synced outside its locks. Only `one-kernel` is not, which is saved once, as a trial starts. The benchmark of flow exports varied too much to compare.
 
+## The last fixes
+
+From c273965 to b2e19f4, heartbeats began to wait for disks to sync, late records were kept, waiting exports were written to disk, and detectors did more for each span.
+The builds ran alternately on a machine that ran nothing else, each with these commands in turn:
+
+```sh
+ripplemesh bench ingest --seed 1 --seconds 5 --saturate-seconds 3 --nfcapd
+ripplemesh bench exports --seed 1 --spans 4
+ripplemesh bench pipeline --seed 1 --cores 12 --seconds 60 --beforehand
+```
+
+| `ingest` | c273965 | b2e19f4 |
+| --- | --- | --- |
+| Flat out, million records a second | 105, 123, 131 | 36, 34, 110 |
+| Flat out, million records a CPU second | 8.8, 14.3, 13.7 | 10.2, 8.8, 9.3 |
+| Flat out, median acknowledgement, ms | 291, 253, 281 | 1,131, 1,256, 348 |
+| At 9.6 million a second, cores | 1.27, 1.48, 1.47 | 1.39, 1.75, 1.37 |
+| At that pace, slowest 1% of acknowledgements, ms | 36, 41, 38 | 134, 43, 36 |
+| `nfcapd`, million records a CPU second | 4.2, 3.9, 4.8 | 4.2, 3.9, 4.0 |
+
+In the two slow runs the collectors used under 4 cores, against 9 to 12 in the others, so they were waiting. We suspect the wait for disks (281b5b0), but did not time it alone, and a slow disk is not ruled out.
+
+| `exports`, offering 3.7 million records a second | c273965 | b2e19f4 |
+| --- | --- | --- |
+| Million records a CPU second | 1.75, 1.55, 1.81 | 1.55, 1.29, 1.70 |
+| Share stored, % | 74, 69, 75 | 67, 58, 72 |
+| Spans complete, % | 1.6, 0.4, 3.3 | 0.1, 0.2, 0.6 |
+| `nfcapd`, million records a CPU second | 2.82, 2.77, 2.81 | 2.57, 2.74, 2.68 |
+
+That rate overloads both builds. The new one was lower in each pair, but so was `nfcapd`, and the ranges overlap.
+
+| `pipeline` | c273965 | b2e19f4 |
+| --- | --- | --- |
+| Million records a second | 14.0, 13.8, 14.2 | 13.7, 13.6 |
+| Cores for all roles | 7.43, 7.77, 7.78 | 9.27, 9.83 |
+| Collectors' cores | 2.55, 2.69, 2.58 | 3.53, 3.70 |
+| Detectors' cores | 4.32, 4.47, 4.59 | 5.00, 5.34 |
+| Controllers' cores | 0.31, 0.34, 0.33 | 0.48, 0.50 |
+| Peak memory of all roles, GiB | 9.5, 9.8, 9.6 | 11.6, 11.4 |
+| Slowest 1% of acknowledgements, ms | 3,115, 3,306, 1,408 | 6,791, 7,435 |
+| Detectors' worst lag, s | 26.8, 9.4, 12.8 | 27.9, 26.8 |
+| Reports' mean delay, s | 6.4, 8.1, 5.9 | 12.3, 12.5 |
+| A round, on average, s | 0.14, 0.13, 0.12 | 0.16, 0.25 |
+| Due calls proved, % | 62.9, 61.1, 61.5 | 60.8, 60.9 |
+| False claims | 0, 0, 0 | 0, 0 |
+
+We gave `pipeline` 270 s, which was too little. Five runs were killed while reading the records back, so that check never ended.
+The new build's third run was killed before it printed its figures. Its last line, 55 s into the sending, had the detectors 6.0 s behind.
+
 ## The agent
 
 `agent_bench packets`, alternately, on a loaded machine, since the quiet one can't load BPF. Nanoseconds for each packet:
