@@ -64,6 +64,7 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
   for (const auto& [key, end] : blind_spots.older_ends()) {
     (IsInbound(key) ? servers_[ServiceOf(key)].answers : replies_).Add(end, end + blur_, 0);
     (IsInbound(key) ? servers_[ServiceOf(key)].open : open_calls_).Add(-kNever, end + blur_, 0);
+    if (IsInbound(key)) servers_[ServiceOf(key)].open_here.Add(-kNever, end + blur_, 0);  // it may be
   }
   for (const OtherTraffic& other : span.other) {
     if (other.service == kNoService && may_be_its(other.owner)) AddUntimed(other);
@@ -80,6 +81,7 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
     server.requests.Sort();
     server.answers.Sort();
     server.open.Sort();
+    server.open_here.Sort();
   }
 }
 
@@ -106,6 +108,8 @@ void Doors::AddChannel(const Channel& channel, const BlindSpots& blind_spots) {
   for (size_t i = 0; i < ends.size(); ++i) {
     const Message& start = channel.requests[i];
     open.Add(start.at, ends[i] + blur_, ConnectionOf(channel, start));
+    if (channel.inbound && HidesAnswer(channel, start))
+      servers_[channel.service].open_here.Add(start.at, ends[i] + blur_, ConnectionOf(channel, start));
     if (channel.inbound && start.at < until_ && ends[i] > start.at + kCompanyReach)
       ++servers_[channel.service].long_connections;
   }
@@ -246,8 +250,10 @@ Doors::Trip Doors::AfterReply(const Channel& channel, const Message& reply, Offs
   const bool connections = sensor_ == Sensor::kConnections;
   const Offset freed =
       connections ? FirstOfNeighbours(&Server::answers, service, at, channel.service) : answered;
-  const Offset back = std::min(!connections || freed == at ? freed : kNever,
-                               replies_.FirstFrom(out, ConnectionOf(channel, reply)));
+  // A neighbour may answer a local client at any time while their connection is open, however brief that is.
+  const Offset back = std::min({!connections || freed == at ? freed : kNever,
+                                replies_.FirstFrom(out, ConnectionOf(channel, reply)),
+                                FirstOfNeighbours(&Server::open_here, service, at, channel.service)});
   if (service != kNoService) {
     return {.out = out,
             .back = std::min(back, servers_.at(service).requests.FirstFrom(out)),

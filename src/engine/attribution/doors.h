@@ -70,6 +70,7 @@ class Doors {
     Passages requests;
     Passages answers;
     Passages open;                // its connections, which may carry more requests than the first
+    Passages open_here;           // those of them whose client is on this host
     double long_connections = 0;  // that outlast kCompanyReach; infinite for a pool
   };
 

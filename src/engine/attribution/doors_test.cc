@@ -151,6 +151,21 @@ TEST_F(DoorsTest, AHeldReplyMayLeaveJustBeforeANeighboursConnectionEnds) {
   EXPECT_EQ(finish(), kStart + 400);
 }
 
+TEST_F(DoorsTest, ANeighbourMayPassAReplyToALocalClientLongBeforeTheirBriefConnectionEnds) {
+  Request(kFromHere, kStart - 900, 2);
+  Reply(kFromHere, kStart + 100, 2);
+  Request(kToSide, kStart - 1000, 4);
+  Reply(kToSide, kStart + 90'000, 4);
+  UseConnections();
+  const Channel& calls = span_.channels[kFromHere];
+  const auto finish = [&] {
+    return Make().TripOf(calls, calls.replies[0], kStart + 100, kHorizon, kFront).back;
+  };
+  EXPECT_EQ(finish(), kHorizon);
+  span_.channels[kToSide].peers[0].host = kApp;
+  EXPECT_EQ(finish(), kStart + 100);
+}
+
 TEST_F(DoorsTest, OnALongConnectionTheAnswerMayLeaveAtOnce) {
   span_.sensor = Sensor::kConnections;
   Request(kToSide, kStart + 700, 2);
