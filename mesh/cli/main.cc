@@ -1,10 +1,9 @@
 #include <mimalloc.h>
 
-#include <cstdio>
-#include <cstdlib>
 #include <string_view>
 
 #include "plumbing/base/command_line.h"
+#include "plumbing/base/end_program.h"
 
 namespace ripplemesh {
 void AddBenchCommand(CLI::App& app);
@@ -34,7 +33,5 @@ int main(int argc, char** argv) {
   ripplemesh::AddScoreCommand(app);
   ripplemesh::AddSweepCommand(app);
   ripplemesh::AddSimulateCommand(app);
-  const int exit_code = ripplemap::RunCommandLine(app, argc, argv);
-  std::fflush(nullptr);
-  std::quick_exit(exit_code);  // as ripplemap does, because gRPC's threads may still be using OpenSSL
+  ripplemap::EndProgram(ripplemap::RunCommandLine(app, argc, argv));
 }

@@ -1,7 +1,5 @@
-#include <cstdio>
-#include <cstdlib>
-
 #include "plumbing/base/command_line.h"
+#include "plumbing/base/end_program.h"
 
 namespace ripplemap {
 void AddBlastRadiusCommand(CLI::App& app);
@@ -46,8 +44,5 @@ int main(int argc, char** argv) {
   CLI::App& flows = *app.add_subcommand("flows", "Read flow records")->require_subcommand(1);
   ripplemap::AddFlowsDecodeCommand(flows);
   ripplemap::AddFlowsQueryCommand(flows);
-  const int exit_code = ripplemap::RunCommandLine(app, argc, argv);
-  // gRPC's threads outlive its last channel, and exit handlers would free OpenSSL's state under them.
-  std::fflush(nullptr);
-  std::quick_exit(exit_code);
+  ripplemap::EndProgram(ripplemap::RunCommandLine(app, argc, argv));
 }

@@ -1,9 +1,10 @@
 #include <gtest/gtest.h>
 
+#include "plumbing/base/end_program.h"
 #include "tests/agent/rig/network.h"
 
 int main(int argc, char** argv) {
   testing::InitGoogleTest(&argc, argv);
   ripplemap::EnterTestSandbox();
-  return RUN_ALL_TESTS();
+  ripplemap::EndProgram(RUN_ALL_TESTS());
 }

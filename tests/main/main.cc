@@ -1,12 +1,16 @@
 #include <gmock/gmock.h>
 
-#include <cstdio>
-#include <cstdlib>
+#include "plumbing/base/end_program.h"
+
+#ifdef CHECK_LEAKS
+#include <sanitizer/lsan_interface.h>
+#endif
 
 int main(int argc, char** argv) {
   testing::InitGoogleMock(&argc, argv);
   const int exit_code = RUN_ALL_TESTS();
-  // As the programs do, since gRPC's threads outlive its last channel.
-  std::fflush(nullptr);
-  std::quick_exit(exit_code);
+#ifdef CHECK_LEAKS
+  __lsan_do_leak_check();  // which is otherwise an exit handler
+#endif
+  ripplemap::EndProgram(exit_code);
 }

@@ -1,6 +1,7 @@
 """No program that uses gRPC runs exit handlers, which would free OpenSSL's state under gRPC's threads."""
 
 import os
+import re
 import subprocess
 import tempfile
 import unittest
@@ -51,6 +52,12 @@ class ExitTest(unittest.TestCase):
                     node.terminate()
         self.assertEqual(node.returncode, 0, said[-1000:])
         self.assert_skips_handlers(said)
+
+    def test_the_tests_skip_them_too(self) -> None:
+        programs = [*BIN_DIR.parent.rglob("*_test"), BIN_DIR / "agent_bench"]
+        said = {program.name: trace(program, "--help") for program in programs if program.is_file()}
+        self.assertRegex(said["collector_server_test"], USES_GRPC)
+        self.assertEqual([name for name in said if re.search(HANDLERS_RAN, said[name])], [])
 
     def test_no_code_of_theirs_calls_exit(self) -> None:
         for program in (RIPPLEMAP, RIPPLEMESH):

@@ -7,7 +7,6 @@
 #include <grpcpp/security/server_credentials.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <openssl/crypto.h>
 
 #include <algorithm>
 #include <limits>
@@ -38,10 +37,6 @@ constexpr int kStreamWindowBytes = 4 << 20;
 // but for gRPC's backup poller. At its default of 5 s each handshake would time out. gRPC reads this at its
 // start.
 [[maybe_unused]] const int kBackupPollSet = setenv("GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS", "100", 1);
-
-// gRPC's threads may outlive main(), so OpenSSL must not tear itself down at exit. This only counts if it
-// comes before any other use of OpenSSL.
-[[maybe_unused]] const int kOpenSslKept = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 
 void PrepareGrpc() {
   // Debian builds Abseil with its deadlock detector on, which makes every lock in gRPC take a global one.

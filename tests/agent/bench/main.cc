@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "plumbing/base/command_line.h"
+#include "plumbing/base/end_program.h"
 #include "tests/agent/bench/costs.h"
 #include "tests/agent/bench/protocols.h"
 #include "tests/agent/rig/fault_audit.h"
@@ -59,5 +60,5 @@ int main(int argc, char** argv) {
   command->callback([&] {
     if (!ripplemap::MeasureProtocols(protocols)) throw CLI::RuntimeError(1);
   });
-  return ripplemap::RunCommandLine(app, argc, argv);
+  ripplemap::EndProgram(ripplemap::RunCommandLine(app, argc, argv));
 }
