@@ -1,0 +1,70 @@
+#include "questions/perimeter/nft_text.h"
+
+#include <fmt/format.h>
+
+namespace ripplemap::perimeter::nft {
+namespace {
+
+Lines Texts(const AddressSet& addresses, const Family& family) {
+  Lines texts;
+  for (const AddressRange& range : addresses.Ranges()) {
+    if (range.first.IsV4() == family.v4) texts.push_back(range.ToString());
+  }
+  return texts;
+}
+
+}  // namespace
+
+const Family& FamilyOf(const Address& address) { return kFamilies[address.IsV4() ? 0 : 1]; }
+std::string_view ProtocolOf(const Destination& to) { return to.udp ? "udp" : "tcp"; }
+
+// nftables looks up no constants, so this makes one out of a field that every packet has.
+std::string Mark(uint32_t mark) { return fmt::format("meta mark & 0 | {}", mark); }
+
+std::string Block(std::string_view head, const Lines& lines) {
+  std::string text = fmt::format("  {} {{\n", head);
+  for (const std::string& line : lines) text += fmt::format("    {}\n", line);
+  return text + "  }\n";
+}
+
+std::string Set(std::string_view head, std::string_view type, const Lines& elements) {
+  Lines lines = {fmt::format("type {}", type)};
+  if (!elements.empty())
+    lines.push_back(fmt::format("elements = {{\n      {}\n    }}", fmt::join(elements, ",\n      ")));
+  return Block(head, lines);
+}
+
+std::string BaseChain(std::string_view name, std::string_view hook, std::string_view priority, Lines rules) {
+  rules.insert(rules.begin(), fmt::format("type filter hook {} priority {}; policy accept;", hook, priority));
+  return Block(fmt::format("chain {}", name), rules);
+}
+
+void AddForBoth(const std::string& rule, Lines& rules) {
+  for (const Family& family : kFamilies) rules.push_back(fmt::format(fmt::runtime(rule), family.match));
+}
+
+std::string AddressSets(std::string_view name, const AddressSet& addresses) {
+  std::string sets;
+  for (const Family& family : kFamilies)
+    sets += Set(fmt::format("set {}_{}", name, family.match), family.type, Texts(addresses, family));
+  return sets;
+}
+
+std::string Among(std::string_view field, const AddressSet& addresses, const Family& family) {
+  const Lines texts = Texts(addresses, family);
+  return texts.empty() ? "" : fmt::format("{} {} {{ {} }} ", family.match, field, fmt::join(texts, ", "));
+}
+
+void AddAdmitting(const AddressSet& clients, Lines& rules) {
+  for (const Family& family : kFamilies) {
+    if (const std::string among = Among("saddr", clients, family); !among.empty())
+      rules.push_back(among + "accept");
+  }
+}
+
+std::string At(const Destination& to) {
+  return fmt::format("{} daddr {} {} dport {} ", FamilyOf(to.address).match, to.address.ToString(),
+                     ProtocolOf(to), to.port);
+}
+
+}  // namespace ripplemap::perimeter::nft
