@@ -1,25 +1,39 @@
-# A refused call to a shared address cut the client's other calls to the same backend
+# The guard for translated shared addresses changed calls that it allowed
 
 State: partly fixed
 
-**Found by** an independent tester of the fixes to perimeters (a model), on real nftables. It came with [the tag](fast-datagrams-to-a-shared-address.md).
+**Found by** an independent tester of the fixes to perimeters (a model), on real nftables. It came with [the tag](fast-datagrams-to-a-shared-address.md). A review of the first fix (by a model) found the other cases.
 
 **How it showed.** A host led two shared addresses to one port of a proxy, and only one was guarded. After a client had tried that one, its calls to the other timed out for 6 s. The dry run showed no cut.
 
-**Cause.** IPv4 forwarding resets the tag, so the rules noted the translated call, and dropped whatever fitted the note. It doesn't say which address was dialed.
+The first fix spared those other calls by a packet mark and a second tag. Beside other rules, allowed calls were then still harmed:
 
-**Fix.** A packet that fits a note, but has no tag after the translation, dialed something else. It gets a packet mark while it is routed, then a tag of its own, and is spared. Only packets that fit a note are touched, and if another firewall
-replaces the mark or the tag, the packet is dropped, so no stranger gets in by that.
+| beside | what happened to them |
+| --- | --- |
+| A firewall that sets marks, or sets or clears priorities | They were cut |
+| A routing rule for one bit of the mark | They took that route |
+| A firewall that classifies in `prerouting` | They lost their class |
+| A flood that filled the sets | Masqueraded clients were refused |
+
+**Cause.** IPv4 forwarding resets the tag, so the rules noted the translated call, and the note fitted every packet from that client to that backend. Whatever told the others apart had to be written on them.
+
+**Fix.** The note names the packet: by its sequence number with TCP, and by its length and its IPv4 ID or IPv6 flow label with UDP. No other packet is touched, and the mark not at all. The tag comes off straight after the translation, and the packet gets its priority back.
+If a flood fills that set, the note names the client and the backend. If forged sources fill that one too, it names the backend, and spares masqueraded, admitted and recording clients.
 
 | rejected | why |
 | --- | --- |
+| `ct original` | It is exact, but turns connection tracking on for a host that only holds a floating address, and a full table drops its calls |
+| Chains of type `nat`, which need no tracking of their own | They see only a flow's first packet, so a stranger's running UDP flow would never be cut |
 | Tag the refused packet in its IPv4 header's reserved flag | We built it. The kernel that we test on refuses that write |
-| Add the source port to the note | One UDP socket calls both, TCP reuses ports, and one stranger could fill the set |
-| Delete the note | That [lost datagrams](fast-datagrams-to-a-shared-address.md) |
-| Add bits to a mark that is already there | A routing rule for that mark would miss, and send the packet another way |
+| Add the source port to the note | NAT changes it when one socket calls both addresses, and the stranger would get in |
+| Delete the note | That [lost datagrams](fast-datagrams-to-a-shared-address.md), and the second of two like packets would get in |
+| Note the allowed packet instead | A stranger could send one that another firewall drops, and follow it with its twin |
 
-**Still open.** A packet that another firewall has marked or reclassified is cut as before. By reading, so is one that is being routed on another CPU in the microseconds in which the note is first made.
+**Still open.** After NAT, two datagrams from one client to one backend port with the same length and ID are alike in all that a rule can read. If one is refused, so is the other for a second. That is about 1 in 65,536 for each refused datagram,
+and all of them if the sender gives every datagram one ID, as an unconnected socket with `IP_PMTUDISC_DO` does. The first fix spared those if they had no mark.
 
-**Tests.** `test_a_refused_call_spoils_none_that_is_led_to_the_same_backend`. `test_a_refused_call_spoils_no_marked_one_to_the_same_backend` is expected to fail.
+**Tests.** `tests/operator/shared_rules_test.py`, for both families and protocols. Four of its tests fail on the first fix. Bridged translation and the failover of a floating address were right before too.
+`test_a_refused_datagram_spoils_none_with_the_same_length_and_id` is expected to fail.
 
-**Cost.** With a shared address, four more short base chains, and a set lookup for each arriving datagram or new connection; not measured.
+**Cost.** With a shared address, up to three set lookups for each datagram or new connection that leaves, and a set element for a second for each one from a masqueraded client that isn't admitted; not measured. Four base chains have gone.
+A socket that sends with several priorities may get the first for all of a second's packets.

@@ -8,9 +8,9 @@ State: fixed
 
 **Cause.** A tagged packet counted as untranslated if its destination was among the table's own shared addresses. The first table to see the tag judged the packet, whichever had set it.
 
-**Fix.** The table that tags a call notes what was dialed, and takes the tag off if the call is the same after NAT. All tables do that before any judges what is still tagged.
-A tag for each perimeter would have needed a hash of its name, and would not have mended the second case.
+**Fix.** Each table has a tag for each of its shared sockets, so a packet tells what was dialed, and no table touches another's. The tags start at a hash of the table's name.
+A first fix noted the dialed call in a set, which [could fill](refused-call-cuts-calls-to-its-backend.md).
 
 **Tests.** `test_a_second_perimeter_changes_no_verdict_at_a_shared_address` and `test_a_shared_address_that_is_led_to_another_is_guarded`.
 
-**Cost.** One more set. If over 65,535 pairs of an unadmitted client and a shared socket pass through a host in about a second, further ones are refused there.
+**Cost.** A rule for each shared socket, which only calls that no service admits go through.

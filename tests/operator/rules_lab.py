@@ -6,6 +6,7 @@ import socket
 import subprocess
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
+from itertools import cycle
 from typing import NamedTuple
 
 CLONE_NEWNET = 0x40000000
@@ -34,6 +35,7 @@ class Lab(ExitStack):
         self.spaces: dict[str, int] = {}
         self.machines: dict[str, str] = {}  # by address
         self.receivers: dict[tuple[str, int], socket.socket] = {}
+        self.lengths = cycle(range(1, 1000))  # so that no two datagrams are alike by chance
         self.create("switch")
         self.run("switch", "ip link add switch type bridge; ip link set switch up")
 
@@ -85,6 +87,19 @@ class Lab(ExitStack):
                 self.enter_context(self.open(address, False, port)).listen(socket.SOMAXCONN)
                 self.receivers[address, port] = self.enter_context(self.open(address, True, port))
 
+    @contextmanager
+    def floating(self, address: str, holder: str, port: int) -> Iterator[None]:
+        """The holder has the address for a while, and listens there."""
+        prefix = f"{address}/{'128 nodad' if is_v6(address) else 32}"
+        self.run(holder, f"ip addr add {prefix} dev eth0")
+        self.machines[address] = holder
+        with self.open(address, False, port) as listener, self.open(address, True, port) as receiver, \
+                self.open(address, True, OPEN_PORT) as last:
+            listener.listen()
+            self.receivers |= {(address, port): receiver, (address, OPEN_PORT): last}
+            yield
+        self.run(holder, f"ip addr del {prefix} dev eth0")
+
     def was_sent(self, sender: socket.socket, server: str, port: int) -> bool:
         """Whether a datagram arrives. It would do so before a later one to the open port."""
         sender.sendto(b"call", (server, port))
@@ -106,7 +121,7 @@ class Lab(ExitStack):
         with self.open(call.client, call.udp, from_port) as end, self.open(call.client, False) as later:
             end.setblocking(False)
             if call.udp:
-                end.sendto(b"call", (call.server, call.port))
+                end.sendto(bytes(next(self.lengths)), (call.server, call.port))
             else:
                 end.connect_ex((call.server, call.port))
             later.connect((call.server, OPEN_PORT))

@@ -299,38 +299,6 @@ class RulesTest(unittest.TestCase):
             self.assertTrue(self.lab.arrives(other, target, port), other)
             self.assertFalse(self.lab.arrives(guarded, host, port))
 
-    def test_a_refused_call_spoils_none_that_is_led_to_the_same_backend(self) -> None:
-        for stranger, host, backend, guarded, other in zip(STRANGERS, HOSTS["h1"], (BOX, "fd01::2"),
-                                                           (SHARED, "fd02::10"), ("10.96.0.11", "fd02::11")):
-            family = "ip6" if is_v6(host) else "ip"
-            if is_v6(host):
-                self.lab.run("h1", "ip addr add fd01::1/64 nodad dev to-box;"
-                             "echo 1 > /proc/sys/net/ipv6/conf/all/forwarding")
-                self.lab.run("box", f"ip addr add {backend}/64 nodad dev eth0; ip route add ::/0 via fd01::1")
-                self.lab.machines[backend] = "box"
-                self.lab.listen(PORTS, [backend])
-            self.save({"port": PORTS[0], "address": guarded, "shared": True})
-            self.lab.run("h1", "nft -f -", f"""table {family} nat {{ chain in {{
-                type nat hook prerouting priority dstnat
-                {family} daddr {{ {guarded}, {other} }} dnat to {backend}; }}; }}""")
-            self.lab.run("outside", f"ip route add {guarded} via {host}; ip route add {other} via {host}")
-            self.apply(["s", "--strict"])
-            for udp, server in product((False, True), (guarded, other, guarded)):
-                call = Call(stranger, server, PORTS[0], udp)
-                self.assertEqual(self.lab.arrives(call, backend, 20000 if udp else 0), server == other, call)
-
-    @unittest.expectedFailure
-    def test_a_refused_call_spoils_no_marked_one_to_the_same_backend(self) -> None:
-        self.translate(BOX)
-        self.lab.run("h1", "nft -f -", """table ip t { chain c { type filter hook prerouting priority mangle;
-                                          meta mark set 1; }; }""")
-        self.lab.arrives(Call(STRANGERS[0], SHARED, PORTS[0], True), BOX)
-        # The note lasts a second, which a stalled test could miss.
-        note = f"{STRANGERS[0]} . {BOX} . udp . {PORTS[0]}"
-        table = "inet ripplemap_perimeter suspects_led_ip"
-        self.lab.run("h1", f"nft 'flush set {table}; add element {table} {{ {note} timeout 1h }}'")
-        self.assertTrue(self.lab.passes(Call(STRANGERS[0], BOX, PORTS[0], True)))
-
     def test_a_second_perimeter_changes_no_verdict_at_a_shared_address(self) -> None:
         routed = "10.9.0.102"
         self.translate(HOSTS["h2"][0])

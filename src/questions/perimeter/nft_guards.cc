@@ -27,7 +27,7 @@ void Guard(Guards& guards, ServiceId id, HostId host, HostRules& rules) {
       if (!Limits(guards, to, socket.protocol) || to.address.IsLoopback()) continue;
       ports.emplace(to.port, to.udp);
       if (to.udp) guards.udp_ports[id].insert(to.port);
-      if (socket.shared) guards.shared[id].Add(AddressRange::Of(to.address));
+      if (socket.shared) guards.shared[id].insert(to);
       if (socket.shared && to.udp && RepliesOnlyElsewhere(guards, id, to.port, host))
         rules.one_way[id].insert(to);
       if (IsRouted(guards.catalog, socket)) {

@@ -38,7 +38,7 @@ struct Guards {
   AddressSet inside;  // hosts that run a service inside
   std::map<Destination, std::string> verdicts;
   std::set<Destination> wildcards;
-  std::map<ServiceId, AddressSet> shared;
+  std::map<ServiceId, std::set<Destination>> shared;
   std::map<ServiceId, std::set<uint16_t>> udp_ports;
   std::map<std::pair<ServiceId, uint32_t>, std::set<HostId>> replying;  // by port
   std::map<HostRules, std::vector<HostId>> hosts;  // their marks follow kSealedMark in this order

@@ -2,81 +2,150 @@
 
 #include <fmt/format.h>
 
-#include "questions/perimeter/nftables.h"
+#include <functional>
 
 namespace ripplemap::perimeter::nft {
 namespace {
 
-constexpr std::string_view kCall = "{0} saddr . {0} daddr . meta l4proto . th dport";
-constexpr std::string_view kSuspectLimits = "size 65535; flags dynamic,timeout; timeout 1s";
+// A set in which the kernel keeps something about suspects for a second. Its texts take the family's name as
+// {0}, the field that numbers its packets as {1}, and the last four bytes of its source address as {2}.
+struct Note {
+  std::string_view name;
+  std::string_view key;  // nft 1.0.6 can't list one with over four parts
+  uint32_t size;
+  std::string_view only;     // the packets that it is for
+  std::string_view dropped;  // which of those that fit it are dropped
+};
 
-}  // namespace
+// The first that has room is used. None has the source port, which NAT may change while it keeps the address.
+// Only a flood gets to the last two, and the very last has room for every backend.
+constexpr Note kPacketNotes[] = {
+    {.name = "tcp", .key = "{0} saddr . {0} daddr . tcp dport . tcp sequence", .size = 262144},
+    {.name = "udp",
+     .key = "{0} saddr . {0} daddr . @th,16,32 . {0} {1}",  // those bits are the port and the length
+     .size = 262144,
+     .only = "meta l4proto udp "},
+    {.name = "client", .key = "{0} saddr . {0} daddr . meta l4proto . th dport", .size = 65535},
+    {.name = "backend",
+     .key = "{0} daddr . meta l4proto . th dport",
+     .size = 65535,
+     .dropped = "{0} saddr != @known_{0} fib saddr type != local "}};
+// The priority that a suspect had before its tag. nft 1.0.6 aborts on a longer key.
+constexpr Note kPriority = {.name = "priority", .key = "{2} . meta l4proto . th sport", .size = 65535};
 
-// A call to a shared address that is not the host's own may be translated here. If it is also masqueraded,
-// as a container's is, its server takes it for this host's. So a caller that the records may know by
-// another address is judged after NAT. Its packet carries a tag past the translation, and is refused if it
-// has come to this host. If it goes on, routing resets the tag, so the translated call is noted, and is
-// dropped if it leaves with its own source.
-//
-// An untagged call that fits such a note is a bystander, which dialed something else. It is spared by a tag
-// of its own, for which the packet mark stands in during routing.
-//
-// All perimeters share the tags. So each step has its own hook priority, and every table takes it before
-// any takes the next.
-std::string SharedChains(const Guards& guards) {
-  if (guards.shared.empty()) return "";
-  AddressSet shared, heard;
-  for (const auto& service : guards.shared) shared.Add(service.second);
+std::string Fill(std::string_view text, const Family& family) {
+  return fmt::format(fmt::runtime(text), family.match, family.v4 ? "id" : "flowlabel",
+                     family.v4 ? "ip saddr" : "@nh,160,32");
+}
+
+std::string NameOf(const Note& note, const Family& family) {
+  return fmt::format("suspects_{}_{}", note.name, family.match);
+}
+
+std::string Declare(std::string_view kind, const Note& note, const Family& family,
+                    std::string_view value = "") {
+  return Block(fmt::format("{} {}", kind, NameOf(note, family)),
+               {fmt::format("typeof {}{}; size {}; flags dynamic,timeout; timeout 1s", Fill(note.key, family),
+                            value, note.size)});
+}
+
+// A priority for each shared socket, so that a packet tells what was dialed.
+class Tags {
+ public:
+  Tags(const Guards& guards, const std::string& name) {
+    uint32_t tag = kFirst + std::hash<std::string>()(name) % kStarts;
+    for (const auto& service : guards.shared) {
+      for (const Destination& to : service.second) by_socket_.emplace_back(to, Text(tag++));
+    }
+  }
+
+  const std::vector<std::pair<Destination, std::string>>& by_socket() const { return by_socket_; }
+  std::string All() const {
+    const std::string& first = by_socket_.front().second;
+    return by_socket_.size() == 1 ? first : first + "-" + by_socket_.back().second;
+  }
+
+ private:
+  static constexpr uint32_t kFirst = 0xf0000000;
+  static constexpr uint32_t kStarts = 0x0f000000;
+
+  static std::string Text(uint32_t tag) { return fmt::format("{:x}:{:x}", tag >> 16, tag & 0xffff); }
+
+  std::vector<std::pair<Destination, std::string>> by_socket_;
+};
+
+std::string SharedSets(const Guards& guards) {
+  AddressSet shared, heard, known = guards.inside;
   for (HostId host = 0; host < guards.catalog.host_count(); ++host) {
     if (!guards.perimeter.graph().IsUnheard(host)) heard.Add(AddressSetOf(guards.catalog.OwnAddresses(host)));
   }
-  std::string out = AddressSets("shared", shared) + AddressSets("heard", heard);
+  known.Add(heard);
+  for (const auto& [id, sockets] : guards.shared) {
+    for (const Destination& to : sockets) shared.Add(AddressRange::Of(to.address));
+    known.Add(guards.Admitted(guards.perimeter.members().at(id).clients));
+    known.Add(guards.Admitted(guards.perimeter.members().at(id).one_way));
+  }
+  std::string out = AddressSets("shared", shared) + AddressSets("heard", heard) + AddressSets("known", known);
   for (const Family& family : kFamilies) {
-    for (const std::string_view stage : {"dialed", "led"}) {
-      out += Set(fmt::format("set suspects_{}_{}", stage, family.match),
-                 fmt::format("{0} . {0} . inet_proto . inet_service; {1}", family.type, kSuspectLimits), {});
+    for (const Note& note : kPacketNotes) out += Declare("set", note, family);
+    out += Declare("map", kPriority, family, " : meta priority");
+  }
+  return out;
+}
+
+std::string Tagging(const Tags& tags) {
+  Lines tag, untag = {"meta priority set none"};
+  for (const Family& family : kFamilies) {
+    const std::string key = Fill(kPriority.key, family), map = NameOf(kPriority, family);
+    const std::string_view only = family.v4 ? "meta nfproto ipv4" : "meta nfproto ipv6";
+    tag.push_back(fmt::format("{} meta priority != none add @{} {{ {} : meta priority }}", only, map, key));
+    untag.push_back(fmt::format("{} meta priority set {} map @{}", only, key, map));
+  }
+  for (const auto& [to, priority] : tags.by_socket()) {
+    tag.push_back(fmt::format("{0} saddr != @heard_{0} {1}meta priority set {2} accept",
+                              FamilyOf(to.address).match, At(to), priority));
+  }
+  tag.emplace_back("goto blocked");
+  return Block("chain suspect", tag) + Block("chain untag", untag);
+}
+
+std::string AfterDnat(const Tags& tags) {
+  Lines rules;
+  for (const auto& [to, priority] : tags.by_socket())
+    rules.push_back(fmt::format("meta priority {} {}goto untag", priority, At(to)));
+  rules.emplace_back("fib daddr type local goto blocked");
+  for (const Family& family : kFamilies) {
+    for (const Note& note : kPacketNotes) {
+      rules.push_back(fmt::format("{}update @{} {{ {} }} goto untag", note.only, NameOf(note, family),
+                                  Fill(note.key, family)));
     }
   }
-  const auto for_both = [](std::string_view rule, Lines last = {}) {
-    Lines rules;
-    for (const Family& family : kFamilies) {
-      rules.push_back(fmt::format(fmt::runtime(rule), fmt::arg("ip", family.match),
-                                  fmt::arg("call", fmt::format(kCall, family.match)),
-                                  fmt::arg("suspect", kSuspectTag), fmt::arg("bystander", kBystanderTag),
-                                  fmt::arg("mark", kBystanderMark)));
+  rules.emplace_back("goto blocked");
+  return Block("chain tagged", rules) + BaseChain("after_dnat", "prerouting", "dstnat + 5",
+                                                  {fmt::format("meta priority {} goto tagged", tags.All())});
+}
+
+// Nothing can be rejected as late as postrouting.
+std::string AfterSnat() {
+  Lines rules;
+  for (const Family& family : kFamilies) {
+    for (const Note& note : kPacketNotes) {
+      rules.push_back(fmt::format("{}{} @{} {}counter drop", note.only, Fill(note.key, family),
+                                  NameOf(note, family), Fill(note.dropped, family)));
     }
-    rules.insert(rules.end(), last.begin(), last.end());
-    return rules;
-  };
-  const auto first_packets = [](std::string_view chain) -> Lines {
-    return {fmt::format("{} goto {}", kNewConnection, chain), fmt::format("meta l4proto udp goto {}", chain)};
-  };
-  const auto if_tagged = [](std::string_view tag, std::string_view action) {
-    return fmt::format("meta priority {} {}", tag, action);
-  };
-  out += Block("chain passing", GuardedSocketRules(guards));
-  out +=
-      Block("chain suspect", for_both("{ip} saddr != @heard_{ip} update @suspects_dialed_{ip} {{ {call} }} "
-                                      "meta priority set {suspect} accept",
-                                      {"goto blocked"}));
-  out += BaseChain("untranslated", "prerouting", "dstnat + 4",
-                   for_both("meta priority {suspect} {call} @suspects_dialed_{ip} meta priority set none"));
-  out += Block("chain led", for_both("fib daddr type != local update @suspects_led_{ip} {{ {call} }} accept",
-                                     {"goto blocked"}));
-  out += BaseChain("after_dnat", "prerouting", "dstnat + 5", {if_tagged(kSuspectTag, "goto led")});
-  out += Block("chain bystander", for_both("{call} @suspects_led_{ip} meta priority != {suspect} "
-                                           "meta mark 0 meta mark set {mark}"));
-  out += BaseChain("before_routing", "prerouting", "dstnat + 6", first_packets("bystander"));
-  out += BaseChain("after_routing", "forward", "raw",
-                   for_both("meta mark {mark} {call} @suspects_led_{ip} "
-                            "meta mark set 0 meta priority set {bystander}"));
-  // Nothing can be rejected as late as postrouting.
-  out += Block("chain unmasked",
-               for_both("{call} @suspects_led_{ip} meta priority != {bystander} counter drop"));
-  out += BaseChain("after_snat", "postrouting", "srcnat + 10", first_packets("unmasked"));
-  return out + BaseChain("untag", "postrouting", "srcnat + 11",
-                         {if_tagged(kSuspectTag, "meta priority set none"),
-                          if_tagged(kBystanderTag, "meta priority set none")});
+  }
+  return Block("chain unmasked", rules) +
+         BaseChain("after_snat", "postrouting", "srcnat + 10",
+                   {fmt::format("{} goto unmasked", kNewConnection), "meta l4proto udp goto unmasked"});
+}
+
+}  // namespace
+
+std::string SharedChains(const Guards& guards, const std::string& name) {
+  if (guards.shared.empty()) return "";
+  const Tags tags(guards, name);
+  return SharedSets(guards) + Block("chain passing", GuardedSocketRules(guards)) + Tagging(tags) +
+         AfterDnat(tags) + AfterSnat();
 }
 
 }  // namespace ripplemap::perimeter::nft

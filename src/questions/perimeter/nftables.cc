@@ -144,7 +144,8 @@ std::string Write(const Guards& guards, const std::string& name) {
   out += AddressSets("inside", guards.inside);
   for (const auto& member : guards.perimeter.members()) out += ServiceChain(guards, member.first);
   for (const Family& family : kFamilies) out += SocketSets(guards, family);
-  return out + SharedChains(guards) + HostChains(guards) + SendingChains(guards) + BaseChains(guards) + "}\n";
+  return out + SharedChains(guards, name) + HostChains(guards) + SendingChains(guards) + BaseChains(guards) +
+         "}\n";
 }
 
 }  // namespace

@@ -7,7 +7,6 @@
 #include <span>
 
 #include "plumbing/base/error.h"
-#include "questions/perimeter/nftables.h"
 
 namespace ripplemap::perimeter {
 namespace {
@@ -194,8 +193,7 @@ class RuleReader {
   bool TakeNote() {
     if (in_.Take("limit rate * burst * packets") || in_.Take("limit rate *")) return limited_ = true;
     if (in_.Take("update")) {
-      const std::string set = in_.Word();
-      in_.Require(set != "@here" && set.starts_with('@') && IsLearned(set.substr(1)));
+      in_.Require(in_.Word().starts_with("@asked_"));
       return !in_.Group().empty();
     }
     return in_.Take("counter packets * bytes *") || in_.Take("counter") || in_.Take("log prefix *") ||
@@ -220,20 +218,8 @@ class RuleReader {
     return in_.Take("meta l4proto udp=17") && Only(/*udp=*/true);
   }
 
-  // A rule that looks these up, like the tags, only carries out after NAT what a service's chain has decided.
-  bool TakeSuspects() {
-    in_.Require(in_.Word().starts_with("@suspects_"));
-    while (!in_.done()) in_.Word();
-    return On(0);
-  }
-
   bool TakeRoute() {
     if (in_.Take("iif != lo")) return true;
-    if (in_.Take(fmt::format("meta priority {}", kSuspectTag)) ||
-        in_.Take(fmt::format("meta priority {}", kBystanderTag)))
-      return On(0);
-    if (in_.Take(fmt::format("meta mark {} * saddr . * daddr . meta l4proto . * dport", kBystanderMark)))
-      return TakeSuspects();
     if (in_.Take("fib daddr type local=2")) return On(Bit(Probe::kToHost));
     if (in_.Take("fib saddr type local=2")) return On(Bit(Probe::kFromHost));
     if (in_.Take("fib daddr type unicast=1") || in_.Take("fib daddr type != local=2"))
@@ -286,7 +272,6 @@ class RuleReader {
       in_.Require(in_.Word().starts_with("@asked_"));
       return On(0);
     }
-    if (in_.Take("saddr . * daddr . meta l4proto . * dport")) return TakeSuspects();
     if (in_.Take("saddr")) return Lookup(Match::kSource);
     if (in_.Take("daddr . tcp dport")) return Only(/*udp=*/false) && Lookup(Match::kSocket);
     if (in_.Take("daddr . udp dport")) return Only(/*udp=*/true) && Lookup(Match::kSocket);
@@ -330,6 +315,13 @@ class RuleReader {
   bool limited_ = false;  // it matches only some of the packets that meet its conditions
 };
 
+// Such a rule only carries out after NAT what a service's chain has decided.
+bool HandlesSuspects(Words rule) {
+  const bool tagged = Cursor(rule).Take("meta priority");
+  return (tagged && (rule.back() == "tagged" || rule.back() == "untag")) ||
+         std::ranges::any_of(rule, [](std::string_view word) { return word.starts_with("@suspects_"); });
+}
+
 void ReadChain(Words body, Chain& chain, Table& table) {
   for (const Words statement : Parts(body, ";")) {
     Cursor in(statement);
@@ -338,7 +330,7 @@ void ReadChain(Words body, Chain& chain, Table& table) {
       in.Require(chain.hook != "ingress");
     } else if (in.Take("policy")) {
       chain.accepts = in.Take("accept");
-    } else {
+    } else if (!HandlesSuspects(statement)) {
       chain.rules.push_back(RuleReader(statement, table).Read());
     }
   }
