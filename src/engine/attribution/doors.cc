@@ -59,6 +59,7 @@ Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots
     } else {
       calls_.Add(-kNever, until, 0);
       replies_.Add(-kNever, until, 0);
+      open_until_ = std::max(open_until_, until);
     }
   }
   for (const auto& [key, end] : blind_spots.older_ends()) {
@@ -196,6 +197,7 @@ Doors::Trip Doors::TripOf(const Channel& channel, const Message& input, Offset a
   return {.out = trip.out,
           .back = std::min(trip.back - blur_, horizon),
           .reused = trip.reused - blur_,
+          .reused_if_cleared = trip.reused_if_cleared - blur_,
           .freed = trip.freed - blur_};
 }
 
@@ -227,17 +229,23 @@ Doors::Trip Doors::AfterRequest(const Channel& channel, const Message& request, 
   if (MayBlockUnseen(channel, request, at)) answered = at;
   Offset answer_left = connections ? std::max(at, answered - closing_) : answered;
   if (kept_open_.contains(connection)) answer_left = at;
-  const Offset out =
-      std::min(calls_.FirstFrom(at, connections ? connection : Passages::kNoConnection), answer_left);
+  const Offset called = calls_.FirstFrom(at, connections ? connection : Passages::kNoConnection);
+  const Offset out = std::min(called, answer_left);
   // The answer frees a worker, which may turn to a neighbour's work with no message. And a connection's end
   // comes some time after its answer, so there the caller may go on at once.
   Offset back = !alone_ || connections ? answered : replies_.FirstFrom(answered);
   back = std::min(back, FirstOfNeighbours(&Server::requests, channel.service, out));
+  const auto reused_after = [&](Offset left) {
+    return FirstOfNeighbours(&Server::open, channel.service,
+                             std::min(left, open_calls_.FirstFrom(at, connection)));
+  };
+  const Offset reused = reused_after(out);
+  const bool can_be_cleared = HidesAnswer(channel, request) && !kept_open_.contains(connection);
   // Any reply may be a message that a broker pushes to a neighbour, or the end of its wait in a shared queue.
   return {.out = out,
           .back = std::min(back, replies_.FirstFrom(out)),
-          .reused = FirstOfNeighbours(&Server::open, channel.service,
-                                      std::min(out, open_calls_.FirstFrom(at, connection)))};
+          .reused = reused,
+          .reused_if_cleared = can_be_cleared ? reused_after(called) : reused};
 }
 
 Doors::Trip Doors::AfterReply(const Channel& channel, const Message& reply, Offset at,

@@ -24,6 +24,8 @@ class Doors {
     Offset back = 0;  // the last moment of the race
     // When it could be back sooner, if connections that last under a second are used more than once.
     Offset reused = kNever;
+    // The same, once holds have shown that the mark doesn't leave in an answer to a client on this host.
+    Offset reused_if_cleared = reused;
     // When a neighbour's answer could free a worker, if `back` doesn't allow for that.
     Offset freed = kNever;
   };
@@ -64,6 +66,8 @@ class Doors {
   double untimed_inputs() const { return untimed_inputs_; }
   // Not all doors are recorded from here on.
   Offset until() const { return until_; }
+  // Up to here, a call that is open from before the span ends every race at its start.
+  Offset open_until() const { return open_until_; }
 
  private:
   struct Server {
@@ -90,6 +94,7 @@ class Doors {
   Offset closing_;  // by which an answer may take effect before it is recorded
   bool alone_;
   Offset until_ = kWholeSpan;
+  Offset open_until_ = -kNever;
   double untimed_inputs_ = 0;
   double unlisted_requests_ = 0;             // to a host with one service
   std::vector<Offset> unprompted_replies_;   // that were pushed, or came long after their call

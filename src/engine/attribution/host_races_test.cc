@@ -532,18 +532,55 @@ TEST_F(HostRacesTest, NothingIsProvedIfMarksHoldNothing) {
   for (const auto& [claim, statistic] : Run(200)) EXPECT_LT(statistic, kNoProof);
 }
 
+// The last channel is the local client's. No call moves.
+void HoldAnswers(HostSpan& span) {
+  for (size_t i = 0; i < span.channels.back().replies.size(); i += 20) {
+    span.reply_trials.push_back({.service = kFront,
+                                 .server = kApp,
+                                 .coin = {.odds = 2048, .hold_us = kUsualHold, .marked = true},
+                                 .name = span.channels.back().replies[i].name});
+  }
+}
+
 TEST_F(HostRacesTest, ALocalClientsConnectionsCountOnlyOnceItsAnswersAreShownNotToMoveTheCalls) {
   EXPECT_THAT(Run(40, AsLocalConnections), IsEmpty());
   const auto hold_answers = [&](HostSpan& span) {
     AsLocalConnections(span);
-    for (size_t i = 0; i < span.channels.back().replies.size(); i += 20) {
-      span.reply_trials.push_back({.service = kFront,
-                                   .server = kApp,
-                                   .coin = {.odds = 2048, .hold_us = kUsualHold, .marked = true},
-                                   .name = span.channels.back().replies[i].name});
-    }
+    HoldAnswers(span);
   };
   EXPECT_GT(Run(40, hold_answers)[kCall], kProof);
+}
+
+// kSide is the client, and has its own client's connection open all the while. kFront's connection ends
+// within a millisecond of the call, so for all that its end tells, the answer may have come first.
+TEST_F(HostRacesTest, AQuickServiceBehindANeighbourIsProvedToCallOnceItsAnswersAreShownNotToMoveTheCalls) {
+  const auto behind_side = [](HostSpan& span) {
+    Channel side{.inbound = true, .service = kSide, .owner = 1, .peers = {{.host = kEdge}}};
+    for (const Message& request : span.channels[0].requests)
+      side.requests.push_back({.at = std::max(request.at - 100, 0), .connection = request.connection});
+    span.channels[0].replies = span.channels[1].replies = side.replies = span.channels[1].requests;
+    for (Message& end : span.channels[1].replies) end.at += 400;
+    for (Message& end : span.channels[0].replies) end.at += 500;
+    for (Message& end : side.replies) end.at += 600;
+    span.channels.push_back(side);
+    AsLocalConnections(span);
+  };
+  EXPECT_THAT(Run(40, behind_side), IsEmpty());
+  const auto hold_answers = [&](HostSpan& span) {
+    behind_side(span);
+    HoldAnswers(span);
+  };
+  EXPECT_GT(Run(20, hold_answers)[kCall], kProof);
+}
+
+TEST_F(HostRacesTest, NoBetIsLostWhileAnOlderConnectionEndsEveryRace) {
+  const auto connections = [](HostSpan& span) { span.sensor = Sensor::kConnections; };
+  ASSERT_GT(Run(20, connections)[kCall], kProof);
+  const auto with_pool = [&](HostSpan& span) {
+    connections(span);
+    span.other.push_back({.kind = OtherTraffic::Kind::kOpen, .service = kStore, .peer = kData, .count = 1});
+  };
+  EXPECT_THAT(Run(2, with_pool), IsEmpty());
 }
 
 TEST_F(HostRacesTest, CallsWithAKnownOwnerAreLeftToTheCore) {

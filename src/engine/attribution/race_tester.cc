@@ -65,6 +65,7 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
     const bool won = output.outputs[i] <= std::min(trip->back, may_free_worker_ ? trip->freed : kNever);
     counts.plain_won += won ? weight : 0;
     counts.sure_won += won && output.outputs[i] <= trip->reused ? weight : 0;
+    counts.cleared_won += won && output.outputs[i] <= trip->reused_if_cleared ? weight : 0;
     if (flip.coin.marked) continue;
     if (won && Scatter(uint64_t{message.name} << 32 | i) % kHandicap != 0) counts.kept += worth;
     if (!flip.coin.flipped()) wins = {.raced = wins.raced + 1, .won = wins.won + (won ? 1.0F : 0.0F)};
@@ -75,13 +76,15 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
 Tally RaceTester::Bet(const Race& race) {
   if (!pair_.promising()) return {};
   Tally tally;
-  if (Information() > 0 && race.doors.untimed_inputs() * kHandicap <= ExpectedWinners(race)) {
+  const bool cleared = calls_stayed_ >= kVotesToStay;
+  if (Information() > 0 && race.doors.untimed_inputs() * kHandicap <= ExpectedWinners(race) &&
+      (cleared || !rehearsals_.MayRestOnReuse(rehearsals_.sure_fall))) {
     const double neutral = NeutralCount();
     for (const Flip& flip : race.input.flips) {
-      if (flip.message == kUnrecorded) continue;
+      // Where no sham can win, each would pass for a mark, and lose what other spans have gained.
+      if (flip.message == kUnrecorded || flip.at <= race.doors.open_until()) continue;
       const Channel& input = *race.input.channel;
-      if (race.doors.HidesAnswer(input, Coming(input)[flip.message]) && calls_stayed_ < kVotesToStay)
-        continue;
+      if (race.doors.HidesAnswer(input, Coming(input)[flip.message]) && !cleared) continue;
       const auto counts = Count(race, flip);
       if (!counts) continue;
       const int level = LevelOf(neutral - (flip.coin.marked ? counts->all : counts->kept));
@@ -147,13 +150,13 @@ bool RaceTester::NeedsHeldAnswers() const { return Information() > 0 && calls_st
 void RaceTester::Rehearsals::Fade() {
   constexpr double kKept = 0.75;
   for (double* sum : {&inputs, &sham_wealth, &held, &fall, &squared_fall, &raced_fall, &unraced_fall,
-                      &sure_fall, &squared_sure_fall})
+                      &sure_fall.sum, &sure_fall.squares, &cleared_fall.sum, &cleared_fall.squares})
     *sum *= kKept;
 }
 
 // A mark that travels on a connection that is used again can't get through while none is open.
-bool RaceTester::Rehearsals::MayRestOnReuse() const {
-  return sure_fall != raced_fall && sure_fall <= kClearErrors * std::sqrt(squared_sure_fall);
+bool RaceTester::Rehearsals::MayRestOnReuse(const Fall& without) const {
+  return without.sum != raced_fall && without.sum <= kClearErrors * std::sqrt(without.squares);
 }
 
 // An input that came on time looks like one that came a hold earlier, and was held.
@@ -163,7 +166,8 @@ void RaceTester::Rehearse(const Race& race) {
       std::ranges::lower_bound(inputs, race.doors.until(), {}, &Message::at) - inputs.begin();
   // A rare output needs more inputs, and each of them costs less.
   // So do outputs that seldom come with no connection open.
-  const bool doubted = rehearsals_.sure_fall > 0 && rehearsals_.MayRestOnReuse();
+  const bool doubted =
+      rehearsals_.cleared_fall.sum > 0 && rehearsals_.MayRestOnReuse(rehearsals_.cleared_fall);
   const double wanted =
       kRehearsalsInSpan / (doubted ? 1.0 / 8 : std::clamp(4 * rehearsed_law_, 1.0 / kRehearsalsInSpan, 1.0));
   if (++spans_ % kEnoughRehearsals != 0 && rehearsals_.inputs > kEnoughRehearsals * wanted) return;
@@ -184,8 +188,8 @@ void RaceTester::Rehearse(const Race& race) {
     rehearsals_.fall += fall;
     rehearsals_.squared_fall += fall * fall;
     rehearsals_.raced_fall += sham->plain_won - held->plain_won;
-    rehearsals_.sure_fall += sham->sure_won - held->sure_won;
-    rehearsals_.squared_sure_fall += std::pow(sham->sure_won - held->sure_won, 2);
+    rehearsals_.sure_fall.Add(sham->sure_won - held->sure_won);
+    rehearsals_.cleared_fall.Add(sham->cleared_won - held->cleared_won);
     rehearsals_.unraced_fall += sham->plain_all - held->plain_all;
   }
 }
@@ -207,7 +211,7 @@ double RaceTester::Information() const {
   if (pair_.AnswersMayBeWoken() || borrowed_.Explain()) return 0;
   if (sums.fall <= kStandardErrors * std::sqrt(sums.squared_fall)) return 0;
   if (sums.raced_fall <= std::max(0.0, kLeastShareWinning * sums.unraced_fall)) return 0;
-  if (sums.MayRestOnReuse()) return 0;
+  if (sums.MayRestOnReuse(sums.cleared_fall)) return 0;
   const double best_stake = sums.fall * sums.fall / sums.squared_fall / sums.inputs / 2;
   return std::max(NeutralCount() - sums.held / sums.inputs, best_stake / 2);
 }

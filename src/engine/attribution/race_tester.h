@@ -53,7 +53,17 @@ class RaceTester {
     // All, and the winners, whatever share wins at their lag.
     double plain_all = 0;
     double plain_won = 0;
-    double sure_won = 0;  // with no connection open that could have been used again
+    double sure_won = 0;     // with no connection open that could have been used again
+    double cleared_won = 0;  // the same, if local clients' answers are no way out
+  };
+  struct Fall {
+    double sum = 0;
+    double squares = 0;
+
+    void Add(double fall) {
+      sum += fall;
+      squares += fall * fall;
+    }
   };
   // Sums over ordinary inputs, each counted as it was and as if it had been held.
   struct Rehearsals {
@@ -65,11 +75,11 @@ class RaceTester {
     // The fall of the plain counts, with doors and without.
     double raced_fall = 0;
     double unraced_fall = 0;
-    double sure_fall = 0;
-    double squared_sure_fall = 0;
+    Fall sure_fall;
+    Fall cleared_fall;
 
     void Fade();
-    bool MayRestOnReuse() const;
+    bool MayRestOnReuse(const Fall& without) const;
   };
 
   // Of the outputs at some lags.
