@@ -1,6 +1,6 @@
 # A detector presumed that records had been read
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testers of the history and of the operator's tools (models).
 
@@ -19,7 +19,7 @@ State: partly fixed
 
 **Tests.** `Detecting.ANewDetectorReadsASlowClocksFirstPieceOfAnOldSpan`, `RecordsThatAHostSendsToItsFormerSiteAreRead`, `ANewMapGetsTheClientsOfTheTimeBeforeIt`,
 `AStoppedAgentsBacklogIsReadThoughTheCollectorsHaveForgottenIt` and `ADeadAgentsUnsealedSpanIsReadThoughAllHaveForgottenIt`.
-`ANewDetectorReadsOnceAllThatHasLatelyComeBehindItsPosition` replaces a test that required the presumption.
+`ANewDetectorReadsOnceAllThatHasLatelyComeBehindItsPosition` replaces a test that required the presumption. A retester found it weaker, since it passed even if a late second piece was ignored, so it now adds one after the first reading too.
 
 **A regression,** found by an independent tester of the fix (a model). A restore drops the earlier catalogs, so the 15 minutes were read again with one in which a host was already retired. Its address became an outside client, and the default rules admitted it.
 Before the oldest catalog that is kept, retired hosts now keep their addresses. Test: `CatalogTimeline.BeforeTheOldestCatalogARetiredHostStillHasItsAddress`.
@@ -27,9 +27,10 @@ Before the oldest catalog that is kept, retired hosts now keep their addresses. 
 The same tester found another. After a failover, a call of 9 minutes ago was read again at its server, and listed as one that only the server had recorded, which made every service of the client's host a suspect.
 Whether the client had told of it was judged by the present. It now goes by the record's time. Test: `Clients.ThatRecordedTheirCallAreNotListedAgainWhenTheServersRecordIsReadAgain`.
 
-**Still open.** The way through the last day is not saved. The tester restarted a detector 10 s after `start-afresh`, and a client of 30 minutes ago stayed off the map. It needs a second position for each host in the head, which we did not try.
-Test: `KnownIssue.ANewMapGetsTheEarlierClientsThoughItsDetectorRestarts`.
+**A gap,** found by the same tester. Only the detector knew that a host's last day was still to be read. It was restarted 10 s after `start-afresh`, and a client of 30 minutes ago stayed off the map.
+The head now lists the hosts with an unread past. A host leaves that list by a report that follows the sightings of that day, once every site has answered for every minute and every shard has saved them. Until then, each new detector begins the day again.
+Tests: `Detecting.ANewMapGetsTheEarlierClientsThoughItsDetectorRestarts` and the three after it.
 
-**Cost.** A host's new detector reads its last 15 minutes again, on a thread of its own. Each detector lists each minute about four times at every site, and not only at its hosts'.
+**Cost.** A host's new detector reads its last 15 minutes again, on a thread of its own. Each detector lists each minute about four times at every site, and not only at its hosts'. The saved positions have a new field, and a head without it has no unread past.
 
 **Limits,** from reading. A record that is read out of turn keeps its own date, so one from a clock over a day slow expires at once.

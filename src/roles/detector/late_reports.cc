@@ -20,6 +20,11 @@ void LateReports::Add(HostId host, SpanId span, pb::HostSummary sightings) {
   *report.mutable_sightings() = std::move(sightings);
 }
 
+void LateReports::EndPast(HostId host) {
+  Add(host, 0, {});
+  entries_.back().ends_past = true;
+}
+
 bool LateReports::full() const {
   return entries_.size() >= kMostWaiting && last_serial_ - taken_serial_ >= kMostWaiting;
 }
@@ -28,7 +33,9 @@ void LateReports::AddTo(pb::SyncRequest& request, uint32_t shards) const {
   size_t bytes = 0;
   for (const Entry& entry : entries_) {
     if (entry.serial <= taken_serial_ || bytes >= kBytesPerRequest) continue;
-    bytes += (*request.add_late_reports() = DivideReport(entry.report, shards)).ByteSizeLong();
+    pb::DividedReport& divided = *request.add_late_reports() = DivideReport(entry.report, shards);
+    divided.set_ends_past(entry.ends_past);
+    bytes += divided.ByteSizeLong();
     request.set_late_serial(entry.serial);
   }
 }

@@ -16,6 +16,8 @@ namespace ripplemap::detector {
 class LateReports {
  public:
   void Add(HostId host, SpanId span, pb::HostSummary sightings);
+  // Tells that the reports so far have all of the host's past.
+  void EndPast(HostId host);
   // Whether too many are waiting for a leader.
   bool full() const;
 
@@ -26,6 +28,7 @@ class LateReports {
  private:
   struct Entry {
     pb::HostReport report;
+    bool ends_past = false;
     uint64_t serial = 0;
     Micros taken_at = 0;
   };

@@ -19,6 +19,13 @@ constexpr SpanId kDaySpans = kDay / kSpanLength;
 
 SpanId MinuteOf(SpanId span) { return span - span % kMinuteSpans; }
 
+// The newer entry of a host counts.
+template <typename Group>
+void Join(Group& group, Group newer) {
+  newer.merge(group);
+  group = std::move(newer);
+}
+
 }  // namespace
 
 Rereader::Rereader(std::string name, Site& site, Workload& workload, const Clock& clock)
@@ -26,6 +33,8 @@ Rereader::Rereader(std::string name, Site& site, Workload& workload, const Clock
 
 void Rereader::Step() {
   const bool looks = clock_.Steady() >= next_look_;
+  if (!gone_through_.empty() && due_.empty() && failed_.empty() && partly_seen_.empty())
+    FinishPasts(workload_.WholeView());
   const bool idle = due_.empty() && newcomers_.empty() && history_hosts_.empty();
   if ((!looks && idle) || !workload_.TakesLateReports()) return;
   Workload::View view = workload_.WholeView();
@@ -58,7 +67,7 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
   Micros since = known_until_;
   std::map<HostId, Position> positions;
   std::set<SpanId> passed;
-  std::set<HostId> unsought;
+  Group unsought;
   const SpanId horizon = Horizon();
   const auto pass = [&](SpanId first, SpanId end) {
     if (first >= end) return;
@@ -67,10 +76,12 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
       passed.insert(minute);
   };
   for (const Workload::Cursor& cursor : view.cursors) {
-    positions[cursor.host] = {.analyzer = cursor.analyzer, .site = cursor.site, .next = cursor.next};
+    positions[cursor.host] = {
+        .analyzer = cursor.analyzer, .site = cursor.site, .next = cursor.next, .unplaced = cursor.unplaced};
     const Position& before = positions_[cursor.host];
     const bool is_new = before.analyzer.lock() != cursor.analyzer;
-    if (is_new && FirstUnsought(cursor) < kMaxSpan) unsought.insert(cursor.host);
+    if ((is_new || before.unplaced != cursor.unplaced) && FirstUnsought(cursor) < kMaxSpan)
+      unsought[cursor.host] = positions[cursor.host];
     if (is_new || before.site != cursor.site) since = std::min(since, now - kLookBack);
     pass(is_new || before.next == 0 ? cursor.next - kLookBack / kSpanLength : before.next, cursor.next);
     if (!is_new) pass(std::max(cursor.next, horizon_), horizon);
@@ -91,7 +102,7 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
   known_until_ = whole ? now : std::max(known_until_, now - kLookBack);
   positions_ = std::move(positions);
   due_.merge(passed);
-  newcomers_.merge(unsought);
+  Join(newcomers_, std::move(unsought));
   horizon_ = horizon;
   due_.merge(std::exchange(failed_, {}));
 }
@@ -107,12 +118,23 @@ void Rereader::ReadHistory(Workload::View view) {
   SpanId first = kMaxSpan;
   for (const Workload::Cursor& cursor : view.cursors) first = std::min(first, FirstUnsought(cursor));
   const SpanId minute = MinuteOf(std::max({history_next_, first, now - kDaySpans}));
-  if (minute > now) return history_hosts_.clear();
+  if (minute > now) return Join(gone_through_, std::exchange(history_hosts_, {}));
   std::erase_if(view.cursors, [&](const Workload::Cursor& cursor) {
     return FirstUnsought(cursor) >= minute + kMinuteSpans;
   });
   history_next_ = minute + kMinuteSpans;
   history_next_ = Reread(view, minute);
+}
+
+// A host that has been away since it joined its group has another analyzer, and has joined a later one.
+void Rereader::FinishPasts(const Workload::View& view) {
+  for (const Workload::Cursor& cursor : view.cursors) {
+    const auto found = gone_through_.find(cursor.host);
+    if (found != gone_through_.end() && found->second.unplaced &&
+        found->second.analyzer.lock() == cursor.analyzer)
+      workload_.FinishPast(cursor, name_);
+  }
+  gone_through_.clear();
 }
 
 // One host's unreadable span holds up no other.

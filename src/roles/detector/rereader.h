@@ -32,10 +32,14 @@ class Rereader {
     std::weak_ptr<HostAnalyzer> analyzer;
     std::string site;
     SpanId next = 0;
+    bool unplaced = false;
   };
+  // Each host, as it was when it joined.
+  using Group = std::map<HostId, Position>;
 
   void FindDueMinutes(const Workload::View& view);
   void ReadHistory(Workload::View view);
+  void FinishPasts(const Workload::View& view);
   // Returns the next span after the minute in which the site may have any record.
   SpanId Reread(const Workload::View& view, SpanId first);
   // The host's spans from this one on will get their turn.
@@ -58,8 +62,9 @@ class Rereader {
   std::set<std::string> missed_;
   SpanId horizon_ = 0;  // at the last look
   // Hosts that came with unsought spans. Up to a day is read, for one group of them at a time.
-  std::set<HostId> newcomers_;
-  std::set<HostId> history_hosts_;
+  Group newcomers_;
+  Group history_hosts_;
+  Group gone_through_;  // but for the minutes that must be listed again
   SpanId history_next_ = 0;
 };
 

@@ -104,7 +104,7 @@ class Detector {
   Failover controllers_;
   const detector::Sites sites_;
   const std::map<std::string, detector::SiteWatch> watches_;
-  detector::Workload workload_{clock_};
+  detector::Workload workload_{clock_, sites_.size()};
   detector::Scanner scanner_;
   bool has_leader_ = false;
   Repeater sync_thread_;

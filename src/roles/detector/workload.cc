@@ -26,7 +26,7 @@ void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment, Micros 
     *this = Host{.briefing = briefing, .records_per_s = records_per_s};
   }
   received = assignment.received();
-  unplaced = unplaced || (received < 0 && next == 0);
+  unplaced = unplaced || assignment.past_unread() || (received < 0 && next == 0);
   if (received >= next) {
     next = received + 1;
     forgotten = received;
@@ -182,6 +182,13 @@ void Workload::FinishLate(const Cursor& cursor, const std::string& site, SpanId 
   if (host == nullptr) return;
   host->read[site].Note(span, portion);
   if (sightings.ByteSizeLong() > 0) late_.Add(cursor.host, span, std::move(sightings));
+}
+
+void Workload::FinishPast(const Cursor& cursor, const std::string& site) {
+  const std::scoped_lock lock(mutex_);
+  Host* const host = Find(cursor);
+  if (host != nullptr && host->past_read_at.insert(site).second && host->past_read_at.size() == sites_)
+    late_.EndPast(cursor.host);
 }
 
 void Workload::NoteSearched(const Cursor& cursor, SpanId end) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "engine/analyzer/host_analyzer.h"
@@ -31,7 +32,7 @@ class Workload {
     HostId host = kNoHost;
     std::shared_ptr<HostAnalyzer> analyzer;  // for one thread at a time
     std::string site;                        // where its spans are read in turn
-    bool unplaced = false;                   // it came with no position, so nothing of its past is mapped
+    bool unplaced = false;                   // the map may lack its day before `next`
     SpanId next = 0;                         // spans before this are done; 0 if none is
     SpanId searched = 0;                     // spans before this had nothing to read when last looked for
     SpanId recorded = -1;                    // the newest span that is known to have records
@@ -44,8 +45,8 @@ class Workload {
     std::vector<Cursor> cursors;
   };
 
-  // `clock` must outlive the workload.
-  explicit Workload(const Clock& clock) : clock_(clock) {}
+  // `clock` must outlive the workload. `sites` is how many the detector reads.
+  Workload(const Clock& clock, size_t sites) : clock_(clock), sites_(sites) {}
 
   // The two halves of one exchange with the leader. A request that gets no reply is simply dropped.
   pb::SyncRequest MakeRequest() const;
@@ -60,7 +61,7 @@ class Workload {
   bool HasNews(const Cursor& cursor, const std::string& site, SpanId span, const HostSpanCopies& copies,
                Source source);
   bool TakesLateReports() const;
-  // The next five are ignored if the cursor is void. `portion` is what was read.
+  // The next six are ignored if the cursor is void. `portion` is what was read.
   // The host's holds may go on for `read_for`, by when its next complete span is due.
   void Finish(const Cursor& cursor, pb::HostReport report, Portion portion, size_t records, Micros read_for);
   // For a span that was not tested. A report goes out only if there are sightings.
@@ -68,6 +69,8 @@ class Workload {
   // The same, for a span that is read out of turn, at any site.
   void FinishLate(const Cursor& cursor, const std::string& site, SpanId span, Portion portion,
                   pb::HostSummary sightings);
+  // An unplaced host's last day has been read at one site. The leader is told once that holds for all.
+  void FinishPast(const Cursor& cursor, const std::string& site);
   void NoteSearched(const Cursor& cursor, SpanId end);
   // If that is news, all the spans that are not done are searched again.
   void NoteRecorded(const Cursor& cursor, SpanId span);
@@ -85,6 +88,7 @@ class Workload {
     SpanId forgotten = -1;   // the last span whose report this detector could not send again
     std::deque<pb::HostReport> reports;
     bool unplaced = false;
+    std::set<std::string> past_read_at;
     std::map<std::string, ReadSpans> read;  // by site
     std::optional<double> records_per_s;
     Micros read_until = 0;  // by the steady clock
@@ -99,6 +103,7 @@ class Workload {
   Host* Find(const Cursor& cursor);
 
   const Clock& clock_;
+  const size_t sites_;
   mutable std::mutex mutex_;
   uint64_t term_ = 0;
   uint32_t shards_ = 1;

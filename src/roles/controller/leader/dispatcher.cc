@@ -26,14 +26,18 @@ constexpr size_t kWaitingReportsPerHost = 24;
 
 Dispatcher::Dispatcher(const Clock& clock, uint64_t term, uint64_t lineage,
                        std::shared_ptr<const Catalog> catalog, const std::vector<SpanId>& saved,
-                       uint32_t shards)
+                       uint32_t shards, const std::set<HostId>& unread_pasts)
     : clock_(clock),
       term_(term),
       lineage_(lineage),
       shards_(shards),
       roll_call_end_(clock.Steady() + kRollCall) {
   SetCatalog(std::move(catalog));
-  for (HostId id = 0; id < saved.size(); ++id) hosts_.at(id).received = hosts_.at(id).saved = saved[id];
+  for (HostId id = 0; id < saved.size(); ++id) {
+    Host& host = hosts_.at(id);
+    host.received = host.saved = saved[id];
+    host.past_unread = unread_pasts.contains(id);
+  }
 }
 
 pb::SyncReply Dispatcher::Sync(const std::string& detector, pb::SyncRequest request) {
@@ -70,6 +74,7 @@ pb::SyncReply Dispatcher::Sync(const std::string& detector, pb::SyncRequest requ
     assignment.set_host(id);
     assignment.set_received(hosts_[id].received);
     assignment.set_saved(hosts_[id].saved);
+    assignment.set_past_unread(hosts_[id].past_unread);
   }
   reply.set_briefing_serial(same_term ? request.briefing_serial() : 0);
   Brief(detector, reply);
@@ -96,7 +101,9 @@ void Dispatcher::Receive(const std::string& detector, pb::SyncRequest& request) 
            std::cmp_equal(report.shares().sizes_size(), shards_) && IsWellFormed(report.shares());
   };
   for (pb::DividedReport& report : *request.mutable_late_reports()) {
-    if (is_sound(report)) reports_.push_back(std::move(report));
+    if (!is_sound(report)) continue;
+    if (report.ends_past()) hosts_[report.host()].past_unread = false;
+    reports_.push_back(std::move(report));
   }
   for (pb::DividedReport& report : *request.mutable_reports()) {
     if (!is_sound(report)) continue;

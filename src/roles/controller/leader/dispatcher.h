@@ -26,9 +26,11 @@ class Dispatcher {
   // A new leader waits this long for the detectors to say which hosts they already have.
   static constexpr Micros kRollCall = 3 * kSecond;
 
-  // `saved` has the last span of each host in the state that the leader starts from.
+  // `saved` has the last span of each host in the state that the leader starts from. `unread_pasts` is as
+  // in pb::SavedSpans.
   Dispatcher(const Clock& clock, uint64_t term, uint64_t lineage, std::shared_ptr<const Catalog> catalog,
-             const std::vector<SpanId>& saved, uint32_t shards = 1);
+             const std::vector<SpanId>& saved, uint32_t shards = 1,
+             const std::set<HostId>& unread_pasts = {});
 
   pb::SyncReply Sync(const std::string& detector, pb::SyncRequest request);
 
@@ -61,6 +63,7 @@ class Dispatcher {
     double records_per_s = 0;
     SpanId received = -1;
     SpanId saved = -1;
+    bool past_unread = true;
     Micros read_until = 0;  // by the steady clock
     std::string briefing;
     uint64_t briefing_serial = 0;  // unique; 0 while there is no briefing

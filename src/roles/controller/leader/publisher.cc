@@ -111,10 +111,9 @@ void Publisher::Load(const pb::Head& head, bool known_safe, Draft& draft) {
   }
 }
 
-std::vector<SpanId> Publisher::ReadSavedSpans() const {
+pb::SavedSpans Publisher::ReadSavedSpans() const {
   if (head().saved_spans().empty()) return {};
-  const auto saved = UnpackMessage<pb::SavedSpans>(archive_.Read(head().saved_spans()).data());
-  return {saved.spans().begin(), saved.spans().end()};
+  return UnpackMessage<pb::SavedSpans>(archive_.Read(head().saved_spans()).data());
 }
 
 // A catalog's own blob is deleted in time, so versions share a copy that is kept like a map.
@@ -150,6 +149,7 @@ void Publisher::Publish(Edition edition) {
                                                 edition.exempt_addresses.end());
   pb::SavedSpans saved;
   saved.mutable_spans()->Assign(edition.saved_spans.begin(), edition.saved_spans.end());
+  saved.mutable_unread_pasts()->Assign(edition.unread_pasts.begin(), edition.unread_pasts.end());
   draft.head.set_saved_spans(draft.blobs.emplace_back(MakeBlob(kStateBlob, saved.SerializeAsString())).id());
   if (edition.changes) AssembleMap(draft);
   if (edition.changes && head().has_map() && head().shards_size() != draft.head.shards_size()) {

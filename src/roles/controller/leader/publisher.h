@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,7 @@ struct Edition {
   Packs packs;
   std::optional<pb::VersionSummary> changes;
   std::vector<SpanId> saved_spans;
+  std::set<HostId> unread_pasts;  // as in pb::SavedSpans
   pb::StoredSettings settings;
   Micros time = 0;  // of day, by the clocks' vote
   std::vector<pb::FoundAddresses> exempt_addresses;
@@ -43,7 +45,7 @@ class Publisher {
 
   const pb::Head& head() const { return head_.value; }
   // As of head(). Empty if it doesn't say.
-  std::vector<SpanId> ReadSavedSpans() const;
+  pb::SavedSpans ReadSavedSpans() const;
 
  private:
   void Inherit(const std::vector<pb::ReplicaRecord>& records, const pb::Head& in_etcd, Draft& draft);

@@ -65,6 +65,7 @@ class Rounds {
     Micros sent_at = 0;
     size_t bytes = 0;
     std::vector<std::pair<HostId, SpanId>> spans;
+    std::vector<HostId> ended_pasts;
   };
 
   void StartShards(uint32_t count, const std::string& leader);

@@ -1,0 +1,138 @@
+// Records that get no turn are still read for who called.
+#include "roles/detector/detector_fixture.h"
+
+namespace ripplemap::detector {
+namespace {
+
+using testing::ElementsAre;
+
+TEST_F(Detecting, ASecondCollectorsPieceIsReadThoughTheFirstsWasIncomplete) {
+  site("east").source = Source::kExporter;
+  site("east").has_visitors = true;
+  site("east").lossy = {{"h0", kStart + 2}, {"h0", kStart + 3}};
+  RunThrough(20);
+  EXPECT_THAT(late_[0], ElementsAre());
+  site("east").AddPiece(kStart + 2, /*complete=*/true);
+  site("east").AddPiece(kStart + 4, /*complete=*/true);  // the twin of one that was tested
+  RunThrough(50);
+  EXPECT_THAT(late_[0], ElementsAre(2));
+  EXPECT_EQ(counted_[0], AllThrough(50));
+}
+
+TEST_F(Detecting, AnExportersPieceIsReadAfterAnAgentsIncompleteOneOfTheSameSize) {
+  site("east").has_visitors = true;
+  site("east").lossy = {{"h0", kStart + 2}, {"h0", kStart + 3}};
+  const auto add_exported = [&](SpanId span) {
+    site("east").AddPiece(span, /*complete=*/true);
+    site("east").further.back().second.set_source(static_cast<uint32_t>(Source::kExporter));
+  };
+  RunThrough(20);
+  add_exported(kStart + 2);
+  add_exported(kStart + 4);  // the agent's is complete
+  RunThrough(50);
+  EXPECT_THAT(late_[0], ElementsAre(2));
+
+  add_exported(kStart + 3);
+  ReplaceDetector("d2");
+  RunThrough(70);
+  EXPECT_THAT(late_[0], testing::Contains(3));
+}
+
+TEST_F(Detecting, BothSourcesAreReadWhereNeitherIsComplete) {
+  site("east").has_visitors = true;
+  site("east").lossy = {{"h0", kStart + 2}, {"h0", kStart + 22}};
+  RunThrough(20);
+  for (const SpanId span : {kStart + 2, kStart + 4, kStart + 22}) {  // the last comes before its turn
+    site("east").AddPiece(span, /*complete=*/false);
+    site("east").further.back().second.set_source(static_cast<uint32_t>(Source::kExporter));
+  }
+  RunThrough(50);
+  EXPECT_THAT(late_[0], testing::UnorderedElementsAre(2, 22));
+}
+
+TEST_F(Detecting, ARecordThatIsAnHourLateIsReadAndOutlastsTheLeader) {
+  site("east").has_visitors = true;
+  RunThrough(720);
+  Save();
+  site("east").AddPiece(kStart + 1, /*complete=*/false);
+  RunThrough(730);
+  EXPECT_THAT(late_[0], ElementsAre(1));
+  ChangeLeader();
+  RunThrough(731);
+  EXPECT_THAT(late_[0], ElementsAre(1));
+}
+
+TEST_F(Detecting, ANewDetectorReadsOnceAllThatHasLatelyComeBehindItsPosition) {
+  site("east").has_visitors = true;
+  RunThrough(30);
+  site("east").AddPiece(kStart + 1, /*complete=*/false);
+  ReplaceDetector("d2");
+  RunThrough(50);
+  EXPECT_THAT(late_[0], testing::UnorderedElementsAreArray(AllThrough(30)));
+  late_ = {};
+  site("east").AddPiece(kStart + 1, /*complete=*/false);
+  RunThrough(70);
+  EXPECT_THAT(late_[0], ElementsAre(1));
+}
+
+TEST_F(Detecting, ANewDetectorReadsASlowClocksFirstPieceOfAnOldSpan) {
+  site("east").has_visitors = true;
+  site("east").off = {kStart, kStart + 400};
+  RunThrough(420);
+  ReplaceDetector("d2");
+  RunThrough(440);
+  late_ = {};
+  site("east").AddPiece(kStart + 1, /*complete=*/true);
+  RunThrough(460);
+  EXPECT_THAT(late_[0], ElementsAre(1));
+}
+
+TEST_F(Detecting, RecordsThatAHostSendsToItsFormerSiteAreRead) {
+  site("east").has_visitors = true;
+  RunThrough(20);
+  pb::Catalog moved = controller::SmallCatalog(2);
+  for (auto& host : *moved.mutable_hosts()) host.set_site("west");
+  moved.set_version(9);
+  leader_->SetCatalog(std::make_shared<const Catalog>(moved));
+  RunThrough(23);
+  site("east").cut_at = kStart + 24;
+  site("west").hosts.emplace_back("h0");
+  for (SpanId span = 0; span < 23; ++span) site("west").unsealed.insert({"h0", kStart + span});
+  RunThrough(40);
+  EXPECT_THAT(late_[0], testing::UnorderedElementsAre(21, 22, 23));
+  EXPECT_EQ(counted_[0].back(), 40);
+}
+
+TEST_F(Detecting, ASpanThatWasPassedOverIsReadWhenItComes) {
+  site("east").has_visitors = true;
+  site("east").off = {kStart + 2, kStart + 3};
+  RunThrough(20);
+  site("east").AddPiece(kStart + 2, /*complete=*/true);
+  RunThrough(30);
+  EXPECT_THAT(late_[0], ElementsAre(2));
+}
+
+TEST_F(Detecting, IfThoseStayAwayTheHostGoesOnAndTheyAreReadLater) {
+  site("east").has_visitors = true;
+  RunThrough(1);
+  site("east").unreachable = {"c1", "c2"};
+  site("east").off = {kStart + 2, kStart + 4};
+  RunThrough(400);
+  EXPECT_EQ(counted_[0].size(), 399);
+  site("east").unreachable.pop_back();
+  site("east").off = {};
+  RunThrough(415);
+  EXPECT_THAT(late_[0], ElementsAre(2, 3));
+}
+
+TEST_F(Detecting, AHostWhoseClockIsSetBackStillTellsWhoCalled) {
+  site("west").has_visitors = true;
+  RunThrough(40);
+  site("west").SetClocksBack(2 * kMinute);
+  RunThrough(72);
+  EXPECT_EQ(late_[1].size(), 24);
+  EXPECT_EQ(counted_[1], AllThrough(48));
+}
+
+}  // namespace
+}  // namespace ripplemap::detector

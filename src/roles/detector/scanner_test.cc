@@ -1,0 +1,139 @@
+// Which spans get their turn, and when.
+#include "roles/detector/detector_fixture.h"
+
+namespace ripplemap::detector {
+namespace {
+
+using testing::ElementsAre;
+
+TEST_F(Detecting, ReportsASpanAsSoonAsItIsSealedEverywhere) {
+  RunThrough(2, kSealGrace + kSealSpread);
+  EXPECT_EQ(counted_[0], AllThrough(2));
+  EXPECT_EQ(counted_[1], AllThrough(2));
+}
+
+TEST_F(Detecting, WaitsBrieflyForAnotherSitesReplyTrials) {
+  site("west").unsealed.insert({"h1", kStart + 2});
+  RunThrough(2, Scanner::kLongestWait - 250 * kMillisecond);
+  EXPECT_EQ(counted_[0], AllThrough(1));
+  RunThrough(2, Scanner::kLongestWait);
+  EXPECT_EQ(counted_[0], AllThrough(2));
+}
+
+TEST_F(Detecting, WaitsJustAsLongForAHostThatIsNotItsOwn) {
+  site("west").hosts.emplace_back("other");
+  site("west").unsealed.insert({"other", kStart + 2});
+  RunThrough(2, Scanner::kLongestWait - 250 * kMillisecond);
+  EXPECT_EQ(counted_[0], AllThrough(1));
+  RunThrough(2, Scanner::kLongestWait);
+  EXPECT_EQ(counted_[0], AllThrough(2));
+}
+
+TEST_F(Detecting, NeverReadsAnIncompleteSpan) {
+  site("east").unsealed.insert({"h0", kStart + 1});
+  site("east").lossy.insert({"h0", kStart + 3});
+  RunThrough(4);
+  EXPECT_THAT(counted_[0], ElementsAre(0, 2, 4));
+}
+
+TEST_F(Detecting, AnIncompleteSpanStillTellsWhoCalled) {
+  site("east").has_visitors = true;
+  site("east").unsealed.insert({"h0", kStart + 1});
+  site("east").lossy = {{"h0", kStart + 3}, {"h0", kStart + 4}, {"h0", kStart + 5}};
+  RunThrough(5);
+  EXPECT_EQ(counted_[0], AllThrough(4));
+  EXPECT_EQ(site("east").reads, 2);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre(0));
+}
+
+TEST_F(Detecting, TheLastRecordsOfADeadAgentAreReadInTheEnd) {
+  site("east").has_visitors = true;
+  site("east").unsealed.insert({"h0", kStart + 2});
+  site("east").cut_at = kStart + 3;
+  RunThrough(2 + Pass::kLongestBacklog + 2 * Pass::kWindowSpans);
+  EXPECT_EQ(counted_[0], AllThrough(2));
+}
+
+TEST_F(Detecting, ABacklogThatComesLateIsAnalysedFromItsStart) {
+  site("east").cut_at = kStart + 2;
+  RunThrough(28);
+  site("east").cut_at = std::numeric_limits<SpanId>::max();
+  RunThrough(30);
+  EXPECT_EQ(counted_[0], AllThrough(30));
+  EXPECT_EQ(site("east").reads, 31);
+}
+
+TEST_F(Detecting, ABacklogTooOldToTestStillTellsWhoCalled) {
+  site("east").has_visitors = true;
+  RunThrough(1);
+  detectors_.clear();
+  RunThrough(300);
+  detectors_.try_emplace("d2", sites_, clock_);
+  RunThrough(306);
+  EXPECT_EQ(counted_[0], AllThrough(306));
+  EXPECT_LT(site("east").reads, 150);
+}
+
+TEST_F(Detecting, AHostThatWasOffForADayIsAnalysedAgain) {
+  RunThrough(1);
+  site("east").off = site("west").off = {kStart + 2, kStart + 2 + Pass::kLongestUnread};
+  clock_.Advance(kDay);
+  RunThrough(Pass::kLongestUnread + 100);
+  EXPECT_EQ(counted_[0].size(), 101);
+}
+
+TEST_F(Detecting, AHostWithASlowClockIsAnalysed) {
+  site("west").sealed_after = 15 * kMinute;
+  RunThrough(220);
+  EXPECT_EQ(counted_[1], AllThrough(40));
+}
+
+TEST_F(Detecting, ALateSpanIsStillTaken) {
+  site("east").unsealed.insert({"h0", kStart + 1});
+  RunThrough(1);
+  site("east").unsealed.clear();
+  RunThrough(2);
+  EXPECT_EQ(counted_[0], AllThrough(2));
+}
+
+TEST_F(Detecting, FollowsSpansThatAreAlwaysSealedMinutesLate) {
+  site("west").sealed_after = 8 * kMinute;
+  RunThrough(130);
+  EXPECT_EQ(counted_[0], AllThrough(130));
+  EXPECT_EQ(counted_[1], AllThrough(34));
+  EXPECT_LT(detectors_.at("d1").scanner.lag(), kSpanLength);
+}
+
+TEST_F(Detecting, AnUnreadableSpanIsTriedAgainAndInTheEndSkipped) {
+  site("east").unreadable = {{"h0", kStart + 1}, {"h0", kStart + 5}};
+  RunThrough(3);
+  EXPECT_THAT(counted_[0], ElementsAre(0));
+  site("east").unreadable.erase({"h0", kStart + 1});
+  RunThrough(20);
+  EXPECT_EQ(counted_[0].size(), 20);
+  EXPECT_EQ(counted_[1], AllThrough(20));
+}
+
+TEST_F(Detecting, ALostSiteStallsNoOtherAndCatchesUp) {
+  RunThrough(1);
+  site("west").down = true;
+  RunThrough(60, kSealGrace + kSealSpread);
+  EXPECT_EQ(counted_[0], AllThrough(60));
+  site("west").down = false;
+  RunThrough(62);
+  EXPECT_EQ(counted_[1], AllThrough(62));
+}
+
+TEST_F(Detecting, SpansOnTwoCollectorsThatAreOutOfReachAreWaitedFor) {
+  RunThrough(1);
+  site("east").unreachable = {"c1", "c2"};
+  site("east").off = {kStart + 2, kStart + 20};
+  RunThrough(40);
+  site("east").unreachable.clear();
+  site("east").off = {};
+  RunThrough(44);
+  EXPECT_EQ(counted_[0], AllThrough(44));
+}
+
+}  // namespace
+}  // namespace ripplemap::detector

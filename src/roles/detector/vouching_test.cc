@@ -1,0 +1,72 @@
+// What a detector tells of its own health, and which holds that allows.
+#include "roles/controller/leader/plan_board.h"
+#include "roles/detector/detector_fixture.h"
+
+namespace ripplemap::detector {
+namespace {
+
+using testing::ElementsAre;
+
+TEST_F(Detecting, HoldsStopWhereRecordsCannotBeReadThoughTheDetectorLives) {
+  RunThrough(2);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre());
+  site("east").unreadable = {{"h0", kStart + 3}, {"h0", kStart + 4}, {"h0", kStart + 5}};
+  RunThrough(5);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre(0));
+  EXPECT_THAT(leader_->UnreadHosts("west"), ElementsAre());
+  EXPECT_EQ(detectors_.at("d1").metrics.Problems()["records"], "no copy can be read");
+  site("east").unreadable.clear();
+  RunThrough(6);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre());
+}
+
+TEST_F(Detecting, ADetectorThatHasLostItsHostsKeepsNoProblemOfTheirs) {
+  site("east").down = true;
+  RunThrough(2);
+  Detector& detector = detectors_.at("d1");
+  ASSERT_TRUE(detector.metrics.Problems().contains("records"));
+  pb::Catalog catalog = controller::SmallCatalog(2);
+  for (auto& service : *catalog.mutable_services()) service.set_retired(true);
+  for (auto& host : *catalog.mutable_hosts()) host.set_retired(true);
+  catalog.set_version(9);
+  leader_->SetCatalog(std::make_shared<const Catalog>(catalog));
+  RunThrough(4);
+  EXPECT_FALSE(detector.metrics.Problems().contains("records"));
+}
+
+TEST_F(Detecting, HoldsOutlastOneIncompleteSpanButNotTwo) {
+  site("east").lossy = {{"h0", kStart + 2}, {"h0", kStart + 3}};
+  RunThrough(3, kSealGrace + kSealSpread);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre());
+  RunThrough(3, kSealGrace + kSealSpread + 3 * kSecond);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre(0));
+}
+
+TEST_F(Detecting, ANewLeaderAllowsNoHoldUntilADetectorVouches) {
+  RunThrough(2, 3 * kSecond);
+  ChangeLeader();
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre(0));
+  RunThrough(2, 3 * kSecond + 1);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre());
+}
+
+TEST_F(Detecting, HoldsStopInTimeForThePlansToGetOutWithinFiveSeconds) {
+  RunThrough(2);
+  clock_.Advance(5 * kSecond - controller::PlanBoard::kFreshness);
+  EXPECT_THAT(leader_->UnreadHosts("east"), ElementsAre(0));
+  EXPECT_FALSE(leader_->HasDetectors());
+}
+
+TEST_F(Detecting, LagGrowsWhileAReadIsStuck) {
+  RunThrough(1);
+  Micros lag = 0;
+  site("east").on_read = [&] {
+    clock_.Advance(kMinute);
+    lag = detectors_.at("d1").scanner.lag();
+  };
+  RunThrough(2);
+  EXPECT_GE(lag, kMinute);
+}
+
+}  // namespace
+}  // namespace ripplemap::detector
