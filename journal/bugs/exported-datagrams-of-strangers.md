@@ -24,6 +24,7 @@ and otherwise `udp-one-way`. So are a sender's own records, also towards a serve
 
 Where an exporter only fills a gap in an agent's records, as at a restart, its senders count as `udp-unanswered` too, since the agent reports the true ones before and after. Until then, one restart got a dropped stranger admitted.
 So did a gap of over 5 minutes, or a controller's restart within one, since the agent's last report wasn't stored. Now it is, and a gap may last 12 hours: half of the time for which the agent's own clients stay listed.
+A port that was listed only later lacked that rule, so its sockets' senders in such a gap are now kept apart too.
 
 A perimeter blocks the first kind, and now says so. It admits the second with a warning, only by UDP, and not where a port replies. So a stranger at a standby doesn't reach the active instance.
 At first it still did at a floating address. There the verdict now depends on whether the host that has the address replies, so that true senders to a silent holder aren't cut.

@@ -51,7 +51,9 @@ void StoreKey(const FlowKey& key, pb::HostSummary::Flow& flow) {
   flow.set_udp(key.udp);
 }
 
-double HostTraffic::PerSecond(const Flow& flow) const { return Faded(spans - flow.spans) / Seconds(spans); }
+double HostTraffic::PerSecond(const Flow& flow) const {
+  return Faded(spans - flow.spans) / Seconds(spans - flow.first_spans);
+}
 
 double HostTraffic::RequestsPerSecondTo(ServiceId service) const {
   double sum = 0;
@@ -61,7 +63,8 @@ double HostTraffic::RequestsPerSecondTo(ServiceId service) const {
 
 bool HostTraffic::HasStopped(const Flow& flow) const {
   const Micros silence = Silence(flow);
-  const double expected = flow.requests / Seconds(flow.spans) * static_cast<double>(silence) / kSecond;
+  const double expected =
+      flow.requests / Seconds(flow.spans - flow.first_spans) * static_cast<double>(silence) / kSecond;
   return silence > kShortestStop && expected > kCallsMissed;
 }
 
@@ -86,15 +89,22 @@ bool HostTraffic::Add(FlowKey key, const Flow& counts, bool called) {
   Flow& flow = entry->second;
   if (added && IsIdleOutside(entry->first, flow)) ++idle_addresses_;
   if (added) return true;
+  const auto was_told = [&](SpanId told) {
+    return counts.seen_in < last_span && counts.seen_in <= told && told <= last_span;
+  };
   const bool confirmed = !counts.unconfirmed && std::exchange(flow.unconfirmed, false);
   if (!counts.unconfirmed) flow.confirmed_spans = counts.confirmed_spans;
+  const bool may_call = called || sensor == Sensor::kConnections;
+  if (was_told(may_call ? flow.called_in : flow.seen_in)) return confirmed;
+  if (!was_told(flow.seen_in)) flow.seen_in = counts.seen_in;
   flow.server = counts.server;
   if (counts.sign_spans == flow.sign_spans) flow.open_connections += counts.open_connections;
   if (counts.sign_spans > flow.sign_spans) {
     flow.open_connections = counts.open_connections;
     flow.sign_spans = counts.sign_spans;
   }
-  if (!called && sensor != Sensor::kConnections) return confirmed;
+  if (!may_call) return confirmed;
+  flow.called_in = counts.seen_in;
   const auto faded = static_cast<float>(Faded(counts.spans - flow.spans));
   flow.requests = flow.requests * faded + counts.requests;
   flow.holds = flow.holds * faded + counts.holds;

@@ -61,6 +61,10 @@ class HostTraffic {
     uint64_t confirmed_spans =
         sign_spans;           // the host's, when its calls were last known to arrive, or could not be
     HostId server = kNoHost;  // as in pb::HostSummary::Flow
+    // The reports that set `spans` and `sign_spans`. What is read again from before them is no news.
+    SpanId called_in = 0;
+    SpanId seen_in = 0;
+    uint64_t first_spans = 0;  // the host's, when its services were listed. Its rate is an average since then
   };
   using Flows = absl::btree_map<FlowKey, Flow>;
 

@@ -16,18 +16,12 @@ constexpr Micros kLongestUntold = 7 * kMinute;
 // in which time the exporter sees them.
 constexpr Micros kLongestAgentGap = kDay / 2;
 
-bool IsFromOutsider(const pb::HostSummary::Flow& flow) {
-  return flow.inbound() && !flow.address().empty() && flow.port() == 0;
+bool IsInAgentsGap(const HostTraffic& host, Micros at) {
+  return host.watched != 0 && host.watched >= at - kLongestAgentGap;
 }
 
-HostTraffic::Flow CountsOf(const pb::HostSummary::Flow& flow, const HostTraffic& host, bool counted) {
-  return {.requests = counted ? static_cast<float>(flow.requests()) : 0,
-          .holds = counted ? static_cast<float>(flow.holds()) : 0,
-          .open_connections = counted ? flow.open_connections() : 0,
-          .spans = host.spans,
-          .sign_spans = host.spans,
-          .unconfirmed = flow.unconfirmed(),
-          .server = ServerIn(flow)};
+bool IsFromOutsider(const pb::HostSummary::Flow& flow) {
+  return flow.inbound() && !flow.address().empty() && flow.port() == 0;
 }
 
 }  // namespace
@@ -103,6 +97,29 @@ std::vector<HostId> Inventory::HostsOfCalls(ServiceId caller) const {
 
 void Inventory::Note(SectionKey section) {
   if (shard_.Has(IdOf(section))) news_.insert(section);
+}
+
+SpanId Inventory::ListedIn(ServiceId service) const {
+  const auto later = listings_.upper_bound(service);
+  return service == kNoService || later == listings_.begin() ? 0 : std::prev(later)->second;
+}
+
+HostTraffic::Flow Inventory::CountsOf(const pb::HostSummary::Flow& flow, const HostTraffic& host, Micros at,
+                                      bool counted) const {
+  const SpanId span = std::min(SpanOf(at) - 1, host.last_span);
+  SpanId listed = ListedIn(flow.service());
+  for (const ServiceId owner : flow.owner().services()) listed = std::max(listed, ListedIn(owner));
+  const auto listed_for = static_cast<uint64_t>(std::max<SpanId>(SpanOf(at) - 1 - listed, 0));
+  return {.requests = counted ? static_cast<float>(flow.requests()) : 0,
+          .holds = counted ? static_cast<float>(flow.holds()) : 0,
+          .open_connections = counted ? flow.open_connections() : 0,
+          .spans = host.spans,
+          .sign_spans = host.spans,
+          .unconfirmed = flow.unconfirmed(),
+          .server = ServerIn(flow),
+          .called_in = flow.requests() > 0 ? span : 0,
+          .seen_in = span,
+          .first_spans = host.spans - std::min(host.spans, listed_for)};
 }
 
 void Inventory::AddFlow(HostId id, const FlowKey& key, const HostTraffic::Flow& counts, bool called) {
@@ -195,9 +212,8 @@ void Inventory::AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at,
 void Inventory::AddUnanswered(HostId id, const pb::HostSummary::Flow& flow,
                               const OutsideClients::Entry& rates, bool counted) {
   const ServiceId service = flow.service();
-  const bool beside_agent =
-      hosts_[id].watched != 0 && hosts_[id].watched >= rates.last_seen - kLongestAgentGap;
-  const ExportedDatagrams::Place place = {service, id, flow.unanswered_port(), beside_agent};
+  const ExportedDatagrams::Place place = {service, id, flow.unanswered_port(),
+                                          IsInAgentsGap(hosts_[id], rates.last_seen)};
   if (flow.clients().empty()) {
     if (exported_datagrams_.AddOutsider(place, AddressIn(flow.address()), rates, shard_))
       Note(SectionOfService(service));
@@ -211,8 +227,8 @@ void Inventory::AddUnanswered(HostId id, const pb::HostSummary::Flow& flow,
   // They are all the requests that such a port is known to get.
   if (shard_.Has(service) && !IsWatched({&id, 1}, rates.last_seen) &&
       !exported_datagrams_.Replies({service, id, place.port}))
-    AddFlow(id, {.inbound = true, .service = service, .udp = true}, CountsOf(flow, hosts_[id], counted),
-            flow.requests() > 0);
+    AddFlow(id, {.inbound = true, .service = service, .udp = true},
+            CountsOf(flow, hosts_[id], rates.last_seen, counted), flow.requests() > 0);
 }
 
 void Inventory::AddReported(HostId id, const pb::HostSummary::Flow& flow, const OutsideClients::Entry& rates,
@@ -221,7 +237,9 @@ void Inventory::AddReported(HostId id, const pb::HostSummary::Flow& flow, const 
   if (flow.inbound() && flow.service() == kNoService) {
     const Destination socket = {AddressIn(flow.server_address()), static_cast<uint16_t>(flow.port()),
                                 flow.udp()};
-    SocketClients& clients = flow.unconfirmed() ? unanswered_socket_clients_ : socket_clients_;
+    SocketClients& clients = !flow.unconfirmed()             ? socket_clients_
+                             : IsInAgentsGap(hosts_[id], at) ? socket_clients_beside_agent_
+                                                             : unanswered_socket_clients_;
     if (clients.Add(id, socket, AddressIn(flow.address()), rates)) Note(SectionOfHost(id));
     return;
   }
@@ -235,7 +253,7 @@ void Inventory::AddReported(HostId id, const pb::HostSummary::Flow& flow, const 
     if (!shard_.Has(flow.service()) && !IsFromOutsider(flow)) return;
   }
   if (IsFromOutsider(flow)) return AddOutsider(flow, rates);
-  AddFlow(id, KeyIn(flow), CountsOf(flow, hosts_[id], counted), flow.requests() > 0);
+  AddFlow(id, KeyIn(flow), CountsOf(flow, hosts_[id], at, counted), flow.requests() > 0);
   if (!flow.inbound() && IsRecording(id, flow.service(), at)) ForgetSilence(id, flow.service());
   for (const HostId client : flow.clients()) {
     if (IsRecording(client, flow.service(), at)) continue;
@@ -250,6 +268,8 @@ void Inventory::ForgetSilence(HostId client, ServiceId service) {
 }
 
 void Inventory::FollowCatalog(const Catalog& before, const Catalog& after) {
+  if (after.service_count() > before.service_count())
+    listings_[before.service_count()] = SpanOf(after.data().applied().seconds() * kSecond);
   const size_t services = std::min(before.service_count(), after.service_count());
   for (ServiceId service = shard_.index; service < services; service += shard_.count) {
     if (OutsideClients* clients = former_sockets_.NoteLosses(service, before, after))
@@ -284,6 +304,7 @@ void Inventory::ForgetOld(const Catalog& catalog, Micros now) {
   unlisted_sources_.ForgetBefore(now - kSilenceToRemove);
   socket_clients_.ForgetBefore(now - kSilenceToRemove);
   unanswered_socket_clients_.ForgetBefore(now - kSilenceToRemove);
+  socket_clients_beside_agent_.ForgetBefore(now - kSilenceToRemove);
   outsiders_.ForgetBefore(now - kSilenceToRemove);
   std::vector<bool> forgot;
   for (HostId id = 0; id < hosts_.size(); ++id)

@@ -43,6 +43,8 @@ class Inventory {
   const SocketClients& socket_clients() const { return socket_clients_; }
   // Those whose datagrams an exporter saw, with no reply.
   const SocketClients& unanswered_socket_clients() const { return unanswered_socket_clients_; }
+  // The same, where the exporter only filled a gap in an agent's records.
+  const SocketClients& socket_clients_beside_agent() const { return socket_clients_beside_agent_; }
   const ExportedDatagrams& exported_datagrams() const { return exported_datagrams_; }
   const FormerSockets& former_sockets() const { return former_sockets_; }
   // The end of the latest span that any host has reported.
@@ -77,6 +79,10 @@ class Inventory {
 
  private:
   void Note(SectionKey section);
+  // 0 unless the service was added to the catalog while this inventory was in use.
+  SpanId ListedIn(ServiceId service) const;
+  HostTraffic::Flow CountsOf(const pb::HostSummary::Flow& flow, const HostTraffic& host, Micros at,
+                             bool counted) const;
   void AddFlow(HostId id, const FlowKey& key, const HostTraffic::Flow& counts, bool called);
   void AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at, bool counted);
   void AddReported(HostId id, const pb::HostSummary::Flow& flow, const OutsideClients::Entry& rates,
@@ -102,11 +108,13 @@ class Inventory {
   Outsiders outsiders_;
   SocketClients socket_clients_;
   SocketClients unanswered_socket_clients_;
+  SocketClients socket_clients_beside_agent_;
   ExportedDatagrams exported_datagrams_;
   FormerSockets former_sockets_;
   UnlistedSources unlisted_sources_;
   absl::btree_set<std::pair<ServiceId, HostId>> callers_;
   absl::btree_set<SectionKey> news_;
+  absl::btree_map<ServiceId, SpanId> listings_;  // by the first service that each catalog added
 };
 
 // Whether the shard needs to know of a flow that `host` reported.

@@ -13,6 +13,7 @@ void Inventory::Store(pb::MapperState& state) const {
   outsiders_.Store(state);
   socket_clients_.Store(*state.mutable_socket_clients());
   unanswered_socket_clients_.Store(*state.mutable_unanswered_socket_clients());
+  socket_clients_beside_agent_.Store(*state.mutable_socket_clients_beside_agent());
   for (HostId id = 0; id < hosts_.size(); ++id) {
     const HostTraffic& host = hosts_[id];
     pb::MapperState::Host& stored = *state.mutable_hosts(static_cast<int>(id));
@@ -35,6 +36,9 @@ void Inventory::Store(pb::MapperState& state) const {
       out.mutable_rate()->set_open_connections(flow.open_connections);
       out.mutable_rate()->set_spans(flow.spans);
       out.mutable_rate()->set_sign_spans(flow.sign_spans);
+      out.mutable_rate()->set_called_in(flow.called_in);
+      out.mutable_rate()->set_seen_in(flow.seen_in);
+      out.mutable_rate()->set_first_spans(flow.first_spans);
     }
   }
   for (const auto& [key, last_seen] : silent_clients_) {
@@ -51,6 +55,7 @@ void Inventory::Load(const pb::MapperState& state) {
   outsiders_.Load(state, shard_);
   socket_clients_.Load(state.socket_clients(), shard_);
   unanswered_socket_clients_.Load(state.unanswered_socket_clients(), shard_);
+  socket_clients_beside_agent_.Load(state.socket_clients_beside_agent(), shard_);
   for (const pb::MapperState::Source& source : state.sources()) {
     if (shard_.Has(source.service()))
       unlisted_sources_.Add(source.service(), source.host(), AddressIn(source.address()), source.last_seen());
@@ -86,7 +91,10 @@ void Inventory::Load(const pb::MapperState& state) {
                .sign_spans = ago(flow.rate().sign_spans()),
                .unconfirmed = flow.what().unconfirmed(),
                .confirmed_spans = ago(flow.rate().sign_spans() - flow.rate().unconfirmed_for()),
-               .server = ServerIn(flow.what())},
+               .server = ServerIn(flow.what()),
+               .called_in = flow.rate().called_in(),
+               .seen_in = flow.rate().seen_in(),
+               .first_spans = ago(flow.rate().first_spans())},
               flow.rate().requests() > 0);
     }
   }

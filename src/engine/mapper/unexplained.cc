@@ -333,7 +333,7 @@ void ListSocketClients(const MapSources& sources, HostId recorder, pb::Map& map)
   if (server == kNoHost) return;
   const SocketClients& clients = sources.inventory.socket_clients();
   const auto list = [&](const Destination& socket, const Address& address,
-                        const OutsideClients::Entry& client, bool answered) {
+                        const OutsideClients::Entry& client, std::string_view doubt) {
     const ServiceId service = catalog.FindService(server, socket);
     if (IsListedByClient(sources, HostAt(catalog, address, client), socket, service, client)) return;
     pb::Unexplained& entry = AddClient(catalog, service, socket.udp, address, client, map);
@@ -341,18 +341,25 @@ void ListSocketClients(const MapSources& sources, HostId recorder, pb::Map& map)
     if (service == kNoService) {
       entry.set_server_address(socket.address.ToString());
       entry.set_remedy("Add the server to the catalog.");
-    } else if (!answered) {
+    } else if (!doubt.empty()) {
       const bool replies = clients.Find(recorder, socket) != nullptr ||
                            sources.inventory.exported_datagrams().Replies({service, server, socket.port});
-      CastDoubt(replies ? kUnansweredUdp : kOneWayUdp, entry);
+      CastDoubt(replies ? kUnansweredUdp : doubt, entry);
     }
   };
-  clients.ForEach(recorder, [&](const auto&... call) { list(call..., /*answered=*/true); });
-  sources.inventory.unanswered_socket_clients().ForEach(
-      recorder, [&](const Destination& socket, const Address& address, const OutsideClients::Entry& client) {
-        const OutsideClients* answered = clients.Find(recorder, socket);
-        if (answered == nullptr || !answered->Covers(address))
-          list(socket, address, client, /*answered=*/false);
+  clients.ForEach(recorder, [&](const auto&... call) { list(call..., /*doubt=*/{}); });
+  const auto has = [&](const SocketClients& all, const Destination& socket, const Address& address) {
+    const OutsideClients* found = all.Find(recorder, socket);
+    return found != nullptr && found->Covers(address);
+  };
+  const SocketClients& unanswered = sources.inventory.unanswered_socket_clients();
+  unanswered.ForEach(recorder, [&](const Destination& socket, const Address& address, const auto& client) {
+    if (!has(clients, socket, address)) list(socket, address, client, kOneWayUdp);
+  });
+  sources.inventory.socket_clients_beside_agent().ForEach(
+      recorder, [&](const Destination& socket, const Address& address, const auto& client) {
+        if (!has(clients, socket, address) && !has(unanswered, socket, address))
+          list(socket, address, client, kUnansweredUdp);
       });
 }
 

@@ -106,6 +106,59 @@ TEST_F(Clients, ThatRecordedTheirCallAreNotListedAgainWhenTheServersRecordIsRead
   EXPECT_EQ(map_.unexplained_size(), listed);
 }
 
+class StoppedCall : public Clients {
+ protected:
+  StoppedCall() {
+    Pass(kMinute);
+    Prove();
+    last_call_ = span_;
+    flows_[kApp].clear();
+    Pass(kHour);
+    Restart();
+  }
+  void TellLate(SpanId span) {
+    pb::HostReport late;
+    late.set_host(kApp);
+    late.set_span(span);
+    late.set_late(true);
+    *late.mutable_sightings()->add_flows() = CallsBy({kFront}, kStore, 1);
+    mapper_->Absorb(late);
+    Pass(5 * kMinute);
+  }
+
+  SpanId last_call_ = 0;
+};
+
+TEST_F(StoppedCall, StaysStaleAndGoesOnTimeThoughItsRecordIsReadAgain) {
+  TellLate(last_call_ - 1);
+  EXPECT_THAT(Edges(), Contains("front calls store, stale"));
+  Pass(kDay - 30 * kMinute);
+  EXPECT_THAT(Edges(), IsEmpty());
+}
+
+TEST_F(StoppedCall, IsRenewedByALateRecordOfALaterCall) {
+  TellLate(span_ - 100);
+  Pass(kDay - 30 * kMinute);
+  EXPECT_THAT(Edges(), Contains(testing::StartsWith("front calls store")));
+}
+
+TEST_F(Clients, OfARenamedServiceHaveTheirWholeRateAtOnce) {
+  flows_[kApp].push_back(RequestsTo(kFront));
+  flows_[kData] = {RequestsTo(kStore)};
+  Pass(kHour);
+  const auto depot = static_cast<ServiceId>(edited_.services_size());
+  edited_.mutable_services(kStore)->set_retired(true);
+  AddService("depot", 8003);
+  edited_.mutable_applied()->set_seconds(SpanStart(span_) / kSecond);
+  flows_[kApp][0].set_service(depot);
+  flows_[kData][0].set_service(depot);
+  Apply();
+  Restart();
+  Prove(ClaimOf(kFront, ClaimKind::kCalls, depot));
+  EXPECT_NEAR(map_.edges(0).calls_per_request(), 1, 0.1);
+  EXPECT_NEAR(map_.requests_per_s().at("depot"), 10, 1);
+}
+
 TEST_F(Clients, OutlastALeaderWhoseClockIsDaysAhead) {
   SeeOnce(VisitTo(kStore));
   mapper_->Round(SpanStart(span_) + 2 * kDay);
@@ -408,6 +461,27 @@ TEST_F(ExportedClients, OfAServiceThatIsListedLateAreInDoubtUnlessAnswered) {
   Apply();
   EXPECT_THAT(Transports(),
               UnorderedElementsAre("11.0.0.1 udp", "11.0.0.2 udp-unanswered", "11.0.0.3 udp-one-way"));
+}
+
+TEST_F(ExportedClients, OfAServiceThatIsListedLateAreLeftToTheAgentInAGapOfItsRecords) {
+  const auto send_once = [&](const char* sender) {
+    pb::HostSummary::Flow flow = RequestsTo(kNoService);
+    flow.set_address(BytesOf(sender));
+    flow.set_server_address(BytesOf("10.0.0.2"));
+    flow.set_port(514);
+    flow.set_udp(true);
+    flow.set_unconfirmed(true);
+    SeeOnce(flow);
+  };
+  send_once("11.0.0.1");
+  sensor_ = Sensor::kOwners;
+  Pass(kMinute);
+  sensor_ = Sensor::kConnections;
+  send_once("11.0.0.2");
+  Restart();
+  AddService("syslog", 514);
+  Apply();
+  EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.1 udp-one-way", "11.0.0.2 udp-unanswered"));
 }
 
 using KnownIssue = ExportedClients;
