@@ -22,7 +22,7 @@ struct Options : QuestionOptions {
   bool dry_run = false;
   std::string allow;
   std::string against;
-  TrafficSource traffic;
+  TrafficSource traffic = {.needs_every_site = true};
   std::string name = perimeter::kDefaultRuleName;
   std::string pod_label = perimeter::kDefaultPodLabel;
 };

@@ -17,8 +17,13 @@
 namespace ripplemap {
 namespace {
 
-traffic::Traffic ReadCollectors(const pb::Config& config, Micros last) {
+traffic::Traffic ReadCollectors(const pb::Config& config, Micros last, bool needs_every_site) {
   const std::vector<std::string> notes = CheckSites(config);
+  if (needs_every_site && !notes.empty()) {
+    throw Error(
+        "no controller tells whether this config has every site; if it has, use a copy without "
+        "`controllers`");
+  }
   const Micros now = SystemClock().Now();
   traffic::Traffic traffic =
       traffic::ReadCollectors(DialCollectors(config, LoadCredentials(config.tls())), now - last, now);
@@ -77,8 +82,9 @@ void TrafficSource::AddOptions(CLI::App& command) {
 
 traffic::Traffic TrafficSource::Read(const std::string& config, const Catalog& catalog) const {
   std::ifstream file(flows);
-  traffic::Traffic traffic = flows.empty() ? ReadCollectors(LoadClientConfig(config), last_s * kSecond)
-                                           : traffic::ReadFlowLines(file, flows, catalog);
+  traffic::Traffic traffic =
+      flows.empty() ? ReadCollectors(LoadClientConfig(config), last_s * kSecond, needs_every_site)
+                    : traffic::ReadFlowLines(file, flows, catalog);
   if (traffic.connections.empty() && traffic.outbound.empty()) {
     throw Error("{}: no completed connection was recorded. {}", flows.empty() ? "collectors" : flows,
                 fmt::join(traffic.gaps, " "));

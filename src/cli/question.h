@@ -29,6 +29,7 @@ struct MapSource {
 
 // The collectors' records, or a file of flows.
 struct TrafficSource {
+  bool needs_every_site = false;  // so reading fails if no controller can tell which there are
   void AddOptions(CLI::App& command);
   traffic::Traffic Read(const std::string& config, const Catalog& catalog) const;
 

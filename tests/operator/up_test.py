@@ -48,6 +48,9 @@ class UpTest(unittest.TestCase):
             for command in ("flows query", "catalog discover", "perimeter back --dry-run"):
                 self.assertIn("lacks site west", self.run_command(*command.split(), exit_code=1))
             self.assertIn("lacks site west", self.run_command("flows", "query", "--partial"))
+        (self.folder / "map.json").write_text('{"edges": []}')
+        dry_run = "perimeter back --dry-run --map map.json --catalog catalog.csv"
+        self.assertIn("no controller tells", self.run_command(*dry_run.split(), exit_code=1))
 
     def test_a_cluster_that_has_lost_its_map_stays_up_to_be_mended(self) -> None:
         with self.up() as lines:
