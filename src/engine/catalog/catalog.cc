@@ -49,6 +49,15 @@ void CheckProgram(const pb::Catalog::Service& service) {
   }
 }
 
+// systemd-resolved listens at these beside a host's DNS server. `catalog discover` gives it a bare port, and
+// a name that starts so.
+constexpr std::string_view kResolver = "systemd-resolve";
+
+bool IsResolverStub(const Destination& to) {
+  return to.port == 53 &&
+         (to.address == Address::FromV4(0x7f000035) || to.address == Address::FromV4(0x7f000036));
+}
+
 }  // namespace
 
 std::vector<Destination> DestinationsOf(const ServiceSocket& socket) {
@@ -231,7 +240,10 @@ ServiceId Catalog::FindService(HostId host, const Destination& to) const {
   const ServiceId named = Lookup(service_by_socket_, std::pair(host, to), kNoService);
   if (named != kNoService) return named;
   if (!to.address.IsLoopback() && Lookup(host_by_address_, to.address, kNoHost) != host) return kNoService;
-  return Lookup(service_by_socket_, std::pair(host, Destination{kEveryAddress, to.port, to.udp}), kNoService);
+  const ServiceId bare =
+      Lookup(service_by_socket_, std::pair(host, Destination{kEveryAddress, to.port, to.udp}), kNoService);
+  return bare != kNoService && IsResolverStub(to) && !service(bare).name().starts_with(kResolver) ? kNoService
+                                                                                                  : bare;
 }
 
 Catalog::Server Catalog::FindServer(HostId caller, const Destination& to) const {

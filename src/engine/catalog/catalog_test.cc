@@ -50,6 +50,17 @@ TEST(Catalog, APortCoversOnlyItsHostsAddressesAndLoopback) {
   EXPECT_EQ(catalog.FindServer(kB, Tcp("127.0.0.1", 80)).service, kNoService);
 }
 
+TEST(Catalog, TheLocalResolversStubIsNotTheHostsDnsServer) {
+  const Catalog catalog = WithServices(R"(services { name: "dns" port: 53 hosts: "a" }
+      services { name: "systemd-resolved" port: 53 hosts: "b" }
+      services { name: "stub" hosts: "c" listeners { port: 53 address: "127.0.0.53" } })");
+  EXPECT_EQ(catalog.FindService(kA, Udp("127.0.0.1", 53)), 0);
+  EXPECT_EQ(catalog.FindService(kA, Udp("127.0.0.53", 53)), kNoService);
+  EXPECT_EQ(catalog.FindService(kA, Tcp("127.0.0.54", 53)), kNoService);
+  EXPECT_EQ(catalog.FindService(kB, Udp("127.0.0.53", 53)), 1);
+  EXPECT_EQ(catalog.FindService(kC, Udp("127.0.0.53", 53)), 2);
+}
+
 TEST(Catalog, ANamedAddressIsTakenOutOfAnotherServicesPort) {
   const Catalog catalog = WithServices(R"(
       services { name: "shop" port: 80 hosts: "a" }
