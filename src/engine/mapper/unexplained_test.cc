@@ -365,8 +365,7 @@ TEST_F(ExportedClients, ThatGetNoReplyFromAPortThatRepliesAreUnconfirmed) {
                                                  "app udp-unanswered", "11.0.0.3 udp-one-way"));
 }
 
-// An instance that nobody has asked looks like one whose exporter sees no replies.
-TEST_F(ExportedClients, OfAnInstanceThatHasNotRepliedAreInDoubt) {
+TEST_F(ExportedClients, OfAnInstanceWhoseExporterSeesNoRepliesAreInDoubt) {
   Send("11.0.0.1", 53, /*answered=*/true);
   flows_[kApp].swap(flows_[kData]);
   Send("11.0.0.2", 53, /*answered=*/false);
@@ -491,6 +490,29 @@ TEST_F(KnownIssue, AnExporterCannotTellAStrangerAtAPortThatNeverReplies) {
   Send("11.0.0.2", 514, /*answered=*/false);
   Pass(kMinute);
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Transports(), Not(Contains("11.0.0.2 udp-one-way"))), "11.0.0.2");
+}
+
+// The records are those of a true client at an instance whose exporter sees no replies.
+TEST_F(KnownIssue, AStrangerAtAStandbyInstanceIsNotAdmitted) {
+  Send("11.0.0.1", 53, /*answered=*/true);
+  flows_[kApp].swap(flows_[kData]);
+  Send("11.0.0.2", 53, /*answered=*/false);
+  Pass(2 * kMinute);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.1 udp", "11.0.0.2 udp-unanswered")),
+      "11.0.0.2 udp-one-way");
+}
+
+// The records are those of a true sender to a host whose agent was removed.
+TEST_F(KnownIssue, AStrangerIsNotAdmittedAfterTheAgentHasBeenDownFor12Hours) {
+  sensor_ = Sensor::kOwners;
+  Pass(kMinute);
+  sensor_ = Sensor::kConnections;
+  Pass(13 * kHour);
+  Send("11.0.0.2", 514, /*answered=*/false);
+  Pass(kMinute);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Transports(), ElementsAre("11.0.0.2 udp-unanswered")),
+                          "11.0.0.2 udp-one-way");
 }
 
 }  // namespace
