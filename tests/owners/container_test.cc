@@ -65,6 +65,18 @@ TEST_F(ContainerTest, ARequestForAPublishedPortIsRecordedOnceUnderThatName) {
   EXPECT_EQ(ServerOn(80), nullptr);
 }
 
+TEST_F(ContainerTest, AMasqueradedCallToANeighbourHasItsOwnAddressAtBothEnds) {
+  AddContainer("caller", "172.17.0.3");
+  AddNatRule("postrouting", "ip saddr 172.17.0.0/16 ip daddr 172.17.0.2 masquerade");
+  Start("box", "echo 80");
+  ShellIn("box", "until ss -Hltn | grep -q :80; do sleep 0.02; done");
+  StartAgent();
+  EXPECT_EQ(Start("caller", "ask_times 5 8080 10.9.0.2").Wait(kMinute), 0);
+  WatchFor(0);
+  for (const Side side : {kSideOutbound, kSideInbound})
+    EXPECT_THAT(Requests(side), ElementsAre("172.17.0.3 to 10.9.0.2:8080"));
+}
+
 TEST_F(ContainerTest, ADatagramForAPublishedPortIsRecordedOnce) {
   Start(kHost, "hold_port 8080");
   Start("box", "udp_echo 80");

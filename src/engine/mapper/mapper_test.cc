@@ -63,6 +63,25 @@ TEST_F(Mapping, AnUnlistedSourceIsListedForADay) {
   EXPECT_THAT(map_.unlisted_sources(), IsEmpty());
 }
 
+TEST_F(Mapping, EachOfAHostsContainersIsListedButOnlyTheLatestOfAProxysClients) {
+  const auto call_from = [&](uint32_t first, uint32_t count) {
+    pb::HostReport report = ReportOf(kApp);
+    for (uint32_t address = first; address < first + count; ++address) {
+      pb::HostSummary::Source& source = *report.mutable_summary()->add_sources();
+      source.set_service(kStore);
+      source.set_address(Address::FromV4(address).bytes.data(), sizeof(Address));
+    }
+    mapper_->Absorb(report);
+    Pass(kMinute);
+  };
+  call_from(0xac110000, 1024);
+  EXPECT_EQ(map_.unlisted_sources_size(), 1024);
+  call_from(0x0b000000, 5000);
+  EXPECT_THAT(map_.unlisted_sources_size(), testing::AllOf(testing::Ge(1024), testing::Le(1280)));
+  for (const pb::UnlistedSource& source : map_.unlisted_sources())
+    ASSERT_THAT(source.address(), testing::StartsWith("11."));
+}
+
 TEST_F(Mapping, AnUnlistedListenerIsListedForADay) {
   pb::HostSummary::Flow& flow = flows_[kData].emplace_back();
   flow.set_inbound(true);

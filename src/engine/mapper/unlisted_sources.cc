@@ -1,12 +1,22 @@
 #include "engine/mapper/unlisted_sources.h"
 
 #include <algorithm>
+#include <vector>
 
 namespace ripplemap {
 namespace {
 
-// A transparent proxy calls from each of its clients' addresses.
-constexpr size_t kMostAddresses = 16;
+// More than a host has containers. But a transparent proxy calls from each of its clients' addresses.
+constexpr size_t kAddressesKept = 1024;
+constexpr size_t kMostAddresses = kAddressesKept + kAddressesKept / 4;
+
+void KeepLatest(absl::btree_map<Address, Micros>& addresses) {
+  std::vector<std::pair<Micros, Address>> by_age;
+  for (const auto& [address, seen] : addresses) by_age.emplace_back(seen, address);
+  const auto kept = by_age.end() - kAddressesKept;
+  std::ranges::nth_element(by_age, kept);
+  for (auto old = by_age.begin(); old != kept; ++old) addresses.erase(old->second);
+}
 
 }  // namespace
 
@@ -14,10 +24,8 @@ bool UnlistedSources::Add(ServiceId service, HostId host, const Address& address
   auto& addresses = last_seen_[{service, host}];
   const auto [entry, added] = addresses.try_emplace(address, seen);
   entry->second = std::max(entry->second, seen);
-  if (addresses.size() <= kMostAddresses) return added;
-  addresses.erase(std::min_element(addresses.begin(), addresses.end(),
-                                   [](const auto& a, const auto& b) { return a.second < b.second; }));
-  return false;
+  if (addresses.size() > kMostAddresses) KeepLatest(addresses);
+  return added;
 }
 
 void UnlistedSources::ForgetBefore(Micros time) {

@@ -14,7 +14,7 @@ namespace ripplemap {
 
 class UnlistedSources {
  public:
-  // Returns whether it is new. Beyond a few for one host and service, the oldest makes way.
+  // Returns whether it is new. Beyond 1,024 for one host and service, the oldest make way.
   bool Add(ServiceId service, HostId host, const Address& address, Micros seen);
   void ForgetBefore(Micros time);
 

@@ -1,8 +1,9 @@
 #include "formats/records/resolve.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <bitset>
 #include <deque>
 #include <map>
 #include <optional>
@@ -108,6 +109,7 @@ class SpanBuilder {
       AddChannels();
     }
     AddCensus();
+    AddUncountedPools();
     for (auto& [key, draft] : drafts_) result_.channels.push_back(std::move(draft).Finish());
     return std::move(result_);
   }
@@ -156,6 +158,13 @@ class SpanBuilder {
     return parties.service == kNoService || parties.client == kNoHost;
   }
 
+  // `parties` names the host, but a firewall sees the address.
+  void AddIfUnlistedSource(const Path& path, const Parties& parties) {
+    if (parties.service != kNoService && parties.client == result_.host && !path.client.IsLoopback() &&
+        catalog_.FindHost(path.client) == kNoHost)
+      result_.unlisted_sources.emplace(parties.service, path.client);
+  }
+
   // The record must stay where it is until Build returns.
   void AddChannel(const ChannelRecord& record, const Path& path, const Parties& parties, uint32_t owner) {
     if (IsOutside(parties)) {
@@ -163,8 +172,7 @@ class SpanBuilder {
       AddOther(kind, path, parties, owner).count += record.request_count - record.extra_turns;
     }
     if (parties.service == kNoService) return;
-    if (!path.inbound && !path.client.IsLoopback() && catalog_.FindHost(path.client) == kNoHost)
-      result_.unlisted_sources.emplace(parties.service, path.client);
+    AddIfUnlistedSource(path, parties);
     if (path.inbound && owner == kUnknownOwner) owner = owners_.ServerOf(parties.service);
     const auto [entry, added] = drafts_.try_emplace({path.inbound, parties.service, owner});
     if (added) entry->second.channel = {.inbound = path.inbound, .service = parties.service, .owner = owner};
@@ -178,11 +186,15 @@ class SpanBuilder {
     for (size_t batch = 0; batch < batches_.size(); ++batch) {
       for (const ChannelRecord& record : batches_[batch].channels) {
         const Path path = PathOf(record, record.udp, record.inbound);
-        with_messages_.insert(path);
-        AddChannel(record, path, PartiesOf(path), owners_.Find(batch, record.owner));
+        const uint32_t owner = owners_.Find(batch, record.owner);
+        with_messages_.try_emplace(path, false);
+        AddChannel(record, path, PartiesOf(path), owner);
+        if (!record.udp && !record.requests.empty() &&
+            record.requests.back().at - record.requests.front().at > kWholeSpan / 2)
+          lasting_.emplace_back(&record, owner);
       }
     }
-    for (const Path& path : with_messages_) AddIfUnlisted(path);
+    for (const auto& entry : with_messages_) AddIfUnlisted(entry.first);
     for (const Batch& batch : batches_) {
       for (const CensusRecord& entry : batch.counted_flows) AddSilent(entry, entry.direction, entry.count);
       for (const FlowRecord& flow : batch.flows) {
@@ -203,6 +215,24 @@ class SpanBuilder {
       result_.unlisted_listeners.insert({.service = service, .socket = to});
   }
 
+  // Returns whether the path has messages.
+  bool NoteConnections(const Path& path) {
+    const auto found = with_messages_.find(path);
+    if (found == with_messages_.end()) return false;
+    return found->second = true;
+  }
+
+  // No census has a container's sockets, but requests that go on without a new connection show them.
+  void AddUncountedPools() {
+    for (const auto& [record, owner] : lasting_) {
+      const Path path = PathOf(*record, false, record->inbound);
+      if (with_messages_.at(path)) continue;
+      std::bitset<UINT16_MAX + 1> ports;
+      for (const Message& request : record->requests) ports[request.connection] = true;
+      AddOther(OtherTraffic::Kind::kOpen, path, PartiesOf(path), owner).count += ports.count();
+    }
+  }
+
   // New connections that carried no message, such as a load balancer's probes, matter to perimeters. Their
   // owner is not recorded, so the map lists those to a catalogued service at its server, if that has an
   // agent.
@@ -210,7 +240,7 @@ class SpanBuilder {
   void AddSilent(const Ends& ends, Direction direction, uint32_t count) {
     ForEachEnd(direction, [&](bool inbound) {
       const Path path = PathOf(ends, false, inbound);
-      if (with_messages_.contains(path)) return;
+      if (NoteConnections(path)) return;
       const Parties parties = PartiesOf(path);
       const auto kind = IsOutside(parties) ? OtherTraffic::Kind::kOutside
                         : inbound          ? OtherTraffic::Kind::kOpen
@@ -277,7 +307,7 @@ class SpanBuilder {
       for (const CensusRecord& entry : batches_[batch].census) {
         ForEachEnd(entry.direction, [&](bool inbound) {
           const Path path = PathOf(entry, entry.udp, inbound);
-          if (entry.udp && with_messages_.contains(path)) return;
+          if (NoteConnections(path) && entry.udp) return;
           const auto kind = entry.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOpen;
           OtherTraffic& other = AddOther(kind, path, PartiesOf(path), owners_.Find(batch, entry.owner));
           other.count += entry.count;
@@ -290,6 +320,7 @@ class SpanBuilder {
   }
 
   OtherTraffic& AddOther(OtherTraffic::Kind kind, const Path& path, const Parties& parties, uint32_t owner) {
+    AddIfUnlistedSource(path, parties);
     const OtherTraffic traffic = {
         .kind = kind,
         .inbound = path.inbound,
@@ -313,7 +344,8 @@ class SpanBuilder {
   HostSpan result_;
   std::map<std::tuple<bool, ServiceId, uint32_t>, Draft> drafts_;  // by direction, service and owner
   std::deque<ChannelRecord> made_;                                 // from connections
-  absl::flat_hash_set<Path> with_messages_;
+  absl::flat_hash_map<Path, bool> with_messages_;  // whether a new or open connection was recorded too
+  std::vector<std::pair<const ChannelRecord*, uint32_t>> lasting_;  // TCP for most of the span, with owners
   absl::flat_hash_map<std::tuple<Path, OtherTraffic::Kind, ServiceId, uint32_t>, size_t> other_places_;
 };
 

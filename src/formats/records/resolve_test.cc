@@ -220,6 +220,37 @@ TEST(Resolve, AContainerThatCallsItsOwnHostNamesItsAddress) {
   EXPECT_THAT(span.unlisted_sources, ElementsAre(std::pair(span.channels.at(0).service, call.client)));
 }
 
+TEST(Resolve, SoDoesOneThatSendsNoMessage) {
+  const Address box = At("172.17.0.2");
+  Batch probe = WithOwners({}), pool = probe;
+  probe.flows = {{Ends("172.17.0.2", "10.0.0.1", 8000), kStart, 5000, Direction::kOutbound}};
+  pool.census = {{box, At("10.0.0.1"), 8000, Direction::kInbound, false, 1}};
+  EXPECT_THAT(Resolve({pool}).unlisted_sources, IsEmpty());
+  pool.owners = {{.container = "app", .listeners = {{box, 80}}}};
+  for (const Batch& batch : {probe, pool})
+    EXPECT_THAT(Resolve({batch}).unlisted_sources, ElementsAre(std::pair(ServiceId{0}, box)));
+}
+
+TEST(Resolve, AContainersPoolIsOpenThoughNoCensusHasIt) {
+  Batch batch = WithOwners({}, {Call("10.0.0.2", 8003, 0)});
+  std::vector<Message>& requests = batch.channels[0].requests;
+  requests = {{.at = 0, .connection = 1}, {.at = 1, .connection = 2}, {.at = 2, .connection = 1}};
+  const auto open = [&] {
+    uint32_t count = 0;
+    const HostSpan span = Resolve({batch});
+    for (const OtherTraffic& other : span.other)
+      count += other.kind == OtherTraffic::Kind::kOpen ? other.count : 0;
+    return count;
+  };
+  EXPECT_EQ(open(), 0) << "they may be the end of short calls";
+  requests.back().at = kSpanLength - 1;
+  EXPECT_EQ(open(), 2);
+  batch.census = {{At("10.0.0.1"), At("10.0.0.2"), 8003, Direction::kOutbound, false, 5}};
+  EXPECT_EQ(open(), 5);
+  batch.counted_flows = std::exchange(batch.census, {});
+  EXPECT_EQ(open(), 0) << "they are new";
+}
+
 TEST(Resolve, AContainersAddressOrOneThatIsOnlyCalledLocallyIsNoUnlistedListener) {
   const OwnerRecord everywhere = {.command = "db", .listeners = {{.port = 8000}}};
   ChannelRecord call = Request("172.17.0.1", 8000, 0);

@@ -162,7 +162,9 @@ void Translations::Deliver(Event event, const std::optional<Translation>& found)
     const ListenerRecord dialed = ServerOf(found->original, udp);
     if (found->server_link != 0) Learn({server, dialed}, {found->server_link, TimeOf(event)});
     if (event.side == kSideInbound && found->forwarded != 0 && Same(tuple, found->original)) return;
-    tuple = event.side == kSideInbound ? found->original : found->translated;
+    // A container's call to a neighbour stays on this host, whose firewall sees it before it is masqueraded.
+    const bool hairpin = found->server_link != 0 && found->forwarded != 0;
+    tuple = event.side == kSideInbound || hairpin ? found->original : found->translated;
     if (!planned_.contains(server) && planned_.contains(dialed) && found->server_link != 0) server = dialed;
   }
   server = CatalogName(server);
