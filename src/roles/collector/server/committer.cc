@@ -74,9 +74,7 @@ void Committer::Run(const std::stop_token& stop) {
     const auto next = std::chrono::steady_clock::now() + kCommitInterval;
     committing_since_ = clock_.Steady();
     Commit(jobs);
-    last_took_ = Busy();
-    last_ended_ = clock_.Steady();
-    durations_.Observe(static_cast<double>(last_took_) / kSecond);
+    durations_.Observe(static_cast<double>(Busy()) / kSecond);
     committing_since_ = kNever;
     std::this_thread::sleep_until(next);
   }
@@ -86,8 +84,14 @@ void Committer::ProbeIfDue() {
   if (SystemClock().Steady() - synced_at_ < kProbeAfter) return;
   committing_since_ = clock_.Steady();
   store_.Probe();
-  synced_at_ = SystemClock().Steady();
+  NoteSync();
   committing_since_ = kNever;
+}
+
+void Committer::NoteSync() {
+  last_took_ = Busy();
+  last_ended_ = clock_.Steady();
+  synced_at_ = SystemClock().Steady();
 }
 
 void Committer::Commit(const std::vector<Job>& jobs) {
@@ -108,7 +112,7 @@ void Committer::Commit(const std::vector<Job>& jobs) {
   try {
     const uint64_t stored = store_.counters().batches;
     store_.Append(batches, kept_until);
-    if (store_.counters().batches != stored) synced_at_ = SystemClock().Steady();
+    if (store_.counters().batches != stored) NoteSync();
   } catch (const Error& error) {
     failure = error.what();
   }

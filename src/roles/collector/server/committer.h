@@ -46,7 +46,7 @@ class Committer {
   bool Proven() const;
   // How long the present commit has taken so far; 0 between commits.
   Micros Busy() const;
-  // How long the last commit took; 0 if it ended over a second ago.
+  // How long the last commit or probe that synced took; 0 if it ended over a second ago.
   Micros Pace() const;
 
  private:
@@ -58,6 +58,7 @@ class Committer {
 
   void Run(const std::stop_token& stop);
   void ProbeIfDue();
+  void NoteSync();
   void Commit(const std::vector<Job>& jobs);
 
   BatchStore& store_;

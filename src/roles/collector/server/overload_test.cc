@@ -12,6 +12,31 @@ namespace {
 
 using Overload = SiteFixture;
 
+// Or agents would leave other slow collectors for it, and send their batches again.
+TEST(SlowDisk, DoesNotSeemQuickForHavingOnlyHeartbeats) {
+  MemoryDisk disk;
+  BatchStore store(disk);
+  ManualClock clock(kDay);
+  Metrics metrics;
+  std::promise<void> answered;
+  disk.StallSyncs(true);
+  Committer committer(store, clock, metrics, [](SegmentId) { return 0; });
+  EXPECT_TRUE(Eventually([&] {  // until the probe is stuck
+    clock.Advance(1);
+    return committer.Busy() > 0;
+  }));
+  clock.Advance(600 * kMillisecond);
+  committer.Submit(std::make_shared<std::vector<CheckedBatch>>(), [&](const std::string&) {
+    disk.StallSyncs(true);
+    answered.set_value();
+  });
+  disk.StallSyncs(false);
+  answered.get_future().wait();
+  SleepFor(100 * kMillisecond);  // for the commit to end
+  EXPECT_GE(committer.Pace(), 600 * kMillisecond);
+  disk.StallSyncs(false);
+}
+
 TEST_F(Overload, ABacklogSlowsAnAgentDownAndRefusesNothing) {
   const auto batch_of = [this](uint32_t index) {
     return SampleBatch({.piece = {span_, "h1"}, .index = index});
