@@ -8,6 +8,7 @@
 
 #include "plumbing/base/endpoint.h"
 #include "plumbing/base/testing.h"
+#include "plumbing/http/testing.h"
 
 namespace ripplemap {
 namespace {
@@ -21,15 +22,16 @@ TEST(MetricsServer, ServesMetricsAndHealth) {
   httplib::Client client("http://" + address);
   metrics.Counter("batches_total", "Batches.", {{"host", "a\"b"}}).Increment();
   metrics.Counter("batches_total", "Batches.", {{"host", "a\"b"}}).Increment();
-  EXPECT_THAT(client.Get("/metrics")->body, testing::HasSubstr(R"(ripplemap_batches_total{host="a\"b"} 2)"));
+  EXPECT_THAT(AnswerIn(client.Get("/metrics")).body,
+              testing::HasSubstr(R"(ripplemap_batches_total{host="a\"b"} 2)"));
 
   metrics.SetProblem("disk", "it is full");
-  EXPECT_EQ(client.Get("/healthz")->status, 503);
-  EXPECT_EQ(client.Get("/healthz")->body, "disk: it is full\n");
+  EXPECT_EQ(AnswerIn(client.Get("/healthz")).status, 503);
+  EXPECT_EQ(AnswerIn(client.Get("/healthz")).body, "disk: it is full\n");
   metrics.SetProblem("disk", "");
   metrics.SetOutsideProblem("router", "it is silent");
-  EXPECT_EQ(client.Get("/healthz")->status, 200);
-  EXPECT_EQ(client.Get("/healthz")->body, "ok\nrouter: it is silent\n");
+  EXPECT_EQ(AnswerIn(client.Get("/healthz")).status, 200);
+  EXPECT_EQ(AnswerIn(client.Get("/healthz")).body, "ok\nrouter: it is silent\n");
   EXPECT_THAT([&] { const MetricsServer second(address, metrics); }, FailsWith("in use"));
 }
 

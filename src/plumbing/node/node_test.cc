@@ -4,6 +4,7 @@
 #include <httplib.h>
 
 #include "plumbing/base/file.h"
+#include "plumbing/http/testing.h"
 #include "roles/cluster/layout.h"
 #include "roles/cluster/setup.h"
 
@@ -16,9 +17,9 @@ TEST(NodeTest, IsUnhealthyUntilItsRoleHasStarted) {
   std::vector<std::string> answers;
   RunNode(NodeConfigFile(folder.path(), "collector-1"), [&](const Node& node) {
     httplib::Client client("http://" + node.config.metrics_listen());
-    answers.push_back(client.Get("/healthz")->body);
+    answers.push_back(AnswerIn(client.Get("/healthz")).body);
     node.Started();
-    answers.push_back(client.Get("/healthz")->body);
+    answers.push_back(AnswerIn(client.Get("/healthz")).body);
   });
   EXPECT_EQ(answers, (std::vector<std::string>{"node: starting\n", "ok\n"}));
 }

@@ -11,6 +11,7 @@
 #include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/process.h"
+#include "plumbing/http/testing.h"
 #include "plumbing/pki/authority.h"
 #include "questions/query/saved_maps.h"
 #include "questions/query/test_maps.h"
@@ -75,9 +76,7 @@ class ServerTest : public testing::Test {
     request.method = method;
     request.path = path;
     if (!token.empty()) request.set_header("Authorization", "Bearer " + token);
-    const httplib::Result result = client_.send(request);
-    if (!result) throw Error("{}: {}", path, to_string(result.error()));
-    return *result;
+    return AnswerIn(client_.send(request));
   }
 
   // Returns once the server has seen it.
@@ -160,10 +159,10 @@ TEST_F(ServerTest, ARevisionCountsInTheBodyToo) {
   ResumeElsewhere();
   const httplib::Headers token = {{"Authorization", "Bearer " + kOperator}};
   for (const char* body : {R"({"revision": 0})", R"({"revision": "0"})", "why=test&revision=0"}) {
-    EXPECT_EQ(client_.Post("/api/v1/pause", token, body, "text/plain")->status, 409) << body;
+    EXPECT_EQ(AnswerIn(client_.Post("/api/v1/pause", token, body, "text/plain")).status, 409) << body;
   }
   EXPECT_FALSE(control_.paused);
-  EXPECT_EQ(client_.Post("/api/v1/pause", token, "{}", "text/plain")->status, 200);
+  EXPECT_EQ(AnswerIn(client_.Post("/api/v1/pause", token, "{}", "text/plain")).status, 200);
 }
 
 // To the server, a request that the network held back is one that comes late on an open connection.
