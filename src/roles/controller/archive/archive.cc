@@ -178,6 +178,26 @@ bool Archive::Keep(const std::string& id) {
   return true;
 }
 
+size_t Archive::Prefetch(std::span<const std::string> ids, uint32_t earlier_releases) try {
+  if (local_ == nullptr || local_->Has(ids.front())) return 0;
+  pb::BlobsRequest request;
+  request.set_earlier(earlier_releases);
+  for (const std::string& id : ids) {
+    if (!local_->Has(id)) request.add_ids(id);
+  }
+  for (const size_t member : WorkingMembers()) {
+    if (members_[member].link.get() == local_) continue;
+    pb::ReplicaWrite found = members_[member].link->FetchSome(request);
+    if (found.blobs().empty()) continue;
+    found.clear_proposal();
+    local_->Store(found);
+    return found.blobs_size();
+  }
+  return 0;
+} catch (const Error&) {
+  return 0;
+}
+
 std::optional<pb::ReplicaRecord> Archive::Describe(size_t member) {
   try {
     pb::ReplicaRecord record = members_[member].link->Describe();

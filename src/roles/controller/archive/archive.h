@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -44,6 +45,9 @@ class Archive {
   pb::Blob Read(const std::string& id);
   // The same, and throws Error unless the local replica then has it. Returns whether it had to be fetched.
   bool Keep(const std::string& id);
+  // If the local replica lacks the first of these, fetches in one round trip what it can of those that it
+  // lacks. Returns how many. A failure is left for Read or Keep to meet.
+  size_t Prefetch(std::span<const std::string> ids, uint32_t earlier_releases = 0);
 
   // Nothing if it does not answer.
   std::optional<pb::ReplicaRecord> Describe(size_t member);

@@ -46,6 +46,8 @@ History::Lock History::CatchUp(const pb::Head& head) {
   std::vector<std::pair<std::string, pb::Release>> missing;
   std::string id = head.release();
   while (!id.empty() && id != index_.newest_release && !IsGivenUp(head, id)) {
+    // The longer the gap has proved, the longer the rest is likely to be.
+    if (!missing.empty()) archive_.Prefetch({&id, 1}, missing.size());
     id = missing.emplace_back(id, ReadRelease(archive_, id)).second.previous();
   }
   if (id != index_.newest_release) index_ = {.cut_at = id};  // a backup has replaced the chain

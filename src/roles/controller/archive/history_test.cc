@@ -1,7 +1,5 @@
 #include "roles/controller/archive/history.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "plumbing/base/testing.h"
 #include "questions/source/packing.h"
 #include "roles/controller/archive/backup.h"
@@ -157,15 +155,13 @@ TEST_F(Chain, AnEmptyDiskIsRefilled) {
   EXPECT_EQ(machines_[1].Describe().published_version(), 5);
 }
 
-using KnownIssue = Chain;
-
-TEST_F(KnownIssue, AnEmptyDiskIsRefilledInFewerRoundTripsThanItHasVersions) {
+TEST_F(Chain, AnEmptyDiskIsRefilledInFewerRoundTripsThanItHasVersions) {
   constexpr int kVersions = 20;
   ReleaseVersions(kVersions);
   machines_[2].Wipe();
   Repair(2);
   ExpectWhole(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(machines_[0].fetches + machines_[1].fetches, kVersions), "fetches");
+  EXPECT_LT(machines_[0].fetches + machines_[1].fetches, kVersions);
 }
 
 TEST_F(Chain, AnOldDiskCatchesUp) {

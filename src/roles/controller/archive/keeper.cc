@@ -70,6 +70,10 @@ void Keeper::CheckChain(Progress& progress) {
   const Micros deadline = clock_.Steady() + kStepLength;
   while (unchecked_.size() > progress.missing && clock_.Steady() < deadline) {
     try {
+      if (progress.missing == 0 && !replica_.Has(unchecked_.front())) {
+        const auto count = std::min<std::ptrdiff_t>(kBlobsPerFetch, std::ssize(unchecked_));
+        progress.fetched += archive_.Prefetch(std::vector(unchecked_.begin(), unchecked_.begin() + count));
+      }
       if (archive_.Keep(unchecked_.front())) ++progress.fetched;
     } catch (const Unavailable& error) {
       unchecked_.push_back(unchecked_.front());

@@ -41,6 +41,16 @@ class RemoteReplica final : public ReplicaLink {
     return blob;
   }
 
+  pb::ReplicaWrite FetchSome(const pb::BlobsRequest& request) override {
+    pb::ReplicaWrite found;
+    const grpc::Status status =
+        link_.Call(*Within(kTransferTimeout), [&](const auto& channel, auto* context) {
+          return pb::Replica::Stub(channel).FetchSome(context, request, &found);
+        });
+    if (status.error_code() != grpc::UNIMPLEMENTED) Check(status);  // 0.3.0 lacks it
+    return found;
+  }
+
   pb::ReplicaRecord Describe() override {
     pb::ReplicaRecord record;
     Check(pb::Replica::Stub(link_.channel()).Describe(Within(kDescribeTimeout).get(), {}, &record));

@@ -11,6 +11,8 @@
 namespace ripplemap::controller {
 namespace {
 
+constexpr size_t kBytesPerFetch = 4 << 20;
+
 // A backup's head carries the settings in force, which may change while the head stays.
 auto RankOf(const pb::Head& head) {
   return std::tuple(head.term(), head.sequence(), head.settings().settings().revision());
@@ -88,6 +90,25 @@ std::optional<pb::Blob> LocalReplica::Fetch(const std::string& id) {
   if (IsIntact(blob)) return blob;
   LogWarning("a stored blob is damaged", {{"blob", id}});
   return std::nullopt;
+}
+
+pb::ReplicaWrite LocalReplica::FetchSome(const pb::BlobsRequest& request) {
+  pb::ReplicaWrite found;
+  size_t bytes = 0;
+  const auto add = [&](const std::string& id) {
+    std::optional<pb::Blob> blob =
+        bytes < kBytesPerFetch && found.blobs_size() < kBlobsPerFetch ? Fetch(id) : std::nullopt;
+    if (!blob) return false;
+    bytes += blob->data().size();
+    if (bytes > kBytesPerFetch) return false;
+    *found.add_blobs() = std::move(*blob);
+    return true;
+  };
+  bool has_last = false;
+  for (const std::string& id : request.ids()) has_last = add(id);
+  for (uint32_t i = 0; has_last && i < request.earlier(); ++i)
+    has_last = add(UnpackMessage<pb::Release>(found.blobs().rbegin()->data()).previous());
+  return found;
 }
 
 pb::ReplicaRecord LocalReplica::Describe() {

@@ -14,6 +14,7 @@ namespace ripplemap::controller {
 
 inline constexpr uint32_t kHeadFormat = 3;
 inline constexpr const char* kRecordFile = "head";
+inline constexpr int kBlobsPerFetch = 64;
 
 // Whether `a` comes before `b`.
 bool IsOlder(const pb::Head& a, const pb::Head& b);
@@ -34,7 +35,11 @@ class ReplicaLink {
   virtual void Store(const pb::ReplicaWrite& write) = 0;
   // Nothing unless the blob is there and intact.
   virtual std::optional<pb::Blob> Fetch(const std::string& id) = 0;
+  // As BlobsRequest says. It only saves round trips, so it may give none.
+  virtual pb::ReplicaWrite FetchSome(const pb::BlobsRequest& /*request*/) { return {}; }
   virtual pb::ReplicaRecord Describe() = 0;
+  // Quicker than Fetch, but blind to damage.
+  virtual bool Has(const std::string& id) { return Fetch(id).has_value(); }
 };
 
 class LocalReplica final : public ReplicaLink {
@@ -44,10 +49,10 @@ class LocalReplica final : public ReplicaLink {
 
   void Store(const pb::ReplicaWrite& write) override;
   std::optional<pb::Blob> Fetch(const std::string& id) override;
+  pb::ReplicaWrite FetchSome(const pb::BlobsRequest& request) override;
   pb::ReplicaRecord Describe() override;
+  bool Has(const std::string& id) override { return disk_.Has(id); }
 
-  // Quicker than Fetch, but blind to damage.
-  bool Has(const std::string& id) { return disk_.Has(id); }
   // Remembers that `head` has been in force, also if the record's file has vanished.
   void NoteInForce(const pb::Head& head);
   // Deletes the states or the catalogs that are not `in_use`, nor the newest head's, and that were found

@@ -176,6 +176,10 @@ class ReplicaService final : public pb::Replica::Service {
     return Serve(context, kCopiers, reply,
                  [&] { return replica_.Fetch(request->id()).value_or(pb::Blob()); });
   }
+  Status FetchSome(ServerContext* context, const pb::BlobsRequest* request,
+                   pb::ReplicaWrite* reply) override {
+    return Serve(context, kCopiers, reply, [&] { return replica_.FetchSome(*request); });
+  }
   Status Describe(ServerContext* context, const Empty* /*request*/, pb::ReplicaRecord* reply) override {
     return Serve(context, kCopiers, reply, [&] { return replica_.Describe(); });
   }

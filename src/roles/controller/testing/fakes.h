@@ -17,9 +17,10 @@ namespace ripplemap::controller {
 
 // The system's clock, which a test can move on.
 struct HurriedClock final : Clock {
-  Micros Now() const override { return SystemClock().Now() + ahead; }
+  Micros Now() const override { return SystemClock().Now() + ahead + wrong_by; }
   Micros Steady() const override { return SystemClock().Steady() + ahead; }
   std::atomic<Micros> ahead = 0;
+  std::atomic<Micros> wrong_by = 0;  // the time of day alone
 };
 
 class MemoryDisk final : public Disk {
@@ -49,6 +50,10 @@ class FakeMachine final : public ReplicaLink {
   std::optional<pb::Blob> Fetch(const std::string& id) override {
     ++fetches;
     return Reach()->Fetch(id);
+  }
+  pb::ReplicaWrite FetchSome(const pb::BlobsRequest& request) override {
+    ++fetches;
+    return Reach()->FetchSome(request);
   }
   pb::ReplicaRecord Describe() override { return Reach()->Describe(); }
 
