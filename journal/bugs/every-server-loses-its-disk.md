@@ -19,6 +19,8 @@ documented steps, in which nodes start in any order.
 **What is left.** The command line keeps the highest version that it has seen, and refuses lower ones. `restore` then numbers the map above anything
 that the lost cluster can have used, from the time alone. An independent tester of `restore` (a model) passed that bound with `start-afresh --after 5000` between two losses: 5001 was followed by 1028.
 So `restore` also sends the highest version that its own command line has seen (`Recovery.ARestorePassesAVersionThatOnlyItsClientRemembers`). If that user never saw it, nothing knows.
+`start-afresh` had the same gap, and now sends it too (`up_test.py`). And a cluster that had begun again by itself counted as sound, so with no backup nothing could raise its numbers. `restore --without-backup` now does, from a command line
+that has seen a higher version (`Controllers.ARestoreRenumbersASoundMapThatIsBelowWhatItsClientHasSeen`).
 
 **Cost.** Emptying every server on purpose, while agents run or start with them, now needs `start-afresh`.
 

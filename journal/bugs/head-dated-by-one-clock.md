@@ -13,3 +13,5 @@ and a restore's version and term take the later, since too high a number is harm
 That also ends a wait: `catalog apply` took its own vote, and asked the sites one after another. With one frozen collector it took 1.3 s, and now 0.4.
 
 **Tests.** `Controllers.AFastClockDatesNoRestoredVersionInTheFuture`, `ASlowClockDoesNotLetARestoreUseVersionsOrTermsAgain`, `ACatalogIsDatedWithoutAskingTheCollectors` and `Recovery.ATakeoverGoesByTheVoteOfClocks`.
+
+**Cost.** No further call, and no change of format. With a collector's clock ahead and a tie in the vote, a restore skips more numbers than it needs to.

@@ -11,6 +11,12 @@ A controller whose earlier pauses are among the lost changes signs as a new auth
 
 **Rejected.** Joining the newest settings first would hide from the next leader that two catalogs had forked.
 
-**Tests.** `Controllers.APauseWhileTheyWaitForARestoreOutlivesIt` and `APauseOnOldSettingsOutlivesTheReturnOfTheNewest`.
+At first it still failed if no server had any settings left, or the collectors that had them were off. Nothing is held then either, but on real processes the restore that followed was not paused.
+Such a pause is now a mark in etcd, in the place of the settings. Whatever puts the first settings in force, be it a founding, a takeover, `restore` or `start-afresh`, compares that key and adds the pause.
+Making up empty settings instead would have spread a cluster with no catalog to the collectors.
 
-**Limit.** If no server has any settings left, `pause` still fails and says why.
+**Tests.** `Controllers.APauseWhileTheyWaitForARestoreOutlivesIt`, `APauseOnOldSettingsOutlivesTheReturnOfTheNewest` and `PauseWithNoSettings.*`.
+
+**Cost.** One flag in the settings' format. A pause on old settings makes the next takeover raise the revision, so a command that races it must be run again.
+
+**Limit.** Only etcd has the mark until then, and a leader of 0.3.0 ignores it. Without a quorum in etcd, `pause` fails and nothing is held.

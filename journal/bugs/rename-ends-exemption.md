@@ -12,4 +12,9 @@ an unrelated service can't be told from a rename, so that service is spared too,
 A later tester of the operator's tools (a model) got 16 and 21 holds in 45 s by retiring the service in one apply and listing its heir in the next, and by renaming its host too.
 So a retired service now passes its budget on for as long as nobody has taken its place, and a host is known by its addresses as well as its name.
 
+A split in two steps still ended it, as a tester (a model) suspected and real processes showed: the service gave up a port but stayed, so no catalog knew whose the port had been. The settings now remember each place that a service with a
+lower budget gives up, until another takes it.
+
 **Tests.** `CarryBudgets.*`.
+
+**Cost.** Up to 40 KB more in the settings. Only the last 2,000 places are remembered, where a port on a host with one address is two.

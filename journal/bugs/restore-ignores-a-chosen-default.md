@@ -9,3 +9,5 @@ State: fixed
 **Fix.** The settings note that an operator has chosen it.
 
 **Test.** `Recovery.TheDefaultFalseRateTightensABackupsOnlyIfItWasChosen`.
+
+**Cost.** One flag in the settings. A rate that 0.3.0 stored has none, so there the default still counts as not chosen.

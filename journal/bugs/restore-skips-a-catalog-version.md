@@ -11,3 +11,5 @@ State: fixed
 **Test.** `Recovery.ACatalogThatARestoreLeavesAsItWasKeepsItsVersion`.
 
 **Limit.** If the restore does change the catalog, or the last one was lost, `--catalog FILE` is still needed for the time just before the apply.
+
+**Cost.** One comparison of two catalogs in each restore. None in recall, availability or format.

@@ -9,16 +9,17 @@ State: fixed
 **Fix.** A controller says how long it has known of each command. The client subtracts that from its own steady clock, and ties the command to the last revision that is sure to be older than itself. No clock is shared.
 A controller hears of another's command a little late, so a pause is confirmed 0.2 s after it is stored. Other commands don't wait, and count as begun 0.2 s later instead.
 
-**What failed.** With ages alone, `restore` and then `resume` would be refused, since every restored command looked new. So would any command that races a controller's start. Commands that a controller did not see arrive go by their date too.
+**What failed.** A controller that has just started can't tell how old the commands that it finds are, so at first those went by their dates. Independent testers of the fix (models) broke that twice. A restarting controller whose clock was 5 s fast
+took the pause for older than the resume. Once it read dates by the vote of clocks, one that had no vote yet refused a `resume` or a `budget` falsely. And the date itself still came from one clock, within 10 s.
 
-An independent tester of the fix (a model) broke that with a restarting controller whose clock was 5 s fast: the pause looked older than the resume. A date is now read by the vote of clocks, with no tolerance
-(`WrongLeader.AgesCommandsByTheVoteThoughItIsOnlySecondsAhead`).
-At first a controller that had no vote yet took every command for new, and so refused a `resume` just after its start while a collector hung. It now has the client wait, if experiments are paused. If they aren't, a `budget` may still be refused in those seconds, and can be run again.
-From reading, the same can still happen if the controller that dated the pause was a few seconds slow, and the other restarts during the resume.
+Dates are gone now. An age only grows, so one that any controller has seen stays true. Controllers write the ages to etcd: at once, and again whenever one has grown by a quarter, up to 10 minutes. A controller that starts takes them from there.
+If the writer ran on the same kernel, it adds the time since by their common steady clock, so `pause`, a restart and `resume` in a row are not refused. A restore returns only once every controller has seen the commands that it brings back.
 
 **Options that lost.** Dating the request needs a shared clock. Refusing a resume whose read was slow refuses every resume while the first controller is frozen.
 
-**Tests.** `SlowCommands.*` and `Ages.*`. On real processes the pause and the exemption now stand, and none of 120 commands in a row was refused, half of them with the first controller frozen.
+**Tests.** `SlowCommands.*`, `Ages.*`, `Controllers.NoTimeOfDayMakesACommandSeemOlderThanItIs` and `OneThatHasJustStartedKnowsTheAgesOfCommandsWithoutAnyCollector`. On real processes the pause and the exemption now stand, and none of 120 commands in a row was refused, half of them with the first controller frozen.
 
-**Cost.** `pause` returns 0.2 s later, though it takes hold as soon. There is a new call, `GetRevision`, and 9 bytes more for each remembered command. A controller that was frozen can't tell a command's age, so it may refuse one
+**Cost.** `pause` and `restore` return 0.2 s later, though they take hold as soon. There is a new call, `GetRevision`, and a new key in etcd of up to 10 KB, which is written about 35 times after a command. A controller that was frozen can't tell a command's age, so it may refuse one
 that followed another on the same subject.
+
+So may a controller that starts while the command waits, if etcd was emptied, or if all controllers' machines went down within seconds of the earlier command. Nothing that is left can order those two. The refusal says so, and running it again works.

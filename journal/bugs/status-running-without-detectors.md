@@ -9,3 +9,5 @@ State: fixed
 **Fix.** Until one has reported, the status says so, and no site is running. The same case gives 0 of 32.
 
 **Test.** `Term.NoSiteRunsBeforeADetectorHasReported`.
+
+**Cost.** After a change of leader, `status` shows the sites as paused until the first detector reports. Holds and formats are as before.

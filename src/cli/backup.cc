@@ -3,6 +3,7 @@
 
 #include <CLI/App.hpp>
 #include <CLI/Validators.hpp>
+#include <algorithm>
 
 #include "cli/cluster_option.h"
 #include "plumbing/base/file.h"
@@ -119,10 +120,11 @@ void RunRestore(const BackupOptions& options) {
 }
 
 void RunStartAfresh(const BackupOptions& options) {
+  Ends ends(options);
   pb::AfreshRequest request;
-  request.set_after_version(options.after_version);
+  request.set_after_version(std::max(options.after_version, HighestVersionSeen(ends.credentials)));
   pb::RestoreReply reply;
-  Ends(options).controllers.Call([&](const auto& channel, auto* context) {
+  ends.controllers.Call([&](const auto& channel, auto* context) {
     return pb::Backup::Stub(channel).StartAfresh(context, request, &reply);
   });
   fmt::print("Started an empty map, from version {}.\n", reply.version());

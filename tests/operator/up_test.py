@@ -1,6 +1,7 @@
 """Runs commands against the cluster that `ripplemap up` starts."""
 
 import contextlib
+import os
 import shutil
 import subprocess
 import tempfile
@@ -34,9 +35,17 @@ class UpTest(unittest.TestCase):
 
     def run_command(self, *arguments: str, exit_code: int = 0) -> str:
         command = [RIPPLEMAP, *arguments]
-        result = subprocess.run(command, cwd=self.folder, capture_output=True, text=True, check=False)
+        env = os.environ | {"XDG_STATE_HOME": str(self.folder / "state")}
+        result = subprocess.run(
+            command, cwd=self.folder, env=env, capture_output=True, text=True, check=False
+        )
         self.assertEqual(result.returncode, exit_code, result.stderr)
-        return result.stderr
+        return result.stdout + result.stderr
+
+    def lose(self, *roles: str) -> None:
+        for data in self.cluster.glob("nodes/*/data"):
+            if data.parent.name.startswith(roles):
+                shutil.rmtree(data)
 
     def test_no_command_skips_a_site_that_its_config_lacks(self) -> None:
         (self.folder / "catalog.csv").write_text(CATALOG)
@@ -55,13 +64,22 @@ class UpTest(unittest.TestCase):
     def test_a_cluster_that_has_lost_its_map_stays_up_to_be_mended(self) -> None:
         with self.up() as lines:
             self.await_line(lines, "The cluster is up")
-        for data in self.cluster.glob("nodes/*/data"):
-            if data.parent.name.startswith(("controller", "etcd")):
-                shutil.rmtree(data)
+        shutil.copytree(self.cluster, self.folder / "young")
+        self.lose("controller", "etcd")
         with self.up() as lines:
             self.await_line(lines, "start-afresh")
             self.run_command("start-afresh", "--after", "100")
             self.await_line(lines, "The cluster is up")
+            self.run_command("map")
+
+        # Now only the command line knows of version 101.
+        shutil.rmtree(self.cluster)
+        (self.folder / "young").rename(self.cluster)
+        self.lose("controller", "etcd")
+        with self.up() as lines:
+            self.await_line(lines, "start-afresh")
+            said = self.run_command("start-afresh", "--after", "0")
+        self.assertGreater(int(said.split("from version ")[1].split(".")[0]), 101)
 
 
 if __name__ == "__main__":

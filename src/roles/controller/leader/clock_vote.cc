@@ -80,13 +80,6 @@ Micros ClockVote::Now() const {
   return now + Correction(own_ahead, agreed);
 }
 
-Micros ClockVote::Earliest() const {
-  const std::scoped_lock lock(mutex_);
-  const Micros steady = clock_.Steady();
-  const Micros own_ahead = clock_.Now() - steady;
-  return steady + std::min(own_ahead, CountVotes(own_ahead).lower);
-}
-
 Micros ClockVote::Latest() const {
   const std::scoped_lock lock(mutex_);
   const Micros now = clock_.Now();

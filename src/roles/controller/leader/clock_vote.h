@@ -31,8 +31,6 @@ class ClockVote {
   Micros Now() const;
   // The same, but a tie goes to the later time.
   Micros Latest() const;
-  // The controller's own time, or the vote's if that is earlier by however little.
-  Micros Earliest() const;
 
  private:
   // Each clock is kept as how far it is ahead of the steady one.

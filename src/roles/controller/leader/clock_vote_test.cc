@@ -32,13 +32,6 @@ TEST_F(WrongLeader, IsOutvotedByCollectorsBeforeAnyDetectorIsHeard) {
   EXPECT_EQ(vote_.Now(), kTruth);
 }
 
-TEST_F(WrongLeader, AgesCommandsByTheVoteThoughItIsOnlySecondsAhead) {
-  Hear("b", kAhead - 5 * kSecond);
-  Hear("c", kAhead - 5 * kSecond);
-  EXPECT_EQ(vote_.Now(), kAhead);
-  EXPECT_EQ(vote_.Earliest(), kAhead - 5 * kSecond);
-}
-
 TEST_F(WrongLeader, GainsNoVoteFromADetectorOnItsMachine) {
   vote_.NoteDetector("by name", {"a"}, kAhead);
   vote_.NoteDetector("by kernel", {"other address", "kernel a"}, kAhead);

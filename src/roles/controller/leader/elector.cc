@@ -17,7 +17,10 @@ prometheus::Gauge& LeadingGauge(Metrics& metrics) {
 
 }  // namespace
 
-Elector::Elector(std::string name, LeaderParts parts) : name_(std::move(name)), parts_(std::move(parts)) {
+Elector::Elector(std::string name, LeaderParts parts)
+    : name_(std::move(name)),
+      parts_(std::move(parts)),
+      ages_saver_(kProbePause, [this](const std::stop_token&) { SaveAges(); }) {
   LeadingGauge(parts_.metrics).Set(0);
   thread_.emplace(kPollPause, [this](const std::stop_token&) { Step(); });
   // The archive remembers who was silent, so that a takeover or a read doesn't wait for them.
@@ -52,6 +55,18 @@ void Elector::NoteFailure(const std::string& failure) {
   failed_at_ = parts_.clock.Steady();
 }
 
+void Elector::Announce(const pb::StoredSettings& stored) {
+  ages_.Note(stored);
+  ages_saver_.Wake();
+  witnesses_.Announce(stored);
+}
+
+void Elector::SaveAges() try {
+  if (const std::optional<pb::StoredAges> ages = ages_.Unsaved()) parts_.registry.SaveAges(*ages);
+} catch (const Unavailable&) {
+  // They stay unsaved, and Step reports etcd's trouble.
+}
+
 // While etcd is silent a term goes on, but nothing vouches for its plans and its head can't move.
 void Elector::Step() {
   try {
@@ -72,6 +87,7 @@ void Elector::Follow() {
   const Snapshot seen = parts_.registry.Peek();
   const Micros now = parts_.clock.Steady();
   witnesses_.Note(seen);
+  ages_.NoteSaved(seen.ages);
   ages_.Note(seen.settings.value);
   if (!lease_.HasRunOut(seen, now) || now < next_campaign_) return;
   std::optional<Precedent> known = witnesses_.Find();
@@ -91,6 +107,7 @@ void Elector::Lead(const Claim& claim) {
   const Precedent known = leader()->has_taken_over() ? witnesses_.Require() : Precedent();
   const Micros asked_at = parts_.clock.Steady();
   const Snapshot snapshot = parts_.registry.Renew(claim, asked_at);
+  ages_.NoteSaved(snapshot.ages);
   ages_.Note(snapshot.settings.value);
   try {
     if (snapshot.leader_token != claim.token) throw Error("deposed: its lease in etcd ran out");

@@ -24,18 +24,21 @@ class Elector {
   std::string RecentFailure() const;
   Witnesses& witnesses() { return witnesses_; }
   CommandAges& ages() { return ages_; }
+  // Passes on settings that have just been stored.
+  void Announce(const pb::StoredSettings& stored);
 
  private:
   void Step();
   void Follow();
   void Lead(const Claim& claim);
   void StepDown();
+  void SaveAges();
   void NoteFailure(const std::string& failure);
 
   const std::string name_;
   const LeaderParts parts_;
   Witnesses witnesses_{parts_.sites, parts_.clock, parts_.place};
-  CommandAges ages_{parts_.clock};
+  CommandAges ages_{parts_.clock, parts_.place.kernel};
   std::optional<Claim> claim_;
   LeaseWatch lease_;
   Micros next_campaign_ = 0;
@@ -46,6 +49,7 @@ class Elector {
   Micros failed_at_ = 0;
   std::optional<Repeater> thread_;
   std::optional<Repeater> prober_;
+  Repeater ages_saver_;
 };
 
 }  // namespace ripplemap::controller

@@ -58,6 +58,7 @@ void Publisher::TakeOver(const std::function<Founding()>& found, const Precedent
   const Snapshot now = registry_.Read();
   *draft.head.mutable_settings() = Join(draft.head.settings(), now.settings.value);
   AdoptSettings(known, draft.head);
+  if (now.early_pause) AddEarlyPause(*draft.head.mutable_settings());
   head_ = Registered<pb::Head>::Of(draft.head);
   if (!registry_.Install({claim_.token, before.head, now.settings}, head_)) {
     throw Unavailable("etcd changed during the takeover");

@@ -5,32 +5,62 @@
 #include "roles/controller/registry/commands.h"
 
 namespace ripplemap::controller {
+namespace {
 
-void CommandAges::Note(const pb::StoredSettings& stored) {
-  const uint64_t revision = stored.settings().revision();
-  const std::scoped_lock lock(mutex_);
-  const uint64_t last = sightings_.empty() ? 0 : sightings_.rbegin()->first;
-  if (revision <= last) return;
-  const uint64_t commands = std::ranges::count_if(
-      stored.commands(), [&](const Command& command) { return command.revision() > last; });
-  sightings_[revision] = {.time = clock_.Steady(), .in_step = last > 0 && last + commands == revision};
-  if (sightings_.size() > kCommandsKept) sightings_.erase(sightings_.begin());
+// No client waits so long, so a higher age would tell it nothing more.
+constexpr Micros kOldEnough = 10 * kMinute;
+
+}  // namespace
+
+CommandAges::Known& CommandAges::Learn(const Key& key, Micros since) {
+  Known& known = known_.try_emplace(key, Known{.since = since}).first->second;
+  known.since = std::min(known.since, since);
+  return known;
 }
 
-pb::Revision CommandAges::Describe(const pb::StoredSettings& stored, Micros now) {
-  Note(stored);
+void CommandAges::Note(const pb::StoredSettings& stored) { Describe(stored); }
+
+void CommandAges::NoteSaved(const pb::StoredAges& saved) {
+  const std::scoped_lock lock(mutex_);
+  const bool same_clock = !kernel_.empty() && saved.kernel() == kernel_;
+  const Micros then = same_clock ? std::min(saved.steady_us(), clock_.Steady()) : clock_.Steady();
+  for (auto& [key, known] : known_) known.saved_age.reset();
+  for (const pb::StoredAges::Command& command : saved.commands())
+    Learn({command.revision(), command.id()}, then - command.age_us()).saved_age = command.age_us();
+}
+
+pb::Revision CommandAges::Describe(const pb::StoredSettings& stored) {
   pb::Revision revision;
   revision.set_revision(stored.settings().revision());
   const std::scoped_lock lock(mutex_);
+  const Micros now = clock_.Steady();
   for (const Command& command : stored.commands()) {
-    const Sighting& sighting = sightings_.lower_bound(command.revision())->second;
-    Micros age = clock_.Steady() - sighting.time;
-    if (!sighting.in_step) age = std::max(age, now - command.made_us());
     pb::Revision::Command& entry = *revision.add_commands();
     entry.set_revision(command.revision());
-    entry.set_age_us(age);
+    entry.set_age_us(now - Learn({command.revision(), command.id()}, now).since);
   }
+  if (!stored.commands().empty())
+    known_.erase(known_.begin(), known_.lower_bound({stored.commands(0).revision(), 0}));
   return revision;
+}
+
+std::optional<pb::StoredAges> CommandAges::Unsaved() {
+  const std::scoped_lock lock(mutex_);
+  pb::StoredAges ages;
+  ages.set_kernel(kernel_);
+  ages.set_steady_us(clock_.Steady());
+  bool due = false;
+  for (const auto& [key, known] : known_) {
+    const Micros age = ages.steady_us() - known.since;
+    const Micros saved = known.saved_age.value_or(0);
+    due =
+        due || !known.saved_age || (saved < kOldEnough && age - saved > std::max(saved / 4, kCommandSpread));
+    pb::StoredAges::Command& command = *ages.add_commands();
+    command.set_revision(key.first);
+    command.set_id(key.second);
+    command.set_age_us(age);
+  }
+  return due ? std::optional(std::move(ages)) : std::nullopt;
 }
 
 }  // namespace ripplemap::controller

@@ -2,34 +2,43 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
+#include <string>
+#include <utility>
 
 #include "plumbing/base/clock.h"
 #include "proto/archive.pb.h"
 
 namespace ripplemap::controller {
 
-// How long one controller has known of each command. One that it finds at its start, or after a restore, may
-// be much older, so its date counts too. Thread-safe.
+// How long each command is sure to have been in force, by steady clocks alone. An age only grows, so one that
+// any controller has written down stays true, and serves another that has just started. Thread-safe.
 class CommandAges {
  public:
-  // `clock` must outlive it.
-  explicit CommandAges(const Clock& clock) : clock_(clock) {}
+  // `clock` must outlive it. `kernel` names that steady clock, or is empty.
+  CommandAges(const Clock& clock, std::string kernel) : clock_(clock), kernel_(std::move(kernel)) {}
 
   // The settings must have been in force.
   void Note(const pb::StoredSettings& stored);
-  // Notes them too. `now` is for the dates, and had better be early than late.
-  pb::Revision Describe(const pb::StoredSettings& stored, Micros now);
+  void NoteSaved(const pb::StoredAges& saved);
+  // Notes them too.
+  pb::Revision Describe(const pb::StoredSettings& stored);
+  // What to write down, unless that would add little to what has been.
+  std::optional<pb::StoredAges> Unsaved();
 
  private:
-  // When it first saw a revision, and so all those since the sighting before.
-  struct Sighting {
-    Micros time = 0;       // by the steady clock
-    bool in_step = false;  // only commands came between the two, and no start or restore
+  using Key = std::pair<uint64_t, uint64_t>;  // the revision and the ID, since a fork uses revisions again
+  struct Known {
+    Micros since = 0;  // by the steady clock
+    std::optional<Micros> saved_age;
   };
 
+  Known& Learn(const Key& key, Micros since);
+
   const Clock& clock_;
+  const std::string kernel_;
   std::mutex mutex_;
-  std::map<uint64_t, Sighting> sightings_;  // by revision
+  std::map<Key, Known> known_;
 };
 
 }  // namespace ripplemap::controller

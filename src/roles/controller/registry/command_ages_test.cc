@@ -12,47 +12,67 @@ class Ages : public testing::Test {
  protected:
   Ages() { stored_.mutable_settings()->set_revision(1); }
 
-  void Make(Micros dated) {
-    Command command;
-    command.set_made_us(dated);
-    NoteCommand(pb::StoredSettings(stored_), {}, command, stored_);
-  }
+  void Make(uint64_t id = 0) { NoteCommand(pb::StoredSettings(stored_), {.command = id}, {}, stored_); }
 
-  std::vector<Micros> All() {
-    const pb::Revision revision = ages_.Describe(stored_, clock_.Now());
+  std::vector<Micros> AllBy(CommandAges& ages) {
+    const pb::Revision revision = ages.Describe(stored_);
     std::vector<Micros> all;
     for (const auto& command : revision.commands()) all.push_back(command.age_us());
     return all;
   }
 
   ManualClock clock_{kDay};
-  CommandAges ages_{clock_};
+  CommandAges ages_{clock_, "kernel"};
   pb::StoredSettings stored_;
 };
 
-TEST_F(Ages, CountFromWhenTheControllerHeardWhateverTheDate) {
-  ages_.Note(stored_);
-  Make(0);
-  Make(2 * kDay);
-  ages_.Note(stored_);
-  clock_.Advance(kSecond);
-  Make(0);
-  EXPECT_THAT(All(), ElementsAre(kSecond, kSecond, 0));
-}
-
-TEST_F(Ages, ThoseFromBeforeItsStartGoByTheirDatesUnlessThoseAreAhead) {
-  Make(kDay - kHour);
-  Make(kDay + kHour);
+TEST_F(Ages, CountFromWhenTheControllerHeard) {
+  Make();
+  Make();
   ages_.Note(stored_);
   clock_.Advance(kSecond);
-  EXPECT_THAT(All(), ElementsAre(kHour + kSecond, kSecond));
+  Make();
+  EXPECT_THAT(AllBy(ages_), ElementsAre(kSecond, kSecond, 0));
 }
 
-TEST_F(Ages, SoDoThoseThatARestoreBrings) {
+TEST_F(Ages, AForksCommandIsNewThoughItsRevisionIsOld) {
+  const pb::StoredSettings old = stored_;
+  Make(1);
   ages_.Note(stored_);
-  Make(kDay - kHour);
-  stored_.mutable_settings()->set_revision(1000);
-  EXPECT_THAT(All(), ElementsAre(kHour));
+  clock_.Advance(kHour);
+  stored_ = old;
+  Make(2);
+  EXPECT_THAT(AllBy(ages_), ElementsAre(0));
+}
+
+TEST_F(Ages, OutliveAControllerAndGrowMeanwhileOnlyByItsOwnKernelsClock) {
+  Make();
+  ages_.Note(stored_);
+  clock_.Advance(kSecond);
+  const pb::StoredAges saved = ages_.Unsaved().value_or(pb::StoredAges());
+  clock_.Advance(kMinute);
+  Make();
+  CommandAges restarted(clock_, "kernel");
+  CommandAges rebooted(clock_, "another");
+  restarted.NoteSaved(saved);
+  rebooted.NoteSaved(saved);
+  EXPECT_THAT(AllBy(restarted), ElementsAre(kMinute + kSecond, 0));
+  EXPECT_THAT(AllBy(rebooted), ElementsAre(kSecond, 0));
+}
+
+TEST_F(Ages, AreSavedAtOnceAndThenLessAndLessOften) {
+  EXPECT_FALSE(ages_.Unsaved());
+  Make();
+  ages_.Note(stored_);
+  EXPECT_TRUE(ages_.Unsaved());
+  int saves = 0;
+  for (; clock_.Now() < kDay + kHour; clock_.Advance(100 * kMillisecond)) {
+    if (const auto unsaved = ages_.Unsaved()) {
+      ages_.NoteSaved(*unsaved);
+      ++saves;
+    }
+  }
+  EXPECT_THAT(saves, testing::AllOf(testing::Gt(20), testing::Lt(40)));
 }
 
 }  // namespace

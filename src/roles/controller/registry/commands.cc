@@ -56,7 +56,10 @@ void RequireNothingUndone(const pb::StoredSettings& stored, const Basis& basis, 
     if (other.revision() <= seen) continue;
     ++accounted_for;
     if (const char* what = Overlap(command, other)) {
-      throw Outdated("someone else has {} since this command began; check, and run it again", what);
+      throw Outdated(
+          "someone else has {} since this command began, or too shortly before to tell; check, and run it "
+          "again",
+          what);
     }
   }
   if (accounted_for != stored.settings().revision()) {

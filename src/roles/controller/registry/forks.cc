@@ -66,6 +66,13 @@ pb::StoredSettings Join(const pb::StoredSettings& own, const pb::StoredSettings&
   return joined;
 }
 
+void AddEarlyPause(pb::StoredSettings& stored) {
+  const pb::Ancestry before = AncestryOf(stored);
+  stored.mutable_settings()->mutable_policy()->set_paused(true);
+  stored.mutable_settings()->set_revision(before.revision() + 1);
+  Sign(before, DrawAuthor(/*only_pauses=*/true), stored);
+}
+
 bool CatalogsHaveForked(const pb::StoredSettings& own, const pb::StoredSettings& other) {
   return !HasHadCatalogOf(own, other) && !HasHadCatalogOf(other, own);
 }

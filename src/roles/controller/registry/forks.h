@@ -22,4 +22,7 @@ bool CatalogsHaveForked(const pb::StoredSettings& own, const pb::StoredSettings&
 // Takes the pause and the lower budgets of `other`.
 void TightenPolicy(const pb::Policy& other, pb::Policy& policy);
 
+// Adds a pause that was made while there were no settings to build on.
+void AddEarlyPause(pb::StoredSettings& stored);
+
 }  // namespace ripplemap::controller

@@ -15,6 +15,7 @@ constexpr const char* kLeaderKey = "/ripplemap/control/leader";
 constexpr const char* kRenewalKey = "/ripplemap/control/renewal";
 constexpr const char* kHeadKey = "/ripplemap/control/head";
 constexpr const char* kSettingsKey = "/ripplemap/control/settings";
+constexpr const char* kAgesKey = "/ripplemap/control/ages";
 
 // Of one width, since etcd compares values as bytes.
 std::string RenewalAt(Micros time) { return fmt::format("{:020}", time); }
@@ -51,7 +52,10 @@ Snapshot SnapshotOf(const std::vector<EtcdEntry>& entries) {
     if (entry.key() == kRenewalKey) snapshot.renewal = bytes;
     if (entry.key() == kHeadKey) snapshot.head = {ParseMessage<pb::Head>(bytes), bytes};
     if (entry.key() == kSettingsKey) snapshot.settings = {ParseMessage<pb::StoredSettings>(bytes), bytes};
+    if (entry.key() == kAgesKey) snapshot.ages = ParseMessage<pb::StoredAges>(bytes);
   }
+  snapshot.early_pause = snapshot.settings.value.early_pause();
+  snapshot.settings.value.clear_early_pause();
   CheckFormat(snapshot.head.value);
   return snapshot;
 }
@@ -97,6 +101,16 @@ bool Registry::ChangeSettings(const Registered<pb::StoredSettings>& from, const 
   Transaction transaction;
   Require(transaction, kSettingsKey, from.bytes);
   return Commit(transaction.Put(kSettingsKey, to.SerializeAsString()));
+}
+
+bool Registry::PauseEarly(const Registered<pb::StoredSettings>& from) {
+  pb::StoredSettings mark;
+  mark.set_early_pause(true);
+  return ChangeSettings(from, mark);
+}
+
+void Registry::SaveAges(const pb::StoredAges& ages) {
+  Commit(Transaction().Put(kAgesKey, ages.SerializeAsString()));
 }
 
 bool Registry::Install(const Snapshot& seen, const Registered<pb::Head>& head) {

@@ -33,6 +33,8 @@ struct Snapshot {
   Registered<pb::Head> head;
   Registered<pb::StoredSettings> settings;
   std::string renewal;  // the leader's last, as etcd holds it
+  pb::StoredAges ages;
+  bool early_pause = false;  // there are no settings, and the first must be paused
 
   // The leading controller's name, or "".
   std::string leader() const { return HolderOf(leader_token); }
@@ -62,6 +64,9 @@ class Registry {
   bool MoveHead(const Claim& claim, const Registered<pb::Head>& from, const Registered<pb::Head>& to);
   // If the settings are still `from`.
   bool ChangeSettings(const Registered<pb::StoredSettings>& from, const pb::StoredSettings& to);
+  // If there are still no settings, as in `from`: notes an early pause in their place.
+  bool PauseEarly(const Registered<pb::StoredSettings>& from);
+  void SaveAges(const pb::StoredAges& ages);
   // If the leader, the head and the settings are still as in `seen`: puts the head and its settings in force.
   bool Install(const Snapshot& seen, const Registered<pb::Head>& head);
   // The same whoever leads. They can't move the head again, and end their term when they see it.

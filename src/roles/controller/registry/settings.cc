@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <google/protobuf/util/message_differencer.h>
+#include <xxhash.h>
 
 #include "engine/stats/recompute.h"
 #include "plumbing/rpc/rpc.h"
@@ -13,6 +14,7 @@ namespace ripplemap::controller {
 namespace {
 
 constexpr int kEarlierCatalogs = 16;
+constexpr std::ptrdiff_t kVacanciesKept = 2000;
 // etcd's requests are limited to 1.5 MiB, and a takeover's holds the policy four times.
 constexpr size_t kMaxPolicyBytes = 256 << 10;
 // A detector gets the catalog in one message with its briefings.
@@ -55,7 +57,10 @@ void RequireRoom(const pb::Policy& policy) {
 
 // What tells a service's programs from others: each of its hosts, by name and by address, with each port or
 // the program's name.
-using Places = absl::flat_hash_set<std::string>;
+using Places = absl::flat_hash_set<uint64_t>;
+using Vacancy = pb::StoredSettings::Vacancy;
+
+uint64_t HashOf(const std::string& text) { return XXH3_64bits(text.data(), text.size()); }
 
 Places PlacesOn(const pb::Catalog::Host& host, const pb::Catalog::Service& service) {
   std::vector<std::string> signs;
@@ -67,10 +72,10 @@ Places PlacesOn(const pb::Catalog::Host& host, const pb::Catalog::Service& servi
   }
   Places places;
   for (const std::string& sign : signs) {
-    places.insert(fmt::format("host {} {}", host.name(), sign));
+    places.insert(HashOf(fmt::format("host {} {}", host.name(), sign)));
     for (const std::string& address : host.addresses())
       places.insert(
-          fmt::format("address {} {}", Address::Parse(address).value_or(Address()).ToString(), sign));
+          HashOf(fmt::format("address {} {}", Address::Parse(address).value_or(Address()).ToString(), sign)));
   }
   return places;
 }
@@ -109,35 +114,52 @@ pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted) 
   return merged;
 }
 
-void CarryBudgets(const pb::Catalog& before, const pb::Catalog& after, pb::Policy& policy) {
+void CarryBudgets(const pb::Catalog& before, const pb::Catalog& after, pb::StoredSettings& stored) {
+  pb::Policy& policy = *stored.mutable_settings()->mutable_policy();
   if (policy.budget_ppm().empty()) return;
   auto had = PlacesOfServices(before, /*retired=*/false);
   auto has = PlacesOfServices(after, /*retired=*/false);
-  absl::flat_hash_map<std::string, uint32_t> given_up;  // the lowest budget, by place
-  const auto give_up = [&](const std::string& service, const Places& places, const Places& kept) {
-    for (const std::string& place : places) {
-      if (kept.contains(place)) continue;
+  absl::flat_hash_map<uint64_t, uint32_t> budgets;  // by the service's hash
+  for (const auto& [service, ppm] : policy.budget_ppm()) budgets[HashOf(service)] = ppm;
+  std::vector<Vacancy> vacancies(stored.vacancies().begin(), stored.vacancies().end());
+  absl::flat_hash_map<uint64_t, uint32_t> given_up;  // the lowest budget, by place
+  const auto give_up = [&](uint64_t service, uint64_t place) {
+    if (const auto budget = budgets.find(service); budget != budgets.end()) {
       uint32_t& lowest = given_up.try_emplace(place, kFullBudgetPpm).first->second;
-      lowest = std::min(lowest, BudgetOf(policy, service));
+      lowest = std::min(lowest, budget->second);
     }
   };
   Places taken;
   for (const auto& [service, places] : had) {
-    give_up(service, places, has[service]);
     taken.insert(places.begin(), places.end());
+    for (const uint64_t place : places) {
+      if (has[service].contains(place) || !budgets.contains(HashOf(service))) continue;
+      Vacancy& vacancy = vacancies.emplace_back();
+      vacancy.set_place(place);
+      vacancy.set_service(HashOf(service));
+    }
   }
-  for (const auto& [service, places] : PlacesOfServices(before, /*retired=*/true))
-    give_up(service, places, taken);
+  for (const Vacancy& vacancy : vacancies) give_up(vacancy.service(), vacancy.place());
+  for (const auto& [service, places] : PlacesOfServices(before, /*retired=*/true)) {
+    for (const uint64_t place : places) {
+      if (!taken.contains(place)) give_up(HashOf(service), place);
+    }
+  }
 
   const size_t limited = policy.budget_ppm().size();
+  Places filled;
   for (const auto& [service, places] : has) {
-    for (const std::string& place : places) {
+    filled.insert(places.begin(), places.end());
+    for (const uint64_t place : places) {
       const auto found = given_up.find(place);
       if (found != given_up.end() && found->second < BudgetOf(policy, service) &&
           !had[service].contains(place))
         (*policy.mutable_budget_ppm())[service] = found->second;
     }
   }
+  std::erase_if(vacancies, [&](const Vacancy& vacancy) { return filled.contains(vacancy.place()); });
+  stored.mutable_vacancies()->Assign(vacancies.end() - std::min(std::ssize(vacancies), kVacanciesKept),
+                                     vacancies.end());
   if (policy.budget_ppm().size() > limited) RequireRoom(policy);
 }
 

@@ -15,8 +15,8 @@ namespace ripplemap::controller {
 pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted);
 
 // A service that takes over another's port or program, as when that is renamed or split, gets its budget if
-// that is lower. The other may have been retired earlier, and their host may have a new name.
-void CarryBudgets(const pb::Catalog& before, const pb::Catalog& after, pb::Policy& policy);
+// that is lower. The other may have given it up earlier, and their host may have a new name.
+void CarryBudgets(const pb::Catalog& before, const pb::Catalog& after, pb::StoredSettings& stored);
 
 // Raises the revision, and points `stored` at a catalog's blob.
 void PointAtCatalog(const std::string& blob, uint32_t version, pb::StoredSettings& stored);

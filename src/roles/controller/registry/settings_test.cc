@@ -46,9 +46,10 @@ TEST(CarryBudgets, ARenamedServiceStaysExempt) {
   const pb::Catalog before = MergeCatalog({}, SmallCatalog(2));
   pb::Catalog wanted = SmallCatalog(3);
   wanted.mutable_services(0)->set_name("renamed");
-  pb::Policy policy;
+  pb::StoredSettings stored;
+  pb::Policy& policy = *stored.mutable_settings()->mutable_policy();
   (*policy.mutable_budget_ppm())["s0"] = 0;
-  CarryBudgets(before, MergeCatalog(before, wanted), policy);
+  CarryBudgets(before, MergeCatalog(before, wanted), stored);
   EXPECT_EQ(BudgetOf(policy, "renamed"), 0);
   EXPECT_EQ(BudgetOf(policy, "s1"), kFullBudgetPpm);
   EXPECT_EQ(BudgetOf(policy, "s2"), kFullBudgetPpm);
@@ -58,11 +59,12 @@ TEST(CarryBudgets, ARenamedServiceStaysExempt) {
 pb::Policy AfterApplying(const std::vector<pb::Catalog>& steps,
                          const std::function<void(pb::Policy&)>& between = nullptr) {
   pb::Catalog catalog = MergeCatalog({}, SmallCatalog(2));
-  pb::Policy policy;
+  pb::StoredSettings stored;
+  pb::Policy& policy = *stored.mutable_settings()->mutable_policy();
   (*policy.mutable_budget_ppm())["s0"] = 0;
   for (const pb::Catalog& wanted : steps) {
     const pb::Catalog before = std::exchange(catalog, MergeCatalog(catalog, wanted));
-    CarryBudgets(before, catalog, policy);
+    CarryBudgets(before, catalog, stored);
     if (between) between(policy);
   }
   return policy;
@@ -78,6 +80,19 @@ TEST(CarryBudgets, ARenameMayTakeTwoSteps) {
   pb::Catalog without = SmallCatalog(2);
   without.mutable_services()->DeleteSubrange(0, 1);
   EXPECT_EQ(BudgetOf(AfterApplying({without, WithFirstServiceNamed("renamed")}), "renamed"), 0);
+}
+
+TEST(CarryBudgets, ASplitMayTakeTwoSteps) {
+  pb::Catalog moved = SmallCatalog(2);
+  moved.mutable_services(0)->set_port(81);
+  pb::Catalog split = moved;
+  *split.add_services() = WithFirstServiceNamed("heir").services(0);
+  EXPECT_EQ(BudgetOf(AfterApplying({moved, moved, split}), "heir"), 0);
+  const auto lift = [](pb::Policy& now) {
+    now.mutable_budget_ppm()->erase("s0");
+    (*now.mutable_budget_ppm())["s1"] = 0;
+  };
+  EXPECT_EQ(BudgetOf(AfterApplying({moved, split}, lift), "heir"), kFullBudgetPpm);
 }
 
 TEST(CarryBudgets, TheHostMayBeRenamedToo) {

@@ -145,6 +145,34 @@ TEST_F(SlowCommands, ABudgetUndoesNoExemptionMadeMeanwhile) {
   EXPECT_THROW(client->ChangeSettings(full), Outdated);
 }
 
+// Every clock of the cluster has stepped forward by the time that the controllers are back.
+TEST_F(Controllers, NoTimeOfDayMakesACommandSeemOlderThanItIs) {
+  const Micros before = clock_.Steady();
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  for (auto& running : running_) running.reset();
+  clock_.wrong_by = 5 * kSecond;
+  for (size_t i = 0; i < site_.size(); ++i) site_.clock(i).skew = clock_.ahead + kMinute;
+  Start();
+  const Micros age = running_[0]->controller.GetRevision().commands(0).age_us();
+  EXPECT_LE(age, clock_.Steady() - before);
+}
+
+TEST_F(Controllers, OneThatHasJustStartedKnowsTheAgesOfCommandsWithoutAnyCollector) {
+  pb::SettingsChange exempt;
+  (*exempt.mutable_budget_ppm())["s0"] = 0;
+  Client(Role::kOperator)->ChangeSettings(exempt);
+  for (auto& running : running_) running->controller.GetRevision();
+  clock_.ahead += kMinute;
+  ASSERT_TRUE(Eventually([&] {
+    const pb::StoredAges ages = registry_.Read().ages;
+    return !ages.commands().empty() && ages.commands(0).age_us() >= kMinute;
+  }));
+  for (auto& running : running_) running.reset();
+  for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
+  const auto started = std::make_unique<Running>(*this, 0);
+  EXPECT_GE(started->controller.GetRevision().commands(0).age_us(), kMinute);
+}
+
 TEST_F(Controllers, APauseTakesHoldEvenIfEtcdAnswersReadsFromThePast) {
   etcd_.MakeListsStale();
   Client(Role::kOperator)->ChangeSettings(Pause());

@@ -17,6 +17,12 @@ LeaderParts WithLinks(const Controller::Parts& parts, std::shared_ptr<ShardLink>
   return leader;
 }
 
+// The commands that a restore brings back are new to the controllers, and must seem older than the next.
+pb::RestoreReply Spread(pb::RestoreReply reply) {
+  if (reply.replaced()) SleepFor(kCommandSpread);
+  return reply;
+}
+
 }  // namespace
 
 Controller::Controller(Parts parts)
@@ -25,11 +31,7 @@ Controller::Controller(Parts parts)
       archive_(parts_.leader.archive),
       editor_(registry_, archive_,
               {.current = [this](bool only_pauses) { return only_pauses ? Pausable() : Current(); },
-               .changed =
-                   [this](const pb::StoredSettings& stored) {
-                     elector_.ages().Note(stored);
-                     elector_.witnesses().Announce(stored);
-                   },
+               .changed = [this](const pb::StoredSettings& stored) { elector_.Announce(stored); },
                .agreed_time = [this] { return elector_.witnesses().clocks().Now(); }}),
       history_(archive_),
       maps_(archive_),
@@ -61,23 +63,21 @@ Snapshot Controller::Current(bool needs_collectors) {
 // A pause on old settings is a fork, which every takeover and restore joins with the newest.
 Snapshot Controller::Pausable(Snapshot (Registry::*read)()) {
   Snapshot snapshot = (registry_.*read)();
-  if (snapshot.settings.exists()) return snapshot;
-  pb::StoredSettings& stored = snapshot.settings.value = parts_.replica.Describe().newest().settings();
+  pb::StoredSettings& stored = snapshot.settings.value;
   if (stored.has_settings()) return snapshot;
-  const Precedent known = elector_.witnesses().Require();
-  stored = *known.settings;
-  return known.version > 0 && stored.has_settings() ? snapshot : Current();
+  stored = parts_.replica.Describe().newest().settings();
+  if (stored.has_settings()) return snapshot;
+  const std::optional<Precedent> known = elector_.witnesses().Find();
+  if (known && known->version > 0) stored = *known->settings;
+  return snapshot;
 }
 
 uint64_t Controller::PeekRevision() { return Pausable(&Registry::Peek).settings.value.settings().revision(); }
 
 pb::Revision Controller::GetRevision() {
   const Snapshot snapshot = Pausable();
-  Witnesses& witnesses = elector_.witnesses();
-  // Without the vote every command seems new. Waiting for it may not hold up a pause.
-  if (snapshot.settings.value.settings().policy().paused()) witnesses.Require(/*needs_answer=*/false);
-  const Micros now = witnesses.Find(/*needs_answer=*/false) ? witnesses.clocks().Earliest() : 0;
-  return elector_.ages().Describe(snapshot.settings.value, now);
+  elector_.ages().NoteSaved(snapshot.ages);
+  return elector_.ages().Describe(snapshot.settings.value);
 }
 
 pb::Head Controller::ConfirmedHead() {
@@ -217,11 +217,11 @@ RestoreParts Controller::PartsForRestore() {
 }
 
 pb::RestoreReply Controller::Restore(const pb::RestoreRequest& request) {
-  return RestoreBackup(request, PartsForRestore());
+  return Spread(RestoreBackup(request, PartsForRestore()));
 }
 
 pb::RestoreReply Controller::StartAfresh(const pb::AfreshRequest& request) {
-  return controller::StartAfresh(request, parts_.leader.found(), PartsForRestore());
+  return Spread(controller::StartAfresh(request, parts_.leader.found(), PartsForRestore()));
 }
 
 void Controller::KeepReplica() {

@@ -72,7 +72,7 @@ class Controller final : public Control {
   Snapshot Explained(const std::function<Snapshot()>& read, bool needs_collectors = true);
   RestoreParts PartsForRestore();
   Snapshot Current(bool needs_collectors = true);
-  // What a pause builds on, though it may be older than has been in force.
+  // What a pause builds on, though it may be older than has been in force, or have no settings at all.
   Snapshot Pausable(Snapshot (Registry::*read)() = &Registry::Read);
   pb::Head ConfirmedHead();
   template <typename Reply>

@@ -25,6 +25,15 @@ TEST_F(Controllers, RestoringOverANewerClusterChangesNothing) {
   EXPECT_EQ(registry_.Read().head.value.lineage(), lineage);
 }
 
+// As when every server has lost its disk, and the cluster has begun again by itself.
+TEST_F(Controllers, ARestoreRenumbersASoundMapThatIsBelowWhatItsClientHasSeen) {
+  pb::RestoreRequest request;
+  request.set_after_version(Version());
+  EXPECT_FALSE(running_[0]->controller.Restore(request).replaced());
+  request.set_after_version(5000);
+  EXPECT_GT(running_[0]->controller.Restore(request).version(), 5000);
+}
+
 TEST_F(Controllers, ARestoreAfterATotalLossSkipsTheVersionsThatMayHaveBeenUsed) {
   Client(Role::kOperator)->ChangeSettings(Pause());
   MemoryDisk backup;
@@ -212,6 +221,55 @@ TEST_F(Controllers, APauseWhileTheyWaitForARestoreOutlivesIt) {
   EXPECT_THAT([&] { Client(Role::kReader, {})->GetMap(kNewestVersion); }, FailsWith("restore"));
   EXPECT_TRUE(running_[1]->controller.Restore(Upload(backup)).replaced());
   EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
+}
+
+// No server has any settings, and the collectors are off so that none founds a cluster meanwhile.
+class PauseWithNoSettings : public Controllers {
+ protected:
+  void LoseAllAndPause() {
+    PutBack({.files = {{}, {}, {}}});
+    for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).Restore({});
+    Launch();
+    EXPECT_TRUE(
+        Client(Role::kOperator, {.patience = 5 * kSecond})->ChangeSettings(Pause()).policy().paused());
+  }
+
+  // Controllers that stand still, so that only a restore can put settings in force.
+  RestoreParts Stop() {
+    for (auto& running : running_) running.reset();
+    return {registry_, archive_, clock_, {}};
+  }
+
+  void ExpectPausedUntilResumed() {
+    StartCollectors();
+    const auto client = Client(Role::kOperator);
+    EXPECT_TRUE(client->GetStatus().policy().paused());
+    SleepFor(kCommandSpread);
+    EXPECT_FALSE(client->ChangeSettings(Resume()).policy().paused());
+  }
+
+  Archive archive_{machines_.members, nullptr};
+};
+
+TEST_F(PauseWithNoSettings, OutlivesAFounding) {
+  LoseAllAndPause();
+  ExpectPausedUntilResumed();
+}
+
+TEST_F(PauseWithNoSettings, OutlivesARestore) {
+  MemoryDisk backup;
+  WriteBackup(running_[0]->controller.GetHead(), machines_.members, backup);
+  LoseAllAndPause();
+  EXPECT_TRUE(RestoreBackup(Upload(backup), Stop()).replaced());
+  Launch();
+  ExpectPausedUntilResumed();
+}
+
+TEST_F(PauseWithNoSettings, OutlivesAFreshStart) {
+  LoseAllAndPause();
+  EXPECT_TRUE(StartAfresh({}, {SmallCatalog(2), 1e-4}, Stop()).replaced());
+  Launch();
+  ExpectPausedUntilResumed();
 }
 
 // The controller's own earlier pauses are among what etcd has lost.

@@ -66,8 +66,8 @@ void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
       const bool unchanged = in_force.version() >= saved.version() && IsUnchanged(saved, in_force);
       version = unchanged ? in_force.version() : std::max(version, saved.version());
       if (!same_cluster || forked) {
-        CarryBudgets(before, saved, *stored.mutable_settings()->mutable_policy());
-        CarryBudgets(in_force, saved, *stored.mutable_settings()->mutable_policy());
+        CarryBudgets(before, saved, stored);
+        CarryBudgets(in_force, saved, stored);
       }
     }
   } catch (const BlobLost&) {

@@ -156,6 +156,13 @@ Draft DraftRestored(const pb::Head& saved, const Chain& chain, const Remains& re
   return draft;
 }
 
+// Fails if etcd has changed since the survey.
+bool PutInForce(Draft& draft, const Remains& remains, const RestoreParts& parts) {
+  if (remains.etcd.early_pause) AddEarlyPause(*draft.head.mutable_settings());
+  parts.archive.Write(std::move(draft.blobs));
+  return parts.registry.Overthrow(remains.etcd, draft.head);
+}
+
 }  // namespace
 
 pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreParts& parts) {
@@ -178,12 +185,12 @@ pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreP
     pb::RestoreReply reply;
     reply.set_version(remains.head.version());
     reply.set_files_lost(saved.given_up_size());
-    if (keeps_map && remains.sound && !losses_differ) return reply;
+    const bool went_back = remains.head.version() < request.after_version();
+    if (keeps_map && remains.sound && !losses_differ && !went_back) return reply;
     RestoreParts told = parts;
     told.known.version = std::max(parts.known.version, request.after_version());
     Draft draft = DraftRestored(saved, chain, remains, told, reply);
-    parts.archive.Write(std::move(draft.blobs));
-    if (parts.registry.Overthrow(remains.etcd, draft.head)) return reply;
+    if (PutInForce(draft, remains, parts)) return reply;
   }
   throw Unavailable("the cluster kept changing during the restore");
 }
@@ -191,8 +198,13 @@ pb::RestoreReply RestoreBackup(const pb::RestoreRequest& request, const RestoreP
 pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const Founding& founding,
                              const RestoreParts& parts) {
   const Remains remains = Survey(parts);
-  if (remains.sound)
-    throw Error("the cluster has its map, at version {}, so nothing was changed", remains.head.version());
+  if (remains.sound) {
+    throw Error(
+        "the cluster has its map, at version {}, so nothing was changed{}", remains.head.version(),
+        remains.head.version() < request.after_version()
+            ? "; if a command line has seen a higher one, run `ripplemap restore --without-backup` there"
+            : "");
+  }
   Draft draft = DraftFounding(founding);
   draft.head.set_format(kHeadFormat);
   draft.head.set_term(TermAfter(remains.head.term(), parts));
@@ -200,8 +212,7 @@ pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const Founding& f
   if (remains.settings.has_settings()) draft.head.mutable_settings()->set_origin(remains.settings.origin());
   pb::RestoreReply reply;
   RecoverSettings(remains.settings, parts.archive, MergeCatalog({}, founding.catalog), draft, reply);
-  parts.archive.Write(std::move(draft.blobs));
-  if (!parts.registry.Overthrow(remains.etcd, draft.head)) throw Unavailable("the cluster changed meanwhile");
+  if (!PutInForce(draft, remains, parts)) throw Unavailable("the cluster changed meanwhile");
   reply.set_replaced(true);
   reply.set_version(draft.head.version() + 1);
   return reply;

@@ -44,13 +44,16 @@ pb::StoredSettings SettingsEditor::Edit(const Basis& basis, Command command,
     if (WasCarriedOut(before, basis)) return before;
     pb::StoredSettings after = before;
     edit(after);
+    if (OnlyPauses(command) && !before.has_settings()) {
+      if (registry_.PauseEarly(snapshot.settings)) return after;
+      continue;
+    }
     try {
       RequireNothingUndone(before, basis, command);
     } catch (const Outdated&) {
       if (basis.exact || !HaveSameEffect(before.settings(), after.settings())) throw;
       return before;  // someone else has just done the same
     }
-    command.set_made_us(hooks_.agreed_time());
     NoteCommand(before, basis, command, after);
     const pb::Ancestry ancestry = AncestryOf(before);
     Sign(ancestry, OnlyPauses(command) ? PauserOn(ancestry) : author_, after);
@@ -94,7 +97,7 @@ pb::Catalog SettingsEditor::Apply(const Basis& basis, const pb::Catalog& wanted)
       merged_id.reset();
     }
     if (merged.version() == current.version()) return;
-    CarryBudgets(current, merged, *stored.mutable_settings()->mutable_policy());
+    CarryBudgets(current, merged, stored);
     if (merged_id) return PointAtCatalog(*merged_id, merged.version(), stored);
     *merged.mutable_applied() =
         google::protobuf::util::TimeUtil::MicrosecondsToTimestamp(hooks_.agreed_time());
