@@ -8,6 +8,6 @@ State: open
 **Cause.** The agent names a container's socket as the catalog does, whichever way a call came. That is how calls between a host's containers get their service.
 
 **Why it is open.** The stranger completed calls to the service, so it is a client by the perimeter's own rule, whatever address is recorded. With the true address and another port it would belong to no service, and a real client would be missing from
-the blast radius. The hole is that rules don't guard a container's address that the catalog lacks. [They can't](rules-guard-only-listed-addresses.md). While the call completes, the promise to admit every client that completed one leaves no other verdict.
+the blast radius. The hole is that rules don't guard a container's address that the catalog lacks. [An attempt to learn it failed](rules-guard-only-listed-addresses.md). While the call completes, the promise to admit every client that completed one leaves no other verdict.
 
 **Test.** `KnownIssue.ACallToAContainersOwnAddressIsRecordedUnderItsPublishedPort`.

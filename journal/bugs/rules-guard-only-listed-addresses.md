@@ -34,13 +34,17 @@ and without it a stranger's call to a guarded port at an unlisted address was dr
 lost those ports for good, whatever listened there. Every file also had to name every host. The gap ends with the first report of a host's agent, if that leaves from a listed address.
 
 **An unlisted machine behind a router's bridge** lost all its calls under `--egress`. Those that a callee has recorded are now spared, unless the router's agent claims the address. `--strict` has [more conditions](dry-run-misses-a-forwarded-client.md)
-(`test_egress_spares_the_recorded_calls_of_an_unlisted_machine`). Its other calls are still cut: the hook shows only the bridge, and a container can take any MAC address.
+(`test_egress_spares_the_recorded_calls_of_an_unlisted_machine`). Its other calls were still cut, since the hook shows only the bridge, and a container can take any MAC address. Now a table of the bridge family tags the SYNs that come through a port
+that is no veth or tap, and those are spared (`test_egress_spares_a_machine_that_is_wired_to_a_bridge_but_no_container_on_it`). Limited rules now need that family in the kernel, and each bridged frame passes two rules.
 
-**Still open**, each with a test there that is expected to fail. In both, two hosts need opposite verdicts on one packet, and nothing that a rule can read tells them apart.
+**Still open**, each with a test there that is expected to fail. In each, two hosts need opposite verdicts on one packet, and nothing that a rule can read tells them apart.
 
 - That gap. Take a host that is listed by IPv4, and a first packet that comes by IPv6. A rule can ask the routing table only about the packet's own addresses, and it has learned nothing yet. The same packet must pass at another machine.
-- A container's own address, if the catalog lacks it. A direct call looks the same whether the published port leads to that container or to its neighbour. Only the NAT rules say which, and no rule can read another. An address learned from translated packets
-  is unknown until the first call, and cuts the container's successor, which no dry run could show. One that an agent puts in the file does so until the rules are written again.
+  We built a probe that writes a listed address into the packet, asks the routing table, and writes the old one back. It refused the first IPv4 stranger, and the first IPv6 one got in. We left it out: it rewrites allowed packets, once for each host of the perimeter on a machine that is none of them.
+- A machine that reaches a bridge through a veth or a tap, as with a VPN, looks like the host's own guest (`test_egress_spares_an_unlisted_machine_behind_a_veth`).
+- A container's own address, if the catalog lacks it. A direct call looks the same whether the published port leads to that container or to its neighbour. Only the NAT rules say which, and no rule can read another. We built rules that tag calls to the published port, and guard whatever those are led to.
+  They refused the stranger after a client's first call. It got in before that, and again after each reload. When the address went to an unguarded service, that one's direct client was cut, which no dry run could show. So we left them out.
+  An address that an agent put in the file would cut such a successor until the rules are written again.
 
 **Cost.** One more map lookup for each packet sent, and on a member's host a set lookup too; with a shared address, two more rules for each packet in and out; not measured. An uncatalogued program on a member's port, at
 another address of its host, is cut off. `--dry-run` shows that if an agent records it.

@@ -216,6 +216,28 @@ class RulesTest(unittest.TestCase):
         self.assertTrue(self.lab.passes(Call(BOX, HOSTS["h2"][0], PORTS[1], False)))
         self.assertFalse(self.lab.passes(Call(HOSTS["h1"][0], HOSTS["h2"][0], PORTS[1], False)))
 
+    def test_egress_spares_a_machine_that_is_wired_to_a_bridge_but_no_container_on_it(self) -> None:
+        desk, neighbour = "172.18.0.2", "172.18.0.3"
+        self.lab.add("neighbour", [neighbour], parent="h1")
+        # A tunnel to h3 stands in for the wire.
+        tunnel = "ip link add wire up type vxlan id 1 dstport 4789 remote"
+        self.lab.run("h1", f"""{tunnel} {HOSTS['h3'][0]}; ip link add lan up type bridge
+            ip link set wire master lan; ip link set to-neighbour master lan
+            ip addr add 172.18.0.1/24 dev lan""")
+        self.lab.run("h3", f"""{tunnel} {HOSTS['h1'][0]}; ip addr add {desk}/24 dev wire
+            ip route add {HOSTS['h2'][0]} via 172.18.0.1""")
+        self.lab.run("neighbour", "ip route add default via 172.18.0.1")
+        self.lab.run("h2", f"ip route add 172.18.0.0/24 via {HOSTS['h1'][0]}")
+        self.lab.machines[desk] = "h3"
+        self.save({"port": PORTS[0]})
+        self.apply(["s", "--egress", "--strict", "--name=second"])
+        self.apply(["s", "--egress", "--strict"])
+        for netfilter in (0, 1):
+            self.lab.run("h1", f"echo {netfilter} > /proc/sys/net/bridge/bridge-nf-call-iptables || true")
+            for client in (desk, neighbour):
+                passed = self.lab.passes(Call(client, HOSTS["h2"][0], PORTS[1], False))
+                self.assertEqual(passed, client == desk, (client, netfilter))
+
     def test_egress_spares_the_recorded_calls_of_an_unlisted_machine(self) -> None:
         call = Call(BOX, HOSTS["h2"][0], PORTS[1], False)
         seen = [{"client_address": BOX, "to": "vault"}]
@@ -366,6 +388,12 @@ class RulesTest(unittest.TestCase):
         self.save({"port": PORTS[0]}, families=1)
         self.lab.run("h1", "nft -f -", self.ask("s", "--format=nftables"))
         self.assertFalse(self.lab.passes(Call(STRANGERS[1], UNLISTED["h1"][1], PORTS[0], False)))
+
+    @unittest.expectedFailure
+    def test_egress_spares_an_unlisted_machine_behind_a_veth(self) -> None:
+        self.save({"port": PORTS[0]})
+        self.apply(["s", "--egress"])
+        self.assertTrue(self.lab.passes(Call(BOX, HOSTS["h2"][0], PORTS[1], False)))
 
     @unittest.expectedFailure
     def test_a_container_that_the_catalog_lacks_is_guarded_at_its_own_address(self) -> None:

@@ -47,8 +47,8 @@ std::string Firewall::ToNftables(const std::string& name) const {
   if (perimeter_.request().egress) {
     limits.emplace_back(
         perimeter_.MayCutForwarded()
-            ? "An unlisted machine behind a limited host's bridge is limited too, but for its reviewed calls."
-            : "An unlisted machine behind a limited host's bridge is limited too, but for its reviewed and "
+            ? "An unlisted guest on a limited host's bridge is limited too, but for its reviewed calls."
+            : "An unlisted guest on a limited host's bridge is limited too, but for its reviewed and "
               "recorded calls.");
   }
   return perimeter_.Preamble(limits, leaks()) + WriteNftables(perimeter_, name);

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "questions/perimeter/nftables.h"
+
 namespace ripplemap::perimeter::nft {
 namespace {
 
@@ -52,9 +54,12 @@ std::string ContainerEgress(const Guards& guards, Lines& rules) {
                {jumps[!family.v4].begin(), jumps[!family.v4].end()});
   }
   AddForBoth("{0} daddr . tcp dport vmap @machines_{0}", rules);
-  for (const Family& family : kFamilies)
-    rules.push_back(fmt::format("{0} {1} saddr != @listed_{1} jump leaving", kFromContainer, family.match));
-  return out;
+  for (const Family& family : kFamilies) {
+    rules.push_back(fmt::format("{0} meta priority != {1} {2} saddr != @listed_{2} jump leaving",
+                                kFromContainer, kMachineTag, family.match));
+  }
+  return out + BaseChain("routed_for_machine", "forward", "raw",
+                         {fmt::format("meta priority {} meta priority set none", kMachineTag)});
 }
 
 std::string HostEgress() {
@@ -63,6 +68,15 @@ std::string HostEgress() {
   return Block("chain leaving", leaving) + BaseChain("output", "output", "filter",
                                                      {fmt::format("{} jump sending", kNewConnection),
                                                       fmt::format("{} jump leaving", kNewConnection)});
+}
+
+std::string BridgeTable(const std::string& name) {
+  // A network card has no kind, so it fits no rule that asks for one.
+  return Table("bridge", fmt::format("ripplemap_{}_ports", name),
+               BaseChain("prerouting", "prerouting", "filter",
+                         {R"(meta iifkind { "veth", "netkit", "tun" } accept)",
+                          fmt::format("meta pkttype host {} meta priority none meta priority set {}",
+                                      kNewConnection, kMachineTag)}));
 }
 
 }  // namespace ripplemap::perimeter::nft

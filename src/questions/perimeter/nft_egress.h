@@ -12,5 +12,8 @@ std::string ForbiddenSet(const Guards& guards, const Family& family);
 std::string ContainerEgress(const Guards& guards, Lines& rules);
 // The chain `leaving`, and the base chain that takes the host's own calls there.
 std::string HostEgress();
+// A second table, since only the bridge family sees a bridge's ports. It tags the calls that come from other
+// machines.
+std::string BridgeTable(const std::string& name);
 
 }  // namespace ripplemap::perimeter::nft

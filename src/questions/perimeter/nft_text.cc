@@ -21,6 +21,10 @@ std::string_view ProtocolOf(const Destination& to) { return to.udp ? "udp" : "tc
 // nftables looks up no constants, so this makes one out of a field that every packet has.
 std::string Mark(uint32_t mark) { return fmt::format("meta mark & 0 | {}", mark); }
 
+std::string Table(std::string_view family, std::string_view name, std::string_view body) {
+  return fmt::format("table {0} {1}\ndelete table {0} {1}\ntable {0} {1} {{\n{2}}}\n", family, name, body);
+}
+
 std::string Block(std::string_view head, const Lines& lines) {
   std::string text = fmt::format("  {} {{\n", head);
   for (const std::string& line : lines) text += fmt::format("    {}\n", line);

@@ -24,6 +24,8 @@ inline constexpr std::string_view kNewConnection = "tcp flags & (syn | ack) == s
 const Family& FamilyOf(const Address& address);
 std::string_view ProtocolOf(const Destination& to);
 
+// Replaces any table of that family and name.
+std::string Table(std::string_view family, std::string_view name, std::string_view body);
 std::string Block(std::string_view head, const Lines& lines);
 std::string Set(std::string_view head, std::string_view type, const Lines& elements);
 // One for each family.

@@ -136,16 +136,15 @@ std::string BaseChains(const Guards& guards) {
 }
 
 std::string Write(const Guards& guards, const std::string& name) {
-  std::string out = fmt::format(
-      "table inet ripplemap_{0}\ndelete table inet ripplemap_{0}\ntable inet ripplemap_{0} {{\n", name);
-  out +=
+  std::string out =
       Block("chain blocked", {fmt::format("limit rate 5/second log prefix \"ripplemap {} blocked: \"", name),
                               "meta l4proto tcp counter reject with tcp reset", "counter drop"});
   out += AddressSets("inside", guards.inside);
   for (const auto& member : guards.perimeter.members()) out += ServiceChain(guards, member.first);
   for (const Family& family : kFamilies) out += SocketSets(guards, family);
-  return out + SharedChains(guards, name) + HostChains(guards) + SendingChains(guards) + BaseChains(guards) +
-         "}\n";
+  out += SharedChains(guards, name) + HostChains(guards) + SendingChains(guards) + BaseChains(guards);
+  const bool sealed = std::ranges::any_of(guards.hosts, [](const auto& entry) { return entry.first.sealed; });
+  return Table("inet", "ripplemap_" + name, out) + (sealed ? BridgeTable(name) : "");
 }
 
 }  // namespace

@@ -2,11 +2,15 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "questions/perimeter/perimeter.h"
 
 namespace ripplemap::perimeter {
+
+// The packet priority of a call that has come through a bridge from another machine, until it is routed.
+inline constexpr std::string_view kMachineTag = "fffe:0";
 
 // A script for `nft -f` that replaces the table "ripplemap_NAME" in one step. The catalog must have every
 // service that the perimeter names.

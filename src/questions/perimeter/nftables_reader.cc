@@ -7,6 +7,7 @@
 #include <span>
 
 #include "plumbing/base/error.h"
+#include "questions/perimeter/nftables.h"
 
 namespace ripplemap::perimeter {
 namespace {
@@ -219,7 +220,8 @@ class RuleReader {
   }
 
   bool TakeRoute() {
-    if (in_.Take("iif != lo")) return true;
+    if (in_.Take("iif != lo") || in_.Take(fmt::format("meta priority != {}", kMachineTag))) return true;
+    if (in_.Take(fmt::format("meta priority {}", kMachineTag))) return On(0);
     if (in_.Take("fib daddr type local=2")) return On(Bit(Probe::kToHost));
     if (in_.Take("fib saddr type local=2")) return On(Bit(Probe::kFromHost));
     if (in_.Take("fib daddr type unicast=1") || in_.Take("fib daddr type != local=2"))
