@@ -43,6 +43,9 @@ Tests: `DatagramTest.ADatagramThatIsRedirectedPastABoundPortIsDelivered`, `ARece
 **Confirmation lasted as long as the sender's record**, so one that was let in and then cut off stayed listed and admitted while it sent. It now lapses after a day in which the server would have confirmed it and didn't.
 Its edge goes a day after that. Tests: `Clients.WhoseDatagramsNoLongerArriveGoAfterADayThoughTheySend` and the two after it.
 
+**Still open.** Datagrams to a receiver that has connected its socket count as delivered though the firewall drops them, since no hook of the namespace follows the firewall there. Only the one sender that the receiver chose is affected.
+`KnownIssueOfDatagrams.OneThatIsDroppedAheadOfAConnectedReceiverCountsAsDelivered` shows it.
+
 Exporters had [the same fault](exported-datagrams-of-strangers.md).
 
 **Cost.** A program call for each socket lookup, and one more event for each inbound UDP flow in each span. A one-way call gets its owner up to a minute later. If NAT hides its sender behind an address that the catalog lacks, it is listed

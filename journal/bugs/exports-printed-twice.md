@@ -7,6 +7,9 @@ State: fixed
 
 **Fix.** Queries read a span's exported pieces with the complete ones first, and leave out what an earlier piece had. Picking one piece, as the detector does, would lose records when both are incomplete, and the late ones that are stored beside a complete piece.
 
-**Test.** `Reading.AQueryGivesOnceWhatSeveralCollectorsSealedFromOneExport`.
+A tester (a model) later saw one record twice after a clean stop. One way to that is an exporter that repeats a connection's start a little differently in a later record. One run merges starts within half a second, but a stop puts the two in different pieces,
+and the query compared them exactly. It now allows the same half second. Starts on either side of a span's end are still given twice.
+
+**Tests.** `Reading.AQueryGivesOnceWhatSeveralCollectorsSealedFromOneExport` and the one after it.
 
 **Cost.** A set of one host's records for one span, only where it has several pieces. If one collector has a span timed and the other only counted, a connection shows in both forms.

@@ -15,8 +15,11 @@ third host's request, as at a syslog relay. It is recorded as one, but earns not
 **A regression,** found by an independent tester of the fix (a model). A server broadcast "alive" from its own port every 10 s. That question never closed, so each true call to it was taken for a reply, and was not listed. A datagram to a group is now
 a question for only 2 s. And if what was taken for a reply is itself answered from a chosen port, the flow is in doubt: listed, and not proved. A later tester confirmed that cost: a call that began just after a broadcast stayed unproved. Tests: the other two of `GroupDatagramTest`.
 
-**Still open.** The server's agent doesn't record a request to a multicast or broadcast address, and its span stays complete. Its sender's record has an address that leads to no service. With the group as a `shared` port
-of the registrar, the tester's case lists the call. Recording it at the server needs a sign of delivery, which the kernel's socket lookup hook doesn't give for groups. We did not try. `KnownIssueOfGroups.ARequestToAGroupIsNotRecordedAtItsServer` shows it.
+**The request itself** was not recorded at its server, so a sender to a group that got no reply was on no service's list of clients. The socket lookup hook gives no sign of delivery for groups, and anyone on the link can send to one.
+So the agent now reports each sender to a port that has a socket once in a span, and the map lists it as `udp-unanswered`: named in blast radii and reviews, and not admitted to the host's own addresses. The rules leave its datagrams to the group alone.
+A sender that is answered is a client by that reply, as before. Requests to a group inside a container are still not recorded.
+Tests: `GroupDatagramTest.IsReportedAtItsServerOnlyIfASocketHasItsPort`, `Resolve.ARequestToAGroupGoesToThePortsServiceApartFromItsSendersOthers`, `Sighting.ASenderToAGroupIsToldAsUnanswered` and `ExportedClients.ThatSendToAGroupAreNeverTakenForOneWaySenders`.
+It costs two table lookups for each such datagram, and a socket lookup for each that no socket takes.
 
 **Tests.** `DatagramTest.AReplyFromAnotherAddressThanWasDialedIsNoCall`, `WhatMayAnswerARequestToAnotherAddressEarnsNoHolds`, `GroupDatagramTest.ItsReplyIsNoCall`.
 

@@ -3,6 +3,7 @@
 
 #include "mesh/lab/sandbox.h"
 #include "plumbing/base/kernel_clocks.h"
+#include "roles/agent/kernel/wire_address.h"
 #include "tests/agent/rig/rig.h"
 #include "tests/agent/rig/sockets.h"
 #include "tests/owners/fixture.h"
@@ -144,11 +145,13 @@ TEST_F(GroupDatagramTest, ItsReplyIsNoCall) {
   EXPECT_EQ(Count(kEventReply, kSideInbound), 1U);
 }
 
-using KnownIssueOfGroups = GroupDatagramTest;
-
-TEST_F(KnownIssueOfGroups, ARequestToAGroupIsNotRecordedAtItsServer) {
-  WatchFor(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Count(kEventRequest, kSideInbound), 1U), "Which is: 0");
+TEST_F(GroupDatagramTest, IsReportedAtItsServerOnlyIfASocketHasItsPort) {
+  Send(there_, "10.9.0.255", port_ + 1);
+  WatchFor(100 * kMillisecond);
+  ASSERT_EQ(Count(kEventUdp, kSideInbound), 1U);
+  const Tuple& ends = std::ranges::find(events_, kEventUdp, &Event::kind)->tuple;
+  EXPECT_EQ(FromWire(ends.server).ToString(), "255.255.255.255");
+  EXPECT_EQ(ends.server_port, port_);
 }
 
 TEST_F(DatagramTest, WhatMayAnswerARequestToAnotherAddressEarnsNoHolds) {
@@ -254,6 +257,24 @@ TEST_F(DatagramTest, AReceiverThatHasConnectedToItsSenderServes) {
   EXPECT_THAT(Doubts(), ElementsAre(false));
   EXPECT_THAT(Requests(kSideInbound), ElementsAre("10.9.0.1 to 10.9.0.2:8000"));
   EXPECT_EQ(Count(kEventDelivered, kSideInbound), 1);
+}
+
+using KnownIssueOfDatagrams = DatagramTest;
+
+// The kernel runs no program when it looks up a connected socket.
+TEST_F(KnownIssueOfDatagrams, OneThatIsDroppedAheadOfAConnectedReceiverCountsAsDelivered) {
+  here_ = Descriptor();
+  ripplemesh::VisitNode(kHost,
+                        [&] { here_ = Connect(TestNetwork::kClientV4, kOtherPort, SOCK_DGRAM, port_); });
+  ShellIn(kHost,
+          "nft 'table ip wall { chain in { type filter hook input priority 0; udp dport 8000 drop; }; }'");
+  StartAgent();
+  PretendLongAttached();
+  datapath().Plan(0, 0);
+  for (int i = 0; i < 2; ++i) Send(there_, TestNetwork::kServerV4, port_);
+  ASSERT_TRUE(WatchUntil([&] { return Count(kEventRequest, kSideInbound) > 0; }));
+  WatchFor(100 * kMillisecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Count(kEventDelivered, kSideInbound), 0), "kEventDelivered");
 }
 
 TEST_F(DatagramTest, ADatagramThatIsRedirectedPastABoundPortIsDelivered) {

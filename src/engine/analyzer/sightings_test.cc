@@ -41,6 +41,16 @@ TEST_F(Sighting, AnOutsideClientIsToldWithItsOwnSpanAndOnlyOnce) {
   for (int i = 0; i < 200; ++i) EXPECT_FALSE(Next().has_sightings());
 }
 
+TEST_F(Sighting, ASenderToAGroupIsToldAsUnanswered) {
+  visit_.kind = OtherTraffic::Kind::kUdp;
+  visit_.to_group = true;
+  span_.other = {visit_};
+  const pb::HostReport report = Next();
+  ASSERT_EQ(report.sightings().flows_size(), 1);
+  EXPECT_EQ(report.sightings().flows(0).unanswered_port(), 8003);
+  EXPECT_TRUE(report.sightings().flows(0).to_group());
+}
+
 TEST_F(Sighting, SoIsANewHostAmongAServicesClients) {
   span_.channels[0].peers.push_back({.host = kEdge, .requests = 1});
   const pb::HostReport report = Next();

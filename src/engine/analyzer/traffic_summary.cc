@@ -72,7 +72,8 @@ void TrafficSummary::Add(const HostSpan& span) {
 void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {
   const bool unlisted = other.service == kNoService;
   const bool answered = other.exported == OtherTraffic::Exported::kAnswered;
-  const bool unanswered = other.inbound && !unlisted && other.exported == OtherTraffic::Exported::kUnanswered;
+  const bool unanswered =
+      other.inbound && !unlisted && (other.to_group || other.exported == OtherTraffic::Exported::kUnanswered);
   const bool outside = unlisted || unanswered || (other.inbound && other.peer == kNoHost);
   const bool udp = other.kind == OtherTraffic::Kind::kUdp;
   const bool open = other.kind == OtherTraffic::Kind::kOpen;
@@ -85,6 +86,7 @@ void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {
   counts.datagrams |= udp;
   counts.answered |= answered || (!udp && other.kind != OtherTraffic::Kind::kProbe);
   counts.unanswered = unanswered;
+  counts.to_group |= other.to_group;
   counts.exported |= other.exported != OtherTraffic::Exported::kNo;
   if (other.inbound && !unlisted && answered) InsertOnce(uint32_t{other.server_port}, counts.answered_ports);
   if (!other.inbound && unlisted) counts.server = other.peer;
@@ -121,6 +123,7 @@ pb::HostSummary TrafficSummary::Take() {
     if (server != Address()) flow.set_server_address(server.bytes.data(), server.bytes.size());
     flow.set_port(counts.unanswered ? 0 : port);
     flow.set_unanswered_port(counts.unanswered ? port : 0);
+    flow.set_to_group(counts.to_group && !counts.exported);
     flow.mutable_answered_ports()->Assign(counts.answered_ports.begin(), counts.answered_ports.end());
     if (counts.server != kNoHost) flow.set_server(counts.server);
     flow.set_udp(!counts.tcp);

@@ -39,6 +39,7 @@ class TrafficSummary {
     HostId server = kNoHost;
     std::vector<uint32_t> answered_ports;
     bool unanswered = false;
+    bool to_group = false;
   };
 
   uint32_t Number(const Owner& owner);

@@ -20,7 +20,8 @@ class ExportedDatagrams {
     ServiceId service = 0;
     HostId host = 0;
     uint32_t port = 0;
-    bool beside_agent = false;  // the exporter only filled a gap in an agent's records
+    bool beside_agent =
+        false;  // the exporter only filled a gap in an agent's records, or they went to a group
 
     friend auto operator<=>(const Place&, const Place&) = default;
   };

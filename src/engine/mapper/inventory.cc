@@ -212,8 +212,9 @@ void Inventory::AddTraffic(HostId id, const pb::HostSummary& traffic, Micros at,
 void Inventory::AddUnanswered(HostId id, const pb::HostSummary::Flow& flow,
                               const OutsideClients::Entry& rates, bool counted) {
   const ServiceId service = flow.service();
-  const ExportedDatagrams::Place place = {service, id, flow.unanswered_port(),
-                                          IsInAgentsGap(hosts_[id], rates.last_seen)};
+  // Anyone on the link can send to a group, so that must not pass for one-way traffic, which is admitted.
+  const bool beside_agent = flow.to_group() || IsInAgentsGap(hosts_[id], rates.last_seen);
+  const ExportedDatagrams::Place place = {service, id, flow.unanswered_port(), beside_agent};
   if (flow.clients().empty()) {
     if (exported_datagrams_.AddOutsider(place, AddressIn(flow.address()), rates, shard_))
       Note(SectionOfService(service));

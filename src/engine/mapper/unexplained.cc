@@ -39,7 +39,8 @@ void CastDoubt(std::string_view transport, pb::Unexplained& entry) {
   } else if (transport == kUnansweredUdp) {
     entry.set_remedy(
         "Other senders get replies there, or an agent reports them, but not this one. The firewall may drop "
-        "its datagrams. If it is a client, put it in the perimeter's reviewed list.");
+        "its datagrams, or they go to a multicast or broadcast address. If it is a client, put it in the "
+        "perimeter's reviewed list.");
   } else {
     entry.set_remedy(
         "Nothing shows whether these datagrams arrive. Run the agent on the server's hosts to find out.");

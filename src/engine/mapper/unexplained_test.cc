@@ -429,6 +429,13 @@ TEST_F(ExportedClients, InAGapOfAnAgentsRecordsAreLeftToTheAgent) {
   EXPECT_THAT(Transports(), UnorderedElementsAre("11.0.0.2 udp-unanswered", "11.0.0.3 udp-one-way"));
 }
 
+TEST_F(ExportedClients, ThatSendToAGroupAreNeverTakenForOneWaySenders) {
+  Send("11.0.0.2", 514, /*answered=*/false);
+  flows_[kData].back().set_to_group(true);
+  Pass(kMinute);
+  EXPECT_THAT(Transports(), ElementsAre("11.0.0.2 udp-unanswered"));
+}
+
 TEST_F(ExportedClients, InDoubtFollowTheirPortForADay) {
   Send("11.0.0.2", 8003, /*answered=*/false);
   Pass(kMinute);

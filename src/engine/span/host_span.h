@@ -41,6 +41,7 @@ struct OtherTraffic {
   uint32_t owner = 0;                 // of outgoing traffic: a place in HostSpan::owners
   Address server_address;             // of inbound traffic to no service
   Exported exported = Exported::kNo;  // of UDP flows
+  bool to_group = false;              // inbound multicast or broadcast, which the firewall may drop
 };
 
 // A socket of the host's, such as one on a floating address, that the catalog lacks. A service answered other

@@ -38,6 +38,9 @@ struct Endpoints {
   friend auto operator<=>(const Endpoints&, const Endpoints&) = default;
 };
 
+// Two exported records with the same ends, whose starts are this close, are of one connection.
+inline constexpr Micros kSameStart = 500 * kMillisecond;
+
 // One TCP connection, as one end saw it.
 struct FlowRecord {
   static constexpr uint32_t kStillOpen = std::numeric_limits<uint32_t>::max();
@@ -117,6 +120,7 @@ struct CensusRecord {
   uint32_t owner = 0;     // of the client, as in ChannelRecord
   bool answered = false;  // an exporter saw both ends of a UDP flow send
 
+  bool IsGroupRequest() const { return udp && direction == Direction::kInbound && server.IsGroup(); }
   friend auto operator<=>(const CensusRecord&, const CensusRecord&) = default;
 };
 

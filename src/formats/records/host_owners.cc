@@ -94,7 +94,9 @@ void HostOwners::CollectOwnEnds(const Batch& batch) {
   for (const ChannelRecord& channel : batch.channels)
     add(channel, channel.inbound ? Direction::kInbound : Direction::kOutbound);
   for (const FlowRecord& flow : batch.flows) add(flow.ends, flow.direction);
-  for (const CensusRecord& entry : batch.census) add(entry, entry.direction);
+  for (const CensusRecord& entry : batch.census) {
+    if (!entry.IsGroupRequest()) add(entry, entry.direction);
+  }
   for (const CensusRecord& entry : batch.counted_flows) add(entry, entry.direction);
 }
 

@@ -302,9 +302,33 @@ class SpanBuilder {
     AddChannel(record, path, parties, kUnknownOwner);
   }
 
+  // It goes to the service that has the port at the group's address, or else at one of the host's.
+  void AddGroupRequest(const CensusRecord& entry) {
+    std::vector<Address> addresses = catalog_.OwnAddresses(result_.host);
+    addresses.insert(addresses.begin(), entry.server);
+    for (const Address& address : addresses) {
+      const ServiceId service =
+          catalog_.FindService(result_.host, {.address = address, .port = entry.server_port, .udp = true});
+      if (service == kNoService) continue;
+      result_.other.push_back({.kind = OtherTraffic::Kind::kUdp,
+                               .inbound = true,
+                               .service = service,
+                               .peer = PartiesOf(PathOf(entry, true, true)).client,
+                               .peer_address = entry.client,
+                               .server_port = entry.server_port,
+                               .count = entry.count,
+                               .to_group = true});
+      return;
+    }
+  }
+
   void AddCensus() {
     for (size_t batch = 0; batch < batches_.size(); ++batch) {
       for (const CensusRecord& entry : batches_[batch].census) {
+        if (entry.IsGroupRequest() && batches_[batch].header.source == Source::kAgent) {
+          AddGroupRequest(entry);
+          continue;
+        }
         ForEachEnd(entry.direction, [&](bool inbound) {
           const Path path = PathOf(entry, entry.udp, inbound);
           if (NoteConnections(path) && entry.udp) return;

@@ -381,6 +381,17 @@ TEST(Resolve, AnExportersDatagramsSayWhetherAnyWasAnswered) {
   EXPECT_EQ(Resolve({batch}).other.at(0).exported, OtherTraffic::Exported::kAnswered);
 }
 
+TEST(Resolve, ARequestToAGroupGoesToThePortsServiceApartFromItsSendersOthers) {
+  const auto to = [](const char* server, uint16_t port) {
+    return CensusRecord{At("11.0.0.1"), At(server), port, Direction::kInbound, true, 1};
+  };
+  const HostSpan span = Resolve({{.census = {to("10.0.0.1", 8001), to("239.1.1.1", 8001),
+                                             to("255.255.255.255", 8002), to("ff02::fb", 5353)}}});
+  std::vector<std::pair<ServiceId, bool>> seen;
+  for (const OtherTraffic& other : span.other) seen.emplace_back(other.service, other.to_group);
+  EXPECT_THAT(seen, ElementsAre(std::pair(1, false), std::pair(1, true), std::pair(2, true)));
+}
+
 HostSpan ExportedCallToAContainer(const char* client) {
   const FlowRecord call = {Ends(client, "172.17.0.2", 6379), kStart, 70, Direction::kOutbound};
   return ResolveBesideAContainer({.header = {.source = Source::kExporter}, .flows = {call}});

@@ -22,6 +22,10 @@ bool Address::IsLoopback() const {
   return std::memcmp(bytes.data(), &in6addr_loopback, bytes.size()) == 0;
 }
 
+bool Address::IsGroup() const {
+  return IsV4() ? IN_MULTICAST(ToV4()) || ToV4() == INADDR_BROADCAST : bytes[0] == UINT8_MAX;
+}
+
 std::string Address::ToString() const {
   std::array<char, INET6_ADDRSTRLEN> text{};
   if (IsV4()) return inet_ntop(AF_INET, &bytes[kV4Offset], text.data(), text.size());

@@ -31,6 +31,8 @@ struct Address {
   // In host order. Meaningful only if IsV4().
   uint32_t ToV4() const { return be32toh((std::bit_cast<std::array<uint32_t, 4>>(bytes).back())); }
   bool IsLoopback() const;
+  // Multicast, or 255.255.255.255.
+  bool IsGroup() const;
   std::string ToString() const;
 
   friend bool operator==(const Address& a, const Address& b) { return std::memcmp(&a, &b, sizeof a) == 0; }

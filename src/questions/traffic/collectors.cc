@@ -44,6 +44,7 @@ void AddBatch(const std::string& site, const Batch& batch, Traffic& traffic) {
            flow.direction == Direction::kOutbound, name, traffic);
   }
   for (const CensusRecord& census : batch.census) {
+    if (census.IsGroupRequest()) continue;  // the address is no host's, and perimeters leave it alone
     const Channel channel = {.client = census.client,
                              .server = census.server,
                              .port = census.server_port,

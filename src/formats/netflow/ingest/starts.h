@@ -11,9 +11,6 @@
 
 namespace ripplemap::netflow {
 
-// Two records with the same ends, whose starts are this close, are of one connection.
-inline constexpr Micros kSameStart = 500 * kMillisecond;
-
 // In place of a duration: the start is that of the server's direction, which only shows that there was a
 // connection. A start from its client replaces it.
 inline constexpr uint32_t kOnlyAnswered = FlowRecord::kStillOpen - 1;

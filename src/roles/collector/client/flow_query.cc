@@ -44,7 +44,10 @@ class ExportedRecords {
     bool any = std::exchange(first_, false);
     for (Batch& batch : batches) {
       std::erase_if(batch.flows, [&](const FlowRecord& flow) {
-        return !flows_.emplace(flow.ends, flow.direction, flow.start).second;
+        const auto first = flows_.lower_bound({flow.ends, flow.direction, flow.start - kSameStart});
+        if (first != flows_.upper_bound({flow.ends, flow.direction, flow.start + kSameStart})) return true;
+        flows_.emplace(flow.ends, flow.direction, flow.start);
+        return false;
       });
       std::erase_if(batch.census, [&](CensusRecord channel) {
         channel.count = 0;

@@ -159,6 +159,18 @@ TEST_F(Reading, AQueryGivesOnceWhatSeveralCollectorsSealedFromOneExport) {
   EXPECT_TRUE(batches[1].census.empty());
 }
 
+TEST_F(Reading, AQueryGivesOnceAConnectionWhosePartsWereSealedApartWithStartsThatDifferALittle) {
+  ASSERT_TRUE(AllCaughtUp());
+  uint64_t boot = 0;
+  for (const Micros after : {Micros{0}, kMillisecond, 2 * kSecond}) {
+    Append(
+        {.header = {.piece = {span_, "h0", ++boot}, .source = Source::kExporter, .seal = Seal{.gap = true}},
+         .flows = {{.ends = {.client_port = 1}, .start = SpanStart(span_) + after}}});
+  }
+  ASSERT_TRUE(AllCaughtUp());
+  EXPECT_EQ(Query({.until = SpanStart(span_ + 1)}).size(), 2);
+}
+
 TEST_F(Reading, ExportedPiecesAreTwinsOnlyIfTheyHoldTheSame) {
   ASSERT_TRUE(AllCaughtUp());
   uint64_t boot = 0;

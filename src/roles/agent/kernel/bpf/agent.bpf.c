@@ -2,6 +2,7 @@
 #include "roles/agent/kernel/bpf/capture.h"
 #include "roles/agent/kernel/bpf/fast_open.h"
 #include "roles/agent/kernel/bpf/flows.h"
+#include "roles/agent/kernel/bpf/groups.h"
 #include "roles/agent/kernel/bpf/injector.h"
 #include "roles/agent/kernel/bpf/jumbo.h"
 #include "roles/agent/kernel/bpf/passage.h"
@@ -117,7 +118,7 @@ __noinline int VisitEnd(struct __sk_buff* skb, struct Visit* visit) {
   if (!flow || flow->phase != kFlowEstablished) {
     flow = !ends && (has_payload || LeavesOpenConnection(skb, visit)) ? FindFlow(skb, visit, flow) : 0;
   }
-  if (!flow && visit->udp && !visit->leaving && IsForGroup(skb)) NoteQuestion(visit, kGroupRepliesUs);
+  if (!flow && visit->udp && !visit->leaving && IsForGroup(skb)) OnGroupDatagram(skb, visit);
   if (!flow) return kPass;
   if (visit->udp && has_payload) FollowQuestion(skb, visit, flow);
   if (!visit->udp) CheckAcknowledgement(visit, flow);
