@@ -56,6 +56,7 @@ HostOwners::HostOwners(const Catalog& catalog, HostId host, std::span<const Batc
     : catalog_(catalog), host_(host), owners_(1) {
   Collect(batches);
   if (found_.empty()) return;
+  CollectHostAddresses(batches);
   MatchListeners();
   MatchPrograms();
   Merge(MatchRequests(batches));
@@ -98,6 +99,18 @@ void HostOwners::CollectOwnEnds(const Batch& batch) {
     if (!entry.IsGroupRequest()) add(entry, entry.direction);
   }
   for (const CensusRecord& entry : batch.counted_flows) add(entry, entry.direction);
+}
+
+// The agent gives a request to a socket that is bound to every address only if it came to one of the host's.
+void HostOwners::CollectHostAddresses(std::span<const Batch> batches) {
+  for (const Batch& batch : batches) {
+    for (const ChannelRecord& channel : batch.channels) {
+      if (!channel.inbound || channel.owner == 0) continue;
+      const ListenerRecord everywhere = {.port = channel.server_port, .udp = channel.udp};
+      if (std::ranges::count(batch.owners[channel.owner - 1].listeners, everywhere) > 0)
+        host_addresses_.insert(channel.server);
+    }
+  }
 }
 
 // A socket bound to every address gets what no other socket has asked for by address.
@@ -214,7 +227,8 @@ ServiceId HostOwners::ServiceAt(const Destination& to) const {
     return elsewhere.service;
   }
   auto socket = service_by_listener_.find(to);
-  if (socket == service_by_listener_.end())
+  if (socket == service_by_listener_.end() &&
+      (to.address.IsLoopback() || host_addresses_.contains(to.address)))
     socket = service_by_listener_.find({.port = to.port, .udp = to.udp});
   return socket == service_by_listener_.end() ? kNoService : socket->second;
 }

@@ -32,8 +32,8 @@ class HostOwners {
   uint32_t ServerOf(ServiceId service) const;
 
   // The service that takes a request on this host. Beyond the catalog's sockets, this knows that a socket
-  // bound to every address also serves those that the catalog lacks or has on another host, and that a
-  // container serves its published port.
+  // bound to every address also serves those that the catalog lacks or has on another host, if they are shown
+  // to be the host's and not a container's, and that a container serves its published port.
   ServiceId ServiceAt(const Destination& to) const;
   // Whether some owner listens on this very address, or it is this host's end of some record.
   bool IsLocal(const Address& address) const { return local_addresses_.contains(address); }
@@ -49,6 +49,7 @@ class HostOwners {
 
   void Collect(std::span<const Batch> batches);
   void CollectOwnEnds(const Batch& batch);
+  void CollectHostAddresses(std::span<const Batch> batches);
   std::vector<ServiceId> ServicesBehind(const ListenerRecord& listener) const;
   void MatchListeners();
   void MatchPrograms();
@@ -62,6 +63,7 @@ class HostOwners {
   std::vector<std::vector<uint32_t>> by_batch_;  // places in `found_`
   absl::flat_hash_set<Address> local_addresses_;
   absl::flat_hash_set<Address> container_addresses_;
+  absl::flat_hash_set<Address> host_addresses_;  // local ones that are shown to be no container's
   // For each socket of an owner, the one catalogued service that its owners have on the same port, or
   // kNoService.
   absl::flat_hash_map<Destination, ServiceId> service_by_listener_;

@@ -264,6 +264,23 @@ TEST(Resolve, AContainersAddressOrOneThatIsOnlyCalledLocallyIsNoUnlistedListener
   EXPECT_TRUE(span.unlisted_listeners.empty());
 }
 
+TEST(Resolve, ASocketBoundToEveryAddressTakesNothingThatGoesToAContainer) {
+  const OwnerRecord everywhere = {.command = "db", .listeners = {{.port = 8000}}};
+  const auto services = [&](uint32_t server) {
+    Batch batch =
+        WithOwners({everywhere}, {Request("172.17.0.2", 8000, server), Call("172.17.0.2", 8000, 0)});
+    batch.flows = {{Ends("10.0.0.2", "172.17.0.2", 8000), kStart, 5000, Direction::kInbound}};
+    const HostSpan span = Resolve({batch});
+    std::vector<ServiceId> named;
+    for (const Channel& channel : span.channels) named.push_back(channel.service);
+    for (const OtherTraffic& other : span.other) named.push_back(other.service);
+    return named;
+  };
+  EXPECT_THAT(services(0), ElementsAre(kNoService, kNoService, kNoService))
+      << "its program never sent anything";
+  EXPECT_THAT(services(1), ElementsAre(0, 0, 0)) << "the address is the host's";
+}
+
 TEST(Resolve, ListsUncataloguedServersAndIdlePoolsWithTheirOwner) {
   ChannelRecord lookup = Call("192.0.2.53", 53, 1);
   lookup.udp = true;
