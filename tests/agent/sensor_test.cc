@@ -72,6 +72,20 @@ TEST_F(PacketTest, EachKindOfPacketGivesItsEvent) {
   }
 }
 
+TEST_F(PacketTest, AResetCompletesAConnectionOnlyIfItAcknowledgesTheServersAnswer) {
+  const auto completes = [&](bool answered, uint8_t flags) {
+    const Frame syn{.from_port = ++port_};
+    const Frame answer = syn.Answer(TH_SYN | TH_ACK);
+    path_.Receive(syn);
+    if (answered) path_.Send(answer);
+    path_.Receive(answer.Answer(flags));
+    return std::ranges::count(path_.Events(), kEventEstablished, &Event::kind) > 0;
+  };
+  EXPECT_TRUE(completes(true, TH_RST | TH_ACK)) << "a balancer's check";
+  EXPECT_FALSE(completes(true, TH_RST)) << "a half-open scan";
+  EXPECT_FALSE(completes(false, TH_RST | TH_ACK)) << "the firewall dropped its SYN";
+}
+
 TEST_F(PacketTest, OnlyANewConnectionsPromptTurnsAreExtra) {
   Frame request = NewRequest();
   const auto is_extra = [&] {

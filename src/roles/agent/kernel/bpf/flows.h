@@ -122,10 +122,11 @@ RIPPLE_INLINE struct Flow* CheckUdpFlow(struct __sk_buff* skb, struct Visit* vis
   return flow;
 }
 
-// For a packet without the SYN flag, or a SYN-ACK.
+// For a packet without the SYN flag, or a SYN-ACK. A client that has connected may send its first ACK with a
+// reset, as HAProxy's checks do. The reset that ends a half-open scan acknowledges nothing.
 RIPPLE_INLINE void FollowHandshake(struct Visit* visit, struct Flow* flow) {
   const struct tcphdr* tcp = &visit->packet.tcp;
-  if (!tcp->ack || tcp->rst) return;
+  if (!tcp->ack || (tcp->syn && tcp->rst)) return;
   if (tcp->syn && visit->leaving) {
     flow->phase = kFlowSynAnswered;
   } else if (!visit->leaving && (flow->serves ? flow->phase == kFlowSynAnswered && !tcp->syn : tcp->syn)) {
