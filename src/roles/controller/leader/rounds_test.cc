@@ -10,6 +10,7 @@
 #include "plumbing/base/testing.h"
 #include "questions/source/packing.h"
 #include "roles/collector/testing/test_site.h"
+#include "roles/controller/archive/blob.h"
 #include "roles/controller/archive/history.h"
 #include "roles/controller/shard/local_shards.h"
 #include "roles/controller/testing/fakes.h"
@@ -304,6 +305,25 @@ TEST_F(Sharding, NoSequenceOfFaultsLosesAReportOrCountsOneTwice) {
   }
   EXPECT_TRUE(ComesToCalls(kHosts));
   ExpectEveryReportCountedOnce(/*exactly=*/false);
+}
+
+TEST_F(Sharding, AStateIsNeverNamedWithACatalogThatItWasNotSavedUnder) {
+  LocalShards shards(archive_, clock_, metrics_);
+  pb::ShardRequest request;
+  request.set_grant(1);
+  request.set_save(true);
+  *request.mutable_settings() = head().settings();
+  request.mutable_opening()->set_shards(1);
+  shards.Step(request, {});
+  request.clear_opening();
+  EXPECT_EQ(shards.Step(request, {}).release().saved().changes_size(), 1);
+
+  const pb::Blob catalog = MakeBlob(kCatalogBlob, SmallCatalog(kHosts + 1).SerializeAsString());
+  archive_.Write({catalog});
+  request.mutable_settings()->set_catalog(catalog.id());
+  const pb::SavedShard saved = shards.Step(request, {}).release().saved();
+  EXPECT_EQ(saved.state_catalog(), catalog.id());
+  EXPECT_EQ(saved.changes_size(), 0) << "only a whole state has the clients that a moved port takes along";
 }
 
 TEST_F(Sharding, AControllerServesOnlyTheNewestGrant) {
