@@ -43,6 +43,14 @@ std::shared_ptr<Leader> Elector::leader() const {
   return leader_;
 }
 
+std::shared_ptr<Leader> Elector::LeaderWithLease() const {
+  std::shared_ptr<Leader> leading = leader();
+  if (!HasLease()) throw Unavailable("it can't renew its lease in etcd, so another may lead");
+  return leading;
+}
+
+bool Elector::HasLease() const { return parts_.clock.Steady() - renewed_at_ < LeaseWatch::kLife; }
+
 std::string Elector::RecentFailure() const {
   const std::scoped_lock lock(mutex_);
   return parts_.clock.Steady() - failed_at_ < kMinute ? failure_ : "";
@@ -78,8 +86,7 @@ void Elector::Step() {
   } catch (const std::exception& error) {
     NoteFailure(error.what());
   }
-  const bool leads =
-      claim_ && leader()->has_taken_over() && parts_.clock.Steady() - renewed_at_ < LeaseWatch::kLife;
+  const bool leads = claim_ && leader()->has_taken_over() && HasLease();
   LeadingGauge(parts_.metrics).Set(leads ? 1 : 0);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -20,6 +21,8 @@ class Elector {
 
   // Throws Unavailable unless this controller leads.
   std::shared_ptr<Leader> leader() const;
+  // Also throws while its lease is not renewed, so that detectors look for its successor.
+  std::shared_ptr<Leader> LeaderWithLease() const;
   // Why its last term ended or etcd last failed, if that was in the last minute; or "".
   std::string RecentFailure() const;
   Witnesses& witnesses() { return witnesses_; }
@@ -28,6 +31,7 @@ class Elector {
   void Announce(const pb::StoredSettings& stored);
 
  private:
+  bool HasLease() const;
   void Step();
   void Follow();
   void Lead(const Claim& claim);
@@ -42,7 +46,7 @@ class Elector {
   std::optional<Claim> claim_;
   LeaseWatch lease_;
   Micros next_campaign_ = 0;
-  Micros renewed_at_ = 0;
+  std::atomic<Micros> renewed_at_ = 0;
   mutable std::mutex mutex_;
   std::shared_ptr<Leader> leader_;
   std::string failure_;

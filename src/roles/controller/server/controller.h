@@ -60,6 +60,7 @@ class Controller final : public Control {
   pb::RestoreReply StartAfresh(const pb::AfreshRequest& request);
   // Throws Unavailable unless this controller leads.
   std::shared_ptr<Leader> leader() const { return elector_.leader(); }
+  std::shared_ptr<Leader> LeaderWithLease() const { return elector_.LeaderWithLease(); }
   ShardLink& shards() { return *shards_; }
 
  private:

@@ -18,6 +18,22 @@ TEST_F(Controllers, ALeaderWithoutEtcdIsNotShownAsLeading) {
   EXPECT_TRUE(Eventually([&] { return !shown(); }));
 }
 
+TEST_F(Controllers, ALeaderWithoutEtcdSendsTheDetectorsAway) {
+  const auto one_answers = [&] {
+    return std::ranges::any_of(config_.controllers(), [&](const pb::Peer& peer) {
+      const auto channel = Dial(peer, Role::kController, authority_.Issue({Role::kDetector, "d1"}));
+      pb::SyncReply reply;
+      return pb::Leader::NewStub(channel)->Sync(Within(kMinute).get(), {}, &reply).ok();
+    });
+  };
+  EXPECT_TRUE(Eventually(one_answers));
+  etcd_.down = true;
+  clock_.ahead += LeaseWatch::kLife;
+  EXPECT_TRUE(Eventually([&] { return !one_answers(); }));
+  etcd_.down = false;
+  EXPECT_TRUE(Eventually(one_answers));
+}
+
 TEST_F(Controllers, WithoutEtcdTheyRefuse) {
   etcd_.down = true;
   EXPECT_THROW(Client(Role::kReader, {})->GetMap(kNewestVersion), Unavailable);

@@ -136,7 +136,7 @@ class LeaderService final : public pb::Leader::Service {
     Identity detector;
     return Serve(
         context, {Role::kDetector}, reply,
-        [&] { return controller_.leader()->Sync(detector.name, *request); }, &detector);
+        [&] { return controller_.LeaderWithLease()->Sync(detector.name, *request); }, &detector);
   }
   Status GetStatus(ServerContext* context, const Empty* /*request*/, pb::ClusterStatus* reply) override {
     return Serve(context, kControllers, reply, [&] { return controller_.leader()->GetStatus(); });
