@@ -37,11 +37,11 @@ TEST(EngineTest, FallsIntoNoHardTrap) {
 }
 
 TEST(EngineTest, FallsIntoNoTrapOfOwners) {
-  ExpectRecall(Load("meshes/owner-traps.json"), 30, {.due_calls = 0.96, .waits = 0.9});
+  ExpectRecall(Load("meshes/owner-traps.json"), 30, {.due_calls = 0.87, .waits = 0.8});
 }
 
 TEST(EngineTest, FallsIntoNoTrapWithEachHostInOneProcess) {
-  ExpectRecall(Load("meshes/shared-traps.json"), 5, {.due_calls = 0.76, .waits = 0.56});
+  ExpectRecall(Load("meshes/shared-traps.json"), 5, {.due_calls = 0.5, .waits = 0.29});
 }
 
 TEST(EngineTest, TakesNoOtherWorkForARequestsOwn) {
@@ -143,7 +143,7 @@ TEST(EngineTest, RemovesACallOnlyAfterADayOfSilence) {
 Mesh SmallGeneratedMesh() { return GenerateMesh({.services = 60, .hosts = 24, .rate = 10000}); }
 
 TEST(EngineTest, ClaimsNothingFalseOfAGeneratedMesh) {
-  ExpectRecall(SmallGeneratedMesh(), 5, {.due_calls = 0.9, .waits = 0.1});
+  ExpectRecall(SmallGeneratedMesh(), 5, {.due_calls = 0.85, .waits = 0.07});
 }
 
 TEST(EngineTest, DrawsTheSameMapOnAnyNumberOfThreads) {

@@ -12,14 +12,16 @@ namespace {
 // Chance would list one pair of services in 500 million as unresolved.
 constexpr double kClearRipple = 20;
 
-// For a call, `scale` turns outputs for each input into calls for each request.
-void Describe(const Race& race, const RaceTester& tester, double scale, pb::Evidence* evidence) {
-  if (evidence == nullptr || !tester.unraced().promising()) return;
+void Report(ClaimKey claim, const Race& race, const RaceTester& tester, const Tally& tally,
+            pb::HostReport& report) {
+  pb::Evidence* evidence = AddEvidence(claim, race.input.key, race.output.key, tally, report);
+  if (evidence == nullptr) return;
+  evidence->set_reading(pb::DURING_HOLD);
   const LagLaw& law = tester.unraced().law();
   DescribeTest(race.input, race.output, law.likeliest(), *evidence);
-  const bool of_wait = KindOf(evidence->claim()) == ClaimKind::kWaits;
+  const bool of_wait = KindOf(claim) == ClaimKind::kWaits;
   evidence->set_calls_per_request(
-      static_cast<float>(of_wait ? tester.unraced().calling_share() : law.outputs_per_input() * scale));
+      static_cast<float>(of_wait ? tester.unraced().calling_share() : law.outputs_per_input()));
 }
 
 }  // namespace
@@ -48,7 +50,7 @@ bool CallerRaces::UpdateQuestions(const pb::Briefing& briefing, const ChannelHis
 
 void CallerRaces::Analyze(const Span& span, size_t work, pb::HostReport& report) {
   const Stream& requests = *span.requests;
-  if (span.doors != nullptr && !AssumesCompany(*span.doors)) company_.Learn(requests, *span.doors);
+  if (span.doors != nullptr && !span.doors->alone()) company_.Learn(requests, *span.doors);
   for (auto& [callee, question] : questions_) {
     const auto calls = span.calls.find(KeyOf(callee, false));
     if (calls == span.calls.end()) {
@@ -57,62 +59,26 @@ void CallerRaces::Analyze(const Span& span, size_t work, pb::HostReport& report)
     }
     const Race forwards{.input = requests, .output = *calls->second, .doors = *span.doors};
     Bet(question, forwards, report);
-    ChooseReadings(question, forwards);
     if (question.call_open) question.forwards.Learn(forwards, work);
-    if (question.call_open && !span.doors->alone())
-      question.leftovers.Learn(service_, forwards.output, forwards.doors);
-    question.backwards.Learn(forwards.Reversed(), work);
+    if (question.wait_open) question.backwards.Learn(forwards.Reversed(), work);
     if (span.local_calls != nullptr) question.forwards.HoldAnswers(forwards, *span.local_calls);
+    const PairTester& unraced = question.forwards.unraced();
+    question.in_company = !span.doors->alone() && unraced.promising() &&
+                          company_.CouldExplain(unraced.law().outputs_per_input());
   }
 }
 
-// Holding the service's requests doesn't move a call that a neighbour's worker makes before it is free.
-bool CallerRaces::Question::RepliesShowWhoCalls() const {
-  const PairTester& replies = backwards.unraced();
-  return !replies.promising() || !leftovers.CouldExplain(replies.law().outputs_per_input()) ||
-         forwards.ripple() >= kClearRipple;
-}
-
-// A neighbour's work may keep step with the requests from any time before, with nothing in the records to
-// show it. With connections alone, too few races are won during holds to assume that.
-bool CallerRaces::AssumesCompany(const Doors& doors) const {
-  return !doors.alone() && sensor_ != Sensor::kConnections;
-}
-
-// The race of the replies serves the call first, and then its wait, which must meet more.
-void CallerRaces::ChooseReadings(Question& question, const Race& forwards) const {
-  const PairTester& unraced = question.forwards.unraced();
-  const auto requests = static_cast<double>(std::max<size_t>(forwards.input.inputs.size(), 1));
-  const double calls = unraced.promising() ? unraced.law().outputs_per_input()
-                                           : static_cast<double>(forwards.output.outputs.size()) / requests;
-  const bool in_company =
-      AssumesCompany(forwards.doors) || company_.CouldExplain(calls) || company_.CouldExplainFromAfar(calls);
-  question.forwards.ReadOnlyDuringHolds(in_company);
-  question.backwards.ReadOnlyDuringHolds(in_company || !question.call_open);
-}
-
 void CallerRaces::Bet(Question& question, const Race& forwards, pb::HostReport& report) const {
-  const auto add = [&](ClaimKind kind, const Race& race, const RaceTester& tester, const Tally& tally) {
-    pb::Evidence* evidence = AddEvidence(Claim(kind, ServiceOf(forwards.output.key)), race.input.key,
-                                         race.output.key, tally, report);
-    if (evidence != nullptr) evidence->set_reading(tester.reading());
-    return evidence;
-  };
-  const Race backwards = forwards.Reversed();
-  const Tally answers = question.backwards.Bet(backwards);
-  if (question.wait_open && question.backwards.reading() == pb::DURING_HOLD)
-    Describe(backwards, question.backwards, 0,
-             add(ClaimKind::kWaits, backwards, question.backwards, answers));
+  const ServiceId callee = ServiceOf(forwards.output.key);
+  if (question.wait_open) {
+    const Race backwards = forwards.Reversed();
+    Report(Claim(ClaimKind::kWaits, callee), backwards, question.backwards, question.backwards.Bet(backwards),
+           report);
+  }
   if (!question.call_open) return;
-
-  pb::Evidence* first = add(ClaimKind::kCalls, forwards, question.forwards, question.forwards.Bet(forwards));
-  pb::Evidence* last = add(ClaimKind::kCalls, backwards, question.backwards,
-                           question.RepliesShowWhoCalls() ? answers : Tally());
-  if (question.forwards.unraced().promising() && first != nullptr)
-    return Describe(forwards, question.forwards, 1, first);
-  const auto calls = static_cast<double>(backwards.input.inputs.size());
-  const auto requests = static_cast<double>(std::max<size_t>(backwards.output.outputs.size(), 1));
-  if (question.forwards.Information() == 0) Describe(backwards, question.backwards, calls / requests, last);
+  const Tally tally = question.forwards.Bet(forwards);  // its ripple counts in any case
+  if (!question.in_company)
+    Report(Claim(ClaimKind::kCalls, callee), forwards, question.forwards, tally, report);
 }
 
 bool CallerRaces::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) const {
@@ -130,13 +96,16 @@ bool CallerRaces::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) c
   };
   const ChannelKey requests = KeyOf(service_, true);
   for (const auto& [callee, question] : questions_) {
-    need(KeyOf(callee, false), question.call_open ? ClaimKind::kCalls : ClaimKind::kWaits, callee,
-         question.backwards.Information(), question.backwards.reading());
-    if (!question.call_open) continue;
+    if (!question.call_open) {
+      need(KeyOf(callee, false), ClaimKind::kWaits, callee, question.backwards.Information(),
+           pb::DURING_HOLD);
+      continue;
+    }
     const RaceTester& forwards = question.forwards;
-    need(requests, ClaimKind::kCalls, callee, forwards.Information(), forwards.reading());
+    const double information = question.in_company ? 0 : forwards.Information();
+    need(requests, ClaimKind::kCalls, callee, information, pb::DURING_HOLD);
     if (sensor_ == Sensor::kConnections && forwards.NeedsHeldAnswers())
-      need(KeyOf(service_, false), ClaimKind::kCalls, callee, forwards.Information(), pb::WHOLE);
+      need(KeyOf(service_, false), ClaimKind::kCalls, callee, information, pb::WHOLE);
     // A ripple alone only shows who could be the caller, which is as little urgent as a wait.
     if (forwards.unraced().promising() && forwards.ripple() < kClearRipple)
       need(requests, ClaimKind::kWaits, callee, forwards.unraced().Information(kUsualHold), pb::WHOLE);

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "engine/attribution/company.h"
-#include "engine/attribution/leftover_work.h"
 #include "engine/attribution/race_tester.h"
 #include "engine/core/channel_history.h"
 #include "engine/span/claim_key.h"
@@ -17,7 +16,10 @@ namespace ripplemap {
 //
 //   input held                         output that moves first   proves
 //   its requests                       the calls to B            it calls B
-//   B's replies                        its answers               it calls B, and waits for it
+//   B's replies                        its answers               it waits for B, if it calls B
+//
+// Replies can't show who calls. An answer also waits for them if it needs a worker or a lock that another
+// program keeps during its own call.
 class CallerRaces {
  public:
   struct Span {
@@ -45,18 +47,14 @@ class CallerRaces {
   struct Question {
     RaceTester forwards;
     RaceTester backwards;
-    LeftoverWork leftovers;
     bool call_open = true;
     bool wait_open = true;
-    uint32_t spans = 0;  // for which it has been open
+    bool in_company = false;  // which could explain the calls
+    uint32_t spans = 0;       // for which it has been open
     std::vector<ServiceId> sharers;
-
-    bool RepliesShowWhoCalls() const;
   };
 
   ClaimKey Claim(ClaimKind kind, ServiceId callee) const { return ClaimOf(service_, kind, callee); }
-  bool AssumesCompany(const Doors& doors) const;
-  void ChooseReadings(Question& question, const Race& forwards) const;
   void Bet(Question& question, const Race& forwards, pb::HostReport& report) const;
 
   ServiceId service_;

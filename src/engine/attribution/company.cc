@@ -1,7 +1,6 @@
 #include "engine/attribution/company.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace ripplemap {
 namespace {
@@ -11,7 +10,6 @@ constexpr size_t kSamplesInSpan = 256;
 // any.
 constexpr double kNearlyAll = 0.75;
 constexpr double kEnoughRequests = 1000;
-constexpr Offset kBurstGap = 2 * kMillisecond;
 
 }  // namespace
 
@@ -20,10 +18,10 @@ void Company::Excess::Add(const Channel& channel, const Message& request, const 
   const Offset first = request.at - reach;
   const Offset horizon = request.at + reach;
   if (first < 2 * reach || horizon > doors.until()) return;
-  const Offset end = std::min(doors.TripOf(channel, request, request.at, horizon, kNoService).out, horizon);
+  const Offset end = std::min(doors.AfterRequest(channel, request, request.at, horizon).out, horizon);
   double excess = static_cast<double>(doors.OtherInputs(channel.service, first, end)) -
                   static_cast<double>(doors.OtherInputs(channel.service, 2 * first - end, first));
-  // A client on this host has an input of its own. The races allow for that client's work.
+  // A client on this host has an input of its own, but it has just run, so none of its jobs is overdue.
   if (doors.IsLocal(channel, request)) excess -= 1;
   inputs.Add(excess);
 }
@@ -36,28 +34,6 @@ void Company::Learn(const Stream& requests, const Doors& doors) {
     for (size_t i = 0; i < channel.requests.size(); i += stride)
       excess.Add(channel, channel.requests[i], doors);
   }
-  double bursts = 0;
-  double local = 0;
-  Offset last = -kNever;
-  for (const Message& request : channel.requests) {
-    if (request.at >= doors.until()) break;
-    bursts += request.at - std::exchange(last, request.at) > kBurstGap ? 1 : 0;
-    local += doors.IsLocal(channel, request) ? 1 : 0;
-  }
-  // Inputs that are not counted could announce every request.
-  const double counted = doors.News(channel.service);
-  const double news = std::isinf(counted) ? bursts : std::max(counted - local, 0.0);
-  for (Totals& totals : totals_) {
-    totals.news = totals.kept * totals.news + news;
-    totals.bursts = totals.kept * totals.bursts + bursts;
-  }
-}
-
-bool Company::CouldExplainFromAfar(double outputs_per_request) const {
-  return std::ranges::any_of(totals_, [&](const Totals& totals) {
-    return totals.news - totals.errors * std::sqrt(totals.news) >
-           kGoodPart * std::min(outputs_per_request, 1.0) * totals.bursts;
-  });
 }
 
 bool Company::CouldExplain(double outputs_per_request) const {

@@ -26,21 +26,19 @@ class Doors {
     Offset reused = kNever;
     // The same, once holds have shown that the mark doesn't leave in an answer to a client on this host.
     Offset reused_if_cleared = reused;
-    // When a neighbour's answer could free a worker, if `back` doesn't allow for that.
-    Offset freed = kNever;
   };
   // The race for an input that came in `at`, followed no further than `horizon`. Until it ends, a hold can
-  // move only the outputs of the program that got the input. If the input is a reply, and the outputs are the
-  // answers of one `service`, requests to the others don't end it; otherwise give kNoService.
-  Trip TripOf(const Channel& channel, const Message& input, Offset at, Offset horizon,
-              ServiceId service) const;
+  // move only the outputs of the program that got the input.
+  Trip AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const;
+  // The outputs are the answers of `service`, so requests to the others don't end it. Not for
+  // Sensor::kConnections, which shows no answers.
+  Trip AfterReply(const Channel& channel, const Message& reply, Offset at, Offset horizon,
+                  ServiceId service) const;
 
   // Whether the message's other end is on this host.
   bool IsLocal(const Channel& channel, const Message& message) const {
     return channel.peers[message.peer].host == host_;
   }
-  // The share of the channel's requests that are.
-  double LocalShare(const Channel& channel) const;
   // Whether the answer on this message's connection may go to a program on this host with nothing in the
   // records to show when.
   bool HidesAnswer(const Channel& channel, const Message& message) const {
@@ -50,16 +48,7 @@ class Doors {
   // How many replies, and requests to the owner's other services, come from `first` up to, but not including,
   // `end`.
   size_t OtherInputs(ServiceId service, Offset first, Offset end) const;
-  // The same for the answers of the owner's other services, but for `callee`.
-  size_t OtherAnswers(ServiceId service, ServiceId callee, Offset first, Offset end) const;
-  // How many inputs of the span could tell other work when the service's requests will come: the requests to
-  // other programs, and the messages that are no prompt reply to a call. It is infinite if some are not
-  // counted. With connections alone, too few races are won during holds to count more of a neighbour's inputs
-  // than its long connections.
-  double News(ServiceId service) const;
 
-  Sensor sensor() const { return sensor_; }
-  Offset closing() const { return closing_; }
   // Whether the host has only one service.
   bool alone() const { return alone_; }
   // How many messages may have come in at unknown times, and so end no race.
@@ -73,31 +62,22 @@ class Doors {
   struct Server {
     Passages requests;
     Passages answers;
-    Passages open;                // its connections, which may carry more requests than the first
-    Passages open_here;           // those of them whose client is on this host
-    double long_connections = 0;  // that outlast kCompanyReach; infinite for a pool
+    Passages open;  // its connections, which may carry more requests than the first
   };
 
-  Trip AfterRequest(const Channel& channel, const Message& request, Offset at, Offset horizon) const;
-  Trip AfterReply(const Channel& channel, const Message& reply, Offset at, ServiceId service) const;
   bool MayBlockUnseen(const Channel& channel, const Message& request, Offset at) const;
   void AddChannel(const Channel& channel, const BlindSpots& blind_spots);
   void AddLocalCalls(const Channel& channel);
-  void AddUnpromptedReplies(const Channel& channel);
   void AddUntimed(const OtherTraffic& other);
-  Offset FirstOfNeighbours(Passages Server::*list, ServiceId service, Offset from,
-                           ServiceId callee = kNoService) const;
+  Offset FirstOfNeighbours(Passages Server::*list, ServiceId service, Offset from) const;
 
   HostId host_;
   Sensor sensor_;
-  Offset blur_;     // by which two times may be in the wrong order
-  Offset closing_;  // by which an answer may take effect before it is recorded
+  Offset blur_;  // by which two times may be in the wrong order
   bool alone_;
   Offset until_ = kWholeSpan;
   Offset open_until_ = -kNever;
   double untimed_inputs_ = 0;
-  double unlisted_requests_ = 0;             // to a host with one service
-  std::vector<Offset> unprompted_replies_;   // that were pushed, or came long after their call
   absl::flat_hash_set<uint64_t> kept_open_;  // connections whose end says nothing of their first answer
   Passages calls_;
   Passages replies_;

@@ -30,7 +30,7 @@ class DoorsTest : public testing::Test {
   }
   Doors::Trip Trip(Offset tick = 1) {
     const Channel& front = span_.channels[kToFront];
-    return Make(tick).TripOf(front, front.requests[0], kStart, kHorizon, kNoService);
+    return Make(tick).AfterRequest(front, front.requests[0], kStart, kHorizon);
   }
   Offset Finish(Offset tick = 1) { return Trip(tick).back; }
   // The first span of connections is not used, as it can't tell which ones are left from before.
@@ -101,7 +101,7 @@ TEST_F(DoorsTest, AHeldReplyIsNotItsOwnDoor) {
   Reply(kFromHere, kStart + 1750, 2);
   Reply(kFromHere, kStart + 4000, 3);
   const Channel& calls = span_.channels[kFromHere];
-  EXPECT_EQ(Make().TripOf(calls, calls.replies[0], kStart, kHorizon, kFront).back, kStart + 4000);
+  EXPECT_EQ(Make().AfterReply(calls, calls.replies[0], kStart, kHorizon, kFront).back, kStart + 4000);
 }
 
 TEST_F(DoorsTest, AConnectionsEndFinishesItsRace) {
@@ -116,6 +116,8 @@ TEST_F(DoorsTest, AShortConnectionLetsAMarkInOnlyAtItsStartUnlessItIsUsedAgain) 
   Reply(kFromHere, kStart + 2000, 3);
   UseConnections();
   EXPECT_EQ(Finish(), kStart + 2000);
+  EXPECT_EQ(Trip().reused, kStart);
+  span_.channels[kToFront].peers[0].host = kApp;
   EXPECT_EQ(Trip().reused, kStart + 300);
 }
 
@@ -133,37 +135,6 @@ TEST_F(DoorsTest, TheEndOfACallFromTheSpanBeforeIsADoor) {
   Reply(kFromHere, kWholeSpan + kStart + 700, 4);
   UseConnections();
   EXPECT_EQ(Finish(), kStart + 700);
-}
-
-TEST_F(DoorsTest, AHeldReplyMayLeaveJustBeforeANeighboursConnectionEnds) {
-  Request(kFromHere, kStart - 900, 2);
-  Request(kFromHere, kStart - 800, 3);
-  Reply(kFromHere, kStart + 100, 2);
-  Reply(kFromHere, kStart + 400, 3);
-  UseConnections();
-  const Channel& calls = span_.channels[kFromHere];
-  const auto finish = [&] {
-    return Make().TripOf(calls, calls.replies[0], kStart + 100, kHorizon, kFront).back;
-  };
-  EXPECT_EQ(finish(), kHorizon);
-  Request(kToSide, kStart - 1000, 4);
-  Reply(kToSide, kStart + 1200, 4);
-  EXPECT_EQ(finish(), kStart + 400);
-}
-
-TEST_F(DoorsTest, ANeighbourMayPassAReplyToALocalClientLongBeforeTheirBriefConnectionEnds) {
-  Request(kFromHere, kStart - 900, 2);
-  Reply(kFromHere, kStart + 100, 2);
-  Request(kToSide, kStart - 1000, 4);
-  Reply(kToSide, kStart + 90'000, 4);
-  UseConnections();
-  const Channel& calls = span_.channels[kFromHere];
-  const auto finish = [&] {
-    return Make().TripOf(calls, calls.replies[0], kStart + 100, kHorizon, kFront).back;
-  };
-  EXPECT_EQ(finish(), kHorizon);
-  span_.channels[kToSide].peers[0].host = kApp;
-  EXPECT_EQ(finish(), kStart + 100);
 }
 
 TEST_F(DoorsTest, OnALongConnectionTheAnswerMayLeaveAtOnce) {

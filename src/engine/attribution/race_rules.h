@@ -1,10 +1,9 @@
-// The margins of the races, and how they weigh outputs.
+// The margins of the races.
 #pragma once
 
-#include <algorithm>
+#include <vector>
 
-#include "engine/budget/trial.h"
-#include "engine/core/pair_tester.h"
+#include "engine/span/host_span.h"
 
 namespace ripplemap {
 
@@ -19,22 +18,11 @@ inline constexpr double kStandardErrors = 2;
 inline constexpr double kClearErrors = 3;  // for a check that nothing else backs up
 // A client that has its answer may start its next call this long before its connection is seen to end.
 inline constexpr Offset kClosingTime = kMillisecond;
-// Company looks this far back for inputs in step with a request. Older ones have to be ruled out otherwise.
+// Company looks this far back for inputs in step with a request.
 inline constexpr Offset kCompanyReach = 64 * kMillisecond;
-// The outputs are weighed for the shortest hold that may have been drawn.
-inline constexpr Offset kHold = kUsualHold - (kHoldChoices - 1) * kHoldStepUs;
 
 inline const std::vector<Message>& Coming(const Channel& channel) {
   return channel.inbound ? channel.requests : channel.replies;
-}
-
-// How much an output at this lag speaks against a hold, at most, if the lag may be wrong by `error`.
-inline double WeightOf(const LagLaw& law, Offset lag, Offset error) {
-  float weight = -law.Score(lag, kHold);
-  if (error == 0) return weight;
-  for (const Offset shift : {-error, -error / 2, error / 2, error})
-    weight = std::max(weight, -law.Score(lag + shift, kHold));
-  return weight;
 }
 
 }  // namespace ripplemap

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "engine/attribution/race_rules.h"
+#include "engine/budget/trial.h"
 #include "engine/core/hold_window.h"
 #include "engine/core/times.h"
 #include "engine/span/scatter.h"
@@ -18,57 +19,36 @@ constexpr double kVotesToStay = 12;
 
 }  // namespace
 
-void RaceTester::ReadOnlyDuringHolds(bool only) {
-  const pb::Reading reading = only ? pb::DURING_HOLD : pb::WHOLE;
-  if (std::exchange(reading_, reading) != reading) rehearsals_ = {};
-}
-
 // Nothing if the records don't cover the race.
-std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip& flip) {
-  const Offset at = flip.at;
-  const Message& message = Coming(*race.input.channel)[flip.message];
+std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip& flip) const {
   const LagLaw& law = pair_.law();
-  // When a held reply would have come is known only roughly, and that error must not pass for a fall.
-  const Offset error = flip.coin.marked && !race.input.channel->inbound ? kHoldError : 0;
-  const bool in_hold = reading_ == pb::DURING_HOLD;
-  // A client on this host may go on at once, and get to the processor first if its request is held. So there
-  // an output counts in full however early it comes.
-  const bool local_client = local_clients_ && race.doors.IsLocal(*race.input.channel, message);
-  const Offset least_lag = local_client ? law.likeliest() : -kNever;
-  if (in_hold && !HoldWindow::Fits(flip.coin.hold_us)) return std::nullopt;
-  const auto [first, horizon] =
-      in_hold ? HoldWindow::Of(race.input, flip)
-              : HoldWindow::Bounds{.first = (local_client ? at : at + law.first()) - error,
-                                   .end = at + law.end() + error};
+  if (!HoldWindow::Fits(flip.coin.hold_us)) return std::nullopt;
+  if (flip.at < kMessageSilence || flip.at + law.end() + kHoldLimitUs > race.doors.until())
+    return std::nullopt;
+  const auto [first, horizon] = HoldWindow::Of(race.input, flip);
   const HoldWindow window(law);
-  const double flat_weight = in_hold ? window.Score(0) - window.Score(1) : 0;
-  if (at < kMessageSilence || at + law.end() + kHoldLimitUs > race.doors.until()) return std::nullopt;
+  const double weight = window.Score(0) - window.Score(1);
   const Channel& input = *race.input.channel;
+  const Message& message = Coming(input)[flip.message];
   const Stream& output = race.output;
   std::optional<Doors::Trip> trip;
   Counts counts;
   for (size_t i = CountBefore(output.outputs, first);
        i < output.outputs.size() && output.outputs[i] < horizon; ++i) {
-    const Offset lag = std::max(output.outputs[i] - at, least_lag);
-    const double weight = in_hold ? flat_weight : WeightOf(law, lag, error);
     if (weight <= 0 || !output.Counts(flip, i)) continue;
-    // A local client may close its connection only after a call of its own.
-    if (!input.inbound && race.doors.HidesAnswer(*output.channel, output.channel->replies[i])) continue;
-    // Only winners can fall, so an output tells less at a lag where few win. Rehearsals, which have no coin,
-    // teach how few.
-    Wins& wins = wins_[BinOf(std::clamp(lag, 0, law.end() - 1)) / kBinsForWins];
-    const double worth = in_hold ? weight : std::max(0.0, weight + std::log(wins.won / wins.raced));
-    counts.all += worth;
-    counts.plain_all += weight;
+    counts.all += weight;
     if (flip.coin.marked && flip.coin.flipped()) continue;
-    if (!trip) trip = race.doors.TripOf(input, message, flip.ready, horizon, output.channel->service);
-    const bool won = output.outputs[i] <= std::min(trip->back, may_free_worker_ ? trip->freed : kNever);
-    counts.plain_won += won ? weight : 0;
-    counts.sure_won += won && output.outputs[i] <= trip->reused ? weight : 0;
-    counts.cleared_won += won && output.outputs[i] <= trip->reused_if_cleared ? weight : 0;
-    if (flip.coin.marked) continue;
-    if (won && Scatter(uint64_t{message.name} << 32 | i) % kHandicap != 0) counts.kept += worth;
-    if (!flip.coin.flipped()) wins = {.raced = wins.raced + 1, .won = wins.won + (won ? 1.0F : 0.0F)};
+    if (!trip) {
+      trip = input.inbound
+                 ? race.doors.AfterRequest(input, message, flip.ready, horizon)
+                 : race.doors.AfterReply(input, message, flip.ready, horizon, output.channel->service);
+    }
+    if (output.outputs[i] > trip->back) continue;
+    counts.won += weight;
+    counts.sure_won += output.outputs[i] <= trip->reused ? weight : 0;
+    counts.cleared_won += output.outputs[i] <= trip->reused_if_cleared ? weight : 0;
+    if (!flip.coin.marked && Scatter(uint64_t{message.name} << 32 | i) % kHandicap != 0)
+      counts.kept += weight;
   }
   return counts;
 }
@@ -99,35 +79,9 @@ void RaceTester::Learn(const Race& race, size_t work) {
   pair_.Learn(race.input, &race.output, work);
   if (!pair_.promising() || !pair_.law().adds_outputs()) return;
   const double law = pair_.law().outputs_per_input();
-  const Channel& input = *race.input.channel;
-  local_clients_ = input.inbound && race.doors.LocalShare(input) > kGoodPart * std::min(law, 1.0);
-  if (std::exchange(rehearsed_law_, law) != law) {
-    rehearsals_.Fade();
-    for (Wins& wins : wins_) wins = {.raced = (wins.raced + 1) / 2, .won = (wins.won + 1) / 2};
-  }
+  if (std::exchange(rehearsed_law_, law) != law) rehearsals_.Fade();
   borrowed_.Learn(race.input, race.output, pair_.law().likeliest());
-  if (!input.inbound && race.doors.sensor() == Sensor::kConnections) WatchNeighboursAnswers(race);
   Rehearse(race);
-}
-
-// A neighbour whose worker blocks on these replies answers after them. Other neighbours' answers only
-// coincide.
-void RaceTester::WatchNeighboursAnswers(const Race& race) {
-  constexpr size_t kSamplesInSpan = 256;
-  const LagLaw& law = pair_.law();
-  const Offset length = (reading_ == pb::DURING_HOLD ? HoldWindow::kAfterSham : law.end()) + kClosingTime;
-  const ServiceId service = race.output.channel->service;
-  const ServiceId callee = race.input.channel->service;
-  const std::vector<Offset>& replies = race.input.inputs;
-  neighbours_answers_.Fade();
-  for (size_t i = 0; i < replies.size(); i += 1 + replies.size() / kSamplesInSpan) {
-    const Offset at = replies[i];
-    if (at < length || at + length > race.doors.until()) continue;
-    neighbours_answers_.Add(static_cast<double>(race.doors.OtherAnswers(service, callee, at, at + length)) -
-                            static_cast<double>(race.doors.OtherAnswers(service, callee, at - length, at)));
-  }
-  may_free_worker_ = neighbours_answers_.sum + kStandardErrors * neighbours_answers_.error() >=
-                     kGoodPart * std::min(law.outputs_per_input(), 1.0) * neighbours_answers_.count;
 }
 
 void RaceTester::HoldAnswers(const Race& race, const Stream& local_calls) {
@@ -171,13 +125,13 @@ void RaceTester::Rehearse(const Race& race) {
   const double wanted =
       kRehearsalsInSpan / (doubted ? 1.0 / 8 : std::clamp(4 * rehearsed_law_, 1.0 / kRehearsalsInSpan, 1.0));
   if (++spans_ % kEnoughRehearsals != 0 && rehearsals_.inputs > kEnoughRehearsals * wanted) return;
-  const uint16_t hold = reading_ == pb::DURING_HOLD ? kLongHold - kHoldStepUs : kHold;
+  constexpr uint16_t kHold = kLongHold - kHoldStepUs;
   const size_t stride = 1 + recorded / static_cast<size_t>(wanted);
   for (size_t i = 0; i < recorded; i += stride) {
-    Flip flip = race.input.FlipOn(i, inputs[i].at, {.hold_us = hold});
+    Flip flip = race.input.FlipOn(i, inputs[i].at, {.hold_us = kHold});
     const auto sham = Count(race, flip);
-    flip.at -= hold;
-    flip.ready -= hold;
+    flip.at -= kHold;
+    flip.ready -= kHold;
     flip.coin.marked = true;
     const auto held = Count(race, flip);
     if (!sham || !held) continue;
@@ -187,10 +141,10 @@ void RaceTester::Rehearse(const Race& race) {
     rehearsals_.held += held->all;
     rehearsals_.fall += fall;
     rehearsals_.squared_fall += fall * fall;
-    rehearsals_.raced_fall += sham->plain_won - held->plain_won;
+    rehearsals_.raced_fall += sham->won - held->won;
     rehearsals_.sure_fall.Add(sham->sure_won - held->sure_won);
     rehearsals_.cleared_fall.Add(sham->cleared_won - held->cleared_won);
-    rehearsals_.unraced_fall += sham->plain_all - held->plain_all;
+    rehearsals_.unraced_fall += sham->all - held->all;
   }
 }
 

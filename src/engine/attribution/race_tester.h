@@ -15,17 +15,13 @@ struct Race {
   Race Reversed() const { return {.input = output, .output = input, .doors = doors}; }
 };
 
-// Does holding this input move that output before any door opens? It counts the outputs that come at their
-// usual lag: for a sham those that win the race, and for a mark all, since a hold can also bring a door
-// forward. If another program makes them, a mark can only raise that count, so it bets on a fall alone. For
-// each span, call Bet() and then Learn().
+// Does holding this input keep that output back before any door opens? It counts the outputs that come while
+// a hold lasts (see HoldWindow): for a sham those that win the race, and for a mark all, since a hold can
+// also bring a door forward. If another program makes them, a mark can only raise that count, so it bets on a
+// fall alone. Later outputs tell nothing: another program's timer can keep step with the inputs unseen, and a
+// lock then passes the hold on to it. For each span, call Bet() and then Learn().
 class RaceTester {
  public:
-  // From now on it counts only the outputs that come while a hold lasts, all alike, or else goes back to all.
-  // See HoldWindow.
-  void ReadOnlyDuringHolds(bool only);
-  pb::Reading reading() const { return reading_; }
-
   // The tally of the race. It is empty while Information() is 0, or if untimed messages could explain a fall.
   Tally Bet(const Race& race);
   // `work` is as in LagHistogram::Add().
@@ -50,9 +46,7 @@ class RaceTester {
   struct Counts {
     double all = 0;
     double kept = 0;  // a sham's winners that the handicap leaves
-    // All, and the winners, whatever share wins at their lag.
-    double plain_all = 0;
-    double plain_won = 0;
+    double won = 0;
     double sure_won = 0;     // with no connection open that could have been used again
     double cleared_won = 0;  // the same, if local clients' answers are no way out
   };
@@ -72,7 +66,7 @@ class RaceTester {
     double held = 0;
     double fall = 0;  // from `kept` to `all` if held
     double squared_fall = 0;
-    // The fall of the plain counts, with doors and without.
+    // The fall with no handicap, with doors and without.
     double raced_fall = 0;
     double unraced_fall = 0;
     Fall sure_fall;
@@ -82,32 +76,18 @@ class RaceTester {
     bool MayRestOnReuse(const Fall& without) const;
   };
 
-  // Of the outputs at some lags.
-  struct Wins {
-    float raced = 1;
-    float won = 1;
-  };
-  static constexpr int kBinsForWins = kBinsPerOctave / 2;
-
-  std::optional<Counts> Count(const Race& race, const Flip& flip);
+  std::optional<Counts> Count(const Race& race, const Flip& flip) const;
   void Rehearse(const Race& race);
-  void WatchNeighboursAnswers(const Race& race);
   double ExpectedWinners(const Race& race) const;
   double NeutralCount() const;
 
   PairTester pair_;
-  pb::Reading reading_ = pb::WHOLE;
   Tally ripple_;
   Rehearsals rehearsals_;
-  std::array<Wins, kLagBins / kBinsForWins> wins_;
   BorrowedOutputs borrowed_;
-  // For each reply, the neighbours' answers that follow it, less those in as long a time before.
-  FadingSum neighbours_answers_;
-  bool may_free_worker_ = true;  // they could explain the service's own answers
   uint32_t spans_ = 0;
-  bool local_clients_ = false;  // they send enough of the requests to explain the outputs
-  double calls_stayed_ = 0;     // under held answers, less those that moved
-  double rehearsed_law_ = 0;    // its outputs for each input, which tells one fit from the next
+  double calls_stayed_ = 0;   // under held answers, less those that moved
+  double rehearsed_law_ = 0;  // its outputs for each input, which tells one fit from the next
 };
 
 }  // namespace ripplemap
