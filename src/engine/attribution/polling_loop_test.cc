@@ -33,9 +33,13 @@ TEST_F(HostRacesTest, AJobOfAPollingLoopIsNotTakenForTheCallOfARequestThatWakesI
 
 TEST_F(HostRacesTest, AnAnswerOfAPollingLoopProvesNothing) {
   traffic_ = {.calls_follow_requests = false, .server_flips = true, .hold = kLongHold};
-  auto highest = Run(100, AnswerByPollingLoop);
-  EXPECT_LT(highest[kCall], kNoProof);
-  EXPECT_LT(highest[kWait], kNoProof);
+  for (const bool one_at_a_time : {false, true}) {
+    races_ = {};
+    traffic_.regular = one_at_a_time;
+    auto highest = Run(100, [](HostSpan& span) { AnswerByPollingLoop(span); });
+    EXPECT_LT(highest[kCall], kNoProof) << one_at_a_time;
+    EXPECT_LT(highest[kWait], kNoProof) << one_at_a_time;
+  }
 }
 
 // kSide's request leaves a job that makes the call. The loop looks for due jobs every 10 ms, and whenever

@@ -111,10 +111,10 @@ inline void RunByPollingLoop(const HostSpan& span, Offset period, std::vector<Me
   std::ranges::stable_sort(outputs, {}, &Message::at);
 }
 
-// kFront forgets its call, and sets a timer for its answer, which is due before the reply comes.
-inline void AnswerByPollingLoop(HostSpan& span) {
+// kFront forgets its call, and sets a timer for its answer, which is `due` before the reply comes.
+inline void AnswerByPollingLoop(HostSpan& span, Offset due = 200) {
   span.channels[0].replies = span.channels[1].requests;
-  for (Message& answer : span.channels[0].replies) answer.at += 200;
+  for (Message& answer : span.channels[0].replies) answer.at += due;
   RunByPollingLoop(span, 50 * kMillisecond, span.channels[0].replies);
 }
 
