@@ -154,3 +154,37 @@ Over 55 minutes of a small mesh, agents and etcd stayed flat, collectors grew by
 | The real stack, and the fault run of seed 31 | 44bcef9 |
 | The upgrade under faults | 6a95835 |
 | The independent checker's 62 faults | edb2fe1 |
+
+## What the last fixes of false claims cost
+
+Due calls at 15 minutes on `generate --services 60 --hosts 22 --rate 4000 --seed 5103`, with `--pooling 0` for `connections`. Each fix was measured with the first, and with no other. Runs this small differ by a few points.
+
+| fix | `connections` | `requests` |
+| --- | --- | --- |
+| none | 26.4% | 41.5% |
+| [races count only during holds](bugs/neighbour-in-step-behind-a-lock.md) | 18.9% | not run |
+| [replies prove no call](bugs/blocked-worker-gets-neighbours-call.md) | 10.4% | 30.2% |
+| [no call while other inputs keep step](bugs/timer-woken-by-a-reply.md) | 15.1% | 35.8% |
+| [brief connections to other hosts are open](bugs/short-connection-used-again.md), without the pools | 14.2% | not affected |
+
+Together, on the meshes of `docs/results.md`:
+
+| sensor and seed | due / all calls, and waits, before | after |
+| --- | --- | --- |
+| `owners`, 5101 | 84.6 / 59.9%, 14.0% | 83.9 / 60.5%, 10.0% |
+| `requests`, 5101 | 23.4 / 14.3%, 7.4% | 11.7 / 7.1%, 1.1% |
+| `connections`, 5102 | 27.0 / 13.6% | 4.2 / 2.1% |
+
+[Asking for overlapping requests](bugs/timer-woken-by-a-reply.md) took the first row's waits from 13.4 to 10.0%. The test with real softflowd still proves its three calls, in 110 s.
+
+These floors of `tests/engine` were lowered, each to about 2 points under what its run now finds. Floors of calls fell with the four fixes above. Floors of waits fell with their calls, and with the need for overlapping requests.
+
+| mesh | due calls | waits |
+| --- | --- | --- |
+| `traps`, `hard-traps`, `route-traps` with `requests` | 70, 70, 40% to 47, 58, 18% | |
+| `hard-traps` with `connections` | 10 to 8% | |
+| `owner-traps` | 96 to 87% | 90 to 80% |
+| `shared-traps` | 76 to 50% | 56 to 27% |
+| generated, 60 services | 90 to 85% | 10 to 3% |
+| `traps`, `hard-traps`, `chain-traps`, `wait-traps` | | 64, 85, 62, 73% to 55, 68, 58, 59% |
+| `lockstep-traps`, `long-traps`, `demo` | | 63, 54, 66% to 31, 48, 48% |

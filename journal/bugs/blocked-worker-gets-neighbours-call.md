@@ -1,6 +1,6 @@
 # A worker that blocks on a held message gets its neighbour's call
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of the map's claims (a model), on real processes.
 
@@ -41,5 +41,14 @@ Both times the fix above had assumed that an answer shows when the worker is fre
 
 That took due / all calls with `requests` on seed 5101 from 26.1 / 15.9% to 23.4 / 14.3%, and left `owners` as it was. Neither tester's case now gets its false call. In the QUIT case the true call is not proved either, probably since it follows a neighbour's answer too.
 
-**Still open,** from reading. A job that blocks the shared worker on a call, and that no neighbour's answer precedes within 64 ms, such as a timer's. The service's answers do wait for that reply, but the call is not its own.
-Asking every race of replies for a ripple from the requests would end it, and lose the calls that only replies can prove. That was not measured.
+## A timer's call
+
+One case was left, from reading: a job that blocks the shared worker on a call, and that follows no neighbour's answer. The service's answers do wait for that reply, but the call is not its own.
+
+**Fix.** Held replies no longer prove an attributed call, only its wait. That deletes `LeftoverWork`, and the whole race of replies with `connections`, with the rules for it above.
+
+**Test.** `HostRacesTest.ACallOfATimerThatBlocksTheWorkerIsNotTakenForTheServices`. The tests that asked replies to prove a call now ask them not to.
+
+**Tried.** Keeping the replies' proof if held requests move the calls too. It costs far less: 74% of the due calls of `shared-traps.json` against 64%. But a timer in step, behind a lock that the service takes twice, passes both tests, as the second half of the test shows.
+
+**Cost.** A call late in a request is not attributed, even if the answer follows its reply at once. In the first tester's scene that is the true call. See [the measurements](../measuring-0.3.1.md#what-the-last-fixes-of-false-claims-cost).

@@ -11,7 +11,7 @@ the jobs came from a queue that `b` consumes, or from one slow timer for each of
 And it allowed for one timer, since a fast one shows as several peaks of lag. Many slow ones give a single peak.
 
 **Fix.** The mechanism is deleted for hosts with several services, which again read only during holds, except with `connections`. A better count could have covered the queue, but no count covers timers.
-The count stays on a host with one service and with `connections`, where it can only stop a claim.
+It was [later deleted](neighbour-in-step-behind-a-lock.md) on a host with one service and with `connections` too.
 
 **Tests.** `HostRacesTest.ANeighbourThatAQueueKeepsInStepIsNotTakenForTheCaller` and `ANeighboursManyTimersInStepAreNotTakenForTheCaller`. They reached 181 and 269 nats before the fix. The retester's scenes then got no false call in 180 s.
 

@@ -1,6 +1,6 @@
 # A neighbour in step, behind a shared lock, is taken for the caller
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of edges (a model).
 
@@ -8,8 +8,7 @@ State: partly fixed
 
 **Cause.** A race assumes that a mark passes to another program only in a message. Here, holding the first service's request let the second take the lock at once. Its call left *early*, and so was missing from its usual lag, which the race took for a held call.
 
-**Fix.** On a host with several services, a race counts only the outputs that leave while a hold lasts, all alike. Held work can't be in their way, whatever keeps step with it.
-On a host with one service, and with `connections`, it does so if `Company` finds other inputs in step with the requests, within 4 ms or 64 ms.
+**Fix.** Every race counts only the outputs that leave while a hold lasts, all alike. Held work can't be in their way, whatever keeps step with it. It took three steps, of which the last two are below.
 Unrelated work at a lock was already excluded, since then a request adds no outputs.
 
 **Tests.** `HostRacesTest.ANeighbourInStepBehindALockIsNotTakenForTheCaller`, `ANeighbourThatKeepsStepFromLongBeforeIsNotTakenForTheCaller` and `ALocalClientThatGoesOnIsNotTakenForTheCallerButOneThatWaitsHidesNoCall`.
@@ -40,7 +39,13 @@ Such work, behind a lock that the service keeps for longer than a hold, still go
 
 The tests are `HostRacesTest.WithConnectionsANeighbourInStepFromLongBeforeIsNotTakenForTheCaller`, `WithConnectionsANeighboursPoolMayHideWorkInStep`, `AnUnlistedProgramInStepFromLongBeforeIsNotTakenForTheHostsOnlyService` and `TheConnectionsOfAnUnlistedProgramCountAsItsInputs`.
 
-**Still open.**
-- With `connections`, a job that a neighbour runs over 64 ms after it has answered (`KnownIssue.WithConnectionsAJobThatANeighbourLeftLongBeforeIsNotTakenForTheCaller`). Counting inputs would mean reading only holds on nearly every shared host, which is the attempt above.
-  A search for a peak among the neighbours' earlier requests is untried, and would only move the limit.
-- On a host with one service and no owners, an unlisted program whose inputs are not counted: timers, a busy queue's events, or requests on a connection that stays open (`KnownIssue.AnUnlistedProgramsSlowTimerIsNotTakenForTheHostsOnlyService`, `AnUnlistedConsumerOfAQueueIsNotTakenForTheHostsOnlyService`). Its records are those of the service alone, making a late call. Counting a busy queue's events is untried.
+## With no input that is counted
+
+Two cases were left: with `connections`, a job that a neighbour runs over 64 ms after it has answered; and on a host with one service and no owners, an unlisted program's timer, busy queue or pool.
+A timer needs no input, so no count could close them. The counts are deleted, and with them the reading of later lags.
+
+The tests were expected to fail until then: `HostRacesTest.WithConnectionsAJobThatANeighbourLeftLongBeforeIsNotTakenForTheCaller`, `AnUnlistedProgramsSlowTimerIsNotTakenForTheHostsOnlyService` and `AnUnlistedConsumerOfAQueueIsNotTakenForTheHostsOnlyService`.
+Two tests asked for a call 3 or 5 ms after the request to be proved from the same records. They now use a prompt call.
+
+**Cost.** [A late call is never attributed](shared-process-late-call-unproved.md). By itself that took due / all calls with `connections` on seed 5102 from 27.0 / 13.6% to 24.3 / 12.3%, and left `requests` on seed 5101 as it was.
+[The measurements](../measuring-0.3.1.md#what-the-last-fixes-of-false-claims-cost) have the rest.

@@ -28,7 +28,7 @@ A second tester (a model) showed on real processes that `select(10 ms); run what
 - The effect comes without its cause: an answer leaves ahead of the reply, just after another request.
 - The input adds no output, but takes it from the time that follows. `adds_outputs` had looked for a dip only before the peak. Of 45 mixes of period and rates, 16 passed 12 nats without this sign, and none passed 3 with it.
 
-**Tests.** `Analyzing.AnAnswerOfAPollingLoopThatOtherRequestsWakeTooIsNoWait`, `HostRacesTest.AnAnswerOfAPollingLoopThatOtherRequestsWakeTooProvesNothing` and `AJobOfAPollingLoopIsNotTakenForTheCallOfARequestThatWakesIt`.
+**Tests.** `Analyzing.AnAnswerOfAPollingLoopThatOtherRequestsWakeTooIsNoWait`, `HostRacesTest.AnAnswerOfAPollingLoopProvesNothing` and `AJobOfAPollingLoopIsNotTakenForTheCallOfARequestThatWakesIt`.
 
 On real processes, four clients of a loop that polls every 50 ms got the false `waits` in 63 s before the fix, and not in 120 s after it.
 
@@ -36,10 +36,21 @@ On real processes, four clients of a loop that polls every 50 ms got the false `
 
 **Cost.** None was measurable on seed 5101: `waits` went from 13.6 to 14.0% with `owners`, and from 8.1 to 8.5% with `requests`.
 
-**Still open, and no test can close it without losing true claims.**
-- Take one client that sends one request at a time, a timer that is due before the reply, and a period longer than the call and a hold together. The answer then leaves just after the reply under every schedule of holds, as a waiting one does.
-  The records are the same, so any test proves both or neither. The tester's scene is this one, and still fails (`KnownIssue.AnAnswerOfALoopThatPollsEvery10MsIsNoWait`). A timer that is due only just ahead of the reply is nearly the same.
-- A neighbour's job that is in step with the requests, and runs before the answer, has the records of a true call beside a neighbour's unanswered request (`KnownIssue.ANeighboursJobThatARequestWakesIsNotTakenForItsCall`).
+## Where neither sign can show
 
-**Tried.** Proving neither: no bet until some other requests have come during calls and released nothing. With 8 of them, `waits` on seed 5101 fell from 13.6 to 11.3%. With 4, five scenes of the engine's tests fell below their floors.
-A service whose clients are periodic, or take turns, would never get a wait, so it was left out. A lag that is bounded by the period tells nothing either, since every hold is shorter than the period.
+With one client that sends one request at a time, a polling loop has the records of one that waits. So has a neighbour's job that is in step with the requests, beside a true call. The tester's scene is the first of these.
+
+**Fix.** Both circumstances can be recognised, and nothing is proved in them.
+- A wait gets no bet until four other requests have come during calls that had already lasted longer than most. Any timer that makes answers follow the replies is due by then. Held replies give such chances, so marks are still asked for, at a worth that is scaled by the chance of one.
+- On a host with several services, no call is proved while `Company` finds other inputs in step with the requests.
+
+**Tests.** `Analyzing.AnAnswerOfAPollingLoopThatNoOtherRequestWakesIsNoWait`, `AnAnswerOfAPollingLoopWhoseTimerIsDueJustAheadOfTheReplyIsNoWait` and `HostRacesTest.ANeighboursJobThatARequestWakesIsNotTakenForItsCall`.
+A test that asked for a proof from the last one's records now has a neighbour that is out of step. Three tests of true waits run for more spans.
+
+**Tried.** Counting any request during a call costs less, but one that comes before the timer is due shows nothing. A lag that is bounded by the period tells nothing either, since every hold is shorter than the period.
+
+**Cost.** A service whose clients are periodic, or take turns, never gets a wait. See [the measurements](../measuring-0.3.1.md#what-the-last-fixes-of-false-claims-cost).
+
+**Still open.** These circumstances can't be recognised, since each has the records of an ordinary true claim.
+- A loop that other requests don't wake, as with one for each connection, or one of many workers. The records don't show which loop a message wakes, so only publishing no `waits` at all would end it (`KnownIssue.AnAnswerOfALoopThatPollsForOneRequestIsNoWait`).
+- A neighbour's job in a shared polling loop that keeps step with no input in the last 64 ms, such as a timer's. Only attributing no call at all would end it (`KnownIssue.ANeighboursTimerThatARequestWakesIsNotTakenForItsCall`).
