@@ -14,6 +14,7 @@ A controller whose earlier pauses are among the lost changes signs as a new auth
 At first it still failed if no server had any settings left, or the collectors that had them were off. Nothing is held then either, but on real processes the restore that followed was not paused.
 Such a pause is now a mark in etcd, in the place of the settings. Whatever puts the first settings in force, be it a founding, a takeover, `restore` or `start-afresh`, compares that key and adds the pause.
 Making up empty settings instead would have spread a cluster with no catalog to the collectors.
+An independent tester (a model) found the same, and that `restore` then lost an exemption newer than the backup without a word. Nothing is left that knows of it, so `restore` now says that. It doesn't pause by itself, since it must give back what the backup has.
 
 **Tests.** `Controllers.APauseWhileTheyWaitForARestoreOutlivesIt`, `APauseOnOldSettingsOutlivesTheReturnOfTheNewest` and `PauseWithNoSettings.*`.
 

@@ -15,6 +15,9 @@ So a retired service now passes its budget on for as long as nobody has taken it
 A split in two steps still ended it, as a tester (a model) suspected and real processes showed: the service gave up a port but stayed, so no catalog knew whose the port had been. The settings now remember each place that a service with a
 lower budget gives up, until another takes it.
 
-**Tests.** `CarryBudgets.*`.
+Another independent tester of the operator's tools (a model) got 13 to 17 holds in 50 s where a second listener on the host had the same port number, for another protocol or address. A place was only a host and a number, so it seemed kept or taken.
+Each socket is now a place too. The number alone still counts, since a container's address may change with its name.
 
-**Cost.** Up to 40 KB more in the settings. Only the last 2,000 places are remembered, where a port on a host with one address is two.
+**Tests.** `CarryBudgets.*` and `SameNumber.*`.
+
+**Cost.** Up to 40 KB more in the settings. Only the last 2,000 places are remembered, where a port on a host with one address is up to six.

@@ -87,6 +87,12 @@ void WarnOfLosses(const pb::RestoreReply& reply) {
     fmt::print("Left out of the catalog, since other entries have their name, address, port or host: {}.\n",
                fmt::join(reply.left_out(), ", "));
   }
+  if (reply.settings_lost()) {
+    fmt::print(
+        "No server remembered the lost cluster's newest settings: look at `ripplemap status`, and set again "
+        "any "
+        "budget or pause that is missing.\n");
+  }
   if (!reply.catalog_lost()) return;
   fmt::print(
       "The last catalog was lost: run `ripplemap catalog apply` with it. If any service has a lower budget, "

@@ -55,27 +55,45 @@ void RequireRoom(const pb::Policy& policy) {
       kMaxPolicyBytes >> 10);
 }
 
-// What tells a service's programs from others: each of its hosts, by name and by address, with each port or
-// the program's name.
+// What tells a service's programs from others: its sockets. They may change in a rename, so each of its
+// hosts, by name and by address, with each port's number or the program's name, counts too.
 using Places = absl::flat_hash_set<uint64_t>;
 using Vacancy = pb::StoredSettings::Vacancy;
 
 uint64_t HashOf(const std::string& text) { return XXH3_64bits(text.data(), text.size()); }
 
+std::string Canonical(const std::string& address) {
+  return Address::Parse(address).value_or(Address()).ToString();
+}
+
 Places PlacesOn(const pb::Catalog::Host& host, const pb::Catalog::Service& service) {
-  std::vector<std::string> signs;
-  if (service.port() != 0) signs.push_back(fmt::format("port {}", service.port()));
-  if (service.has_program()) signs.push_back("runs " + service.program().SerializeAsString());
-  for (const pb::Catalog::Listener& listener : service.listeners()) {
-    if (listener.host().empty() || listener.host() == host.name())
-      signs.push_back(fmt::format("port {}", listener.port()));
-  }
+  using Listener = pb::Catalog::Listener;
+  std::vector<std::string> addresses;
+  std::ranges::transform(host.addresses(), std::back_inserter(addresses), Canonical);
   Places places;
-  for (const std::string& sign : signs) {
+  const auto add_on_host = [&](const std::string& sign) {
     places.insert(HashOf(fmt::format("host {} {}", host.name(), sign)));
-    for (const std::string& address : host.addresses())
-      places.insert(
-          HashOf(fmt::format("address {} {}", Address::Parse(address).value_or(Address()).ToString(), sign)));
+    for (const std::string& address : addresses)
+      places.insert(HashOf(fmt::format("address {} {}", address, sign)));
+  };
+  if (service.has_program()) add_on_host("runs " + service.program().SerializeAsString());
+  std::vector<Listener> listeners(service.listeners().begin(), service.listeners().end());
+  if (service.port() != 0) listeners.emplace_back().set_port(service.port());
+  for (const Listener& listener : listeners) {
+    if (!listener.host().empty() && listener.host() != host.name()) continue;
+    add_on_host(fmt::format("port {}", listener.port()));
+    for (const Listener::Protocol protocol : {Listener::TCP, Listener::UDP}) {
+      if (listener.protocol() != Listener::BOTH && listener.protocol() != protocol) continue;
+      const std::string port = fmt::format("port {}/{}", listener.port(), Listener::Protocol_Name(protocol));
+      const std::string address = Canonical(listener.address());
+      if (listener.address().empty()) {
+        add_on_host(port);
+      } else if (std::ranges::count(addresses, address) > 0) {
+        places.insert(HashOf(fmt::format("address {} {}", address, port)));
+      } else {
+        add_on_host(fmt::format("{} at {}", port, address));  // a container's address recurs on other hosts
+      }
+    }
   }
   return places;
 }

@@ -95,6 +95,58 @@ TEST(CarryBudgets, ASplitMayTakeTwoSteps) {
   EXPECT_EQ(BudgetOf(AfterApplying({moved, split}, lift), "heir"), kFullBudgetPpm);
 }
 
+// Services on h0, each with listeners on port 80.
+class SameNumber : public testing::Test {
+ protected:
+  using Listener = pb::Catalog::Listener;
+  using Sockets = std::map<std::string, std::vector<std::pair<Listener::Protocol, std::string>>>;
+
+  static pb::Catalog With(const Sockets& services) {
+    pb::Catalog catalog = SmallCatalog(1);
+    catalog.mutable_hosts(0)->add_addresses("10.0.0.9");
+    catalog.clear_services();
+    for (const auto& [name, sockets] : services) {
+      pb::Catalog::Service& service = *catalog.add_services();
+      service.set_name(name);
+      service.add_hosts("h0");
+      for (const auto& [protocol, address] : sockets) {
+        Listener& listener = *service.add_listeners();
+        listener.set_port(80);
+        listener.set_protocol(protocol);
+        listener.set_address(address);
+      }
+    }
+    return catalog;
+  }
+};
+
+TEST_F(SameNumber, AnHeirMayTakeOneProtocol) {
+  const pb::Catalog split = With({{"s0", {{Listener::UDP, ""}}}, {"heir", {{Listener::TCP, ""}}}});
+  EXPECT_EQ(BudgetOf(AfterApplying({split}), "heir"), 0);
+}
+
+TEST_F(SameNumber, ANeighbourInheritsOnlyByTakingTheAddress) {
+  for (const auto& [own, next] : {std::pair("10.0.0.1", "10.0.0.9"), std::pair("172.17.0.2", "172.17.0.3")}) {
+    const Sockets::mapped_type mine = {{Listener::TCP, own}};
+    const Sockets::mapped_type its = {{Listener::TCP, next}};
+    const pb::Catalog alone = With({{"s0", mine}});
+    const pb::Catalog both = With({{"s0", mine}, {"other", its}});
+    const auto lift = [](pb::Policy& now) { now.mutable_budget_ppm()->erase("other"); };
+    const pb::Policy renamed =
+        AfterApplying({alone, both, With({{"other", its}}), With({{"heir", mine}, {"other", its}})}, lift);
+    EXPECT_EQ(BudgetOf(renamed, "heir"), 0) << own;
+    int steps = 0;
+    const pb::Catalog merged = With({{"other", {mine[0], its[0]}}});
+    const pb::Policy policy = AfterApplying({alone, both, both, merged}, [&](pb::Policy& now) {
+      if (++steps == 2) lift(now);
+      if (steps == 3) {
+        EXPECT_EQ(BudgetOf(now, "other"), kFullBudgetPpm);
+      }
+    });
+    EXPECT_EQ(BudgetOf(policy, "other"), 0) << own;
+  }
+}
+
 TEST(CarryBudgets, TheHostMayBeRenamedToo) {
   pb::Catalog renamed = WithFirstServiceNamed("renamed");
   renamed.mutable_hosts(0)->set_name("other");

@@ -219,7 +219,9 @@ TEST_F(Controllers, APauseWhileTheyWaitForARestoreOutlivesIt) {
   EXPECT_TRUE(
       controller.ChangeSettingsOn({.revision = controller.PeekRevision()}, Pause()).policy().paused());
   EXPECT_THAT([&] { Client(Role::kReader, {})->GetMap(kNewestVersion); }, FailsWith("restore"));
-  EXPECT_TRUE(running_[1]->controller.Restore(Upload(backup)).replaced());
+  const pb::RestoreReply reply = running_[1]->controller.Restore(Upload(backup));
+  EXPECT_TRUE(reply.replaced());
+  EXPECT_FALSE(reply.settings_lost());
   EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
 }
 
@@ -260,7 +262,7 @@ TEST_F(PauseWithNoSettings, OutlivesARestore) {
   MemoryDisk backup;
   WriteBackup(running_[0]->controller.GetHead(), machines_.members, backup);
   LoseAllAndPause();
-  EXPECT_TRUE(RestoreBackup(Upload(backup), Stop()).replaced());
+  EXPECT_TRUE(RestoreBackup(Upload(backup), Stop()).settings_lost());
   Launch();
   ExpectPausedUntilResumed();
 }

@@ -81,6 +81,7 @@ void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
   Sign(before_restore, DrawAuthor(), stored);
   stored.clear_earlier_catalogs();  // they may have other IDs
   reply.set_catalog_lost(!whole);
+  reply.set_settings_lost(!same_cluster);
 }
 
 }  // namespace ripplemap::controller
