@@ -4,7 +4,7 @@ What the fixes of 0.3.1 cost, against 0.3.0 (b819424). Each bug's own cost in re
 
 ## Recall and false claims
 
-The simulated figures in `docs/results.md` are of the engine in 25680e0, but for those of seeds 5101 and 5102, which were repeated after [a later fix](bugs/blocked-worker-gets-neighbours-call.md). The long runs gave each seed to both `generate` and `simulate`, but for 9403, which was simulated with seed 1. They were all that ended in the time that we had:
+The simulated recall in `docs/results.md`, and its last row of false claims, are from after [the last fixes](#what-the-last-fixes-of-false-claims-cost). The other long runs are of the engine in 25680e0. The long runs gave each seed to both `generate` and `simulate`, but for 9403, which was simulated with seed 1. They were all that ended in the time that we had:
 
 | sensor | seeds |
 | --- | --- |
@@ -171,11 +171,13 @@ Together, on the meshes of `docs/results.md`:
 
 | sensor and seed | due / all calls, and waits, before | after |
 | --- | --- | --- |
+| `owners`, 9403 | 93.6 / 83.1%, 19.4% | 91.2 / 81.6%, 15.0% |
 | `owners`, 5101 | 84.6 / 59.9%, 14.0% | 83.9 / 60.5%, 10.0% |
 | `requests`, 5101 | 23.4 / 14.3%, 7.4% | 11.7 / 7.1%, 1.1% |
 | `connections`, 5102 | 27.0 / 13.6% | 4.2 / 2.1% |
 
-[Asking for overlapping requests](bugs/timer-woken-by-a-reply.md) took the first row's waits from 13.4 to 10.0%. The test with real softflowd still proves its three calls, in 110 s.
+[Asking for overlapping requests](bugs/timer-woken-by-a-reply.md) took the waits of `owners` on seed 5101 from 13.4 to 10.0%. The test with real softflowd still proves its three calls: in 110 and 125 s, on an overloaded machine.
+None of these runs had a false claim, nor had seeds 50000 to 50099 with `owners`, or seven small runs without owners, which proved 71 calls.
 
 These floors of `tests/engine` were lowered, each to about 2 points under what its run now finds. Floors of calls fell with the four fixes above. Floors of waits fell with their calls, and with the need for overlapping requests.
 

@@ -44,6 +44,7 @@ That took due / all calls with `requests` on seed 5101 from 26.1 / 15.9% to 23.4
 ## A timer's call
 
 One case was left, from reading: a job that blocks the shared worker on a call, and that follows no neighbour's answer. The service's answers do wait for that reply, but the call is not its own.
+We then showed it on real processes with the default sensor, with a timer that keeps a lock during its call.
 
 **Fix.** Held replies no longer prove an attributed call, only its wait. That deletes `LeftoverWork`, and the whole race of replies with `connections`, with the rules for it above.
 

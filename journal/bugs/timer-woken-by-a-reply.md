@@ -44,12 +44,14 @@ With one client that sends one request at a time, a polling loop has the records
 - A wait gets no bet until four other requests have come during calls that had already lasted longer than most. Any timer that makes answers follow the replies is due by then. Held replies give such chances, so marks are still asked for, at a worth that is scaled by the chance of one.
 - On a host with several services, no call is proved while `Company` finds other inputs in step with the requests.
 
+The tester's scene then had no false claim.
+
 **Tests.** `Analyzing.AnAnswerOfAPollingLoopThatNoOtherRequestWakesIsNoWait`, `AnAnswerOfAPollingLoopWhoseTimerIsDueJustAheadOfTheReplyIsNoWait` and `HostRacesTest.ANeighboursJobThatARequestWakesIsNotTakenForItsCall`.
 A test that asked for a proof from the last one's records now has a neighbour that is out of step. Three tests of true waits run for more spans.
 
 **Tried.** Counting any request during a call costs less, but one that comes before the timer is due shows nothing. A lag that is bounded by the period tells nothing either, since every hold is shorter than the period.
 
-**Cost.** A service whose clients are periodic, or take turns, never gets a wait. See [the measurements](../measuring-0.3.1.md#what-the-last-fixes-of-false-claims-cost).
+**Cost.** A service whose clients are periodic, or take turns, never gets a wait. Three testers' scenes that ask for a true wait from one such client no longer get it, and do with three clients. See [the measurements](../measuring-0.3.1.md#what-the-last-fixes-of-false-claims-cost).
 
 **Still open.** These circumstances can't be recognised, since each has the records of an ordinary true claim.
 - A loop that other requests don't wake, as with one for each connection, or one of many workers. The records don't show which loop a message wakes, so only publishing no `waits` at all would end it (`KnownIssue.AnAnswerOfALoopThatPollsForOneRequestIsNoWait`).
