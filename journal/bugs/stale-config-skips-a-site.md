@@ -13,4 +13,4 @@ A dry run of a saved map then still exited with 0, which a script takes to mean 
 
 **Test.** `test_no_command_skips_a_site_that_its_config_lacks` in `tests/operator/up_test.py`.
 
-**Cost.** One more call for each command. With no controller, a dry run needs a config that lists none.
+**Cost.** One more call for each command. With no controller, a dry run can't read the collectors.

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** An address that no agent had claimed was taken for another machine's, if all limited hosts had agents. An agent's silence doesn't show that.
 
-**Fix.** That inference is deleted, with the map's `watched_hosts`. `--strict` spares only reviewed addresses. The review list offers the others, with or without `--strict`, and a strict answer and dry run show them.
+**Fix.** That inference is deleted. `--strict` spares only reviewed addresses. The review list offers the others, with or without `--strict`, and a strict answer and dry run show them.
 Keeping track of the agent's gaps would not have covered the links that it doesn't watch.
 
 **Test.** `PerimeterTest.StrictEgressSparesNoAddressUnreviewed`.

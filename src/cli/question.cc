@@ -20,9 +20,7 @@ namespace {
 traffic::Traffic ReadCollectors(const pb::Config& config, Micros last, bool needs_every_site) {
   const std::vector<std::string> notes = CheckSites(config);
   if (needs_every_site && !notes.empty()) {
-    throw Error(
-        "no controller tells whether this config has every site; if it has, use a copy without "
-        "`controllers`");
+    throw Error("no controller tells whether this config has every site; try again when one answers");
   }
   const Micros now = SystemClock().Now();
   traffic::Traffic traffic =

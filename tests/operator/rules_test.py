@@ -200,6 +200,25 @@ class RulesTest(unittest.TestCase):
             self.assertTrue(self.lab.was_sent(asked, server, PORTS[0]))
             self.assertFalse(self.lab.passes(Call(peer, server, PORTS[0], True)))
 
+    def test_a_call_to_an_unlisted_address_opens_it_to_nobody_else(self) -> None:
+        server = UNLISTED["h1"][1]
+        call = {"host": "h3", "server_address": server, "port": PORTS[0], "transport": "tcp"}
+        self.save({"port": PORTS[0]}, families=1, unexplained=[call])
+        self.apply(["s"])
+        self.assertFalse(self.lab.passes(Call(STRANGERS[1], server, PORTS[0], False)))
+        self.assertIn("UNLISTED", self.ask("s"))
+
+    def test_datagrams_to_an_unlisted_address_are_left_to_its_agent(self) -> None:
+        server = UNLISTED["h1"][0]
+        sent = [{"host": "h3", "server_address": server, "port": PORTS[0], "transport": "udp"}]
+        found = [{"service": "s", "address": server, "port": PORTS[0], "udp": True}]
+        for watched, known, strict in product((False, True), repeat=3):
+            self.save({"port": PORTS[0], "protocol": "UDP"}, unexplained=sent,
+                      watched_hosts=["h1"] * watched, unlisted_listeners=found * known)
+            self.apply(["s", *["--strict"] * strict])
+            self.assertEqual(self.lab.passes(Call(HOSTS["h3"][0], server, PORTS[0], True)),
+                             not watched and not strict, (watched, known, strict))
+
     def test_egress_covers_unlisted_addresses_and_containers(self) -> None:
         self.save({"port": PORTS[0]})
         self.apply(["s", "--egress"])

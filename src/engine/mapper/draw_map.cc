@@ -159,6 +159,8 @@ void DrawSection(const MapSources& sources, SectionKey section, pb::Map& map) {
   } else {
     const pb::Catalog::Host& host = sources.catalog.host(id);
     if (!host.retired() && IsUnheard(sources, id)) map.add_unheard_hosts(host.name());
+    if (!host.retired() && sources.inventory.IsWatched({&id, 1}, sources.now))
+      map.add_watched_hosts(host.name());
     ListUnexplainedOfHost(sources, id, map);
   }
 }

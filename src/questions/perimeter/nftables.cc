@@ -40,8 +40,8 @@ std::string SocketSets(const Guards& guards, const Family& family) {
 Lines ListedSocketRules(const Guards& guards) {
   Lines rules = GuardedSocketRules(guards);
   for (const auto& [to, clients] : guards.perimeter.unlisted_sockets()) {
-    if (guards.IsWildcard(to))
-      rules.push_back(At(to) + Among("saddr", clients, FamilyOf(to.address)) + "accept");
+    const std::string among = Among("saddr", clients, FamilyOf(to.address));
+    if (guards.IsWildcard(to) && !among.empty()) rules.push_back(At(to) + among + "accept");
   }
   return rules;
 }

@@ -65,6 +65,20 @@ std::string_view CauseOf(const pb::Unexplained& traffic, const Passage& passage)
   return "unexplained";
 }
 
+// A host's record of datagrams to an address that the catalog lacks doesn't show that they arrive.
+bool IsOnlySent(const query::Channel& channel) {
+  return channel.host != kNoHost && channel.traffic->to().empty() && IsUdp(channel.traffic->transport());
+}
+
+// The agent that has found the address lists, as the service's clients, those whose datagrams do.
+bool IsLeftToServer(const Graph& graph, const query::Channel& channel) {
+  return IsOnlySent(channel) && graph.IsWatched(channel.to) &&
+         std::ranges::any_of(graph.map().unlisted_listeners(), [&](const pb::UnlistedListener& found) {
+           return found.udp() && found.address() == channel.traffic->server_address() &&
+                  found.port() == channel.traffic->port();
+         });
+}
+
 void Allow(const Passage& passage, Servers& servers) {
   if (passage.to != kNoService) servers.services.insert(passage.to);
   if (passage.server) servers.others.insert(*passage.server);
@@ -100,6 +114,7 @@ Perimeter::Perimeter(const Graph& graph, Request request)
   summary_.mutable_unknowns()->add_notes(
       "A client with no edge and no recorded connection in the day before this version, such as a weekly "
       "job, is blocked unless the reviewed list has it.");
+  AddUnlistedSockets();
   AddWarnings();
 }
 
@@ -236,7 +251,9 @@ void Perimeter::AddUnexplained(const query::Channel& channel) {
   const bool inward = passage.to != kNoService && inside_[passage.to];
   // Unconfirmed datagrams may be a stranger's. If they do arrive, the address that they come from is
   // admitted.
-  if (!outward && (!inward || channel.traffic->transport() == kUnconfirmedUdp)) return;
+  if (!outward &&
+      (!inward || channel.traffic->transport() == kUnconfirmedUdp || IsLeftToServer(graph_, channel)))
+    return;
   if (inward && outward && named && !IsFromFormerHost(passage)) return Open(passage);
 
   const pb::Unexplained& traffic = *channel.traffic;
@@ -357,21 +374,32 @@ void Perimeter::AddNeighbours() {
   }
 }
 
-void Perimeter::AddWarnings() {
-  std::set<std::string> unlisted;
+void Perimeter::AddUnlistedSockets() {
+  std::set<std::string> open, closed;
   for (const auto& [id, member] : members_) {
     for (const query::Channel* channel : graph_.MaybeInto(id)) {
       const Passage passage = PassageOf(graph_, *channel);
-      unlisted_sockets_[*passage.server].Add(SourcesOf(passage));
-      unlisted.insert(query::ServerOf(*channel->traffic));
+      const AddressSet sources = SourcesOf(passage).Within(AddressSet::FamilyOf(passage.server->address));
+      const bool in_doubt = IsOnlySent(*channel) && (request_.strict || graph_.IsWatched(id));
+      if (!in_doubt) unlisted_sockets_[*passage.server].Add(sources);
+      (in_doubt || sources.empty() ? closed : open).insert(query::ServerOf(*channel->traffic));
     }
   }
-  for (const std::string& server : unlisted) {
+  for (const std::string& server : open) {
     summary_.add_warnings(fmt::format(
         "NOT GUARDED: {} is called, but the catalog lacks that address, so its callers are not cut. If it "
         "leads inside, as a floating address does, add it to the service as a shared listener.",
         server));
   }
+  for (const std::string& server : closed) {
+    summary_.add_warnings(fmt::format(
+        "UNLISTED: {} has callers whose datagrams are not known to arrive, or whose address is unknown. They "
+        "are cut if it is the address of a host inside. If they are clients, review their addresses.",
+        server));
+  }
+}
+
+void Perimeter::AddWarnings() {
   if (MayCutForwarded()) {
     summary_.add_warnings(
         fmt::format("MAY BE CUT: the records can't tell the limited hosts' containers from unlisted machines "

@@ -130,6 +130,7 @@ class Perimeter {
   void AddUnheard();
   void AddOtherMachines();
   void AddNeighbours();
+  void AddUnlistedSockets();
   void AddWarnings();
   // Lists the doubt, and opens its passage unless the request is strict about it.
   void Settle(Doubt doubt, std::span<const ServiceId> candidates = {});

@@ -60,6 +60,10 @@ Graph::Graph(std::shared_ptr<const pb::Map> map) : map_(std::move(map)), catalog
     if (const ServiceId id = Intern(untested.service()); id != kNoService) nodes_[id].untested = true;
   }
   unheard_.resize(catalog_.host_count());
+  watched_.resize(catalog_.host_count());
+  for (const std::string& name : map_->watched_hosts()) {
+    if (const HostId host = catalog_.FindHost(name); host != kNoHost) watched_[host] = true;
+  }
   for (const std::string& name : map_->unheard_hosts()) {
     if (const HostId host = catalog_.FindHost(name); host != kNoHost) unheard_[host] = true;
   }
@@ -163,6 +167,10 @@ std::vector<const Channel*> Graph::MaybeInto(ServiceId id) const {
     if (found != unlisted_by_port_.end()) std::ranges::copy(found->second, std::back_inserter(channels));
   }
   return channels;
+}
+
+bool Graph::IsWatched(ServiceId id) const {
+  return std::ranges::all_of(HostsOf(id), [this](HostId host) { return watched_[host]; });
 }
 
 std::span<const HostId> Graph::HostsOf(ServiceId id) const {

@@ -85,6 +85,8 @@ class Graph {
   }
   bool IsRetired(const std::string& name) const { return retired_.contains(name); }
   bool IsUnheard(HostId id) const { return unheard_[id]; }
+  // Whether each of its hosts has an agent that reports the datagrams that arrive.
+  bool IsWatched(ServiceId id) const;
   // The busiest first.
   std::span<const Channel> unexplained() const { return unexplained_; }
   std::span<const Channel* const> UnexplainedInto(ServiceId id) const { return nodes_[id].unexplained; }
@@ -127,6 +129,7 @@ class Graph {
   std::unique_ptr<Summary> summary_ = std::make_unique<Summary>();
   absl::flat_hash_map<uint32_t, std::vector<const Channel*>> unlisted_by_port_;
   std::vector<bool> unheard_;  // by host
+  std::vector<bool> watched_;  // by host
   absl::flat_hash_map<std::string, ServiceId> by_name_;
   absl::flat_hash_set<std::string> retired_;
 };
