@@ -77,6 +77,9 @@ ripplemesh bench pipeline --seed 1 --cores 12 --seconds 60 --beforehand
 | `nfcapd`, million records a CPU second | 4.2, 3.9, 4.8 | 4.2, 3.9, 4.0 |
 
 In the two slow runs the collectors used under 4 cores, against 9 to 12 in the others, so they were waiting. We suspect the wait for disks (281b5b0), but did not time it alone, and a slow disk is not ruled out.
+A later search on four shared cores found one bug that fits: [a slow disk seemed quick](bugs/slow-disk-seems-quick.md), so agents moved and sent their batches again. It did not repeat the loss of throughput, so that bug may not be all of it.
+Flat out with 300 hosts, c273965 took 2.7 and 10.1 million records a second, and e6237af 8.5 and 10.5. With that bug fixed, one run each of `bench pipeline --seed 1 --services 200 --hosts 400 --rate 1.5e5` gave the collectors 0.74 cores
+against c273965's 0.69, and the slowest 1% of acknowledgements 36 ms against 38.
 
 | `exports`, offering 3.7 million records a second | c273965 | b2e19f4 |
 | --- | --- | --- |

@@ -19,6 +19,8 @@ Agents still send again when they move to a quicker collector, and a site with t
 Neither can be mended. To its agent, a collector that is behind looks the same as one whose disk will never answer, so an agent that never sent again would wait for ever at a dead disk.
 `KnownIssueOfOverload.ABatchThatACollectorIsSlowToStoreIsSentOnlyOnce` shows it.
 
+A tester (a model) once saw one of five etcd members stay unhealthy for 2 minutes after an overload. We stopped two, three or all five for 89 to 99.9% of 80 s, in four runs. Each time all were healthy within 4 s, and none had erased its disk.
+
 **Tests.** `Overload.ABacklogSlowsAnAgentDownAndRefusesNothing`, `ARefusalWaitsForTheAnswersToEarlierMessages`, `SlowPeer.IsNotGivenUpOnWhileItAnswersHeartbeats`. The limit on a commit has none.
 
 **Cost.** The backlog can pass 512 MiB by a message or two for each agent. It is refused at 2 GiB.
