@@ -87,6 +87,11 @@ class Catalog {
   HostId FindHost(const Address& address, HostId seen_on) const;
   // Whether the address is listed only as a container's, so that any host may have another there.
   bool IsContainers(const Address& address) const { return host_by_container_.contains(address); }
+  // Whether the catalog says nothing of a source that `host` uses. Another host's container doesn't count.
+  bool IsUnlistedSource(const Address& address, HostId host) const {
+    const HostId listed = FindHost(address);
+    return listed == kNoHost || (listed != host && IsContainers(address));
+  }
   // The service on `host` that takes a request which has arrived there.
   ServiceId FindService(HostId host, const Destination& to) const;
   // Where a request from `caller` goes. `caller` may be kNoHost.

@@ -39,7 +39,7 @@ void UnlistedSources::List(const Catalog& catalog, ServiceId service, pb::Map& m
        pair != last_seen_.end() && pair->first.first == service; ++pair) {
     const pb::Catalog::Host& host = catalog.host(pair->first.second);
     for (const auto& [address, seen] : pair->second) {
-      if (host.retired() || catalog.FindHost(address) != kNoHost) continue;
+      if (host.retired() || !catalog.IsUnlistedSource(address, pair->first.second)) continue;
       pb::UnlistedSource& source = *map.add_unlisted_sources();
       source.set_host(host.name());
       source.set_address(address.ToString());

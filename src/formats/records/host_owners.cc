@@ -76,7 +76,7 @@ void HostOwners::Collect(std::span<const Batch> batches) {
       for (const ListenerRecord& listener : record.listeners) {
         service_by_listener_[listener] = kNoService;
         if (listener.address == Address()) continue;
-        local_addresses_.insert(listener.address);
+        servers_.insert(listener.address);
         if (!record.container.empty()) container_addresses_.insert(listener.address);
       }
     }
@@ -86,19 +86,26 @@ void HostOwners::Collect(std::span<const Batch> batches) {
 void HostOwners::CollectOwnEnds(const Batch& batch) {
   // A flow exporter's records were given to this host by the catalog, so they tell nothing more.
   if (batch.header.source != Source::kAgent) return;
-  Address last;
-  const auto add = [&](const auto& ends, Direction direction) {
-    const Address& own = direction == Direction::kOutbound ? ends.client : ends.server;
-    if (std::exchange(last, own) != own) local_addresses_.insert(own);
-    if (direction == Direction::kLocal) local_addresses_.insert(ends.client);
+  Address last_server;
+  Address last_client;
+  bool unlisted = false;
+  const auto add = [&](const auto& ends, Direction direction, bool udp) {
+    if (direction != Direction::kOutbound && std::exchange(last_server, ends.server) != ends.server)
+      servers_.insert(ends.server);
+    if (direction == Direction::kInbound) return;
+    if (std::exchange(last_client, ends.client) != ends.client) {
+      sources_.insert(ends.client);
+      unlisted = catalog_.FindHost(ends.client, host_) == kNoHost;
+    }
+    if (unlisted) unlisted_calls_.insert({ends.client, {ends.server, ends.server_port, udp}});
   };
   for (const ChannelRecord& channel : batch.channels)
-    add(channel, channel.inbound ? Direction::kInbound : Direction::kOutbound);
-  for (const FlowRecord& flow : batch.flows) add(flow.ends, flow.direction);
+    add(channel, channel.inbound ? Direction::kInbound : Direction::kOutbound, channel.udp);
+  for (const FlowRecord& flow : batch.flows) add(flow.ends, flow.direction, false);
   for (const CensusRecord& entry : batch.census) {
-    if (!entry.IsGroupRequest()) add(entry, entry.direction);
+    if (!entry.IsGroupRequest()) add(entry, entry.direction, entry.udp);
   }
-  for (const CensusRecord& entry : batch.counted_flows) add(entry, entry.direction);
+  for (const CensusRecord& entry : batch.counted_flows) add(entry, entry.direction, false);
 }
 
 // The agent gives a request to a socket that is bound to every address only if it came to one of the host's.

@@ -36,8 +36,15 @@ class HostOwners {
   // to be the host's and not a container's, and that a container serves its published port.
   ServiceId ServiceAt(const Destination& to) const;
   // Whether some owner listens on this very address, or it is this host's end of some record.
-  bool IsLocal(const Address& address) const { return local_addresses_.contains(address); }
-  // Whether that owner is in a container, so that the address may not be the host's.
+  bool IsLocal(const Address& address) const {
+    return servers_.contains(address) || sources_.contains(address);
+  }
+  // Whether a call that came in from an unlisted address began on this host. Its being a source of other
+  // calls doesn't show that, since a transparent proxy calls from its clients' addresses.
+  bool CallsFromHere(const Address& client, const Destination& to) const {
+    return servers_.contains(client) || unlisted_calls_.contains({client, to});
+  }
+  // Whether the owner that listens there is in a container, so that the address may not be the host's.
   bool IsContainers(const Address& address) const { return container_addresses_.contains(address); }
 
  private:
@@ -61,7 +68,9 @@ class HostOwners {
   HostId host_;
   std::vector<Found> found_;                     // each distinct record
   std::vector<std::vector<uint32_t>> by_batch_;  // places in `found_`
-  absl::flat_hash_set<Address> local_addresses_;
+  absl::flat_hash_set<Address> servers_;         // addresses here that listen or were called
+  absl::flat_hash_set<Address> sources_;         // of calls made here
+  absl::flat_hash_set<std::pair<Address, Destination>> unlisted_calls_;  // from those that the catalog lacks
   absl::flat_hash_set<Address> container_addresses_;
   absl::flat_hash_set<Address> host_addresses_;  // local ones that are shown to be no container's
   // For each socket of an owner, the one catalogued service that its owners have on the same port, or

@@ -134,9 +134,9 @@ class SpanBuilder {
     const HostId host = result_.host;
     if (path.inbound) {
       const HostId client = catalog_.FindHost(path.client, host);
-      return {.client = IsHere(path.client, client) ? host : client,
-              .server = host,
-              .service = owners_.ServiceAt(to)};
+      const bool here =
+          client == kNoHost ? owners_.CallsFromHere(path.client, to) : IsHere(path.client, client);
+      return {.client = here ? host : client, .server = host, .service = owners_.ServiceAt(to)};
     }
     const Catalog::Server server = catalog_.FindServer(host, to);
     const bool shared = server.service != kNoService && !catalog_.IsContainers(path.server);
@@ -161,7 +161,7 @@ class SpanBuilder {
   // `parties` names the host, but a firewall sees the address.
   void AddIfUnlistedSource(const Path& path, const Parties& parties) {
     if (parties.service != kNoService && parties.client == result_.host && !path.client.IsLoopback() &&
-        catalog_.FindHost(path.client) == kNoHost)
+        catalog_.IsUnlistedSource(path.client, result_.host))
       result_.unlisted_sources.emplace(parties.service, path.client);
   }
 

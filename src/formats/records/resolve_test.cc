@@ -220,7 +220,19 @@ TEST(Resolve, AContainerThatCallsItsOwnHostNamesItsAddress) {
   EXPECT_THAT(span.unlisted_sources, ElementsAre(std::pair(span.channels.at(0).service, call.client)));
 }
 
-TEST(Resolve, SoDoesOneThatSendsNoMessage) {
+TEST(Resolve, ATransparentProxysClientIsNotTakenForItsHost) {
+  ChannelRecord request = Request("10.0.0.1", 8000, 0), onward = Call("10.0.0.2", 8003, 0);
+  request.client = onward.client = At("192.0.2.7");
+  const auto client = [&] {
+    const HostSpan span = Resolve({WithOwners({}, {request, onward})});
+    return std::ranges::find(span.channels, true, &Channel::inbound)->peers.at(0).host;
+  };
+  EXPECT_EQ(client(), kNoHost);
+  (onward = request).inbound = false;
+  EXPECT_EQ(client(), 0) << "this very call was made here";
+}
+
+TEST(Resolve, AContainerThatSendsNoMessageNamesItsAddress) {
   const Address box = At("172.17.0.2");
   Batch probe = WithOwners({}), pool = probe;
   probe.flows = {{Ends("172.17.0.2", "10.0.0.1", 8000), kStart, 5000, Direction::kOutbound}};
@@ -354,8 +366,9 @@ TEST(Resolve, NorAreItsCallsThatHosts) {
   call.client = At("172.17.0.2");
   ChannelRecord arrival = call;
   arrival.inbound = true;
-  for (const Channel& channel : ResolveBesideAContainer(WithOwners({}, {call, arrival})).channels)
-    EXPECT_EQ(channel.peers.at(0).host, 0);
+  const HostSpan span = ResolveBesideAContainer(WithOwners({}, {call, arrival}));
+  for (const Channel& channel : span.channels) EXPECT_EQ(channel.peers.at(0).host, 0);
+  EXPECT_THAT(span.unlisted_sources, ElementsAre(std::pair(ServiceId{0}, call.client)));
 }
 
 TEST(Resolve, AnAddressThatHasFloatedFromAnotherInstanceStillLeadsToTheService) {

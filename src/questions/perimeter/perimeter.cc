@@ -293,7 +293,7 @@ void Perimeter::AddUnlistedSources() {
     const HostId host = graph_.catalog().FindHost(source.host());
     const std::optional<Address> address = Address::Parse(source.address());
     if (member == members_.end() || host == kNoHost || !address ||
-        graph_.catalog().FindHost(*address) != kNoHost)
+        !graph_.catalog().IsUnlistedSource(*address, host))
       continue;
     Clients& clients = member->second.clients;
     const auto admitted = [&](ServiceId id) { return clients.services.contains(id); };

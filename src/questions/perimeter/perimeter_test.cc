@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
 
 #include "plumbing/base/error.h"
 #include "questions/perimeter/network_policy.h"
@@ -245,6 +246,16 @@ TEST_F(PerimeterTest, AProvedCallerIsAdmittedFromEachAddressThatItsHostCalledFro
   EXPECT_TRUE(Blocks(request, "10.0.0.103", "10.0.1.1", 5432));
   EXPECT_THAT(Perimeter(graph_, request).ToReview(),
               testing::AllOf(HasSubstr("10.0.0.103"), testing::Not(HasSubstr("10.0.0.102"))));
+}
+
+TEST_F(PerimeterTest, SoIsOneAtTheAddressOfAnotherHostsContainer) {
+  pb::Map map = ShopMap();
+  google::protobuf::TextFormat::MergeFromString(
+      R"(catalog { services { name: "box" hosts: "cron1" listeners { address: "172.17.0.2" port: 80 } } }
+         unlisted_sources { host: "app1" address: "172.17.0.2" to: "ledger" })",
+      &map);
+  graph_ = GraphOf(map);
+  EXPECT_FALSE(Blocks({.services = {"ledger"}, .strict = true}, "172.17.0.2", "10.0.1.1", 5432));
 }
 
 TEST_F(PerimeterTest, ALineForAServicesSocketIsOneForThatService) {
