@@ -19,3 +19,6 @@ and listed for whoever has it, until their day is over. So the new service admit
 
 **A regression**, found by an independent tester of the UDP fixes (a model). Those clients vanished, and were cut off, if the old service was then retired. A change for UDP senders had made the listing return early for a retired
 service, ahead of its former clients. Test: `Clients.StayWithAPortThatIsSplitOffThoughItsServiceThenRetires`.
+
+**Calls that were read after the split,** found by an independent tester of the history (a model). An agent was cut off for 30 s, in which a client called a port that the catalog then gave away. Its backlog rightly credited the old service,
+but the clients had been copied only once, so the new service's rules cut it off. The time of the loss is now kept with the socket, and the clients in any report of an earlier span join those that were copied. Test: `Clients.FollowAPortThatWasSplitOffBeforeTheirCallsWereRead`.

@@ -14,11 +14,17 @@ OutsideClients* FormerSockets::NoteLosses(ServiceId service, const Catalog& befo
       for (const Destination& to : DestinationsOf(socket)) {
         if (after.FindService(host, to) == service) continue;
         services_[service].sockets.emplace(host, to);
+        services_[service].lost_at = after.data().applied().seconds() * kSecond;
         clients = &services_[service].clients;
       }
     }
   }
   return clients;
+}
+
+OutsideClients* FormerSockets::ClientsIfBefore(ServiceId service, SpanId span) {
+  const auto found = services_.find(service);
+  return found != services_.end() && span <= SpanOf(found->second.lost_at) ? &found->second.clients : nullptr;
 }
 
 std::map<ServiceId, Destination> FormerSockets::HeirsOf(ServiceId service, const Catalog& catalog) const {
@@ -34,7 +40,9 @@ std::map<ServiceId, Destination> FormerSockets::HeirsOf(ServiceId service, const
 
 void FormerSockets::ForgetBefore(Micros instant) {
   for (auto& [service, former] : services_) former.clients.ForgetBefore(instant);
-  std::erase_if(services_, [](const auto& entry) { return entry.second.clients.empty(); });
+  std::erase_if(services_, [instant](const auto& entry) {
+    return entry.second.clients.empty() && entry.second.lost_at < instant;
+  });
 }
 
 void FormerSockets::Store(pb::MapperState& state) const {
@@ -42,6 +50,7 @@ void FormerSockets::Store(pb::MapperState& state) const {
     for (const auto& [host, socket] : former.second.sockets) {
       pb::MapperState::OutsideClient& out = *state.add_former_sockets();
       out.set_service(former.first);
+      out.set_last_seen(former.second.lost_at);
       StoreSocket(host, socket, out);
     }
     former.second.clients.ForEach([&](const Address& address, const OutsideClients::Entry& entry) {
@@ -52,8 +61,9 @@ void FormerSockets::Store(pb::MapperState& state) const {
 
 void FormerSockets::Load(const pb::MapperState& state, Shard shard) {
   for (const auto& socket : state.former_sockets()) {
-    if (shard.Has(socket.service()))
-      services_[socket.service()].sockets.emplace(socket.host(), SocketIn(socket));
+    if (!shard.Has(socket.service())) continue;
+    services_[socket.service()].sockets.emplace(socket.host(), SocketIn(socket));
+    services_[socket.service()].lost_at = socket.last_seen();
   }
   for (const auto& client : state.former_clients()) {
     if (shard.Has(client.service()))

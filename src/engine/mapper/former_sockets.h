@@ -16,6 +16,8 @@ class FormerSockets {
  public:
   // Returns where the service's present clients go if it loses a socket, and otherwise null.
   OutsideClients* NoteLosses(ServiceId service, const Catalog& before, const Catalog& after);
+  // The same for a client that is told of later, in a span that may be from before a loss.
+  OutsideClients* ClientsIfBefore(ServiceId service, SpanId span);
 
   // The other services that have its former sockets today, each with one of those.
   std::map<ServiceId, Destination> HeirsOf(ServiceId service, const Catalog& catalog) const;
@@ -30,6 +32,7 @@ class FormerSockets {
   struct Former {
     std::set<std::pair<HostId, Destination>> sockets;
     OutsideClients clients;
+    Micros lost_at = 0;  // the latest of them
   };
 
   std::map<ServiceId, Former> services_;

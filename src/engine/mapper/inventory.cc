@@ -20,6 +20,11 @@ bool IsInAgentsGap(const HostTraffic& host, Micros at) {
   return host.watched != 0 && host.watched >= at - kLongestAgentGap;
 }
 
+bool AddHost(const Catalog& catalog, HostId id, Micros last_seen, OutsideClients& clients) {
+  return !catalog.host(id).addresses().empty() &&
+         clients.Add(catalog.OwnAddresses(id).front(), {.last_seen = last_seen});
+}
+
 bool IsFromOutsider(const pb::HostSummary::Flow& flow) {
   return flow.inbound() && !flow.address().empty() && flow.port() == 0;
 }
@@ -278,21 +283,36 @@ void Inventory::FollowCatalog(const Catalog& before, const Catalog& after) {
   }
 }
 
+void Inventory::FollowBacklog(const Catalog& catalog, const pb::HostReport& report, Micros at) {
+  for (const pb::HostSummary* traffic : {&report.sightings(), &report.summary()}) {
+    for (const pb::HostSummary::Flow& flow : traffic->flows()) {
+      OutsideClients* clients = former_sockets_.ClientsIfBefore(flow.service(), report.span());
+      if (clients == nullptr || flow.unanswered_port() != 0) continue;
+      bool news = IsFromOutsider(flow) && clients->Add(AddressIn(flow.address()), {.last_seen = at});
+      for (const HostId client : flow.clients()) news |= AddHost(catalog, client, at, *clients);
+      if (!flow.inbound() && GoesToHeirs(catalog, report.host(), KeyIn(flow), flow.unconfirmed(), at))
+        news |= AddHost(catalog, report.host(), at, *clients);
+      if (news) Note(SectionOfService(flow.service()));
+    }
+  }
+}
+
+bool Inventory::GoesToHeirs(const Catalog& catalog, HostId client, const FlowKey& key, bool unconfirmed,
+                            Micros now) const {
+  return !unconfirmed ||
+         (!WouldConfirm(catalog, client, key, now) && !exported_datagrams_.SendsOneWay(client, key.service));
+}
+
 void Inventory::CopyClients(const Catalog& catalog, ServiceId service, OutsideClients& clients) const {
   const Micros now = NewestRecord();
-  const auto add_host = [&](HostId id, Micros last_seen) {
-    if (!catalog.host(id).addresses().empty())
-      clients.Add(catalog.OwnAddresses(id).front(), {.last_seen = last_seen});
-  };
   for (HostId id = 0; id < catalog.host_count(); ++id) {
     hosts_[id].ForEachFlow(false, service, [&](const FlowKey& key, const HostTraffic::Flow& flow) {
-      // Those that an exporter saw are kept by port, and go with that.
-      if (!flow.unconfirmed ||
-          (!WouldConfirm(catalog, id, key, now) && !exported_datagrams_.SendsOneWay(id, service)))
-        add_host(id, now - static_cast<Micros>(hosts_[id].spans - flow.sign_spans) * kSpanLength);
+      if (GoesToHeirs(catalog, id, key, flow.unconfirmed, now))
+        AddHost(catalog, id, now - static_cast<Micros>(hosts_[id].spans - flow.sign_spans) * kSpanLength,
+                clients);
     });
     if (const auto seen = silent_clients_.find({service, id}); seen != silent_clients_.end())
-      add_host(id, seen->second);
+      AddHost(catalog, id, seen->second, clients);
   }
   outsiders_.ForEach(service, [&](bool, const Address& address, const OutsideClients::Entry& entry) {
     clients.Add(address, {.free_bits = entry.free_bits, .last_seen = entry.last_seen});

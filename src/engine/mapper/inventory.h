@@ -69,6 +69,8 @@ class Inventory {
   void ForgetOld(const Catalog& catalog, Micros now);
   // Keeps the clients of this shard's services for whoever gets the sockets that those lose.
   void FollowCatalog(const Catalog& before, const Catalog& after);
+  // The same for the clients in a report whose span is from before such a loss.
+  void FollowBacklog(const Catalog& catalog, const pb::HostReport& report, Micros at);
   // This shard's sections in which a call, a client or a ripple has appeared since the last call.
   absl::btree_set<SectionKey> TakeNews() { return std::exchange(news_, {}); }
 
@@ -91,6 +93,9 @@ class Inventory {
                      bool counted);
   void AddOutsider(const pb::HostSummary::Flow& flow, const OutsideClients::Entry& rates);
   void CopyClients(const Catalog& catalog, ServiceId service, OutsideClients& clients) const;
+  // Unconfirmed calls that an exporter saw are kept by port, and go with that.
+  bool GoesToHeirs(const Catalog& catalog, HostId client, const FlowKey& key, bool unconfirmed,
+                   Micros now) const;
   // Whether the client's own records can be trusted to have the calls that a server saw just before `at`.
   bool IsRecording(HostId client, ServiceId service, Micros at) const;
   void ForgetSilence(HostId client, ServiceId service);

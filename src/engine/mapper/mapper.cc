@@ -99,12 +99,14 @@ struct Mapper::State {
       inventory.host(host).heard = std::max(inventory.host(host).heard, at);
       for (const pb::HostSummary* traffic : {&report.sightings(), &report.summary()})
         inventory.AbsorbSightings(host, *traffic, at);
+      inventory.FollowBacklog(*catalog, report, at);
       return false;
     }
     last_span = report.span();
     // Traffic is dated by when it is heard of, so that a host with a slow clock doesn't seem long silent.
     const Micros heard = inventory.host(host).heard = std::max(at, last_round.value_or(0));
     inventory.AbsorbSightings(host, report.sightings(), heard);
+    inventory.FollowBacklog(*catalog, report, heard);
     if (report.untested()) return true;
     for (const pb::Evidence& evidence : report.evidence()) {
       if (inventory.CallsInVain(*catalog, host, ToOf(evidence.claim()), at)) continue;

@@ -315,6 +315,36 @@ TEST_F(Clients, FollowAPortThatIsSplitOffAListedServiceForADay) {
   EXPECT_THAT(Seen(), ElementsAre("app > store"));
 }
 
+TEST_F(Clients, FollowAPortThatWasSplitOffBeforeTheirCallsWereRead) {
+  flows_ = {{kEdge, {}}};
+  Pass(kMinute);
+  const SpanId split = span_;
+  edited_.mutable_services(kStore)->set_port(8009);
+  AddService("depot", 8003);
+  edited_.mutable_applied()->set_seconds(SpanStart(split) / kSecond);
+  Apply();
+  Pass(10 * kMinute);
+  Restart();
+  const auto tell = [&](HostId host, SpanId span, const pb::HostSummary::Flow& flow) {
+    pb::HostReport report;
+    report.set_host(host);
+    report.set_span(span);
+    *report.mutable_sightings()->add_flows() = flow;
+    mapper_->Absorb(report);
+  };
+  pb::HostSummary::Flow visit = VisitTo(kStore);
+  tell(kData, split - 2, visit);
+  visit.set_address(BytesOf("11.0.0.2"));
+  tell(kData, split + 1, visit);
+  pb::HostSummary::Flow requests = RequestsTo(kStore);
+  requests.add_clients(kEdge);
+  tell(kData, split - 1, requests);  // out of turn
+  tell(kApp, split - 1, CallsBy({kFront}, kStore));
+  Pass(kMinute);
+  EXPECT_THAT(Seen(), testing::IsSupersetOf({"11.0.0.1 > depot", "edge > depot", "app > depot"}));
+  EXPECT_THAT(Seen(), Not(Contains("11.0.0.2 > depot")));
+}
+
 TEST_F(Clients, StayWithAPortThatIsSplitOffThoughItsServiceThenRetires) {
   SeeOnce(VisitTo(kStore));
   edited_.mutable_services(kStore)->set_port(8009);

@@ -212,6 +212,27 @@ TEST_F(Sharding, EachControllerRunsOneAndOnlyAChangedPartIsStoredAgain) {
   }
 }
 
+TEST_F(Sharding, ANewLeaderKnowsWhichHostsPastsAreYetToBeRead) {
+  ASSERT_TRUE(ComesTo([&] { return received_.size() == kHosts; }));
+  pb::SyncRequest request;
+  request.set_term(head().term());
+  request.set_clock_us(clock_.Now());
+  pb::HostReport last;
+  last.set_late(true);
+  (*request.add_late_reports() = detector::DivideReport(last, 3)).set_ends_past(true);
+  rounds_->dispatcher().Sync("d1", request);
+  Report();
+  ASSERT_TRUE(ComesTo([&] { return rounds_->dispatcher().Sync("d1", {}).assignments(0).saved() == span_; }));
+  Elect(3);
+  Step();
+  const pb::SyncReply reply = rounds_->dispatcher().Sync("d1", {});
+  ASSERT_EQ(reply.assignments_size(), kHosts);
+  for (const auto& assignment : reply.assignments()) {
+    EXPECT_EQ(assignment.saved(), span_);
+    EXPECT_EQ(assignment.past_unread(), assignment.host() != 0);
+  }
+}
+
 TEST_F(Sharding, ANewLeaderSparesTheAddressesThatAnExemptHostsAgentHadFound) {
   settings_ = head().settings();
   pb::Settings& settings = *settings_.mutable_settings();
