@@ -15,11 +15,14 @@ and a step of 2 MiB in minute 15, when one detector's pool started four more thr
 | before | 25.4 | 26.2 | 27.3 | 28.0 | 28.8 | 29.3 |
 | after | 21.8 | 22.5 | 23.2 | 24.0 | | |
 
-**Still open.** It starts lower, but still rises by about 0.18 MiB a minute, so the tables were not the cause of that. We suspected fragments in the allocator's 40 arenas, and were wrong: with `MALLOC_ARENA_MAX=2`, six detectors were 3 MiB smaller,
-but still rose by 0.18 MiB a minute from minute 5 to 23, against 0.26 beside them with the default. The allocator had 90% of its memory in use. From minute 28 to 34 the rise was 0.08 MiB a minute.
-Of what one detector allocated in 6 of those minutes, 1.3 MB stayed: 1.1 in gRPC's read buffers, which may only replace earlier ones, and 0.13 in pairs' fitted laws. Nothing stayed for each call or span, so we found no leak to mend.
-No run has shown it level. That part has no test, since it takes an hour.
+**Wrong guesses.** It still rose by about 0.18 MiB a minute, so the tables were not the cause of that. We suspected fragments in malloc's 40 arenas: with `MALLOC_ARENA_MAX=2`, six detectors were 3 MiB smaller,
+but still rose by 0.18 MiB a minute from minute 5 to 23, against 0.26 beside them with the default. Turning off the threads' caches didn't stop it either.
+Of what one detector took from malloc in 6 of those minutes, 1.3 MB stayed: 1.1 in gRPC's read buffers, which may only replace earlier ones, and 0.13 in pairs' fitted laws. So we thought that there was no leak.
 
-**Test.** `Streams.ThreadsThatHaveMadeOneKeepNoRoomForIt`.
+**A leak after all.** Resident memory rose much faster than malloc's total. The rest was in TBB's own allocator, which no trace had covered. `InParallel` made a TBB arena for each call.
+In a loop that only calls it, each call with 16 threads kept 35 KiB, and the pool grew to its 128 spare threads, as it also did in a starved detector.
+Arenas are now borrowed and used again. That loop then stays at 1 MiB and 16 threads, where 2,000 calls had taken it to 68 MiB. Controllers use the same function.
 
-**Cost.** Two locks for each inbound channel of a span.
+**Tests.** `Streams.ThreadsThatHaveMadeOneKeepNoRoomForIt` and `InParallel.ManyCallsStartLittleMoreThanOneNeeds`.
+
+**Cost.** Two locks for each inbound channel of a span, and two for each `InParallel`.

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <latch>
 #include <semaphore>
 
@@ -16,6 +17,19 @@ TEST(Repeater, WakeAndDestructionBothCutAPauseShort) {
   steps.acquire();
   repeater.Wake();
   EXPECT_TRUE(steps.try_acquire_for(std::chrono::minutes(1)));
+}
+
+// It comes before the test that needs many threads, which stay.
+TEST(InParallel, ManyCallsStartLittleMoreThanOneNeeds) {
+  const auto threads = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {});
+  };
+  const auto before = threads();
+  for (int call = 0; call < 500; ++call) {
+    InParallel(2, 16, [](size_t) { std::this_thread::sleep_for(std::chrono::microseconds(100)); });
+    std::this_thread::sleep_for(std::chrono::microseconds(200));
+  }
+  EXPECT_LE(threads() - before, 64);
 }
 
 TEST(InParallel, RunsEachJobOnce) {
