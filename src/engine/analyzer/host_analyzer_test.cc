@@ -148,7 +148,7 @@ TEST_F(Analyzing, AnAnswerOfAPollingLoopThatNoOtherRequestWakesIsNoWait) {
     AnswerByPollingLoop(span);
     return span;
   };
-  traffic_ = {.regular = true, .server_flips = true, .hold = kLongHold};
+  traffic_ = {.least_gap = 5000, .server_flips = true, .hold = kLongHold};
   auto highest = Run(100);
   EXPECT_LT(highest[kWait], kNoProof);
   EXPECT_GT(highest[kCall], kProof);

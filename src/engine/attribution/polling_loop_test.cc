@@ -35,7 +35,7 @@ TEST_F(HostRacesTest, AnAnswerOfAPollingLoopProvesNothing) {
   traffic_ = {.calls_follow_requests = false, .server_flips = true, .hold = kLongHold};
   for (const bool one_at_a_time : {false, true}) {
     races_ = {};
-    traffic_.regular = one_at_a_time;
+    traffic_.least_gap = one_at_a_time ? 5000 : 0;
     auto highest = Run(100, [](HostSpan& span) { AnswerByPollingLoop(span); });
     EXPECT_LT(highest[kCall], kNoProof) << one_at_a_time;
     EXPECT_LT(highest[kWait], kNoProof) << one_at_a_time;

@@ -14,6 +14,7 @@ namespace ripplemap {
 struct TestTraffic {
   double requests_per_s = 40;
   bool regular = false;  // they come like clockwork
+  Offset least_gap = 0;  // between them, if not
   Offset lag = 300;      // from a request to its call; it varies by a fifth
   bool holds_work = true;
   bool waits = true;
@@ -35,7 +36,7 @@ struct TestTraffic {
     span.channels = {{.inbound = true, .service = kFront, .owner = 1, .peers = {{.host = kEdge}}},
                      {.service = kStore, .owner = 1, .peers = {{.host = kData}}}};
     std::exponential_distribution<> random_gap(requests_per_s / kSecond);
-    const auto gap = [&] { return regular ? kSecond / requests_per_s : random_gap(random); };
+    const auto gap = [&] { return regular ? kSecond / requests_per_s : least_gap + random_gap(random); };
     for (double at = gap(); at < kSpanLength - 50 * kMillisecond; at += gap())
       AddRequest(static_cast<Offset>(at), span);
     for (Channel& channel : span.channels) {
