@@ -1,6 +1,6 @@
 # TCP resends a few segments on a host with an agent
 
-State: open
+State: partly fixed
 
 **Found by** our own audit of the wire, `agent_bench audit --faults 30`, which fails on any resent segment. The receiver discards them, and no request has failed.
 
@@ -25,14 +25,24 @@ Linux wakes a real-time thread, as the audit's clients are, on its last CPU if t
 | Touch and free 64 MB just before, so that the faults can be interrupted. It halved the time in creating maps | 4, 2 and 2 |
 | That, and load at real-time priority, so that the scheduler wakes clients elsewhere | 1 |
 
-Neither reached zero, and the second would keep a CPU from a busy host for the whole start, so both were dropped. Some resends came with no agent on any CPU. The audit is unchanged, and still fails.
+Neither reached zero, and the second would keep a CPU from a busy host for the whole start, so both were dropped. Some resends came with no agent on any CPU.
+
+**Cause.** In one profile of a start, four maps kept the CPU for 11 to 80 ms each, and the verifier's table for 11 ms, nearly all of it in clearing new pages. Maps that push out old entries must be allocated whole, so they can't be made in pieces.
+
+**Fix.** `RunWithDetour` watches the loading thread with two others. One shares its CPU and wakes every 0.25 ms. If it misses three turns, the other raises the loader to real-time priority, and the scheduler then moves waiting threads elsewhere.
+The first lowers it again as soon as it runs, so the loader outranks others only while they couldn't run anyway.
+The unchanged audit then passed twice, with no resend in 115,430 and 130,982 requests, at loads of over 100. Just before the fix it had 3.
+The test is `DetourTest.WorkThatKeepsItsCpuIsRankedFromAnotherAndThenRestored`.
+
+**Cost.** The packaged unit allows real-time priority, which it used to forbid. A thread that is pinned to the loader's CPU still waits, as on a host with one CPU.
 
 **Holds can do it too.** TCP probes for a lost tail after 4 to 8 ms. A hold stays under that, but not together with a late timer or a client that is short of CPU. `KnownIssue.AHeldReplyThatIsLateIsSentAgain` shows it with a late timer.
 Any delay has this effect, and preventing it would mean dropping TCP's own probes. A client whose reply was resent gets no hold for 200 requests.
 
 **The tests that avoid it.** The traffic tests run at 1,500 connections a second again. The other two stay as they are: starved clients are audited with one request a connection, and probes are off on the TUN wire.
 Linux resends there with no hold, so they can't require zero. Two audits of starved, kept-alive clients with the default sensor had 190 and 111 resends in about 55,000 requests each, and none on any of their 50 held requests.
-At that rate one audit in about 15 would fail by chance. [Holds on replies](../reply-holds.md) has the earlier counts.
+At that rate one audit in about 15 would fail by chance. After the fix we turned probes on again on the TUN wire. Two of about 20 runs failed, with 2 and 203 probes, on a CPU that others used too. No agent starts during that traffic, so they are off again.
+[Holds on replies](../reply-holds.md) has the earlier counts.
 `AgentProcessTest.NoHoldByItselfDrawsARetransmissionOnAConnectionThatStaysOpen` audits those clients with the default sensor. It fails if a hold that ended on time left its client no moment to acknowledge before the resend.
 
 **Related, and also open.**

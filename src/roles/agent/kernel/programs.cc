@@ -18,6 +18,7 @@
 #include "plumbing/base/file.h"
 #include "plumbing/base/kernel_clocks.h"
 #include "plumbing/base/log.h"
+#include "roles/agent/kernel/detour.h"
 #include "roles/agent/kernel/netlink.h"
 
 namespace ripplemap {
@@ -101,10 +102,12 @@ Programs::Programs(const Options& options) : skeleton_(OpenSkeleton(), AgentSkel
   constants.reply_grace_us = kSealGrace - kReplyMargin;
   CheckSystem(getrandom(constants.coin_key, sizeof constants.coin_key, 0), "drawing the coins' key");
   adopted_ = options.predecessor != 0 && Adopt(options.predecessor);
-  CheckSystem(AgentSkeleton__load(skeleton_.get()),
-              "loading the BPF programs (they need Linux 6.1 or later with CONFIG_BPF_SYSCALL and "
-              "CONFIG_DEBUG_INFO_BTF; "
-              "log_level debug shows the kernel's reasons)");
+  RunWithDetour([&] {
+    CheckSystem(AgentSkeleton__load(skeleton_.get()),
+                "loading the BPF programs (they need Linux 6.1 or later with CONFIG_BPF_SYSCALL and "
+                "CONFIG_DEBUG_INFO_BTF; "
+                "log_level debug shows the kernel's reasons)");
+  });
   const auto& programs = skeleton_->progs;
   entries_ = {HandleOf(programs.on_ingress), HandleOf(programs.on_egress), HandleOf(programs.on_line_entry),
               HandleOf(programs.on_line_exit)};
