@@ -19,5 +19,22 @@ The stalls of different CPUs were added up, and now only one CPU's count. A repl
 **Which CPU.** A late wake-up on any one CPU still excused a hold. But any CPU that sends a packet must end an overdue hold, unless another is in the middle of moving the held one.
 So if the capture shows such a packet, only a CPU counts that resumed just as the held one went on (`WireAuditTest.OnceTheHostHasSentAnotherPacketOnlyTheCpuThatHadTheHeldOneExcusesIt`).
 
-**Left.** The capture shows no CPUs. A stall while a packet is put into the line looks the same as a late timer that nothing rescued, so both are excused. On a host that sends nothing meanwhile, any CPU's stall counts,
-though the watchdog's CPU may have been free. `DelayLineTest` checks both rescues by themselves.
+**Every CPU that could end it.** While the agent runs and has a second CPU, its thread must end an overdue hold. So the fault checker now wants two CPUs stalled at once.
+One is enough only if its stall may have begun as the packet went in, or once the capture shows that the timer has fired. That thread now has real-time priority, since a busy CPU is no excuse.
+Tests: `StalledDespiteWatchdogTest.*` and `VerdictTest.AStallExcusesNothingThatARunningAgentCouldHaveEndedFromAnotherCpu`.
+
+**Counted.** The status names a host for good after its first overrun, which excused all its later ones. Now the status's count must rise for each.
+
+**Six delays, two counted.** Three runs of an independent checker (by a model) had six requests delayed by over 5 ms, all in stalls. We matched them with the agents' logs and records.
+
+| delay | finding |
+| --- | --- |
+| 6.2 and 5.7 ms | Holds, and counted |
+| 10.3 ms, of a SYN | No hold: its record has no trial |
+| 5.9 ms, of a reply | No hold: its connection has no trial on a reply |
+| 5.6 ms, of a reply | A hold of 2.75 ms, whose CPU stalled 0.1 ms after it began. The agent logged no overrun, so by its clock the packet was back on its way within 5 ms. The rest probably passed in that CPU's queue for the lab's wire |
+| 5.9 ms, of a reply | Unknown, since its records were not kept. Its CPU had stalled before the reply was stamped, and the agent logged no overrun |
+
+So the agent counts until it gives a packet back to the kernel, and can't see a stall after that.
+
+**Left.** The capture shows no CPUs, so any two count. The probe dates a stall only to within 1 ms. `agent_bench audit` and the sum of one request's holds still accept a stall of one CPU.

@@ -18,6 +18,11 @@ constexpr sched_param kPriority = {.sched_priority = 90};
 
 }  // namespace
 
+bool HasSecondCpu() {
+  cpu_set_t allowed;
+  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 && CPU_COUNT(&allowed) > 1;
+}
+
 TimerProbe::TimerProbe() {
   cpu_set_t allowed;
   sched_getaffinity(0, sizeof allowed, &allowed);

@@ -15,6 +15,9 @@ struct Stall {
   int cpu = 0;
 };
 
+// Whether the caller, and so the probe, may run on more than one.
+bool HasSecondCpu();
+
 // Watches each CPU that the caller may run on, with a real-time thread that does nothing but sleep. What
 // makes that thread late is the machine's fault, and no program's.
 class TimerProbe {

@@ -22,6 +22,8 @@ constexpr int64_t kRequestsForEachHold = 50;
 constexpr Micros kOverdue = 3500;
 // A CPU that resumes deals with its packets before it runs the probe.
 constexpr Micros kTimeToWake = kMillisecond;
+// The probe dates a stall up to 1 ms late, and the agent's thread needs a moment to leave the hold's CPU.
+constexpr Micros kTimeToEnter = 1300;
 constexpr size_t kListedResends = 20;
 
 uint32_t SequenceLength(const Segment& segment) {
@@ -66,6 +68,30 @@ Micros StalledDuring(const std::vector<Stall>& stalls, const WireHold& hold) {
       holders.insert(stall.cpu);
   }
   return LongestStall(stalls, hold.from, hold.until, holders);
+}
+
+Micros StalledDespiteWatchdog(const std::vector<Stall>& stalls, const WireHold& hold) {
+  std::set<int> entering;
+  std::map<int, std::vector<Stall>> in_line;
+  for (const Stall& stall : stalls) {
+    if (stall.until <= hold.from || stall.from >= hold.moving) continue;
+    if (stall.from <= hold.from + kTimeToEnter && stall.until + kRightBehind >= hold.moving)
+      entering.insert(stall.cpu);
+    in_line[stall.cpu].push_back(stall);
+  }
+  Micros longest = LongestStall(stalls, hold.from, hold.moving, entering);
+  for (const auto& [one, its_stalls] : in_line) {
+    for (const auto& [other, others_stalls] : in_line) {
+      if (other <= one) continue;
+      Micros together = 0;
+      for (const Stall& stall : its_stalls) {
+        together +=
+            LongestStall(others_stalls, std::max(stall.from, hold.from), std::min(stall.until, hold.moving));
+      }
+      longest = std::max(longest, together);
+    }
+  }
+  return std::min(longest + LongestStall(stalls, hold.moving, hold.until), StalledDuring(stalls, hold));
 }
 
 bool WireReport::PromisesKept() const {
@@ -157,7 +183,11 @@ void WireAudit::AddDetour(const Segment& segment) {
   if (SequenceLength(segment) == 0) return;
   const std::pair id(Ends(segment.from, segment.to), segment.sequence);
   if (segment.cut) {
-    if (in_line_.try_emplace(id, detours_.size()).second) detours_.push_back({.copy = segment});
+    if (const auto [known, is_first] = in_line_.try_emplace(id, detours_.size()); is_first) {
+      detours_.push_back({.copy = segment});
+    } else {
+      detours_[known->second].timer_fired = segment.time;
+    }
   } else if (const auto held = in_line_.extract(id)) {
     Detour& detour = detours_[last_released_[id.first] = held.mapped()];
     detour.released = segment.time;
@@ -208,6 +238,7 @@ void WireAudit::FindHolds(WireReport& report) const {
     WireHold& hold = report.holds.emplace_back(WireHold{.reply = true,
                                                         .udp = copy.udp,
                                                         .from = copy.time,
+                                                        .moving = detour.timer_fired.value_or(*released),
                                                         .released = *released,
                                                         .until = *released,
                                                         .clock_step = copy.clock_step,

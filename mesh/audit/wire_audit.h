@@ -23,6 +23,7 @@ struct WireHold {
   bool reply = false;
   bool udp = false;
   Micros from = 0;        // when it entered the line
+  Micros moving = 0;      // when a CPU began to take it out
   Micros released = 0;    // when it left it
   Micros until = 0;       // when it was next seen after the line or, for a SYN, when it was answered
   Micros requested = 0;   // when its request came, if that was seen
@@ -39,6 +40,10 @@ struct WireHold {
 // For how long no CPU could end the hold. Any CPU can that sends a packet, unless another is in the middle of
 // moving the held one. So once it has been passed over, only a CPU counts that resumed just as it went on.
 Micros StalledDuring(const std::vector<Stall>& stalls, const WireHold& hold);
+
+// The same, on a host whose agent is running and has a second CPU, from which its thread must end the hold.
+// One CPU then counts only while it may have been moving the packet in or out, and otherwise two must stall.
+Micros StalledDespiteWatchdog(const std::vector<Stall>& stalls, const WireHold& hold);
 
 // A segment that was sent again.
 struct Resend {
@@ -116,6 +121,7 @@ class WireAudit {
   };
   struct Detour {
     Segment copy;
+    std::optional<Micros> timer_fired;  // the second cut copy came out
     std::optional<Micros> released;
     Segment last;                      // to leave the line behind it
     uint32_t bytes = 0;                // as in WireHold

@@ -166,6 +166,16 @@ TEST_F(WireAuditTest, OnceTheHostHasSentAnotherPacketOnlyTheCpuThatHadTheHeldOne
   EXPECT_EQ(audit_.Report({{1000, 9100}}).unexplained_overruns, 0U);
 }
 
+TEST(StalledDespiteWatchdogTest, OneCpuCountsOnlyWhileItMayHaveBeenMovingThePacket) {
+  const WireHold hold = {.from = 0, .moving = 8000, .released = 8000, .until = 9000};
+  EXPECT_EQ(StalledDespiteWatchdog({{2000, 8000, 0}}, hold), 0);
+  EXPECT_EQ(StalledDespiteWatchdog({{2000, 5000, 0}, {5000, 8000, 1}}, hold), 0);
+  EXPECT_EQ(StalledDespiteWatchdog({{2000, 8000, 0}, {3000, 8000, 1}}, hold), 5000);
+  EXPECT_EQ(StalledDespiteWatchdog({{100, 8000, 0}}, hold), 7900);
+  EXPECT_EQ(StalledDespiteWatchdog({{100, 6000, 0}}, hold), 0);
+  EXPECT_EQ(StalledDespiteWatchdog({{2000, 9000, 0}}, hold), 1000);
+}
+
 TEST_F(WireAuditTest, CatchesTwoHoldsOnOneRequest) {
   Converse(0, {.start = 2000, .reply = 2000});
   EXPECT_EQ(audit_.Report({}).held_twice, 1U);

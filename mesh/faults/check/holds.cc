@@ -82,6 +82,16 @@ void CheckUnreadSites(const History& events, const Nodes& nodes, Finding& findin
   }
 }
 
+// Whether the host's agent was running, and of a release that ends overdue holds.
+bool HadWatchdog(const history::Hold& hold, const History& events) {
+  return std::ranges::none_of(EventsOf(events, Event::kFault), [&](const Event& event) {
+    const Fault& fault = event.fault();
+    if (std::ranges::count(fault.nodes(), hold.host()) == 0 || fault.until() < hold.from()) return false;
+    return fault.kind() == Fault::UPGRADE || (fault.began() <= hold.until() && fault.kind() != Fault::CUT &&
+                                              fault.kind() != Fault::PARTIAL_CUT);
+  });
+}
+
 }  // namespace
 
 void CheckBudget(const History& events, Finding& finding) {
@@ -93,11 +103,13 @@ void CheckBudget(const History& events, Finding& finding) {
     finding.counts["datagrams held"] += hold.udp();
     uint64_t& longest = finding.counts[kLongestHoldSeen];
     longest = std::max(longest, static_cast<uint64_t>(length));
+    const Micros excused =
+        hold.stalled() - (hold.rescuable() > 0 && HadWatchdog(hold, events) ? hold.rescuable() : 0);
     finding.counts["holds over 5 ms on a stalled machine"] +=
-        length > kLongestHold && length - hold.stalled() <= kLongestHold;
-    if (length - hold.stalled() <= kLongestHold) continue;
-    finding.Breach(hold.from(), "{} held a {} for {} us, and a CPU was stalled for {} us of it", hold.host(),
-                   hold.reply() ? "reply" : "request", length, hold.stalled());
+        length > kLongestHold && length - excused <= kLongestHold;
+    if (length - excused <= kLongestHold) continue;
+    finding.Breach(hold.from(), "{} held a {} for {} us, and stalls excuse {} us of it", hold.host(),
+                   hold.reply() ? "reply" : "request", length, excused);
   }
   for (const Event& event : EventsOf(events, Event::kWireTotals)) {
     const history::WireTotals& totals = event.wire_totals();

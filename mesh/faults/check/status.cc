@@ -72,10 +72,22 @@ Micros NextFaultOf(const std::string& host, Micros after, const History& events)
   return next;
 }
 
+// By how much the status's count has risen in all. It falls when collectors are lost.
+uint64_t OverrunsCounted(const History& events) {
+  uint64_t counted = 0;
+  uint32_t last = 0;
+  for (const Event& event : EventsOf(events, Event::kStatus)) {
+    counted += event.status().overruns() - std::min(last, event.status().overruns());
+    last = event.status().overruns();
+  }
+  return counted;
+}
+
 }  // namespace
 
 void CheckOverrunsShown(const History& events, Finding& finding) {
   const Nodes nodes = NodesOf(events);
+  uint64_t due = 0;
   for (const Event& event : EventsOf(events, Event::kHold)) {
     const history::Hold& hold = event.hold();
     if (hold.until() - hold.from() <= kLongestHold + kWireBeyondAgent) continue;
@@ -88,6 +100,9 @@ void CheckOverrunsShown(const History& events, Finding& finding) {
       answers +=
           later.at() > hold.from() + kTimeToNotice && IsRunning(later.status(), nodes.at(hold.host()).site());
     }
+    // Once a host is named, it stays so. Only the count shows its later holds.
+    due += answers >= 2;
+    shown = shown && OverrunsCounted(events) >= due;
     finding.counts["holds over 5 ms that the status showed"] += shown;
     if (shown || answers < 2) continue;
     finding.Breach(hold.from(), "the status never showed that {} held for {} us", hold.host(),

@@ -90,9 +90,19 @@ TEST_F(VerdictTest, AStallExcusesOnlyAHoldThatTheStatusShows) {
   Add(100, "hold { host: 'app1' from: 100 until: 9100 stalled: 7000 }");
   for (const Micros at : {9000000, 10000000}) Add(at, "status { sites { name: 'east' running: true } }");
   ExpectBreach(kBudget, "never showed that app1 held for 9000 us");
-  Add(2000000, "status { problems { hosts: 'app1' reason: 'some holds have lasted over 5 ms' } }");
+  Add(2000000,
+      "status { overruns: 1 problems { hosts: 'app1' reason: 'some holds have lasted over 5 ms' } }");
   EXPECT_TRUE(Judge().Kept());
   EXPECT_EQ(Judge().findings[kBudget].counts[kLongestHoldSeen], 9000);
+  Add(20000, "hold { host: 'app1' from: 20000 until: 28000 stalled: 7000 }");
+  ExpectBreach(kBudget, "never showed that app1 held for 8000 us");
+}
+
+TEST_F(VerdictTest, AStallExcusesNothingThatARunningAgentCouldHaveEndedFromAnotherCpu) {
+  Add(100, "hold { host: 'app1' from: 100 until: 9100 stalled: 7000 rescuable: 3001 }");
+  ExpectBreach(kBudget, "stalls excuse 3999 us");
+  Add(900000, "fault { kind: FREEZE nodes: 'app1' began: 90 in_force: 100 until: 900000 }");
+  EXPECT_TRUE(Judge().Kept());
 }
 
 TEST_F(VerdictTest, FindsANodeThatEndedByItself) {

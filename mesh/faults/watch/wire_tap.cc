@@ -121,6 +121,8 @@ std::vector<TappedHold> WireTap::Finish(const std::vector<Stall>& stalls, const 
     entry.set_from(hold.from);
     entry.set_until(hold.until);
     entry.set_stalled(hold.stalled);
+    if (hold.stalled > 0 && HasSecondCpu())
+      entry.set_rescuable(hold.stalled - StalledDespiteWatchdog(stalls, hold));
     if (hold.payer) entry.set_service(own_services_.at(hold.payer->port));
     entry.set_share(hold.share);
   }

@@ -19,6 +19,8 @@ HoldWatchdog::HoldWatchdog(Programs& programs) : programs_(programs), notices_(n
   if (!notices_) CheckSystem(-1, "mapping the BPF map `hold_notices`");
   thread_ = std::jthread([this](const std::stop_token& stop) {
     constexpr int kPollMs = 100;
+    constexpr sched_param kPrompt = {.sched_priority = 50};
+    sched_setscheduler(0, SCHED_FIFO, &kPrompt);  // without the right to, it may wait for a busy CPU
     while (!stop.stop_requested()) ring_buffer__poll(notices_.get(), kPollMs);
   });
 }
