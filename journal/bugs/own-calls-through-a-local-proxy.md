@@ -16,7 +16,7 @@ The tester's case has 33 holds on 2,094 requests (1.6%).
 Sparing a proxy once anybody else has called it is undone by one health check.
 
 **Tests.** `OwnCallsTest.CallsThatComeBackThroughALocalProxyEarnNoHolds`, `TheCallsOfOthersThroughTheSameProxyDo`, `NorDoTheyOnItsOnlyPort`, and `AlikeTest.OwnCallsDoNotRestIfTheInstanceHasNoOtherRequests`.
-The traffic tests on loopback call from the program that answers, so they now start with an account of own calls alone.
+The traffic tests on loopback called from the program that answers, so for a while they all started with an account of own calls alone. A retester (a model) found that narrower. They now call from another program, and one more case keeps the own calls.
 
 **Two flaws in that fix,** found by an independent tester of it (a model). Only answers at unlisted ports saved calls, so one fetch from a listed gateway's status port made all that gateway's calls the service's own, and it was never held.
 And each turn of a TLS handshake saved a call, so 5.5% were held behind a proxy that ends TLS. Answers now count at every port, and a connection's opening turns count once.
@@ -28,7 +28,22 @@ The same tester showed the first cost below with Node: a service that is called 
 If most of a service's calls come from its own process, such as from another service in it, or from a program that it calls and few others do, then its budget is that of its other requests, if it has any.
 Its first calls come before its program is known, so such a service can wait a minute for its first hold.
 
-**Still open.** A proxy that also answers many others can pass back as many of the instance's calls. Calls through two proxies, or through a program that the service starts, count as a neighbour's. So do calls behind NAT on a service's only port.
+**Other instances, NAT and two proxies.**
 
-Calls from a service's instances on other hosts count as requests (`KnownIssue.CallsFromASiblingInstanceEarnHolds`). Their packets are those of any other program on that host, so the agent that holds can't tell them apart.
-It could only let no call from those hosts earn, and where services share their hosts that is every call. We didn't try having the caller's agent tell it.
+- The plan gives each instance the addresses of its service's other hosts, and a call from one is its own. Nothing on the callee's host tells which program called, so that includes other services there.
+- A container's end of a flow is kept under the addresses that it dialed. The server's end now finds it through the connection tracker, so a translated call's program is known like any other's.
+- An unlisted program that a proxy calls is a proxy too.
+
+Tests: `OwnCallsTest.CallsFromAnotherInstancesHostEarnNoHoldsButThoseFromOtherHostsDo`, `ItsOwnCallsThroughTheHostsNatEarnNoHoldsButANeighboursDo`, `NorDoThoseThroughTwoProxies`, and `BarePlanTest.GivesEachInstanceTheAddressesOfItsServicesOtherHosts`.
+
+**Their cost.** A caller that shares a host with one of the callee's instances earns no holds at the others, if those have any other requests. The simulator doesn't model this.
+A plan grows by about two bytes for each other instance, and an agent refuses one with over 65,536 such addresses. A new flow takes one more look-up.
+Outside requests that cross two proxies earn nothing if the service also calls the outer one at an unlisted port.
+
+We looked for a simpler rule, and built neither of these. One takes every unlisted local caller for the instance. The other does so once for each call that the instance makes to an unlisted local port.
+Both leave a service behind a sidecar with the budget of its health checks.
+
+**Still open.** A proxy that also answers many others can pass back as many of the instance's calls. An outer proxy that several services call is followed only for the first. Calls through a program that the service starts count as a neighbour's.
+
+Calls that come back through a balancer on another host count as requests (`KnownIssue.CallsThatComeBackFromAnotherAddressEarnHolds`). Take a service that gets its requests from a balancer, and reaches its callees through the same one.
+It must be held, or nothing behind a balancer is mapped. Its packets are also those of a service whose calls the balancer hands back to it.

@@ -15,5 +15,10 @@ State: partly fixed
 **Still open.** Five packed replies that are shorter than any before are the same packet as one usual reply (`KnownIssue.PackedMessagesThatAreShorterThanAnyBeforeCountAsOne`). Packed pushes answer no request, and count as one.
 Messages that wait in their sender never reach this host meanwhile, so no count of them is possible. For these, one request in 16 earns nothing, and nor do a quarter of the bytes where requests overlap. That is a margin, not a bound.
 
-**Why no rule can close it.** Any packet of n bytes is also a packet of n one-byte messages, and the agent must act alike in both cases. So the only bound for every reading charges a request for each byte.
-A reply of 1,000 bytes would then need 50,000 requests. A sender can keep any number of messages waiting behind a hold without sending anything, so no charge at all bounds those.
+**Why no rule can close it.** Take two kinds of traffic on one kept-alive connection, with the same packets at the same times.
+
+1. 100 requests of 100 bytes in a minute, each answered by 100 bytes before the next. This is plain HTTP, and an agent that never holds here maps no pool.
+2. The same, but one of those exchanges packs five requests of 20 bytes, and five replies.
+
+The agent acts alike in both. So with some chance it holds that one exchange, which delays 5 of 104 requests. Only a charge of one request for each byte is safe for every reading, and a reply of 1,000 bytes would then need 50,000 requests.
+A sender can also keep any number of messages waiting behind a hold without sending anything, so no charge at all bounds those.

@@ -4,6 +4,7 @@
 #include <array>
 #include <thread>
 
+#include "plumbing/base/packed_addresses.h"
 #include "tests/agent/rig/sockets.h"
 #include "tests/agent/traffic_fixture.h"
 
@@ -11,16 +12,21 @@ namespace ripplemap {
 namespace {
 
 constexpr uint16_t kProxyPort = 15001;
-constexpr uint16_t kListedProxyPort = 15002;
+constexpr uint16_t kListedProxyPort = kProxyPort + 1;
+constexpr uint16_t kSecondProxyPort = 15003;
+constexpr const char* kSibling = "10.9.0.7";
 
 // One port has a request from outside. Returns whether many local calls to Rig::kPort get a trial.
-bool LocalCallsEarn(const std::function<void(int calls)>& call, uint16_t outside_port = 81) {
+bool LocalCallsEarn(const std::function<void(int calls)>& call, uint16_t outside_port = 81,
+                    const std::function<void()>& prepare = {}) {
   const TestNetwork network;
+  if (prepare) prepare();
   std::optional<LoadServer> service;
   VisitNode(kServer, [&] { service.emplace(Rig::kPort); });
   BareDatapath path;
   pb::HostPlan plan = Rig::Plan(1, 0);
   plan.mutable_instances(0)->add_listeners()->set_port(81);
+  plan.mutable_instances(0)->set_sibling_clients(PackAddresses({Address::Parse(kSibling).value()}));
   plan.add_instances()->add_listeners()->set_port(kListedProxyPort);
   path.Plan(plan);
   const Frame syn = {.to_port = outside_port};
@@ -55,26 +61,64 @@ TEST(OwnCallsTest, NorDoTheyOnItsOnlyPort) {
 }
 
 // From another program.
-void CallAsNeighbour(uint16_t port, int calls) {
-  ShellIn(kServer, fmt::format("bash -c 'for i in $(seq {}); do exec 3<>/dev/tcp/127.0.0.1/{}; "
-                               "printf \"\\1%{}s\" >&3; cat <&3; done'",
-                               calls, port, kLoadRequestBytes - 1));
+void CallAsNeighbour(uint16_t port, int calls, const char* node = kServer,
+                     const char* address = "127.0.0.1") {
+  ShellIn(node, fmt::format("bash -c 'for i in $(seq {}); do exec 3<>/dev/tcp/{}/{}; "
+                            "printf \"\\1%{}s\" >&3; cat <&3; done'",
+                            calls, address, port, kLoadRequestBytes - 1));
 }
 
 TEST(OwnCallsTest, ANeighboursCallsDo) {
   EXPECT_TRUE(LocalCallsEarn([](int calls) { CallAsNeighbour(Rig::kPort, calls); }));
 }
 
-// The client's node stands for another host of the service: this program answers here and calls from there.
-TEST(KnownIssue, CallsFromASiblingInstanceEarnHolds) {
-  const bool earn =
-      LocalCallsEarn([](int calls) { Call(kClient, TestNetwork::kServerV4, Rig::kPort, calls); });
+void CallFromAfar(int calls) { Call(kClient, TestNetwork::kServerV4, Rig::kPort, calls); }
+
+TEST(OwnCallsTest, CallsFromAnotherInstancesHostEarnNoHoldsButThoseFromOtherHostsDo) {
+  EXPECT_FALSE(LocalCallsEarn(CallFromAfar, Rig::kPort, [] {
+    ShellIn(kClient, fmt::format("ip address add {0}/24 dev wire && ip route add {1} dev wire src {0}",
+                                 kSibling, TestNetwork::kServerV4));
+  }));
+  EXPECT_TRUE(LocalCallsEarn(CallFromAfar, Rig::kPort));
+}
+
+// The client's node stands for a balancer: this program answers here, and its calls come back from there.
+TEST(KnownIssue, CallsThatComeBackFromAnotherAddressEarnHolds) {
+  const bool earn = LocalCallsEarn(CallFromAfar);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earn), "");
 }
 
-// Starts a program that takes so many calls, at either of its ports. It passes them on to the instance, but
+// The instance is in one container, and is called from another at an address that the host translates.
+bool CallsThroughNatEarn(bool own) {
+  std::optional<LoadServer> service;
+  const auto prepare = [&] {
+    AddBridgedContainer();
+    RunProgram({"ip", "netns", "add", "pod"});
+    ShellIn(kServer,
+            "ip link add veth2 type veth peer name eth0 netns pod && ip link set veth2 master br0 up && "
+            "sysctl -qw net.bridge.bridge-nf-call-iptables=1 && nft 'table ip n { chain c { "
+            "type nat hook prerouting priority -100; ip daddr 10.96.0.10 dnat to 172.17.0.3; }; }'");
+    ShellIn("pod", "ip address add 172.17.0.3/16 dev eth0 && ip link set eth0 up");
+    ShellIn("box", "ip route add default via 172.17.0.1");
+    VisitNode("pod", [&] { service.emplace(Rig::kPort); });
+  };
+  const auto call = [&](int calls) {
+    own ? Call("box", "10.96.0.10", Rig::kPort, calls)
+        : CallAsNeighbour(Rig::kPort, calls, "box", "10.96.0.10");
+  };
+  const bool earn = LocalCallsEarn(call, Rig::kPort, prepare);
+  for (const char* node : {"box", "pod"}) RunProgram({"ip", "netns", "delete", node});
+  return earn;
+}
+
+TEST(OwnCallsTest, ItsOwnCallsThroughTheHostsNatEarnNoHoldsButANeighboursDo) {
+  EXPECT_FALSE(CallsThroughNatEarn(true));
+  EXPECT_TRUE(CallsThroughNatEarn(false));
+}
+
+// Starts a program that takes so many calls, at either of its ports. It passes them on to `callee`, but
 // for those of a handshake, which it echoes.
-std::jthread StartProxy(int calls) {
+std::jthread StartProxy(int calls, uint16_t port = kProxyPort, uint16_t callee = Rig::kPort) {
   constexpr const char* kProxy = R"(
 import select, socket
 listeners = [socket.create_server(("127.0.0.1", port)) for port in ({4}, {0})]
@@ -89,11 +133,10 @@ for _ in range({1}):
             caller.sendall(callee.makefile("rb").read())
 )";
   std::jthread proxy([=] {
-    ShellIn(kServer,
-            fmt::format("python3 -c '{}'", fmt::format(fmt::runtime(kProxy), kProxyPort, calls, Rig::kPort,
-                                                       kLoadRequestBytes, kListedProxyPort)));
+    ShellIn(kServer, fmt::format("python3 -c '{}'", fmt::format(fmt::runtime(kProxy), port, calls, callee,
+                                                                kLoadRequestBytes, port + 1)));
   });
-  AwaitCount([&] { return ShellIn(kServer, fmt::format("ss -Hltn sport = {}", kProxyPort)).size(); }, 1);
+  AwaitCount([&] { return ShellIn(kServer, fmt::format("ss -Hltn sport = {}", port)).size(); }, 1);
   return proxy;
 }
 
@@ -103,6 +146,14 @@ TEST(OwnCallsTest, CallsThatComeBackThroughALocalProxyEarnNoHolds) {
     CallLocally(kProxyPort, 1);
     CallAsNeighbour(kProxyPort, 10);
     CallLocally(kProxyPort, calls - 1);
+  }));
+}
+
+TEST(OwnCallsTest, NorDoThoseThroughTwoProxies) {
+  EXPECT_FALSE(LocalCallsEarn([](int calls) {
+    const std::jthread inner = StartProxy(calls + 10);
+    const std::jthread outer = StartProxy(calls + 10, kSecondProxyPort, kProxyPort);
+    CallLocally(kSecondProxyPort, calls + 10);
   }));
 }
 

@@ -1,6 +1,7 @@
 // Real traffic that must not be held, or only at some hooks.
 #include "plumbing/base/packed_addresses.h"
 #include "plumbing/base/process.h"
+#include "tests/agent/rig/load_process.h"
 #include "tests/agent/rig/sockets.h"
 #include "tests/agent/traffic_fixture.h"
 
@@ -109,11 +110,11 @@ TEST(BridgedContainerTest, ItsRequestsToItsHostAreHeldAheadOfTheBridgesFirewall)
   VisitNode(kServer, [&] { service.emplace(Rig::kPort); });
   BareDatapath path;
   path.Plan(0, 0);
-  const auto load = StartLoad("box", {"172.17.0.1", Rig::kPort, 600, {Answer::kShortAndClose}});
-  EarnByLocalLoad(path);
+  path.Earn(1000000);
+  LoadProcess load("box", {"172.17.0.1", Rig::kPort, 600, {Answer::kShortAndClose}}, /*neighbour=*/true);
   path.Plan(32768, 0);
   AwaitCount([&] { return path.instance().holds; }, 10);
-  const LoadClient::Totals totals = load->Finish();
+  const LoadClient::Totals totals = load.Finish();
   EXPECT_EQ(totals.failed, 0U);
   EXPECT_LE(path.instance().requests, totals.answered);
   const std::vector<Event> events = path.Events();
@@ -134,8 +135,8 @@ TEST(ExemptHostTest, AContainerIsSparedAtAListedAddressButNotAtOneThatAnotherHos
   pb::HostPlan plan = Rig::Plan(0, 0);
   plan.set_spared_clients(PackAddresses({Address::Parse("172.17.0.2").value()}));
   path.Plan(plan);
-  const auto load = StartLoad("box", {"172.17.0.1", Rig::kPort, 600, {Answer::kShortAndClose}});
-  EarnByLocalLoad(path);
+  path.Earn(1000000);
+  LoadProcess load("box", {"172.17.0.1", Rig::kPort, 600, {Answer::kShortAndClose}}, /*neighbour=*/true);
   plan.mutable_instances()->CopyFrom(Rig::Plan(32768, 0).instances());
   path.Plan(plan);
   AwaitCount([&] { return path.instance().requests; }, path.instance().requests + 100);
@@ -143,7 +144,7 @@ TEST(ExemptHostTest, AContainerIsSparedAtAListedAddressButNotAtOneThatAnotherHos
   plan.set_found_clients(plan.spared_clients());
   path.Plan(plan);
   AwaitCount([&] { return path.instance().trials; }, 1);
-  EXPECT_EQ(load->Finish().failed, 0U);
+  EXPECT_EQ(load.Finish().failed, 0U);
   EXPECT_GT(path.instance().trials, 0U);
   RunProgram({"ip", "netns", "delete", "box"});
 }

@@ -21,12 +21,4 @@ inline void AwaitCount(const std::function<uint64_t()>& count, uint64_t enough) 
   EXPECT_GE(count(), enough);
 }
 
-// For load from the server's own node, before any hold. It comes from the program that answers it, so the
-// agent takes it for the instance's own calls from the first answers on, and beside other requests would
-// seldom hold it.
-inline void EarnByLocalLoad(BareDatapath& path) {
-  AwaitCount([&] { return path.instance().requests; }, 200);
-  path.EarnByOwnCalls(1000000);
-}
-
 }  // namespace ripplemap

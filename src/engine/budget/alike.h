@@ -64,7 +64,7 @@ RIPPLE_INLINE void UsePort(struct Alike* alike, uint64_t place, struct BudgetTim
   alike->used_until[place] = now.steady / kBudgetTickUs + kBudgetHeldTicks;
 }
 
-// The number under which a local call counts whose program is unknown, as behind NAT. Where other ports or
+// The number under which a local call counts whose program is unknown. Where other ports or
 // own calls are in use, it is taken for the instance's own.
 RIPPLE_INLINE uint32_t AlikeNumberOfUnknownCall(const struct Alike* alike, uint16_t port,
                                                 struct BudgetTime now) {

@@ -5,6 +5,7 @@
 #include "engine/budget/budget.h"
 #include "engine/catalog/plan_sockets.h"
 #include "engine/span/message.h"
+#include "plumbing/base/packed_addresses.h"
 
 namespace ripplemap {
 namespace {
@@ -23,6 +24,14 @@ void MergeInstance(pb::InstancePlan& part, pb::InstancePlan& whole) {
   }
 }
 
+std::vector<Address> SiblingAddresses(const Catalog& catalog, ServiceId service, HostId host) {
+  std::vector<Address> addresses;
+  for (const HostId other : catalog.HostsOf(service)) {
+    if (other != host) std::ranges::copy(catalog.ClientAddresses(other, host), std::back_inserter(addresses));
+  }
+  return addresses;
+}
+
 }  // namespace
 
 std::string BarePlan(const Catalog& catalog, HostId host) {
@@ -34,6 +43,7 @@ std::string BarePlan(const Catalog& catalog, HostId host) {
     instance.set_service(service);
     instance.set_budget_ppm(kBudgetMaxPpm);
     AddSockets(catalog, catalog.InstanceSockets(service, host), *instance.mutable_listeners());
+    instance.set_sibling_clients(PackAddresses(SiblingAddresses(catalog, service, host)));
   }
   return plan.SerializeAsString();
 }

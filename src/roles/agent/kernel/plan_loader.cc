@@ -118,13 +118,17 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
   std::vector<uint32_t> ids;
   Table<Listener, uint32_t> listeners;
   Table<RuleKey, TrialRule> rules;
+  Table<CreditKey, bool> siblings;
   for (const pb::InstancePlan& instance : plan.instances()) {
     const std::vector<Listener> sockets = ParseSockets(instance.listeners());
     std::vector<Listener> names = ParseSockets(listed.instances(static_cast<int>(ids.size())).listeners());
     names.insert(names.end(), sockets.begin(), sockets.end());
     ids.push_back(sockets.empty() ? 0 : accounts.Take(names));
     for (const Listener& socket : sockets) listeners[socket] = ids.back();
-    if (!sockets.empty()) AddRules(instance, ids.back(), rules);
+    if (sockets.empty()) continue;
+    AddRules(instance, ids.back(), rules);
+    for (const Address& client : UnpackAddresses(instance.sibling_clients()))
+      siblings[{ToWire(client), ids.back()}] = true;
   }
   Table<WireAddress, bool> spared;
   for (const Address& client : UnpackAddresses(plan.spared_clients())) spared[ToWire(client)] = true;
@@ -133,6 +137,9 @@ std::vector<uint32_t> LoadPlan(const pb::HostPlan& plan, const pb::HostPlan& lis
     throw Error("it has over {} listeners, {} rules or {} spared addresses", int{kMaxListeners},
                 int{kMaxRules}, int{kMaxSparedClients});
   }
+  if (siblings.size() > kMaxSiblingClients)
+    throw Error("its services have over {} addresses on other hosts", int{kMaxSiblingClients});
+  programs.sibling_clients().Replace(siblings);
   programs.spared_clients().Replace(spared);
   programs.listeners().Replace(listeners);
   programs.rules().Replace(rules);

@@ -20,6 +20,7 @@ void ClearRules(pb::InstancePlan& instance) {
   bare.set_service(instance.service());
   bare.set_budget_ppm(instance.budget_ppm());
   bare.mutable_listeners()->Swap(instance.mutable_listeners());
+  bare.set_sibling_clients(instance.sibling_clients());
   instance = std::move(bare);
 }
 

@@ -64,6 +64,12 @@ RIPPLE_INLINE bool IsSpared(const struct Visit* visit, const struct Flow* flow) 
   return flow->client_is_here && bpf_map_lookup_elem(&spared_clients, &client);
 }
 
+// Nothing here tells which program on that host is calling.
+RIPPLE_INLINE bool ClientMayBeSibling(const struct Visit* visit, uint32_t instance) {
+  const struct CreditKey key = {ClientAddress(visit), instance};
+  return bpf_map_lookup_elem(&sibling_clients, &key);
+}
+
 // So that most packets look up nothing but their flow.
 __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   if (!visit || !flow) return 0;
@@ -78,6 +84,7 @@ __noinline int CacheRules(struct Visit* visit, struct Flow* flow) {
   flow->reply_share = 0;
   if (!flow->serves && visit->hook.container) NoteContainerClient(visit);
   flow->client_is_here = flow->serves && ClientIsHere(visit);
+  if (!flow->client_is_here) flow->own_call = instance != 0 && ClientMayBeSibling(visit, instance);
   if (instance == 0 || IsSpared(visit, flow)) return 0;
   flow->request_share = ShareOf(FindRule(visit, instance, kTrialOnRequest));
   flow->reply_share = ShareOf(FindRule(visit, instance, kTrialOnReply));

@@ -3,10 +3,11 @@
 // A family is a program with the processes that it has forked, such as a proxy and its workers. A call is the
 // instance's own if its family has answered for that instance. A program that the instance calls at an
 // unlisted port may pass those calls back, so it gets to make one call as a neighbour for each answer that it
-// gives to others, at any port.
+// gives to others, at any port. The same goes for any program that it calls in turn.
 #pragma once
 
 #include "roles/agent/kernel/bpf/owner.h"
+#include "roles/agent/kernel/bpf/translation.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
 enum { kMostSavedAnswers = 256 };
@@ -16,7 +17,7 @@ struct FamilyKey {
   uint32_t instance;
 };
 DEFINE_MAP(answerers, BPF_MAP_TYPE_LRU_HASH, 0, kMaxSenders, struct FamilyKey, bool);
-// The instance for which each family has answered last.
+// The instance for which each family has answered last, or else whose calls it may pass on.
 DEFINE_MAP(family_instances, BPF_MAP_TYPE_LRU_HASH, 0, kMaxSenders, uint32_t, uint32_t);
 // For such a proxy. Under instance 0, how many answers it has given. Under
 // another, how many of those went to that instance, or have been spent on calls to it.
@@ -56,6 +57,8 @@ __noinline int NoteProxysAnswer(const struct Flow* flow) {
   const uint32_t before = __sync_fetch_and_add(given, 1);
   if (!caller) return 0;
   key.instance = *caller;
+  if (makes_proxy && !bpf_map_lookup_elem(&family_instances, &key.family))
+    bpf_map_update_elem(&family_instances, &key.family, &key.instance, BPF_NOEXIST);
   uint32_t* spent = makes_proxy ? AnswersOf(&key, before) : bpf_map_lookup_elem(&proxy_answers, &key);
   if (spent) __sync_fetch_and_add(spent, 1);
   return 0;
@@ -89,11 +92,21 @@ RIPPLE_INLINE void LearnServersFamily(struct __sk_buff* skb, const struct Visit*
     NoteProxysAnswer(flow);
 }
 
-RIPPLE_INLINE void JudgeLocalCall(const struct Visit* visit, struct Flow* flow) {
-  if (flow->client_family == 0) {
-    const struct Flow* other_end = bpf_map_lookup_elem(&flows, COPY(KeyAt(visit, true)));
-    if (other_end) flow->client_family = other_end->client_family;
-  }
+// For a packet from a client on this host. A container's end of the flow is known as it was before NAT.
+__noinline uint32_t FamilyOfClient(struct __sk_buff* skb, const struct Visit* visit) {
+  if (!visit) return 0;
+  const struct Flow* other_end = bpf_map_lookup_elem(&flows, COPY(KeyAt(visit, true)));
+  if (other_end) return other_end->client_family;
+  const unsigned long tracking = TrackingOf(skb);
+  struct TranslationScratch* scratch = tracking != 0 ? GetTranslationScratch() : 0;
+  if (!scratch) return 0;
+  ReadTranslation(skb, EntryIn(tracking), &scratch->value.latest);
+  other_end = bpf_map_lookup_elem(&flows, COPY(KeyOf(&scratch->value.latest.original, visit->udp, true)));
+  return other_end ? other_end->client_family : 0;
+}
+
+RIPPLE_INLINE void JudgeLocalCall(struct __sk_buff* skb, const struct Visit* visit, struct Flow* flow) {
+  if (flow->client_family == 0) flow->client_family = FamilyOfClient(skb, visit);
   const bool is_call = visit->packet.tcp.syn || (record_messages && StartsMessage(visit));
   if (flow->instance == 0 || flow->client_family == 0 || !is_call) return;
   const bool own = IsOwnCall(flow);
@@ -109,7 +122,7 @@ __noinline int LearnFamily(struct __sk_buff* skb, const struct Visit* visit, str
   } else if (visit->leaving) {
     LearnServersFamily(skb, visit, flow);
   } else if (flow->client_is_here) {
-    JudgeLocalCall(visit, flow);
+    JudgeLocalCall(skb, visit, flow);
   }
   return 0;
 }

@@ -16,6 +16,7 @@ enum {
   kMaxListeners = 16384,
   kMaxRules = 65536,
   kMaxSparedClients = 16384,
+  kMaxSiblingClients = 65536,
   kMaxCredits = 16384,
   kMaxLocalAddresses = 65536,
   kMaxOtherAddresses = 4096,

@@ -58,11 +58,14 @@ RIPPLE_INLINE void ForgetFindings(struct Visit* visit) {
 }
 
 // The key of the flow's state at the packet's sender, or at its receiver.
-RIPPLE_INLINE uint64_t KeyAt(const struct Visit* visit, bool at_sender) {
-  const struct Tuple* sent = &visit->packet.tuple;
+RIPPLE_INLINE uint64_t KeyOf(const struct Tuple* sent, bool udp, bool at_sender) {
   const uint64_t sender = HashEnd(flow_seed, &sent->client, sent->client_port);
   const uint64_t receiver = HashEnd(flow_seed, &sent->server, sent->server_port);
-  return FlowKey(at_sender ? sender : receiver, at_sender ? receiver : sender, visit->udp);
+  return FlowKey(at_sender ? sender : receiver, at_sender ? receiver : sender, udp);
+}
+
+RIPPLE_INLINE uint64_t KeyAt(const struct Visit* visit, bool at_sender) {
+  return KeyOf(&visit->packet.tuple, visit->udp, at_sender);
 }
 
 RIPPLE_INLINE bool StartsMessage(const struct Visit* visit) { return visit->payload >= kPayloadAfterSilence; }
