@@ -49,5 +49,21 @@ An account takes 33 KB instead of 4.
 - Heartbeats of the same size as requests (`KnownIssue.HeartbeatsAsLongAsRequestsPayForHoldsOnThem`). Holds fall on both alike, so requests get about 2%, but by chance and not by count.
 - Messages that wait in their sender behind a hold, by Nagle's algorithm, never reach this host while they wait. They are covered by margins, and measured in `docs/scale.md`.
 
-**Why no rule can close these.** Take any connection on which the agent ever holds. Its packets are also those of one long request, or of heartbeats and one request, and the agent must act alike in both cases.
-So a bound for every such reading allows a hold only after 50 connections, and at most 5 ms on each in its whole life. That is the `connections` sensor, which an operator can choose, and which proves hardly anything of pooled traffic.
+**Counting lower still.** We tried it in the simulator, on the first of those meshes, for 15 minutes:
+
+| rule | calls proved, of 519 |
+| --- | --- |
+| Up to 8 turns with pauses of under 20 ms are one request, as now | 355 |
+| Any number of such turns | 354 |
+| Any number of turns with pauses of under 1 s | 254 |
+
+The last costs too much, and longer pauses would still escape. The second would bound requests of many quick turns at almost no cost there. But a service whose connections never pause for 20 ms would get no holds at all.
+It has not been tried on real protocols, and is the next thing to try.
+
+**Why no rule can close the others.** Take two kinds of traffic on one kept-alive connection, with the same packets at the same times: 1,200 exchanges in a minute, 50 ms apart.
+
+1. Each is a request. This is an ordinary pool, and an agent that never holds here maps none.
+2. Each 30 of them are one request, or one is a request and 29 are heartbeats.
+
+The agent acts alike in both. In the second there are 40 requests, so a single hold on one is over 2%. One-way messages and a trickling upload make such a pair too.
+A bound for every reading allows a hold only after 50 connections, and at most 5 ms on each in its whole life. That is the `connections` sensor, which an operator can choose, and which proves hardly anything of pooled traffic.

@@ -36,7 +36,7 @@ Its first calls come before its program is known, so such a service can wait a m
 
 Tests: `OwnCallsTest.CallsFromAnotherInstancesHostEarnNoHoldsButThoseFromOtherHostsDo`, `ItsOwnCallsThroughTheHostsNatEarnNoHoldsButANeighboursDo`, `NorDoThoseThroughTwoProxies`, and `BarePlanTest.GivesEachInstanceTheAddressesOfItsServicesOtherHosts`.
 
-**Their cost.** A caller that shares a host with one of the callee's instances earns no holds at the others, if those have any other requests. The simulator doesn't model this.
+**Their cost.** A caller that shares a host with one of the callee's instances earns no holds at the others, if those have any other requests. The simulator doesn't model this. A trial build in which no such pooled call earned proved 352 of 519 calls in 15 minutes, against 355, on `generate --services 120 --hosts 45 --rate 30000 --seed 2`.
 A plan grows by about two bytes for each other instance, and an agent refuses one with over 65,536 such addresses. A new flow takes one more look-up.
 Outside requests that cross two proxies earn nothing if the service also calls the outer one at an unlisted port.
 
