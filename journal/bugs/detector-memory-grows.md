@@ -23,6 +23,9 @@ Of what one detector took from malloc in 6 of those minutes, 1.3 MB stayed: 1.1 
 In a loop that only calls it, each call with 16 threads kept 35 KiB, and the pool grew to its 128 spare threads, as it also did in a starved detector.
 Arenas are now borrowed and used again. That loop then stays at 1 MiB and 16 threads, where 2,000 calls had taken it to 68 MiB. Controllers use the same function.
 
+**Still open.** On 16 services and 4 hosts, two detectors' mean anonymous resident memory was 12.5 MiB at minute 6 and 13.7 at minute 10 before this fix, and 19.9 at minute 40. With it they had 12.2 and 12.8, and that run ended at minute 11.
+So no run has shown it level. What is left has no test, since it takes an hour and has no known cause.
+
 **Tests.** `Streams.ThreadsThatHaveMadeOneKeepNoRoomForIt` and `InParallel.ManyCallsStartLittleMoreThanOneNeeds`.
 
 **Cost.** Two locks for each inbound channel of a span, and two for each `InParallel`.
