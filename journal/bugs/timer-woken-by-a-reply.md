@@ -40,19 +40,16 @@ On real processes, four clients of a loop that polls every 50 ms got the false `
 
 With one client that sends one request at a time, a polling loop has the records of one that waits. So has a neighbour's job that is in step with the requests, beside a true call. The tester's scene is the first of these.
 
-**Fix.** Both circumstances can be recognised, and nothing is proved in them.
-- A wait gets no bet until four other requests have come during calls that had already lasted longer than most. Any timer that makes answers follow the replies is due by then. Held replies give such chances, so marks are still asked for, at a worth that is scaled by the chance of one.
-- On a host with several services, no call is proved while `Company` finds other inputs in step with the requests.
+**Fix, for calls.** On a host with several services, no call is proved while `Company` finds other inputs in step with the requests (`HostRacesTest.ANeighboursJobThatARequestWakesIsNotTakenForItsCall`).
+A test that asked for a proof from those same records now has a neighbour that is out of step.
 
-The tester's scene then had no false claim.
+**Tried for waits, and undone.** A wait got no bet until four other requests had come during calls that had already lasted longer than most, and had released no answer. That ended the tester's false `waits`.
+But a service whose requests never overlap could then get no wait at all. Three independent testers' scenes, with stock nginx, Node and libpq, lost the true wait that they demand. Nine floors fell, and an hour's waits from 19.4 to 15.0%.
+Loops that other requests don't wake kept their false wait anyway. Counting any request during a call costs less, but one that comes before the timer is due shows nothing. A lag that is bounded by the period tells nothing either, since every hold is shorter.
 
-**Tests.** `Analyzing.AnAnswerOfAPollingLoopThatNoOtherRequestWakesIsNoWait`, `AnAnswerOfAPollingLoopWhoseTimerIsDueJustAheadOfTheReplyIsNoWait` and `HostRacesTest.ANeighboursJobThatARequestWakesIsNotTakenForItsCall`.
-A test that asked for a proof from the last one's records now has a neighbour that is out of step. Three tests of true waits run for more spans.
+We judged the old fault the milder. While no other request comes, such a loop does answer when the reply arrives or its period ends, whichever is first. That is just what a wait with a short timeout does, a slow callee does slow it, and the map never says that a wait has no fallback.
 
-**Tried.** Counting any request during a call costs less, but one that comes before the timer is due shows nothing. A lag that is bounded by the period tells nothing either, since every hold is shorter than the period.
-
-**Cost.** A service whose clients are periodic, or take turns, never gets a wait. Three testers' scenes that ask for a true wait from one such client no longer get it, and do with three clients. See [the measurements](../measuring-0.3.1.md#what-the-last-fixes-of-false-claims-cost).
-
-**Still open.** These circumstances can't be recognised, since each has the records of an ordinary true claim.
+**Still open.** Each of these has the records of an ordinary true claim.
+- A loop whose requests never overlap (`KnownIssue.AnAnswerOfAPollingLoopWithOneClientIsNoWait`).
 - A loop that other requests don't wake, as with one for each connection, or one of many workers. The records don't show which loop a message wakes, so only publishing no `waits` at all would end it (`KnownIssue.AnAnswerOfALoopThatPollsForOneRequestIsNoWait`).
 - A neighbour's job in a shared polling loop that keeps step with no input in the last 64 ms, such as a timer's. Only attributing no call at all would end it (`KnownIssue.ANeighboursTimerThatARequestWakesIsNotTakenForItsCall`).

@@ -29,11 +29,11 @@ void ExpectRecall(const Mesh& mesh, double minutes, const Floors& floors) {
 }
 
 TEST(EngineTest, FallsIntoNoTrap) {
-  ExpectRecall(Load("meshes/traps.json"), 5, {.due_calls = 0.92, .waits = 0.55});
+  ExpectRecall(Load("meshes/traps.json"), 5, {.due_calls = 0.92, .waits = 0.64});
 }
 
 TEST(EngineTest, FallsIntoNoHardTrap) {
-  ExpectRecall(Load("meshes/hard-traps.json"), 5, {.due_calls = 0.93, .waits = 0.68});
+  ExpectRecall(Load("meshes/hard-traps.json"), 5, {.due_calls = 0.93, .waits = 0.85});
 }
 
 TEST(EngineTest, FallsIntoNoTrapOfOwners) {
@@ -41,20 +41,20 @@ TEST(EngineTest, FallsIntoNoTrapOfOwners) {
 }
 
 TEST(EngineTest, FallsIntoNoTrapWithEachHostInOneProcess) {
-  ExpectRecall(Load("meshes/shared-traps.json"), 5, {.due_calls = 0.5, .waits = 0.27});
+  ExpectRecall(Load("meshes/shared-traps.json"), 5, {.due_calls = 0.5, .waits = 0.29});
 }
 
 TEST(EngineTest, TakesNoOtherWorkForARequestsOwn) {
-  ExpectRecall(Load("meshes/chain-traps.json"), 30, {.due_calls = 0.94, .waits = 0.58});
+  ExpectRecall(Load("meshes/chain-traps.json"), 30, {.due_calls = 0.94, .waits = 0.62});
 }
 
 TEST(EngineTest, TakesNoCoincidenceForAWait) {
-  ExpectRecall(Load("meshes/wait-traps.json"), 120, {.due_calls = 1, .waits = 0.59});
+  ExpectRecall(Load("meshes/wait-traps.json"), 120, {.due_calls = 1, .waits = 0.73});
 }
 
 // With less strict rules for waits and chains, these scenes gave false claims within 20 minutes.
 TEST(EngineTest, TakesNoWorkInStepWithTheRequestsForTheirOwn) {
-  ExpectRecall(Load("meshes/lockstep-traps.json"), 240, {.due_calls = 1, .waits = 0.31});
+  ExpectRecall(Load("meshes/lockstep-traps.json"), 240, {.due_calls = 1, .waits = 0.63});
 }
 
 TEST(EngineTest, FallsIntoNoTrapOnStarvedHosts) {
@@ -62,7 +62,7 @@ TEST(EngineTest, FallsIntoNoTrapOnStarvedHosts) {
 }
 
 TEST(EngineTest, NoSmallLeakAddsUpToAProof) {
-  ExpectRecall(Load("meshes/long-traps.json"), 60, {.due_calls = 0.98, .waits = 0.48});
+  ExpectRecall(Load("meshes/long-traps.json"), 60, {.due_calls = 0.98, .waits = 0.54});
 }
 
 TEST(EngineTest, ClaimsNothingWithoutDependencies) {
@@ -80,7 +80,7 @@ TEST(EngineTest, FindsNothingIfMarksHoldNothing) {
 TEST(EngineTest, MapsEveryCallOfTheDemo) {
   const MapScore score = MapTruthfully(Load("meshes/demo.json"), 5 * kMinute).score;
   EXPECT_EQ(score.kinds[kCalls].recall.value(), 1);
-  EXPECT_GE(score.kinds[kWaits].recall.value(), 0.48);
+  EXPECT_GE(score.kinds[kWaits].recall.value(), 0.66);
 }
 
 TEST(EngineTest, AWaitTellsHowManyRequestsCallAndNotHowManyCallsTheyMake) {
@@ -143,7 +143,7 @@ TEST(EngineTest, RemovesACallOnlyAfterADayOfSilence) {
 Mesh SmallGeneratedMesh() { return GenerateMesh({.services = 60, .hosts = 24, .rate = 10000}); }
 
 TEST(EngineTest, ClaimsNothingFalseOfAGeneratedMesh) {
-  ExpectRecall(SmallGeneratedMesh(), 5, {.due_calls = 0.85, .waits = 0.03});
+  ExpectRecall(SmallGeneratedMesh(), 5, {.due_calls = 0.85, .waits = 0.07});
 }
 
 TEST(EngineTest, DrawsTheSameMapOnAnyNumberOfThreads) {

@@ -77,7 +77,7 @@ TEST_F(Analyzing, MillisecondStampsAreEnough) {
 
 TEST_F(Analyzing, HeldRepliesProveACallAndItsWait) {
   traffic_ = {.calls_follow_requests = false, .server_flips = true, .hold = kLongHold};
-  auto highest = Run(12);
+  auto highest = Run(4);
   EXPECT_GT(highest[kCall], kProof);
   EXPECT_GT(highest[kWait], kProof);
 }
@@ -142,34 +142,9 @@ TEST_F(Analyzing, AnAnswerOfAPollingLoopThatOtherRequestsWakeTooIsNoWait) {
   }
 }
 
-// One client sends one request at a time.
-TEST_F(Analyzing, AnAnswerOfAPollingLoopThatNoOtherRequestWakesIsNoWait) {
-  change_ = [](HostSpan span) {
-    AnswerByPollingLoop(span);
-    return span;
-  };
-  traffic_ = {.least_gap = 5000, .server_flips = true, .hold = kLongHold};
-  auto highest = Run(100);
-  EXPECT_LT(highest[kWait], kNoProof);
-  EXPECT_GT(highest[kCall], kProof);
-}
-
-// Only a request that comes while a reply is late can show this.
-TEST_F(Analyzing, AnAnswerOfAPollingLoopWhoseTimerIsDueJustAheadOfTheReplyIsNoWait) {
-  change_ = [](HostSpan span) {
-    AnswerByPollingLoop(span, 880);
-    return span;
-  };
-  for (const double requests_per_s : {5, 20, 40, 300}) {
-    analyzer_ = {};
-    traffic_ = {.requests_per_s = requests_per_s, .server_flips = true, .hold = kLongHold};
-    EXPECT_LT(Run(200)[kWait], kNoProof) << requests_per_s;
-  }
-}
-
 TEST_F(Analyzing, AWaitIsProvedOnAHostThatBearsNoLongHold) {
   traffic_.server_flips = true;
-  EXPECT_GT(Run(40)[kWait], kProof);
+  EXPECT_GT(Run(8)[kWait], kProof);
 }
 
 // Whenever the callee stalls, so does something else that the answer does wait for.

@@ -57,8 +57,7 @@ Tally RaceTester::Bet(const Race& race) {
   if (!pair_.promising()) return {};
   Tally tally;
   const bool cleared = calls_stayed_ >= kVotesToStay;
-  if (Information() > 0 && !pair_.AnswersMayBeWoken() &&
-      race.doors.untimed_inputs() * kHandicap <= ExpectedWinners(race) &&
+  if (Information() > 0 && race.doors.untimed_inputs() * kHandicap <= ExpectedWinners(race) &&
       (cleared || !rehearsals_.MayRestOnReuse(rehearsals_.sure_fall))) {
     const double neutral = NeutralCount();
     for (const Flip& flip : race.input.flips) {
@@ -163,12 +162,12 @@ double RaceTester::NeutralCount() const {
 double RaceTester::Information() const {
   const Rehearsals& sums = rehearsals_;
   if (!pair_.promising() || !pair_.law().adds_outputs()) return 0;
-  if (borrowed_.Explain()) return 0;
+  if (pair_.AnswersMayBeWoken() || borrowed_.Explain()) return 0;
   if (sums.fall <= kStandardErrors * std::sqrt(sums.squared_fall)) return 0;
   if (sums.raced_fall <= std::max(0.0, kLeastShareWinning * sums.unraced_fall)) return 0;
   if (sums.MayRestOnReuse(sums.cleared_fall)) return 0;
   const double best_stake = sums.fall * sums.fall / sums.squared_fall / sums.inputs / 2;
-  return pair_.WorthOfHold() * std::max(NeutralCount() - sums.held / sums.inputs, best_stake / 2);
+  return std::max(NeutralCount() - sums.held / sums.inputs, best_stake / 2);
 }
 
 }  // namespace ripplemap

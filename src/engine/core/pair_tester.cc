@@ -47,7 +47,6 @@ double PairTester::Score(const Stream& input, const Flip& flip, const Stream& ou
 }
 
 Tally PairTester::Bet(const Stream& input, const Stream& output, pb::Reading reading) {
-  if (reading == pb::DURING_HOLD && AnswersMayBeWoken()) return {};
   Bets& bets = bets_[reading];
   Tally tally;
   double outputs_read = 0;
@@ -83,8 +82,7 @@ void PairTester::Learn(const Stream& input, const Stream* output, size_t work) {
   if (output == nullptr) return histogram_.Add(input.inputs, {}, input.until, work);
   histogram_.Add(input.inputs, output->outputs, std::min(input.until, output->until), work);
   constexpr size_t kStepsToSearch = 8;
-  of_answers_ = !IsInbound(input.key) && IsInbound(output->key);
-  if (of_answers_) {
+  if (!IsInbound(input.key) && IsInbound(output->key)) {
     early_answers_.Learn(input, *output, 1 + work / kStepsToSearch);
     calling_share_.Learn(input, *output, 1 + work / kStepsToSearch);
   }
@@ -114,17 +112,12 @@ void PairTester::Fit(bool on_replies) {
 }
 
 double PairTester::Information(Offset hold, pb::Reading reading) const {
-  const double worth = reading == pb::DURING_HOLD ? WorthOfHold() : 1;
-  return worth * bets_[reading].information[hold == kLongHold] * bets_[reading].strength;
+  if (reading == pb::DURING_HOLD && AnswersMayBeWoken()) return 0;
+  return bets_[reading].information[hold == kLongHold] * bets_[reading].strength;
 }
 
-double PairTester::WorthOfHold() const {
-  if (!AnswersMayBeWoken()) return 1;
-  return AnswersAreWoken() ? 0 : early_answers_.chance_of_try();
-}
-
-bool PairTester::AnswersAreWoken() const {
-  return promising() && early_answers_.Explain(law_->OutputsBefore(HoldWindow::kAfterSham));
+bool PairTester::AnswersMayBeWoken() const {
+  return promising() && early_answers_.CouldExplain(law_->OutputsBefore(HoldWindow::kAfterSham));
 }
 
 }  // namespace ripplemap

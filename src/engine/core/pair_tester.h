@@ -31,11 +31,7 @@ class PairTester {
   // Evidence to expect from one mark, in nats, given how its bets have gone.
   double Information(Offset hold, pb::Reading reading = pb::WHOLE) const;
   // Whether the input is a reply, and the answers that follow it may only be those of a loop that it wakes.
-  // No bet is then made on answers that are missing during a hold.
-  bool AnswersMayBeWoken() const { return of_answers_ && (!early_answers_.Tried() || AnswersAreWoken()); }
-  // The share of its information that a mark is worth for such a bet. While it is open whether the answers
-  // are woken, that is the mark's chance of showing it.
-  double WorthOfHold() const;
+  bool AnswersMayBeWoken() const;
   // For the same kind of pair, as CallingShare::Estimate().
   double calling_share() const { return calling_share_.Estimate(); }
 
@@ -48,7 +44,6 @@ class PairTester {
     Offset scored_until = kWholeSpan;
   };
 
-  bool AnswersAreWoken() const;
   void Fit(bool on_replies);
   double Score(const Stream& input, const Flip& flip, const Stream& output, pb::Reading reading) const;
 
@@ -59,7 +54,6 @@ class PairTester {
   CallingShare calling_share_;
   uint64_t pairs_at_fit_ = 0;
   uint32_t spans_ = 0;
-  bool of_answers_ = false;  // to replies
 };
 
 }  // namespace ripplemap

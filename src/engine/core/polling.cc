@@ -1,72 +1,40 @@
 #include "engine/core/polling.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "engine/core/hold_window.h"
 #include "engine/core/times.h"
 
 namespace ripplemap {
 
-namespace {
-
-// A request must come late enough for the timer to be due, and early enough for the loop to act on it.
-constexpr Offset kMostAhead = 2 * kMillisecond;
-constexpr Offset kLeastAhead = 200;
-
-// From a call to its reply.
-Offset MedianTime(const Stream& replies) {
-  constexpr size_t kSamples = 32;
-  const std::vector<Message>& all = replies.channel->replies;
-  std::vector<Offset> times;
-  for (uint32_t i = 0; i < all.size(); i += 1 + all.size() / kSamples)
-    times.push_back(all[i].at - replies.FlipOn(i, all[i].at, {}).called);
-  std::ranges::sort(times);
-  return times.empty() ? 0 : times[times.size() / 2];
-}
-
-}  // namespace
-
 void EarlyAnswers::Learn(const Stream& replies, const Stream& answers, size_t samples) {
+  // The request must come late enough for the timer to be due, and early enough for the loop to act on it.
+  constexpr Offset kMostAhead = 2 * kMillisecond;
+  constexpr Offset kLeastAhead = 200;
   released_.Fade();
-  released_late_.Fade();
   const std::vector<Message>& all = replies.channel->replies;
   const std::vector<Message>& requests = answers.channel->requests;
-  chance_of_try_ =
-      -std::expm1(-static_cast<double>(requests.size()) * kMostAhead / std::max(answers.until, 1));
-  const Offset median = MedianTime(replies);
   const size_t stride = 1 + all.size() / samples;
-  for (uint32_t i = 0; i < all.size() && all[i].at < answers.until; i += Tried() ? stride : 1) {
+  for (uint32_t i = 0; i < all.size() && all[i].at < answers.until; i += stride) {
     const Offset replied = all[i].at;
     const auto request = std::ranges::lower_bound(requests, replied - kMostAhead, {}, &Message::at);
     if (request == requests.end() || request->at > replied - kLeastAhead) continue;
     const Flip flip = replies.FlipOn(i, replied, {});
-    const auto add_first_after = [&](Offset from, FadingSum& released) {
-      const auto other = std::ranges::upper_bound(request, requests.end(), from, {}, &Message::at);
-      if (other == requests.end() || other->at > replied - kLeastAhead) return;
-      if (i > 0 && all[i - 1].at > other->at - HoldWindow::kAfterSham) return;  // it may have its own answer
-      const Offset length = std::min(replied - other->at, HoldWindow::kAfterSham);
-      released.Add(static_cast<double>(answers.CountWaiting(flip, other->at, other->at + length)) -
-                   static_cast<double>(answers.CountWaiting(flip, other->at - length, other->at)));
-    };
-    add_first_after(flip.called, released_);
-    if (flip.called > 0) add_first_after(flip.called + median, released_late_);
+    const auto other = std::ranges::upper_bound(request, requests.end(), flip.called, {}, &Message::at);
+    if (other == requests.end() || other->at > replied - kLeastAhead) continue;
+    if (i > 0 && all[i - 1].at > other->at - HoldWindow::kAfterSham) continue;  // it may have its own answer
+    const Offset length = std::min(replied - other->at, HoldWindow::kAfterSham);
+    released_.Add(static_cast<double>(answers.CountWaiting(flip, other->at, other->at + length)) -
+                  static_cast<double>(answers.CountWaiting(flip, other->at - length, other->at)));
   }
 }
 
 // A proof takes few marks, so one early answer is enough to stop the bets until more requests outweigh it.
-bool EarlyAnswers::Explain(double answers_per_reply) const {
+bool EarlyAnswers::CouldExplain(double answers_per_reply) const {
   constexpr double kLeastShare = 1.0 / 8;  // the timer may be due only just ahead of the reply
   constexpr double kErrors = 0.9;
-  return std::ranges::any_of(std::array{released_, released_late_}, [&](const FadingSum& released) {
-    return released.sum > kErrors * released.error() &&
-           released.sum > kLeastShare * std::min(answers_per_reply, 1.0) * released.count;
-  });
-}
-
-bool EarlyAnswers::Tried() const {
-  constexpr double kTooFew = 3;
-  return released_late_.count > kTooFew;
+  return released_.sum > kErrors * released_.error() &&
+         released_.sum > kLeastShare * std::min(answers_per_reply, 1.0) * released_.count;
 }
 
 // Evenly spaced inputs leave a gap on both sides of each, and other work in step may crowd before them. So

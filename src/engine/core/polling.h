@@ -11,24 +11,18 @@
 namespace ripplemap {
 
 // An answer that waits for a reply can't leave ahead of it. One that waits for a wake-up leaves as soon as
-// another request comes. Where none does, the records are the same, so this must be seen not to happen.
+// another request comes. This sign needs requests that overlap.
 class EarlyAnswers {
  public:
-  // It looks at about `samples` of the replies, or at all until it is Tried().
+  // It looks at about `samples` of the replies.
   void Learn(const Stream& replies, const Stream& answers, size_t samples);
-  // Whether wake-ups are seen to account for this many answers after each reply.
-  bool Explain(double answers_per_reply) const;
-  // Whether enough requests have come while a reply was slow or held, when any such timer would be due.
-  bool Tried() const;
-  // About the chance that one comes during a hold.
-  double chance_of_try() const { return chance_of_try_; }
+  // Whether wake-ups may account for this many answers after each reply.
+  bool CouldExplain(double answers_per_reply) const;
 
  private:
   // For each request that comes just ahead of a reply, the older requests' answers that follow it, less those
   // in as long a time before it.
   FadingSum released_;
-  FadingSum released_late_;  // the same, once the call has lasted longer than most do
-  double chance_of_try_ = 0;
 };
 
 // An input that causes an output adds it. One that wakes a loop takes it from the time that follows. This

@@ -112,10 +112,10 @@ inline void RunByPollingLoop(const HostSpan& span, Offset period, std::vector<Me
   std::ranges::stable_sort(outputs, {}, &Message::at);
 }
 
-// kFront forgets its call, and sets a timer for its answer, which is `due` before the reply comes.
-inline void AnswerByPollingLoop(HostSpan& span, Offset due = 200) {
+// kFront forgets its call, and sets a timer for its answer, which is due before the reply comes.
+inline void AnswerByPollingLoop(HostSpan& span) {
   span.channels[0].replies = span.channels[1].requests;
-  for (Message& answer : span.channels[0].replies) answer.at += due;
+  for (Message& answer : span.channels[0].replies) answer.at += 200;
   RunByPollingLoop(span, 50 * kMillisecond, span.channels[0].replies);
 }
 
