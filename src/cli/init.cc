@@ -17,6 +17,7 @@ struct InitOptions {
   std::string cluster;
   std::string folder = kDefaultClusterFolder;
   std::string metrics_address;
+  std::set<std::string> moving;
   std::map<std::string, std::vector<std::string>> places;  // SITE=ADDRESS, by role
 };
 
@@ -60,7 +61,7 @@ void Init(const InitOptions& options) {
     throw Error("{}: {}", description.empty() ? "the command line" : description.native(), error.what());
   }
 
-  const std::vector<fs::path> changed = WriteCluster(cluster, catalog, options.folder);
+  const std::vector<fs::path> changed = WriteCluster(cluster, catalog, options.folder, options.moving);
   if (IsTrial(cluster)) fmt::print("{}\n", kTrialWarning);
   if (changed.empty()) return fmt::print("{} is up to date.\n", options.folder);
   fmt::print(
@@ -85,6 +86,11 @@ void AddInitCommand(CLI::App& app) {
         ->type_name("SITE=ADDRESS")
         ->delimiter(',');
   }
+  command
+      ->add_option("--move", options->moving,
+                   "Nodes that have a new address or port in the cluster's description")
+      ->type_name("NAME")
+      ->delimiter(',');
   command->add_option("--metrics-address", options->metrics_address,
                       "Where new nodes serve /metrics and /healthz (default: 127.0.0.1)");
   command->callback([options] { Init(*options); });

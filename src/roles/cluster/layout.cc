@@ -20,6 +20,7 @@ constexpr int kCopies = 2;
 constexpr int kLocalReplicas = 3;
 constexpr int kLocalDetectors = 2;
 constexpr size_t kMaxNameLength = 63;
+constexpr const char* kLoopback = "127.0.0.1";
 
 const std::map<std::string, uint32_t>& DefaultPorts() {
   static const std::map<std::string, uint32_t> kPorts = {
@@ -33,12 +34,23 @@ std::string At(const std::string& address, uint32_t port) {
 
 std::string Public(const Node& node, PortOffset offset) { return At(node.address(), node.port() + offset); }
 
-std::string Listen(const Node& node, PortOffset offset) {
-  return At(Address::Parse(node.address()) ? node.address() : "0.0.0.0", node.port() + offset);
+std::string ListenHost(const Node& node) {
+  return Address::Parse(node.address()) ? node.address() : "0.0.0.0";
 }
 
+std::string Listen(const Node& node, PortOffset offset) { return At(ListenHost(node), node.port() + offset); }
+
 std::string MetricsListen(const pb::Cluster& cluster, uint32_t port) {
-  return At(cluster.metrics_address().empty() ? "127.0.0.1" : cluster.metrics_address(), port);
+  return At(cluster.metrics_address().empty() ? kLoopback : cluster.metrics_address(), port);
+}
+
+void SetServerListeners(const Node& node, pb::Config& config) {
+  config.set_listen(Listen(node, kGrpc));
+  if (node.role() == "controller") config.mutable_controller()->set_http_listen(Listen(node, kHttpOrRaft));
+  if (node.role() == "etcd") {
+    config.mutable_etcd()->set_raft_listen(Listen(node, kHttpOrRaft));
+    config.mutable_etcd()->set_supervisor_listen(Listen(node, kSupervisor));
+  }
 }
 
 bool IsDnsLabel(const std::string& name) {
@@ -174,7 +186,7 @@ pb::Cluster LocalCluster(const pb::Catalog& catalog) {
     Node& node = *cluster.add_nodes();
     node.set_role(role);
     node.set_site(site);
-    node.set_address("127.0.0.1");
+    node.set_address(kLoopback);
   };
   for (int i = 0; i < kLocalReplicas; ++i) add("etcd", sites[i % sites.size()]);
   for (const std::string& site : sites) {
@@ -192,19 +204,12 @@ pb::Cluster LocalCluster(const pb::Catalog& catalog) {
 pb::Config NewNodeConfig(const pb::Cluster& cluster, const Node& node) {
   pb::Config config;
   config.set_name(node.name());
-  config.set_listen(Listen(node, kGrpc));
   config.set_metrics_listen(MetricsListen(cluster, node.port() + kMetrics));
   config.set_log_level(cluster.log_level());
   if (node.role() == "collector") *config.mutable_collector() = cluster.collector();
   if (node.role() == "detector") *config.mutable_detector() = cluster.detector();
-  if (node.role() == "controller") {
-    *config.mutable_controller() = cluster.controller();
-    config.mutable_controller()->set_http_listen(Listen(node, kHttpOrRaft));
-  }
-  if (node.role() == "etcd") {
-    config.mutable_etcd()->set_raft_listen(Listen(node, kHttpOrRaft));
-    config.mutable_etcd()->set_supervisor_listen(Listen(node, kSupervisor));
-  }
+  if (node.role() == "controller") *config.mutable_controller() = cluster.controller();
+  SetServerListeners(node, config);
   return config;
 }
 
@@ -216,6 +221,19 @@ pb::Config NewAgentConfig(const pb::Cluster& cluster, const std::string& host) {
   config.set_log_level(cluster.log_level());
   *config.mutable_agent() = cluster.agent();
   return config;
+}
+
+void MoveListeners(const Endpoint& before, const Node& node, pb::Config& config) {
+  SetServerListeners(node, config);
+  const auto host_of = [&](const Endpoint& old) {
+    return old.host == before.host && old.host != kLoopback ? ListenHost(node) : old.host;
+  };
+  if (const auto old = Endpoint::Parse(config.metrics_listen())) {
+    const bool chosen = old->port != before.port + kMetrics;
+    config.set_metrics_listen(At(host_of(*old), chosen ? old->port : node.port() + kMetrics));
+  }
+  if (const auto old = Endpoint::Parse(config.collector().flow_exports().listen()))
+    config.mutable_collector()->mutable_flow_exports()->set_listen(At(host_of(*old), old->port));
 }
 
 void SetPeers(const pb::Cluster& cluster, pb::Config& config) {

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "plumbing/base/endpoint.h"
 #include "proto/catalog.pb.h"
 #include "proto/cluster.pb.h"
 
@@ -26,6 +27,10 @@ pb::Cluster LocalCluster(const pb::Catalog& catalog);
 // The settings that a new node starts with.
 pb::Config NewNodeConfig(const pb::Cluster& cluster, const pb::Cluster::Node& node);
 pb::Config NewAgentConfig(const pb::Cluster& cluster, const std::string& host);
+
+// Has a node that was at `before` listen at its new place. Metrics and exports keep any other address or
+// port.
+void MoveListeners(const Endpoint& before, const pb::Cluster::Node& node, pb::Config& config);
 
 // Replaces the config's lists of nodes with those that its role needs.
 void SetPeers(const pb::Cluster& cluster, pb::Config& config);

@@ -3,11 +3,14 @@
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 
+#include <algorithm>
+#include <map>
 #include <set>
 
 #include "formats/catalog_file/catalog_file.h"
 #include "plumbing/base/clock.h"
 #include "plumbing/base/file.h"
+#include "plumbing/config/retention.h"
 #include "plumbing/config/yaml.h"
 #include "plumbing/pki/authority.h"
 #include "plumbing/pki/token.h"
@@ -105,6 +108,52 @@ void SetIfAbsent(const pb::TlsFiles& issued, pb::TlsFiles& setting) {
   if (setting.ByteSizeLong() == 0) setting = issued;
 }
 
+// Where the config's lists say that its own node is.
+std::string OwnAddress(const pb::Config& config) {
+  const auto& peers = config.has_etcd()        ? config.etcd_members()
+                      : config.has_collector() ? config.collectors()
+                      : config.has_detector()  ? config.detectors()
+                                               : config.controllers();
+  const auto own = std::ranges::find(peers, config.name(), &pb::Peer::name);
+  return own == peers.end() ? "" : own->address();
+}
+
+// What the configs that are already there mean for those to be written.
+struct Inheritance {
+  std::map<std::string, Endpoint> moved_from;         // by node
+  std::map<std::string, uint32_t> retention_minutes;  // the longest, by site
+};
+
+// A move has to be asked for, as nodes without names take each other's when one is left out.
+Inheritance ReadInheritance(const pb::Cluster& cluster, const fs::path& folder,
+                            const std::set<std::string>& moving) {
+  for (const std::string& name : moving) {
+    if (std::ranges::count(cluster.nodes(), name, &pb::Cluster::Node::name) == 0)
+      throw Error("--move: the cluster has no node {:?}", name);
+  }
+  Inheritance inheritance;
+  for (const pb::Cluster::Node& node : cluster.nodes()) {
+    const fs::path file = NodeConfigFile(folder, node.name());
+    if (!fs::exists(file)) continue;
+    const pb::Config before = ReadExisting(file);
+    if (before.has_collector()) {
+      uint32_t& longest = inheritance.retention_minutes[before.site()];
+      longest = std::max(longest, RetentionMinutes(before.collector()));
+    }
+    pb::Config after = before;
+    SetPeers(cluster, after);
+    if (OwnAddress(before) == OwnAddress(after)) continue;
+    const std::optional<Endpoint> old = Endpoint::Parse(OwnAddress(before));
+    if (!old || OwnAddress(after).empty())
+      throw Error("{} had another role: to change it, first delete {}", node.name(),
+                  file.parent_path().native());
+    if (!moving.contains(node.name()))
+      throw Error("{0} was at {1}: to move it, add `--move {0}`", node.name(), OwnAddress(before));
+    inheritance.moved_from[node.name()] = *old;
+  }
+  return inheritance;
+}
+
 class ClusterWriter {
  public:
   ClusterWriter(const pb::Cluster& cluster, std::string catalog, const fs::path& folder)
@@ -115,8 +164,17 @@ class ClusterWriter {
         authority_(OpenAuthority(secrets_, "ripplemap")),
         etcd_authority_(OpenAuthority(secrets_, "ripplemap-etcd")) {}
 
-  void WriteNode(const pb::Cluster::Node& node) {
-    pb::Config config = Begin(NodeConfigFile(folder_, node.name()), NewNodeConfig(cluster_, node));
+  void WriteNode(const pb::Cluster::Node& node, const Inheritance& inheritance) {
+    pb::Config fresh = NewNodeConfig(cluster_, node);
+    // Otherwise a site whose collectors are replaced one by one would delete what they were told to keep.
+    const auto longest = inheritance.retention_minutes.find(node.site());
+    if (fresh.has_collector() && longest != inheritance.retention_minutes.end() &&
+        longest->second > RetentionMinutes(fresh.collector())) {
+      fresh.mutable_collector()->set_retention_minutes(longest->second);
+    }
+    pb::Config config = Begin(NodeConfigFile(folder_, node.name()), fresh);
+    moved_ = inheritance.moved_from.contains(node.name());
+    if (moved_) MoveListeners(inheritance.moved_from.at(node.name()), node, config);
     config.set_site(node.site());
     const Identity identity{*ParseRole(node.role()), node.name()};
     if (config.has_etcd()) {
@@ -164,6 +222,7 @@ class ClusterWriter {
     current_ = file.parent_path();
     CreatePrivateFolder(current_);
     existing_.Clear();
+    moved_ = false;
     if (!fs::exists(file)) return fresh;
     existing_ = ReadExisting(file);
     return existing_;
@@ -196,7 +255,7 @@ class ClusterWriter {
     files.set_certificate(prefix + "certificate.pem");
     files.set_key(prefix + "key.pem");
     const fs::path trusted = current_ / files.authority();
-    if (!fs::exists(current_ / files.certificate()) || !fs::exists(trusted) ||
+    if (moved_ || !fs::exists(current_ / files.certificate()) || !fs::exists(trusted) ||
         ReadFile(trusted) != authority.certificate() || IsDue(ReadFile(current_ / files.certificate()))) {
       const Credentials credentials = authority.Issue(identity, hosts, days);
       Put(files.key(), credentials.key, kSecretFile);
@@ -214,46 +273,23 @@ class ClusterWriter {
   const Authority etcd_authority_;
   fs::path current_;
   pb::Config existing_;
+  bool moved_ = false;  // the current node's certificates have its old address
   ChangedFolders changed_{folder_};
 };
 
-// Where the config's lists say that its own node is.
-std::string OwnAddress(const pb::Config& config) {
-  const auto& peers = config.has_etcd()        ? config.etcd_members()
-                      : config.has_collector() ? config.collectors()
-                      : config.has_detector()  ? config.detectors()
-                                               : config.controllers();
-  const auto own = std::ranges::find(peers, config.name(), &pb::Peer::name);
-  return own == peers.end() ? "" : own->address();
-}
-
-// A node's config and certificate hold its address, and neither is made twice.
-void RefuseMovedNodes(const pb::Cluster& cluster, const fs::path& folder) {
-  for (const pb::Cluster::Node& node : cluster.nodes()) {
-    const fs::path file = NodeConfigFile(folder, node.name());
-    if (!fs::exists(file)) continue;
-    const pb::Config before = ReadExisting(file);
-    pb::Config after = before;
-    SetPeers(cluster, after);
-    if (OwnAddress(before) != OwnAddress(after)) {
-      throw Error("{} was at {}: to move it or change its role, first delete {}", node.name(),
-                  OwnAddress(before), file.parent_path().native());
-    }
-  }
-}
-
 }  // namespace
 
-std::vector<fs::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catalog, const fs::path& folder) {
+std::vector<fs::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catalog, const fs::path& folder,
+                                   const std::set<std::string>& moving) {
   CompleteCluster(cluster, catalog);
   for (const pb::Catalog::Host& host : catalog.hosts()) AgentConfigFile(folder, host.name());
-  RefuseMovedNodes(cluster, folder);
+  const Inheritance inheritance = ReadInheritance(cluster, folder, moving);
 
   CreatePrivateFolder(folder / "authority");
   const Descriptor lock = LockFolder(folder / "authority");
   const std::string catalog_text = FormatCatalog(catalog, CatalogFormat::kJson);
   ClusterWriter writer(cluster, catalog_text, folder);
-  for (const pb::Cluster::Node& node : cluster.nodes()) writer.WriteNode(node);
+  for (const pb::Cluster::Node& node : cluster.nodes()) writer.WriteNode(node, inheritance);
   for (const pb::Catalog::Host& host : catalog.hosts()) {
     if (!host.retired()) writer.WriteAgent(host);
   }
@@ -261,7 +297,15 @@ std::vector<fs::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catal
   writer.WriteClient(Role::kOperator);
   WriteFileDurably(CatalogCopy(folder), catalog_text);
   WriteFileDurably(ClusterFile(folder), ToYaml(cluster));
-  return writer.TakeChanged();
+  std::vector<fs::path> changed = writer.TakeChanged();
+  // No controller is healthy without etcd's quorum, which may need the members' new configs.
+  std::stable_partition(changed.begin(), changed.end(), [&](const fs::path& one) {
+    return std::ranges::any_of(cluster.nodes(), [&](const pb::Cluster::Node& node) {
+      return node.role() == "etcd" && one.filename() == node.name() &&
+             one.parent_path().filename() == "nodes";
+    });
+  });
+  return changed;
 }
 
 pb::Cluster LoadCluster(const fs::path& file) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,11 +15,12 @@
 
 namespace ripplemap {
 
-// Writes the folder, or brings it up to date: keys, and settings edited in the configs, are kept. Returns
-// the folders whose content changed, also in earlier runs that failed. Throws Error; a bad description
-// changes nothing.
+// Writes the folder, or brings it up to date: keys, and settings edited in the configs, are kept. Only the
+// nodes named in `moving` may have a new address. Returns the folders whose content changed, also in earlier
+// runs that failed, in an order to restart them in. Throws Error; a bad description changes nothing.
 std::vector<std::filesystem::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catalog,
-                                                const std::filesystem::path& folder);
+                                                const std::filesystem::path& folder,
+                                                const std::set<std::string>& moving = {});
 
 pb::Cluster LoadCluster(const std::filesystem::path& file);
 

@@ -33,6 +33,14 @@ class ClusterFolder : public testing::Test {
     node.set_site(site);
     node.set_address(address);
   }
+  static void Edit(const fs::path& file, const std::string& settings) {
+    pb::Config config;
+    pb::Config edits;
+    ParseYaml(ReadFile(file), file, config);
+    ParseYaml(settings, "edits", edits);
+    config.MergeFrom(edits);
+    WriteFile(file, ToYaml(config));
+  }
   std::vector<fs::path> Write() const { return WriteCluster(cluster_, catalog_, folder_.path()); }
 
   TemporaryFolder folder_;
@@ -130,6 +138,46 @@ TEST_F(ClusterFolder, RefusesToMoveANodeSilently) {
   Write();
   cluster_.mutable_nodes(0)->set_address("10.0.0.2");
   EXPECT_THAT([&] { Write(); }, FailsWith("etcd-1 was at 10.0.0.1:7410"));
+}
+
+TEST_F(ClusterFolder, AMovedNodeKeepsItsEditedSettings) {
+  Write();
+  const fs::path file = NodeConfigFile(folder_.path(), "collector-3");
+  Edit(file,
+       "{data_dir: /big, collector: {retention_minutes: 9000, flow_exports: {listen: '10.0.0.3:4739'}}}");
+  const std::string certificate = LoadCredentials(LoadConfig(file).tls()).certificate;
+  cluster_.mutable_nodes(5)->set_address("10.0.0.4");
+  cluster_.mutable_nodes(5)->set_port(9000);
+  EXPECT_THAT([&] { WriteCluster(cluster_, catalog_, folder_.path(), {"colector-3"}); },
+              FailsWith("has no node"));
+  WriteCluster(cluster_, catalog_, folder_.path(), {"collector-3"});
+  const pb::Config moved = LoadConfig(file);
+  EXPECT_EQ(moved.listen(), "10.0.0.4:9000");
+  EXPECT_EQ(moved.metrics_listen(), "127.0.0.1:9001");
+  EXPECT_EQ(moved.collector().flow_exports().listen(), "10.0.0.4:4739");
+  EXPECT_EQ(moved.collector().retention_minutes(), 9000);
+  EXPECT_EQ(moved.data_dir(), "/big");
+  EXPECT_NE(LoadCredentials(moved.tls()).certificate, certificate);
+  EXPECT_THAT(Write(), testing::IsEmpty());
+}
+
+TEST_F(ClusterFolder, ANewCollectorKeepsRecordsAsLongAsAnyOfItsSite) {
+  Write();
+  Edit(NodeConfigFile(folder_.path(), "collector-2"), "collector: {retention_minutes: 9000}");
+  fs::remove_all(NodeConfigFile(folder_.path(), "collector-1").parent_path());
+  cluster_.mutable_collector()->set_retention_minutes(60);
+  Add("collector", "west", "10.0.0.9");
+  Write();
+  EXPECT_EQ(LoadConfig(NodeConfigFile(folder_.path(), "collector-1")).collector().retention_minutes(), 9000);
+  EXPECT_EQ(LoadConfig(NodeConfigFile(folder_.path(), "collector-6")).collector().retention_minutes(), 1440);
+}
+
+TEST_F(ClusterFolder, ListsEtcdsMembersBeforeTheControllersThatNeedThem) {
+  Add("etcd", "east", "10.0.0.3");
+  Write();
+  cluster_.mutable_nodes()->RemoveLast();
+  EXPECT_THAT(Write(),
+              testing::ElementsAre(folder_.path() / "nodes/etcd-1", folder_.path() / "nodes/controller-1"));
 }
 
 TEST_F(ClusterFolder, RefusesTwoCopiesOnOneMachineExceptInATrial) {

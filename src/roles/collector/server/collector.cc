@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "plumbing/base/stop_signal.h"
+#include "plumbing/config/retention.h"
 #include "roles/collector/exports/exports.h"
 #include "roles/collector/server/site_folder.h"
 
@@ -35,7 +36,7 @@ Collector::Options OptionsFrom(const Node& node) {
   options.place = OwnPlace(config.collectors(), config.name());
   options.peers.erase(std::ranges::find(options.peers, config.name(), &CollectorLink::name));
   const pb::CollectorConfig& own = config.collector();
-  if (own.retention_minutes() > 0) options.retention = own.retention_minutes() * kMinute;
+  options.retention = RetentionMinutes(own) * kMinute;
   if (own.restore_after_seconds() > 0) options.restore_after = own.restore_after_seconds() * kSecond;
   return options;
 }
