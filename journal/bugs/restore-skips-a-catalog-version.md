@@ -10,6 +10,9 @@ State: fixed
 
 **Test.** `Recovery.ACatalogThatARestoreLeavesAsItWasKeepsItsVersion`.
 
-**Limit.** If the restore does change the catalog, or the last one was lost, `--catalog FILE` is still needed for the time just before the apply.
+**A second case**, from another such tester: if the last catalog was lost, the backup's must get a higher version, and 627 of 1,178 records lost their names. A catalog that a restore renumbers now keeps the version that it was applied as,
+and readers go by that (`Recovery.ACatalogThatARestoreRenumbersStillFollowsTheOneThatItReplaced`, `CatalogHistory.GivesEachTimeItsOwnCatalogOrNone`). Taking the number from the first map that had the catalog would fail for a backup made before that map.
 
-**Cost.** One comparison of two catalogs in each restore. None in recall, availability or format.
+**Limit.** Records from the time of a lost catalog get the names of the one before it.
+
+**Cost.** One comparison of two catalogs in each restore. None in recall or availability. A renumbered catalog has one more field, `applied_as`.

@@ -2,6 +2,8 @@
 
 #include <google/protobuf/util/time_util.h>
 
+#include "engine/catalog/version.h"
+
 namespace ripplemap::traffic {
 namespace {
 
@@ -32,12 +34,13 @@ CatalogHistory::CatalogHistory(Control& control, Micros from) {
   for (Micros until = INT64_MAX;;) {
     const Micros applied = MicrosOf(catalog.applied());
     const uint32_t version = catalog.version();
+    const uint32_t applied_as = VersionWhenApplied(catalog);
     periods_.emplace(applied, Period{Catalog(std::move(catalog)), until});
     const auto map = applied > from ? NewestMapBefore(control, applied) : nullptr;
     if (map == nullptr || map->catalog().version() >= version) return;
     catalog = map->catalog();
     // A catalog that was replaced before any map had it leaves a time without names.
-    until = catalog.version() + 1 == version ? applied : MicrosOf(map->published());
+    until = catalog.version() + 1 == applied_as ? applied : MicrosOf(map->published());
   }
 }
 

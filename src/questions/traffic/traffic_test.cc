@@ -90,6 +90,14 @@ TEST(CatalogHistory, GivesEachTimeItsOwnCatalogOrNone) {
   EXPECT_EQ(history.At(200 * kSecond)->host(0).name(), "second");
   EXPECT_EQ(history.At(399 * kSecond), nullptr);
   EXPECT_EQ(history.At(400 * kSecond)->host(0).name(), "fourth");
+
+  // A restore has only renumbered the second.
+  maps[2].mutable_catalog()->set_applied_as(2);
+  *maps[2].mutable_catalog()->mutable_applied() = maps[1].catalog().applied();
+  query::SavedMaps restored(maps, {});
+  const CatalogHistory kept(restored, 0);
+  ASSERT_NE(kept.At(199 * kSecond), nullptr);
+  EXPECT_EQ(kept.At(199 * kSecond)->host(0).name(), "first");
 }
 
 TEST(FlowLines, ErrorsNameTheLineAndField) {

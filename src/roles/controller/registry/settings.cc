@@ -128,6 +128,7 @@ pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted) 
   }
   if (current.version() == 0 || !google::protobuf::util::MessageDifferencer::Equals(merged, current)) {
     merged.set_version(current.version() + 1);
+    merged.clear_applied_as();
   }
   return merged;
 }

@@ -1,9 +1,11 @@
 #include "roles/controller/server/recovered_settings.h"
 
 #include <google/protobuf/util/message_differencer.h>
+#include <google/protobuf/util/time_util.h>
 
 #include <algorithm>
 
+#include "engine/catalog/version.h"
 #include "engine/mapper/mapper.h"
 #include "roles/controller/leader/founding.h"
 #include "roles/controller/registry/forks.h"
@@ -16,6 +18,7 @@ namespace {
 // A version names one catalog, and one that is skipped tells readers that a catalog is missing.
 bool IsUnchanged(pb::Catalog catalog, const pb::Catalog& present) {
   catalog.set_version(present.version());
+  catalog.set_applied_as(present.applied_as());
   return google::protobuf::util::MessageDifferencer::Equals(catalog, present);
 }
 
@@ -53,6 +56,7 @@ void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
   stored.mutable_settings()->set_revision(revision);
 
   bool whole = true;
+  uint32_t applied_as = VersionWhenApplied(saved);
   uint32_t version = std::max(saved.version(), present.settings().catalog_version() + 1);
   try {
     if (present.has_settings()) {
@@ -65,6 +69,10 @@ void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
       reply.mutable_left_out()->Assign(joined.left_out.begin(), joined.left_out.end());
       const bool unchanged = in_force.version() >= saved.version() && IsUnchanged(saved, in_force);
       version = unchanged ? in_force.version() : std::max(version, saved.version());
+      if (saved.applied() != before.applied() || unchanged) {
+        // The numbers of another line of catalogs say nothing about this one's.
+        applied_as = (same_cluster && !forked) || unchanged ? VersionWhenApplied(in_force) : version;
+      }
       if (!same_cluster || forked) {
         CarryBudgets(before, saved, stored);
         CarryBudgets(in_force, saved, stored);
@@ -77,6 +85,7 @@ void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
   pb::Policy& policy = *stored.mutable_settings()->mutable_policy();
   if (!whole && !policy.budget_ppm().empty()) policy.set_paused(true);
   saved.set_version(version);
+  saved.set_applied_as(saved.has_applied() && applied_as != version ? applied_as : 0);
   draft.blobs.push_back(SetCatalog(saved, stored));
   Sign(before_restore, DrawAuthor(), stored);
   stored.clear_earlier_catalogs();  // they may have other IDs

@@ -119,6 +119,7 @@ class Recovery : public testing::Test {
     Archive archive(machines_.members, nullptr);
     pb::Catalog catalog = ReadCatalog(archive, Stored().catalog());
     catalog.clear_version();
+    catalog.clear_applied_as();
     return settings.DebugString() + catalog.DebugString();
   }
 
@@ -328,6 +329,24 @@ TEST_F(Recovery, ACatalogThatARestoreLeavesAsItWasKeepsItsVersion) {
   Apply(3);  // another catalog under the same version
   Restore(backup_);
   EXPECT_GT(Stored().settings().catalog_version(), before.settings().catalog_version());
+}
+
+TEST_F(Recovery, ACatalogThatARestoreRenumbersStillFollowsTheOneThatItReplaced) {
+  const auto in_force = [&] {
+    Archive archive(machines_.members, nullptr);
+    return ReadCatalog(archive, Stored().catalog());
+  };
+  Apply(2);
+  BackUp(backup_);
+  const uint32_t version = in_force().version();
+  Apply(3);
+  Publish({"c"});
+  for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].Wipe();
+  ASSERT_TRUE(Restore(backup_).catalog_lost());
+  EXPECT_GT(in_force().version(), version + 1);
+  EXPECT_EQ(in_force().applied_as(), version);
+  Apply(3);
+  EXPECT_EQ(in_force().applied_as(), 0);
 }
 
 TEST_F(Recovery, ATakeoverGoesByTheVoteOfClocks) {
