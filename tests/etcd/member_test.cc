@@ -352,6 +352,23 @@ TEST_F(EtcdMembers, TheLastOfTwoGoesOnOnceTheOtherIsRemoved) {
   EXPECT_EQ(client_->Get("head").value_or(EtcdEntry()).value(), "before");
 }
 
+TEST_F(EtcdMembers, AnOnlyMemberTakesItsSeatAlongWhenItMoves) {
+  Kill({1, 3});
+  StartTheFirstWithOneMemberLess();
+  Put("head", "before");
+  Put("other", "key");
+  Kill({1, 2});
+  StartTheFirstWithOneMemberLess();
+  Kill({1});
+  const std::string before = config_.etcd_members(0).raft_address();
+  const std::string after = config_.etcd_members(2).raft_address();  // free again
+  WriteFile(File(1), absl::StrReplaceAll(ReadFile(File(1)), {{before, after}}));
+  Start({1});
+  Await("health", [&] { return nodes_.Problem(File(1)).empty(); });
+  EXPECT_EQ(client_->Members().at(0).peer_urls(0), "https://" + after);
+  EXPECT_EQ(client_->Get("head").value_or(EtcdEntry()).value(), "before");
+}
+
 // Written over in place, the files keep their inodes, and `anchor` is left alone, as on a volume.
 TEST_F(EtcdMembers, AVolumeThatIsRolledBackWithoutARebootFormsNoQuorumWithALaggingMember) {
   Put("head", "before");

@@ -251,6 +251,16 @@ void EtcdClient::PromoteMember(uint64_t id) {
   });
 }
 
+void EtcdClient::MoveMember(uint64_t id, const std::string& peer_url) {
+  wire::MemberUpdateRequest request;
+  request.set_id(id);
+  request.add_peer_urls(peer_url);
+  wire::MemberUpdateResponse response;
+  Call(Repeat::kSafe, [&](const auto& channel, auto* context) {
+    return wire::Cluster::Stub(channel).MemberUpdate(context, request, &response);
+  });
+}
+
 void EtcdClient::RemoveMember(uint64_t id) {
   wire::MemberRemoveRequest request;
   request.set_id(id);

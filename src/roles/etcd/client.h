@@ -75,6 +75,7 @@ class EtcdClient {
   // A learner follows the log, but has no vote until it is promoted, which fails until it has caught up.
   EtcdMember AddLearner(const std::string& peer_url);
   void PromoteMember(uint64_t id);
+  void MoveMember(uint64_t id, const std::string& peer_url);
   void RemoveMember(uint64_t id);
 
  private:

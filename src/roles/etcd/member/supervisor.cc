@@ -266,7 +266,14 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   // A seat that was there when the config was read is that of a member that an operator has moved or removed.
   // A later one is a new member's, which this config is too old to list.
   void ReviewSeats(EtcdClient& local) {
-    const std::vector<EtcdMember> members = local.Members();
+    std::vector<EtcdMember> members = local.Members();
+    // An only voter's seat is its own, wherever it was before. Nobody is left to give it a new one.
+    const auto voter = std::ranges::find(members, false, &EtcdMember::is_learner);
+    if (std::ranges::count(members, false, &EtcdMember::is_learner) == 1 && voter->name() == self_.name() &&
+        !FindMember(members, RaftUrl(self_))) {
+      local.MoveMember(voter->id(), RaftUrl(self_));
+      voter->set_peer_urls(0, RaftUrl(self_));
+    }
     if (first_members_.empty()) first_members_ = members;
     seats_ = std::ranges::count(members, false, &EtcdMember::is_learner);
     std::string problem;
