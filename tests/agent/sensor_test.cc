@@ -58,6 +58,7 @@ TEST_F(PacketTest, EachKindOfPacketGivesItsEvent) {
       {"FIN", {.flags = TH_FIN | TH_ACK}, kEventEnd},
       {"RST", {.flags = TH_RST}, kEventEnd},
       {"datagram", {.payload_bytes = 30, .udp = true}, kEventRequest},
+      {"empty datagram", {.udp = true}, kEventRequest},
       {"datagram for no socket", {.to_port = 9, .payload_bytes = 30, .udp = true}, std::nullopt},
   };
   for (const Case& test : cases) {

@@ -130,7 +130,8 @@ RIPPLE_INLINE uint32_t PayloadBytes(const struct __sk_buff* skb, const struct Pa
   const uint32_t transport_bytes = packet->protocol == IPPROTO_UDP ? kUdpHeaderBytes : packet->tcp.doff * 4;
   const uint32_t headers = packet->transport_offset + transport_bytes;
   const uint32_t ip_bytes = packet->ip_bytes != 0 ? packet->ip_bytes : skb->len - ETH_HLEN;
-  return ip_bytes > headers ? ip_bytes - headers : 0;
+  // An empty datagram is a message like any other, so it counts as one byte.
+  return ip_bytes > headers ? ip_bytes - headers : packet->protocol == IPPROTO_UDP;
 }
 
 RIPPLE_INLINE struct Tuple Reversed(const struct Tuple* tuple) {
