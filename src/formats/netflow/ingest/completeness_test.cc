@@ -384,6 +384,15 @@ TEST_F(KnownIssue, RepliesBetweenTwoListedUdpPortsAreCallsToo) {
 }
 
 // An exporter gets no acknowledgement, and sends nothing twice.
+// The record is that of a call that the host forwards.
+TEST_F(KnownIssue, ACallToAHostsUnlistedAddressIsNotRecorded) {
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{.client = 0x0b000001}, {.client = 0x0b000002, .server = 0x0a090002}});
+  const size_t recorded = Sealed("b", kSpan).flows.size();
+  ASSERT_GE(recorded, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recorded, 2), "recorded");
+}
+
 TEST_F(KnownIssue, ACrashLosesTheRecordsOfItsLastSecond) {
   RunUntil(kT + 10 * kSecond);
   Send(0, {{}});
