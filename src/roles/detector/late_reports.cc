@@ -1,12 +1,16 @@
 #include "roles/detector/late_reports.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "plumbing/base/file.h"
 #include "roles/detector/divide_report.h"
 
 namespace ripplemap::detector {
 namespace {
 
-constexpr Micros kKeptFor = 15 * kMinute;  // shards save twice a minute
+constexpr Micros kKeptFor = 15 * kMinute;
+constexpr Micros kLongestSave = kMinute;  // shards save twice a minute
 constexpr uint64_t kMostWaiting = 4096;
 constexpr size_t kBytesPerRequest = 4 * kMebibyte;
 
@@ -40,13 +44,21 @@ void LateReports::AddTo(pb::SyncRequest& request, uint32_t shards) const {
   }
 }
 
+void LateReports::CountSavingTime(const pb::SyncReply& reply, Micros now) {
+  uint64_t positions = 0;
+  for (const pb::SyncReply::Assignment& assignment : reply.assignments()) positions += assignment.saved();
+  if (std::exchange(positions_, positions) != positions)
+    saving_time_ += std::min(now - std::exchange(saved_at_, now), kLongestSave);
+}
+
 void LateReports::Follow(const pb::SyncReply& reply, bool new_term, Micros now) {
+  CountSavingTime(reply, now);
   for (Entry& entry : entries_) {
-    if (entry.serial > taken_serial_ && entry.serial <= reply.late_serial()) entry.taken_at = now;
+    if (entry.serial > taken_serial_ && entry.serial <= reply.late_serial()) entry.taken_at = saving_time_;
   }
   taken_serial_ = new_term ? 0 : std::max(taken_serial_, reply.late_serial());
   while (!entries_.empty() && entries_.front().serial <= taken_serial_ &&
-         now - entries_.front().taken_at > kKeptFor)
+         saving_time_ - entries_.front().taken_at > kKeptFor)
     entries_.pop_front();
 }
 

@@ -10,9 +10,9 @@
 
 namespace ripplemap::detector {
 
-// Reports that are out of their host's order. No position tells that one is saved, so each is kept for a
-// while after a leader has taken it, and a new leader gets it again. Times are by the steady clock. Not
-// thread-safe.
+// Reports that are out of their host's order. No position tells that one is saved, so each is kept until
+// its leader has gone on saving others for a while, and a new leader gets it again. Times are by the steady
+// clock. Not thread-safe.
 class LateReports {
  public:
   void Add(HostId host, SpanId span, pb::HostSummary sightings);
@@ -30,12 +30,17 @@ class LateReports {
     pb::HostReport report;
     bool ends_past = false;
     uint64_t serial = 0;
-    Micros taken_at = 0;
+    Micros taken_at = 0;  // by `saving_time_`
   };
+
+  void CountSavingTime(const pb::SyncReply& reply, Micros now);
 
   std::deque<Entry> entries_;
   uint64_t last_serial_ = 0;
   uint64_t taken_serial_ = 0;
+  uint64_t positions_ = 0;  // the sum of those that are saved
+  Micros saved_at_ = 0;
+  Micros saving_time_ = 0;  // stands still while nothing is saved
 };
 
 }  // namespace ripplemap::detector
