@@ -1,0 +1,14 @@
+# A window of 60 s that starts at a hold can have over 2% held
+
+State: open
+
+**Found by** an independent tester of the core (a model). Its checker saw 35 of 1,728 requests held in one such window, which is 2.03%, under faults. No clock minute passed 2%.
+
+**Cause.** The agent checks the clock minute and the last 60 s whenever it holds. `docs/promises.md` said "any 60 s", which also covers windows that end later, and so depends on requests that have not come yet.
+
+**No fix is possible.** If a service's traffic stops just after a hold, the window that starts at that hold has one request, and it was held. So only an agent that never holds can keep 2% in every window.
+More slack would make it rarer under steady traffic, at a cost in proofs for every service. The brief's "per minute" is kept. The page now says which windows are checked.
+
+**Test.** None. It would only show that one held request is over 2% of one.
+
+**Cost.** None.
