@@ -1,10 +1,14 @@
 # Measuring 0.3.1
 
-What the fixes of 0.3.1 cost, against 0.3.0 (b819424). Each bug's own cost in recall is in its file in `bugs/`. No fix was undone for its cost.
+What the fixes of 0.3.1 cost, against 0.3.0 (b819424). Each bug's own cost in recall is in its file in `bugs/`. One fix was [undone for its cost](#the-fix-that-was-undone).
 
 ## Recall and false claims
 
-The simulated recall in `docs/results.md`, and its last row of false claims, are from after [the last fixes](#what-the-last-fixes-of-false-claims-cost). The other long runs are of the engine in 25680e0. The long runs gave each seed to both `generate` and `simulate`, but for 9403, which was simulated with seed 1. They were all that ended in the time that we had:
+The simulated recall in `docs/results.md`, and its false claims with `owners`, are of a5d30be. The recall table's meshes were simulated with seed 1.
+The 460 hours had seeds 60000 to 60459, each given to both `generate` and `simulate`.
+Simulated with their own seeds, the three 15-minute rows gave 83.3 / 59.7% and 12.3% of waits, 10.7 / 6.5% and 0.4%, and 4.2 / 2.1%. No claim was false.
+
+The engine in 25680e0 had no false claim among 30,051 calls and 7,587 waits with `owners`, on seed 9403 and meshes of 400 services. Those runs gave each seed to both `generate` and `simulate`, but for 9403, which was simulated with seed 1. They were all that ended in the time that we had:
 
 | sensor | seeds |
 | --- | --- |
@@ -12,7 +16,7 @@ The simulated recall in `docs/results.md`, and its last row of false claims, are
 | `requests` | 7302, 7308, 7314 and 7326 |
 | `connections` | 7323 |
 
-The 1,020 short runs had seeds 40000 to 41019, given to both commands, and the engine of b2e19f48. The first 1,000 gave 29,787 waits, so we added 20. None was false. That engine still had a proof of late calls that a tester then
+Another 1,020 runs of 15 minutes had seeds 40000 to 41019, given to both commands, and the engine of b2e19f48. The first 1,000 gave 29,787 waits, so we added 20, for 139,301 calls and 30,364 waits. None was false. That engine still had a proof of late calls that a tester then
 fooled on real processes, so a clean simulation says nothing of scenes that it lacks.
 
 Before them, 136 runs with 18,901 calls and 3,975 waits, none false, had seeds 30000 to 30067 and 31000 to 31067, given to both commands. Their engine had the checks for [polling loops](bugs/timer-woken-by-a-reply.md), but not yet those for [a worker that is freed with no answer](bugs/blocked-worker-gets-neighbours-call.md).
@@ -152,8 +156,8 @@ Over 55 minutes of a small mesh, agents and etcd stayed flat, collectors grew by
 
 | figure | build |
 | --- | --- |
-| Simulated hours, and their false claims | 25680e0 |
-| Recall at 15 simulated minutes | The one that [stopped proving a shared process's late call](bugs/late-call-false-in-shared-process.md) |
+| Simulated recall, and false claims with `owners` | a5d30be |
+| False claims with the other sensors | 25680e0 |
 | The real stack, and the fault run of seed 31 | 44bcef9 |
 | The upgrade under faults | 6a95835 |
 | The independent checker's 62 faults | edb2fe1 |
@@ -174,22 +178,32 @@ Together, on the meshes of `docs/results.md`:
 
 | sensor and seed | due / all calls, and waits, before | after |
 | --- | --- | --- |
-| `owners`, 9403 | 93.6 / 83.1%, 19.4% | 91.2 / 81.6%, 15.0% |
-| `owners`, 5101 | 84.6 / 59.9%, 14.0% | 83.9 / 60.5%, 10.0% |
+| `owners`, 9403 | 93.6 / 83.1%, 19.4% | 91.2 / 80.9%, 17.5% |
+| `owners`, 5101 | 84.6 / 59.9%, 14.0% | 83.9 / 59.1%, 13.4% |
 | `requests`, 5101 | 23.4 / 14.3%, 7.4% | 11.7 / 7.1%, 1.1% |
 | `connections`, 5102 | 27.0 / 13.6% | 4.2 / 2.1% |
 
-[Asking for overlapping requests](bugs/timer-woken-by-a-reply.md) took the waits of `owners` on seed 5101 from 13.4 to 10.0%. The test with real softflowd still proves its three calls: in 110 and 125 s, on an overloaded machine.
+The test with real softflowd still proves its three calls: in 110 and 125 s, on an overloaded machine.
 None of these runs had a false claim, nor had seeds 50000 to 50099 with `owners`, or seven small runs without owners, which proved 71 calls.
 
-These floors of `tests/engine` were lowered, each to about 2 points under what its run now finds. Floors of calls fell with the four fixes above. Floors of waits fell with their calls, and with the need for overlapping requests.
+These floors of `tests/engine` were lowered, each to about 2 points under what its run now finds. Floors of calls fell with the four fixes above. Floors of waits fell with their calls.
 
 | mesh | due calls | waits |
 | --- | --- | --- |
 | `traps`, `hard-traps`, `route-traps` with `requests` | 70, 70, 40% to 47, 58, 18% | |
 | `hard-traps` with `connections` | 10 to 8% | |
 | `owner-traps` | 96 to 87% | 90 to 80% |
-| `shared-traps` | 76 to 50% | 56 to 27% |
-| generated, 60 services | 90 to 85% | 10 to 3% |
-| `traps`, `hard-traps`, `chain-traps`, `wait-traps` | | 64, 85, 62, 73% to 55, 68, 58, 59% |
-| `lockstep-traps`, `long-traps`, `demo` | | 63, 54, 66% to 31, 48, 48% |
+| `shared-traps` | 76 to 50% | 56 to 29% |
+| generated, 60 services | 90 to 85% | 10 to 7% |
+
+## The fix that was undone
+
+[Asking for overlapping requests](bugs/timer-woken-by-a-reply.md) (a95f290) was undone in a5d30be, and these floors went back up. The section above is without it.
+
+| waits | without it | with it |
+| --- | --- | --- |
+| `owners`, seed 9403, an hour | 17.5% | 15.0% |
+| `owners`, seed 5101, 15 minutes | 13.4% | 10.0% |
+| Floors of `traps`, `hard-traps`, `chain-traps`, `wait-traps` | 64, 85, 62, 73% | 55, 68, 58, 59% |
+| Floors of `lockstep-traps`, `long-traps`, `demo` | 63, 54, 66% | 31, 48, 48% |
+| Floors of `shared-traps` and the generated mesh | 29, 7% | 27, 3% |

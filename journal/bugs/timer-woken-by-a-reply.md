@@ -44,7 +44,7 @@ With one client that sends one request at a time, a polling loop has the records
 A test that asked for a proof from those same records now has a neighbour that is out of step.
 
 **Tried for waits, and undone.** A wait got no bet until four other requests had come during calls that had already lasted longer than most, and had released no answer. That ended the tester's false `waits`.
-But a service whose requests never overlap could then get no wait at all. Three independent testers' scenes, with stock nginx, Node and libpq, lost the true wait that they demand. Nine floors fell, and an hour's waits from 19.4 to 15.0%.
+But a service whose requests never overlap could then get no wait at all. Three independent testers' scenes, with stock nginx, Node and libpq, lost the true wait that they demand. Nine floors fell, and an hour's waits from 17.5 to 15.0%.
 Loops that other requests don't wake kept their false wait anyway. Counting any request during a call costs less, but one that comes before the timer is due shows nothing. A lag that is bounded by the period tells nothing either, since every hold is shorter.
 
 We judged the old fault the milder. While no other request comes, such a loop does answer when the reply arrives or its period ends, whichever is first. That is just what a wait with a short timeout does, a slow callee does slow it, and the map never says that a wait has no fallback.
