@@ -112,6 +112,44 @@ That rate overloads both builds. The new one was lower in each pair, but so was 
 We gave `pipeline` 270 s, which was too little. Five runs were killed while reading the records back, so that check never ended.
 The new build's third run was killed before it printed its figures. Its last line, 55 s into the sending, had the detectors 6.0 s behind.
 
+## From e6237af to a5d30be
+
+The same `ingest` and `pipeline` commands, alternately, on a machine that ran nothing else. Between the two builds are the fix for [a slow disk that seemed quick](bugs/slow-disk-seems-quick.md), and the detectors' last checks.
+
+| `ingest` | e6237af | a5d30be |
+| --- | --- | --- |
+| Flat out, million records a second | 111, 142, 137 | 136, 142, 133 |
+| Flat out, million records a CPU second | 8.9, 16.3, 16.1 | 16.3, 16.2, 16.3 |
+| Flat out, median acknowledgement, ms | 346, 283, 304 | 261, 294, 227 |
+| Flat out, slowest 1% of acknowledgements, ms | 999, 691, 692 | 1,029, 675, 1,027 |
+| Flat out, agents' moves to another collector | 64, 2, 0 | 6, 3, 11 |
+| At 9.6 million a second, cores | 1.41, 1.48, 1.54 | 1.32, 1.32, 1.38 |
+| At that pace, slowest 1% of acknowledgements, ms | 37, 37, 36 | 36, 36, 36 |
+| `nfcapd`, million records a CPU second | 4.2, 4.3, 4.3 | 4.1, 4.0, 4.2 |
+
+Neither build fell to b2e19f4's 34 million a second, so these runs don't show what caused that, or that the fix ended it.
+Our limit of 60 s sent each run a SIGTERM. Each still read all its records back and printed its figures, but `nfcapd`'s part comes last and may have been cut short.
+
+| `pipeline` | e6237af | a5d30be |
+| --- | --- | --- |
+| Million records a second | 13.8, 14.3, 14.3 | 14.3, 14.3, 14.3 |
+| Cores for all roles | 9.30, 7.91, 8.07 | 8.32, 8.74, 9.59 |
+| Collectors' cores | 3.43, 2.26, 2.31 | 2.41, 2.57, 3.09 |
+| Detectors' cores | 5.13, 5.02, 5.12 | 5.23, 5.49, 5.70 |
+| Controllers' cores | 0.46, 0.37, 0.37 | 0.40, 0.43, 0.51 |
+| Peak memory of all roles, GiB | 11.4, 10.4, 10.4 | 10.5, 10.7, 11.2 |
+| Slowest 1% of acknowledgements, ms | 4,370, 1,349, 1,470 | 1,550, 1,977, 2,747 |
+| Detectors' worst lag, s | 43.3, 12.4, 31.6 | 31.6, 26.6, 23.4 |
+| Detectors' lag at the end, s | 5.5, 4.5, 4.5 | 5.0, 4.6, 13.9 |
+| Reports' mean delay, s | 10.5, 6.0, 5.8 | 6.1, 7.1, 10.9 |
+| A round, on average, s | 0.20, 0.11, 0.09 | 0.12, 0.14, 0.20 |
+| Due calls proved, % | 61.5, 62.7, 63.0 | 61.4, 61.3, 61.0 |
+| False claims | 0, 0, 0 | 0, 0, 0 |
+
+The detectors' CPU is clear of the noise, 7% more by the medians, and about a point fewer of the due calls are proved. The other medians of cost are mostly worse too, but their ranges overlap.
+To save time we ended each run once it had printed its figures, so its records were not read back. `bench rounds`, `bench exports` and `agent_bench packets` were not run on these builds.
+The changelog sets these runs against 0.3.0's two that were not overloaded, in [The whole cluster](#the-whole-cluster), which ran at another time and with other seeds.
+
 ## The agent
 
 `agent_bench packets`, alternately, on a loaded machine, since the quiet one can't load BPF. Nanoseconds for each packet:
