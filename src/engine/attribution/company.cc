@@ -21,8 +21,9 @@ void Company::Excess::Add(const Channel& channel, const Message& request, const 
   const Offset end = std::min(doors.AfterRequest(channel, request, request.at, horizon).out, horizon);
   double excess = static_cast<double>(doors.OtherInputs(channel.service, first, end)) -
                   static_cast<double>(doors.OtherInputs(channel.service, 2 * first - end, first));
-  // A client on this host has an input of its own, but it has just run, so none of its jobs is overdue.
-  if (doors.IsLocal(channel, request)) excess -= 1;
+  // A client's own input is among them if it has this owner, but it has just run, so none of its jobs is
+  // overdue.
+  if (doors.MayBeOwnCall(channel, request)) excess -= 1;
   inputs.Add(excess);
 }
 

@@ -33,7 +33,11 @@ bool IsAnswered(const Channel& channel, const Message& request, Offset blur) {
 
 Doors::Doors(const HostSpan& span, uint32_t owner, const BlindSpots& blind_spots, Offset tick,
              std::span<const ServiceId> here)
-    : host_(span.host), sensor_(span.sensor), blur_(tick - 1), alone_(here.size() == 1) {
+    : host_(span.host),
+      sensor_(span.sensor),
+      blur_(tick - 1),
+      alone_(here.size() == 1),
+      whole_host_(owner == kUnknownOwner) {
   const auto may_be_its = [owner](uint32_t other) {
     return owner == kUnknownOwner || other == kUnknownOwner || other == owner;
   };
@@ -105,6 +109,7 @@ void Doors::AddChannel(const Channel& channel, const BlindSpots& blind_spots) {
 void Doors::AddLocalCalls(const Channel& channel) {
   for (const Message& call : channel.requests) {
     const HostId server = channel.peers[call.peer].host;
+    if (server == host_ && !whole_host_) own_connections_.insert(ConnectionOf(channel, call));
     if (server == kNoHost || (server == host_ && sensor_ == Sensor::kConnections))
       servers_[channel.service].requests.Add(call.at, call.at + blur_, ConnectionOf(channel, call));
   }
@@ -126,6 +131,11 @@ Offset Doors::FirstOfNeighbours(Passages Server::*list, ServiceId service, Offse
     if (id != service) first = std::min(first, (server.*list).FirstFrom(from));
   }
   return first;
+}
+
+bool Doors::MayBeOwnCall(const Channel& channel, const Message& request) const {
+  return IsLocal(channel, request) &&
+         (whole_host_ || own_connections_.contains(ConnectionOf(channel, request)));
 }
 
 size_t Doors::OtherInputs(ServiceId service, Offset first, Offset end) const {

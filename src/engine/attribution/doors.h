@@ -39,6 +39,8 @@ class Doors {
   bool IsLocal(const Channel& channel, const Message& message) const {
     return channel.peers[message.peer].host == host_;
   }
+  // Whether one of the owner's own programs may have sent the request.
+  bool MayBeOwnCall(const Channel& channel, const Message& request) const;
   // Whether the answer on this message's connection may go to a program on this host with nothing in the
   // records to show when.
   bool HidesAnswer(const Channel& channel, const Message& message) const {
@@ -75,10 +77,12 @@ class Doors {
   Sensor sensor_;
   Offset blur_;  // by which two times may be in the wrong order
   bool alone_;
+  bool whole_host_;  // the owner is unknown
   Offset until_ = kWholeSpan;
   Offset open_until_ = -kNever;
   double untimed_inputs_ = 0;
-  absl::flat_hash_set<uint64_t> kept_open_;  // connections whose end says nothing of their first answer
+  absl::flat_hash_set<uint64_t> kept_open_;        // connections whose end says nothing of their first answer
+  absl::flat_hash_set<uint64_t> own_connections_;  // on which the owner may have called its own services
   Passages calls_;
   Passages replies_;
   Passages open_calls_;  // as Server::open

@@ -45,7 +45,25 @@ TEST_F(HostRacesTest, ANeighboursJobThatARequestWakesIsNotTakenForItsCall) {
   EXPECT_LT(Run(20, change)[kCall], kNoProof);
 }
 
-// The same, but a timer that keeps step with the requests leaves the job. The records are those of a true
+// The same, with a client in another of the host's processes.
+TEST_F(HostRacesTest, ALocalClientOfAnotherOwnerHidesNoNeighbourInStep) {
+  const auto change = [](HostSpan& span) {
+    AddEarlierNeighbour(span, 10'000);
+    AddLocalClient(span, span.owners.size());
+    span.owners.push_back({.name = "client"});
+  };
+  EXPECT_LT(Run(20, change)[kCall], kNoProof);
+}
+
+TEST_F(HostRacesTest, TheRequestOfANeighbourThatIsTheClientIsNoWorkInStep) {
+  const auto change = [](HostSpan& span) {
+    AddEarlierNeighbour(span, 10'000);
+    AddLocalClient(span, 1);
+  };
+  EXPECT_GT(Run(20, change)[kCall], kProof);
+}
+
+// A timer that keeps step with the requests leaves kSide's job. The records are those of a true
 // call.
 TEST_F(KnownIssue, ANeighboursTimerThatARequestWakesIsNotTakenForItsCall) {
   const auto change = [](HostSpan& span) {

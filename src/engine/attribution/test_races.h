@@ -56,9 +56,15 @@ class HostRacesTest : public testing::Test {
   // Makes the records of a client on the host whose connections stay open until its calls have ended.
   static void AsLocalConnections(HostSpan& span) {
     span.sensor = Sensor::kConnections;
+    AddLocalClient(span, 1);
+  }
+
+  // Makes kFront's requests the calls of one of the host's owners.
+  static void AddLocalClient(HostSpan& span, uint32_t owner) {
     span.channels[0].peers[0].host = kApp;
     Channel local = span.channels[0];
     local.inbound = false;
+    local.owner = owner;
     local.trials.clear();
     span.channels.push_back(local);
   }
