@@ -1,5 +1,6 @@
 // The status must say what is paused or refused.
 #include <algorithm>
+#include <set>
 
 #include "mesh/faults/check/facts.h"
 #include "mesh/faults/check/verdict.h"
@@ -72,13 +73,12 @@ Micros NextFaultOf(const std::string& host, Micros after, const History& events)
   return next;
 }
 
-// By how much the status's count has risen in all. It falls when collectors are lost.
-uint64_t OverrunsCounted(const History& events) {
-  uint64_t counted = 0;
-  uint32_t last = 0;
+// When the status first counted each overrun. Its count falls while a site's collectors are out of reach, so
+// only a new peak is news.
+std::multiset<Micros> OverrunsCounted(const History& events) {
+  std::multiset<Micros> counted;
   for (const Event& event : EventsOf(events, Event::kStatus)) {
-    counted += event.status().overruns() - std::min(last, event.status().overruns());
-    last = event.status().overruns();
+    while (counted.size() < event.status().overruns()) counted.insert(event.at());
   }
   return counted;
 }
@@ -87,7 +87,7 @@ uint64_t OverrunsCounted(const History& events) {
 
 void CheckOverrunsShown(const History& events, Finding& finding) {
   const Nodes nodes = NodesOf(events);
-  uint64_t due = 0;
+  std::multiset<Micros> unclaimed = OverrunsCounted(events);
   for (const Event& event : EventsOf(events, Event::kHold)) {
     const history::Hold& hold = event.hold();
     if (hold.until() - hold.from() <= kLongestHold + kWireBeyondAgent) continue;
@@ -101,8 +101,9 @@ void CheckOverrunsShown(const History& events, Finding& finding) {
           later.at() > hold.from() + kTimeToNotice && IsRunning(later.status(), nodes.at(hold.host()).site());
     }
     // Once a host is named, it stays so. Only the count shows its later holds.
-    due += answers >= 2;
-    shown = shown && OverrunsCounted(events) >= due;
+    const auto count = unclaimed.lower_bound(hold.from());
+    shown = shown && count != unclaimed.end();
+    if (shown && answers >= 2) unclaimed.erase(count);
     finding.counts["holds over 5 ms that the status showed"] += shown;
     if (shown || answers < 2) continue;
     finding.Breach(hold.from(), "the status never showed that {} held for {} us", hold.host(),

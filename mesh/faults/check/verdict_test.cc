@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 
@@ -96,6 +97,51 @@ TEST_F(VerdictTest, AStallExcusesOnlyAHoldThatTheStatusShows) {
   EXPECT_EQ(Judge().findings[kBudget].counts[kLongestHoldSeen], 9000);
   Add(20000, "hold { host: 'app1' from: 20000 until: 28000 stalled: 7000 }");
   ExpectBreach(kBudget, "never showed that app1 held for 8000 us");
+}
+
+class OverrunCountTest : public VerdictTest {
+ protected:
+  void AddOverrun(int second) {
+    const Micros from = second * ripplemap::kSecond;
+    Add(from, fmt::format("hold {{ host: 'app1' from: {} until: {} stalled: 7000 }}", from, from + 9000));
+  }
+
+  void AddCount(int second, int overruns, const std::string& hosts = "'app1'") {
+    Add(second * ripplemap::kSecond,
+        fmt::format("status {{ sites {{ name: 'east' running: true }} overruns: {} "
+                    "problems {{ hosts: [{}] reason: 'some holds have lasted over 5 ms' }} }}",
+                    overruns, overruns > 0 ? hosts : ""));
+  }
+};
+
+TEST_F(OverrunCountTest, ACountThatFallsAndReturnsShowsNoFurtherHold) {
+  AddOverrun(1);
+  AddOverrun(2);
+  AddCount(20, 1);
+  AddCount(21, 0);
+  AddCount(22, 1);
+  ExpectBreach(kBudget, "never showed that app1");
+  AddCount(23, 2);
+  EXPECT_TRUE(Judge().Kept());
+}
+
+TEST_F(OverrunCountTest, WhatWasCountedBeforeAHoldDoesNotShowIt) {
+  AddOverrun(2);
+  for (const int second : {1, 20, 21}) AddCount(second, 1);
+  ExpectBreach(kBudget, "never showed that app1");
+  AddCount(22, 2);
+  EXPECT_TRUE(Judge().Kept());
+}
+
+using KnownIssueOfVerdicts = OverrunCountTest;
+
+// The other host's was too short for the capture to be sure of.
+TEST_F(KnownIssueOfVerdicts, AnotherHostsOverrunPaysForAnUncountedOne) {
+  AddOverrun(1);
+  AddOverrun(2);
+  AddCount(20, 1);
+  AddCount(21, 2, "'app1', 'app2'");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Judge().Kept()), "");
 }
 
 TEST_F(VerdictTest, AStallExcusesNothingThatARunningAgentCouldHaveEndedFromAnotherCpu) {
