@@ -16,8 +16,8 @@ constexpr uint16_t kListedProxyPort = kProxyPort + 1;
 constexpr uint16_t kSecondProxyPort = 15003;
 constexpr const char* kSibling = "10.9.0.7";
 
-// One port has a request from outside. Returns whether many local calls to Rig::kPort get a trial.
-bool LocalCallsEarn(const std::function<void(int calls)>& call, uint16_t outside_port = 81,
+// `outside_port` has a request from outside. Returns whether many local calls to Rig::kPort get a trial.
+bool LocalCallsEarn(const std::function<void(int calls)>& call, std::optional<uint16_t> outside_port = 81,
                     const std::function<void()>& prepare = {}) {
   const TestNetwork network;
   if (prepare) prepare();
@@ -29,12 +29,14 @@ bool LocalCallsEarn(const std::function<void(int calls)>& call, uint16_t outside
   plan.mutable_instances(0)->set_sibling_clients(PackAddresses({Address::Parse(kSibling).value()}));
   plan.add_instances()->add_listeners()->set_port(kListedProxyPort);
   path.Plan(plan);
-  const Frame syn = {.to_port = outside_port};
-  path.Receive(syn);
-  path.Send(syn.Answer(TH_SYN | TH_ACK));
-  path.Receive(syn.Answer(TH_SYN | TH_ACK).Answer(TH_ACK | TH_PUSH, 100));
+  if (outside_port) {
+    const Frame syn = {.to_port = *outside_port};
+    path.Receive(syn);
+    path.Send(syn.Answer(TH_SYN | TH_ACK));
+    path.Receive(syn.Answer(TH_SYN | TH_ACK).Answer(TH_ACK | TH_PUSH, 100));
+  }
   call(100);
-  EXPECT_GT(path.instance().requests, 100U);
+  EXPECT_GE(path.instance().requests, outside_port ? 101U : 100U);
   return path.instance().trials > 0;
 }
 
@@ -74,12 +76,26 @@ TEST(OwnCallsTest, ANeighboursCallsDo) {
 
 void CallFromAfar(int calls) { Call(kClient, TestNetwork::kServerV4, Rig::kPort, calls); }
 
+void MakeClientASibling() {
+  ShellIn(kClient, fmt::format("ip address add {0}/24 dev wire && ip route add {1} dev wire src {0}",
+                               kSibling, TestNetwork::kServerV4));
+}
+
 TEST(OwnCallsTest, CallsFromAnotherInstancesHostEarnNoHoldsButThoseFromOtherHostsDo) {
-  EXPECT_FALSE(LocalCallsEarn(CallFromAfar, Rig::kPort, [] {
-    ShellIn(kClient, fmt::format("ip address add {0}/24 dev wire && ip route add {1} dev wire src {0}",
-                                 kSibling, TestNetwork::kServerV4));
-  }));
+  EXPECT_FALSE(LocalCallsEarn(CallFromAfar, Rig::kPort, MakeClientASibling));
   EXPECT_TRUE(LocalCallsEarn(CallFromAfar, Rig::kPort));
+}
+
+// As a leader calls a follower, perhaps many times for one request.
+TEST(KnownIssue, AnInstanceThatOnlyItsSiblingCallsEarnsHolds) {
+  const bool earn = LocalCallsEarn(CallFromAfar, std::nullopt, MakeClientASibling);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earn), "");
+}
+
+TEST(KnownIssue, AnotherProgramOnASiblingsHostEarnsNoHoldsBesideAHealthCheck) {
+  const auto call = [](int calls) { CallAsNeighbour(Rig::kPort, calls, kClient, TestNetwork::kServerV4); };
+  const bool earn = LocalCallsEarn(call, Rig::kPort, MakeClientASibling);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(earn), "");
 }
 
 // The client's node stands for a balancer: this program answers here, and its calls come back from there.
@@ -157,11 +173,30 @@ TEST(OwnCallsTest, NorDoThoseThroughTwoProxies) {
   }));
 }
 
+TEST(OwnCallsTest, AnAnswerOfTheOuterProxyToAnotherPaysForOnlyOneCall) {
+  EXPECT_FALSE(LocalCallsEarn([](int calls) {
+    const std::jthread inner = StartProxy(calls + 10);
+    const std::jthread outer = StartProxy(calls + 10, kSecondProxyPort, kProxyPort);
+    CallLocally(kSecondProxyPort, 2);
+    CallAsNeighbour(kSecondProxyPort, 10);
+    CallLocally(kSecondProxyPort, calls - 2);
+  }));
+}
+
 TEST(OwnCallsTest, TheCallsOfOthersThroughTheSameProxyDo) {
   EXPECT_TRUE(LocalCallsEarn([](int calls) {
     const std::jthread proxy = StartProxy(calls + 10);
     CallLocally(kProxyPort, 10);
     CallAsNeighbour(kProxyPort, calls);
+  }));
+}
+
+TEST(OwnCallsTest, SoDoThoseThroughTwoProxies) {
+  EXPECT_TRUE(LocalCallsEarn([](int calls) {
+    const std::jthread inner = StartProxy(calls + 10);
+    const std::jthread outer = StartProxy(calls + 10, kSecondProxyPort, kProxyPort);
+    CallLocally(kSecondProxyPort, 10);
+    CallAsNeighbour(kSecondProxyPort, calls);
   }));
 }
 

@@ -3,14 +3,15 @@
 // A family is a program with the processes that it has forked, such as a proxy and its workers. A call is the
 // instance's own if its family has answered for that instance. A program that the instance calls at an
 // unlisted port may pass those calls back, so it gets to make one call as a neighbour for each answer that it
-// gives to others, at any port. The same goes for any program that it calls in turn.
+// gives to others, at any port. The same goes for any program that it calls in turn, which may also spend
+// what the outer one has saved.
 #pragma once
 
 #include "roles/agent/kernel/bpf/owner.h"
 #include "roles/agent/kernel/bpf/translation.h"
 #include "roles/agent/kernel/bpf/visit.h"
 
-enum { kMostSavedAnswers = 256 };
+enum { kMostSavedAnswers = 256, kMostProxiesAsked = 3 };
 
 struct FamilyKey {
   uint32_t family;
@@ -22,6 +23,8 @@ DEFINE_MAP(family_instances, BPF_MAP_TYPE_LRU_HASH, 0, kMaxSenders, uint32_t, ui
 // For such a proxy. Under instance 0, how many answers it has given. Under
 // another, how many of those went to that instance, or have been spent on calls to it.
 DEFINE_MAP(proxy_answers, BPF_MAP_TYPE_LRU_HASH, 0, kMaxSenders, struct FamilyKey, uint32_t);
+// The proxy that each such proxy has answered last.
+DEFINE_MAP(outer_proxies, BPF_MAP_TYPE_LRU_HASH, 0, kMaxSenders, uint32_t, uint32_t);
 
 // Returns 0 if this packet doesn't tell. A fork keeps the address of the stack, and an exec draws a new one.
 RIPPLE_INLINE uint32_t FamilyOfSender(struct __sk_buff* skb) {
@@ -46,6 +49,14 @@ RIPPLE_INLINE uint32_t* AnswersOf(const struct FamilyKey* key, uint32_t at_first
   return bpf_map_lookup_elem(&proxy_answers, key);
 }
 
+RIPPLE_INLINE void NoteOuterProxy(const struct Flow* flow, uint32_t instance) {
+  const struct FamilyKey caller = {flow->client_family, instance};
+  if (caller.family == flow->server_family || bpf_map_lookup_elem(&answerers, &caller)) return;
+  const uint32_t inner = flow->server_family;
+  const uint32_t* last = bpf_map_lookup_elem(&outer_proxies, &inner);
+  if (!last || *last != caller.family) bpf_map_update_elem(&outer_proxies, &inner, &caller.family, BPF_ANY);
+}
+
 __noinline int NoteProxysAnswer(const struct Flow* flow) {
   if (!flow) return 0;
   const uint32_t* caller =
@@ -60,8 +71,23 @@ __noinline int NoteProxysAnswer(const struct Flow* flow) {
   if (makes_proxy && !bpf_map_lookup_elem(&family_instances, &key.family))
     bpf_map_update_elem(&family_instances, &key.family, &key.instance, BPF_NOEXIST);
   uint32_t* spent = makes_proxy ? AnswersOf(&key, before) : bpf_map_lookup_elem(&proxy_answers, &key);
-  if (spent) __sync_fetch_and_add(spent, 1);
+  if (!spent) return 0;
+  __sync_fetch_and_add(spent, 1);
+  NoteOuterProxy(flow, key.instance);
   return 0;
+}
+
+// Returns false if the proxy has saved none.
+RIPPLE_INLINE bool SpendAnswer(struct FamilyKey* proxy) {
+  uint32_t* spent = bpf_map_lookup_elem(&proxy_answers, proxy);
+  proxy->instance = 0;
+  const uint32_t* given = bpf_map_lookup_elem(&proxy_answers, proxy);
+  if (!spent || !given) return false;
+  const int32_t saved = (int32_t)(*given - *spent);
+  if (saved < 0) *spent = *given;
+  if (saved > kMostSavedAnswers) *spent = *given - kMostSavedAnswers;
+  if (saved > 0) __sync_fetch_and_add(spent, 1);
+  return saved > 0;
 }
 
 // Ask once for each call to an instance from a known family.
@@ -69,16 +95,14 @@ __noinline int IsOwnCall(const struct Flow* flow) {
   if (!flow) return false;
   struct FamilyKey key = {flow->client_family, flow->instance};
   if (bpf_map_lookup_elem(&answerers, &key)) return true;
-  uint32_t* spent = bpf_map_lookup_elem(&proxy_answers, &key);
-  if (!spent) return false;
-  key.instance = 0;
-  const uint32_t* given = bpf_map_lookup_elem(&proxy_answers, &key);
-  if (!given) return true;
-  const int32_t saved = (int32_t)(*given - *spent);
-  if (saved < 0) *spent = *given;
-  if (saved > kMostSavedAnswers) *spent = *given - kMostSavedAnswers;
-  if (saved > 0) __sync_fetch_and_add(spent, 1);
-  return saved <= 0;
+  if (!bpf_map_lookup_elem(&proxy_answers, &key)) return false;
+  for (int asked = 0; asked < kMostProxiesAsked; ++asked) {
+    if (SpendAnswer(&key)) return false;
+    const uint32_t* outer = bpf_map_lookup_elem(&outer_proxies, &key.family);
+    if (!outer) break;
+    key = (struct FamilyKey){*outer, flow->instance};
+  }
+  return true;
 }
 
 RIPPLE_INLINE void LearnServersFamily(struct __sk_buff* skb, const struct Visit* visit, struct Flow* flow) {
