@@ -25,6 +25,9 @@ Tests: `StalledDespiteWatchdogTest.*` and `VerdictTest.AStallExcusesNothingThatA
 
 **Counted.** The status names a host for good after its first overrun, which excused all its later ones. Now the status's count must rise for each.
 
+An independent tester of the agent (a model) then edited a real run's history to have three overruns, of which the status counted one, and the checker passed it. The count falls while a site's collectors are out of reach, and each return was taken for a rise.
+Now only a new peak counts, and only for one hold that began before it (`OverrunCountTest.*`). So a run would also fail if all of a site's collectors lost a count for good, and a later overrun only made up for it.
+
 **Six delays, two counted.** Three runs of an independent checker (by a model) had six requests delayed by over 5 ms, all in stalls. We matched them with the agents' logs and records.
 
 | delay | finding |
@@ -37,4 +40,5 @@ Tests: `StalledDespiteWatchdogTest.*` and `VerdictTest.AStallExcusesNothingThatA
 
 So the agent counts until it gives a packet back to the kernel, and can't see a stall after that.
 
-**Left.** The capture shows no CPUs, so any two count. The probe dates a stall only to within 1 ms. `agent_bench audit` and the sum of one request's holds still accept a stall of one CPU.
+**Left.** The capture shows no CPUs, so any two count (`KnownIssue.StallsOfAnyTwoCpusExcuseAHold`). The status has one count for all hosts, so another host's later overrun can pay for an uncounted one, if the capture shows it as under 5.5 ms (`KnownIssueOfVerdicts.AnotherHostsOverrunPaysForAnUncountedOne`).
+The probe dates a stall only to within 1 ms. `agent_bench audit` and the sum of one request's holds still accept a stall of one CPU.
