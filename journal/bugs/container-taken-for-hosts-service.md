@@ -10,8 +10,13 @@ So did the caller of a container that redirects its port to a proxy. A stranger 
 **Cause.** Traffic to an address with no recorded listener went to whichever socket had that port on every address. But "every address" means the host's, and a container's listeners are known only once its program has sent something.
 The agent checked this when it named a request's owner, and the resolver then guessed again without the check.
 
-**Fix.** The resolver uses such a socket only at loopback, or at an address where the agent gave such a socket a request in the same span. Other traffic is listed at its address and port, with no service.
+**A fix that failed.** The resolver first used such a socket only at an address where the agent had given it a request in the same span. A retester (a model) showed three regressions.
+Idle pools and health checks at a host's unlisted public address were cut, as were busy clients at an address that only a local route gives it, and one scan of a floating address got a stranger through `--strict`.
+A span without requests doesn't show whose an address is. Only the agent knows.
 
-**Test.** `Resolve.ASocketBoundToEveryAddressTakesNothingThatGoesToAContainer`.
+**Fix.** With its owners, the agent lists the addresses that were called on its host but are not the host's, by its interfaces and routes. Traffic to those goes to no socket that is bound to every address.
+The list is an owner with no name, so the format is unchanged. The agent also names the owner at an address that a local route gives the host.
 
-**Cost.** An idle pool or a probe at an unlisted address of the host, in a span with no request there, is listed by address and not by service.
+**Tests.** `Resolve.ASocketBoundToEveryAddressTakesNothingThatGoesToAContainer` and `RecorderTest.ListsTheCalledAddressesThatAreNotTheHosts`.
+
+**Cost.** A set lookup for each inbound connection, and a route lookup for each called container in each span. A 0.3.0 agent sends no such list.

@@ -219,6 +219,16 @@ class RulesTest(unittest.TestCase):
             self.assertEqual(self.lab.passes(Call(HOSTS["h3"][0], server, PORTS[0], True)),
                              not watched and not strict, (watched, known, strict))
 
+    def test_answered_datagrams_to_an_unlisted_address_are_calls(self) -> None:
+        server = UNLISTED["h1"][0]
+        sent = {"host": "h3", "server_address": server, "port": PORTS[0], "transport": "udp", "answered": True}
+        found = [{"service": "s", "address": server, "port": PORTS[0], "udp": True}]
+        for known in (False, True):
+            self.save({"port": PORTS[0], "protocol": "UDP"}, unexplained=[sent],
+                      watched_hosts=["h1"], unlisted_listeners=found * known)
+            self.apply(["s"])
+            self.assertTrue(self.lab.passes(Call(HOSTS["h3"][0], server, PORTS[0], True)), known)
+
     def test_egress_covers_unlisted_addresses_and_containers(self) -> None:
         self.save({"port": PORTS[0]})
         self.apply(["s", "--egress"])

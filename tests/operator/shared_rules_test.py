@@ -6,7 +6,7 @@ import socket
 import subprocess
 import tempfile
 import unittest
-from itertools import product
+from itertools import cycle, product
 from pathlib import Path
 from typing import NamedTuple
 
@@ -153,6 +153,13 @@ class SharedRulesTest(unittest.TestCase):
                 for client in (net.stranger, net.client):
                     self.assertEqual(self.lab.passes(Call(client, net.guarded, PORT, udp)),
                                      client == net.client, (client, udp, holder))
+
+    def test_a_refused_datagram_spoils_none_that_only_has_its_length(self) -> None:
+        self.lab.lengths = cycle([4])
+        for net in (V4, V6):
+            # Each comes from a new socket, and so has a new IP ID or flow label.
+            self.assertFalse(self.arrives(net, True, net.stranger, net.guarded))
+            self.assertTrue(self.lab.arrives(Call(net.stranger, net.other, PORT, True), net.backend, 20001), net.ip)
 
     @unittest.expectedFailure
     def test_a_refused_datagram_spoils_none_with_the_same_length_and_id(self) -> None:

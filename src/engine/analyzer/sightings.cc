@@ -16,7 +16,7 @@ size_t FingerprintOf(const pb::HostSummary::Flow& flow) {
   return absl::HashOf(flow.inbound(), flow.service(), absl::MakeConstSpan(services.data(), services.size()),
                       flow.owner().name(), flow.address(), flow.server_address(), flow.port(), flow.udp(),
                       flow.unconfirmed(), flow.datagrams(), flow.requests() > 0, flow.unanswered_port(),
-                      flow.to_group(),
+                      flow.to_group(), flow.answered(),
                       absl::MakeConstSpan(flow.answered_ports().data(), flow.answered_ports().size()));
 }
 

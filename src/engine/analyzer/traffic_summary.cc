@@ -84,7 +84,8 @@ void TrafficSummary::AddOther(const OtherTraffic& other, uint32_t owner) {
                            : At({other.inbound, other.service, owner, {}, 0, false, {}});
   counts.tcp |= !udp;
   counts.datagrams |= udp;
-  counts.answered |= answered || (!udp && other.kind != OtherTraffic::Kind::kProbe);
+  counts.answered |= answered || (other.answered && unlisted && !other.inbound) ||
+                     (!udp && other.kind != OtherTraffic::Kind::kProbe);
   counts.unanswered = unanswered;
   counts.to_group |= other.to_group;
   counts.exported |= other.exported != OtherTraffic::Exported::kNo;
@@ -129,6 +130,7 @@ pb::HostSummary TrafficSummary::Take() {
     flow.set_udp(!counts.tcp);
     flow.set_datagrams(inbound && counts.datagrams);
     flow.set_unconfirmed(!counts.answered && (service == kNoService ? inbound && counts.exported : !inbound));
+    flow.set_answered(counts.answered && udp && service == kNoService && !inbound);
     flow.set_requests(counts.requests);
     flow.set_holds(counts.holds);
     flow.set_open_connections(counts.open_connections);

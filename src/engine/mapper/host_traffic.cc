@@ -92,7 +92,9 @@ bool HostTraffic::Add(FlowKey key, const Flow& counts, bool called) {
   const auto was_told = [&](SpanId told) {
     return counts.seen_in < last_span && counts.seen_in <= told && told <= last_span;
   };
-  const bool confirmed = !counts.unconfirmed && std::exchange(flow.unconfirmed, false);
+  const bool confirmed = (!counts.unconfirmed && std::exchange(flow.unconfirmed, false)) ||
+                         (counts.answered_spans && !IsAnswered(flow));
+  flow.answered_spans = std::max(flow.answered_spans, counts.answered_spans);
   if (!counts.unconfirmed) flow.confirmed_spans = counts.confirmed_spans;
   const bool may_call = called || sensor == Sensor::kConnections;
   if (was_told(may_call ? flow.called_in : flow.seen_in)) return confirmed;

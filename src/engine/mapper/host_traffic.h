@@ -65,6 +65,8 @@ class HostTraffic {
     SpanId called_in = 0;
     SpanId seen_in = 0;
     uint64_t first_spans = 0;  // the host's, when its services were listed. Its rate is an average since then
+    std::optional<uint64_t>
+        answered_spans;  // the host's, when it was last answered, as in pb::HostSummary::Flow
   };
   using Flows = absl::btree_map<FlowKey, Flow>;
 
@@ -81,6 +83,10 @@ class HostTraffic {
   double RequestsPerSecondTo(ServiceId service) const;
   // How long the host's complete records have been without the flow.
   Micros Silence(const Flow& flow) const { return static_cast<Micros>(spans - flow.spans) * kSpanLength; }
+  bool IsAnswered(const Flow& flow) const {
+    return flow.answered_spans &&
+           static_cast<Micros>(spans - *flow.answered_spans) * kSpanLength < kSilenceToRemove;
+  }
   // Whether none of its calls has arrived for a day.
   bool HasLapsed(const Flow& flow) const {
     return static_cast<Micros>(spans - flow.confirmed_spans) * kSpanLength >= kSilenceToRemove;

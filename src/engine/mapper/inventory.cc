@@ -124,7 +124,8 @@ HostTraffic::Flow Inventory::CountsOf(const pb::HostSummary::Flow& flow, const H
           .server = ServerIn(flow),
           .called_in = flow.requests() > 0 ? span : 0,
           .seen_in = span,
-          .first_spans = host.spans - std::min(host.spans, listed_for)};
+          .first_spans = host.spans - std::min(host.spans, listed_for),
+          .answered_spans = flow.answered() ? std::optional(host.spans) : std::nullopt};
 }
 
 void Inventory::AddFlow(HostId id, const FlowKey& key, const HostTraffic::Flow& counts, bool called) {

@@ -39,6 +39,7 @@ void Inventory::Store(pb::MapperState& state) const {
       out.mutable_rate()->set_called_in(flow.called_in);
       out.mutable_rate()->set_seen_in(flow.seen_in);
       out.mutable_rate()->set_first_spans(flow.first_spans);
+      if (flow.answered_spans) out.mutable_rate()->set_answered_spans(*flow.answered_spans);
     }
   }
   for (const auto& [key, last_seen] : silent_clients_) {
@@ -94,7 +95,10 @@ void Inventory::Load(const pb::MapperState& state) {
                .server = ServerIn(flow.what()),
                .called_in = flow.rate().called_in(),
                .seen_in = flow.rate().seen_in(),
-               .first_spans = ago(flow.rate().first_spans())},
+               .first_spans = ago(flow.rate().first_spans()),
+               .answered_spans = flow.rate().has_answered_spans()
+                                     ? std::optional(ago(flow.rate().answered_spans()))
+                                     : std::nullopt},
               flow.rate().requests() > 0);
     }
   }

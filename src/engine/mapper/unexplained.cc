@@ -128,6 +128,7 @@ void ListCalls(const MapSources& sources, HostId recorder, HostId id, const Flow
   if (key.service != kNoService) return;
   entry.set_server_address(key.address.ToString());
   entry.set_port(key.port);
+  entry.set_answered(host.IsAnswered(flow));
 }
 
 bool HasRecords(const MapSources& sources, HostId host) {

@@ -191,6 +191,33 @@ TEST_F(Clients, FollowARenamedServiceForADay) {
   EXPECT_THAT(Seen(), IsEmpty());
 }
 
+TEST_F(Clients, OfAnUnlistedServerAreAnsweredForADayAfterAReply) {
+  pb::HostSummary::Flow lookups = VisitTo(kNoService);
+  lookups.set_inbound(false);
+  lookups.set_udp(true);
+  lookups.set_port(53);
+  const auto answered_after = [&](Micros time) {
+    flows_[kData] = {lookups};
+    Pass(time);
+    return std::ranges::count(map_.unexplained(), true, &pb::Unexplained::answered) > 0;
+  };
+  EXPECT_FALSE(answered_after(kMinute));
+  lookups.set_answered(true);
+  EXPECT_TRUE(answered_after(kMinute));
+  lookups.set_answered(false);
+  Restart();
+  EXPECT_TRUE(answered_after(kHour));
+  EXPECT_FALSE(answered_after(kDay + kHour));
+}
+
+TEST_F(Clients, HostsAreListedAsWatchedWhileTheirAgentsRecordRequests) {
+  Pass(kMinute);
+  EXPECT_THAT(map_.watched_hosts(), UnorderedElementsAre("app", "data"));
+  sensor_ = Sensor::kConnections;
+  Pass(kHour);
+  EXPECT_THAT(map_.watched_hosts(), IsEmpty());
+}
+
 TEST_F(Clients, FollowARenamedHost) {
   Pass(kMinute);
   flows_.erase(kApp);

@@ -42,6 +42,7 @@ struct OtherTraffic {
   Address server_address;             // of inbound traffic to no service
   Exported exported = Exported::kNo;  // of UDP flows
   bool to_group = false;              // inbound multicast or broadcast, which the firewall may drop
+  bool answered = false;              // an agent saw a reply
 };
 
 // A socket of the host's, such as one on a floating address, that the catalog lacks. A service answered other

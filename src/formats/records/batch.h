@@ -83,6 +83,8 @@ struct ReplyRecord {
 using ListenerRecord = Destination;
 
 // One of a host's owners, as its agent found it. The catalog says which services that makes it.
+// One with no name, whose listeners have port 0, lists the addresses that were called here but are not the
+// host's.
 struct OwnerRecord {
   std::string unit;       // its systemd unit, if it has one
   std::string container;  // its container's name or ID, if it is one

@@ -56,7 +56,7 @@ HostOwners::HostOwners(const Catalog& catalog, HostId host, std::span<const Batc
     : catalog_(catalog), host_(host), owners_(1) {
   Collect(batches);
   if (found_.empty()) return;
-  CollectHostAddresses(batches);
+  CollectLoopbacks(batches);
   MatchListeners();
   MatchPrograms();
   Merge(MatchRequests(batches));
@@ -74,6 +74,7 @@ void HostOwners::Collect(std::span<const Batch> batches) {
       if (!added) continue;
       found_.push_back({.record = &record});
       for (const ListenerRecord& listener : record.listeners) {
+        if (listener.port == 0) guest_addresses_.insert(listener.address);
         service_by_listener_[listener] = kNoService;
         if (listener.address == Address()) continue;
         servers_.insert(listener.address);
@@ -108,14 +109,13 @@ void HostOwners::CollectOwnEnds(const Batch& batch) {
   for (const CensusRecord& entry : batch.counted_flows) add(entry, entry.direction, false);
 }
 
-// The agent gives a request to a socket that is bound to every address only if it came to one of the host's.
-void HostOwners::CollectHostAddresses(std::span<const Batch> batches) {
+void HostOwners::CollectLoopbacks(std::span<const Batch> batches) {
   for (const Batch& batch : batches) {
     for (const ChannelRecord& channel : batch.channels) {
-      if (!channel.inbound || channel.owner == 0) continue;
+      if (!channel.inbound || channel.owner == 0 || !channel.server.IsLoopback()) continue;
       const ListenerRecord everywhere = {.port = channel.server_port, .udp = channel.udp};
       if (std::ranges::count(batch.owners[channel.owner - 1].listeners, everywhere) > 0)
-        host_addresses_.insert(channel.server);
+        loopbacks_.insert(channel.server);
     }
   }
 }
@@ -227,15 +227,16 @@ uint32_t HostOwners::ServerOf(ServiceId service) const {
 ServiceId HostOwners::ServiceAt(const Destination& to) const {
   const ServiceId listed = catalog_.FindService(host_, to);
   const Catalog::Server elsewhere = listed == kNoService ? catalog_.FindServer(host_, to) : Catalog::Server();
-  if (listed != kNoService || elsewhere.host == host_) return listed;
+  // A bare port leaves out the stub resolver's addresses, though the service itself may answer there.
+  const bool answered_here = loopbacks_.contains(to.address);
+  if (listed != kNoService || (elsewhere.host == host_ && !answered_here)) return listed;
   // A floating address has moved from one instance to another.
   if (elsewhere.service != kNoService && !catalog_.IsContainers(to.address) &&
       std::ranges::count(catalog_.ServicesOn(host_), elsewhere.service) > 0) {
     return elsewhere.service;
   }
   auto socket = service_by_listener_.find(to);
-  if (socket == service_by_listener_.end() &&
-      (to.address.IsLoopback() || host_addresses_.contains(to.address)))
+  if (socket == service_by_listener_.end() && !guest_addresses_.contains(to.address))
     socket = service_by_listener_.find({.port = to.port, .udp = to.udp});
   return socket == service_by_listener_.end() ? kNoService : socket->second;
 }

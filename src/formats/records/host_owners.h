@@ -32,8 +32,8 @@ class HostOwners {
   uint32_t ServerOf(ServiceId service) const;
 
   // The service that takes a request on this host. Beyond the catalog's sockets, this knows that a socket
-  // bound to every address also serves those that the catalog lacks or has on another host, if they are shown
-  // to be the host's and not a container's, and that a container serves its published port.
+  // bound to every address also serves those that the catalog lacks or has on another host, unless they are a
+  // container's, and that a container serves its published port.
   ServiceId ServiceAt(const Destination& to) const;
   // Whether some owner listens on this very address, or it is this host's end of some record.
   bool IsLocal(const Address& address) const {
@@ -56,7 +56,7 @@ class HostOwners {
 
   void Collect(std::span<const Batch> batches);
   void CollectOwnEnds(const Batch& batch);
-  void CollectHostAddresses(std::span<const Batch> batches);
+  void CollectLoopbacks(std::span<const Batch> batches);
   std::vector<ServiceId> ServicesBehind(const ListenerRecord& listener) const;
   void MatchListeners();
   void MatchPrograms();
@@ -72,7 +72,8 @@ class HostOwners {
   absl::flat_hash_set<Address> sources_;         // of calls made here
   absl::flat_hash_set<std::pair<Address, Destination>> unlisted_calls_;  // from those that the catalog lacks
   absl::flat_hash_set<Address> container_addresses_;
-  absl::flat_hash_set<Address> host_addresses_;  // local ones that are shown to be no container's
+  absl::flat_hash_set<Address> guest_addresses_;  // called here, but not the host's
+  absl::flat_hash_set<Address> loopbacks_;        // at which a socket bound to every address took requests
   // For each socket of an owner, the one catalogued service that its owners have on the same port, or
   // kNoService.
   absl::flat_hash_map<Destination, ServiceId> service_by_listener_;

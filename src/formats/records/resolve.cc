@@ -140,7 +140,8 @@ class SpanBuilder {
     }
     const Catalog::Server server = catalog_.FindServer(host, to);
     const bool shared = server.service != kNoService && !catalog_.IsContainers(path.server);
-    if (server.host != host && !shared && IsHere(path.server, server.host)) {
+    const bool unnamed_loopback = server.service == kNoService && path.server.IsLoopback();
+    if (unnamed_loopback || (server.host != host && !shared && IsHere(path.server, server.host))) {
       return {.client = host, .server = host, .service = owners_.ServiceAt(to)};
     }
     return {.client = host, .server = server.host, .service = server.service};
@@ -169,7 +170,9 @@ class SpanBuilder {
   void AddChannel(const ChannelRecord& record, const Path& path, const Parties& parties, uint32_t owner) {
     if (IsOutside(parties)) {
       const auto kind = path.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOutside;
-      AddOther(kind, path, parties, owner).count += record.request_count - record.extra_turns;
+      OtherTraffic& other = AddOther(kind, path, parties, owner);
+      other.count += record.request_count - record.extra_turns;
+      other.answered |= !record.replies.empty();
     }
     if (parties.service == kNoService) return;
     AddIfUnlistedSource(path, parties);

@@ -277,20 +277,32 @@ TEST(Resolve, AContainersAddressOrOneThatIsOnlyCalledLocallyIsNoUnlistedListener
 }
 
 TEST(Resolve, ASocketBoundToEveryAddressTakesNothingThatGoesToAContainer) {
-  const OwnerRecord everywhere = {.command = "db", .listeners = {{.port = 8000}}};
-  const auto services = [&](uint32_t server) {
-    Batch batch =
-        WithOwners({everywhere}, {Request("172.17.0.2", 8000, server), Call("172.17.0.2", 8000, 0)});
-    batch.flows = {{Ends("10.0.0.2", "172.17.0.2", 8000), kStart, 5000, Direction::kInbound}};
+  Batch batch = WithOwners({{.command = "db", .listeners = {{.port = 8000}}}},
+                           {Request("172.17.0.2", 8000, 0), Call("172.17.0.2", 8000, 0)});
+  batch.flows = {{Ends("10.0.0.2", "172.17.0.2", 8000), kStart, 5000, Direction::kInbound}};
+  const auto services = [&] {
     const HostSpan span = Resolve({batch});
     std::vector<ServiceId> named;
     for (const Channel& channel : span.channels) named.push_back(channel.service);
     for (const OtherTraffic& other : span.other) named.push_back(other.service);
     return named;
   };
-  EXPECT_THAT(services(0), ElementsAre(kNoService, kNoService, kNoService))
-      << "its program never sent anything";
-  EXPECT_THAT(services(1), ElementsAre(0, 0, 0)) << "the address is the host's";
+  EXPECT_THAT(services(), ElementsAre(0, 0, 0)) << "the address is the host's";
+  batch.owners.push_back({.listeners = {{.address = At("172.17.0.2")}}});
+  EXPECT_THAT(services(), ElementsAre(kNoService, kNoService, kNoService));
+}
+
+TEST(Resolve, ADnsServerTakesTheStubResolversAddressOnlyIfItAnswersThere) {
+  pb::Catalog data = SampleCatalog().data();
+  data.mutable_services(0)->set_port(53);
+  const OwnerRecord dns = {.command = "dns", .listeners = {{.port = 53}}};
+  const OwnerRecord stub = {.command = "stub", .listeners = {{At("127.0.0.53"), 53}}};
+  const auto channels = [&](const std::vector<OwnerRecord>& owners) {
+    const Batch batch = WithOwners(owners, {Request("127.0.0.53", 53, 1), Call("127.0.0.53", 53, 0)});
+    return ResolveHostSpan(Catalog(data), 0, kSpan, std::vector{batch}).channels.size();
+  };
+  EXPECT_EQ(channels({stub, dns}), 0);
+  EXPECT_EQ(channels({dns}), 2);
 }
 
 TEST(Resolve, ListsUncataloguedServersAndIdlePoolsWithTheirOwner) {

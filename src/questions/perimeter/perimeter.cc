@@ -65,9 +65,10 @@ std::string_view CauseOf(const pb::Unexplained& traffic, const Passage& passage)
   return "unexplained";
 }
 
-// A host's record of datagrams to an address that the catalog lacks doesn't show that they arrive.
+// A host's record of datagrams to an address that the catalog lacks shows that they arrive only by a reply.
 bool IsOnlySent(const query::Channel& channel) {
-  return channel.host != kNoHost && channel.traffic->to().empty() && IsUdp(channel.traffic->transport());
+  return channel.host != kNoHost && channel.traffic->to().empty() && IsUdp(channel.traffic->transport()) &&
+         !channel.traffic->answered();
 }
 
 // The agent that has found the address lists, as the service's clients, those whose datagrams do.

@@ -105,6 +105,7 @@ class Agent {
              .sink = [this](std::string batch) { spool_.Send(std::move(batch)); },
              .caller = [this](uint32_t id) { return owners_.Caller(id); },
              .server = [this](const Destination& to) { return owners_.Server(to.address, to.port, to.udp); },
+             .is_hosts = [this](const Address& address) { return owners_.IsHosts(address); },
              .is_agent = [this](uint32_t id) { return owners_.IsAgent(id); }}),
         instance_counts_(programs_) {
     CheckCapture();

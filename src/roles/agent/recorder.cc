@@ -28,6 +28,16 @@ uint32_t Elapsed(uint64_t from_ns, uint64_t to_ns, const ClockReading& clocks) {
                             FlowRecord::kStillOpen - 1);
 }
 
+void AddGuests(const absl::flat_hash_set<Address>& called,
+               const std::function<bool(const Address&)>& is_hosts, std::vector<OwnerRecord>& owners) {
+  OwnerRecord guests;
+  for (const Address& address : called) {
+    if (!is_hosts(address)) guests.listeners.push_back({.address = address});
+  }
+  std::ranges::sort(guests.listeners);
+  if (!guests.listeners.empty()) owners.push_back(std::move(guests));
+}
+
 }  // namespace
 
 size_t Recorder::EndsHash::operator()(const Endpoints& ends) const {
@@ -207,6 +217,8 @@ void Recorder::Count(SpanId span, CensusRecord record) {
 }
 
 void Recorder::WriteFlow(const OpenFlow& flow) {
+  if (flow.record.direction != Direction::kOutbound && !flow.record.refused && flow.span >= next_seal_.span)
+    SpanFor(flow.span).called.insert(flow.record.ends.server);
   if (!flow.record.coin.marked || flow.span < next_seal_.span) return Write(flow.span, flow.record);
   SpanFor(flow.span).marked_flows.push_back({flow.record, flow.start_ns});
 }
@@ -275,7 +287,12 @@ void Recorder::WriteOwned(SpanId span) {
     CensusRecord record = key;
     record.owner = number_of(options_.caller, key.owner);
     census[record] += count;
+    if (key.direction != Direction::kOutbound && !key.IsGroupRequest()) open.called.insert(key.server);
   }
+  for (const ChannelRecord& channel : channels) {
+    if (channel.inbound) open.called.insert(channel.server);
+  }
+  if (!owners.empty()) AddGuests(open.called, options_.is_hosts, owners);
 
   open.writer.SetOwners(std::move(owners));
   for (ChannelRecord& channel : channels) {

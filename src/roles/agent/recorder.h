@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <functional>
@@ -30,9 +31,10 @@ class Recorder {
     Source source = Source::kAgent;
     Sensor sensor = Sensor::kOwners;
     PieceWriter::Sink sink;
-    // As in Owners. The first two are asked only with Sensor::kOwners.
+    // As in Owners. The first three are asked only with Sensor::kOwners.
     std::function<const OwnerRecord*(uint32_t id)> caller;
     std::function<const OwnerRecord*(const Destination&)> server;
+    std::function<bool(const Address&)> is_hosts;
     std::function<bool(uint32_t id)> is_agent;
   };
   struct Totals {
@@ -81,6 +83,7 @@ class Recorder {
     std::optional<Micros> origin;             // the record clock's reading at its start
     std::map<CensusRecord, uint32_t> census;  // keys have a count of 0, and the kernel's owner IDs
     ChannelLog channels;
+    absl::flat_hash_set<Address> called;  // the servers of its inbound flows
     // Marks wait here until it is known how long they lasted.
     std::vector<Marked<FlowRecord>> marked_flows;
     std::vector<Marked<ReplyRecord>> marked_replies;

@@ -30,6 +30,7 @@ class RecorderTest : public testing::Test {
              .sink = [this](const std::string& bytes) { batches_.push_back(DecodeBatch(bytes)); },
              .caller = [](uint32_t id) { return id == kWorker || id == kOtherWorker ? &kWeb : nullptr; },
              .server = [](const Destination&) { return nullptr; },
+             .is_hosts = [this](const Address&) { return server_is_host_; },
              .is_agent = [](uint32_t id) { return id == kAgent; }}) {}
 
   void Start(Micros at, uint32_t sequence = 7, uint16_t odds = 0) {
@@ -74,6 +75,7 @@ class RecorderTest : public testing::Test {
 
   ClockReading clocks_;
   std::vector<Batch> batches_;
+  bool server_is_host_ = true;
   Recorder recorder_;
 };
 
@@ -85,6 +87,15 @@ TEST_F(RecorderTest, AConnectionIsRefusedUnlessItsHandshakeEnds) {
   const Batch batch = Sealed();
   ASSERT_EQ(batch.flows.size(), 2U);
   for (const FlowRecord& flow : batch.flows) EXPECT_EQ(flow.refused, flow.start == kStart + 100);
+}
+
+TEST_F(RecorderTest, ListsTheCalledAddressesThatAreNotTheHosts) {
+  server_is_host_ = false;
+  Call(50);
+  Start(100);
+  recorder_.Add({.time_ns = Stamp(200), .tuple = kTuple, .kind = kEventEstablished}, clocks_);
+  const OwnerRecord guests = {.listeners = {{.address = FromWire(kTuple.server)}}};
+  EXPECT_EQ(Sealed().owners, (std::vector{kWeb, guests}));
 }
 
 TEST_F(RecorderTest, AServersGoodbyeIsNamedAsOne) {

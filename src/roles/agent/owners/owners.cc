@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "plumbing/base/kernel_clocks.h"
+#include "roles/agent/kernel/links.h"
 #include "roles/agent/kernel/plan_sockets.h"
 #include "roles/agent/kernel/wire_address.h"
 
@@ -154,10 +155,13 @@ std::vector<ListenerRecord> Owners::AsNamedOnHost(const Listeners& listeners, co
 // "Every address" means the host's, not its containers'.
 bool Owners::Takes(const OwnerRecord& owner, const ListenerRecord& socket) const {
   return std::ranges::any_of(owner.listeners, [&](const ListenerRecord& listener) {
-    return listener == socket ||
-           (Covers(listener, socket) &&
-            (socket.address.IsLoopback() || local_addresses_.Find(ToWire(socket.address))));
+    return listener == socket || (Covers(listener, socket) && IsHosts(socket.address));
   });
+}
+
+bool Owners::IsHosts(const Address& address) const {
+  return address.IsLoopback() || local_addresses_.Find(ToWire(address)) ||
+         DirectWayTo(address) == kLoopbackIndex;
 }
 
 const OwnerRecord* Owners::Caller(uint32_t id) {

@@ -39,6 +39,8 @@ class Owners {
   const OwnerRecord* Caller(uint32_t id);
   // Who takes the requests for a socket. If several owners do, the record has all their listeners.
   const OwnerRecord* Server(const Address& address, uint16_t port, bool udp);
+  // Whether the address is the host's own, by an interface or a route, and not a container's.
+  bool IsHosts(const Address& address) const;
   bool IsAgent(uint32_t id) const;
   // Gives IDs to the host's calls that have none, because they have been idle since before the agent. It
   // looks among the processes that have sent anything else.
