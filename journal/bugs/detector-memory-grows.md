@@ -24,7 +24,7 @@ In a loop that only calls it, each call with 16 threads kept 35 KiB, and the poo
 Arenas are now borrowed and used again. That loop then stays at 1 MiB and 16 threads, where 2,000 calls had taken it to 68 MiB. Controllers use the same function.
 
 **Still open.** On 16 services and 4 hosts, two detectors' mean anonymous resident memory was 12.5 MiB at minute 6 and 13.7 at minute 10 before this fix, and 19.9 at minute 40. With it they had 12.2 and 12.8, and that run ended at minute 11.
-So no run has shown it level. What is left has no test, since it takes an hour and has no known cause.
+A longer run on that mesh, with a steady 67 threads in each, had 11.6 MiB at minute 8, 12.5 at 16, 13.0 at 24, 13.3 at 32 and 13.8 at 39. So it grows about a quarter as fast as it did, and no run has shown it level. What is left has no test, since it takes an hour and has no known cause.
 
 **Tests.** `Streams.ThreadsThatHaveMadeOneKeepNoRoomForIt` and `InParallel.ManyCallsStartLittleMoreThanOneNeeds`.
 

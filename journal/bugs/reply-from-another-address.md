@@ -21,6 +21,10 @@ A sender that is answered is a client by that reply, as before. Requests to a gr
 Tests: `GroupDatagramTest.IsReportedAtItsServerOnlyIfASocketHasItsPort`, `Resolve.ARequestToAGroupGoesToThePortsServiceApartFromItsSendersOthers`, `Sighting.ASenderToAGroupIsToldAsUnanswered` and `ExportedClients.ThatSendToAGroupAreNeverTakenForOneWaySenders`.
 It costs two table lookups for each such datagram, and a socket lookup for each that no socket takes.
 
+**A sender with an agent** to a group that the catalog lists was still on no list, as a retester (a model) showed: each end left it to the other. A host's own flow now hides the server's sighting only if that flow is itself listed (`ExportedClients.AHostWithAnAgentIsListedThoughItOnlySendsToAGroup`).
+
+**Still open.** The default rules guard a listed group against listed hosts, and so cut that sender until it is reviewed (`KnownIssue.AHostsOneWayDatagramsToAListedGroupAreAdmitted`). Admitting it at the group alone was not tried.
+
 **Tests.** `DatagramTest.AReplyFromAnotherAddressThanWasDialedIsNoCall`, `WhatMayAnswerARequestToAnotherAddressEarnsNoHolds`, `GroupDatagramTest.ItsReplyIsNoCall`.
 
 **Cost.** A look-up for each datagram of an unanswered flow on a chosen port, and an insertion and a deletion for each new one. Requests that get no answer are not held if their service also sends, unanswered, to the port that they come from.

@@ -221,7 +221,8 @@ class RulesTest(unittest.TestCase):
 
     def test_answered_datagrams_to_an_unlisted_address_are_calls(self) -> None:
         server = UNLISTED["h1"][0]
-        sent = {"host": "h3", "server_address": server, "port": PORTS[0], "transport": "udp", "answered": True}
+        sent = {"host": "h3", "server_address": server, "port": PORTS[0], "transport": "udp",
+                "answered": True}
         found = [{"service": "s", "address": server, "port": PORTS[0], "udp": True}]
         for known in (False, True):
             self.save({"port": PORTS[0], "protocol": "UDP"}, unexplained=[sent],

@@ -159,7 +159,8 @@ class SharedRulesTest(unittest.TestCase):
         for net in (V4, V6):
             # Each comes from a new socket, and so has a new IP ID or flow label.
             self.assertFalse(self.arrives(net, True, net.stranger, net.guarded))
-            self.assertTrue(self.lab.arrives(Call(net.stranger, net.other, PORT, True), net.backend, 20001), net.ip)
+            call = Call(net.stranger, net.other, PORT, True)
+            self.assertTrue(self.lab.arrives(call, net.backend, 20001), net.ip)
 
     @unittest.expectedFailure
     def test_a_refused_datagram_spoils_none_with_the_same_length_and_id(self) -> None:

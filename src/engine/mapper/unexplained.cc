@@ -239,8 +239,10 @@ void ListClients(const MapSources& sources, ServiceId service, ServiceId heir, p
 // Whether it has completed a call, or its own records list it.
 bool IsListed(const MapSources& sources, HostId host, ServiceId service) {
   bool has_flow = false;
-  sources.inventory.host(host).ForEachFlow(
-      false, service, [&](const FlowKey&, const HostTraffic::Flow&) { has_flow = true; });
+  sources.inventory.host(host).ForEachFlow(false, service,
+                                           [&](const FlowKey& key, const HostTraffic::Flow& flow) {
+                                             has_flow |= !IsLeftOut(sources, host, key, flow);
+                                           });
   return (has_flow && HasRecords(sources, host)) ||
          sources.inventory.silent_clients().contains({service, host});
 }

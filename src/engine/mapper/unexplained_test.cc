@@ -493,6 +493,17 @@ TEST_F(ExportedClients, ThatSendToAGroupAreNeverTakenForOneWaySenders) {
   EXPECT_THAT(Transports(), ElementsAre("11.0.0.2 udp-unanswered"));
 }
 
+TEST_F(ExportedClients, AHostWithAnAgentIsListedThoughItOnlySendsToAGroup) {
+  sensor_ = Sensor::kOwners;
+  Send("10.0.0.1", 8003, /*answered=*/false, kApp);
+  flows_[kData].back().set_to_group(true);
+  flows_[kApp] = {CallsBy({kFront}, kStore)};
+  flows_[kApp][0].set_udp(true);
+  flows_[kApp][0].set_unconfirmed(true);
+  Pass(2 * kMinute);
+  EXPECT_THAT(Transports(), ElementsAre("app udp-unanswered"));
+}
+
 TEST_F(ExportedClients, InDoubtFollowTheirPortForADay) {
   Send("11.0.0.2", 8003, /*answered=*/false);
   Pass(kMinute);

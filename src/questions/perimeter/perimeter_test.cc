@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
+#include <gtest/gtest-spi.h>
 
 #include "plumbing/base/error.h"
 #include "questions/perimeter/network_policy.h"
@@ -256,6 +257,21 @@ TEST_F(PerimeterTest, SoIsOneAtTheAddressOfAnotherHostsContainer) {
       &map);
   graph_ = GraphOf(map);
   EXPECT_FALSE(Blocks({.services = {"ledger"}, .strict = true}, "172.17.0.2", "10.0.1.1", 5432));
+}
+
+using KnownIssue = PerimeterTest;
+
+TEST_F(KnownIssue, AHostsOneWayDatagramsToAListedGroupAreAdmitted) {
+  pb::Map map = ShopMap();
+  google::protobuf::TextFormat::MergeFromString(
+      R"(catalog { services { name: "feed" hosts: "app1" listeners { address: "239.1.1.2" port: 5001 shared: true } } }
+         unexplained { host: "cron1" to: "feed" port: 5001 transport: "udp-unanswered" })",
+      &map);
+  graph_ = GraphOf(map);
+  const Perimeter perimeter(graph_, {.services = {"feed"}});
+  EXPECT_THAT(perimeter.ToReview(), HasSubstr("cron1"));
+  const bool cut = Blocks({.services = {"feed"}}, "10.0.0.3", "239.1.1.2", 5001);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cut), "cut");
 }
 
 TEST_F(PerimeterTest, ALineForAServicesSocketIsOneForThatService) {
