@@ -18,6 +18,9 @@ lower budget gives up, until another takes it.
 Another independent tester of the operator's tools (a model) got 13 to 17 holds in 50 s where a second listener on the host had the same port number, for another protocol or address. A place was only a host and a number, so it seemed kept or taken.
 Each socket is now a place too. The number alone still counts, since a container's address may change with its name.
 
+An independent tester of that fix (a model) got 14 and 26 holds in 50 s by listing one address of an exempt bare port as a new service. The bare port still claimed that socket, so it was never given up, and it claimed no loopback address at all.
+A bare port now has the sockets that the catalog leaves it: loopback and the host's addresses, less those that a listener names. So it also inherits when an exempt listener goes and its socket falls back to it.
+
 **Tests.** `CarryBudgets.*` and `SameNumber.*`.
 
-**Cost.** Up to 40 KB more in the settings. Only the last 2,000 places are remembered, where a port on a host with one address is up to six.
+**Cost.** Up to 40 KB more in the settings. Only the last 2,000 places are remembered, where a port on a host with one address is up to 14, and more if listeners name other loopback addresses.

@@ -13,13 +13,17 @@ A controller hears of another's command a little late, so a pause is confirmed 0
 took the pause for older than the resume. Once it read dates by the vote of clocks, one that had no vote yet refused a `resume` or a `budget` falsely. And the date itself still came from one clock, within 10 s.
 
 Dates are gone now. An age only grows, so one that any controller has seen stays true. Controllers write the ages to etcd: at once, and again whenever one has grown by a quarter, up to 10 minutes. A controller that starts takes them from there.
-If the writer ran on the same kernel, it adds the time since by their common steady clock, so `pause`, a restart and `resume` in a row are not refused. A restore returns only once every controller has seen the commands that it brings back.
+To those that it wrote itself, by the same steady clock, it adds the time since, so `pause`, a restart and `resume` in a row are not refused. A restore returns only once every controller has seen the commands that it brings back.
+
+At first all controllers shared one key, and took an equal boot ID for a common clock. An independent tester of that fix (a model) broke both. With one controller in a time namespace 100 s ahead, an older `resume` undid a pause in 5 of 5 races.
+And after a restart of all three, 6 of 102 resumes were refused: only the last writer could add the time that it was down, and it may not have seen the pause. Each controller now has a key of its own, writes it as soon as it sees a command,
+and trusts no clock but its own, named by the boot ID and the time namespace's offsets. The offsets alone would not tell clones of a running machine apart. After that no pause was undone in 3 races, and none of 120 resumes was refused.
 
 **Options that lost.** Dating the request needs a shared clock. Refusing a resume whose read was slow refuses every resume while the first controller is frozen.
 
-**Tests.** `SlowCommands.*`, `Ages.*`, `Controllers.NoTimeOfDayMakesACommandSeemOlderThanItIs` and `OneThatHasJustStartedKnowsTheAgesOfCommandsWithoutAnyCollector`. On real processes the pause and the exemption now stand, and none of 120 commands in a row was refused, half of them with the first controller frozen.
+**Tests.** `SlowCommands.*`, `Ages.*`, `NameSteadyClock.*`, `Controllers.NoTimeOfDayMakesACommandSeemOlderThanItIs`, `EachSavesItsOwnAgesOfCommands` and `OneThatHasJustStartedKnowsTheAgesOfCommandsWithoutAnyCollector`. On real processes the pause and the exemption now stand, and none of 120 commands in a row was refused, half of them with the first controller frozen.
 
-**Cost.** `pause` and `restore` return 0.2 s later, though they take hold as soon. There is a new call, `GetRevision`, and a new key in etcd of up to 10 KB, which is written about 35 times after a command. A controller that was frozen can't tell a command's age, so it may refuse one
+**Cost.** `pause` and `restore` return 0.2 s later, though they take hold as soon. There is a new call, `GetRevision`, and for each controller a new key in etcd of up to 10 KB, which is written about 35 times after a command and stays if the controller is removed. A controller that was frozen can't tell a command's age, so it may refuse one
 that followed another on the same subject.
 
-So may a controller that starts while the command waits, if etcd was emptied, or if all controllers' machines went down within seconds of the earlier command. Nothing that is left can order those two. The refusal says so, and running it again works.
+So may a controller that starts while the command waits, if it was stopped before it saw the earlier one, if etcd was emptied, or if all controllers' machines went down within seconds of the earlier command. It can't order those two. The refusal says so, and running it again works.

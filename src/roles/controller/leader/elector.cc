@@ -69,8 +69,14 @@ void Elector::Announce(const pb::StoredSettings& stored) {
   witnesses_.Announce(stored);
 }
 
+void Elector::NoteAges(const Snapshot& seen) {
+  ages_.NoteSaved(seen.ages);
+  ages_.Note(seen.settings.value);
+  ages_saver_.Wake();  // a pause is confirmed soon, and this controller may be stopped right after
+}
+
 void Elector::SaveAges() try {
-  if (const std::optional<pb::StoredAges> ages = ages_.Unsaved()) parts_.registry.SaveAges(*ages);
+  if (const std::optional<pb::StoredAges> ages = ages_.Unsaved()) parts_.registry.SaveAges(name_, *ages);
 } catch (const Unavailable&) {
   // They stay unsaved, and Step reports etcd's trouble.
 }
@@ -94,8 +100,7 @@ void Elector::Follow() {
   const Snapshot seen = parts_.registry.Peek();
   const Micros now = parts_.clock.Steady();
   witnesses_.Note(seen);
-  ages_.NoteSaved(seen.ages);
-  ages_.Note(seen.settings.value);
+  NoteAges(seen);
   if (!lease_.HasRunOut(seen, now) || now < next_campaign_) return;
   std::optional<Precedent> known = witnesses_.Find();
   if (!known) return;
@@ -114,8 +119,7 @@ void Elector::Lead(const Claim& claim) {
   const Precedent known = leader()->has_taken_over() ? witnesses_.Require() : Precedent();
   const Micros asked_at = parts_.clock.Steady();
   const Snapshot snapshot = parts_.registry.Renew(claim, asked_at);
-  ages_.NoteSaved(snapshot.ages);
-  ages_.Note(snapshot.settings.value);
+  NoteAges(snapshot);
   try {
     if (snapshot.leader_token != claim.token) throw Error("deposed: its lease in etcd ran out");
     CheckNotBehind(snapshot, known);

@@ -36,13 +36,14 @@ class Elector {
   void Follow();
   void Lead(const Claim& claim);
   void StepDown();
+  void NoteAges(const Snapshot& seen);
   void SaveAges();
   void NoteFailure(const std::string& failure);
 
   const std::string name_;
   const LeaderParts parts_;
   Witnesses witnesses_{parts_.sites, parts_.clock, parts_.place};
-  CommandAges ages_{parts_.clock, parts_.place.kernel};
+  CommandAges ages_{parts_.clock, name_, NameSteadyClock(parts_.place.kernel)};
   std::optional<Claim> claim_;
   LeaseWatch lease_;
   Micros next_campaign_ = 0;

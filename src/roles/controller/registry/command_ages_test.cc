@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
+#include "plumbing/base/file.h"
 #include "roles/controller/registry/commands.h"
 
 namespace ripplemap::controller {
@@ -22,7 +25,7 @@ class Ages : public testing::Test {
   }
 
   ManualClock clock_{kDay};
-  CommandAges ages_{clock_, "kernel"};
+  CommandAges ages_{clock_, "a", "kernel"};
   pb::StoredSettings stored_;
 };
 
@@ -49,15 +52,60 @@ TEST_F(Ages, OutliveAControllerAndGrowMeanwhileOnlyByItsOwnKernelsClock) {
   Make();
   ages_.Note(stored_);
   clock_.Advance(kSecond);
-  const pb::StoredAges saved = ages_.Unsaved().value_or(pb::StoredAges());
+  const SavedAges saved = {{"a", ages_.Unsaved().value_or(pb::StoredAges())}};
   clock_.Advance(kMinute);
   Make();
-  CommandAges restarted(clock_, "kernel");
-  CommandAges rebooted(clock_, "another");
+  CommandAges restarted(clock_, "a", "kernel");
+  CommandAges rebooted(clock_, "a", "another");
   restarted.NoteSaved(saved);
   rebooted.NoteSaved(saved);
   EXPECT_THAT(AllBy(restarted), ElementsAre(kMinute + kSecond, 0));
   EXPECT_THAT(AllBy(rebooted), ElementsAre(kSecond, 0));
+}
+
+TEST_F(Ages, DoNotGrowByTheClockOfAnotherWithTheSameBootId) {
+  Make();
+  ages_.Note(stored_);
+  const ManualClock ahead(kDay + kMinute);
+  CommandAges clone(ahead, "b", "kernel");
+  clone.NoteSaved({{"a", ages_.Unsaved().value_or(pb::StoredAges())}});
+  EXPECT_THAT(AllBy(clone), ElementsAre(0));
+}
+
+TEST_F(Ages, GrowAcrossARestartThoughAnotherSavedThemToo) {
+  Make();
+  CommandAges other(clock_, "b", "another");
+  other.Note(stored_);
+  SavedAges saved = {{"b", other.Unsaved().value_or(pb::StoredAges())}};
+  ages_.NoteSaved(saved);
+  saved["a"] = ages_.Unsaved().value_or(pb::StoredAges());
+  clock_.Advance(kSecond);
+  CommandAges restarted(clock_, "a", "kernel");
+  restarted.NoteSaved(saved);
+  EXPECT_THAT(AllBy(restarted), ElementsAre(kSecond));
+}
+
+TEST_F(Ages, ThatARemovedControllerLeftAreNotSavedAgain) {
+  Make();
+  ages_.Note(stored_);
+  SavedAges saved = {{"removed", ages_.Unsaved().value_or(pb::StoredAges())}};
+  stored_.clear_commands();
+  Make();
+  ages_.Note(stored_);
+  saved["a"] = ages_.Unsaved().value_or(pb::StoredAges());
+  ages_.NoteSaved(saved);
+  EXPECT_FALSE(ages_.Unsaved());
+}
+
+TEST(NameSteadyClock, TellsTimeNamespacesApart) {
+  const TemporaryFolder folder;
+  const std::filesystem::path offsets = folder.path() / "offsets";
+  EXPECT_EQ(NameSteadyClock("boot", offsets), "boot");
+  std::ofstream(offsets) << "boottime 0 0";
+  const std::string first = NameSteadyClock("boot", offsets);
+  std::ofstream(offsets) << "boottime 100 0";
+  EXPECT_NE(NameSteadyClock("boot", offsets), first);
+  EXPECT_EQ(NameSteadyClock("", offsets), "");
 }
 
 TEST_F(Ages, AreSavedAtOnceAndThenLessAndLessOften) {
@@ -68,7 +116,7 @@ TEST_F(Ages, AreSavedAtOnceAndThenLessAndLessOften) {
   int saves = 0;
   for (; clock_.Now() < kDay + kHour; clock_.Advance(100 * kMillisecond)) {
     if (const auto unsaved = ages_.Unsaved()) {
-      ages_.NoteSaved(*unsaved);
+      ages_.NoteSaved({{"a", *unsaved}});
       ++saves;
     }
   }

@@ -15,7 +15,7 @@ constexpr const char* kLeaderKey = "/ripplemap/control/leader";
 constexpr const char* kRenewalKey = "/ripplemap/control/renewal";
 constexpr const char* kHeadKey = "/ripplemap/control/head";
 constexpr const char* kSettingsKey = "/ripplemap/control/settings";
-constexpr const char* kAgesKey = "/ripplemap/control/ages";
+constexpr std::string_view kAgesPrefix = "/ripplemap/control/ages/";
 
 // Of one width, since etcd compares values as bytes.
 std::string RenewalAt(Micros time) { return fmt::format("{:020}", time); }
@@ -52,7 +52,8 @@ Snapshot SnapshotOf(const std::vector<EtcdEntry>& entries) {
     if (entry.key() == kRenewalKey) snapshot.renewal = bytes;
     if (entry.key() == kHeadKey) snapshot.head = {ParseMessage<pb::Head>(bytes), bytes};
     if (entry.key() == kSettingsKey) snapshot.settings = {ParseMessage<pb::StoredSettings>(bytes), bytes};
-    if (entry.key() == kAgesKey) snapshot.ages = ParseMessage<pb::StoredAges>(bytes);
+    if (entry.key().starts_with(kAgesPrefix))
+      snapshot.ages[entry.key().substr(kAgesPrefix.size())] = ParseMessage<pb::StoredAges>(bytes);
   }
   snapshot.early_pause = snapshot.settings.value.early_pause();
   snapshot.settings.value.clear_early_pause();
@@ -109,8 +110,8 @@ bool Registry::PauseEarly(const Registered<pb::StoredSettings>& from) {
   return ChangeSettings(from, mark);
 }
 
-void Registry::SaveAges(const pb::StoredAges& ages) {
-  Commit(Transaction().Put(kAgesKey, ages.SerializeAsString()));
+void Registry::SaveAges(const std::string& name, const pb::StoredAges& ages) {
+  Commit(Transaction().Put(std::string(kAgesPrefix) + name, ages.SerializeAsString()));
 }
 
 bool Registry::Install(const Snapshot& seen, const Registered<pb::Head>& head) {

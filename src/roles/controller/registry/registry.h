@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -24,6 +25,9 @@ struct Claim {
   std::string token;
 };
 
+// By the name of the controller that wrote them.
+using SavedAges = std::map<std::string, pb::StoredAges>;
+
 // The name of the controller that made a claim.
 inline std::string HolderOf(const std::string& token) { return token.substr(0, token.rfind(' ')); }
 
@@ -33,7 +37,7 @@ struct Snapshot {
   Registered<pb::Head> head;
   Registered<pb::StoredSettings> settings;
   std::string renewal;  // the leader's last, as etcd holds it
-  pb::StoredAges ages;
+  SavedAges ages;
   bool early_pause = false;  // there are no settings, and the first must be paused
 
   // The leading controller's name, or "".
@@ -66,7 +70,7 @@ class Registry {
   bool ChangeSettings(const Registered<pb::StoredSettings>& from, const pb::StoredSettings& to);
   // If there are still no settings, as in `from`: notes an early pause in their place.
   bool PauseEarly(const Registered<pb::StoredSettings>& from);
-  void SaveAges(const pb::StoredAges& ages);
+  void SaveAges(const std::string& name, const pb::StoredAges& ages);
   // If the leader, the head and the settings are still as in `seen`: puts the head and its settings in force.
   bool Install(const Snapshot& seen, const Registered<pb::Head>& head);
   // The same whoever leads. They can't move the head again, and end their term when they see it.

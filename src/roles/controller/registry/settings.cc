@@ -66,48 +66,83 @@ std::string Canonical(const std::string& address) {
   return Address::Parse(address).value_or(Address()).ToString();
 }
 
-Places PlacesOn(const pb::Catalog::Host& host, const pb::Catalog::Service& service) {
+// By port: the loopback addresses that a listener names. A bare port covers too many to list them all.
+using Loopbacks = absl::flat_hash_map<uint32_t, absl::flat_hash_set<std::string>>;
+
+void AddLoopbacks(const pb::Catalog& catalog, Loopbacks& loopbacks) {
+  for (const pb::Catalog::Service& service : catalog.services()) {
+    for (const pb::Catalog::Listener& listener : service.listeners()) {
+      const std::optional<Address> address = Address::Parse(listener.address());
+      if (address && address->IsLoopback()) loopbacks[listener.port()].insert(address->ToString());
+    }
+  }
+}
+
+struct Claims {
+  Places named;
+  Places unless_named;  // the sockets of its bare ports
+};
+
+void AddClaims(const pb::Catalog::Host& host, const pb::Catalog::Service& service, const Loopbacks& loopbacks,
+               Claims& claims) {
   using Listener = pb::Catalog::Listener;
   std::vector<std::string> addresses;
   std::ranges::transform(host.addresses(), std::back_inserter(addresses), Canonical);
-  Places places;
-  const auto add_on_host = [&](const std::string& sign) {
+  const auto add_on_host = [&](const std::string& sign, Places& places) {
     places.insert(HashOf(fmt::format("host {} {}", host.name(), sign)));
     for (const std::string& address : addresses)
       places.insert(HashOf(fmt::format("address {} {}", address, sign)));
   };
-  if (service.has_program()) add_on_host("runs " + service.program().SerializeAsString());
+  const auto add_socket = [&](const std::string& address, const std::string& port, Places& places) {
+    if (std::ranges::count(addresses, address) > 0) {
+      places.insert(HashOf(fmt::format("address {} {}", address, port)));
+    } else {
+      add_on_host(fmt::format("{} at {}", port, address), places);  // the address recurs on other hosts
+    }
+  };
+  if (service.has_program()) add_on_host("runs " + service.program().SerializeAsString(), claims.named);
   std::vector<Listener> listeners(service.listeners().begin(), service.listeners().end());
   if (service.port() != 0) listeners.emplace_back().set_port(service.port());
   for (const Listener& listener : listeners) {
     if (!listener.host().empty() && listener.host() != host.name()) continue;
-    add_on_host(fmt::format("port {}", listener.port()));
+    add_on_host(fmt::format("port {}", listener.port()), claims.named);
     for (const Listener::Protocol protocol : {Listener::TCP, Listener::UDP}) {
       if (listener.protocol() != Listener::BOTH && listener.protocol() != protocol) continue;
       const std::string port = fmt::format("port {}/{}", listener.port(), Listener::Protocol_Name(protocol));
-      const std::string address = Canonical(listener.address());
-      if (listener.address().empty()) {
-        add_on_host(port);
-      } else if (std::ranges::count(addresses, address) > 0) {
-        places.insert(HashOf(fmt::format("address {} {}", address, port)));
-      } else {
-        add_on_host(fmt::format("{} at {}", port, address));  // a container's address recurs on other hosts
+      if (!listener.address().empty()) {
+        add_socket(Canonical(listener.address()), port, claims.named);
+        continue;
       }
+      add_on_host(port, claims.unless_named);
+      for (const char* address : {"127.0.0.1", "::1"}) add_socket(address, port, claims.unless_named);
+      if (!loopbacks.contains(listener.port())) continue;
+      for (const std::string& address : loopbacks.at(listener.port()))
+        add_socket(address, port, claims.unless_named);
     }
   }
-  return places;
 }
 
 // By name. A retired service has those that it had last.
-absl::flat_hash_map<std::string, Places> PlacesOfServices(const pb::Catalog& catalog, bool retired) {
+absl::flat_hash_map<std::string, Places> PlacesOfServices(const pb::Catalog& catalog,
+                                                          const Loopbacks& loopbacks, bool retired) {
   absl::flat_hash_map<std::string, const pb::Catalog::Host*> hosts;
   for (const pb::Catalog::Host& host : catalog.hosts()) hosts[host.name()] = &host;
-  absl::flat_hash_map<std::string, Places> all;
+  absl::flat_hash_map<std::string, Claims> claims;
   for (const pb::Catalog::Service& service : catalog.services()) {
     if (service.retired() != retired) continue;
     for (const std::string& host : service.hosts()) {
-      if (hosts.contains(host)) all[service.name()].merge(PlacesOn(*hosts[host], service));
+      if (hosts.contains(host)) AddClaims(*hosts[host], service, loopbacks, claims[service.name()]);
     }
+  }
+  Places named;
+  if (!retired) {  // retired services may never have been listed together
+    for (const auto& [service, its] : claims) named.insert(its.named.begin(), its.named.end());
+  }
+  absl::flat_hash_map<std::string, Places> all;
+  for (auto& [service, its] : claims) {
+    absl::erase_if(its.unless_named, [&](uint64_t place) { return named.contains(place); });
+    its.named.merge(its.unless_named);
+    all[service] = std::move(its.named);
   }
   return all;
 }
@@ -136,8 +171,11 @@ pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted) 
 void CarryBudgets(const pb::Catalog& before, const pb::Catalog& after, pb::StoredSettings& stored) {
   pb::Policy& policy = *stored.mutable_settings()->mutable_policy();
   if (policy.budget_ppm().empty()) return;
-  auto had = PlacesOfServices(before, /*retired=*/false);
-  auto has = PlacesOfServices(after, /*retired=*/false);
+  Loopbacks loopbacks;
+  AddLoopbacks(before, loopbacks);
+  AddLoopbacks(after, loopbacks);
+  auto had = PlacesOfServices(before, loopbacks, /*retired=*/false);
+  auto has = PlacesOfServices(after, loopbacks, /*retired=*/false);
   absl::flat_hash_map<uint64_t, uint32_t> budgets;  // by the service's hash
   for (const auto& [service, ppm] : policy.budget_ppm()) budgets[HashOf(service)] = ppm;
   std::vector<Vacancy> vacancies(stored.vacancies().begin(), stored.vacancies().end());
@@ -159,7 +197,7 @@ void CarryBudgets(const pb::Catalog& before, const pb::Catalog& after, pb::Store
     }
   }
   for (const Vacancy& vacancy : vacancies) give_up(vacancy.service(), vacancy.place());
-  for (const auto& [service, places] : PlacesOfServices(before, /*retired=*/true)) {
+  for (const auto& [service, places] : PlacesOfServices(before, loopbacks, /*retired=*/true)) {
     for (const uint64_t place : places) {
       if (!taken.contains(place)) give_up(HashOf(service), place);
     }

@@ -147,6 +147,38 @@ TEST_F(SameNumber, ANeighbourInheritsOnlyByTakingTheAddress) {
   }
 }
 
+TEST_F(SameNumber, AnHeirMayTakeOneAddressFromABarePort) {
+  const pb::Catalog whole = With({{"s0", {{Listener::BOTH, ""}}}});
+  for (const char* address : {"10.0.0.9", "127.0.0.1", "::1", "127.0.0.2"}) {
+    const pb::Catalog split = With({{"s0", {{Listener::BOTH, ""}}}, {"heir", {{Listener::TCP, address}}}});
+    EXPECT_EQ(BudgetOf(AfterApplying({whole, split}), "heir"), 0) << address;
+    int steps = 0;
+    const auto lift = [&](pb::Policy& now) {
+      if (++steps == 2) now.mutable_budget_ppm()->erase("heir");
+    };
+    EXPECT_EQ(BudgetOf(AfterApplying({whole, split, split}, lift), "heir"), kFullBudgetPpm) << address;
+  }
+  const pb::Catalog beside =
+      With({{"s0", {{Listener::BOTH, ""}}}, {"other", {{Listener::TCP, "172.17.0.2"}}}});
+  EXPECT_EQ(BudgetOf(AfterApplying({beside}), "other"), kFullBudgetPpm);
+}
+
+TEST_F(SameNumber, LoopbackMayBeSplitOffInTwoSteps) {
+  const Sockets::value_type narrowed = {"s0", {{Listener::BOTH, "10.0.0.9"}}};
+  const pb::Catalog split = With({narrowed, {"heir", {{Listener::TCP, "127.0.0.1"}}}});
+  EXPECT_EQ(BudgetOf(AfterApplying({With({narrowed}), split}), "heir"), 0);
+}
+
+TEST_F(SameNumber, ABarePortInheritsFromTheAddressThatFallsBackToIt) {
+  const Sockets::value_type bare = {"other", {{Listener::BOTH, ""}}};
+  const pb::Catalog both = With({bare, {"s0", {{Listener::TCP, "10.0.0.9"}}}});
+  int steps = 0;
+  const auto lift = [&](pb::Policy& now) {
+    if (++steps == 1) now.mutable_budget_ppm()->erase("other");
+  };
+  EXPECT_EQ(BudgetOf(AfterApplying({both, With({bare})}, lift), "other"), 0);
+}
+
 TEST(CarryBudgets, TheHostMayBeRenamedToo) {
   pb::Catalog renamed = WithFirstServiceNamed("renamed");
   renamed.mutable_hosts(0)->set_name("other");

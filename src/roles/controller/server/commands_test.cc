@@ -164,13 +164,19 @@ TEST_F(Controllers, OneThatHasJustStartedKnowsTheAgesOfCommandsWithoutAnyCollect
   for (auto& running : running_) running->controller.GetRevision();
   clock_.ahead += kMinute;
   ASSERT_TRUE(Eventually([&] {
-    const pb::StoredAges ages = registry_.Read().ages;
-    return !ages.commands().empty() && ages.commands(0).age_us() >= kMinute;
+    return std::ranges::any_of(registry_.Read().ages, [](const auto& saved) {
+      return !saved.second.commands().empty() && saved.second.commands(0).age_us() >= kMinute;
+    });
   }));
   for (auto& running : running_) running.reset();
   for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
   const auto started = std::make_unique<Running>(*this, 0);
   EXPECT_GE(started->controller.GetRevision().commands(0).age_us(), kMinute);
+}
+
+TEST_F(Controllers, EachSavesItsOwnAgesOfCommands) {
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  EXPECT_TRUE(Eventually([&] { return registry_.Read().ages.size() == running_.size(); }));
 }
 
 TEST_F(Controllers, APauseTakesHoldEvenIfEtcdAnswersReadsFromThePast) {
