@@ -173,6 +173,46 @@ TEST_F(HostRacesTest, AQuickServiceBehindANeighbourIsProvedToCallOnceItsAnswersA
   EXPECT_GT(Run(20, hold_answers)[kCall], kProof);
 }
 
+// kSide connects to kFront, which calls nobody and has its answer ready `answer_after` the start of kSide's
+// own call. That takes 2 ms. kSide reads the answer after the call, or `during` it.
+void ConnectAndCallOn(HostSpan& span, Offset answer_after, bool during) {
+  constexpr Offset kCallTime = 2000;
+  Channel& calls = span.channels[1];
+  Channel& local = span.channels.back();
+  local.replies = calls.replies = calls.requests;
+  for (Message& end : calls.replies) end.at += kCallTime;
+  for (size_t i = 0; i < local.replies.size(); ++i) {
+    Message& end = local.replies[i];
+    const bool held = i % 20 == 0;
+    end.at += std::max(answer_after + (held ? kUsualHold : 0), during ? 0 : kCallTime) + 50;
+    const Coin coin = {.odds = 2048, .hold_us = kUsualHold, .marked = true, .held_us = kUsualHold};
+    if (held)
+      span.reply_trials.push_back({.service = kFront, .server = kApp, .coin = coin, .name = end.name});
+  }
+  std::ranges::sort(local.replies, {}, &Message::at);
+  span.channels[0].replies = local.replies;
+}
+
+TEST_F(HostRacesTest, ALocalClientsCallIsNotTakenForThatOfAServiceThatHasAnsweredBeforeItEnds) {
+  for (const bool during : {false, true}) {
+    races_ = {};
+    const auto change = [during](HostSpan& span) {
+      AsLocalConnections(span);
+      ConnectAndCallOn(span, 100, during);
+    };
+    EXPECT_LT(Run(100, change)[kCall], kNoProof) << during;
+  }
+}
+
+// The records are those of a service that makes the call, and then answers.
+TEST_F(KnownIssue, ALocalClientsCallIsNotTakenForThatOfAServiceThatAnswersLater) {
+  const auto change = [](HostSpan& span) {
+    AsLocalConnections(span);
+    ConnectAndCallOn(span, 3000, false);
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(100, change)[kCall], kNoProof), "kNoProof");
+}
+
 TEST_F(HostRacesTest, NoBetIsLostWhileAnOlderConnectionEndsEveryRace) {
   const auto connections = [](HostSpan& span) { span.sensor = Sensor::kConnections; };
   ASSERT_GT(Run(20, connections)[kCall], kProof);

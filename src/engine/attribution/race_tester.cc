@@ -85,15 +85,21 @@ void RaceTester::Learn(const Race& race, size_t work) {
 }
 
 void RaceTester::HoldAnswers(const Race& race, const Stream& local_calls) {
-  if (!pair_.promising()) return;
+  if (!pair_.promising() || local_calls.flips.empty()) return;
   const LagLaw& law = pair_.law();
+  const std::vector<Offset>& calls = race.output.outputs;
+  const std::vector<Offset> call_ends = ConnectionEnds(*race.output.channel);
   for (const Flip& flip : local_calls.flips) {
     const Offset start = flip.called - local_calls.lead;
     const Offset end = start + law.end() + flip.coin.hold_us;
     if (!flip.coin.marked || flip.called == 0 || end > race.output.until) continue;
     double moved = 0;
-    for (const Offset call : Between(race.output.outputs, start, end))
-      moved += law.Score(call - start, flip.coin.hold_us);
+    for (size_t i = CountBefore(calls, start); i < calls.size() && calls[i] < end; ++i) {
+      const double score = law.Score(calls[i] - start, flip.coin.hold_us);
+      // The answer was ready by `flip.ready`, which is its connection's end less the hold.
+      const bool answered_first = flip.ready + local_calls.lead < call_ends[i];
+      moved += answered_first ? std::abs(score) : score;
+    }
     calls_stayed_ =
         std::clamp(calls_stayed_ - std::clamp(moved, -1.0, 1.0), -2 * kVotesToStay, 2 * kVotesToStay);
   }

@@ -31,7 +31,8 @@ class RaceTester {
 
   // A client on this host may call on after its answer, and only then close its connection. So where just
   // connections are recorded, its requests count only after holds on their answers have left the calls in
-  // place. `local_calls` is the host's own channel to the service.
+  // place. A held SYN also stops a client that calls on before it reads its answer, so a call that outlasts
+  // the answer counts as one that moved. `local_calls` is the host's own channel to the service.
   void HoldAnswers(const Race& race, const Stream& local_calls);
   bool NeedsHeldAnswers() const;
 
