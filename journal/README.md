@@ -5,17 +5,19 @@ The files beside this one each record a design decision, with the options that l
 
 ## Open
 
+- [A service whose caller shares a host with its standby gets no holds](bugs/caller-on-a-siblings-host-earns-nothing.md)
+- [Agents' calls to a moved collector are listed as unexplained](bugs/calls-to-a-moved-node-unexplained.md)
 - [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
 - [Exported replies between two listed UDP ports are listed as calls](bugs/exported-replies-between-listed-ports.md)
-- [A replaced controller in another site takes minutes to refill](bugs/far-controller-refills-slowly.md)
+- [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
+- [A service whose first instance calls the others has over 2% of its requests held](bugs/followers-hold-their-leaders-calls.md)
 - [A pause without a revision, held back in a proxy, undoes a later resume](bugs/late-pause-through-a-proxy.md)
-- [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
 - [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)
 - [Two virtual machines on one host count as two machines](bugs/virtual-machines-on-one-host.md)
+- [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
 
 ## Partly fixed
 
-- [A worker that blocks on a held message gets its neighbour's call](bugs/blocked-worker-gets-neighbours-call.md)
 - [The checks excused crashes, older versions and uncounted overruns](bugs/checks-that-excused-a-breach.md)
 - [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
@@ -30,14 +32,14 @@ The files beside this one each record a design decision, with the options that l
 - [A stalled CPU stretched holds beyond 5 ms](bugs/holds-over-5-ms.md)
 - [Late exported records were thrown away, and their spans stayed complete](bugs/late-exported-records.md)
 - [`flows query` was wrong about what is lost, both ways](bugs/ledger-wrong-about-losses.md)
-- [A neighbour in step, behind a shared lock, is taken for the caller](bugs/neighbour-in-step-behind-a-lock.md)
+- [With connections alone, a local service got its client's next call](bugs/local-callee-gets-its-clients-call.md)
 - [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
 - [A one-way service's call was not proved beside a health check](bugs/one-way-service-call-unproved.md)
 - [A service that calls itself through a local proxy had over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
-- [A detector presumed that records had been read](bugs/presumed-read.md)
-- [A refused call to a shared address cut the client's other calls to the same backend](bugs/refused-call-cuts-calls-to-its-backend.md)
+- [The guard for translated shared addresses changed calls that it allowed](bugs/refused-call-cuts-calls-to-its-backend.md)
 - [A UDP reply from another address than was dialed was proved as a call](bugs/reply-from-another-address.md)
+- [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
 - [An etcd member resumed from a snapshot of a running machine votes with an old log](bugs/resumed-virtual-machine.md)
 - [Retries fed an overload](bugs/retries-feed-overload.md)
 - [Rules guarded addresses, though services listen on hosts](bugs/rules-guard-only-listed-addresses.md)
@@ -55,7 +57,9 @@ The files beside this one each record a design decision, with the options that l
 - [A port's other name passed to whoever had the socket next](bugs/aliases-outlive-owners.md)
 - [`init` never renewed the authorities](bugs/authority-never-renewed.md)
 - [A backup said that it held everything when it did not, and deleted files that were not its own](bugs/backup-trusts-its-folder.md)
+- [A worker that blocks on a held message gets its neighbour's call](bugs/blocked-worker-gets-neighbours-call.md)
 - [One masqueraded call over a bridge spoiled all of its host's spans](bugs/bridge-translates-ahead-of-the-hook.md)
+- [A call that was read again was dated as new](bugs/call-read-again-dated-now.md)
 - [One controller's fast clock dated a catalog in the future](bugs/catalog-dated-by-one-clock.md)
 - [Catalogs were misread in silence](bugs/catalogs-misread-in-silence.md)
 - [Chains take other work for a request's own](bugs/chains-take-other-work-for-their-own.md)
@@ -67,6 +71,8 @@ The files beside this one each record a design decision, with the options that l
 - [A collector could count as caught up before its records were back](bugs/collector-caught-up-too-soon.md)
 - [`perimeter` could not name a service with a comma in its name](bugs/comma-in-a-perimeters-service.md)
 - [A retried, abandoned or racing command undid a later one](bugs/commands-not-tied-to-what-they-saw.md)
+- [Calls to an unlisted container were proved as calls to its host's service](bugs/container-taken-for-hosts-service.md)
+- [A pool to or from a container was listed as new connections](bugs/containers-pools-listed-as-tcp.md)
 - [A controller with a hung disk kept taking its shard back](bugs/controller-disk-hangs.md)
 - [A controller said ok before it held everything, and missed files that vanished](bugs/controller-healthy-before-whole.md)
 - [Copies on a dead disk, or about to expire, still counted](bugs/copies-that-will-not-last.md)
@@ -74,9 +80,12 @@ The files beside this one each record a design decision, with the options that l
 - [CSV answers lost suspects and warnings](bugs/csv-drops-the-summary.md)
 - [`flows decode` left records out, or made them up, and exited with 0](bugs/decode-skips-in-silence.md)
 - [The decoder differed from RFC 7011 and RFC 3954 in eight ways](bugs/decoder-against-the-rfcs.md)
+- [A deposed leader that could not reach etcd kept all the detectors](bugs/deposed-leader-keeps-detectors.md)
 - [`diff` and `why` overlooked how old a wait or a test was](bugs/diff-and-why-overlook-age.md)
 - [`catalog discover` drafted a bridge's address as a host's](bugs/discover-drafted-a-bridge.md)
+- [A stranger's dropped datagrams opened a port at an unlisted address to everyone](bugs/dropped-datagram-opens-unlisted-address.md)
 - [The dry run missed a call that a router's strict egress rules cut](bugs/dry-run-misses-a-forwarded-client.md)
+- [Empty datagrams were not recorded](bugs/empty-datagrams-not-recorded.md)
 - [Two exporters' pieces with equal counts passed for twins](bugs/equal-counts-taken-for-twins.md)
 - [An etcd member with a damaged database served wrong values](bugs/etcd-damaged-database.md)
 - [An etcd member that was cut from its leader erased its own sound disk](bugs/etcd-member-evicts-itself.md)
@@ -95,6 +104,7 @@ The files beside this one each record a design decision, with the options that l
 - [An export to two collectors was printed twice](bugs/exports-printed-twice.md)
 - [A shard that worked nowhere for over 3 minutes lost reports](bugs/failed-shard-loses-reports.md)
 - [An answer that leaves just before a reply is taken to wait for it](bugs/false-wait-of-seed-9403.md)
+- [A replaced controller in another site takes minutes to refill](bugs/far-controller-refills-slowly.md)
 - [The rules dropped fast one-way datagrams to a translated shared address](bugs/fast-datagrams-to-a-shared-address.md)
 - [A collector that moved brought its old site's records along](bugs/folder-did-not-know-its-site.md)
 - [A server's goodbye is taken for an answer](bugs/goodbye-taken-for-an-answer.md)
@@ -107,27 +117,37 @@ The files beside this one each record a design decision, with the options that l
 - [Holds went on for up to 6 s after two collectors' disks hung](bugs/holds-go-on-over-hung-disks.md)
 - [Holds went on while nothing could be analysed](bugs/holds-while-nothing-is-analysed.md)
 - [A host's blast radius was only that of its services](bugs/host-taken-for-its-services.md)
+- [Tests of HTTP servers crashed when a request got no answer](bugs/http-tests-crash-without-an-answer.md)
 - [A hung disk and a new leader leaked threads, and plans lapsed](bugs/hung-disk-leaks-threads.md)
 - [A detector that had lost its hosts stayed unhealthy](bugs/idle-detector-never-healthy.md)
+- [Restarting nodes in the order that `init` listed them stalled](bugs/init-lists-controllers-before-etcd.md)
 - [`init` lost an operator's edits, and didn't list all that it changed](bugs/init-overwrites-and-forgets.md)
 - [gRPC's pings crashed stalled nodes and broke slow uploads](bugs/keepalive-pings.md)
 - [The proof of a shared process's late call gave a service its neighbour's call](bugs/late-call-false-in-shared-process.md)
+- [A long outage of etcd lost the calls that had been read out of turn](bugs/late-reports-dropped-unsaved.md)
 - [One round by a wrong clock erased the day's clients](bugs/leader-clock-expired-clients.md)
 - [Accepted budgets blocked the next takeover, and retired services wedged the catalog](bugs/limits-on-input-not-on-what-is-stored.md)
 - [Clearing tc filters stranded held packets](bugs/line-without-its-programs.md)
 - [Acknowledged batches were listed, but not read back](bugs/listed-but-not-read-back.md)
+- [Listing a container's address on one host cut callers at that address on the others](bugs/listed-container-cuts-its-namesakes.md)
 - [A node that once ran out of descriptors never accepted again](bugs/listener-dies-without-descriptors.md)
 - [With exports, a call to a neighbour is missed as a door](bugs/local-call-is-no-door.md)
+- [A client on the same host switched off the check for a neighbour in step](bugs/local-client-hides-neighbour-in-step.md)
+- [The default rules cut containers that call a service on their own host](bugs/local-containers-address-lost.md)
 - [A long history could never be restored](bugs/long-history-never-restores.md)
 - [One old file that every controller had lost failed every later backup](bugs/lost-file-blocks-backups.md)
 - [A caller that the catalog had moved was allowed, and cut off](bugs/moved-caller-cut-off.md)
+- [Moving collectors dropped their edited retention, and records were deleted](bugs/moved-nodes-forget-their-settings.md)
 - [A name could add Kubernetes policies, or spoil XML](bugs/names-break-out-of-text.md)
+- [A neighbour in step, behind a shared lock, is taken for the caller](bugs/neighbour-in-step-behind-a-lock.md)
 - [A client left the map when its host got an agent](bugs/new-agent-hides-socket-client.md)
 - [`RipplemapNoLeader` never fired when etcd lost its quorum](bugs/no-leader-alert-silent.md)
 - [The budget had no slack, and a client could have five holds in a row](bugs/no-slack-in-the-budget.md)
 - [A dead agent's old flow hid what the server saw of its host](bugs/old-flow-hid-the-servers-records.md)
 - [Reads of old versions multiplied a controller's memory](bugs/old-versions-fill-memory.md)
 - [One damaged old file made a whole backup unrestorable](bugs/one-damaged-file-blocks-restore.md)
+- [One fetch from the outer of two local proxies left a service with no holds](bugs/one-fetch-stopped-holds-behind-two-proxies.md)
+- [A cluster's only etcd member stayed unhealthy after a move](bugs/only-etcd-member-moves.md)
 - [A hold of over 5 ms could go uncounted](bugs/overruns-uncounted.md)
 - [With DNS names that have only IPv6 addresses, the API and the page were out of reach](bugs/page-not-on-ipv6.md)
 - [A parent's ports were taken for its children's](bugs/parents-ports-taken-for-childrens.md)
@@ -137,17 +157,21 @@ The files beside this one each record a design decision, with the options that l
 - [HTTP/2's pings make gRPC requests too dear to hold](bugs/pings-price-out-grpc-requests.md)
 - [The Kubernetes policies did other things than their verdicts said](bugs/policies-against-the-specification.md)
 - [After the clocks had once been ahead, nothing was mapped until the real time got there](bugs/positions-in-the-future.md)
+- [A detector presumed that records had been read](bugs/presumed-read.md)
 - [Health checks to a server with no agent were listed nowhere](bugs/probes-listed-nowhere.md)
 - [The agent could not start on Debian 12's own kernel](bugs/programs-refused-by-linux-6.1.md)
 - [Strict rules cut a proved caller that sent from a second address](bugs/proved-caller-from-unlisted-address.md)
 - [`flows query` gave up at once if every collector was slow to list](bugs/query-impatient-when-all-are-slow.md)
+- [With connections alone, a quick service behind a neighbour was proved by luck](bugs/quick-local-callee-proved-by-luck.md)
 - [A busy port leaves no holds for a quiet one](bugs/quiet-port-never-held.md)
+- [A renamed or newly listed service had too low a rate](bugs/rate-of-a-newly-listed-service.md)
 - [A call's rate shrank when its owner became known](bugs/rate-shrinks-when-owners-appear.md)
 - [A reader could read every flow record](bugs/reader-reads-records.md)
 - [Records that came after their span's turn never reached the map](bugs/records-behind-the-cursor.md)
 - [The alert for a refusing collector didn't fire for a full disk](bugs/refusing-alert-silent.md)
 - [Renaming an exempt service ended its exemption](bugs/rename-ends-exemption.md)
 - [A request that came in a SYN was not recorded](bugs/request-in-a-syn-unrecorded.md)
+- [HAProxy's health checks were on no map, so the rules took its backup server down](bugs/reset-after-handshake-taken-for-refusal.md)
 - [An agent's restart erased its overruns from `status`](bugs/restart-erases-overruns.md)
 - [A restore retired services, loosened the false rate, and used numbers again](bugs/restore-guesses-what-is-newer.md)
 - [`restore` loosened a false rate that had been set to the default](bugs/restore-ignores-a-chosen-default.md)
@@ -170,16 +194,20 @@ The files beside this one each record a design decision, with the options that l
 - [Restarted collectors took their own short retention for the site's](bugs/silent-peers-retention-guessed.md)
 - [The simulator took a false rate that a cluster refuses](bugs/simulator-false-rate-too-high.md)
 - [Records of a host whose clock is behind by more than the retention expired at once](bugs/slow-clock-records-expire-at-once.md)
+- [A collector with a slow disk seemed quick, and drew agents from the others](bugs/slow-disk-seems-quick.md)
 - [A resume that was slow to reach a controller overrode a pause made meanwhile](bugs/slow-resume-follows-a-pause.md)
 - [A span was read with a catalog from after its time](bugs/span-read-with-a-later-catalog.md)
 - [A detector skipped the spans on collectors that it could not reach](bugs/spans-on-unreached-collectors-skipped.md)
 - [A connection whose first record ended in its handshake was stored as refused](bugs/split-handshake-taken-for-a-refusal.md)
 - [A config from before a site was added skipped that site's records in silence](bugs/stale-config-skips-a-site.md)
+- [A restart just after a change of the catalog lost the clients of a moved port](bugs/state-named-with-a-newer-catalog.md)
 - [`status` said that experiments were paused while requests were held](bugs/status-paused-while-holding.md)
 - [A new leader said that sites were running though no detector was](bugs/status-running-without-detectors.md)
 - [Strict egress rules spared a limited host's own container](bugs/strict-egress-spared-a-container.md)
+- [systemd-resolved passed for a listed DNS server on its host](bugs/stub-resolver-taken-for-dns-server.md)
 - [The answer, the dry run and the comparison each guessed what the rules do](bugs/three-models-of-the-firewall.md)
 - [A translation outlived its connection](bugs/translations-outlive-connections.md)
+- [A transparent proxy's clients were taken for its own host](bugs/transparent-proxy-loses-its-clients.md)
 - [A trial is joined to another owner's reply](bugs/trial-joined-to-another-owners-reply.md)
 - [Two dead collectors paused a site for good, even of five](bugs/two-dead-collectors-pause-a-site.md)
 - [One HTTP request without credentials killed a controller, or filled any node's memory](bugs/unbounded-http-requests.md)

@@ -40,5 +40,9 @@ Now only a new peak counts, and only for one hold that began before it (`Overrun
 
 So the agent counts until it gives a packet back to the kernel, and can't see a stall after that.
 
+**One failure of `faults_system` is not traced.** On a crowded machine, one hold took 5.9 ms on the wire during a stall, and the status never counted it. The test deleted its history. Six more runs, some beside real-time threads that took every CPU for 4 ms at a time, had no hold over 5 ms.
+A build that counted every hold as an overrun showed all 496 of its holds in the status, under the same faults. So counts are not lost on their way there.
+We suspect a stall after the agent's last look: on loopback, the capture sees a packet again only after the CPU's queue. That is a guess, so the check is unchanged.
+
 **Left.** The capture shows no CPUs, so any two count (`KnownIssue.StallsOfAnyTwoCpusExcuseAHold`). The status has one count for all hosts, so another host's later overrun can pay for an uncounted one, if the capture shows it as under 5.5 ms (`KnownIssueOfVerdicts.AnotherHostsOverrunPaysForAnUncountedOne`).
 The probe dates a stall only to within 1 ms. `agent_bench audit` and the sum of one request's holds still accept a stall of one CPU.
