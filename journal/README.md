@@ -12,6 +12,8 @@ The files beside this one each record a design decision, with the options that l
 - [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
 - [A service whose first instance calls the others has over 2% of its requests held](bugs/followers-hold-their-leaders-calls.md)
 - [A pause without a revision, held back in a proxy, undoes a later resume](bugs/late-pause-through-a-proxy.md)
+- [`init --move` resets an edited page address, and ignores the new site's retention](bugs/move-resets-settings.md)
+- [An older `resume` undoes a pause made while the cluster has no settings](bugs/resume-undoes-an-early-pause.md)
 - [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)
 - [Two virtual machines on one host count as two machines](bugs/virtual-machines-on-one-host.md)
 - [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
