@@ -34,11 +34,11 @@ std::string At(const std::string& address, uint32_t port) {
 
 std::string Public(const Node& node, PortOffset offset) { return At(node.address(), node.port() + offset); }
 
-std::string ListenHost(const Node& node) {
-  return Address::Parse(node.address()) ? node.address() : "0.0.0.0";
-}
+std::string ListenHost(const std::string& address) { return Address::Parse(address) ? address : "0.0.0.0"; }
 
-std::string Listen(const Node& node, PortOffset offset) { return At(ListenHost(node), node.port() + offset); }
+std::string Listen(const Node& node, PortOffset offset) {
+  return At(ListenHost(node.address()), node.port() + offset);
+}
 
 std::string MetricsListen(const pb::Cluster& cluster, uint32_t port) {
   return At(cluster.metrics_address().empty() ? kLoopback : cluster.metrics_address(), port);
@@ -224,16 +224,29 @@ pb::Config NewAgentConfig(const pb::Cluster& cluster, const std::string& host) {
 }
 
 void MoveListeners(const Endpoint& before, const Node& node, pb::Config& config) {
-  SetServerListeners(node, config);
-  const auto host_of = [&](const Endpoint& old) {
-    return old.host == before.host && old.host != kLoopback ? ListenHost(node) : old.host;
+  // `usual` is what the old place gave the setting.
+  const auto move = [&](std::string& setting, const Endpoint& usual) {
+    const std::optional<Endpoint> old = Endpoint::Parse(setting);
+    if (!old) return;
+    setting = At(old->host == usual.host ? ListenHost(node.address()) : old->host,
+                 old->port == usual.port ? node.port() + usual.port - before.port : old->port);
   };
-  if (const auto old = Endpoint::Parse(config.metrics_listen())) {
-    const bool chosen = old->port != before.port + kMetrics;
-    config.set_metrics_listen(At(host_of(*old), chosen ? old->port : node.port() + kMetrics));
+  const auto at = [&](const std::string& host, PortOffset offset) {
+    return Endpoint{host, static_cast<uint16_t>(before.port + offset)};
+  };
+  const std::string server = ListenHost(before.host);
+  move(*config.mutable_listen(), at(server, kGrpc));
+  if (config.has_controller())
+    move(*config.mutable_controller()->mutable_http_listen(), at(server, kHttpOrRaft));
+  if (config.has_etcd()) {
+    move(*config.mutable_etcd()->mutable_raft_listen(), at(server, kHttpOrRaft));
+    move(*config.mutable_etcd()->mutable_supervisor_listen(), at(server, kSupervisor));
   }
-  if (const auto old = Endpoint::Parse(config.collector().flow_exports().listen()))
-    config.mutable_collector()->mutable_flow_exports()->set_listen(At(host_of(*old), old->port));
+  // These two are not at the node's address unless the operator put them there.
+  const std::string own = before.host == kLoopback ? "" : before.host;
+  move(*config.mutable_metrics_listen(), at(own, kMetrics));
+  if (config.collector().has_flow_exports())
+    move(*config.mutable_collector()->mutable_flow_exports()->mutable_listen(), {own, 0});
 }
 
 void SetPeers(const pb::Cluster& cluster, pb::Config& config) {

@@ -28,8 +28,8 @@ pb::Cluster LocalCluster(const pb::Catalog& catalog);
 pb::Config NewNodeConfig(const pb::Cluster& cluster, const pb::Cluster::Node& node);
 pb::Config NewAgentConfig(const pb::Cluster& cluster, const std::string& host);
 
-// Has a node that was at `before` listen at its new place. Metrics and exports keep any other address or
-// port.
+// Has a node that was at `before` listen at its new place. An address or port that the operator chose
+// is kept, and so is a listener that is off.
 void MoveListeners(const Endpoint& before, const pb::Cluster::Node& node, pb::Config& config);
 
 // Replaces the config's lists of nodes with those that its role needs.

@@ -165,14 +165,14 @@ class ClusterWriter {
         etcd_authority_(OpenAuthority(secrets_, "ripplemap-etcd")) {}
 
   void WriteNode(const pb::Cluster::Node& node, const Inheritance& inheritance) {
-    pb::Config fresh = NewNodeConfig(cluster_, node);
+    pb::Config config = Begin(NodeConfigFile(folder_, node.name()), NewNodeConfig(cluster_, node));
     // Otherwise a site whose collectors are replaced one by one would delete what they were told to keep.
     const auto longest = inheritance.retention_minutes.find(node.site());
-    if (fresh.has_collector() && longest != inheritance.retention_minutes.end() &&
-        longest->second > RetentionMinutes(fresh.collector())) {
-      fresh.mutable_collector()->set_retention_minutes(longest->second);
+    if (config.has_collector() && existing_.site() != node.site() &&
+        longest != inheritance.retention_minutes.end() &&
+        longest->second > RetentionMinutes(config.collector())) {
+      config.mutable_collector()->set_retention_minutes(longest->second);
     }
-    pb::Config config = Begin(NodeConfigFile(folder_, node.name()), fresh);
     moved_ = inheritance.moved_from.contains(node.name());
     if (moved_) MoveListeners(inheritance.moved_from.at(node.name()), node, config);
     config.set_site(node.site());

@@ -161,6 +161,33 @@ TEST_F(ClusterFolder, AMovedNodeKeepsItsEditedSettings) {
   EXPECT_THAT(Write(), testing::IsEmpty());
 }
 
+TEST_F(ClusterFolder, AMoveChangesOnlyTheListenersThatWereNotEdited) {
+  Write();
+  const fs::path etcd = NodeConfigFile(folder_.path(), "etcd-1");
+  const fs::path controller = NodeConfigFile(folder_.path(), "controller-1");
+  Edit(etcd, "etcd: {raft_listen: '0.0.0.0:7412', supervisor_listen: '10.0.0.1:99'}");
+  Edit(controller, "controller: {http_listen: '127.0.0.1:8443'}");
+  cluster_.mutable_nodes(0)->set_address("10.0.0.4");
+  cluster_.mutable_nodes(0)->set_port(9000);
+  cluster_.mutable_nodes(2)->set_address("10.0.0.4");
+  cluster_.mutable_nodes(7)->set_address("10.0.0.5");
+  WriteCluster(cluster_, catalog_, folder_.path(), {"etcd-1", "controller-1", "collector-5"});
+  EXPECT_EQ(LoadConfig(etcd).etcd().raft_listen(), "0.0.0.0:9002");
+  EXPECT_EQ(LoadConfig(etcd).etcd().supervisor_listen(), "10.0.0.4:99");
+  EXPECT_EQ(LoadConfig(controller).listen(), "10.0.0.4:7440");
+  EXPECT_EQ(LoadConfig(controller).controller().http_listen(), "127.0.0.1:8443");
+  EXPECT_EQ(LoadConfig(NodeConfigFile(folder_.path(), "collector-5")).listen(), "10.0.0.5:7420");
+}
+
+TEST_F(ClusterFolder, ACollectorThatChangesSiteKeepsRecordsAsLongAsAnyThere) {
+  Write();
+  Edit(NodeConfigFile(folder_.path(), "collector-4"), "collector: {retention_minutes: 9000}");
+  cluster_.mutable_nodes(3)->set_site("west");
+  Write();
+  EXPECT_EQ(LoadConfig(NodeConfigFile(folder_.path(), "collector-1")).collector().retention_minutes(), 9000);
+  EXPECT_EQ(LoadConfig(NodeConfigFile(folder_.path(), "collector-5")).collector().retention_minutes(), 0);
+}
+
 TEST_F(ClusterFolder, ANewCollectorKeepsRecordsAsLongAsAnyOfItsSite) {
   Write();
   Edit(NodeConfigFile(folder_.path(), "collector-2"), "collector: {retention_minutes: 9000}");
