@@ -1,5 +1,6 @@
 #include "plumbing/rpc/rpc.h"
 
+#include <gtest/gtest-spi.h>
 #include <sys/resource.h>
 
 #include <boost/asio/ip/tcp.hpp>
@@ -58,6 +59,13 @@ TEST_F(Rpc, ACallerNeedsACertificateFromTheSameAuthority) {
   stranger.authority = agent_.authority;
   EXPECT_EQ(Call(Dial(server_.address(), collector_, stranger)), grpc::UNAVAILABLE);
   EXPECT_EQ(Call(Dial(server_.address(), collector_, {.authority = agent_.authority})), grpc::UNAVAILABLE);
+}
+
+using KnownIssue = Rpc;
+
+TEST_F(KnownIssue, ACertificateThatWasReplacedIsRefused) {
+  ASSERT_EQ(Call(Dial(server_.address(), collector_, authority_.Issue({Role::kAgent, "h1"}))), grpc::OK);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(Call(Dial(server_.address(), collector_, agent_)), grpc::OK), "0 vs 0");
 }
 
 TEST_F(Rpc, OnlyTheNamedServerCanAnswer) {
