@@ -9,6 +9,6 @@ State: fixed
 **Fix.** An only voter gives its seat its present address.
 
 **Test.** `EtcdMembers.AnOnlyMemberTakesItsSeatAlongWhenItMoves`.
-A first version failed while shrinking to one member: killed before any later write, a member had not saved that a removal was committed. Controllers write all the time, so the test does too.
+Its first version hung while shrinking to one member, and writes were added to get past that. The hang was [a bug of its own](idle-etcd-forgets-a-removal.md), and they are gone again.
 
 **Cost.** None.

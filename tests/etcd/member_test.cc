@@ -67,6 +67,7 @@ class EtcdMembers : public testing::Test {
 
   fs::path File(int member) const { return NodeConfigFile(folder_.path(), fmt::format("etcd-{}", member)); }
   fs::path Data(int member) const { return File(member).parent_path() / "data"; }
+  fs::path Database(int member) const { return Data(member) / "etcd/member/snap/db"; }
   fs::path Backup(int member) const { return File(member).parent_path() / "backup"; }
 
   void Start(std::initializer_list<int> members) {
@@ -99,13 +100,41 @@ PATH=${PATH#*:} exec etcd "$@")");
     fs::rename(Backup(member), Data(member));
   }
 
-  void StartTheFirstWithOneMemberLess() {
+  void StartHealthy(int member) {
+    Start({member});
+    Await("health", [&] { return nodes_.Problem(File(member)).empty(); });
+  }
+  void StartWithAddressChanged(int member, const std::string& from, const std::string& to) {
+    WriteFile(File(member), absl::StrReplaceAll(ReadFile(File(member)), {{from, to}}));
+    StartHealthy(member);
+  }
+  void Empty(int member) const { fs::remove_all(Data(member)); }
+  void Damage(int member) const { WriteFile(Database(member), std::string(kMebibyte, 'x')); }
+  void FlipALetter(int member) const {
+    WriteFile(Database(member),
+              absl::StrReplaceAll(ReadFile(Database(member)), {{"one-flipped", "one-flopped"}}));
+  }
+  Descriptor OccupyRaftPort(int member) const {
+    return Occupy(LoadConfig(File(member)).etcd().raft_listen());
+  }
+  std::string Head() { return client_->Get("head").value_or(EtcdEntry()).value(); }
+
+  // Kills the last member for good, and restarts the first on a config without it.
+  void RemoveLast(int member) {
+    Kill({1, member});
     pb::Config config;
     ParseYaml(ReadFile(File(1)), File(1), config);
     config.mutable_etcd_members()->RemoveLast();
     WriteFile(File(1), ToYaml(config));
-    Start({1});
-    Await("health", [&] { return nodes_.Problem(File(1)).empty(); });
+    StartHealthy(1);
+  }
+
+  // Returns its ID.
+  uint64_t MakeTheFirstMissAnEntry() {
+    const uint64_t id = IdOf(1);
+    Kill({1});
+    Put("head", "missed");
+    return id;
   }
 
   // Ends with all three down, and "head" set to "after" only in the log of member 1.
@@ -140,8 +169,8 @@ PATH=${PATH#*:} exec etcd "$@")");
   // Empties its disk and starts it. It can't finish joining while the result is open.
   Descriptor KeepJoining(int member) {
     Kill({member});
-    fs::remove_all(Data(member));
-    Descriptor raft_port = Occupy(LoadConfig(File(member)).etcd().raft_listen());
+    Empty(member);
+    Descriptor raft_port = OccupyRaftPort(member);
     Start({member});
     Await("a learner", [&] { return std::ranges::any_of(client_->Members(), &EtcdMember::is_learner); });
     return raft_port;
@@ -206,23 +235,17 @@ TEST_F(EtcdMembers, ReplaceAnOldAnEmptyAndADamagedDisk) {
   };
   Save(1);
   come_back_after(1, "old", [&] { Restore(1); });
-  come_back_after(2, "empty", [&] { fs::remove_all(Data(2)); });
-  come_back_after(3, "damaged",
-                  [&] { WriteFile(Data(3) / "etcd/member/snap/db", std::string(kMebibyte, 'x')); });
+  come_back_after(2, "empty", [&] { Empty(2); });
+  come_back_after(3, "damaged", [&] { Damage(3); });
   // The others then have no leader when it starts.
   std::string leading;
   Await("a leader", [&] { return !(leading = client_->LeadingMember()).empty(); });
   const int leader = leading.back() - '0';
-  come_back_after(leader, "one-flipped-letter", [&] {
-    const fs::path file = Data(leader) / "etcd/member/snap/db";
-    WriteFile(file, absl::StrReplaceAll(ReadFile(file), {{"one-flipped", "one-flopped"}}));
-  });
+  come_back_after(leader, "one-flipped-letter", [&] { FlipALetter(leader); });
 }
 
 TEST_F(EtcdMembers, AMemberThatOnlyCrashedKeepsItsPlace) {
-  const uint64_t id = IdOf(1);
-  Kill({1});
-  Put("head", "missed");
+  const uint64_t id = MakeTheFirstMissAnEntry();
   const Repeater renewals(0, [&](const std::stop_token&) { Put("renewal", "steady writes"); });
   const fs::path pid_file = folder_.path() / "pid";
   StartDoomed(1, fmt::format("echo $$ > '{}'", pid_file.native()));
@@ -251,7 +274,7 @@ TEST_F(EtcdMembers, AnOldDiskAndALaggingMemberCannotLoseAnEntry) {
 TEST_F(EtcdMembers, AMemberThatIsKeptFromStartingIsNotTakenForALostDisk) {
   LeaveAnEntryOnTheFirstMemberAlone();
   {
-    const Descriptor raft_port = Occupy(LoadConfig(File(1)).etcd().raft_listen());
+    const Descriptor raft_port = OccupyRaftPort(1);
     Start({1, 2, 3});
     SleepFor(6 * kSecond);
   }
@@ -285,9 +308,7 @@ TEST_F(EtcdMembers, AWrongVerdictOnTheOnlyLogWithAChangeLosesNothing) {
 }
 
 TEST_F(EtcdMembers, AMemberWhoseEtcdCannotRunKeepsItsPlaceAndItsData) {
-  const uint64_t id = IdOf(1);
-  Kill({1});
-  Put("head", "missed");
+  const uint64_t id = MakeTheFirstMissAnEntry();
   StartDoomed(1, "exit 1");
   AwaitProblem(1, "even on an empty folder");
   EXPECT_EQ(IdOf(1), id);
@@ -298,9 +319,7 @@ TEST_F(EtcdMembers, AMemberWhoseEtcdCannotRunKeepsItsPlaceAndItsData) {
 
 // To its supervisor, an etcd that never answers looks like one that is cut from its leader.
 TEST_F(EtcdMembers, AMemberThatCannotCatchUpKeepsItsPlaceAndItsData) {
-  const uint64_t id = IdOf(1);
-  Kill({1});
-  Put("head", "missed");
+  const uint64_t id = MakeTheFirstMissAnEntry();
   const fs::path starts = folder_.path() / "starts";
   StartDoomed(
       1, fmt::format(R"([ -d "${{2#*=}}/member" ] && echo >> '{}' && exec sleep 1000)", starts.native()));
@@ -311,15 +330,10 @@ TEST_F(EtcdMembers, AMemberThatCannotCatchUpKeepsItsPlaceAndItsData) {
 TEST_F(EtcdMembers, AMemberThatMovesGivesUpItsFormerSeat) {
   Put("head", "before");
   Kill({3});
-  fs::remove_all(Data(3));
+  Empty(3);
   const std::string former = LoadConfig(File(3)).etcd().raft_listen();
   const std::string moved = fmt::format("127.0.0.1:{}", FreePorts(1)[0]);
-  const auto start_on_the_new_config = [&](int member) {
-    WriteFile(File(member), absl::StrReplaceAll(ReadFile(File(member)), {{former, moved}}));
-    Start({member});
-    Await("health on the new config", [&] { return nodes_.Problem(File(member)).empty(); });
-  };
-  start_on_the_new_config(3);
+  StartWithAddressChanged(3, former, moved);
   ExpectOnEveryMember("head", "before");
   EXPECT_EQ(client_->Members().size(), 3);
 
@@ -327,46 +341,38 @@ TEST_F(EtcdMembers, AMemberThatMovesGivesUpItsFormerSeat) {
   AwaitProblem(1, "is not in this config");
   EXPECT_EQ(client_->Members().size(), 3) << "the others' configs are older than that seat";
 
-  start_on_the_new_config(3);
+  StartWithAddressChanged(3, former, moved);
   for (const int member : {1, 2}) {
     Kill({member});
-    start_on_the_new_config(member);
+    StartWithAddressChanged(member, former, moved);
   }
   ExpectOnEveryMember("head", "before");
 }
 
 TEST_F(EtcdMembers, AMemberIsHealthyOnlyOnceARemovedOnesSeatIsGone) {
-  Kill({1, 3});
-  StartTheFirstWithOneMemberLess();
+  RemoveLast(3);
   EXPECT_EQ(client_->Members().size(), 2);
 }
 
 TEST_F(EtcdMembers, TheLastOfTwoGoesOnOnceTheOtherIsRemoved) {
-  Kill({1, 3});
-  StartTheFirstWithOneMemberLess();
+  RemoveLast(3);
   Put("head", "before");
   Put("other", "key");
-  Kill({1, 2});
-  StartTheFirstWithOneMemberLess();
+  RemoveLast(2);
   EXPECT_EQ(client_->Members().size(), 1);
-  EXPECT_EQ(client_->Get("head").value_or(EtcdEntry()).value(), "before");
+  EXPECT_EQ(Head(), "before");
 }
 
 TEST_F(EtcdMembers, AnOnlyMemberTakesItsSeatAlongWhenItMoves) {
-  Kill({1, 3});
-  StartTheFirstWithOneMemberLess();
   Put("head", "before");
-  Put("other", "key");
-  Kill({1, 2});
-  StartTheFirstWithOneMemberLess();
+  RemoveLast(3);
+  RemoveLast(2);
   Kill({1});
   const std::string before = config_.etcd_members(0).raft_address();
   const std::string after = config_.etcd_members(2).raft_address();  // free again
-  WriteFile(File(1), absl::StrReplaceAll(ReadFile(File(1)), {{before, after}}));
-  Start({1});
-  Await("health", [&] { return nodes_.Problem(File(1)).empty(); });
+  StartWithAddressChanged(1, before, after);
   EXPECT_EQ(client_->Members().at(0).peer_urls(0), "https://" + after);
-  EXPECT_EQ(client_->Get("head").value_or(EtcdEntry()).value(), "before");
+  EXPECT_EQ(Head(), "before");
 }
 
 // Written over in place, the files keep their inodes, and `anchor` is left alone, as on a volume.
@@ -393,8 +399,7 @@ TEST_F(EtcdMembers, ADamagedMemberThatResumesWithoutAQuorumServesNothingWrongAnd
   const uint64_t id = IdOf(1);
   SleepFor(kSecond);  // etcd writes its database a little after its log
   Kill({1, 2, 3});
-  const fs::path file = Data(1) / "etcd/member/snap/db";
-  WriteFile(file, absl::StrReplaceAll(ReadFile(file), {{"one-flipped", "one-flopped"}}));
+  FlipALetter(1);
   Start({1, 2});
   Await("a quorum", [&] { return nodes_.Problem(File(1)).empty() && nodes_.Problem(File(2)).empty(); });
   EtcdClient from_first(config_.etcd_members(), LoadCredentials(config_.etcd_tls()), 10 * kSecond);
@@ -412,7 +417,7 @@ TEST_F(EtcdMembers, ADamagedMemberThatResumesWithoutAQuorumServesNothingWrongAnd
 TEST_F(EtcdMembers, AMemberThatHasJustJoinedCountsTowardsAQuorumAfterACrashOfAll) {
   Put("head", "before");
   Kill({2});
-  fs::remove_all(Data(2));
+  Empty(2);
   Start({2});
   ExpectOnEveryMember("head", "before");
   Kill({1, 2, 3});
@@ -426,7 +431,7 @@ TEST_F(EtcdMembers, SurviveALostDiskWhileAnotherMemberIsJoining) {
   Put("head", "after");
   Kill({2});
   raft_port = {};
-  fs::remove_all(Data(2));
+  Empty(2);
   Start({2});
   ExpectOnEveryMember("head", "after");
 }
@@ -455,7 +460,7 @@ TEST_F(EtcdMembers, SurviveALostDiskWhileAnotherMembersVoteIsInDoubt) {
   fs::remove(Data(3) / "etcd/voter");
   Put("head", "after");
   Kill({2});
-  fs::remove_all(Data(2));
+  Empty(2);
   Start({2, 3});
   ExpectOnEveryMember("head", "after");
 }
@@ -467,7 +472,7 @@ TEST_F(EtcdMembers, TheLastVoterKeepsAWriteThatItsDiskDoesNotShowAsCommitted) {
   Put("head", "after");
   Kill({1, 2});
   raft_port = {};
-  fs::remove_all(Data(2));
+  Empty(2);
   Start({1, 2});
   ExpectOnEveryMember("head", "after");
 }
@@ -479,7 +484,7 @@ TEST_F(EtcdMembers, SurviveADamagedDiskAndARebootWhileAnotherMemberIsJoining) {
   raft_port = {};
   Save(1);
   Restore(1);
-  WriteFile(Data(2) / "etcd/member/snap/db", std::string(kMebibyte, 'x'));
+  Damage(2);
   Start({1, 2});
   ExpectOnEveryMember("head", "after");
 }
@@ -488,8 +493,8 @@ TEST_F(EtcdMembers, TwoVotersThatFailTogetherStayOneCluster) {
   Descriptor raft_port = KeepJoining(3);
   Kill({1, 2});
   {
-    const Descriptor first = Occupy(LoadConfig(File(1)).etcd().raft_listen());
-    const Descriptor second = Occupy(LoadConfig(File(2)).etcd().raft_listen());
+    const Descriptor first = OccupyRaftPort(1);
+    const Descriptor second = OccupyRaftPort(2);
     Start({1, 2});
     SleepFor(5 * kSecond);
   }

@@ -275,6 +275,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       voter->set_peer_urls(0, RaftUrl(self_));
     }
     if (first_members_.empty()) first_members_ = members;
+    SaveSeats(members, local);
     seats_ = std::ranges::count(members, false, &EtcdMember::is_learner);
     std::string problem;
     for (const EtcdMember& seat : roster_.EmptySeats(members)) {
@@ -286,6 +287,16 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       }
     }
     node_.metrics.SetProblem("etcd members", problem);
+  }
+
+  // Raft saves what is committed only along with its next entry, and an idle cluster has none. A member that
+  // restarts without one counts the seats as they were before.
+  void SaveSeats(const std::vector<EtcdMember>& members, EtcdClient& local) {
+    std::string seats;
+    for (const EtcdMember& member : members) seats += member.SerializeAsString();
+    if (seats == saved_seats_) return;
+    local.ListThroughLog(kPromotedKey);
+    saved_seats_ = std::move(seats);
   }
 
   // Of two voters neither can be voted out once it has stopped. But neither can commit alone, so this one has
@@ -348,6 +359,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     }
     started_at_ = 0;
     seats_ = 0;
+    saved_seats_.clear();
     const std::optional<int> own_end = etcd.Wait();  // to be stuck is no sign of bad data
     etcd_failed_ = own_end && !WasKilled(*own_end);
     const int code = etcd.Stop(kStopGrace);
@@ -386,6 +398,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   Roster roster_{node_};
   std::optional<HiddenEtcd> hidden_;
   std::vector<EtcdMember> first_members_;
+  std::string saved_seats_;
   std::atomic<uint32_t> seats_ = 0;
   std::atomic<bool> disk_refused_ = false;
   std::atomic<bool> joining_ = false;
