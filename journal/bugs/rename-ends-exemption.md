@@ -21,6 +21,10 @@ Each socket is now a place too. The number alone still counts, since a container
 An independent tester of that fix (a model) got 14 and 26 holds in 50 s by listing one address of an exempt bare port as a new service. The bare port still claimed that socket, so it was never given up, and it claimed no loopback address at all.
 A bare port now has the sockets that the catalog leaves it: loopback and the host's addresses, less those that a listener names. So it also inherits when an exempt listener goes and its socket falls back to it.
 
+Two more leads of testers (models) proved true on real processes. Retiring an exempt service on 250 hosts pushed every other service's places out of the settings, as the oldest went first.
+Now those go first that the catalog still has for a retired service, and then the oldest of the service with the most.
+And a split in two steps lost the budget at 127.0.0.2, which no catalog named when the bare port gave it up. A newly named loopback socket now inherits from the bare port that covered it, and a new bare port from such a socket.
+
 **Tests.** `CarryBudgets.*` and `SameNumber.*`.
 
-**Cost.** Up to 40 KB more in the settings. Only the last 2,000 places are remembered, where a port on a host with one address is up to 14, and more if listeners name other loopback addresses.
+**Cost.** Up to 40 KB more in the settings. Only 2,000 places are remembered, shared evenly among the services that gave them up, where a port on a host with one address is up to 14, and more if listeners name other loopback addresses.

@@ -14,7 +14,7 @@ namespace ripplemap::controller {
 namespace {
 
 constexpr int kEarlierCatalogs = 16;
-constexpr std::ptrdiff_t kVacanciesKept = 2000;
+constexpr size_t kVacanciesKept = 2000;
 // etcd's requests are limited to 1.5 MiB, and a takeover's holds the policy four times.
 constexpr size_t kMaxPolicyBytes = 256 << 10;
 // A detector gets the catalog in one message with its briefings.
@@ -62,6 +62,10 @@ using Vacancy = pb::StoredSettings::Vacancy;
 
 uint64_t HashOf(const std::string& text) { return XXH3_64bits(text.data(), text.size()); }
 
+uint64_t PlaceOf(const std::string& host, const std::string& sign) { return HashOf(host + " " + sign); }
+
+std::string SocketAt(const std::string& address, const std::string& port) { return port + " at " + address; }
+
 std::string Canonical(const std::string& address) {
   return Address::Parse(address).value_or(Address()).ToString();
 }
@@ -83,21 +87,24 @@ struct Claims {
   Places unless_named;  // the sockets of its bare ports
 };
 
+// By the place of a named loopback socket: that of the bare port which has it while no catalog names it.
+using BarePorts = absl::flat_hash_map<uint64_t, uint64_t>;
+
 void AddClaims(const pb::Catalog::Host& host, const pb::Catalog::Service& service, const Loopbacks& loopbacks,
-               Claims& claims) {
+               Claims& claims, BarePorts* bare_ports) {
   using Listener = pb::Catalog::Listener;
   std::vector<std::string> addresses;
   std::ranges::transform(host.addresses(), std::back_inserter(addresses), Canonical);
+  std::vector<std::string> names = {"host " + host.name()};
+  for (const std::string& address : addresses) names.push_back("address " + address);
   const auto add_on_host = [&](const std::string& sign, Places& places) {
-    places.insert(HashOf(fmt::format("host {} {}", host.name(), sign)));
-    for (const std::string& address : addresses)
-      places.insert(HashOf(fmt::format("address {} {}", address, sign)));
+    for (const std::string& name : names) places.insert(PlaceOf(name, sign));
   };
   const auto add_socket = [&](const std::string& address, const std::string& port, Places& places) {
     if (std::ranges::count(addresses, address) > 0) {
-      places.insert(HashOf(fmt::format("address {} {}", address, port)));
+      places.insert(PlaceOf("address " + address, port));
     } else {
-      add_on_host(fmt::format("{} at {}", port, address), places);  // the address recurs on other hosts
+      add_on_host(SocketAt(address, port), places);  // the address recurs on other hosts
     }
   };
   if (service.has_program()) add_on_host("runs " + service.program().SerializeAsString(), claims.named);
@@ -110,7 +117,11 @@ void AddClaims(const pb::Catalog::Host& host, const pb::Catalog::Service& servic
       if (listener.protocol() != Listener::BOTH && listener.protocol() != protocol) continue;
       const std::string port = fmt::format("port {}/{}", listener.port(), Listener::Protocol_Name(protocol));
       if (!listener.address().empty()) {
-        add_socket(Canonical(listener.address()), port, claims.named);
+        const Address address = Address::Parse(listener.address()).value_or(Address());
+        add_socket(address.ToString(), port, claims.named);
+        if (!bare_ports || !address.IsLoopback()) continue;
+        for (const std::string& name : names)
+          (*bare_ports)[PlaceOf(name, SocketAt(address.ToString(), port))] = PlaceOf(name, port);
         continue;
       }
       add_on_host(port, claims.unless_named);
@@ -124,14 +135,16 @@ void AddClaims(const pb::Catalog::Host& host, const pb::Catalog::Service& servic
 
 // By name. A retired service has those that it had last.
 absl::flat_hash_map<std::string, Places> PlacesOfServices(const pb::Catalog& catalog,
-                                                          const Loopbacks& loopbacks, bool retired) {
+                                                          const Loopbacks& loopbacks, bool retired,
+                                                          BarePorts* bare_ports = nullptr) {
   absl::flat_hash_map<std::string, const pb::Catalog::Host*> hosts;
   for (const pb::Catalog::Host& host : catalog.hosts()) hosts[host.name()] = &host;
   absl::flat_hash_map<std::string, Claims> claims;
   for (const pb::Catalog::Service& service : catalog.services()) {
     if (service.retired() != retired) continue;
     for (const std::string& host : service.hosts()) {
-      if (hosts.contains(host)) AddClaims(*hosts[host], service, loopbacks, claims[service.name()]);
+      if (hosts.contains(host))
+        AddClaims(*hosts[host], service, loopbacks, claims[service.name()], bare_ports);
     }
   }
   Places named;
@@ -145,6 +158,23 @@ absl::flat_hash_map<std::string, Places> PlacesOfServices(const pb::Catalog& cat
     all[service] = std::move(its.named);
   }
   return all;
+}
+
+// Forgets first what the catalog still has as a retired service's, and then the oldest of whoever has most.
+void Trim(std::vector<Vacancy>& vacancies, const pb::Catalog& catalog, const Loopbacks& loopbacks) {
+  if (vacancies.size() <= kVacanciesKept) return;
+  absl::flat_hash_map<uint64_t, Places> retired;
+  for (auto& [service, places] : PlacesOfServices(catalog, loopbacks, /*retired=*/true))
+    retired[HashOf(service)] = std::move(places);
+  absl::flat_hash_map<uint64_t, size_t> newer;  // by service
+  std::vector<std::pair<size_t, Vacancy>> ranked;
+  for (auto one = vacancies.rbegin(); one != vacancies.rend(); ++one) {
+    const bool in_catalog = retired[one->service()].contains(one->place());
+    ranked.emplace_back(in_catalog ? vacancies.size() : newer[one->service()]++, *one);
+  }
+  std::ranges::stable_sort(ranked, {}, &std::pair<size_t, Vacancy>::first);
+  vacancies.resize(kVacanciesKept);
+  for (size_t i = 0; i < kVacanciesKept; ++i) vacancies[kVacanciesKept - 1 - i] = ranked[i].second;
 }
 
 }  // namespace
@@ -174,8 +204,9 @@ void CarryBudgets(const pb::Catalog& before, const pb::Catalog& after, pb::Store
   Loopbacks loopbacks;
   AddLoopbacks(before, loopbacks);
   AddLoopbacks(after, loopbacks);
-  auto had = PlacesOfServices(before, loopbacks, /*retired=*/false);
-  auto has = PlacesOfServices(after, loopbacks, /*retired=*/false);
+  BarePorts bare_ports;
+  auto had = PlacesOfServices(before, loopbacks, /*retired=*/false, &bare_ports);
+  auto has = PlacesOfServices(after, loopbacks, /*retired=*/false, &bare_ports);
   absl::flat_hash_map<uint64_t, uint32_t> budgets;  // by the service's hash
   for (const auto& [service, ppm] : policy.budget_ppm()) budgets[HashOf(service)] = ppm;
   std::vector<Vacancy> vacancies(stored.vacancies().begin(), stored.vacancies().end());
@@ -208,15 +239,23 @@ void CarryBudgets(const pb::Catalog& before, const pb::Catalog& after, pb::Store
   for (const auto& [service, places] : has) {
     filled.insert(places.begin(), places.end());
     for (const uint64_t place : places) {
-      const auto found = given_up.find(place);
+      auto found = given_up.find(place);
+      if (found == given_up.end() && !taken.contains(place) && bare_ports.contains(place))
+        found = given_up.find(bare_ports[place]);
       if (found != given_up.end() && found->second < BudgetOf(policy, service) &&
           !had[service].contains(place))
         (*policy.mutable_budget_ppm())[service] = found->second;
     }
   }
+  for (size_t i = stored.vacancies_size(), end = vacancies.size(); i < end; ++i) {
+    Vacancy vacancy = vacancies[i];
+    if (filled.contains(vacancy.place()) || !bare_ports.contains(vacancy.place())) continue;
+    vacancy.set_place(bare_ports[vacancy.place()]);  // no later catalog need name the socket
+    vacancies.push_back(std::move(vacancy));
+  }
   std::erase_if(vacancies, [&](const Vacancy& vacancy) { return filled.contains(vacancy.place()); });
-  stored.mutable_vacancies()->Assign(vacancies.end() - std::min(std::ssize(vacancies), kVacanciesKept),
-                                     vacancies.end());
+  Trim(vacancies, after, loopbacks);
+  stored.mutable_vacancies()->Assign(vacancies.begin(), vacancies.end());
   if (policy.budget_ppm().size() > limited) RequireRoom(policy);
 }
 

@@ -95,6 +95,34 @@ TEST(CarryBudgets, ASplitMayTakeTwoSteps) {
   EXPECT_EQ(BudgetOf(AfterApplying({moved, split}, lift), "heir"), kFullBudgetPpm);
 }
 
+// Its places are more than can be remembered.
+TEST(CarryBudgets, ALargeServiceCrowdsOutNoOthersPlaces) {
+  pb::Catalog whole = SmallCatalog(2);
+  pb::Catalog::Service& large = *whole.add_services();
+  large.set_name("large");
+  large.set_port(90);
+  for (int i = 0; i < 250; ++i) {
+    pb::Catalog::Host& host = *whole.add_hosts() = whole.hosts(0);
+    host.set_name(fmt::format("large{}", i));
+    host.set_addresses(0, fmt::format("10.7.0.{}", i + 1));
+    large.add_hosts(host.name());
+  }
+  whole.mutable_services(0)->set_port(81);
+  pb::Catalog moved = whole;
+  moved.mutable_services(2)->set_port(91);
+  pb::Catalog retired = whole;
+  retired.mutable_services()->RemoveLast();
+  const auto exempt = [](pb::Policy& now) { (*now.mutable_budget_ppm())["large"] = 0; };
+  for (const pb::Catalog& without : {moved, retired}) {
+    pb::Catalog split = without;
+    *split.add_services() = WithFirstServiceNamed("heir").services(0);
+    (*split.add_services() = large).set_name("large-heir");
+    const pb::Policy policy = AfterApplying({whole, without, split}, exempt);
+    EXPECT_EQ(BudgetOf(policy, "heir"), 0);
+    EXPECT_EQ(BudgetOf(policy, "large-heir"), 0);
+  }
+}
+
 // Services on h0, each with listeners on port 80.
 class SameNumber : public testing::Test {
  protected:
@@ -165,8 +193,27 @@ TEST_F(SameNumber, AnHeirMayTakeOneAddressFromABarePort) {
 
 TEST_F(SameNumber, LoopbackMayBeSplitOffInTwoSteps) {
   const Sockets::value_type narrowed = {"s0", {{Listener::BOTH, "10.0.0.9"}}};
-  const pb::Catalog split = With({narrowed, {"heir", {{Listener::TCP, "127.0.0.1"}}}});
-  EXPECT_EQ(BudgetOf(AfterApplying({With({narrowed}), split}), "heir"), 0);
+  for (const char* address : {"127.0.0.1", "127.0.0.2"}) {
+    const pb::Catalog split = With({narrowed, {"heir", {{Listener::TCP, address}}}});
+    EXPECT_EQ(BudgetOf(AfterApplying({With({narrowed}), split}), "heir"), 0) << address;
+    int steps = 0;
+    const auto lift = [&](pb::Policy& now) {
+      if (++steps == 2) now.mutable_budget_ppm()->erase("heir");
+    };
+    EXPECT_EQ(BudgetOf(AfterApplying({With({narrowed}), split, split}, lift), "heir"), kFullBudgetPpm)
+        << address;
+  }
+}
+
+TEST_F(SameNumber, ABarePortInheritsALoopbackAddressThatWasGivenUpEarlier) {
+  const Sockets::value_type narrowed = {"s0", {{Listener::TCP, "10.0.0.9"}}};
+  const pb::Catalog both = With({{"s0", {{Listener::TCP, "10.0.0.9"}, {Listener::TCP, "127.0.0.2"}}}});
+  const pb::Catalog split = With({narrowed, {"heir", {{Listener::TCP, ""}}}});
+  pb::StoredSettings stored;
+  (*stored.mutable_settings()->mutable_policy()->mutable_budget_ppm())["s0"] = 0;
+  CarryBudgets(both, With({narrowed}), stored);
+  CarryBudgets(With({narrowed}), split, stored);
+  EXPECT_EQ(BudgetOf(stored.settings().policy(), "heir"), 0);
 }
 
 TEST_F(SameNumber, ABarePortInheritsFromTheAddressThatFallsBackToIt) {
