@@ -14,6 +14,9 @@ A time in the request, or a nonce, needs a client that sends one, and that clien
 
 Doing that only when a request has a proxy's `Via` or `X-Forwarded-For` misses the proxies that add neither, and turns the emergency stop of plain `curl` into a silent failure behind the others.
 
+[The ages of commands](slow-resume-follows-a-pause.md), which stop a slow `resume`, don't help either. The client compares them with the moment when it began, and a plain request doesn't carry that.
+Refusing every such pause for a while after a resume would hold up the very pause that ends a mistaken resume.
+
 **Proof.** Take two runs. In one, a pause is sent, waits in the proxy, and is passed on after a resume. In the other it is sent after the resume, and passed on at once. The server gets the same bytes at the same moments in both,
 so it does the same in both. The second must pause, as 0.3.0's documents promise. So the first does too. Its sender was never told an outcome, and the status shows the pause.
 

@@ -18,6 +18,9 @@ but answer 503, and queries need `--partial`, until that peer is replaced or rem
 B and C then start on the very same disks, and A is silent, in both. To call them caught up is right in the first, and gives a short answer as whole in the second. Comparing the two disks' last
 times, or their ledgers, shows nothing, as those are the same too. Only an operator can say that A's disk is gone, by replacing or removing it.
 
+**A lead that was no bug.** An emptied collector that can't dial one peer stays "catching up" while that lasts, as only that peer's state shows that it has restored all and lost nothing itself.
+On real processes `status` named the link, `flows query` answered, and the collector was healthy 2 s after the link was mended.
+
 **Tests.** `Restoring.ARestartAfterAPeerWasWrittenOffCatchesUpWithoutIt` and `AnEmptyDiskWritesOffNoPeerThatMayHaveItsRecords`. `KnownIssue.TwoCollectorsCatchUpAfterAPowerCutThatTheThirdDoesNotSurvive` shows what is left.
 
 **Cost.** One small file, `sharers`.

@@ -56,7 +56,9 @@ void Publisher::TakeOver(const std::function<Founding()>& found, const Precedent
   Stamp(time, draft.head);
 
   const Snapshot now = registry_.Read();
+  const bool forked = HaveForked(draft.head.settings(), now.settings.value);
   *draft.head.mutable_settings() = Join(draft.head.settings(), now.settings.value);
+  if (forked) Renumber(*draft.head.mutable_settings());
   AdoptSettings(known, draft.head);
   if (now.early_pause) AddEarlyPause(*draft.head.mutable_settings());
   head_ = Registered<pb::Head>::Of(draft.head);

@@ -38,9 +38,7 @@ pb::StoredSettings LaterSettings(const pb::StoredSettings& own, const Precedent&
   if (Includes(own, *known.settings)) return own;
   // A revision of their own, since the collectors' may be a join of forks.
   pb::StoredSettings later = Join(own, *known.settings);
-  const pb::Ancestry joined = AncestryOf(later);
-  later.mutable_settings()->set_revision(joined.revision() + 1);
-  Sign(joined, DrawAuthor(/*only_pauses=*/true), later);
+  Renumber(later);
   return later;
 }
 

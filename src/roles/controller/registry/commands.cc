@@ -1,5 +1,6 @@
 #include "roles/controller/registry/commands.h"
 
+#include <absl/random/random.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -14,6 +15,14 @@ const char* Overlap(const Command& a, const Command& b) {
   if (a.false_rate() && b.false_rate()) return "set the false rate";
   if (!a.has_budget() || !b.has_budget()) return nullptr;
   return a.budget() == b.budget() || a.budget() == 0 || b.budget() == 0 ? "set this budget" : nullptr;
+}
+
+// Ages are kept by revision and ID, and a fork uses revisions again, so every entry needs an ID.
+void List(Command command, uint64_t id, pb::StoredSettings& stored) {
+  command.set_id(id != 0 ? id : absl::Uniform<uint64_t>(absl::BitGen()));
+  command.set_revision(stored.settings().revision());
+  *stored.add_commands() = std::move(command);
+  stored.mutable_commands()->DeleteSubrange(0, std::max(0, stored.commands_size() - kCommandsKept));
 }
 
 }  // namespace
@@ -71,10 +80,15 @@ void NoteCommand(const pb::StoredSettings& before, const Basis& basis, Command c
                  pb::StoredSettings& after) {
   after.mutable_settings()->set_revision(before.settings().revision() + 1);
   if (command.false_rate()) after.set_false_rate_chosen(true);
-  command.set_id(basis.command);
-  command.set_revision(after.settings().revision());
-  *after.add_commands() = std::move(command);
-  after.mutable_commands()->DeleteSubrange(0, std::max(0, after.commands_size() - kCommandsKept));
+  List(std::move(command), basis.command, after);
+}
+
+void NoteRecovery(pb::StoredSettings& stored) {
+  Command everything = CatalogCommand();
+  everything.set_pauses(true);
+  everything.set_false_rate(true);
+  everything.set_budget(0);
+  List(std::move(everything), /*id=*/0, stored);
 }
 
 }  // namespace ripplemap::controller

@@ -27,4 +27,8 @@ void RequireNothingUndone(const pb::StoredSettings& stored, const Basis& basis, 
 void NoteCommand(const pb::StoredSettings& before, const Basis& basis, Command command,
                  pb::StoredSettings& after);
 
+// For a revision that takes in changes without their commands. Lists it as a command on every subject, since
+// a client takes whatever is not listed for older than itself.
+void NoteRecovery(pb::StoredSettings& stored);
+
 }  // namespace ripplemap::controller

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "roles/collector/client/ancestry.h"
+#include "roles/controller/registry/commands.h"
 #include "roles/controller/registry/settings.h"
 
 namespace ripplemap::controller {
@@ -63,14 +64,24 @@ pb::StoredSettings Join(const pb::StoredSettings& own, const pb::StoredSettings&
   *joined.mutable_ancestry() = AncestryOf(joined);
   AddChanges(AncestryOf(rest), *joined.mutable_ancestry());
   settings.set_revision(joined.ancestry().revision());
+  NoteRecovery(joined);
   return joined;
 }
 
-void AddEarlyPause(pb::StoredSettings& stored) {
+bool HaveForked(const pb::StoredSettings& a, const pb::StoredSettings& b) {
+  return !Includes(a, b) && !Includes(b, a);
+}
+
+void Renumber(pb::StoredSettings& stored) {
   const pb::Ancestry before = AncestryOf(stored);
-  stored.mutable_settings()->mutable_policy()->set_paused(true);
   stored.mutable_settings()->set_revision(before.revision() + 1);
   Sign(before, DrawAuthor(/*only_pauses=*/true), stored);
+}
+
+void AddEarlyPause(pb::StoredSettings& stored) {
+  stored.mutable_settings()->mutable_policy()->set_paused(true);
+  Renumber(stored);
+  NoteRecovery(stored);
 }
 
 bool CatalogsHaveForked(const pb::StoredSettings& own, const pb::StoredSettings& other) {

@@ -16,6 +16,9 @@ void Sign(pb::Ancestry before, pb::Ancestry::Author author, pb::StoredSettings& 
 // Whichever includes the other, or else settings that include both, under the higher of their revisions.
 // These are paused if either is. If both have other changes too, the stricter limits hold.
 pb::StoredSettings Join(const pb::StoredSettings& own, const pb::StoredSettings& other);
+bool HaveForked(const pb::StoredSettings& a, const pb::StoredSettings& b);
+// Raises the revision. A join needs that before it is put in force, as commands may be tied to either side's.
+void Renumber(pb::StoredSettings& stored);
 // Each has applied a catalog that the other lacks. Their IDs may then clash, and Join keeps `other`'s.
 bool CatalogsHaveForked(const pb::StoredSettings& own, const pb::StoredSettings& other);
 

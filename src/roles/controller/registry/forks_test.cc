@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "roles/controller/registry/commands.h"
 #include "roles/controller/registry/settings.h"
 
 namespace ripplemap::controller {
@@ -65,6 +66,17 @@ TEST(Forks, NoNumberOfPausesMakesUpForALostChange) {
     EXPECT_TRUE(joined.settings().policy().paused());
     EXPECT_THAT(joined.settings().policy().budget_ppm(), UnorderedElementsAre(Pair("a", 500), Pair("b", 0)));
   }
+}
+
+// A client ties a command to the revision before the first listed one that may be younger.
+TEST(Forks, AJoinIsListedAndStopsACommandThatBeganBeforeIt) {
+  const Stored joined = Join(WithBudget(Unsigned(1), "a", 0), Paused(Unsigned(1)));
+  ASSERT_EQ(joined.commands_size(), 1);
+  Command resume;
+  resume.set_resumes(true);
+  const uint64_t revision = joined.commands(0).revision();
+  EXPECT_THROW(RequireNothingUndone(joined, {.revision = revision - 1}, resume), Outdated);
+  EXPECT_NO_THROW(RequireNothingUndone(joined, {.revision = revision}, resume));
 }
 
 TEST(Forks, WhereBothHaveChangedTheStricterHolds) {

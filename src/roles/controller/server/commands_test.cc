@@ -1,4 +1,6 @@
 // Commands that are late, repeated, slow or at odds with others.
+#include <gtest/gtest-spi.h>
+
 #include "proto/controller.grpc.pb.h"
 #include "roles/controller/server/test_controllers.h"
 
@@ -177,6 +179,34 @@ TEST_F(Controllers, OneThatHasJustStartedKnowsTheAgesOfCommandsWithoutAnyCollect
 TEST_F(Controllers, EachSavesItsOwnAgesOfCommands) {
   Client(Role::kOperator)->ChangeSettings(Pause());
   EXPECT_TRUE(Eventually([&] { return registry_.Read().ages.size() == running_.size(); }));
+}
+
+// As a request to the HTTP API has none.
+TEST_F(Controllers, ACommandWithoutAnIdIsNotTakenForALostOneOfItsRevision) {
+  const FakeEtcd::Contents old = etcd_.contents();
+  Controller& controller = running_[0]->controller;
+  controller.ChangeSettings(Pause());
+  machines_[1].down = machines_[2].down = true;  // so that no leader mends etcd
+  clock_.ahead += kMinute;
+  etcd_.Restore(old);
+  const Micros before = clock_.Steady();
+  controller.ChangeSettings(Pause());
+  const Micros age = controller.GetRevision().commands(0).age_us();
+  EXPECT_LE(age, clock_.Steady() - before);
+}
+
+using KnownIssueOfCommands = Controllers;
+
+TEST_F(KnownIssueOfCommands, AResumeThatWaitsForAControllerToStartEndsAnEarlierPauseOfUnsavedAge) {
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  for (auto& running : running_) running.reset();
+  for (const auto& member : machines_.members) registry_.SaveAges(member.name, {});
+  const Micros begun = SystemClock().Steady();
+  for (size_t i = 0; i < running_.size(); ++i) {
+    running_[i] = std::make_unique<Running>(*this, i);
+    config_.mutable_controllers(static_cast<int>(i))->set_address(running_[i]->server.address());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(ResumeBegunAt(begun)), "too shortly before to tell");
 }
 
 TEST_F(Controllers, APauseTakesHoldEvenIfEtcdAnswersReadsFromThePast) {

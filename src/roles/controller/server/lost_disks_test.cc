@@ -5,6 +5,8 @@
 namespace ripplemap::controller {
 namespace {
 
+constexpr Micros kLongAgo = -kDay;
+
 TEST_F(Controllers, APauseAndTheVersionsOutliveARestoreOfEtcd) {
   const FakeEtcd::Contents old = etcd_.contents();
   const auto client = Client(Role::kOperator);
@@ -246,6 +248,7 @@ class PauseWithNoSettings : public Controllers {
     StartCollectors();
     const auto client = Client(Role::kOperator);
     EXPECT_TRUE(client->GetStatus().policy().paused());
+    EXPECT_THROW(ResumeBegunAt(kLongAgo), Outdated);
     SleepFor(kCommandSpread);
     EXPECT_FALSE(client->ChangeSettings(Resume()).policy().paused());
   }
@@ -272,6 +275,43 @@ TEST_F(PauseWithNoSettings, OutlivesAFreshStart) {
   EXPECT_TRUE(StartAfresh({}, {SmallCatalog(2), 1e-4}, Stop()).replaced());
   Launch();
   ExpectPausedUntilResumed();
+}
+
+// Etcd's old disk takes a pause, under a revision that the controllers' disks have passed.
+TEST_F(Controllers, AResumeUndoesNoPauseThatATakeoverHasJoinedSince) {
+  const FakeEtcd::Contents old = etcd_.contents();
+  pb::SettingsChange exempt;
+  (*exempt.mutable_budget_ppm())["s0"] = 0;
+  Controller& controller = running_[0]->controller;
+  controller.ChangeSettings(exempt);
+  const uint64_t seen = controller.ChangeSettings(exempt).revision();
+  ASSERT_TRUE(
+      Eventually([&] { return registry_.Read().head.value.settings().settings().revision() == seen; }));
+  for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
+  machines_[1].down = machines_[2].down = true;  // so that no leader mends it first
+  etcd_.Restore(old);
+  controller.ChangeSettings(Pause());
+  for (auto& running : running_) running.reset();
+  machines_[1].down = machines_[2].down = false;
+  StartCollectors();
+  Start();
+  const auto client = Client(Role::kOperator);
+  ASSERT_TRUE(client->GetStatus().policy().paused());
+  for (const bool exact : {true, false})
+    EXPECT_THROW(client->ChangeSettingsOn({.revision = seen, .exact = exact}, Resume()), Outdated);
+}
+
+TEST_F(Controllers, AResumeUndoesNoPauseThatARestoreHasTakenFromANewCluster) {
+  MemoryDisk backup;
+  WriteBackup(running_[0]->controller.GetHead(), machines_.members, backup);
+  PutBack({.files = {{}, {}, {}}});
+  for (size_t i = 0; i < site_.size(); ++i) site_.disk(i).Restore({});
+  StartCollectors();
+  Start();
+  ASSERT_TRUE(Eventually([&] { return Version() > 0; }));
+  Client(Role::kOperator)->ChangeSettings(Pause());
+  ASSERT_TRUE(running_[0]->controller.Restore(Upload(backup)).replaced());
+  EXPECT_THROW(ResumeBegunAt(kLongAgo), Outdated);
 }
 
 // The controller's own earlier pauses are among what etcd has lost.

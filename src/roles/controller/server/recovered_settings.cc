@@ -8,6 +8,7 @@
 #include "engine/catalog/version.h"
 #include "engine/mapper/mapper.h"
 #include "roles/controller/leader/founding.h"
+#include "roles/controller/registry/commands.h"
 #include "roles/controller/registry/forks.h"
 #include "roles/controller/registry/settings.h"
 #include "roles/controller/server/joined_catalog.h"
@@ -45,7 +46,7 @@ void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
   pb::StoredSettings& stored = *draft.head.mutable_settings();
   const bool same_cluster = present.has_settings() && present.origin() == stored.origin();
   const bool later = !Includes(stored, present);
-  const bool forked = later && !Includes(present, stored);
+  const bool forked = HaveForked(stored, present);
   const uint64_t revision =
       std::max({stored.settings().revision(), present.settings().revision(), draft.head.term()});
   if (!same_cluster) Tighten(present, *stored.mutable_settings());
@@ -88,6 +89,7 @@ void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
   saved.set_applied_as(saved.has_applied() && applied_as != version ? applied_as : 0);
   draft.blobs.push_back(SetCatalog(saved, stored));
   Sign(before_restore, DrawAuthor(), stored);
+  NoteRecovery(stored);
   stored.clear_earlier_catalogs();  // they may have other IDs
   reply.set_catalog_lost(!whole);
   reply.set_settings_lost(!same_cluster);

@@ -5,6 +5,7 @@
 #include "plumbing/pki/authority.h"
 #include "plumbing/rpc/rpc.h"
 #include "questions/client/control_client.h"
+#include "questions/client/revision_before.h"
 #include "roles/collector/client/ancestry.h"
 #include "roles/collector/testing/test_site.h"
 #include "roles/controller/archive/backup.h"
@@ -161,6 +162,12 @@ class Controllers : public testing::Test {
     pb::SettingsChange change;
     change.set_paused(false);
     return change;
+  }
+
+  // A resume that reaches a controller only now. `moment` is by the system's steady clock.
+  void ResumeBegunAt(Micros moment) {
+    Failover controllers(config_.controllers(), authority_.Issue({Role::kOperator, "client"}), kMinute);
+    Client(Role::kOperator)->ChangeSettingsOn({.revision = RevisionBefore(controllers, moment)}, Resume());
   }
 
   pb::RestoreRequest Upload(MemoryDisk& backup) const {
