@@ -1,5 +1,7 @@
 #include "roles/controller/registry/settings.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <cmath>
 
 #include "plumbing/base/testing.h"
@@ -95,8 +97,8 @@ TEST(CarryBudgets, ASplitMayTakeTwoSteps) {
   EXPECT_EQ(BudgetOf(AfterApplying({moved, split}, lift), "heir"), kFullBudgetPpm);
 }
 
-// Its places are more than can be remembered.
-TEST(CarryBudgets, ALargeServiceCrowdsOutNoOthersPlaces) {
+// The last service's places are more than can be remembered.
+pb::Catalog WithALargeService() {
   pb::Catalog whole = SmallCatalog(2);
   pb::Catalog::Service& large = *whole.add_services();
   large.set_name("large");
@@ -107,20 +109,45 @@ TEST(CarryBudgets, ALargeServiceCrowdsOutNoOthersPlaces) {
     host.set_addresses(0, fmt::format("10.7.0.{}", i + 1));
     large.add_hosts(host.name());
   }
+  return whole;
+}
+
+void ExemptLarge(pb::Policy& policy) { (*policy.mutable_budget_ppm())["large"] = 0; }
+
+TEST(CarryBudgets, ALargeServiceCrowdsOutNoOthersPlaces) {
+  pb::Catalog whole = WithALargeService();
   whole.mutable_services(0)->set_port(81);
   pb::Catalog moved = whole;
   moved.mutable_services(2)->set_port(91);
   pb::Catalog retired = whole;
   retired.mutable_services()->RemoveLast();
-  const auto exempt = [](pb::Policy& now) { (*now.mutable_budget_ppm())["large"] = 0; };
   for (const pb::Catalog& without : {moved, retired}) {
     pb::Catalog split = without;
     *split.add_services() = WithFirstServiceNamed("heir").services(0);
-    (*split.add_services() = large).set_name("large-heir");
-    const pb::Policy policy = AfterApplying({whole, without, split}, exempt);
+    (*split.add_services() = whole.services(2)).set_name("large-heir");
+    const pb::Policy policy = AfterApplying({whole, without, split}, ExemptLarge);
     EXPECT_EQ(BudgetOf(policy, "heir"), 0);
     EXPECT_EQ(BudgetOf(policy, "large-heir"), 0);
   }
+}
+
+TEST(KnownIssue, MoreHeirsThanPlacesKeptInheritInTwoSteps) {
+  const pb::Catalog narrowed = WithALargeService();
+  pb::Catalog whole = narrowed;
+  pb::Catalog split = narrowed;
+  for (int port = 100; port < 110; ++port) {
+    whole.mutable_services(2)->add_listeners()->set_port(port);
+    for (const std::string& host : narrowed.services(2).hosts()) {
+      pb::Catalog::Service& heir = *split.add_services();
+      heir.set_name(fmt::format("{}-{}", host, port));
+      heir.set_port(port);
+      heir.add_hosts(host);
+    }
+  }
+  const pb::Policy policy = AfterApplying({whole, narrowed, split}, ExemptLarge);
+  const auto is_exempt = [&](const auto& service) { return BudgetOf(policy, service.name()) == 0; };
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(std::all_of(split.services().begin() + 2, split.services().end(), is_exempt)), "is_exempt");
 }
 
 // Services on h0, each with listeners on port 80.
