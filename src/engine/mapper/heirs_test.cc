@@ -1,0 +1,131 @@
+// Clients stay listed for a day, whatever happens to the catalog.
+#include "engine/mapper/test_clients.h"
+
+namespace ripplemap {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Not;
+using testing::UnorderedElementsAre;
+
+TEST_F(Clients, OfARenamedServiceHaveTheirWholeRateAtOnce) {
+  flows_[kApp].push_back(RequestsTo(kFront));
+  flows_[kData] = {RequestsTo(kStore)};
+  Pass(kHour);
+  const auto depot = static_cast<ServiceId>(edited_.services_size());
+  edited_.mutable_services(kStore)->set_retired(true);
+  AddService("depot", 8003);
+  edited_.mutable_applied()->set_seconds(SpanStart(span_) / kSecond);
+  flows_[kApp][0].set_service(depot);
+  flows_[kData][0].set_service(depot);
+  Apply();
+  Restart();
+  Prove(ClaimOf(kFront, ClaimKind::kCalls, depot));
+  EXPECT_NEAR(map_.edges(0).calls_per_request(), 1, 0.1);
+  EXPECT_NEAR(map_.requests_per_s().at("depot"), 10, 1);
+}
+
+TEST_F(Clients, FollowARenamedServiceForADay) {
+  SeeOnce(VisitTo(kStore));
+  flows_[kApp].clear();
+  edited_.mutable_services(kStore)->set_retired(true);
+  AddService("depot", 8003);
+  AddService("other", 8005);
+  Apply();
+  EXPECT_THAT(Seen(), UnorderedElementsAre("app > depot", "11.0.0.1 > depot"));
+  Pass(kDay + 2 * kHour);
+  EXPECT_THAT(Seen(), IsEmpty());
+}
+
+TEST_F(Clients, FollowARenamedHost) {
+  Pass(kMinute);
+  flows_.erase(kApp);
+  (*edited_.add_hosts() = edited_.hosts(kApp)).set_name("web");
+  edited_.mutable_hosts(kApp)->set_retired(true);
+  for (const ServiceId id : {kFront, kSide})
+    edited_.mutable_services(static_cast<int>(id))->set_hosts(0, "web");
+  Apply();
+  EXPECT_THAT(Seen(), ElementsAre("web > store"));
+}
+
+TEST_F(Clients, GetTheirHostsNameOnceTheCatalogHasIt) {
+  SeeOnce(VisitTo(kStore));
+  edited_.mutable_hosts(kEdge)->add_addresses("11.0.0.1");
+  Apply();
+  EXPECT_THAT(Seen(), Contains("edge > store"));
+}
+
+TEST_F(Clients, OfAnUnlistedSocketGoToTheServiceThatIsListedLater) {
+  pb::HostSummary::Flow flow = VisitTo(kNoService);
+  flow.set_server_address(BytesOf("10.0.0.2"));
+  flow.set_port(6379);
+  SeeOnce(flow);
+  EXPECT_THAT(Seen(), Contains("11.0.0.1 > 10.0.0.2"));
+  Restart();
+  AddService("cache", 6379);
+  Apply();
+  EXPECT_THAT(Seen(), Contains("11.0.0.1 > cache"));
+  Pass(kDay + 2 * kHour);
+  EXPECT_THAT(Seen(), Not(Contains("11.0.0.1 > cache")));
+}
+
+TEST_F(Clients, FollowAPortThatIsSplitOffAListedServiceForADay) {
+  SeeOnce(VisitTo(kStore));
+  edited_.mutable_services(kStore)->set_port(8009);
+  Apply();
+  pb::HostSummary::Flow newcomer = VisitTo(kStore);
+  newcomer.set_address(BytesOf("11.0.0.2"));
+  SeeOnce(newcomer);
+  Restart();
+  AddService("depot", 8003);
+  Apply();
+  EXPECT_THAT(Seen(), UnorderedElementsAre("app > store", "11.0.0.1 > store", "11.0.0.2 > store",
+                                           "app > depot", "11.0.0.1 > depot"));
+  Pass(kDay + 2 * kHour);
+  EXPECT_THAT(Seen(), ElementsAre("app > store"));
+}
+
+TEST_F(Clients, FollowAPortThatWasSplitOffBeforeTheirCallsWereRead) {
+  flows_ = {{kEdge, {}}};
+  Pass(kMinute);
+  const SpanId split = span_;
+  edited_.mutable_services(kStore)->set_port(8009);
+  AddService("depot", 8003);
+  edited_.mutable_applied()->set_seconds(SpanStart(split) / kSecond);
+  Apply();
+  Pass(10 * kMinute);
+  Restart();
+  const auto tell = [&](HostId host, SpanId span, const pb::HostSummary::Flow& flow) {
+    pb::HostReport report;
+    report.set_host(host);
+    report.set_span(span);
+    *report.mutable_sightings()->add_flows() = flow;
+    mapper_->Absorb(report);
+  };
+  pb::HostSummary::Flow visit = VisitTo(kStore);
+  tell(kData, split - 2, visit);
+  visit.set_address(BytesOf("11.0.0.2"));
+  tell(kData, split + 1, visit);
+  pb::HostSummary::Flow requests = RequestsTo(kStore);
+  requests.add_clients(kEdge);
+  tell(kData, split - 1, requests);  // out of turn
+  tell(kApp, split - 1, CallsBy({kFront}, kStore));
+  Pass(kMinute);
+  EXPECT_THAT(Seen(), testing::IsSupersetOf({"11.0.0.1 > depot", "edge > depot", "app > depot"}));
+  EXPECT_THAT(Seen(), Not(Contains("11.0.0.2 > depot")));
+}
+
+TEST_F(Clients, StayWithAPortThatIsSplitOffThoughItsServiceThenRetires) {
+  SeeOnce(VisitTo(kStore));
+  edited_.mutable_services(kStore)->set_port(8009);
+  AddService("depot", 8003);
+  Apply();
+  edited_.mutable_services(kStore)->set_retired(true);
+  Apply();
+  EXPECT_THAT(Seen(), Contains("11.0.0.1 > depot"));
+}
+
+}  // namespace
+}  // namespace ripplemap
