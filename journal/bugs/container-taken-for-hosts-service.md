@@ -20,3 +20,4 @@ The list is an owner with no name, so the format is unchanged. The agent also na
 **Tests.** `Resolve.ASocketBoundToEveryAddressTakesNothingThatGoesToAContainer` and `RecorderTest.ListsTheCalledAddressesThatAreNotTheHosts`.
 
 **Cost.** A set lookup for each inbound connection, and a route lookup for each called container in each span. A 0.3.0 agent sends no such list.
+The agent asks when it seals a span, so a floating address that has just left counts as a container's in that span. On real processes, its client was listed as an unlisted server's, and the rules spared it with a warning.

@@ -12,6 +12,9 @@ State: partly fixed
 
 **Rejected.** Taking two addresses of one /24 for neighbours: some networks spread a /24 over hosts, and a true client would be cut off.
 
+Two ways to leave more in doubt were rejected by reading. Where the other host has no agent, the entry already has no caller's name, and only makes a suspect and admits the host. Any less would cut a routed client, whose records are the same.
+An open connection can't be left to the server's agent, which doesn't see a container's idle ones. A true client with an idle pool would be cut after a day.
+
 **Still open.** If the other host has no agent either, or the connection is kept open, the call is listed as seen. `KnownIssue.AnExporterCannotTellItsHostsContainerFromAnothers` shows it.
 
 **Test.** `Resolve.AnExportedCallThatMayHaveStayedOnItsBridgeIsListedButNotTested`.

@@ -96,7 +96,7 @@ void HostOwners::CollectOwnEnds(const Batch& batch) {
     if (direction == Direction::kInbound) return;
     if (std::exchange(last_client, ends.client) != ends.client) {
       sources_.insert(ends.client);
-      unlisted = catalog_.FindHost(ends.client, host_) == kNoHost;
+      unlisted = !ends.client.IsLoopback() && catalog_.IsUnlistedSource(ends.client, host_);
     }
     if (unlisted) unlisted_calls_.insert({ends.client, {ends.server, ends.server_port, udp}});
   };

@@ -35,12 +35,11 @@ class HostOwners {
   // bound to every address also serves those that the catalog lacks or has on another host, unless they are a
   // container's, and that a container serves its published port.
   ServiceId ServiceAt(const Destination& to) const;
-  // Whether some owner listens on this very address, or it is this host's end of some record.
-  bool IsLocal(const Address& address) const {
-    return servers_.contains(address) || sources_.contains(address);
-  }
-  // Whether a call that came in from an unlisted address began on this host. Its being a source of other
-  // calls doesn't show that, since a transparent proxy calls from its clients' addresses.
+  // Whether some owner listens on this very address, or a call to it has arrived here.
+  bool Serves(const Address& address) const { return servers_.contains(address); }
+  // Whether this host has made calls from it. A transparent proxy does so from its clients' addresses.
+  bool IsSource(const Address& address) const { return sources_.contains(address); }
+  // Whether a call that came in began on this host, for a client that is no host's own address.
   bool CallsFromHere(const Address& client, const Destination& to) const {
     return servers_.contains(client) || unlisted_calls_.contains({client, to});
   }
@@ -70,7 +69,7 @@ class HostOwners {
   std::vector<std::vector<uint32_t>> by_batch_;  // places in `found_`
   absl::flat_hash_set<Address> servers_;         // addresses here that listen or were called
   absl::flat_hash_set<Address> sources_;         // of calls made here
-  absl::flat_hash_set<std::pair<Address, Destination>> unlisted_calls_;  // from those that the catalog lacks
+  absl::flat_hash_set<std::pair<Address, Destination>> unlisted_calls_;  // from those that may be anywhere
   absl::flat_hash_set<Address> container_addresses_;
   absl::flat_hash_set<Address> guest_addresses_;  // called here, but not the host's
   absl::flat_hash_set<Address> loopbacks_;        // at which a socket bound to every address took requests

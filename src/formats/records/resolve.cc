@@ -115,9 +115,9 @@ class SpanBuilder {
   }
 
  private:
-  // Whether the records show the address on this host, though the catalog has it nowhere or as a container's.
-  bool IsHere(const Address& address, HostId listed_on) const {
-    return (listed_on == kNoHost || catalog_.IsContainers(address)) && owners_.IsLocal(address);
+  // Whether the catalog has the address nowhere or as a container's, so that the records may show it here.
+  bool MayBeHere(const Address& address, HostId listed_on) const {
+    return listed_on == kNoHost || catalog_.IsContainers(address);
   }
 
   // Questions name an unlisted server by its address, so one that would stand for another host's container is
@@ -129,19 +129,22 @@ class SpanBuilder {
     return misleads ? Address() : path.server;
   }
 
-  Parties PartiesOf(const Path& path) const {
+  // Only the server's end records a container's idle connection.
+  Parties PartiesOf(const Path& path, bool idle = false) const {
     const Destination to = {.address = path.server, .port = path.server_port, .udp = path.udp};
     const HostId host = result_.host;
     if (path.inbound) {
       const HostId client = catalog_.FindHost(path.client, host);
       const bool here =
-          client == kNoHost ? owners_.CallsFromHere(path.client, to) : IsHere(path.client, client);
+          MayBeHere(path.client, client) && (owners_.CallsFromHere(path.client, to) ||
+                                             (idle && client != kNoHost && owners_.IsSource(path.client)));
       return {.client = here ? host : client, .server = host, .service = owners_.ServiceAt(to)};
     }
     const Catalog::Server server = catalog_.FindServer(host, to);
     const bool shared = server.service != kNoService && !catalog_.IsContainers(path.server);
     const bool unnamed_loopback = server.service == kNoService && path.server.IsLoopback();
-    if (unnamed_loopback || (server.host != host && !shared && IsHere(path.server, server.host))) {
+    if (unnamed_loopback || (server.host != host && !shared && MayBeHere(path.server, server.host) &&
+                             owners_.Serves(path.server))) {
       return {.client = host, .server = host, .service = owners_.ServiceAt(to)};
     }
     return {.client = host, .server = server.host, .service = server.service};
@@ -334,9 +337,10 @@ class SpanBuilder {
         }
         ForEachEnd(entry.direction, [&](bool inbound) {
           const Path path = PathOf(entry, entry.udp, inbound);
-          if (NoteConnections(path) && entry.udp) return;
+          const bool idle = !NoteConnections(path);
+          if (!idle && entry.udp) return;
           const auto kind = entry.udp ? OtherTraffic::Kind::kUdp : OtherTraffic::Kind::kOpen;
-          OtherTraffic& other = AddOther(kind, path, PartiesOf(path), owners_.Find(batch, entry.owner));
+          OtherTraffic& other = AddOther(kind, path, PartiesOf(path, idle), owners_.Find(batch, entry.owner));
           other.count += entry.count;
           if (!entry.udp || batches_[batch].header.source != Source::kExporter) return;
           using enum OtherTraffic::Exported;

@@ -383,6 +383,35 @@ TEST(Resolve, NorAreItsCallsThatHosts) {
   EXPECT_THAT(span.unlisted_sources, ElementsAre(std::pair(ServiceId{0}, call.client)));
 }
 
+TEST(Resolve, ATransparentProxysClientStaysAnotherHostsContainer) {
+  ChannelRecord request = Request("10.0.0.1", 8000, 0), onward = Call("10.0.0.3", 8003, 0);
+  request.client = onward.client = At("172.17.0.2");
+  Batch batch = WithOwners({}, {request, onward, Call("172.17.0.2", 6379, 0)});
+  batch.census = {{request.client, request.server, 8000, Direction::kInbound, false, 1}};
+  const HostSpan span = ResolveBesideAContainer(batch);
+  std::vector<std::pair<ServiceId, HostId>> peers;
+  for (const Channel& channel : span.channels) peers.emplace_back(channel.service, channel.peers.at(0).host);
+  EXPECT_THAT(peers, ElementsAre(std::pair(3, 2), std::pair(4, 1), std::pair(0, 1)));
+  EXPECT_EQ(span.other.at(0).peer, 1);
+}
+
+TEST(Resolve, TheIdlePoolOfAContainerThatMakesCallsHereIsNotAnotherHosts) {
+  ChannelRecord call = Call("10.0.0.3", 8003, 0);
+  call.client = At("172.17.0.2");
+  Batch batch = WithOwners({}, {call});
+  batch.census = {{call.client, At("10.0.0.1"), 8000, Direction::kInbound, false, 1}};
+  EXPECT_EQ(ResolveBesideAContainer(batch).other.at(0).peer, 0);
+}
+
+TEST(Resolve, ACallToATransparentProxysClientIsNotOneToTheSamePortHere) {
+  ChannelRecord onward = Call("10.0.0.3", 8003, 0);
+  onward.client = At("192.0.2.7");
+  const HostSpan span = Resolve(
+      {WithOwners({{.command = "db", .listeners = {{.port = 8000}}}}, {onward, Call("192.0.2.7", 8000, 0)})});
+  ASSERT_EQ(span.channels.size(), 1);
+  EXPECT_EQ(span.other.at(0).peer_address, onward.client);
+}
+
 TEST(Resolve, AnAddressThatHasFloatedFromAnotherInstanceStillLeadsToTheService) {
   const HostSpan span = Resolve({WithOwners({}, {Request("10.0.0.2", 8001, 0)})});
   EXPECT_EQ(span.channels.at(0).service, 1);
