@@ -82,16 +82,17 @@ class SiteQuery {
     for (SpanId span = first; span < end;) {
       const Listing listing = List(span, std::min(span + SiteClient::kMaxListedSpans, end));
       // A collector with a longer retention than the rest has only its share of such spans.
-      if (span == first && listing.first_kept_span > std::max(first, SpanOf(query_.from))) {
-        report_.notes.push_back(fmt::format("Some of site {}'s records from before {} have expired.", site_,
-                                            TimeOf(listing.first_kept_span)));
-      }
+      NoteExpiry(span, listing);
       for (const auto& [key, copies] : listing.host_spans) {
         if (query_.hosts && !query_.hosts(key.second)) continue;
         Visit(copies);
       }
       // A host with a wrong clock can leave records years before the rest.
       span = std::max(span + SiteClient::kMaxListedSpans, listing.next_span);
+    }
+    if (expired_before_ > 0) {
+      report_.notes.push_back(fmt::format("Some of site {}'s records from before {} have expired.", site_,
+                                          TimeOf(expired_before_)));
     }
     for (const CollectorStatus& collector : collectors_) {
       if (const SpanId doubted = collector.state.doubted_end_span();
@@ -103,6 +104,21 @@ class SiteQuery {
   }
 
  private:
+  // Returns whether the span has expired, as any may while the query runs.
+  bool NoteExpiry(SpanId span, const Listing& listing) {
+    if (listing.first_kept_span > std::max(span, SpanOf(query_.from)))
+      expired_before_ = std::max(expired_before_, listing.first_kept_span);
+    return listing.first_kept_span > span;
+  }
+
+  bool HasExpired(SpanId span) {
+    try {
+      return span < expired_before_ || NoteExpiry(span, client_->List(span, span + 1));
+    } catch (const Error&) {
+      return false;  // no collector answers
+    }
+  }
+
   // Asks again, and waits longer, if two machines or all collectors were too slow.
   Listing ListPatiently(SpanId first, SpanId end) {
     try {
@@ -209,7 +225,8 @@ class SiteQuery {
     try {
       batches = client_->ReadPiece(piece);
     } catch (const Error& error) {
-      return Doubt(error.what());
+      if (!HasExpired(piece.id.span)) Doubt(error.what());
+      return;
     }
     if (seen != nullptr && !seen->KeepNew(batches)) return;
     const SpanId span = piece.id.span;
@@ -233,6 +250,7 @@ class SiteQuery {
   const std::string& site_;
   CollectorSet links_;
   bool patient_ = false;
+  SpanId expired_before_ = 0;  // 0 unless some of the period is missing for that
   std::unique_ptr<SiteClient> client_;
   std::vector<CollectorStatus> collectors_;
   const FlowQuery& query_;

@@ -189,6 +189,21 @@ TEST_F(Restoring, ALongerRetentionTakesNothingThatExpiredForLost) {
   EXPECT_EQ(FailureOfQuery(old_), "");
 }
 
+TEST_F(Restoring, AQueryGoesOnPastWhatExpiresWhileItRunsAndSaysSo) {
+  ASSERT_TRUE(AcknowledgedByTheFirstTwo({old_, old_ + 1, span_}));
+  std::set<SpanId> spans;
+  const auto slow_reader = [&](const Batch& batch, bool) {
+    spans.insert(batch.header.piece.span);
+    if (spans.size() > 1 || client_.List(old_, old_ + 2).host_spans.empty()) return;
+    RestartAll(30 * kMinute);
+    ASSERT_TRUE(Eventually([&] { return client_.List(old_, old_ + 2).host_spans.empty(); }));
+  };
+  const FlowQueryReport report =
+      QueryFlows({{"site", links_}}, {.from = SpanStart(old_), .until = SpanStart(span_ + 1)}, slow_reader);
+  EXPECT_THAT(spans, testing::ElementsAre(old_, span_));
+  EXPECT_THAT(report.notes, testing::ElementsAre(testing::HasSubstr("have expired")));
+}
+
 TEST_F(Restoring, ARestartAfterAPeerWasWrittenOffCatchesUpWithoutIt) {
   ASSERT_TRUE(AcknowledgedByTheFirstTwo({span_}));
   site_.Crash(Choice(0));
