@@ -72,6 +72,26 @@ TEST(BlastRadius, AFewRequestsWithManyCallsAreNotTakenForManyWithOne) {
   EXPECT_FALSE(FindBlastRadius(GraphOf(map), "db").affected(0).has_share());
 }
 
+TEST(BlastRadius, AnotherHostsContainerDoesNotRuleOutThatAnAddressLeadsToAService) {
+  pb::Map map = ShopMap();
+  pb::Catalog::Service& cache = *map.mutable_catalog()->add_services();
+  cache.set_name("boxed");
+  cache.add_hosts("cron1");
+  cache.add_listeners()->set_address("10.7.0.50");
+  cache.mutable_listeners(0)->set_port(6379);
+  const Graph before = GraphOf(map);
+  const ServiceId ledger = before.Find("ledger");
+  for (const char* host : {"app1", "cron1"}) {
+    pb::Unexplained& traffic = *map.add_unexplained();
+    traffic.set_host(host);
+    traffic.set_server_address("10.7.0.50");
+    traffic.set_port(before.catalog().PortsOf(ledger).at(0));
+  }
+  const Graph graph = GraphOf(map);
+  ASSERT_EQ(graph.MaybeInto(ledger).size(), 1);
+  EXPECT_EQ(graph.MaybeInto(ledger)[0]->traffic->host(), "app1");
+}
+
 TEST(BlastRadius, AHostOrSiteTakesPortsThatNoServiceLists) {
   pb::Map map = ShopMap();
   const auto call = [&](const char* host) -> pb::Unexplained& {

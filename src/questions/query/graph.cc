@@ -23,6 +23,13 @@ bool IsPrivate(const Address& address) {
   return bits >> 24 == 0x0a || bits >> 20 == 0xac1 || bits >> 16 == 0xc0a8 || bits >> 22 == 0x191;
 }
 
+// That another host has a container at the address doesn't show where the caller's calls go.
+bool MayFloat(const Catalog& catalog, const Address& server, HostId caller) {
+  const HostId listed = catalog.FindHost(server);
+  return IsPrivate(server) &&
+         (listed == kNoHost || (caller != kNoHost && caller != listed && catalog.IsContainers(server)));
+}
+
 ServiceId ServiceCalled(const Catalog& catalog, const Channel& channel) {
   const pb::Unexplained& traffic = *channel.traffic;
   const std::optional<Address> server = Address::Parse(traffic.server_address());
@@ -107,7 +114,7 @@ void Graph::IndexUnexplained() {
     if (channel.to != kNoService) {
       nodes_[channel.to].unexplained.push_back(&channel);
     } else if (const auto server = Address::Parse(channel.traffic->server_address());
-               server && IsPrivate(*server) && catalog_.FindHost(*server) == kNoHost) {
+               server && MayFloat(catalog_, *server, channel.host)) {
       unlisted_by_port_[channel.traffic->port()].push_back(&channel);
     }
   }

@@ -90,8 +90,8 @@ class Graph {
   // The busiest first.
   std::span<const Channel> unexplained() const { return unexplained_; }
   std::span<const Channel* const> UnexplainedInto(ServiceId id) const { return nodes_[id].unexplained; }
-  // Traffic to one of the service's ports, at a private address that the catalog lacks. It may be a floating
-  // one.
+  // Traffic to one of the service's ports, at a private address that the catalog lacks, or has only as a
+  // container's elsewhere. It may be a floating one.
   std::vector<const Channel*> MaybeInto(ServiceId id) const;
 
   // Returns kNoService if there is none.
