@@ -274,6 +274,25 @@ void Inventory::ForgetSilence(HostId client, ServiceId service) {
   if (silent_clients_.erase({service, client}) > 0) Note(SectionOfService(service));
 }
 
+void Inventory::FollowAgents(const Catalog& catalog, Micros now) {
+  absl::btree_set<ServiceId> services;
+  for (HostId id = 0; id < catalog.host_count(); ++id) {
+    const bool watched = IsWatched({&id, 1}, now);
+    if (id == was_watched_.size()) was_watched_.push_back(watched);
+    if (was_watched_[id] == watched) continue;
+    was_watched_[id] = watched;
+    Note(SectionOfHost(id));
+    services.insert(catalog.ServicesOn(id).begin(), catalog.ServicesOn(id).end());
+  }
+  if (services.empty()) return;
+  for (const ServiceId service : services) Note(SectionOfService(service));
+  for (HostId id = 0; id < hosts_.size(); ++id) {
+    for (const auto& [key, flow] : hosts_[id].flows()) {
+      if (flow.unconfirmed && services.contains(key.service)) NoteCalls(id, key);
+    }
+  }
+}
+
 void Inventory::FollowCatalog(const Catalog& before, const Catalog& after) {
   if (after.service_count() > before.service_count())
     listings_[before.service_count()] = SpanOf(after.data().applied().seconds() * kSecond);

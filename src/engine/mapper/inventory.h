@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "engine/mapper/exported_datagrams.h"
+#include "engine/mapper/former_nodes.h"
 #include "engine/mapper/former_sockets.h"
 #include "engine/mapper/host_traffic.h"
 #include "engine/mapper/outsiders.h"
@@ -47,6 +48,8 @@ class Inventory {
   const SocketClients& socket_clients_beside_agent() const { return socket_clients_beside_agent_; }
   const ExportedDatagrams& exported_datagrams() const { return exported_datagrams_; }
   const FormerSockets& former_sockets() const { return former_sockets_; }
+  const FormerNodes& former_nodes() const { return former_nodes_; }
+  FormerNodes& former_nodes() { return former_nodes_; }
   // The end of the latest span that any host has reported.
   Micros NewestRecord() const;
   // Confirmed ones.
@@ -67,6 +70,8 @@ class Inventory {
   // Takes who called whom, and counts nothing, so it does no harm to repeat it.
   void AbsorbSightings(HostId id, const pb::HostSummary& sightings, Micros at);
   void ForgetOld(const Catalog& catalog, Micros now);
+  // Notes what depends on the agents that have come or gone since the last call.
+  void FollowAgents(const Catalog& catalog, Micros now);
   // Keeps the clients of this shard's services for whoever gets the sockets that those lose.
   void FollowCatalog(const Catalog& before, const Catalog& after);
   // The same for the clients in a report whose span is from before such a loss.
@@ -115,10 +120,12 @@ class Inventory {
   SocketClients unanswered_socket_clients_;
   SocketClients socket_clients_beside_agent_;
   ExportedDatagrams exported_datagrams_;
+  FormerNodes former_nodes_;
   FormerSockets former_sockets_;
   UnlistedSources unlisted_sources_;
   absl::btree_set<std::pair<ServiceId, HostId>> callers_;
   absl::btree_set<SectionKey> news_;
+  std::vector<bool> was_watched_;                // by host
   absl::btree_map<ServiceId, SpanId> listings_;  // by the first service that each catalog added
 };
 

@@ -9,6 +9,7 @@ namespace ripplemap {
 void Inventory::Store(pb::MapperState& state) const {
   unlisted_sources_.Store(state);
   exported_datagrams_.Store(state);
+  former_nodes_.Store(state);
   former_sockets_.Store(state);
   outsiders_.Store(state);
   socket_clients_.Store(*state.mutable_socket_clients());
@@ -20,6 +21,7 @@ void Inventory::Store(pb::MapperState& state) const {
     stored.set_last_span(host.last_span);
     stored.set_summarized(host.summarized);
     stored.set_watched(host.watched);
+    stored.set_heard(host.heard);
     stored.set_tick_us(host.tick_us);
     stored.set_sensor(static_cast<uint32_t>(host.sensor));
     stored.set_spans(host.spans);
@@ -52,6 +54,7 @@ void Inventory::Store(pb::MapperState& state) const {
 
 void Inventory::Load(const pb::MapperState& state) {
   exported_datagrams_.Load(state, shard_);
+  former_nodes_.Load(state);
   former_sockets_.Load(state, shard_);
   outsiders_.Load(state, shard_);
   socket_clients_.Load(state.socket_clients(), shard_);
@@ -69,7 +72,7 @@ void Inventory::Load(const pb::MapperState& state) {
     if (host.spans == 0) host.spans = stored.spans();
     host.last_span = std::max(host.last_span, stored.last_span());
     if (stored.last_span() > 0) host.heard = std::max(host.heard, SpanStart(stored.last_span() + 1));
-    host.heard = std::max(host.heard, stored.summarized());
+    host.heard = std::max({host.heard, stored.heard(), stored.summarized()});  // 0.3.0 didn't store it
     if (stored.summarized() >= host.summarized) {
       host.summarized = stored.summarized();
       host.tick_us = stored.tick_us();

@@ -34,6 +34,20 @@ TEST_F(Clients, OfALateReportAreListedAndShutOutNoOther) {
   EXPECT_THAT(Seen(), Contains("11.0.0.1 > store"));
 }
 
+TEST_F(Clients, WhoseOnlyReportWasLateOutlastARestart) {
+  pb::HostReport late;
+  late.set_host(kEdge);
+  late.set_span(span_);
+  late.set_late(true);
+  *late.mutable_sightings()->add_flows() = CallsBy({}, kStore);
+  mapper_->Absorb(late);
+  Pass(kMinute);
+  ASSERT_THAT(Seen(), Contains("edge > store"));
+  Restart();
+  Pass(kMinute);
+  EXPECT_THAT(Seen(), Contains("edge > store"));
+}
+
 TEST_F(Clients, ThatRecordedTheirCallAreNotListedAgainWhenTheServersRecordIsReadAgain) {
   pb::HostReport again;
   again.set_host(kData);

@@ -230,6 +230,8 @@ SpanId Mapper::LastAbsorbed(HostId host) const {
 RoundResult Mapper::Decide(Micros now) {
   State& state = *state_;
   state.last_round = now;
+  state.inventory.former_nodes().Follow(state.options.node_sockets, now);
+  state.inventory.FollowAgents(*state.catalog, now);
   RoundResult result;
   state.ledger.Conclude(*state.catalog, now, state.claims, result.tests);
   state.ReviewIfDue(now, result.tests);

@@ -25,6 +25,7 @@ struct MapperOptions {
   // shards.h.
   uint32_t shard = 0;
   uint32_t shards = 1;
+  std::vector<Destination> node_sockets;  // where the cluster's own nodes listen
 };
 
 // What one round decided.

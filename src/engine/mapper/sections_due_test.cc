@@ -34,6 +34,7 @@ class Sections : public EstateTest {
     for (const auto& entry : map.untested()) entries.push_back(entry.service() + entry.reason());
     for (const auto& entry : map.removed()) entries.push_back(entry.experiment());
     entries.insert(entries.end(), map.unheard_hosts().begin(), map.unheard_hosts().end());
+    for (const std::string& host : map.watched_hosts()) entries.push_back(host + " is watched");
     return entries;
   }
   void ExpectTheSameAsWhole() {
@@ -72,6 +73,18 @@ TEST_F(Sections, EachKindOfNewsIsInTheNextVersion) {
     EXPECT_NE(Entries(map_), before);
     ExpectTheSameAsWhole();
   }
+}
+
+TEST_F(Sections, SendersThatWereLeftToAnAgentAreListedAsSoonAsItCountsAsGone) {
+  flows_[kApp].emplace_back(CallsBy({kSide}, kNames)).set_udp(true);
+  flows_[kApp].back().set_unconfirmed(true);
+  for (int minute = 0; minute < 5 * 60; ++minute) Step(kMinute);
+  ASSERT_THAT(Entries(map_), testing::Not(testing::Contains("appsidenames")));
+  flows_.erase(kData);
+  for (int minute = 0; minute < 6; ++minute) Step(kMinute);
+  EXPECT_THAT(map_.watched_hosts(), ElementsAre("app"));
+  EXPECT_THAT(Entries(map_), testing::Contains("appsidenames"));
+  ExpectTheSameAsWhole();
 }
 
 TEST_F(Sections, WhatFadesAwayGoesInItsTurn) {

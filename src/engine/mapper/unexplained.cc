@@ -143,6 +143,8 @@ void ListCallsBy(const MapSources& sources, ServiceId caller, HostId recorder, p
   for (const auto& [key, flow] : sources.inventory.host(recorder).flows()) {
     if (key.inbound || key.caller() != caller) continue;
     if (key.service == kNoService) {
+      const Destination socket = {key.address, static_cast<uint16_t>(key.port), key.udp};
+      if (sources.inventory.former_nodes().Explains(socket, SpanStart(flow.seen_in))) continue;
       if (!IsLeftOut(sources, recorder, key, flow)) ListCalls(sources, recorder, host, key, flow, map);
       continue;
     }
@@ -339,6 +341,7 @@ void ListSocketClients(const MapSources& sources, HostId recorder, pb::Map& map)
   const auto list = [&](const Destination& socket, const Address& address,
                         const OutsideClients::Entry& client, std::string_view doubt) {
     const ServiceId service = catalog.FindService(server, socket);
+    if (service == kNoService && sources.inventory.former_nodes().Explains(socket, client.last_seen)) return;
     if (IsListedByClient(sources, HostAt(catalog, address, client), socket, service, client)) return;
     pb::Unexplained& entry = AddClient(catalog, service, socket.udp, address, client, map);
     entry.set_port(socket.port);

@@ -41,7 +41,9 @@ TEST_F(Clients, HostsAreListedAsWatchedWhileTheirAgentsRecordRequests) {
   Pass(kMinute);
   EXPECT_THAT(map_.watched_hosts(), UnorderedElementsAre("app", "data"));
   sensor_ = Sensor::kConnections;
-  Pass(kHour);
+  Pass(kLongestUnsummarized - kMinute);
+  EXPECT_THAT(map_.watched_hosts(), UnorderedElementsAre("app", "data")) << "the agents may be restarting";
+  Pass(2 * kMinute);
   EXPECT_THAT(map_.watched_hosts(), IsEmpty());
 }
 

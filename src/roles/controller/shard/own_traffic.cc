@@ -35,4 +35,13 @@ void OwnTraffic::RemoveFrom(pb::Map& map) const {
   list.erase(std::remove_if(list.begin(), list.end(), own), list.end());
 }
 
+std::vector<Destination> OwnTraffic::Sockets() const {
+  std::vector<Destination> sockets;
+  for (const auto& [text, port] : servers_) {
+    if (const std::optional<Address> address = Address::Parse(text))
+      sockets.push_back({.address = *address, .port = static_cast<uint16_t>(port)});
+  }
+  return sockets;
+}
+
 }  // namespace ripplemap::controller

@@ -3,7 +3,9 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
+#include "engine/catalog/catalog.h"
 #include "proto/config.pb.h"
 #include "proto/map.pb.h"
 
@@ -18,6 +20,8 @@ class OwnTraffic {
 
   // Takes them off the map's unexplained list. Traffic to a catalogued service always stays.
   void RemoveFrom(pb::Map& map) const;
+  // Those of the nodes that the config gives by address.
+  std::vector<Destination> Sockets() const;
 
  private:
   std::set<std::pair<std::string, uint32_t>> servers_;  // address, or "" for any, and port

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 namespace ripplemap::controller {
 namespace {
@@ -29,22 +29,8 @@ TEST(OwnTraffic, OnlyTcpToTheClustersOwnPortsIsLeftOut) {
   std::vector<std::string> kept;
   for (const pb::Unexplained& traffic : map.unexplained()) kept.push_back(traffic.host());
   EXPECT_THAT(kept, testing::ElementsAre("other address", "other port", "udp", "service"));
-}
-
-// The config doesn't say where a collector was before it moved.
-TEST(KnownIssue, CallsToACollectorsFormerAddressAreUnexplained) {
-  pb::Config config;
-  config.add_collectors()->set_address("10.0.0.9:7420");
-  pb::Map remembered;
-  ASSERT_TRUE(TextFormat::ParseFromString(
-      R"(unexplained { host: "agent" server_address: "10.0.0.9" port: 7420 transport: "tcp" })",
-      &remembered));
-  pb::Map before = remembered;
-  OwnTraffic(config).RemoveFrom(before);
-  ASSERT_EQ(before.unexplained_size(), 0);
-  config.mutable_collectors(0)->set_address("10.0.0.10:7420");
-  OwnTraffic(config).RemoveFrom(remembered);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(remembered.unexplained_size(), 0), "unexplained_size");
+  EXPECT_THAT(OwnTraffic(config).Sockets(),
+              testing::ElementsAre(Destination{Address::FromV4(0x0a000009), 7420}));
 }
 
 }  // namespace

@@ -40,7 +40,8 @@ Shard::Shard(Archive& archive, CatalogCache& catalogs, Metrics& metrics, const O
       own_traffic_(own_traffic),
       options_{.false_rate = first.settings().settings().false_rate(),
                .shard = first.shard(),
-               .shards = first.opening().shards()} {
+               .shards = first.opening().shards(),
+               .node_sockets = own_traffic.Sockets()} {
   if (options_.shard >= options_.shards) throw Error("there is no shard {}", options_.shard);
   const auto& from = first.opening().from();
   if (first.opening().own() && !from.empty()) saved_ = from[0];
