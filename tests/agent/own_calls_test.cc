@@ -87,9 +87,9 @@ TEST(OwnCallsTest, CallsFromAnotherInstancesHostEarnNoHoldsButThoseFromOtherHost
 }
 
 // As a leader calls a follower, perhaps many times for one request.
-TEST(KnownIssue, AnInstanceThatOnlyItsSiblingCallsEarnsHolds) {
-  const bool earn = LocalCallsEarn(CallFromAfar, std::nullopt, MakeClientASibling);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earn), "");
+TEST(OwnCallsTest, AnInstanceThatOnlyItsSiblingCallsEarnsNoHolds) {
+  EXPECT_FALSE(LocalCallsEarn(CallFromAfar, std::nullopt, MakeClientASibling));
+  EXPECT_TRUE(LocalCallsEarn(CallFromAfar, std::nullopt));
 }
 
 TEST(KnownIssue, AnotherProgramOnASiblingsHostEarnsNoHoldsBesideAHealthCheck) {

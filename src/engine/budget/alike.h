@@ -7,7 +7,8 @@
 //
 // Own calls. A proxy may call its application's port many times for one request. So the calls that may be the
 // instance's own have a place apart from their port's other requests, and pay for no more holds than the
-// requests that are known to come from outside.
+// requests that are known to come from outside. Calls from the service's other hosts are placed apart too. One
+// request to a sibling may make any number of them, so they show no request at all.
 //
 // Sizes. Each size of request has a budget of its own, so short heartbeats pay for no hold on longer
 // requests.
@@ -27,7 +28,9 @@ enum {
   // Holds on own calls are over a second apart, so that those of one request meet only one.
   kOwnCallRestTicks = 1000000 / kBudgetTickUs + 1,
 
-  kOwnCalls = 1 << 16,  // added to a port's number
+  // Added to a port's number. The second are own calls too.
+  kOwnCalls = 1 << 16,
+  kSiblingsCalls = 2 << 16,
 
   // Requests of under 16, 32, 64 or 128 bytes, longer ones, and pushes.
   kSmallestClassBytes = 16,
@@ -131,7 +134,8 @@ RIPPLE_INLINE const struct BudgetCounts* CountsOf(const struct Budget* budget, b
   return in_minute ? &budget->in_minute : &budget->in_window;
 }
 
-// The instance has at least as many requests as come from outside to any one port, and as its quietest port.
+// The instance has at least as many requests as come from outside to any one port. If no sibling calls it, it
+// also has as many as its quietest port.
 RIPPLE_INLINE uint32_t FewestRequests(const struct Alike* alike, bool in_minute, struct BudgetTime now) {
   uint32_t outside = 0;
   uint32_t quietest = UINT32_MAX;
@@ -139,7 +143,7 @@ RIPPLE_INLINE uint32_t FewestRequests(const struct Alike* alike, bool in_minute,
   for (uint32_t i = 0; i < kMaxPortsInUse; ++i) {
     if (!PortIsInUse(alike, i, now)) continue;
     const uint32_t seen = CountsOf(&alike->ports[i], in_minute)->seen;
-    quietest = Least(quietest, seen);
+    quietest = alike->port_numbers[i] < kSiblingsCalls ? Least(quietest, seen) : 0;
     if (alike->port_numbers[i] < kOwnCalls && seen > outside) outside = seen;
   }
   return quietest > outside ? quietest : outside;

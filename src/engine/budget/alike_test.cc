@@ -125,6 +125,19 @@ TEST(AlikeTest, IfAllCallsMayBeItsOwnTheQuietestPortPays) {
   EXPECT_EQ(instance.Spend(instance.OwnCall(8000)), 12U);
 }
 
+// A leader calls this follower's proxy, which calls its application.
+TEST(AlikeTest, ASiblingsCallsAndThoseThatTheyCauseAreHeldOnlyAtOtherRequestsExpense) {
+  Instance instance;
+  const Likeness siblings = instance.Like(443 + kSiblingsCalls);
+  instance.Earn(siblings, 4000);
+  EXPECT_EQ(instance.Spend(siblings), 0U);
+  instance.Earn(instance.OwnCall(8000), 4000);
+  EXPECT_EQ(instance.Spend(instance.OwnCall(8000)), 0U);
+  instance.Earn(instance.Like(443), 100);
+  EXPECT_EQ(instance.Spend(siblings), 2U);
+  EXPECT_EQ(instance.LongestHold(siblings), 0U);
+}
+
 TEST(AlikeTest, OwnCallsDoNotRestIfTheInstanceHasNoOtherRequests) {
   Instance instance;
   instance.Earn(instance.Like(80 + kOwnCalls), 100);

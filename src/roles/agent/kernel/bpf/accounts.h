@@ -147,7 +147,7 @@ __noinline uint32_t NumberOfPort(const struct Visit* visit, const struct Flow* f
   if (!visit || !flow) return 0;
   const struct Tuple* sent = &visit->packet.tuple;
   const uint16_t port = visit->from_client ? sent->server_port : sent->client_port;
-  if (flow->own_call) return port + kOwnCalls;
+  if (flow->own_call) return port + (flow->client_is_here ? kOwnCalls : kSiblingsCalls);
   if (!flow->client_is_here || flow->client_family != 0) return port;
   const struct Instance* instance = bpf_map_lookup_elem(&instances, COPY(flow->instance));
   return instance ? AlikeNumberOfUnknownCall(&instance->state.alike, port, TimeOf(visit)) : port;
