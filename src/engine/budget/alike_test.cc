@@ -3,6 +3,10 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <numeric>
+#include <vector>
+
 namespace {
 
 constexpr BudgetTime kNow = {70000000, 70000000};
@@ -66,6 +70,39 @@ TEST(AlikeTest, ABusyInstanceLeavesSomeOfItsBudgetUnspent) {
   instance.Earn(instance.Like(80, kRequest), 100000);
   EXPECT_EQ(instance.Spend(instance.Like(80, kRequest), 5000), 471U);
   EXPECT_EQ(instance.Spend(instance.Like(80, kRequest), kBudgetPpmScale), 1883U - 471U);
+}
+
+// The highest share held in any 60 s. There are 30 requests a second until holds resume, late in a clock
+// minute, and `later_rate` from then on.
+double HighestShareAfterAPause(uint32_t later_rate) {
+  constexpr int kPauseSeconds = 109;
+  Instance instance;
+  std::vector<double> seen;
+  std::vector<double> held;
+  for (int second = 0; second < 600; ++second) {
+    const uint32_t rate = second < kPauseSeconds ? 30 : later_rate;
+    instance.Earn(instance.Like(80), rate);
+    seen.push_back(rate);
+    held.push_back(second < kPauseSeconds ? 0 : instance.Spend(instance.Like(80)));
+    instance.Wait(1000000);
+  }
+  double highest = 0;
+  for (int start = 0; start + 60 <= std::ssize(seen); ++start) {
+    const auto sum = [&](const auto& all) { return std::reduce(all.begin() + start, all.begin() + start + 60); };
+    highest = std::max(highest, sum(held) / sum(seen));
+  }
+  return highest;
+}
+
+TEST(AlikeTest, EveryWindowKeepsTheBudgetUnlessTrafficFallsByMoreThanIsLeftUnspent) {
+  for (const uint32_t later_rate : {29, 30, 300}) {
+    EXPECT_LE(HighestShareAfterAPause(later_rate), 0.02);
+    EXPECT_GT(HighestShareAfterAPause(later_rate), 0.018);
+  }
+}
+
+TEST(KnownIssue, AWindowThatStartsAtAHoldHasTooManyIfTrafficFalls) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(HighestShareAfterAPause(27), 0.02), "");
 }
 
 TEST(AlikeTest, NoRequestCanMeetMoreHoldsThanFit) {
