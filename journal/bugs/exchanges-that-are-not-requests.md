@@ -58,7 +58,20 @@ An account takes 33 KB instead of 4.
 | Any number of turns with pauses of under 1 s | 254 |
 
 The last costs too much, and longer pauses would still escape. The second would bound requests of many quick turns at almost no cost there. But a service whose connections never pause for 20 ms would get no holds at all.
-It has not been tried on real protocols, and is the next thing to try.
+
+**The second rule on real protocols.** It does close that case. Requests of 24 quick exchanges were counted as 1,902 in 2,039, where the present rule counts 6,235 in 2,237.
+But real clients put far more requests on a connection than the simulator does. These are the holds in `agent_bench protocols --seconds 15`, with one case added:
+
+| client | now | any number of turns | the same, but 8 where requests overlap |
+| --- | --- | --- | --- |
+| HTTP, 100 a second on 8 connections | 23 | 23 | |
+| PostgreSQL, likewise | 23 | 24 | |
+| Redis and gRPC, 50 a second on one | 4 and 3 | 4 and 2 | |
+| Redis and gRPC, 1,000 a second on one | 9 and 9 | 0 and 0 | 0 and 0 |
+| HTTP, 3,000 a second on 8 | 94 | | 0 |
+
+By arithmetic, a connection with over 290 random requests a second earns no hold under that rule. So the busiest services would never be mapped, while pauses of 20 ms would still escape. We kept neither form.
+The third column fails because quick replies seldom let requests overlap.
 
 **Why no rule can close the others.** Take two kinds of traffic on one kept-alive connection, with the same packets at the same times: 1,200 exchanges in a minute, 50 ms apart.
 

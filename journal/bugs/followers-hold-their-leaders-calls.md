@@ -1,18 +1,25 @@
-# A service whose first instance calls the others has over 2% of its requests held
+# A service whose first instance calls the others had over 2% of its requests held
 
-State: open
+State: partly fixed
 
 **Found by** an independent tester of the agent (a model), while checking [the fix for calls from other instances](own-calls-through-a-local-proxy.md).
 
 **How it showed.** Users call one instance, which calls each of two others four times. Nothing else calls those. 15 of 219, 17 of 198 and 11 of 207 requests were delayed.
 
-**Cause.** An instance that gets only own calls takes them for its requests (`FewestRequests`). Each follower keeps to 2% of the calls that it sees, but one request makes many.
+**Cause.** An instance that got only own calls took them for its requests (`FewestRequests`). Each follower kept to 2% of the calls that it saw, but one request makes many.
 
-**Tried.** In a trial build, calls from the service's other hosts never earned. The tester's case then had no hold in 1,573 requests, and its true call was not proved.
-Nor was that of a service whose proxy runs on its standby's host: it had no hold in 3,017 requests, against 15 in 814 and a proof. Those holds are safe and such proxies are common, so we didn't keep it.
+**Fix.** Calls from the service's other hosts have a place of their own in the account, and show no request. Nor do the instance's calls to itself while such calls come, since those may have caused them.
+Both are held only within the budget of its other requests. The saved accounts keep their format.
 
-The follower's agent can't tell the two apart, since both send the same packets. Counting a burst of calls as one wouldn't do either: each follower would still hold its own 2% of the same requests.
+On real processes, the leader and its followers made 3, 14 and 14 holds in 729 requests (4.3%). Now they make 6, 0 and 0 in 708, and the leader's call is still proved.
 
-**Untried.** The caller's agent knows which program called. If it reported that, a plan could name only the hosts whose instance does call, and their calls could earn nothing. That would also fix [the opposite mistake](caller-on-a-siblings-host-earns-nothing.md).
+**Cost.** An instance that is called only from its service's other hosts is never held, so the calls that only it makes are listed but not proved. That includes [one whose proxy runs on its standby's host](caller-on-a-siblings-host-earns-nothing.md).
+We once dropped this fix for that reason. But one health check already cost such a service its holds, and too many holds are worse than none.
 
-**Test.** `KnownIssue.AnInstanceThatOnlyItsSiblingCallsEarnsHolds`.
+By their files, no instance is like that among the 26 of the real stack, the 23 of the demo, or the 333 of `generate --services 120 --hosts 45 --rate 30000 --seed 2`. The trap meshes have up to 8 each, and the simulator doesn't model their loss.
+
+**Wrong guess.** Counting a burst of calls as one wouldn't do: each follower would still hold its own 2% of the same requests.
+
+**Tests.** `OwnCallsTest.AnInstanceThatOnlyItsSiblingCallsEarnsNoHolds` and `AlikeTest.ASiblingsCallsAndThoseThatTheyCauseAreHeldOnlyAtOtherRequestsExpense`.
+
+**Still open.** A proxy on the follower's host, such as a sidecar, hides where a call came from, so the leader's calls earn as a neighbour's do (`KnownIssue.ASiblingsCallsThroughALocalProxyEarnHolds`).

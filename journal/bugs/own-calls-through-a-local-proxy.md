@@ -36,9 +36,9 @@ Its first calls come before its program is known, so such a service can wait a m
 
 Tests: `OwnCallsTest.CallsFromAnotherInstancesHostEarnNoHoldsButThoseFromOtherHostsDo`, `ItsOwnCallsThroughTheHostsNatEarnNoHoldsButANeighboursDo`, `NorDoThoseThroughTwoProxies`, and `BarePlanTest.GivesEachInstanceTheAddressesOfItsServicesOtherHosts`.
 
-**Their cost.** A caller that shares a host with one of the callee's instances earns no holds at the others, if those have any other requests. The simulator doesn't model this. A trial build in which no such pooled call earned proved 352 of 519 calls in 15 minutes, against 355, on `generate --services 120 --hosts 45 --rate 30000 --seed 2`.
+**Their cost.** A caller that shares a host with one of the callee's instances earns no holds at the others. The simulator doesn't model this. A trial build in which no such pooled call earned proved 352 of 519 calls in 15 minutes, against 355, on `generate --services 120 --hosts 45 --rate 30000 --seed 2`.
 A plan grows by about two bytes for each other instance, and an agent refuses one with over 65,536 such addresses. A new flow takes one more look-up.
-Testers then showed [two](one-fetch-stopped-holds-behind-two-proxies.md) [losses](caller-on-a-siblings-host-earns-nothing.md) of holds, and that [followers still earn too many](followers-hold-their-leaders-calls.md).
+Testers then showed [two](one-fetch-stopped-holds-behind-two-proxies.md) [losses](caller-on-a-siblings-host-earns-nothing.md) of holds, and that [followers earned too many](followers-hold-their-leaders-calls.md).
 
 We looked for a simpler rule, and built neither of these. One takes every unlisted local caller for the instance. The other does so once for each call that the instance makes to an unlisted local port.
 Both leave a service behind a sidecar with the budget of its health checks.

@@ -45,6 +45,18 @@ At that rate one audit in about 15 would fail by chance. After the fix we turned
 [Holds on replies](../reply-holds.md) has the earlier counts.
 `AgentProcessTest.NoHoldByItselfDrawsARetransmissionOnAConnectionThatStaysOpen` audits those clients with the default sensor. It fails if a hold that ended on time left its client no moment to acknowledge before the resend.
 
+**Why the TUN test draws probes.** We turned them on, and had a real-time thread take the test's CPU for 12 ms about 14 times a second, with other load on that CPU too.
+No run had more resends than tail-loss probes.
+
+| TUN wire | runs with a resend |
+| --- | --- |
+| As it is | 7 of 8 |
+| Its relay outranks that thread | 7 of 8 |
+| That, and both ends acknowledge at once (`quickack`) | 1 of 7 |
+
+So the relay is not the only cause. The client's kernel also puts off an acknowledgement until the stalled client reads. Even the last row is not zero, and it no longer tests holds against delayed acknowledgements, so we kept neither change.
+A wire with no thread needs an IP tunnel, which our kernel lacks, or a BPF program of the test's own, which we didn't build. The tests that allow no resend still need a CPU to themselves.
+
 **Related, and also open.**
 
 - Before Linux 6.6 the agent must add a clsact qdisc to each interface, and the kernel drops what is leaving meanwhile. We wrote a test with a packet waiting in the interface's queue, but our kernel kept the packet, and we had no older one.

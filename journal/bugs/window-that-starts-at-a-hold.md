@@ -9,6 +9,11 @@ State: open
 **No fix is possible.** If a service's traffic stops just after a hold, the window that starts at that hold has one request, and it was held. So only an agent that never holds can keep 2% in every window.
 More slack would make it rarer under steady traffic, at a cost in proofs for every service. The brief's "per minute" is kept. The page now says which windows are checked.
 
-**Test.** None. It would only show that one held request is over 2% of one.
+**An independent check** (by a model) agrees, and says when the bound does hold. A window's holds all lie in the 60 s up to its last one, which the agent checked.
+So any window keeps 2% if it has as many requests as those 60 s, and constant or rising traffic needs no slack at all.
+Slack covers a fall of its own size. One hold in 17 covers 5.9%, once an instance has 850 requests a minute, and 35 holds in 1,728 requests took a fall of over 6%.
+Random arrivals can fall by any amount, so no slack makes it certain for them.
+
+**Tests.** `KnownIssue.AWindowThatStartsAtAHoldHasTooManyIfTrafficFalls`, with a fall of 10%, and `AlikeTest.EveryWindowKeepsTheBudgetUnlessTrafficFallsByMoreThanIsLeftUnspent`.
 
 **Cost.** None.

@@ -137,7 +137,7 @@ TEST(OwnCallsTest, ItsOwnCallsThroughTheHostsNatEarnNoHoldsButANeighboursDo) {
 std::jthread StartProxy(int calls, uint16_t port = kProxyPort, uint16_t callee = Rig::kPort) {
   constexpr const char* kProxy = R"(
 import select, socket
-listeners = [socket.create_server(("127.0.0.1", port)) for port in ({4}, {0})]
+listeners = [socket.create_server(("", port)) for port in ({4}, {0})]
 for _ in range({1}):
     with select.select(listeners, [], [], 60)[0].pop().accept()[0] as caller:
         if caller.recv(1, socket.MSG_PEEK) == b"h":
@@ -218,6 +218,15 @@ TEST(OwnCallsTest, TheTurnsOfOthersHandshakesWithTheProxyPayForNoOwnCalls) {
                                  kProxyPort));
     CallLocally(kProxyPort, calls - 1);
   }));
+}
+
+TEST(KnownIssue, ASiblingsCallsThroughALocalProxyEarnHolds) {
+  const auto call = [](int calls) {
+    const std::jthread proxy = StartProxy(calls);
+    Call(kClient, TestNetwork::kServerV4, kProxyPort, calls);
+  };
+  const bool earn = LocalCallsEarn(call, std::nullopt, MakeClientASibling);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earn), "");
 }
 
 }  // namespace

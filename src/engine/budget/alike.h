@@ -7,8 +7,8 @@
 //
 // Own calls. A proxy may call its application's port many times for one request. So the calls that may be the
 // instance's own have a place apart from their port's other requests, and pay for no more holds than the
-// requests that are known to come from outside. Calls from the service's other hosts are placed apart too. One
-// request to a sibling may make any number of them, so they show no request at all.
+// requests that are known to come from outside. Calls from the service's other hosts are placed apart too.
+// One request to a sibling may make any number of them, so they show no request at all.
 //
 // Sizes. Each size of request has a budget of its own, so short heartbeats pay for no hold on longer
 // requests.

@@ -88,7 +88,9 @@ double HighestShareAfterAPause(uint32_t later_rate) {
   }
   double highest = 0;
   for (int start = 0; start + 60 <= std::ssize(seen); ++start) {
-    const auto sum = [&](const auto& all) { return std::reduce(all.begin() + start, all.begin() + start + 60); };
+    const auto sum = [&](const auto& all) {
+      return std::reduce(all.begin() + start, all.begin() + start + 60);
+    };
     highest = std::max(highest, sum(held) / sum(seen));
   }
   return highest;
