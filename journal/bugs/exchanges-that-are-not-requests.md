@@ -71,7 +71,7 @@ But real clients put far more requests on a connection than the simulator does. 
 | HTTP, 3,000 a second on 8 | 94 | | 0 |
 
 By arithmetic, a connection with over 290 random requests a second earns no hold under that rule. So the busiest services would never be mapped, while pauses of 20 ms would still escape. We kept neither form.
-The third column fails because quick replies seldom let requests overlap.
+The last column probably fails because quick replies seldom let requests overlap. The real stack, whose connections are quiet, had no false edge and no failed request in 200 s of the second rule.
 
 **Why no rule can close the others.** Take two kinds of traffic on one kept-alive connection, with the same packets at the same times: 1,200 exchanges in a minute, 50 ms apart.
 
