@@ -28,6 +28,8 @@ If a flood fills that set, the note names the client and the backend. If forged 
 | Add the source port to the note | NAT changes it when one socket calls both addresses, and the stranger would get in |
 | Delete the note | That [lost datagrams](fast-datagrams-to-a-shared-address.md), and the second of two like packets would get in |
 | Note the allowed packet instead | A stranger could send one that another firewall drops, and follow it with its twin |
+| Give the refused datagram another IP ID | We tried the rule. Our test kernel loads it, but not in a user namespace, so the whole file would fail in an unprivileged container |
+| Let the allowed twin delete the note | The refused one may still be on another CPU or in another firewall's queue, and would get in |
 
 **Still open.** After NAT, two datagrams from one client to one backend port with the same length and ID are alike in all that a rule can read. If one is refused, so is the other for a second. That is about 1 in 65,536 for each refused datagram,
 and all of them if the sender gives every datagram one ID, as an unconnected socket with `IP_PMTUDISC_DO` does. The first fix spared those if they had no mark.

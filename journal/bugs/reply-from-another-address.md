@@ -23,7 +23,11 @@ It costs two table lookups for each such datagram, and a socket lookup for each 
 
 **A sender with an agent** to a group that the catalog lists was still on no list, as a retester (a model) showed: each end left it to the other. A host's own flow now hides the server's sighting only if that flow is itself listed (`ExportedClients.AHostWithAnAgentIsListedThoughItOnlySendsToAGroup`).
 
-**Still open.** The default rules guard a listed group against listed hosts, and so cut that sender until it is reviewed (`KnownIssue.AHostsOneWayDatagramsToAListedGroupAreAdmitted`). Admitting it at the group alone was not tried.
+**The default rules cut that sender** at a listed group, while they let any unlisted stranger through there, as a call that NAT might yet hide. Now they admit recorded senders at the group alone, with a warning, and refuse others. `--strict` admits only reviewed ones.
+A broadcast is also listed if its service has only the subnet's address. A group's unlisted senders to a container are not recorded, and now need a reviewed line.
+Tests: `PerimeterTest.AHostsOneWayDatagramsAreAdmittedAtAListedGroupAlone`, `Resolve.ABroadcastGoesToAServiceThatListsOnlyItsSubnetsAddress`, and on real nftables `test_unanswered_senders_are_admitted_at_a_listed_group_alone`.
+
+**Still open.** The catalog has no netmasks, so only a host can tell its subnet's broadcast address from a floating one. The answer and the dry run say that a sender is blocked there though it is admitted (`KnownIssue.ASenderThatIsAdmittedAtASubnetsBroadcastAddressIsSaidToBeCut`). A guess from the address could make a dry run miss a cut.
 
 **Tests.** `DatagramTest.AReplyFromAnotherAddressThanWasDialedIsNoCall`, `WhatMayAnswerARequestToAnotherAddressEarnsNoHolds`, `GroupDatagramTest.ItsReplyIsNoCall`.
 

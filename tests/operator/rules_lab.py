@@ -1,8 +1,10 @@
 """Machines on one link, each in a network namespace, that try calls to each other. Needs root."""
 
 import ctypes
+import ipaddress
 import os
 import socket
+import struct
 import subprocess
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -106,6 +108,33 @@ class Lab(ExitStack):
         sender.sendto(b"end", (server, OPEN_PORT))
         self.receivers[server, OPEN_PORT].recv(16)
         return self.receive(server, port)
+
+    def join(self, name: str, groups: Iterable[str], port: int) -> None:
+        """The machine takes datagrams for the port at every address, and at these groups."""
+        with self.inside(name):
+            receiver = self.enter_context(socket.socket(socket.AF_INET6, socket.SOCK_DGRAM))
+            link = struct.pack("i", socket.if_nametoindex("eth0"))
+        receiver.bind(("::", port))
+        self.receivers["::", port] = receiver
+        for group in groups:
+            packed = ipaddress.ip_address(group).packed
+            if is_v6(group):
+                receiver.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_JOIN_GROUP, packed + link)
+            else:
+                receiver.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, packed + bytes(4) + link)
+        self.run("switch", "ip link set switch type bridge mcast_snooping 0")
+
+    def reaches_group(self, call: Call, member: str) -> bool:
+        """Whether a datagram gets to the machine that has joined, which has the address `member`."""
+        with self.open(call.client, True) as sender:
+            sender.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, 1)
+            # Once the link has found the member, nothing overtakes.
+            sender.sendto(b"start", (member, OPEN_PORT))
+            self.receivers[member, OPEN_PORT].recv(16)
+            sender.sendto(b"call", (call.server, call.port))
+            sender.sendto(b"end", (member, OPEN_PORT))
+        self.receivers[member, OPEN_PORT].recv(16)
+        return self.receive("::", call.port)
 
     def receive(self, server: str, port: int) -> bool:
         """Whether a datagram was waiting."""

@@ -230,6 +230,56 @@ class RulesTest(unittest.TestCase):
             self.apply(["s"])
             self.assertTrue(self.lab.passes(Call(HOSTS["h3"][0], server, PORTS[0], True)), known)
 
+    def test_a_caller_that_only_an_exporter_saw_at_an_unlisted_address_is_admitted_there_alone(self) -> None:
+        server, client, allow = "2001:db8::1", "2001:db8::50", self.folder / "allow"
+        for name, address in (("h1", server), ("outside", client), ("outside", "2001:db8::66")):
+            self.lab.run(name, f"ip addr add {address}/64 nodad dev eth0")
+            self.lab.machines[address] = name
+        self.lab.listen(PORTS, [server])
+        for transport in ("tcp", "udp", "udp-one-way", "udp-unanswered"):
+            udp, called = transport != "tcp", transport != "udp-unanswered"
+            seen = {"client_address": client, "server_address": server, "port": PORTS[0]}
+            self.save({"port": PORTS[0], "protocol": "UDP" if udp else "TCP"}, families=1,
+                      unexplained=[seen | {"transport": transport}],
+                      possible_listeners=[{"service": "s", "address": server, "port": PORTS[0], "udp": udp}])
+            allow.write_text(self.ask("s", "--format=review"))
+            self.assertEqual("IN DOUBT" in self.ask("s"), transport == "udp-one-way")
+            choices: list[list[str]] = [[], ["--strict"], ["--strict", f"--allow={allow}"]]
+            for flags in choices:
+                self.apply(["s", *flags])
+                admitted = called and flags != ["--strict"]
+                calls = [Call(source, server, PORTS[0], udp) for source in (client, "2001:db8::66")]
+                self.assertEqual(list(map(self.lab.passes, calls)), [admitted, False], (transport, flags))
+                self.assertEqual("UNLISTED" in self.ask("s", *flags), not admitted)
+
+    def test_unanswered_senders_are_admitted_at_a_listed_group_alone(self) -> None:
+        port, in_force = 5001, self.folder / "in-force.nft"
+        groups = ("239.1.1.2", "ff15::2", "255.255.255.255", "10.9.0.255")
+        senders = [{"host": "h3"}, *({"client_address": address} for address in OUTSIDERS[:2])]
+        self.save({"port": port, "protocol": "UDP"},
+                  *({"port": port, "protocol": "UDP", "address": group, "shared": True} for group in groups),
+                  unexplained=[sender | {"to": "s", "transport": "udp-unanswered"} for sender in senders])
+        self.lab.join("h1", groups[:2], port)
+        for strict in (False, True):
+            perimeter = ["s", *["--strict"] * strict]
+            self.apply(perimeter)
+            passed: dict[Call, bool] = {}
+            for client, server in product([*HOSTS["h3"], *HOSTS["h4"], *OUTSIDERS[:2], *STRANGERS],
+                                          [*groups, *HOSTS["h1"]]):
+                if is_v6(client) != is_v6(server):
+                    continue
+                call = Call(client, server, port, True)
+                passed[call] = self.lab.reaches_group(call, HOSTS["h1"][is_v6(client)])
+                recorded = client in HOSTS["h3"] + OUTSIDERS
+                self.assertEqual(passed[call], recorded and server in groups and not strict, (call, strict))
+            self.check_dry_run(perimeter, passed)
+            rows = self.answer(*perimeter)["unproven"]
+            self.assertEqual({bool(row.get("blocked")) for row in rows}, {strict})
+            for options in ("", "-n"):
+                in_force.write_text(self.lab.run("h1", f"nft {options} list ruleset"))
+                comparison = self.answer(*perimeter, f"--against={in_force}")["comparison"]
+                self.assertEqual(comparison["changes"], [])
+
     def test_egress_covers_unlisted_addresses_and_containers(self) -> None:
         self.save({"port": PORTS[0]})
         self.apply(["s", "--egress"])
@@ -246,7 +296,8 @@ class RulesTest(unittest.TestCase):
         self.assertTrue(self.lab.passes(Call(BOX, HOSTS["h2"][0], PORTS[1], False)))
         self.assertFalse(self.lab.passes(Call(HOSTS["h1"][0], HOSTS["h2"][0], PORTS[1], False)))
 
-    def test_egress_spares_a_machine_that_is_wired_to_a_bridge_but_no_container_on_it(self) -> None:
+    def wire(self) -> tuple[str, str]:
+        """Gives h1 a bridge, with a machine on a wire and a container. Returns their addresses."""
         desk, neighbour = "172.18.0.2", "172.18.0.3"
         self.lab.add("neighbour", [neighbour], parent="h1")
         # A tunnel to h3 stands in for the wire.
@@ -259,6 +310,10 @@ class RulesTest(unittest.TestCase):
         self.lab.run("neighbour", "ip route add default via 172.18.0.1")
         self.lab.run("h2", f"ip route add 172.18.0.0/24 via {HOSTS['h1'][0]}")
         self.lab.machines[desk] = "h3"
+        return desk, neighbour
+
+    def test_egress_spares_a_machine_that_is_wired_to_a_bridge_but_no_container_on_it(self) -> None:
+        desk, neighbour = self.wire()
         self.save({"port": PORTS[0]})
         self.apply(["s", "--egress", "--strict", "--name=second"])
         self.apply(["s", "--egress", "--strict"])
@@ -267,6 +322,29 @@ class RulesTest(unittest.TestCase):
             for client in (desk, neighbour):
                 passed = self.lab.passes(Call(client, HOSTS["h2"][0], PORTS[1], False))
                 self.assertEqual(passed, client == desk, (client, netfilter))
+
+    def test_another_firewall_may_classify_a_wired_machines_packets(self) -> None:
+        desk, neighbour = self.wire()
+        self.save({"port": PORTS[0]})
+        for family, hook in (("inet", "prerouting priority raw"), ("inet", "prerouting priority mangle"),
+                             ("bridge", "prerouting priority filter"),
+                             ("netdev", "ingress device wire priority 0")):
+            self.lab.run("h1", "nft -f -", f"""flush ruleset
+                table {family} t {{ chain c {{ type filter hook {hook}; meta priority set 1:10 ; }}; }}""")
+            self.apply(["s", "--egress", "--strict"])
+            for client in (desk, neighbour):
+                passed = self.lab.passes(Call(client, HOSTS["h2"][0], PORTS[1], False))
+                self.assertEqual(passed, client == desk, (client, family, hook))
+
+    def test_a_bridge_table_that_is_left_over_tags_nothing_that_is_routed(self) -> None:
+        desk, _ = self.wire()
+        self.save({"port": PORTS[0]})
+        self.apply(["s", "--egress"])
+        self.apply(["s"])
+        self.lab.run("h1", "echo 0 > /proc/sys/net/ipv4/ip_forward_update_priority")
+        self.lab.run("h1", "nft -f -", """table inet t { chain c {
+            type filter hook forward priority 0; meta priority fffe:0 reject with tcp reset; }; }""")
+        self.assertTrue(self.lab.passes(Call(desk, HOSTS["h2"][0], PORTS[1], False)))
 
     def test_egress_spares_the_recorded_calls_of_an_unlisted_machine(self) -> None:
         call = Call(BOX, HOSTS["h2"][0], PORTS[1], False)

@@ -66,7 +66,7 @@ class SharedRulesTest(unittest.TestCase):
         self.rules = self.write_rules()
         lab.run("node", "nft -f -", self.rules)
 
-    def write_rules(self) -> str:
+    def write_rules(self, *flags: str) -> str:
         saved = Path(self.enterContext(tempfile.TemporaryDirectory())) / "map.json"
         hosts = [{"name": name, "addresses": [getattr(net, name) for net in (V4, V6)]}
                  for name in ("node", "standby")]
@@ -76,8 +76,8 @@ class SharedRulesTest(unittest.TestCase):
         seen = [{"client_address": net.client, "to": "s"} for net in (V4, V6)]
         saved.write_text(json.dumps({"format": 2, "edges": [], "unexplained": seen,
                                      "catalog": {"hosts": hosts, "services": services}}))
-        rules = subprocess.check_output([RIPPLEMAP, "perimeter", "s", f"--map={saved}", "--format=nftables"],
-                                        text=True)
+        rules = subprocess.check_output(
+            [RIPPLEMAP, "perimeter", "s", *flags, f"--map={saved}", "--format=nftables"], text=True)
         # A stalled test must not outlast the notes.
         return rules.replace("timeout 1s", "timeout 1h")
 
@@ -120,6 +120,13 @@ class SharedRulesTest(unittest.TestCase):
         for priority in ("none", "1:10"):
             self.add_firewall(prerouting=f"meta priority set {priority}",
                               forward=f"th dport {PORT} meta priority != {priority} drop")
+            self.check_only_strangers_are_cut()
+
+    def test_perimeters_that_guard_one_address_leave_no_tag_on_allowed_calls(self) -> None:
+        self.lab.run("node", "echo 0 > /proc/sys/net/ipv4/ip_forward_update_priority")
+        self.add_firewall(forward=f"th dport {PORT} meta priority != none drop")
+        for name in ("second", "third"):
+            self.lab.run("node", "nft -f -", self.write_rules(f"--name={name}"))
             self.check_only_strangers_are_cut()
 
     def test_a_call_that_is_translated_and_then_bridged_is_judged(self) -> None:

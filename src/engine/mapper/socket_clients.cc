@@ -6,16 +6,26 @@
 #include "plumbing/base/port.h"
 
 namespace ripplemap {
+namespace {
+
+// A port with more addresses than this is most likely that of calls which the host forwards.
+constexpr size_t kFewAddresses = 8;
+
+}  // namespace
 
 void SocketClients::MakeWay(const Destination& socket, std::map<Destination, Socket>& sockets) {
-  size_t of_its_kind = 0;
-  auto oldest = sockets.end();
+  std::vector<std::map<Destination, Socket>::iterator> of_its_kind;
+  absl::flat_hash_map<uint16_t, size_t> addresses;  // by port
   for (auto other = sockets.begin(); other != sockets.end(); ++other) {
     const Destination& to = other->first;
     if (to.udp != socket.udp || IsEphemeralPort(to.port) != IsEphemeralPort(socket.port)) continue;
-    if (of_its_kind++ == 0 || other->second.last_seen < oldest->second.last_seen) oldest = other;
+    of_its_kind.push_back(other);
+    ++addresses[to.port];
   }
-  if (of_its_kind >= kMostSockets) sockets.erase(oldest);
+  if (of_its_kind.size() < kMostSockets) return;
+  sockets.erase(*std::ranges::min_element(of_its_kind, {}, [&](const auto& other) {
+    return std::pair(addresses[other->first.port] <= kFewAddresses, other->second.last_seen);
+  }));
 }
 
 bool SocketClients::Add(HostId host, const Destination& socket, const Address& client,

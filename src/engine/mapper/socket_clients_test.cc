@@ -22,5 +22,14 @@ TEST(SocketClientsTest, ASocketMakesWayOnlyForItsOwnKind) {
   EXPECT_NE(clients.Find(0, {.port = 40001, .udp = true}), nullptr);
 }
 
+TEST(SocketClientsTest, CallsThatAHostForwardsPushOutNoOtherPort) {
+  SocketClients clients;
+  clients.Add(0, {.port = 9100}, Address::FromV4(1), {.last_seen = 1});
+  for (uint32_t far = 2; far < 2 * SocketClients::kMostSockets; ++far)
+    clients.Add(0, {Address::FromV4(far), 443}, Address::FromV4(1), {.last_seen = far});
+  EXPECT_NE(clients.Find(0, {.port = 9100}), nullptr);
+  EXPECT_EQ(clients.Find(0, {Address::FromV4(2), 443}), nullptr);
+}
+
 }  // namespace
 }  // namespace ripplemap

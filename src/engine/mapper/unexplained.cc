@@ -5,6 +5,7 @@
 #include <set>
 
 #include "engine/catalog/transport.h"
+#include "engine/catalog/unlisted.h"
 #include "engine/mapper/heirs.h"
 #include "engine/mapper/rounding.h"
 
@@ -333,24 +334,39 @@ bool IsListedByClient(const MapSources& sources, HostId host, const Destination&
   return (idle && traffic.heard >= client.last_seen - kLongestUnsummarized) || traffic.HasCalled(socket);
 }
 
+void ListPossibleListeners(const Catalog& catalog, const std::map<Destination, ServiceId>& sockets,
+                           pb::Map& map) {
+  for (const auto& [socket, service] : sockets) {
+    pb::UnlistedListener& listener = *map.add_possible_listeners();
+    listener.set_service(catalog.service(service).name());
+    listener.set_address(socket.address.ToString());
+    listener.set_port(socket.port);
+    listener.set_udp(socket.udp);
+  }
+}
+
 void ListSocketClients(const MapSources& sources, HostId recorder, pb::Map& map) {
   const Catalog& catalog = sources.catalog;
   const HostId server = HeirOfHost(catalog, recorder);
   if (server == kNoHost) return;
   const SocketClients& clients = sources.inventory.socket_clients();
+  std::map<Destination, ServiceId> possible;
   const auto list = [&](const Destination& socket, const Address& address,
                         const OutsideClients::Entry& client, std::string_view doubt) {
     const ServiceId service = catalog.FindService(server, socket);
     if (service == kNoService && sources.inventory.former_nodes().Explains(socket, client.last_seen)) return;
+    const ServiceId likely = service != kNoService ? service : ServiceIfOwn(catalog, server, socket);
+    if (likely != service) possible.emplace(socket, likely);
     if (IsListedByClient(sources, HostAt(catalog, address, client), socket, service, client)) return;
     pb::Unexplained& entry = AddClient(catalog, service, socket.udp, address, client, map);
     entry.set_port(socket.port);
     if (service == kNoService) {
       entry.set_server_address(socket.address.ToString());
       entry.set_remedy("Add the server to the catalog.");
-    } else if (!doubt.empty()) {
+    }
+    if (likely != kNoService && !doubt.empty()) {
       const bool replies = clients.Find(recorder, socket) != nullptr ||
-                           sources.inventory.exported_datagrams().Replies({service, server, socket.port});
+                           sources.inventory.exported_datagrams().Replies({likely, server, socket.port});
       CastDoubt(replies ? kUnansweredUdp : doubt, entry);
     }
   };
@@ -368,6 +384,9 @@ void ListSocketClients(const MapSources& sources, HostId recorder, pb::Map& map)
         if (!has(clients, socket, address) && !has(unanswered, socket, address))
           list(socket, address, client, kUnansweredUdp);
       });
+  // An agent finds out who answers.
+  if (!sources.inventory.IsWatched({&recorder, 1}, sources.now))
+    ListPossibleListeners(catalog, possible, map);
 }
 
 }  // namespace

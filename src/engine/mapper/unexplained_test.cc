@@ -47,6 +47,24 @@ TEST_F(Clients, HostsAreListedAsWatchedWhileTheirAgentsRecordRequests) {
   EXPECT_THAT(map_.watched_hosts(), IsEmpty());
 }
 
+TEST_F(Clients, ThatAnExporterSeesAtAnUnlistedAddressMayBeThoseOfThePortsService) {
+  sensor_ = Sensor::kConnections;
+  pb::HostSummary::Flow answered = VisitTo(kNoService);
+  answered.set_server_address(BytesOf("11.0.0.2"));
+  answered.set_port(catalog_->PortsOf(kStore).at(0));
+  answered.set_udp(true);
+  pb::HostSummary::Flow dropped = answered;
+  dropped.set_address(BytesOf("11.0.0.66"));
+  dropped.set_unconfirmed(true);
+  flows_ = {{kData, {answered, dropped}}};
+  Pass(2 * kMinute);
+  ASSERT_EQ(map_.possible_listeners_size(), 1);
+  EXPECT_EQ(map_.possible_listeners(0).service(), "store");
+  ASSERT_EQ(map_.unexplained_size(), 2);
+  for (const pb::Unexplained& entry : map_.unexplained())
+    EXPECT_EQ(entry.transport(), entry.client_address() == "11.0.0.1" ? "udp" : "udp-unanswered");
+}
+
 TEST_F(Clients, WhoseAgentHasDiedAreListedFromTheServersRecords) {
   flows_[kData].emplace_back(RequestsTo(kStore)).add_clients(kApp);
   Pass(2 * kMinute);

@@ -308,10 +308,18 @@ class SpanBuilder {
     AddChannel(record, path, parties, kUnknownOwner);
   }
 
-  // It goes to the service that has the port at the group's address, or else at one of the host's.
+  // It goes to the service that has the port at the group's address, or else at one of the host's. A
+  // subnet's broadcast address is given as 255.255.255.255, so it may be any shared one.
   void AddGroupRequest(const CensusRecord& entry) {
     std::vector<Address> addresses = catalog_.OwnAddresses(result_.host);
     addresses.insert(addresses.begin(), entry.server);
+    if (entry.server == Address::FromV4(UINT32_MAX)) {
+      for (const ServiceId service : catalog_.ServicesOn(result_.host)) {
+        for (const ServiceSocket& socket : catalog_.InstanceSockets(service, result_.host)) {
+          if (socket.shared && socket.address.IsV4()) addresses.push_back(socket.address);
+        }
+      }
+    }
     for (const Address& address : addresses) {
       const ServiceId service =
           catalog_.FindService(result_.host, {.address = address, .port = entry.server_port, .udp = true});

@@ -463,6 +463,18 @@ TEST(Resolve, ARequestToAGroupGoesToThePortsServiceApartFromItsSendersOthers) {
   EXPECT_THAT(seen, ElementsAre(std::pair(1, false), std::pair(1, true), std::pair(2, true)));
 }
 
+TEST(Resolve, ABroadcastGoesToAServiceThatListsOnlyItsSubnetsAddress) {
+  pb::Catalog data;
+  google::protobuf::TextFormat::ParseFromString(
+      R"(hosts { name: "a" addresses: "10.0.0.1" }
+         services { name: "feed" hosts: "a" listeners { address: "10.0.0.255" port: 5001 shared: true } })",
+      &data);
+  const Catalog catalog(data);
+  const std::vector<Batch> batches = {
+      {.census = {{At("10.0.0.9"), At("255.255.255.255"), 5001, Direction::kInbound, true, 1}}}};
+  EXPECT_EQ(ResolveHostSpan(catalog, 0, 0, batches).other.size(), 1);
+}
+
 HostSpan ExportedCallToAContainer(const char* client) {
   const FlowRecord call = {Ends(client, "172.17.0.2", 6379), kStart, 70, Direction::kOutbound};
   return ResolveBesideAContainer({.header = {.source = Source::kExporter}, .flows = {call}});

@@ -119,10 +119,10 @@ Leaks Firewall::leaks() const {
   return [this](const Doubt& doubt) { return LetsThrough(doubt); };
 }
 
-std::vector<HostId> Firewall::HostsAt(const Address& address, const traffic::Traffic& traffic) const {
+std::vector<HostId> Firewall::HostsAt(const Address& address, const traffic::HostsByAddress& known) const {
   const HostId listed = catalog_.FindHost(address);
-  const auto reporters = traffic.reporters.find(address);
-  if (listed != kNoHost || reporters == traffic.reporters.end()) return {listed};
+  const auto reporters = known.find(address);
+  if (listed != kNoHost || reporters == known.end()) return {listed};
   std::vector<HostId> hosts;
   for (const std::string& name : reporters->second) hosts.push_back(catalog_.FindHost(name));
   return hosts;
@@ -133,11 +133,12 @@ std::vector<Firewall::Call> Firewall::CallsOf(const traffic::Channel& channel,
   const Destination to = channel.destination();
   const ServiceId service = catalog_.FindServer(kNoHost, to).service;
   const bool routed = catalog_.IsContainers(to.address);
-  std::vector<HostId> servers = HostsAt(to.address, traffic);
+  std::vector<HostId> servers = HostsAt(
+      to.address, traffic.reporters.contains(to.address) ? traffic.reporters : traffic.possible_servers);
   if (service != kNoService && !routed && catalog_.FindHost(to.address) == kNoHost)
     servers.assign(catalog_.HostsOf(service).begin(), catalog_.HostsOf(service).end());
   std::vector<Call> calls;
-  for (const HostId client : HostsAt(channel.client, traffic)) {
+  for (const HostId client : HostsAt(channel.client, traffic.reporters)) {
     for (const HostId server : servers) calls.push_back({client, server, to, routed});
   }
   return calls;

@@ -43,7 +43,7 @@ class Firewall {
   bool CutsIfForwarded(const Call& call, const Address& source) const;
   std::vector<Call> CallsTo(const Doubt& doubt) const;
   bool LetsThrough(const Doubt& doubt) const;
-  std::vector<HostId> HostsAt(const Address& address, const traffic::Traffic& traffic) const;
+  std::vector<HostId> HostsAt(const Address& address, const traffic::HostsByAddress& known) const;
   // The ways that a recorded channel may have gone.
   std::vector<Call> CallsOf(const traffic::Channel& channel, const traffic::Traffic& traffic) const;
   void Describe(const traffic::Channel& channel, const Call& call, uint64_t connections,

@@ -20,7 +20,27 @@ std::set<std::string> TcpSockets(const Guards& guards, ServiceId id, const Famil
   return sockets;
 }
 
+// Another firewall may set priorities, so the tag is traded for a note of its sender before any can. Each
+// perimeter takes its note before one takes the tag off, which stays on if a flood leaves no room.
+std::string WiredMachines() {
+  std::string out;
+  Lines noting, untagging;
+  for (const Family& family : kFamilies) {
+    out += Set(fmt::format("set wired_{}", family.match),
+               fmt::format("ifname . {}; size 65535; flags dynamic,timeout; timeout 1s", family.type), {});
+    noting.push_back(fmt::format("meta priority {0} update @wired_{1} {{ iifname . {1} saddr }}", kMachineTag,
+                                 family.match));
+    untagging.push_back(fmt::format("meta priority {0} iifname . {1} saddr @wired_{1} meta priority set none",
+                                    kMachineTag, family.match));
+  }
+  return out + BaseChain("from_machine", "prerouting", "raw - 201", noting) +
+         BaseChain("noted_machine", "prerouting", "raw - 200", untagging) +
+         BaseChain("routed_for_machine", "forward", "raw", {UntagMachine()});
+}
+
 }  // namespace
+
+std::string UntagMachine() { return fmt::format("meta priority {} meta priority set none", kMachineTag); }
 
 std::string ForbiddenSet(const Guards& guards, const Family& family) {
   std::set<std::string> sockets;
@@ -54,12 +74,12 @@ std::string ContainerEgress(const Guards& guards, Lines& rules) {
                {jumps[!family.v4].begin(), jumps[!family.v4].end()});
   }
   AddForBoth("{0} daddr . tcp dport vmap @machines_{0}", rules);
+  AddForBoth("iifname . {0} saddr @wired_{0} accept", rules);
   for (const Family& family : kFamilies) {
     rules.push_back(fmt::format("{0} meta priority != {1} {2} saddr != @listed_{2} jump leaving",
                                 kFromContainer, kMachineTag, family.match));
   }
-  return out + BaseChain("routed_for_machine", "forward", "raw",
-                         {fmt::format("meta priority {} meta priority set none", kMachineTag)});
+  return out + WiredMachines();
 }
 
 std::string HostEgress() {
@@ -71,12 +91,13 @@ std::string HostEgress() {
 }
 
 std::string BridgeTable(const std::string& name) {
-  // A network card has no kind, so it fits no rule that asks for one.
-  return Table("bridge", fmt::format("ripplemap_{}_ports", name),
-               BaseChain("prerouting", "prerouting", "filter",
-                         {R"(meta iifkind { "veth", "netkit", "tun" } accept)",
-                          fmt::format("meta pkttype host {} meta priority none meta priority set {}",
-                                      kNewConnection, kMachineTag)}));
+  // A network card has no kind, so it fits no rule that asks for one. The chain is the last before
+  // br_netfilter, which runs the other table's.
+  return Table(
+      "bridge", fmt::format("ripplemap_{}_ports", name),
+      BaseChain("prerouting", "prerouting", "-1",
+                {R"(meta iifkind { "veth", "netkit", "tun" } accept)",
+                 fmt::format("meta pkttype host {} meta priority set {}", kNewConnection, kMachineTag)}));
 }
 
 }  // namespace ripplemap::perimeter::nft

@@ -15,5 +15,7 @@ std::string HostEgress();
 // A second table, since only the bridge family sees a bridge's ports. It tags the calls that come from other
 // machines.
 std::string BridgeTable(const std::string& name);
+// The rule that takes that table's tag off.
+std::string UntagMachine();
 
 }  // namespace ripplemap::perimeter::nft

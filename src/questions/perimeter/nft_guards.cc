@@ -84,8 +84,8 @@ AddressSet Guards::Admitted(const Clients& clients) const {
   std::set<HostId> callers = clients.hosts;
   callers.insert(clients.former_hosts.begin(), clients.former_hosts.end());
   for (const ServiceId caller : clients.services) {
-    if (!perimeter.IsInside(caller))
-      callers.insert(catalog.HostsOf(caller).begin(), catalog.HostsOf(caller).end());
+    const std::span<const HostId> its_hosts = perimeter.graph().HostsOf(caller);
+    if (!perimeter.IsInside(caller)) callers.insert(its_hosts.begin(), its_hosts.end());
   }
   for (const HostId host : callers) admitted.Add(perimeter.SourcesOf(host));
   for (const auto& unlisted : clients.unlisted) admitted.Add(unlisted.second);

@@ -38,6 +38,25 @@ void AddOneWay(const Guards& guards, ServiceId id, const Family& family, Lines& 
                   " accept");
 }
 
+// Only a host can tell whether an address is its subnet's broadcast address.
+void AddGroups(const Guards& guards, ServiceId id, const Family& family, Lines& rules) {
+  const std::string senders =
+      Among("saddr", guards.Admitted(guards.perimeter.members().at(id).to_groups), family);
+  AddressSet groups;
+  bool broadcasts = false;
+  for (const Address& address : guards.perimeter.GroupsOf(id)) {
+    if (address.IsGroup()) groups.Add(AddressRange::Of(address));
+    broadcasts |= family.v4 && !address.IsGroup();
+  }
+  const auto guard = [&](const std::string& to_group) {
+    if (!senders.empty()) rules.push_back(senders + to_group + "meta l4proto udp accept");
+    // No NAT hides a group's senders, so they are no suspects. A host gets copies of what it sends itself.
+    rules.push_back(to_group + "fib saddr type != local goto blocked");
+  };
+  if (broadcasts) guard("fib daddr type broadcast ");
+  if (const std::string to_group = Among("daddr", groups, family); !to_group.empty()) guard(to_group);
+}
+
 }  // namespace
 
 std::string ServiceChain(const Guards& guards, ServiceId id) {
@@ -48,7 +67,10 @@ std::string ServiceChain(const Guards& guards, ServiceId id) {
     rules.push_back("# Called by " + Printable(graph.name(caller)));
   AddForBoth("{0} saddr @inside_{0} accept", rules);
   AddAdmitting(guards.Admitted(guards.perimeter.members().at(id).clients), rules);
-  for (const Family& family : kFamilies) AddOneWay(guards, id, family, rules);
+  for (const Family& family : kFamilies) {
+    AddOneWay(guards, id, family, rules);
+    AddGroups(guards, id, family, rules);
+  }
   if (guards.shared.contains(id))
     AddForBoth("{0} daddr @shared_{0} fib daddr type != local goto suspect", rules);
   rules.emplace_back("goto blocked");

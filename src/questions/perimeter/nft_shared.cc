@@ -64,6 +64,7 @@ class Tags {
     const std::string& first = by_socket_.front().second;
     return by_socket_.size() == 1 ? first : first + "-" + by_socket_.back().second;
   }
+  static std::string OfAnyPerimeter() { return Text(kFirst) + "-" + Text(kFirst + kStarts + UINT16_MAX); }
 
  private:
   static constexpr uint32_t kFirst = 0xf0000000;
@@ -98,7 +99,9 @@ std::string Tagging(const Tags& tags) {
   for (const Family& family : kFamilies) {
     const std::string key = Fill(kPriority.key, family), map = NameOf(kPriority, family);
     const std::string_view only = family.v4 ? "meta nfproto ipv4" : "meta nfproto ipv6";
-    tag.push_back(fmt::format("{} meta priority != none add @{} {{ {} : meta priority }}", only, map, key));
+    // Another perimeter's tag must not be given back, since that one's turn to take it off may be over.
+    tag.push_back(fmt::format("{} meta priority != none meta priority != {} add @{} {{ {} : meta priority }}",
+                              only, Tags::OfAnyPerimeter(), map, key));
     untag.push_back(fmt::format("{} meta priority set {} map @{}", only, key, map));
   }
   for (const auto& [to, priority] : tags.by_socket()) {

@@ -123,8 +123,11 @@ std::string BaseChains(const Guards& guards) {
   Lines arriving = {fmt::format("{} jump arriving", kToHost)};
   if (!guards.shared.empty())
     AddForBoth("iif != lo {0} daddr @shared_{0} fib daddr type != local jump passing", arriving);
+  Lines prerouting = CallRules(guards, arriving);
+  // Earlier rules may have left a bridge table. Deleting it would fail where the kernel lacks that family.
+  if (!guards.perimeter.request().egress) prerouting.insert(prerouting.begin(), UntagMachine());
   // Ahead of NAT, or a port that is forwarded to a container would get past.
-  std::string out = BaseChain("prerouting", "prerouting", "dstnat - 10", CallRules(guards, arriving)) +
+  std::string out = BaseChain("prerouting", "prerouting", "dstnat - 10", prerouting) +
                     BaseChain("postrouting", "postrouting", "srcnat + 10", {"jump sending"});
   const bool containers =
       std::ranges::any_of(guards.hosts, [](const auto& entry) { return !entry.first.routed.empty(); });

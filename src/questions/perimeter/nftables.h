@@ -9,7 +9,7 @@
 
 namespace ripplemap::perimeter {
 
-// The packet priority of a call that has come through a bridge from another machine, until it is routed.
+// The packet priority of a call that has come through a bridge from another machine, until it is noted.
 inline constexpr std::string_view kMachineTag = "fffe:0";
 
 // A script for `nft -f` that replaces the table "ripplemap_NAME" in one step. The catalog must have every

@@ -158,7 +158,8 @@ void ReadElements(Words list, Elements& set) {
 
 // The kernel fills these kinds of set, and the rules that look them up are understood without them.
 bool IsLearned(const std::string& set) {
-  return set == "here" || set.starts_with("asked_") || set.starts_with("suspects_");
+  return set == "here" || set.starts_with("asked_") || set.starts_with("suspects_") ||
+         set.starts_with("wired_");
 }
 
 void ReadSet(Words body, Elements& set) {
@@ -222,6 +223,8 @@ class RuleReader {
   bool TakeRoute() {
     if (in_.Take("iif != lo") || in_.Take(fmt::format("meta priority != {}", kMachineTag))) return true;
     if (in_.Take(fmt::format("meta priority {}", kMachineTag))) return On(0);
+    if (in_.Take("fib daddr type broadcast=3")) return On(0);
+    if (in_.Take("fib saddr type != local=2")) return On(~Bit(Probe::kFromHost));
     if (in_.Take("fib daddr type local=2")) return On(Bit(Probe::kToHost));
     if (in_.Take("fib saddr type local=2")) return On(Bit(Probe::kFromHost));
     if (in_.Take("fib daddr type unicast=1") || in_.Take("fib daddr type != local=2"))
@@ -324,6 +327,11 @@ bool HandlesSuspects(Words rule) {
          std::ranges::any_of(rule, [](std::string_view word) { return word.starts_with("@suspects_"); });
 }
 
+// No probe comes from a machine on a bridge's wire.
+bool HandlesWiredMachines(Words rule) {
+  return std::ranges::any_of(rule, [](std::string_view word) { return word.starts_with("@wired_"); });
+}
+
 void ReadChain(Words body, Chain& chain, Table& table) {
   for (const Words statement : Parts(body, ";")) {
     Cursor in(statement);
@@ -332,7 +340,7 @@ void ReadChain(Words body, Chain& chain, Table& table) {
       in.Require(chain.hook != "ingress");
     } else if (in.Take("policy")) {
       chain.accepts = in.Take("accept");
-    } else if (!HandlesSuspects(statement)) {
+    } else if (!HandlesSuspects(statement) && !HandlesWiredMachines(statement)) {
       chain.rules.push_back(RuleReader(statement, table).Read());
     }
   }

@@ -50,7 +50,7 @@ Passage PassageOf(const Graph& graph, const query::Channel& channel) {
   const std::optional<Address> server = channel.to == kNoService && traffic.server_address() != "::"
                                             ? Address::Parse(traffic.server_address())
                                             : std::nullopt;
-  if (server) passage.server = {*server, static_cast<uint16_t>(traffic.port()), traffic.transport() == "udp"};
+  if (server) passage.server = {*server, static_cast<uint16_t>(traffic.port()), IsUdp(traffic.transport())};
   return passage;
 }
 
@@ -65,10 +65,11 @@ std::string_view CauseOf(const pb::Unexplained& traffic, const Passage& passage)
   return "unexplained";
 }
 
-// A host's record of datagrams to an address that the catalog lacks shows that they arrive only by a reply.
+// A record of datagrams to an address that the catalog lacks shows that they arrive only by a reply.
 bool IsOnlySent(const query::Channel& channel) {
-  return channel.host != kNoHost && channel.traffic->to().empty() && IsUdp(channel.traffic->transport()) &&
-         !channel.traffic->answered();
+  const pb::Unexplained& traffic = *channel.traffic;
+  if (!traffic.to().empty() || !IsUdp(traffic.transport())) return false;
+  return traffic.transport() == kOneWayUdp || (channel.host != kNoHost && !traffic.answered());
 }
 
 // The agent that has found the address lists, as the service's clients, those whose datagrams do.
@@ -134,6 +135,20 @@ AddressSet Perimeter::SourcesOf(const Passage& passage) const {
   AddressSet sources;
   for (const HostId host : graph_.HostsOf(passage.from)) sources.Add(SourcesOf(host));
   return sources;
+}
+
+std::set<Address> Perimeter::GroupsOf(ServiceId id) const {
+  std::set<Address> groups;
+  for (const HostId host : graph_.HostsOf(id)) {
+    for (const ServiceSocket& socket : graph_.catalog().InstanceSockets(id, host)) {
+      const Address& address = socket.address;
+      const bool may_broadcast = address.IsV4() && address.ToV4() % 4 == 3;
+      if (socket.shared && socket.protocol != pb::Catalog::Listener::TCP &&
+          (address.IsGroup() || may_broadcast))
+        groups.insert(address);
+    }
+  }
+  return groups;
 }
 
 bool Perimeter::IsFromFormerHost(const Passage& passage) const {
@@ -239,6 +254,9 @@ void Perimeter::Settle(Doubt doubt, std::span<const ServiceId> candidates) {
   if (complete && !doubt.cut) {
     Open(needs_review && reviewed ? *reviewed : doubt.passage, candidates,
          doubt.Has(kOneWayUdp) && !reviewed ? &Member::one_way : &Member::clients);
+  } else if (complete && doubt.inward && !request_.strict && !GroupsOf(doubt.passage.to).empty()) {
+    Open(doubt.passage, {}, &Member::to_groups);
+    ++group_senders_;
   }
   unproven_.push_back(std::move(doubt));
 }
@@ -376,14 +394,22 @@ void Perimeter::AddNeighbours() {
 }
 
 void Perimeter::AddUnlistedSockets() {
-  std::set<std::string> open, closed;
+  std::set<std::string> open, closed, one_way;
   for (const auto& [id, member] : members_) {
     for (const query::Channel* channel : graph_.MaybeInto(id)) {
       const Passage passage = PassageOf(graph_, *channel);
       const AddressSet sources = SourcesOf(passage).Within(AddressSet::FamilyOf(passage.server->address));
-      const bool in_doubt = IsOnlySent(*channel) && (request_.strict || graph_.IsWatched(id));
-      if (!in_doubt) unlisted_sockets_[*passage.server].Add(sources);
-      (in_doubt || sources.empty() ? closed : open).insert(query::ServerOf(*channel->traffic));
+      const std::string& transport = channel->traffic->transport();
+      const bool refused = transport == kUnansweredUdp ||
+                           (IsOnlySent(*channel) && (request_.strict || graph_.IsWatched(id))) ||
+                           (channel->to_possible_listener && request_.strict);
+      if (!refused) unlisted_sockets_[*passage.server].Add(sources);
+      const bool reviewed = passage.complete() && reviewed_lines_.contains(ToLine(graph_, passage));
+      if (channel->to_possible_listener && passage.complete() && !reviewed)
+        maybe_served_.emplace_back(passage, transport == kUnansweredUdp);
+      const std::string server = query::ServerOf(*channel->traffic);
+      ((refused && !reviewed) || sources.empty() ? closed : open).insert(server);
+      if (transport == kOneWayUdp && !refused && !reviewed) one_way.insert(server);
     }
   }
   for (const std::string& server : open) {
@@ -394,8 +420,14 @@ void Perimeter::AddUnlistedSockets() {
   }
   for (const std::string& server : closed) {
     summary_.add_warnings(fmt::format(
-        "UNLISTED: {} has callers whose datagrams are not known to arrive, or whose address is unknown. They "
+        "UNLISTED: {} has callers {}whose datagrams are not known to arrive, or whose address is unknown. "
+        "They "
         "are cut if it is the address of a host inside. If they are clients, review their addresses.",
+        server, request_.strict ? "that are not reviewed, " : ""));
+  }
+  for (const std::string& server : one_way) {
+    summary_.add_warnings(fmt::format(
+        "IN DOUBT: at {}, the rules admit senders of one-way datagrams that are not known to have arrived.",
         server));
   }
 }
@@ -417,6 +449,12 @@ void Perimeter::AddWarnings() {
         "whose datagrams are dropped "
         "today may be among them. Review them and use --strict, or run the agent on their servers.",
         query::Count(one_way, "channel")));
+  }
+  if (group_senders_ > 0) {
+    summary_.add_warnings(fmt::format(
+        "GROUPS ONLY: nftables rules admit {} of unanswered datagrams at a listed multicast or broadcast "
+        "address, and at no other. Nothing shows whether those arrive. Review them and use --strict.",
+        query::Count(group_senders_, "channel")));
   }
   const auto prefixes = std::ranges::count_if(
       unproven_, [](const Doubt& doubt) { return doubt.cause == kPrefix && !doubt.cut && !doubt.reviewed; });

@@ -44,7 +44,8 @@ struct Servers {
 
 struct Member {
   Clients clients;
-  Clients one_way;  // whose datagrams may or may not arrive. They may send those, and nothing else
+  Clients one_way;    // whose datagrams may or may not arrive. They may send those, and nothing else
+  Clients to_groups;  // whose datagrams get no reply. They may send only to its listed groups
   Servers servers;
 };
 
@@ -102,6 +103,9 @@ class Perimeter {
   // Whether some recorded calls are not spared, since they may be those of a limited host's container.
   bool MayCutForwarded() const { return request_.strict && !maybe_forwarded_.empty(); }
 
+  // The service's shared UDP addresses that are a group's, or may be a subnet's broadcast address.
+  std::set<Address> GroupsOf(ServiceId id) const;
+
   // A service that the rules must name but the catalog lacks, or kNoService.
   ServiceId Uncatalogued() const;
   // Throws Error if there is one.
@@ -158,6 +162,9 @@ class Perimeter {
   std::map<Destination, AddressSet> unlisted_sockets_;
   std::map<ServiceId, AddressSet> other_machines_;
   std::vector<Passage> maybe_forwarded_;
+  // The calls to possible listeners, each with whether it seems refused.
+  std::vector<std::pair<Passage, bool>> maybe_served_;
+  size_t group_senders_ = 0;
   std::vector<std::pair<const char*, const pb::Edge*>> crossing_;  // each with its direction
   std::vector<Doubt> unproven_;
   pb::Perimeter summary_;  // the answer, less those two lists

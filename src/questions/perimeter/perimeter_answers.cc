@@ -93,6 +93,10 @@ std::string Perimeter::ToReview() const {
   }
   for (const Passage& passage : maybe_forwarded_)
     comments[ToLine(graph_, passage)] = "# needed only if a limited host forwards it from a bridge\n";
+  for (const auto& [passage, seems_refused] : maybe_served_) {
+    comments.try_emplace((seems_refused ? "# " : "") + ToLine(graph_, passage),
+                         "# needed only if a host inside has that address\n");
+  }
   std::string text = fmt::format(
       "# Traffic that no edge of map version {} proves. Delete the lines that should be cut, add clients\n"
       "# that call rarely, and pass this file to `ripplemap perimeter --strict --allow`.\n",

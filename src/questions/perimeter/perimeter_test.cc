@@ -259,18 +259,36 @@ TEST_F(PerimeterTest, SoIsOneAtTheAddressOfAnotherHostsContainer) {
   EXPECT_FALSE(Blocks({.services = {"ledger"}, .strict = true}, "172.17.0.2", "10.0.1.1", 5432));
 }
 
-using KnownIssue = PerimeterTest;
-
-TEST_F(KnownIssue, AHostsOneWayDatagramsToAListedGroupAreAdmitted) {
+TEST_F(PerimeterTest, AHostsOneWayDatagramsAreAdmittedAtAListedGroupAlone) {
   pb::Map map = ShopMap();
   google::protobuf::TextFormat::MergeFromString(
-      R"(catalog { services { name: "feed" hosts: "app1" listeners { address: "239.1.1.2" port: 5001 shared: true } } }
+      R"(catalog { services { name: "feed" hosts: "app1" listeners { port: 5001 protocol: UDP }
+                              listeners { address: "239.1.1.2" port: 5001 protocol: UDP shared: true } } }
          unexplained { host: "cron1" to: "feed" port: 5001 transport: "udp-unanswered" })",
       &map);
   graph_ = GraphOf(map);
-  const Perimeter perimeter(graph_, {.services = {"feed"}});
+  const Request request = {.services = {"feed"}};
+  const Perimeter perimeter(graph_, request);
   EXPECT_THAT(perimeter.ToReview(), HasSubstr("cron1"));
-  const bool cut = Blocks({.services = {"feed"}}, "10.0.0.3", "239.1.1.2", 5001);
+  EXPECT_THAT(perimeter.Answer().warnings(), testing::Contains(HasSubstr("GROUPS ONLY")));
+  EXPECT_FALSE(Blocks(request, "10.0.0.3", "239.1.1.2", 5001, /*udp=*/true));
+  EXPECT_TRUE(Blocks(request, "10.0.0.3", "10.0.0.2", 5001, /*udp=*/true));
+  EXPECT_TRUE(Blocks(request, "10.0.0.1", "239.1.1.2", 5001, /*udp=*/true));
+  EXPECT_TRUE(Blocks({.services = {"feed"}, .strict = true}, "10.0.0.3", "239.1.1.2", 5001, /*udp=*/true));
+}
+
+using KnownIssue = PerimeterTest;
+
+// The catalog has no netmasks, so this could as well be a floating address.
+TEST_F(KnownIssue, ASenderThatIsAdmittedAtASubnetsBroadcastAddressIsSaidToBeCut) {
+  pb::Map map = ShopMap();
+  google::protobuf::TextFormat::MergeFromString(
+      R"(catalog { services { name: "feed" hosts: "app1"
+                              listeners { address: "10.0.0.255" port: 5001 protocol: UDP shared: true } } }
+         unexplained { host: "cron1" to: "feed" port: 5001 transport: "udp-unanswered" })",
+      &map);
+  graph_ = GraphOf(map);
+  const bool cut = Blocks({.services = {"feed"}}, "10.0.0.3", "10.0.0.255", 5001, /*udp=*/true);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cut), "cut");
 }
 

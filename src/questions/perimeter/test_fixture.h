@@ -24,9 +24,11 @@ inline pb::Unexplained& AddOutsider(pb::Map& map, const std::string& address) {
 
 class PerimeterTest : public testing::Test {
  protected:
-  bool Blocks(const Request& request, const char* client, const char* server, uint16_t port) const {
+  bool Blocks(const Request& request, const char* client, const char* server, uint16_t port,
+              bool udp = false) const {
     const Perimeter perimeter(graph_, request);
-    const traffic::Traffic traffic = {{{{*Address::Parse(client), *Address::Parse(server), port}, 1}}};
+    const traffic::Traffic traffic = {
+        {{{*Address::Parse(client), *Address::Parse(server), port, false, udp}, 1}}};
     return Firewall(perimeter).DryRun(traffic).blocked_connections() == 1;
   }
 

@@ -30,14 +30,19 @@ bool MayFloat(const Catalog& catalog, const Address& server, HostId caller) {
          (listed == kNoHost || (caller != kNoHost && caller != listed && catalog.IsContainers(server)));
 }
 
-ServiceId ServiceCalled(const Catalog& catalog, const Channel& channel) {
+std::optional<Destination> SocketAt(const std::string& address, uint32_t port, bool udp) {
+  const std::optional<Address> parsed = Address::Parse(address);
+  return parsed ? std::optional(Destination{*parsed, static_cast<uint16_t>(port), udp}) : std::nullopt;
+}
+
+std::optional<Destination> SocketCalled(const Channel& channel) {
   const pb::Unexplained& traffic = *channel.traffic;
-  const std::optional<Address> server = Address::Parse(traffic.server_address());
-  if (!server) return kNoService;
-  return catalog
-      .FindServer(channel.host,
-                  {*server, static_cast<uint16_t>(traffic.port()), traffic.transport() == "udp"})
-      .service;
+  return SocketAt(traffic.server_address(), traffic.port(), IsUdp(traffic.transport()));
+}
+
+ServiceId ServiceCalled(const Catalog& catalog, const Channel& channel) {
+  const std::optional<Destination> socket = SocketCalled(channel);
+  return socket ? catalog.FindServer(channel.host, *socket).service : kNoService;
 }
 
 }  // namespace
@@ -75,6 +80,7 @@ Graph::Graph(std::shared_ptr<const pb::Map> map) : map_(std::move(map)), catalog
     if (const HostId host = catalog_.FindHost(name); host != kNoHost) unheard_[host] = true;
   }
   IndexUnexplained();
+  IndexUnlisted();
   for (const auto& [name, rate] : map_->requests_per_s()) {
     if (const ServiceId id = Find(name); id != kNoService) nodes_[id].requests_per_s = rate;
   }
@@ -111,11 +117,25 @@ void Graph::IndexUnexplained() {
   unexplained_.reserve(channels.size());
   for (const auto& [rank, position] : ranked) {
     const Channel& channel = unexplained_.emplace_back(std::move(channels[position]));
-    if (channel.to != kNoService) {
-      nodes_[channel.to].unexplained.push_back(&channel);
-    } else if (const auto server = Address::Parse(channel.traffic->server_address());
-               server && MayFloat(catalog_, *server, channel.host)) {
-      unlisted_by_port_[channel.traffic->port()].push_back(&channel);
+    if (channel.to != kNoService) nodes_[channel.to].unexplained.push_back(&channel);
+  }
+}
+
+void Graph::IndexUnlisted() {
+  absl::flat_hash_map<Destination, std::set<ServiceId>> possible;
+  for (const pb::UnlistedListener& listener : map_->possible_listeners()) {
+    if (const auto socket = SocketAt(listener.address(), listener.port(), listener.udp()))
+      possible[*socket].insert(Find(listener.service()));
+  }
+  for (Channel& channel : unexplained_) {
+    const std::optional<Destination> server = channel.to == kNoService ? SocketCalled(channel) : std::nullopt;
+    if (!server) continue;
+    const auto services = possible.find(*server);
+    channel.to_possible_listener = services != possible.end();
+    if (MayFloat(catalog_, server->address, channel.host)) {
+      unlisted_by_port_[server->port].push_back(&channel);
+    } else if (channel.to_possible_listener) {
+      for (const ServiceId id : services->second) public_by_service_[id].push_back(&channel);
     }
   }
 }
@@ -168,6 +188,8 @@ const pb::ClusterStatus::MapSummary& Graph::summary() const {
 
 std::vector<const Channel*> Graph::MaybeInto(ServiceId id) const {
   std::vector<const Channel*> channels;
+  if (const auto found = public_by_service_.find(id); found != public_by_service_.end())
+    channels = found->second;
   if (unlisted_by_port_.empty() || id >= catalog_.service_count()) return channels;
   for (const uint16_t port : catalog_.PortsOf(id)) {
     const auto found = unlisted_by_port_.find(port);

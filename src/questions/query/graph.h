@@ -44,6 +44,7 @@ struct Channel {
   ServiceId from;  // or kNoService, if the caller is not known to be one service
   // The services that may have opened it: `from`, or else its candidates, or else all on its host.
   std::vector<ServiceId> clients;
+  bool to_possible_listener = false;  // its server is among the map's `possible_listeners`
 
   // Whether its caller is outside the catalog, or a program that no service is known to run.
   bool IsFromNoService() const {
@@ -92,6 +93,7 @@ class Graph {
   std::span<const Channel* const> UnexplainedInto(ServiceId id) const { return nodes_[id].unexplained; }
   // Traffic to one of the service's ports, at a private address that the catalog lacks, or has only as a
   // container's elsewhere. It may be a floating one.
+  // A public address counts too if it is one of the service's possible listeners.
   std::vector<const Channel*> MaybeInto(ServiceId id) const;
 
   // Returns kNoService if there is none.
@@ -114,6 +116,7 @@ class Graph {
 
   ServiceId Intern(const std::string& name);
   void IndexUnexplained();
+  void IndexUnlisted();
   void IndexCalls();
 
   std::shared_ptr<const pb::Map> map_;
@@ -128,6 +131,7 @@ class Graph {
   };
   std::unique_ptr<Summary> summary_ = std::make_unique<Summary>();
   absl::flat_hash_map<uint32_t, std::vector<const Channel*>> unlisted_by_port_;
+  absl::flat_hash_map<ServiceId, std::vector<const Channel*>> public_by_service_;
   std::vector<bool> unheard_;  // by host
   std::vector<bool> watched_;  // by host
   absl::flat_hash_map<std::string, ServiceId> by_name_;

@@ -7,11 +7,13 @@
 namespace ripplemap::traffic {
 namespace {
 
-// Notes that `host` took part in the channel, and returns its count.
-uint64_t& Note(const Channel& channel, bool outbound, const std::string& host, Traffic& traffic) {
+// Notes that the batch's host took part in the channel, and returns its count.
+uint64_t& Note(const Channel& channel, bool outbound, const Batch& batch, Traffic& traffic) {
+  const std::string& host = batch.header.piece.host;
   auto& counts = outbound ? traffic.outbound : traffic.connections;
   const Address& own = outbound ? channel.client : channel.server;
-  if (!own.IsLoopback()) traffic.reporters[own].insert(host);
+  const bool sure = outbound || batch.header.source != Source::kExporter;
+  if (!own.IsLoopback()) (sure ? traffic.reporters : traffic.possible_servers)[own].insert(host);
   if (!outbound) traffic.hosts[host].served.insert(channel.destination());
   return counts[channel];
 }
@@ -24,7 +26,7 @@ void AddMessages(const Batch& batch, Traffic& traffic) {
         .client = record.client, .server = record.server, .port = record.server_port, .udp = record.udp};
     channel.pooled =
         !record.udp && !(record.inbound ? traffic.connections : traffic.outbound).contains(channel);
-    uint64_t& count = Note(channel, !record.inbound, name, traffic);
+    uint64_t& count = Note(channel, !record.inbound, batch, traffic);
     count = std::max<uint64_t>(count, 1);
     if (!record.inbound && record.owner != 0)
       traffic.hosts[name].callers.insert(batch.owners.at(record.owner - 1));
@@ -41,16 +43,18 @@ void AddBatch(const std::string& site, const Batch& batch, Traffic& traffic) {
   for (const FlowRecord& flow : batch.flows) {
     if (flow.kind != StartKind::kConnection || flow.refused) continue;
     ++Note({flow.ends.client, flow.ends.server, flow.ends.server_port},
-           flow.direction == Direction::kOutbound, name, traffic);
+           flow.direction == Direction::kOutbound, batch, traffic);
   }
   for (const CensusRecord& census : batch.census) {
-    if (census.IsGroupRequest()) continue;  // the address is no host's, and perimeters leave it alone
     const Channel channel = {.client = census.client,
                              .server = census.server,
                              .port = census.server_port,
                              .pooled = !census.udp,
                              .udp = census.udp};
-    uint64_t& most = Note(channel, census.direction == Direction::kOutbound, name, traffic);
+    // A group's address is no host's.
+    uint64_t& most = census.IsGroupRequest()
+                         ? traffic.connections[channel]
+                         : Note(channel, census.direction == Direction::kOutbound, batch, traffic);
     most = std::max<uint64_t>(most, census.count);
     if (census.owner != 0) host.callers.insert(batch.owners.at(census.owner - 1));
   }

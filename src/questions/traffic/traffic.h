@@ -32,11 +32,15 @@ struct Host {
   std::set<OwnerRecord> callers;  // the owners that made calls
 };
 
+using HostsByAddress = std::map<Address, std::set<std::string>>;
+
 // Connections whose handshakes failed are left out.
 struct Traffic {
   std::map<Channel, uint64_t> connections;  // as their servers recorded them, if the source tells
   std::map<Channel, uint64_t> outbound;     // as clients on other hosts did; mostly the same connections
-  std::map<Address, std::set<std::string>> reporters;  // the hosts that reported each address as their own
+  HostsByAddress reporters;                 // the hosts that reported each address as their own
+  // Those whose exporters saw calls arrive for each address, which they may only have forwarded.
+  HostsByAddress possible_servers;
   std::map<std::string, Host> hosts;
   std::vector<std::string> gaps;  // what the records lack, for people
 };

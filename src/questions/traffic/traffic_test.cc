@@ -156,6 +156,16 @@ TEST(Discover, AContainerThatIsListedByItsPublishedPortIsNotDraftedAgain) {
   EXPECT_EQ(DiscoverCatalog(traffic, OneServer("db")).services_size(), 1);
 }
 
+TEST(Discover, AnAddressThatAnExportersHostMayOnlyForwardToIsNotDrafted) {
+  Traffic traffic;
+  AddBatch(
+      "main",
+      {.header = {.piece = {.host = "db"}, .source = Source::kExporter},
+       .flows = {{.ends = {At("11.0.0.1"), At("11.0.0.2"), 40000, 50051}, .direction = Direction::kInbound}}},
+      traffic);
+  EXPECT_EQ(DiscoverCatalog(traffic, OneServer("db")).hosts(0).addresses_size(), 1);
+}
+
 TEST(Discover, AnAddressThatIsUsedOnlyWithinItsHostIsNotDrafted) {
   Batch batch = BatchOf("db", At("10.0.0.2"), {{.command = "postgres", .listeners = {{.port = 5432}}}});
   for (const bool inbound : {false, true}) {

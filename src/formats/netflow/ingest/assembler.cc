@@ -265,7 +265,8 @@ void Assembler::Add(size_t exporter, Flow& flow, Micros now) {
   Initiator initiator = sure ? by_record : placement.InitiatorByCatalog(exporter, flow);
   if (initiator == Initiator::kUnknown) initiator = by_record;
   if (initiator == Initiator::kUnknown) {
-    if (!placement.Place(exporter, flow, true).watched()) return;
+    if (const Placed placed = placement.Place(exporter, flow, true); !placed.watched() || placed.guessed)
+      return;
     if (flow.denied || !ShowsEstablished(flow.tcp_flags | flow.reverse_tcp_flags.value_or(0), true)) return;
     const Micros due = SpanStart(SpanOf(start) + 1) + exporters_[exporter].delay();
     if (orienter_.Add({.exporter = exporter, .flow = flow, .until = due})) return;
@@ -313,7 +314,8 @@ void Assembler::AddDecided(size_t exporter, const Flow& flow, Initiator initiato
 void Assembler::AddOriented(size_t exporter, const Flow& flow, Way way, Micros now) {
   Half half = HalfOf(flow, way.from_client, now);
   const Placed placed = PlacementAt(half.start).Place(exporter, flow, way.from_client);
-  if (!placed.watched()) return;
+  // A router may see only the replies of a connection, which must not make its own span untimed.
+  if (!placed.watched() || (placed.guessed && !half.udp && !half.of_client)) return;
   const SpanId first = SpanOf(half.start);
   if (Refused(flow)) {
     if (half.udp || !half.of_client) return;

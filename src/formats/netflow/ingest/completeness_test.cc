@@ -365,6 +365,34 @@ TEST(WaitingLog, KeepsIpv6AddressesAndCountsUpToATornEntry) {
   EXPECT_THAT(clients, testing::UnorderedElementsAre("fd00::1", "fd00::2"));
 }
 
+TEST_F(Assembly, ACallToAHostsUnlistedAddressIsRecorded) {
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{.client = 0x0b000001}, {.client = 0x0b000002, .server = 0x0a090002}});
+  EXPECT_EQ(Sealed("b", kSpan).flows.size(), 2);
+}
+
+TEST_F(Assembly, TrafficThatAHostOnlyForwardsSpoilsNothing) {
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{},
+           {.reverse = true, .client = 0x0b000001, .server = 0x0a090002},
+           {.client_port = kService, .client = 0x0b000002, .server = 0x0a090002},
+           {.server_port = 443, .client = 0x0b000003, .server = 0x0a090002},
+           {.client = 0x0b000004, .server = kA}});
+  EXPECT_EQ(Sealed("b", kSpan).flows.size(), 1);
+  EXPECT_THAT(Sealed("b", kSpan).census, testing::IsEmpty());
+  EXPECT_TRUE(Complete("b", kSpan));
+}
+
+TEST_F(Assembly, DatagramsToAnUnlistedAddressAreAnsweredOnlyByAReply) {
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{.flags = 0, .protocol = 17, .client = 0x0b000001, .server = 0x0a090002},
+           {.flags = 0, .reverse = true, .protocol = 17, .client = 0x0b000001, .server = 0x0a090002},
+           {.flags = 0, .protocol = 17, .client = 0x0b000002, .server = 0x0a090002}});
+  ASSERT_EQ(Sealed("b", kSpan).census.size(), 2);
+  for (const CensusRecord& record : Sealed("b", kSpan).census)
+    EXPECT_EQ(record.answered, record.client.ToV4() == 0x0b000001);
+}
+
 using KnownIssue = Assembly;
 
 TEST_F(KnownIssue, TheFirstLateRecordLeavesItsSpanComplete) {
@@ -383,16 +411,16 @@ TEST_F(KnownIssue, RepliesBetweenTwoListedUdpPortsAreCallsToo) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(calls, 1), "calls");
 }
 
-// An exporter gets no acknowledgement, and sends nothing twice.
-// The record is that of a call that the host forwards.
-TEST_F(KnownIssue, ACallToAHostsUnlistedAddressIsNotRecorded) {
+// The record is that of a call to any other machine.
+TEST_F(KnownIssue, ARoutersExporterMissesAHostsUnlistedAddress) {
   RunUntil(kT + 10 * kSecond);
-  Send(0, {{.client = 0x0b000001}, {.client = 0x0b000002, .server = 0x0a090002}});
+  Send(1, {{.client = 0x0b000001}, {.client = 0x0b000002, .server = 0x0a090002}});
   const size_t recorded = Sealed("b", kSpan).flows.size();
   ASSERT_GE(recorded, 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recorded, 2), "recorded");
 }
 
+// An exporter gets no acknowledgement, and sends nothing twice.
 TEST_F(KnownIssue, ACrashLosesTheRecordsOfItsLastSecond) {
   RunUntil(kT + 10 * kSecond);
   Send(0, {{}});

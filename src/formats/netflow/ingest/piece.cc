@@ -136,6 +136,8 @@ void OpenPiece::WriteCensus(PieceWriter& writer, OpenPiece& next) const {
     // Between two services, each one's datagrams are recorded as a call.
     const Endpoints back = {ends.server, ends.client, ends.server_port, ends.client_port};
     record.answered |= active_.contains({back, Opposite(direction), udp});
+    // If the catalog lacks both addresses, either may be this host's.
+    record.answered |= direction == Direction::kInbound && active_.contains({back, direction, udp});
   }
   for (const auto& [channel, record] : channels) writer.Add(record);
 }

@@ -1,5 +1,7 @@
 #include "formats/netflow/ingest/placement.h"
 
+#include "engine/catalog/unlisted.h"
+
 namespace ripplemap::netflow {
 
 Placement::Placement(std::shared_ptr<const Catalog> catalog, const pb::FlowExports& config)
@@ -76,6 +78,13 @@ void Placement::PlaceShared(const View& view, bool udp, Placed& placed) const {
   if (placed.client == kNoHost && view.shared_addresses.contains(ends.client) &&
       (placed.server != resident || ends.client == ends.server))
     placed.client = resident;
+}
+
+bool Placement::MayBeUnlisted(size_t exporter, const Destination& socket, const Address& client) const {
+  const View& view = views_[exporter];
+  return view.resident_on != kNoHost && WatchedHostAt(exporter, client) == kNoHost &&
+         !view.shared_addresses.contains(client) && !view.shared_addresses.contains(socket.address) &&
+         ServiceIfOwn(*catalog_, view.resident_on, socket) != kNoService;
 }
 
 bool Placement::KnowsOuterBetter(size_t exporter, const Destination& inner, const Destination& outer) const {

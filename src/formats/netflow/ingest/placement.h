@@ -21,6 +21,8 @@ struct Placed {
   HostId server = kNoHost;
   // If the server is a shared address and nothing tells who answered: the watched hosts that may have.
   std::span<const HostId> possible_servers;
+  // The catalog lacks the server's address, so `server` may only have forwarded the call, or made it.
+  bool guessed = false;
 
   bool watched() const { return client != kNoHost || server != kNoHost || !possible_servers.empty(); }
 
@@ -61,8 +63,11 @@ class Placement {
   // sender's call.
   Initiator InitiatorByCatalog(size_t exporter, const Flow& flow) const {
     const bool udp = flow.protocol == IPPROTO_UDP;
-    const bool to_service = Serves(exporter, {flow.real_destination, flow.real_destination_port, udp});
-    if (!Serves(exporter, {flow.source, flow.source_port, udp}))
+    const auto serves = [&](const Destination& socket, const Address& peer) {
+      return Serves(exporter, socket) || MayServe(exporter, socket, peer);
+    };
+    const bool to_service = serves({flow.real_destination, flow.real_destination_port, udp}, flow.source);
+    if (!serves({flow.source, flow.source_port, udp}, flow.real_destination))
       return to_service ? Initiator::kSource : Initiator::kUnknown;
     if (!to_service) return Initiator::kDestination;
     return udp ? Initiator::kSource : Initiator::kUnknown;
@@ -77,6 +82,11 @@ class Placement {
                      WatchedHostAt(exporter, server)};
     if (!views_[exporter].shared_addresses.empty())
       PlaceShared(views_[exporter], flow.protocol == IPPROTO_UDP, placed);
+    if (!placed.watched() &&
+        MayServe(exporter, {server, placed.ends.server_port, flow.protocol == IPPROTO_UDP}, client)) {
+      placed.server = views_[exporter].resident_on;
+      placed.guessed = true;
+    }
     return placed;
   }
 
@@ -101,6 +111,11 @@ class Placement {
     return service_ports_[socket.port] &&
            catalog_->FindServer(views_[exporter].own_host, socket).service != kNoService;
   }
+  // Whether the socket may be a service's, at an address of the exporter's own host that the catalog lacks.
+  bool MayServe(size_t exporter, const Destination& socket, const Address& client) const {
+    return service_ports_[socket.port] && MayBeUnlisted(exporter, socket, client);
+  }
+  bool MayBeUnlisted(size_t exporter, const Destination& socket, const Address& client) const;
   HostId WatchedHostAt(size_t exporter, const Address& address) const {
     const View& view = views_[exporter];
     if (const auto found = view.watched.find(address); found != view.watched.end()) return found->second;

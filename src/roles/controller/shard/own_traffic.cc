@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/catalog/transport.h"
 #include "plumbing/base/address.h"
 #include "plumbing/base/agent_port.h"
 #include "plumbing/base/endpoint.h"
@@ -27,7 +28,7 @@ void OwnTraffic::RemoveFrom(pb::Map& map) const {
   const auto own = [this](const pb::Unexplained& traffic) {
     // Only the server's own host records a client outside the catalog.
     const bool scrape = !traffic.client_address().empty() && traffic.port() == kAgentMetricsPort;
-    return traffic.to().empty() && traffic.transport() != "udp" &&
+    return traffic.to().empty() && !IsUdp(traffic.transport()) &&
            (scrape || servers_.contains({traffic.server_address(), traffic.port()}) ||
             servers_.contains({"", traffic.port()}));
   };
