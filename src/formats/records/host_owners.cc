@@ -7,28 +7,10 @@
 #include <string_view>
 #include <tuple>
 
+#include "formats/records/program.h"
+
 namespace ripplemap {
 namespace {
-
-constexpr size_t kCommandBytes = 15;      // the kernel keeps no more of a program's name
-constexpr size_t kContainerIdBytes = 12;  // the short form of an ID
-constexpr std::string_view kServiceUnit = ".service";
-
-bool IsProgram(const pb::Catalog::Program& program, const OwnerRecord& owner) {
-  if (const std::string& unit = program.unit(); !unit.empty()) {
-    return owner.unit == unit || owner.unit == unit + std::string(kServiceUnit);
-  }
-  if (const std::string& container = program.container(); !container.empty()) {
-    const auto shortens = [](const std::string& part, const std::string& id) {
-      return part.size() >= kContainerIdBytes && id.starts_with(part) &&
-             id.find_first_not_of("0123456789abcdef") == std::string::npos;
-    };
-    return owner.container == container || shortens(container, owner.container) ||
-           shortens(owner.container, container);
-  }
-  const std::string command = program.command().substr(program.command().rfind('/') + 1);
-  return !command.empty() && (owner.command == command || owner.command == command.substr(0, kCommandBytes));
-}
 
 // Programs choose their own names, which need not be UTF-8.
 std::string Printable(std::string_view name) {

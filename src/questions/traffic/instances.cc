@@ -5,11 +5,12 @@
 #include <algorithm>
 #include <regex>
 
+#include "formats/records/program.h"
+
 namespace ripplemap::traffic {
 namespace {
 
 constexpr Address kEveryAddress;
-constexpr char kUnitSuffix[] = ".service";
 constexpr char kOwnCommand[] = "ripplemap";
 
 // Such a command runs any number of different services.
@@ -49,7 +50,7 @@ class Finder {
     pb::Catalog::Program program;
     if (!owner.container.empty() && !IsContainerId(owner.container)) {
       program.set_container(owner.container);
-    } else if (owner.container.empty() && owner.unit.ends_with(kUnitSuffix) &&
+    } else if (owner.container.empty() && owner.unit.ends_with(kServiceUnit) &&
                std::ranges::none_of(host_.owners, differs)) {
       program.set_unit(owner.unit);
     } else {
@@ -59,7 +60,7 @@ class Finder {
   }
 
   static std::string NameOf(const pb::Catalog::Program& program) {
-    return program.container() + std::string(absl::StripSuffix(program.unit(), kUnitSuffix)) +
+    return program.container() + std::string(absl::StripSuffix(program.unit(), std::string(kServiceUnit))) +
            program.command();
   }
 
@@ -106,10 +107,7 @@ class Finder {
   void AddWorker(const OwnerRecord& owner) {
     const pb::Catalog::Program program = ProgramOf(owner);
     const auto runs = [&](ServiceId service) {
-      const pb::Catalog::Program& listed = known_.service(service).program();
-      const auto same = [](const std::string& a, const std::string& b) { return !a.empty() && a == b; };
-      return same(listed.unit(), owner.unit) || same(listed.container(), owner.container) ||
-             same(listed.command(), owner.command);
+      return IsProgram(known_.service(service).program(), owner);
     };
     const std::string name = NameOf(program);
     if (name.empty() || owner.command == kOwnCommand || std::ranges::any_of(known_.ServicesOn(id_), runs))

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string_view>
+
+#include "engine/catalog/catalog.h"
+#include "formats/records/batch.h"
+
+namespace ripplemap {
+
+inline constexpr std::string_view kServiceUnit = ".service";
+
+// Whether the owner runs the program that a catalog names. A command is a process's name, or the path of its
+// file.
+bool IsProgram(const pb::Catalog::Program& program, const OwnerRecord& owner);
+
+}  // namespace ripplemap
