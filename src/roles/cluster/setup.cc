@@ -154,6 +154,22 @@ Inheritance ReadInheritance(const pb::Cluster& cluster, const fs::path& folder,
   return inheritance;
 }
 
+// No controller is healthy without etcd's quorum, which may need the members' new configs, nor without another
+// controller to store its second copy.
+enum class Turn { kEtcd, kArrivingController, kLast };
+
+// The nodes to restart before the others, by their config files.
+std::map<fs::path, Turn> EarlyTurns(const pb::Cluster& cluster, const fs::path& folder, const Inheritance& inheritance) {
+  std::map<fs::path, Turn> turns;
+  for (const pb::Cluster::Node& node : cluster.nodes()) {
+    const fs::path file = NodeConfigFile(folder, node.name());
+    if (node.role() == "etcd") turns[file] = Turn::kEtcd;
+    if (node.role() == "controller" && (!fs::exists(file) || inheritance.moved_from.contains(node.name())))
+      turns[file] = Turn::kArrivingController;
+  }
+  return turns;
+}
+
 class ClusterWriter {
  public:
   ClusterWriter(const pb::Cluster& cluster, std::string catalog, const fs::path& folder)
@@ -284,6 +300,7 @@ std::vector<fs::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catal
   CompleteCluster(cluster, catalog);
   for (const pb::Catalog::Host& host : catalog.hosts()) AgentConfigFile(folder, host.name());
   const Inheritance inheritance = ReadInheritance(cluster, folder, moving);
+  const std::map<fs::path, Turn> turns = EarlyTurns(cluster, folder, inheritance);
 
   CreatePrivateFolder(folder / "authority");
   const Descriptor lock = LockFolder(folder / "authority");
@@ -298,12 +315,9 @@ std::vector<fs::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catal
   WriteFileDurably(CatalogCopy(folder), catalog_text);
   WriteFileDurably(ClusterFile(folder), ToYaml(cluster));
   std::vector<fs::path> changed = writer.TakeChanged();
-  // No controller is healthy without etcd's quorum, which may need the members' new configs.
-  std::stable_partition(changed.begin(), changed.end(), [&](const fs::path& one) {
-    return std::ranges::any_of(cluster.nodes(), [&](const pb::Cluster::Node& node) {
-      return node.role() == "etcd" && one.filename() == node.name() &&
-             one.parent_path().filename() == "nodes";
-    });
+  std::ranges::stable_sort(changed, {}, [&](const fs::path& one) {
+    const auto turn = turns.find(one / kConfigName);
+    return turn == turns.end() ? Turn::kLast : turn->second;
   });
   return changed;
 }

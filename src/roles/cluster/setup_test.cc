@@ -207,6 +207,12 @@ TEST_F(ClusterFolder, ListsEtcdsMembersBeforeTheControllersThatNeedThem) {
               testing::ElementsAre(folder_.path() / "nodes/etcd-1", folder_.path() / "nodes/controller-1"));
 }
 
+TEST_F(ClusterFolder, ListsANewControllerBeforeTheOneThatNeedsItForASecondCopy) {
+  Write();
+  Add("controller", "east", "10.0.0.3");
+  EXPECT_EQ(Write().front(), folder_.path() / "nodes/controller-2");
+}
+
 TEST_F(ClusterFolder, RefusesTwoCopiesOnOneMachineExceptInATrial) {
   Add("controller", "west", "10.0.0.1");
   EXPECT_THAT([&] { Write(); }, FailsWith("the machine 10.0.0.1 has two controller nodes"));
