@@ -10,10 +10,12 @@
 #include "plumbing/base/descriptor.h"
 #include "plumbing/base/endpoint.h"
 #include "plumbing/base/file.h"
+#include "plumbing/base/testing.h"
 #include "plumbing/config/config.h"
 #include "plumbing/config/yaml.h"
 #include "plumbing/rpc/rpc.h"
 #include "plumbing/tasks/repeater.h"
+#include "proto/etcd.grpc.pb.h"
 #include "proto/etcd_member.grpc.pb.h"
 #include "roles/cluster/layout.h"
 #include "roles/cluster/local.h"
@@ -502,6 +504,28 @@ TEST_F(EtcdMembers, TwoVotersThatFailTogetherStayOneCluster) {
   nodes_.WaitUntilHealthy(kPatience);
   Put("head", "after");
   ExpectOnEveryMember("head", "after");
+}
+
+TEST_F(EtcdMembers, OldValuesAreSoonForgotten) {
+  Put("settings", "old");
+  const int64_t revision = client_->Revision();
+  Put("settings", "new");
+  Await("a compaction", [&] {
+    return testing::Value([&] { client_->List("settings", revision); }, FailsWith("compacted"));
+  });
+}
+
+TEST_F(EtcdMembers, TakeWritesAgainAfterAQuotaWasFull) {
+  etcdserverpb::AlarmRequest request;
+  request.set_action(etcdserverpb::AlarmRequest::ACTIVATE);
+  request.set_member_id(IdOf(2));
+  request.set_type(etcdserverpb::Alarm::NOSPACE);
+  etcdserverpb::AlarmResponse raised;
+  etcdserverpb::Maintenance::Stub member(Dial(config_.etcd_members(0), Role::kEtcd, LoadCredentials(config_.etcd_tls())));
+  CheckRpc(member.Alarm(Within(kPatience).get(), request, &raised), "alarm");
+  ASSERT_EQ(raised.alarms_size(), 1);
+  Put("settings", "paused");
+  ExpectOnEveryMember("settings", "paused");
 }
 
 TEST_F(EtcdMembers, RecoverWhenNoDiskCanBeTrusted) {

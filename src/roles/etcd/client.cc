@@ -220,13 +220,38 @@ std::vector<EtcdMember> EtcdClient::Members() {
   return {response.members().begin(), response.members().end()};
 }
 
-std::string EtcdClient::LeadingMember() {
+wire::StatusResponse EtcdClient::Status() {
   wire::StatusResponse response;
   Call(Repeat::kSafe, [&](const auto& channel, auto* context) {
     return wire::Maintenance::Stub(channel).Status(context, {}, &response);
   });
+  return response;
+}
+
+wire::AlarmResponse EtcdClient::Alarm(const wire::AlarmRequest& request) {
+  wire::AlarmResponse response;
+  Call(Repeat::kSafe, [&](const auto& channel, auto* context) {
+    return wire::Maintenance::Stub(channel).Alarm(context, request, &response);
+  });
+  return response;
+}
+
+void EtcdClient::ClearSpaceAlarms() {
+  if (Status().errors().empty()) return;  // to list the alarms is a write
+  const wire::AlarmResponse raised = Alarm({});
+  for (const wire::Alarm& alarm : raised.alarms()) {
+    wire::AlarmRequest request;
+    request.set_action(wire::AlarmRequest::DEACTIVATE);
+    request.set_member_id(alarm.member_id());
+    request.set_type(wire::Alarm::NOSPACE);
+    Alarm(request);
+  }
+}
+
+std::string EtcdClient::LeadingMember() {
+  const uint64_t leader = Status().leader();
   for (const EtcdMember& member : Members()) {
-    if (member.id() == response.leader()) return member.name();
+    if (member.id() == leader) return member.name();
   }
   return {};
 }

@@ -77,12 +77,16 @@ class EtcdClient {
   void PromoteMember(uint64_t id);
   void MoveMember(uint64_t id, const std::string& peer_url);
   void RemoveMember(uint64_t id);
+  // Once a member has filled its quota, etcd refuses every write until this is called, even if it has none now.
+  void ClearSpaceAlarms();
 
  private:
   enum class Repeat { kSafe, kUnsafe };
   using Attempt = std::function<grpc::Status(const std::shared_ptr<grpc::Channel>&, grpc::ClientContext*)>;
 
   void Call(Repeat repeat, const Attempt& attempt);
+  etcdserverpb::StatusResponse Status();
+  etcdserverpb::AlarmResponse Alarm(const etcdserverpb::AlarmRequest& request);
   template <typename Response, typename Start>
   Response Race(const Start& start);
   etcdserverpb::RangeResponse Range(const std::string& key, const std::string& end = "",

@@ -40,7 +40,9 @@ std::vector<std::string> EtcdCommand(const pb::Config& config, const EtcdStart& 
       "--heartbeat-interval=50",
       "--election-timeout=500",
       "--grpc-keepalive-min-time=500ms",
-      "--auto-compaction-retention=5m",
+      // Each command stores all the settings anew, and only a comparison of members reads the past.
+      "--auto-compaction-retention=30s",
+      "--quota-backend-bytes=-1",  // a full quota would refuse every write, even a pause
       "--snapshot-count=10000",
       "--max-wals=2",
       "--logger=zap",

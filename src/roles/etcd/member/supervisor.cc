@@ -337,6 +337,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
       try {
         if (catch_up) catch_up(local);
         catch_up = nullptr;
+        local.ClearSpaceAlarms();
         ReviewSeats(local);
         if (SystemClock().Steady() >= next_comparison) {
           if (KeysDiffer(local)) break;
