@@ -510,9 +510,8 @@ TEST_F(EtcdMembers, OldValuesAreSoonForgotten) {
   Put("settings", "old");
   const int64_t revision = client_->Revision();
   Put("settings", "new");
-  Await("a compaction", [&] {
-    return testing::Value([&] { client_->List("settings", revision); }, FailsWith("compacted"));
-  });
+  Await("a compaction",
+        [&] { return testing::Value([&] { client_->List("settings", revision); }, FailsWith("compacted")); });
 }
 
 TEST_F(EtcdMembers, TakeWritesAgainAfterAQuotaWasFull) {
@@ -521,7 +520,8 @@ TEST_F(EtcdMembers, TakeWritesAgainAfterAQuotaWasFull) {
   request.set_member_id(IdOf(2));
   request.set_type(etcdserverpb::Alarm::NOSPACE);
   etcdserverpb::AlarmResponse raised;
-  etcdserverpb::Maintenance::Stub member(Dial(config_.etcd_members(0), Role::kEtcd, LoadCredentials(config_.etcd_tls())));
+  etcdserverpb::Maintenance::Stub member(
+      Dial(config_.etcd_members(0), Role::kEtcd, LoadCredentials(config_.etcd_tls())));
   CheckRpc(member.Alarm(Within(kPatience).get(), request, &raised), "alarm");
   ASSERT_EQ(raised.alarms_size(), 1);
   Put("settings", "paused");

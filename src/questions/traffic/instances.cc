@@ -106,9 +106,7 @@ class Finder {
 
   void AddWorker(const OwnerRecord& owner) {
     const pb::Catalog::Program program = ProgramOf(owner);
-    const auto runs = [&](ServiceId service) {
-      return IsProgram(known_.service(service).program(), owner);
-    };
+    const auto runs = [&](ServiceId service) { return IsProgram(known_.service(service).program(), owner); };
     const std::string name = NameOf(program);
     if (name.empty() || owner.command == kOwnCommand || std::ranges::any_of(known_.ServicesOn(id_), runs))
       return;

@@ -154,12 +154,13 @@ Inheritance ReadInheritance(const pb::Cluster& cluster, const fs::path& folder,
   return inheritance;
 }
 
-// No controller is healthy without etcd's quorum, which may need the members' new configs, nor without another
-// controller to store its second copy.
+// No controller is healthy without etcd's quorum, which may need the members' new configs, nor without
+// another controller to store its second copy.
 enum class Turn { kEtcd, kArrivingController, kLast };
 
 // The nodes to restart before the others, by their config files.
-std::map<fs::path, Turn> EarlyTurns(const pb::Cluster& cluster, const fs::path& folder, const Inheritance& inheritance) {
+std::map<fs::path, Turn> EarlyTurns(const pb::Cluster& cluster, const fs::path& folder,
+                                    const Inheritance& inheritance) {
   std::map<fs::path, Turn> turns;
   for (const pb::Cluster::Node& node : cluster.nodes()) {
     const fs::path file = NodeConfigFile(folder, node.name());

@@ -77,7 +77,8 @@ class EtcdClient {
   void PromoteMember(uint64_t id);
   void MoveMember(uint64_t id, const std::string& peer_url);
   void RemoveMember(uint64_t id);
-  // Once a member has filled its quota, etcd refuses every write until this is called, even if it has none now.
+  // Once a member has filled its quota, etcd refuses every write until this is called, even if it has none
+  // now.
   void ClearSpaceAlarms();
 
  private:
