@@ -8,6 +8,8 @@ State: fixed
 
 **Fix.** Both use `IsProgram`. A command matches as `ps` shows it. It also names a file if it has a slash before any space.
 
+**A space at the end**, a lead of the same tester. The kernel cuts `node worker.js --all` to 15 bytes, the last a space. A catalog drops that space, so the drafted command matched nothing. Spaces around a process's command are now ignored too.
+
 **Tests.** `Program.*`, and the tester's script.
 
 **Cost.** A relative path with a space in its first folder, such as `my app/worker`, no longer names `worker`.

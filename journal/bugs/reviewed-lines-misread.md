@@ -12,6 +12,8 @@ reached the members' own lists only through recorded traffic.
 
 **Fix.** A line for a service's socket is one for that service. A strict perimeter opens only the part of a call that the line names. A line for a host, or for its address, covers the calls of the members on it.
 
+**A byte order mark**, found by the tester of the clients, made the first line an error. The list is now decoded as a catalog is, UTF-16 too (`test_a_reviewed_list_may_have_a_byte_order_mark`).
+
 **Tests.** `PerimeterTest.ALineForAServicesSocketIsOneForThatService`, `PerimeterTest.AHostsLineAdmitsOnlyThatHostAndCoversItsMembersCalls`.
 
 **Cost.** A line for one socket opens the service's other sockets too. A policy can't choose pods by host, so it calls the other hosts' pods `NOT GUARDED`.

@@ -3,6 +3,7 @@
 #include <iostream>
 
 #include "cli/question.h"
+#include "formats/catalog_file/text.h"
 #include "plumbing/base/file.h"
 #include "plumbing/base/printable.h"
 #include "questions/perimeter/firewall.h"
@@ -26,6 +27,13 @@ struct Options : QuestionOptions {
   std::string name = perimeter::kDefaultRuleName;
   std::string pod_label = perimeter::kDefaultPodLabel;
 };
+
+// Decoded as a catalog is, since people edit both, and the names must match.
+std::vector<std::string> LinesOf(const std::string& path) {
+  using namespace catalog_file;
+  const std::string bytes = ReadFile(path);
+  return absl::StrSplit(WithoutNoBreaks(Within(path, [&] { return DecodeText(bytes); })), '\n');
+}
 
 // An argument is a service's name, or else several with commas between them.
 std::vector<std::string> ServicesIn(const query::Graph& graph, const std::vector<std::string>& arguments) {
@@ -88,7 +96,7 @@ void RunPerimeter(const Options& options) {
   }
   perimeter::Request request = options.request;
   request.services = ServicesIn(graph, request.services);
-  if (!options.allow.empty()) request.reviewed = absl::StrSplit(ReadFile(options.allow), '\n');
+  if (!options.allow.empty()) request.reviewed = LinesOf(options.allow);
   const perimeter::Perimeter boundary(graph, std::move(request));
   if (review) {
     std::cout << boundary.ToReview();

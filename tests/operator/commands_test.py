@@ -102,6 +102,13 @@ class CommandsTest(unittest.TestCase):
         changes = self.ask(*ledger, *reviewed, in_force, exit_code=3)["comparison"]["changes"]
         self.assertIn("192.0.2.9", [change["peer"] for change in changes])
 
+    def test_a_reviewed_list_may_have_a_byte_order_mark(self) -> None:
+        ledger = ["perimeter", "ledger", SHOP]
+        review = self.run_command(*ledger, "--format=review").stdout
+        for encoding in ("utf-8-sig", "utf-16"):
+            (self.folder / "list").write_text(review, encoding=encoding, newline="\r\n")
+            self.assertEqual(self.ask(*ledger, "--strict", f"--allow={self.folder}/list")["blocked_count"], 0)
+
     def test_status_counts_seen_and_proved_calls(self) -> None:
         said = self.run_command("status", SHOP).stdout
         self.assertIn("4 proved (3 waited for, 1 stale), and 1 more seen", said)

@@ -200,6 +200,28 @@ class RulesTest(unittest.TestCase):
             self.assertTrue(self.lab.was_sent(asked, server, PORTS[0]))
             self.assertFalse(self.lab.passes(Call(peer, server, PORTS[0], True)))
 
+    def test_replies_keep_a_subscription_open_and_no_other_flow(self) -> None:
+        self.save({"port": PORTS[0], "protocol": "UDP"})
+        self.apply(["s"])
+        for server, peer, family in zip(HOSTS["h1"], STRANGERS, ("ip", "ip6")):
+            asked = f"inet ripplemap_perimeter asked_{family}"
+            # The service asked 90 s ago.
+            self.lab.run("h1", f"nft add element {asked} "
+                               f"{{ {peer} . {PORTS[1]} . {server} . {PORTS[0]} expires 30s }}")
+            self.assertTrue(self.lab.was_sent(self.lab.receivers[peer, PORTS[1]], server, PORTS[0]))
+            self.assertFalse(self.lab.passes(Call(peer, server, PORTS[0], True)))
+            listed = json.loads(self.lab.run("h1", f"nft -j list set {asked}"))["nftables"][1]["set"]["elem"]
+            self.assertEqual([flow["elem"]["expires"] > 30 for flow in listed], [True])
+
+    @unittest.expectedFailure
+    def test_a_subscription_outlasts_the_loading_of_the_rules(self) -> None:
+        server, feed = HOSTS["h1"][0], HOSTS["h2"][0]
+        call = {"from": "s", "host": "h1", "to": "vault", "port": PORTS[1], "transport": "udp"}
+        self.save({"port": PORTS[0], "protocol": "UDP"}, unexplained=[call])
+        self.lab.was_sent(self.lab.receivers[server, PORTS[0]], feed, PORTS[1])
+        self.apply(["s"])
+        self.assertTrue(self.lab.was_sent(self.lab.receivers[feed, PORTS[1]], server, PORTS[0]))
+
     def test_a_call_to_an_unlisted_address_opens_it_to_nobody_else(self) -> None:
         server = UNLISTED["h1"][1]
         call = {"host": "h3", "server_address": server, "port": PORTS[0], "transport": "tcp"}
@@ -496,6 +518,15 @@ class RulesTest(unittest.TestCase):
         self.save({"port": PORTS[0]}, families=1)
         self.lab.run("h1", "nft -f -", self.ask("s", "--format=nftables"))
         self.assertFalse(self.lab.passes(Call(STRANGERS[1], UNLISTED["h1"][1], PORTS[0], False)))
+
+    @unittest.expectedFailure
+    def test_strict_rules_admit_a_proved_transparent_proxy(self) -> None:
+        edge = {"from": "vault", "to": "s", "kind": "calls", "experiment": "e-1", "statistic": 30}
+        call = {"client_address": OUTSIDERS[0], "to": "s", "port": PORTS[0], "transport": "tcp"}
+        self.save({"port": PORTS[0]}, edges=[edge], unexplained=[call])
+        self.apply(["s", "--strict"])
+        # The proxy's packets are those that its client would send.
+        self.assertTrue(self.lab.passes(Call(OUTSIDERS[0], HOSTS["h1"][0], PORTS[0], False)))
 
     @unittest.expectedFailure
     def test_egress_spares_an_unlisted_machine_behind_a_veth(self) -> None:

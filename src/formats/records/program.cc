@@ -1,5 +1,7 @@
 #include "formats/records/program.h"
 
+#include <absl/strings/ascii.h>
+
 namespace ripplemap {
 namespace {
 
@@ -21,7 +23,9 @@ bool IsProgram(const pb::Catalog::Program& program, const OwnerRecord& owner) {
            shortens(owner.container, container);
   }
   const auto is_named = [&](const std::string& name) {
-    return !name.empty() && (owner.command == name || owner.command == name.substr(0, kCommandBytes));
+    // The kernel's cut may leave a space at the end, and catalogs drop it.
+    return !name.empty() && (owner.command == name || owner.command == name.substr(0, kCommandBytes) ||
+                             absl::StripAsciiWhitespace(owner.command) == name);
   };
   const std::string& command = program.command();
   // In "node /srv/mailer", the path is an argument.

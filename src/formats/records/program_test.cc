@@ -17,6 +17,13 @@ TEST(Program, ACommandWithASlashIsMatchedAsPsShowsIt) {
   EXPECT_TRUE(Names("worker/1", "worker/1"));
 }
 
+TEST(Program, SpacesAroundACommandAreIgnoredAsInCatalogs) {
+  EXPECT_TRUE(Names("node worker.js", "node worker.js "));
+  EXPECT_TRUE(Names("node worker.js --all", "node worker.js "));
+  EXPECT_FALSE(Names("node worker.js", "node worker.jsx"));
+  EXPECT_FALSE(Names("/opt/", " "));
+}
+
 TEST(Program, OnlyAPathNamesItsFile) {
   EXPECT_TRUE(Names("/opt/my app/mailer", "mailer"));
   EXPECT_FALSE(Names("node /srv/app", "app"));

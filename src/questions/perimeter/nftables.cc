@@ -113,7 +113,11 @@ Lines CallRules(const Guards& guards, const Lines& jumps) {
   if (guards.udp_ports.empty()) return rules;
   std::set<uint16_t> ports;
   for (const auto& service : guards.udp_ports) ports.insert(service.second.begin(), service.second.end());
-  AddForBoth("{0} saddr . udp sport . {0} daddr . udp dport @asked_{0} accept", rules);
+  // A subscriber asks once, so the replies keep its flow alive.
+  AddForBoth(
+      "{0} saddr . udp sport . {0} daddr . udp dport @asked_{0} "
+      "update @asked_{0} {{ {0} saddr . udp sport . {0} daddr . udp dport }} accept",
+      rules);
   for (const std::string& jump : jumps)
     rules.push_back(fmt::format("udp dport {{ {} }} {}", fmt::join(ports, ", "), jump));
   return rules;

@@ -195,6 +195,49 @@ TEST_F(Assembly, DatagramsWhosePortsTellNothingAreCallsOnlyByTheEndsThatSent) {
   EXPECT_THAT(calls, testing::ElementsAre(Pair(5004, true), Pair(5006, true), Pair(33434, false)));
 }
 
+// Host b sends to a's port from its own, and is answered.
+class ChancePort : public Assembly {
+ protected:
+  void Exchange(uint16_t own_port, uint16_t port_of_a) {
+    Export one = {.flags = 0, .client_port = port_of_a, .protocol = 17, .server_port = own_port};
+    Export other = one;
+    other.reverse = true;
+    Send(0, {other, one});
+  }
+
+  std::set<uint16_t> CalledPorts() {
+    std::set<uint16_t> ports;
+    for (const CensusRecord& call : Sealed("b", kSpan).census) ports.insert(call.server_port);
+    return ports;
+  }
+};
+
+TEST_F(ChancePort, AQueryFromAServicesPortNumberIsNoCallByTheResolver) {
+  RunUntil(kT + 10 * kSecond);
+  for (const uint16_t port : {50000, 50001, 50002}) Exchange(port, 53);
+  EXPECT_THAT(CalledPorts(), testing::ElementsAre(53));
+}
+
+TEST_F(ChancePort, NorByAListedResolver) {
+  SetCatalog("10.0.0.2", ", {name: t, port: 53, hosts: [a]}");
+  RunUntil(kT + 10 * kSecond);
+  Exchange(50000, 53);
+  EXPECT_THAT(CalledPorts(), testing::ElementsAre(53));
+}
+
+TEST_F(ChancePort, AClientOnALowPortStaysAClient) {
+  RunUntil(kT + 10 * kSecond);
+  Exchange(50000, 4000);
+  EXPECT_THAT(CalledPorts(), testing::ElementsAre(50000));
+}
+
+TEST_F(ChancePort, APortThatIsListedAsUdpAlwaysServes) {
+  SetCatalog("10.0.0.2", ", {name: t, listeners: [{port: 50001, protocol: UDP}], hosts: [b]}");
+  RunUntil(kT + 10 * kSecond);
+  for (const uint16_t port : {50001, 50002, 50003, 50004}) Exchange(port, 53);
+  EXPECT_THAT(CalledPorts(), testing::ElementsAre(53, 50001));
+}
+
 TEST_F(Assembly, ALocalServersRecordEndsAtItsClientsReset) {
   constexpr uint8_t kOpened = TH_SYN | TH_ACK | TH_PUSH;
   RunUntil(kT + 10 * kSecond);

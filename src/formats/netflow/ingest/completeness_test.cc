@@ -401,6 +401,16 @@ TEST_F(KnownIssue, TheFirstLateRecordLeavesItsSpanComplete) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(Complete("b", kSpan)), "Complete");
 }
 
+// The records are those of a true client on port 123, too.
+TEST_F(KnownIssue, ALoneQueryFromAServicesPortNumberIsACallByItsServer) {
+  RunUntil(kT + 10 * kSecond);
+  Send(0, {{.flags = 0, .client_port = 123, .reverse = true, .protocol = 17},
+           {.flags = 0, .client_port = 123, .protocol = 17}});
+  ASSERT_THAT(Sealed("b", kSpan).census, testing::Not(IsEmpty()));
+  const uint16_t called = Sealed("b", kSpan).census[0].server_port;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(called, 123), "called");
+}
+
 // softflowd gives both directions the same times, so these records are the same whichever end asks.
 TEST_F(KnownIssue, RepliesBetweenTwoListedUdpPortsAreCallsToo) {
   SetCatalog("10.0.0.2", ", {name: t, port: 5060, hosts: [a]}");
