@@ -25,7 +25,7 @@ TEST(AttributionTest, RequestsFallIntoNoTrap) {
 }
 
 TEST(AttributionTest, ConnectionsFallIntoNoTrap) {
-  EXPECT_GT(DueRecall(LoadWith(Sensor::kConnections, "meshes/traps.json")), 0.3);
+  EXPECT_GT(DueRecall(LoadWith(Sensor::kConnections, "meshes/traps.json")), 0.27);
   EXPECT_GT(DueRecall(LoadWith(Sensor::kConnections, "meshes/hard-traps.json")), 0.08);
 }
 
@@ -34,6 +34,18 @@ TEST(AttributionTest, NewConnectionsAreEnoughToTellNeighboursApart) {
       MapTruthfully(LoadWith(Sensor::kConnections, "tests/exports/mesh.json"), 2 * kMinute);
   EXPECT_THAT(outcome.Edges("calls"),
               ElementsAre("auth calls users", "front calls orders", "orders calls auth"));
+}
+
+// A held SYN stops orders too, which could then have made the call.
+TEST(AttributionTest, ConnectionsFromItsOwnHostAloneLeaveAServicesCallUnresolved) {
+  Mesh mesh = LoadWith(Sensor::kConnections, "tests/exports/mesh.json");
+  std::erase_if(mesh.clients, [](const auto& client) { return client.name == "login"; });
+  const Outcome outcome = MapTruthfully(mesh, 4 * kMinute);
+  EXPECT_THAT(outcome.Edges("calls"), ElementsAre("front calls orders", "orders calls auth"));
+  std::vector<std::string> unresolved;
+  for (const pb::Unresolved& entry : outcome.map.unresolved())
+    unresolved.push_back(entry.from() + " " + entry.to());
+  EXPECT_THAT(unresolved, testing::Contains("auth users"));
 }
 
 TEST(AttributionTest, ANeighboursCallIsListedWithItsSuspect) {

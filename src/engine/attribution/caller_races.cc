@@ -34,14 +34,13 @@ void CallerRaces::Ask(ServiceId callee, const std::vector<ServiceId>& sharers, c
 
 bool CallerRaces::UpdateQuestions(const pb::Briefing& briefing, const ChannelHistory& history,
                                   const HostSpan& span) {
-  sensor_ = span.sensor;
   for (auto& [callee, question] : questions_) {
     ++question.spans;
     const bool seen = history.entries().contains(KeyOf(callee, false));
     question.call_open = seen && !IsSettled(briefing, Claim(ClaimKind::kCalls, callee));
     // The end of a connection doesn't tell when it was answered.
     question.wait_open =
-        seen && sensor_ != Sensor::kConnections && !IsSettled(briefing, Claim(ClaimKind::kWaits, callee));
+        seen && span.sensor != Sensor::kConnections && !IsSettled(briefing, Claim(ClaimKind::kWaits, callee));
   }
   std::erase_if(questions_,
                 [](const auto& entry) { return !entry.second.call_open && !entry.second.wait_open; });
@@ -61,7 +60,6 @@ void CallerRaces::Analyze(const Span& span, size_t work, pb::HostReport& report)
     Bet(question, forwards, report);
     if (question.call_open) question.forwards.Learn(forwards, work);
     if (question.wait_open) question.backwards.Learn(forwards.Reversed(), work);
-    if (span.local_calls != nullptr) question.forwards.HoldAnswers(forwards, *span.local_calls);
     const PairTester& unraced = question.forwards.unraced();
     question.in_company = !span.doors->alone() && unraced.promising() &&
                           company_.CouldExplain(unraced.law().outputs_per_input());
@@ -104,8 +102,6 @@ bool CallerRaces::AddWishes(const ChannelHistory& history, pb::Wishes& wishes) c
     const RaceTester& forwards = question.forwards;
     const double information = question.in_company ? 0 : forwards.Information();
     need(requests, ClaimKind::kCalls, callee, information, pb::DURING_HOLD);
-    if (sensor_ == Sensor::kConnections && forwards.NeedsHeldAnswers())
-      need(KeyOf(service_, false), ClaimKind::kCalls, callee, information, pb::WHOLE);
     // A ripple alone only shows who could be the caller, which is as little urgent as a wait.
     if (forwards.unraced().promising() && forwards.ripple() < kClearRipple)
       need(requests, ClaimKind::kWaits, callee, forwards.unraced().Information(kUsualHold), pb::WHOLE);

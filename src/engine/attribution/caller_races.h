@@ -25,8 +25,7 @@ class CallerRaces {
   struct Span {
     const Stream* requests = nullptr;
     absl::btree_map<ChannelKey, const Stream*> calls;  // those that it Reads()
-    const Stream* local_calls = nullptr;  // the host's own, to the service; only with Sensor::kConnections
-    const Doors* doors = nullptr;         // null if there are no calls in doubt
+    const Doors* doors = nullptr;                      // null if there are no calls in doubt
   };
 
   explicit CallerRaces(ServiceId service) : service_(service) {}
@@ -58,7 +57,6 @@ class CallerRaces {
   void Bet(Question& question, const Race& forwards, pb::HostReport& report) const;
 
   ServiceId service_;
-  Sensor sensor_ = Sensor::kConnections;
   std::map<ServiceId, Question> questions_;  // by callee
   Company company_;
 };

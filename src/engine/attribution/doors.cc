@@ -184,18 +184,10 @@ Doors::Trip Doors::AfterRequest(const Channel& channel, const Message& request, 
   back = std::min(back, replies_.FirstFrom(out));
   // However brief a connection is, it may carry messages either way for as long as it is open. But a call
   // brings nothing back in the tick in which it starts.
-  const auto reused_after = [&](Offset left) {
-    left = std::min(left, open_calls_.FirstFrom(at, connection));
-    return std::min(FirstOfNeighbours(&Server::open, channel.service, left) - blur_,
-                    open_calls_.FirstFrom(left, connection));
-  };
-  // A client elsewhere may have its answer at once. A local one's is tested by RaceTester::HoldAnswers().
-  const Offset reused = reused_after(IsLocal(channel, request) ? out : at);
-  const bool can_be_cleared = HidesAnswer(channel, request) && !kept_open_.contains(connection);
-  return {.out = out,
-          .back = std::min(back - blur_, horizon),
-          .reused = reused,
-          .reused_if_cleared = can_be_cleared ? reused_after(called) : reused};
+  // And the client may go on as soon as it has connected.
+  const Offset reused = std::min(FirstOfNeighbours(&Server::open, channel.service, at) - blur_,
+                                 open_calls_.FirstFrom(at, connection));
+  return {.out = out, .back = std::min(back - blur_, horizon), .reused = reused};
 }
 
 Doors::Trip Doors::AfterReply(const Channel& channel, const Message& reply, Offset at, Offset horizon,

@@ -24,8 +24,6 @@ class Doors {
     Offset back = 0;  // the last moment of the race
     // When it could be back sooner, if connections that last under a second are used more than once.
     Offset reused = kNever;
-    // The same, once holds have shown that the mark doesn't leave in an answer to a client on this host.
-    Offset reused_if_cleared = reused;
   };
   // The race for an input that came in `at`, followed no further than `horizon`. Until it ends, a hold can
   // move only the outputs of the program that got the input.
@@ -41,9 +39,9 @@ class Doors {
   }
   // Whether one of the owner's own programs may have sent the request.
   bool MayBeOwnCall(const Channel& channel, const Message& request) const;
-  // Whether the answer on this message's connection may go to a program on this host with nothing in the
-  // records to show when.
-  bool HidesAnswer(const Channel& channel, const Message& message) const {
+  // Whether a hold on this request also stops a program on this host. A held SYN keeps its client in
+  // `connect`, and the client's next call has the same records as one that the service makes.
+  bool StopsClientToo(const Channel& channel, const Message& message) const {
     return sensor_ == Sensor::kConnections && IsLocal(channel, message);
   }
 

@@ -117,8 +117,6 @@ TEST_F(DoorsTest, AShortConnectionLetsAMarkInOnlyAtItsStartUnlessItIsUsedAgain) 
   UseConnections();
   EXPECT_EQ(Finish(), kStart + 2000);
   EXPECT_EQ(Trip().reused, kStart);
-  span_.channels[kToFront].peers[0].host = kApp;
-  EXPECT_EQ(Trip().reused, kStart + 300);
 }
 
 TEST_F(DoorsTest, AClientMayCallANeighbourJustBeforeItCloses) {

@@ -83,8 +83,6 @@ void HostRaces::Analyze(const Catalog& catalog, const HostSpan& span, const Stre
       if (caller.Reads(callee)) job.calls[KeyOf(callee, false)] = stream_of(channel);
     }
     job.doors = &doors.try_emplace(owner, span, owner, blind_spots_, maker.tick(), here).first->second;
-    if (span.sensor == Sensor::kConnections)
-      job.local_calls = stream_of(ChannelOf(span, KeyOf(service, false)));
     pairs += 2 * job.calls.size();
   }
   const size_t work = LearningWork(messages, pairs);

@@ -132,47 +132,6 @@ TEST_F(HostRacesTest, NothingIsProvedIfMarksHoldNothing) {
   for (const auto& [claim, statistic] : Run(200)) EXPECT_LT(statistic, kNoProof);
 }
 
-// The last channel is the local client's. No call moves.
-void HoldAnswers(HostSpan& span) {
-  for (size_t i = 0; i < span.channels.back().replies.size(); i += 20) {
-    span.reply_trials.push_back({.service = kFront,
-                                 .server = kApp,
-                                 .coin = {.odds = 2048, .hold_us = kUsualHold, .marked = true},
-                                 .name = span.channels.back().replies[i].name});
-  }
-}
-
-TEST_F(HostRacesTest, ALocalClientsConnectionsCountOnlyOnceItsAnswersAreShownNotToMoveTheCalls) {
-  EXPECT_THAT(Run(40, AsLocalConnections), IsEmpty());
-  const auto hold_answers = [&](HostSpan& span) {
-    AsLocalConnections(span);
-    HoldAnswers(span);
-  };
-  EXPECT_GT(Run(40, hold_answers)[kCall], kProof);
-}
-
-// kSide is the client, and has its own client's connection open all the while. kFront's connection ends
-// within a millisecond of the call, so for all that its end tells, the answer may have come first.
-TEST_F(HostRacesTest, AQuickServiceBehindANeighbourIsProvedToCallOnceItsAnswersAreShownNotToMoveTheCalls) {
-  const auto behind_side = [](HostSpan& span) {
-    Channel side{.inbound = true, .service = kSide, .owner = 1, .peers = {{.host = kEdge}}};
-    for (const Message& request : span.channels[0].requests)
-      side.requests.push_back({.at = std::max(request.at - 100, 0), .connection = request.connection});
-    span.channels[0].replies = span.channels[1].replies = side.replies = span.channels[1].requests;
-    for (Message& end : span.channels[1].replies) end.at += 400;
-    for (Message& end : span.channels[0].replies) end.at += 500;
-    for (Message& end : side.replies) end.at += 600;
-    span.channels.push_back(side);
-    AsLocalConnections(span);
-  };
-  EXPECT_THAT(Run(40, behind_side), IsEmpty());
-  const auto hold_answers = [&](HostSpan& span) {
-    behind_side(span);
-    HoldAnswers(span);
-  };
-  EXPECT_GT(Run(20, hold_answers)[kCall], kProof);
-}
-
 // kSide connects to kFront, which calls nobody and has its answer ready `answer_after` the start of kSide's
 // own call. That takes 2 ms. kSide reads the answer after the call, or `during` it.
 void ConnectAndCallOn(HostSpan& span, Offset answer_after, bool during) {
@@ -193,24 +152,59 @@ void ConnectAndCallOn(HostSpan& span, Offset answer_after, bool during) {
   span.channels[0].replies = local.replies;
 }
 
-TEST_F(HostRacesTest, ALocalClientsCallIsNotTakenForThatOfAServiceThatHasAnsweredBeforeItEnds) {
-  for (const bool during : {false, true}) {
-    races_ = {};
-    const auto change = [during](HostSpan& span) {
-      AsLocalConnections(span);
-      ConnectAndCallOn(span, 100, during);
-    };
-    EXPECT_LT(Run(100, change)[kCall], kNoProof) << during;
+// The slower answer gives the records of a service that makes the call, and then answers.
+TEST_F(HostRacesTest, ALocalClientsCallIsListedButNotTakenForTheServices) {
+  for (const Offset answer_after : {100, 3000}) {
+    for (const bool during : {false, true}) {
+      races_ = {};
+      const auto change = [=](HostSpan& span) {
+        AsLocalConnections(span);
+        ConnectAndCallOn(span, answer_after, during);
+      };
+      EXPECT_THAT(Run(100, change), IsEmpty()) << answer_after << during;
+      pb::HostSummary summary;
+      races_.AddUnresolved(summary);
+      EXPECT_EQ(std::ranges::count(summary.ripples(), kCall, &pb::HostSummary::Ripple::claim), 1);
+    }
   }
 }
 
-// The records are those of a service that makes the call, and then answers.
-TEST_F(KnownIssue, ALocalClientsCallIsNotTakenForThatOfAServiceThatAnswersLater) {
+// Every second connection comes from this host, and the others from another.
+void MixClients(HostSpan& span) {
+  span.sensor = Sensor::kConnections;
+  Channel& requests = span.channels[0];
+  requests.peers = {{.host = kEdge}, {.host = kApp}};
+  Channel local{.service = kFront, .owner = 1, .peers = {{.host = kApp}}};
+  for (const auto list : {&Channel::requests, &Channel::replies}) {
+    for (Message& message : requests.*list) {
+      if (message.connection % 2 == 0) continue;
+      (local.*list).push_back(message);
+      message.peer = 1;
+    }
+  }
+  span.channels.push_back(local);
+}
+
+TEST_F(HostRacesTest, AnotherHostsConnectionsProveACallBesideLocalOnes) {
+  EXPECT_GT(Run(40, MixClients)[kCall], kProof);
+}
+
+// The remote client connects to kFront, and at once to kSide, which makes the call.
+TEST_F(HostRacesTest, LocalConnectionsDoNotVouchForThoseThatReachANeighbourToo) {
   const auto change = [](HostSpan& span) {
-    AsLocalConnections(span);
-    ConnectAndCallOn(span, 3000, false);
+    MixClients(span);
+    for (Message& end : span.channels[0].replies) end.at += 3000;
+    Channel side{.inbound = true, .service = kSide, .owner = 1, .peers = {{.host = kEdge}}};
+    for (Message start : span.channels[0].requests) {
+      if (start.peer != 0) continue;
+      start.at += 20;
+      side.requests.push_back(start);
+      start.at += 3000;
+      side.replies.push_back(start);
+    }
+    span.channels.push_back(side);
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Run(100, change)[kCall], kNoProof), "kNoProof");
+  EXPECT_LT(Run(100, change)[kCall], kNoProof);
 }
 
 TEST_F(HostRacesTest, NoBetIsLostWhileAnOlderConnectionEndsEveryRace) {

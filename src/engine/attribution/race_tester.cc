@@ -14,12 +14,18 @@ namespace {
 constexpr size_t kRehearsalsInSpan = 64;
 // After this many spans' worth of rehearsals, only one span in this many has more.
 constexpr uint32_t kEnoughRehearsals = 16;
-// Each held answer gives one vote at most. If a client made the calls, its votes would sink and not rise.
-constexpr double kVotesToStay = 12;
+
+// Of the inputs, those that can be raced.
+double RacedShare(const Race& race) {
+  const Channel& input = *race.input.channel;
+  const auto left_out = std::ranges::count_if(
+      Coming(input), [&](const Message& message) { return race.doors.StopsClientToo(input, message); });
+  return left_out == 0 ? 1 : 1 - static_cast<double>(left_out) / static_cast<double>(Coming(input).size());
+}
 
 }  // namespace
 
-// Nothing if the records don't cover the race.
+// Nothing if the records don't cover the race, or a hold on that input proves nothing.
 std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip& flip) const {
   const LagLaw& law = pair_.law();
   if (!HoldWindow::Fits(flip.coin.hold_us)) return std::nullopt;
@@ -30,6 +36,7 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
   const double weight = window.Score(0) - window.Score(1);
   const Channel& input = *race.input.channel;
   const Message& message = Coming(input)[flip.message];
+  if (race.doors.StopsClientToo(input, message)) return std::nullopt;
   const Stream& output = race.output;
   std::optional<Doors::Trip> trip;
   Counts counts;
@@ -46,7 +53,6 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
     if (output.outputs[i] > trip->back) continue;
     counts.won += weight;
     counts.sure_won += output.outputs[i] <= trip->reused ? weight : 0;
-    counts.cleared_won += output.outputs[i] <= trip->reused_if_cleared ? weight : 0;
     if (!flip.coin.marked && Scatter(uint64_t{message.name} << 32 | i) % kHandicap != 0)
       counts.kept += weight;
   }
@@ -56,15 +62,11 @@ std::optional<RaceTester::Counts> RaceTester::Count(const Race& race, const Flip
 Tally RaceTester::Bet(const Race& race) {
   if (!pair_.promising()) return {};
   Tally tally;
-  const bool cleared = calls_stayed_ >= kVotesToStay;
-  if (Information() > 0 && race.doors.untimed_inputs() * kHandicap <= ExpectedWinners(race) &&
-      (cleared || !rehearsals_.MayRestOnReuse(rehearsals_.sure_fall))) {
+  if (Information() > 0 && race.doors.untimed_inputs() * kHandicap <= ExpectedWinners(race)) {
     const double neutral = NeutralCount();
     for (const Flip& flip : race.input.flips) {
       // Where no sham can win, each would pass for a mark, and lose what other spans have gained.
       if (flip.message == kUnrecorded || flip.at <= race.doors.open_until()) continue;
-      const Channel& input = *race.input.channel;
-      if (race.doors.HidesAnswer(input, Coming(input)[flip.message]) && !cleared) continue;
       const auto counts = Count(race, flip);
       if (!counts) continue;
       const int level = LevelOf(neutral - (flip.coin.marked ? counts->all : counts->kept));
@@ -80,43 +82,21 @@ void RaceTester::Learn(const Race& race, size_t work) {
   if (!pair_.promising() || !pair_.law().adds_outputs()) return;
   const double law = pair_.law().outputs_per_input();
   if (std::exchange(rehearsed_law_, law) != law) rehearsals_.Fade();
+  raced_share_ = RacedShare(race);
   borrowed_.Learn(race.input, race.output, pair_.law().likeliest());
   Rehearse(race);
 }
 
-void RaceTester::HoldAnswers(const Race& race, const Stream& local_calls) {
-  if (!pair_.promising() || local_calls.flips.empty()) return;
-  const LagLaw& law = pair_.law();
-  const std::vector<Offset>& calls = race.output.outputs;
-  const std::vector<Offset> call_ends = ConnectionEnds(*race.output.channel);
-  for (const Flip& flip : local_calls.flips) {
-    const Offset start = flip.called - local_calls.lead;
-    const Offset end = start + law.end() + flip.coin.hold_us;
-    if (!flip.coin.marked || flip.called == 0 || end > race.output.until) continue;
-    double moved = 0;
-    for (size_t i = CountBefore(calls, start); i < calls.size() && calls[i] < end; ++i) {
-      const double score = law.Score(calls[i] - start, flip.coin.hold_us);
-      // The answer was ready by `flip.ready`, which is its connection's end less the hold.
-      const bool answered_first = flip.ready + local_calls.lead < call_ends[i];
-      moved += answered_first ? std::abs(score) : score;
-    }
-    calls_stayed_ =
-        std::clamp(calls_stayed_ - std::clamp(moved, -1.0, 1.0), -2 * kVotesToStay, 2 * kVotesToStay);
-  }
-}
-
-bool RaceTester::NeedsHeldAnswers() const { return Information() > 0 && calls_stayed_ < kVotesToStay; }
-
 void RaceTester::Rehearsals::Fade() {
   constexpr double kKept = 0.75;
   for (double* sum : {&inputs, &sham_wealth, &held, &fall, &squared_fall, &raced_fall, &unraced_fall,
-                      &sure_fall.sum, &sure_fall.squares, &cleared_fall.sum, &cleared_fall.squares})
+                      &sure_fall, &squared_sure_fall})
     *sum *= kKept;
 }
 
 // A mark that travels on a connection that is used again can't get through while none is open.
-bool RaceTester::Rehearsals::MayRestOnReuse(const Fall& without) const {
-  return without.sum != raced_fall && without.sum <= kClearErrors * std::sqrt(without.squares);
+bool RaceTester::Rehearsals::MayRestOnReuse() const {
+  return sure_fall != raced_fall && sure_fall <= kClearErrors * std::sqrt(squared_sure_fall);
 }
 
 // An input that came on time looks like one that came a hold earlier, and was held.
@@ -124,15 +104,15 @@ void RaceTester::Rehearse(const Race& race) {
   const std::vector<Message>& inputs = Coming(*race.input.channel);
   const size_t recorded =
       std::ranges::lower_bound(inputs, race.doors.until(), {}, &Message::at) - inputs.begin();
+  if (raced_share_ == 0) return;
   // A rare output needs more inputs, and each of them costs less.
   // So do outputs that seldom come with no connection open.
-  const bool doubted =
-      rehearsals_.cleared_fall.sum > 0 && rehearsals_.MayRestOnReuse(rehearsals_.cleared_fall);
+  const bool doubted = rehearsals_.sure_fall > 0 && rehearsals_.MayRestOnReuse();
   const double wanted =
       kRehearsalsInSpan / (doubted ? 1.0 / 8 : std::clamp(4 * rehearsed_law_, 1.0 / kRehearsalsInSpan, 1.0));
   if (++spans_ % kEnoughRehearsals != 0 && rehearsals_.inputs > kEnoughRehearsals * wanted) return;
   constexpr uint16_t kHold = kLongHold - kHoldStepUs;
-  const size_t stride = 1 + recorded / static_cast<size_t>(wanted);
+  const size_t stride = 1 + recorded / static_cast<size_t>(wanted / raced_share_);
   for (size_t i = 0; i < recorded; i += stride) {
     Flip flip = race.input.FlipOn(i, inputs[i].at, {.hold_us = kHold});
     const auto sham = Count(race, flip);
@@ -148,8 +128,9 @@ void RaceTester::Rehearse(const Race& race) {
     rehearsals_.fall += fall;
     rehearsals_.squared_fall += fall * fall;
     rehearsals_.raced_fall += sham->won - held->won;
-    rehearsals_.sure_fall.Add(sham->sure_won - held->sure_won);
-    rehearsals_.cleared_fall.Add(sham->cleared_won - held->cleared_won);
+    const double sure_fall = sham->sure_won - held->sure_won;
+    rehearsals_.sure_fall += sure_fall;
+    rehearsals_.squared_sure_fall += sure_fall * sure_fall;
     rehearsals_.unraced_fall += sham->all - held->all;
   }
 }
@@ -157,7 +138,7 @@ void RaceTester::Rehearse(const Race& race) {
 // In this span, above chance.
 double RaceTester::ExpectedWinners(const Race& race) const {
   const double winning = rehearsals_.raced_fall / std::max(rehearsals_.unraced_fall, rehearsals_.raced_fall);
-  return winning * rehearsed_law_ * static_cast<double>(race.input.inputs.size());
+  return winning * rehearsed_law_ * static_cast<double>(race.input.inputs.size()) * RacedShare(race);
 }
 
 // The count that makes the score a log likelihood ratio. One more empty race keeps it modest at first.
@@ -171,9 +152,9 @@ double RaceTester::Information() const {
   if (pair_.AnswersMayBeWoken() || borrowed_.Explain()) return 0;
   if (sums.fall <= kStandardErrors * std::sqrt(sums.squared_fall)) return 0;
   if (sums.raced_fall <= std::max(0.0, kLeastShareWinning * sums.unraced_fall)) return 0;
-  if (sums.MayRestOnReuse(sums.cleared_fall)) return 0;
+  if (sums.MayRestOnReuse()) return 0;
   const double best_stake = sums.fall * sums.fall / sums.squared_fall / sums.inputs / 2;
-  return std::max(NeutralCount() - sums.held / sums.inputs, best_stake / 2);
+  return raced_share_ * std::max(NeutralCount() - sums.held / sums.inputs, best_stake / 2);
 }
 
 }  // namespace ripplemap

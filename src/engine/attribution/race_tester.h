@@ -29,13 +29,6 @@ class RaceTester {
   // For a span with none of the outputs.
   void LearnSilence(const Stream& input, size_t work) { pair_.Learn(input, nullptr, work); }
 
-  // A client on this host may call on after its answer, and only then close its connection. So where just
-  // connections are recorded, its requests count only after holds on their answers have left the calls in
-  // place. A held SYN also stops a client that calls on before it reads its answer, so a call that outlasts
-  // the answer counts as one that moved. `local_calls` is the host's own channel to the service.
-  void HoldAnswers(const Race& race, const Stream& local_calls);
-  bool NeedsHeldAnswers() const;
-
   // Evidence to expect from one mark, in nats; 0 unless ordinary traffic shows outputs that win the race.
   double Information() const;
   // The same test without the doors. It shows a ripple, but not whose.
@@ -48,17 +41,7 @@ class RaceTester {
     double all = 0;
     double kept = 0;  // a sham's winners that the handicap leaves
     double won = 0;
-    double sure_won = 0;     // with no connection open that could have been used again
-    double cleared_won = 0;  // the same, if local clients' answers are no way out
-  };
-  struct Fall {
-    double sum = 0;
-    double squares = 0;
-
-    void Add(double fall) {
-      sum += fall;
-      squares += fall * fall;
-    }
+    double sure_won = 0;  // with no connection open that could have been used again
   };
   // Sums over ordinary inputs, each counted as it was and as if it had been held.
   struct Rehearsals {
@@ -70,11 +53,11 @@ class RaceTester {
     // The fall with no handicap, with doors and without.
     double raced_fall = 0;
     double unraced_fall = 0;
-    Fall sure_fall;
-    Fall cleared_fall;
+    double sure_fall = 0;
+    double squared_sure_fall = 0;
 
     void Fade();
-    bool MayRestOnReuse(const Fall& without) const;
+    bool MayRestOnReuse() const;
   };
 
   std::optional<Counts> Count(const Race& race, const Flip& flip) const;
@@ -87,7 +70,7 @@ class RaceTester {
   Rehearsals rehearsals_;
   BorrowedOutputs borrowed_;
   uint32_t spans_ = 0;
-  double calls_stayed_ = 0;   // under held answers, less those that moved
+  double raced_share_ = 1;    // of the last span's inputs
   double rehearsed_law_ = 0;  // its outputs for each input, which tells one fit from the next
 };
 
