@@ -1,19 +1,15 @@
 #include "engine/core/stream.h"
 
 #include <gtest/gtest.h>
-#include <malloc.h>
 
 #include <latch>
 #include <mutex>
 #include <thread>
 
+#include "plumbing/base/test_heap.h"
+
 namespace ripplemap {
 namespace {
-
-size_t HeapInUse() {
-  const struct mallinfo2 heap = mallinfo2();
-  return heap.uordblks + heap.hblkhd;
-}
 
 // A detector's pool goes on starting threads, and each takes its turn at a span.
 TEST(Streams, ThreadsThatHaveMadeOneKeepNoRoomForIt) {
