@@ -23,9 +23,18 @@ Of what one detector took from malloc in 6 of those minutes, 1.3 MB stayed: 1.1 
 In a loop that only calls it, each call with 16 threads kept 35 KiB, and the pool grew to its 128 spare threads, as it also did in a starved detector.
 Arenas are now borrowed and used again. That loop then stays at 1 MiB and 16 threads, where 2,000 calls had taken it to 68 MiB. Controllers use the same function.
 
-**Still open.** On 16 services and 4 hosts, two detectors' mean anonymous resident memory was 12.5 MiB at minute 6 and 13.7 at minute 10 before this fix, and 19.9 at minute 40. With it they had 12.2 and 12.8, and that run ended at minute 11.
-A longer run on that mesh, with a steady 67 threads in each, had 11.6 MiB at minute 8, 12.5 at 16, 13.0 at 24, 13.3 at 32 and 13.8 at 39. So it grows about a quarter as fast as it did, and no run has shown it level. What is left has no test, since it takes an hour and has no known cause.
+**What was left.** On 16 services and 4 hosts, two detectors' mean anonymous resident memory was 12.5 MiB at minute 6 and 13.7 at minute 10 before this fix, and 19.9 at minute 40. With it they had 12.2 and 12.8, and that run ended at minute 11.
+A longer run on that mesh, with a steady 67 threads in each, had 11.6 MiB at minute 8, 12.5 at 16, 13.0 at 24, 13.3 at 32 and 13.8 at 39. So it grew about a quarter as fast as before.
 
-**Tests.** `Streams.ThreadsThatHaveMadeOneKeepNoRoomForIt` and `InParallel.ManyCallsStartLittleMoreThanOneNeeds`.
+**What the detector keeps levels off.** We found no further leak, and changed no code. The mesh is `generate --services 16 --hosts 4 --rate 200 --seed 5`.
+- In the simulator, the four hosts' analyzers held 868 KiB after 10 minutes, 1,042 after 40, 953 after 4 hours and 929 after 12.
+- The rest of the role, against scripted sites with every second span incomplete, held 301 KiB after an hour, 466 after 25 and 469 after 29. What grows is the last day's runs of tested spans.
+- A real detector's traced heap grew by 122 KiB from minute 6 to 21. That was mostly the tests of pairs of channels that first met then, and gRPC's read buffers.
+- Three more, on two cores, had 8.4, 9.9 and 8.7 resident MB at minute 3, and 8.6, 10.2 and 9.1 at minute 20.
+
+**Still open.** We then starved those cores. Two of the three went from 58 threads to 72 and 73, and to 16.1 and 12.4 MB by minute 38, of which 9.0 and 6.8 were in use. The third had 61 threads and 10.6 MB.
+So resident memory follows the threads, which the pool limits and doesn't end, and the free room in malloc's arenas. Neither should grow for ever, but no real run has been long enough to show that, and no quick test can.
+
+**Tests.** `Streams.ThreadsThatHaveMadeOneKeepNoRoomForIt` and `InParallel.ManyCallsStartLittleMoreThanOneNeeds`. `Detecting.ItsHeapHardlyGrowsInHalfADay` guards the role's own lists, and fails if read spans are never forgotten.
 
 **Cost.** Two locks for each inbound channel of a span, and two for each `InParallel`.

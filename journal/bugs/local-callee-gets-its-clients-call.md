@@ -1,6 +1,6 @@
 # With connections alone, a local service got its client's next call
 
-State: partly fixed
+State: fixed
 
 **Found by** an independent tester of edges (a model).
 
@@ -8,15 +8,27 @@ State: partly fixed
 
 **Cause.** With `connections` the held request is the SYN. That stops the client in `connect`, and so its next call too. Holds on audit's answers left the calls in place, since shop didn't wait for them, and that was taken to clear shop.
 
-**Fixed in part.** A held answer was ready, at the latest, one hold before its connection ended. If the call was still open then, the service did not wait for it, and nothing speaks against the client. Such a call now counts as one that moved.
-That ends the case that was found, whether the client reads the receipt during its call or after it.
+**A first fix fell short.** It counted a call that outlasted the held answer as one that moved. An audit that took 5 ms still got the call, after 219 s on real processes.
+No analysis can do better. A client that connects, calls db, and only then sends its request has the very records of a service that calls db and then answers, under holds on the SYN, the answer or the call.
 
-**What is left.** A service that answers only after its client's call has ended still gets that call, as audit did on real processes when it took 5 ms. Its records, with and without either kind of hold, are those of a service that makes the call and then answers. So no analysis of them can tell the two apart.
+**Fix.** With `connections`, a connection from the same host is neither bet on nor rehearsed, and the clearing by held answers is deleted. Other hosts' connections still prove the service's calls. Without any, the pair is listed as unresolved, with the remedy of the default sensor.
+On the same processes, audit and db were then unresolved after 420 s, with no edge.
 
-**Not tried.**
-- Proving no call of a local callee is sound, but also drops the true ones, which `Softflowd.ItsRecordsAreEnoughForATrueMap` needs.
-- Holding a local connection's first data, and not its SYN, would stop the service alone. It needs a new kind of trial in the kernel programs and the records. The races would also have to allow for a worker that blocks on that data.
+**The same mistake elsewhere.** Local connections also counted in the check that calls follow requests while no neighbour's connection is open. They could so vouch for a remote client that connects to the service and then to the true caller. That showed only in a unit test.
 
-**Tests.** `HostRacesTest.ALocalClientsCallIsNotTakenForThatOfAServiceThatHasAnsweredBeforeItEnds`. `KnownIssue.ALocalClientsCallIsNotTakenForThatOfAServiceThatAnswersLater` is expected to fail.
+**Not tried.** Holding a local connection's first data would stop the service alone. It needs a new kind of trial in the kernel programs and the records, and the `requests` sensor does that already.
 
-**Cost.** With `connections`, a local callee's call stays unresolved if it usually closes that connection only after its answer. In the softflowd test, 1 of 24 held answers was ready before its call had ended.
+**Tests.** `HostRacesTest.ALocalClientsCallIsListedButNotTakenForTheServices` and `LocalConnectionsDoNotVouchForThoseThatReachANeighbourToo` fail without the fix.
+`AnotherHostsConnectionsProveACallBesideLocalOnes` and `AttributionTest.ConnectionsFromItsOwnHostAloneLeaveAServicesCallUnresolved` show what is and isn't proved.
+
+**Tests that were wrong.** These asked for a proof from records that a false scene also gives.
+- Two unit tests of the clearing are deleted with it.
+- In `tests/exports/mesh.json` only its neighbour called auth. A client on another host now does too, 150 times a second, and `web` has 100 in place of 200, so the load is the same. Both tests on it still need all three calls, in the same time. With softflowd that took 135 s.
+- The floor for `meshes/traps.json` in `ConnectionsFallIntoNoTrap` fell from 30 to 27%.
+
+**Cost.** With `connections`, due calls in the simulator, with this change alone:
+
+| mesh | after | before | now |
+| --- | --- | --- | --- |
+| `meshes/traps.json` | 5 minutes | 52 of 152 | 43 |
+| `meshes/hard-traps.json` | 5 minutes | 10 of 101 | 9 |

@@ -18,3 +18,5 @@ Bets went on there, so each sham passed for a mark, and took back what the test 
 **Tests.** `HostRacesTest.AQuickServiceBehindANeighbourIsProvedToCallOnceItsAnswersAreShownNotToMoveTheCalls` and `NoBetIsLostWhileAnOlderConnectionEndsEveryRace`.
 
 **Cost.** One more search of the doors for each local request that is raced with `connections`.
+
+**Since then** the first fix has gone, with its test: [a local client's connections prove nothing](local-callee-gets-its-clients-call.md). The second stands.
