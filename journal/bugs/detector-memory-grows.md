@@ -30,9 +30,9 @@ A longer run on that mesh, with a steady 67 threads in each, had 11.6 MiB at min
 - In the simulator, the four hosts' analyzers held 868 KiB after 10 minutes, 1,042 after 40, 953 after 4 hours and 929 after 12.
 - The rest of the role, against scripted sites with every second span incomplete, held 301 KiB after an hour, 466 after 25 and 469 after 29. What grows is the last day's runs of tested spans.
 - A real detector's traced heap grew by 122 KiB from minute 6 to 21. That was mostly the tests of pairs of channels that first met then, and gRPC's read buffers.
-- Three more, on two cores, had 8.4, 9.9 and 8.7 resident MB at minute 3, and 8.6, 10.2 and 9.1 at minute 20.
+- Three more, on two cores, had 8.2, 9.7 and 8.4 resident MiB at minute 3, and 8.4, 9.9 and 8.8 at minute 20.
 
-**Still open.** We then starved those cores. Two of the three went from 58 threads to 72 and 73, and to 16.1 and 12.4 MB by minute 38, of which 9.0 and 6.8 were in use. The third had 61 threads and 10.6 MB.
+**Still open.** We then starved those cores. Two of the three went from 58 threads to 72 and 73, and to 15.7 and 12.1 MiB by minute 38, of which 8.8 and 6.7 were in use. The third had 61 threads and 10.3 MiB.
 So resident memory follows the threads, which the pool limits and doesn't end, and the free room in malloc's arenas. Neither should grow for ever, but no real run has been long enough to show that, and no quick test can.
 
 **Tests.** `Streams.ThreadsThatHaveMadeOneKeepNoRoomForIt` and `InParallel.ManyCallsStartLittleMoreThanOneNeeds`. `Detecting.ItsHeapHardlyGrowsInHalfADay` guards the role's own lists, and fails if read spans are never forgotten.

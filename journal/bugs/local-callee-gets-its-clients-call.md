@@ -32,3 +32,4 @@ On the same processes, audit and db were then unresolved after 420 s, with no ed
 | --- | --- | --- | --- |
 | `meshes/traps.json` | 5 minutes | 52 of 152 | 43 |
 | `meshes/hard-traps.json` | 5 minutes | 10 of 101 | 9 |
+| `generate --services 120 --hosts 45 --rate 30000 --seed 5102 --pooling 0` | 10 and 15 minutes | 4.2 and 4.2% | 3.8 and 4.2% |
