@@ -38,8 +38,16 @@ void MergeEntries(const google::protobuf::RepeatedPtrField<Entry>& wanted,
 void SetBudget(const std::string& service, uint32_t ppm, const Catalog& catalog, pb::Policy& policy) {
   if (ppm > kFullBudgetPpm)
     throw Error("budget for {}: {} ppm is over the limit of {}", service, ppm, kFullBudgetPpm);
-  if (catalog.FindService(service) == kNoService && !policy.budget_ppm().contains(service)) {
-    throw Error("budget for {}: the catalog has no such service", service);
+  if (catalog.FindService(service) == kNoService) {
+    if (!policy.budget_ppm().contains(service))
+      throw Error("budget for {}: the catalog has no such service", service);
+    if (ppm != kFullBudgetPpm) {
+      throw Error(
+          "budget for {}: the catalog no longer lists it, so only `full` applies. If it was renamed or "
+          "split, "
+          "give the present names, from `ripplemap status`",
+          service);
+    }
   }
   if (ppm == kFullBudgetPpm) {
     policy.mutable_budget_ppm()->erase(service);

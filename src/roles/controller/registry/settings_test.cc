@@ -299,6 +299,22 @@ TEST_F(Change, RefusesABudgetOverTheLimitOrForNoService) {
   EXPECT_THAT([&] { Apply(); }, FailsWith("no such service"));
 }
 
+TEST_F(Change, ARetiredNameCanOnlyGiveUpItsBudget) {
+  pb::Catalog renamed = SmallCatalog(2);
+  renamed.mutable_services(0)->set_name("heir");
+  const Catalog catalog(MergeCatalog(SmallCatalog(2), renamed));
+  const auto set = [&](const std::string& service, uint32_t ppm) {
+    change_.Clear();
+    (*change_.mutable_budget_ppm())[service] = ppm;
+    ApplyChange(change_, catalog, settings_);
+  };
+  auto& budgets = *settings_.mutable_policy()->mutable_budget_ppm();
+  budgets["s0"] = 5000;
+  EXPECT_THAT([&] { set("s0", 0); }, FailsWith("no longer lists it"));
+  set("s0", kFullBudgetPpm);
+  EXPECT_TRUE(budgets.empty());
+}
+
 TEST_F(Change, RefusesMoreBudgetsThanATakeoverCanCarry) {
   auto& budgets = *settings_.mutable_policy()->mutable_budget_ppm();
   for (int i = 0; i < 1600; ++i) budgets[fmt::format("{:0250}", i)] = 0;
