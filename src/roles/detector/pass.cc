@@ -1,6 +1,7 @@
 #include "roles/detector/pass.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "plumbing/base/error.h"
 #include "plumbing/base/log.h"
@@ -136,6 +137,21 @@ SpanId Pass::OldestOwed() const {
   SpanId oldest = newest_;
   for (const Host& host : hosts_) {
     if (host.spans.size() >= kShortestBacklog) oldest = std::min(oldest, host.spans.front());
+  }
+  return oldest;
+}
+
+SpanId Pass::CarryOwed(std::map<HostId, SpanId>& owed) const {
+  const std::map<HostId, SpanId> before = std::exchange(owed, {});
+  SpanId oldest = kMaxSpan;
+  for (const Host& host : hosts_) {
+    SpanId& first = owed[host.cursor.host];
+    first = host.spans.size() >= kShortestBacklog ? host.spans.front() : newest_;
+    if (windows_[host.window].listing && !host.blocked && !host.searches_again) continue;
+    // The cursor alone would blame the detector for a host that has long been silent.
+    if (const auto found = before.find(host.cursor.host); found != before.end())
+      first = std::max(found->second, host.blocked ? EndOfKnown(host) : host.cursor.next);
+    oldest = std::min(oldest, first);
   }
   return oldest;
 }

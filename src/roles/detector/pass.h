@@ -30,6 +30,9 @@ class Pass {
   std::vector<SpanId> SpansWithWork() const;
   // The first span of the longest backlog, or the newest span if no host has one.
   SpanId OldestOwed() const;
+  // Moves `owed` on from the last pass: by host, the first span that may still have to be read. Returns the
+  // oldest among the hosts for which this pass can't tell what there is, or kMaxSpan.
+  SpanId CarryOwed(std::map<HostId, SpanId>& owed) const;
   void Analyze(SpanId span);
   // Why some host's records could not be listed or read, or "".
   std::string Failure() const;

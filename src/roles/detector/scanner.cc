@@ -59,7 +59,11 @@ void Scanner::SearchAgain(SpanId newest) {
   }
 }
 
-Micros Scanner::lag() const { return std::max<Micros>(lag_, clock_.Steady() - busy_since_); }
+Micros Scanner::AgeOf(SpanId span) const { return span == kMaxSpan ? 0 : clock_.Now() - SpanStart(span + 1); }
+
+Micros Scanner::lag() const {
+  return std::max<Micros>({lag_, AgeOf(unread_), clock_.Steady() - busy_since_});
+}
 
 void Scanner::Step(const std::stop_token& stop) {
   busy_since_ = clock_.Steady();
@@ -76,8 +80,11 @@ void Scanner::Scan(const std::stop_token& stop) {
   // Once a minute, silent hosts are searched for all the way back, in case their spans have come very late.
   if (newest / Pass::kWindowSpans != scanned_ / Pass::kWindowSpans) SearchAgain(newest);
   Workload::View view = workload_.view();
+  const SpanId held_back = view.held_back;
   if (view.cursors.empty()) {
+    unread_ = held_back;
     lag_ = 0;
+    owed_.clear();
     metrics_.SetProblem("records", "");  // any was with hosts that are another detector's now
     return;
   }
@@ -85,14 +92,19 @@ void Scanner::Scan(const std::stop_token& stop) {
 
   Pass pass(sites_, workload_, std::move(view), newest, metrics_);
   const SpanId owed = pass.OldestOwed();
+  const SpanId unread = std::min(held_back, pass.CarryOwed(owed_));
   for (const SpanId span : pass.SpansWithWork()) {
     if (stop.stop_requested()) return;
     pass.Analyze(span);
-    if (span == owed) lag_ = clock_.Now() - SpanStart(span + 1);
+    if (span >= owed) {
+      lag_ = std::max(AgeOf(span), span == owed ? 0 : lag_.load());
+      unread_ = unread;
+    }
     busy_since_ = clock_.Steady();
     on_reports_();
   }
-  if (owed == newest) lag_ = clock_.Now() - SpanStart(newest + 1);
+  if (owed == newest) lag_ = AgeOf(newest);
+  unread_ = unread;
   behind_ = pass.Finish();
   metrics_.SetProblem("records", pass.Failure());
 }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <limits>
+#include <map>
 #include <stop_token>
 
 #include "formats/records/seal_time.h"
@@ -26,8 +27,8 @@ class Scanner {
   // Does what is due; call it about ten times a second.
   void Step(const std::stop_token& stop = {});
 
-  // From the end of the oldest span that the last pass owed until its reports were ready, or how long
-  // the step at hand has been stuck on one span, if that is more.
+  // The longest of: the time from the end of a span that the last pass owed until its reports were ready, the
+  // age of a span that it had to leave unread, and how long the step at hand has been stuck on one span.
   Micros lag() const;
 
  private:
@@ -36,6 +37,7 @@ class Scanner {
   void Scan(const std::stop_token& stop);
   void SearchAgain(SpanId newest);
   bool IsSealedEverywhere(SpanId span) const;
+  Micros AgeOf(SpanId span) const;
 
   const Sites& sites_;
   Workload& workload_;
@@ -44,7 +46,9 @@ class Scanner {
   std::function<void()> on_reports_;
   SpanId scanned_ = -1;
   bool behind_ = false;
+  std::map<HostId, SpanId> owed_;
   std::atomic<Micros> lag_ = 0;
+  std::atomic<SpanId> unread_ = kMaxSpan;
   std::atomic<Micros> busy_since_ = kIdle;  // by the steady clock
 };
 

@@ -68,5 +68,43 @@ TEST_F(Detecting, LagGrowsWhileAReadIsStuck) {
   EXPECT_GE(lag, kMinute);
 }
 
+TEST_F(Detecting, LagGrowsWhileASiteCannotBeRead) {
+  RunThrough(1);
+  site("east").down = true;
+  RunThrough(50);
+  EXPECT_GE(detectors_.at("d1").scanner.lag(), 4 * kMinute);
+  site("east").down = false;
+  RunThrough(53);
+  EXPECT_LT(detectors_.at("d1").scanner.lag(), kSpanLength);
+}
+
+TEST_F(Detecting, ASilentHostAddsNoLagWhenItsSiteMissesOnePass) {
+  for (SpanId span = 2; span < 60; ++span) site("east").unsealed.insert({"h0", kStart + span});
+  RunThrough(49);
+  EXPECT_LT(detectors_.at("d1").scanner.lag(), kSpanLength);
+  site("east").down = true;
+  RunThrough(50);
+  EXPECT_LT(detectors_.at("d1").scanner.lag(), 2 * kSpanLength);
+}
+
+TEST_F(Detecting, LagGrowsWhileHostsWaitForTheLeaderToTakeTheirReports) {
+  RunThrough(1);
+  leader_up_ = false;
+  RunThrough(75);
+  EXPECT_GE(detectors_.at("d1").scanner.lag(), 4 * kMinute);
+  leader_up_ = true;
+  RunThrough(80);
+  EXPECT_LT(detectors_.at("d1").scanner.lag(), kSpanLength);
+}
+
+TEST_F(Detecting, LagGrowsDuringAPassThatIsSlowerThanTheRecordsCome) {
+  RunThrough(1);
+  clock_.Advance(10 * kSpanLength);
+  site("east").on_read = [&] { clock_.Advance(kMinute); };
+  Scanner& scanner = detectors_.at("d1").scanner;
+  scanner.Step();
+  EXPECT_GE(scanner.lag(), 10 * kMinute);
+}
+
 }  // namespace
 }  // namespace ripplemap::detector

@@ -108,16 +108,19 @@ Workload::View Workload::ViewOf(bool backlogged) const {
   const std::scoped_lock lock(mutex_);
   View view{.catalog = timeline_ ? timeline_->newest() : nullptr, .timeline = timeline_};
   for (const auto& [id, host] : hosts_) {
-    if (backlogged || !host.Backlogged())
-      view.cursors.push_back({.host = id,
-                              .analyzer = host.analyzer,
-                              .site = view.catalog->host(id).site(),
-                              .unplaced = host.unplaced,
-                              .next = host.next,
-                              .searched = host.searched,
-                              .recorded = host.recorded,
-                              .silent_for = clock_.Steady() - host.recorded_at,
-                              .records_per_s = host.records_per_s.value_or(0)});
+    if (!backlogged && host.Backlogged()) {
+      view.held_back = std::min(view.held_back, host.next);
+      continue;
+    }
+    view.cursors.push_back({.host = id,
+                            .analyzer = host.analyzer,
+                            .site = view.catalog->host(id).site(),
+                            .unplaced = host.unplaced,
+                            .next = host.next,
+                            .searched = host.searched,
+                            .recorded = host.recorded,
+                            .silent_for = clock_.Steady() - host.recorded_at,
+                            .records_per_s = host.records_per_s.value_or(0)});
   }
   return view;
 }

@@ -43,6 +43,7 @@ class Workload {
     std::shared_ptr<const Catalog> catalog;  // the newest; null until a leader has answered
     std::shared_ptr<const CatalogTimeline> timeline;
     std::vector<Cursor> cursors;
+    SpanId held_back = kMaxSpan;  // the oldest next span of the hosts that are left out
   };
 
   // `clock` must outlive the workload. `sites` is how many the detector reads.
