@@ -351,6 +351,23 @@ TEST_F(EtcdMembers, AMemberThatMovesGivesUpItsFormerSeat) {
   ExpectOnEveryMember("head", "before");
 }
 
+TEST_F(EtcdMembers, MembersThatHaveAllMovedAtOnceSayWhatToDo) {
+  std::vector<std::pair<std::string, std::string>> moves;
+  const std::vector<uint16_t> ports = FreePorts(3);
+  for (const pb::Peer& member : config_.etcd_members())
+    moves.emplace_back(member.raft_address(), fmt::format("127.0.0.1:{}", ports.at(moves.size())));
+  Kill({1, 2, 3});
+  for (const int member : {1, 2, 3})
+    WriteFile(File(member), absl::StrReplaceAll(ReadFile(File(member)), moves));
+  Start({1, 2, 3});
+  AwaitProblem(1, "empty their data folders");
+  Kill({1, 2, 3});
+  for (const int member : {1, 2, 3}) Empty(member);
+  Start({1, 2, 3});
+  Put("head", "after");
+  ExpectOnEveryMember("head", "after");
+}
+
 TEST_F(EtcdMembers, AMemberIsHealthyOnlyOnceARemovedOnesSeatIsGone) {
   RemoveLast(3);
   EXPECT_EQ(client_->Members().size(), 2);

@@ -65,6 +65,13 @@ std::vector<EtcdMember> Roster::LastKnownVoters(const pb::Peer& self) const try 
   throw Error("etcd's list of members: {}", error.what());
 }
 
+bool Roster::ListsMostOf(const std::vector<EtcdMember>& members) const {
+  const auto is_listed = [&](const EtcdMember& member) {
+    return std::ranges::count(node_.config.etcd_members(), member.peer_urls(0), RaftUrl) > 0;
+  };
+  return std::ranges::count_if(members, is_listed) * 2 > std::ssize(members);
+}
+
 std::vector<EtcdMember> Roster::EmptySeats(std::vector<EtcdMember> members) const {
   std::erase_if(members, [&](const EtcdMember& member) {
     return std::ranges::count(node_.config.etcd_members(), member.peer_urls(0), RaftUrl) > 0 ||

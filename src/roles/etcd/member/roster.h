@@ -23,6 +23,8 @@ class Roster {
   // quorum, and keeps etcd from admitting anybody.
   std::vector<EtcdMember> EmptySeats(std::vector<EtcdMember> members) const;
 
+  bool ListsMostOf(const std::vector<EtcdMember>& members) const;
+
   // The voters that the etcd of `self` knows of. It is asked on its raft port, as it serves no client until
   // it has had a quorum. Throws Error.
   std::vector<EtcdMember> LastKnownVoters(const pb::Peer& self) const;

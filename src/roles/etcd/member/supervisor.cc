@@ -29,6 +29,11 @@ constexpr Micros kLongestElection = 20 * kSecond;
 constexpr const char* kPromotedKey = "/ripplemap/etcd/promoted";
 // etcd says this before it proposes anything.
 constexpr const char* kNotInSync = "can only promote a learner member which is in sync";
+constexpr const char* kQuorumUnlisted =
+    "there is no quorum, and this config lacks half or more of the voters' addresses. If members were moved "
+    "or "
+    "removed together, put them back and change one at a time, or stop all members, empty their data folders "
+    "and start them";
 constexpr Micros kStopGrace = 2 * kSecond;
 
 std::optional<EtcdMember> FindMember(const std::vector<EtcdMember>& members, const std::string& url) {
@@ -305,6 +310,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     const std::vector<EtcdMember> voters = roster_.LastKnownVoters(self_);
     if (first_members_.empty()) first_members_ = voters;
     seats_ = voters.size();
+    quorum_unlisted_ = !voters.empty() && !roster_.ListsMostOf(voters);
     if (voters.size() != 2 || !FindMember(voters, RaftUrl(self_))) return false;
     const std::vector<EtcdMember> gone = roster_.EmptySeats(voters);
     return gone.size() == 1 && FindMember(first_members_, gone[0].peer_urls(0)) &&
@@ -344,13 +350,16 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
           next_comparison = SystemClock().Steady() + kComparisonPeriod;
         }
         Report("");
+        quorum_unlisted_ = false;
         disk_refused_ = false;
         last_in_step = SystemClock().Steady();
       } catch (const Error& error) {
-        Report(error.what());
+        Report(quorum_unlisted_ ? kQuorumUnlisted : error.what());
+        quorum_unlisted_ = false;
         const bool has_quorum = OthersHaveQuorum();
         (has_quorum ? quorum_at : last_in_step) = SystemClock().Steady();
         last_of_two_ = !catch_up && SystemClock().Steady() - started_at_ > kFailedStart && IsLastOfTwo();
+        if (has_quorum) quorum_unlisted_ = false;
         if (last_of_two_ || SystemClock().Steady() - last_in_step > kStuck) break;
         // The wait is for an election, which it may win if it has its vote.
         if (catch_up && SystemClock().Steady() - quorum_at > kFailedStart &&
@@ -360,6 +369,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
     }
     started_at_ = 0;
     seats_ = 0;
+    quorum_unlisted_ = false;
     saved_seats_.clear();
     const std::optional<int> own_end = etcd.Wait();  // to be stuck is no sign of bad data
     etcd_failed_ = own_end && !WasKilled(*own_end);
@@ -406,6 +416,7 @@ class Supervisor final : public pb::EtcdSupervisor::Service {
   std::atomic<Micros> started_at_ = 0;  // of its etcd; 0 while there is none
   bool etcd_failed_ = false;
   bool last_of_two_ = false;
+  bool quorum_unlisted_ = false;  // as of the last look at its voters, while it can't serve
   bool lists_joiner_ = false;
   std::string problem_;
   prometheus::Counter& replacements_ = node_.metrics.Counter(
