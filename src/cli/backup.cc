@@ -103,7 +103,7 @@ void RunRestore(const BackupOptions& options) {
   Ends ends(options);
   pb::RestoreRequest request;
   request.set_replace(options.replace);
-  request.set_after_version(HighestVersionSeen(ends.credentials));
+  request.set_after_version(HighestVersionSeen(ends.config, ends.credentials));
   if (!options.without_backup) {
     if (options.folder.empty()) throw Error("name the backup's folder, or add --without-backup");
     const Descriptor lock = LockFolder(options.folder);
@@ -128,7 +128,8 @@ void RunRestore(const BackupOptions& options) {
 void RunStartAfresh(const BackupOptions& options) {
   Ends ends(options);
   pb::AfreshRequest request;
-  request.set_after_version(std::max(options.after_version, HighestVersionSeen(ends.credentials)));
+  request.set_after_version(
+      std::max(options.after_version, HighestVersionSeen(ends.config, ends.credentials)));
   pb::RestoreReply reply;
   ends.controllers.Call([&](const auto& channel, auto* context) {
     return pb::Backup::Stub(channel).StartAfresh(context, request, &reply);

@@ -81,6 +81,22 @@ class UpTest(unittest.TestCase):
             said = self.run_command("start-afresh", "--after", "0")
         self.assertGreater(int(said.split("from version ")[1].split(".")[0]), 101)
 
+    def test_the_highest_version_is_remembered_when_the_authority_is_replaced(self) -> None:
+        with self.up() as lines:
+            self.await_line(lines, "The cluster is up")
+            self.run_command("map")
+        (noted,) = self.folder.glob("state/ripplemap/*.version")
+        noted.write_text("1000\n")
+        (self.cluster / "authority/cluster-id").unlink(missing_ok=True)  # as 0.3.0 left the folder
+        for _ in range(2):
+            (self.cluster / "authority/ripplemap.pem").unlink()
+            self.run_command("init")
+        with self.up() as lines:
+            self.await_line(lines, "The cluster is up")
+            for role in ("operator", "reader"):
+                config = str(self.cluster / "clients" / role / "config.yaml")
+                self.assertIn("1000 has been seen", self.run_command("map", "--config", config, exit_code=1))
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -21,4 +21,8 @@ std::optional<Role> ParseRole(std::string_view name) {
 
 std::string Identity::ServerName() const { return fmt::format("{}.{}.ripplemap", name, RoleName(role)); }
 
+std::string ClusterIdFrom(const std::string& authority_pem) {
+  return fmt::format("{:016x}", std::hash<std::string>()(authority_pem));
+}
+
 }  // namespace ripplemap

@@ -28,4 +28,7 @@ struct Credentials {
   std::string key;
 };
 
+// What a cluster is known by, if this is the certificate of its first authority.
+std::string ClusterIdFrom(const std::string& authority_pem);
+
 }  // namespace ripplemap

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <functional>
 #include <limits>
 #include <mutex>
 
@@ -195,10 +194,10 @@ class ControlClient final : public Control {
   MapFiles files_;
 };
 
-// A cluster is known by its certificate authority.
-std::filesystem::path HighestVersionFile(const Credentials& credentials) {
+std::filesystem::path HighestVersionFile(const pb::Config& config, const Credentials& credentials) {
+  const std::string& id = config.client().cluster_id();
   const std::string name =
-      fmt::format("ripplemap/{:016x}.version", std::hash<std::string>()(credentials.authority));
+      fmt::format("ripplemap/{}.version", id.empty() ? ClusterIdFrom(credentials.authority) : id);
   if (const char* state = secure_getenv("XDG_STATE_HOME")) return std::filesystem::path(state) / name;
   if (const char* home = secure_getenv("HOME")) return std::filesystem::path(home) / ".local/state" / name;
   return {};
@@ -211,8 +210,8 @@ std::unique_ptr<Control> ConnectToControllers(const pb::Config& config, const Cr
   return std::make_unique<ControlClient>(config, credentials, options);
 }
 
-uint32_t HighestVersionSeen(const Credentials& credentials) {
-  return HighestVersion(HighestVersionFile(credentials)).Get();
+uint32_t HighestVersionSeen(const pb::Config& config, const Credentials& credentials) {
+  return HighestVersion(HighestVersionFile(config, credentials)).Get();
 }
 
 std::unique_ptr<Control> ConnectToCluster(const std::string& config_file) {
@@ -220,7 +219,7 @@ std::unique_ptr<Control> ConnectToCluster(const std::string& config_file) {
   const Credentials credentials = LoadCredentials(config.tls());
   return ConnectToControllers(
       config, credentials,
-      {.patience = kCommandPatience, .highest_version_file = HighestVersionFile(credentials)});
+      {.patience = kCommandPatience, .highest_version_file = HighestVersionFile(config, credentials)});
 }
 
 }  // namespace ripplemap

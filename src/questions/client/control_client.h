@@ -28,6 +28,6 @@ std::unique_ptr<Control> ConnectToControllers(const pb::Config& config, const Cr
 std::unique_ptr<Control> ConnectToCluster(const std::string& config_file);
 
 // By this user's commands, or 0.
-uint32_t HighestVersionSeen(const Credentials& credentials);
+uint32_t HighestVersionSeen(const pb::Config& config, const Credentials& credentials);
 
 }  // namespace ripplemap

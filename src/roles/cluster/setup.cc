@@ -104,6 +104,22 @@ pb::Config ReadExisting(const fs::path& file) {
   return config;
 }
 
+// It outlasts the authority. A folder of an older release has it only in what its clients go by.
+std::string OpenClusterId(const fs::path& folder, const Authority& authority) {
+  const fs::path file = folder / "authority/cluster-id";
+  if (fs::exists(file)) return ReadFile(file);
+  std::string id = ClusterIdFrom(authority.certificate());
+  for (const Role role : {Role::kReader, Role::kOperator}) {
+    const fs::path config = ClientConfigFile(folder, std::string(RoleName(role)));
+    const fs::path trusted = config.parent_path() / "authority.pem";
+    if (!fs::exists(config) || !fs::exists(trusted)) continue;
+    id = ReadExisting(config).client().cluster_id();
+    if (id.empty()) id = ClusterIdFrom(ReadFile(trusted));
+  }
+  WriteFileDurably(file, id);
+  return id;
+}
+
 void SetIfAbsent(const pb::TlsFiles& issued, pb::TlsFiles& setting) {
   if (setting.ByteSizeLong() == 0) setting = issued;
 }
@@ -123,6 +139,26 @@ struct Inheritance {
   std::map<std::string, Endpoint> moved_from;         // by node
   std::map<std::string, uint32_t> retention_minutes;  // the longest, by site
 };
+
+// A moved member gets its new seat from a quorum of those that stay.
+void RequireEtcdQuorumToStay(const pb::Cluster& cluster, const fs::path& folder,
+                             const Inheritance& inheritance) {
+  size_t members = 0;
+  size_t moved = 0;
+  for (const pb::Cluster::Node& node : cluster.nodes()) {
+    if (node.role() != "etcd" || !fs::exists(NodeConfigFile(folder, node.name()))) continue;
+    ++members;
+    moved += inheritance.moved_from.count(node.name());
+  }
+  if (moved < 2 || moved * 2 < members) return;
+  throw Error(
+      "--move: etcd would lose its quorum with {} of its {} members moved at once. Edit and move them one at "
+      "a "
+      "time, and restart the listed nodes in between. If their old places are gone, do so without the "
+      "restarts, "
+      "and then start all members with empty data folders",
+      moved, members);
+}
 
 // A move has to be asked for, as nodes without names take each other's when one is left out.
 Inheritance ReadInheritance(const pb::Cluster& cluster, const fs::path& folder,
@@ -179,7 +215,8 @@ class ClusterWriter {
         folder_(folder),
         secrets_(folder / "authority"),
         authority_(OpenAuthority(secrets_, "ripplemap")),
-        etcd_authority_(OpenAuthority(secrets_, "ripplemap-etcd")) {}
+        etcd_authority_(OpenAuthority(secrets_, "ripplemap-etcd")),
+        cluster_id_(OpenClusterId(folder, authority_)) {}
 
   void WriteNode(const pb::Cluster::Node& node, const Inheritance& inheritance) {
     pb::Config config = Begin(NodeConfigFile(folder_, node.name()), NewNodeConfig(cluster_, node));
@@ -227,6 +264,8 @@ class ClusterWriter {
     config.set_name(name);
     const std::string token = PutToken(role);
     if (config.client().token().empty()) config.mutable_client()->set_token(token);
+    if (config.client().cluster_id().empty() && cluster_id_ != ClusterIdFrom(authority_.certificate()))
+      config.mutable_client()->set_cluster_id(cluster_id_);
     SetIfAbsent(Issue(authority_, "", {role, name}, {}), *config.mutable_tls());
     Finish(config);
   }
@@ -288,6 +327,7 @@ class ClusterWriter {
   const fs::path secrets_;
   const Authority authority_;
   const Authority etcd_authority_;
+  const std::string cluster_id_;
   fs::path current_;
   pb::Config existing_;
   bool moved_ = false;  // the current node's certificates have its old address
@@ -301,6 +341,7 @@ std::vector<fs::path> WriteCluster(pb::Cluster cluster, const pb::Catalog& catal
   CompleteCluster(cluster, catalog);
   for (const pb::Catalog::Host& host : catalog.hosts()) AgentConfigFile(folder, host.name());
   const Inheritance inheritance = ReadInheritance(cluster, folder, moving);
+  RequireEtcdQuorumToStay(cluster, folder, inheritance);
   const std::map<fs::path, Turn> turns = EarlyTurns(cluster, folder, inheritance);
 
   CreatePrivateFolder(folder / "authority");

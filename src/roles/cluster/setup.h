@@ -1,6 +1,6 @@
 // A cluster's folder, as `ripplemap init` writes it:
 //   cluster.yaml       where the nodes live
-//   authority/         the keys that sign certificates, and the API's tokens
+//   authority/         the keys that sign certificates, the API's tokens, and the cluster's ID
 //   nodes/NAME/  agents/HOST/  clients/reader/  clients/operator/
 // Each of the last four holds config.yaml and all that it names, and works from any place.
 #pragma once

@@ -134,10 +134,45 @@ TEST_F(ClusterFolder, RenewsAnAuthoritySoThatOldAndNewNodesTrustEachOther) {
   EXPECT_NO_THROW(CheckCredentials(renewed));
 }
 
+TEST_F(ClusterFolder, ClientsKeepTheClustersIdWhenItsAuthorityIsRenewedOrReplaced) {
+  const fs::path secrets = folder_.path() / "authority";
+  const auto client = [&] { return LoadConfig(ClientConfigFile(folder_.path(), "reader")); };
+  Write();
+  EXPECT_EQ(client().client().cluster_id(), "") << "0.3.0's commands refuse the field";
+  const std::string id = ClusterIdFrom(LoadCredentials(client().tls()).authority);
+
+  const Authority due("ripplemap", 30);
+  WriteFile(secrets / "ripplemap.pem", due.certificate());
+  WriteFile(secrets / "ripplemap.key", due.key());
+  Write();
+  EXPECT_EQ(client().client().cluster_id(), id);
+  for (const fs::path& lost : {secrets, folder_.path() / "clients"}) {
+    fs::remove_all(lost);
+    Write();
+    EXPECT_EQ(client().client().cluster_id(), id);
+  }
+}
+
 TEST_F(ClusterFolder, RefusesToMoveANodeSilently) {
   Write();
   cluster_.mutable_nodes(0)->set_address("10.0.0.2");
   EXPECT_THAT([&] { Write(); }, FailsWith("etcd-1 was at 10.0.0.1:7410"));
+}
+
+TEST_F(ClusterFolder, RefusesToMoveEtcdsQuorumAtOnce) {
+  Add("etcd", "east", "10.0.0.3");
+  Add("etcd", "east", "10.0.0.4");
+  Write();
+  const auto move = [&](const std::set<std::string>& names) {
+    return WriteCluster(cluster_, catalog_, folder_.path(), names);
+  };
+  cluster_.mutable_nodes(8)->set_port(9000);
+  cluster_.mutable_nodes(9)->set_port(9000);
+  EXPECT_THAT([&] { move({"etcd-2", "etcd-3"}); }, FailsWith("one at a time"));
+  cluster_.mutable_nodes(9)->clear_port();
+  EXPECT_NO_THROW(move({"etcd-2", "etcd-3"}));
+  cluster_.mutable_nodes(9)->set_port(9000);
+  EXPECT_NO_THROW(move({"etcd-3"}));
 }
 
 TEST_F(ClusterFolder, AMovedNodeKeepsItsEditedSettings) {
