@@ -1,6 +1,6 @@
 # A request that calls its service's second port twice earns twice
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester of the budget (a model), while checking [the bound on ports](exchanges-that-are-not-requests.md).
 
@@ -26,6 +26,8 @@ The first builds didn't load: the unrolled loops took 328 bytes of stack. The bo
 
 **Cost.** An account takes the same 33 KB. Each connection reads its process's family once, and a local call takes one more look-up when it earns. An own port gets at most about 55 holds a minute.
 
-**Limits.** See [calls through a local proxy, on the only port and from other instances](own-calls-through-a-local-proxy.md). A request whose own calls are over a second apart may be held at each.
+**Limits.** See [calls through a local proxy, on the only port and from other instances](own-calls-through-a-local-proxy.md).
+
+**Still open.** A request whose own calls are over a second apart may be held at each (`KnownIssue.ARequestWhoseOwnCallsAreOverASecondApartIsHeldAtEach`). Nothing shows which request made a call, and a longer rest only moves the line.
 
 **Tests.** `AlikeTest.AnInstancesCallsToItselfPayForNoMoreHolds`, `IfAllCallsMayBeItsOwnTheQuietestPortPays`, `HoldsOnOwnCallsAreOverASecondApart`, and `OwnCallsTest.*` with real sockets.

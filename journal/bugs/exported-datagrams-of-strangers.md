@@ -31,6 +31,7 @@ At first it still did at a floating address. There the verdict now depends on wh
 
 **What can't be fixed.** At a port that never replies, the records of a dropped sender and of a true one are the same, so any rule treats them alike. Cutting both would cut every sender to syslog.
 `KnownIssue.AnExporterCannotTellAStrangerAtAPortThatNeverReplies` shows it. So do `AStrangerAtAStandbyInstanceIsNotAdmitted` and `AStrangerIsNotAdmittedAfterTheAgentHasBeenDownFor12Hours`: each has the records of a true sender's passing test, and demands the opposite verdict.
+A sender with records of its own is in the same doubt [5 minutes after the server's agent has stopped](dead-agent-stayed-watched.md).
 Asking whether a host's exporter sees both directions would settle only the standby, and wrongly for an exporter that filters by port.
 
 **Tests.** `ExportedClients.*`, `test_one_way_datagrams_pass_except_where_a_client_would_be_answered`, `test_one_way_datagrams_pass_at_a_floating_address_unless_its_holder_replies`, `PerimeterTest.OneWaySendersAreAdmittedToUdpAloneAndNeverInSilence`, `AnUnansweredSenderIsNamedAndGetsInOnlyByAnEditedReview`,

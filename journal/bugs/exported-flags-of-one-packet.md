@@ -1,5 +1,5 @@
 # Completed calls were stored as refused when an exporter gave only the first packet's flags
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester of the inputs (a model), in a real MikroTik capture: the client's record has SYN alone with 58 packets, and the answer SYN-ACK with 79,724 bytes.
 
@@ -14,7 +14,8 @@ A bare SYN-ACK with no counts is doubted, as `flags unclear`. With the same inpu
 **Wrong turns.** A bound on the mean packet size alone fails: a client that downloads sends 52-byte ACKs, smaller than its SYN. Our first version printed the inferred flags from `flows decode`,
 which changed 15 records in four real captures into something that their exporters never sent. It prints the flags as sent, and `"established":true`.
 
-**What is left.** A blocked client that drops TCP options from its later SYNs passes for connected on such an exporter. A call of 400 ms or more whose few small packets happen to average an even whole number passes for refused, unless the server's direction shows it.
+**Still open.** A blocked client that drops TCP options from its later SYNs passes for connected on such an exporter. A call of 400 ms or more whose few small packets happen to average an even whole number passes for refused, unless the server's direction shows it.
+Each has the counts and flags of the other kind. `KnownIssue.CountsMisjudgeSomeRecordsWithTheFlagsOfOnePacket` shows both.
 
 **Test.** `Decoding.CountsTellACallFromARefusalUntilFlagsAreSeenToBeMerged`, `FlowLines.AnEstablishedConnectionIsNoRefusalWhateverItsFlags`.
 

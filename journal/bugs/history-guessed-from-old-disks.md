@@ -1,6 +1,6 @@
 # Version numbers went back, and a pause vanished, when the controllers had only old disks
 
-State: fixed
+State: partly fixed
 
 **Found** by an independent tester of versions and history (a model), in two ways. With all controllers' and etcd's disks put back from copies, a
 client read version 14 and then 2. With one machine off for a while and the other two disks lost, the runbook's own steps gave 15 and then 3. Both
@@ -27,5 +27,5 @@ an operator with no controller to stop the collectors. A pause now needs none.
 **Cost.** A controller that has just started serves no map and no status until half of some site's collectors have answered once. A command's
 confirmation waits up to 0.2 s for a collector. Each collector syncs one small file for each version.
 
-**Limits.** The collectors hear of a version just after it is in force, and not at all while they are down. A rollback that loses only such versions
-goes unseen. While no collector answers a newly started controller, it shows its settings unchecked, since a pause must read them first.
+**Still open.** The collectors hear of a version just after it is in force, and not at all while they are down. A rollback that loses only such versions
+goes unseen, since no disk has them (`KnownIssueOfOldDisks.VersionsThatNoCollectorHeardOfAreNotUsedAgain`). While no collector answers a newly started controller, it shows its settings unchecked, since a pause must read them first.

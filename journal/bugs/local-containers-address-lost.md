@@ -16,6 +16,6 @@ State: fixed
 
 **Fix.** A call between two containers of a host has the caller's own address at both ends. Every kind of record keeps an unlisted source on its host. The map keeps the latest 1,024.
 
-**Tests.** `ContainerTest.AMasqueradedCallToANeighbourHasItsOwnAddressAtBothEnds`, `Resolve.SoDoesOneThatSendsNoMessage`, `Mapping.EachOfAHostsContainersIsListedButOnlyTheLatestOfAProxysClients`.
+**Tests.** `ContainerTest.AMasqueradedCallToANeighbourHasItsOwnAddressAtBothEnds`, `Resolve.AContainerThatSendsNoMessageNamesItsAddress`, `Mapping.EachOfAHostsContainersIsListedButOnlyTheLatestOfAProxysClients`.
 
 **Cost.** A transparent proxy adds up to 1,280 addresses to the map for each callee, and its new ones count as a change. One catalog lookup for each census entry and each call with no message; not measured.

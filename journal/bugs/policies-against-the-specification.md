@@ -1,7 +1,7 @@
 # The Kubernetes policies did other things than their verdicts said
 State: fixed
 
-**Found by** a reading of the writer against the NetworkPolicy rules (a model). No cluster was at hand, so nothing here was tried on one.
+**Found by** a reading of the writer against the NetworkPolicy rules (a model). No cluster was at hand, so nothing here was tried on one. The README says so among its known issues. That line has no test that is expected to fail, since no failure is known.
 
 | how it would show | cause | fix |
 | --- | --- | --- |

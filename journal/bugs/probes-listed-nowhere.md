@@ -10,4 +10,4 @@ State: fixed
 **Fix.** The client reports it as unconfirmed, like an unanswered datagram. The map lists it if the server has a host with no agent, unless the host has other calls to that service. Without that last rule, each pool that opened a
 connection just before a span's end would add a call with no owner.
 
-**Test.** `Resolve.AConnectionWithNoMessageIsAProbeAtItsClient`, with `Datagrams.ToAServerWithNoAgentAreListed` for the listing. It has no cost worth measuring.
+**Test.** `Resolve.AConnectionWithNoMessageIsAProbeAtItsClient`, with `Datagrams.ToAServerWithNoAgentAreListedInDoubt` for the listing. It has no cost worth measuring.

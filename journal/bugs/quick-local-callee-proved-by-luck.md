@@ -15,7 +15,7 @@ About 70% of the wins then count, from the first span that is rehearsed.
 **A second cause** showed once that was mended. softflowd merges two connections that use one port within a second or two, and their record is that of one long connection. If it crosses a span's end, no race can be won for two spans.
 Bets went on there, so each sham passed for a mark, and took back what the test had gained. No bet is now made while a call from before the span is open. Such spans still cost their time.
 
-**Tests.** `HostRacesTest.AQuickServiceBehindANeighbourIsProvedToCallOnceItsAnswersAreShownNotToMoveTheCalls` and `NoBetIsLostWhileAnOlderConnectionEndsEveryRace`.
+**Test.** `HostRacesTest.NoBetIsLostWhileAnOlderConnectionEndsEveryRace`.
 
 **Cost.** One more search of the doors for each local request that is raced with `connections`.
 

@@ -8,7 +8,7 @@ State: fixed
 0.3.0 proved that call in 25 s. With the bound it was unproved after 301 s: none of the quiet port's 1,432 requests were held, and 219 of the busy port's. The same requests sent to the busy port gave a proof in 68 s.
 In a scene with an agent at the callee, holds on its replies proved the call in 115 s, against 28 s.
 
-**Cause.** `AlikeCountsCover` wants all of the instance's holds to fit in 2% of the held port's requests. That is 6 a minute for the quiet port, and the busy one may spend about 68. By the time the quiet port has the 50 requests for one hold, the busy port has spent about 10.
+**Cause.** The bound on ports wants all of the instance's holds to fit in 2% of the held port's requests. That is 6 a minute for the quiet port, and the busy one may spend about 68. By the time the quiet port has the 50 requests for one hold, the busy port has spent about 10.
 We had expected a quiet port to wait only until the busy one's calls were proved. But a plan is for the whole instance, so the unproved call keeps the busy port's holds going.
 
 **Fix.** The old rule was stronger than its argument. The same requests may cross any set of ports, so the holds on each set must fit the budget of that set's busiest port. The busy port's holds then count against the whole, but not against the quiet port's own 2%.

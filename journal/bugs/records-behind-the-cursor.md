@@ -1,6 +1,6 @@
 # Records that came after their span's turn never reached the map
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester of flow exports (a model). The first way was a regression against 0.3.0.
 
@@ -25,4 +25,5 @@ That brought an exporter's [dropped datagrams](exported-datagrams-of-strangers.m
 
 **Cost.** Each minute is listed about three more times, on a thread of its own. Up to 9 KiB for each host. A span that is read late is not tested, so a collector's stop costs its exported hosts `delay_seconds` of testing.
 
-**Limits,** from reading. A record that comes behind the cursor is missed if no detector runs in the next 15 minutes.
+**Still open.** A record that comes behind the cursor is missed if no detector runs in the next 15 minutes (`KnownIssue.ALateRecordIsReadThoughNoDetectorRunsForOver15Minutes`).
+A fix needs the map to save when changes were last looked at, which we have not tried.

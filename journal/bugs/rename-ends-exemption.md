@@ -1,6 +1,6 @@
 # Renaming an exempt service ended its exemption
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester (a model), once.
 

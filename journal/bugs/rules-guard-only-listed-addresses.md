@@ -39,10 +39,10 @@ that is no veth or tap, and those are spared (`test_egress_spares_a_machine_that
 
 **Still open**, each with a test there that is expected to fail. In each, two hosts need opposite verdicts on one packet, and nothing that a rule can read tells them apart.
 
-- That gap. Take a host that is listed by IPv4, and a first packet that comes by IPv6. A rule can ask the routing table only about the packet's own addresses, and it has learned nothing yet. The same packet must pass at another machine.
+- That gap (`test_an_unlisted_address_is_guarded_before_its_host_has_sent_anything`). Take a host that is listed by IPv4, and a first packet that comes by IPv6. A rule can ask the routing table only about the packet's own addresses, and it has learned nothing yet. The same packet must pass at another machine.
   We built a probe that writes a listed address into the packet, asks the routing table, and writes the old one back. It refused the first IPv4 stranger, and the first IPv6 one got in. We left it out: it rewrites allowed packets, once for each host of the perimeter on a machine that is none of them.
 - A machine that reaches a bridge through a veth or a tap, as with a VPN, looks like the host's own guest (`test_egress_spares_an_unlisted_machine_behind_a_veth`).
-- A container's own address, if the catalog lacks it. A direct call looks the same whether the published port leads to that container or to its neighbour. Only the NAT rules say which, and no rule can read another. We built rules that tag calls to the published port, and guard whatever those are led to.
+- A container's own address, if the catalog lacks it (`test_a_container_that_the_catalog_lacks_is_guarded_at_its_own_address`). A direct call looks the same whether the published port leads to that container or to its neighbour. Only the NAT rules say which, and no rule can read another. We built rules that tag calls to the published port, and guard whatever those are led to.
   They refused the stranger after a client's first call. It got in before that, and again after each reload. When the address went to an unguarded service, that one's direct client was cut, which no dry run could show. So we left them out.
   An address that an agent put in the file would cut such a successor until the rules are written again.
 

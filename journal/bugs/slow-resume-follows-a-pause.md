@@ -1,6 +1,6 @@
 # A resume that was slow to reach a controller overrode a pause made meanwhile
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester of versions and history (a model), with the first controller frozen. A slow `budget X full` undid an exemption likewise.
 

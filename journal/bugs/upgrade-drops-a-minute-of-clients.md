@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A detector that takes over a host reads its last minute again for who called, like [late records](records-behind-the-cursor.md).
 
-**Test.** `Detecting.ANewDetectorReadsLateRecordsAndTheLastMinuteAgain`.
+**Test.** `Detecting.ANewDetectorReadsOnceAllThatHasLatelyComeBehindItsPosition`.
 
 **Cost.** 12 more spans are read whenever a host moves.

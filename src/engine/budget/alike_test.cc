@@ -195,6 +195,20 @@ TEST(AlikeTest, HoldsOnOwnCallsAreOverASecondApart) {
   EXPECT_EQ(instance.LongestHold(instance.OwnCall(8000)), kPairedHoldUs);
 }
 
+// One request makes both calls.
+TEST(KnownIssue, ARequestWhoseOwnCallsAreOverASecondApartIsHeldAtEach) {
+  Instance instance;
+  instance.Earn(instance.Like(443), 50);
+  instance.Earn(instance.OwnCall(8000), 100);
+  ASSERT_EQ(instance.Spend(instance.OwnCall(8000)), 1U);
+  instance.Wait(2000000);
+  instance.Earn(instance.Like(443), 50);
+  instance.Earn(instance.OwnCall(8000), 100);
+  const bool held_again =
+      instance.LongestHold(instance.OwnCall(8000)) != 0 && instance.Spend(instance.OwnCall(8000)) != 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(held_again), "held_again");
+}
+
 // In a minute of 5 requests a second.
 uint32_t HoldsOnAQuietPort(uint32_t busy_rate) {
   Instance instance;

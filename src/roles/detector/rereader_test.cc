@@ -1,4 +1,6 @@
 // Records that get no turn are still read for who called.
+#include <gtest/gtest-spi.h>
+
 #include "roles/detector/detector_fixture.h"
 
 namespace ripplemap::detector {
@@ -132,6 +134,37 @@ TEST_F(Detecting, AHostWhoseClockIsSetBackStillTellsWhoCalled) {
   RunThrough(72);
   EXPECT_EQ(late_[1].size(), 24);
   EXPECT_EQ(counted_[1], AllThrough(48));
+}
+
+using KnownIssue = Detecting;
+
+TEST_F(KnownIssue, ALateRecordIsReadThoughNoDetectorRunsForOver15Minutes) {
+  site("east").has_visitors = true;
+  RunThrough(30);
+  detectors_.clear();
+  site("east").AddPiece(kStart + 1, /*complete=*/false);
+  RunThrough(300);
+  late_ = {};
+  ReplaceDetector("d2");
+  RunThrough(400);
+  ASSERT_EQ(counted_[0].back(), 400);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(late_[0], testing::Contains(1)), "late_");
+}
+
+TEST_F(KnownIssue, SpansThatWereOutOfReachAreReadThoughTheDetectorChanges) {
+  site("east").has_visitors = true;
+  RunThrough(30);
+  ASSERT_TRUE(unread_pasts_.empty());
+  site("east").unreachable = {"c1", "c2"};
+  site("east").off = {kStart + 32, kStart + 34};
+  RunThrough(400);
+  ReplaceDetector("d2");
+  RunThrough(420);
+  site("east").unreachable = {};
+  site("east").off = {};
+  RunThrough(460);
+  ASSERT_EQ(counted_[0].back(), 460);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(late_[0], testing::Contains(32)), "late_");
 }
 
 }  // namespace

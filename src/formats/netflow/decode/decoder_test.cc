@@ -1,6 +1,7 @@
 #include "formats/netflow/decode/decoder.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "formats/netflow/decode/builder.h"
 #include "formats/netflow/decode/handshake.h"
@@ -185,6 +186,20 @@ TEST_F(Decoding, CountsTellACallFromARefusalUntilFlagsAreSeenToBeMerged) {
   EXPECT_STREQ(message_.doubt, "flags unclear");
   record(TH_SYN | TH_ACK | TH_FIN, 5, 403);
   EXPECT_TRUE(Refused(record(TH_SYN, 3, 152)));
+}
+
+using KnownIssue = Decoding;
+
+TEST_F(KnownIssue, CountsMisjudgeSomeRecordsWithTheFlagsOfOnePacket) {
+  const auto refused = [&](uint32_t packets, uint32_t octets) {
+    return Refused(One({{12, 4}, kPort, {11, 2}, {4, 1}, {6, 1}, {2, 4}, {1, 4}},
+                       Bytes(1, 8) + Bytes(IPPROTO_TCP, 1) + Bytes(TH_SYN, 1) + Bytes(packets, 4) +
+                           Bytes(octets, 4)));
+  };
+  const bool short_call = refused(5, 60 + 52 + 84 + 52 + 52);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(short_call), "short_call");
+  const bool blocked_client = refused(3, 52 + 52 + 48);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(blocked_client), "blocked_client");
 }
 
 TEST_F(Decoding, AV5StartIsFineOnlyIfItsHeadersTimeKeepsStepWithItsUptime) {

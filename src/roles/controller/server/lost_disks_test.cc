@@ -1,4 +1,6 @@
 // Whole clusters whose disks are lost or old, and the ways back.
+#include <gtest/gtest-spi.h>
+
 #include "roles/collector/testing/test_agent.h"
 #include "roles/controller/server/test_controllers.h"
 
@@ -107,6 +109,24 @@ TEST_F(Controllers, OnDisksFromThePastTheyRefuseUntilToldToGoOn) {
   EXPECT_GT(Client(Role::kReader)->GetMap(kNewestVersion)->version(), seen);
   EXPECT_TRUE(Client(Role::kReader)->GetSettings().policy().paused());
   EXPECT_FALSE(running_[0]->controller.Restore({}).replaced());
+}
+
+using KnownIssueOfOldDisks = Controllers;
+
+TEST_F(KnownIssueOfOldDisks, VersionsThatNoCollectorHeardOfAreNotUsedAgain) {
+  AwaitWitnesses();
+  for (size_t i = 0; i < site_.size(); ++i) site_.Crash(i);
+  Disks old{.etcd = etcd_.contents()};
+  for (size_t i = 0; i < running_.size(); ++i) old.files.push_back(machines_[i].disk.files());
+  for (int services = 3; services < 9; ++services) {
+    const uint32_t before = Version();
+    Client(Role::kOperator)->ApplyCatalog(SmallCatalog(services));
+    ASSERT_TRUE(Eventually([&] { return Version() > before; }));
+  }
+  const uint32_t seen = Client(Role::kReader)->GetMap(kNewestVersion)->version();
+  RollBack(old);
+  const uint32_t served = Client(Role::kReader)->GetMap(kNewestVersion)->version();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(served, seen), "seen");
 }
 
 TEST_F(Controllers, StartedWithoutCollectorsTheyTakeAPauseButServeNoMap) {
