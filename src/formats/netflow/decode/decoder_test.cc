@@ -192,9 +192,9 @@ using KnownIssue = Decoding;
 
 TEST_F(KnownIssue, CountsMisjudgeSomeRecordsWithTheFlagsOfOnePacket) {
   const auto refused = [&](uint32_t packets, uint32_t octets) {
-    return Refused(One({{12, 4}, kPort, {11, 2}, {4, 1}, {6, 1}, {2, 4}, {1, 4}},
-                       Bytes(1, 8) + Bytes(IPPROTO_TCP, 1) + Bytes(TH_SYN, 1) + Bytes(packets, 4) +
-                           Bytes(octets, 4)));
+    return Refused(
+        One({{12, 4}, kPort, {11, 2}, {4, 1}, {6, 1}, {2, 4}, {1, 4}},
+            Bytes(1, 8) + Bytes(IPPROTO_TCP, 1) + Bytes(TH_SYN, 1) + Bytes(packets, 4) + Bytes(octets, 4)));
   };
   const bool short_call = refused(5, 60 + 52 + 84 + 52 + 52);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(short_call), "short_call");

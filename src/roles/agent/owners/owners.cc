@@ -95,7 +95,8 @@ void Owners::Add(const Sighting& sighting) {
       entries_[sighting.owner] = {.sender = sender,
                                   .process = tree_.Add(sighting.lineage, sender.network, answered, seen),
                                   .place = PlaceIn(sighting)};
-  entry.redirected = answered && sender.in_container == 0 && answered->first == wire && !IsHosts(wire.address);
+  entry.redirected =
+      answered && sender.in_container == 0 && answered->first == wire && !IsHosts(wire.address);
   NoteInterception(entry);
   NameIfRedirected(entry, seen);
   Resolve(entry, seen);
