@@ -1,4 +1,6 @@
 // Reports that are incomplete, late or read again list their clients, and count nothing.
+#include <gtest/gtest-spi.h>
+
 #include "engine/mapper/shards.h"
 #include "engine/mapper/test_clients.h"
 
@@ -32,6 +34,20 @@ TEST_F(Clients, OfALateReportAreListedAndShutOutNoOther) {
   EXPECT_TRUE(mapper_->Absorb(ReportOf(kData)));
   Pass(kMinute);
   EXPECT_THAT(Seen(), Contains("11.0.0.1 > store"));
+}
+
+using KnownIssueOfClients = Clients;
+
+TEST_F(KnownIssueOfClients, OneThatAClockOverADaySlowHasRecordedIsListed) {
+  Pass(2 * kDay);
+  pb::HostReport late;
+  late.set_host(kData);
+  late.set_span(span_ - 25 * kHour / kSpanLength);
+  late.set_late(true);
+  *late.mutable_sightings()->add_flows() = VisitTo(kStore);
+  mapper_->Absorb(SplitReport(late, 1)[0]);
+  Pass(kMinute);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Seen(), Contains("11.0.0.1 > store")), "11.0.0.1");
 }
 
 TEST_F(Clients, WhoseOnlyReportWasLateOutlastARestart) {

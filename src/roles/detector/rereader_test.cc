@@ -151,6 +151,15 @@ TEST_F(KnownIssue, ALateRecordIsReadThoughNoDetectorRunsForOver15Minutes) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(late_[0], testing::Contains(1)), "late_");
 }
 
+TEST_F(KnownIssue, ARecordThatIsDatedAheadIsReadBeforeItsTimeComes) {
+  constexpr SpanId kAhead = 2 * kHour / kSpanLength;
+  site("east").has_visitors = true;
+  RunThrough(30);
+  site("east").AddPiece(kStart + kAhead, /*complete=*/true);
+  RunThrough(200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(late_[0], testing::Contains(kAhead)), "late_");
+}
+
 TEST_F(KnownIssue, SpansThatWereOutOfReachAreReadThoughTheDetectorChanges) {
   site("east").has_visitors = true;
   RunThrough(30);
