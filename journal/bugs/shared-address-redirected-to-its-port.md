@@ -1,6 +1,6 @@
 # A service behind a redirect to the same port had no process
 
-State: fixed
+State: partly fixed
 
 **Found by** an independent tester of perimeters (a model).
 
@@ -19,6 +19,9 @@ The name is withdrawn if it leads to a container or another port, or if that por
 - It missed a server whose workers close the listener, as PostgreSQL's do.
 
 Taking every listed shared address for a listener's, with no answer, is wrong where the host leads it elsewhere. Naming only the owner of each span's requests would leave the calls of quiet spans with no service.
+
+**Still open.** The host's own calls to that address are seen on loopback, after NAT, as calls to 127.0.0.1, whichever port they are led to. If no other host calls, the process never answers under the address, so neither it nor those calls have the service.
+They are listed as unexplained (`KnownIssueOfRedirects.ASharedAddressThatOnlyItsOwnHostCallsBelongsToItsProcess`). A fix needs translations on loopback, which we have not tried. Listing the bare port too avoids it.
 
 **Tests.** `RedirectTest.*`, `ProcessTreeTest.ANameWithTheSamePortGoesToTheServerOfAWorkerUntilItIsTakenBack` and `AndIsLostToAnotherPortForGood`.
 

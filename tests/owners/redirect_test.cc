@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "mesh/lab/sandbox.h"
 #include "tests/owners/fixture.h"
 
@@ -92,6 +94,17 @@ TEST_F(RedirectTest, AStandInLosesTheAddressOnceItLeadsToAContainer) {
   Call(kShared);
   WatchFor(kDrainTime / 2);
   EXPECT_TRUE(WatchUntil([&] { return !CallerHasSharedAddress(); }));
+}
+
+using KnownIssueOfRedirects = RedirectTest;
+
+TEST_F(KnownIssueOfRedirects, ASharedAddressThatOnlyItsOwnHostCallsBelongsToItsProcess) {
+  ListSharedAddress();
+  AddNatRule("output", "ip daddr 10.96.0.10 tcp dport 80 redirect");
+  ShellIn(kHost, "ip route add 10.96.0.10 via 10.9.0.1");
+  ASSERT_EQ(Start(kHost, "ask_times 3 80 10.96.0.10").Wait(kMinute), 0);
+  ASSERT_TRUE(WatchUntil([&] { return ServerAt("127.0.0.1") != nullptr; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(CallerHasSharedAddress()), "CallerHasSharedAddress");
 }
 
 }  // namespace
