@@ -45,12 +45,14 @@ class Detecting : public testing::Test {
     counted_ = saved_;
     late_ = {};
     unread_pasts_ = saved_unread_pasts_;
+    swept_at_ = saved_swept_at_;
     leader_.emplace(clock_, ++term_, 1, std::make_shared<const Catalog>(catalog), LastCounted(), 1,
-                    unread_pasts_);
+                    unread_pasts_, swept_at_);
   }
 
   void Save() {
     saved_unread_pasts_ = unread_pasts_;
+    saved_swept_at_ = swept_at_;
     saved_ = counted_;
     leader_->SetSaved(LastCounted());
   }
@@ -77,6 +79,8 @@ class Detecting : public testing::Test {
       for (const pb::DividedReport& report : leader_->TakeReports()) {
         if (report.ends_past()) {
           unread_pasts_.erase(report.host());
+        } else if (report.swept_at_us() > 0) {
+          swept_at_[report.host()] = report.swept_at_us();
         } else {
           (report.late() ? late_ : counted_)[report.host()].push_back(report.span() - kStart);
         }
@@ -103,6 +107,7 @@ class Detecting : public testing::Test {
   std::map<std::string, Detector> detectors_;
   std::array<std::vector<SpanId>, 2> counted_, saved_, late_;
   std::set<HostId> unread_pasts_, saved_unread_pasts_ = {0, 1};
+  std::vector<Micros> swept_at_, saved_swept_at_ = {0, 0};
 };
 
 }  // namespace ripplemap::detector

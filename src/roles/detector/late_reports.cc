@@ -29,6 +29,11 @@ void LateReports::EndPast(HostId host) {
   entries_.back().ends_past = true;
 }
 
+void LateReports::EndSweep(HostId host, Micros swept_at) {
+  Add(host, 0, {});
+  entries_.back().swept_at = swept_at;
+}
+
 bool LateReports::full() const {
   return entries_.size() >= kMostWaiting && last_serial_ - taken_serial_ >= kMostWaiting;
 }
@@ -39,6 +44,7 @@ void LateReports::AddTo(pb::SyncRequest& request, uint32_t shards) const {
     if (entry.serial <= taken_serial_ || bytes >= kBytesPerRequest) continue;
     pb::DividedReport& divided = *request.add_late_reports() = DivideReport(entry.report, shards);
     divided.set_ends_past(entry.ends_past);
+    divided.set_swept_at_us(entry.swept_at);
     bytes += divided.ByteSizeLong();
     request.set_late_serial(entry.serial);
   }

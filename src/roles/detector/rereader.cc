@@ -15,6 +15,8 @@ constexpr SpanId kMinuteSpans = kMinute / kSpanLength;
 static_assert(kMinuteSpans <= SiteClient::kMaxListedSpans);
 // A collector counts a change's age from when the question reaches it.
 constexpr Micros kSlack = 5 * kSecond;
+// Another detector's clock timed the last sweep.
+constexpr Micros kClockSlack = 2 * kMinute;
 constexpr SpanId kDaySpans = kDay / kSpanLength;
 
 SpanId MinuteOf(SpanId span) { return span - span % kMinuteSpans; }
@@ -33,8 +35,10 @@ Rereader::Rereader(std::string name, Site& site, Workload& workload, const Clock
 
 void Rereader::Step() {
   const bool looks = clock_.Steady() >= next_look_;
-  if (!gone_through_.empty() && due_.empty() && failed_.empty() && partly_seen_.empty())
-    FinishPasts(workload_.WholeView());
+  if (due_.empty() && failed_.empty() && partly_seen_.empty()) {
+    if (!gone_through_.empty()) FinishPasts(workload_.WholeView());
+    if (known_until_ >= next_sweep_) FinishSweep(workload_.WholeView());
+  }
   const bool idle = due_.empty() && newcomers_.empty() && history_hosts_.empty();
   if ((!looks && idle) || !workload_.TakesLateReports()) return;
   Workload::View view = workload_.WholeView();
@@ -64,7 +68,6 @@ SpanId Rereader::FirstUnsought(const Workload::Cursor& cursor) const {
 void Rereader::FindDueMinutes(const Workload::View& view) {
   const Micros now = clock_.Steady();
   next_look_ = now + kPeriod;
-  Micros since = known_until_;
   std::map<HostId, Position> positions;
   std::set<SpanId> passed;
   Group unsought;
@@ -82,10 +85,16 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
     const bool is_new = before.analyzer.lock() != cursor.analyzer;
     if ((is_new || before.unplaced != cursor.unplaced) && FirstUnsought(cursor) < kMaxSpan)
       unsought[cursor.host] = positions[cursor.host];
-    if (is_new || before.site != cursor.site) since = std::min(since, now - kLookBack);
+    if (is_new || before.site != cursor.site) {
+      const Micros unswept = cursor.swept_at == 0 ? 0 : clock_.Now() - cursor.swept_at + kClockSlack;
+      known_until_ = std::min(known_until_, now - std::clamp(unswept, kLookBack, kDay));
+      next_sweep_ = now;
+    }
     pass(is_new || before.next == 0 ? cursor.next - kLookBack / kSpanLength : before.next, cursor.next);
     if (!is_new) pass(std::max(cursor.next, horizon_), horizon);
   }
+  // While collectors are missing, the older changes wait for them.
+  const Micros since = was_whole_ ? known_until_ : std::max(known_until_, now - kLookBack);
   bool whole = true;
   if (!positions.empty()) {
     Listing changes = site_.ListChanges(now - since + kSlack);
@@ -99,7 +108,8 @@ void Rereader::FindDueMinutes(const Workload::View& view) {
       missed_.clear();
     }
   }
-  known_until_ = whole ? now : std::max(known_until_, now - kLookBack);
+  if (whole && since == known_until_) known_until_ = now;
+  was_whole_ = whole;
   positions_ = std::move(positions);
   due_.merge(passed);
   Join(newcomers_, std::move(unsought));
@@ -135,6 +145,17 @@ void Rereader::FinishPasts(const Workload::View& view) {
       workload_.FinishPast(cursor, name_);
   }
   gone_through_.clear();
+}
+
+// Only for the hosts that the last look took in.
+void Rereader::FinishSweep(const Workload::View& view) {
+  next_sweep_ = known_until_ + kSweepPeriod;
+  for (const Workload::Cursor& cursor : view.cursors) {
+    const auto found = positions_.find(cursor.host);
+    if (found != positions_.end() && found->second.site == name_ && cursor.site == name_ &&
+        found->second.analyzer.lock() == cursor.analyzer)
+      workload_.FinishSweep(cursor, clock_.Now() - (clock_.Steady() - known_until_));
+  }
 }
 
 // One host's unreadable span holds up no other.

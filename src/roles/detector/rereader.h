@@ -17,8 +17,10 @@ namespace ripplemap::detector {
 class Rereader {
  public:
   static constexpr Micros kPeriod = 30 * kSecond;
-  // How old a change may be for a host's new detector to look into it.
+  // A host's new detector looks into all changes since the last sweep that the leader was told of, and at
+  // least into those of this long.
   static constexpr Micros kLookBack = 15 * kMinute;
+  static constexpr Micros kSweepPeriod = 5 * kMinute;
 
   // The references must outlive it. `name` is the site's.
   Rereader(std::string name, Site& site, Workload& workload, const Clock& clock);
@@ -40,6 +42,7 @@ class Rereader {
   void FindDueMinutes(const Workload::View& view);
   void ReadHistory(Workload::View view);
   void FinishPasts(const Workload::View& view);
+  void FinishSweep(const Workload::View& view);
   // Returns the next span after the minute in which the site may have any record.
   SpanId Reread(const Workload::View& view, SpanId first);
   // The host's spans from this one on will get their turn.
@@ -53,8 +56,10 @@ class Rereader {
   Site& site_;
   Workload& workload_;
   const Clock& clock_;
-  Micros next_look_ = 0;  // by the steady clock, like the next
-  Micros known_until_;
+  Micros next_look_ = 0;  // by the steady clock, like the next two
+  Micros known_until_;    // every earlier change has been found
+  Micros next_sweep_ = 0;
+  bool was_whole_ = true;  // the last look
   std::map<HostId, Position> positions_;
   std::set<SpanId> due_;  // minutes, by their first span
   std::set<SpanId> failed_;

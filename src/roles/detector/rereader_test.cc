@@ -136,9 +136,7 @@ TEST_F(Detecting, AHostWhoseClockIsSetBackStillTellsWhoCalled) {
   EXPECT_EQ(counted_[1], AllThrough(48));
 }
 
-using KnownIssue = Detecting;
-
-TEST_F(KnownIssue, ALateRecordIsReadThoughNoDetectorRunsForOver15Minutes) {
+TEST_F(Detecting, ALateRecordIsReadThoughNoDetectorRunsForOver15Minutes) {
   site("east").has_visitors = true;
   RunThrough(30);
   detectors_.clear();
@@ -148,19 +146,10 @@ TEST_F(KnownIssue, ALateRecordIsReadThoughNoDetectorRunsForOver15Minutes) {
   ReplaceDetector("d2");
   RunThrough(400);
   ASSERT_EQ(counted_[0].back(), 400);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(late_[0], testing::Contains(1)), "late_");
+  EXPECT_THAT(late_[0], testing::Contains(1));
 }
 
-TEST_F(KnownIssue, ARecordThatIsDatedAheadIsReadBeforeItsTimeComes) {
-  constexpr SpanId kAhead = 2 * kHour / kSpanLength;
-  site("east").has_visitors = true;
-  RunThrough(30);
-  site("east").AddPiece(kStart + kAhead, /*complete=*/true);
-  RunThrough(200);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(late_[0], testing::Contains(kAhead)), "late_");
-}
-
-TEST_F(KnownIssue, SpansThatWereOutOfReachAreReadThoughTheDetectorChanges) {
+TEST_F(Detecting, SpansThatWereOutOfReachAreReadThoughTheDetectorChanges) {
   site("east").has_visitors = true;
   RunThrough(30);
   ASSERT_TRUE(unread_pasts_.empty());
@@ -173,7 +162,32 @@ TEST_F(KnownIssue, SpansThatWereOutOfReachAreReadThoughTheDetectorChanges) {
   site("east").off = {};
   RunThrough(460);
   ASSERT_EQ(counted_[0].back(), 460);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(late_[0], testing::Contains(32)), "late_");
+  EXPECT_THAT(late_[0], testing::Contains(32));
+}
+
+TEST_F(Detecting, ALateRecordIsReadAfterAllButTheCollectorsWereDownForLong) {
+  site("east").has_visitors = true;
+  RunThrough(200);
+  Save();
+  detectors_.clear();
+  site("east").AddPiece(kStart + 1, /*complete=*/false);
+  RunThrough(500);
+  ChangeLeader();
+  ReplaceDetector("d2");
+  RunThrough(560);
+  EXPECT_THAT(late_[0], testing::Contains(1));
+  EXPECT_THAT(late_[0], testing::Not(testing::Contains(60))) << "swept before";
+}
+
+using KnownIssue = Detecting;
+
+TEST_F(KnownIssue, ARecordThatIsDatedAheadIsReadBeforeItsTimeComes) {
+  constexpr SpanId kAhead = 2 * kHour / kSpanLength;
+  site("east").has_visitors = true;
+  RunThrough(30);
+  site("east").AddPiece(kStart + kAhead, /*complete=*/true);
+  RunThrough(200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(late_[0], testing::Contains(kAhead)), "late_");
 }
 
 }  // namespace

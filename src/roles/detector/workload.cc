@@ -26,6 +26,7 @@ void Workload::Host::Follow(const pb::SyncReply::Assignment& assignment, Micros 
     *this = Host{.briefing = briefing, .records_per_s = records_per_s};
   }
   received = assignment.received();
+  swept_at = assignment.swept_at_us();
   unplaced = unplaced || assignment.past_unread() || (received < 0 && next == 0);
   if (received >= next) {
     next = received + 1;
@@ -120,6 +121,7 @@ Workload::View Workload::ViewOf(bool backlogged) const {
                             .searched = host.searched,
                             .recorded = host.recorded,
                             .silent_for = clock_.Steady() - host.recorded_at,
+                            .swept_at = host.swept_at,
                             .records_per_s = host.records_per_s.value_or(0)});
   }
   return view;
@@ -192,6 +194,11 @@ void Workload::FinishPast(const Cursor& cursor, const std::string& site) {
   Host* const host = Find(cursor);
   if (host != nullptr && host->past_read_at.insert(site).second && host->past_read_at.size() == sites_)
     late_.EndPast(cursor.host);
+}
+
+void Workload::FinishSweep(const Cursor& cursor, Micros swept_at) {
+  const std::scoped_lock lock(mutex_);
+  if (Find(cursor) != nullptr) late_.EndSweep(cursor.host, swept_at);
 }
 
 void Workload::NoteSearched(const Cursor& cursor, SpanId end) {

@@ -37,6 +37,7 @@ class Workload {
     SpanId searched = 0;                     // spans before this had nothing to read when last looked for
     SpanId recorded = -1;                    // the newest span that is known to have records
     Micros silent_for = 0;                   // since that was new
+    Micros swept_at = 0;                     // as in pb::SyncReply::Assignment
     double records_per_s = 0;
   };
   struct View {
@@ -62,7 +63,7 @@ class Workload {
   bool HasNews(const Cursor& cursor, const std::string& site, SpanId span, const HostSpanCopies& copies,
                Source source);
   bool TakesLateReports() const;
-  // The next six are ignored if the cursor is void. `portion` is what was read.
+  // The next seven are ignored if the cursor is void. `portion` is what was read.
   // The host's holds may go on for `read_for`, by when its next complete span is due.
   void Finish(const Cursor& cursor, pb::HostReport report, Portion portion, size_t records, Micros read_for);
   // For a span that was not tested. A report goes out only if there are sightings.
@@ -72,6 +73,8 @@ class Workload {
                   pb::HostSummary sightings);
   // An unplaced host's last day has been read at one site. The leader is told once that holds for all.
   void FinishPast(const Cursor& cursor, const std::string& site);
+  // All that had come out of turn to the host's site by that time of day has been read.
+  void FinishSweep(const Cursor& cursor, Micros swept_at);
   void NoteSearched(const Cursor& cursor, SpanId end);
   // If that is news, all the spans that are not done are searched again.
   void NoteRecorded(const Cursor& cursor, SpanId span);
@@ -89,6 +92,7 @@ class Workload {
     SpanId forgotten = -1;   // the last span whose report this detector could not send again
     std::deque<pb::HostReport> reports;
     bool unplaced = false;
+    Micros swept_at = 0;
     std::set<std::string> past_read_at;
     std::map<std::string, ReadSpans> read;  // by site
     std::optional<double> records_per_s;

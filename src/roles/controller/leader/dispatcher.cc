@@ -26,7 +26,8 @@ constexpr size_t kWaitingReportsPerHost = 24;
 
 Dispatcher::Dispatcher(const Clock& clock, uint64_t term, uint64_t lineage,
                        std::shared_ptr<const Catalog> catalog, const std::vector<SpanId>& saved,
-                       uint32_t shards, const std::set<HostId>& unread_pasts)
+                       uint32_t shards, const std::set<HostId>& unread_pasts,
+                       const std::vector<Micros>& swept_at)
     : clock_(clock),
       term_(term),
       lineage_(lineage),
@@ -37,6 +38,7 @@ Dispatcher::Dispatcher(const Clock& clock, uint64_t term, uint64_t lineage,
     Host& host = hosts_.at(id);
     host.received = host.saved = saved[id];
     host.past_unread = unread_pasts.contains(id);
+    if (id < swept_at.size()) host.swept_at = swept_at[id];
   }
 }
 
@@ -75,6 +77,7 @@ pb::SyncReply Dispatcher::Sync(const std::string& detector, pb::SyncRequest requ
     assignment.set_received(hosts_[id].received);
     assignment.set_saved(hosts_[id].saved);
     assignment.set_past_unread(hosts_[id].past_unread);
+    assignment.set_swept_at_us(hosts_[id].swept_at);
   }
   reply.set_briefing_serial(same_term ? request.briefing_serial() : 0);
   Brief(detector, reply);
@@ -103,6 +106,7 @@ void Dispatcher::Receive(const std::string& detector, pb::SyncRequest& request) 
   for (pb::DividedReport& report : *request.mutable_late_reports()) {
     if (!is_sound(report)) continue;
     if (report.ends_past()) hosts_[report.host()].past_unread = false;
+    if (report.swept_at_us() > 0) hosts_[report.host()].swept_at = report.swept_at_us();
     reports_.push_back(std::move(report));
   }
   for (pb::DividedReport& report : *request.mutable_reports()) {

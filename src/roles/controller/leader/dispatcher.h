@@ -26,11 +26,11 @@ class Dispatcher {
   // A new leader waits this long for the detectors to say which hosts they already have.
   static constexpr Micros kRollCall = 3 * kSecond;
 
-  // `saved` has the last span of each host in the state that the leader starts from. `unread_pasts` is as
+  // `saved` has the last span of each host in the state that the leader starts from. The last two are as
   // in pb::SavedSpans.
   Dispatcher(const Clock& clock, uint64_t term, uint64_t lineage, std::shared_ptr<const Catalog> catalog,
-             const std::vector<SpanId>& saved, uint32_t shards = 1,
-             const std::set<HostId>& unread_pasts = {});
+             const std::vector<SpanId>& saved, uint32_t shards = 1, const std::set<HostId>& unread_pasts = {},
+             const std::vector<Micros>& swept_at = {});
 
   pb::SyncReply Sync(const std::string& detector, pb::SyncRequest request);
 
@@ -64,6 +64,7 @@ class Dispatcher {
     SpanId received = -1;
     SpanId saved = -1;
     bool past_unread = true;
+    Micros swept_at = 0;
     Micros read_until = 0;  // by the steady clock
     std::string briefing;
     uint64_t briefing_serial = 0;  // unique; 0 while there is no briefing

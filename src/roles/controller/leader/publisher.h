@@ -22,7 +22,8 @@ struct Edition {
   Packs packs;
   std::optional<pb::VersionSummary> changes;
   std::vector<SpanId> saved_spans;
-  std::set<HostId> unread_pasts;  // as in pb::SavedSpans
+  std::set<HostId> unread_pasts;  // as in pb::SavedSpans, like the next
+  std::vector<Micros> swept_at;
   pb::StoredSettings settings;
   Micros time = 0;  // of day, by the clocks' vote
   std::vector<pb::FoundAddresses> exempt_addresses;

@@ -220,6 +220,7 @@ TEST_F(Sharding, ANewLeaderKnowsWhichHostsPastsAreYetToBeRead) {
   pb::HostReport last;
   last.set_late(true);
   (*request.add_late_reports() = detector::DivideReport(last, 3)).set_ends_past(true);
+  (*request.add_late_reports() = detector::DivideReport(last, 3)).set_swept_at_us(kHour);
   rounds_->dispatcher().Sync("d1", request);
   Report();
   ASSERT_TRUE(ComesTo([&] { return rounds_->dispatcher().Sync("d1", {}).assignments(0).saved() == span_; }));
@@ -230,6 +231,7 @@ TEST_F(Sharding, ANewLeaderKnowsWhichHostsPastsAreYetToBeRead) {
   for (const auto& assignment : reply.assignments()) {
     EXPECT_EQ(assignment.saved(), span_);
     EXPECT_EQ(assignment.past_unread(), assignment.host() != 0);
+    EXPECT_EQ(assignment.swept_at_us(), assignment.host() == 0 ? kHour : 0);
   }
 }
 
