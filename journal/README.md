@@ -6,20 +6,18 @@ The files beside this one each record a design decision, with the options that l
 ## Open
 
 - [A service whose caller shares a host with its standby gets no holds](bugs/caller-on-a-siblings-host-earns-nothing.md)
-- [Agents' calls to a moved collector are listed as unexplained](bugs/calls-to-a-moved-node-unexplained.md)
 - [A call to a container's own address is recorded at its published port](bugs/direct-call-recorded-at-published-port.md)
 - [Exported replies between two listed UDP ports are listed as calls](bugs/exported-replies-between-listed-ports.md)
-- [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
-- [A service whose first instance calls the others has over 2% of its requests held](bugs/followers-hold-their-leaders-calls.md)
 - [A pause without a revision, held back in a proxy, undoes a later resume](bugs/late-pause-through-a-proxy.md)
-- [`init --move` resets an edited page address, and ignores the new site's retention](bugs/move-resets-settings.md)
-- [An older `resume` undoes a pause made while the cluster has no settings](bugs/resume-undoes-an-early-pause.md)
+- [A leaked certificate works until its authority is replaced](bugs/one-certificate-cannot-be-revoked.md)
 - [A shared process's call is not proved if work comes before and after it](bugs/shared-process-late-call-unproved.md)
+- [Strict rules cut a proved caller that is a transparent proxy](bugs/strict-rules-cut-transparent-proxy.md)
 - [Two virtual machines on one host count as two machines](bugs/virtual-machines-on-one-host.md)
 - [A window of 60 s that starts at a hold can have over 2% held](bugs/window-that-starts-at-a-hold.md)
 
 ## Partly fixed
 
+- [A request that calls its service's second port twice earns twice](bugs/a-port-called-twice.md)
 - [The checks excused crashes, older versions and uncounted overruns](bugs/checks-that-excused-a-breach.md)
 - [Connections and requests were miscounted](bugs/connections-and-requests-miscounted.md)
 - [A busy detector's memory grew for its first hour](bugs/detector-memory-grows.md)
@@ -30,28 +28,38 @@ The files beside this one each record a design decision, with the options that l
 - [Exchanges that aren't requests earned budget](bugs/exchanges-that-are-not-requests.md)
 - [An exporter's call to its host's own container was tested as one to another host's](bugs/exported-call-to-own-container.md)
 - [A stranger's dropped datagrams were calls on a host with only an exporter](bugs/exported-datagrams-of-strangers.md)
+- [Completed calls were stored as refused when an exporter gave only the first packet's flags](bugs/exported-flags-of-one-packet.md)
+- [An exporter's records of a host's unlisted address are dropped](bugs/exporter-misses-unlisted-address.md)
 - [Exported records wait in memory, and were counted before they were stored](bugs/exports-wait-in-memory.md)
+- [A service whose first instance calls the others had over 2% of its requests held](bugs/followers-hold-their-leaders-calls.md)
+- [Version numbers went back, and a pause vanished, when the controllers had only old disks](bugs/history-guessed-from-old-disks.md)
 - [A stalled CPU stretched holds beyond 5 ms](bugs/holds-over-5-ms.md)
 - [Late exported records were thrown away, and their spans stayed complete](bugs/late-exported-records.md)
 - [`flows query` was wrong about what is lost, both ways](bugs/ledger-wrong-about-losses.md)
-- [With connections alone, a local service got its client's next call](bugs/local-callee-gets-its-clients-call.md)
 - [A restarted collector never caught up while a peer was dead](bugs/never-caught-up-without-a-dead-peer.md)
 - [A one-way service's call was not proved beside a health check](bugs/one-way-service-call-unproved.md)
 - [A service that calls itself through a local proxy had over 2% of its requests held](bugs/own-calls-through-a-local-proxy.md)
 - [Several replies in one packet are charged as one](bugs/packed-messages-count-as-one.md)
+- [After the clocks had once been ahead, nothing was mapped until the real time got there](bugs/positions-in-the-future.md)
+- [A detector presumed that records had been read](bugs/presumed-read.md)
+- [A query from a service's port number made the resolver its client](bugs/query-from-a-services-port-number.md)
+- [Records that came after their span's turn never reached the map](bugs/records-behind-the-cursor.md)
 - [The guard for translated shared addresses changed calls that it allowed](bugs/refused-call-cuts-calls-to-its-backend.md)
+- [Renaming an exempt service ended its exemption](bugs/rename-ends-exemption.md)
 - [A UDP reply from another address than was dialed was proved as a call](bugs/reply-from-another-address.md)
 - [TCP resends a few segments on a host with an agent](bugs/resent-segments.md)
 - [An etcd member resumed from a snapshot of a running machine votes with an old log](bugs/resumed-virtual-machine.md)
 - [Retries fed an overload](bugs/retries-feed-overload.md)
+- [The rules cut the replies to a service's own UDP subscription](bugs/rules-cut-udp-subscription.md)
 - [Rules guarded addresses, though services listen on hosts](bugs/rules-guard-only-listed-addresses.md)
+- [A service behind a redirect to the same port had no process](bugs/shared-address-redirected-to-its-port.md)
+- [A resume that was slow to reach a controller overrode a pause made meanwhile](bugs/slow-resume-follows-a-pause.md)
 - [Calls that an operator had spared were held](bugs/spared-clients-were-held.md)
 - [An answer whose timer a reply wakes is taken to wait](bugs/timer-woken-by-a-reply.md)
 - [A span could be complete with traffic missing](bugs/unseen-traffic-in-complete-spans.md)
 
 ## Fixed
 
-- [A request that calls its service's second port twice earns twice](bugs/a-port-called-twice.md)
 - [Collectors that had lost nothing were taken for two lost disks](bugs/added-collectors-taken-for-lost-disks.md)
 - [An address was placed by the catalog alone, against the host's own records](bugs/address-of-another-host.md)
 - [`--against` refused one of nft's listings and misread another](bugs/against-misreads-listings.md)
@@ -61,7 +69,9 @@ The files beside this one each record a design decision, with the options that l
 - [A backup said that it held everything when it did not, and deleted files that were not its own](bugs/backup-trusts-its-folder.md)
 - [A worker that blocks on a held message gets its neighbour's call](bugs/blocked-worker-gets-neighbours-call.md)
 - [One masqueraded call over a bridge spoiled all of its host's spans](bugs/bridge-translates-ahead-of-the-hook.md)
+- [A budget for a renamed service's old name was confirmed, and spared nothing](bugs/budget-for-an-old-name.md)
 - [A call that was read again was dated as new](bugs/call-read-again-dated-now.md)
+- [Agents' calls to a moved collector were listed as unexplained](bugs/calls-to-a-moved-node-unexplained.md)
 - [One controller's fast clock dated a catalog in the future](bugs/catalog-dated-by-one-clock.md)
 - [Catalogs were misread in silence](bugs/catalogs-misread-in-silence.md)
 - [Chains take other work for a request's own](bugs/chains-take-other-work-for-their-own.md)
@@ -72,6 +82,7 @@ The files beside this one each record a design decision, with the options that l
 - [A node exits when its clock is set back by over 2 seconds](bugs/clock-step-ends-a-node.md)
 - [A collector could count as caught up before its records were back](bugs/collector-caught-up-too-soon.md)
 - [`perimeter` could not name a service with a comma in its name](bugs/comma-in-a-perimeters-service.md)
+- [A worker whose command has a slash never got its calls](bugs/command-with-a-slash.md)
 - [A retried, abandoned or racing command undid a later one](bugs/commands-not-tied-to-what-they-saw.md)
 - [Calls to an unlisted container were proved as calls to its host's service](bugs/container-taken-for-hosts-service.md)
 - [A pool to or from a container was listed as new connections](bugs/containers-pools-listed-as-tcp.md)
@@ -80,6 +91,7 @@ The files beside this one each record a design decision, with the options that l
 - [Copies on a dead disk, or about to expire, still counted](bugs/copies-that-will-not-last.md)
 - [A process that has used gRPC can crash in its exit handlers](bugs/crash-in-exit-handlers.md)
 - [CSV answers lost suspects and warnings](bugs/csv-drops-the-summary.md)
+- [The map could name a dead agent's host as watched for an hour](bugs/dead-agent-stayed-watched.md)
 - [`flows decode` left records out, or made them up, and exited with 0](bugs/decode-skips-in-silence.md)
 - [The decoder differed from RFC 7011 and RFC 3954 in eight ways](bugs/decoder-against-the-rfcs.md)
 - [A deposed leader that could not reach etcd kept all the detectors](bugs/deposed-leader-keeps-detectors.md)
@@ -92,11 +104,12 @@ The files beside this one each record a design decision, with the options that l
 - [An etcd member with a damaged database served wrong values](bugs/etcd-damaged-database.md)
 - [An etcd member that was cut from its leader erased its own sound disk](bugs/etcd-member-evicts-itself.md)
 - [Removing an etcd member stopped the cluster for 21 s, or for good](bugs/etcd-quorum-lost-on-shrinking.md)
+- [`init` moved all of etcd's members at once, and nothing said why there was no quorum](bugs/etcd-quorum-moved-at-once.md)
+- [A script that set many budgets filled etcd, and nothing could be paused again](bugs/etcd-quota-fills-for-good.md)
 - [A moved or removed etcd member kept its vote, and every /healthz said ok](bugs/etcd-seat-of-a-gone-member.md)
 - [An etcd member's volume was rolled back without a reboot, and it voted as if nothing had happened](bugs/etcd-volume-rolled-back.md)
 - [Exported calls to published ports and shared addresses were dropped](bugs/exported-calls-to-unwatched-addresses.md)
 - [Open connections to unlisted servers were left out of complete spans](bugs/exported-calls-without-a-known-client.md)
-- [Completed calls were stored as refused when an exporter gave only the first packet's flags](bugs/exported-flags-of-one-packet.md)
 - [Without TCP flags, a port that was used again started no connection](bugs/exported-port-reuse-without-flags.md)
 - [Records without standard addresses gave complete, empty spans](bugs/exported-records-without-addresses.md)
 - [An exported connection on which only the server sent was not stored](bugs/exported-subscriber-dropped.md)
@@ -114,7 +127,7 @@ The files beside this one each record a design decision, with the options that l
 - [One controller's clock dated and numbered a takeover and a restore](bugs/head-dated-by-one-clock.md)
 - [An empty collector said that it was healthy](bugs/healthy-before-refilled.md)
 - [Held packets came back changed, and were lost](bugs/held-packets-came-back-changed.md)
-- [Version numbers went back, and a pause vanished, when the controllers had only old disks](bugs/history-guessed-from-old-disks.md)
+- [The command line forgot the highest version when the authority changed](bugs/highest-version-lost-with-the-authority.md)
 - [Replies held at the caller broke the callee's budget, the 5 ms and exemptions](bugs/holds-at-the-caller.md)
 - [Holds went on for up to 6 s after two collectors' disks hung](bugs/holds-go-on-over-hung-disks.md)
 - [Holds went on while nothing could be analysed](bugs/holds-while-nothing-is-analysed.md)
@@ -122,22 +135,28 @@ The files beside this one each record a design decision, with the options that l
 - [Tests of HTTP servers crashed when a request got no answer](bugs/http-tests-crash-without-an-answer.md)
 - [A hung disk and a new leader leaked threads, and plans lapsed](bugs/hung-disk-leaks-threads.md)
 - [A detector that had lost its hosts stayed unhealthy](bugs/idle-detector-never-healthy.md)
+- [An idle etcd that shrank from three members to one never served again](bugs/idle-etcd-forgets-a-removal.md)
 - [Restarting nodes in the order that `init` listed them stalled](bugs/init-lists-controllers-before-etcd.md)
 - [`init` lost an operator's edits, and didn't list all that it changed](bugs/init-overwrites-and-forgets.md)
 - [gRPC's pings crashed stalled nodes and broke slow uploads](bugs/keepalive-pings.md)
+- [A detector that was far behind reported a few seconds of lag](bugs/lag-counts-only-what-was-listed.md)
 - [The proof of a shared process's late call gave a service its neighbour's call](bugs/late-call-false-in-shared-process.md)
+- [A restart could take the calls of a host with only late records off the map](bugs/late-only-host-forgotten.md)
 - [A long outage of etcd lost the calls that had been read out of turn](bugs/late-reports-dropped-unsaved.md)
 - [One round by a wrong clock erased the day's clients](bugs/leader-clock-expired-clients.md)
 - [Accepted budgets blocked the next takeover, and retired services wedged the catalog](bugs/limits-on-input-not-on-what-is-stored.md)
 - [Clearing tc filters stranded held packets](bugs/line-without-its-programs.md)
 - [Acknowledged batches were listed, but not read back](bugs/listed-but-not-read-back.md)
 - [Listing a container's address on one host cut callers at that address on the others](bugs/listed-container-cuts-its-namesakes.md)
+- [A container's address in the catalog got a floating address's client cut](bugs/listed-container-hides-a-floating-address.md)
 - [A node that once ran out of descriptors never accepted again](bugs/listener-dies-without-descriptors.md)
 - [With exports, a call to a neighbour is missed as a door](bugs/local-call-is-no-door.md)
+- [With connections alone, a local service got its client's next call](bugs/local-callee-gets-its-clients-call.md)
 - [A client on the same host switched off the check for a neighbour in step](bugs/local-client-hides-neighbour-in-step.md)
 - [The default rules cut containers that call a service on their own host](bugs/local-containers-address-lost.md)
 - [A long history could never be restored](bugs/long-history-never-restores.md)
 - [One old file that every controller had lost failed every later backup](bugs/lost-file-blocks-backups.md)
+- [`init --move` resets an edited page address, and ignores the new site's retention](bugs/move-resets-settings.md)
 - [A caller that the catalog had moved was allowed, and cut off](bugs/moved-caller-cut-off.md)
 - [Moving collectors dropped their edited retention, and records were deleted](bugs/moved-nodes-forget-their-settings.md)
 - [A name could add Kubernetes policies, or spoil XML](bugs/names-break-out-of-text.md)
@@ -158,8 +177,7 @@ The files beside this one each record a design decision, with the options that l
 - [A collector took a peer that names no kernel for one that had not answered](bugs/peer-without-a-kernel.md)
 - [HTTP/2's pings make gRPC requests too dear to hold](bugs/pings-price-out-grpc-requests.md)
 - [The Kubernetes policies did other things than their verdicts said](bugs/policies-against-the-specification.md)
-- [After the clocks had once been ahead, nothing was mapped until the real time got there](bugs/positions-in-the-future.md)
-- [A detector presumed that records had been read](bugs/presumed-read.md)
+- [The rules' priority tags were lost to other firewalls, or left on packets](bugs/priority-tags-met-other-rules.md)
 - [Health checks to a server with no agent were listed nowhere](bugs/probes-listed-nowhere.md)
 - [The agent could not start on Debian 12's own kernel](bugs/programs-refused-by-linux-6.1.md)
 - [Strict rules cut a proved caller that sent from a second address](bugs/proved-caller-from-unlisted-address.md)
@@ -169,9 +187,7 @@ The files beside this one each record a design decision, with the options that l
 - [A renamed or newly listed service had too low a rate](bugs/rate-of-a-newly-listed-service.md)
 - [A call's rate shrank when its owner became known](bugs/rate-shrinks-when-owners-appear.md)
 - [A reader could read every flow record](bugs/reader-reads-records.md)
-- [Records that came after their span's turn never reached the map](bugs/records-behind-the-cursor.md)
 - [The alert for a refusing collector didn't fire for a full disk](bugs/refusing-alert-silent.md)
-- [Renaming an exempt service ended its exemption](bugs/rename-ends-exemption.md)
 - [A request that came in a SYN was not recorded](bugs/request-in-a-syn-unrecorded.md)
 - [HAProxy's health checks were on no map, so the rules took its backup server down](bugs/reset-after-handshake-taken-for-refusal.md)
 - [An agent's restart erased its overruns from `status`](bugs/restart-erases-overruns.md)
@@ -181,10 +197,13 @@ The files beside this one each record a design decision, with the options that l
 - [One clash between two catalogs made `restore` retire all that only the backup had](bugs/restore-retires-on-one-clash.md)
 - [After a restore, records from before the last `catalog apply` had no names](bugs/restore-skips-a-catalog-version.md)
 - [After a restore, an exempt service was held under its older name](bugs/restore-voids-an-exemption.md)
+- [An older `resume` undoes a pause made while the cluster has no settings](bugs/resume-undoes-an-early-pause.md)
 - [A retired caller stopped its callees' rules from being written](bugs/retired-caller-stops-rules.md)
 - [A local port that was used again passed for an open connection](bugs/reused-local-port-passes-for-a-pool.md)
 - [Lines of the reviewed list opened too little or too much](bugs/reviewed-lines-misread.md)
 - [A route's test record holds rounds, not trials](bugs/routes-record-rounds-not-trials.md)
+- [The runbook waited for a full collector that could not get healthy](bugs/runbook-waits-for-a-full-collector.md)
+- [Adding controllers to a cluster of one, in `init`'s order, never ended](bugs/second-controller-never-healthy.md)
 - [Pauses on old disks made a confirmed exemption vanish](bugs/settings-forked-on-old-disks.md)
 - [A blast radius took its share from one path, and from counts of calls](bugs/share-from-one-path.md)
 - [Another host's answer at a shared address was taken for a guest's](bugs/shared-address-answer-taken-for-a-guests.md)
@@ -197,7 +216,7 @@ The files beside this one each record a design decision, with the options that l
 - [The simulator took a false rate that a cluster refuses](bugs/simulator-false-rate-too-high.md)
 - [Records of a host whose clock is behind by more than the retention expired at once](bugs/slow-clock-records-expire-at-once.md)
 - [A collector with a slow disk seemed quick, and drew agents from the others](bugs/slow-disk-seems-quick.md)
-- [A resume that was slow to reach a controller overrode a pause made meanwhile](bugs/slow-resume-follows-a-pause.md)
+- [A slow `flows query` failed when its oldest minute expired](bugs/slow-query-meets-expiry.md)
 - [A span was read with a catalog from after its time](bugs/span-read-with-a-later-catalog.md)
 - [A detector skipped the spans on collectors that it could not reach](bugs/spans-on-unreached-collectors-skipped.md)
 - [A connection whose first record ended in its handshake was stored as refused](bugs/split-handshake-taken-for-a-refusal.md)

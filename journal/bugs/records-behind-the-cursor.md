@@ -25,5 +25,12 @@ That brought an exporter's [dropped datagrams](exported-datagrams-of-strangers.m
 
 **Cost.** Each minute is listed about three more times, on a thread of its own. Up to 9 KiB for each host. A span that is read late is not tested, so a collector's stop costs its exported hosts `delay_seconds` of testing.
 
-**Still open.** A record that comes behind the cursor is missed if no detector runs in the next 15 minutes (`KnownIssue.ALateRecordIsReadThoughNoDetectorRunsForOver15Minutes`).
-A fix needs the map to save when changes were last looked at, which we have not tried.
+**A second gap.** A new detector assumed that another had run until 15 minutes before. After a longer outage it missed late records. A review of this journal (a model) found that, and it was shown in a unit test only.
+Now a detector with nothing left to read tells the leader so for each host, every 5 minutes: a *sweep*. The mark travels behind the late reports, so it is saved only once they are. The next detector looks into all changes since then, up to a day.
+We first meant to save one time for the whole map, but hosts move between detectors one by one. Two other places forgot as well: a detector gave up on changes after 15 minutes without two collectors,
+and a restarted collector took only its newest 15 logs for changed. It now goes by the files' times too.
+Tests: `Detecting.ALateRecordIsReadThoughNoDetectorRunsForOver15Minutes`, `ALateRecordIsReadAfterAllButTheCollectorsWereDownForLong`, `RealDisk.ARestartedStoreKnowsWhichOldMinutesHaveLatelyChanged`.
+It costs 8 bytes for each host in `SavedSpans`, in a new field that older heads lack. After an outage, a new detector reads that much again on one thread. So it does all of a collector's folder that was copied without its times.
+
+**Still open.** A sweep covers the host's own site. Records that it sent to another are missed if that can't be read for 15 minutes, and it moves meanwhile to a detector with no host there (`KnownIssue.RecordsAtAnotherSiteAreReadAfterALongOutage`).
+One mark for all sites would let a dead site make every new detector read a day of every host again. A mark for each host and site would do, and was not tried.

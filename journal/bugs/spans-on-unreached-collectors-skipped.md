@@ -1,6 +1,6 @@
 # A detector skipped the spans on collectors that it could not reach
 
-State: partly fixed
+State: fixed
 
 **Found by** two independent testers, of the history and of operations (models).
 
@@ -15,8 +15,8 @@ and lists their minutes again when one of those collectors is back, as for [late
 
 **Cost.** While two collectors are away, a true gap in a host's records pauses its experiments for 9 minutes.
 
-**Still open.** If they are away for longer, and the host's detector changes meanwhile, the skipped spans of over 15 minutes before are forgotten (`KnownIssue.SpansThatWereOutOfReachAreReadThoughTheDetectorChanges`).
-A fix needs the map to save which minutes were only partly seen, which we have not tried.
+**A gap in the fix.** If they were away for longer, and the host's detector changed meanwhile, the skipped spans of over 15 minutes before were forgotten. No [sweep](records-behind-the-cursor.md) ends while a minute is only partly seen,
+so the next detector now goes back to before the outage (`Detecting.SpansThatWereOutOfReachAreReadThoughTheDetectorChanges`).
 
 **What the fix broke.** It counted collectors, so one dead machine with two of them stalled a host whose agent had restarted, as an independent tester of the fix (a model) found. It now counts machines
 (`Machines.AListingLacksNoBatchWhileOnlyOneIsOutOfReach`). With two machines away, such a host's new clients still reach the map only after the wait.

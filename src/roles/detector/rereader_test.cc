@@ -181,6 +181,26 @@ TEST_F(Detecting, ALateRecordIsReadAfterAllButTheCollectorsWereDownForLong) {
 
 using KnownIssue = Detecting;
 
+TEST_F(KnownIssue, RecordsAtAnotherSiteAreReadAfterALongOutage) {
+  pb::Catalog all_east = controller::SmallCatalog(2);
+  all_east.set_version(9);
+  leader_->SetCatalog(std::make_shared<const Catalog>(all_east));
+  site("west").has_visitors = true;
+  RunThrough(30);
+  site("west").AddPiece(kStart + 1, /*complete=*/false);
+  site("west").further.back().second.set_host("h0");
+  site("west").down = true;
+  RunThrough(300);
+  ReplaceDetector("d2");
+  site("west").down = false;
+  RunThrough(340);
+  ASSERT_EQ(counted_[0].back(), 340);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(late_[0], testing::Contains(1)), "late_");
+  site("west").further.back().first = clock_.Now();
+  RunThrough(360);
+  EXPECT_THAT(late_[0], testing::Contains(1));
+}
+
 TEST_F(KnownIssue, ARecordThatIsDatedAheadIsReadBeforeItsTimeComes) {
   constexpr SpanId kAhead = 2 * kHour / kSpanLength;
   site("east").has_visitors = true;

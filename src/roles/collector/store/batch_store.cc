@@ -16,7 +16,7 @@ namespace {
 
 constexpr const char* kIdentityFile = "identity";
 constexpr const char* kProbeFile = "probe";
-// When the logs last changed is not stored, so at a start this many of the newest count as just changed.
+// A step of the clock can age the files, so at a start this many of the newest count as just changed.
 constexpr size_t kChangedAtStart = 15;
 
 uint64_t RandomId() { return absl::Uniform<uint64_t>(absl::BitGen()) | 1; }
@@ -50,6 +50,10 @@ BatchStore::BatchStore(Disk& disk)
   for (int i = 0; i < 2 && newest != logs.rend(); ++i, ++newest) Acquire(newest->first);
   for (auto log = logs.rbegin(); log != logs.rend() && changed_at_.size() < kChangedAtStart; ++log)
     changed_at_[log->first] = SystemClock().Steady();
+  for (const Disk::Entry& file : disk.List()) {
+    if (const std::optional<SegmentId> id = Segment::IdOfLog(file.name))
+      changed_at_.try_emplace(*id, SystemClock().Steady() - std::max<Micros>(file.age, 0));
+  }
   Maintain();
 }
 

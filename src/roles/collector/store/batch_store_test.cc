@@ -319,6 +319,25 @@ TEST_F(BatchStoreTest, RandomTornWritesNeverLoseAnAppendedBatch) {
   EXPECT_GT(appended.size(), 50);
 }
 
+TEST(RealDisk, ARestartedStoreKnowsWhichOldMinutesHaveLatelyChanged) {
+  const TemporaryFolder folder;
+  const std::unique_ptr<Disk> disk = OpenDisk(folder.path());
+  std::optional<BatchStore> store(*disk);
+  for (SegmentId id = kSegment; id < kSegment + 20; ++id) {
+    const CheckedBatch batch(Bytes(0, {.span = FirstSpanOf(id), .host = "h0", .boot = 1}));
+    store->Append(std::vector{&batch});
+  }
+  store.reset();
+  std::filesystem::last_write_time(folder.path() / Segment::LogName(kSegment + 1),
+                                   std::filesystem::file_time_type::clock::now() - std::chrono::hours(2));
+  store.emplace(*disk);
+  pb::ListRequest request;
+  request.set_changed_within_us(kHour);
+  const pb::Inventory inventory = store->List(request);
+  EXPECT_THAT(inventory.changed_minutes(), testing::Contains(FirstSpanOf(kSegment)));
+  EXPECT_THAT(inventory.changed_minutes(), testing::Not(testing::Contains(FirstSpanOf(kSegment + 1))));
+}
+
 TEST(RealDisk, KeepsManyBatchesFromOneAppend) {
   const TemporaryFolder folder;
   const std::unique_ptr<Disk> disk = OpenDisk(folder.path() / "flows");

@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <chrono>
 #include <climits>
 #include <utility>
 
@@ -85,7 +86,11 @@ class PosixDisk final : public Disk {
     for (const fs::directory_entry& entry : fs::directory_iterator(folder_, error)) {
       std::error_code not_a_file;
       const uint64_t size = entry.file_size(not_a_file);
-      if (!not_a_file) entries.push_back({entry.path().filename(), size});
+      if (not_a_file) continue;
+      const fs::file_time_type written = entry.last_write_time(not_a_file);
+      if (not_a_file) continue;
+      const Micros age = (fs::file_time_type::clock::now() - written) / std::chrono::microseconds(1);
+      entries.push_back({entry.path().filename(), size, age});
     }
     Check(error);
     return entries;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "plumbing/base/error.h"
+#include "plumbing/base/time.h"
 
 namespace ripplemap {
 
@@ -39,6 +40,7 @@ class Disk {
   struct Entry {
     std::string name;
     uint64_t size = 0;
+    Micros age = 0;  // since it was last written, by the time of day
   };
 
   virtual ~Disk() = default;
