@@ -1,6 +1,6 @@
 # A query from a service's port number made the resolver its client
 
-State: partly fixed
+State: open
 
 **Found by** an independent tester of the clients (a model).
 
@@ -8,15 +8,14 @@ State: partly fixed
 
 **Cause.** A listed port was always taken for the server's. But a TCP listener doesn't reserve its number for UDP, and the catalog's port covers both protocols.
 
-**Fix.** The catalog is only presumed right about a UDP flow if it doesn't say that the port is UDP, and the other end's port is in a lower range (under 1024, or under 32768). The flow waits with those that have no known client.
-It is turned around if the other socket talks with three or more, as a resolver's does. Otherwise the catalog stands, so a true client on a low port stays one. A listed port under 1024 needs no such evidence.
+**Tried, and undone.** A UDP flow waited with those that have no known client, if its listed port wasn't written `/udp` and the other end's port was in a lower range (under 1024, or under 32768).
+It was turned around if the other socket talked with three or more, as a resolver's does, or was listed and under 1024. That [turned true clients around](low-port-client-turned-around.md), and [a crash lost them](crash-loses-low-port-clients.md).
 
 **Rejected.** Reading a lone `/tcp` as TCP only would break what 0.3.0's docs promise. It would also leave the bug for a bare port, and for stored catalogs, which hold the two alike.
 Port numbers alone would turn around every client that NAT gives a low port. Start times can't overrule the catalog, since a flow that lasts is cut at any packet.
 
-**Tests.** `ChancePort.*`, and the tester's script.
+Asking for dozens of partners, all unlisted and at the service's address, would still turn around a peer that sends from its listening port and is called back from fresh ones. We didn't build that.
 
-**Still open.** A query to an unlisted server that gets fewer than three within the exporter's delay, as for NTP, has the same softflowd records as a call from it (`KnownIssue.ALoneQueryFromAServicesPortNumberIsACallByItsServer`).
-Nor is anything turned around within one range of ports. A reply from a listed port of 1024 or more is still [a call too](exported-replies-between-listed-ports.md).
+**Why it is open.** softflowd gives a query and a call from the resolver's port the same records. Of the two mistakes, admitting the resolver does less harm than cutting a client unseen.
 
-**Cost.** A true client is listed backwards if its server's port isn't written `/udp` and it calls from a listed port under 1024, or from one socket in a lower range to three servers. One more check for each exported record.
+**Tests.** `ChancePortKnownIssue.*` and `KnownIssue.ALoneQueryFromAServicesPortNumberIsACallByItsServer`, expected to fail.

@@ -263,17 +263,13 @@ void Assembler::Add(size_t exporter, Flow& flow, Micros now) {
   const Initiator by_record = InitiatorOf(flow);
   const bool sure = by_record != Initiator::kUnknown && flow.tcp_flags != 0;
   Initiator initiator = sure ? by_record : placement.InitiatorByCatalog(exporter, flow);
-  const auto wait = [&](Initiator presumed) {
-    const Micros due = SpanStart(SpanOf(start) + 1) + exporters_[exporter].delay();
-    return orienter_.Add({.exporter = exporter, .flow = flow, .until = due, .presumed = presumed});
-  };
-  if (placement.MayBeChance(flow, initiator) && !flow.denied && wait(initiator)) return;
   if (initiator == Initiator::kUnknown) initiator = by_record;
   if (initiator == Initiator::kUnknown) {
     if (const Placed placed = placement.Place(exporter, flow, true); !placed.watched() || placed.guessed)
       return;
     if (flow.denied || !ShowsEstablished(flow.tcp_flags | flow.reverse_tcp_flags.value_or(0), true)) return;
-    if (wait(Initiator::kUnknown)) return;
+    const Micros due = SpanStart(SpanOf(start) + 1) + exporters_[exporter].delay();
+    if (orienter_.Add({.exporter = exporter, .flow = flow, .until = due})) return;
   }
   AddDecided(exporter, flow, initiator, now);
 }

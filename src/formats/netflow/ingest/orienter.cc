@@ -61,14 +61,13 @@ void Orienter::Decide(Micros now, bool all, const Sink& sink) {
 
   std::erase_if(waiting_, [&](const Waiting& waiting) {
     const Route route = RouteOf(waiting);
-    // A flow that lasts is cut at any packet, so its starts are too weak to overrule anything.
-    Initiator initiator = waiting.presumed == Initiator::kUnknown ? by_starts(route) : Initiator::kUnknown;
+    Initiator initiator = by_starts(route);
     if (initiator == Initiator::kUnknown) initiator = ByKnownServers(route);
     if (initiator == Initiator::kUnknown) initiator = by_partners(route);
     if (initiator == Initiator::kUnknown && !all && now < waiting.until) return false;
     if (initiator != Initiator::kUnknown && servers_.size() < kMaxServers)
       servers_[initiator == Initiator::kSource ? route.second : route.first] = now;
-    sink(waiting, initiator == Initiator::kUnknown ? waiting.presumed : initiator);
+    sink(waiting, initiator);
     return true;
   });
   if (std::abs(now - pruned_at_) < kMinute) return;

@@ -21,9 +21,8 @@ class Orienter {
     size_t exporter = 0;
     Flow flow;
     Micros until = 0;
-    Initiator presumed = Initiator::kUnknown;  // stands unless the sockets' other flows tell against it
   };
-  // The initiator is the presumed one for a flow whose time has run out.
+  // The initiator is unknown for a flow whose time has run out.
   using Sink = std::function<void(const Waiting& waiting, Initiator initiator)>;
 
   // Returns false if too many wait already.

@@ -8,10 +8,8 @@ Placement::Placement(std::shared_ptr<const Catalog> catalog, const pb::FlowExpor
     : catalog_(std::move(catalog)), watchers_(catalog_->host_count()), seen_within_(catalog_->host_count()) {
   for (ServiceId service = 0; service < catalog_->service_count(); ++service) {
     for (const HostId host : catalog_->HostsOf(service)) {
-      for (const ServiceSocket& socket : catalog_->InstanceSockets(service, host)) {
+      for (const ServiceSocket& socket : catalog_->InstanceSockets(service, host))
         service_ports_.set(socket.port);
-        if (socket.protocol == pb::Catalog::Listener::UDP) udp_ports_.set(socket.port);
-      }
     }
   }
   for (const pb::FlowExports::Exporter& exporter : config.exporters()) {

@@ -9,7 +9,6 @@
 #include "engine/catalog/catalog.h"
 #include "formats/netflow/decode/flow.h"
 #include "formats/records/batch.h"
-#include "plumbing/base/port.h"
 #include "proto/config.pb.h"
 
 namespace ripplemap::netflow {
@@ -61,7 +60,7 @@ class Placement {
   void ChooseEnds(size_t exporter, Flow& flow) const;
 
   // The client is the other end from a catalogued service. Between two services, each UDP flow is its
-  // sender's call, but for those from a well-known port to one that may be drawn by chance.
+  // sender's call.
   Initiator InitiatorByCatalog(size_t exporter, const Flow& flow) const {
     const bool udp = flow.protocol == IPPROTO_UDP;
     const auto serves = [&](const Destination& socket, const Address& peer) {
@@ -71,20 +70,7 @@ class Placement {
     if (!serves({flow.source, flow.source_port, udp}, flow.real_destination))
       return to_service ? Initiator::kSource : Initiator::kUnknown;
     if (!to_service) return Initiator::kDestination;
-    if (!udp) return Initiator::kUnknown;
-    const bool is_reply = flow.source_port < IPPORT_RESERVED && MayBeChance(flow, Initiator::kSource);
-    return is_reply ? Initiator::kDestination : Initiator::kSource;
-  }
-
-  // Whether the server that `initiator` implies may be a client that drew a service's port number. A TCP
-  // listener doesn't keep the kernel from giving its number to a UDP socket.
-  bool MayBeChance(const Flow& flow, Initiator initiator) const {
-    if (flow.protocol != IPPROTO_UDP || initiator == Initiator::kUnknown) return false;
-    const bool from_client = initiator == Initiator::kSource;
-    const uint16_t server = from_client ? flow.real_destination_port : flow.source_port;
-    const uint16_t client = from_client ? flow.source_port : flow.real_destination_port;
-    const auto range = [](uint16_t port) { return IsEphemeralPort(port) ? 2 : port >= IPPORT_RESERVED; };
-    return !udp_ports_[server] && range(server) > range(client);
+    return udp ? Initiator::kSource : Initiator::kUnknown;
   }
 
   Placed Place(size_t exporter, const Flow& flow, bool from_client) const {
@@ -141,7 +127,6 @@ class Placement {
   std::vector<View> views_;                    // by exporter
   std::vector<bool> seen_within_;              // by host
   std::bitset<1 << 16> service_ports_;
-  std::bitset<1 << 16> udp_ports_;  // those that the catalog says are UDP
   std::vector<std::string> unknown_hosts_;
 };
 
