@@ -302,6 +302,18 @@ class RulesTest(unittest.TestCase):
                 comparison = self.answer(*perimeter, f"--against={in_force}")["comparison"]
                 self.assertEqual(comparison["changes"], [])
 
+    def test_an_answer_to_a_groups_sender_does_not_let_it_in(self) -> None:
+        listener, server = {"port": PORTS[0], "protocol": "UDP"}, HOSTS["h1"][0]
+        senders = [{"host": host, "to": "s", "transport": "udp-unanswered"} for host in ("h2", "h3")]
+        call = {"from": "s", "host": "h1", "to": "vault", "transport": "udp"}
+        self.save(listener, listener | {"address": "239.1.1.2", "shared": True}, unexplained=[*senders, call])
+        self.apply(["s"])
+        for host, is_called in (("h2", True), ("h3", False)):
+            peer = HOSTS[host][0]
+            self.assertTrue(self.lab.was_sent(self.lab.receivers[server, PORTS[0]], peer, PORTS[1]))
+            passed = self.lab.was_sent(self.lab.receivers[peer, PORTS[1]], server, PORTS[0])
+            self.assertEqual(passed, is_called)
+
     def test_egress_covers_unlisted_addresses_and_containers(self) -> None:
         self.save({"port": PORTS[0]})
         self.apply(["s", "--egress"])

@@ -463,6 +463,26 @@ TEST(Resolve, ARequestToAGroupGoesToThePortsServiceApartFromItsSendersOthers) {
   EXPECT_THAT(seen, ElementsAre(std::pair(1, false), std::pair(1, true), std::pair(2, true)));
 }
 
+TEST(Resolve, ARequestToAGroupIsAnsweredIfItsPortRepliedToItsSender) {
+  Batch batch = {.header = {.sensor = Sensor::kOwners}};
+  for (const char* sender : {"11.0.0.1", "11.0.0.2"}) {
+    for (const uint16_t port : {8001, 8002})
+      batch.census.push_back({At(sender), At("239.1.1.1"), port, Direction::kInbound, true, 1});
+  }
+  batch.channels = {{.client = At("11.0.0.1"),
+                     .server = At("10.0.0.1"),
+                     .server_port = 8001,
+                     .inbound = true,
+                     .udp = true,
+                     .replies = {{.at = 1}}}};
+  const HostSpan span = Resolve({batch});
+  std::vector<bool> answered;
+  for (const OtherTraffic& other : span.other) {
+    if (other.to_group) answered.push_back(other.answered);
+  }
+  EXPECT_THAT(answered, ElementsAre(true, false, false, false));
+}
+
 TEST(Resolve, ABroadcastGoesToAServiceThatListsOnlyItsSubnetsAddress) {
   pb::Catalog data;
   google::protobuf::TextFormat::ParseFromString(

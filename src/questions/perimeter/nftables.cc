@@ -46,18 +46,47 @@ Lines ListedSocketRules(const Guards& guards) {
   return rules;
 }
 
+// The addresses that the members' hosts are known to call.
+AddressSet Called(const Guards& guards) {
+  AddressSet called;
+  for (const Destination& to : guards.perimeter.servers().others) called.Add(AddressRange::Of(to.address));
+  for (const ServiceId id : guards.perimeter.servers().services) {
+    for (const HostId host : guards.perimeter.graph().HostsOf(id)) {
+      for (const ServiceSocket& socket : guards.catalog.InstanceSockets(id, host))
+        called.Add(AddressRange::Of(socket.address));
+    }
+  }
+  return called;
+}
+
+// By port. What goes to these is an answer, which must not let them in at the host's own addresses.
+std::map<uint16_t, AddressSet> GroupSenders(const Guards& guards) {
+  std::map<uint16_t, AddressSet> by_port;
+  for (const auto& [id, ports] : guards.udp_ports) {
+    const AddressSet senders = guards.Admitted(guards.perimeter.members().at(id).to_groups);
+    if (senders.empty()) continue;
+    const AddressSet uncalled = senders.Without(Called(guards));
+    for (const uint16_t port : ports) by_port[port].Add(uncalled);
+  }
+  return by_port;
+}
+
 // Connection tracking may be off, so the rules remember for themselves whom a service has asked.
 std::map<uint16_t, Lines> AskingRules(const Guards& guards) {
+  std::map<uint16_t, AddressSet> group_senders = GroupSenders(guards);
   std::map<uint16_t, Lines> by_port;
   for (const auto& [id, ports] : guards.udp_ports) {
     AddressSet admitted = guards.Admitted(guards.perimeter.members().at(id).clients);
     admitted.Add(guards.Admitted(guards.perimeter.members().at(id).one_way));
-    for (const Family& family : kFamilies) {
-      const std::string rule = fmt::format(
-          "{0} daddr != @inside_{0} {1}update @asked_{0} {{ {0} daddr . udp dport . {0} saddr . udp sport "
-          "}}",
-          family.match, Among("daddr !=", admitted, family));
-      for (const uint16_t port : ports) by_port[port].push_back(rule);
+    for (const uint16_t port : ports) {
+      AddressSet answered = admitted;
+      answered.Add(group_senders[port]);
+      for (const Family& family : kFamilies) {
+        by_port[port].push_back(fmt::format(
+            "{0} daddr != @inside_{0} {1}update @asked_{0} {{ {0} daddr . udp dport . {0} saddr . udp sport "
+            "}}",
+            family.match, Among("daddr !=", answered, family)));
+      }
     }
   }
   return by_port;

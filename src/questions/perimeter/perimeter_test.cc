@@ -277,7 +277,42 @@ TEST_F(PerimeterTest, AHostsOneWayDatagramsAreAdmittedAtAListedGroupAlone) {
   EXPECT_TRUE(Blocks({.services = {"feed"}, .strict = true}, "10.0.0.3", "239.1.1.2", 5001, /*udp=*/true));
 }
 
+pb::Map MapWithAWatchedGroup() {
+  pb::Map map = ShopMap();
+  google::protobuf::TextFormat::MergeFromString(
+      R"(catalog { services { name: "feed" hosts: "app1"
+                              listeners { address: "239.1.1.2" port: 5001 protocol: UDP shared: true } } }
+         unexplained { host: "cron1" to: "feed" port: 5001 transport: "udp-unanswered" }
+         watched_hosts: "app1")",
+      &map);
+  return map;
+}
+
+TEST_F(PerimeterTest, ButNotIfAnAgentSawThePortAnswerTheGroupsOtherSenders) {
+  pb::Map map = MapWithAWatchedGroup();
+  const auto blocks = [&] {
+    graph_ = GraphOf(map);
+    return Blocks({.services = {"feed"}}, "10.0.0.3", "239.1.1.2", 5001, /*udp=*/true);
+  };
+  pb::ReplyingPort& port = *map.add_replying_ports();
+  port.set_service("feed");
+  port.set_host("app1");
+  port.set_port(5002);
+  EXPECT_FALSE(blocks());
+  port.set_port(5001);
+  EXPECT_TRUE(blocks());
+  map.clear_watched_hosts();
+  EXPECT_FALSE(blocks());
+}
+
 using KnownIssue = PerimeterTest;
+
+// The map is the same for a true feed.
+TEST_F(KnownIssue, AStrangerIsAdmittedAtAGroupThatHasAnsweredNobody) {
+  graph_ = GraphOf(MapWithAWatchedGroup());
+  const bool cut = Blocks({.services = {"feed"}}, "10.0.0.3", "239.1.1.2", 5001, /*udp=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cut), "cut");
+}
 
 // The catalog has no netmasks, so this could as well be a floating address.
 TEST_F(KnownIssue, ASenderThatIsAdmittedAtASubnetsBroadcastAddressIsSaidToBeCut) {
