@@ -39,14 +39,14 @@ pb::Catalog FirstCatalog(const pb::StoredSettings& present, Archive& archive) tr
   return {};
 }
 
-}  // namespace
-
-void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalog saved, Draft& draft,
-                     pb::RestoreReply& reply) {
+// Adds one cluster's settings to the draft's, and its catalog to `saved`.
+void AddSettings(const pb::StoredSettings& present, Archive& archive, pb::Catalog& saved, Draft& draft,
+                 pb::RestoreReply& reply) {
   pb::StoredSettings& stored = *draft.head.mutable_settings();
   const bool same_cluster = present.has_settings() && present.origin() == stored.origin();
   const bool later = !Includes(stored, present);
-  const bool forked = HaveForked(stored, present);
+  const bool saved_has_more = !Includes(present, stored);
+  const bool forked = later && saved_has_more;
   const uint64_t revision =
       std::max({stored.settings().revision(), present.settings().revision(), draft.head.term()});
   if (!same_cluster) Tighten(present, *stored.mutable_settings());
@@ -67,17 +67,16 @@ void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
       if (!same_cluster && in_force.has_applied()) first = FirstCatalog(present, archive);
       JoinedCatalog joined = JoinCatalogs(before, in_force, first);
       saved = std::move(joined.catalog);
-      reply.mutable_left_out()->Assign(joined.left_out.begin(), joined.left_out.end());
+      reply.mutable_left_out()->Add(joined.left_out.begin(), joined.left_out.end());
       const bool unchanged = in_force.version() >= saved.version() && IsUnchanged(saved, in_force);
       version = unchanged ? in_force.version() : std::max(version, saved.version());
       if (saved.applied() != before.applied() || unchanged) {
         // The numbers of another line of catalogs say nothing about this one's.
         applied_as = (same_cluster && !forked) || unchanged ? VersionWhenApplied(in_force) : version;
       }
-      if (!same_cluster || forked) {
-        CarryBudgets(before, saved, stored);
-        CarryBudgets(in_force, saved, stored);
-      }
+      // Budgets go by their own settings' catalog. One that those have left behind would undo a `full`.
+      if (!same_cluster || saved_has_more) CarryBudgets(before, saved, stored);
+      if (!same_cluster || later) CarryBudgets(in_force, saved, stored);
     }
   } catch (const BlobLost&) {
     whole = same_cluster && !later;
@@ -91,8 +90,20 @@ void RecoverSettings(const pb::StoredSettings& present, Archive& archive, pb::Ca
   Sign(before_restore, DrawAuthor(), stored);
   NoteRecovery(stored);
   stored.clear_earlier_catalogs();  // they may have other IDs
-  reply.set_catalog_lost(!whole);
-  reply.set_settings_lost(!same_cluster);
+  if (!whole) reply.set_catalog_lost(true);
+  if (same_cluster) reply.set_settings_lost(false);
+}
+
+}  // namespace
+
+void RecoverSettings(std::vector<pb::StoredSettings> present, Archive& archive, pb::Catalog saved,
+                     Draft& draft, pb::RestoreReply& reply) {
+  // The draft's own cluster goes first, since its later settings replace what the draft has.
+  std::stable_partition(present.begin(), present.end(), [&](const pb::StoredSettings& settings) {
+    return settings.origin() == draft.head.settings().origin();
+  });
+  reply.set_settings_lost(true);
+  for (const pb::StoredSettings& settings : present) AddSettings(settings, archive, saved, draft, reply);
 }
 
 }  // namespace ripplemap::controller

@@ -37,7 +37,7 @@ TEST(RecoverSettings, AnExemptionOnOldDisksFollowsTheBackupsRename) {
   });
 
   pb::RestoreReply reply;
-  RecoverSettings(present, archive, renamed, draft, reply);
+  RecoverSettings({present}, archive, renamed, draft, reply);
   EXPECT_THAT(draft.head.settings().settings().policy().budget_ppm(),
               testing::Contains(testing::Pair("ledger", 0)));
 }
@@ -59,7 +59,7 @@ TEST(RecoverSettings, ANewClusterKeepsOnlyWhatItHasChangedSinceItsFounding) {
 
   Draft draft = DraftFounding(founding);
   pb::RestoreReply reply;
-  RecoverSettings(present, archive, with_port(0, 9998, 1), draft, reply);
+  RecoverSettings({present}, archive, with_port(0, 9998, 1), draft, reply);
   archive.Write(draft.blobs);
   const pb::Catalog restored = ReadCatalog(archive, draft.head.settings().catalog());
   EXPECT_EQ(restored.services(0).port(), 9998);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <optional>
 #include <set>
 
 #include "questions/source/map_summary.h"
@@ -31,8 +32,16 @@ struct Remains {
   Snapshot etcd;
   pb::Head head;                // the newest in etcd or on any replica
   pb::StoredSettings settings;  // the newest there or on any collector
-  bool has_map = false;         // all that a leader needs of `head` is there
-  bool sound = false;           // a leader can take over without an operator
+  // A collector that was off while the cluster began anew has those of another origin. Revisions don't order
+  // the two, so these are the ones that `settings` leave out.
+  std::optional<pb::StoredSettings> other_clusters;
+  bool has_map = false;  // all that a leader needs of `head` is there
+  bool sound = false;    // a leader can take over without an operator
+
+  std::vector<pb::StoredSettings> AllSettings() const {
+    if (other_clusters) return {settings, *other_clusters};
+    return {settings};
+  }
 };
 
 template <typename Read>
@@ -57,7 +66,11 @@ Remains Survey(const RestoreParts& parts) {
       throw Unavailable("this needs every controller, and {} is out of reach", archive.members()[i].name);
     if (IsOlder(head, record->newest())) head = record->newest();
   }
-  remains.settings = LaterSettings(Join(head.settings(), remains.etcd.settings.value), parts.known);
+  const pb::StoredSettings own = Join(head.settings(), remains.etcd.settings.value);
+  remains.settings = LaterSettings(own, parts.known);
+  for (const pb::StoredSettings* side : {&own, parts.known.settings.get()}) {
+    if (side->has_settings() && side->origin() != remains.settings.origin()) remains.other_clusters = *side;
+  }
   remains.has_map = head.term() > 0 && IsWhole([&] {
                       for (const std::string& id : WorkingBlobsOf(head)) archive.Read(id);
                       ReadNewestMap(archive, head);
@@ -146,7 +159,8 @@ Draft DraftRestored(const pb::Head& saved, const Chain& chain, const Remains& re
   draft.head.set_term(TermAfter(std::max(saved.term(), remains.head.term()), parts));
   *draft.head.mutable_written() =
       TimeUtil::MicrosecondsToTimestamp(parts.clock.Now() + parts.known.correction);
-  RecoverSettings(remains.settings, archive, ReadCatalog(archive, saved.settings().catalog()), draft, reply);
+  RecoverSettings(remains.AllSettings(), archive, ReadCatalog(archive, saved.settings().catalog()), draft,
+                  reply);
   // Written again, so that no replica takes them for unused before the head has moved.
   for (const std::string& id : WorkingBlobsOf(saved)) draft.blobs.push_back(archive.Read(id));
   AppendRelease(pb::VersionSummary(), {}, draft);
@@ -211,7 +225,7 @@ pb::RestoreReply StartAfresh(const pb::AfreshRequest& request, const Founding& f
   draft.head.set_version(std::max({remains.head.version(), parts.known.version, request.after_version()}));
   if (remains.settings.has_settings()) draft.head.mutable_settings()->set_origin(remains.settings.origin());
   pb::RestoreReply reply;
-  RecoverSettings(remains.settings, parts.archive, MergeCatalog({}, founding.catalog), draft, reply);
+  RecoverSettings(remains.AllSettings(), parts.archive, MergeCatalog({}, founding.catalog), draft, reply);
   if (!PutInForce(draft, remains, parts)) throw Unavailable("the cluster changed meanwhile");
   reply.set_replaced(true);
   reply.set_version(draft.head.version() + 1);

@@ -86,11 +86,13 @@ class Recovery : public testing::Test {
     ASSERT_TRUE(registry_.ChangeSettings(snapshot.settings, stored));
   }
 
-  void Apply(int services) {
+  void Apply(int services, const std::string& first_name = "s0") {
     const Snapshot snapshot = registry_.Read();
     pb::StoredSettings stored = snapshot.settings.value;
     Archive archive(machines_.members, nullptr);
-    pb::Catalog catalog = MergeCatalog(ReadCatalog(archive, stored.catalog()), SmallCatalog(services));
+    pb::Catalog wanted = SmallCatalog(services);
+    wanted.mutable_services(0)->set_name(first_name);
+    pb::Catalog catalog = MergeCatalog(ReadCatalog(archive, stored.catalog()), wanted);
     clock_.Advance(kSecond);
     catalog.mutable_applied()->set_seconds(clock_.Now() / kSecond);
     archive.Write({SetCatalog(catalog, stored)});
@@ -187,6 +189,61 @@ TEST_F(Recovery, WhatWasSetOnANewClusterCanOnlyAddAndTighten) {
   EXPECT_TRUE(Stored().settings().policy().paused());
   EXPECT_EQ(Stored().settings().policy().budget_ppm().at("s0"), 0);
   EXPECT_THAT(Describe(), testing::HasSubstr("\"s2\""));
+}
+
+// A collector that was off has the lost cluster's settings. Either cluster's revision may be the higher.
+TEST_F(Recovery, WhatWasSetOnANewClusterAndOnTheLostOneIsKept) {
+  for (const int edits : {1, 9}) {
+    for (const bool afresh : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} edits, afresh: {}", edits, afresh));
+      MemoryDisk folder;
+      Found();
+      BackUp(folder);
+      for (int i = 0; i < 5; ++i)
+        Edit([](pb::Settings& settings) { (*settings.mutable_policy()->mutable_budget_ppm())["s0"] = 5; });
+      known_ = {.version = 50, .settings = std::make_shared<pb::StoredSettings>(Stored())};
+      Found();
+      Apply(2);
+      for (int i = 0; i < edits; ++i) {
+        Edit([](pb::Settings& settings) {
+          settings.mutable_policy()->set_paused(true);
+          (*settings.mutable_policy()->mutable_budget_ppm())["s1"] = 0;
+        });
+      }
+      Archive archive(machines_.members, nullptr);
+      const pb::RestoreReply reply =
+          afresh ? StartAfresh({}, First(), {registry_, archive, clock_, known_}) : Restore(folder);
+      EXPECT_FALSE(reply.settings_lost());
+      EXPECT_TRUE(Stored().settings().policy().paused());
+      EXPECT_EQ(BudgetOf(Stored().settings().policy(), "s0"), 5);
+      EXPECT_EQ(BudgetOf(Stored().settings().policy(), "s1"), 0);
+      EXPECT_THAT(Describe(), testing::HasSubstr("name: \"s1\""));
+      EXPECT_NO_THROW(CheckNotBehind(registry_.Read(), known_));
+    }
+  }
+}
+
+TEST_F(Recovery, AnExemptionFollowsARenameThatOnlyTheBackupKnowsOf) {
+  MemoryDisk older;
+  BackUp(older);
+  Apply(1, "ledger");
+  Publish({"c"});
+  BackUp(backup_);
+  for (size_t i = 0; i < machines_.members.size(); ++i) machines_[i].Wipe();
+  ASSERT_TRUE(Restore(older).catalog_lost());
+  Edit([](pb::Settings& settings) { (*settings.mutable_policy()->mutable_budget_ppm())["s0"] = 0; });
+  Restore(backup_);
+  ASSERT_THAT(Describe(), testing::HasSubstr("name: \"ledger\""));
+  EXPECT_EQ(BudgetOf(Stored().settings().policy(), "ledger"), 0);
+}
+
+TEST_F(Recovery, AnExemptionThatWasLiftedAfterARenameStaysLifted) {
+  Edit([](pb::Settings& settings) { (*settings.mutable_policy()->mutable_budget_ppm())["s0"] = 0; });
+  BackUp(backup_);
+  Apply(1, "ledger");
+  known_.version = 50;
+  ASSERT_TRUE(Restore(backup_).replaced());
+  EXPECT_EQ(BudgetOf(Stored().settings().policy(), "ledger"), kFullBudgetPpm);
 }
 
 TEST_F(Recovery, ALostReleaseDoesNotLetABackupReplaceALiveMap) {
