@@ -25,6 +25,9 @@ Two more leads of testers (models) proved true on real processes. Retiring an ex
 Now those go first that the catalog still has for a retired service, and then the oldest of the service with the most.
 And a split in two steps lost the budget at 127.0.0.2, which no catalog named when the bare port gave it up. A newly named loopback socket now inherits from the bare port that covered it, and a new bare port from such a socket.
 
+An independent tester (a model) moved an exempt service's shared address to an entry on another host, which kept the full budget. The case was rebuilt from the finder's summary, on real processes.
+Every address that was not the host's own was taken to mean something only on that host, as a container's does. A shared one is now the same place everywhere (`CarryBudgets.ASharedAddressTakesItsBudgetToOtherHosts`).
+
 **Tests.** `CarryBudgets.*` and `SameNumber.*`. `KnownIssue.MoreHeirsThanPlacesKeptInheritInTwoSteps` shows the limit below.
 
 **Cost.** Up to 40 KB more in the settings. Only 2,000 places are remembered, shared evenly among the services that gave them up, where a port on a host with one address is up to 14, and more if listeners name other loopback addresses.

@@ -127,6 +127,7 @@ void AddClaims(const pb::Catalog::Host& host, const pb::Catalog::Service& servic
       if (!listener.address().empty()) {
         const Address address = Address::Parse(listener.address()).value_or(Address());
         add_socket(address.ToString(), port, claims.named);
+        if (listener.shared()) claims.named.insert(PlaceOf("address " + address.ToString(), port));
         if (!bare_ports || !address.IsLoopback()) continue;
         for (const std::string& name : names)
           (*bare_ports)[PlaceOf(name, SocketAt(address.ToString(), port))] = PlaceOf(name, port);

@@ -15,7 +15,8 @@ namespace ripplemap::controller {
 pb::Catalog MergeCatalog(const pb::Catalog& current, const pb::Catalog& wanted);
 
 // A service that takes over another's port or program, as when that is renamed or split, gets its budget if
-// that is lower. The other may have given it up earlier, and their host may have a new name.
+// that is lower. The other may have given it up earlier, and their host may have a new name. A shared
+// address may move to any host.
 void CarryBudgets(const pb::Catalog& before, const pb::Catalog& after, pb::StoredSettings& stored);
 
 // Raises the revision, and points `stored` at a catalog's blob.

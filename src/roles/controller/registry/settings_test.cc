@@ -262,6 +262,23 @@ TEST(CarryBudgets, TheHostMayBeRenamedToo) {
   EXPECT_EQ(BudgetOf(policy, "s1"), kFullBudgetPpm);
 }
 
+TEST(CarryBudgets, ASharedAddressTakesItsBudgetToOtherHosts) {
+  const auto shared_by = [](int service, const char* address = "10.96.0.1") {
+    pb::Catalog catalog = SmallCatalog(2);
+    pb::Catalog::Listener& listener = *catalog.mutable_services(service)->add_listeners();
+    listener.set_address(address);
+    listener.set_port(80);
+    listener.set_shared(true);
+    return catalog;
+  };
+  EXPECT_EQ(BudgetOf(AfterApplying({shared_by(0), shared_by(1)}), "s1"), 0);
+  EXPECT_EQ(BudgetOf(AfterApplying({shared_by(0), SmallCatalog(2), shared_by(1)}), "s1"), 0);
+  EXPECT_EQ(BudgetOf(AfterApplying({shared_by(0), shared_by(1, "10.96.0.2")}), "s1"), kFullBudgetPpm);
+  pb::Catalog settled = SmallCatalog(2);
+  settled.mutable_hosts(1)->add_addresses("10.96.0.1");
+  EXPECT_EQ(BudgetOf(AfterApplying({shared_by(0), settled}), "s1"), 0);
+}
+
 TEST(CarryBudgets, OneThatAnOperatorHasLiftedStaysLifted) {
   const pb::Catalog heir = WithFirstServiceNamed("heir");
   int steps = 0;
